@@ -105,8 +105,10 @@ std::optional<double> Trials::run(uint64_t count, double pps,
 void Trials::open_flows() {
   const auto each = [](uint64_t position) { return static_cast<uint32_t>(position); };
   const double first_pps = std::min(200'000.0, population_.flows() / 2.0);
-  for (double pps = first_pps; !run(population_.flows(), pps, each); pps /= kStep) {
+  double pps = first_pps;
+  while (!run(population_.flows(), pps, each)) {
     require(pps > first_pps / 4, "the flows could not be opened");
+    pps /= kStep;
     std::this_thread::sleep_for(kDeadline);  // A forwarder may still hold some of the packets.
     await_arrivals();
   }

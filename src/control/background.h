@@ -51,7 +51,7 @@ class Background {
 };
 
 template <typename Protocol>
-typename Protocol::endpoint asio_endpoint(const Endpoint& endpoint) {
+Protocol::endpoint asio_endpoint(const Endpoint& endpoint) {
   return {boost::asio::ip::make_address(endpoint.address.to_string()), endpoint.port};
 }
 
