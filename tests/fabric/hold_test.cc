@@ -71,6 +71,40 @@ TEST_F(HoldTest, AStragglerWithANearbyIsnDoesNotTakeOverTheNextHandshake) {
   EXPECT_TRUE(hold_.open());
 }
 
+TEST_F(HoldTest, TheServerDecidesBetweenIsnsThatAreAFewBytesApart) {
+  constexpr uint32_t kNextIsn = kIsn + 3;
+  hold_.on_admit(segment(kSyn, kIsn), Seconds{10});
+  hold_.on_server_packet(segment(kSyn | kAck, 7, kIsn + 1), Seconds{10});
+  hold_.on_admit(segment(kSyn, kNextIsn), Seconds{10});
+  hold_.on_server_packet(segment(kSyn | kAck, kServerIsn, kNextIsn + 1), Seconds{10});
+  hold_.on_client_packet(segment(kAck, kIsn + 1, 8), Seconds{10});
+  EXPECT_TRUE(hold_.on_client_packet(segment(kAck, kNextIsn + 1, kServerIsn + 1), Seconds{10}));
+  EXPECT_TRUE(hold_.open());
+  EXPECT_EQ(hold_.latest_isn(), kNextIsn);
+}
+
+TEST_F(HoldTest, TheLastConnectionsResetDoesNotReachAHalfOpenSocketThatWouldTakeIt) {
+  constexpr uint32_t kNextIsn = kIsn - 400'000;
+  connect(kIsn, kServerIsn, Seconds{10});
+  close(kIsn, kServerIsn, Seconds{10});
+  hold_.on_admit(segment(kSyn, kNextIsn), Seconds{10});
+  EXPECT_FALSE(hold_.on_client_packet(segment(kRst, kIsn + 2), Seconds{10}));
+  hold_.on_server_packet(segment(kSyn | kAck, 7, kNextIsn + 1), Seconds{10});
+  EXPECT_FALSE(hold_.on_client_packet(segment(kRst, kIsn + 2), Seconds{10}));
+  EXPECT_TRUE(hold_.on_client_packet(segment(kRst, kNextIsn + 1), Seconds{10}));
+}
+
+TEST_F(HoldTest, OneResetReachesAnOldSocketThatIsInANearbySynsWay) {
+  constexpr uint32_t kNextIsn = kIsn - 400'000;
+  connect(kIsn, kServerIsn, Seconds{10});
+  hold_.on_admit(segment(kSyn, kNextIsn), Seconds{20});
+  hold_.on_server_packet(segment(kAck, kServerIsn + 1, kIsn + 1), Seconds{20});
+  hold_.on_admit(segment(kSyn, kNextIsn), Seconds{20});
+  EXPECT_TRUE(hold_.on_client_packet(segment(kRst, kIsn + 1), Seconds{20}));
+  hold_.on_admit(segment(kSyn, kNextIsn), Seconds{20});
+  EXPECT_FALSE(hold_.on_client_packet(segment(kRst, kIsn + 1), Seconds{20}));
+}
+
 TEST_F(HoldTest, AHalfClosedConnectionIsOpen) {
   connect(kIsn, kServerIsn, Seconds{10});
   hold_.on_client_packet(segment(kFin | kAck, kIsn + 1, kServerIsn + 1), Seconds{10});

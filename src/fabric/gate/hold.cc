@@ -57,6 +57,13 @@ bool Hold::completes_attempt(const Packet& packet) const {
          packet.seq == attempt_isn + 1;
 }
 
+// A half-open socket takes any RST in its window, and its client may be open by then. So the earlier
+// connection's RST must not pass if the two happen to have nearby numbers.
+bool Hold::endangers_attempt(const Packet& packet) const {
+  return packet.has(tcp::kRst) && connecting() &&
+         between(packet.seq, attempt_isn + 2, attempt_isn + 1 + kNear);
+}
+
 bool Hold::is_exact_reset(const Packet& packet) const {
   return packet.has(tcp::kRst) && (packet.seq == client_acked || packet.seq == client_next);
 }
@@ -76,6 +83,7 @@ bool Hold::on_client_packet(const Packet& packet, Seconds now) {
     hear_client(now);
     return true;
   }
+  if (endangers_attempt(packet)) return false;
   if (completes_attempt(packet)) {
     const bool latest = between(packet.ack, attempt_server_isn + 1, attempt_server_next);
     isn = attempt_isn;
@@ -95,7 +103,7 @@ bool Hold::on_client_packet(const Packet& packet, Seconds now) {
   }
   hear_client(now);
   if (packet.has(tcp::kRst)) {
-    if (open() && is_exact_reset(packet)) state = State::kAborted;
+    if (is_exact_reset(packet)) follow_reset();
     return true;
   }
   advance(client_next, packet.end_seq());
@@ -103,6 +111,11 @@ bool Hold::on_client_packet(const Packet& packet, Seconds now) {
   client_fin |= packet.has(tcp::kFin);
   finish_if_both_closed();
   return true;
+}
+
+void Hold::follow_reset() {
+  if (open()) state = State::kAborted;
+  if (attempt == Attempt::kTurnedDown) attempt = Attempt::kSent;  // The next copy of its SYN will be taken.
 }
 
 // A closed port is UDP's only close. If it stays closed for as long as a closed connection lingers, the flow
@@ -120,25 +133,9 @@ void Hold::follow_udp_server(const Packet& packet, Seconds now) {
 void Hold::on_server_packet(const Packet& packet, Seconds now) {
   if (!flow.is_tcp()) return follow_udp_server(packet, now);
   if (packet.kind != PacketKind::kTcp) return;
-  // ISNs follow a clock, so that of the tuple's next connection may be near too.
-  const uint32_t reach = packet.has(tcp::kSyn) ? kLargestSyn : kNear;
-  const bool answers_attempt = attempt != Attempt::kNone && packet.has(tcp::kAck) &&
-                               between(packet.ack, attempt_isn + 1, attempt_isn + reach);
-  if (packet.has(tcp::kSyn)) {
-    if (!answers_attempt) {
-      if (!packet.has(tcp::kAck) || (open() && between(packet.ack, isn + 1, client_next))) return;
-      follow_attempt(packet.ack - 1);  // Of several SYNs, the server decides which one counts.
-      attempt_until = now + kAfterLastSyn;
-    }
-    if (attempt != Attempt::kAnswered || packet.seq != attempt_server_isn) {
-      attempt_server_next = packet.end_seq();
-      attempt_server_fin = false;
-    }
-    attempt = Attempt::kAnswered;
-    attempt_server_isn = packet.seq;
-    return;
-  }
-  if (answers_attempt && attempt == Attempt::kAnswered &&
+  if (packet.has(tcp::kSyn)) return follow_syn_ack(packet, now);
+  if (attempt == Attempt::kAnswered && packet.has(tcp::kAck) &&
+      between(packet.ack, attempt_isn + 1, attempt_isn + kNear) &&
       between(packet.seq, attempt_server_isn + 1, attempt_server_next)) {
     // With TCP Fast Open, data and even the FIN may go before the handshake ends.
     advance(attempt_server_next, packet.end_seq());
@@ -146,6 +143,23 @@ void Hold::on_server_packet(const Packet& packet, Seconds now) {
     return;
   }
   if (state != State::kNone) follow_server(packet, now);
+}
+
+// Of several SYNs, the server decides which one counts, however near their ISNs are.
+void Hold::follow_syn_ack(const Packet& packet, Seconds now) {
+  if (!packet.has(tcp::kAck)) return;
+  if (attempt == Attempt::kNone || !between(packet.ack, attempt_isn + 1, attempt_isn + kLargestSyn)) {
+    if (open() && between(packet.ack, isn + 1, client_next)) return;
+    follow_attempt(packet.ack - 1);
+    attempt_until = now + kAfterLastSyn;
+  }
+  if (attempt != Attempt::kAnswered || packet.seq != attempt_server_isn) {
+    attempt_server_next = packet.end_seq();
+    attempt_server_fin = false;
+  }
+  attempt = Attempt::kAnswered;
+  attempt_isn = packet.ack - 1;
+  attempt_server_isn = packet.seq;
 }
 
 void Hold::follow_server(const Packet& packet, Seconds now) {
@@ -163,6 +177,7 @@ void Hold::follow_server(const Packet& packet, Seconds now) {
     return;
   }
   if (state == State::kAborted) state = State::kOpen;  // The server did not take the RST.
+  if (attempt == Attempt::kSent) attempt = Attempt::kTurnedDown;
   advance(server_next, packet.end_seq());
   if (packet.has(tcp::kAck)) advance(client_acked, packet.ack);
   advance(client_next, client_acked);

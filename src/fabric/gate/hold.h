@@ -15,7 +15,8 @@ inline Seconds to_seconds(Time time) { return std::chrono::ceil<Seconds>(time.ti
 // Part of the agent's table format.
 struct Hold {
   enum class State : uint8_t { kNone, kOpen, kAborted, kFinished };
-  enum class Attempt : uint8_t { kNone, kSent, kAnswered };
+  // kTurnedDown: the server has shown since that it still has the earlier connection's socket.
+  enum class Attempt : uint8_t { kNone, kSent, kAnswered, kTurnedDown };
 
   HoldId id;  // kNone in a free record.
   Flow flow;
@@ -39,7 +40,7 @@ struct Hold {
   uint32_t client_acked;  // ...and that the server has acknowledged.
   uint32_t server_next;
   uint32_t server_acked;
-  uint32_t attempt_isn;
+  uint32_t attempt_isn;  // Once answered, the last number that the SYN-ACK acknowledged.
   uint32_t attempt_server_isn;
   uint32_t attempt_server_next;
 
@@ -58,6 +59,8 @@ struct Hold {
   }
 
   bool open() const { return state == State::kOpen; }
+  // The server may have a socket for the attempt.
+  bool connecting() const { return attempt == Attempt::kSent || attempt == Attempt::kAnswered; }
   bool has_seen_syn(uint32_t seq) const {
     return (open() && seq == isn) || (attempt != Attempt::kNone && seq == attempt_isn);
   }
@@ -69,6 +72,9 @@ struct Hold {
   void hear_client(Seconds now);
   void follow_attempt(uint32_t client_isn);
   bool completes_attempt(const Packet& packet) const;
+  bool endangers_attempt(const Packet& packet) const;
+  void follow_reset();
+  void follow_syn_ack(const Packet& packet, Seconds now);
   void follow_udp_server(const Packet& packet, Seconds now);
   void follow_server(const Packet& packet, Seconds now);
   bool is_exact_reset(const Packet& packet) const;

@@ -41,9 +41,7 @@ constexpr size_t kMostGaps = 64;
 constexpr size_t kMostNudges = 100'000;  // In each queue: what can be sent before it is pointless.
 
 // An ICMP error would abort a handshake.
-bool established(const Hold& hold) {
-  return hold.id != HoldId::kNone && hold.open() && hold.attempt == Hold::Attempt::kNone;
-}
+bool established(const Hold& hold) { return hold.id != HoldId::kNone && hold.open() && !hold.connecting(); }
 
 // Its client may be open, and backing off, or still connecting.
 bool half_open(const Hold& hold) {
