@@ -50,6 +50,7 @@ local MESSAGES = {
   { "Echo", "sent" },
   { "View", "clock:ballot touched sites:SiteView* round_trips_us:number* exceptions:Exception* relays:NodeInfo*" },
   { "Relay", "to:endpoint datagram:datagram" },
+  { "Owed", "flow:flow isn within_ms settled" },
 }
 local STRUCTS = {
   Exception = "node contact closed",

@@ -47,6 +47,7 @@ namespace ff {
   X(kRefusedDeadHost, "refused_connections", "dead_host")             \
   X(kRefusedBusy, "refused_connections", "busy")                      \
   X(kRefusedTimeout, "refused_connections", "timeout")                \
+  X(kRefusedBackstop, "refused_connections", "backstop")              \
   X(kResetDeadHost, "reset_connections", "dead_host")                 \
   X(kResetUnknownTuple, "reset_connections", "unknown_tuple")         \
   X(kResetStranded, "reset_connections", "stranded")                  \

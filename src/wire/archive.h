@@ -11,7 +11,7 @@
 
 namespace ff {
 
-constexpr uint32_t kHandoverVersion = 1;
+constexpr uint32_t kHandoverVersion = 2;
 
 class Archive {
  public:

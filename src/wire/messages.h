@@ -75,6 +75,13 @@ struct Fragment {  // To the forwarder that joins this packet's pieces.
   Bytes packet;
 };
 
+struct Owed {  // A SYN's answer is due: see fabric/gate/backstop.h.
+  Flow flow;
+  uint32_t isn;
+  uint16_t within_ms;
+  bool settled;  // It has been given after all.
+};
+
 // Rounds.
 
 enum class Refusal : uint8_t { kNoBackend, kTableFull, kConflict, kDeadHost, kBusy, kTimeout };
@@ -301,20 +308,23 @@ struct Relay {
 };
 
 using boost::mp11::mp_list;
-using OnTunnel =
-    mp_list<Data, Admit, Rejected, Query, Mine, Absent, NotMine, Fragment, Who, Introduce, Offer, Ahead>;
-using OnTable = mp_list<Open, Chosen, Refused, Propose, Grant, Deny, Routed, Release, Read, Votes, Config,
-                        Copy, Page, Behind, Stamp, Proposed, Vouch, Found, Ping, Pong, Young, Closed, Brief>;
-using OnLiveness = mp_list<Beat, Report, Echo, View>;
-using All = boost::mp11::mp_append<OnTunnel, OnTable, OnLiveness, mp_list<Relay>>;
+// A message's place here is its number on the wire, so new ones go at the end.
+using All = mp_list<Data, Admit, Rejected, Query, Mine, Absent, NotMine, Fragment, Who, Introduce, Offer,
+                    Ahead, Open, Chosen, Refused, Propose, Grant, Deny, Routed, Release, Read, Votes, Config,
+                    Copy, Page, Behind, Stamp, Proposed, Vouch, Found, Ping, Pong, Young, Closed, Brief, Beat,
+                    Report, Echo, View, Relay, Owed>;
+// The others are flow-table messages.
+using OnTunnel = mp_list<Data, Admit, Rejected, Query, Mine, Absent, NotMine, Fragment, Who, Introduce, Offer,
+                         Ahead, Owed>;
+using OnLiveness = mp_list<Beat, Report, Echo, View, Relay>;
 
 template <typename Message, typename List>
 constexpr bool kIn = boost::mp11::mp_contains<List, Message>::value;
 
 template <typename Message>
-constexpr Channel kChannelOf = kIn<Message, OnTunnel>  ? Channel::kTunnel
-                               : kIn<Message, OnTable> ? Channel::kTable
-                                                       : Channel::kLiveness;
+constexpr Channel kChannelOf = kIn<Message, OnTunnel>     ? Channel::kTunnel
+                               : kIn<Message, OnLiveness> ? Channel::kLiveness
+                                                          : Channel::kTable;
 
 // These may wait a few milliseconds for other messages to share a datagram with.
 template <typename Message>
