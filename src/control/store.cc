@@ -66,10 +66,23 @@ void Store::check_room(const std::string& key) {
   }
 }
 
+// Two machines with one name, as from a copied file, would otherwise retire each other without end.
+void Store::check_vacant(const etcd::Entry& entry, const NodeInfo& node) const {
+  const KeySpace::Meaning meaning = keys_.meaning_of(entry.key);
+  if (!entry.exists() || meaning.kind != KeySpace::Kind::kHost) return;
+  const IpAddress holder = registration_in(entry).node.address.address;
+  if (holder == node.address.address) return;
+  throw std::runtime_error(
+      fmt::format("the name {0}/{1} belongs to the host at {2}, and this one waits until that is retired; "
+                  "change agent.name, or if that host is gone run `flowfabric backend retire {0}/{1}`",
+                  config_.sites[meaning.site], meaning.host, holder.to_string()));
+}
+
 NodeId Store::register_node(etcd::Entry entry, const Registration& registration) {
   const std::string key = entry.key;
   if (!entry.exists()) check_room(key);
   while (!entry.exists() || registration_in(entry).nonce != registration.nonce) {
+    check_vacant(entry, registration.node);
     entry = client_.run(ending(entry).put(key, encode(registration))).find(key);
   }
   return registration_in(entry).node.id;

@@ -21,7 +21,7 @@ class Store {
   Entrance enter_fabric(const std::string& key);
 
   // Takes the key over from whoever has it, in one write unless `entry` is out of date. A host's predecessor
-  // is retired in the same transaction.
+  // is retired in the same transaction. Throws while a host at another IP address has the key.
   NodeId register_node(etcd::Entry entry, const Registration& registration);
   // Rewrites a registration under the id that it names, unless that id has been retired.
   void update_registration(const std::string& key, const Registration& registration);
@@ -42,6 +42,7 @@ class Store {
   // A transaction that runs only if `entry` is still there, and leaves a tombstone if it was a host.
   etcd::Txn ending(const etcd::Entry& entry) const;
   void check_room(const std::string& key);
+  void check_vacant(const etcd::Entry& entry, const NodeInfo& node) const;
   void write_seating(const Reseat& change, const Membership& known);
 
   Config config_;

@@ -76,6 +76,18 @@ TEST_F(RegistryTest, AKeptTableDoesNotBringBackARetiredHost) {
   EXPECT_THAT(hosts_of(*Node(forwarder()).now()), ElementsAre(successor));
 }
 
+TEST_F(RegistryTest, AnotherMachineWaitsForANameThatIsInUse) {
+  Node first(agent());
+  first.join();
+  Node second(parse(replaced(agent_file(cluster.urls()), "127.0.0.1:7000", "127.0.0.2:7000")));
+  ASSERT_TRUE(eventually([&] { return !second->view().trouble.empty(); }));
+  EXPECT_THAT(second->view().trouble, HasSubstr("s0/h0 belongs to the host at 127.0.0.1"));
+  EXPECT_THAT(hosts_of(*Node(forwarder()).now()), ElementsAre(first.id()));
+  Operator(agent()).retire_host("s0", "h0");
+  const NodeId successor = second.id();
+  EXPECT_THAT(hosts_of(*Node(forwarder()).now()), ElementsAre(successor));
+}
+
 TEST_F(RegistryTest, AHostIsRetiredAndThenForgotten) {
   Node watcher(forwarder());
   Node silent(agent(0, "silent"));
