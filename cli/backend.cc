@@ -111,7 +111,10 @@ void retire(Session& session) {
   if (target.backend)
     throw InputError("a host is retired whole, as SITE/HOST; to take one backend out, drain it");
   Survey survey = session.surveyor.read(session.operations);
-  session.heed(against_retiring_host(target.ask(session, survey)));
+  const SurveyedHost& host = target.ask(session, survey);
+  session.heed(against_retiring_host(host));
+  session.surveyor.ask_near_forwarders(survey);
+  session.heed(against_taking_for_stopped(survey, host));
   session.operations.retire_host(target.site, target.host);
   session.report(session.options.target + " is retired", {{"retired", true}});
 }

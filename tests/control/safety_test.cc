@@ -69,6 +69,14 @@ TEST(SafetyTest, ANodeThatCannotBeAskedIsNotTakenForStopped) {
   }
 }
 
+TEST(SafetyTest, AHostThatGetsNewConnectionsIsNotTakenForStopped) {
+  Survey survey = fabric(3);
+  const SurveyedHost& host = survey.sites[1].hosts[0];
+  EXPECT_THAT(against_taking_for_stopped(survey, host), Optional(HasSubstr("still hear it")));
+  survey.view["closed_hosts"] = {{"31", 0b01}};
+  EXPECT_EQ(against_taking_for_stopped(survey, host), std::nullopt);
+}
+
 TEST(SafetyTest, TheLastWayInIsNotDrained) {
   Survey survey = fabric(3);
   survey.sites[0].forwarders[0].draining = true;

@@ -44,12 +44,15 @@ bool players_have_a_way(const Survey& survey, SiteId without_site,
   return false;
 }
 
-// etcd knows nothing of health. A forwarder knows it by service, and the host's own agent by backend.
-bool known_to_fail(const Survey& survey, const SurveyedHost& host, const BackendRecord& backend) {
+bool seen_closed(const Survey& survey, const SurveyedHost& host, ServiceId service) {
   const nlohmann::json::json_pointer closed(
       fmt::format("/closed_hosts/{}", fmt::underlying(host.record.node.id)));
-  if (survey.view.contains(closed) && (survey.view[closed].get<uint64_t>() >> backend.service & 1) != 0)
-    return true;
+  return survey.view.contains(closed) && (survey.view[closed].get<uint64_t>() >> service & 1) != 0;
+}
+
+// etcd knows nothing of health. A forwarder knows it by service, and the host's own agent by backend.
+bool known_to_fail(const Survey& survey, const SurveyedHost& host, const BackendRecord& backend) {
+  if (seen_closed(survey, host, backend.service)) return true;
   if (!host.status.contains("backends")) return false;
   return std::ranges::any_of(host.status["backends"], [&](const nlohmann::json& one) {
     return one["name"] == backend.name && one["healthy"] == false;
@@ -158,6 +161,12 @@ Objection against_retiring_host(const SurveyedHost& host) {
   if (host.status.is_null()) return can_be_asked(host.admin, host.record.node) ? Objection() : kCannotAsk;
   return fmt::format("its agent is still running, with {} connections; drain it and stop it first",
                      host.status["holds"].dump());
+}
+
+Objection against_taking_for_stopped(const Survey& survey, const SurveyedHost& host) {
+  const auto closed = [&](const BackendRecord& one) { return seen_closed(survey, host, one.service); };
+  if (survey.view.is_null() || std::ranges::all_of(host.record.backends, closed)) return std::nullopt;
+  return "the forwarders still hear it and send it new connections; drain it and stop it first";
 }
 
 }  // namespace ff

@@ -23,5 +23,7 @@ Objection against_retiring_site(const Survey& survey, SiteId site);
 Objection against_closing_backends(const Survey& survey, const SurveyedHost& host,
                                    const std::optional<std::string>& backend);
 Objection against_retiring_host(const SurveyedHost& host);
+// An admin port is also silent behind a firewall, or to an outdated key, so the forwarders' word counts too.
+Objection against_taking_for_stopped(const Survey& survey, const SurveyedHost& host);
 
 }  // namespace ff
