@@ -92,6 +92,7 @@ TEST_F(AdminTest, ThePageTellsOfEventsAndKeepsTextAsText) {
 TEST_F(AdminTest, AFlowNeedsItsWholeTuple) {
   EXPECT_EQ(fetch("/flow?client=[2001:db8::7]:9&service=[2001:db8::1]:443&protocol=tcp"),
             "\"[2001:db8::7]:9\"\n");
+  EXPECT_EQ(fetch("/flow?client=192.0.2.1%3A9&service=198.51.100.1%3A443&protocol=tcp"), "\"192.0.2.1:9\"\n");
   EXPECT_THAT(fetch("/flow?client=192.0.2.1:9"), HasSubstr("400"));
 }
 

@@ -4,6 +4,7 @@
 #include <absl/strings/escaping.h>
 #include <absl/strings/str_split.h>
 #include <absl/strings/strip.h>
+#include <curl/curl.h>
 #include <sodium.h>
 #include <spdlog/spdlog.h>
 
@@ -53,12 +54,20 @@ bool names_this_machine(const Request& request) {
   return name.empty() || name == "localhost" || name.starts_with('[') || IpAddress::parse(name);
 }
 
+std::string unescaped(const std::string& text) {
+  const std::unique_ptr<char, decltype(&curl_free)> plain(
+      curl_easy_unescape(nullptr, text.c_str(), 0, nullptr), curl_free);
+  return plain.get();
+}
+
 AdminRequest read_target(const Request& request) {
   const std::pair<std::string, std::string> parts =
       absl::StrSplit(std::string(request.target()), absl::MaxSplits('?', 1));
   AdminRequest result{.post = request.method() == http::verb::post, .path = parts.first};
   for (const absl::string_view pair : absl::StrSplit(parts.second, '&', absl::SkipEmpty())) {
-    result.query.insert(std::pair<std::string, std::string>(absl::StrSplit(pair, absl::MaxSplits('=', 1))));
+    const auto [name, value] =
+        std::pair<std::string, std::string>(absl::StrSplit(pair, absl::MaxSplits('=', 1)));
+    result.query.emplace(name, unescaped(value));
   }
   return result;
 }
