@@ -16,6 +16,7 @@ Config start_as(Role role, const CLI::App& command) {
   const auto path = command["--config"]->as<std::string>();
   Config config = read_config(path);
   if (config.role != role) throw InputError(path + ": there is no [" + command.get_name() + "] table");
+  for (const std::string& warning : warnings_about(config)) spdlog::warn("{}", warning);
   return config;
 }
 

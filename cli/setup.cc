@@ -67,6 +67,8 @@ void check_files(const std::vector<std::string>& paths) {
                  config.role == Role::kAgent ? "host " + config.agent.name
                                              : fmt::format("forwarder {}", config.forwarder_number),
                  config.sites[config.node.site]);
+      for (const std::string& warning : warnings_about(config))
+        fmt::print(stderr, "{}: warning: {}\n", path, warning);
     } catch (const InputError& error) {
       fmt::print(stderr, "{}\n", error.what());
       valid = false;

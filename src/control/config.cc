@@ -67,6 +67,13 @@ fs::path read_path(const TomlValue& value, const fs::path& folder, std::string_v
   return text.empty() ? fs::path() : folder / text;
 }
 
+fs::path read_pem_path(const TomlValue& value, const fs::path& folder) {
+  fs::path file = read_path(value, folder, "");
+  if (!file.empty() && access(file.c_str(), R_OK) != 0)
+    value.fail(fmt::format("{}: cannot read: {}", file.string(), std::generic_category().message(errno)));
+  return file;
+}
+
 Duration read_milliseconds(const TomlValue& value, Duration fallback) {
   return std::chrono::milliseconds(value.integer(10, 3'600'000, fallback / 1ms));
 }
@@ -82,17 +89,9 @@ std::string read_etcd_url(const TomlValue& value, bool certificates) {
 }
 
 EtcdConfig read_etcd(const TomlValue& table, const fs::path& folder) {
-  EtcdConfig etcd;
-  etcd.ca_file = read_path(table["ca_file"], folder, "");
-  etcd.cert_file = read_path(table["cert_file"], folder, "");
-  etcd.key_file = read_path(table["key_file"], folder, "");
-  for (const char* key : {"ca_file", "cert_file", "key_file"}) {
-    const fs::path file = read_path(table[key], folder, "");
-    if (!file.empty() && access(file.c_str(), R_OK) != 0) {
-      table[key].fail(
-          fmt::format("{}: cannot read: {}", file.string(), std::generic_category().message(errno)));
-    }
-  }
+  EtcdConfig etcd{.ca_file = read_pem_path(table["ca_file"], folder),
+                  .cert_file = read_pem_path(table["cert_file"], folder),
+                  .key_file = read_pem_path(table["key_file"], folder)};
   if (etcd.cert_file.empty() != etcd.key_file.empty()) {
     table[etcd.key_file.empty() ? "key_file" : "cert_file"].fail(
         "missing; cert_file and key_file go together");

@@ -109,6 +109,9 @@ Config read_config(const std::filesystem::path& path);
 // The same for `text`, as if it were saved at `path`.
 Config parse_config(std::string_view text, const std::filesystem::path& path);
 
+// A line for each thing that leaves the fabric open to others.
+std::vector<std::string> warnings_about(const Config& config);
+
 // For one of a process's forwarders: the number, and the ports of the fabric and of admin, are `thread`
 // higher.
 Config thread_config(Config config, uint16_t thread, uint16_t threads);

@@ -120,6 +120,15 @@ TEST_F(ConfigTest, NoNodeStartsWithoutAWholeKey) {
   EXPECT_THAT(mistakes(agent), AllOf(HasSubstr("No such file"), HasSubstr("flowfabric key new")));
 }
 
+TEST_F(ConfigTest, WarnsOfAnOpenEtcdAndAReadableKey) {
+  EXPECT_THAT(warnings_about(parse(agent)), testing::IsEmpty());
+  EXPECT_THAT(warnings_about(parse(agent_file({"https://192.0.2.5:2379"}))), testing::IsEmpty());
+  EXPECT_THAT(warnings_about(parse(agent_file({"http://192.0.2.5:2379"}))),
+              ElementsAre(HasSubstr("whoever can reach http://192.0.2.5:2379")));
+  fs::permissions(key, fs::perms::others_read, fs::perm_options::add);
+  EXPECT_THAT(warnings_about(parse(agent)), ElementsAre(HasSubstr("chmod o-r " + key.string())));
+}
+
 TEST_F(ConfigTest, NodesOneStepOfARotationApartAcceptEachOther) {
   const Config first = parse(agent);
   Config before = first;

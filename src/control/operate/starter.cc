@@ -20,7 +20,7 @@ key_file = "fabric.key"
 
 [etcd]
 endpoints = {etcd}
-
+{certificates}
 [[service]]
 name = "game"
 addresses = {addresses}
@@ -32,6 +32,13 @@ ports = ["7777"]
 site = "{site}"
 address = "{address}"
 admin = "{admin}"
+)";
+
+constexpr std::string_view kCertificates =
+    R"(# etcd must ask for a client certificate, since whoever can write to it can retire any host.
+# ca_file = "etcd-ca.pem"
+# cert_file = "node.pem"
+# key_file = "node-key.pem"
 )";
 
 constexpr std::string_view kRealForwarder = R"(
@@ -111,6 +118,7 @@ std::vector<std::pair<std::string, std::string>> node_files(const Starter& start
   const auto head = [&](const std::string& site, const IpAddress& address, uint16_t port) {
     const Endpoint admin{loopback ? address : IpAddress::v4(0x7f00'0001), static_cast<uint16_t>(port + 1)};
     return fmt::format(kShared, fmt::arg("sites", names), fmt::arg("etcd", starter.etcd),
+                       fmt::arg("certificates", loopback ? "" : kCertificates),
                        fmt::arg("addresses", starter.service_addresses), fmt::arg("site", site),
                        fmt::arg("address", Endpoint{address, port}.to_string()),
                        fmt::arg("admin", admin.to_string()));
