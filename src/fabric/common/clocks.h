@@ -30,11 +30,17 @@ class Clocks {
     longest_gap_ = std::max(longest_gap_, gap);
     awake_ += std::min(gap, kLongestStep);
     now_ += gap;
+    if (gap > kSuspectAfter) last_pause_ = {awake_, gap - kLongestStep};
   }
 
   Time now() const { return now_; }
   // Stands still while the process is paused. Silence is measured on it, so a node that wakes accuses nobody.
   Time awake() const { return awake_; }
+  // Since a time on the awake clock. Whoever is still silent well after a pause was silent through it too.
+  Duration silence_since(Time heard_at) const {
+    const bool through_pause = heard_at < last_pause_.ended && awake_ - last_pause_.ended >= kTimeToBeHeard;
+    return awake_ - heard_at + (through_pause ? std::max(last_pause_.length - kPauseSlack, Duration{}) : 0ms);
+  }
   // The longest time for which the process has not run since the last call.
   Duration take_longest_gap() { return std::exchange(longest_gap_, {}); }
 
@@ -46,16 +52,25 @@ class Clocks {
   uint64_t ballot_offset_ms() const { return ballot_offset_ms_; }
   void restore_ballot_offset(uint64_t offset_ms) { ballot_offset_ms_ = offset_ms; }
 
-  void carry(Archive& archive) { archive(now_, awake_, longest_gap_, ballot_offset_ms_); }
+  void carry(Archive& archive) { archive(now_, awake_, last_pause_, longest_gap_, ballot_offset_ms_); }
 
  private:
   static constexpr Duration kFirstBallot = 1min;  // So that a floor is never negative.
   static constexpr Duration kLongestStep = kBeat + 10ms;
+  static constexpr Duration kTimeToBeHeard = 2 * kSuspectAfter;
+  // Two short stalls may have followed each other, so they get as long as a stranded client.
+  static constexpr Duration kPauseSlack = kSuspectAfter + kStrandedAfter - kDeadAfter;
+
+  struct Pause {
+    Time ended{};  // On the awake clock.
+    Duration length{};
+  };
 
   uint64_t now_ms() const { return to_ms(now_.time_since_epoch()); }
 
   Time now_;
   Time awake_ = Time{} + 1h;  // So that Time{} is long ago.
+  Pause last_pause_;
   Duration longest_gap_{};
   uint64_t ballot_offset_ms_;
 };
