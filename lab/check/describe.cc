@@ -28,8 +28,11 @@ std::string describe_trouble(const Trouble& trouble, Time zero) {
   for (const Delivery& stall : trouble.stalls | std::views::take(kMostListed)) {
     text += fmt::format("; stall {}..{}", when(stall.written, zero), when(stall.delivered, zero));
   }
-  const size_t skipped = trouble.losses.size() - std::min(trouble.losses.size(), kMostListed);
-  for (const Loss& loss : trouble.losses | std::views::drop(skipped)) {
+  const auto is_relevant = [&](const Loss& loss) {
+    return trouble.stalls.empty() || loss.retry >= trouble.stalls.front().written;
+  };
+  for (const Loss& loss :
+       trouble.losses | std::views::filter(is_relevant) | std::views::take(2 * kMostListed)) {
     text += fmt::format("; {} {} (retry {})", name_of(loss.reason), when(loss.sent, zero),
                         when(loss.retry, zero));
   }

@@ -43,22 +43,31 @@ std::vector<Loss> losses_of(const Story& story) {
   return story.trouble ? story.trouble->losses : std::vector<Loss>{};
 }
 
+// How a byte or a SYN is tried.
+struct Tries {
+  Time first;
+  Duration retry{};   // The least time from one try to the next.
+  Duration flight{};  // The longest that a try is on its way.
+  Duration slack{};   // An answer to a try belongs to it if it is sent within this.
+};
+
 // A packet that was on its way when a fault struck is in no record, since the fault was not known yet.
-void add_loss_in_flight(const Story& story, const Record& record, const Delivery& first_try, Duration flight,
-                        std::vector<Loss>& losses) {
-  const Time sent = first_try.written;
+std::vector<Loss> losses_in_flight(const Story& story, const Record& record, const Tries& tries, Time sent) {
+  std::vector<Loss> losses;
   for (const Happening& fault : record.faults()) {
-    if (fault.at < sent || fault.at > sent + flight + kInSocket) continue;
-    const Time retry = std::min(sent + first_try.first_retry, fault.holds_until());
+    if (fault.at < sent || fault.at > sent + tries.flight + kInSocket) continue;
+    const auto add = [&](Reason reason) {
+      losses.push_back({tries.first, sent, std::min(sent + tries.retry, fault.holds_until()), reason});
+    };
     const bool moved_before_opening = story.established > fault.at;
-    if (fault.silences() && (moved_before_opening || has_seen(story, fault.event.site))) {
-      losses.push_back({sent, sent, retry, Reason::kRouterConvergence});
-    }
+    if (fault.silences() && (moved_before_opening || has_seen(story, fault.event.site)))
+      add(Reason::kRouterConvergence);
     if (story.server == kNoServer) continue;
     const Server& server = record.server(story.server);
-    if (fault.stalls(server)) losses.push_back({sent, sent, retry, Reason::kServerOutage});
-    if (fault.cuts(story.first_site, server.site)) losses.push_back({sent, sent, retry, Reason::kLinkCut});
+    if (fault.stalls(server)) add(Reason::kServerOutage);
+    if (fault.cuts(story.first_site, server.site)) add(Reason::kLinkCut);
   }
+  return losses;
 }
 
 // A frozen server sends nothing, so nothing of its own is in the record either.
@@ -75,13 +84,18 @@ struct Chance {
   bool is_resend_of_first = false;  // The last loss was of the very byte that was waited for.
 };
 
-// An answer to a try belongs to it if it is sent within `slack`.
-Chance first_chance(std::vector<Loss> losses, Time from, Duration slack) {
-  std::ranges::stable_sort(losses, {}, &Loss::sent);
-  Chance chance{.at = from};
-  for (const Loss& loss : losses) {
-    if (loss.sent > chance.at + slack) break;
-    if (loss.retry > chance.at) chance = {loss.retry, loss.reason, loss.written == from};
+// Follows the losses from the first try on. `unrecorded` gives those of a try that was sent at some time.
+template <typename Unrecorded>
+Chance first_chance(const std::vector<Loss>& recorded, const Tries& tries, Unrecorded unrecorded) {
+  Chance chance{.at = tries.first};
+  for (Time tried = kNever; tried != chance.at;) {
+    tried = chance.at;
+    const auto follow = [&](const Loss& loss) {
+      if (loss.sent <= tried + tries.slack && loss.retry > chance.at)
+        chance = {loss.retry, loss.reason, loss.written == tries.first};
+    };
+    std::ranges::for_each(unrecorded(tried), follow);
+    std::ranges::for_each(recorded, follow);
   }
   return chance;
 }
@@ -91,6 +105,25 @@ std::vector<Loss> without_outages(std::vector<Loss> losses) {
   std::erase_if(losses, [](const Loss& loss) {
     return loss.reason == Reason::kServerOutage || loss.reason == Reason::kLinkCut;
   });
+  return losses;
+}
+
+bool is_syn_flood(const Record& record, Time now) {
+  return std::ranges::any_of(record.faults(), [&](const Happening& fault) {
+    return fault.event.action == Action::kFlood && fault.event.kind == FloodKind::kSyn && fault.at <= now &&
+           now < fault.end;
+  });
+}
+
+// A lost SYN-ACK costs the SYN that it answers, however soon a perfect fabric would have let it come. The
+// fabric's own does so only in a SYN flood, when no fabric may keep what it needs to send it again.
+std::vector<Loss> setup_losses(const Story& story, const Record& record) {
+  std::vector<Loss> losses = without_outages(losses_of(story));
+  for (Loss& loss : losses) {
+    if (loss.next_syn == kNever || (loss.is_fabrics && !is_syn_flood(record, loss.sent))) continue;
+    if (loss.is_fabrics) loss.retry = loss.next_syn;
+    loss.sent = std::min(loss.sent, loss.retry - story.syn_retry);
+  }
   return losses;
 }
 
@@ -128,26 +161,27 @@ std::optional<Reason> excuse_stall(const Story& story, const Delivery& stall, co
   const Duration path = longest_path(story, record, record.jitter());
   const Duration degraded = link_delay(story, record, stall.written, stall.delivered);
   std::vector<Loss> losses = losses_of(story);
-  add_loss_in_flight(story, record, stall, path, losses);
   add_pauses(story, record, losses);
-  const Chance chance = first_chance(std::move(losses), stall.written, 2 * path + degraded + kAckWait);
+  const Tries tries{stall.written, stall.first_retry, path + degraded, 2 * path + degraded + kAckWait};
+  const Chance chance =
+      first_chance(losses, tries, [&](Time sent) { return losses_in_flight(story, record, tries, sent); });
 
   // The bytes behind a resent segment follow when that one has been acknowledged.
   const bool waits_for_ack = chance.reason && !chance.is_resend_of_first && !story.resends_all;
   const Perfect perfect = perfect_after(chance, waits_for_ack ? 3 : 1, story, record);
+  // Only a client's packets cross the links between sites.
+  const int crossings = waits_for_ack && stall.is_to_server ? 2 : 1;
   const Time deadline = stall.written + usual_delay(story, record) + kMostAddedDelay;
-  return weigh(chance, perfect, degraded, deadline, stall.delivered, kMostAddedDelay);
+  return weigh(chance, perfect, crossings * degraded, deadline, stall.delivered, kMostAddedDelay);
 }
 
 std::optional<Reason> excuse_setup(const Story& story, Time answered, const Record& record) {
-  const Duration path = longest_path(story, record, record.jitter());
-  const Duration admission = 2 * record.longest_one_way();
   const Duration degraded = link_delay(story, record, story.first_sent, answered);
-  std::vector<Loss> losses = losses_of(story);
-  const Delivery first_syn{.written = story.first_sent, .first_retry = story.syn_retry};
-  add_loss_in_flight(story, record, first_syn, path + admission, losses);
-  const Chance chance = first_chance(without_outages(std::move(losses)), story.first_sent,
-                                     path + admission + degraded + kAckWait);
+  const Duration flight = longest_path(story, record, record.jitter()) + 2 * record.longest_one_way();
+  const Tries tries{story.first_sent, story.syn_retry, flight, flight + degraded + kAckWait};
+  const Chance chance = first_chance(setup_losses(story, record), tries, [&](Time sent) {
+    return without_outages(losses_in_flight(story, record, tries, sent));
+  });
   return weigh(chance, perfect_after(chance, 2, story, record), degraded, story.first_sent + kMostAnswerTime,
                answered, kMostAnswerTime);
 }
@@ -160,7 +194,8 @@ std::optional<Reason> excuse_reset(const Story& story, Time fault, const Record&
     if (dark.event.action != Action::kSiteDown || !has_seen(story, dark.event.site)) continue;
     losses.push_back({dark.at, dark.at, dark.at + story.convergence, Reason::kRouterConvergence});
   }
-  const Chance chance = first_chance(std::move(losses), fault + kPerfectReset, story.client_rtt + kAckWait);
+  const Tries tries{.first = fault + kPerfectReset, .slack = story.client_rtt + kAckWait};
+  const Chance chance = first_chance(losses, tries, [](Time) { return std::vector<Loss>{}; });
   const Time perfect = chance.at + 3 * story.client_rtt / 2;
   return weigh(chance, {perfect, perfect}, Duration{}, fault + kMostAnswerTime, story.ended, kMostAnswerTime);
 }

@@ -128,7 +128,7 @@ void add_to_story(Story& story, const Observation& seen, const Record& record) {
   using Kind = Observation::Kind;
   if (seen.kind == Kind::kLost)
     return story.note_loss({seen.written, seen.at, seen.at + seen.span, seen.reason});
-  if (seen.kind == Kind::kStall) return story.note_delivery({seen.written, seen.at, seen.span});
+  if (seen.kind == Kind::kStall) return story.note_delivery({seen.written, seen.at, seen.span, true});
   if (story.server == kNoServer) story.server = seen.server;
   story.stream_errors += seen.stream_errors;
   if (seen.kind == Kind::kOpened) ++story.open_visits;
@@ -233,7 +233,11 @@ void Judge::judge_hung(const Story& story, const Record& record) {
     return fault.is_long() && separates(fault, story, record);
   });
   if (was_cut_off) return charge(Count::kBlackholed, std::nullopt, story, record);
-  charge(Count::kBroken, lateness(story, record).excuse, story, record);
+  // Only the byte that was stuck at the end can explain a hang.
+  const bool is_stuck =
+      story.trouble &&
+      std::ranges::any_of(story.trouble->stalls, [](const Delivery& stall) { return stall.is_stuck; });
+  charge(Count::kBroken, is_stuck ? lateness(story, record).excuse : std::nullopt, story, record);
 }
 
 void Judge::judge_survivor(const Story& story, const Record& record) {

@@ -39,6 +39,8 @@ struct Loss {
   Time sent;
   Time retry;  // When the two ends would try again, left to themselves.
   Reason reason = Reason::kPlayerLinkLoss;
+  bool is_fabrics = false;  // The fabric made the packet.
+  Time next_syn = kNever;   // Set for a SYN-ACK to a client that is connecting.
 };
 
 // A byte's way from its write to its delivery in order.
@@ -46,6 +48,8 @@ struct Delivery {
   Time written;
   Time delivered;
   Duration first_retry{};  // How long its sender waits before it first tries again.
+  bool is_to_server = false;
+  bool is_stuck = false;  // It had not arrived when its client left, or gave up.
 
   Duration delay() const { return delivered - written; }
 };

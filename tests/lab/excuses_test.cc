@@ -57,6 +57,82 @@ TEST_F(Excuses, AnUnheardServerDiedOnlyWithItsOwnSite) {
   EXPECT_EQ(broken_if_accepted_in(kNoSite), 1);
 }
 
+// A player of site 1, 20 ms from it, whose server is 20 ms further on in site 0.
+class FarPlayer : public testing::Test {
+ protected:
+  FarPlayer() { record_.add_host(0, 0, 1); }
+
+  void happen(const Event& event, Duration at) { record_.begin(event, kStart + at); }
+  void lose(Duration sent, Duration retry) { story_.note_loss({kStart, kStart + sent, kStart + retry}); }
+  void lose_syn_ack(Duration sent, Duration next_syn, bool is_fabrics) {
+    const Time retry = kStart + (is_fabrics ? sent + story_.client_rtt : next_syn);
+    story_.note_loss(
+        {kStart + sent, kStart + sent, retry, Reason::kPlayerLinkLoss, is_fabrics, kStart + next_syn});
+  }
+  bool excuses_delivery(Duration at, bool is_to_server = true) {
+    return excuse_stall(story_, {kStart, kStart + at, 280ms, is_to_server}, record_).has_value();
+  }
+  bool excuses_answer(Duration at) { return excuse_setup(story_, kStart + at, record_).has_value(); }
+  uint64_t broken() {
+    Judge judge(scenario_, false);
+    judge.sentence(story_, record_);
+    return judge.figures()[Count::kBroken];
+  }
+
+  Scenario scenario_ = small_scenario();
+  Record record_{scenario_.topology};
+  Story story_{.server = 0,
+               .sites_seen = 2,
+               .first_site = 1,
+               .client_rtt = 40ms,
+               .syn_retry = 1s,
+               .first_sent = kStart,
+               .established = kStart};
+};
+
+TEST_F(FarPlayer, AResendIsLostToAFaultOnlyWhileItIsOnItsWay) {
+  lose(0ms, 280ms);
+  lose(280ms, 840ms);
+  happen({.action = Action::kSiteDown, .site = 1}, 900ms);
+  EXPECT_FALSE(excuses_delivery(1200ms));
+  happen({.action = Action::kForwarderCrash, .site = 1, .forwarder = 0}, 870ms);
+  EXPECT_TRUE(excuses_delivery(1200ms));
+}
+
+TEST_F(FarPlayer, AByteBehindAResendCrossesASlowLinkTwiceIfItIsTheClients) {
+  happen({.action = Action::kLinkDegrade, .site = 0, .peer = 1, .delay_ms = 100}, -1s);
+  story_.note_loss({kStart - 10ms, kStart - 10ms, kStart + 750ms});
+  EXPECT_TRUE(excuses_delivery(1080ms));
+  EXPECT_FALSE(excuses_delivery(1080ms, false));
+}
+
+TEST_F(FarPlayer, ALostSynAckCostsTheSynThatItAnswersAndNoOther) {
+  lose_syn_ack(1400ms, 2s, false);
+  EXPECT_FALSE(excuses_answer(2100ms));  // The first SYN is in no note: the fabric dropped it.
+  lose(0s, 1s);
+  EXPECT_TRUE(excuses_answer(2100ms));
+}
+
+TEST_F(FarPlayer, ALostChallengeCostsASynOnlyInASynFlood) {
+  lose(0s, 1s);
+  lose_syn_ack(1020ms, 2s, true);
+  happen({.action = Action::kFlood, .kind = FloodKind::kAck}, -1s);
+  EXPECT_FALSE(excuses_answer(2100ms));
+  happen({.action = Action::kFlood, .kind = FloodKind::kSyn}, -1s);
+  EXPECT_TRUE(excuses_answer(2100ms));
+}
+
+TEST_F(FarPlayer, AHangIsExcusedOnlyByTheByteThatIsStuck) {
+  story_.ending = Ending::kHung;
+  story_.ended = kStart + 20s;
+  lose(0s, 1500ms);
+  story_.note_delivery({kStart, kStart + 1540ms});
+  EXPECT_EQ(broken(), 1);
+  story_.note_loss({kStart + 5s, kStart + 5s, kStart + 21s});
+  story_.note_delivery({.written = kStart + 5s, .delivered = kStart + 20s, .is_stuck = true});
+  EXPECT_EQ(broken(), 0);
+}
+
 // A straggler of the tuple's last connection reaches the new client, whose SYNs the fabric drops.
 TEST(TupleInUse, ExcusesNoSynThatNeverReachedTheServer) {
   Scenario scenario = small_scenario();

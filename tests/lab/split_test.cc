@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "lab/check/judge.h"
 #include "tests/lab/stand_in.h"
 
 namespace ff::lab {
@@ -52,6 +53,34 @@ TEST(Split, ASilentConnectionMayWaitItOut) {
   scenario.traffic[0].packets_per_s = Distribution::constant(0);
   const Figures figures = run_resetting_after(scenario, 1h);
   EXPECT_EQ(figures.violations(), 0) << testing::PrintToString(figures.examples);
+}
+
+// Whether it is wrong to reset a client that sent nothing in the split. Its server is in site 0.
+bool is_wrong_to_reset(std::initializer_list<uint8_t> sites, Duration since_the_end) {
+  constexpr Time kBegin{1h};
+  constexpr Time kEnd = kBegin + 4s;
+  const Scenario scenario = split();
+  Record record(scenario.topology);
+  record.add_host(0, 0, 1);
+  record.end(record.begin(scenario.events[0], kBegin), kEnd);
+  Story story{.server = 0, .first_sent = kBegin - 2s};
+  for (const uint8_t site : sites) {
+    story.note_site(site, story.first_sent);
+    story.established = story.first_sent;
+  }
+  story.ending = Ending::kReset;
+  story.ended = kEnd + since_the_end;
+  Judge judge(scenario, false);
+  judge.sentence(story, record);
+  return judge.figures()[Count::kBroken] > 0;
+}
+
+TEST(Split, ASilentClientThatSatAcrossItMayBeResetAsItEnds) {
+  EXPECT_FALSE(is_wrong_to_reset({2}, 100ms));
+  EXPECT_TRUE(is_wrong_to_reset({2}, 2100ms));
+  EXPECT_TRUE(is_wrong_to_reset({2}, -100ms));    // Only a packet or the reset's own route shows it then.
+  EXPECT_TRUE(is_wrong_to_reset({1}, 100ms));     // Its path was whole.
+  EXPECT_TRUE(is_wrong_to_reset({2, 1}, 100ms));  // It may have left before the split.
 }
 
 TEST(Split, PlayersThatTheRouterShiftsAcrossMayBeReset) {
