@@ -75,6 +75,7 @@ class Pending {
       item->due = Time::max();
       fire(*item);
     }
+    if (size_ == 0 && peak_size_ > kKeptRoom) give_back_room();
     return Time::max();
   }
 
@@ -99,11 +100,12 @@ class Pending {
 
  private:
   static constexpr size_t kTimersPerRun = 1024;
+  static constexpr size_t kKeptRoom = 1024;
   using Timer = std::pair<Time, uint64_t>;
 
   Item& enter(std::unique_ptr<Item> item) {
     item->id = first_id_ + by_id_.size();
-    ++size_;
+    peak_size_ = std::max(peak_size_, ++size_);
     return *by_id_.emplace_back(std::move(item));
   }
   std::unique_ptr<Item> extract(uint64_t id) {
@@ -111,6 +113,12 @@ class Pending {
     --size_;
     for (; !by_id_.empty() && by_id_.front() == nullptr; ++first_id_) by_id_.pop_front();
     return item;
+  }
+  void give_back_room() {
+    by_id_.shrink_to_fit();
+    by_flow_.rehash(0);
+    timers_ = {};
+    peak_size_ = 0;
   }
 
   // From the oldest item on, with gaps. Items last for seconds at most, and answers come roughly in this
@@ -120,6 +128,7 @@ class Pending {
   std::priority_queue<Timer, std::vector<Timer>, std::greater<>> timers_;
   uint64_t first_id_ = 1;
   size_t size_ = 0;
+  size_t peak_size_ = 0;
 };
 
 }  // namespace ff

@@ -17,6 +17,7 @@ class ZeroedArray {
     if (!items_) throw std::bad_alloc();
     return items_.get()[index % kSize];
   }
+  void release() { items_.reset(); }
 
  private:
   struct Free {

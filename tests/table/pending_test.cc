@@ -30,6 +30,26 @@ TEST(Pending, AnErasedItemsIdIsNotUsedAgain) {
   EXPECT_EQ(pending.find(old_id), nullptr);
 }
 
+TEST(Pending, IdsAndTimersGoOnAfterABurstsRoomIsGivenBack) {
+  Pending<Item, true> pending;
+  uint64_t last_id = 0;
+  for (uint16_t port = 0; port < 5000; ++port) {
+    Key key = kKey;
+    key.flow.client.port = port;
+    Item& item = pending.add(key);
+    pending.schedule(item, Time{10ms});
+    last_id = item.id;
+  }
+  const auto erase = [&](Item& item) { pending.erase(item); };
+  while (pending.run(Time{10ms}, erase) != Time::max()) continue;
+  Item& item = pending.add(kKey);
+  EXPECT_GT(item.id, last_id);
+  EXPECT_EQ(pending.find(kKey.flow), &item);
+  pending.schedule(item, Time{20ms});
+  pending.run(Time{20ms}, erase);
+  EXPECT_EQ(pending.size(), 0);
+}
+
 TEST(Pending, OnlyTheLastTimerFires) {
   Pending<Item, false> pending;
   Item& item = pending.add(kKey);
