@@ -273,6 +273,27 @@ TEST_F(NudgerTest, WithNoMonitorAFarSitesClientsAreNudgedARoundTripSooner) {
   EXPECT_EQ(std::chrono::round<std::chrono::milliseconds>(sent_.back().at - sent_.front().at), 90ms);
 }
 
+TEST_F(NudgerTest, ClientsWhoMayComeBackThroughAFarSiteAreNudgedSooner) {
+  view_.round_trips_us = {1, 60'000, 200'000};
+  connect(1, 2);
+  const Time lost = set_site(1, Contact::kSuspect) - 30ms;
+  run_for(10s);
+  ASSERT_EQ(sent_.size(), 8);
+  EXPECT_GT(sent_.front().at - lost, 500ms);
+  EXPECT_LT(sent_.front().at - lost + 2 * 200ms, 1s);
+}
+
+TEST_F(NudgerTest, WhatWaitedInFrozenForwardersDoesNotEndTheNudgesAfterAPause) {
+  view_.round_trips_us = {1, 100'000, 100'000};
+  node_.peers.apply(view_);
+  Hold& hold = connect(1, 2);
+  node_.clocks.advance(node_.now() + 500ms);
+  run_for(50ms);
+  hold.came_through(forwarder(2), kClientUna);
+  run_for(10s);
+  EXPECT_THAT(nudged(), ElementsAre(1));
+}
+
 TEST_F(NudgerTest, OnlyASlowRestartIsAGapAndBothEndsAreNudgedAtOnce) {
   Hold& hold = connect(1, 2, 60s);
   restart_agent(100ms);

@@ -6,6 +6,8 @@ namespace {
 // A nudge buys one resend, and the next cannot follow for 200 ms or more. So the first waits for as long as
 // the promised second allows: an earlier one would spend the resend inside the gap.
 constexpr Duration kFirstNudge = 780ms;
+// The promised second, less two round trips of a client that is 50 ms from its site.
+constexpr Duration kTimeToRecover = 900ms;
 constexpr Duration kLongestLead = 100ms;
 constexpr Duration kBusyInterval = 250ms;
 constexpr uint8_t kBusyRounds = 4;
@@ -81,7 +83,11 @@ Time Nudger::tick(bool in_touch) {
 void Nudger::watch_self(bool in_touch) {
   const Time now = node_.now();
   const Time before = std::exchange(ticked_at_, now);
-  if (now - before >= kHarmlessGap) add({.began = before, .sites = ~Sites{}});
+  if (now - before >= kHarmlessGap) {
+    // Forwarders that were paused too have older packets still to send, which show nobody to have resumed.
+    const Time settled = now + node_.peers.longest_round_trip() / 2 + kBeat;
+    add({.began = before, .sites = ~Sites{}, .search_from = std::min(settled, before + kFirstNudge)});
+  }
   if (std::exchange(in_touch_, in_touch) && !in_touch)
     add({.began = now - kNoticedAfter, .sites = ~Sites{}, .is_local = true});
 }
@@ -122,6 +128,7 @@ void Nudger::add(Gap gap) {
 Time Nudger::search() {
   while (!gaps_.empty() && searches_.open(node_.now())) {
     Gap& gap = gaps_.front();
+    if (node_.now() < gap.search_from) return gap.search_from;
     const size_t end = std::min(table_.records().size(), gap.searched + kSearchesAtOnce);
     searches_.spend(node_.now(), end - gap.searched);
     for (; gap.searched < end; ++gap.searched) enlist(gap, static_cast<uint32_t>(gap.searched));
@@ -146,13 +153,15 @@ void Nudger::enlist(const Gap& gap, uint32_t record) {
 Time Nudger::first_due(const Gap& gap, const Hold& hold) const {
   // A restarted agent was itself the gap, so no resend can be too early.
   if (gap.agent_was_down) return node_.now();
-  const Duration round_trip = hold.via_site < node_.settings.sites
-                                  ? std::min(node_.peers.site(hold.via_site).round_trip, kLongestLead)
-                                  : Duration{};
-  Time due = gap.began + kFirstNudge;
-  // The bytes behind a resend follow a round trip later, which takes longer through another site.
-  if (gap.is_local) due -= round_trip;
-  if (half_open(hold)) due -= round_trip;  // For the probe.
+  const Duration old_trip =
+      hold.via_site < node_.settings.sites ? node_.peers.site(hold.via_site).round_trip : Duration{};
+  // The error, the resend, its ACK and the bytes behind it take two round trips. A client whose site is lost
+  // may come back through any other.
+  const Duration new_trip = troubled_sites_[hold.via_site] ? node_.peers.longest_round_trip() : old_trip;
+  const Duration lead = std::min(old_trip, kLongestLead);
+  Time due = gap.began + (gap.is_local ? kFirstNudge - lead
+                                       : std::min(kFirstNudge, kTimeToRecover + old_trip / 2 - 2 * new_trip));
+  if (half_open(hold)) due -= lead;  // For the probe.
   return std::max(due, node_.now());
 }
 

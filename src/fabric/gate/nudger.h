@@ -31,6 +31,7 @@ class Nudger {
     absl::flat_hash_set<NodeId> forwarders;
     bool agent_was_down = false;  // So the servers' packets were lost too, unseen.
     bool is_local = false;        // No other site's router has to converge.
+    Time search_from{};
     size_t searched = 0;
   };
 
