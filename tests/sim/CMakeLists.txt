@@ -1,5 +1,5 @@
-add_executable(test_sim answers_test.cc checkers_test.cc replay_test.cc scripts_test.cc split_test.cc steward_test.cc
-  two_faults_test.cc)
+file(GLOB sim_tests CONFIGURE_DEPENDS *_test.cc)
+add_executable(test_sim ${sim_tests})
 target_link_libraries(test_sim PRIVATE ff_sim GTest::gtest_main)
 gtest_discover_tests(test_sim DISCOVERY_MODE PRE_TEST PROPERTIES LABELS sim)
 
