@@ -3,6 +3,7 @@
 #include <atomic>
 
 #include "fabric/common/epochs.h"
+#include "fabric/gate/backstop.h"
 #include "fabric/gate/gate.h"
 #include "fabric/gate/nudger.h"
 #include "fabric/liveness/member.h"
@@ -42,6 +43,7 @@ struct Agent::Parts {
   void on(Peer& from, const msg::Admit& admit) { gate.on_admit(from, admit); }
   void on(Peer& from, const msg::Query& query) { gate.on_query(from, query); }
   void on(Peer& from, const msg::Copy& copy) { gate.on_copy(from, copy); }
+  void on(Peer& /*from*/, const msg::Owed& owed) { backstop.on_owed(owed); }
   void on(Peer& from, const msg::Who& who) {
     if (who.node == node.self.id) node.post.send(from, msg::Introduce{node.self});
   }
@@ -68,6 +70,7 @@ struct Agent::Parts {
   Node node;
   Gate gate;
   Nudger nudger;
+  Backstop backstop{node};
   Member member{node, true};
   ReplayMarks marks{table.marks(), node.peers};
 };
@@ -141,7 +144,8 @@ Time Agent::tick(Time now) {
   }
   const Time gate_due = parts_->gate.tick(member.has_fresh_view());
   const Time nudge_due = parts_->nudger.tick(member.has_fresh_view());
-  return std::min({member.next_beat(), gate_due, nudge_due, parts_->node.post.flush()});
+  return std::min(
+      {member.next_beat(), gate_due, nudge_due, parts_->backstop.tick(), parts_->node.post.flush()});
 }
 
 void Agent::carry(Archive& archive) { archive(parts_->node, parts_->member); }
