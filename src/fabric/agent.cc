@@ -5,6 +5,7 @@
 #include "fabric/common/epochs.h"
 #include "fabric/gate/backstop.h"
 #include "fabric/gate/gate.h"
+#include "fabric/gate/lag.h"
 #include "fabric/gate/nudger.h"
 #include "fabric/liveness/member.h"
 
@@ -49,10 +50,16 @@ struct Agent::Parts {
   }
   void on(Peer& from, const msg::View& view) {
     member.on_view(from, view);
+    lag.on_view(from, view);
     HoldTable::Header& header = table.header();
     header.ballot_offset_ms = node.clocks.ballot_offset_ms();
     if (view.touched != 0)
       header.fenced_at = std::max(header.fenced_at, from_wire(view.touched) + kFenceAfter);
+  }
+
+  // A bit for each service that takes no new connections here.
+  uint64_t closed() {
+    return table.header().minimums_read && !lag.behind() ? gate.backends().closed() : ~uint64_t{0};
   }
 
   // Rule 10: false once the host may have been retired.
@@ -71,6 +78,7 @@ struct Agent::Parts {
   Gate gate;
   Nudger nudger;
   Backstop backstop{node};
+  Lag lag{node};
   Member member{node, true};
   ReplayMarks marks{table.marks(), node.peers};
 };
@@ -138,10 +146,7 @@ void Agent::on_membership(std::shared_ptr<const Membership> membership, Time now
 Time Agent::tick(Time now) {
   if (!parts_->serving(now)) return now + kBeat;
   Member& member = parts_->member;
-  if (member.beat_due()) {
-    member.beat(
-        {.closed = parts_->table.header().minimums_read ? parts_->gate.backends().closed() : ~uint64_t{0}});
-  }
+  if (member.beat_due()) member.beat({.closed = parts_->closed()});
   const Time gate_due = parts_->gate.tick(member.has_fresh_view());
   const Time nudge_due = parts_->nudger.tick(member.has_fresh_view());
   return std::min(

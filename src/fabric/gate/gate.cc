@@ -176,7 +176,7 @@ Time Gate::tick(bool fresh_view) {
     sweep_from_ = node_.now() + kSweepLap;
   return std::min(pages_.run([this](const msg::Copy& copy, auto& entries) { return list(copy, entries); }),
                   node_.now() < sweep_from_ ? sweep_from_ : sweeper_.run(node_.now(), [this](ShardId stripe) {
-                    return sweep(stripe);
+                    return node_.load.weigh(sweep(stripe));
                   }));
 }
 
