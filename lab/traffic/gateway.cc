@@ -49,7 +49,11 @@ void Gateway::advance(const World& world, Time now) {
 void Gateway::route(const World& world, Message& message, Time now) {
   const std::optional<RouteChoice> choice =
       world.routes.choose(message.tuple.address, message.tuple.key(), now);
-  if (!choice) return;
+  if (!choice) {
+    if (message.tag.conn != kNoConn && world.routes.sees_all_stopped(message.tuple.address, now))
+      players_.note_loss(message, message.tag.lost(Reason::kRouterConvergence));
+    return;
+  }
   if (choice->site != message.tag.site || world.record.has_obstacles(now)) {
     players_.note_route(message, choice->site, now);
   }

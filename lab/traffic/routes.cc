@@ -122,12 +122,13 @@ std::shared_ptr<const Routes::SiteRoutes> Routes::gather(int site, const Table* 
 void Routes::publish(Time now) {
   if (tables_.empty()) return;
   const Table* previous = tables_.back().get();
-  Table table{.since = now};
+  Table table{.since = now, .all_stopped = std::ranges::all_of(forwarders_, &Forwarder::is_stopped)};
   Announcement best = Announcement::kLastResort;
   for (int site = 0; site < topology_->sites; ++site) {
     best = std::max(best, table.sites.emplace_back(gather(site, previous))->best);
   }
-  if (previous != nullptr && previous->sites == table.sites) return;
+  if (previous != nullptr && previous->sites == table.sites && previous->all_stopped == table.all_stopped)
+    return;
   for (int site = 0; site < topology_->sites; ++site) {
     if (table.sites[site]->best == best) table.usable |= 1U << site;
   }
@@ -145,7 +146,12 @@ const Routes::Table* Routes::table_for(uint32_t address, Time now) const {
     const Time seen = now - convergence(address);
     while ((*table)->since > seen) ++table;
   }
-  return (*table)->usable == 0 ? nullptr : table->get();
+  return table->get();
+}
+
+bool Routes::sees_all_stopped(uint32_t address, Time now) const {
+  const Table* table = table_for(address, now);
+  return table != nullptr && table->all_stopped;
 }
 
 int Routes::site_by_share(double left) const {
@@ -184,12 +190,13 @@ uint8_t Routes::site_among(uint16_t usable, uint32_t address) const {
 
 std::optional<uint8_t> Routes::site_for(uint32_t address, Time now) const {
   const Table* table = table_for(address, now);
-  return table == nullptr ? std::nullopt : std::optional(site_among(table->usable, address));
+  if (table == nullptr || table->usable == 0) return std::nullopt;
+  return site_among(table->usable, address);
 }
 
 std::optional<RouteChoice> Routes::choose(uint32_t address, uint64_t flow_hash, Time now) const {
   const Table* table = table_for(address, now);
-  if (table == nullptr) return std::nullopt;
+  if (table == nullptr || table->usable == 0) return std::nullopt;
   const uint8_t site = site_among(table->usable, address);
   return RouteChoice{site, table->sites[site]->pick(flow_hash)};
 }

@@ -29,6 +29,7 @@ class Routes {
     int pauses = 0;
     Time holds_until = kNever;
 
+    bool is_stopped() const { return is_dead || pauses > 0; }
     bool is_silent() const { return !is_heard || pauses > 0; }
   };
 
@@ -47,6 +48,8 @@ class Routes {
   Duration convergence(uint32_t address) const;
   // Nothing, if the prefix sees no announcement at all.
   std::optional<uint8_t> site_for(uint32_t address, Time now) const;
+  // Whether it sees none because faults had killed or frozen every forwarder, and not because any withdrew.
+  bool sees_all_stopped(uint32_t address, Time now) const;
   // If every site announced its best route.
   uint8_t meant_site(uint32_t address) const { return site_among(UINT16_MAX, address); }
   std::optional<RouteChoice> choose(uint32_t address, uint64_t flow_hash, Time now) const;
@@ -69,6 +72,7 @@ class Routes {
     Time since;
     std::vector<std::shared_ptr<const SiteRoutes>> sites;
     uint16_t usable = 0;  // A bit for each site with the best announcement of all.
+    bool all_stopped = false;
   };
   struct Shift {
     Time at;
@@ -79,6 +83,7 @@ class Routes {
 
   std::shared_ptr<const SiteRoutes> gather(int site, const Table* previous) const;
   void publish(Time now);
+  // Null until settle().
   const Table* table_for(uint32_t address, Time now) const;
   int site_by_share(double left) const;
   int displace(int home, uint64_t prefix_hash, uint16_t usable) const;

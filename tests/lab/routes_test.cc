@@ -84,6 +84,23 @@ TEST_F(Router, UsesALastResortOnlyWhenNothingIsPreferred) {
   EXPECT_FALSE(routes->choose(0, 0, kFault + 5s));
 }
 
+TEST_F(Router, TellsAStopOfEveryForwarderFromTheirWithdrawal) {
+  start();
+  const auto pause = [](int site) {
+    return Happening{{.action = Action::kSitePause, .site = site}, kFault, kFault + 1s};
+  };
+  const auto share_seeing_it = [&](Duration after) {
+    return share([&](uint32_t prefix) { return routes->sees_all_stopped(prefix << 8, kFault + after); });
+  };
+  for (const int site : {0, 1, 2}) routes->begin(pause(site));
+  for (const int site : {0, 1, 2}) routes->end(pause(site));
+  for (const int site : {0, 1, 2}) announce(site, Announcement::kWithdrawn, kFault + 1s);
+  EXPECT_EQ(share_seeing_it(199ms), 0);
+  EXPECT_EQ(share_seeing_it(1199ms), 1);
+  EXPECT_EQ(share_seeing_it(1601ms), 0);
+  EXPECT_FALSE(routes->choose(0, 0, kFault + 1601ms));
+}
+
 TEST_F(Router, RehashMovesMostFlowsAndResilientOnlyTheLostForwarders) {
   for (const auto& [ecmp, moved] :
        {std::pair{Topology::Ecmp::kRehash, 0.75}, {Topology::Ecmp::kResilient, 0.25}}) {
