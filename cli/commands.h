@@ -6,6 +6,11 @@
 
 namespace ff::cli {
 
+// Exit statuses.
+constexpr int kFailed = 1;
+constexpr int kBadInput = 2;
+constexpr int kVoid = 3;  // A drill could not offer its load.
+
 // forwarder, agent
 void add_node_commands(CLI::App& app);
 

@@ -14,9 +14,6 @@
 namespace ff::cli {
 namespace {
 
-constexpr int kBroken = 1;
-constexpr int kBadInput = 2;
-constexpr int kVoid = 3;
 constexpr int kBySignal = 128;
 
 struct Arguments {
@@ -58,7 +55,7 @@ int publish(const nlohmann::ordered_json& report, const Arguments& arguments) {
   std::cout << lab::summarize(report) << std::flush;
   if (!arguments.report.empty()) lab::write_text(arguments.report, report.dump(2));
   if (report.at("verdict") == "void") return kVoid;
-  return report.at("verdict") == "held" ? 0 : kBroken;
+  return report.at("verdict") == "held" ? 0 : kFailed;
 }
 
 int take_part(const lab::Scenario& scenario, const Arguments& arguments) {
@@ -99,9 +96,6 @@ int drill(const Arguments& arguments) {
 int exit_status_of(const Arguments& arguments) {
   try {
     return arguments.parts.empty() ? drill(arguments) : merge(arguments);
-  } catch (const InputError& error) {
-    std::cerr << error.what() << '\n';
-    return kBadInput;
   } catch (const lab::Interrupted& interrupted) {
     std::cerr << "flowfabric: interrupted; every node has been stopped\n";
     return kBySignal + interrupted.signal;

@@ -40,7 +40,7 @@ void print_status(const json& report) {
 void show_status(Session& session) {
   const json report = fabric_report(survey_what_answers(session));
   session.options.json ? print_json(report) : print_status(report);
-  if (report["has_quorum"] != true) throw CLI::RuntimeError(1);
+  if (report["has_quorum"] != true) throw CLI::RuntimeError(kFailed);
 }
 
 Endpoint read_endpoint(const std::string& text) {

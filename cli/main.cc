@@ -4,10 +4,8 @@
 #include "commands.h"
 #include "control/toml_reader.h"
 
+namespace ff::cli {
 namespace {
-
-constexpr int kFailed = 1;
-constexpr int kBadInput = 2;
 
 // Whoever stops short of a command is shown the choices.
 std::string explain(const CLI::App* app, const CLI::Error& error) {
@@ -21,23 +19,14 @@ int run(int argc, char** argv) {
   app.require_subcommand(1);
   app.failure_message(explain);
 
-  // Nodes.
-  ff::cli::add_node_commands(app);
-
-  // Operation.
-  ff::cli::add_setup_commands(app);
-  ff::cli::add_inspect_commands(app);
-  ff::cli::add_backend_commands(app);
-  ff::cli::add_site_commands(app);
-
-  // Drills.
-  ff::cli::add_drill_command(app);
-
-  // The simulator.
-  ff::cli::add_simulate(app);
-
-  // The lab with real programs.
-  ff::cli::add_lab_commands(app);
+  add_node_commands(app);
+  add_setup_commands(app);
+  add_inspect_commands(app);
+  add_backend_commands(app);
+  add_site_commands(app);
+  add_drill_command(app);
+  add_simulate(app);
+  add_lab_commands(app);
 
   try {
     app.parse(argc, argv);
@@ -50,15 +39,16 @@ int run(int argc, char** argv) {
 }
 
 }  // namespace
+}  // namespace ff::cli
 
 int main(int argc, char** argv) {
   try {
-    return run(argc, argv);
+    return ff::cli::run(argc, argv);
   } catch (const ff::InputError& error) {
     std::cerr << error.what() << '\n';
-    return kBadInput;
+    return ff::cli::kBadInput;
   } catch (const std::exception& error) {
     std::cerr << "flowfabric: " << error.what() << '\n';
-    return kFailed;
+    return ff::cli::kFailed;
   }
 }

@@ -74,7 +74,7 @@ void check_files(const std::vector<std::string>& paths) {
       valid = false;
     }
   }
-  if (!valid) throw CLI::RuntimeError(2);
+  if (!valid) throw CLI::RuntimeError(kBadInput);
 }
 
 void reload_node(const std::string& path) {
