@@ -4,6 +4,7 @@
 
 #include <iostream>
 
+#include "lab/drill/meters.h"
 #include "lab/drill/page.h"
 #include "lab/drill/report.h"
 #include "lab/drill/stage.h"
@@ -66,7 +67,7 @@ class Drill {
     traffic_.stop_servers();
     party_.meet(doze);
     const Outcome outcome = traffic_.finish();
-    read_nodes();
+    read_nodes(fleet_, measured_);
     fleet_.check();
     party_.leave(doze);
     if (!stage_.options.history.empty()) traffic_.write_history(stage_.options.history);
@@ -74,14 +75,6 @@ class Drill {
   }
 
  private:
-  struct Meters {
-    std::vector<double> node_cpu_s;
-    Usage etcd;
-    double lab_cpu_s = 0;
-    double idle_s = 0;
-    RelayFigures relay;
-  };
-
   Time meet() {
     return party_.meet([this] { advance(); });
   }
@@ -121,7 +114,7 @@ class Drill {
     fleet_.monitor().forget_peaks();
     zero_ = meet();
     while (lab_now() < zero_) sleep_unless_interrupted(std::min(kPoll, zero_ - lab_now()));
-    const Meters before = read_meters();
+    const Meters before = read_meters(fleet_);
     zero_ = traffic_.start_clock(stage_.hosts == nullptr ? lab_now() : zero_);
     party_.set_zero(zero_);
     for (const Event& event : stage_.timeline) {
@@ -133,7 +126,7 @@ class Drill {
     agenda_.add(end, [&] { over = true; });
     while (!over) advance();
     traffic_.stop_clock();
-    measure(before, read_meters());
+    measure_costs(fleet_, before, scenario_.duration_ms, measured_);
   }
 
   void advance() {
@@ -197,54 +190,6 @@ class Drill {
           rate(&Progress::packets_offered), rate(&Progress::packets_delivered), now.refused, now.reset));
       show_progress(from + period, now, end);
     });
-  }
-
-  Meters read_meters() const {
-    Meters meters{.etcd = fleet_.etcd_usage(),
-                  .lab_cpu_s = own_cpu_s(),
-                  .idle_s = machine_idle_s(),
-                  .relay = fleet_.relay_figures()};
-    for (size_t node = 0; node < fleet_.layout().nodes.size(); ++node)
-      meters.node_cpu_s.push_back(fleet_.node_usage(node).cpu_s);
-    return meters;
-  }
-
-  RoleCost& cost_of(size_t node) {
-    return fleet_.layout().nodes[node].role == Role::kForwarder ? measured_.forwarders : measured_.agents;
-  }
-
-  void measure(const Meters& before, const Meters& after) {
-    for (size_t node = 0; node < after.node_cpu_s.size(); ++node) {
-      RoleCost& cost = cost_of(node);
-      const double cpu_s = after.node_cpu_s[node] - before.node_cpu_s[node];
-      cost.cpu_s += cpu_s;
-      cost.busiest_cpu_s = std::max(cost.busiest_cpu_s, cpu_s);
-      cost.rss_bytes +=
-          std::max(fleet_.monitor().reading(node).peak_rss_bytes, fleet_.node_usage(node).rss_bytes);
-    }
-    measured_.etcd = {.cpu_s = after.etcd.cpu_s - before.etcd.cpu_s, .rss_bytes = after.etcd.rss_bytes};
-    MachineFigures& machine = measured_.machines;
-    machine.cores = std::thread::hardware_concurrency();
-    const auto cores = static_cast<double>(machine.cores);
-    machine.busy_cores =
-        std::max(0.0, cores - ((after.idle_s - before.idle_s) * 1000 / scenario_.duration_ms));
-    machine.busiest_share = machine.busy_cores / cores;
-    measured_.lab_cpu_s = after.lab_cpu_s - before.lab_cpu_s;
-    std::ranges::transform(after.relay.bytes, before.relay.bytes, measured_.wide_area_bytes.begin(),
-                           std::minus());
-  }
-
-  void read_nodes() {
-    for (size_t node = 0; node < fleet_.layout().nodes.size(); ++node) {
-      fleet_.monitor().refresh(node);
-      const NodeReading reading = fleet_.monitor().reading(node);
-      for (const auto& [name, count] : reading.counters) cost_of(node).counters[name] += count;
-      measured_.longest_catch_up = std::max(measured_.longest_catch_up, reading.longest_catch_up);
-      if (reading.status.is_null()) continue;
-      measured_.votes_left += reading.status.value("votes", uint64_t{0});
-      measured_.holds_left += reading.status.value("holds", uint64_t{0});
-    }
-    measured_.unfinished_chores = fleet_.unfinished_chores();
   }
 
   const Stage& stage_;
