@@ -116,7 +116,7 @@ Figures measure_fabric(const AdmitOptions& options, const std::vector<int>& core
     in_worst_second = std::min(in_worst_second, accepted - before);
     if (second % 5 == 0) fmt::print(stderr, "  second {}: {} connections\n", second, accepted - before);
   }
-  const double elapsed_s = seconds(clock_now() - start);
+  const double elapsed_s = in_seconds(clock_now() - start);
   for (Callers& site : callers) site.stop_opening();
 
   std::this_thread::sleep_for(2s);

@@ -6,6 +6,8 @@
 #include "control/store.h"
 #include "io/clock.h"
 #include "lab/fleet/http.h"
+#include "lab/fleet/monitor.h"
+#include "lab/fleet/text_file.h"
 
 namespace ff::bench {
 namespace {
@@ -14,12 +16,9 @@ constexpr uint16_t kEtcdPort = 2379;
 constexpr uint16_t kFirstAdminPort = 9000;
 constexpr int64_t kMaxFlows = 50'000'000;
 
-std::string site_name(size_t site) { return fmt::format("s{}", site); }
-
 bool is_ready(const nlohmann::json& status, size_t hosts) {
-  return status.is_object() && status.value("ready", false) && status["seats"] > 0 &&
-         status["seats"] == status["seats_caught_up"] && status["hosts_accepting"] == hosts &&
-         std::ranges::all_of(status["sites"], [](const auto& site) { return site.value("settled", false); });
+  return status.is_object() && status["ready"] && status["hosts_accepting"] == hosts &&
+         lab::is_seated(status);
 }
 
 }  // namespace
@@ -82,7 +81,7 @@ lab::Processes::Id Cluster::run(lab::Command command) {
 toml::table Cluster::file_of(const Started& node) const {
   const NodePlan& plan = node.plan;
   toml::array sites;
-  for (size_t site = 0; site < sites_; ++site) sites.push_back(site_name(site));
+  for (SiteId site = 0; site < sites_; ++site) sites.push_back(lab::site_name(site));
   const toml::table service{{"name", "game"},
                             {"addresses", toml::array{kServiceAddress.to_string()}},
                             {"protocols", toml::array{"tcp", "udp"}},
@@ -91,7 +90,7 @@ toml::table Cluster::file_of(const Started& node) const {
                    {"etcd", toml::table{{"endpoints", toml::array{etcd_url_}}}},
                    {"service", toml::array{service}},
                    {"players", plan.players},
-                   {"node", toml::table{{"site", site_name(plan.site)},
+                   {"node", toml::table{{"site", lab::site_name(plan.site)},
                                         {"address", plan.address.to_string()},
                                         {"admin", node.admin.to_string()},
                                         {"max_flows", kMaxFlows},
@@ -116,12 +115,10 @@ size_t Cluster::start(const NodePlan& plan) {
       Started{plan,
               stem.string() + ".toml",
               {IpAddress::v4(0x7f000001), static_cast<uint16_t>(kFirstAdminPort + number)}});
-  std::ofstream(node.file) << file_of(node) << '\n';
+  lab::write_text(node.file, file_of(node));
   std::vector<std::string> arguments{program_path("flowfabric"), role, "--config", node.file};
   if (plan.threads() > 1) arguments.push_back(fmt::format("--threads={}", plan.threads()));
-  node.process = run(command_in(plan.space, std::move(arguments),
-
-                                stem.string() + ".log", plan.cores));
+  node.process = run(command_in(plan.space, std::move(arguments), stem.string() + ".log", plan.cores));
   return number;
 }
 
@@ -151,7 +148,6 @@ void Cluster::wait_until_ready(size_t hosts) {
 nlohmann::json Cluster::status(size_t node, size_t thread) const {
   Endpoint admin = nodes_[node].admin;
   admin.port += thread;
-
   nlohmann::json status;
   const auto ask = [&] { status = lab::request_json(admin, "/status", 5s).value_or(nullptr); };
   const lab::NetNamespace* space = nodes_[node].plan.space;
@@ -168,7 +164,6 @@ NodeInfo Cluster::forwarder(SiteId site, size_t thread) const {
 std::vector<NodeInfo> Cluster::forwarders() const {
   std::vector<NodeInfo> forwarders;
   for (SiteId site = 0; site < sites_; ++site) forwarders.push_back(forwarder(site, 0));
-
   return forwarders;
 }
 

@@ -54,7 +54,6 @@ class Cluster {
   nlohmann::json status(size_t node, size_t thread = 0) const;
   NodeInfo forwarder(SiteId site, size_t thread) const;
   // The first thread of each, by site.
-
   std::vector<NodeInfo> forwarders() const;
   const Keys& keys() const { return keys_; }
   double cpu_s(size_t node) const { return processes_.usage(nodes_[node].process).cpu_s; }

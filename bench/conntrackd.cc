@@ -83,7 +83,7 @@ std::optional<double> replicate(const Population& population, const std::vector<
   const auto count = static_cast<uint64_t>(flows_per_s * kTrialSeconds);
   const Time start =
       send_paced({[](size_t) { return make_ethernet_sender(); }, open_one_and_close_one, count, flows_per_s});
-  const double reached = static_cast<double>(count) / seconds(clock_now() - start);
+  const double reached = static_cast<double>(count) / in_seconds(clock_now() - start);
   std::this_thread::sleep_for(300ms);
 
   const std::string statistics = output_of(fmt::format("conntrackd -C {} -s cache", standby_config));

@@ -4,6 +4,8 @@
 #include "bench/benchmarks.h"
 #include "bench/measure.h"
 #include "bench/memory_fabric.h"
+#include "lab/fleet/usage.h"
+#include "lab/traffic/cores.h"
 
 namespace ff::bench {
 namespace {
@@ -54,14 +56,14 @@ Cost forward(MemoryFabric& fabric, const Population& population, uint64_t count,
 // A table's cost for each flow swings as it grows, so it is the mean over many sizes.
 void fill_home(MemoryFabric& fabric, uint32_t flows, Figures& figures) {
   malloc_trim(0);  // Or the table would seem to get an earlier one's memory for nothing.
-  const size_t resident_before = resident_bytes();
+  const size_t resident_before = lab::resident_bytes(getpid());
   double resident = 0;
   double allocated = 0;
   size_t samples = 0;
   for (uint32_t filled = kFlowsPerSample; filled <= flows; filled += kFlowsPerSample) {
     fabric.give_routes(filled - kFlowsPerSample, filled);
     if (filled < flows / 4) continue;
-    resident += ratio(resident_bytes() - resident_before, filled);
+    resident += ratio(lab::resident_bytes(getpid()) - resident_before, filled);
     allocated += ratio(fabric.subject().status().table_bytes, filled);
     ++samples;
   }
@@ -93,7 +95,7 @@ void measure_size(const EngineOptions& options, uint32_t millions, Figures& figu
 
 // Figures that do not name a size are those of the largest.
 Figures run_engine(const EngineOptions& options) {
-  pin_to(sched_getcpu());
+  lab::confine_this_thread({sched_getcpu()});
   Figures figures{{"hosts", options.hosts}};
   for (const uint32_t millions : options.millions) measure_size(options, millions, figures);
   return figures;

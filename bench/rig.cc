@@ -1,6 +1,8 @@
 #include "bench/rig.h"
 
-#include "bench/measure.h"
+#include <fmt/format.h>
+
+#include <fstream>
 
 namespace ff::bench {
 namespace {

@@ -92,7 +92,7 @@ class SpreadingSender final : public Sender {
 void send_share(const Offer& offer, size_t thread, Sender& sender, Time start) {
   const uint64_t longest_burst = 640 * offer.threads;
   for (uint64_t position = thread; position < offer.count;) {
-    const auto due = static_cast<uint64_t>(std::max(0.0, seconds(clock_now() - start)) * offer.per_s);
+    const auto due = static_cast<uint64_t>(std::max(0.0, in_seconds(clock_now() - start)) * offer.per_s);
     const uint64_t end = std::min({due, offer.count, position + longest_burst});
     for (; position < end; position += offer.threads) offer.send(sender, position);
     sender.flush();

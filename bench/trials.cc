@@ -94,7 +94,7 @@ std::optional<double> Trials::run(uint64_t count, double pps,
   const double loss = 1 - static_cast<double>(tally.packets) / static_cast<double>(count);
   require(loss > -kMostLoss, "{} packets were sent, and {} arrived", count, tally.packets);
   // The time runs to the last arrival, so what waited in a queue earns nothing.
-  const double reached = static_cast<double>(tally.packets) / seconds(last - start);
+  const double reached = static_cast<double>(tally.packets) / in_seconds(last - start);
   fmt::print(stderr, "  offered {:9.0f}/s  arrived {:9.0f}/s  lost {:6.2f}%\n", pps, reached, 100 * loss);
   if (loss >= kMostLoss) return std::nullopt;
   if (reached > best_pps_) packets_per_datagram_ = ratio(tally.packets, tally.datagrams);

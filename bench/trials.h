@@ -23,7 +23,6 @@ class Trials {
 
   // Each sink's thread gets its own copy of what `make_check` returns. There is a sender for each of the
   // contestant's `cores`, or more.
-
   Trials(const Population& population, decltype(Offer::make_sender) make_sender,
          const std::function<Check()>& make_check, size_t cores = 1);
 

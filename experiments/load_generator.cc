@@ -18,7 +18,6 @@ namespace ff::lab {
 namespace {
 
 const Endpoint kAnyPort{IpAddress::v4(0x7f000001), 0};
-constexpr size_t kBundleBytes = 8972;
 
 double cpu_s(clockid_t clock) {
   timespec time{};

@@ -1,10 +1,10 @@
 #include "lab/drill/page.h"
 
-#include <absl/strings/str_replace.h>
 #include <fmt/format.h>
 
 #include <cmath>
 
+#include "control/admin/html.h"
 #include "lab/drill/report.h"
 #include "lab/scenario/timeline.h"
 
@@ -40,10 +40,6 @@ constexpr std::array kMeasures{
             false},
     Measure{"Resets, a second", "#c62828",
             [](const Slice& s) { return static_cast<double>(s.resets) / kSliceS; }, true}};
-
-std::string escaped(const std::string& text) {
-  return absl::StrReplaceAll(text, {{"&", "&amp;"}, {"<", "&lt;"}, {">", "&gt;"}});
-}
 
 // A round number no smaller than `value`.
 double round_up(double value) {
@@ -148,10 +144,10 @@ std::string render_page(const nlohmann::ordered_json& report, const Outcome& out
 <h2>Events</h2><pre>{6}</pre>
 </html>
 )",
-                     escaped(report.at("name")), report.at("verdict").get<std::string>(), kStyle,
+                     html_escaped(report.at("name")), report.at("verdict").get<std::string>(), kStyle,
                      report.at("seed").dump(),
                      plots(outcome, timeline, report.at("duration_ms").get<double>() / 1000),
-                     escaped(summarize(report)), list_events(timeline));
+                     html_escaped(summarize(report)), list_events(timeline));
 }
 
 }  // namespace ff::lab

@@ -4,6 +4,7 @@
 
 #include "lab/check/series.h"
 #include "lab/fleet/machine.h"
+#include "lab/traffic/cores.h"
 #include "lab/traffic/lab_clock.h"
 
 namespace ff::lab {

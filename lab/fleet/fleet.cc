@@ -2,7 +2,6 @@
 #include "lab/fleet/fleet.h"
 
 #include <fmt/format.h>
-#include <sys/resource.h>
 
 #include <fstream>
 
@@ -19,11 +18,6 @@ constexpr Duration kPatiencePerNode = 200ms;
 
 // Forwarders carry the most, so they come first and spread evenly over the relay's threads.
 std::vector<RelayRoute> relay_routes(const Layout& layout, size_t machine) {
-  rlimit files{};
-  getrlimit(RLIMIT_NOFILE, &files);
-  files.rlim_cur = files.rlim_max;  // Each route is a socket, and each node has several through the proxy.
-  setrlimit(RLIMIT_NOFILE, &files);
-
   std::vector<RelayRoute> routes;
   for (const Role role : {Role::kForwarder, Role::kAgent}) {
     for (const NodePlace& node : layout.nodes) {
@@ -43,12 +37,6 @@ std::string last_lines(const std::filesystem::path& log) {
     if (lines.size() > kLines) lines.pop_front();
   }
   return fmt::to_string(fmt::join(lines, ""));
-}
-
-bool is_seated(const nlohmann::json& status) {
-  return has_caught_up(status) && std::ranges::all_of(status.at("sites"), [](const auto& site) {
-           return site.value("settled", false);
-         });
 }
 
 }  // namespace

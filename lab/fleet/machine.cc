@@ -5,12 +5,11 @@
 #include <sys/resource.h>
 
 #include <algorithm>
-#include <cmath>
 #include <ctime>
 #include <fstream>
 
 #include "control/toml_reader.h"
-#include "io/descriptor.h"
+#include "lab/traffic/cores.h"
 
 namespace ff::lab {
 namespace {
@@ -20,22 +19,6 @@ constexpr double kDatagramsPerRelayThreadS = 8'000;
 constexpr double kDatagramsPerOpening = 15;
 
 }  // namespace
-
-std::vector<int> allowed_cores() {
-  cpu_set_t set;
-  checked(sched_getaffinity(0, sizeof(set), &set), "cannot list the cores");
-  std::vector<int> cores;
-  for (int core = 0; core < CPU_SETSIZE; ++core) {
-    if (CPU_ISSET(core, &set)) cores.push_back(core);
-  }
-  return cores;
-}
-
-void confine_this_thread(const std::vector<int>& cores) {
-  cpu_set_t set{};
-  for (const int core : cores) CPU_SET(core, &set);
-  checked(sched_setaffinity(0, sizeof(set), &set), "cannot give up cores");
-}
 
 std::vector<int> reserve_cores(size_t count) {
   std::vector<int> cores = allowed_cores();
@@ -57,11 +40,10 @@ size_t relay_threads_for(const Scenario& scenario, double share) {
     datagrams_per_s += group.new_per_s * kDatagramsPerOpening;
     if (group.connections > 0) datagrams_per_s += static_cast<double>(group.connections) * packets_per_s;
   }
-  const double most = std::max(1.0, std::floor(static_cast<double>(allowed_cores().size()) / 4));
   // However thin the traffic, a pass may have to wake every node of its thread, so a site gets one at least.
   const double wanted =
       std::max<double>(datagrams_per_s / kDatagramsPerRelayThreadS, scenario.topology.sites);
-  return static_cast<size_t>(std::clamp(std::ceil(share * wanted), 1.0, most));
+  return threads_for_job(share * wanted);
 }
 
 int outrank_nodes() {

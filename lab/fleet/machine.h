@@ -7,10 +7,6 @@
 
 namespace ff::lab {
 
-// Those that this thread may use.
-std::vector<int> allowed_cores();
-void confine_this_thread(const std::vector<int>& cores);
-
 // Takes `count` cores away from this thread, and so from all that it starts later. Throws InputError if that
 // would leave it none.
 std::vector<int> reserve_cores(size_t count);

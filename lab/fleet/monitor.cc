@@ -26,10 +26,16 @@ CounterTotals flatten(const nlohmann::json& counters) {
   return totals;
 }
 
-}  // namespace
-
 bool has_caught_up(const nlohmann::json& status) {
   return status.at("seats") > 0 && status.at("seats") == status.at("seats_caught_up");
+}
+
+}  // namespace
+
+bool is_seated(const nlohmann::json& status) {
+  return has_caught_up(status) && std::ranges::all_of(status.at("sites"), [](const auto& site) {
+           return site.value("settled", false);
+         });
 }
 
 Monitor::Monitor(const std::vector<Watched>& nodes, const Processes& processes) : processes_(processes) {

@@ -19,8 +19,8 @@ struct NodeReading {
   Duration longest_catch_up{};
 };
 
-// Whether a forwarder has seats, and votes in all of them.
-bool has_caught_up(const nlohmann::json& status);
+// Whether a forwarder has seats, votes in all of them, and finds every site as far.
+bool is_seated(const nlohmann::json& status);
 
 class Monitor {
  public:
@@ -51,7 +51,6 @@ class Monitor {
   };
 
   void follow_starts();
-
   void patrol(const std::stop_token& stop);
 
   const Processes& processes_;

@@ -12,6 +12,7 @@
 
 #include "io/clock.h"
 #include "lab/fleet/usage.h"
+#include "lab/traffic/cores.h"
 
 namespace ff::lab {
 namespace {
@@ -72,10 +73,7 @@ pid_t spawn(Command command, std::optional<int> detached_input = std::nullopt) {
   for (std::string& variable : command.environment) launch.environment.push_back(variable.data());
   for (char** variable = environ; *variable != nullptr; ++variable) launch.environment.push_back(*variable);
   launch.environment.push_back(nullptr);
-  if (!command.cores.empty()) {
-    cpu_set_t& cores = launch.cores.emplace();
-    for (const int core : command.cores) CPU_SET(core, &cores);
-  }
+  if (!command.cores.empty()) launch.cores = core_set(command.cores);
   return start_child(launch);
 }
 
@@ -91,8 +89,9 @@ std::string describe_exit(int status) {
   return fmt::format("exited with status {}", WEXITSTATUS(status));
 }
 
-double seconds(const timeval& time) {
-  return static_cast<double>(time.tv_sec) + (static_cast<double>(time.tv_usec) / 1e6);
+double cpu_seconds_in(const rusage& used) {
+  return in_seconds(std::chrono::seconds(used.ru_utime.tv_sec + used.ru_stime.tv_sec) +
+                    Duration(used.ru_utime.tv_usec + used.ru_stime.tv_usec));
 }
 
 }  // namespace
@@ -263,7 +262,7 @@ void Processes::reap(Id id) {
   if (child.pid == 0 || wait4(child.pid, &status, WNOHANG, &used) <= 0) return;
   child.pid = 0;
   child.pidfd = Descriptor();
-  child.ended_cpu_s += seconds(used.ru_utime) + seconds(used.ru_stime);
+  child.ended_cpu_s += cpu_seconds_in(used);
   if (child.signalled) {
     to_start_.push_back(id);
   } else {
@@ -279,7 +278,7 @@ void Processes::reap_predecessor(Id id) {
   if (child.predecessor == 0 || wait4(child.predecessor, nullptr, WNOHANG, &used) <= 0) return;
   child.predecessor = 0;
   child.predecessor_fd = Descriptor();
-  child.ended_cpu_s += seconds(used.ru_utime) + seconds(used.ru_stime);
+  child.ended_cpu_s += cpu_seconds_in(used);
 }
 
 void run_command(const Command& command) {

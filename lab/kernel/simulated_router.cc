@@ -9,7 +9,6 @@
 namespace ff::lab {
 namespace {
 
-constexpr size_t kBundleBytes = 8972;
 // If the thread cannot offer a flood's rate, real packets must still get their turn.
 constexpr int kMostFloodPacketsAtOnce = 256;
 

@@ -13,6 +13,8 @@
 #include <random>
 #include <thread>
 
+#include "control/asio_endpoint.h"
+
 namespace ff::lab {
 namespace {
 
@@ -25,10 +27,6 @@ constexpr auto kCutPoll = 20ms;
 constexpr auto kMinRetransmit = 200ms;
 constexpr int kMaxRetransmits = 5;
 constexpr size_t kWindowBytes = size_t{4} << 20;
-
-tcp::endpoint to_asio(const Endpoint& endpoint) {
-  return {asio::ip::make_address(endpoint.address.to_string()), endpoint.port};
-}
 
 struct Shared {
   const Network& network;
@@ -149,13 +147,14 @@ class Session : public std::enable_shared_from_this<Session> {
   }
 
   void connect() {
-    member_.async_connect(to_asio(route_.member), [this, self = shared_from_this()](error_code error) {
-      if (closed_) return;
-      if (error) return enqueue(replies_, {});
-      member_.set_option(tcp::no_delay(true), error);
-      read(replies_);
-      deliver(requests_);
-    });
+    member_.async_connect(asio_endpoint<tcp>(route_.member),
+                          [this, self = shared_from_this()](error_code error) {
+                            if (closed_) return;
+                            if (error) return enqueue(replies_, {});
+                            member_.set_option(tcp::no_delay(true), error);
+                            read(replies_);
+                            deliver(requests_);
+                          });
   }
 
   void close() {
@@ -187,7 +186,7 @@ class EtcdProxy::Impl {
       if (!route.client_site) {
         shared_.site_by_peer_header["x-peerurls: http://" + route.listen.to_string()] = route.member_site;
       }
-      if (route.is_here) accept(acceptors_.emplace_back(context_, to_asio(route.listen)), route);
+      if (route.is_here) accept(acceptors_.emplace_back(context_, asio_endpoint<tcp>(route.listen)), route);
     }
     thread_ = std::jthread([this] { context_.run(); });
   }

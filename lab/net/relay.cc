@@ -1,5 +1,7 @@
 #include "lab/net/relay.h"
 
+#include <sys/resource.h>
+
 #include <algorithm>
 #include <numeric>
 #include <optional>
@@ -25,6 +27,14 @@ void combine(RelayFigures& into, const RelayFigures& other, Operation operation)
   std::ranges::transform(into.late, other.late, into.late.begin(), operation);
   into.lost = operation(into.lost, other.lost);
   into.overflowed = operation(into.overflowed, other.overflowed);
+}
+
+// Each route is a socket, and each node has several more through etcd's proxy.
+void allow_most_descriptors() {
+  rlimit files{};
+  getrlimit(RLIMIT_NOFILE, &files);
+  files.rlim_cur = files.rlim_max;
+  setrlimit(RLIMIT_NOFILE, &files);
 }
 
 }  // namespace
@@ -215,6 +225,7 @@ class Relay::Lane {
 };
 
 Relay::Relay(const Network& network, const std::vector<RelayRoute>& routes, const RelayOptions& options) {
+  allow_most_descriptors();
   std::vector<std::vector<RelayRoute>> shares(std::min(options.threads, routes.size()));
   for (size_t i = 0; i < routes.size(); ++i) shares[i % shares.size()].push_back(routes[i]);
   for (const auto& share : shares) {

@@ -3,7 +3,6 @@
 
 #include <cstdint>
 #include <limits>
-#include <random>
 
 namespace ff::lab {
 
@@ -25,12 +24,6 @@ struct Distribution {
 
   // Of the capped law. Infinite for an uncapped Pareto law with alpha <= 1.
   double mean() const;
-
-  template <typename Generator>
-  double sample(Generator& generator) const {
-    return law == Law::kConstant && first <= max ? first
-                                                 : quantile(std::generate_canonical<double, 53>(generator));
-  }
 };
 
 }  // namespace ff::lab

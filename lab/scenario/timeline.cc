@@ -30,9 +30,10 @@ bool draws_within_site(const Event& event) {
          event.member == kRandom;
 }
 
-}  // namespace
-
+// Five where the sites allow, so that etcd outlives two of them.
 int etcd_members(const Topology& topology) { return topology.sites >= 5 ? 5 : 3; }
+
+}  // namespace
 
 std::vector<int> etcd_sites(const Scenario& scenario) {
   std::vector<int> sites = numbers(kAll, etcd_members(scenario.topology));

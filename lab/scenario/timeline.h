@@ -8,9 +8,6 @@
 
 namespace ff::lab {
 
-// Five where the sites allow, so that etcd outlives two of them; otherwise three.
-int etcd_members(const Topology& topology);
-
 // The site of each etcd member, which is the site of its own number. If the first site to lose power has none
 // that way, it takes the last one.
 std::vector<int> etcd_sites(const Scenario& scenario);

@@ -1,10 +1,7 @@
 #include "lab/traffic/traffic.h"
 
-#include <sched.h>
-
-#include <cmath>
-
 #include "lab/traffic/announcements.h"
+#include "lab/traffic/cores.h"
 #include "lab/traffic/courier.h"
 #include "lab/traffic/lab_clock.h"
 
@@ -33,16 +30,13 @@ double estimate_load(const Scenario& scenario) {
   return (load + flood) * (scenario.topology.bundle ? 1 : kUnbundledCost);
 }
 
-// The fabric needs cores too, so each kind of worker gets at most a quarter of them.
 int choose_workers(const Scenario& scenario, int asked, double share = 1) {
   if (asked > 0) return asked;
-  cpu_set_t cores;
-  checked(sched_getaffinity(0, sizeof cores, &cores), "sched_getaffinity");
   double needed = estimate_load(scenario) / kPacketsPerSForEachWorker;
   for (const TrafficGroup& traffic : scenario.traffic) {
     needed += static_cast<double>(traffic.connections) / kConnectionsForEachWorker;
   }
-  return static_cast<int>(std::max(1.0, std::min(std::ceil(needed * share), CPU_COUNT(&cores) / 4.0)));
+  return threads_for_job(needed * share);
 }
 
 Plan make_plan(const Scenario& scenario, const TrafficOptions& options) {

@@ -14,6 +14,7 @@
 
 namespace ff::lab {
 
+inline constexpr size_t kBundleBytes = 8972;  // What UDP carries in a jumbo frame.
 // One machine's part in a drill on several.
 struct TrafficShare {
   std::vector<Endpoint> gateways;  // Of all machines. This one has a client worker for each at its address.
@@ -27,8 +28,8 @@ struct TrafficOptions {
   IpAddress address = IpAddress::v4(0x7f000001);  // Where its sockets bind.
   int client_workers = 0;                         // 0: chosen from the load and the cores.
   int server_workers = 0;
-  double opening_per_s = 0;    // How fast the standing connections open. 0: chosen from the load.
-  size_t bundle_bytes = 8972;  // Ignored where the scenario says `bundle = false`.
+  double opening_per_s = 0;            // How fast the standing connections open. 0: chosen from the load.
+  size_t bundle_bytes = kBundleBytes;  // Ignored where the scenario says `bundle = false`.
   bool keep_history = false;
   std::optional<TrafficShare> share;
 };

@@ -5,11 +5,8 @@
 
 #include <boost/asio/executor_work_guard.hpp>
 #include <boost/asio/io_context.hpp>
-#include <boost/asio/ip/address.hpp>
 #include <boost/asio/post.hpp>
 #include <thread>
-
-#include "packet/address.h"
 
 namespace ff {
 
@@ -49,10 +46,5 @@ class Background {
   boost::asio::executor_work_guard<boost::asio::io_context::executor_type> busy_{io_.get_executor()};
   std::thread thread_;
 };
-
-template <typename Protocol>
-Protocol::endpoint asio_endpoint(const Endpoint& endpoint) {
-  return {boost::asio::ip::make_address(endpoint.address.to_string()), endpoint.port};
-}
 
 }  // namespace ff

@@ -11,6 +11,8 @@
 #include <boost/beast/core/flat_buffer.hpp>
 #include <boost/beast/http.hpp>
 
+#include "control/asio_endpoint.h"
+
 namespace ff {
 namespace {
 

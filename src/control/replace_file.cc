@@ -2,31 +2,26 @@
 
 #include <absl/cleanup/cleanup.h>
 #include <sys/stat.h>
-#include <unistd.h>
 
-#include <cerrno>
 #include <cstdlib>
-#include <system_error>
+
+#include "io/descriptor.h"
 
 namespace ff {
 
 void replace_file(const std::filesystem::path& path, std::string_view text) {
-  const auto require = [&](bool done) {
-    if (!done) throw std::system_error(errno, std::generic_category(), "cannot write " + path.string());
-  };
+  const std::string failure = "cannot write " + path.string();
   const std::filesystem::path target = std::filesystem::weakly_canonical(path);
   std::string scratch = target.string() + ".XXXXXX";
-  const int file = mkstemp(scratch.data());
-  require(file >= 0);
-  const absl::Cleanup tidy = [&] {
-    close(file);
-    unlink(scratch.c_str());
-  };
+  const Descriptor file(checked(mkstemp(scratch.data()), failure));
+  const absl::Cleanup tidy = [&] { unlink(scratch.c_str()); };
   if (struct stat old{}; stat(target.c_str(), &old) == 0) {
-    require(fchown(file, old.st_uid, old.st_gid) == 0 && fchmod(file, old.st_mode) == 0);
+    checked(fchown(file.get(), old.st_uid, old.st_gid), failure);
+    checked(fchmod(file.get(), old.st_mode), failure);
   }
-  require(write(file, text.data(), text.size()) == std::ssize(text));
-  require(fsync(file) == 0 && rename(scratch.c_str(), target.c_str()) == 0);
+  while (!text.empty()) text.remove_prefix(checked(write(file.get(), text.data(), text.size()), failure));
+  checked(fsync(file.get()), failure);
+  checked(rename(scratch.c_str(), target.c_str()), failure);
 }
 
 }  // namespace ff

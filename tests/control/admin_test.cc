@@ -7,6 +7,7 @@
 
 #include <boost/asio/ip/tcp.hpp>
 
+#include "control/asio_endpoint.h"
 #include "control/http_client.h"
 #include "control/key_file.h"
 #include "control/mirror.h"

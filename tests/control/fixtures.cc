@@ -13,6 +13,7 @@
 #include <set>
 #include <thread>
 
+#include "control/asio_endpoint.h"
 #include "control/background.h"
 #include "control/key_file.h"
 

@@ -8,6 +8,7 @@
 #include <boost/asio/read_until.hpp>
 #include <mutex>
 
+#include "control/asio_endpoint.h"
 #include "tests/control/fixtures.h"
 
 namespace ff::test {

@@ -7,6 +7,7 @@
 #include <boost/asio/steady_timer.hpp>
 #include <boost/asio/write.hpp>
 
+#include "control/asio_endpoint.h"
 #include "control/background.h"
 #include "tests/control/fixtures.h"
 

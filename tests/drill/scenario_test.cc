@@ -35,7 +35,7 @@ TEST(Distribution, MeanMatchesItsDraws) {
         Distribution{Law::kPareto, 10, 3}, Distribution{Law::kPareto, 10, 1, 500}}) {
     std::mt19937_64 random(1);
     double sum = 0;
-    for (int i = 0; i < kDraws; ++i) sum += law.sample(random);
+    for (int i = 0; i < kDraws; ++i) sum += law.quantile(std::generate_canonical<double, 53>(random));
     EXPECT_NEAR(sum / kDraws, law.mean(), law.mean() / 100) << static_cast<int>(law.law);
   }
 }

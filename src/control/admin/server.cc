@@ -17,6 +17,7 @@
 #include <boost/beast/http.hpp>
 #include <list>
 
+#include "control/asio_endpoint.h"
 #include "control/config.h"
 #include "control/key_file.h"
 

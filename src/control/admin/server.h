@@ -6,6 +6,7 @@
 #include <memory>
 
 #include "control/background.h"
+#include "packet/address.h"
 #include "wire/keys.h"
 
 namespace ff {

@@ -6,6 +6,8 @@
 #include <cmath>
 #include <numbers>
 
+#include "control/admin/html.h"
+
 namespace ff {
 namespace {
 
@@ -30,8 +32,7 @@ line.warn, line.bad { stroke-dasharray: 5 5 }
 
 // Every piece of the status passes through here on its way into the page.
 std::string text(const json& value) {
-  return absl::StrReplaceAll(value.is_string() ? value.get<std::string>() : value.dump(),
-                             {{"&", "&amp;"}, {"<", "&lt;"}, {">", "&gt;"}, {"\"", "&quot;"}});
+  return html_escaped(value.is_string() ? value.get<std::string>() : value.dump());
 }
 
 std::string marked(std::string_view tone, const json& value) {
