@@ -183,9 +183,14 @@ void Clients::note_route(const Message& message, uint8_t site, Time now) {
   }
 }
 
-void Clients::note_loss(const Message& message, const Loss& loss) {
-  const uint32_t slot = message.tag.conn == kNoConn ? slot_of(message.tuple) : slot_of(message.tag.conn);
-  if (slot != kNoSlot) clients_[slot].story.note_loss(loss);
+void Clients::note_loss(const Message& message, Loss loss) {
+  loss.is_fabrics = message.tag.conn == kNoConn;
+  const uint32_t slot = loss.is_fabrics ? slot_of(message.tuple) : slot_of(message.tag.conn);
+  if (slot == kNoSlot) return;
+  Client& client = clients_[slot];
+  if (client.phase == Phase::kConnecting && message.has(tcp::kSyn) && message.has(tcp::kAck))
+    loss.next_syn = client.talker.deadline();
+  client.story.note_loss(loss);
 }
 
 void Clients::observe(std::span<const Observation> observations, Time now) {
@@ -322,7 +327,8 @@ void Clients::end(Client& client, Ending ending, Time now) {
     // here.
     const Time then = now - usual_delay(story, world_->record) - kDelayedAck;
     const auto stuck = client.talker.with_end([&](auto& end) { return end.undelivered(then); });
-    if (stuck && stuck->delay() > kMostAddedDelay) story.note_delivery(*stuck);
+    if (stuck && stuck->delay() > kMostAddedDelay)
+      story.note_delivery({stuck->written, stuck->delivered, stuck->first_retry, true, true});
   }
   if (client.phase == Phase::kConnecting) {
     --progress_.connecting;

@@ -58,7 +58,7 @@ class Clients : private Gateway::Players {
 
   void deliver(std::span<const Message> messages, Time now) override;
   void note_route(const Message& message, uint8_t site, Time now) override;
-  void note_loss(const Message& message, const Loss& loss) override;
+  void note_loss(const Message& message, Loss loss) override;
 
   uint32_t* ledger_entry(ConnId conn);
   uint32_t slot_of(ConnId conn);

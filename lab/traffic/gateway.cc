@@ -50,7 +50,10 @@ void Gateway::route(const World& world, Message& message, Time now) {
   const std::optional<RouteChoice> choice =
       world.routes.choose(message.tuple.address, message.tuple.key(), now);
   if (!choice) {
-    if (message.tag.conn != kNoConn && world.routes.sees_all_stopped(message.tuple.address, now))
+    const auto all_stopped = [&](Time at) {
+      return world.routes.sees_all_stopped(message.tuple.address, at);
+    };
+    if (message.tag.conn != kNoConn && (all_stopped(now) || all_stopped(now - kProcessStart)))
       players_.note_loss(message, message.tag.lost(Reason::kRouterConvergence));
     return;
   }

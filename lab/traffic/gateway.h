@@ -14,7 +14,7 @@ class Gateway {
     virtual void deliver(std::span<const Message> messages, Time now) = 0;
     // Called if the site is not the one in the packet's tag, or while the record has obstacles.
     virtual void note_route(const Message& message, uint8_t site, Time now) = 0;
-    virtual void note_loss(const Message& message, const Loss& loss) = 0;
+    virtual void note_loss(const Message& message, Loss loss) = 0;
   };
 
   Gateway(const Plan& plan, Players& players, Outlet& outlet, uint64_t seed, Time now);

@@ -295,6 +295,27 @@ TEST(Checker, DoesNotExcuseADropInTheFabricAfterTheRouterHasConverged) {
   }
 }
 
+// Every forwarder is killed for 500 ms, and announces itself this long after its restart.
+Figures run_blackout(Duration announces_after) {
+  Scenario scenario = small_scenario();
+  for (int site = 0; site < 3; ++site) {
+    scenario.events.push_back(
+        {.action = Action::kForwarderCrash, .at_ms = 1000, .site = site, .forwarder = 0, .for_ms = 500});
+  }
+  StandIn fabric(scenario);
+  fabric.at(1501ms + announces_after, [&] {
+    for (int site = 0; site < 3; ++site) fabric.announce(site, Announcement::kPreferred);
+  });
+  return fabric.run();
+}
+
+TEST(Checker, NoRouteIsAnExcuseOnlyWhileNoForwarderRuns) {
+  const Figures prompt = run_blackout(50ms);
+  EXPECT_EQ(prompt.violations(), 0) << examples(prompt);
+  EXPECT_GT(excused(prompt, Reason::kRouterConvergence), 100);
+  EXPECT_GT(run_blackout(900ms)[Count::kLate], 20);
+}
+
 TEST(Checker, AResetIsRightOnlyAfterAnOutageOfOverASecond) {
   const auto reset_after_outage = [](double for_ms) {
     StandIn fabric(lasting(

@@ -73,6 +73,7 @@ void StandIn::write_history(const std::filesystem::path& directory) {
 }
 
 void StandIn::schedule_events() {
+  for (const auto& [time, deed] : deeds_) agenda_.emplace(now_ + time, deed);
   for (const Event& event : plan_.scenario.events) {
     agenda_.emplace(now_ + from_ms(event.at_ms), [this, event] {
       const size_t id = world_.begin(event, now_);

@@ -29,6 +29,8 @@ class StandIn : private Outlet {
 
   // On the drill's clock; negative before it starts.
   Duration time() const { return world_.zero == kNever ? -1s : now_ - world_.zero; }
+  // Does something at that time on the drill's clock. Call it before run().
+  void at(Duration time, std::function<void()> deed) { deeds_.emplace_back(time, std::move(deed)); }
   void to_player(const Message& message, int site);
   void refuse(const Message& message);
   void announce(int site, Announcement announced);
@@ -59,6 +61,7 @@ class StandIn : private Outlet {
   Clients clients_;
   Servers servers_;
   std::multimap<Time, std::function<void()>> agenda_;
+  std::vector<std::pair<Duration, std::function<void()>>> deeds_;
   std::map<uint64_t, Entry> table_;
   std::vector<Observation> mail_;
   std::vector<uint8_t> buffer_;
