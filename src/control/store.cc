@@ -66,16 +66,17 @@ void Store::check_room(const std::string& key) {
   }
 }
 
-// Two machines with one name, as from a copied file, would otherwise retire each other without end.
+// Two machines with one name, as from a copied file, would otherwise displace each other without end.
 void Store::check_vacant(const etcd::Entry& entry, const NodeInfo& node) const {
-  const KeySpace::Meaning meaning = keys_.meaning_of(entry.key);
-  if (!entry.exists() || meaning.kind != KeySpace::Kind::kHost) return;
   const IpAddress holder = registration_in(entry).node.address.address;
-  if (holder == node.address.address) return;
-  throw std::runtime_error(
-      fmt::format("the name {0}/{1} belongs to the host at {2}, and this one waits until that is retired; "
-                  "change agent.name, or if that host is gone run `flowfabric backend retire {0}/{1}`",
-                  config_.sites[meaning.site], meaning.host, holder.to_string()));
+  if (!entry.exists() || holder == node.address.address) return;
+  const KeySpace::Meaning key = keys_.meaning_of(entry.key);
+  const bool host = key.kind == KeySpace::Kind::kHost;
+  throw std::runtime_error(fmt::format(
+      "{0}/{1} belongs to the node at {2}, so this one waits; change {3}, or if that node is gone run "
+      "`flowfabric {4} {0}/{1}`",
+      config_.sites[key.site], host ? key.host : fmt::to_string(key.number), holder.to_string(),
+      host ? "agent.name" : "forwarder.number", host ? "backend retire" : "forwarder remove"));
 }
 
 NodeId Store::register_node(etcd::Entry entry, const Registration& registration) {

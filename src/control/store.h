@@ -21,7 +21,7 @@ class Store {
   Entrance enter_fabric(const std::string& key);
 
   // Takes the key over from whoever has it, in one write unless `entry` is out of date. A host's predecessor
-  // is retired in the same transaction. Throws while a host at another IP address has the key.
+  // is retired in the same transaction. Throws while a node at another IP address has the key.
   NodeId register_node(etcd::Entry entry, const Registration& registration);
   // Rewrites a registration under the id that it names, unless that id has been retired.
   void update_registration(const std::string& key, const Registration& registration);

@@ -81,11 +81,20 @@ TEST_F(RegistryTest, AnotherMachineWaitsForANameThatIsInUse) {
   first.join();
   Node second(parse(replaced(agent_file(cluster.urls()), "127.0.0.1:7000", "127.0.0.2:7000")));
   ASSERT_TRUE(eventually([&] { return !second->view().trouble.empty(); }));
-  EXPECT_THAT(second->view().trouble, HasSubstr("s0/h0 belongs to the host at 127.0.0.1"));
+  EXPECT_THAT(second->view().trouble, HasSubstr("s0/h0 belongs to the node at 127.0.0.1"));
   EXPECT_THAT(hosts_of(*Node(forwarder()).now()), ElementsAre(first.id()));
   Operator(agent()).retire_host("s0", "h0");
   const NodeId successor = second.id();
   EXPECT_THAT(hosts_of(*Node(forwarder()).now()), ElementsAre(successor));
+}
+
+TEST_F(RegistryTest, AnotherMachineWaitsForANumberThatIsInUse) {
+  const NodeId first = Node(forwarder()).id();
+  Node second(parse(replaced(forwarder_file(cluster.urls()), "127.0.0.1:7000", "127.0.0.2:7000")));
+  ASSERT_TRUE(eventually([&] { return !second->view().trouble.empty(); }));
+  EXPECT_THAT(second->view().trouble, HasSubstr("`flowfabric forwarder remove s0/0`"));
+  Operator(forwarder()).remove_forwarder("s0", 0);
+  EXPECT_GT(second.id(), first);
 }
 
 TEST_F(RegistryTest, AHostIsRetiredAndThenForgotten) {
