@@ -29,11 +29,11 @@ class VerdictsTest : public testing::Test {
     for (size_t site = 0; site < reports_.size(); ++site) {
       for (const msg::Report& report : reports_[site]) reports[site].push_back(&report);
     }
-    return judge({.sites = 6}, 0, reports, [](NodeId) { return std::optional(kHostSite); },
-                 {0, 90, 80, 30, 70, 60});
+    return judge({.sites = 6}, 0, reports, [](NodeId) { return std::optional(kHostSite); }, links_);
   }
 
   std::array<std::vector<msg::Report>, 6> reports_;
+  Links links_{.round_trips_us = {0, 90, 80, 30, 70, 60}};
 };
 
 TEST_F(VerdictsTest, ASiteIsDeadOnlyIfAMajoritySaysSo) {
@@ -43,6 +43,19 @@ TEST_F(VerdictsTest, ASiteIsDeadOnlyIfAMajoritySaysSo) {
   EXPECT_FALSE(view().sites[kHostSite].doubted);
   lose_contact(3, kHostSite, Contact::kDead);
   EXPECT_EQ(view().sites[kHostSite].contact, Contact::kDead);
+}
+
+TEST_F(VerdictsTest, WithNoMajorityOnlyASiteThatFellSilentByItselfIsDoubted) {
+  for (SiteId lost = 3; lost < 6; ++lost) {
+    reports_[lost].clear();
+    for (SiteId listener = 0; listener < 3; ++listener) lose_contact(listener, lost, Contact::kDead);
+  }
+  EXPECT_FALSE(view().sites[kHostSite].doubted);
+  links_.heard_at[kHostSite] += 300ms;
+  EXPECT_TRUE(view().sites[kHostSite].doubted);
+  EXPECT_EQ(view().sites[kHostSite].contact, Contact::kSuspect);
+  lose_contact(2, kHostSite, Contact::kDirect);
+  EXPECT_FALSE(view().sites[kHostSite].doubted);
 }
 
 TEST_F(VerdictsTest, ACutLinkIsBypassedByTheNearestSiteThatReachesBothEnds) {

@@ -51,6 +51,49 @@ TEST_P(SiteLossAfterHostLoss, DelaysNoReset) {
 
 INSTANTIATE_TEST_SUITE_P(TwoFaults, SiteLossAfterHostLoss, testing::Values(0, 1));
 
+// The new monitors, or the woken ones, have not watched the host fall silent.
+TEST(TwoFaults, AHostThatDiesAsItsMonitorsRestartIsResetInTime) {
+  for (Duration apart = 0ms; apart <= 1000ms; apart += 200ms) {
+    for (const Duration down : {400ms, 900ms}) {
+      SCOPED_TRACE(fmt::format("{} ms apart, {} ms down", apart / 1ms, down / 1ms));
+      Stage stage(tcp_plan({1, 1, 1}));
+      connect_silent_clients(stage);
+      stage.fleet.hosts.front().power_off();
+      stage.run_for(apart);
+      stage.forwarder(0, 0).crash();
+      stage.run_for(down);
+      stage.forwarder(0, 0).restart();
+      expect_resets_in_time(stage);
+    }
+  }
+}
+
+TEST(TwoFaults, AHostThatDiesAsItsSiteStallsIsResetInTime) {
+  Stage stage(tcp_plan({2, 2, 2}));
+  connect_silent_clients(stage);
+  stage.fleet.hosts.front().power_off();
+  stage.pause(stage.fleet.processes_of(0), 950ms);
+  expect_resets_in_time(stage);
+}
+
+// The first fault leaves a bare majority, and the second none.
+class SiteLossWithNoMajorityLeft : public testing::TestWithParam<size_t> {};
+
+TEST_P(SiteLossWithNoMajorityLeft, ResetsSilentClientsInTime) {
+  for (const Duration apart : {300ms, 700ms, 3000ms}) {
+    SCOPED_TRACE(apart / 1ms);
+    Stage stage(tcp_plan(std::vector<size_t>(GetParam(), 2)));
+    connect_silent_clients(stage);
+    for (SiteId site = 1; site < GetParam() - stage.world.plan.settings.quorum() + 1; ++site)
+      darken(stage, site);
+    stage.run_for(apart);
+    darken(stage, 0);
+    expect_resets_in_time(stage);
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(TwoFaults, SiteLossWithNoMajorityLeft, testing::Values(4, 6));
+
 TEST(TwoFaults, TheLastHomeOfAShardResetsADarkSitesClientsInTime) {
   for (Duration apart = 100ms; apart <= 1500ms; apart += 100ms) {
     SCOPED_TRACE(apart / 1ms);
@@ -116,8 +159,18 @@ TEST(TwoFaults, AConnectionWhoseHomesAllDiedIsFoundAtItsHost) {
   EXPECT_GT(survivors, 0U);
 }
 
+enum class Absence : uint8_t { kAsleep, kUnplugged };
+
+class HomesAbsentThroughAReseat : public testing::TestWithParam<Absence> {
+ protected:
+  static void set_absent(Process& home, bool absent) {
+    if (GetParam() == Absence::kUnplugged) return home.set_unplugged(absent);
+    absent ? home.pause() : home.resume();
+  }
+};
+
 // They return with etcd still silent, and agree with each other on the old configuration.
-TEST(TwoFaults, HomesThatWereUnpluggedThroughAReseatMakeNoQuorumOfTheirOwn) {
+TEST_P(HomesAbsentThroughAReseat, MakeNoQuorumOfTheirOwn) {
   Plan plan = plan_with({3, 3, 3});
   plan.traffic.udp = 0;
   Stage stage(plan);
@@ -125,19 +178,22 @@ TEST(TwoFaults, HomesThatWereUnpluggedThroughAReseatMakeNoQuorumOfTheirOwn) {
   for (SiteId site = 0; site < 3; ++site)
     stalled.insert(stalled.end(), {&stage.forwarder(site, 0), &stage.forwarder(site, 2)});
   for (Process* process : stalled) process->stall_watch();
-  for (const SiteId site : {0, 2}) stage.forwarder(site, 0).set_unplugged(true);
+  for (const SiteId site : {0, 2}) set_absent(stage.forwarder(site, 0), true);
   stage.run_for(4s);
   stage.connect();
   stage.lag(1, Channel::kTable, 60s);
   stage.router.shift(1, 0);
-  for (const SiteId site : {0, 2}) stage.forwarder(site, 0).set_unplugged(false);
+  for (const SiteId site : {0, 2}) set_absent(stage.forwarder(site, 0), false);
   stage.run_for(3s);
   stage.lag(1, Channel::kTable, {});
   for (Process* process : stalled) process->resume_watch();
   stage.run_for(2s);
-  // A wrong reset would have thrown.
+  // Some were refused, on shards whose new homes could not rebuild without etcd. A reset would have thrown.
   stage.progress.require_open_connections_work();
 }
+
+INSTANTIATE_TEST_SUITE_P(TwoFaults, HomesAbsentThroughAReseat,
+                         testing::Values(Absence::kAsleep, Absence::kUnplugged));
 
 }  // namespace
 }  // namespace ff::lab::sim

@@ -6,7 +6,8 @@ namespace ff {
 namespace {
 
 constexpr Duration kUnmeasuredRoundTrip = 100ms;
-constexpr Duration kReacquaintance = 600ms;  // The longest round trip, and some beats.
+constexpr Duration kReacquaintance = 600ms;      // The longest round trip, and some beats.
+constexpr Duration kDoubtFollowsWithin = 400ms;  // Of a site's silence, unless the trouble is our own.
 
 bool same_members(const SiteMembers& a, const SiteMembers& b) {
   return a.forwarders == b.forwarders && a.hosts == b.hosts && a.seating == b.seating;
@@ -43,6 +44,7 @@ Peer* Peers::learn(const NodeInfo& info, bool introduced) {
   unlisted_.push_back(info.id);
   Peer& peer = insert(info, introduced);
   apply_exceptions();
+  review(peer);
   return &peer;
 }
 
@@ -65,6 +67,7 @@ void Peers::on_membership(std::shared_ptr<const Membership> membership) {
   failures_ += gone.size();
   for (const NodeId id : gone) peers_.erase(id);
   apply_exceptions();
+  review_all();
   if (has_view()) ++changes_;
 }
 
@@ -74,20 +77,22 @@ bool Peers::forgotten(NodeId id) const {
 }
 
 void Peers::apply(const msg::View& view) {
-  bool changed = !has_view();
-  if (std::vector<msg::Exception> exceptions = exceptions_in(view); exceptions != exceptions_) {
-    // A node keeps its `troubled_since` for as long as it stays in trouble, which `contact` remembers.
-    const std::vector<msg::Exception> before = std::exchange(exceptions_, std::move(exceptions));
-    for (const msg::Exception& exception : before) {
+  bool changed = apply_sites(view) || !has_view();
+  if (view.exceptions != exceptions_) {
+    for (const msg::Exception& exception : std::exchange(exceptions_, view.exceptions)) {
       if (Peer* peer = find(exception.node)) peer->excepted = false;
     }
     apply_exceptions();
-    for (const msg::Exception& exception : before) {
-      Peer* peer = find(exception.node);
-      if (peer != nullptr && !peer->excepted) peer->contact = Contact::kDirect;
-    }
     changed = true;
   }
+  if (changed) review_all();
+  apply_relays(view);
+  apply_round_trips(view);
+  if (changed || review_troubled()) ++changes_;
+}
+
+bool Peers::apply_sites(const msg::View& view) {
+  bool changed = false;
   for (SiteId id = 0; id < settings_.sites; ++id) {
     SiteState& site = sites_[id];
     if (site_health(id) == Health::kAlive && health_of(view.sites[id].contact) != Health::kAlive) {
@@ -98,41 +103,63 @@ void Peers::apply(const msg::View& view) {
     changed |= site.view.contact != view.sites[id].contact || site.view.doubted != view.sites[id].doubted;
     site.view = view.sites[id];
   }
-  apply_relays(view);
-  apply_round_trips(view);
-  if (changed) ++changes_;
-}
-
-// A site that falls silent takes its monitors' word on its nodes with it. One that was in trouble already
-// stays so, or its clients would wait for the site's verdict, which may come a second after its own.
-std::vector<msg::Exception> Peers::exceptions_in(const msg::View& view) const {
-  std::vector<msg::Exception> exceptions = view.exceptions;
-  for (const msg::Exception& known : exceptions_) {
-    const Peer* peer = health_of(known.contact) != Health::kAlive ? find(known.node) : nullptr;
-    if (peer == nullptr || known.contact == Contact::kUnheard) continue;
-    const msg::SiteView& site = view.sites[peer->info.site];
-    if (site.contact != Contact::kSuspect ||
-        std::ranges::count(view.exceptions, known.node, &msg::Exception::node) != 0) {
-      continue;
-    }
-    const bool overdue = site.doubted && trouble(*peer) >= kStrandedAfter;
-    exceptions.push_back({known.node, overdue ? Contact::kDead : Contact::kSuspect, 0});
-  }
-  return exceptions;
+  return changed;
 }
 
 void Peers::apply_exceptions() {
   for (const msg::Exception& exception : exceptions_) {
     Peer* peer = find(exception.node);
     if (peer == nullptr) continue;
-    if (health_of(peer->contact) == Health::kAlive && health_of(exception.contact) != Health::kAlive) {
-      peer->troubled_since = clocks_.awake();
-      ++failures_;
-    }
     peer->excepted = true;
     peer->contact = exception.contact;
     peer->closed = exception.closed;
   }
+}
+
+void Peers::review_all() {
+  troubled_.clear();
+  for (const auto& [id, peer] : peers_) review(*peer);
+}
+
+// Returns whether any node's health has changed.
+bool Peers::review_troubled() {
+  bool changed = false;
+  for (const NodeId id : std::exchange(troubled_, {})) {
+    Peer& peer = *find(id);
+    const Health before = peer.reviewed;
+    review(peer);
+    changed |= peer.reviewed != before;
+  }
+  return changed;
+}
+
+void Peers::review(Peer& peer) {
+  const Time now = clocks_.awake();
+  const SiteState& site = sites_[peer.info.site];
+  const bool was_alive = peer.verdict == Health::kAlive;
+  peer.verdict = verdict_on(peer);
+  peer.reviewed = health(peer);
+  if (peer.verdict == Health::kAlive) return peer.doubted_since.reset();
+  troubled_.push_back(peer.info.id);
+  if (was_alive) {
+    peer.troubled_since = now;
+    failures_ += peer.excepted ? 1 : 0;
+  }
+  if (peer.excepted ? peer.contact != Contact::kUnheard : site.view.doubted) {
+    peer.doubted_since = peer.doubted_since.value_or(now);
+  } else if (!peer.excepted && now - site.troubled_since >= kDoubtFollowsWithin) {
+    peer.doubted_since.reset();
+  }
+}
+
+// Monitors that fail or restart count a node's silence afresh, and its clients cannot wait for that. So while
+// a majority is in sight, a node that has been doubted for long enough is dead, whoever did the doubting.
+Health Peers::verdict_on(const Peer& peer) const {
+  const msg::SiteView& site = sites_[peer.info.site].view;
+  const Health reported = health_of(peer.excepted ? peer.contact : site.contact);
+  const bool overdue = reported == Health::kSuspect && (peer.excepted || site.doubted) &&
+                       peer.doubted_since && clocks_.awake() - *peer.doubted_since >= kStrandedAfter;
+  return overdue && sites_alive() >= settings_.quorum() ? Health::kDead : reported;
 }
 
 void Peers::apply_round_trips(const msg::View& view) {
@@ -202,15 +229,11 @@ Health Peers::health(NodeId id) const {
   return passed(id) ? Health::kDead : Health::kAlive;
 }
 
-bool Peers::doubted(const Peer& peer) const {
-  if (health(peer) == Health::kAlive) return false;
-  return peer.excepted ? peer.contact != Contact::kUnheard : sites_[peer.info.site].view.doubted;
-}
+bool Peers::doubted(const Peer& peer) const { return peer.doubted_since && health(peer) != Health::kAlive; }
 
 Duration Peers::trouble(const Peer& peer) const {
   if (health(peer) == Health::kAlive) return {};
-  const Time since = peer.excepted ? peer.troubled_since : sites_[peer.info.site].troubled_since;
-  return clocks_.awake() - std::max(since, peer.heard_at + kSuspectAfter);
+  return clocks_.awake() - std::max(peer.troubled_since, peer.heard_at + kSuspectAfter);
 }
 
 bool Peers::accepts(NodeId host, ServiceId service) const {
@@ -227,7 +250,8 @@ bool Peers::may_be_retired(NodeId host) const {
 }
 
 void Peer::carry(Archive& archive) {
-  archive(excepted, contact, closed, troubled_since, heard_at, asked_at, stamped_at, stamp_heard_at, stamp);
+  archive(excepted, contact, closed, verdict, reviewed, troubled_since, doubted_since, heard_at, asked_at,
+          stamped_at, stamp_heard_at, stamp);
   for (Link& link : links) {
     archive(link.sent);
     if (archive.count(link.received ? 1 : 0) == 0) continue;
@@ -246,6 +270,7 @@ void Peers::carry(Archive& archive) {
     archive(peer != nullptr ? *peer : loaded);  // The successor may know that it is retired.
   }
   archive(sites_, heard_relays_, exceptions_, quorum_round_trip_, longest_round_trip_, changes_, failures_);
+  if (archive.loading()) review_all();
 }
 
 }  // namespace ff

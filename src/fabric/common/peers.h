@@ -30,7 +30,11 @@ struct Peer {
   bool excepted = false;    // The view lists it, with `contact` and `closed`.
   Contact contact = Contact::kDirect;
   uint64_t closed = 0;
-  Time troubled_since{};  // These times are on the awake clock.
+  Health verdict = Health::kAlive;   // By its own listing, or else its site's.
+  Health reviewed = Health::kAlive;  // What health() was at the last review.
+  // These times are on the awake clock. Trouble and doubt last through any change in who reports them.
+  Time troubled_since{};
+  std::optional<Time> doubted_since;
   Time heard_at{};
   Time asked_at{};
   Time stamped_at{};  // When we last sent it a Stamp.
@@ -91,11 +95,10 @@ class Peers {
 
   // What we hear for ourselves overrules the monitors.
   Health health(const Peer& peer) const {
-    const Health verdict = health_of(peer.excepted ? peer.contact : sites_[peer.info.site].view.contact);
-    if (verdict == Health::kAlive) return verdict;
-    const Duration silence = clocks_.awake() - peer.heard_at;
+    if (peer.verdict == Health::kAlive) return Health::kAlive;
+    const Duration silence = clocks_.silence_since(peer.heard_at);
     if (silence < kSuspectAfter) return Health::kAlive;
-    return silence < kDeadAfter ? Health::kSuspect : verdict;
+    return silence < kOverrulesVerdictFor ? Health::kSuspect : peer.verdict;
   }
   // A node that we have not heard of yet is taken to be alive.
   Health health(NodeId id) const;
@@ -110,14 +113,21 @@ class Peers {
   void carry(Archive& archive);
 
  private:
+  // The monitors count from a node's last beat, which left up to a beat before its last word to us.
+  static constexpr Duration kOverrulesVerdictFor = kDeadAfter - 2 * kBeat;
+
   static Health health_of(Contact contact) {
     if (contact <= Contact::kRelayed) return Health::kAlive;
     return contact == Contact::kDead ? Health::kDead : Health::kSuspect;
   }
   bool passed(NodeId id) const { return membership_ && registered_at(id) <= membership_->revision; }
   Peer& insert(const NodeInfo& info, bool introduced);
-  std::vector<msg::Exception> exceptions_in(const msg::View& view) const;
+  bool apply_sites(const msg::View& view);
   void apply_exceptions();
+  void review_all();
+  bool review_troubled();
+  void review(Peer& peer);
+  Health verdict_on(const Peer& peer) const;
   void apply_round_trips(const msg::View& view);
   void apply_relays(const msg::View& view);
   NodeId choose_relay(SiteId site) const;
@@ -132,6 +142,7 @@ class Peers {
   std::array<SiteState, kMaxSites> sites_;
   std::vector<NodeId> heard_relays_;
   std::vector<msg::Exception> exceptions_;
+  std::vector<NodeId> troubled_;  // Time alone may change their health.
   Duration quorum_round_trip_{};
   Duration longest_round_trip_{};
   uint64_t changes_ = 0;

@@ -28,13 +28,7 @@ Prober::Prober(Node& node, Home& home, std::function<void(const Key&, Route)> lo
     : node_(node), home_(home), look_up_(std::move(look_up)), allowance_(kProbesPerSecond, kProbeBurst) {}
 
 Time Prober::tick() {
-  if (std::exchange(changes_seen_, node_.peers.changes()) != node_.peers.changes()) {
-    watch_until_ = node_.now() + kSuspectAfter + 2 * kBeat;
-    find_troubled_hosts();
-  } else if (node_.now() < watch_until_ && watch_.due(node_.now())) {
-    find_troubled_hosts();  // A host's last datagrams clear it for a while, and nothing marks the end of
-                            // that.
-  }
+  if (std::exchange(changes_seen_, node_.peers.changes()) != node_.peers.changes()) find_troubled_hosts();
   while (allowance_.open(node_.now())) {
     if (!current_) {
       // The marks that would spare a later pass its probes may be in the queue.
@@ -43,6 +37,11 @@ Time Prober::tick() {
         const Time due = later_passes_.empty() ? Time::max() : later_passes_.begin()->first;
         if (due > node_.now()) return due;
         current_ = std::move(later_passes_.extract(later_passes_.begin()).mapped());
+        if (comes_too_soon(*current_)) {
+          const Time later = current_->stranded_at;
+          later_passes_.emplace(later, *std::exchange(current_, std::nullopt));
+          continue;
+        }
       } else {
         current_ = std::move(first_passes_.front());
         first_passes_.pop_front();
@@ -58,6 +57,7 @@ void Prober::find_troubled_hosts() {
   auto fresh = std::make_shared<Hosts>();
   std::map<NodeId, Trouble> troubled;
   Duration leisure = kLeisureEnds;
+  Duration longest_trouble{};
   const auto note = [&](NodeId host, bool dead, Duration trouble) {
     const auto known = troubled_.find(host);
     // A verdict that comes long after the doubt finds the ingresses' cases closed.
@@ -68,6 +68,7 @@ void Prober::find_troubled_hosts() {
       fresh->ids.insert(host);
       fresh->sieve[Hosts::hole_of(host)] = true;
       leisure = std::min(leisure, dead ? Duration{} : kLeisureEnds - trouble);
+      longest_trouble = std::max(longest_trouble, trouble);
     }
     troubled[host] = {begin ? node_.now() : known->second.probed_at, dead};
   };
@@ -82,10 +83,10 @@ void Prober::find_troubled_hosts() {
   for (const Retirement& retirement : membership.retired) note(retirement.host, true, {});
   troubled_ = std::move(troubled);
 
-  if (!fresh->ids.empty()) begin_passes(fresh, leisure);
+  if (!fresh->ids.empty()) begin_passes(fresh, leisure, longest_trouble);
 }
 
-void Prober::begin_passes(const std::shared_ptr<const Hosts>& hosts, Duration leisure) {
+void Prober::begin_passes(const std::shared_ptr<const Hosts>& hosts, Duration leisure, Duration trouble) {
   std::vector<ShardId> shards;
   for (uint32_t index = 0; index < node_.settings.shards; ++index) {
     if (home_.seats().mine(static_cast<ShardId>(index))) shards.push_back(static_cast<ShardId>(index));
@@ -93,8 +94,8 @@ void Prober::begin_passes(const std::shared_ptr<const Hosts>& hosts, Duration le
   for (int64_t done = 0; const ShardId shard : shards) {
     ++done;
     const auto after = [&](Duration whole) { return node_.now() + whole * done / std::ssize(shards); };
-    first_passes_.push_back(
-        {hosts, shard, rank(shard), node_.peers.failures(), after(leisure), after(leisure + kBriskLasts)});
+    first_passes_.push_back({hosts, shard, rank(shard), node_.peers.failures(), after(leisure),
+                             after(leisure + kBriskLasts), node_.now() + kStrandedAfter - trouble});
   }
 }
 
@@ -106,6 +107,13 @@ uint32_t Prober::rank(ShardId shard) const {
   }
   const auto place = static_cast<size_t>(std::ranges::find(live, node_.self.site) - live.begin());
   return static_cast<uint32_t>((place + shard) % live.size());
+}
+
+// An isolated ingress believes only an answer that comes once the client is stranded. A probe just before
+// then would make the client ignore the one that counts.
+bool Prober::comes_too_soon(const Pass& pass) const {
+  return node_.peers.isolated() && node_.now() < pass.stranded_at &&
+         node_.now() + kBetweenProbes > pass.stranded_at;
 }
 
 // Something else has failed since the first pass, and the reset is not yet overdue.

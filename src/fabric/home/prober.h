@@ -35,6 +35,7 @@ class Prober {
     uint64_t failures = 0;  // Peers::failures() at the first pass.
     Time brisk_at{};
     Time hurry_at{};
+    Time stranded_at{};  // When its hosts will have been in trouble for kStrandedAfter.
     uint32_t round = 0;
     uint32_t encore = 0;  // How often this round has been run before.
   };
@@ -48,19 +49,18 @@ class Prober {
   };
 
   void find_troubled_hosts();
-  void begin_passes(const std::shared_ptr<const Hosts>& hosts, Duration leisure);
+  void begin_passes(const std::shared_ptr<const Hosts>& hosts, Duration leisure, Duration trouble);
   uint32_t rank(ShardId shard) const;
   void scan(const Pass& pass);
   void probe_targets();
   void schedule_next(Pass pass);
+  bool comes_too_soon(const Pass& pass) const;
   bool repairs(const Pass& pass) const;
 
   Node& node_;
   Home& home_;
   std::function<void(const Key&, Route)> look_up_;
   uint64_t changes_seen_ = 0;
-  Time watch_until_{};
-  Periodic watch_{kBeat};
   std::map<NodeId, Trouble> troubled_;
   std::deque<Pass> first_passes_;
   std::multimap<Time, Pass> later_passes_;  // By when they are due.

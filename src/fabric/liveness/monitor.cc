@@ -17,8 +17,8 @@ constexpr size_t kCandidates = 12;
 
 }  // namespace
 
-Contact Monitor::Listened::contact(Time now) const {
-  const Duration silence = now - heard_at.value_or(since);
+Contact Monitor::Listened::contact(const Clocks& clocks) const {
+  const Duration silence = clocks.silence_since(silent_since());
   if (silence >= kDeadAfter) return Contact::kDead;
   if (!heard_at) return Contact::kUnheard;
   return silence >= kSuspectAfter ? Contact::kSuspect : Contact::kDirect;
@@ -85,7 +85,9 @@ Time Monitor::tick() {
     const Peer* peer = node_.peers.find(id);
     return peer != nullptr ? std::optional(peer->info.site) : std::nullopt;
   };
-  msg::View view = judge(node_.settings, node_.self.site, reports, site_of, round_trips_us_);
+  Links links{.round_trips_us = round_trips_us_};
+  std::ranges::transform(sites_, links.heard_at.begin(), &Listened::silent_since);
+  msg::View view = judge(node_.settings, node_.self.site, reports, site_of, links);
   const bool view_changed =
       view.exceptions != view_.exceptions ||
       !std::ranges::equal(view.sites, view_.sites, [](const auto& a, const auto& b) {
@@ -121,17 +123,17 @@ void Monitor::follow_membership() {
     std::erase_if(watched_, [&](const auto& entry) { return node_.peers.retired(entry.first); });
   }
   std::erase_if(watched_, [&](const auto& entry) {
-    return entry.second.site != node_.self.site && entry.second.listened.contact(now) == Contact::kDead;
+    return entry.second.site != node_.self.site &&
+           entry.second.listened.contact(node_.clocks) == Contact::kDead;
   });
 }
 
 msg::Report Monitor::own_report(const ReportsBySite& reports) const {
-  const Time now = node_.clocks.awake();
   const SiteId self = node_.self.site;
   msg::Report report{
       .clock = node_.clocks.ballot(), .covers = followed_, .known = followed_, .settled = followed_};
   for (SiteId site = 0; site < node_.settings.sites; ++site) {
-    Contact contact = site == self ? Contact::kDirect : sites_[site].contact(now);
+    Contact contact = site == self ? Contact::kDirect : sites_[site].contact(node_.clocks);
     if (site != self && contact == Contact::kDirect &&
         node_.now() - heard_directly_at_[site] >= kSuspectAfter) {
       contact = Contact::kRelayed;
@@ -140,7 +142,7 @@ msg::Report Monitor::own_report(const ReportsBySite& reports) const {
     if (contact_between(reports, site, self) == Contact::kDirect) report.reaches |= 1U << site;
   }
   for (const auto& [id, watched] : watched_) {
-    const Contact contact = watched.listened.contact(now);
+    const Contact contact = watched.listened.contact(node_.clocks);
     const bool covered = watched.site == self && registered_at(id) <= followed_;
     if (contact != Contact::kDirect || watched.beat.closed != 0 || !covered) {
       report.exceptions.push_back({id, contact, contact == Contact::kDirect ? watched.beat.closed : 0});

@@ -32,7 +32,8 @@ class Monitor {
     Time since{};
     std::optional<Time> heard_at;
 
-    Contact contact(Time now) const;
+    Time silent_since() const { return heard_at.value_or(since); }
+    Contact contact(const Clocks& clocks) const;
   };
   struct Watched {
     Listened listened;

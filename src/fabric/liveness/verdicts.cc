@@ -25,20 +25,38 @@ SiteId next_hop(const Settings& settings, SiteId self, SiteId to, const ReportsB
   return best;
 }
 
-msg::SiteView judge_site(const Settings& settings, SiteId site, const ReportsBySite& reports) {
-  msg::SiteView view{};
-  if (reports[site].empty()) {
-    size_t doubters = 0;
-    size_t accusers = 0;
-    for (SiteId listener = 0; listener < settings.sites; ++listener) {
-      const Contact contact = contact_between(reports, listener, site);
-      doubters += contact == Contact::kSuspect || contact == Contact::kDead ? 1 : 0;
-      accusers += contact == Contact::kDead ? 1 : 0;
-    }
-    view.contact = accusers >= settings.quorum() ? Contact::kDead : Contact::kSuspect;
-    view.doubted = doubters >= settings.quorum();
-    return view;
+// How many sites fell silent at the same moment as this one, itself included.
+size_t lost_with(const Settings& settings, SiteId site, const ReportsBySite& reports, const Links& links) {
+  const Duration together = Duration{std::ranges::max(links.round_trips_us)} / 2 + 3 * kBeat;
+  size_t lost = 0;
+  for (SiteId other = 0; other < settings.sites; ++other) {
+    const Duration apart = std::chrono::abs(links.heard_at[other] - links.heard_at[site]);
+    lost += reports[other].empty() && apart < together ? 1 : 0;
   }
+  return lost;
+}
+
+// A verdict takes a majority of all sites. A doubt only starts probes, and must come with no majority left
+// too, unless the cut is our own: an isolated site, or half of an even split, loses many sites at once.
+msg::SiteView judge_silent_site(const Settings& settings, SiteId site, const ReportsBySite& reports,
+                                const Links& links) {
+  size_t doubters = 0;
+  size_t accusers = 0;
+  bool heard = false;
+  for (SiteId listener = 0; listener < settings.sites; ++listener) {
+    const Contact contact = contact_between(reports, listener, site);
+    doubters += contact == Contact::kSuspect || contact == Contact::kDead ? 1 : 0;
+    accusers += contact == Contact::kDead ? 1 : 0;
+    heard |= contact <= Contact::kRelayed;
+  }
+  const size_t lost = lost_with(settings, site, reports, links);
+  const bool its_own_fault = !heard && doubters > 0 && (lost == 1 || lost < doubters);
+  return {.contact = accusers >= settings.quorum() ? Contact::kDead : Contact::kSuspect,
+          .doubted = doubters >= settings.quorum() || its_own_fault};
+}
+
+msg::SiteView judge_heard_site(SiteId site, const ReportsBySite& reports) {
+  msg::SiteView view{};
   view.known = reports[site].front()->known;
   view.settled = reports[site].front()->settled;
   for (const msg::Report* report : reports[site]) {
@@ -86,14 +104,14 @@ Contact contact_between(const ReportsBySite& reports, SiteId listener, SiteId si
 }
 
 msg::View judge(const Settings& settings, SiteId self, const ReportsBySite& reports,
-                absl::FunctionRef<std::optional<SiteId>(NodeId)> site_of,
-                const std::array<uint32_t, kMaxSites>& round_trips_us) {
+                absl::FunctionRef<std::optional<SiteId>(NodeId)> site_of, const Links& links) {
   msg::View view{};
   for (SiteId site = 0; site < settings.sites; ++site) {
-    view.sites.push_back(judge_site(settings, site, reports));
-    view.sites.back().next_hop = next_hop(settings, self, site, reports, round_trips_us);
+    view.sites.push_back(reports[site].empty() ? judge_silent_site(settings, site, reports, links)
+                                               : judge_heard_site(site, reports));
+    view.sites.back().next_hop = next_hop(settings, self, site, reports, links.round_trips_us);
     view.sites.back().hears_us = contact_between(reports, site, self) <= Contact::kRelayed;
-    view.round_trips_us.push_back(round_trips_us[site]);
+    view.round_trips_us.push_back(links.round_trips_us[site]);
   }
   for (const auto& [node, tally] : tally_exceptions(reports)) {
     if (view.exceptions.size() == kMaxExceptions) break;

@@ -1,6 +1,7 @@
 // Turns the monitors' reports into one view of the fabric.
 #pragma once
 
+#include "fabric/constants.h"
 #include "fabric/settings.h"
 #include "wire/messages.h"
 
@@ -9,12 +10,17 @@ namespace ff {
 // The fresh reports of each site's monitors, the judging monitor's own among them.
 using ReportsBySite = std::array<absl::InlinedVector<const msg::Report*, 4>, kMaxSites>;
 
+// What the judging monitor has measured of each site.
+struct Links {
+  std::array<uint32_t, kMaxSites> round_trips_us{};
+  std::array<Time, kMaxSites> heard_at{};
+};
+
 // What `listener`'s monitors together say of their contact with `site`.
 Contact contact_between(const ReportsBySite& reports, SiteId listener, SiteId site);
 
 // Fills in the view's sites and exceptions. `site_of` gives nothing for a node that is unknown.
 msg::View judge(const Settings& settings, SiteId self, const ReportsBySite& reports,
-                absl::FunctionRef<std::optional<SiteId>(NodeId)> site_of,
-                const std::array<uint32_t, kMaxSites>& round_trips_us);
+                absl::FunctionRef<std::optional<SiteId>(NodeId)> site_of, const Links& links);
 
 }  // namespace ff
