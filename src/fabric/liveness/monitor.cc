@@ -62,6 +62,8 @@ void Monitor::on_echo(Peer& from, const msg::Echo& echo) {
   const auto sample_us = static_cast<uint32_t>(sample.count());
   // One late sample, as after a pause, may at most double it.
   smoothed = smoothed == 0 ? sample_us : (7 * smoothed + std::min(sample_us, 9 * smoothed)) / 8;
+  // A pause ends with a burst of them, and the first prompt sample must undo it.
+  smoothed = std::min(smoothed, sample_us + sample_us / 2);
 }
 
 Time Monitor::tick() {
