@@ -72,6 +72,7 @@ bool AddressProof::last_room_in_use(const Seats& seats, size_t votes) const {
   size_t own_seats = 0;
   for (size_t shard = 0; shard < shards; ++shard)
     own_seats += seats.mine(static_cast<ShardId>(shard)) ? 1 : 0;
+  if (own_seats == 0) return false;  // Recalled routes come before the seats.
   size_t most_seats = own_seats;
   for (const SiteMembers& site : node_.peers.membership()->sites) {
     const size_t homes = site.seating->forwarders.size();
