@@ -60,7 +60,7 @@ void Rounds::name_collector(Round& round) {
   if (host == nullptr || host->info.site == node_.self.site) return;
   const Peer* home = node_.peers.find(home_.seats().holder(round.key.shard, host->info.site));
   if (home == nullptr || node_.peers.health(*home) != Health::kAlive) return;
-  if (node_.clocks.awake() - home->stamp_heard_at > kOfferLasts - 2 * kDeadline) return;
+  if (node_.now() - home->stamp_heard_at > kOfferLasts - 2 * kDeadline) return;
   round.collectors = 1U << host->info.site;
   node_.post.send(round.ingress, msg::Proposed{round.request.id, round.id, round.host, round.ballot,
                                                round.epoch, home->info.id, home->stamp});
@@ -70,7 +70,7 @@ void Rounds::on_stamp(Peer& from, const msg::Stamp& stamp) const {
   // An offer that quoted a straggler would lapse, and the round lose the time for an Admit of its own.
   if (stamp.sent <= from.stamp || stamp.ballot + kDeadline < node_.clocks.ballot()) return;
   from.stamp = stamp.sent;
-  from.stamp_heard_at = node_.clocks.awake();
+  from.stamp_heard_at = node_.now();
 }
 
 void Rounds::propose(Round& round) {
