@@ -12,6 +12,7 @@ constexpr int64_t kTolerated = 32;
 constexpr size_t kKeptForProven = 8;
 constexpr Duration kChallengeFor = 1s;
 constexpr Duration kProofLasts = 4s;
+constexpr Duration kKeepRoomFor = 1min;  // In case the flood comes back.
 
 }  // namespace
 
@@ -99,6 +100,10 @@ bool AddressProof::handshakes_fail(bool table_nearly_full) const {
 
 void AddressProof::tick(const Seats& seats, Votes& votes) {
   if (!timer_.due(node_.now())) return;
+  if (node_.now() >= challenge_until_ + kProofLasts + kKeepRoomFor) {
+    proofs_.release();
+    kept_.release();
+  }
   if (!handshakes_fail(votes.nearly_full()) && !last_room_in_use(seats, votes.table().size())) return;
   challenge_until_ = node_.now() + kChallengeFor + node_.peers.longest_round_trip();
 }
