@@ -182,5 +182,57 @@ TEST(Answers, ASynThatWaitedForADeadForwarderDoesNotWaitAWholeDeadlineMore) {
   EXPECT_GT(stage.refused(), 5);
 }
 
+TEST(Answers, ASynThatDiesWithAllForwardersIsAnsweredThoughItsResendIsLost) {
+  AnswerStage stage(Protocol::kTcp, Pace::kSparse);
+  stage.world.plan.convergence = 500ms;
+  stage.lag(0, Channel::kTable, 700ms);
+  stage.players.connect_newcomers(96);
+  stage.run_for(600ms);
+  for (ForwarderProcess& forwarder : stage.fleet.forwarders) forwarder.crash();
+  stage.run_for(100ms);
+  for (ForwarderProcess& forwarder : stage.fleet.forwarders) forwarder.restart();
+  stage.run_for(4s);
+  EXPECT_EQ(stage.answered_late(), 0);
+  EXPECT_GT(stage.refused(), 5);
+}
+
+// Routes that are recalled before any seat once made the table look full.
+TEST(Answers, RestartedForwardersChallengeNobody) {
+  AnswerStage stage(Protocol::kTcp, Pace::kSparse, 60ms);
+  stage.connect();
+  for (ForwarderProcess& forwarder : stage.fleet.forwarders) forwarder.crash();
+  for (ForwarderProcess& forwarder : stage.fleet.forwarders) forwarder.restart();
+  for (int step = 0; step < 40; ++step) {
+    stage.players.connect_newcomers(4);
+    stage.run_for(50ms);
+  }
+  EXPECT_EQ(stage.fleet.counters()[Counter::kProbeAddressProof], 0U);
+}
+
+TEST(Answers, InACalmAWonRoundIsNotWastedForWantOfTime) {
+  AnswerStage stage(Protocol::kTcp, Pace::kSparse, 150ms);
+  stage.run_for(2s);
+  stage.lag(0, Channel::kTable, 300ms);
+  stage.players.connect_newcomers(96);
+  stage.run_for(2s);
+  EXPECT_EQ(stage.refused(), 0);
+  EXPECT_EQ(stage.answered_late(), 0);
+}
+
+TEST(Answers, NobodyIsRefusedJustAfterAPause) {
+  for (const Duration length : {900ms, 1500ms, 3500ms}) {
+    for (Duration after = 0ms; after <= 300ms; after += 50ms) {
+      AnswerStage stage(Protocol::kTcp, Pace::kSparse, 75ms);
+      stage.connect();
+      stage.world.plan.convergence = 20ms;
+      stage.pause({&stage.forwarder(2, 0)}, length);
+      stage.run_for(after);
+      stage.players.connect_newcomers(96);
+      stage.run_for(3s);
+      EXPECT_EQ(stage.refused(), 0) << length / 1ms << " " << after / 1ms;
+    }
+  }
+}
+
 }  // namespace
 }  // namespace ff::lab::sim

@@ -79,13 +79,7 @@ void Ingress::steer_unrouted(const Packet& packet, const Key& key, Time received
   if (!checksums_hold(packet) || is_service_address(node_.settings.services, key.flow.client.address))
     return node_.counters.add(Counter::kDropMalformed);
   if (!find_service(node_.settings.services, key.flow)) return refuse_unserved(packet);
-  // With the rebuild still far off a round might run out of time, and the client's next SYN will do better.
-  if (packet.is_syn() && !node_.peers.has_view() && home_.recall().begun())
-    return node_.counters.add(Counter::kDropNoRoute);
-  if (packet.is_syn()) {
-    if (const std::optional<Time> due = home_.recall().answers_due()) openings_.hurry(key, *due);
-    return openings_.on_syn(key, packet, received);
-  }
+  if (packet.is_syn()) return openings_.on_syn(key, packet, received);
   if (packet.kind == PacketKind::kUdp && openings_.keep(key, packet.bytes, received)) return;
   const Route route = home_.votes().best(key);
   const bool alive = node_.peers.health(route.host) == Health::kAlive;

@@ -9,6 +9,24 @@ constexpr size_t kMaxOpenings = 262144;
 constexpr Duration kAddressWait = 2ms;
 constexpr size_t kStartsPerTick = 32;
 constexpr Duration kLongQueue = 200ms;
+// From the suspicion of a forwarder: the rest of the router's gap, and the client's second.
+constexpr Duration kResendsFollowFor = 1750ms;
+
+// An agent in another site if there is one, since a site's nodes may fail together.
+const Peer* choose_backstop(const Node& node, const Key& key, NodeId silent_host) {
+  const Peer* silent = node.peers.find(silent_host);
+  const Peer* local = nullptr;
+  for (size_t step = 0; step < node.settings.sites; ++step) {
+    const auto site = static_cast<SiteId>((key.shard + step) % node.settings.sites);
+    const std::vector<HostRecord>& hosts = *node.peers.membership()->sites[site].hosts;
+    if (hosts.empty() || (silent != nullptr && silent->info.site == site)) continue;
+    const Peer* host = node.peers.find(hosts[key.position() % hosts.size()].node.id);
+    if (node.peers.health(*host) != Health::kAlive) continue;
+    if (site != node.self.site) return host;
+    local = host;
+  }
+  return local;
+}
 
 }  // namespace
 
@@ -19,14 +37,15 @@ Openings::Openings(const IngressParts& parts, AddressProof& proof, HandBack hand
       resets_(parts.resets),
       proof_(proof),
       budget_(parts.budget),
-      hand_back_(std::move(hand_back)) {}
+      hand_back_(std::move(hand_back)),
+      running_since_(node_.clocks.awake()) {}
 
 bool Openings::has_room() const { return openings_.size() < kMaxOpenings; }
 
 void Openings::on_syn(const Key& key, const Packet& syn, Time received) {
   if (Opening* earlier = openings_.find(key.flow)) {
     if (earlier->isn == syn.seq) return on_copy(*earlier);
-    openings_.erase(*earlier);
+    end(*earlier);
   }
   if (!proof_.admits(key, syn.bytes, received)) return;
   Backlog backlog;
@@ -43,13 +62,6 @@ void Openings::on_copy(Opening& opening) {
   if (std::exchange(opening.copy_expected, false) || node_.now() >= opening.deadline) return;
   if (opening.chosen) return admit(opening);
   opening.copy_waiting = opening.offered_to != NodeId::kNone;
-}
-
-void Openings::hurry(const Key& key, Time deadline) {
-  Opening* opening = openings_.find(key.flow);
-  if (opening == nullptr || opening->deadline <= deadline) return;
-  opening->deadline = deadline;
-  if (opening->due > deadline) openings_.schedule(*opening, deadline);
 }
 
 bool Openings::on_reset(const Key& key, uint32_t seq) {
@@ -82,7 +94,7 @@ bool Openings::keep(const Key& key, Bytes packet, Time received) {
 
 Openings::Opening& Openings::begin(const Key& key, Backlog backlog, uint32_t isn, bool persist) {
   Opening& opening = openings_.add(key);
-  opening.deadline = backlog.front().received + kDeadline;
+  opening.answer_by = opening.deadline = backlog.front().received + kDeadline;
   opening.backlog = std::move(backlog);
   opening.isn = isn;
   opening.persist = persist;
@@ -125,9 +137,13 @@ void Openings::ask_for_round(Opening& opening) {
   if (opening.direct && !seats_.mine(shard)) node_.counters.add(Counter::kRoundDirect);
   const NodeId runner = opening.direct ? node_.self.id : seats_.holder(shard, node_.self.site);
   node_.post.send(runner, msg::Open{opening.id, opening.key.flow, opening.isn, opening.persist});
-  const Time give_up_on_home = node_.now() + patience_for(patience_for(node_.peers.quorum_round_trip()));
-  openings_.schedule(
-      opening, runner == node_.self.id ? opening.deadline : std::min(give_up_on_home, opening.deadline));
+  opening.direct = runner == node_.self.id;
+  await_round(opening);
+}
+
+void Openings::await_round(Opening& opening) {
+  const Duration wait = patience_for(patience_for(node_.peers.quorum_round_trip()));
+  openings_.schedule(opening, std::min(node_.now() + wait, opening.deadline));
 }
 
 void Openings::on_proposed(Peer& from, const msg::Proposed& proposed) {
@@ -158,28 +174,77 @@ void Openings::admit(Opening& opening) {
   Peer* host = node_.peers.find(chosen.host);
   if (host == nullptr) return openings_.schedule(opening, node_.now() + kAddressWait);
   // A SYN's refusal would cross the host's answer, and leave the server with a socket in the next SYN's way.
-  if (opening.key.flow.is_tcp() && opening.admitted_to == NodeId::kNone &&
-      node_.now() + node_.peers.site(host->info.site).round_trip >= opening.deadline)
-    return openings_.schedule(opening, opening.deadline);
+  const Duration round_trip = node_.peers.site(host->info.site).round_trip;
+  if (opening.key.flow.is_tcp() && node_.now() + round_trip >= opening.answer_by) {
+    if (node_.peers.health(*host) == Health::kAlive && !may_be_resend(opening)) {
+      opening.answer_by = node_.now() + patience_for(round_trip);
+      release_backstop(opening);
+    } else if (opening.admitted_to == NodeId::kNone) {
+      return openings_.schedule(opening, opening.answer_by);
+    }
+  }
   node_.post.send(*host, msg::Admit{node_.self.id, opening.id, chosen.ballot, chosen.epoch,
                                     opening.backlog.front().bytes});
   await_mine(opening, *host);
+}
+
+// A SYN does not say whether it is the first. If no forwarder that may have had the one before has failed,
+// only chance can have lost that, and a late answer is far less likely than a needless refusal.
+bool Openings::may_be_resend(const Opening& opening) const {
+  const Peers& peers = node_.peers;
+  const Time since =
+      node_.clocks.awake() - (node_.now() - opening.backlog.front().received) - kResendsFollowFor;
+  if (running_since_ > since || node_.last_resort()) return true;
+  for (SiteId site = 0; site < node_.settings.sites; ++site) {
+    if (peers.site(site).troubled_since > since) return true;
+  }
+  return std::ranges::any_of(
+      *peers.membership()->sites[node_.self.site].forwarders,
+      [&](const ForwarderRecord& other) { return peers.find(other.node.id)->troubled_since > since; });
 }
 
 void Openings::await_mine(Opening& opening, const Peer& host) {
   node_.counters.add(Counter::kTunnelled);
   opening.admitted_to = host.info.id;
   const Duration wait = patience_for(node_.peers.site(host.info.site).round_trip) + kBeat;
-  openings_.schedule(opening, std::min(node_.now() + wait, opening.deadline));
+  openings_.schedule(opening, std::min(node_.now() + wait, opening.answer_by));
+}
+
+void Openings::on_timer(Opening& opening) {
+  if (opening.key.flow.is_tcp() && node_.now() < opening.deadline) tell_backstop(opening);
+  retry(opening);
+}
+
+// Only slow openings pay for it. A quick one that dies with this forwarder leaves the router most of a second
+// to move the client's next SYN.
+void Openings::tell_backstop(Opening& opening) {
+  if (node_.load.behind() || !backstops_.open(node_.now())) return;
+  const Peer* agent = choose_backstop(node_, opening.key, opening.admitted_to);
+  if (agent == nullptr || agent->info.id == opening.backstop) return;
+  release_backstop(opening);
+  backstops_.spend(node_.now(), 1);
+  opening.backstop = agent->info.id;
+  const Time leaves_agent = opening.answer_by - node_.peers.site(agent->info.site).round_trip / 2;
+  const auto within_ms = static_cast<uint16_t>(to_ms(std::max(leaves_agent - node_.now(), Duration{})));
+  node_.post.send(opening.backstop, msg::Owed{opening.key.flow, opening.isn, within_ms, false});
+}
+
+void Openings::release_backstop(Opening& opening) {
+  if (const NodeId agent = std::exchange(opening.backstop, NodeId::kNone); agent != NodeId::kNone)
+    node_.post.send(agent, msg::Owed{opening.key.flow, opening.isn, 0, true});
+}
+
+void Openings::end(Opening& opening) {
+  release_backstop(opening);
+  openings_.erase(opening);
 }
 
 void Openings::retry(Opening& opening) {
-  if (node_.now() >= opening.deadline)
+  if (node_.now() >= opening.answer_by)
     return fail(opening, opening.put_off ? msg::Refusal::kBusy : msg::Refusal::kTimeout);
-  if (!opening.chosen) {
-    opening.direct = true;
-    return ask_for_round(opening);
-  }
+  if (node_.now() >= opening.deadline) return openings_.schedule(opening, opening.answer_by);
+  if (!opening.chosen)
+    return std::exchange(opening.direct, true) ? await_round(opening) : ask_for_round(opening);
   if (node_.peers.health(opening.chosen->host) == Health::kDead)
     return fail(opening, msg::Refusal::kDeadHost);
   admit(opening);
@@ -210,7 +275,7 @@ void Openings::on_mine(uint64_t id, Route route) {
   cache_.put(key, route, key.flow.is_tcp() ? proof_.handshake_begun() : 0);
   opening->backlog.pop_front();
   opening->backlog.tunnel(node_, route);
-  openings_.erase(*opening);
+  end(*opening);
 }
 
 void Openings::fail(Opening& opening, msg::Refusal why) {
@@ -219,7 +284,7 @@ void Openings::fail(Opening& opening, msg::Refusal why) {
   const Failure failure{why, opening.admitted_to, opening.persist, opening.deadline - kDeadline,
                         opening.new_since};
   Backlog backlog = std::move(opening.backlog);
-  openings_.erase(opening);
+  end(opening);
   if (key.flow.is_tcp()) {
     resets_.refuse(key.flow, isn, why);
     return;
@@ -230,7 +295,7 @@ void Openings::fail(Opening& opening, msg::Refusal why) {
 
 Time Openings::tick() {
   start_some();
-  const Time due = openings_.run(node_.now(), [this](Opening& opening) { retry(opening); });
+  const Time due = openings_.run(node_.now(), [this](Opening& opening) { on_timer(opening); });
   return put_off_.empty() ? due : std::min(due, node_.now() + (node_.load.behind() ? 1ms : 0ms));
 }
 
@@ -240,7 +305,7 @@ void Openings::carry(Archive& archive) {
     opening.backlog.carry(archive, budget_);
     archive(opening.put_off, opening.isn, opening.persist, opening.direct, opening.copy_expected,
             opening.copy_waiting, opening.deadline, opening.chosen, opening.admitted_to, opening.offered_to,
-            opening.offered_at, opening.new_since);
+            opening.offered_at, opening.new_since, opening.backstop, opening.answer_by);
   });
 }
 

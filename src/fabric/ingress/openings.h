@@ -24,8 +24,6 @@ class Openings {
   Openings(const IngressParts& parts, AddressProof& proof, HandBack hand_back);
 
   void on_syn(const Key& key, const Packet& syn, Time received);
-  // Brings forward the deadline of the tuple's opening, if it has one.
-  void hurry(const Key& key, Time deadline);
   // True if the RST answered a challenge, and so was for us.
   bool on_reset(const Key& key, uint32_t seq);
   void open_udp(const Key& key, Backlog backlog, bool looked_up, std::optional<Time> new_since);
@@ -46,16 +44,18 @@ class Openings {
     Backlog backlog;
     uint32_t isn = 0;
     bool persist = true;
-    bool put_off = false;        // Its round has yet to be asked for.
-    bool direct = false;         // The ingress runs the round itself.
-    bool copy_expected = false;  // A challenged client sends its SYN again.
-    bool copy_waiting = false;   // It came after the offer, and is admitted when the round ends.
-    Time deadline{};
+    bool put_off = false;           // Its round has yet to be asked for.
+    bool direct = false;            // The ingress runs the round itself.
+    bool copy_expected = false;     // A challenged client sends its SYN again.
+    bool copy_waiting = false;      // It came after the offer, and is admitted when the round ends.
+    Time deadline{};                // Rule 2.
+    Time answer_by{};               // Later only to hear the host out.
     std::optional<Time> new_since;  // See Case.
     std::optional<msg::Chosen> chosen;
     NodeId admitted_to = NodeId::kNone;
     NodeId offered_to = NodeId::kNone;
     Ballot offered_at{};
+    NodeId backstop = NodeId::kNone;  // The agent that refuses the client if this forwarder fails.
   };
 
   void on_copy(Opening& opening);
@@ -65,8 +65,14 @@ class Openings {
   void start_some();
   void ask_for_round(Opening& opening);
   void admit(Opening& opening);
+  bool may_be_resend(const Opening& opening) const;
   void await_mine(Opening& opening, const Peer& host);
+  void await_round(Opening& opening);
+  void on_timer(Opening& opening);
   void retry(Opening& opening);
+  void tell_backstop(Opening& opening);
+  void release_backstop(Opening& opening);
+  void end(Opening& opening);
   void fail(Opening& opening, msg::Refusal why);
 
   Node& node_;
@@ -76,8 +82,10 @@ class Openings {
   AddressProof& proof_;
   BacklogBudget& budget_;
   HandBack hand_back_;
+  Time running_since_;  // On the awake clock.
   Pending<Opening, true> openings_;
   std::deque<uint64_t> put_off_;
+  Allowance backstops_{5'000, 2'000};
 };
 
 }  // namespace ff
