@@ -12,6 +12,7 @@ constexpr int64_t kTolerated = 32;
 constexpr size_t kKeptForProven = 8;
 constexpr Duration kChallengeFor = 1s;
 constexpr Duration kProofLasts = 4s;
+constexpr size_t kMostRepeats = 1024;
 constexpr Duration kKeepRoomFor = 1min;  // In case the flood comes back.
 
 }  // namespace
@@ -36,17 +37,31 @@ uint32_t AddressProof::cookie(const Key& key) const {
   return load_be<uint32_t>(mac.data());
 }
 
-bool AddressProof::admits(const Key& key, Bytes syn, Time received) {
-  if (!challenging()) return true;
+bool AddressProof::proven(const Key& key) {
   const Proof& proof = proofs_[key.hash];
-  if (proof.hash == key.hash && node_.now() < proof.until) return true;
+  return proof.hash == key.hash && node_.now() < proof.until;
+}
+
+bool AddressProof::admits(const Key& key, Bytes syn, Time received) {
+  if (!challenging() || proven(key)) return true;
   if (KeptSyn& kept = kept_[key.hash]; syn.size() <= kept.bytes.size()) {
     kept = {key.hash, received, static_cast<uint8_t>(syn.size())};
     std::ranges::copy(syn, kept.bytes.begin());
   }
   ++slot().begun;
   node_.probe_player(key.flow, cookie(key), Counter::kProbeAddressProof);
+  if (!flooded_ && challenged_.size() < kMostRepeats) challenged_.emplace_back(node_.now(), key);
   return false;
+}
+
+// A lost challenge would cost its client a second. In a flood, most of the repeats would go to forged
+// addresses.
+void AddressProof::repeat_challenges() {
+  for (; !challenged_.empty() && node_.now() - challenged_.front().first >= kClientRoundTrip;
+       challenged_.pop_front()) {
+    const Key& key = challenged_.front().second;
+    if (!flooded_ && !proven(key)) node_.probe_player(key.flow, cookie(key), Counter::kProbeAddressProof);
+  }
 }
 
 std::optional<AddressProof::Answer> AddressProof::take_answer(const Key& key, uint32_t seq) {
@@ -104,7 +119,9 @@ void AddressProof::tick(const Seats& seats, Votes& votes) {
     proofs_.release();
     kept_.release();
   }
-  if (!handshakes_fail(votes.nearly_full()) && !last_room_in_use(seats, votes.table().size())) return;
+  flooded_ = handshakes_fail(votes.nearly_full());
+  repeat_challenges();
+  if (!flooded_ && !last_room_in_use(seats, votes.table().size())) return;
   challenge_until_ = node_.now() + kChallengeFor + node_.peers.longest_round_trip();
 }
 

@@ -4,6 +4,8 @@
 // there is room, so that the round can start at the RST.
 #pragma once
 
+#include <deque>
+
 #include "fabric/home/seats.h"
 #include "fabric/home/votes.h"
 #include "table/pacing.h"
@@ -55,6 +57,8 @@ class AddressProof {
   int64_t slot_number() const { return node_.clocks.awake().time_since_epoch() / kSlot; }
   Slot& slot();
   uint32_t cookie(const Key& key) const;
+  bool proven(const Key& key);
+  void repeat_challenges();
   bool handshakes_fail(bool table_nearly_full) const;
   bool last_room_in_use(const Seats& seats, size_t votes) const;
 
@@ -63,6 +67,8 @@ class AddressProof {
   std::array<Slot, kSlots> slots_;
   ZeroedArray<Proof, size_t{1} << 17> proofs_;
   ZeroedArray<KeptSyn, size_t{1} << 15> kept_;
+  std::deque<std::pair<Time, Key>> challenged_;
+  bool flooded_ = false;
   Periodic timer_{kSlot};
   Time challenge_until_ = Time::min();
 };
