@@ -209,6 +209,26 @@ TEST(Answers, RestartedForwardersChallengeNobody) {
   EXPECT_EQ(stage.fleet.counters()[Counter::kProbeAddressProof], 0U);
 }
 
+TEST(Answers, ASiteThatStopsGrantingGetsNoNewTuplesBeforeItIsSuspect) {
+  AnswerStage stage(Protocol::kTcp, Pace::kSparse);
+  stage.send_everyone_to(1);
+  const auto connect_for = [&](Duration duration) {
+    for (const Time end = stage.world.now() + duration; stage.world.now() < end; stage.run_for(5ms))
+      stage.players.connect_newcomers(2);
+  };
+  connect_for(300ms);
+  for (Process* process : stage.fleet.processes_of(0)) process->crash();
+  connect_for(100ms);
+  const Time noticed = stage.world.now();
+  connect_for(200ms);
+  stage.run_for(2s);
+  EXPECT_GT(stage.refused(), 5);
+  EXPECT_EQ(stage.count([&](const Connection& connection) {
+    return connection.first_sent >= noticed && !connection.established;
+  }),
+            0);
+}
+
 TEST(Answers, InACalmAWonRoundIsNotWastedForWantOfTime) {
   AnswerStage stage(Protocol::kTcp, Pace::kSparse, 150ms);
   stage.run_for(2s);

@@ -6,6 +6,18 @@ namespace ff {
 namespace {
 
 constexpr size_t kMaxRounds = 262144;
+constexpr Duration kAnswerWithin = 1s + kDeadline;  // Of the first SYN.
+
+// A vote with the SYN's number shows that it is a resend, and since when its client has waited at least.
+// Nothing is gained by hurrying for one that is late already.
+Duration time_for_round(const Node& node, const Votes& votes, const Key& key, uint32_t isn) {
+  const Vote* earlier =
+      votes.table().find(key, [&](const Vote& vote) { return vote.has_isn && vote.isn == isn; });
+  if (earlier == nullptr || !key.flow.is_tcp()) return kDeadline;
+  const Duration left = 1ms * (static_cast<int64_t>(earlier->ballot() + kAnswerWithin) -
+                               static_cast<int64_t>(node.clocks.ballot()));
+  return left > Duration{} ? std::min(left, kDeadline) : kDeadline;
+}
 
 }  // namespace
 
@@ -24,7 +36,8 @@ void Rounds::on_open(Peer& from, const msg::Open& open) {
   round.ingress = from.info.id;
   round.request = open;
   round.renews = host == voted;
-  round.deadline = node_.now() + kDeadline;
+  round.deadline = node_.now() +
+                   (voted == NodeId::kNone ? kDeadline : time_for_round(node_, home_.votes(), key, open.isn));
   begin(round, host);
 }
 
@@ -35,9 +48,14 @@ NodeId Rounds::choose_host(const Key& key) const {
   const Peers& peers = node_.peers;
   const auto accepts = [&](NodeId host) { return peers.accepts(host, *service); };
   const NodeId first = peers.membership()->pick_host(*service, key.hash, accepts);
-  if (first == NodeId::kNone || !peers.may_be_retired(first)) return first;
+  // Other ingresses may miss nobody. If one of them proposed another host, its refusal could end a UDP flow.
+  const auto doubtful = [&](NodeId host) {
+    return peers.may_be_retired(host) ||
+           (key.flow.is_tcp() && roll_call_.missing(peers.find(host)->info.site));
+  };
+  if (first == NodeId::kNone || !doubtful(first)) return first;
   const NodeId surer = peers.membership()->pick_host(
-      *service, key.hash, [&](NodeId host) { return accepts(host) && !peers.may_be_retired(host); });
+      *service, key.hash, [&](NodeId host) { return accepts(host) && !doubtful(host); });
   return surer != NodeId::kNone ? surer : first;
 }
 
@@ -50,6 +68,7 @@ void Rounds::begin(Round& round, NodeId host) {
   round.rival = NodeId::kNone;
   round.patience = patience_for(node_.peers.quorum_round_trip());
   name_collector(round);
+  roll_call_.on_proposed();
   propose(round);
 }
 
@@ -86,6 +105,7 @@ void Rounds::await_grants(Round& round) {
 }
 
 void Rounds::on_grant(Peer& from, const msg::Grant& grant) {
+  roll_call_.on_answer(from.info.site);
   Round* round = rounds_.find(grant.id);
   if (round == nullptr) return;
   round->granted.add(from.info.site);
@@ -96,6 +116,7 @@ void Rounds::on_grant(Peer& from, const msg::Grant& grant) {
 }
 
 void Rounds::on_deny(Peer& from, const msg::Deny& deny) {
+  roll_call_.on_answer(from.info.site);
   Round* round = rounds_.find(deny.id);
   if (round == nullptr || round->granted.has(from.info.site)) return;
   round->denied.add(from.info.site);

@@ -4,6 +4,7 @@
 
 #include "fabric/home/canary.h"
 #include "fabric/home/home.h"
+#include "fabric/home/roll_call.h"
 #include "table/pending.h"
 
 namespace ff {
@@ -57,6 +58,7 @@ class Rounds {
   Node& node_;
   Home& home_;
   Canary& canary_;
+  RollCall roll_call_{node_};
   Pending<Round, false> rounds_;
 };
 
