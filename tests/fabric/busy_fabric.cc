@@ -75,6 +75,13 @@ void BusyFabric::connect() {
   resends_.emplace(wired_.now, player);
 }
 
+void BusyFabric::flood() {
+  for (size_t count = 0; count < flood_per_ms_; ++count) {
+    send(static_cast<uint32_t>(answered_.size()), {.flags = tcp::kSyn});
+    answered_.push_back(true);
+  }
+}
+
 void BusyFabric::take_answers() {
   for (const WiredFabric::Sent& sent : std::exchange(wired_.to_servers, {})) {
     const Packet packet = parse_packet(sent.bytes, Direction::kToServer);
@@ -103,6 +110,7 @@ BusyFabric::Outcome BusyFabric::run_for(Duration span, size_t connects_per_ms, s
   const uint64_t too_old = wired_.count(Counter::kDropTooOld);
   for (const Time end = wired_.now + span; wired_.now < end;) {
     for (size_t count = connects_per_ms + reconnects_.erase(wired_.now); count > 0; --count) connect();
+    flood();
     while (const auto resend = resends_.extract(wired_.now)) {
       const uint32_t player = resend.mapped();
       if (answered_[player]) continue;

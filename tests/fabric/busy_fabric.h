@@ -25,6 +25,8 @@ class BusyFabric {
 
   // Each millisecond, so many players connect, and so many packets of open connections are sent.
   Outcome run_for(Duration span, size_t connects_per_ms, size_t packets_per_ms);
+  // From now on, so many SYNs come each millisecond from addresses that never answer.
+  void set_flood(size_t syns_per_ms) { flood_per_ms_ = syns_per_ms; }
   WiredFabric& wired() { return wired_; }
 
  private:
@@ -43,6 +45,7 @@ class BusyFabric {
   void read_packets(uint32_t id);
   void send(uint32_t player, const Segment& segment);
   void connect();
+  void flood();
   void take_answers();
 
   WiredFabric wired_{1'000'000};
@@ -54,6 +57,7 @@ class BusyFabric {
   std::multimap<Time, uint32_t> handshakes_;
   std::multiset<Time> reconnects_;
   size_t packets_sent_ = 0;
+  size_t flood_per_ms_ = 0;
   Outcome outcome_;
 };
 

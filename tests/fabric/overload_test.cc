@@ -28,7 +28,20 @@ class OverloadTest : public testing::Test {
     EXPECT_EQ(fabric_.wired().count("reset_connections"), 0);
   }
 
+  // A new player comes as soon as one has been answered.
+  size_t refused_from_window(Duration span) {
+    constexpr size_t kWindow = 3000;
+    size_t refused = 0;
+    for (; span > 0ms; span -= 1ms) {
+      const BusyFabric::Outcome outcome = run_for(1ms, kWindow - waiting_);
+      waiting_ = kWindow - outcome.opened - outcome.refused;
+      refused += outcome.refused;
+    }
+    return refused;
+  }
+
   BusyFabric fabric_;
+  size_t waiting_ = 0;
 };
 
 TEST_F(OverloadTest, ABurstOfNewConnectionsGetsOnlyTheTimeThatOpenOnesLeave) {
@@ -40,16 +53,23 @@ TEST_F(OverloadTest, ABurstOfNewConnectionsGetsOnlyTheTimeThatOpenOnesLeave) {
   expect_recovery();
 }
 
-TEST_F(OverloadTest, AShortQueueThatNeverEmptiesStarvesNobody) {
-  size_t waiting = 0;
-  size_t refused = 0;
-  for (int ms = 0; ms < 2000; ++ms) {
-    constexpr size_t kWindow = 3000;
-    const BusyFabric::Outcome outcome = run_for(1ms, kWindow - waiting);
-    waiting = kWindow - outcome.opened - outcome.refused;
-    refused += outcome.refused;
-  }
-  EXPECT_EQ(refused, 0);
+TEST_F(OverloadTest, AShortQueueThatNeverEmptiesStarvesNobody) { EXPECT_EQ(refused_from_window(2s), 0); }
+
+TEST_F(OverloadTest, AShortQueueIsServedInOrderAgainAfterAHoldUp) {
+  refused_from_window(500ms);
+  fabric_.wired().frozen = {1, 2, 3};
+  refused_from_window(190ms);
+  fabric_.wired().frozen = {};
+  EXPECT_EQ(refused_from_window(1500ms), 0);
+}
+
+TEST_F(OverloadTest, ASynFloodThatIsTooMuchToAdmitRefusesNobodyWhileItIsBeingNoticed) {
+  constexpr size_t kRealPerMs = kConnectsPerMs / 2;
+  run_for(1s, kRealPerMs);
+  fabric_.set_flood(10 * kRealPerMs);
+  const BusyFabric::Outcome outcome = run_for(2s, kRealPerMs);
+  EXPECT_EQ(outcome.refused, 0);
+  EXPECT_NEAR(outcome.opened, kRealPerMs * 2000, kRealPerMs * 50);
 }
 
 TEST_F(OverloadTest, AStallOfEveryForwarderCostsOpenConnectionsNoMoreThanItsLength) {

@@ -8,6 +8,8 @@ namespace {
 constexpr Duration kClientRoundTrip = 200ms;  // What a handshake may take, beyond the fabric's own links.
 constexpr int64_t kSlotsJudged = 8;
 constexpr int64_t kTolerated = 32;
+constexpr int64_t kSurge = 4;  // Times the handshakes of the best recent slot.
+constexpr int64_t kSurgeTolerated = 256;
 // A flood that is slow, or comes in short bursts, goes unnoticed. It may not have the last eighth of a table.
 constexpr size_t kKeptForProven = 8;
 constexpr Duration kChallengeFor = 1s;
@@ -43,6 +45,7 @@ bool AddressProof::proven(const Key& key) {
 }
 
 bool AddressProof::admits(const Key& key, Bytes syn, Time received) {
+  ++syns_;
   if (!challenging() || proven(key)) return true;
   if (KeptSyn& kept = kept_[key.hash]; syn.size() <= kept.bytes.size()) {
     kept = {key.hash, received, static_cast<uint8_t>(syn.size())};
@@ -113,16 +116,26 @@ bool AddressProof::handshakes_fail(bool table_nearly_full) const {
   return unfinished > kTolerated + (table_nearly_full ? finished / 8 : finished);
 }
 
-void AddressProof::tick(const Seats& seats, Votes& votes) {
-  if (!timer_.due(node_.now())) return;
+// Handshakes take too long to fail: by then real clients have waited out their deadline behind a flood that
+// cannot all be admitted. After a stall, the SYNs of the whole stall come in one slot.
+bool AddressProof::swamped(int64_t syns) const {
+  const int64_t usual = std::ranges::max(slots_, {}, &Slot::finished).finished;
+  const int64_t slots = 1 + node_.load.packets_waited() / kSlot;
+  return node_.load.behind() && usual > 0 && syns > slots * (kSurge * usual + kSurgeTolerated);
+}
+
+bool AddressProof::tick(const Seats& seats, Votes& votes) {
+  if (!timer_.due(node_.now())) return false;
   if (node_.now() >= challenge_until_ + kProofLasts + kKeepRoomFor) {
     proofs_.release();
     kept_.release();
   }
-  flooded_ = handshakes_fail(votes.nearly_full());
+  flooded_ = swamped(std::exchange(syns_, 0)) || handshakes_fail(votes.nearly_full());
   repeat_challenges();
-  if (!flooded_ && !last_room_in_use(seats, votes.table().size())) return;
+  if (!flooded_ && !last_room_in_use(seats, votes.table().size())) return false;
+  const bool begins = !challenging();
   challenge_until_ = node_.now() + kChallengeFor + node_.peers.longest_round_trip();
+  return begins;
 }
 
 }  // namespace ff

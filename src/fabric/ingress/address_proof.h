@@ -31,7 +31,8 @@ class AddressProof {
   uint8_t handshake_begun();
   void handshake_finished(uint8_t mark);
 
-  void tick(const Seats& seats, Votes& votes);
+  // True if challenges have just begun.
+  bool tick(const Seats& seats, Votes& votes);
   bool challenging() const { return node_.now() < challenge_until_; }
 
  private:
@@ -60,6 +61,7 @@ class AddressProof {
   bool proven(const Key& key);
   void repeat_challenges();
   bool handshakes_fail(bool table_nearly_full) const;
+  bool swamped(int64_t syns) const;
   bool last_room_in_use(const Seats& seats, size_t votes) const;
 
   Node& node_;
@@ -69,6 +71,7 @@ class AddressProof {
   ZeroedArray<KeptSyn, size_t{1} << 15> kept_;
   std::deque<std::pair<Time, Key>> challenged_;
   bool flooded_ = false;
+  int64_t syns_ = 0;  // Since the timer was last due.
   Periodic timer_{kSlot};
   Time challenge_until_ = Time::min();
 };

@@ -129,7 +129,7 @@ void Ingress::on_fragment(const msg::Fragment& fragment) {
 }
 
 Time Ingress::tick() {
-  proof_.tick(home_.seats(), home_.votes());
+  if (proof_.tick(home_.seats(), home_.votes())) openings_.challenge_put_off();
   const Time openings_due = openings_.tick();
   const Time lookups_due = lookups_.tick();
   return std::min({openings_due, lookups_due, resets_.tick(), cache_.tick(), joiner_.tick()});

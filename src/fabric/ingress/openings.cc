@@ -8,7 +8,6 @@ namespace {
 constexpr size_t kMaxOpenings = 262144;
 constexpr Duration kAddressWait = 2ms;
 constexpr size_t kStartsPerTick = 32;
-constexpr Duration kLongQueue = 200ms;
 // From the suspicion of a forwarder: the rest of the router's gap, and the client's second.
 constexpr Duration kResendsFollowFor = 1750ms;
 
@@ -118,18 +117,38 @@ void Openings::start(Opening& opening) {
 // who could have been served. In a long one the newest go first, since their rounds can still end in time.
 // The rest are refused only at their deadline: a client that is refused at once comes back at once.
 void Openings::start_some() {
+  if (serving_.due(node_.now())) served_before_ = std::exchange(served_, 0);
   while (!put_off_.empty() && openings_.find(put_off_.front()) == nullptr) put_off_.pop_front();
   for (size_t count = 0; count < kStartsPerTick && !put_off_.empty() && !node_.load.behind(); ++count) {
     Opening* opening = openings_.find(put_off_.front());
-    if (opening == nullptr || node_.now() + kDeadline - opening->deadline < kLongQueue) {
+    if (opening == nullptr || !is_long_queue(*opening)) {
       put_off_.pop_front();
     } else {
       opening = openings_.find(put_off_.back());
       put_off_.pop_back();
     }
 
+    ++served_;
     if (opening != nullptr && node_.now() < opening->deadline) start(*opening);
   }
+}
+
+// Its oldest's age alone would not do: while the newest go first, the oldest only grow older.
+bool Openings::is_long_queue(const Opening& oldest) const {
+  return node_.now() + kDeadline - oldest.deadline >= kLongQueue &&
+         put_off_.size() > std::max(served_, served_before_);
+}
+
+// The queue is mostly the flood's own SYNs, which came before it was noticed.
+void Openings::challenge_put_off() {
+  std::erase_if(put_off_, [&](uint64_t id) {
+    Opening* opening = openings_.find(id);
+    if (opening == nullptr) return true;
+    const Backlog::Kept& first = opening->backlog.front();
+    if (!opening->key.flow.is_tcp() || proof_.admits(opening->key, first.bytes, first.received)) return false;
+    end(*opening);
+    return true;
+  });
 }
 
 void Openings::ask_for_round(Opening& opening) {

@@ -26,6 +26,8 @@ class Openings {
   void on_syn(const Key& key, const Packet& syn, Time received);
   // True if the RST answered a challenge, and so was for us.
   bool on_reset(const Key& key, uint32_t seq);
+  // Call it when challenges begin.
+  void challenge_put_off();
   void open_udp(const Key& key, Backlog backlog, bool looked_up, std::optional<Time> new_since);
   // Keeps a UDP packet if its flow is being opened.
   bool keep(const Key& key, Bytes packet, Time received);
@@ -40,6 +42,8 @@ class Openings {
   void carry(Archive& archive);
 
  private:
+  static constexpr Duration kLongQueue = 200ms;
+
   struct Opening : PendingItem {
     Backlog backlog;
     uint32_t isn = 0;
@@ -63,6 +67,7 @@ class Openings {
   Opening& begin(const Key& key, Backlog backlog, uint32_t isn, bool persist);
   void start(Opening& opening);
   void start_some();
+  bool is_long_queue(const Opening& oldest) const;
   void ask_for_round(Opening& opening);
   void admit(Opening& opening);
   bool may_be_resend(const Opening& opening) const;
@@ -86,6 +91,9 @@ class Openings {
   Pending<Opening, true> openings_;
   std::deque<uint64_t> put_off_;
   Allowance backstops_{5'000, 2'000};
+  Periodic serving_{kLongQueue};
+  size_t served_ = 0;  // From that queue, in this period and in the last.
+  size_t served_before_ = 0;
 };
 
 }  // namespace ff
