@@ -185,11 +185,15 @@ void Clients::note_route(const Message& message, uint8_t site, Time now) {
 
 void Clients::note_loss(const Message& message, Loss loss) {
   loss.is_fabrics = message.tag.conn == kNoConn;
-  const uint32_t slot = loss.is_fabrics ? slot_of(message.tuple) : slot_of(message.tag.conn);
+  // The tuple's last connection turns a SYN down in its own name.
+  const bool turns_down = message.tag.turns_down_syn && !message.tuple.is_udp;
+  const uint32_t slot = loss.is_fabrics || turns_down ? slot_of(message.tuple) : slot_of(message.tag.conn);
   if (slot == kNoSlot) return;
   Client& client = clients_[slot];
-  if (client.phase == Phase::kConnecting && message.has(tcp::kSyn) && message.has(tcp::kAck))
-    loss.next_syn = client.talker.deadline();
+  if (client.phase == Phase::kConnecting) {
+    if (turns_down) loss.retry = client.talker.deadline();
+    if (message.has(tcp::kSyn) && message.has(tcp::kAck)) loss.next_syn = client.talker.deadline();
+  }
   client.story.note_loss(loss);
 }
 

@@ -115,6 +115,19 @@ TEST(Checker, PerfectFabricIsNotChargedForBadLinksOrOddClients) {
   }
 }
 
+TEST(Checker, PerfectFabricIsNotChargedWhenAVanishedClientsTupleMeetsLoss) {
+  Scenario scenario = small_scenario();
+  scenario.topology.loss = 0.05;
+  TrafficGroup& group = scenario.traffic[0];
+  group.new_per_s = 1000;
+  group.lifetime_ms = Distribution::exponential(500);
+  group.packets_per_s = group.server_packets_per_s = Distribution::constant(1.3);
+  group.port_reuse = group.vanish = 0.8;
+  const Figures figures = StandIn(scenario).run();
+  EXPECT_EQ(figures.violations(), 0) << examples(figures);
+  EXPECT_GT(excused(figures, Reason::kTupleInUse), 0);
+}
+
 TEST(Checker, ClientsDoNotMultiplyTheirLoadWhenTheFabricIsSlow) {
   Scenario scenario = small_scenario();
   scenario.traffic[0].packets_per_s = Distribution::constant(30);
