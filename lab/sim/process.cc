@@ -1,5 +1,7 @@
 #include "lab/sim/process.h"
 
+#include "lab/sim/eavesdrop.h"
+
 namespace ff::lab::sim {
 namespace {
 
@@ -20,14 +22,22 @@ Process::Process(World& world, SiteId site, std::string name)
   node_ = world.network.attach(site, [this](Buffer datagram) {
     if (unplugged_) return;
     if (running()) {
-      on_datagram(datagram);
+      read(datagram);
       run_tick();
     } else if (backlog_.size() < kSocketBuffer) {
-      feed([this, bytes = std::move(datagram)] { on_datagram(bytes); });
+      feed([this, bytes = std::move(datagram)] { read(bytes); });
     }
   });
   world.etcd.watch(site, [this](const Snapshot& snapshot) { feed_membership(snapshot); });
   keep_booting();
+}
+
+void Process::read(Bytes datagram) {
+  if (world_.timeline.tracing()) {
+    for (const std::string& line : eavesdrop(world_.plan.settings, datagram))
+      world_.timeline.trace("{} reads {}", name_, line);
+  }
+  on_datagram(datagram);
 }
 
 void Process::crash() {

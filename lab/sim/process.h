@@ -53,6 +53,7 @@ class Process {
   NodeInfo node_;
 
  private:
+  void read(Bytes datagram);
   void feed_membership(const Snapshot& snapshot);
   void keep_booting();
   void run_tick();

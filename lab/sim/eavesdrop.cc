@@ -1,0 +1,60 @@
+#include "lab/sim/eavesdrop.h"
+
+#include <fmt/format.h>
+
+#include <boost/core/demangle.hpp>
+
+#include "packet/parse.h"
+#include "wire/datagram.h"
+#include "wire/messages.h"
+
+namespace ff::lab::sim {
+namespace {
+
+using AboutTuples = msg::mp_list<msg::Admit, msg::Rejected, msg::Query, msg::Mine, msg::Absent, msg::NotMine,
+                                 msg::Offer, msg::Open, msg::Chosen, msg::Refused, msg::Propose, msg::Grant,
+                                 msg::Deny, msg::Routed, msg::Release, msg::Read, msg::Votes, msg::Brief>;
+
+std::string show(const Flow& flow) { return flow.client.to_string(); }
+std::string show(Bytes packet) { return show(parse_packet(packet, Direction::kToServer).flow); }
+std::string show(NodeId node) { return fmt::format("#{}", fmt::underlying(node)); }
+std::string show(Route route) { return show(route.host) + (route.hold == HoldId::kNone ? "?" : "!"); }
+std::string show(Ballot /*ballot*/) { return "ballot"; }
+
+template <typename Field>
+std::string show(const Field& field) {
+  if constexpr (std::is_enum_v<Field>) {
+    return fmt::format("{}", +fmt::underlying(field));
+  } else if constexpr (std::ranges::range<Field>) {
+    std::string text = "[";
+    for (const auto& item : field) text += show(item);
+    return text + "]";
+  } else {
+    return fmt::format("{}", field);
+  }
+}
+
+template <typename Message>
+std::string in_words(const Message& message) {
+  const std::string type = boost::core::demangle(typeid(Message).name());
+  std::string text = type.substr(type.rfind(':') + 1);
+  boost::pfr::for_each_field(message, [&](const auto& field) { text.append(" ").append(show(field)); });
+  return text;
+}
+
+}  // namespace
+
+std::vector<std::string> eavesdrop(const Settings& settings, Bytes datagram) {
+  std::vector<std::string> lines;
+  Sealer sealer(settings.keys.cluster, 0);
+  const std::variant<Opened, Unopened> result = sealer.open(datagram);
+  const Opened* opened = std::get_if<Opened>(&result);
+  if (opened == nullptr) return lines;
+  msg::read_all(opened->body, [&]<typename Message>(const Message& message) {
+    if constexpr (msg::kIn<Message, AboutTuples>)
+      lines.push_back(fmt::format("from {}: {}", show(opened->header.from), in_words(message)));
+  });
+  return lines;
+}
+
+}  // namespace ff::lab::sim

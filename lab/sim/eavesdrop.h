@@ -1,0 +1,15 @@
+// For the trace: the fabric's own messages about tuples, in words.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "fabric/settings.h"
+
+namespace ff::lab::sim {
+
+// A line for each message, with its fields in the order of wire/messages.h. Heartbeats, copies and tunnelled
+// packets are left out.
+std::vector<std::string> eavesdrop(const Settings& settings, Bytes datagram);
+
+}  // namespace ff::lab::sim
