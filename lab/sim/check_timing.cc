@@ -21,8 +21,6 @@ bool lost_its_server(const Connection& connection) {
 // Nothing moves during a stall, so its length is allowed on top.
 void check_delay(const Plan& plan, const Connection& connection, const Incident& incident) {
   if (!connection.established || lost_its_server(connection)) return;
-  // A UDP client writes before it is accepted; that wait belongs to the promise of an answer.
-  if (!connection.flow.is_tcp() && *connection.established > incident.at) return;
   for (const Stream& stream : connection.streams) {
     const Duration added = stream.worst_delay - path_delay(plan, connection, connection.server->site);
     if (added > kAddedDelay + incident.stall) {

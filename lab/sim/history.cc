@@ -12,7 +12,9 @@ Message Connection::message(Direction direction, size_t index) const {
 void Connection::note_delivery(Direction direction, size_t index, Time now) {
   Stream& way = stream(direction);
   if (index < way.delivered) return;
-  way.worst_delay = std::max(way.worst_delay, now - way.written[way.delivered]);
+  // A UDP client writes before it is accepted; that wait belongs to the promise of an answer.
+  const Time accepted = flow.is_tcp() ? Time{} : established.value_or(now);
+  way.worst_delay = std::max(way.worst_delay, now - std::max(way.written[way.delivered], accepted));
   way.delivered = index + 1;
 }
 
