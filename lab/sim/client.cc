@@ -87,7 +87,8 @@ void Client::on_end(End end, const Packet* cause) {
 void Client::keep_writing() {
   write();
   if (connection_.ended) return;
-  world_.timeline.after(world_.random().between(*write_gap_ / 4, *write_gap_), [this] { keep_writing(); });
+  const Duration shortest = world_.plan.traffic.punctual ? *write_gap_ : *write_gap_ / 4;
+  world_.timeline.after(world_.random().between(shortest, *write_gap_), [this] { keep_writing(); });
 }
 
 void Client::write() {

@@ -59,7 +59,8 @@ struct TrafficPlan {
   Duration longest_rest = 1s;  // Between a player's connections.
   Duration longest_write_gap = 1s;
   std::optional<Duration> retransmit;  // A game's own fixed timer, in place of Linux's back-off.
-  bool hurries_syn = false;            // That timer resends a SYN too. Only scripts set this.
+  bool punctual = false;     // A client's gaps are all of the longest length. Only scripts set this.
+  bool hurries_syn = false;  // That timer resends a SYN too. Only scripts set this.
 };
 
 struct Plan {

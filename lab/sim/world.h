@@ -11,7 +11,8 @@ struct World {
   World(uint64_t seed, std::optional<Kind> kind, std::ostream* trace)
       : timeline(seed, trace), plan(draw_plan(timeline.random(), kind)) {}
 
-  World(uint64_t seed, Plan fixed) : timeline(seed, nullptr), plan(std::move(fixed)) {}
+  World(uint64_t seed, Plan fixed, std::ostream* trace = nullptr)
+      : timeline(seed, trace), plan(std::move(fixed)) {}
 
   Time now() const { return timeline.now(); }
   Random& random() { return timeline.random(); }

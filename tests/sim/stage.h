@@ -3,6 +3,9 @@
 
 #include <gtest/gtest.h>
 
+#include <cstdlib>
+#include <iostream>
+
 #include "lab/sim/check_progress.h"
 
 namespace ff::lab::sim {
@@ -25,9 +28,10 @@ inline Plan plan_with(const std::vector<size_t>& forwarders, Duration one_way = 
   return plan;
 }
 
-// The safety checks throw from within run_for().
+// The safety checks throw from within run_for(). With TRACE set in the environment, the run is printed.
 struct Stage {
-  explicit Stage(Plan plan) : world(1, std::move(plan)) {
+  explicit Stage(Plan plan)
+      : world(1, std::move(plan), std::getenv("TRACE") != nullptr ? &std::cout : nullptr) {
     players.settle();
     progress.require_ready();
   }
