@@ -12,10 +12,10 @@ constexpr size_t kTakenUpAtOnce = 1024;
 
 void brief_deputy(Node& node, const Seats& seats, Case& open_case) {
   if (open_case.briefed || !open_case.evidence) return;
-  const auto* doomed = std::ranges::find_if(open_case.named, [&](const Case::Named& named) {
+  const auto doomed = std::ranges::find_if(open_case.named(), [&](const Lookup::Named& named) {
     return !named.absent && node.peers.health(named.route.host) != Health::kAlive;
   });
-  if (doomed == open_case.named.end()) return;
+  if (doomed == open_case.named().end()) return;
   open_case.briefed = true;
   const ShardId shard = open_case.key.shard;
   for (size_t step = 0; step < node.settings.sites; ++step) {

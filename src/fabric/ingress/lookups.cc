@@ -1,8 +1,6 @@
 #include "fabric/ingress/lookups.h"
 
 #include "fabric/ingress/deputy.h"
-#include "fabric/ingress/findings.h"
-#include "fabric/ingress/stranded.h"
 #include "fabric/ingress/young.h"
 
 namespace ff {
@@ -11,9 +9,6 @@ namespace {
 constexpr size_t kMaxCases = size_t{1} << 20;
 constexpr Duration kLocalHomePatience = 30ms;
 constexpr Duration kCaseLifetime = 3500ms;
-constexpr Duration kLongestPatience = 100ms;  // Beyond the first, which follows the links.
-constexpr Duration kBetweenPings = 20ms;
-constexpr Duration kErrorArrivesWithin = 200ms;
 constexpr Duration kLikelyCutAfter = 400ms;  // A packet that is kept from then on outlasts a mere stall.
 constexpr size_t kRechecksPerTick = 256;
 constexpr size_t kRechecksAhead = 4;
@@ -41,36 +36,39 @@ Case* Lookups::find_or_open(const Key& key) {
     return nullptr;
   }
   Case& opened = cases_.add(key);
-  opened.opened_at = opened.grace_from = node_.now();
-
+  opened.opened_at = node_.now();
   return &opened;
 }
 
-void Lookups::note(Case& open_case, std::optional<Evidence> evidence) {
-  if (!evidence) return;
-  open_case.hear_client(node_.now());
-  // It crossed our ICMP error, and another might end the tuple's next flow.
-  if (open_case.told_at && node_.now() - *open_case.told_at < kErrorArrivesWithin) return;
-  if (!open_case.wide) {
+void Lookups::note(Case& open_case, Evidence evidence) {
+  if (open_case.stranded.was_just_told(node_.now())) return;
+  if (!open_case.is_wide()) {
     open_case.evidence = evidence;
-  } else if (!open_case.evidence || open_case.evidence->ack != evidence->ack) {
+  } else if (!open_case.evidence || open_case.evidence->ack != evidence.ack) {
     open_case.later_evidence = evidence;
   }
+}
+
+void Lookups::take(Case& open_case, const Packet& packet, Time received) {
+  open_case.backlog.keep(node_, budget_, packet.bytes, received);
+  const std::optional<Evidence> evidence = evidence_in(packet);
+  if (!evidence) return;
+  const bool bare_ack = packet.kind == PacketKind::kTcp && packet.payload.empty();
+  bare_ack ? open_case.client.see_ack(node_.now()) : open_case.client.see_data(node_.now());
+  note(open_case, *evidence);
 }
 
 void Lookups::on_miss(const Key& key, const Packet& packet, Time received) {
   Case* open_case = find_or_open(key);
   if (open_case == nullptr) return;
-  open_case->backlog.keep(node_, budget_, packet.bytes, received);
+  take(*open_case, packet, received);
   if (open_case->young) pass_ahead(node_, seats_, key, *open_case->young, packet.bytes);
-  open_case->may_open |= packet.kind == PacketKind::kUdp && !open_case->refusal;
-  note(*open_case, evidence_in(packet));
-  if (open_case->wide) return advance(*open_case);
+  if (packet.kind == PacketKind::kUdp && !open_case->attempt) open_case->attempt.emplace(node_.now());
+  if (open_case->is_wide()) return advance(*open_case);
   if (open_case->due != Time::max()) return;
   if (seats_.health(key.shard, node_.self.site) != Health::kAlive) return retry(*open_case);
   node_.counters.add(Counter::kLookupLocal);
-  node_.post.send(seats_.holder(key.shard, node_.self.site),
-                  msg::Read{open_case->id, key.flow, Revision::kNone});
+  open_case->ask_local_home(node_, seats_);
   cases_.schedule(*open_case, node_.now() + kLocalHomePatience);
 }
 
@@ -79,14 +77,12 @@ void Lookups::on_doubtful_route(const Key& key, const Packet& packet, Time recei
     node_.counters.add(Counter::kDropNoRoute);
     return report_closed(key, packet);
   }
-  const std::optional<Evidence> evidence = evidence_in(packet);
-  if (!evidence && node_.peers.health(route.host) == Health::kDead)
+  if (!evidence_in(packet) && node_.peers.health(route.host) == Health::kDead)
     return node_.counters.add(Counter::kDropNoRoute);
   Case* open_case = find_or_open(key);
   if (open_case == nullptr) return;
-  open_case->backlog.keep(node_, budget_, packet.bytes, received);
+  take(*open_case, packet, received);
   open_case->name(route);
-  note(*open_case, evidence);
   pursue(*open_case);
 }
 
@@ -99,7 +95,7 @@ void Lookups::report_closed(const Key& key, const Packet& packet) {
 
 void Lookups::on_silent_client(const Key& key, Route route, Evidence evidence) {
   Case* open_case = find_or_open(key);
-  if (open_case == nullptr || open_case->wide || open_case->evidence) return;
+  if (open_case == nullptr || open_case->is_wide() || open_case->evidence) return;
   open_case->evidence = evidence;
   open_case->name(route);
   go_wide(*open_case);
@@ -111,16 +107,9 @@ void Lookups::on_failed_opening(const Key& key, Backlog backlog, const Openings:
   if (open_case == nullptr) return;
   open_case->backlog = std::move(backlog);
   open_case->evidence = Evidence{};
-  // After a pause of this process, the client may long since have opened its flow elsewhere.
-  open_case->last_packet_at = std::min(node_.now(), failure.began + kDeadline);
-  open_case->grace_from = failure.began;
-  open_case->new_to_home = true;
-  if (failure.admitted_to == NodeId::kNone) open_case->new_since = failure.new_since;
-  open_case->refusal = failure.why;
-  // A quorum's answer would show that the cut is over, and the cause of the failure with it.
-  const bool cut_off = failure.why == msg::Refusal::kTimeout && node_.last_resort();
-  open_case->may_open = (cut_off || failure.why == msg::Refusal::kConflict) && !failure.looked_up;
-
+  open_case->attempt.emplace(failure);
+  open_case->client.see_data(failure.began);
+  for (const Backlog::Kept& kept : open_case->backlog.packets()) open_case->client.see_data(kept.received);
   if (failure.admitted_to != NodeId::kNone) open_case->name({failure.admitted_to});
   go_wide(*open_case);
   advance(*open_case);
@@ -130,29 +119,21 @@ void Lookups::on_not_mine(const Key& key, NodeId host, const msg::NotMine& not_m
   cache_.erase(key, {host, not_mine.hold});
   Case* open_case = find_or_open(key);
   if (open_case == nullptr) return;
-  open_case->trust_hints = false;
+  open_case->distrust_hints();
   open_case->name({host});
-  if (not_mine.has_ack) note(*open_case, Evidence{.ack = not_mine.ack});
+  if (not_mine.has_ack) {
+    open_case->client.see_ack(node_.now());
+    note(*open_case, {.ack = not_mine.ack});
+  }
   pursue(*open_case);
 }
 
 void Lookups::on_votes(Peer& from, const msg::Votes& votes) {
   Case* open_case = cases_.find(votes.id);
   if (open_case == nullptr) return;
-  bool news = votes.votes.size() != 1 || votes.behind;
-  for (const Route& vote : votes.votes) {
-    news |= open_case->named.size() != 1 || open_case->named.front().route != vote;
-    Case::Named& named = open_case->name(vote);
-    if (open_case->wide && votes.sure) named.by.add(from.info.site);
-    node_.ask_about(vote.host, from);
-  }
-  if (!open_case->wide) return on_hint(*open_case, votes);
-  if (votes.sure) open_case->answered.add(from.info.site);
-  open_case->rebuild_waits |= votes.sure && votes.behind;
-  if (from.info.site == node_.self.site && refuse_if_overdue(*open_case, votes)) return;
-  // Of the homes that agree, only the one that completes the quorum changes anything, if there can be one.
-  if (news || open_case->answered.size() == node_.settings.quorum() || open_case->lacked_quorum)
-    advance(*open_case);
+  const bool news = open_case->hear(node_, from, votes);
+  if (!open_case->is_wide()) return on_hint(*open_case, votes);
+  if (news || open_case->may_be_new()) advance(*open_case);
 }
 
 void Lookups::on_young(const msg::Young& young) {
@@ -174,13 +155,11 @@ void Lookups::on_found(const msg::Found& found) {
 void Lookups::on_hint(Case& open_case, const msg::Votes& hint) {
   if (follow_hint(open_case)) return;
   const Key key = open_case.key;
-  if (hint.sure && open_case.may_open) open_case.new_since = open_case.opened_at;
+  if (open_case.attempt) open_case.attempt->on_hint(hint);
   if (hint.votes.empty()) {
-    open_case.new_to_home = hint.sure;
-
-    if (hint.sure && open_case.may_open && node_.peers.sites_alive() >= node_.settings.quorum())
+    if (hint.sure && open_case.attempt && node_.peers.sites_alive() >= node_.settings.quorum())
       return open(open_case, /*looked_up=*/false);
-    const bool suspicious = hint.sure && !open_case.may_open;
+    const bool suspicious = hint.sure && !open_case.attempt;
     if (!(suspicious ? limits_.allow_unknown(key, node_.now()) : limits_.allow_unvouched(key, node_.now()))) {
       return close(open_case, Counter::kDropUnknownTuple);
     }
@@ -197,63 +176,15 @@ void Lookups::on_hint(Case& open_case, const msg::Votes& hint) {
 }
 
 void Lookups::pursue(Case& open_case) {
-  if (!open_case.wide) go_wide(open_case);
+  if (!open_case.is_wide()) go_wide(open_case);
   advance(open_case);
 }
 
-// Begins a lookup under a fresh id, so that only answers given from now on count.
 void Lookups::go_wide(Case& open_case) {
-  node_.counters.add(Counter::kLookupWide);
   cases_.renew(open_case);
   if (open_case.later_evidence) open_case.evidence = std::exchange(open_case.later_evidence, std::nullopt);
-  open_case.wide = true;
-  open_case.wide_at = node_.now();
   open_case.waiting = false;
-  open_case.epoch = seats_.epoch(open_case.key.shard);
-  open_case.answered = {};
-  open_case.patience = patience_for(node_.peers.quorum_round_trip());
-  for (Case::Named& named : open_case.named) named = {named.route};
-  read_homes(open_case);
-}
-
-void Lookups::read_homes(Case& open_case) {
-  open_case.read_at = node_.now();
-  seats_.send(open_case.key.shard, msg::Read{open_case.id, open_case.key.flow, open_case.epoch},
-              open_case.answered);
-}
-
-// One answer from a host in trouble clears it for all its tuples, so it is asked about few of them.
-void Lookups::ask_hosts(Case& open_case) {
-  const Time now = node_.clocks.awake();
-  for (Case::Named& named : open_case.named) {
-    Peer* host = named.absent ? nullptr : node_.peers.find(named.route.host);
-    if (host == nullptr) continue;
-    const Duration patience = patience_for(node_.peers.site(host->info.site).round_trip);
-    if (named.asked_at && now - *named.asked_at < patience) continue;
-    if (node_.peers.health(*host) != Health::kAlive) {
-      if (now - host->asked_at < kBetweenPings) continue;
-      host->asked_at = now;
-    }
-    named.asked_at = now;
-    node_.post.send(*host, msg::Query{open_case.id, open_case.key.flow});
-  }
-}
-
-// With fewer homes in reach than witnesses, none of them need know the tuple. Only a yes is of use, since
-// without a quorum nothing shows that the client has no connection.
-void Lookups::ask_every_host(const Case& open_case) {
-  if (open_case.homes_alive >= node_.settings.witnesses() ||
-      node_.peers.sites_alive() < node_.settings.quorum() || agreed_route(open_case) ||
-      !open_case.has_evidence() || !limits_.searches().open(node_.now())) {
-    return;
-  }
-  for (const SiteMembers& site : node_.peers.membership()->sites) {
-    limits_.searches().spend(node_.now(), site.hosts->size());
-    for (const HostRecord& host : *site.hosts) {
-      if (node_.peers.health(host.node.id) == Health::kAlive)
-        node_.post.send(host.node.id, msg::Query{0, open_case.key.flow});
-    }
-  }
+  open_case.go_wide(node_, seats_);
 }
 
 void Lookups::on_absent(Peer& from, const msg::Absent& absent) {
@@ -269,47 +200,35 @@ void Lookups::on_mine(const Key& key, Route route) {
 }
 
 void Lookups::advance(Case& open_case) {
-  open_case.saw_isolation |= node_.last_resort();
-  if (node_.peers.isolated()) open_case.new_since.reset();
-  open_case.awaited_host |= std::ranges::any_of(open_case.named, [&](const Case::Named& named) {
-    return !named.absent && node_.peers.health(named.route.host) == Health::kSuspect;
-  });
-  const bool lacks_quorum = node_.peers.sites_alive() < node_.settings.quorum();
-  if (std::exchange(open_case.lacked_quorum, lacks_quorum) && !lacks_quorum) {
-    // The reads so far were lost, and the flow may have opened elsewhere.
-    open_case.grace_from = node_.now();
-    read_homes(open_case);
-  }
-  open_case.homes_alive = seats_.alive(open_case.key.shard);
-  if (follow_hint(open_case) || conclude(open_case) || give_up(open_case)) return;
+  open_case.observe(node_, seats_);
+  open_case.stranded.observe(node_);
+  if (open_case.attempt) open_case.attempt->observe(node_, open_case, open_case.client);
+  if (follow_hint(open_case) || conclude(open_case)) return;
+  const std::optional<Time> wake =
+      open_case.may_be_new() ? answer_attempt(open_case) : reset_if_stranded(open_case);
+  if (!wake) return;
   brief_deputy(node_, seats_, open_case);
-  if (is_overdue(node_, open_case) && may_have_opened_since(node_, open_case)) go_wide(open_case);
-  ask_hosts(open_case);
+  open_case.ask_hosts(node_);
   if (!std::exchange(open_case.waiting, true)) waiting_.push_back(open_case.id);
 
-  const Duration wait = time_to_wait(node_, open_case);
-  const Time due = node_.now() + wait;
-  const bool may_rest = quorum_answered(node_, open_case) && wait > open_case.patience;
+  const Time due = std::min(*wake, node_.now() + open_case.rest(node_));
+  const bool may_rest = open_case.quorum_answered(node_) && due - node_.now() > open_case.patience();
   if (due < open_case.due || may_rest) cases_.schedule(open_case, due);
-  ask_if_overdue(open_case);
 }
 
 void Lookups::retry(Case& open_case) {
   if (node_.now() - open_case.opened_at >= kCaseLifetime) return close(open_case, Counter::kDropNoRoute);
   open_case.backlog.drop_expired(node_);
-  if (!open_case.wide) {
+  if (!open_case.is_wide()) {
     if (!limits_.allow_unvouched(open_case.key, node_.now()))
       return close(open_case, Counter::kDropUnknownTuple);
     go_wide(open_case);
-  } else if (!quorum_answered(node_, open_case)) {
-    if (open_case.epoch != seats_.epoch(open_case.key.shard)) {
+  } else if (!open_case.quorum_answered(node_)) {
+    if (open_case.is_outdated(seats_)) {
       go_wide(open_case);
-    } else if (node_.now() - open_case.read_at >= open_case.patience && node_.load.may_resend()) {
-      open_case.patience =
-          std::max(open_case.patience, std::min(open_case.patience * 3 / 2, kLongestPatience));
-      seats_.ask_for_news(open_case.key.shard);
-      read_homes(open_case);
-      ask_every_host(open_case);
+    } else if (open_case.read_again(node_, seats_) && open_case.has_evidence() &&
+               open_case.needs_search(node_)) {
+      open_case.search(node_, limits_.searches());
     }
   }
   advance(open_case);
@@ -317,7 +236,7 @@ void Lookups::retry(Case& open_case) {
 
 // A home's route is good enough to send packets by, since the gate checks it. A suspect host gets them too.
 bool Lookups::follow_hint(Case& open_case) {
-  const std::optional<Route> route = open_case.trust_hints ? agreed_route(open_case) : std::nullopt;
+  const std::optional<Route> route = open_case.trusted_route();
   const Peer* host = route ? node_.peers.find(route->host) : nullptr;
   if (host == nullptr) return false;
   const Health health = node_.peers.health(*host);
@@ -327,7 +246,7 @@ bool Lookups::follow_hint(Case& open_case) {
     return false;
   }
   // Nobody resends a UDP packet, so a sparse flow's is better kept for the end of a cut than sent into it.
-  const bool keep = !open_case.key.flow.is_tcp() && open_case.steady_since() == open_case.last_packet_at &&
+  const bool keep = !open_case.key.flow.is_tcp() && !open_case.client.is_steady() &&
                     node_.peers.trouble(*host) >= kLikelyCutAfter;
   if (health == Health::kSuspect && !keep) open_case.backlog.tunnel(node_, *route);
   if (health == Health::kAlive) resolve(open_case, *route);
@@ -335,18 +254,23 @@ bool Lookups::follow_hint(Case& open_case) {
 }
 
 bool Lookups::conclude(Case& open_case) {
-  const Holder holder = find_holder(node_, open_case);
+  const bool may_open = open_case.attempt && open_case.attempt->wants_round(open_case);
+  const Holder holder =
+      open_case.holder(node_, open_case.has_evidence() || !open_case.backlog.empty(), may_open);
   if (holder == Holder::kUndecided) return false;
   const bool dead_holder = holder == Holder::kDead;
-  if ((open_case.may_open || open_case.cause_has_passed()) && !dead_holder)
-    return open_after_lookup(open_case);
+  // An attempt takes care over its refusal, unless no ingress can open the flow.
+  if (open_case.may_be_new() && !open_case.is_tied(node_))
+    return may_open && !dead_holder && open_after_lookup(open_case);
   if (!open_case.key.flow.is_tcp()) {
-    if (!dead_holder && open_case.last_packet_at == Time{})
-      open_case.evidence.reset();  // It ended by itself.
-    if (open_case.evidence && may_have_opened_since(node_, open_case)) {
+    if (!dead_holder && !open_case.client.any()) open_case.evidence.reset();  // It ended by itself.
+    if (open_case.evidence && open_case.may_have_opened_since(node_)) {
       go_wide(open_case);
       return false;
     }
+    if (open_case.evidence && !open_case.is_tied(node_) &&
+        !open_case.local_home_consents(node_, seats_, true))
+      return false;
   }
   const Counter why = dead_holder ? Counter::kResetDeadHost : Counter::kResetUnknownTuple;
   if (!open_case.later_evidence) {
@@ -358,28 +282,54 @@ bool Lookups::conclude(Case& open_case) {
   return false;
 }
 
-// After a cut the client may be opening its flow elsewhere, so no round begins that is likely to end in a
-// refusal. A flow that is owed an answer waits for its next packet.
 bool Lookups::open_after_lookup(Case& open_case) {
-  if (open_case.was_held_up() || open_case.cause_has_passed()) {
-    open_case.backlog.drop_expired(node_, open_case.has_left(node_.now()) ? Duration{} : kDeadline / 2);
-    if (open_case.backlog.empty()) {
-      open_case.evidence = open_case.later_evidence = std::nullopt;
-      if (refusal_due(node_, open_case)) return false;
-      cases_.erase(open_case);
-      return true;
-    }
-  }
+  open_case.backlog.drop_expired(node_, open_case.attempt->oldest_packet(node_, open_case.client));
+  if (open_case.backlog.empty()) return false;
   open(open_case, /*looked_up=*/true);
   return true;
+}
+
+std::optional<Time> Lookups::answer_attempt(Case& open_case) {
+  Attempt& attempt = *open_case.attempt;
+  Attempt::Step step = attempt.next(node_, open_case, open_case.client);
+  if (step.action == Attempt::Action::kLookAgain) {
+    go_wide(open_case);
+    step = attempt.next(node_, open_case, open_case.client);
+  }
+  if (step.action == Attempt::Action::kSearch) open_case.search(node_, limits_.searches());
+  if (step.action != Attempt::Action::kRefuse) return step.until;
+  if (!open_case.local_home_consents(node_, seats_, attempt.home_may_object(node_.now()))) return Time::max();
+  resets_.refuse(open_case.key.flow, 0, attempt.refusal());
+  close(open_case, Counter::kDropNoRoute);
+  return std::nullopt;
+}
+
+Time Lookups::reset_if_stranded(Case& open_case) {
+  const Flow& flow = open_case.key.flow;
+  const std::optional<Evidence> evidence =
+      open_case.later_evidence ? open_case.later_evidence : open_case.evidence;
+  // A UDP flow with no route becomes an attempt at its next packet.
+  if (!evidence || !(flow.is_tcp() || open_case.has_route())) return Time::max();
+  const Stranded::Action action = open_case.stranded.next(node_, open_case, open_case.client);
+  if (action == Stranded::Action::kProbe)
+    node_.probe_player(flow, evidence->seq - 1, Counter::kProbeStranded);
+  if (action == Stranded::Action::kReset) {
+    // Its host may live, and take the tuple's next flow through another site, so an ICMP error is not
+    // repeated.
+    resets_.reset(flow, evidence->ack, Counter::kResetStranded, /*only_once=*/!flow.is_tcp());
+    // The server's bytes may overtake a RST. The case stays, so that the next packet is answered at once.
+    open_case.evidence = open_case.later_evidence = std::nullopt;
+    open_case.backlog.drop(node_, Counter::kDropNoRoute);
+  }
+  return open_case.stranded.wake_at(node_, open_case);
 }
 
 void Lookups::open(Case& open_case, bool looked_up) {
   const Key key = open_case.key;
   Backlog backlog = std::move(open_case.backlog);
-  const std::optional<Time> new_since = open_case.new_since;
+  const Time since = open_case.attempt->since();
   cases_.erase(open_case);
-  openings_.open_udp(key, std::move(backlog), looked_up, new_since);
+  openings_.open_udp(key, std::move(backlog), looked_up, since);
 }
 
 void Lookups::resolve(Case& open_case, Route route) {
@@ -389,12 +339,10 @@ void Lookups::resolve(Case& open_case, Route route) {
 }
 
 void Lookups::reset(Case& open_case, Counter why) {
-  if (open_case.refusal) {
-    resets_.refuse(open_case.key.flow, 0, *open_case.refusal);
+  if (open_case.attempt && open_case.attempt->has_failed()) {
+    resets_.refuse(open_case.key.flow, 0, open_case.attempt->refusal());
   } else if (open_case.evidence) {
-    // A stranded client's host may live, and take the tuple's next flow through another site.
-    const bool only_once =
-        !open_case.key.flow.is_tcp() && (why == Counter::kResetStranded || !is_tied(node_, open_case));
+    const bool only_once = !open_case.key.flow.is_tcp() && !open_case.is_tied(node_);
     resets_.reset(open_case.key.flow, open_case.evidence->ack, why, only_once);
   }
   close(open_case, Counter::kDropNoRoute);

@@ -1,6 +1,6 @@
-// Rule 7: finds a tuple's route, or finds that there is none and tells the client. The local home is asked
-// first. Failing that, a quorum of homes is read and each host that they name is asked. For a host in trouble
-// this is done before the verdict, so that the reset can follow it at once.
+// Rule 7: finds a tuple's route, or finds that there is none and tells the client. For a host in trouble this
+// is done before the verdict, so that the reset can follow it at once. This class keeps the cases, and
+// carries out what their three parts decide: lookup.h, attempt.h and stranded.h.
 #pragma once
 
 #include "fabric/ingress/case.h"
@@ -38,13 +38,10 @@ class Lookups {
  private:
   // Null if there is no room. A new case has no `due` time, and is not wide.
   Case* find_or_open(const Key& key);
-  void note(Case& open_case, std::optional<Evidence> evidence);
+  void note(Case& open_case, Evidence evidence);
+  void take(Case& open_case, const Packet& packet, Time received);
   void report_closed(const Key& key, const Packet& packet);
   void go_wide(Case& open_case);
-  void read_homes(Case& open_case);
-  void ask_hosts(Case& open_case);
-  void ask_every_host(const Case& open_case);
-  void ask_if_overdue(Case& open_case);
 
   // These may close the case. Whatever is learnt leads to advance().
   void on_hint(Case& open_case, const msg::Votes& hint);
@@ -55,9 +52,10 @@ class Lookups {
   // The ways out that advance() tries, in order. Each returns whether it closed the case.
   bool follow_hint(Case& open_case);
   bool conclude(Case& open_case);
-  bool give_up(Case& open_case);
   bool open_after_lookup(Case& open_case);
-  bool refuse_if_overdue(Case& open_case, const msg::Votes& votes);  // On the local home's answer.
+  // Failing those, one of these two runs. Each returns when to run again, and the first may close the case.
+  std::optional<Time> answer_attempt(Case& open_case);
+  Time reset_if_stranded(Case& open_case);
 
   // These close the case.
   void resolve(Case& open_case, Route route);

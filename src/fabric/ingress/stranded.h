@@ -2,25 +2,38 @@
 // still routed here, and has had no way to its host for well over a second, cannot go on.
 #pragma once
 
-#include "fabric/ingress/case.h"
+#include "fabric/ingress/lookup.h"
+#include "fabric/ingress/sightings.h"
 
 namespace ff {
 
-enum class Stranded : uint8_t {
-  kNotYet,
-  kIfStillHere,  // The router may have taken it to a whole path, so only a new packet shows that it stayed.
-  kYes,
-  kUnserved,   // A UDP flow that no home within reach knows.
-  kLookAgain,  // It would be one of those two, but a UDP flow may have opened since the homes answered.
+class Stranded {
+ public:
+  enum class Action : uint8_t {
+    kWait,
+    kProbe,  // The router may have taken it to a whole path, so only a new packet shows that it stayed.
+    kReset,
+  };
+
+  void observe(const Node& node) { sent_away_ |= node.last_resort(); }
+  // The caller must carry it out.
+  Action next(const Node& node, const Lookup& lookup, const Sightings& client);
+  // When to ask for the next action, if no message or packet comes first.
+  Time wake_at(const Node& node, const Lookup& lookup) const;
+  // A packet that comes now has crossed our ICMP error, and another might end the tuple's next flow.
+  bool was_just_told(Time now) const;
+
+  void carry(Archive& archive) { archive(probed_at_, told_at_, sent_away_); }
+
+ private:
+  Duration stranded_after(const Node& node, const Lookup& lookup) const;
+  std::optional<Duration> proof_lasts(const Node& node, const Lookup& lookup, const Sightings& client,
+                                      Duration trouble) const;
+  Action probe(const Node& node, const Lookup& lookup);
+
+  std::optional<Time> probed_at_;
+  std::optional<Time> told_at_;  // Of a UDP client's last ICMP error.
+  bool sent_away_ = false;       // This forwarder has lowered its route.
 };
-
-Stranded judge_stranded(const Node& node, const Case& open_case);
-
-// A new UDP flow is owed its answer, whether or not its client sends again and other sites' homes answer.
-// Nothing if it is not such a flow, or a host may have admitted it.
-std::optional<Time> refusal_due(const Node& node, const Case& open_case);
-inline bool is_overdue(const Node& node, const Case& open_case) {
-  return node.now() >= refusal_due(node, open_case).value_or(Time::max());
-}
 
 }  // namespace ff

@@ -1,0 +1,136 @@
+#include "fabric/ingress/attempt.h"
+
+#include "fabric/home/rounds.h"
+
+namespace ff {
+namespace {
+
+// These run from the flow's first packet here. That may be the client's second try, a second after its first.
+constexpr Duration kRefuseAfter = kDeadline;
+constexpr Duration kRefuseSoonAfter = 600ms;  // If it has been tried elsewhere, or no round of ours can win.
+constexpr Duration kHomeMayObjectFor = 1400ms;
+constexpr Duration kRefuseAtLatest = 1600ms;
+
+// For how long a lone packet is taken to show that its client is here.
+constexpr Duration kUntilNextTry = 950ms;
+constexpr Duration kProofLasts = 650ms;            // If the flow may be open on a host that is out of reach.
+constexpr Duration kProofLastsInIsolation = 30ms;  // Time enough to ask the site's own hosts.
+
+bool is_alive(const Node& node, const Lookup::Named& named) {
+  return node.peers.health(named.route.host) == Health::kAlive;
+}
+
+// When the flow could be reset even if it were open on a host that is out of reach. Nothing if it cannot be.
+std::optional<Time> unreachable_hosts_given_up_at(const Node& node, const Lookup& lookup) {
+  const bool has_quorum = node.peers.sites_alive() >= node.settings.quorum();
+  const Duration enough = has_quorum ? kStrandedAfter : kStillHereAfter;
+  std::optional<Time> at;
+  const auto wait_for = [&](Duration trouble) {
+    at = std::max(at.value_or(Time{}), node.now() + enough - trouble);
+  };
+  for (const Lookup::Named& named : lookup.named()) {
+    const Peer* host = named.absent ? nullptr : node.peers.find(named.route.host);
+    if (host != nullptr && node.peers.health(*host) == Health::kSuspect) wait_for(node.peers.trouble(*host));
+  }
+  if (has_quorum || lookup.is_witnessed(node)) return at;
+  // Any host beyond the cut may hold it, though no home here names that host.
+  for (SiteId site = 0; site < node.settings.sites; ++site) {
+    if (node.peers.site_health(site) != Health::kAlive)
+      wait_for(node.clocks.awake() - node.peers.site(site).troubled_since);
+  }
+  return at;
+}
+
+}  // namespace
+
+Attempt::Attempt(const Openings::Failure& failure)
+    : since_(failure.new_since.value_or(failure.began)),
+      failure_(failure.why),
+      looked_up_(failure.looked_up),
+      admitted_(failure.admitted_to != NodeId::kNone),
+      vouched_(true) {}
+
+void Attempt::observe(const Node& node, const Lookup& lookup, const Sightings& client) {
+  // It has been at another ingress, which has most likely answered it.
+  since_ = std::max(since_, client.came_back_at().value_or(since_));
+  was_isolated_ |= node.peers.isolated();
+  held_up_ |= node.last_resort() || node.peers.sites_alive() < node.settings.quorum() ||
+              lookup.any_candidate([&](const Lookup::Named& named) {
+                return node.peers.health(named.route.host) == Health::kSuspect;
+              });
+}
+
+// A quorum's answer shows that whatever held the last round up is over. But if the votes are split, each
+// further round would only renew them.
+bool Attempt::wants_round(const Lookup& lookup) const {
+  if (!failure_ || held_up_) return true;
+  if (failure_ == msg::Refusal::kConflict) return !looked_up_;
+  return failure_ == msg::Refusal::kTimeout && !lookup.rebuild_waits() && lookup.named().size() <= 1;
+}
+
+Duration Attempt::oldest_packet(const Node& node, const Sightings& client) const {
+  if (client.has_left(node.now())) return {};
+  return met_trouble() ? kDeadline / 2 : kDeadline - patience_for(node.peers.quorum_round_trip());
+}
+
+Attempt::Step Attempt::next(const Node& node, const Lookup& lookup, const Sightings& client) const {
+  const Time now = node.now();
+  const Time due = refusal_due(node, lookup);
+  const Duration look_takes = patience_for(node.peers.longest_round_trip());
+  if (now + look_takes < due) return {.until = due - look_takes};
+  if (!may_be_here(node, lookup, client)) return {};
+
+  // A steady client can prove that it is here, so the last look and the refusal each follow a packet.
+  if (lookup.may_have_opened_since(node))
+    return {client.is_steady() && client.last_at() < now ? Action::kWait : Action::kLookAgain};
+  if (!lookup.is_witnessed(node)) {
+    if (!is_credible(node, lookup)) return {};
+    const std::optional<Time> searching = lookup.searching_since();
+    if (!searching) return {Action::kSearch, now + look_takes};
+    if (now < *searching + look_takes) return {.until = *searching + look_takes};
+  }
+
+  if (lookup.any_candidate([&](const Lookup::Named& named) { return is_alive(node, named); })) return {};
+  if (now < due) return {.until = due};
+  if (next_packet_will_do(node, lookup, client)) return {};
+  const bool seen_since = client.last_at() >= std::max(due, lookup.wide_at());
+  return {seen_since || !client.is_steady() ? Action::kRefuse : Action::kWait};
+}
+
+bool Attempt::home_may_object(Time now) const { return now - since_ < kHomeMayObjectFor; }
+
+Time Attempt::refusal_due(const Node& node, const Lookup& lookup) const {
+  if (const std::optional<Time> given_up = unreachable_hosts_given_up_at(node, lookup)) {
+    const bool surely_new = vouched_ && !admitted_ && !was_isolated_;
+    return std::clamp(*given_up, since_, surely_new ? since_ + kRefuseAtLatest : Time::max());
+  }
+  const bool hopeless = !wants_round(lookup) || lookup.lacks_homes(node) || node.peers.evenly_split();
+  // A vote may be that of a round which has won after all, and whose first packet is still on its way.
+  if (hopeless && lookup.is_witnessed(node) && lookup.named().empty()) return since_;
+  const bool tried_elsewhere = !failure_ && !lookup.named().empty();
+  return since_ + (hopeless || tried_elsewhere ? kRefuseSoonAfter : kRefuseAfter);
+}
+
+bool Attempt::may_be_here(const Node& node, const Lookup& lookup, const Sightings& client) const {
+  if (client.is_steady()) return !client.has_left(node.now());
+  const Duration silence = node.now() - client.last_at();
+  // The router is taking clients away, and this may be a steady one's last packet here.
+  if (was_isolated_ && client.last_at() - since_ < kRefuseAfter) return silence < kProofLastsInIsolation;
+  if (was_isolated_ || lookup.names_host_in_trouble(node)) return silence < kProofLasts;
+  // A client that sends once and then waits is owed its answer too.
+  return silence < kUntilNextTry || node.now() - since_ < kRefuseAtLatest;
+}
+
+// Whether so few answers say anything: a home that has not caught up knows neither way.
+bool Attempt::is_credible(const Node& node, const Lookup& lookup) const {
+  return vouched_ || lookup.lacks_homes(node) || (lookup.answers() > 0 && !lookup.named().empty());
+}
+
+// Only a fresh packet is lacking for a round. But after trouble this may be the client's second try, and its
+// third would be too late.
+bool Attempt::next_packet_will_do(const Node& node, const Lookup& lookup, const Sightings& client) const {
+  return wants_round(lookup) && lookup.holder(node, true, true) == Holder::kNobody &&
+         (!met_trouble() || node.now() - client.last_at() >= kUntilNextTry);
+}
+
+}  // namespace ff

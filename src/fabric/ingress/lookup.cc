@@ -1,0 +1,229 @@
+#include "fabric/ingress/lookup.h"
+
+#include "fabric/home/rounds.h"
+
+namespace ff {
+namespace {
+
+constexpr Duration kLongestWait = 400ms;      // A lookup that lacks only a verdict is woken by it.
+constexpr Duration kLongestPatience = 100ms;  // Beyond the first, which follows the links.
+constexpr Duration kBetweenPings = 20ms;
+constexpr Duration kBetweenAsks = 30ms;
+constexpr Duration kHomesLagAfter = 300ms;  // Beyond their usual time.
+
+// No round for another host can win while these votes stand. A dead host's stand for minutes, so the seats of
+// dead sites count against such a round as well.
+bool blocks_rounds(const Node& node, const Lookup::Named& named) {
+  if (named.by.size() == 0) return false;
+  size_t against = named.by.size();
+  if (node.peers.health(named.route.host) == Health::kDead) {
+    for (SiteId site = 0; site < node.settings.sites; ++site)
+      against += node.peers.site_health(site) == Health::kDead && !named.by.has(site) ? 1 : 0;
+  }
+  return against >= node.settings.witnesses();
+}
+
+// A host that has rebooted is retired at once, and its clients' resets are due as for one that has just died.
+Duration trouble_of(const Node& node, NodeId host) {
+  if (const Peer* peer = node.peers.find(host)) return node.peers.trouble(*peer);
+  if (node.peers.forgotten(host)) return kRetirementWait;
+  return node.peers.retired(host) ? kStrandedAfter : Duration{};
+}
+
+bool has_quorum(const Node& node) { return node.peers.sites_alive() >= node.settings.quorum(); }
+
+}  // namespace
+
+void Lookup::go_wide(Node& node, Seats& seats) {
+  node.counters.add(Counter::kLookupWide);
+  if (!is_wide()) waiting_since_ = node.now();
+  wide_at_ = node.now();
+  searching_since_.reset();
+  epoch_ = seats.epoch(key.shard);
+  replied_ = answered_ = {};
+  patience_ = patience_for(node.peers.quorum_round_trip());
+  for (Named& named : named_) named = {named.route};
+  read_homes(node, seats);
+}
+
+void Lookup::observe(Node& node, Seats& seats) {
+  homes_alive_ = static_cast<uint8_t>(seats.alive(key.shard));
+  if (std::exchange(lacks_quorum_, !has_quorum(node)) && !lacks_quorum_) {
+    waiting_since_ = node.now();
+    read_homes(node, seats);
+  }
+}
+
+bool Lookup::read_again(Node& node, Seats& seats) {
+  if (node.now() - read_at_ < patience_ || !node.load.may_resend()) return false;
+  patience_ = std::max(patience_, std::min(patience_ * 3 / 2, kLongestPatience));
+  seats.ask_for_news(key.shard);
+  read_homes(node, seats);
+  return true;
+}
+
+void Lookup::read_homes(Node& node, Seats& seats) {
+  read_at_ = node.now();
+  seats.send(key.shard, msg::Read{id, key.flow, epoch_}, answered_);
+}
+
+// Until the lookup is wide it has no epoch, which asks for a hint.
+void Lookup::ask_local_home(Node& node, const Seats& seats) const {
+  node.post.send(seats.holder(key.shard, node.self.site), msg::Read{id, key.flow, epoch_});
+}
+
+bool Lookup::local_home_consents(Node& node, const Seats& seats, bool may_object) {
+  if (seats.health(key.shard, node.self.site) != Health::kAlive) return true;
+  // It objects to every vote for a host in trouble, which announces nothing.
+  const bool objects = local_.objects && may_object && !names_host_in_trouble(node);
+  if (local_.spoke_at == node.now() && !objects) return true;
+  local_.awaited = true;
+  if (node.now() - local_.asked_at >= kBetweenAsks) {
+    local_.asked_at = node.now();
+    ask_local_home(node, seats);
+  }
+  return false;
+}
+
+// One answer from a host in trouble clears it for all its tuples, so it is asked about few of them.
+void Lookup::ask_hosts(Node& node) {
+  const Time now = node.clocks.awake();
+  for (Named& named : named_) {
+    Peer* host = named.absent ? nullptr : node.peers.find(named.route.host);
+    if (host == nullptr) continue;
+    const Duration patience = patience_for(node.peers.site(host->info.site).round_trip);
+    if (named.asked_at && now - *named.asked_at < patience) continue;
+    if (node.peers.health(*host) != Health::kAlive) {
+      if (now - host->asked_at < kBetweenPings) continue;
+      host->asked_at = now;
+    }
+    named.asked_at = now;
+    node.post.send(*host, msg::Query{id, key.flow});
+  }
+}
+
+void Lookup::search(Node& node, Allowance& questions) {
+  searched_at_ = node.now();
+  if (!searching_since_) searching_since_ = searched_at_;
+  if (node.load.behind() || !questions.open(node.now())) return;
+  for (const SiteMembers& site : node.peers.membership()->sites) {
+    questions.spend(node.now(), site.hosts->size());
+    for (const HostRecord& host : *site.hosts) {
+      if (node.peers.health(host.node.id) == Health::kAlive)
+        node.post.send(host.node.id, msg::Query{0, key.flow});
+    }
+  }
+}
+
+Lookup::Named& Lookup::name(Route route) {
+  auto* found = std::ranges::find(named_, route.host, [](const Named& known) { return known.route.host; });
+  if (found == named_.end()) return named_.emplace_back(Named{route});
+  if (route.hold == HoldId::kNone || route == found->route) return *found;
+  found->route = route;
+  // The host may have admitted a UDP flow since it denied it, and an ICMP error would end that flow too.
+  if (!key.flow.is_tcp() && std::exchange(found->absent, false)) {
+    found->asked_at.reset();
+    distrust_hints();
+  }
+  return *found;
+}
+
+bool Lookup::hear(Node& node, Peer& home, const msg::Votes& votes) {
+  const bool counts = is_wide() && votes.sure;
+  bool news = votes.votes.size() != 1 || votes.behind;
+  for (const Route& vote : votes.votes) {
+    news |= named_.size() != 1 || named_.front().route != vote;
+    Named& named = name(vote);
+    if (counts) named.by.add(home.info.site);
+    node.ask_about(vote.host, home);
+  }
+  replied_.add(home.info.site);
+  if (counts) answered_.add(home.info.site);
+  rebuild_waits_ |= counts && votes.behind;
+  if (home.info.site == node.self.site) {
+    news |= std::exchange(local_.awaited, false);
+    local_.spoke_at = node.now();
+    local_.objects = votes.elsewhere;
+  }
+  // Of the homes that agree, only the one that completes the quorum changes anything, if there can be one.
+  return news || answers() == node.settings.quorum() || lacks_quorum_;
+}
+
+bool Lookup::is_witnessed(const Node& node) const {
+  const size_t within_reach = std::min(node.peers.sites_alive(), node.settings.quorum());
+  return answers() >= std::max(node.settings.witnesses(), within_reach);
+}
+
+bool Lookup::lacks_homes(const Node& node) const {
+  return has_quorum(node) && homes_alive_ < node.settings.quorum() && all_replied();
+}
+
+// The hosts are asked on another channel than the homes, so they answer even while those lag.
+bool Lookup::needs_search(const Node& node) const {
+  if (!has_quorum(node) || answers() >= node.settings.witnesses() || agreed_route()) return false;
+  if (node.now() - searched_at_ < patience_for(node.peers.longest_round_trip())) return false;
+  return homes_alive_ < node.settings.witnesses() ||
+         node.now() - waiting_since_ >= node.peers.quorum_round_trip() + kHomesLagAfter;
+}
+
+bool Lookup::has_route() const {
+  return any_candidate([](const Named& named) { return named.route.hold != HoldId::kNone; });
+}
+
+std::optional<Route> Lookup::agreed_route() const {
+  std::optional<Route> route;
+  for (const Named& named : named_) {
+    if (named.absent || named.route.hold == HoldId::kNone) continue;
+    if (route) return std::nullopt;
+    route = named.route;
+  }
+  return route;
+}
+
+bool Lookup::names_host_in_trouble(const Node& node) const {
+  return any_candidate(
+      [&](const Named& named) { return node.peers.health(named.route.host) != Health::kAlive; });
+}
+
+std::optional<Duration> Lookup::least_trouble(const Node& node) const {
+  std::optional<Duration> least;
+  for (const Named& named : named_) {
+    if (!named.absent) least = std::min(least.value_or(Duration::max()), trouble_of(node, named.route.host));
+  }
+  return least;
+}
+
+Holder Lookup::holder(const Node& node, bool client_waits, bool may_open) const {
+  if (!quorum_answered(node)) return Holder::kUndecided;
+  Holder holder = Holder::kNobody;
+  for (const Named& named : named_) {
+    if (named.absent) continue;
+    if (node.peers.health(named.route.host) != Health::kDead) {
+      if (client_waits) return Holder::kUndecided;
+    } else if (named.route.hold != HoldId::kNone || !may_open || blocks_rounds(node, named)) {
+      holder = Holder::kDead;
+    }
+  }
+  return holder;
+}
+
+bool Lookup::is_tied(const Node& node) const {
+  return any_candidate([&](const Named& named) { return blocks_rounds(node, named); });
+}
+
+bool Lookup::may_have_opened_since(const Node& node) const {
+  return !is_tied(node) && node.now() - wide_at() > 2 * patience_for(node.peers.longest_round_trip());
+}
+
+Duration Lookup::rest(const Node& node) const {
+  Duration rest = quorum_answered(node) ? kLongestWait : patience_;
+  if (local_.awaited) rest = std::min(rest, kBetweenAsks);
+  for (const Named& named : named_) {
+    const Peer* host = named.absent ? nullptr : node.peers.find(named.route.host);
+    if (host != nullptr && node.peers.health(*host) == Health::kAlive)
+      rest = std::min(rest, patience_for(node.peers.site(host->info.site).round_trip));
+  }
+  return rest;
+}
+
+}  // namespace ff

@@ -1,0 +1,118 @@
+// A UDP flow that cannot open is refused in time, wherever its packets go, and a flow that lives is not.
+#include <gtest/gtest.h>
+
+#include "tests/sim/stage.h"
+
+namespace ff::lab::sim {
+namespace {
+
+constexpr size_t kFlows = 96;
+
+struct AttemptStage : Stage {
+  // A client writes at most `gap` apart, and at least a quarter of that.
+  AttemptStage(size_t sites, Duration gap, Duration one_way = 20ms) : Stage(plan(sites, gap, one_way)) {}
+
+  static Plan plan(size_t sites, Duration gap, Duration one_way) {
+    Plan plan = plan_with(std::vector<size_t>(sites, 1), one_way);
+    plan.kind = Kind::kCut;
+    plan.traffic.udp = 1;
+    plan.traffic.retransmit = gap;
+    plan.traffic.longest_life = 1h;
+    return plan;
+  }
+
+  void send_everyone_to(SiteId to) {
+    for (SiteId site = 0; site < world.plan.sites.size(); ++site) router.shift(site, to);
+  }
+  void split() {
+    for (const SiteId near : {0, 1}) {
+      for (const SiteId far : {2, 3}) cut(near, far);
+    }
+  }
+  template <typename Test>
+  ptrdiff_t count(Test test) {
+    return std::ranges::count_if(world.history.connections(), test);
+  }
+  ptrdiff_t unanswered() {
+    return count([](const Connection& connection) { return !connection.established && !connection.ended; });
+  }
+  ptrdiff_t open() {
+    return count([](const Connection& connection) { return connection.established && !connection.ended; });
+  }
+};
+
+// The split takes the first round's answers, and leaves votes for hosts beyond it.
+TEST(Attempts, ASecondTryAtAnotherSiteIsRefusedWithoutAThird) {
+  AttemptStage stage(4, 1s);
+  stage.world.plan.traffic.punctual = true;
+  stage.send_everyone_to(0);
+  stage.players.connect_newcomers(kFlows);
+  stage.split();
+  stage.run_for(500ms);
+  stage.send_everyone_to(1);
+  stage.run_for(1450ms);
+  EXPECT_EQ(stage.unanswered(), 0);
+}
+
+TEST(Attempts, ASiteThatHasLongBeenIsolatedRefusesTheFirstPacket) {
+  AttemptStage stage(3, 1s);
+  stage.world.plan.traffic.punctual = true;
+  stage.world.plan.convergence = 10s;
+  stage.send_everyone_to(0);
+  for (const SiteId peer : {1, 2}) stage.cut(0, peer);
+  stage.run_for(1500ms);
+  stage.players.connect_newcomers(kFlows);
+  stage.run_for(500ms);
+  EXPECT_EQ(stage.unanswered(), 0);
+}
+
+TEST(Attempts, AnIsolatedSiteSparesAClientThatTheRouterTakesAway) {
+  for (Duration begun_after = 400ms; begun_after <= 1200ms; begun_after += 100ms) {
+    AttemptStage stage(3, 100ms);
+    stage.world.plan.convergence = 10s;
+    stage.send_everyone_to(0);
+    for (const SiteId peer : {1, 2}) stage.cut(0, peer);
+    stage.run_for(begun_after);
+    stage.players.connect_newcomers(kFlows);
+    stage.run_for(10ms);
+    stage.send_everyone_to(1);
+    stage.run_for(2s);
+    EXPECT_EQ(stage.count(&Connection::reset_by_fabric), 0) << begun_after / 1ms;
+  }
+}
+
+// Site 0 hears nothing of the flows while they open, and can read no other home when they move to it.
+TEST(Attempts, ASiteThatMissedTheVotesFindsTheFlowsAtTheirHosts) {
+  AttemptStage stage(5, 100ms);
+  stage.world.plan.convergence = 10s;
+  stage.send_everyone_to(1);
+  for (SiteId site = 1; site < 5; ++site)
+    stage.world.network.link(site, 0).lag[static_cast<size_t>(Channel::kTable)] = 5s;
+  stage.players.connect_newcomers(kFlows);
+  stage.run_for(500ms);
+  ASSERT_EQ(stage.open(), kFlows);
+  stage.send_everyone_to(0);
+  stage.run_for(3s);
+  EXPECT_EQ(stage.count(&Connection::reset_by_fabric), 0);
+}
+
+// Site 0's home cannot object, since the other site's proposals are lost on the way to it.
+TEST(Attempts, ASteadyClientThatHasJustLeftIsNotRefused) {
+  for (Duration moved_after = 700ms; moved_after <= 950ms; moved_after += 25ms) {
+    AttemptStage stage(5, 100ms, 2ms);
+    stage.world.plan.convergence = 10s;
+    stage.send_everyone_to(0);
+    for (SiteId site = 1; site < 5; ++site)
+      stage.world.network.link(site, 0).lag[static_cast<size_t>(Channel::kTable)] = 5s;
+    stage.lag(0, Channel::kTable, 5s);
+    stage.players.connect_newcomers(kFlows);
+    stage.run_for(moved_after);
+    stage.send_everyone_to(1);
+    stage.run_for(1950ms - moved_after);
+    EXPECT_EQ(stage.count(&Connection::reset_by_fabric), 0) << moved_after / 1ms;
+    EXPECT_EQ(stage.unanswered(), 0) << moved_after / 1ms;
+  }
+}
+
+}  // namespace
+}  // namespace ff::lab::sim
