@@ -49,7 +49,7 @@ TEST_F(PeersTest, AVerdictThatWasOverruledIsNewsWhenItTakesEffect) {
   EXPECT_GT(peers_.changes(), changes);
 }
 
-TEST_F(PeersTest, WithNoMajorityInSightALongDoubtIsNoVerdict) {
+TEST_F(PeersTest, AtAnIsolatedSiteALongDoubtIsNoVerdict) {
   view_.sites[1].contact = view_.sites[kHostSite].contact = Contact::kSuspect;
   view_.sites[kHostSite].doubted = true;
   apply_views_for(5s);

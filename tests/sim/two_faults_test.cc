@@ -34,6 +34,18 @@ void expect_resets_in_time(Stage& stage) {
   EXPECT_GT(orphans, 0U);
 }
 
+void expect_no_byte_overdue(Stage& stage) {
+  size_t survivors = 0;
+  for (const Connection& connection : stage.world.history.connections()) {
+    if (connection.ended || connection.server->died) continue;
+    ++survivors;
+    const Stream& sent = connection.streams[static_cast<size_t>(Direction::kToServer)];
+    if (sent.delivered == sent.written.size()) continue;
+    EXPECT_LT((stage.world.now() - sent.written[sent.delivered]) / 1ms, 1000) << connection.name();
+  }
+  EXPECT_GT(survivors, 0U);
+}
+
 // The second site to die is the host's own, or one whose ingresses await the verdict on it.
 class SiteLossAfterHostLoss : public testing::TestWithParam<SiteId> {};
 
@@ -94,6 +106,36 @@ TEST_P(SiteLossWithNoMajorityLeft, ResetsSilentClientsInTime) {
 
 INSTANTIATE_TEST_SUITE_P(TwoFaults, SiteLossWithNoMajorityLeft, testing::Values(4, 6));
 
+struct Cut {
+  bool inward;
+  bool outward;
+  bool first;  // Before the forwarder's crash.
+};
+
+class CutToASiteWithNoForwarder : public testing::TestWithParam<Cut> {};
+
+TEST_P(CutToASiteWithNoForwarder, IsBypassedBothWays) {
+  Stage stage(tcp_plan({1, 1, 1, 1}));
+  stage.connect();
+  const auto cut = [&] {
+    stage.world.network.link(1, 0).cuts = GetParam().inward ? 1 : 0;
+    stage.world.network.link(0, 1).cuts = GetParam().outward ? 1 : 0;
+    stage.run_for(2s);
+  };
+  if (GetParam().first) cut();
+  stage.forwarder(0, 0).crash();
+  stage.run_for(2s);
+  cut();
+  expect_no_byte_overdue(stage);
+  stage.connect();
+  stage.expect_all_go_on();
+  EXPECT_EQ(stage.fleet.counters()[Counter::kRefusedTimeout], 0U);
+}
+
+INSTANTIATE_TEST_SUITE_P(TwoFaults, CutToASiteWithNoForwarder,
+                         testing::Values(Cut{true, true, false}, Cut{true, true, true},
+                                         Cut{true, false, false}, Cut{false, true, false}));
+
 TEST(TwoFaults, TheLastHomeOfAShardResetsADarkSitesClientsInTime) {
   for (Duration apart = 100ms; apart <= 1500ms; apart += 100ms) {
     SCOPED_TRACE(apart / 1ms);
@@ -148,15 +190,7 @@ TEST(TwoFaults, AConnectionWhoseHomesAllDiedIsFoundAtItsHost) {
   stage.forwarder(0, 0).crash();
   stage.forwarder(1, 0).crash();
   stage.run_for(4s);
-  size_t survivors = 0;
-  for (const Connection& connection : stage.world.history.connections()) {
-    if (connection.ended || connection.server->died) continue;
-    ++survivors;
-    const Stream& sent = connection.streams[static_cast<size_t>(Direction::kToServer)];
-    if (sent.delivered == sent.written.size()) continue;
-    EXPECT_LT((stage.world.now() - sent.written[sent.delivered]) / 1ms, 1000) << connection.name();
-  }
-  EXPECT_GT(survivors, 0U);
+  expect_no_byte_overdue(stage);
 }
 
 enum class Absence : uint8_t { kAsleep, kUnplugged };

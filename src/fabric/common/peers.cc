@@ -152,14 +152,14 @@ void Peers::review(Peer& peer) {
   }
 }
 
-// Monitors that fail or restart count a node's silence afresh, and its clients cannot wait for that. So while
-// a majority is in sight, a node that has been doubted for long enough is dead, whoever did the doubting.
+// Monitors that fail or restart count a node's silence afresh, and its clients cannot wait for that. So a
+// node that has been doubted for long enough is dead, whoever did the doubting, unless we are cut off.
 Health Peers::verdict_on(const Peer& peer) const {
   const msg::SiteView& site = sites_[peer.info.site].view;
   const Health reported = health_of(peer.excepted ? peer.contact : site.contact);
   const bool overdue = reported == Health::kSuspect && (peer.excepted || site.doubted) &&
                        peer.doubted_since && clocks_.awake() - *peer.doubted_since >= kStrandedAfter;
-  return overdue && sites_alive() >= settings_.quorum() ? Health::kDead : reported;
+  return overdue && !isolated() ? Health::kDead : reported;
 }
 
 void Peers::apply_round_trips(const msg::View& view) {
@@ -174,11 +174,21 @@ void Peers::apply_round_trips(const msg::View& view) {
   longest_round_trip_ = live.back();
 }
 
-void Peers::apply_relays(const msg::View& view) {
+void Peers::learn_relays(const msg::View& view) {
   heard_relays_.clear();
   for (const NodeInfo& relay : view.relays) {
     if (learn(relay, false) != nullptr) heard_relays_.push_back(relay.id);
   }
+}
+
+void Peers::follow_bypass(SiteId site, const msg::View& theirs) {
+  learn_relays(theirs);
+  const SiteId hop = theirs.sites[self_.site].next_hop;
+  sites_[site].relay = hop == self_.site ? NodeId::kNone : heard_relay(hop);
+}
+
+void Peers::apply_relays(const msg::View& view) {
+  learn_relays(view);
   for (SiteId id = 0; id < settings_.sites; ++id) {
     const SiteId hop = sites_[id].view.next_hop;
     sites_[id].relay = hop == id || hop >= settings_.sites ? NodeId::kNone : choose_relay(hop);
@@ -189,11 +199,16 @@ void Peers::apply_relays(const msg::View& view) {
 NodeId Peers::choose_relay(SiteId site) const {
   const NodeId listed = listed_relay(site);
   if (listed != NodeId::kNone && membership_->revision >= sites_[site].view.covers) return listed;
+  const NodeId heard = heard_relay(site);
+  return heard != NodeId::kNone ? heard : listed;
+}
+
+NodeId Peers::heard_relay(SiteId site) const {
   for (size_t step = 0; step < heard_relays_.size(); ++step) {
     const Peer& relay = *find(heard_relays_[(static_cast<size_t>(self_.id) + step) % heard_relays_.size()]);
     if (relay.info.site == site) return relay.info.id;
   }
-  return listed;
+  return NodeId::kNone;
 }
 
 NodeId Peers::listed_relay(SiteId site) const {
@@ -250,8 +265,8 @@ bool Peers::may_be_retired(NodeId host) const {
 }
 
 void Peer::carry(Archive& archive) {
-  archive(excepted, contact, closed, verdict, reviewed, troubled_since, doubted_since, heard_at, asked_at,
-          stamped_at, stamp_heard_at, stamp);
+  archive(excepted, contact, closed, verdict, reviewed, troubled_since, doubted_since, heard_at,
+          heard_directly_at, asked_at, stamped_at, stamp_heard_at, stamp);
   for (Link& link : links) {
     archive(link.sent);
     if (archive.count(link.received ? 1 : 0) == 0) continue;

@@ -36,6 +36,7 @@ struct Peer {
   Time troubled_since{};
   std::optional<Time> doubted_since;
   Time heard_at{};
+  Time heard_directly_at{};
   Time asked_at{};
   Time stamped_at{};  // When we last sent it a Stamp.
   Time stamp_heard_at{};
@@ -73,6 +74,8 @@ class Peers {
   bool forgotten(NodeId id) const;
 
   void apply(const msg::View& view);
+  // For a host with no view of its own: it answers `site` the way that site's monitor says its messages come.
+  void follow_bypass(SiteId site, const msg::View& theirs);
   bool has_view() const { return changes_ > 0; }
   // Rises whenever a node's health may have changed.
   uint64_t changes() const { return changes_; }
@@ -102,6 +105,9 @@ class Peers {
   }
   // A node that we have not heard of yet is taken to be alive.
   Health health(NodeId id) const;
+  bool hears_directly(const Peer& peer) const {
+    return clocks_.awake() - peer.heard_directly_at < kSuspectAfter;
+  }
   // Whether the trouble is more than our own link's, so that a verdict is likely.
   bool doubted(const Peer& peer) const;
   // For how long the node has not been alive.
@@ -130,6 +136,8 @@ class Peers {
   Health verdict_on(const Peer& peer) const;
   void apply_round_trips(const msg::View& view);
   void apply_relays(const msg::View& view);
+  void learn_relays(const msg::View& view);
+  NodeId heard_relay(SiteId site) const;
   NodeId choose_relay(SiteId site) const;
   NodeId listed_relay(SiteId site) const;
 

@@ -148,8 +148,10 @@ std::optional<Letter> Post::open(Bytes datagram) {
   if (from == nullptr) return drop(Counter::kDatagramRetiredSender);
   if (!is_fresh(*from, header)) return drop(Counter::kDatagramReplayed);
   // Flow-table messages may have queued for long, so they say little about the present.
+  const bool relayed = header.via != header.site;
   if (header.channel != Channel::kTable) from->heard_at = clocks_.awake();
-  return Letter{from, header.via != header.site, body, header.channel};
+  if (header.channel == Channel::kLiveness && !relayed) from->heard_directly_at = clocks_.awake();
+  return Letter{from, relayed, body, header.channel};
 }
 
 }  // namespace ff

@@ -17,7 +17,10 @@ void Member::on_view(Peer& from, const msg::View& view) {
   // An agent that has just restarted knows of no forwarder but those that send it views.
   if (!monitors_.contains(from.info.id) && host_) hurry();
   monitors_[from.info.id] = now;
-  if (from.info.site != node_.self.site) return;
+  if (from.info.site != node_.self.site) {
+    if (orphaned()) node_.peers.follow_bypass(from.info.site, view);
+    return;
+  }
   local_view_at_ = now;
   if (from.info.id != source_ && now - view_at_ < kMissedTwoViews) return;
   source_ = from.info.id;
@@ -37,16 +40,24 @@ void Member::beat(msg::Beat beat) {
     for (const auto& [monitor, answered] : monitors_) node_.post.send(monitor, beat);
     return;
   }
-  const bool orphaned = host_ && node_.clocks.awake() - local_view_at_ >= kMissedTwoViews;
   Chosen chosen;
   for (SiteId site = 0; site < node_.settings.sites; ++site) {
-    if (site == node_.self.site || orphaned) choose_monitors(*membership->sites[site].forwarders, chosen);
+    if (site == node_.self.site || orphaned()) choose_monitors(*membership->sites[site].forwarders, chosen);
   }
   // The monitor that we follow may be newer than our membership.
   if (registered_at(source_) > membership->revision) chosen.push_back(source_);
-  for (const NodeId id : chosen) node_.post.send(id, beat);
+  for (const NodeId id : chosen) {
+    Peer* monitor = node_.peers.find(id);
+    if (monitor == nullptr) continue;
+    // Another site learns from this that its link to us is whole, which no monitor of ours is left to tell
+    // it.
+    beat.reply = monitor->info.site != node_.self.site && node_.peers.hears_directly(*monitor);
+    node_.post.send(*monitor, beat);
+  }
   reply_to_others(chosen, beat);
 }
+
+bool Member::orphaned() const { return host_ && node_.clocks.awake() - local_view_at_ >= kMissedTwoViews; }
 
 // A monitor judges its whole site, also the nodes that have not chosen it, and its report may be the only one
 // to reach another site.

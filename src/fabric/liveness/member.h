@@ -30,6 +30,7 @@ class Member {
  private:
   using Chosen = absl::InlinedVector<NodeId, kMonitors + 1>;
 
+  bool orphaned() const;
   void choose_monitors(const std::vector<ForwarderRecord>& forwarders, Chosen& chosen);
   void reply_to_others(const Chosen& chosen, msg::Beat beat);
 

@@ -141,7 +141,9 @@ msg::Report Monitor::own_report(const ReportsBySite& reports) const {
       contact = Contact::kRelayed;
     }
     report.sites.push_back(contact);
-    if (contact_between(reports, site, self) == Contact::kDirect) report.reaches |= 1U << site;
+    if (reports[site].empty() && site != self ? reaches_an_orphan(site)
+                                              : contact_between(reports, site, self) == Contact::kDirect)
+      report.reaches |= 1U << site;
   }
   for (const auto& [id, watched] : watched_) {
     const Contact contact = watched.listened.contact(node_.clocks);
@@ -156,6 +158,15 @@ msg::Report Monitor::own_report(const ReportsBySite& reports) const {
   }
   list_retired(reports, report);
   return report;
+}
+
+// With no monitor left in a site, only its hosts' beats show that the link works both ways.
+bool Monitor::reaches_an_orphan(SiteId site) const {
+  return std::ranges::any_of(watched_, [&](const auto& entry) {
+    const Peer* host =
+        entry.second.site == site && entry.second.beat.reply ? node_.peers.find(entry.first) : nullptr;
+    return host != nullptr && node_.peers.hears_directly(*host);
+  });
 }
 
 // A site whose membership lags would otherwise take a retired host for alive, since nobody watches it any
@@ -213,6 +224,18 @@ void Monitor::send_views() {
   for (const auto& [id, watched] : watched_) {
     view_.touched = in_touch_ ? watched.beat.sent : 0;
     node_.post.send(id, view_);
+  }
+  show_bypass_to_orphans();
+}
+
+// Their beats cannot reach us until they know of it.
+void Monitor::show_bypass_to_orphans() {
+  view_.touched = 0;
+  for (SiteId site = 0; site < node_.settings.sites; ++site) {
+    if (view_.sites[site].contact == Contact::kDirect || view_.sites[site].next_hop == site) continue;
+    for (const HostRecord& host : *node_.peers.membership()->sites[site].hosts) {
+      if (!watched_.contains(host.node.id)) node_.post.send(host.node.id, view_);
+    }
   }
 }
 

@@ -50,11 +50,13 @@ class Monitor {
   void start();
   void follow_membership();
   msg::Report own_report(const ReportsBySite& reports) const;
+  bool reaches_an_orphan(SiteId site) const;
   void list_retired(const ReportsBySite& reports, msg::Report& report) const;
   size_t sites_hearing_us(const ReportsBySite& reports) const;
   void name_relays();
   void send_reports();
   void send_views();
+  void show_bypass_to_orphans();
   bool warm() const;
 
   Node& node_;
