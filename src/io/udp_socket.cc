@@ -138,6 +138,7 @@ class UdpSocket::Writer {
     }
     queued_.clear();
     runs_.clear();
+    first_runs_.clear();
     last_run_.clear();
     used_bytes_ = 0;
   }
@@ -145,13 +146,16 @@ class UdpSocket::Writer {
   uint64_t drops() const { return drops_; }
 
  private:
+  static constexpr size_t kNoRun = SIZE_MAX;
+
   // Datagrams for one destination that go in one message: all of one size, but the last may be shorter.
   struct Run {
-    SocketAddress to;  // The first member, so that a message's name leads back to its run.
-    size_t first = 0;  // The destination's first run.
+    SocketAddress to;
+    size_t next = kNoRun;  // For the same destination.
     size_t segment_bytes = 0;
     size_t count = 0;
     size_t bytes = 0;
+    iovec* pieces = nullptr;  // Set by lay_out().
     Control control{};
 
     bool takes(size_t size) const {
@@ -169,34 +173,38 @@ class UdpSocket::Writer {
     const auto [entry, is_new] = last_run_.try_emplace(to);
     size_t& last = entry->second;
     if (!is_new && offload_ && runs_[last].takes(size)) return last;
-    const size_t first = is_new ? runs_.size() : runs_[last].first;
-    last = runs_.size();
-    runs_.push_back({.to = SocketAddress::of(to), .first = first, .segment_bytes = size});
-    return last;
-  }
-
-  void lay_out() {
-    pieces_.resize(queued_.size());
-    headers_.clear();
-    iovec* next_piece = pieces_.data();
-    for (Run& run : runs_) {
-      msghdr header{
-          .msg_name = &run.to, .msg_namelen = run.to.size(), .msg_iov = next_piece, .msg_iovlen = run.count};
-      if (run.count > 1) ask_for_segments(header, run);
-      headers_.push_back({header, 0});
-      next_piece += run.count;
+    if (is_new) {
+      first_runs_.push_back(runs_.size());
+    } else {
+      runs_[last].next = runs_.size();
     }
-    for (const Queued& queued : queued_) headers_[queued.run].msg_hdr.msg_iov[queued.position] = queued.bytes;
-    if (last_run_.size() > 1 && last_run_.size() < runs_.size()) group_by_destination();
+    last = runs_.size();
+    runs_.push_back({.to = SocketAddress::of(to), .segment_bytes = size});
+    return last;
   }
 
   // Waking a reader on this machine costs the sender far more than a datagram does. Its datagrams go back to
   // back, and in their order, so that it has no time to fall asleep between them.
-  void group_by_destination() {
-    std::ranges::sort(headers_, {}, [](const mmsghdr& header) {
-      const auto* run = static_cast<const Run*>(header.msg_hdr.msg_name);
-      return std::pair(run->first, run);
-    });
+  void lay_out() {
+    pieces_.resize(queued_.size());
+    headers_.clear();
+    std::span<iovec> unused = pieces_;
+    for (const size_t first : first_runs_) {
+      for (size_t index = first; index != kNoRun; index = runs_[index].next) {
+        Run& run = runs_[index];
+        run.pieces = unused.data();
+        unused = unused.subspan(run.count);
+        headers_.push_back({header_for(run), 0});
+      }
+    }
+    for (const Queued& queued : queued_) runs_[queued.run].pieces[queued.position] = queued.bytes;
+  }
+
+  static msghdr header_for(Run& run) {
+    msghdr header{
+        .msg_name = &run.to, .msg_namelen = run.to.size(), .msg_iov = run.pieces, .msg_iovlen = run.count};
+    if (run.count > 1) ask_for_segments(header, run);
+    return header;
   }
 
   static void ask_for_segments(msghdr& header, Run& run) {
@@ -227,6 +235,7 @@ class UdpSocket::Writer {
   size_t used_bytes_ = 0;
   std::vector<Queued> queued_;
   std::vector<Run> runs_;
+  std::vector<size_t> first_runs_;  // One for each destination.
   absl::flat_hash_map<Endpoint, size_t> last_run_;
   std::vector<iovec> pieces_;
   std::vector<mmsghdr> headers_;
