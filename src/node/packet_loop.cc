@@ -91,6 +91,7 @@ PacketLoop::End PacketLoop::run(Node& node, ControlPlane& control) {
     if (!next) return End::kByItself;
     report_drops(now);
     succession.tick(now);
+    if (drained) trimmer_.tick(now);
     if (drained && *next > now) std::this_thread::sleep_for(pacer_.next_pass(began) - clock_now());
 
     for (const uint32_t source : poller.wait_until(std::min(*next, now + kLongestSleep))) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "control/control_plane.h"
+#include "io/heap.h"
 #include "io/pacer.h"
 #include "io/poller.h"
 #include "io/signals.h"
@@ -58,6 +59,7 @@ class PacketLoop {
   Inheritance& inheritance_;
   Duration batch_;
   Pacer pacer_;
+  HeapTrimmer trimmer_;
 
   Duration turn_{};  // How long one input may be read while the other waits.
   uint64_t reported_drops_ = 0;
