@@ -5,6 +5,14 @@ import random
 from plans import SETTLE_MS, Author, Plan, make_topology, make_traffic
 
 LOSS_AT_MS = 4000
+KESTREL_RTT_MS = [
+    [0, 69, 84, 158, 227, 118],
+    [69, 0, 146, 108, 171, 186],
+    [84, 146, 0, 226, 159, 185],
+    [158, 108, 226, 0, 72, 280],
+    [227, 171, 159, 72, 0, 343],
+    [118, 186, 185, 280, 343, 0],
+]
 
 
 def lose_a_site_for_good(plan, author):
@@ -72,6 +80,49 @@ def bare_majority_lags(plan, author):
     plan.add(LOSS_AT_MS, "replication_lag", site=slow, lag_ms=450, for_ms=2000)
 
 
+def overlap(plan):
+    """Only the drill's checker can time what follows, and it must count the refusals too."""
+    plan.exact = False
+    plan.expect = {"connections.refused_calm": {"max": 0}}
+
+
+def lose_a_site_early(plan, author):
+    """Returns a site that lives."""
+    dark, living = author.link().values()
+    plan.add(LOSS_AT_MS - 2500, "site_down", site=dark)
+    overlap(plan)
+    return living
+
+
+def every_forwarder_killed(plan, _author):
+    """They are back just in time for a second SYN."""
+    plan.add(LOSS_AT_MS, "forwarder_crash", site="all", forwarder="all", restart_after_ms=300)
+    overlap(plan)
+
+
+def every_forwarder_killed_beside_a_dark_site(plan, author):
+    lose_a_site_early(plan, author)
+    every_forwarder_killed(plan, author)
+
+
+def restart_in_a_bare_majority(plan, author):
+    site = lose_a_site_early(plan, author)
+    plan.add(LOSS_AT_MS, "forwarder_crash", site=site, forwarder=0, restart_after_ms=500)
+
+
+def quorum_over_the_longest_link(plan, author):
+    """With one site dark and another catching up, each of the other four must vote."""
+    plan.topology["site_rtt_ms"] = KESTREL_RTT_MS
+    site = lose_a_site_early(plan, author)
+    plan.add(LOSS_AT_MS, "forwarder_crash", site=site, forwarder="all", restart_after_ms=3000)
+
+
+def loss_in_an_even_split(plan, author):
+    even_split(plan, author)
+    plan.add(LOSS_AT_MS - 1800, "site_down", site=author.site())
+    overlap(plan)
+
+
 EDGES = [
     slowest_router_for_stock_tcp,
     slowest_router_for_quick_resends,
@@ -80,8 +131,19 @@ EDGES = [
     storm_into_full_tables,
     even_split,
     bare_majority_lags,
+    every_forwarder_killed,
+    every_forwarder_killed_beside_a_dark_site,
+    restart_in_a_bare_majority,
+    quorum_over_the_longest_link,
+    loss_in_an_even_split,
 ]
-SITES_FOR = {even_split: (4, 6), bare_majority_lags: (3,)}
+SITES_FOR = {
+    even_split: (4, 6),
+    bare_majority_lags: (3,),
+    restart_in_a_bare_majority: (3,),
+    quorum_over_the_longest_link: (6,),
+    loss_in_an_even_split: (6,),
+}
 
 
 def make_edge(seed, number):

@@ -22,6 +22,7 @@ class Plan:
     traffic: list = dataclasses.field(default_factory=list)
     events: list = dataclasses.field(default_factory=list)
     duration_ms: int = 0
+    expect: dict = dataclasses.field(default_factory=dict)
 
     def add(self, at_ms, do, **keys):
         self.events.append({"at_ms": at_ms, "do": do, **keys})
@@ -31,6 +32,7 @@ class Plan:
         tables = [("", head), ("[topology]", self.topology)]
         tables += [("[[traffic]]", group) for group in self.traffic]
         tables += [("[[event]]", event) for event in self.events]
+        tables += [("[expect]", {json.dumps(key): bounds for key, bounds in self.expect.items()})]
         return "\n\n".join("\n".join([title, *pairs(keys)]) for title, keys in tables).lstrip() + "\n"
 
 

@@ -67,6 +67,8 @@ def read_events(plan, happened):
     events = []
     for keys in plan.events:
         alike = [row for row in happened if row["do"] == keys["do"]]
+        if not alike:  # The drill skips an event whose node is down.
+            continue
         row = min(alike, key=lambda row: abs(seconds(row["at_us"]) - keys["at_ms"] / 1000))
         event = Event(keys, seconds(row["at_us"]), 0)
         event.until = event.at + (seconds(row["for_us"]) if row["for_us"] else event.planned_s)
