@@ -185,7 +185,7 @@ void TcpEnd::receive(const Message& message, Time now, Effects& effects) {
     case State::kOpen:
       return receive_open(message, now, effects);
     case State::kTimeWait:
-      if (message.has(tcp::kFin)) send_ack(now, effects);
+      if (message.has(tcp::kFin) || message.length > 0) send_ack(now, effects);
       if (message.has(tcp::kSyn)) challenge(now, effects);
       return;
     case State::kClosed:

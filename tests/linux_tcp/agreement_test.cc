@@ -205,6 +205,24 @@ TEST_P(Agreement, AGapIsAcknowledgedAndThenFilled) {
       4, false);
 }
 
+TEST_P(Agreement, ResentDataIsAcknowledgedAfterTheClose) {
+  expect(
+      [](Dialogue& d) {
+        d.accept();
+        d.client.close();
+        d.listen(50ms);
+        d.send(kAck, 1, 2, 10);
+        d.listen(100ms);
+        d.send(tcp::kFin | kAck, 11, 2);
+        d.listen(50ms);
+        d.send(kAck, 1, 2, 10);
+        d.listen(50ms);
+        d.send(kRst, 12, 0);  // Frees the port for the next test.
+        d.listen(50ms);
+      },
+      5, false);
+}
+
 TEST_P(Agreement, UnreachableUndoesTheBackOffOnlyIfItQuotesTheOldestByte) {
   expect(
       [](Dialogue& d) {

@@ -25,6 +25,7 @@ class Emulated : public Subject {
   Time now() const override { return now_; }
   void connect() override { end_.connect(now_, effects_); }
   void write(size_t bytes) override { end_.write(bytes, now_, effects_); }
+  void close() override { end_.close(now_, effects_); }
   void receive(const Message& message) override {
     const Bytes packet = encode(message, Direction::kToClient, buffer_);
     end_.receive(decode(packet, Direction::kToClient, now_).value(), now_, effects_);
@@ -79,13 +80,17 @@ class Kernel : public Subject {
       checked(-1, "connect");
   }
   void write(size_t bytes) override { checked(::write(socket_.get(), buffer_.data(), bytes), "write"); }
+  void close() override {
+    checked(shutdown(socket_.get(), SHUT_WR), "shutdown");
+    closing_ = true;
+  }
   void receive(const Message& message) override { tun_.send(encode(message, Direction::kToClient, buffer_)); }
 
   bool has_failed() override {
     tcp_info info{};
     socklen_t size = sizeof info;
     checked(getsockopt(socket_.get(), IPPROTO_TCP, TCP_INFO, &info, &size), "TCP_INFO");
-    return info.tcpi_state == TCP_CLOSE;
+    return info.tcpi_state == TCP_CLOSE && !closing_;  // TIME-WAIT shows as TCP_CLOSE too.
   }
 
   std::optional<Message> next(Time deadline) override {
@@ -105,6 +110,7 @@ class Kernel : public Subject {
   Flow flow_;
   TunDevice tun_;
   Descriptor socket_;
+  bool closing_ = false;
   Poller poller_;
   std::deque<Message> sent_;
   std::vector<uint8_t> buffer_;

@@ -15,6 +15,8 @@ class Subject {
   virtual Time now() const = 0;
   virtual void connect() = 0;
   virtual void write(size_t bytes) = 0;
+  // Sends its FIN.
+  virtual void close() = 0;
   virtual void receive(const Message& message) = 0;
   // The next packet that it sends, if it sends one before `deadline`.
   virtual std::optional<Message> next(Time deadline) = 0;
