@@ -7,8 +7,7 @@ namespace {
 
 constexpr Duration kAckWait = 45ms;  // A delayed ACK, and the lab's timer ticks.
 constexpr Duration kTicks = 2ms;
-constexpr Duration kInSocket = 5ms;         // What a dying process may have left unread.
-constexpr Duration kProbeInterval = 500ms;  // A client answers one probe in this long.
+constexpr Duration kInSocket = 5ms;  // What a dying process may have left unread.
 
 bool has_seen(const Story& story, int site) { return site >= 0 && (story.sites_seen >> site & 1) != 0; }
 

@@ -10,6 +10,12 @@ Trouble& trouble_of(Story& story) {
   return *story.trouble;
 }
 
+// A probe cuts a long wait short, so a loss within one may matter by itself.
+bool covers(const Loss& first, const Loss& later) {
+  return first.reason == later.reason && first.sent <= later.sent &&
+         later.retry <= std::min(first.retry, first.sent + kProbeInterval);
+}
+
 }  // namespace
 
 std::string_view name_of(Ending ending) {
@@ -41,10 +47,7 @@ void Story::note_loss(const Loss& loss) {
   if (loss.sent > ended) return;
   std::vector<Loss>& losses = trouble_of(*this).losses;
   // The packets of one burst wait for the same timer, so the first tells all.
-  if (!losses.empty() && losses.back().reason == loss.reason && losses.back().sent <= loss.sent &&
-      loss.retry <= losses.back().retry && (resends_all || loss.written == loss.sent)) {
-    return;
-  }
+  if (!losses.empty() && covers(losses.back(), loss) && (resends_all || loss.written == loss.sent)) return;
   losses.push_back(loss);
 }
 

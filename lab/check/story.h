@@ -34,6 +34,8 @@ enum class Reason : uint8_t {
 inline constexpr size_t kReasons = 7;
 std::string_view name_of(Reason reason);
 
+inline constexpr Duration kProbeInterval = 500ms;  // A client answers one probe in this long.
+
 struct Loss {
   Time written;
   Time sent;

@@ -122,6 +122,15 @@ TEST_F(FarPlayer, ALostChallengeCostsASynOnlyInASynFlood) {
   EXPECT_TRUE(excuses_answer(2100ms));
 }
 
+TEST_F(FarPlayer, AProbesAnswerThatIsLostDuringABackOffCounts) {
+  story_.ended = kStart + 2200ms;
+  lose(1100ms, 1600ms);
+  lose(1400ms, 3200ms);
+  EXPECT_FALSE(excuse_reset(story_, kStart, record_));
+  story_.note_loss({kStart + 1640ms, kStart + 1640ms, kStart + 2140ms});
+  EXPECT_TRUE(excuse_reset(story_, kStart, record_));
+}
+
 TEST_F(FarPlayer, AHangIsExcusedOnlyByTheByteThatIsStuck) {
   story_.ending = Ending::kHung;
   story_.ended = kStart + 20s;
