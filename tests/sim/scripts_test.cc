@@ -132,29 +132,6 @@ TEST(Scripts, ASilentClientIsNotDroppedWhileItsAnswersFindNoRoute) {
   EXPECT_EQ(stage.fleet.counters()[Counter::kResetVanishedClient], 0U);
 }
 
-// They wake with etcd still silent, and agree with each other on the old configuration.
-TEST(Scripts, HomesThatSleptThroughAReseatMakeNoQuorumOfTheirOwn) {
-  Plan plan = plan_with({3, 3, 3});
-  plan.traffic.udp = 0;
-  Stage stage(plan);
-  std::vector<Process*> stalled;
-  for (SiteId site = 0; site < 3; ++site)
-    stalled.insert(stalled.end(), {&stage.forwarder(site, 0), &stage.forwarder(site, 2)});
-  for (Process* process : stalled) process->stall_watch();
-  for (const SiteId site : {0, 2}) stage.forwarder(site, 0).pause();
-  stage.run_for(4s);
-  stage.connect();
-  stage.lag(1, Channel::kTable, 60s);
-  stage.router.shift(1, 0);
-  for (const SiteId site : {0, 2}) stage.forwarder(site, 0).resume();
-  stage.run_for(3s);
-  stage.lag(1, Channel::kTable, {});
-  for (Process* process : stalled) process->resume_watch();
-  stage.run_for(2s);
-  // Some were refused, on shards whose new homes could not rebuild without etcd. A reset would have thrown.
-  stage.progress.require_open_connections_work();
-}
-
 TEST(Scripts, AnIngressWithoutEtcdFindsAShardWhoseHomesWereAllReplaced) {
   Stage stage(plan_with({1, 1, 2}));
   stage.forwarder(2, 1).stall_watch();

@@ -104,7 +104,7 @@ TEST_P(SiteLossWithNoMajorityLeft, ResetsSilentClientsInTime) {
   }
 }
 
-INSTANTIATE_TEST_SUITE_P(TwoFaults, SiteLossWithNoMajorityLeft, testing::Values(4, 6));
+INSTANTIATE_TEST_SUITE_P(TwoFaults, SiteLossWithNoMajorityLeft, testing::Values(3, 4, 6));
 
 struct Cut {
   bool inward;
