@@ -40,7 +40,7 @@ inline count_grant(r) {
 
 /* A ROUTE, however stale, adds a vote with t = 0. */
 #define ROUTE(h) \
-  d_step { STALE_VOTES && ME.life != ABSENT && host[h].life != UNREGISTERED && \
+  d_step { STALE_VOTES && SEATED(P) && host[h].life != UNREGISTERED && \
            (ME.vote[h] == NO_VOTE || BROKEN(ROUTE_OVERWRITES_BALLOT) && host[h].route) -> \
            ME.vote[h] = VOTE(0); settle() }
 
@@ -53,7 +53,7 @@ inline stop_copying() {
   if
   :: ME.copier > 0 ->
      for (i : 0 .. HOMES - 1) { home[i].gave = home[i].gave & ~BIT(ME.copier - 1) };
-     MY_COPY.busy = 0; MY_COPY.sources = 0; MY_COPY.listed = 0;
+     MY_COPY.busy = 0; MY_COPY.sources = 0; MY_COPY.sole = 0; MY_COPY.listed = 0;
      ME.copier = 0
   :: else
   fi
@@ -65,39 +65,55 @@ inline adopt_next() {
   ME.epoch++;
   if
   :: ME.epoch == ME.until ->
-     ME.life = ABSENT; ME.epoch = 0; ME.until = 0; ME.seat = 0; ME.granted = 0; ME.answered = 0; ME.gave = 0;
-     ME.knows_retired = 0; ME.vote[0] = NO_VOTE; ME.vote[1] = NO_VOTE
+     ME.since = 0; ME.whole = 0; ME.granted = 0; ME.answered = 0; ME.gave = 0; ME.knows_retired = 0;
+     if
+     :: FORMER && (ME.life == READY || BROKEN(FORMER_NOT_READY)) -> ME.life = UNSEATED
+     :: else -> ME.life = ABSENT; ME.epoch = 0; ME.until = 0; ME.seat = 0; ME.vote[0] = NO_VOTE; ME.vote[1] = NO_VOTE
+     fi
   :: else
   fi
 }
 
-/* An empty process takes the seat. The old one may live on, unaware: a restart is the case where it does not. */
+/* The old holder may live on, unaware: a restart is the case where it does not. */
 inline lose_seat() {
   newest++;
   ME.until = newest;
-  ME.seat = (ME.seat == 0 -> newest : ME.seat);
+  ME.seat = (ME.seat == 0 -> newest : ME.seat)
+}
+
+inline seat_empty_process(which) {
   do
   :: home[i].life == ABSENT -> break
   :: else -> i++
   od;
-  home[i].life = NEW; home[i].epoch = newest; home[i].seat = ME.seat
+  home[i].life = NEW; home[i].epoch = newest; home[i].seat = which; home[i].since = (FORMER || VACATE -> newest : 0)
 }
 
+#define MAY_MOVE (SEATED(P) && ME.until == 0 && newest < MOVES)
+#define MAY_GROW_WHOLE (VACATE && ME.life == READY && ME.whole < ME.epoch)
 #define START_COPYING(c) \
-  d_step { c < COPIERS && ME.life == NEW && ME.copier == 0 && !copy[c % COPIERS].busy -> \
+  d_step { c < COPIERS && (ME.life == NEW || MAY_GROW_WHOLE) && ME.copier == 0 && !copy[c % COPIERS].busy -> \
            copy[c % COPIERS].busy = 1; ME.copier = c + 1; settle() }
 
 /* Rule 8, seen from the source: home `i` is the copier with the number c. */
+#define MAY_GIVE(c) (c < COPIERS && copy[c % COPIERS].busy && copy[c % COPIERS].listed == 0 && ME.copier != c + 1)
 #define GIVE_VOTES(c) \
-  d_step { c < COPIERS && copy[c % COPIERS].busy && copy[c % COPIERS].listed == 0 && !(ME.gave & BIT(c)) && \
+  d_step { MAY_GIVE(c) && !(ME.gave & BIT(c)) && \
            (ME.life == READY || BROKEN(SOURCE_NOT_READY) && ME.life == NEW && ME.copier == 0) -> \
            give_votes(c % COPIERS); settle() }
+#define GIVE_SOLE_COPY(c) \
+  d_step { (FORMER || VACATE) && MAY_GIVE(c) && ME.life >= READY && !copy[c % COPIERS].sole -> \
+           give_sole_copy(c % COPIERS); settle() }
 
-inline give_votes(c) {
+inline find_copier(c) {
   do
   :: home[i].copier == c + 1 -> break
   :: else -> i++
-  od;
+  od
+}
+
+inline give_votes(c) {
+  find_copier(c);
   if
   :: copy[c].sources < ENOUGH_SOURCES &&
      (ME.epoch == home[i].epoch || BROKEN(SOURCE_KEEPS_EPOCH) && ME.epoch < home[i].epoch && ME.until == 0) ->
@@ -109,8 +125,32 @@ inline give_votes(c) {
   fi
 }
 
+/* One home is enough if it has every vote that the copier's seat gave before the copier took it. */
+#define SAT_JUST_BEFORE(p) \
+  (FORMER && ME.seat == home[p].seat && (ME.life == UNSEATED || BROKEN(FORMER_KEEPS_EPOCH)) && ME.until > 0 && \
+   (ME.until == home[p].since || BROKEN(ANY_FORMER_HOLDER) && ME.until < home[p].since))
+/* While only a quorum of seats is filled, no round wins without this home. */
+#define IN_EVERY_QUORUM_UNTIL(e) \
+  (SITES - 1 == QUORUM && vacancy.since > 0 && ME.whole >= vacancy.since && \
+   (vacancy.until == 0 || vacancy.until >= (e) || BROKEN(WHOLE_AFTER_FILLING)))
+#define WHOLE_FOR(p) \
+  (VACATE && ME.life == READY && ME.epoch == home[p].epoch && \
+   (ME.whole >= home[p].since || IN_EVERY_QUORUM_UNTIL(home[p].since)))
+
+inline give_sole_copy(c) {
+  find_copier(c);
+  if
+  :: home[i].life == NEW && home[i].since > 0 && (SAT_JUST_BEFORE(i) || WHOLE_FOR(i)) ->
+     add_vote(i, 0, ME.vote[0]);
+     add_vote(i, 1, ME.vote[1]);
+     copy[c].sole = 1
+  :: else
+  fi
+}
+
 /* Rule 9. */
-#define MAY_LIST(h) (ME.copier > 0 && MY_COPY.sources == 0 && !(MY_COPY.listed & BIT(h)))
+#define MAY_LIST(h) \
+  (REBUILDS && ME.copier > 0 && ME.life == NEW && MY_COPY.sources == 0 && !MY_COPY.sole && !(MY_COPY.listed & BIT(h)))
 #define LIST(h) d_step { MAY_LIST(h) && RUNS(h) -> list_holds(h); settle() }
 /* A home may not have heard of a host that registered after its configuration was made. */
 #define SKIP(h) \
@@ -139,15 +179,18 @@ inline end_dead_rounds() {
   }
 }
 
-#define IS_EARLIER_HOLDER(p) (ME.seat != 0 && home[p].seat == ME.seat && home[p].epoch < ME.epoch)
-#define IS_ADOPTER(p) (home[p].life != ABSENT && home[p].epoch >= ME.epoch)
+#define IS_EARLIER_HOLDER(p) (ME.seat != 0 && home[p].seat == ME.seat && SEATED(p) && home[p].epoch < ME.epoch)
+#define IS_ADOPTER(p) (SEATED(p) && home[p].epoch >= ME.epoch)
+#define COPIED (MY_COPY.sources >= ENOUGH_SOURCES || MY_COPY.sole)
+/* A home that has caught up is a witness itself. */
+#define GROWN_WHOLE (VACATE && MY_COPY.sources + 1 + BROKEN(WHOLE_WITHOUT_COPY) >= ENOUGH_SOURCES)
 
 /* A rebuild must also wait until no quorum of an older configuration can answer a lookup. */
 inline finish_copying() {
   for (i : 0 .. HOMES - 1) { count = count + (ADOPTERS -> IS_ADOPTER(i) : IS_EARLIER_HOLDER(i)) };
   if
-  :: MY_COPY.sources >= ENOUGH_SOURCES || (ADOPTERS -> count >= QUORUM : count == 0) ||
-     BROKEN(EARLIER_HOLDER_LIVES) ->
+  :: ME.life == READY || COPIED || (ADOPTERS -> count >= QUORUM : count == 0) || BROKEN(EARLIER_HOLDER_LIVES) ->
+     ME.whole = (GROWN_WHOLE -> ME.epoch : ME.whole);
      stop_copying();
      ME.life = READY
   :: else
@@ -165,16 +208,20 @@ end:
               lookup.named = lookup.named | (ME.vote[0] != NO_VOTE) | (ME.vote[1] != NO_VOTE) << 1;
               lookup.answers++; ME.answered = 1; settle() }
 
-  :: d_step { ME.life != ABSENT && ME.until == 0 && newest < MOVES -> lose_seat(); settle() }
-  :: d_step { ME.life != ABSENT && ME.epoch < newest -> adopt_next(); settle() }
+  :: d_step { MAY_MOVE && (!VACATE || vacancy.since > 0) -> lose_seat(); seat_empty_process(ME.seat); settle() }
+  :: d_step { MAY_MOVE && VACATE && vacancy.since == 0 ->
+              lose_seat(); vacancy.seat = ME.seat; vacancy.since = newest; settle() }
+  :: d_step { MAY_MOVE && vacancy.since > 0 && vacancy.until == 0 ->
+              newest++; vacancy.until = newest; seat_empty_process(vacancy.seat); settle() }
+  :: d_step { SEATED(P) && ME.epoch < newest -> adopt_next(); settle() }
   :: START_COPYING(0) :: START_COPYING(1)
-  :: GIVE_VOTES(0) :: GIVE_VOTES(1)
+  :: GIVE_VOTES(0) :: GIVE_VOTES(1) :: GIVE_SOLE_COPY(0) :: GIVE_SOLE_COPY(1)
   :: LIST(0) :: LIST(1) :: SKIP(0) :: SKIP(1)
-  :: d_step { ME.copier > 0 && (MY_COPY.sources >= ENOUGH_SOURCES || MY_COPY.listed == BIT(HOSTS) - 1) ->
+  :: d_step { ME.copier > 0 && (ME.life == READY -> GROWN_WHOLE : COPIED || MY_COPY.listed == BIT(HOSTS) - 1) ->
               finish_copying(); settle() }
   :: d_step { ME.copier > 0 -> stop_copying(); settle() }
   :: d_step { BROKEN(NO_CATCH_UP) && ME.life == NEW && ME.copier == 0 -> ME.life = READY; settle() }
 
-  :: d_step { ME.life != ABSENT && host[0].life == RETIRED && !ME.knows_retired -> ME.knows_retired = 1; settle() }
+  :: d_step { SEATED(P) && host[0].life == RETIRED && !ME.knows_retired -> ME.knows_retired = 1; settle() }
   od
 }

@@ -39,6 +39,15 @@
 #ifndef COLLECT    /* A round's packet is also offered to a collector, which admits it when it has a quorum. */
 #define COLLECT 0
 #endif
+#ifndef FORMER     /* A home that loses its seat keeps its votes for the next holder. */
+#define FORMER 0
+#endif
+#ifndef VACATE     /* The first move empties a seat, and a later one may fill it. */
+#define VACATE 0
+#endif
+#ifndef REBUILDS   /* 0 leaves them out, to afford more moves. */
+#define REBUILDS 1
+#endif
 #ifndef UDP
 #define UDP 0
 #endif
@@ -54,12 +63,13 @@ mtype = {
   RESET_LATER_PACKETS, NO_CATCH_UP, FEW_SOURCES, SOURCE_KEEPS_EPOCH, SOURCE_NOT_READY, NO_MINIMUM,
   LIST_AT_FLOOR, EARLIER_HOLDER_LIVES, NEW_HOST_NO_MINIMUM, REBUILD_NO_WAIT, RETIRE_RUNNING_HOST,
   FORGET_NO_WAIT, UDP_REFUSED_AT_DEADLINE, UDP_REFUSED_FOR_DEAD_VOTE, NO_LAPSE, HOLD_IGNORES_OFFERS,
-  WAIT_IGNORES_OFFERS
+  WAIT_IGNORES_OFFERS, ANY_FORMER_HOLDER, FORMER_KEEPS_EPOCH, FORMER_NOT_READY, WHOLE_WITHOUT_COPY,
+  WHOLE_AFTER_FILLING
 };
 #define BROKEN(name) (MUTANT == name)
 
 #define HOSTS 2
-#define HOMES (SITES + MOVES)
+#define HOMES (SITES + MOVES - VACATE)
 #define QUORUM (SITES / 2 + 1)
 #define BIT(n) (1 << (n))
 #define NOBODY HOSTS
@@ -71,6 +81,8 @@ mtype = {
 #define ABSENT 0  /* Not yet seated, stopped, or aware that it has lost its seat. */
 #define NEW 1
 #define READY 2
+#define UNSEATED 3  /* It had caught up, knows that it has lost its seat, and still has the votes. */
+#define SEATED(p) (home[p].life == NEW || home[p].life == READY)
 
 /* A process that has, or had, one of the shard's seats. Nothing refers to it by its place in the array. */
 typedef Home {
@@ -78,9 +90,11 @@ typedef Home {
   unsigned epoch : 2;      /* The configuration that it has adopted. */
   unsigned until : 2;      /* The first configuration without it; 0 while it is seated. */
   unsigned seat : 2;       /* Shared by the holders of a seat that has changed hands; else 0. */
+  unsigned since : 2;      /* The first configuration with it. Kept only with FORMER or VACATE. */
+  unsigned whole : 2;      /* It has every vote that won in a configuration before this one. */
   unsigned granted : 3;    /* The rounds that have counted its grant. */
   unsigned answered : 1;   /* The lookup has counted its answer. */
-  unsigned copier : 2;     /* 1 + its place in `copy`, while it catches up or rebuilds. */
+  unsigned copier : 2;     /* 1 + its place in `copy`, while it copies or rebuilds. */
   unsigned gave : 2;       /* The copiers that have counted its votes. */
   unsigned knows_retired : 1;
   byte vote[HOSTS]
@@ -114,6 +128,7 @@ typedef Round {
 typedef Copy {
   unsigned busy : 1;
   unsigned sources : 3;  /* Homes copied. */
+  unsigned sole : 1;     /* One of them was enough by itself. */
   unsigned listed : 2    /* Hosts listed or skipped. */
 };
 
@@ -125,11 +140,18 @@ typedef Lookup {
   unsigned said_no : 2
 };
 
+typedef Vacancy {
+  unsigned seat : 2;
+  unsigned since : 2;  /* 0 until a seat is emptied. */
+  unsigned until : 2   /* 0 until it is filled. */
+};
+
 Home home[HOMES];
 Host host[HOSTS];
 Round round[ROUNDS];
 Copy copy[COPIERS];
 Lookup lookup;
+Vacancy vacancy;
 byte newest;               /* The newest configuration in etcd. */
 bool started;
 bool watched_open = true;  /* An ingress may still tunnel packets of the watched connection. */
