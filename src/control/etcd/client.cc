@@ -6,6 +6,8 @@
 #include <algorithm>
 #include <map>
 
+#include "control/etcd/election_watch.h"
+
 namespace ff::etcd {
 namespace {
 
@@ -122,16 +124,21 @@ Outcome Client::run(const Txn& txn, Duration patience) {
   size_t started = 0;
   Duration wait = std::clamp(2 * answer_time_, txn.is_large() ? kLargeReadWait : kShortestWait, kLongestWait);
   Duration pause = kFirstPause;
+  ElectionWatch election(http_, config_, endpoint_);
+  const auto send = [&](size_t endpoint) {
+    attempts.push_back({endpoint, Clock::now(), post(http_, config_, endpoint, "/v3/kv/txn", content)});
+    failures.try_emplace(config_.endpoints[endpoint], "no answer");
+  };
   for (auto now = Clock::now(), next = now; now < deadline && !stop_.stop_requested(); now = Clock::now()) {
     if (now >= next) {
       const size_t endpoint = (endpoint_ + started++) % members;
       if (!attempts.empty()) wait = std::min(wait * 3 / 2, kLongestWait);
       if (started % members == 0) pause = std::min(pause * 3 / 2, kLongestPause);
-      attempts.push_back({endpoint, now, post(http_, config_, endpoint, "/v3/kv/txn", content)});
-      failures.try_emplace(config_.endpoints[endpoint], "no answer");
+      send(endpoint);
       next = now + wait;
     }
-    http_.run(std::chrono::ceil<Duration>(std::min(next, deadline) - now));
+    if (election.new_leader()) send(endpoint_);
+    http_.run(std::chrono::ceil<Duration>(std::min({next, deadline, election.due()}) - now));
     for (const auto& [endpoint, sent, request] : attempts) {
       if (request->succeeded()) {
         endpoint_ = endpoint;
