@@ -1,5 +1,7 @@
 #include "fabric/home/votes.h"
 
+#include "fabric/common/clocks.h"
+
 namespace ff {
 namespace {
 
@@ -23,6 +25,8 @@ Votes::Outcome Votes::vote(const Key& key, NodeId host, Ballot ballot, uint32_t 
   });
   if (rival != nullptr) return {.rival = rival->host};
   if (own == nullptr && full()) return {};
+  // The hold may have ended, and its release been lost. The admit brings the route again.
+  if (own != nullptr && own->isn != isn && own->ballot() + kLinger < ballot) own->hold = HoldId::kNone;
   keep_highest(own != nullptr ? *own : table_.add(key, {.host = host}), ballot, true, isn);
   return {.granted = true};
 }
