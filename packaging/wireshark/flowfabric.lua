@@ -51,6 +51,7 @@ local MESSAGES = {
   { "View", "clock:ballot touched sites:SiteView* round_trips_us:number* exceptions:Exception* relays:NodeInfo*" },
   { "Relay", "to:endpoint datagram:datagram" },
   { "Owed", "flow:flow isn within_ms settled" },
+  { "SoleCopy", "id shard epoch first last" },
 }
 local STRUCTS = {
   Exception = "node contact closed",

@@ -69,7 +69,7 @@ BackendRecord read_backend(const json& value) {
 }
 
 Seating read_seating(const json& value, SiteId site, Revision revision) {
-  Seating seating{.revision = revision};
+  Seating seating{.revision = revision, .follows = value.value("follows", Revision::kNone)};
   std::set<NodeId> seated;
   for (const json& row : value.at("forwarders")) {
     const NodeInfo node{row.at(1), site, read_endpoint(row.at(2)), read_endpoint(row.back())};
@@ -77,6 +77,7 @@ Seating read_seating(const json& value, SiteId site, Revision revision) {
         {node, static_cast<uint16_t>(read_bounded(row.at(0), kMaxForwardersPerSite - 1))});
     seated.insert(node.id);
   }
+  std::erase_if(seating.forwarders, [](const ForwarderRecord& row) { return row.node.id == NodeId::kNone; });
   std::vector<Seat> tenures;
   for (const json& row : value.at("tenures")) {
     const Revision since = row.at(1);
@@ -177,7 +178,12 @@ Registration decode_registration(const etcd::Entry& entry, SiteId site) {
 
 // Few pairs of a holder and a revision occur, so each seat is a position in a list of them.
 std::string encode(const Seating& seating) {
-  json value{{"forwarders", json::array()}, {"tenures", json::array()}, {"seats", json::array()}};
+  json value{{"forwarders", json::array()},
+             {"tenures", json::array()},
+             {"seats", json::array()},
+             {"follows", seating.follows}};
+  // Version 0.1.0 reads empty seats only if their holder, nobody, is listed.
+  if (seating.forwarders.empty()) value["forwarders"].push_back({0, NodeId::kNone, "127.0.0.1:9"});
   for (const auto& [node, number] : seating.forwarders) {
     json row{number, node.id, node.address.to_string()};
     if (node.wan_address != node.address) row.push_back(node.wan_address.to_string());

@@ -107,7 +107,7 @@ void Store::retire(const std::string& key, NodeId id) {
 
 void Store::write_seating(const Reseat& change, const Membership& known) {
   const Seating& before = *known.sites.at(change.site).seating;
-  if (before.revision > change.based_on || change.forwarders.empty()) return;
+  if (before.revision > change.based_on) return;
   etcd::Txn txn;
   txn.if_modified_at(keys_.seating(change.site), before.revision);
   for (SiteId site = 0; !change.urgent && site < known.sites.size(); ++site) {

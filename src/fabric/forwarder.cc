@@ -79,6 +79,7 @@ struct Forwarder::Parts {
   void on(Peer& /*from*/, const msg::Closed& closed) { home.on_closed(closed); }
   void on(Peer& from, const msg::Config& config) { home.seats().on_config(from, config); }
   void on(Peer& from, const msg::Copy& copy) { home.on_copy(from, copy); }
+  void on(Peer& from, const msg::SoleCopy& sole) { home.on_sole_copy(from, sole.copy); }
   void on(Peer& from, const msg::Page& page) { home.on_page(from, page); }
   void on(Peer& from, const msg::Behind& behind) { home.transfers().on_behind(from, behind); }
 

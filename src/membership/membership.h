@@ -43,11 +43,13 @@ struct Seat {
 // Who sits in one site's seats.
 struct Seating {
   Revision revision = Revision::kNone;
+  Revision follows = Revision::kNone;       // The site's seating just before this one, if its writer said.
   std::vector<ForwarderRecord> forwarders;  // By number. A record outlives its registration here.
   std::vector<Seat> seats;                  // By shard; empty until the site is first seated.
 };
 
-// The seating that follows `before` when exactly `forwarders` (not empty) are seated at `revision`.
+// The seating that follows `before` when exactly `forwarders` are seated at `revision`. With none, the
+// seats are empty.
 Seating reseat(const Seating& before, std::vector<ForwarderRecord> forwarders, uint32_t shards,
                Revision revision);
 
@@ -86,6 +88,8 @@ struct Reseat {
   // Applies only if no site's seating is newer than this, or, if `urgent`, if this site's is not.
   Revision based_on = Revision::kNone;
   bool urgent = false;
+
+  bool operator==(const Reseat&) const = default;
 };
 struct RetireHost {  // Applies only if the host is still registered under this id.
   NodeId host = NodeId::kNone;

@@ -23,23 +23,30 @@ std::vector<uint16_t> numbers_by_shard(const Seating& seating) {
   return numbers;
 }
 
-}  // namespace
-
-Seating reseat(const Seating& before, std::vector<ForwarderRecord> forwarders, uint32_t shards,
-               Revision revision) {
-  std::ranges::sort(forwarders, {}, &ForwarderRecord::number);
+std::vector<NodeId> holders_by_shard(const Seating& before, std::span<const ForwarderRecord> forwarders,
+                                     uint32_t shards) {
+  std::vector<NodeId> holders(shards, NodeId::kNone);
+  if (forwarders.empty()) return holders;
   std::vector<uint16_t> numbers;
   absl::flat_hash_map<uint16_t, NodeId> id_of;
   for (const ForwarderRecord& forwarder : forwarders) {
     numbers.push_back(forwarder.number);
     id_of[forwarder.number] = forwarder.node.id;
   }
+  std::ranges::transform(assign_shards(numbers, shards, numbers_by_shard(before)), holders.begin(),
+                         [&](uint16_t number) { return id_of[number]; });
+  return holders;
+}
 
-  Seating next{.revision = revision, .forwarders = std::move(forwarders)};
+}  // namespace
+
+Seating reseat(const Seating& before, std::vector<ForwarderRecord> forwarders, uint32_t shards,
+               Revision revision) {
+  std::ranges::sort(forwarders, {}, &ForwarderRecord::number);
+  Seating next{.revision = revision, .follows = before.revision, .forwarders = std::move(forwarders)};
   next.seats.reserve(shards);
-  for (const uint16_t number : assign_shards(numbers, shards, numbers_by_shard(before))) {
+  for (const NodeId holder : holders_by_shard(before, next.forwarders, shards)) {
     const size_t shard = next.seats.size();
-    const NodeId holder = id_of[number];
     const bool kept = shard < before.seats.size() && before.seats[shard].holder == holder;
     next.seats.push_back({.holder = holder, .since = kept ? before.seats[shard].since : revision});
   }

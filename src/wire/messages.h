@@ -231,6 +231,9 @@ struct Copy {
   uint32_t first;
   uint32_t last;
 };
+struct SoleCopy {  // To be answered only by a forwarder that is witness enough by itself.
+  Copy copy;
+};
 struct Listed {
   Flow flow;
   Route route;
@@ -312,7 +315,7 @@ using boost::mp11::mp_list;
 using All = mp_list<Data, Admit, Rejected, Query, Mine, Absent, NotMine, Fragment, Who, Introduce, Offer,
                     Ahead, Open, Chosen, Refused, Propose, Grant, Deny, Routed, Release, Read, Votes, Config,
                     Copy, Page, Behind, Stamp, Proposed, Vouch, Found, Ping, Pong, Young, Closed, Brief, Beat,
-                    Report, Echo, View, Relay, Owed>;
+                    Report, Echo, View, Relay, Owed, SoleCopy>;
 // The others are flow-table messages.
 using OnTunnel = mp_list<Data, Admit, Rejected, Query, Mine, Absent, NotMine, Fragment, Who, Introduce, Offer,
                          Ahead, Owed>;

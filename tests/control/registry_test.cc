@@ -138,6 +138,20 @@ TEST_F(RegistryTest, OnlyMovedSeatsGetTheNewRevision) {
   EXPECT_EQ(after->sites[1].seating, before->sites[1].seating);
 }
 
+TEST_F(RegistryTest, AnotherSiteMayEmptyTheSeats) {
+  Node dark(forwarder(0));
+  dark->change(seat_all(*dark.now(), 0));
+  ASSERT_TRUE(dark.sees([](const Membership& m) { return seated_at(m, 0) != Revision::kNone; }));
+  Node other(forwarder(1));
+  const Revision before = seated_at(*other.now(), 0);
+  other->change(Reseat{.site = 0, .based_on = before});
+  ASSERT_TRUE(other.sees([&](const Membership& m) { return seated_at(m, 0) > before; }));
+  const Seating after = *other.now()->sites[0].seating;
+  EXPECT_EQ(after.follows, before);
+  EXPECT_TRUE(after.forwarders.empty());
+  EXPECT_EQ(after.seats, std::vector(kShards, Seat{NodeId::kNone, after.revision}));
+}
+
 TEST_F(RegistryTest, EtcdRefusesAReseatThatMissedAnother) {
   Node(forwarder(0)).join();
   const auto stale = Node(forwarder(1)).now();

@@ -6,16 +6,26 @@
 namespace ff::lab::sim {
 namespace {
 
-TEST(Steward, ADeadHostIsRetiredAndForgottenThoughTheLeaderKeepsRestarting) {
+void expect_forgotten_while_the_leader_keeps_restarting(SiteId site, size_t host) {
   Stage stage(plan_with({1, 1, 1}));
-  stage.fleet.hosts.back().power_off();
+  const size_t hosts = stage.world.etcd.latest().sites[site].hosts->size();
+  stage.fleet.hosts[host].power_off();
   for (int restarts = 0; restarts < 5; ++restarts) {
     stage.run_for(60s);
     stage.forwarder(0, 0).crash();
+    stage.run_for(restarts * 300ms);
     stage.forwarder(0, 0).restart();
   }
-  EXPECT_TRUE(stage.world.etcd.latest().sites[2].hosts->empty());
+  EXPECT_EQ(stage.world.etcd.latest().sites[site].hosts->size(), hosts - 1);
   EXPECT_TRUE(stage.world.etcd.latest().retired.empty());
+}
+
+TEST(Steward, ADeadHostIsRetiredAndForgottenThoughTheLeaderKeepsRestarting) {
+  expect_forgotten_while_the_leader_keeps_restarting(2, 3);
+}
+
+TEST(Steward, ADeadHostIsRetiredAndForgottenThoughItsOnlyMonitorKeepsRestarting) {
+  expect_forgotten_while_the_leader_keeps_restarting(0, 0);
 }
 
 }  // namespace

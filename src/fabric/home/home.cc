@@ -30,7 +30,7 @@ bool may_have_won_unannounced(const Node& node, const Vote& vote) {
 
 Home::Home(Node& node)
     : node_(node),
-      seats_(node, [this](ShardId shard, bool own_seat) { transfers_.on_seats_changed(shard, own_seat); }),
+      seats_(node, [this](ShardId shard, Seat before) { transfers_.on_seats_changed(shard, before); }),
       votes_(node.hasher, node.settings.max_flows),
       transfers_(node, seats_, votes_),
       recall_(node, seats_, transfers_),
@@ -186,8 +186,15 @@ void Home::on_copy(Peer& from, const msg::Copy& copy) {
   }
 }
 
+void Home::on_sole_copy(Peer& from, const msg::Copy& copy) {
+  if (copy.shard >= node_.settings.shards || !seats_.agree(from, copy.shard, copy.epoch)) return;
+  if (transfers_.sole_witness().suffices(copy.shard, from.info.site)) pages_.request(from.info.id, copy);
+}
+
 bool Home::list(const msg::Copy& copy, std::vector<msg::Listed>& entries) {
-  if (seats_.epoch(copy.shard) != copy.epoch || !transfers_.caught_up(copy.shard)) return false;
+  const bool has_votes =
+      transfers_.caught_up(copy.shard) || transfers_.sole_witness().keeps_votes(copy.shard);
+  if (seats_.epoch(copy.shard) != copy.epoch || !has_votes) return false;
   votes_.table().scan(
       copy.shard, [&](const auto& flow, const Vote& vote) { entries.push_back(vote.listed(flow.unpack())); });
   return true;
@@ -228,7 +235,9 @@ size_t Home::audit(ShardId shard) {
   const size_t scanned = votes_.table().size(shard);
   if (scanned == 0) return 0;
   const Ballot now = node_.clocks.ballot();
-  const uint32_t turn = auditor_.laps() + shard;
+  // Each process begins at another turn, or homes that keep restarting would copy the same stale votes from
+  // each other for ever.
+  const uint32_t turn = auditor_.laps() + shard + static_cast<uint32_t>(node_.settings.random_seed);
   votes_.table().sweep(shard, [&](const auto& flow, Vote& vote) {
     const bool slow_turn = (turn + flow.client_port) % kLapsPerSlowAudit == 0;
     Peer* host = node_.peers.find(vote.host);

@@ -21,6 +21,7 @@ class Home {
   void on_closed(const msg::Closed& closed);
   void on_ahead(const msg::Ahead& ahead);
   void on_copy(Peer& from, const msg::Copy& copy);
+  void on_sole_copy(Peer& from, const msg::Copy& copy);
   void on_page(Peer& from, const msg::Page& page);
   void on_membership(const Membership& membership);
   Time tick();

@@ -4,16 +4,40 @@
 
 namespace ff {
 
-Seats::Seats(Node& node, std::function<void(ShardId, bool)> changed)
-    : node_(node), changed_(std::move(changed)), configs_(node.settings.shards) {}
+void ShardConfig::carry(Archive& archive, size_t sites) {
+  archive(epoch);
+  for (Seat& seat : std::span(seats).first(sites)) archive(seat);
+}
+
+Seats::Seats(Node& node, std::function<void(ShardId, Seat)> changed)
+    : node_(node),
+      changed_(std::move(changed)),
+      configs_(node.settings.shards),
+      successions_(node.settings.shards) {}
 
 void Seats::on_membership(const Membership& membership) {
   informant_ = NodeId::kNone;
   const Revision newest = newest_seating(membership);
   if (std::exchange(newest_seating_, newest) == newest) return;
+  for (SiteId site = 0; site < node_.settings.sites; ++site)
+    note_successions(site, membership.sites[site].seating);
   for (uint32_t shard = 0; shard < configs_.size(); ++shard) {
     adopt(static_cast<ShardId>(shard), seats_of(membership, static_cast<ShardId>(shard)));
   }
+}
+
+// A snapshot may skip seatings, and with them holders that have voted.
+void Seats::note_successions(SiteId site, const std::shared_ptr<const Seating>& seating) {
+  const std::shared_ptr<const Seating> before = std::exchange(seatings_[site], seating);
+  if (!before || before->seats.empty() || before->revision != seating->follows) return;
+  for (size_t shard = 0; shard < configs_.size(); ++shard) {
+    const Succession succession{before->seats[shard].since, seating->seats[shard].since};
+    if (succession.first != succession.second) successions_[shard][site] = succession;
+  }
+}
+
+bool Seats::follows(ShardId shard, SiteId site, Revision since) const {
+  return successions_[shard][site] == Succession{since, configs_[shard].seats[site].since};
 }
 
 void Seats::on_config(Peer& from, const msg::Config& config) {
@@ -27,10 +51,11 @@ void Seats::adopt(ShardId shard, std::span<const Seat> seats) {
   ShardConfig& config = configs_[shard];
   const Revision epoch = epoch_of(seats);
   if (epoch <= config.epoch) return;
-  const bool own_seat_changed = seats[node_.self.site] != config.seats[node_.self.site];
+  const Seat before = config.seats[node_.self.site];
   config.epoch = epoch;
   std::ranges::copy(seats, config.seats.begin());
-  changed_(shard, own_seat_changed);
+  ++changes_;
+  changed_(shard, before);
 }
 
 Health Seats::health(ShardId shard, SiteId site) const {
@@ -69,10 +94,7 @@ void Seats::ask_for_news(ShardId shard) {
 
 void Seats::carry(Archive& archive) {
   archive(newest_seating_);
-  for (ShardConfig& config : configs_) {
-    archive(config.epoch);
-    for (Seat& seat : std::span(config.seats).first(node_.settings.sites)) archive(seat);
-  }
+  for (ShardConfig& config : configs_) config.carry(archive, node_.settings.sites);
 }
 
 }  // namespace ff

@@ -26,12 +26,14 @@ class SiteSet {
 struct ShardConfig {
   Revision epoch = Revision::kNone;  // The newest `since` among the seats.
   std::array<Seat, kMaxSites> seats{};
+
+  void carry(Archive& archive, size_t sites);
 };
 
 class Seats {
  public:
-  // `changed` is told of each new configuration, and whether this forwarder's own site's seat changed.
-  Seats(Node& node, std::function<void(ShardId, bool)> changed);
+  // `changed` is told of each new configuration, and what its own site's seat was before.
+  Seats(Node& node, std::function<void(ShardId, Seat)> changed);
 
   void on_membership(const Membership& membership);
   void on_config(Peer& from, const msg::Config& config);
@@ -43,12 +45,17 @@ class Seats {
   void ask_for_news(ShardId shard);
 
   void prefetch(ShardId shard) const { prefetch_lines(&configs_[shard], 2); }
+  // Rises whenever a shard gets a new epoch.
+  uint64_t changes() const { return changes_; }
+  const ShardConfig& config(ShardId shard) const { return configs_[shard]; }
   Revision epoch(ShardId shard) const { return configs_[shard].epoch; }
   NodeId holder(ShardId shard, SiteId site) const { return configs_[shard].seats[site].holder; }
   bool mine(ShardId shard) const { return holder(shard, node_.self.site) == node_.self.id; }
   // A seat with no holder is dead.
   Health health(ShardId shard, SiteId site) const;
   size_t alive(ShardId shard) const;  // How many of its homes are.
+  // Whether the seat's present tenure is known to be the very next after the one that began at `since`.
+  bool follows(ShardId shard, SiteId site, Revision since) const;
 
   // Whether a request's epoch is ours. If not, the two nodes exchange configurations.
   bool agree(Peer& from, ShardId shard, Revision epoch);
@@ -65,12 +72,18 @@ class Seats {
   void carry(Archive& archive);
 
  private:
+  using Succession = std::pair<Revision, Revision>;  // When two tenures in a row began.
+
+  void note_successions(SiteId site, const std::shared_ptr<const Seating>& seating);
   void adopt(ShardId shard, std::span<const Seat> seats);
   msg::Config config_of(ShardId shard) const;
 
   Node& node_;
-  std::function<void(ShardId, bool)> changed_;
+  std::function<void(ShardId, Seat)> changed_;
   std::vector<ShardConfig> configs_;
+  std::array<std::shared_ptr<const Seating>, kMaxSites> seatings_;
+  std::vector<std::array<Succession, kMaxSites>> successions_;
+  uint64_t changes_ = 0;
   Revision newest_seating_ = Revision::kNone;
   NodeId informant_ = NodeId::kNone;  // A forwarder that knows more than our membership.
 };

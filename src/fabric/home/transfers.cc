@@ -24,6 +24,8 @@ Transfers::Transfers(Node& node, Seats& seats, Votes& votes)
     : node_(node),
       seats_(seats),
       votes_(votes),
+      sole_witness_(node, seats),
+      former_holders_(node.settings.shards),
       caught_up_(node.settings.shards),
       counted_behind_(node.settings.shards),
       transfers_(node.settings.shards) {}
@@ -34,17 +36,39 @@ void Transfers::set_behind(ShardId shard, bool behind) {
   behind ? ++behind_ : --behind_;
 }
 
-void Transfers::on_seats_changed(ShardId shard, bool own_seat_changed) {
-  if (own_seat_changed) {
-    caught_up_[shard] = false;
-    set_behind(shard, seats_.mine(shard));
-  }
+void Transfers::on_seats_changed(ShardId shard, Seat own_seat_before) {
+  if (seats_.config(shard).seats[node_.self.site] != own_seat_before)
+    on_own_seat_changed(shard, own_seat_before);
   if (!seats_.mine(shard)) {
     end(shard);
-    if (own_seat_changed) votes_.table().clear(shard);
-  } else if (own_seat_changed || in_progress(shard)) {
+  } else if (!caught_up_[shard] || in_progress(shard) || sole_witness_.must_grow_whole(shard)) {
     begin(shard);  // Its sources must all be of one configuration.
   }
+}
+
+void Transfers::on_own_seat_changed(ShardId shard, Seat before) {
+  if (caught_up_[shard] && !seats_.mine(shard)) {
+    sole_witness_.on_unseated(shard, before.since);
+    handing_over_.push_back(shard);
+  } else {
+    if (!seats_.mine(shard) || sole_witness_.keeps_votes(shard)) votes_.table().clear(shard);
+    sole_witness_.forget(shard);
+  }
+  former_holders_[shard] = before.holder;
+  caught_up_[shard] = false;
+  set_behind(shard, seats_.mine(shard));
+}
+
+// A former holder's votes are needed until the site's homes have caught up.
+void Transfers::drop_handed_over() {
+  const Revision settled = node_.peers.site(node_.self.site).view.settled;
+  std::erase_if(handing_over_, [&](ShardId shard) {
+    if (!sole_witness_.keeps_votes(shard)) return true;
+    if (settled < seats_.config(shard).seats[node_.self.site].since) return false;
+    sole_witness_.forget(shard);
+    votes_.table().clear(shard);
+    return true;
+  });
 }
 
 void Transfers::refresh_all() {
@@ -55,7 +79,7 @@ void Transfers::refresh_all() {
 
 void Transfers::begin(ShardId shard) {
   end(shard);
-  transfers_[shard] = std::make_unique<Transfer>(Transfer{.id = ++last_id_});
+  transfers_[shard] = std::make_unique<Transfer>(Transfer{.id = ++last_id_, .sole_id = ++last_id_});
   ++under_way_;
 }
 
@@ -66,50 +90,55 @@ void Transfers::end(ShardId shard) {
   --under_way_;
 }
 
-Transfers::Transfer* Transfers::find(ShardId shard, uint64_t id) {
-  return in_progress(shard) && transfers_[shard]->id == id ? transfers_[shard].get() : nullptr;
-}
-
 void Transfers::on_page(Peer& from, const msg::Page& page) {
   if (!in_progress(page.shard)) return;
   last_page_at_[from.info.id] = node_.now();
-  Transfer* transfer = find(page.shard, page.id);
-  if (transfer == nullptr) return;
+  Transfer& transfer = *transfers_[page.shard];
   const SiteId site = from.info.site;
-  if (from.info.id == seats_.holder(page.shard, site)) {
-    transfer->homes[site].receive({page.first, page.last});
-    transfer->adopters.add(site);
-    transfer->behind.remove(site);
-  } else if (transfer->hosts) {
-    const auto awaited = transfer->hosts->find(from.info.id);
-    if (awaited == transfer->hosts->end()) return;
-    awaited->second.receive({page.first, page.last});
-    if (!awaited->second.missing.empty()) return;
-    transfer->hosts->erase(awaited);
-    if (transfer->lists_awaited > 0) {
-      --transfer->lists_awaited;
-      --lists_awaited_;
-    }
-    if (!transfer->hosts->empty()) return;
+  const Range range{page.first, page.last};
+  if (page.id == transfer.sole_id) {
+    transfer.sole_witnesses[site].receive(range);
+  } else if (page.id != transfer.id) {
+    return;
+  } else if (from.info.id == seats_.holder(page.shard, site)) {
+    transfer.homes[site].receive(range);
+    transfer.adopters.add(site);
+    transfer.behind.remove(site);
+  } else if (transfer.hosts) {
+    on_list(transfer, from.info.id, range);
+    if (!transfer.hosts->empty()) return;
   }
-  if (finish(page.shard, *transfer)) end(page.shard);
+  finish_if_done(page.shard, transfer);
+}
+
+void Transfers::on_list(Transfer& transfer, NodeId host, Range range) {
+  const auto awaited = transfer.hosts->find(host);
+  if (awaited == transfer.hosts->end()) return;
+  awaited->second.receive(range);
+  if (!awaited->second.copied()) return;
+  transfer.hosts->erase(awaited);
+  if (transfer.lists_awaited == 0) return;
+  --transfer.lists_awaited;
+  --lists_awaited_;
 }
 
 void Transfers::on_behind(Peer& from, const msg::Behind& behind) {
-  Transfer* transfer = find(behind.shard, behind.id);
-  if (transfer == nullptr) return;
-  if (!transfer->behind.has(from.info.site)) transfer->due = {};
-  transfer->adopters.add(from.info.site);
-  transfer->behind.add(from.info.site);
+  if (!in_progress(behind.shard)) return;
+  Transfer& transfer = *transfers_[behind.shard];
+  if (behind.id != transfer.id) return;
+  if (!transfer.behind.has(from.info.site)) transfer.due = {};
+  transfer.adopters.add(from.info.site);
+  transfer.behind.add(from.info.site);
 }
 
 Time Transfers::tick() {
-  if (under_way_ == 0) {
+  if (under_way_ == 0 && handing_over_.empty()) {
     last_page_at_.clear();
     return Time::max();
   }
   if (node_.now() < rest_until_) return rest_until_;
   if (!timer_.due(node_.now())) return timer_.next();
+  drop_handed_over();
   std::vector<SiteId> others(node_.settings.sites);
   std::iota(others.begin(), others.end(), 0);
   std::erase(others, node_.self.site);
@@ -121,7 +150,7 @@ Time Transfers::tick() {
     Transfer* transfer = transfers_[shard].get();
     if (transfer == nullptr || (!news && node_.now() < transfer->due)) continue;
     pursue(shard, *transfer, others);
-    if (finish(shard, *transfer)) end(shard);
+    finish_if_done(shard, *transfer);
   }
   return timer_.next();
 }
@@ -129,7 +158,9 @@ Time Transfers::tick() {
 void Transfers::pursue(ShardId shard, Transfer& transfer, std::span<const SiteId> nearest_first) {
   transfer.due = node_.now() + kSlack;
   ask_homes(shard, transfer, nearest_first);
-  if (!transfer.hosts && !caught_up_[shard] && !can_catch_up(shard, transfer)) {
+  if (caught_up_[shard]) return;
+  if (!can_catch_up(shard, transfer, Health::kAlive)) ask_sole_witnesses(shard, transfer);
+  if (!transfer.hosts && !can_catch_up(shard, transfer, Health::kSuspect)) {
     if (node_.now() < seats_move_until_ && transfer.adopters.size() + 1 < node_.settings.sites) return;
     if (lists_awaited_ < kMaxListsAwaited) begin_rebuild(shard, transfer);
     if (!transfer.hosts) transfer.due = {};
@@ -140,23 +171,39 @@ void Transfers::pursue(ShardId shard, Transfer& transfer, std::span<const SiteId
   lists_awaited_ += transfer.lists_awaited;
 }
 
+size_t Transfers::copies_needed(ShardId shard) const {
+  if (!caught_up_[shard]) return node_.settings.witnesses();
+  return sole_witness_.must_grow_whole(shard) ? node_.settings.witnesses() - 1 : 1;
+}
+
 // Asks as few homes as will do, and one more for each that is behind or slow.
 void Transfers::ask_homes(ShardId shard, Transfer& transfer, std::span<const SiteId> nearest_first) {
-  size_t needed = caught_up_[shard] ? 1 : node_.settings.witnesses();
+  size_t needed = copies_needed(shard);
   for (const SiteId site : nearest_first) {
     if (needed == 0) break;
     Source& source = transfer.homes[site];
-    if (source.missing.empty()) {
+    if (source.copied()) {
       --needed;
     } else if (seats_.health(shard, site) == Health::kAlive) {
-      ask(shard, transfer, seats_.holder(shard, site), source);
+      ask<msg::Copy>(shard, transfer.id, seats_.holder(shard, site), source);
       if (!source.slow && !transfer.behind.has(site)) --needed;
     }
   }
 }
 
+// Only they can tell whether they are, and the others do not answer.
+void Transfers::ask_sole_witnesses(ShardId shard, Transfer& transfer) {
+  for (SiteId site = 0; site < node_.settings.sites; ++site) {
+    const Peer* peer =
+        node_.peers.find(site == node_.self.site ? former_holders_[shard] : seats_.holder(shard, site));
+    if (peer != nullptr && node_.peers.health(*peer) == Health::kAlive && !transfer.behind.has(site))
+      ask<msg::SoleCopy>(shard, transfer.sole_id, peer->info.id, transfer.sole_witnesses[site]);
+  }
+}
+
 // A source works through a queue, so silence about one shard means loss only once all its pages have stopped.
-void Transfers::ask(ShardId shard, const Transfer& transfer, NodeId from, Source& source) {
+template <typename Request>
+void Transfers::ask(ShardId shard, uint64_t id, NodeId from, Source& source) {
   if (source.asked_at) {
     const Peer* peer = node_.peers.find(from);
     const Duration round_trip = peer != nullptr ? node_.peers.site(peer->info.site).round_trip : Duration{};
@@ -168,16 +215,17 @@ void Transfers::ask(ShardId shard, const Transfer& transfer, NodeId from, Source
   }
   source.asked_at = node_.now();
   for (const auto& [first, last] : source.missing) {
-    node_.post.send(from, msg::Copy{transfer.id, shard, seats_.epoch(shard), first, last});
+    node_.post.send(from, Request{msg::Copy{id, shard, seats_.epoch(shard), first, last}});
   }
 }
 
-bool Transfers::can_catch_up(ShardId shard, const Transfer& transfer) const {
+// From homes whose health is `worst` or better.
+bool Transfers::can_catch_up(ShardId shard, const Transfer& transfer, Health worst) const {
   size_t hopeful = 0;
   for (SiteId site = 0; site < node_.settings.sites; ++site) {
     if (site == node_.self.site) continue;
-    const bool may_serve = !transfer.behind.has(site) && seats_.health(shard, site) != Health::kDead;
-    hopeful += may_serve || transfer.homes[site].missing.empty() ? 1 : 0;
+    const bool may_serve = !transfer.behind.has(site) && seats_.health(shard, site) <= worst;
+    hopeful += may_serve || transfer.homes[site].copied() ? 1 : 0;
   }
   return hopeful >= node_.settings.witnesses();
 }
@@ -203,7 +251,7 @@ size_t Transfers::ask_hosts(ShardId shard, Transfer& transfer) {
   size_t asked = 0;
   for (auto& [host, source] : *transfer.hosts) {
     if (node_.peers.health(host) != Health::kAlive) continue;
-    ask(shard, transfer, host, source);
+    ask<msg::Copy>(shard, transfer.id, host, source);
     ++asked;
   }
   return asked;
@@ -231,24 +279,29 @@ bool Transfers::knows_the_living(ShardId shard) const {
   });
 }
 
-bool Transfers::finish(ShardId shard, const Transfer& transfer) {
-  const auto copied = static_cast<size_t>(
-      std::ranges::count_if(transfer.homes, [](const Source& source) { return source.missing.empty(); }));
-  if (caught_up_[shard]) {
-    if (copied > 0) node_.counters.add(Counter::kTransferRefresh);
-    return copied > 0;
-  }
-  const bool enough_copies = copied >= node_.settings.witnesses();
-  const bool rebuilt = transfer.hosts && transfer.hosts->empty() && adopted(shard, transfer);
-  if (!enough_copies && !rebuilt) return false;
-  node_.counters.add(enough_copies ? Counter::kTransferCatchUp : Counter::kTransferRebuild);
+std::optional<Counter> Transfers::outcome(ShardId shard, const Transfer& transfer, size_t copied) const {
+  if (copied >= copies_needed(shard))
+    return caught_up_[shard] ? Counter::kTransferRefresh : Counter::kTransferCatchUp;
+  if (std::ranges::any_of(transfer.sole_witnesses, &Source::copied)) return Counter::kTransferCatchUp;
+  if (transfer.hosts && transfer.hosts->empty() && adopted(shard, transfer)) return Counter::kTransferRebuild;
+  return std::nullopt;
+}
+
+void Transfers::finish_if_done(ShardId shard, const Transfer& transfer) {
+  const auto copied = static_cast<size_t>(std::ranges::count_if(transfer.homes, &Source::copied));
+  const std::optional<Counter> how = outcome(shard, transfer, copied);
+  if (!how) return;
+  node_.counters.add(*how);
   caught_up_[shard] = true;
   set_behind(shard, false);
-  return true;
+  if (copied + 1 >= node_.settings.witnesses()) sole_witness_.on_whole(shard);
+  // A former holder may have slept through many routes.
+  const bool lacks_routes = copied == 0 && how == Counter::kTransferCatchUp;
+  lacks_routes || sole_witness_.must_grow_whole(shard) ? begin(shard) : end(shard);
 }
 
 void Transfers::carry(Archive& archive) {
-  archive(last_id_);
+  archive(last_id_, sole_witness_);
   for (uint32_t index = 0; index < caught_up_.size(); ++index) {
     const auto shard = static_cast<ShardId>(index);
     bool complete = caught_up(shard);

@@ -1,12 +1,13 @@
 // Rules 8 and 9: fills a new home's shards from the other homes, or, if too few of them have caught up, from
-// the agents. A home that has missed messages also refreshes its shards from one peer, and votes meanwhile.
+// the agents. A home that has missed messages also refreshes its shards from one peer, and votes meanwhile;
+// so does one that must grow whole, from the other witnesses.
 #pragma once
 
 #include <absl/container/btree_map.h>
 
 #include <memory>
 
-#include "fabric/home/seats.h"
+#include "fabric/home/sole_witness.h"
 #include "fabric/home/votes.h"
 #include "table/pacing.h"
 
@@ -16,7 +17,7 @@ class Transfers {
  public:
   Transfers(Node& node, Seats& seats, Votes& votes);
 
-  void on_seats_changed(ShardId shard, bool own_seat_changed);
+  void on_seats_changed(ShardId shard, Seat own_seat_before);
   void refresh_all();
   // Until then a rebuild waits for every other seat's answer, since each new holder would make it begin
   // again. While one is `certain` to come, nothing is asked at all.
@@ -36,6 +37,7 @@ class Transfers {
   // It may not vote yet, but all that it lacks is the tuples of dead hosts, which no lookup needs.
   bool knows_the_living(ShardId shard) const;
   bool all_caught_up() const { return behind_ == 0; }
+  const SoleWitness& sole_witness() const { return sole_witness_; }
 
   // The seats must have been carried. Transfers that were under way begin again.
   void carry(Archive& archive);
@@ -49,34 +51,46 @@ class Transfers {
     bool slow = false;
 
     void receive(Range page);
+    bool copied() const { return missing.empty(); }
   };
   struct Transfer {
     uint64_t id = 0;
-    Time due{};  // Until then it needs no look, unless an answer or a verdict comes.
+    uint64_t sole_id = 0;  // Only a sole witness answers under this one.
+    Time due{};            // Until then it needs no look, unless an answer or a verdict comes.
     size_t lists_awaited = 0;
     std::array<Source, kMaxSites> homes;
+    std::array<Source, kMaxSites> sole_witnesses;  // In our own site, the seat's former holder.
     SiteSet adopters;  // They have answered, so they will never again act on an older configuration.
     SiteSet behind;
     std::optional<absl::btree_map<NodeId, Source>>
         hosts;  // In a rebuild: those that have yet to list the shard.
   };
 
+  void on_own_seat_changed(ShardId shard, Seat before);
+  void drop_handed_over();
   void begin(ShardId shard);
   void end(ShardId shard);
+  void on_list(Transfer& transfer, NodeId host, Range range);
   void pursue(ShardId shard, Transfer& transfer, std::span<const SiteId> nearest_first);
   void set_behind(ShardId shard, bool behind);
   void ask_homes(ShardId shard, Transfer& transfer, std::span<const SiteId> nearest_first);
-  void ask(ShardId shard, const Transfer& transfer, NodeId from, Source& source);
-  bool can_catch_up(ShardId shard, const Transfer& transfer) const;
+  size_t copies_needed(ShardId shard) const;
+  void ask_sole_witnesses(ShardId shard, Transfer& transfer);
+  template <typename Request>
+  void ask(ShardId shard, uint64_t id, NodeId from, Source& source);
+  bool can_catch_up(ShardId shard, const Transfer& transfer, Health worst) const;
   void begin_rebuild(ShardId shard, Transfer& transfer);
   size_t ask_hosts(ShardId shard, Transfer& transfer);
   bool adopted(ShardId shard, const Transfer& transfer) const;
-  bool finish(ShardId shard, const Transfer& transfer);
-  Transfer* find(ShardId shard, uint64_t id);
+  std::optional<Counter> outcome(ShardId shard, const Transfer& transfer, size_t copied) const;
+  void finish_if_done(ShardId shard, const Transfer& transfer);
 
   Node& node_;
   Seats& seats_;
   Votes& votes_;
+  SoleWitness sole_witness_;
+  std::vector<ShardId> handing_over_;  // Their seats have moved, and their votes are still here.
+  std::vector<NodeId> former_holders_;
   std::vector<bool> caught_up_;
   std::vector<bool> counted_behind_;
   size_t behind_ = 0;

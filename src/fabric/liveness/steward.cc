@@ -7,8 +7,10 @@ namespace {
 
 constexpr Duration kAskAgainAfter = 500ms;
 constexpr Duration kGatheringForEach = 10ms;
-// A home that has been silent this long is not coming back with its votes, and its shards have no quorum.
-constexpr Duration kAbandonAfter = 30s;
+// A monitor that restarts takes its verdicts with it, and its successor must listen before it repeats them.
+constexpr Duration kVerdictReturnsWithin = 4 * kDeadAfter;
+constexpr Duration kEmptyAfter =
+    kStrandedAfter;  // A new epoch would hold up the resets of a dark site's clients.
 constexpr Duration kStandInForEachSite = 5s;
 constexpr size_t kWritesPerSecond = 256;
 
@@ -23,12 +25,14 @@ Time Steward::tick(bool monitor) {
   // A restarted forwarder need not wait to hear who is alive before it takes its own seats back.
   if (!node_.peers.has_view() && seats_timer_.due(node_.now()) && succeeds_seated()) move_seats();
   if (!monitor || !node_.peers.has_view()) {
-    dead_since_.clear();
+    absences_.clear();
     return Time::max();
   }
   if (seats_timer_.due(node_.now()) && leads_site()) move_seats();
+  if (std::exchange(changes_seen_, node_.peers.changes()) != node_.peers.changes()) end_absences();
   if (hosts_timer_.due(node_.now())) {
-    time_hosts();
+    time_absences();
+    time_retirements();
     if (leads_site()) retire_and_forget();
   }
   return std::min(seats_timer_.next(), hosts_timer_.next());
@@ -53,18 +57,29 @@ bool Steward::leads_fabric() const {
   return true;
 }
 
+bool Steward::intact(SiteId site) const {
+  const std::vector<ForwarderRecord>& seated = node_.peers.membership()->sites[site].seating->forwarders;
+  return std::ranges::all_of(seated, [&](const ForwarderRecord& forwarder) {
+    const Peer& home = *node_.peers.find(forwarder.node.id);
+    return !home.replaced && node_.peers.health(home) == Health::kAlive;
+  });
+}
+
+// A silent or replaced home reports nothing, and its shards are about to lose it.
 bool Steward::all_settled() const {
   const Revision newest = newest_seating(*node_.peers.membership());
   for (SiteId site = 0; site < node_.settings.sites; ++site) {
     if (node_.peers.site_health(site) == Health::kDead) continue;
-    if (node_.peers.site(site).view.settled < newest) return false;
-    // A silent or replaced home reports nothing, and its shards are about to lose it.
-    for (const ForwarderRecord& seated : node_.peers.membership()->sites[site].seating->forwarders) {
-      const Peer& home = *node_.peers.find(seated.node.id);
-      if (home.replaced || node_.peers.health(home) != Health::kAlive) return false;
-    }
+    if (node_.peers.site(site).view.settled < newest || !intact(site)) return false;
   }
   return true;
+}
+
+bool Steward::heard_by_quorum() const {
+  size_t hearers = 0;
+  for (SiteId site = 0; site < node_.settings.sites; ++site)
+    hearers += node_.peers.site(site).view.hears_us ? 1 : 0;
+  return hearers >= node_.settings.quorum();
 }
 
 // Every node reads every seating, so while a new fabric starts, a site waits for a lull among its arrivals.
@@ -73,67 +88,91 @@ bool Steward::is_gathering(size_t registered) {
   return node_.now() < last_arrival_ + kGatheringForEach * static_cast<int64_t>(registered);
 }
 
-// If not, the homes that sit now have the only way back to a quorum, even one that is silent at present.
-bool Steward::new_home_could_catch_up() const {
-  if (node_.peers.sites_alive() > node_.settings.witnesses()) return true;
-  const Membership& membership = *node_.peers.membership();
-  const auto alive = [&](const HostRecord& host) {
-    return node_.peers.health(host.node.id) == Health::kAlive;
-  };
-  return membership.retired.empty() && std::ranges::all_of(membership.sites, [&](const SiteMembers& site) {
-           return std::ranges::all_of(*site.hosts, alive);
-         });
+// A forwarder that comes back soon saves two moves. That is worth a wait only if its shards have a quorum
+// meanwhile.
+Duration Steward::grace_for_the_dead() const {
+  size_t others = 0;
+  for (SiteId site = 0; site < node_.settings.sites; ++site) {
+    others +=
+        site != node_.self.site && node_.peers.site_health(site) == Health::kAlive && intact(site) ? 1 : 0;
+  }
+  return others >= node_.settings.quorum() ? kUnseatAfter : Duration{};
 }
 
 // Replacing a dead forwarder loses nothing, so it is done at once. Seating a new one takes shards from homes
 // that have caught up, so it waits until the whole fabric has settled, and sites take turns.
-void Steward::move_seats() {
+std::optional<Reseat> Steward::own_reseat() {
   const Membership& membership = *node_.peers.membership();
   const SiteMembers& site = membership.sites[node_.self.site];
   const std::vector<ForwarderRecord>& seated = site.seating->forwarders;
-  const bool may_move = new_home_could_catch_up();
+  const bool emptied = seated.empty() && site.seating->revision != Revision::kNone;
+  if (emptied && !heard_by_quorum()) return std::nullopt;  // The others would only empty them again.
   std::vector<ForwarderRecord> staying;
   std::vector<ForwarderRecord> wanted;
   for (const ForwarderRecord& forwarder : *site.forwarders) {
     const Peer& peer = *node_.peers.find(forwarder.node.id);
     const Health health = node_.peers.health(peer);
-    if (health == Health::kDead && node_.peers.trouble(peer) >= (may_move ? kUnseatAfter : kAbandonAfter))
-      continue;
+    if (health == Health::kDead && node_.peers.trouble(peer) >= grace_for_the_dead()) continue;
     const bool has_seats = std::ranges::binary_search(seated, forwarder.number, {}, &ForwarderRecord::number);
     if (has_seats) staying.push_back(forwarder);
     if (has_seats || (health == Health::kAlive && node_.peers.has_view())) wanted.push_back(forwarder);
   }
-  if (!has_hosts(membership) && is_gathering(site.forwarders->size())) return;
+  if (wanted.empty() || (!has_hosts(membership) && is_gathering(site.forwarders->size())))
+    return std::nullopt;
   if (staying.empty() || !has_hosts(membership)) staying = wanted;
 
   const bool urgent = staying != seated;
-  if (!urgent && (wanted == seated || !may_move || !all_settled())) return;
-  const Reseat change{node_.self.site, urgent ? staying : wanted, newest_seating(membership), urgent};
-  if (change.forwarders.empty()) return;
-  const bool repeat = change.forwarders == asked_for_ && change.based_on == asked_on_;
-  if (repeat && node_.now() - asked_at_ < kAskAgainAfter) return;
-  asked_for_ = change.forwarders;
-  asked_on_ = change.based_on;
-  asked_at_ = node_.now();
-  ports_.change_membership(change);
+  if (!urgent && (wanted == seated || !all_settled())) return std::nullopt;
+  return Reseat{node_.self.site, urgent ? staying : wanted, newest_seating(membership), urgent};
 }
 
-void Steward::time_hosts() {
-  const Membership& membership = *node_.peers.membership();
+// With so few sites left, a new home would find too few witnesses, and a rebuild would wait minutes for the
+// dark sites' hosts. Once their seats are empty, every other home grows whole. A home that is behind may
+// still need them.
+std::optional<Reseat> Steward::dark_site_to_empty() const {
+  const Peers& peers = node_.peers;
+  if (peers.sites_alive() > node_.settings.witnesses() || !all_settled()) return std::nullopt;
+  for (SiteId site = 0; site < node_.settings.sites; ++site) {
+    const bool dark = peers.site_health(site) == Health::kDead &&
+                      node_.clocks.awake() - peers.site(site).troubled_since >= kEmptyAfter;
+    if (dark && !peers.membership()->sites[site].seating->forwarders.empty())
+      return Reseat{.site = site, .based_on = newest_seating(*peers.membership())};
+  }
+  return std::nullopt;
+}
+
+void Steward::move_seats() {
+  std::optional<Reseat> change = own_reseat();
+  if (!change) change = dark_site_to_empty();
+  if (!change || (*change == asked_for_ && node_.now() - asked_at_ < kAskAgainAfter)) return;
+  asked_for_ = *change;
+  asked_at_ = node_.now();
+  ports_.change_membership(*change);
+}
+
+// Without a majority, we may be the ones who are cut off.
+void Steward::end_absences() {
+  if (node_.peers.sites_alive() < node_.settings.quorum()) absences_.clear();
+  std::erase_if(absences_, [&](const auto& entry) {
+    return node_.peers.retired(entry.first) || node_.peers.health(entry.first) == Health::kAlive ||
+           node_.clocks.awake() - entry.second.last_seen_dead > kVerdictReturnsWithin;
+  });
+}
+
+void Steward::time_absences() {
   const Time now = node_.clocks.awake();
-  std::map<NodeId, Time> dead;
-  // Without a majority, we may be the ones who are cut off.
-  if (node_.peers.sites_alive() >= node_.settings.quorum()) {
-    for (const SiteMembers& site : membership.sites) {
-      for (const HostRecord& host : *site.hosts) {
-        const NodeId id = host.node.id;
-        if (node_.peers.health(id) == Health::kDead)
-          dead[id] = dead_since_.try_emplace(id, now).first->second;
-      }
+  for (const SiteMembers& site : node_.peers.membership()->sites) {
+    for (const HostRecord& host : *site.hosts) {
+      if (node_.peers.health(host.node.id) == Health::kDead)
+        absences_.try_emplace(host.node.id, now).first->second.last_seen_dead = now;
     }
   }
-  dead_since_ = std::move(dead);
+  end_absences();
+}
 
+void Steward::time_retirements() {
+  const Membership& membership = *node_.peers.membership();
+  const Time now = node_.clocks.awake();
   std::map<NodeId, Time> known;
   for (const Retirement& retirement : membership.retired) {
     size_t sites_that_know = 0;
@@ -148,13 +187,13 @@ void Steward::time_hosts() {
 }
 
 // A leader that keeps restarting never sees a wait end, so the other sites stand in for it in turn.
-// another.
 void Steward::retire_and_forget() {
   const Time now = node_.clocks.awake() - kStandInForEachSite * (leads_fabric() ? 0 : node_.self.site);
 
   size_t writes = 0;
-  for (const auto& [host, since] : dead_since_) {
-    if (now - since >= kRetireAfter && writes++ < kWritesPerSecond)
+  for (const auto& [host, absence] : absences_) {
+    if (now - absence.since >= kRetireAfter && node_.peers.health(host) == Health::kDead &&
+        writes++ < kWritesPerSecond)
       ports_.change_membership(RetireHost{host});
   }
   for (const auto& [host, since] : known_retired_since_) {

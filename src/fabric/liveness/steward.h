@@ -1,6 +1,6 @@
-// Keeps etcd in step with who is alive. A site's lowest-numbered live forwarder moves that site's seats; the
-// lowest live site's also retires and forgets hosts, and the others' do if it is late. Two stewards at once
-// are harmless.
+// Keeps etcd in step with who is alive. A site's lowest-numbered live forwarder moves that site's seats, and
+// may empty a dark site's; the lowest live site's also retires and forgets hosts, and the others' do if it is
+// late. Two stewards at once are harmless.
 #pragma once
 
 #include <map>
@@ -18,26 +18,37 @@ class Steward {
   Time tick(bool monitor);
 
  private:
+  struct Absence {
+    Time since;
+    Time last_seen_dead;
+  };
+
   bool succeeds_seated() const;
   bool leads_site() const;
   bool leads_fabric() const;
+  bool intact(SiteId site) const;
   bool all_settled() const;
+  bool heard_by_quorum() const;
   bool is_gathering(size_t registered);
-  bool new_home_could_catch_up() const;
+  Duration grace_for_the_dead() const;
+  std::optional<Reseat> own_reseat();
+  std::optional<Reseat> dark_site_to_empty() const;
   void move_seats();
-  void time_hosts();
+  void end_absences();
+  void time_absences();
+  void time_retirements();
   void retire_and_forget();
 
   Node& node_;
   ForwarderPorts& ports_;
   Periodic seats_timer_{kBeat};
   Periodic hosts_timer_{1s};
-  std::vector<ForwarderRecord> asked_for_;
-  Revision asked_on_ = Revision::kNone;
+  Reseat asked_for_;
   Time asked_at_{};
   size_t registered_ = 0;
   Time last_arrival_{};
-  std::map<NodeId, Time> dead_since_;  // On the awake clock, like the next.
+  uint64_t changes_seen_ = 0;
+  std::map<NodeId, Absence> absences_;  // On the awake clock, like the next.
   std::map<NodeId, Time> known_retired_since_;
 };
 

@@ -1,0 +1,48 @@
+#include "fabric/home/sole_witness.h"
+
+namespace ff {
+
+void SoleWitness::on_unseated(ShardId shard, Revision since) {
+  forget(shard);
+  sat_since_[shard] = since;
+}
+
+void SoleWitness::forget(ShardId shard) {
+  whole_in_[shard] = {};
+  sat_since_[shard] = Revision::kNone;
+}
+
+bool SoleWitness::suffices(ShardId shard, SiteId site) const {
+  if (site != node_.self.site) return whole_before(shard, seats_.config(shard).seats[site].since);
+  return keeps_votes(shard) && seats_.follows(shard, site, sat_since_[shard]);
+}
+
+bool SoleWitness::bare(const ShardConfig& config) const {
+  const auto filled = [](const Seat& seat) { return seat.holder != NodeId::kNone; };
+  return std::cmp_less_equal(std::ranges::count_if(config.seats, filled), node_.settings.quorum());
+}
+
+// No round wins without this home while the empty seats of a bare configuration stay empty.
+bool SoleWitness::whole_before(ShardId shard, Revision epoch) const {
+  const ShardConfig& whole = whole_in_[shard];
+  if (epoch <= whole.epoch) return true;
+  if (whole.epoch == Revision::kNone || !bare(whole)) return false;
+  for (SiteId site = 0; site < node_.settings.sites; ++site) {
+    const Seat& then = whole.seats[site];
+    const Seat& now = seats_.config(shard).seats[site];
+    if (then.holder != NodeId::kNone || now == then) continue;
+    if (now.since < epoch || !seats_.follows(shard, site, then.since)) return false;
+  }
+  return true;
+}
+
+bool SoleWitness::must_grow_whole(ShardId shard) const {
+  const auto next_epoch = Revision{std::numeric_limits<uint32_t>::max()};
+  return bare(seats_.config(shard)) && !whole_before(shard, next_epoch);
+}
+
+void SoleWitness::carry(Archive& archive) {
+  for (ShardConfig& config : whole_in_) config.carry(archive, node_.settings.sites);
+}
+
+}  // namespace ff

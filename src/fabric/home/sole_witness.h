@@ -1,0 +1,38 @@
+// Rule 8: whether this forwarder alone has every vote that a seat gave before its present holder took it.
+// Then a new home need not wait for more witnesses, nor for a rebuild.
+#pragma once
+
+#include "fabric/home/seats.h"
+
+namespace ff {
+
+class SoleWitness {
+ public:
+  SoleWitness(Node& node, const Seats& seats)
+      : node_(node), seats_(seats), whole_in_(node.settings.shards), sat_since_(node.settings.shards) {}
+
+  // With its own votes, this home has those of all the witnesses at the present epoch.
+  void on_whole(ShardId shard) { whole_in_[shard] = seats_.config(shard); }
+  // This forwarder had caught up in the seat that it held `since`, and keeps the votes.
+  void on_unseated(ShardId shard, Revision since);
+  void forget(ShardId shard);
+
+  bool suffices(ShardId shard, SiteId site) const;
+  // Only a quorum of seats is filled, so a new home will depend on this one, which is not whole yet.
+  bool must_grow_whole(ShardId shard) const;
+  bool keeps_votes(ShardId shard) const { return sat_since_[shard] != Revision::kNone; }
+
+  // A successor gets no votes of the seats that have moved.
+  void carry(Archive& archive);
+
+ private:
+  bool whole_before(ShardId shard, Revision epoch) const;
+  bool bare(const ShardConfig& config) const;
+
+  Node& node_;
+  const Seats& seats_;
+  std::vector<ShardConfig> whole_in_;  // It has every vote that won before this configuration.
+  std::vector<Revision> sat_since_;
+};
+
+}  // namespace ff

@@ -1,0 +1,113 @@
+// A seat that moves while a site is dark must be filled without a rebuild, which would wait for that site's
+// hosts.
+#include <gtest/gtest.h>
+
+#include "tests/sim/stage.h"
+
+namespace ff::lab::sim {
+namespace {
+
+constexpr SiteId kDark = 2;
+
+void darken(Stage& stage, SiteId site) {
+  for (Process* process : stage.fleet.processes_of(site)) process->power_off();
+}
+
+void revive(Stage& stage, SiteId site) {
+  for (Process* process : stage.fleet.processes_of(site)) process->power_on();
+}
+
+size_t newcomers_turned_away(Stage& stage) {
+  const std::vector<Client*> clients = stage.players.connect_newcomers(48);
+  stage.run_for(2s);
+  return static_cast<size_t>(
+      std::ranges::count_if(clients, [](Client* client) { return !client->connection().established; }));
+}
+
+size_t votes_of(const ForwarderProcess& process) { return process.forwarder()->status().votes; }
+
+TEST(Seats, AForwarderThatJoinsAsASiteDiesIsFilledByTheFormerHolder) {
+  for (Duration apart = 0ms; apart <= 600ms; apart += 40ms) {
+    SCOPED_TRACE(apart / 1ms);
+    Stage stage(plan_with({1, 1, 1}, 60ms));
+    stage.connect();
+    stage.fleet.add_forwarder(0);
+    stage.run_for(apart);
+    darken(stage, kDark);
+    stage.run_for(2s);
+    EXPECT_EQ(newcomers_turned_away(stage), 0U);
+  }
+}
+
+TEST(Seats, AFormerHolderLetsGoOfItsVotesOnceItsSuccessorHasThem) {
+  Stage stage(plan_with({1, 1, 1}));
+  stage.connect();
+  stage.fleet.add_forwarder(0);
+  stage.run_for(2s);
+  const std::deque<ForwarderProcess>& all = stage.fleet.forwarders;
+  EXPECT_GT(votes_of(all.back()), 0U);
+  EXPECT_EQ(votes_of(all.front()) + votes_of(all.back()), votes_of(all[1]));
+}
+
+TEST(Seats, AForwarderThatSleepsAsASiteDiesHandsOverWhenItWakes) {
+  Stage stage(plan_with({2, 2, 2}));
+  stage.connect();
+  darken(stage, kDark);
+  stage.pause({&stage.forwarder(0, 1)}, 4s);
+  stage.run_for(2s);
+  EXPECT_EQ(newcomers_turned_away(stage), 0U);
+}
+
+// As many sites are dark as can be.
+class BareQuorum : public testing::TestWithParam<size_t> {
+ protected:
+  BareQuorum() {
+    stage_.connect();
+    for (auto site = static_cast<SiteId>(GetParam() / 2 + 1); site < GetParam(); ++site) darken(stage_, site);
+    stage_.run_for(3500ms);
+  }
+
+  Stage stage_{plan_with(std::vector<size_t>(GetParam(), 2), 40ms)};
+};
+
+TEST_P(BareQuorum, ADeadForwardersShardsServeAgainWithinTwoSeconds) {
+  stage_.forwarder(0, 1).crash();
+  stage_.run_for(1700ms);
+  EXPECT_EQ(newcomers_turned_away(stage_), 0U);
+  EXPECT_EQ(stage_.fleet.forwarders.front().forwarder()->status().seats_caught_up,
+            stage_.world.plan.settings.shards);
+}
+
+TEST_P(BareQuorum, ForwardersMayRestartOneAfterAnother) {
+  for (SiteId site = 0; site <= GetParam() / 2; ++site) {
+    for (Process* forwarder : stage_.fleet.forwarders_of(site)) stage_.restart(*forwarder);
+  }
+  EXPECT_EQ(newcomers_turned_away(stage_), 0U);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seats, BareQuorum, testing::Values(3, 4, 5));
+
+TEST(Seats, AReturningSiteIsFilledByTheOneHomeThatIsLeft) {
+  Stage stage(plan_with({1, 1, 1}));
+  stage.connect();
+  darken(stage, kDark);
+  stage.run_for(4s);
+  stage.forwarder(0, 0).crash();
+  revive(stage, kDark);
+  stage.run_for(3s);
+  EXPECT_EQ(newcomers_turned_away(stage), 0U);
+}
+
+TEST(Seats, ASiteThatWasOnlyFrozenGetsItsSeatsBack) {
+  Stage stage(plan_with({2, 2, 2}));
+  stage.pause(stage.fleet.processes_of(kDark), 4s);
+  EXPECT_TRUE(stage.world.etcd.latest().sites[kDark].seating->forwarders.empty());
+  stage.run_for(2s);
+  EXPECT_EQ(stage.world.etcd.latest().sites[kDark].seating->forwarders.size(), 2U);
+  darken(stage, 0);
+  stage.run_for(2s);
+  EXPECT_EQ(newcomers_turned_away(stage), 0U);
+}
+
+}  // namespace
+}  // namespace ff::lab::sim
