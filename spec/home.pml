@@ -65,7 +65,7 @@ inline adopt_next() {
   ME.epoch++;
   if
   :: ME.epoch == ME.until ->
-     ME.since = 0; ME.whole = 0; ME.granted = 0; ME.answered = 0; ME.gave = 0; ME.knows_retired = 0;
+     ME.since = 0; ME.whole = 0; ME.doubts = 0; ME.granted = 0; ME.answered = 0; ME.gave = 0; ME.knows_retired = 0;
      if
      :: FORMER && (ME.life == READY || BROKEN(FORMER_NOT_READY)) -> ME.life = UNSEATED
      :: else -> ME.life = ABSENT; ME.epoch = 0; ME.until = 0; ME.seat = 0; ME.vote[0] = NO_VOTE; ME.vote[1] = NO_VOTE
@@ -185,11 +185,15 @@ inline end_dead_rounds() {
 /* A home that has caught up is a witness itself. */
 #define GROWN_WHOLE (VACATE && MY_COPY.sources + 1 + BROKEN(WHOLE_WITHOUT_COPY) >= ENOUGH_SOURCES)
 
-/* A rebuild must also wait until no quorum of an older configuration can answer a lookup. */
+/* A rebuild waits for a quorum to adopt its configuration. The seat's earlier holders cannot be told from
+   stopped ones, so they are assumed to have noticed that they were paused or alone. */
 inline finish_copying() {
-  for (i : 0 .. HOMES - 1) { count = count + (ADOPTERS -> IS_ADOPTER(i) : IS_EARLIER_HOLDER(i)) };
+  for (i : 0 .. HOMES - 1) { count = count + IS_ADOPTER(i) };
   if
-  :: ME.life == READY || COPIED || (ADOPTERS -> count >= QUORUM : count == 0) || BROKEN(EARLIER_HOLDER_LIVES) ->
+  :: ME.life == READY || COPIED || count >= QUORUM ->
+     for (i : 0 .. HOMES - 1) {
+       home[i].doubts = home[i].doubts || LOOKUPS && !UNAWARE && ME.life == NEW && !COPIED && IS_EARLIER_HOLDER(i)
+     };
      ME.whole = (GROWN_WHOLE -> ME.epoch : ME.whole);
      stop_copying();
      ME.life = READY
@@ -204,7 +208,7 @@ end:
   :: COUNTED_PROPOSE(0) :: COUNTED_PROPOSE(1) :: COUNTED_PROPOSE(2)
   :: ROUTE(0) :: ROUTE(1)
   :: DROP_VOTE(0) :: DROP_VOTE(1)
-  :: d_step { lookup.busy && lookup.answers < QUORUM && !ME.answered && SPEAKS_FOR(lookup.epoch) ->
+  :: d_step { lookup.busy && lookup.answers < QUORUM && !ME.answered && !ME.doubts && SPEAKS_FOR(lookup.epoch) ->
               lookup.named = lookup.named | (ME.vote[0] != NO_VOTE) | (ME.vote[1] != NO_VOTE) << 1;
               lookup.answers++; ME.answered = 1; settle() }
 

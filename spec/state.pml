@@ -33,8 +33,8 @@
 #ifndef STALE_VOTES  /* Keep the votes that a RELEASE covers, and let ROUTEs add them. */
 #define STALE_VOTES 0
 #endif
-#ifndef ADOPTERS   /* A rebuild waits for q seats to adopt its configuration, and not for earlier holders. */
-#define ADOPTERS 0
+#ifndef UNAWARE    /* A replaced holder that a rebuild has passed over may go on answering lookups. */
+#define UNAWARE 0
 #endif
 #ifndef COLLECT    /* A round's packet is also offered to a collector, which admits it when it has a quorum. */
 #define COLLECT 0
@@ -61,7 +61,7 @@ mtype = {
   RETRY_KEEPS_GRANTS, NO_FLOOR, FLOOR_FORGOTTEN, HOLD_ID_REUSED, LET_GO_EARLY, ONE_RECORD,
   RELEASE_WHILE_HELD, RELEASE_ANY_BALLOT, VOTES_EXPIRE, ROUTE_OVERWRITES_BALLOT, SHORT_LOOKUP,
   RESET_LATER_PACKETS, NO_CATCH_UP, FEW_SOURCES, SOURCE_KEEPS_EPOCH, SOURCE_NOT_READY, NO_MINIMUM,
-  LIST_AT_FLOOR, EARLIER_HOLDER_LIVES, NEW_HOST_NO_MINIMUM, REBUILD_NO_WAIT, RETIRE_RUNNING_HOST,
+  LIST_AT_FLOOR, NEW_HOST_NO_MINIMUM, REBUILD_NO_WAIT, RETIRE_RUNNING_HOST,
   FORGET_NO_WAIT, UDP_REFUSED_AT_DEADLINE, UDP_REFUSED_FOR_DEAD_VOTE, NO_LAPSE, HOLD_IGNORES_OFFERS,
   WAIT_IGNORES_OFFERS, ANY_FORMER_HOLDER, FORMER_KEEPS_EPOCH, FORMER_NOT_READY, WHOLE_WITHOUT_COPY,
   WHOLE_AFTER_FILLING
@@ -96,6 +96,7 @@ typedef Home {
   unsigned answered : 1;   /* The lookup has counted its answer. */
   unsigned copier : 2;     /* 1 + its place in `copy`, while it copies or rebuilds. */
   unsigned gave : 2;       /* The copiers that have counted its votes. */
+  unsigned doubts : 1;     /* It has noticed its own absence, and its answers to lookups do not count. */
   unsigned knows_retired : 1;
   byte vote[HOSTS]
 };
