@@ -51,9 +51,10 @@ local MESSAGES = {
   { "View", "clock:ballot touched sites:SiteView* round_trips_us:number* exceptions:Exception* relays:NodeInfo*" },
   { "Relay", "to:endpoint datagram:datagram" },
   { "Owed", "flow:flow isn within_ms settled" },
-  { "SoleCopy", "id shard epoch first last" },
+  { "SoleCopy", "copy:Copy" },
 }
 local STRUCTS = {
+  Copy = "id shard epoch first last",
   Exception = "node contact closed",
   Listed = "flow:flow route:Route ballot:ballot has_isn isn",
   NodeInfo = "id site address:endpoint wan_address:endpoint",
