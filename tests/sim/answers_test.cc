@@ -229,6 +229,20 @@ TEST(Answers, ASiteThatStopsGrantingGetsNoNewTuplesBeforeItIsSuspect) {
             0);
 }
 
+TEST(Answers, AHeldUpSitePromptsItsClientsToConnectThroughAnother) {
+  AnswerStage stage(Protocol::kTcp, Pace::kSparse);
+  stage.lag(0, Channel::kTable, 3s);
+  stage.players.connect_newcomers(24);  // Their slow rounds make the site lower its route.
+  stage.run_for(200ms);
+  const Time second_wave = stage.world.now();
+  stage.players.connect_newcomers(96);
+  stage.run_for(2s);
+  EXPECT_EQ(stage.count([&](const Connection& connection) {
+    return connection.first_sent >= second_wave && !connection.established;
+  }),
+            0);
+}
+
 TEST(Answers, InACalmAWonRoundIsNotWastedForWantOfTime) {
   AnswerStage stage(Protocol::kTcp, Pace::kSparse, 150ms);
   stage.run_for(2s);

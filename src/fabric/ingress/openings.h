@@ -5,7 +5,9 @@
 
 #include "fabric/home/rounds.h"
 #include "fabric/ingress/address_proof.h"
+#include "fabric/ingress/answer_timer.h"
 #include "fabric/ingress/parts.h"
+#include "fabric/ingress/waiting_line.h"
 
 namespace ff {
 
@@ -42,24 +44,21 @@ class Openings {
   void carry(Archive& archive);
 
  private:
-  static constexpr Duration kLongQueue = 200ms;
-
   struct Opening : PendingItem {
     Backlog backlog;
-    uint32_t isn = 0;
+    Answer answer;
     bool persist = true;
     bool put_off = false;           // Its round has yet to be asked for.
     bool direct = false;            // The ingress runs the round itself.
     bool copy_expected = false;     // A challenged client sends its SYN again.
     bool copy_waiting = false;      // It came after the offer, and is admitted when the round ends.
-    Time deadline{};                // Rule 2.
-    Time answer_by{};               // Later only to hear the host out.
     std::optional<Time> new_since;  // See Case.
     std::optional<msg::Chosen> chosen;
     NodeId admitted_to = NodeId::kNone;
     NodeId offered_to = NodeId::kNone;
     Ballot offered_at{};
-    NodeId backstop = NodeId::kNone;  // The agent that refuses the client if this forwarder fails.
+
+    Time deadline() const { return answer.received + kDeadline; }  // Rule 2.
   };
 
   void on_copy(Opening& opening);
@@ -67,16 +66,12 @@ class Openings {
   Opening& begin(const Key& key, Backlog backlog, uint32_t isn, bool persist);
   void start(Opening& opening);
   void start_some();
-  bool is_long_queue(const Opening& oldest) const;
   void ask_for_round(Opening& opening);
   void admit(Opening& opening);
-  bool may_be_resend(const Opening& opening) const;
   void await_mine(Opening& opening, const Peer& host);
-  void await_round(Opening& opening);
+  void await_round(Opening& opening, Time at_latest);
   void on_timer(Opening& opening);
   void retry(Opening& opening);
-  void tell_backstop(Opening& opening);
-  void release_backstop(Opening& opening);
   void end(Opening& opening);
   void fail(Opening& opening, msg::Refusal why);
 
@@ -87,13 +82,9 @@ class Openings {
   AddressProof& proof_;
   BacklogBudget& budget_;
   HandBack hand_back_;
-  Time running_since_;  // On the awake clock.
   Pending<Opening, true> openings_;
-  std::deque<uint64_t> put_off_;
-  Allowance backstops_{5'000, 2'000};
-  Periodic serving_{kLongQueue};
-  size_t served_ = 0;  // From that queue, in this period and in the last.
-  size_t served_before_ = 0;
+  WaitingLine put_off_;
+  AnswerTimer answers_{node_};
 };
 
 }  // namespace ff
