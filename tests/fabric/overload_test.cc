@@ -1,6 +1,7 @@
 // Open connections come first, and an overload ends soon after its cause, although refused players come back.
 #include <gtest/gtest.h>
 
+#include "packet/parse.h"
 #include "tests/fabric/busy_fabric.h"
 
 namespace ff {
@@ -70,6 +71,34 @@ TEST_F(OverloadTest, ASynFloodThatIsTooMuchToAdmitRefusesNobodyWhileItIsBeingNot
   const BusyFabric::Outcome outcome = run_for(2s, kRealPerMs);
   EXPECT_EQ(outcome.refused, 0);
   EXPECT_NEAR(outcome.opened, kRealPerMs * 2000, kRealPerMs * 50);
+}
+
+// Challenges take a client's round trip, in which a flood sends thousands of SYNs.
+TEST(Flood, AChallengedClientsAnswerOpensItsConnectionWithoutAnotherSyn) {
+  constexpr uint16_t kClients = 200;
+  WiredFabric fabric;
+  uint32_t forged = 10 << 24;
+  const auto flood = [&](size_t syns) {
+    for (Flow flow = flow_from(1, Protocol::kTcp); syns > 0; --syns) {
+      flow.client.address = IpAddress::v4(++forged);
+      fabric.from_player(1, tcp_packet(flow, {.flags = tcp::kSyn}));
+    }
+  };
+  flood(100);
+  fabric.run_for(500ms);
+  fabric.to_players.clear();
+  fabric.to_servers.clear();
+  for (uint16_t port = 1; port <= kClients; ++port)
+    fabric.from_player(1, tcp_packet(flow_from(port, Protocol::kTcp), {.flags = tcp::kSyn}));
+  const std::vector<Owned> challenges = std::exchange(fabric.to_players, {});
+  ASSERT_EQ(challenges.size(), kClients);
+  flood(8000);
+  for (const Owned& bytes : challenges) {
+    const Packet challenge = parse_packet(bytes, Direction::kToClient);
+    fabric.from_player(1, tcp_packet(challenge.flow, {.seq = challenge.ack, .flags = tcp::kRst}));
+  }
+  fabric.run_for(50ms);
+  EXPECT_EQ(fabric.to_servers.size(), kClients);
 }
 
 TEST_F(OverloadTest, AStallOfEveryForwarderCostsOpenConnectionsNoMoreThanItsLength) {

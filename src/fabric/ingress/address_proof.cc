@@ -47,10 +47,7 @@ bool AddressProof::proven(const Key& key) {
 bool AddressProof::admits(const Key& key, Bytes syn, Time received) {
   ++syns_;
   if (!challenging() || proven(key)) return true;
-  if (KeptSyn& kept = kept_[key.hash]; syn.size() <= kept.bytes.size()) {
-    kept = {key.hash, received, static_cast<uint8_t>(syn.size())};
-    std::ranges::copy(syn, kept.bytes.begin());
-  }
+  kept_.keep(key, syn, received);
   ++slot().begun;
   node_.probe_player(key.flow, cookie(key), Counter::kProbeAddressProof);
   if (!flooded_ && challenged_.size() < kMostRepeats) challenged_.emplace_back(node_.now(), key);
@@ -67,13 +64,12 @@ void AddressProof::repeat_challenges() {
   }
 }
 
-std::optional<AddressProof::Answer> AddressProof::take_answer(const Key& key, uint32_t seq) {
+std::optional<KeptSyns::Syn> AddressProof::take_answer(const Key& key, uint32_t seq) {
   if (node_.now() >= challenge_until_ + kProofLasts || seq != cookie(key)) return std::nullopt;
   proofs_[key.hash] = {key.hash, node_.now() + kProofLasts};
   ++slot().finished;
-  KeptSyn& kept = kept_[key.hash];
-  if (kept.hash != key.hash || node_.now() - kept.received >= kDeadline / 2) return Answer{};
-  return Answer{{kept.bytes.data(), std::exchange(kept.size, 0)}, kept.received};
+  const KeptSyns::Syn kept = kept_.take(key);
+  return node_.now() - kept.received < kDeadline / 2 ? kept : KeptSyns::Syn{};
 }
 
 uint8_t AddressProof::handshake_begun() {

@@ -8,6 +8,7 @@
 
 #include "fabric/home/seats.h"
 #include "fabric/home/votes.h"
+#include "fabric/ingress/kept_syns.h"
 #include "table/pacing.h"
 #include "table/zeroed_array.h"
 
@@ -20,12 +21,8 @@ class AddressProof {
   // Whether a SYN may go on to a round. If not, it has been challenged.
   bool admits(const Key& key, Bytes syn, Time received);
 
-  struct Answer {
-    Bytes syn;  // Empty if it was not kept.
-    Time received{};
-  };
   // Nothing unless the RST answers a challenge.
-  std::optional<Answer> take_answer(const Key& key, uint32_t seq);
+  std::optional<KeptSyns::Syn> take_answer(const Key& key, uint32_t seq);
 
   // Returns a mark for handshake_finished, or 0 if there is no need to call it.
   uint8_t handshake_begun();
@@ -48,12 +45,6 @@ class AddressProof {
     uint64_t hash = 0;
     Time until{};
   };
-  struct KeptSyn {
-    uint64_t hash = 0;
-    Time received{};
-    uint8_t size = 0;
-    std::array<uint8_t, 111> bytes{};
-  };
 
   int64_t slot_number() const { return node_.clocks.awake().time_since_epoch() / kSlot; }
   Slot& slot();
@@ -68,7 +59,7 @@ class AddressProof {
   std::array<uint8_t, 16> secret_{};
   std::array<Slot, kSlots> slots_;
   ZeroedArray<Proof, size_t{1} << 17> proofs_;
-  ZeroedArray<KeptSyn, size_t{1} << 15> kept_;
+  KeptSyns kept_;
   std::deque<std::pair<Time, Key>> challenged_;
   bool flooded_ = false;
   int64_t syns_ = 0;  // Since the timer was last due.

@@ -45,9 +45,9 @@ void Openings::on_copy(Opening& opening) {
 }
 
 bool Openings::on_reset(const Key& key, uint32_t seq) {
-  const std::optional<AddressProof::Answer> answer = proof_.take_answer(key, seq);
+  const std::optional<KeptSyns::Syn> answer = proof_.take_answer(key, seq);
   if (!answer) return false;
-  const Packet syn = parse_packet(answer->syn, Direction::kToServer);
+  const Packet syn = parse_packet(answer->bytes, Direction::kToServer);
   if (!syn.is_syn() || syn.flow != key.flow) return true;
   on_syn(key, syn, answer->received);
   if (Opening* opening = openings_.find(key.flow)) opening->copy_expected = true;
