@@ -61,6 +61,7 @@ NodeId Rounds::choose_host(const Key& key) const {
 
 void Rounds::begin(Round& round, NodeId host) {
   if (round.host != NodeId::kNone) rounds_.renew(round);
+  roll_call_.on_proposed();
   round.host = host;
   round.ballot = node_.clocks.ballot();
   round.epoch = home_.seats().epoch(round.key.shard);
@@ -68,7 +69,6 @@ void Rounds::begin(Round& round, NodeId host) {
   round.rival = NodeId::kNone;
   round.patience = patience_for(node_.peers.quorum_round_trip());
   name_collector(round);
-  roll_call_.on_proposed();
   propose(round);
 }
 
