@@ -103,7 +103,10 @@ void list_forwarders(Session& session) {
 
 void retire_site(Session& session) {
   const Target target = site_target(session);
-  session.heed(against_retiring_site(session.survey(), target.site));
+  const Survey survey = session.survey();
+  session.heed(against_retiring_site(survey, target.site));
+  for (const SurveyedHost& host : survey.sites[target.site].hosts)
+    session.heed(against_taking_for_stopped(survey, host));
   session.operations.retire_site(target.name);
   session.report(fmt::format("the hosts and forwarders of {} are retired", target.name), {{"retired", true}});
 }

@@ -72,7 +72,7 @@ TEST(SafetyTest, ANodeThatCannotBeAskedIsNotTakenForStopped) {
 TEST(SafetyTest, AHostThatGetsNewConnectionsIsNotTakenForStopped) {
   Survey survey = fabric(3);
   const SurveyedHost& host = survey.sites[1].hosts[0];
-  EXPECT_THAT(against_taking_for_stopped(survey, host), Optional(HasSubstr("still hear it")));
+  EXPECT_THAT(against_taking_for_stopped(survey, host), Optional(HasSubstr("still hear h,")));
   survey.view["closed_hosts"] = {{"31", 0b01}};
   EXPECT_EQ(against_taking_for_stopped(survey, host), std::nullopt);
 }

@@ -166,7 +166,8 @@ Objection against_retiring_host(const SurveyedHost& host) {
 Objection against_taking_for_stopped(const Survey& survey, const SurveyedHost& host) {
   const auto closed = [&](const BackendRecord& one) { return seen_closed(survey, host, one.service); };
   if (survey.view.is_null() || std::ranges::all_of(host.record.backends, closed)) return std::nullopt;
-  return "the forwarders still hear it and send it new connections; drain it and stop it first";
+  return fmt::format("the forwarders still hear {}, and send it new connections; drain it and stop it first",
+                     host.record.name);
 }
 
 }  // namespace ff
