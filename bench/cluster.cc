@@ -35,7 +35,7 @@ toml::table udp_servers(const Endpoint& listen, const Endpoint& link) {
 
 lab::Command command_in(const lab::NetNamespace* space, std::vector<std::string> arguments,
                         std::filesystem::path log, std::vector<int> cores) {
-  if (space != nullptr) arguments.insert(arguments.begin(), {"nsenter", "--net=" + space->path()});
+  if (space != nullptr) arguments = lab::in_namespace(space->path(), arguments);
   return {.arguments = std::move(arguments), .log = std::move(log), .cores = std::move(cores)};
 }
 

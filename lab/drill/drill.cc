@@ -250,9 +250,7 @@ std::string plan_drill(const Scenario& scenario) {
     text += fmt::format("{}: {} connections and {} new a second, with a mean life of {:.1f} s\n", group.name,
                         group.connections, group.new_per_s, group.lifetime_ms.mean() / 1000);
   }
-  for (const Event& event : timeline)
-    text += fmt::format("{:7.2f} s  {}\n", event.at_ms / 1000, describe(event));
-  return text + fmt::format("{:7.2f} s  the end\n", scenario.duration_ms / 1000);
+  return text + list_events(timeline) + fmt::format("{:7.2f} s  the end\n", scenario.duration_ms / 1000);
 }
 
 nlohmann::ordered_json run_drill(const Scenario& scenario, const DrillOptions& options) {

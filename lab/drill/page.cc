@@ -120,11 +120,8 @@ std::string plots(const Outcome& outcome, const std::vector<Event>& timeline, do
   return table + "</table>";
 }
 
-std::string list_events(const std::vector<Event>& timeline) {
-  std::string text;
-  for (const Event& event : std::span(timeline).first(std::min(timeline.size(), kMostEventsShown))) {
-    text += fmt::format("{:7.2f} s  {}\n", event.at_ms / 1000, describe(event));
-  }
+std::string first_events(const std::vector<Event>& timeline) {
+  std::string text = list_events(std::span(timeline).first(std::min(timeline.size(), kMostEventsShown)));
   if (timeline.size() > kMostEventsShown)
     text += fmt::format("and {} more\n", timeline.size() - kMostEventsShown);
   return timeline.empty() ? "none" : text;
@@ -147,7 +144,7 @@ std::string render_page(const nlohmann::ordered_json& report, const Outcome& out
                      html_escaped(report.at("name")), report.at("verdict").get<std::string>(), kStyle,
                      report.at("seed").dump(),
                      plots(outcome, timeline, report.at("duration_ms").get<double>() / 1000),
-                     html_escaped(summarize(report)), list_events(timeline));
+                     html_escaped(summarize(report)), first_events(timeline));
 }
 
 }  // namespace ff::lab

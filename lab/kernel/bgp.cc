@@ -36,7 +36,7 @@ void Bgp::add(const NodePlace& forwarder, const std::string& namespace_path) {
       "{}define FLOWFABRIC_AS = {};\n{}protocol bgp uplink from flowfabric_router {{ neighbor {} as {}; }}\n",
       preamble(forwarder.address.address), kFabricAs, kForwarderBirdFile, kRouterAddress.to_string(),
       kRouterAs);
-  by_site_.emplace(forwarder.site, start(forwarder.label(), config, {"nsenter", "--net=" + namespace_path}));
+  by_site_.emplace(forwarder.site, start(forwarder.label(), config, in_namespace(namespace_path, {})));
 }
 
 Processes::Id Bgp::start(const std::string& name, const std::string& config,

@@ -93,7 +93,7 @@ void Lab::adapt(const NodePlace& node, toml::table& file, Command& command) {
     return;
   }
   const std::string space = machines_.of(node).path();
-  command.arguments.insert(command.arguments.begin(), {"nsenter", "--net=" + space});
+  command.arguments = in_namespace(space, command.arguments);
   const toml::table tun{{"kind", "tun"}, {"interface", kTunName}};
   if (node.role == Role::kAgent) {
     file.erase("players");

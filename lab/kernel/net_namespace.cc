@@ -64,6 +64,11 @@ void NetNamespace::renew() {
   checked(dup3(make_namespace().get(), fd_.get(), O_CLOEXEC), "cannot replace a namespace");
 }
 
+std::vector<std::string> in_namespace(const std::string& path, std::vector<std::string> arguments) {
+  arguments.insert(arguments.begin(), {"nsenter", "--net=" + path});
+  return arguments;
+}
+
 size_t signal_namespace(const std::string& path, int signal) {
   struct stat wanted{};
   if (stat(path.c_str(), &wanted) < 0) return 0;

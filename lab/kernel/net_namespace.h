@@ -3,6 +3,7 @@
 
 #include <functional>
 #include <string>
+#include <vector>
 
 #include "io/descriptor.h"
 
@@ -32,6 +33,9 @@ class NetNamespace {
  private:
   Descriptor fd_;
 };
+
+// The command line that runs `arguments` in the namespace at `path`.
+std::vector<std::string> in_namespace(const std::string& path, std::vector<std::string> arguments);
 
 // Signals every other process in the namespace at `path`, and returns how many there were.
 size_t signal_namespace(const std::string& path, int signal);

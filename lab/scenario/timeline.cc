@@ -261,4 +261,11 @@ std::string describe(const Event& event) {
   return text;
 }
 
+std::string list_events(std::span<const Event> events) {
+  std::string text;
+  for (const Event& event : events)
+    text += fmt::format("{:7.2f} s  {}\n", event.at_ms / 1000, describe(event));
+  return text;
+}
+
 }  // namespace ff::lab

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <random>
+#include <span>
 
 #include "lab/scenario/scenario.h"
 
@@ -62,5 +63,7 @@ std::vector<Event> make_timeline(const Scenario& scenario);
 
 // Such as "link_cut site=0 peer=3 for 2000 ms".
 std::string describe(const Event& event);
+// A line for each, which begins with its time.
+std::string list_events(std::span<const Event> events);
 
 }  // namespace ff::lab
