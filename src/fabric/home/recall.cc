@@ -6,7 +6,6 @@ namespace ff {
 namespace {
 
 constexpr Duration kTogetherWithin = 1s;
-constexpr Duration kRouterIsBackWithin = 700ms;
 constexpr size_t kListsAtOnce = 16384;
 constexpr uint64_t kFirstId = uint64_t{1} << 63;  // No transfer has such an id.
 
@@ -28,11 +27,6 @@ void Recall::on_membership(const Membership& membership) {
 
 bool Recall::inherits(ShardId shard) const {
   return begun_ && shard < node_.settings.shards && seats_.holder(shard, node_.self.site) == predecessor_;
-}
-
-std::optional<Time> Recall::answers_due() const {
-  if (!begun_ || node_.now() - started_at_ > kRouterIsBackWithin) return std::nullopt;
-  return started_at_ + kTogetherWithin;
 }
 
 Time Recall::tick() {

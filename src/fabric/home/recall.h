@@ -14,9 +14,6 @@ class Recall {
       : node_(node), seats_(seats), transfers_(transfers), started_at_(node.now()) {}
 
   void on_membership(const Membership& membership);
-  // A client that is repeating its SYN when the router comes back may have waited for the predecessor too,
-  // and has less than a whole deadline left.
-  std::optional<Time> answers_due() const;
   Time tick();
 
   bool begun() const { return begun_; }
