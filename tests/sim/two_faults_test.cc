@@ -153,6 +153,7 @@ TEST(TwoFaults, AUdpFlowWhoseShardHasNoQuorumIsRefusedWithinASecond) {
     Plan plan = plan_with(std::vector<size_t>(sites, 2), 40ms);
     plan.traffic.udp = 1;
     Stage stage(plan);
+    stage.world.etcd.stop();  // Or the seats would move, and bring the quorum back.
     darken(stage, 0);
     stage.forwarder(1, 0).crash();
     stage.run_for(400ms);

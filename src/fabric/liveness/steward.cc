@@ -88,15 +88,14 @@ bool Steward::is_gathering(size_t registered) {
   return node_.now() < last_arrival_ + kGatheringForEach * static_cast<int64_t>(registered);
 }
 
-// A forwarder that comes back soon saves two moves. That is worth a wait only if its shards have a quorum
-// meanwhile.
+// A forwarder that comes back soon saves two moves. That is worth a wait only if its shards have a home to spare.
 Duration Steward::grace_for_the_dead() const {
   size_t others = 0;
   for (SiteId site = 0; site < node_.settings.sites; ++site) {
     others +=
         site != node_.self.site && node_.peers.site_health(site) == Health::kAlive && intact(site) ? 1 : 0;
   }
-  return others >= node_.settings.quorum() ? kUnseatAfter : Duration{};
+  return others > node_.settings.quorum() ? kUnseatAfter : Duration{};
 }
 
 // Replacing a dead forwarder loses nothing, so it is done at once. Seating a new one takes shards from homes
