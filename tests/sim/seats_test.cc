@@ -58,6 +58,17 @@ TEST(Seats, AForwarderThatSleepsAsASiteDiesHandsOverWhenItWakes) {
   EXPECT_EQ(newcomers_turned_away(stage), 0U);
 }
 
+TEST(Seats, AHomeCatchesUpThoughItsMembershipLags) {
+  Plan plan = plan_with({2, 2, 2});
+  plan.settings.shards = 256;
+  Stage stage(plan);
+  stage.world.etcd.add_lag(0, 10s);
+  stage.forwarder(0, 1).crash();
+  stage.run_for(1500ms);
+  stage.connect();
+  EXPECT_EQ(stage.fleet.forwarders.front().forwarder()->status().seats_caught_up, plan.settings.shards);
+}
+
 // As many sites are dark as can be.
 class BareQuorum : public testing::TestWithParam<size_t> {
  protected:

@@ -203,6 +203,7 @@ bool Home::list(const msg::Copy& copy, std::vector<msg::Listed>& entries) {
 Time Home::tick() {
   if (generation_.due(node_.now())) awaiting_route_[1] = std::exchange(awaiting_route_[0], {});
   notice_absence();
+  seats_.tick();
   return std::min(
       {transfers_.tick(), recall_.tick(),
        pages_.run([this](const msg::Copy& copy, auto& entries) { return list(copy, entries); }),

@@ -3,6 +3,11 @@
 #include "fabric/common/epochs.h"
 
 namespace ff {
+namespace {
+
+constexpr Duration kEtcdTellsWithin = 250ms;
+
+}  // namespace
 
 void ShardConfig::carry(Archive& archive, size_t sites) {
   archive(epoch);
@@ -43,6 +48,9 @@ bool Seats::follows(ShardId shard, SiteId site, Revision since) const {
 void Seats::on_config(Peer& from, const msg::Config& config) {
   if (config.shard >= configs_.size() || config.seats.size() != node_.settings.sites) return;
   adopt(config.shard, config.seats);
+  const Seat& own = config.seats[node_.self.site];
+  if (own.holder == node_.self.id && own.since > rumour_.since)
+    rumour_ = {from.info.id, own.since, node_.now() + kEtcdTellsWithin};
   if (!agree(from, config.shard, epoch_of(config.seats))) return;
   for (const Seat& seat : config.seats) node_.ask_about(seat.holder, from);
 }
@@ -90,6 +98,16 @@ void Seats::on_news(const Peer& from, Revision revision) {
 
 void Seats::ask_for_news(ShardId shard) {
   if (informant_ != NodeId::kNone) node_.post.send(informant_, config_of(shard));
+}
+
+void Seats::tick() {
+  if (!rumour_.ask_at || node_.now() < *rumour_.ask_at) return;
+  rumour_.ask_at.reset();
+  if (rumour_.since <= node_.peers.membership()->revision) return;
+  for (uint32_t shard = 0; shard < configs_.size(); ++shard) {
+    if (!mine(static_cast<ShardId>(shard)))
+      node_.post.send(rumour_.from, config_of(static_cast<ShardId>(shard)));
+  }
 }
 
 void Seats::carry(Archive& archive) {

@@ -43,6 +43,7 @@ class Seats {
   // For a shard whose homes do not answer. If our membership lags, they may all have been replaced, and none
   // is left to send us the new configuration.
   void ask_for_news(ShardId shard);
+  void tick();
 
   void prefetch(ShardId shard) const { prefetch_lines(&configs_[shard], 2); }
   // Rises whenever a shard gets a new epoch.
@@ -74,6 +75,13 @@ class Seats {
  private:
   using Succession = std::pair<Revision, Revision>;  // When two tenures in a row began.
 
+  // A peer has told us of a seat that is ours. There will be more, and etcd may be slow to say which.
+  struct Rumour {
+    NodeId from = NodeId::kNone;
+    Revision since = Revision::kNone;
+    std::optional<Time> ask_at;
+  };
+
   void note_successions(SiteId site, const std::shared_ptr<const Seating>& seating);
   void adopt(ShardId shard, std::span<const Seat> seats);
   msg::Config config_of(ShardId shard) const;
@@ -83,6 +91,7 @@ class Seats {
   std::vector<ShardConfig> configs_;
   std::array<std::shared_ptr<const Seating>, kMaxSites> seatings_;
   std::vector<std::array<Succession, kMaxSites>> successions_;
+  Rumour rumour_;
   uint64_t changes_ = 0;
   Revision newest_seating_ = Revision::kNone;
   NodeId informant_ = NodeId::kNone;  // A forwarder that knows more than our membership.
