@@ -189,7 +189,7 @@ TEST(Answers, ASynThatDiesWithAllForwardersIsAnsweredThoughItsResendIsLost) {
   stage.players.connect_newcomers(96);
   stage.run_for(600ms);
   for (ForwarderProcess& forwarder : stage.fleet.forwarders) forwarder.crash();
-  stage.run_for(100ms);
+  stage.run_for(500ms);
   for (ForwarderProcess& forwarder : stage.fleet.forwarders) forwarder.restart();
   stage.run_for(4s);
   EXPECT_EQ(stage.answered_late(), 0);
