@@ -49,6 +49,14 @@ class Pending {
     return found == by_flow_.end() ? nullptr : found->second;
   }
 
+  // `visit` may schedule the item, but neither renew nor erase it.
+  template <typename Visit>
+  void each(Visit&& visit) {
+    for (const std::unique_ptr<Item>& item : by_id_) {
+      if (item) visit(*item);
+    }
+  }
+
   // Answers to the item's old id will find nothing. Its timer is cleared.
   void renew(Item& item) { enter(extract(item.id)).due = Time::max(); }
 

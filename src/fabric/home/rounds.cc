@@ -206,7 +206,18 @@ void Rounds::refuse(Round& round, msg::Refusal why) {
   rounds_.erase(round);
 }
 
+// The other homes learn of a new epoch at about the same time. Proposals that had reached them by then may
+// still win, but the younger ones will only be turned away.
+void Rounds::hurry_outdated() {
+  seat_changes_seen_ = home_.seats().changes();
+  rounds_.each([&](Round& round) {
+    const bool young = round.due - node_.now() > round.patience / 2;
+    if (young && round.epoch != home_.seats().epoch(round.key.shard)) rounds_.schedule(round, node_.now());
+  });
+}
+
 Time Rounds::tick() {
+  if (seat_changes_seen_ != home_.seats().changes() && outdated_timer_.due(node_.now())) hurry_outdated();
   return rounds_.run(node_.now(), [this](Round& round) { retry(round); });
 }
 

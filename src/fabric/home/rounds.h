@@ -49,6 +49,7 @@ class Rounds {
   void await_grants(Round& round);
   void reconsider(Round& round);
   void retry(Round& round);
+  void hurry_outdated();
   size_t live_seats_outside(const Round& round, SiteSet excluded) const;
   size_t seats_that_may_grant(const Round& round) const;
   bool rival_may_win(const Round& round) const;
@@ -60,6 +61,8 @@ class Rounds {
   Canary& canary_;
   RollCall roll_call_{node_};
   Pending<Round, false> rounds_;
+  uint64_t seat_changes_seen_ = 0;
+  Periodic outdated_timer_{10ms};
 };
 
 }  // namespace ff
