@@ -10,10 +10,11 @@ namespace {
 enum class Pace : uint8_t { kBusy, kSparse };
 
 struct AnswerStage : Stage {
-  AnswerStage(Protocol protocol, Pace pace, Duration one_way = 20ms) : Stage(plan(protocol, pace, one_way)) {}
+  AnswerStage(Protocol protocol, Pace pace, Duration one_way = 20ms, size_t forwarders = 1)
+      : Stage(plan(protocol, pace, one_way, forwarders)) {}
 
-  static Plan plan(Protocol protocol, Pace pace, Duration one_way) {
-    Plan plan = plan_with({1, 1, 1, 1}, one_way);
+  static Plan plan(Protocol protocol, Pace pace, Duration one_way, size_t forwarders) {
+    Plan plan = plan_with(std::vector<size_t>(4, forwarders), one_way);
     plan.kind = Kind::kCut;
     plan.traffic.udp = protocol == Protocol::kUdp ? 1 : 0;
     plan.traffic.retransmit = pace == Pace::kBusy ? std::optional<Duration>(100ms) : std::nullopt;
@@ -239,6 +240,26 @@ TEST(Answers, AHeldUpSitePromptsItsClientsToConnectThroughAnother) {
   stage.run_for(2s);
   EXPECT_EQ(stage.count([&](const Connection& connection) {
     return connection.first_sent >= second_wave && !connection.established;
+  }),
+            0);
+}
+
+// Each half of a split votes for a host of its own, so that no host can win when the split ends.
+TEST(Answers, ATieEndsAlthoughItsClientKeepsTrying) {
+  AnswerStage stage(Protocol::kTcp, Pace::kBusy, 20ms, 3);
+  stage.set_split(1);
+  stage.run_for(500ms);
+  stage.send_everyone_to(0);
+  stage.players.connect_newcomers(48);
+  stage.run_for(150ms);
+  stage.send_everyone_to(2);
+  stage.run_for(850ms);
+  stage.set_split(0);
+  const Time released = stage.world.now() + 2s;  // The floor lag.
+  stage.reconnect_for(5s);
+  EXPECT_GT(stage.refused(), 48);
+  EXPECT_EQ(stage.count([&](const Connection& connection) {
+    return connection.first_sent > released && connection.ended && connection.end == End::kRefused;
   }),
             0);
 }

@@ -127,6 +127,9 @@ void Rounds::on_deny(Peer& from, const msg::Deny& deny) {
     return refuse(*round, msg::Refusal::kConflict);
   } else {
     node_.ask_about(deny.rival, from);
+    // A proposal of no host tells the ingress that the round is contested.
+    if (round->rival == NodeId::kNone)
+      node_.post.send(round->ingress, msg::Proposed{.id = round->request.id});
     if (round->rival == NodeId::kNone || node_.peers.health(round->rival) == Health::kDead)
       round->rival = deny.rival;
   }

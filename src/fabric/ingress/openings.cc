@@ -90,8 +90,9 @@ Openings::Opening& Openings::begin(const Key& key, Backlog backlog, uint32_t isn
 
 void Openings::start(Opening& opening) {
   opening.put_off = false;
-  opening.direct = seats_.health(opening.key.shard, node_.self.site) != Health::kAlive;
-  ask_for_round(opening);
+  const ShardId shard = opening.key.shard;
+  const bool home_lives = seats_.health(shard, node_.self.site) == Health::kAlive;
+  ask_for_round(opening, home_lives ? seats_.holder(shard, node_.self.site) : node_.self.id);
 }
 
 // New connections get the time that open ones leave.
@@ -115,12 +116,10 @@ void Openings::challenge_put_off() {
   });
 }
 
-void Openings::ask_for_round(Opening& opening) {
-  const ShardId shard = opening.key.shard;
-  if (opening.direct && !seats_.mine(shard)) node_.counters.add(Counter::kRoundDirect);
-  const NodeId runner = opening.direct ? node_.self.id : seats_.holder(shard, node_.self.site);
+void Openings::ask_for_round(Opening& opening, NodeId runner) {
+  opening.last_round = runner == node_.self.id;
+  if (opening.last_round && !seats_.mine(opening.key.shard)) node_.counters.add(Counter::kRoundDirect);
   node_.post.send(runner, msg::Open{opening.id, opening.key.flow, opening.answer.isn, opening.persist});
-  opening.direct = runner == node_.self.id;
   await_round(opening, opening.answer.due);
 }
 
@@ -131,7 +130,13 @@ void Openings::await_round(Opening& opening, Time at_latest) {
 
 void Openings::on_proposed(Peer& from, const msg::Proposed& proposed) {
   Opening* opening = openings_.find(proposed.id);
-  if (opening == nullptr || opening->chosen || node_.now() + kOfferWaits >= opening->deadline()) return;
+  if (opening == nullptr || opening->chosen) return;
+  // A second round, knowing no vote, might renew the other side of a tie, and then neither would be released.
+  if (proposed.host == NodeId::kNone) {
+    opening->last_round = true;
+    return;
+  }
+  if (node_.now() + kOfferWaits >= opening->deadline()) return;
   opening->offered_to = proposed.host;
   opening->offered_at = proposed.ballot;
   node_.post.send(proposed.collector,
@@ -177,19 +182,16 @@ void Openings::on_timer(Opening& opening) {
   if (!opening.key.flow.is_tcp() || node_.now() >= opening.deadline()) return retry(opening);
   const Time again = opening.chosen ? answer.due : answers_.while_voting(opening.key, answer);
   answers_.leave_with_backstop(opening.key, answer, opening.admitted_to);
-  if (opening.chosen || !opening.direct || node_.now() >= again) return retry(opening);
+  if (opening.chosen || !opening.last_round || node_.now() >= again) return retry(opening);
   await_round(opening, again);
 }
 
 void Openings::retry(Opening& opening) {
   if (node_.now() >= opening.answer.due)
     return fail(opening, opening.put_off ? msg::Refusal::kBusy : msg::Refusal::kTimeout);
-  if (node_.now() >= opening.deadline() || (!opening.chosen && opening.direct))
+  if (node_.now() >= opening.deadline() || (!opening.chosen && opening.last_round))
     return openings_.schedule(opening, opening.answer.due);
-  if (!opening.chosen) {
-    opening.direct = true;
-    return ask_for_round(opening);
-  }
+  if (!opening.chosen) return ask_for_round(opening, node_.self.id);
   if (node_.peers.health(opening.chosen->host) == Health::kDead)
     return fail(opening, msg::Refusal::kDeadHost);
   admit(opening);
@@ -212,8 +214,7 @@ void Openings::on_rejected(Peer& from, const msg::Rejected& rejected) {
   opening->chosen.reset();
   opening->offered_to = NodeId::kNone;
   openings_.renew(*opening);
-  opening->direct = true;  // It is our clock that has just been put right.
-  ask_for_round(*opening);
+  ask_for_round(*opening, node_.self.id);  // It is our clock that has just been put right.
 }
 
 void Openings::on_mine(uint64_t id, Route route) {
@@ -253,7 +254,7 @@ void Openings::carry(Archive& archive) {
   archive(put_off_);
   openings_.carry(archive, [&](Opening& opening) {
     opening.backlog.carry(archive, budget_);
-    archive(opening.put_off, opening.answer, opening.persist, opening.direct, opening.copy_expected,
+    archive(opening.put_off, opening.answer, opening.persist, opening.last_round, opening.copy_expected,
             opening.copy_waiting, opening.chosen, opening.admitted_to, opening.offered_to, opening.offered_at,
             opening.new_since);
   });

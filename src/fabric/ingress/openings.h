@@ -49,7 +49,7 @@ class Openings {
     Answer answer;
     bool persist = true;
     bool put_off = false;           // Its round has yet to be asked for.
-    bool direct = false;            // The ingress runs the round itself.
+    bool last_round = false;        // The ingress will not run another itself.
     bool copy_expected = false;     // A challenged client sends its SYN again.
     bool copy_waiting = false;      // It came after the offer, and is admitted when the round ends.
     std::optional<Time> new_since;  // See Case.
@@ -66,7 +66,7 @@ class Openings {
   Opening& begin(const Key& key, Backlog backlog, uint32_t isn, bool persist);
   void start(Opening& opening);
   void start_some();
-  void ask_for_round(Opening& opening);
+  void ask_for_round(Opening& opening, NodeId runner);
   void admit(Opening& opening);
   void await_mine(Opening& opening, const Peer& host);
   void await_round(Opening& opening, Time at_latest);
