@@ -195,6 +195,8 @@ void Forwarder::on_player_packets(std::span<const Bytes> packets, Time received,
   parts_->ingress.on_packets(packets, received);
 }
 
+void Forwarder::on_players_drained() { parts_->node.load.note_packets_drained(); }
+
 void Forwarder::on_datagrams(std::span<const Bytes> datagrams, Time now) {
   parts_->node.clocks.advance(now);
   parts_->node.receive(datagrams, *parts_);

@@ -21,6 +21,8 @@ class Forwarder {
 
   // `received` is no later than the moment at which the kernel received the first of the packets.
   void on_player_packets(std::span<const Bytes> packets, Time received, Time now);
+  // No more of them are waiting.
+  void on_players_drained();
   void on_datagrams(std::span<const Bytes> datagrams, Time now);
   void on_datagram(Bytes datagram, Time now) { on_datagrams({&datagram, 1}, now); }
   void on_membership(std::shared_ptr<const Membership> membership, Time now);

@@ -39,6 +39,7 @@ class ForwarderNode final : public PacketLoop::Node, ForwarderPorts {
       forwarder_.on_player_packets(packets_, batch.received, now);
       rest = rest.subspan(some.size());
     }
+    if (batch.drained) forwarder_.on_players_drained();
   }
 
   void on_control(Time now) override {

@@ -62,6 +62,7 @@ void BusyFabric::read_packets(uint32_t id) {
   while (batch.size() < std::min(kBatch, queue.size())) batch.emplace_back(queue[batch.size()].packet);
   wired_.forwarder(id).on_player_packets(batch, queue.front().at, wired_.now);
   queue.erase(queue.begin(), queue.begin() + std::ssize(batch));
+  if (queue.empty()) wired_.forwarder(id).on_players_drained();
 }
 
 void BusyFabric::send(uint32_t player, const Segment& segment) {

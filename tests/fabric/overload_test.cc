@@ -101,6 +101,18 @@ TEST(Flood, AChallengedClientsAnswerOpensItsConnectionWithoutAnotherSyn) {
   EXPECT_EQ(fabric.to_servers.size(), kClients);
 }
 
+TEST_F(OverloadTest, AForwarderThatSeldomGetsItsCoreButThenCatchesUpRefusesNobody) {
+  size_t refused = 0;
+  for (int slice = 0; slice < 40; ++slice) {
+    fabric_.wired().frozen = {1};
+    refused += fabric_.run_for(1ms, 6, 0).refused;
+    refused += fabric_.run_for(44ms, 0, 0).refused;
+    fabric_.wired().frozen = {};
+    refused += fabric_.run_for(3ms, 0, 0).refused;
+  }
+  EXPECT_EQ(refused, 0);
+}
+
 TEST_F(OverloadTest, AStallOfEveryForwarderCostsOpenConnectionsNoMoreThanItsLength) {
   run_for(3s);
   fabric_.wired().frozen = {1, 2, 3};

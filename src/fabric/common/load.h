@@ -17,6 +17,8 @@ class Load {
     packets_behind_until_ = waited >= kPacketsBehind ? clocks_.awake() + kNoteLasts : Time{};
     if (waited >= kPacketsBehind) slow_until_ = clocks_.awake() + kSlowFor;
   }
+  // None is left. A process that waits for its core finds old packets each time it runs, but is not behind.
+  void note_packets_drained() { packets_behind_until_ = {}; }
   // How long the oldest letter in the inbox has waited.
   void note_inbox(Duration waited) {
     inbox_behind_ = waited >= kInboxBehind;
