@@ -264,6 +264,19 @@ TEST(Answers, ATieEndsAlthoughItsClientKeepsTrying) {
             0);
 }
 
+TEST(Answers, QuickResendsDoNotPutOffTheRefusalAtAVerdict) {
+  AnswerStage stage(Protocol::kTcp, Pace::kBusy);
+  stage.send_everyone_to(1);
+  for (Process* process : stage.fleet.processes_of(0)) process->crash();
+  stage.players.connect_newcomers(48);
+  stage.run_for(1s);
+  const ptrdiff_t tied_to_the_dead = stage.refused();
+  ASSERT_GT(tied_to_the_dead, 5);
+  stage.reconnect_for(5ms);
+  stage.run_for(500ms);
+  EXPECT_EQ(stage.refused(), 2 * tied_to_the_dead);
+}
+
 TEST(Answers, InACalmAWonRoundIsNotWastedForWantOfTime) {
   AnswerStage stage(Protocol::kTcp, Pace::kSparse, 150ms);
   stage.run_for(2s);

@@ -40,7 +40,7 @@ void Openings::on_syn(const Key& key, const Packet& syn, Time received) {
 // that.
 void Openings::on_copy(Opening& opening) {
   if (std::exchange(opening.copy_expected, false) || node_.now() >= opening.deadline()) return;
-  if (opening.chosen) return admit(opening);
+  if (opening.chosen) return pursue(opening);
   opening.copy_waiting = opening.offered_to != NodeId::kNone;
 }
 
@@ -177,7 +177,7 @@ void Openings::await_mine(Opening& opening, const Peer& host) {
   openings_.schedule(opening, std::min(node_.now() + wait, opening.answer.due));
 }
 
-void Openings::on_timer(Opening& opening) {
+void Openings::pursue(Opening& opening) {
   Answer& answer = opening.answer;
   if (!opening.key.flow.is_tcp() || node_.now() >= opening.deadline()) return retry(opening);
   const Time again = opening.chosen ? answer.due : answers_.while_voting(opening.key, answer);
@@ -246,7 +246,7 @@ void Openings::fail(Opening& opening, msg::Refusal why) {
 
 Time Openings::tick() {
   start_some();
-  const Time due = openings_.run(node_.now(), [this](Opening& opening) { on_timer(opening); });
+  const Time due = openings_.run(node_.now(), [this](Opening& opening) { pursue(opening); });
   return put_off_.empty() ? due : std::min(due, node_.now() + (node_.load.behind() ? 1ms : 0ms));
 }
 

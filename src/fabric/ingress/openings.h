@@ -70,7 +70,7 @@ class Openings {
   void admit(Opening& opening);
   void await_mine(Opening& opening, const Peer& host);
   void await_round(Opening& opening, Time at_latest);
-  void on_timer(Opening& opening);
+  void pursue(Opening& opening);
   void retry(Opening& opening);
   void end(Opening& opening);
   void fail(Opening& opening, msg::Refusal why);
