@@ -18,14 +18,55 @@ through `node/forwarder_node.cc`, `fabric/forwarder.cc` and the ingress. The res
 
 A search of the headers for functions, constants and fields that are named only where they are defined found none dead.
 
+## The second review
+
+This one read `src/control`, `cli`, `bench`, the packaging and most of `src/packet` and `lab/` (not the checker or the
+simulator), with the operator's pages beside them. A warning in those pages was taken for a possible fault in the product.
+
+### What an operator could do by accident
+
+| Finding | Change | Not chosen |
+|---|---|---|
+| "A second agent with the name retires the first." The first then registers again, and so on without end, and each turn resets a host's players. The example files all have one name and one number. Two forwarders do the same through systemd's restarts. | A node at another IP address waits until the name is free, and logs who has it. The price: a machine that replaces a dead one at a new address waits two minutes, or for one command. A forwarder always needs the command. | Ending the displaced node for good. That stops the loop, but the first host's players are still reset. |
+| `backend retire` took a silent admin port for a stopped host, and a firewall is silent too. `site retire` looked only at the forwarders. | Both refuse while a forwarder still sends the host new connections. A host that is drained and unreachable still passes. | |
+| The examples reached etcd by plain HTTP, though whoever writes to it can retire any host. | The examples and `init` show certificates. `config check` and a starting node warn of such an etcd, and of a key that all can read. | Refusing to start, which would stop fabrics that run today. |
+| `/flow` refused an address whose colon was escaped, as HTTP libraries send it. | The query is decoded, by libcurl. | |
+
+The node file, key file, scenario and hosts file were each written again in 24 to 29 ways: other line ends and encodings, numbers as text,
+missing keys. None was misread, and each refusal named the line and the cause.
+
+### Logic that was written twice
+
+| Finding | Change |
+|---|---|
+| The list of cores, pinning, and "a quarter of the cores" were in four files. | `lab/traffic/cores.h`. |
+| The benchmarks had their own seconds, memory reading, site names and test of readiness. | They use the lab's. |
+| Two HTML escapers, two conversions to Asio's endpoints, three `nsenter` prefixes, two lists of events, three jumbo sizes, and exit statuses in five files. | One of each. |
+| `Drill` both ran a drill and read its meters. | `lab/drill/meters.cc`. |
+| A function that listed the relay's routes also raised the limit on descriptors. | The relay does that. |
+| `replace_file` had its own descriptor and error handling. | `Descriptor` and `checked`. |
+| `Distribution::sample` was used only by its test, and Google Benchmark was installed for nothing. | Deleted. |
+
+### What the tests cost
+
+clang-tidy 19 matches every check against the system's headers and then hides what it finds there. Version 22, which Debian 12 also has, skips them.
+Four files took 49 CPU seconds with 19 and 19 s with 22. The whole tree now takes 1,250 s, where [an earlier run](linters-and-fuzzers.md) took about 3,300.
+Every check that was on is still on.
+
+The sanitized build is the next dearest. The protocol, the simulator and four test programs took 793 s to compile at `-O1` and 592 s at `-Og`, and
+`test_fabric` then ran for 105 s and 119 s. On six files, Clang at `-O1` took 100 s, and GCC 144 s at `-O1`, 92 s at `-Og` and 85 s at `-O0`. These are single runs on a busy machine.
+
+Not tried: unity builds, since the files' private names collide. Running more drills at once was rejected, since it changes what they are run under.
+
 ## Left
 
-- `Lookups` is still the hardest class. A `Case` has eight flags where one or two named states would be clearer. Changing
-  that changes the protocol's code, so it needs a long campaign in the simulator.
-
-- There are two TCP ends, `lab/sim/tcp_end` and `lab/traffic/tcp_end`. Only the second is compared with Linux.
-- `bench/` starts its fabric with its own `Cluster`, beside the drill's `Fleet`, and reads its own memory again.
-- The status page and the drill's page each escape HTML with a table of their own.
+- `Lookups` is still the hardest class.
+- There are two TCP ends, `lab/sim/tcp_end` and `lab/traffic/tcp_end`. Only the second is compared with Linux. A merge would give every
+  recorded seed of the simulator another run.
+- `bench/` starts its fabric with its own `Cluster`, beside the drill's `Fleet`, and the tests of `src/control` start their own etcd.
+- The lab with real programs makes its own floods, simpler than the drill's.
+- `src/control` has about thirty files at its top. Folders for the configuration and for the registry would show its two halves.
+- The TOML reader looks for UTF-16's mark, only to give a better message than the library's.
 - `patience_for` is in `home/rounds.h`, though the ingress uses it too. It belongs in `fabric/common`.
 - `experiments/usual_designs/forwarder.cc` repeats a dozen lines of the product's forwarder, on purpose. The tests do
   not build the experiments, so they can rot again.
