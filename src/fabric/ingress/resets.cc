@@ -19,10 +19,12 @@ void Resets::reset(const Flow& flow, uint32_t seq, Counter why, bool only_once) 
   say({flow, seq, false, only_once || why == Counter::kResetUnknownTuple ? 0 : kRepeats});
 }
 
-// Only a late refusal is repeated: after a prompt one, the client's next SYN is still in time.
+// If a refusal is lost, the client's next SYN may be too late. Two kinds come in bulk, and to addresses that
+// may be forged, so they are not repeated.
 void Resets::refuse(const Flow& flow, uint32_t isn, msg::Refusal why) {
   node_.counters.add(kRefusalCounters[std::min(static_cast<size_t>(why), kRefusalCounters.size() - 1)]);
-  say({flow, isn, true, why == msg::Refusal::kTimeout && flow.is_tcp() ? 1U : 0U});
+  const bool in_bulk = why == msg::Refusal::kBusy || why == msg::Refusal::kNoBackend;
+  say({flow, isn, true, flow.is_tcp() && !in_bulk ? 1U : 0U});
 }
 
 void Resets::say(Word word) {
