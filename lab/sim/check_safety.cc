@@ -11,9 +11,9 @@ constexpr Duration kLongOutage = 900ms;
 constexpr Duration kOutageMemory = 5s;
 
 // An ingress must refuse a UDP flow that it cannot open, though another may open it just after the homes were
-// read. The ICMP error names only the tuple, so the client takes it for a reset. This is two of the longest
-// round trips, and the way to the client.
-constexpr Duration kLateRefusal = 1s;
+// read. The ICMP error names only the tuple, so the client takes it for a reset. The error follows the
+// first reply by no more than the longest round trip, and some jitter.
+constexpr Duration kLateRefusal = 400ms;
 
 // A gate asks a silent client for 3 minutes before it takes it for gone. With no way into the fabric for half
 // of that time, a few lost packets do the rest.

@@ -51,9 +51,10 @@ void check_answer(const Connection& connection, const Incident& incident, Time n
 
 void check_calm(const Connection& connection, const Incident& incident, Time now,
                 absl::flat_hash_set<Flow>& stuck) {
-  const bool loss = incident.stall == Duration{};
-  const bool calm = connection.ended.value_or(now) < incident.at ||
-                    connection.first_sent > incident.at + incident.stall + kAftermath;
+  const bool loss = incident.stall + incident.cut == Duration{};
+  const Time over = std::max(incident.at + incident.stall + incident.cut, incident.lag_until);
+  const bool calm = connection.ended.value_or(now) < std::min(incident.at, incident.lag_from) ||
+                    connection.first_sent > over + kAftermath;
   const bool refused = connection.ended && connection.end == End::kRefused;
   if (refused && calm && !stuck.contains(connection.flow)) {
     throw Violation("new connections", fmt::format("{} was refused in a calm", connection.name()));
@@ -70,8 +71,10 @@ void check_timing(const World& world, const Incident& incident, Time until) {
   for (const Connection& connection : world.history.connections()) {
     if (connection.first_sent >= until) break;
     // The server of a connection that was reset across a cut keeps its socket, and turns the next SYNs down.
-    if (connection.server == nullptr || !half_open.contains(connection.flow))
+    if (connection.server == nullptr || !half_open.contains(connection.flow)) {
       check_answer(connection, incident, world.now());
+      check_calm(connection, incident, world.now(), stuck);
+    }
     if (connection.established) half_open.erase(connection.flow);
     if (world.plan.kind == Kind::kCut) {
       if (connection.reset_by_fabric && connection.flow.is_tcp()) half_open.insert(connection.flow);
@@ -81,8 +84,6 @@ void check_timing(const World& world, const Incident& incident, Time until) {
     }
     check_delay(world.plan, connection, incident);
     check_reset(connection, world.now());
-
-    check_calm(connection, incident, world.now(), stuck);
   }
 }
 

@@ -59,7 +59,13 @@ void Nemesis::plan_cut() {
                           [this, site] { incident_.side.push_back(world_.network.joined(0, site)); });
   }
   for (const Fault background : {&Faults::lag_table, &Faults::shift_route, &Faults::swing_weights}) {
-    if (random.chance(0.5)) strike_after(random.up_to(2 * delay), background, random.between(200ms, 3s));
+    if (!random.chance(0.5)) continue;
+    const Duration length = random.between(200ms, 3s);
+    const Duration after = random.up_to(2 * delay);
+    strike_after(after, background, length);
+    if (background != &Faults::lag_table) continue;
+    incident_.lag_from = world_.now() + after;
+    incident_.lag_until = incident_.lag_from + length;
   }
 }
 

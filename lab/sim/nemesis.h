@@ -8,9 +8,11 @@ namespace ff::lab::sim {
 // The one real fault of a timed run.
 struct Incident {
   Time at;
-  Duration stall{};        // Zero for a loss, which lasts to the end of the phase.
-  Duration cut{};          // The length of a long cut...
-  std::vector<bool> side;  // ...and each site's side, if it is a split.
+  Duration stall{};             // Zero for a loss, which lasts to the end of the phase.
+  Duration cut{};               // The length of a long cut...
+  std::vector<bool> side;       // ...and each site's side, if it is a split.
+  Time lag_from = Time::max();  // Meanwhile a site's table messages may lag.
+  Time lag_until{};
 };
 
 class Nemesis {

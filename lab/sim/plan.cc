@@ -8,7 +8,7 @@ namespace ff::lab::sim {
 namespace {
 
 Kind draw_kind(Random& random) {
-  constexpr std::array<size_t, kKindNames.size()> kPercent{16, 8, 16, 25, 25, 8, 2, 0};
+  constexpr std::array<size_t, kKindNames.size()> kPercent{14, 8, 14, 24, 24, 8, 2, 6};
   size_t roll = random.below(100);
   size_t kind = 0;
   while (roll >= kPercent[kind]) roll -= kPercent[kind++];

@@ -20,7 +20,7 @@ enum class Kind : uint8_t {
   kRace,      // Sites disagree on the hash, while seats move and messages straggle.
   kAmbush,    // One of a few scripted coincidences, again and again.
   kLong,      // Minutes: retirement, fencing, and the end of every hold and vote.
-  kCut,       // One even split or cut link of seconds, with the timed promises. No seed draws it unasked.
+  kCut,       // One even split or cut link of seconds, with the timed promises.
 };
 inline constexpr std::array<std::string_view, 8> kKindNames{"site-loss", "host-loss", "stall", "mixed",
                                                             "race",      "ambush",    "long",  "cut"};
