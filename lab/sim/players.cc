@@ -42,11 +42,11 @@ std::vector<Client*> Players::connect_again() {
   return made;
 }
 
-std::vector<Client*> Players::connect_newcomers(size_t count) {
+std::vector<Client*> Players::connect_newcomers(size_t count, std::optional<Duration> write_gap) {
   std::vector<Client*> made;
   while (made.size() < count) {
     made.push_back(&connect(new_player(), [] {}));
-    made.back()->start(1s);
+    made.back()->start(write_gap);
   }
   return made;
 }

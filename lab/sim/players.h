@@ -16,7 +16,7 @@ class Players {
   void close_all();
   // A well-behaved connection from each player's last 5-tuple, or else from new ones.
   std::vector<Client*> connect_again();
-  std::vector<Client*> connect_newcomers(size_t count);
+  std::vector<Client*> connect_newcomers(size_t count, std::optional<Duration> write_gap = 1s);
   void reconnect(const Connection& ended);
   // A SYN or an ACK of no connection, from an address that never answers.
   void send_forged(SiteId site, uint8_t flags);

@@ -91,6 +91,9 @@ TEST(Attempts, ASiteThatMissedTheVotesFindsTheFlowsAtTheirHosts) {
   stage.players.connect_newcomers(kFlows);
   stage.run_for(500ms);
   ASSERT_EQ(stage.open(), kFlows);
+  // So that its own rounds name other hosts.
+  for (Host& host : stage.fleet.hosts) host.set_backend(0, 100, /*draining=*/host.node().site != 0);
+  stage.run_for(200ms);
   stage.send_everyone_to(0);
   stage.run_for(3s);
   EXPECT_EQ(stage.count(&Connection::reset_by_fabric), 0);

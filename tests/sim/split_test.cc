@@ -77,6 +77,23 @@ TEST(EvenSplit, AClientThatMovesToAHeldUpSiteIsResetInTime) {
   }
 }
 
+// Its packet comes between the end of the split and the first heartbeat.
+TEST(EvenSplit, ASilentClientThatSendsJustAfterTheSplitGoesOn) {
+  Stage stage(four_sites(0, 0));
+  const std::vector<Client*> clients = stage.players.connect_newcomers(48, std::nullopt);
+  stage.run_for(2s);
+  for (const int cuts : {1, 0}) {
+    for (const SiteId near : {0, 1}) {
+      for (const SiteId far : {2, 3})
+        stage.world.network.link(near, far).cuts = stage.world.network.link(far, near).cuts = cuts;
+    }
+    stage.run_for(cuts * 3500ms);
+  }
+  for (Client* client : clients) client->begin_exchange();
+  stage.run_for(1s);
+  EXPECT_EQ(std::ranges::count_if(stage.world.history.connections(), &Connection::reset_by_fabric), 0);
+}
+
 TEST(EvenSplit, AHeldUpSiteCallsItsPlayersBack) {
   SplitStage stage(0, 0);
   for (const SiteId peer : {1, 2, 3})
@@ -87,6 +104,20 @@ TEST(EvenSplit, AHeldUpSiteCallsItsPlayersBack) {
   stage.run_for(300ms);
   EXPECT_EQ(stage.announcement(0), Announcement::kPreferred);
   EXPECT_GT(stage.judge(), 10);
+}
+
+// A client's answer to a prompt begins a lookup, and the host denies the tuple just before it admits it.
+TEST(EvenSplit, AHeldUpSiteTakesBackAClientThatHasOpenedElsewhere) {
+  for (Duration split_after = 1s; split_after <= 1600ms; split_after += 200ms) {
+    SplitStage stage(0, 0);
+    stage.lag(0, Channel::kTable, 5s);
+    for (Duration waited{}; waited < split_after; waited += 50ms) {
+      stage.players.connect_newcomers(8);
+      stage.run_for(50ms);
+    }
+    stage.split();
+    EXPECT_GT(stage.judge(), 10);
+  }
 }
 
 TEST(BareMajority, DoesNotSendItsPlayersToTheSiteThatIsCutOff) {

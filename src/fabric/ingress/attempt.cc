@@ -44,15 +44,13 @@ std::optional<Time> unreachable_hosts_given_up_at(const Node& node, const Lookup
 }  // namespace
 
 Attempt::Attempt(const Openings::Failure& failure)
-    : since_(failure.new_since.value_or(failure.began)),
+    : since_(failure.since),
       failure_(failure.why),
       looked_up_(failure.looked_up),
       admitted_(failure.admitted_to != NodeId::kNone),
       vouched_(true) {}
 
-void Attempt::observe(const Node& node, const Lookup& lookup, const Sightings& client) {
-  // It has been at another ingress, which has most likely answered it.
-  since_ = std::max(since_, client.came_back_at().value_or(since_));
+void Attempt::observe(const Node& node, const Lookup& lookup) {
   was_isolated_ |= node.peers.isolated();
   held_up_ |= node.last_resort() || node.peers.sites_alive() < node.settings.quorum() ||
               lookup.any_candidate([&](const Lookup::Named& named) {
@@ -80,24 +78,30 @@ Attempt::Step Attempt::next(const Node& node, const Lookup& lookup, const Sighti
   if (now + look_takes < due) return {.until = due - look_takes};
   if (!may_be_here(node, lookup, client)) return {};
 
-  // A steady client can prove that it is here, so the last look and the refusal each follow a packet.
-  if (lookup.may_have_opened_since(node))
-    return {client.is_steady() && client.last_at() < now ? Action::kWait : Action::kLookAgain};
+  // A fresh look drops the answers that are still on their way, so it does not interrupt one that has none.
+  const bool credible = is_credible(node, lookup);
+  if (credible && lookup.may_have_opened_since(node)) return {Action::kLookAgain};
   if (!lookup.is_witnessed(node)) {
-    if (!is_credible(node, lookup)) return {};
     const std::optional<Time> searching = lookup.searching_since();
     if (!searching) return {Action::kSearch, now + look_takes};
     if (now < *searching + look_takes) return {.until = *searching + look_takes};
   }
+  if (!credible) return {};
 
   if (lookup.any_candidate([&](const Lookup::Named& named) { return is_alive(node, named); })) return {};
   if (now < due) return {.until = due};
   if (next_packet_will_do(node, lookup, client)) return {};
+  // A steady client can prove that it is still here.
   const bool seen_since = client.last_at() >= std::max(due, lookup.wide_at());
   return {seen_since || !client.is_steady() ? Action::kRefuse : Action::kWait};
 }
 
-bool Attempt::home_may_object(Time now) const { return now - since_ < kHomeMayObjectFor; }
+// A host in trouble announces nothing, so the home would object for good. And a steady client that is still
+// here has long left the site that ran the round.
+bool Attempt::home_may_object(const Node& node, const Lookup& lookup, const Sightings& client) const {
+  if (lookup.names_host_in_trouble(node)) return unreachable_hosts_given_up_at(node, lookup) > node.now();
+  return !client.is_steady() || node.now() - since_ < kHomeMayObjectFor;
+}
 
 Time Attempt::refusal_due(const Node& node, const Lookup& lookup) const {
   if (const std::optional<Time> given_up = unreachable_hosts_given_up_at(node, lookup)) {
@@ -121,9 +125,10 @@ bool Attempt::may_be_here(const Node& node, const Lookup& lookup, const Sighting
   return silence < kUntilNextTry || node.now() - since_ < kRefuseAtLatest;
 }
 
-// Whether so few answers say anything: a home that has not caught up knows neither way.
+// Whether the answers so far say anything: a home that has not caught up knows neither way.
 bool Attempt::is_credible(const Node& node, const Lookup& lookup) const {
-  return vouched_ || lookup.lacks_homes(node) || (lookup.answers() > 0 && !lookup.named().empty());
+  if (vouched_ || lookup.is_witnessed(node)) return true;
+  return lookup.named().empty() ? lookup.lacks_homes(node) && lookup.all_replied() : lookup.answers() > 0;
 }
 
 // Only a fresh packet is lacking for a round. But after trouble this may be the client's second try, and its

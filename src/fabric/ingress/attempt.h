@@ -28,7 +28,7 @@ class Attempt {
   explicit Attempt(const Openings::Failure& failure);
 
   void on_hint(const msg::Votes& hint) { vouched_ = hint.sure; }
-  void observe(const Node& node, const Lookup& lookup, const Sightings& client);
+  void observe(const Node& node, const Lookup& lookup);
 
   // Whether a round should follow, once a quorum has found that nobody holds the tuple.
   bool wants_round(const Lookup& lookup) const;
@@ -36,8 +36,8 @@ class Attempt {
   Duration oldest_packet(const Node& node, const Sightings& client) const;
   // Steps 1 to 3.
   Step next(const Node& node, const Lookup& lookup, const Sightings& client) const;
-  // Whether there is still time to wait for another site's round.
-  bool home_may_object(Time now) const;
+  // Step 4: whether to wait for a round that another site may have won.
+  bool home_may_object(const Node& node, const Lookup& lookup, const Sightings& client) const;
 
   Time since() const { return since_; }
   bool has_failed() const { return failure_.has_value(); }

@@ -74,9 +74,7 @@ void Lookup::ask_local_home(Node& node, const Seats& seats) const {
 
 bool Lookup::local_home_consents(Node& node, const Seats& seats, bool may_object) {
   if (seats.health(key.shard, node.self.site) != Health::kAlive) return true;
-  // It objects to every vote for a host in trouble, which announces nothing.
-  const bool objects = local_.objects && may_object && !names_host_in_trouble(node);
-  if (local_.spoke_at == node.now() && !objects) return true;
+  if (local_.spoke_at == node.now() && !(may_object && local_.objects)) return true;
   local_.awaited = true;
   if (node.now() - local_.asked_at >= kBetweenAsks) {
     local_.asked_at = node.now();
@@ -100,6 +98,14 @@ void Lookup::ask_hosts(Node& node) {
     named.asked_at = now;
     node.post.send(*host, msg::Query{id, key.flow});
   }
+}
+
+bool Lookup::lapse_old_denial(const Node& node) {
+  const Peer* host = named_.size() == 1 && named_[0].absent ? node.peers.find(named_[0].route.host) : nullptr;
+  if (host == nullptr) return false;
+  const Duration age = node.clocks.awake() - named_[0].asked_at.value_or(Time{});
+  named_[0].absent = age <= patience_for(node.peers.site(host->info.site).round_trip);
+  return !named_[0].absent;
 }
 
 void Lookup::search(Node& node, Allowance& questions) {
@@ -133,7 +139,9 @@ bool Lookup::hear(Node& node, Peer& home, const msg::Votes& votes) {
   bool news = votes.votes.size() != 1 || votes.behind;
   for (const Route& vote : votes.votes) {
     news |= named_.size() != 1 || named_.front().route != vote;
+    const size_t known = named_.size();
     Named& named = name(vote);
+    if (named_.size() > known) last_named_at_ = node.now();
     if (counts) named.by.add(home.info.site);
     node.ask_about(vote.host, home);
   }
@@ -155,7 +163,7 @@ bool Lookup::is_witnessed(const Node& node) const {
 }
 
 bool Lookup::lacks_homes(const Node& node) const {
-  return has_quorum(node) && homes_alive_ < node.settings.quorum() && all_replied();
+  return has_quorum(node) && homes_alive_ < node.settings.quorum();
 }
 
 // The hosts are asked on another channel than the homes, so they answer even while those lag.

@@ -37,6 +37,8 @@ class Lookup : public PendingItem {
   // asked.
   bool local_home_consents(Node& node, const Seats& seats, bool may_object);
   void ask_hosts(Node& node);
+  // If the one host that is named denied the tuple a while ago, it is to be asked again. Returns whether so.
+  bool lapse_old_denial(const Node& node);
   // Asks every host, in case the homes that have answered do not know the tuple. Only a yes is of use.
   void search(Node& node, Allowance& questions);
 
@@ -54,6 +56,7 @@ class Lookup : public PendingItem {
   Time wide_at() const { return wide_at_.value_or(Time{}); }
   // Since when a quorum could have answered.
   Time waiting_since() const { return waiting_since_; }
+  Time last_named_at() const { return last_named_at_; }
   std::optional<Time> searching_since() const { return searching_since_; }
   Duration patience() const { return patience_; }
   bool is_outdated(const Seats& seats) const { return epoch_ != seats.epoch(key.shard); }
@@ -95,8 +98,9 @@ class Lookup : public PendingItem {
   Duration rest(const Node& node) const;
 
   void carry(Archive& archive) {
-    archive(wide_at_, waiting_since_, read_at_, searching_since_, searched_at_, patience_, epoch_, replied_,
-            answered_, homes_alive_, named_, trust_hints_, lacks_quorum_, rebuild_waits_, local_);
+    archive(wide_at_, waiting_since_, read_at_, last_named_at_, searching_since_, searched_at_, patience_,
+            epoch_, replied_, answered_, homes_alive_, named_, trust_hints_, lacks_quorum_, rebuild_waits_,
+            local_);
   }
 
  private:
@@ -112,6 +116,7 @@ class Lookup : public PendingItem {
   std::optional<Time> wide_at_;
   Time waiting_since_{};
   Time read_at_{};
+  Time last_named_at_{};  // When a home last named a host that was new to us.
   std::optional<Time> searching_since_;
   Time searched_at_{};
   Duration patience_{};

@@ -46,6 +46,8 @@ void Lookups::note(Case& open_case, Evidence evidence) {
     open_case.evidence = evidence;
   } else if (!open_case.evidence || open_case.evidence->ack != evidence.ack) {
     open_case.later_evidence = evidence;
+    // A denial says nothing of a later packet, whose connection may have opened since.
+    if (std::ranges::any_of(open_case.named(), &Lookup::Named::absent)) go_wide(open_case);
   }
 }
 
@@ -202,7 +204,7 @@ void Lookups::on_mine(const Key& key, Route route) {
 void Lookups::advance(Case& open_case) {
   open_case.observe(node_, seats_);
   open_case.stranded.observe(node_);
-  if (open_case.attempt) open_case.attempt->observe(node_, open_case, open_case.client);
+  if (open_case.attempt) open_case.attempt->observe(node_, open_case);
   if (follow_hint(open_case) || conclude(open_case)) return;
   const std::optional<Time> wake =
       open_case.may_be_new() ? answer_attempt(open_case) : reset_if_stranded(open_case);
@@ -269,7 +271,7 @@ bool Lookups::conclude(Case& open_case) {
       return false;
     }
     if (open_case.evidence && !open_case.is_tied(node_) &&
-        !open_case.local_home_consents(node_, seats_, true))
+        !open_case.local_home_consents(node_, seats_, !dead_holder))
       return false;
   }
   const Counter why = dead_holder ? Counter::kResetDeadHost : Counter::kResetUnknownTuple;
@@ -298,7 +300,10 @@ std::optional<Time> Lookups::answer_attempt(Case& open_case) {
   }
   if (step.action == Attempt::Action::kSearch) open_case.search(node_, limits_.searches());
   if (step.action != Attempt::Action::kRefuse) return step.until;
-  if (!open_case.local_home_consents(node_, seats_, attempt.home_may_object(node_.now()))) return Time::max();
+  // A full home keeps no news of the flow, so its last word is worth little.
+  if (attempt.refusal() == msg::Refusal::kTableFull && open_case.lapse_old_denial(node_)) return Time::max();
+  const bool may_object = attempt.home_may_object(node_, open_case, open_case.client);
+  if (!open_case.local_home_consents(node_, seats_, may_object)) return Time::max();
   resets_.refuse(open_case.key.flow, 0, attempt.refusal());
   close(open_case, Counter::kDropNoRoute);
   return std::nullopt;

@@ -54,15 +54,15 @@ bool Openings::on_reset(const Key& key, uint32_t seq) {
   return true;
 }
 
-void Openings::open_udp(const Key& key, Backlog backlog, bool looked_up, std::optional<Time> new_since) {
+void Openings::open_udp(const Key& key, Backlog backlog, bool looked_up, Time since) {
   if (openings_.find(key.flow) != nullptr) return;
   backlog.drop_expired(node_);
   if (backlog.empty() || !has_room()) {
     hand_back_(key, {},
                {backlog.empty() ? msg::Refusal::kTimeout : msg::Refusal::kBusy, NodeId::kNone, looked_up,
-                node_.now(), new_since});
+                node_.now(), since});
   } else {
-    begin(key, std::move(backlog), 0, looked_up).new_since = new_since;
+    begin(key, std::move(backlog), 0, looked_up).since = since;
   }
 }
 
@@ -232,8 +232,7 @@ void Openings::on_mine(uint64_t id, Route route) {
 void Openings::fail(Opening& opening, msg::Refusal why) {
   const Key key = opening.key;
   const uint32_t isn = opening.answer.isn;
-  const Failure failure{why, opening.admitted_to, opening.persist, opening.answer.received,
-                        opening.new_since};
+  const Failure failure{why, opening.admitted_to, opening.persist, opening.answer.received, opening.since};
   Backlog backlog = std::move(opening.backlog);
   end(opening);
   if (key.flow.is_tcp()) {
@@ -256,7 +255,7 @@ void Openings::carry(Archive& archive) {
     opening.backlog.carry(archive, budget_);
     archive(opening.put_off, opening.answer, opening.persist, opening.last_round, opening.copy_expected,
             opening.copy_waiting, opening.chosen, opening.admitted_to, opening.offered_to, opening.offered_at,
-            opening.new_since);
+            opening.since);
   });
 }
 

@@ -19,7 +19,7 @@ class Openings {
     NodeId admitted_to;  // The host that may have its first packet.
     bool looked_up;      // Before this attempt.
     Time began;
-    std::optional<Time> new_since;
+    Time since;  // The flow's first packet here, which may have begun an earlier round.
   };
   using HandBack = std::function<void(const Key&, Backlog, const Failure&)>;
 
@@ -30,7 +30,7 @@ class Openings {
   bool on_reset(const Key& key, uint32_t seq);
   // Call it when challenges begin.
   void challenge_put_off();
-  void open_udp(const Key& key, Backlog backlog, bool looked_up, std::optional<Time> new_since);
+  void open_udp(const Key& key, Backlog backlog, bool looked_up, Time since);
   // Keeps a UDP packet if its flow is being opened.
   bool keep(const Key& key, Bytes packet, Time received);
 
@@ -48,11 +48,11 @@ class Openings {
     Backlog backlog;
     Answer answer;
     bool persist = true;
-    bool put_off = false;           // Its round has yet to be asked for.
-    bool last_round = false;        // The ingress will not run another itself.
-    bool copy_expected = false;     // A challenged client sends its SYN again.
-    bool copy_waiting = false;      // It came after the offer, and is admitted when the round ends.
-    std::optional<Time> new_since;  // See Case.
+    bool put_off = false;        // Its round has yet to be asked for.
+    bool last_round = false;     // The ingress will not run another itself.
+    bool copy_expected = false;  // A challenged client sends its SYN again.
+    bool copy_waiting = false;   // It came after the offer, and is admitted when the round ends.
+    Time since{};                // See Failure.
     std::optional<msg::Chosen> chosen;
     NodeId admitted_to = NodeId::kNone;
     NodeId offered_to = NodeId::kNone;

@@ -22,7 +22,6 @@ class Sightings {
   void see_data(Time at) {
     if (!data_at_ || at - *data_at_ >= kBusyGap) {
       paused_ = data_at_.has_value();
-      came_back_ = run() >= kBusyGap;
       run_from_ = at;
     }
     last_at_ = data_at_ = at;
@@ -35,10 +34,8 @@ class Sightings {
   // It has kept that up, and never paused.
   bool is_busy() const { return !paused_ && run() >= kBusyGap; }
   bool has_left(Time now) const { return is_steady() && now - last_at() > kBusyGap; }
-  // When it came back, if it was busy and then absent for a while.
-  std::optional<Time> came_back_at() const { return came_back_ ? std::optional(run_from_) : std::nullopt; }
 
-  void carry(Archive& archive) { archive(last_at_, data_at_, run_from_, paused_, came_back_); }
+  void carry(Archive& archive) { archive(last_at_, data_at_, run_from_, paused_); }
 
  private:
   static constexpr Duration kCopiesWithin = 20ms;
@@ -49,7 +46,6 @@ class Sightings {
   std::optional<Time> data_at_;
   Time run_from_{};
   bool paused_ = false;
-  bool came_back_ = false;
 };
 
 }  // namespace ff

@@ -1,5 +1,7 @@
 #include "fabric/ingress/stranded.h"
 
+#include "fabric/home/rounds.h"
+
 namespace ff {
 namespace {
 
@@ -7,6 +9,7 @@ namespace {
 constexpr Duration kHopelessAfter = kDeadAfter;
 constexpr Duration kHopelessAfterFailure = 600ms;  // For a host that has just failed, whose reset is due.
 constexpr Duration kJustFailed = 3s;
+constexpr Duration kResetsWereDueAfter = 2s - kSuspectAfter;
 
 // A client answers one probe in 500 ms, and a home's or an agent's may have used that up.
 constexpr Duration kProbeEvery = kBetweenProbes / 3;
@@ -44,6 +47,20 @@ bool may_learn_more(const Node& node, const Lookup& lookup, Duration trouble) {
   return waited < kHopelessAfterFailure;
 }
 
+// A cut's end takes a heartbeat to be noticed. A client that turns up late in one has its own 2 s, which are
+// best spent on asking its host. But in an even split, a late ICMP error too often ends the tuple's next
+// flow.
+Time cut_confirmed_at(const Node& node, const Lookup& lookup, Duration trouble) {
+  if (trouble < kResetsWereDueAfter || hosts_are_dead(node, lookup)) return {};
+  if (!lookup.key.flow.is_tcp() && node.peers.evenly_split()) return {};
+  Duration round_trip{};
+  for (const Lookup::Named& named : lookup.named()) {
+    if (const Peer* host = node.peers.find(named.route.host))
+      round_trip = std::max(round_trip, node.peers.site(host->info.site).round_trip);
+  }
+  return std::max(lookup.waiting_since(), lookup.last_named_at()) + patience_for(round_trip) + kBeat;
+}
+
 }  // namespace
 
 Stranded::Action Stranded::next(const Node& node, const Lookup& lookup, const Sightings& client) {
@@ -61,7 +78,9 @@ Stranded::Action Stranded::next(const Node& node, const Lookup& lookup, const Si
     const bool may_probe = due == node.now() || !(sent_away_ || hosts_are_doubted(node, lookup));
     return may_probe ? probe(node, lookup) : Action::kWait;
   }
-  if (node.now() < due || may_learn_more(node, lookup, trouble)) return Action::kWait;
+  if (node.now() < std::max(due, cut_confirmed_at(node, lookup, trouble)) ||
+      may_learn_more(node, lookup, trouble))
+    return Action::kWait;
   if (!lookup.key.flow.is_tcp()) told_at_ = node.now();
   return Action::kReset;
 }
@@ -99,6 +118,7 @@ Time Stranded::wake_at(const Node& node, const Lookup& lookup) const {
     const Time troubled_since = node.now() - *trouble;
     if (!hosts_are_doubted(node, lookup)) consider(troubled_since + kStillHereAfter + 1ms);
     consider(troubled_since + stranded_after(node, lookup) + 1ms);
+    consider(cut_confirmed_at(node, lookup, *trouble));
   }
   return wake;
 }
