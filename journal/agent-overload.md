@@ -20,4 +20,12 @@ of its own running time, and for 250 ms after. What piles up in a pause is read 
 
 A forwarder acts at 40 ms. The agent waits longer because closing moves its load to other hosts, and changes every forwarder's view.
 
-This is tested with a delayed queue in `AgentLagTest`. It has not been measured on a host that was really out of CPU.
+**Measured.** For one drill we made one host of six spend 300 µs on each packet, which is too slow for its share of 1,800 new connections a second.
+
+| Of 25,670 attempts | Refused | Over 1 s late | Worst delay, ms |
+|---|---|---|---|
+| Before | 3,495 | 324 | 3,355 |
+| After, two runs | 0 and 0 | 36 and 1 | 1,092 and 1,020 |
+
+The host still swings between open and closed, since connections that it has just taken go on sending. Five runs with other times (40 to 100 ms
+of wait, 250 to 1,000 ms closed) had from 0 to 313 late. They shared their machine with other drills and showed no order, so the times are not tuned.

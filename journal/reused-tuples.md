@@ -3,7 +3,7 @@
 **The problem.** In one drill a connection on a reused tuple was reset 52 ms after it opened, with its server alive.
 
 **The hunt.** We kept that drill's faults, and gave it 2,200 new connections a second, four in five on a tuple that had ended
-under 500 ms before. The gate logged every packet. With 3% loss, 5% duplicates and 30 ms of jitter, one connection in 134,000 broke in the same way.
+under 500 ms before. The gate logged every packet. With 3% loss, 5% duplicates and 30 ms of jitter, one connection in 67,000 broke in the same way.
 
 | The gate saw | Sequence number |
 |---|---|
@@ -25,6 +25,8 @@ that is the only way to clear it. So an attempt has a new state, *turned down*: 
 Then one old RST passes. The state is a new value in an existing byte, so the table's format is the same.
 
 We first thought of simply forgetting an attempt that was turned down. But a client that resends every 60 ms would renew it before each RST arrived, and never connect.
+
+After the fix, 24 such drills with some 800,000 connections broke none. They do miss a few deadlines, mostly of SYNs that an old socket turned away under loss.
 
 ## Two ISNs that are close
 

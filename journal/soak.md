@@ -24,8 +24,6 @@ So the leak also refused players: 64,793 refusals were for a dead host's vote, a
 
 ## What is left
 
-- The strays and the missed deadlines were not traced. Those of the second run came within seconds of two or more faults.
-- The drill ends 210 s after the load, and a hold whose client went without a word takes 300 s. That probably explains the three holds, but we did not follow them, or run it for longer.
-- A forwarder's resident memory does not fall when its table empties. Its largest step, 4 to 5 MiB, came once, after a SYN flood at its site.
+- The strays, the three holds and the memory are traced in [What the soak left behind](soak-traced.md).
 - Our first test put the dead host in the restarting site, whose only forwarder restarted every 60 s. That host was never *retired*, with the fix too. It seems that each restart
   takes back the verdict and begins the 120 s again. That errs on the safe side, and we left it; the test's host is in another site.
