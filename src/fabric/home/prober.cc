@@ -1,5 +1,7 @@
 #include "fabric/home/prober.h"
 
+#include "hashing/mix.h"
+
 namespace ff {
 namespace {
 
@@ -99,14 +101,18 @@ void Prober::begin_passes(const std::shared_ptr<const Hosts>& hosts, Duration le
   }
 }
 
-// This home's place among the shard's live ones, starting from a different site for each shard.
+// This home's place among the shard's live ones, in an order that is shuffled for each shard. Homes that
+// disagree about a third still agree about each other. One that is catching up may lack the votes.
 uint32_t Prober::rank(ShardId shard) const {
-  absl::InlinedVector<SiteId, kMaxSites> live;
-  for (SiteId site = 0; site < node_.settings.sites; ++site) {
-    if (site == node_.self.site || home_.seats().health(shard, site) == Health::kAlive) live.push_back(site);
-  }
-  const auto place = static_cast<size_t>(std::ranges::find(live, node_.self.site) - live.begin());
-  return static_cast<uint32_t>((place + shard) % live.size());
+  const auto turn = [&](SiteId site) {
+    const bool behind = node_.peers.site(site).view.settled == Revision::kNone;
+    return std::pair(behind, remix(uint64_t{shard} * kMaxSites + site));
+  };
+  uint32_t ahead = 0;
+  for (SiteId site = 0; site < node_.settings.sites; ++site)
+    ahead +=
+        home_.seats().health(shard, site) == Health::kAlive && turn(site) < turn(node_.self.site) ? 1 : 0;
+  return ahead;
 }
 
 // An isolated ingress believes only an answer that comes once the client is stranded. A probe just before
