@@ -88,6 +88,23 @@ TEST(TwoFaults, AHostThatDiesAsItsSiteStallsIsResetInTime) {
   expect_resets_in_time(stage);
 }
 
+// It wakes to the host's last beats, which have waited in its socket.
+TEST(TwoFaults, AHostThatDiesWhileAMonitorSleepsIsResetInTime) {
+  for (const size_t forwarders : {1, 2}) {
+    for (const Duration sleeps_on : {500ms, 900ms, 1100ms}) {
+      SCOPED_TRACE(fmt::format("{} forwarders, {} ms", forwarders, sleeps_on / 1ms));
+      Stage stage(tcp_plan({forwarders, 1, 1}));
+      connect_silent_clients(stage);
+      stage.forwarder(0, 0).pause();
+      stage.run_for(100ms);
+      stage.fleet.hosts.front().power_off();
+      stage.run_for(sleeps_on);
+      stage.forwarder(0, 0).resume();
+      expect_resets_in_time(stage);
+    }
+  }
+}
+
 // The first fault leaves a bare majority, and the second none.
 class SiteLossWithNoMajorityLeft : public testing::TestWithParam<size_t> {};
 

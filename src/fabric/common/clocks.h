@@ -36,9 +36,10 @@ class Clocks {
   Time now() const { return now_; }
   // Stands still while the process is paused. Silence is measured on it, so a node that wakes accuses nobody.
   Time awake() const { return awake_; }
+  Duration since_pause() const { return awake_ - last_pause_.ended; }
   // Since a time on the awake clock. Whoever is still silent well after a pause was silent through it too.
   Duration silence_since(Time heard_at) const {
-    const bool through_pause = heard_at < last_pause_.ended && awake_ - last_pause_.ended >= kTimeToBeHeard;
+    const bool through_pause = heard_at < last_pause_.ended && since_pause() >= kTimeToBeHeard;
     return awake_ - heard_at + (through_pause ? std::max(last_pause_.length - kPauseSlack, Duration{}) : 0ms);
   }
   // The longest time for which the process has not run since the last call.

@@ -49,8 +49,7 @@ void Member::beat(msg::Beat beat) {
   for (const NodeId id : chosen) {
     Peer* monitor = node_.peers.find(id);
     if (monitor == nullptr) continue;
-    // Another site learns from this that its link to us is whole, which no monitor of ours is left to tell
-    // it.
+    // No monitor of ours is left to tell another site that its link to us is whole.
     beat.reply = monitor->info.site != node_.self.site && node_.peers.hears_directly(*monitor);
     node_.post.send(*monitor, beat);
   }

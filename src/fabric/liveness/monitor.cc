@@ -9,6 +9,7 @@ namespace ff {
 namespace {
 
 constexpr Duration kWarmUp = 400ms;
+constexpr Duration kReadsBacklogWithin = 10ms;  // After a pause. Until then it would vouch for everybody.
 constexpr Duration kLongestRoundTrip = 2s;
 constexpr Duration kReportVouchesFor = 10s;
 static_assert(kFenceAfter + kReportVouchesFor < kRetireAfter);
@@ -39,7 +40,15 @@ void Monitor::on_beat(Peer& from, const msg::Beat& beat) {
   }
   Watched& watched = watched_[from.info.id];
   if (beat.sent < watched.beat.sent) return;
-  watched = {{.heard_at = node_.clocks.awake()}, from.info.site, beat};
+  // One monitor's word clears a node, so a beat that waited through a pause must not pass for a new one.
+  const bool waited = node_.clocks.since_pause() < kSuspectAfter && !is_recent(from, beat.clock);
+  const Time now = node_.clocks.awake();
+  const Time since = watched.beat.sent != 0 ? watched.listened.silent_since() : now;
+  watched = {waited ? Listened{since} : Listened{.heard_at = now}, from.info.site, beat};
+}
+
+bool Monitor::is_recent(const Peer& from, Ballot sent) const {
+  return sent + kSuspectAfter + Duration{round_trips_us_[from.info.site]} > node_.clocks.ballot();
 }
 
 void Monitor::on_report(Peer& from, bool relayed, const msg::Report& report) {
@@ -48,9 +57,7 @@ void Monitor::on_report(Peer& from, bool relayed, const msg::Report& report) {
   const Time now = node_.clocks.awake();
   sites_[from.info.site].heard_at = now;
   // A report that waited while this process was paused does not show that the link is still whole.
-  const bool recent =
-      report.clock + kSuspectAfter + Duration{round_trips_us_[from.info.site]} > node_.clocks.ballot();
-  if (!relayed && recent) heard_directly_at_[from.info.site] = node_.now();
+  if (!relayed && is_recent(from, report.clock)) heard_directly_at_[from.info.site] = node_.now();
   Colleague& colleague = colleagues_[from.info.id];
   if (report.sent > colleague.report.sent) colleague = {from.info.site, now, node_.now(), report};
 }
@@ -68,6 +75,7 @@ void Monitor::on_echo(Peer& from, const msg::Echo& echo) {
 
 Time Monitor::tick() {
   if (!active()) return Time::max();
+  if (node_.clocks.since_pause() < kReadsBacklogWithin) return node_.now() + kReadsBacklogWithin;
   if (!check_.due(node_.now())) return check_.next();
   follow_membership();
   const Time now = node_.clocks.awake();
@@ -141,9 +149,7 @@ msg::Report Monitor::own_report(const ReportsBySite& reports) const {
       contact = Contact::kRelayed;
     }
     report.sites.push_back(contact);
-    if (reports[site].empty() && site != self ? reaches_an_orphan(site)
-                                              : contact_between(reports, site, self) == Contact::kDirect)
-      report.reaches |= 1U << site;
+    if (reaches(reports, site)) report.reaches |= 1U << site;
   }
   for (const auto& [id, watched] : watched_) {
     const Contact contact = watched.listened.contact(node_.clocks);
@@ -160,8 +166,10 @@ msg::Report Monitor::own_report(const ReportsBySite& reports) const {
   return report;
 }
 
-// With no monitor left in a site, only its hosts' beats show that the link works both ways.
-bool Monitor::reaches_an_orphan(SiteId site) const {
+// Whether the site hears us directly. If it has no monitor left to say so, its hosts' beats do.
+bool Monitor::reaches(const ReportsBySite& reports, SiteId site) const {
+  if (site == node_.self.site || !reports[site].empty())
+    return contact_between(reports, site, node_.self.site) == Contact::kDirect;
   return std::ranges::any_of(watched_, [&](const auto& entry) {
     const Peer* host =
         entry.second.site == site && entry.second.beat.reply ? node_.peers.find(entry.first) : nullptr;

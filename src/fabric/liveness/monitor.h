@@ -48,9 +48,10 @@ class Monitor {
   };
 
   void start();
+  bool is_recent(const Peer& from, Ballot sent) const;
   void follow_membership();
   msg::Report own_report(const ReportsBySite& reports) const;
-  bool reaches_an_orphan(SiteId site) const;
+  bool reaches(const ReportsBySite& reports, SiteId site) const;
   void list_retired(const ReportsBySite& reports, msg::Report& report) const;
   size_t sites_hearing_us(const ReportsBySite& reports) const;
   void name_relays();
