@@ -25,5 +25,6 @@ So the leak also refused players: 64,793 refusals were for a dead host's vote, a
 ## What is left
 
 - The strays, the three holds and the memory are traced in [What the soak left behind](soak-traced.md).
-- Our first test put the dead host in the restarting site, whose only forwarder restarted every 60 s. That host was never *retired*, with the fix too. It seems that each restart
-  takes back the verdict and begins the 120 s again. That errs on the safe side, and we left it; the test's host is in another site.
+- Our first test put the dead host in the restarting site, whose only forwarder restarted every 60 s. That host was never *retired*, with the fix too. Each restart
+  took back the verdict and began the 120 s again, since a new monitor has heard nobody yet. The steward now keeps its count through a suspicion of up to 4.6 s,
+  and ends it at any sign of life. The test has both cases.

@@ -44,4 +44,4 @@ last change to the deputy mended one. The others:
 
 Three earlier drills on Kestrel's links still missed when run again after their fixes. With a site loss and a forwarder's crash 1 s later, 3 resets
 came at up to 2.2 s, where 29 had been late. In the others, one and two new connections were answered late.
-With three sites, one dark and a forwarder dead, that forwarder's shards still [refuse new connections](waiting-for-dead-hosts.md).
+With three sites, one dark and a forwarder dead, that forwarder's shards refused new connections. [That has since been fixed](one-witness.md).

@@ -30,5 +30,4 @@ and a rebuild is the case in which the votes are lost. The model's `REBUILD_NO_W
 ## What stands
 
 The wait needs two faults: a dead host, and within 280 s the loss of most of a shard's homes. With six sites that is four
-homes of one shard. Open connections resume meanwhile, and new ones are refused in time. With three sites, restart no
-forwarder while one is dark.
+homes of one shard. Open connections resume meanwhile, and new ones are refused in time. The last option [has since been built](one-witness.md).
