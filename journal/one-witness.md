@@ -46,7 +46,7 @@ One run each. Refusals in a calm, and all refusals in brackets:
 | `seats-move-while-dark` | 715 (1,793) | 0 (104) |
 | Four sites, one dark, and a forwarder dies for good | 0 (275) | 0 (107) |
 
-The refusals that remain fall between a fault and its repair.
+The refusals that remain fall between a fault and its repair. Earlier drills with four sites had 18 to 49 in a calm.
 
 ## What is left
 

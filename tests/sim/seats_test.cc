@@ -84,9 +84,9 @@ class BareQuorum : public testing::TestWithParam<size_t> {
 TEST_P(BareQuorum, ADeadForwardersShardsServeAgainWithinTwoSeconds) {
   stage_.forwarder(0, 1).crash();
   stage_.run_for(1700ms);
-  EXPECT_EQ(newcomers_turned_away(stage_), 0U);
   EXPECT_EQ(stage_.fleet.forwarders.front().forwarder()->status().seats_caught_up,
             stage_.world.plan.settings.shards);
+  EXPECT_EQ(newcomers_turned_away(stage_), 0U);
 }
 
 TEST_P(BareQuorum, ForwardersMayRestartOneAfterAnother) {

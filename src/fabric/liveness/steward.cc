@@ -9,8 +9,8 @@ constexpr Duration kAskAgainAfter = 500ms;
 constexpr Duration kGatheringForEach = 10ms;
 // A monitor that restarts takes its verdicts with it, and its successor must listen before it repeats them.
 constexpr Duration kVerdictReturnsWithin = 4 * kDeadAfter;
-constexpr Duration kEmptyAfter =
-    kStrandedAfter;  // A new epoch would hold up the resets of a dark site's clients.
+// Any sooner, a new epoch would hold up the resets of a dark site's clients.
+constexpr Duration kEmptyAfter = kStrandedAfter;
 constexpr Duration kStandInForEachSite = 5s;
 constexpr size_t kWritesPerSecond = 256;
 
