@@ -38,7 +38,7 @@ struct Forwarder::Parts {
   }
 
   Node node;
-  Seats seats{node, [](ShardId /*shard*/, bool /*own_seat*/) {}};
+  Seats seats{node, [](auto... /*change*/) {}};
   usual::Steerer steerer{node, seats};
   Member member{node, false};
   Monitor monitor{node};
@@ -60,6 +60,8 @@ void Forwarder::on_player_packets(std::span<const Bytes> packets, Time /*receive
   parts_->node.clocks.advance(now);
   for (const Bytes packet : packets) parts_->steerer.on_packet(packet);
 }
+
+void Forwarder::on_players_drained() {}
 
 void Forwarder::on_datagrams(std::span<const Bytes> datagrams, Time now) {
   parts_->node.clocks.advance(now);
