@@ -63,7 +63,8 @@ If a host dies and later every forwarder is killed, nobody knows which tuples it
 4. Messages to lodge the list, room for it at the agents (5 million votes for a site), and a rule for an agent that restarts.
 5. A rebuild that accepts a list only if the bar has stood ever since.
 
-That seems sound, but it is a second replication protocol, and every host's death would restart every round in the fabric. It was not modelled or built.
+That seems sound, but it is a second replication protocol, and every host's death would restart every round in the fabric. For a dark
+site, its empty seats could be the bar, which saves the first step. But a home of version 0.1.0 would not heed it, and the other steps remain. It was not modelled or built.
 
 ## The gap in the model
 

@@ -88,7 +88,8 @@ bool Steward::is_gathering(size_t registered) {
   return node_.now() < last_arrival_ + kGatheringForEach * static_cast<int64_t>(registered);
 }
 
-// A forwarder that comes back soon saves two moves. That is worth a wait only if its shards have a home to spare.
+// A forwarder that comes back soon saves two moves. That is worth a wait only if its shards have a home to
+// spare.
 Duration Steward::grace_for_the_dead() const {
   size_t others = 0;
   for (SiteId site = 0; site < node_.settings.sites; ++site) {
