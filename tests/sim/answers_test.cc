@@ -287,6 +287,18 @@ TEST(Answers, InACalmAWonRoundIsNotWastedForWantOfTime) {
   EXPECT_EQ(stage.answered_late(), 0);
 }
 
+TEST(Answers, NorAtAForwarderThatHasJustComeBackAlone) {
+  AnswerStage stage(Protocol::kTcp, Pace::kSparse, 150ms);
+  stage.forwarder(0, 0).crash();
+  stage.run_for(4s);
+  stage.forwarder(0, 0).restart();
+  stage.run_for(1500ms);
+  stage.lag(0, Channel::kTable, 300ms);
+  stage.players.connect_newcomers(96);
+  stage.run_for(2s);
+  EXPECT_EQ(stage.refused(), 0);
+}
+
 TEST(Answers, NobodyIsRefusedJustAfterAPause) {
   for (const Duration length : {900ms, 1500ms, 3500ms}) {
     for (Duration after = 0ms; after <= 300ms; after += 50ms) {

@@ -7,6 +7,7 @@ namespace {
 
 // From the suspicion of a forwarder: the rest of the router's gap, and the client's second.
 constexpr Duration kResendsFollowFor = 1750ms;
+constexpr Duration kLearnsOfOldFailuresWithin = 600ms;  // Of a forwarder's start.
 // What a prompted client needs to be accepted elsewhere, beyond the fabric's longest round trip.
 constexpr Duration kOpensElsewhereWithin = 150ms;
 
@@ -38,10 +39,10 @@ const Peer* choose_backstop(const Node& node, const Key& key, NodeId silent_host
 // If the router is taking players away, the refusal may have a longer way to go. And a probe makes a
 // connecting client send its SYN again at once, which another site may then accept before that refusal.
 Time AnswerTimer::while_voting(const Key& key, Answer& answer) {
-  if (!players_may_move(answer)) return answer.due;
+  if (!node_.last_resort()) return answer.due;
   const Duration farthest = farthest_round_trip(node_);
   answer.due = std::min(answer.due, answer.received + kDeadline - farthest / 2);
-  if (answer.prompted || !node_.last_resort()) return answer.due;
+  if (answer.prompted) return answer.due;
   const Time prompt_at = answer.due - farthest - kOpensElsewhereWithin;
   if (node_.now() < prompt_at) return prompt_at;
   answer.prompted = true;
@@ -73,28 +74,20 @@ bool AnswerTimer::make_time_for(const Peer& host, const Key& key, Answer& answer
   return true;
 }
 
-// On the awake clock. A failure after this may have taken an earlier SYN of the client's.
-Time AnswerTimer::lost_syns_since(const Answer& answer) const {
-  return node_.clocks.awake() - (node_.now() - answer.received) - kResendsFollowFor;
-}
-
-bool AnswerTimer::players_may_move(const Answer& answer) const {
-  return node_.last_resort() || running_since_ > lost_syns_since(answer);
-}
-
 // If not, only chance can have lost an earlier SYN, and a late answer is far less likely than a needless
 // refusal.
 bool AnswerTimer::may_be_resend(const Answer& answer) const {
   const Peers& peers = node_.peers;
-  const Time since = lost_syns_since(answer);
+  Time since = node_.clocks.awake() - (node_.now() - answer.received) - kResendsFollowFor;
+  if (node_.last_resort() || (recall_.begun() && running_since_ > since)) return true;
+  since = std::max(since, running_since_ + kLearnsOfOldFailuresWithin);
   for (SiteId site = 0; site < node_.settings.sites; ++site) {
     if (peers.site(site).troubled_since > since) return true;
   }
   const auto has_failed = [&](const ForwarderRecord& other) {
     return peers.find(other.node.id)->troubled_since > since;
   };
-  return players_may_move(answer) ||
-         std::ranges::any_of(*peers.membership()->sites[node_.self.site].forwarders, has_failed);
+  return std::ranges::any_of(*peers.membership()->sites[node_.self.site].forwarders, has_failed);
 }
 
 }  // namespace ff

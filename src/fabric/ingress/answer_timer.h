@@ -3,7 +3,7 @@
 // dies with the forwarder, the router has most of a second to move the client's next SYN.
 #pragma once
 
-#include "fabric/common/node.h"
+#include "fabric/home/recall.h"
 #include "table/pacing.h"
 
 namespace ff {
@@ -21,7 +21,8 @@ struct Answer {
 
 class AnswerTimer {
  public:
-  explicit AnswerTimer(Node& node) : node_(node), running_since_(node.clocks.awake()) {}
+  AnswerTimer(Node& node, const Recall& recall)
+      : node_(node), recall_(recall), running_since_(node.clocks.awake()) {}
 
   // While no round has won. Returns when to call again, at the latest.
   Time while_voting(const Key& key, Answer& answer);
@@ -33,12 +34,11 @@ class AnswerTimer {
   void release(const Key& key, Answer& answer);
 
  private:
-  Time lost_syns_since(const Answer& answer) const;
-  bool players_may_move(const Answer& answer) const;
   bool may_be_resend(const Answer& answer) const;
   bool may_send() { return !node_.load.behind() && allowance_.take(node_.now()); }
 
   Node& node_;
+  const Recall& recall_;
   Time running_since_;  // On the awake clock.
   Allowance allowance_{5'000, 2'000};
 };

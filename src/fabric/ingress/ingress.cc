@@ -18,7 +18,7 @@ Ingress::Ingress(Node& node, Home& home)
       cache_(node),
       resets_(node),
       proof_(node),
-      openings_({node, home.seats(), cache_, resets_, budget_}, proof_,
+      openings_({node, home.seats(), cache_, resets_, budget_}, proof_, home.recall(),
                 [this](const Key& key, Backlog backlog, const Openings::Failure& failure) {
                   lookups_.on_failed_opening(key, std::move(backlog), failure);
                 }),

@@ -11,14 +11,15 @@ constexpr size_t kStartsPerTick = 32;
 
 }  // namespace
 
-Openings::Openings(const IngressParts& parts, AddressProof& proof, HandBack hand_back)
+Openings::Openings(const IngressParts& parts, AddressProof& proof, const Recall& recall, HandBack hand_back)
     : node_(parts.node),
       seats_(parts.seats),
       cache_(parts.cache),
       resets_(parts.resets),
       proof_(proof),
       budget_(parts.budget),
-      hand_back_(std::move(hand_back)) {}
+      hand_back_(std::move(hand_back)),
+      answers_(parts.node, recall) {}
 
 bool Openings::has_room() const { return openings_.size() < kMaxOpenings; }
 

@@ -23,7 +23,7 @@ class Openings {
   };
   using HandBack = std::function<void(const Key&, Backlog, const Failure&)>;
 
-  Openings(const IngressParts& parts, AddressProof& proof, HandBack hand_back);
+  Openings(const IngressParts& parts, AddressProof& proof, const Recall& recall, HandBack hand_back);
 
   void on_syn(const Key& key, const Packet& syn, Time received);
   // True if the RST answered a challenge, and so was for us.
@@ -84,7 +84,7 @@ class Openings {
   HandBack hand_back_;
   Pending<Opening, true> openings_;
   WaitingLine put_off_;
-  AnswerTimer answers_{node_};
+  AnswerTimer answers_;
 };
 
 }  // namespace ff
