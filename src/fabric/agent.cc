@@ -44,7 +44,7 @@ struct Agent::Parts {
   void on(Peer& from, const msg::Admit& admit) { gate.on_admit(from, admit); }
   void on(Peer& from, const msg::Query& query) { gate.on_query(from, query); }
   void on(Peer& from, const msg::Copy& copy) { gate.on_copy(from, copy); }
-  void on(Peer& /*from*/, const msg::Owed& owed) { backstop.on_owed(owed); }
+  void on(Peer& from, const msg::Owed& owed) { backstop.on_owed(from, owed); }
   void on(Peer& from, const msg::Who& who) {
     if (who.node == node.self.id) node.post.send(from, msg::Introduce{node.self});
   }
@@ -149,8 +149,8 @@ Time Agent::tick(Time now) {
   if (member.beat_due()) member.beat({.closed = parts_->closed()});
   const Time gate_due = parts_->gate.tick(member.has_fresh_view());
   const Time nudge_due = parts_->nudger.tick(member.has_fresh_view());
-  return std::min(
-      {member.next_beat(), gate_due, nudge_due, parts_->backstop.tick(), parts_->node.post.flush()});
+  return std::min({member.next_beat(), gate_due, nudge_due, parts_->backstop.tick(member.has_fresh_view()),
+                   parts_->node.post.flush()});
 }
 
 void Agent::carry(Archive& archive) { archive(parts_->node, parts_->member); }

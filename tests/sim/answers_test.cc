@@ -277,6 +277,18 @@ TEST(Answers, QuickResendsDoNotPutOffTheRefusalAtAVerdict) {
   EXPECT_EQ(stage.refused(), 2 * tied_to_the_dead);
 }
 
+// The word that settles a debt may be lost.
+TEST(Answers, ABackstopRefusesNobodyWhileTheIngressLives) {
+  AnswerStage stage(Protocol::kTcp, Pace::kSparse);
+  stage.send_everyone_to(0);
+  stage.lag(0, Channel::kTable, 150ms);
+  stage.players.connect_newcomers(48);
+  stage.run_for(140ms);
+  stage.lag(0, Channel::kTunnel, 900ms);
+  stage.run_for(2s);
+  EXPECT_EQ(stage.fleet.counters()[Counter::kRefusedBackstop], 0U);
+}
+
 TEST(Answers, InACalmAWonRoundIsNotWastedForWantOfTime) {
   AnswerStage stage(Protocol::kTcp, Pace::kSparse, 150ms);
   stage.run_for(2s);

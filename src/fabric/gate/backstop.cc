@@ -4,10 +4,12 @@ namespace ff {
 namespace {
 
 constexpr size_t kMaxDebts = 65536;
+// After the answer was due, until a failure just before that would be known.
+constexpr Duration kWatchFor = 500ms;
 
 }  // namespace
 
-void Backstop::on_owed(const msg::Owed& owed) {
+void Backstop::on_owed(const Peer& ingress, const msg::Owed& owed) {
   Debt* debt = debts_.find(owed.flow);
   if (owed.settled) {
     if (debt != nullptr && debt->isn == owed.isn) debts_.erase(*debt);
@@ -16,13 +18,24 @@ void Backstop::on_owed(const msg::Owed& owed) {
   if (!owed.flow.is_tcp() || debts_.size() >= kMaxDebts) return;
   if (debt == nullptr) debt = &debts_.add(node_.hasher.key(owed.flow));
   debt->isn = owed.isn;
+  debt->ingress = ingress.info.id;
   debts_.schedule(*debt, node_.now() + std::min<Duration>(owed.within_ms * 1ms, kDeadline));
+  debt->watched_until = debt->due + kWatchFor;
 }
 
-Time Backstop::tick() {
-  return debts_.run(node_.now(), [this](Debt& debt) {
-    node_.counters.add(Counter::kRefusedBackstop);
-    node_.refuse_player(debt.key.flow, debt.isn);
+bool Backstop::has_failed(NodeId ingress) const {
+  const Peer* peer = node_.peers.find(ingress);
+  return peer == nullptr || peer->replaced || node_.peers.health(*peer) != Health::kAlive;
+}
+
+Time Backstop::tick(bool fresh_view) {
+  return debts_.run(node_.now(), [&](Debt& debt) {
+    if (!fresh_view || has_failed(debt.ingress)) {
+      node_.counters.add(Counter::kRefusedBackstop);
+      node_.refuse_player(debt.key.flow, debt.isn);
+    } else if (node_.now() < debt.watched_until) {
+      return debts_.schedule(debt, node_.now() + kBeat);
+    }
     debts_.erase(debt);
   });
 }

@@ -1,7 +1,8 @@
 // A SYN that waits at an ingress dies with it, and the client's next one may go the same way before the
 // router has noticed. So an ingress whose opening is slow tells an agent, which outlives it and all other
-// forwarders, when the answer is due. Unless told that it was given, the agent refuses the client then.
-// That RST names the SYN's number, so it ends no other attempt, and an open connection ignores it.
+// forwarders, when the answer is due. The agent refuses the client then, unless it has been told that the
+// answer was given, or the ingress lives: that word can be lost. That RST names the SYN's number, so it ends
+// no other attempt, and an open connection ignores it.
 #pragma once
 
 #include "fabric/common/node.h"
@@ -13,13 +14,17 @@ class Backstop {
  public:
   explicit Backstop(Node& node) : node_(node) {}
 
-  void on_owed(const msg::Owed& owed);
-  Time tick();
+  void on_owed(const Peer& ingress, const msg::Owed& owed);
+  Time tick(bool fresh_view);
 
  private:
   struct Debt : PendingItem {
     uint32_t isn = 0;
+    NodeId ingress = NodeId::kNone;
+    Time watched_until{};
   };
+
+  bool has_failed(NodeId ingress) const;
 
   Node& node_;
   Pending<Debt, true> debts_;
