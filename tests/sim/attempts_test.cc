@@ -117,5 +117,48 @@ TEST(Attempts, ASteadyClientThatHasJustLeftIsNotRefused) {
   }
 }
 
+TEST(Stranded, ASilentFlowOfADarkSiteIsResetThoughItsShardHasNoQuorum) {
+  Plan plan = plan_with({2, 2, 2});
+  plan.traffic.udp = 1;
+  plan.traffic.retransmit = 6s;
+  plan.traffic.punctual = true;
+  Stage stage(plan);
+  stage.connect();
+  for (Process* process : stage.fleet.processes_of(0)) process->power_off();
+  stage.run_for(300ms);
+  stage.forwarder(1, 0).crash();
+  stage.forwarder(1, 1).stall_watch();  // So the seats stay empty.
+  stage.run_for(1700ms);
+  size_t orphans = 0;
+  for (const Connection& connection : stage.world.history.connections()) {
+    if (!connection.server->died) continue;
+    ++orphans;
+    EXPECT_TRUE(connection.ended) << connection.name();
+  }
+  EXPECT_GT(orphans, 10U);
+}
+
+// The isolated site knows these connections only by the votes of its own failed rounds. Their answers to its
+// prompts began its lookups, long before they opened.
+TEST(Stranded, AnIsolatedSiteSparesAYoungConnectionThatPassesBy) {
+  AttemptStage stage(3, 100ms);
+  stage.world.plan.traffic.udp = 0;
+  stage.world.plan.traffic.hurries_syn = true;
+  stage.world.plan.convergence = 10s;
+  for (const SiteId peer : {1, 2}) stage.cut(0, peer);
+  stage.send_everyone_to(0);
+  stage.players.connect_newcomers(kFlows);
+  stage.run_for(700ms);
+  stage.send_everyone_to(1);
+  stage.run_for(900ms);
+  ASSERT_GT(stage.open(), 20);
+  stage.send_everyone_to(0);
+  for (Client& client : stage.players.clients()) client.begin_exchange();
+  stage.run_for(300ms);
+  stage.send_everyone_to(1);
+  stage.run_for(2s);
+  EXPECT_EQ(stage.count(&Connection::reset_by_fabric), 0);
+}
+
 }  // namespace
 }  // namespace ff::lab::sim

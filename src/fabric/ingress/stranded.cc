@@ -33,15 +33,20 @@ bool hosts_are_doubted(const Node& node, const Lookup& lookup) {
   return all_hosts(node, lookup, [&](const Peer& host) { return node.peers.doubted(host); });
 }
 
-bool is_orphan(const Node& node, const Lookup& lookup) {
-  return lookup.has_route() && hosts_are_dead(node, lookup);
+// For a deputy's client, or a silent UDP one. A RST can harm no other connection. An ICMP error can, unless
+// the homes that are left all tie the tuple to a dead host.
+bool may_reset_unseen(const Node& node, const Lookup& lookup) {
+  return lookup.has_route() && hosts_are_dead(node, lookup) &&
+         (lookup.key.flow.is_tcp() || lookup.all_replied());
 }
 
-bool may_learn_more(const Node& node, const Lookup& lookup, Duration trouble) {
+bool may_learn_more(const Node& node, const Lookup& lookup, const Sightings& client, Duration trouble) {
   // No route has been made since an even split began, so any home's word will do.
   if (lookup.is_witnessed(node) || (node.peers.evenly_split() && lookup.has_route() && lookup.answers() > 0))
     return false;
-  const Duration waited = node.now() - lookup.waiting_since();
+  // A mere vote may be older than the connection, and so may the lookup.
+  const Time since = std::max(lookup.waiting_since(), lookup.has_route() ? Time{} : client.first_at());
+  const Duration waited = node.now() - since;
   if (trouble >= kJustFailed) return waited < kHopelessAfter;
   if (lookup.has_route() && hosts_are_doubted(node, lookup) && lookup.all_replied()) return false;
   return waited < kHopelessAfterFailure;
@@ -64,8 +69,7 @@ Time cut_confirmed_at(const Node& node, const Lookup& lookup, Duration trouble) 
 }  // namespace
 
 Stranded::Action Stranded::next(const Node& node, const Lookup& lookup, const Sightings& client) {
-  // A deputy has seen no packet of the client's, but a RST can harm no other connection.
-  if (!client.any() && !(lookup.key.flow.is_tcp() && is_orphan(node, lookup))) return Action::kWait;
+  if (!client.any() && !may_reset_unseen(node, lookup)) return Action::kWait;
   // A home that has not caught up may know a failed round's vote, and not the real one.
   if (lookup.answers() == 0 && !lookup.has_route()) return Action::kWait;
   const Duration trouble = lookup.least_trouble(node).value_or(Duration{});
@@ -79,7 +83,7 @@ Stranded::Action Stranded::next(const Node& node, const Lookup& lookup, const Si
     return may_probe ? probe(node, lookup) : Action::kWait;
   }
   if (node.now() < std::max(due, cut_confirmed_at(node, lookup, trouble)) ||
-      may_learn_more(node, lookup, trouble))
+      may_learn_more(node, lookup, client, trouble))
     return Action::kWait;
   if (!lookup.key.flow.is_tcp()) told_at_ = node.now();
   return Action::kReset;
