@@ -244,6 +244,19 @@ TEST(Answers, AHeldUpSitePromptsItsClientsToConnectThroughAnother) {
             0);
 }
 
+// A lookup that a held-up site cannot finish would stand in the way of the tuple's next connection.
+TEST(Answers, TheAnswerToAPromptStartsNoLookup) {
+  AnswerStage stage(Protocol::kTcp, Pace::kSparse);
+  stage.world.plan.convergence = 5s;
+  stage.lag(0, Channel::kTable, 3s);
+  stage.players.connect_newcomers(24);
+  stage.run_for(200ms);
+  stage.players.connect_newcomers(96);
+  stage.run_for(1500ms);
+  EXPECT_GT(stage.fleet.counters()[Counter::kProbeStranded], 5U);
+  EXPECT_EQ(stage.fleet.counters()[Counter::kLookupLocal], 0U);
+}
+
 // Each half of a split votes for a host of its own, so that no host can win when the split ends.
 TEST(Answers, ATieEndsAlthoughItsClientKeepsTrying) {
   AnswerStage stage(Protocol::kTcp, Pace::kBusy, 20ms, 3);

@@ -46,7 +46,8 @@ Time AnswerTimer::while_voting(const Key& key, Answer& answer) {
   const Time prompt_at = answer.due - farthest - kOpensElsewhereWithin;
   if (node_.now() < prompt_at) return prompt_at;
   answer.prompted = true;
-  if (may_send()) node_.probe_player(key.flow, answer.isn, Counter::kProbeStranded);
+  if (node_.now() + kOpensElsewhereWithin < answer.due && may_send())
+    node_.probe_player(key.flow, answer.isn, Counter::kProbeStranded);
   return answer.due;
 }
 

@@ -46,6 +46,8 @@ void Openings::on_copy(Opening& opening) {
 }
 
 bool Openings::on_reset(const Key& key, uint32_t seq) {
+  const Opening* waiting = openings_.find(key.flow);
+  if (waiting != nullptr && waiting->answer.prompted && waiting->answer.isn == seq) return true;
   const std::optional<KeptSyns::Syn> answer = proof_.take_answer(key, seq);
   if (!answer) return false;
   const Packet syn = parse_packet(answer->bytes, Direction::kToServer);

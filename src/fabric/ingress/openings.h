@@ -26,7 +26,7 @@ class Openings {
   Openings(const IngressParts& parts, AddressProof& proof, const Recall& recall, HandBack hand_back);
 
   void on_syn(const Key& key, const Packet& syn, Time received);
-  // True if the RST answered a challenge, and so was for us.
+  // True if the RST answered a challenge or a prompt, and so was for us.
   bool on_reset(const Key& key, uint32_t seq);
   // Call it when challenges begin.
   void challenge_put_off();
