@@ -1,6 +1,6 @@
 # Clients who were refused, or late, under load
 
-Four faults turned away clients whom the fabric could have served. All drills here use `scenarios/large/capacity.toml`'s mix and links, on 16 cores
+Four faults turned away clients whom the fabric could have served. Unless they are named, drills here use `scenarios/large/capacity.toml`'s mix and links, on 16 cores
 of a machine whose other cores were busy. A figure is from one run unless a count is given.
 
 ## Newest first never ended
@@ -53,9 +53,21 @@ and more for a core. Asking the kernel for slices of 0.3 ms made no clear differ
 But no counter showed a drop, and a sample of every socket's queue each 40 ms found all empty within 60 ms of the thaw. The queues
 had stopped growing 200 ms into the pause: with every forwarder silent the router has no route, and drops packets for 500 ms. TCP's back-off does the rest.
 
-The emulator kept no note of those losses. With the note, 6,747 were excused and 144 were late. In the ones that we read, a perfect fabric would have
-delivered the resend 2 to 80 ms before the second was over. Only a nudge for every connection could save them all: at the scenario's size, about 700,000 errors
-a second from each agent. It was not built, so **the scenario still does not hold**. A pause of one site, for 500 or 900 ms, holds.
+The emulator kept no note of those losses. With the note, 6,747 were excused and 144 were late. We read four: each had lost a packet and
+its resend at the router, and one would have left a perfect fabric 2 ms to spare. Only a nudge for every connection could save them all: at the scenario's
+size, about 700,000 errors a second from each agent. It was not built, so **the scenario still does not hold**. At full size on 32 quiet cores, three
+runs reset nobody, and had 275 to 310 late of 1.8 million. A pause of one site, for 500 or 900 ms, holds.
+
+## What held
+
+| Drill | Result |
+|---|---|
+| `storm-under-load.toml` at 25,000 connections a core, 32 quiet cores | Nobody refused. `bystander_delay_ms.p999` 3.7, 8.0 and **10.5**, against a bound of 10. |
+| The storm at 50,000 on 16 cores, also with a site loss | No promise broke. The p999 was 24 to 25, with the lab itself 12 to 15 ms late. |
+| ACK and garbage floods of 150,000 a second for each forwarder | Nobody reset or refused; 2,700 lookups left their site, for 2.2 million ACKs. |
+| An ACK flood with a site loss, or a forwarder's crash | No promise broke. While the home was away, 65,000 forged ACKs were looked up in other sites. |
+| `stop-and-start.toml` at 40 times its size, half the forwarders with `--threads 3` | Nobody reset or refused. |
+| 34 small drills, each on two cores beside two spinning processes | 32 held. `all-forwarders-killed` and a router of 900 ms were up to 171 ms late; both hold on two free cores. |
 
 ## The end of a catch-up
 
