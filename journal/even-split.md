@@ -92,4 +92,4 @@ The change for that, above, was checked by a script in the simulator, and not by
 
 - A silent client across the split was reset 70 ms after the split ended. After a cut of over 1 s that is allowed, and the checker allowed it
   during the split, but it knew a client to be across only from a packet or a reset in that time. It now also counts one that was only ever seen in one site, across the split; it cannot tell if the router moved that client away and back in silence. The reset is still needless.
-- In `partition-after-lag` a new UDP flow was refused after 2,025 ms. **That is a miss of the product's, and is not fixed:** the drill has failed so in 2 runs of about 24.
+- In `partition-after-lag` a new UDP flow was refused after 2,025 ms. That was a miss of the product's, in 2 runs of about 24. [Both were fixed later](one-way-to-refuse.md).

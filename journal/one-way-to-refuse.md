@@ -33,7 +33,17 @@ Every refusal passes the same four steps, which `attempt.h` lists. That alone en
 | A TCP client across a split was reset late | An agent's nudge had used up the one answer that it gives in 500 ms. Or it moved, and the new site waited for homes that could know no more. | Probe every 170 ms. In an even split, one home's word is enough. |
 | A silent client was reset just after a long split | Its packet came before the first heartbeat. | Late in a cut, the host gets a round trip to answer. |
 | A stranded UDP client's error ended the tuple's next flow | A timer sent it up to 450 ms after the last packet. | 250 ms. |
+| An isolated site reset a young connection that passed by | Its wait for the homes ran from a lookup that was older than the connection. | With no route, it runs from the client's first packet. |
+| A dark site's silent UDP flows were not reset | With no quorum of homes, only a packet drew an error. | The word of every home that is left will do. |
 | A connection hung for seconds at a lagging site | Its host had denied the tuple just before it admitted it, and the lookup never ended. | A later packet begins a fresh lookup. |
+
+| | Before | After |
+|---|--:|--:|
+| `partition-after-lag`, runs that miss | 3 of 105 | 0 of 105 |
+| `cut` seeds that break a promise | 13 of 30,000 | 2 of 20,000 fresh ones, with stricter checks |
+| Slowest of 50,000 resets after a site loss, median of five runs | 1,219 ms | 1,221 ms |
+
+The later runs have other changes in them too. A case grew from 392 bytes to about 480.
 
 ## Wrong turns
 
@@ -48,10 +58,17 @@ Every refusal passes the same four steps, which `attempt.h` lists. That alone en
 
 ## The late refusal stays
 
-The simulator still excuses an ICMP error that ends a UDP flow just after its first reply: 8 of 30,000 runs, against 12 of
+The simulator still excuses an ICMP error that ends a UDP flow just after its first reply: 21 of 100,000 runs, against 12 of
 50,000 before. So it did not get rarer. In the traces a copy of a packet takes the flow to two ingresses at once, and the error
 leaves within about a one-way trip of the admission. No look can see that. The cure is for a host's denial to bar the rounds that
 have begun, which needs a floor for each tuple at the gate. It was not built. The excuse now lasts 400 ms, not 1 s.
+
+## What is left
+
+- A new UDP flow that the router takes from a lagging site through others is answered late, since each ingress begins its own wait.
+- An opening does not heed a host's answer to a question, only to its own admit. So once in 100,000 runs it failed for a flow that
+  was open, just as the homes died, and the flow was reset.
+- With two faults and three sites, a client whose first two tries are both swallowed still waits over 2 s.
 
 ## Changes to the checks
 
