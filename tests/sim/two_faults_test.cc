@@ -123,6 +123,16 @@ TEST_P(SiteLossWithNoMajorityLeft, ResetsSilentClientsInTime) {
 
 INSTANTIATE_TEST_SUITE_P(TwoFaults, SiteLossWithNoMajorityLeft, testing::Values(3, 4, 6));
 
+TEST(TwoFaults, ASiteThatDiesWithAnothersForwardersIsNotTakenForASplit) {
+  for (const size_t sites : {3, 4}) {
+    Stage stage(tcp_plan(std::vector<size_t>(sites, 1)));
+    connect_silent_clients(stage);
+    darken(stage, 0);
+    stage.forwarder(1, 0).crash();
+    expect_resets_in_time(stage);
+  }
+}
+
 struct Cut {
   bool inward;
   bool outward;

@@ -95,7 +95,7 @@ Time Monitor::tick() {
     const Peer* peer = node_.peers.find(id);
     return peer != nullptr ? std::optional(peer->info.site) : std::nullopt;
   };
-  Links links{.round_trips_us = round_trips_us_};
+  Links links{.round_trips_us = round_trips_us_, .reaches = report_.reaches};
   std::ranges::transform(sites_, links.heard_at.begin(), &Listened::silent_since);
   msg::View view = judge(node_.settings, node_.self.site, reports, site_of, links);
   const bool view_changed =

@@ -25,13 +25,14 @@ SiteId next_hop(const Settings& settings, SiteId self, SiteId to, const ReportsB
   return best;
 }
 
-// How many sites fell silent at the same moment as this one, itself included.
+// How many sites fell silent at the same moment as this one, itself included. One whose hosts still answer
+// has only lost its forwarders.
 size_t lost_with(const Settings& settings, SiteId site, const ReportsBySite& reports, const Links& links) {
   const Duration together = Duration{std::ranges::max(links.round_trips_us)} / 2 + 3 * kBeat;
   size_t lost = 0;
   for (SiteId other = 0; other < settings.sites; ++other) {
     const Duration apart = std::chrono::abs(links.heard_at[other] - links.heard_at[site]);
-    lost += reports[other].empty() && apart < together ? 1 : 0;
+    lost += reports[other].empty() && (links.reaches >> other & 1) == 0 && apart < together ? 1 : 0;
   }
   return lost;
 }

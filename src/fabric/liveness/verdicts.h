@@ -14,6 +14,7 @@ using ReportsBySite = std::array<absl::InlinedVector<const msg::Report*, 4>, kMa
 struct Links {
   std::array<uint32_t, kMaxSites> round_trips_us{};
   std::array<Time, kMaxSites> heard_at{};
+  uint16_t reaches = 0;  // As in its own report.
 };
 
 // What `listener`'s monitors together say of their contact with `site`.
