@@ -39,8 +39,8 @@ Every refusal passes the same four steps, which `attempt.h` lists. That alone en
 
 | | Before | After |
 |---|--:|--:|
-| `partition-after-lag`, runs that miss | 3 of 105 | 0 of 105 |
-| `cut` seeds that break a promise | 13 of 30,000 | 2 of 20,000 fresh ones, with stricter checks |
+| `partition-after-lag`, runs that miss | 3 of 105 | 0 of 135 |
+| `cut` seeds that break a promise | 13 of 30,000 | 5 of 30,000 fresh ones, with stricter checks; all are late UDP answers |
 | Slowest of 50,000 resets after a site loss, median of five runs | 1,219 ms | 1,221 ms |
 
 The later runs have other changes in them too. A case grew from 392 bytes to about 480.
