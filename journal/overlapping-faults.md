@@ -45,6 +45,8 @@ A paused monitor's clock stands still, so that it accuses nobody when it wakes. 
 silent during it too. The pause then counts, less 350 ms, since two short stalls may have followed each other.
 
 One monitor's word clears a host, so a woken monitor abstains on a host whose only beats are old, and says nothing for its first 10 ms.
+The first version then counted the whole pause against the host, though an old beat showed that it had lived through most of it. The simulator
+found a client reset 840 ms into an agent's outage, with the other monitors paused too. The silence now counts from that beat.
 Abstaining on every host until its next beat would be simpler. But after a stall of the whole machine no host would take connections for a moment.
 
 *Not taken:* other sites' monitors could watch a silent site's hosts. Every report would then list all the hosts of a dark site.

@@ -105,6 +105,23 @@ TEST(TwoFaults, AHostThatDiesWhileAMonitorSleepsIsResetInTime) {
   }
 }
 
+// The monitor that wakes is the only one left, and the host's last beat is old but younger than the pause.
+TEST(TwoFaults, AHostsShortStallIsNotLengthenedByAMonitorsPause) {
+  Stage stage(tcp_plan({2, 1, 1}));
+  stage.connect();
+  stage.forwarder(0, 0).pause();
+  stage.run_for(1s);
+  stage.fleet.hosts.front().pause();
+  stage.run_for(350ms);
+  stage.forwarder(0, 0).resume();
+  stage.forwarder(0, 1).pause();
+  stage.run_for(600ms);
+  stage.fleet.hosts.front().resume();
+  stage.forwarder(0, 1).resume();
+  stage.run_for(2s);
+  stage.expect_all_go_on();
+}
+
 // The first fault leaves a bare majority, and the second none.
 class SiteLossWithNoMajorityLeft : public testing::TestWithParam<size_t> {};
 

@@ -23,6 +23,8 @@ constexpr Time from_wire(uint64_t time) { return Time{Duration{static_cast<int64
 
 class Clocks {
  public:
+  static constexpr Duration kTimeToBeHeard = 2 * kSuspectAfter;  // After a pause.
+
   explicit Clocks(Time now) : now_(now), ballot_offset_ms_(to_ms(kFirstBallot) - now_ms()) {}
 
   void advance(Time now) {
@@ -58,7 +60,6 @@ class Clocks {
  private:
   static constexpr Duration kFirstBallot = 1min;  // So that a floor is never negative.
   static constexpr Duration kLongestStep = kBeat + 10ms;
-  static constexpr Duration kTimeToBeHeard = 2 * kSuspectAfter;
   // Two short stalls may have followed each other, so they get as long as a stranded client.
   static constexpr Duration kPauseSlack = kSuspectAfter + kStrandedAfter - kDeadAfter;
 

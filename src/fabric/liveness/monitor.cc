@@ -20,7 +20,8 @@ constexpr size_t kCandidates = 12;
 
 Contact Monitor::Listened::contact(const Clocks& clocks) const {
   const Duration silence = clocks.silence_since(silent_since());
-  if (silence >= kDeadAfter) return Contact::kDead;
+  // Newer beats may not have fitted the socket, so the wait counts only once the node has had time to speak.
+  if (silence >= Clocks::kTimeToBeHeard && silence + waited >= kDeadAfter) return Contact::kDead;
   if (!heard_at) return Contact::kUnheard;
   return silence >= kSuspectAfter ? Contact::kSuspect : Contact::kDirect;
 }
@@ -43,8 +44,10 @@ void Monitor::on_beat(Peer& from, const msg::Beat& beat) {
   // One monitor's word clears a node, so a beat that waited through a pause must not pass for a new one.
   const bool waited = node_.clocks.since_pause() < kSuspectAfter && !is_recent(from, beat.clock);
   const Time now = node_.clocks.awake();
-  const Time since = watched.beat.sent != 0 ? watched.listened.silent_since() : now;
-  watched = {waited ? Listened{since} : Listened{.heard_at = now}, from.info.site, beat};
+  const std::chrono::milliseconds age{static_cast<uint64_t>(node_.clocks.ballot()) -
+                                      static_cast<uint64_t>(beat.clock)};
+  watched = {waited ? Listened{.since = now, .waited = age} : Listened{.heard_at = now}, from.info.site,
+             beat};
 }
 
 bool Monitor::is_recent(const Peer& from, Ballot sent) const {

@@ -31,6 +31,7 @@ class Monitor {
   struct Listened {
     Time since{};
     std::optional<Time> heard_at;
+    Duration waited{};  // How old the last word was at `since`, if it had waited through a pause.
 
     Time silent_since() const { return heard_at.value_or(since); }
     Contact contact(const Clocks& clocks) const;
