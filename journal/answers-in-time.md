@@ -12,8 +12,9 @@ two or three faults at most 1.3 s apart, and 500 TCP attempts a second. One dril
 | With the backstop, and no SYN dropped | 20 | 121 | 35,867 |
 | And no false challenges | 8 | 28 | 36,055 |
 | With the roll call, the prompt and the rest | 4 | 20 | 34,548 |
+| With a backstop that waits for a failure | 4 | 10 | 34,547 |
 
-Each row is one run of the same seeds, three drills at a time on eight cores. The drill's checker also changed a little between the rows.
+Each row is one run of the same seeds, three drills at a time on eight cores. Other parts of the product, and the drill's checker, also changed between the rows.
 New UDP flows were late more often, for other reasons. They are not counted here.
 
 ## What was changed
@@ -63,6 +64,7 @@ Those who are still refused in a site loss cannot be served. Their votes name a 
 - "The late answers after a restart are SYNs that were dropped." Many were. But a log of every SYN showed that the rest had been challenged, with no flood and empty tables.
 - "A backstop's refusal is harmless, since an open connection ignores it." With 2% loss and no fault, the word that settles the debt was lost, and so was the SYN-ACK, and
   an admitted client was refused: 5 of 193 lossy drills. Now the agent refuses only if the ingress has failed.
+  A drill made for it went from 8 of 48 seeds to none.
 - "The roll call only steers, so it cannot hurt." Ingresses that disagree propose different hosts, and one's refusal ended UDP flows that another had opened. So it is for TCP only, and for 300 ms.
 - "A forwarder that has just started should refuse sooner, since its players are moving." Far sites then refused in a calm, whenever a forwarder came back.
 - A prompted client answers with a RST. That began a lookup which a held-up site could not finish, and which stalled the tuple's next connection in a split.
@@ -70,6 +72,7 @@ Those who are still refused in a site loss cannot be served. Their votes name a 
 ## What is left
 
 - When every forwarder is killed on Kestrel's links, about 300 attempts are refused, where 170 were: those that had been dropped now wait for a rebuild that takes longer than the deadline.
-- A SYN that dies with its ingress in its first round trips has no backstop. If the router then has no route for about 850 ms, the answer is late. That was 12 of the 20 above, on 150 ms links.
+- A SYN that dies with its ingress in its first round trips has no backstop. If the router then has no route for about 850 ms, the answer is late. That was seen on 150 ms links.
+- After a cut of 950 ms, one of 9,000 simulated runs still refused a tuple in a calm, with a rival's votes in the way. It was not traced to its cause.
 - If one fault takes the first SYN and another the second, only the third is answered.
 - On Kestrel's links with a site dark, a seat that moves can still cost a far site a refusal in a calm.
