@@ -47,3 +47,18 @@ A forwarder of the last sites had about 16 MiB of its own pages at the end, as m
 | glibc returns only the top of its heap. | Every 20 s a node looks, and trims if a third of the heap has newly become free. |
 
 A trim at every look would be simpler, but it can take milliseconds on the packet thread.
+
+## The soak again
+
+Three runs of 30 minutes. The last two had the fixes for strays and memory, but not yet the emulated client's. Two runs shared each 8-core machine.
+
+| | Before | After, seed 1 | After, seed 2 |
+|---|---|---|---|
+| Stray packets | 12 | 0 | 0 |
+| Own pages of four long-lived forwarders at the end, MiB | 15.1 to 16.8 | 7.9 to 9.8 | 7.9 to 9.8 |
+| Holds left | 3 | 0 | 3 |
+| Late, unanswered | 0, 1 | 2, 3 | 2, 2 |
+| Refused in a calm | 0 | 0 | 6 |
+
+The memory range is that of both runs together. We have no reading from before the load, so we do not know how near that is to the base.
+**None of the three held.** The missed deadlines and the six refusals were not traced.
