@@ -26,10 +26,10 @@ The gain is the product's and the checker's together; they were not measured apa
 | What still misses | Runs |
 |---|--:|
 | Every forwarder is killed. Alone, some connections or answers are late. Beside a dark site, everybody new is refused. If a site dies at that moment, over 1,000 are late | 14 of 16 |
-| Three sites, one dark, and a second fault | 9 |
+| Three sites, one dark, and a second fault | 8 |
 | A site dies in a 3\|3 split, and its silent clients are reset late | 3 |
 | An agent's restart on the busy machine: late, and once 218 resets | 3 |
-| Others, of 1 to 17 connections each | 12 |
+| Others, of 1 to 17 connections each | 13 |
 
 **It caught a regression.** The first form of the agent's backstop refused a client whose SYN-ACK was merely lost. With 2% loss, no fault
 and 24,000 connections, 8 of 48 seeds had a calm refusal. After the fix, none of the same 48 had.
