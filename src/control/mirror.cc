@@ -87,6 +87,11 @@ std::shared_ptr<const Membership> Mirror::snapshot(Revision revision) {
   return last_;
 }
 
+bool Mirror::is_claimed(SiteId site, uint16_t forwarder) const {
+  const auto found = sites_[site].forwarders.find(forwarder);
+  return found != sites_[site].forwarders.end() && found->second.claimed;
+}
+
 std::optional<Endpoint> Mirror::admin_of(const ForwarderRecord& forwarder) const {
   const auto& registered = sites_[forwarder.node.site].forwarders;
   const auto found = registered.find(forwarder.number);

@@ -18,6 +18,7 @@ class Mirror {
   const Overrides& overrides(SiteId site, const std::string& host) const {
     return sites_[site].overrides_of(host);
   }
+  bool is_claimed(SiteId site, uint16_t forwarder) const;
   std::optional<Endpoint> admin_of(const ForwarderRecord& forwarder) const;
   std::optional<Endpoint> admin_of(const HostRecord& host) const;
 

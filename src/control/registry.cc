@@ -124,6 +124,7 @@ void Registry::publish(std::shared_ptr<const Membership> membership, const Mirro
     view_.membership.swap(membership);
     if (override_file_) view_.overrides = override_file_->overrides();
     view_.draining = mirror.drains(site).covers(config_.forwarder_number);
+    claimed_ = config_.role == Role::kForwarder && mirror.is_claimed(site, config_.forwarder_number);
   }
   changed_.notify_all();
   on_change_();
@@ -146,7 +147,7 @@ void Registry::write_next(Store& store, Clock::time_point until) {
   const auto has_work = [this] {
     // While the watch is broken, whatever answers may not be this fabric's etcd.
     return view_.membership && follower_->following() &&
-           (leaving_ != left_ || registration_changed_ || !queue_.empty());
+           (leaving_ != left_ || registration_changed_ || claimed_ || !queue_.empty());
   };
   if (!changed_.wait_until(lock, stop_.get_token(), until, has_work)) return;
   const View view = view_;
@@ -156,7 +157,8 @@ void Registry::write_next(Store& store, Clock::time_point until) {
     lock.lock();
     left_ = true;
     changed_.notify_all();
-  } else if (registration_changed_) {
+  } else if (std::exchange(claimed_, false) || registration_changed_) {
+    registration_changed_ = true;  // Until the write has succeeded.
     Registration registration = registration_;
     registration.node.id = view.id;
     const std::string wanted = encode(registration_);

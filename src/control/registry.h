@@ -65,6 +65,7 @@ class Registry {
   View view_;
   Registration registration_;
   bool registration_changed_ = false;
+  bool claimed_ = false;  // Rewriting the registration answers the claim.
   std::deque<Queued> queue_;
   bool leaving_ = false;
   bool left_ = false;

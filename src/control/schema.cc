@@ -156,6 +156,7 @@ std::string encode(const Registration& registration) {
   if (node.id != NodeId::kNone) value["id"] = node.id;
   if (node.wan_address != node.address) value["wan_address"] = node.wan_address.to_string();
   if (registration.admin) value["admin"] = registration.admin->to_string();
+  if (registration.claimed) value["claimed"] = true;
   for (const BackendRecord& backend : registration.backends) {
     value["backends"].push_back({backend.name, backend.service, backend.weight});
   }
@@ -167,7 +168,8 @@ Registration decode_registration(const etcd::Entry& entry, SiteId site) {
     Registration registration{.node = {value.value("id", static_cast<NodeId>(entry.modified)), site,
                                        read_endpoint(value.at("address")),
                                        read_endpoint(value.value("wan_address", value.at("address")))},
-                              .nonce = value.at("nonce")};
+                              .nonce = value.at("nonce"),
+                              .claimed = value.value("claimed", false)};
     if (value.contains("admin")) registration.admin = read_endpoint(value["admin"]);
     std::ranges::transform(etcd::read_list(value, "backends"), std::back_inserter(registration.backends),
                            read_backend);

@@ -73,6 +73,7 @@ struct Registration {
   std::optional<Endpoint> admin;
   uint64_t nonce = 0;  // Lets a node recognise its own write when the answer was lost.
   std::vector<BackendRecord> backends;
+  bool claimed = false;  // Another machine wants this forwarder's number, and gets it unless this is undone.
 };
 
 struct Override {

@@ -66,17 +66,41 @@ void Store::check_room(const std::string& key) {
   }
 }
 
+// Nobody else ends a dead forwarder's registration, so its replacement must find out that it is dead. If it
+// was only cut off from etcd, displacing it resets nobody.
+bool Store::has_ignored_claim(const etcd::Entry& entry) {
+  if (std::chrono::steady_clock::now() < claim_due_) return false;
+  if (entry.modified == claim_) return true;
+  Registration holder = registration_in(entry);
+  etcd::Entry claimed = entry;
+  if (!std::exchange(holder.claimed, true)) {
+    claimed = client_.run(etcd::Txn()
+                              .if_modified_at(entry.key, entry.modified)
+                              .put(entry.key, encode(holder))
+                              .read(entry.key))
+                  .find(entry.key);
+  }
+  claim_ = registration_in(claimed).claimed ? claimed.modified : Revision::kNone;
+  claim_due_ = std::chrono::steady_clock::now() + kClaimPatience;
+  return false;
+}
+
 // Two machines with one name, as from a copied file, would otherwise displace each other without end.
-void Store::check_vacant(const etcd::Entry& entry, const NodeInfo& node) const {
+void Store::check_vacant(const etcd::Entry& entry, const NodeInfo& node) {
   const IpAddress holder = registration_in(entry).node.address.address;
   if (!entry.exists() || holder == node.address.address) return;
   const KeySpace::Meaning key = keys_.meaning_of(entry.key);
-  const bool host = key.kind == KeySpace::Kind::kHost;
-  throw std::runtime_error(fmt::format(
-      "{0}/{1} belongs to the node at {2}, so this one waits; change {3}, or if that node is gone run "
-      "`flowfabric {4} {0}/{1}`",
-      config_.sites[key.site], host ? key.host : fmt::to_string(key.number), holder.to_string(),
-      host ? "agent.name" : "forwarder.number", host ? "backend retire" : "forwarder remove"));
+  if (key.kind == KeySpace::Kind::kHost) {
+    throw std::runtime_error(
+        fmt::format("{0}/{1} belongs to the node at {2}, so this one waits; change agent.name, or if that "
+                    "node is gone run `flowfabric backend retire {0}/{1}`",
+                    config_.sites[key.site], key.host, holder.to_string()));
+  }
+  if (has_ignored_claim(entry)) return;
+  throw std::runtime_error(
+      fmt::format("{}/{} belongs to the node at {}, so this one waits until that has been silent for {} s; "
+                  "if both are to run, change forwarder.number",
+                  config_.sites[key.site], key.number, holder.to_string(), kClaimPatience / 1s));
 }
 
 NodeId Store::register_node(etcd::Entry entry, const Registration& registration) {

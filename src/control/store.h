@@ -8,6 +8,8 @@ namespace ff {
 
 // A change was decided by who was alive at the time. One that is still wanted is asked for again.
 constexpr Duration kChangeLasts = 1s;
+// A running forwarder answers a claim to its number within this, even through an election in etcd.
+constexpr Duration kClaimPatience = 5s;
 
 class Store {
  public:
@@ -21,7 +23,8 @@ class Store {
   Entrance enter_fabric(const std::string& key);
 
   // Takes the key over from whoever has it, in one write unless `entry` is out of date. A host's predecessor
-  // is retired in the same transaction. Throws while a node at another IP address has the key.
+  // is retired in the same transaction. Throws while a node at another IP address has the key,
+  // unless that is a forwarder which has left a claim of an earlier call unanswered.
   NodeId register_node(etcd::Entry entry, const Registration& registration);
   // Rewrites a registration under the id that it names, unless that id has been retired.
   void update_registration(const std::string& key, const Registration& registration);
@@ -42,12 +45,15 @@ class Store {
   // A transaction that runs only if `entry` is still there, and leaves a tombstone if it was a host.
   etcd::Txn ending(const etcd::Entry& entry) const;
   void check_room(const std::string& key);
-  void check_vacant(const etcd::Entry& entry, const NodeInfo& node) const;
+  void check_vacant(const etcd::Entry& entry, const NodeInfo& node);
+  bool has_ignored_claim(const etcd::Entry& entry);
   void write_seating(const Reseat& change, const Membership& known);
 
   Config config_;
   KeySpace keys_;
   etcd::Client client_;
+  Revision claim_ = Revision::kNone;  // The write that claimed a forwarder's number.
+  std::chrono::steady_clock::time_point claim_due_;
 };
 
 }  // namespace ff

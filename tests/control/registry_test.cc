@@ -88,13 +88,24 @@ TEST_F(RegistryTest, AnotherMachineWaitsForANameThatIsInUse) {
   EXPECT_THAT(hosts_of(*Node(forwarder()).now()), ElementsAre(successor));
 }
 
-TEST_F(RegistryTest, AnotherMachineWaitsForANumberThatIsInUse) {
-  const NodeId first = Node(forwarder()).id();
+TEST_F(RegistryTest, AnotherMachineGetsANumberOnlyOnceItsHolderHasDied) {
+  std::optional<Node> first(std::in_place, forwarder());
+  const NodeId id = first->id();
+  Node second(parse(replaced(forwarder_file(cluster.urls()), "127.0.0.1:7000", "127.0.0.2:7000")));
+  std::this_thread::sleep_for(kClaimPatience + 2s);
+  EXPECT_THAT(second->view().trouble, HasSubstr("s0/0 belongs to the node at 127.0.0.1"));
+  EXPECT_EQ(first->now()->sites[0].forwarders->at(0).node.id, id);
+  first.reset();
+  EXPECT_GT(second.id(), id);
+}
+
+TEST_F(RegistryTest, AnOperatorCanFreeANumber) {
+  Node first(forwarder());
+  first.join();
   Node second(parse(replaced(forwarder_file(cluster.urls()), "127.0.0.1:7000", "127.0.0.2:7000")));
   ASSERT_TRUE(eventually([&] { return !second->view().trouble.empty(); }));
-  EXPECT_THAT(second->view().trouble, HasSubstr("`flowfabric forwarder remove s0/0`"));
   Operator(forwarder()).remove_forwarder("s0", 0);
-  EXPECT_GT(second.id(), first);
+  EXPECT_GT(second.id(), first.id());
 }
 
 TEST_F(RegistryTest, AHostIsRetiredAndThenForgotten) {
