@@ -116,10 +116,12 @@ bool is_syn_flood(const Record& record, Time now) {
 
 // A lost SYN-ACK costs the SYN that it answers, however soon a perfect fabric would have let it come. The
 // fabric's own does so only in a SYN flood, when no fabric may keep what it needs to send it again.
+// The first SYN is left out: the server sends its answer again, so the loss of the second would not matter.
 std::vector<Loss> setup_losses(const Story& story, const Record& record) {
   std::vector<Loss> losses = without_outages(losses_of(story));
   for (Loss& loss : losses) {
     if (loss.next_syn == kNever || (loss.is_fabrics && !is_syn_flood(record, loss.sent))) continue;
+    if (loss.next_syn < story.first_sent + 3 * story.syn_retry / 2) continue;
     if (loss.is_fabrics) loss.retry = loss.next_syn;
     loss.sent = std::min(loss.sent, loss.retry - story.syn_retry);
   }

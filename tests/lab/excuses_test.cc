@@ -122,6 +122,20 @@ TEST_F(FarPlayer, ALostChallengeCostsASynOnlyInASynFlood) {
   EXPECT_TRUE(excuses_answer(2100ms));
 }
 
+// With a perfect fabric, the server would have sent its SYN-ACK again at about 1 s.
+TEST_F(FarPlayer, ALostSecondSynDoesNotExcuseAFirstThatTheFabricHeldUp) {
+  lose_syn_ack(990ms, 1s, false);
+  lose(1s, 2s);
+  EXPECT_FALSE(excuses_answer(2030ms));
+}
+
+TEST_F(FarPlayer, NorAFirstThatTheFabricChallenged) {
+  happen({.action = Action::kFlood, .kind = FloodKind::kSyn}, -1s);
+  lose_syn_ack(20ms, 1s, true);
+  lose(1s, 2s);
+  EXPECT_FALSE(excuses_answer(2100ms));
+}
+
 TEST_F(FarPlayer, AProbesAnswerThatIsLostDuringABackOffCounts) {
   story_.ended = kStart + 2200ms;
   lose(1100ms, 1600ms);
