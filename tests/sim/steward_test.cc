@@ -6,14 +6,14 @@
 namespace ff::lab::sim {
 namespace {
 
-void expect_forgotten_while_the_leader_keeps_restarting(SiteId site, size_t host) {
+void expect_forgotten_while_the_leader_keeps_restarting(SiteId site, size_t host, Duration slower_each_time) {
   Stage stage(plan_with({1, 1, 1}));
   const size_t hosts = stage.world.etcd.latest().sites[site].hosts->size();
   stage.fleet.hosts[host].power_off();
   for (int restarts = 0; restarts < 5; ++restarts) {
     stage.run_for(60s);
     stage.forwarder(0, 0).crash();
-    stage.run_for(restarts * 300ms);
+    stage.run_for(restarts * slower_each_time);
     stage.forwarder(0, 0).restart();
   }
   EXPECT_EQ(stage.world.etcd.latest().sites[site].hosts->size(), hosts - 1);
@@ -21,11 +21,11 @@ void expect_forgotten_while_the_leader_keeps_restarting(SiteId site, size_t host
 }
 
 TEST(Steward, ADeadHostIsRetiredAndForgottenThoughTheLeaderKeepsRestarting) {
-  expect_forgotten_while_the_leader_keeps_restarting(2, 3);
+  for (const Duration slower : {0ms, 300ms}) expect_forgotten_while_the_leader_keeps_restarting(2, 3, slower);
 }
 
 TEST(Steward, ADeadHostIsRetiredAndForgottenThoughItsOnlyMonitorKeepsRestarting) {
-  expect_forgotten_while_the_leader_keeps_restarting(0, 0);
+  for (const Duration slower : {0ms, 300ms}) expect_forgotten_while_the_leader_keeps_restarting(0, 0, slower);
 }
 
 }  // namespace

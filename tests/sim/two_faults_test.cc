@@ -192,25 +192,32 @@ TEST(TwoFaults, TheLastHomeOfAShardResetsADarkSitesClientsInTime) {
   }
 }
 
-TEST(TwoFaults, AUdpFlowWhoseShardHasNoQuorumIsRefusedWithinASecond) {
-  for (const size_t sites : {3, 4}) {
-    Plan plan = plan_with(std::vector<size_t>(sites, 2), 40ms);
-    plan.traffic.udp = 1;
-    Stage stage(plan);
-    stage.world.etcd.stop();  // Or the seats would move, and bring the quorum back.
-    darken(stage, 0);
-    stage.forwarder(1, 0).crash();
-    stage.run_for(400ms);
-    stage.players.connect_newcomers(96);
-    // The router may have lost a client's first packet, and with it the other second.
-    stage.run_for(1s);
-    size_t refused = 0;
-    for (const Connection& connection : stage.world.history.connections()) {
-      ASSERT_TRUE(connection.established || connection.ended) << connection.name();
-      refused += connection.end == End::kRefused ? 1 : 0;
-    }
-    EXPECT_GT(refused, 0U);
+// Returns how many were refused.
+size_t expect_udp_answers_as_a_quorum_is_lost(size_t sites, bool seats_can_move) {
+  Plan plan = plan_with(std::vector<size_t>(sites, 2), 40ms);
+  plan.traffic.udp = 1;
+  Stage stage(plan);
+  if (!seats_can_move) stage.world.etcd.stop();
+  darken(stage, 0);
+  stage.forwarder(1, 0).crash();
+  stage.run_for(400ms);
+  stage.players.connect_newcomers(96);
+  // The router may have lost a client's first packet, and with it the other second.
+  stage.run_for(1s);
+  size_t refused = 0;
+  for (const Connection& connection : stage.world.history.connections()) {
+    EXPECT_TRUE(connection.established || connection.ended) << connection.name();
+    refused += connection.end == End::kRefused ? 1 : 0;
   }
+  return refused;
+}
+
+TEST(TwoFaults, AUdpFlowWhoseShardHasNoQuorumIsRefusedWithinASecond) {
+  for (const size_t sites : {3, 4}) EXPECT_GT(expect_udp_answers_as_a_quorum_is_lost(sites, false), 0U);
+}
+
+TEST(TwoFaults, AUdpFlowWhoseShardRegainsItsQuorumIsAnsweredWithinASecond) {
+  for (const size_t sites : {3, 4}) expect_udp_answers_as_a_quorum_is_lost(sites, true);
 }
 
 TEST(TwoFaults, AUdpFlowThatWasSteeredToADeadHostIsRefusedThoughItsIngressDies) {
