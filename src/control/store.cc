@@ -74,10 +74,11 @@ bool Store::has_ignored_claim(const etcd::Entry& entry) {
   Registration holder = registration_in(entry);
   etcd::Entry claimed = entry;
   if (!std::exchange(holder.claimed, true)) {
-    claimed = client_.run(etcd::Txn()
-                              .if_modified_at(entry.key, entry.modified)
-                              .put(entry.key, encode(holder))
-                              .read(entry.key))
+    claimed = client_
+                  .run(etcd::Txn()
+                           .if_modified_at(entry.key, entry.modified)
+                           .put(entry.key, encode(holder))
+                           .read(entry.key))
                   .find(entry.key);
   }
   claim_ = registration_in(claimed).claimed ? claimed.modified : Revision::kNone;
