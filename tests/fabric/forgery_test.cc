@@ -9,8 +9,6 @@
 namespace ff {
 namespace {
 
-using fuzzing::node_info;
-
 class Forgery : public testing::Test {
  protected:
   Forgery() {
@@ -31,17 +29,6 @@ class Forgery : public testing::Test {
         text += fmt::format(" {}", fmt::underlying(vote.host));
     }
     return text;
-  }
-
-  template <typename Message>
-  static Owned seal(const ClusterKey& key, uint32_t from, uint32_t to, const Message& message) {
-    const NodeInfo sender = node_info(from);
-    Writer writer;
-    begin_datagram(writer, sender.address);
-    msg::write(writer, message);
-    const Bytes sealed = Sealer({key}, 0).seal(writer, {msg::kChannelOf<Message>, sender.site, sender.site,
-                                                        NodeId{to}, uint64_t{1} << 50, sender.id});
-    return {sealed.begin(), sealed.end()};
   }
 
   // The message does nothing under another key, with any bit changed, or at another node. It does have an

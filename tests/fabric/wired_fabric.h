@@ -17,6 +17,18 @@ Flow flow_from(uint16_t client_port, Protocol protocol, bool v4 = true);
 Owned tcp_packet(const Flow& flow, const Segment& segment);
 Owned udp_packet(const Flow& flow, size_t payload_bytes = 8);
 
+// Its number is so high that the receiver takes no later datagram from that sender on that channel.
+template <typename Message>
+Owned seal(const ClusterKey& key, uint32_t from, uint32_t to, const Message& message) {
+  const NodeInfo sender = fuzzing::node_info(from);
+  Writer writer;
+  begin_datagram(writer, sender.address);
+  msg::write(writer, message);
+  const Bytes sealed = Sealer({key}, 0).seal(
+      writer, {msg::kChannelOf<Message>, sender.site, sender.site, NodeId{to}, uint64_t{1} << 50, sender.id});
+  return {sealed.begin(), sealed.end()};
+}
+
 // Forwarders have the ids 1 to 3, and hosts 4 to 6. Time moves in steps of 1 ms.
 class WiredFabric final : fuzzing::Unplugged {
  public:

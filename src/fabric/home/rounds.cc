@@ -171,9 +171,9 @@ void Rounds::reconsider(Round& round) {
   if (round.rival == NodeId::kNone || live_seats_outside(round, round.denied) >= quorum) return;
   if (node_.peers.health(round.rival) == Health::kDead) {
     if (seats_that_may_grant(round) < quorum) refuse(round, msg::Refusal::kDeadHost);
-  } else if (!round.switched && rival_may_win(round)) {
+  } else if (rival_may_win(round)) {
     node_.counters.add(Counter::kRoundSwitched);
-    round.switched = true;
+    round.renews = true;
     begin(round, round.rival);
   }
 }
@@ -227,7 +227,7 @@ Time Rounds::tick() {
 void Rounds::carry(Archive& archive) {
   rounds_.carry(archive, [&](Round& round) {
     archive(round.ingress, round.request, round.deadline, round.patience, round.host, round.ballot,
-            round.epoch, round.granted, round.denied, round.full, round.rival, round.switched, round.renews,
+            round.epoch, round.granted, round.denied, round.full, round.rival, round.renews,
             round.collectors);
   });
 }

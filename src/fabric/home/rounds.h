@@ -37,8 +37,7 @@ class Rounds {
     SiteSet denied;
     SiteSet full;
     NodeId rival = NodeId::kNone;
-    bool switched = false;
-    bool renews = false;  // The local home had voted for its first host before.
+    bool renews = false;  // Some home had voted for its host before.
     uint16_t collectors = 0;
   };
 
