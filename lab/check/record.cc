@@ -5,6 +5,9 @@
 namespace ff::lab {
 namespace {
 
+// A restarted agent's outage ends when its process runs, not when the drill asks for one.
+constexpr Duration kProcessStart = 100ms;
+
 // The lab's sockets outlive a machine, so a reboot lasts until what its last life left in them has been read.
 constexpr Duration kBoot = 20ms;
 constexpr Duration kSettling = 2s;  // After a fault, for the routes to be back.

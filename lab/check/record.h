@@ -14,9 +14,6 @@ namespace ff::lab {
 inline constexpr Duration kPerfectSuspicion = 250ms;
 inline constexpr Duration kPerfectReset = 1100ms;
 
-// A restarted node's outage ends when its process runs, not when the drill asks for one.
-inline constexpr Duration kProcessStart = 100ms;
-
 struct Server {
   int site = 0;
   int backend = 0;

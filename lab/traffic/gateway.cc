@@ -3,6 +3,12 @@
 #include "lab/traffic/tuples.h"
 
 namespace ff::lab {
+namespace {
+
+// What the system takes to load a restarted forwarder. From then on, the time to its route is the fabric's.
+constexpr Duration kProgramLoad = 30ms;
+
+}  // namespace
 
 Gateway::Gateway(const Plan& plan, Players& players, Outlet& outlet, uint64_t seed, Time now)
     : plan_(plan),
@@ -53,7 +59,7 @@ void Gateway::route(const World& world, Message& message, Time now) {
     const auto all_stopped = [&](Time at) {
       return world.routes.sees_all_stopped(message.tuple.address, at);
     };
-    if (message.tag.conn != kNoConn && (all_stopped(now) || all_stopped(now - kProcessStart)))
+    if (message.tag.conn != kNoConn && (all_stopped(now) || all_stopped(now - kProgramLoad)))
       players_.note_loss(message, message.tag.lost(Reason::kRouterConvergence));
     return;
   }
