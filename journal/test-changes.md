@@ -1,0 +1,57 @@
+# Did the tests get easier after 0.1.0?
+
+When a fault test fails, the system is fixed. A test that is itself wrong is replaced by one as strict. A miss is excused only if the
+emulator's record shows that a perfect fabric would have missed too. A reviewer who had written none of the changes held each one since
+0.1.0 (e178c9a) against those rules. Tests that were only added are not listed.
+
+## Looser, and repaired
+
+| Change | Why it was looser | Repair |
+|---|---|---|
+| e8da2ad: a late SYN-ACK, or a challenge in a SYN flood, costs its SYN when it is lost | For the first SYN this excused the fabric's own wait. Say the fabric holds that SYN for 990 ms, its SYN-ACK is lost, and so is the second SYN. With a perfect fabric the server sends its SYN-ACK again at 1 s, in time. Two new tests were excused wrongly. | The rule holds only for a resent SYN. |
+| c7e42ce: a restarted forwarder has 100 ms to announce itself | Loading the program takes 26 ms on a busy machine. The rest is the product's own start. | 30 ms. |
+| bbc800a: `rebuild-held-up` crashes its forwarder at 1.8 s, not 5 s | The fix left the old timing with too few refusals for its floor. The new timing tests the old case, but the old timeline no longer ran. | It is back as `restart-while-dark`, with no refusal in a calm: 0 now, 945 with 0.1.0. |
+| 6282ed1: the test of a UDP flow with no quorum stops etcd | Likewise. | Both forms run. |
+| bbc800a: the steward's test leaves its leader down for up to 1.2 s | The restart at once was tried only once in five. | Both forms run. |
+
+The first repair shows a real miss. In a SYN flood with 3% loss, 21 of about 6,000 new connections are answered just after 2 s. The looser checker
+counted 3. A challenge is sent once, because a second would double what a flood reflects.
+
+## The others
+
+| Change | Verdict | Why |
+|---|---|---|
+| a260160: no route, while the drill has stopped every forwarder, is an excuse | Sound | It follows the drill's faults, and never a withdrawal. |
+| e8da2ad: a resend can be on its way when a fault strikes | Sound | The first try was already treated so. The earliest retry is assumed. |
+| e8da2ad: a client's byte behind a resend crosses a slow link twice | Sound | The resend crosses it, and then the byte. |
+| e8da2ad, c7e42ce: only the stuck byte excuses a hang | Stricter | Any earlier stall did. |
+| d6bfbcc: a lost answer to a SYN on a reused tuple is the new client's loss | Sound | The emulator lost it, and the perfect stand-in was charged. |
+| ce9fa43: a loss within a long back-off keeps its note | Sound | It adds only what the emulator really lost. |
+| 1091bae: TIME-WAIT acknowledges resent data | Sound | A test compares it with Linux. |
+| 1253b8d: the simulator counts a UDP flow's delay from its acceptance | Sound, and stricter | The wait before has its own deadline. Flows that opened after the fault are now judged. |
+| 0118644: a late refusal is excused for 400 ms, not 1 s; cuts are judged for calm refusals | Stricter | |
+| 0118644: 6% of seeds draw a long cut | The same | Each other kind loses up to 2 points, and some seeds change their kind. |
+| 30010f3: a dropped test | The same | `HomesAbsentThroughAReseat` has its steps and its assertion, line for line. |
+| b3d291b, 5e753e3: two new tests were changed | Stricter | One passed without its fix. The other now looks earlier. |
+| 8c50acf: the independent check fails with the drill's checker, and skips an event that never happened | Stricter | A skipped event excuses nothing. It used to crash the judge. |
+| Mutants 07 and 08 follow their code; one more 08 | The same | Race seeds 11, 96 and 1,380 find them. |
+| b472324: the model's rebuild waits as the code does | Sound | Two runs went, and their forms with `UNAWARE=1` allow more. The dropped mutant was the code's own rule: it is the run marked `GAP`. The other runs assume that gap away, and say so. |
+| `.clang-tidy` turns off eight checks | The same | Version 19 has none of them. |
+| Tracing, helpers and moved code in the lab and the tests | The same | No limit changed. |
+
+## Planted bugs
+
+Each was put in a copy of the forwarder, and judged after the first repair. One run each.
+
+| Bug | Drill | Charged | Excused |
+|---|---|---|---|
+| Drops all players' packets for 1.1 s in every 6 | `lossy-network` | 733 late, 11 unanswered | 1 |
+| Drops SYNs for 1.3 s in every 6 | `lossy-network` | 56 unanswered | 3 |
+| The same | A SYN flood with 3% loss | 568 unanswered | 26 |
+| Sends no reset | `site-loss` | 1,557 blackholed, 7 unanswered | 0 |
+| Starts 0.9 s late | `all-forwarders-killed` | 1,116 late, 57 unanswered | 1 |
+
+## What is left
+
+These are as in 0.1.0. The checker does not follow a server's own resend of a SYN-ACK, so a prompt SYN-ACK and the next SYN, both lost,
+still excuse a miss. So does a lost answer to a challenge, with the next SYN. A restarted agent still has 100 ms.
