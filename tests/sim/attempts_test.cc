@@ -138,6 +138,23 @@ TEST(Stranded, ASilentFlowOfADarkSiteIsResetThoughItsShardHasNoQuorum) {
   EXPECT_GT(orphans, 10U);
 }
 
+// A route waits a few milliseconds for other messages to share its datagram. The server's reply does not.
+TEST(Stranded, ASilentFlowIsResetThoughItsHostDiedBeforeAnnouncingIt) {
+  for (const bool reboots : {false, true}) {
+    AttemptStage stage(5, 6s);
+    stage.world.plan.traffic.punctual = true;
+    const Connection& connection = stage.players.connect_newcomers(1).front()->connection();
+    while (connection.server == nullptr) stage.run_for(100us);
+    stage.run_for(100us);
+    Host& host = stage.fleet.hosts[connection.server->host];
+    host.power_off();
+    stage.run_for(100ms);
+    if (reboots) host.power_on();
+    stage.run_for(1900ms);
+    EXPECT_TRUE(connection.established && connection.reset_by_fabric) << reboots;
+  }
+}
+
 // The isolated site knows these connections only by the votes of its own failed rounds. Their answers to its
 // prompts began its lookups, long before they opened.
 TEST(Stranded, AnIsolatedSiteSparesAYoungConnectionThatPassesBy) {

@@ -157,7 +157,8 @@ void Prober::probe_targets() {
     if (flow.is_tcp()) {
       // Without the client's ISN the probe still works, unless a NAT on the way checks it.
       node_.probe_player(flow, vote.isn, Counter::kProbeDyingHost);
-    } else if (vote.hold != HoldId::kNone) {
+    } else {
+      // Even with no route: the host may have replied, and died before it could announce one.
       look_up_(node_.hasher.key(flow), vote.route());
     }
   }

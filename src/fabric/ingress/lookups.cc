@@ -265,7 +265,10 @@ bool Lookups::conclude(Case& open_case) {
   if (open_case.may_be_new() && !open_case.is_tied(node_))
     return may_open && !dead_holder && open_after_lookup(open_case);
   if (!open_case.key.flow.is_tcp()) {
-    if (!dead_holder && !open_case.client.any()) open_case.evidence.reset();  // It ended by itself.
+    // A silent flow has ended by itself, or never opened, unless it has a route to a dead host or is tied to
+    // one.
+    const bool orphaned = dead_holder && (open_case.has_route() || open_case.is_tied(node_));
+    if (!orphaned && !open_case.client.any()) open_case.evidence.reset();
     if (open_case.evidence && open_case.may_have_opened_since(node_)) {
       go_wide(open_case);
       return false;
