@@ -52,6 +52,8 @@ local MESSAGES = {
   { "Relay", "to:endpoint datagram:datagram" },
   { "Owed", "flow:flow isn within_ms settled" },
   { "SoleCopy", "copy:Copy" },
+  { "Refuse", "flow:flow until:ballot" },
+  { "Told", "flow:flow" },
 }
 local STRUCTS = {
   Copy = "id shard epoch first last",

@@ -82,6 +82,14 @@ struct Owed {  // A SYN's answer is due: see fabric/gate/backstop.h.
   bool settled;  // It has been given after all.
 };
 
+struct Refuse {  // A UDP flow, unless the host holds it: see fabric/ingress/spokesman.h.
+  Flow flow;
+  Ballot until;  // After that, the error might end the tuple's next flow.
+};
+struct Told {  // The client has been sent that refusal.
+  Flow flow;
+};
+
 // Rounds.
 
 enum class Refusal : uint8_t { kNoBackend, kTableFull, kConflict, kDeadHost, kBusy, kTimeout };
@@ -315,10 +323,10 @@ using boost::mp11::mp_list;
 using All = mp_list<Data, Admit, Rejected, Query, Mine, Absent, NotMine, Fragment, Who, Introduce, Offer,
                     Ahead, Open, Chosen, Refused, Propose, Grant, Deny, Routed, Release, Read, Votes, Config,
                     Copy, Page, Behind, Stamp, Proposed, Vouch, Found, Ping, Pong, Young, Closed, Brief, Beat,
-                    Report, Echo, View, Relay, Owed, SoleCopy>;
+                    Report, Echo, View, Relay, Owed, SoleCopy, Refuse, Told>;
 // The others are flow-table messages.
 using OnTunnel = mp_list<Data, Admit, Rejected, Query, Mine, Absent, NotMine, Fragment, Who, Introduce, Offer,
-                         Ahead, Owed>;
+                         Ahead, Owed, Refuse, Told>;
 using OnLiveness = mp_list<Beat, Report, Echo, View, Relay>;
 
 template <typename Message, typename List>

@@ -24,6 +24,12 @@ struct AttemptStage : Stage {
   void send_everyone_to(SiteId to) {
     for (SiteId site = 0; site < world.plan.sites.size(); ++site) router.shift(site, to);
   }
+  // It hears no other site's table messages.
+  void deafen(SiteId site) {
+    for (SiteId from = 0; from < world.plan.sites.size(); ++from) {
+      if (from != site) world.network.link(from, site).lag[static_cast<size_t>(Channel::kTable)] = 5s;
+    }
+  }
   void split() {
     for (const SiteId near : {0, 1}) {
       for (const SiteId far : {2, 3}) cut(near, far);
@@ -36,6 +42,7 @@ struct AttemptStage : Stage {
   ptrdiff_t unanswered() {
     return count([](const Connection& connection) { return !connection.established && !connection.ended; });
   }
+  ptrdiff_t reset() { return count(&Connection::reset_by_fabric); }
   ptrdiff_t open() {
     return count([](const Connection& connection) { return connection.established && !connection.ended; });
   }
@@ -77,7 +84,7 @@ TEST(Attempts, AnIsolatedSiteSparesAClientThatTheRouterTakesAway) {
     stage.run_for(10ms);
     stage.send_everyone_to(1);
     stage.run_for(2s);
-    EXPECT_EQ(stage.count(&Connection::reset_by_fabric), 0) << begun_after / 1ms;
+    EXPECT_EQ(stage.reset(), 0) << begun_after / 1ms;
   }
 }
 
@@ -86,8 +93,7 @@ TEST(Attempts, ASiteThatMissedTheVotesFindsTheFlowsAtTheirHosts) {
   AttemptStage stage(5, 100ms);
   stage.world.plan.convergence = 10s;
   stage.send_everyone_to(1);
-  for (SiteId site = 1; site < 5; ++site)
-    stage.world.network.link(site, 0).lag[static_cast<size_t>(Channel::kTable)] = 5s;
+  stage.deafen(0);
   stage.players.connect_newcomers(kFlows);
   stage.run_for(500ms);
   ASSERT_EQ(stage.open(), kFlows);
@@ -96,7 +102,7 @@ TEST(Attempts, ASiteThatMissedTheVotesFindsTheFlowsAtTheirHosts) {
   stage.run_for(200ms);
   stage.send_everyone_to(0);
   stage.run_for(3s);
-  EXPECT_EQ(stage.count(&Connection::reset_by_fabric), 0);
+  EXPECT_EQ(stage.reset(), 0);
 }
 
 // Site 0's home cannot object, since the other site's proposals are lost on the way to it.
@@ -105,15 +111,31 @@ TEST(Attempts, ASteadyClientThatHasJustLeftIsNotRefused) {
     AttemptStage stage(5, 100ms, 2ms);
     stage.world.plan.convergence = 10s;
     stage.send_everyone_to(0);
-    for (SiteId site = 1; site < 5; ++site)
-      stage.world.network.link(site, 0).lag[static_cast<size_t>(Channel::kTable)] = 5s;
+    stage.deafen(0);
     stage.lag(0, Channel::kTable, 5s);
     stage.players.connect_newcomers(kFlows);
     stage.run_for(moved_after);
     stage.send_everyone_to(1);
     stage.run_for(1950ms - moved_after);
-    EXPECT_EQ(stage.count(&Connection::reset_by_fabric), 0) << moved_after / 1ms;
+    EXPECT_EQ(stage.reset(), 0) << moved_after / 1ms;
     EXPECT_EQ(stage.unanswered(), 0) << moved_after / 1ms;
+  }
+}
+
+// The second try goes through site 1, and is admitted at about the time that site 0 gives up on the first.
+TEST(Attempts, ARefusalNeverFollowsTheReplyToAnotherSitesTry) {
+  for (Duration gap = 700ms; gap <= 1100ms; gap += 20ms) {
+    AttemptStage stage(5, gap, 50ms);
+    stage.world.plan.traffic.punctual = true;
+    stage.send_everyone_to(0);
+    stage.deafen(0);
+    stage.lag(0, Channel::kTable, 5s);
+    stage.players.connect_newcomers(kFlows);
+    stage.run_for(500ms);
+    stage.send_everyone_to(1);
+    stage.run_for(1450ms);
+    EXPECT_EQ(stage.reset(), 0) << gap / 1ms;
+    EXPECT_EQ(stage.unanswered(), 0) << gap / 1ms;
   }
 }
 
@@ -155,8 +177,8 @@ TEST(Stranded, ASilentFlowIsResetThoughItsHostDiedBeforeAnnouncingIt) {
   }
 }
 
-// The isolated site knows these connections only by the votes of its own failed rounds. Their answers to its
-// prompts began its lookups, long before they opened.
+// The isolated site knows these connections only by the votes of its own failed rounds. Stray packets
+// began its lookups, long before they opened.
 TEST(Stranded, AnIsolatedSiteSparesAYoungConnectionThatPassesBy) {
   AttemptStage stage(3, 100ms);
   stage.world.plan.traffic.udp = 0;
@@ -166,6 +188,7 @@ TEST(Stranded, AnIsolatedSiteSparesAYoungConnectionThatPassesBy) {
   stage.send_everyone_to(0);
   stage.players.connect_newcomers(kFlows);
   stage.run_for(700ms);
+  for (const Connection& connection : stage.world.history.connections()) stage.stray_reset(connection);
   stage.send_everyone_to(1);
   stage.run_for(900ms);
   ASSERT_GT(stage.open(), 20);
@@ -174,7 +197,7 @@ TEST(Stranded, AnIsolatedSiteSparesAYoungConnectionThatPassesBy) {
   stage.run_for(300ms);
   stage.send_everyone_to(1);
   stage.run_for(2s);
-  EXPECT_EQ(stage.count(&Connection::reset_by_fabric), 0);
+  EXPECT_EQ(stage.reset(), 0);
 }
 
 }  // namespace

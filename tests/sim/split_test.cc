@@ -106,14 +106,15 @@ TEST(EvenSplit, AHeldUpSiteCallsItsPlayersBack) {
   EXPECT_GT(stage.judge(), 10);
 }
 
-// A client's answer to a prompt begins a lookup, and the host denies the tuple just before it admits it.
+// A stray packet begins a lookup, and the host denies the tuple just before it admits it.
 TEST(EvenSplit, AHeldUpSiteTakesBackAClientThatHasOpenedElsewhere) {
   for (Duration split_after = 1s; split_after <= 1600ms; split_after += 200ms) {
     SplitStage stage(0, 0);
     stage.lag(0, Channel::kTable, 5s);
     for (Duration waited{}; waited < split_after; waited += 50ms) {
-      stage.players.connect_newcomers(8);
+      const std::vector<Client*> clients = stage.players.connect_newcomers(8);
       stage.run_for(50ms);
+      for (const Client* client : clients) stage.stray_reset(client->connection());
     }
     stage.split();
     EXPECT_GT(stage.judge(), 10);

@@ -7,6 +7,7 @@
 #include <iostream>
 
 #include "lab/sim/check_progress.h"
+#include "lab/sim/sending.h"
 
 namespace ff::lab::sim {
 
@@ -56,6 +57,13 @@ struct Stage {
   void lag(SiteId from, Channel channel, Duration extra) {
     for (SiteId to = 0; to < world.plan.sites.size(); ++to)
       world.network.link(from, to).lag[static_cast<size_t>(channel)] = extra;
+  }
+  // A RST of the tuple's previous connection turns up at the first forwarder.
+  void stray_reset(const Connection& connection) {
+    PacketSpace space;
+    const Bytes packet = build_tcp(space, connection.flow, Direction::kToServer, {.flags = tcp::kRst});
+    world.history.note_sent(packet, nullptr);
+    fleet.forwarders.front().receive_from_player(copy_of(packet));
   }
   void expect_all_go_on() {
     progress.require_open_connections_work();

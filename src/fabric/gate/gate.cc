@@ -118,6 +118,14 @@ void Gate::on_query(Peer& from, const msg::Query& query) {
   }
 }
 
+void Gate::on_refuse(Peer& from, const msg::Refuse& refuse) {
+  if (const Hold* hold = table_.find(node_.hasher.key(refuse.flow)))
+    return node_.post.send(from, msg::Mine{0, refuse.flow, hold->id});
+  if (refuse.flow.is_tcp() || node_.clocks.ballot() > refuse.until) return;
+  node_.refuse_player(refuse.flow, 0);
+  node_.post.send(from, msg::Told{refuse.flow});
+}
+
 // Rule 9.
 void Gate::on_copy(Peer& from, const msg::Copy& copy) {
   if (copy.shard >= node_.settings.shards) return;

@@ -20,6 +20,7 @@ class Gate {
   void on_admit(Peer& from, const msg::Admit& admit);
   void on_data(Peer& from, const msg::Data& data);
   void on_query(Peer& from, const msg::Query& query);
+  void on_refuse(Peer& from, const msg::Refuse& refuse);
   void on_copy(Peer& from, const msg::Copy& copy);
   void on_server_packet(MutableBytes bytes);
   Time tick(bool fresh_view);

@@ -71,9 +71,10 @@ Duration Attempt::oldest_packet(const Node& node, const Sightings& client) const
   return met_trouble() ? kDeadline / 2 : kDeadline - patience_for(node.peers.quorum_round_trip());
 }
 
-Attempt::Step Attempt::next(const Node& node, const Lookup& lookup, const Sightings& client) const {
+Attempt::Step Attempt::next(const Node& node, const Lookup& lookup, const Sightings& client,
+                            Duration detour) const {
   const Time now = node.now();
-  const Time due = refusal_due(node, lookup);
+  const Time due = refusal_due(node, lookup) - detour;
   const Duration look_takes = patience_for(node.peers.longest_round_trip());
   if (now + look_takes < due) return {.until = due - look_takes};
   if (!may_be_here(node, lookup, client)) return {};
@@ -103,10 +104,12 @@ bool Attempt::home_may_object(const Node& node, const Lookup& lookup, const Sigh
   return !client.is_steady() || node.now() - since_ < kHomeMayObjectFor;
 }
 
+Time Attempt::latest() const { return since_ + kRefuseAtLatest; }
+
 Time Attempt::refusal_due(const Node& node, const Lookup& lookup) const {
   if (const std::optional<Time> given_up = unreachable_hosts_given_up_at(node, lookup)) {
     const bool surely_new = vouched_ && !admitted_ && !was_isolated_;
-    return std::clamp(*given_up, since_, surely_new ? since_ + kRefuseAtLatest : Time::max());
+    return std::clamp(*given_up, since_, surely_new ? latest() : Time::max());
   }
   const bool hopeless = !wants_round(lookup) || lookup.lacks_homes(node) || node.peers.evenly_split();
   // A vote may be that of a round which has won after all, and whose first packet is still on its way.
@@ -122,7 +125,7 @@ bool Attempt::may_be_here(const Node& node, const Lookup& lookup, const Sighting
   if (was_isolated_ && client.last_at() - since_ < kRefuseAfter) return silence < kProofLastsInIsolation;
   if (was_isolated_ || lookup.names_host_in_trouble(node)) return silence < kProofLasts;
   // A client that sends once and then waits is owed its answer too.
-  return silence < kUntilNextTry || node.now() - since_ < kRefuseAtLatest;
+  return silence < kUntilNextTry || node.now() < latest();
 }
 
 // Whether the answers so far say anything: a home that has not caught up knows neither way.

@@ -7,6 +7,7 @@
 //   2. The homes are read afresh. If too few answer, every host is asked.
 //   3. Each host that is named denies the flow, or has been out of reach for long enough.
 //   4. The local home has the last word.
+// The error then leaves from the flow's likeliest host, if that is within reach: see spokesman.h.
 #pragma once
 
 #include "fabric/ingress/lookup.h"
@@ -34,12 +35,14 @@ class Attempt {
   bool wants_round(const Lookup& lookup) const;
   // An older packet begins no round, since that would most likely end in a refusal.
   Duration oldest_packet(const Node& node, const Sightings& client) const;
-  // Steps 1 to 3.
-  Step next(const Node& node, const Lookup& lookup, const Sightings& client) const;
+  // Steps 1 to 3. They end early by the `detour` that the error will take.
+  Step next(const Node& node, const Lookup& lookup, const Sightings& client, Duration detour) const;
   // Step 4: whether to wait for a round that another site may have won.
   bool home_may_object(const Node& node, const Lookup& lookup, const Sightings& client) const;
 
   Time since() const { return since_; }
+  // No refusal is put off beyond this.
+  Time latest() const;
   bool has_failed() const { return failure_.has_value(); }
   msg::Refusal refusal() const { return failure_.value_or(msg::Refusal::kTimeout); }
 

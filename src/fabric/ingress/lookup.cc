@@ -100,14 +100,6 @@ void Lookup::ask_hosts(Node& node) {
   }
 }
 
-bool Lookup::lapse_old_denial(const Node& node) {
-  const Peer* host = named_.size() == 1 && named_[0].absent ? node.peers.find(named_[0].route.host) : nullptr;
-  if (host == nullptr) return false;
-  const Duration age = node.clocks.awake() - named_[0].asked_at.value_or(Time{});
-  named_[0].absent = age <= patience_for(node.peers.site(host->info.site).round_trip);
-  return !named_[0].absent;
-}
-
 void Lookup::search(Node& node, Allowance& questions) {
   searched_at_ = node.now();
   if (!searching_since_) searching_since_ = searched_at_;

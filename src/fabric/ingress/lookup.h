@@ -37,8 +37,6 @@ class Lookup : public PendingItem {
   // asked.
   bool local_home_consents(Node& node, const Seats& seats, bool may_object);
   void ask_hosts(Node& node);
-  // If the one host that is named denied the tuple a while ago, it is to be asked again. Returns whether so.
-  bool lapse_old_denial(const Node& node);
   // Asks every host, in case the homes that have answered do not know the tuple. Only a yes is of use.
   void search(Node& node, Allowance& questions);
 

@@ -46,8 +46,12 @@ void Lookups::note(Case& open_case, Evidence evidence) {
     open_case.evidence = evidence;
   } else if (!open_case.evidence || open_case.evidence->ack != evidence.ack) {
     open_case.later_evidence = evidence;
-    // A denial says nothing of a later packet, whose connection may have opened since.
-    if (std::ranges::any_of(open_case.named(), &Lookup::Named::absent)) go_wide(open_case);
+    // The answers so far say nothing of a later packet, whose connection may have opened since.
+    if (std::ranges::any_of(open_case.named(), &Lookup::Named::absent)) {
+      go_wide(open_case);
+    } else if (!open_case.has_route()) {
+      open_case.ask_local_home(node_, seats_);
+    }
   }
 }
 
@@ -112,7 +116,9 @@ void Lookups::on_failed_opening(const Key& key, Backlog backlog, const Openings:
   open_case->attempt.emplace(failure);
   open_case->client.see_data(failure.began);
   for (const Backlog::Kept& kept : open_case->backlog.packets()) open_case->client.see_data(kept.received);
-  if (failure.admitted_to != NodeId::kNone) open_case->name({failure.admitted_to});
+  for (const NodeId host : {failure.offered_to, failure.admitted_to}) {
+    if (host != NodeId::kNone) open_case->name({host});
+  }
   go_wide(*open_case);
   advance(*open_case);
 }
@@ -199,6 +205,13 @@ void Lookups::on_absent(Peer& from, const msg::Absent& absent) {
 
 void Lookups::on_mine(const Key& key, Route route) {
   if (Case* open_case = cases_.find(key.flow)) resolve(*open_case, route);
+}
+
+void Lookups::on_told(const msg::Told& told) {
+  Case* open_case = cases_.find(told.flow);
+  if (open_case == nullptr || !open_case->spokesman.was_asked()) return;
+  resets_.count(open_case->attempt->refusal());
+  close(*open_case, Counter::kDropNoRoute);
 }
 
 void Lookups::advance(Case& open_case) {
@@ -296,17 +309,23 @@ bool Lookups::open_after_lookup(Case& open_case) {
 
 std::optional<Time> Lookups::answer_attempt(Case& open_case) {
   Attempt& attempt = *open_case.attempt;
-  Attempt::Step step = attempt.next(node_, open_case, open_case.client);
+  Peer* spokesman = open_case.spokesman.choose(node_, open_case);
+  const Duration detour =
+      spokesman != nullptr ? node_.peers.site(spokesman->info.site).round_trip : Duration{};
+  Attempt::Step step = attempt.next(node_, open_case, open_case.client, detour);
   if (step.action == Attempt::Action::kLookAgain) {
     go_wide(open_case);
-    step = attempt.next(node_, open_case, open_case.client);
+    step = attempt.next(node_, open_case, open_case.client, detour);
   }
   if (step.action == Attempt::Action::kSearch) open_case.search(node_, limits_.searches());
   if (step.action != Attempt::Action::kRefuse) return step.until;
-  // A full home keeps no news of the flow, so its last word is worth little.
-  if (attempt.refusal() == msg::Refusal::kTableFull && open_case.lapse_old_denial(node_)) return Time::max();
   const bool may_object = attempt.home_may_object(node_, open_case, open_case.client);
   if (!open_case.local_home_consents(node_, seats_, may_object)) return Time::max();
+  if (spokesman != nullptr) {
+    const std::optional<Time> overdue =
+        open_case.spokesman.ask(node_, *spokesman, open_case.key.flow, attempt.latest());
+    if (overdue) return overdue;
+  }
   resets_.refuse(open_case.key.flow, 0, attempt.refusal());
   close(open_case, Counter::kDropNoRoute);
   return std::nullopt;

@@ -27,6 +27,7 @@ class Lookups {
   void on_found(const msg::Found& found);
   void on_absent(Peer& from, const msg::Absent& absent);
   void on_mine(const Key& key, Route route);
+  void on_told(const msg::Told& told);
   void on_introduction() { recheck_waiting(); }
   bool has_case(const Flow& flow) const { return cases_.find(flow) != nullptr; }
   Time tick();

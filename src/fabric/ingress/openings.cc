@@ -235,7 +235,8 @@ void Openings::on_mine(uint64_t id, Route route) {
 void Openings::fail(Opening& opening, msg::Refusal why) {
   const Key key = opening.key;
   const uint32_t isn = opening.answer.isn;
-  const Failure failure{why, opening.admitted_to, opening.persist, opening.answer.received, opening.since};
+  const Failure failure{why,           opening.admitted_to, opening.persist, opening.answer.received,
+                        opening.since, opening.offered_to};
   Backlog backlog = std::move(opening.backlog);
   end(opening);
   if (key.flow.is_tcp()) {

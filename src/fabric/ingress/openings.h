@@ -20,6 +20,7 @@ class Openings {
     bool looked_up;      // Before this attempt.
     Time began;
     Time since;  // The flow's first packet here, which may have begun an earlier round.
+    NodeId offered_to = NodeId::kNone;  // The round may have won unheard, and a collector admitted it there.
   };
   using HandBack = std::function<void(const Key&, Backlog, const Failure&)>;
 

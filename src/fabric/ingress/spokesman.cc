@@ -1,0 +1,43 @@
+#include "fabric/ingress/spokesman.h"
+
+#include "fabric/home/rounds.h"
+
+namespace ff {
+namespace {
+
+constexpr uint8_t kMostAsks = 4;  // They outlast the time that it takes to suspect a host.
+
+// The host that a round would propose if it began now.
+NodeId first_choice(const Node& node, const Key& key) {
+  const std::optional<ServiceId> service = find_service(node.settings.services, key.flow);
+  if (!service || node.peers.sites_alive() < node.settings.quorum()) return NodeId::kNone;
+  return node.peers.membership()->pick_host(*service, key.hash,
+                                            [&](NodeId host) { return node.peers.accepts(host, *service); });
+}
+
+}  // namespace
+
+Peer* Spokesman::choose(Node& node, const Lookup& lookup) const {
+  if (lookup.names_host_in_trouble(node)) return nullptr;
+  // Its answer may have been that it holds the flow, and been lost.
+  if (was_asked() && node.peers.health(asked_) == Health::kAlive) return node.peers.find(asked_);
+  const Lookup::Named* best = nullptr;
+  for (const Lookup::Named& named : lookup.named()) {
+    if (node.peers.health(named.route.host) != Health::kAlive) continue;
+    if (best == nullptr || named.by.size() >= best->by.size()) best = &named;
+  }
+  return node.peers.find(best != nullptr ? best->route.host : first_choice(node, lookup.key));
+}
+
+std::optional<Time> Spokesman::ask(Node& node, Peer& host, const Flow& flow, Time latest) {
+  if (node.now() < overdue_at_) return overdue_at_;
+  const Duration patience = patience_for(node.peers.site(host.info.site).round_trip) + kBeat;
+  if (asks_ == kMostAsks || (was_asked() && node.now() + patience > latest)) return std::nullopt;
+  asked_ = host.info.id;
+  ++asks_;
+  overdue_at_ = node.now() + patience;
+  node.post.send(host, msg::Refuse{flow, node.clocks.ballot() + patience});
+  return overdue_at_;
+}
+
+}  // namespace ff
