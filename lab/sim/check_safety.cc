@@ -10,11 +10,6 @@ namespace {
 constexpr Duration kLongOutage = 900ms;
 constexpr Duration kOutageMemory = 5s;
 
-// An ingress must refuse a UDP flow that it cannot open, though another may open it just after the homes were
-// read. The ICMP error names only the tuple, so the client takes it for a reset. The error follows the
-// first reply by no more than the longest round trip, and some jitter.
-constexpr Duration kLateRefusal = 400ms;
-
 // A gate asks a silent client for 3 minutes before it takes it for gone. With no way into the fabric for half
 // of that time, a few lost packets do the rest.
 constexpr Duration kKeepaliveSpan = 180s;
@@ -37,7 +32,10 @@ void Safety::check_packet(const Packet& packet) const {
 void Safety::check_one_backend(const Packet& packet, const ServerLife& server) const {
   Connection* connection = history_.connection_of(packet.bytes);
   if (connection == nullptr) return;
-  if (connection->server == nullptr) connection->server = &server;
+  if (connection->server == nullptr) {
+    connection->server = &server;
+    connection->served = timeline_.now();
+  }
   if (connection->server != &server) {
     throw Violation("one backend",
                     fmt::format("{} belongs to {}, but {} was handed {}", connection->name(),
@@ -61,8 +59,8 @@ void Safety::check_reset(const Connection& connection, const Packet& reset) {
     ++excuses_.long_outage;
     return;
   }
-  if (!plan_.timed() && !connection.flow.is_tcp() &&
-      timeline_.now() - *connection.established < kLateRefusal) {
+  // No server had the flow when it was refused, and the first reply then took a shorter way to the client.
+  if (!plan_.timed() && connection.error_left && connection.error_left < connection.served) {
     ++excuses_.late_refusal;
     return;
   }

@@ -52,6 +52,8 @@ struct Connection {
   std::optional<Time> ended;  // At the client.
   End end = End::kClosed;
   const ServerLife* server = nullptr;  // The one that was handed its first packet.
+  Time served{};                       // When.
+  std::optional<Time> error_left;      // When the ICMP error that ended a UDP flow left the fabric.
   bool server_gave_up = false;
   bool reset_by_fabric = false;
   std::array<Stream, 2> streams;

@@ -155,13 +155,13 @@ void Players::send_back(SiteId from, Bytes packet) {
   const auto port = ports_.find(parsed.flow);
   if (port == ports_.end() || (!settled_ && world_.random().chance(traffic_.loss))) return;
   world_.timeline.after(path_delay(world_.plan, port->second.client->connection(), from),
-                        [this, bytes = copy_of(packet)] { receive(bytes); });
+                        [this, bytes = copy_of(packet), left = world_.now()] { receive(bytes, left); });
 }
 
-void Players::receive(Bytes bytes) {
+void Players::receive(Bytes bytes, Time left) {
   const Packet packet = parse_packet(bytes, Direction::kToClient);
   const Port& port = ports_.at(packet.flow);
-  if (settled_ || world_.now() >= port.deaf_until) port.client->receive(packet);
+  if (settled_ || world_.now() >= port.deaf_until) port.client->receive(packet, left);
 }
 
 }  // namespace ff::lab::sim

@@ -43,7 +43,7 @@ class Players {
   void send(const Connection& connection, Bytes packet);
   void carry(const Connection& connection, Bytes packet, SiteId site, Duration lateness);
   void send_back(SiteId from, Bytes packet);
-  void receive(Bytes bytes);
+  void receive(Bytes bytes, Time left);
 
   World& world_;
   Router& router_;
