@@ -14,6 +14,10 @@ goes on. The package restarts nothing. The way up is therefore a restart of one 
 | The same three in `seats-move-while-dark` | Held with new forwarders. With old ones it fails as 0.1.0 alone does: 715 refused in a calm, 4 to 6 unanswered |
 | The kernel's TCP, TUN devices and BGP: 48 streams through every node's restart | All went on |
 
+**Agents go first.** After 9b31c1f a forwarder asks a host to send a UDP flow's refusal, and an old agent ignores that. The three restart trials held again.
+But new forwarders with old agents answered 3 UDP flows late in `rebuild-held-up`, in both of two runs; the reverse had 1, and new nodes alone none.
+On a starved machine that order also broke `site-loss` once, before its first fault, with 263 late. It held when run alone. The cause was not traced.
+
 `tests/node/released_test.cc` opens a table and etcd's values that 0.1.0 wrote.
 
 ## A dead forwarder's number

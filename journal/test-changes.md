@@ -30,6 +30,8 @@ counted 3. A challenge is sent once, because a second would double what a flood 
 | 1091bae: TIME-WAIT acknowledges resent data | Sound | A test compares it with Linux. |
 | 1253b8d: the simulator counts a UDP flow's delay from its acceptance | Sound, and stricter | The wait before has its own deadline. Flows that opened after the fault are now judged. |
 | 0118644: a late refusal is excused for 400 ms, not 1 s; cuts are judged for calm refusals | Stricter | |
+| 31f2ce4: a late refusal is excused only if it left before a server had the flow | Stricter | The time limit went, but the error's own way to the client now bounds it. |
+| 9b31c1f: two new scripts begin their lookups with a stray RST | Stricter | They had come to pass without their fixes. |
 | 0118644: 6% of seeds draw a long cut | The same | Each other kind loses up to 2 points, and some seeds change their kind. |
 | 30010f3: a dropped test | The same | `HomesAbsentThroughAReseat` has its steps and its assertion, line for line. |
 | b3d291b, 5e753e3: two new tests were changed | Stricter | One passed without its fix. The other now looks earlier. |
