@@ -30,9 +30,10 @@ struct AttemptStage : Stage {
       if (from != site) world.network.link(from, site).lag[static_cast<size_t>(Channel::kTable)] = 5s;
     }
   }
-  void split() {
+  void split(int cuts = 1) {
     for (const SiteId near : {0, 1}) {
-      for (const SiteId far : {2, 3}) cut(near, far);
+      for (const SiteId far : {2, 3})
+        world.network.link(near, far).cuts = world.network.link(far, near).cuts = cuts;
     }
   }
   template <typename Test>
@@ -137,6 +138,72 @@ TEST(Attempts, ARefusalNeverFollowsTheReplyToAnotherSitesTry) {
     EXPECT_EQ(stage.reset(), 0) << gap / 1ms;
     EXPECT_EQ(stage.unanswered(), 0) << gap / 1ms;
   }
+}
+
+// Each site has the clients for too short a time to give up on them.
+TEST(Attempts, TheFirstSiteKeepsTheDeadlineOfAClientThatMovesOn) {
+  AttemptStage stage(5, 100ms);
+  stage.world.plan.convergence = 10s;
+  for (const SiteId site : {0, 1, 2}) stage.lag(site, Channel::kTable, 5s);
+  stage.send_everyone_to(0);
+  stage.players.connect_newcomers(kFlows);
+  for (const SiteId next : {1, 2, 3}) {
+    stage.run_for(next == 1 ? 800ms : 550ms);
+    stage.send_everyone_to(next);
+  }
+  stage.run_for(50ms);
+  EXPECT_EQ(stage.unanswered(), 0);
+}
+
+// The hosts deny the flows, and hear only seconds later that they were to refuse them. By then the tuples
+// have opened at other hosts.
+TEST(Attempts, AHostSendsNoRefusalThatHasStraggled) {
+  AttemptStage stage(5, 6s);
+  stage.world.plan.traffic.punctual = true;
+  stage.world.plan.convergence = 10s;
+  stage.send_everyone_to(0);
+  stage.lag(0, Channel::kTable, 10s);
+  const std::vector<Client*> clients = stage.players.connect_newcomers(kFlows);
+  stage.run_for(905ms);
+  stage.lag(0, Channel::kTunnel, 2s);
+  stage.run_for(1s);
+  ASSERT_GT(stage.unanswered(), 20);
+  stage.players.close_all();
+
+  for (Host& host : stage.fleet.hosts) host.set_backend(0, 100, /*draining=*/host.node().site != 1);
+  stage.send_everyone_to(1);
+  stage.run_for(200ms);
+  for (const Client* client : clients) stage.players.reconnect(client->connection());
+  stage.run_for(2s);
+  EXPECT_EQ(stage.open(), kFlows);
+}
+
+// Site 0's rounds fail, the flows open through site 2, and site 0 resets them when they come back across a
+// split. Its lookups end only with the split, when each tuple has a new flow.
+TEST(Stranded, AFailedRoundIsNotRefusedOnceItsClientHasBeenReset) {
+  AttemptStage stage(4, 100ms);
+  stage.world.plan.convergence = 10s;
+  for (Host& host : stage.fleet.hosts) host.set_backend(0, 100, /*draining=*/host.node().site != 2);
+  stage.run_for(200ms);
+  stage.send_everyone_to(0);
+  stage.lag(0, Channel::kTable, 10s);
+  const std::vector<Client*> clients = stage.players.connect_newcomers(kFlows);
+  stage.run_for(10ms);
+  stage.send_everyone_to(2);
+  stage.run_for(300ms);
+  stage.split();
+  stage.run_for(700ms);
+  stage.lag(0, Channel::kTable, 0s);
+  stage.send_everyone_to(0);
+  stage.run_for(1500ms);
+  ASSERT_EQ(stage.reset(), kFlows);
+
+  stage.send_everyone_to(2);
+  for (const Client* client : clients) stage.players.reconnect(client->connection());
+  stage.run_for(500ms);
+  stage.split(/*cuts=*/0);
+  stage.run_for(1s);
+  EXPECT_EQ(stage.open(), kFlows);
 }
 
 TEST(Stranded, ASilentFlowOfADarkSiteIsResetThoughItsShardHasNoQuorum) {

@@ -72,12 +72,17 @@ Duration Attempt::oldest_packet(const Node& node, const Sightings& client) const
 }
 
 Attempt::Step Attempt::next(const Node& node, const Lookup& lookup, const Sightings& client,
-                            Duration detour) const {
+                            const Peer* spokesman) const {
   const Time now = node.now();
-  const Time due = refusal_due(node, lookup) - detour;
+  // Each ingress that the router takes a client to begins its own wait, so the first one keeps the deadline.
+  // But only a host can tell that such a flow has not opened.
+  const bool has_moved = spokesman != nullptr && client.has_left(now);
+  const Duration detour =
+      spokesman != nullptr ? node.peers.site(spokesman->info.site).round_trip : Duration{};
+  const Time due = (has_moved ? latest() : refusal_due(node, lookup)) - detour;
   const Duration look_takes = patience_for(node.peers.longest_round_trip());
   if (now + look_takes < due) return {.until = due - look_takes};
-  if (!may_be_here(node, lookup, client)) return {};
+  if (!has_moved && !may_be_here(node, lookup, client)) return {};
 
   // A fresh look drops the answers that are still on their way, so it does not interrupt one that has none.
   const bool credible = is_credible(node, lookup);
@@ -94,7 +99,7 @@ Attempt::Step Attempt::next(const Node& node, const Lookup& lookup, const Sighti
   if (next_packet_will_do(node, lookup, client)) return {};
   // A steady client can prove that it is still here.
   const bool seen_since = client.last_at() >= std::max(due, lookup.wide_at());
-  return {seen_since || !client.is_steady() ? Action::kRefuse : Action::kWait};
+  return {seen_since || has_moved || !client.is_steady() ? Action::kRefuse : Action::kWait};
 }
 
 // A host in trouble announces nothing, so the home would object for good. And a steady client that is still

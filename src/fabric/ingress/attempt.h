@@ -3,7 +3,7 @@
 //
 // The refusal is an ICMP error, which names only the tuple. It would also end the flow if that is open after
 // all, or is opening through another ingress. So each refusal passes the same four steps:
-//   1. It is due, and the client is still routed here.
+//   1. It is due, and the client is still routed here. Or it has left, and its time is nearly up.
 //   2. The homes are read afresh. If too few answer, every host is asked.
 //   3. Each host that is named denies the flow, or has been out of reach for long enough.
 //   4. The local home has the last word.
@@ -35,14 +35,12 @@ class Attempt {
   bool wants_round(const Lookup& lookup) const;
   // An older packet begins no round, since that would most likely end in a refusal.
   Duration oldest_packet(const Node& node, const Sightings& client) const;
-  // Steps 1 to 3. They end early by the `detour` that the error will take.
-  Step next(const Node& node, const Lookup& lookup, const Sightings& client, Duration detour) const;
+  // Steps 1 to 3. `spokesman` is the host that is to send the error, if any.
+  Step next(const Node& node, const Lookup& lookup, const Sightings& client, const Peer* spokesman) const;
   // Step 4: whether to wait for a round that another site may have won.
   bool home_may_object(const Node& node, const Lookup& lookup, const Sightings& client) const;
 
   Time since() const { return since_; }
-  // No refusal is put off beyond this.
-  Time latest() const;
   bool has_failed() const { return failure_.has_value(); }
   msg::Refusal refusal() const { return failure_.value_or(msg::Refusal::kTimeout); }
 
@@ -55,6 +53,7 @@ class Attempt {
   bool may_be_here(const Node& node, const Lookup& lookup, const Sightings& client) const;
   bool next_packet_will_do(const Node& node, const Lookup& lookup, const Sightings& client) const;
   bool is_credible(const Node& node, const Lookup& lookup) const;
+  Time latest() const;
   bool met_trouble() const { return held_up_ || failure_ == msg::Refusal::kTimeout; }
 
   Time since_{};  // Its first packet here. It lasts through rounds.

@@ -204,6 +204,7 @@ void Lookups::on_absent(Peer& from, const msg::Absent& absent) {
 }
 
 void Lookups::on_mine(const Key& key, Route route) {
+  if (!key.flow.is_tcp()) openings_.on_open_already(key, route);
   if (Case* open_case = cases_.find(key.flow)) resolve(*open_case, route);
 }
 
@@ -310,23 +311,20 @@ bool Lookups::open_after_lookup(Case& open_case) {
 std::optional<Time> Lookups::answer_attempt(Case& open_case) {
   Attempt& attempt = *open_case.attempt;
   Peer* spokesman = open_case.spokesman.choose(node_, open_case);
-  const Duration detour =
-      spokesman != nullptr ? node_.peers.site(spokesman->info.site).round_trip : Duration{};
-  Attempt::Step step = attempt.next(node_, open_case, open_case.client, detour);
+  Attempt::Step step = attempt.next(node_, open_case, open_case.client, spokesman);
   if (step.action == Attempt::Action::kLookAgain) {
     go_wide(open_case);
-    step = attempt.next(node_, open_case, open_case.client, detour);
+    step = attempt.next(node_, open_case, open_case.client, spokesman);
   }
   if (step.action == Attempt::Action::kSearch) open_case.search(node_, limits_.searches());
   if (step.action != Attempt::Action::kRefuse) return step.until;
   const bool may_object = attempt.home_may_object(node_, open_case, open_case.client);
   if (!open_case.local_home_consents(node_, seats_, may_object)) return Time::max();
   if (spokesman != nullptr) {
-    const std::optional<Time> overdue =
-        open_case.spokesman.ask(node_, *spokesman, open_case.key.flow, attempt.latest());
+    const std::optional<Time> overdue = open_case.spokesman.ask(node_, *spokesman, open_case.key.flow);
     if (overdue) return overdue;
   }
-  resets_.refuse(open_case.key.flow, 0, attempt.refusal());
+  if (!open_case.client.has_left(node_.now())) resets_.refuse(open_case.key.flow, 0, attempt.refusal());
   close(open_case, Counter::kDropNoRoute);
   return std::nullopt;
 }
@@ -366,9 +364,10 @@ void Lookups::resolve(Case& open_case, Route route) {
 }
 
 void Lookups::reset(Case& open_case, Counter why) {
+  if (!open_case.evidence) return close(open_case, Counter::kDropNoRoute);
   if (open_case.attempt && open_case.attempt->has_failed()) {
     resets_.refuse(open_case.key.flow, 0, open_case.attempt->refusal());
-  } else if (open_case.evidence) {
+  } else {
     const bool only_once = !open_case.key.flow.is_tcp() && !open_case.is_tied(node_);
     resets_.reset(open_case.key.flow, open_case.evidence->ack, why, only_once);
   }

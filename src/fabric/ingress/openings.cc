@@ -232,6 +232,14 @@ void Openings::on_mine(uint64_t id, Route route) {
   end(*opening);
 }
 
+void Openings::on_open_already(const Key& key, Route route) {
+  Opening* opening = openings_.find(key.flow);
+  if (opening == nullptr || opening->admitted_to != NodeId::kNone) return;  // The Admit has its own answer.
+  cache_.put(key, route);
+  opening->backlog.tunnel(node_, route);
+  end(*opening);
+}
+
 void Openings::fail(Opening& opening, msg::Refusal why) {
   const Key key = opening.key;
   const uint32_t isn = opening.answer.isn;

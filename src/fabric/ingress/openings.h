@@ -40,6 +40,8 @@ class Openings {
   void on_refused(const msg::Refused& refused);
   void on_rejected(Peer& from, const msg::Rejected& rejected);
   void on_mine(uint64_t id, Route route);
+  // A host has said that it holds a UDP flow, in answer to a question.
+  void on_open_already(const Key& key, Route route);
 
   Time tick();
   void carry(Archive& archive);

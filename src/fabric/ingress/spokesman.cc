@@ -21,18 +21,22 @@ Peer* Spokesman::choose(Node& node, const Lookup& lookup) const {
   if (lookup.names_host_in_trouble(node)) return nullptr;
   // Its answer may have been that it holds the flow, and been lost.
   if (was_asked() && node.peers.health(asked_) == Health::kAlive) return node.peers.find(asked_);
-  const Lookup::Named* best = nullptr;
+  NodeId voted = NodeId::kNone;
+  size_t votes = 0;
   for (const Lookup::Named& named : lookup.named()) {
-    if (node.peers.health(named.route.host) != Health::kAlive) continue;
-    if (best == nullptr || named.by.size() >= best->by.size()) best = &named;
+    if (named.by.size() < votes || node.peers.health(named.route.host) != Health::kAlive) continue;
+    voted = named.route.host;
+    votes = named.by.size();
   }
-  return node.peers.find(best != nullptr ? best->route.host : first_choice(node, lookup.key));
+  // A host whose votes have been released is no likelier than any other.
+  const NodeId fresh = votes > 0 ? NodeId::kNone : first_choice(node, lookup.key);
+  return node.peers.find(fresh != NodeId::kNone ? fresh : voted);
 }
 
-std::optional<Time> Spokesman::ask(Node& node, Peer& host, const Flow& flow, Time latest) {
+std::optional<Time> Spokesman::ask(Node& node, Peer& host, const Flow& flow) {
   if (node.now() < overdue_at_) return overdue_at_;
+  if (asks_ == kMostAsks) return std::nullopt;
   const Duration patience = patience_for(node.peers.site(host.info.site).round_trip) + kBeat;
-  if (asks_ == kMostAsks || (was_asked() && node.now() + patience > latest)) return std::nullopt;
   asked_ = host.info.id;
   ++asks_;
   overdue_at_ = node.now() + patience;

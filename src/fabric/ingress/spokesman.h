@@ -13,8 +13,8 @@ class Spokesman {
   Peer* choose(Node& node, const Lookup& lookup) const;
 
   // Asks `host` to refuse the flow, unless its answer is still awaited. Returns when that will be overdue, or
-  // nothing if it has been asked often enough, or until `latest`: then the ingress must speak for itself.
-  std::optional<Time> ask(Node& node, Peer& host, const Flow& flow, Time latest);
+  // nothing if it has been asked often enough: then the ingress must speak for itself.
+  std::optional<Time> ask(Node& node, Peer& host, const Flow& flow);
   bool was_asked() const { return asks_ > 0; }
 
   void carry(Archive& archive) { archive(asked_, overdue_at_, asks_); }
