@@ -206,6 +206,23 @@ TEST(Stranded, AFailedRoundIsNotRefusedOnceItsClientHasBeenReset) {
   EXPECT_EQ(stage.open(), kFlows);
 }
 
+// Every home is new, and the rebuild waits for the lists of a site that lags. Only the hosts can tell the old
+// flows from the new.
+TEST(Attempts, AFlowThatEveryHostDeniesIsRefusedThoughNoHomeIsSure) {
+  AttemptStage stage(6, 1s, 45ms);
+  stage.world.plan.traffic.punctual = true;
+  stage.players.connect_newcomers(kFlows);
+  stage.run_for(1500ms);
+  stage.lag(1, Channel::kTable, 3s);
+  for (Process& forwarder : stage.fleet.forwarders) forwarder.crash();
+  stage.run_for(100ms);
+  for (Process& forwarder : stage.fleet.forwarders) forwarder.restart();
+  stage.players.connect_newcomers(kFlows);
+  stage.run_for(2s);
+  EXPECT_EQ(stage.unanswered(), 0);
+  EXPECT_EQ(stage.reset(), 0);
+}
+
 TEST(Stranded, ASilentFlowOfADarkSiteIsResetThoughItsShardHasNoQuorum) {
   Plan plan = plan_with({2, 2, 2});
   plan.traffic.udp = 1;

@@ -135,7 +135,7 @@ bool Attempt::may_be_here(const Node& node, const Lookup& lookup, const Sighting
 
 // Whether the answers so far say anything: a home that has not caught up knows neither way.
 bool Attempt::is_credible(const Node& node, const Lookup& lookup) const {
-  if (vouched_ || lookup.is_witnessed(node)) return true;
+  if (vouched_ || lookup.is_witnessed(node) || lookup.denied_by_all(node)) return true;
   return lookup.named().empty() ? lookup.lacks_homes(node) && lookup.all_replied() : lookup.answers() > 0;
 }
 

@@ -113,6 +113,11 @@ void Lookup::search(Node& node, Allowance& questions) {
   }
 }
 
+void Lookup::hear_denial(NodeId host) {
+  const auto place = std::ranges::lower_bound(deniers_, host);
+  if (place == deniers_.end() || *place != host) deniers_.insert(place, host);
+}
+
 Lookup::Named& Lookup::name(Route route) {
   auto* found = std::ranges::find(named_, route.host, [](const Named& known) { return known.route.host; });
   if (found == named_.end()) return named_.emplace_back(Named{route});
@@ -164,6 +169,17 @@ bool Lookup::needs_search(const Node& node) const {
   if (node.now() - searched_at_ < patience_for(node.peers.longest_round_trip())) return false;
   return homes_alive_ < node.settings.witnesses() ||
          node.now() - waiting_since_ >= node.peers.quorum_round_trip() + kHomesLagAfter;
+}
+
+bool Lookup::denied_by_all(const Node& node) const {
+  const auto has_denied = [&](const HostRecord& host) {
+    return std::ranges::binary_search(deniers_, host.node.id) ||
+           node.peers.health(host.node.id) == Health::kDead;
+  };
+  return !deniers_.empty() &&
+         std::ranges::all_of(node.peers.membership()->sites, [&](const SiteMembers& site) {
+           return std::ranges::all_of(*site.hosts, has_denied);
+         });
 }
 
 bool Lookup::has_route() const {

@@ -37,7 +37,7 @@ class Lookup : public PendingItem {
   // asked.
   bool local_home_consents(Node& node, const Seats& seats, bool may_object);
   void ask_hosts(Node& node);
-  // Asks every host, in case the homes that have answered do not know the tuple. Only a yes is of use.
+  // Asks every host, in case the homes that have answered do not know the tuple.
   void search(Node& node, Allowance& questions);
 
   // Learning.
@@ -45,6 +45,8 @@ class Lookup : public PendingItem {
   Named& name(Route route);
   // Returns whether the answer may change what is to be done.
   bool hear(Node& node, Peer& home, const msg::Votes& votes);
+  // A host has answered a search with no.
+  void hear_denial(NodeId host);
   // After a host has turned a packet away, only a host's own word is followed.
   void distrust_hints() { trust_hints_ = false; }
 
@@ -70,6 +72,8 @@ class Lookup : public PendingItem {
   // A home waits for a dead host before it grants anything.
   bool rebuild_waits() const { return rebuild_waits_; }
   bool needs_search(const Node& node) const;
+  // Every host but the dead has said that it does not hold the tuple.
+  bool denied_by_all(const Node& node) const;
 
   std::span<const Named> named() const { return named_; }
   // Whether `test(const Named&)` holds for any host that has not denied the tuple.
@@ -98,7 +102,7 @@ class Lookup : public PendingItem {
   void carry(Archive& archive) {
     archive(wide_at_, waiting_since_, read_at_, last_named_at_, searching_since_, searched_at_, patience_,
             epoch_, replied_, answered_, homes_alive_, named_, trust_hints_, lacks_quorum_, rebuild_waits_,
-            local_);
+            local_, deniers_);
   }
 
  private:
@@ -127,6 +131,7 @@ class Lookup : public PendingItem {
   bool rebuild_waits_ = false;
   LocalHome local_;
   absl::InlinedVector<Named, 1> named_;
+  std::vector<NodeId> deniers_;  // Sorted.
 };
 
 }  // namespace ff

@@ -196,8 +196,12 @@ void Lookups::go_wide(Case& open_case) {
 }
 
 void Lookups::on_absent(Peer& from, const msg::Absent& absent) {
-  Case* open_case = cases_.find(absent.id);
+  Case* open_case = absent.id != 0 ? cases_.find(absent.id) : cases_.find(absent.flow);
   if (open_case == nullptr) return;
+  if (absent.id == 0) {
+    if (open_case->may_be_new()) open_case->hear_denial(from.info.id);
+    return;
+  }
   open_case->name({from.info.id}).absent = true;
   seats_.send(open_case->key.shard, msg::Release{absent.flow, from.info.id, absent.floor, false});
   advance(*open_case);
