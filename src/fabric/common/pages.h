@@ -11,6 +11,14 @@
 
 namespace ff {
 
+// Forwarders of several sites that restart within this time of each other recall their routes.
+constexpr Duration kRestartsTogetherWithin = 1s;
+
+// Asks a host for a shard's routes, as hints. No transfer has such an id, or no epoch.
+inline msg::Copy recall_of(ShardId shard) {
+  return {(uint64_t{1} << 63) + shard, shard, Revision::kNone, 0, UINT32_MAX};
+}
+
 class PageServer {
  public:
   // Appends a whole shard's entries. False if the shard may no longer be served at the request's epoch.

@@ -1,20 +1,18 @@
 #include "fabric/home/recall.h"
 
 #include "fabric/common/epochs.h"
+#include "fabric/common/pages.h"
 
 namespace ff {
 namespace {
 
-constexpr Duration kTogetherWithin = 1s;
 constexpr size_t kListsAtOnce = 16384;
-constexpr uint64_t kFirstId = uint64_t{1} << 63;  // No transfer has such an id.
 
 }  // namespace
 
 void Recall::on_membership(const Membership& membership) {
-  if (node_.now() - started_at_ > kTogetherWithin) return;
+  if (node_.now() - started_at_ > kRestartsTogetherWithin) return;
   if (predecessor_ == NodeId::kNone) predecessor_ = seated_predecessor(membership, node_.self);
-  if (predecessor_ == NodeId::kNone) return;
   const bool others_unseated = std::ranges::any_of(membership.sites, [&](const SiteMembers& site) {
     return std::ranges::any_of(*site.forwarders, [&](const ForwarderRecord& other) {
       return other.node.site != node_.self.site &&
@@ -22,11 +20,12 @@ void Recall::on_membership(const Membership& membership) {
     });
   });
   begun_ |= others_unseated;
-  if (begun_) transfers_.expect_new_seats(started_at_ + kTogetherWithin, others_unseated);
+  if (begun_) transfers_.expect_new_seats(started_at_ + kRestartsTogetherWithin, others_unseated);
 }
 
 bool Recall::inherits(ShardId shard) const {
-  return begun_ && shard < node_.settings.shards && seats_.holder(shard, node_.self.site) == predecessor_;
+  return predecessor_ != NodeId::kNone && shard < node_.settings.shards &&
+         seats_.holder(shard, node_.self.site) == predecessor_;
 }
 
 Time Recall::tick() {
@@ -37,7 +36,7 @@ Time Recall::tick() {
     if (!inherits(shard) && !transfers_.awaits_homes(shard)) continue;
     for (const SiteMembers& site : node_.peers.membership()->sites) {
       for (const HostRecord& host : *site.hosts) {
-        node_.post.send(host.node.id, msg::Copy{kFirstId + shard, shard, Revision::kNone, 0, UINT32_MAX});
+        node_.post.send(host.node.id, recall_of(shard));
       }
       asked += site.hosts->size();
     }

@@ -129,6 +129,7 @@ void Transfers::on_behind(Peer& from, const msg::Behind& behind) {
   if (!transfer.behind.has(from.info.site)) transfer.due = {};
   transfer.adopters.add(from.info.site);
   transfer.behind.add(from.info.site);
+  finish_if_done(behind.shard, transfer);
 }
 
 Time Transfers::tick() {
@@ -157,11 +158,13 @@ Time Transfers::tick() {
 
 void Transfers::pursue(ShardId shard, Transfer& transfer, std::span<const SiteId> nearest_first) {
   transfer.due = node_.now() + kSlack;
+  const bool seats_move = node_.now() < seats_move_until_;
+  if (seats_move && node_.peers.has_view()) note_unsettled(shard, transfer);
   ask_homes(shard, transfer, nearest_first);
   if (caught_up_[shard]) return;
   if (!can_catch_up(shard, transfer, Health::kAlive)) ask_sole_witnesses(shard, transfer);
   if (!transfer.hosts && !can_catch_up(shard, transfer, Health::kSuspect)) {
-    if (node_.now() < seats_move_until_ && transfer.adopters.size() + 1 < node_.settings.sites) return;
+    if (seats_move && !all_seats_filled(shard, transfer)) return;
     if (lists_awaited_ < kMaxListsAwaited) begin_rebuild(shard, transfer);
     if (!transfer.hosts) transfer.due = {};
   }
@@ -169,6 +172,20 @@ void Transfers::pursue(ShardId shard, Transfer& transfer, std::span<const SiteId
   lists_awaited_ -= transfer.lists_awaited;
   transfer.lists_awaited = ask_hosts(shard, transfer);
   lists_awaited_ += transfer.lists_awaited;
+}
+
+// Their own word that they are behind would take a round trip, and the next homes' another.
+void Transfers::note_unsettled(ShardId shard, Transfer& transfer) const {
+  for (SiteId site = 0; site < node_.settings.sites; ++site) {
+    const bool settled = node_.peers.site(site).view.settled >= seats_.config(shard).seats[site].since;
+    if (site != node_.self.site && !settled && !transfer.adopters.has(site)) transfer.behind.add(site);
+  }
+}
+
+// By processes that are running, so that no new holder is to be expected.
+bool Transfers::all_seats_filled(ShardId shard, const Transfer& transfer) const {
+  return transfer.adopters.size() + 1 == node_.settings.sites ||
+         (node_.peers.has_view() && seats_.alive(shard) == node_.settings.sites);
 }
 
 size_t Transfers::copies_needed(ShardId shard) const {

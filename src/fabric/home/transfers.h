@@ -19,7 +19,7 @@ class Transfers {
 
   void on_seats_changed(ShardId shard, Seat own_seat_before);
   void refresh_all();
-  // Until then a rebuild waits for every other seat's answer, since each new holder would make it begin
+  // Until then a rebuild waits for every other seat to be filled, since each new holder would make it begin
   // again. While one is `certain` to come, nothing is asked at all.
   void expect_new_seats(Time until, bool certain) {
     seats_move_until_ = until;
@@ -72,6 +72,8 @@ class Transfers {
   void end(ShardId shard);
   void on_list(Transfer& transfer, NodeId host, Range range);
   void pursue(ShardId shard, Transfer& transfer, std::span<const SiteId> nearest_first);
+  void note_unsettled(ShardId shard, Transfer& transfer) const;
+  bool all_seats_filled(ShardId shard, const Transfer& transfer) const;
   void set_behind(ShardId shard, bool behind);
   void ask_homes(ShardId shard, Transfer& transfer, std::span<const SiteId> nearest_first);
   size_t copies_needed(ShardId shard) const;

@@ -6,6 +6,7 @@ namespace ff {
 namespace {
 
 constexpr Duration kAskAgainAfter = 500ms;
+constexpr Duration kSiblingsRegisterWithin = 150ms;
 constexpr Duration kGatheringForEach = 10ms;
 // A monitor that restarts takes its verdicts with it, and its successor must listen before it repeats them.
 constexpr Duration kVerdictReturnsWithin = 4 * kDeadAfter;
@@ -19,11 +20,17 @@ bool has_hosts(const Membership& membership) {
          std::ranges::any_of(membership.sites, [](const SiteMembers& site) { return !site.hosts->empty(); });
 }
 
+// Only one of them can be written. The second would cost a round trip to etcd, and hold up the one after it.
+bool is_rival(const Reseat& a, const Reseat& b) {
+  return a == b || (a.urgent && b.urgent && a.based_on == b.based_on);
+}
+
 }  // namespace
 
 Time Steward::tick(bool monitor) {
   // A restarted forwarder need not wait to hear who is alive before it takes its own seats back.
-  if (!node_.peers.has_view() && seats_timer_.due(node_.now()) && succeeds_seated()) move_seats();
+  if (!node_.peers.has_view() && !awaits_siblings() && seats_timer_.due(node_.now()) && succeeds_seated())
+    move_seats();
   if (!monitor || !node_.peers.has_view()) {
     absences_.clear();
     return Time::max();
@@ -40,6 +47,15 @@ Time Steward::tick(bool monitor) {
 
 bool Steward::succeeds_seated() const {
   return seated_predecessor(*node_.peers.membership(), node_.self) != NodeId::kNone;
+}
+
+// If they have restarted too, one write can seat them all. A second would have to wait for the first.
+bool Steward::awaits_siblings() const {
+  const Seating& seating = *node_.peers.membership()->sites[node_.self.site].seating;
+  return node_.now() - started_at_ < kSiblingsRegisterWithin &&
+         !std::ranges::all_of(
+             seating.forwarders,
+             [&](const ForwarderRecord& seated) { return node_.peers.find(seated.node.id)->replaced; });
 }
 
 bool Steward::leads_site() const {
@@ -123,7 +139,8 @@ std::optional<Reseat> Steward::own_reseat() {
 
   const bool urgent = staying != seated;
   if (!urgent && (wanted == seated || !all_settled())) return std::nullopt;
-  return Reseat{node_.self.site, urgent ? staying : wanted, newest_seating(membership), urgent};
+  if (urgent) return Reseat{node_.self.site, staying, site.seating->revision, true};
+  return Reseat{node_.self.site, wanted, newest_seating(membership), false};
 }
 
 // With so few sites left, a new home would find too few witnesses, and a rebuild would wait minutes for the
@@ -144,7 +161,7 @@ std::optional<Reseat> Steward::dark_site_to_empty() const {
 void Steward::move_seats() {
   std::optional<Reseat> change = own_reseat();
   if (!change) change = dark_site_to_empty();
-  if (!change || (*change == asked_for_ && node_.now() - asked_at_ < kAskAgainAfter)) return;
+  if (!change || (is_rival(*change, asked_for_) && node_.now() - asked_at_ < kAskAgainAfter)) return;
   asked_for_ = *change;
   asked_at_ = node_.now();
   ports_.change_membership(*change);

@@ -12,7 +12,7 @@ namespace ff {
 
 class Steward {
  public:
-  Steward(Node& node, ForwarderPorts& ports) : node_(node), ports_(ports) {}
+  Steward(Node& node, ForwarderPorts& ports) : node_(node), ports_(ports), started_at_(node.now()) {}
 
   // Only monitors take part, which spares the rest of a large fleet the work.
   Time tick(bool monitor);
@@ -24,6 +24,7 @@ class Steward {
   };
 
   bool succeeds_seated() const;
+  bool awaits_siblings() const;
   bool leads_site() const;
   bool leads_fabric() const;
   bool intact(SiteId site) const;
@@ -41,6 +42,7 @@ class Steward {
 
   Node& node_;
   ForwarderPorts& ports_;
+  Time started_at_;
   Periodic seats_timer_{kBeat};
   Periodic hosts_timer_{1s};
   Reseat asked_for_;
