@@ -36,4 +36,14 @@ inline NodeId seated_predecessor(const Membership& membership, const NodeInfo& f
   return seated != site.seating->forwarders.end() && *seated != *self ? seated->node.id : NodeId::kNone;
 }
 
+// The process that has the number of this seated forwarder, if that is another.
+inline NodeId successor_of(const SiteMembers& site, NodeId seated) {
+  const std::vector<ForwarderRecord>& holders = site.seating->forwarders;
+  const auto holder =
+      std::ranges::find(holders, seated, [](const ForwarderRecord& one) { return one.node.id; });
+  if (holder == holders.end()) return NodeId::kNone;
+  const auto heir = std::ranges::find(*site.forwarders, holder->number, &ForwarderRecord::number);
+  return heir != site.forwarders->end() && *heir != *holder ? heir->node.id : NodeId::kNone;
+}
+
 }  // namespace ff

@@ -72,6 +72,13 @@ Health Seats::health(ShardId shard, SiteId site) const {
   return id == NodeId::kNone || (peer != nullptr && peer->replaced) ? Health::kDead : node_.peers.health(id);
 }
 
+NodeId Seats::hinter(ShardId shard) const {
+  const NodeId home = holder(shard, node_.self.site);
+  if (health(shard, node_.self.site) == Health::kAlive) return home;
+  const NodeId heir = successor_of(node_.peers.membership()->sites[node_.self.site], home);
+  return node_.peers.health(heir) == Health::kAlive ? heir : NodeId::kNone;
+}
+
 size_t Seats::alive(ShardId shard) const {
   size_t homes = 0;
   for (SiteId site = 0; site < node_.settings.sites; ++site)

@@ -52,6 +52,9 @@ class Seats {
   Revision epoch(ShardId shard) const { return configs_[shard].epoch; }
   NodeId holder(ShardId shard, SiteId site) const { return configs_[shard].seats[site].holder; }
   bool mine(ShardId shard) const { return holder(shard, node_.self.site) == node_.self.id; }
+  // Whom to ask for a hint in our own site: the home or, until its seats move, the process that has taken its
+  // number and recalls its routes. Nobody if that one is not alive.
+  NodeId hinter(ShardId shard) const;
   // A seat with no holder is dead.
   Health health(ShardId shard, SiteId site) const;
   size_t alive(ShardId shard) const;  // How many of its homes are.
