@@ -247,9 +247,8 @@ Announcement Forwarder::announcement() const {
   const Peers& peers = parts_->node.peers;
   if (parts_->draining || replaced()) return Announcement::kWithdrawn;
   // The first view waits for the slowest site, and open connections may have no other way in.
-  if (!peers.has_view())
-    return parts_->home.recall().begun() ? Announcement::kLastResort : Announcement::kWithdrawn;
-  return parts_->node.last_resort() ? Announcement::kLastResort : Announcement::kPreferred;
+  return !peers.has_view() || parts_->node.last_resort() ? Announcement::kLastResort
+                                                         : Announcement::kPreferred;
 }
 
 bool Forwarder::replaced() const {

@@ -3,6 +3,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "fabric/waiting_room.h"
 #include "io/clock.h"
 #include "node/node.h"
 
@@ -13,6 +14,7 @@ namespace {
 constexpr Duration kQuiet = 300ms;
 constexpr Duration kLongestGoodbye = 5s;
 constexpr Duration kLastWordPatience = 1s;
+constexpr Duration kLongestAttendance = 2ms;
 // Few enough that their table entries are still in the cache when their turn comes.
 constexpr size_t kPacketsPerCall = 256;
 
@@ -77,6 +79,12 @@ class ForwarderNode final : public PacketLoop::Node, ForwarderPorts {
 
   void abandon_handover() override { forwarder_.abandon_handover(); }
 
+  void take_in(WaitingRoom& room) {
+    room.hand_over([this](Bytes packet, Time received) {
+      forwarder_.on_player_packets({&packet, 1}, received, clock_now());
+    });
+  }
+
   void take_over(const Predecessor& predecessor) {
     predecessor.take_over([this] { return control_.joined().value().membership->revision; },
                           [this](Archive& archive) {
@@ -114,6 +122,19 @@ class ForwarderNode final : public PacketLoop::Node, ForwarderPorts {
   Forwarder forwarder_;
 };
 
+void attend(WaitingRoom& room, Link& link, Announcer& announcer) {
+  const Time began = clock_now();
+  announcer.announce(room.announcement(began), began);
+  for (bool drained = false; !drained && clock_now() - began < kLongestAttendance;) {
+    const Link::Batch batch = link.receive(clock_now());
+    for (const Bytes packet : batch.packets) room.keep(packet, batch.received);
+    drained = batch.drained;
+  }
+  room.expire(clock_now(),
+              [&](const IpAddress& player, Bytes packet) { link.send_to_player(player, packet); });
+  link.flush();
+}
+
 std::unique_ptr<Link> make_link(const Config& config, Inheritance& inheritance) {
   const LinkKind kind = config.players.value().kind;
   if (kind == LinkKind::kXdp) return make_xdp_forwarder_link(config);
@@ -130,12 +151,16 @@ ForwarderWorker::ForwarderWorker(Config config, Inheritance& inheritance, Signal
 
 void ForwarderWorker::run(Announcer& announcer, std::optional<Predecessor> predecessor) {
   ControlPlane control(config_, predecessor ? std::optional(predecessor->id()) : std::nullopt, loop_.waker());
-  const std::optional<ControlPlane::Joined> joined = loop_.join(control);
+  WaitingRoom room(config_.settings.services, clock_now());
+  const std::optional<ControlPlane::Joined> joined = loop_.join(control, false, [&] {
+    if (!predecessor) attend(room, *link_, announcer);  // The link and the route are still the predecessor's.
+  });
   if (!joined) return;
   spdlog::info("forwarder {} of {} runs as node {}", config_.forwarder_number,
                config_.sites[config_.node.site], static_cast<uint32_t>(joined->self.id));
   ForwarderNode node(*joined, control, loop_, *link_, announcer);
   if (predecessor) node.take_over(*std::exchange(predecessor, std::nullopt));
+  node.take_in(room);
   if (loop_.run(node, control) == PacketLoop::End::kHandedOver) return;
   if (!control.retire(kLastWordPatience)) spdlog::warn("etcd did not hear that this forwarder has stopped");
 }

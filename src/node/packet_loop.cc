@@ -17,6 +17,7 @@ constexpr Duration kLongestSleep = 25ms;
 // Only a backlog fills a turn. What is sent after one shares datagrams and system calls.
 constexpr Duration kShortestTurn = 1ms;
 constexpr Duration kLongestTurn = 20ms;
+constexpr Duration kBetweenLooks = 10ms;  // While the node waits for its registration.
 constexpr Duration kDropReportGap = 10s;
 
 // Calls `read_batch(now)` until it returns true, for "drained", or `turn` is over. Returns how long the
@@ -60,15 +61,17 @@ bool PacketLoop::take_signals(ControlPlane& control) const {
   return stop;
 }
 
-std::optional<ControlPlane::Joined> PacketLoop::join(ControlPlane& control, bool with_membership) {
+std::optional<ControlPlane::Joined> PacketLoop::join(ControlPlane& control, bool with_membership,
+                                                     const std::function<void()>& meanwhile) {
   Poller poller;
   poller.watch(doorbell_.fd(), kDoorbell);
   poller.watch(signals_.fd(), kSignals);
   while (!take_signals(control)) {
     doorbell_.clear();
+    if (meanwhile) meanwhile();
     std::optional<ControlPlane::Joined> joined = control.joined();
     if (joined && (joined->membership || !with_membership)) return joined;
-    poller.wait_until(clock_now() + 1s);
+    poller.wait_until(clock_now() + kBetweenLooks);
   }
   return std::nullopt;
 }

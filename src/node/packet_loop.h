@@ -36,7 +36,9 @@ class PacketLoop {
   // For the control plane to call, from any thread.
   std::function<void()> waker() const;
   // Waits for the node's registration, and if asked for a membership. Nothing if it was told to stop first.
-  std::optional<ControlPlane::Joined> join(ControlPlane& control, bool with_membership = false);
+  // `meanwhile` is called every few milliseconds.
+  std::optional<ControlPlane::Joined> join(ControlPlane& control, bool with_membership = false,
+                                           const std::function<void()>& meanwhile = {});
   enum class End : uint8_t { kByItself, kHandedOver };
   End run(Node& node, ControlPlane& control);
 

@@ -35,9 +35,9 @@ TEST_F(RecallTest, RoutesComeBackBeforeSeatsOrAView) {
   EXPECT_EQ(fabric_.forwarder(1).status().seats_caught_up, 0);
 }
 
-TEST_F(RecallTest, ALoneRestartLeavesTheAgentsAndTheRouterAlone) {
+TEST_F(RecallTest, ALoneRestartLeavesTheAgentsAloneAndIsOnlyALastResort) {
   fabric_.restart_forwarders({1});
-  EXPECT_EQ(fabric_.forwarder(1).announcement(), Announcement::kWithdrawn);
+  EXPECT_EQ(fabric_.forwarder(1).announcement(), Announcement::kLastResort);
   fabric_.run_for(200ms);
   EXPECT_EQ(fabric_.forwarder(1).status().votes, 0);
 }
