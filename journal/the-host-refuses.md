@@ -41,7 +41,7 @@ is meant for agents of 0.1.0 too, and no test plays it.
 | `cut`, 25,000: a reset on a whole path | 6 | 8 |
 
 The excuse now covers only an error that left before any server had the flow. Plain seeds show what it used to hide: 4 of 30,000
-fail for a refusal, and none needed the excuse.
+fail for a refusal, and one more needed the excuse.
 
 ## Other faults found on the way
 
@@ -58,7 +58,7 @@ The stray packet's fault came to light when two scripts were repaired. Both had 
 prompt, which no longer begins one, and so both passed without their fixes. They now send a stray RST.
 
 In 90 drills that mix two or three faults, late answers fell from 613 to 234, nearly all through the third row. The host's refusal
-alone changed nothing there (634). As many drills as before, 23, have at least one. In the eight that restart every forwarder during a lag,
+alone changed nothing there (634). As many drills as before, 23, have at least one. In eight that gained most, where every forwarder restarts,
 more flows are refused: 6,406 against 5,362.
 
 ## Wrong turns
