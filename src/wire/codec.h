@@ -2,6 +2,7 @@
 // byte strings follow their length. A tuple or a ballot is written against the one before it.
 #pragma once
 
+#include <algorithm>
 #include <boost/pfr/core.hpp>
 #include <cstring>
 #include <limits>
@@ -33,6 +34,26 @@ struct Context {
   uint64_t ballot = 0;
 };
 
+// No less than `value` takes when written.
+template <typename T>
+size_t most_bytes(const T& value) {
+  if constexpr (Number<T>) {
+    return kMaxNumberBytes;
+  } else if constexpr (std::is_same_v<T, Flow> || std::is_same_v<T, Endpoint>) {
+    return 1 + sizeof(T);
+  } else if constexpr (std::is_same_v<T, Bytes>) {
+    return kMaxNumberBytes + value.size();
+  } else if constexpr (List<T>) {
+    size_t total = kMaxNumberBytes;
+    for (const auto& element : value) total += most_bytes(element);
+    return total;
+  } else {
+    size_t total = 0;
+    boost::pfr::for_each_field(value, [&](const auto& field) { total += most_bytes(field); });
+    return total;
+  }
+}
+
 }  // namespace codec
 
 class Writer {
@@ -50,7 +71,10 @@ class Writer {
     size_ = mark.size;
     context_ = mark.context;
   }
-  void clear() { rewind({}); }
+  void clear() {
+    size_ = 0;
+    context_ = {};
+  }
 
   // Appends `count` bytes for the caller to fill.
   uint8_t* extend(size_t count) {
@@ -59,66 +83,76 @@ class Writer {
     return at;
   }
 
-  template <typename T>
-  void put(const T& value) {
-    if constexpr (codec::Number<T>) {
-      number(static_cast<uint64_t>(value));
-    } else if constexpr (codec::List<T>) {
-      number(value.size());
-      for (const auto& element : value) put(element);
-    } else {
-      boost::pfr::for_each_field(value, [this](const auto& field) { this->put(field); });
-    }
-  }
-
-  void put(Ballot ballot) {
-    const uint64_t change = static_cast<uint64_t>(ballot) - context_.ballot;
-    context_.ballot += change;
-    number((change << 1) ^ (0 - (change >> 63)));
-  }
-
-  void put(Bytes bytes) {
-    number(bytes.size());
-    if (!bytes.empty()) std::memcpy(extend(bytes.size()), bytes.data(), bytes.size());
-  }
-
-  void put(const Endpoint& endpoint) {
-    const bool v4 = endpoint.address.is_v4();
-    number(v4 ? 0 : codec::kIpv6);
-    address_and_port(endpoint, v4);
-  }
-
-  void put(const Flow& flow) {
-    const bool v4 = flow.is_v4();
-    const bool same = flow.service == context_.service;
-    number((flow.is_tcp() ? 0 : codec::kUdp) | (v4 ? 0 : codec::kIpv6) | (same ? codec::kSameService : 0));
-    address_and_port(flow.client, v4);
-    if (same) return;
-    address_and_port(flow.service, v4);
-    context_.service = flow.service;
+  // Room is made once, and the place is kept in a register: after a store of a byte, the compiler would have
+  // to read every member again.
+  template <typename... T>
+  void put(const T&... values) {
+    uint8_t* at = room((codec::most_bytes(values) + ...));
+    ((at = write(at, values)), ...);
+    size_ = static_cast<size_t>(at - buffer_.data());
   }
 
  private:
   uint8_t* room(size_t count) {
-    if (buffer_.size() < size_ + count) buffer_.resize(2 * (size_ + count));
+    if (buffer_.size() < size_ + count) [[unlikely]]
+      grow(count);
     return &buffer_[size_];
   }
+  [[gnu::noinline]] void grow(size_t count) { buffer_.resize(2 * (size_ + count)); }
 
-  void number(uint64_t value) {
-    uint8_t* const first = room(codec::kMaxNumberBytes);
-    uint8_t* at = first;
-    for (; value >= 0x80; value >>= 7) *at++ = static_cast<uint8_t>(value | 0x80);
-    *at++ = static_cast<uint8_t>(value);
-    size_ += static_cast<size_t>(at - first);
+  // Each of these returns the place after what it wrote.
+  template <typename T>
+  uint8_t* write(uint8_t* at, const T& value) {
+    if constexpr (codec::Number<T>) {
+      at = number(at, static_cast<uint64_t>(value));
+    } else if constexpr (codec::List<T>) {
+      at = number(at, value.size());
+      for (const auto& element : value) at = write(at, element);
+    } else {
+      boost::pfr::for_each_field(value, [&](const auto& field) { at = this->write(at, field); });
+    }
+    return at;
   }
 
-  void address_and_port(const Endpoint& endpoint, bool v4) {
-    if (v4) {
-      std::memcpy(extend(4), &endpoint.address.bytes[12], 4);
-    } else {
-      std::memcpy(extend(16), endpoint.address.bytes.data(), 16);
-    }
-    store_be(extend(2), endpoint.port);
+  uint8_t* write(uint8_t* at, Ballot ballot) {
+    const uint64_t change = static_cast<uint64_t>(ballot) - context_.ballot;
+    context_.ballot += change;
+    return number(at, (change << 1) ^ (0 - (change >> 63)));
+  }
+
+  static uint8_t* write(uint8_t* at, Bytes bytes) {
+    at = number(at, bytes.size());
+    if (!bytes.empty()) std::memcpy(at, bytes.data(), bytes.size());
+    return at + bytes.size();
+  }
+
+  static uint8_t* write(uint8_t* at, const Endpoint& endpoint) {
+    const bool v4 = endpoint.address.is_v4();
+    return address_and_port(number(at, v4 ? 0 : codec::kIpv6), endpoint, v4);
+  }
+
+  uint8_t* write(uint8_t* at, const Flow& flow) {
+    const bool v4 = flow.is_v4();
+    const bool same = flow.service == context_.service;
+    at = number(
+        at, (flow.is_tcp() ? 0 : codec::kUdp) | (v4 ? 0 : codec::kIpv6) | (same ? codec::kSameService : 0));
+    at = address_and_port(at, flow.client, v4);
+    if (same) return at;
+    context_.service = flow.service;
+    return address_and_port(at, flow.service, v4);
+  }
+
+  static uint8_t* number(uint8_t* at, uint64_t value) {
+    for (; value >= 0x80; value >>= 7) *at++ = static_cast<uint8_t>(value | 0x80);
+    *at = static_cast<uint8_t>(value);
+    return at + 1;
+  }
+
+  static uint8_t* address_and_port(uint8_t* at, const Endpoint& endpoint, bool v4) {
+    at = v4 ? std::copy_n(&endpoint.address.bytes[12], 4, at)
+            : std::copy_n(endpoint.address.bytes.data(), 16, at);
+    store_be(at, endpoint.port);
+    return at + sizeof(endpoint.port);
   }
 
   std::vector<uint8_t> buffer_;

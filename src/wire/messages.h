@@ -343,8 +343,7 @@ constexpr bool kPatient = kIn<Message, mp_list<Routed, Release, Closed>>;
 
 template <typename Message>
 void write(Writer& writer, const Message& message) {
-  writer.put(uint8_t{boost::mp11::mp_find<All, Message>::value});
-  writer.put(message);
+  writer.put(uint8_t{boost::mp11::mp_find<All, Message>::value}, message);
 }
 
 // Hands each message of `body` to `handle`. False if it stopped at a malformed one.
