@@ -8,7 +8,8 @@
 
 namespace ff {
 
-template <typename Value>
+// The less full it may get, the shorter its searches.
+template <typename Value, uint32_t kFullestPercent = 80>
 class FlowTable {
  public:
   explicit FlowTable(const Hasher& hasher)
@@ -52,6 +53,11 @@ class FlowTable {
     return *with_slots(*this, key, [&](auto& slots, const auto& flow) {
       return &slots.add(flow, key.position(), value, seed_);
     });
+  }
+
+  // Makes room for `more` entries in the tuple's shard and family.
+  void reserve(const Key& key, size_t more) {
+    with_slots(*this, key, [&](auto& slots, const auto&) { slots.reserve(more, seed_); });
   }
 
   // Erases the tuple's first entry that `accept`s.
@@ -103,8 +109,8 @@ class FlowTable {
   }
 
   uint64_t seed_;
-  std::vector<Slots<PackedFlow<4>, Value>> v4_;
-  std::vector<Slots<PackedFlow<16>, Value>> v6_;
+  std::vector<Slots<PackedFlow<4>, Value, kFullestPercent>> v4_;
+  std::vector<Slots<PackedFlow<16>, Value, kFullestPercent>> v6_;
   size_t size_ = 0;
 };
 

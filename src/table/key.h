@@ -42,7 +42,21 @@ struct [[gnu::packed]] PackedFlow {
   }
 
   bool empty() const { return protocol == Protocol{}; }
-  uint64_t hash(uint64_t seed) const { return XXH3_64bits_withSeed(this, sizeof(*this), seed); }
+  // Of its bytes.
+  uint64_t hash(uint64_t seed) const {
+    if constexpr (kAddressBytes == 4) {
+      // Joined in registers. A wide load would have to wait for the narrow stores that have just built them.
+      using namespace boost::endian;
+      const uint64_t addresses = load_little_u32(client.data()) | uint64_t{load_little_u32(service.data())}
+                                                                      << 32;
+      const uint64_t rest = little_to_native(client_port) | uint64_t{little_to_native(service_port)} << 16 |
+                            uint64_t{static_cast<uint8_t>(protocol)} << 32;
+      const __uint128_t bytes = native_to_little(__uint128_t{rest} << 64 | addresses);
+      return XXH3_64bits_withSeed(&bytes, sizeof(*this), seed);
+    } else {
+      return XXH3_64bits_withSeed(this, sizeof(*this), seed);
+    }
+  }
   bool operator==(const PackedFlow& other) const {
     // Field by field, since a wide load would have to wait for the narrow stores that have just built
     // `other`.

@@ -12,7 +12,7 @@
 
 namespace ff {
 
-template <typename Packed, typename Value>
+template <typename Packed, typename Value, uint32_t kFullestPercent>
 class Slots {
  public:
   struct [[gnu::packed]] Entry {
@@ -38,8 +38,12 @@ class Slots {
     return nullptr;
   }
 
+  void reserve(size_t more, uint64_t seed) {
+    if ((size_ + more) * 100 > capacity_ * size_t{kFullestPercent}) resize(size_ + more, seed);
+  }
+
   Value& add(const Packed& flow, uint32_t position, const Value& value, uint64_t seed) {
-    if ((size_ + 1) * 5 > capacity_ * size_t{4}) resize(seed);
+    reserve(1, seed);
     ++size_;
     return place({flow, value}, position).value;
   }
@@ -76,7 +80,7 @@ class Slots {
     if (size_ == 0) {
       *this = Slots{};
     } else if (capacity_ > kMinCapacity && size_ * 4 < capacity_) {
-      resize(seed);
+      resize(size_ + 1, seed);
     }
   }
 
@@ -105,9 +109,10 @@ class Slots {
     return entries_[at] = entry;
   }
 
-  // Between resizes the slots are from two thirds to four fifths full.
-  void resize(uint64_t seed) {
-    const uint32_t old_capacity = std::exchange(capacity_, std::max(kMinCapacity, (size_ + 1) * 3 / 2));
+  // With room for a fifth more than `entries`.
+  void resize(size_t entries, uint64_t seed) {
+    const auto capacity = static_cast<uint32_t>(entries * 120 / kFullestPercent);
+    const uint32_t old_capacity = std::exchange(capacity_, std::max(kMinCapacity, capacity));
     const auto old = std::exchange(entries_, std::make_unique<Entry[]>(capacity_));  // NOLINT(*-c-arrays)
     for (uint32_t at = 0; at < old_capacity; ++at) {
       if (!old[at].flow.empty()) place(old[at], static_cast<uint32_t>(old[at].flow.hash(seed)));

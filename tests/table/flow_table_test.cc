@@ -78,6 +78,25 @@ TEST(FlowTable, GivesItsMemoryBackWhenEmptied) {
   EXPECT_EQ(table.bytes(), 0);
 }
 
+TEST(FlowTable, DoesNotGrowWhileItFillsTheRoomReserved) {
+  const Hasher hasher(7, 1);
+  FlowTable<Number> table(hasher);
+  table.add(hasher.key(flow_number(1)), {1});
+  table.reserve(hasher.key(flow_number(1)), 1000);
+  const size_t reserved_bytes = table.bytes();
+  for (uint32_t number = 1; number <= 1000; ++number) table.add(hasher.key(flow_number(3 * number + 1)), {0});
+  EXPECT_EQ(table.bytes(), reserved_bytes);
+  EXPECT_EQ(values_of(table, hasher.key(flow_number(1))), std::multiset<uint32_t>{1});
+}
+
+// Nodes of every release must agree on a tuple's shard.
+TEST(Hasher, HashesThePackedBytesOfAnIpv4Tuple) {
+  const Flow flow{{IpAddress::v4(0x818283f4), 0xa1b2}, {IpAddress::v4(0xc5c6c7c8), 0xd3e4}, Protocol::kUdp};
+  const std::array<uint8_t, 13> packed{0x81, 0x82, 0x83, 0xf4, 0xc5, 0xc6, 0xc7,
+                                       0xc8, 0xb2, 0xa1, 0xe4, 0xd3, 17};
+  EXPECT_EQ(Hasher(7, 4096).key(flow).hash, XXH3_64bits_withSeed(packed.data(), packed.size(), 7));
+}
+
 TEST(FlowTable, ASweepGivesBackTheTuple) {
   const Hasher hasher(7, 1);
   FlowTable<Number> table(hasher);
