@@ -27,43 +27,68 @@ Ingress::Ingress(Node& node, Home& home)
       answers_(kAnswersPerSecond, kAnswersPerSecond / 10),
       larger_answers_(kLargerAnswersPerSecond, kLargerAnswersPerSecond) {}
 
-// Packets go a group at a time. The prefetches have a loop of their own, since the processor overlaps the
-// page walks only of those that are a few instructions apart.
+// Packets go a group at a time, and each step has a short loop of its own, so that the processor overlaps
+// their waits for memory. One group's table entries load while the group before it is steered.
 void Ingress::on_packets(std::span<const Bytes> packets, Time received) {
   node_.counters.add(Counter::kPlayerPackets, packets.size());
   node_.load.note_packets(node_.now() - received);
   if (node_.now() - received >= kDeadline) return node_.counters.add(Counter::kDropTooOld, packets.size());
-  while (!packets.empty()) {
-    const std::span<Staged> group = std::span(staged_).first(std::min(packets.size(), staged_.size()));
-    // Built in place, which spares a copy.
-    for (size_t index = 0; index < group.size(); ++index) {
-      new (&group[index].packet) Packet(parse_packet(packets[index], Direction::kToServer));
-    }
-    for (Staged& next : group) new (&next.key) Key(node_.hasher.key(next.packet.flow));
-    for (const Staged& next : group) cache_.prefetch(next.key);
-    if (std::exchange(misses_, 0) > group.size() / 8) {
-      for (const Staged& next : group) home_.prefetch(next.key);
-    }
-    for (const Staged& next : group) steer(next.packet, next.key, received);
-    packets = packets.subspan(group.size());
+  Group loading;
+  for (size_t turn = 0; !packets.empty(); ++turn) {
+    const Group next = stage(packets, groups_[turn % 2]);
+    packets = packets.subspan(next.size());
+    steer_group(std::exchange(loading, next), received);
+  }
+  steer_group(loading, received);
+}
+
+// Takes as many packets as there is room for.
+Ingress::Group Ingress::stage(std::span<const Bytes> packets, Group room) {
+  const Group group = room.first(std::min(packets.size(), room.size()));
+  // Built in place, which spares a copy.
+  for (size_t index = 0; index < group.size(); ++index) {
+    new (&group[index].packet) Packet(parse_packet(packets[index], Direction::kToServer));
+  }
+  for (Staged& next : group) new (&next.key) Key(node_.hasher.key(next.packet.flow));
+  for (const Staged& next : group) cache_.prefetch(next.key);
+  if (misses_ > kGroupPackets / 8) {
+    for (const Staged& next : group) home_.prefetch(next.key);
+  }
+  return group;
+}
+
+void Ingress::find_routes(Group group) {
+  for (Staged& next : group) next.cached = next.packet.is_syn() ? nullptr : cache_.find(next.key);
+  for (Staged& next : group)
+    next.host = next.cached != nullptr ? node_.peers.find(next.cached->host) : nullptr;
+}
+
+void Ingress::steer_group(Group group, Time received) {
+  if (group.empty()) return;
+  misses_ = 0;
+  find_routes(group);
+  const uint64_t changes = cache_.changes();
+  for (Staged& next : group) {
+    if (cache_.changes() != changes) find_routes({&next, 1});
+    steer(next, received);
   }
 }
 
-void Ingress::steer(const Packet& packet, const Key& key, Time received) {
+[[gnu::always_inline]] inline void Ingress::steer(const Staged& staged, Time received) {
+  const auto& [packet, key, cached, host] = staged;
   if (!has_tuple(packet)) return handle_other(packet, received);
   if (packet.has(tcp::kRst) && openings_.on_reset(key, packet.seq)) return;
-  CachedRoute* cached = packet.is_syn() ? nullptr : cache_.find(key);
   if (cached == nullptr) return steer_unrouted(packet, key, received);
   if (cached->handshake != 0) {
     proof_.handshake_finished(cached->handshake);
     cached->handshake = 0;
   }
-  if (tunnel(packet, key, received, {cached->host, cached->hold}) && !packet.has(tcp::kRst))
+  if (tunnel(packet, key, received, {cached->host, cached->hold}, host) && !packet.has(tcp::kRst))
     cache_.renew(*cached);
 }
 
-bool Ingress::tunnel(const Packet& packet, const Key& key, Time received, Route route) {
-  Peer* host = node_.peers.find(route.host);
+[[gnu::always_inline]] inline bool Ingress::tunnel(const Packet& packet, const Key& key, Time received,
+                                                   Route route, Peer* host) {
   if (host == nullptr || node_.peers.health(*host) != Health::kAlive) {
     lookups_.on_doubtful_route(key, packet, received, route);
     return false;
@@ -86,7 +111,7 @@ void Ingress::steer_unrouted(const Packet& packet, const Key& key, Time received
   if (route.hold == HoldId::kNone || (alive && packet.has(tcp::kRst)) || lookups_.has_case(key.flow))
     return lookups_.on_miss(key, packet, received);
   if (alive) cache_.put(key, route);
-  tunnel(packet, key, received, route);
+  tunnel(packet, key, received, route, node_.peers.find(route.host));
 }
 
 void Ingress::refuse_unserved(const Packet& packet) {
@@ -125,7 +150,8 @@ void Ingress::on_fragment(const msg::Fragment& fragment) {
   if (!whole) return;
   const Packet packet = parse_packet(*whole, Direction::kToServer);
   if (packet.kind == PacketKind::kFragment) return node_.counters.add(Counter::kDropMalformed);
-  steer(packet, node_.hasher.key(packet.flow), node_.now());
+  Staged staged{packet, node_.hasher.key(packet.flow)};
+  steer_group({&staged, 1}, node_.now());
 }
 
 Time Ingress::tick() {

@@ -22,16 +22,22 @@ class Ingress {
   bool challenging() const { return proof_.challenging(); }
 
  private:
-  static constexpr size_t kGroupPackets = 64;
+  static constexpr size_t kGroupPackets = 16;
   struct Staged {
     Packet packet;
     Key key;
+    CachedRoute* cached = nullptr;
+    Peer* host = nullptr;  // The cached route's.
   };
+  using Group = std::span<Staged>;
 
-  void steer(const Packet& packet, const Key& key, Time received);
+  Group stage(std::span<const Bytes> packets, Group room);
+  void find_routes(Group group);
+  void steer_group(Group group, Time received);
+  void steer(const Staged& staged, Time received);
   void steer_unrouted(const Packet& packet, const Key& key, Time received);
   // False if the host is in trouble, and the packet has gone to a lookup instead.
-  bool tunnel(const Packet& packet, const Key& key, Time received, Route route);
+  bool tunnel(const Packet& packet, const Key& key, Time received, Route route, Peer* host);
   void handle_other(const Packet& packet, Time received);
   void refuse_unserved(const Packet& packet);
 
@@ -47,7 +53,7 @@ class Ingress {
   Allowance answers_;         // To pings, and to packets for no service.
   Allowance larger_answers_;  // Those that are larger than what they answer.
   std::vector<uint8_t> echo_;
-  std::array<Staged, kGroupPackets> staged_;
+  std::array<std::array<Staged, kGroupPackets>, 2> groups_;
   size_t misses_ = 0;  // In the last group. If many, as after a site loss, more will follow.
 };
 

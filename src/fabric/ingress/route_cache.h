@@ -17,10 +17,16 @@ struct [[gnu::packed]] CachedRoute {
 
 class RouteCache {
  public:
+  // Every packet searches it, and a search that runs past the prefetched lines waits for memory.
+  using Table = FlowTable<CachedRoute, 65>;
+
   explicit RouteCache(Node& node)
       : node_(node), table_(node.hasher), sweeper_(node.settings.shards, kLifetime / 3, kScansPerSecond) {}
 
   void prefetch(const Key& key) const { table_.prefetch(key); }
+
+  // What find() has returned holds for as long as this stays the same.
+  uint64_t changes() const { return changes_; }
 
   CachedRoute* find(const Key& key) const {
     CachedRoute* cached = table_.find(key);
@@ -31,6 +37,7 @@ class RouteCache {
 
   // When the cache is full, packets take the extra hop to their home.
   void put(const Key& key, Route route, uint8_t handshake = 0) {
+    ++changes_;
     const CachedRoute fresh{route.host, route.hold, now_s(), handshake};
     if (CachedRoute* cached = table_.find(key)) {
       *cached = fresh;
@@ -40,10 +47,12 @@ class RouteCache {
   }
 
   void erase(const Key& key, Route route) {
+    ++changes_;
     table_.erase(key, [&](const CachedRoute& cached) { return Route{cached.host, cached.hold} == route; });
   }
 
   Time tick() {
+    ++changes_;
     return sweeper_.run(node_.now(), [this](ShardId shard) {
       const size_t scanned = table_.size(shard);
       table_.sweep(shard, [this](const auto&, const CachedRoute& cached) { return !expired(cached); });
@@ -51,7 +60,7 @@ class RouteCache {
     });
   }
 
-  const FlowTable<CachedRoute>& table() const { return table_; }
+  const Table& table() const { return table_; }
 
  private:
   static constexpr std::chrono::seconds kLifetime = 15s;
@@ -64,8 +73,9 @@ class RouteCache {
   }
 
   Node& node_;
-  FlowTable<CachedRoute> table_;
+  Table table_;
   Sweeper sweeper_;
+  uint64_t changes_ = 0;
 };
 
 }  // namespace ff
