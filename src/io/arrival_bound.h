@@ -2,6 +2,7 @@
 // clock, which may step; this needs only the queue's capacity.
 #pragma once
 
+#include <algorithm>
 #include <cstddef>
 
 #include "packet/time.h"
@@ -25,6 +26,12 @@ class ArrivalBound {
     earliest_ = drained ? began : mark_;
     mark_ = began;
     taken_since_mark_ = 0;
+  }
+
+  // The queue holds at most `left` now. Unless it is told this, a short queue that never quite empties seems
+  // as slow as a full one.
+  void note_left(size_t left) {
+    taken_since_mark_ = std::max(taken_since_mark_, capacity_ - std::min(left, capacity_));
   }
 
   void carry(Archive& archive) { archive(earliest_, mark_, taken_since_mark_); }

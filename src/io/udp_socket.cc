@@ -285,6 +285,7 @@ void UdpSocket::flush() { writer_->flush(fd()); }
 size_t UdpSocket::receive_queue_bytes() const {
   return memory_info(fd(), SK_MEMINFO_RCVBUF) + 2 * kSlotBytes;
 }
+size_t UdpSocket::waiting_queue_bytes() const { return memory_info(fd(), SK_MEMINFO_RMEM_ALLOC); }
 size_t UdpSocket::batch_queue_bytes() const { return reader_->queue_bytes(); }
 uint64_t UdpSocket::receive_drops() const { return memory_info(fd(), SK_MEMINFO_DROPS); }
 uint64_t UdpSocket::send_drops() const { return writer_->drops(); }

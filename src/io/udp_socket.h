@@ -47,8 +47,10 @@ class UdpSocket {
   // Never waits: what the kernel will not take is counted and dropped.
   void flush();
 
-  // The most that the kernel will queue for reading, and the least of it that the last batch took up.
+  // The most that the kernel will queue for reading, the most of it that is in use, and the least of it that
+  // the last batch took up.
   size_t receive_queue_bytes() const;
+  size_t waiting_queue_bytes() const;
   size_t batch_queue_bytes() const;
   // Datagrams that found that queue full.
   uint64_t receive_drops() const;

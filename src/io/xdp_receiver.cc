@@ -94,9 +94,11 @@ class XdpReceiver::Queue {
       lent_.push_back(frame.addr);
     }
     xsk_ring_cons__release(&received_, count);
-    const bool drained = xsk_cons_nb_avail(&received_, 1) == 0;
-    arrivals_.after_read(now, count, drained);
-    return drained;
+    // Not xsk_cons_nb_avail(), which may answer from what it saw before.
+    const uint32_t left = __atomic_load_n(received_.producer, __ATOMIC_ACQUIRE) - received_.cached_cons;
+    arrivals_.after_read(now, count, left == 0);
+    arrivals_.note_left(left);
+    return left == 0;
   }
 
   Time earliest() const { return arrivals_.earliest(); }

@@ -28,6 +28,7 @@ class FramedSocket {
     }
     const Link::Batch batch{packets_, arrivals_.earliest(), socket_.drained()};
     arrivals_.after_read(now, socket_.batch_queue_bytes(), batch.drained);
+    if (!batch.drained) arrivals_.note_left(socket_.waiting_queue_bytes());
     return batch;
   }
 

@@ -13,7 +13,7 @@ constexpr size_t kCapacity = 100;
 constexpr size_t kBatch = 8;
 
 // Returns the most by which the bound was too early.
-Duration run_queue(int most_arrivals, Duration longest_pause) {
+Duration run_queue(int most_arrivals, Duration longest_pause, bool tell_left = false) {
   std::mt19937 random(1);  // The test must repeat.
   Time now;
   std::deque<Time> queue;
@@ -35,6 +35,7 @@ Duration run_queue(int most_arrivals, Duration longest_pause) {
     }
     bound.after_read(began, taken, taken < kBatch);
     pass_time();
+    if (tell_left) bound.note_left(queue.size());
   }
   return slack;
 }
@@ -42,6 +43,10 @@ Duration run_queue(int most_arrivals, Duration longest_pause) {
 TEST(ArrivalBoundTest, IsCloseWhileTheQueueEmpties) { EXPECT_LE(run_queue(3, 1s), 4s); }
 
 TEST(ArrivalBoundTest, KeepsUpWithAQueueThatNeverEmpties) { EXPECT_LE(run_queue(30, 10us), 500us); }
+
+TEST(ArrivalBoundTest, StaysEarlyEnoughWhenToldWhatIsLeft) {
+  for (const int most_arrivals : {3, 8, 30}) EXPECT_LE(run_queue(most_arrivals, 10us, true), 500us);
+}
 
 }  // namespace
 }  // namespace ff
