@@ -101,8 +101,8 @@ class XdpRelay {
 void run_udp_relay(uint32_t hosts) {
   UdpSocket socket({kInside, kPlayersPort}, {.shared = true});
   while (true) {
-    constexpr int kBatchesPerFlush = 16;
-    for (int batch = 0; batch < kBatchesPerFlush; ++batch) {
+    constexpr size_t kBatchesPerFlush = kQueueDatagrams / UdpOptions().batch;
+    for (size_t batch = 0; batch < kBatchesPerFlush; ++batch) {
       for (const Datagram& datagram : socket.receive()) {
         const auto port = load_be<uint16_t>(&datagram.bytes[kFrameHeaderBytes + kSourcePortOffset]);
         socket.send(host_address(port % hosts), datagram.bytes);

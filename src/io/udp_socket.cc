@@ -19,8 +19,7 @@ namespace {
 constexpr size_t kSlotBytes = 65536 + 320;
 // The kernel charges at least this for a queued message, beyond its length.
 constexpr size_t kMessageOverheadBytes = 512;
-constexpr size_t kQueueBytes = size_t{1} << 19;
-constexpr size_t kQueueDatagrams = 1024;
+constexpr size_t kQueueBytes = size_t{1} << 20;
 // The kernel's limits on one segmented message. A segment must also fit the path's MTU.
 constexpr size_t kMaxSegments = 64;
 constexpr size_t kMaxSegmentBytes = 1452;
@@ -136,13 +135,16 @@ class UdpSocket::Writer {
         salvage(fd, headers_[next++].msg_hdr);
       }
     }
+    most_destinations_ = std::max(most_destinations_, first_runs_.size());
+    last_run_.clear();
+    last_run_.reserve(first_runs_.size());  // Clearing frees a large table.
     queued_.clear();
     runs_.clear();
     first_runs_.clear();
-    last_run_.clear();
     used_bytes_ = 0;
   }
 
+  size_t take_most_destinations() { return std::exchange(most_destinations_, 0); }
   uint64_t drops() const { return drops_; }
 
  private:
@@ -239,6 +241,7 @@ class UdpSocket::Writer {
   absl::flat_hash_map<Endpoint, size_t> last_run_;
   std::vector<iovec> pieces_;
   std::vector<mmsghdr> headers_;
+  size_t most_destinations_ = 0;
   uint64_t drops_ = 0;
 };
 
@@ -279,7 +282,11 @@ std::span<const Datagram> UdpSocket::receive() { return reader_->receive(fd()); 
 bool UdpSocket::drained() const { return reader_->drained(); }
 
 void UdpSocket::send(const Endpoint& to, Bytes datagram) { writer_->send(fd(), to, datagram); }
-void UdpSocket::flush() { writer_->flush(fd()); }
+
+size_t UdpSocket::flush() {
+  writer_->flush(fd());
+  return writer_->take_most_destinations();
+}
 
 // The kernel lets the last message overshoot the limit.
 size_t UdpSocket::receive_queue_bytes() const {

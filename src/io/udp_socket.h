@@ -10,6 +10,8 @@
 namespace ff {
 
 constexpr size_t kMaxDatagramBytes = 65507;
+// Between two flushes, only this many can be joined into runs.
+constexpr size_t kQueueDatagrams = 4096;
 
 struct UdpOptions {
   size_t buffer_bytes = kSocketBufferBytes;  // The kernel's queue, each way.
@@ -44,8 +46,9 @@ class UdpSocket {
 
   // Queues a copy; a full queue is flushed. Datagrams to one destination keep their order.
   void send(const Endpoint& to, Bytes datagram);
-  // Never waits: what the kernel will not take is counted and dropped.
-  void flush();
+  // Never waits: what the kernel will not take is counted and dropped. Returns how many destinations there
+  // were, or if the queue filled up meanwhile, the most in one queue.
+  size_t flush();
 
   // The most that the kernel will queue for reading, the most of it that is in use, and the least of it that
   // the last batch took up.

@@ -18,6 +18,10 @@ constexpr Duration kLongestSleep = 25ms;
 constexpr Duration kShortestTurn = 1ms;
 constexpr Duration kLongestTurn = 20ms;
 constexpr Duration kBetweenLooks = 10ms;  // While the node waits for its registration.
+// A pass pays a trip through the kernel for each destination, however little it sends there. With many of
+// them, a short turn would spend the thread on those trips and never work its backlog off.
+constexpr Duration kTurnPerDestination = 64us;
+constexpr Duration kLongestGathering = 8ms;
 constexpr Duration kDropReportGap = 10s;
 
 // Calls `read_batch(now)` until it returns true, for "drained", or `turn` is over. Returns how long the
@@ -110,21 +114,23 @@ PacketLoop::End PacketLoop::run(Node& node, ControlPlane& control) {
 }
 
 void PacketLoop::flush() {
-  fabric_.flush();
+  destinations_ = static_cast<int64_t>(fabric_.flush());
   link_.flush();
 }
 
 // A batch of large bundles costs a thousand times a batch of heartbeats, so turns are measured in time: each
 // input may use as much as the other's slowest batch just did. A flood on either gets half of the thread.
 bool PacketLoop::read_inputs(Node& node) {
+  const Duration gathering =
+      std::max(batch_, std::min(destinations_ * kTurnPerDestination, kLongestGathering));
   bool link_drained = false;
-  turn_ = take_turn(std::max(turn_, batch_), [&](Time /*now*/) {
+  turn_ = take_turn(std::max(turn_, gathering), [&](Time /*now*/) {
     datagrams_.clear();
     for (const Datagram& datagram : fabric_.receive()) datagrams_.emplace_back(datagram.bytes);
     if (!datagrams_.empty()) node.on_datagrams(datagrams_, clock_now());
     return fabric_.drained();
   });
-  turn_ = take_turn(std::max(turn_, batch_), [&](Time began) {
+  turn_ = take_turn(std::max(turn_, gathering), [&](Time began) {
     const Link::Batch batch = link_.receive(began);
     if (!batch.packets.empty()) node.on_packets(batch, clock_now());
     return link_drained = batch.drained;

@@ -63,7 +63,8 @@ class PacketLoop {
   Pacer pacer_;
   HeapTrimmer trimmer_;
 
-  Duration turn_{};  // How long one input may be read while the other waits.
+  Duration turn_{};           // How long one input may be read while the other waits.
+  int64_t destinations_ = 0;  // Of the last pass's fabric datagrams.
   uint64_t reported_drops_ = 0;
   Time report_at_;
 };
