@@ -13,7 +13,7 @@ struct Score {
 
 // kSpread is kSingle with a source port for each flow, so that the kernel can spread them over cores.
 enum class Way : uint8_t { kBundled, kSingle, kSpread, kXdp, kXdpBundled };
-std::unique_ptr<Sender> make_sender(Way way);
+std::unique_ptr<Sender> make_sender(Way way, size_t lane);
 
 Score measure_forwarder(Rig& rig, uint64_t seed, Way way, uint32_t hosts);
 Score measure_agent(Rig& rig, uint64_t seed, bool bundle);

@@ -88,7 +88,7 @@ Score measure_forwarder(Rig& rig, uint64_t seed, Way way, uint32_t hosts) {
   const auto stand_ins = [&] { return Hosts(nodes, population, cluster.keys()); };
   const std::jthread beats(keep_beating, stand_ins(), cluster.forwarders());
   Trials trials(
-      population, [&](size_t) { return make_sender(way); },
+      population, [&](size_t thread) { return make_sender(way, thread % threads); },
       [&] { return std::bind_front(&Hosts::check, std::make_shared<Hosts>(stand_ins())); }, threads);
   cluster.wait_until_ready(hosts);
   give_routes(cluster, threads, stand_ins(), population.flows());

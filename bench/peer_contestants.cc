@@ -33,7 +33,7 @@ Score measure_bare_relay(Rig& rig, uint64_t seed, Way way, uint32_t hosts) {
   }
   const Population population(seed, kRelayFlows, Protocol::kTcp);
   Trials trials(
-      population, [=](size_t) { return make_sender(way); },
+      population, [=](size_t thread) { return make_sender(way, thread % cores); },
       [&] { return std::bind_front(check_frames, population); }, cores);
   std::this_thread::sleep_for(500ms);
   return {trials.highest_pps(2e5 * static_cast<double>(cores))};

@@ -8,37 +8,52 @@ namespace ff::bench {
 namespace {
 
 // In sysfs's form: groups of 32 bits, the highest first.
-std::string mask_of(const std::vector<int>& cores) {
-  std::vector<uint32_t> groups(std::ranges::max(cores) / 32 + 1);
-  for (const int core : cores) groups[groups.size() - 1 - core / 32] |= 1U << (core % 32);
-  return fmt::format("{:x}", fmt::join(groups, ","));
+std::string mask_of(int core) {
+  std::string mask = fmt::format("{:x}", 1U << (core % 32));
+  for (int group = 0; group < core / 32; ++group) mask += ",0";
+  return mask;
 }
 
 }  // namespace
 
-Rig::Rig(std::vector<int> cores) : cores_(std::move(cores)) {
-  lab::run_script(fmt::format(R"(
-    sysctl -q net.ipv4.conf.all.rp_filter=0 net.ipv4.conf.default.rp_filter=0 net.ipv4.ip_forward=0
-    ip link add outside address {:02x} numrxqueues 1 numtxqueues 1 type veth \
-      peer name inside address {:02x} numrxqueues 1 numtxqueues 1 netns {}
-    ip address add 10.0.0.1/24 dev outside
-    ip link set outside up
-    ip route replace local 10.1.0.0/16 dev lo
-    ip route replace local 198.51.100.1 dev lo)",
-                              fmt::join(kOutsideMac, ":"), fmt::join(kInsideMac, ":"), space_.path()));
-  space_.run(fmt::format(R"(
-    ip address add 10.0.0.2/24 dev inside
-    ip link set inside up
-    ip route add default via 10.0.0.1
-    sysctl -q net.ipv4.conf.all.send_redirects=0 net.ipv4.conf.inside.send_redirects=0
-    unshare --mount sh -ec 'mount -t sysfs sysfs /sys; echo {} > /sys/class/net/inside/queues/rx-0/rps_cpus')",
-                         mask_of(cores_)));
+std::string lane_device(std::string_view side, size_t lane) {
+  return lane == 0 ? std::string(side) : fmt::format("{}{}", side, lane);
 }
 
-// Left to the namespace's end, the device would go too late for the next rig.
+Rig::Rig(std::vector<int> cores) : cores_(std::move(cores)) {
+  const std::string any_source = "sysctl -q net.ipv4.conf.all.rp_filter=0 net.ipv4.conf.default.rp_filter=0";
+  lab::run_script(any_source + " net.ipv4.ip_forward=0");
+  space_.run(any_source);
+  for (size_t lane = 0; lane < cores_.size(); ++lane) add_lane(lane);
+  lab::run_script(R"(
+    ip address add 10.0.0.1/24 dev outside
+    ip route replace local 10.1.0.0/16 dev lo
+    ip route replace local 198.51.100.1 dev lo)");
+  space_.run(R"(
+    ip address add 10.0.0.2/24 dev inside
+    ip route add default via 10.0.0.1
+    sysctl -q net.ipv4.conf.all.send_redirects=0 net.ipv4.conf.inside.send_redirects=0)");
+}
+
+void Rig::add_lane(size_t lane) {
+  const std::string inside = lane_device("inside", lane);
+  lab::run_script(fmt::format(R"(
+    ip link add {} address {:02x} up numrxqueues 1 numtxqueues 1 type veth \
+      peer name {} address {:02x} numrxqueues 1 numtxqueues 1 netns {})",
+                              lane_device("outside", lane), fmt::join(kOutsideMac, ":"), inside,
+                              fmt::join(kInsideMac, ":"), space_.path()));
+  space_.run(fmt::format(R"(
+    ip link set {0} up
+    unshare --mount sh -ec 'mount -t sysfs sysfs /sys; echo {1} > /sys/class/net/{0}/queues/rx-0/rps_cpus')",
+                         inside, mask_of(cores_[lane])));
+}
+
+// Left to the namespace's end, the devices would go too late for the next rig.
 Rig::~Rig() {
   try {
-    lab::run_script("ip link delete outside");
+    for (size_t lane = 0; lane < cores_.size(); ++lane) {
+      lab::run_script("ip link delete " + lane_device("outside", lane));
+    }
   } catch (const std::exception& error) {
     std::fprintf(stderr, "%s\n", error.what());
   }

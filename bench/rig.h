@@ -1,6 +1,7 @@
 // The stand on which `wire` measures every contestant: a namespace of its own, joined to the benchmark's by
-// one veth pair. All that the kernel does for a packet in there, from receipt to delivery at the sink's
-// socket, is steered to the contestant's cores: one, unless it runs several threads.
+// a veth pair. All that the kernel does for a packet in there, from receipt to delivery at the sink's
+// socket, is steered to the contestant's core. With several cores each has a pair, or lane, for the players'
+// packets, as it would have a card's queue. All else takes the first.
 #pragma once
 
 #include "bench/cluster.h"
@@ -20,6 +21,9 @@ inline Endpoint host_address(uint32_t host) {
   return {IpAddress::v4(0x0a010001 + host), static_cast<uint16_t>(kFirstSinkPort + host % kSinks)};
 }
 
+// `side` is "outside" or "inside".
+std::string lane_device(std::string_view side, size_t lane);
+
 class Rig {
  public:
   explicit Rig(std::vector<int> cores);
@@ -33,6 +37,8 @@ class Rig {
   void start(std::vector<std::string> arguments);
 
  private:
+  void add_lane(size_t lane);
+
   std::vector<int> cores_;
   lab::Workspace workspace_;
   lab::NetNamespace space_;

@@ -35,12 +35,12 @@ class FrameSender final : public Sender {
 
 class EthernetSender final : public Sender {
  public:
-  EthernetSender()
+  explicit EthernetSender(size_t lane)
       : socket_(checked(socket(AF_PACKET, SOCK_DGRAM | SOCK_CLOEXEC, 0), "cannot open a packet socket")) {
     set_socket_buffers(socket_.get(), kSocketBufferBytes);
     to_.sll_family = AF_PACKET;
     to_.sll_protocol = htons(ETH_P_IP);
-    to_.sll_ifindex = static_cast<int>(if_nametoindex("outside"));
+    to_.sll_ifindex = static_cast<int>(if_nametoindex(lane_device("outside", lane).c_str()));
     to_.sll_halen = ETH_ALEN;
     std::ranges::copy(kInsideMac, to_.sll_addr);
   }
@@ -72,7 +72,7 @@ class EthernetSender final : public Sender {
 
 class SpreadingSender final : public Sender {
  public:
-  explicit SpreadingSender(const Endpoint& to) : to_(to) {}
+  SpreadingSender(const Endpoint& to, size_t lane) : to_(to), link_(lane) {}
 
   void send(Bytes packet) override {
     frame_.clear();
@@ -106,11 +106,11 @@ std::unique_ptr<Sender> make_frame_sender(const Endpoint& to, bool bundle) {
   return std::make_unique<FrameSender>(to, bundle);
 }
 
-std::unique_ptr<Sender> make_spreading_sender(const Endpoint& to) {
-  return std::make_unique<SpreadingSender>(to);
+std::unique_ptr<Sender> make_spreading_sender(const Endpoint& to, size_t lane) {
+  return std::make_unique<SpreadingSender>(to, lane);
 }
 
-std::unique_ptr<Sender> make_ethernet_sender() { return std::make_unique<EthernetSender>(); }
+std::unique_ptr<Sender> make_ethernet_sender() { return std::make_unique<EthernetSender>(0); }
 
 Time send_paced(const Offer& offer) {
   std::vector<std::unique_ptr<Sender>> senders;

@@ -19,7 +19,7 @@ class Sender {
 // Frames in UDP. Unless they are bundled, each datagram crosses the kernel alone, with no offload.
 std::unique_ptr<Sender> make_frame_sender(const Endpoint& to, bool bundle);
 // A frame a datagram, each from its player's port, as a router's tunnel sends them.
-std::unique_ptr<Sender> make_spreading_sender(const Endpoint& to);
+std::unique_ptr<Sender> make_spreading_sender(const Endpoint& to, size_t lane);
 // The packets themselves, on the rig's link.
 std::unique_ptr<Sender> make_ethernet_sender();
 

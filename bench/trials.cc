@@ -51,7 +51,8 @@ Trials::Trials(const Population& population, decltype(Offer::make_sender) make_s
                const std::function<Check()>& make_check, size_t cores)
     : population_(population),
       make_sender_(std::move(make_sender)),
-      senders_(std::max(cores, kSenderThreads)) {
+      lanes_(cores),
+      senders_(cores * kSenderThreads) {
   for (uint16_t port = kFirstSinkPort; port < kFirstSinkPort + kSinks; ++port) {
     sinks_.emplace_back(std::bind_front(&Trials::sink, this),
                         UdpSocket({IpAddress::v4(0), port}, {.buffer_bytes = 4 * kSocketBufferBytes}),
@@ -117,8 +118,11 @@ void Trials::open_flows() {
 double Trials::highest_pps(double first_pps, const std::function<void()>& recover) {
   return find_highest_rate(first_pps, [&](double pps) {
     const auto count = static_cast<uint64_t>(pps * kTrialSeconds);
-    const auto reached =
-        run(count, pps, [&](uint64_t position) { return population_.draw(sent_ + position); });
+    const auto reached = run(count, pps, [&](uint64_t position) {
+      // A flow keeps to one lane, which is its sender's.
+      const uint32_t flow = population_.draw(sent_ + position);
+      return static_cast<uint32_t>((flow - flow % lanes_ + position % lanes_) % population_.flows());
+    });
     sent_ += count;
     if (!reached) recover();
     return reached;

@@ -21,8 +21,8 @@ class Trials {
  public:
   using Check = std::function<void(Bytes datagram, Tally& tally)>;
 
-  // Each sink's thread gets its own copy of what `make_check` returns. There is a sender for each of the
-  // contestant's `cores`, or more.
+  // Each sink's thread gets its own copy of what `make_check` returns. Each of the contestant's
+  // `cores` adds as many senders.
   Trials(const Population& population, decltype(Offer::make_sender) make_sender,
          const std::function<Check()>& make_check, size_t cores = 1);
 
@@ -46,6 +46,7 @@ class Trials {
 
   Population population_;
   decltype(Offer::make_sender) make_sender_;
+  size_t lanes_;
   size_t senders_;
   uint64_t sent_ = 0;
   double best_pps_ = 0;

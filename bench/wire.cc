@@ -35,6 +35,7 @@ std::vector<Contestant> contestants(uint16_t threads) {
           {"pps_threads", forwarder(Way::kSpread, 64), threads},
           {"bare_threads_pps", relay(Way::kSpread, 64), threads},
           {"pps_xdp", forwarder(Way::kXdp, 64)},
+          {"pps_xdp_2000_hosts", forwarder(Way::kXdp, 2000)},
           {"bare_xdp_pps", measure_bare_xdp_relay},
           {"pps_xdp_bundled", forwarder(Way::kXdpBundled, 64)},
           {"agent_pps_bundled", agent(true)},
@@ -43,10 +44,10 @@ std::vector<Contestant> contestants(uint16_t threads) {
 
 }  // namespace
 
-std::unique_ptr<Sender> make_sender(Way way) {
+std::unique_ptr<Sender> make_sender(Way way, size_t lane) {
   const Endpoint players{kInside, kPlayersPort};
   if (way == Way::kXdp || way == Way::kXdpBundled) return make_ethernet_sender();
-  return way == Way::kSpread ? make_spreading_sender(players)
+  return way == Way::kSpread ? make_spreading_sender(players, lane)
                              : make_frame_sender(players, way == Way::kBundled);
 }
 
