@@ -35,6 +35,15 @@ TEST_F(RecallTest, RoutesComeBackBeforeSeatsOrAView) {
   EXPECT_EQ(fabric_.forwarder(1).status().seats_caught_up, 0);
 }
 
+TEST_F(RecallTest, ALookupIsAnsweredByOtherForwardersThatHaveNoSeatsYet) {
+  fabric_.frozen = {1};
+  fabric_.restart_forwarders({1, 2, 3});
+  fabric_.run_for(20ms);
+  fabric_.frozen = {4, 5, 6};  // So it can learn nothing from the agents.
+  send_on_every_flow();
+  EXPECT_EQ(fabric_.forwarder(1).status().counters[Counter::kTunnelled], kFlows);
+}
+
 TEST_F(RecallTest, ALoneRestartLeavesTheAgentsAloneAndIsOnlyALastResort) {
   fabric_.restart_forwarders({1});
   EXPECT_EQ(fabric_.forwarder(1).announcement(), Announcement::kLastResort);

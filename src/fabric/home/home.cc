@@ -126,6 +126,7 @@ void Home::on_release(const msg::Release& release) {
 void Home::on_read(Peer& from, const msg::Read& read) {
   const Key key = node_.hasher.key(read.flow);
   const bool hint = read.epoch == Revision::kNone;
+  if (!hint && recall_.inherits(key.shard)) return pass_on_recalled(from, key);
   msg::Votes answer{.id = read.id, .behind = !transfers_.caught_up(key.shard)};
   if (hint) {
     answer.sure = complete(key.shard);
@@ -141,6 +142,13 @@ void Home::on_read(Peer& from, const msg::Read& read) {
   if (hint && answer.votes.size() == 1 && answer.votes[0].hold == HoldId::kNone) await_route(from, key);
   if (answer.votes.empty() && answer.behind) add_waiting(from, key.flow);
   node_.post.send(from, answer);
+}
+
+// It is not the shard's home yet, so its silence about a tuple must not count as a reply.
+void Home::pass_on_recalled(Peer& ingress, const Key& key) {
+  const Route route = votes_.best(key);
+  if (route.hold == HoldId::kNone) return add_waiting(ingress, key.flow);
+  node_.post.send(ingress, msg::Found{key.flow, route});
 }
 
 // It only spares probes, so it needs neither a quorum nor an answer. A client that is still connecting sends

@@ -39,6 +39,7 @@ class Home {
  private:
   void grant(Peer& runner, ShardId shard, const msg::Propose& propose);
   void await_route(Peer& ingress, const Key& key);
+  void pass_on_recalled(Peer& ingress, const Key& key);
   void add_waiting(const Peer& ingress, const Flow& flow);
   void tell_waiting(const Flow& flow, Route route);
   void notice_absence();

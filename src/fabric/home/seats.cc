@@ -72,11 +72,15 @@ Health Seats::health(ShardId shard, SiteId site) const {
   return id == NodeId::kNone || (peer != nullptr && peer->replaced) ? Health::kDead : node_.peers.health(id);
 }
 
+NodeId Seats::heir(ShardId shard, SiteId site) const {
+  return successor_of(node_.peers.membership()->sites[site], holder(shard, site));
+}
+
 NodeId Seats::hinter(ShardId shard) const {
-  const NodeId home = holder(shard, node_.self.site);
-  if (health(shard, node_.self.site) == Health::kAlive) return home;
-  const NodeId heir = successor_of(node_.peers.membership()->sites[node_.self.site], home);
-  return node_.peers.health(heir) == Health::kAlive ? heir : NodeId::kNone;
+  const SiteId site = node_.self.site;
+  if (health(shard, site) == Health::kAlive) return holder(shard, site);
+  const NodeId next = heir(shard, site);
+  return node_.peers.health(next) == Health::kAlive ? next : NodeId::kNone;
 }
 
 size_t Seats::alive(ShardId shard) const {

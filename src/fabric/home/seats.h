@@ -64,11 +64,13 @@ class Seats {
   // Whether a request's epoch is ours. If not, the two nodes exchange configurations.
   bool agree(Peer& from, ShardId shard, Revision epoch);
 
-  // To the holders of all the shard's seats but those of `skipped`, and but the dead.
+  // To the holders of all the shard's seats but those of `skipped`, and but the dead. A replaced holder's
+  // successor gets it instead, since it may have recalled a route.
   template <typename Message>
   void send(ShardId shard, const Message& message, SiteSet skipped = {}) {
     for (SiteId site = 0; site < node_.settings.sites; ++site) {
       Peer* peer = skipped.has(site) ? nullptr : node_.peers.find(holder(shard, site));
+      if (peer != nullptr && peer->replaced) peer = node_.peers.find(heir(shard, site));
       if (peer != nullptr && node_.peers.health(*peer) != Health::kDead) node_.post.send(*peer, message);
     }
   }
@@ -85,6 +87,7 @@ class Seats {
     std::optional<Time> ask_at;
   };
 
+  NodeId heir(ShardId shard, SiteId site) const;
   void note_successions(SiteId site, const std::shared_ptr<const Seating>& seating);
   void adopt(ShardId shard, std::span<const Seat> seats);
   msg::Config config_of(ShardId shard) const;
