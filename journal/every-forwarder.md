@@ -50,6 +50,8 @@ with restarts of 300 and 500 ms, it took the late connections from 31 to 11.
   old id, and must hand its routes and waiting packets to the new one while its siblings do the same. It was not built.
 - *Read the membership in the registering write.* It saves a round trip, but only at a site with no etcd member. Most of the late connections that are left on Kestrel's links
   enter at that site, so this is the next step.
+- *Prefer the route as soon as the recall begins,* so that ready sites draw the players from the waiting rooms. In 12 drills on Kestrel's links, late connections went
+  from 12 to 7, late answers from 7 to 14, and drills that held from 7 to 4. Where one site's membership lagged, late connections went from 7 to 1. One run each, and no clear gain.
 - *Load faster.* The program takes about 20 ms of processor time to start, nine tenths of it in the dynamic loader and the kernel.
 - *Let a cut-off pair of sites probe the others' clients.* That would reset the silent clients of a site that dies in the first 200 ms of an even split.
   But in a real 2|4 split it would probe two thirds of all clients for 12 s, and load the side that still works.
@@ -60,12 +62,13 @@ with restarts of 300 and 500 ms, it took the late connections from 31 to 11.
 - "The early route can only help." Alone, it made Kestrel's links worse: 3 and 4 late with a restart of 100 ms, where there had been 0 and 1. Players now reached
   the far sites, which were the last to be ready, and not the near ones. The reminder made up for it.
 - Independent drill 60251001 seemed to have got worse since the release. It kills etcd's leader 590 ms before the forwarders, so it measures an election, whose length is random.
-  Two runs of one program had 5 and 259 late answers. With the waiting room, two runs had 0 and 2.
+  Two runs of one program had 5 and 259 late answers. With the waiting room, three runs had 0, 2 and 0, and 0 to 165 late connections.
 
 ## What is left
 
 - **No forwarder serves until etcd has a leader.** If the leader dies with them, as in a drill that darkens a site at that moment, 16 to 1,300 of 2,400 connections are late.
   TCP attempts are refused in time. The dark site's silent clients are never reset, since nobody is left who knows them.
 - On Kestrel's links a restart of 500 ms still leaves a few connections late, and a few new UDP flows refused up to 250 ms late.
+- A site whose membership lags keeps its players in the waiting room until another site has its first view: 7 and 14 late connections in two runs.
 - Five such drills that restarted at once on eight cores had up to 245 late connections each.
 - With three sites, a crash close to a site's death still refuses new connections until its hosts are forgotten. See [one witness](one-witness.md).
