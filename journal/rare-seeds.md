@@ -59,3 +59,12 @@ that retries quickly could bar itself, and an ingress with no quorum, which must
   exam now restarts that timer, so the message is sent and must be answered.
 - It allowed time for a retired host only if one was still listed after 10 s. In one run the last was forgotten after 9.7 s,
   and the reseat that had waited for it was 160 ms old. It now allows 2 s from the forgetting.
+
+## A monitor that nobody reported to
+
+`long` seed 755669, on commit 1129efc, reset a live TCP connection. A site's third forwarder had crashed, so its fourth was a monitor, and that one had heard
+nothing from etcd for a minute. Another site's only forwarder was newer than its membership. Reports go to a site's first three forwarders and to whoever
+reports back, so neither ever wrote to the other, and the fourth suspected that site for good.
+
+Reports already tried a silent site's first twelve forwarders in turn. They now do so for every site, which removes a condition and costs a third more
+reports where sites are large. Having monitors pass on each other's addresses would have needed a new message.

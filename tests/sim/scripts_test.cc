@@ -29,6 +29,19 @@ TEST(Scripts, AFourthMonitorDoesNotTakeTheHostsThatChoseOthersForDead) {
   stage.expect_all_go_on();
 }
 
+// It does not know the other site's new forwarder, which knows of no reason to report to it.
+TEST(Scripts, AFourthMonitorWhoseMembershipLagsHearsFromARestartedSite) {
+  Stage stage(plan_with({4, 1, 1}, 2ms));
+  stage.forwarder(0, 2).crash();
+  stage.run_for(3s);
+  stage.pause({&stage.forwarder(0, 0), &stage.forwarder(0, 1)}, 300ms);  // So that it follows its own views.
+  stage.connect();
+  stage.forwarder(0, 3).stall_watch();
+  stage.restart(stage.forwarder(2, 0));
+  EXPECT_EQ(stage.fleet.forwarders[3].forwarder()->status().sites[2].health, Health::kAlive);
+  stage.expect_all_go_on();
+}
+
 TEST(Scripts, ACutLinkIsBypassedThroughARelayThatTheMembershipLacks) {
   Stage stage(plan_with({1, 1, 1}));
   stage.connect();

@@ -13,7 +13,8 @@ constexpr Duration kReadsBacklogWithin = 10ms;  // After a pause. Until then it 
 constexpr Duration kLongestRoundTrip = 2s;
 constexpr Duration kReportVouchesFor = 10s;
 static_assert(kFenceAfter + kReportVouchesFor < kRetireAfter);
-// A silent site's first forwarders may be gone, so reports try this many of them in turn.
+// A site's first forwarders may be gone, and the monitors in their place not know us. So reports try this
+// many in turn.
 constexpr size_t kCandidates = 12;
 
 }  // namespace
@@ -55,7 +56,7 @@ bool Monitor::is_recent(const Peer& from, Ballot sent) const {
 }
 
 void Monitor::on_report(Peer& from, bool relayed, const msg::Report& report) {
-  if (report.sites.size() != node_.settings.sites) return;
+  if (report.sites.size() != node_.settings.sites || !active()) return;
   node_.clocks.adopt(report.clock);
   const Time now = node_.clocks.awake();
   sites_[from.info.site].heard_at = now;
@@ -215,9 +216,8 @@ void Monitor::send_reports() {
     for (size_t rank = 0; rank < std::min(kMonitors, forwarders.size()); ++rank) {
       targets.insert(forwarders[rank].node.id);
     }
-    if (report_.sites[site] > Contact::kRelayed && !forwarders.empty()) {
+    if (!forwarders.empty())
       targets.insert(forwarders[rounds_ % std::min(kCandidates, forwarders.size())].node.id);
-    }
   }
   for (const auto& [id, colleague] : colleagues_) {
     targets.insert(id);
