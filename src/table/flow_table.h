@@ -49,7 +49,7 @@ class FlowTable {
 
   // Adds an entry beside any that the tuple has.
   Value& add(const Key& key, const Value& value) {
-    ++size_;
+    if (++size_ >= next_growth_size_) grow_next_shard();
     return *with_slots(*this, key, [&](auto& slots, const auto& flow) {
       return &slots.add(flow, key.position(), value, seed_);
     });
@@ -103,6 +103,19 @@ class FlowTable {
   }
 
  private:
+  // A lap of the shards takes a seventh more entries, so few use up their spare fifth before their turn.
+  static constexpr size_t kLapDivisor = 7;
+
+  // Shards fill in step. Left to grow when full, they would all do so at once and in no order, and leave
+  // holes in the heap too small for each other. In turn, each one's old array joins the hole that the last
+  // one left.
+  void grow_next_shard() {
+    next_growth_size_ = size_ + size_ / (kLapDivisor * v4_.size());
+    growing_shard_ = (growing_shard_ + 1) % v4_.size();
+    v4_[growing_shard_].restore_spare_room(seed_);
+    v6_[growing_shard_].restore_spare_room(seed_);
+  }
+
   static auto with_slots(auto& table, const Key& key, auto&& use) {
     if (key.flow.is_v4()) return use(table.v4_[key.shard], PackedFlow<4>::of(key.flow));
     return use(table.v6_[key.shard], PackedFlow<16>::of(key.flow));
@@ -112,6 +125,8 @@ class FlowTable {
   std::vector<Slots<PackedFlow<4>, Value, kFullestPercent>> v4_;
   std::vector<Slots<PackedFlow<16>, Value, kFullestPercent>> v6_;
   size_t size_ = 0;
+  size_t next_growth_size_ = 0;
+  size_t growing_shard_ = 0;
 };
 
 }  // namespace ff

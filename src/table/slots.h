@@ -42,6 +42,10 @@ class Slots {
     if ((size_ + more) * 100 > capacity_ * size_t{kFullestPercent}) resize(size_ + more, seed);
   }
 
+  void restore_spare_room(uint64_t seed) {
+    if (capacity_for(size_) > capacity_) resize(size_, seed);
+  }
+
   Value& add(const Packed& flow, uint32_t position, const Value& value, uint64_t seed) {
     reserve(1, seed);
     ++size_;
@@ -95,6 +99,11 @@ class Slots {
  private:
   static constexpr uint32_t kMinCapacity = 8;
 
+  // With room for a fifth more.
+  static uint32_t capacity_for(size_t entries) {
+    return static_cast<uint32_t>(entries * 120 / kFullestPercent);
+  }
+
   uint32_t ideal(uint32_t position) const {
     return static_cast<uint32_t>(uint64_t{position} * capacity_ >> 32);
   }
@@ -109,10 +118,8 @@ class Slots {
     return entries_[at] = entry;
   }
 
-  // With room for a fifth more than `entries`.
   void resize(size_t entries, uint64_t seed) {
-    const auto capacity = static_cast<uint32_t>(entries * 120 / kFullestPercent);
-    const uint32_t old_capacity = std::exchange(capacity_, std::max(kMinCapacity, capacity));
+    const uint32_t old_capacity = std::exchange(capacity_, std::max(kMinCapacity, capacity_for(entries)));
     const auto old = std::exchange(entries_, std::make_unique<Entry[]>(capacity_));  // NOLINT(*-c-arrays)
     for (uint32_t at = 0; at < old_capacity; ++at) {
       if (!old[at].flow.empty()) place(old[at], static_cast<uint32_t>(old[at].flow.hash(seed)));

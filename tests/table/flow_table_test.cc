@@ -89,6 +89,21 @@ TEST(FlowTable, DoesNotGrowWhileItFillsTheRoomReserved) {
   EXPECT_EQ(values_of(table, hasher.key(flow_number(1))), std::multiset<uint32_t>{1});
 }
 
+TEST(FlowTable, ShardsThatFillInStepDoNotGrowAtOnce) {
+  const Hasher hasher(7, 64);
+  FlowTable<Number> table(hasher);
+  uint32_t number = 1;
+  const auto fill_to = [&](size_t size) {
+    for (; table.size() < size; number += 3) table.add(hasher.key(flow_number(number)), {number});
+  };
+  fill_to(400'000);
+  while (table.size() < 600'000) {
+    const size_t bytes_before = table.bytes();
+    fill_to(table.size() * 101 / 100);
+    ASSERT_LT(table.bytes(), bytes_before * 102 / 100) << table.size();
+  }
+}
+
 // Nodes of every release must agree on a tuple's shard.
 TEST(Hasher, HashesThePackedBytesOfAnIpv4Tuple) {
   const Flow flow{{IpAddress::v4(0x818283f4), 0xa1b2}, {IpAddress::v4(0xc5c6c7c8), 0xd3e4}, Protocol::kUdp};
