@@ -7,6 +7,7 @@
 #include "fabric/gate/gate.h"
 #include "fabric/gate/lag.h"
 #include "fabric/gate/nudger.h"
+#include "fabric/gate/reminder.h"
 #include "fabric/liveness/member.h"
 
 namespace ff {
@@ -79,6 +80,7 @@ struct Agent::Parts {
   Gate gate;
   Nudger nudger;
   Backstop backstop{node};
+  Reminder reminder{node, gate};
   Lag lag{node};
   Member member{node, true};
   ReplayMarks marks{table.marks(), node.peers};
@@ -142,6 +144,7 @@ void Agent::on_membership(std::shared_ptr<const Membership> membership, Time now
   }
   node.post.flush_all();
   node.peers.on_membership(std::move(membership));
+  parts_->reminder.on_membership(*node.peers.membership());
 }
 
 Time Agent::tick(Time now) {

@@ -53,7 +53,7 @@ Attempt::Attempt(const Openings::Failure& failure)
 void Attempt::observe(const Node& node, const Lookup& lookup) {
   was_isolated_ |= node.peers.isolated();
   held_up_ |= node.last_resort() || node.peers.sites_alive() < node.settings.quorum() ||
-              lookup.any_candidate([&](const Lookup::Named& named) {
+              lookup.awaits_new_homes(node) || lookup.any_candidate([&](const Lookup::Named& named) {
                 return node.peers.health(named.route.host) == Health::kSuspect;
               });
 }

@@ -69,7 +69,7 @@ void Lookup::read_homes(Node& node, Seats& seats) {
 
 // Until the lookup is wide it has no epoch, which asks for a hint.
 void Lookup::ask_local_home(Node& node, const Seats& seats) const {
-  node.post.send(seats.holder(key.shard, node.self.site), msg::Read{id, key.flow, epoch_});
+  node.post.send(seats.hinter(key.shard), msg::Read{id, key.flow, epoch_});
 }
 
 bool Lookup::local_home_consents(Node& node, const Seats& seats, bool may_object) {
@@ -161,6 +161,11 @@ bool Lookup::is_witnessed(const Node& node) const {
 
 bool Lookup::lacks_homes(const Node& node) const {
   return has_quorum(node) && homes_alive_ < node.settings.quorum();
+}
+
+bool Lookup::awaits_new_homes(const Node& node) const {
+  const size_t unsure = replied_.size() - answers();
+  return is_wide() && homes_alive_ < node.settings.quorum() + unsure;
 }
 
 // The hosts are asked on another channel than the homes, so they answer even while those lag.

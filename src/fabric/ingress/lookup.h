@@ -69,6 +69,8 @@ class Lookup : public PendingItem {
   bool is_witnessed(const Node& node) const;
   // The sites are in touch, but too few of the shard's homes live for any round to win.
   bool lacks_homes(const Node& node) const;
+  // Too few homes both live and have caught up, as when every forwarder has restarted.
+  bool awaits_new_homes(const Node& node) const;
   // A home waits for a dead host before it grants anything.
   bool rebuild_waits() const { return rebuild_waits_; }
   bool needs_search(const Node& node) const;

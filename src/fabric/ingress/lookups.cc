@@ -72,7 +72,7 @@ void Lookups::on_miss(const Key& key, const Packet& packet, Time received) {
   if (packet.kind == PacketKind::kUdp && !open_case->attempt) open_case->attempt.emplace(node_.now());
   if (open_case->is_wide()) return advance(*open_case);
   if (open_case->due != Time::max()) return;
-  if (seats_.health(key.shard, node_.self.site) != Health::kAlive) return retry(*open_case);
+  if (seats_.hinter(key.shard) == NodeId::kNone) return retry(*open_case);
   node_.counters.add(Counter::kLookupLocal);
   open_case->ask_local_home(node_, seats_);
   cases_.schedule(*open_case, node_.now() + kLocalHomePatience);
