@@ -41,6 +41,7 @@ void Lookup::go_wide(Node& node, Seats& seats) {
   searching_since_.reset();
   epoch_ = seats.epoch(key.shard);
   replied_ = answered_ = {};
+  deniers_.clear();
   patience_ = patience_for(node.peers.quorum_round_trip());
   for (Named& named : named_) named = {named.route};
   read_homes(node, seats);
