@@ -73,3 +73,4 @@ more flows are refused: 6,406 against 5,362.
   site has a vote for its own choice, so its home turns the other's proposal down and keeps no trace of it. A home that remembered the rival would cure that.
 - Across a split no host can be asked. An error for one flow can then end the tuple's next, if that begins within about 300 ms on the other side.
 - A client whose first try is lost has a second left. If a cut begins just then, the wait for a host that may hold the flow takes longer than that.
+- If one home has kept a stale route to a dead host, the flow does not count as new, and its refusal takes no spokesman. In one run that ended a flow whose round had just won.
