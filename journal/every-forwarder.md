@@ -42,7 +42,8 @@ One run each, three at a time on eight cores. Between the columns the checker al
 | Refused attempts in a drill on Kestrel's links | 132 to 371 | 63 to 113 |
 
 The "after" column lacks the successor's answer to other sites, which came last. In eight drills on Kestrel's links,
-with restarts of 300 and 500 ms, it took the late connections from 31 to 11.
+with restarts of 300 and 500 ms, it took the late connections from 31 to 11. With everything in, the same 32 drills ran once more:
+27 held, with 6 late connections and 4 late answers, and Kestrel's links refused 68 to 107. No drill missed more than four.
 
 ## Options not taken
 
