@@ -55,6 +55,8 @@ Time Internet::step() {
   while (!travelling_.empty() && travelling_.begin()->first <= now) {
     arrive(travelling_.extract(travelling_.begin()).mapped(), now);
   }
+  players_.flush();
+  sites_.flush();
   router_.exchange(now, [&](Bytes packet) { depart(packet, Direction::kToClient, now); });
 
   const Time latest = now + (router_.is_flooding() ? kFloodSleep : kLongestSleep);

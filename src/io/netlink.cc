@@ -4,6 +4,7 @@
 #include <libmnl/libmnl.h>
 #include <linux/fib_rules.h>
 #include <linux/if_link.h>
+#include <linux/ip.h>
 #include <linux/rtnetlink.h>
 #include <net/if.h>
 #include <netinet/in.h>
@@ -104,6 +105,16 @@ void Netlink::bring_up(unsigned device, uint32_t mtu, uint32_t queue_packets) {
   Message up(RTM_NEWLINK, 0,
              ifinfomsg{.ifi_index = static_cast<int>(device), .ifi_flags = IFF_UP, .ifi_change = IFF_UP});
   request(up.get(), 0, "cannot bring a network device up");
+}
+
+void Netlink::accept_local_sources(unsigned device) {
+  Message message(RTM_NEWLINK, 0, ifinfomsg{.ifi_index = static_cast<int>(device)});
+  nlattr* families = mnl_attr_nest_start(message.get(), IFLA_AF_SPEC);
+  nlattr* v4 = mnl_attr_nest_start(message.get(), AF_INET);
+  nlattr* settings = mnl_attr_nest_start(message.get(), IFLA_INET_CONF);
+  message.put(IPV4_DEVCONF_ACCEPT_LOCAL, uint32_t{1});
+  for (nlattr* nest : {settings, v4, families}) mnl_attr_nest_end(message.get(), nest);
+  request(message.get(), 0, "cannot configure a network device");
 }
 
 void Netlink::remove_device(const std::string& name) {

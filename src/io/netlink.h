@@ -49,6 +49,8 @@ class Netlink {
 
   // It gets no link-local address, so the kernel sends nothing of its own through it.
   void bring_up(unsigned device, uint32_t mtu, uint32_t queue_packets);
+  // IPv4 packets that come in by it may have one of the host's own addresses as their source, as IPv6's may.
+  void accept_local_sources(unsigned device);
   void remove_device(const std::string& name);
   void add_address(unsigned device, const IpAddress& address);
   void add_route(const KernelRoute& route);

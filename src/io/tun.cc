@@ -4,15 +4,37 @@
 #include <linux/if_tun.h>
 #include <net/if.h>
 #include <sys/ioctl.h>
+#include <sys/uio.h>
+
+#include <algorithm>
 
 #include "io/netlink.h"
-#include "packet/build.h"
 
 namespace ff {
 namespace {
 
 constexpr size_t kBatchPackets = 64;
 constexpr size_t kBatchBytes = size_t{1} << 18;
+// For one read and its pieces. It is enough for the smallest segments that Linux sends, of 8 bytes.
+constexpr size_t kRoomBytes = size_t{1} << 20;
+
+// It comes before each packet. <linux/virtio_net.h> has it too, but is not C++.
+struct VirtioHeader {
+  static constexpr uint8_t kNeedsChecksum = 1;
+  static constexpr uint8_t kTcpV4 = 1;
+  static constexpr uint8_t kTcpV6 = 4;
+
+  uint8_t flags = 0;
+  uint8_t gso_type = 0;
+  uint16_t header_bytes = 0;
+  uint16_t gso_size = 0;
+  uint16_t checksum_start = 0;
+  uint16_t checksum_offset = 0;
+};
+
+void set_offloads(int fd, unsigned offloads) {
+  checked(ioctl(fd, TUNSETOFFLOAD, offloads), "cannot set a TUN device's offloads");
+}
 
 }  // namespace
 
@@ -20,15 +42,16 @@ Descriptor TunDevice::attach(const std::string& name, uint32_t mtu, bool shared)
   Descriptor fd(checked(open("/dev/net/tun", O_RDWR | O_NONBLOCK | O_CLOEXEC), "cannot open /dev/net/tun"));
   ifreq request{};
   name.copy(request.ifr_name, IFNAMSIZ - 1);
-  request.ifr_flags = IFF_TUN | IFF_NO_PI | (shared ? IFF_MULTI_QUEUE : 0);
+  request.ifr_flags = IFF_TUN | IFF_NO_PI | IFF_VNET_HDR | (shared ? IFF_MULTI_QUEUE : 0);
   const std::string failure = "cannot attach to the TUN device " + name + " (it takes CAP_NET_ADMIN)";
   checked(ioctl(fd.get(), TUNSETIFF, &request), failure);
+  set_offloads(fd.get(), TUN_F_CSUM | TUN_F_TSO4 | TUN_F_TSO6);
   Netlink().bring_up(if_nametoindex(request.ifr_name), mtu, kQueuePackets);
   return fd;
 }
 
 TunDevice::TunDevice(Descriptor attached)
-    : fd_(std::move(attached)), memory_(Mapping::anonymous(kBatchBytes)) {
+    : fd_(std::move(attached)), memory_(Mapping::anonymous(kBatchBytes + kRoomBytes)) {
   ifreq request{};
   checked(ioctl(fd(), TUNGETIFF, &request), "cannot read a TUN device's name");
   index_ = if_nametoindex(request.ifr_name);
@@ -36,20 +59,81 @@ TunDevice::TunDevice(Descriptor attached)
 
 void TunDevice::keep() const { checked(ioctl(fd(), TUNSETPERSIST, 1), "cannot keep a TUN device"); }
 
+void TunDevice::stop_offloading() const { set_offloads(fd(), 0); }
+
 std::span<const MutableBytes> TunDevice::receive() {
   packets_.clear();
   drained_ = false;
-  for (MutableBytes room = memory_.bytes();
-       packets_.size() < kBatchPackets && room.size() >= kMaxPacketBytes;) {
-    const ssize_t size = read(fd(), room.data(), room.size());
+  MutableBytes room = memory_.bytes();
+  for (dequeued_ = 0; std::max(packets_.size(), dequeued_) < kBatchPackets && room.size() >= kRoomBytes;
+       ++dequeued_) {
+    const ssize_t size = read(fd(), room.data(), sizeof(VirtioHeader) + kMaxPacketBytes);
     if (size < 0 && errno == EAGAIN) {
       drained_ = true;
+      split_since_drained_ = 0;
       break;
     }
-    packets_.push_back(room.first(static_cast<size_t>(checked(size, "cannot read the TUN device"))));
-    room = room.subspan(packets_.back().size());
+    room = unpack(room, static_cast<size_t>(checked(size, "cannot read the TUN device")));
   }
   return packets_;
+}
+
+// Lists the packets in what was just read to the start of `room`, and returns the rest of it.
+MutableBytes TunDevice::unpack(MutableBytes room, size_t read_bytes) {
+  VirtioHeader header;
+  std::memcpy(&header, room.data(), sizeof(header));
+  const MutableBytes packet = room.first(read_bytes).subspan(sizeof(header));
+  room = room.subspan(read_bytes);
+  if (header.gso_size > 0) return split(parse_packet(packet, Direction::kToServer), header.gso_size, room);
+  if ((header.flags & VirtioHeader::kNeedsChecksum) != 0) {
+    finish_checksum(packet, header.checksum_start, size_t{header.checksum_start} + header.checksum_offset);
+  }
+  packets_.push_back(packet);
+  return room;
+}
+
+// The queue counts a long packet as one, so bulk senders could put seconds of work ahead of a game's packet.
+// So once it has given kBacklogSegments without emptying, long packets lose their ends: more and more, until
+// at twice that only their first segments pass.
+MutableBytes TunDevice::split(const Packet& whole, size_t segment_bytes, MutableBytes room) {
+  if (whole.kind != PacketKind::kTcp) {
+    ++drops_;
+    return room;
+  }
+  const size_t segments = (whole.payload.size() + segment_bytes - 1) / segment_bytes;
+  const size_t excess =
+      std::clamp(split_since_drained_, kBacklogSegments, 2 * kBacklogSegments) - kBacklogSegments;
+  const size_t most = std::max<size_t>(1, segments - segments * excess / kBacklogSegments);
+  const size_t before = packets_.size();
+  room = split_segments(whole, segment_bytes, most, room, packets_);
+  split_since_drained_ += packets_.size() - before;
+  drops_ += segments - (packets_.size() - before);
+  return room;
+}
+
+void TunDevice::send(Bytes packet) {
+  if (joiner_.append(packet)) return;
+  flush();
+  if (!joiner_.begin(packet)) write({.packet = packet});
+}
+
+void TunDevice::flush() {
+  if (!joiner_.empty()) write(joiner_.take());
+}
+
+void TunDevice::write(const Joiner::Joined& joined) {
+  VirtioHeader header;
+  if (joined.segments > 1) {
+    header = {.flags = VirtioHeader::kNeedsChecksum,
+              .gso_type = joined.packet[0] >> 4 == 4 ? VirtioHeader::kTcpV4 : VirtioHeader::kTcpV6,
+              .header_bytes = static_cast<uint16_t>(joined.payload_at),
+              .gso_size = static_cast<uint16_t>(joined.segment_bytes),
+              .checksum_start = static_cast<uint16_t>(joined.tcp_at),
+              .checksum_offset = kTcpChecksumOffset};
+  }
+  const std::array<iovec, 2> pieces{
+      {{&header, sizeof(header)}, {const_cast<uint8_t*>(joined.packet.data()), joined.packet.size()}}};
+  if (writev(fd(), pieces.data(), pieces.size()) < 0) drops_ += joined.segments;
 }
 
 }  // namespace ff

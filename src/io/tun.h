@@ -1,16 +1,21 @@
 // A TUN device: what the kernel routes to it is read here, and what is written here arrives at the kernel.
+// Its user sees packets as a wire carries them, while the kernel takes and gives up to 64 KiB of a TCP stream
+// in one system call.
 #pragma once
 
 #include <vector>
 
 #include "io/descriptor.h"
 #include "io/mapping.h"
+#include "packet/offload.h"
 
 namespace ff {
 
 class TunDevice {
  public:
   static constexpr uint32_t kQueuePackets = 8192;
+  // Where shedding begins. It is 30 to 150 ms of a node's work.
+  static constexpr size_t kBacklogSegments = 16384;
   static constexpr uint32_t kUsualMtu = 1500;
 
   // Creates the device, or attaches to one that was kept, and brings it up.
@@ -23,6 +28,8 @@ class TunDevice {
   // From now on the device, with its addresses and routes, outlives the process. While nobody is attached
   // it drops packets, and their senders see no error.
   void keep() const;
+  // Leaves a kept device fit for a program that expects finished packets from it, as version 0.1.0 does.
+  void stop_offloading() const;
 
   int fd() const { return fd_.get(); }
   unsigned index() const { return index_; }
@@ -31,15 +38,29 @@ class TunDevice {
   std::span<const MutableBytes> receive();
   // Whether the last receive() left the kernel's queue empty.
   bool drained() const { return drained_; }
-  // False if the kernel refused the packet.
-  bool send(Bytes packet) const { return write(fd(), packet.data(), packet.size()) >= 0; }
+  // How many places in that queue it freed. One may have held many packets.
+  size_t dequeued() const { return dequeued_; }
+
+  // A TCP segment that others may follow waits for them until flush(). The order is kept.
+  void send(Bytes packet);
+  void flush();
+  // Packets that the kernel refused, and segments that were shed from a backlog.
+  uint64_t drops() const { return drops_; }
 
  private:
+  MutableBytes unpack(MutableBytes room, size_t read_bytes);
+  MutableBytes split(const Packet& whole, size_t segment_bytes, MutableBytes room);
+  void write(const Joiner::Joined& joined);
+
   Descriptor fd_;
   unsigned index_ = 0;
   Mapping memory_;
   std::vector<MutableBytes> packets_;
   bool drained_ = true;
+  size_t dequeued_ = 0;
+  size_t split_since_drained_ = 0;
+  Joiner joiner_;
+  uint64_t drops_ = 0;
 };
 
 }  // namespace ff

@@ -19,10 +19,10 @@ constexpr uint32_t kExemptions = 7001;
 constexpr uint32_t kFromServicePort = 7002;
 constexpr uint32_t kEnd = 7003;
 
-void require_forwarding(bool v4) {
+void require_forwarding(bool v4, const std::string& who) {
   const std::string setting = v4 ? "net/ipv4/ip_forward" : "net/ipv6/conf/all/forwarding";
   if (read_small_file("/proc/sys/" + setting).starts_with("0")) {
-    throw std::runtime_error("a forwarder with a TUN device needs `sysctl -w " + setting + "=1`");
+    throw std::runtime_error(who + " needs `sysctl -w " + setting + "=1`");
   }
 }
 
@@ -86,7 +86,7 @@ void route_players_to(const TunDevice& tun, const std::vector<Service>& services
   Netlink netlink;
   for (const Service& service : services) {
     for (const IpAddress& address : service.addresses) {
-      require_forwarding(address.is_v4());
+      require_forwarding(address.is_v4(), "a forwarder with a TUN device");
       netlink.add_route({.to = Prefix::host(address), .device = tun.index()});
     }
   }
@@ -111,6 +111,13 @@ void route_replies_to(const TunDevice& tun, const std::vector<Service>& services
     for (const bool v4 : {true, false}) route_replies_of(netlink, tun.index(), service, v4, table);
     ++table;
   }
+}
+
+void forward_replies_from(const TunDevice& tun, const std::vector<Service>& services) {
+  for (const Service& service : services) {
+    for (const IpAddress& address : service.addresses) require_forwarding(address.is_v4(), "forward_replies");
+  }
+  Netlink().accept_local_sources(tun.index());
 }
 
 void remove_reply_routing(const std::string& interface) {

@@ -14,6 +14,8 @@ void drop_unclaimed_players(const std::vector<Service>& services);
 
 // On an agent's host: the anycast addresses become local, and what is sent from them goes to `tun`.
 void route_replies_to(const TunDevice& tun, const std::vector<Service>& services);
+// Lets the replies that are written back to `tun` go on to the players. Throws if the host does not forward.
+void forward_replies_from(const TunDevice& tun, const std::vector<Service>& services);
 void remove_reply_routing(const std::string& interface);
 
 }  // namespace ff

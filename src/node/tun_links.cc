@@ -32,22 +32,20 @@ class TunLink : public Base {
   int fd() const override { return tun_.fd(); }
   Link::Batch receive(Time now) override {
     const Link::Batch batch{tun_.receive(), arrivals_.earliest(), tun_.drained()};
-    arrivals_.after_read(now, batch.packets.size(), batch.drained);
+    arrivals_.after_read(now, tun_.dequeued(), batch.drained);
     return batch;
   }
-  void flush() override {}
-  uint64_t drops() const override { return refused_; }
+  void flush() override { tun_.flush(); }
+  uint64_t drops() const override { return tun_.drops(); }
 
   void carry(Archive& archive) override { archive(arrivals_); }
 
  protected:
-  const TunDevice& tun() const { return tun_; }
-  void count_unless(bool sent) { refused_ += sent ? 0 : 1; }
+  TunDevice& tun() { return tun_; }
 
  private:
   TunDevice tun_;
   ArrivalBound arrivals_;
-  uint64_t refused_ = 0;
 };
 
 class TunForwarderLink final : public TunLink<Link> {
@@ -57,28 +55,36 @@ class TunForwarderLink final : public TunLink<Link> {
     route_players_to(tun(), config.settings.services);
   }
 
-  void send_to_player(const IpAddress& /*player*/, Bytes packet) override {
-    count_unless(tun().send(packet));
-  }
+  void send_to_player(const IpAddress& /*player*/, Bytes packet) override { tun().send(packet); }
 };
 
+// A raw socket takes one segment at a time. The device takes them joined, but only a host that forwards sends
+// them on, and its firewall must let them.
 class TunAgentLink final : public TunLink<AgentLink> {
  public:
   TunAgentLink(const Config& config, Inheritance& inheritance)
-      : TunLink(config.agent.servers.interface, reply_mtu(config.settings), false, inheritance),
-        players_(serves_v6(config.settings.services)) {
+      : TunLink(config.agent.servers.interface, reply_mtu(config.settings), false, inheritance) {
+    if (config.agent.servers.forward_replies) {
+      forward_replies_from(tun(), config.settings.services);
+    } else {
+      raw_.emplace(serves_v6(config.settings.services));
+    }
     tun().keep();
     route_replies_to(tun(), config.settings.services);
   }
 
   void send_to_player(const IpAddress& player, Bytes packet) override {
-    count_unless(players_.send(player, packet));
+    if (!raw_) return tun().send(packet);
+    refused_ += raw_->send(player, packet) ? 0 : 1;
   }
   // The kernel finds the server by its port.
-  void send_to_server(uint16_t /*backend*/, Bytes packet) override { count_unless(tun().send(packet)); }
+  void send_to_server(uint16_t /*backend*/, Bytes packet) override { tun().send(packet); }
+  uint64_t drops() const override { return TunLink::drops() + refused_; }
+  void on_stop() override { tun().stop_offloading(); }
 
  private:
-  RawSender players_;
+  std::optional<RawSender> raw_;
+  uint64_t refused_ = 0;
 };
 
 }  // namespace

@@ -92,6 +92,7 @@ TEST_F(ConfigTest, RefusesWhatCannotWork) {
       {"weight = 50", "check = { kind = \"udp\", address = \"127.0.0.1:1\" }", "check.send: missing"},
       {"kind = \"udp\"\nlisten = \"127.0.0.1:7006\"\nlink = \"127.0.0.1:7007\"",
        "kind = \"tun\"\ninterface = \"ff0\"", "backend[1].service: behind a TUN device"},
+      {"[servers]", "[servers]\nforward_replies = true", "servers.forward_replies: unknown key"},
       {"[agent]", "[forwarder]\n[agent]", "either [forwarder] or [agent]"},
       {"[players]",
        "[[service]]\nname = \"web\"\naddresses = [\"2001:db8::1\"]\nprotocols = [\"tcp\"]\nports = "

@@ -107,6 +107,23 @@ class Lab:
     def forwarder_statuses(self, site):
         return [self.status(node) for node in self.info["forwarders"] if node["site"] == site]
 
+    def forward_replies(self, site, number):
+        """Turns that setting on, by way of a handover."""
+        self.run(
+            f"backend {site} {number}", "sysctl", "net.ipv4.ip_forward=1", "net.ipv6.conf.all.forwarding=1"
+        )
+        config = Path(self.backend(site, number)["config"])
+        config.write_text(config.read_text().replace("[servers]\n", "[servers]\nforward_replies = true\n"))
+        before = self.handovers()
+        self.do("agent_upgrade", site=site, backend=number)
+        wait_until(lambda: self.handovers() > before, "the agent hands over")
+
+    def backend(self, site, number):
+        return [node for node in self.info["backends"] if node["site"] == site][number]
+
+    def handovers(self):
+        return sum(log.read_text().count("has taken over") for log in self.folder.rglob("*.log"))
+
     def serve_echo(self, backends=BACKENDS):
         servers = [
             self.start(f"backend {site} {n}", sys.executable, HERE / "echo_server.py", site, n, ECHO_PORT)

@@ -6,8 +6,8 @@ import socket
 import time
 
 import pytest
-from harness import BACKENDS, ECHO_PORT, Lab, assert_echoes, read_greeting, receive_exactly
-from scapy.layers.inet import IP, UDP, fragment
+from harness import BACKENDS, ECHO_PORT, TUN, Lab, assert_echoes, read_greeting, receive_exactly, wait_until
+from scapy.layers.inet import IP, TCP, UDP, fragment
 from scapy.layers.inet6 import IPv6, IPv6ExtHdrFragment, fragment6
 
 V4, V6 = socket.AF_INET, socket.AF_INET6
@@ -15,16 +15,25 @@ both_families = pytest.mark.parametrize("family", [V4, V6], ids=["v4", "v6"])
 
 TCPI_OPT_ECN = 8
 TCPI_OPT_SYN_DATA = 32
+TCP_REPAIR, TCP_REPAIR_QUEUE, TCP_QUEUE_SEQ = 19, 20, 21
+TCP_RECV_QUEUE, TCP_SEND_QUEUE = 1, 2
 PADDING_HEADER = bytes([0, 0, 1, 4, 0, 0, 0, 0])
 
 
+@pytest.fixture(scope="module", params=["raw", "forwarded"])
+def replies(request):
+    return request.param
+
+
 @pytest.fixture(scope="module")
-def lab(tmp_path_factory):
+def lab(tmp_path_factory, replies):
     with Lab(tmp_path_factory.mktemp("packets"), "--bgp") as running:
         for site, number in BACKENDS:
             # Hosts behind one address must share the key of their Fast Open cookies.
             settings = ["net.ipv4.tcp_fastopen=3", "net.ipv4.tcp_fastopen_key=1-2-3-4"]
             running.run(f"backend {site} {number}", "sysctl", *settings)
+            if replies == "forwarded":
+                running.forward_replies(site, number)
         running.run("client", "sysctl", "net.ipv4.tcp_ecn=1")
         running.serve_echo()
         yield running
@@ -97,6 +106,67 @@ def test_a_stream_of_full_size_segments(lab, family):
     with lab.connect(family) as tcp:
         read_greeting(tcp)
         assert_echoes(tcp, 4 << 20)
+
+
+def passages(lab, server):
+    """Packets in and out, as the server's gate saw them and as its kernel did."""
+    gate = lab.status(lab.backend(server["site"], server["number"]))["counters"]
+    shown = lab.run(
+        f"backend {server['site']} {server['number']}", "ip", "-json", "-stats", "link", "show", TUN
+    )
+    device = json.loads(shown)[0]["stats64"]
+    return gate["delivered_packets"], gate["reply_packets"], device["rx"]["packets"], device["tx"]["packets"]
+
+
+@both_families
+def test_the_gate_sees_every_segment_and_the_kernel_far_fewer(lab, family):
+    size = 8 << 20
+    with lab.connect(family) as tcp:
+        server = read_greeting(tcp)
+        before = passages(lab, server)
+        assert_echoes(tcp, size)
+        delivered, replied, written, read = (
+            b - a for a, b in zip(before, passages(lab, server), strict=True)
+        )
+    assert min(delivered, replied) > size / 1500
+    assert written < delivered / 2
+    assert read < replied / 2
+
+
+def take_over_numbers(connection):
+    """The next sequence numbers to send and to receive. From now on the socket is silent."""
+    connection.setsockopt(socket.IPPROTO_TCP, TCP_REPAIR, 1)
+    for queue in (TCP_SEND_QUEUE, TCP_RECV_QUEUE):
+        connection.setsockopt(socket.IPPROTO_TCP, TCP_REPAIR_QUEUE, queue)
+        yield connection.getsockopt(socket.IPPROTO_TCP, TCP_QUEUE_SEQ) % 2**32
+
+
+@both_families
+def test_a_damaged_segment_is_not_mended_by_joining(lab, family):
+    def checksum_errors():
+        shown = lab.run(f"backend {server['site']} {server['number']}", "nstat", "-aszj", "TcpInCsumErrors")
+        return json.loads(shown)["kernel"]["TcpInCsumErrors"]
+
+    with lab.connect(family) as tcp, lab.open(family, socket.SOCK_RAW, 255) as raw:
+        server = read_greeting(tcp)
+        before = checksum_errors()
+        seq, ack = take_over_numbers(tcp)
+        address, port = tcp.getsockname()[:2]
+        ip = (
+            IP(src=address, dst=lab.vips[V4], flags="DF")
+            if family == V4
+            else IPv6(src=address, dst=lab.vips[V6])
+        )
+        headers = [
+            TCP(sport=port, dport=ECHO_PORT, seq=(seq + 500 * n) % 2**32, ack=ack, flags="A")
+            for n in range(40)
+        ]
+        segments = [bytearray(bytes(ip / header / os.urandom(500))) for header in headers]
+        for segment in segments[2::4]:
+            segment[-1] ^= 1
+        for segment in segments:
+            raw.sendto(segment, (lab.vips[family], 0))
+        wait_until(lambda: checksum_errors() == before + 10, "the server's kernel finds each damaged segment")
 
 
 @both_families

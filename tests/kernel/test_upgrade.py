@@ -8,16 +8,12 @@ from concurrent.futures import ThreadPoolExecutor
 from harness import BACKENDS, SITES, Lab, assert_echoes, read_greeting, wait_until
 
 
-def handovers(lab):
-    return sum(log.read_text().count("has taken over") for log in lab.folder.rglob("*.log"))
-
-
 def upgrade_all(lab):
     steps = [("forwarder_upgrade", {"site": site, "forwarder": n}) for site in range(SITES) for n in range(2)]
     steps += [("agent_upgrade", {"site": site, "backend": n}) for site, n in BACKENDS]
     for done, (action, keys) in enumerate(steps, 1):
         lab.do(action, **keys)
-        wait_until(lambda done=done: handovers(lab) == done, f"{action} {keys}")
+        wait_until(lambda done=done: lab.handovers() == done, f"{action} {keys}")
 
 
 def test_no_datagram_is_lost_and_no_route_is_withdrawn(tmp_path):

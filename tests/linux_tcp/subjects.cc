@@ -84,7 +84,10 @@ class Kernel : public Subject {
     checked(shutdown(socket_.get(), SHUT_WR), "shutdown");
     closing_ = true;
   }
-  void receive(const Message& message) override { tun_.send(encode(message, Direction::kToClient, buffer_)); }
+  void receive(const Message& message) override {
+    tun_.send(encode(message, Direction::kToClient, buffer_));
+    tun_.flush();
+  }
 
   bool has_failed() override {
     tcp_info info{};
