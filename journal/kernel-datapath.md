@@ -31,8 +31,8 @@ etcd dead, SIGKILL and restart of an agent made a gap of 34 to 59 ms in UDP flow
 milliseconds (4 runs; 20 to 30 ms with no fault).
 
 One TCP stream reached 0.76 to 0.91 Gbit/s to the server and 0.85 to 1.18 from it (iperf3, 3 runs each, 1 ms
-links). Every packet costs a system call at each TUN device, the lab's two included. Segmentation offload has
-not been tried.
+links). Every packet cost a system call at each TUN device, the lab's two included.
+[kernel-offloads.md](kernel-offloads.md) goes on from there.
 
 ## Telling BIRD
 
