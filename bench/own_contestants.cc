@@ -78,7 +78,8 @@ Score measure_forwarder(Rig& rig, uint64_t seed, Way way, uint32_t hosts) {
                                 : udp_players({kInside, kPlayersPort}, {kGateway}),
                  .bundle = bundle,
                  .space = &rig.space(),
-                 .cores = rig.cores()});
+                 .cores = rig.cores(),
+                 .pin = rig.pinned()});
   for (SiteId site = 1; site < kSites; ++site) start_outside_forwarder(cluster, site, bundle);
   cluster.wait_until_ready(0);
 
