@@ -78,6 +78,8 @@ class FlowTable {
     v4_[shard].sweep(seed_, keep);
     v6_[shard].sweep(seed_, keep);
     size_ += size(shard);
+    // A table that has shrunk takes turns again as it refills.
+    next_growth_size_ = std::min(next_growth_size_, size_ + size_ / kLapDivisor);
   }
 
   template <typename Visit>
