@@ -91,7 +91,7 @@ window is then small, and so are its bursts.
 | Small UDP packets: CPU for each, µs | 7.5 to 8.1 | 7.4 to 8.4 | 7.4 to 8.2 |
 
 With `--bgp`, where the forwarder has a TUN device too, 4 streams to the server went from between 1,121 and 1,309 Mbit/s to between 3,162 and 3,979.
-There a small packet cost the agent 8.3 to 9.0 µs, against 7.3 to 8.0 before.
+There a small packet cost the agent 8.3 to 9.0 µs, against 7.3 to 8.0 before. Four more pairs of runs, with no streams first, gave 7.4 to 7.9 against 7.8 to 8.5, so that is noise.
 
 What limits each now, as shares of the agent's time:
 

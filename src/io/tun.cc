@@ -121,7 +121,7 @@ void TunDevice::flush() {
   if (!joiner_.empty()) write(joiner_.take());
 }
 
-void TunDevice::write(const Joiner::Joined& joined) {
+void TunDevice::write(const SegmentJoiner::Joined& joined) {
   VirtioHeader header;
   if (joined.segments > 1) {
     header = {.flags = VirtioHeader::kNeedsChecksum,

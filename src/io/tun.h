@@ -50,7 +50,7 @@ class TunDevice {
  private:
   MutableBytes unpack(MutableBytes room, size_t read_bytes);
   MutableBytes split(const Packet& whole, size_t segment_bytes, MutableBytes room);
-  void write(const Joiner::Joined& joined);
+  void write(const SegmentJoiner::Joined& joined);
 
   Descriptor fd_;
   unsigned index_ = 0;
@@ -59,7 +59,7 @@ class TunDevice {
   bool drained_ = true;
   size_t dequeued_ = 0;
   size_t split_since_drained_ = 0;
-  Joiner joiner_;
+  SegmentJoiner joiner_;
   uint64_t drops_ = 0;
 };
 

@@ -74,7 +74,7 @@ MutableBytes split_segments(const Packet& whole, size_t segment_bytes, size_t mo
   return room;
 }
 
-bool Joiner::begin(Bytes bytes) {
+bool SegmentJoiner::begin(Bytes bytes) {
   const Packet packet = parse_packet(bytes, Direction::kToServer);
   if (packet.has(tcp::kPsh) || !is_plain_data(packet) || packet.bytes.size() > bytes_.size() ||
       !checksums_hold(packet)) {
@@ -91,14 +91,14 @@ bool Joiner::begin(Bytes bytes) {
   return true;
 }
 
-bool Joiner::continues(const Packet& packet) const {
+bool SegmentJoiner::continues(const Packet& packet) const {
   const size_t payload_bytes = packet.payload.size();
   return packet.seq == next_seq_ && is_plain_data(packet) && payload_bytes <= segment_bytes_ &&
          size_ + payload_bytes <= bytes_.size() && packet.bytes.size() - payload_bytes == header_bytes_ &&
          headers_match(packet.bytes.first(header_bytes_), bytes_, flow_.is_v4()) && checksums_hold(packet);
 }
 
-bool Joiner::append(Bytes bytes) {
+bool SegmentJoiner::append(Bytes bytes) {
   if (empty() || ended_) return false;
   const Packet packet = parse_packet(bytes, Direction::kToServer);
   if (!continues(packet)) return false;
@@ -111,7 +111,7 @@ bool Joiner::append(Bytes bytes) {
   return true;
 }
 
-Joiner::Joined Joiner::take() {
+SegmentJoiner::Joined SegmentJoiner::take() {
   const MutableBytes packet = MutableBytes(bytes_).first(size_);
   const headers::IpLayer ip = headers::read_ip(packet);
   const Joined joined{packet, std::exchange(segments_, 0), segment_bytes_, ip.header_bytes, header_bytes_};

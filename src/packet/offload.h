@@ -21,7 +21,7 @@ MutableBytes split_segments(const Packet& whole, size_t segment_bytes, size_t mo
 
 // Gathers consecutive TCP segments that split_segments() would give back, but for IPv4's ids. It takes none
 // with a wrong checksum, since nobody will look at their checksums again.
-class Joiner {
+class SegmentJoiner {
  public:
   // One segment is as it came. The checksum of several is still to be finished.
   struct Joined {

@@ -42,7 +42,7 @@ class Offload : public testing::TestWithParam<raw::Path> {
     return copies;
   }
 
-  Joiner joiner_;
+  SegmentJoiner joiner_;
 };
 
 INSTANTIATE_TEST_SUITE_P(BothFamilies, Offload, testing::Values(raw::v4(), raw::v6()),
@@ -79,7 +79,7 @@ TEST_P(Offload, JoinsSegmentsAsTheKernelWouldHaveSentThem) {
   ASSERT_TRUE(joiner_.begin(segment(0, 101)));
   ASSERT_TRUE(joiner_.append(segment(101, 202)));
   ASSERT_TRUE(joiner_.append(segment(202, 250, kPushed)));
-  const Joiner::Joined joined = joiner_.take();
+  const SegmentJoiner::Joined joined = joiner_.take();
   EXPECT_EQ(raw::copy(joined.packet), unfinished(segment(0, 250, kPushed)));
   EXPECT_EQ(joined.segments, 3);
   EXPECT_EQ(joined.payload_at, tcp_at() + 32);
@@ -106,7 +106,7 @@ TEST_P(Offload, NoSegmentWithAFlippedBitIsJoined) {
     Data damaged = second;
     damaged[bit / 8] ^= 1U << bit % 8;
     EXPECT_FALSE(joiner_.append(damaged)) << bit;
-    EXPECT_TRUE(bit / 8 < tcp_at() || !Joiner().begin(damaged)) << bit;
+    EXPECT_TRUE(bit / 8 < tcp_at() || !SegmentJoiner().begin(damaged)) << bit;
   }
   EXPECT_TRUE(joiner_.append(second));
 }
@@ -141,7 +141,7 @@ TEST_P(Offload, JoiningHidesNoDifferenceBetweenSegments) {
 
 TEST_P(Offload, NothingFollowsAShortOrPushedSegment) {
   for (const auto& [end, flags] : {std::pair{150, tcp::kAck}, std::pair{202, kPushed}}) {
-    Joiner joiner;
+    SegmentJoiner joiner;
     ASSERT_TRUE(joiner.begin(segment(0, 101)));
     ASSERT_TRUE(joiner.append(segment(101, end, flags)));
     EXPECT_FALSE(joiner.append(segment(end, end + 10)));
