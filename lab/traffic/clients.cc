@@ -29,6 +29,7 @@ Clients::Clients(const Plan& plan, int worker, const World& world, Outlet& outle
       timers_(now) {
   for (size_t group = 0; group < plan.groups.size(); ++group) tuples_.emplace_back(plan, group, worker);
   by_tuple_.reserve(plan.table_size() / plan.client_workers);
+  clients_.reserve(plan.expected_connections() / plan.client_workers);
 }
 
 void Clients::set_world(const World& world) {

@@ -19,6 +19,7 @@ Servers::Servers(const Plan& plan, double share, const World& world, Outlet& out
       timers_(now),
       buffer_(kMaxPacketBytes) {
   index_.reserve(static_cast<size_t>(share * static_cast<double>(plan.table_size())));
+  sessions_.reserve(static_cast<size_t>(share * static_cast<double>(plan.expected_connections())));
 }
 
 Servers::Key Servers::key_of(Tuple tuple, ServerId server) {

@@ -43,6 +43,15 @@ inline constexpr uint32_t kNoSlot = UINT32_MAX;
 template <typename T>
 class Slots {
  public:
+  // Takes the pages for so many slots now. In a virtual machine, the first touch of a huge page can stall a
+  // worker for 5 ms, which would be charged to the fabric.
+  void reserve(size_t count) {
+    for (size_t first = 0; first < count; first += kChunk) {
+      Chunk& chunk = add_chunk();
+      madvise(chunk.data(), std::min<size_t>(count - first, kChunk) * sizeof(T), MADV_POPULATE_WRITE);
+    }
+  }
+
   // A slot that holds a fresh T.
   uint32_t take() {
     if (!free_.empty()) {
@@ -51,8 +60,8 @@ class Slots {
       if (!free_.empty()) prefetch(free_.back());
       return slot;
     }
-    if (size_ % kChunk == 0) chunks_.emplace_back().reserve(kChunk);
-    chunks_.back().emplace_back();
+    if (size_ / kChunk == chunks_.size()) add_chunk();
+    chunks_[size_ / kChunk].emplace_back();
     return size_++;
   }
 
@@ -74,7 +83,14 @@ class Slots {
   static constexpr size_t kHotBytes = 256;  // What a packet needs comes first in an item.
   static constexpr uint32_t kChunk = 1 << 19;
 
-  std::vector<std::vector<T, HugePageAllocator<T>>> chunks_;
+  using Chunk = std::vector<T, HugePageAllocator<T>>;
+
+  Chunk& add_chunk() {
+    chunks_.emplace_back().reserve(kChunk);
+    return chunks_.back();
+  }
+
+  std::vector<Chunk> chunks_;
   std::vector<uint32_t> free_;
   uint32_t size_ = 0;
 };

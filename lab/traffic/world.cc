@@ -51,8 +51,7 @@ uint64_t Plan::standing_of(size_t group, size_t worker) const {
   return before(worker + 1) - before(worker);
 }
 
-uint64_t Plan::table_size() const {
-  constexpr double kHeadroom = 1.5;
+uint64_t Plan::expected_connections() const {
   double sum = 0;
   for (const TrafficGroup& traffic : scenario.traffic) {
     const double life_s = std::min(traffic.lifetime_ms.mean(), scenario.duration_ms) / 1000;
@@ -60,7 +59,7 @@ uint64_t Plan::table_size() const {
     sum += std::max(static_cast<double>(traffic.connections), traffic.new_per_s * life_s) +
            (traffic.new_per_s * left_behind_s);
   }
-  return static_cast<uint64_t>(sum * kHeadroom);
+  return static_cast<uint64_t>(sum);
 }
 
 void World::add_forwarder(int site, int number, const Endpoint& players) {

@@ -26,8 +26,9 @@ struct Plan {
   }
   uint64_t standing() const;
   uint64_t standing_of(size_t group, size_t worker) const;
-  // Room for the connections that the tables may hold at once, since growing one stalls its worker.
-  uint64_t table_size() const;
+  uint64_t expected_connections() const;  // At once.
+  // Room for them and more, since growing a table stalls its worker.
+  uint64_t table_size() const { return expected_connections() * 3 / 2; }
 
   Scenario scenario;
   int client_workers;
