@@ -54,6 +54,7 @@ local MESSAGES = {
   { "SoleCopy", "copy:Copy" },
   { "Refuse", "flow:flow until:ballot" },
   { "Told", "flow:flow" },
+  { "Scattered", "stamp packet:packet" },
 }
 local STRUCTS = {
   Copy = "id shard epoch first last",

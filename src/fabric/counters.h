@@ -55,6 +55,7 @@ namespace ff {
   X(kResetHostRetired, "reset_connections", "host_retired")           \
   X(kLookupLocal, "lookups", "local")                                 \
   X(kLookupAhead, "lookups", "passed_ahead")                          \
+  X(kLookupScattered, "lookups", "scattered")                         \
   X(kLookupWide, "lookups", "wide")                                   \
   X(kRoundStarted, "rounds", "started")                               \
   X(kRoundCollected, "rounds", "collected")                           \

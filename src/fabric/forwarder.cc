@@ -58,6 +58,7 @@ struct Forwarder::Parts {
   void on(Peer& /*from*/, const msg::Refused& refused) { ingress.openings().on_refused(refused); }
   void on(Peer& /*from*/, const msg::Young& young) { ingress.lookups().on_young(young); }
   void on(Peer& /*from*/, const msg::Ahead& ahead) { home.on_ahead(ahead); }
+  void on(Peer& /*from*/, const msg::Scattered& scattered) { home.on_scattered(scattered); }
   void on(Peer& /*from*/, const msg::Found& found) { ingress.lookups().on_found(found); }
   void on(Peer& from, const msg::Votes& votes) { ingress.lookups().on_votes(from, votes); }
   void on(Peer& from, const msg::Brief& brief) { deputy.on_brief(from, brief); }

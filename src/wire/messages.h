@@ -205,6 +205,11 @@ struct Ahead {  // A young connection's packet, for the home in its host's site 
   uint32_t isn;
   Bytes packet;
 };
+struct Scattered {  // A packet with no route, for the home in its host's site to tunnel. It lapses as an
+                    // offer.
+  uint64_t stamp;
+  Bytes packet;
+};
 struct Found {  // The route that a hint lacked.
   Flow flow;
   Route route;
@@ -323,10 +328,10 @@ using boost::mp11::mp_list;
 using All = mp_list<Data, Admit, Rejected, Query, Mine, Absent, NotMine, Fragment, Who, Introduce, Offer,
                     Ahead, Open, Chosen, Refused, Propose, Grant, Deny, Routed, Release, Read, Votes, Config,
                     Copy, Page, Behind, Stamp, Proposed, Vouch, Found, Ping, Pong, Young, Closed, Brief, Beat,
-                    Report, Echo, View, Relay, Owed, SoleCopy, Refuse, Told>;
+                    Report, Echo, View, Relay, Owed, SoleCopy, Refuse, Told, Scattered>;
 // The others are flow-table messages.
 using OnTunnel = mp_list<Data, Admit, Rejected, Query, Mine, Absent, NotMine, Fragment, Who, Introduce, Offer,
-                         Ahead, Owed, Refuse, Told>;
+                         Ahead, Owed, Refuse, Told, Scattered>;
 using OnLiveness = mp_list<Beat, Report, Echo, View, Relay>;
 
 template <typename Message, typename List>

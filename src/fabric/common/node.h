@@ -45,6 +45,9 @@ struct Node {
   // message will need, so that they can be loaded together.
   template <typename Handler>
   static void look_ahead(const Letter& letter, Handler& handler) {
+    // A page fills its letter, and its entries lie together in the table.
+    if (!letter.body.empty() && letter.body.front() == boost::mp11::mp_find<msg::All, msg::Page>::value)
+      return;
     msg::read_all(letter.body, [&](const auto& message) {
       if constexpr (requires { handler.expect(message); }) handler.expect(message);
     });

@@ -38,7 +38,8 @@ struct Peer {
   Time heard_at{};
   Time heard_directly_at{};
   Time asked_at{};
-  Time stamped_at{};  // When we last sent it a Stamp.
+  Time owes_hint_since = Time::max();  // A home of our site: it has answered nothing since it was asked then.
+  Time stamped_at{};                   // When we last sent it a Stamp.
   Time stamp_heard_at{};
   uint64_t stamp = 0;
   std::array<Link, kChannels> links;

@@ -36,7 +36,8 @@ class Post {
   void send(Peer& to, const Message& message) {
     const bool alone =
         !settings_.bundle &&
-        msg::kIn<Message, msg::mp_list<msg::Data, msg::Admit, msg::Offer, msg::Ahead, msg::Fragment>>;
+        msg::kIn<Message,
+                 msg::mp_list<msg::Data, msg::Admit, msg::Offer, msg::Ahead, msg::Scattered, msg::Fragment>>;
     Batch& batch = append(to, msg::kChannelOf<Message>, message);
     batch.due = std::min(batch.due, msg::kPatient<Message> ? clocks_.now() + kPatience : clocks_.now());
     if (alone) dispatch(batch);

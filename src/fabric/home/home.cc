@@ -1,5 +1,7 @@
 #include "fabric/home/home.h"
 
+#include "fabric/home/collector.h"
+
 namespace ff {
 namespace {
 
@@ -12,6 +14,7 @@ constexpr Duration kBetweenStamps = 250ms;
 constexpr Duration kHandshakeOverAfter = 3s;
 constexpr Duration kAdmitArrivesWithin = kDeadline + 100ms;
 constexpr Duration kRouteSpreadsWithin = 350ms;
+constexpr size_t kMostReserved = 16384;
 constexpr size_t kMaxAwaited = 65536;
 constexpr Duration kListenAfterPause = 500ms;
 
@@ -67,9 +70,12 @@ void Home::grant(Peer& runner, ShardId shard, const msg::Propose& propose) {
     if (site < node_.settings.sites)
       node_.post.send(seats_.holder(shard, site), msg::Vouch{runner.info.id, propose.id});
   }
-  if (node_.clocks.awake() - runner.stamped_at < kBetweenStamps) return;
-  runner.stamped_at = node_.clocks.awake();
-  node_.post.send(runner, msg::Stamp{to_wire(node_.now()), propose.ballot});
+  if (node_.clocks.awake() - runner.stamped_at >= kBetweenStamps) stamp(runner, propose.ballot);
+}
+
+void Home::stamp(Peer& forwarder, Ballot ballot) {
+  forwarder.stamped_at = node_.clocks.awake();
+  node_.post.send(forwarder, msg::Stamp{to_wire(node_.now()), ballot});
 }
 
 template <typename Message>
@@ -101,11 +107,21 @@ void Home::tell_waiting(const Flow& flow, Route route) {
   }
 }
 
+// Pages come in the table's own order, so in a small table they would all crowd into its first slots. The
+// first page's share of the range tells how many entries will follow.
+void Home::make_room_for_shard(const msg::Page& page) {
+  if (page.first != 0 || page.entries.empty()) return;
+  const size_t expected = std::min((page.entries.size() << 32) / (size_t{page.last} + 1), kMostReserved);
+  if (votes_.table().size(page.shard) < expected / 2)
+    votes_.table().reserve(node_.hasher.key(page.entries.front().flow), expected);
+}
+
 // A recalled page, or one for a transfer that has begun again, does not count, but its routes are wanted now.
 void Home::on_page(Peer& from, const msg::Page& page) {
   if (!transfers_.in_progress(page.shard) && !recall_.inherits(page.shard)) return;
+  make_room_for_shard(page);
   for (const msg::Listed& listed : page.entries) {
-    votes_.merge(node_.hasher.key(listed.flow), listed);
+    if (!votes_.merge(node_.hasher.key(listed.flow), listed)) continue;
     node_.ask_about(listed.route.host, from);
     if (listed.route.hold != HoldId::kNone) tell_waiting(listed.flow, listed.route);
   }
@@ -115,6 +131,19 @@ void Home::on_page(Peer& from, const msg::Page& page) {
 void Home::on_membership(const Membership& membership) {
   seats_.on_membership(membership);
   recall_.on_membership(membership);
+}
+
+// One that has just started needs stamps to scatter its first packets.
+void Home::stamp_new_forwarders() {
+  const Membership& membership = *node_.peers.membership();
+  if (std::exchange(stamped_up_to_, membership.revision) == membership.revision) return;
+  for (const SiteMembers& site : membership.sites) {
+    for (const ForwarderRecord& record : *site.forwarders) {
+      Peer& forwarder = *node_.peers.find(record.node.id);
+      if (record.node.id > node_.self.id && forwarder.stamped_at == Time{})
+        stamp(forwarder, node_.clocks.ballot());
+    }
+  }
 }
 
 void Home::on_release(const msg::Release& release) {
@@ -181,6 +210,16 @@ void Home::on_ahead(const msg::Ahead& ahead) {
   if (vote != nullptr) node_.post.send(ahead.host, msg::Data{vote->hold, ahead.packet});
 }
 
+// The stamp bounds the packet's age, so the route that is here now cannot be of a later use of the tuple.
+void Home::on_scattered(const msg::Scattered& scattered) {
+  const Packet packet = parse_packet(scattered.packet, Direction::kToServer);
+  if (packet.kind != PacketKind::kTcp || node_.now() - kOfferLasts >= from_wire(scattered.stamp)) return;
+  const Route route = votes_.best(node_.hasher.key(packet.flow));
+  Peer* host = route.hold != HoldId::kNone ? node_.peers.find(route.host) : nullptr;
+  if (host != nullptr && host->info.site == node_.self.site)
+    node_.post.send(*host, msg::Data{route.hold, scattered.packet});
+}
+
 bool Home::complete(ShardId shard) const {
   return transfers_.caught_up(shard) && !transfers_.in_progress(shard) && !overflowed_;
 }
@@ -211,6 +250,7 @@ bool Home::list(const msg::Copy& copy, std::vector<msg::Listed>& entries) {
 Time Home::tick() {
   if (generation_.due(node_.now())) awaiting_route_[1] = std::exchange(awaiting_route_[0], {});
   notice_absence();
+  stamp_new_forwarders();
   seats_.tick();
   return std::min(
       {transfers_.tick(), recall_.tick(),

@@ -20,6 +20,7 @@ class Home {
   void on_read(Peer& from, const msg::Read& read);
   void on_closed(const msg::Closed& closed);
   void on_ahead(const msg::Ahead& ahead);
+  void on_scattered(const msg::Scattered& scattered);
   void on_copy(Peer& from, const msg::Copy& copy);
   void on_sole_copy(Peer& from, const msg::Copy& copy);
   void on_page(Peer& from, const msg::Page& page);
@@ -38,10 +39,13 @@ class Home {
 
  private:
   void grant(Peer& runner, ShardId shard, const msg::Propose& propose);
+  void stamp(Peer& forwarder, Ballot ballot);
+  void stamp_new_forwarders();
   void await_route(Peer& ingress, const Key& key);
   void pass_on_recalled(Peer& ingress, const Key& key);
   void add_waiting(const Peer& ingress, const Flow& flow);
   void tell_waiting(const Flow& flow, Route route);
+  void make_room_for_shard(const msg::Page& page);
   void notice_absence();
   bool complete(ShardId shard) const;
   size_t audit(ShardId shard);
@@ -61,6 +65,7 @@ class Home {
   Periodic generation_{1s};
   bool overflowed_ = false;  // It has had no room for a vote that other homes may have.
   bool cut_off_ = false;
+  Revision stamped_up_to_ = Revision::kNone;
   // After a long pause, or a time alone, its seats may have moved. So its answers count for no quorum until
   // it has had time to hear the other sites, and has then read as far in etcd as any of them.
   std::optional<Time> woke_at_;

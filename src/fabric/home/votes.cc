@@ -51,12 +51,15 @@ bool Votes::set_route(const Key& key, Route route) {
   return true;
 }
 
-void Votes::merge(const Key& key, const msg::Listed& listed) {
+bool Votes::merge(const Key& key, const msg::Listed& listed) {
   note_change(key);
   Vote* vote = find(key, listed.route.host);
   keep_highest(vote != nullptr ? *vote : table_.add(key, {.host = listed.route.host}), listed.ballot,
                listed.has_isn, listed.isn);
-  if (listed.route.hold != HoldId::kNone) set_route(key, listed.route);
+  const bool new_route =
+      listed.route.hold != HoldId::kNone && (vote == nullptr || vote->hold != listed.route.hold);
+  if (new_route) set_route(key, listed.route);
+  return vote == nullptr || new_route;
 }
 
 Route Votes::best(const Key& key) const {

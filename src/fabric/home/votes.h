@@ -38,8 +38,8 @@ class Votes {
   bool release(const Key& key, NodeId host, Ballot floor);
   // Rule 7. A home that missed the round gains a vote, which can only make it stricter. False if full.
   bool set_route(const Key& key, Route route);
-  // Rules 8 and 9. It may pass the limit, since no vote may be lost.
-  void merge(const Key& key, const msg::Listed& listed);
+  // Rules 8 and 9. It may pass the limit, since no vote may be lost. True if the host or route is news.
+  bool merge(const Key& key, const msg::Listed& listed);
 
   // The tuple's route if it has one, or else any of its votes, or else a Route to no host.
   Route best(const Key& key) const;

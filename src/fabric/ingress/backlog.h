@@ -17,6 +17,7 @@ class Backlog {
   struct Kept {
     std::vector<uint8_t> bytes;
     Time received{};
+    bool scattered = false;
   };
 
   Backlog() = default;
@@ -30,6 +31,7 @@ class Backlog {
 
   bool empty() const { return packets_.empty(); }
   std::span<const Kept> packets() const { return packets_; }
+  std::span<Kept> packets() { return {packets_.data(), packets_.size()}; }
   const Kept& front() const { return packets_.front(); }
 
   bool keep(Node& node, BacklogBudget& budget, Bytes packet, Time received) {

@@ -17,6 +17,7 @@ struct Case : Lookup {
   std::optional<Evidence> evidence;
   std::optional<Evidence> later_evidence;
   std::optional<msg::Young> young;
+  uint16_t packets_scattered = 0;
   bool waiting = false;  // It is on the list of cases that a change in liveness may settle.
   bool briefed = false;  // A deputy has the evidence.
 
@@ -31,8 +32,8 @@ struct Case : Lookup {
   void carry(Archive& archive, BacklogBudget& budget) {
     Lookup::carry(archive);
     backlog.carry(archive, budget);
-    archive(opened_at, client, evidence, later_evidence, young, waiting, briefed, stranded, attempt,
-            spokesman);
+    archive(opened_at, client, evidence, later_evidence, young, packets_scattered, waiting, briefed, stranded,
+            attempt, spokesman);
   }
 };
 

@@ -70,7 +70,10 @@ void Lookup::read_homes(Node& node, Seats& seats) {
 
 // Until the lookup is wide it has no epoch, which asks for a hint.
 void Lookup::ask_local_home(Node& node, const Seats& seats) const {
-  node.post.send(seats.hinter(key.shard), msg::Read{id, key.flow, epoch_});
+  Peer* home = node.peers.find(seats.hinter(key.shard));
+  if (home == nullptr) return;
+  home->owes_hint_since = std::min(home->owes_hint_since, node.clocks.awake());
+  node.post.send(*home, msg::Read{id, key.flow, epoch_});
 }
 
 bool Lookup::local_home_consents(Node& node, const Seats& seats, bool may_object) {

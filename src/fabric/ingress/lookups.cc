@@ -69,6 +69,7 @@ void Lookups::on_miss(const Key& key, const Packet& packet, Time received) {
   if (open_case == nullptr) return;
   take(*open_case, packet, received);
   if (open_case->young) pass_ahead(node_, seats_, key, *open_case->young, packet.bytes);
+  if (open_case->packets_scattered > 0 || scatter_.home_is_silent(key.shard)) scatter_.send(*open_case);
   if (packet.kind == PacketKind::kUdp && !open_case->attempt) open_case->attempt.emplace(node_.now());
   if (open_case->is_wide()) return advance(*open_case);
   if (open_case->due != Time::max()) return;
@@ -137,6 +138,7 @@ void Lookups::on_not_mine(const Key& key, NodeId host, const msg::NotMine& not_m
 }
 
 void Lookups::on_votes(Peer& from, const msg::Votes& votes) {
+  from.owes_hint_since = Time::max();
   Case* open_case = cases_.find(votes.id);
   if (open_case == nullptr) return;
   const bool news = open_case->hear(node_, from, votes);
@@ -171,6 +173,7 @@ void Lookups::on_hint(Case& open_case, const msg::Votes& hint) {
     if (!(suspicious ? limits_.allow_unknown(key, node_.now()) : limits_.allow_unvouched(key, node_.now()))) {
       return close(open_case, Counter::kDropUnknownTuple);
     }
+    if (!hint.sure) scatter_.send(open_case);
   } else if (!open_case.evidence && std::ranges::all_of(hint.votes, [&](const Route& vote) {
                const Health health = node_.peers.health(vote.host);
                return health == Health::kDead || (health == Health::kSuspect && vote.hold != HoldId::kNone);
@@ -242,6 +245,7 @@ void Lookups::retry(Case& open_case) {
   if (!open_case.is_wide()) {
     if (!limits_.allow_unvouched(open_case.key, node_.now()))
       return close(open_case, Counter::kDropUnknownTuple);
+    scatter_.send(open_case);
     go_wide(open_case);
   } else if (!open_case.quorum_answered(node_)) {
     if (open_case.is_outdated(seats_)) {
@@ -362,6 +366,7 @@ void Lookups::open(Case& open_case, bool looked_up) {
 }
 
 void Lookups::resolve(Case& open_case, Route route) {
+  scatter_.on_resolved(open_case);
   cache_.put(open_case.key, route);
   open_case.backlog.tunnel(node_, route);
   cases_.erase(open_case);

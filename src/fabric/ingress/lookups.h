@@ -6,6 +6,7 @@
 #include "fabric/ingress/case.h"
 #include "fabric/ingress/lookup_limits.h"
 #include "fabric/ingress/openings.h"
+#include "fabric/ingress/scatter.h"
 
 namespace ff {
 
@@ -73,6 +74,7 @@ class Lookups {
   BacklogBudget& budget_;
   Resets& resets_;
   LookupLimits limits_;
+  Scatter scatter_{node_, seats_};
   Pending<Case, true> cases_;
   std::vector<uint64_t> waiting_;
   std::deque<uint64_t> recheck_;
