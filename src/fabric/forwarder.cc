@@ -214,9 +214,12 @@ void Forwarder::on_membership(std::shared_ptr<const Membership> membership, Time
 
 Time Forwarder::tick(Time now) {
   parts_->node.clocks.advance(now);
-  parts_->read_deferred_letters();
-  parts_->read_own_letters();
-  const Time due = parts_->run_timers();
+  Time due = now;
+  if (parts_->node.load.take_turn_from_packets()) {
+    parts_->read_deferred_letters();
+    parts_->read_own_letters();
+    due = parts_->run_timers();
+  }
   // Its own letters may have set earlier timers.
   const bool again = parts_->read_own_letters() || !parts_->inbox.empty();
   return std::min(again ? now : due, parts_->node.post.flush());

@@ -15,16 +15,26 @@ class Load {
   void note_packets(Duration waited) {
     packets_waited_ = waited;
     packets_behind_until_ = waited >= kPacketsBehind ? clocks_.awake() + kNoteLasts : Time{};
+    packets_late_until_ = waited >= kPacketsLate ? clocks_.awake() + kNoteLasts : Time{};
+    packets_turn_ends_ = std::min(packets_turn_ends_, clocks_.awake() + kPacketsTurn);
     if (waited >= kPacketsBehind) slow_until_ = clocks_.awake() + kSlowFor;
   }
   // None is left. A process that waits for its core finds old packets each time it runs, but is not behind.
-  void note_packets_drained() { packets_behind_until_ = {}; }
+  void note_packets_drained() { packets_behind_until_ = packets_late_until_ = {}; }
   // How long the oldest letter in the inbox has waited.
   void note_inbox(Duration waited) {
     inbox_behind_ = waited >= kInboxBehind;
     if (inbox_behind_) slow_until_ = clocks_.awake() + kSlowFor;
   }
 
+  // A packet has milliseconds, and a lookup or a reset has seconds. So while packets queue, timers and the
+  // inbox have a turn only now and then.
+  bool take_turn_from_packets() {
+    if (clocks_.awake() < std::min(packets_late_until_, packets_turn_ends_)) return false;
+    packets_late_until_ = {};
+    packets_turn_ends_ = Time::max();
+    return true;
+  }
   // While it is behind, new connections wait.
   bool behind() const { return inbox_behind_ || clocks_.awake() < packets_behind_until_; }
   bool inbox_behind() const { return inbox_behind_; }
@@ -36,6 +46,8 @@ class Load {
 
  private:
   static constexpr Duration kPacketsBehind = 40ms;  // A packet that ends a sleep may seem 25 ms old.
+  static constexpr Duration kPacketsLate = 1ms;
+  static constexpr Duration kPacketsTurn = 8ms;
   static constexpr Duration kInboxBehind = 10ms;
   static constexpr Duration kNoteLasts = 5ms;
   static constexpr Duration kSlowFor = 250ms;
@@ -44,6 +56,8 @@ class Load {
   const Clocks& clocks_;
   Duration packets_waited_{};
   Time packets_behind_until_{};  // These times are on the awake clock.
+  Time packets_late_until_{};
+  Time packets_turn_ends_ = Time::max();
   Time slow_until_{};
   bool inbox_behind_ = false;
   Allowance resends_{5'000, 2'000};
