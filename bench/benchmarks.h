@@ -19,8 +19,7 @@ Figures run_engine(const EngineOptions& options);
 struct WireOptions {
   uint64_t seed = 0;
   uint32_t rounds = 1;
-  uint16_t threads = 1;  // And cores, for the two figures that can use several.
-  bool pin = false;
+  uint16_t threads = 1;           // And cores, for the two figures that can use several.
   std::vector<std::string> only;  // Names of figures; none means all.
 };
 Figures run_wire(const WireOptions& options);

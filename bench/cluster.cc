@@ -118,7 +118,6 @@ size_t Cluster::start(const NodePlan& plan) {
   lab::write_text(node.file, file_of(node));
   std::vector<std::string> arguments{program_path("flowfabric"), role, "--config", node.file};
   if (plan.threads() > 1) arguments.push_back(fmt::format("--threads={}", plan.threads()));
-  if (plan.threads() > 1 && plan.pin) arguments.emplace_back("--pin");
   node.process = run(command_in(plan.space, std::move(arguments), stem.string() + ".log", plan.cores));
   return number;
 }

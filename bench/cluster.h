@@ -21,7 +21,6 @@ struct NodePlan {
   bool bundle = true;
   const lab::NetNamespace* space = nullptr;  // Default: the benchmark's own.
   std::vector<int> cores;  // A forwarder runs a thread for each. Several need a `space`, for their ports.
-  bool pin = false;
 
   size_t threads() const { return servers || cores.empty() ? 1 : cores.size(); }
 };

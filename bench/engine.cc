@@ -4,8 +4,8 @@
 #include "bench/benchmarks.h"
 #include "bench/measure.h"
 #include "bench/memory_fabric.h"
-#include "io/cores.h"
 #include "lab/fleet/usage.h"
+#include "lab/traffic/cores.h"
 
 namespace ff::bench {
 namespace {
@@ -95,7 +95,7 @@ void measure_size(const EngineOptions& options, uint32_t millions, Figures& figu
 
 // Figures that do not name a size are those of the largest.
 Figures run_engine(const EngineOptions& options) {
-  confine_this_thread({sched_getcpu()});
+  lab::confine_this_thread({sched_getcpu()});
   Figures figures{{"hosts", options.hosts}};
   for (const uint32_t millions : options.millions) measure_size(options, millions, figures);
   return figures;

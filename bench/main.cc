@@ -33,7 +33,6 @@ int run(int argc, char** argv) {
   command->add_option("--rounds", wire.rounds, "Times that each is measured")->check(CLI::Range(1, 100));
   command->add_option("--threads", wire.threads, "Cores for pps_threads and bare_threads_pps")
       ->check(CLI::Range(1, 16));
-  command->add_flag("--pin", wire.pin, "Keep each of their threads to one core");
   command->add_option("--only", wire.only, "Names of the figures to measure");
   command->callback([&] {
     wire.seed = seed;

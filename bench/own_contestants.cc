@@ -78,8 +78,7 @@ Score measure_forwarder(Rig& rig, uint64_t seed, Way way, uint32_t hosts) {
                                 : udp_players({kInside, kPlayersPort}, {kGateway}),
                  .bundle = bundle,
                  .space = &rig.space(),
-                 .cores = rig.cores(),
-                 .pin = rig.pinned()});
+                 .cores = rig.cores()});
   for (SiteId site = 1; site < kSites; ++site) start_outside_forwarder(cluster, site, bundle);
   cluster.wait_until_ready(0);
 

@@ -28,11 +28,8 @@ Score measure_with_plain_udp(uint64_t seed, uint32_t flows, bool stateful) {
 
 Score measure_bare_relay(Rig& rig, uint64_t seed, Way way, uint32_t hosts) {
   const size_t cores = rig.cores().size();
-  for (const int core : rig.cores()) {
-    const std::string allowed =
-        rig.pinned() ? fmt::to_string(core) : fmt::to_string(fmt::join(rig.cores(), ","));
-    rig.start(
-        {"taskset", "-c", allowed, program_path("flowfabric-bench"), "udp-relay", fmt::to_string(hosts)});
+  for (size_t relay = 0; relay < cores; ++relay) {
+    rig.start({program_path("flowfabric-bench"), "udp-relay", fmt::to_string(hosts)});
   }
   const Population population(seed, kRelayFlows, Protocol::kTcp);
   Trials trials(

@@ -9,7 +9,6 @@
 #include "bench/measure.h"
 #include "bench/population.h"
 #include "bench/rig.h"
-#include "io/cores.h"
 #include "io/frames.h"
 #include "io/mapping.h"
 #include "io/xdp_filter.h"
@@ -101,7 +100,6 @@ class XdpRelay {
 // It has the forwarder's own batched socket, and as many next hops.
 void run_udp_relay(uint32_t hosts) {
   UdpSocket socket({kInside, kPlayersPort}, {.shared = true});
-  if (const std::vector<int> cores = allowed_cores(); cores.size() == 1) socket.attract(cores.front());
   while (true) {
     constexpr size_t kBatchesPerFlush = kQueueDatagrams / UdpOptions().batch;
     for (size_t batch = 0; batch < kBatchesPerFlush; ++batch) {

@@ -20,7 +20,7 @@ std::string lane_device(std::string_view side, size_t lane) {
   return lane == 0 ? std::string(side) : fmt::format("{}{}", side, lane);
 }
 
-Rig::Rig(std::vector<int> cores, bool pinned) : cores_(std::move(cores)), pinned_(pinned) {
+Rig::Rig(std::vector<int> cores) : cores_(std::move(cores)) {
   const std::string any_source = "sysctl -q net.ipv4.conf.all.rp_filter=0 net.ipv4.conf.default.rp_filter=0";
   lab::run_script(any_source + " net.ipv4.ip_forward=0");
   space_.run(any_source);

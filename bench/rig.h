@@ -26,13 +26,11 @@ std::string lane_device(std::string_view side, size_t lane);
 
 class Rig {
  public:
-  explicit Rig(std::vector<int> cores, bool pinned = false);
+  explicit Rig(std::vector<int> cores);
   ~Rig();
 
   const lab::NetNamespace& space() const { return space_; }
   const std::vector<int>& cores() const { return cores_; }
-  // Whether each of a contestant's threads should keep to one of them.
-  bool pinned() const { return pinned_; }
   // Saves a file for a contestant, and returns its path.
   std::string save(std::string_view name, std::string_view text) const;
   // Starts a program inside, on the cores. It ends with the rig.
@@ -42,7 +40,6 @@ class Rig {
   void add_lane(size_t lane);
 
   std::vector<int> cores_;
-  bool pinned_;
   lab::Workspace workspace_;
   lab::NetNamespace space_;
   lab::Processes processes_;

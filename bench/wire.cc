@@ -67,7 +67,7 @@ Figures run_wire(const WireOptions& options) {
   for (uint32_t round = 0; round < options.rounds; ++round) {
     for (const Contestant& contestant : chosen) {
       fmt::print(stderr, "{}\n", contestant.name);
-      Rig rig({cores.begin(), cores.begin() + contestant.cores}, options.pin);
+      Rig rig({cores.begin(), cores.begin() + contestant.cores});
       scores[contestant.name].push_back(contestant.measure(rig, options.seed + round));
     }
   }

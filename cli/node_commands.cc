@@ -37,20 +37,17 @@ CLI::App* add_node_command(CLI::App& app, const std::string& name, const std::st
 void add_node_commands(CLI::App& app) {
   CLI::App* forwarder =
       add_node_command(app, "forwarder", "Take players' packets and tunnel them to their backends");
-  CLI::Option* threads =
+  const CLI::Option* threads =
       forwarder->add_option("--threads", "Run N forwarders, with consecutive numbers and ports")
           ->type_name("N")
           ->check(CLI::Range(size_t{1}, kMaxThreads))
           ->excludes("--take-over");
-  const CLI::Option* pin =
-      forwarder->add_flag("--pin")->description("Keep each thread to a core of its own")->needs(threads);
-  forwarder->callback([forwarder, threads, pin] {
+  forwarder->callback([forwarder, threads] {
     // The operator's commands add subcommands here.
     if (!forwarder->get_subcommands().empty()) return;
     const Config config = start_as(Role::kForwarder, *forwarder);
     const uint16_t count = *threads ? threads->as<uint16_t>() : 1;
-    count > 1 ? run_forwarder_threads(config, count, pin->count() > 0)
-              : run_forwarder(config, start_of(*forwarder));
+    count > 1 ? run_forwarder_threads(config, count) : run_forwarder(config, start_of(*forwarder));
   });
 
   CLI::App* agent = add_node_command(app, "agent", "End the tunnel on a game-server host");

@@ -2,9 +2,9 @@
 
 #include <algorithm>
 
-#include "io/cores.h"
 #include "lab/check/series.h"
 #include "lab/fleet/machine.h"
+#include "lab/traffic/cores.h"
 #include "lab/traffic/lab_clock.h"
 
 namespace ff::lab {

@@ -11,8 +11,8 @@
 #include <cstring>
 
 #include "io/clock.h"
-#include "io/cores.h"
 #include "lab/fleet/usage.h"
+#include "lab/traffic/cores.h"
 
 namespace ff::lab {
 namespace {

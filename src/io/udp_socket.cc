@@ -278,10 +278,6 @@ Endpoint UdpSocket::local() const {
   return address.endpoint();
 }
 
-void UdpSocket::attract(int core) const {
-  checked(set_socket_option(fd(), SOL_SOCKET, SO_INCOMING_CPU, core), "cannot tie a socket to a core");
-}
-
 std::span<const Datagram> UdpSocket::receive() { return reader_->receive(fd()); }
 bool UdpSocket::drained() const { return reader_->drained(); }
 

@@ -39,9 +39,6 @@ class UdpSocket {
   int fd() const { return fd_.get(); }
   Endpoint local() const;
 
-  // Of the sockets that share its address, this one gets what the kernel receives on that core.
-  void attract(int core) const;
-
   // One batch, perhaps empty. The bytes are valid until the next call.
   std::span<const Datagram> receive();
   // Whether the last receive() left the kernel's queue empty.

@@ -5,7 +5,6 @@
 
 #include "fabric/waiting_room.h"
 #include "io/clock.h"
-#include "io/cores.h"
 #include "node/node.h"
 
 namespace ff {
@@ -150,8 +149,7 @@ ForwarderWorker::ForwarderWorker(Config config, Inheritance& inheritance, Signal
       link_(make_link(config_, inheritance)),
       loop_(config_, *link_, inheritance, std::move(signals)) {}
 
-void ForwarderWorker::run(Announcer& announcer, std::optional<Predecessor> predecessor,
-                          std::optional<int> core) {
+void ForwarderWorker::run(Announcer& announcer, std::optional<Predecessor> predecessor) {
   ControlPlane control(config_, predecessor ? std::optional(predecessor->id()) : std::nullopt, loop_.waker());
   WaitingRoom room(config_.settings.services, clock_now());
   const std::optional<ControlPlane::Joined> joined = loop_.join(control, false, [&] {
@@ -163,11 +161,6 @@ void ForwarderWorker::run(Announcer& announcer, std::optional<Predecessor> prede
   ForwarderNode node(*joined, control, loop_, *link_, announcer);
   if (predecessor) node.take_over(*std::exchange(predecessor, std::nullopt));
   node.take_in(room);
-  // Only now, so that the control plane's threads do not inherit the core.
-  if (core) {
-    confine_this_thread({*core});
-    link_->attract(*core);
-  }
   if (loop_.run(node, control) == PacketLoop::End::kHandedOver) return;
   if (!control.retire(kLastWordPatience)) spdlog::warn("etcd did not hear that this forwarder has stopped");
 }

@@ -11,8 +11,8 @@ class ForwarderWorker {
   // Whatever can fail comes here, before the registration, which would replace a running forwarder.
   ForwarderWorker(Config config, Inheritance& inheritance, Signals signals);
 
-  // Returns when it has been stopped, or has handed over. With a `core`, its packet thread keeps to that.
-  void run(Announcer& announcer, std::optional<Predecessor> predecessor, std::optional<int> core = {});
+  // Returns when it has been stopped, or has handed over.
+  void run(Announcer& announcer, std::optional<Predecessor> predecessor);
 
  private:
   Config config_;

@@ -6,9 +6,7 @@
 #include <future>
 #include <list>
 
-#include "control/toml_reader.h"
 #include "io/clock.h"
-#include "io/cores.h"
 #include "node/forwarder_node.h"
 #include "node/node.h"
 
@@ -47,8 +45,8 @@ class Thread {
     signal(SIGTERM);
   }
 
-  void start(std::optional<int> core) {
-    end_ = std::async(std::launch::async, [this, core] { worker_.run(wish_, std::nullopt, core); });
+  void start() {
+    end_ = std::async(std::launch::async, [this] { worker_.run(wish_, std::nullopt); });
   }
   void signal(int number) const { signals_.pass_on(number); }
   Announcement wish(Time now) const { return wish_.at(now); }
@@ -78,18 +76,13 @@ void pass_on(const Signals& signals, const std::list<Thread>& threads) {
 
 }  // namespace
 
-void run_forwarder_threads(const Config& config, uint16_t count, bool pin) {
-  const std::vector<int> cores = allowed_cores();
-  if (pin && cores.size() < count) {
-    throw InputError(fmt::format("--pin needs {} cores, and there are {}", count, cores.size()));
-  }
+void run_forwarder_threads(const Config& config, uint16_t count) {
   Inheritance inheritance;
   const std::unique_ptr<Announcer> announcer = Announcer::make(config, inheritance);
   const Signals signals = node_signals();
   std::list<Thread> threads;
   for (uint16_t index = 0; index < count; ++index) threads.emplace_back(thread_config(config, index, count));
-  auto core = cores.begin();
-  for (Thread& thread : threads) thread.start(pin ? std::optional(*core++) : std::nullopt);
+  std::ranges::for_each(threads, &Thread::start);
 
   Poller poller;
   poller.watch(signals.fd(), 0);

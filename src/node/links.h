@@ -28,8 +28,6 @@ class Link {
   virtual void flush() = 0;
   // Packets that the kernel refused or had no room for, and datagrams with a broken frame.
   virtual uint64_t drops() const = 0;
-  // Where threads share the link, asks for the packets that the kernel receives on that core.
-  virtual void attract(int /*core*/) {}
   // For a successor: what it must know about the packets that are waiting.
   virtual void carry(Archive& archive) = 0;
 };

@@ -12,9 +12,8 @@ enum class Start : uint8_t { kAfresh, kTakeOver };
 // On SIGTERM it withdraws its route, and returns when its players have moved.
 void run_forwarder(const Config& config, Start start);
 
-// That many forwarders with consecutive numbers and ports, behind one route. They cannot hand over. With
-// `pin`, each keeps to one of the process's cores.
-void run_forwarder_threads(const Config& config, uint16_t count, bool pin);
+// That many forwarders with consecutive numbers and ports, behind one route. They cannot hand over.
+void run_forwarder_threads(const Config& config, uint16_t count);
 
 // SIGTERM is the first half of a restart: the table and the host's routes stay for the next agent.
 void run_agent(const Config& config, Start start);

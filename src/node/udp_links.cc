@@ -19,7 +19,6 @@ class FramedSocket {
         peers_(link.peers) {}
 
   int fd() const { return socket_.fd(); }
-  void attract(int core) const { socket_.attract(core); }
 
   Link::Batch receive(Time now) {
     packets_.clear();
@@ -62,7 +61,6 @@ class UdpForwarderLink final : public Link {
   }
   void flush() override { players_.flush(); }
   uint64_t drops() const override { return players_.drops(); }
-  void attract(int core) override { players_.attract(core); }
   void carry(Archive& archive) override { archive(players_); }
 
  private:

@@ -1,7 +1,6 @@
 """A forwarder with several threads, and what its sockets drop."""
 
 import json
-import os
 import re
 import signal
 import socket
@@ -28,16 +27,12 @@ def statuses(fabric):
     return [json.load(opener.open(f"http://{host}:{ADMIN_PORT + n}/status")) for n in range(THREADS)]
 
 
-def make_room_for_threads(fabric):
-    fabric.kill(NODE)
-    text = re.sub(r'(?m)^(address = ".*):\d+', r"\1:7100", fabric.file(NODE).read_text())
-    fabric.file(NODE).write_text(re.sub(r'(?m)^(admin = ".*):\d+', rf"\1:{ADMIN_PORT}", text))
-
-
 def test_every_thread_serves_and_reloads_behind_one_route(fabric):
     fabric.start_all()
     owners = [fabric.play(port) for port in range(5000, 5060)]
-    make_room_for_threads(fabric)
+    fabric.kill(NODE)
+    text = re.sub(r'(?m)^(address = ".*):\d+', r"\1:7100", fabric.file(NODE).read_text())
+    fabric.file(NODE).write_text(re.sub(r'(?m)^(admin = ".*):\d+', rf"\1:{ADMIN_PORT}", text))
     with socket.socket(type=socket.SOCK_DGRAM) as router:
         router.bind(endpoint(fabric.config(NODE)["routing"]["routers"][0]))
         router.settimeout(30)
@@ -61,27 +56,6 @@ def test_every_thread_serves_and_reloads_behind_one_route(fabric):
         fabric.processes[NODE].terminate()
         eventually(lambda: next_word_of_the_site() == b"withdrawn")
         assert fabric.processes[NODE].wait(30) == 0
-
-
-def test_a_pinned_thread_takes_the_packets_of_its_core(fabric):
-    cores = sorted(os.sched_getaffinity(0))
-    if len(cores) < THREADS:
-        pytest.skip("each thread needs a core")
-    fabric.start_all()
-    make_room_for_threads(fabric)
-    fabric.spawn(NODE, [PROGRAM, "forwarder", "--config", fabric.file(NODE), f"--threads={THREADS}", "--pin"])
-    eventually(lambda: all(0 < each["seats"] == each["seats_caught_up"] for each in statuses(fabric)))
-    tasks = os.listdir(f"/proc/{fabric.processes[NODE].pid}/task")
-    masks = [os.sched_getaffinity(int(task)) for task in tasks]
-    assert sorted(min(mask) for mask in masks if len(mask) == 1) == cores[:THREADS]
-
-    os.sched_setaffinity(0, {cores[1]})  # Loopback receives on the sender's core.
-    try:
-        for port in range(5000, 5020):
-            fabric.play(port)
-    finally:
-        os.sched_setaffinity(0, cores)
-    assert [each["counters"]["player_packets"] > 0 for each in statuses(fabric)] == [False, True, False]
 
 
 def test_too_many_threads_for_the_numbers_are_refused(fabric):
