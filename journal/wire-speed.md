@@ -83,7 +83,7 @@ Polling ran on the senders' cores, and made them the limit. In the last rig six 
 crowded on eight cores. Most of that spread is in the figure for one core, 236,000 to 336,000.
 
 One heap for all threads, which gives their tables huge pages, changed nothing that we could see.
-Pinning, which is `--pin`, gained 7, 10, 8 and 16% in the first four pairs of runs, and -14, 6 and -3% in three later ones. So its gain is not established.
+An option to pin the threads gained 7, 10, 8 and 16% in the first four pairs of runs, and -14, 6 and -3% in three later ones. So its gain is not established, and it was taken out again.
 
 ## Fewer system calls at low load gained nothing
 
