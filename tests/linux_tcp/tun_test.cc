@@ -23,7 +23,7 @@ SocketAddress address_of(std::string_view text) { return SocketAddress::of(Endpo
 
 class Tun : public testing::Test {
  protected:
-  Tun() { lab::run_script("ip address add 10.77.0.1/24 dev offloads"); }
+  Tun() { lab::run_script("ip address add 10.78.0.1/24 dev offloads"); }
   ~Tun() override { Netlink().remove_device(kName); }
 
   // Sends each packet back with its addresses exchanged, so the far end is this kernel too.
@@ -40,14 +40,14 @@ class Tun : public testing::Test {
   }
 
   std::optional<TunDevice> tun_{kName};
-  SocketAddress far_ = address_of("10.77.0.2:7000");
+  SocketAddress far_ = address_of("10.78.0.2:7000");
   size_t packets_ = 0;
   size_t dequeued_ = 0;
 };
 
 // A packet's age is bounded by how much of the queue has been read, so that must not be overstated.
 TEST_F(Tun, OnePlaceInTheQueueHoldsManySegments) {
-  const SocketAddress near = address_of("10.77.0.1:7000");
+  const SocketAddress near = address_of("10.78.0.1:7000");
   const Descriptor listener(socket(AF_INET, SOCK_STREAM | SOCK_NONBLOCK, 0));
   const Descriptor client(socket(AF_INET, SOCK_STREAM | SOCK_NONBLOCK, 0));
   ASSERT_EQ(bind(listener.get(), &near.any, near.size()), 0);
@@ -76,7 +76,7 @@ TEST_F(Tun, ABacklogOfLongPacketsIsShedAndShortOnesAreSpared) {
   constexpr size_t kLongPackets = 2000;
   lab::run_script("sysctl -q net.ipv4.ip_forward=1");
   const auto route_back = [&](size_t long_packets) {
-    const Flow flow{Endpoint::parse("10.77.0.2:1").value(), Endpoint::parse("10.77.0.3:2").value()};
+    const Flow flow{Endpoint::parse("10.78.0.2:1").value(), Endpoint::parse("10.78.0.3:2").value()};
     const std::array<uint8_t, 100> payload{};
     std::array<uint8_t, 256> room{};
     for (size_t i = 0; i < long_packets * kSegments; ++i) {
