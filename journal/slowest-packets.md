@@ -18,7 +18,7 @@ The home in the host's site lies on the packet's way, and has the route. The ing
 packet to every site's home, and only that one tunnels it. For hosts in its own site it asks them all, which is one local hop. The lookup goes on as before.
 
 - **One backend.** A copy could be delayed until the tuple belongs to a new connection. So it quotes a stamp of the home's own clock, and lapses as an
-  offer does. The model shows that holds and retirements outlast an offer, but it has no step for a scattered packet itself. A fabric that has opened nothing for 3 s has no stamps, and takes the round trip.
+  offer does. The model got that step only after the code. It is safe, and gives a second backend if the packet never lapses. A fabric that has opened nothing for 3 s has no stamps, and takes the round trip.
 - **Only TCP,** since the server gets the packet again when the lookup ends.
 - **A silent home.** Suspicion takes 200 ms. A home that has answered no hint for 2 ms is passed by at once. A timer for each lookup would have fired whenever a home was busy.
 - **Floods.** An ingress has credit for 8,192 packets. One that finds a live host earns two back. A flood earns nothing, and is left with 100 a second.

@@ -64,7 +64,7 @@ mtype = {
   LIST_AT_FLOOR, NEW_HOST_NO_MINIMUM, REBUILD_NO_WAIT, RETIRE_RUNNING_HOST,
   FORGET_NO_WAIT, UDP_REFUSED_AT_DEADLINE, UDP_REFUSED_FOR_DEAD_VOTE, NO_LAPSE, HOLD_IGNORES_OFFERS,
   WAIT_IGNORES_OFFERS, ANY_FORMER_HOLDER, FORMER_KEEPS_EPOCH, FORMER_NOT_READY, WHOLE_WITHOUT_COPY,
-  WHOLE_AFTER_FILLING
+  WHOLE_AFTER_FILLING, SCATTERED_NO_LAPSE
 };
 #define BROKEN(name) (MUTANT == name)
 
@@ -169,10 +169,11 @@ byte i, count;             /* Scratch: 0 between steps. */
    The search stops where there is none. What may follow is covered by runs that watch a later connection. */
 #define STRAY_ADMIT(r) (round[(r) % ROUNDS].watched && (r) % ROUNDS % HOSTS != owner)
 #define STRAY_PACKET(h) (host[h].routed && h != owner)
+#define SCATTERED (COLLECT && !UDP && (offers_last || BROKEN(SCATTERED_NO_LAPSE)))
 #define OFFERED(r) round[(r) % ROUNDS].offered
 #define IN_PLAY \
   (started && (watched_open || BROKEN(NO_DEADLINE) || STRAY_ADMIT(0) || STRAY_ADMIT(1) || STRAY_ADMIT(2) || \
-               STRAY_PACKET(0) || STRAY_PACKET(1) || OFFERED(0) || OFFERED(1) || OFFERED(2)))
+               STRAY_PACKET(0) || STRAY_PACKET(1) || OFFERED(0) || OFFERED(1) || OFFERED(2) || SCATTERED))
 
 /* Sites are interchangeable, so states that differ only in the order of the homes are stored as one. */
 c_code {
