@@ -157,7 +157,7 @@ Time Agent::tick(Time now) {
                    parts_->node.post.flush()});
 }
 
-void Agent::carry(Archive& archive) { archive(parts_->node, parts_->member); }
+void Agent::carry(Archive& archive) { archive(parts_->node, parts_->member, parts_->backstop); }
 
 bool Agent::finished() const { return parts_->table.header().finished; }
 

@@ -157,7 +157,7 @@ struct Forwarder::Parts {
 
   void carry(Archive& archive) {
     while (!inbox.empty()) read_deferred_letters();
-    archive(node, home, rounds, collector, ingress, member, monitor);
+    archive(node, home, rounds, collector, ingress, deputy, member, monitor);
   }
 
   Node node;

@@ -95,6 +95,54 @@ TEST(Handover, VotesThatChangeBetweenSlicesAreCarried) {
   }
 }
 
+TEST(Handover, AFloodIsStillChallengedAndEarlierCookiesStillCount) {
+  WiredFabric fabric;
+  const auto syn = [&](uint16_t port) {
+    fabric.from_player(1, tcp_packet(flow_from(port, Protocol::kTcp), {.seq = port, .flags = tcp::kSyn}));
+  };
+  for (uint16_t port = 1; port <= 100; ++port) syn(port);
+  fabric.run_for(500ms);
+  ASSERT_TRUE(fabric.forwarder(1).status().challenging);
+  syn(1000);
+  const Owned bytes = fabric.to_players.back();
+  const Packet challenge = parse_packet(bytes, Direction::kToClient);
+
+  fabric.hand_over(1);
+  fabric.to_servers.clear();
+  for (uint16_t port = 101; port <= 200; ++port) syn(port);
+  fabric.from_player(1, tcp_packet(challenge.flow, {.seq = challenge.ack, .flags = tcp::kRst}));
+  syn(1000);
+  fabric.run_for(100ms);
+  ASSERT_EQ(fabric.to_servers.size(), 1);
+  EXPECT_EQ(parse_packet(fabric.to_servers[0].bytes, Direction::kToServer).flow, challenge.flow);
+}
+
+TEST(Handover, ABackstopStillRefusesTheClientOfAnIngressThatFails) {
+  WiredFabric fabric;
+  const msg::Owed owed{.flow = flow_from(1, Protocol::kTcp), .isn = 7, .within_ms = 500};
+  fabric.deliver(5, seal(fabric.settings.keys.cluster.front(), 1, 5, owed));
+  fabric.hand_over(5);
+  fabric.frozen = {1};
+  fabric.run_for(600ms);
+  ASSERT_EQ(fabric.to_players.size(), 1);
+  EXPECT_EQ(parse_packet(fabric.to_players[0], Direction::kToClient).ack, owed.isn + 1);
+}
+
+TEST(Handover, ADeputyStillResetsTheClientOfAnIngressThatFails) {
+  WiredFabric fabric;
+  fabric.frozen = {6};
+  fabric.run_for(400ms);
+  const msg::Brief brief{flow_from(1, Protocol::kTcp), {NodeId{6}, HoldId{1}}, 7};
+  fabric.deliver(2, seal(fabric.settings.keys.cluster.front(), 1, 2, brief));
+  fabric.hand_over(2);
+  fabric.frozen = {1, 6};
+  fabric.run_for(1500ms);
+  ASSERT_FALSE(fabric.to_players.empty());
+  const Packet reset = parse_packet(fabric.to_players[0], Direction::kToClient);
+  EXPECT_TRUE(reset.has(tcp::kRst));
+  EXPECT_EQ(reset.seq, brief.ack);
+}
+
 TEST(Handover, AnAbandonedOneBeginsAgain) {
   WiredFabric fabric;
   fabric.from_player(1, udp_packet(flow_from(1, Protocol::kUdp)));

@@ -16,6 +16,9 @@ class Backstop {
 
   void on_owed(const Peer& ingress, const msg::Owed& owed);
   Time tick(bool fresh_view);
+  void carry(Archive& archive) {
+    debts_.carry(archive, [&](Debt& debt) { archive(debt.isn, debt.ingress, debt.watched_until); });
+  }
 
  private:
   struct Debt : PendingItem {

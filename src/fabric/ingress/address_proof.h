@@ -31,6 +31,8 @@ class AddressProof {
   // True if challenges have just begun.
   bool tick(const Seats& seats, Votes& votes);
   bool challenging() const { return node_.now() < challenge_until_; }
+  // The counts begin afresh, since the cache that marks the unfinished handshakes does.
+  void carry(Archive& archive) { archive(secret_, flooded_, challenge_until_); }
 
  private:
   static constexpr Duration kSlot = 50ms;

@@ -21,6 +21,7 @@ class Deputy {
 
   void on_brief(const Peer& ingress, const msg::Brief& brief);
   Time tick();
+  void carry(Archive& archive) { archive(notes_, kept_); }
 
  private:
   struct Note {

@@ -14,7 +14,7 @@ class Ingress {
   void on_fragment(const msg::Fragment& fragment);
   Time tick();
   // The cache is not carried: the local homes fill it again.
-  void carry(Archive& archive) { archive(openings_, lookups_); }
+  void carry(Archive& archive) { archive(proof_, openings_, lookups_); }
 
   Openings& openings() { return openings_; }
   Lookups& lookups() { return lookups_; }
