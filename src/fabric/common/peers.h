@@ -7,6 +7,7 @@
 #include <memory>
 
 #include "fabric/common/clocks.h"
+#include "fabric/common/site_set.h"
 #include "fabric/settings.h"
 #include "fabric/status.h"
 #include "wire/messages.h"

@@ -16,15 +16,15 @@ bool Brake::is_unanswered(const Hold& hold, const Packet& reply) {
   const Time now = node_.clocks.awake();
   const Wait& wait =
       waits_.try_emplace(hold.id, Wait{now, hold.server_acked != hold.server_next}).first->second;
-  return (wait.began_earlier && cut_off_[hold.via_site]) || now - wait.since >= kLongestAnswer;
+  return (wait.began_earlier && cut_off_.has(hold.via_site)) || now - wait.since >= kLongestAnswer;
 }
 
 void Brake::tick() {
   for (SiteId site = 0; site < node_.settings.sites; ++site) {
-    cut_off_[site] = node_.peers.site_health(site) == Health::kSuspect &&
-                     node_.clocks.awake() - node_.peers.site(site).troubled_since >= kLongCut;
+    cut_off_.set(site, node_.peers.site_health(site) == Health::kSuspect &&
+                           node_.clocks.awake() - node_.peers.site(site).troubled_since >= kLongCut);
   }
-  if (cut_off_.none() && !waits_.empty()) waits_ = {};
+  if (cut_off_.empty() && !waits_.empty()) waits_ = {};
 }
 
 }  // namespace ff

@@ -6,8 +6,6 @@
 
 #include <absl/container/flat_hash_map.h>
 
-#include <bitset>
-
 #include "fabric/common/node.h"
 #include "fabric/gate/hold.h"
 
@@ -18,10 +16,10 @@ class Brake {
   explicit Brake(const Node& node) : node_(node) {}
 
   void on_client_packet(const Hold& hold) {
-    if (cut_off_.any()) waits_.erase(hold.id);
+    if (!cut_off_.empty()) waits_.erase(hold.id);
   }
   bool holds_back(const Hold& hold, const Packet& reply) {
-    return cut_off_.any() && is_unanswered(hold, reply);
+    return !cut_off_.empty() && is_unanswered(hold, reply);
   }
   void tick();
 
@@ -35,7 +33,7 @@ class Brake {
   bool is_unanswered(const Hold& hold, const Packet& reply);
 
   const Node& node_;
-  std::bitset<16> cut_off_;  // By every value of Hold::via_site.
+  SiteSet cut_off_;
   absl::flat_hash_map<HoldId, Wait> waits_;
 };
 

@@ -66,7 +66,7 @@ Nudger::Nudger(Node& node, AgentPorts& ports, HoldTable& table)
   // The fence was last moved for the last beat but one of the agent before.
   const Time stopped = table.header().fenced_at - kFenceAfter + 3 * kBeat / 2;
   if (node.now() - stopped >= kHarmlessRestart)
-    add({.began = stopped, .sites = ~Sites{}, .agent_was_down = true});
+    add({.began = stopped, .sites = SiteSet::all(), .agent_was_down = true});
 }
 
 Time Nudger::tick(bool in_touch) {
@@ -86,10 +86,10 @@ void Nudger::watch_self(bool in_touch) {
   if (now - before >= kHarmlessGap) {
     // Forwarders that were paused too have older packets still to send, which show nobody to have resumed.
     const Time settled = now + node_.peers.longest_round_trip() / 2 + kBeat;
-    add({.began = before, .sites = ~Sites{}, .search_from = std::min(settled, before + kFirstNudge)});
+    add({.began = before, .sites = SiteSet::all(), .search_from = std::min(settled, before + kFirstNudge)});
   }
   if (std::exchange(in_touch_, in_touch) && !in_touch)
-    add({.began = now - kNoticedAfter, .sites = ~Sites{}, .is_local = true});
+    add({.began = now - kNoticedAfter, .sites = SiteSet::all(), .is_local = true});
 }
 
 // Health also changes with no news, when a peer that we heard for ourselves falls silent.
@@ -104,8 +104,8 @@ void Nudger::watch_peers() {
   std::vector<NodeId> live;
   for (SiteId site = 0; site < node_.settings.sites; ++site) {
     const bool troubled = peers.site_health(site) != Health::kAlive || peers.site(site).view.next_hop != site;
-    gaps[site].sites[site] = troubled && !troubled_sites_[site];
-    troubled_sites_[site] = troubled;
+    gaps[site].sites.set(site, troubled && !troubled_sites_.has(site));
+    troubled_sites_.set(site, troubled);
     for (const ForwarderRecord& forwarder : *peers.membership()->sites[site].forwarders) {
       if (peers.health(forwarder.node.id) == Health::kAlive) live.push_back(forwarder.node.id);
     }
@@ -117,7 +117,7 @@ void Nudger::watch_peers() {
   }
   for (SiteId site = 0; site < node_.settings.sites; ++site) {
     gaps[site].began = node_.now() - kNoticedAfter - peers.site(site).round_trip / 2;
-    if (gaps[site].sites.any() || !gaps[site].forwarders.empty()) add(std::move(gaps[site]));
+    if (!gaps[site].sites.empty() || !gaps[site].forwarders.empty()) add(std::move(gaps[site]));
   }
 }
 
@@ -142,7 +142,7 @@ void Nudger::enlist(const Gap& gap, uint32_t record) {
   const bool heard_lately = hold.heard_at + kBusyWithin >= to_seconds(node_.now());
   const bool watch = heard_lately && half_open(hold);
   if (!(watch || established(hold)) || hold.awaited) return;
-  if (!gap.sites[hold.via_site] && !gap.forwarders.contains(hold.via)) return;
+  if (!gap.sites.has(hold.via_site) && !gap.forwarders.contains(hold.via)) return;
   const bool busy = heard_lately || hold.server_acked != hold.server_next;
   Queue& queue = watch ? half_open_ : (busy ? busy_ : quiet_);
   if (queue.nudges.size() >= (watch ? kMostWatched : kMostNudges)) return;
@@ -157,7 +157,7 @@ Time Nudger::first_due(const Gap& gap, const Hold& hold) const {
       hold.via_site < node_.settings.sites ? node_.peers.site(hold.via_site).round_trip : Duration{};
   // The error, the resend, its ACK and the bytes behind it take two round trips. A client whose site is lost
   // may come back through any other.
-  const Duration new_trip = troubled_sites_[hold.via_site] ? node_.peers.longest_round_trip() : old_trip;
+  const Duration new_trip = troubled_sites_.has(hold.via_site) ? node_.peers.longest_round_trip() : old_trip;
   const Duration lead = std::min(old_trip, kLongestLead);
   Time due = gap.began + (gap.is_local ? kFirstNudge - lead
                                        : std::min(kFirstNudge, kTimeToRecover + old_trip / 2 - 2 * new_trip));

@@ -4,7 +4,6 @@
 
 #include <absl/container/flat_hash_set.h>
 
-#include <bitset>
 #include <deque>
 #include <queue>
 
@@ -22,12 +21,10 @@ class Nudger {
   Time tick(bool in_touch);
 
  private:
-  using Sites = std::bitset<16>;  // Every value of Hold::via_site.
-
   // A time in which some connections' packets did not arrive, and how far the search for them has got.
   struct Gap {
     Time began;
-    Sites sites;
+    SiteSet sites;
     absl::flat_hash_set<NodeId> forwarders;
     bool agent_was_down = false;  // So the servers' packets were lost too, unseen.
     bool is_local = false;        // No other site's router has to converge.
@@ -72,7 +69,7 @@ class Nudger {
   bool in_touch_ = false;
   uint64_t changes_seen_ = 0;
   Time watched_at_{};
-  Sites troubled_sites_;
+  SiteSet troubled_sites_;
   std::vector<NodeId> live_forwarders_;
 
   std::deque<Gap> gaps_;

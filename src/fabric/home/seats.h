@@ -1,27 +1,12 @@
 // Rule 1: each shard's configuration, the newest that this forwarder has seen from etcd or from a peer.
 #pragma once
 
-#include <bit>
 #include <functional>
 
 #include "fabric/common/node.h"
 #include "table/prefetch.h"
 
 namespace ff {
-
-// A bit for each site.
-class SiteSet {
- public:
-  void add(SiteId site) { bits_ |= 1U << site; }
-  void remove(SiteId site) { bits_ &= ~(1U << site); }
-  bool has(SiteId site) const { return (bits_ >> site & 1) != 0; }
-  size_t size() const { return static_cast<size_t>(std::popcount(bits_)); }
-
-  void carry(Archive& archive) { archive(bits_); }
-
- private:
-  uint32_t bits_ = 0;
-};
 
 struct ShardConfig {
   Revision epoch = Revision::kNone;  // The newest `since` among the seats.

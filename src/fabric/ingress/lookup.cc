@@ -14,7 +14,7 @@ constexpr Duration kHomesLagAfter = 300ms;  // Beyond their usual time.
 // No round for another host can win while these votes stand. A dead host's stand for minutes, so the seats of
 // dead sites count against such a round as well.
 bool blocks_rounds(const Node& node, const Lookup::Named& named) {
-  if (named.by.size() == 0) return false;
+  if (named.by.empty()) return false;
   size_t against = named.by.size();
   if (node.peers.health(named.route.host) == Health::kDead) {
     for (SiteId site = 0; site < node.settings.sites; ++site)

@@ -1,6 +1,5 @@
 #include "fabric/liveness/monitor.h"
 
-#include <bitset>
 #include <set>
 
 #include "fabric/liveness/member.h"
@@ -196,12 +195,12 @@ void Monitor::list_retired(const ReportsBySite& reports, msg::Report& report) co
 
 // A node whose membership lags may know none of the forwarders that now run in the site of a bypass.
 void Monitor::name_relays() {
-  std::bitset<kMaxSites> hops;
+  SiteSet hops;
   for (SiteId site = 0; site < node_.settings.sites; ++site) {
-    if (view_.sites[site].next_hop != site) hops.set(view_.sites[site].next_hop);
+    if (view_.sites[site].next_hop != site) hops.add(view_.sites[site].next_hop);
   }
   for (const auto& [id, colleague] : colleagues_) {
-    if (!hops[colleague.site] || node_.clocks.awake() - colleague.heard_at >= kSuspectAfter) continue;
+    if (!hops.has(colleague.site) || node_.clocks.awake() - colleague.heard_at >= kSuspectAfter) continue;
     if (const Peer* peer = node_.peers.find(id)) view_.relays.push_back(peer->info);
   }
 }
