@@ -4,6 +4,7 @@
 #include "fabric/home/collector.h"
 #include "fabric/home/inbox.h"
 #include "fabric/home/prober.h"
+#include "fabric/home/rounds.h"
 #include "fabric/home/vote_copier.h"
 #include "fabric/ingress/deputy.h"
 #include "fabric/ingress/ingress.h"

@@ -21,6 +21,9 @@ constexpr Ballot operator-(Ballot ballot, Duration earlier) {
 constexpr uint64_t to_wire(Time time) { return static_cast<uint64_t>(time.time_since_epoch().count()); }
 constexpr Time from_wire(uint64_t time) { return Time{Duration{static_cast<int64_t>(time)}}; }
 
+// How long to wait for an answer that should take `round_trip`.
+constexpr Duration patience_for(Duration round_trip) { return round_trip + round_trip / 8 + 20ms; }
+
 class Clocks {
  public:
   static constexpr Duration kTimeToBeHeard = 2 * kSuspectAfter;  // After a pause.

@@ -1,7 +1,5 @@
 #include "fabric/home/roll_call.h"
 
-#include "fabric/home/rounds.h"
-
 namespace ff {
 namespace {
 

@@ -9,9 +9,6 @@
 
 namespace ff {
 
-// How long to wait for an answer that should take `round_trip`.
-constexpr Duration patience_for(Duration round_trip) { return round_trip + round_trip / 8 + 20ms; }
-
 class Rounds {
  public:
   Rounds(Node& node, Home& home, Canary& canary) : node_(node), home_(home), canary_(canary) {}

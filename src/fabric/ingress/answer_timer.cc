@@ -1,7 +1,5 @@
 #include "fabric/ingress/answer_timer.h"
 
-#include "fabric/home/rounds.h"
-
 namespace ff {
 namespace {
 

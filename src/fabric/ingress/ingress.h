@@ -1,6 +1,7 @@
 // Takes players' packets from the router and tunnels each to the host that holds its tuple.
 #pragma once
 
+#include "fabric/home/home.h"
 #include "fabric/ingress/joiner.h"
 #include "fabric/ingress/lookups.h"
 

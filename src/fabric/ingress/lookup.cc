@@ -1,7 +1,5 @@
 #include "fabric/ingress/lookup.h"
 
-#include "fabric/home/rounds.h"
-
 namespace ff {
 namespace {
 

@@ -3,11 +3,12 @@
 
 #include <functional>
 
-#include "fabric/home/rounds.h"
+#include "fabric/home/collector.h"
 #include "fabric/ingress/address_proof.h"
 #include "fabric/ingress/answer_timer.h"
 #include "fabric/ingress/parts.h"
 #include "fabric/ingress/waiting_line.h"
+#include "table/pending.h"
 
 namespace ff {
 

@@ -1,7 +1,5 @@
 #include "fabric/ingress/spokesman.h"
 
-#include "fabric/home/rounds.h"
-
 namespace ff {
 namespace {
 

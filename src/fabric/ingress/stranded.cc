@@ -1,7 +1,5 @@
 #include "fabric/ingress/stranded.h"
 
-#include "fabric/home/rounds.h"
-
 namespace ff {
 namespace {
 
