@@ -5,17 +5,11 @@
 namespace ff {
 namespace {
 
-constexpr Duration kAuditLap = 2s;
-constexpr int64_t kAuditScansPerSecond = 2'000'000;
-constexpr Duration kAuditUnroutedAfter = 3s;
-constexpr Duration kAuditRoutedAfter = 2min;  // Most connections have been released by then.
-constexpr uint32_t kLapsPerSlowAudit = 64;
 constexpr Duration kBetweenStamps = 250ms;
 constexpr Duration kHandshakeOverAfter = 3s;
 constexpr Duration kAdmitArrivesWithin = kDeadline + 100ms;
 constexpr Duration kRouteSpreadsWithin = 350ms;
 constexpr size_t kMostReserved = 16384;
-constexpr size_t kMaxAwaited = 65536;
 constexpr Duration kListenAfterPause = 500ms;
 
 // A host in trouble announces nothing. But no round can win that began once an even split had.
@@ -38,7 +32,7 @@ Home::Home(Node& node)
       transfers_(node, seats_, votes_),
       recall_(node, seats_, transfers_),
       pages_(node),
-      auditor_(node.settings.shards, kAuditLap, kAuditScansPerSecond) {}
+      auditor_(node, votes_) {}
 
 // The vote is kept even when it may not be counted, so that the home can probe this client later.
 void Home::on_propose(Peer& from, const msg::Propose& propose) {
@@ -92,19 +86,7 @@ void Home::on_routed(Peer& from, const msg::Routed& routed) {
   if (!seats_.mine(key.shard)) return;
   overflowed_ |= !votes_.set_route(key, routed.route);
   node_.ask_about(routed.route.host, from);
-  tell_waiting(key.flow, routed.route);
-}
-
-void Home::add_waiting(const Peer& ingress, const Flow& flow) {
-  if (awaiting_route_[0].size() < kMaxAwaited) awaiting_route_[0][flow] = ingress.info.id;
-}
-
-void Home::tell_waiting(const Flow& flow, Route route) {
-  for (auto& generation : awaiting_route_) {
-    if (generation.empty()) continue;
-    if (const auto waiting = generation.extract(flow))
-      node_.post.send(waiting.mapped(), msg::Found{flow, route});
-  }
+  waiters_.tell(key.flow, routed.route);
 }
 
 // Pages come in the table's own order, so in a small table they would all crowd into its first slots. The
@@ -123,7 +105,7 @@ void Home::on_page(Peer& from, const msg::Page& page) {
   for (const msg::Listed& listed : page.entries) {
     if (!votes_.merge(node_.hasher.key(listed.flow), listed)) continue;
     node_.ask_about(listed.route.host, from);
-    if (listed.route.hold != HoldId::kNone) tell_waiting(listed.flow, listed.route);
+    if (listed.route.hold != HoldId::kNone) waiters_.tell(listed.flow, listed.route);
   }
   transfers_.on_page(from, page);
 }
@@ -169,14 +151,14 @@ void Home::on_read(Peer& from, const msg::Read& read) {
     if (!hint && node_.peers.health(vote.host) != Health::kAlive) vote.looked_up = true;
   });
   if (hint && answer.votes.size() == 1 && answer.votes[0].hold == HoldId::kNone) await_route(from, key);
-  if (answer.votes.empty() && answer.behind) add_waiting(from, key.flow);
+  if (answer.votes.empty() && answer.behind) waiters_.add(from, key.flow);
   node_.post.send(from, answer);
 }
 
 // It is not the shard's home yet, so its silence about a tuple must not count as a reply.
 void Home::pass_on_recalled(Peer& ingress, const Key& key) {
   const Route route = votes_.best(key);
-  if (route.hold == HoldId::kNone) return add_waiting(ingress, key.flow);
+  if (route.hold == HoldId::kNone) return waiters_.add(ingress, key.flow);
   node_.post.send(ingress, msg::Found{key.flow, route});
 }
 
@@ -197,7 +179,7 @@ void Home::on_closed(const msg::Closed& closed) {
 
 // A young connection's route is on its way, and will be here before the host could answer a question.
 void Home::await_route(Peer& ingress, const Key& key) {
-  add_waiting(ingress, key.flow);
+  waiters_.add(ingress, key.flow);
   const Vote& vote = *votes_.table().find(key);
   if (key.flow.is_tcp() && vote.has_isn) node_.post.send(ingress, msg::Young{key.flow, vote.host, vote.isn});
 }
@@ -248,14 +230,13 @@ bool Home::list(const msg::Copy& copy, std::vector<msg::Listed>& entries) {
 }
 
 Time Home::tick() {
-  if (generation_.due(node_.now())) awaiting_route_[1] = std::exchange(awaiting_route_[0], {});
+  waiters_.tick();
   notice_absence();
   stamp_new_forwarders();
   seats_.tick();
-  return std::min(
-      {transfers_.tick(), recall_.tick(),
-       pages_.run([this](const msg::Copy& copy, auto& entries) { return list(copy, entries); }),
-       auditor_.run(node_.now(), [this](ShardId shard) { return node_.load.weigh(audit(shard)); })});
+  return std::min({transfers_.tick(), recall_.tick(),
+                   pages_.run([this](const msg::Copy& copy, auto& entries) { return list(copy, entries); }),
+                   auditor_.tick()});
 }
 
 void Home::notice_absence() {
@@ -277,35 +258,6 @@ void Home::notice_absence() {
   } else if (node_.peers.membership()->revision >= must_reach_) {
     woke_at_.reset();
   }
-}
-
-// The host's answer is a route or a release.
-size_t Home::audit(ShardId shard) {
-  const size_t scanned = votes_.table().size(shard);
-  if (scanned == 0) return 0;
-  const Ballot now = node_.clocks.ballot();
-  // Each process begins at another turn, or homes that keep restarting would copy the same stale votes from
-  // each other for ever.
-  const uint32_t turn = auditor_.laps() + shard + static_cast<uint32_t>(node_.settings.random_seed);
-  votes_.table().sweep(shard, [&](const auto& flow, Vote& vote) {
-    const bool slow_turn = (turn + flow.client_port) % kLapsPerSlowAudit == 0;
-    Peer* host = node_.peers.find(vote.host);
-    if (host == nullptr) {
-      if (!node_.peers.forgotten(vote.host)) return true;
-      node_.counters.add(Counter::kVoteForgotten);
-      return false;
-    }
-    if (node_.peers.health(*host) != Health::kAlive) return true;
-    if (vote.looked_up) vote.looked_up = vote.closed = false;
-    const bool routed = vote.hold != HoldId::kNone;
-    if (routed ? slow_turn && vote.ballot() + kAuditRoutedAfter < now
-               : vote.ballot() + kAuditUnroutedAfter < now) {
-      node_.counters.add(Counter::kAudits);
-      node_.post.send(*host, msg::Query{0, flow.unpack()});
-    }
-    return true;
-  });
-  return scanned;
 }
 
 }  // namespace ff

@@ -1,8 +1,10 @@
-// A forwarder as the home of its shards: it votes, keeps routes, answers lookups, and audits old votes.
+// A forwarder as the home of its shards: it votes, keeps routes, and answers lookups and copies.
 #pragma once
 
 #include "fabric/common/pages.h"
+#include "fabric/home/auditor.h"
 #include "fabric/home/recall.h"
+#include "fabric/home/route_waiters.h"
 
 namespace ff {
 
@@ -34,7 +36,7 @@ class Home {
 
   // All but the votes, which a VoteCopier has carried before.
   void carry(Archive& archive) {
-    archive(seats_, transfers_, awaiting_route_, overflowed_, cut_off_, woke_at_, must_reach_);
+    archive(seats_, transfers_, waiters_, overflowed_, cut_off_, woke_at_, must_reach_);
   }
 
  private:
@@ -43,12 +45,9 @@ class Home {
   void stamp_new_forwarders();
   void await_route(Peer& ingress, const Key& key);
   void pass_on_recalled(Peer& ingress, const Key& key);
-  void add_waiting(const Peer& ingress, const Flow& flow);
-  void tell_waiting(const Flow& flow, Route route);
   void make_room_for_shard(const msg::Page& page);
   void notice_absence();
   bool complete(ShardId shard) const;
-  size_t audit(ShardId shard);
   bool list(const msg::Copy& copy, std::vector<msg::Listed>& entries);
   template <typename Message>
   void spread(ShardId shard, Message message);
@@ -59,10 +58,8 @@ class Home {
   Transfers transfers_;
   Recall recall_;
   PageServer pages_;
-  Sweeper auditor_;
-  // Ingresses that asked about a tuple before its route came. Each generation lasts a second.
-  std::array<absl::flat_hash_map<Flow, NodeId>, 2> awaiting_route_;
-  Periodic generation_{1s};
+  Auditor auditor_;
+  RouteWaiters waiters_{node_};
   bool overflowed_ = false;  // It has had no room for a vote that other homes may have.
   bool cut_off_ = false;
   Revision stamped_up_to_ = Revision::kNone;

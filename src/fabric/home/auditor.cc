@@ -1,0 +1,49 @@
+#include "fabric/home/auditor.h"
+
+namespace ff {
+namespace {
+
+constexpr Duration kAuditLap = 2s;
+constexpr int64_t kAuditScansPerSecond = 2'000'000;
+constexpr Duration kAuditUnroutedAfter = 3s;
+constexpr Duration kAuditRoutedAfter = 2min;  // Most connections have been released by then.
+constexpr uint32_t kLapsPerSlowAudit = 64;
+
+}  // namespace
+
+Auditor::Auditor(Node& node, Votes& votes)
+    : node_(node), votes_(votes), sweeper_(node.settings.shards, kAuditLap, kAuditScansPerSecond) {}
+
+Time Auditor::tick() {
+  return sweeper_.run(node_.now(), [this](ShardId shard) { return node_.load.weigh(audit(shard)); });
+}
+
+size_t Auditor::audit(ShardId shard) {
+  const size_t scanned = votes_.table().size(shard);
+  if (scanned == 0) return 0;
+  const Ballot now = node_.clocks.ballot();
+  // Each process begins at another turn, or homes that keep restarting would copy the same stale votes from
+  // each other for ever.
+  const uint32_t turn = sweeper_.laps() + shard + static_cast<uint32_t>(node_.settings.random_seed);
+  votes_.table().sweep(shard, [&](const auto& flow, Vote& vote) {
+    const bool slow_turn = (turn + flow.client_port) % kLapsPerSlowAudit == 0;
+    Peer* host = node_.peers.find(vote.host);
+    if (host == nullptr) {
+      if (!node_.peers.forgotten(vote.host)) return true;
+      node_.counters.add(Counter::kVoteForgotten);
+      return false;
+    }
+    if (node_.peers.health(*host) != Health::kAlive) return true;
+    if (vote.looked_up) vote.looked_up = vote.closed = false;
+    const bool routed = vote.hold != HoldId::kNone;
+    if (routed ? slow_turn && vote.ballot() + kAuditRoutedAfter < now
+               : vote.ballot() + kAuditUnroutedAfter < now) {
+      node_.counters.add(Counter::kAudits);
+      node_.post.send(*host, msg::Query{0, flow.unpack()});
+    }
+    return true;
+  });
+  return scanned;
+}
+
+}  // namespace ff
