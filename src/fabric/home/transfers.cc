@@ -26,28 +26,21 @@ Transfers::Transfers(Node& node, Seats& seats, Votes& votes)
       votes_(votes),
       sole_witness_(node, seats),
       former_holders_(node.settings.shards),
-      caught_up_(node.settings.shards),
-      counted_behind_(node.settings.shards),
+      standings_(node.settings.shards),
       transfers_(node.settings.shards) {}
-
-void Transfers::set_behind(ShardId shard, bool behind) {
-  if (counted_behind_[shard] == behind) return;
-  counted_behind_[shard] = behind;
-  behind ? ++behind_ : --behind_;
-}
 
 void Transfers::on_seats_changed(ShardId shard, Seat own_seat_before) {
   if (seats_.config(shard).seats[node_.self.site] != own_seat_before)
     on_own_seat_changed(shard, own_seat_before);
   if (!seats_.mine(shard)) {
     end(shard);
-  } else if (!caught_up_[shard] || in_progress(shard) || sole_witness_.must_grow_whole(shard)) {
+  } else if (!caught_up(shard) || in_progress(shard) || sole_witness_.must_grow_whole(shard)) {
     begin(shard);  // Its sources must all be of one configuration.
   }
 }
 
 void Transfers::on_own_seat_changed(ShardId shard, Seat before) {
-  if (caught_up_[shard] && !seats_.mine(shard)) {
+  if (caught_up(shard) && !seats_.mine(shard)) {
     sole_witness_.on_unseated(shard, before.since);
     handing_over_.push_back(shard);
   } else {
@@ -55,8 +48,12 @@ void Transfers::on_own_seat_changed(ShardId shard, Seat before) {
     sole_witness_.forget(shard);
   }
   former_holders_[shard] = before.holder;
-  caught_up_[shard] = false;
-  set_behind(shard, seats_.mine(shard));
+  set_standing(shard, /*complete=*/false);
+}
+
+void Transfers::set_standing(ShardId shard, bool complete) {
+  const Standing lacking = seats_.mine(shard) ? Standing::kBehind : Standing::kUnseated;
+  standings_[shard] = complete ? Standing::kCaughtUp : lacking;
 }
 
 // A former holder's votes are needed until the site's homes have caught up.
@@ -72,8 +69,9 @@ void Transfers::drop_handed_over() {
 }
 
 void Transfers::refresh_all() {
-  for (uint32_t shard = 0; shard < caught_up_.size(); ++shard) {
-    if (caught_up_[shard]) begin(static_cast<ShardId>(shard));
+  for (uint32_t index = 0; index < node_.settings.shards; ++index) {
+    const auto shard = static_cast<ShardId>(index);
+    if (caught_up(shard)) begin(shard);
   }
 }
 
@@ -161,7 +159,7 @@ void Transfers::pursue(ShardId shard, Transfer& transfer, std::span<const SiteId
   const bool seats_move = node_.now() < seats_move_until_;
   if (seats_move && node_.peers.has_view()) note_unsettled(shard, transfer);
   ask_homes(shard, transfer, nearest_first);
-  if (caught_up_[shard]) return;
+  if (caught_up(shard)) return;
   if (!can_catch_up(shard, transfer, Health::kAlive)) ask_sole_witnesses(shard, transfer);
   if (!transfer.hosts && !can_catch_up(shard, transfer, Health::kSuspect)) {
     if (seats_move && !all_seats_filled(shard, transfer)) return;
@@ -189,7 +187,7 @@ bool Transfers::all_seats_filled(ShardId shard, const Transfer& transfer) const 
 }
 
 size_t Transfers::copies_needed(ShardId shard) const {
-  if (!caught_up_[shard]) return node_.settings.witnesses();
+  if (!caught_up(shard)) return node_.settings.witnesses();
   return sole_witness_.must_grow_whole(shard) ? node_.settings.witnesses() - 1 : 1;
 }
 
@@ -285,7 +283,7 @@ bool Transfers::adopted(ShardId shard, const Transfer& transfer) const {
 }
 
 bool Transfers::awaits_homes(ShardId shard) const {
-  return in_progress(shard) && !caught_up_[shard] && !transfers_[shard]->hosts;
+  return in_progress(shard) && !caught_up(shard) && !transfers_[shard]->hosts;
 }
 
 bool Transfers::knows_the_living(ShardId shard) const {
@@ -298,7 +296,7 @@ bool Transfers::knows_the_living(ShardId shard) const {
 
 std::optional<Counter> Transfers::outcome(ShardId shard, const Transfer& transfer, size_t copied) const {
   if (copied >= copies_needed(shard))
-    return caught_up_[shard] ? Counter::kTransferRefresh : Counter::kTransferCatchUp;
+    return caught_up(shard) ? Counter::kTransferRefresh : Counter::kTransferCatchUp;
   if (std::ranges::any_of(transfer.sole_witnesses, &Source::copied)) return Counter::kTransferCatchUp;
   if (transfer.hosts && transfer.hosts->empty() && adopted(shard, transfer)) return Counter::kTransferRebuild;
   return std::nullopt;
@@ -309,8 +307,7 @@ void Transfers::finish_if_done(ShardId shard, const Transfer& transfer) {
   const std::optional<Counter> how = outcome(shard, transfer, copied);
   if (!how) return;
   node_.counters.add(*how);
-  caught_up_[shard] = true;
-  set_behind(shard, false);
+  set_standing(shard, /*complete=*/true);
   if (copied + 1 >= node_.settings.witnesses()) sole_witness_.on_whole(shard);
   // A former holder may have slept through many routes.
   const bool lacks_routes = copied == 0 && how == Counter::kTransferCatchUp;
@@ -319,14 +316,13 @@ void Transfers::finish_if_done(ShardId shard, const Transfer& transfer) {
 
 void Transfers::carry(Archive& archive) {
   archive(last_id_, sole_witness_);
-  for (uint32_t index = 0; index < caught_up_.size(); ++index) {
+  for (uint32_t index = 0; index < node_.settings.shards; ++index) {
     const auto shard = static_cast<ShardId>(index);
     bool complete = caught_up(shard);
     bool under_way = in_progress(shard);
     archive(complete, under_way);
     if (!archive.loading()) continue;
-    caught_up_[shard] = complete;
-    set_behind(shard, seats_.mine(shard) && !complete);
+    set_standing(shard, complete);
     end(shard);
     if (under_way) begin(shard);
     if (!seats_.mine(shard)) votes_.table().clear(shard);

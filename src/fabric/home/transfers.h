@@ -30,19 +30,20 @@ class Transfers {
   void on_behind(Peer& from, const msg::Behind& behind);
   Time tick();
 
-  bool caught_up(ShardId shard) const { return caught_up_[shard]; }
+  bool caught_up(ShardId shard) const { return standings_[shard] == Standing::kCaughtUp; }
   bool in_progress(ShardId shard) const { return shard < transfers_.size() && transfers_[shard]; }
   // It is catching up, and has not turned to the agents.
   bool awaits_homes(ShardId shard) const;
   // It may not vote yet, but all that it lacks is the tuples of dead hosts, which no lookup needs.
   bool knows_the_living(ShardId shard) const;
-  bool all_caught_up() const { return behind_ == 0; }
+  bool all_caught_up() const { return std::ranges::count(standings_, Standing::kBehind) == 0; }
   const SoleWitness& sole_witness() const { return sole_witness_; }
 
   // The seats must have been carried. Transfers that were under way begin again.
   void carry(Archive& archive);
 
  private:
+  enum class Standing : uint8_t { kUnseated, kBehind, kCaughtUp };
   using Range = std::pair<uint32_t, uint32_t>;
 
   struct Source {
@@ -62,8 +63,8 @@ class Transfers {
     std::array<Source, kMaxSites> sole_witnesses;  // In our own site, the seat's former holder.
     SiteSet adopters;  // They have answered, so they will never again act on an older configuration.
     SiteSet behind;
-    std::optional<absl::btree_map<NodeId, Source>>
-        hosts;  // In a rebuild: those that have yet to list the shard.
+    // In a rebuild: the hosts that have yet to list the shard.
+    std::optional<absl::btree_map<NodeId, Source>> hosts;
   };
 
   void on_own_seat_changed(ShardId shard, Seat before);
@@ -74,7 +75,7 @@ class Transfers {
   void pursue(ShardId shard, Transfer& transfer, std::span<const SiteId> nearest_first);
   void note_unsettled(ShardId shard, Transfer& transfer) const;
   bool all_seats_filled(ShardId shard, const Transfer& transfer) const;
-  void set_behind(ShardId shard, bool behind);
+  void set_standing(ShardId shard, bool complete);
   void ask_homes(ShardId shard, Transfer& transfer, std::span<const SiteId> nearest_first);
   size_t copies_needed(ShardId shard) const;
   void ask_sole_witnesses(ShardId shard, Transfer& transfer);
@@ -93,9 +94,7 @@ class Transfers {
   SoleWitness sole_witness_;
   std::vector<ShardId> handing_over_;  // Their seats have moved, and their votes are still here.
   std::vector<NodeId> former_holders_;
-  std::vector<bool> caught_up_;
-  std::vector<bool> counted_behind_;
-  size_t behind_ = 0;
+  std::vector<Standing> standings_;
   std::vector<std::unique_ptr<Transfer>> transfers_;  // By shard.
   size_t under_way_ = 0;
   absl::flat_hash_map<NodeId, Time> last_page_at_;
