@@ -18,7 +18,9 @@ struct Forwarder::Parts {
   void on(Peer& from, const msg::Routed& copy) { steerer.on_copy(from, copy); }
   void on(Peer& /*from*/, const msg::Release& release) { steerer.on_close(release); }
   void on(Peer& from, const msg::Beat& beat) { monitor.on_beat(from, beat); }
-  void on(Peer& from, const msg::Report& report) { monitor.on_report(from, letter_relayed, report); }
+  void on(const Letter& letter, const msg::Report& report) {
+    monitor.on_report(*letter.from, letter.relayed, report);
+  }
   void on(Peer& from, const msg::Echo& echo) { monitor.on_echo(from, echo); }
   void on(Peer& from, const msg::View& view) { member.on_view(from, view); }
   void on(Peer& /*from*/, const msg::Introduce& introduce) { node.peers.learn(introduce.node, true); }
@@ -26,11 +28,6 @@ struct Forwarder::Parts {
   void on(Peer& from, const msg::Who& who) {
     const Peer* known = node.peers.find(who.node);
     if (known != nullptr && known->introduced) node.post.send(from, msg::Introduce{known->info});
-  }
-
-  void read(const Letter& letter) {
-    letter_relayed = letter.relayed;
-    node.read(letter, *this);
   }
 
   const std::vector<ForwarderRecord>& neighbours() const {
@@ -44,7 +41,6 @@ struct Forwarder::Parts {
   Monitor monitor{node};
   Steward steward;
   absl::flat_hash_set<NodeId> neighbours_met;
-  bool letter_relayed = false;
   bool draining = false;
 };
 
@@ -66,7 +62,8 @@ void Forwarder::on_players_drained() {}
 void Forwarder::on_datagrams(std::span<const Bytes> datagrams, Time now) {
   parts_->node.clocks.advance(now);
   for (const Bytes datagram : datagrams) {
-    if (const std::optional<Letter> letter = parts_->node.post.open(datagram)) parts_->read(*letter);
+    if (const std::optional<Letter> letter = parts_->node.post.open(datagram))
+      parts_->node.read(*letter, *parts_);
   }
 }
 
@@ -91,7 +88,8 @@ Time Forwarder::tick(Time now) {
   }
   Time due = std::min({parts.member.next_beat(), parts.monitor.tick(),
                        parts.steward.tick(parts.monitor.active()), parts.steerer.tick()});
-  for (; const std::optional<Letter> letter = parts.node.post.take_own(); due = now) parts.read(*letter);
+  for (; const std::optional<Letter> letter = parts.node.post.take_own(); due = now)
+    parts.node.read(*letter, parts);
   return std::min(due, parts.node.post.flush());
 }
 

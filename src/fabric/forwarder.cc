@@ -73,8 +73,8 @@ struct Forwarder::Parts {
   void on(Peer& from, const msg::Grant& grant) { rounds.on_grant(from, grant); }
   void on(Peer& from, const msg::Deny& deny) { rounds.on_deny(from, deny); }
 
-  void on(Peer& from, const msg::Propose& propose) {
-    letter_stale ? node.counters.add(Counter::kShedProposals) : home.on_propose(from, propose);
+  void on(const Letter& letter, const msg::Propose& propose) {
+    letter.stale ? node.counters.add(Counter::kShedProposals) : home.on_propose(*letter.from, propose);
   }
   void on(Peer& from, const msg::Routed& routed) { home.on_routed(from, routed); }
   void on(Peer& /*from*/, const msg::Release& release) { home.on_release(release); }
@@ -87,9 +87,9 @@ struct Forwarder::Parts {
   void on(Peer& from, const msg::Behind& behind) { home.transfers().on_behind(from, behind); }
 
   void on(Peer& from, const msg::Beat& beat) { monitor.on_beat(from, beat); }
-  void on(Peer& from, const msg::Report& report) {
-    monitor.on_report(from, letter_relayed, report);
-    home.seats().on_news(from, report.covers);
+  void on(const Letter& letter, const msg::Report& report) {
+    monitor.on_report(*letter.from, letter.relayed, report);
+    home.seats().on_news(*letter.from, report.covers);
   }
   void on(Peer& from, const msg::Echo& echo) { monitor.on_echo(from, echo); }
   void on(Peer& from, const msg::View& view) {
@@ -115,20 +115,15 @@ struct Forwarder::Parts {
     for (const Key& key : coming_routes) ingress.cache().prefetch(key);
     coming_votes.clear();
     coming_routes.clear();
-    for (const Letter& letter : letters) {
-      letter_relayed = letter.relayed;
-      node.read(letter, *this);
-    }
+    for (const Letter& letter : letters) node.read(letter, *this);
   }
 
   bool defer(const Letter& letter) { return inbox.keep(letter); }
 
   void read_deferred_letters() {
-    inbox.take_turn([this](std::span<const Letter> letters, bool stale) {
-      letter_stale = stale;
+    inbox.take_turn([this](std::span<const Letter> letters) {
       for (const Letter& letter : letters) Node::look_ahead(letter, *this);
       read(letters);
-      letter_stale = false;
     });
   }
 
@@ -180,8 +175,6 @@ struct Forwarder::Parts {
   Steward steward;
   std::vector<Key> coming_votes;
   std::vector<Key> coming_routes;
-  bool letter_relayed = false;
-  bool letter_stale = false;
   bool draining = false;
 };
 

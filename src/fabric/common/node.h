@@ -53,11 +53,13 @@ struct Node {
     });
   }
 
-  // Hands each of the letter's messages to `handler.on(peer, message)`, if there is such an overload.
+  // Hands each of the letter's messages to `handler.on(peer, message)` or `handler.on(letter, message)`, if
+  // there is such an overload.
   template <typename Handler>
   void read(const Letter& letter, Handler& handler) {
     const bool whole = msg::read_all(letter.body, [&](const auto& message) {
       if constexpr (requires { handler.on(*letter.from, message); }) handler.on(*letter.from, message);
+      if constexpr (requires { handler.on(letter, message); }) handler.on(letter, message);
     });
     if (!whole) counters.add(Counter::kDatagramMalformed);
   }

@@ -24,6 +24,8 @@ struct Letter {
   bool relayed = false;
   Bytes body;
   Channel channel = Channel::kTable;
+  // It has waited in the inbox for so long that its rounds have been won without this home, or soon end.
+  bool stale = false;
 };
 
 class Post {

@@ -28,8 +28,7 @@ bool Inbox::keep(const Letter& letter) {
     return true;
   }
   queued_bytes_ += weight_of(letter.body);
-  queue_.push_back(
-      {letter.from->info.id, letter.relayed, node_.clocks.awake(), {letter.body.begin(), letter.body.end()}});
+  queue_.push_back({letter.from->info.id, node_.clocks.awake(), {letter.body.begin(), letter.body.end()}});
   return true;
 }
 
@@ -47,13 +46,15 @@ Duration Inbox::longest_wait() const {
 
 size_t Inbox::read_some(Read read) {
   letters_.clear();
+  const bool stale = longest_wait() >= kStaleAfter;
   size_t bytes = 0;
   auto next = queue_.begin();
   for (; next != queue_.end() && bytes < kBytesAtOnce; ++next) {
     bytes += weight_of(next->body);
-    if (Peer* from = node_.peers.find(next->from)) letters_.push_back({from, next->relayed, next->body});
+    if (Peer* from = node_.peers.find(next->from))
+      letters_.push_back({.from = from, .body = next->body, .stale = stale});
   }
-  read(letters_, longest_wait() >= kStaleAfter);
+  read(letters_);
   queue_.erase(queue_.begin(), next);
   queued_bytes_ -= bytes;
   return bytes;

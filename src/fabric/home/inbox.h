@@ -12,8 +12,7 @@ namespace ff {
 
 class Inbox {
  public:
-  // `stale` letters have waited so long that their rounds have been won without this home, or soon end.
-  using Read = absl::FunctionRef<void(std::span<const Letter> letters, bool stale)>;
+  using Read = absl::FunctionRef<void(std::span<const Letter> letters)>;
 
   explicit Inbox(Node& node) : node_(node) {}
 
@@ -26,7 +25,6 @@ class Inbox {
  private:
   struct Kept {
     NodeId from;
-    bool relayed;
     Time at;  // On the awake clock.
     std::vector<uint8_t> body;
   };
