@@ -95,11 +95,11 @@ bool Peers::apply_sites(const msg::View& view) {
   bool changed = false;
   for (SiteId id = 0; id < settings_.sites; ++id) {
     SiteState& site = sites_[id];
-    if (site_health(id) == Health::kAlive && health_of(view.sites[id].contact) != Health::kAlive) {
+    if (site_alive(id) && health_of(view.sites[id].contact) != Health::kAlive) {
       site.troubled_since = clocks_.awake();
       ++failures_;
     }
-    if (site_health(id) != Health::kAlive) site.vouches_from = clocks_.awake() + kReacquaintance;
+    if (!site_alive(id)) site.vouches_from = clocks_.awake() + kReacquaintance;
     changed |= site.view.contact != view.sites[id].contact || site.view.doubted != view.sites[id].doubted;
     site.view = view.sites[id];
   }
@@ -166,7 +166,7 @@ void Peers::apply_round_trips(const msg::View& view) {
   absl::InlinedVector<Duration, kMaxSites> live;
   for (SiteId id = 0; id < settings_.sites; ++id) {
     if (view.round_trips_us[id] > 0) sites_[id].round_trip = Duration{view.round_trips_us[id]};
-    if (site_health(id) == Health::kAlive) live.push_back(sites_[id].round_trip);
+    if (site_alive(id)) live.push_back(sites_[id].round_trip);
   }
   if (live.empty()) return;
   std::ranges::sort(live);
@@ -218,23 +218,23 @@ NodeId Peers::listed_relay(SiteId site) const {
     const NodeId id = forwarders[(static_cast<size_t>(self_.id) + step) % forwarders.size()].node.id;
     // A forwarder that its own site's monitors do not know yet may not have started.
     const bool watched = registered_at(id) <= sites_[site].view.covers || find(id)->excepted;
-    if (watched && health(id) == Health::kAlive) return id;
+    if (watched && alive(id)) return id;
   }
   return NodeId::kNone;
 }
 
 size_t Peers::sites_alive() const {
   size_t alive = 0;
-  for (SiteId site = 0; site < settings_.sites; ++site) alive += site_health(site) == Health::kAlive ? 1 : 0;
+  for (SiteId site = 0; site < settings_.sites; ++site) alive += site_alive(site) ? 1 : 0;
   return alive;
 }
 
 bool Peers::alone() const {
-  if (sites_alive() >= settings_.quorum()) return false;
+  if (has_quorum()) return false;
   bool heard = false;
   bool missed = false;
   each_node(membership_->sites[self_.site], [&](const NodeInfo& node) {
-    if (node.id != self_.id) (health(node.id) == Health::kAlive ? heard : missed) = true;
+    if (node.id != self_.id) (alive(node.id) ? heard : missed) = true;
   });
   return missed && !heard;
 }
@@ -244,16 +244,16 @@ Health Peers::health(NodeId id) const {
   return passed(id) ? Health::kDead : Health::kAlive;
 }
 
-bool Peers::doubted(const Peer& peer) const { return peer.doubted_since && health(peer) != Health::kAlive; }
+bool Peers::doubted(const Peer& peer) const { return peer.doubted_since && !alive(peer); }
 
 Duration Peers::trouble(const Peer& peer) const {
-  if (health(peer) == Health::kAlive) return {};
+  if (alive(peer)) return {};
   return clocks_.awake() - std::max(peer.troubled_since, peer.heard_at + kSuspectAfter);
 }
 
 bool Peers::accepts(NodeId host, ServiceId service) const {
   const Peer* peer = find(host);
-  if (peer == nullptr || health(*peer) != Health::kAlive) return false;
+  if (peer == nullptr || !alive(*peer)) return false;
   if (peer->excepted) return peer->contact <= Contact::kRelayed && (peer->closed >> service & 1) == 0;
   // A host that its own site's monitors do not know yet may not have started.
   return !has_view() || registered_at(host) <= sites_[peer->info.site].view.covers;

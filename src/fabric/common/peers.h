@@ -85,15 +85,20 @@ class Peers {
   uint64_t failures() const { return failures_; }
   const SiteState& site(SiteId site) const { return sites_[site]; }
   Health site_health(SiteId site) const { return health_of(sites_[site].view.contact); }
+  bool site_alive(SiteId site) const { return site_health(site) == Health::kAlive; }
+  // Since a site that is not alive last was.
+  Duration site_trouble(SiteId site) const { return clocks_.awake() - sites_[site].troubled_since; }
   // Forwarders that our monitor hears, in the sites that bypass a cut link.
   std::span<const NodeId> heard_relays() const { return heard_relays_; }
   size_t sites_alive() const;
+  bool has_quorum() const { return sites_alive() >= settings_.quorum(); }
   // It suspects a majority of the sites.
   bool isolated() const { return settings_.sites - sites_alive() >= settings_.quorum(); }
   // It hears exactly half of the sites, so the other half has no quorum either.
   bool evenly_split() const { return 2 * sites_alive() == settings_.sites; }
   // It hears no other node of its own site, nor a quorum of sites, so the others may take it for dead.
   bool alone() const;
+  Duration round_trip(const Peer& peer) const { return sites_[peer.info.site].round_trip; }
   // How long the nearest quorum takes to answer, and the farthest live site.
   Duration quorum_round_trip() const { return quorum_round_trip_; }
   Duration longest_round_trip() const { return longest_round_trip_; }
@@ -107,6 +112,8 @@ class Peers {
   }
   // A node that we have not heard of yet is taken to be alive.
   Health health(NodeId id) const;
+  bool alive(const Peer& peer) const { return health(peer) == Health::kAlive; }
+  bool alive(NodeId id) const { return health(id) == Health::kAlive; }
   bool hears_directly(const Peer& peer) const {
     return clocks_.awake() - peer.heard_directly_at < kSuspectAfter;
   }

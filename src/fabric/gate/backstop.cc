@@ -25,7 +25,7 @@ void Backstop::on_owed(const Peer& ingress, const msg::Owed& owed) {
 
 bool Backstop::has_failed(NodeId ingress) const {
   const Peer* peer = node_.peers.find(ingress);
-  return peer == nullptr || peer->replaced || node_.peers.health(*peer) != Health::kAlive;
+  return peer == nullptr || peer->replaced || !node_.peers.alive(*peer);
 }
 
 Time Backstop::tick(bool fresh_view) {

@@ -22,7 +22,7 @@ bool Brake::is_unanswered(const Hold& hold, const Packet& reply) {
 void Brake::tick() {
   for (SiteId site = 0; site < node_.settings.sites; ++site) {
     cut_off_.set(site, node_.peers.site_health(site) == Health::kSuspect &&
-                           node_.clocks.awake() - node_.peers.site(site).troubled_since >= kLongCut);
+                           node_.peers.site_trouble(site) >= kLongCut);
   }
   if (cut_off_.empty() && !waits_.empty()) waits_ = {};
 }

@@ -170,13 +170,13 @@ Peer* Gate::spreader(ShardId shard) const {
     const std::vector<Seat>& seats =
         membership->sites[(node_.self.site + step) % node_.settings.sites].seating->seats;
     Peer* home = seats.empty() ? nullptr : node_.peers.find(seats[shard].holder);
-    if (home != nullptr && node_.peers.health(*home) == Health::kAlive) return home;
+    if (home != nullptr && node_.peers.alive(*home)) return home;
   }
   return nullptr;
 }
 
 Time Gate::tick(bool fresh_view) {
-  quorum_in_sight_ = fresh_view && node_.peers.sites_alive() >= node_.settings.quorum();
+  quorum_in_sight_ = fresh_view && node_.peers.has_quorum();
   brake_.tick();
   release_refused();
   // After an absence, packets are waiting that would have kept their holds.

@@ -103,15 +103,15 @@ void Nudger::watch_peers() {
   std::array<Gap, kMaxSites> gaps{};
   std::vector<NodeId> live;
   for (SiteId site = 0; site < node_.settings.sites; ++site) {
-    const bool troubled = peers.site_health(site) != Health::kAlive || peers.site(site).view.next_hop != site;
+    const bool troubled = !peers.site_alive(site) || peers.site(site).view.next_hop != site;
     gaps[site].sites.set(site, troubled && !troubled_sites_.has(site));
     troubled_sites_.set(site, troubled);
     for (const ForwarderRecord& forwarder : *peers.membership()->sites[site].forwarders) {
-      if (peers.health(forwarder.node.id) == Health::kAlive) live.push_back(forwarder.node.id);
+      if (peers.alive(forwarder.node.id)) live.push_back(forwarder.node.id);
     }
   }
   for (const NodeId id : std::exchange(live_forwarders_, std::move(live))) {
-    if (peers.health(id) == Health::kAlive) continue;
+    if (peers.alive(id)) continue;
     const Peer* peer = peers.find(id);
     gaps[peer != nullptr ? peer->info.site : node_.self.site].forwarders.insert(id);
   }
@@ -222,9 +222,7 @@ bool Nudger::send_round(const Nudge& nudge, const Hold& hold, bool busy) {
   return client_waits;
 }
 
-bool Nudger::way_is_back(const Hold& hold) const {
-  return in_touch_ && node_.peers.health(hold.via) == Health::kAlive;
-}
+bool Nudger::way_is_back(const Hold& hold) const { return in_touch_ && node_.peers.alive(hold.via); }
 
 // The number is read now, since TCP heeds only an error that quotes its oldest unacknowledged byte.
 void Nudger::send(const Hold& hold, Direction direction) {

@@ -33,7 +33,7 @@ size_t Auditor::audit(ShardId shard) {
       node_.counters.add(Counter::kVoteForgotten);
       return false;
     }
-    if (node_.peers.health(*host) != Health::kAlive) return true;
+    if (!node_.peers.alive(*host)) return true;
     if (vote.looked_up) vote.looked_up = vote.closed = false;
     const bool routed = vote.hold != HoldId::kNone;
     if (routed ? slow_turn && vote.ballot() + kAuditRoutedAfter < now

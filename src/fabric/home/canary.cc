@@ -32,7 +32,7 @@ Time Canary::tick() {
   size_t alive = 0;
   size_t prompt = 0;
   for (SiteId site = 0; site < node_.settings.sites; ++site) {
-    if (seats_.health(shard_, site) != Health::kAlive) {
+    if (!seats_.alive(shard_, site)) {
       answered_[site] = now;
       continue;
     }

@@ -16,7 +16,7 @@ constexpr Duration kListenAfterPause = 500ms;
 bool may_have_won_unannounced(const Node& node, const Vote& vote) {
   const bool split = node.peers.evenly_split();
   const Ballot now = node.clocks.ballot();
-  if (node.peers.health(vote.host) == Health::kAlive)
+  if (node.peers.alive(vote.host))
     return vote.ballot() + kAdmitArrivesWithin + (split ? 0ms : kRouteSpreadsWithin) > now;
   const Peer* host = node.peers.find(vote.host);
   return !split || host == nullptr ||
@@ -148,7 +148,7 @@ void Home::on_read(Peer& from, const msg::Read& read) {
   votes_.table().each(key, [&](Vote& vote) {
     answer.votes.push_back(vote.route());
     answer.elsewhere |= vote.elsewhere && may_have_won_unannounced(node_, vote);
-    if (!hint && node_.peers.health(vote.host) != Health::kAlive) vote.looked_up = true;
+    if (!hint && !node_.peers.alive(vote.host)) vote.looked_up = true;
   });
   if (hint && answer.votes.size() == 1 && answer.votes[0].hold == HoldId::kNone) await_route(from, key);
   if (answer.votes.empty() && answer.behind) waiters_.add(from, key.flow);
@@ -168,7 +168,7 @@ void Home::on_closed(const msg::Closed& closed) {
   const Key key = node_.hasher.key(closed.flow);
   bool news = false;
   votes_.table().each(key, [&](Vote& vote) {
-    if (node_.peers.health(vote.host) == Health::kAlive) return;
+    if (node_.peers.alive(vote.host)) return;
     news |= !vote.looked_up;
     vote.looked_up = true;
     vote.closed |=

@@ -110,8 +110,7 @@ uint32_t Prober::rank(ShardId shard) const {
   };
   uint32_t ahead = 0;
   for (SiteId site = 0; site < node_.settings.sites; ++site)
-    ahead +=
-        home_.seats().health(shard, site) == Health::kAlive && turn(site) < turn(node_.self.site) ? 1 : 0;
+    ahead += home_.seats().alive(shard, site) && turn(site) < turn(node_.self.site) ? 1 : 0;
   return ahead;
 }
 
@@ -143,7 +142,7 @@ void Prober::scan(const Pass& pass) {
     return pass.hosts->sieve[Hosts::hole_of(vote.host)] > marked;
   };
   table.select(pass.shard, unmarked, [&](const auto& flow, const Vote& vote) {
-    if (pass.hosts->ids.contains(NodeId{vote.host}) && node_.peers.health(vote.host) != Health::kAlive)
+    if (pass.hosts->ids.contains(NodeId{vote.host}) && !node_.peers.alive(vote.host))
       targets_.push_back({flow.unpack(), vote});
   });
 }

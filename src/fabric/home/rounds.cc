@@ -78,7 +78,7 @@ void Rounds::name_collector(Round& round) {
   const Peer* host = node_.peers.find(round.host);
   if (host == nullptr || host->info.site == node_.self.site) return;
   const Peer* home = node_.peers.find(home_.seats().holder(round.key.shard, host->info.site));
-  if (home == nullptr || node_.peers.health(*home) != Health::kAlive) return;
+  if (home == nullptr || !node_.peers.alive(*home)) return;
   if (node_.now() - home->stamp_heard_at > kOfferLasts - 2 * kDeadline) return;
   round.collectors = 1U << host->info.site;
   node_.post.send(round.ingress, msg::Proposed{round.request.id, round.id, round.host, round.ballot,
@@ -139,8 +139,7 @@ void Rounds::on_deny(Peer& from, const msg::Deny& deny) {
 size_t Rounds::live_seats_outside(const Round& round, SiteSet excluded) const {
   size_t seats = 0;
   for (SiteId site = 0; site < node_.settings.sites; ++site) {
-    const bool live =
-        round.granted.has(site) || home_.seats().health(round.key.shard, site) == Health::kAlive;
+    const bool live = round.granted.has(site) || home_.seats().alive(round.key.shard, site);
     seats += live && !excluded.has(site) ? 1 : 0;
   }
   return seats;
@@ -182,7 +181,7 @@ void Rounds::retry(Round& round) {
   if (node_.now() >= round.deadline) {
     return refuse(round, round.rival != NodeId::kNone ? msg::Refusal::kConflict : msg::Refusal::kTimeout);
   }
-  const size_t in_reach = std::min(node_.peers.sites_alive(), home_.seats().alive(round.key.shard));
+  const size_t in_reach = std::min(node_.peers.sites_alive(), home_.seats().homes_alive(round.key.shard));
   if (!round.request.persist && in_reach < node_.settings.quorum()) {
     return refuse(round, msg::Refusal::kTimeout);
   }

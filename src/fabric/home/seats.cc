@@ -78,16 +78,23 @@ NodeId Seats::heir(ShardId shard, SiteId site) const {
 
 NodeId Seats::hinter(ShardId shard) const {
   const SiteId site = node_.self.site;
-  if (health(shard, site) == Health::kAlive) return holder(shard, site);
+  if (alive(shard, site)) return holder(shard, site);
   const NodeId next = heir(shard, site);
-  return node_.peers.health(next) == Health::kAlive ? next : NodeId::kNone;
+  return node_.peers.alive(next) ? next : NodeId::kNone;
 }
 
-size_t Seats::alive(ShardId shard) const {
+size_t Seats::homes_alive(ShardId shard) const {
   size_t homes = 0;
-  for (SiteId site = 0; site < node_.settings.sites; ++site)
-    homes += health(shard, site) == Health::kAlive ? 1 : 0;
+  for (SiteId site = 0; site < node_.settings.sites; ++site) homes += alive(shard, site) ? 1 : 0;
   return homes;
+}
+
+NodeId Seats::first_live_home(ShardId shard, size_t first_site, SiteSet skipped) const {
+  for (size_t step = 0; step < node_.settings.sites; ++step) {
+    const auto site = static_cast<SiteId>((first_site + step) % node_.settings.sites);
+    if (!skipped.has(site) && alive(shard, site)) return holder(shard, site);
+  }
+  return NodeId::kNone;
 }
 
 msg::Config Seats::config_of(ShardId shard) const {

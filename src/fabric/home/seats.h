@@ -42,7 +42,10 @@ class Seats {
   NodeId hinter(ShardId shard) const;
   // A seat with no holder is dead.
   Health health(ShardId shard, SiteId site) const;
-  size_t alive(ShardId shard) const;  // How many of its homes are.
+  bool alive(ShardId shard, SiteId site) const { return health(shard, site) == Health::kAlive; }
+  size_t homes_alive(ShardId shard) const;
+  // The shard's first live home, going round the sites from `first_site`. kNone if there is none.
+  NodeId first_live_home(ShardId shard, size_t first_site, SiteSet skipped = {}) const;
   // Whether the seat's present tenure is known to be the very next after the one that began at `since`.
   bool follows(ShardId shard, SiteId site, Revision since) const;
 

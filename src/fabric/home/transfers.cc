@@ -183,7 +183,7 @@ void Transfers::note_unsettled(ShardId shard, Transfer& transfer) const {
 // By processes that are running, so that no new holder is to be expected.
 bool Transfers::all_seats_filled(ShardId shard, const Transfer& transfer) const {
   return transfer.adopters.size() + 1 == node_.settings.sites ||
-         (node_.peers.has_view() && seats_.alive(shard) == node_.settings.sites);
+         (node_.peers.has_view() && seats_.homes_alive(shard) == node_.settings.sites);
 }
 
 size_t Transfers::copies_needed(ShardId shard) const {
@@ -199,7 +199,7 @@ void Transfers::ask_homes(ShardId shard, Transfer& transfer, std::span<const Sit
     Source& source = transfer.homes[site];
     if (source.copied()) {
       --needed;
-    } else if (seats_.health(shard, site) == Health::kAlive) {
+    } else if (seats_.alive(shard, site)) {
       ask<msg::Copy>(shard, transfer.id, seats_.holder(shard, site), source);
       if (!source.slow && !transfer.behind.has(site)) --needed;
     }
@@ -211,7 +211,7 @@ void Transfers::ask_sole_witnesses(ShardId shard, Transfer& transfer) {
   for (SiteId site = 0; site < node_.settings.sites; ++site) {
     const Peer* peer =
         node_.peers.find(site == node_.self.site ? former_holders_[shard] : seats_.holder(shard, site));
-    if (peer != nullptr && node_.peers.health(*peer) == Health::kAlive && !transfer.behind.has(site))
+    if (peer != nullptr && node_.peers.alive(*peer) && !transfer.behind.has(site))
       ask<msg::SoleCopy>(shard, transfer.sole_id, peer->info.id, transfer.sole_witnesses[site]);
   }
 }
@@ -221,7 +221,7 @@ template <typename Request>
 void Transfers::ask(ShardId shard, uint64_t id, NodeId from, Source& source) {
   if (source.asked_at) {
     const Peer* peer = node_.peers.find(from);
-    const Duration round_trip = peer != nullptr ? node_.peers.site(peer->info.site).round_trip : Duration{};
+    const Duration round_trip = peer != nullptr ? node_.peers.round_trip(*peer) : Duration{};
     const auto last_page = last_page_at_.find(from);
     const Time since =
         std::max(*source.asked_at, last_page != last_page_at_.end() ? last_page->second : Time{});
@@ -265,7 +265,7 @@ size_t Transfers::ask_hosts(ShardId shard, Transfer& transfer) {
   absl::erase_if(*transfer.hosts, [&](const auto& entry) { return node_.peers.forgotten(entry.first); });
   size_t asked = 0;
   for (auto& [host, source] : *transfer.hosts) {
-    if (node_.peers.health(host) != Health::kAlive) continue;
+    if (!node_.peers.alive(host)) continue;
     ask<msg::Copy>(shard, transfer.id, host, source);
     ++asked;
   }

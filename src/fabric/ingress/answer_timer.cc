@@ -25,7 +25,7 @@ const Peer* choose_backstop(const Node& node, const Key& key, NodeId silent_host
     const std::vector<HostRecord>& hosts = *node.peers.membership()->sites[site].hosts;
     if (hosts.empty() || (silent != nullptr && silent->info.site == site)) continue;
     const Peer* host = node.peers.find(hosts[key.position() % hosts.size()].node.id);
-    if (node.peers.health(*host) != Health::kAlive) continue;
+    if (!node.peers.alive(*host)) continue;
     if (site != node.self.site) return host;
     local = host;
   }
@@ -54,7 +54,7 @@ void AnswerTimer::leave_with_backstop(const Key& key, Answer& answer, NodeId sil
   if (agent == nullptr || agent->info.id == answer.backstop || !may_send()) return;
   release(key, answer);
   answer.backstop = agent->info.id;
-  const Time leaves_agent = answer.due - node_.peers.site(agent->info.site).round_trip / 2;
+  const Time leaves_agent = answer.due - node_.peers.round_trip(*agent) / 2;
   const auto within_ms = static_cast<uint16_t>(to_ms(std::max(leaves_agent - node_.now(), Duration{})));
   node_.post.send(answer.backstop, msg::Owed{key.flow, answer.isn, within_ms, false});
 }
@@ -65,9 +65,9 @@ void AnswerTimer::release(const Key& key, Answer& answer) {
 }
 
 bool AnswerTimer::make_time_for(const Peer& host, const Key& key, Answer& answer) {
-  const Duration round_trip = node_.peers.site(host.info.site).round_trip;
+  const Duration round_trip = node_.peers.round_trip(host);
   if (node_.now() + round_trip < answer.due) return true;
-  if (node_.peers.health(host) != Health::kAlive || may_be_resend(answer)) return false;
+  if (!node_.peers.alive(host) || may_be_resend(answer)) return false;
   answer.due = node_.now() + patience_for(round_trip);
   release(key, answer);
   return true;

@@ -14,13 +14,9 @@ constexpr Duration kUntilNextTry = 950ms;
 constexpr Duration kProofLasts = 650ms;            // If the flow may be open on a host that is out of reach.
 constexpr Duration kProofLastsInIsolation = 30ms;  // Time enough to ask the site's own hosts.
 
-bool is_alive(const Node& node, const Lookup::Named& named) {
-  return node.peers.health(named.route.host) == Health::kAlive;
-}
-
 // When the flow could be reset even if it were open on a host that is out of reach. Nothing if it cannot be.
 std::optional<Time> unreachable_hosts_given_up_at(const Node& node, const Lookup& lookup) {
-  const bool has_quorum = node.peers.sites_alive() >= node.settings.quorum();
+  const bool has_quorum = node.peers.has_quorum();
   const Duration enough = has_quorum ? kStrandedAfter : kStillHereAfter;
   std::optional<Time> at;
   const auto wait_for = [&](Duration trouble) {
@@ -33,8 +29,7 @@ std::optional<Time> unreachable_hosts_given_up_at(const Node& node, const Lookup
   if (has_quorum || lookup.is_witnessed(node)) return at;
   // Any host beyond the cut may hold it, though no home here names that host.
   for (SiteId site = 0; site < node.settings.sites; ++site) {
-    if (node.peers.site_health(site) != Health::kAlive)
-      wait_for(node.clocks.awake() - node.peers.site(site).troubled_since);
+    if (!node.peers.site_alive(site)) wait_for(node.peers.site_trouble(site));
   }
   return at;
 }
@@ -50,8 +45,8 @@ Attempt::Attempt(const Openings::Failure& failure)
 
 void Attempt::observe(const Node& node, const Lookup& lookup) {
   was_isolated_ |= node.peers.isolated();
-  held_up_ |= node.last_resort() || node.peers.sites_alive() < node.settings.quorum() ||
-              lookup.awaits_new_homes(node) || lookup.any_candidate([&](const Lookup::Named& named) {
+  held_up_ |= node.last_resort() || !node.peers.has_quorum() || lookup.awaits_new_homes(node) ||
+              lookup.any_candidate([&](const Lookup::Named& named) {
                 return node.peers.health(named.route.host) == Health::kSuspect;
               });
 }
@@ -75,8 +70,7 @@ Attempt::Step Attempt::next(const Node& node, const Lookup& lookup, const Sighti
   // Each ingress that the router takes a client to begins its own wait, so the first one keeps the deadline.
   // But only a host can tell that such a flow has not opened.
   const bool has_moved = spokesman != nullptr && client.has_left(now);
-  const Duration detour =
-      spokesman != nullptr ? node.peers.site(spokesman->info.site).round_trip : Duration{};
+  const Duration detour = spokesman != nullptr ? node.peers.round_trip(*spokesman) : Duration{};
   const Time due = (has_moved ? latest() : refusal_due(node, lookup)) - detour;
   const Duration look_takes = patience_for(node.peers.longest_round_trip());
   if (now + look_takes < due) return {.until = due - look_takes};
@@ -92,7 +86,8 @@ Attempt::Step Attempt::next(const Node& node, const Lookup& lookup, const Sighti
   }
   if (!credible) return {};
 
-  if (lookup.any_candidate([&](const Lookup::Named& named) { return is_alive(node, named); })) return {};
+  if (lookup.any_candidate([&](const Lookup::Named& named) { return node.peers.alive(named.route.host); }))
+    return {};
   if (now < due) return {.until = due};
   if (next_packet_will_do(node, lookup, client)) return {};
   // A steady client can prove that it is still here.

@@ -13,17 +13,15 @@ constexpr size_t kTakenUpAtOnce = 1024;
 void brief_deputy(Node& node, const Seats& seats, Case& open_case) {
   if (open_case.briefed || !open_case.evidence) return;
   const auto doomed = std::ranges::find_if(open_case.named(), [&](const Lookup::Named& named) {
-    return !named.absent && node.peers.health(named.route.host) != Health::kAlive;
+    return !named.absent && !node.peers.alive(named.route.host);
   });
   if (doomed == open_case.named().end()) return;
   open_case.briefed = true;
   const ShardId shard = open_case.key.shard;
-  for (size_t step = 0; step < node.settings.sites; ++step) {
-    const auto site = static_cast<SiteId>((shard + step) % node.settings.sites);
-    if (site == node.self.site || seats.health(shard, site) != Health::kAlive) continue;
-    return node.post.send(seats.holder(shard, site),
-                          msg::Brief{open_case.key.flow, doomed->route, open_case.evidence->ack});
-  }
+  SiteSet own;
+  own.add(node.self.site);
+  node.post.send(seats.first_live_home(shard, shard, own),
+                 msg::Brief{open_case.key.flow, doomed->route, open_case.evidence->ack});
 }
 
 void Deputy::on_brief(const Peer& ingress, const msg::Brief& brief) {
@@ -37,7 +35,7 @@ Time Deputy::tick() {
   if (!timer_.due(node_.now())) return timer_.next();
   size_t taken_up = 0;
   for (auto& [ingress, notes] : notes_) {
-    const bool failed = node_.peers.health(ingress) != Health::kAlive;
+    const bool failed = !node_.peers.alive(ingress);
     for (; !notes.empty(); notes.pop_front(), --kept_) {
       if (node_.now() - notes.front().at >= kNotesLast) continue;
       if (!failed || taken_up == kTakenUpAtOnce) break;

@@ -89,7 +89,7 @@ void Ingress::steer_group(Group group, Time received) {
 
 [[gnu::always_inline]] inline bool Ingress::tunnel(const Packet& packet, const Key& key, Time received,
                                                    Route route, Peer* host) {
-  if (host == nullptr || node_.peers.health(*host) != Health::kAlive) {
+  if (host == nullptr || !node_.peers.alive(*host)) {
     lookups_.on_doubtful_route(key, packet, received, route);
     return false;
   }
@@ -107,7 +107,7 @@ void Ingress::steer_unrouted(const Packet& packet, const Key& key, Time received
   if (packet.is_syn()) return openings_.on_syn(key, packet, received);
   if (packet.kind == PacketKind::kUdp && openings_.keep(key, packet.bytes, received)) return;
   const Route route = home_.votes().best(key);
-  const bool alive = node_.peers.health(route.host) == Health::kAlive;
+  const bool alive = node_.peers.alive(route.host);
   if (route.hold == HoldId::kNone || (alive && packet.has(tcp::kRst)) || lookups_.has_case(key.flow))
     return lookups_.on_miss(key, packet, received);
   if (alive) cache_.put(key, route);

@@ -19,16 +19,8 @@ ShardId Joiner::shard_of(const Packet& piece) const {
   return node_.hasher.key(pieces).shard;
 }
 
-NodeId Joiner::home_from(ShardId shard, size_t first_site) const {
-  for (size_t step = 0; step < node_.settings.sites; ++step) {
-    const auto site = static_cast<SiteId>((first_site + step) % node_.settings.sites);
-    if (seats_.health(shard, site) == Health::kAlive) return seats_.holder(shard, site);
-  }
-  return NodeId::kNone;
-}
-
 void Joiner::pass_on(const Packet& piece, Time received) {
-  const NodeId home = home_from(shard_of(piece), node_.self.site);
+  const NodeId home = seats_.first_live_home(shard_of(piece), node_.self.site);
   if (home == NodeId::kNone) return node_.counters.add(Counter::kDropNoRoute);
   node_.post.send(home, msg::Fragment{node_.clocks.ballot() - (node_.now() - received), piece.bytes});
 }
@@ -56,7 +48,7 @@ Time Joiner::tick() {
     const Packet piece = parse_packet(waiting.bytes, Direction::kToServer);
     if (!reassembly_.unfinished(piece)) continue;
     const ShardId shard = shard_of(piece);
-    const NodeId home = home_from(shard, shard);
+    const NodeId home = seats_.first_live_home(shard, shard);
     if (home != node_.self.id) node_.post.send(home, msg::Fragment{waiting.received, piece.bytes});
   }
   return waiting_.empty() ? Time::max() : waiting_.front().due;

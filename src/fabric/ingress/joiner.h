@@ -28,8 +28,6 @@ class Joiner {
   };
 
   ShardId shard_of(const Packet& piece) const;
-  // The shard's first live home, counting from `first_site`.
-  NodeId home_from(ShardId shard, size_t first_site) const;
 
   Node& node_;
   const Seats& seats_;

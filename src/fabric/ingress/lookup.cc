@@ -28,8 +28,6 @@ Duration trouble_of(const Node& node, NodeId host) {
   return node.peers.retired(host) ? kStrandedAfter : Duration{};
 }
 
-bool has_quorum(const Node& node) { return node.peers.sites_alive() >= node.settings.quorum(); }
-
 }  // namespace
 
 void Lookup::go_wide(Node& node, Seats& seats) {
@@ -46,8 +44,8 @@ void Lookup::go_wide(Node& node, Seats& seats) {
 }
 
 void Lookup::observe(Node& node, Seats& seats) {
-  homes_alive_ = static_cast<uint8_t>(seats.alive(key.shard));
-  if (std::exchange(lacks_quorum_, !has_quorum(node)) && !lacks_quorum_) {
+  homes_alive_ = static_cast<uint8_t>(seats.homes_alive(key.shard));
+  if (std::exchange(lacks_quorum_, !node.peers.has_quorum()) && !lacks_quorum_) {
     waiting_since_ = node.now();
     read_homes(node, seats);
   }
@@ -75,7 +73,7 @@ void Lookup::ask_local_home(Node& node, const Seats& seats) const {
 }
 
 bool Lookup::local_home_consents(Node& node, const Seats& seats, bool may_object) {
-  if (seats.health(key.shard, node.self.site) != Health::kAlive) return true;
+  if (!seats.alive(key.shard, node.self.site)) return true;
   if (local_.spoke_at == node.now() && !(may_object && local_.objects)) return true;
   local_.awaited = true;
   if (node.now() - local_.asked_at >= kBetweenAsks) {
@@ -91,9 +89,9 @@ void Lookup::ask_hosts(Node& node) {
   for (Named& named : named_) {
     Peer* host = named.absent ? nullptr : node.peers.find(named.route.host);
     if (host == nullptr) continue;
-    const Duration patience = patience_for(node.peers.site(host->info.site).round_trip);
+    const Duration patience = patience_for(node.peers.round_trip(*host));
     if (named.asked_at && now - *named.asked_at < patience) continue;
-    if (node.peers.health(*host) != Health::kAlive) {
+    if (!node.peers.alive(*host)) {
       if (now - host->asked_at < kBetweenPings) continue;
       host->asked_at = now;
     }
@@ -109,8 +107,7 @@ void Lookup::search(Node& node, Allowance& questions) {
   for (const SiteMembers& site : node.peers.membership()->sites) {
     questions.spend(node.now(), site.hosts->size());
     for (const HostRecord& host : *site.hosts) {
-      if (node.peers.health(host.node.id) == Health::kAlive)
-        node.post.send(host.node.id, msg::Query{0, key.flow});
+      if (node.peers.alive(host.node.id)) node.post.send(host.node.id, msg::Query{0, key.flow});
     }
   }
 }
@@ -162,7 +159,7 @@ bool Lookup::is_witnessed(const Node& node) const {
 }
 
 bool Lookup::lacks_homes(const Node& node) const {
-  return has_quorum(node) && homes_alive_ < node.settings.quorum();
+  return node.peers.has_quorum() && homes_alive_ < node.settings.quorum();
 }
 
 bool Lookup::awaits_new_homes(const Node& node) const {
@@ -172,7 +169,7 @@ bool Lookup::awaits_new_homes(const Node& node) const {
 
 // The hosts are asked on another channel than the homes, so they answer even while those lag.
 bool Lookup::needs_search(const Node& node) const {
-  if (!has_quorum(node) || answers() >= node.settings.witnesses() || agreed_route()) return false;
+  if (!node.peers.has_quorum() || answers() >= node.settings.witnesses() || agreed_route()) return false;
   if (node.now() - searched_at_ < patience_for(node.peers.longest_round_trip())) return false;
   return homes_alive_ < node.settings.witnesses() ||
          node.now() - waiting_since_ >= node.peers.quorum_round_trip() + kHomesLagAfter;
@@ -204,8 +201,7 @@ std::optional<Route> Lookup::agreed_route() const {
 }
 
 bool Lookup::names_host_in_trouble(const Node& node) const {
-  return any_candidate(
-      [&](const Named& named) { return node.peers.health(named.route.host) != Health::kAlive; });
+  return any_candidate([&](const Named& named) { return !node.peers.alive(named.route.host); });
 }
 
 std::optional<Duration> Lookup::least_trouble(const Node& node) const {
@@ -243,8 +239,8 @@ Duration Lookup::rest(const Node& node) const {
   if (local_.awaited) rest = std::min(rest, kBetweenAsks);
   for (const Named& named : named_) {
     const Peer* host = named.absent ? nullptr : node.peers.find(named.route.host);
-    if (host != nullptr && node.peers.health(*host) == Health::kAlive)
-      rest = std::min(rest, patience_for(node.peers.site(host->info.site).round_trip));
+    if (host != nullptr && node.peers.alive(*host))
+      rest = std::min(rest, patience_for(node.peers.round_trip(*host)));
   }
   return rest;
 }

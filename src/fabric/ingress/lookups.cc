@@ -80,7 +80,7 @@ void Lookups::on_miss(const Key& key, const Packet& packet, Time received) {
 }
 
 void Lookups::on_doubtful_route(const Key& key, const Packet& packet, Time received, Route route) {
-  if (packet.has(tcp::kRst) && node_.peers.health(route.host) != Health::kAlive && !has_case(key.flow)) {
+  if (packet.has(tcp::kRst) && !node_.peers.alive(route.host) && !has_case(key.flow)) {
     node_.counters.add(Counter::kDropNoRoute);
     return report_closed(key, packet);
   }
@@ -167,7 +167,7 @@ void Lookups::on_hint(Case& open_case, const msg::Votes& hint) {
   const Key key = open_case.key;
   if (open_case.attempt) open_case.attempt->on_hint(hint);
   if (hint.votes.empty()) {
-    if (hint.sure && open_case.attempt && node_.peers.sites_alive() >= node_.settings.quorum())
+    if (hint.sure && open_case.attempt && node_.peers.has_quorum())
       return open(open_case, /*looked_up=*/false);
     const bool suspicious = hint.sure && !open_case.attempt;
     if (!(suspicious ? limits_.allow_unknown(key, node_.now()) : limits_.allow_unvouched(key, node_.now()))) {

@@ -94,7 +94,7 @@ Openings::Opening& Openings::begin(const Key& key, Backlog backlog, uint32_t isn
 void Openings::start(Opening& opening) {
   opening.put_off = false;
   const ShardId shard = opening.key.shard;
-  const bool home_lives = seats_.health(shard, node_.self.site) == Health::kAlive;
+  const bool home_lives = seats_.alive(shard, node_.self.site);
   ask_for_round(opening, home_lives ? seats_.holder(shard, node_.self.site) : node_.self.id);
 }
 
@@ -176,7 +176,7 @@ void Openings::admit(Opening& opening) {
 void Openings::await_mine(Opening& opening, const Peer& host) {
   node_.counters.add(Counter::kTunnelled);
   opening.admitted_to = host.info.id;
-  const Duration wait = patience_for(node_.peers.site(host.info.site).round_trip) + kBeat;
+  const Duration wait = patience_for(node_.peers.round_trip(host)) + kBeat;
   openings_.schedule(opening, std::min(node_.now() + wait, opening.answer.due));
 }
 

@@ -42,7 +42,7 @@ void Scatter::send_to_homes(ShardId shard, Bytes packet) {
   node_.counters.add(Counter::kLookupScattered);
   for (SiteId site = 0; site < node_.settings.sites; ++site) {
     Peer* home = site == node_.self.site ? nullptr : node_.peers.find(seats_.holder(shard, site));
-    if (home != nullptr && node_.peers.health(*home) == Health::kAlive && home->stamp != 0 &&
+    if (home != nullptr && node_.peers.alive(*home) && home->stamp != 0 &&
         node_.now() - home->stamp_heard_at < kOfferLasts)
       node_.post.send(*home, msg::Scattered{home->stamp, packet});
   }

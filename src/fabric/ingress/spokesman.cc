@@ -8,7 +8,7 @@ constexpr uint8_t kMostAsks = 4;  // They outlast the time that it takes to susp
 // The host that a round would propose if it began now.
 NodeId first_choice(const Node& node, const Key& key) {
   const std::optional<ServiceId> service = find_service(node.settings.services, key.flow);
-  if (!service || node.peers.sites_alive() < node.settings.quorum()) return NodeId::kNone;
+  if (!service || !node.peers.has_quorum()) return NodeId::kNone;
   return node.peers.membership()->pick_host(*service, key.hash,
                                             [&](NodeId host) { return node.peers.accepts(host, *service); });
 }
@@ -18,11 +18,11 @@ NodeId first_choice(const Node& node, const Key& key) {
 Peer* Spokesman::choose(Node& node, const Lookup& lookup) const {
   if (lookup.names_host_in_trouble(node)) return nullptr;
   // Its answer may have been that it holds the flow, and been lost.
-  if (was_asked() && node.peers.health(asked_) == Health::kAlive) return node.peers.find(asked_);
+  if (was_asked() && node.peers.alive(asked_)) return node.peers.find(asked_);
   NodeId voted = NodeId::kNone;
   size_t votes = 0;
   for (const Lookup::Named& named : lookup.named()) {
-    if (named.by.size() < votes || node.peers.health(named.route.host) != Health::kAlive) continue;
+    if (named.by.size() < votes || !node.peers.alive(named.route.host)) continue;
     voted = named.route.host;
     votes = named.by.size();
   }
@@ -34,7 +34,7 @@ Peer* Spokesman::choose(Node& node, const Lookup& lookup) const {
 std::optional<Time> Spokesman::ask(Node& node, Peer& host, const Flow& flow) {
   if (node.now() < overdue_at_) return overdue_at_;
   if (asks_ == kMostAsks) return std::nullopt;
-  const Duration patience = patience_for(node.peers.site(host.info.site).round_trip) + kBeat;
+  const Duration patience = patience_for(node.peers.round_trip(host)) + kBeat;
   asked_ = host.info.id;
   ++asks_;
   overdue_at_ = node.now() + patience;

@@ -59,7 +59,7 @@ Time cut_confirmed_at(const Node& node, const Lookup& lookup, Duration trouble) 
   Duration round_trip{};
   for (const Lookup::Named& named : lookup.named()) {
     if (const Peer* host = node.peers.find(named.route.host))
-      round_trip = std::max(round_trip, node.peers.site(host->info.site).round_trip);
+      round_trip = std::max(round_trip, node.peers.round_trip(*host));
   }
   return std::max(lookup.waiting_since(), lookup.last_named_at()) + patience_for(round_trip) + kBeat;
 }

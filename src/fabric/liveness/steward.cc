@@ -61,14 +61,14 @@ bool Steward::awaits_siblings() const {
 bool Steward::leads_site() const {
   for (const ForwarderRecord& forwarder : *node_.peers.membership()->sites[node_.self.site].forwarders) {
     if (forwarder.node.id == node_.self.id) return true;
-    if (node_.peers.health(forwarder.node.id) == Health::kAlive) return false;
+    if (node_.peers.alive(forwarder.node.id)) return false;
   }
   return false;
 }
 
 bool Steward::leads_fabric() const {
   for (SiteId site = 0; site < node_.self.site; ++site) {
-    if (node_.peers.site_health(site) == Health::kAlive) return false;
+    if (node_.peers.site_alive(site)) return false;
   }
   return true;
 }
@@ -77,7 +77,7 @@ bool Steward::intact(SiteId site) const {
   const std::vector<ForwarderRecord>& seated = node_.peers.membership()->sites[site].seating->forwarders;
   return std::ranges::all_of(seated, [&](const ForwarderRecord& forwarder) {
     const Peer& home = *node_.peers.find(forwarder.node.id);
-    return !home.replaced && node_.peers.health(home) == Health::kAlive;
+    return !home.replaced && node_.peers.alive(home);
   });
 }
 
@@ -109,8 +109,7 @@ bool Steward::is_gathering(size_t registered) {
 Duration Steward::grace_for_the_dead() const {
   size_t others = 0;
   for (SiteId site = 0; site < node_.settings.sites; ++site) {
-    others +=
-        site != node_.self.site && node_.peers.site_health(site) == Health::kAlive && intact(site) ? 1 : 0;
+    others += site != node_.self.site && node_.peers.site_alive(site) && intact(site) ? 1 : 0;
   }
   return others > node_.settings.quorum() ? kUnseatAfter : Duration{};
 }
@@ -150,8 +149,7 @@ std::optional<Reseat> Steward::dark_site_to_empty() const {
   const Peers& peers = node_.peers;
   if (peers.sites_alive() > node_.settings.witnesses() || !all_settled()) return std::nullopt;
   for (SiteId site = 0; site < node_.settings.sites; ++site) {
-    const bool dark = peers.site_health(site) == Health::kDead &&
-                      node_.clocks.awake() - peers.site(site).troubled_since >= kEmptyAfter;
+    const bool dark = peers.site_health(site) == Health::kDead && peers.site_trouble(site) >= kEmptyAfter;
     if (dark && !peers.membership()->sites[site].seating->forwarders.empty())
       return Reseat{.site = site, .based_on = newest_seating(*peers.membership())};
   }
@@ -169,9 +167,9 @@ void Steward::move_seats() {
 
 // Without a majority, we may be the ones who are cut off.
 void Steward::end_absences() {
-  if (node_.peers.sites_alive() < node_.settings.quorum()) absences_.clear();
+  if (!node_.peers.has_quorum()) absences_.clear();
   std::erase_if(absences_, [&](const auto& entry) {
-    return node_.peers.retired(entry.first) || node_.peers.health(entry.first) == Health::kAlive ||
+    return node_.peers.retired(entry.first) || node_.peers.alive(entry.first) ||
            node_.clocks.awake() - entry.second.last_seen_dead > kVerdictReturnsWithin;
   });
 }
