@@ -20,6 +20,12 @@ struct Settings {
   size_t quorum() const { return sites / 2 + 1; }
   // The fewest sites that meet every quorum.
   size_t witnesses() const { return sites - quorum() + 1; }
+  template <typename Test>
+  size_t count_sites(Test test) const {
+    size_t count = 0;
+    for (SiteId site = 0; site < sites; ++site) count += test(site) ? 1 : 0;
+    return count;
+  }
 };
 
 // One of an agent's game servers.

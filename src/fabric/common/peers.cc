@@ -224,9 +224,7 @@ NodeId Peers::listed_relay(SiteId site) const {
 }
 
 size_t Peers::sites_alive() const {
-  size_t alive = 0;
-  for (SiteId site = 0; site < settings_.sites; ++site) alive += site_alive(site) ? 1 : 0;
-  return alive;
+  return settings_.count_sites([&](SiteId site) { return site_alive(site); });
 }
 
 bool Peers::alone() const {

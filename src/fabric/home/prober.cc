@@ -108,10 +108,9 @@ uint32_t Prober::rank(ShardId shard) const {
     const bool behind = node_.peers.site(site).view.settled == Revision::kNone;
     return std::pair(behind, remix(uint64_t{shard} * kMaxSites + site));
   };
-  uint32_t ahead = 0;
-  for (SiteId site = 0; site < node_.settings.sites; ++site)
-    ahead += home_.seats().alive(shard, site) && turn(site) < turn(node_.self.site) ? 1 : 0;
-  return ahead;
+  const size_t ahead = node_.settings.count_sites(
+      [&](SiteId site) { return home_.seats().alive(shard, site) && turn(site) < turn(node_.self.site); });
+  return static_cast<uint32_t>(ahead);
 }
 
 // An isolated ingress believes only an answer that comes once the client is stranded. A probe just before

@@ -30,9 +30,7 @@ bool RollCall::overdue(SiteId site) const {
 
 bool RollCall::missing(SiteId site) const {
   if (!overdue(site) || node_.clocks.awake() - answered_at_[site] > kSuspectedWithin) return false;
-  size_t present = 0;
-  for (SiteId other = 0; other < node_.settings.sites; ++other) present += overdue(other) ? 0 : 1;
-  return present >= node_.settings.quorum();
+  return node_.settings.count_sites([&](SiteId other) { return !overdue(other); }) >= node_.settings.quorum();
 }
 
 }  // namespace ff

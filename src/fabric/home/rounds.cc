@@ -137,23 +137,19 @@ void Rounds::on_deny(Peer& from, const msg::Deny& deny) {
 }
 
 size_t Rounds::live_seats_outside(const Round& round, SiteSet excluded) const {
-  size_t seats = 0;
-  for (SiteId site = 0; site < node_.settings.sites; ++site) {
+  return node_.settings.count_sites([&](SiteId site) {
     const bool live = round.granted.has(site) || home_.seats().alive(round.key.shard, site);
-    seats += live && !excluded.has(site) ? 1 : 0;
-  }
-  return seats;
+    return live && !excluded.has(site);
+  });
 }
 
 // A suspect seat may yet answer.
 size_t Rounds::seats_that_may_grant(const Round& round) const {
-  size_t seats = 0;
-  for (SiteId site = 0; site < node_.settings.sites; ++site) {
+  return node_.settings.count_sites([&](SiteId site) {
     const bool dead =
         !round.granted.has(site) && home_.seats().health(round.key.shard, site) == Health::kDead;
-    seats += dead || round.denied.has(site) ? 0 : 1;
-  }
-  return seats;
+    return !dead && !round.denied.has(site);
+  });
 }
 
 // A round that renews an earlier vote switches only when it is sure. Otherwise a client that keeps trying

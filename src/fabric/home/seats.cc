@@ -84,9 +84,7 @@ NodeId Seats::hinter(ShardId shard) const {
 }
 
 size_t Seats::homes_alive(ShardId shard) const {
-  size_t homes = 0;
-  for (SiteId site = 0; site < node_.settings.sites; ++site) homes += alive(shard, site) ? 1 : 0;
-  return homes;
+  return node_.settings.count_sites([&](SiteId site) { return alive(shard, site); });
 }
 
 NodeId Seats::first_live_home(ShardId shard, size_t first_site, SiteSet skipped) const {

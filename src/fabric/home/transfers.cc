@@ -236,12 +236,11 @@ void Transfers::ask(ShardId shard, uint64_t id, NodeId from, Source& source) {
 
 // From homes whose health is `worst` or better.
 bool Transfers::can_catch_up(ShardId shard, const Transfer& transfer, Health worst) const {
-  size_t hopeful = 0;
-  for (SiteId site = 0; site < node_.settings.sites; ++site) {
-    if (site == node_.self.site) continue;
+  const size_t hopeful = node_.settings.count_sites([&](SiteId site) {
+    if (site == node_.self.site) return false;
     const bool may_serve = !transfer.behind.has(site) && seats_.health(shard, site) <= worst;
-    hopeful += may_serve || transfer.homes[site].copied() ? 1 : 0;
-  }
+    return may_serve || transfer.homes[site].copied();
+  });
   return hopeful >= node_.settings.witnesses();
 }
 

@@ -92,9 +92,8 @@ bool Steward::all_settled() const {
 }
 
 bool Steward::heard_by_quorum() const {
-  size_t hearers = 0;
-  for (SiteId site = 0; site < node_.settings.sites; ++site)
-    hearers += node_.peers.site(site).view.hears_us ? 1 : 0;
+  const size_t hearers =
+      node_.settings.count_sites([&](SiteId site) { return node_.peers.site(site).view.hears_us; });
   return hearers >= node_.settings.quorum();
 }
 
@@ -107,10 +106,8 @@ bool Steward::is_gathering(size_t registered) {
 // A forwarder that comes back soon saves two moves. That is worth a wait only if its shards have a home to
 // spare.
 Duration Steward::grace_for_the_dead() const {
-  size_t others = 0;
-  for (SiteId site = 0; site < node_.settings.sites; ++site) {
-    others += site != node_.self.site && node_.peers.site_alive(site) && intact(site) ? 1 : 0;
-  }
+  const size_t others = node_.settings.count_sites(
+      [&](SiteId site) { return site != node_.self.site && node_.peers.site_alive(site) && intact(site); });
   return others > node_.settings.quorum() ? kUnseatAfter : Duration{};
 }
 
@@ -190,10 +187,8 @@ void Steward::time_retirements() {
   const Time now = node_.clocks.awake();
   std::map<NodeId, Time> known;
   for (const Retirement& retirement : membership.retired) {
-    size_t sites_that_know = 0;
-    for (SiteId site = 0; site < node_.settings.sites; ++site) {
-      sites_that_know += node_.peers.site(site).view.known >= retirement.at ? 1 : 0;
-    }
+    const size_t sites_that_know = node_.settings.count_sites(
+        [&](SiteId site) { return node_.peers.site(site).view.known >= retirement.at; });
     if (sites_that_know >= node_.settings.quorum() || known_retired_since_.contains(retirement.host)) {
       known[retirement.host] = known_retired_since_.try_emplace(retirement.host, now).first->second;
     }
