@@ -99,7 +99,7 @@ bool Peers::apply_sites(const msg::View& view) {
       site.troubled_since = clocks_.awake();
       ++failures_;
     }
-    if (!site_alive(id)) site.vouches_from = clocks_.awake() + kReacquaintance;
+    if (!site_alive(id)) site.reacquainted_at = clocks_.awake() + kReacquaintance;
     changed |= site.view.contact != view.sites[id].contact || site.view.doubted != view.sites[id].doubted;
     site.view = view.sites[id];
   }
@@ -259,7 +259,7 @@ bool Peers::accepts(NodeId host, ServiceId service) const {
 
 bool Peers::may_be_retired(NodeId host) const {
   const SiteState& site = sites_[find(host)->info.site];
-  return clocks_.awake() < site.vouches_from && membership_->revision < site.view.covers;
+  return clocks_.awake() < site.reacquainted_at && membership_->revision < site.view.covers;
 }
 
 void Peer::carry(Archive& archive) {

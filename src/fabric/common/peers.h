@@ -53,7 +53,7 @@ struct SiteState {
   msg::SiteView view{};
   Duration round_trip{};
   Time troubled_since{};
-  Time vouches_from{};           // After trouble, when its monitors will have learnt what we do not know yet.
+  Time reacquainted_at{};        // After trouble, when its monitors will have learnt what we do not know yet.
   NodeId relay = NodeId::kNone;  // A forwarder in a third site, while the link to this one is cut.
 };
 

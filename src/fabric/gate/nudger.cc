@@ -69,9 +69,9 @@ Nudger::Nudger(Node& node, AgentPorts& ports, HoldTable& table)
     add({.began = stopped, .sites = SiteSet::all(), .agent_was_down = true});
 }
 
-Time Nudger::tick(bool in_touch) {
+Time Nudger::tick(bool fresh_view) {
   if (!node_.settings.nudge) return Time::max();
-  watch_self(in_touch);
+  watch_self(fresh_view);
   watch_peers();
   const Time search_due = search();
   const Time watch_due = watch_half_open();
@@ -80,7 +80,7 @@ Time Nudger::tick(bool in_touch) {
 }
 
 // An agent that was paused, or that hears no monitor, cannot tell which connections suffer.
-void Nudger::watch_self(bool in_touch) {
+void Nudger::watch_self(bool fresh_view) {
   const Time now = node_.now();
   const Time before = std::exchange(ticked_at_, now);
   if (now - before >= kHarmlessGap) {
@@ -88,7 +88,7 @@ void Nudger::watch_self(bool in_touch) {
     const Time settled = now + node_.peers.longest_round_trip() / 2 + kBeat;
     add({.began = before, .sites = SiteSet::all(), .search_from = std::min(settled, before + kFirstNudge)});
   }
-  if (std::exchange(in_touch_, in_touch) && !in_touch)
+  if (std::exchange(fresh_view_, fresh_view) && !fresh_view)
     add({.began = now - kNoticedAfter, .sites = SiteSet::all(), .is_local = true});
 }
 
@@ -222,7 +222,7 @@ bool Nudger::send_round(const Nudge& nudge, const Hold& hold, bool busy) {
   return client_waits;
 }
 
-bool Nudger::way_is_back(const Hold& hold) const { return in_touch_ && node_.peers.alive(hold.via); }
+bool Nudger::way_is_back(const Hold& hold) const { return fresh_view_ && node_.peers.alive(hold.via); }
 
 // The number is read now, since TCP heeds only an error that quotes its oldest unacknowledged byte.
 void Nudger::send(const Hold& hold, Direction direction) {

@@ -17,8 +17,8 @@ class Nudger {
  public:
   Nudger(Node& node, AgentPorts& ports, HoldTable& table);
 
-  // `in_touch`: the monitors' view is fresh, so that `node.peers` can be believed.
-  Time tick(bool in_touch);
+  // `node.peers` can be believed only with a fresh view.
+  Time tick(bool fresh_view);
 
  private:
   // A time in which some connections' packets did not arrive, and how far the search for them has got.
@@ -49,7 +49,7 @@ class Nudger {
     std::priority_queue<Nudge> nudges;
   };
 
-  void watch_self(bool in_touch);
+  void watch_self(bool fresh_view);
   void watch_peers();
   void add(Gap gap);
   Time search();
@@ -66,7 +66,7 @@ class Nudger {
   HoldTable& table_;
 
   Time ticked_at_;
-  bool in_touch_ = false;
+  bool fresh_view_ = false;
   uint64_t changes_seen_ = 0;
   Time watched_at_{};
   SiteSet troubled_sites_;

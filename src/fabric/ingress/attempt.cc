@@ -41,7 +41,7 @@ Attempt::Attempt(const Openings::Failure& failure)
       failure_(failure.why),
       looked_up_(failure.looked_up),
       admitted_(failure.admitted_to != NodeId::kNone),
-      vouched_(true) {}
+      home_sure_(true) {}
 
 void Attempt::observe(const Node& node, const Lookup& lookup) {
   was_isolated_ |= node.peers.isolated();
@@ -106,7 +106,7 @@ Time Attempt::latest() const { return since_ + kRefuseAtLatest; }
 
 Time Attempt::refusal_due(const Node& node, const Lookup& lookup) const {
   if (const std::optional<Time> given_up = unreachable_hosts_given_up_at(node, lookup)) {
-    const bool surely_new = vouched_ && !admitted_ && !was_isolated_;
+    const bool surely_new = home_sure_ && !admitted_ && !was_isolated_;
     return std::clamp(*given_up, since_, surely_new ? latest() : Time::max());
   }
   const bool hopeless = !wants_round(lookup) || lookup.lacks_homes(node) || node.peers.evenly_split();
@@ -128,7 +128,7 @@ bool Attempt::may_be_here(const Node& node, const Lookup& lookup, const Sighting
 
 // Whether the answers so far say anything: a home that has not caught up knows neither way.
 bool Attempt::is_credible(const Node& node, const Lookup& lookup) const {
-  if (vouched_ || lookup.is_witnessed(node) || lookup.denied_by_all(node)) return true;
+  if (home_sure_ || lookup.is_witnessed(node) || lookup.denied_by_all(node)) return true;
   return lookup.named().empty() ? lookup.lacks_homes(node) && lookup.all_replied() : lookup.answers() > 0;
 }
 

@@ -28,7 +28,7 @@ class Attempt {
   explicit Attempt(Time since) : since_(since) {}
   explicit Attempt(const Openings::Failure& failure);
 
-  void on_hint(const msg::Votes& hint) { vouched_ = hint.sure; }
+  void on_hint(const msg::Votes& hint) { home_sure_ = hint.sure; }
   void observe(const Node& node, const Lookup& lookup);
 
   // Whether a round should follow, once a quorum has found that nobody holds the tuple.
@@ -45,7 +45,7 @@ class Attempt {
   msg::Refusal refusal() const { return failure_.value_or(msg::Refusal::kTimeout); }
 
   void carry(Archive& archive) {
-    archive(since_, failure_, looked_up_, admitted_, vouched_, held_up_, was_isolated_);
+    archive(since_, failure_, looked_up_, admitted_, home_sure_, held_up_, was_isolated_);
   }
 
  private:
@@ -63,7 +63,7 @@ class Attempt {
   bool looked_up_ = false;  // Before that round.
   bool admitted_ = false;   // A host may have its first packet.
 
-  bool vouched_ = false;       // The local home believed that it had missed nothing.
+  bool home_sure_ = false;     // The local home believed that it had missed nothing.
   bool held_up_ = false;       // By a cut, a lag or a host in trouble.
   bool was_isolated_ = false;  // So the local home heard no proposals, and the router is taking clients away.
 };

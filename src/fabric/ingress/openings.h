@@ -51,7 +51,7 @@ class Openings {
   struct Opening : PendingItem {
     Backlog backlog;
     Answer answer;
-    bool persist = true;
+    bool persist = true;         // False only for a UDP flow that has not been looked up.
     bool put_off = false;        // Its round has yet to be asked for.
     bool last_round = false;     // The ingress will not run another itself.
     bool copy_expected = false;  // A challenged client sends its SYN again.
