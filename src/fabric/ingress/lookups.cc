@@ -105,8 +105,7 @@ void Lookups::on_silent_client(const Key& key, Route route, Evidence evidence) {
   if (open_case == nullptr || open_case->is_wide() || open_case->evidence) return;
   open_case->evidence = evidence;
   open_case->name(route);
-  go_wide(*open_case);
-  advance(*open_case);
+  pursue(*open_case);
 }
 
 void Lookups::on_failed_opening(const Key& key, Backlog backlog, const Openings::Failure& failure) {
@@ -286,19 +285,7 @@ bool Lookups::conclude(Case& open_case) {
   // An attempt takes care over its refusal, unless no ingress can open the flow.
   if (open_case.may_be_new() && !open_case.is_tied(node_))
     return may_open && !dead_holder && open_after_lookup(open_case);
-  if (!open_case.key.flow.is_tcp()) {
-    // A silent flow has ended by itself, or never opened, unless it has a route to a dead host or is tied to
-    // one.
-    const bool orphaned = dead_holder && (open_case.has_route() || open_case.is_tied(node_));
-    if (!orphaned && !open_case.client.any()) open_case.evidence.reset();
-    if (open_case.evidence && open_case.may_have_opened_since(node_)) {
-      go_wide(open_case);
-      return false;
-    }
-    if (open_case.evidence && !open_case.is_tied(node_) &&
-        !open_case.local_home_consents(node_, seats_, !dead_holder))
-      return false;
-  }
+  if (!open_case.key.flow.is_tcp() && !may_end_udp(open_case, dead_holder)) return false;
   const Counter why = dead_holder ? Counter::kResetDeadHost : Counter::kResetUnknownTuple;
   if (!open_case.later_evidence) {
     reset(open_case, why);
@@ -307,6 +294,19 @@ bool Lookups::conclude(Case& open_case) {
   if (open_case.evidence) resets_.reset(open_case.key.flow, open_case.evidence->ack, why);
   go_wide(open_case);
   return false;
+}
+
+// An ICMP error would also end a flow that has opened since, so it waits for fresh answers.
+bool Lookups::may_end_udp(Case& open_case, bool dead_holder) {
+  // A silent flow has ended by itself, or never opened, unless a route or its votes tie it to a dead host.
+  const bool orphaned = dead_holder && (open_case.has_route() || open_case.is_tied(node_));
+  if (!orphaned && !open_case.client.any()) open_case.evidence.reset();
+  if (!open_case.evidence || open_case.is_tied(node_)) return true;
+  if (open_case.may_have_opened_since(node_)) {
+    go_wide(open_case);
+    return false;
+  }
+  return open_case.local_home_consents(node_, seats_, !dead_holder);
 }
 
 bool Lookups::open_after_lookup(Case& open_case) {

@@ -44,6 +44,7 @@ class Lookups {
   void take(Case& open_case, const Packet& packet, Time received);
   void report_closed(const Key& key, const Packet& packet);
   void go_wide(Case& open_case);
+  bool may_end_udp(Case& open_case, bool dead_holder);
 
   // These may close the case. Whatever is learnt leads to advance().
   void on_hint(Case& open_case, const msg::Votes& hint);
