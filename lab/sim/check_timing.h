@@ -1,4 +1,4 @@
-// The promises with a deadline, judged after a run that had a single loss or stall.
+// The promises with a deadline, judged after a run that had a single loss, stall or cut.
 #pragma once
 
 #include "lab/sim/nemesis.h"

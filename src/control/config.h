@@ -113,8 +113,7 @@ Config parse_config(std::string_view text, const std::filesystem::path& path);
 // A line for each thing that leaves the fabric open to others.
 std::vector<std::string> warnings_about(const Config& config);
 
-// For one of a process's forwarders: the number, and the ports of the fabric and of admin, are `thread`
-// higher.
+// For one of a process's forwarders: the number, and the ports of fabric and admin, are `thread` higher.
 Config thread_config(Config config, uint16_t thread, uint16_t threads);
 
 // Throws InputError unless a node that runs with `running` can take `next` without a restart.

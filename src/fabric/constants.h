@@ -16,8 +16,8 @@ constexpr Duration kRetirementWait = 160s;
 static_assert(kRetirementWait >= kSpan + kLinger + kMargin);
 
 constexpr Duration kBeat = 50ms;
-constexpr Duration kSuspectAfter =
-    200ms;  // Of silence: with the links and the beat, about 250 ms after the fault.
+// Of silence: with the links and the beat, about 250 ms after the fault.
+constexpr Duration kSuspectAfter = 200ms;
 constexpr Duration kDeadAfter = 1150ms;  // A stall of 1 s, a beat on each side of it, and some slack.
 constexpr Duration kUnseatAfter = 2s;
 // With no verdict, a connection that is still routed here is reset once its host has been suspect this long.

@@ -53,7 +53,8 @@ struct Seating {
 Seating reseat(const Seating& before, std::vector<ForwarderRecord> forwarders, uint32_t shards,
                Revision revision);
 
-struct SiteMembers {                                               // No pointer is null.
+// No pointer is null.
+struct SiteMembers {
   std::shared_ptr<const std::vector<ForwarderRecord>> forwarders;  // The registered ones, by number.
   std::shared_ptr<const std::vector<HostRecord>> hosts;            // The unretired ones, by id.
   std::shared_ptr<const Seating> seating;

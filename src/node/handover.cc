@@ -191,8 +191,7 @@ bool Succession::answer(const Parcel& request, Time now) {
   return true;
 }
 
-// Either the confirmation is here after stop_receiving(), or sending it fails. So exactly one process goes
-// on.
+// Either the confirmation is here after stop_receiving(), or sending it fails. So only one process goes on.
 void Succession::await_confirmation() const {
   const ParcelLine& caller = caller_.value();
   if (!readable_within(caller, kConfirmationPatience))

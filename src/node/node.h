@@ -5,8 +5,7 @@
 
 namespace ff {
 
-// With kTakeOver a process takes the place of the running one, which then returns. SIGUSR2 starts such a
-// process.
+// With kTakeOver a process takes the place of the running one, which then returns. SIGUSR2 starts one.
 enum class Start : uint8_t { kAfresh, kTakeOver };
 
 // On SIGTERM it withdraws its route, and returns when its players have moved.

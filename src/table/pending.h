@@ -129,8 +129,7 @@ class Pending {
     peak_size_ = 0;
   }
 
-  // From the oldest item on, with gaps. Items last for seconds at most, and answers come roughly in this
-  // order.
+  // From the oldest item on, with gaps. Items last for seconds, and answers come roughly in this order.
   std::deque<std::unique_ptr<Item>> by_id_;
   absl::flat_hash_map<Flow, Item*> by_flow_;
   std::priority_queue<Timer, std::vector<Timer>, std::greater<>> timers_;

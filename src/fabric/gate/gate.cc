@@ -65,8 +65,7 @@ void Gate::release_refused() {
   }
 }
 
-// A client that keeps reconnecting from one port would otherwise keep its hold, and the drain, going for
-// ever.
+// A client that keeps reconnecting from one port would otherwise keep the drain going for ever.
 bool Gate::past_drain(const Flow& flow, uint16_t backend) const {
   return flow.is_tcp() && backends_.closed_for(backend, node_.now()) > kDrainDeadline;
 }

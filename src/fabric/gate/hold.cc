@@ -31,8 +31,7 @@ void Hold::on_admit(const Packet& packet, Seconds now) {
   hear_client(now);
   if (!flow.is_tcp() || (open() && packet.seq == isn)) return;
   if (attempt == Attempt::kAnswered && packet.seq != attempt_isn) {
-    // This may be a straggler, while the client is about to finish the handshake that the server has
-    // answered.
+    // This may be a straggler, while the client is about to finish the answered handshake.
     keep_until = std::max(keep_until, now + kAfterLastSyn);
     return;
   }

@@ -59,8 +59,7 @@ class HoldTable {
   std::span<ReplayMarks::Record> marks() { return marks_; }
   std::span<Hold> records() { return records_.first(header_.records_used); }
 
-  // A hold is two loads away. prefetch() makes both, for all the tuples that have been expected since the
-  // last.
+  // A hold is two loads away. prefetch() makes both, for all the tuples expected since its last call.
   void expect(const Key& key) { coming_.push_back(key); }
   void prefetch() {
     for (const Key& key : coming_) index_.prefetch(key);

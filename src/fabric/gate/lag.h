@@ -1,6 +1,5 @@
 // Whether the agent has fallen behind its datagrams. Open connections and new ones share that queue, so the
-// agent then asks for no new ones. The local monitors' views show the wait, since each bears the fabric's
-// clock.
+// agent then asks for no new ones. The local monitors' views bear the fabric's clock, which shows the wait.
 #pragma once
 
 #include <optional>

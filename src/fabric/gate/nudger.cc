@@ -24,8 +24,7 @@ constexpr size_t kMostWatched = 2048;
 constexpr Seconds kBusyWithin{3};
 // After a shorter gap, TCP's first or second resend is in time by itself.
 constexpr Duration kHarmlessGap = 330ms;
-// A restart loses a resend once it is as long as TCP's least timeout, and its length is known to within a
-// beat.
+// A restart loses a resend once it is as long as TCP's least timeout. Its length is known to within a beat.
 constexpr Duration kHarmlessRestart = 200ms - kBeat / 2;
 // On average a node's last beat leaves half a beat before its end.
 constexpr Duration kNoticedAfter = kSuspectAfter - kBeat / 2;
@@ -165,8 +164,7 @@ Time Nudger::first_due(const Gap& gap, const Hold& hold) const {
   return std::max(due, node_.now());
 }
 
-// The probe draws an ACK from an open client, in place of the handshake's last one. Only then is a nudge
-// safe.
+// The probe draws an ACK from an open client, in place of the handshake's last. Only then is a nudge safe.
 Time Nudger::watch_half_open() {
   const Time now = node_.now();
   while (!half_open_.nudges.empty() && half_open_.nudges.top().due <= now) {

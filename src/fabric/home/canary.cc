@@ -4,8 +4,8 @@ namespace ff {
 namespace {
 
 constexpr Duration kPingFor = 2s;
-constexpr Duration kTolerated =
-    400ms;  // Longer than a stall takes to be suspected, and a link to be bypassed.
+// Longer than a stall takes to be suspected, and a link to be bypassed.
+constexpr Duration kTolerated = 400ms;
 constexpr Duration kHeldUpFor = 1s;
 
 }  // namespace

@@ -1,6 +1,5 @@
 // Tells whether this forwarder's flow-table messages are held up although the other sites are alive. Its new
-// players are then better served elsewhere. It starts to ping when a round is slow, and rests when all is
-// well.
+// players are then better served elsewhere. It pings from a slow round on, until all is well.
 #pragma once
 
 #include "fabric/home/seats.h"

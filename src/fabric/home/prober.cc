@@ -8,8 +8,8 @@ namespace {
 // The first answers may go to a site that the router has yet to leave.
 constexpr Duration kBetweenRounds = kBetweenProbes;
 constexpr uint32_t kUrgentRounds = 4;
-constexpr uint32_t kRounds =
-    25;  // The first two homes go on at half the pace, for clients behind a slow router.
+// The first two homes go on at half the pace, for clients behind a slow router.
+constexpr uint32_t kRounds = 25;
 constexpr uint32_t kEveryoneJoins = 2;
 constexpr uint32_t kEncores = 3;
 // Each probe comes back as work for every site, so probes go no faster than they must. A pass begins at a

@@ -6,8 +6,8 @@ namespace {
 constexpr Duration kResolution = 5ms;
 // A site that is not suspect by then is only slow, and should be chosen here as it is elsewhere.
 constexpr Duration kSuspectedWithin = kSuspectAfter + 2 * kBeat;
-constexpr Duration kEarlyBy =
-    10ms;  // What an answer may gain on the usual round trip, beside an eighth of it.
+// What an answer may gain on the usual round trip, beside an eighth of it.
+constexpr Duration kEarlyBy = 10ms;
 
 }  // namespace
 

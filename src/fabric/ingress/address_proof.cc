@@ -54,8 +54,7 @@ bool AddressProof::admits(const Key& key, Bytes syn, Time received) {
   return false;
 }
 
-// A lost challenge would cost its client a second. In a flood, most of the repeats would go to forged
-// addresses.
+// A lost challenge would cost its client a second. In a flood, most repeats would go to forged addresses.
 void AddressProof::repeat_challenges() {
   for (; !challenged_.empty() && node_.now() - challenged_.front().first >= kClientRoundTrip;
        challenged_.pop_front()) {

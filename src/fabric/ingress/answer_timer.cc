@@ -73,8 +73,7 @@ bool AnswerTimer::make_time_for(const Peer& host, const Key& key, Answer& answer
   return true;
 }
 
-// If not, only chance can have lost an earlier SYN, and a late answer is far less likely than a needless
-// refusal.
+// If not, only chance can have lost an earlier SYN, and a needless refusal is the far greater risk.
 bool AnswerTimer::may_be_resend(const Answer& answer) const {
   const Peers& peers = node_.peers;
   Time since = node_.clocks.awake() - (node_.now() - answer.received) - kResendsFollowFor;

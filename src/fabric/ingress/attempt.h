@@ -1,5 +1,4 @@
-// A UDP flow that no host is known to hold, on its way to an answer: a round if one can win, or else a
-// refusal.
+// A UDP flow that no host is known to hold, on its way to an answer: a round if one can win, or a refusal.
 //
 // The refusal is an ICMP error, which names only the tuple. It would also end the flow if that is open after
 // all, or is opening through another ingress. So each refusal passes the same four steps:

@@ -1,5 +1,4 @@
-// One tuple whose route is missing or leads to a host in trouble: its lookup, and the client that waits for
-// it.
+// One tuple whose route is missing or leads to a host in trouble: its lookup, and its waiting client.
 #pragma once
 
 #include "fabric/ingress/attempt.h"

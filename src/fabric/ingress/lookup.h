@@ -33,8 +33,7 @@ class Lookup : public PendingItem {
   bool read_again(Node& node, Seats& seats);
   void ask_local_home(Node& node, const Seats& seats) const;
   // The local home hears other sites' proposals even while our own messages lag, so it has the last word on
-  // an ICMP error. True if it has just answered, and knows of no round that may yet win. Otherwise it is
-  // asked.
+  // an ICMP error. True if it has just answered, and knows of no round that may yet win. If not, it is asked.
   bool local_home_consents(Node& node, const Seats& seats, bool may_object);
   void ask_hosts(Node& node);
   // Asks every host, in case the homes that have answered do not know the tuple.
@@ -94,8 +93,7 @@ class Lookup : public PendingItem {
   Holder holder(const Node& node, bool client_waits, bool may_open) const;
   // One host's votes stand in the way of every quorum.
   bool is_tied(const Node& node) const;
-  // An ICMP error names only the tuple, so it would also end a flow that has opened since the homes were
-  // read.
+  // An ICMP error names only the tuple, so it would also end a flow that has opened since the read.
   bool may_have_opened_since(const Node& node) const;
 
   // How long it can rest if no message comes.

@@ -347,8 +347,7 @@ Time Lookups::reset_if_stranded(Case& open_case) {
   if (action == Stranded::Action::kProbe)
     node_.probe_player(flow, evidence->seq - 1, Counter::kProbeStranded);
   if (action == Stranded::Action::kReset) {
-    // Its host may live, and take the tuple's next flow through another site, so an ICMP error is not
-    // repeated.
+    // Its host may live, and take the tuple's next flow through another site, so an ICMP error goes once.
     resets_.reset(flow, evidence->ack, Counter::kResetStranded, /*only_once=*/!flow.is_tcp());
     // The server's bytes may overtake a RST. The case stays, so that the next packet is answered at once.
     open_case.evidence = open_case.later_evidence = std::nullopt;

@@ -37,8 +37,7 @@ void Openings::on_syn(const Key& key, const Packet& syn, Time received) {
   }
 }
 
-// Once the first copy has gone, the server may have turned it away, and this one is the client's answer to
-// that.
+// Once the first copy has gone, the server may have turned it away, and this is the client's answer.
 void Openings::on_copy(Opening& opening) {
   if (std::exchange(opening.copy_expected, false) || node_.now() >= opening.deadline()) return;
   if (opening.chosen) return pursue(opening);

@@ -1,4 +1,4 @@
-// Tells clients that their connection or attempt is over, and again twice in case the first word is lost.
+// Tells clients that their connection or attempt is over, and most of them again, in case that is lost.
 #pragma once
 
 #include <deque>

@@ -35,7 +35,7 @@ class RouteCache {
   // Only for a packet that has gone to the host, and will keep its hold too.
   void renew(CachedRoute& cached) const { cached.used_s = now_s(); }
 
-  // When the cache is full, packets take the extra hop to their home.
+  // When the cache is full, each packet asks the local home.
   void put(const Key& key, Route route, uint8_t handshake = 0) {
     ++changes_;
     const CachedRoute fresh{route.host, route.hold, now_s(), handshake};

@@ -51,8 +51,7 @@ bool may_learn_more(const Node& node, const Lookup& lookup, const Sightings& cli
 }
 
 // A cut's end takes a heartbeat to be noticed. A client that turns up late in one has its own 2 s, which are
-// best spent on asking its host. But in an even split, a late ICMP error too often ends the tuple's next
-// flow.
+// best spent on asking its host. But in an even split, a late ICMP error too often ends the next flow.
 Time cut_confirmed_at(const Node& node, const Lookup& lookup, Duration trouble) {
   if (trouble < kResetsWereDueAfter || hosts_are_dead(node, lookup)) return {};
   if (!lookup.key.flow.is_tcp() && node.peers.evenly_split()) return {};

@@ -1,7 +1,6 @@
 // The openings that a forwarder has put off because it is behind. A short line is served in order, so that
 // nobody starves who could have been served. In a long one the newest go first, since their rounds can still
-// end in time. The rest are refused only at their deadline: a client that is refused at once comes back at
-// once.
+// end in time. The rest are refused only at their deadline: a client refused at once comes back at once.
 #pragma once
 
 #include <deque>

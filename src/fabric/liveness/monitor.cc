@@ -180,8 +180,7 @@ bool Monitor::reaches(const ReportsBySite& reports, SiteId site) const {
   });
 }
 
-// A site whose membership lags would otherwise take a retired host for alive, since nobody watches it any
-// more.
+// A site whose membership lags would otherwise take a retired host for alive, since nobody watches it now.
 void Monitor::list_retired(const ReportsBySite& reports, msg::Report& report) const {
   Revision known_to_all = report.known;
   for (const auto& site : reports) {

@@ -103,8 +103,7 @@ bool Steward::is_gathering(size_t registered) {
   return node_.now() < last_arrival_ + kGatheringForEach * static_cast<int64_t>(registered);
 }
 
-// A forwarder that comes back soon saves two moves. That is worth a wait only if its shards have a home to
-// spare.
+// A forwarder that comes back soon saves two moves. That is worth a wait if its shards can spare a home.
 Duration Steward::grace_for_the_dead() const {
   const size_t others = node_.settings.count_sites(
       [&](SiteId site) { return site != node_.self.site && node_.peers.site_alive(site) && intact(site); });
