@@ -66,16 +66,14 @@ void Progress::require_open_connections_work() {
   });
 }
 
-void Progress::require_new_connections() {
-  require_accepted(players_.connect_newcomers(kNewcomers), world_.plan.settings.max_flows < kRoomyTable);
-}
+void Progress::require_new_connections() { require_accepted(players_.connect_newcomers(kNewcomers)); }
 
 void Progress::require_empty_tables() {
   players_.close_all();
   world_.timeline.run_for(kLastStraggler);
   for (Client& client : players_.clients()) client.leave(End::kVanished);
   await("empty tables", kDrain, [this] { return leftovers(); });
-  require_accepted(players_.connect_again(), world_.plan.settings.max_flows < kRoomyTable);
+  require_accepted(players_.connect_again());
 }
 
 Obstacle Progress::unready() const {
@@ -111,7 +109,8 @@ void Progress::await(std::string_view promise, Duration patience, absl::Function
   }
 }
 
-void Progress::require_accepted(const std::vector<Client*>& clients, bool may_be_refused) {
+void Progress::require_accepted(const std::vector<Client*>& clients) {
+  const bool may_be_refused = world_.plan.settings.max_flows < kRoomyTable;
   await("new connections", kAnswer, [&]() -> Obstacle {
     for (const Client* client : clients) {
       const Connection& connection = client->connection();

@@ -23,7 +23,7 @@ class Progress {
   std::optional<std::string> leftovers() const;
   void await(std::string_view promise, Duration patience,
              absl::FunctionRef<std::optional<std::string>()> obstacle);
-  void require_accepted(const std::vector<Client*>& clients, bool may_be_refused);
+  void require_accepted(const std::vector<Client*>& clients);
 
   World& world_;
   Fleet& fleet_;
