@@ -106,9 +106,9 @@ struct ControlPlane::Parts {
     return reload();
   }
 
-  // Hands over what both roles take. True if the configuration, a verdict or the membership is new.
+  // Passes on what both roles take. True if the configuration, a verdict or the membership is new.
   template <typename Machine>
-  bool hand_over(Machine& machine, Time now) {
+  bool pass_news(Machine& machine, Time now) {
     std::unique_lock lock(mutex);
     const std::shared_ptr<const Local> local = std::exchange(applied, published);
     lock.unlock();
@@ -181,12 +181,12 @@ std::optional<ControlPlane::Joined> ControlPlane::joined() const {
 }
 
 void ControlPlane::update(Forwarder& forwarder, Time now) {
-  if (parts_->hand_over(forwarder, now)) forwarder.set_draining(parts_->view.draining);
+  if (parts_->pass_news(forwarder, now)) forwarder.set_draining(parts_->view.draining);
   parts_->answer(forwarder, [&](const Flow& flow) { return flow_json(forwarder, flow); });
 }
 
 void ControlPlane::update(Agent& agent, Time now) {
-  if (parts_->hand_over(agent, now)) {
+  if (parts_->pass_news(agent, now)) {
     std::vector<LocalBackend> backends;
     for (const BackendRecord& backend :
          overridden(backend_records(config().backends), parts_->view.overrides)) {

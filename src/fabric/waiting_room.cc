@@ -33,7 +33,7 @@ void WaitingRoom::expire(Time now, Send send_to_player) {
   }
 }
 
-void WaitingRoom::hand_over(absl::FunctionRef<void(Bytes packet, Time received)> take) {
+void WaitingRoom::empty_into(absl::FunctionRef<void(Bytes packet, Time received)> take) {
   for (const Kept& kept : std::exchange(kept_, {})) take(kept.bytes, kept.received);
 }
 

@@ -20,7 +20,7 @@ class WaitingRoom {
   void keep(Bytes packet, Time received);
   void expire(Time now, Send send_to_player);
   // Empties the room, oldest first.
-  void hand_over(absl::FunctionRef<void(Bytes packet, Time received)> take);
+  void empty_into(absl::FunctionRef<void(Bytes packet, Time received)> take);
 
   Announcement announcement(Time now) const;
 

@@ -80,7 +80,7 @@ class ForwarderNode final : public PacketLoop::Node, ForwarderPorts {
   void abandon_handover() override { forwarder_.abandon_handover(); }
 
   void take_in(WaitingRoom& room) {
-    room.hand_over([this](Bytes packet, Time received) {
+    room.empty_into([this](Bytes packet, Time received) {
       forwarder_.on_player_packets({&packet, 1}, received, clock_now());
     });
   }

@@ -22,9 +22,9 @@ class WaitingRoomTest : public testing::Test {
                  [&](const IpAddress&, Bytes packet) { sent.emplace_back(packet.begin(), packet.end()); });
     return sent;
   }
-  std::vector<std::pair<Owned, Time>> hand_over() {
+  std::vector<std::pair<Owned, Time>> empty_into() {
     std::vector<std::pair<Owned, Time>> taken;
-    room_.hand_over([&](Bytes packet, Time received) {
+    room_.empty_into([&](Bytes packet, Time received) {
       taken.emplace_back(Owned(packet.begin(), packet.end()), received);
     });
     return taken;
@@ -41,8 +41,8 @@ TEST_F(WaitingRoomTest, HandsPacketsOverOnceAndWithTheirAge) {
   room_.keep(syn_, start_);
   room_.keep(ack_, start_ + 100ms);
   EXPECT_THAT(expire_at(kDeadline - 1ms), IsEmpty());
-  EXPECT_THAT(hand_over(), ElementsAre(Pair(syn_, start_), Pair(ack_, start_ + 100ms)));
-  EXPECT_THAT(hand_over(), IsEmpty());
+  EXPECT_THAT(empty_into(), ElementsAre(Pair(syn_, start_), Pair(ack_, start_ + 100ms)));
+  EXPECT_THAT(empty_into(), IsEmpty());
 }
 
 TEST_F(WaitingRoomTest, RefusesASynAtItsDeadline) {
@@ -53,7 +53,7 @@ TEST_F(WaitingRoomTest, RefusesASynAtItsDeadline) {
   EXPECT_EQ(refusal.flow, flow_);
   EXPECT_EQ(refusal.flags, tcp::kRst | tcp::kAck);
   EXPECT_EQ(refusal.ack, 78U);
-  EXPECT_THAT(hand_over(), IsEmpty());
+  EXPECT_THAT(empty_into(), IsEmpty());
 }
 
 // It cannot tell a new UDP flow from an open one.
