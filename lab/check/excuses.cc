@@ -9,13 +9,11 @@ constexpr Duration kAckWait = 45ms;  // A delayed ACK, and the lab's timer ticks
 constexpr Duration kTicks = 2ms;
 constexpr Duration kInSocket = 5ms;  // What a dying process may have left unread.
 
-bool has_seen(const Story& story, int site) { return site >= 0 && (story.sites_seen >> site & 1) != 0; }
-
 // One way, with the emulator's own timer ticks, and this much jitter on each link.
 Duration longest_path(const Story& story, const Record& record, Duration jitter) {
   Duration longest{};
   for (int site = 0; site < record.sites() && story.server != kNoServer; ++site) {
-    if (!has_seen(story, site)) continue;
+    if (!story.has_seen(site)) continue;
     const int home = record.server(story.server).site;
     if (site != home) longest = std::max(longest, record.one_way(site, home) + jitter);
   }
@@ -30,8 +28,8 @@ Duration link_delay(const Story& story, const Record& record, Time from, Time to
   for (const Happening& fault : record.faults()) {
     const Event& event = fault.event;
     if (event.action != Action::kLinkDegrade || fault.at > to || fault.end < from) continue;
-    if ((event.peer == site && has_seen(story, event.site)) ||
-        (event.site == site && has_seen(story, event.peer))) {
+    if ((event.peer == site && story.has_seen(event.site)) ||
+        (event.site == site && story.has_seen(event.peer))) {
       most = std::max(most, from_ms(event.delay_ms));
     }
   }
@@ -59,7 +57,7 @@ std::vector<Loss> losses_in_flight(const Story& story, const Record& record, con
       losses.push_back({tries.first, sent, std::min(sent + tries.retry, fault.holds_until()), reason});
     };
     const bool moved_before_opening = story.established > fault.at;
-    if (fault.silences() && (moved_before_opening || has_seen(story, fault.event.site)))
+    if (fault.silences() && (moved_before_opening || story.has_seen(fault.event.site)))
       add(Reason::kRouterConvergence);
     if (story.server == kNoServer) continue;
     const Server& server = record.server(story.server);
@@ -109,8 +107,7 @@ std::vector<Loss> without_outages(std::vector<Loss> losses) {
 
 bool is_syn_flood(const Record& record, Time now) {
   return std::ranges::any_of(record.faults(), [&](const Happening& fault) {
-    return fault.event.action == Action::kFlood && fault.event.kind == FloodKind::kSyn && fault.at <= now &&
-           now < fault.end;
+    return fault.event.action == Action::kFlood && fault.event.kind == FloodKind::kSyn && fault.in_force(now);
   });
 }
 
@@ -192,7 +189,7 @@ std::optional<Reason> excuse_reset(const Story& story, Time fault, const Record&
   std::vector<Loss> losses = without_outages(losses_of(story));
   for (Loss& loss : losses) loss.retry = std::min(loss.retry, loss.sent + kProbeInterval);
   for (const Happening& dark : record.faults()) {
-    if (dark.event.action != Action::kSiteDown || !has_seen(story, dark.event.site)) continue;
+    if (dark.event.action != Action::kSiteDown || !story.has_seen(dark.event.site)) continue;
     losses.push_back({dark.at, dark.at, dark.at + story.convergence, Reason::kRouterConvergence});
   }
   const Tries tries{.first = fault + kPerfectReset, .slack = story.client_rtt + kAckWait};

@@ -41,7 +41,7 @@ bool separates(const Happening& fault, const Story& story, const Record& record)
   if (story.server == kNoServer || !overlaps(fault, story)) return false;
   const Server& server = record.server(story.server);
   for (int site = 0; site < record.sites(); ++site) {
-    if ((story.sites_seen >> site & 1) != 0 && fault.cuts(site, server.site)) return true;
+    if (story.has_seen(site) && fault.cuts(site, server.site)) return true;
   }
   return fault.stalls(server);
 }

@@ -146,9 +146,8 @@ bool Record::is_even_split(const Happening& fault) const {
 }
 
 bool Record::is_cut(int from, int to, Time now) const {
-  return std::ranges::any_of(faults_, [&](const Happening& fault) {
-    return fault.at <= now && now < fault.end && fault.cuts(from, to);
-  });
+  return std::ranges::any_of(
+      faults_, [&](const Happening& fault) { return fault.in_force(now) && fault.cuts(from, to); });
 }
 
 bool Record::has_detour(int from, int to, Time now) const {
@@ -173,7 +172,7 @@ std::optional<Obstacle> Record::obstacle(Path path, ServerId server, Duration co
     return Obstacle{Reason::kServerOutage, fault->holds_until()};
   }
   for (const Happening& fault : faults_) {
-    if (now < fault.at || now >= fault.end || !fault.cuts(ingress, site)) continue;
+    if (!fault.in_force(now) || !fault.cuts(ingress, site)) continue;
     // Once it suspects the cut, a perfect fabric goes round it, or leaves an isolated site to the router.
     const Time suspected = fault.at + way + kPerfectSuspicion;
     const bool can_withdraw = fault.event.action == Action::kSiteIsolate && fault.event.site == ingress;

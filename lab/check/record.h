@@ -37,6 +37,7 @@ struct Happening {
 
   // By the scenario's number, so that a late timer cannot turn a short outage into a long one.
   bool is_long() const { return !event.for_ms || *event.for_ms > 1000; }
+  bool in_force(Time now) const { return at <= now && now < end; }
   // Whether it stops packets from one site to another.
   bool cuts(int from, int to) const;
   // Whether it freezes a game server, or takes its agent away.

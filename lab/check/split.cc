@@ -10,7 +10,7 @@ namespace {
 
 const Happening* split_at(const Record& record, Time now) {
   const auto found = std::ranges::find_if(record.faults(), [&](const Happening& fault) {
-    return fault.at <= now && now < fault.end && record.is_even_split(fault);
+    return fault.in_force(now) && record.is_even_split(fault);
   });
   return found == record.faults().end() ? nullptr : &*found;
 }

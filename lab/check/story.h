@@ -100,6 +100,7 @@ struct Story {
   Time moved_at = kNever;  // Set until its server has had a packet through `last_site`.
   std::unique_ptr<Trouble> trouble;
 
+  bool has_seen(int site) const { return site >= 0 && (sites_seen >> site & 1) != 0; }
   void note_site(uint8_t site, Time now);
   void note_loss(const Loss& loss);
   void note_crossing(const Crossing& crossing);
