@@ -58,8 +58,49 @@ The sanitized build is the next dearest. The protocol, the simulator and four te
 
 Not tried: unity builds, since the files' private names collide. Running more drills at once was rejected, since it changes what they are run under.
 
+## The third review
+
+This one read all of `src/fabric`, `src/node`, `src/membership`, `lab/sim` and `lab/check`, the registry's half of `src/control`, and the speed changes as they landed.
+It checked each class's members against its `carry()`.
+
+### Faults
+
+| Finding | Change |
+|---|---|
+| A handover ended the defence against a SYN flood. In the test the successor admitted all of 100 forged SYNs, and it knew none of its predecessor's cookies. | The secret and the time of the challenges are carried. The counts are not: the cache that marks unfinished handshakes begins empty, so they would look like a flood. |
+| A handover lost an agent's backstop and a forwarder's deputy. If the ingress then failed, its client was not refused or reset. | Both are carried. |
+| The new joiner of TCP segments and the joiner of fragments were both `ff::Joiner`. Unoptimised, each gave a weak `ff::Joiner::~Joiner`, and the linker keeps only one. | The first is `SegmentJoiner`. A search found no other pair. |
+| A lookup that began afresh kept the hosts' old denials. This was found by reading. | It forgets them. |
+
+The first two have three tests in `tests/fabric/handover_test.cc`, which failed before.
+
+### Design
+
+After these, 300 simulator runs gave the same report and digest as before. That check also caught a slip in a mechanical edit, which had broken `Peers::isolated`.
+
+| Finding | Change |
+|---|---|
+| Whether a node or site is alive was spelt out over fifty times, a quorum in sight eight times, and a count of sites a dozen. | `Peers::alive`, `Peers::has_quorum`, `Settings::count_sites`. |
+| A set of sites had four forms, and the search for a shard's first live home two. | `common/site_set.h`; `Seats::first_live_home`. |
+| `Home` also audited, and kept the ingresses that wait for a route. | `home/auditor`, `home/route_waiters.h`. |
+| `Transfers` kept two flags for each shard, and a count that repeated one of them. | One standing for each shard. |
+| Two flags in the forwarder told a message's handler about its letter. | The handler takes the letter. |
+| The ingress included the rounds for one small function. | `patience_for` is in `common/clocks.h`. |
+| `Lookups::conclude` had the care over an ICMP error in its middle. | `may_end_udp`. |
+| `in_touch` and `fresh_view` were one idea. "Vouch" and "hand over" each had three meanings. | Renamed. |
+| The checker tested "in force now" in four places, and "seen at this site" in two. | One of each. |
+
+Every counter is used. `duplicates` found no repeated logic in the product, only lists of the same shape.
+
 ## Left
 
+- A handover still loses the repeats of resets, unjoined fragments, the steward's waits, and how long a backend has been draining. The last two only begin again.
+- `Gate` both checks packets and sweeps its holds. `Attempt` is a UDP flow in the ingress, and a TCP handshake in a hold.
+  "Successor" is both the process after a handover and the one that takes a crashed forwarder's number, which `Seats` calls its heir.
+- `Node::look_ahead` has a special case for pages, and `Home` has grown again with stamps and scattered packets.
+- `Attempt` and `Stranded` are many timed special cases. Each has a test, but they do not follow from one rule.
+- The rule for an even split is in both checkers, `lab/sim/check_split.cc` and `lab/check/split.cc`, over different records.
+- `node/table_file.cc` has a `replace_file` of its own, without the `fsync`, since the packet thread calls it.
 - `Lookups` is still the hardest class.
 - There are two TCP ends, `lab/sim/tcp_end` and `lab/traffic/tcp_end`. Only the second is compared with Linux. A merge would give every
   recorded seed of the simulator another run.
@@ -67,6 +108,5 @@ Not tried: unity builds, since the files' private names collide. Running more dr
 - The lab with real programs makes its own floods, simpler than the drill's.
 - `src/control` has about thirty files at its top. Folders for the configuration and for the registry would show its two halves.
 - The TOML reader looks for UTF-16's mark, only to give a better message than the library's.
-- `patience_for` is in `home/rounds.h`, though the ingress uses it too. It belongs in `fabric/common`.
 - `experiments/usual_designs/forwarder.cc` repeats a dozen lines of the product's forwarder, on purpose. The tests do
   not build the experiments, so they can rot again.
