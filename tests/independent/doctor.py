@@ -35,6 +35,8 @@ def forged_histories(record):
     keys = {"site": server.site, "backend": server.backend}
     death = Event({"do": "backend_crash", **keys}, victim.established, victim.established)
     drain = Event({"do": "backend_drain", **keys}, victim.first_sent - 3, 0)
+    no_weight = Event({"do": "backend_weight", "weight": 0, **keys}, drain.at, 0)
+    site_drain = Event({"do": "site_drain", "site": victim.sites[0]}, drain.at, math.inf)
     reborn = Visit(server.site, server.backend, server.incarnation + 1, victim.ended)
     forgeries = [
         ("survival", [], {"end": "reset"}),
@@ -48,6 +50,8 @@ def forged_histories(record):
         ("answer", [], {"established": math.inf, "end": "hung"}),
         ("refusal", [], {"established": math.inf, "end": "refused", "ended": victim.established}),
         ("drain", [drain], {}),
+        ("drain", [no_weight], {}),
+        ("site_drain", [site_drain], {}),
     ]
     for promise, events, changes in forgeries:
         forged = dataclasses.replace(victim, **changes)

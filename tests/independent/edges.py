@@ -34,6 +34,16 @@ def slowest_router_for_stock_tcp(plan, author):
     slow_router(plan, author, 750)
 
 
+def slowest_router_on_the_longest_links(plan, author):
+    slow_router(plan, author, 750)
+    plan.topology |= {"site_rtt_ms": 80, "client_rtt_ms": 70}
+
+
+def slowest_router_without_the_nudge(plan, author):
+    slow_router(plan, author, 600)
+    plan.topology["nudge"] = False
+
+
 def slowest_router_for_quick_resends(plan, author):
     for group in plan.traffic:
         group["retransmit_ms"] = 50
@@ -67,6 +77,13 @@ def storm_into_full_tables(plan, author):
     storm = {"name": "storm", "connections": 0, "new_per_s": 1500, "start_ms": LOSS_AT_MS - 1500}
     plan.traffic.append(storm | {"stop_ms": LOSS_AT_MS + 1500, "packets_per_s": 0, "server_packets_per_s": 0})
     lose_a_site_for_good(plan, author)
+
+
+def operator_at_work(plan, author):
+    """What the operator has taken out stays out while etcd is down, and nobody is refused."""
+    plan.add(500, "backend_weight", **author.backend(), weight=0)
+    plan.add(500, "site_drain", site=author.site(), for_ms=9000)
+    plan.add(LOSS_AT_MS, "control_crash", member="all", restart_after_ms=3000)
 
 
 def even_split(plan, author):
@@ -136,6 +153,9 @@ EDGES = [
     restart_in_a_bare_majority,
     quorum_over_the_longest_link,
     loss_in_an_even_split,
+    slowest_router_on_the_longest_links,
+    slowest_router_without_the_nudge,
+    operator_at_work,
 ]
 SITES_FOR = {
     even_split: (4, 6),

@@ -20,6 +20,8 @@ ORDERLY = {"site_up", "site_drain", "forwarder_add", "backend_add", "backend_dra
 UPGRADES = {"forwarder_upgrade", "agent_upgrade"}
 # Not even a refusal may come of these.
 HARMLESS = ORDERLY | UPGRADES | {"clock_step", "flood", "route_shift"}
+# Nor of these, though they can hold an operator's change up.
+SLOW_NEWS = {"control_crash", "membership_lag", "forwarder_restart"}
 
 Finding = collections.namedtuple("Finding", "promise why attempt")
 
@@ -41,6 +43,7 @@ class Judge:
             self.answer,
             self.refusal,
             self.drain,
+            self.site_drain,
         )
         return [
             Finding(check.__name__, why, attempt)
@@ -172,9 +175,9 @@ class Judge:
         return None
 
     def refusal(self, attempt):
-        if attempt.end != "refused" or any(event.do not in HARMLESS for event in self.during(attempt)):
+        if attempt.end != "refused" or self.has_overfilled(attempt):
             return None
-        if self.has_overfilled(attempt):
+        if any(event.do not in HARMLESS | SLOW_NEWS for event in self.during(attempt)):
             return None
         has_died = any(event.do in DEATHS and event.at < attempt.ended for event in self.record.events)
         if has_died and self.groups[attempt.group].get("port_reuse"):  # Its tuple may be a dead server's.
@@ -192,9 +195,18 @@ class Judge:
             return None
         server = {"site": attempt.visits[0].site, "backend": attempt.visits[0].backend}
         for drain in self.record.events:
-            if drain.do == "backend_drain" and server.items() <= drain.keys.items():
+            is_drain = drain.do == "backend_drain" or drain.keys.get("weight") == 0
+            if is_drain and server.items() <= drain.keys.items():
                 known = self.when_known(drain)
                 return f"a server drained by {known:.3f} s took it" if attempt.first_sent > known else None
+        return None
+
+    def site_drain(self, attempt):
+        for drain in self.record.events:
+            if drain.do == "site_drain" and attempt.sites[:1] == (drain.keys["site"],):
+                left = self.when_known(drain) + self.topology["convergence_ms"]["uniform"][1] / 1000
+                if left < attempt.first_sent and attempt.established < drain.until:
+                    return f"it came in through a site that was drained by {left:.3f} s"
         return None
 
     def when_known(self, drain):

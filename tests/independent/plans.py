@@ -72,7 +72,7 @@ def make_topology(dice, lossy):
     return topology | ({"loss": dice.choice([0.002, 0.01])} if lossy else {})
 
 
-def make_traffic(dice, resends):
+def group_maker(dice, resends):
     def group(name, connections, life_ms, rate, **keys):
         return {
             "name": name,
@@ -86,6 +86,11 @@ def make_traffic(dice, resends):
             **keys,
         }
 
+    return group
+
+
+def make_traffic(dice, resends):
+    group = group_maker(dice, resends)
     reuse = {"port_reuse": 0.6, "port_reuse_after_ms": {"uniform": [5, 3000]}, "client_addresses": 20}
     return [
         group("lobby", 400, 6000, 1.3, reconnect=True, vanish=0.05, client_addresses=100),
@@ -202,9 +207,13 @@ def make_drill(seed, length_ms):
     dice = random.Random(seed)
     exact, lossy = seed % 3 != 0, dice.random() < 0.3
     plan = Plan(f"drill-{seed}", seed, exact, make_topology(dice, lossy), make_traffic(dice, lossy and exact))
-    author = Author(plan, dice)
+    return add_faults(Author(plan, dice), length_ms)
+
+
+def add_faults(author, length_ms):
+    plan, dice = author.plan, author.dice
     at = 1500
-    if seed % 4 == 1:  # Only before any host has died: a rebuild waits minutes for a dead one.
+    if plan.seed % 4 == 1:  # Only before any host has died: a rebuild waits minutes for a dead one.
         plan.add(at, "forwarder_crash", site="all", forwarder="all", restart_after_ms=100)
         at += SETTLE_MS
     for episode in dice.sample(author.episodes(), len(author.episodes())):
@@ -213,7 +222,7 @@ def make_drill(seed, length_ms):
         took_ms = episode(at)
         plan.duration_ms = max(plan.duration_ms, at + took_ms + SETTLE_MS)
         is_site_loss = episode in (author.site_loss, author.site_loss_without_etcd)
-        at += took_ms + (SETTLE_MS if exact or is_site_loss else dice.randint(-took_ms, 1500))
+        at += took_ms + (SETTLE_MS if plan.exact or is_site_loss else dice.randint(-took_ms, 1500))
     for at in range(500, plan.duration_ms - 1000, 1500):
         author.background(at + dice.randrange(1000))
     plan.events.sort(key=lambda event: event["at_ms"])
