@@ -89,21 +89,22 @@ TEST(FlowTable, DoesNotGrowWhileItFillsTheRoomReserved) {
   EXPECT_EQ(values_of(table, hasher.key(flow_number(1))), std::multiset<uint32_t>{1});
 }
 
-TEST(FlowTable, ShardsThatRefillInStepDoNotGrowAtOnce) {
+TEST(FlowTable, ShardsThatFillOrRefillInStepDoNotGrowAtOnce) {
   const Hasher hasher(7, 64);
   FlowTable<Number> table(hasher);
   uint32_t number = 1;
   const auto fill_to = [&](size_t size) {
     for (; table.size() < size; number += 3) table.add(hasher.key(flow_number(number)), {number});
   };
-  fill_to(600'000);
-  for (ShardId shard = 0; shard < 64; ++shard)
-    table.sweep(shard, [](const auto&, const Number&) { return false; });
-  fill_to(400'000);
-  while (table.size() < 600'000) {
-    const size_t bytes_before = table.bytes();
-    fill_to(table.size() * 101 / 100);
-    ASSERT_LT(table.bytes(), bytes_before * 102 / 100) << table.size();
+  for (const char* turn : {"fill", "refill"}) {
+    fill_to(400'000);
+    while (table.size() < 600'000) {
+      const size_t bytes_before = table.bytes();
+      fill_to(table.size() * 101 / 100);
+      ASSERT_LT(table.bytes(), bytes_before * 102 / 100) << turn << " to " << table.size();
+    }
+    for (ShardId shard = 0; shard < 64; ++shard)
+      table.sweep(shard, [](const auto&, const Number&) { return false; });
   }
 }
 
