@@ -15,7 +15,10 @@ STANDING = 120
 NEW_PER_S = 40
 PATIENCE_S = 15
 GREETING_S = 1
-BEATS_S = {"match": 0.1, "lobby": 0.8, "silent": None, "voice": 0.1}
+BEATS_S = {"match": 0.1, "lobby": 0.8, "silent": None, "voice": 0.1, "upload": 0.5}
+SMALL_GROUPS = ["match", "lobby", "silent", "voice"]
+UPLOADERS = 12  # Their lines take several segments, which the agent joins and splits.
+SO_SNDBUFFORCE = 32
 
 
 def log(*words):
@@ -23,9 +26,10 @@ def log(*words):
 
 
 class Player:
-    def __init__(self, conn, dice):
+    def __init__(self, conn, dice, group=None):
         self.conn = conn
-        self.group = dice.choice(list(BEATS_S))
+        self.group = group or dice.choice(SMALL_GROUPS)
+        self.most_bytes = 4000 if self.group == "upload" else 100
         self.is_udp = self.group == "voice"
         family, self.vip = dice.choice([(socket.AF_INET, sys.argv[3]), (socket.AF_INET6, sys.argv[4])])
         self.socket = socket.socket(family, socket.SOCK_DGRAM if self.is_udp else socket.SOCK_STREAM)
@@ -33,13 +37,14 @@ class Player:
         self.socket.bind(("", conn))
         if not self.is_udp:
             self.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+            self.socket.setsockopt(socket.SOL_SOCKET, SO_SNDBUFFORCE, 1 << 20)  # No write waits in a stall.
         self.dice = dice
         self.sent = 0
         self.echoed = -1
         self.is_established = False
 
     def send(self):
-        line = f"{self.conn} {self.sent} {self.dice.randbytes(self.dice.randint(1, 100)).hex()}"
+        line = f"{self.conn} {self.sent} {self.dice.randbytes(self.dice.randint(1, self.most_bytes)).hex()}"
         log("sent", line)
         self.socket.sendall(f"{line}\n".encode())
         self.sent += 1
@@ -96,13 +101,22 @@ class Player:
         self.socket.close()
 
 
-async def main(dice, length_s):
+async def upload_in_turn(ports, dice, over):
+    while (now := time.monotonic()) < over:
+        await Player(next(ports), dice, "upload").play(min(over, now + dice.uniform(2, 8)))
+        await asyncio.sleep(0.1)
+
+
+async def main(seed, length_s):
+    dice = random.Random(seed)
     over = time.monotonic() + length_s
     ports = itertools.count(FIRST_PORT)
     async with asyncio.TaskGroup() as tasks:
         for _ in range(STANDING):
             tasks.create_task(Player(next(ports), dice).play(over))
             await asyncio.sleep(0.004)
+        for number in range(UPLOADERS):
+            tasks.create_task(upload_in_turn(ports, random.Random(f"upload {seed} {number}"), over))
         while (now := time.monotonic()) < over:
             tasks.create_task(Player(next(ports), dice).play(min(over, now + dice.expovariate(1 / 3))))
             await asyncio.sleep(dice.expovariate(NEW_PER_S))
@@ -111,4 +125,4 @@ async def main(dice, length_s):
 if __name__ == "__main__":
     PORT = int(sys.argv[2])
     with open(sys.argv[1], "w") as LOG:  # noqa: PTH123
-        asyncio.run(main(random.Random(int(sys.argv[5])), float(sys.argv[6])))
+        asyncio.run(main(int(sys.argv[5]), float(sys.argv[6])))

@@ -7,7 +7,8 @@ from record import Attempt, Record, Visit
 
 Line = collections.namedtuple("Line", "at verb words")
 Message = collections.namedtuple("Message", "at number text")
-GROUPS = [{"name": "match"}, {"name": "lobby"}, {"name": "silent"}, {"name": "voice", "protocol": "udp"}]
+GROUPS = [{"name": name} for name in ("match", "lobby", "silent", "upload")]
+GROUPS += [{"name": "voice", "protocol": "udp"}]
 
 
 def read_log(path):
