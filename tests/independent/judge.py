@@ -10,6 +10,8 @@ SUSPICION_S = 0.25
 LONGEST_FIRST_RESEND_S = 0.4
 RESEND_AND_PATH_S = 0.13
 DRAIN_S = 2
+# A server can take a packet just after its death is stamped. Its successor takes none for 20 ms.
+DYING_S = 0.01
 # Where faults overlap, the history cannot tell whose fault a missed deadline is. Nothing may hang, though.
 OVERLAP_GRACE_S = 15
 
@@ -63,7 +65,7 @@ class Judge:
             event.at
             for visit in attempt.visits[:1]
             for event in self.record.events
-            if event.do in DEATHS and event.at >= visit.first and self.hits_host(event, visit)
+            if event.do in DEATHS and visit.first <= event.at + DYING_S and self.hits_host(event, visit)
         )
         return min(deaths, default=math.inf)
 
