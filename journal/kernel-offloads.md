@@ -42,7 +42,7 @@ change, and the forwarder and the lab gain from the same code.
   flows, but it gains less when many streams are mixed.
 - A segment waits only until the end of the loop's pass. UDP, bare ACKs and a lone pushed segment are written at once.
 - `ArrivalBound` counts places in the kernel's queue, so it is now told of reads, and not of packets.
-- A kept device keeps its offloads, and version 0.1.0 would pass on its unfinished packets. An agent that is told to stop turns them off.
+- A kept device keeps its offloads, and version 0.1.0 would pass on its unfinished packets. Having a stopping agent turn them off served only a return to that version, so the changelog says to delete the device instead.
 
 ## The way out
 

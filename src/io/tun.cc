@@ -32,10 +32,6 @@ struct VirtioHeader {
   uint16_t checksum_offset = 0;
 };
 
-void set_offloads(int fd, unsigned offloads) {
-  checked(ioctl(fd, TUNSETOFFLOAD, offloads), "cannot set a TUN device's offloads");
-}
-
 }  // namespace
 
 Descriptor TunDevice::attach(const std::string& name, uint32_t mtu, bool shared) {
@@ -45,7 +41,8 @@ Descriptor TunDevice::attach(const std::string& name, uint32_t mtu, bool shared)
   request.ifr_flags = IFF_TUN | IFF_NO_PI | IFF_VNET_HDR | (shared ? IFF_MULTI_QUEUE : 0);
   const std::string failure = "cannot attach to the TUN device " + name + " (it takes CAP_NET_ADMIN)";
   checked(ioctl(fd.get(), TUNSETIFF, &request), failure);
-  set_offloads(fd.get(), TUN_F_CSUM | TUN_F_TSO4 | TUN_F_TSO6);
+  checked(ioctl(fd.get(), TUNSETOFFLOAD, TUN_F_CSUM | TUN_F_TSO4 | TUN_F_TSO6),
+          "cannot set a TUN device's offloads");
   Netlink().bring_up(if_nametoindex(request.ifr_name), mtu, kQueuePackets);
   return fd;
 }
@@ -58,8 +55,6 @@ TunDevice::TunDevice(Descriptor attached)
 }
 
 void TunDevice::keep() const { checked(ioctl(fd(), TUNSETPERSIST, 1), "cannot keep a TUN device"); }
-
-void TunDevice::stop_offloading() const { set_offloads(fd(), 0); }
 
 std::span<const MutableBytes> TunDevice::receive() {
   packets_.clear();

@@ -28,8 +28,6 @@ class TunDevice {
   // From now on the device, with its addresses and routes, outlives the process. While nobody is attached
   // it drops packets, and their senders see no error.
   void keep() const;
-  // Leaves a kept device fit for a program that expects finished packets from it, as version 0.1.0 does.
-  void stop_offloading() const;
 
   int fd() const { return fd_.get(); }
   unsigned index() const { return index_; }

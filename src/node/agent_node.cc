@@ -40,10 +40,7 @@ class AgentNode final : public PacketLoop::Node, AgentPorts {
     table_.pin_backends(control_.config().backends);
   }
 
-  void on_stop(Time /*now*/) override {
-    stopped_ = true;
-    link_.on_stop();
-  }
+  void on_stop(Time /*now*/) override { stopped_ = true; }
 
   std::optional<Time> tick(Time now) override {
     const Time next = agent_.tick(now);

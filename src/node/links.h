@@ -35,8 +35,6 @@ class Link {
 class AgentLink : public Link {
  public:
   virtual void send_to_server(uint16_t backend, Bytes packet) = 0;
-  // The agent ends with no successor.
-  virtual void on_stop() {}
 };
 
 std::unique_ptr<Link> make_udp_forwarder_link(const Config& config, Inheritance& inheritance);

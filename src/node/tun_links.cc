@@ -80,7 +80,6 @@ class TunAgentLink final : public TunLink<AgentLink> {
   // The kernel finds the server by its port.
   void send_to_server(uint16_t /*backend*/, Bytes packet) override { tun().send(packet); }
   uint64_t drops() const override { return TunLink::drops() + refused_; }
-  void on_stop() override { tun().stop_offloading(); }
 
  private:
   std::optional<RawSender> raw_;

@@ -1,11 +1,7 @@
 // A TUN device's offloads, against the kernel's own sockets.
 #include "io/tun.h"
 
-#include <fcntl.h>
 #include <gtest/gtest.h>
-#include <linux/if_tun.h>
-#include <net/if.h>
-#include <sys/ioctl.h>
 
 #include <algorithm>
 #include <map>
@@ -97,24 +93,6 @@ TEST_F(Tun, ABacklogOfLongPacketsIsShedAndShortOnesAreSpared) {
   EXPECT_EQ(passed + tun_->drops(), kLongPackets * kSegments);
   constexpr size_t kTolerated = TunDevice::kBacklogSegments / kSegments;
   EXPECT_EQ(route_back(kTolerated), kTolerated * kSegments);
-}
-
-TEST_F(Tun, AKeptDeviceCanBeLeftFitForAProgramWithNoOffloads) {
-  tun_->keep();
-  tun_->stop_offloading();
-  tun_.reset();
-  const Descriptor plain(open("/dev/net/tun", O_RDWR));
-  ifreq request{};
-  std::string_view(kName).copy(request.ifr_name, IFNAMSIZ - 1);
-  request.ifr_flags = IFF_TUN | IFF_NO_PI;
-  ASSERT_EQ(ioctl(plain.get(), TUNSETIFF, &request), 0);
-  lab::run_script("ip link set offloads down; ip link set offloads up");  // Or it sends only a moment later.
-
-  const Descriptor sender(socket(AF_INET, SOCK_DGRAM, 0));
-  ASSERT_EQ(sendto(sender.get(), "state", 5, 0, &far_.any, far_.size()), 5);
-  std::array<uint8_t, TunDevice::kUsualMtu> bytes{};
-  ASSERT_EQ(read(plain.get(), bytes.data(), bytes.size()), 33);
-  EXPECT_TRUE(checksums_hold(parse_packet(bytes, Direction::kToClient)));
 }
 
 }  // namespace
