@@ -65,6 +65,8 @@ more flows are refused: 6,406 against 5,362.
 
 - *A lone vote is our own round's, so the host that the hash picks now is likelier.* Failures in 10,000 `race` seeds went from 10 to 20.
 - *The spokesman may be chosen afresh each time.* One held the flow, its answer straggled, and the next one refused.
+- *A no from every host is proof.* Only if the ingress knows every host. One whose membership lagged ended a flow of 7 s on a newer host (seed 43779 on commit 42abf9a).
+  The denials now count only if its membership is as new as every site's.
 - *Near the deadline, the ingress should not ask twice.* It spoke for itself on attempts that were late anyway, and ended a flow.
 
 ## What is left

@@ -223,6 +223,23 @@ TEST(Attempts, AFlowThatEveryHostDeniesIsRefusedThoughNoHomeIsSure) {
   EXPECT_EQ(stage.reset(), 0);
 }
 
+// Site 0 can read no home, and has not heard of the hosts that hold most flows.
+TEST(Attempts, TheDenialsOfEveryKnownHostRefuseNobodyWhileTheMembershipLags) {
+  AttemptStage stage(5, 100ms);
+  stage.world.plan.convergence = 10s;
+  stage.world.etcd.add_lag(0, 20s);
+  stage.deafen(0);
+  for (SiteId site = 1; site < 5; ++site) stage.fleet.add_host(site);
+  stage.pause({&stage.forwarder(0, 0)}, 1500ms);  // Its own home is then not sure of its seats.
+  stage.send_everyone_to(1);
+  stage.players.connect_newcomers(kFlows);
+  stage.run_for(500ms);
+  ASSERT_EQ(stage.open(), kFlows);
+  stage.send_everyone_to(0);
+  stage.run_for(2s);
+  EXPECT_EQ(stage.reset(), 0);
+}
+
 TEST(Stranded, ASilentFlowOfADarkSiteIsResetThoughItsShardHasNoQuorum) {
   Plan plan = plan_with({2, 2, 2});
   plan.traffic.udp = 1;

@@ -180,10 +180,13 @@ bool Lookup::denied_by_all(const Node& node) const {
     return std::ranges::binary_search(deniers_, host.node.id) ||
            node.peers.health(host.node.id) == Health::kDead;
   };
-  return !deniers_.empty() &&
-         std::ranges::all_of(node.peers.membership()->sites, [&](const SiteMembers& site) {
-           return std::ranges::all_of(*site.hosts, has_denied);
-         });
+  const Membership& membership = *node.peers.membership();
+  for (SiteId site = 0; site < node.settings.sites; ++site) {
+    // A membership that lags may lack the very host that has the flow.
+    if (membership.revision < node.peers.site(site).view.covers) return false;
+    if (!std::ranges::all_of(*membership.sites[site].hosts, has_denied)) return false;
+  }
+  return !deniers_.empty();
 }
 
 bool Lookup::has_route() const {
