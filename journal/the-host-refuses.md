@@ -67,6 +67,8 @@ more flows are refused: 6,406 against 5,362.
 - *The spokesman may be chosen afresh each time.* One held the flow, its answer straggled, and the next one refused.
 - *A no from every host is proof.* Only if the ingress knows every host. One whose membership lagged ended a flow of 7 s on a newer host (seed 43779 on commit 42abf9a).
   The denials now count only if its membership is as new as every site's.
+- *A spokesman makes it safe to refuse a client that has left.* Not behind a cut, where the spokesman is a local host and the flow opens on another. One cut then ended
+  13 to 27 live flows in `udp-opens-in-a-cut`, and 0.1.0 none. No simulated seed showed it; the independent check did. Such a site now stays silent.
 - *Near the deadline, the ingress should not ask twice.* It spoke for itself on attempts that were late anyway, and ended a flow.
 
 ## What is left

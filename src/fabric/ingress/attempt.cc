@@ -68,8 +68,10 @@ Attempt::Step Attempt::next(const Node& node, const Lookup& lookup, const Sighti
                             const Peer* spokesman) const {
   const Time now = node.now();
   // Each ingress that the router takes a client to begins its own wait, so the first one keeps the deadline.
-  // But only a host can tell that such a flow has not opened.
-  const bool has_moved = spokesman != nullptr && client.has_left(now);
+  // But only a host can tell that such a flow has not opened, and behind a cut it is not the one that would
+  // know.
+  const bool has_moved =
+      spokesman != nullptr && client.has_left(now) && node.peers.has_quorum() && !was_isolated_;
   const Duration detour = spokesman != nullptr ? node.peers.round_trip(*spokesman) : Duration{};
   const Time due = (has_moved ? latest() : refusal_due(node, lookup)) - detour;
   const Duration look_takes = patience_for(node.peers.longest_round_trip());
