@@ -97,6 +97,13 @@ def bare_majority_lags(plan, author):
     plan.add(LOSS_AT_MS, "replication_lag", site=slow, lag_ms=450, for_ms=2000)
 
 
+def udp_opens_as_a_site_is_cut_off(plan, author):
+    """They try the cut-off site first, and open through another. The first must not end them later."""
+    voice = next(group for group in plan.traffic if group["name"] == "voice")
+    voice |= {"new_per_s": 400, "lifetime_ms": 2500, "retransmit_ms": 60}
+    plan.add(LOSS_AT_MS, "site_isolate", site=author.site(), for_ms=3500)
+
+
 def overlap(plan):
     """Only the drill's checker can time what follows, and it must count the refusals too."""
     plan.exact = False
@@ -156,6 +163,7 @@ EDGES = [
     slowest_router_on_the_longest_links,
     slowest_router_without_the_nudge,
     operator_at_work,
+    udp_opens_as_a_site_is_cut_off,
 ]
 SITES_FOR = {
     even_split: (4, 6),
