@@ -57,3 +57,26 @@ Each was put in a copy of the forwarder, and judged after the first repair. One 
 
 These are as in 0.1.0. The checker does not follow a server's own resend of a SYN-ACK, so a prompt SYN-ACK and the next SYN, both lost,
 still excuse a miss. So does a lost answer to a challenge, with the next SYN. A restarted agent still has 100 ms.
+
+## Since 37c6271
+
+Another reviewer, who had written none of these, read every change to the tests, checkers, scenarios and benchmarks up to the last commit of 0.2.0.
+No scenario and no limit changed.
+
+| Change | Verdict | Why |
+|---|---|---|
+| 7ddc7d4: the test of a table's growth fills and empties the table first | Looser, and repaired | The first filling was no longer tested. Both are now. |
+| 1e4a7c0: a forwarder that restarts alone is a last resort, not withdrawn | Sound | That is the change itself, and the test is as exact. It hides a cost, which [the independent check](independent-check.md#the-check-of-020) found. |
+| 0963f36: the test of a device left with no offloads is gone | Sound | So is the code. Nothing tests the changelog's step for going back. |
+| `--pin` and its test | The same | They came and went. |
+| a7ecb2d, 2b96aaf: the checkers' conditions move into functions | The same | Term for term. |
+| Mutants 08 and 10 follow their code; the model scatters packets | The same, and stricter | Each mutant makes the same edit. The model has one more step and one more mutant. |
+| e4adec6: the sanitizers build at `-Og` | The same | The same checks are on. |
+| 8c38d38: the wire rig gives each core a veth pair and senders | Fair | The bare relays get them too, and one core is measured as before. **The gain is the rig's:** the relays went from 4.4 to 6.7 times. So scaling may not be compared with 0.1.0's figure. |
+| 0377ca6: the bare relay gathers as many datagrams as the forwarder | Fair | It would otherwise have been the slower for it. |
+| 0089228: `bench/run` sets one more of glibc's tunables | Fair | For every contestant, and as the systemd units do. |
+| 2c00db5, 3c9c3d0: `bench/bulk` uses CUBIC, and the lab's devices have offloads | Fair | The old nodes were measured again in the new lab. Bytes are still checked and counted by the receiver, but packets are now the agent's own count. |
+| a88efe1: the lab takes its pages before a drill | Sound | It removes the lab's own stalls and subtracts nothing. But a delay measured before it may not be compared with one after. The 4.2 ms in [the slowest packets](slowest-packets.md) also ran without the huge pages that the units turn on. |
+
+The reviewer made one change of this kind, so nobody else has read it. In f2a6b18 the independent judge takes a server for dead if its first packet came up to
+10 ms after the death's stamp. One had come 0.2 ms after, and the judge had called its reset wrong. A restarted server takes none for 20 ms, and the reset is still timed from the stamp.
