@@ -3,7 +3,7 @@
 **Problem.** The drill's checker was written beside the product, and it excuses misses by a model of its own. A mistake that
 both share would pass every drill. And the drills in `scenarios/` have one fault each, mostly on six sites with 40 ms links.
 
-    tests/independent/run --seed N     # 12 drills, 7 edges and 2 kernel runs, about 3.5 minutes; the kernel runs need root
+    tests/independent/run --seed N     # 12 drills, 16 edges, 2 workloads and 2 kernel runs, which need root
     tests/independent/run --judge DIR/scenario.toml    # a history made elsewhere
 
 It makes up topologies (3 to 9 sites, 1 to 5 forwarders, links of 8 to 118 ms, loss, jitter), loads and faults from the seed, and
@@ -18,13 +18,15 @@ judges what clients and game servers saw. It uses nothing from `lab/check`, not 
 | No packet reaches a second game server | `one_backend`; in kernel runs, from a tap on the agent's device |
 | One that cannot go on is reset within 2 s, even if silent, and even if its server reboots in 100 ms | `reset` |
 | A new connection is accepted or refused within 2 s | `answer` |
-| Nobody is refused in a calm, nor for a flood, a clock step, a route shift or an orderly change | `refusal` |
+| Nobody is refused in a calm, nor for a flood, a clock step, a route shift, an orderly change or restart, lagging membership or etcd's outage | `refusal` |
 | A forwarder's crash, pause or arrival, one cut link, and any stall of under 1 s reset nobody | `survival` |
 | The players of a minority of sites move, and are not reset | `survival` |
 | In an even partition, active connections that cross it are reset | `partition` |
 | A site returns with any disk, and another dies 5 s later; a site dies while etcd is down; all forwarders die | episodes, under all of the above |
 | A router's gap of 750 ms, or 900 with quick resends; handovers through a site loss; lost copies with lagging membership; a storm into full tables; a bare majority that lags | the edges (`edges.py`), under all of the above |
-| A drained backend takes no new tuple | `drain` |
+| 750 ms on the longest links that are promised, and 600 without the nudge; an operator's changes outlast etcd; UDP flows open as their site is cut off | more edges |
+| All of it with crowds that make the tables grow, with silent UDP, and with full packets | the workloads (`workloads.py`) |
+| A backend that is drained or has weight 0 takes no new tuple, and a drained site no player | `drain`, `site_drain` |
 | No stray packet; the report's counts are the history's | `stray` (the product's own counter), `report` |
 
 Not judged here, because a history does not show it or a run is too short: catching up within 2 s, memory and traffic under floods,
@@ -39,7 +41,7 @@ and 2 s are judged to the millisecond, except that a connection whose server was
 and 1 s. In the third plan faults overlap freely, and a deadline gets 15 s more: that finds hangs and wrong answers, not lateness.
 
 The kernel runs use Python clients and servers on Linux's TCP and UDP, over IPv4 and IPv6, which log every line that they send and
-get. Every run also forges breaches in its own record (11 to 13 in a history, 6 or 7 in the kernel's logs), and fails if the judge
+get. Every run also forges breaches in its own record (13 to 15 in a history, 6 or 7 in the kernel's logs), and fails if the judge
 passes one.
 
 ## What it found
@@ -221,3 +223,98 @@ The drill's checker called 5 more runs broken, which this judge passed. Only the
 | `AmplificationInAnOutage` is gone | **Looser,** with the limit that it tested: nothing bounds the bytes of UDP refusals in an outage now. The guarantees say up to twice. Its successor asks for 2,000 answers to 2,000 clients, with no host, over IPv4; the cases with no quorum and over IPv6 went. |
 | `AShortQueueThatNeverEmptiesStarvesNobody` | New, so stricter. |
 | The simulator's `check_calm` | Moved into a function, and the same. |
+
+## The check of 0.2.0
+
+Another tester listed the promises afresh, and added two workloads, four edges, the judging of drained sites and of weight 0, and kernel clients whose lines
+take several segments. The older drills and edges are as they were for every seed. The check ran on three commits, since the product was fixed twice.
+
+### What it found first
+
+| Commit, seed | Runs | Held for this judge | Live connections reset, faults one at a time |
+|---|---|---|---|
+| 42abf9a, 730201 | 345 | 338 | 1, in drill 730201046 |
+| e966f0b, 730301 | 228 | 218 | 12 in 3 runs, two of them the new edge |
+
+Neither had a misrouted or stray packet. Two drills of 42abf9a on seven machines held, but for 7 and 5 connections whose server left no record.
+
+**One cut reset live UDP flows.** They had tried the cut-off site first and opened through another, and the first site refused them 1.6 s after their first packet.
+A scenario with many such flows had 13 to 27 resets in each of 8 runs, and none with 37c6271 or 0.1.0. 9baceb9 fixed it. After that, 120 more drills
+with such flows and one cut, pause or crash each had no wrong reset.
+
+**The waiting room trades late answers for late connections** when every forwarder is killed. It stays. Nine runs a side, on 7ddc7d4 or 21e562a against 37c6271:
+
+| Beside | Run | Late connections in a run, now; before | Late answers in all, now; before |
+|---|---|---|---|
+| A lagging site | Arena 640229005 | 9 to 48; 0 or 1 | 14; 0 |
+| A lagging site | Drill 640117025 | 1 to 5; 0 | 0; 0 |
+| A dark site | Edge 640229023 | 4 to 15; 0 | 33; 101 |
+| Nothing | Edge 640117022 | 0; 0 to 5 | 0; 0 |
+
+These were seen before the last commit, and nothing has been aimed at them:
+
+- **750 ms on the longest promised links has no margin.** In 4 of 17 runs of that edge, one or two connections were 1.005 to 1.042 s late. The drill excuses them. The last five runs held.
+- **A drained site is not even a last resort.** In drill 640117010 two drains could not end while etcd was down, and the third site died. Nothing got through for 4.5 s, most likely for want of a route.
+- With three sites, one came back from a cut just as etcd went down, and then another died. New connections were refused until etcd was back (arena 640117011).
+- Two cuts or pauses of 900 to 950 ms, back to back, reset 190 and 1,016 live connections (crowds 640117032 and 640229028), as they did before.
+- The worst times where faults overlapped were 18 s of delay (arena 730301019), a reset after 7.6 s (arena 730201071), and an answer after 7.9 s (drill 730201020).
+- When every forwarder was killed beside a lagging site and a SYN flood, 35 answers took up to 2.75 s (arena 730201021).
+
+### The result
+
+**Commit 9baceb9,** seed 730401, each run once, three at a time on machines with eight cores: 180 drills, 72 workloads, 80 edges (five of each) and 18
+kernel runs, with 4,249 events and 2.47 million attempts. None was void, and every forgery was noticed.
+
+| Runs | Held for this judge | Held for the drill's checker |
+|---|---|---|
+| Faults one at a time | 232 of 241, all kernel runs among them | 215 of 223 |
+| Faults overlap | 109 of 109, with its 15 s of grace | 86 of 109 |
+
+Each cell has this judge's count with no grace, its worst time, and then the drill's count.
+
+| Promise | One at a time | Overlapping |
+|---|---|---|
+| Never reset, bytes in order | Held; held | Held; held |
+| At most 1 s of added delay | 926 in 7 runs, 1.76 s; 941 in 6 | 1,508 in 13 runs, 4.6 s; 1,541 in 9 |
+| One backend, no stray packet | Held; held | Held; held |
+| Reset within 2 s | Held; held | 4,346 in 6 runs, 4.6 s; the same |
+| An answer within 2 s | 13 in 4 runs, 2.28 s; the same | 157 in 30 runs, 8.1 s; 117 in 17 |
+| No refusal in a calm | Held; 2 in even split 730401069, besides those at full tables | Excused by this judge; 26 to 1,809 in each of 8 runs |
+| Newcomers disturb nobody; drains; the report's counts | Held | Held |
+
+Every miss where faults came one at a time. Harmless ones still run beside them, and the first four rows are such pairs.
+
+| Run | Miss | Circumstances |
+|---|---|---|
+| Drills 730401113, 730401125 | 433 and 486 of about 1,060 connections late, up to 1.76 s; 7 answers, up to 2.19 s | Every forwarder was killed while etcd elected a leader. |
+| Drills 730401013, 730401173 | 3 late, up to 1.05 s (the drill counts 4) | Every forwarder was killed while a site's membership lagged. |
+| Drill 730401169 | 4 answers, up to 2.28 s | Every forwarder was killed in a SYN flood. |
+| Drill 730401091 | 1 UDP flow, 1.15 s late | 1% loss, and its server's site was cut off for 700 ms. The drill excuses it. |
+| Edge 730401069 | 2 answers after 2.05 s | **One even split.** Near its end a SYN on a reused tuple was held for 900 ms, and its server then turned it down. |
+| Edges 730401017, 730401033 | 3 UDP flows late, up to 1.08 s | A gap of 900 ms. They send every 67 ms, and the guarantee asks for 50. The drill excuses them. |
+| Drill 730401002, arena 730401005 | 1 UDP flow late in each, for the drill alone | A split of 900 ms, for which this judge allows more. |
+
+Every run with overlapping faults that the drill calls broken, and one that refused in a calm:
+
+| Run | The drill's counts | Circumstances |
+|---|---|---|
+| Crowd 730401012 | 4,049 late resets (3.4 s), 847 late (4.6 s), 1 late answer | Three sites. One died while all of another's forwarders were down. |
+| Arena 730401033 | 116 late resets (2.7 s), 15 late, 78 late answers (8.1 s), 26 refused in a calm | Three sites. Every forwarder was killed beside a lagging site. Later one was restarted in order, 730 ms before a site died. Nearly all the late answers are UDP refusals. Not traced. |
+| Drill 730401069 | 89 late resets (4.6 s), 6 late, 1 late answer | A site died as five split 2\|3. |
+| Edge 730401011 | 81 late resets (3.6 s) | A site died 200 ms into an even split. |
+| Drills 730401081, 730401117 | 620 late (2.4 s), 4 late answers | Every forwarder was killed in an election. |
+| Five of `every_forwarder_killed_beside_a_dark_site` | 1,683 to 1,809 refused in a calm in each; 18 late, 12 late answers | The rebuild waits for the dark site's hosts, by design. |
+| Edge 730401009 | 185 refused in a calm | Three sites. A forwarder crashed 2.5 s after a site's death, when etcd had only just come back. Ten more runs of it refused none. |
+| Crowd 730401048, which held | 532 refused in a calm | Three sites. A forwarder crashed 1.2 s before a site's death. |
+| Crowds 730401018, 730401030; arenas 730401057, 730401069; drills 730401000, 730401036, 730401075, 730401078, 730401099, 730401162, 730401174 | 11 late resets (3.0 s), 35 late, 21 late answers (3.6 s) in all | Not traced. |
+
+**Seven machines,** twice: `real-links` at `--scale 0.002` with 2,300 UDP flows more, and 20 ms between any two machines, not Kestrel's links.
+From outside, a site was cut off for 5 s, and then another's machine lost power.
+
+| | Seed 730411 | Seed 730413 |
+|---|---|---|
+| Attempts | 353,581 | 353,550 |
+| Misrouted, stray, wrongly reset, late, late resets, late answers | 0 | 0 |
+| Worst added delay of a moved connection, reset and answer, s | 0.90, 1.40, 1.28 | 0.92, 1.37, 1.39 |
+| Accepted as the power went, by a server that left no record, and reset in time | 0 | 7, which this judge faults |
+| The drill's verdict | Held | Held |

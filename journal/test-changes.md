@@ -61,7 +61,7 @@ still excuse a miss. So does a lost answer to a challenge, with the next SYN. A 
 ## Since 37c6271
 
 Another reviewer, who had written none of these, read every change to the tests, checkers, scenarios and benchmarks up to the last commit of 0.2.0.
-No scenario and no limit changed.
+No scenario or limit was changed; one scenario was added.
 
 | Change | Verdict | Why |
 |---|---|---|
