@@ -78,5 +78,5 @@ No scenario or limit was changed; one scenario was added.
 | 2c00db5, 3c9c3d0: `bench/bulk` uses CUBIC, and the lab's devices have offloads | Fair | The old nodes were measured again in the new lab. Bytes are still checked and counted by the receiver, but packets are now the agent's own count. |
 | a88efe1: the lab takes its pages before a drill | Sound | It removes the lab's own stalls and subtracts nothing. But a delay measured before it may not be compared with one after. The 4.2 ms in [the slowest packets](slowest-packets.md) also ran without the huge pages that the units turn on. |
 
-The reviewer made one change of this kind, so nobody else has read it. In f2a6b18 the independent judge takes a server for dead if its first packet came up to
+The reviewer made one change of this kind, which a second reader found sound. In f2a6b18 the independent judge takes a server for dead if its first packet came up to
 10 ms after the death's stamp. One had come 0.2 ms after, and the judge had called its reset wrong. A restarted server takes none for 20 ms, and the reset is still timed from the stamp.
