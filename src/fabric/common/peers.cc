@@ -257,6 +257,10 @@ bool Peers::accepts(NodeId host, ServiceId service) const {
   return !has_view() || registered_at(host) <= sites_[peer->info.site].view.covers;
 }
 
+NodeId Peers::pick_host(ServiceId service, uint64_t hash) const {
+  return membership_->pick_host(service, hash, [&](NodeId host) { return accepts(host, service); });
+}
+
 bool Peers::may_be_retired(NodeId host) const {
   const SiteState& site = sites_[find(host)->info.site];
   return clocks_.awake() < site.reacquainted_at && membership_->revision < site.view.covers;

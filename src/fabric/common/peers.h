@@ -122,6 +122,8 @@ class Peers {
   // For how long the node has not been alive.
   Duration trouble(const Peer& peer) const;
   bool accepts(NodeId host, ServiceId service) const;
+  // Maglev's choice among the hosts that accept.
+  NodeId pick_host(ServiceId service, uint64_t hash) const;
   // Its site has just come back, and may have retired it in a membership that has yet to reach us.
   bool may_be_retired(NodeId host) const;
 

@@ -46,8 +46,7 @@ NodeId Rounds::choose_host(const Key& key) const {
   if (!service) return NodeId::kNone;
 
   const Peers& peers = node_.peers;
-  const auto accepts = [&](NodeId host) { return peers.accepts(host, *service); };
-  const NodeId first = peers.membership()->pick_host(*service, key.hash, accepts);
+  const NodeId first = peers.pick_host(*service, key.hash);
   // Other ingresses may miss nobody. If one of them proposed another host, its refusal could end a UDP flow.
   const auto doubtful = [&](NodeId host) {
     return peers.may_be_retired(host) ||
@@ -55,7 +54,7 @@ NodeId Rounds::choose_host(const Key& key) const {
   };
   if (first == NodeId::kNone || !doubtful(first)) return first;
   const NodeId surer = peers.membership()->pick_host(
-      *service, key.hash, [&](NodeId host) { return accepts(host) && !doubtful(host); });
+      *service, key.hash, [&](NodeId host) { return peers.accepts(host, *service) && !doubtful(host); });
   return surer != NodeId::kNone ? surer : first;
 }
 

@@ -9,8 +9,7 @@ constexpr uint8_t kMostAsks = 4;  // They outlast the time that it takes to susp
 NodeId first_choice(const Node& node, const Key& key) {
   const std::optional<ServiceId> service = find_service(node.settings.services, key.flow);
   if (!service || !node.peers.has_quorum()) return NodeId::kNone;
-  return node.peers.membership()->pick_host(*service, key.hash,
-                                            [&](NodeId host) { return node.peers.accepts(host, *service); });
+  return node.peers.pick_host(*service, key.hash);
 }
 
 }  // namespace
