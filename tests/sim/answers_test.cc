@@ -175,9 +175,7 @@ TEST(Answers, ASynThatWaitedForADeadForwarderDoesNotWaitAWholeDeadlineMore) {
   for (const SiteId site : {0, 1}) stage.lag(site, Channel::kTable, 500ms);
   stage.players.connect_newcomers(48);
   stage.run_for(480ms);
-  for (ForwarderProcess& forwarder : stage.fleet.forwarders) forwarder.crash();
-  stage.run_for(340ms);
-  for (ForwarderProcess& forwarder : stage.fleet.forwarders) forwarder.restart();
+  stage.kill_every_forwarder(340ms);
   stage.run_for(3s);
   EXPECT_EQ(stage.answered_late(), 0);
   EXPECT_GT(stage.refused(), 5);
@@ -189,9 +187,7 @@ TEST(Answers, ASynThatDiesWithAllForwardersIsAnsweredThoughItsResendIsLost) {
   stage.lag(0, Channel::kTable, 700ms);
   stage.players.connect_newcomers(96);
   stage.run_for(600ms);
-  for (ForwarderProcess& forwarder : stage.fleet.forwarders) forwarder.crash();
-  stage.run_for(500ms);
-  for (ForwarderProcess& forwarder : stage.fleet.forwarders) forwarder.restart();
+  stage.kill_every_forwarder(500ms);
   stage.run_for(4s);
   EXPECT_EQ(stage.answered_late(), 0);
   EXPECT_GT(stage.refused(), 5);

@@ -214,9 +214,7 @@ TEST(Attempts, AFlowThatEveryHostDeniesIsRefusedThoughNoHomeIsSure) {
   stage.players.connect_newcomers(kFlows);
   stage.run_for(1500ms);
   stage.lag(1, Channel::kTable, 3s);
-  for (Process& forwarder : stage.fleet.forwarders) forwarder.crash();
-  stage.run_for(100ms);
-  for (Process& forwarder : stage.fleet.forwarders) forwarder.restart();
+  stage.kill_every_forwarder(100ms);
   stage.players.connect_newcomers(kFlows);
   stage.run_for(2s);
   EXPECT_EQ(stage.unanswered(), 0);

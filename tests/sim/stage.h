@@ -48,6 +48,11 @@ struct Stage {
     process.restart();
     run_for(3s);
   }
+  void kill_every_forwarder(Duration down_for) {
+    for (Process& process : fleet.forwarders) process.crash();
+    run_for(down_for);
+    for (Process& process : fleet.forwarders) process.restart();
+  }
   void pause(const std::vector<Process*>& processes, Duration duration) {
     for (Process* process : processes) process->pause();
     run_for(duration);
