@@ -22,6 +22,7 @@ class Etcd {
   const Snapshot& view(SiteId site) const { return sites_[site].view; }
   const Membership& latest() const { return *latest_; }
   bool reachable(SiteId site) const;
+  bool readable() const { return outages_ == 0; }
 
   // Each takes the place of the earlier registration with that number or name. The caller checks that etcd
   // is reachable.
@@ -34,6 +35,9 @@ class Etcd {
 
   void stop() { ++outages_; }
   void start() { --outages_; }
+  // Nothing can be written, but each member says what it knew.
+  void lose_leader() { ++elections_; }
+  void elect() { --elections_; }
   void add_lag(SiteId site, Duration lag) { sites_[site].lag += lag; }
 
  private:
@@ -54,6 +58,7 @@ class Etcd {
   const Plan& plan_;
   const Network& network_;
   int outages_ = 0;
+  int elections_ = 0;
   Snapshot latest_;
   std::vector<Site> sites_;
 };

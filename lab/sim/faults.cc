@@ -181,8 +181,10 @@ void Faults::hold_back_tunnels(Duration duration) {
 
 void Faults::stop_etcd(Duration duration) {
   note("etcd is down", duration);
-  world_.etcd.stop();
-  world_.timeline.after(duration, [this] { world_.etcd.start(); });
+  const bool is_election = world_.random().chance(0.5);
+  is_election ? world_.etcd.lose_leader() : world_.etcd.stop();
+  world_.timeline.after(duration,
+                        [this, is_election] { is_election ? world_.etcd.elect() : world_.etcd.start(); });
 }
 
 void Faults::lag_membership(Duration duration) {

@@ -33,10 +33,10 @@ std::vector<Process*> Fleet::processes_of(SiteId site) {
 Counters Fleet::counters() const {
   Counters total = world_.counters;
   for (const ForwarderProcess& process : forwarders) {
-    if (process.forwarder() != nullptr) add_to(total, process.forwarder()->status().counters);
+    if (process.forwarder() != nullptr) total.add(process.forwarder()->status().counters);
   }
   for (const Host& host : hosts) {
-    if (host.agent() != nullptr) add_to(total, host.agent()->status().counters);
+    if (host.agent() != nullptr) total.add(host.agent()->status().counters);
   }
   return total;
 }

@@ -8,29 +8,58 @@ ForwarderProcess::ForwarderProcess(World& world, SiteId site, uint16_t number)
 void ForwarderProcess::receive_from_player(Buffer packet) {
   feed([this, bytes = std::move(packet), received = local_now()] {
     const std::array<Bytes, 1> packets{bytes};
-    forwarder_->on_player_packets(packets, received, local_now());
+    forwarder_ ? forwarder_->on_player_packets(packets, received, local_now())
+               : caretaker_->on_player_packets(packets, received, local_now());
   });
 }
 
+void ForwarderProcess::on_datagram(Bytes datagram) {
+  forwarder_ ? forwarder_->on_datagram(datagram, local_now())
+             : caretaker_->on_datagrams({&datagram, 1}, local_now());
+}
+
+Announcement ForwarderProcess::announcement() const {
+  if (!awake()) return Announcement::kWithdrawn;
+  return forwarder_ ? forwarder_->announcement() : caretaker_->announcement();
+}
+
+void ForwarderProcess::take_care() {
+  if (!caretaker_) {
+    NodeInfo self = node_;
+    self.id = NodeId::kNone;
+    ForwarderPorts& ports = *this;
+    const Duration wall_clock_error =
+        world_.random().chance(world_.plan.clock_error_ppm > 0 ? 0.2 : 0) ? 1h : 0h;
+    caretaker_ = std::make_unique<Caretaker>(new_settings(), self, ports,
+                                             world_.now().time_since_epoch() + wall_clock_error, local_now());
+    has_glimpse_ = false;
+  }
+  if (world_.etcd.readable() && !std::exchange(has_glimpse_, true))
+    caretaker_->on_membership(world_.etcd.view(node_.site), local_now());
+}
+
 void ForwarderProcess::boot() {
-  if (!world_.etcd.reachable(node_.site)) return;
+  if (!world_.etcd.reachable(node_.site)) return take_care();
   if (node_.id == NodeId::kNone) node_.id = world_.etcd.register_forwarder(node_, number_);
   const Snapshot& view = world_.etcd.view(node_.site);
-  if (view->revision < registered_at(node_.id)) return;
+  if (view->revision < registered_at(node_.id)) return take_care();
   world_.timeline.trace("{} starts as #{}", name(), fmt::underlying(node_.id));
   ForwarderPorts& ports = *this;
   forwarder_ = std::make_unique<Forwarder>(new_settings(), node_, view, ports, local_now());
+  if (caretaker_) std::exchange(caretaker_, nullptr)->hand_over(*forwarder_, local_now());
   forwarder_->set_draining(drains_ > 0);
   take_membership(view);
 }
 
 void ForwarderProcess::halt() {
-  if (alive()) add_to(world_.counters, forwarder_->status().counters);
+  if (joined()) world_.counters.add(forwarder_->status().counters);
+  caretaker_.reset();
   forwarder_.reset();
   node_.id = NodeId::kNone;
 }
 
 Time ForwarderProcess::tick() {
+  if (!joined()) return caretaker_->tick(local_now());
   const Time again = forwarder_->tick(local_now());
   if (forwarder_->replaced()) exit();
   return again;
@@ -42,7 +71,7 @@ void ForwarderProcess::send_to_player(const IpAddress& /*player*/, Bytes packet)
 
 void ForwarderProcess::set_drains(int drains) {
   drains_ = drains;
-  feed([this] { forwarder_->set_draining(drains_ > 0); });
+  if (joined()) feed([this] { forwarder_->set_draining(drains_ > 0); });
 }
 
 }  // namespace ff::lab::sim

@@ -1,7 +1,7 @@
 // A machine that runs the product's Forwarder.
 #pragma once
 
-#include "fabric/forwarder.h"
+#include "fabric/caretaker.h"
 #include "lab/sim/process.h"
 
 namespace ff::lab::sim {
@@ -14,17 +14,16 @@ class ForwarderProcess final : public Process, private ForwarderPorts {
   void drain() { set_drains(drains_ + 1); }
   void undrain() { set_drains(drains_ - 1); }
 
-  // Null while no process runs.
+  // Null until a process has joined.
   const Forwarder* forwarder() const { return forwarder_.get(); }
-  Announcement announcement() const {
-    return running() ? forwarder_->announcement() : Announcement::kWithdrawn;
-  }
+  Announcement announcement() const;
 
  private:
-  bool alive() const override { return forwarder_ != nullptr; }
+  bool alive() const override { return forwarder_ || caretaker_; }
+  bool joined() const override { return forwarder_ != nullptr; }
   void boot() override;
   void halt() override;
-  void on_datagram(Bytes datagram) override { forwarder_->on_datagram(datagram, local_now()); }
+  void on_datagram(Bytes datagram) override;
   void on_membership(const Snapshot& snapshot) override { forwarder_->on_membership(snapshot, local_now()); }
   Time tick() override;
 
@@ -32,10 +31,13 @@ class ForwarderProcess final : public Process, private ForwarderPorts {
   void send_to_player(const IpAddress& player, Bytes packet) override;
   void change_membership(const MembershipChange& change) override { world_.etcd.request(node_.site, change); }
 
+  void take_care();
   void set_drains(int drains);
 
   uint16_t number_;
   int drains_ = 0;
+  std::unique_ptr<Caretaker> caretaker_;
+  bool has_glimpse_ = false;
   std::unique_ptr<Forwarder> forwarder_;
 };
 

@@ -50,7 +50,7 @@ void Host::boot() {
 }
 
 void Host::halt() {
-  if (alive()) add_to(world_.counters, agent_->status().counters);
+  if (alive()) world_.counters.add(agent_->status().counters);
   agent_.reset();
 }
 

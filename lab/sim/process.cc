@@ -21,7 +21,7 @@ Process::Process(World& world, SiteId site, std::string name)
                        world.plan.clock_error_ppm) {
   node_ = world.network.attach(site, [this](Buffer datagram) {
     if (unplugged_) return;
-    if (running()) {
+    if (awake()) {
       read(datagram);
       run_tick();
     } else if (backlog_.size() < kSocketBuffer) {
@@ -81,7 +81,7 @@ void Process::resume_watch() {
 }
 
 void Process::feed(Action input) {
-  if (running()) {
+  if (awake()) {
     input();
     run_tick();
   } else if (alive()) {
@@ -94,7 +94,7 @@ void Process::feed_membership(const Snapshot& snapshot) {
 }
 
 void Process::take_membership(const Snapshot& snapshot) {
-  if (!alive() || snapshot->revision <= revision_) return;
+  if (!joined() || snapshot->revision <= revision_) return;
   revision_ = snapshot->revision;
   feed([this, snapshot] { on_membership(snapshot); });
 }
@@ -114,7 +114,7 @@ Settings Process::new_settings() {
 void Process::keep_booting() {
   world_.timeline.after(world_.random().between(1ms, kBootStep), [this] {
     if (crashes_ > 0) return;
-    if (!alive() && pauses_ == 0) {
+    if (!joined() && pauses_ == 0) {
       boot();
       run_tick();
     }
@@ -124,7 +124,7 @@ void Process::keep_booting() {
 }
 
 void Process::run_tick() {
-  if (!running()) return;
+  if (!awake()) return;
   const Time again = tick();
   const Duration local_wait = std::clamp(again - local_now(), kShortestSleep, kLongestSleep);
   const Time wake = world_.now() + local_wait * kMillion / (kMillion + clock_error_ppm_) + 1us;

@@ -24,13 +24,16 @@ class Process {
   // Unplugged, it runs on, but no datagram passes, even within its site.
   void set_unplugged(bool unplugged) { unplugged_ = unplugged; }
 
-  bool running() const { return alive() && pauses_ == 0; }
+  bool running() const { return joined() && pauses_ == 0; }
   const NodeInfo& node() const { return node_; }
   const std::string& name() const { return name_; }
 
  protected:
+  bool awake() const { return alive() && pauses_ == 0; }
   virtual bool alive() const = 0;
-  // Takes a step towards being alive. It is called again until that is so.
+  // It has its id.
+  virtual bool joined() const { return alive(); }
+  // Takes a step towards having joined. It is called again until that is so.
   virtual void boot() = 0;
   virtual void halt() = 0;
   virtual void lose_power() {}

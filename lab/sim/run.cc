@@ -78,7 +78,7 @@ void Tally::add(const Tally& other) {
   established += other.established;
   excuses.long_outage += other.excuses.long_outage;
   excuses.late_refusal += other.excuses.late_refusal;
-  add_to(counters, other.counters);
+  counters.add(other.counters);
 }
 
 Outcome run(uint64_t seed, std::optional<Kind> kind, std::ostream* trace) {

@@ -28,8 +28,4 @@ struct World {
   absl::AnyInvocable<void(SiteId from, Bytes packet)> send_to_player;
 };
 
-inline void add_to(Counters& total, const Counters& more) {
-  for (size_t index = 0; index < total.values.size(); ++index) total.values[index] += more.values[index];
-}
-
 }  // namespace ff::lab::sim

@@ -55,6 +55,7 @@ local MESSAGES = {
   { "Refuse", "flow:flow until:ballot" },
   { "Told", "flow:flow" },
   { "Scattered", "stamp packet:packet" },
+  { "Passed", "received:ballot packet:packet" },
 }
 local STRUCTS = {
   Copy = "id shard epoch first last",

@@ -12,6 +12,7 @@ namespace {
 constexpr Duration kFirstPatience = 16s;
 constexpr Duration kLongestPatience = 64s;
 constexpr Duration kRetryPause = 100ms;
+constexpr Duration kGlimpseAfter = 30ms;  // Most registrations need none.
 constexpr Duration kRefusedPause = 2s;
 constexpr Duration kCheckInterval = 1s;
 constexpr unsigned kChecksBetweenReturns = 30;  // Then the nearest member gets another chance.
@@ -51,7 +52,11 @@ Registry::Registry(Config config, std::optional<NodeId> kept, std::function<void
   if (config_.role == Role::kAgent) view_.overrides = override_file_.emplace(config_.agent).overrides();
   keeper_ = std::jthread([this] {
     Store store(config_, kFirstPatience, stop_.get_token());
+    std::jthread glimpsing;
+    if (config_.role == Role::kForwarder && !kept_)
+      glimpsing = std::jthread(std::bind_front(&Registry::glimpse, this));
     if (!persist(store.client(), [&] { join(store); })) return;
+    glimpsing.request_stop();
     const std::jthread following([this] { persist(follower_->client(), [this] { follower_->run(); }); });
     persist(store.client(), [&] { keep(store); });
   });
@@ -113,6 +118,32 @@ void Registry::join(Store& store) {
   follower_.emplace(config_, identity, registered_at(view_.id), std::bind_front(&Registry::publish, this),
                     stop_.get_token());
   if (!kept_) follower_->begin_at(store.client().endpoint());
+}
+
+// A registration waits for a leader and a quorum, but any member can say what it knew last.
+void Registry::glimpse(const std::stop_token& stop) {
+  std::unique_lock lock(mutex_);
+  changed_.wait_for(lock, stop, kGlimpseAfter, [] { return false; });
+  lock.unlock();
+  try {
+    etcd::Client client(config_.etcd, kLongestPatience, stop);
+    const etcd::Outcome outcome =
+        client.run(etcd::Txn().read_under(KeySpace(config_).all()).large().without_leader());
+    Mirror mirror(config_);
+    for (const etcd::Entry& entry : outcome.entries) mirror.apply(entry);
+    std::shared_ptr<const Membership> membership = mirror.snapshot(outcome.revision);
+    lock.lock();
+    glimpse_ = std::move(membership);
+    lock.unlock();
+    on_change_();
+  } catch (const std::exception& error) {
+    spdlog::debug("no glimpse of the membership: {}", error.what());  // The registration reports the trouble.
+  }
+}
+
+std::shared_ptr<const Membership> Registry::take_glimpse() {
+  const std::lock_guard lock(mutex_);
+  return std::exchange(glimpse_, nullptr);
 }
 
 void Registry::publish(std::shared_ptr<const Membership> membership, const Mirror& mirror) {

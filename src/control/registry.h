@@ -30,6 +30,7 @@ class Registry {
   ~Registry();
 
   View view() const;
+  std::shared_ptr<const Membership> take_glimpse();
   // Best effort: a change that fails, or has to wait for long, is dropped.
   void change(const MembershipChange& change);
   void set_backends(const std::vector<BackendConfig>& backends);
@@ -46,6 +47,7 @@ class Registry {
   bool persist(etcd::Client& client, absl::FunctionRef<void()> step);
   void note_trouble(const std::string& trouble);
   void join(Store& store);
+  void glimpse(const std::stop_token& stop);
   void keep(Store& store);
   void write_next(Store& store, Clock::time_point until);
   // True if it ends the node, which is so until the node has begun to serve.
@@ -63,6 +65,7 @@ class Registry {
   mutable std::mutex mutex_;
   std::condition_variable_any changed_;
   View view_;
+  std::shared_ptr<const Membership> glimpse_;
   Registration registration_;
   bool registration_changed_ = false;
   bool claimed_ = false;  // Rewriting the registration answers the claim.

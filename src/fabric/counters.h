@@ -56,6 +56,7 @@ namespace ff {
   X(kLookupLocal, "lookups", "local")                                 \
   X(kLookupAhead, "lookups", "passed_ahead")                          \
   X(kLookupScattered, "lookups", "scattered")                         \
+  X(kLookupPassedOn, "lookups", "passed_on")                          \
   X(kLookupWide, "lookups", "wide")                                   \
   X(kRoundStarted, "rounds", "started")                               \
   X(kRoundCollected, "rounds", "collected")                           \
@@ -95,6 +96,9 @@ struct Counters {
   std::array<uint64_t, kCounterNames.size()> values{};
 
   void add(Counter counter, uint64_t count = 1) { values[static_cast<size_t>(counter)] += count; }
+  void add(const Counters& other) {
+    for (size_t index = 0; index < values.size(); ++index) values[index] += other.values[index];
+  }
   uint64_t operator[](Counter counter) const { return values[static_cast<size_t>(counter)]; }
 };
 

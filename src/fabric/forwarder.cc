@@ -54,6 +54,12 @@ struct Forwarder::Parts {
   void on(Peer& /*from*/, const msg::Told& told) { ingress.lookups().on_told(told); }
   void on(Peer& from, const msg::Rejected& rejected) { ingress.openings().on_rejected(from, rejected); }
   void on(Peer& /*from*/, const msg::Fragment& fragment) { ingress.on_fragment(fragment); }
+  void on(Peer& /*from*/, const msg::Passed& passed) {
+    const Ballot now = node.clocks.ballot();
+    const Ballot received = std::clamp(passed.received, now - kDeadline, now);
+    const std::chrono::milliseconds age{static_cast<uint64_t>(now) - static_cast<uint64_t>(received)};
+    ingress.on_packets({&passed.packet, 1}, node.now() - age);
+  }
   void on(Peer& from, const msg::Proposed& proposed) { ingress.openings().on_proposed(from, proposed); }
   void on(Peer& from, const msg::Chosen& chosen) { ingress.openings().on_chosen(from, chosen); }
   void on(Peer& /*from*/, const msg::Refused& refused) { ingress.openings().on_refused(refused); }
@@ -185,6 +191,17 @@ Forwarder::Forwarder(Settings settings, const NodeInfo& self, std::shared_ptr<co
 }
 
 Forwarder::~Forwarder() = default;
+
+void Forwarder::inherit(const Legacy& legacy) {
+  Node& node = parts_->node;
+  if (legacy.spoke_as == node.self.id) node.post.number_from(legacy.unused_sequence);
+  node.counters.add(legacy.counters);
+  Home& home = parts_->home;
+  for (const auto& [flow, route] : legacy.routes) {
+    const Key key = node.hasher.key(flow);
+    if (home.recall().inherits(key.shard) || home.seats().mine(key.shard)) home.votes().set_route(key, route);
+  }
+}
 
 void Forwarder::on_player_packets(std::span<const Bytes> packets, Time received, Time now) {
   parts_->node.clocks.advance(now);

@@ -7,6 +7,7 @@
 #include "fabric/ports.h"
 #include "fabric/settings.h"
 #include "fabric/status.h"
+#include "wire/messages.h"
 
 namespace ff {
 
@@ -18,6 +19,15 @@ class Forwarder {
   Forwarder(Settings settings, const NodeInfo& self, std::shared_ptr<const Membership> membership,
             ForwarderPorts& ports, Time now);
   ~Forwarder();
+
+  // What a Caretaker leaves.
+  struct Legacy {
+    NodeId spoke_as = NodeId::kNone;  // This may be the forwarder's own id, if others knew it first.
+    uint64_t unused_sequence = 0;
+    Counters counters;
+    std::vector<std::pair<Flow, Route>> routes;
+  };
+  void inherit(const Legacy& legacy);
 
   // `received` is no later than the moment at which the kernel received the first of the packets.
   void on_player_packets(std::span<const Bytes> packets, Time received, Time now);

@@ -1,4 +1,4 @@
-// The only clock that the product reads.
+// The clocks that the product reads.
 #pragma once
 
 #include <ctime>
@@ -11,6 +11,11 @@ inline Time clock_now() {
   timespec now{};
   clock_gettime(CLOCK_BOOTTIME, &now);
   return Time{std::chrono::seconds{now.tv_sec} + Duration{now.tv_nsec / 1000}};
+}
+
+// It may be wrong or step, so no answer may depend on it.
+inline Duration wall_clock() {
+  return std::chrono::floor<Duration>(std::chrono::system_clock::now().time_since_epoch());
 }
 
 }  // namespace ff

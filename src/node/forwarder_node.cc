@@ -3,7 +3,7 @@
 
 #include <spdlog/spdlog.h>
 
-#include "fabric/waiting_room.h"
+#include "fabric/caretaker.h"
 #include "io/clock.h"
 #include "node/node.h"
 
@@ -14,7 +14,6 @@ namespace {
 constexpr Duration kQuiet = 300ms;
 constexpr Duration kLongestGoodbye = 5s;
 constexpr Duration kLastWordPatience = 1s;
-constexpr Duration kLongestAttendance = 2ms;
 // Few enough that their table entries are still in the cache when their turn comes.
 constexpr size_t kPacketsPerCall = 256;
 
@@ -79,11 +78,7 @@ class ForwarderNode final : public PacketLoop::Node, ForwarderPorts {
 
   void abandon_handover() override { forwarder_.abandon_handover(); }
 
-  void take_in(WaitingRoom& room) {
-    room.empty_into([this](Bytes packet, Time received) {
-      forwarder_.on_player_packets({&packet, 1}, received, clock_now());
-    });
-  }
+  Forwarder& forwarder() { return forwarder_; }
 
   void take_over(const Predecessor& predecessor) {
     predecessor.take_over([this] { return control_.joined().value().membership->revision; },
@@ -122,18 +117,46 @@ class ForwarderNode final : public PacketLoop::Node, ForwarderPorts {
   Forwarder forwarder_;
 };
 
-void attend(WaitingRoom& room, Link& link, Announcer& announcer) {
-  const Time began = clock_now();
-  announcer.announce(room.announcement(began), began);
-  for (bool drained = false; !drained && clock_now() - began < kLongestAttendance;) {
-    const Link::Batch batch = link.receive(clock_now());
-    for (const Bytes packet : batch.packets) room.keep(packet, batch.received);
-    drained = batch.drained;
+class CaretakerNode final : public PacketLoop::Interim, Ports {
+ public:
+  CaretakerNode(ControlPlane& control, PacketLoop& loop, Link& link, Announcer& announcer)
+      : control_(control),
+        loop_(loop),
+        link_(link),
+        announcer_(announcer),
+        caretaker_(control.config().settings, control.config().node, *this, wall_clock(), clock_now()) {}
+
+  void on_datagrams(std::span<const Bytes> datagrams, Time now) override {
+    caretaker_.on_datagrams(datagrams, now);
   }
-  room.expire(clock_now(),
-              [&](const IpAddress& player, Bytes packet) { link.send_to_player(player, packet); });
-  link.flush();
-}
+
+  void on_packets(const Link::Batch& batch, Time now) override {
+    packets_.assign(batch.packets.begin(), batch.packets.end());
+    caretaker_.on_player_packets(packets_, batch.received, now);
+  }
+
+  Time tick(Time now) override {
+    if (auto glimpse = control_.take_glimpse()) caretaker_.on_membership(std::move(glimpse), now);
+    const Time next = caretaker_.tick(now);
+    announcer_.announce(caretaker_.announcement(), now);
+    return next;
+  }
+
+  void hand_over(Forwarder& forwarder) { caretaker_.hand_over(forwarder, clock_now()); }
+
+ private:
+  void send_datagram(const Endpoint& to, Bytes datagram) override { loop_.send_datagram(to, datagram); }
+  void send_to_player(const IpAddress& player, Bytes packet) override {
+    link_.send_to_player(player, packet);
+  }
+
+  ControlPlane& control_;
+  PacketLoop& loop_;
+  Link& link_;
+  Announcer& announcer_;
+  std::vector<Bytes> packets_;
+  Caretaker caretaker_;
+};
 
 std::unique_ptr<Link> make_link(const Config& config, Inheritance& inheritance) {
   const LinkKind kind = config.players.value().kind;
@@ -151,16 +174,15 @@ ForwarderWorker::ForwarderWorker(Config config, Inheritance& inheritance, Signal
 
 void ForwarderWorker::run(Announcer& announcer, std::optional<Predecessor> predecessor) {
   ControlPlane control(config_, predecessor ? std::optional(predecessor->id()) : std::nullopt, loop_.waker());
-  WaitingRoom room(config_.settings.services, clock_now());
-  const std::optional<ControlPlane::Joined> joined = loop_.join(control, false, [&] {
-    if (!predecessor) attend(room, *link_, announcer);  // The link and the route are still the predecessor's.
-  });
+  // A predecessor still has the link and the route.
+  auto caretaker = predecessor ? nullptr : std::make_unique<CaretakerNode>(control, loop_, *link_, announcer);
+  const std::optional<ControlPlane::Joined> joined = loop_.join(control, false, caretaker.get());
   if (!joined) return;
   spdlog::info("forwarder {} of {} runs as node {}", config_.forwarder_number,
                config_.sites[config_.node.site], static_cast<uint32_t>(joined->self.id));
   ForwarderNode node(*joined, control, loop_, *link_, announcer);
   if (predecessor) node.take_over(*std::exchange(predecessor, std::nullopt));
-  node.take_in(room);
+  if (caretaker) std::exchange(caretaker, nullptr)->hand_over(node.forwarder());
   if (loop_.run(node, control) == PacketLoop::End::kHandedOver) return;
   if (!control.retire(kLastWordPatience)) spdlog::warn("etcd did not hear that this forwarder has stopped");
 }

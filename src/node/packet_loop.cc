@@ -17,7 +17,6 @@ constexpr Duration kLongestSleep = 25ms;
 // Only a backlog fills a turn. What is sent after one shares datagrams and system calls.
 constexpr Duration kShortestTurn = 1ms;
 constexpr Duration kLongestTurn = 20ms;
-constexpr Duration kBetweenLooks = 10ms;  // While the node waits for its registration.
 // A pass pays a trip through the kernel for each destination, however little it sends there. With many of
 // them, a short turn would spend the thread on those trips and never work its backlog off.
 constexpr Duration kTurnPerDestination = 64us;
@@ -66,16 +65,25 @@ bool PacketLoop::take_signals(ControlPlane& control) const {
 }
 
 std::optional<ControlPlane::Joined> PacketLoop::join(ControlPlane& control, bool with_membership,
-                                                     const std::function<void()>& meanwhile) {
+                                                     Interim* interim) {
   Poller poller;
   poller.watch(doorbell_.fd(), kDoorbell);
   poller.watch(signals_.fd(), kSignals);
+  if (interim != nullptr) {
+    poller.watch(fabric_.fd(), kPackets);
+    poller.watch(link_.fd(), kPackets);
+  }
   while (!take_signals(control)) {
     doorbell_.clear();
-    if (meanwhile) meanwhile();
     std::optional<ControlPlane::Joined> joined = control.joined();
     if (joined && (joined->membership || !with_membership)) return joined;
-    poller.wait_until(clock_now() + kBetweenLooks);
+    Time next = clock_now() + kLongestSleep;
+    if (interim != nullptr) {
+      read_inputs(*interim);
+      next = std::min(next, interim->tick(clock_now()));
+      flush();
+    }
+    poller.wait_until(next);
   }
   return std::nullopt;
 }
@@ -120,19 +128,19 @@ void PacketLoop::flush() {
 
 // A batch of large bundles costs a thousand times a batch of heartbeats, so turns are measured in time: each
 // input may use as much as the other's slowest batch just did. A flood on either gets half of the thread.
-bool PacketLoop::read_inputs(Node& node) {
+bool PacketLoop::read_inputs(Reader& reader) {
   const Duration gathering =
       std::max(batch_, std::min(destinations_ * kTurnPerDestination, kLongestGathering));
   bool link_drained = false;
   turn_ = take_turn(std::max(turn_, gathering), [&](Time /*now*/) {
     datagrams_.clear();
     for (const Datagram& datagram : fabric_.receive()) datagrams_.emplace_back(datagram.bytes);
-    if (!datagrams_.empty()) node.on_datagrams(datagrams_, clock_now());
+    if (!datagrams_.empty()) reader.on_datagrams(datagrams_, clock_now());
     return fabric_.drained();
   });
   turn_ = take_turn(std::max(turn_, gathering), [&](Time began) {
     const Link::Batch batch = link_.receive(began);
-    if (!batch.packets.empty()) node.on_packets(batch, clock_now());
+    if (!batch.packets.empty()) reader.on_packets(batch, clock_now());
     return link_drained = batch.drained;
   });
   return link_drained && fabric_.drained();

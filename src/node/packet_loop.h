@@ -17,11 +17,23 @@ Signals node_signals();
 
 class PacketLoop {
  public:
-  // A state machine and what surrounds it.
-  class Node : public Succession::Estate {
+  class Reader {
    public:
+    virtual ~Reader() = default;
     virtual void on_datagrams(std::span<const Bytes> datagrams, Time now) = 0;
     virtual void on_packets(const Link::Batch& batch, Time now) = 0;
+  };
+
+  // What reads the inputs until the node is registered.
+  class Interim : public Reader {
+   public:
+    // Returns when to be called again.
+    virtual Time tick(Time now) = 0;
+  };
+
+  // A state machine and what surrounds it.
+  class Node : public Reader, public Succession::Estate {
+   public:
     // The control plane has something new.
     virtual void on_control(Time now) = 0;
     // SIGTERM or SIGINT.
@@ -36,9 +48,9 @@ class PacketLoop {
   // For the control plane to call, from any thread.
   std::function<void()> waker() const;
   // Waits for the node's registration, and if asked for a membership. Nothing if it was told to stop first.
-  // `meanwhile` is called every few milliseconds.
+  // With no `interim`, the inputs are left unread.
   std::optional<ControlPlane::Joined> join(ControlPlane& control, bool with_membership = false,
-                                           const std::function<void()>& meanwhile = {});
+                                           Interim* interim = nullptr);
   enum class End : uint8_t { kByItself, kHandedOver };
   End run(Node& node, ControlPlane& control);
 
@@ -49,7 +61,7 @@ class PacketLoop {
   // Returns whether the process was told to stop.
   bool take_signals(ControlPlane& control) const;
   // Returns whether it left both empty.
-  bool read_inputs(Node& node);
+  bool read_inputs(Reader& reader);
   ControlPlane::SocketDrops drops() const;
   void report_drops(Time now);
 

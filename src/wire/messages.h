@@ -210,6 +210,10 @@ struct Scattered {  // A packet with no route, for the home in its host's site t
   uint64_t stamp;
   Bytes packet;
 };
+struct Passed {     // A player's packet, from a forwarder that etcd has yet to register.
+  Ballot received;  // On the receiver's clock, or earlier.
+  Bytes packet;
+};
 struct Found {  // The route that a hint lacked.
   Flow flow;
   Route route;
@@ -328,7 +332,7 @@ using boost::mp11::mp_list;
 using All = mp_list<Data, Admit, Rejected, Query, Mine, Absent, NotMine, Fragment, Who, Introduce, Offer,
                     Ahead, Open, Chosen, Refused, Propose, Grant, Deny, Routed, Release, Read, Votes, Config,
                     Copy, Page, Behind, Stamp, Proposed, Vouch, Found, Ping, Pong, Young, Closed, Brief, Beat,
-                    Report, Echo, View, Relay, Owed, SoleCopy, Refuse, Told, Scattered>;
+                    Report, Echo, View, Relay, Owed, SoleCopy, Refuse, Told, Scattered, Passed>;
 // The others are flow-table messages.
 using OnTunnel = mp_list<Data, Admit, Rejected, Query, Mine, Absent, NotMine, Fragment, Who, Introduce, Offer,
                          Ahead, Owed, Refuse, Told, Scattered>;

@@ -55,6 +55,7 @@ class WiredFabric final : fuzzing::Unplugged {
   // Returns how many slices that took.
   size_t hand_over(uint32_t id, const std::function<void()>& between_slices = [] {});
 
+  const std::shared_ptr<const Membership>& membership() const { return membership_; }
   Forwarder& forwarder(uint32_t id) { return *forwarders_.at(id - 1); }
   // Over all nodes.
   uint64_t count(Counter counter) const;

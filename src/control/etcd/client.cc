@@ -97,6 +97,11 @@ Txn& Txn::without_quorum() {
   return *this;
 }
 
+Txn& Txn::without_leader() {
+  needs_leader_ = false;
+  return without_quorum();
+}
+
 std::string Txn::to_json() const {
   std::vector<nlohmann::json> success = writes_;
   for (const nlohmann::json& read : reads_)
@@ -126,7 +131,8 @@ Outcome Client::run(const Txn& txn, Duration patience) {
   Duration pause = kFirstPause;
   ElectionWatch election(http_, config_, endpoint_);
   const auto send = [&](size_t endpoint) {
-    attempts.push_back({endpoint, Clock::now(), post(http_, config_, endpoint, "/v3/kv/txn", content)});
+    attempts.push_back(
+        {endpoint, Clock::now(), post(http_, config_, endpoint, "/v3/kv/txn", content, txn.needs_leader())});
     failures.try_emplace(config_.endpoints[endpoint], "no answer");
   };
   for (auto now = Clock::now(), next = now; now < deadline && !stop_.stop_requested(); now = Clock::now()) {

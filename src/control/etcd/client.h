@@ -23,8 +23,11 @@ class Txn {
   Txn& large();
   // The reads need only a member that has a leader, and may be out of date.
   Txn& without_quorum();
+  // They need only a member that runs, and may be far out of date.
+  Txn& without_leader();
 
   bool needs_quorum() const { return needs_quorum_; }
+  bool needs_leader() const { return needs_leader_; }
   bool is_large() const { return large_; }
   std::string to_json() const;
 
@@ -36,6 +39,7 @@ class Txn {
   std::vector<nlohmann::json> reads_;
   bool large_ = false;
   bool needs_quorum_ = true;
+  bool needs_leader_ = true;
 };
 
 struct Outcome {

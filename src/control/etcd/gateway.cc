@@ -53,11 +53,12 @@ const nlohmann::json& read_list(const nlohmann::json& object, const char* key) {
 }
 
 std::unique_ptr<HttpClient::Request> post(HttpClient& http, const EtcdConfig& config, size_t endpoint,
-                                          std::string_view path, const std::string& content) {
+                                          std::string_view path, const std::string& content,
+                                          bool needs_leader) {
   auto request = http.start(fmt::format("{}{}", config.endpoints[endpoint], path));
   request->post(content);
   // A member with no leader then fails a request, and ends a watch, where it would wait.
-  request->add_header("Grpc-Metadata-hasleader: true");
+  if (needs_leader) request->add_header("Grpc-Metadata-hasleader: true");
   request->set(CURLOPT_TCP_KEEPALIVE, 1L);
   request->set(CURLOPT_TCP_KEEPIDLE, 1L);
   request->set(CURLOPT_TCP_KEEPINTVL, 1L);

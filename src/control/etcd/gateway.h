@@ -35,6 +35,7 @@ Entry read_entry(const nlohmann::json& value);
 const nlohmann::json& read_list(const nlohmann::json& object, const char* key);
 
 std::unique_ptr<HttpClient::Request> post(HttpClient& http, const EtcdConfig& config, size_t endpoint,
-                                          std::string_view path, const std::string& content);
+                                          std::string_view path, const std::string& content,
+                                          bool needs_leader = true);
 
 }  // namespace ff::etcd

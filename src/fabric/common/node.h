@@ -74,6 +74,11 @@ struct Node {
     post.send(namer, msg::Who{named});
   }
 
+  // A damaged packet, or one from a service's own address, must neither open a tuple nor draw an answer.
+  bool is_genuine(const Packet& packet) const {
+    return checksums_hold(packet) && !is_service_address(settings.services, packet.flow.client.address);
+  }
+
   void send_to_player(const Flow& flow, const Segment& segment) {
     std::array<uint8_t, kMaxHeaderBytes> buffer;
     ports.send_to_player(flow.client.address, build_tcp(buffer, flow, Direction::kToClient, segment));

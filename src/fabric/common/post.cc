@@ -4,6 +4,8 @@ namespace ff {
 namespace {
 
 constexpr unsigned kSequenceBitsPerLife = 44;
+constexpr unsigned kSequenceBitsPerMs = 20;
+constexpr uint64_t kFirstCaretakerSequence = uint64_t{1} << 63;
 
 Counter counter_for(Unopened why) {
   switch (why) {
@@ -54,6 +56,7 @@ void Post::restart(Batch& batch) {
 }
 
 Bytes Post::seal(Batch& batch, SiteId via) {
+  has_sent_ = true;
   const uint64_t sequence = first_sequence_ + batch.to->links[static_cast<size_t>(batch.channel)].sent++;
   return sealer_.seal(batch.writer, {batch.channel, via, self_.site, batch.to->info.id, sequence, self_.id});
 }
@@ -134,6 +137,16 @@ bool Post::is_fresh(Peer& from, const Header& header) {
   return true;
 }
 
+uint64_t Post::sequence_at(Duration wall_clock) {
+  return kFirstCaretakerSequence | to_ms(std::max(wall_clock, Duration{})) << kSequenceBitsPerMs;
+}
+
+std::optional<NodeId> Post::receiver_of(Bytes datagram) {
+  const auto result = sealer_.open(datagram);
+  const auto* opened = std::get_if<Opened>(&result);
+  return opened != nullptr ? std::optional(opened->header.to) : std::nullopt;
+}
+
 std::optional<Letter> Post::open(Bytes datagram) {
   const auto drop = [&](Counter cause) {
     counters_.add(cause);
@@ -146,6 +159,9 @@ std::optional<Letter> Post::open(Bytes datagram) {
 
   Peer* from = peers_.learn({header.from, header.site, sender, sender}, false);
   if (from == nullptr) return drop(Counter::kDatagramRetiredSender);
+  // A replayed datagram can give a caretaker the id of a live node, whose own numbers it would then outdate.
+  if (header.sequence >= kFirstCaretakerSequence && sender != address_of(from->info, self_.site))
+    return drop(Counter::kDatagramMisaddressed);
   if (!is_fresh(*from, header)) return drop(Counter::kDatagramReplayed);
   // Flow-table messages may have queued for long, so they say little about the present.
   const bool relayed = header.via != header.site;

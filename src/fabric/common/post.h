@@ -37,9 +37,8 @@ class Post {
   template <typename Message>
   void send(Peer& to, const Message& message) {
     const bool alone =
-        !settings_.bundle &&
-        msg::kIn<Message,
-                 msg::mp_list<msg::Data, msg::Admit, msg::Offer, msg::Ahead, msg::Scattered, msg::Fragment>>;
+        !settings_.bundle && msg::kIn<Message, msg::mp_list<msg::Data, msg::Admit, msg::Offer, msg::Ahead,
+                                                            msg::Scattered, msg::Fragment, msg::Passed>>;
     Batch& batch = append(to, msg::kChannelOf<Message>, message);
     batch.due = std::min(batch.due, msg::kPatient<Message> ? clocks_.now() + kPatience : clocks_.now());
     if (alone) dispatch(batch);
@@ -55,8 +54,15 @@ class Post {
   void flush_all() { flush_until(Time::max()); }
 
   std::optional<Letter> open(Bytes datagram);
+  // Nothing unless the datagram is authentic.
+  std::optional<NodeId> receiver_of(Bytes datagram);
   // The next of this node's messages to itself. They last until the next call.
   std::optional<Letter> take_own();
+
+  // A caretaker cannot know how far its id's sequence numbers have come, so it takes its own from the time.
+  static uint64_t sequence_at(Duration wall_clock);
+  void number_from(uint64_t sequence) { first_sequence_ = sequence; }
+  bool has_sent() const { return has_sent_; }
 
   void set_keys(const std::vector<ClusterKey>& keys) { sealer_.set_keys(keys); }
   // For a node whose id outlives its process: `find_mark` gives a link's Peer::Link::mark, or null.
@@ -94,6 +100,7 @@ class Post {
   const Settings& settings_;
   NodeInfo self_;
   uint64_t first_sequence_;
+  bool has_sent_ = false;
   const Clocks& clocks_;
   Peers& peers_;
   Ports& ports_;

@@ -10,6 +10,20 @@ constexpr size_t kListsAtOnce = 16384;
 
 }  // namespace
 
+Time RecallSweep::run(Node& node, absl::FunctionRef<bool(ShardId)> wanted) {
+  if (next_shard_ == node.settings.shards) return Time::max();
+  if (!timer_.due(node.now())) return timer_.next();
+  for (size_t asked = 0; next_shard_ < node.settings.shards && asked < kListsAtOnce; ++next_shard_) {
+    const auto shard = static_cast<ShardId>(next_shard_);
+    if (!wanted(shard)) continue;
+    for (const SiteMembers& site : node.peers.membership()->sites) {
+      for (const HostRecord& host : *site.hosts) node.post.send(host.node.id, recall_of(shard));
+      asked += site.hosts->size();
+    }
+  }
+  return timer_.next();
+}
+
 void Recall::on_membership(const Membership& membership) {
   if (node_.now() - started_at_ > kRestartsTogetherWithin) return;
   if (predecessor_ == NodeId::kNone) predecessor_ = seated_predecessor(membership, node_.self);
@@ -29,19 +43,9 @@ bool Recall::inherits(ShardId shard) const {
 }
 
 Time Recall::tick() {
-  if (!begun_ || next_shard_ == node_.settings.shards) return Time::max();
-  if (!timer_.due(node_.now())) return timer_.next();
-  for (size_t asked = 0; next_shard_ < node_.settings.shards && asked < kListsAtOnce; ++next_shard_) {
-    const auto shard = static_cast<ShardId>(next_shard_);
-    if (!inherits(shard) && !transfers_.awaits_homes(shard)) continue;
-    for (const SiteMembers& site : node_.peers.membership()->sites) {
-      for (const HostRecord& host : *site.hosts) {
-        node_.post.send(host.node.id, recall_of(shard));
-      }
-      asked += site.hosts->size();
-    }
-  }
-  return timer_.next();
+  if (!begun_) return Time::max();
+  return sweep_.run(node_,
+                    [this](ShardId shard) { return inherits(shard) || transfers_.awaits_homes(shard); });
 }
 
 }  // namespace ff

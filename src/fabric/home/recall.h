@@ -8,6 +8,16 @@
 
 namespace ff {
 
+// Asks every host for some shards' routes, once, at a pace that suits the largest fabric.
+class RecallSweep {
+ public:
+  Time run(Node& node, absl::FunctionRef<bool(ShardId)> wanted);
+
+ private:
+  uint32_t next_shard_ = 0;
+  Periodic timer_{20ms};
+};
+
 class Recall {
  public:
   Recall(Node& node, const Seats& seats, Transfers& transfers)
@@ -27,8 +37,7 @@ class Recall {
   Time started_at_;
   NodeId predecessor_ = NodeId::kNone;
   bool begun_ = false;
-  uint32_t next_shard_ = 0;
-  Periodic timer_{20ms};
+  RecallSweep sweep_;
 };
 
 }  // namespace ff

@@ -1,0 +1,53 @@
+// Looks after the players who reach a forwarder before etcd has registered it, which can take seconds. It
+// passes their packets on to a forwarder that it hears. If there is none, it recalls routes from the agents
+// and tunnels by them. What is left waits for the Forwarder, and a SYN is refused at its deadline.
+//
+// It speaks under the id of the last process at its address. So it never beats, votes, answers for a quorum
+// or resets anybody: all that it says is a hint or a packet, and the gate checks both.
+#pragma once
+
+#include <deque>
+
+#include "fabric/forwarder.h"
+
+namespace ff {
+
+class Caretaker {
+ public:
+  // `self` has no id yet. The wall clock only numbers its datagrams above its predecessors'; if that is
+  // wrong, they are dropped.
+  Caretaker(Settings settings, const NodeInfo& self, Ports& ports, Duration wall_clock, Time now);
+  ~Caretaker();
+
+  void on_player_packets(std::span<const Bytes> packets, Time received, Time now);
+  void on_datagrams(std::span<const Bytes> datagrams, Time now);
+  // It may be of any age.
+  void on_membership(std::shared_ptr<const Membership> membership, Time now);
+  // Returns the time by which it must be called again.
+  Time tick(Time now);
+
+  Announcement announcement() const;
+  // Gives it the routes, datagrams and packets that are here, before any other call to it.
+  void hand_over(Forwarder& forwarder, Time now);
+
+ private:
+  struct Speaker;
+  struct Waiting {
+    std::vector<uint8_t> bytes;
+    Time received;
+  };
+
+  void speak_as(NodeId id);
+  uint64_t unused_sequence() const;
+  void release_waiting();
+  void expire_waiting();
+
+  Duration wall_clock_;
+  Time started_at_;
+  std::unique_ptr<Speaker> speaker_;
+  std::deque<Waiting> waiting_;
+  std::deque<std::vector<uint8_t>> datagrams_;  // The latest, some of which may be for the Forwarder.
+  Time ask_again_at_{};
+};
+
+}  // namespace ff

@@ -1,0 +1,188 @@
+// A forwarder that etcd has yet to register.
+#include "fabric/caretaker.h"
+
+#include <gmock/gmock.h>
+
+#include "fabric/constants.h"
+#include "tests/fabric/wired_fabric.h"
+
+namespace ff {
+namespace {
+
+using testing::IsEmpty;
+using testing::SizeIs;
+
+// Forwarder 1 has died, and a caretaker has its address.
+class CaretakerTest : public testing::Test, fuzzing::Unplugged {
+ protected:
+  CaretakerTest() {
+    fabric_.from_player(1, datagram_);
+    fabric_.run_for(200ms);
+    fabric_.to_servers.clear();
+    fabric_.frozen = {1};
+    read_ = fabric_.tapped.size();
+    start(1h);
+  }
+
+  void start(Duration wall_clock) {
+    NodeInfo self = fuzzing::node_info(1);
+    self.id = NodeId::kNone;
+    caretaker_ = std::make_unique<Caretaker>(fabric_.settings, self, static_cast<ForwarderPorts&>(*this),
+                                             wall_clock, fabric_.now);
+  }
+  void from_player(Bytes packet, Duration age = {}) {
+    caretaker_->on_player_packets({&packet, 1}, fabric_.now - age, fabric_.now);
+  }
+  void receive(Bytes datagram) { caretaker_->on_datagrams({&datagram, 1}, fabric_.now); }
+  void run_for(Duration span) {
+    for (const Time end = fabric_.now + span; fabric_.now < end; fabric_.run_for(1ms)) {
+      for (; read_ < fabric_.tapped.size(); ++read_) {
+        if (fabric_.tapped[read_].to == 1 && !deaf_) receive(Owned(fabric_.tapped[read_].bytes));
+      }
+      caretaker_->tick(fabric_.now);
+    }
+  }
+  void hand_over() {
+    fabric_.restart_forwarders({1});
+    fabric_.frozen.erase(1);
+    caretaker_->hand_over(fabric_.forwarder(1), fabric_.now);
+  }
+  void be_alone() {
+    fabric_.frozen = {1, 2, 3};
+    caretaker_->on_membership(fabric_.membership(), fabric_.now);
+  }
+
+  void send_datagram(const Endpoint& to, Bytes datagram) override {
+    fabric_.tapped.push_back({to.port, {datagram.begin(), datagram.end()}, fabric_.now + delay_});
+  }
+  void send_to_player(const IpAddress& /*player*/, Bytes packet) override {
+    to_players_.emplace_back(packet.begin(), packet.end());
+  }
+
+  WiredFabric fabric_;
+  const Flow flow_ = flow_from(1, Protocol::kTcp);
+  const Owned syn_ = tcp_packet(flow_, {.seq = 77, .flags = tcp::kSyn});
+  const Owned datagram_ = udp_packet(flow_from(2, Protocol::kUdp));  // Of an open flow.
+  std::unique_ptr<Caretaker> caretaker_;
+  std::vector<Owned> to_players_;
+  bool deaf_ = false;
+  Duration delay_{};
+  size_t read_ = 0;
+};
+
+TEST_F(CaretakerTest, PassesPacketsOnWithNoWordFromEtcd) {
+  from_player(datagram_);
+  from_player(syn_);
+  run_for(400ms);
+  EXPECT_THAT(fabric_.to_servers, SizeIs(2));
+  EXPECT_THAT(to_players_, IsEmpty());
+}
+
+TEST_F(CaretakerTest, APacketThatIsPassedOnKeepsItsDeadline) {
+  run_for(300ms);
+  delay_ = 100ms;
+  from_player(datagram_, kDeadline - delay_);
+  run_for(400ms);
+  EXPECT_THAT(fabric_.to_servers, IsEmpty());
+  from_player(datagram_, kDeadline - 2 * delay_);
+  run_for(400ms);
+  EXPECT_THAT(fabric_.to_servers, SizeIs(1));
+}
+
+TEST_F(CaretakerTest, IsHeardAfterAnEarlierCaretaker) {
+  from_player(datagram_);
+  run_for(400ms);
+  start(1h + 400ms);
+  from_player(datagram_);
+  run_for(400ms);
+  EXPECT_THAT(fabric_.to_servers, SizeIs(2));
+}
+
+TEST_F(CaretakerTest, RecallsRoutesWhenNoForwarderIsLeftAndHandsThemOver) {
+  be_alone();
+  from_player(datagram_);
+  run_for(100ms);
+  EXPECT_THAT(fabric_.to_servers, SizeIs(1));
+  hand_over();
+  EXPECT_EQ(fabric_.forwarder(1).status().votes, 1);
+  EXPECT_EQ(fabric_.forwarder(1).status().seats_caught_up, 0);
+}
+
+TEST_F(CaretakerTest, HandsPacketsOverOnceAndWithTheirAge) {
+  deaf_ = true;
+  from_player(datagram_);
+  run_for(100ms);
+  from_player(datagram_);
+  fabric_.run_for(kDeadline - 100ms);
+  hand_over();
+  caretaker_->hand_over(fabric_.forwarder(1), fabric_.now);
+  fabric_.run_for(200ms);
+  EXPECT_THAT(fabric_.to_servers, SizeIs(1));
+}
+
+TEST_F(CaretakerTest, RefusesASynAtItsDeadline) {
+  be_alone();
+  from_player(syn_);
+  run_for(kDeadline);
+  EXPECT_THAT(to_players_, IsEmpty());
+  run_for(1ms);
+  ASSERT_THAT(to_players_, SizeIs(1));
+  const Packet refusal = parse_packet(to_players_[0], Direction::kToClient);
+  EXPECT_EQ(refusal.flow, flow_);
+  EXPECT_EQ(refusal.flags, tcp::kRst | tcp::kAck);
+  EXPECT_EQ(refusal.ack, 78U);
+  hand_over();
+  EXPECT_EQ(fabric_.forwarder(1).status().counters[Counter::kPlayerPackets], 1);
+}
+
+// It cannot tell a new UDP flow from an open one.
+TEST_F(CaretakerTest, AnswersNothingElse) {
+  be_alone();
+  Owned damaged = syn_;
+  damaged.back() ^= 1;
+  for (const Owned& packet : {tcp_packet(flow_, {.seq = 78, .ack = 5, .flags = tcp::kAck}), damaged,
+                              udp_packet(flow_from(3, Protocol::kUdp)), Owned{1, 2, 3}})
+    from_player(packet);
+  run_for(2 * kDeadline);
+  EXPECT_THAT(to_players_, IsEmpty());
+  EXPECT_THAT(fabric_.to_servers, IsEmpty());
+}
+
+TEST_F(CaretakerTest, IsALastResortOnlyWhileEtcdMayStillAnswerOrNobodyElseRuns) {
+  EXPECT_EQ(caretaker_->announcement(), Announcement::kLastResort);
+  run_for(3s);
+  EXPECT_EQ(caretaker_->announcement(), Announcement::kLastResort);
+  run_for(2s);
+  EXPECT_EQ(caretaker_->announcement(), Announcement::kWithdrawn);
+  be_alone();
+  run_for(200ms);
+  EXPECT_EQ(caretaker_->announcement(), Announcement::kLastResort);
+}
+
+TEST_F(CaretakerTest, AReplayedDatagramCannotMakeItSilenceALiveForwarder) {
+  deaf_ = true;
+  run_for(300ms);
+  receive(seal(fabric_.settings.keys.cluster.front(), 3, 2, msg::Report{.clock = Ballot{1'000'000}}));
+  from_player(datagram_);
+  run_for(10ms);
+  EXPECT_EQ(fabric_.forwarder(3).status().counters[Counter::kDatagramMisaddressed], 1);
+  fabric_.from_player(2, syn_);
+  fabric_.run_for(400ms);
+  EXPECT_THAT(fabric_.to_servers, SizeIs(1));
+}
+
+TEST_F(CaretakerTest, AForwarderWhoseOwnIdItUsedIsStillHeard) {
+  fabric_.restart_forwarders({1});
+  read_ = fabric_.tapped.size();
+  from_player(datagram_);
+  run_for(400ms);
+  EXPECT_THAT(fabric_.to_servers, SizeIs(1));
+  fabric_.frozen.clear();
+  caretaker_->hand_over(fabric_.forwarder(1), fabric_.now);
+  fabric_.from_player(1, syn_);
+  fabric_.run_for(200ms);
+  EXPECT_EQ(fabric_.count(Counter::kDatagramReplayed), 0);
+}
+
+}  // namespace
+}  // namespace ff
