@@ -38,6 +38,7 @@ struct Caretaker::Speaker {
   void read(std::span<const Letter> letters) {
     for (const Letter& letter : letters) node.read(letter, *this);
   }
+  void on(const Peer& /*from*/, const msg::Beat& beat) { node.clocks.adopt(beat.clock); }
   void on(const Peer& from, const msg::View& view) { hear(from, view.clock); }
   void on(const Peer& from, const msg::Report& report) { hear(from, report.clock); }
   void on(const Peer& /*from*/, const msg::Page& page) {
@@ -54,6 +55,9 @@ struct Caretaker::Speaker {
   }
 
   void hear(const Peer& monitor, Ballot clock) {
+    node.clocks.adopt(clock);
+    // One that has just started has yet to adopt the fabric's clock. After that, our packets would seem old.
+    if (clock + kDeadline / 2 < node.clocks.ballot()) return;
     if (monitor.info.site != node.self.site && !has_run_for(kOtherSitesCountAfter)) return;
     news |= monitors.insert_or_assign(monitor.info.id, Heard{monitor.info.site, clock, node.now()}).second;
   }
@@ -76,7 +80,9 @@ struct Caretaker::Speaker {
     const Packet packet = parse_packet(bytes, Direction::kToServer);
     const Key key = node.hasher.key(packet.flow);
     const bool may_be_open = packet.kind <= PacketKind::kIcmpError && !packet.is_syn();
-    if ((may_be_open && tunnel(packet, key)) || pass_on(bytes, key, received)) {
+    // A SYN that came too late there would go unanswered.
+    const bool may_pass = !packet.is_syn() || node.now() - received < kDeadline / 2;
+    if ((may_be_open && tunnel(packet, key)) || (may_pass && pass_on(bytes, key, received))) {
       node.counters.add(Counter::kPlayerPackets);
       return true;
     }
@@ -118,9 +124,25 @@ struct Caretaker::Speaker {
     return successor != NodeId::kNone ? successor : holder;
   }
 
+  bool recalls(ShardId shard) const {
+    const Peer* recaller = node.peers.find(recaller_of(shard));
+    return recaller != nullptr && recaller->info.address == node.self.address;
+  }
+
   void ask_sibling(const Key& key) {
-    const NodeId sibling = recaller_of(key.shard);
-    if (sibling != node.self.id) node.post.send(sibling, msg::Read{0, key.flow, Revision::kNone});
+    if (!recalls(key.shard)) node.post.send(recaller_of(key.shard), msg::Read{0, key.flow, Revision::kNone});
+  }
+
+  std::vector<std::pair<Flow, Route>> list_routes() const {
+    std::vector<std::pair<Flow, Route>> listed;
+    for (uint32_t shard = 0; uses_routes() && shard < node.settings.shards; ++shard) {
+      routes.table().select(
+          static_cast<ShardId>(shard), [](const CachedRoute&) { return true; },
+          [&](const auto& flow, const CachedRoute& cached) {
+            listed.emplace_back(flow.unpack(), Route{cached.host, cached.hold});
+          });
+    }
+    return listed;
   }
 
   Time tick() {
@@ -132,7 +154,7 @@ struct Caretaker::Speaker {
     if (!is_alone()) return Time::max();
     if (!has_run_for(kMonitorsSpeakWithin)) return started_at + kMonitorsSpeakWithin;
     if (recall_timer.due(node.now())) recall = {};
-    return recall.run(node, [this](ShardId shard) { return recaller_of(shard) == node.self.id; });
+    return recall.run(node, [this](ShardId shard) { return recalls(shard); });
   }
 
   void refuse_if_syn(Bytes bytes) {
@@ -161,14 +183,20 @@ Caretaker::Caretaker(Settings settings, const NodeInfo& self, Ports& ports, Dura
 
 Caretaker::~Caretaker() = default;
 
+// Once this process is registered, the others soon retire its predecessor, and may know of that before we do.
 void Caretaker::speak_as(NodeId id) {
-  const Node& before = speaker_->node;
+  Node& before = speaker_->node;
+  if (id <= before.self.id) return;
+  before.post.flush_all();
   NodeInfo self = before.self;
   self.id = id;
   auto next = std::make_unique<Speaker>(before.settings, self, before.ports, started_at_);
   next->node.clocks.advance(before.now());
+  next->node.clocks.adopt(before.clocks.ballot());
   next->node.counters = before.counters;
   next->node.post.number_from(unused_sequence());
+  if (membership_) next->node.peers.on_membership(membership_);
+  for (const auto& [flow, route] : speaker_->list_routes()) next->learn(flow, route);
   speaker_ = std::move(next);
 }
 
@@ -192,9 +220,7 @@ void Caretaker::on_player_packets(std::span<const Bytes> packets, Time received,
 void Caretaker::on_datagrams(std::span<const Bytes> datagrams, Time now) {
   speaker_->node.clocks.advance(now);
   for (const Bytes datagram : datagrams) {
-    if (speaker_->node.self.id == NodeId::kNone) {
-      if (const std::optional<NodeId> id = speaker_->node.post.receiver_of(datagram)) speak_as(*id);
-    }
+    speak_as(speaker_->node.post.receiver_of(datagram));
     if (datagrams_.size() == kMaxDatagrams) datagrams_.pop_front();
     datagrams_.emplace_back(datagram.begin(), datagram.end());
   }
@@ -205,11 +231,12 @@ void Caretaker::on_membership(std::shared_ptr<const Membership> membership, Time
   speaker_->node.clocks.advance(now);
   const NodeInfo self = speaker_->node.self;
   for (const ForwarderRecord& record : *membership->sites[self.site].forwarders) {
-    if (record.node.address == self.address && record.node.id > self.id) speak_as(record.node.id);
+    if (record.node.address == self.address) speak_as(record.node.id);
   }
   if (speaker_->node.self.id == NodeId::kNone) return;
   speaker_->node.post.flush_all();
-  speaker_->node.peers.on_membership(std::move(membership));
+  membership_ = std::move(membership);
+  speaker_->node.peers.on_membership(membership_);
 }
 
 void Caretaker::release_waiting() {
@@ -252,14 +279,8 @@ void Caretaker::hand_over(Forwarder& forwarder, Time now) {
   node.post.flush_all();
   Forwarder::Legacy legacy{.spoke_as = node.post.has_sent() ? node.self.id : NodeId::kNone,
                            .unused_sequence = unused_sequence(),
-                           .counters = node.counters};
-  for (uint32_t shard = 0; speaker_->uses_routes() && shard < node.settings.shards; ++shard) {
-    speaker_->routes.table().select(
-        static_cast<ShardId>(shard), [](const CachedRoute&) { return true; },
-        [&](const auto& flow, const CachedRoute& cached) {
-          legacy.routes.emplace_back(flow.unpack(), Route{cached.host, cached.hold});
-        });
-  }
+                           .counters = node.counters,
+                           .routes = speaker_->list_routes()};
   forwarder.inherit(legacy);
   for (const std::vector<uint8_t>& datagram : std::exchange(datagrams_, {}))
     forwarder.on_datagram(datagram, now);

@@ -45,6 +45,7 @@ class Caretaker {
   Duration wall_clock_;
   Time started_at_;
   std::unique_ptr<Speaker> speaker_;
+  std::shared_ptr<const Membership> membership_;
   std::deque<Waiting> waiting_;
   std::deque<std::vector<uint8_t>> datagrams_;  // The latest, some of which may be for the Forwarder.
   Time ask_again_at_{};

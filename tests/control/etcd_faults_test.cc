@@ -59,6 +59,20 @@ TEST_F(ThreeMembersTest, ANodeSaysWhenEtcdHasNoLeaderAndRecovers) {
   EXPECT_TRUE(eventually([&] { return watcher->view().trouble.empty(); }));
 }
 
+TEST_F(ThreeMembersTest, AForwarderGetsAGlimpseFromAMemberWithNoLeader) {
+  Node watcher(forwarder());
+  const NodeId host = Node(agent()).id();
+  ASSERT_TRUE(watcher.reaches(host));
+  cluster.crash(1);
+  cluster.crash(2);
+  ASSERT_TRUE(eventually([&] { return !watcher->view().trouble.empty(); }));
+  Node starting(forwarder(1));
+  std::shared_ptr<const Membership> glimpse;
+  ASSERT_TRUE(eventually([&] { return (glimpse = starting->take_glimpse()) != nullptr; }));
+  EXPECT_THAT(hosts_of(*glimpse), ElementsAre(host));
+  EXPECT_EQ(starting->view().membership, nullptr);
+}
+
 TEST_F(OneMemberTest, AKeptTableDoesNotWaitForEtcd) {
   const NodeId id = Node(agent()).id();
   cluster.crash(0);

@@ -89,6 +89,37 @@ TEST_F(CaretakerTest, APacketThatIsPassedOnKeepsItsDeadline) {
   EXPECT_THAT(fabric_.to_servers, SizeIs(1));
 }
 
+TEST_F(CaretakerTest, KeepsItsPacketsFromAMonitorWhoseClockIsAboutToJump) {
+  deaf_ = true;
+  run_for(300ms);
+  const ClusterKey& key = fabric_.settings.keys.cluster.front();
+  receive(seal(key, 4, 1, msg::Beat{.clock = Ballot{1'000'000}}));
+  receive(seal(key, 3, 1, msg::Report{.clock = Ballot{1'000}}));
+  from_player(syn_);
+  run_for(kDeadline + 1ms);
+  EXPECT_THAT(to_players_, SizeIs(1));
+}
+
+TEST_F(CaretakerTest, RefusesASynThatIsTooOldToPassOn) {
+  run_for(300ms);
+  delay_ = 100ms;
+  from_player(syn_, kDeadline - delay_);
+  run_for(delay_ + 1ms);
+  EXPECT_THAT(to_players_, SizeIs(1));
+}
+
+TEST_F(CaretakerTest, TakesItsOwnIdOnceTheOthersUseIt) {
+  run_for(300ms);
+  fabric_.restart_forwarders({1});
+  run_for(100ms);
+  const size_t before = fabric_.tapped.size();
+  from_player(datagram_);
+  caretaker_->tick(fabric_.now);
+  ASSERT_THAT(fabric_.tapped, SizeIs(before + 1));
+  const auto opened = Sealer(fabric_.settings.keys.cluster, 0).open(fabric_.tapped.back().bytes);
+  EXPECT_EQ(std::get<Opened>(opened).header.from, fabric_.forwarder(1).status().self.id);
+}
+
 TEST_F(CaretakerTest, IsHeardAfterAnEarlierCaretaker) {
   from_player(datagram_);
   run_for(400ms);

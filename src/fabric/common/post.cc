@@ -141,10 +141,10 @@ uint64_t Post::sequence_at(Duration wall_clock) {
   return kFirstCaretakerSequence | to_ms(std::max(wall_clock, Duration{})) << kSequenceBitsPerMs;
 }
 
-std::optional<NodeId> Post::receiver_of(Bytes datagram) {
+NodeId Post::receiver_of(Bytes datagram) {
   const auto result = sealer_.open(datagram);
   const auto* opened = std::get_if<Opened>(&result);
-  return opened != nullptr ? std::optional(opened->header.to) : std::nullopt;
+  return opened != nullptr ? opened->header.to : NodeId::kNone;
 }
 
 std::optional<Letter> Post::open(Bytes datagram) {

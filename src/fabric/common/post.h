@@ -54,8 +54,8 @@ class Post {
   void flush_all() { flush_until(Time::max()); }
 
   std::optional<Letter> open(Bytes datagram);
-  // Nothing unless the datagram is authentic.
-  std::optional<NodeId> receiver_of(Bytes datagram);
+  // kNone unless the datagram is authentic.
+  NodeId receiver_of(Bytes datagram);
   // The next of this node's messages to itself. They last until the next call.
   std::optional<Letter> take_own();
 
