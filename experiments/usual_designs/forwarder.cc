@@ -93,7 +93,9 @@ Time Forwarder::tick(Time now) {
   return std::min(due, parts.node.post.flush());
 }
 
-void Forwarder::set_draining(bool draining) { parts_->draining = draining; }
+void Forwarder::inherit(const Legacy& /*legacy*/) {}
+
+void Forwarder::set_draining(bool draining, SiteSet /*drained_sites*/) { parts_->draining = draining; }
 
 void Forwarder::set_cluster_keys(const std::vector<ClusterKey>& keys) { parts_->node.post.set_keys(keys); }
 

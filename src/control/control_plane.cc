@@ -183,7 +183,8 @@ std::optional<ControlPlane::Joined> ControlPlane::joined() const {
 std::shared_ptr<const Membership> ControlPlane::take_glimpse() { return parts_->registry.take_glimpse(); }
 
 void ControlPlane::update(Forwarder& forwarder, Time now) {
-  if (parts_->pass_news(forwarder, now)) forwarder.set_draining(parts_->view.draining);
+  if (parts_->pass_news(forwarder, now))
+    forwarder.set_draining(parts_->view.draining, parts_->view.drained_sites);
   parts_->answer(forwarder, [&](const Flow& flow) { return flow_json(forwarder, flow); });
 }
 

@@ -155,6 +155,8 @@ void Registry::publish(std::shared_ptr<const Membership> membership, const Mirro
     view_.membership.swap(membership);
     if (override_file_) view_.overrides = override_file_->overrides();
     view_.draining = mirror.drains(site).covers(config_.forwarder_number);
+    for (SiteId other = 0; other < config_.sites.size(); ++other)
+      view_.drained_sites.set(other, mirror.drains(other).site);
     claimed_ = config_.role == Role::kForwarder && mirror.is_claimed(site, config_.forwarder_number);
   }
   changed_.notify_all();

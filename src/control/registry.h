@@ -10,6 +10,7 @@
 #include "control/follower.h"
 #include "control/override_file.h"
 #include "control/store.h"
+#include "fabric/common/site_set.h"
 
 namespace ff {
 
@@ -20,9 +21,10 @@ class Registry {
     // Null until the node is registered. An agent's has no host but its own, and no retirements.
     std::shared_ptr<const Membership> membership;
     bool draining = false;  // The operator has drained this forwarder or its site.
-    Overrides overrides;    // An agent's own.
-    std::string refusal;    // Why the node can never join.
-    std::string trouble;    // Why the membership may be out of date.
+    SiteSet drained_sites;
+    Overrides overrides;  // An agent's own.
+    std::string refusal;  // Why the node can never join.
+    std::string trouble;  // Why the membership may be out of date.
   };
 
   // With a `kept` id it registers nothing new. `on_change` is called from its threads.

@@ -182,6 +182,7 @@ struct Forwarder::Parts {
   std::vector<Key> coming_votes;
   std::vector<Key> coming_routes;
   bool draining = false;
+  SiteSet drained_sites;
 };
 
 Forwarder::Forwarder(Settings settings, const NodeInfo& self, std::shared_ptr<const Membership> membership,
@@ -236,7 +237,10 @@ Time Forwarder::tick(Time now) {
   return std::min(again ? now : due, parts_->node.post.flush());
 }
 
-void Forwarder::set_draining(bool draining) { parts_->draining = draining; }
+void Forwarder::set_draining(bool draining, SiteSet drained_sites) {
+  parts_->draining = draining;
+  parts_->drained_sites = drained_sites;
+}
 
 void Forwarder::set_cluster_keys(const std::vector<ClusterKey>& keys) { parts_->node.post.set_keys(keys); }
 
@@ -260,7 +264,12 @@ void Forwarder::abandon_handover() { parts_->copier.abandon(); }
 
 Announcement Forwarder::announcement() const {
   const Peers& peers = parts_->node.peers;
-  if (parts_->draining || replaced()) return Announcement::kWithdrawn;
+  if (replaced()) return Announcement::kWithdrawn;
+  if (parts_->draining) {
+    const size_t undrained = parts_->node.settings.count_sites(
+        [&](SiteId site) { return peers.site_alive(site) && !parts_->drained_sites.has(site); });
+    return undrained == 0 && peers.has_quorum() ? Announcement::kLastResort : Announcement::kWithdrawn;
+  }
   // The first view waits for the slowest site, and open connections may have no other way in.
   return !peers.has_view() || parts_->node.last_resort() ? Announcement::kLastResort
                                                          : Announcement::kPreferred;

@@ -4,6 +4,7 @@
 
 #include <memory>
 
+#include "fabric/common/site_set.h"
 #include "fabric/ports.h"
 #include "fabric/settings.h"
 #include "fabric/status.h"
@@ -39,8 +40,9 @@ class Forwarder {
   // Returns the time by which it must be called again.
   Time tick(Time now);
 
-  // A draining forwarder withdraws its route, and goes on forwarding and voting.
-  void set_draining(bool draining);
+  // A draining forwarder withdraws its route, and goes on forwarding and voting. But it is a last resort
+  // while every live site is among `drained_sites`.
+  void set_draining(bool draining, SiteSet drained_sites = {});
   void set_cluster_keys(const std::vector<ClusterKey>& keys);
 
   // A planned restart, which keeps the id. The running forwarder saves slices of its state, and goes on

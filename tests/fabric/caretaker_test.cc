@@ -12,8 +12,23 @@ namespace {
 using testing::IsEmpty;
 using testing::SizeIs;
 
+struct Plug : Ports {
+  explicit Plug(WiredFabric& wired) : fabric(wired) {}
+
+  void send_datagram(const Endpoint& to, Bytes datagram) override {
+    fabric.tapped.push_back({to.port, {datagram.begin(), datagram.end()}, fabric.now + delay});
+  }
+  void send_to_player(const IpAddress& /*player*/, Bytes packet) override {
+    to_players.emplace_back(packet.begin(), packet.end());
+  }
+
+  WiredFabric& fabric;
+  Duration delay{};
+  std::vector<Owned> to_players;
+};
+
 // Forwarder 1 has died, and a caretaker has its address.
-class CaretakerTest : public testing::Test, fuzzing::Unplugged {
+class CaretakerTest : public testing::Test {
  protected:
   CaretakerTest() {
     fabric_.from_player(1, datagram_);
@@ -27,8 +42,7 @@ class CaretakerTest : public testing::Test, fuzzing::Unplugged {
   void start(Duration wall_clock) {
     NodeInfo self = fuzzing::node_info(1);
     self.id = NodeId::kNone;
-    caretaker_ = std::make_unique<Caretaker>(fabric_.settings, self, static_cast<ForwarderPorts&>(*this),
-                                             wall_clock, fabric_.now);
+    caretaker_ = std::make_unique<Caretaker>(fabric_.settings, self, plug_, wall_clock, fabric_.now);
   }
   void from_player(Bytes packet, Duration age = {}) {
     caretaker_->on_player_packets({&packet, 1}, fabric_.now - age, fabric_.now);
@@ -52,21 +66,13 @@ class CaretakerTest : public testing::Test, fuzzing::Unplugged {
     caretaker_->on_membership(fabric_.membership(), fabric_.now);
   }
 
-  void send_datagram(const Endpoint& to, Bytes datagram) override {
-    fabric_.tapped.push_back({to.port, {datagram.begin(), datagram.end()}, fabric_.now + delay_});
-  }
-  void send_to_player(const IpAddress& /*player*/, Bytes packet) override {
-    to_players_.emplace_back(packet.begin(), packet.end());
-  }
-
   WiredFabric fabric_;
+  Plug plug_{fabric_};
   const Flow flow_ = flow_from(1, Protocol::kTcp);
   const Owned syn_ = tcp_packet(flow_, {.seq = 77, .flags = tcp::kSyn});
   const Owned datagram_ = udp_packet(flow_from(2, Protocol::kUdp));  // Of an open flow.
   std::unique_ptr<Caretaker> caretaker_;
-  std::vector<Owned> to_players_;
   bool deaf_ = false;
-  Duration delay_{};
   size_t read_ = 0;
 };
 
@@ -75,16 +81,16 @@ TEST_F(CaretakerTest, PassesPacketsOnWithNoWordFromEtcd) {
   from_player(syn_);
   run_for(400ms);
   EXPECT_THAT(fabric_.to_servers, SizeIs(2));
-  EXPECT_THAT(to_players_, IsEmpty());
+  EXPECT_THAT(plug_.to_players, IsEmpty());
 }
 
 TEST_F(CaretakerTest, APacketThatIsPassedOnKeepsItsDeadline) {
   run_for(300ms);
-  delay_ = 100ms;
-  from_player(datagram_, kDeadline - delay_);
+  plug_.delay = 100ms;
+  from_player(datagram_, kDeadline - plug_.delay);
   run_for(400ms);
   EXPECT_THAT(fabric_.to_servers, IsEmpty());
-  from_player(datagram_, kDeadline - 2 * delay_);
+  from_player(datagram_, kDeadline - 2 * plug_.delay);
   run_for(400ms);
   EXPECT_THAT(fabric_.to_servers, SizeIs(1));
 }
@@ -97,15 +103,15 @@ TEST_F(CaretakerTest, KeepsItsPacketsFromAMonitorWhoseClockIsAboutToJump) {
   receive(seal(key, 3, 1, msg::Report{.clock = Ballot{1'000}}));
   from_player(syn_);
   run_for(kDeadline + 1ms);
-  EXPECT_THAT(to_players_, SizeIs(1));
+  EXPECT_THAT(plug_.to_players, SizeIs(1));
 }
 
 TEST_F(CaretakerTest, RefusesASynThatIsTooOldToPassOn) {
   run_for(300ms);
-  delay_ = 100ms;
-  from_player(syn_, kDeadline - delay_);
-  run_for(delay_ + 1ms);
-  EXPECT_THAT(to_players_, SizeIs(1));
+  plug_.delay = 100ms;
+  from_player(syn_, kDeadline - plug_.delay);
+  run_for(plug_.delay + 1ms);
+  EXPECT_THAT(plug_.to_players, SizeIs(1));
 }
 
 TEST_F(CaretakerTest, TakesItsOwnIdOnceTheOthersUseIt) {
@@ -155,10 +161,10 @@ TEST_F(CaretakerTest, RefusesASynAtItsDeadline) {
   be_alone();
   from_player(syn_);
   run_for(kDeadline);
-  EXPECT_THAT(to_players_, IsEmpty());
+  EXPECT_THAT(plug_.to_players, IsEmpty());
   run_for(1ms);
-  ASSERT_THAT(to_players_, SizeIs(1));
-  const Packet refusal = parse_packet(to_players_[0], Direction::kToClient);
+  ASSERT_THAT(plug_.to_players, SizeIs(1));
+  const Packet refusal = parse_packet(plug_.to_players[0], Direction::kToClient);
   EXPECT_EQ(refusal.flow, flow_);
   EXPECT_EQ(refusal.flags, tcp::kRst | tcp::kAck);
   EXPECT_EQ(refusal.ack, 78U);
@@ -175,7 +181,7 @@ TEST_F(CaretakerTest, AnswersNothingElse) {
                               udp_packet(flow_from(3, Protocol::kUdp)), Owned{1, 2, 3}})
     from_player(packet);
   run_for(2 * kDeadline);
-  EXPECT_THAT(to_players_, IsEmpty());
+  EXPECT_THAT(plug_.to_players, IsEmpty());
   EXPECT_THAT(fabric_.to_servers, IsEmpty());
 }
 

@@ -48,7 +48,7 @@ struct Node {
     // A page fills its letter, and its entries lie together in the table.
     if (!letter.body.empty() && letter.body.front() == boost::mp11::mp_find<msg::All, msg::Page>::value)
       return;
-    msg::read_all(letter.body, [&](const auto& message) {
+    msg::read_all(letter.body, [&]([[maybe_unused]] const auto& message) {
       if constexpr (requires { handler.expect(message); }) handler.expect(message);
     });
   }

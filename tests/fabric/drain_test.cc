@@ -1,0 +1,38 @@
+// What a drained site announces.
+#include <gtest/gtest.h>
+
+#include "tests/fabric/wired_fabric.h"
+
+namespace ff {
+namespace {
+
+class DrainTest : public testing::Test {
+ protected:
+  DrainTest() {
+    SiteSet drained;
+    drained.add(0);
+    drained.add(1);
+    fabric_.forwarder(1).set_draining(true, drained);
+  }
+
+  Announcement announcement_with_frozen(std::set<uint32_t> frozen) {
+    fabric_.frozen = std::move(frozen);
+    fabric_.run_for(400ms);
+    return fabric_.forwarder(1).announcement();
+  }
+
+  WiredFabric fabric_;
+};
+
+TEST_F(DrainTest, IsALastResortOnlyWhileNoOtherSiteTakesPlayers) {
+  EXPECT_EQ(announcement_with_frozen({}), Announcement::kWithdrawn);
+  EXPECT_EQ(announcement_with_frozen({3, 6}), Announcement::kLastResort);
+  EXPECT_EQ(announcement_with_frozen({}), Announcement::kWithdrawn);
+}
+
+TEST_F(DrainTest, StaysWithdrawnWhileItIsCutOffItself) {
+  EXPECT_EQ(announcement_with_frozen({2, 3, 5, 6}), Announcement::kWithdrawn);
+}
+
+}  // namespace
+}  // namespace ff
