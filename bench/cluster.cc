@@ -2,8 +2,8 @@
 
 #include "bench/measure.h"
 #include "bench/population.h"
-#include "control/key_file.h"
-#include "control/store.h"
+#include "control/config/key_file.h"
+#include "control/registry/store.h"
 #include "io/clock.h"
 #include "lab/fleet/http.h"
 #include "lab/fleet/monitor.h"

@@ -6,7 +6,7 @@
 
 #include <nlohmann/json.hpp>
 
-#include "control/config.h"
+#include "control/config/config.h"
 #include "lab/fleet/processes.h"
 #include "lab/fleet/workspace.h"
 #include "lab/kernel/net_namespace.h"

@@ -1,7 +1,7 @@
 #include "bench/memory_fabric.h"
 
 #include "bench/measure.h"
-#include "control/key_file.h"
+#include "control/config/key_file.h"
 #include "fabric/constants.h"
 
 namespace ff::bench {

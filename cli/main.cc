@@ -2,7 +2,7 @@
 #include <iostream>
 
 #include "commands.h"
-#include "control/toml_reader.h"
+#include "control/config/toml_reader.h"
 
 namespace ff::cli {
 namespace {

@@ -3,7 +3,7 @@
 #include <fmt/format.h>
 
 #include "commands.h"
-#include "control/key_file.h"
+#include "control/config/key_file.h"
 #include "control/operate/admin_client.h"
 #include "control/operate/starter.h"
 #include "operator_session.h"

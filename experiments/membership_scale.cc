@@ -9,8 +9,8 @@
 #include <ranges>
 #include <semaphore>
 
-#include "control/operator.h"
-#include "control/registry.h"
+#include "control/registry/operator.h"
+#include "control/registry/registry.h"
 #include "io/clock.h"
 #include "io/descriptor.h"
 #include "lab/fleet/usage.h"

@@ -4,7 +4,7 @@
 
 #include <set>
 
-#include "control/toml_reader.h"
+#include "control/config/toml_reader.h"
 #include "lab/fleet/text_file.h"
 
 template <>

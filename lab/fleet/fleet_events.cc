@@ -5,7 +5,7 @@
 #include <boost/uuid/random_generator.hpp>
 #include <boost/uuid/uuid_io.hpp>
 
-#include "control/operator.h"
+#include "control/registry/operator.h"
 #include "lab/fleet/fleet.h"
 #include "lab/fleet/text_file.h"
 

@@ -5,8 +5,8 @@
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/ip/udp.hpp>
 
-#include "control/key_file.h"
-#include "control/toml_reader.h"
+#include "control/config/key_file.h"
+#include "control/config/toml_reader.h"
 #include "lab/fleet/node_file.h"
 #include "lab/scenario/milliseconds.h"
 #include "lab/scenario/timeline.h"

@@ -4,7 +4,7 @@
 
 #include <numeric>
 
-#include "control/toml_reader.h"
+#include "control/config/toml_reader.h"
 #include "lab/scenario/timeline.h"
 
 namespace ff::lab {

@@ -4,7 +4,7 @@
 #include <string>
 #include <vector>
 
-#include "control/config.h"
+#include "control/config/config.h"
 #include "lab/fleet/hosts.h"
 
 namespace ff::lab {

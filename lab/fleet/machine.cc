@@ -8,7 +8,7 @@
 #include <ctime>
 #include <fstream>
 
-#include "control/toml_reader.h"
+#include "control/config/toml_reader.h"
 #include "lab/traffic/cores.h"
 
 namespace ff::lab {

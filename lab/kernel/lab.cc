@@ -5,7 +5,7 @@
 
 #include <iostream>
 
-#include "control/key_file.h"
+#include "control/config/key_file.h"
 #include "io/clock.h"
 #include "lab/fleet/http.h"
 #include "lab/scenario/event_reader.h"

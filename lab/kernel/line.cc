@@ -9,7 +9,7 @@
 
 #include <nlohmann/json.hpp>
 
-#include "control/toml_reader.h"
+#include "control/config/toml_reader.h"
 
 namespace ff::lab {
 namespace {

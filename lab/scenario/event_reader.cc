@@ -7,7 +7,7 @@
 #include <array>
 #include <set>
 
-#include "control/config.h"
+#include "control/config/config.h"
 #include "membership/ids.h"
 
 namespace ff::lab {

@@ -3,7 +3,7 @@
 
 #include <string_view>
 
-#include "control/toml_reader.h"
+#include "control/config/toml_reader.h"
 #include "lab/scenario/scenario.h"
 
 namespace ff::lab {

@@ -4,7 +4,7 @@
 #include <filesystem>
 #include <string_view>
 
-#include "control/toml_reader.h"
+#include "control/config/toml_reader.h"
 #include "lab/scenario/scenario.h"
 
 namespace ff::lab {

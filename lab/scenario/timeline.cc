@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <numeric>
 
-#include "control/toml_reader.h"
+#include "control/config/toml_reader.h"
 
 namespace ff::lab {
 namespace {

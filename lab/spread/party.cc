@@ -2,7 +2,7 @@
 
 #include <fmt/format.h>
 
-#include "control/key_file.h"
+#include "control/config/key_file.h"
 #include "lab/scenario/timeline.h"
 #include "lab/traffic/lab_clock.h"
 

@@ -3,7 +3,7 @@
 
 #include <memory>
 
-#include "control/config.h"
+#include "control/config/config.h"
 #include "fabric/status.h"
 #include "io/inheritance.h"
 

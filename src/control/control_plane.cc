@@ -6,7 +6,7 @@
 
 #include "control/admin/admin.h"
 #include "control/health_check.h"
-#include "control/registry.h"
+#include "control/registry/registry.h"
 
 namespace ff {
 namespace {

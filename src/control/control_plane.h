@@ -6,7 +6,7 @@
 #include <memory>
 #include <optional>
 
-#include "control/config.h"
+#include "control/config/config.h"
 #include "fabric/agent.h"
 #include "fabric/forwarder.h"
 

@@ -5,7 +5,7 @@
 #include <memory>
 
 #include "control/background.h"
-#include "control/config.h"
+#include "control/config/config.h"
 
 namespace ff {
 

@@ -5,7 +5,7 @@
 
 #include <absl/functional/function_ref.h>
 
-#include "control/config.h"
+#include "control/config/config.h"
 #include "io/inheritance.h"
 #include "io/parcel_line.h"
 #include "io/poller.h"

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <thread>
 
-#include "control/toml_reader.h"
+#include "control/config/toml_reader.h"
 #include "io/netlink.h"
 #include "packet/time.h"
 

@@ -4,7 +4,7 @@
 
 #include <memory>
 
-#include "control/config.h"
+#include "control/config/config.h"
 #include "io/inheritance.h"
 #include "wire/archive.h"
 

@@ -1,7 +1,7 @@
 // The two processes of a fabric. Each call takes over the process's signals, and throws if it cannot go on.
 #pragma once
 
-#include "control/config.h"
+#include "control/config/config.h"
 
 namespace ff {
 

@@ -4,7 +4,7 @@
 
 #include <filesystem>
 
-#include "control/config.h"
+#include "control/config/config.h"
 #include "io/descriptor.h"
 #include "io/mapping.h"
 

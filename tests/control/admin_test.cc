@@ -8,9 +8,9 @@
 #include <boost/asio/ip/tcp.hpp>
 
 #include "control/asio_endpoint.h"
+#include "control/config/key_file.h"
 #include "control/http_client.h"
-#include "control/key_file.h"
-#include "control/mirror.h"
+#include "control/registry/mirror.h"
 #include "tests/control/fixtures.h"
 
 namespace ff::test {

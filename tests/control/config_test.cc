@@ -1,11 +1,11 @@
 // Node files and key files, right and wrong.
-#include "control/config.h"
+#include "control/config/config.h"
 
 #include <absl/strings/str_replace.h>
 #include <fmt/format.h>
 #include <gmock/gmock.h>
 
-#include "control/key_file.h"
+#include "control/config/key_file.h"
 #include "control/operate/starter.h"
 #include "tests/control/fixtures.h"
 

@@ -15,7 +15,7 @@
 
 #include "control/asio_endpoint.h"
 #include "control/background.h"
-#include "control/key_file.h"
+#include "control/config/key_file.h"
 
 namespace ff::test {
 namespace {

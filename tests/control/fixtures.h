@@ -5,7 +5,7 @@
 
 #include <functional>
 
-#include "control/config.h"
+#include "control/config/config.h"
 
 namespace ff::test {
 

@@ -3,8 +3,8 @@
 
 #include <gmock/gmock.h>
 
-#include "control/operator.h"
-#include "control/registry.h"
+#include "control/registry/operator.h"
+#include "control/registry/registry.h"
 #include "tests/control/fixtures.h"
 
 namespace ff::test {

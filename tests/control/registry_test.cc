@@ -1,7 +1,7 @@
 // Registration, retirement, seats and overrides, with a healthy etcd.
 #include <fmt/format.h>
 
-#include "control/key_file.h"
+#include "control/config/key_file.h"
 #include "tests/control/registry_fixture.h"
 
 namespace ff::test {

@@ -2,7 +2,7 @@
 // a key, a space and a value; with no value the key is deleted.
 #include <absl/strings/str_split.h>
 
-#include "control/mirror.h"
+#include "control/registry/mirror.h"
 #include "tests/fuzz/fuzz.h"
 #include "tests/fuzz/small_fabric.h"
 

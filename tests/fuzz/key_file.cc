@@ -1,12 +1,12 @@
 // A key file is refused with a message, or gives a key.
-#include "control/key_file.h"
+#include "control/config/key_file.h"
 
 #include <fmt/format.h>
 #include <sys/mman.h>
 
 #include <fstream>
 
-#include "control/toml_reader.h"
+#include "control/config/toml_reader.h"
 #include "tests/fuzz/fuzz.h"
 
 namespace ff::fuzzing {

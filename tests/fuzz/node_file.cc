@@ -1,5 +1,5 @@
 // A node's file is refused with a message, or gives a configuration that a node can run with.
-#include "control/config.h"
+#include "control/config/config.h"
 #include "tests/fuzz/fuzz.h"
 
 namespace ff::fuzzing {

@@ -5,8 +5,8 @@
 
 #include <fstream>
 
-#include "control/key_file.h"
-#include "control/mirror.h"
+#include "control/config/key_file.h"
+#include "control/registry/mirror.h"
 #include "fabric/gate/hold_table.h"
 
 namespace ff {

@@ -5,7 +5,7 @@
 
 #include <fstream>
 
-#include "control/key_file.h"
+#include "control/config/key_file.h"
 #include "fabric/agent.h"
 
 namespace ff {

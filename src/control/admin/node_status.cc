@@ -3,7 +3,7 @@
 #include <fmt/format.h>
 
 #include "control/announce.h"
-#include "control/key_file.h"
+#include "control/config/key_file.h"
 
 namespace ff {
 namespace {

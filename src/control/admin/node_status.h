@@ -3,7 +3,7 @@
 
 #include <nlohmann/json.hpp>
 
-#include "control/registry.h"
+#include "control/registry/registry.h"
 #include "fabric/status.h"
 
 namespace ff {

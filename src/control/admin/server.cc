@@ -18,8 +18,8 @@
 #include <list>
 
 #include "control/asio_endpoint.h"
-#include "control/config.h"
-#include "control/key_file.h"
+#include "control/config/config.h"
+#include "control/config/key_file.h"
 
 namespace ff {
 namespace {

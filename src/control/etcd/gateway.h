@@ -4,7 +4,7 @@
 #include <nlohmann/json.hpp>
 #include <string>
 
-#include "control/config.h"
+#include "control/config/config.h"
 #include "control/http_client.h"
 
 namespace ff::etcd {

@@ -4,7 +4,7 @@
 
 #include <map>
 
-#include "control/key_file.h"
+#include "control/config/key_file.h"
 
 namespace ff {
 namespace {

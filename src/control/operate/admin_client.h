@@ -3,7 +3,7 @@
 
 #include <nlohmann/json.hpp>
 
-#include "control/config.h"
+#include "control/config/config.h"
 #include "control/http_client.h"
 
 namespace ff {

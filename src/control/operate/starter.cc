@@ -7,7 +7,7 @@
 #include <algorithm>
 #include <fstream>
 
-#include "control/key_file.h"
+#include "control/config/key_file.h"
 
 namespace ff {
 namespace {

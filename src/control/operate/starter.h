@@ -1,7 +1,7 @@
 // Writes and extends node files.
 #pragma once
 
-#include "control/config.h"
+#include "control/config/config.h"
 
 namespace ff {
 

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "control/operate/admin_client.h"
-#include "control/operator.h"
+#include "control/registry/operator.h"
 
 namespace ff {
 

@@ -7,9 +7,9 @@
 #include <mutex>
 #include <thread>
 
-#include "control/follower.h"
-#include "control/override_file.h"
-#include "control/store.h"
+#include "control/registry/follower.h"
+#include "control/registry/override_file.h"
+#include "control/registry/store.h"
 #include "fabric/common/site_set.h"
 
 namespace ff {

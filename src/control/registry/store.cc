@@ -1,4 +1,4 @@
-#include "control/store.h"
+#include "control/registry/store.h"
 
 #include <fmt/format.h>
 

@@ -1,4 +1,4 @@
-#include "control/mirror.h"
+#include "control/registry/mirror.h"
 
 #include <algorithm>
 

@@ -2,7 +2,7 @@
 #include <fmt/format.h>
 #include <sodium.h>
 
-#include "control/config.h"
+#include "control/config/config.h"
 
 namespace ff {
 

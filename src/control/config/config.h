@@ -6,7 +6,7 @@
 #include <string>
 #include <vector>
 
-#include "control/toml_reader.h"
+#include "control/config/toml_reader.h"
 #include "fabric/settings.h"
 #include "packet/time.h"
 

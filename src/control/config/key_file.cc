@@ -1,4 +1,4 @@
-#include "control/key_file.h"
+#include "control/config/key_file.h"
 
 #include <fmt/format.h>
 #include <sodium.h>
@@ -6,8 +6,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "control/config/toml_reader.h"
 #include "control/replace_file.h"
-#include "control/toml_reader.h"
 #include "packet/bytes.h"
 
 namespace ff {

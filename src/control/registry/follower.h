@@ -6,7 +6,7 @@
 
 #include "control/etcd/client.h"
 #include "control/etcd/watch.h"
-#include "control/mirror.h"
+#include "control/registry/mirror.h"
 
 namespace ff {
 

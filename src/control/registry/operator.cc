@@ -1,4 +1,4 @@
-#include "control/operator.h"
+#include "control/registry/operator.h"
 
 #include <fmt/format.h>
 

@@ -3,7 +3,7 @@
 
 #include <algorithm>
 
-#include "control/config.h"
+#include "control/config/config.h"
 
 namespace ff {
 namespace {

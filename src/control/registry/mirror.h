@@ -1,7 +1,7 @@
 // A copy of the fabric's keys in etcd, from which snapshots are made.
 #pragma once
 
-#include "control/schema.h"
+#include "control/registry/schema.h"
 
 namespace ff {
 

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "control/etcd/client.h"
-#include "control/schema.h"
+#include "control/registry/schema.h"
 
 namespace ff {
 

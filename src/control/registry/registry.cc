@@ -1,4 +1,4 @@
-#include "control/registry.h"
+#include "control/registry/registry.h"
 
 #include <sodium.h>
 #include <spdlog/spdlog.h>

@@ -1,4 +1,4 @@
-#include "control/override_file.h"
+#include "control/registry/override_file.h"
 
 #include <spdlog/spdlog.h>
 

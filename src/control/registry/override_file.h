@@ -2,7 +2,7 @@
 // drained when the agent restarts while etcd is out of reach.
 #pragma once
 
-#include "control/schema.h"
+#include "control/registry/schema.h"
 
 namespace ff {
 

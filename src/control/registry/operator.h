@@ -5,8 +5,8 @@
 #include <optional>
 #include <string>
 
-#include "control/mirror.h"
-#include "control/store.h"
+#include "control/registry/mirror.h"
+#include "control/registry/store.h"
 
 namespace ff {
 

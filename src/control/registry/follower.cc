@@ -1,4 +1,4 @@
-#include "control/follower.h"
+#include "control/registry/follower.h"
 
 #include <absl/cleanup/cleanup.h>
 #include <fmt/format.h>

@@ -1,4 +1,4 @@
-#include "control/schema.h"
+#include "control/registry/schema.h"
 
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
@@ -6,7 +6,7 @@
 
 #include <algorithm>
 
-#include "control/key_file.h"
+#include "control/config/key_file.h"
 
 namespace ff {
 namespace {

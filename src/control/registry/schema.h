@@ -14,7 +14,7 @@
 #include <map>
 #include <set>
 
-#include "control/config.h"
+#include "control/config/config.h"
 #include "control/etcd/gateway.h"
 #include "membership/membership.h"
 

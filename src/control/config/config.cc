@@ -1,4 +1,4 @@
-#include "control/config.h"
+#include "control/config/config.h"
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/numbers.h>
@@ -11,7 +11,7 @@
 #include <algorithm>
 #include <set>
 
-#include "control/key_file.h"
+#include "control/config/key_file.h"
 
 namespace ff {
 namespace {
