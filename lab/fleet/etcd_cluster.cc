@@ -4,6 +4,7 @@
 
 #include <numeric>
 
+#include "io/clock.h"
 #include "lab/fleet/http.h"
 
 namespace ff::lab {
@@ -46,6 +47,8 @@ std::vector<ProxyRoute> proxy_routes(const std::vector<MemberPlace>& members, si
   }
   return routes;
 }
+
+json peer_urls_of(const MemberPlace& member) { return json::array({url_of(member.peer_proxy)}); }
 
 json ask(const Endpoint& member, std::string_view path, const json& body) {
   std::optional<json> answer = request_json(member, path, kChangeTimeout, body);
@@ -158,11 +161,28 @@ bool EtcdCluster::try_to_elect(size_t member) const {
   return std::ranges::all_of(all, [&](const Status& seen) { return seen.leader == wanted; });
 }
 
+// A new member asks any other about the cluster, and ends if that one has yet to hear of it. One that is cut
+// off is not waited for long.
+void EtcdCluster::await_news_of(size_t member) const {
+  const auto lags = [&](size_t other) {
+    if (other == member || !may_run(other)) return false;
+    const auto listing =
+        request_json(members_[other].client, "/v3/cluster/member/list", timeout_for(other), json::object());
+    return listing && std::ranges::none_of(listing->at("members"), [&](const json& listed) {
+             return listed.at("peerURLs") == peer_urls_of(members_[member]) && !listed.contains("name");
+           });
+  };
+  const Time until = clock_now() + kChangeTimeout;
+  for (size_t other = 0; other < size(); ++other) {
+    while (clock_now() < until && lags(other)) std::this_thread::sleep_for(10ms);
+  }
+}
+
 void EtcdCluster::replace(size_t member) {
   const size_t lead = leader().value_or(member);
   if (!may_run(lead)) throw std::runtime_error("etcd has no leader");
   const Endpoint& server = members_[lead].client;
-  const json peer_urls = json::array({url_of(members_[member].peer_proxy)});
+  const json peer_urls = peer_urls_of(members_[member]);
 
   bool added = false;
   const json listing = ask(server, "/v3/cluster/member/list", json::object());
@@ -172,6 +192,7 @@ void EtcdCluster::replace(size_t member) {
     if (!added) ask(server, "/v3/cluster/member/remove", {{"ID", listed.at("ID")}});
   }
   if (!added) ask(server, "/v3/cluster/member/add", {{"peerURLs", peer_urls}});
+  await_news_of(member);
   std::filesystem::remove_all(disk(member));
   processes_.set_command(ids_[member], command(member, "existing"));
 }

@@ -42,6 +42,7 @@ class EtcdCluster {
   Command command(size_t member, std::string_view cluster_state) const;
   std::optional<Status> status(size_t member) const;
   bool try_to_elect(size_t member) const;
+  void await_news_of(size_t member) const;
   void watch_leader(const std::stop_token& stop);
 
   const std::vector<MemberPlace> members_;
