@@ -36,6 +36,7 @@ void Gate::on_admit(Peer& from, const msg::Admit& admit) {
   }
   Hold* hold = table_.find(key);
   if (hold == nullptr) {
+    if (bars_.has(key.flow)) return node_.counters.add(Counter::kDropRejectedAdmit);
     hold = begin_hold(key);
   } else if (!hold->has_seen_syn(packet.seq) && past_drain(key.flow, hold->backend)) {
     node_.counters.add(Counter::kRefusedNoBackend);
@@ -112,17 +113,9 @@ void Gate::on_query(Peer& from, const msg::Query& query) {
   if (Hold* hold = table_.find(node_.hasher.key(query.flow))) {
     if (query.id != 0) hold->on_lookup(to_seconds(node_.now()));
     node_.post.send(from, msg::Mine{0, query.flow, hold->id});
-  } else {
+  } else if (bars_.heed(from, QuestionId(query.id), query.flow)) {
     node_.post.send(from, msg::Absent{query.id, query.flow, floor()});
   }
-}
-
-void Gate::on_refuse(Peer& from, const msg::Refuse& refuse) {
-  if (const Hold* hold = table_.find(node_.hasher.key(refuse.flow)))
-    return node_.post.send(from, msg::Mine{0, refuse.flow, hold->id});
-  if (refuse.flow.is_tcp() || node_.clocks.ballot() > refuse.until) return;
-  node_.refuse_player(refuse.flow, 0);
-  node_.post.send(from, msg::Told{refuse.flow});
 }
 
 // Rule 9.
@@ -177,6 +170,7 @@ Peer* Gate::spreader(ShardId shard) const {
 Time Gate::tick(bool fresh_view) {
   quorum_in_sight_ = fresh_view && node_.peers.has_quorum();
   brake_.tick();
+  bars_.tick();
   release_refused();
   // After an absence, packets are waiting that would have kept their holds.
   if (node_.now() - std::exchange(ticked_at_, node_.now()) > kSuspectAfter)

@@ -3,6 +3,7 @@
 
 #include <deque>
 
+#include "fabric/common/bars.h"
 #include "fabric/common/pages.h"
 #include "fabric/gate/backends.h"
 #include "fabric/gate/brake.h"
@@ -20,7 +21,6 @@ class Gate {
   void on_admit(Peer& from, const msg::Admit& admit);
   void on_data(Peer& from, const msg::Data& data);
   void on_query(Peer& from, const msg::Query& query);
-  void on_refuse(Peer& from, const msg::Refuse& refuse);
   void on_copy(Peer& from, const msg::Copy& copy);
   void on_server_packet(MutableBytes bytes);
   Time tick(bool fresh_view);
@@ -53,6 +53,7 @@ class Gate {
   HoldTable& table_;
   Backends backends_;
   Brake brake_{node_};
+  Bars bars_{node_};
   PageServer pages_;
   Sweeper sweeper_;
   std::deque<std::pair<Time, Key>> refused_;  // With the time to release each.

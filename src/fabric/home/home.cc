@@ -51,7 +51,10 @@ void Home::on_propose(Peer& from, const msg::Propose& propose) {
     });
   }
   if (!agreed || !transfers_.caught_up(key.shard)) return;
-  if (outcome.granted) return grant(from, key.shard, propose);
+  if (outcome.granted) {
+    if (!bars_.has(key.flow)) grant(from, key.shard, propose);
+    return;
+  }
   node_.post.send(from, msg::Deny{propose.id, outcome.rival});
   // If the rival's release was lost, it comes again now, and the proposer's next try wins.
   node_.post.send(outcome.rival, msg::Query{0, key.flow});
@@ -136,6 +139,7 @@ void Home::on_release(const msg::Release& release) {
 
 void Home::on_read(Peer& from, const msg::Read& read) {
   const Key key = node_.hasher.key(read.flow);
+  if (!bars_.heed(from, QuestionId(read.id), key.flow)) return;
   const bool hint = read.epoch == Revision::kNone;
   if (!hint && recall_.inherits(key.shard)) return pass_on_recalled(from, key);
   msg::Votes answer{.id = read.id, .behind = !transfers_.caught_up(key.shard)};
@@ -231,6 +235,7 @@ bool Home::list(const msg::Copy& copy, std::vector<msg::Listed>& entries) {
 
 Time Home::tick() {
   waiters_.tick();
+  bars_.tick();
   notice_absence();
   stamp_new_forwarders();
   seats_.tick();

@@ -1,6 +1,7 @@
 // A forwarder as the home of its shards: it votes, keeps routes, and answers lookups and copies.
 #pragma once
 
+#include "fabric/common/bars.h"
 #include "fabric/common/pages.h"
 #include "fabric/home/auditor.h"
 #include "fabric/home/recall.h"
@@ -36,7 +37,7 @@ class Home {
 
   // All but the votes, which a VoteCopier has carried before.
   void carry(Archive& archive) {
-    archive(seats_, transfers_, waiters_, overflowed_, cut_off_, woke_at_, must_reach_);
+    archive(seats_, transfers_, waiters_, bars_, overflowed_, cut_off_, woke_at_, must_reach_);
   }
 
  private:
@@ -60,6 +61,7 @@ class Home {
   PageServer pages_;
   Auditor auditor_;
   RouteWaiters waiters_{node_};
+  Bars bars_{node_};
   bool overflowed_ = false;  // It has had no room for a vote that other homes may have.
   bool cut_off_ = false;
   Revision stamped_up_to_ = Revision::kNone;

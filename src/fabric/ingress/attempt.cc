@@ -34,6 +34,10 @@ std::optional<Time> unreachable_hosts_given_up_at(const Node& node, const Lookup
   return at;
 }
 
+bool awaits_live_host(const Node& node, const Lookup& lookup) {
+  return lookup.any_candidate([&](const Lookup::Named& named) { return node.peers.alive(named.route.host); });
+}
+
 }  // namespace
 
 Attempt::Attempt(const Openings::Failure& failure)
@@ -64,37 +68,41 @@ Duration Attempt::oldest_packet(const Node& node, const Sightings& client) const
   return met_trouble() ? kDeadline / 2 : kDeadline - patience_for(node.peers.quorum_round_trip());
 }
 
-Attempt::Step Attempt::next(const Node& node, const Lookup& lookup, const Sightings& client,
-                            const Peer* spokesman) const {
+Attempt::Step Attempt::next(const Node& node, const Lookup& lookup, const Sightings& client) const {
+  return lookup.is_barred(node.now()) ? behind_bar(node, lookup, client) : before_bar(node, lookup, client);
+}
+
+Attempt::Step Attempt::before_bar(const Node& node, const Lookup& lookup, const Sightings& client) const {
   const Time now = node.now();
   // Each ingress that the router takes a client to begins its own wait, so the first one keeps the deadline.
-  // But only a host can tell that such a flow has not opened, and behind a cut it is not the one that would
-  // know.
-  const bool has_moved =
-      spokesman != nullptr && client.has_left(now) && node.peers.has_quorum() && !was_isolated_;
-  const Duration detour = spokesman != nullptr ? node.peers.round_trip(*spokesman) : Duration{};
-  const Time due = (has_moved ? latest() : refusal_due(node, lookup)) - detour;
-  const Duration look_takes = patience_for(node.peers.longest_round_trip());
-  if (now + look_takes < due) return {.until = due - look_takes};
+  const bool has_moved = client.has_left(now) && node.peers.has_quorum() && !was_isolated_ &&
+                         !lookup.names_host_in_trouble(node);
+  const Duration round_trip = node.peers.longest_round_trip();
+  const Time from = (has_moved ? latest() : refusal_due(node, lookup)) - round_trip;
+  if (now < from) return {.until = from};
   if (!has_moved && !may_be_here(node, lookup, client)) return {};
-
-  // A fresh look drops the answers that are still on their way, so it does not interrupt one that has none.
-  const bool credible = is_credible(node, lookup);
-  if (credible && lookup.may_have_opened_since(node)) return {Action::kLookAgain};
-  if (!lookup.is_witnessed(node)) {
-    const std::optional<Time> searching = lookup.searching_since();
-    if (!searching) return {Action::kSearch, now + look_takes};
-    if (now < *searching + look_takes) return {.until = *searching + look_takes};
-  }
-  if (!credible) return {};
-
-  if (lookup.any_candidate([&](const Lookup::Named& named) { return node.peers.alive(named.route.host); }))
-    return {};
-  if (now < due) return {.until = due};
-  if (next_packet_will_do(node, lookup, client)) return {};
   // A steady client can prove that it is still here.
-  const bool seen_since = client.last_at() >= std::max(due, lookup.wide_at());
-  return {seen_since || has_moved || !client.is_steady() ? Action::kRefuse : Action::kWait};
+  if (!has_moved && client.is_steady() && client.last_at() < from) return {};
+
+  // The answers that are on their way may lead to a route or a round.
+  const Time overdue = lookup.wide_at() + patience_for(round_trip);
+  const bool homes_may_answer = node.peers.has_quorum() && !lookup.lacks_homes(node);
+  if (homes_may_answer && !lookup.is_witnessed(node) && now < overdue) return {.until = overdue};
+  if (awaits_live_host(node, lookup) && lookup.barred_until() == Time{}) return {};
+  return {next_packet_will_do(node, lookup, client) ? Action::kWait : Action::kBar};
+}
+
+Attempt::Step Attempt::behind_bar(const Node& node, const Lookup& lookup, const Sightings& client) const {
+  const Step wait{.until = lookup.barred_until()};
+  if (awaits_live_host(node, lookup)) return wait;
+  const bool witnessed = lookup.is_witnessed(node);
+  if (!lookup.names_host_in_trouble(node) && (witnessed || lookup.denied_by_all(node, Health::kSuspect)))
+    return {Action::kRefuse};
+
+  if ((!witnessed && !hosts_have_denied(node, lookup)) || !may_be_here(node, lookup, client)) return wait;
+  const Time due = refusal_due(node, lookup);
+  if (node.now() < due) return {.until = std::min(due, wait.until)};
+  return client.is_steady() && client.last_at() < due ? wait : Step{Action::kRefuseIfHomeConsents};
 }
 
 // A host in trouble announces nothing, so the home would object for good. And a steady client that is still
@@ -108,8 +116,7 @@ Time Attempt::latest() const { return since_ + kRefuseAtLatest; }
 
 Time Attempt::refusal_due(const Node& node, const Lookup& lookup) const {
   if (const std::optional<Time> given_up = unreachable_hosts_given_up_at(node, lookup)) {
-    const bool surely_new = home_sure_ && !admitted_ && !was_isolated_;
-    return std::clamp(*given_up, since_, surely_new ? latest() : Time::max());
+    return std::clamp(*given_up, since_, is_surely_new() ? latest() : Time::max());
   }
   const bool hopeless = !wants_round(lookup) || lookup.lacks_homes(node) || node.peers.evenly_split();
   // A vote may be that of a round which has won after all, and whose first packet is still on its way.
@@ -128,10 +135,16 @@ bool Attempt::may_be_here(const Node& node, const Lookup& lookup, const Sighting
   return silence < kUntilNextTry || node.now() < latest();
 }
 
-// Whether the answers so far say anything: a home that has not caught up knows neither way.
-bool Attempt::is_credible(const Node& node, const Lookup& lookup) const {
-  if (home_sure_ || lookup.is_witnessed(node) || lookup.denied_by_all(node)) return true;
-  return lookup.named().empty() ? lookup.lacks_homes(node) && lookup.all_replied() : lookup.answers() > 0;
+// Too few homes answer, and some hosts cannot be asked. A home that has not caught up knows neither way.
+bool Attempt::hosts_have_denied(const Node& node, const Lookup& lookup) const {
+  const bool home_vouches =
+      home_sure_ ||
+      (lookup.named().empty() ? lookup.lacks_homes(node) && lookup.all_replied() : lookup.answers() > 0);
+  if (lookup.search_was_skipped()) return home_vouches;
+  if (lookup.denied_by_all(node, Health::kSuspect)) return true;
+  // With a quorum, a verdict on the others will come.
+  const bool may_wait = node.peers.has_quorum() && node.now() < latest();
+  return home_vouches && !may_wait && lookup.denied_by_all(node, Health::kAlive);
 }
 
 // Only a fresh packet is lacking for a round. But after trouble this may be the client's second try, and its

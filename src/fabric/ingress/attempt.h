@@ -1,12 +1,12 @@
 // A UDP flow that no host is known to hold, on its way to an answer: a round if one can win, or a refusal.
 //
 // The refusal is an ICMP error, which names only the tuple. It would also end the flow if that is open after
-// all, or is opening through another ingress. So each refusal passes the same four steps:
-//   1. It is due, and the client is still routed here. Or it has left, and its time is nearly up.
-//   2. The homes are read afresh. If too few answer, every host is asked.
-//   3. Each host that is named denies the flow, or has been out of reach for long enough.
-//   4. The local home has the last word.
-// The error then leaves from the flow's likeliest host, if that is within reach: see spokesman.h.
+// all, or is opening through another ingress. So each refusal passes the same three steps:
+//   1. It is nearly due, no round is to be hoped for, and the local home knows of none that may win.
+//   2. The tuple is barred (common/bars.h): at the homes and each host that they name, or else at every host.
+//   3. The error leaves while those bars stand. If a host that may hold the flow is out of reach, it must
+//   have
+//      been so for long enough, the client must still be routed here, and the local home has the last word.
 #pragma once
 
 #include "fabric/ingress/lookup.h"
@@ -17,7 +17,7 @@ namespace ff {
 
 class Attempt {
  public:
-  enum class Action : uint8_t { kWait, kLookAgain, kSearch, kRefuse };
+  enum class Action : uint8_t { kWait, kBar, kRefuse, kRefuseIfHomeConsents };
   struct Step {
     Action action = Action::kWait;
     Time until = Time::max();  // When to ask for the next step, if no message or packet comes first.
@@ -34,9 +34,8 @@ class Attempt {
   bool wants_round(const Lookup& lookup) const;
   // An older packet begins no round, since that would most likely end in a refusal.
   Duration oldest_packet(const Node& node, const Sightings& client) const;
-  // Steps 1 to 3. `spokesman` is the host that is to send the error, if any.
-  Step next(const Node& node, const Lookup& lookup, const Sightings& client, const Peer* spokesman) const;
-  // Step 4: whether to wait for a round that another site may have won.
+  Step next(const Node& node, const Lookup& lookup, const Sightings& client) const;
+  // Whether to wait for a round that another site may have won.
   bool home_may_object(const Node& node, const Lookup& lookup, const Sightings& client) const;
 
   Time since() const { return since_; }
@@ -48,10 +47,13 @@ class Attempt {
   }
 
  private:
+  Step before_bar(const Node& node, const Lookup& lookup, const Sightings& client) const;
+  Step behind_bar(const Node& node, const Lookup& lookup, const Sightings& client) const;
   Time refusal_due(const Node& node, const Lookup& lookup) const;
   bool may_be_here(const Node& node, const Lookup& lookup, const Sightings& client) const;
   bool next_packet_will_do(const Node& node, const Lookup& lookup, const Sightings& client) const;
-  bool is_credible(const Node& node, const Lookup& lookup) const;
+  bool hosts_have_denied(const Node& node, const Lookup& lookup) const;
+  bool is_surely_new() const { return home_sure_ && !admitted_ && !was_isolated_; }
   Time latest() const;
   bool met_trouble() const { return held_up_ || failure_ == msg::Refusal::kTimeout; }
 

@@ -3,7 +3,6 @@
 
 #include "fabric/ingress/attempt.h"
 #include "fabric/ingress/backlog.h"
-#include "fabric/ingress/spokesman.h"
 #include "fabric/ingress/stranded.h"
 
 namespace ff {
@@ -23,7 +22,6 @@ struct Case : Lookup {
   // What ends the wait if the lookup does not.
   Stranded stranded;
   std::optional<Attempt> attempt;  // Of a UDP flow that came with no route.
-  Spokesman spokesman;             // Of its refusal.
 
   bool has_evidence() const { return evidence || later_evidence; }
   bool may_be_new() const { return attempt && !has_route(); }
@@ -32,7 +30,7 @@ struct Case : Lookup {
     Lookup::carry(archive);
     backlog.carry(archive, budget);
     archive(opened_at, client, evidence, later_evidence, young, packets_scattered, waiting, briefed, stranded,
-            attempt, spokesman);
+            attempt);
   }
 };
 

@@ -30,17 +30,30 @@ Duration trouble_of(const Node& node, NodeId host) {
 
 }  // namespace
 
-void Lookup::go_wide(Node& node, Seats& seats) {
+void Lookup::go_wide(Node& node, Seats& seats, bool bars) {
   node.counters.add(Counter::kLookupWide);
   if (!is_wide()) waiting_since_ = node.now();
   wide_at_ = node.now();
-  searching_since_.reset();
+  bar_ = bars ? std::optional(next_bar(node)) : std::nullopt;
+  search_skipped_ = false;
   epoch_ = seats.epoch(key.shard);
   replied_ = answered_ = {};
   deniers_.clear();
   patience_ = patience_for(node.peers.quorum_round_trip());
   for (Named& named : named_) named = {named.route};
   read_homes(node, seats);
+}
+
+// A bar also holds up the client's next try, so it is short unless the last one ended too soon.
+Lookup::Bar Lookup::next_bar(const Node& node) {
+  const Duration look_takes = patience_for(node.peers.longest_round_trip());
+  const Duration length = std::min(look_takes * ++bars_raised_, kLongestBar);
+  return {node.now() + length, node.clocks.ballot() + length};
+}
+
+QuestionId Lookup::question() const {
+  const QuestionId plain(id);
+  return bar_ ? plain.with_bar(bar_->ballot) : plain;
 }
 
 void Lookup::observe(Node& node, Seats& seats) {
@@ -61,7 +74,7 @@ bool Lookup::read_again(Node& node, Seats& seats) {
 
 void Lookup::read_homes(Node& node, Seats& seats) {
   read_at_ = node.now();
-  seats.send(key.shard, msg::Read{id, key.flow, epoch_}, answered_);
+  seats.send(key.shard, msg::Read{question().value(), key.flow, epoch_}, answered_);
 }
 
 // Until the lookup is wide it has no epoch, which asks for a hint.
@@ -69,7 +82,7 @@ void Lookup::ask_local_home(Node& node, const Seats& seats) const {
   Peer* home = node.peers.find(seats.hinter(key.shard));
   if (home == nullptr) return;
   home->owes_hint_since = std::min(home->owes_hint_since, node.clocks.awake());
-  node.post.send(*home, msg::Read{id, key.flow, epoch_});
+  node.post.send(*home, msg::Read{question().value(), key.flow, epoch_});
 }
 
 bool Lookup::local_home_consents(Node& node, const Seats& seats, bool may_object) {
@@ -96,23 +109,25 @@ void Lookup::ask_hosts(Node& node) {
       host->asked_at = now;
     }
     named.asked_at = now;
-    node.post.send(*host, msg::Query{id, key.flow});
+    node.post.send(*host, msg::Query{question().value(), key.flow});
   }
 }
 
 void Lookup::search(Node& node, Allowance& questions) {
   searched_at_ = node.now();
-  if (!searching_since_) searching_since_ = searched_at_;
-  if (node.load.behind() || !questions.open(node.now())) return;
+  search_skipped_ = node.load.behind() || !questions.open(node.now());
+  if (search_skipped_) return;
+  const msg::Query query{question().for_search().value(), key.flow};
   for (const SiteMembers& site : node.peers.membership()->sites) {
     questions.spend(node.now(), site.hosts->size());
     for (const HostRecord& host : *site.hosts) {
-      if (node.peers.alive(host.node.id)) node.post.send(host.node.id, msg::Query{0, key.flow});
+      if (node.peers.alive(host.node.id) && !has_denied(host.node.id)) node.post.send(host.node.id, query);
     }
   }
 }
 
-void Lookup::hear_denial(NodeId host) {
+void Lookup::hear_denial(NodeId host, QuestionId asked) {
+  if (!bar_ || asked.value() != question().for_search().value()) return;
   const auto place = std::ranges::lower_bound(deniers_, host);
   if (place == deniers_.end() || *place != host) deniers_.insert(place, host);
 }
@@ -175,18 +190,17 @@ bool Lookup::needs_search(const Node& node) const {
          node.now() - waiting_since_ >= node.peers.quorum_round_trip() + kHomesLagAfter;
 }
 
-bool Lookup::denied_by_all(const Node& node) const {
-  const auto has_denied = [&](const HostRecord& host) {
-    return std::ranges::binary_search(deniers_, host.node.id) ||
-           node.peers.health(host.node.id) == Health::kDead;
+bool Lookup::denied_by_all(const Node& node, Health worst) const {
+  const auto is_settled = [&](const HostRecord& host) {
+    return has_denied(host.node.id) || node.peers.health(host.node.id) > worst;
   };
   const Membership& membership = *node.peers.membership();
   for (SiteId site = 0; site < node.settings.sites; ++site) {
     // A membership that lags may lack the very host that has the flow.
-    if (membership.revision < node.peers.site(site).view.covers) return false;
-    if (!std::ranges::all_of(*membership.sites[site].hosts, has_denied)) return false;
+    if (node.peers.has_quorum() && membership.revision < node.peers.site(site).view.covers) return false;
+    if (!std::ranges::all_of(*membership.sites[site].hosts, is_settled)) return false;
   }
-  return !deniers_.empty();
+  return true;
 }
 
 bool Lookup::has_route() const {
@@ -231,10 +245,6 @@ Holder Lookup::holder(const Node& node, bool client_waits, bool may_open) const 
 
 bool Lookup::is_tied(const Node& node) const {
   return any_candidate([&](const Named& named) { return blocks_rounds(node, named); });
-}
-
-bool Lookup::may_have_opened_since(const Node& node) const {
-  return !is_tied(node) && node.now() - wide_at() > 2 * patience_for(node.peers.longest_round_trip());
 }
 
 Duration Lookup::rest(const Node& node) const {

@@ -2,6 +2,7 @@
 // Failing that the lookup goes wide: a quorum of homes is read, and each host that they name is asked.
 #pragma once
 
+#include "fabric/common/bars.h"
 #include "fabric/home/seats.h"
 #include "table/pacing.h"
 #include "table/pending.h"
@@ -26,7 +27,8 @@ class Lookup : public PendingItem {
   // Asking.
 
   // Forgets the answers so far. The id must be fresh, so that only those given from now on count.
-  void go_wide(Node& node, Seats& seats);
+  // With `bars`, each home and host that answers also bars the tuple, for a little longer than that takes.
+  void go_wide(Node& node, Seats& seats, bool bars);
   // Takes in the state of the sites, and reads the homes at once if a quorum has just come back.
   void observe(Node& node, Seats& seats);
   // Reads again the homes that are overdue. Returns whether it did.
@@ -45,7 +47,7 @@ class Lookup : public PendingItem {
   // Returns whether the answer may change what is to be done.
   bool hear(Node& node, Peer& home, const msg::Votes& votes);
   // A host has answered a search with no.
-  void hear_denial(NodeId host);
+  void hear_denial(NodeId host, QuestionId asked);
   // After a host has turned a packet away, only a host's own word is followed.
   void distrust_hints() { trust_hints_ = false; }
 
@@ -56,7 +58,9 @@ class Lookup : public PendingItem {
   // Since when a quorum could have answered.
   Time waiting_since() const { return waiting_since_; }
   Time last_named_at() const { return last_named_at_; }
-  std::optional<Time> searching_since() const { return searching_since_; }
+  // The answers so far still hold: whoever gave one lets no flow of the tuple open.
+  bool is_barred(Time now) const { return bar_ && now < bar_->until; }
+  Time barred_until() const { return bar_ ? bar_->until : Time{}; }
   Duration patience() const { return patience_; }
   bool is_outdated(const Seats& seats) const { return epoch_ != seats.epoch(key.shard); }
 
@@ -73,8 +77,10 @@ class Lookup : public PendingItem {
   // A home waits for a dead host before it grants anything.
   bool rebuild_waits() const { return rebuild_waits_; }
   bool needs_search(const Node& node) const;
-  // Every host but the dead has said that it does not hold the tuple.
-  bool denied_by_all(const Node& node) const;
+  // The last search was more than this forwarder could afford.
+  bool search_was_skipped() const { return search_skipped_; }
+  // Every host whose health is `worst` or better has said that it does not hold the tuple.
+  bool denied_by_all(const Node& node, Health worst) const;
 
   std::span<const Named> named() const { return named_; }
   // Whether `test(const Named&)` holds for any host that has not denied the tuple.
@@ -93,16 +99,14 @@ class Lookup : public PendingItem {
   Holder holder(const Node& node, bool client_waits, bool may_open) const;
   // One host's votes stand in the way of every quorum.
   bool is_tied(const Node& node) const;
-  // An ICMP error names only the tuple, so it would also end a flow that has opened since the read.
-  bool may_have_opened_since(const Node& node) const;
 
   // How long it can rest if no message comes.
   Duration rest(const Node& node) const;
 
   void carry(Archive& archive) {
-    archive(wide_at_, waiting_since_, read_at_, last_named_at_, searching_since_, searched_at_, patience_,
-            epoch_, replied_, answered_, homes_alive_, named_, trust_hints_, lacks_quorum_, rebuild_waits_,
-            local_, deniers_);
+    archive(wide_at_, waiting_since_, read_at_, last_named_at_, searched_at_, patience_, epoch_, replied_,
+            answered_, homes_alive_, named_, trust_hints_, lacks_quorum_, rebuild_waits_, search_skipped_,
+            local_, deniers_, bar_, bars_raised_);
   }
 
  private:
@@ -113,13 +117,20 @@ class Lookup : public PendingItem {
     bool objects = false;
   };
 
+  struct Bar {
+    Time until{};
+    Ballot ballot{};  // The same moment, on the fabric's clock.
+  };
+
+  QuestionId question() const;
+  bool has_denied(NodeId host) const { return std::ranges::binary_search(deniers_, host); }
+  Bar next_bar(const Node& node);
   void read_homes(Node& node, Seats& seats);
 
   std::optional<Time> wide_at_;
   Time waiting_since_{};
   Time read_at_{};
   Time last_named_at_{};  // When a home last named a host that was new to us.
-  std::optional<Time> searching_since_;
   Time searched_at_{};
   Duration patience_{};
   Revision epoch_ = Revision::kNone;
@@ -129,6 +140,9 @@ class Lookup : public PendingItem {
   bool trust_hints_ = true;
   bool lacks_quorum_ = false;
   bool rebuild_waits_ = false;
+  bool search_skipped_ = false;
+  uint8_t bars_raised_ = 0;
+  std::optional<Bar> bar_;
   LocalHome local_;
   absl::InlinedVector<Named, 1> named_;
   std::vector<NodeId> deniers_;  // Sorted.

@@ -138,7 +138,7 @@ void Lookups::on_not_mine(const Key& key, NodeId host, const msg::NotMine& not_m
 
 void Lookups::on_votes(Peer& from, const msg::Votes& votes) {
   from.owes_hint_since = Time::max();
-  Case* open_case = cases_.find(votes.id);
+  Case* open_case = cases_.find(QuestionId(votes.id).lookup());
   if (open_case == nullptr) return;
   const bool news = open_case->hear(node_, from, votes);
   if (!open_case->is_wide()) return on_hint(*open_case, votes);
@@ -190,35 +190,30 @@ void Lookups::pursue(Case& open_case) {
   advance(open_case);
 }
 
-void Lookups::go_wide(Case& open_case) {
+void Lookups::go_wide(Case& open_case, bool bars) {
   cases_.renew(open_case);
   if (open_case.later_evidence) open_case.evidence = std::exchange(open_case.later_evidence, std::nullopt);
   open_case.waiting = false;
-  open_case.go_wide(node_, seats_);
+  open_case.go_wide(node_, seats_, bars);
 }
 
 void Lookups::on_absent(Peer& from, const msg::Absent& absent) {
-  Case* open_case = absent.id != 0 ? cases_.find(absent.id) : cases_.find(absent.flow);
-  if (open_case == nullptr) return;
-  if (absent.id == 0) {
-    if (open_case->may_be_new()) open_case->hear_denial(from.info.id);
-    return;
+  const QuestionId question(absent.id);
+  const bool searched = question.lookup() == 0;
+  Case* open_case = searched ? cases_.find(absent.flow) : cases_.find(question.lookup());
+  if (open_case == nullptr || (searched && !open_case->is_barred(node_.now()))) return;
+  if (searched) {
+    open_case->hear_denial(from.info.id, question);
+  } else {
+    open_case->name({from.info.id}).absent = true;
+    seats_.send(open_case->key.shard, msg::Release{absent.flow, from.info.id, absent.floor, false});
   }
-  open_case->name({from.info.id}).absent = true;
-  seats_.send(open_case->key.shard, msg::Release{absent.flow, from.info.id, absent.floor, false});
   advance(*open_case);
 }
 
 void Lookups::on_mine(const Key& key, Route route) {
   if (!key.flow.is_tcp()) openings_.on_open_already(key, route);
   if (Case* open_case = cases_.find(key.flow)) resolve(*open_case, route);
-}
-
-void Lookups::on_told(const msg::Told& told) {
-  Case* open_case = cases_.find(told.flow);
-  if (open_case == nullptr || !open_case->spokesman.was_asked()) return;
-  resets_.count(open_case->attempt->refusal());
-  close(*open_case, Counter::kDropNoRoute);
 }
 
 void Lookups::advance(Case& open_case) {
@@ -296,43 +291,41 @@ bool Lookups::conclude(Case& open_case) {
   return false;
 }
 
-// An ICMP error would also end a flow that has opened since, so it waits for fresh answers.
+// An ICMP error would also end a flow that has opened since the answers, unless votes or a bar prevent that.
 bool Lookups::may_end_udp(Case& open_case, bool dead_holder) {
   // A silent flow has ended by itself, or never opened, unless a route or its votes tie it to a dead host.
   const bool orphaned = dead_holder && (open_case.has_route() || open_case.is_tied(node_));
   if (!orphaned && !open_case.client.any()) open_case.evidence.reset();
-  if (!open_case.evidence || open_case.is_tied(node_)) return true;
-  if (open_case.may_have_opened_since(node_)) {
-    go_wide(open_case);
-    return false;
-  }
-  return open_case.local_home_consents(node_, seats_, !dead_holder);
+  if (!open_case.evidence || open_case.is_tied(node_) || open_case.is_barred(node_.now())) return true;
+  go_wide(open_case, /*bars=*/true);
+  return false;
 }
 
 bool Lookups::open_after_lookup(Case& open_case) {
   open_case.backlog.drop_expired(node_, open_case.attempt->oldest_packet(node_, open_case.client));
-  if (open_case.backlog.empty()) return false;
+  if (open_case.backlog.empty() || open_case.is_barred(node_.now())) return false;
   open(open_case, /*looked_up=*/true);
   return true;
 }
 
 std::optional<Time> Lookups::answer_attempt(Case& open_case) {
-  Attempt& attempt = *open_case.attempt;
-  Peer* spokesman = open_case.spokesman.choose(node_, open_case);
-  Attempt::Step step = attempt.next(node_, open_case, open_case.client, spokesman);
-  if (step.action == Attempt::Action::kLookAgain) {
-    go_wide(open_case);
-    step = attempt.next(node_, open_case, open_case.client, spokesman);
+  const Attempt& attempt = *open_case.attempt;
+  const auto local_home_consents = [&] {
+    return open_case.local_home_consents(node_, seats_,
+                                         attempt.home_may_object(node_, open_case, open_case.client));
+  };
+  const Attempt::Step step = attempt.next(node_, open_case, open_case.client);
+  if (step.action == Attempt::Action::kBar) {
+    if (!local_home_consents()) return Time::max();
+    const bool homes_answer = open_case.is_witnessed(node_);
+    go_wide(open_case, /*bars=*/true);
+    if (!homes_answer) open_case.search(node_, limits_.searches());
+    return open_case.barred_until();
   }
-  if (step.action == Attempt::Action::kSearch) open_case.search(node_, limits_.searches());
-  if (step.action != Attempt::Action::kRefuse) return step.until;
-  const bool may_object = attempt.home_may_object(node_, open_case, open_case.client);
-  if (!open_case.local_home_consents(node_, seats_, may_object)) return Time::max();
-  if (spokesman != nullptr) {
-    const std::optional<Time> overdue = open_case.spokesman.ask(node_, *spokesman, open_case.key.flow);
-    if (overdue) return overdue;
-  }
-  if (!open_case.client.has_left(node_.now())) resets_.refuse(open_case.key.flow, 0, attempt.refusal());
+  if (step.action == Attempt::Action::kWait) return step.until;
+  if (step.action == Attempt::Action::kRefuseIfHomeConsents && !local_home_consents())
+    return open_case.barred_until();
+  resets_.refuse(open_case.key.flow, 0, attempt.refusal());
   close(open_case, Counter::kDropNoRoute);
   return std::nullopt;
 }

@@ -1,6 +1,6 @@
 // Rule 7: finds a tuple's route, or finds that there is none and tells the client. For a host in trouble this
 // is done before the verdict, so that the reset can follow it at once. This class keeps the cases, and
-// carries out what their parts decide: lookup.h, attempt.h, spokesman.h and stranded.h.
+// carries out what their parts decide: lookup.h, attempt.h and stranded.h.
 #pragma once
 
 #include "fabric/ingress/case.h"
@@ -22,13 +22,12 @@ class Lookups {
   void on_failed_opening(const Key& key, Backlog backlog, const Openings::Failure& failure);
   void on_not_mine(const Key& key, NodeId host, const msg::NotMine& not_mine);
 
-  void prefetch(uint64_t id) const { cases_.prefetch(id); }
+  void prefetch(uint64_t id) const { cases_.prefetch(QuestionId(id).lookup()); }
   void on_votes(Peer& from, const msg::Votes& votes);
   void on_young(const msg::Young& young);
   void on_found(const msg::Found& found);
   void on_absent(Peer& from, const msg::Absent& absent);
   void on_mine(const Key& key, Route route);
-  void on_told(const msg::Told& told);
   void on_introduction() { recheck_waiting(); }
   bool has_case(const Flow& flow) const { return cases_.find(flow) != nullptr; }
   Time tick();
@@ -43,7 +42,7 @@ class Lookups {
   void note(Case& open_case, Evidence evidence);
   void take(Case& open_case, const Packet& packet, Time received);
   void report_closed(const Key& key, const Packet& packet);
-  void go_wide(Case& open_case);
+  void go_wide(Case& open_case, bool bars = false);
   bool may_end_udp(Case& open_case, bool dead_holder);
 
   // These may close the case. Whatever is learnt leads to advance().

@@ -22,13 +22,9 @@ void Resets::reset(const Flow& flow, uint32_t seq, Counter why, bool only_once) 
 // If a refusal is lost, the client's next SYN may be too late. Two kinds come in bulk, and to addresses that
 // may be forged, so they are not repeated.
 void Resets::refuse(const Flow& flow, uint32_t isn, msg::Refusal why) {
-  count(why);
+  node_.counters.add(kRefusalCounters[std::min(static_cast<size_t>(why), kRefusalCounters.size() - 1)]);
   const bool in_bulk = why == msg::Refusal::kBusy || why == msg::Refusal::kNoBackend;
   say({flow, isn, true, flow.is_tcp() && !in_bulk ? 1U : 0U});
-}
-
-void Resets::count(msg::Refusal why) {
-  node_.counters.add(kRefusalCounters[std::min(static_cast<size_t>(why), kRefusalCounters.size() - 1)]);
 }
 
 void Resets::say(Word word) {

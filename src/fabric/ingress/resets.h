@@ -14,8 +14,6 @@ class Resets {
 
   void reset(const Flow& flow, uint32_t seq, Counter why, bool only_once = false);
   void refuse(const Flow& flow, uint32_t isn, msg::Refusal why);
-  // For a refusal that another node has sent.
-  void count(msg::Refusal why);
   Time tick();
 
  private:

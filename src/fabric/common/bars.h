@@ -1,0 +1,50 @@
+// An ICMP error names only the tuple, so it would also end a UDP flow that opens while it is on its way. The
+// questions before it therefore bar the tuple: for a moment, a home grants nothing and a gate admits nothing.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include "fabric/common/node.h"
+#include "fabric/common/question_id.h"
+#include "table/pacing.h"
+
+namespace ff {
+
+class Bars {
+ public:
+  explicit Bars(Node& node) : node_(node) {}
+
+  // False if there is no room for the question's bar. It must then go unanswered.
+  bool heed(const Peer& from, QuestionId id, const Flow& flow) {
+    const std::optional<Duration> left = id.bar_left(node_.clocks.ballot());
+    if (!left || flow.is_tcp()) return true;
+    if (newer_.size() >= kMostBars) return false;
+    // Our clock may be a trip ahead of the sender's, and a reply from here may gain a trip on its error.
+    const Duration margin = std::min(patience_for(node_.peers.round_trip(from)), kLongestBar);
+    Time& until = newer_[flow];
+    until = std::max(until, node_.now() + *left + margin);
+    return true;
+  }
+  bool has(const Flow& flow) const { return has(newer_, flow) || has(older_, flow); }
+  void tick() {
+    if (timer_.due(node_.now())) older_ = std::exchange(newer_, {});
+  }
+  void carry(Archive& archive) { archive(newer_, older_); }
+
+ private:
+  static constexpr size_t kMostBars = 262144;
+  using Generation = absl::flat_hash_map<Flow, Time>;
+
+  bool has(const Generation& generation, const Flow& flow) const {
+    if (generation.empty()) return false;
+    const auto found = generation.find(flow);
+    return found != generation.end() && node_.now() < found->second;
+  }
+
+  Node& node_;
+  Generation newer_;
+  Generation older_;
+  Periodic timer_{2 * kLongestBar};
+};
+
+}  // namespace ff
