@@ -52,8 +52,6 @@ local MESSAGES = {
   { "Relay", "to:endpoint datagram:datagram" },
   { "Owed", "flow:flow isn within_ms settled" },
   { "SoleCopy", "copy:Copy" },
-  { "Refuse", "flow:flow until:ballot" },
-  { "Told", "flow:flow" },
   { "Scattered", "stamp packet:packet" },
   { "Passed", "received:ballot packet:packet" },
 }

@@ -51,7 +51,6 @@ struct Forwarder::Parts {
   void on(Peer& from, const msg::NotMine& not_mine) {
     ingress.lookups().on_not_mine(node.hasher.key(not_mine.flow), from.info.id, not_mine);
   }
-  void on(Peer& /*from*/, const msg::Told& told) { ingress.lookups().on_told(told); }
   void on(Peer& from, const msg::Rejected& rejected) { ingress.openings().on_rejected(from, rejected); }
   void on(Peer& /*from*/, const msg::Fragment& fragment) { ingress.on_fragment(fragment); }
   void on(Peer& /*from*/, const msg::Passed& passed) {

@@ -51,7 +51,7 @@ struct Rejected {  // The Admit's ballot or epoch was too low.
   Ballot floor;
 };
 struct Query {
-  uint64_t id;
+  uint64_t id;  // See fabric/common/question_id.h.
   Flow flow;
 };
 struct Mine {
@@ -80,14 +80,6 @@ struct Owed {  // A SYN's answer is due: see fabric/gate/backstop.h.
   uint32_t isn;
   uint16_t within_ms;
   bool settled;  // It has been given after all.
-};
-
-struct Refuse {  // A UDP flow, unless the host holds it: see fabric/ingress/spokesman.h.
-  Flow flow;
-  Ballot until;  // After that, the error might end the tuple's next flow.
-};
-struct Told {  // The client has been sent that refusal.
-  Flow flow;
 };
 
 // Rounds.
@@ -171,7 +163,7 @@ struct Release {
   bool spread;
 };
 struct Read {
-  uint64_t id;
+  uint64_t id;  // As a Query's.
   Flow flow;
   Revision epoch;  // kNone asks the local home for a hint.
 };
@@ -332,10 +324,10 @@ using boost::mp11::mp_list;
 using All = mp_list<Data, Admit, Rejected, Query, Mine, Absent, NotMine, Fragment, Who, Introduce, Offer,
                     Ahead, Open, Chosen, Refused, Propose, Grant, Deny, Routed, Release, Read, Votes, Config,
                     Copy, Page, Behind, Stamp, Proposed, Vouch, Found, Ping, Pong, Young, Closed, Brief, Beat,
-                    Report, Echo, View, Relay, Owed, SoleCopy, Refuse, Told, Scattered, Passed>;
+                    Report, Echo, View, Relay, Owed, SoleCopy, Scattered, Passed>;
 // The others are flow-table messages.
 using OnTunnel = mp_list<Data, Admit, Rejected, Query, Mine, Absent, NotMine, Fragment, Who, Introduce, Offer,
-                         Ahead, Owed, Refuse, Told, Scattered>;
+                         Ahead, Owed, Scattered>;
 using OnLiveness = mp_list<Beat, Report, Echo, View, Relay>;
 
 template <typename Message, typename List>
