@@ -149,14 +149,35 @@ void Home::on_read(Peer& from, const msg::Read& read) {
     answer.sure = seats_.agree(from, key.shard, read.epoch) && !woke_at_ &&
                   (transfers_.caught_up(key.shard) || transfers_.knows_the_living(key.shard));
   }
+  const std::optional<uint32_t> seq = key.flow.is_tcp() ? QuestionId(read.id).seq() : std::nullopt;
   votes_.table().each(key, [&](Vote& vote) {
-    answer.votes.push_back(vote.route());
+    const bool doubted = doubts(vote, seq);
+    // The ingress then scatters the packet, which spares it the wait for the host's word.
+    if (doubted && hint) {
+      answer.sure = false;
+      return;
+    }
+    answer.votes.push_back(doubted ? Route{vote.host} : vote.route());
     answer.elsewhere |= vote.elsewhere && may_have_won_unannounced(node_, vote);
     if (!hint && !node_.peers.alive(vote.host)) vote.looked_up = true;
   });
   if (hint && answer.votes.size() == 1 && answer.votes[0].hold == HoldId::kNone) await_route(from, key);
   if (answer.votes.empty() && answer.behind) waiters_.add(from, key.flow);
   node_.post.send(from, answer);
+}
+
+// This home may have missed a release, and then the tuple's next opening. Those of its own site's hosts pass
+// through it.
+bool Home::doubts(const Vote& vote, std::optional<uint32_t> seq) const {
+  if (!seq || vote.hold == HoldId::kNone || !vote.may_be_stale_for(*seq, node_.clocks.ballot())) return false;
+  const Peer* host = node_.peers.find(vote.host);
+  return host != nullptr && host->info.site != node_.self.site && node_.peers.alive(*host);
+}
+
+Route Home::route_for(const Key& key, const Packet& packet) const {
+  const Vote* vote = votes_.best_vote(key);
+  if (vote == nullptr) return {};
+  return packet.kind == PacketKind::kTcp && doubts(*vote, packet.seq) ? Route{vote->host} : vote->route();
 }
 
 // It is not the shard's home yet, so its silence about a tuple must not count as a reply.

@@ -6,6 +6,7 @@
 #include "fabric/home/auditor.h"
 #include "fabric/home/recall.h"
 #include "fabric/home/route_waiters.h"
+#include "packet/parse.h"
 
 namespace ff {
 
@@ -30,6 +31,9 @@ class Home {
   void on_membership(const Membership& membership);
   Time tick();
 
+  // As Votes::best(), but with no hold if the route may be that of the tuple's last connection.
+  Route route_for(const Key& key, const Packet& packet) const;
+
   Seats& seats() { return seats_; }
   Votes& votes() { return votes_; }
   Transfers& transfers() { return transfers_; }
@@ -48,6 +52,7 @@ class Home {
   void pass_on_recalled(Peer& ingress, const Key& key);
   void make_room_for_shard(const msg::Page& page);
   void notice_absence();
+  bool doubts(const Vote& vote, std::optional<uint32_t> seq) const;
   bool complete(ShardId shard) const;
   bool list(const msg::Copy& copy, std::vector<msg::Listed>& entries);
   template <typename Message>

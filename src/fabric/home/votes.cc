@@ -16,6 +16,12 @@ void keep_highest(Vote& vote, Ballot ballot, bool has_isn, uint32_t isn) {
 
 }  // namespace
 
+bool Vote::may_be_stale_for(uint32_t seq, Ballot now) const {
+  constexpr uint64_t kBytesPerMs = 64;  // More than a game's client sends.
+  if (!has_isn || ballot() + kLinger >= now) return false;
+  return seq - isn > (static_cast<uint64_t>(now) - ballot_ms) * kBytesPerMs;
+}
+
 Votes::Outcome Votes::vote(const Key& key, NodeId host, Ballot ballot, uint32_t isn) {
   note_change(key);
   Vote* own = nullptr;
@@ -63,9 +69,14 @@ bool Votes::merge(const Key& key, const msg::Listed& listed) {
 }
 
 Route Votes::best(const Key& key) const {
-  Route best;
+  const Vote* vote = best_vote(key);
+  return vote != nullptr ? vote->route() : Route{};
+}
+
+const Vote* Votes::best_vote(const Key& key) const {
+  const Vote* best = nullptr;
   table_.find(key, [&](const Vote& vote) {
-    best = vote.route();
+    best = &vote;
     return vote.hold != HoldId::kNone;
   });
   return best;

@@ -20,6 +20,8 @@ struct [[gnu::packed]] Vote {
 
   Ballot ballot() const { return Ballot{ballot_ms}; }
   Route route() const { return {host, hold}; }
+  // Whether a TCP packet is too far from the voted SYN to be of its connection, and the hold may have ended.
+  bool may_be_stale_for(uint32_t seq, Ballot now) const;
   msg::Listed listed(const Flow& flow) const { return {flow, route(), ballot(), has_isn, isn}; }
 };
 static_assert(sizeof(PackedFlow<4>) + sizeof(Vote) == 32);
@@ -43,6 +45,7 @@ class Votes {
 
   // The tuple's route if it has one, or else any of its votes, or else a Route to no host.
   Route best(const Key& key) const;
+  const Vote* best_vote(const Key& key) const;
   bool full() const { return table_.size() >= limit_; }
   bool nearly_full() const { return table_.size() >= limit_ - limit_ / 4; }
   FlowTable<Vote>& table() { return table_; }

@@ -106,7 +106,7 @@ void Ingress::steer_unrouted(const Packet& packet, const Key& key, Time received
   if (!find_service(node_.settings.services, key.flow)) return refuse_unserved(packet);
   if (packet.is_syn()) return openings_.on_syn(key, packet, received);
   if (packet.kind == PacketKind::kUdp && openings_.keep(key, packet.bytes, received)) return;
-  const Route route = home_.votes().best(key);
+  const Route route = home_.route_for(key, packet);
   const bool alive = node_.peers.alive(route.host);
   if (route.hold == HoldId::kNone || (alive && packet.has(tcp::kRst)) || lookups_.has_case(key.flow))
     return lookups_.on_miss(key, packet, received);

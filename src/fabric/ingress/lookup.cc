@@ -53,6 +53,7 @@ Lookup::Bar Lookup::next_bar(const Node& node) {
 
 QuestionId Lookup::question() const {
   const QuestionId plain(id);
+  if (seq_) return plain.with_seq(*seq_);
   return bar_ ? plain.with_bar(bar_->ballot) : plain;
 }
 
@@ -117,7 +118,7 @@ void Lookup::search(Node& node, Allowance& questions) {
   searched_at_ = node.now();
   search_skipped_ = node.load.behind() || !questions.open(node.now());
   if (search_skipped_) return;
-  const msg::Query query{question().for_search().value(), key.flow};
+  const msg::Query query{bar_ ? question().for_search().value() : 0, key.flow};
   for (const SiteMembers& site : node.peers.membership()->sites) {
     questions.spend(node.now(), site.hosts->size());
     for (const HostRecord& host : *site.hosts) {

@@ -44,6 +44,8 @@ class Lookup : public PendingItem {
   // Learning.
 
   Named& name(Route route);
+  // Of a TCP packet that waits for the route.
+  void note_seq(uint32_t seq) { seq_ = seq; }
   // Returns whether the answer may change what is to be done.
   bool hear(Node& node, Peer& home, const msg::Votes& votes);
   // A host has answered a search with no.
@@ -106,7 +108,7 @@ class Lookup : public PendingItem {
   void carry(Archive& archive) {
     archive(wide_at_, waiting_since_, read_at_, last_named_at_, searched_at_, patience_, epoch_, replied_,
             answered_, homes_alive_, named_, trust_hints_, lacks_quorum_, rebuild_waits_, search_skipped_,
-            local_, deniers_, bar_, bars_raised_);
+            local_, deniers_, bar_, bars_raised_, seq_);
   }
 
  private:
@@ -143,6 +145,7 @@ class Lookup : public PendingItem {
   bool search_skipped_ = false;
   uint8_t bars_raised_ = 0;
   std::optional<Bar> bar_;
+  std::optional<uint32_t> seq_;
   LocalHome local_;
   absl::InlinedVector<Named, 1> named_;
   std::vector<NodeId> deniers_;  // Sorted.

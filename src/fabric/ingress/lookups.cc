@@ -57,6 +57,7 @@ void Lookups::note(Case& open_case, Evidence evidence) {
 
 void Lookups::take(Case& open_case, const Packet& packet, Time received) {
   open_case.backlog.keep(node_, budget_, packet.bytes, received);
+  if (packet.kind == PacketKind::kTcp) open_case.note_seq(packet.seq);
   const std::optional<Evidence> evidence = evidence_in(packet);
   if (!evidence) return;
   const bool bare_ack = packet.kind == PacketKind::kTcp && packet.payload.empty();
