@@ -6,6 +6,8 @@ namespace ff {
 namespace {
 
 void keep_highest(Vote& vote, Ballot ballot, bool has_isn, uint32_t isn) {
+  // The hold may have ended, and its release been lost. The admit brings the route again.
+  if (has_isn && vote.isn != isn && vote.ballot() + kLinger < ballot) vote.hold = HoldId::kNone;
   if (has_isn && (ballot >= vote.ballot() || !vote.has_isn)) {
     vote.closed = vote.closed && ballot <= vote.ballot();
     vote.isn = isn;
@@ -18,7 +20,8 @@ void keep_highest(Vote& vote, Ballot ballot, bool has_isn, uint32_t isn) {
 
 bool Vote::may_be_stale_for(uint32_t seq, Ballot now) const {
   constexpr uint64_t kBytesPerMs = 64;  // More than a game's client sends.
-  if (!has_isn || ballot() + kLinger >= now) return false;
+  if (!has_isn) return true;
+  if (ballot() + kLinger >= now) return false;
   return seq - isn > (static_cast<uint64_t>(now) - ballot_ms) * kBytesPerMs;
 }
 
@@ -31,8 +34,6 @@ Votes::Outcome Votes::vote(const Key& key, NodeId host, Ballot ballot, uint32_t 
   });
   if (rival != nullptr) return {.rival = rival->host};
   if (own == nullptr && full()) return {};
-  // The hold may have ended, and its release been lost. The admit brings the route again.
-  if (own != nullptr && own->isn != isn && own->ballot() + kLinger < ballot) own->hold = HoldId::kNone;
   keep_highest(own != nullptr ? *own : table_.add(key, {.host = host}), ballot, true, isn);
   return {.granted = true};
 }
@@ -62,8 +63,13 @@ bool Votes::merge(const Key& key, const msg::Listed& listed) {
   Vote* vote = find(key, listed.route.host);
   keep_highest(vote != nullptr ? *vote : table_.add(key, {.host = listed.route.host}), listed.ballot,
                listed.has_isn, listed.isn);
+  // The source may be the one that has missed a release.
+  const auto is_of_later_connection = [&](const Vote& kept) {
+    return listed.has_isn && kept.isn != listed.isn && listed.ballot + kLinger < kept.ballot();
+  };
+  const bool outdated = table_.find(key, is_of_later_connection) != nullptr;
   const bool new_route =
-      listed.route.hold != HoldId::kNone && (vote == nullptr || vote->hold != listed.route.hold);
+      listed.route.hold != HoldId::kNone && !outdated && (vote == nullptr || vote->hold != listed.route.hold);
   if (new_route) set_route(key, listed.route);
   return vote == nullptr || new_route;
 }

@@ -20,7 +20,8 @@ struct [[gnu::packed]] Vote {
 
   Ballot ballot() const { return Ballot{ballot_ms}; }
   Route route() const { return {host, hold}; }
-  // Whether a TCP packet is too far from the voted SYN to be of its connection, and the hold may have ended.
+  // Whether a TCP packet may be of a later connection than the route: it is far from an old SYN, or none is
+  // known.
   bool may_be_stale_for(uint32_t seq, Ballot now) const;
   msg::Listed listed(const Flow& flow) const { return {flow, route(), ballot(), has_isn, isn}; }
 };
