@@ -11,6 +11,7 @@ constexpr size_t kFlows = 96;
 struct AttemptStage : Stage {
   // A client writes at most `gap` apart, and at least a quarter of that.
   AttemptStage(size_t sites, Duration gap, Duration one_way = 20ms) : Stage(plan(sites, gap, one_way)) {}
+  using Stage::Stage;
 
   static Plan plan(size_t sites, Duration gap, Duration one_way) {
     Plan plan = plan_with(std::vector<size_t>(sites, 1), one_way);
@@ -23,6 +24,10 @@ struct AttemptStage : Stage {
 
   void send_everyone_to(SiteId to) {
     for (SiteId site = 0; site < world.plan.sites.size(); ++site) router.shift(site, to);
+  }
+  void favour(SiteId site) {
+    for (Host& host : fleet.hosts)
+      host.set_backend(0, host.node().site == site ? 100 : 1, /*draining=*/false);
   }
   // It hears no other site's table messages.
   void deafen(SiteId site) {
@@ -60,6 +65,19 @@ TEST(Attempts, ASecondTryAtAnotherSiteIsRefusedWithoutAThird) {
   stage.send_everyone_to(1);
   stage.run_for(1450ms);
   EXPECT_EQ(stage.unanswered(), 0);
+}
+
+TEST(Attempts, AFlowThatBeginsAsASplitEndsIsNotRefused) {
+  for (Duration begun_after = 0ms; begun_after <= 100ms; begun_after += 20ms) {
+    AttemptStage stage(4, 1s);
+    stage.split();
+    stage.run_for(2s);
+    stage.split(/*cuts=*/0);
+    stage.run_for(begun_after);
+    stage.players.connect_newcomers(kFlows);
+    stage.run_for(1s);
+    EXPECT_EQ(stage.open(), kFlows) << begun_after / 1ms;
+  }
 }
 
 TEST(Attempts, ASiteThatHasLongBeenIsolatedRefusesTheFirstPacket) {
@@ -140,6 +158,76 @@ TEST(Attempts, ARefusalNeverFollowsTheReplyToAnotherSitesTry) {
   }
 }
 
+// Site 0 has voted for one host, and site 1 opens the flow on another.
+TEST(Attempts, NorDoesItIfTheSitesExpectDifferentHosts) {
+  for (Duration gap = 700ms; gap <= 1100ms; gap += 20ms) {
+    AttemptStage stage(5, gap, 50ms);
+    stage.world.plan.traffic.punctual = true;
+    stage.world.plan.convergence = 10s;
+    stage.send_everyone_to(0);
+    stage.deafen(0);
+    stage.lag(0, Channel::kTable, 5s);
+    stage.players.connect_newcomers(kFlows);
+    stage.run_for(100ms);
+    stage.favour(2);
+    stage.run_for(400ms);
+    stage.send_everyone_to(1);
+    stage.run_for(1450ms);
+    EXPECT_EQ(stage.reset(), 0) << gap / 1ms;
+    EXPECT_EQ(stage.unanswered(), 0) << gap / 1ms;
+  }
+}
+
+// Site 0 has one forwarder where the others have two, so only its table is full. It is far from them.
+struct FullSiteStage : AttemptStage {
+  FullSiteStage() : AttemptStage(full_plan()) {
+    send_everyone_to(1);
+    players.connect_newcomers(world.plan.settings.max_flows + 8);
+    run_for(1s);
+    send_everyone_to(0);
+  }
+
+  static Plan full_plan() {
+    Plan full = plan(5, 6s, 5ms);
+    for (size_t site = 1; site < full.sites.size(); ++site) {
+      full.sites[site].forwarders = 2;
+      full.sites[site].delay_to[0] = full.sites[0].delay_to[site] = 50ms;
+    }
+    full.settings.max_flows = 200;
+    full.traffic.punctual = true;
+    return full;
+  }
+};
+
+// The full site keeps no trace of site 1's round, and has not heard of the change in weights.
+TEST(Attempts, AFullSitesRefusalEndsNoFlowThatOpensElsewhere) {
+  for (Duration second_try = 10ms; second_try <= 300ms; second_try += 10ms) {
+    FullSiteStage stage;
+    stage.world.etcd.add_lag(0, 20s);
+    stage.favour(2);
+    stage.run_for(200ms);
+    const std::vector<Client*> clients = stage.players.connect_newcomers(32);
+    stage.run_for(second_try);
+    stage.send_everyone_to(1);
+    for (Client* client : clients) client->begin_exchange();
+    stage.run_for(1950ms - second_try);
+    EXPECT_EQ(stage.reset(), 0) << second_try / 1ms;
+    EXPECT_EQ(stage.unanswered(), 0) << second_try / 1ms;
+  }
+}
+
+TEST(Attempts, ABarDoesNotRefuseTheNextTryFromTheSamePort) {
+  FullSiteStage stage;
+  const ptrdiff_t open_before = stage.open();
+  const Connection& refused = stage.players.connect_newcomers(1).front()->connection();
+  for (int step = 0; step < 1000 && !refused.ended; ++step) stage.run_for(1ms);
+  ASSERT_TRUE(refused.ended && refused.end == End::kRefused);
+  stage.send_everyone_to(1);
+  stage.players.reconnect(refused);
+  stage.run_for(600ms);
+  EXPECT_EQ(stage.open(), open_before + 1);
+}
+
 // Each site has the clients for too short a time to give up on them.
 TEST(Attempts, TheFirstSiteKeepsTheDeadlineOfAClientThatMovesOn) {
   AttemptStage stage(5, 100ms);
@@ -155,8 +243,8 @@ TEST(Attempts, TheFirstSiteKeepsTheDeadlineOfAClientThatMovesOn) {
   EXPECT_EQ(stage.unanswered(), 0);
 }
 
-// The hosts deny the flows, and hear only seconds later that they were to refuse them. By then the tuples
-// have opened at other hosts.
+// The hosts hear the last questions before the refusals only seconds later. By then the tuples have opened at
+// other hosts.
 TEST(Attempts, AHostSendsNoRefusalThatHasStraggled) {
   AttemptStage stage(5, 6s);
   stage.world.plan.traffic.punctual = true;
@@ -229,6 +317,22 @@ TEST(Attempts, TheDenialsOfEveryKnownHostRefuseNobodyWhileTheMembershipLags) {
   stage.deafen(0);
   for (SiteId site = 1; site < 5; ++site) stage.fleet.add_host(site);
   stage.pause({&stage.forwarder(0, 0)}, 1500ms);  // Its own home is then not sure of its seats.
+  stage.send_everyone_to(1);
+  stage.players.connect_newcomers(kFlows);
+  stage.run_for(500ms);
+  ASSERT_EQ(stage.open(), kFlows);
+  stage.send_everyone_to(0);
+  stage.run_for(2s);
+  EXPECT_EQ(stage.reset(), 0);
+}
+
+TEST(Attempts, NorDoesTheWordOfAHomeThatBelievesItHasMissedNothing) {
+  AttemptStage stage(5, 100ms);
+  stage.world.plan.convergence = 10s;
+  stage.world.etcd.add_lag(0, 20s);
+  stage.deafen(0);
+  for (SiteId site = 1; site < 5; ++site) stage.fleet.add_host(site);
+  stage.run_for(1500ms);
   stage.send_everyone_to(1);
   stage.players.connect_newcomers(kFlows);
   stage.run_for(500ms);

@@ -8,10 +8,11 @@ constexpr Duration kRefuseAfter = kDeadline;
 constexpr Duration kRefuseSoonAfter = 600ms;  // If it has been tried elsewhere, or no round of ours can win.
 constexpr Duration kHomeMayObjectFor = 1400ms;
 constexpr Duration kRefuseAtLatest = 1600ms;
+constexpr Duration kAnswerDueAfter = 2s;
 
 // For how long a lone packet is taken to show that its client is here.
 constexpr Duration kUntilNextTry = 950ms;
-constexpr Duration kProofLasts = 650ms;            // If the flow may be open on a host that is out of reach.
+constexpr Duration kProofLasts = 450ms;            // If the flow may be open on a host that is out of reach.
 constexpr Duration kProofLastsInIsolation = 30ms;  // Time enough to ask the site's own hosts.
 
 // When the flow could be reset even if it were open on a host that is out of reach. Nothing if it cannot be.
@@ -40,11 +41,11 @@ bool awaits_live_host(const Node& node, const Lookup& lookup) {
 
 }  // namespace
 
-Attempt::Attempt(const Openings::Failure& failure)
+Attempt::Attempt(const Node& node, const Openings::Failure& failure)
     : since_(failure.since),
       failure_(failure.why),
       looked_up_(failure.looked_up),
-      admitted_(failure.admitted_to != NodeId::kNone),
+      lost_(failure.admitted_to == NodeId::kNone && node.peers.has_quorum()),
       home_sure_(true) {}
 
 void Attempt::observe(const Node& node, const Lookup& lookup) {
@@ -69,14 +70,18 @@ Duration Attempt::oldest_packet(const Node& node, const Sightings& client) const
 }
 
 Attempt::Step Attempt::next(const Node& node, const Lookup& lookup, const Sightings& client) const {
-  return lookup.is_barred(node.now()) ? behind_bar(node, lookup, client) : before_bar(node, lookup, client);
+  // Bars would only put the error off, while the flow may be open beyond the cut.
+  const bool futile =
+      !node.peers.has_quorum() && lookup.is_witnessed(node) && lookup.names_host_in_trouble(node);
+  return lookup.is_barred(node.now()) || futile ? behind_bar(node, lookup, client)
+                                                : before_bar(node, lookup, client);
 }
 
 Attempt::Step Attempt::before_bar(const Node& node, const Lookup& lookup, const Sightings& client) const {
   const Time now = node.now();
   // Each ingress that the router takes a client to begins its own wait, so the first one keeps the deadline.
-  const bool has_moved = client.has_left(now) && node.peers.has_quorum() && !was_isolated_ &&
-                         !lookup.names_host_in_trouble(node);
+  const bool has_moved = client.has_left(now) && now < since_ + kAnswerDueAfter && node.peers.has_quorum() &&
+                         !was_isolated_ && !lookup.names_host_in_trouble(node);
   const Duration round_trip = node.peers.longest_round_trip();
   const Time from = (has_moved ? latest() : refusal_due(node, lookup)) - round_trip;
   if (now < from) return {.until = from};
@@ -88,15 +93,17 @@ Attempt::Step Attempt::before_bar(const Node& node, const Lookup& lookup, const 
   const Time overdue = lookup.wide_at() + patience_for(round_trip);
   const bool homes_may_answer = node.peers.has_quorum() && !lookup.lacks_homes(node);
   if (homes_may_answer && !lookup.is_witnessed(node) && now < overdue) return {.until = overdue};
-  if (awaits_live_host(node, lookup) && lookup.barred_until() == Time{}) return {};
+  if (wants_round(lookup) && lookup.quorum_answered(node) && awaits_live_host(node, lookup)) return {};
   return {next_packet_will_do(node, lookup, client) ? Action::kWait : Action::kBar};
 }
 
 Attempt::Step Attempt::behind_bar(const Node& node, const Lookup& lookup, const Sightings& client) const {
-  const Step wait{.until = lookup.barred_until()};
+  const Step wait{.until = lookup.is_barred(node.now()) ? lookup.barred_until() : Time::max()};
   if (awaits_live_host(node, lookup)) return wait;
+  // The trouble has ended meanwhile, and there is still time for a round once the bars have lapsed.
+  if (may_win_round(node, lookup) && node.now() - since_ < kRefuseSoonAfter) return wait;
   const bool witnessed = lookup.is_witnessed(node);
-  if (!lookup.names_host_in_trouble(node) && (witnessed || lookup.denied_by_all(node, Health::kSuspect)))
+  if (!lookup.names_host_in_trouble(node) && (witnessed || lookup.denied_by_all(node)))
     return {Action::kRefuse};
 
   if ((!witnessed && !hosts_have_denied(node, lookup)) || !may_be_here(node, lookup, client)) return wait;
@@ -112,11 +119,16 @@ bool Attempt::home_may_object(const Node& node, const Lookup& lookup, const Sigh
   return !client.is_steady() || node.now() - since_ < kHomeMayObjectFor;
 }
 
+// Our own round failed before any cut, and no other has left a vote.
+bool Attempt::is_surely_new(const Lookup& lookup) const {
+  return lost_ && !was_isolated_ && lookup.named().size() <= 1;
+}
+
 Time Attempt::latest() const { return since_ + kRefuseAtLatest; }
 
 Time Attempt::refusal_due(const Node& node, const Lookup& lookup) const {
   if (const std::optional<Time> given_up = unreachable_hosts_given_up_at(node, lookup)) {
-    return std::clamp(*given_up, since_, is_surely_new() ? latest() : Time::max());
+    return std::clamp(*given_up, since_, is_surely_new(lookup) ? latest() - 2 * kBeat : Time::max());
   }
   const bool hopeless = !wants_round(lookup) || lookup.lacks_homes(node) || node.peers.evenly_split();
   // A vote may be that of a round which has won after all, and whose first packet is still on its way.
@@ -130,7 +142,8 @@ bool Attempt::may_be_here(const Node& node, const Lookup& lookup, const Sighting
   const Duration silence = node.now() - client.last_at();
   // The router is taking clients away, and this may be a steady one's last packet here.
   if (was_isolated_ && client.last_at() - since_ < kRefuseAfter) return silence < kProofLastsInIsolation;
-  if (was_isolated_ || lookup.names_host_in_trouble(node)) return silence < kProofLasts;
+  if (was_isolated_ || (lookup.names_host_in_trouble(node) && !is_surely_new(lookup)))
+    return silence < kProofLasts;
   // A client that sends once and then waits is owed its answer too.
   return silence < kUntilNextTry || node.now() < latest();
 }
@@ -141,17 +154,20 @@ bool Attempt::hosts_have_denied(const Node& node, const Lookup& lookup) const {
       home_sure_ ||
       (lookup.named().empty() ? lookup.lacks_homes(node) && lookup.all_replied() : lookup.answers() > 0);
   if (lookup.search_was_skipped()) return home_vouches;
-  if (lookup.denied_by_all(node, Health::kSuspect)) return true;
-  // With a quorum, a verdict on the others will come.
+  if (lookup.denied_by_all(node)) return true;
+  // With no quorum, refusal_due() has waited for the hosts beyond the cut.
   const bool may_wait = node.peers.has_quorum() && node.now() < latest();
-  return home_vouches && !may_wait && lookup.denied_by_all(node, Health::kAlive);
+  return home_vouches && lookup.denied_by_all(node, may_wait ? kStillHereAfter : Duration{});
+}
+
+bool Attempt::may_win_round(const Node& node, const Lookup& lookup) const {
+  return wants_round(lookup) && lookup.holder(node, true, true) == Holder::kNobody;
 }
 
 // Only a fresh packet is lacking for a round. But after trouble this may be the client's second try, and its
 // third would be too late.
 bool Attempt::next_packet_will_do(const Node& node, const Lookup& lookup, const Sightings& client) const {
-  return wants_round(lookup) && lookup.holder(node, true, true) == Holder::kNobody &&
-         (!met_trouble() || node.now() - client.last_at() >= kUntilNextTry);
+  return may_win_round(node, lookup) && (!met_trouble() || node.now() - client.last_at() >= kUntilNextTry);
 }
 
 }  // namespace ff

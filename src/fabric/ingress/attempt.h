@@ -25,7 +25,7 @@ class Attempt {
 
   Attempt() = default;
   explicit Attempt(Time since) : since_(since) {}
-  explicit Attempt(const Openings::Failure& failure);
+  Attempt(const Node& node, const Openings::Failure& failure);
 
   void on_hint(const msg::Votes& hint) { home_sure_ = hint.sure; }
   void observe(const Node& node, const Lookup& lookup);
@@ -43,7 +43,7 @@ class Attempt {
   msg::Refusal refusal() const { return failure_.value_or(msg::Refusal::kTimeout); }
 
   void carry(Archive& archive) {
-    archive(since_, failure_, looked_up_, admitted_, home_sure_, held_up_, was_isolated_);
+    archive(since_, failure_, looked_up_, lost_, home_sure_, held_up_, was_isolated_);
   }
 
  private:
@@ -51,9 +51,10 @@ class Attempt {
   Step behind_bar(const Node& node, const Lookup& lookup, const Sightings& client) const;
   Time refusal_due(const Node& node, const Lookup& lookup) const;
   bool may_be_here(const Node& node, const Lookup& lookup, const Sightings& client) const;
+  bool may_win_round(const Node& node, const Lookup& lookup) const;
   bool next_packet_will_do(const Node& node, const Lookup& lookup, const Sightings& client) const;
   bool hosts_have_denied(const Node& node, const Lookup& lookup) const;
-  bool is_surely_new() const { return home_sure_ && !admitted_ && !was_isolated_; }
+  bool is_surely_new(const Lookup& lookup) const;
   Time latest() const;
   bool met_trouble() const { return held_up_ || failure_ == msg::Refusal::kTimeout; }
 
@@ -62,7 +63,7 @@ class Attempt {
   // Its last round.
   std::optional<msg::Refusal> failure_;
   bool looked_up_ = false;  // Before that round.
-  bool admitted_ = false;   // A host may have its first packet.
+  bool lost_ = false;       // No host has its first packet, or we would have heard.
 
   bool home_sure_ = false;     // The local home believed that it had missed nothing.
   bool held_up_ = false;       // By a cut, a lag or a host in trouble.

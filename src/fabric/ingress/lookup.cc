@@ -191,9 +191,12 @@ bool Lookup::needs_search(const Node& node) const {
          node.now() - waiting_since_ >= node.peers.quorum_round_trip() + kHomesLagAfter;
 }
 
-bool Lookup::denied_by_all(const Node& node, Health worst) const {
+bool Lookup::denied_by_all(const Node& node, Duration given_up_after) const {
   const auto is_settled = [&](const HostRecord& host) {
-    return has_denied(host.node.id) || node.peers.health(host.node.id) > worst;
+    const NodeId other = host.node.id;
+    const Health health = node.peers.health(other);
+    return has_denied(other) || health == Health::kDead ||
+           (health == Health::kSuspect && trouble_of(node, other) >= given_up_after);
   };
   const Membership& membership = *node.peers.membership();
   for (SiteId site = 0; site < node.settings.sites; ++site) {

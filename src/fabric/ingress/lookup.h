@@ -81,8 +81,9 @@ class Lookup : public PendingItem {
   bool needs_search(const Node& node) const;
   // The last search was more than this forwarder could afford.
   bool search_was_skipped() const { return search_skipped_; }
-  // Every host whose health is `worst` or better has said that it does not hold the tuple.
-  bool denied_by_all(const Node& node, Health worst) const;
+  // Every host has said that it does not hold the tuple, or is dead, or has been suspect for
+  // `given_up_after`.
+  bool denied_by_all(const Node& node, Duration given_up_after = Duration::max()) const;
 
   std::span<const Named> named() const { return named_; }
   // Whether `test(const Named&)` holds for any host that has not denied the tuple.

@@ -114,7 +114,7 @@ void Lookups::on_failed_opening(const Key& key, Backlog backlog, const Openings:
   if (open_case == nullptr) return;
   open_case->backlog = std::move(backlog);
   open_case->evidence = Evidence{};
-  open_case->attempt.emplace(failure);
+  open_case->attempt.emplace(node_, failure);
   open_case->client.see_data(failure.began);
   for (const Backlog::Kept& kept : open_case->backlog.packets()) open_case->client.see_data(kept.received);
   for (const NodeId host : {failure.offered_to, failure.admitted_to}) {
@@ -324,8 +324,7 @@ std::optional<Time> Lookups::answer_attempt(Case& open_case) {
     return open_case.barred_until();
   }
   if (step.action == Attempt::Action::kWait) return step.until;
-  if (step.action == Attempt::Action::kRefuseIfHomeConsents && !local_home_consents())
-    return open_case.barred_until();
+  if (step.action == Attempt::Action::kRefuseIfHomeConsents && !local_home_consents()) return Time::max();
   resets_.refuse(open_case.key.flow, 0, attempt.refusal());
   close(open_case, Counter::kDropNoRoute);
   return std::nullopt;
