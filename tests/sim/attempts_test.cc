@@ -80,6 +80,42 @@ TEST(Attempts, AFlowThatBeginsAsASplitEndsIsNotRefused) {
   }
 }
 
+// The split takes some hosts' answers to the lagging site's last questions.
+TEST(Attempts, AFlowWhoseRoundFailedBeforeASplitKeepsItsDeadline) {
+  for (Duration split_after = 850ms; split_after <= 1100ms; split_after += 25ms) {
+    AttemptStage stage(4, 6s);
+    stage.world.plan.traffic.punctual = true;
+    stage.world.plan.convergence = 10s;
+    stage.send_everyone_to(0);
+    stage.lag(0, Channel::kTable, 5s);
+    stage.players.connect_newcomers(kFlows);
+    stage.run_for(split_after);
+    stage.split();
+    stage.run_for(1950ms - split_after);
+    EXPECT_EQ(stage.unanswered(), 0) << split_after / 1ms;
+  }
+}
+
+// For some of the flows, site 0 hears of the vote before the split, but not of the route.
+TEST(Attempts, AYoungFlowThatSendsOnceAcrossASplitGoesOn) {
+  AttemptStage stage(4, 6s);
+  stage.world.plan.traffic.punctual = true;
+  stage.favour(2);
+  stage.run_for(200ms);
+  stage.send_everyone_to(2);
+  const std::vector<Client*> clients = stage.players.connect_newcomers(kFlows);
+  stage.run_for(90ms);
+  stage.split();
+  stage.run_for(450ms);
+  ASSERT_GT(stage.open(), 20);
+  stage.send_everyone_to(0);
+  for (Client* client : clients) client->begin_exchange();
+  stage.run_for(1ms);
+  stage.send_everyone_to(2);
+  stage.run_for(2s);
+  EXPECT_EQ(stage.reset(), 0);
+}
+
 TEST(Attempts, ASiteThatHasLongBeenIsolatedRefusesTheFirstPacket) {
   AttemptStage stage(3, 1s);
   stage.world.plan.traffic.punctual = true;
