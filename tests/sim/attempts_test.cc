@@ -399,6 +399,26 @@ TEST(Stranded, ASilentFlowOfADarkSiteIsResetThoughItsShardHasNoQuorum) {
   EXPECT_GT(orphans, 10U);
 }
 
+// The clients cross the split twice, and their tuples' next flows begin just before the errors are due.
+TEST(Stranded, ASteadyClientThatHasPausedGetsNoErrorAfterItHasLeft) {
+  AttemptStage stage(4, 100ms);
+  for (Host& host : stage.fleet.hosts) host.set_backend(0, 100, /*draining=*/host.node().site != 2);
+  stage.run_for(200ms);
+  stage.send_everyone_to(2);
+  const std::vector<Client*> clients = stage.players.connect_newcomers(kFlows);
+  stage.run_for(500ms);
+  stage.split();
+  for (const SiteId site : {2, 0, 2, 0}) {
+    stage.send_everyone_to(site);
+    stage.run_for(290ms);
+  }
+  stage.players.close_all();
+  stage.send_everyone_to(2);
+  for (const Client* client : clients) stage.players.reconnect(client->connection());
+  stage.run_for(1s);
+  EXPECT_EQ(stage.open(), kFlows);
+}
+
 // A route waits a few milliseconds for other messages to share its datagram. The server's reply does not.
 TEST(Stranded, ASilentFlowIsResetThoughItsHostDiedBeforeAnnouncingIt) {
   for (const bool reboots : {false, true}) {

@@ -99,9 +99,9 @@ std::optional<Duration> Stranded::proof_lasts(const Node& node, const Lookup& lo
   // A cut-off site has sent its players elsewhere, and the router may take long over it.
   if (sent_away_) return std::min(client.is_busy() ? kBusyGap : since_cut_was_long, trouble - kStrandedAfter);
   if (hosts_are_dead(node, lookup)) return std::nullopt;
-  if (!client.is_busy()) return since_cut_was_long;
-  // An ICMP error would also end the tuple's next flow, so a busy client gets it in answer to a packet.
-  return lookup.key.flow.is_tcp() ? kBusyGap : kAnswerWithin;
+  // An ICMP error would also end the tuple's next flow, so a steady client gets it in answer to a packet.
+  if (!lookup.key.flow.is_tcp() && client.is_steady()) return kAnswerWithin;
+  return client.is_busy() ? kBusyGap : since_cut_was_long;
 }
 
 Stranded::Action Stranded::probe(const Node& node, const Lookup& lookup) {
