@@ -96,6 +96,29 @@ TEST(Attempts, AFlowWhoseRoundFailedBeforeASplitKeepsItsDeadline) {
   }
 }
 
+// Site 0's home has turned down the proposals that won just before the split, and can read no other home.
+TEST(Attempts, NotIfAnotherSiteHasTriedItSince) {
+  for (Duration split_after = 30ms; split_after <= 90ms; split_after += 10ms) {
+    AttemptStage stage(4, 6s);
+    stage.world.plan.traffic.punctual = true;
+    stage.world.plan.convergence = 10s;
+    stage.favour(1);
+    stage.run_for(200ms);
+    stage.send_everyone_to(0);
+    stage.lag(0, Channel::kTable, 5s);
+    const std::vector<Client*> clients = stage.players.connect_newcomers(kFlows);
+    stage.run_for(400ms);
+    stage.favour(2);
+    stage.run_for(400ms);
+    stage.send_everyone_to(2);
+    for (Client* client : clients) client->begin_exchange();
+    stage.run_for(split_after);
+    stage.split();
+    stage.run_for(2s);
+    EXPECT_EQ(stage.reset(), 0) << split_after / 1ms;
+  }
+}
+
 // For some of the flows, site 0 hears of the vote before the split, but not of the route.
 TEST(Attempts, AYoungFlowThatSendsOnceAcrossASplitGoesOn) {
   AttemptStage stage(4, 6s);

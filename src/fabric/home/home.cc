@@ -23,6 +23,13 @@ bool may_have_won_unannounced(const Node& node, const Vote& vote) {
          vote.ballot() + node.peers.trouble(*host) + (kSuspectAfter - kBeat) < now;
 }
 
+// A round may have won just before the cut, and its flow is owed a second's patience.
+bool is_early_in_cut(const Node& node) {
+  return !node.peers.has_quorum() && node.settings.count_sites([&](SiteId site) {
+    return !node.peers.site_alive(site) && node.peers.site_trouble(site) < kStillHereAfter;
+  }) > 0;
+}
+
 }  // namespace
 
 Home::Home(Node& node)
@@ -48,6 +55,7 @@ void Home::on_propose(Peer& from, const msg::Propose& propose) {
   if (!key.flow.is_tcp()) {
     votes_.table().each(key, [&](Vote& vote) {
       if (propose.ballot >= vote.ballot()) vote.elsewhere = from.info.site != node_.self.site;
+      vote.shared |= from.info.site != node_.self.site;
     });
   }
   if (!agreed || !transfers_.caught_up(key.shard)) return;
@@ -159,6 +167,7 @@ void Home::on_read(Peer& from, const msg::Read& read) {
     }
     answer.votes.push_back(doubted ? Route{vote.host} : vote.route());
     answer.elsewhere |= vote.elsewhere && may_have_won_unannounced(node_, vote);
+    answer.elsewhere |= vote.shared && vote.hold == HoldId::kNone && is_early_in_cut(node_);
     if (!hint && !node_.peers.alive(vote.host)) vote.looked_up = true;
   });
   if (hint && answer.votes.size() == 1 && answer.votes[0].hold == HoldId::kNone) await_route(from, key);

@@ -17,6 +17,7 @@ struct [[gnu::packed]] Vote {
   bool looked_up : 1;  // Its host is in trouble, and an ingress has taken up the client's case.
   bool closed : 1;     // And the client has no connection left to reset.
   bool elsewhere : 1;  // See msg::Votes.
+  bool shared : 1;     // Another site has proposed this UDP tuple, whether for this host or a rival.
 
   Ballot ballot() const { return Ballot{ballot_ms}; }
   Route route() const { return {host, hold}; }

@@ -115,7 +115,8 @@ Attempt::Step Attempt::behind_bar(const Node& node, const Lookup& lookup, const 
 // A host in trouble announces nothing, so the home would object for good. And a steady client that is still
 // here has long left the site that ran the round.
 bool Attempt::home_may_object(const Node& node, const Lookup& lookup, const Sightings& client) const {
-  if (lookup.names_host_in_trouble(node)) return unreachable_hosts_given_up_at(node, lookup) > node.now();
+  if (unreachable_hosts_given_up_at(node, lookup) > node.now()) return true;
+  if (lookup.names_host_in_trouble(node)) return false;
   return !client.is_steady() || node.now() - since_ < kHomeMayObjectFor;
 }
 
