@@ -119,24 +119,18 @@ TEST(Attempts, NotIfAnotherSiteHasTriedItSince) {
   }
 }
 
-// For some of the flows, site 0 hears of the vote before the split, but not of the route.
-TEST(Attempts, AYoungFlowThatSendsOnceAcrossASplitGoesOn) {
-  AttemptStage stage(4, 6s);
+// The first try is held up until the split, and the second comes early in it.
+TEST(Attempts, ASecondTryEarlyInASplitIsRefusedWithoutAThird) {
+  AttemptStage stage(4, 1s);
   stage.world.plan.traffic.punctual = true;
-  stage.favour(2);
-  stage.run_for(200ms);
-  stage.send_everyone_to(2);
-  const std::vector<Client*> clients = stage.players.connect_newcomers(kFlows);
-  stage.run_for(90ms);
-  stage.split();
-  stage.run_for(450ms);
-  ASSERT_GT(stage.open(), 20);
+  stage.world.plan.convergence = 10s;
   stage.send_everyone_to(0);
-  for (Client* client : clients) client->begin_exchange();
-  stage.run_for(1ms);
-  stage.send_everyone_to(2);
-  stage.run_for(2s);
-  EXPECT_EQ(stage.reset(), 0);
+  stage.lag(0, Channel::kTable, 450ms);
+  stage.players.connect_newcomers(kFlows);
+  stage.run_for(450ms);
+  stage.split();
+  stage.run_for(1500ms);
+  EXPECT_EQ(stage.unanswered(), 0);
 }
 
 TEST(Attempts, ASiteThatHasLongBeenIsolatedRefusesTheFirstPacket) {

@@ -12,7 +12,7 @@ constexpr Duration kAnswerDueAfter = 2s;
 
 // For how long a lone packet is taken to show that its client is here.
 constexpr Duration kUntilNextTry = 950ms;
-constexpr Duration kProofLasts = 450ms;            // If the flow may be open on a host that is out of reach.
+constexpr Duration kProofLasts = 650ms;            // If the flow may be open on a host that is out of reach.
 constexpr Duration kProofLastsInIsolation = 30ms;  // Time enough to ask the site's own hosts.
 
 // When the flow could be reset even if it were open on a host that is out of reach. Nothing if it cannot be.
