@@ -436,6 +436,36 @@ TEST(Stranded, ASteadyClientThatHasPausedGetsNoErrorAfterItHasLeft) {
   EXPECT_EQ(stage.open(), kFlows);
 }
 
+// It falls asleep while it looks the tuples up, and their host is back long before it wakes.
+TEST(Stranded, AForwarderThatWakesEndsNoFlowOnAnOldVerdict) {
+  AttemptStage stage(5, 6s);
+  stage.world.plan.traffic.punctual = true;
+  for (Host& host : stage.fleet.hosts) host.set_backend(0, 100, /*draining=*/host.node().site != 2);
+  stage.run_for(200ms);
+  const std::vector<Client*> clients = stage.players.connect_newcomers(kFlows);
+  const auto reconnect_through = [&](SiteId site) {
+    stage.players.close_all();
+    stage.send_everyone_to(site);
+    for (const Client* client : clients) stage.players.reconnect(client->connection());
+  };
+  stage.run_for(500ms);
+  Process& agent =
+      *std::ranges::find(stage.fleet.hosts, 2, [](const Host& host) { return host.node().site; });
+  agent.pause();
+  stage.run_for(2s);
+  reconnect_through(0);
+  stage.run_for(50ms);
+  stage.forwarder(0, 0).pause();
+  stage.players.close_all();
+  agent.resume();
+  stage.run_for(7s);
+  reconnect_through(1);
+  stage.run_for(1s);
+  stage.forwarder(0, 0).resume();
+  stage.run_for(1s);
+  EXPECT_EQ(stage.open(), kFlows);
+}
+
 // A route waits a few milliseconds for other messages to share its datagram. The server's reply does not.
 TEST(Stranded, ASilentFlowIsResetThoughItsHostDiedBeforeAnnouncingIt) {
   for (const bool reboots : {false, true}) {

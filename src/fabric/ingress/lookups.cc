@@ -218,6 +218,9 @@ void Lookups::on_mine(const Key& key, Route route) {
 }
 
 void Lookups::advance(Case& open_case) {
+  // This process has slept through the case's end, and its verdicts and answers are as old.
+  if (node_.now() - open_case.opened_at >= kCaseLifetime + kDeadline)
+    return close(open_case, Counter::kDropNoRoute);
   open_case.observe(node_, seats_);
   open_case.stranded.observe(node_);
   if (open_case.attempt) open_case.attempt->observe(node_, open_case);
