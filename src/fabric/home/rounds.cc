@@ -35,7 +35,6 @@ void Rounds::on_open(Peer& from, const msg::Open& open) {
   Round& round = rounds_.add(key);
   round.ingress = from.info.id;
   round.request = open;
-  round.renews = host == voted;
   round.deadline = node_.now() +
                    (voted == NodeId::kNone ? kDeadline : time_for_round(node_, home_.votes(), key, open.isn));
   begin(round, host);
@@ -151,23 +150,17 @@ size_t Rounds::seats_that_may_grant(const Round& round) const {
   });
 }
 
-// A round that renews an earlier vote switches only when it is sure. Otherwise a client that keeps trying
-// would renew both sides of a split, and neither would ever be released.
-bool Rounds::rival_may_win(const Round& round) const {
-  const size_t seats = round.renews ? round.denied.size() : live_seats_outside(round, round.granted);
-  return seats >= node_.settings.quorum();
-}
-
-// After a split the round goes on asking, since the homes are auditing the votes in its way.
+// After a split the round goes on asking, since the homes are auditing the votes in its way. It switches only
+// once a quorum has denied it: every other home may have voted for its host by now, and a round for the rival
+// would then renew the very votes that were about to be released.
 void Rounds::reconsider(Round& round) {
   const size_t quorum = node_.settings.quorum();
   if (node_.settings.sites - round.full.size() < quorum) return refuse(round, msg::Refusal::kTableFull);
   if (round.rival == NodeId::kNone || live_seats_outside(round, round.denied) >= quorum) return;
   if (node_.peers.health(round.rival) == Health::kDead) {
     if (seats_that_may_grant(round) < quorum) refuse(round, msg::Refusal::kDeadHost);
-  } else if (rival_may_win(round)) {
+  } else if (round.denied.size() >= quorum) {
     node_.counters.add(Counter::kRoundSwitched);
-    round.renews = true;
     begin(round, round.rival);
   }
 }
@@ -221,8 +214,7 @@ Time Rounds::tick() {
 void Rounds::carry(Archive& archive) {
   rounds_.carry(archive, [&](Round& round) {
     archive(round.ingress, round.request, round.deadline, round.patience, round.host, round.ballot,
-            round.epoch, round.granted, round.denied, round.full, round.rival, round.renews,
-            round.collectors);
+            round.epoch, round.granted, round.denied, round.full, round.rival, round.collectors);
   });
 }
 

@@ -34,7 +34,6 @@ class Rounds {
     SiteSet denied;
     SiteSet full;
     NodeId rival = NodeId::kNone;
-    bool renews = false;  // Some home had voted for its host before.
     uint16_t collectors = 0;
   };
 
@@ -48,7 +47,6 @@ class Rounds {
   void hurry_outdated();
   size_t live_seats_outside(const Round& round, SiteSet excluded) const;
   size_t seats_that_may_grant(const Round& round) const;
-  bool rival_may_win(const Round& round) const;
   void ask_for_udp_route(const Round& round, NodeId host);
   void refuse(Round& round, msg::Refusal why);
 
