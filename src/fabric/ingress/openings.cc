@@ -25,7 +25,10 @@ bool Openings::has_room() const { return openings_.size() < kMaxOpenings; }
 
 void Openings::on_syn(const Key& key, const Packet& syn, Time received) {
   if (Opening* earlier = openings_.find(key.flow)) {
-    if (earlier->answer.isn == syn.seq) return on_copy(*earlier);
+    // The first copy has gone to its host, and may go no more. If the server turns it down, it needs this
+    // one.
+    const bool spent = node_.now() >= earlier->deadline() && node_.now() < earlier->answer.due;
+    if (earlier->answer.isn == syn.seq && !spent) return on_copy(*earlier);
     end(*earlier);
   }
   if (!proof_.admits(key, syn.bytes, received)) return;
