@@ -12,6 +12,7 @@ enum class Pace : uint8_t { kBusy, kSparse };
 struct AnswerStage : Stage {
   AnswerStage(Protocol protocol, Pace pace, Duration one_way = 20ms, size_t forwarders = 1)
       : Stage(plan(protocol, pace, one_way, forwarders)) {}
+  explicit AnswerStage(Plan given) : Stage(std::move(given)) {}
 
   static Plan plan(Protocol protocol, Pace pace, Duration one_way, size_t forwarders) {
     Plan plan = plan_with(std::vector<size_t>(4, forwarders), one_way);
@@ -318,6 +319,46 @@ TEST(Answers, NorAtAForwarderThatHasJustComeBackAlone) {
   stage.players.connect_newcomers(96);
   stage.run_for(2s);
   EXPECT_EQ(stage.refused(), 0);
+}
+
+// The server still has a socket, and turns the first SYN down. The second comes before the host's answer.
+TEST(Answers, ASynsCopyIsNotDroppedWhileALateOpeningAwaitsItsHost) {
+  AnswerStage stage(Protocol::kTcp, Pace::kSparse, 150ms);
+  for (Host& host : stage.fleet.hosts) host.set_backend(0, host.node().site == 0 ? 0 : 100, false);
+  stage.run_for(1s);
+  const std::vector<Client*> clients = stage.players.connect_newcomers(96, std::nullopt);
+  stage.run_for(3s);
+  for (Client* client : clients) client->leave(End::kVanished);
+  stage.lag(0, Channel::kTable, 300ms);
+  for (SiteId site = 1; site < 4; ++site) stage.lag(site, Channel::kTunnel, 45ms);
+  for (Client* client : clients) {
+    if (client->connection().nearest_site == 0) stage.players.reconnect(client->connection());
+  }
+  stage.run_for(800ms);
+  stage.lag(0, Channel::kTable, 0ms);
+  stage.run_for(3s);
+  const std::deque<Connection>& all = stage.world.history.connections();
+  ASSERT_GT(all.size(), clients.size() + 10);
+  for (const Connection& connection : all) {
+    // The SYN that is sent after a second would need another 450 ms.
+    EXPECT_LT(connection.established.value_or(stage.world.now()) - connection.first_sent,
+              1400ms + 4 * connection.access_delay);
+  }
+}
+
+TEST(Answers, AUdpFlowThatBeginsAsASplitEndsIsNotRefused) {
+  for (const Duration one_way : {20ms, 50ms, 100ms}) {
+    Plan plan = AnswerStage::plan(Protocol::kUdp, Pace::kSparse, one_way, 1);
+    for (SiteId site = 0; site < 4; ++site) plan.sites[site].delay_to[site ^ 1] = 4ms;
+    AnswerStage stage(plan);
+    stage.set_split(1);
+    stage.run_for(3s);
+    stage.set_split(0);
+    stage.players.connect_newcomers(48);
+    stage.run_for(2s);
+    EXPECT_EQ(stage.refused(), 0) << one_way / 1ms;
+    EXPECT_EQ(stage.answered_late(), 0);
+  }
 }
 
 TEST(Answers, NobodyIsRefusedJustAfterAPause) {

@@ -4,6 +4,7 @@ namespace ff {
 namespace {
 
 // These run from the flow's first packet here. That may be the client's second try, a second after its first.
+constexpr Duration kSplitsEndIsKnownAfter = 350ms;  // It may have ended just before the flow began.
 constexpr Duration kRefuseAfter = kDeadline;
 constexpr Duration kRefuseSoonAfter = 600ms;  // If it has been tried elsewhere, or no round of ours can win.
 constexpr Duration kHomeMayObjectFor = 1400ms;
@@ -128,12 +129,14 @@ bool Attempt::is_surely_new(const Lookup& lookup) const {
 Time Attempt::latest() const { return since_ + kRefuseAtLatest; }
 
 Time Attempt::refusal_due(const Node& node, const Lookup& lookup) const {
+  const bool may_be_over = node.peers.evenly_split() && lookup.named().empty();
+  const Time soonest = since_ + (may_be_over ? kSplitsEndIsKnownAfter : Duration{});
   if (const std::optional<Time> given_up = unreachable_hosts_given_up_at(node, lookup)) {
-    return std::clamp(*given_up, since_, is_surely_new(lookup) ? latest() - 2 * kBeat : Time::max());
+    return std::clamp(*given_up, soonest, is_surely_new(lookup) ? latest() - 2 * kBeat : Time::max());
   }
   const bool hopeless = !wants_round(lookup) || lookup.lacks_homes(node) || node.peers.evenly_split();
   // A vote may be that of a round which has won after all, and whose first packet is still on its way.
-  if (hopeless && lookup.is_witnessed(node) && lookup.named().empty()) return since_;
+  if (hopeless && lookup.is_witnessed(node) && lookup.named().empty()) return soonest;
   const bool tried_elsewhere = !failure_ && !lookup.named().empty();
   return since_ + (hopeless || tried_elsewhere ? kRefuseSoonAfter : kRefuseAfter);
 }
