@@ -58,14 +58,14 @@ void Home::on_propose(Peer& from, const msg::Propose& propose) {
       vote.shared |= from.info.site != node_.self.site;
     });
   }
-  if (!agreed || !transfers_.caught_up(key.shard)) return;
-  if (outcome.granted) {
-    if (!bars_.has(key.flow)) grant(from, key.shard, propose);
-    return;
+  if (outcome.rival != NodeId::kNone) {
+    // A rival is one at any epoch. If its release was lost, that comes again now, and the next try wins.
+    node_.post.send(from, msg::Deny{propose.id, outcome.rival});
+    return node_.post.send(outcome.rival, msg::Query{0, key.flow});
   }
-  node_.post.send(from, msg::Deny{propose.id, outcome.rival});
-  // If the rival's release was lost, it comes again now, and the proposer's next try wins.
-  node_.post.send(outcome.rival, msg::Query{0, key.flow});
+  if (!agreed || !transfers_.caught_up(key.shard)) return;
+  if (!outcome.granted) return node_.post.send(from, msg::Deny{propose.id, NodeId::kNone});
+  if (!bars_.has(key.flow)) grant(from, key.shard, propose);
 }
 
 void Home::grant(Peer& runner, ShardId shard, const msg::Propose& propose) {

@@ -197,12 +197,14 @@ void Rounds::refuse(Round& round, msg::Refusal why) {
 }
 
 // The other homes learn of a new epoch at about the same time. Proposals that had reached them by then may
-// still win, but the younger ones will only be turned away.
+// still win, but the younger ones will only be turned away. One that has met a rival waits for the other
+// denials, so as to begin again for the right host.
 void Rounds::hurry_outdated() {
   seat_changes_seen_ = home_.seats().changes();
   rounds_.each([&](Round& round) {
     const bool young = round.due - node_.now() > round.patience / 2;
-    if (young && round.epoch != home_.seats().epoch(round.key.shard)) rounds_.schedule(round, node_.now());
+    const bool outdated = round.epoch != home_.seats().epoch(round.key.shard);
+    if (young && outdated && round.rival == NodeId::kNone) rounds_.schedule(round, node_.now());
   });
 }
 
