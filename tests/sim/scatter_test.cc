@@ -9,7 +9,7 @@ namespace {
 constexpr Duration kOneWay = 50ms;
 
 struct ScatterStage : Stage {
-  ScatterStage() : Stage(plan()) {}
+  explicit ScatterStage(Plan given = plan()) : Stage(std::move(given)) {}
 
   static Plan plan() {
     Plan plan = plan_with({2, 1, 1, 1}, kOneWay);
@@ -56,8 +56,76 @@ TEST(Scatter, AFloodSoonSpendsItsCredit) {
     if (sent % 100 == 0) stage.run_for(1ms);
   }
   stage.run_for(100ms);
-  EXPECT_GT(stage.count(Counter::kLookupWide), kFlood / 3);
+  EXPECT_GT(stage.count(Counter::kLookupWide) + stage.count(Counter::kProbeAddressProof), kFlood / 3);
   EXPECT_LT(stage.count(Counter::kLookupScattered), kFlood / 6);
+}
+
+// With etcd down the home's seats stay where they are.
+struct FloodStage : ScatterStage {
+  FloodStage() : ScatterStage(slow_to_resend()) {
+    for (SiteId site = 1; site < 4; ++site) router.shift(site, 1);
+    players.connect_newcomers(48, 700ms);
+    run_for(1s);
+    world.etcd.stop();
+    forwarder(0, 0).crash();
+    flood_for(1s);
+  }
+
+  static Plan slow_to_resend() {
+    Plan slow = plan();
+    slow.traffic.retransmit = 600ms;
+    return slow;
+  }
+  void flood_for(Duration duration) {
+    for (const Time end = world.now() + duration; world.now() < end; run_for(1ms)) {
+      for (int sent = 0; sent < 10; ++sent) players.send_forged(0, tcp::kAck);
+    }
+  }
+};
+
+TEST(Unvouched, AFloodStaysInTheSiteWhileAHomeIsDown) {
+  FloodStage stage;
+  const uint64_t before = stage.count(Counter::kLookupWide);
+  stage.flood_for(3s);
+  EXPECT_LE(stage.count(Counter::kLookupWide) - before, 3 * 110);
+}
+
+TEST(Unvouched, AConnectionThatMovesInAFloodNeedsNoResend) {
+  FloodStage stage;
+  stage.send_everyone_to(0);
+  stage.flood_for(1500ms);
+  for (const Connection& connection : stage.world.history.connections()) {
+    // To the site, the probe and its answer, a lookup, and on to the host.
+    const Stream& stream = connection.streams[static_cast<size_t>(Direction::kToServer)];
+    EXPECT_TRUE(stream.delivered > 2 || connection.ended) << "only a server's close may cut it short";
+    EXPECT_LT(stream.worst_delay, 3 * connection.access_delay + 6 * kOneWay + 10ms) << connection.name();
+  }
+  stage.expect_all_go_on();
+}
+
+TEST(Unvouched, ADeadHostsClientsAreResetInTimeInAFlood) {
+  FloodStage stage;
+  stage.send_everyone_to(0);
+  for (Host& host : stage.fleet.hosts) host.power_off();
+  stage.flood_for(2s);
+  for (const Connection& connection : stage.world.history.connections())
+    EXPECT_TRUE(connection.ended) << connection.name();
+}
+
+TEST(Unvouched, WithNoFloodNobodyIsProbedHoweverManyMove) {
+  ScatterStage stage;
+  stage.send_everyone_to(1);
+  for (int step = 0; step < 40; ++step) {
+    stage.players.connect_newcomers(50, 700ms);
+    stage.run_for(50ms);
+  }
+  stage.run_for(2s);
+  stage.forwarder(0, 0).crash();
+  stage.run_for(300ms);
+  stage.send_everyone_to(0);
+  stage.run_for(1s);
+  EXPECT_GT(stage.count(Counter::kLookupWide), 500);
+  EXPECT_EQ(stage.count(Counter::kProbeAddressProof), 0);
 }
 
 }  // namespace

@@ -3,6 +3,7 @@
 
 #include "fabric/ingress/attempt.h"
 #include "fabric/ingress/backlog.h"
+#include "fabric/ingress/lookup_limits.h"
 #include "fabric/ingress/stranded.h"
 
 namespace ff {
@@ -16,6 +17,7 @@ struct Case : Lookup {
   std::optional<Evidence> later_evidence;
   std::optional<msg::Young> young;
   uint16_t packets_scattered = 0;
+  Unvouched unvouched;   // A successor judges afresh.
   bool waiting = false;  // It is on the list of cases that a change in liveness may settle.
   bool briefed = false;  // A deputy has the evidence.
 

@@ -2,34 +2,52 @@
 // wide-area traffic and of resets.
 #pragma once
 
-#include <utility>
-
-#include "table/key.h"
+#include "fabric/common/node.h"
 #include "table/pacing.h"
 #include "table/zeroed_array.h"
 
 namespace ff {
 
+struct Case;
+
+// A lookup that the local home has not vouched for, because it did not answer or is catching up.
+struct Unvouched {
+  bool challenged = false;
+  bool seen_twice = false;
+  bool trusted = false;  // It has left the site, and has not been charged for.
+};
+
 class LookupLimits {
  public:
-  // The local home is sure that it has missed nothing, and has no vote. Real clients resend; floods do not.
-  bool allow_unknown(const Key& key, Time now) {
-    const auto tag = static_cast<uint32_t>(key.hash >> 32);
-    const bool again = std::exchange(sighted_[key.hash], tag) == tag;
-    return (again && repeated_.take(now)) || unknown_.take(now);
-  }
+  explicit LookupLimits(Node& node) : node_(node) {}
 
-  // The local home did not answer, or is catching up.
-  bool allow_unvouched(const Key& key, Time now) { return unvouched_.take(now) || allow_unknown(key, now); }
+  // The local home is sure that it has missed nothing, and has no vote. Real clients resend; floods do not.
+  bool allow_unknown(const Key& key);
+
+  // Any number of real connections may move at once, so only lookups that prove vain are charged for. After
+  // too many, a TCP client must first answer a probe, and its case waits for that until the time returned.
+  // That is Time::max() if the lookup may leave the site, and has passed if it is to be dropped.
+  Time hold_unvouched(Case& open_case);
+  // A home of another site is sure that it has no vote.
+  void on_vain(Case& open_case);
 
   // Questions to hosts that no home has named.
   Allowance& searches() { return searches_; }
 
  private:
+  bool seen_before(const Key& key);
+  Time challenge(Case& open_case);
+  void note_waste();
+
+  Node& node_;
   ZeroedArray<uint32_t, size_t{1} << 16> sighted_;
   Allowance unknown_{100, 200};
   Allowance repeated_{5'000, 5'000};
   Allowance unvouched_{200'000, 200'000};
+  Allowance waste_{100, 200};
+  Allowance repeated_waste_{5'000, 200'000};  // A rebuilt home has no vote for any client of a dead site.
+  Allowance challenges_{200'000, 20'000};
+  Time wary_until_ = Time::min();
   Allowance searches_{50'000, 10'000};
 };
 

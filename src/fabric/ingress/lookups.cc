@@ -73,6 +73,10 @@ void Lookups::on_miss(const Key& key, const Packet& packet, Time received) {
   if (open_case->packets_scattered > 0 || scatter_.home_is_silent(key.shard)) scatter_.send(*open_case);
   if (packet.kind == PacketKind::kUdp && !open_case->attempt) open_case->attempt.emplace(node_.now());
   if (open_case->is_wide()) return advance(*open_case);
+  if (open_case->unvouched.challenged && evidence_in(packet)) {
+    open_case->unvouched.seen_twice = true;
+    return pursue_unvouched(*open_case);
+  }
   if (open_case->due != Time::max()) return;
   if (seats_.hinter(key.shard) == NodeId::kNone) return retry(*open_case);
   node_.counters.add(Counter::kLookupLocal);
@@ -143,6 +147,7 @@ void Lookups::on_votes(Peer& from, const msg::Votes& votes) {
   if (open_case == nullptr) return;
   const bool news = open_case->hear(node_, from, votes);
   if (!open_case->is_wide()) return on_hint(*open_case, votes);
+  if (votes.sure && open_case->named().empty()) limits_.on_vain(*open_case);
   if (news || open_case->may_be_new()) advance(*open_case);
 }
 
@@ -169,11 +174,8 @@ void Lookups::on_hint(Case& open_case, const msg::Votes& hint) {
   if (hint.votes.empty()) {
     if (hint.sure && open_case.attempt && node_.peers.has_quorum())
       return open(open_case, /*looked_up=*/false);
-    const bool suspicious = hint.sure && !open_case.attempt;
-    if (!(suspicious ? limits_.allow_unknown(key, node_.now()) : limits_.allow_unvouched(key, node_.now()))) {
-      return close(open_case, Counter::kDropUnknownTuple);
-    }
-    if (!hint.sure) scatter_.send(open_case);
+    if (!hint.sure || open_case.attempt) return pursue_unvouched(open_case);
+    if (!limits_.allow_unknown(key)) return close(open_case, Counter::kDropUnknownTuple);
   } else if (!open_case.evidence && std::ranges::all_of(hint.votes, [&](const Route& vote) {
                const Health health = node_.peers.health(vote.host);
                return health == Health::kDead || (health == Health::kSuspect && vote.hold != HoldId::kNone);
@@ -189,6 +191,14 @@ void Lookups::on_hint(Case& open_case, const msg::Votes& hint) {
 void Lookups::pursue(Case& open_case) {
   if (!open_case.is_wide()) go_wide(open_case);
   advance(open_case);
+}
+
+void Lookups::pursue_unvouched(Case& open_case) {
+  const Time until = limits_.hold_unvouched(open_case);
+  if (until <= node_.now()) return close(open_case, Counter::kDropUnknownTuple);
+  if (until != Time::max()) return cases_.schedule(open_case, until);
+  scatter_.send(open_case);
+  pursue(open_case);
 }
 
 void Lookups::go_wide(Case& open_case, bool bars) {
@@ -240,12 +250,8 @@ void Lookups::advance(Case& open_case) {
 void Lookups::retry(Case& open_case) {
   if (node_.now() - open_case.opened_at >= kCaseLifetime) return close(open_case, Counter::kDropNoRoute);
   open_case.backlog.drop_expired(node_);
-  if (!open_case.is_wide()) {
-    if (!limits_.allow_unvouched(open_case.key, node_.now()))
-      return close(open_case, Counter::kDropUnknownTuple);
-    scatter_.send(open_case);
-    go_wide(open_case);
-  } else if (!open_case.quorum_answered(node_)) {
+  if (!open_case.is_wide()) return pursue_unvouched(open_case);
+  if (!open_case.quorum_answered(node_)) {
     if (open_case.is_outdated(seats_)) {
       go_wide(open_case);
     } else if (open_case.read_again(node_, seats_) && open_case.has_evidence() &&

@@ -48,6 +48,7 @@ class Lookups {
   // These may close the case. Whatever is learnt leads to advance().
   void on_hint(Case& open_case, const msg::Votes& hint);
   void pursue(Case& open_case);
+  void pursue_unvouched(Case& open_case);
   void advance(Case& open_case);
   void retry(Case& open_case);
 
@@ -73,7 +74,7 @@ class Lookups {
   Openings& openings_;
   BacklogBudget& budget_;
   Resets& resets_;
-  LookupLimits limits_;
+  LookupLimits limits_{node_};
   Scatter scatter_{node_, seats_};
   Pending<Case, true> cases_;
   std::vector<uint64_t> waiting_;
