@@ -49,6 +49,13 @@ inline count_grant(r) {
            (ME.vote[h] <= VOTE(host[h].released) || host[h].life == FORGOTTEN || BROKEN(VOTES_EXPIRE) || \
             BROKEN(RELEASE_ANY_BALLOT) && host[h].released > 0) -> ME.vote[h] = NO_VOTE; settle() }
 
+/* Rule 6, for a retired host. */
+inline end_inquiry() {
+  inquiry.busy = 0; inquiry.epoch = 0; inquiry.clear = 0;
+  for (i : 0 .. HOMES - 1) { home[i].inquires = 0; home[i].cleared = 0 }
+}
+#define ACQUITTED (inquiry.clear >= SITES - QUORUM + 1 - BROKEN(FEW_ACQUITTERS))
+
 inline stop_copying() {
   if
   :: ME.copier > 0 ->
@@ -227,5 +234,13 @@ end:
   :: d_step { BROKEN(NO_CATCH_UP) && ME.life == NEW && ME.copier == 0 -> ME.life = READY; settle() }
 
   :: d_step { SEATED(P) && host[0].life == RETIRED && !ME.knows_retired -> ME.knows_retired = 1; settle() }
+  :: d_step { ACQUIT && !inquiry.busy && SEATED(P) && ME.vote[0] != NO_VOTE &&
+              (ME.knows_retired || BROKEN(ACQUIT_RUNNING_HOST)) ->
+              inquiry.busy = 1; inquiry.epoch = ME.epoch; ME.inquires = 1; settle() }
+  :: d_step { inquiry.busy && !ACQUITTED && !ME.cleared && SPEAKS_FOR(inquiry.epoch) && ME.vote[0] == NO_VOTE ->
+              inquiry.clear++; ME.cleared = 1; settle() }
+  :: d_step { ME.inquires && ACQUITTED && ME.epoch == inquiry.epoch ->
+              ME.vote[0] = NO_VOTE; end_inquiry(); settle() }
+  :: d_step { ME.inquires -> end_inquiry(); settle() }
   od
 }

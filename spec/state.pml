@@ -48,6 +48,9 @@
 #ifndef REBUILDS   /* 0 leaves them out, to afford more moves. */
 #define REBUILDS 1
 #endif
+#ifndef ACQUIT     /* A home drops a retired host's vote that the witnesses lack. */
+#define ACQUIT 0
+#endif
 #ifndef UDP
 #define UDP 0
 #endif
@@ -64,7 +67,7 @@ mtype = {
   LIST_AT_FLOOR, NEW_HOST_NO_MINIMUM, REBUILD_NO_WAIT, RETIRE_RUNNING_HOST,
   FORGET_NO_WAIT, UDP_REFUSED_AT_DEADLINE, UDP_REFUSED_FOR_DEAD_VOTE, NO_LAPSE, HOLD_IGNORES_OFFERS,
   WAIT_IGNORES_OFFERS, ANY_FORMER_HOLDER, FORMER_KEEPS_EPOCH, FORMER_NOT_READY, WHOLE_WITHOUT_COPY,
-  WHOLE_AFTER_FILLING, SCATTERED_NO_LAPSE
+  WHOLE_AFTER_FILLING, SCATTERED_NO_LAPSE, FEW_ACQUITTERS, ACQUIT_RUNNING_HOST
 };
 #define BROKEN(name) (MUTANT == name)
 
@@ -98,6 +101,8 @@ typedef Home {
   unsigned gave : 2;       /* The copiers that have counted its votes. */
   unsigned doubts : 1;     /* It has noticed its own absence, and its answers to lookups do not count. */
   unsigned knows_retired : 1;
+  unsigned inquires : 1;   /* The inquiry is its own. */
+  unsigned cleared : 1;    /* The inquiry has counted its answer. */
   byte vote[HOSTS]
 };
 
@@ -141,6 +146,12 @@ typedef Lookup {
   unsigned said_no : 2
 };
 
+typedef Inquiry {
+  unsigned busy : 1;
+  unsigned epoch : 2;
+  unsigned clear : 3   /* Homes that had no vote for host 0. */
+};
+
 typedef Vacancy {
   unsigned seat : 2;
   unsigned since : 2;  /* 0 until a seat is emptied. */
@@ -152,6 +163,7 @@ Host host[HOSTS];
 Round round[ROUNDS];
 Copy copy[COPIERS];
 Lookup lookup;
+Inquiry inquiry;
 Vacancy vacancy;
 byte newest;               /* The newest configuration in etcd. */
 bool started;
