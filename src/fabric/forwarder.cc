@@ -66,7 +66,10 @@ struct Forwarder::Parts {
   void on(Peer& /*from*/, const msg::Ahead& ahead) { home.on_ahead(ahead); }
   void on(Peer& /*from*/, const msg::Scattered& scattered) { home.on_scattered(scattered); }
   void on(Peer& /*from*/, const msg::Found& found) { ingress.lookups().on_found(found); }
-  void on(Peer& from, const msg::Votes& votes) { ingress.lookups().on_votes(from, votes); }
+  void on(Peer& from, const msg::Votes& votes) {
+    home.acquitter().on_votes(from, votes);
+    ingress.lookups().on_votes(from, votes);
+  }
   void on(Peer& from, const msg::Brief& brief) { deputy.on_brief(from, brief); }
 
   void on(Peer& from, const msg::Open& open) { rounds.on_open(from, open); }

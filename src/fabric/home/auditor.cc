@@ -11,8 +11,11 @@ constexpr uint32_t kLapsPerSlowAudit = 64;
 
 }  // namespace
 
-Auditor::Auditor(Node& node, Votes& votes)
-    : node_(node), votes_(votes), sweeper_(node.settings.shards, kAuditLap, kAuditScansPerSecond) {}
+Auditor::Auditor(Node& node, Votes& votes, Acquitter& acquitter)
+    : node_(node),
+      votes_(votes),
+      acquitter_(acquitter),
+      sweeper_(node.settings.shards, kAuditLap, kAuditScansPerSecond) {}
 
 Time Auditor::tick() {
   return sweeper_.run(node_.now(), [this](ShardId shard) { return node_.load.weigh(audit(shard)); });
@@ -29,9 +32,12 @@ size_t Auditor::audit(ShardId shard) {
     const bool slow_turn = (turn + flow.client_port) % kLapsPerSlowAudit == 0;
     Peer* host = node_.peers.find(vote.host);
     if (host == nullptr) {
-      if (!node_.peers.forgotten(vote.host)) return true;
-      node_.counters.add(Counter::kVoteForgotten);
-      return false;
+      if (node_.peers.forgotten(vote.host)) {
+        node_.counters.add(Counter::kVoteForgotten);
+        return false;
+      }
+      if (node_.peers.retired(vote.host)) acquitter_.consider(flow.unpack(), vote, sweeper_.laps());
+      return true;
     }
     if (!node_.peers.alive(*host)) return true;
     if (vote.looked_up) vote.looked_up = vote.closed = false;

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "fabric/common/node.h"
+#include "fabric/home/acquitter.h"
 #include "fabric/home/votes.h"
 #include "table/pacing.h"
 
@@ -10,7 +11,7 @@ namespace ff {
 
 class Auditor {
  public:
-  Auditor(Node& node, Votes& votes);
+  Auditor(Node& node, Votes& votes, Acquitter& acquitter);
 
   Time tick();
 
@@ -20,6 +21,7 @@ class Auditor {
 
   Node& node_;
   Votes& votes_;
+  Acquitter& acquitter_;
   Sweeper sweeper_;
 };
 

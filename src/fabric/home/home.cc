@@ -39,7 +39,7 @@ Home::Home(Node& node)
       transfers_(node, seats_, votes_),
       recall_(node, seats_, transfers_),
       pages_(node),
-      auditor_(node, votes_) {}
+      auditor_(node, votes_, acquitter_) {}
 
 // The vote is kept even when it may not be counted, so that the home can probe this client later.
 void Home::on_propose(Peer& from, const msg::Propose& propose) {
@@ -271,7 +271,7 @@ Time Home::tick() {
   seats_.tick();
   return std::min({transfers_.tick(), recall_.tick(),
                    pages_.run([this](const msg::Copy& copy, auto& entries) { return list(copy, entries); }),
-                   auditor_.tick()});
+                   auditor_.tick(), acquitter_.tick()});
 }
 
 void Home::notice_absence() {

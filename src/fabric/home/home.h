@@ -37,6 +37,7 @@ class Home {
   Seats& seats() { return seats_; }
   Votes& votes() { return votes_; }
   Transfers& transfers() { return transfers_; }
+  Acquitter& acquitter() { return acquitter_; }
   const Recall& recall() const { return recall_; }
 
   // All but the votes, which a VoteCopier has carried before.
@@ -64,6 +65,7 @@ class Home {
   Transfers transfers_;
   Recall recall_;
   PageServer pages_;
+  Acquitter acquitter_{node_, seats_, votes_};
   Auditor auditor_;
   RouteWaiters waiters_{node_};
   Bars bars_{node_};

@@ -1,4 +1,4 @@
-// A home's copy of the flow table. A vote leaves only by release, or once its host is forgotten.
+// A home's copy of the flow table. A vote leaves only by release or acquittal, or once its host is forgotten.
 #pragma once
 
 #include <optional>
