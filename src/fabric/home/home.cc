@@ -113,7 +113,12 @@ void Home::make_room_for_shard(const msg::Page& page) {
 void Home::on_page(Peer& from, const msg::Page& page) {
   if (!transfers_.in_progress(page.shard) && !recall_.inherits(page.shard)) return;
   make_room_for_shard(page);
+  const bool wants_only_routes = transfers_.only_refreshes(page.shard);
   for (const msg::Listed& listed : page.entries) {
+    // It may be stale, and its host cannot release it. At enough homes it would block the tuple.
+    if (wants_only_routes && listed.route.hold == HoldId::kNone &&
+        node_.peers.health(listed.route.host) == Health::kDead)
+      continue;
     if (!votes_.merge(node_.hasher.key(listed.flow), listed)) continue;
     node_.ask_about(listed.route.host, from);
     if (listed.route.hold != HoldId::kNone) waiters_.tell(listed.flow, listed.route);

@@ -34,6 +34,10 @@ class Transfers {
   bool in_progress(ShardId shard) const { return shard < transfers_.size() && transfers_[shard]; }
   // It is catching up, and has not turned to the agents.
   bool awaits_homes(ShardId shard) const;
+  // No rule rests on what it copies: it has caught up, and will not be whole by this transfer.
+  bool only_refreshes(ShardId shard) const {
+    return caught_up(shard) && copies_needed(shard) + 1 < node_.settings.witnesses();
+  }
   // It may not vote yet, but all that it lacks is the tuples of dead hosts, which no lookup needs.
   bool knows_the_living(ShardId shard) const;
   bool all_caught_up() const { return std::ranges::count(standings_, Standing::kBehind) == 0; }

@@ -1,0 +1,92 @@
+// A vote whose release was lost must not turn the tuple's later connections away.
+#include <gtest/gtest.h>
+
+#include "tests/sim/stage.h"
+
+namespace ff::lab::sim {
+namespace {
+
+// It begins with some connections to the hosts of site 0, through that site.
+struct StaleStage : Stage {
+  explicit StaleStage(SiteId sites = 4) : Stage(plan(sites)) {
+    for (SiteId site = 0; site < sites; ++site) router.shift(site, 0);
+    serve_only_in(0);
+    connect();
+    first_uses = world.history.connections().size();
+  }
+
+  static Plan plan(SiteId sites) {
+    Plan plan = plan_with(std::vector<size_t>(sites, 1));
+    for (SiteId site = 2; site < sites; ++site) plan.sites[site].delay_to[1] = 10ms;
+    plan.traffic.udp = 0;
+    plan.traffic.longest_life = 1h;
+    return plan;
+  }
+  void serve_only_in(SiteId site) {
+    for (Host& host : fleet.hosts) host.set_backend(0, host.node().site == site ? 100 : 0, false);
+    run_for(1s);
+  }
+  void end_all_unheard_in(const std::vector<SiteId>& sites) {
+    const auto delay_releases = [&](Duration lag) {
+      for (const SiteId site : sites)
+        world.network.link(0, site).lag[static_cast<size_t>(Channel::kTable)] = lag;
+    };
+    delay_releases(1h);
+    players.close_all();
+    run_for(30s);
+    delay_releases(0s);
+  }
+  ptrdiff_t reuses_turned_away() {
+    const std::deque<Connection>& all = world.history.connections();
+    const auto before = std::ssize(all);
+    for (size_t index = 0; index < first_uses; ++index) players.reconnect(all[index]);
+    run_for(2s);
+    return std::count_if(all.begin() + before, all.end(),
+                         [](const Connection& one) { return !one.established; });
+  }
+
+  size_t first_uses = 0;
+};
+
+TEST(StaleVotes, HalfOfTheHomesDoNotDrawARoundIntoATie) {
+  StaleStage stage;
+  stage.end_all_unheard_in({2, 3});
+  stage.serve_only_in(1);
+  stage.world.network.link(1, 0).delay = 10ms;  // The denials come first.
+  EXPECT_EQ(stage.reuses_turned_away(), 0);
+}
+
+TEST(StaleVotes, ARetiredHostsDoNotSpreadToNewHomes) {
+  StaleStage stage;
+  stage.end_all_unheard_in({1});
+  for (Host& host : stage.fleet.hosts) {
+    if (host.node().site != 0) continue;
+    host.power_off();
+    host.power_on();
+  }
+  stage.run_for(2s);
+  stage.serve_only_in(3);
+  ASSERT_EQ(stage.reuses_turned_away(), 0);
+  stage.players.close_all();
+  stage.run_for(8s);
+  stage.restart(stage.forwarder(2, 0));  // It copies from sites 0 and 1.
+  EXPECT_EQ(stage.reuses_turned_away(), 0);
+}
+
+TEST(StaleVotes, ADeadHostsDoNotSpreadToHomesThatRefresh) {
+  StaleStage stage(6);
+  stage.end_all_unheard_in({1});
+  stage.serve_only_in(5);
+  for (Host& host : stage.fleet.hosts) {
+    if (host.node().site == 0) host.power_off();
+  }
+  stage.run_for(2s);
+  ASSERT_EQ(stage.reuses_turned_away(), 0);
+  stage.players.close_all();
+  stage.pause({&stage.forwarder(2, 0), &stage.forwarder(3, 0)}, 400ms);  // They copy from site 1.
+  stage.run_for(3s);
+  EXPECT_EQ(stage.reuses_turned_away(), 0);
+}
+
+}  // namespace
+}  // namespace ff::lab::sim
