@@ -45,7 +45,7 @@ struct Forwarder::Parts {
     ingress.lookups().on_mine(key, route);
   }
   void on(Peer& from, const msg::Absent& absent) {
-    home.on_release({absent.flow, from.info.id, absent.floor, false});
+    home.on_absent(from, absent);
     ingress.lookups().on_absent(from, absent);
   }
   void on(Peer& from, const msg::NotMine& not_mine) {

@@ -88,5 +88,22 @@ TEST(StaleVotes, ADeadHostsDoNotSpreadToHomesThatRefresh) {
   EXPECT_EQ(stage.reuses_turned_away(), 0);
 }
 
+// Or else a new home copies the vote from one whose turn has yet to come, and so on without end.
+TEST(StaleVotes, OneHomesAuditClearsThemAll) {
+  StaleStage stage;
+  stage.end_all_unheard_in({2, 3});
+  const auto tuples_in = [&](SiteId site) {
+    std::vector<std::string> names;
+    for (const Connection& connection : stage.world.history.connections()) {
+      if (!stage.fleet.forwarders[site].forwarder()->votes(connection.flow).empty())
+        names.push_back(connection.name());
+    }
+    return names;
+  };
+  while (tuples_in(2).size() > stage.first_uses / 2) stage.run_for(1s);
+  EXPECT_FALSE(tuples_in(2).empty());
+  EXPECT_EQ(tuples_in(2), tuples_in(3));
+}
+
 }  // namespace
 }  // namespace ff::lab::sim

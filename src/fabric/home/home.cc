@@ -150,6 +150,15 @@ void Home::on_release(const msg::Release& release) {
   if (votes_.release(key, release.host, release.floor)) node_.counters.add(Counter::kVoteReleased);
 }
 
+// Other homes may have missed the release too, and new ones would copy the vote back from them. A lookup
+// tells them itself.
+void Home::on_absent(const Peer& host, const msg::Absent& absent) {
+  const Key key = node_.hasher.key(absent.flow);
+  if (!votes_.release(key, host.info.id, absent.floor)) return;
+  node_.counters.add(Counter::kVoteReleased);
+  if (absent.id == 0) spread(key.shard, msg::Release{absent.flow, host.info.id, absent.floor, true});
+}
+
 void Home::on_read(Peer& from, const msg::Read& read) {
   const Key key = node_.hasher.key(read.flow);
   if (!bars_.heed(from, QuestionId(read.id), key.flow)) return;

@@ -21,6 +21,7 @@ class Home {
   void on_propose(Peer& from, const msg::Propose& propose);
   void on_routed(Peer& from, const msg::Routed& routed);
   void on_release(const msg::Release& release);
+  void on_absent(const Peer& host, const msg::Absent& absent);
   void on_read(Peer& from, const msg::Read& read);
   void on_closed(const msg::Closed& closed);
   void on_ahead(const msg::Ahead& ahead);
