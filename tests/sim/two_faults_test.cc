@@ -150,6 +150,106 @@ TEST(TwoFaults, ASiteThatDiesWithAnothersForwardersIsNotTakenForASplit) {
   }
 }
 
+void send_everybody_to(Stage& stage, SiteId site) {
+  for (SiteId from = 0; from < stage.world.plan.sites.size(); ++from) stage.router.shift(from, site);
+}
+
+// The router leaves the dark site only in time for the last probe that can count.
+void darken_under_everybody(Stage& stage, Duration routed_on_after) {
+  stage.world.plan.convergence = 10s;
+  send_everybody_to(stage, 0);
+  darken(stage, 0);
+  stage.run_for(routed_on_after);
+  send_everybody_to(stage, 1);
+}
+
+TEST(TwoFaults, ALaggingIngressGivesUpOnTheHomesPunctually) {
+  Stage stage(tcp_plan(std::vector<size_t>(5, 1), 120ms));
+  connect_silent_clients(stage);
+  stage.lag(1, Channel::kTable, 3s);
+  darken_under_everybody(stage, 900ms);
+  expect_resets_in_time(stage);
+}
+
+TEST(TwoFaults, AnIngressThatHasLoweredItsRouteForLagResetsAtTheVerdict) {
+  Stage stage(tcp_plan(std::vector<size_t>(5, 1), 80ms));
+  connect_silent_clients(stage);
+  stage.world.plan.convergence = 10s;
+  send_everybody_to(stage, 1);
+  stage.lag(1, Channel::kTable, 3s);
+  stage.players.connect_newcomers(8);
+  stage.run_for(1s);
+  ASSERT_EQ(stage.fleet.forwarders[1].announcement(), Announcement::kLastResort);
+  darken(stage, 0);
+  expect_resets_in_time(stage);
+}
+
+// Any two of them may be an ingress and its deputy, and also a shard's first two probers.
+TEST(TwoFaults, TheNextHomeProbesInPlaceOfTwoThatFail) {
+  for (SiteId first = 1; first < 6; ++first) {
+    for (SiteId second = first + 1; second < 6; ++second) {
+      SCOPED_TRACE(fmt::format("sites {} and {}", first, second));
+      Stage stage(tcp_plan(std::vector<size_t>(6, 1)));
+      connect_silent_clients(stage);
+      darken(stage, 0);
+      stage.run_for(400ms);
+      stage.forwarder(first, 0).crash();
+      stage.forwarder(second, 0).crash();
+      expect_resets_in_time(stage);
+    }
+  }
+}
+
+// Resets across a cut of over a second are then allowed.
+Plan with_long_outages(Plan plan) {
+  plan.kind = Kind::kMixed;
+  return plan;
+}
+
+// Its monitors wake to the dead site's last reports. With three sites, the verdict needs their word.
+TEST(TwoFaults, ASiteThatDiesWhileAnotherSleepsIsResetInTime) {
+  for (const Duration sleeps_on : {900ms, 1200ms}) {
+    SCOPED_TRACE(sleeps_on / 1ms);
+    Stage stage(with_long_outages(tcp_plan({2, 2, 2})));
+    connect_silent_clients(stage);
+    stage.world.timeline.after(600ms, [&] { darken(stage, 0); });
+    stage.pause(stage.fleet.processes_of(1), 600ms + sleeps_on);
+    expect_resets_in_time(stage);
+  }
+}
+
+TEST(TwoFaults, TheDeathOfTheOnlyBypassIsNotTakenForIsolation) {
+  Stage stage(with_long_outages(tcp_plan({2, 2, 2})));
+  connect_silent_clients(stage);
+  stage.cut(1, 2);
+  stage.run_for(1s);
+  darken(stage, 0);
+  expect_resets_in_time(stage);
+}
+
+// The far half hears its two sites fall silent one after the other, as if they had died.
+TEST(TwoFaults, ASplitThatFollowsACrashEndsNoUdpFlowWhosePathIsWhole) {
+  Plan plan = with_long_outages(plan_with({1, 1, 1, 1}));
+  plan.traffic.udp = 1;
+  Stage stage(plan);
+  send_everybody_to(stage, 0);
+  connect_silent_clients(stage);
+  stage.world.plan.convergence = 10s;
+  stage.forwarder(1, 0).crash();
+  stage.run_for(400ms);
+  for (const SiteId near : {0, 1}) {
+    for (const SiteId far : {2, 3}) stage.cut(near, far);
+  }
+  stage.run_for(3s);
+  size_t whole = 0;
+  for (const Connection& connection : stage.world.history.connections()) {
+    if (connection.server->site != 0) continue;
+    ++whole;
+    EXPECT_FALSE(connection.ended && connection.end == End::kReset) << connection.name();
+  }
+  EXPECT_GT(whole, 0U);
+}
+
 struct Cut {
   bool inward;
   bool outward;

@@ -42,6 +42,10 @@ class Clocks {
   // Stands still while the process is paused. Silence is measured on it, so a node that wakes accuses nobody.
   Time awake() const { return awake_; }
   Duration since_pause() const { return awake_ - last_pause_.ended; }
+  // What was read at this time on the awake clock may have lain in the socket through a pause.
+  bool may_have_waited(Time read_at) const {
+    return read_at >= last_pause_.ended && read_at - last_pause_.ended < kBeat;
+  }
   // Since a time on the awake clock. Whoever is still silent well after a pause was silent through it too.
   Duration silence_since(Time heard_at) const {
     const bool through_pause = heard_at < last_pause_.ended && since_pause() >= kTimeToBeHeard;

@@ -108,7 +108,9 @@ class Peers {
     if (peer.verdict == Health::kAlive) return Health::kAlive;
     const Duration silence = clocks_.silence_since(peer.heard_at);
     if (silence < kSuspectAfter) return Health::kAlive;
-    return silence < kOverrulesVerdictFor ? Health::kSuspect : peer.verdict;
+    const Duration overrules_for =
+        clocks_.may_have_waited(peer.heard_at) ? Clocks::kTimeToBeHeard : kOverrulesVerdictFor;
+    return silence < overrules_for ? Health::kSuspect : peer.verdict;
   }
   // A node that we have not heard of yet is taken to be alive.
   Health health(NodeId id) const;

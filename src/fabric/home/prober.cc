@@ -39,6 +39,7 @@ Time Prober::tick() {
         const Time due = later_passes_.empty() ? Time::max() : later_passes_.begin()->first;
         if (due > node_.now()) return due;
         current_ = std::move(later_passes_.extract(later_passes_.begin()).mapped());
+        move_up(*current_);
         if (comes_too_soon(*current_)) {
           const Time later = current_->stranded_at;
           later_passes_.emplace(later, *std::exchange(current_, std::nullopt));
@@ -111,6 +112,11 @@ uint32_t Prober::rank(ShardId shard) const {
   const size_t ahead = node_.settings.count_sites(
       [&](SiteId site) { return home_.seats().alive(shard, site) && turn(site) < turn(node_.self.site); });
   return static_cast<uint32_t>(ahead);
+}
+
+// The homes ahead may have failed along with the ingresses whose marks the others trust.
+void Prober::move_up(Pass& pass) const {
+  if (node_.peers.failures() != pass.failures) pass.rank = std::min(pass.rank, rank(pass.shard));
 }
 
 // An isolated ingress believes only an answer that comes once the client is stranded. A probe just before

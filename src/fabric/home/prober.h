@@ -31,7 +31,7 @@ class Prober {
   struct Pass {  // One scan of one shard.
     std::shared_ptr<const Hosts> hosts;
     ShardId shard = 0;
-    uint32_t rank = 0;      // Fixed, since a home that took over would probe out of step and be ignored.
+    uint32_t rank = 0;
     uint64_t failures = 0;  // Peers::failures() at the first pass.
     Time brisk_at{};
     Time hurry_at{};
@@ -51,6 +51,7 @@ class Prober {
   void find_troubled_hosts();
   void begin_passes(const std::shared_ptr<const Hosts>& hosts, Duration leisure, Duration trouble);
   uint32_t rank(ShardId shard) const;
+  void move_up(Pass& pass) const;
   void scan(const Pass& pass);
   void probe_targets();
   void schedule_next(Pass pass);

@@ -31,23 +31,36 @@ bool hosts_are_doubted(const Node& node, const Lookup& lookup) {
   return all_hosts(node, lookup, [&](const Peer& host) { return node.peers.doubted(host); });
 }
 
+// Every quorum includes one of these homes, so the farthest would have nothing to add.
+bool witnesses_name_the_dead(const Node& node, const Lookup& lookup) {
+  return lookup.has_route() && hosts_are_dead(node, lookup) &&
+         lookup.any_candidate(
+             [&](const Lookup::Named& named) { return named.by.size() >= node.settings.witnesses(); });
+}
+
+// With no majority here, a silent site may be serving its players on the other side of a split.
+bool may_be_across_a_split(const Node& node, const Lookup& lookup) {
+  return !node.peers.has_quorum() &&
+         !all_hosts(node, lookup, [&](const Peer& host) { return node.peers.site_alive(host.info.site); });
+}
+
 // For a deputy's client, or a silent UDP one. A RST can harm no other connection. An ICMP error can, unless
 // the homes that are left all tie the tuple to a dead host.
 bool may_reset_unseen(const Node& node, const Lookup& lookup) {
   return lookup.has_route() && hosts_are_dead(node, lookup) &&
-         (lookup.key.flow.is_tcp() || lookup.all_replied());
+         (lookup.key.flow.is_tcp() || (lookup.all_replied() && !may_be_across_a_split(node, lookup)));
 }
 
-bool may_learn_more(const Node& node, const Lookup& lookup, const Sightings& client, Duration trouble) {
+// Until when the homes that have not answered are waited for.
+Time hopeless_at(const Node& node, const Lookup& lookup, const Sightings& client, Duration trouble) {
   // No route has been made since an even split began, so any home's word will do.
   if (lookup.is_witnessed(node) || (node.peers.evenly_split() && lookup.has_route() && lookup.answers() > 0))
-    return false;
+    return {};
   // A mere vote may be older than the connection, and so may the lookup.
   const Time since = std::max(lookup.waiting_since(), lookup.has_route() ? Time{} : client.first_at());
-  const Duration waited = node.now() - since;
-  if (trouble >= kJustFailed) return waited < kHopelessAfter;
-  if (lookup.has_route() && hosts_are_doubted(node, lookup) && lookup.all_replied()) return false;
-  return waited < kHopelessAfterFailure;
+  if (trouble >= kJustFailed) return since + kHopelessAfter;
+  if (lookup.has_route() && hosts_are_doubted(node, lookup) && lookup.all_replied()) return {};
+  return since + kHopelessAfterFailure;
 }
 
 // A cut's end takes a heartbeat to be noticed. A client that turns up late in one has its own 2 s, which are
@@ -69,6 +82,7 @@ Stranded::Action Stranded::next(const Node& node, const Lookup& lookup, const Si
   if (!client.any() && !may_reset_unseen(node, lookup)) return Action::kWait;
   // A home that has not caught up may know a failed round's vote, and not the real one.
   if (lookup.answers() == 0 && !lookup.has_route()) return Action::kWait;
+  if (lookup.key.flow.is_tcp() && witnesses_name_the_dead(node, lookup)) return Action::kReset;
   const Duration trouble = lookup.least_trouble(node).value_or(Duration{});
   if (trouble < kStillHereAfter) return Action::kWait;
 
@@ -79,8 +93,8 @@ Stranded::Action Stranded::next(const Node& node, const Lookup& lookup, const Si
     const bool may_probe = due == node.now() || !(sent_away_ || hosts_are_doubted(node, lookup));
     return may_probe ? probe(node, lookup) : Action::kWait;
   }
-  if (node.now() < std::max(due, cut_confirmed_at(node, lookup, trouble)) ||
-      may_learn_more(node, lookup, client, trouble))
+  hopeless_at_ = hopeless_at(node, lookup, client, trouble);
+  if (node.now() < std::max({due, cut_confirmed_at(node, lookup, trouble), hopeless_at_}))
     return Action::kWait;
   if (!lookup.key.flow.is_tcp()) told_at_ = node.now();
   return Action::kReset;
@@ -96,9 +110,10 @@ Duration Stranded::stranded_after(const Node& node, const Lookup& lookup) const 
 std::optional<Duration> Stranded::proof_lasts(const Node& node, const Lookup& lookup, const Sightings& client,
                                               Duration trouble) const {
   const Duration since_cut_was_long = stranded_after(node, lookup) - kStillHereAfter;
+  // A site that only lags hears the same verdict as those that it sends its players to.
+  if (hosts_are_dead(node, lookup) && (!sent_away_ || node.peers.has_quorum())) return std::nullopt;
   // A cut-off site has sent its players elsewhere, and the router may take long over it.
   if (sent_away_) return std::min(client.is_busy() ? kBusyGap : since_cut_was_long, trouble - kStrandedAfter);
-  if (hosts_are_dead(node, lookup)) return std::nullopt;
   // An ICMP error would also end the tuple's next flow, so a steady client gets it in answer to a packet.
   if (!lookup.key.flow.is_tcp() && client.is_steady()) return kAnswerWithin;
   return client.is_busy() ? kBusyGap : since_cut_was_long;
@@ -120,6 +135,7 @@ Time Stranded::wake_at(const Node& node, const Lookup& lookup) const {
     if (!hosts_are_doubted(node, lookup)) consider(troubled_since + kStillHereAfter + 1ms);
     consider(troubled_since + stranded_after(node, lookup) + 1ms);
     consider(cut_confirmed_at(node, lookup, *trouble));
+    consider(hopeless_at_);
   }
   return wake;
 }

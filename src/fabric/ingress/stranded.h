@@ -31,6 +31,7 @@ class Stranded {
                                       Duration trouble) const;
   Action probe(const Node& node, const Lookup& lookup);
 
+  Time hopeless_at_{};  // As of the last next().
   std::optional<Time> probed_at_;
   std::optional<Time> told_at_;  // Of a UDP client's last ICMP error.
   bool sent_away_ = false;       // This forwarder has lowered its route.

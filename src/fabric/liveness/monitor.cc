@@ -41,13 +41,16 @@ void Monitor::on_beat(Peer& from, const msg::Beat& beat) {
   }
   Watched& watched = watched_[from.info.id];
   if (beat.sent < watched.beat.sent) return;
-  // One monitor's word clears a node, so a beat that waited through a pause must not pass for a new one.
-  const bool waited = node_.clocks.since_pause() < kSuspectAfter && !is_recent(from, beat.clock);
+  watched = {hear(from, beat.clock), from.info.site, beat};
+}
+
+// One monitor's word clears a node or a site, so what has waited through a pause must not pass for new.
+Monitor::Listened Monitor::hear(const Peer& from, Ballot sent) const {
   const Time now = node_.clocks.awake();
+  if (node_.clocks.since_pause() >= kSuspectAfter || is_recent(from, sent)) return {.heard_at = now};
   const std::chrono::milliseconds age{static_cast<uint64_t>(node_.clocks.ballot()) -
-                                      static_cast<uint64_t>(beat.clock)};
-  watched = {waited ? Listened{.since = now, .waited = age} : Listened{.heard_at = now}, from.info.site,
-             beat};
+                                      static_cast<uint64_t>(sent)};
+  return {.since = now, .waited = age - Duration{round_trips_us_[from.info.site] / 2}};
 }
 
 bool Monitor::is_recent(const Peer& from, Ballot sent) const {
@@ -58,9 +61,14 @@ void Monitor::on_report(Peer& from, bool relayed, const msg::Report& report) {
   if (report.sites.size() != node_.settings.sites || !active()) return;
   node_.clocks.adopt(report.clock);
   const Time now = node_.clocks.awake();
-  sites_[from.info.site].heard_at = now;
+  // The site's monitors report side by side, and the newest word counts.
+  Listened& site = sites_[from.info.site];
+  const Listened heard = hear(from, report.clock);
+  if (heard.last_word_at() > site.last_word_at() || !node_.clocks.may_have_waited(site.silent_since()))
+    site = heard;
   // A report that waited while this process was paused does not show that the link is still whole.
   if (!relayed && is_recent(from, report.clock)) heard_directly_at_[from.info.site] = node_.now();
+  relayed_.set(from.info.site, relayed && node_.now() - heard_directly_at_[from.info.site] >= kSuspectAfter);
   Colleague& colleague = colleagues_[from.info.id];
   if (report.sent > colleague.report.sent) colleague = {from.info.site, now, node_.now(), report};
 }
@@ -68,11 +76,12 @@ void Monitor::on_report(Peer& from, bool relayed, const msg::Report& report) {
 void Monitor::on_echo(Peer& from, const msg::Echo& echo) {
   const Duration sample = node_.now() - from_wire(echo.sent);
   if (sample <= Duration{} || sample > kLongestRoundTrip) return;
+  if (node_.clocks.may_have_waited(node_.clocks.awake())) return;
   uint32_t& smoothed = round_trips_us_[from.info.site];
   const auto sample_us = static_cast<uint32_t>(sample.count());
-  // One late sample, as after a pause, may at most double it.
+  // One late sample may at most double it.
   smoothed = smoothed == 0 ? sample_us : (7 * smoothed + std::min(sample_us, 9 * smoothed)) / 8;
-  // A pause ends with a burst of them, and the first prompt sample must undo it.
+  // A relay's pause ends with a burst of them, and the first prompt sample must undo it.
   smoothed = std::min(smoothed, sample_us + sample_us / 2);
 }
 
@@ -98,7 +107,7 @@ Time Monitor::tick() {
     const Peer* peer = node_.peers.find(id);
     return peer != nullptr ? std::optional(peer->info.site) : std::nullopt;
   };
-  Links links{.round_trips_us = round_trips_us_, .reaches = report_.reaches};
+  Links links{.round_trips_us = round_trips_us_, .relayed = relayed_, .reaches = report_.reaches};
   std::ranges::transform(sites_, links.heard_at.begin(), &Listened::silent_since);
   msg::View view = judge(node_.settings, node_.self.site, reports, site_of, links);
   const bool view_changed =

@@ -23,7 +23,7 @@ class Monitor {
 
   void carry(Archive& archive) {
     archive(last_beat_at_, started_at_, followed_, watched_, colleagues_, sites_, heard_directly_at_,
-            round_trips_us_);
+            relayed_, round_trips_us_);
   }
 
  private:
@@ -34,6 +34,7 @@ class Monitor {
     Duration waited{};  // How old the last word was at `since`, if it had waited through a pause.
 
     Time silent_since() const { return heard_at.value_or(since); }
+    Time last_word_at() const { return silent_since() - waited; }
     Contact contact(const Clocks& clocks) const;
   };
   struct Watched {
@@ -49,6 +50,7 @@ class Monitor {
   };
 
   void start();
+  Listened hear(const Peer& from, Ballot sent) const;
   bool is_recent(const Peer& from, Ballot sent) const;
   void follow_membership();
   msg::Report own_report(const ReportsBySite& reports) const;
@@ -72,6 +74,7 @@ class Monitor {
   std::map<NodeId, Colleague> colleagues_;
   std::array<Listened, kMaxSites> sites_;
   std::array<Time, kMaxSites> heard_directly_at_{};
+  SiteSet relayed_;
   std::array<uint32_t, kMaxSites> round_trips_us_{};
   msg::Report report_{};
   msg::View view_{};

@@ -26,11 +26,12 @@ SiteId next_hop(const Settings& settings, SiteId self, SiteId to, const ReportsB
 }
 
 // How many sites fell silent at the same moment as this one, itself included. One whose hosts still answer
-// has only lost its forwarders.
+// has only lost its forwarders, and one behind a cut link may only have lost its relay.
 size_t lost_with(const Settings& settings, SiteId site, const ReportsBySite& reports, const Links& links) {
   const Duration together = Duration{std::ranges::max(links.round_trips_us)} / 2 + 3 * kBeat;
   size_t lost = 0;
   for (SiteId other = 0; other < settings.sites; ++other) {
+    if (other != site && links.relayed.has(other)) continue;
     const Duration apart = std::chrono::abs(links.heard_at[other] - links.heard_at[site]);
     lost += reports[other].empty() && (links.reaches >> other & 1) == 0 && apart < together ? 1 : 0;
   }

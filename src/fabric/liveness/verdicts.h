@@ -1,6 +1,7 @@
 // Turns the monitors' reports into one view of the fabric.
 #pragma once
 
+#include "fabric/common/site_set.h"
 #include "fabric/constants.h"
 #include "fabric/settings.h"
 #include "wire/messages.h"
@@ -14,6 +15,7 @@ using ReportsBySite = std::array<absl::InlinedVector<const msg::Report*, 4>, kMa
 struct Links {
   std::array<uint32_t, kMaxSites> round_trips_us{};
   std::array<Time, kMaxSites> heard_at{};
+  SiteSet relayed;       // Those that were last heard only through a third site.
   uint16_t reaches = 0;  // As in its own report.
 };
 
