@@ -163,6 +163,14 @@ void darken_under_everybody(Stage& stage, Duration routed_on_after) {
   send_everybody_to(stage, 1);
 }
 
+TEST(TwoFaults, ALateAnswerToAProbeDoesNotWaitForTheSlowestHomes) {
+  Stage stage(tcp_plan(std::vector<size_t>(6, 1)));
+  connect_silent_clients(stage);
+  for (const SiteId site : {4, 5}) stage.lag(site, Channel::kTable, 3s);
+  darken_under_everybody(stage, 1500ms);
+  expect_resets_in_time(stage);
+}
+
 TEST(TwoFaults, ALaggingIngressGivesUpOnTheHomesPunctually) {
   Stage stage(tcp_plan(std::vector<size_t>(5, 1), 120ms));
   connect_silent_clients(stage);

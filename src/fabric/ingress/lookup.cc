@@ -151,6 +151,7 @@ bool Lookup::hear(Node& node, Peer& home, const msg::Votes& votes) {
   bool news = votes.votes.size() != 1 || votes.behind;
   for (const Route& vote : votes.votes) {
     news |= named_.size() != 1 || named_.front().route != vote;
+    news |= node.peers.health(vote.host) == Health::kDead;  // Its reset is due, and may need no quorum.
     const size_t known = named_.size();
     Named& named = name(vote);
     if (named_.size() > known) last_named_at_ = node.now();
