@@ -258,6 +258,22 @@ TEST(TwoFaults, ASplitThatFollowsACrashEndsNoUdpFlowWhosePathIsWhole) {
   EXPECT_GT(whole, 0U);
 }
 
+// Stock TCP's next resend is then up to a second away.
+TEST(TwoFaults, PacketsThatWentIntoACutWithNoBypassFollowWhenItEnds) {
+  Plan plan = tcp_plan({1, 1, 1});
+  plan.traffic.retransmit.reset();
+  plan.settings.nudge = false;
+  Stage stage(plan);
+  darken(stage, 2);
+  stage.run_for(3s);
+  stage.connect();
+  stage.cut(0, 1);
+  stage.run_for(900ms);
+  stage.world.network.link(0, 1).cuts = stage.world.network.link(1, 0).cuts = 0;
+  stage.run_for(400ms);
+  expect_no_byte_overdue(stage);
+}
+
 struct Cut {
   bool inward;
   bool outward;

@@ -18,6 +18,7 @@ class Backlog {
     std::vector<uint8_t> bytes;
     Time received{};
     bool scattered = false;
+    bool tried = false;  // It went to a suspect host, and is kept in case it was lost.
   };
 
   Backlog() = default;
@@ -58,7 +59,7 @@ class Backlog {
   }
   void drop_expired(Node& node, Duration age = kDeadline) {
     for (; !empty() && node.now() - front().received >= age; pop_front()) {
-      node.counters.add(Counter::kDropTooOld);
+      if (!front().tried) node.counters.add(Counter::kDropTooOld);
     }
   }
 
@@ -67,6 +68,18 @@ class Backlog {
     for (const Kept& packet : packets_) node.post.send(route.host, msg::Data{route.hold, packet.bytes});
     node.counters.add(Counter::kTunnelled, packets_.size());
     clear();
+  }
+
+  // TCP's next resend may be far off when the way is back, so the first packets stay to be tunnelled again.
+  void try_tunnel(Node& node, Route route) {
+    drop_expired(node);
+    for (Kept& packet : packets_) {
+      if (std::exchange(packet.tried, true)) continue;
+      node.post.send(route.host, msg::Data{route.hold, packet.bytes});
+      node.counters.add(Counter::kTunnelled);
+    }
+    for (; packets_.size() > kMaxPackets / 2; packets_.pop_back())
+      budget_->bytes_left += packets_.back().bytes.size();
   }
 
   void carry(Archive& archive, BacklogBudget& budget) {

@@ -276,7 +276,11 @@ bool Lookups::follow_hint(Case& open_case) {
   // Nobody resends a UDP packet, so a sparse flow's is better kept for the end of a cut than sent into it.
   const bool keep = !open_case.key.flow.is_tcp() && !open_case.client.is_steady() &&
                     node_.peers.trouble(*host) >= kLikelyCutAfter;
-  if (health == Health::kSuspect && !keep) open_case.backlog.tunnel(node_, *route);
+  if (health == Health::kSuspect && open_case.key.flow.is_tcp()) {
+    open_case.backlog.try_tunnel(node_, *route);
+  } else if (health == Health::kSuspect && !keep) {
+    open_case.backlog.tunnel(node_, *route);
+  }
   if (health == Health::kAlive) resolve(open_case, *route);
   return health == Health::kAlive;
 }
