@@ -179,6 +179,20 @@ TEST(TwoFaults, ALaggingIngressGivesUpOnTheHomesPunctually) {
   expect_resets_in_time(stage);
 }
 
+// The second round then reaches them less than 500 ms after the first.
+TEST(TwoFaults, ClientsWhoseFirstProbeWasSlowNeedNotWaitForTheThird) {
+  Stage stage(tcp_plan(std::vector<size_t>(5, 1), 60ms));
+  connect_silent_clients(stage);
+  stage.lag(1, Channel::kTable, 3s);
+  const std::vector<SitePlan> usual = stage.world.plan.sites;
+  for (SitePlan& site : stage.world.plan.sites) {
+    for (Duration& delay : site.delay_to) delay += 80ms;
+  }
+  darken_under_everybody(stage, 700ms);
+  stage.world.plan.sites = usual;
+  expect_resets_in_time(stage);
+}
+
 TEST(TwoFaults, AnIngressThatHasLoweredItsRouteForLagResetsAtTheVerdict) {
   Stage stage(tcp_plan(std::vector<size_t>(5, 1), 80ms));
   connect_silent_clients(stage);

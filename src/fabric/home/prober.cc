@@ -7,6 +7,7 @@ namespace {
 
 // The first answers may go to a site that the router has yet to leave.
 constexpr Duration kBetweenRounds = kBetweenProbes;
+constexpr Duration kLongestStagger = 200ms;
 constexpr uint32_t kUrgentRounds = 4;
 // The first two homes go on at half the pace, for clients behind a slow router.
 constexpr uint32_t kRounds = 25;
@@ -170,11 +171,18 @@ void Prober::probe_targets() {
   schedule_next(*std::exchange(current_, std::nullopt));
 }
 
+// A probe that takes a quicker way than the one before comes too soon, and is ignored. So the second home
+// follows the first, and does not probe beside it.
+Duration Prober::stagger(const Pass& pass) const {
+  if (pass.rank != 1 || pass.round != 0) return {};
+  return std::min(node_.peers.longest_round_trip(), kLongestStagger);
+}
+
 // After a second failure a client's last answer may have been lost at any moment, and it ignores probes for
 // 500 ms from then. So those whom nobody has looked up are probed between the rounds too.
 void Prober::schedule_next(Pass pass) {
   const bool hurried = pass.encore > 0 || (repairs(pass) && pass.round < kUrgentRounds);
-  const Time due = node_.now() + (hurried ? kBetweenRounds / (kEncores + 1) : kBetweenRounds);
+  const Time due = node_.now() + stagger(pass) + (hurried ? kBetweenRounds / (kEncores + 1) : kBetweenRounds);
   pass.encore = hurried && pass.encore < kEncores ? pass.encore + 1 : 0;
   pass.brisk_at = due + kLaterPassSlips;
   pass.hurry_at = pass.brisk_at + kLaterPassSlips;

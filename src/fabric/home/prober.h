@@ -54,6 +54,7 @@ class Prober {
   void move_up(Pass& pass) const;
   void scan(const Pass& pass);
   void probe_targets();
+  Duration stagger(const Pass& pass) const;
   void schedule_next(Pass pass);
   bool comes_too_soon(const Pass& pass) const;
   bool repairs(const Pass& pass) const;
