@@ -7,6 +7,7 @@ namespace {
 
 // The first answers may go to a site that the router has yet to leave.
 constexpr Duration kBetweenRounds = kBetweenProbes;
+constexpr Duration kLeastStagger = 30ms;
 constexpr Duration kLongestStagger = 200ms;
 constexpr uint32_t kUrgentRounds = 4;
 // The first two homes go on at half the pace, for clients behind a slow router.
@@ -171,11 +172,12 @@ void Prober::probe_targets() {
   schedule_next(*std::exchange(current_, std::nullopt));
 }
 
-// A probe that takes a quicker way than the one before comes too soon, and is ignored. So the second home
-// follows the first, and does not probe beside it.
+// A probe that takes a quicker way than the one before comes too soon, and is ignored. The second round
+// allows for a little of that, and the second home, which follows the first, for the rest.
 Duration Prober::stagger(const Pass& pass) const {
-  if (pass.rank != 1 || pass.round != 0) return {};
-  return std::min(node_.peers.longest_round_trip(), kLongestStagger);
+  if (pass.round != 0) return {};
+  return std::clamp(pass.rank == 1 ? node_.peers.longest_round_trip() : Duration{}, kLeastStagger,
+                    kLongestStagger);
 }
 
 // After a second failure a client's last answer may have been lost at any moment, and it ignores probes for
