@@ -171,6 +171,24 @@ TEST(TwoFaults, ALateAnswerToAProbeDoesNotWaitForTheSlowestHomes) {
   expect_resets_in_time(stage);
 }
 
+// The witnesses name it before anybody has introduced it.
+TEST(TwoFaults, AHostThatTheIngressHasNotHeardOfIsNotTakenForDead) {
+  Stage stage(tcp_plan({1, 1, 1, 1}));
+  stage.forwarder(1, 0).stall_watch();
+  stage.fleet.add_host(0);
+  send_everybody_to(stage, 2);
+  stage.run_for(2s);
+  for (const SiteId site : {0, 3}) stage.lag(site, Channel::kTable, 50ms);
+  stage.lag(1, Channel::kTunnel, 3s);  // So its questions about the host go unanswered.
+  stage.connect();
+  send_everybody_to(stage, 1);
+  stage.run_for(1s);
+  stage.lag(1, Channel::kTunnel, {});
+  stage.forwarder(1, 0).resume_watch();
+  stage.run_for(3s);
+  stage.expect_all_go_on();
+}
+
 TEST(TwoFaults, ALaggingIngressGivesUpOnTheHomesPunctually) {
   Stage stage(tcp_plan(std::vector<size_t>(5, 1), 120ms));
   connect_silent_clients(stage);

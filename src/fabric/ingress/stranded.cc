@@ -23,8 +23,10 @@ bool all_hosts(const Node& node, const Lookup& lookup, Test test) {
   });
 }
 
+// A host that is not among the peers may be retired, or newer than our membership.
 bool hosts_are_dead(const Node& node, const Lookup& lookup) {
-  return all_hosts(node, lookup, [&](const Peer& host) { return node.peers.health(host) == Health::kDead; });
+  return !lookup.any_candidate(
+      [&](const Lookup::Named& named) { return node.peers.health(named.route.host) != Health::kDead; });
 }
 
 bool hosts_are_doubted(const Node& node, const Lookup& lookup) {
