@@ -105,5 +105,14 @@ TEST(StaleVotes, OneHomesAuditClearsThemAll) {
   EXPECT_EQ(tuples_in(2), tuples_in(3));
 }
 
+TEST(StaleVotes, ASmallTableIsAuditedWithinThreeMinutes) {
+  StaleStage stage;
+  stage.end_all_unheard_in({2});
+  const Forwarder& stale = *stage.fleet.forwarders[2].forwarder();
+  ASSERT_GT(stale.status().votes, 0);
+  stage.run_for(stage.world.history.connections().back().first_sent + 3min - stage.world.now());
+  EXPECT_EQ(stale.status().votes, 0);
+}
+
 }  // namespace
 }  // namespace ff::lab::sim

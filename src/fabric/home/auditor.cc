@@ -7,7 +7,10 @@ constexpr Duration kAuditLap = 2s;
 constexpr int64_t kAuditScansPerSecond = 2'000'000;
 constexpr Duration kAuditUnroutedAfter = 3s;
 constexpr Duration kAuditRoutedAfter = 2min;  // Most connections have been released by then.
+// Each lap audits one in so many old routes. A small table can afford more.
 constexpr uint32_t kLapsPerSlowAudit = 64;
+constexpr uint32_t kLapsPerSlowAuditIfSmall = 16;
+constexpr size_t kSmallTable = 1024;
 
 }  // namespace
 
@@ -28,8 +31,9 @@ size_t Auditor::audit(ShardId shard) {
   // Each process begins at another turn, or homes that keep restarting would copy the same stale votes from
   // each other for ever.
   const uint32_t turn = sweeper_.laps() + shard + static_cast<uint32_t>(node_.settings.random_seed);
+  const uint32_t laps = votes_.table().size() <= kSmallTable ? kLapsPerSlowAuditIfSmall : kLapsPerSlowAudit;
   votes_.table().sweep(shard, [&](const auto& flow, Vote& vote) {
-    const bool slow_turn = (turn + flow.client_port) % kLapsPerSlowAudit == 0;
+    const bool slow_turn = ((turn + flow.client_port) & (laps - 1)) == 0;
     Peer* host = node_.peers.find(vote.host);
     if (host == nullptr) {
       if (node_.peers.forgotten(vote.host)) {
