@@ -208,6 +208,7 @@ void Forwarder::inherit(const Legacy& legacy) {
 
 void Forwarder::on_player_packets(std::span<const Bytes> packets, Time received, Time now) {
   parts_->node.clocks.advance(now);
+  parts_->node.load.note_packets(parts_->node.now() - received);
   parts_->ingress.on_packets(packets, received);
 }
 

@@ -31,7 +31,6 @@ Ingress::Ingress(Node& node, Home& home)
 // their waits for memory. One group's table entries load while the group before it is steered.
 void Ingress::on_packets(std::span<const Bytes> packets, Time received) {
   node_.counters.add(Counter::kPlayerPackets, packets.size());
-  node_.load.note_packets(node_.now() - received);
   if (node_.now() - received >= kDeadline) return node_.counters.add(Counter::kDropTooOld, packets.size());
   Group loading;
   for (size_t turn = 0; !packets.empty(); ++turn) {
@@ -100,9 +99,8 @@ void Ingress::steer_group(Group group, Time received) {
 
 void Ingress::steer_unrouted(const Packet& packet, const Key& key, Time received) {
   ++misses_;
-  // A damaged packet must neither open a tuple nor draw a reset. On a known route, the server checks.
-  if (!checksums_hold(packet) || is_service_address(node_.settings.services, key.flow.client.address))
-    return node_.counters.add(Counter::kDropMalformed);
+  // On a known route, the server checks.
+  if (!node_.is_genuine(packet)) return node_.counters.add(Counter::kDropMalformed);
   if (!find_service(node_.settings.services, key.flow)) return refuse_unserved(packet);
   if (packet.is_syn()) return openings_.on_syn(key, packet, received);
   if (packet.kind == PacketKind::kUdp && openings_.keep(key, packet.bytes, received)) return;
