@@ -30,8 +30,9 @@ To the rules, a grant or an admit that a bar holds back is a lost message, so th
 
 The late answers are the price. In 18 of 20 that were read, a split began beside a lagging site, and the ingress now waits where it used to guess.
 
-Two ranges of 100,000 plain seeds each ended one live flow, and needed no excuse of a late refusal. One is the second of the faults that are left, below. In the other, a forwarder slept for 14 s,
-and an old answer then completed its lookup on an old verdict. A case that has outlived its time is now dropped.
+Three ranges of 100,000 plain seeds, run as the work went on, each ended one live flow. None needed the excuse of a late refusal.
+Two are the first two faults that are left, below. In the third a forwarder slept for 14 s, and an old answer then completed its lookup on an old verdict.
+A case that has outlived its time is now dropped.
 
 ## Splits
 
@@ -51,7 +52,7 @@ No bar crosses a cut. Three smaller causes were found there.
 
 ## What is left
 
-- A site with no quorum must refuse, and can bar nobody beyond the cut. If a packet of a flow that has just opened on the other side reaches it, the flow ends. All four such failures in `mixed` and `race` seeds that were traced after the change were at an isolated site.
+- A site with no quorum must refuse, and can bar nobody beyond the cut. If a packet of a flow that has just opened on the other side reaches it, the flow ends. Every such failure in `mixed` and `race` seeds was at an isolated site.
 - A flow that opened as a split began, and sends one packet across in the second half of its first second, looks just like a second try that is owed its answer.
 - An error that answers a packet across a split can end the tuple's next flow, if that begins on the other side within the error's trip. Nothing tells the two apart.
 - A forwarder that is too busy to ask every host goes by its own home's word, as before.
