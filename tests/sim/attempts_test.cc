@@ -133,15 +133,52 @@ TEST(Attempts, ASecondTryEarlyInASplitIsRefusedWithoutAThird) {
   EXPECT_EQ(stage.unanswered(), 0);
 }
 
-TEST(Attempts, ASiteThatHasLongBeenIsolatedRefusesTheFirstPacket) {
-  AttemptStage stage(3, 1s);
-  stage.world.plan.traffic.punctual = true;
-  stage.world.plan.convergence = 10s;
+TEST(Attempts, ASiteThatHasLongBeenIsolatedRefusesAClientThatStaysForASecond) {
+  for (const Duration gap : {1000ms, 50ms}) {
+    AttemptStage stage(3, gap);
+    stage.world.plan.traffic.punctual = true;
+    stage.world.plan.convergence = 10s;
+    stage.send_everyone_to(0);
+    for (const SiteId peer : {1, 2}) stage.cut(0, peer);
+    stage.run_for(1500ms);
+    stage.players.connect_newcomers(kFlows);
+    stage.run_for(1s + 500ms);
+    EXPECT_EQ(stage.unanswered(), 0);
+  }
+}
+
+// Its first packets there look just like a new flow's.
+TEST(Attempts, ASiteThatHasLongBeenIsolatedSparesAFlowThatPassesBy) {
+  for (const Duration gap : {1000ms, 50ms}) {
+    AttemptStage stage(3, gap);
+    stage.world.plan.convergence = 10s;
+    stage.send_everyone_to(1);
+    for (const SiteId peer : {1, 2}) stage.cut(0, peer);
+    stage.run_for(1500ms);
+    stage.players.connect_newcomers(kFlows);
+    stage.run_for(500ms);
+    ASSERT_EQ(stage.open(), kFlows);
+    stage.send_everyone_to(0);
+    stage.run_for(700ms);
+    stage.send_everyone_to(1);
+    stage.run_for(3s);
+    EXPECT_EQ(stage.reset(), 0);
+  }
+}
+
+// Its rounds would otherwise time out, and each next try begin another.
+TEST(Attempts, AFullHomeAndADeadSiteRefuseAFlowAtOnce) {
+  Plan plan = AttemptStage::plan(4, 1s, 20ms);
+  plan.settings.max_flows = 64;
+  plan.sites[0].forwarders = plan.sites[1].forwarders = 4;
+  for (SitePlan& site : plan.sites) site.hosts = 2;
+  AttemptStage stage(std::move(plan));
   stage.send_everyone_to(0);
-  for (const SiteId peer : {1, 2}) stage.cut(0, peer);
-  stage.run_for(1500ms);
+  for (const SiteId peer : {0, 1, 2}) stage.cut(3, peer);
+  stage.run_for(2s);
   stage.players.connect_newcomers(kFlows);
-  stage.run_for(500ms);
+  stage.run_for(800ms);
+  EXPECT_EQ(stage.open(), 64);
   EXPECT_EQ(stage.unanswered(), 0);
 }
 

@@ -142,11 +142,11 @@ size_t Rounds::live_seats_outside(const Round& round, SiteSet excluded) const {
 }
 
 // A suspect seat may yet answer.
-size_t Rounds::seats_that_may_grant(const Round& round) const {
+size_t Rounds::seats_that_may_grant(const Round& round, SiteSet excluded) const {
   return node_.settings.count_sites([&](SiteId site) {
     const bool dead =
         !round.granted.has(site) && home_.seats().health(round.key.shard, site) == Health::kDead;
-    return !dead && !round.denied.has(site);
+    return !dead && !excluded.has(site);
   });
 }
 
@@ -155,10 +155,11 @@ size_t Rounds::seats_that_may_grant(const Round& round) const {
 // would then renew the very votes that were about to be released.
 void Rounds::reconsider(Round& round) {
   const size_t quorum = node_.settings.quorum();
-  if (node_.settings.sites - round.full.size() < quorum) return refuse(round, msg::Refusal::kTableFull);
+  if (!round.full.empty() && seats_that_may_grant(round, round.full) < quorum)
+    return refuse(round, msg::Refusal::kTableFull);
   if (round.rival == NodeId::kNone || live_seats_outside(round, round.denied) >= quorum) return;
   if (node_.peers.health(round.rival) == Health::kDead) {
-    if (seats_that_may_grant(round) < quorum) refuse(round, msg::Refusal::kDeadHost);
+    if (seats_that_may_grant(round, round.denied) < quorum) refuse(round, msg::Refusal::kDeadHost);
   } else if (round.denied.size() >= quorum) {
     node_.counters.add(Counter::kRoundSwitched);
     begin(round, round.rival);

@@ -13,8 +13,7 @@ constexpr Duration kAnswerDueAfter = 2s;
 
 // For how long a lone packet is taken to show that its client is here.
 constexpr Duration kUntilNextTry = 950ms;
-constexpr Duration kProofLasts = 650ms;            // If the flow may be open on a host that is out of reach.
-constexpr Duration kProofLastsInIsolation = 30ms;  // Time enough to ask the site's own hosts.
+constexpr Duration kProofLasts = 650ms;  // If the flow may be open on a host that is out of reach.
 
 // When the flow could be reset even if it were open on a host that is out of reach. Nothing if it cannot be.
 std::optional<Time> unreachable_hosts_given_up_at(const Node& node, const Lookup& lookup) {
@@ -142,10 +141,10 @@ Time Attempt::refusal_due(const Node& node, const Lookup& lookup) const {
 }
 
 bool Attempt::may_be_here(const Node& node, const Lookup& lookup, const Sightings& client) const {
+  // The flow may be open through another site, and only passing by. The router is taking clients there.
+  if (was_isolated_ && client.last_at() - since_ < kRefuseAfter) return false;
   if (client.is_steady()) return !client.has_left(node.now());
   const Duration silence = node.now() - client.last_at();
-  // The router is taking clients away, and this may be a steady one's last packet here.
-  if (was_isolated_ && client.last_at() - since_ < kRefuseAfter) return silence < kProofLastsInIsolation;
   if (was_isolated_ || (lookup.names_host_in_trouble(node) && !is_surely_new(lookup)))
     return silence < kProofLasts;
   // A client that sends once and then waits is owed its answer too.
