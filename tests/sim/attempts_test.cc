@@ -166,6 +166,25 @@ TEST(Attempts, ASiteThatHasLongBeenIsolatedSparesAFlowThatPassesBy) {
   }
 }
 
+// The flows open at the other site's hosts, whose answers are cut off, just before their ingress freezes.
+TEST(Attempts, ASiteThatWakesInIsolationSparesTheFlowsThatItWasOpening) {
+  Plan plan = AttemptStage::plan(3, 50ms, 20ms);
+  plan.convergence = 500ms;
+  AttemptStage stage(std::move(plan));
+  stage.favour(2);
+  stage.send_everyone_to(1);
+  stage.players.connect_newcomers(4);
+  stage.run_for(300ms);
+  for (const SiteId peer : {0, 2}) stage.world.network.link(peer, 1).cuts = 1;
+  stage.players.connect_newcomers(kFlows);
+  stage.run_for(150ms);
+  stage.pause({&stage.forwarder(1, 0)}, 2500ms);
+  const ptrdiff_t open = stage.open();
+  ASSERT_GT(open, kFlows / 2);
+  stage.run_for(2s);
+  EXPECT_EQ(stage.open(), open);
+}
+
 // Its rounds would otherwise time out, and each next try begin another.
 TEST(Attempts, AFullHomeAndADeadSiteRefuseAFlowAtOnce) {
   Plan plan = AttemptStage::plan(4, 1s, 20ms);

@@ -141,8 +141,11 @@ Time Attempt::refusal_due(const Node& node, const Lookup& lookup) const {
 }
 
 bool Attempt::may_be_here(const Node& node, const Lookup& lookup, const Sightings& client) const {
-  // The flow may be open through another site, and only passing by. The router is taking clients there.
-  if (was_isolated_ && client.last_at() - since_ < kRefuseAfter) return false;
+  // The flow may be open through another site, and only passing by. The router is taking clients there, but
+  // after a pause it first brings them back.
+  const bool has_stayed =
+      client.last_at() - since_ >= kRefuseAfter && node.clocks.since_pause() >= kStrandedAfter;
+  if (was_isolated_ && !has_stayed) return false;
   if (client.is_steady()) return !client.has_left(node.now());
   const Duration silence = node.now() - client.last_at();
   if (was_isolated_ || (lookup.names_host_in_trouble(node) && !is_surely_new(lookup)))
