@@ -185,6 +185,22 @@ TEST(Attempts, ASiteThatWakesInIsolationSparesTheFlowsThatItWasOpening) {
   EXPECT_EQ(stage.open(), open);
 }
 
+// Its home has missed them all, and there are too many to ask every host about.
+TEST(Attempts, ADeafSiteSparesOpenFlowsThatItCannotSearchFor) {
+  Plan plan = AttemptStage::plan(4, 100ms, 20ms);
+  for (SitePlan& site : plan.sites) site.hosts = 40;
+  AttemptStage stage(std::move(plan));
+  stage.world.plan.convergence = 10s;
+  stage.deafen(0);
+  stage.send_everyone_to(1);
+  stage.players.connect_newcomers(8 * kFlows);
+  stage.run_for(500ms);
+  ASSERT_EQ(stage.open(), 8 * kFlows);
+  stage.send_everyone_to(0);
+  stage.run_for(3s);
+  EXPECT_EQ(stage.reset(), 0);
+}
+
 // Its rounds would otherwise time out, and each next try begin another.
 TEST(Attempts, AFullHomeAndADeadSiteRefuseAFlowAtOnce) {
   Plan plan = AttemptStage::plan(4, 1s, 20ms);

@@ -159,7 +159,8 @@ bool Attempt::hosts_have_denied(const Node& node, const Lookup& lookup) const {
   const bool home_vouches =
       home_sure_ ||
       (lookup.named().empty() ? lookup.lacks_homes(node) && lookup.all_replied() : lookup.answers() > 0);
-  if (lookup.search_was_skipped()) return home_vouches;
+  // With a quorum in sight, a host that was not asked may be within reach and hold the flow.
+  if (lookup.search_was_skipped()) return home_vouches && !node.peers.has_quorum();
   if (lookup.denied_by_all(node)) return true;
   // With no quorum, refusal_due() has waited for the hosts beyond the cut.
   const bool may_wait = node.peers.has_quorum() && node.now() < latest();
