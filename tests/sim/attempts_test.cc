@@ -196,6 +196,8 @@ TEST(Attempts, ADeafSiteSparesOpenFlowsThatItCannotSearchFor) {
   stage.players.connect_newcomers(8 * kFlows);
   stage.run_for(500ms);
   ASSERT_EQ(stage.open(), 8 * kFlows);
+  stage.favour(3);  // So that its rounds do not come upon the flows' own hosts.
+  stage.run_for(300ms);
   stage.send_everyone_to(0);
   stage.run_for(3s);
   EXPECT_EQ(stage.reset(), 0);
