@@ -50,9 +50,22 @@ No bar crosses a cut. Three smaller causes were found there.
 - *Every flow is in doubt while a host is beyond the cut.* Late answers went from 5 to 16 in 30,000. One whose own round failed before the cut, with no rival, is new.
 - *A lone packet may show its client for 450 ms, not 650.* It saved 3 flows in 30,000 seeds, and `partition-after-lag` then missed a deadline in 2 of 8 runs. A script now plays that.
 
+## When in doubt, a second's silence
+
+Two ways to a wrong reset remained that were choices, not limits.
+
+| Case | How we knew | Change | Price |
+|---|---|---|---|
+| A site that had long been isolated refused a flow's first packet there, though the flow might be open elsewhere | Three sites, one dead, a one-way cut and a pause of 2.5 s: 21 of 48 drills ended 1 to 4 live flows | It refuses only a client that is still there after 850 ms. That left 10 of 36, since a wait that spanned the pause counted. With no refusal for 1.3 s after a pause, 0 of 54 | In that drill about 25 new UDP flows are answered late, where 7 were: each had lost a try already |
+| A forwarder that was too busy to ask every host went by its own home's word | A script with 160 hosts and a deaf site ended 268 of 768 live flows | It does so only with no quorum in sight | Such a site leaves new UDP flows waiting until the router has moved them |
+
+A fault may cost time, but not a right answer, so both prices are paid. One test had asked for the first refusal, and was replaced by two that ask for each side of the new line.
+
+The same drills showed a new UDP flow unanswered for 4 s with one of four sites dead and one home full. Its round counted the dead seat as a hope, timed out, and
+the next try began another. Such a round now gives up at once.
+
 ## What is left
 
-- A site with no quorum must refuse, and can bar nobody beyond the cut. If a packet of a flow that has just opened on the other side reaches it, the flow ends. Every such failure in `mixed` and `race` seeds was at an isolated site.
+- A site with no quorum must refuse, and can bar nobody beyond the cut. In an even split, a packet of a flow that has just opened on the other side can still end it.
 - A flow that opened as a split began, and sends one packet across in the second half of its first second, looks just like a second try that is owed its answer.
 - An error that answers a packet across a split can end the tuple's next flow, if that begins on the other side within the error's trip. Nothing tells the two apart.
-- A forwarder that is too busy to ask every host goes by its own home's word, as before.
