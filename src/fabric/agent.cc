@@ -156,7 +156,7 @@ Time Agent::tick(Time now) {
                    parts_->node.post.flush()});
 }
 
-void Agent::carry(Archive& archive) { archive(parts_->node, parts_->member, parts_->backstop); }
+void Agent::carry(Archive& archive) { archive(parts_->node, parts_->member, parts_->backstop, parts_->gate); }
 
 bool Agent::finished() const { return parts_->table.header().finished; }
 

@@ -18,33 +18,31 @@ class Bars {
   bool heed(const Peer& from, QuestionId id, const Flow& flow) {
     const std::optional<Duration> left = id.bar_left(node_.clocks.ballot());
     if (!left || flow.is_tcp()) return true;
-    if (newer_.size() >= kMostBars) return false;
+    if (until_.size() >= kMostBars) return false;
     // Our clock may be a trip ahead of the sender's, and a reply from here may gain a trip on its error.
     const Duration margin = std::min(patience_for(node_.peers.round_trip(from)), kLongestBar);
-    Time& until = newer_[flow];
+    Time& until = until_[flow];
     until = std::max(until, node_.now() + *left + margin);
     return true;
   }
-  bool has(const Flow& flow) const { return has(newer_, flow) || has(older_, flow); }
-  void tick() {
-    if (timer_.due(node_.now())) older_ = std::exchange(newer_, {});
+  bool has(const Flow& flow) const {
+    if (until_.empty()) return false;
+    const auto found = until_.find(flow);
+    return found != until_.end() && node_.now() < found->second;
   }
-  void carry(Archive& archive) { archive(newer_, older_); }
+  void tick() {
+    if (!timer_.due(node_.now())) return;
+    absl::erase_if(until_, [&](const auto& bar) { return bar.second <= node_.now(); });
+    if (until_.empty()) until_.rehash(0);
+  }
+  void carry(Archive& archive) { archive(until_); }
 
  private:
   static constexpr size_t kMostBars = 262144;
-  using Generation = absl::flat_hash_map<Flow, Time>;
-
-  bool has(const Generation& generation, const Flow& flow) const {
-    if (generation.empty()) return false;
-    const auto found = generation.find(flow);
-    return found != generation.end() && node_.now() < found->second;
-  }
 
   Node& node_;
-  Generation newer_;
-  Generation older_;
-  Periodic timer_{2 * kLongestBar};
+  absl::flat_hash_map<Flow, Time> until_;
+  Periodic timer_{kLongestBar};
 };
 
 }  // namespace ff

@@ -31,6 +31,9 @@ class Gate {
   Backends& backends() { return backends_; }
   std::vector<size_t> holds_by_backend() const;
 
+  // The holds are in the table, which outlives the process.
+  void carry(Archive& archive) { archive(bars_); }
+
  private:
   Ballot floor() const { return node_.clocks.ballot() - kFloorLag; }
   bool past_drain(const Flow& flow, uint16_t backend) const;
