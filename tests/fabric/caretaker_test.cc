@@ -3,7 +3,7 @@
 
 #include <gmock/gmock.h>
 
-#include "fabric/constants.h"
+#include "fabric/common/clocks.h"
 #include "tests/fabric/wired_fabric.h"
 
 namespace ff {
@@ -95,6 +95,22 @@ TEST_F(CaretakerTest, APacketThatIsPassedOnKeepsItsDeadline) {
   EXPECT_THAT(fabric_.to_servers, SizeIs(1));
 }
 
+// The flow has sent to the other forwarder too, whose round is still under way.
+TEST_F(CaretakerTest, AlsoIfItWaitsThereBehindYoungerOnes) {
+  const Owned older = udp_packet(flow_from(3, Protocol::kUdp), 9);
+  const Owned younger = udp_packet(flow_from(3, Protocol::kUdp), 10);
+  constexpr Ballot kFabricsClock{1'000'000};
+  const ClusterKey& key = fabric_.settings.keys.cluster.front();
+  fabric_.run_for(2s);
+  fabric_.deliver(2, seal(key, 5, 2, msg::Beat{.clock = kFabricsClock}));
+  fabric_.from_player(2, younger);
+  fabric_.from_player(2, younger);
+  fabric_.deliver(2, seal(key, 1, 2, msg::Passed{kFabricsClock - (kDeadline - 5ms), older}));
+  fabric_.run_for(200ms);
+  ASSERT_THAT(fabric_.to_servers, SizeIs(2));
+  EXPECT_EQ(fabric_.to_servers.back().bytes, younger);
+}
+
 TEST_F(CaretakerTest, KeepsItsPacketsFromAMonitorWhoseClockIsAboutToJump) {
   deaf_ = true;
   run_for(300ms);
@@ -155,6 +171,18 @@ TEST_F(CaretakerTest, HandsPacketsOverOnceAndWithTheirAge) {
   caretaker_->hand_over(fabric_.forwarder(1), fabric_.now);
   fabric_.run_for(200ms);
   EXPECT_THAT(fabric_.to_servers, SizeIs(1));
+}
+
+// No other site answers, so the forwarder can only refuse it.
+TEST_F(CaretakerTest, ASynThatIsHandedOverKeepsItsDeadline) {
+  be_alone();
+  from_player(syn_);
+  run_for(kDeadline / 2);
+  hand_over();
+  fabric_.run_for(kDeadline / 2 + 2ms);
+  EXPECT_THAT(plug_.to_players, IsEmpty());
+  ASSERT_THAT(fabric_.to_players, testing::Not(IsEmpty()));
+  EXPECT_EQ(parse_packet(fabric_.to_players[0], Direction::kToClient).ack, 78U);
 }
 
 TEST_F(CaretakerTest, RefusesASynAtItsDeadline) {

@@ -57,10 +57,15 @@ class Backlog {
     node.counters.add(cause, packets_.size());
     clear();
   }
+  // One that a caretaker has passed on may be older than those before it.
   void drop_expired(Node& node, Duration age = kDeadline) {
-    for (; !empty() && node.now() - front().received >= age; pop_front()) {
-      if (!front().tried) node.counters.add(Counter::kDropTooOld);
-    }
+    const auto expired = std::ranges::remove_if(packets_, [&](const Kept& packet) {
+      if (node.now() - packet.received < age) return false;
+      if (!packet.tried) node.counters.add(Counter::kDropTooOld);
+      budget_->bytes_left += packet.bytes.size();
+      return true;
+    });
+    packets_.erase(expired.begin(), expired.end());
   }
 
   void tunnel(Node& node, Route route) {
