@@ -150,11 +150,25 @@ bool Record::is_cut(int from, int to, Time now) const {
       faults_, [&](const Happening& fault) { return fault.in_force(now) && fault.cuts(from, to); });
 }
 
-bool Record::has_detour(int from, int to, Time now) const {
-  for (int via = 0; via < sites_; ++via) {
-    if (via != from && via != to && !is_cut(from, via, now) && !is_cut(via, to, now)) return true;
+bool Record::is_dark(int site, Time now) const {
+  bool dark = false;
+  for (const Happening& happening : happenings_) {
+    const Action action = happening.event.action;
+    const bool switches_power = action == Action::kSiteDown || action == Action::kSiteUp;
+    if (switches_power && happening.event.site == site && happening.at <= now)
+      dark = action == Action::kSiteDown;
   }
-  return false;
+  return dark;
+}
+
+Record::Detour Record::detour(int from, int to, Time now) const {
+  Detour best = Detour::kCut;
+  for (int via = 0; via < sites_; ++via) {
+    if (via == from || via == to || is_cut(from, via, now) || is_cut(via, to, now)) continue;
+    if (!is_dark(via, now)) return Detour::kOpen;
+    best = Detour::kDark;
+  }
+  return best;
 }
 
 const Happening* Record::outage(ServerId server, Time now) const {
@@ -171,6 +185,7 @@ std::optional<Obstacle> Record::obstacle(Path path, ServerId server, Duration co
   if (const Happening* fault = outage(server, now + way)) {
     return Obstacle{Reason::kServerOutage, fault->holds_until()};
   }
+  std::optional<Obstacle> held;
   for (const Happening& fault : faults_) {
     if (!fault.in_force(now) || !fault.cuts(ingress, site)) continue;
     // Once it suspects the cut, a perfect fabric goes round it, or leaves an isolated site to the router.
@@ -178,11 +193,16 @@ std::optional<Obstacle> Record::obstacle(Path path, ServerId server, Duration co
     const bool can_withdraw = fault.event.action == Action::kSiteIsolate && fault.event.site == ingress;
     // And it calls back the players that its own announcements had sent across a split.
     const bool can_call_back = !fault.cuts(path.meant_for, site) && is_even_split(fault);
-    const bool blocked = can_withdraw || can_call_back ? now < suspected + convergence
-                                                       : now < suspected || !has_detour(ingress, site, now);
-    if (blocked) return Obstacle{Reason::kLinkCut};
+    const bool can_move_player = can_withdraw || can_call_back;
+    if (now < suspected + (can_move_player ? convergence : Duration{})) return Obstacle{Reason::kLinkCut};
+    const Detour way_round = can_move_player ? Detour::kOpen : detour(ingress, site, now);
+    if (way_round == Detour::kOpen) continue;
+    if (way_round == Detour::kCut || fault.is_long()) return Obstacle{Reason::kLinkCut};
+    // A dark site relays nothing, but a perfect fabric keeps the packet until a short cut ends.
+    const Time ends = fault.at + from_ms(fault.event.for_ms.value_or(0));
+    held = Obstacle{Reason::kLinkCut, held ? std::max(held->until, ends) : ends};
   }
-  return std::nullopt;
+  return held;
 }
 
 }  // namespace ff::lab

@@ -87,8 +87,12 @@ class Record {
   const Happening* outage(ServerId server, Time now) const;
 
  private:
+  // The best way round a cut through a third site.
+  enum class Detour : uint8_t { kCut, kDark, kOpen };
+
   bool is_cut(int from, int to, Time now) const;
-  bool has_detour(int from, int to, Time now) const;
+  bool is_dark(int site, Time now) const;
+  Detour detour(int from, int to, Time now) const;
   void kill(Host& host, Time now);
   void restart(Host& host, Time now);
   void index_faults();

@@ -99,6 +99,56 @@ TEST_F(FarPlayer, AResendIsLostToAFaultOnlyWhileItIsOnItsWay) {
   EXPECT_TRUE(excuses_delivery(1200ms));
 }
 
+// Site 2 is the only way round a cut between the player's site and the server's.
+class CutLink : public FarPlayer {
+ protected:
+  void cut_for(double for_ms) {
+    happen({.action = Action::kLinkCut, .site = 1, .peer = 0, .for_ms = for_ms}, 0ms);
+  }
+  std::optional<Obstacle> obstacle_at(Duration at) const {
+    return record_.obstacle({1, 1}, 0, 400ms, kStart + at);
+  }
+  // A byte is sent as the cut begins, and then as Linux resends it.
+  bool excuses_resends(Duration delivered_at) {
+    for (Duration sent = 0ms, wait = 280ms; sent < delivered_at - 100ms; sent += wait, wait *= 2) {
+      const std::optional<Obstacle> obstacle = obstacle_at(sent);
+      if (!obstacle) continue;
+      story_.note_loss(
+          {kStart, kStart + sent, std::min(kStart + sent + wait, obstacle->until), obstacle->reason});
+    }
+    return excuses_delivery(delivered_at);
+  }
+};
+
+TEST_F(CutLink, ASiteIsNoWayRoundOnlyWhileItIsDark) {
+  cut_for(3000);
+  happen({.action = Action::kSiteDown, .site = 2}, 1s);
+  happen({.action = Action::kSiteUp, .site = 2}, 2s);
+  EXPECT_FALSE(obstacle_at(999ms));
+  EXPECT_TRUE(obstacle_at(1s));
+  EXPECT_TRUE(obstacle_at(1999ms));
+  EXPECT_FALSE(obstacle_at(2s));
+}
+
+TEST_F(CutLink, ALongOneExcusesADelayIfTheWayRoundIsDark) {
+  happen({.action = Action::kSiteDown, .site = 2}, -2s);
+  cut_for(1500);
+  EXPECT_TRUE(excuses_resends(2000ms));
+}
+
+TEST_F(CutLink, ButNotIfItIsLit) {
+  cut_for(1500);
+  EXPECT_FALSE(excuses_resends(2000ms));
+}
+
+// A perfect fabric keeps the packets until the cut ends, and is in time.
+TEST_F(CutLink, NorDoesAShortOneThatSwallowsResends) {
+  happen({.action = Action::kSiteDown, .site = 2}, -2s);
+  cut_for(900);
+  EXPECT_EQ(obstacle_at(840ms).value_or(Obstacle{}).until, kStart + 900ms);
+  EXPECT_FALSE(excuses_resends(2000ms));
+}
+
 TEST_F(FarPlayer, AByteBehindAResendCrossesASlowLinkTwiceIfItIsTheClients) {
   happen({.action = Action::kLinkDegrade, .site = 0, .peer = 1, .delay_ms = 100}, -1s);
   story_.note_loss({kStart - 10ms, kStart - 10ms, kStart + 750ms});
