@@ -1,11 +1,7 @@
 #include "fabric/caretaker.h"
 
-#include <map>
-
-#include "fabric/common/epochs.h"
-#include "fabric/home/recall.h"
-#include "fabric/home/route_waiters.h"
-#include "fabric/ingress/route_cache.h"
+#include "fabric/caretaker/passer.h"
+#include "fabric/caretaker/recalled_routes.h"
 
 namespace ff {
 namespace {
@@ -14,24 +10,21 @@ constexpr size_t kMaxWaiting = 16384;
 constexpr size_t kMaxDatagrams = 4096;
 // Long enough for etcd to elect a leader.
 constexpr Duration kRegistersWithin = 4s;
-constexpr Duration kMonitorsSpeakWithin = kBeat + 10ms;
-// Until then, word from another site may be a dead forwarder's last, and the registration is likely to come
-// sooner than a detour would end.
-constexpr Duration kOtherSitesCountAfter = 200ms;
-constexpr Duration kBetweenRecalls = 3s;
 constexpr Duration kBetweenAsks = 30ms;
+
+void give_up_on(Node& node, Bytes bytes) {
+  const Packet packet = parse_packet(bytes, Direction::kToServer);
+  node.counters.add(Counter::kPlayerPackets);
+  if (!packet.is_syn() || !node.is_genuine(packet) || !find_service(node.settings.services, packet.flow))
+    return node.counters.add(Counter::kDropTooOld);
+  node.counters.add(Counter::kRefusedTimeout);
+  node.refuse_player(packet.flow, packet.seq);
+}
 
 }  // namespace
 
-// All that needs an id.
+// The parts that need an id, and which of them takes each message and packet.
 struct Caretaker::Speaker {
-  // A forwarder that has just spoken, and its clock at that time.
-  struct Heard {
-    SiteId site = 0;
-    Ballot clock{};
-    Time at{};
-  };
-
   Speaker(Settings settings, const NodeInfo& self, Ports& ports, Time started)
       : node(std::move(settings), self, 0, ports, started), started_at(started) {}
 
@@ -39,40 +32,27 @@ struct Caretaker::Speaker {
     for (const Letter& letter : letters) node.read(letter, *this);
   }
   void on(const Peer& /*from*/, const msg::Beat& beat) { node.clocks.adopt(beat.clock); }
-  void on(const Peer& from, const msg::View& view) { hear(from, view.clock); }
-  void on(const Peer& from, const msg::Report& report) { hear(from, report.clock); }
+  void on(const Peer& from, const msg::View& view) { news |= passer.hear(from, view.clock); }
+  void on(const Peer& from, const msg::Report& report) { news |= passer.hear(from, report.clock); }
   void on(const Peer& /*from*/, const msg::Page& page) {
-    for (const msg::Listed& listed : page.entries) learn(listed.flow, listed.route);
+    for (const msg::Listed& listed : page.entries) news |= routes.learn(listed.flow, listed.route);
   }
-  void on(const Peer& /*from*/, const msg::Found& found) { learn(found.flow, found.route); }
+  void on(const Peer& /*from*/, const msg::Found& found) { news |= routes.learn(found.flow, found.route); }
   void on(const Peer& from, const msg::NotMine& not_mine) {
-    routes.erase(node.hasher.key(not_mine.flow), {from.info.id, not_mine.hold});
+    routes.forget(not_mine.flow, {from.info.id, not_mine.hold});
   }
   void on(Peer& from, const msg::Read& read) {
-    const CachedRoute* route = uses_routes() ? routes.find(node.hasher.key(read.flow)) : nullptr;
-    if (route == nullptr) return waiters.add(from, read.flow);
-    node.post.send(from, msg::Found{read.flow, {route->host, route->hold}});
-  }
-
-  void hear(const Peer& monitor, Ballot clock) {
-    node.clocks.adopt(clock);
-    // One that has just started has yet to adopt the fabric's clock. After that, our packets would seem old.
-    if (clock + kDeadline / 2 < node.clocks.ballot()) return;
-    if (monitor.info.site != node.self.site && !has_run_for(kOtherSitesCountAfter)) return;
-    news |= monitors.insert_or_assign(monitor.info.id, Heard{monitor.info.site, clock, node.now()}).second;
-  }
-
-  void learn(const Flow& flow, Route route) {
-    if (route.hold == HoldId::kNone) return;
-    routes.put(node.hasher.key(flow), route);
-    waiters.tell(flow, route);
-    news = true;
+    if (!is_useful() || !routes.tell(from, read.flow)) routes.tell_when_learnt(from, read.flow);
   }
 
   bool has_run_for(Duration span) const { return node.now() - started_at >= span; }
-  bool is_alone() const { return monitors.empty() && node.peers.membership() != nullptr; }
-  // While other forwarders run, tuples change hands without our knowing.
-  bool uses_routes() const { return is_alone() || !has_run_for(kRegistersWithin); }
+  bool is_alone() const { return passer.hears_nobody() && node.peers.membership() != nullptr; }
+  // While other forwarders run, tuples change hands without our knowing, and our routes go stale.
+  bool is_useful() const { return is_alone() || !has_run_for(kRegistersWithin); }
+  std::vector<std::pair<Flow, Route>> routes_to_keep() const {
+    if (!is_useful()) return {};
+    return routes.list();
+  }
 
   // False if the packet has to wait.
   bool send(Bytes bytes, Time received, bool may_ask) {
@@ -82,97 +62,26 @@ struct Caretaker::Speaker {
     const bool may_be_open = packet.kind <= PacketKind::kIcmpError && !packet.is_syn();
     // A SYN that came too late there would go unanswered.
     const bool may_pass = !packet.is_syn() || node.now() - received < kDeadline / 2;
-    if ((may_be_open && tunnel(packet, key)) || (may_pass && pass_on(bytes, key, received))) {
+    if ((may_be_open && is_useful() && routes.tunnel(packet, key)) ||
+        (may_pass && passer.pass_on(bytes, key, received))) {
       node.counters.add(Counter::kPlayerPackets);
       return true;
     }
-    if (may_be_open && may_ask && is_alone()) ask_sibling(key);
+    if (may_be_open && may_ask && is_alone()) routes.ask_sibling(key);
     return false;
   }
 
-  bool tunnel(const Packet& packet, const Key& key) {
-    CachedRoute* route = uses_routes() ? routes.find(key) : nullptr;
-    if (route == nullptr) return false;
-    node.post.send(route->host, msg::Data{route->hold, packet.bytes});
-    node.counters.add(Counter::kTunnelled);
-    if (!packet.has(tcp::kRst)) routes.renew(*route);
-    return true;
-  }
-
-  // The packet's time is given on the monitor's own clock, which can only make it seem older.
-  bool pass_on(Bytes packet, const Key& key, Time received) {
-    absl::InlinedVector<NodeId, kMaxSites> near;
-    absl::InlinedVector<NodeId, kMaxSites> far;
-    for (const auto& [id, heard] : monitors) (heard.site == node.self.site ? near : far).push_back(id);
-    const auto& choices = near.empty() ? far : near;
-    if (choices.empty()) return false;
-    const NodeId monitor = choices[key.position() % choices.size()];
-    const Heard& heard = monitors.at(monitor);
-    const Ballot on_its_clock =
-        heard.clock + std::chrono::floor<std::chrono::milliseconds>(received - heard.at);
-    node.post.send(monitor, msg::Passed{on_its_clock, packet});
-    node.counters.add(Counter::kLookupPassedOn);
-    return true;
-  }
-
-  // The process that was last registered with the number of the shard's local home.
-  NodeId recaller_of(ShardId shard) const {
-    const SiteMembers& site = node.peers.membership()->sites[node.self.site];
-    if (site.seating->seats.empty()) return NodeId::kNone;
-    const NodeId holder = site.seating->seats[shard].holder;
-    const NodeId successor = successor_of(site, holder);
-    return successor != NodeId::kNone ? successor : holder;
-  }
-
-  bool recalls(ShardId shard) const {
-    const Peer* recaller = node.peers.find(recaller_of(shard));
-    return recaller != nullptr && recaller->info.address == node.self.address;
-  }
-
-  void ask_sibling(const Key& key) {
-    if (!recalls(key.shard)) node.post.send(recaller_of(key.shard), msg::Read{0, key.flow, Revision::kNone});
-  }
-
-  std::vector<std::pair<Flow, Route>> list_routes() const {
-    std::vector<std::pair<Flow, Route>> listed;
-    for (uint32_t shard = 0; uses_routes() && shard < node.settings.shards; ++shard) {
-      routes.table().select(
-          static_cast<ShardId>(shard), [](const CachedRoute&) { return true; },
-          [&](const auto& flow, const CachedRoute& cached) {
-            listed.emplace_back(flow.unpack(), Route{cached.host, cached.hold});
-          });
-    }
-    return listed;
-  }
-
   Time tick() {
-    std::erase_if(monitors, [&](const auto& entry) {
-      return node.now() - entry.second.at >= 2 * kMonitorsSpeakWithin;
-    });
-    waiters.tick();
+    passer.tick();
     routes.tick();
     if (!is_alone()) return Time::max();
-    if (!has_run_for(kMonitorsSpeakWithin)) return started_at + kMonitorsSpeakWithin;
-    if (recall_timer.due(node.now())) recall = {};
-    return recall.run(node, [this](ShardId shard) { return recalls(shard); });
-  }
-
-  void refuse_if_syn(Bytes bytes) {
-    const Packet packet = parse_packet(bytes, Direction::kToServer);
-    node.counters.add(Counter::kPlayerPackets);
-    if (!packet.is_syn() || !node.is_genuine(packet) || !find_service(node.settings.services, packet.flow))
-      return node.counters.add(Counter::kDropTooOld);
-    node.counters.add(Counter::kRefusedTimeout);
-    node.refuse_player(packet.flow, packet.seq);
+    return has_run_for(kMonitorsSpeakWithin) ? routes.ask_agents() : started_at + kMonitorsSpeakWithin;
   }
 
   Node node;
   Time started_at;
-  std::map<NodeId, Heard> monitors;
-  RouteCache routes{node};
-  RouteWaiters waiters{node};
-  RecallSweep recall;
-  Periodic recall_timer{kBetweenRecalls};
+  Passer passer{node, started_at};
+  RecalledRoutes routes{node};
   bool news = false;  // Waiting packets may have a way now.
 };
 
@@ -196,7 +105,7 @@ void Caretaker::speak_as(NodeId id) {
   next->node.counters = before.counters;
   next->node.post.number_from(unused_sequence());
   if (membership_) next->node.peers.on_membership(membership_);
-  for (const auto& [flow, route] : speaker_->list_routes()) next->learn(flow, route);
+  for (const auto& [flow, route] : speaker_->routes_to_keep()) next->news |= next->routes.learn(flow, route);
   speaker_ = std::move(next);
 }
 
@@ -252,7 +161,7 @@ void Caretaker::release_waiting() {
 void Caretaker::expire_waiting() {
   for (; !waiting_.empty() && speaker_->node.now() - waiting_.front().received >= kDeadline;
        waiting_.pop_front())
-    speaker_->refuse_if_syn(waiting_.front().bytes);
+    give_up_on(speaker_->node, waiting_.front().bytes);
 }
 
 Time Caretaker::tick(Time now) {
@@ -268,8 +177,7 @@ Time Caretaker::tick(Time now) {
 // The router takes longer to return than etcd to answer. A last resort draws players only if they have no
 // other way in, and after a while a forwarder that is merely cut off serves them better.
 Announcement Caretaker::announcement() const {
-  return !speaker_->has_run_for(kRegistersWithin) || speaker_->is_alone() ? Announcement::kLastResort
-                                                                          : Announcement::kWithdrawn;
+  return speaker_->is_useful() ? Announcement::kLastResort : Announcement::kWithdrawn;
 }
 
 void Caretaker::hand_over(Forwarder& forwarder, Time now) {
@@ -280,7 +188,7 @@ void Caretaker::hand_over(Forwarder& forwarder, Time now) {
   Forwarder::Legacy legacy{.spoke_as = node.post.has_sent() ? node.self.id : NodeId::kNone,
                            .unused_sequence = unused_sequence(),
                            .counters = node.counters,
-                           .routes = speaker_->list_routes()};
+                           .routes = speaker_->routes_to_keep()};
   forwarder.inherit(legacy);
   for (const std::vector<uint8_t>& datagram : std::exchange(datagrams_, {}))
     forwarder.on_datagram(datagram, now);

@@ -1,0 +1,35 @@
+// Passes a caretaker's packets on to the forwarders that it has just heard, those of its own site first.
+#pragma once
+
+#include <map>
+
+#include "fabric/common/node.h"
+
+namespace ff {
+
+constexpr Duration kMonitorsSpeakWithin = kBeat + 10ms;
+
+class Passer {
+ public:
+  Passer(Node& node, Time started_at) : node_(node), started_at_(started_at) {}
+
+  // Returns whether packets can now go to a monitor to which they could not.
+  bool hear(const Peer& monitor, Ballot clock);
+  bool hears_nobody() const { return monitors_.empty(); }
+  // False if it hears nobody.
+  bool pass_on(Bytes packet, const Key& key, Time received);
+  void tick();
+
+ private:
+  struct Heard {
+    SiteId site = 0;
+    Ballot clock{};
+    Time at{};
+  };
+
+  Node& node_;
+  Time started_at_;
+  std::map<NodeId, Heard> monitors_;
+};
+
+}  // namespace ff
