@@ -1,34 +1,15 @@
 #include "fabric/home/home.h"
 
 #include "fabric/home/collector.h"
+#include "fabric/home/doubts.h"
 
 namespace ff {
 namespace {
 
 constexpr Duration kBetweenStamps = 250ms;
 constexpr Duration kHandshakeOverAfter = 3s;
-constexpr Duration kAdmitArrivesWithin = kDeadline + 100ms;
-constexpr Duration kRouteSpreadsWithin = 350ms;
 constexpr size_t kMostReserved = 16384;
 constexpr Duration kListenAfterPause = 500ms;
-
-// A host in trouble announces nothing. But no round can win that began once an even split had.
-bool may_have_won_unannounced(const Node& node, const Vote& vote) {
-  const bool split = node.peers.evenly_split();
-  const Ballot now = node.clocks.ballot();
-  if (node.peers.alive(vote.host))
-    return vote.ballot() + kAdmitArrivesWithin + (split ? 0ms : kRouteSpreadsWithin) > now;
-  const Peer* host = node.peers.find(vote.host);
-  return !split || host == nullptr ||
-         vote.ballot() + node.peers.trouble(*host) + (kSuspectAfter - kBeat) < now;
-}
-
-// A round may have won just before the cut, and its flow is owed a second's patience.
-bool is_early_in_cut(const Node& node) {
-  return !node.peers.has_quorum() && node.settings.count_sites([&](SiteId site) {
-    return !node.peers.site_alive(site) && node.peers.site_trouble(site) < kStillHereAfter;
-  }) > 0;
-}
 
 }  // namespace
 
@@ -173,15 +154,14 @@ void Home::on_read(Peer& from, const msg::Read& read) {
   }
   const std::optional<uint32_t> seq = key.flow.is_tcp() ? QuestionId(read.id).seq() : std::nullopt;
   votes_.table().each(key, [&](Vote& vote) {
-    const bool doubted = doubts(vote, seq);
+    const bool doubted = seq && doubts_route(node_, vote, *seq);
     // The ingress then scatters the packet, which spares it the wait for the host's word.
     if (doubted && hint) {
       answer.sure = false;
       return;
     }
     answer.votes.push_back(doubted ? Route{vote.host} : vote.route());
-    answer.elsewhere |= vote.elsewhere && may_have_won_unannounced(node_, vote);
-    answer.elsewhere |= vote.shared && vote.hold == HoldId::kNone && is_early_in_cut(node_);
+    answer.elsewhere |= may_be_open_elsewhere(node_, vote);
     if (!hint && !node_.peers.alive(vote.host)) vote.looked_up = true;
   });
   if (hint && answer.votes.size() == 1 && answer.votes[0].hold == HoldId::kNone) await_route(from, key);
@@ -189,18 +169,11 @@ void Home::on_read(Peer& from, const msg::Read& read) {
   node_.post.send(from, answer);
 }
 
-// This home may have missed a release, and then the tuple's next opening. Those of its own site's hosts pass
-// through it.
-bool Home::doubts(const Vote& vote, std::optional<uint32_t> seq) const {
-  if (!seq || vote.hold == HoldId::kNone || !vote.may_be_stale_for(*seq, node_.clocks.ballot())) return false;
-  const Peer* host = node_.peers.find(vote.host);
-  return host != nullptr && host->info.site != node_.self.site && node_.peers.alive(*host);
-}
-
 Route Home::route_for(const Key& key, const Packet& packet) const {
   const Vote* vote = votes_.best_vote(key);
   if (vote == nullptr) return {};
-  return packet.kind == PacketKind::kTcp && doubts(*vote, packet.seq) ? Route{vote->host} : vote->route();
+  const bool doubted = packet.kind == PacketKind::kTcp && doubts_route(node_, *vote, packet.seq);
+  return doubted ? Route{vote->host} : vote->route();
 }
 
 // It is not the shard's home yet, so its silence about a tuple must not count as a reply.

@@ -54,7 +54,6 @@ class Home {
   void pass_on_recalled(Peer& ingress, const Key& key);
   void make_room_for_shard(const msg::Page& page);
   void notice_absence();
-  bool doubts(const Vote& vote, std::optional<uint32_t> seq) const;
   bool complete(ShardId shard) const;
   bool list(const msg::Copy& copy, std::vector<msg::Listed>& entries);
   template <typename Message>

@@ -5,8 +5,7 @@
 //   1. It is nearly due, no round is to be hoped for, and the local home knows of none that may win.
 //   2. The tuple is barred (common/bars.h): at the homes and each host that they name, or else at every host.
 //   3. The error leaves while those bars stand. If a host that may hold the flow is out of reach, it must
-//   have
-//      been so for long enough, the client must still be routed here, and the local home has the last word.
+//      have been so for long enough, the client must still be routed here, and the local home speaks last.
 #pragma once
 
 #include "fabric/ingress/lookup.h"

@@ -81,8 +81,7 @@ class Lookup : public PendingItem {
   bool needs_search(const Node& node) const;
   // The last search was more than this forwarder could afford.
   bool search_was_skipped() const { return search_skipped_; }
-  // Every host has said that it does not hold the tuple, or is dead, or has been suspect for
-  // `given_up_after`.
+  // Every host has said that it does not hold the tuple, or is dead, or has been suspect for that long.
   bool denied_by_all(const Node& node, Duration given_up_after = Duration::max()) const;
 
   std::span<const Named> named() const { return named_; }

@@ -1,6 +1,6 @@
 // Rule 7: finds a tuple's route, or finds that there is none and tells the client. For a host in trouble this
 // is done before the verdict, so that the reset can follow it at once. This class keeps the cases, and
-// carries out what their parts decide: lookup.h, attempt.h and stranded.h.
+// carries out what their parts decide: lookup.h, lookup_limits.h, attempt.h and stranded.h.
 #pragma once
 
 #include "fabric/ingress/case.h"
