@@ -92,12 +92,33 @@ After these, 300 simulator runs gave the same report and digest as before. That 
 
 Every counter is used. `duplicates` found no repeated logic in the product, only lists of the same shape.
 
+## The fourth review
+
+This one read every change from 58cf912 to 2d08df4: the caretaker, bars, doubted routes, acquittal, the limits on lookups and the overlapping faults.
+
+| Fault | Change |
+|---|---|
+| Bars lay in two generations, which a timer swapped. It fired twice in quick succession after a stall, and at once in a successor, so a bar could end early. | One map, from which only lapsed bars go. |
+| An agent's handover lost its gate's bars. | They are carried. |
+| A backlog expired packets only from its front. One that a caretaker had passed on could lie behind younger ones, and was tunnelled after its deadline (rule 2). | Every packet's age is checked. |
+
+Each has a test that failed before. An acquitter's inquiries and the limits on lookups are not carried, and need not be: they only begin again.
+
+| Design | Change |
+|---|---|
+| The caretaker's `Speaker` passed packets on, kept routes and dispatched messages, in one struct of 150 lines. One condition was written twice. | `caretaker/passer` and `caretaker/recalled_routes`; the `Speaker` only chooses between them. |
+| `Home` also judged what it may have missed about a tuple. | `home/doubts`. |
+
+400 simulator runs gave the same digest before and after.
+
 ## Left
 
 - A handover still loses the repeats of resets, unjoined fragments, the steward's waits, and how long a backend has been draining. The last two only begin again.
 - `Gate` both checks packets and sweeps its holds. `Attempt` is a UDP flow in the ingress, and a TCP handshake in a hold.
   "Successor" is both the process after a handover and the one that takes a crashed forwarder's number, which `Seats` calls its heir.
-- `Node::look_ahead` has a special case for pages, and `Home` has grown again with stamps and scattered packets.
+- `Node::look_ahead` has a special case for pages. `Home` also sends stamps, tunnels scattered packets and notices its own absence.
+- A question's id carries a bar or a sequence number in its top bits, so that 0.1.0 can read it. They belong in fields of their own.
+- A caretaker cannot tell a forwarder of 0.1.0, which drops the packets that are passed to it.
 - `Attempt` and `Stranded` are many timed special cases. Each has a test, but they do not follow from one rule.
 - The rule for an even split is in both checkers, `lab/sim/check_split.cc` and `lab/check/split.cc`, over different records.
 - `node/table_file.cc` has a `replace_file` of its own, without the `fsync`, since the packet thread calls it.
@@ -106,7 +127,5 @@ Every counter is used. `duplicates` found no repeated logic in the product, only
   recorded seed of the simulator another run.
 - `bench/` starts its fabric with its own `Cluster`, beside the drill's `Fleet`, and the tests of `src/control` start their own etcd.
 - The lab with real programs makes its own floods, simpler than the drill's.
-- `src/control` has about thirty files at its top. Folders for the configuration and for the registry would show its two halves.
 - The TOML reader looks for UTF-16's mark, only to give a better message than the library's.
-- `experiments/usual_designs/forwarder.cc` repeats a dozen lines of the product's forwarder, on purpose. The tests do
-  not build the experiments, so they can rot again.
+- `experiments/usual_designs/forwarder.cc` repeats a dozen lines of the product's forwarder, on purpose.

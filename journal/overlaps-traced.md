@@ -53,4 +53,3 @@ Of the 700, 698 are in six drills on three or four sites that lost their majorit
 - **A second fault swallows the second answer to a probe,** on Kestrel's links. The next comes 500 ms later, and its lookup can end after 2 s.
 - **A bypass's relay fails** while TCP is backing off from the cut. The resend is lost before anybody can know, and the checker has no note of it.
 - **A young UDP flow can be refused by a site that wakes** and cannot hear its host: three sites, one dead, a one-way cut, then a pause. 3 of 8 runs before, and 1 of 8 after. [A later change](bars.md#when-in-doubt-a-seconds-silence) ended it.
-- The checker counts a dead site as a way round a cut. With three or four sites, it then charges losses that no fabric could avoid.

@@ -80,3 +80,26 @@ No scenario or limit was changed; one scenario was added.
 
 The reviewer made one change of this kind, which a second reader found sound. In f2a6b18 the independent judge takes a server for dead if its first packet came up to
 10 ms after the death's stamp. One had come 0.2 ms after, and the judge had called its reset wrong. A restarted server takes none for 20 ms, and the reset is still timed from the stamp.
+
+## From 58cf912 to 2d08df4
+
+A reviewer who had written none of these read every change to the tests, the simulator and the lab. No scenario or limit was changed.
+
+| Change | Verdict | Why |
+|---|---|---|
+| The waiting room's four tests became the caretaker's | One was looser, and is repaired | A caretaker that handed its packets over as new passed them all. `ASynThatIsHandedOverKeepsItsDeadline` catches that. |
+| `Scatter.AFloodSoonSpendsItsCredit` counts challenges beside wide lookups | As strict | That line only shows that the flood arrived. With endless credit 30,048 packets are scattered, and the limit is still 10,000. |
+| The spokesman is gone | The same | Its tests judge what clients see. All are still there, and only a comment changed. |
+| The simulator runs a caretaker, and half of etcd's outages are elections | Stricter | Both stop every write, as before. A forwarder counts as running only once it has joined, as before, and now draws packets sooner. Each seed with such an outage has another run. |
+| The lab waits until the other members know of a replaced etcd member | Sound | It prepares the lab's own etcd, and judges nothing. |
+| 0e2966d: an isolated site has 1.5 s to refuse a UDP flow, not 0.5 s | Looser, on purpose | That is the change itself, and it is within the promised 2 s. A new test guards the flow that only passes by. A client that sends just once there is no longer answered. |
+
+The reviewer made one change of this kind. The checker took a dark site for a way round a cut link. A packet with no other way now counts as lost if the cut lasts over a second,
+and otherwise as held until its end, since a perfect fabric would keep it. With three sites, one dark, and a one-way cut between the others, one run each:
+
+| Cut | Late, before | After | Excused, after |
+|---|--:|--:|--:|
+| 1,200 ms | 145 | 0 | 165 |
+| 800 ms | 10 | 9 | 0 |
+
+So the misses in the short cut are the product's: [its sender suspects nothing](overlaps-traced.md#what-is-left), and keeps no packets.
