@@ -44,6 +44,14 @@ Each drill ran once, four at a time on 8 cores. "After" includes the caretaker a
 Of the 700, 698 are in six drills on three or four sites that lost their majority, or nearly. One of them went from 0 to 123; in 8 more runs a side it had
 82 once before, and 66 once after. The crowd and the edge are not mended.
 
+## A stall that runs into a split
+
+[The independent check](independent-check.md) paused a site for 950 ms, and split the fabric evenly half-way through. The far side had begun to doubt the site, had looked
+its clients up, and never heard it wake. After 1.3 s of doubt it took the hosts for dead, and reset 6 to 23 connections whose path was whole, in 13 runs of 13.
+
+That verdict by time alone was meant for monitors that restart, and for sites that die one after another. With no quorum it is now given only for a host whose
+site is still heard. The others' clients are still probed, and reset once they show that they are routed to this side. A script had 31 wrong resets before, and none after.
+
 ## What is left
 
 - **Sites that fall silent together and leave no majority** (drill 730401069: a death 8 ms after a 2|3 split). No message tells the dead site from those across the cut. Only

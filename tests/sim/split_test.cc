@@ -53,6 +53,30 @@ TEST(EvenSplit, NorDoesItIfItsClientIsShiftedAcrossLater) {
   EXPECT_GT(stage.judge(), 10);
 }
 
+// The far side began to doubt the site, looked its clients up, and never hears it wake.
+TEST(EvenSplit, ASiteThatStalledJustBeforeKeepsItsOwnSidesClients) {
+  Plan plan = plan_with(std::vector<size_t>(6, 1));
+  plan.kind = Kind::kCut;
+  plan.traffic.longest_life = 1h;
+  Stage stage(std::move(plan));
+  for (SiteId site = 0; site < 6; ++site) stage.router.shift(site, 1);
+  stage.players.connect_newcomers(200, std::nullopt);
+  stage.run_for(1s);
+  std::vector<Process*> stalled{&stage.forwarder(0, 0)};
+  for (Host& host : stage.fleet.hosts) {
+    if (host.node().site == 0) stalled.push_back(&host);
+  }
+  stage.world.timeline.after(750ms, [&] {
+    for (const SiteId near : {0, 1, 2}) {
+      for (const SiteId far : {3, 4, 5}) stage.cut(near, far);
+    }
+  });
+  stage.pause(stalled, 900ms);
+  stage.run_for(3s);
+  for (const Connection& connection : stage.world.history.connections())
+    EXPECT_FALSE(connection.server->site == 0 && connection.reset_by_fabric) << connection.name();
+}
+
 TEST(EvenSplit, AClientThatWasBrieflyAcrossGoesOn) {
   for (const double udp : {0, 1}) {
     SplitStage stage(udp, 0);

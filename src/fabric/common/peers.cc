@@ -153,13 +153,15 @@ void Peers::review(Peer& peer) {
 }
 
 // Monitors that fail or restart count a node's silence afresh, and its clients cannot wait for that. So a
-// node that has been doubted for long enough is dead, whoever did the doubting, unless we are cut off.
+// node that has been doubted for long enough is dead, whoever did the doubting, unless we may only be cut
+// off from it.
 Health Peers::verdict_on(const Peer& peer) const {
   const msg::SiteView& site = sites_[peer.info.site].view;
   const Health reported = health_of(peer.excepted ? peer.contact : site.contact);
   const bool overdue = reported == Health::kSuspect && (peer.excepted || site.doubted) &&
                        peer.doubted_since && clocks_.awake() - *peer.doubted_since >= kStrandedAfter;
-  return overdue && !isolated() ? Health::kDead : reported;
+  const bool may_be_across_a_split = !has_quorum() && !site_alive(peer.info.site);
+  return overdue && !isolated() && !may_be_across_a_split ? Health::kDead : reported;
 }
 
 void Peers::apply_round_trips(const msg::View& view) {
