@@ -267,12 +267,10 @@ void Forwarder::abandon_handover() { parts_->copier.abandon(); }
 
 Announcement Forwarder::announcement() const {
   const Peers& peers = parts_->node.peers;
-  if (replaced()) return Announcement::kWithdrawn;
-  if (parts_->draining) {
-    const size_t undrained = parts_->node.settings.count_sites(
-        [&](SiteId site) { return peers.site_alive(site) && !parts_->drained_sites.has(site); });
-    return undrained == 0 && peers.has_quorum() ? Announcement::kLastResort : Announcement::kWithdrawn;
-  }
+  const size_t undrained = parts_->node.settings.count_sites(
+      [&](SiteId site) { return peers.site_alive(site) && !parts_->drained_sites.has(site); });
+  const bool needed = undrained == 0 && peers.has_quorum();
+  if (replaced() || (parts_->draining && !needed)) return Announcement::kWithdrawn;
   // The first view waits for the slowest site, and open connections may have no other way in.
   return !peers.has_view() || parts_->node.last_resort() ? Announcement::kLastResort
                                                          : Announcement::kPreferred;

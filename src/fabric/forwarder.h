@@ -40,7 +40,7 @@ class Forwarder {
   // Returns the time by which it must be called again.
   Time tick(Time now);
 
-  // A draining forwarder withdraws its route, and goes on forwarding and voting. But it is a last resort
+  // A draining forwarder withdraws its route, and goes on forwarding and voting. But it takes players
   // while every live site is among `drained_sites`.
   void set_draining(bool draining, SiteSet drained_sites = {});
   void set_cluster_keys(const std::vector<ClusterKey>& keys);

@@ -24,9 +24,9 @@ class DrainTest : public testing::Test {
   WiredFabric fabric_;
 };
 
-TEST_F(DrainTest, IsALastResortOnlyWhileNoOtherSiteTakesPlayers) {
+TEST_F(DrainTest, TakesPlayersOnlyWhileNoOtherSiteCan) {
   EXPECT_EQ(announcement_with_frozen({}), Announcement::kWithdrawn);
-  EXPECT_EQ(announcement_with_frozen({3, 6}), Announcement::kLastResort);
+  EXPECT_EQ(announcement_with_frozen({3, 6}), Announcement::kPreferred);
   EXPECT_EQ(announcement_with_frozen({}), Announcement::kWithdrawn);
 }
 
