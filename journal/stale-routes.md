@@ -24,10 +24,12 @@ So a game's client is never doubted, and a heavy sender takes no detour while th
 | A copied vote also ends a stale route, and brings none back | 2, 0 |
 | A route with no SYN is doubted too | 0 in all of 8, with the first two seeds among them |
 
+At first a route to a suspect host was not doubted, since we took its client's reset to rest on it. The vote alone does as well. The independent check found the gap:
+three of its drills, which move clients to a site during a short cut, had 2 to 37 strays in 12 runs of 12. They now have none in 12.
+
 These drills miss a few deadlines through the lossy link, before and after.
 
 ## What is left
 
 - The next ISN can fall near the old one: for a random one, about once in 2,000 at 30 s, and once in 250 at 4 minutes.
 - UDP has no numbers. A flow that reuses a tuple within about 2 minutes of a missed release loses a packet to the old host.
-- A route to a suspect host is not doubted, since its client's reset rests on it.

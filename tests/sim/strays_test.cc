@@ -9,7 +9,7 @@ namespace {
 constexpr size_t kConnections = 48;
 
 // Site 0 hears no table messages while the connections end, their holds go, and the tuples open again.
-void move_to_a_site_that_missed_the_reuse(size_t forwarders) {
+void move_to_a_site_that_missed_the_reuse(size_t forwarders, bool during_a_cut = false) {
   Plan plan = plan_with({forwarders, 1, 1, 1, 1});
   plan.traffic.udp = 0;
   Stage stage(plan);
@@ -27,6 +27,14 @@ void move_to_a_site_that_missed_the_reuse(size_t forwarders) {
   for (const Client* client : clients) stage.players.reconnect(client->connection());
   stage.run_for(1s);
 
+  if (during_a_cut) {
+    for (SiteId peer = 1; peer < plan.sites.size(); ++peer) stage.cut(0, peer);
+    stage.world.timeline.after(700ms, [&] {
+      for (SiteId peer = 1; peer < plan.sites.size(); ++peer)
+        stage.world.network.link(0, peer).cuts = stage.world.network.link(peer, 0).cuts = 0;
+    });
+    stage.run_for(400ms);
+  }
   send_everyone_to(0);
   stage.progress.require_open_connections_work();
   EXPECT_EQ(stage.fleet.counters()[Counter::kDropStray], 0U);
@@ -36,6 +44,7 @@ void move_to_a_site_that_missed_the_reuse(size_t forwarders) {
 
 TEST(Strays, AnIngressDoubtsItsOwnHomesOldRoute) { move_to_a_site_that_missed_the_reuse(1); }
 TEST(Strays, AHomeWithholdsItsOldRouteFromAnotherIngress) { move_to_a_site_that_missed_the_reuse(3); }
+TEST(Strays, NorDoesItGiveItOutWhileTheOldHostIsSuspect) { move_to_a_site_that_missed_the_reuse(1, true); }
 
 }  // namespace
 }  // namespace ff::lab::sim

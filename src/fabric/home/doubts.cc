@@ -30,7 +30,7 @@ bool is_early_in_cut(const Node& node) {
 bool doubts_route(const Node& node, const Vote& vote, uint32_t seq) {
   if (vote.hold == HoldId::kNone || !vote.may_be_stale_for(seq, node.clocks.ballot())) return false;
   const Peer* host = node.peers.find(vote.host);
-  return host != nullptr && host->info.site != node.self.site && node.peers.alive(*host);
+  return host != nullptr && host->info.site != node.self.site && node.peers.health(*host) != Health::kDead;
 }
 
 bool may_be_open_elsewhere(const Node& node, const Vote& vote) {
