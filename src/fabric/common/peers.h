@@ -26,9 +26,10 @@ struct Peer {
   };
 
   NodeInfo info;
-  bool introduced = false;  // Both of its addresses are known, not only the one that we use.
-  bool replaced = false;    // A forwarder that is still seated, but whose number another process has taken.
-  bool excepted = false;    // The view lists it, with `contact` and `closed`.
+  bool introduced = false;   // Both of its addresses are known, not only the one that we use.
+  bool replaced = false;     // A forwarder that is still seated, but whose number another process has taken.
+  bool reads_short = false;  // As its last datagram said.
+  bool excepted = false;     // The view lists it, with `contact` and `closed`.
   Contact contact = Contact::kDirect;
   uint64_t closed = 0;
   Health verdict = Health::kAlive;   // By its own listing, or else its site's.
