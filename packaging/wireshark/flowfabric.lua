@@ -54,7 +54,12 @@ local MESSAGES = {
   { "SoleCopy", "copy:Copy" },
   { "Scattered", "stamp packet:packet" },
   { "Passed", "received:ballot packet:packet" },
+  { "ShortPropose", "id:proposal flow:flow host ballot:ballot isn epoch collectors" },
+  { "ShortGrant", "id:grant" },
+  { "ShortVouch", "runner round:vouch" },
 }
+-- Numbers of these types are written against the last one of the same type.
+local SERIES = { ballot = true, proposal = true, grant = true, vouch = true }
 local STRUCTS = {
   Copy = "id shard epoch first last",
   Exception = "node contact closed",
@@ -93,7 +98,7 @@ local function compile(layout)
   for name, kind, star in layout:gmatch("([%w_]+):?(%w*)(%*?)") do
     if kind == "" then kind = "number" end
     members[#members + 1] = { name = name, kind = kind, list = star == "*" }
-    if kind == "number" or kind == "ballot" then
+    if kind == "number" or SERIES[kind] then
       fields[name] = fields[name] or ProtoField.uint64("flowfabric." .. name, name)
     elseif kind == "flow" or kind == "endpoint" then
       fields[name] = fields[name] or ProtoField.string("flowfabric." .. name, name)
@@ -110,12 +115,12 @@ for _, group in ipairs({ header, fields }) do
 end
 proto.fields = registered
 
--- Reads one datagram. A flow or a ballot is written against the one before it, which the reader remembers.
+-- Reads one datagram. A flow or a number of a series is written against the one before it, which the reader remembers.
 local Reader = {}
 Reader.__index = Reader
 
 function Reader.new(tvb)
-  return setmetatable({ tvb = tvb, at = 0, stop = tvb:len() - TAG_BYTES, last_ballot = UInt64(0),
+  return setmetatable({ tvb = tvb, at = 0, stop = tvb:len() - TAG_BYTES, last = {},
     last_service = "[::]:0", names = {}, packets = {}, datagrams = {} }, Reader)
 end
 
@@ -137,11 +142,11 @@ function Reader:number()
   error("a number is too long", 0)
 end
 
-function Reader:ballot()
+function Reader:step(series)
   local folded = self:number()
   local change = folded:rshift(1)
-  self.last_ballot = self.last_ballot + (folded:lower() % 2 == 1 and change:bnot() or change)
-  return self.last_ballot
+  self.last[series] = (self.last[series] or UInt64(0)) + (folded:lower() % 2 == 1 and change:bnot() or change)
+  return self.last[series]
 end
 
 -- Whether it is UDP, IPv6, and to the same service as the last flow.
@@ -176,7 +181,7 @@ function Reader:show_value(tree, member)
     tree:add(bytes, name .. ": " .. bytes:len() .. " bytes")
     table.insert(self[kind .. "s"], bytes)
   else
-    local value = self[kind](self)
+    local value = SERIES[kind] and self:step(kind) or self[kind](self)
     local item = tree:add(fields[name], self:since(start), value)
     if NAMED_VALUES[name] then item:append_text(" (" .. (NAMED_VALUES[name][value:tonumber()] or "unknown") .. ")") end
   end

@@ -1,12 +1,14 @@
 // Turns plain structs into bytes and back, field by field. Integers and enumerations are LEB128; lists and
-// byte strings follow their length. A tuple or a ballot is written against the one before it.
+// byte strings follow their length. A tuple, a ballot or a serial is written against the one before it.
 #pragma once
 
 #include <algorithm>
+#include <array>
 #include <boost/pfr/core.hpp>
 #include <cstring>
 #include <limits>
 #include <type_traits>
+#include <utility>
 #include <vector>
 
 #include "packet/flow.h"
@@ -15,6 +17,13 @@ namespace ff {
 
 // A reading of the fabric's clock, in milliseconds.
 enum class Ballot : uint64_t { kNone = 0 };
+
+// A number that is usually close to the last one of its series in the datagram.
+enum class Series : uint8_t { kProposals, kGrants, kVouches, kCount };
+template <Series>
+struct Serial {
+  uint64_t value;
+};
 
 namespace codec {
 
@@ -32,6 +41,7 @@ concept List = requires(T list) { list.emplace_back(); };
 struct Context {
   Endpoint service;
   uint64_t ballot = 0;
+  std::array<uint64_t, static_cast<size_t>(Series::kCount)> serials{};
 };
 
 // No less than `value` takes when written.
@@ -115,9 +125,12 @@ class Writer {
   }
 
   uint8_t* write(uint8_t* at, Ballot ballot) {
-    const uint64_t change = static_cast<uint64_t>(ballot) - context_.ballot;
-    context_.ballot += change;
-    return number(at, (change << 1) ^ (0 - (change >> 63)));
+    return step(at, context_.ballot, static_cast<uint64_t>(ballot));
+  }
+
+  template <Series kSeries>
+  uint8_t* write(uint8_t* at, Serial<kSeries> serial) {
+    return step(at, context_.serials[static_cast<size_t>(kSeries)], serial.value);
   }
 
   static uint8_t* write(uint8_t* at, Bytes bytes) {
@@ -146,6 +159,11 @@ class Writer {
     for (; value >= 0x80; value >>= 7) *at++ = static_cast<uint8_t>(value | 0x80);
     *at = static_cast<uint8_t>(value);
     return at + 1;
+  }
+
+  static uint8_t* step(uint8_t* at, uint64_t& last, uint64_t value) {
+    const uint64_t change = value - std::exchange(last, value);
+    return number(at, (change << 1) ^ (0 - (change >> 63)));
   }
 
   static uint8_t* address_and_port(uint8_t* at, const Endpoint& endpoint, bool v4) {
@@ -190,10 +208,11 @@ class Reader {
     }
   }
 
-  void get(Ballot& ballot) {
-    const uint64_t folded = number();
-    context_.ballot += (folded >> 1) ^ (0 - (folded & 1));
-    ballot = Ballot{context_.ballot};
+  void get(Ballot& ballot) { ballot = Ballot{step(context_.ballot)}; }
+
+  template <Series kSeries>
+  void get(Serial<kSeries>& serial) {
+    serial.value = step(context_.serials[static_cast<size_t>(kSeries)]);
   }
 
   void get(Bytes& bytes) { bytes = take(number()); }
@@ -233,6 +252,11 @@ class Reader {
     }
     fail();
     return 0;
+  }
+
+  uint64_t step(uint64_t& last) {
+    const uint64_t folded = number();
+    return last += (folded >> 1) ^ (0 - (folded & 1));
   }
 
   void address_and_port(Endpoint& endpoint, bool v4) {

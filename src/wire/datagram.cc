@@ -11,6 +11,8 @@ constexpr size_t kToOffset = 4;
 constexpr size_t kSequenceOffset = 8;
 constexpr size_t kFromOffset = 16;  // The nonce begins here.
 constexpr size_t kCounterOffset = 20;
+constexpr size_t kFlagsOffset = kFixedHeaderBytes;
+constexpr uint8_t kReadsShort = 8;
 
 }  // namespace
 
@@ -44,6 +46,7 @@ Bytes Sealer::seal(Writer& writer, const Header& header) {
   store_be(&datagram[kSequenceOffset], header.sequence);
   store_be(&datagram[kFromOffset], static_cast<uint32_t>(header.from));
   store_be(&datagram[kCounterOffset], nonce_++);
+  datagram[kFlagsOffset] = (datagram[kFlagsOffset] & ~kReadsShort) | (header.reads_short ? kReadsShort : 0);
   keys_.front().sign(&datagram[kFromOffset], datagram.first(end.size), tag);
   return datagram;
 }
@@ -67,6 +70,7 @@ std::variant<Opened, Unopened> Sealer::open(Bytes datagram) {
   Reader reader(signed_part.subspan(kFixedHeaderBytes));
   reader.get(opened.sender);
   if (!reader.ok() || datagram[kChannelOffset] >= kChannels) return Unopened::kMalformed;
+  opened.header.reads_short = (datagram[kFlagsOffset] & kReadsShort) != 0;
   opened.body = reader.rest();
   return opened;
 }

@@ -4,6 +4,8 @@
 //   4 receiver (32 bits)    8 sequence number (64)
 //  16 sender (32)          20 counter (64): with the sender, the nonce
 //  28 sender's endpoint, as the receiver reaches it; then the messages; then the tag (12 bytes)
+//
+// The endpoint's first byte also holds a flag, in a bit that version 0.1.0 neither sets nor reads.
 #pragma once
 
 #include <variant>
@@ -24,6 +26,7 @@ struct Header {
   NodeId to = NodeId::kNone;
   uint64_t sequence = 0;  // Counts the sender's datagrams to this receiver on this channel.
   NodeId from = NodeId::kNone;
+  bool reads_short = false;  // The sender knows the messages' short forms.
 };
 
 struct Opened {

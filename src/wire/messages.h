@@ -149,6 +149,38 @@ struct Vouch {  // A copy of a Grant.
   uint64_t round;
 };
 
+// Short forms, for a receiver that reads them: see Header::reads_short. Only the post and read_all() see
+// them.
+
+struct ShortPropose {
+  Serial<Series::kProposals> id;
+  Flow flow;
+  NodeId host;
+  Ballot ballot;
+  uint32_t isn;
+  Revision epoch;
+  uint16_t collectors;
+};
+struct ShortGrant {
+  Serial<Series::kGrants> id;
+};
+struct ShortVouch {
+  NodeId runner;
+  Serial<Series::kVouches> round;
+};
+
+inline ShortPropose shorten(const Propose& full) {
+  return {{full.id}, full.flow, full.host, full.ballot, full.isn, full.epoch, full.collectors};
+}
+inline ShortGrant shorten(const Grant& full) { return {{full.id}}; }
+inline ShortVouch shorten(const Vouch& full) { return {full.runner, {full.round}}; }
+
+inline Propose in_full(const ShortPropose& form) {
+  return {form.id.value, form.flow, form.host, form.ballot, form.isn, form.epoch, form.collectors};
+}
+inline Grant in_full(const ShortGrant& form) { return {form.id.value}; }
+inline Vouch in_full(const ShortVouch& form) { return {form.runner, form.round.value}; }
+
 // Routes, releases and lookups. With `spread`, the home passes the message on to the other sites.
 
 struct Routed {
@@ -321,10 +353,11 @@ struct Relay {
 
 using boost::mp11::mp_list;
 // A message's place here is its number on the wire, so new ones go at the end.
-using All = mp_list<Data, Admit, Rejected, Query, Mine, Absent, NotMine, Fragment, Who, Introduce, Offer,
-                    Ahead, Open, Chosen, Refused, Propose, Grant, Deny, Routed, Release, Read, Votes, Config,
-                    Copy, Page, Behind, Stamp, Proposed, Vouch, Found, Ping, Pong, Young, Closed, Brief, Beat,
-                    Report, Echo, View, Relay, Owed, SoleCopy, Scattered, Passed>;
+using All =
+    mp_list<Data, Admit, Rejected, Query, Mine, Absent, NotMine, Fragment, Who, Introduce, Offer, Ahead, Open,
+            Chosen, Refused, Propose, Grant, Deny, Routed, Release, Read, Votes, Config, Copy, Page, Behind,
+            Stamp, Proposed, Vouch, Found, Ping, Pong, Young, Closed, Brief, Beat, Report, Echo, View, Relay,
+            Owed, SoleCopy, Scattered, Passed, ShortPropose, ShortGrant, ShortVouch>;
 // The others are flow-table messages.
 using OnTunnel = mp_list<Data, Admit, Rejected, Query, Mine, Absent, NotMine, Fragment, Who, Introduce, Offer,
                          Ahead, Owed, Scattered>;
@@ -347,7 +380,7 @@ void write(Writer& writer, const Message& message) {
   writer.put(uint8_t{boost::mp11::mp_find<All, Message>::value}, message);
 }
 
-// Hands each message of `body` to `handle`. False if it stopped at a malformed one.
+// Hands each message of `body` to `handle`, in its full form. False if it stopped at a malformed one.
 template <typename Handle>
 bool read_all(Bytes body, Handle&& handle) {
   constexpr size_t kTypes = boost::mp11::mp_size<All>::value;
@@ -359,7 +392,12 @@ bool read_all(Bytes body, Handle&& handle) {
     boost::mp11::mp_with_index<kTypes>(type, [&](auto index) {
       boost::mp11::mp_at<All, decltype(index)> message{};
       reader.get(message);
-      if (reader.ok()) handle(message);
+      if (!reader.ok()) return;
+      if constexpr (requires { in_full(message); }) {
+        handle(in_full(message));
+      } else {
+        handle(message);
+      }
     });
   }
   return reader.ok();

@@ -26,7 +26,7 @@ class Sampler {
     begin_datagram(writer, sender);
     // More than one, since flows and ballots are written against those before.
     for (int count = 0; count < 4; ++count) append<Message>(writer);
-    const Header header{msg::kChannelOf<Message>, 1, 2, NodeId{3}, random_() >> 1, NodeId{5}};
+    const Header header{msg::kChannelOf<Message>, 1, 2, NodeId{3}, random_() >> 1, NodeId{5}, coin()};
     notes_["header"] = {{"version", kWireVersion},
                         {"channel", header.channel},
                         {"via", header.via},

@@ -12,7 +12,7 @@ namespace {
 
 const Flow kTcp4{*Endpoint::parse("192.0.2.7:40000"), *Endpoint::parse("198.51.100.1:443")};
 const Flow kUdp6{*Endpoint::parse("[2001:db8::7]:9"), *Endpoint::parse("[2001:db8::1]:53"), Protocol::kUdp};
-const Header kHeader{Channel::kTable, 2, 1, NodeId{70}, 5, NodeId{80}};
+const Header kHeader{Channel::kTable, 2, 1, NodeId{70}, 5, NodeId{80}, true};
 const ClusterKey kKey{1};
 const ClusterKey kOtherKey{2};
 
@@ -46,6 +46,33 @@ TEST(Codec, TuplesAndBallotsSurviveBeingWrittenAgainstEachOther) {
   EXPECT_TRUE(whole);
   const auto fields = [](const msg::Propose& propose) { return boost::pfr::structure_tie(propose); };
   EXPECT_TRUE(std::ranges::equal(sent, received, {}, fields, fields));
+}
+
+TEST(Codec, ShortFormsAreReadAsTheFullOnes) {
+  Writer full;
+  Writer shortened;
+  const auto write = [&](const auto& message) {
+    msg::write(full, message);
+    msg::write(shortened, msg::shorten(message));
+  };
+  for (const uint64_t id : {5'000'000UL, 5'000'001UL, 4'999'000UL, UINT64_MAX, 0UL, 1UL << 63}) {
+    write(msg::Propose{id, kTcp4, NodeId{5}, Ballot{id / 3}, 7, Revision{3}, 4});
+    write(msg::Grant{id / 2});
+    write(msg::Vouch{NodeId{6}, ~id});
+  }
+  Writer read_back;
+  EXPECT_TRUE(msg::read_all(shortened.bytes(), [&](const auto& message) { msg::write(read_back, message); }));
+  EXPECT_TRUE(std::ranges::equal(read_back.bytes(), full.bytes()));
+}
+
+TEST(Codec, EachSeriesOfIdsIsWrittenAgainstItself) {
+  Writer writer;
+  for (const uint64_t step : {0, 1}) {
+    msg::write(writer, msg::shorten(msg::Grant{1000 + step}));
+    msg::write(writer, msg::shorten(msg::Vouch{NodeId{6}, 64 - step}));
+  }
+  const std::vector<uint8_t> expected{45, 0xd0, 15, 46, 6, 0x80, 1, 45, 2, 46, 6, 1};
+  EXPECT_TRUE(std::ranges::equal(writer.bytes(), expected));
 }
 
 TEST(Codec, ATruncatedMessageIsNeverHandedOver) {

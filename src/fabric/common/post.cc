@@ -58,7 +58,13 @@ void Post::restart(Batch& batch) {
 Bytes Post::seal(Batch& batch, SiteId via) {
   has_sent_ = true;
   const uint64_t sequence = first_sequence_ + batch.to->links[static_cast<size_t>(batch.channel)].sent++;
-  return sealer_.seal(batch.writer, {batch.channel, via, self_.site, batch.to->info.id, sequence, self_.id});
+  return sealer_.seal(batch.writer, {.channel = batch.channel,
+                                     .via = via,
+                                     .site = self_.site,
+                                     .to = batch.to->info.id,
+                                     .sequence = sequence,
+                                     .from = self_.id,
+                                     .reads_short = true});
 }
 
 void Post::dispatch(Batch& batch) {
@@ -163,6 +169,7 @@ std::optional<Letter> Post::open(Bytes datagram) {
   if (header.sequence >= kFirstCaretakerSequence && sender != address_of(from->info, self_.site))
     return drop(Counter::kDatagramMisaddressed);
   if (!is_fresh(*from, header)) return drop(Counter::kDatagramReplayed);
+  from->reads_short = header.reads_short;
   // Flow-table messages may have queued for long, so they say little about the present.
   const bool relayed = header.via != header.site;
   if (header.channel != Channel::kTable) from->heard_at = clocks_.awake();

@@ -36,6 +36,9 @@ class Post {
 
   template <typename Message>
   void send(Peer& to, const Message& message) {
+    if constexpr (requires { msg::shorten(message); }) {
+      if (to.reads_short) return send(to, msg::shorten(message));
+    }
     const bool alone =
         !settings_.bundle && msg::kIn<Message, msg::mp_list<msg::Data, msg::Admit, msg::Offer, msg::Ahead,
                                                             msg::Scattered, msg::Fragment, msg::Passed>>;
