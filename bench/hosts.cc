@@ -43,6 +43,9 @@ void Hosts::announce(const NodeInfo& home, uint32_t first, uint32_t end, Send se
     begin_datagram(writer, hosts_.front().address);
     for (; first < end && writer.size() < kAnnouncementBytes; ++first) {
       const Flow flow = population_.flow(first);
+      // A home doubts a TCP route unless it has seen a SYN near the packet.
+      if (flow.is_tcp())
+        msg::write(writer, msg::Propose{.flow = flow, .host = route_of(flow).host, .isn = first});
       msg::write(writer, msg::Routed{.flow = flow, .route = route_of(flow)});
     }
     seal_and_send(writer, hosts_.front(), home, Channel::kTable, send);

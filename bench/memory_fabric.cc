@@ -102,6 +102,7 @@ void MemoryFabric::give_routes(uint32_t first, uint32_t end) {
     subject().on_datagram(routes, now_);
     subject().tick(now_);  // Or they would pile up in its inbox.
   });
+  pass(0ms);  // Or its answers would count as the table's memory.
 }
 
 void MemoryFabric::authenticate_queued() {
