@@ -45,7 +45,8 @@ void keep_beating(const std::stop_token& stop, Hosts hosts, const std::vector<No
 
 // Each thread is told every route, and keeps those of its own seats.
 void give_routes(Cluster& cluster, size_t threads, Hosts hosts, uint32_t flows) {
-  constexpr uint32_t kAtOnce = 100'000;  // They fit in the forwarder's socket.
+  constexpr uint32_t kAtOnce =
+      20'000;  // They fit in the forwarder's socket, and none goes stale in its inbox.
   UdpSocket socket({kOutside, 0});
   const auto votes = [&] {
     uint64_t sum = 0;
