@@ -56,6 +56,8 @@ add_test(NAME drill.command
          COMMAND /usr/bin/python3 -B -m pytest -q -p no:cacheprovider ${CMAKE_CURRENT_SOURCE_DIR}/drill/test_drill_command.py)
 set_tests_properties(drill.command PROPERTIES LABELS drill PROCESSORS 12 TIMEOUT 400
                      ENVIRONMENT "FLOWFABRIC=$<TARGET_FILE:flowfabric>")
+# It checks every packet, and so fails if the benchmarks' stand-ins no longer open a flow.
+add_test(NAME bench.engine COMMAND flowfabric-bench engine --millions 1 --packets 100000)
 add_test(NAME bench.capacity COMMAND ${pytest} ${CMAKE_CURRENT_SOURCE_DIR}/drill/test_capacity.py)
 add_test(NAME drill.spread COMMAND ${pytest} -p no:cacheprovider ${CMAKE_CURRENT_SOURCE_DIR}/drill/test_spread.py)
 set_tests_properties(drill.spread PROPERTIES LABELS drill PROCESSORS 12 TIMEOUT 400
