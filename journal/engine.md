@@ -98,4 +98,4 @@ Where a packet's time goes, without the MAC and the benchmark's own work:
 
 At a million flows no part stands out, and the aim is within the machine's drift. At 30 million, what is added is the wait at the prefetch instructions, most likely
 for page walks. A bare prefetched read of such a table costs 16 to 24 ns (`experiments/memory_floor.cc`), which is about the gap between the two sizes.
-Link-time optimisation was not tried.
+Link-time optimisation [lost](short-forms.md#link-time-optimisation-lost).

@@ -94,7 +94,7 @@ The rest also delayed packets in a handover. It was dropped.
 | Headers, if every datagram is full | | 15 |
 | Proposals sent again: 5 to 8% were, on links with no delay | | 6 to 10 |
 
-The next steps would be to let the ingress tell its own home the route (11 bytes), and not to resend to a home that is still answering older rounds.
+[Short forms](short-forms.md) met the aim instead.
 
 ## An ACK flood while a local home is down
 
