@@ -22,7 +22,7 @@ void Acquitter::consider(const Flow& flow, const Vote& vote, uint32_t lap) {
   if (vote.hold != HoldId::kNone) return;
   if (std::exchange(lap_, lap) != lap)
     absl::erase_if(first_met_in_, [&](const auto& met) { return node_.peers.forgotten(met.first); });
-  const uint32_t laps = lap - first_met_in_.try_emplace(vote.host, lap).first->second;
+  const uint32_t laps = lap - first_met_in_.try_emplace(NodeId{vote.host}, lap).first->second;
   if (laps < kLapsBeforeAsking) return;
   if (!std::has_single_bit(laps - kLapsBeforeAsking + 1) || !pace_.take(node_.now())) return;
   Inquiry& inquiry = inquiries_.add(node_.hasher.key(flow));
