@@ -149,8 +149,8 @@ struct Vouch {  // A copy of a Grant.
   uint64_t round;
 };
 
-// Short forms, for a receiver that reads them: see Header::reads_short. Only the post and read_all() see
-// them.
+// Short forms, for a receiver that reads them: see Header::reads_short. Only the post and the readers below
+// see them.
 
 struct ShortPropose {
   Serial<Series::kProposals> id;
@@ -380,9 +380,10 @@ void write(Writer& writer, const Message& message) {
   writer.put(uint8_t{boost::mp11::mp_find<All, Message>::value}, message);
 }
 
-// Hands each message of `body` to `handle`, in its full form. False if it stopped at a malformed one.
+// Hands each message of `body` to `handle`, in the form that it came in. False if it stopped at a malformed
+// one.
 template <typename Handle>
-bool read_all(Bytes body, Handle&& handle) {
+bool read_forms(Bytes body, Handle&& handle) {
   constexpr size_t kTypes = boost::mp11::mp_size<All>::value;
   Reader reader(body);
   while (!reader.empty()) {
@@ -392,15 +393,22 @@ bool read_all(Bytes body, Handle&& handle) {
     boost::mp11::mp_with_index<kTypes>(type, [&](auto index) {
       boost::mp11::mp_at<All, decltype(index)> message{};
       reader.get(message);
-      if (!reader.ok()) return;
-      if constexpr (requires { in_full(message); }) {
-        handle(in_full(message));
-      } else {
-        handle(message);
-      }
+      if (reader.ok()) handle(message);
     });
   }
   return reader.ok();
+}
+
+// The same, with each message in its full form.
+template <typename Handle>
+bool read_all(Bytes body, Handle&& handle) {
+  return read_forms(body, [&](auto& message) {
+    if constexpr (requires { in_full(message); }) {
+      handle(in_full(message));
+    } else {
+      handle(message);
+    }
+  });
 }
 
 }  // namespace msg

@@ -4,16 +4,28 @@
 #include "tests/fuzz/fuzz.h"
 
 namespace ff::fuzzing {
+namespace {
+
+auto into(Writer& writer) {
+  return [&writer](const auto& message) { msg::write(writer, message); };
+}
+
+}  // namespace
 
 void fuzz(Bytes input) {
   Writer once;
-  msg::read_all(input, [&](const auto& message) { msg::write(once, message); });
+  msg::read_forms(input, into(once));
   require(once.size() <= input.size(), "the writer's form is the shortest");
 
   Writer twice;
-  require(msg::read_all(once.bytes(), [&](const auto& message) { msg::write(twice, message); }),
-          "what was written can be read");
+  require(msg::read_forms(once.bytes(), into(twice)), "what was written can be read");
   require(std::ranges::equal(once.bytes(), twice.bytes()), "a round trip changes nothing");
+
+  Writer full;
+  msg::read_all(input, into(full));
+  Writer full_again;
+  require(msg::read_all(full.bytes(), into(full_again)), "the full forms can be read");
+  require(std::ranges::equal(full.bytes(), full_again.bytes()), "a round trip changes no full form");
 }
 
 }  // namespace ff::fuzzing
