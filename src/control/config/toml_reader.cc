@@ -114,8 +114,10 @@ double TomlValue::number(double lowest, double highest, std::optional<double> fa
 
 int64_t TomlValue::integer(int64_t lowest, int64_t highest, std::optional<int64_t> fallback) const {
   if (!present() && fallback) return *fallback;
-  // toml++ converts a float only if that loses nothing.
-  const std::optional<int64_t> value = is_number() ? node_of(node_)->value<int64_t>() : std::nullopt;
+  // toml++ converts a float only if that loses nothing, but casts it before it checks.
+  const std::optional<double> number = number_in(node_of(node_));
+  const bool fits = number && (node_of(node_)->is_integer() || std::abs(*number) < 0x1p63);
+  const std::optional<int64_t> value = fits ? node_of(node_)->value<int64_t>() : std::nullopt;
   if (value && *value >= lowest && *value <= highest) return *value;
   expected(fmt::format("a whole number from {} to {}", lowest, highest));
   return fallback.value_or(lowest);
