@@ -39,8 +39,9 @@ Peer& Peers::insert(const NodeInfo& info, bool introduced) {
 }
 
 Peer* Peers::learn(const NodeInfo& info, bool introduced) {
+  if (info.site >= settings_.sites) return nullptr;
   if (Peer* known = find(info.id)) return introduced && !known->introduced ? &insert(info, true) : known;
-  if (passed(info.id) || info.site >= settings_.sites) return nullptr;
+  if (passed(info.id)) return nullptr;
   unlisted_.push_back(info.id);
   Peer& peer = insert(info, introduced);
   apply_exceptions();
