@@ -6,12 +6,12 @@ import subprocess
 from record import read_history
 
 
-def run_drill(program, plan, folder):
+def run_drill(program, plan, folder, *options):
     (folder / "scenario.toml").write_text(plan.toml())
     report = folder / "report.json"
     command = [program, "drill", folder / "scenario.toml", "--report", report, "--history", folder]
     with (folder / "drill.log").open("w") as log:
-        subprocess.run(command, stdout=log, stderr=log, timeout=300, check=False)
+        subprocess.run([*command, *options], stdout=log, stderr=log, timeout=300, check=False)
     if not report.exists():
         raise RuntimeError((folder / "drill.log").read_text())
 

@@ -104,8 +104,23 @@ class Judge:
             if event.at <= attempt.ended and attempt.first_sent <= event.until + MOST_ANSWER_S
         ]
 
+    def kept_to_its_half(self, attempt, recent):
+        """Whether the only cut is an even split, and nothing sent the client away from its server's side."""
+        cuts = [event for event in recent if event.do in CUTS or event.do == "link_cut"]
+        side = cuts[0].keys.get("sites", []) if len(cuts) == 1 else []
+        if 2 * len(side) != self.topology["sites"] or len(set(attempt.sites)) != 1:
+            return False
+        site = attempt.sites[0]
+        may_have_moved = any(
+            event.do in MOVES | {"replication_lag"} or event.keys.get("site") in (site, "all")
+            for event in recent
+        )
+        return not may_have_moved and (site in side) == (attempt.visits[0].site in side)
+
     def may_be_reset(self, attempt):
         recent = [event for event in self.during(attempt) if attempt.ended <= event.until + MOST_ANSWER_S]
+        if self.kept_to_its_half(attempt, recent):
+            recent = [event for event in recent if event.do != "partition"]
         outages = [event for event in recent if self.separates(event, attempt)]
         if not self.record.plan.exact:  # With another fault, a cut may leave no way round.
             outages += [event for event in recent if event.do in CUTS or event.do == "link_cut"]
@@ -207,9 +222,20 @@ class Judge:
         for drain in self.record.events:
             if drain.do == "site_drain" and attempt.sites[:1] == (drain.keys["site"],):
                 left = self.when_known(drain) + self.topology["convergence_ms"]["uniform"][1] / 1000
-                if left < attempt.first_sent and attempt.established < drain.until:
+                is_drained = left < attempt.first_sent and attempt.established < drain.until
+                if is_drained and not self.needs_last_resort(attempt):
                     return f"it came in through a site that was drained by {left:.3f} s"
         return None
+
+    def needs_last_resort(self, attempt):
+        """Whether every site was drained or dark. One that returns has 4 s to take its players back."""
+        out = {event.keys["site"] for event in self.during(attempt) if event.do == "site_drain"}
+        for event in self.record.events:
+            if event.do == "site_down" and event.at < attempt.established:
+                out.add(event.keys["site"])
+            elif event.do == "site_up" and event.at + 2 * DRAIN_S < attempt.first_sent:
+                out.discard(event.keys["site"])
+        return len(out) == self.topology["sites"]
 
     def when_known(self, drain):
         """A drain goes through etcd, so it waits for every fault that can hold etcd or its news up."""

@@ -62,11 +62,16 @@ def rows(path):
         return list(csv.DictReader(file))
 
 
+def is_alike(row, keys):
+    site = keys.get("site")
+    return row["do"] == keys["do"] and (not isinstance(site, int) or row["site"] == str(site))
+
+
 def read_events(plan, happened):
     """Gives each planned event the time at which it really happened."""
     events = []
     for keys in plan.events:
-        alike = [row for row in happened if row["do"] == keys["do"]]
+        alike = [row for row in happened if is_alike(row, keys)]
         if not alike:  # The drill skips an event whose node is down.
             continue
         row = min(alike, key=lambda row: abs(seconds(row["at_us"]) - keys["at_ms"] / 1000))
