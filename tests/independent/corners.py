@@ -121,6 +121,12 @@ def stall_runs_into_a_cut(plan, author):
     plan.exact = False
 
 
+def two_faults_within_a_second(plan, author):
+    for episode in author.dice.sample([author.site_loss, *author.episodes()[3:]], 2):
+        episode(LOSS_AT_MS - 2000 + author.dice.randrange(1000))
+    plan.exact = False
+
+
 CORNERS = [
     every_forwarder_killed_in_an_election,
     restarts_without_etcd,
@@ -134,6 +140,7 @@ CORNERS = [
     ack_flood_while_a_home_is_down,
     ack_flood_and_a_loss_while_a_home_is_down,
     stall_runs_into_a_cut,
+    two_faults_within_a_second,
 ]
 
 
