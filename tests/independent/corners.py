@@ -45,13 +45,22 @@ def restart_after_a_loss(plan, author):
     plan.exact = False
 
 
+def drain_all_but_one(plan, author):
+    undrained = author.site()
+    for site in set(author.sites) - {undrained}:
+        plan.add(300 + 100 * site, "site_drain", site=site, for_ms=15000)
+    return undrained
+
+
 def last_undrained_site_dies(plan, author):
     """The drained sites take its players, and give them up again when it is back."""
-    dark = author.site()
-    for site in set(author.sites) - {dark}:
-        plan.add(300 + 100 * site, "site_drain", site=site, for_ms=15000)
+    dark = drain_all_but_one(plan, author)
     plan.add(LOSS_AT_MS, "site_down", site=dark)
     plan.add(LOSS_AT_MS + 3000, "site_up", site=dark)
+
+
+def last_undrained_site_is_cut_off(plan, author):
+    plan.add(LOSS_AT_MS, "site_isolate", site=drain_all_but_one(plan, author), for_ms=3500)
 
 
 def udp_races_into_full_tables(plan, author):
@@ -141,6 +150,7 @@ CORNERS = [
     ack_flood_and_a_loss_while_a_home_is_down,
     stall_runs_into_a_cut,
     two_faults_within_a_second,
+    last_undrained_site_is_cut_off,
 ]
 
 

@@ -59,12 +59,20 @@ def forged_histories(record):
     if record.plan.exact and record.plan.topology["sites"] % 2 == 0:
         others = [site for site in range(record.plan.topology["sites"]) if site != server.site]
         side = others[: (len(others) + 1) // 2]
-        split = Event({"do": "partition", "sites": side}, victim.established + 1, victim.established + 5)
+        keys = {"do": "partition", "sites": side, "for_ms": 4000}
+        split = Event(keys, victim.established + 1, victim.established + 5)
         forged = dataclasses.replace(victim, group="match", sites=(side[0],), ended=split.at + 2.001)
         yield (
             "partition",
             "left waiting",
             dataclasses.replace(calm, events=[split], attempts=[forged]),
+            victim.conn,
+        )
+        stayer = dataclasses.replace(forged, sites=(server.site,), end="reset")
+        yield (
+            "survival",
+            "reset on its server's side of a split",
+            dataclasses.replace(calm, events=[split], attempts=[stayer]),
             victim.conn,
         )
     if record.plan.exact:  # The real faults must not excuse a bystander either.

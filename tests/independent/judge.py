@@ -28,12 +28,16 @@ SLOW_NEWS = {"control_crash", "membership_lag", "forwarder_restart"}
 Finding = collections.namedtuple("Finding", "promise why attempt")
 
 
+def answer_s(attempt):
+    return (attempt.ended if attempt.end == "refused" else attempt.established) - attempt.first_sent
+
+
 class Judge:
-    def __init__(self, record):
+    def __init__(self, record, overlap_grace_s=OVERLAP_GRACE_S):
         self.record = record
         self.topology = record.plan.topology
         self.groups = {group["name"]: group for group in record.plan.traffic}
-        self.grace_s = 0 if record.plan.exact else OVERLAP_GRACE_S
+        self.grace_s = 0 if record.plan.exact else overlap_grace_s
 
     def findings(self):
         checks = (
@@ -53,6 +57,18 @@ class Judge:
             for check in checks
             if (why := check(attempt))
         ]
+
+    def missed_deadlines(self):
+        """For each deadline, how long those who missed it waited."""
+        waits_s = {
+            self.delay: lambda attempt: attempt.added_delay,
+            self.reset: lambda attempt: attempt.ended - self.death(attempt),
+            self.answer: answer_s,
+        }
+        return {
+            check.__name__: [wait_s(attempt) for attempt in self.record.attempts if check(attempt)]
+            for check, wait_s in waits_s.items()
+        }
 
     def hits_host(self, event, visit):
         per_host = self.topology.get("backends_per_host", 1)
@@ -186,9 +202,8 @@ class Judge:
         return None
 
     def answer(self, attempt):
-        answered = attempt.ended if attempt.end == "refused" else attempt.established
-        if answered - attempt.first_sent > MOST_ANSWER_S + self.grace_s:
-            return f"neither accepted nor refused for {answered - attempt.first_sent:.3f} s"
+        if answer_s(attempt) > MOST_ANSWER_S + self.grace_s:
+            return f"neither accepted nor refused for {answer_s(attempt):.3f} s"
         return None
 
     def refusal(self, attempt):
@@ -228,8 +243,9 @@ class Judge:
         return None
 
     def needs_last_resort(self, attempt):
-        """Whether every site was drained or dark. One that returns has 4 s to take its players back."""
-        out = {event.keys["site"] for event in self.during(attempt) if event.do == "site_drain"}
+        """Whether every site was drained, cut off or dark. One that boots has 4 s to take players back."""
+        recent = self.during(attempt)
+        out = {event.keys["site"] for event in recent if event.do in ("site_drain", "site_isolate")}
         for event in self.record.events:
             if event.do == "site_down" and event.at < attempt.established:
                 out.add(event.keys["site"])

@@ -11,21 +11,25 @@ AGENT_GAP_MS = 1200
 FORWARDER_GAP_MS = 2000
 
 
-def add_restarts(plan, dice):
-    """Two plans in three also have a fault while the releases are mixed."""
-    author, topology = Author(plan, dice), plan.topology
+def upgrade_steps(plan):
+    topology = plan.topology
     per_host = topology.get("backends_per_host", 1)
     steps = [
         ("agent_restart", {"site": site, "backend": backend}, AGENT_GAP_MS)
-        for site in author.sites
-        for backend in range(0, topology["backends_per_site"][site], per_host)
+        for site, backends in enumerate(topology["backends_per_site"])
+        for backend in range(0, backends, per_host)
     ]
-    steps += [
+    return steps + [
         ("forwarder_restart", {"site": site, "forwarder": forwarder}, FORWARDER_GAP_MS)
-        for site in author.sites
-        for forwarder in range(author.forwarders[site])
+        for site, forwarders in enumerate(topology["forwarders_per_site"])
+        for forwarder in range(forwarders)
     ]
-    fault_before = dice.randrange(1, len(steps)) if plan.seed % 3 else None
+
+
+def add_restarts(plan, dice, steps, has_fault):
+    """The fault comes while the releases are mixed."""
+    author = Author(plan, dice)
+    fault_before = dice.randrange(1, len(steps)) if has_fault else None
     episodes = [*[author.site_loss] * 2, author.site_isolate, author.partition, author.backend_crash]
     at = 1500
     for number, (do, keys, gap_ms) in enumerate(steps):
@@ -37,25 +41,35 @@ def add_restarts(plan, dice):
     return plan
 
 
-def make_upgrade(seed):
-    dice = random.Random(f"upgrade {seed}")
+def make_small_plan(kind, seed):
+    dice = random.Random(f"{kind} {seed}")
     topology = make_topology(dice, lossy=False)
     while sum(topology["forwarders_per_site"]) > 12:
         topology = make_topology(dice, lossy=False)
-    plan = Plan(f"upgrade-{seed}", seed, True, topology, make_traffic(dice, resends=False))
-    return add_restarts(plan, dice)
+    return Plan(f"{kind}-{seed}", seed, True, topology, make_traffic(dice, resends=False)), dice
+
+
+def make_upgrade(seed):
+    plan, dice = make_small_plan("upgrade", seed)
+    return add_restarts(plan, dice, upgrade_steps(plan), has_fault=seed % 3 != 0)
+
+
+def make_rollback(seed):
+    """A node's peers still send it the newer release's messages as it starts again."""
+    plan, dice = make_small_plan("rollback", seed)
+    return add_restarts(plan, dice, upgrade_steps(plan)[::-1], has_fault=False)
 
 
 def make_kernel_upgrade(seed):
     plan = Plan(f"kernel-upgrade-{seed}", seed, True, make_kernel_run(seed, 0).topology)
-    return add_restarts(plan, random.Random(f"upgrade {seed}"))
+    return add_restarts(plan, random.Random(f"upgrade {seed}"), upgrade_steps(plan), has_fault=seed % 3 != 0)
 
 
-def write_node_program(old, new, folder):
-    """Runs the old program at a node's first start, and the new one after that."""
+def write_node_program(first, later, folder):
+    """Runs one program at a node's first start, and the other after that."""
     script = folder / "node"
-    old, new = (shlex.quote(str(path.resolve())) for path in (old, new))
-    script.write_text(f'#!/bin/sh\n[ -e "$3.ran" ] && exec {new} "$@"\n: >"$3.ran"\nexec {old} "$@"\n')
+    first, later = (shlex.quote(str(path.resolve())) for path in (first, later))
+    script.write_text(f'#!/bin/sh\n[ -e "$3.ran" ] && exec {later} "$@"\n: >"$3.ran"\nexec {first} "$@"\n')
     script.chmod(0o755)
     return script
 
