@@ -3,7 +3,8 @@
 **Problem.** The drill's checker was written beside the product, and it excuses misses by a model of its own. A mistake that
 both share would pass every drill. And the drills in `scenarios/` have one fault each, mostly on six sites with 40 ms links.
 
-    tests/independent/run --seed N     # 12 drills, 16 edges, 2 workloads and 2 kernel runs, which need root
+    tests/independent/run --seed N     # 12 drills, 16 edges, 14 corners, 2 workloads and 2 kernel runs, which need root
+    tests/independent/run --old-program FILE    # also upgrades from that release, and goes back to it
     tests/independent/run --judge DIR/scenario.toml    # a history made elsewhere
 
 It makes up topologies (3 to 9 sites, 1 to 5 forwarders, links of 8 to 118 ms, loss, jitter), loads and faults from the seed, and
@@ -26,6 +27,8 @@ judges what clients and game servers saw. It uses nothing from `lab/check`, not 
 | A router's gap of 750 ms, or 900 with quick resends; handovers through a site loss; lost copies with lagging membership; a storm into full tables; a bare majority that lags | the edges (`edges.py`), under all of the above |
 | 750 ms on the longest links that are promised, and 600 without the nudge; an operator's changes outlast etcd; UDP flows open as their site is cut off | more edges |
 | All of it with crowds that make the tables grow, with silent UDP, and with full packets | the workloads (`workloads.py`) |
+| A drained last resort; reused tuples after a missed release; an ACK flood with a home down; two faults within a second | the corners (`corners.py`), under all of the above |
+| Upgrading from 0.1.0 by restarts, or going back, resets nobody | `upgrades.py`, under all of the above |
 | A backend that is drained or has weight 0 takes no new tuple, and a drained site no player | `drain`, `site_drain` |
 | No stray packet; the report's counts are the history's | `stray` (the product's own counter), `report` |
 
@@ -318,3 +321,39 @@ From outside, a site was cut off for 5 s, and then another's machine lost power.
 | Worst added delay of a moved connection, reset and answer, s | 0.90, 1.40, 1.28 | 0.92, 1.37, 1.39 |
 | Accepted as the power went, by a server that left no record, and reset in time | 0 | 7, which this judge faults |
 | The drill's verdict | Held | Held |
+
+## The checks of aea6e23 and b99f9ba
+
+**Commit aea6e23,** by an earlier tester: 822 runs with over 3.6 million attempts, and one drill on seven machines, which held. No packet was misrouted and no byte wrong.
+Of the first 472 runs, 325 of 346 held with single faults, and 96 of 126 with overlapping ones. All 33 upgrades from 0.1.0 held. It found wrong resets when a stall ran into an
+even split, a drained site preferred over an undrained one, and strays to a suspect host. Each has since had a fix, but see below for the first. Two UDP flows were reset 50 ms after
+a split ended (1 run of 350, not reproduced). When every forwarder was killed in an election, new UDP flows were answered after up to 2.64 s.
+
+**Commit b99f9ba,** seeds 850100 to 850109 and 850200 to 850209, each run once, three at a time on machines with eight cores: 180 drills, 160 edges, 420 corners, 60 workloads,
+100 upgrades from 0.1.0, 20 rollbacks to it, and 40 kernel runs, half of them upgrades. That is 980 runs, with 10,427 events and 7.2 million attempts.
+**No packet was misrouted or stray, and no byte was wrong.** None was void, and every forgery was noticed. All rollbacks and kernel runs held, and 99 upgrades; the other refused one attempt 0.7 s after a site's return.
+
+| | Faults one at a time, over harmless ones | Overlapping |
+|---|---|---|
+| Held for both this judge and the drill | 695 of 730 | 202 of 250 |
+| Live connections reset | 0 | **7 in 3 runs;** the drill counts 1 in each of 2 others |
+| Over 1 s of added delay, with no grace | 13 in 9 runs, up to 1.47 s; the drill counts 14 in 3 | 14 in 9, up to 2.07 s; 16 in 6 |
+| Reset after 2 s | 2 in 1, 2.04 s | 206 in 5, up to 3.63 s |
+| Answer after 2 s | 168 in 27, up to 3.21 s | 224 in 35, up to 7.10 s; 152 in 25 |
+
+**A stall that runs into an even split still resets live connections,** and the drill's checker passes them (corners 850100011, 850208011, 850208025). With six sites, 40 ms links and
+3,000 TCP connections, site 1 paused for 950 ms, and sites 0, 2 and 3 were split off 600 ms into the pause. In 30 runs of 30, 24 to 44 connections from sites 4 and 5 to site 1 were reset.
+A split 100 ms into the pause reset 134 to 182; one 800 ms into it, or a pause of 400 ms, none. Version 0.1.0 does the same.
+
+The drill's two are clients on their server's side of a cut that left it in a minority for seconds, reset before the router had moved them (850104003, 850202025). This judge allows that.
+
+Misses that the guarantees did not cover:
+
+| Run | Miss | Circumstances |
+|---|---|---|
+| 23 of 30 `every_forwarder_killed_in_an_election`, drill 850102001 | 157 answers, up to 3.21 s, where 2.7 was stated; 5 open connections late, up to 1.47 s | Every forwarder was killed in an election. |
+| Corner 850203004 | 3 TCP answers, up to 2.29 s; 1 to 5 in 29 of 30 more runs | No fault: full tables, with routes shifting four times a second. Not traced. |
+| Corner 850100003 | 1 connection, 1.04 s late | The only undrained site died. |
+| Corner 850206012 | 2 connections late, for the drill | Of five sites, one lost its forwarders, and another paused 480 ms later. |
+
+Lasting refusals came only where the guarantees say: beside a dead host, after the loss of every forwarder, or of one with three sites. Fourteen other runs refused 1 to 3 attempts in a calm, ten of them among reused tuples. Those were not traced.
