@@ -18,6 +18,12 @@ constexpr Ballot operator-(Ballot ballot, Duration earlier) {
   return Ballot{static_cast<uint64_t>(ballot) - to_ms(earlier)};
 }
 
+// Nothing if `to` is the earlier. Capped, since a ballot from the wire can be any number.
+constexpr Duration time_between(Ballot from, Ballot to) {
+  const uint64_t ms = static_cast<uint64_t>(std::max(from, to)) - static_cast<uint64_t>(from);
+  return 1ms * static_cast<int64_t>(std::min(ms, to_ms(24h)));
+}
+
 constexpr uint64_t to_wire(Time time) { return static_cast<uint64_t>(time.time_since_epoch().count()); }
 constexpr Time from_wire(uint64_t time) { return Time{Duration{static_cast<int64_t>(time)}}; }
 

@@ -14,8 +14,7 @@ Duration time_for_round(const Node& node, const Votes& votes, const Key& key, ui
   const Vote* earlier =
       votes.table().find(key, [&](const Vote& vote) { return vote.has_isn && vote.isn == isn; });
   if (earlier == nullptr || !key.flow.is_tcp()) return kDeadline;
-  const Duration left = 1ms * (static_cast<int64_t>(earlier->ballot() + kAnswerWithin) -
-                               static_cast<int64_t>(node.clocks.ballot()));
+  const Duration left = time_between(node.clocks.ballot(), earlier->ballot() + kAnswerWithin);
   return left > Duration{} ? std::min(left, kDeadline) : kDeadline;
 }
 

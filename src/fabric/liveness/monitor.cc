@@ -48,8 +48,7 @@ void Monitor::on_beat(Peer& from, const msg::Beat& beat) {
 Monitor::Listened Monitor::hear(const Peer& from, Ballot sent) const {
   const Time now = node_.clocks.awake();
   if (node_.clocks.since_pause() >= kSuspectAfter || is_recent(from, sent)) return {.heard_at = now};
-  const std::chrono::milliseconds age{static_cast<uint64_t>(node_.clocks.ballot()) -
-                                      static_cast<uint64_t>(sent)};
+  const Duration age = time_between(sent, node_.clocks.ballot());
   return {.since = now, .waited = age - Duration{round_trips_us_[from.info.site] / 2}};
 }
 
