@@ -52,6 +52,22 @@ its clients up, and never heard it wake. After 1.3 s of doubt it took the hosts 
 That verdict by time alone was meant for monitors that restart, and for sites that die one after another. With no quorum it is now given only for a host whose
 site is still heard. The others' clients are still probed, and reset once they show that they are routed to this side. A script had 31 wrong resets before, and none after.
 
+The next check still found 24 to 44 such resets, in 30 runs of 30. Until the site wakes, its side is a minority and lowers its routes. The router takes those players across
+and back, and the far side believed a packet for 450 ms. Its timer runs from the stall, so it fell due just after they had left. It now wants a packet from after the 1.3 s, as a cut-off site does.
+The question was from whom. Each cell is 2 to 4 drills of 3,000 TCP connections; the failures are of 12,000 `cut` seeds.
+
+| A new packet is wanted from | Wrong resets, split 300 ms into the stall | 100 ms into it | Slowest reset in a plain split, s | Failed seeds |
+|---|---|---|---|---|
+| Nobody | 48 to 50 | 101 to 126 | 1.53 | 3 |
+| The clients of a doubted site | 0 | 92 to 115 | 1.53 | 3 |
+| Those, and every TCP client | | 0 | 1.87 to 1.90 | 3 |
+| Those, and TCP clients with no cached route | 0 | 0 to 1 | 1.53 to 1.90 | 5 |
+| **The same, if a home has their route** | 0 | 0 to 1 | 1.53 | 4 |
+
+A client answers one probe in 500 ms, and the agent's nudge has often used that up; hence the 1.9 s, which is too near the promise for every split. The extra seeds are tuples that two failed rounds
+had divided, as any split can. Wanting a new packet from UDP newcomers too reset 2 seeds' flows late. So with the split 100 ms into the stall, about 20 UDP flows of 3,000 are still lost.
+If the site was really dead, its UDP clients' resets now take 1.78 s and not 1.53.
+
 ## What is left
 
 - **Sites that fall silent together and leave no majority** (drill 730401069: a death 8 ms after a 2|3 split). No message tells the dead site from those across the cut. Only

@@ -53,11 +53,13 @@ TEST(EvenSplit, NorDoesItIfItsClientIsShiftedAcrossLater) {
   EXPECT_GT(stage.judge(), 10);
 }
 
-// The far side began to doubt the site, looked its clients up, and never hears it wake.
-TEST(EvenSplit, ASiteThatStalledJustBeforeKeepsItsOwnSidesClients) {
+// Site 0 stalls, and the fabric splits evenly meanwhile. The players are at site 1, on its side.
+ptrdiff_t resets_at_a_stalled_site(Duration split_after, double udp) {
   Plan plan = plan_with(std::vector<size_t>(6, 1));
   plan.kind = Kind::kCut;
+  plan.traffic.udp = udp;
   plan.traffic.longest_life = 1h;
+  plan.convergence = 400ms;
   Stage stage(std::move(plan));
   for (SiteId site = 0; site < 6; ++site) stage.router.shift(site, 1);
   stage.players.connect_newcomers(200, std::nullopt);
@@ -66,15 +68,31 @@ TEST(EvenSplit, ASiteThatStalledJustBeforeKeepsItsOwnSidesClients) {
   for (Host& host : stage.fleet.hosts) {
     if (host.node().site == 0) stalled.push_back(&host);
   }
-  stage.world.timeline.after(750ms, [&] {
+  stage.world.timeline.after(split_after, [&] {
     for (const SiteId near : {0, 1, 2}) {
       for (const SiteId far : {3, 4, 5}) stage.cut(near, far);
     }
   });
   stage.pause(stalled, 900ms);
   stage.run_for(3s);
-  for (const Connection& connection : stage.world.history.connections())
-    EXPECT_FALSE(connection.server->site == 0 && connection.reset_by_fabric) << connection.name();
+  return std::ranges::count_if(stage.world.history.connections(), [](const Connection& connection) {
+    return connection.server->site == 0 && connection.reset_by_fabric;
+  });
+}
+
+// The far side began to doubt the site, looked its clients up, and never hears it wake.
+TEST(EvenSplit, ASiteThatStalledJustBeforeKeepsItsOwnSidesClients) {
+  EXPECT_EQ(resets_at_a_stalled_site(750ms, 0), 0);
+}
+
+// Until it wakes its side is a minority, whose players the router takes across and then back.
+TEST(EvenSplit, NorDoesItLoseThoseWhoWereAcrossMeanwhile) {
+  for (const double udp : {0, 1}) {
+    for (const Duration split_after : {300ms, 600ms})
+      EXPECT_EQ(resets_at_a_stalled_site(split_after, udp), 0) << udp << " " << split_after / 1ms;
+  }
+  // The stall and the split then look like one. UDP flows cannot be probed, and some are lost.
+  EXPECT_EQ(resets_at_a_stalled_site(100ms, 0), 0);
 }
 
 TEST(EvenSplit, AClientThatWasBrieflyAcrossGoesOn) {

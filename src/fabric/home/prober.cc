@@ -121,10 +121,10 @@ void Prober::move_up(Pass& pass) const {
   if (node_.peers.failures() != pass.failures) pass.rank = std::min(pass.rank, rank(pass.shard));
 }
 
-// An isolated ingress believes only an answer that comes once the client is stranded. A probe just before
-// then would make the client ignore the one that counts.
+// With no quorum, an ingress believes only an answer that comes once the client is stranded. A probe just
+// before then would make the client ignore the one that counts.
 bool Prober::comes_too_soon(const Pass& pass) const {
-  return node_.peers.isolated() && node_.now() < pass.stranded_at &&
+  return !node_.peers.has_quorum() && node_.now() < pass.stranded_at &&
          node_.now() + kBetweenProbes > pass.stranded_at;
 }
 

@@ -232,7 +232,7 @@ void Lookups::advance(Case& open_case) {
   if (node_.now() - open_case.opened_at >= kCaseLifetime + kDeadline)
     return close(open_case, Counter::kDropNoRoute);
   open_case.observe(node_, seats_);
-  open_case.stranded.observe(node_);
+  open_case.stranded.observe(node_, open_case, cache_);
   if (open_case.attempt) open_case.attempt->observe(node_, open_case);
   if (follow_hint(open_case) || conclude(open_case)) return;
   const std::optional<Time> wake =

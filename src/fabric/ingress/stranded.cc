@@ -80,6 +80,11 @@ Time cut_confirmed_at(const Node& node, const Lookup& lookup, Duration trouble) 
 
 }  // namespace
 
+void Stranded::observe(const Node& node, const Lookup& lookup, const RouteCache& cache) {
+  sent_away_ |= node.last_resort();
+  uncached_ = !node.peers.has_quorum() && cache.find(lookup.key) == nullptr;
+}
+
 Stranded::Action Stranded::next(const Node& node, const Lookup& lookup, const Sightings& client) {
   if (!client.any() && !may_reset_unseen(node, lookup)) return Action::kWait;
   // A home that has not caught up may know a failed round's vote, and not the real one.
@@ -92,7 +97,8 @@ Stranded::Action Stranded::next(const Node& node, const Lookup& lookup, const Si
   const std::optional<Duration> proof = proof_lasts(node, lookup, client, trouble);
   if (proof && due - client.last_at() > *proof) {
     // Early, unless the homes are probing, or the router has yet to move the client.
-    const bool may_probe = due == node.now() || !(sent_away_ || hosts_are_doubted(node, lookup));
+    const bool may_probe =
+        due == node.now() || !(may_be_leaving(node, lookup) || hosts_are_doubted(node, lookup));
     return may_probe ? probe(node, lookup) : Action::kWait;
   }
   hopeless_at_ = hopeless_at(node, lookup, client, trouble);
@@ -102,9 +108,19 @@ Stranded::Action Stranded::next(const Node& node, const Lookup& lookup, const Si
   return Action::kReset;
 }
 
+// A cut-off site has sent its players elsewhere, and the router may take long over it. So has the far side of
+// a split while one of its sites stalled, and it takes them back unheard when that site wakes. Such a site is
+// doubted, unless it fell silent with the split; then only their want of a cached route gives its players
+// away.
+bool Stranded::may_be_leaving(const Node& node, const Lookup& lookup) const {
+  const bool visitor = uncached_ && lookup.has_route() && lookup.key.flow.is_tcp();
+  return sent_away_ || (may_be_across_a_split(node, lookup) && (visitor || hosts_are_doubted(node, lookup)));
+}
+
 // A UDP client cannot be probed, and may send its next packet only in a second.
 Duration Stranded::stranded_after(const Node& node, const Lookup& lookup) const {
-  const bool early = !lookup.key.flow.is_tcp() && !sent_away_ && !hosts_are_dead(node, lookup);
+  const bool early =
+      !lookup.key.flow.is_tcp() && !may_be_leaving(node, lookup) && !hosts_are_dead(node, lookup);
   return early ? kStrandedAfter - kBusyGap : kStrandedAfter;
 }
 
@@ -114,8 +130,8 @@ std::optional<Duration> Stranded::proof_lasts(const Node& node, const Lookup& lo
   const Duration since_cut_was_long = stranded_after(node, lookup) - kStillHereAfter;
   // A site that only lags hears the same verdict as those that it sends its players to.
   if (hosts_are_dead(node, lookup) && (!sent_away_ || node.peers.has_quorum())) return std::nullopt;
-  // A cut-off site has sent its players elsewhere, and the router may take long over it.
-  if (sent_away_) return std::min(client.is_busy() ? kBusyGap : since_cut_was_long, trouble - kStrandedAfter);
+  if (may_be_leaving(node, lookup))
+    return std::min(client.is_busy() ? kBusyGap : since_cut_was_long, trouble - kStrandedAfter);
   // An ICMP error would also end the tuple's next flow, so a steady client gets it in answer to a packet.
   if (!lookup.key.flow.is_tcp() && client.is_steady()) return kAnswerWithin;
   return client.is_busy() ? kBusyGap : since_cut_was_long;

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "fabric/ingress/lookup.h"
+#include "fabric/ingress/route_cache.h"
 #include "fabric/ingress/sightings.h"
 
 namespace ff {
@@ -15,7 +16,8 @@ class Stranded {
     kReset,
   };
 
-  void observe(const Node& node) { sent_away_ |= node.last_resort(); }
+  // Before each next().
+  void observe(const Node& node, const Lookup& lookup, const RouteCache& cache);
   // The caller must carry it out.
   Action next(const Node& node, const Lookup& lookup, const Sightings& client);
   // When to ask for the next action, if no message or packet comes first.
@@ -26,6 +28,7 @@ class Stranded {
   void carry(Archive& archive) { archive(probed_at_, told_at_, sent_away_); }
 
  private:
+  bool may_be_leaving(const Node& node, const Lookup& lookup) const;
   Duration stranded_after(const Node& node, const Lookup& lookup) const;
   std::optional<Duration> proof_lasts(const Node& node, const Lookup& lookup, const Sightings& client,
                                       Duration trouble) const;
@@ -35,6 +38,7 @@ class Stranded {
   std::optional<Time> probed_at_;
   std::optional<Time> told_at_;  // Of a UDP client's last ICMP error.
   bool sent_away_ = false;       // This forwarder has lowered its route.
+  bool uncached_ = false;        // With no quorum: the client was not sending here before the cut.
 };
 
 }  // namespace ff
