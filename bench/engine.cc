@@ -4,6 +4,7 @@
 #include "bench/benchmarks.h"
 #include "bench/measure.h"
 #include "bench/memory_fabric.h"
+#include "io/huge_pages.h"
 #include "lab/fleet/usage.h"
 #include "lab/traffic/cores.h"
 
@@ -95,6 +96,7 @@ void measure_size(const EngineOptions& options, uint32_t millions, Figures& figu
 
 // Figures that do not name a size are those of the largest.
 Figures run_engine(const EngineOptions& options) {
+  use_huge_pages_for_tables();
   lab::confine_this_thread({sched_getcpu()});
   Figures figures{{"hosts", options.hosts}};
   for (const uint32_t millions : options.millions) measure_size(options, millions, figures);
