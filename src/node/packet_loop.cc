@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "io/clock.h"
+#include "io/huge_pages.h"
 
 namespace ff {
 namespace {
@@ -48,7 +49,9 @@ PacketLoop::PacketLoop(const Config& config, Link& link, Inheritance& inheritanc
       link_(link),
       inheritance_(inheritance),
       batch_(config.batch),
-      pacer_(batch_ > 0us ? Pacer(batch_, 0) : Pacer::under_load()) {}
+      pacer_(batch_ > 0us ? Pacer(batch_, 0) : Pacer::under_load()) {
+  use_huge_pages_for_tables();
+}
 
 std::function<void()> PacketLoop::waker() const {
   return [this] { doorbell_.ring(); };

@@ -4,10 +4,10 @@
 
 #include <algorithm>
 #include <cstdint>
-#include <memory>
 #include <span>
 #include <utility>
 
+#include "table/array.h"
 #include "table/prefetch.h"
 
 namespace ff {
@@ -22,10 +22,10 @@ class Slots {
   static_assert(alignof(Value) == 1, "values are packed");
 
   size_t size() const { return size_; }
-  size_t bytes() const { return capacity_ * sizeof(Entry); }
+  size_t bytes() const { return capacity() * sizeof(Entry); }
 
   void prefetch(uint32_t position, size_t lines) const {
-    if (capacity_ > 0) prefetch_lines(&entries_[ideal(position)], lines);
+    if (capacity() > 0) prefetch_lines(&entries_[ideal(position)], lines);
   }
 
   // The first entry of `flow` that `accept`s.
@@ -39,11 +39,11 @@ class Slots {
   }
 
   void reserve(size_t more, uint64_t seed) {
-    if ((size_ + more) * 100 > capacity_ * size_t{kFullestPercent}) resize(size_ + more, seed);
+    if ((size_ + more) * 100 > capacity() * size_t{kFullestPercent}) resize(size_ + more, seed);
   }
 
   void restore_spare_room(uint64_t seed) {
-    if (capacity_for(size_) > capacity_) resize(size_, seed);
+    if (capacity_for(size_) > capacity()) resize(size_, seed);
   }
 
   Value& add(const Packed& flow, uint32_t position, const Value& value, uint64_t seed) {
@@ -54,7 +54,7 @@ class Slots {
 
   // Later entries move back to close the gap.
   void erase(Entry* entry, uint64_t seed) {
-    auto gap = static_cast<uint32_t>(entry - entries_.get());
+    auto gap = static_cast<uint32_t>(entry - entries_.data());
     for (uint32_t at = next(gap); !entries_[at].flow.empty(); at = next(at)) {
       const uint32_t wanted = ideal(static_cast<uint32_t>(entries_[at].flow.hash(seed)));
       if (distance(wanted, at) < distance(gap, at)) continue;
@@ -83,15 +83,17 @@ class Slots {
     }
     if (size_ == 0) {
       *this = Slots{};
-    } else if (capacity_ > kMinCapacity && size_ * 4 < capacity_) {
+    } else if (capacity() > kMinCapacity && size_ * 4 < capacity()) {
       resize(size_ + 1, seed);
+    } else {
+      entries_.settle();
     }
   }
 
   // `wanted` sees the empty slots too, so a search for few entries has no branch that is hard to predict.
   template <typename Wanted, typename Visit>
   void select(Wanted&& wanted, Visit&& visit) const {
-    for (const Entry& entry : std::span(entries_.get(), capacity_)) {
+    for (const Entry& entry : std::span(entries_.data(), capacity())) {
       if (wanted(entry.value) && !entry.flow.empty()) visit(entry.flow, entry.value);
     }
   }
@@ -104,12 +106,13 @@ class Slots {
     return static_cast<uint32_t>(entries * 120 / kFullestPercent);
   }
 
+  uint32_t capacity() const { return entries_.size(); }
   uint32_t ideal(uint32_t position) const {
-    return static_cast<uint32_t>(uint64_t{position} * capacity_ >> 32);
+    return static_cast<uint32_t>(uint64_t{position} * capacity() >> 32);
   }
-  uint32_t next(uint32_t at) const { return at + 1 == capacity_ ? 0 : at + 1; }
+  uint32_t next(uint32_t at) const { return at + 1 == capacity() ? 0 : at + 1; }
   uint32_t distance(uint32_t from, uint32_t to) const {
-    return to >= from ? to - from : to + capacity_ - from;
+    return to >= from ? to - from : to + capacity() - from;
   }
 
   Entry& place(const Entry& entry, uint32_t position) {
@@ -119,15 +122,14 @@ class Slots {
   }
 
   void resize(size_t entries, uint64_t seed) {
-    const uint32_t old_capacity = std::exchange(capacity_, std::max(kMinCapacity, capacity_for(entries)));
-    const auto old = std::exchange(entries_, std::make_unique<Entry[]>(capacity_));  // NOLINT(*-c-arrays)
-    for (uint32_t at = 0; at < old_capacity; ++at) {
+    const auto old =
+        std::exchange(entries_, TableArray<Entry>(std::max(kMinCapacity, capacity_for(entries))));
+    for (uint32_t at = 0; at < old.size(); ++at) {
       if (!old[at].flow.empty()) place(old[at], static_cast<uint32_t>(old[at].flow.hash(seed)));
     }
   }
 
-  std::unique_ptr<Entry[]> entries_;  // NOLINT(*-c-arrays)
-  uint32_t capacity_ = 0;
+  [[no_unique_address]] TableArray<Entry> entries_;  // `size_` fits in its padding.
   uint32_t size_ = 0;
 };
 

@@ -1,0 +1,67 @@
+#include "table/arena.h"
+
+#include <algorithm>
+
+namespace ff {
+namespace {
+
+constexpr size_t kPageBytes = Pager::kPageBytes;
+constexpr size_t kLeastStockPages = 2;
+constexpr size_t kUsedPagesPerStockPage = 128;
+
+size_t whole_lines(size_t bytes) {
+  constexpr size_t kLineBytes = 64;
+  return (bytes + kLineBytes - 1) / kLineBytes * kLineBytes;
+}
+
+}  // namespace
+
+void* Arena::take(size_t bytes) {
+  if (bytes < kLeastBytes) return nullptr;
+  const std::scoped_lock lock(mutex_);
+  collect();
+  const std::optional<size_t> offset = ready_.take(whole_lines(bytes));
+  if (offset) used_bytes_ += bytes;
+  restock();
+  return offset ? &space_[*offset] : nullptr;
+}
+
+void Arena::give_back(void* start, size_t bytes) {
+  const std::scoped_lock lock(mutex_);
+  collect();
+  ready_.add(static_cast<uint8_t*>(start) - space_.data(), whole_lines(bytes));
+  used_bytes_ -= bytes;
+  shed();
+}
+
+size_t Arena::stock_pages() const {
+  return std::min(kLeastStockPages + used_bytes_ / kPageBytes / kUsedPagesPerStockPage, kMostPagesAwaited);
+}
+
+void Arena::collect() {
+  while (const std::optional<size_t> offset = pager_.take_filled()) {
+    ready_.add(*offset, kPageBytes);
+    --pages_awaited_;
+  }
+}
+
+void Arena::restock() {
+  for (size_t pages = ready_.count_pages(kPageBytes) + pages_awaited_; pages < stock_pages(); ++pages) {
+    const std::optional<size_t> offset = cold_.take(kPageBytes);
+    if (!offset) return;
+    pager_.fill(*offset);
+    ++pages_awaited_;
+  }
+}
+
+// It keeps twice the stock, or a growing table's old arrays would be emptied just before they are needed.
+void Arena::shed() {
+  const size_t kept = used_bytes_ > 0 ? 2 * stock_pages() : 0;
+  for (size_t pages = ready_.count_pages(kPageBytes); pages > kept; --pages) {
+    const size_t offset = ready_.take_page(kPageBytes).value_or(0);
+    pager_.empty(offset);
+    cold_.add(offset, kPageBytes);
+  }
+}
+
+}  // namespace ff
