@@ -28,8 +28,6 @@ class ThreadPager final : public Pager {
     uint8_t* start = mapping_.bytes().data();
     space_ = {start + (-std::bit_cast<uintptr_t>(start) % kPageBytes), space_bytes()};
     madvise(space_.data(), space_.size(), MADV_HUGEPAGE);
-    // A core dump would walk all of it.
-    madvise(space_.data(), space_.size(), MADV_DONTDUMP);
     sem_init(&orders_waiting_, 0, 0);
     start_thread();
   }

@@ -34,6 +34,12 @@ void Arena::give_back(void* start, size_t bytes) {
   shed();
 }
 
+void Arena::tidy() {
+  const std::scoped_lock lock(mutex_);
+  collect();
+  shed();
+}
+
 size_t Arena::stock_pages() const {
   return std::min(kLeastStockPages + used_bytes_ / kPageBytes / kUsedPagesPerStockPage, kMostPagesAwaited);
 }

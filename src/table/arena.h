@@ -39,6 +39,7 @@ class Arena final : public ArraySource {
   bool owns(const void* start) const override {
     return std::bit_cast<uintptr_t>(start) - std::bit_cast<uintptr_t>(space_.data()) < space_.size();
   }
+  void tidy() override;
 
  private:
   size_t stock_pages() const;

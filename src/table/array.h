@@ -12,10 +12,12 @@ namespace ff {
 class ArraySource {
  public:
   virtual ~ArraySource() = default;
-  // Null if the heap is to serve.
+  // Aligned as the heap's memory is. Null if the heap is to serve.
   virtual void* take(size_t bytes) = 0;
   virtual void give_back(void* start, size_t bytes) = 0;
   virtual bool owns(const void* start) const = 0;
+  // Gives back memory that was got ready in vain.
+  virtual void tidy() = 0;
 
   // Set once at most, to a source that outlives every table.
   static inline std::atomic<ArraySource*> of_process = nullptr;
