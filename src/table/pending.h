@@ -4,11 +4,11 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <deque>
-#include <memory>
 #include <queue>
 #include <vector>
 
 #include "packet/time.h"
+#include "table/item_pool.h"
 #include "table/key.h"
 #include "table/prefetch.h"
 #include "wire/archive.h"
@@ -28,7 +28,7 @@ class Pending {
   size_t size() const { return size_; }
 
   Item& add(const Key& key) {
-    Item& item = enter(std::make_unique<Item>());
+    Item& item = enter(pool_.make(size_));
     item.key = key;
     if constexpr (kOnePerFlow) by_flow_.emplace(key.flow, &item);
     return item;
@@ -52,7 +52,7 @@ class Pending {
   // `visit` may schedule the item, but neither renew nor erase it.
   template <typename Visit>
   void each(Visit&& visit) {
-    for (const std::unique_ptr<Item>& item : by_id_) {
+    for (const Pointer& item : by_id_) {
       if (item) visit(*item);
     }
   }
@@ -72,6 +72,7 @@ class Pending {
   // Calls `fire` for items that are due, a bounded number at a time. Returns when to call again.
   template <typename Fire>
   Time run(Time now, Fire&& fire) {
+    if (size_ < kKeptRoom / 2) pool_.trim();
     for (size_t steps = 0; !timers_.empty(); ++steps) {
       const auto [due, id] = timers_.top();
       if (steps == kTimersPerRun) return now;
@@ -79,6 +80,7 @@ class Pending {
       const bool current = item != nullptr && item->due == due;
       if (current && due > now) return due;
       timers_.pop();
+      if (!timers_.empty()) prefetch(timers_.top().second);
       if (!current) continue;
       item->due = Time::max();
       fire(*item);
@@ -92,11 +94,11 @@ class Pending {
   void carry(Archive& archive, CarryItem&& carry_item) {
     archive(first_id_);
     for (size_t index = 0, count = archive.count(by_id_.size()); index < count; ++index) {
-      std::unique_ptr<Item>& item = archive.loading() ? by_id_.emplace_back() : by_id_[index];
+      Pointer& item = archive.loading() ? by_id_.emplace_back() : by_id_[index];
       bool present = item != nullptr;
       archive(present);
       if (!present) continue;
-      if (archive.loading()) item = std::make_unique<Item>();
+      if (archive.loading()) item = pool_.make(size_);
       archive(item->id, item->due, item->key);
       carry_item(*item);
       if (!archive.loading()) continue;
@@ -109,15 +111,16 @@ class Pending {
  private:
   static constexpr size_t kTimersPerRun = 1024;
   static constexpr size_t kKeptRoom = 1024;
+  using Pointer = typename ItemPool<Item>::Pointer;
   using Timer = std::pair<Time, uint64_t>;
 
-  Item& enter(std::unique_ptr<Item> item) {
+  Item& enter(Pointer item) {
     item->id = first_id_ + by_id_.size();
     peak_size_ = std::max(peak_size_, ++size_);
     return *by_id_.emplace_back(std::move(item));
   }
-  std::unique_ptr<Item> extract(uint64_t id) {
-    std::unique_ptr<Item> item = std::move(by_id_[id - first_id_]);
+  Pointer extract(uint64_t id) {
+    Pointer item = std::move(by_id_[id - first_id_]);
     --size_;
     for (; !by_id_.empty() && by_id_.front() == nullptr; ++first_id_) by_id_.pop_front();
     return item;
@@ -129,8 +132,9 @@ class Pending {
     peak_size_ = 0;
   }
 
+  ItemPool<Item> pool_;
   // From the oldest item on, with gaps. Items last for seconds, and answers come roughly in this order.
-  std::deque<std::unique_ptr<Item>> by_id_;
+  std::deque<Pointer> by_id_;
   absl::flat_hash_map<Flow, Item*> by_flow_;
   std::priority_queue<Timer, std::vector<Timer>, std::greater<>> timers_;
   uint64_t first_id_ = 1;
