@@ -28,6 +28,8 @@ class ThreadPager final : public Pager {
     uint8_t* start = mapping_.bytes().data();
     space_ = {start + (-std::bit_cast<uintptr_t>(start) % kPageBytes), space_bytes()};
     madvise(space_.data(), space_.size(), MADV_HUGEPAGE);
+    // A core dump would write all of the space to its pipe, and hold up the restart.
+    madvise(space_.data(), space_.size(), MADV_DONTDUMP);
     sem_init(&orders_waiting_, 0, 0);
     start_thread();
   }
