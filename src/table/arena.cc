@@ -8,6 +8,8 @@ namespace {
 constexpr size_t kPageBytes = Pager::kPageBytes;
 constexpr size_t kLeastStockPages = 2;
 constexpr size_t kUsedPagesPerStockPage = 128;
+// With one, a growing table's old arrays would be emptied just before they are needed.
+constexpr size_t kStocksKept = 2;
 
 size_t whole_lines(size_t bytes) {
   constexpr size_t kLineBytes = 64;
@@ -20,16 +22,23 @@ void* Arena::take(size_t bytes) {
   if (bytes < kLeastBytes) return nullptr;
   const std::scoped_lock lock(mutex_);
   collect();
-  const std::optional<size_t> offset = ready_.take(whole_lines(bytes));
-  if (offset) used_bytes_ += bytes;
+  void* start = hand_out(ready_.take(whole_lines(bytes)), bytes);
   restock();
-  return offset ? &space_[*offset] : nullptr;
+  return start;
+}
+
+// A table that has shrunk leaves a few arrays on every page. They move to earlier pages, and free the rest.
+void* Arena::take_better(const void* start, size_t bytes) {
+  if (!owns(start)) return take(bytes);
+  const std::scoped_lock lock(mutex_);
+  if (!is_sparse()) return nullptr;
+  return hand_out(ready_.take_before(offset_of(start) / kPageBytes * kPageBytes, whole_lines(bytes)), bytes);
 }
 
 void Arena::give_back(void* start, size_t bytes) {
   const std::scoped_lock lock(mutex_);
   collect();
-  ready_.add(static_cast<uint8_t*>(start) - space_.data(), whole_lines(bytes));
+  ready_.add(offset_of(start), whole_lines(bytes));
   used_bytes_ -= bytes;
   shed();
 }
@@ -38,6 +47,16 @@ void Arena::tidy() {
   const std::scoped_lock lock(mutex_);
   collect();
   shed();
+}
+
+void* Arena::hand_out(std::optional<size_t> offset, size_t bytes) {
+  if (!offset) return nullptr;
+  used_bytes_ += bytes;
+  return &space_[*offset];
+}
+
+bool Arena::is_sparse() const {
+  return ready_.bytes() > used_bytes_ / 4 + (kStocksKept * stock_pages() + 1) * kPageBytes;
 }
 
 size_t Arena::stock_pages() const {
@@ -60,9 +79,8 @@ void Arena::restock() {
   }
 }
 
-// It keeps twice the stock, or a growing table's old arrays would be emptied just before they are needed.
 void Arena::shed() {
-  const size_t kept = used_bytes_ > 0 ? 2 * stock_pages() : 0;
+  const size_t kept = used_bytes_ > 0 ? kStocksKept * stock_pages() : 0;
   for (size_t pages = ready_.count_pages(kPageBytes); pages > kept; --pages) {
     const size_t offset = ready_.take_page(kPageBytes).value_or(0);
     pager_.empty(offset);

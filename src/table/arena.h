@@ -35,6 +35,7 @@ class Arena final : public ArraySource {
   explicit Arena(Pager& pager) : pager_(pager), space_(pager.space()) { cold_.add(0, space_.size()); }
 
   void* take(size_t bytes) override;
+  void* take_better(const void* start, size_t bytes) override;
   void give_back(void* start, size_t bytes) override;
   bool owns(const void* start) const override {
     return std::bit_cast<uintptr_t>(start) - std::bit_cast<uintptr_t>(space_.data()) < space_.size();
@@ -42,6 +43,9 @@ class Arena final : public ArraySource {
   void tidy() override;
 
  private:
+  size_t offset_of(const void* start) const { return static_cast<const uint8_t*>(start) - space_.data(); }
+  void* hand_out(std::optional<size_t> offset, size_t bytes);
+  bool is_sparse() const;
   size_t stock_pages() const;
   void collect();
   void restock();

@@ -14,6 +14,8 @@ class ArraySource {
   virtual ~ArraySource() = default;
   // Aligned as the heap's memory is. Null if the heap is to serve.
   virtual void* take(size_t bytes) = 0;
+  // Room for a copy of an array, which may be in the heap. Null if it is to stay where it is.
+  virtual void* take_better(const void* start, size_t bytes) = 0;
   virtual void give_back(void* start, size_t bytes) = 0;
   virtual bool owns(const void* start) const = 0;
   // Gives back memory that was got ready in vain.
@@ -46,10 +48,11 @@ class TableArray {
   uint32_t size() const { return size_; }
   T& operator[](uint32_t index) const { return items_[index]; }
 
-  // Leaves the heap, if the source has room by now.
+  // Moves, if the source has a better place by now.
   void settle() {
-    if (is_from_source()) return;
-    if (T* better = take_from_source()) {
+    ArraySource* source = ArraySource::of_process;
+    if (source == nullptr) return;
+    if (T* better = static_cast<T*>(source->take_better(items_, size_ * sizeof(T)))) {
       std::uninitialized_copy_n(items_, size_, better);
       release();
       items_ = better;

@@ -25,10 +25,15 @@ void FreeRanges::add(size_t start, size_t bytes) {
 std::optional<size_t> FreeRanges::take(size_t bytes) {
   const auto found = by_size_.lower_bound({bytes, 0});
   if (found == by_size_.end()) return std::nullopt;
-  const Range range = *found;
-  erase(range);
-  insert({range.bytes - bytes, range.start + bytes});
-  return range.start;
+  return take_from(*found, bytes);
+}
+
+std::optional<size_t> FreeRanges::take_before(size_t limit, size_t bytes) {
+  for (const auto& [start, free_bytes] : bytes_by_start_) {
+    if (start >= limit) break;
+    if (free_bytes >= bytes) return take_from({free_bytes, start}, bytes);
+  }
+  return std::nullopt;
 }
 
 size_t FreeRanges::count_pages(size_t page_bytes) const {
@@ -53,15 +58,23 @@ std::optional<size_t> FreeRanges::take_page(size_t page_bytes) {
   return start;
 }
 
+size_t FreeRanges::take_from(Range range, size_t bytes) {
+  erase(range);
+  insert({range.bytes - bytes, range.start + bytes});
+  return range.start;
+}
+
 void FreeRanges::insert(Range range) {
   if (range.bytes == 0) return;
   bytes_by_start_.emplace(range.start, range.bytes);
   by_size_.insert(range);
+  bytes_ += range.bytes;
 }
 
 void FreeRanges::erase(Range range) {
   bytes_by_start_.erase(range.start);
   by_size_.erase(range);
+  bytes_ -= range.bytes;
 }
 
 }  // namespace ff

@@ -13,6 +13,9 @@ class FreeRanges {
   void add(size_t start, size_t bytes);
   // From the smallest range that is large enough.
   std::optional<size_t> take(size_t bytes);
+  // From the first range that is large enough, if that starts before `limit`.
+  std::optional<size_t> take_before(size_t limit, size_t bytes);
+  size_t bytes() const { return bytes_; }
 
   // A page starts at a multiple of its size.
   size_t count_pages(size_t page_bytes) const;
@@ -29,11 +32,13 @@ class FreeRanges {
     auto operator<=>(const Range&) const = default;
   };
 
+  size_t take_from(Range range, size_t bytes);
   void insert(Range range);
   void erase(Range range);
 
   absl::btree_map<size_t, size_t> bytes_by_start_;
   absl::btree_set<Range> by_size_;
+  size_t bytes_ = 0;
 };
 
 }  // namespace ff

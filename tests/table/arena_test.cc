@@ -100,6 +100,25 @@ TEST_F(ArenaTest, ArraysLieApartOnFilledPagesWhichAllGoBack) {
   EXPECT_TRUE(pager_.resident.empty());
 }
 
+TEST_F(ArenaTest, ScatteredSurvivorsGatherAndFreeTheirPages) {
+  ArraySource::of_process = &arena_;
+  std::vector<TableArray<uint8_t>> arrays;
+  while (pager_.resident.size() < 30) {
+    const auto mark = static_cast<uint8_t>(arrays.size());
+    arrays.emplace_back(50'000)[49'999] = mark;
+    pager_.work();
+  }
+  for (size_t index = 0; index < arrays.size(); ++index) {
+    if (index % 20 != 0) arrays[index] = {};
+  }
+  ASSERT_GT(pager_.resident.size(), 25);
+  for (size_t index = 0; index < arrays.size(); index += 20) {
+    arrays[index].settle();
+    EXPECT_EQ(arrays[index][49'999], static_cast<uint8_t>(index));
+  }
+  EXPECT_LE(pager_.resident.size(), 8);
+}
+
 TEST_F(ArenaTest, PagesThatCameTooLateGoBack) {
   EXPECT_EQ(arena_.take(5000), nullptr);
   pager_.work();
