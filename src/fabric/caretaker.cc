@@ -2,6 +2,7 @@
 
 #include "fabric/caretaker/passer.h"
 #include "fabric/caretaker/recalled_routes.h"
+#include "fabric/caretaker/udp_refusals.h"
 
 namespace ff {
 namespace {
@@ -38,6 +39,10 @@ struct Caretaker::Speaker {
     for (const msg::Listed& listed : page.entries) news |= routes.learn(listed.flow, listed.route);
   }
   void on(const Peer& /*from*/, const msg::Found& found) { news |= routes.learn(found.flow, found.route); }
+  void on(const Peer& from, const msg::Mine& mine) {
+    news |= routes.learn(mine.flow, {from.info.id, mine.hold});
+  }
+  void on(const Peer& from, const msg::Absent& absent) { news |= refusals.on_absent(from, absent); }
   void on(const Peer& from, const msg::NotMine& not_mine) {
     routes.forget(not_mine.flow, {from.info.id, not_mine.hold});
   }
@@ -62,18 +67,23 @@ struct Caretaker::Speaker {
     const bool may_be_open = packet.kind <= PacketKind::kIcmpError && !packet.is_syn();
     // A SYN that came too late there would go unanswered.
     const bool may_pass = !packet.is_syn() || node.now() - received < kDeadline / 2;
-    if ((may_be_open && is_useful() && routes.tunnel(packet, key)) ||
+    if (refusals.has_answered(packet.flow, received) ||
+        (may_be_open && is_useful() && routes.tunnel(packet, key)) ||
         (may_pass && passer.pass_on(bytes, key, received))) {
       node.counters.add(Counter::kPlayerPackets);
       return true;
     }
-    if (may_be_open && may_ask && is_alone()) routes.ask_sibling(key);
+    if (may_be_open && may_ask && is_alone()) {
+      routes.ask_sibling(key);
+      refusals.pursue(packet, received);
+    }
     return false;
   }
 
   Time tick() {
     passer.tick();
     routes.tick();
+    refusals.tick();
     if (!is_alone()) return Time::max();
     return has_run_for(kMonitorsSpeakWithin) ? routes.ask_agents() : started_at + kMonitorsSpeakWithin;
   }
@@ -82,6 +92,7 @@ struct Caretaker::Speaker {
   Time started_at;
   Passer passer{node, started_at};
   RecalledRoutes routes{node};
+  UdpRefusals refusals{node};
   bool news = false;  // Waiting packets may have a way now.
 };
 

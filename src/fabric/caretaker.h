@@ -1,9 +1,9 @@
 // Looks after the players who reach a forwarder before etcd has registered it, which can take seconds. It
 // passes their packets on to a forwarder that it hears. If there is none, it recalls routes from the agents
-// and tunnels by them. What is left waits for the Forwarder, and a SYN is refused at its deadline.
+// and tunnels by them. What is left waits for the Forwarder, and a new connection is refused in time.
 //
 // It speaks under the id of the last process at its address. So it never beats, votes, answers for a quorum
-// or resets anybody: all that it says is a hint or a packet, and the gate checks both.
+// or resets anybody: all that it tells a node is a hint, a question or a packet, and the gate checks those.
 #pragma once
 
 #include <deque>

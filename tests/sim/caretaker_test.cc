@@ -49,5 +49,93 @@ TEST_F(Unregistered, AllForwardByTheAgentsRoutesWhileEtcdHasNoLeader) {
   EXPECT_LT(worst_delay(), 1s);
 }
 
+struct UdpStage : Stage {
+  // A UDP client writes `gap` apart.
+  explicit UdpStage(Duration gap) : Stage(plan(gap)) {}
+
+  static Plan plan(Duration gap) {
+    Plan plan = plan_with({4, 2, 2, 1, 1});
+    plan.traffic.udp = 1;
+    plan.traffic.retransmit = gap;
+    plan.traffic.punctual = true;
+    plan.traffic.longest_life = 1h;
+    return plan;
+  }
+
+  void kill_every_forwarder_in_an_election(Duration lasting) {
+    world.etcd.lose_leader();
+    world.timeline.after(lasting, [this] { world.etcd.elect(); });
+    kill_every_forwarder(50ms);
+  }
+  void keep_connecting(Duration span) {
+    for (Duration passed{}; passed < span; passed += 50ms) {
+      players.connect_newcomers(2);
+      run_for(50ms);
+    }
+  }
+  Duration slowest_answer() const {
+    Duration slowest{};
+    for (const Connection& connection : world.history.connections()) {
+      const Time answered = connection.established.value_or(connection.ended.value_or(world.now()));
+      slowest = std::max(slowest, answered - connection.first_sent);
+    }
+    return slowest;
+  }
+  ptrdiff_t reset() const {
+    return std::ranges::count_if(world.history.connections(), &Connection::reset_by_fabric);
+  }
+};
+
+TEST(Election, ANewUdpFlowIsAnsweredInTimeThoughEveryForwarderIsKilled) {
+  for (const Duration gap : {1000ms, 50ms}) {
+    for (const Duration election : {1500ms, 5000ms}) {
+      UdpStage stage(gap);
+      stage.connect();
+      stage.keep_connecting(300ms);
+      stage.players.connect_newcomers(16);  // The kill swallows their first try.
+      stage.kill_every_forwarder_in_an_election(election);
+      stage.keep_connecting(election + 500ms);
+      stage.run_for(2s);
+      EXPECT_LT(stage.slowest_answer(), 2s) << gap / 1ms << " " << election / 1ms;
+      EXPECT_EQ(stage.reset(), 0);
+    }
+  }
+}
+
+TEST(Election, ACaretakerSparesTheFlowsOfASilentHost) {
+  UdpStage stage(50ms);
+  stage.connect();
+  stage.kill_every_forwarder_in_an_election(1h);
+  stage.pause({&stage.fleet.hosts.back()}, 1500ms);
+  stage.run_for(1s);
+  EXPECT_EQ(stage.reset(), 0);
+}
+
+TEST(Election, ACaretakerSparesTheFlowsOfAHostThatItsMembershipLacks) {
+  UdpStage stage(50ms);
+  stage.world.etcd.add_lag(0, 1h);
+  stage.fleet.add_host(1);
+  stage.run_for(1s);
+  stage.connect();
+  ASSERT_GT(stage.fleet.hosts.back().agent()->status().holds, 0U);
+  for (SiteId site = 1; site < stage.world.plan.sites.size(); ++site) stage.router.shift(site, 0);
+  stage.kill_every_forwarder_in_an_election(1h);
+  stage.run_for(3s);
+  EXPECT_EQ(stage.reset(), 0);
+}
+
+// Its own forwarders stay caretakers, and its host knows the other sites' only by their old ids.
+TEST(Restarts, ALaggingSitesHostIsNotTakenForDeadWhenEveryForwarderIsKilled) {
+  for (Duration later = 0ms; later < 1s; later += 100ms) {
+    UdpStage stage(1s);
+    stage.connect();
+    stage.world.etcd.add_lag(1, 3s);
+    stage.run_for(later);
+    stage.kill_every_forwarder(50ms);
+    stage.run_for(4s);
+    EXPECT_EQ(stage.reset(), 0) << later / 1ms;
+  }
+}
+
 }  // namespace
 }  // namespace ff::lab::sim

@@ -72,6 +72,8 @@ class Peers {
   void on_membership(std::shared_ptr<const Membership> membership);
   // Null until the first snapshot.
   const Membership* membership() const { return membership_.get(); }
+  // The nodes that are newer than the membership, in the order in which we learnt of them.
+  std::span<const NodeId> unlisted() const { return unlisted_; }
   bool retired(NodeId id) const { return passed(id) && find(id) == nullptr; }
   // Retired for so long that its votes may go.
   bool forgotten(NodeId id) const;

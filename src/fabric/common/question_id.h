@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "fabric/common/clocks.h"
+#include "membership/ids.h"
 
 namespace ff {
 
@@ -18,6 +19,16 @@ class QuestionId {
   uint64_t lookup() const { return id_ & ((uint64_t{1} << kNoteShift) - 1); }
   // The same note, on a question that is put to every host.
   QuestionId for_search() const { return QuestionId(id_ - lookup()); }
+
+  // A caretaker asks the hosts of a membership that may be of any age, so one that knows a newer stays
+  // silent.
+  static QuestionId relying_on(Revision revision) {
+    return QuestionId(kNamesRevision | static_cast<uint32_t>(revision));
+  }
+  std::optional<Revision> relies_on() const {
+    if (lookup() >> 32 != kNamesRevision >> 32) return std::nullopt;
+    return Revision{static_cast<uint32_t>(id_)};
+  }
 
   // Of a UDP tuple: the sender relies on a bar until then (bars.h).
   QuestionId with_bar(Ballot until) const { return with(step_of(until + kStep)); }
@@ -37,6 +48,7 @@ class QuestionId {
 
  private:
   static constexpr int kNoteShift = 48;
+  static constexpr uint64_t kNamesRevision = uint64_t{0xffff} << 32;  // No lookup's id is that high.
   static constexpr uint64_t kSteps = 0xffff;
   static constexpr Duration kStep = 4ms;
   static constexpr uint32_t kSeqStep = 1U << 17;

@@ -16,6 +16,16 @@ constexpr uint8_t kKeepalives = 12;
 // What the tunnel adds to a packet, at most: the envelope with an IPv6 sender, and a Data message's fields.
 constexpr size_t kTunnelOverheadBytes = kFixedHeaderBytes + 19 + kTagBytes + 9;
 
+// The sender takes every host's denial to mean that nobody has the tuple, but its list may be out of date.
+bool may_miss_hosts(const Node& node, QuestionId question) {
+  const std::optional<Revision> theirs = question.relies_on();
+  if (!theirs) return false;
+  const Membership* ours = node.peers.membership();
+  return (ours != nullptr && ours->revision > *theirs) || node.settings.count_sites([&](SiteId site) {
+    return node.peers.site(site).view.covers > *theirs;
+  }) > 0;
+}
+
 }  // namespace
 
 Gate::Gate(Node& node, AgentPorts& ports, HoldTable& table)
@@ -113,7 +123,7 @@ void Gate::on_query(Peer& from, const msg::Query& query) {
   if (Hold* hold = table_.find(node_.hasher.key(query.flow))) {
     if (query.id != 0) hold->on_lookup(to_seconds(node_.now()));
     node_.post.send(from, msg::Mine{0, query.flow, hold->id});
-  } else if (bars_.heed(from, QuestionId(query.id), query.flow)) {
+  } else if (const QuestionId id(query.id); !may_miss_hosts(node_, id) && bars_.heed(from, id, query.flow)) {
     node_.post.send(from, msg::Absent{query.id, query.flow, floor()});
   }
 }

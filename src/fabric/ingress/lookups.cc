@@ -71,7 +71,9 @@ void Lookups::on_miss(const Key& key, const Packet& packet, Time received) {
   take(*open_case, packet, received);
   if (open_case->young) pass_ahead(node_, seats_, key, *open_case->young, packet.bytes);
   if (open_case->packets_scattered > 0 || scatter_.home_is_silent(key.shard)) scatter_.send(*open_case);
-  if (packet.kind == PacketKind::kUdp && !open_case->attempt) open_case->attempt.emplace(node_.now());
+  // A forwarder that has just started is given the packets that have waited with caretakers.
+  if (packet.kind == PacketKind::kUdp && !open_case->attempt)
+    open_case->attempt.emplace(node_.peers.has_view() ? node_.now() : received);
   if (open_case->is_wide()) return advance(*open_case);
   if (open_case->unvouched.challenged && evidence_in(packet)) {
     open_case->unvouched.seen_twice = true;

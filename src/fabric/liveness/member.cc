@@ -46,6 +46,7 @@ void Member::beat(msg::Beat beat) {
   }
   // The monitor that we follow may be newer than our membership.
   if (registered_at(source_) > membership->revision) chosen.push_back(source_);
+  if (orphaned()) choose_unlisted(chosen);
   for (const NodeId id : chosen) {
     Peer* monitor = node_.peers.find(id);
     if (monitor == nullptr) continue;
@@ -78,6 +79,17 @@ void Member::choose_monitors(const std::vector<ForwarderRecord>& forwarders, Cho
     const bool answers = now - monitors_.try_emplace(id, now).first->second < kAnswersWithin;
     if (answers) ++answering;
     if (answers || rank < kMonitors || beats_ % kBeatsBetweenRetries == 0) chosen.push_back(id);
+  }
+}
+
+// Every forwarder in our membership may have been replaced, and the new ones would take us for dead.
+void Member::choose_unlisted(Chosen& chosen) const {
+  const std::span<const NodeId> unlisted = node_.peers.unlisted();
+  for (size_t left = unlisted.size(), wanted = kMonitors; left > 0 && wanted > 0; --left) {
+    const Peer* forwarder = node_.peers.find(unlisted[left - 1]);
+    if (forwarder == nullptr || forwarder->info.site == node_.self.site) continue;
+    chosen.push_back(forwarder->info.id);
+    --wanted;
   }
 }
 

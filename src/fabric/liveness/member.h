@@ -32,6 +32,7 @@ class Member {
 
   bool orphaned() const;
   void choose_monitors(const std::vector<ForwarderRecord>& forwarders, Chosen& chosen);
+  void choose_unlisted(Chosen& chosen) const;
   void reply_to_others(const Chosen& chosen, msg::Beat beat);
 
   Node& node_;

@@ -1,0 +1,43 @@
+// Refuses the UDP flows that a caretaker can neither open nor pass on. An ICMP error would also end a live
+// flow, so it leaves only while every host has denied the tuple and bars it (common/bars.h). A caretaker has
+// no verdicts, so one silent host is enough to prevent that.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include "fabric/common/node.h"
+#include "fabric/common/question_id.h"
+#include "table/pacing.h"
+
+namespace ff {
+
+class UdpRefusals {
+ public:
+  explicit UdpRefusals(Node& node) : node_(node) {}
+
+  // Called again and again for a packet that waits. It needs a membership.
+  void pursue(const Packet& packet, Time received);
+  // Returns whether it has refused the flow.
+  bool on_absent(const Peer& host, const msg::Absent& absent);
+  bool has_answered(const Flow& flow, Time received) const;
+  void tick();
+
+ private:
+  struct Search {
+    Ballot barred_until{};
+    uint64_t question = 0;
+    Time ask_at{};
+    std::vector<NodeId> awaited;
+    Time refused_at = Time::min();
+  };
+
+  void begin(Search& search) const;
+  bool is_barred(const Search& search) const { return node_.clocks.ballot() < search.barred_until; }
+
+  Node& node_;
+  absl::flat_hash_map<Flow, Search> searches_;
+  Allowance questions_{50'000, 10'000};
+  Periodic sweep_{kLongestBar};
+};
+
+}  // namespace ff
