@@ -52,7 +52,44 @@ On two cores, 2.5 attempts a run were refused where 0.4 had been (96 runs each).
 - *A report from another site shows that a forwarder lives there.* On a long link it can be a dead one's last. Other sites count only after 200 ms.
 - *The forwarder may always go on from the caretaker's numbers.* Then one wrong wall clock silenced the next caretaker. It does so only if the caretaker spoke under its id.
 
+## New UDP flows
+
+A caretaker at first refused only SYNs, so a new UDP flow waited for the registration, however long that took.
+
+| Option | Why not, or why |
+|---|---|
+| Refuse whatever the recalled routes lack | A lost page, or a flow that opens elsewhere meanwhile, and the error ends a live flow. |
+| Give up on a silent host after a while | With no forwarder there is no verdict, and no bypass of a cut link. |
+| **Ask every host, with [a bar](bars.md)** | Chosen. It is what an ingress does when too few homes answer, and needs no new message. |
+
+The caretaker's membership may lack the very host that has the flow. So the question names its revision, and a host that knows a newer one does not answer.
+
+That left flows whose first try died with the forwarders, and whose second was handed over too old for a round. The new forwarder began their wait afresh.
+Until its first view it now counts from the packet's arrival. That also refuses about a dozen flows in a simulated run whose next try would have opened.
+
+`long/udp-in-an-election`, five seeds each, before and after:
+
+| etcd | Runs that held | Answered late, in all | Slowest answer | Refused in a run |
+|---|---|---|---|---|
+| Its leader dies | 0, 5 | 128, 0 | 2.24 s, 1.88 s | 17 to 128, 192 to 233 |
+| Three members of five are down for 3.5 s | 0, 5 | 2,029, 0 | 5.09 s, 1.69 s | 13 to 26, 530 to 820 |
+
+A simulated sweep had elections of 0 to 8 s, and clients that send every 50 ms or every second. Late answers, before and after:
+
+| Beside the election | Sites 40 ms apart | 160 ms |
+|---|---|---|
+| Nothing | 705, 0 | 845, 9 (up to 2.17 s) |
+| A site's membership lags by 1.5 s | 864, 0 | 977, 35 (up to 2.30 s) |
+| A dark site | 956, 952 | 1,028, 1,057 |
+
+## A lagging site's hosts were taken for dead
+
+That sweep also reset a live flow, and so did the code before it: in 27 of 120 scripted runs that killed every forwarder while a site's membership lagged by 1.2 to 3 s.
+That site's forwarders stayed caretakers, and its hosts beat to the others' old ids. Only their answers to lookups put the verdict off. Random seeds cannot show this, since a site with no forwarder is an excused outage.
+
+Such a host now also beats to the last three forwarders that it has heard from and its membership lacks. None of the 120 then had a reset. Five drills of it, with clients that send every second, had none before or after.
+
 ## What is left
 
 With every forwarder killed *and* no member of etcd running, nobody knows the hosts' addresses, and nothing is served. While etcd has no leader, new connections
-are refused if no registered forwarder is left.
+are refused if no registered forwarder is left. If a listed host is silent too, as in a dark site, a new UDP flow still waits for the registration.

@@ -68,3 +68,12 @@ reports back, so neither ever wrote to the other, and the fourth suspected that 
 
 Reports already tried a silent site's first twelve forwarders in turn. They now do so for every site, which removes a condition and costs a third more
 reports where sites are large. Having monitors pass on each other's addresses would have needed a new message.
+
+## Four seeds that were left
+
+Traced on commit b99f9ba.
+
+| Seeds | What happens | Why it stays |
+|---|---|---|
+| `cut` 2050658, 2055230, 2058755 | A new UDP flow spends its first second at a site whose table messages lag. An even split begins, and its packets reach another ingress, which begins its own wait. The refusal comes after 2.1 to 2.5 s. | The flow may have opened beyond the split, so [an earlier error could end it](bars.md#when-in-doubt-a-seconds-silence). |
+| `long` 2057309 | Six faults on each of a site's two outgoing links add up to 119% and 132% loss, and a connection to that site is reset. | The product is right: nothing left the site. The checker's ledger counts only links that a fault has cut, so it sees no outage. |

@@ -33,3 +33,11 @@ These drills miss a few deadlines through the lossy link, before and after.
 
 - The next ISN can fall near the old one: for a random one, about once in 2,000 at 30 s, and once in 250 at 4 minutes.
 - UDP has no numbers. A flow that reuses a tuple within about 2 minutes of a missed release loses a packet to the old host.
+
+Three cures for UDP were weighed, and none was built. A stray costs one packet and a lookup, and the agent stops it.
+
+| Option | Why not |
+|---|---|
+| Doubt a route that is older than the idle time | Every long match that moves would wait a round trip, since a UDP packet cannot be scattered: the server might get it twice. |
+| Doubt routes after a cut, or a gap in a sender's numbers | The same wait, just when a moved flow has least of its second left. On a lossy link there is always a gap. |
+| Audit them all after such a sign | That is a question for each flow whenever a home is paused or loses a datagram, as it does under overload. It does not help while a cut lasts, and the refresh follows one already. |

@@ -58,6 +58,7 @@ took the answer to another site, which knows neither the cookie nor the SYN. See
 
 **What remains.** While a site is dark its hosts are not retired, and new homes must copy their votes. With a forwarder restarting every 10 s, a vote can reach
 three homes before the acquittal, and then blocks until that; at four it blocks until the host is forgotten. A stale vote that keeps its route is never asked about.
+This was left as it is. A cure must drop a dead host's vote sooner or copy fewer, and promise 2 rests on both. The fault refuses one tuple, and other ports work.
 
 ## Two more, at the end of an even split
 

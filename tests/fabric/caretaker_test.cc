@@ -200,13 +200,39 @@ TEST_F(CaretakerTest, RefusesASynAtItsDeadline) {
   EXPECT_EQ(fabric_.forwarder(1).status().counters[Counter::kPlayerPackets], 1);
 }
 
-// It cannot tell a new UDP flow from an open one.
+TEST_F(CaretakerTest, RefusesANewUdpFlowOnceAndKeepsItsPacketsFromTheForwarder) {
+  be_alone();
+  const Owned first = udp_packet(flow_from(3, Protocol::kUdp));
+  from_player(first);
+  from_player(first);
+  run_for(590ms);
+  EXPECT_THAT(plug_.to_players, IsEmpty());
+  run_for(200ms);
+  ASSERT_THAT(plug_.to_players, SizeIs(1));
+  EXPECT_TRUE(parse_packet(plug_.to_players[0], Direction::kToClient).is_port_unreachable());
+  hand_over();
+  EXPECT_EQ(fabric_.forwarder(1).status().counters[Counter::kRefusedTimeout], 1);
+  fabric_.run_for(2s);
+  EXPECT_THAT(fabric_.to_players, IsEmpty());
+}
+
+TEST_F(CaretakerTest, RefusesNoUdpFlowOnceTheBarsHaveLapsed) {
+  be_alone();
+  run_for(200ms);
+  plug_.delay = 500ms;
+  from_player(udp_packet(flow_from(3, Protocol::kUdp)));
+  run_for(2 * kDeadline);
+  EXPECT_THAT(plug_.to_players, IsEmpty());
+}
+
 TEST_F(CaretakerTest, AnswersNothingElse) {
   be_alone();
   Owned damaged = syn_;
   damaged.back() ^= 1;
-  for (const Owned& packet : {tcp_packet(flow_, {.seq = 78, .ack = 5, .flags = tcp::kAck}), damaged,
-                              udp_packet(flow_from(3, Protocol::kUdp)), Owned{1, 2, 3}})
+  Owned damaged_udp = udp_packet(flow_from(3, Protocol::kUdp));
+  damaged_udp.back() ^= 1;
+  for (const Owned& packet :
+       {tcp_packet(flow_, {.seq = 78, .ack = 5, .flags = tcp::kAck}), damaged, damaged_udp, Owned{1, 2, 3}})
     from_player(packet);
   run_for(2 * kDeadline);
   EXPECT_THAT(plug_.to_players, IsEmpty());
