@@ -49,3 +49,14 @@ covered. With `-len_control=0` it had 6,846 after 45 s more.
 They found three faults: a prefetch that added to the null pointer of an empty table; a damaged flag in the agent's table,
 read as a `bool`; and a damaged backend number there, which was refused only by `vector::at`, with its message. The packet,
 frame, message, etcd and TOML parsers gave none in one to three minutes each.
+
+Longer runs before 0.2.0 found four more. CI's 10 s had met only the first.
+
+| Fault | Found after |
+|---|---|
+| A reference to a packed vote's host | 600 scripts |
+| toml++ casts a float to an integer before it checks the range, so `1e20` was undefined | 113 s |
+| An introduction of a known node was not checked for its site, which then indexed past an array | 450 s |
+| The time between two ballots from the wire overflowed, in two places | 480 s on 8 cores |
+
+The last two need the cluster key. After the fixes, 420 s on 8 cores found nothing.
