@@ -111,7 +111,7 @@ class Pending {
  private:
   static constexpr size_t kTimersPerRun = 1024;
   static constexpr size_t kKeptRoom = 1024;
-  using Pointer = typename ItemPool<Item>::Pointer;
+  using Pointer = ItemPool<Item>::Pointer;
   using Timer = std::pair<Time, uint64_t>;
 
   Item& enter(Pointer item) {
