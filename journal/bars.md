@@ -61,7 +61,10 @@ Two ways to a wrong reset remained that were choices, not limits.
 
 A fault may cost time, but not a right answer, so both prices are paid. One test had asked for the first refusal, and was replaced by two that ask for each side of the new line.
 
-The same drills showed a new UDP flow unanswered for 4 s with one of four sites dead and one home full. Its round counted the dead seat as a hope, timed out, and
+A third came from `race` seed 1347. A flow whose own round had failed counted as surely new, and was refused at 1.5 s though its host was only suspect. But the round had won at the
+home in the host's site, unheard. That shortcut is now taken only with no quorum in sight. A script went from 91 ended flows of 104 to none, and 48,000 timed seeds failed just as before.
+
+The three-site drills also showed a new UDP flow unanswered for 4 s with one of four sites dead and one home full. Its round counted the dead seat as a hope, timed out, and
 the next try began another. Such a round now gives up at once.
 
 ## What is left

@@ -185,6 +185,31 @@ TEST(Attempts, ASiteThatWakesInIsolationSparesTheFlowsThatItWasOpening) {
   EXPECT_EQ(stage.open(), open);
 }
 
+// The rounds win at the home in the host's site, which their ingress never hears of. Then the host stalls.
+TEST(Attempts, AFlowThatOpenedUnheardOutlastsItsHostsStall) {
+  for (Duration stall_after = 700ms; stall_after <= 1200ms; stall_after += 100ms) {
+    AttemptStage stage(4, 1s);
+    stage.world.plan.convergence = 10s;
+    stage.favour(1);
+    stage.send_everyone_to(0);
+    stage.run_for(200ms);
+    stage.players.connect_newcomers(8);  // An offer needs a stamp from that home.
+    stage.run_for(300ms);
+    stage.deafen(0);
+    stage.world.network.link(1, 0).lag[static_cast<size_t>(Channel::kTunnel)] = 5s;
+    stage.players.connect_newcomers(kFlows);
+    stage.run_for(stall_after);
+    ASSERT_GT(stage.open(), kFlows / 2);
+    std::vector<Process*> hosts;
+    for (Host& host : stage.fleet.hosts) {
+      if (host.node().site == 1) hosts.push_back(&host);
+    }
+    stage.pause(hosts, 900ms);
+    stage.run_for(500ms);
+    EXPECT_EQ(stage.reset(), 0) << stall_after / 1ms;
+  }
+}
+
 // Its home has missed them all, and there are too many to ask every host about.
 TEST(Attempts, ADeafSiteSparesOpenFlowsThatItCannotSearchFor) {
   Plan plan = AttemptStage::plan(4, 100ms, 20ms);

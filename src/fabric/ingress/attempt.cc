@@ -120,9 +120,10 @@ bool Attempt::home_may_object(const Node& node, const Lookup& lookup, const Sigh
   return !client.is_steady() || node.now() - since_ < kHomeMayObjectFor;
 }
 
-// Our own round failed before any cut, and no other has left a vote.
-bool Attempt::is_surely_new(const Lookup& lookup) const {
-  return lost_ && !was_isolated_ && lookup.named().size() <= 1;
+// Our own round failed before a split, and no other has left a vote. It may yet have won at the home in the
+// host's site, so with a quorum in sight the host's word or its verdict is awaited.
+bool Attempt::is_surely_new(const Node& node, const Lookup& lookup) const {
+  return lost_ && !was_isolated_ && lookup.named().size() <= 1 && !node.peers.has_quorum();
 }
 
 Time Attempt::latest() const { return since_ + kRefuseAtLatest; }
@@ -131,7 +132,7 @@ Time Attempt::refusal_due(const Node& node, const Lookup& lookup) const {
   const bool may_be_over = node.peers.evenly_split() && lookup.named().empty();
   const Time soonest = since_ + (may_be_over ? kSplitsEndIsKnownAfter : Duration{});
   if (const std::optional<Time> given_up = unreachable_hosts_given_up_at(node, lookup)) {
-    return std::clamp(*given_up, soonest, is_surely_new(lookup) ? latest() - 2 * kBeat : Time::max());
+    return std::clamp(*given_up, soonest, is_surely_new(node, lookup) ? latest() - 2 * kBeat : Time::max());
   }
   const bool hopeless = !wants_round(lookup) || lookup.lacks_homes(node) || node.peers.evenly_split();
   // A vote may be that of a round which has won after all, and whose first packet is still on its way.
@@ -148,7 +149,7 @@ bool Attempt::may_be_here(const Node& node, const Lookup& lookup, const Sighting
   if (was_isolated_ && !has_stayed) return false;
   if (client.is_steady()) return !client.has_left(node.now());
   const Duration silence = node.now() - client.last_at();
-  if (was_isolated_ || (lookup.names_host_in_trouble(node) && !is_surely_new(lookup)))
+  if (was_isolated_ || (lookup.names_host_in_trouble(node) && !is_surely_new(node, lookup)))
     return silence < kProofLasts;
   // A client that sends once and then waits is owed its answer too.
   return silence < kUntilNextTry || node.now() < latest();

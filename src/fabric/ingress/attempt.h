@@ -53,7 +53,7 @@ class Attempt {
   bool may_win_round(const Node& node, const Lookup& lookup) const;
   bool next_packet_will_do(const Node& node, const Lookup& lookup, const Sightings& client) const;
   bool hosts_have_denied(const Node& node, const Lookup& lookup) const;
-  bool is_surely_new(const Lookup& lookup) const;
+  bool is_surely_new(const Node& node, const Lookup& lookup) const;
   Time latest() const;
   bool met_trouble() const { return held_up_ || failure_ == msg::Refusal::kTimeout; }
 
