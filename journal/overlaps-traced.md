@@ -68,6 +68,19 @@ A client answers one probe in 500 ms, and the agent's nudge has often used that 
 had divided, as any split can. Wanting a new packet from UDP newcomers too reset 2 seeds' flows late. So with the split 100 ms into the stall, about 20 UDP flows of 3,000 are still lost.
 If the site was really dead, its UDP clients' resets now take 1.78 s and not 1.53.
 
+## Silence that was our own
+
+The last check found two more wrong resets, both as old as 0.1.0. In each, an ingress took its own cut for a host's outage.
+
+| Case | Resets in 3 drills, before | After |
+|---|---|---|
+| An isolated site returns, and hears a near neighbour first. That looks like an even split, so it raises its route and resets the UDP flows that come back, before the far sites are heard. | 33 to 44 of 1,000 | 0 |
+| Two of five sites are cut off for 900 ms, and as that ends a third stalls for 950 ms. The two never hear it in between. | 201 to 225 of 2,000 | 0 |
+
+An ingress now notes when it regains a site while it has no quorum. From then on a host that is not declared dead gets a round trip to be heard, or the whole 1.3 s if a quorum is back. A host that
+really died in the cut gets its verdict from that quorum, so its resets do not wait. Restarting each host's time of trouble would have done the same, but the prober, the steward and new flows read that too.
+The drill's checker passes the first case, since it allows any reset after a cut of over a second.
+
 ## What is left
 
 - **Sites that fall silent together and leave no majority** (drill 730401069: a death 8 ms after a 2|3 split). No message tells the dead site from those across the cut. Only

@@ -53,6 +53,21 @@ TEST(EvenSplit, NorDoesItIfItsClientIsShiftedAcrossLater) {
   EXPECT_GT(stage.judge(), 10);
 }
 
+std::vector<Process*> processes_of(Stage& stage, SiteId site) {
+  std::vector<Process*> processes{&stage.forwarder(site, 0)};
+  for (Host& host : stage.fleet.hosts) {
+    if (host.node().site == site) processes.push_back(&host);
+  }
+  return processes;
+}
+
+// Of the connections that the site's servers have.
+ptrdiff_t resets_at(Stage& stage, SiteId site) {
+  return std::ranges::count_if(stage.world.history.connections(), [&](const Connection& connection) {
+    return connection.reset_by_fabric && connection.server != nullptr && connection.server->site == site;
+  });
+}
+
 // Site 0 stalls, and the fabric splits evenly meanwhile. The players are at site 1, on its side.
 ptrdiff_t resets_at_a_stalled_site(Duration split_after, double udp) {
   Plan plan = plan_with(std::vector<size_t>(6, 1));
@@ -64,20 +79,14 @@ ptrdiff_t resets_at_a_stalled_site(Duration split_after, double udp) {
   for (SiteId site = 0; site < 6; ++site) stage.router.shift(site, 1);
   stage.players.connect_newcomers(200, std::nullopt);
   stage.run_for(1s);
-  std::vector<Process*> stalled{&stage.forwarder(0, 0)};
-  for (Host& host : stage.fleet.hosts) {
-    if (host.node().site == 0) stalled.push_back(&host);
-  }
   stage.world.timeline.after(split_after, [&] {
     for (const SiteId near : {0, 1, 2}) {
       for (const SiteId far : {3, 4, 5}) stage.cut(near, far);
     }
   });
-  stage.pause(stalled, 900ms);
+  stage.pause(processes_of(stage, 0), 900ms);
   stage.run_for(3s);
-  return std::ranges::count_if(stage.world.history.connections(), [](const Connection& connection) {
-    return connection.server->site == 0 && connection.reset_by_fabric;
-  });
+  return resets_at(stage, 0);
 }
 
 // The far side began to doubt the site, looked its clients up, and never hears it wake.
@@ -93,6 +102,48 @@ TEST(EvenSplit, NorDoesItLoseThoseWhoWereAcrossMeanwhile) {
   }
   // The stall and the split then look like one. UDP flows cannot be probed, and some are lost.
   EXPECT_EQ(resets_at_a_stalled_site(100ms, 0), 0);
+}
+
+// It hears its near neighbour first, which looks like an even split, and its players come straight back.
+TEST(EvenSplit, TheEndOfASitesIsolationIsNone) {
+  for (const Duration length : {1500ms, 2500ms}) {
+    Plan plan = four_sites(0.7, 0);
+    for (SiteId site = 0; site < 4; ++site) {
+      plan.sites[site].delay_to[site ^ 1] = 4ms;
+      plan.sites[site].delay_to[site ^ 2] = plan.sites[site].delay_to[site ^ 3] = 120ms;
+    }
+    plan.convergence = 20ms;
+    plan.traffic.retransmit = 50ms;
+    Stage stage(std::move(plan));
+    for (SiteId site = 0; site < 4; ++site) stage.router.shift(site, 1);
+    stage.players.connect_newcomers(200, std::nullopt);
+    stage.run_for(1500ms);
+    for (const SiteId peer : {0, 2, 3}) stage.cut(1, peer);
+    stage.run_for(length);
+    for (const SiteId peer : {0, 2, 3})
+      stage.world.network.link(1, peer).cuts = stage.world.network.link(peer, 1).cuts = 0;
+    stage.run_for(2s);
+    EXPECT_EQ(resets_at(stage, 2) + resets_at(stage, 3), 0) << length / 1ms;
+  }
+}
+
+// Sites 0 and 1 do not hear site 2 between the two.
+TEST(UnevenSplit, AShortOneAndThenAStallResetNobody) {
+  Plan plan = plan_with(std::vector<size_t>(5, 1));
+  plan.traffic.longest_life = 1h;
+  Stage stage(std::move(plan));
+  stage.players.connect_newcomers(200, std::nullopt);
+  stage.run_for(1s);
+  for (const int cuts : {1, 0}) {
+    for (const SiteId near : {0, 1}) {
+      for (const SiteId far : {2, 3, 4})
+        stage.world.network.link(near, far).cuts = stage.world.network.link(far, near).cuts = cuts;
+    }
+    if (cuts > 0) stage.run_for(900ms);
+  }
+  stage.pause(processes_of(stage, 2), 900ms);
+  stage.run_for(2s);
+  EXPECT_EQ(resets_at(stage, 2), 0);
 }
 
 TEST(EvenSplit, AClientThatWasBrieflyAcrossGoesOn) {

@@ -94,6 +94,7 @@ void Peers::apply(const msg::View& view) {
 
 bool Peers::apply_sites(const msg::View& view) {
   bool changed = false;
+  const size_t alive_before = sites_alive();
   for (SiteId id = 0; id < settings_.sites; ++id) {
     SiteState& site = sites_[id];
     if (site_alive(id) && health_of(view.sites[id].contact) != Health::kAlive) {
@@ -104,6 +105,8 @@ bool Peers::apply_sites(const msg::View& view) {
     changed |= site.view.contact != view.sites[id].contact || site.view.doubted != view.sites[id].doubted;
     site.view = view.sites[id];
   }
+  if (has_view() && sites_alive() > alive_before && alive_before < settings_.quorum())
+    regained_at_ = clocks_.awake();
   return changed;
 }
 
@@ -289,7 +292,8 @@ void Peers::carry(Archive& archive) {
     if (archive.loading()) peer = learn(loaded.info, loaded.introduced);
     archive(peer != nullptr ? *peer : loaded);  // The successor may know that it is retired.
   }
-  archive(sites_, heard_relays_, exceptions_, quorum_round_trip_, longest_round_trip_, changes_, failures_);
+  archive(sites_, heard_relays_, exceptions_, quorum_round_trip_, longest_round_trip_, changes_, failures_,
+          regained_at_);
   if (archive.loading()) review_all();
 }
 

@@ -99,6 +99,8 @@ class Peers {
   bool isolated() const { return settings_.sites - sites_alive() >= settings_.quorum(); }
   // It hears exactly half of the sites, so the other half has no quorum either.
   bool evenly_split() const { return 2 * sites_alive() == settings_.sites; }
+  // Since it last came to hear another site while it had no quorum.
+  Duration since_regained() const { return clocks_.awake() - regained_at_; }
   // It hears no other node of its own site, nor a quorum of sites, so the others may take it for dead.
   bool alone() const;
   Duration round_trip(const Peer& peer) const { return sites_[peer.info.site].round_trip; }
@@ -171,6 +173,7 @@ class Peers {
   Duration longest_round_trip_{};
   uint64_t changes_ = 0;
   uint64_t failures_ = 0;
+  Time regained_at_{};
 };
 
 // Calls `visit(const NodeInfo&)` for the site's forwarders, seated or registered, and for its hosts.

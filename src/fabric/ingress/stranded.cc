@@ -65,17 +65,32 @@ Time hopeless_at(const Node& node, const Lookup& lookup, const Sightings& client
   return since + kHopelessAfterFailure;
 }
 
-// A cut's end takes a heartbeat to be noticed. A client that turns up late in one has its own 2 s, which are
-// best spent on asking its host. But in an even split, a late ICMP error too often ends the next flow.
-Time cut_confirmed_at(const Node& node, const Lookup& lookup, Duration trouble) {
-  if (trouble < kResetsWereDueAfter || hosts_are_dead(node, lookup)) return {};
-  if (!lookup.key.flow.is_tcp() && node.peers.evenly_split()) return {};
+// When the host has had a round trip to answer since then. A cut's end takes a heartbeat to be noticed.
+Time after_its_answer(const Node& node, const Lookup& lookup, Time since) {
   Duration round_trip{};
   for (const Lookup::Named& named : lookup.named()) {
     if (const Peer* host = node.peers.find(named.route.host))
       round_trip = std::max(round_trip, node.peers.round_trip(*host));
   }
-  return std::max(lookup.waiting_since(), lookup.last_named_at()) + patience_for(round_trip) + kBeat;
+  return since + patience_for(round_trip) + kBeat;
+}
+
+// When our own cut ends, the nearest sites are heard first. And once a quorum is back, the silence so far may
+// have been that cut's: a host that was really silent through it gets its verdict.
+Time own_cut_discounted_at(const Node& node, const Lookup& lookup) {
+  const Time regained = node.now() - node.peers.since_regained();
+  return node.peers.has_quorum() ? regained + kStrandedAfter : after_its_answer(node, lookup, regained);
+}
+
+// A client that turns up late in a cut has its own 2 s, which are best spent on asking its host. But in an
+// even split, a late ICMP error too often ends the next flow.
+Time cut_confirmed_at(const Node& node, const Lookup& lookup, Duration trouble) {
+  if (hosts_are_dead(node, lookup)) return {};
+  const Time discounted = own_cut_discounted_at(node, lookup);
+  if (trouble < kResetsWereDueAfter || (!lookup.key.flow.is_tcp() && node.peers.evenly_split()))
+    return discounted;
+  return std::max(discounted,
+                  after_its_answer(node, lookup, std::max(lookup.waiting_since(), lookup.last_named_at())));
 }
 
 }  // namespace
