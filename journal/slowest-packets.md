@@ -43,7 +43,7 @@ Every site showed single stalls of about 9 ms once the storm began. We suspected
 | Nodes, with `glibc.malloc.hugetlb=1` | The same | 3.5 to 7 ms |
 
 Nearly every one was such a page. The likely reason is that the host backs a guest's memory only at its first touch. The lab now takes its connections' pages before the drill.
-A node with huge pages still has these stalls on such a machine as its heap grows. `storm-under-load` went from 8.6 to 4.1 ms with the lab's change and no huge pages for `malloc`.
+A node's pages are now [filled by another thread](huge-pages.md). `storm-under-load` went from 8.6 to 4.1 ms with the lab's change and no huge pages for `malloc`.
 
 What is left for bystanders is mostly there with no fault at all: the median is 2.7 ms and the 99th percentile 4.0, in a lab that is itself 1.4 ms late at its 99th, and its relay 1.0.
 
