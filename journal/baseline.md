@@ -1,6 +1,6 @@
 # The baseline
 
-The tag `baseline` is commit `1ab2fb97bb9d0165be82349ad7b30f3bdc636237`. All later speed is measured against it. It has the
+`baseline` is commit `1ab2fb97bb9d0165be82349ad7b30f3bdc636237`. All later speed is measured against it. It has the
 whole protocol, the short way to admit and the nudge, and no tuning.
 
 ## Kestrel at a hundredth

@@ -55,7 +55,7 @@ The first round found that `mmap_threshold` changed nothing. Here, past about 12
 under half of the home's table was on huge pages. The units now set the threshold to 4 MiB, which brings that to 99%.
 glibc 2.36 also gives no huge pages to a second thread's heap: a table filled in one had 0%, and 97% with `glibc.malloc.arena_max=1`.
 
-Without the tunables, a packet takes 57 to 96 ns at a million flows. An allocator of our own would not need them. It was not built.
+Without the tunables, a packet takes 57 to 96 ns at a million flows. An allocator of our own would not need them, and [was built later](huge-pages.md).
 
 ## The MAC
 

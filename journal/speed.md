@@ -25,7 +25,7 @@ the page walk, which is doubly deep in a virtual machine. `experiments/memory_fl
 The 4,096 shards are separate small arrays from `malloc`, so none is large enough to ask for a huge page. An arena of our own would
 have needed a free list, and would have hidden the tables from the sanitizers. glibc does the job with `GLIBC_TUNABLES=glibc.malloc.hugetlb=1`,
 which the systemd units set. A guess that the larger shards escaped it through `mmap` was wrong: 95% of the memory was on huge pages,
-and raising `mmap_threshold` changed nothing.
+and raising `mmap_threshold` changed nothing. [An arena has since replaced the variable](huge-pages.md).
 
 ## A pipeline, which lost
 
