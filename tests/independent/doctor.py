@@ -37,6 +37,9 @@ def forged_histories(record):
     drain = Event({"do": "backend_drain", **keys}, victim.first_sent - 3, 0)
     no_weight = Event({"do": "backend_weight", "weight": 0, **keys}, drain.at, 0)
     site_drain = Event({"do": "site_drain", "site": victim.sites[0]}, drain.at, math.inf)
+    *drained, last = (site for site in range(record.plan.topology["sites"]) if site != victim.sites[0])
+    more_drains = [Event({"do": "site_drain", "site": site}, drain.at, math.inf) for site in drained]
+    later_cut = Event({"do": "site_isolate", "site": last}, victim.established + 0.001, math.inf)
     reborn = Visit(server.site, server.backend, server.incarnation + 1, victim.ended)
     forgeries = [
         ("survival", [], {"end": "reset"}),
@@ -52,6 +55,7 @@ def forged_histories(record):
         ("drain", [drain], {}),
         ("drain", [no_weight], {}),
         ("site_drain", [site_drain], {}),
+        ("site_drain", [site_drain, *more_drains, later_cut], {"ended": later_cut.at + 1}),
     ]
     for promise, events, changes in forgeries:
         forged = dataclasses.replace(victim, **changes)

@@ -244,7 +244,7 @@ class Judge:
 
     def needs_last_resort(self, attempt):
         """Whether every site was drained, cut off or dark. One that boots has 4 s to take players back."""
-        recent = self.during(attempt)
+        recent = [event for event in self.during(attempt) if event.at < attempt.established]
         out = {event.keys["site"] for event in recent if event.do in ("site_drain", "site_isolate")}
         for event in self.record.events:
             if event.do == "site_down" and event.at < attempt.established:
