@@ -136,6 +136,21 @@ def two_faults_within_a_second(plan, author):
     plan.exact = False
 
 
+def isolated_site_hears_its_neighbour_first(plan, author):
+    """The router brings its players back before it has heard the far pair of sites."""
+    plan.topology |= {
+        "sites": 4,
+        "forwarders_per_site": [2] * 4,
+        "backends_per_site": [4] * 4,
+        "site_share": [1] * 4,
+        "site_rtt_ms": [[0, 8, 160, 160], [8, 0, 160, 160], [160, 160, 0, 8], [160, 160, 8, 0]],
+        "convergence_ms": {"uniform": [20, 100]},
+    }
+    add_group(plan, author, "crowd", 500, 60000, 10)
+    add_group(plan, author, "squad", 500, 60000, 15, protocol="udp")
+    plan.add(LOSS_AT_MS, "site_isolate", site=author.dice.randrange(4), for_ms=2500)
+
+
 CORNERS = [
     every_forwarder_killed_in_an_election,
     restarts_without_etcd,
@@ -151,6 +166,7 @@ CORNERS = [
     stall_runs_into_a_cut,
     two_faults_within_a_second,
     last_undrained_site_is_cut_off,
+    isolated_site_hears_its_neighbour_first,
 ]
 
 
