@@ -357,3 +357,45 @@ Misses that the guarantees did not cover:
 | Corner 850206012 | 2 connections late, for the drill | Of five sites, one lost its forwarders, and another paused 480 ms later. |
 
 Lasting refusals came only where the guarantees say: beside a dead host, after the loss of every forwarder, or of one with three sites. Fourteen other runs refused 1 to 3 attempts in a calm, ten of them among reused tuples. Those were not traced.
+
+## The check of e731f6b
+
+Seeds 870104 to 870107, 870110, 870111 and 870114, each run once, three at a time on machines with eight cores: 228 drills, 192 edges, 238 corners, 72 workloads, 36 upgrades from 0.1.0,
+12 rollbacks and 28 kernel runs. That is 806 runs, with 8,350 events and 5.6 million attempts. **No packet was misrouted, and no byte was wrong.** One packet strayed, among tuples that were reused after
+a missed release (corner 870110007), as the guarantees allow. None was void, every forgery was noticed, and all upgrades, rollbacks and kernel runs held.
+
+| | Faults one at a time, over harmless ones | Overlapping |
+|---|---|---|
+| Held for both this judge and the drill | 563 of 578 | 184 of 228 |
+| Live connections reset | **1** | 438 in 3 runs |
+| Over 1 s of added delay, with no grace | 10 in 8 runs, up to 1.13 s; the drill counts 3 in 3 | 30 in 10, up to 2.38 s; 21 in 4 |
+| Reset after 2 s | 0 | 482 in 8, up to 3.56 s |
+| Answer after 2 s | 1, 2.12 s | 190 in 40, up to 3.90 s; 131 in 22 |
+
+The wrong resets were followed up with small scenarios. Version 0.1.0 has the first three too; the last was not tried on it. The drill's checker passes the first two.
+
+| Found by | What happens | How often |
+|---|---|---|
+| Edge 870114031, **a single fault** | An isolated site resets TCP and UDP connections of any age, 50 to 150 ms after its cut ends. The router has brought them back, and their servers are in sites that it has yet to hear. It is now the corner `isolated_site_hears_its_neighbour_first`. | With two pairs of sites 160 ms apart and a router of 20 to 100 ms, 13 to 71 of 1,500 in 6 runs of 6. On Kestrel's links, 1 to 4 in 15 of 24. Never with a router of 100 ms or more (36 runs), or with 3 or 5 sites (18). |
+| Corner 870107011, and 7 sweeps | A new UDP flow waits for a stalled site, an even split begins, and the flow is reset up to 350 ms after it opens, on its server's side. | 1 to 3 in 3 runs of 4, at 400 new flows a second. |
+| Drill 870107022 | A minority is cut off for 900 ms, and then a site of the majority stalls for 950. The minority takes the two for one, and resets even that site's own players. | About half of that site's connections, in 4 runs of 4. |
+| Drill 870110004 | A site's stall ran into its isolation, 1.24 s in all, as the guarantees allow. | 369 connections. |
+
+**A lasting refusal that 0.1.0 does not have** (arena 870105003). Of three sites, one is isolated for 3.5 s, and meanwhile another loses power for 200 ms. In 9 runs of 16, about 1,100 attempts
+were then refused in a calm, and with 0.1.0 none in 16. It was not traced.
+
+**Aimed at what had changed.** `--sweeps` draws the first four rows, whose faults overlap. None of these runs had a misrouted or stray packet, or a wrong byte.
+
+| Runs | Live connections reset | Late, by the drill's count |
+|---|---|---|
+| 104 of a stall that runs into an even split | The new UDP flows above. With the split under 170 ms into the stall, also up to 10 older UDP flows in 6 runs, and 1 TCP connection. The last check's scenario had none in 12 more runs. | 142 connections in 35 runs; 12 answers, up to 2.41 s |
+| 52 with every forwarder killed beside a site whose membership lags | 0 | 183 in 14, up to 1.14 s; 2 answers, up to 2.26 s |
+| 52 with every forwarder killed while etcd has no leader, and a third fault | 0 | 371 in 26; 337 answers, up to 3.93 s |
+| 52 the same, with new hosts and lagging membership | 0 | 20,400 in 52, up to 5.5 s; 6,896 answers, up to 5.02 s |
+| 8 in which tables grow to 255,000 votes, twice, through handovers and restarts | 0 | 0 |
+| 8 with `--threads 3`, 355,000 votes, restarts, and no delay between sites | 0 | 0 |
+
+In the last two a forwarder took up to 50 MiB of huge pages. Once the tables had shrunk, 3 forwarders of 30 still had 10 MiB, and the others none.
+
+**Seven machines,** once: `real-links` at `--scale 0.002` with 2,000 UDP flows more, and 20 ms between any two. From outside, a site was cut off for 5 s, and then another's machine lost power.
+It held, with 354,144 attempts. The worst added delay, reset and answer took 0.88, 1.32 and 1.31 s. This judge faults 10 connections that were accepted as the power went, by a server that left no record; all were reset in time.
