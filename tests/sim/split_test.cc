@@ -69,12 +69,12 @@ ptrdiff_t resets_at(Stage& stage, SiteId site) {
 }
 
 // Site 0 stalls, and the fabric splits evenly meanwhile. The players are at site 1, on its side.
-ptrdiff_t resets_at_a_stalled_site(Duration split_after, double udp) {
+ptrdiff_t resets_at_a_stalled_site(Duration split_after, double udp, Duration convergence = 400ms) {
   Plan plan = plan_with(std::vector<size_t>(6, 1));
   plan.kind = Kind::kCut;
   plan.traffic.udp = udp;
   plan.traffic.longest_life = 1h;
-  plan.convergence = 400ms;
+  plan.convergence = convergence;
   Stage stage(std::move(plan));
   for (SiteId site = 0; site < 6; ++site) stage.router.shift(site, 1);
   stage.players.connect_newcomers(200, std::nullopt);
@@ -91,6 +91,7 @@ ptrdiff_t resets_at_a_stalled_site(Duration split_after, double udp) {
 
 // The far side began to doubt the site, looked its clients up, and never hears it wake.
 TEST(EvenSplit, ASiteThatStalledJustBeforeKeepsItsOwnSidesClients) {
+  EXPECT_EQ(resets_at_a_stalled_site(750ms, 0.3, 100ms), 0);
   EXPECT_EQ(resets_at_a_stalled_site(750ms, 0), 0);
 }
 
