@@ -65,6 +65,10 @@ one for the wrong host, and a third. A home that named the rival even to an outd
 With three sites, two faults can still take two homes of a shard before either is replaced. That is a forwarder's crash from about 1.5 s before a site's
 death until about 2 s after it, and longer if etcd is electing, down or lagging. One home is then left, and it is not whole. `rebuild-held-up` shows this.
 
+Emptying seats opened a window that 0.1.0 did not have. A site is only cut off, its seats are emptied, and a second site loses power before the third has grown whole. The first site
+returns with all its votes, but drops them when it is seated again, and every shard must rebuild. With the cut at 1.5 s, a power loss at 3.03 s did this in 1 drill of 4, at 3.1 s in 4 of 4,
+and at six other times from 2 to 4 s in none of 24. A holder could be its own sole witness across an empty seating, since nobody voted in between. That changes rule 8, and was not modelled or built.
+
 ## Why a rebuild still waits for dead hosts
 
 If a host dies and later every forwarder is killed, nobody knows which tuples it had. Could the homes lodge its votes with live agents beforehand? It would take:
