@@ -3,7 +3,7 @@
 **Problem.** The drill's checker was written beside the product, and it excuses misses by a model of its own. A mistake that
 both share would pass every drill. And the drills in `scenarios/` have one fault each, mostly on six sites with 40 ms links.
 
-    tests/independent/run --seed N     # 12 drills, 16 edges, 14 corners, 2 workloads and 2 kernel runs, which need root
+    tests/independent/run --seed N     # 12 drills, 16 edges, 15 corners, 2 workloads and 2 kernel runs, which need root
     tests/independent/run --old-program FILE    # also upgrades from that release, and goes back to it
     tests/independent/run --judge DIR/scenario.toml    # a history made elsewhere
 
@@ -399,3 +399,39 @@ In the last two a forwarder took up to 50 MiB of huge pages. Once the tables had
 
 **Seven machines,** once: `real-links` at `--scale 0.002` with 2,000 UDP flows more, and 20 ms between any two. From outside, a site was cut off for 5 s, and then another's machine lost power.
 It held, with 354,144 attempts. The worst added delay, reset and answer took 0.88, 1.32 and 1.31 s. This judge faults 10 connections that were accepted as the power went, by a server that left no record; all were reset in time.
+
+## The check of f76c075
+
+Seeds 890100 to 890105, 890108, 890109 and the same plus 100, each run once, three at a time on machines with eight cores: 72 drills, 128 edges, 120 corners, 16 sweeps, 48 workloads,
+24 upgrades from 0.1.0, 8 rollbacks and 32 kernel runs. That is 448 runs, with 4,247 events and 3.2 million attempts.
+**No packet was misrouted or stray, and no byte was wrong.** None was void, every forgery was noticed, and all upgrades, rollbacks and kernel runs held.
+
+| | Faults one at a time, over harmless ones | Overlapping, with the sweeps |
+|---|---|---|
+| Held for both this judge and the drill | 308 of 320 | 95 of 128 |
+| Live connections reset | **1** | **3 in 2 runs,** all new UDP flows as a stall ran into an even split |
+| Over 1 s of added delay, with no grace | 7 in 7 runs, up to 1.07 s; the drill counts 3 in 3, one of 1.23 s | 3,588 in 12, up to 4.03 s; without the sweeps, 20 in 4, up to 1.24 s |
+| Reset after 2 s | 0 | 58 in 1, up to 3.51 s |
+| Answer after 2 s | 1, 2.15 s | 552 in 24, up to 4.35 s; without the sweeps, 52 in 17, up to 2.90 s |
+
+**The one wrong reset with a single fault** (corner 890208014, `isolated_site_hears_its_neighbour_first`): a UDP flow first sent 170 ms before the isolation ended, opened 25 ms after that end, and was
+reset 75 ms later. The drill's checker passes it. With 1,000 new UDP flows a second, 1 to 3 were reset so in 3 runs of 3: they opened through another site, and the router then took them to the returning one.
+One such run of 0.1.0 reset 28, older ones among them. It was not traced.
+
+This judge also faults refusals in a calm: 7 after every forwarder was killed in an election (corner 890204000), and 6,846 in 7 sweeps that add new hosts and lagging membership to that.
+
+**Aimed at the two last fixes,** which both make an ingress wait longer: 201 more runs, beside version 0.1.0. No late reset or answer appeared that 0.1.0 lacks. The last four rows were not traced.
+
+| Scenario | f76c075 | 0.1.0 |
+|---|---|---|
+| An isolated site returns, with two pairs of sites | No wrong reset in 15 runs; the one above in 8 of the corner | 5 to 71 in 9 of 9 |
+| The same on Kestrel's links | None in 39; 1 or 2 connections late for the drill in 7 | 1 to 5 in 10 of 27; late in 5 |
+| A short cut, then a stall | None in 15; 1 connection late | 176 to 198 in 5 of 9 |
+| A stall, then an even split | None in 9 | 35 to 50 in 9 of 9 |
+| 550 new UDP flows a second as a site dies or is isolated, in an even split, or with a death in an isolation | 84 of 84 held | 72 of 72 |
+| A cut of 900 ms, then a site's death | 12 to 28 late answers in 9 of 9, up to 2.13 s | 13 to 21, up to 2.19 s |
+| A site dies 200 ms into an even split (edge 890202011) | 33 to 53 late resets in 9 of 9, up to 3.52 s | 39 to 56, up to 4.42 s |
+| **A site stalls for 700 ms, 500 ms into an even split** | 1 to 4 older connections, TCP too, reset on their server's side in 6 of 9 | 21 to 35 in 9 of 9 |
+| **An even split of only 900 ms, 500 ms into a stall of 700** (arena 890100003, with other faults) | 1 to 4 live connections reset in 11 of 12. In the first run they were UDP flows that had waited for the stalled site, across the split. | 2 to 12 in 12 of 12 |
+
+By reading, `ASiteThatStalledJustBeforeKeepsItsOwnSidesClients` is as strict as at b99f9ba again: its first line has the old 30% of UDP, router of 100 ms, timing and condition.
