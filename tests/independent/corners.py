@@ -170,12 +170,15 @@ CORNERS = [
 ]
 
 
-def make_corner(seed, number):
-    corner = CORNERS[number % len(CORNERS)]
-    dice = random.Random(f"corner {seed}")
-    topology = make_topology(dice, lossy=False)
-    plan = Plan(f"{corner.__name__}-{seed}", seed, True, topology, make_traffic(dice, resends=False))
-    corner(plan, Author(plan, dice))
+def make_aimed(aim, seed, dice, topology, *, exact):
+    plan = Plan(f"{aim.__name__}-{seed}", seed, exact, topology, make_traffic(dice, resends=False))
+    aim(plan, Author(plan, dice))
     plan.events.sort(key=lambda event: event["at_ms"])
     plan.duration_ms = plan.events[-1]["at_ms"] + 2 * SETTLE_MS
     return plan
+
+
+def make_corner(seed, number):
+    dice = random.Random(f"corner {seed}")
+    topology = make_topology(dice, lossy=False)
+    return make_aimed(CORNERS[number % len(CORNERS)], seed, dice, topology, exact=True)

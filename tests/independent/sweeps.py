@@ -2,9 +2,9 @@
 
 import random
 
-from corners import add_group, crash, shift_routes
+from corners import add_group, crash, make_aimed, shift_routes
 from edges import LOSS_AT_MS
-from plans import SETTLE_MS, Author, Plan, make_topology, make_traffic
+from plans import make_topology
 
 EVERY_FORWARDER = {"site": "all", "forwarder": "all"}
 
@@ -81,8 +81,4 @@ def make_sweep(seed, number):
     topology = make_topology(dice, lossy=False)
     while sweep is stall_into_an_even_split and topology["sites"] % 2:
         topology = make_topology(dice, lossy=False)
-    plan = Plan(f"{sweep.__name__}-{seed}", seed, False, topology, make_traffic(dice, resends=False))
-    sweep(plan, Author(plan, dice))
-    plan.events.sort(key=lambda event: event["at_ms"])
-    plan.duration_ms = plan.events[-1]["at_ms"] + 2 * SETTLE_MS
-    return plan
+    return make_aimed(sweep, seed, dice, topology, exact=False)

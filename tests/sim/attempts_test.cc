@@ -48,7 +48,6 @@ struct AttemptStage : Stage {
   ptrdiff_t unanswered() {
     return count([](const Connection& connection) { return !connection.established && !connection.ended; });
   }
-  ptrdiff_t reset() { return count(&Connection::reset_by_fabric); }
   ptrdiff_t open() {
     return count([](const Connection& connection) { return connection.established && !connection.ended; });
   }
@@ -200,11 +199,7 @@ TEST(Attempts, AFlowThatOpenedUnheardOutlastsItsHostsStall) {
     stage.players.connect_newcomers(kFlows);
     stage.run_for(stall_after);
     ASSERT_GT(stage.open(), kFlows / 2);
-    std::vector<Process*> hosts;
-    for (Host& host : stage.fleet.hosts) {
-      if (host.node().site == 1) hosts.push_back(&host);
-    }
-    stage.pause(hosts, 900ms);
+    stage.pause(stage.hosts_of(1), 900ms);
     stage.run_for(500ms);
     EXPECT_EQ(stage.reset(), 0) << stall_after / 1ms;
   }

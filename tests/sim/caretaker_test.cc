@@ -81,9 +81,6 @@ struct UdpStage : Stage {
     }
     return slowest;
   }
-  ptrdiff_t reset() const {
-    return std::ranges::count_if(world.history.connections(), &Connection::reset_by_fabric);
-  }
 };
 
 TEST(Election, ANewUdpFlowIsAnsweredInTimeThoughEveryForwarderIsKilled) {

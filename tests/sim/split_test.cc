@@ -32,7 +32,7 @@ struct SplitStage : Stage {
   ptrdiff_t judge() {
     run_for(incident.at + kLength - world.now());
     check_timing(world, incident, incident.at);
-    return std::ranges::count_if(world.history.connections(), &Connection::reset_by_fabric);
+    return reset();
   }
   Announcement announcement(SiteId site) { return fleet.forwarders[site].announcement(); }
 
@@ -54,10 +54,8 @@ TEST(EvenSplit, NorDoesItIfItsClientIsShiftedAcrossLater) {
 }
 
 std::vector<Process*> processes_of(Stage& stage, SiteId site) {
-  std::vector<Process*> processes{&stage.forwarder(site, 0)};
-  for (Host& host : stage.fleet.hosts) {
-    if (host.node().site == site) processes.push_back(&host);
-  }
+  std::vector<Process*> processes = stage.hosts_of(site);
+  processes.insert(processes.begin(), &stage.forwarder(site, 0));
   return processes;
 }
 

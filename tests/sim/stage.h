@@ -39,6 +39,17 @@ struct Stage {
 
   void run_for(Duration duration) { world.timeline.run_for(duration); }
   Process& forwarder(SiteId site, size_t number) { return *fleet.forwarders_of(site).at(number); }
+  std::vector<Process*> hosts_of(SiteId site) {
+    std::vector<Process*> hosts;
+    for (Host& host : fleet.hosts) {
+      if (host.node().site == site) hosts.push_back(&host);
+    }
+    return hosts;
+  }
+  // How many connections the fabric has reset.
+  ptrdiff_t reset() const {
+    return std::ranges::count_if(world.history.connections(), &Connection::reset_by_fabric);
+  }
   void connect() {
     players.connect_newcomers(48);
     run_for(1s);
