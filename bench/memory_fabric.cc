@@ -2,7 +2,7 @@
 
 #include "bench/measure.h"
 #include "control/config/key_file.h"
-#include "fabric/constants.h"
+#include "fabric/timing.h"
 
 namespace ff::bench {
 namespace {

@@ -2,7 +2,7 @@
 #include "bench/contestants.h"
 #include "bench/measure.h"
 #include "bench/trials.h"
-#include "fabric/constants.h"
+#include "fabric/timing.h"
 #include "io/clock.h"
 
 namespace ff::bench {

@@ -42,8 +42,7 @@ void Steerer::on_packet(Bytes bytes) {
   if (health == Health::kDead && !packet.is_syn()) {
     // Kinder than hashing again, which would reset the client by way of a wrong server.
     if (packet.has(tcp::kRst)) return;
-    node_.counters.add(Counter::kResetDeadHost);
-    return node_.reset_player(key.flow, packet.ack);
+    return node_.notifier.reset(key.flow, packet.ack, Proof::kDead, NodeId::kNone);
   }
   if (entry == nullptr || (health != Health::kAlive && packet.is_syn())) entry = choose_host(key, packet);
   if (entry == nullptr) return;
@@ -68,7 +67,7 @@ Steerer::Entry* Steerer::choose_host(const Key& key, const Packet& packet) {
       service ? node_.peers.membership()->pick_host(*service, key.hash, usable) : NodeId::kNone;
   if (host != NodeId::kNone) return &put(key, host);
   node_.counters.add(Counter::kDropNoRoute);
-  if (packet.is_syn()) node_.refuse_player(key.flow, packet.seq);
+  if (packet.is_syn()) node_.notifier.refuse(key.flow, packet.seq, Counter::kRefusedNoBackend);
   return nullptr;
 }
 

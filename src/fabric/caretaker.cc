@@ -18,8 +18,7 @@ void give_up_on(Node& node, Bytes bytes) {
   node.counters.add(Counter::kPlayerPackets);
   if (!packet.is_syn() || !node.is_genuine(packet) || !find_service(node.settings.services, packet.flow))
     return node.counters.add(Counter::kDropTooOld);
-  node.counters.add(Counter::kRefusedTimeout);
-  node.refuse_player(packet.flow, packet.seq);
+  node.notifier.refuse(packet.flow, packet.seq, Counter::kRefusedTimeout);
 }
 
 }  // namespace

@@ -48,9 +48,9 @@ namespace ff {
   X(kRefusedBusy, "refused_connections", "busy")                      \
   X(kRefusedTimeout, "refused_connections", "timeout")                \
   X(kRefusedBackstop, "refused_connections", "backstop")              \
-  X(kResetDeadHost, "reset_connections", "dead_host")                 \
-  X(kResetUnknownTuple, "reset_connections", "unknown_tuple")         \
-  X(kResetStranded, "reset_connections", "stranded")                  \
+  X(kResetDead, "reset_connections", "dead")                          \
+  X(kResetGone, "reset_connections", "gone")                          \
+  X(kResetCut, "reset_connections", "cut")                            \
   X(kResetVanishedClient, "reset_connections", "vanished_client")     \
   X(kResetHostRetired, "reset_connections", "host_retired")           \
   X(kLookupLocal, "lookups", "local")                                 \

@@ -317,6 +317,10 @@ ForwarderStatus Forwarder::status() const {
   return status;
 }
 
+const EndingLog& Forwarder::resets() const { return parts_->node.notifier.resets(); }
+
+const EndingLog& Forwarder::refusals() const { return parts_->node.notifier.refusals(); }
+
 ShardId Forwarder::shard_of(const Flow& flow) const { return parts_->node.hasher.key(flow).shard; }
 
 std::vector<VoteStatus> Forwarder::votes(const Flow& flow) const {

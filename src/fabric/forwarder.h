@@ -5,6 +5,7 @@
 #include <memory>
 
 #include "fabric/common/site_set.h"
+#include "fabric/ending/ending_log.h"
 #include "fabric/ports.h"
 #include "fabric/settings.h"
 #include "fabric/status.h"
@@ -59,6 +60,9 @@ class Forwarder {
   ForwarderStatus status() const;
   ShardId shard_of(const Flow& flow) const;
   std::vector<VoteStatus> votes(const Flow& flow) const;
+  // The connections that it has lately ended, and those that it has refused.
+  const EndingLog& resets() const;
+  const EndingLog& refusals() const;
 
  private:
   struct Parts;

@@ -44,8 +44,7 @@ bool UdpRefusals::on_absent(const Peer& host, const msg::Absent& absent) {
   if (!bars || absent.id != search.question) return false;
   if (std::erase(search.awaited, host.info.id) == 0 || !search.awaited.empty()) return false;
   search.refused_at = node_.now();
-  node_.counters.add(Counter::kRefusedTimeout);
-  node_.refuse_player(absent.flow, 0);
+  node_.notifier.refuse(absent.flow, 0, Counter::kRefusedTimeout);
   return true;
 }
 

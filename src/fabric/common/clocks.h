@@ -3,7 +3,7 @@
 
 #include <algorithm>
 
-#include "fabric/constants.h"
+#include "fabric/timing.h"
 #include "wire/archive.h"
 
 namespace ff {
@@ -44,7 +44,7 @@ class Clocks {
     if (gap > kSuspectAfter) last_pause_ = {awake_, gap - kLongestStep};
   }
 
-  Time now() const { return now_; }
+  const Time& now() const { return now_; }
   // Stands still while the process is paused. Silence is measured on it, so a node that wakes accuses nobody.
   Time awake() const { return awake_; }
   Duration since_pause() const { return awake_ - last_pause_.ended; }

@@ -3,7 +3,7 @@
 
 #include "fabric/common/load.h"
 #include "fabric/common/post.h"
-#include "packet/build.h"
+#include "fabric/ending/notifier.h"
 #include "table/key.h"
 
 namespace ff {
@@ -79,31 +79,6 @@ struct Node {
     return checksums_hold(packet) && !is_service_address(settings.services, packet.flow.client.address);
   }
 
-  void send_to_player(const Flow& flow, const Segment& segment) {
-    std::array<uint8_t, kMaxHeaderBytes> buffer;
-    ports.send_to_player(flow.client.address, build_tcp(buffer, flow, Direction::kToClient, segment));
-  }
-  void send_port_unreachable(const Flow& flow) {
-    std::array<uint8_t, kMaxHeaderBytes> buffer;
-    ports.send_to_player(flow.client.address,
-                         build_unreachable(buffer, flow, Direction::kToClient, Unreachable::kPort));
-  }
-  // Ends an open connection. `seq` must be exactly what a TCP client expects next.
-  void reset_player(const Flow& flow, uint32_t seq) {
-    flow.is_tcp() ? send_to_player(flow, {.seq = seq, .flags = tcp::kRst}) : send_port_unreachable(flow);
-  }
-  // Ends an attempt to connect.
-  void refuse_player(const Flow& flow, uint32_t isn) {
-    flow.is_tcp() ? send_to_player(flow, {.ack = isn + 1, .flags = tcp::kRst | tcp::kAck})
-                  : send_port_unreachable(flow);
-  }
-  // A SYN-ACK that acknowledges nothing new. An open client answers it with an ACK, and a connecting or
-  // closed one with a RST whose sequence number is `ack`.
-  void probe_player(const Flow& flow, uint32_t ack, Counter why) {
-    counters.add(why);
-    send_to_player(flow, {.ack = ack, .flags = tcp::kSyn | tcp::kAck});
-  }
-
   // What is queued is sent first. The addresses of the peers are carried, but not the membership.
   void carry(Archive& archive) {
     post.flush_all();
@@ -119,6 +94,7 @@ struct Node {
   Counters counters;
   Peers peers;
   Post post;
+  Notifier notifier{ports, counters, clocks.now()};
   Time held_up_until{};  // Set by the Canary, on the awake clock.
 
  private:

@@ -31,8 +31,7 @@ bool Backstop::has_failed(NodeId ingress) const {
 Time Backstop::tick(bool fresh_view) {
   return debts_.run(node_.now(), [&](Debt& debt) {
     if (!fresh_view || has_failed(debt.ingress)) {
-      node_.counters.add(Counter::kRefusedBackstop);
-      node_.refuse_player(debt.key.flow, debt.isn);
+      node_.notifier.refuse(debt.key.flow, debt.isn, Counter::kRefusedBackstop);
     } else if (node_.now() < debt.watched_until) {
       return debts_.schedule(debt, node_.now() + kBeat);
     }

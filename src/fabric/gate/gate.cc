@@ -47,12 +47,11 @@ void Gate::on_admit(Peer& from, const msg::Admit& admit) {
   Hold* hold = table_.find(key);
   if (hold == nullptr) {
     if (bars_.has(key.flow)) return node_.counters.add(Counter::kDropRejectedAdmit);
-    hold = begin_hold(key);
+    hold = begin_hold(key, packet.seq);
+    if (hold == nullptr) return;
   } else if (!hold->has_seen_syn(packet.seq) && past_drain(key.flow, hold->backend)) {
-    node_.counters.add(Counter::kRefusedNoBackend);
-    hold = nullptr;
+    return refuse(key, packet.seq, Counter::kRefusedNoBackend);
   }
-  if (hold == nullptr) return refuse(key, packet.seq);
   hold->on_admit(packet, to_seconds(node_.now()));
   if (const Peer* ingress = node_.peers.find(admit.ingress); ingress != nullptr && !hold->open())
     hold->came_through(ingress->info, packet.seq);
@@ -64,8 +63,8 @@ void Gate::on_admit(Peer& from, const msg::Admit& admit) {
 
 // The refused packet's votes would lead the client's next try here too, and can be released once the floor
 // has passed them.
-void Gate::refuse(const Key& key, uint32_t isn) {
-  node_.refuse_player(key.flow, isn);
+void Gate::refuse(const Key& key, uint32_t isn, Counter why) {
+  node_.notifier.refuse(key.flow, isn, why);
   if (refused_.size() < kMostRefused) refused_.emplace_back(node_.now() + kFloorLag + kBeat, key);
 }
 
@@ -81,13 +80,13 @@ bool Gate::past_drain(const Flow& flow, uint16_t backend) const {
   return flow.is_tcp() && backends_.closed_for(backend, node_.now()) > kDrainDeadline;
 }
 
-Hold* Gate::begin_hold(const Key& key) {
+Hold* Gate::begin_hold(const Key& key, uint32_t isn) {
   const std::optional<ServiceId> service = find_service(node_.settings.services, key.flow);
   std::optional<uint16_t> backend = service ? backends_.pick(*service, key.position()) : std::nullopt;
   if (backend && past_drain(key.flow, *backend)) backend.reset();
   Hold* hold = backend ? table_.add(key, *backend, to_seconds(node_.now() + kLinger + kMargin)) : nullptr;
   if (hold == nullptr) {
-    node_.counters.add(backend ? Counter::kRefusedTableFull : Counter::kRefusedNoBackend);
+    refuse(key, isn, backend ? Counter::kRefusedTableFull : Counter::kRefusedNoBackend);
     return nullptr;
   }
   node_.counters.add(Counter::kOpened);
@@ -111,7 +110,8 @@ void Gate::on_data(Peer& from, const msg::Data& data) {
   }
   node_.counters.add(Counter::kDropOutOfWindow);
   // The sender's connection is nowhere, since this host has the tuple and has no such connection.
-  if (has_ack && !hold->open() && checksums_hold(packet)) node_.reset_player(packet.flow, packet.ack);
+  if (has_ack && !hold->open() && checksums_hold(packet))
+    node_.notifier.reset(packet.flow, packet.ack, Proof::kGone, node_.self.id);
 }
 
 void Gate::deliver(const Hold& hold, const Packet& packet) {
@@ -247,8 +247,7 @@ void Gate::reset_server(const Hold& hold) {
 void Gate::abort_all() {
   for (const Hold& hold : table_.records()) {
     if (hold.id == HoldId::kNone || (hold.flow.is_tcp() && !hold.open())) continue;
-    node_.counters.add(Counter::kResetHostRetired);
-    node_.reset_player(hold.flow, hold.server_next);
+    node_.notifier.reset(hold.flow, hold.server_next, Proof::kRetired, node_.self.id);
     if (hold.flow.is_tcp()) reset_server(hold);
   }
 }

@@ -37,7 +37,8 @@ class Gate {
  private:
   Ballot floor() const { return node_.clocks.ballot() - kFloorLag; }
   bool past_drain(const Flow& flow, uint16_t backend) const;
-  Hold* begin_hold(const Key& key);
+  // Null if the client has been refused.
+  Hold* begin_hold(const Key& key, uint32_t isn);
   void deliver(const Hold& hold, const Packet& packet);
   // The home that passes this host's routes and releases on to the other sites.
   Peer* spreader(ShardId shard) const;
@@ -45,7 +46,7 @@ class Gate {
   void keep_alive(Hold& hold, Seconds now);
   void let_go(Hold& hold);
   void release(const Key& key);
-  void refuse(const Key& key, uint32_t isn);
+  void refuse(const Key& key, uint32_t isn, Counter why);
   void release_refused();
   void send_to_server(const Hold& hold, const Segment& segment);
   void reset_server(const Hold& hold);

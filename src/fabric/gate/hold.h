@@ -2,7 +2,7 @@
 // connection and of the latest attempt at a new one; earlier attempts leave only their expiry behind.
 #pragma once
 
-#include "fabric/constants.h"
+#include "fabric/timing.h"
 #include "packet/parse.h"
 #include "wire/messages.h"
 

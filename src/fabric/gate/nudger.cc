@@ -177,7 +177,7 @@ Time Nudger::watch_half_open() {
       busy_.nudges.push(nudge);
     } else if (half_open(hold) && nudge.rounds_left > 0) {
       if (nudge.rounds_left-- % kWatchesPerProbe == 0 && reserve_.take(now))
-        node_.probe_player(hold.flow, hold.attempt_isn, Counter::kProbeNudge);
+        node_.notifier.probe(hold.flow, hold.attempt_isn, Counter::kProbeNudge);
       nudge.due = now + half_open_.interval;
       half_open_.nudges.push(nudge);
     } else {
@@ -224,13 +224,14 @@ bool Nudger::way_is_back(const Hold& hold) const { return fresh_view_ && node_.p
 
 // The number is read now, since TCP heeds only an error that quotes its oldest unacknowledged byte.
 void Nudger::send(const Hold& hold, Direction direction) {
-  const bool to_client = direction == Direction::kToClient;
-  std::array<uint8_t, kMaxHeaderBytes> buffer;
-  const Bytes error = build_unreachable(buffer, hold.flow, direction, Unreachable::kHost,
-                                        to_client ? hold.client_acked : hold.server_acked);
   for (size_t sent = 0; sent < kErrorsPerNudge; ++sent) {
-    to_client ? ports_.send_to_player(hold.flow.client.address, error)
-              : ports_.send_to_server(hold.backend, error);
+    if (direction == Direction::kToClient) {
+      node_.notifier.nudge(hold.flow, hold.client_acked);
+    } else {
+      std::array<uint8_t, kMaxHeaderBytes> buffer;
+      ports_.send_to_server(hold.backend, build_unreachable(buffer, hold.flow, direction, Unreachable::kHost,
+                                                            hold.server_acked));
+    }
   }
   packets_.spend(node_.now(), kErrorsPerNudge);
   reserve_.spend(node_.now(), kErrorsPerNudge);

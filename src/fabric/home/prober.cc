@@ -162,7 +162,7 @@ void Prober::probe_targets() {
     const auto& [flow, vote] = targets_.back();
     if (flow.is_tcp()) {
       // Without the client's ISN the probe still works, unless a NAT on the way checks it.
-      node_.probe_player(flow, vote.isn, Counter::kProbeDyingHost);
+      node_.notifier.probe(flow, vote.isn, Counter::kProbeDyingHost);
     } else {
       // Even with no route: the host may have replied, and died before it could announce one.
       look_up_(node_.hasher.key(flow), vote.route());

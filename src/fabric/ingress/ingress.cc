@@ -16,13 +16,12 @@ Ingress::Ingress(Node& node, Home& home)
     : node_(node),
       home_(home),
       cache_(node),
-      resets_(node),
       proof_(node),
-      openings_({node, home.seats(), cache_, resets_, budget_}, proof_, home.recall(),
+      openings_({node, home.seats(), cache_, budget_}, proof_, home.recall(),
                 [this](const Key& key, Backlog backlog, const Openings::Failure& failure) {
                   lookups_.on_failed_opening(key, std::move(backlog), failure);
                 }),
-      lookups_({node, home.seats(), cache_, resets_, budget_}, openings_),
+      lookups_({node, home.seats(), cache_, budget_}, openings_),
       joiner_(node, home.seats()),
       answers_(kAnswersPerSecond, kAnswersPerSecond / 10),
       larger_answers_(kLargerAnswersPerSecond, kLargerAnswersPerSecond) {}
@@ -120,12 +119,7 @@ void Ingress::refuse_unserved(const Packet& packet) {
   // An ICMP error is twice as long as the headers that it quotes.
   const bool amplifies = packet.kind == PacketKind::kUdp && 2 * packet.payload.size() < packet.bytes.size();
   if (!(amplifies ? larger_answers_ : answers_).take(node_.now())) return;
-  node_.counters.add(Counter::kRefusedNoService);
-  if (packet.has(tcp::kAck)) {
-    node_.reset_player(packet.flow, packet.ack);
-  } else {
-    node_.refuse_player(packet.flow, packet.end_seq() - 1);
-  }
+  node_.notifier.turn_away(packet);
 }
 
 void Ingress::handle_other(const Packet& packet, Time received) {
@@ -156,7 +150,7 @@ Time Ingress::tick() {
   if (proof_.tick(home_.seats(), home_.votes())) openings_.challenge_put_off();
   const Time openings_due = openings_.tick();
   const Time lookups_due = lookups_.tick();
-  return std::min({openings_due, lookups_due, resets_.tick(), cache_.tick(), joiner_.tick()});
+  return std::min({openings_due, lookups_due, node_.notifier.tick(), cache_.tick(), joiner_.tick()});
 }
 
 }  // namespace ff

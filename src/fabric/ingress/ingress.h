@@ -46,7 +46,6 @@ class Ingress {
   Home& home_;
   BacklogBudget budget_;
   RouteCache cache_;
-  Resets resets_;
   AddressProof proof_;
   Openings openings_;
   Lookups lookups_;

@@ -26,8 +26,7 @@ Lookups::Lookups(const IngressParts& parts, Openings& openings)
       seats_(parts.seats),
       cache_(parts.cache),
       openings_(openings),
-      budget_(parts.budget),
-      resets_(parts.resets) {}
+      budget_(parts.budget) {}
 
 Case* Lookups::find_or_open(const Key& key) {
   if (Case* known = cases_.find(key.flow)) return known;
@@ -297,12 +296,13 @@ bool Lookups::conclude(Case& open_case) {
   if (open_case.may_be_new() && !open_case.is_tied(node_))
     return may_open && !dead_holder && open_after_lookup(open_case);
   if (!open_case.key.flow.is_tcp() && !may_end_udp(open_case, dead_holder)) return false;
-  const Counter why = dead_holder ? Counter::kResetDeadHost : Counter::kResetUnknownTuple;
+  const Proof why = dead_holder ? Proof::kDead : Proof::kGone;
   if (!open_case.later_evidence) {
     reset(open_case, why);
     return true;
   }
-  if (open_case.evidence) resets_.reset(open_case.key.flow, open_case.evidence->ack, why);
+  if (open_case.evidence)
+    node_.notifier.reset(open_case.key.flow, open_case.evidence->ack, why, NodeId::kNone);
   go_wide(open_case);
   return false;
 }
@@ -340,7 +340,7 @@ std::optional<Time> Lookups::answer_attempt(Case& open_case) {
   }
   if (step.action == Attempt::Action::kWait) return step.until;
   if (step.action == Attempt::Action::kRefuseIfHomeConsents && !local_home_consents()) return Time::max();
-  resets_.refuse(open_case.key.flow, 0, attempt.refusal());
+  node_.notifier.refuse(open_case.key.flow, 0, attempt.refusal());
   close(open_case, Counter::kDropNoRoute);
   return std::nullopt;
 }
@@ -353,10 +353,10 @@ Time Lookups::reset_if_stranded(Case& open_case) {
   if (!evidence || !(flow.is_tcp() || open_case.has_route())) return Time::max();
   const Stranded::Action action = open_case.stranded.next(node_, open_case, open_case.client);
   if (action == Stranded::Action::kProbe)
-    node_.probe_player(flow, evidence->seq - 1, Counter::kProbeStranded);
+    node_.notifier.probe(flow, evidence->seq - 1, Counter::kProbeStranded);
   if (action == Stranded::Action::kReset) {
     // Its host may live, and take the tuple's next flow through another site, so an ICMP error goes once.
-    resets_.reset(flow, evidence->ack, Counter::kResetStranded, /*only_once=*/!flow.is_tcp());
+    node_.notifier.reset(flow, evidence->ack, Proof::kCut, NodeId::kNone);
     // The server's bytes may overtake a RST. The case stays, so that the next packet is answered at once.
     open_case.evidence = open_case.later_evidence = std::nullopt;
     open_case.backlog.drop(node_, Counter::kDropNoRoute);
@@ -379,13 +379,14 @@ void Lookups::resolve(Case& open_case, Route route) {
   cases_.erase(open_case);
 }
 
-void Lookups::reset(Case& open_case, Counter why) {
+void Lookups::reset(Case& open_case, Proof why) {
   if (!open_case.evidence) return close(open_case, Counter::kDropNoRoute);
   if (open_case.attempt && open_case.attempt->has_failed()) {
-    resets_.refuse(open_case.key.flow, 0, open_case.attempt->refusal());
+    node_.notifier.refuse(open_case.key.flow, 0, open_case.attempt->refusal());
   } else {
     const bool only_once = !open_case.key.flow.is_tcp() && !open_case.is_tied(node_);
-    resets_.reset(open_case.key.flow, open_case.evidence->ack, why, only_once);
+    node_.notifier.reset(open_case.key.flow, open_case.evidence->ack, only_once ? Proof::kGone : why,
+                         NodeId::kNone);
   }
   close(open_case, Counter::kDropNoRoute);
 }

@@ -63,7 +63,7 @@ class Lookups {
   // These close the case.
   void resolve(Case& open_case, Route route);
   void open(Case& open_case, bool looked_up);
-  void reset(Case& open_case, Counter why);
+  void reset(Case& open_case, Proof why);
   void close(Case& open_case, Counter backlog_cause);
 
   void recheck_waiting();
@@ -73,7 +73,6 @@ class Lookups {
   RouteCache& cache_;
   Openings& openings_;
   BacklogBudget& budget_;
-  Resets& resets_;
   LookupLimits limits_{node_};
   Scatter scatter_{node_, seats_};
   Pending<Case, true> cases_;

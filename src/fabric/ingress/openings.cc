@@ -15,7 +15,6 @@ Openings::Openings(const IngressParts& parts, AddressProof& proof, const Recall&
     : node_(parts.node),
       seats_(parts.seats),
       cache_(parts.cache),
-      resets_(parts.resets),
       proof_(proof),
       budget_(parts.budget),
       hand_back_(std::move(hand_back)),
@@ -36,7 +35,7 @@ void Openings::on_syn(const Key& key, const Packet& syn, Time received) {
   if (has_room() && backlog.keep(node_, budget_, syn.bytes, received)) {
     begin(key, std::move(backlog), syn.seq, true);
   } else {
-    resets_.refuse(key.flow, syn.seq, msg::Refusal::kBusy);
+    node_.notifier.refuse(key.flow, syn.seq, msg::Refusal::kBusy);
   }
 }
 
@@ -250,7 +249,7 @@ void Openings::fail(Opening& opening, msg::Refusal why) {
   Backlog backlog = std::move(opening.backlog);
   end(opening);
   if (key.flow.is_tcp()) {
-    resets_.refuse(key.flow, isn, why);
+    node_.notifier.refuse(key.flow, isn, why);
     return;
   }
   if (failure.admitted_to != NodeId::kNone) backlog.pop_front();  // A tunnelled packet is never steered anew.

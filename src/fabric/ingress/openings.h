@@ -82,7 +82,6 @@ class Openings {
   Node& node_;
   Seats& seats_;
   RouteCache& cache_;
-  Resets& resets_;
   AddressProof& proof_;
   BacklogBudget& budget_;
   HandBack hand_back_;

@@ -3,7 +3,6 @@
 
 #include "fabric/home/seats.h"
 #include "fabric/ingress/backlog.h"
-#include "fabric/ingress/resets.h"
 #include "fabric/ingress/route_cache.h"
 
 namespace ff {
@@ -12,7 +11,6 @@ struct IngressParts {
   Node& node;
   Seats& seats;
   RouteCache& cache;
-  Resets& resets;
   BacklogBudget& budget;
 };
 

@@ -6,7 +6,7 @@
 #include <deque>
 #include <optional>
 
-#include "fabric/constants.h"
+#include "fabric/timing.h"
 #include "table/pacing.h"
 #include "wire/archive.h"
 

@@ -2,8 +2,8 @@
 #pragma once
 
 #include "fabric/common/site_set.h"
-#include "fabric/constants.h"
 #include "fabric/settings.h"
+#include "fabric/timing.h"
 #include "wire/messages.h"
 
 namespace ff {

@@ -1,0 +1,87 @@
+#include "fabric/ending/notifier.h"
+
+#include "fabric/timing.h"
+
+namespace ff {
+namespace {
+
+constexpr uint32_t kResetRepeats = 2;
+constexpr size_t kMostRepeatsWaiting = 131072;  // About a second's worth.
+constexpr size_t kRepeatsPerTick = 256;
+
+constexpr std::array kResetCounters{Counter::kResetGone, Counter::kResetDead, Counter::kResetCut,
+                                    Counter::kResetHostRetired};
+constexpr std::array kRefusalCounters{Counter::kRefusedNoBackend, Counter::kRefusedTableFull,
+                                      Counter::kRefusedConflict,  Counter::kRefusedDeadHost,
+                                      Counter::kRefusedBusy,      Counter::kRefusedTimeout};
+
+}  // namespace
+
+// A tuple that is gone may be forged, and its owner gets no more packets than were sent in its name. An ICMP
+// error is repeated only if a dead host's votes keep the tuple's next flow from opening.
+void Notifier::reset(const Flow& flow, uint32_t seq, Proof proof, NodeId host) {
+  record(resets_, {flow, kResetCounters[static_cast<size_t>(proof)], host, 0, now_});
+  const bool repeated = proof == Proof::kDead || (proof == Proof::kCut && flow.is_tcp());
+  send({flow, {.seq = seq, .flags = tcp::kRst}, repeated ? kResetRepeats : 0});
+}
+
+void Notifier::refuse(const Flow& flow, uint32_t isn, Counter why) { refuse(flow, isn, why, 0); }
+
+// Two kinds come in bulk, and to addresses that may be forged.
+void Notifier::refuse(const Flow& flow, uint32_t isn, msg::Refusal why) {
+  const bool in_bulk = why == msg::Refusal::kBusy || why == msg::Refusal::kNoBackend;
+  refuse(flow, isn, kRefusalCounters[std::min(static_cast<size_t>(why), kRefusalCounters.size() - 1)],
+         flow.is_tcp() && !in_bulk ? 1 : 0);
+}
+
+void Notifier::refuse(const Flow& flow, uint32_t isn, Counter why, uint32_t repeats) {
+  record(refusals_, {flow, why, NodeId::kNone, flow.is_tcp() ? isn : 0, now_});
+  send({flow, {.ack = isn + 1, .flags = tcp::kRst | tcp::kAck}, repeats});
+}
+
+void Notifier::turn_away(const Packet& packet) {
+  if (!packet.has(tcp::kAck)) return refuse(packet.flow, packet.end_seq() - 1, Counter::kRefusedNoService);
+  record(refusals_, {packet.flow, Counter::kRefusedNoService, NodeId::kNone, 0, now_});
+  send({packet.flow, {.seq = packet.ack, .flags = tcp::kRst}});
+}
+
+void Notifier::probe(const Flow& flow, uint32_t ack, Counter why, uint32_t seq) {
+  counters_.add(why);
+  send({flow, {.seq = seq, .ack = ack, .flags = tcp::kSyn | tcp::kAck}});
+}
+
+void Notifier::nudge(const Flow& flow, uint32_t quoted_seq) {
+  std::array<uint8_t, kMaxHeaderBytes> buffer;
+  ports_.send_to_player(flow.client.address, build_unreachable(buffer, flow, Direction::kToClient,
+                                                               Unreachable::kHost, quoted_seq));
+}
+
+void Notifier::record(EndingLog& log, const Ending& ending) {
+  if (log.add(ending)) counters_.add(ending.cause);
+}
+
+void Notifier::send(Notice notice) {
+  std::array<uint8_t, kMaxHeaderBytes> buffer;
+  const Flow& flow = notice.flow;
+  ports_.send_to_player(flow.client.address,
+                        flow.is_tcp()
+                            ? build_tcp(buffer, flow, Direction::kToClient, notice.segment)
+                            : build_unreachable(buffer, flow, Direction::kToClient, Unreachable::kPort));
+  if (notice.repeats == 0 || repeats_.size() >= kMostRepeatsWaiting) return;
+  --notice.repeats;
+  notice.due = now_ + kBeat;
+  repeats_.push_back(notice);
+}
+
+Time Notifier::tick() {
+  for (size_t sent = 0; sent < kRepeatsPerTick && !repeats_.empty() && repeats_.front().due <= now_; ++sent) {
+    if (!allowance_.take(now_)) break;
+    const Notice notice = repeats_.front();
+    repeats_.pop_front();
+    // After a pause of this process, an ICMP error might end the tuple's next flow.
+    if (notice.flow.is_tcp() || now_ - notice.due < kSuspectAfter) send(notice);
+  }
+  return repeats_.empty() ? Time::max() : std::max(repeats_.front().due, allowance_.opens_at());
+}
+
+}  // namespace ff

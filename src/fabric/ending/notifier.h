@@ -1,0 +1,65 @@
+// Sends every RST, ICMP error and probe that the fabric makes up for a client. It counts each connection
+// that it ends or refuses once, however often the client has to be told.
+#pragma once
+
+#include <deque>
+
+#include "fabric/ending/ending_log.h"
+#include "fabric/ending/proof.h"
+#include "fabric/ports.h"
+#include "packet/build.h"
+#include "table/pacing.h"
+#include "wire/messages.h"
+
+namespace ff {
+
+class Notifier {
+ public:
+  // `now` follows the node's clock.
+  Notifier(Ports& ports, Counters& counters, const Time& now)
+      : ports_(ports), counters_(counters), now_(now) {}
+
+  // Ends an open connection. `seq` must be exactly what a TCP client expects next.
+  void reset(const Flow& flow, uint32_t seq, Proof proof, NodeId host);
+  // Ends an attempt to connect. A UDP flow's needs a proof too, since its ICMP error names only the tuple.
+  void refuse(const Flow& flow, uint32_t isn, Counter why);
+  // The same after a round. Most TCP clients are told twice, since their next SYN may be too late.
+  void refuse(const Flow& flow, uint32_t isn, msg::Refusal why);
+  // Answers a packet, other than a RST, for a port of no service.
+  void turn_away(const Packet& packet);
+
+  // A SYN-ACK that acknowledges nothing new. An open client answers it with an ACK, and a connecting or
+  // closed one with a RST whose sequence number is `ack`.
+  void probe(const Flow& flow, uint32_t ack, Counter why, uint32_t seq = 0);
+  // An ICMP host-unreachable, which ends nothing: see gate/nudger.h.
+  void nudge(const Flow& flow, uint32_t quoted_seq);
+
+  // Sends the repeats that are due. Only a forwarder has any.
+  Time tick();
+
+  // Refusals are kept apart, so that a flood of them leaves the resets.
+  const EndingLog& resets() const { return resets_; }
+  const EndingLog& refusals() const { return refusals_; }
+
+ private:
+  struct Notice {
+    Flow flow;
+    Segment segment;  // Unless the flow is UDP.
+    uint32_t repeats = 0;
+    Time due{};
+  };
+
+  void record(EndingLog& log, const Ending& ending);
+  void refuse(const Flow& flow, uint32_t isn, Counter why, uint32_t repeats);
+  void send(Notice notice);
+
+  Ports& ports_;
+  Counters& counters_;
+  const Time& now_;
+  EndingLog resets_;
+  EndingLog refusals_;
+  std::deque<Notice> repeats_;
+  Allowance allowance_{150'000, 1'500};  // After a site loss, the first notices matter more than the repeats.
+};
+
+}  // namespace ff

@@ -1,0 +1,73 @@
+// Connections are counted and recorded once, and what waits to be repeated is bounded.
+#include "fabric/ending/notifier.h"
+
+#include <gtest/gtest.h>
+
+#include "tests/fabric/wired_fabric.h"
+
+namespace ff {
+namespace {
+
+class NotifierTest : public testing::Test, Ports {
+ protected:
+  static constexpr NodeId kHost{7};
+
+  static Flow numbered(uint32_t number) {
+    Flow flow = flow_from(1, Protocol::kTcp);
+    flow.client.address = IpAddress::v4(number);
+    return flow;
+  }
+  void send_repeats() {
+    for (Time due = now_; due != Time::max(); due = notifier_.tick()) now_ = std::max(now_, due);
+  }
+  void send_datagram(const Endpoint& /*to*/, Bytes /*datagram*/) override {}
+  void send_to_player(const IpAddress& /*player*/, Bytes /*packet*/) override { ++sent_; }
+
+  Time now_{1h};
+  Counters counters_;
+  Notifier notifier_{*this, counters_, now_};
+  size_t sent_ = 0;
+};
+
+TEST_F(NotifierTest, AFlowThatIgnoresItsErrorsIsCountedOnce) {
+  const Flow flow = flow_from(1, Protocol::kUdp);
+  const Time first = now_;
+  for (int packet = 0; packet < 20; ++packet, now_ += 1s) notifier_.reset(flow, 0, Proof::kCut, kHost);
+  EXPECT_EQ(sent_, 20);
+  EXPECT_EQ(counters_[Counter::kResetCut], 1);
+  ASSERT_EQ(notifier_.resets().entries().size(), 1);
+  const Ending& ending = notifier_.resets().entries().front();
+  EXPECT_TRUE(ending.flow == flow && ending.host == kHost && ending.at == first);
+  EXPECT_EQ(name_of(ending).cause, "cut");
+
+  now_ += 1min;
+  notifier_.reset(flow, 0, Proof::kCut, kHost);
+  EXPECT_EQ(counters_[Counter::kResetCut], 2);
+}
+
+TEST_F(NotifierTest, AResentSynIsNoNewRefusalButANewIsnIs) {
+  for (const uint32_t isn : {5, 5, 6}) notifier_.refuse(numbered(1), isn, msg::Refusal::kBusy);
+  EXPECT_EQ(counters_[Counter::kRefusedBusy], 2);
+}
+
+TEST_F(NotifierTest, OnlyADeadHostsFlowGetsItsIcmpErrorAgain) {
+  for (const Proof proof : {Proof::kGone, Proof::kCut, Proof::kDead}) {
+    notifier_.reset(flow_from(1, Protocol::kUdp), 0, proof, kHost);
+    send_repeats();
+    EXPECT_EQ(std::exchange(sent_, 0), proof == Proof::kDead ? 3 : 1);
+  }
+}
+
+TEST_F(NotifierTest, AStormLeavesTheNewestRecordsAndABoundedQueue) {
+  constexpr uint32_t kClients = 400'000;
+  for (uint32_t client = 1; client <= kClients; ++client)
+    notifier_.reset(numbered(client), 0, Proof::kDead, kHost);
+  send_repeats();
+  EXPECT_EQ(counters_[Counter::kResetDead], kClients);
+  EXPECT_LT(sent_, 2 * kClients);
+  EXPECT_EQ(notifier_.resets().entries().size(), EndingLog::kCapacity);
+  EXPECT_EQ(notifier_.resets().entries().back().flow, numbered(kClients));
+}
+
+}  // namespace
+}  // namespace ff
