@@ -24,7 +24,7 @@ void simulate(Options options) {
   if (options.trace) options.campaign.trace = &std::cout;
   const sim::CampaignResult result = sim::run_campaign(options.campaign);
   sim::write_report(result, std::cout);
-  if (!result.failures.empty()) throw CLI::RuntimeError(kFailed);
+  if (result.failures > 0) throw CLI::RuntimeError(kFailed);
 }
 
 }  // namespace

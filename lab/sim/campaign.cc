@@ -18,6 +18,40 @@ std::string list(const std::array<std::string_view, N>& names, const std::array<
   return fmt::format("{}", fmt::join(parts, ", "));
 }
 
+std::string list(const Breaches& breaches, bool wrong_answers) {
+  std::vector<std::string> parts;
+  for (size_t index = 0; index < breaches.size(); ++index) {
+    const Count& count = breaches[index];
+    if (count.cases > 0 && is_wrong_answer(static_cast<Breach>(index)) == wrong_answers)
+      parts.push_back(fmt::format("{} {} (in {} runs)", kBreachNames[index], count.cases, count.runs));
+  }
+  return parts.empty() ? "none" : fmt::format("{}", fmt::join(parts, ", "));
+}
+
+void write_totals(std::string_view title, const Tally& tally, bool one_fault, std::ostream& out) {
+  Breaches total{};
+  uint64_t runs = 0;
+  for (size_t kind = 0; kind < kKindNames.size(); ++kind) {
+    if (has_one_fault(static_cast<Kind>(kind)) != one_fault) continue;
+    runs += tally.runs[kind];
+    add_breaches(total, tally.breaches[kind]);
+  }
+  if (runs == 0) return;
+  out << fmt::format("{}, {} runs\n  wrong answers: {}\n  missed deadlines: {}\n", title, runs,
+                     list(total, /*wrong_answers=*/true), list(total, /*wrong_answers=*/false));
+}
+
+void write_findings(const Outcome& outcome, std::ostream& out) {
+  for (const Finding& finding : outcome.findings) {
+    const char* label = outcome.fails(finding)            ? "BROKEN"
+                        : is_wrong_answer(finding.breach) ? "WRONG"
+                                                          : "LATE";
+    out << fmt::format("{} --seed {} --kind {} [{}] {}\n", label, outcome.seed,
+                       kKindNames[static_cast<size_t>(outcome.kind)], name_of(finding.breach),
+                       finding.detail);
+  }
+}
+
 }  // namespace
 
 CampaignResult run_campaign(const Campaign& campaign) {
@@ -30,16 +64,16 @@ CampaignResult run_campaign(const Campaign& campaign) {
       const std::lock_guard lock(mutex);
       result.tally.add(outcome.tally);
       result.digest += outcome.digest;
-      if (outcome.held()) continue;
-      result.failures.push_back(std::move(outcome));
-      if (campaign.stop_at_first) started = campaign.runs;
+      result.failures += outcome.held() ? 0 : 1;
+      if (campaign.stop_at_first && !outcome.held()) started = campaign.runs;
+      if (!outcome.findings.empty()) result.notable.push_back(std::move(outcome));
     }
   };
   {
     std::vector<std::jthread> workers;
     while (workers.size() < campaign.jobs) workers.emplace_back(work);
   }
-  std::ranges::sort(result.failures, {}, &Outcome::seed);
+  std::ranges::sort(result.notable, {}, &Outcome::seed);
   return result;
 }
 
@@ -51,17 +85,16 @@ void write_report(const CampaignResult& result, std::ostream& out) {
     out << fmt::format("{:>14} {}{}{}\n", tally.counters.values[index], name.family,
                        name.cause.empty() ? "" : ": ", name.cause);
   }
+  for (const Outcome& outcome : result.notable) write_findings(outcome, out);
   out << fmt::format("Runs: {}; {:.0f} s of virtual time; digest {:016x}\n", list(kKindNames, tally.runs),
                      in_seconds(tally.virtual_time), result.digest);
   out << fmt::format("Connections: {} begun, {} established; {}\n", tally.connections, tally.established,
                      list(kEndNames, tally.ends));
-  out << fmt::format("Excused resets: {} after an outage of over a second, {} late refusals of UDP flows\n",
-                     tally.excuses.long_outage, tally.excuses.late_refusal);
-  for (const Outcome& failure : result.failures) {
-    out << fmt::format("BROKEN --seed {} --kind {} [{}] {}\n", failure.seed,
-                       kKindNames[static_cast<size_t>(failure.kind)], failure.promise, failure.detail);
-  }
-  out << fmt::format("{} of {} runs broke a promise\n", result.failures.size(),
+  out << fmt::format("Resets of live connections that the faults allowed: {}\n",
+                     list(kGroundNames, tally.grounds));
+  write_totals("One fault", tally, /*one_fault=*/true, out);
+  write_totals("Overlapping faults", tally, /*one_fault=*/false, out);
+  out << fmt::format("{} of {} runs broke a promise\n", result.failures,
                      std::reduce(tally.runs.begin(), tally.runs.end()));
 }
 

@@ -16,8 +16,9 @@ struct Campaign {
 
 struct CampaignResult {
   Tally tally;
-  uint64_t digest = 0;            // The same for any number of jobs.
-  std::vector<Outcome> failures;  // By seed.
+  uint64_t digest = 0;           // The same for any number of jobs.
+  std::vector<Outcome> notable;  // The runs with a finding, by seed.
+  uint64_t failures = 0;
 };
 
 CampaignResult run_campaign(const Campaign& campaign);

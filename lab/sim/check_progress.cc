@@ -47,7 +47,7 @@ void Progress::require_ready() {
     return !unready() || world_.now() >= began + kRecovery;
   };
   world_.timeline.run_until(ready_or_late, kRecovery);
-  await("recovery",
+  await(Breach::kNoRecovery,
         any_retired() ? kRecoveryAfterRetirement : std::max(Duration{}, from + 2s - (began + kRecovery)),
         [this] { return unready(); });
 }
@@ -59,7 +59,7 @@ void Progress::require_open_connections_work() {
   }
   for (Host& host : fleet_.hosts) host.hurry_servers();
   for (Client* client : open) client->begin_exchange();
-  await("no hanging", kExchange, [&]() -> Obstacle {
+  await(Breach::kHang, kExchange, [&]() -> Obstacle {
     const auto hung = std::ranges::find_if_not(open, &Client::exchanged);
     if (hung == open.end()) return std::nullopt;
     return (*hung)->connection().name() + " neither works nor is reset";
@@ -72,7 +72,7 @@ void Progress::require_empty_tables() {
   players_.close_all();
   world_.timeline.run_for(kLastStraggler);
   for (Client& client : players_.clients()) client.leave(End::kVanished);
-  await("empty tables", kDrain, [this] { return leftovers(); });
+  await(Breach::kNoRecovery, kDrain, [this] { return leftovers(); });
   require_accepted(players_.connect_again());
 }
 
@@ -102,16 +102,16 @@ Obstacle Progress::leftovers() const {
   return std::nullopt;
 }
 
-void Progress::await(std::string_view promise, Duration patience, absl::FunctionRef<Obstacle()> obstacle) {
+void Progress::await(Breach breach, Duration patience, absl::FunctionRef<Obstacle()> obstacle) {
   Obstacle last;
   if (!world_.timeline.run_until([&] { return !(last = obstacle()); }, patience)) {
-    throw Violation(promise, last.value_or(""));
+    throw Violation(breach, last.value_or(""));
   }
 }
 
 void Progress::require_accepted(const std::vector<Client*>& clients) {
   const bool may_be_refused = world_.plan.settings.max_flows < kRoomyTable;
-  await("new connections", kAnswer, [&]() -> Obstacle {
+  await(Breach::kCalmRefusal, kAnswer, [&]() -> Obstacle {
     for (const Client* client : clients) {
       const Connection& connection = client->connection();
       if (connection.established || (connection.ended && may_be_refused)) continue;

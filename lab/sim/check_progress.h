@@ -21,8 +21,7 @@ class Progress {
   // What stands in the way, or nothing.
   std::optional<std::string> unready() const;
   std::optional<std::string> leftovers() const;
-  void await(std::string_view promise, Duration patience,
-             absl::FunctionRef<std::optional<std::string>()> obstacle);
+  void await(Breach breach, Duration patience, absl::FunctionRef<std::optional<std::string>()> obstacle);
   void require_accepted(const std::vector<Client*>& clients);
 
   World& world_;

@@ -9,6 +9,7 @@ namespace {
 // heartbeats around one may be lost too, so the bar is a little lower. Stall runs hold the exact line.
 constexpr Duration kLongOutage = 900ms;
 constexpr Duration kOutageMemory = 5s;
+constexpr Duration kFollowUp = 1s;
 
 // A gate asks a silent client for 3 minutes before it takes it for gone. With no way into the fabric for half
 // of that time, a few lost packets do the rest.
@@ -25,19 +26,16 @@ void Safety::check_packet(const Packet& packet) const {
   const bool control =
       packet.kind == PacketKind::kIcmpError || (packet.kind == PacketKind::kTcp && packet.payload.empty());
   if (!control || !checksums_hold(packet)) {
-    throw Violation("intact bytes", fmt::format("nobody sent {}", describe(packet, history_)));
+    throw Violation(Breach::kWrongBytes, fmt::format("nobody sent {}", describe(packet, history_)));
   }
 }
 
 void Safety::check_one_backend(const Packet& packet, const ServerLife& server) const {
   Connection* connection = history_.connection_of(packet.bytes);
   if (connection == nullptr) return;
-  if (connection->server == nullptr) {
-    connection->server = &server;
-    connection->served = timeline_.now();
-  }
+  if (connection->server == nullptr) connection->server = &server;
   if (connection->server != &server) {
-    throw Violation("one backend",
+    throw Violation(Breach::kSecondBackend,
                     fmt::format("{} belongs to {}, but {} was handed {}", connection->name(),
                                 connection->server->name, server.name, describe(packet, history_)));
   }
@@ -45,7 +43,7 @@ void Safety::check_one_backend(const Packet& packet, const ServerLife& server) c
 
 void Safety::check_message(const Connection& connection, Direction direction, size_t index, Bytes message) {
   if (!std::ranges::equal(message, connection.message(direction, index))) {
-    throw Violation("intact bytes", fmt::format("message {} of {} is wrong", index, connection.name()));
+    throw Violation(Breach::kWrongBytes, fmt::format("message {} of {} is wrong", index, connection.name()));
   }
 }
 
@@ -53,32 +51,63 @@ void Safety::check_reset(const Connection& connection, const Packet& reset) {
   if (!connection.established || connection.ended || !history_.made_by_fabric(reset.bytes)) return;
   const ServerLife& server = *connection.server;
   if (server.died || connection.server_gave_up) return;
-  if (plan_.kind == Kind::kCut) return;  // check_split() judges it.
+  const Time now = timeline_.now();
+  if (const std::optional<Ground> ground = ground_for_reset(plan_, outages_, connection, now, now)) {
+    allow(*ground);
+  } else {
+    follow(connection, now);
+  }
+  if (plan_.kind == Kind::kCut || plan_.has_crowd()) return;
   const Duration outage = outages_.out_of_reach(server.host, kOutageMemory);
-  if (!plan_.timed() && outage >= kLongOutage) {
-    ++excuses_.long_outage;
-    return;
+  if (!plan_.timed() && outage >= kLongOutage) return;
+  findings_.report(wrong_reset(connection),
+                   fmt::format("{} was reset, though {} lives and was lately out of reach for only {} ms",
+                               connection.name(), server.name, outage / 1ms));
+}
+
+// The reset is right after all if the outage goes on, wherever the router would have taken the connection.
+void Safety::follow(Connection connection, Time reset_at) {
+  const Time now = timeline_.now();
+  if (const std::optional<Arrival> arrival = locate_(connection)) connection.arrivals.push_back(*arrival);
+  if (now < reset_at + kFollowUp) {
+    return timeline_.after(Outages::kSamplePeriod,
+                           [this, followed = std::move(connection), reset_at]() mutable {
+                             follow(std::move(followed), reset_at);
+                           });
   }
-  // No server had the flow when it was refused, and the first reply then took a shorter way to the client.
-  if (!plan_.timed() && connection.error_left && connection.error_left < connection.served) {
-    ++excuses_.late_refusal;
-    return;
-  }
-  throw Violation("survival",
-                  fmt::format("{} was reset, though {} lives and was lately out of reach for only {} ms",
-                              connection.name(), server.name, outage / 1ms));
+  if (ground_for_reset(plan_, outages_, connection, reset_at, now)) return allow(Ground::kOutageWentOn);
+  findings_.tolerate(
+      wrong_reset(connection),
+      fmt::format("{} was reset at {:.3f} s, though {} lives and its path was not out for a second",
+                  connection.name(), in_seconds(reset_at), connection.server->name));
 }
 
 void Safety::check_server_reset(const Connection& connection, const Packet& reset) {
   const bool is_old = connection.established && timeline_.now() - *connection.established >= kKeepaliveSpan;
   if (!is_old || outages_.without_route(kKeepaliveSpan) < kKeepaliveSpan / 2)
     return check_reset(connection, reset);
-  excuses_.long_outage += history_.made_by_fabric(reset.bytes) ? 1 : 0;
+  if (history_.made_by_fabric(reset.bytes)) allow(Ground::kNoRoute);
+}
+
+// Where datagrams straggle, one may come after its connection has gone. That is no fault of the fabric's.
+void Safety::check_stray(size_t host, const std::string& name, const std::vector<Buffer>& packets) {
+  const auto is_astray = [&](const Buffer& packet) {
+    const Connection* connection = history_.connection_of(packet);
+    return connection != nullptr && !connection->ended &&
+           (connection->server == nullptr || connection->server->host != host);
+  };
+  const auto astray = std::ranges::find_if(packets, is_astray);
+  if (astray == packets.end() && plan_.rough()) return;
+  const std::string what =
+      astray == packets.end() ? "a packet" : describe(parse_packet(*astray, Direction::kToServer), history_);
+  findings_.tolerate(Breach::kStray,
+                     fmt::format("at {:.3f} s, {} stopped {}", in_seconds(timeline_.now()), name, what));
 }
 
 void Safety::check_fencing(size_t host, const std::string& name) const {
   if (outages_.out_of_touch(host, kFencingMemory) < kFencingOutage) {
-    throw Violation("survival", fmt::format("{} gave up its connections with no long outage", name));
+    throw Violation(Breach::kWrongTcpReset,
+                    fmt::format("{} gave up its connections with no long outage", name));
   }
 }
 

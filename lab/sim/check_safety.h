@@ -1,40 +1,49 @@
-// The promises that hold under any faults. Each check throws a Violation.
+// The promises that hold under any faults.
 #pragma once
 
-#include "lab/sim/history.h"
-#include "lab/sim/outages.h"
+#include "lab/sim/check_reset.h"
 
 namespace ff::lab::sim {
 
-// Resets of connections whose game server lived, which the faults allowed.
-struct Excuses {
-  uint64_t long_outage = 0;
-  uint64_t late_refusal = 0;
-};
+// Resets of connections whose game server lived, by the ground that allowed them.
+using Grounds = std::array<uint64_t, kGroundNames.size()>;
 
 class Safety {
  public:
-  Safety(const Timeline& timeline, const Plan& plan, const History& history, const Outages& outages)
-      : timeline_(timeline), plan_(plan), history_(history), outages_(outages) {}
+  // Where the router would take a packet of the connection now.
+  using Locator = absl::AnyInvocable<std::optional<Arrival>(const Connection&)>;
+
+  Safety(Timeline& timeline, const Plan& plan, const History& history, const Outages& outages,
+         Findings& findings)
+      : timeline_(timeline), plan_(plan), history_(history), outages_(outages), findings_(findings) {}
+
+  void locate_with(Locator locator) { locate_ = std::move(locator); }
 
   // Every packet that leaves the fabric. It may make up its own, but none that carries a stream's bytes.
   void check_packet(const Packet& packet) const;
   void check_one_backend(const Packet& packet, const ServerLife& server) const;
   static void check_message(const Connection& connection, Direction direction, size_t index, Bytes message);
-  // The client, or else the game server, has accepted `reset`.
+  // The client, or else the game server, has accepted `reset`. The judgement may take a second.
   void check_reset(const Connection& connection, const Packet& reset);
   void check_server_reset(const Connection& connection, const Packet& reset);
+  // The host's gate has stopped one of these packets as a stray.
+  void check_stray(size_t host, const std::string& name, const std::vector<Buffer>& packets);
   // The host's agent has given up its connections for good.
   void check_fencing(size_t host, const std::string& name) const;
 
-  const Excuses& excuses() const { return excuses_; }
+  const Grounds& grounds() const { return grounds_; }
 
  private:
-  const Timeline& timeline_;
+  void follow(Connection connection, Time reset_at);
+  void allow(Ground ground) { ++grounds_[static_cast<size_t>(ground)]; }
+
+  Timeline& timeline_;
   const Plan& plan_;
   const History& history_;
   const Outages& outages_;
-  Excuses excuses_;
+  Findings& findings_;
+  Locator locate_ = [](const Connection&) { return std::nullopt; };
+  Grounds grounds_{};
 };
 
 }  // namespace ff::lab::sim

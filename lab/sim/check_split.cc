@@ -47,8 +47,8 @@ void check_reset_in_time(const Plan& plan, const Connection& connection, const I
   }
 
   if (due < incident.at + incident.cut && connection.ended.value_or(now) > due) {
-    throw Violation("reset", fmt::format("{} was cut off at {:.3f} s, and not reset by {:.3f} s",
-                                         connection.name(), in_seconds(*since), in_seconds(due)));
+    throw Violation(Breach::kLateReset, fmt::format("{} was cut off at {:.3f} s, and not reset by {:.3f} s",
+                                                    connection.name(), in_seconds(*since), in_seconds(due)));
   }
 }
 
@@ -68,7 +68,8 @@ bool check_split(const Plan& plan, const Connection& connection, const Incident&
   const bool stayed = last != connection.arrivals.rend() && crosses(connection, incident, *last) &&
                       connection.ended > incident.at + kShortCut;
   if (connection.reset_by_fabric && !stayed && !crosses_after(incident.at + kShortCut)) {
-    throw Violation("survival", fmt::format("{} was reset, though its path was whole", connection.name()));
+    throw Violation(wrong_reset(connection),
+                    fmt::format("{} was reset, though its path was whole", connection.name()));
   }
   check_reset_in_time(plan, connection, incident, now);
   return !crosses_after(incident.at);

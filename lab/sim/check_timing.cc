@@ -24,7 +24,8 @@ void check_delay(const Plan& plan, const Connection& connection, const Incident&
   for (const Stream& stream : connection.streams) {
     const Duration added = stream.worst_delay - path_delay(plan, connection, connection.server->site);
     if (added > kAddedDelay + incident.stall) {
-      throw Violation("added delay", fmt::format("{} was {} ms late", connection.name(), added / 1ms));
+      throw Violation(Breach::kLateDelivery,
+                      fmt::format("{} was {} ms late", connection.name(), added / 1ms));
     }
   }
 }
@@ -33,8 +34,8 @@ void check_reset(const Connection& connection, Time now) {
   if (!connection.established || !lost_its_server(connection)) return;
   const Duration wait = connection.ended.value_or(now) - *connection.server->died;
   if (wait > kResetDeadline) {
-    throw Violation("reset", fmt::format("{} outlived {} by {} ms", connection.name(),
-                                         connection.server->name, wait / 1ms));
+    throw Violation(Breach::kLateReset, fmt::format("{} outlived {} by {} ms", connection.name(),
+                                                    connection.server->name, wait / 1ms));
   }
 }
 
@@ -44,7 +45,7 @@ void check_answer(const Connection& connection, const Incident& incident, Time n
   const bool stalled = incident.stall > Duration{} && connection.first_sent < incident.at + incident.stall;
   const Duration wait = answered - connection.first_sent;
   if (wait > kAnswerDeadline + (stalled ? kSynGap : Duration{})) {
-    throw Violation("new connections",
+    throw Violation(Breach::kLateAnswer,
                     fmt::format("{} had no answer for {} ms", connection.name(), wait / 1ms));
   }
 }
@@ -57,7 +58,7 @@ void check_calm(const Connection& connection, const Incident& incident, Time now
                     connection.first_sent > over + kAftermath;
   const bool refused = connection.ended && connection.end == End::kRefused;
   if (refused && calm && !stuck.contains(connection.flow)) {
-    throw Violation("new connections", fmt::format("{} was refused in a calm", connection.name()));
+    throw Violation(Breach::kCalmRefusal, fmt::format("{} was refused in a calm", connection.name()));
   }
   if (lost_its_server(connection) || (loss && !calm && !connection.established))
     stuck.insert(connection.flow);
@@ -65,25 +66,27 @@ void check_calm(const Connection& connection, const Incident& incident, Time now
 
 }  // namespace
 
-void check_timing(const World& world, const Incident& incident, Time until) {
+void check_timing(World& world, const Incident& incident, Time until) {
   absl::flat_hash_set<Flow> stuck;  // Tuples that a vote may tie to a dead host.
   absl::flat_hash_set<Flow> half_open;
   for (const Connection& connection : world.history.connections()) {
     if (connection.first_sent >= until) break;
     // The server of a connection that was reset across a cut keeps its socket, and turns the next SYNs down.
     if (connection.server == nullptr || !half_open.contains(connection.flow)) {
-      check_answer(connection, incident, world.now());
-      check_calm(connection, incident, world.now(), stuck);
+      world.findings.check([&] { check_answer(connection, incident, world.now()); });
+      world.findings.check([&] { check_calm(connection, incident, world.now(), stuck); });
     }
     if (connection.established) half_open.erase(connection.flow);
     if (world.plan.kind == Kind::kCut) {
       if (connection.reset_by_fabric && connection.flow.is_tcp()) half_open.insert(connection.flow);
-      const bool whole = check_split(world.plan, connection, incident, world.now());
-      if (whole && world.plan.traffic.retransmit) check_delay(world.plan, connection, incident);
+      world.findings.check([&] {
+        const bool whole = check_split(world.plan, connection, incident, world.now());
+        if (whole && world.plan.traffic.retransmit) check_delay(world.plan, connection, incident);
+      });
       continue;
     }
-    check_delay(world.plan, connection, incident);
-    check_reset(connection, world.now());
+    world.findings.check([&] { check_delay(world.plan, connection, incident); });
+    world.findings.check([&] { check_reset(connection, world.now()); });
   }
 }
 

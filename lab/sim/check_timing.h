@@ -5,7 +5,7 @@
 
 namespace ff::lab::sim {
 
-// Judges the connections that began before `until`, and throws a Violation.
-void check_timing(const World& world, const Incident& incident, Time until);
+// Judges the connections that began before `until`.
+void check_timing(World& world, const Incident& incident, Time until);
 
 }  // namespace ff::lab::sim

@@ -26,9 +26,9 @@ void Client::start(std::optional<Duration> write_gap) {
   }
 }
 
-void Client::receive(const Packet& packet, Time left) {
+void Client::receive(const Packet& packet) {
   if (connection_.ended && connection_.end == End::kVanished) return;
-  if (!tcp_) return receive_udp(packet, left);
+  if (!tcp_) return receive_udp(packet);
   if (tcp_->receive(packet)) return;
   if (const std::optional<Segment> reset = reset_for(packet)) transmit(*reset, false);
 }
@@ -103,12 +103,10 @@ void Client::write() {
   send(build_udp(space, connection_.flow, Direction::kToServer, message), true);
 }
 
-void Client::receive_udp(const Packet& packet, Time left) {
+void Client::receive_udp(const Packet& packet) {
   if (connection_.ended) return;
-  if (packet.kind == PacketKind::kIcmpError) {
-    connection_.error_left = left;
+  if (packet.kind == PacketKind::kIcmpError)
     return on_end(connection_.established ? End::kReset : End::kRefused, &packet);
-  }
   if (world_.history.connection_of(packet.bytes) != &connection_) return;
   if (!connection_.established) on_open();
   unanswered_since_.reset();

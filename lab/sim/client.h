@@ -17,8 +17,8 @@ class Client final : private TcpEnd::Owner {
 
   // `write_gap` is the longest pause between messages; without one it stays silent.
   void start(std::optional<Duration> write_gap);
-  // `left` is when the packet left the fabric.
-  void receive(const Packet& packet, Time left);
+
+  void receive(const Packet& packet);
   // Only before the handshake has ended.
   void fall_silent() { write_gap_.reset(); }
   // Closes, aborts or vanishes.
@@ -38,7 +38,7 @@ class Client final : private TcpEnd::Owner {
 
   void keep_writing();
   void write();
-  void receive_udp(const Packet& packet, Time left);
+  void receive_udp(const Packet& packet);
   void send(Bytes packet, bool ours);
 
   World& world_;

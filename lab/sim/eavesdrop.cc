@@ -42,19 +42,32 @@ std::string in_words(const Message& message) {
   return text;
 }
 
+// Calls `reader` with the sender and each message.
+void read_messages(const Settings& settings, Bytes datagram, auto&& reader) {
+  Sealer sealer(settings.keys.cluster, 0);
+  const std::variant<Opened, Unopened> result = sealer.open(datagram);
+  if (const Opened* opened = std::get_if<Opened>(&result))
+    msg::read_all(opened->body, [&](const auto& message) { reader(opened->header.from, message); });
+}
+
 }  // namespace
 
 std::vector<std::string> eavesdrop(const Settings& settings, Bytes datagram) {
   std::vector<std::string> lines;
-  Sealer sealer(settings.keys.cluster, 0);
-  const std::variant<Opened, Unopened> result = sealer.open(datagram);
-  const Opened* opened = std::get_if<Opened>(&result);
-  if (opened == nullptr) return lines;
-  msg::read_all(opened->body, [&]<typename Message>(const Message& message) {
+  read_messages(settings, datagram, [&]<typename Message>(NodeId from, const Message& message) {
     if constexpr (msg::kIn<Message, AboutTuples>)
-      lines.push_back(fmt::format("from {}: {}", show(opened->header.from), in_words(message)));
+      lines.push_back(fmt::format("from {}: {}", show(from), in_words(message)));
   });
   return lines;
+}
+
+std::vector<std::vector<uint8_t>> tunnelled_packets(const Settings& settings, Bytes datagram) {
+  std::vector<std::vector<uint8_t>> packets;
+  read_messages(settings, datagram, [&]<typename Message>(NodeId /*from*/, const Message& message) {
+    if constexpr (std::same_as<Message, msg::Data>)
+      packets.emplace_back(message.packet.begin(), message.packet.end());
+  });
+  return packets;
 }
 
 }  // namespace ff::lab::sim

@@ -11,5 +11,7 @@ namespace ff::lab::sim {
 // A line for each message, with its fields in the order of wire/messages.h. Heartbeats, copies and tunnelled
 // packets are left out.
 std::vector<std::string> eavesdrop(const Settings& settings, Bytes datagram);
+// The players' packets that it carries to a gate.
+std::vector<std::vector<uint8_t>> tunnelled_packets(const Settings& settings, Bytes datagram);
 
 }  // namespace ff::lab::sim

@@ -38,7 +38,7 @@ class GameServer::Session final : public TcpEnd::Owner {
   void on_end(End end, const Packet* cause) override {
     if (end == End::kReset) {
       world_.safety.check_server_reset(connection_, *cause);
-      if (world_.plan.kind == Kind::kCut && !connection_.ended && world_.history.made_by_fabric(cause->bytes))
+      if (!world_.plan.rough() && !connection_.ended && world_.history.made_by_fabric(cause->bytes))
         connection_.reset_by_fabric = true;
     }
 

@@ -39,6 +39,7 @@ struct Arrival {
   Time at;
   SiteId site = 0;
   SiteId meant_for = 0;  // Where it would have gone if every site had announced its best route.
+  bool is_copy = false;  // The network made it, late and at any site.
 };
 
 // One use of a 5-tuple.
@@ -48,22 +49,26 @@ struct Connection {
   SiteId nearest_site = 0;
   Duration access_delay{};  // One way, between the client and its nearest site.
   Time first_sent;
+  std::optional<Time> first_heard;  // When the first packet that a running forwarder got was sent.
   std::optional<Time> established;
   std::optional<Time> ended;  // At the client.
   End end = End::kClosed;
   const ServerLife* server = nullptr;  // The one that was handed its first packet.
-  Time served{};                       // When.
-  std::optional<Time> error_left;      // When the ICMP error that ended a UDP flow left the fabric.
+
   bool server_gave_up = false;
   bool reset_by_fabric = false;
   std::array<Stream, 2> streams;
-  std::vector<Arrival> arrivals;  // Only in a run with a long cut.
+  std::vector<Arrival> arrivals;
 
   Stream& stream(Direction direction) { return streams[static_cast<size_t>(direction)]; }
   Message message(Direction direction, size_t index) const;
   void note_delivery(Direction direction, size_t index, Time now);
   std::string name() const;
 };
+
+inline Breach wrong_reset(const Connection& connection) {
+  return connection.flow.is_tcp() ? Breach::kWrongTcpReset : Breach::kWrongUdpReset;
+}
 
 class History {
  public:

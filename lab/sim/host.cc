@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "lab/sim/eavesdrop.h"
+
 namespace ff::lab::sim {
 namespace {
 
@@ -57,6 +59,15 @@ void Host::halt() {
 void Host::lose_power() {
   for (GameServer* server : std::exchange(servers_, {})) server->die();
   node_.id = NodeId::kNone;
+}
+
+void Host::on_datagram(Bytes datagram) {
+  const auto strays = [this] { return agent_->status().counters[Counter::kDropStray]; };
+  const bool is_tunnel = datagram[kChannelOffset] == static_cast<uint8_t>(Channel::kTunnel);
+  const uint64_t before = is_tunnel ? strays() : 0;
+  agent_->on_datagram(datagram, local_now());
+  if (is_tunnel && strays() > before)
+    world_.safety.check_stray(index_, name(), tunnelled_packets(world_.plan.settings, datagram));
 }
 
 void Host::on_membership(const Snapshot& snapshot) {

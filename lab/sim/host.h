@@ -29,7 +29,7 @@ class Host final : public Process, private AgentPorts {
   void boot() override;
   void halt() override;
   void lose_power() override;
-  void on_datagram(Bytes datagram) override { agent_->on_datagram(datagram, local_now()); }
+  void on_datagram(Bytes datagram) override;
   void on_membership(const Snapshot& snapshot) override;
   Time tick() override;
 

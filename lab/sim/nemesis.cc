@@ -4,6 +4,7 @@ namespace ff::lab::sim {
 namespace {
 
 constexpr Duration kLongestStall = 950ms;
+constexpr Duration kCrowdGathers = 2s;
 constexpr Duration kPlayAfterReturn = 1500ms;  // A site that comes back must cost no newcomer its place.
 
 }  // namespace
@@ -12,6 +13,10 @@ void Nemesis::start() {
   end_ = world_.now() + world_.plan.fault_phase;
   if (world_.plan.kind == Kind::kCut) return plan_cut();
   if (world_.plan.timed()) return plan_incident();
+  if (world_.plan.has_crowd()) {
+    gather_crowd();
+    return world_.plan.has_one_fault() ? plan_one_fault() : plan_overlap();
+  }
   if (world_.plan.kind != Kind::kMixed) keep_hashes_apart();
   if (world_.plan.kind == Kind::kAmbush) return plan_ambush();
   choose_repertoire();
@@ -54,10 +59,7 @@ void Nemesis::plan_cut() {
   const bool splits = sites % 2 == 0 && random.chance(0.8);
   incident_ = {.at = world_.now() + delay, .cut = random.between(1100ms, 4s)};
   strike_after(delay, splits ? &Faults::partition : &Faults::cut_link, incident_.cut);
-  for (SiteId site = 0; splits && site < sites; ++site) {
-    world_.timeline.after(delay + 1ms,
-                          [this, site] { incident_.side.push_back(world_.network.joined(0, site)); });
-  }
+  if (splits) note_sides(delay);
   for (const Fault background : {&Faults::lag_table, &Faults::shift_route, &Faults::swing_weights}) {
     if (!random.chance(0.5)) continue;
     const Duration length = random.between(200ms, 3s);
@@ -67,6 +69,87 @@ void Nemesis::plan_cut() {
     incident_.lag_from = world_.now() + after;
     incident_.lag_until = incident_.lag_from + length;
   }
+}
+
+void Nemesis::note_sides(Duration after) {
+  world_.timeline.after(after + 1ms, [this] {
+    for (SiteId site = 0; site < world_.plan.sites.size(); ++site)
+      incident_.side.push_back(world_.network.joined(0, site));
+  });
+}
+
+// Talking and silent connections stand. New ones come thick around the faults, and then now and again.
+void Nemesis::gather_crowd() {
+  constexpr size_t kStanding = 30;
+  players_.settle();
+  players_.connect_newcomers(kStanding);
+  players_.connect_newcomers(kStanding, std::nullopt);
+  for (Duration at = kCrowdGathers - 500ms; at < world_.plan.fault_phase - 1s;) {
+    world_.timeline.after(at, [this] { players_.connect_newcomers(1); });
+    at += world_.random().between(5ms, at < kCrowdGathers + 3500ms ? 55ms : 250ms);
+  }
+}
+
+void Nemesis::plan_one_fault() {
+  Random& random = world_.random();
+  const Fault fault =
+      random.one_of({&Faults::power_off_site, &Faults::power_off_site, &Faults::crash_host,
+                     &Faults::pause_site, &Faults::crash_agent, &Faults::isolate_site, &Faults::isolate_site,
+                     &Faults::partition, &Faults::partition, &Faults::partition, &Faults::cut_link,
+                     &Faults::crash_forwarder, &Faults::lag_table, &Faults::pause_forwarder});
+  const Duration duration = short_or_long();
+  aim({}, fault, duration);
+  if (fault == &Faults::partition && world_.plan.sites.size() % 2 == 0 && duration > 1s) {
+    incident_.cut = duration;
+    note_sides(kCrowdGathers);
+  }
+  if (fault != &Faults::power_off_site) return;
+  const auto about_then = [&] { return kCrowdGathers - 500ms + random.up_to(1s); };
+  strike_after(about_then(), &Faults::swing_weights, {});
+  strike_after(about_then(), &Faults::add_host, {});
+  if (random.chance(0.5)) strike_after(about_then(), &Faults::lag_membership, 3s);
+  if (!random.chance(0.5)) return;
+  const Duration lag_after = about_then();
+  strike_after(lag_after, &Faults::lag_table, 2s);
+  incident_.began = std::min(incident_.began, world_.now() + lag_after);
+  incident_.over = world_.now() + lag_after + 2s;
+}
+
+void Nemesis::plan_overlap() {
+  Random& random = world_.random();
+  const auto aim_within = [&](Duration spread, Fault fault, Duration duration) {
+    aim(random.up_to(spread), fault, duration);
+  };
+  if (random.chance(0.4)) {
+    aim_within(800ms, &Faults::pause_site, random.between(500ms, kLongestStall));
+    aim_within(800ms, &Faults::partition, short_or_long());
+    return;
+  }
+  for (size_t left = random.between(2, 3); left > 0; --left) {
+    const Fault fault =
+        random.one_of({&Faults::power_off_site, &Faults::crash_host, &Faults::pause_site,
+                       &Faults::crash_agent, &Faults::isolate_site, &Faults::isolate_site, &Faults::partition,
+                       &Faults::partition, &Faults::cut_link, &Faults::crash_forwarder, &Faults::lag_table,
+                       &Faults::pause_forwarder, &Faults::shift_route, &Faults::shift_route});
+    aim_within(1200ms, fault, short_or_long());
+  }
+}
+
+// What loses power stays dark to the end of the phase.
+void Nemesis::aim(Duration after, Fault fault, Duration duration) {
+  const Time at = world_.now() + kCrowdGathers + after;
+  const bool is_loss = fault == &Faults::power_off_site || fault == &Faults::crash_host;
+  strike_after(at - world_.now(), fault, is_loss ? world_.plan.fault_phase : duration);
+  dark_sites_ += fault == &Faults::power_off_site ? 1 : 0;
+  const bool most_live = 2 * dark_sites_ < world_.plan.sites.size();
+  incident_.at = std::max(incident_.at, at);
+  incident_.began = std::min(incident_.began, at);
+  incident_.over = std::max(incident_.over, !most_live ? end_ : is_loss ? at : at + duration);
+}
+
+Duration Nemesis::short_or_long() {
+  Random& random = world_.random();
+  return random.chance(0.5) ? random.between(400ms, kLongestStall) : random.between(1100ms, 3500ms);
 }
 
 // Each run uses only some of the faults: with all of them at once, the fabric would mostly just be down.

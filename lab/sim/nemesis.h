@@ -5,14 +5,16 @@
 
 namespace ff::lab::sim {
 
-// The one real fault of a timed run.
+// The one real fault of a timed run, or the faults that strike a crowd.
 struct Incident {
-  Time at;
+  Time at;                      // When the last one began.
   Duration stall{};             // Zero for a loss, which lasts to the end of the phase.
   Duration cut{};               // The length of a long cut...
   std::vector<bool> side;       // ...and each site's side, if it is a split.
   Time lag_from = Time::max();  // Meanwhile a site's table messages may lag.
   Time lag_until{};
+  Time began = Time::max();  // For a crowd: some fault is in force from here...
+  Time over{};               // ...to here. A site or a host that stays dark is not, while most sites live.
 };
 
 class Nemesis {
@@ -28,6 +30,12 @@ class Nemesis {
 
   void plan_incident();
   void plan_cut();
+  void note_sides(Duration after);
+  void gather_crowd();
+  void plan_one_fault();
+  void plan_overlap();
+  void aim(Duration after, Fault fault, Duration duration);
+  Duration short_or_long();
   void choose_repertoire();
   void plan_burst();
   void strike_burst();
@@ -44,6 +52,7 @@ class Nemesis {
   Players& players_;
   Time end_;
   Incident incident_;
+  size_t dark_sites_ = 0;
   std::vector<Fault> repertoire_;
 };
 

@@ -18,7 +18,7 @@ void Network::send(SiteId from, const Endpoint& to, Bytes datagram) {
   timeline_.absorb(datagram);
   const auto found = addresses_.find(to);
   if (found == addresses_.end() || (found->second.site != from && !found->second.wide_area)) {
-    throw Violation("addressing", fmt::format("s{} cannot reach {}", from, to.to_string()));
+    throw Violation(Breach::kMalfunction, fmt::format("s{} cannot reach {}", from, to.to_string()));
   }
   if (found->second.site == from) {
     deliver(found->second, datagram, plan_.delay(from, from));

@@ -5,12 +5,21 @@ namespace ff::lab::sim {
 void Outages::sample(const std::vector<bool>& staffed, const std::vector<HostState>& hosts) {
   const auto unstaffed = static_cast<size_t>(std::ranges::count(staffed, false));
   const bool majority_is_silent = unstaffed > staffed.size() / 2;
-  out_of_reach_.resize(hosts.size());
-  out_of_touch_.resize(hosts.size());
-  for (size_t host = 0; host < hosts.size(); ++host) {
-    const bool out = !hosts[host].running || cut_off(hosts[host].site, staffed);
-    if (out) extend(out_of_reach_[host]);
-    if (out || majority_is_silent) extend(out_of_touch_[host]);
+  hosts_.resize(hosts.size());
+  for (size_t index = 0; index < hosts.size(); ++index) {
+    const HostState& host = hosts[index];
+    Reach& reach = hosts_[index];
+    size_t without = 0;
+    bool out = !staffed[host.site];
+    for (SiteId from = 0; from < staffed.size(); ++from) {
+      if (host.running && has_way(from, host.site, staffed)) continue;
+      extend(reach.without_path[from]);
+      ++without;
+      out |= staffed[from];
+    }
+    if (without > staffed.size() / 2) extend(reach.lost_to_majority);
+    if (out) extend(reach.out_of_reach);
+    if (out || majority_is_silent) extend(reach.out_of_touch);
   }
 }
 
@@ -21,17 +30,12 @@ void Outages::extend(Spans& spans) const {
 }
 
 // A cut link is no outage while a third site joins its two ends.
-bool Outages::cut_off(SiteId site, const std::vector<bool>& staffed) const {
-  const auto bypassed = [&](SiteId ingress) {
-    for (SiteId via = 0; via < staffed.size(); ++via) {
-      if (staffed[via] && network_.joined(ingress, via) && network_.joined(via, site)) return true;
-    }
-    return false;
-  };
-  for (SiteId ingress = 0; ingress < staffed.size(); ++ingress) {
-    if (staffed[ingress] && !network_.joined(ingress, site) && !bypassed(ingress)) return true;
+bool Outages::has_way(SiteId from, SiteId to, const std::vector<bool>& staffed) const {
+  if (network_.joined(from, to)) return true;
+  for (SiteId via = 0; via < staffed.size(); ++via) {
+    if (staffed[via] && network_.joined(from, via) && network_.joined(via, to)) return true;
   }
-  return !staffed[site];
+  return false;
 }
 
 Duration Outages::recent(const Spans& spans, Duration window) const {

@@ -10,6 +10,13 @@ class Outages {
  public:
   static constexpr Duration kSamplePeriod = 10ms;
 
+  struct Span {
+    Time from;
+    Time to;
+    Duration length() const { return to - from; }
+  };
+  using Spans = std::vector<Span>;
+
   struct HostState {
     SiteId site = 0;
     bool running = false;
@@ -19,30 +26,37 @@ class Outages {
 
   // A site is `staffed` while any of its forwarders runs.
   void sample(const std::vector<bool>& staffed, const std::vector<HostState>& hosts);
+  // When its agent did not run, or `site` could reach it neither directly nor through a third site.
+  const Spans& without_path(size_t host, SiteId site) const { return hosts_.at(host).without_path[site]; }
+  const Spans& lost_to_majority(size_t host) const { return hosts_.at(host).lost_to_majority; }
   // For how much of the last `window` the host was out of reach...
-  Duration out_of_reach(size_t host, Duration window) const { return recent(out_of_reach_.at(host), window); }
+  Duration out_of_reach(size_t host, Duration window) const {
+    return recent(hosts_.at(host).out_of_reach, window);
+  }
   // ...or was that, or had too few sites left to be sure that no majority is retiring it.
-  Duration out_of_touch(size_t host, Duration window) const { return recent(out_of_touch_.at(host), window); }
+  Duration out_of_touch(size_t host, Duration window) const {
+    return recent(hosts_.at(host).out_of_touch, window);
+  }
 
   // Called for each sample period in which the routers know no way into the fabric.
   void note_no_route() { extend(no_route_); }
   Duration without_route(Duration window) const { return recent(no_route_, window); }
 
  private:
-  struct Span {
-    Time from;
-    Time to;
+  struct Reach {
+    std::array<Spans, kMaxSites> without_path;
+    Spans lost_to_majority;
+    Spans out_of_reach;
+    Spans out_of_touch;
   };
-  using Spans = std::vector<Span>;
 
-  bool cut_off(SiteId site, const std::vector<bool>& staffed) const;
+  bool has_way(SiteId from, SiteId to, const std::vector<bool>& staffed) const;
   void extend(Spans& spans) const;
   Duration recent(const Spans& spans, Duration window) const;
 
   const Timeline& timeline_;
   const Network& network_;
-  std::vector<Spans> out_of_reach_;  // By host.
-  std::vector<Spans> out_of_touch_;
+  std::vector<Reach> hosts_;
   Spans no_route_;
 };
 

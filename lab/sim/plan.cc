@@ -2,13 +2,15 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
+
 #include "lab/sim/timeline.h"
 
 namespace ff::lab::sim {
 namespace {
 
 Kind draw_kind(Random& random) {
-  constexpr std::array<size_t, kKindNames.size()> kPercent{14, 8, 14, 24, 24, 8, 2, 6};
+  constexpr std::array<size_t, kKindNames.size()> kPercent{14, 8, 14, 24, 24, 8, 2, 6, 0, 0};
   size_t roll = random.below(100);
   size_t kind = 0;
   while (roll >= kPercent[kind]) roll -= kPercent[kind++];
@@ -20,6 +22,7 @@ size_t draw_site_count(Random& random, Kind kind) {
   if (kind == Kind::kLong || kind == Kind::kAmbush) return random.one_of<size_t>({3, 3, 3, 4, 5});
   if (kind == Kind::kRace) return random.one_of<size_t>({3, 3, 3, 4, 4, 5, 6});
   if (kind == Kind::kCut) return random.one_of<size_t>({3, 4, 4, 5, 6, 6, 6, 8});
+  if (kind == Kind::kOneFault || kind == Kind::kOverlap) return random.one_of<size_t>({3, 4, 4, 5, 6, 6, 6});
   return random.chance(0.6) ? random.between(3, 5) : random.between(kMinSites, kMaxSites);
 }
 
@@ -53,14 +56,14 @@ Settings draw_settings(Random& random, const Plan& plan) {
   settings.keys.hash_seed = random.bits();
   for (uint8_t& byte : settings.keys.cluster.emplace_back()) byte = static_cast<uint8_t>(random.bits());
   settings.shards = random.one_of<uint32_t>({4, 8});
-  settings.max_flows = !plan.timed() && random.chance(0.1) ? random.between(16, 64) : 4096;
+  settings.max_flows = plan.rough() && random.chance(0.1) ? random.between(16, 64) : 4096;
   settings.max_datagram = random.one_of<size_t>({1452, 1452, 576});
   settings.bundle = random.chance(0.7);
   return settings;
 }
 
 Weather draw_weather(Random& random, const Plan& plan) {
-  if (plan.timed()) return {.duplicate = random.one_of({0.0, 0.02}), .jitter = random.up_to(2ms)};
+  if (!plan.rough()) return {.duplicate = random.one_of({0.0, 0.02}), .jitter = random.up_to(2ms)};
   const double rough = plan.kind == Kind::kMixed ? 0.02 : 0.3;
   return {.loss = random.one_of({0.0, 0.0, 0.01, 0.1}),
           .duplicate = random.one_of({0.0, 0.05}),
@@ -71,7 +74,17 @@ Weather draw_weather(Random& random, const Plan& plan) {
           .longest_straggle = plan.fault_phase};
 }
 
+// The nemesis opens the connections, and they never end by themselves.
+TrafficPlan draw_crowd(Random& random) {
+  return {.udp = 0.5,
+          .streamed = 0.1,
+          .longest_life = 1000h,
+          .retransmit = random.chance(0.5) ? std::optional<Duration>(100ms) : std::nullopt,
+          .punctual = true};
+}
+
 TrafficPlan draw_traffic(Random& random, const Plan& plan) {
+  if (plan.has_crowd()) return draw_crowd(random);
   TrafficPlan traffic{.players = random.between(8, 32),
                       .udp = random.one_of({0.0, 0.3}),
                       .silent = 0.25,
@@ -103,6 +116,8 @@ TrafficPlan draw_traffic(Random& random, const Plan& plan) {
 void draw_phases(Random& random, Plan& plan) {
   if (plan.timed()) {
     plan.fault_phase = plan.kind == Kind::kSiteLoss || plan.kind == Kind::kCut ? 6s : 4500ms;
+  } else if (plan.has_crowd()) {
+    plan.fault_phase = 10s;
   } else if (plan.kind == Kind::kAmbush) {
     plan.fault_phase = 30s;
   } else if (plan.kind == Kind::kLong) {
@@ -125,12 +140,19 @@ Plan draw_plan(Random& random, std::optional<Kind> kind) {
   plan.sites = draw_sites(random, plan.kind);
   plan.settings = draw_settings(random, plan);
   plan.backends_per_host = random.between(1, 2);
-  plan.clock_error_ppm = plan.timed() ? 100 : random.one_of({100, 10'000});
-  plan.convergence = random.between(20ms, plan.timed() ? 500ms : 1000ms);
+  plan.clock_error_ppm = !plan.rough() ? 100 : random.one_of({100, 10'000});
+  const bool quick_router = plan.timed() || (plan.has_crowd() && random.chance(0.7));
+  plan.convergence = random.between(20ms, quick_router ? 500ms : plan.has_crowd() ? 900ms : 1000ms);
   draw_phases(random, plan);
   plan.weather = draw_weather(random, plan);
   plan.traffic = draw_traffic(random, plan);
   return plan;
+}
+
+Duration Plan::longest_delay() const {
+  Duration longest{};
+  for (const SitePlan& site : sites) longest = std::max(longest, std::ranges::max(site.delay_to));
+  return longest;
 }
 
 std::string Plan::describe() const {

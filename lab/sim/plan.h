@@ -21,9 +21,16 @@ enum class Kind : uint8_t {
   kAmbush,    // One of a few scripted coincidences, again and again.
   kLong,      // Minutes: retirement, fencing, and the end of every hold and vote.
   kCut,       // One even split or cut link of seconds, with the timed promises.
+  kOneFault,  // Any one fault, short or long, or a site loss with churn and lag, strikes a crowd.
+  kOverlap,   // Two or three do, within about a second.
 };
-inline constexpr std::array<std::string_view, 8> kKindNames{"site-loss", "host-loss", "stall", "mixed",
-                                                            "race",      "ambush",    "long",  "cut"};
+inline constexpr std::array<std::string_view, 10> kKindNames{
+    "site-loss", "host-loss", "stall", "mixed", "race", "ambush", "long", "cut", "one-fault", "overlap"};
+
+// Then every deadline must hold.
+constexpr bool has_one_fault(Kind kind) {
+  return kind <= Kind::kStall || kind == Kind::kCut || kind == Kind::kOneFault;
+}
 
 // The design's assumption about clients: a packet reaches an ingress within this time, or never.
 constexpr Duration kClientLinger = 15s;
@@ -59,8 +66,8 @@ struct TrafficPlan {
   Duration longest_rest = 1s;  // Between a player's connections.
   Duration longest_write_gap = 1s;
   std::optional<Duration> retransmit;  // A game's own fixed timer, in place of Linux's back-off.
-  bool punctual = false;     // A client's gaps are all of the longest length. Only scripts set this.
-  bool hurries_syn = false;  // That timer resends a SYN too. Only scripts set this.
+  bool punctual = false;               // A client's gaps are all of the longest length.
+  bool hurries_syn = false;            // That timer resends a SYN too. Only scripts set this.
 };
 
 struct Plan {
@@ -77,6 +84,11 @@ struct Plan {
   Duration longest_calm{};  // Between bursts of faults.
 
   bool timed() const { return kind <= Kind::kStall || kind == Kind::kCut; }
+  bool has_crowd() const { return kind == Kind::kOneFault || kind == Kind::kOverlap; }
+  // Links and clients misbehave all the time, so no deadline can be judged.
+  bool rough() const { return !timed() && !has_crowd(); }
+  bool has_one_fault() const { return sim::has_one_fault(kind); }
+  Duration longest_delay() const;
   Duration delay(SiteId from, SiteId to) const { return sites[from].delay_to[to]; }
   std::string describe() const;
 };

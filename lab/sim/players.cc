@@ -19,6 +19,11 @@ IpAddress random_address(Random& random) {
 
 Players::Players(World& world, Router& router)
     : world_(world), router_(router), traffic_(world.plan.traffic) {
+  world.safety.locate_with([this](const Connection& connection) -> std::optional<Arrival> {
+    const ForwarderProcess* forwarder = router_.route(connection.flow, connection.nearest_site);
+    if (forwarder == nullptr) return std::nullopt;
+    return Arrival{world_.now(), forwarder->node().site, router_.shifted(connection.nearest_site)};
+  });
   world.send_to_player = [this](SiteId from, Bytes packet) { send_back(from, packet); };
 }
 
@@ -119,8 +124,8 @@ Client& Players::connect(const Player& player, Action ended) {
 
 void Players::send(const Connection& connection, Bytes packet) {
   Random& random = world_.random();
-  if (settled_) return carry(connection, packet, connection.nearest_site, {});
-  if (!random.chance(traffic_.loss)) carry(connection, packet, connection.nearest_site, {});
+  if (settled_) return carry(connection, packet, connection.nearest_site);
+  if (!random.chance(traffic_.loss)) carry(connection, packet, connection.nearest_site);
   while (random.chance(connection.established ? traffic_.copy : traffic_.syn_copy)) {
     const auto site = static_cast<SiteId>(random.below(world_.plan.sites.size()));
     const Duration latest = kClientLinger - kLongestPath;
@@ -130,19 +135,24 @@ void Players::send(const Connection& connection, Bytes packet) {
 }
 
 void Players::carry(const Connection& connection, Bytes packet, SiteId site, Duration lateness) {
-  world_.timeline.after(lateness, [this, &connection, site, bytes = copy_of(packet)]() mutable {
+  world_.timeline.after(lateness, [this, &connection, site, is_copy = lateness > Duration{},
+                                   bytes = copy_of(packet)]() mutable {
     ForwarderProcess* forwarder = router_.route(connection.flow, site);
     if (forwarder == nullptr) return;
     const Duration delay = path_delay(world_.plan, connection, forwarder->node().site);
-    if (Connection* sender = world_.plan.kind == Kind::kCut ? world_.history.connection_of(bytes) : nullptr)
-      sender->arrivals.push_back({world_.now() + delay, forwarder->node().site, router_.shifted(site)});
-    world_.timeline.after(delay, [this, forwarder, arrived = std::move(bytes)]() mutable {
-      if (world_.timeline.tracing()) {
-        world_.timeline.trace("{} gets {}", forwarder->name(),
-                              describe(parse_packet(arrived, Direction::kToServer), world_.history));
-      }
-      forwarder->receive_from_player(std::move(arrived));
-    });
+    Connection* sender = world_.history.connection_of(bytes);
+    if (sender != nullptr)
+      sender->arrivals.push_back(
+          {world_.now() + delay, forwarder->node().site, router_.shifted(site), is_copy});
+    world_.timeline.after(
+        delay, [this, forwarder, sender, sent = world_.now(), arrived = std::move(bytes)]() mutable {
+          if (sender != nullptr && !sender->first_heard && forwarder->running()) sender->first_heard = sent;
+          if (world_.timeline.tracing()) {
+            world_.timeline.trace("{} gets {}", forwarder->name(),
+                                  describe(parse_packet(arrived, Direction::kToServer), world_.history));
+          }
+          forwarder->receive_from_player(std::move(arrived));
+        });
   });
 }
 
@@ -155,13 +165,13 @@ void Players::send_back(SiteId from, Bytes packet) {
   const auto port = ports_.find(parsed.flow);
   if (port == ports_.end() || (!settled_ && world_.random().chance(traffic_.loss))) return;
   world_.timeline.after(path_delay(world_.plan, port->second.client->connection(), from),
-                        [this, bytes = copy_of(packet), left = world_.now()] { receive(bytes, left); });
+                        [this, bytes = copy_of(packet)] { receive(bytes); });
 }
 
-void Players::receive(Bytes bytes, Time left) {
+void Players::receive(Bytes bytes) {
   const Packet packet = parse_packet(bytes, Direction::kToClient);
   const Port& port = ports_.at(packet.flow);
-  if (settled_ || world_.now() >= port.deaf_until) port.client->receive(packet, left);
+  if (settled_ || world_.now() >= port.deaf_until) port.client->receive(packet);
 }
 
 }  // namespace ff::lab::sim

@@ -41,9 +41,9 @@ class Players {
   void play(size_t index);
   Client& connect(const Player& player, Action ended);
   void send(const Connection& connection, Bytes packet);
-  void carry(const Connection& connection, Bytes packet, SiteId site, Duration lateness);
+  void carry(const Connection& connection, Bytes packet, SiteId site, Duration lateness = {});
   void send_back(SiteId from, Bytes packet);
-  void receive(Bytes bytes, Time left);
+  void receive(Bytes bytes);
 
   World& world_;
   Router& router_;

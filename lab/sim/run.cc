@@ -1,5 +1,6 @@
 #include "lab/sim/run.h"
 
+#include "lab/sim/check_crowd.h"
 #include "lab/sim/check_progress.h"
 #include "lab/sim/check_timing.h"
 
@@ -14,17 +15,19 @@ class Run {
   Run(uint64_t seed, std::optional<Kind> kind, std::ostream* trace) : world_(seed, kind, trace) {}
 
   void play() {
-    world_.timeline.trace("{}", world_.plan.describe());
-    progress_.require_ready();
-    suffer();
-    const Time healing = world_.now();
-    heal();
-    if (world_.plan.timed()) check_timing(world_, nemesis_.incident(), healing);
+    world_.findings.collect();
+    try {
+      play_phases();
+    } catch (const std::exception& error) {
+      const auto* violation = dynamic_cast<const Violation*>(&error);
+      world_.findings.report(violation != nullptr ? violation->breach : Breach::kMalfunction,
+                             fmt::format("at {:.3f} s, {}", in_seconds(world_.now()), error.what()));
+    }
   }
 
   Outcome outcome(uint64_t seed) const {
     Tally tally{.virtual_time = world_.now().time_since_epoch(),
-                .excuses = world_.safety.excuses(),
+                .grounds = world_.safety.grounds(),
                 .counters = fleet_.counters()};
     ++tally.runs[static_cast<size_t>(world_.plan.kind)];
     for (const Connection& connection : world_.history.connections()) {
@@ -32,12 +35,30 @@ class Run {
       if (connection.established) ++tally.established;
       if (connection.ended) ++tally.ends[static_cast<size_t>(connection.end)];
     }
-    return {.seed = seed, .kind = world_.plan.kind, .digest = world_.timeline.digest(), .tally = tally};
+    Outcome outcome{.seed = seed, .kind = world_.plan.kind, .digest = world_.timeline.digest()};
+    std::vector<Finding> findings = world_.findings.all();
+    std::ranges::stable_sort(findings, {}, &Finding::tolerated);
+    for (const Finding& finding : findings) {
+      Count& count =
+          tally.breaches[static_cast<size_t>(world_.plan.kind)][static_cast<size_t>(finding.breach)];
+      count.runs = 1;
+      if (count.cases++ == 0) outcome.findings.push_back(finding);
+    }
+    outcome.tally = tally;
+    return outcome;
   }
 
-  Time now() const { return world_.now(); }
-
  private:
+  void play_phases() {
+    world_.timeline.trace("{}", world_.plan.describe());
+    progress_.require_ready();
+    suffer();
+    const Time healing = world_.now();
+    world_.findings.check([this] { heal(); });
+    if (world_.plan.timed()) check_timing(world_, nemesis_.incident(), healing);
+    if (world_.plan.has_crowd()) check_crowd(world_, nemesis_.incident(), healing);
+  }
+
   void suffer() {
     world_.timeline.trace("PHASE of faults");
     world_.network.set_weather(world_.plan.weather);
@@ -70,29 +91,28 @@ class Run {
 
 }  // namespace
 
+void add_breaches(Breaches& total, const Breaches& more) {
+  for (size_t breach = 0; breach < total.size(); ++breach) {
+    total[breach].cases += more[breach].cases;
+    total[breach].runs += more[breach].runs;
+  }
+}
+
 void Tally::add(const Tally& other) {
   for (size_t kind = 0; kind < runs.size(); ++kind) runs[kind] += other.runs[kind];
   for (size_t end = 0; end < ends.size(); ++end) ends[end] += other.ends[end];
   virtual_time += other.virtual_time;
   connections += other.connections;
   established += other.established;
-  excuses.long_outage += other.excuses.long_outage;
-  excuses.late_refusal += other.excuses.late_refusal;
+  for (size_t ground = 0; ground < grounds.size(); ++ground) grounds[ground] += other.grounds[ground];
+  for (size_t kind = 0; kind < breaches.size(); ++kind) add_breaches(breaches[kind], other.breaches[kind]);
   counters.add(other.counters);
 }
 
 Outcome run(uint64_t seed, std::optional<Kind> kind, std::ostream* trace) {
   Run one(seed, kind, trace);
-  try {
-    one.play();
-    return one.outcome(seed);
-  } catch (const std::exception& error) {
-    const auto* violation = dynamic_cast<const Violation*>(&error);
-    Outcome outcome = one.outcome(seed);
-    outcome.promise = violation != nullptr ? violation->promise : "no exception";
-    outcome.detail = fmt::format("at {:.3f} s, {}", in_seconds(one.now()), error.what());
-    return outcome;
-  }
+  one.play();
+  return one.outcome(seed);
 }
 
 }  // namespace ff::lab::sim

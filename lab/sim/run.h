@@ -1,12 +1,20 @@
 // One run: a fabric starts, suffers a phase of faults under traffic, and must then recover.
 #pragma once
 
+#include <algorithm>
 #include <ostream>
 
 #include "fabric/counters.h"
 #include "lab/sim/check_safety.h"
 
 namespace ff::lab::sim {
+
+struct Count {
+  uint64_t cases = 0;
+  uint64_t runs = 0;
+};
+using Breaches = std::array<Count, kBreachNames.size()>;
+void add_breaches(Breaches& total, const Breaches& more);
 
 // What one run did, or many together.
 struct Tally {
@@ -15,7 +23,8 @@ struct Tally {
   uint64_t connections = 0;
   uint64_t established = 0;
   std::array<uint64_t, kEndNames.size()> ends{};
-  Excuses excuses;
+  Grounds grounds{};
+  std::array<Breaches, kKindNames.size()> breaches{};  // By kind.
   Counters counters;
 
   void add(const Tally& other);
@@ -24,12 +33,17 @@ struct Tally {
 struct Outcome {
   uint64_t seed = 0;
   Kind kind = Kind::kMixed;
-  uint64_t digest = 0;  // Of every datagram and packet that the product sent, and when.
-  std::string promise;  // The broken one; empty if all held.
-  std::string detail;
+  uint64_t digest = 0;            // Of every datagram and packet that the product sent, and when.
+  std::vector<Finding> findings;  // The first of each sort.
   Tally tally;
 
-  bool held() const { return promise.empty(); }
+  // Under overlapping faults a missed deadline is only counted.
+  bool fails(const Finding& finding) const {
+    return !finding.tolerated && (is_wrong_answer(finding.breach) || has_one_fault(kind));
+  }
+  bool held() const {
+    return std::ranges::none_of(findings, [this](const Finding& one) { return fails(one); });
+  }
 };
 
 // The same seed and kind always give the same run. `trace` may be null.

@@ -7,9 +7,9 @@
 
 #include <ostream>
 #include <queue>
-#include <stdexcept>
 #include <vector>
 
+#include "lab/sim/findings.h"
 #include "lab/sim/random.h"
 #include "packet/bytes.h"
 
@@ -22,12 +22,6 @@ inline Buffer copy_of(Bytes bytes) { return {bytes.begin(), bytes.end()}; }
 uint64_t hash_of(Bytes bytes);
 using ff::in_seconds;
 inline double in_seconds(Time time) { return in_seconds(time.time_since_epoch()); }
-
-// A broken promise. It ends the run.
-struct Violation : std::runtime_error {
-  Violation(std::string_view broken, const std::string& detail) : runtime_error(detail), promise(broken) {}
-  std::string promise;
-};
 
 class Timeline {
  public:

@@ -23,7 +23,8 @@ struct World {
   Etcd etcd{timeline, plan, network};
   History history;
   Outages outages{timeline, network};
-  Safety safety{timeline, plan, history, outages};
+  Findings findings;
+  Safety safety{timeline, plan, history, outages, findings};
   Counters counters;  // Of the processes that have ended.
   absl::AnyInvocable<void(SiteId from, Bytes packet)> send_to_player;
 };

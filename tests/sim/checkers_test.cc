@@ -61,15 +61,6 @@ TEST_F(Checkers, AResetNeedsADeadServerOrALongOutage) {
   EXPECT_NO_THROW(reset());
 }
 
-TEST_F(Checkers, ALateRefusalIsExcusedOnlyIfItLeftBeforeAServerHadTheFlow) {
-  connection_.flow.protocol = Protocol::kUdp;
-  connection_.served = Time{20ms};
-  connection_.error_left = Time{19ms};
-  EXPECT_NO_THROW(reset());
-  connection_.error_left = Time{20ms};
-  EXPECT_THROW(reset(), Violation);
-}
-
 TEST_F(Checkers, ACutLinkExcusesNothingWhileItCanBeBypassed) {
   world_.network.link(1, 0).cuts = 1;
   world_.timeline.run_for(3s);

@@ -1,0 +1,71 @@
+#include "lab/sim/check_crowd.h"
+
+#include "lab/sim/check_split.h"
+#include "lab/sim/sending.h"
+
+namespace ff::lab::sim {
+namespace {
+
+constexpr Duration kAddedDelay = 1s;
+constexpr Duration kDeadline = 2s;
+constexpr Duration kQuickRouter = 500ms;
+constexpr Duration kCalmAfter = 3s;
+
+// Only a game's own timer resends often enough. No fabric wins back the time in which the connection had no
+// path, or that a slow router takes.
+void check_delay(const World& world, const Connection& connection) {
+  if (!world.plan.traffic.retransmit || connection.server->died || connection.reset_by_fabric) return;
+  const Duration worst = std::max(connection.streams[0].worst_delay, connection.streams[1].worst_delay);
+  const Duration added = worst - path_delay(world.plan, connection, connection.server->site);
+  if (added <= kAddedDelay) return;
+  const Duration excused = time_without_path(world.outages, connection, world.now()) +
+                           std::max(Duration{}, world.plan.convergence - kQuickRouter);
+  if (added > kAddedDelay + excused) {
+    throw Violation(Breach::kLateDelivery, fmt::format("{} was {} ms late, of which {} are excused",
+                                                       connection.name(), added / 1ms, excused / 1ms));
+  }
+}
+
+void check_reset(const Connection& connection, const Incident& incident, Time now) {
+  if (!connection.server->died) return;
+  const Duration wait = connection.ended.value_or(now) - std::max(*connection.server->died, incident.at);
+  if (wait > kDeadline) {
+    throw Violation(Breach::kLateReset, fmt::format("{} outlived {} by {} ms", connection.name(),
+                                                    connection.server->name, wait / 1ms));
+  }
+}
+
+void check_answer(const World& world, const Connection& connection, const Incident& incident) {
+  const Time answered = connection.established.value_or(connection.ended.value_or(world.now()));
+  Time owed = connection.first_heard.value_or(connection.first_sent);
+  if (!world.plan.has_one_fault()) owed = std::max(owed, incident.at);
+  if (answered - owed > kDeadline) {
+    throw Violation(Breach::kLateAnswer,
+                    fmt::format("{} had no answer for {} ms", connection.name(), (answered - owed) / 1ms));
+  }
+}
+
+void check_calm(const Connection& connection, const Incident& incident) {
+  if (!connection.ended || connection.end != End::kRefused) return;
+  if (*connection.ended < incident.began || connection.first_sent > incident.over + kCalmAfter) {
+    throw Violation(Breach::kCalmRefusal, fmt::format("{} was refused at {:.3f} s", connection.name(),
+                                                      in_seconds(*connection.ended)));
+  }
+}
+
+}  // namespace
+
+void check_crowd(World& world, const Incident& incident, Time until) {
+  for (const Connection& connection : world.history.connections()) {
+    if (connection.first_sent >= until) break;
+    world.findings.check([&] { check_answer(world, connection, incident); });
+    world.findings.check([&] { check_calm(connection, incident); });
+    if (!connection.established) continue;
+    world.findings.check([&] { check_delay(world, connection); });
+    world.findings.check([&] { check_reset(connection, incident, world.now()); });
+    if (!incident.side.empty())
+      world.findings.check([&] { check_split(world.plan, connection, incident, world.now()); });
+  }
+}
+
+}  // namespace ff::lab::sim

@@ -1,0 +1,71 @@
+// What the checkers hold against a run: wrong answers, and missed deadlines.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <stdexcept>
+#include <string>
+#include <vector>
+
+namespace ff::lab::sim {
+
+enum class Breach : uint8_t {
+  kSecondBackend,
+  kWrongBytes,
+  kWrongTcpReset,
+  kWrongUdpReset,
+  kStray,
+  kCalmRefusal,
+  kHang,
+  kNoRecovery,
+  kMalfunction,  // An exception, a broken invariant, or a datagram for no machine.
+  // The rest are deadlines.
+  kLateDelivery,
+  kLateReset,
+  kLateAnswer,
+};
+inline constexpr std::array<std::string_view, 12> kBreachNames{
+    "second backend", "wrong bytes", "wrong TCP reset", "wrong UDP reset", "stray",      "calm refusal",
+    "hang",           "no recovery", "malfunction",     "late delivery",   "late reset", "late answer"};
+
+constexpr bool is_wrong_answer(Breach breach) { return breach < Breach::kLateDelivery; }
+constexpr std::string_view name_of(Breach breach) { return kBreachNames[static_cast<size_t>(breach)]; }
+
+// Thrown by a check. Unless Findings::check() catches it, it ends the run.
+struct Violation : std::runtime_error {
+  Violation(Breach kind, const std::string& detail) : runtime_error(detail), breach(kind) {}
+  Breach breach;
+};
+
+struct Finding {
+  Breach breach = Breach::kMalfunction;
+  std::string detail;
+  bool tolerated = false;  // Version 0.2.0 has it, and the cure has not come yet.
+};
+
+class Findings {
+ public:
+  // A script stops at its first violation. A seeded run calls this, and goes on to count them all.
+  void collect() { collecting_ = true; }
+
+  void report(Breach breach, std::string detail) {
+    if (!collecting_) throw Violation(breach, detail);
+    all_.push_back({breach, std::move(detail)});
+  }
+  void tolerate(Breach breach, std::string detail) { all_.push_back({breach, std::move(detail), true}); }
+  void check(auto&& checker) {
+    try {
+      checker();
+    } catch (const Violation& violation) {
+      report(violation.breach, violation.what());
+    }
+  }
+
+  const std::vector<Finding>& all() const { return all_; }
+
+ private:
+  bool collecting_ = false;
+  std::vector<Finding> all_;
+};
+
+}  // namespace ff::lab::sim

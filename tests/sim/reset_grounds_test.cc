@@ -1,0 +1,89 @@
+// Which made-up histories allow the reset of a connection whose server, in site 0 of four, lives.
+#include <gtest/gtest.h>
+
+#include "tests/sim/stage.h"
+
+namespace ff::lab::sim {
+namespace {
+
+class ResetGrounds : public testing::Test {
+ protected:
+  ResetGrounds() {
+    world_.timeline.every(Outages::kSamplePeriod, [this] { world_.outages.sample(staffed_, {{0, true}}); });
+    world_.timeline.run_for(1s);
+  }
+
+  void packet_at(SiteId site, bool is_copy = false) {
+    connection_.arrivals.push_back({world_.now(), site, site, is_copy});
+  }
+  // Sites below `first_far` lose the others.
+  void split(SiteId first_far, int cuts = 1) {
+    for (SiteId near = 0; near < first_far; ++near) {
+      for (SiteId far = first_far; far < staffed_.size(); ++far) world_.network.link(near, far).cuts = cuts;
+    }
+  }
+  std::optional<Ground> ground_after(Duration wait) {
+    world_.timeline.run_for(wait);
+    return ground_for_reset(world_.plan, world_.outages, connection_, world_.now(), world_.now());
+  }
+
+  World world_{1, plan_with({1, 1, 1, 1})};
+  std::vector<bool> staffed_ = std::vector<bool>(4, true);
+  ServerLife server_;
+  Connection connection_{.established = Time{}, .server = &server_};
+};
+
+TEST_F(ResetGrounds, ItsOwnPathMustBeOutForAWholeSecond) {
+  packet_at(2);
+  split(2);
+  EXPECT_EQ(ground_after(980ms), std::nullopt);
+  EXPECT_EQ(ground_after(40ms), Ground::kPathOut);
+  split(2, 0);
+  EXPECT_EQ(ground_after(1900ms), Ground::kPathOut);
+  EXPECT_EQ(ground_after(200ms), std::nullopt);
+}
+
+TEST_F(ResetGrounds, AnotherClientsOutageIsNoGround) {
+  packet_at(1);
+  split(2);
+  EXPECT_EQ(ground_after(3s), std::nullopt);
+  packet_at(2);
+  EXPECT_EQ(ground_after(800ms), std::nullopt);
+}
+
+TEST_F(ResetGrounds, TwoShortOutagesDoNotAddUp) {
+  packet_at(2);
+  split(2);
+  EXPECT_EQ(ground_after(900ms), std::nullopt);
+  split(2, 0);
+  EXPECT_EQ(ground_after(200ms), std::nullopt);
+  split(2);
+  EXPECT_EQ(ground_after(900ms), std::nullopt);
+}
+
+TEST_F(ResetGrounds, ASiteCannotKnowThatAClientWasElsewhereBetweenTwoPackets) {
+  packet_at(1);
+  split(2);
+  EXPECT_EQ(ground_after(100ms), std::nullopt);
+  packet_at(2, /*is_copy=*/true);
+  EXPECT_EQ(ground_after(1s), std::nullopt);
+  packet_at(2, /*is_copy=*/true);
+  EXPECT_EQ(ground_after(100ms), Ground::kMetLongCut);
+}
+
+TEST_F(ResetGrounds, AnIsolatedHostLosesOnlyTheClientsThatLeaveItsSite) {
+  packet_at(0);
+  split(1);
+  EXPECT_EQ(ground_after(2s), std::nullopt);
+  packet_at(3);
+  EXPECT_EQ(ground_after(50ms), Ground::kHostLost);
+}
+
+TEST_F(ResetGrounds, ASiteWithNoForwarderStillHasItsHosts) {
+  packet_at(2);
+  staffed_[0] = false;
+  EXPECT_EQ(ground_after(3s), std::nullopt);
+}
+
+}  // namespace
+}  // namespace ff::lab::sim
