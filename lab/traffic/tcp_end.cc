@@ -1,6 +1,7 @@
 #include "lab/traffic/tcp_end.h"
 
 #include <algorithm>
+#include <climits>
 
 namespace ff::lab {
 namespace {
@@ -10,6 +11,7 @@ constexpr Duration kSynAfterBadAck = 12ms;
 constexpr Duration kLongestTimeout = 120s;
 constexpr Duration kDataPatience = 924s;
 constexpr Duration kHalfOpenPatience = 63s;
+constexpr Duration kLabTicks = 5ms;  // What the emulator adds to a round trip.
 constexpr uint8_t kMostBackoff = 10;
 constexpr uint16_t kOptionBytes = 16;
 constexpr size_t kMostUnacked = 2048;
@@ -25,6 +27,7 @@ TcpEnd::TcpEnd(const EndOptions& options, uint32_t isn)
       snd_nxt_(isn + 1),
       rtt_us_(static_cast<uint32_t>(options.rtt.count())),
       retransmit_us_(static_cast<uint32_t>(options.retransmit.count())),
+      recovered_at_(isn),
       mss_(options.mss) {}
 
 void TcpEnd::connect(Time now, Effects& effects) {
@@ -64,14 +67,51 @@ void TcpEnd::expire(Time now, Effects& effects) {
 
 std::optional<Delivery> TcpEnd::undelivered(Time now) const {
   if (unacked_.empty()) return std::nullopt;
-  return Delivery{unacked_.front().written, now, first_timeout()};
+  return Delivery{unacked_.front().written, now, first_timeout(of_path_)};
 }
 
-Duration TcpEnd::first_timeout() const {
-  return retransmit_us_ > 0 ? Duration{retransmit_us_} : kLeastTimeout + rtt();
+Duration TcpEnd::first_timeout(const RoundTrips& trips) const {
+  return is_linux() ? trips.timeout() : Duration{retransmit_us_};
 }
 
-Duration TcpEnd::timeout() const { return std::min(first_timeout() * (1 << backoff_), kLongestTimeout); }
+Duration TcpEnd::timeout(const RoundTrips& trips) const {
+  return std::min(first_timeout(trips) * (1 << backoff_), kLongestTimeout);
+}
+
+// An answer that comes sooner than the path allows is one to an earlier try.
+void TcpEnd::measure_handshake(Duration sample) {
+  measured_.add(std::max(sample, rtt()));
+  of_path_.add(std::clamp(sample, rtt(), rtt() + kLabTicks));
+}
+
+// A longer one may follow a lost ACK, and the checker could not tell whose fault the longer timeout was.
+void TcpEnd::measure(Duration sample) {
+  for (RoundTrips* trips : {&measured_, &of_path_}) {
+    trips->add(std::clamp(sample, rtt(), rtt() + kLabTicks + kDelayedAck));
+  }
+}
+
+int TcpEnd::in_flight() const {
+  return static_cast<int>(
+      std::ranges::count_if(unacked_, [](const Piece& piece) { return piece.takes_window; }));
+}
+
+// Sends what is lost or new, as far as the window allows. Linux joins small segments when it resends them;
+// here they stay apart, and share a place in the window.
+void TcpEnd::transmit(Time now, Effects& effects) {
+  int room = is_linux() ? window_.segments() - in_flight() : INT_MAX;
+  int joinable_bytes = 0;
+  for (Piece& piece : unacked_) {
+    if (!piece.is_lost && piece.sent != kNever) continue;
+    const bool joins = piece.is_lost && joinable_bytes > 0 && piece.length <= joinable_bytes;
+    const bool is_oldest = &piece == &unacked_.front();
+    if (!joins && room-- <= 0 && !is_oldest) return;
+    joinable_bytes = (joins ? joinable_bytes : mss_) - piece.length;
+    if (is_oldest) resend_at_ = now + timeout();
+    piece.takes_window = !joins;
+    send_piece(piece, now, effects);
+  }
+}
 
 Message& TcpEnd::emit(uint8_t flags, uint32_t seq, Time now, Effects& effects) {
   const bool acks = (flags & tcp::kAck) != 0;
@@ -93,12 +133,15 @@ Message& TcpEnd::emit(uint8_t flags, uint32_t seq, Time now, Effects& effects) {
 void TcpEnd::send_syn(Time now, Effects& effects) {
   const bool is_client = state_ == State::kSynSent;
   Message& syn = emit(is_client ? tcp::kSyn : tcp::kSyn | tcp::kAck, snd_una_, now, effects);
+  syn_sent_ = now;
   syn.mss = mss_ + kOptionBytes;
   syn.tag.retry = peer_retry_ > now ? std::min(peer_retry_, resend_at_) : resend_at_;
 }
 
 void TcpEnd::send_piece(Piece& piece, Time now, Effects& effects) {
   const bool is_resend = std::exchange(piece.sent, now) != kNever;
+  piece.is_lost = false;
+  piece.was_resent = is_resend;
   if (before(snd_nxt_, piece.end())) snd_nxt_ = piece.end();
   Message& message = emit(tcp::kAck | (piece.is_fin ? tcp::kFin : tcp::kPsh), piece.seq, now, effects);
   message.has_sack = message.has_sack && piece.length + kOptionBytes <= mss_;
@@ -106,7 +149,7 @@ void TcpEnd::send_piece(Piece& piece, Time now, Effects& effects) {
   message.tag.is_last = piece.is_last;
   message.tag.is_resend = is_resend;
   message.tag.written = piece.written;
-  message.tag.retry = resend_at_;
+  message.tag.retry = std::max(now, resend_at_ - timeout() + timeout(of_path_));
 }
 
 void TcpEnd::send_ack(Time now, Effects& effects) { emit(tcp::kAck, snd_nxt_, now, effects); }
@@ -127,8 +170,12 @@ void TcpEnd::queue(uint16_t length, bool is_last, Time now, Effects& effects) {
   fin_queued_ = length == 0;
   const uint32_t seq = unacked_.empty() ? snd_nxt_ : unacked_.back().end();
   if (unacked_.empty()) {
-    progress_at_ = now;
-    resend_at_ = now + timeout();
+    if (now - std::exchange(progress_at_, now) > timeout()) window_.restart_after_idle();
+  } else if (Piece& last = unacked_.back();
+             last.sent == kNever && !fin_queued_ && !last.is_last && last.length + length <= mss_) {
+    last.length += length;
+    last.is_last = is_last;
+    return;
   }
   Piece& piece = unacked_.emplace_back();
   piece.seq = seq;
@@ -136,18 +183,19 @@ void TcpEnd::queue(uint16_t length, bool is_last, Time now, Effects& effects) {
   piece.is_fin = fin_queued_;
   piece.is_last = is_last;
   piece.written = now;
-  if (!timed_out_) send_piece(piece, now, effects);
+  if (!timed_out_) transmit(now, effects);
 }
 
 void TcpEnd::resend(Time now, Effects& effects) {
   if (now - progress_at_ >= kDataPatience) return abandon(effects.gave_up);
-  const bool is_linux = retransmit_us_ == 0;
-  if (is_linux) {
+  if (is_linux()) {
+    if (!timed_out_) window_.time_out();
+    recovered_at_ = snd_nxt_;
     timed_out_ = true;
     backoff_ = std::min<uint8_t>(backoff_ + 1, kMostBackoff);
   }
   resend_at_ = now + timeout();
-  const size_t count = is_linux ? 1 : std::min(unacked_.size(), kMostResentAtOnce);
+  const size_t count = is_linux() ? 1 : std::min(unacked_.size(), kMostResentAtOnce);
   for (size_t i = 0; i < count; ++i) send_piece(unacked_[i], now, effects);
 }
 
@@ -155,8 +203,8 @@ void TcpEnd::resend_handshake(Time now, Effects& effects) {
   const bool is_client = state_ == State::kSynSent;
   if (now - progress_at_ >= (is_client ? kConnectPatience : kHalfOpenPatience))
     return abandon(effects.gave_up);
-  if (retransmit_us_ > 0) {
-    resend_at_ = now + first_timeout();
+  if (!is_linux()) {
+    resend_at_ = now + Duration{retransmit_us_};
   } else {
     resend_at_ = now + (is_client ? connect_timeout(backoff_ + 1) : 1s * (1 << backoff_));
   }
@@ -213,6 +261,7 @@ void TcpEnd::receive_connecting(const Message& message, Time now, Effects& effec
     abandon(effects.reset);
   } else if (message.has(tcp::kSyn)) {
     take_handshake(message);
+    measure_handshake(now - syn_sent_);
     state_ = State::kOpen;
     effects.established = true;
     take_ack(message, now, effects);
@@ -230,6 +279,8 @@ void TcpEnd::receive_half_open(const Message& message, Time now, Effects& effect
   } else if (message.has(tcp::kRst)) {
     abandon(effects.reset);
   } else if (message.has(tcp::kAck)) {
+    // If data completes the handshake, the ACK before it was lost.
+    measure_handshake(message.end_seq() == message.seq ? now - syn_sent_ : rtt());
     state_ = State::kOpen;
     effects.established = true;
     receive_open(message, now, effects);
@@ -266,36 +317,61 @@ void TcpEnd::take_handshake(const Message& syn) {
 }
 
 void TcpEnd::take_ack(const Message& message, Time now, Effects& effects) {
-  bool recovers = false;
-  if (before(snd_una_, message.ack)) {
-    snd_una_ = message.ack;
-    progress_at_ = now;
-    unacked_.erase(unacked_.begin(), std::ranges::find_if(unacked_, [this](const Piece& piece) {
-                     return before(snd_una_, piece.end());
-                   }));
-    recovers = std::exchange(timed_out_, false);
-    backoff_ = 0;
-    // While ACKs keep coming, however late, nothing times out.
-    const bool is_overdue = !unacked_.empty() && unacked_.front().sent <= now - timeout();
-    resend_at_ =
-        unacked_.empty() ? kNever : (recovers || is_overdue ? now : unacked_.front().sent) + timeout();
+  if (before(snd_una_, message.ack)) take_progress(message, now);
+  if (message.has_sack) take_sack(message, now);
+  if (!timed_out_ || message.has_sack) transmit(now, effects);
+}
+
+void TcpEnd::take_progress(const Message& message, Time now) {
+  snd_una_ = message.ack;
+  progress_at_ = now;
+  if (before(recovered_at_, snd_una_)) recovered_at_ = snd_una_;
+  const auto rest =
+      std::ranges::find_if(unacked_, [this](const Piece& piece) { return before(snd_una_, piece.end()); });
+  // Karn's rule: an ACK for something that was resent says nothing about the round trip.
+  const bool is_sample =
+      rest != unacked_.begin() &&
+      std::none_of(unacked_.begin(), rest, [](const Piece& piece) { return piece.was_resent; });
+  if (is_sample) measure(now - unacked_.front().sent);
+  const int was_in_flight = in_flight();
+  unacked_.erase(unacked_.begin(), rest);
+  const bool recovers = std::exchange(timed_out_, false);
+  backoff_ = 0;
+  // If the first copy arrived after all, the timeout proves no loss (RFC 3522).
+  if (recovers && message.tag.acks_original) {
+    window_.undo_timeout();
+  } else if (recovers) {
+    for (Piece& piece : unacked_) piece.give_up_for_lost();
+  } else {
+    window_.acknowledge(was_in_flight - in_flight(), was_in_flight);
   }
-  if (!recovers && !message.has_sack) return;
+  if (unacked_.empty()) {
+    resend_at_ = kNever;
+    return;
+  }
+  // While ACKs keep coming, however late, nothing times out.
+  const Time sent = std::min(unacked_.front().sent, now);
+  resend_at_ = (recovers || sent <= now - timeout() ? now : sent) + timeout();
+}
+
+// As RACK has it, a segment is lost if a later one has arrived and it has had a round trip to.
+void TcpEnd::take_sack(const Message& message, Time now) {
   for (Piece& piece : unacked_) {
-    // If the first copy arrived after all, the timeout proves no loss (RFC 3522).
-    const bool timed_out = recovers && (piece.sent == kNever || !message.tag.acks_original);
-    // As RACK has it, a segment is lost if a later one has arrived and it has had a round trip to.
-    const bool overtaken =
-        message.has_sack && before(piece.end(), message.sack_end) && piece.sent <= now - rtt();
-    if (!timed_out && !overtaken) continue;
-    if (&piece == &unacked_.front()) resend_at_ = now + timeout();
-    send_piece(piece, now, effects);
+    if (piece.end() == message.sack_end) piece.takes_window = piece.is_lost = false;
+    if (!before(piece.end(), message.sack_end) || piece.sent > now - rtt()) continue;
+    piece.give_up_for_lost();
+    if (before(piece.seq, recovered_at_)) continue;
+    recovered_at_ = snd_nxt_;
+    window_.cut();
   }
 }
 
 void TcpEnd::take_data(const Message& message, Time now, Effects& effects) {
-  const Piece piece{message.seq, message.length, message.has(tcp::kFin), message.tag.is_last,
-                    message.tag.written};
+  const Piece piece{.seq = message.seq,
+                    .length = message.length,
+                    .is_fin = message.has(tcp::kFin),
+                    .is_last = message.tag.is_last,
+                    .written = message.tag.written};
   got_original_ = !message.tag.is_resend;
   // Linux also answers a segment at once that comes after a timeout's silence.
   const bool is_plain = piece.seq == rcv_nxt_ && !out_of_order_ && got_original_;
@@ -323,7 +399,7 @@ void TcpEnd::deliver(const Piece& piece, Time now, Effects& effects) {
   // Segments are always resent whole, so one that straddles another was changed on its way.
   if (piece.seq != rcv_nxt_) effects.stream_error = true;
   rcv_nxt_ = piece.end();
-  if (!effects.delivery) effects.delivery = Delivery{piece.written, now, first_timeout()};
+  if (!effects.delivery) effects.delivery = Delivery{piece.written, now, first_timeout(of_path_)};
   if (piece.is_last) effects.got_last = true;
   if (piece.is_fin) fin_received_ = effects.peer_closed = true;
 }

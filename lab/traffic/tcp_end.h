@@ -1,11 +1,10 @@
 // One end of a TCP connection, like Linux's in all that decides a promise: when it resends, what resets it,
-// and what it answers. It has no congestion control, but sends nothing new after a timeout until an ACK
-// comes.
+// and what it answers.
 #pragma once
 
 #include <absl/container/inlined_vector.h>
 
-#include "lab/traffic/effects.h"
+#include "lab/traffic/congestion.h"
 
 namespace ff::lab {
 
@@ -37,17 +36,30 @@ class TcpEnd {
   struct Piece {
     uint32_t seq = 0;
     uint16_t length = 0;
-    bool is_fin = false;
-    bool is_last = false;
+    bool is_fin : 1 = false;
+    bool is_last : 1 = false;
+    bool is_lost : 1 = false;  // And not yet sent again.
+    bool was_resent : 1 = false;
+    bool takes_window : 1 = false;
     Time written;
     Time sent = kNever;
 
     uint32_t end() const { return seq + length + (is_fin ? 1 : 0); }
+    void give_up_for_lost() {
+      is_lost = sent != kNever;
+      takes_window = false;
+    }
   };
 
   Duration rtt() const { return Duration{rtt_us_}; }
-  Duration first_timeout() const;
-  Duration timeout() const;
+  bool is_linux() const { return retransmit_us_ == 0; }
+  Duration first_timeout(const RoundTrips& trips) const;
+  Duration timeout(const RoundTrips& trips) const;
+  Duration timeout() const { return timeout(measured_); }
+  void measure_handshake(Duration sample);
+  void measure(Duration sample);
+  int in_flight() const;
+  void transmit(Time now, Effects& effects);
   Message& emit(uint8_t flags, uint32_t seq, Time now, Effects& effects);
   void send_syn(Time now, Effects& effects);
   void send_piece(Piece& piece, Time now, Effects& effects);
@@ -66,6 +78,8 @@ class TcpEnd {
   bool is_in_window(const Message& message) const;
   void take_handshake(const Message& syn);
   void take_ack(const Message& message, Time now, Effects& effects);
+  void take_progress(const Message& message, Time now);
+  void take_sack(const Message& message, Time now);
   void take_data(const Message& message, Time now, Effects& effects);
   void deliver(const Piece& piece, Time now, Effects& effects);
 
@@ -75,6 +89,12 @@ class TcpEnd {
   uint32_t rcv_nxt_ = 0;
   uint32_t rtt_us_ = 0;
   uint32_t retransmit_us_ = 0;
+  uint32_t recovered_at_ = 0;  // The window is cut once for all losses before this sequence number.
+  RoundTrips measured_;
+  // The same without the fabric's delay to the handshake. The checker is told of these timeouts, so that a
+  // slow fabric earns no excuse.
+  RoundTrips of_path_;
+  CongestionWindow window_;
   uint16_t mss_ = 0;
   State state_ = State::kClosed;
   uint8_t backoff_ = 0;  // In the handshake, the number of tries.
@@ -87,6 +107,7 @@ class TcpEnd {
   Time challenged_at_ = Time::min();
   Time peer_retry_;   // When the peer will resend what an ACK now would acknowledge.
   Time progress_at_;  // When the handshake began, or the last ACK took something.
+  Time syn_sent_;
   absl::InlinedVector<Piece, 1> unacked_;
   std::unique_ptr<std::vector<Piece>> out_of_order_;  // Sorted.
 };

@@ -323,7 +323,7 @@ Figures run_blackout(Duration announces_after) {
 }
 
 TEST(Checker, NoRouteIsAnExcuseOnlyWhileNoForwarderRuns) {
-  const Figures prompt = run_blackout(50ms);
+  const Figures prompt = run_blackout(25ms);
   EXPECT_EQ(prompt.violations(), 0) << examples(prompt);
   EXPECT_GT(excused(prompt, Reason::kRouterConvergence), 100);
   EXPECT_GT(run_blackout(900ms)[Count::kLate], 20);

@@ -158,6 +158,32 @@ TEST_P(Agreement, DataIsResentWithDoublingAndTheRestFollowsTheAck) {
       6, false);
 }
 
+TEST_P(Agreement, TheFirstTimeoutIsThreeTimesTheFirstRoundTrip) {
+  expect(
+      [](Dialogue& d) {
+        d.listen(300ms);
+        d.accept();
+        d.write(10);
+        d.listen(1200ms);
+      },
+      3, false);
+}
+
+TEST_P(Agreement, TenSegmentsFillTheWindowAndLaterWritesAreJoined) {
+  expect(
+      [](Dialogue& d) {
+        d.listen(300ms);
+        d.accept();
+        for (int write = 0; write < 14; ++write) {
+          d.write(10);
+          d.listen(5ms);
+        }
+        d.send(kAck, 1, 101);
+        d.listen(50ms);
+      },
+      12, false);
+}
+
 TEST_P(Agreement, OnlyTheExactResetCountsAndChallengesAreLimited) {
   expect(
       [](Dialogue& d) {
