@@ -29,6 +29,7 @@ constexpr std::string_view kClient = R"(
   ip address add 192.0.2.1/24 dev nat
   ip address add 2001:db8:2::1/64 dev nat)";
 
+// As a home router does, it lets in only what belongs to a connection that it tracks, and neighbour discovery.
 constexpr std::string_view kNatRouter = R"(
   ip link set outer up
   ip address add 192.0.2.2/24 dev outer
@@ -38,7 +39,12 @@ constexpr std::string_view kNatRouter = R"(
   ip link add inner up type veth peer name eth0 netns {nat_client}
   ip address add 198.19.0.1/24 dev inner
   ip address add fd01::1/64 dev inner
-  nft 'table inet nat {{ chain out {{ type nat hook postrouting priority srcnat; oif outer masquerade random; }}; }}')";
+  nft 'table inet nat {{ chain out {{ type nat hook postrouting priority srcnat; oif outer masquerade random; }}; }}'
+  nft 'table inet firewall {{
+    chain from_outside {{ ct state established,related accept; icmpv6 type {{ 135, 136 }} accept; drop; }}
+    chain to_router {{ type filter hook input priority filter; iif outer jump from_outside; }}
+    chain through {{ type filter hook forward priority filter; ct state invalid drop; iif outer jump from_outside; }}
+  }}')";
 
 constexpr std::string_view kNatClient = R"(
   ip link set eth0 up
