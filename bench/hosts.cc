@@ -1,7 +1,5 @@
 #include "bench/hosts.h"
 
-#include <sodium.h>
-
 #include "fabric/common/clocks.h"
 
 namespace ff::bench {
@@ -12,9 +10,7 @@ constexpr size_t kAnnouncementBytes = 1400;
 }  // namespace
 
 Hosts::Hosts(std::vector<NodeInfo> hosts, const Population& population, const Keys& keys)
-    : hosts_(std::move(hosts)),
-      population_(population),
-      sealer_(keys.cluster, uint64_t{randombytes_random()} << 32) {}
+    : hosts_(std::move(hosts)), population_(population), sealer_(keys.cluster) {}
 
 Route Hosts::route_of(const Flow& flow) const {
   const uint64_t mark = population_.mark(flow);
@@ -24,7 +20,7 @@ Route Hosts::route_of(const Flow& flow) const {
 void Hosts::seal_and_send(Writer& writer, const NodeInfo& from, const NodeInfo& to, Channel channel,
                           Send send) {
   const uint64_t sequence = sent_[{from.id, channel}]++;
-  send(to.address, sealer_.seal(writer, {channel, from.site, from.site, to.id, sequence, from.id}));
+  send(to.address, sealer_.seal(writer, {channel, from.site, to.id, sequence, from.id}));
 }
 
 void Hosts::beat(const std::vector<NodeInfo>& monitors, Time now, Send send) {

@@ -24,7 +24,6 @@ struct Forwarder::Parts {
   void on(Peer& from, const msg::Echo& echo) { monitor.on_echo(from, echo); }
   void on(Peer& from, const msg::View& view) { member.on_view(from, view); }
   void on(Peer& /*from*/, const msg::Introduce& introduce) { node.peers.learn(introduce.node, true); }
-  void on(Peer& /*from*/, const msg::Relay& relay) { node.ports.send_datagram(relay.to, relay.datagram); }
   void on(Peer& from, const msg::Who& who) {
     const Peer* known = node.peers.find(who.node);
     if (known != nullptr && known->introduced) node.post.send(from, msg::Introduce{known->info});

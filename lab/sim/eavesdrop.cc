@@ -19,6 +19,10 @@ std::string show(const Flow& flow) { return flow.client.to_string(); }
 std::string show(Bytes packet) { return show(parse_packet(packet, Direction::kToServer).flow); }
 std::string show(NodeId node) { return fmt::format("#{}", fmt::underlying(node)); }
 std::string show(Route route) { return show(route.host) + (route.hold == HoldId::kNone ? "?" : "!"); }
+template <Series kSeries>
+std::string show(Serial<kSeries> serial) {
+  return fmt::to_string(serial.value);
+}
 std::string show(Ballot /*ballot*/) { return "ballot"; }
 
 template <typename Field>
@@ -43,27 +47,33 @@ std::string in_words(const Message& message) {
 }
 
 // Calls `reader` with the sender and each message.
-void read_messages(const Settings& settings, Bytes datagram, auto&& reader) {
-  Sealer sealer(settings.keys.cluster, 0);
-  const std::variant<Opened, Unopened> result = sealer.open(datagram);
-  if (const Opened* opened = std::get_if<Opened>(&result))
-    msg::read_all(opened->body, [&](const auto& message) { reader(opened->header.from, message); });
+void read_messages(Bytes datagram, auto&& reader) {
+  const std::variant<Opened, Unopened> result = read_unchecked(datagram);
+  const Opened* opened = std::get_if<Opened>(&result);
+  if (opened == nullptr) return;
+  msg::read_all(opened->body, [&]<typename Message>(const Message& message) {
+    if constexpr (std::same_as<Message, msg::Relayed>) {
+      msg::read_all(message.messages, [&](const auto& inner) { reader(message.from.id, inner); });
+    } else {
+      reader(opened->header.from, message);
+    }
+  });
 }
 
 }  // namespace
 
-std::vector<std::string> eavesdrop(const Settings& settings, Bytes datagram) {
+std::vector<std::string> eavesdrop(Bytes datagram) {
   std::vector<std::string> lines;
-  read_messages(settings, datagram, [&]<typename Message>(NodeId from, const Message& message) {
+  read_messages(datagram, [&]<typename Message>(NodeId from, const Message& message) {
     if constexpr (msg::kIn<Message, AboutTuples>)
       lines.push_back(fmt::format("from {}: {}", show(from), in_words(message)));
   });
   return lines;
 }
 
-std::vector<std::vector<uint8_t>> tunnelled_packets(const Settings& settings, Bytes datagram) {
+std::vector<std::vector<uint8_t>> tunnelled_packets(Bytes datagram) {
   std::vector<std::vector<uint8_t>> packets;
-  read_messages(settings, datagram, [&]<typename Message>(NodeId /*from*/, const Message& message) {
+  read_messages(datagram, [&]<typename Message>(NodeId /*from*/, const Message& message) {
     if constexpr (std::same_as<Message, msg::Data>)
       packets.emplace_back(message.packet.begin(), message.packet.end());
   });

@@ -4,14 +4,14 @@
 #include <string>
 #include <vector>
 
-#include "fabric/settings.h"
+#include "packet/bytes.h"
 
 namespace ff::lab::sim {
 
 // A line for each message, with its fields in the order of wire/messages.h. Heartbeats, copies and tunnelled
 // packets are left out.
-std::vector<std::string> eavesdrop(const Settings& settings, Bytes datagram);
+std::vector<std::string> eavesdrop(Bytes datagram);
 // The players' packets that it carries to a gate.
-std::vector<std::vector<uint8_t>> tunnelled_packets(const Settings& settings, Bytes datagram);
+std::vector<std::vector<uint8_t>> tunnelled_packets(Bytes datagram);
 
 }  // namespace ff::lab::sim

@@ -1,5 +1,7 @@
 #include "lab/sim/network.h"
 
+#include "wire/datagram.h"
+
 namespace ff::lab::sim {
 
 NodeInfo Network::attach(SiteId site, Receiver receiver) {
@@ -15,7 +17,9 @@ NodeInfo Network::attach(SiteId site, Receiver receiver) {
 }
 
 void Network::send(SiteId from, const Endpoint& to, Bytes datagram) {
-  timeline_.absorb(datagram);
+  // The salt and the tag are random.
+  timeline_.absorb(datagram.first(kFixedHeaderBytes - sizeof(Salt)));
+  timeline_.absorb(datagram.first(datagram.size() - kTagBytes).subspan(kFixedHeaderBytes));
   const auto found = addresses_.find(to);
   if (found == addresses_.end() || (found->second.site != from && !found->second.wide_area)) {
     throw Violation(Breach::kMalfunction, fmt::format("s{} cannot reach {}", from, to.to_string()));

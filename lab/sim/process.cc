@@ -34,8 +34,7 @@ Process::Process(World& world, SiteId site, std::string name)
 
 void Process::read(Bytes datagram) {
   if (world_.timeline.tracing()) {
-    for (const std::string& line : eavesdrop(world_.plan.settings, datagram))
-      world_.timeline.trace("{} reads {}", name_, line);
+    for (const std::string& line : eavesdrop(datagram)) world_.timeline.trace("{} reads {}", name_, line);
   }
   on_datagram(datagram);
 }

@@ -2,7 +2,7 @@
 -- Copy it to ~/.local/lib/wireshark/plugins, or run `tshark -X lua_script:flowfabric.lua`. It takes UDP port
 -- 7000, and any other whose datagrams parse. It does not check tags, so it needs no key.
 
-local VERSION, HEADER_BYTES, TAG_BYTES = 1, 28, 12
+local VERSION, HEADER_BYTES, TAG_BYTES = 2, 42, 12
 local CHANNELS = { [0] = "tunnel", "table", "liveness" }
 local REFUSALS = { [0] = "no backend", "table full", "conflict", "dead host", "busy", "timeout" }
 local CONTACTS = { [0] = "direct", "relayed", "suspect", "dead", "unheard" }
@@ -25,8 +25,8 @@ local MESSAGES = {
   { "Open", "id flow:flow isn persist" },
   { "Chosen", "id host ballot:ballot epoch" },
   { "Refused", "id why" },
-  { "Propose", "id flow:flow host ballot:ballot isn epoch collectors" },
-  { "Grant", "id" },
+  { "Propose", "id:proposal flow:flow host ballot:ballot isn epoch collectors" },
+  { "Grant", "id:grant" },
   { "Deny", "id rival" },
   { "Routed", "flow:flow route:Route spread" },
   { "Release", "flow:flow host floor:ballot spread" },
@@ -38,7 +38,7 @@ local MESSAGES = {
   { "Behind", "id shard" },
   { "Stamp", "sent ballot:ballot" },
   { "Proposed", "id round host ballot:ballot epoch collector stamp" },
-  { "Vouch", "runner round" },
+  { "Vouch", "runner round:vouch" },
   { "Found", "flow:flow route:Route" },
   { "Ping", "sent" },
   { "Pong", "sent" },
@@ -49,18 +49,17 @@ local MESSAGES = {
   { "Report", "clock:ballot sent covers known settled reaches sites:number* exceptions:Exception*" },
   { "Echo", "sent" },
   { "View", "clock:ballot touched sites:SiteView* round_trips_us:number* exceptions:Exception* relays:NodeInfo*" },
-  { "Relay", "to:endpoint datagram:datagram" },
+  { "Relay", "to:Address from:Address hops messages:messages" },
   { "Owed", "flow:flow isn within_ms settled" },
   { "SoleCopy", "copy:Copy" },
   { "Scattered", "stamp packet:packet" },
   { "Passed", "received:ballot packet:packet" },
-  { "ShortPropose", "id:proposal flow:flow host ballot:ballot isn epoch collectors" },
-  { "ShortGrant", "id:grant" },
-  { "ShortVouch", "runner round:vouch" },
+  { "Relayed", "from:Address messages:messages" },
 }
 -- Numbers of these types are written against the last one of the same type.
 local SERIES = { ballot = true, proposal = true, grant = true, vouch = true }
 local STRUCTS = {
+  Address = "id site endpoint:endpoint",
   Copy = "id shard epoch first last",
   Exception = "node contact closed",
   Listed = "flow:flow route:Route ballot:ballot has_isn isn",
@@ -78,7 +77,10 @@ proto.experts = { malformed }
 local header = {
   version = ProtoField.uint8("flowfabric.header.version", "Version"),
   channel = ProtoField.uint8("flowfabric.header.channel", "Channel", base.DEC, CHANNELS),
-  via = ProtoField.uint8("flowfabric.header.via", "Site last left"),
+  dscp = ProtoField.uint8("flowfabric.header.dscp", "DSCP"),
+  ping = ProtoField.uint8("flowfabric.header.ping", "Ping"),
+  pong = ProtoField.uint8("flowfabric.header.pong", "Pong"),
+  salt = ProtoField.bytes("flowfabric.header.salt", "Salt of the sender's key"),
   site = ProtoField.uint8("flowfabric.header.site", "Sender's site"),
   to = ProtoField.uint32("flowfabric.header.to", "Receiver"),
   sequence = ProtoField.uint64("flowfabric.header.sequence", "Sequence number"),
@@ -87,8 +89,8 @@ local header = {
   endpoint = ProtoField.string("flowfabric.header.endpoint", "Sender's endpoint"),
   tag = ProtoField.bytes("flowfabric.header.tag", "Tag"),
 }
-local HEADER_LAYOUT = { { "version", 1 }, { "channel", 1 }, { "via", 1 }, { "site", 1 }, { "to", 4 },
-  { "sequence", 8 }, { "from", 4 }, { "counter", 8 } }
+local HEADER_LAYOUT = { { "version", 1 }, { "channel", 1 }, { "site", 1 }, { "dscp", 1 }, { "to", 4 },
+  { "sequence", 8 }, { "from", 4 }, { "counter", 8 }, { "ping", 1 }, { "pong", 1 }, { "salt", 12 } }
 
 -- Every number, endpoint and flow can be filtered on as flowfabric.NAME.
 local fields = { message = ProtoField.string("flowfabric.message", "Message") }
@@ -121,7 +123,7 @@ Reader.__index = Reader
 
 function Reader.new(tvb)
   return setmetatable({ tvb = tvb, at = 0, stop = tvb:len() - TAG_BYTES, last = {},
-    last_service = "[::]:0", names = {}, packets = {}, datagrams = {} }, Reader)
+    last_service = "[::]:0", names = {}, packets = {} }, Reader)
 end
 
 function Reader:take(count)
@@ -176,10 +178,15 @@ function Reader:show_value(tree, member)
   local start, name, kind = self.at, member.name, member.kind
   if STRUCTS[kind] then
     self:show_members(tree:add(self.tvb(start, 0), name), STRUCTS[kind], start)
-  elseif kind == "packet" or kind == "datagram" then
+  elseif kind == "messages" then
+    local length = self:number():tonumber()
+    local inner = setmetatable({ tvb = self.tvb, at = self.at, stop = self.at + length, last = {},
+      last_service = "[::]:0", names = self.names, packets = self.packets }, Reader)
+    inner:show_messages(tree:add(self:take(length), name))
+  elseif kind == "packet" then
     local bytes = self:take(self:number():tonumber())
     tree:add(bytes, name .. ": " .. bytes:len() .. " bytes")
-    table.insert(self[kind .. "s"], bytes)
+    table.insert(self.packets, bytes)
   else
     local value = SERIES[kind] and self:step(kind) or self[kind](self)
     local item = tree:add(fields[name], self:since(start), value)
@@ -194,17 +201,21 @@ function Reader:show_members(tree, members, start)
   tree:set_len(self.at - start)
 end
 
-function Reader:show_datagram(tree)
-  if self.tvb(0, 1):uint() ~= VERSION then error("unknown version " .. self.tvb(0, 1):uint(), 0) end
-  for _, part in ipairs(HEADER_LAYOUT) do tree:add(header[part[1]], self:take(part[2])) end
-  local endpoint = self:endpoint()
-  tree:add(header.endpoint, self:since(HEADER_BYTES), endpoint)
+function Reader:show_messages(tree)
   while self.at < self.stop do
     local start = self.at
     local message = MESSAGES[self:number():tonumber() + 1] or error("unknown message", 0)
     table.insert(self.names, message[1])
     self:show_members(tree:add(fields.message, self:since(start), message[1]), message.members, start)
   end
+end
+
+function Reader:show_datagram(tree)
+  if self.tvb(0, 1):uint() ~= VERSION then error("unknown version " .. self.tvb(0, 1):uint(), 0) end
+  for _, part in ipairs(HEADER_LAYOUT) do tree:add(header[part[1]], self:take(part[2])) end
+  local endpoint = self:endpoint()
+  tree:add(header.endpoint, self:since(HEADER_BYTES), endpoint)
+  self:show_messages(tree)
   tree:add(header.tag, self.tvb(self.stop, TAG_BYTES))
 end
 
@@ -216,12 +227,11 @@ local function dissect(tvb, pinfo, root)
   local whole, problem = pcall(reader.show_datagram, reader, tree)
   if not whole then tree:add_proto_expert_info(malformed, "Malformed: " .. tostring(problem)) end
 
-  for _, bytes in ipairs(reader.datagrams) do dissect(bytes:tvb(), pinfo, root) end
   -- A player's bad packet must not hide those after it.
   for _, bytes in ipairs(reader.packets) do pcall(ip.call, ip, bytes:tvb(), pinfo, root) end
   pinfo.cols.protocol = "flowfabric"
   local summary = table.concat(reader.names, ", ") .. (whole and "" or " [malformed]")
-  if #reader.packets + #reader.datagrams > 0 then
+  if #reader.packets > 0 then
     pinfo.cols.info:prepend(summary .. ": ")
   else
     pinfo.cols.info = summary

@@ -161,8 +161,9 @@ void Agent::carry(Archive& archive) { archive(parts_->node, parts_->member, part
 bool Agent::finished() const { return parts_->table.header().finished; }
 
 AgentStatus Agent::status() const {
-  return {parts_->node.self, parts_->member.has_fresh_view(), parts_->table.size(),
-          parts_->gate.holds_by_backend(), parts_->node.counters};
+  return {parts_->node.self,     parts_->member.has_fresh_view(),
+          parts_->table.size(),  parts_->gate.holds_by_backend(),
+          parts_->node.counters, parts_->node.post.paths().broken_paths()};
 }
 
 std::optional<uint16_t> Agent::backend_of(const Flow& flow) const {

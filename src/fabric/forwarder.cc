@@ -113,10 +113,6 @@ struct Forwarder::Parts {
     node.peers.learn(introduce.node, true);
     ingress.lookups().on_introduction();
   }
-  void on(Peer& /*from*/, const msg::Relay& relay) {
-    node.counters.add(Counter::kRelayed);
-    node.ports.send_datagram(relay.to, relay.datagram);
-  }
 
   void read(std::span<const Letter> letters) {
     for (const Key& key : coming_votes) home.prefetch(key);
@@ -294,7 +290,8 @@ ForwarderStatus Forwarder::status() const {
       .cached_routes = parts_->ingress.cache().table().size(),
       .table_bytes = home.votes().table().bytes() + parts_->ingress.cache().table().bytes(),
       .challenging = parts_->ingress.challenging(),
-      .counters = node.counters};
+      .counters = node.counters,
+      .broken_paths = node.post.paths().broken_paths()};
   for (SiteId id = 0; id < node.settings.sites; ++id) {
     const SiteState& site = node.peers.site(id);
     const bool settled = site.view.hears_us && site.view.settled != Revision::kNone &&

@@ -15,7 +15,7 @@ struct Settings {
   size_t max_datagram = 1452;    // Records share a datagram up to this size; a larger record goes alone.
   bool bundle = true;            // Whether players' packets may share a datagram.
   bool nudge = true;             // Whether an agent undoes TCP's back-off after a gap.
-  uint64_t random_seed = 0;      // Must differ for every process: nonces start from it.
+  uint64_t random_seed = 0;      // Differs for every process.
 
   size_t quorum() const { return sites / 2 + 1; }
   // The fewest sites that meet every quorum.

@@ -37,6 +37,7 @@ struct ForwarderStatus {
   std::vector<std::pair<NodeId, uint64_t>> closed_hosts;
   bool challenging = false;  // New clients must prove their address.
   Counters counters;
+  std::vector<NodeId> broken_paths;  // Live nodes that it reaches only through a relay, if at all.
 };
 
 struct AgentStatus {
@@ -45,6 +46,7 @@ struct AgentStatus {
   size_t holds = 0;
   std::vector<size_t> holds_by_backend;
   Counters counters;
+  std::vector<NodeId> broken_paths;  // Live nodes that it reaches only through a relay, if at all.
 };
 
 // A home's record of a tuple.

@@ -25,7 +25,7 @@ constexpr size_t kMaxSegments = 64;
 constexpr size_t kMaxSegmentBytes = 1452;
 
 struct alignas(cmsghdr) Control {
-  std::array<uint8_t, CMSG_SPACE(sizeof(int))> bytes;
+  std::array<uint8_t, 2 * CMSG_SPACE(sizeof(int))> bytes;
 };
 
 uint32_t memory_info(int fd, size_t field) {
@@ -108,7 +108,7 @@ class UdpSocket::Writer {
  public:
   explicit Writer(bool offload) : offload_(offload), memory_(Mapping::anonymous(kQueueBytes)) {}
 
-  void send(int fd, const Endpoint& to, Bytes datagram) {
+  void send(int fd, const Endpoint& to, Bytes datagram, uint8_t dscp) {
     if (datagram.size() > kMaxDatagramBytes) {
       ++drops_;
       return;
@@ -118,7 +118,7 @@ class UdpSocket::Writer {
     std::ranges::copy(datagram, copy);
     used_bytes_ += datagram.size();
 
-    const size_t index = run_for(to, datagram.size());
+    const size_t index = run_for(to, datagram.size(), dscp);
     Run& run = runs_[index];
     queued_.push_back({{copy, datagram.size()}, index, run.count++});
     run.bytes += datagram.size();
@@ -155,6 +155,7 @@ class UdpSocket::Writer {
     SocketAddress to;
     size_t next = kNoRun;  // For the same destination.
     size_t segment_bytes = 0;
+    uint8_t dscp = 0;
     size_t count = 0;
     size_t bytes = 0;
     iovec* pieces = nullptr;  // Set by lay_out().
@@ -171,17 +172,17 @@ class UdpSocket::Writer {
     size_t position;
   };
 
-  size_t run_for(const Endpoint& to, size_t size) {
+  size_t run_for(const Endpoint& to, size_t size, uint8_t dscp) {
     const auto [entry, is_new] = last_run_.try_emplace(to);
     size_t& last = entry->second;
-    if (!is_new && offload_ && runs_[last].takes(size)) return last;
+    if (!is_new && offload_ && runs_[last].dscp == dscp && runs_[last].takes(size)) return last;
     if (is_new) {
       first_runs_.push_back(runs_.size());
     } else {
       runs_[last].next = runs_.size();
     }
     last = runs_.size();
-    runs_.push_back({.to = SocketAddress::of(to), .segment_bytes = size});
+    runs_.push_back({.to = SocketAddress::of(to), .segment_bytes = size, .dscp = dscp});
     return last;
   }
 
@@ -205,19 +206,24 @@ class UdpSocket::Writer {
   static msghdr header_for(Run& run) {
     msghdr header{
         .msg_name = &run.to, .msg_namelen = run.to.size(), .msg_iov = run.pieces, .msg_iovlen = run.count};
-    if (run.count > 1) ask_for_segments(header, run);
+    header.msg_control = &run.control;
+    if (run.dscp != 0) {
+      const bool v4 = run.to.any.sa_family == AF_INET;
+      add_control(header, v4 ? IPPROTO_IP : IPPROTO_IPV6, v4 ? IP_TOS : IPV6_TCLASS, run.dscp << 2);
+    }
+    if (run.count > 1) add_control(header, SOL_UDP, UDP_SEGMENT, static_cast<uint16_t>(run.segment_bytes));
     return header;
   }
 
-  static void ask_for_segments(msghdr& header, Run& run) {
-    const auto segment_bytes = static_cast<uint16_t>(run.segment_bytes);
-    header.msg_control = &run.control;
-    header.msg_controllen = CMSG_SPACE(sizeof(segment_bytes));
-    cmsghdr* control = CMSG_FIRSTHDR(&header);
-    control->cmsg_len = CMSG_LEN(sizeof(segment_bytes));
-    control->cmsg_level = SOL_UDP;
-    control->cmsg_type = UDP_SEGMENT;
-    std::memcpy(CMSG_DATA(control), &segment_bytes, sizeof(segment_bytes));
+  template <typename Value>
+  static void add_control(msghdr& header, int level, int type, Value value) {
+    auto* control =
+        reinterpret_cast<cmsghdr*>(static_cast<uint8_t*>(header.msg_control) + header.msg_controllen);
+    header.msg_controllen += CMSG_SPACE(sizeof(value));
+    control->cmsg_len = CMSG_LEN(sizeof(value));
+    control->cmsg_level = level;
+    control->cmsg_type = type;
+    std::memcpy(CMSG_DATA(control), &value, sizeof(value));
   }
 
   // A path with a small MTU, or through IPsec, refuses a segmented message but takes its datagrams singly.
@@ -226,9 +232,12 @@ class UdpSocket::Writer {
       drops_ += refused.msg_iovlen;
       return;
     }
-    for (const iovec& piece : std::span(refused.msg_iov, refused.msg_iovlen)) {
-      const auto* to = static_cast<const sockaddr*>(refused.msg_name);
-      if (sendto(fd, piece.iov_base, piece.iov_len, 0, to, refused.msg_namelen) < 0) ++drops_;
+    msghdr single = refused;
+    single.msg_controllen -= CMSG_SPACE(sizeof(uint16_t));  // The segments' size comes last.
+    single.msg_iovlen = 1;
+    for (iovec& piece : std::span(refused.msg_iov, refused.msg_iovlen)) {
+      single.msg_iov = &piece;
+      if (sendmsg(fd, &single, 0) < 0) ++drops_;
     }
   }
 
@@ -281,7 +290,9 @@ Endpoint UdpSocket::local() const {
 std::span<const Datagram> UdpSocket::receive() { return reader_->receive(fd()); }
 bool UdpSocket::drained() const { return reader_->drained(); }
 
-void UdpSocket::send(const Endpoint& to, Bytes datagram) { writer_->send(fd(), to, datagram); }
+void UdpSocket::send(const Endpoint& to, Bytes datagram, uint8_t dscp) {
+  writer_->send(fd(), to, datagram, dscp);
+}
 
 size_t UdpSocket::flush() {
   writer_->flush(fd());

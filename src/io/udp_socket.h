@@ -45,7 +45,7 @@ class UdpSocket {
   bool drained() const;
 
   // Queues a copy; a full queue is flushed. Datagrams to one destination keep their order.
-  void send(const Endpoint& to, Bytes datagram);
+  void send(const Endpoint& to, Bytes datagram, uint8_t dscp = 0);
   // Never waits: what the kernel will not take is counted and dropped. Returns how many destinations there
   // were, or if the queue filled up meanwhile, the most in one queue.
   size_t flush();

@@ -9,6 +9,7 @@
 #include "io/udp_socket.h"
 #include "node/handover.h"
 #include "node/links.h"
+#include "wire/channel.h"
 
 namespace ff {
 
@@ -54,7 +55,9 @@ class PacketLoop {
   enum class End : uint8_t { kByItself, kHandedOver };
   End run(Node& node, ControlPlane& control);
 
-  void send_datagram(const Endpoint& to, Bytes datagram) { fabric_.send(to, datagram); }
+  void send_datagram(const Endpoint& to, Bytes datagram) {
+    fabric_.send(to, datagram, datagram[kDscpOffset]);
+  }
   void flush();
 
  private:

@@ -11,7 +11,7 @@
 
 namespace ff {
 
-constexpr uint32_t kHandoverVersion = 2;
+constexpr uint32_t kHandoverVersion = 3;
 
 class Archive {
  public:

@@ -6,7 +6,7 @@
 
 namespace ff {
 
-constexpr uint8_t kWireVersion = 1;
+constexpr uint8_t kWireVersion = 2;
 
 enum class Channel : uint8_t {
   kTunnel,    // Players' packets, and the gate's answers.
@@ -17,6 +17,7 @@ constexpr size_t kChannels = 3;
 
 constexpr size_t kVersionOffset = 0;
 constexpr size_t kChannelOffset = 1;
-constexpr size_t kSiteOffset = 2;  // The site that the datagram last left.
+constexpr size_t kSiteOffset = 2;  // The sender's.
+constexpr size_t kDscpOffset = 3;  // That of the players' packets inside.
 
 }  // namespace ff

@@ -22,6 +22,13 @@ enum class Ballot : uint64_t { kNone = 0 };
 enum class Series : uint8_t { kProposals, kGrants, kVouches, kCount };
 template <Series>
 struct Serial {
+  // NOLINTBEGIN(google-explicit-constructor): it is a plain number everywhere but on the wire.
+  Serial(uint64_t number = 0) : value(number) {}
+  template <Series kOther>
+  Serial(Serial<kOther> other) : value(other.value) {}
+  operator uint64_t() const { return value; }
+  // NOLINTEND(google-explicit-constructor)
+
   uint64_t value;
 };
 
@@ -47,7 +54,7 @@ struct Context {
 // No less than `value` takes when written.
 template <typename T>
 size_t most_bytes(const T& value) {
-  if constexpr (Number<T>) {
+  if constexpr (Number<T> || std::is_convertible_v<T, uint64_t>) {
     return kMaxNumberBytes;
   } else if constexpr (std::is_same_v<T, Flow> || std::is_same_v<T, Endpoint>) {
     return 1 + sizeof(T);

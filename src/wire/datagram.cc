@@ -1,18 +1,30 @@
 #include "wire/datagram.h"
 
+#include <sodium.h>
+
 #include <algorithm>
 #include <stdexcept>
 
 namespace ff {
 namespace {
 
-constexpr size_t kOriginOffset = 3;
 constexpr size_t kToOffset = 4;
 constexpr size_t kSequenceOffset = 8;
 constexpr size_t kFromOffset = 16;  // The nonce begins here.
 constexpr size_t kCounterOffset = 20;
-constexpr size_t kFlagsOffset = kFixedHeaderBytes;
-constexpr uint8_t kReadsShort = 8;
+constexpr size_t kPingOffset = 28;
+constexpr size_t kPongOffset = 29;
+constexpr size_t kSaltOffset = 30;
+static_assert(kSaltOffset + sizeof(Salt) == kFixedHeaderBytes);
+
+// More than one node can have as live peers. Those of ended processes go when it is reached.
+constexpr size_t kMostKeys = kMaxSites * (kMaxForwardersPerSite + kMaxHostsPerSite);
+
+Gmac derive(const ClusterKey& cluster, const Salt& salt) {
+  ClusterKey key;
+  crypto_generichash(key.data(), key.size(), salt.data(), salt.size(), cluster.data(), cluster.size());
+  return Gmac(key);
+}
 
 }  // namespace
 
@@ -22,14 +34,17 @@ void begin_datagram(Writer& writer, const Endpoint& sender) {
   writer.put(sender);
 }
 
-Sealer::Sealer(const std::vector<ClusterKey>& keys, uint64_t first_nonce) : nonce_(first_nonce) {
+Sealer::Sealer(const std::vector<ClusterKey>& keys) {
+  randombytes_buf(salt_.data(), salt_.size());
   set_keys(keys);
 }
 
 void Sealer::set_keys(const std::vector<ClusterKey>& keys) {
   if (keys.empty()) throw std::invalid_argument("a node needs a cluster key");
-  keys_.clear();
-  for (const ClusterKey& key : keys) keys_.emplace_back(key);
+  if (keys == keys_) return;
+  keys_ = keys;
+  own_ = std::make_unique<Gmac>(derive(keys.front(), salt_));
+  others_.clear();
 }
 
 Bytes Sealer::seal(Writer& writer, const Header& header) {
@@ -40,37 +55,61 @@ Bytes Sealer::seal(Writer& writer, const Header& header) {
 
   datagram[kVersionOffset] = kWireVersion;
   datagram[kChannelOffset] = static_cast<uint8_t>(header.channel);
-  datagram[kSiteOffset] = header.via;
-  datagram[kOriginOffset] = header.site;
+  datagram[kSiteOffset] = header.site;
+  datagram[kDscpOffset] = header.dscp;
   store_be(&datagram[kToOffset], static_cast<uint32_t>(header.to));
   store_be(&datagram[kSequenceOffset], header.sequence);
   store_be(&datagram[kFromOffset], static_cast<uint32_t>(header.from));
-  store_be(&datagram[kCounterOffset], nonce_++);
-  datagram[kFlagsOffset] = (datagram[kFlagsOffset] & ~kReadsShort) | (header.reads_short ? kReadsShort : 0);
-  keys_.front().sign(&datagram[kFromOffset], datagram.first(end.size), tag);
+  store_be(&datagram[kCounterOffset], counter_++);
+  datagram[kPingOffset] = header.ping;
+  datagram[kPongOffset] = header.pong;
+  std::ranges::copy(salt_, &datagram[kSaltOffset]);
+  own_->sign(&datagram[kFromOffset], datagram.first(end.size), tag);
   return datagram;
 }
 
+bool Sealer::is_authentic(Bytes datagram) {
+  const Bytes signed_part = datagram.first(datagram.size() - kTagBytes);
+  const auto verifies = [&](Gmac& key) {
+    return key.verify(&datagram[kFromOffset], signed_part, &datagram[signed_part.size()]);
+  };
+  Salt salt;
+  std::copy_n(&datagram[kSaltOffset], salt.size(), salt.begin());
+  const auto known = others_.find(salt);
+  if (known != others_.end() && verifies(known->second)) return true;
+  // A known sender may have changed to another of the cluster's keys.
+  for (const ClusterKey& cluster : keys_) {
+    Gmac key = derive(cluster, salt);
+    if (!verifies(key)) continue;
+    if (others_.size() >= kMostKeys) others_.clear();
+    others_.insert_or_assign(salt, std::move(key));
+    return true;
+  }
+  return false;
+}
+
 std::variant<Opened, Unopened> Sealer::open(Bytes datagram) {
+  const bool has_tag =
+      datagram.size() >= kFixedHeaderBytes + kTagBytes && datagram[kVersionOffset] == kWireVersion;
+  if (has_tag && !is_authentic(datagram)) return Unopened::kUnauthenticated;
+  return read_unchecked(datagram);
+}
+
+std::variant<Opened, Unopened> read_unchecked(Bytes datagram) {
   if (!datagram.empty() && datagram[kVersionOffset] != kWireVersion) return Unopened::kUnknownVersion;
   if (datagram.size() < kFixedHeaderBytes + kTagBytes) return Unopened::kTruncated;
 
-  const Bytes signed_part = datagram.first(datagram.size() - kTagBytes);
-  const bool authentic = std::ranges::any_of(keys_, [&](Gmac& key) {
-    return key.verify(&datagram[kFromOffset], signed_part, &datagram[signed_part.size()]);
-  });
-  if (!authentic) return Unopened::kUnauthenticated;
-
   Opened opened{{.channel = Channel{datagram[kChannelOffset]},
-                 .via = datagram[kSiteOffset],
-                 .site = datagram[kOriginOffset],
+                 .site = datagram[kSiteOffset],
                  .to = NodeId{load_be<uint32_t>(&datagram[kToOffset])},
                  .sequence = load_be<uint64_t>(&datagram[kSequenceOffset]),
-                 .from = NodeId{load_be<uint32_t>(&datagram[kFromOffset])}}};
-  Reader reader(signed_part.subspan(kFixedHeaderBytes));
+                 .from = NodeId{load_be<uint32_t>(&datagram[kFromOffset])},
+                 .dscp = datagram[kDscpOffset],
+                 .ping = datagram[kPingOffset],
+                 .pong = datagram[kPongOffset]}};
+  Reader reader(datagram.first(datagram.size() - kTagBytes).subspan(kFixedHeaderBytes));
   reader.get(opened.sender);
   if (!reader.ok() || datagram[kChannelOffset] >= kChannels) return Unopened::kMalformed;
-  opened.header.reads_short = (datagram[kFlagsOffset] & kReadsShort) != 0;
   opened.body = reader.rest();
   return opened;
 }

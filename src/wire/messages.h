@@ -103,7 +103,7 @@ struct Refused {
   Refusal why;
 };
 struct Propose {
-  uint64_t id;
+  Serial<Series::kProposals> id;
   Flow flow;
   NodeId host;
   Ballot ballot;
@@ -112,7 +112,7 @@ struct Propose {
   uint16_t collectors;  // A bit for the site whose home is to be sent a Vouch, if any.
 };
 struct Grant {
-  uint64_t id;
+  Serial<Series::kGrants> id;
 };
 struct Deny {
   uint64_t id;
@@ -146,40 +146,8 @@ struct Offer {
 };
 struct Vouch {  // A copy of a Grant.
   NodeId runner;
-  uint64_t round;
-};
-
-// Short forms, for a receiver that reads them: see Header::reads_short. Only the post and the readers below
-// see them.
-
-struct ShortPropose {
-  Serial<Series::kProposals> id;
-  Flow flow;
-  NodeId host;
-  Ballot ballot;
-  uint32_t isn;
-  Revision epoch;
-  uint16_t collectors;
-};
-struct ShortGrant {
-  Serial<Series::kGrants> id;
-};
-struct ShortVouch {
-  NodeId runner;
   Serial<Series::kVouches> round;
 };
-
-inline ShortPropose shorten(const Propose& full) {
-  return {{full.id}, full.flow, full.host, full.ballot, full.isn, full.epoch, full.collectors};
-}
-inline ShortGrant shorten(const Grant& full) { return {{full.id}}; }
-inline ShortVouch shorten(const Vouch& full) { return {full.runner, {full.round}}; }
-
-inline Propose in_full(const ShortPropose& form) {
-  return {form.id.value, form.flow, form.host, form.ballot, form.isn, form.epoch, form.collectors};
-}
-inline Grant in_full(const ShortGrant& form) { return {form.id.value}; }
-inline Vouch in_full(const ShortVouch& form) { return {form.runner, form.round.value}; }
 
 // Routes, releases and lookups. With `spread`, the home passes the message on to the other sites.
 
@@ -345,23 +313,34 @@ struct View {  // From a monitor to the nodes that beat to it.
   std::vector<NodeInfo> relays;  // The monitors that the sender hears in the sites that bypass a cut link.
 };
 
-// A sealed datagram for a third site to pass on. It travels on the channel of its contents.
-struct Relay {
-  Endpoint to;
-  Bytes datagram;
+// Relaying. These travel on the channel of the messages inside.
+
+struct Address {
+  NodeId id;
+  SiteId site;
+  Endpoint endpoint;
+};
+struct Relay {  // Messages for a forwarder to pass on.
+  Address to;
+  Address from;
+  uint8_t hops;  // How many have passed them on so far.
+  Bytes messages;
+};
+struct Relayed {  // Their last hop.
+  Address from;
+  Bytes messages;
 };
 
 using boost::mp11::mp_list;
 // A message's place here is its number on the wire, so new ones go at the end.
-using All =
-    mp_list<Data, Admit, Rejected, Query, Mine, Absent, NotMine, Fragment, Who, Introduce, Offer, Ahead, Open,
-            Chosen, Refused, Propose, Grant, Deny, Routed, Release, Read, Votes, Config, Copy, Page, Behind,
-            Stamp, Proposed, Vouch, Found, Ping, Pong, Young, Closed, Brief, Beat, Report, Echo, View, Relay,
-            Owed, SoleCopy, Scattered, Passed, ShortPropose, ShortGrant, ShortVouch>;
+using All = mp_list<Data, Admit, Rejected, Query, Mine, Absent, NotMine, Fragment, Who, Introduce, Offer,
+                    Ahead, Open, Chosen, Refused, Propose, Grant, Deny, Routed, Release, Read, Votes, Config,
+                    Copy, Page, Behind, Stamp, Proposed, Vouch, Found, Ping, Pong, Young, Closed, Brief, Beat,
+                    Report, Echo, View, Relay, Owed, SoleCopy, Scattered, Passed, Relayed>;
 // The others are flow-table messages.
 using OnTunnel = mp_list<Data, Admit, Rejected, Query, Mine, Absent, NotMine, Fragment, Who, Introduce, Offer,
                          Ahead, Owed, Scattered>;
-using OnLiveness = mp_list<Beat, Report, Echo, View, Relay>;
+using OnLiveness = mp_list<Beat, Report, Echo, View>;
 
 template <typename Message, typename List>
 constexpr bool kIn = boost::mp11::mp_contains<List, Message>::value;
@@ -380,10 +359,9 @@ void write(Writer& writer, const Message& message) {
   writer.put(uint8_t{boost::mp11::mp_find<All, Message>::value}, message);
 }
 
-// Hands each message of `body` to `handle`, in the form that it came in. False if it stopped at a malformed
-// one.
+// Hands each message of `body` to `handle`. False if it stopped at a malformed one.
 template <typename Handle>
-bool read_forms(Bytes body, Handle&& handle) {
+bool read_all(Bytes body, Handle&& handle) {
   constexpr size_t kTypes = boost::mp11::mp_size<All>::value;
   Reader reader(body);
   while (!reader.empty()) {
@@ -397,18 +375,6 @@ bool read_forms(Bytes body, Handle&& handle) {
     });
   }
   return reader.ok();
-}
-
-// The same, with each message in its full form.
-template <typename Handle>
-bool read_all(Bytes body, Handle&& handle) {
-  return read_forms(body, [&](auto& message) {
-    if constexpr (requires { in_full(message); }) {
-      handle(in_full(message));
-    } else {
-      handle(message);
-    }
-  });
 }
 
 }  // namespace msg

@@ -26,10 +26,12 @@ class Sampler {
     begin_datagram(writer, sender);
     // More than one, since flows and ballots are written against those before.
     for (int count = 0; count < 4; ++count) append<Message>(writer);
-    const Header header{msg::kChannelOf<Message>, 1, 2, NodeId{3}, random_() >> 1, NodeId{5}, coin()};
+    const Header header{msg::kChannelOf<Message>, 2, NodeId{3}, random_() >> 1, NodeId{5}, 46, 7, 8};
     notes_["header"] = {{"version", kWireVersion},
                         {"channel", header.channel},
-                        {"via", header.via},
+                        {"dscp", header.dscp},
+                        {"ping", header.ping},
+                        {"pong", header.pong},
                         {"site", header.site},
                         {"to", header.to},
                         {"from", header.from},
@@ -93,18 +95,29 @@ class Sampler {
     notes_["inner_ports"].push_back(std::to_string(inner.client.port));
   }
 
-  // What is relayed carries a packet, and no value of its own but that packet's hold.
+  template <Series kSeries>
+  void fill(Serial<kSeries>& serial) {
+    fill(serial.value);
+  }
+
   void fill(msg::Relay& relay) {
     fill(relay.to);
-    msg::Data data{HoldId{7}};
-    fill(data.packet);
-    begin_datagram(relayed_, endpoint(true));
-    msg::write(relayed_, data);
-    relay.datagram = sealer_.seal(relayed_, {});
+    fill(relay.from);
+    fill(relay.hops);
+    relay.messages = enclosed();
+  }
+  void fill(msg::Relayed& relayed) {
+    fill(relayed.from);
+    relayed.messages = enclosed();
+  }
+  Bytes enclosed() {
+    relayed_.clear();
+    append<msg::Admit>(relayed_);
+    return relayed_.bytes();
   }
 
   std::mt19937_64 random_{1};
-  Sealer sealer_{{ClusterKey{}}, 0};
+  Sealer sealer_{{ClusterKey{}}};
   std::array<uint8_t, kMaxHeaderBytes> packet_{};
   Writer relayed_;
   json notes_;

@@ -63,10 +63,10 @@ def test_fields_have_the_names_of_the_source():
 def test_damage_is_marked(samples):
     good = bytes.fromhex(samples[0]["hex"])
     unknown_message = good[:-12] + b"\x7f" + good[-12:]
-    for packet in dissect([b"\x02" + good[1:], good[:-1], good[:20], good[:1], unknown_message]):
+    for packet in dissect([b"\x01" + good[1:], good[:-1], good[:20], good[:1], unknown_message]):
         assert packet.find(".//field[@name='flowfabric.malformed']") is not None
 
 
 def test_other_traffic_is_left_alone():
-    for packet in dissect([b"x", b"\x01\x00" + b"\xff" * 80], port=45123):
+    for packet in dissect([b"x", b"\x02\x00" + b"\xff" * 80], port=45123):
         assert packet.find("proto[@name='flowfabric']") is None

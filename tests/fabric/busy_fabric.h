@@ -49,7 +49,7 @@ class BusyFabric {
   void take_answers();
 
   WiredFabric wired_{1'000'000};
-  Sealer sealer_{wired_.settings.keys.cluster, 0};
+  Sealer sealer_{wired_.settings.keys.cluster};
   std::array<Core, fuzzing::kSites> cores_;
   std::vector<bool> answered_;  // By player.
   std::vector<uint32_t> open_;

@@ -138,7 +138,7 @@ TEST_F(CaretakerTest, TakesItsOwnIdOnceTheOthersUseIt) {
   from_player(datagram_);
   caretaker_->tick(fabric_.now);
   ASSERT_THAT(fabric_.tapped, SizeIs(before + 1));
-  const auto opened = Sealer(fabric_.settings.keys.cluster, 0).open(fabric_.tapped.back().bytes);
+  const auto opened = Sealer(fabric_.settings.keys.cluster).open(fabric_.tapped.back().bytes);
   EXPECT_EQ(std::get<Opened>(opened).header.from, fabric_.forwarder(1).status().self.id);
 }
 

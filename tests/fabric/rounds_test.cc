@@ -25,29 +25,5 @@ TEST(Rounds, AReusedTupleOpensAlthoughAQuorumNamesAStaleRival) {
   EXPECT_EQ(fabric.to_servers.size(), 1);
 }
 
-// Whether a datagram that has gone to the node begins with such a message.
-template <typename Message>
-bool was_sent(const WiredFabric& fabric, uint32_t to) {
-  Sealer sealer(fabric.settings.keys.cluster, 0);
-  return std::ranges::any_of(fabric.tapped, [&](const WiredFabric::Sent& sent) {
-    const Bytes body = std::get<Opened>(sealer.open(sent.bytes)).body;
-    return sent.to == to && body.front() == boost::mp11::mp_find<msg::All, Message>::value;
-  });
-}
-
-TEST(Rounds, OnlyAHomeThatReadsShortFormsIsSentThem) {
-  WiredFabric fabric;
-  fabric.frozen.insert(2);
-  fabric.run_for(2ms);
-  fabric.deliver(1, seal(fabric.settings.keys.cluster.front(), 2, 1, msg::Grant{0}));  // Without the flag.
-
-  fabric.from_player(1, tcp_packet(flow_from(1, Protocol::kTcp), {.seq = 1, .flags = tcp::kSyn}));
-  fabric.run_for(20ms);
-  EXPECT_TRUE(was_sent<msg::Propose>(fabric, 2));
-  EXPECT_FALSE(was_sent<msg::ShortPropose>(fabric, 2));
-  EXPECT_TRUE(was_sent<msg::ShortPropose>(fabric, 3));
-  EXPECT_TRUE(was_sent<msg::ShortGrant>(fabric, 1));
-}
-
 }  // namespace
 }  // namespace ff

@@ -60,7 +60,6 @@ WiredFabric::WiredFabric(size_t max_flows) {
 }
 
 std::unique_ptr<Forwarder> WiredFabric::make_forwarder(uint32_t id) {
-  settings.random_seed += uint64_t{1} << 32;
   const NodeInfo self = membership_->sites[node_info(id).site].forwarders->front().node;
   return std::make_unique<Forwarder>(settings, self, membership_, static_cast<Unplugged&>(*this), now);
 }
@@ -70,7 +69,6 @@ MutableBytes WiredFabric::table(uint32_t id) {
 }
 
 std::unique_ptr<Agent> WiredFabric::make_agent(uint32_t id, HoldIndex* preview) {
-  settings.random_seed += uint64_t{1} << 32;
   return std::make_unique<Agent>(settings, node_info(id), table(id), static_cast<Unplugged&>(*this), now,
                                  preview);
 }

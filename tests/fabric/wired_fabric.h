@@ -24,8 +24,8 @@ Owned seal(const ClusterKey& key, uint32_t from, uint32_t to, const Message& mes
   Writer writer;
   begin_datagram(writer, sender.address);
   msg::write(writer, message);
-  const Bytes sealed = Sealer({key}, 0).seal(
-      writer, {msg::kChannelOf<Message>, sender.site, sender.site, NodeId{to}, uint64_t{1} << 50, sender.id});
+  const Bytes sealed = Sealer({key}).seal(
+      writer, {msg::kChannelOf<Message>, sender.site, NodeId{to}, uint64_t{1} << 50, sender.id});
   return {sealed.begin(), sealed.end()};
 }
 

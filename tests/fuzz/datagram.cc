@@ -6,7 +6,7 @@
 namespace ff::fuzzing {
 
 void fuzz(Bytes input) {
-  static Sealer sealer({ClusterKey{1}, ClusterKey{2}}, 0);
+  static Sealer sealer({ClusterKey{1}, ClusterKey{2}});
   require(std::holds_alternative<Unopened>(sealer.open(input)), "a datagram with a made-up tag is refused");
 
   FuzzedDataProvider data(input.data(), input.size());

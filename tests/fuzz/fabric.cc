@@ -85,7 +85,6 @@ class Draw {
 void forge(SmallFabric& fabric, Draw& draw, std::vector<uint8_t> body) {
   const NodeInfo from = node_info(draw.below(16));
   fabric.in_flight().push_back({{.channel = Channel{draw.below(kChannels)},
-                                 .via = draw.below(8) == 7 ? draw.below(256) : from.site,
                                  .site = draw.below(8) == 7 ? draw.below(256) : from.site,
                                  .to = NodeId{1U + draw.below(15)},
                                  .from = from.id},

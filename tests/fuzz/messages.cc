@@ -14,18 +14,12 @@ auto into(Writer& writer) {
 
 void fuzz(Bytes input) {
   Writer once;
-  msg::read_forms(input, into(once));
+  msg::read_all(input, into(once));
   require(once.size() <= input.size(), "the writer's form is the shortest");
 
   Writer twice;
-  require(msg::read_forms(once.bytes(), into(twice)), "what was written can be read");
+  require(msg::read_all(once.bytes(), into(twice)), "what was written can be read");
   require(std::ranges::equal(once.bytes(), twice.bytes()), "a round trip changes nothing");
-
-  Writer full;
-  msg::read_all(input, into(full));
-  Writer full_again;
-  require(msg::read_all(full.bytes(), into(full_again)), "the full forms can be read");
-  require(std::ranges::equal(full.bytes(), full_again.bytes()), "a round trip changes no full form");
 }
 
 }  // namespace ff::fuzzing

@@ -91,7 +91,7 @@ class SmallFabric final : Unplugged {
   Time tick_all();
 
   Settings settings_ = small_settings();
-  Sealer sealer_{settings_.keys.cluster, 0};
+  Sealer sealer_{settings_.keys.cluster};
   uint64_t sequence_ = 0;
   Time now_ = kStart;
   std::deque<InFlight> in_flight_;

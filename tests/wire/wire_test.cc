@@ -12,7 +12,7 @@ namespace {
 
 const Flow kTcp4{*Endpoint::parse("192.0.2.7:40000"), *Endpoint::parse("198.51.100.1:443")};
 const Flow kUdp6{*Endpoint::parse("[2001:db8::7]:9"), *Endpoint::parse("[2001:db8::1]:53"), Protocol::kUdp};
-const Header kHeader{Channel::kTable, 2, 1, NodeId{70}, 5, NodeId{80}, true};
+const Header kHeader{Channel::kTable, 2, NodeId{70}, 5, NodeId{80}, 46, 3, 4};
 const ClusterKey kKey{1};
 const ClusterKey kOtherKey{2};
 
@@ -28,7 +28,7 @@ std::vector<uint8_t> sealed_with(const ClusterKey& key) {
   Writer writer;
   begin_datagram(writer, kTcp4.client);
   msg::write(writer, msg::Grant{300});
-  const Bytes datagram = Sealer({key}, 9).seal(writer, kHeader);
+  const Bytes datagram = Sealer({key}).seal(writer, kHeader);
   return {datagram.begin(), datagram.end()};
 }
 
@@ -48,30 +48,15 @@ TEST(Codec, TuplesAndBallotsSurviveBeingWrittenAgainstEachOther) {
   EXPECT_TRUE(std::ranges::equal(sent, received, {}, fields, fields));
 }
 
-TEST(Codec, ShortFormsAreReadAsTheFullOnes) {
-  Writer full;
-  Writer shortened;
-  const auto write = [&](const auto& message) {
-    msg::write(full, message);
-    msg::write(shortened, msg::shorten(message));
-  };
-  for (const uint64_t id : {5'000'000UL, 5'000'001UL, 4'999'000UL, UINT64_MAX, 0UL, 1UL << 63}) {
-    write(msg::Propose{id, kTcp4, NodeId{5}, Ballot{id / 3}, 7, Revision{3}, 4});
-    write(msg::Grant{id / 2});
-    write(msg::Vouch{NodeId{6}, ~id});
-  }
-  Writer read_back;
-  EXPECT_TRUE(msg::read_all(shortened.bytes(), [&](const auto& message) { msg::write(read_back, message); }));
-  EXPECT_TRUE(std::ranges::equal(read_back.bytes(), full.bytes()));
-}
-
 TEST(Codec, EachSeriesOfIdsIsWrittenAgainstItself) {
   Writer writer;
   for (const uint64_t step : {0, 1}) {
-    msg::write(writer, msg::shorten(msg::Grant{1000 + step}));
-    msg::write(writer, msg::shorten(msg::Vouch{NodeId{6}, 64 - step}));
+    msg::write(writer, msg::Grant{1000 + step});
+    msg::write(writer, msg::Vouch{NodeId{6}, 64 - step});
   }
-  const std::vector<uint8_t> expected{45, 0xd0, 15, 46, 6, 0x80, 1, 45, 2, 46, 6, 1};
+  constexpr uint8_t kGrant = boost::mp11::mp_find<msg::All, msg::Grant>::value;
+  constexpr uint8_t kVouch = boost::mp11::mp_find<msg::All, msg::Vouch>::value;
+  const std::vector<uint8_t> expected{kGrant, 0xd0, 15, kVouch, 6, 0x80, 1, kGrant, 2, kVouch, 6, 1};
   EXPECT_TRUE(std::ranges::equal(writer.bytes(), expected));
 }
 
@@ -90,7 +75,7 @@ TEST(Codec, TheFormatIsStable) {
   Writer writer;
   msg::write(writer, msg::Propose{1, kTcp4, NodeId{300}, Ballot{5}, 7, Revision{9}});
   msg::write(writer, msg::Release{kTcp4, NodeId{2}, Ballot{4}, true});
-  const std::vector<uint8_t> expected{15,  1,   0, 192,  0,    2,    7,    0x9c, 0x40, 198, 51,
+  const std::vector<uint8_t> expected{15,  2,   0, 192,  0,    2,    7,    0x9c, 0x40, 198, 51,
                                       100, 1,   1, 0xbb, 0xac, 2,    10,   7,    9,    0,   19,
                                       4,   192, 0, 2,    7,    0x9c, 0x40, 2,    1,    1};
   EXPECT_TRUE(std::ranges::equal(writer.bytes(), expected));
@@ -98,7 +83,7 @@ TEST(Codec, TheFormatIsStable) {
 
 TEST(Sealer, OpensWhatItSealed) {
   const std::vector<uint8_t> datagram = sealed_with(kKey);
-  const auto opened = std::get<Opened>(Sealer({kKey}, 0).open(datagram));
+  const auto opened = std::get<Opened>(Sealer({kKey}).open(datagram));
   EXPECT_EQ(boost::pfr::structure_tie(opened.header), boost::pfr::structure_tie(kHeader));
   EXPECT_EQ(opened.sender, kTcp4.client);
   EXPECT_EQ(opened.body.size(), 3);
@@ -106,7 +91,7 @@ TEST(Sealer, OpensWhatItSealed) {
 
 TEST(Sealer, RefusesEveryFlippedBitAndEveryTruncation) {
   const std::vector<uint8_t> datagram = sealed_with(kKey);
-  Sealer sealer({kKey}, 0);
+  Sealer sealer({kKey});
   for (size_t bit = 0; bit < datagram.size() * 8; ++bit) {
     std::vector<uint8_t> forged = datagram;
     forged[bit / 8] ^= 1U << (bit % 8);
@@ -120,8 +105,29 @@ TEST(Sealer, RefusesEveryFlippedBitAndEveryTruncation) {
 
 TEST(Sealer, AcceptsEachOfItsKeysAndNoOther) {
   const std::vector<uint8_t> datagram = sealed_with(kKey);
-  EXPECT_TRUE(std::holds_alternative<Opened>(Sealer({kOtherKey, kKey}, 0).open(datagram)));
-  EXPECT_TRUE(std::holds_alternative<Unopened>(Sealer({kOtherKey}, 0).open(datagram)));
+  EXPECT_TRUE(std::holds_alternative<Opened>(Sealer({kOtherKey, kKey}).open(datagram)));
+  EXPECT_TRUE(std::holds_alternative<Unopened>(Sealer({kOtherKey}).open(datagram)));
+}
+
+TEST(Sealer, FollowsASenderThatChangesItsKey) {
+  Sealer sender({kKey});
+  Sealer receiver({kKey, kOtherKey});
+  Writer writer;
+  begin_datagram(writer, kTcp4.client);
+  EXPECT_TRUE(std::holds_alternative<Opened>(receiver.open(sender.seal(writer, kHeader))));
+  sender.set_keys({kOtherKey});
+  EXPECT_TRUE(std::holds_alternative<Opened>(receiver.open(sender.seal(writer, kHeader))));
+  receiver.set_keys({kKey});
+  EXPECT_TRUE(std::holds_alternative<Unopened>(receiver.open(sender.seal(writer, kHeader))));
+}
+
+// Their nonces are equal, so equal tags would mean equal keys.
+TEST(Sealer, TwoSealersOfOneSenderHaveDifferentKeys) {
+  const std::vector<uint8_t> first = sealed_with(kKey);
+  std::vector<uint8_t> second = sealed_with(kKey);
+  EXPECT_NE(first, second);
+  std::ranges::copy(Bytes(first).first(kFixedHeaderBytes), second.begin());
+  EXPECT_TRUE(std::holds_alternative<Unopened>(Sealer({kKey}).open(second)));
 }
 
 TEST(ReplayWindow, AcceptsEachNumberOnceInAnyNearbyOrder) {

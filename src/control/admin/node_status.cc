@@ -60,6 +60,22 @@ json sites_json(const ForwarderStatus& status, const ControlStatus& control) {
   return sites;
 }
 
+// As "site/number" or "site/host".
+json node_names(const std::vector<NodeId>& nodes, const ControlStatus& control) {
+  json names = json::array();
+  const Membership* membership = control.registry.membership.get();
+  for (size_t site = 0; membership != nullptr && site < membership->sites.size(); ++site) {
+    const auto note = [&](NodeId id, const auto& name) {
+      if (std::ranges::count(nodes, id) > 0)
+        names.push_back(fmt::format("{}/{}", control.config->sites[site], name));
+    };
+    for (const ForwarderRecord& record : *membership->sites[site].forwarders)
+      note(record.node.id, record.number);
+    for (const HostRecord& record : *membership->sites[site].hosts) note(record.node.id, record.name);
+  }
+  return names;
+}
+
 }  // namespace
 
 json status_json(const ForwarderStatus& status, const ControlStatus& control) {
@@ -81,6 +97,7 @@ json status_json(const ForwarderStatus& status, const ControlStatus& control) {
                  {"hosts", status.hosts},
                  {"hosts_accepting", status.hosts_accepting},
                  {"closed_hosts", closed_hosts},
+                 {"broken_paths", node_names(status.broken_paths, control)},
                  {"challenging", status.challenging}});
   return result;
 }
@@ -105,6 +122,7 @@ json status_json(const AgentStatus& status, const ControlStatus& control) {
                  {"draining", all_draining},
                  {"in_touch", status.in_touch},
                  {"holds", status.holds},
+                 {"broken_paths", node_names(status.broken_paths, control)},
                  {"holds_by_backend", status.holds_by_backend},
                  {"backends", backends}});
   return result;

@@ -39,8 +39,7 @@ bool UdpRefusals::on_absent(const Peer& host, const msg::Absent& absent) {
   const auto found = searches_.find(absent.flow);
   if (found == searches_.end()) return false;
   Search& search = found->second;
-  // A host that reads no short forms is of version 0.1.0, and bars nothing.
-  const bool bars = host.reads_short && is_barred(search) && search.barred_until <= its_clock + kLongestBar;
+  const bool bars = is_barred(search) && search.barred_until <= its_clock + kLongestBar;
   if (!bars || absent.id != search.question) return false;
   if (std::erase(search.awaited, host.info.id) == 0 || !search.awaited.empty()) return false;
   search.refused_at = node_.now();

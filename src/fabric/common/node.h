@@ -48,8 +48,12 @@ struct Node {
     // A page fills its letter, and its entries lie together in the table.
     if (!letter.body.empty() && letter.body.front() == boost::mp11::mp_find<msg::All, msg::Page>::value)
       return;
-    msg::read_all(letter.body, [&]([[maybe_unused]] const auto& message) {
+    const auto expect = [&]([[maybe_unused]] const auto& message) {
       if constexpr (requires { handler.expect(message); }) handler.expect(message);
+    };
+    msg::read_all(letter.body, [&]<typename Message>(const Message& message) {
+      if constexpr (std::is_same_v<Message, msg::Relayed>) msg::read_all(message.messages, expect);
+      expect(message);
     });
   }
 
@@ -57,7 +61,13 @@ struct Node {
   // there is such an overload.
   template <typename Handler>
   void read(const Letter& letter, Handler& handler) {
-    const bool whole = msg::read_all(letter.body, [&](const auto& message) {
+    const bool whole = msg::read_all(letter.body, [&]<typename Message>(const Message& message) {
+      if constexpr (std::is_same_v<Message, msg::Relay>) {
+        if (!letter.relayed) post.pass_on(letter, message);
+      } else if constexpr (std::is_same_v<Message, msg::Relayed>) {
+        if (const auto inner = letter.relayed ? std::nullopt : post.unwrap(letter, message))
+          read(*inner, handler);
+      }
       if constexpr (requires { handler.on(*letter.from, message); }) handler.on(*letter.from, message);
       if constexpr (requires { handler.on(letter, message); }) handler.on(letter, message);
     });

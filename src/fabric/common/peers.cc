@@ -63,6 +63,7 @@ void Peers::on_membership(std::shared_ptr<const Membership> membership) {
     const SiteMembers& members = membership_->sites[site];
     for (const ForwarderRecord& seated : members.seating->forwarders) find(seated.node.id)->replaced = true;
     for (const ForwarderRecord& registered : *members.forwarders) find(registered.node.id)->replaced = false;
+    for (const HostRecord& host : *members.hosts) find(host.node.id)->is_host = true;
   }
   gone.erase(self_.id);
   failures_ += gone.size();

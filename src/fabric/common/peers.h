@@ -7,6 +7,7 @@
 #include <memory>
 
 #include "fabric/common/clocks.h"
+#include "fabric/common/path_check.h"
 #include "fabric/common/site_set.h"
 #include "fabric/settings.h"
 #include "fabric/status.h"
@@ -19,17 +20,17 @@ struct Batch;
 
 struct Peer {
   struct Link {
-    Batch* batch = nullptr;  // The datagram that is being filled.
+    Batch* batch = nullptr;  // The datagrams that are being filled, one for each DSCP.
     uint64_t sent = 0;
     std::unique_ptr<ReplayWindow> received;
     uint64_t* mark = nullptr;  // An agent's lasting copy of the number after the highest received.
   };
 
   NodeInfo info;
-  bool introduced = false;   // Both of its addresses are known, not only the one that we use.
-  bool replaced = false;     // A forwarder that is still seated, but whose number another process has taken.
-  bool reads_short = false;  // As its last datagram said.
-  bool excepted = false;     // The view lists it, with `contact` and `closed`.
+  bool introduced = false;  // Both of its addresses are known, not only the one that we use.
+  bool replaced = false;    // A forwarder that is still seated, but whose number another process has taken.
+  bool is_host = false;     // As the membership says.
+  bool excepted = false;    // The view lists it, with `contact` and `closed`.
   Contact contact = Contact::kDirect;
   uint64_t closed = 0;
   Health verdict = Health::kAlive;   // By its own listing, or else its site's.
@@ -45,6 +46,7 @@ struct Peer {
   Time stamp_heard_at{};
   uint64_t stamp = 0;
   std::array<Link, kChannels> links;
+  PathCheck path;
 
   // All but what the membership says.
   void carry(Archive& archive);
@@ -65,6 +67,10 @@ class Peers {
   Peer* find(NodeId id) const {
     const auto found = peers_.find(id);
     return found == peers_.end() ? nullptr : found->second.get();
+  }
+  template <typename Visit>
+  void each(Visit visit) const {
+    for (const auto& [id, peer] : peers_) visit(*peer);
   }
   // Null if the node is retired. A node that we know already keeps its addresses, unless `introduced`.
   Peer* learn(const NodeInfo& info, bool introduced);

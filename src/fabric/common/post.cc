@@ -3,6 +3,8 @@
 namespace ff {
 namespace {
 
+// After so many relays, messages go straight to their receiver, whatever the path.
+constexpr uint8_t kMostHops = 3;
 constexpr unsigned kSequenceBitsPerLife = 44;
 constexpr unsigned kSequenceBitsPerMs = 20;
 constexpr uint64_t kFirstCaretakerSequence = uint64_t{1} << 63;
@@ -25,6 +27,12 @@ const Endpoint& address_of(const NodeInfo& node, SiteId seen_from) {
   return node.site == seen_from ? node.address : node.wan_address;
 }
 
+// Without its messages. An id takes up to 5 bytes, a length 3, and a type, a site and a count of hops 1 each.
+size_t envelope_bytes(const NodeInfo& self) {
+  const size_t endpoint = self.address.address.is_v4() && self.wan_address.address.is_v4() ? 7 : 19;
+  return 1 + 2 * (5 + 1 + endpoint) + 1 + 3;
+}
+
 }  // namespace
 
 Post::Post(const Settings& settings, const NodeInfo& self, uint32_t life, const Clocks& clocks, Peers& peers,
@@ -36,15 +44,24 @@ Post::Post(const Settings& settings, const NodeInfo& self, uint32_t life, const 
       peers_(peers),
       ports_(ports),
       counters_(counters),
-      sealer_(settings.keys.cluster, settings.random_seed) {}
+      sealer_(settings.keys.cluster),
+      paths_(self, clocks, peers),
+      room_(settings.max_datagram - kTagBytes - envelope_bytes(self)) {}
 
-Batch& Post::begin(Peer& to, Channel channel) {
+size_t Post::largest_packet() const {
+  constexpr size_t kEndpointBytes = 19;
+  constexpr size_t kDataFieldsBytes = 9;
+  return room_ - kFixedHeaderBytes - kEndpointBytes - kDataFieldsBytes;
+}
+
+Batch& Post::begin(Peer& to, Channel channel, uint8_t dscp) {
   if (spare_.empty()) spare_.push_back(std::make_unique<Batch>());
   Batch& batch = *open_.emplace_back(std::move(spare_.back()));
   spare_.pop_back();
   batch.to = &to;
   batch.channel = channel;
-  to.links[static_cast<size_t>(channel)].batch = &batch;
+  batch.dscp = dscp;
+  batch.next = std::exchange(to.links[static_cast<size_t>(channel)].batch, &batch);
   restart(batch);
   return batch;
 }
@@ -53,79 +70,172 @@ void Post::restart(Batch& batch) {
   begin_datagram(batch.writer, address_of(self_, batch.to->info.site));
   batch.empty_size = batch.writer.size();
   batch.due = Time::max();
-}
-
-Bytes Post::seal(Batch& batch, SiteId via) {
-  has_sent_ = true;
-  const uint64_t sequence = first_sequence_ + batch.to->links[static_cast<size_t>(batch.channel)].sent++;
-  return sealer_.seal(batch.writer, {.channel = batch.channel,
-                                     .via = via,
-                                     .site = self_.site,
-                                     .to = batch.to->info.id,
-                                     .sequence = sequence,
-                                     .from = self_.id,
-                                     .reads_short = true});
+  batch.relays = false;
 }
 
 void Post::dispatch(Batch& batch) {
-  const NodeInfo& to = batch.to->info;
-  if (to.id == self_.id) {
-    const Bytes body = batch.writer.bytes().subspan(batch.empty_size);
-    own_.emplace_back(body.begin(), body.end());
-    restart(batch);
-    return;
-  }
-  const NodeId relay_id = peers_.site(to.site).relay;
-  Peer* relay = relay_id == NodeId::kNone ? nullptr : peers_.find(relay_id);
-  // Heartbeats go on trying the cut link, which is how its repair is seen.
-  if (relay == nullptr || batch.channel == Channel::kLiveness) {
-    ports_.send_datagram(address_of(to, self_.site), seal(batch, self_.site));
-  }
-  if (relay != nullptr) {
-    send_through(*relay, batch);
-    if (batch.channel == Channel::kLiveness) send_through_others(*relay, batch);
+  Peer& to = *batch.to;
+  if (to.info.id == self_.id) {
+    own_.emplace_back(batch.messages().begin(), batch.messages().end());
+  } else if (batch.relays) {
+    transmit(batch);
+  } else if (batch.channel == Channel::kLiveness) {
+    transmit(batch);  // Heartbeats go on trying a cut link, which is how its repair is seen.
+    relay_heartbeats(batch);
+  } else if (Peer& hop = paths_.next_hop(to); &hop != &to) {
+    relay_through(hop, batch);
+  } else {
+    transmit(batch);
   }
   restart(batch);
 }
 
-void Post::send_through(Peer& relay, Batch& batch) {
-  wrapper_.to = &relay;
-  wrapper_.channel = batch.channel;
-  restart(wrapper_);
-  msg::write(wrapper_.writer, msg::Relay{batch.to->info.wan_address, seal(batch, relay.info.site)});
-  ports_.send_datagram(relay.info.wan_address, seal(wrapper_, self_.site));
+void Post::transmit(Batch& batch) {
+  seal_and_send(batch, batch.channel != Channel::kLiveness && batch.to->path.ping_due(clocks_.awake()));
 }
 
-// So that the crash of one relay does not make a whole site suspect.
-void Post::send_through_others(const Peer& relay, Batch& batch) {
+void Post::seal_and_send(Batch& batch, bool pings) {
+  has_sent_ = true;
+  Peer& to = *batch.to;
+  Header header{.channel = batch.channel,
+                .site = self_.site,
+                .to = to.info.id,
+                .sequence = first_sequence_ + to.links[static_cast<size_t>(batch.channel)].sent++,
+                .from = self_.id,
+                .dscp = batch.dscp};
+  // Flow-table messages may be held up between sites, which would say nothing of the path.
+  const bool prompt = batch.channel != Channel::kTable || to.info.site == self_.site;
+  if (prompt) header.pong = to.path.take_pong();
+  if (pings) {
+    header.ping = to.path.take_ping(clocks_.awake(), prompt);
+    watch(to);
+  }
+  ports_.send_datagram(address_of(to.info, self_.site), sealer_.seal(batch.writer, header));
+}
+
+void Post::transmit_empty(Peer& to, bool pings) {
+  empty_.to = &to;
+  restart(empty_);
+  seal_and_send(empty_, pings);
+}
+
+template <typename Envelope>
+void Post::enclose(Peer& hop, Channel channel, uint8_t dscp, const Envelope& envelope) {
+  Batch& batch = batch_for(hop, channel, dscp);
+  append(batch, envelope, settings_.max_datagram - kTagBytes);
+  batch.relays = true;
+  batch.due = clocks_.now();
+  if (channel == Channel::kTunnel && !settings_.bundle) dispatch(batch);
+}
+
+void Post::relay_through(Peer& hop, Batch& batch) {
+  const Peer& to = *batch.to;
+  enclose(hop, batch.channel, batch.dscp,
+          msg::Relay{{to.info.id, to.info.site, address_of(to.info, hop.info.site)},
+                     {self_.id, self_.site, address_of(self_, to.info.site)},
+                     0,
+                     batch.messages()});
+}
+
+// Through every monitor of the third site, so that the crash of one relay does not make a whole site suspect.
+void Post::relay_heartbeats(Batch& batch) {
+  Peer* relay = paths_.bypass(*batch.to);
+  if (relay == nullptr) return;
+  relay_through(*relay, batch);
   for (const NodeId id : peers_.heard_relays()) {
     Peer* other = peers_.find(id);
-    if (other != nullptr && other != &relay && other->info.site == relay.info.site)
-      send_through(*other, batch);
+    if (other != nullptr && other != relay && other->info.site == relay->info.site)
+      relay_through(*other, batch);
   }
 }
 
+Peer* Post::learn(const msg::Address& address) {
+  if (address.id == self_.id) return nullptr;
+  return peers_.learn({address.id, address.site, address.endpoint, address.endpoint}, false);
+}
+
+void Post::pass_on(const Letter& letter, const msg::Relay& relay) {
+  Peer* to = learn(relay.to);
+  if (to == nullptr) return;
+  counters_.add(Counter::kRelayed);
+  const bool last = relay.hops + 1 >= kMostHops || letter.channel == Channel::kLiveness;
+  Peer& hop = last ? *to : paths_.next_hop(*to, relay.from.id, letter.from->info.id);
+  if (&hop == to) return enclose(hop, letter.channel, letter.dscp, msg::Relayed{relay.from, relay.messages});
+  msg::Relay next = relay;
+  ++next.hops;
+  enclose(hop, letter.channel, letter.dscp, next);
+}
+
+std::optional<Letter> Post::unwrap(const Letter& letter, const msg::Relayed& relayed) {
+  Peer* from = learn(relayed.from);
+  if (from == nullptr) {
+    counters_.add(Counter::kDatagramRetiredSender);
+    return std::nullopt;
+  }
+  if (letter.channel != Channel::kTable) from->heard_at = clocks_.awake();
+  return Letter{from, true, relayed.messages, letter.channel, letter.stale, letter.dscp};
+}
+
+void Post::watch(Peer& peer) {
+  if (std::exchange(peer.path.watched, true)) return;
+  if (watched_.empty()) check_at_ = clocks_.now() + PathCheck::kPongWaits;
+  watched_.push_back(peer.info.id);
+}
+
+// Sends the pongs and the repeated pings that no datagram has taken along.
+Time Post::check_paths() {
+  if (clocks_.now() >= check_at_) {
+    check_at_ = clocks_.now() + PathCheck::kPongWaits;
+    std::erase_if(watched_, [&](NodeId id) {
+      Peer* peer = peers_.find(id);
+      if (peer == nullptr) return true;
+      PathCheck& path = peer->path;
+      // Liveness has an explanation for the silence.
+      if (!peers_.alive(*peer) || paths_.bypass(*peer) != nullptr) path.forget_pings();
+      const bool repeats = path.should_repeat(clocks_.awake(), peers_.round_trip(*peer));
+      if (repeats || path.owes_pong()) transmit_empty(*peer, repeats);
+      path.watched = path.awaits_pong();
+      return !path.watched;
+    });
+  }
+  return watched_.empty() ? Time::max() : check_at_;
+}
+
+bool Post::goes_by_relay(const Batch& batch) const {
+  if (batch.relays) return false;
+  return batch.channel == Channel::kLiveness ? paths_.bypass(*batch.to) != nullptr
+                                             : &paths_.next_hop(*batch.to) != batch.to;
+}
+
 Time Post::flush_until(Time limit) {
+  // What is relayed goes first, since it joins other batches. Those may be new, and so grow the list.
+  for (const bool only_relayed : {true, false}) {
+    for (size_t index = 0; index < open_.size(); ++index) {  // NOLINT(modernize-loop-convert)
+      Batch& batch = *open_[index];
+      if (!batch.empty() && batch.due <= limit && (!only_relayed || goes_by_relay(batch))) dispatch(batch);
+    }
+  }
   Time next = Time::max();
   std::erase_if(open_, [&](std::unique_ptr<Batch>& batch) {
-    if (batch->writer.size() > batch->empty_size) {
-      if (batch->due > limit) {
-        next = std::min(next, batch->due);
-        return false;
-      }
-      dispatch(*batch);
+    if (!batch->empty()) {
+      next = std::min(next, batch->due);
+      return false;
     }
-    batch->to->links[static_cast<size_t>(batch->channel)].batch = nullptr;
+    Batch** link = &batch->to->links[static_cast<size_t>(batch->channel)].batch;
+    while (*link != batch.get()) link = &(*link)->next;
+    *link = batch->next;
     spare_.push_back(std::move(batch));
     return true;
   });
-  return next;
+  return std::min(next, check_paths());
 }
 
 std::optional<Letter> Post::take_own() {
   Peer* self = peers_.find(self_.id);
   for (const Peer::Link& link : self->links) {
-    if (link.batch != nullptr && link.batch->writer.size() > link.batch->empty_size) dispatch(*link.batch);
+    for (Batch* batch = link.batch; batch != nullptr; batch = batch->next) {
+      if (!batch->empty()) dispatch(*batch);
+    }
   }
   if (own_.empty()) return std::nullopt;
   own_taken_ = std::move(own_.front());
@@ -169,12 +279,15 @@ std::optional<Letter> Post::open(Bytes datagram) {
   if (header.sequence >= kFirstCaretakerSequence && sender != address_of(from->info, self_.site))
     return drop(Counter::kDatagramMisaddressed);
   if (!is_fresh(*from, header)) return drop(Counter::kDatagramReplayed);
-  from->reads_short = header.reads_short;
+  if (header.pong != 0) from->path.on_pong(header.pong);
+  if (header.ping != 0) {
+    watch(*from);
+    from->path.on_ping(header.ping);
+  }
   // Flow-table messages may have queued for long, so they say little about the present.
-  const bool relayed = header.via != header.site;
-  if (header.channel != Channel::kTable) from->heard_at = clocks_.awake();
-  if (header.channel == Channel::kLiveness && !relayed) from->heard_directly_at = clocks_.awake();
-  return Letter{from, relayed, body, header.channel};
+  if (header.channel != Channel::kTable && !body.empty()) from->heard_at = clocks_.awake();
+  if (header.channel == Channel::kLiveness) from->heard_directly_at = clocks_.awake();
+  return Letter{.from = from, .body = body, .channel = header.channel, .dscp = header.dscp};
 }
 
 }  // namespace ff

@@ -1,12 +1,14 @@
 // Packs messages into sealed datagrams, one being filled for each peer and channel, and unpacks those that
-// come. It takes a cut link's datagrams round by a third site. Messages to oneself skip the network.
+// come. It relays for others, and has them relay where a path is broken. Messages to oneself skip the
+// network.
 #pragma once
 
 #include <deque>
 #include <functional>
 
-#include "fabric/common/peers.h"
+#include "fabric/common/paths.h"
 #include "fabric/ports.h"
+#include "packet/dscp.h"
 #include "wire/datagram.h"
 
 namespace ff {
@@ -15,8 +17,14 @@ struct Batch {
   Writer writer;
   Peer* to = nullptr;
   Channel channel = Channel::kTunnel;
+  uint8_t dscp = 0;
+  Batch* next = nullptr;  // For the same peer and channel.
   size_t empty_size = 0;
   Time due{};
+  bool relays = false;  // It holds messages whose next hop has been chosen, so it goes straight to `to`.
+
+  bool empty() const { return writer.size() == empty_size; }
+  Bytes messages() { return writer.bytes().subspan(empty_size); }
 };
 
 struct Letter {
@@ -26,6 +34,7 @@ struct Letter {
   Channel channel = Channel::kTable;
   // It has waited in the inbox for so long that its rounds have been won without this home, or soon end.
   bool stale = false;
+  uint8_t dscp = 0;
 };
 
 class Post {
@@ -36,15 +45,11 @@ class Post {
 
   template <typename Message>
   void send(Peer& to, const Message& message) {
-    if constexpr (requires { msg::shorten(message); }) {
-      if (to.reads_short) return send(to, msg::shorten(message));
-    }
-    const bool alone =
-        !settings_.bundle && msg::kIn<Message, msg::mp_list<msg::Data, msg::Admit, msg::Offer, msg::Ahead,
-                                                            msg::Scattered, msg::Fragment, msg::Passed>>;
-    Batch& batch = append(to, msg::kChannelOf<Message>, message);
+    uint8_t dscp = 0;
+    if constexpr (kCarriesPacket<Message>) dscp = dscp_of(message.packet);
+    Batch& batch = append(batch_for(to, msg::kChannelOf<Message>, dscp), message, room_);
     batch.due = std::min(batch.due, msg::kPatient<Message> ? clocks_.now() + kPatience : clocks_.now());
-    if (alone) dispatch(batch);
+    if (kCarriesPacket<Message> && !settings_.bundle) dispatch(batch);
   }
   // A message to a node that we do not know is lost.
   template <typename Message>
@@ -57,6 +62,8 @@ class Post {
   void flush_all() { flush_until(Time::max()); }
 
   std::optional<Letter> open(Bytes datagram);
+  void pass_on(const Letter& letter, const msg::Relay& relay);
+  std::optional<Letter> unwrap(const Letter& letter, const msg::Relayed& relayed);
   // kNone unless the datagram is authentic.
   NodeId receiver_of(Bytes datagram);
   // The next of this node's messages to itself. They last until the next call.
@@ -71,18 +78,29 @@ class Post {
   // For a node whose id outlives its process: `find_mark` gives a link's Peer::Link::mark, or null.
   void keep_marks(std::function<uint64_t*(NodeId, Channel)> find_mark) { find_mark_ = std::move(find_mark); }
 
+  const Paths& paths() const { return paths_; }
+  // The largest player's packet whose datagram keeps within the limit, however it is relayed.
+  size_t largest_packet() const;
+
   void carry(Archive& archive) { archive(first_sequence_, own_); }
 
  private:
   static constexpr Duration kPatience = 4ms;
 
   template <typename Message>
-  Batch& append(Peer& to, Channel channel, const Message& message) {
-    Batch* open = to.links[static_cast<size_t>(channel)].batch;
-    Batch& batch = open != nullptr ? *open : begin(to, channel);
+  static constexpr bool kCarriesPacket = requires(Message message) { Bytes{message.packet}; };
+
+  Batch& batch_for(Peer& to, Channel channel, uint8_t dscp) {
+    Batch* batch = to.links[static_cast<size_t>(channel)].batch;
+    while (batch != nullptr && batch->dscp != dscp) batch = batch->next;
+    return batch != nullptr ? *batch : begin(to, channel, dscp);
+  }
+
+  template <typename Message>
+  Batch& append(Batch& batch, const Message& message, size_t room) {
     const Writer::Mark before = batch.writer.mark();
     msg::write(batch.writer, message);
-    if (batch.writer.size() + kTagBytes > settings_.max_datagram && before.size > batch.empty_size) {
+    if (batch.writer.size() > room && before.size > batch.empty_size) {
       batch.writer.rewind(before);
       dispatch(batch);
       msg::write(batch.writer, message);
@@ -90,13 +108,21 @@ class Post {
     return batch;
   }
 
-  Batch& begin(Peer& to, Channel channel);
+  Batch& begin(Peer& to, Channel channel, uint8_t dscp);
+  void restart(Batch& batch);
   // Sends the batch's messages, and leaves it open and empty.
   void dispatch(Batch& batch);
-  void send_through(Peer& relay, Batch& batch);
-  void send_through_others(const Peer& relay, Batch& batch);
-  void restart(Batch& batch);
-  Bytes seal(Batch& batch, SiteId via);
+  void transmit(Batch& batch);
+  void seal_and_send(Batch& batch, bool pings);
+  void transmit_empty(Peer& to, bool pings);
+  void relay_through(Peer& hop, Batch& batch);
+  void relay_heartbeats(Batch& batch);
+  template <typename Envelope>
+  void enclose(Peer& hop, Channel channel, uint8_t dscp, const Envelope& envelope);
+  Peer* learn(const msg::Address& address);
+  bool goes_by_relay(const Batch& batch) const;
+  void watch(Peer& peer);
+  Time check_paths();
   Time flush_until(Time limit);
   bool is_fresh(Peer& from, const Header& header);
 
@@ -109,10 +135,14 @@ class Post {
   Ports& ports_;
   Counters& counters_;
   Sealer sealer_;
+  Paths paths_;
+  size_t room_;                  // For a batch that may yet be put in an envelope.
+  std::vector<NodeId> watched_;  // The peers that owe us a pong, or that we owe one.
+  Time check_at_{};
   std::function<uint64_t*(NodeId, Channel)> find_mark_;
   std::vector<std::unique_ptr<Batch>> open_;
   std::vector<std::unique_ptr<Batch>> spare_;
-  Batch wrapper_;
+  Batch empty_;
   std::deque<std::vector<uint8_t>> own_;
   std::vector<uint8_t> own_taken_;
 };

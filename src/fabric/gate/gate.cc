@@ -13,9 +13,6 @@ constexpr Seconds kKeepaliveIdle{120};
 constexpr Seconds kKeepaliveInterval{15};
 constexpr uint8_t kKeepalives = 12;
 
-// What the tunnel adds to a packet, at most: the envelope with an IPv6 sender, and a Data message's fields.
-constexpr size_t kTunnelOverheadBytes = kFixedHeaderBytes + 19 + kTagBytes + 9;
-
 // The sender takes every host's denial to mean that nobody has the tuple, but its list may be out of date.
 bool may_miss_hosts(const Node& node, QuestionId question) {
   const std::optional<Revision> theirs = question.relies_on();
@@ -155,7 +152,7 @@ void Gate::on_server_packet(MutableBytes bytes) {
   Hold* hold = packet.kind <= PacketKind::kIcmpError ? table_.find(node_.hasher.key(packet.flow)) : nullptr;
   if (hold != nullptr && brake_.holds_back(*hold, packet)) return node_.counters.add(Counter::kDropCutOff);
   if (hold != nullptr) hold->on_server_packet(packet, to_seconds(node_.now()));
-  if (packet.has(tcp::kSyn)) clamp_mss(bytes, node_.settings.max_datagram - kTunnelOverheadBytes);
+  if (packet.has(tcp::kSyn)) clamp_mss(bytes, node_.post.largest_packet());
   node_.counters.add(Counter::kReplies);
   node_.ports.send_to_player(packet.flow.client.address, packet.bytes);
   if (hold != nullptr && hold->keepalives > 0 && packet.flags == tcp::kAck && packet.payload.empty()) {

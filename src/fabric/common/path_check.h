@@ -1,0 +1,69 @@
+// Whether the network's path to one peer works, both ways. Now and then a datagram that is going there anyway
+// carries a ping, and the peer returns it as a pong. An idle path is not checked.
+#pragma once
+
+#include <vector>
+
+#include "fabric/common/clocks.h"
+
+namespace ff {
+
+// Its times are on the awake clock.
+class PathCheck {
+ public:
+  // How long a pong may wait for a datagram to ride on.
+  static constexpr Duration kPongWaits = kBeat / 2;
+
+  bool ping_due(Time now) const { return now - pinged_at_ >= kBeat; }
+  // For a datagram that leaves now: its ping, which is never 0. Unless it is `prompt`, it may be
+  // held up on a sound path, and silence only draws a second ping.
+  uint8_t take_ping(Time now, bool prompt) {
+    pinged_at_ = now;
+    if (unanswered_.size() == kMostUnanswered) unanswered_.erase(unanswered_.begin() + kMostUnanswered / 2);
+    last_ping_ = last_ping_ % 255 + 1;
+    unanswered_.push_back({last_ping_, prompt, now});
+    return last_ping_;
+  }
+  void on_pong(uint8_t pong) {
+    const auto answered = std::ranges::find(unanswered_, pong, &Ping::number);
+    if (answered != unanswered_.end()) unanswered_.erase(unanswered_.begin(), answered + 1);
+  }
+
+  void on_ping(uint8_t ping) { pong_ = ping; }
+  bool owes_pong() const { return pong_ != 0; }
+  uint8_t take_pong() { return std::exchange(pong_, 0); }
+
+  bool awaits_pong() const { return !unanswered_.empty(); }
+  void forget_pings() { unanswered_.clear(); }
+  // Since the oldest prompt ping that has no pong.
+  Duration silence(Time now) const {
+    const auto oldest = std::ranges::find(unanswered_, true, &Ping::prompt);
+    return oldest != unanswered_.end() ? now - oldest->sent : Duration{};
+  }
+  // One lost datagram must not leave an idle path broken.
+  bool should_repeat(Time now, Duration round_trip) const {
+    return awaits_pong() && now - unanswered_.front().sent >= patience_for(round_trip) + kPongWaits &&
+           (ping_due(now) || !unanswered_.back().prompt);
+  }
+  // A peer that is only slow counts too. That costs its messages a hop, and nothing else.
+  bool broken(Time now, Duration round_trip) const {
+    return silence(now) >= std::max(kSuspectAfter, patience_for(round_trip) + kBeat);
+  }
+
+  bool watched = false;  // The post has it on its list.
+
+ private:
+  struct Ping {
+    uint8_t number;
+    bool prompt;
+    Time sent;
+  };
+  static constexpr size_t kMostUnanswered = 40;
+
+  std::vector<Ping> unanswered_;
+  Time pinged_at_{};
+  uint8_t last_ping_ = 0;
+  uint8_t pong_ = 0;
+};
+
+}  // namespace ff

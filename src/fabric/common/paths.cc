@@ -1,0 +1,61 @@
+#include "fabric/common/paths.h"
+
+namespace ff {
+namespace {
+
+// If this many of a site's forwarders do not answer us, the rest are unlikely to.
+constexpr size_t kTriesInASite = 2;
+
+}  // namespace
+
+Peer* Paths::bypass(const Peer& to) const {
+  const NodeId relay = peers_.site(to.info.site).relay;
+  return relay == NodeId::kNone ? nullptr : peers_.find(relay);
+}
+
+Peer& Paths::next_hop(Peer& to, NodeId origin, NodeId last_hop) const {
+  Peer* hop = bypass(to);
+  if (hop == nullptr && broken(to)) hop = detour(to, origin, last_hop);
+  return hop != nullptr ? *hop : to;
+}
+
+bool Paths::can_relay(const Peer& peer) const {
+  return peer.info.id != self_.id && peers_.alive(peer) && answers(peer) && bypass(peer) == nullptr;
+}
+
+// A forwarder beside either end adds no distance, and uses other addresses and ports. A host's own site is
+// tried first, since it is there that the host is known to be heard.
+Peer* Paths::detour(const Peer& to, NodeId origin, NodeId last_hop) const {
+  const Membership* membership = peers_.membership();
+  if (membership == nullptr) return nullptr;
+  absl::InlinedVector<SiteId, kMaxSites + 2> sites{to.info.site, self_.site};
+  if (peers_.find(self_.id)->is_host) std::swap(sites[0], sites[1]);
+  for (SiteId site = 0; site < membership->sites.size(); ++site) sites.push_back(site);
+  std::stable_sort(sites.begin() + 2, sites.end(),
+                   [&](SiteId a, SiteId b) { return peers_.site(a).round_trip < peers_.site(b).round_trip; });
+
+  const size_t first = static_cast<size_t>(self_.id) + static_cast<size_t>(to.info.id);
+  for (const SiteId site : sites) {
+    const std::vector<ForwarderRecord>& forwarders = *membership->sites[site].forwarders;
+    for (size_t step = 0, tries = 0; step < forwarders.size() && tries < kTriesInASite; ++step) {
+      Peer& peer = *peers_.find(forwarders[(first + step) % forwarders.size()].node.id);
+      const NodeId id = peer.info.id;
+      if (id == self_.id || id == to.info.id || id == origin || id == last_hop || !peers_.alive(peer))
+        continue;
+      if (can_relay(peer)) return &peer;
+      ++tries;
+    }
+  }
+  return nullptr;
+}
+
+std::vector<NodeId> Paths::broken_paths() const {
+  std::vector<NodeId> nodes;
+  peers_.each([&](const Peer& peer) {
+    if (broken(peer) && peer.path.silence(clocks_.awake()) >= kDeadAfter) nodes.push_back(peer.info.id);
+  });
+  std::ranges::sort(nodes);
+  return nodes;
+}
+
+}  // namespace ff
