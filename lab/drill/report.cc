@@ -29,11 +29,17 @@ Json counters_of(const RoleCost& role) {
   return counters;
 }
 
+uint64_t probes_of(const RoleCost& forwarders) {
+  const Json probes = counters_of(forwarders).at("probes");
+  return probes.at("dying_host").get<uint64_t>() + probes.at("stranded").get<uint64_t>();
+}
+
 Json cost_of(const Measurements& m) {
   const auto bytes = [&](Channel channel) { return m.wide_area_bytes.at(static_cast<size_t>(channel)); };
   return {{"forwarder_cpu_s", m.forwarders.cpu_s},
           {"product_cpu_s", m.forwarders.cpu_s + m.agents.cpu_s + m.etcd.cpu_s},
           {"forwarder_rss_bytes", m.forwarders.rss_bytes},
+          {"probes", probes_of(m.forwarders)},
           {"replication_bytes", bytes(Channel::kTable)},
           {"liveness_bytes", bytes(Channel::kLiveness)},
           {"tunnel_bytes", bytes(Channel::kTunnel)},

@@ -82,6 +82,15 @@ void Safety::follow(Connection connection, Time reset_at) {
                   connection.name(), in_seconds(reset_at), connection.server->name));
 }
 
+// A probe that repeats an earlier connection's ISN is an old duplicate, which no sender can rule out: the
+// tuple may be used again while the probe is on its way.
+void Safety::check_harmful_syn(const Connection& connection, const Packet& syn, uint32_t server_isn) {
+  if (!history_.made_by_fabric(syn.bytes)) return;
+  if (syn.seq != server_isn && history_.was_server_isn(syn.flow, syn.seq)) return;
+  timeline_.trace("{} gets a harmful SYN, which counts as a reset", connection.name());
+  check_reset(connection, syn);
+}
+
 void Safety::check_server_reset(const Connection& connection, const Packet& reset) {
   const bool is_old = connection.established && timeline_.now() - *connection.established >= kKeepaliveSpan;
   if (!is_old || outages_.without_route(kKeepaliveSpan) < kKeepaliveSpan / 2)

@@ -26,6 +26,8 @@ class Safety {
   // The client, or else the game server, has accepted `reset`. The judgement may take a second.
   void check_reset(const Connection& connection, const Packet& reset);
   void check_server_reset(const Connection& connection, const Packet& reset);
+  // An open client has got a SYN that some TCPs would not survive.
+  void check_harmful_syn(const Connection& connection, const Packet& syn, uint32_t server_isn);
   // The host's gate has stopped one of these packets as a stray.
   void check_stray(size_t host, const std::string& name, const std::vector<Buffer>& packets);
   // The host's agent has given up its connections for good.

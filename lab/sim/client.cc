@@ -29,6 +29,8 @@ void Client::start(std::optional<Duration> write_gap) {
 void Client::receive(const Packet& packet) {
   if (connection_.ended && connection_.end == End::kVanished) return;
   if (!tcp_) return receive_udp(packet);
+  if (tcp_->would_be_harmed_by(packet))
+    world_.safety.check_harmful_syn(connection_, packet, tcp_->peer_isn());
   if (tcp_->receive(packet)) return;
   if (const std::optional<Segment> reset = reset_for(packet)) transmit(*reset, false);
 }

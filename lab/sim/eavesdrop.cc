@@ -11,9 +11,10 @@
 namespace ff::lab::sim {
 namespace {
 
-using AboutTuples = msg::mp_list<msg::Admit, msg::Rejected, msg::Query, msg::Mine, msg::Absent, msg::NotMine,
-                                 msg::Offer, msg::Open, msg::Chosen, msg::Refused, msg::Propose, msg::Grant,
-                                 msg::Deny, msg::Routed, msg::Release, msg::Read, msg::Votes, msg::Brief>;
+using AboutTuples =
+    msg::mp_list<msg::Admit, msg::Rejected, msg::Query, msg::Mine, msg::Absent, msg::NotMine, msg::Offer,
+                 msg::Open, msg::Chosen, msg::Refused, msg::Propose, msg::Grant, msg::Deny, msg::Routed,
+                 msg::Finished, msg::Release, msg::Read, msg::Votes, msg::Brief>;
 
 std::string show(const Flow& flow) { return flow.client.to_string(); }
 std::string show(Bytes packet) { return show(parse_packet(packet, Direction::kToServer).flow); }
@@ -29,6 +30,8 @@ template <typename Field>
 std::string show(const Field& field) {
   if constexpr (std::is_enum_v<Field>) {
     return fmt::format("{}", +fmt::underlying(field));
+  } else if constexpr (std::is_same_v<Field, Isns>) {
+    return field.known ? fmt::format("{}/{}", field.client, field.server) : "-";
   } else if constexpr (std::ranges::range<Field>) {
     std::string text = "[";
     for (const auto& item : field) text += show(item);

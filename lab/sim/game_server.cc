@@ -87,6 +87,7 @@ void GameServer::receive_tcp(const Packet& packet) {
     owner.server_gave_up = owner.server_gave_up && owner.established;
     session = sessions_.emplace_back(std::make_unique<Session>(*this, packet.flow, owner)).get();
     session->tcp().accept(packet);
+    world_.history.note_server_isn(packet.flow, session->tcp().next_seq() - 1);
   } else if (const std::optional<Segment> reset = reset_for(packet)) {
     send_segment(packet.flow, *reset, nullptr);
   }

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 
 #include <deque>
 #include <optional>
@@ -81,9 +82,13 @@ class History {
   Connection* connection_of(Bytes packet) const;
   bool made_by_fabric(Bytes packet) const { return !senders_.contains(hash_of(packet)); }
 
+  void note_server_isn(const Flow& flow, uint32_t isn) { server_isns_.emplace(flow, isn); }
+  bool was_server_isn(const Flow& flow, uint32_t isn) const { return server_isns_.contains({flow, isn}); }
+
  private:
   std::deque<Connection> connections_;
   absl::flat_hash_map<uint64_t, Connection*> senders_;
+  absl::flat_hash_set<std::pair<Flow, uint32_t>> server_isns_;
 };
 
 // A line of the trace.

@@ -84,6 +84,15 @@ void TcpEnd::hurry() {
   arm_timer();
 }
 
+bool TcpEnd::would_be_harmed_by(const Packet& packet) const {
+  constexpr int32_t kLargestWindow = 1 << 30;
+  if (state_ != State::kOpen || !packet.has(tcp::kSyn)) return false;
+  if (distance(expected_seq_, packet.seq) >= kLargestWindow) return false;
+  const bool acknowledges =
+      distance(options_.isn + acknowledged_, packet.ack) > 0 && distance(packet.ack, next_seq()) >= 0;
+  return packet.seq != peer_isn_ || acknowledges;
+}
+
 bool TcpEnd::in_window(uint32_t seq) const { return seq - expected_seq_ < kWindow; }
 
 void TcpEnd::receive_connecting(const Packet& packet) {
@@ -99,6 +108,7 @@ void TcpEnd::receive_connecting(const Packet& packet) {
   } else if (packet.has(tcp::kRst)) {
     finish(End::kRefused, &packet);
   } else if (packet.has(tcp::kSyn)) {
+    peer_isn_ = packet.seq;
     expected_seq_ = packet.seq + 1;
     take_ack(packet);
     send_ack();

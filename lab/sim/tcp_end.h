@@ -49,7 +49,11 @@ class TcpEnd {
   bool over() const { return state_ == State::kOver; }
   bool writable() const { return state_ == State::kOpen && !closing_; }
   bool all_acknowledged() const { return acknowledged_ == sent(); }
+  uint32_t peer_isn() const { return peer_isn_; }
   uint32_t next_seq() const { return options_.isn + sent(); }
+  // Whether a SYN would end the open connection on FreeBSD 9, or make any BSD discard bytes that it must
+  // resend.
+  bool would_be_harmed_by(const Packet& packet) const;
 
  private:
   enum class State : uint8_t { kSynSent, kSynReceived, kOpen, kOver };
@@ -77,6 +81,7 @@ class TcpEnd {
   State state_ = State::kSynSent;
   size_t messages_ = 0;
   uint32_t acknowledged_ = 0;  // Counted from the ISN.
+  uint32_t peer_isn_ = 0;
   uint32_t expected_seq_ = 0;
   size_t messages_received_ = 0;
   bool closing_ = false;

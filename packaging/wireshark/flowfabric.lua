@@ -14,7 +14,7 @@ local MESSAGES = {
   { "Admit", "ingress id ballot:ballot epoch packet:packet" },
   { "Rejected", "flow:flow floor:ballot" },
   { "Query", "id flow:flow" },
-  { "Mine", "id flow:flow hold" },
+  { "Mine", "id flow:flow hold isns:Isns" },
   { "Absent", "id flow:flow floor:ballot" },
   { "NotMine", "flow:flow hold has_ack ack" },
   { "Fragment", "received:ballot packet:packet" },
@@ -28,7 +28,7 @@ local MESSAGES = {
   { "Propose", "id:proposal flow:flow host ballot:ballot isn epoch collectors" },
   { "Grant", "id:grant" },
   { "Deny", "id rival" },
-  { "Routed", "flow:flow route:Route spread" },
+  { "Routed", "flow:flow route:Route spread isns:Isns" },
   { "Release", "flow:flow host floor:ballot spread" },
   { "Read", "id flow:flow epoch" },
   { "Votes", "id sure votes:Route* behind elsewhere" },
@@ -55,6 +55,7 @@ local MESSAGES = {
   { "Scattered", "stamp packet:packet" },
   { "Passed", "received:ballot packet:packet" },
   { "Relayed", "from:Address messages:messages" },
+  { "Finished", "flow:flow host isn spread" },
 }
 -- Numbers of these types are written against the last one of the same type.
 local SERIES = { ballot = true, proposal = true, grant = true, vouch = true }
@@ -62,7 +63,8 @@ local STRUCTS = {
   Address = "id site endpoint:endpoint",
   Copy = "id shard epoch first last",
   Exception = "node contact closed",
-  Listed = "flow:flow route:Route ballot:ballot has_isn isn",
+  Isns = "known client server",
+  Listed = "flow:flow route:Route ballot:ballot has_isn isn has_server_isn server_isn finished",
   NodeInfo = "id site address:endpoint wan_address:endpoint",
   Route = "host hold",
   Seat = "holder since",

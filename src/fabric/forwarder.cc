@@ -20,8 +20,8 @@ struct Forwarder::Parts {
       : node(std::move(settings), self, 0, ports, now), steward(node, ports) {}
 
   template <typename Message>
-    requires msg::kIn<
-        Message, msg::mp_list<msg::Open, msg::Propose, msg::Routed, msg::Release, msg::Read, msg::Closed>>
+    requires msg::kIn<Message, msg::mp_list<msg::Open, msg::Propose, msg::Routed, msg::Finished, msg::Release,
+                                            msg::Read, msg::Closed>>
   void expect(const Message& message) {
     coming_votes.push_back(node.hasher.key(message.flow));
   }
@@ -38,7 +38,7 @@ struct Forwarder::Parts {
     const Key key = node.hasher.key(mine.flow);
     const Route route{from.info.id, mine.hold};
     if (mine.id == 0) {
-      home.on_routed(from, {mine.flow, route, false});
+      home.on_routed(from, {mine.flow, route, false, mine.isns});
     } else {
       ingress.openings().on_mine(mine.id, route);
     }
@@ -85,6 +85,7 @@ struct Forwarder::Parts {
     letter.stale ? node.counters.add(Counter::kShedProposals) : home.on_propose(*letter.from, propose);
   }
   void on(Peer& from, const msg::Routed& routed) { home.on_routed(from, routed); }
+  void on(Peer& /*from*/, const msg::Finished& finished) { home.on_finished(finished); }
   void on(Peer& /*from*/, const msg::Release& release) { home.on_release(release); }
   void on(Peer& from, const msg::Read& read) { home.on_read(from, read); }
   void on(Peer& /*from*/, const msg::Closed& closed) { home.on_closed(closed); }

@@ -22,6 +22,15 @@ struct Route {
   bool operator==(const Route&) const = default;
 };
 
+// The first sequence numbers of a TCP connection, as its host has seen them. A probe repeats them.
+struct Isns {
+  bool known = false;
+  uint32_t client = 0;
+  uint32_t server = 0;
+
+  bool operator==(const Isns&) const = default;
+};
+
 // How lately a monitor heard from a site or a node. Of several opinions the lowest counts.
 enum class Contact : uint8_t {
   kDirect,
@@ -58,6 +67,7 @@ struct Mine {
   uint64_t id;  // The Admit's, or 0 in answer to a Query.
   Flow flow;
   HoldId hold;
+  Isns isns;
 };
 struct Absent {  // Answers a Query, and is a release as well.
   uint64_t id;
@@ -155,6 +165,13 @@ struct Routed {
   Flow flow;
   Route route;
   bool spread;
+  Isns isns;
+};
+struct Finished {  // The TCP client that began with `isn` has closed, and needs no reset.
+  Flow flow;
+  NodeId host;
+  uint32_t isn;
+  bool spread;
 };
 struct Release {
   Flow flow;
@@ -249,6 +266,9 @@ struct Listed {
   Ballot ballot;
   bool has_isn;
   uint32_t isn;
+  bool has_server_isn;  // This and the rest are of the connection that began with `isn`.
+  uint32_t server_isn;
+  bool finished;
 };
 struct Page {
   uint64_t id;
@@ -336,7 +356,7 @@ using boost::mp11::mp_list;
 using All = mp_list<Data, Admit, Rejected, Query, Mine, Absent, NotMine, Fragment, Who, Introduce, Offer,
                     Ahead, Open, Chosen, Refused, Propose, Grant, Deny, Routed, Release, Read, Votes, Config,
                     Copy, Page, Behind, Stamp, Proposed, Vouch, Found, Ping, Pong, Young, Closed, Brief, Beat,
-                    Report, Echo, View, Relay, Owed, SoleCopy, Scattered, Passed, Relayed>;
+                    Report, Echo, View, Relay, Owed, SoleCopy, Scattered, Passed, Relayed, Finished>;
 // The others are flow-table messages.
 using OnTunnel = mp_list<Data, Admit, Rejected, Query, Mine, Absent, NotMine, Fragment, Who, Introduce, Offer,
                          Ahead, Owed, Scattered>;
@@ -352,7 +372,7 @@ constexpr Channel kChannelOf = kIn<Message, OnTunnel>     ? Channel::kTunnel
 
 // These may wait a few milliseconds for other messages to share a datagram with.
 template <typename Message>
-constexpr bool kPatient = kIn<Message, mp_list<Routed, Release, Closed>>;
+constexpr bool kPatient = kIn<Message, mp_list<Routed, Finished, Release, Closed>>;
 
 template <typename Message>
 void write(Writer& writer, const Message& message) {

@@ -99,7 +99,7 @@ void BusyFabric::take_answers() {
     const Packet packet = parse_packet(bytes, Direction::kToClient);
     const uint32_t player = player_of(packet);
     if (answered_[player]) continue;
-    if (packet.has(tcp::kSyn)) send(player, {.seq = packet.ack, .flags = tcp::kRst});
+    if (!packet.has(tcp::kRst)) send(player, {.seq = packet.ack, .flags = tcp::kRst});
     if (!packet.has(tcp::kRst)) continue;
     answered_[player] = true;
     ++outcome_.refused;

@@ -30,7 +30,7 @@ class ProbesTest : public testing::Test {
       fabric_.run_for(kClientRoundTrip);
       for (const Owned& bytes : on_the_way) {
         const Packet packet = parse_packet(bytes, Direction::kToClient);
-        if (packet.has(tcp::kSyn)) fabric_.from_player(1, tcp_packet(packet.flow, answer(packet)));
+        if (!packet.has(tcp::kRst)) fabric_.from_player(1, tcp_packet(packet.flow, answer(packet)));
         if (packet.has(tcp::kRst) && packet.seq == kServerNext) reset_.insert(packet.flow.client.port);
       }
     }

@@ -45,10 +45,19 @@ void Notifier::turn_away(const Packet& packet) {
   send({packet.flow, {.seq = packet.ack, .flags = tcp::kRst}});
 }
 
-void Notifier::probe(const Flow& flow, uint32_t ack, Counter why, uint32_t seq) {
+// A BSD client may take the window from a bare ACK, so it is not zero.
+void Notifier::probe(const Flow& flow, Isns isns, Counter why) {
   counters_.add(why);
-  send({flow, {.seq = seq, .ack = ack, .flags = tcp::kSyn | tcp::kAck}});
+  const uint8_t flags = isns.known ? tcp::kSyn | tcp::kAck : tcp::kAck;
+  send({flow, {.seq = isns.server, .ack = isns.client, .flags = flags, .window = UINT16_MAX}});
 }
+
+void Notifier::probe_sender(const Flow& flow, uint32_t seq, uint32_t ack, Counter why) {
+  constexpr uint32_t kBeyondAnyWindow = 3U << 29;  // A window is under 2^30, and 2^31 would be behind.
+  probe(flow, {true, seq - 1, ack + kBeyondAnyWindow}, why);
+}
+
+void Notifier::probe_lost(const Flow& flow, uint32_t isn, Counter why) { probe(flow, {true, isn, 0}, why); }
 
 void Notifier::nudge(const Flow& flow, uint32_t quoted_seq) {
   std::array<uint8_t, kMaxHeaderBytes> buffer;

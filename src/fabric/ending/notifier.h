@@ -28,9 +28,15 @@ class Notifier {
   // Answers a packet, other than a RST, for a port of no service.
   void turn_away(const Packet& packet);
 
-  // A SYN-ACK that acknowledges nothing new. An open client answers it with an ACK, and a connecting or
-  // closed one with a RST whose sequence number is `ack`.
-  void probe(const Flow& flow, uint32_t ack, Counter why, uint32_t seq = 0);
+  // An open client answers a probe with an ACK, and a connecting or closed one with a RST whose sequence
+  // number is the probe's ack. Only a SYN-ACK is sure to pass a NAT, but one with the wrong numbers harms
+  // some TCPs: see "Probes" in docs/protocol.md. So the form depends on what is known. A SYN-ACK with the
+  // server's own ISN, or a bare ACK if that is unknown. Neither acknowledges anything.
+  void probe(const Flow& flow, Isns isns, Counter why);
+  // A SYN-ACK beyond any window, for a client that has just sent these numbers.
+  void probe_sender(const Flow& flow, uint32_t seq, uint32_t ack, Counter why);
+  // A SYN-ACK that may end the connection, so it needs the same proof as a reset.
+  void probe_lost(const Flow& flow, uint32_t isn, Counter why);
   // An ICMP host-unreachable, which ends nothing: see gate/nudger.h.
   void nudge(const Flow& flow, uint32_t quoted_seq);
 

@@ -6,6 +6,7 @@ namespace {
 constexpr Duration kSweepLap = 1s;
 constexpr int64_t kScansPerSecond = 2'000'000;
 
+constexpr Duration kServerAnswersWithin = 2ms;
 constexpr Duration kDrainDeadline = 5min;
 constexpr size_t kMostRefused = 4096;  // The homes' audits find the rest.
 
@@ -32,7 +33,7 @@ Gate::Gate(Node& node, AgentPorts& ports, HoldTable& table)
       pages_(node),
       sweeper_(node.settings.shards, kSweepLap, kScansPerSecond) {}
 
-void Gate::on_admit(Peer& from, const msg::Admit& admit) {
+void Gate::on_admit(const msg::Admit& admit) {
   const Packet packet = parse_packet(admit.packet, Direction::kToServer);
   if (!packet.is_syn() && packet.kind != PacketKind::kUdp) return node_.counters.add(Counter::kDropMalformed);
   if (!table_.header().minimums_read) return node_.counters.add(Counter::kDropGateShut);
@@ -42,6 +43,8 @@ void Gate::on_admit(Peer& from, const msg::Admit& admit) {
     return node_.post.send(admit.ingress, msg::Rejected{key.flow, floor()});
   }
   Hold* hold = table_.find(key);
+  // The route of a new TCP tuple waits for the server's answer, so that one message has its ISN too.
+  const bool announces = hold != nullptr || !key.flow.is_tcp();
   if (hold == nullptr) {
     if (bars_.has(key.flow)) return node_.counters.add(Counter::kDropRejectedAdmit);
     hold = begin_hold(key, packet.seq);
@@ -54,8 +57,32 @@ void Gate::on_admit(Peer& from, const msg::Admit& admit) {
     hold->came_through(ingress->info, packet.seq);
   deliver(*hold, packet);
   node_.post.send(admit.ingress, msg::Mine{admit.id, key.flow, hold->id});
-  Peer* home = spreader(key.shard);
-  node_.post.send(home != nullptr ? *home : from, msg::Routed{key.flow, {node_.self.id, hold->id}, true});
+  if (announces) return announce(*hold);
+  unanswered_.push_back({node_.now() + kServerAnswersWithin, hold, hold->id});
+}
+
+template <typename Message>
+void Gate::tell_homes(const Hold& hold, const Message& message) {
+  Peer* home = spreader(node_.hasher.key(hold.flow).shard);
+  home != nullptr ? node_.post.send(*home, message) : node_.post.send(hold.via, message);
+}
+
+void Gate::announce(const Hold& hold) {
+  tell_homes(hold, msg::Routed{hold.flow, {node_.self.id, hold.id}, true, hold.isns()});
+}
+
+Time Gate::announce_unanswered() {
+  for (; !unanswered_.empty(); unanswered_.pop_front()) {
+    const auto& [due, hold, id] = unanswered_.front();
+    if (hold->id != id || hold->isns().known) continue;
+    if (due > node_.now()) return due;
+    announce(*hold);
+  }
+  return Time::max();
+}
+
+void Gate::announce_close(const Hold& hold) {
+  tell_homes(hold, msg::Finished{hold.flow, node_.self.id, hold.isn, true});
 }
 
 // The refused packet's votes would lead the client's next try here too, and can be released once the floor
@@ -100,7 +127,11 @@ void Gate::on_data(Peer& from, const msg::Data& data) {
     node_.counters.add(Counter::kDropStray);
     return node_.post.send(from, msg::NotMine{packet.flow, data.hold, has_ack, packet.ack});
   }
+  const bool was_open = hold->open();
+  const uint32_t server_isn = hold->attempt_server_isn;
   if (hold->on_client_packet(packet, to_seconds(node_.now()))) {
+    if (hold->attempt_server_isn != server_isn) announce(*hold);
+    if (was_open && !hold->open()) announce_close(*hold);
     if (packet.kind == PacketKind::kTcp) hold->came_through(from.info, packet.seq);
     brake_.on_client_packet(*hold);
     return deliver(*hold, packet);
@@ -119,7 +150,7 @@ void Gate::deliver(const Hold& hold, const Packet& packet) {
 void Gate::on_query(Peer& from, const msg::Query& query) {
   if (Hold* hold = table_.find(node_.hasher.key(query.flow))) {
     if (query.id != 0) hold->on_lookup(to_seconds(node_.now()));
-    node_.post.send(from, msg::Mine{0, query.flow, hold->id});
+    node_.post.send(from, msg::Mine{0, query.flow, hold->id, hold->isns()});
   } else if (const QuestionId id(query.id); !may_miss_hosts(node_, id) && bars_.heed(from, id, query.flow)) {
     node_.post.send(from, msg::Absent{query.id, query.flow, floor()});
   }
@@ -141,7 +172,11 @@ bool Gate::list(const msg::Copy& copy, std::vector<msg::Listed>& entries) {
   if (!hint && copy.epoch < table_.minimum(copy.shard)) return false;
   const Ballot above_every_release = floor() + 1ms;
   table_.scan(copy.shard, [&](const Hold& hold) {
-    entries.push_back({hold.flow, {node_.self.id, hold.id}, above_every_release, true, hold.latest_isn()});
+    const uint32_t isn = hold.latest_isn();
+    const Isns isns = hold.isns();
+    const Route route{node_.self.id, hold.id};
+    entries.push_back({hold.flow, route, above_every_release, true, isn, isns.known && isns.client == isn,
+                       isns.server, hold.finished() && hold.isn == isn});
   });
   return !hint || !entries.empty();
 }
@@ -151,7 +186,7 @@ void Gate::on_server_packet(MutableBytes bytes) {
   if (packet.kind >= PacketKind::kTruncated) return node_.counters.add(Counter::kDropMalformed);
   Hold* hold = packet.kind <= PacketKind::kIcmpError ? table_.find(node_.hasher.key(packet.flow)) : nullptr;
   if (hold != nullptr && brake_.holds_back(*hold, packet)) return node_.counters.add(Counter::kDropCutOff);
-  if (hold != nullptr) hold->on_server_packet(packet, to_seconds(node_.now()));
+  if (hold != nullptr) follow_server(*hold, packet);
   if (packet.has(tcp::kSyn)) clamp_mss(bytes, node_.post.largest_packet());
   node_.counters.add(Counter::kReplies);
   node_.ports.send_to_player(packet.flow.client.address, packet.bytes);
@@ -161,6 +196,14 @@ void Gate::on_server_packet(MutableBytes bytes) {
   }
   // At once, since the client's next datagram would renew the hold.
   if (hold != nullptr && packet.is_port_unreachable() && hold->ended(to_seconds(node_.now()))) let_go(*hold);
+}
+
+void Gate::follow_server(Hold& hold, const Packet& packet) {
+  const bool was_open = hold.open();
+  const Isns before = hold.isns();
+  hold.on_server_packet(packet, to_seconds(node_.now()));
+  if (hold.isns() != before) announce(hold);
+  if (was_open && hold.finished()) announce_close(hold);
 }
 
 Peer* Gate::spreader(ShardId shard) const {
@@ -182,10 +225,12 @@ Time Gate::tick(bool fresh_view) {
   // After an absence, packets are waiting that would have kept their holds.
   if (node_.now() - std::exchange(ticked_at_, node_.now()) > kSuspectAfter)
     sweep_from_ = node_.now() + kSweepLap;
-  return std::min(pages_.run([this](const msg::Copy& copy, auto& entries) { return list(copy, entries); }),
-                  node_.now() < sweep_from_ ? sweep_from_ : sweeper_.run(node_.now(), [this](ShardId stripe) {
-                    return node_.load.weigh(sweep(stripe));
-                  }));
+  const Time announce_due = announce_unanswered();
+  return std::min(
+      {announce_due, pages_.run([this](const msg::Copy& copy, auto& entries) { return list(copy, entries); }),
+       node_.now() < sweep_from_ ? sweep_from_ : sweeper_.run(node_.now(), [this](ShardId stripe) {
+         return node_.load.weigh(sweep(stripe));
+       })});
 }
 
 // The records are swept in the order in which they lie, a stripe at a time.

@@ -18,7 +18,7 @@ class Gate {
   void expect(Bytes packet, Direction direction) {
     table_.expect(node_.hasher.key(parse_packet(packet, direction).flow));
   }
-  void on_admit(Peer& from, const msg::Admit& admit);
+  void on_admit(const msg::Admit& admit);
   void on_data(Peer& from, const msg::Data& data);
   void on_query(Peer& from, const msg::Query& query);
   void on_copy(Peer& from, const msg::Copy& copy);
@@ -35,11 +35,23 @@ class Gate {
   void carry(Archive& archive) { archive(bars_); }
 
  private:
+  struct Unanswered {  // A new TCP tuple, whose route is announced at `due` if the server has not answered.
+    Time due;
+    const Hold* hold;
+    HoldId id;
+  };
+
   Ballot floor() const { return node_.clocks.ballot() - kFloorLag; }
   bool past_drain(const Flow& flow, uint16_t backend) const;
   // Null if the client has been refused.
   Hold* begin_hold(const Key& key, uint32_t isn);
   void deliver(const Hold& hold, const Packet& packet);
+  void follow_server(Hold& hold, const Packet& packet);
+  template <typename Message>
+  void tell_homes(const Hold& hold, const Message& message);
+  void announce(const Hold& hold);
+  Time announce_unanswered();
+  void announce_close(const Hold& hold);
   // The home that passes this host's routes and releases on to the other sites.
   Peer* spreader(ShardId shard) const;
   size_t sweep(size_t stripe);
@@ -61,6 +73,7 @@ class Gate {
   PageServer pages_;
   Sweeper sweeper_;
   std::deque<std::pair<Time, Key>> refused_;  // With the time to release each.
+  std::deque<Unanswered> unanswered_;
   bool quorum_in_sight_ = false;
   Time ticked_at_{};
   Time sweep_from_{};

@@ -87,6 +87,7 @@ bool Hold::on_client_packet(const Packet& packet, Seconds now) {
     const bool latest = between(packet.ack, attempt_server_isn + 1, attempt_server_next);
     isn = attempt_isn;
     client_next = client_acked = attempt_isn + 1;
+    if (!latest) attempt_server_isn = packet.ack - 1;
     server_acked = packet.ack;
     server_next = latest ? attempt_server_next : packet.ack;
     client_fin = false;

@@ -40,8 +40,8 @@ struct Hold {
   uint32_t client_acked;  // ...and that the server has acknowledged.
   uint32_t server_next;
   uint32_t server_acked;
-  uint32_t attempt_isn;  // Once answered, the last number that the SYN-ACK acknowledged.
-  uint32_t attempt_server_isn;
+  uint32_t attempt_isn;         // Once answered, the last number that the SYN-ACK acknowledged.
+  uint32_t attempt_server_isn;  // It stays when the attempt becomes the open connection.
   uint32_t attempt_server_next;
 
   void on_admit(const Packet& packet, Seconds now);
@@ -65,7 +65,13 @@ struct Hold {
     return (open() && seq == isn) || (attempt != Attempt::kNone && seq == attempt_isn);
   }
   bool ended(Seconds now) const;
-  // The ISN for a home to probe the client with.
+  // Of the last connection that the server has answered.
+  Isns isns() const {
+    if (attempt == Attempt::kAnswered) return {true, attempt_isn, attempt_server_isn};
+    return flow.is_tcp() && state != State::kNone ? Isns{true, isn, attempt_server_isn} : Isns{};
+  }
+  // A client that a server's RST has missed may still be open.
+  bool finished() const { return state == State::kFinished; }
   uint32_t latest_isn() const { return open() || attempt == Attempt::kNone ? isn : attempt_isn; }
 
  private:

@@ -177,7 +177,7 @@ Time Nudger::watch_half_open() {
       busy_.nudges.push(nudge);
     } else if (half_open(hold) && nudge.rounds_left > 0) {
       if (nudge.rounds_left-- % kWatchesPerProbe == 0 && reserve_.take(now))
-        node_.notifier.probe(hold.flow, hold.attempt_isn, Counter::kProbeNudge);
+        node_.notifier.probe(hold.flow, hold.isns(), Counter::kProbeNudge);
       nudge.due = now + half_open_.interval;
       half_open_.nudges.push(nudge);
     } else {

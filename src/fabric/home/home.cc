@@ -76,9 +76,15 @@ void Home::on_routed(Peer& from, const msg::Routed& routed) {
   const Key key = node_.hasher.key(routed.flow);
   spread(key.shard, routed);
   if (!seats_.mine(key.shard)) return;
-  overflowed_ |= !votes_.set_route(key, routed.route);
+  overflowed_ |= !votes_.set_route(key, routed.route, routed.isns);
   node_.ask_about(routed.route.host, from);
   waiters_.tell(key.flow, routed.route);
+}
+
+void Home::on_finished(const msg::Finished& finished) {
+  const Key key = node_.hasher.key(finished.flow);
+  spread(key.shard, finished);
+  votes_.finish(key, finished.host, finished.isn);
 }
 
 // Pages come in the table's own order, so in a small table they would all crowd into its first slots. The

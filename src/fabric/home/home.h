@@ -20,6 +20,7 @@ class Home {
   }
   void on_propose(Peer& from, const msg::Propose& propose);
   void on_routed(Peer& from, const msg::Routed& routed);
+  void on_finished(const msg::Finished& finished);
   void on_release(const msg::Release& release);
   void on_absent(const Peer& host, const msg::Absent& absent);
   void on_read(Peer& from, const msg::Read& read);

@@ -145,7 +145,7 @@ void Prober::scan(const Pass& pass) {
   FlowTable<Vote>& table = home_.votes().table();
   allowance_.spend(node_.now(), table.size(pass.shard) / kScansPerProbe);
   const auto unmarked = [&](const Vote& vote) {
-    const bool marked = everyone ? vote.closed : vote.looked_up;
+    const bool marked = vote.finished || (everyone ? vote.closed : vote.looked_up);
     return pass.hosts->sieve[Hosts::hole_of(vote.host)] > marked;
   };
   table.select(pass.shard, unmarked, [&](const auto& flow, const Vote& vote) {
@@ -161,8 +161,7 @@ void Prober::probe_targets() {
     allowance_.spend(node_.now(), cost);
     const auto& [flow, vote] = targets_.back();
     if (flow.is_tcp()) {
-      // Without the client's ISN the probe still works, unless a NAT on the way checks it.
-      node_.notifier.probe(flow, vote.isn, Counter::kProbeDyingHost);
+      node_.notifier.probe(flow, vote.isns(), Counter::kProbeDyingHost);
     } else {
       // Even with no route: the host may have replied, and died before it could announce one.
       look_up_(node_.hasher.key(flow), vote.route());

@@ -5,11 +5,24 @@
 namespace ff {
 namespace {
 
+// The tuple's client may have moved on to another connection, which a probe with these numbers could harm.
+void forget_connection(Vote& vote) { vote.has_server_isn = vote.finished = false; }
+
+void learn_isns(Vote& vote, Isns isns) {
+  if (!isns.known) return;
+  if (vote.has_isn && vote.isn != isns.client) return forget_connection(vote);
+  vote.has_isn = vote.has_server_isn = true;
+  vote.isn = isns.client;
+  vote.server_isn = isns.server;
+}
+
 void keep_highest(Vote& vote, Ballot ballot, bool has_isn, uint32_t isn) {
   // The hold may have ended, and its release been lost. The admit brings the route again.
   if (has_isn && vote.isn != isn && vote.ballot() + kLinger < ballot) vote.hold = HoldId::kNone;
   if (has_isn && (ballot >= vote.ballot() || !vote.has_isn)) {
     vote.closed = vote.closed && ballot <= vote.ballot();
+    if (vote.isn != isn) forget_connection(vote);
+    vote.finished = vote.finished && ballot <= vote.ballot();
     vote.isn = isn;
     vote.has_isn = true;
   }
@@ -32,7 +45,12 @@ Votes::Outcome Votes::vote(const Key& key, NodeId host, Ballot ballot, uint32_t 
     if (vote.host == host) own = &vote;
     return vote.host != host;
   });
-  if (rival != nullptr) return {.rival = rival->host};
+  if (rival != nullptr) {
+    table_.each(key, [&](Vote& vote) {
+      if (vote.isn != isn) vote.has_server_isn = false;
+    });
+    return {.rival = rival->host};
+  }
   if (own == nullptr && full()) return {};
   keep_highest(own != nullptr ? *own : table_.add(key, {.host = host}), ballot, true, isn);
   return {.granted = true};
@@ -45,24 +63,37 @@ bool Votes::release(const Key& key, NodeId host, Ballot floor) {
   return table_.size() < before;
 }
 
-bool Votes::set_route(const Key& key, Route route) {
+bool Votes::set_route(const Key& key, Route route, Isns isns) {
   note_change(key);
   bool found = false;
   table_.each(key, [&](Vote& vote) {
     vote.hold = vote.host == route.host ? route.hold : HoldId::kNone;
-    found |= vote.host == route.host;
+    vote.has_server_isn = vote.has_server_isn && vote.host == route.host;
+    if (vote.host != route.host) return;
+    found = true;
+    learn_isns(vote, isns);
   });
   if (found) return true;
   if (full()) return false;
-  table_.add(key, {.host = route.host, .hold = route.hold});
+  learn_isns(table_.add(key, {.host = route.host, .hold = route.hold}), isns);
   return true;
+}
+
+void Votes::finish(const Key& key, NodeId host, uint32_t isn) {
+  note_change(key);
+  Vote* vote = find(key, host);
+  if (vote != nullptr && vote->has_isn && vote->isn == isn) vote->finished = true;
 }
 
 bool Votes::merge(const Key& key, const msg::Listed& listed) {
   note_change(key);
   Vote* vote = find(key, listed.route.host);
-  keep_highest(vote != nullptr ? *vote : table_.add(key, {.host = listed.route.host}), listed.ballot,
-               listed.has_isn, listed.isn);
+  Vote& merged = vote != nullptr ? *vote : table_.add(key, {.host = listed.route.host});
+  keep_highest(merged, listed.ballot, listed.has_isn, listed.isn);
+  if (listed.has_isn && merged.isn == listed.isn) {
+    learn_isns(merged, {listed.has_server_isn, listed.isn, listed.server_isn});
+    merged.finished |= listed.finished;
+  }
   // The source may be the one that has missed a release.
   const auto is_of_later_connection = [&](const Vote& kept) {
     return listed.has_isn && kept.isn != listed.isn && listed.ballot + kLinger < kept.ballot();

@@ -12,21 +12,27 @@ struct [[gnu::packed]] Vote {
   NodeId host;
   HoldId hold;
   uint32_t isn;
+  uint32_t server_isn;
   uint64_t ballot_ms : 48;
   bool has_isn : 1;
-  bool looked_up : 1;  // Its host is in trouble, and an ingress has taken up the client's case.
-  bool closed : 1;     // And the client has no connection left to reset.
-  bool elsewhere : 1;  // See msg::Votes.
-  bool shared : 1;     // Another site has proposed this UDP tuple, whether for this host or a rival.
+  bool has_server_isn : 1;  // The host has answered `isn` with it, and no other SYN has come since.
+  bool finished : 1;        // The host has seen that client close.
+  bool looked_up : 1;       // Its host is in trouble, and an ingress has taken up the client's case.
+  bool closed : 1;          // And the client has no connection left to reset.
+  bool elsewhere : 1;       // See msg::Votes.
+  bool shared : 1;          // Another site has proposed this UDP tuple, whether for this host or a rival.
 
   Ballot ballot() const { return Ballot{ballot_ms}; }
   Route route() const { return {host, hold}; }
   // Whether a TCP packet may be of a later connection than the route: it is far from an old SYN, or none is
   // known.
   bool may_be_stale_for(uint32_t seq, Ballot now) const;
-  msg::Listed listed(const Flow& flow) const { return {flow, route(), ballot(), has_isn, isn}; }
+  Isns isns() const { return {has_server_isn, isn, server_isn}; }
+  msg::Listed listed(const Flow& flow) const {
+    return {flow, route(), ballot(), has_isn, isn, has_server_isn, server_isn, finished};
+  }
 };
-static_assert(sizeof(PackedFlow<4>) + sizeof(Vote) == 32);
+static_assert(sizeof(PackedFlow<4>) + sizeof(Vote) == 36);
 
 class Votes {
  public:
@@ -41,7 +47,8 @@ class Votes {
   // Rule 6. True if a vote went.
   bool release(const Key& key, NodeId host, Ballot floor);
   // Rule 7. A home that missed the round gains a vote, which can only make it stricter. False if full.
-  bool set_route(const Key& key, Route route);
+  bool set_route(const Key& key, Route route, Isns isns = {});
+  void finish(const Key& key, NodeId host, uint32_t isn);
   // Rules 8 and 9. It may pass the limit, since no vote may be lost. True if the host or route is news.
   bool merge(const Key& key, const msg::Listed& listed);
 

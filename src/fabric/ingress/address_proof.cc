@@ -49,7 +49,7 @@ bool AddressProof::admits(const Key& key, Bytes syn, Time received) {
   if (!challenging() || proven(key)) return true;
   kept_.keep(key, syn, received);
   ++slot().begun;
-  node_.notifier.probe(key.flow, cookie(key), Counter::kProbeAddressProof);
+  node_.notifier.probe(key.flow, {.client = cookie(key)}, Counter::kProbeAddressProof);
   if (!flooded_ && challenged_.size() < kMostRepeats) challenged_.emplace_back(node_.now(), key);
   return false;
 }
@@ -59,7 +59,8 @@ void AddressProof::repeat_challenges() {
   for (; !challenged_.empty() && node_.now() - challenged_.front().first >= kClientRoundTrip;
        challenged_.pop_front()) {
     const Key& key = challenged_.front().second;
-    if (!flooded_ && !proven(key)) node_.notifier.probe(key.flow, cookie(key), Counter::kProbeAddressProof);
+    if (!flooded_ && !proven(key))
+      node_.notifier.probe(key.flow, {.client = cookie(key)}, Counter::kProbeAddressProof);
   }
 }
 

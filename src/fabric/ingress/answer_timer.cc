@@ -45,7 +45,7 @@ Time AnswerTimer::while_voting(const Key& key, Answer& answer) {
   if (node_.now() < prompt_at) return prompt_at;
   answer.prompted = true;
   if (node_.now() + kOpensElsewhereWithin < answer.due && may_send())
-    node_.notifier.probe(key.flow, answer.isn, Counter::kProbeStranded);
+    node_.notifier.probe(key.flow, {.client = answer.isn}, Counter::kProbeStranded);
   return answer.due;
 }
 

@@ -36,7 +36,8 @@ Time LookupLimits::challenge(Case& open_case) {
   Unvouched& lookup = open_case.unvouched;
   if (!lookup.challenged && !lookup.seen_twice && open_case.evidence && challenges_.take(node_.now())) {
     lookup.challenged = true;
-    node_.notifier.probe(open_case.key.flow, open_case.evidence->seq - 1, Counter::kProbeAddressProof);
+    node_.notifier.probe_sender(open_case.key.flow, open_case.evidence->seq, open_case.evidence->ack,
+                                Counter::kProbeAddressProof);
   }
   const Time until = open_case.opened_at + kClientAnswersWithin;
   if (lookup.challenged && node_.now() < until) return until;

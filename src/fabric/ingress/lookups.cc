@@ -353,7 +353,7 @@ Time Lookups::reset_if_stranded(Case& open_case) {
   if (!evidence || !(flow.is_tcp() || open_case.has_route())) return Time::max();
   const Stranded::Action action = open_case.stranded.next(node_, open_case, open_case.client);
   if (action == Stranded::Action::kProbe)
-    node_.notifier.probe(flow, evidence->seq - 1, Counter::kProbeStranded);
+    node_.notifier.probe_sender(flow, evidence->seq, evidence->ack, Counter::kProbeStranded);
   if (action == Stranded::Action::kReset) {
     // Its host may live, and take the tuple's next flow through another site, so an ICMP error goes once.
     node_.notifier.reset(flow, evidence->ack, Proof::kCut, NodeId::kNone);
