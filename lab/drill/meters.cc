@@ -48,6 +48,9 @@ void read_nodes(Fleet& fleet, Measurements& measured) {
     const NodeReading reading = fleet.monitor().reading(node);
     RoleCost& cost = cost_of(fleet.layout().nodes[node], measured);
     for (const auto& [name, count] : reading.counters) cost.counters[name] += count;
+    const uint64_t opened = CounterTotals(reading.counters)["opened_connections"];
+    cost.most_opened = std::max(cost.most_opened, opened);
+    cost.unused += opened == 0 ? 1 : 0;
     measured.longest_catch_up = std::max(measured.longest_catch_up, reading.longest_catch_up);
     if (reading.status.is_null()) continue;
     measured.votes_left += reading.status.value("votes", uint64_t{0});

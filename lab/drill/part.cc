@@ -37,7 +37,7 @@ void from_json(const json& in, Series& series) { series = {in.at(0), {in.at(1).g
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Figures, counts, excused, added_delay, fabric_delay, bystander_delay,
                                    reset, setup, lab_lateness, census, series, examples)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Tally, figures, timed_part, client_workers, server_workers)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RoleCost, cpu_s, busiest_cpu_s, rss_bytes, counters)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RoleCost, cpu_s, busiest_cpu_s, rss_bytes, counters, most_opened, unused)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RelayFigures, datagrams, bytes, lost, overflowed, late)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(MachineFigures, count, cores, busy_cores, busiest_share, clock_error,
                                    start_time)
@@ -59,6 +59,8 @@ Part read_part(const std::filesystem::path& path) {
 
 void add(RoleCost& sum, const RoleCost& other) {
   sum.cpu_s += other.cpu_s;
+  sum.most_opened = std::max(sum.most_opened, other.most_opened);
+  sum.unused += other.unused;
   sum.busiest_cpu_s = std::max(sum.busiest_cpu_s, other.busiest_cpu_s);
   sum.rss_bytes += other.rss_bytes;
   for (const auto& [name, count] : other.counters) sum.counters[name] += count;

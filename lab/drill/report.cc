@@ -85,6 +85,9 @@ Json figures_of(Json figures, const Series& series, const Measurements& m) {
                          {"standstill_ms", to_ms(length_of(m.standstills))},
                          {"clock_error_ms", to_ms(m.machines.clock_error)},
                          {"start_ms", to_ms(m.machines.start_time)}};
+  figures["hosts"] = {{"busiest_share", static_cast<double>(m.agents.most_opened) /
+                                            std::max(1.0, agents.at("opened_connections").get<double>())},
+                      {"unused", m.agents.unused}};
   figures["left"] = {{"votes", m.votes_left}, {"holds", m.holds_left}};
   figures["counters"] = {{"forwarders", counters_of(m.forwarders)}, {"agents", agents}};
   return figures;

@@ -13,6 +13,8 @@ struct RoleCost {
   double busiest_cpu_s = 0;  // Of one node.
   uint64_t rss_bytes = 0;    // Each node's highest, summed.
   CounterTotals counters;    // Since the fabric started.
+  uint64_t most_opened = 0;  // Connections, by one node.
+  uint64_t unused = 0;       // Nodes that opened none.
 };
 
 struct MachineFigures {
