@@ -74,6 +74,11 @@ std::vector<Case> ip_cases() {
       {"mapped source", with(six, 8, copy(v4().from.address.bytes)), kMalformed},
       {"mapped destination", with(six, 24, copy(v4().to.address.bytes)), kMalformed},
       {"extension past the end", v6().ip(60, with(extension(6), 1, {9})), kMalformed},
+      // IPsec ends at one host. Were its header skipped like the others, a segment would seem to follow.
+      {"authentication header", v6().ip(51, join({extension(6), segment(v6())})), kUnsupported},
+      {"authentication header behind options",
+       v6().ip(60, join({extension(51), extension(6), segment(v6())})), kUnsupported},
+      {"encrypted payload", v6().ip(50, join({extension(6), segment(v6())})), kUnsupported},
       {"hop-by-hop not first", v6().ip(60, join({extension(0), extension(6), segment(v6())})), kMalformed},
       {"route with segments left", v6().ip(43, join({with(extension(6), 3, {1}), segment(v6())})),
        kUnsupported},
