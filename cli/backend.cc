@@ -111,10 +111,14 @@ void retire(Session& session) {
   if (target.backend)
     throw InputError("a host is retired whole, as SITE/HOST; to take one backend out, drain it");
   Survey survey = session.surveyor.read(session.operations);
-  const SurveyedHost& host = target.ask(session, survey);
-  session.heed(against_retiring_host(host));
-  session.surveyor.ask_near_forwarders(survey);
-  session.heed(against_taking_for_stopped(survey, host));
+  // A host that fell silent is no longer registered, but may have left its drains.
+  if (std::ranges::count(survey.sites[target.site_id].hosts, target.host,
+                         [](const SurveyedHost& one) { return one.record.name; }) > 0) {
+    const SurveyedHost& host = target.ask(session, survey);
+    session.heed(against_retiring_host(host));
+    session.surveyor.ask_near_forwarders(survey);
+    session.heed(against_taking_for_stopped(survey, host));
+  }
   session.operations.retire_host(target.site, target.host);
   session.report(session.options.target + " is retired", {{"retired", true}});
 }

@@ -1,10 +1,11 @@
-// `init`, `config` and `key`: the commands that work on files.
+// `init`, `certificates`, `config`, `service` and `key`: the commands that work on files.
 #include <absl/strings/str_split.h>
 #include <fmt/format.h>
 
 #include "commands.h"
 #include "control/config/key_file.h"
 #include "control/operate/admin_client.h"
+#include "control/operate/etcd_files.h"
 #include "control/operate/starter.h"
 #include "operator_session.h"
 
@@ -15,6 +16,14 @@ constexpr std::array kAfterRotationStep{
     "Added a new key. Copy the file to every node and reload them all; then run the step `promote`.",
     "The new key now signs. Copy the file to every node and reload them all; then run the step `drop`.",
     "Dropped the old key. Copy the file to every node and reload them all, and the rotation is complete."};
+
+constexpr std::string_view kAboutCertificates = R"(Wrote etcd's certificates in {}.
+Every node needs etcd-ca.pem, node.pem and node-key.pem. Keep etcd-ca-key.pem away from all hosts.
+On each member of etcd, with its folder etcd0, etcd1 and so on:
+  install -D -o etcd -m 600 -t /etc/etcd etcd0/*.pem
+  install -m 644 etcd0/etcd.env /etc/default/etcd
+  systemctl restart --no-block etcd
+)";
 
 StarterSite read_site(const std::string& text) {
   const std::vector<std::string> parts = absl::StrSplit(text, absl::ByAnyChar("=,"));
@@ -34,7 +43,7 @@ void add_init(CLI::App& app) {
     Starter starter;
   };
   const auto arguments = std::make_shared<Arguments>();
-  CLI::App* init = app.add_subcommand("init", "Write a key and the node files of a small fabric");
+  CLI::App* init = app.add_subcommand("init", "Write the key, certificates and node files of a small fabric");
   init->add_option("FOLDER", arguments->folder, "Where to write them")->required();
   init->add_option(
           "--site", arguments->sites,
@@ -42,20 +51,51 @@ void add_init(CLI::App& app) {
       ->allow_extra_args(false);
   init->add_option("--address", arguments->starter.service_addresses, "An anycast address; may be repeated")
       ->allow_extra_args(false);
-  init->add_option("--etcd", arguments->starter.etcd, "The URL of an etcd member; may be repeated")
+  init->add_option("--etcd", arguments->starter.etcd,
+                   "The https URL of an etcd member; may be repeated (default: one beside each forwarder)")
       ->allow_extra_args(false);
   init->callback([arguments] {
     std::ranges::transform(arguments->sites, std::back_inserter(arguments->starter.sites), read_site);
     const auto paths = write_starter(arguments->folder, arguments->starter);
-    fmt::print(
-        "Wrote the key {}; every node needs it beside its own file.\nWith etcd at {}, start the nodes:\n",
-        paths.front().string(), fmt::join(arguments->starter.etcd, ", "));
+    fmt::print("Wrote the key {}; every node needs it beside its own file.\n", paths.front().string());
+    if (arguments->starter.uses_tls()) fmt::print(kAboutCertificates, arguments->folder);
+    fmt::print("With etcd at {}, start the nodes:\n", fmt::join(arguments->starter.etcd_urls(), ", "));
     for (const auto& path : std::span(paths).subspan(1)) {
       fmt::print("  flowfabric {} --config {}\n",
                  path.string().ends_with("-agent.toml") ? "agent" : "forwarder", path.string());
     }
     fmt::print("Then: flowfabric status --config {}\n", paths[1].string());
   });
+}
+
+void add_certificates(CLI::App& app) {
+  const auto folder = std::make_shared<std::string>();
+  const auto urls = std::make_shared<std::vector<std::string>>();
+  CLI::App* command =
+      app.add_subcommand("certificates", "Write new certificates and settings for etcd and its clients");
+  command->add_option("FOLDER", *folder, "Where to write them; an authority that is there signs them")
+      ->required();
+  command->add_option("--etcd", *urls, "The https URL of an etcd member; once for each")
+      ->required()
+      ->allow_extra_args(false);
+  command->callback([folder, urls] {
+    write_files(etcd_files(*folder, *urls));
+    fmt::print(kAboutCertificates, *folder);
+  });
+}
+
+void update_services(Session& session) {
+  const std::set<std::string> changed = session.operations.update_services();
+  session.report(changed.empty() ? "the fabric has these services already"
+                                 : fmt::format("recorded {}; now give every node the same and restart it",
+                                               fmt::join(changed, ", ")),
+                 {{"changed", changed}});
+}
+
+void add_service(CLI::App& app) {
+  CLI::App* group = app.add_subcommand("service", "Change the fabric's services")->require_subcommand(1);
+  add_operator_command(*group, "update", "Make a node file's services the ones that every node must have",
+                       update_services);
 }
 
 void check_files(const std::vector<std::string>& paths) {
@@ -120,8 +160,12 @@ void add_key(CLI::App& app) {
       ->callback([path] {
         for (const ClusterKey& one : read_key_file(*path).cluster) fmt::print("{}\n", fingerprint(one));
       });
-  key->add_subcommand("token", "Print the password of admin ports that are not on loopback")
-      ->callback([path] { fmt::print("{}\n", admin_token(read_key_file(*path).cluster.front())); });
+  CLI::App* token = key->add_subcommand("token", "Print the password for reading nodes' admin ports");
+  const CLI::Option* change =
+      token->add_flag("--change")->description("Print the one that may also reload a node");
+  token->callback([path, change] {
+    fmt::print("{}\n", (*change ? change_token : read_token)(read_key_file(*path).cluster.front()));
+  });
   for (CLI::App* command : key->get_subcommands({}))
     command->add_option("FILE", *path, "The key file")->required();
 }
@@ -130,7 +174,9 @@ void add_key(CLI::App& app) {
 
 void add_setup_commands(CLI::App& app) {
   add_init(app);
+  add_certificates(app);
   add_config(app);
+  add_service(app);
   add_key(app);
 }
 

@@ -81,6 +81,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} refused its changed file and runs with the old one."
 
+      - alert: FlowfabricServiceDiffers
+        expr: flowfabric_service_differs == 1
+        for: 30m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} runs with a service that differs from the fabric's record."
+
       - alert: FlowfabricUnauthenticatedDatagrams
         expr: rate(flowfabric_dropped_datagrams_total{cause=~"unauthenticated|unknown_version"}[2m]) > 0
         for: 5m

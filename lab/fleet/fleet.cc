@@ -73,7 +73,7 @@ Fleet::Fleet(const Scenario& scenario, const std::vector<Event>& timeline, Layou
     nodes_.push_back({processes_.add({})});
     if (place.machine != options_.machine) processes_.hold(nodes_.back().process);
     watched.push_back(
-        {place.admin, nodes_.back().process, admin_token(operator_config_.settings.keys.cluster.front())});
+        {place.admin, nodes_.back().process, read_token(operator_config_.settings.keys.cluster.front())});
   }
   monitor_.emplace(watched, processes_);
   chores_.emplace();

@@ -130,7 +130,7 @@ void Lab::wait_for_routes(const std::function<void()>& idle) {
 nlohmann::ordered_json Lab::describe() const {
   nlohmann::ordered_json lab{
       {"vip", kServiceV4}, {"vip6", kServiceV6}, {"config", folder_ / "operator.toml"}};
-  lab["admin_token"] = admin_token(read_key_file(folder_ / kKeyFile).cluster.front());
+  lab["admin_token"] = read_token(read_key_file(folder_ / kKeyFile).cluster.front());
   if (bgp_) lab["bird"] = folder_ / kRouterBirdSocket;
   for (const NodePlace& node : layout_.nodes) {
     if (node.later) continue;

@@ -119,7 +119,8 @@ struct ControlPlane::Parts {
     if (new_membership) machine.on_membership(view.membership, now);
     // Freeing an old snapshot is not work for the packet thread.
     if (new_membership) background.post([old = std::move(before.membership)] {});
-    return new_membership || local != applied || !std::exchange(started, true);
+    return new_membership || local != applied || view.misfit != before.misfit ||
+           !std::exchange(started, true);
   }
 
   template <typename Machine>
@@ -193,8 +194,9 @@ void ControlPlane::update(Agent& agent, Time now) {
     std::vector<LocalBackend> backends;
     for (const BackendRecord& backend :
          overridden(backend_records(config().backends), parts_->view.overrides)) {
-      backends.push_back(
-          {backend.service, backend.weight, !backend.draining && parts_->applied->healthy[backends.size()]});
+      const bool open =
+          !backend.draining && parts_->applied->healthy[backends.size()] && !parts_->view.misfit;
+      backends.push_back({backend.service, backend.weight, open});
     }
     agent.set_backends(std::move(backends));
   }

@@ -13,6 +13,8 @@ namespace ff {
 struct PortRange {
   uint16_t first = 0;
   uint16_t last = 0;
+
+  bool operator==(const PortRange&) const = default;
 };
 
 struct Service {
@@ -20,6 +22,8 @@ struct Service {
   std::vector<IpAddress> addresses;
   std::vector<Protocol> protocols;
   std::vector<PortRange> ports;
+
+  bool operator==(const Service&) const = default;
 };
 
 std::optional<ServiceId> find_service(const std::vector<Service>& services, const Flow& flow);

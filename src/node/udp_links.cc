@@ -1,4 +1,6 @@
 // Links that carry packets as frames in UDP datagrams.
+#include <algorithm>
+
 #include "io/arrival_bound.h"
 #include "io/clock.h"
 #include "io/frames.h"
@@ -24,7 +26,7 @@ class FramedSocket {
     packets_.clear();
     const auto take = [&](uint16_t /*channel*/, MutableBytes packet) { packets_.push_back(packet); };
     for (const Datagram& datagram : socket_.receive()) {
-      if (!for_each_frame(datagram.bytes, take)) ++broken_;
+      if (!is_peer(datagram.from.address) || !for_each_frame(datagram.bytes, take)) ++refused_;
     }
     const Link::Batch batch{packets_, arrivals_.earliest(), socket_.drained()};
     arrivals_.after_read(now, socket_.batch_queue_bytes(), batch.drained);
@@ -37,16 +39,21 @@ class FramedSocket {
     writer_.send(peers_[key % peers_.size()], channel, packet);
   }
   void flush() { writer_.flush(); }
-  uint64_t drops() const { return broken_ + socket_.receive_drops() + socket_.send_drops(); }
+  uint64_t drops() const { return refused_ + socket_.receive_drops() + socket_.send_drops(); }
   void carry(Archive& archive) { archive(arrivals_); }
 
  private:
+  // By address alone, since a gateway may send from several sockets.
+  bool is_peer(const IpAddress& sender) const {
+    return std::ranges::find(peers_, sender, &Endpoint::address) != peers_.end();
+  }
+
   UdpSocket socket_;
   FrameWriter writer_;
   ArrivalBound arrivals_;
   std::vector<Endpoint> peers_;
   std::vector<MutableBytes> packets_;
-  uint64_t broken_ = 0;
+  uint64_t refused_ = 0;
 };
 
 class UdpForwarderLink final : public Link {

@@ -50,7 +50,7 @@ class AdminTest : public testing::Test {
 
   Scratch folder;
   Config config = parse_config(forwarder_file({"http://127.0.0.1:1"}), folder / "n.toml");
-  std::string token = admin_token(config.settings.keys.cluster.front());
+  std::string token = change_token(config.settings.keys.cluster.front());
   ForwarderStatus machine{.announcement = Announcement::kPreferred, .votes = 7};
   ControlStatus control{std::make_shared<Config>(config),
                         {.membership = Mirror(config).snapshot(Revision{1})}};
@@ -105,6 +105,26 @@ TEST_F(AdminTest, ChangesAndForeignNamesNeedTheToken) {
   EXPECT_THAT(fetch("/reload", "Authorization: Basic " + absl::Base64Escape("any:" + token), true),
               HasSubstr("409"));
   EXPECT_THAT(fetch("/status", "Host: rebound.example"), HasSubstr("401"));
+}
+
+TEST_F(AdminTest, TheTokenForMetricsOnlyReads) {
+  const std::string header =
+      "Authorization: Basic " + absl::Base64Escape(":" + read_token(config.settings.keys.cluster.front()));
+  EXPECT_THAT(fetch("/reload", header, true), AllOf(HasSubstr("401"), HasSubstr("key token --change")));
+}
+
+TEST_F(AdminTest, TheHeadlineNamesADeadSiteAndALostQuorum) {
+  const auto headline = [&] {
+    const std::string page = fetch("/");
+    return page.substr(page.find("<h1>"), page.find("</h1>") - page.find("<h1>"));
+  };
+  machine.hosts_accepting = 1;
+  EXPECT_THAT(headline(), AllOf(HasSubstr(">ready<"), Not(HasSubstr("but"))));
+  machine.sites[2].health = Health::kDead;
+  EXPECT_THAT(headline(),
+              AllOf(HasSubstr("site s2 is dead"), Not(HasSubstr("ready")), Not(HasSubstr("too few"))));
+  machine.sites[1].settled = false;
+  EXPECT_THAT(headline(), HasSubstr("too few sites vote"));
 }
 
 TEST_F(AdminTest, SilentClientsDoNotLockThePort) {

@@ -121,13 +121,24 @@ TEST_F(ConfigTest, NoNodeStartsWithoutAWholeKey) {
   EXPECT_THAT(mistakes(agent), AllOf(HasSubstr("No such file"), HasSubstr("flowfabric key new")));
 }
 
-TEST_F(ConfigTest, WarnsOfAnOpenEtcdAndAReadableKey) {
+TEST_F(ConfigTest, WarnsOfAnOpenEtcd) {
   EXPECT_THAT(warnings_about(parse(agent)), testing::IsEmpty());
   EXPECT_THAT(warnings_about(parse(agent_file({"https://192.0.2.5:2379"}))), testing::IsEmpty());
   EXPECT_THAT(warnings_about(parse(agent_file({"http://192.0.2.5:2379"}))),
               ElementsAre(HasSubstr("whoever can reach http://192.0.2.5:2379")));
-  fs::permissions(key, fs::perms::others_read, fs::perm_options::add);
-  EXPECT_THAT(warnings_about(parse(agent)), ElementsAre(HasSubstr("chmod o-r " + key.string())));
+}
+
+TEST_F(ConfigTest, RefusesKeysThatAreOpenToEveryUser) {
+  const Starter starter{.etcd = {"https://127.0.0.1:2379"}};
+  const fs::path file = write_starter(folder / "new", starter).at(1);
+  for (const fs::path& secret : {folder / "new/fabric.key", folder / "new/node-key.pem"}) {
+    for (const fs::perms open : {fs::perms::others_read, fs::perms::others_write}) {
+      fs::permissions(secret, fs::perms::owner_all | open);
+      EXPECT_THAT(complaint([&] { read_config(file); }), HasSubstr("chmod o= " + secret.string()));
+    }
+    fs::permissions(secret, fs::perms::owner_all | fs::perms::group_read);
+    EXPECT_EQ(complaint([&] { read_config(file); }), "accepted");
+  }
 }
 
 TEST_F(ConfigTest, NodesOneStepOfARotationApartAcceptEachOther) {
@@ -167,10 +178,19 @@ TEST_F(ConfigTest, InitOverwritesNothingAndLeavesNothingInvalid) {
   EXPECT_THAT(complaint([&] { write_starter(folder / "", {}); }), HasSubstr("fabric.key exists already"));
   EXPECT_THAT(complaint([&] { write_starter(folder / "new", {.etcd = {"nonsense"}}); }),
               HasSubstr("expected a URL"));
+  EXPECT_THAT(complaint([&] { write_starter(folder / "new", {.etcd = {"http://192.0.2.5:2379"}}); }),
+              HasSubstr("a URL with https"));
+  EXPECT_THAT(complaint([&] {
+                write_starter(folder / "new", {.service_addresses = {"x"}, .etcd = {"https://[::1]:2379"}});
+              }),
+              HasSubstr("expected one IP address"));
   EXPECT_TRUE(fs::is_empty(folder / "new"));
   Starter real;
   for (const char* name : {"a", "b", "c"}) real.sites.push_back({name, IpAddress::v4(1), IpAddress::v4(2)});
-  EXPECT_EQ(read_config(write_starter(folder / "new", real).at(1)).routing.kind, RoutingKind::kBird);
+  const Config config = read_config(write_starter(folder / "new", real).at(1));
+  EXPECT_EQ(config.routing.kind, RoutingKind::kBird);
+  EXPECT_THAT(config.etcd.endpoints, testing::Each("https://0.0.0.1:2379"));
+  EXPECT_EQ(config.etcd.cert_file, folder / "new/node.pem");
 }
 
 }  // namespace

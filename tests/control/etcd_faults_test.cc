@@ -1,6 +1,7 @@
 // Nodes while etcd's members die, freeze, lag, compact and lose their disks.
 #include <fmt/format.h>
 
+#include "control/operate/etcd_files.h"
 #include "tests/control/registry_fixture.h"
 #include "tests/control/slow_link.h"
 
@@ -104,7 +105,7 @@ TEST_F(OneMemberTest, ADeletionThatWasCompactedAwayIsNotMissed) {
   std::stop_source stop;
   Store store(config, 60s);
   Follower follower(
-      config, store.enter_fabric("unused").identity, Revision::kNone,
+      config, store.enter_fabric("unused").fabric, Revision::kNone,
       [&](std::shared_ptr<const Membership> membership, const Mirror& /*mirror*/) {
         // Between the first read and the watch that follows it.
         if (!seen) compact(config.etcd, run(etcd::Txn().erase(store.keys().forwarder(1, 0))).revision);
@@ -134,6 +135,79 @@ TEST_F(OneMemberTest, ANodeTakesNothingFromAnEtcdThatBeganAgain) {
   EXPECT_TRUE(run(etcd::Txn().read_under("/flowfabric/common/seating/")).entries.empty());
 }
 
+class RestoredTest : public WithEtcd {
+ protected:
+  RestoredTest() {
+    Node(forwarder(1)).join();
+    cluster.crash(0);
+    std::filesystem::copy(cluster.disk(0), folder / "snapshot", std::filesystem::copy_options::recursive);
+    cluster.start(0);
+  }
+
+  void restore() {
+    cluster.crash(0);
+    cluster.wipe(0);
+    std::filesystem::rename(folder / "snapshot", cluster.disk(0));
+    cluster.start(0);
+  }
+  void pass(Revision revision) {
+    while (run(etcd::Txn().put("/another/user", "")).revision <= revision) {
+    }
+  }
+};
+
+TEST_F(RestoredTest, NoNodeUsesItEvenOnceItsRevisionHasCaughtUp) {
+  Node watcher(forwarder());
+  ASSERT_TRUE(watcher.reaches(Node(agent()).id()));
+  const Revision before = watcher.now()->revision;
+  restore();
+  ASSERT_TRUE(watcher.complains("lost its history"));
+  EXPECT_TRUE(eventually(
+      [&] { return decode_fabric(run(etcd::Txn().read("/flowfabric/fabric")).entries.at(0)).history_lost; }));
+  pass(before);
+  EXPECT_THAT(Node(agent()).refusal(), HasSubstr("restored from a snapshot"));
+  EXPECT_FALSE(watcher->retire(2500ms));
+  EXPECT_EQ(watcher.now()->revision, before);
+}
+
+TEST_F(RestoredTest, ANodeNoticesThoughTheRevisionCaughtUpBeforeItLooked) {
+  const Config config = forwarder();
+  Store store(config, 60s);
+  Revision seen = Revision::kNone;
+  Node(agent()).join();
+  Follower follower(config, store.enter_fabric("unused").fabric, Revision::kNone,
+                    [&](const std::shared_ptr<const Membership>& membership, const Mirror& /*mirror*/) {
+                      seen = membership->revision;
+                      throw etcd::Unavailable("cut off");
+                    },
+                    {});
+  follower.client().set_patience(60s);
+  EXPECT_THROW(follower.run(), etcd::Unavailable);
+  restore();
+  pass(seen);
+  EXPECT_THROW(follower.run(), HistoryLost);
+}
+
+// The reasons come long before the 16 s after which a first try is given up.
+TEST(EtcdTroubleTest, ANodeSaysAtOnceWhyItCannotUseEtcd) {
+  const Scratch folder;
+  const EtcdCluster no_gateway(1, {"--enable-grpc-gateway=false"});
+  const EtcdCluster full(1, {"--quota-backend-bytes=1"});
+  const EtcdCluster frozen;
+  ASSERT_NO_THROW(etcd::Client({frozen.urls()}, 60s).run(etcd::Txn().read("ready")));
+  frozen.freeze(0);
+  const std::vector<std::pair<std::vector<std::string>, std::string>> cases{
+      {{"http://" + free_endpoint().to_string()}, "connect"},
+      {no_gateway.urls(), "enable-grpc-gateway: true"},
+      {full.urls(), "NOSPACE"},
+      {frozen.urls(), "no answer"}};
+  for (const auto& [urls, reason] : cases) {
+    const auto start = std::chrono::steady_clock::now();
+    EXPECT_TRUE(Node(parse_config(agent_file(urls), folder / "n.toml")).complains(reason)) << reason;
+    EXPECT_LT(std::chrono::steady_clock::now() - start, 12s) << reason;
+  }
+}
+
 TEST_F(OneMemberTest, AReseatThatWaitedOutAnOutageIsDropped) {
   Node watcher(forwarder());
   const auto before = watcher.now();
@@ -160,21 +234,20 @@ TEST_F(OneMemberTest, AReseatThatWaitedOutAnOutageIsDropped) {
 
 TEST(EtcdTlsTest, OnlyANodeWithACertificateGetsIn) {
   const Scratch folder;
-  const std::string cert = folder / "cert.pem";
-  const std::string key = folder / "key.pem";
-  const std::string command = fmt::format(
-      "openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -subj /CN=test "
-      "-addext subjectAltName=IP:{} -out '{}' -keyout '{}' 2>/dev/null",
-      free_endpoint().address.to_string(), cert, key);
-  ASSERT_EQ(std::system(command.c_str()), 0);
-  const EtcdCluster cluster(
-      1, {"--cert-file=" + cert, "--key-file=" + key, "--trusted-ca-file=" + cert, "--client-cert-auth"});
+  write_files(etcd_files(folder / "", {"https://" + free_endpoint().to_string()}));
+  const auto flag = [&](const char* name, const char* file) {
+    return fmt::format("--{}={}", name, (folder / "etcd0" / file).string());
+  };
+  const EtcdCluster cluster(1, {flag("cert-file", "etcd.pem"), flag("key-file", "etcd-key.pem"),
+                                flag("trusted-ca-file", "etcd-ca.pem"), "--client-cert-auth"});
+  // The node's certificate is then a renewed one, of the same authority.
+  write_files(etcd_files(folder / "", {}));
   const auto with = [&](const std::string& lines) {
     return parse_config(replaced(forwarder_file(cluster.urls()), "[etcd]", "[etcd]\n" + lines),
                         folder / "n.toml");
   };
-  const std::string own = "cert_file = 'cert.pem'\nkey_file = 'key.pem'\n";
-  const std::string authority = "ca_file = 'cert.pem'\n";
+  const std::string own = "cert_file = 'node.pem'\nkey_file = 'node-key.pem'\n";
+  const std::string authority = "ca_file = 'etcd-ca.pem'\n";
   Node first(with(own + authority));
   first.join();
   EXPECT_TRUE(first.reaches(Node(with(own + authority)).id()));

@@ -121,8 +121,8 @@ std::string replaced(std::string text, std::string_view from, std::string_view t
   return text.replace(text.find(from), from.size(), to);
 }
 
-EtcdCluster::EtcdCluster(size_t members, std::vector<std::string> tls_flags)
-    : tls_flags_(std::move(tls_flags)), members_(members) {
+EtcdCluster::EtcdCluster(size_t members, std::vector<std::string> flags)
+    : flags_(std::move(flags)), members_(members) {
   for (size_t member = 0; member < members; ++member) start(member);
 }
 
@@ -131,10 +131,10 @@ EtcdCluster::~EtcdCluster() {
 }
 
 std::vector<std::string> EtcdCluster::urls() const {
+  const bool tls = std::ranges::count(flags_, "--client-cert-auth") > 0;
   std::vector<std::string> result;
   for (const Member& member : members_) {
-    result.push_back(
-        fmt::format("{}://{}", tls_flags_.empty() ? "http" : "https", member.client.to_string()));
+    result.push_back(fmt::format("{}://{}", tls ? "https" : "http", member.client.to_string()));
   }
   return result;
 }
@@ -153,7 +153,7 @@ void EtcdCluster::start(size_t member) {
   const std::string peer = "http://" + members_[member].peer.to_string();
   std::vector<std::string> words{"etcd",
                                  "--name=" + name,
-                                 "--data-dir=" + (folder_ / name).string(),
+                                 "--data-dir=" + disk(member).string(),
                                  "--listen-client-urls=" + urls()[member],
                                  "--advertise-client-urls=" + urls()[member],
                                  "--listen-peer-urls=" + peer,
@@ -162,7 +162,7 @@ void EtcdCluster::start(size_t member) {
                                  "--heartbeat-interval=50",
                                  "--election-timeout=500",
                                  "--unsafe-no-fsync"};
-  std::ranges::copy(tls_flags_, std::back_inserter(words));
+  std::ranges::copy(flags_, std::back_inserter(words));
   members_[member].process = spawn(words, folder_ / (name + ".log"));
 }
 
@@ -175,8 +175,8 @@ void EtcdCluster::crash(size_t member) {
 
 void EtcdCluster::freeze(size_t member) const { kill(members_[member].process, SIGSTOP); }
 
-void EtcdCluster::wipe(size_t member) const {
-  std::filesystem::remove_all(folder_ / fmt::format("m{}", member));
-}
+void EtcdCluster::wipe(size_t member) const { std::filesystem::remove_all(disk(member)); }
+
+std::filesystem::path EtcdCluster::disk(size_t member) const { return folder_ / fmt::format("m{}", member); }
 
 }  // namespace ff::test

@@ -34,8 +34,8 @@ std::string replaced(std::string text, std::string_view from, std::string_view t
 
 class EtcdCluster {
  public:
-  // With `tls_flags`, clients use https.
-  explicit EtcdCluster(size_t members = 1, std::vector<std::string> tls_flags = {});
+  // With --client-cert-auth among the `flags`, clients use https.
+  explicit EtcdCluster(size_t members = 1, std::vector<std::string> flags = {});
   ~EtcdCluster();
 
   std::vector<std::string> urls() const;
@@ -45,6 +45,7 @@ class EtcdCluster {
   void crash(size_t member);
   void freeze(size_t member) const;
   void wipe(size_t member) const;
+  std::filesystem::path disk(size_t member) const;
 
  private:
   struct Member {
@@ -54,7 +55,7 @@ class EtcdCluster {
   };
 
   Scratch folder_;
-  std::vector<std::string> tls_flags_;
+  std::vector<std::string> flags_;
   std::vector<Member> members_;
 };
 

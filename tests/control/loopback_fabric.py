@@ -85,6 +85,7 @@ class Fabric:
                 "etcd",
                 f"--data-dir={self.folder}/etcd",
                 "--unsafe-no-fsync",
+                "--quota-backend-bytes=8000000",
                 f"--initial-cluster=default={peer}",
             ],
             [f"--listen-client-urls={self.etcd}", f"--advertise-client-urls={self.etcd}"],
@@ -136,10 +137,16 @@ class Fabric:
     def status(self, node):
         return json.loads(self.get(node, "/status"))
 
+    def gateway(self):
+        """A socket that the forwarders take players' packets from."""
+        sender = socket.socket(type=socket.SOCK_DGRAM)
+        sender.bind((f"{self.net}.1", 0))
+        return sender
+
     def play(self, port):
         """Sends from the player's port until a game server gets it. Returns (site, backend's position)."""
         ingress = endpoint(self.config("west-forwarder")["players"]["listen"])
-        with socket.socket(type=socket.SOCK_DGRAM) as player:
+        with self.gateway() as player:
             return eventually(lambda: player.sendto(udp_frame(port), ingress) and self.received(port))
 
     def received(self, port):

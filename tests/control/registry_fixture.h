@@ -40,6 +40,9 @@ class Node {
     EXPECT_TRUE(eventually([&] { return !registry_->view().refusal.empty(); }));
     return registry_->view().refusal;
   }
+  bool complains(std::string_view words) {
+    return eventually([&] { return registry_->view().trouble.find(words) != std::string::npos; });
+  }
   std::vector<std::shared_ptr<const Membership>> history() {
     const std::lock_guard lock(mutex_);
     return history_;

@@ -80,8 +80,7 @@ TEST_F(RegistryTest, AnotherMachineWaitsForANameThatIsInUse) {
   Node first(agent());
   first.join();
   Node second(parse(replaced(agent_file(cluster.urls()), "127.0.0.1:7000", "127.0.0.2:7000")));
-  ASSERT_TRUE(eventually([&] { return !second->view().trouble.empty(); }));
-  EXPECT_THAT(second->view().trouble, HasSubstr("s0/h0 belongs to the node at 127.0.0.1"));
+  EXPECT_TRUE(second.complains("s0/h0 belongs to the node at 127.0.0.1"));
   EXPECT_THAT(hosts_of(*Node(forwarder()).now()), ElementsAre(first.id()));
   Operator(agent()).retire_host("s0", "h0");
   const NodeId successor = second.id();
@@ -197,6 +196,47 @@ TEST_F(RegistryTest, OverridesReachTheAgentAndOutliveItsHost) {
   EXPECT_THROW(Operator(agent()).set_backend_weight("s1", "h0", "b0", 1), InputError);
 }
 
+TEST_F(RegistryTest, NoOverridesAreLeftOfAHostThatIsGoneForGood) {
+  Operator operations(agent());
+  const auto names = [&] { return run(etcd::Txn().read_under("/flowfabric/host/")).entries.size(); };
+  const auto drained = [&] {
+    auto host = std::make_unique<Node>(agent());
+    host->join();
+    operations.set_backend_draining("s0", "h0", {}, true);
+    EXPECT_EQ(names(), 2);
+    return host;
+  };
+  EXPECT_TRUE((*drained())->retire(60s));
+  EXPECT_EQ(names(), 0);
+  drained();
+  operations.retire_host("s0", "h0");
+  EXPECT_EQ(names(), 0);
+  drained();
+  operations.set_backend_draining("s0", "h0", {}, false);
+  EXPECT_EQ(names(), 1);
+
+  Store(agent(), 60s).retire(KeySpace(agent()).host(0, "h0"), drained()->id(), Store::Leaving::kForNow);
+  EXPECT_EQ(names(), 1);
+  operations.retire_host("s0", "h0");
+  EXPECT_EQ(names(), 0);
+}
+
+TEST_F(RegistryTest, OnlySoManySilentHostsKeepTheirDrains) {
+  const KeySpace keys(agent());
+  const std::string drained = encode(Overrides{{"b0", {.draining = true}}});
+  run(etcd::Txn().put(keys.overrides(0, "oldest"), drained));
+  for (size_t host = 0; host < kMaxHostsPerSite;) {
+    etcd::Txn txn;
+    for (size_t i = 0; i < 128; ++i) txn.put(keys.overrides(0, fmt::format("gone{}", host++)), drained);
+    run(txn);
+  }
+  Node(agent()).join();
+  Operator(agent()).set_backend_draining("s0", "h0", {}, true);
+  const etcd::Outcome left = run(etcd::Txn().read_names_under(keys.hosts_of(0)));
+  EXPECT_EQ(left.entries.size(), kMaxHostsPerSite + 2);
+  EXPECT_FALSE(left.find(keys.overrides(0, "oldest")).exists());
+}
+
 TEST_F(RegistryTest, ADrainReachesOnlyItsForwarders) {
   Node drained(forwarder(1, 0));
   Node neighbour(forwarder(1, 1));
@@ -223,6 +263,48 @@ TEST_F(RegistryTest, ANodeThatDisagreesWithTheFabricIsRefused) {
   EXPECT_THAT(Node(parse(replaced(text, "game", "chat"))).refusal(), HasSubstr("in this order: game"));
   write_key_file(folder / "fabric.key", generate_keys());
   EXPECT_THAT(Node(forwarder()).refusal(), HasSubstr("is not the key of the fabric"));
+}
+
+TEST_F(RegistryTest, AMistypedServiceIsRefusedAndNamed) {
+  Node(forwarder()).join();
+  const std::vector<std::array<std::string, 3>> slips{
+      {"100.1", "100.2", "addresses: 198.51.100.2, 2001:db8::1 here, but 198.51.100.1, 2001:db8::1 in etcd"},
+      {"443", "433", "ports: 433, 7000-7009 here, but 443, 7000-7009 in etcd"},
+      {R"("tcp", )", "", "protocols: udp here, but tcp, udp in etcd"}};
+  for (const std::string& text : {forwarder_file(cluster.urls(), 1), agent_file(cluster.urls())}) {
+    for (const auto& [from, to, message] : slips)
+      EXPECT_THAT(Node(parse(replaced(text, from, to))).refusal(), HasSubstr("service \"game\": " + message));
+  }
+  EXPECT_THAT(hosts_of(*Node(forwarder()).now()), IsEmpty());
+  const std::string respelled =
+      replaced(agent_file(cluster.urls()), R"("7000-7009", 443)", R"(443, "7001-7009", 7000)");
+  EXPECT_NE(Node(parse(respelled)).id(), NodeId::kNone);
+}
+
+TEST_F(RegistryTest, ServicesAreAddedFreelyAndChangedOnTheOperatorsWord) {
+  Node old(forwarder());
+  old.join();
+  const std::string chat =
+      "[[service]]\nname = 'chat'\naddresses = ['198.51.100.1']\nprotocols = ['tcp']\nports = [22]\n";
+  const std::string longer = forwarder_file(cluster.urls(), 1) + chat;
+  Node(parse(longer)).join();
+  Node(agent()).join();
+  EXPECT_THAT(Node(parse(replaced(longer, "[22]", "[23]"))).refusal(), HasSubstr("service \"chat\": ports"));
+
+  const Config changed = parse(replaced(longer, "443", "444"));
+  EXPECT_THAT(Operator(changed).update_services(), ElementsAre("game"));
+  Node(changed).join();
+  EXPECT_THAT(Node(forwarder(2)).refusal(), HasSubstr("443, 7000-7009 here"));
+  EXPECT_TRUE(eventually([&] { return !old->view().service_difference.empty(); }));
+  EXPECT_TRUE(old.reaches(Node(changed).id()));
+}
+
+TEST_F(RegistryTest, ARecordWithNamesAloneIsCompletedByTheFirstNode) {
+  FabricRecord bare = fabric_of(forwarder());
+  bare.terms.clear();
+  run(etcd::Txn().put("/flowfabric/fabric", encode(bare)));
+  Node(forwarder()).join();
+  EXPECT_THAT(Node(parse(replaced(agent_file(cluster.urls()), "443", "444"))).refusal(), HasSubstr("ports"));
 }
 
 TEST_F(RegistryTest, AnUnknownFormatStopsSnapshotsAndIsNamed) {

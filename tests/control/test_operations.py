@@ -1,6 +1,7 @@
 """The operator's commands, against real nodes."""
 
 import json
+import os
 import re
 import socket
 import subprocess
@@ -99,6 +100,43 @@ def test_an_added_backend_serves_and_a_bad_change_is_refused_whole(fabric):
     assert [row["name"] for row in fabric.status("east-agent")["backends"]] == ["game0", "game1"]
 
 
+def test_an_agent_with_a_mistyped_port_gets_no_new_players(fabric):
+    site, _ = fabric.play(5000)
+    agent = f"{site}-agent"
+    right = fabric.file(agent).read_text()
+    fabric.file(agent).write_text(right.replace('"7777"', '"7777-7778"'))
+    fabric.kill(agent)
+    fabric.start(agent)
+    assert "7777-7778 here, but 7777 in etcd" in eventually(
+        lambda: fabric.status(agent)["service_difference"]
+    )
+    accepting(fabric, 2)
+    assert not fabric.status(agent)["ready"]
+    assert site not in {fabric.play(port)[0] for port in range(6000, 6020)}
+    assert fabric.play(5000)[0] == site
+    flowfabric("service", "update", "--config", fabric.file(agent))
+    accepting(fabric, 3)
+    assert "7777 here" in flowfabric(
+        "forwarder", "--take-over", "--config", fabric.file("west-forwarder"), status=1
+    )
+    assert fabric.play(5000)[0] == site
+
+
+def test_the_runbook_cures_a_full_etcd(fabric):
+    def etcdctl(script):
+        environment = {**os.environ, "ETCDCTL_ENDPOINTS": fabric.etcd}
+        return subprocess.run(["sh", "-ec", script], env=environment, capture_output=True, text=True)
+
+    assert (
+        "space exceeded"
+        in etcdctl("for n in $(seq 200); do printf %01000000d 0 | etcdctl put big; done").stderr
+    )
+    assert "NOSPACE" in fabric.run("backend", "drain", "east/host0", status=1)
+    runbook = (ROOT / "docs/operations.md").read_text().partition("### etcd is full")[2]
+    etcdctl(re.search(r"(\n    .*)+", runbook)[0]).check_returncode()
+    assert fabric.ask("backend", "drain", "east/host0", "--wait")["drained"]
+
+
 @pytest.mark.parametrize(("noun", "part"), [("backend", "/host0"), ("forwarder", "/0")])
 def test_drains_begun_together_leave_one(fabric, noun, part):
     for _ in range(3):
@@ -193,6 +231,9 @@ def test_an_admin_port_beyond_loopback_needs_the_token(files):
     eventually(lambda: code() == "401")
     assert code("--user", "any:wrong") == "401"
     assert code("--user", f"any:{token}") == "404"
+    assert code("--user", f"any:{token}", "--data", "") == "401"
+    token = flowfabric("key", "token", "--change", files.folder / "fabric.key").strip()
+    assert code("--user", f"any:{token}", "--data", "") == "404"
 
 
 def test_metrics_and_alerts_pass_promtool(fabric):

@@ -72,7 +72,7 @@ def test_what_a_full_socket_drops_is_a_metric(fabric):
     assert f"{metric}0\n" in fabric.get(NODE, "/metrics")
     ingress = endpoint(fabric.config(NODE)["players"]["listen"])
     fabric.processes[NODE].send_signal(signal.SIGSTOP)
-    with socket.socket(type=socket.SOCK_DGRAM) as player:
+    with fabric.gateway() as player:
         for _ in range(50_000):
             player.sendto(udp_frame(5000), ingress)
     fabric.processes[NODE].send_signal(signal.SIGCONT)

@@ -34,5 +34,25 @@ TEST(UdpLinkTest, ThePacketsOfAShortQueueThatNeverEmptiesAreYoung) {
   }
 }
 
+TEST(UdpLinkTest, OnlyAGatewayIsHeard) {
+  const Endpoint any{IpAddress::parse("127.0.0.1").value(), 0};
+  UdpSocket gateway(any);
+  UdpSocket stranger({IpAddress::parse("127.0.0.2").value(), gateway.local().port});
+  const Endpoint listen = UdpSocket(any).local();
+  Config config;
+  config.players = LinkConfig{.kind = LinkKind::kUdp, .listen = listen, .peers = {gateway.local()}};
+  Inheritance inheritance;
+  const std::unique_ptr<Link> link = make_udp_forwarder_link(config, inheritance);
+  const auto packets_heard = [&](UdpSocket& from) {
+    FrameWriter writer(from, 0);
+    writer.send(listen, 0, std::array<uint8_t, 128>{});
+    writer.flush();
+    return link->receive(clock_now()).packets.size();
+  };
+  EXPECT_EQ(packets_heard(stranger), 0);
+  EXPECT_EQ(link->drops(), 1);
+  EXPECT_EQ(packets_heard(gateway), 1);
+}
+
 }  // namespace
 }  // namespace ff

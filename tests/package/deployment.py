@@ -5,6 +5,7 @@ joins them all, and has no way out.
 """
 
 import ctypes
+import re
 import socket
 import subprocess
 import time
@@ -20,7 +21,7 @@ sites = ["ams", "fra", "lon"]
 
 [etcd]
 endpoints = ["https://10.1.0.5:2379", "https://10.2.0.5:2379", "https://10.3.0.5:2379"]
-ca_file = "ca.pem"
+ca_file = "etcd-ca.pem"
 cert_file = "node.pem"
 key_file = "node-key.pem"
 
@@ -63,14 +64,10 @@ check = { kind = "http", address = "127.0.0.1:80", path = "/healthz", interval_m
 """,
 }
 
-ETCD = """etcd --name {site} --data-dir /run/etcd --auto-compaction-retention=1h --pre-vote
-    --listen-client-urls https://{net}.5:2379 --advertise-client-urls https://{net}.5:2379
-    --listen-peer-urls https://{net}.5:2380 --initial-advertise-peer-urls https://{net}.5:2380
-    --initial-cluster ams=https://10.1.0.5:2380,fra=https://10.2.0.5:2380,lon=https://10.3.0.5:2380
-    --client-cert-auth --trusted-ca-file ca.pem --cert-file etcd.pem --key-file etcd-key.pem
-    --peer-client-cert-auth --peer-trusted-ca-file ca.pem
-    --peer-cert-file etcd.pem --peer-key-file etcd-key.pem
-"""
+INIT = "flowfabric init ." + "".join(f" --etcd https://{net}.5:2379" for net in SITES.values())
+
+# What Debian's unit does.
+ETCD = "set -a; . /etc/default/etcd; ETCD_DATA_DIR=/run/etcd exec setpriv --reuid=etcd etcd"
 
 NGINX = """
 daemon off; master_process off; pid /run/nginx.pid; events {}
@@ -95,15 +92,6 @@ define FLOWFABRIC_AS = 64512;
 protocol device {{}}
 include "{root}/usr/share/flowfabric/bird/forwarder.conf";
 protocol bgp router_a from flowfabric_router {{ neighbor {net}.1 as 64500; }}
-"""
-
-CERTIFICATES = """
-new() { openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -subj /CN=$1 \
-    -keyout $1-key.pem -out $1.pem "${@:2}"; }
-signed="-CA ca.pem -CAkey ca-key.pem -addext basicConstraints=CA:FALSE"
-new ca
-new node $signed
-new etcd $signed -addext subjectAltName=IP:10.1.0.5,IP:10.2.0.5,IP:10.3.0.5
 """
 
 # /etc is overlaid so that the machine can have an /etc/flowfabric without touching the real one.
@@ -202,15 +190,19 @@ class Deployment:
 
     def build(self):
         router = self.boot("router")
-        router.run(CERTIFICATES + "flowfabric key new fabric.key")
+        advice = router.run(INIT)
         router.run("sysctl -w net.ipv4.ip_forward=1 net.ipv4.fib_multipath_hash_policy=1")
         for number, (bridge, net) in enumerate({"players": "192.0.2", **SITES}.items()):
             router.run(f"""ip link add {bridge} address 02:00:00:00:00:0{number} up type bridge
                 ip address add {net}.1/24 dev {bridge}""")
         self.start_bird(router, ROUTER_BIRD.format(root=self.root))
         self.plug_in("client", "players", "192.0.2", 9)
-        for site, net in SITES.items():
-            self.plug_in(f"{site}-etcd", site, net, 5).start(ETCD.format(site=site, net=net))
+        install = "".join(re.findall(r"install .*\n", advice))
+        for number, (site, net) in enumerate(SITES.items()):
+            member = self.plug_in(f"{site}-etcd", site, net, 5)
+            member.run(install.replace("etcd0", f"etcd{number}") + "install -d -o etcd /run/etcd")
+            member.write("/run/start", ETCD)
+            member.start("sh /run/start")
         for site, net in SITES.items():
             forwarder = self.start_node(site, "forwarder", 2, "net.ipv4.ip_forward=1")
             self.start_bird(forwarder, FORWARDER_BIRD.format(root=self.root, net=net))
@@ -228,7 +220,7 @@ class Deployment:
         file = f"/etc/flowfabric/{role}.toml"
         machine.write(file, SHARED.format(site=site, address=f"{SITES[site]}.{host}") + ROLES[role])
         machine.run(f"""sysctl -w {sysctl}
-            install -m 640 fabric.key ca.pem node.pem node-key.pem /etc/flowfabric
+            install -m 640 fabric.key etcd-ca.pem node.pem node-key.pem /etc/flowfabric
             flowfabric config check""")
         machine.write("/run/start", f"echo $$ >/run/node.pid; exec flowfabric {role} --config {file}")
         machine.start("sh /run/start")

@@ -23,6 +23,7 @@ constexpr std::array kNodeGauges{
     Gauge{"draining", "The operator has drained this forwarder, or all of this agent's backends."},
     Gauge{"etcd_reachable", "The node follows etcd."},
     Gauge{"reload_refused", "The last reload of the configuration was refused."},
+    Gauge{"service_differs", "A service in the node's file differs from the fabric's record."},
     Gauge{"revision", "The etcd revision of the node's membership."},
     Gauge{"max_flows", "The most votes or holds that the table takes."},
     Gauge{"quorum", "The sites that a new connection needs."},

@@ -40,6 +40,8 @@ json common_json(const NodeInfo& self, const Counters& counters, const ControlSt
           {"etcd_trouble", control.registry.trouble},
           {"reload_refused", !control.reload_refusal.empty()},
           {"reload_refusal", control.reload_refusal},
+          {"service_differs", !control.registry.service_difference.empty()},
+          {"service_difference", control.registry.service_difference},
           {"keys", keys},
           {"max_flows", config.settings.max_flows},
           {"counters", counters_json(counters)}};
@@ -118,7 +120,7 @@ json status_json(const AgentStatus& status, const ControlStatus& control) {
     all_draining &= backend.draining;
   }
   json result = common_json(status.self, status.counters, control);
-  result.update({{"ready", status.in_touch},
+  result.update({{"ready", status.in_touch && !control.registry.misfit},
                  {"draining", all_draining},
                  {"in_touch", status.in_touch},
                  {"holds", status.holds},

@@ -99,8 +99,12 @@ struct AdminServer::Listener : std::enable_shared_from_this<Listener> {
     if (request.method() == http::verb::get && is_loopback(address.address) && names_this_machine(request))
       return true;
     const std::string offered = token_of(request);
-    return std::ranges::any_of(tokens, [&](const std::string& token) {
+    const auto is_offered = [&](const std::string& token) {
       return token.size() == offered.size() && sodium_memcmp(token.data(), offered.data(), token.size()) == 0;
+    };
+    return std::ranges::any_of(keys, [&](const ClusterKey& key) {
+      return is_offered(change_token(key)) ||
+             (request.method() != http::verb::post && is_offered(read_token(key)));
     });
   }
 
@@ -121,8 +125,10 @@ struct AdminServer::Listener : std::enable_shared_from_this<Listener> {
       asio::steady_timer timer;
       std::optional<AdminResponse> response;
     };
-    if (!allows(request))
-      co_return AdminResponse{401, "This needs the token that `flowfabric key token` prints.\n"};
+    if (!allows(request)) {
+      co_return AdminResponse{401, fmt::format("This needs the token that `flowfabric key token{}` prints.\n",
+                                               request.method() == http::verb::post ? " --change" : "")};
+    }
     const auto pending =
         std::make_shared<Pending>(asio::steady_timer(acceptor.get_executor(), kAnswerPatience));
     handler(read_target(request), [pending](AdminResponse response) {
@@ -172,7 +178,7 @@ struct AdminServer::Listener : std::enable_shared_from_this<Listener> {
   Endpoint address;
   Handler handler;
   tcp::acceptor acceptor;
-  std::vector<std::string> tokens;
+  std::vector<ClusterKey> keys;
   std::list<std::shared_ptr<Stream>> clients;
   uint64_t failures = 0;
 };
@@ -185,9 +191,6 @@ AdminServer::AdminServer(Background& background, const Endpoint& address, const 
   asio::co_spawn(background.io(), Listener::accept(listener_), asio::detached);
 }
 
-void AdminServer::set_keys(const std::vector<ClusterKey>& keys) {
-  listener_->tokens.clear();
-  std::ranges::transform(keys, std::back_inserter(listener_->tokens), admin_token);
-}
+void AdminServer::set_keys(const std::vector<ClusterKey>& keys) { listener_->keys = keys; }
 
 }  // namespace ff

@@ -29,7 +29,8 @@ class AdminServer {
   using Reply = std::function<void(AdminResponse)>;
   using Handler = std::function<void(const AdminRequest&, Reply)>;
 
-  // A POST needs the admin token of one of `keys`. So does everything else, unless `address` is loopback.
+  // A POST needs the change token of one of `keys`. All else needs either token, unless `address` is
+  // loopback.
   AdminServer(Background& background, const Endpoint& address, const std::vector<ClusterKey>& keys,
               Handler handler);
 

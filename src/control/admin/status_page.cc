@@ -146,13 +146,34 @@ std::string counters_table(const json& counters) {
   return table({"Since the start", "Cause", "Count"}, rows);
 }
 
+// What a forwarder knows to be wrong beyond itself, the worst first.
+std::string fabric_faults(const json& status) {
+  if (!status.contains("sites")) return "";
+  const json& sites = status["sites"];
+  std::vector<std::string> faults;
+  const auto votes = [](const json& site) { return site["health"] == "alive" && site["settled"]; };
+  if (status["quorum"] > std::count_if(sites.begin(), sites.end(), votes))
+    faults.push_back(marked("bad", "too few sites vote"));
+  for (const json& site : sites) {
+    if (site["health"] == "alive") continue;
+    faults.push_back(marked(tone_of(site), fmt::format("site {} is {}", site["name"].get<std::string>(),
+                                                       site["health"].get<std::string>())));
+  }
+  if (status["hosts_accepting"] == 0) faults.push_back(marked("bad", "no host takes new connections"));
+  return fmt::to_string(fmt::join(faults, " and "));
+}
+
 std::string headline(const json& status) {
   std::string state = status["ready"] ? marked("good", "ready") : marked("bad", "not ready");
   if (status["draining"]) state = marked("warn", "draining");
+  if (const std::string faults = fabric_faults(status); !faults.empty()) {
+    if (status["ready"]) state = marked("warn", "serving");
+    state += ", but " + faults;
+  }
   std::string html = fmt::format("<h1>{} {}: {}</h1><small>flowfabric {}, membership revision {}</small>",
                                  text(status["role"]), text(status["name"]), state, text(status["version"]),
                                  text(status["revision"]));
-  for (const char* problem : {"etcd_trouble", "reload_refusal"}) {
+  for (const char* problem : {"etcd_trouble", "reload_refusal", "service_difference"}) {
     if (!text(status[problem]).empty()) html += fmt::format("<p>{}</p>", marked("warn", status[problem]));
   }
   return html;

@@ -74,6 +74,14 @@ fs::path read_pem_path(const TomlValue& value, const fs::path& folder) {
   return file;
 }
 
+void require_secret(const TomlValue& value, const fs::path& file) {
+  std::error_code absent;
+  const fs::perms open =
+      fs::status(file, absent).permissions() & (fs::perms::others_read | fs::perms::others_write);
+  if (!absent && open != fs::perms::none)
+    value.fail(fmt::format("{0} is open to every user; run `chmod o= {0}`", file.string()));
+}
+
 Duration read_milliseconds(const TomlValue& value, Duration fallback) {
   return std::chrono::milliseconds(value.integer(10, 3'600'000, fallback / 1ms));
 }
@@ -92,6 +100,7 @@ EtcdConfig read_etcd(const TomlValue& table, const fs::path& folder) {
   EtcdConfig etcd{.ca_file = read_pem_path(table["ca_file"], folder),
                   .cert_file = read_pem_path(table["cert_file"], folder),
                   .key_file = read_pem_path(table["key_file"], folder)};
+  require_secret(table["key_file"], etcd.key_file);
   if (etcd.cert_file.empty() != etcd.key_file.empty()) {
     table[etcd.key_file.empty() ? "key_file" : "cert_file"].fail(
         "missing; cert_file and key_file go together");
@@ -261,6 +270,7 @@ void read_keys(const TomlValue& value, const fs::path& folder, Config& config) {
   config.key_file = read_path(value, folder, "fabric.key");
   try {
     config.settings.keys = read_key_file(config.key_file);
+    require_secret(value, config.key_file);
   } catch (const InputError& error) {
     const bool missing = access(config.key_file.c_str(), F_OK) != 0 && errno == ENOENT;
     value.fail(fmt::format("{}{}", error.what(), missing ? kWhereKeysComeFrom : ""));

@@ -112,6 +112,7 @@ Config parse_config(std::string_view text, const std::filesystem::path& path);
 
 // A line for each thing that leaves the fabric open to others.
 std::vector<std::string> warnings_about(const Config& config);
+bool is_open_to_the_network(const std::string& etcd_url);
 
 // For one of a process's forwarders: the number, and the ports of fabric and admin, are `thread` higher.
 Config thread_config(Config config, uint16_t thread, uint16_t threads);

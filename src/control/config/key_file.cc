@@ -124,6 +124,8 @@ std::string fingerprint(const ClusterKey& key) { return derive("flowfabric key n
 // Short on purpose: it leaves 2^32 seeds to choose from, however long an observer searches.
 std::string seed_fingerprint(const Keys& keys) { return derive("flowfabric seed name", seed_bytes(keys), 4); }
 
-std::string admin_token(const ClusterKey& key) { return derive("flowfabric admin token", key, 16); }
+std::string read_token(const ClusterKey& key) { return derive("flowfabric admin token", key, 16); }
+
+std::string change_token(const ClusterKey& key) { return derive("flowfabric change token", key, 16); }
 
 }  // namespace ff

@@ -27,7 +27,8 @@ void rotate_key_file(const std::filesystem::path& path, RotationStep step);
 // Short public names that tell secrets apart without giving them away.
 std::string fingerprint(const ClusterKey& key);
 std::string seed_fingerprint(const Keys& keys);
-// The password of an admin port that is not on loopback.
-std::string admin_token(const ClusterKey& key);
+// The admin port's passwords. The first only reads, so it can be given to a metrics server.
+std::string read_token(const ClusterKey& key);
+std::string change_token(const ClusterKey& key);
 
 }  // namespace ff

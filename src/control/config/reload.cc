@@ -8,12 +8,6 @@
 namespace ff {
 namespace {
 
-bool same_service(const Service& a, const Service& b) {
-  const auto same_ports = [](PortRange x, PortRange y) { return x.first == y.first && x.last == y.last; };
-  return a.name == b.name && a.addresses == b.addresses && a.protocols == b.protocols &&
-         std::ranges::equal(a.ports, b.ports, same_ports);
-}
-
 // Holds name a backend by its position.
 bool keeps_positions(const std::vector<BackendConfig>& before, const std::vector<BackendConfig>& after) {
   const auto same = [](const BackendConfig& a, const BackendConfig& b) {
@@ -44,7 +38,7 @@ void check_reload(const Config& running, const Config& next) {
   require(is_one_rotation_step(before.keys, after.keys), "key_file",
           "skips a step of `flowfabric key rotate`");
   require(running.etcd == next.etcd, "etcd");
-  require(std::ranges::equal(before.services, after.services, same_service), "service");
+  require(before.services == after.services, "service");
   require(running.node == next.node && running.admin == next.admin && before.max_flows == after.max_flows &&
               before.max_datagram == after.max_datagram && before.bundle == after.bundle &&
               running.batch == next.batch,

@@ -1,6 +1,7 @@
 #include "control/etcd/client.h"
 
 #include <absl/strings/escaping.h>
+#include <absl/strings/match.h>
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -21,12 +22,34 @@ constexpr Duration kLongestWait = 8s;
 // After every member has refused. It grows too.
 constexpr Duration kFirstPause = 100ms;
 constexpr Duration kLongestPause = 1s;
+constexpr Duration kOverdue = 1s;
 
 struct Attempt {
   size_t endpoint = 0;
   Clock::time_point sent;
   std::unique_ptr<HttpClient::Request> request;
 };
+
+Duration grown_if(bool grows, Duration length, Duration longest) {
+  return grows ? std::min(length * 3 / 2, longest) : length;
+}
+
+// With the cure, where etcd's own words do not suggest it.
+std::string failure_of(const HttpClient::Request& request) {
+  std::string failure = request.failure();
+  if (absl::StrContains(failure, "required revision has been compacted")) throw Compacted(failure);
+  if (absl::StrContains(failure, "database space exceeded"))
+    return "its database is full (NOSPACE); compact it, defragment it and disarm the alarm";
+  if (absl::StrContains(failure, "(HTTP 404)"))
+    return "it has no JSON gateway; if it runs with --config-file, add `enable-grpc-gateway: true` there";
+  return failure;
+}
+
+std::string unavailable_text(const std::map<std::string, std::string>& failures) {
+  std::string message = "etcd is unavailable";
+  for (const auto& [url, failure] : failures) message += fmt::format("; {}: {}", url, failure);
+  return message;
+}
 
 Outcome read_outcome(const std::string& body) {
   try {
@@ -77,6 +100,11 @@ Txn& Txn::read(const std::string& key) {
   return *this;
 }
 
+Txn& Txn::read_at(const std::string& key, Revision revision) {
+  read(key).reads_.back()["request_range"]["revision"] = number_of(revision);
+  return *this;
+}
+
 Txn& Txn::read_under(const std::string& prefix) {
   reads_.push_back({{"request_range", keys_under(prefix)}});
   return *this;
@@ -124,6 +152,7 @@ Outcome Client::run(const Txn& txn, Duration patience) {
   const std::string content = txn.to_json();
   const size_t members = config_.endpoints.size();
   const auto deadline = Clock::now() + patience;
+  const auto overdue = Clock::now() + kOverdue;
   std::vector<Attempt> attempts;
   std::map<std::string, std::string> failures;
   size_t started = 0;
@@ -138,8 +167,8 @@ Outcome Client::run(const Txn& txn, Duration patience) {
   for (auto now = Clock::now(), next = now; now < deadline && !stop_.stop_requested(); now = Clock::now()) {
     if (now >= next) {
       const size_t endpoint = (endpoint_ + started++) % members;
-      if (!attempts.empty()) wait = std::min(wait * 3 / 2, kLongestWait);
-      if (started % members == 0) pause = std::min(pause * 3 / 2, kLongestPause);
+      wait = grown_if(!attempts.empty(), wait, kLongestWait);
+      pause = grown_if(started % members == 0, pause, kLongestPause);
       send(endpoint);
       next = now + wait;
     }
@@ -152,14 +181,13 @@ Outcome Client::run(const Txn& txn, Duration patience) {
         return read_outcome(request->body);
       }
       if (!request->done()) continue;
-      failures[config_.endpoints[endpoint]] = request->failure();
+      failures[config_.endpoints[endpoint]] = failure_of(*request);
       next = std::min(next, Clock::now() + (started % members == 0 ? pause : 0us));
     }
     std::erase_if(attempts, [](const Attempt& attempt) { return attempt.request->done(); });
+    if (now >= overdue || (started >= members && attempts.empty())) complain_(unavailable_text(failures));
   }
-  std::string message = "etcd is unavailable";
-  for (const auto& [url, failure] : failures) message += fmt::format("; {}: {}", url, failure);
-  throw Unavailable(message);
+  throw Unavailable(unavailable_text(failures));
 }
 
 }  // namespace ff::etcd

@@ -1,6 +1,7 @@
 // Transactions against an etcd cluster, some of whose members may be dead, leaderless or far away.
 #pragma once
 
+#include <functional>
 #include <stop_token>
 
 #include "control/etcd/gateway.h"
@@ -16,6 +17,8 @@ class Txn {
   Txn& put(const std::string& key, const std::string& value);
   Txn& erase(const std::string& key);
   Txn& read(const std::string& key);
+  // The client throws Compacted if that is too long ago.
+  Txn& read_at(const std::string& key, Revision revision);
   Txn& read_under(const std::string& prefix);
   Txn& read_names_under(const std::string& prefix);
 
@@ -64,11 +67,15 @@ class Client {
   size_t endpoint() const { return endpoint_; }
   void prefer(size_t endpoint) { endpoint_ = endpoint; }
   void set_patience(Duration patience) { patience_ = patience; }
+  // `complain` gets the reason as soon as a transaction has failed at every member or is overdue, while the
+  // client goes on trying.
+  void on_delay(std::function<void(const std::string&)> complain) { complain_ = std::move(complain); }
 
  private:
   EtcdConfig config_;
   Duration patience_;
   std::stop_token stop_;
+  std::function<void(const std::string&)> complain_ = [](const std::string& /*reason*/) {};
   HttpClient http_;
   size_t endpoint_ = 0;
   Duration answer_time_{};

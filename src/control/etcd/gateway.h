@@ -15,6 +15,12 @@ class Unavailable : public std::runtime_error {
   using std::runtime_error::runtime_error;
 };
 
+// etcd no longer has the history that a watch or a read asked for.
+class Compacted : public Unavailable {
+ public:
+  using Unavailable::Unavailable;
+};
+
 // The default stands for a key that does not exist.
 struct Entry {
   std::string key;

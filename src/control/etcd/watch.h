@@ -5,12 +5,6 @@
 
 namespace ff::etcd {
 
-// etcd no longer has the history that a watch asked for, so the keys must be read afresh.
-class Compacted : public Unavailable {
- public:
-  using Unavailable::Unavailable;
-};
-
 class Watch {
  public:
   // Whoever runs `http` moves the stream along.

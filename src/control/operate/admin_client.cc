@@ -15,12 +15,11 @@ constexpr long kPatienceMs = 2500;
 
 }  // namespace
 
-AdminClient::AdminClient(const Config& config)
-    : authorization_("Authorization: Bearer " + admin_token(config.settings.keys.cluster.front())) {}
+AdminClient::AdminClient(const Config& config) : key_(config.settings.keys.cluster.front()) {}
 
-std::unique_ptr<HttpClient::Request> AdminClient::start(const Question& question) {
+std::unique_ptr<HttpClient::Request> AdminClient::start(const Question& question, const std::string& token) {
   auto request = http_.start(fmt::format("http://{}{}", question.admin.to_string(), question.target));
-  request->add_header(authorization_.c_str());
+  request->add_header(("Authorization: Bearer " + token).c_str());
   request->set(CURLOPT_CONNECTTIMEOUT_MS, kConnectPatienceMs);
   request->set(CURLOPT_TIMEOUT_MS, kPatienceMs);
   return request;
@@ -31,7 +30,7 @@ std::vector<nlohmann::json> AdminClient::get(const std::vector<Question>& questi
   std::map<size_t, std::unique_ptr<HttpClient::Request>> running;
   for (size_t next = 0; next < questions.size() || !running.empty();) {
     for (; next < questions.size() && running.size() < kAtATime; ++next)
-      running[next] = start(questions[next]);
+      running[next] = start(questions[next], read_token(key_));
     http_.run(1s);
     for (const auto& [index, request] : running) {
       if (!request->succeeded()) continue;
@@ -44,7 +43,7 @@ std::vector<nlohmann::json> AdminClient::get(const std::vector<Question>& questi
 }
 
 void AdminClient::reload(const Endpoint& admin) {
-  const auto request = start({admin, "/reload"});
+  const auto request = start({admin, "/reload"}, change_token(key_));
   request->post("");
   while (!request->done()) http_.run(1s);
   if (!request->succeeded()) throw std::runtime_error("the node did not reload: " + request->failure());

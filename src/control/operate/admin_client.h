@@ -23,9 +23,9 @@ class AdminClient {
   void reload(const Endpoint& admin);
 
  private:
-  std::unique_ptr<HttpClient::Request> start(const Question& question);
+  std::unique_ptr<HttpClient::Request> start(const Question& question, const std::string& token);
 
-  std::string authorization_;
+  ClusterKey key_;
   HttpClient http_;
 };
 

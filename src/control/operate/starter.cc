@@ -8,6 +8,7 @@
 #include <fstream>
 
 #include "control/config/key_file.h"
+#include "control/operate/etcd_files.h"
 
 namespace ff {
 namespace {
@@ -35,10 +36,9 @@ admin = "{admin}"
 )";
 
 constexpr std::string_view kCertificates =
-    R"(# etcd must ask for a client certificate, since whoever can write to it can retire any host.
-# ca_file = "etcd-ca.pem"
-# cert_file = "node.pem"
-# key_file = "node-key.pem"
+    R"(ca_file = "etcd-ca.pem"
+cert_file = "node.pem"
+key_file = "node-key.pem"
 )";
 
 constexpr std::string_view kRealForwarder = R"(
@@ -117,8 +117,8 @@ std::vector<std::pair<std::string, std::string>> node_files(const Starter& start
   std::ranges::transform(sites, std::back_inserter(names), &StarterSite::name);
   const auto head = [&](const std::string& site, const IpAddress& address, uint16_t port) {
     const Endpoint admin{loopback ? address : IpAddress::v4(0x7f00'0001), static_cast<uint16_t>(port + 1)};
-    return fmt::format(kShared, fmt::arg("sites", names), fmt::arg("etcd", starter.etcd),
-                       fmt::arg("certificates", loopback ? "" : kCertificates),
+    return fmt::format(kShared, fmt::arg("sites", names), fmt::arg("etcd", starter.etcd_urls()),
+                       fmt::arg("certificates", starter.uses_tls() ? kCertificates : ""),
                        fmt::arg("addresses", starter.service_addresses), fmt::arg("site", site),
                        fmt::arg("address", Endpoint{address, port}.to_string()),
                        fmt::arg("admin", admin.to_string()));
@@ -141,18 +141,44 @@ std::vector<std::pair<std::string, std::string>> node_files(const Starter& start
 
 }  // namespace
 
+std::vector<std::string> Starter::etcd_urls() const {
+  constexpr uint16_t kEtcdPort = 2379;
+  if (!etcd.empty()) return etcd;
+  if (sites.empty()) return {fmt::format("http://127.0.0.1:{}", kEtcdPort)};
+  std::vector<std::string> urls;
+  urls.reserve(sites.size());
+  for (const StarterSite& site : sites)
+    urls.push_back("https://" + Endpoint{site.forwarder, kEtcdPort}.to_string());
+  return urls;
+}
+
+bool Starter::uses_tls() const {
+  return std::ranges::any_of(etcd_urls(), [](const std::string& url) {
+    return url.starts_with("https://") || is_open_to_the_network(url);
+  });
+}
+
 std::vector<fs::path> write_starter(const fs::path& folder, const Starter& starter) {
   const auto files = node_files(starter);
+  const std::vector<NewFile> for_etcd =
+      starter.uses_tls() ? etcd_files(folder, starter.etcd_urls()) : std::vector<NewFile>();
   std::vector<fs::path> paths{folder / "fabric.key"};
   for (const auto& [name, text] : files) paths.push_back(folder / name);
-  for (const fs::path& path : paths) {
+  std::vector<fs::path> all = paths;
+  std::ranges::transform(for_etcd, std::back_inserter(all), &NewFile::path);
+  for (const fs::path& path : all) {
     if (fs::exists(path)) throw InputError(path.string() + " exists already");
   }
   fs::create_directories(folder);
   absl::Cleanup undo = [&] {
     std::error_code ignored;
-    for (const fs::path& path : paths) fs::remove(path, ignored);
+    for (const fs::path& path : all) {
+      fs::remove(path, ignored);
+      if (path.parent_path() != paths.front().parent_path())
+        fs::remove(path.parent_path(), ignored);  // If it is empty.
+    }
   };
+  write_files(for_etcd);
   write_key_file(paths.front(), generate_keys());
   for (const auto& [name, text] : files) {
     std::ofstream(folder / name) << text;

@@ -15,11 +15,16 @@ struct Starter {
   // With none, three sites that run on loopback and need no privileges.
   std::vector<StarterSite> sites;
   std::vector<std::string> service_addresses{"198.51.100.1"};
-  std::vector<std::string> etcd{"http://127.0.0.1:2379"};
+  std::vector<std::string> etcd;
+
+  // Unless given: a member with TLS beside each site's forwarder, or a plain one on loopback.
+  std::vector<std::string> etcd_urls() const;
+  bool uses_tls() const;
 };
 
-// A key, and a forwarder's and an agent's file for each site. It overwrites nothing, and if the files would
-// not be valid it leaves none. Returns their paths, the key's first.
+// A key, and a forwarder's and an agent's file for each site, and etcd's files if it uses TLS. It
+// overwrites nothing, and if the files would not be valid it leaves none. Returns the paths of the key and
+// the nodes' files, in this order.
 std::vector<std::filesystem::path> write_starter(const std::filesystem::path& folder, const Starter& starter);
 
 struct NewBackend {

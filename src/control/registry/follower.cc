@@ -21,29 +21,60 @@ constexpr Duration kRecent = 1s;
 
 }  // namespace
 
-Follower::Follower(const Config& config, uint64_t identity, Revision oldest, Publish publish,
+Follower::Follower(const Config& config, FabricRecord fabric, Revision oldest, Publish publish,
                    const std::stop_token& stop)
     : config_(config),
       keys_(config),
-      identity_(identity),
       publish_(std::move(publish)),
       stop_(stop),
       client_(config.etcd, 0s, stop),
+      fabric_(std::move(fabric)),
       newest_(oldest) {
   streams_.push_back({config.role == Role::kAgent ? keys_.common() : keys_.all()});
   if (config.role == Role::kAgent)
     streams_.push_back({keys_.about_host(config.node.site, config.agent.name)});
 }
 
-etcd::Outcome Follower::read_checked(etcd::Client& client, etcd::Txn txn) const {
+FabricRecord Follower::fabric() const {
+  const std::lock_guard lock(mutex_);
+  return fabric_;
+}
+
+etcd::Outcome Follower::read_checked(etcd::Client& client, etcd::Txn txn) {
   const Revision newest = txn.needs_quorum() ? newest_.load() : Revision::kNone;
   etcd::Outcome outcome = client.run(txn.read(keys_.fabric()));
-  const etcd::Entry fabric = outcome.find(keys_.fabric());
-  if (outcome.revision < newest || !fabric.exists() || decode_fabric(fabric).identity != identity_) {
-    throw Refused(fmt::format("etcd has lost its history: it is at revision {}, and this node has seen {}",
-                              etcd::number_of(outcome.revision), etcd::number_of(newest)));
+  const etcd::Entry entry = outcome.find(keys_.fabric());
+  if (!entry.exists() || decode_fabric(entry).identity != fabric().identity)
+    throw Refused("etcd has lost its history: this node's fabric is no longer in it");
+  if (outcome.revision < newest) {
+    throw HistoryLost(fmt::format("it is at revision {}, and this node has seen {}",
+                                  etcd::number_of(outcome.revision), etcd::number_of(newest)));
   }
+  FabricRecord record = decode_fabric(entry);
+  check_fits(config_, record);
+  const std::lock_guard lock(mutex_);
+  fabric_ = std::move(record);
   return outcome;
+}
+
+// A restored etcd may have passed this node's revision since, but by other writes.
+void Follower::check_history() {
+  if (!last_write_.exists()) return;
+  try {
+    const etcd::Entry then =
+        client_.run(etcd::Txn().read_at(last_write_.key, last_write_.modified).without_quorum())
+            .find(last_write_.key);
+    if (then.modified == last_write_.modified && then.value == last_write_.value) return;
+  } catch (const etcd::Compacted&) {
+    return;
+  }
+  throw HistoryLost(fmt::format("it lacks the write of {} at revision {}", last_write_.key,
+                                etcd::number_of(last_write_.modified)));
+}
+
+void Follower::apply(Mirror& mirror, const etcd::Entry& change) {
+  mirror.apply(change);
+  if (change.exists() && change.modified > last_write_.modified) last_write_ = change;
 }
 
 void Follower::read_everything(etcd::Txn txn) {
@@ -51,7 +82,7 @@ void Follower::read_everything(etcd::Txn txn) {
   const etcd::Outcome outcome = read_checked(client_, txn.large());
   if (outcome.revision < newest_) throw etcd::Unavailable("a member of etcd is behind");
   Mirror fresh(config_);
-  for (const etcd::Entry& entry : outcome.entries) fresh.apply(entry);
+  for (const etcd::Entry& entry : outcome.entries) apply(fresh, entry);
   mirror_ = std::move(fresh);
   for (Stream& stream : streams_) stream.seen = outcome.revision;
   publish();
@@ -68,6 +99,7 @@ void Follower::catch_up() {
     read_everything(etcd::Txn().without_quorum());
   } else {
     read_checked(client_, {});  // Finds a member that answers.
+    check_history();
     mirror_ ? publish() : read_everything({});
   }
   wanted_endpoint_ = client_.endpoint();
@@ -96,7 +128,7 @@ void Follower::take_changes() {
         mirror_.reset();
         return;
       }
-      mirror_->apply(change);
+      apply(*mirror_, change);
       stream.seen = change.modified;
       added += change.key.starts_with(keys_.common()) ? kGapForAnother : kGapForAHost;
     }
@@ -144,7 +176,7 @@ void Follower::run() {
 
 void Follower::check_watch(etcd::Client& prober, bool try_nearest) {
   const size_t watched = wanted_endpoint_;
-  if (spoke_.exchange(false) && !(try_nearest && watched != 0)) return;
+  if (spoke_.exchange(false) && !try_nearest) return;
   prober.prefer(try_nearest ? 0 : watched);
   read_checked(prober, etcd::Txn().without_quorum());
   if (wanted_endpoint_.exchange(prober.endpoint()) != prober.endpoint()) http_.interrupt();

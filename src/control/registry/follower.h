@@ -3,6 +3,7 @@
 
 #include <atomic>
 #include <functional>
+#include <mutex>
 
 #include "control/etcd/client.h"
 #include "control/etcd/watch.h"
@@ -14,8 +15,8 @@ class Follower {
  public:
   using Publish = std::function<void(std::shared_ptr<const Membership>, const Mirror&)>;
 
-  // It publishes nothing older than `oldest`, and nothing from a fabric with another identity.
-  Follower(const Config& config, uint64_t identity, Revision oldest, Publish publish,
+  // It publishes nothing older than `oldest`, and nothing from a fabric with another identity or history.
+  Follower(const Config& config, FabricRecord fabric, Revision oldest, Publish publish,
            const std::stop_token& stop);
 
   // This member has just answered, and has reached `oldest`. The first read from it needs no quorum.
@@ -31,6 +32,8 @@ class Follower {
   void check_watch(etcd::Client& prober, bool try_nearest);
   // etcd has passed its check and the watch has not broken since. It turns true just before a snapshot.
   bool following() const { return following_; }
+  // As check_watch() or run() last read it.
+  FabricRecord fabric() const;
 
  private:
   struct Stream {
@@ -39,7 +42,9 @@ class Follower {
     std::optional<etcd::Watch> watch;
   };
 
-  etcd::Outcome read_checked(etcd::Client& client, etcd::Txn txn) const;
+  etcd::Outcome read_checked(etcd::Client& client, etcd::Txn txn);
+  void check_history();
+  void apply(Mirror& mirror, const etcd::Entry& change);
   void read_everything(etcd::Txn txn);
   void catch_up();
   void open_watches();
@@ -49,7 +54,6 @@ class Follower {
 
   const Config& config_;
   KeySpace keys_;
-  uint64_t identity_;
   Publish publish_;
   std::stop_token stop_;
   etcd::Client client_;
@@ -57,11 +61,14 @@ class Follower {
   // The first gives snapshots their revision. An agent has a second, for its own host.
   std::vector<Stream> streams_;
   std::optional<Mirror> mirror_;  // Empty when everything must be read afresh.
+  etcd::Entry last_write_;        // The newest that the mirror has taken, deletions apart.
   size_t watched_endpoint_ = 0;
   bool just_answered_ = false;
   Time last_change_;
   Duration gap_{};
 
+  mutable std::mutex mutex_;
+  FabricRecord fabric_;
   std::atomic<Revision> newest_;
   std::atomic<size_t> wanted_endpoint_ = 0;
   std::atomic<bool> spoke_ = false;

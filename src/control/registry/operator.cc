@@ -5,6 +5,15 @@
 #include <algorithm>
 
 namespace ff {
+namespace {
+
+// Empty if there is nothing to keep.
+std::string stored_form(Overrides overrides) {
+  std::erase_if(overrides, [](const auto& one) { return one.second == Override{}; });
+  return overrides.empty() ? "" : encode(overrides);
+}
+
+}  // namespace
 
 Operator::Operator(const Config& config, Duration patience)
     : config_(config), keys_(config), store_(config, patience) {}
@@ -58,12 +67,37 @@ Overrides Operator::edit_overrides(const std::string& site, const std::string& h
       replaced[one.name] = overrides[one.name];
       edit(overrides[one.name]);
     }
-    const std::string value = encode(overrides);
+    const std::string value = stored_form(overrides);
     etcd::Txn writing;
     writing.if_modified_at(life.key, life.modified).if_modified_at(entry.key, entry.modified);
     const bool needed = !chosen.empty() && value != entry.value;
-    if (needed ? store_.client().run(writing.put(entry.key, value)).applied : sure) return replaced;
+    value.empty() ? writing.erase(entry.key) : writing.put(entry.key, value);
+    if (needed ? !store_.client().run(writing).applied : !sure) continue;
+    if (needed && !entry.exists()) prune_overrides(keys_.hosts_of(id), kMaxHostsPerSite);
+    return replaced;
   }
+}
+
+size_t Operator::prune_overrides(const std::string& prefix, size_t keep) {
+  std::vector<etcd::Entry> entries = read(etcd::Txn().read_names_under(prefix).without_quorum()).entries;
+  std::set<std::string> registered;
+  for (const etcd::Entry& entry : entries) {
+    const KeySpace::Meaning key = keys_.meaning_of(entry.key);
+    if (key.kind == KeySpace::Kind::kHost) registered.insert(key.host);
+  }
+  std::erase_if(entries, [&](const etcd::Entry& entry) {
+    const KeySpace::Meaning key = keys_.meaning_of(entry.key);
+    return key.kind != KeySpace::Kind::kOverrides || registered.contains(key.host);
+  });
+  std::ranges::sort(entries, std::greater(), &etcd::Entry::modified);
+  for (const etcd::Entry& entry : std::span(entries).subspan(std::min(keep, entries.size()))) {
+    const KeySpace::Meaning key = keys_.meaning_of(entry.key);
+    store_.client().run(etcd::Txn()
+                            .if_modified_at(entry.key, entry.modified)
+                            .if_modified_at(keys_.host(key.site, key.host), Revision::kNone)
+                            .erase(entry.key));
+  }
+  return entries.size();
 }
 
 Overrides Operator::set_backend_draining(const std::string& site, const std::string& host,
@@ -104,25 +138,48 @@ void Operator::set_site_draining(const std::string& site, bool draining) {
   edit_drains(site_named(site), [&](Drains& drains) { drains.site = draining; });
 }
 
-void Operator::end_registration(const std::string& key, const std::string& name) {
+bool Operator::end_registration(const std::string& key) {
   const etcd::Entry entry = read(etcd::Txn().read(key)).find(key);
-  if (!entry.exists()) throw InputError(name + " is not registered");
-  store_.retire(key, decode_registration(entry, 0).node.id);
+  if (entry.exists()) store_.retire(key, decode_registration(entry, 0).node.id, Store::Leaving::kForGood);
+  return entry.exists();
 }
 
 void Operator::retire_host(const std::string& site, const std::string& host) {
-  end_registration(keys_.host(site_named(site), host), fmt::format("host {}/{}", site, host));
+  const SiteId id = site_named(site);
+  if (!end_registration(keys_.host(id, host)) && prune_overrides(keys_.about_host(id, host), 0) == 0)
+    throw InputError(fmt::format("site {} has no host named {:?}", site, host));
 }
 
 void Operator::remove_forwarder(const std::string& site, uint16_t number) {
-  end_registration(keys_.forwarder(site_named(site), number), fmt::format("forwarder {}/{}", site, number));
+  if (!end_registration(keys_.forwarder(site_named(site), number)))
+    throw InputError(fmt::format("forwarder {}/{} is not registered", site, number));
 }
 
 void Operator::retire_site(const std::string& site) {
   const SiteId id = site_named(site);
   const SiteMembers members = read_fabric().membership->sites[id];
-  for (const HostRecord& host : *members.hosts) store_.retire(keys_.host(id, host.name), host.node.id);
-  for (const auto& [node, number] : *members.forwarders) store_.retire(keys_.forwarder(id, number), node.id);
+  for (const HostRecord& host : *members.hosts)
+    store_.retire(keys_.host(id, host.name), host.node.id, Store::Leaving::kForGood);
+  for (const auto& [node, number] : *members.forwarders)
+    store_.retire(keys_.forwarder(id, number), node.id, Store::Leaving::kForGood);
+  prune_overrides(keys_.hosts_of(id), 0);
+}
+
+std::set<std::string> Operator::update_services() {
+  const FabricRecord own = fabric_of(config_);
+  std::set<std::string> changes;
+  store_.edit(read({}).find(keys_.fabric()), [&](const etcd::Entry& entry) {
+    FabricRecord fabric = decode_fabric(entry);
+    check_fits(config_, fabric);
+    if (own.services.size() > fabric.services.size()) fabric.services = own.services;
+    fabric.terms.resize(std::max(fabric.terms.size(), own.terms.size()));
+    for (size_t id = 0; id < own.terms.size(); ++id) {
+      const ServiceTerms before = std::exchange(fabric.terms[id], own.terms[id]);
+      if (before != own.terms[id]) changes.insert(own.services[id]);
+    }
+    return encode(fabric);
+  });
+  return changes;
 }
 
 }  // namespace ff

@@ -18,13 +18,13 @@ class Operator {
   explicit Operator(const Config& config, Duration patience = 10s);
 
   // With no `backend`, all of the host's. With no `weight`, the one in its file. Both settings outlive the
-  // host's restart. They return the overrides that they replaced.
+  // host's restart and its silence. They return the overrides that they replaced.
   Overrides set_backend_draining(const std::string& site, const std::string& host,
                                  const std::optional<std::string>& backend, bool draining);
   Overrides set_backend_weight(const std::string& site, const std::string& host,
                                const std::optional<std::string>& backend, std::optional<uint32_t> weight);
   void restore_overrides(const std::string& site, const std::string& host, const Overrides& replaced);
-  // The operator's word that the host has stopped for good.
+  // The operator's word that the host has stopped for good. Its overrides go too.
   void retire_host(const std::string& site, const std::string& host);
 
   void set_forwarder_draining(const std::string& site, uint16_t number, bool draining);
@@ -34,6 +34,9 @@ class Operator {
 
   // The operator's word that all of the site's hosts and forwarders have stopped.
   void retire_site(const std::string& site);
+
+  // Makes the configuration's services the fabric's. Returns the names of those that changed.
+  std::set<std::string> update_services();
 
   struct Fabric {
     Mirror mirror;
@@ -48,8 +51,12 @@ class Operator {
   Overrides edit_overrides(const std::string& site, const std::string& host,
                            const std::optional<std::string>& backend,
                            absl::FunctionRef<void(Override&)> edit);
+  // Erases the overrides of the unregistered hosts under `prefix`, but for the `keep` that were written last.
+  // Returns how many it found.
+  size_t prune_overrides(const std::string& prefix, size_t keep);
   void edit_drains(SiteId site, absl::FunctionRef<void(Drains&)> edit);
-  void end_registration(const std::string& key, const std::string& name);
+  // False if there was none.
+  bool end_registration(const std::string& key);
 
   Config config_;
   KeySpace keys_;

@@ -52,6 +52,7 @@ Registry::Registry(Config config, std::optional<NodeId> kept, std::function<void
   if (config_.role == Role::kAgent) view_.overrides = override_file_.emplace(config_.agent).overrides();
   keeper_ = std::jthread([this] {
     Store store(config_, kFirstPatience, stop_.get_token());
+    store.client().on_delay(std::bind_front(&Registry::note_trouble, this));
     std::jthread glimpsing;
     if (config_.role == Role::kForwarder && !kept_)
       glimpsing = std::jthread(std::bind_front(&Registry::glimpse, this));
@@ -62,7 +63,10 @@ Registry::Registry(Config config, std::optional<NodeId> kept, std::function<void
   });
 }
 
-Registry::~Registry() { stop_.request_stop(); }
+Registry::~Registry() {
+  stop_.request_stop();
+  ending_.request_stop();
+}
 
 bool Registry::persist(etcd::Client& client, absl::FunctionRef<void()> step) {
   Duration patience = kFirstPatience;
@@ -72,6 +76,9 @@ bool Registry::persist(etcd::Client& client, absl::FunctionRef<void()> step) {
       client.set_patience(patience);
       step();
       return true;
+    } catch (const HistoryLost& loss) {
+      if (!refuse(loss.what())) shun_etcd(loss.what());
+      return false;
     } catch (const Refused& refusal) {
       if (refuse(refusal.what())) return false;
       note_trouble(refusal.what());
@@ -89,7 +96,7 @@ bool Registry::persist(etcd::Client& client, absl::FunctionRef<void()> step) {
 bool Registry::refuse(const std::string& reason) {
   {
     const std::lock_guard lock(mutex_);
-    if (kept_ || view_.membership) return false;
+    if (view_.membership || (kept_ && config_.role == Role::kAgent)) return false;
     view_.refusal = reason;
   }
   stop_.request_stop();
@@ -100,14 +107,51 @@ bool Registry::refuse(const std::string& reason) {
 void Registry::note_trouble(const std::string& trouble) {
   const std::lock_guard lock(mutex_);
   if (stop_.stop_requested() || trouble == view_.trouble) return;
-  if (view_.trouble.empty()) spdlog::warn("{}", trouble);
-  if (trouble.empty()) spdlog::info("etcd answers again");
+  const auto gist = [](const std::string& text) { return text.substr(0, text.find(';')); };
+  if (trouble.empty()) {
+    spdlog::info("etcd answers again");
+  } else if (gist(trouble) != gist(view_.trouble)) {
+    spdlog::warn("{}", trouble);
+  }
   view_.trouble = trouble;
 }
 
+// For good, since etcd's revision will pass this node's again. Nodes that start later cannot tell by
+// themselves, so they are left word.
+void Registry::shun_etcd(const std::string& reason) {
+  if (!stop_.request_stop()) return;
+  spdlog::error("{}", reason);
+  {
+    const std::lock_guard lock(mutex_);
+    view_.trouble = reason;
+  }
+  on_change_();
+  if (!follower_) return;
+  try {
+    Store(config_, kFirstPatience, ending_.get_token()).record_lost_history(follower_->fabric().identity);
+  } catch (const std::exception& error) {
+    spdlog::warn("could not warn other nodes: {}", error.what());
+  }
+}
+
+void Registry::note_services(const FabricRecord& fabric) {
+  const std::string difference = service_difference(config_, fabric);
+  {
+    const std::lock_guard lock(mutex_);
+    if (std::exchange(view_.service_difference, difference) == difference) return;
+    if (difference.empty()) view_.misfit = false;
+  }
+  if (!difference.empty()) spdlog::warn("{}", difference);
+  on_change_();
+}
+
 void Registry::join(Store& store) {
-  const auto [identity, entry] = store.enter_fabric(key_);
+  const auto [fabric, entry] = store.enter_fabric(key_);
+  const std::string difference = service_difference(config_, fabric);
+  if (!difference.empty() && !(kept_ && config_.role == Role::kAgent)) throw Refused(difference);
+  note_services(fabric);
   std::unique_lock lock(mutex_);
+  view_.misfit = !difference.empty();
   if (!kept_) {
     const Registration registration = registration_;
     lock.unlock();
@@ -115,7 +159,7 @@ void Registry::join(Store& store) {
     lock.lock();
     view_.id = id;
   }
-  follower_.emplace(config_, identity, registered_at(view_.id), std::bind_front(&Registry::publish, this),
+  follower_.emplace(config_, fabric, registered_at(view_.id), std::bind_front(&Registry::publish, this),
                     stop_.get_token());
   if (!kept_) follower_->begin_at(store.client().endpoint());
 }
@@ -168,6 +212,7 @@ void Registry::keep(Store& store) {
   for (unsigned checks = 1; !stop_.stop_requested();) {
     if (Clock::now() >= next_check) {
       follower_->check_watch(store.client(), checks++ % kChecksBetweenReturns == 0);
+      note_services(follower_->fabric());
       if (follower_->following()) note_trouble("");
       next_check = Clock::now() + kCheckInterval;
     }
@@ -186,7 +231,7 @@ void Registry::write_next(Store& store, Clock::time_point until) {
   const View view = view_;
   if (leaving_ != left_) {
     lock.unlock();
-    store.retire(key_, view.id);
+    store.retire(key_, view.id, Store::Leaving::kForGood);
     lock.lock();
     left_ = true;
     changed_.notify_all();

@@ -22,9 +22,12 @@ class Registry {
     std::shared_ptr<const Membership> membership;
     bool draining = false;  // The operator has drained this forwarder or its site.
     SiteSet drained_sites;
-    Overrides overrides;  // An agent's own.
-    std::string refusal;  // Why the node can never join.
-    std::string trouble;  // Why the membership may be out of date.
+    Overrides overrides;             // An agent's own.
+    std::string refusal;             // Why the node can never join.
+    std::string trouble;             // Why the membership may be out of date.
+    std::string service_difference;  // Between the node's file and the fabric's record.
+    // An agent began with such a difference. It serves the connections in its kept table, and takes no more.
+    bool misfit = false;
   };
 
   // With a `kept` id it registers nothing new. `on_change` is called from its threads.
@@ -48,7 +51,9 @@ class Registry {
   // Calls `step` until it returns. False if it never will.
   bool persist(etcd::Client& client, absl::FunctionRef<void()> step);
   void note_trouble(const std::string& trouble);
+  void note_services(const FabricRecord& fabric);
   void join(Store& store);
+  void shun_etcd(const std::string& reason);
   void glimpse(const std::stop_token& stop);
   void keep(Store& store);
   void write_next(Store& store, Clock::time_point until);
@@ -60,7 +65,8 @@ class Registry {
   const std::string key_;
   const bool kept_;
   const std::function<void()> on_change_;
-  std::stop_source stop_;
+  std::stop_source stop_;    // Of all dealings with etcd.
+  std::stop_source ending_;  // Of the object.
   std::optional<Follower> follower_;
   std::optional<OverrideFile> override_file_;
 

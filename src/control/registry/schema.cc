@@ -70,13 +70,14 @@ BackendRecord read_backend(const json& value) {
 
 Seating read_seating(const json& value, SiteId site, Revision revision) {
   Seating seating{.revision = revision, .follows = value.value("follows", Revision::kNone)};
-  std::set<NodeId> seated;
+  std::set<NodeId> seated{NodeId::kNone};
   for (const json& row : value.at("forwarders")) {
     const NodeInfo node{row.at(1), site, read_endpoint(row.at(2)), read_endpoint(row.back())};
     seating.forwarders.push_back(
         {node, static_cast<uint16_t>(read_bounded(row.at(0), kMaxForwardersPerSite - 1))});
     seated.insert(node.id);
   }
+  // Version 0.2.0 stored a row for the holder of empty seats.
   std::erase_if(seating.forwarders, [](const ForwarderRecord& row) { return row.node.id == NodeId::kNone; });
   std::vector<Seat> tenures;
   for (const json& row : value.at("tenures")) {
@@ -139,14 +140,20 @@ std::string encode(const FabricRecord& fabric) {
   return versioned({{"identity", fabric.identity},
                     {"sites", fabric.sites},
                     {"services", fabric.services},
-                    {"seed_fingerprint", fabric.seed_fingerprint}})
+                    {"seed_fingerprint", fabric.seed_fingerprint},
+                    {"terms", fabric.terms},
+                    {"history_lost", fabric.history_lost}})
       .dump();
 }
 
 FabricRecord decode_fabric(const etcd::Entry& entry) {
   return decode(entry, [](const json& value) {
-    return FabricRecord{value.at("identity"), value.at("sites"), value.at("services"),
-                        value.at("seed_fingerprint")};
+    return FabricRecord{value.at("identity"),
+                        value.at("sites"),
+                        value.at("services"),
+                        value.at("seed_fingerprint"),
+                        etcd::read_list(value, "terms"),
+                        value.value("history_lost", false)};
   });
 }
 
@@ -184,8 +191,6 @@ std::string encode(const Seating& seating) {
              {"tenures", json::array()},
              {"seats", json::array()},
              {"follows", seating.follows}};
-  // Version 0.1.0 reads empty seats only if their holder, nobody, is listed.
-  if (seating.forwarders.empty()) value["forwarders"].push_back({0, NodeId::kNone, "127.0.0.1:9"});
   for (const auto& [node, number] : seating.forwarders) {
     json row{number, node.id, node.address.to_string()};
     if (node.wan_address != node.address) row.push_back(node.wan_address.to_string());
@@ -248,10 +253,12 @@ FabricRecord fabric_of(const Config& config) {
                       .sites = config.sites,
                       .seed_fingerprint = seed_fingerprint(config.settings.keys)};
   std::ranges::transform(config.settings.services, std::back_inserter(fabric.services), &Service::name);
+  std::ranges::transform(config.settings.services, std::back_inserter(fabric.terms), terms_of);
   return fabric;
 }
 
 void check_fits(const Config& config, const FabricRecord& fabric) {
+  if (fabric.history_lost) throw HistoryLost("a running node has found that it was restored from a snapshot");
   const FabricRecord own = fabric_of(config);
   if (own.sites != fabric.sites) {
     throw Refused(fmt::format("{}: sites: the fabric in etcd has, in this order: {}", config.path.string(),
@@ -268,6 +275,19 @@ void check_fits(const Config& config, const FabricRecord& fabric) {
         fmt::format("{}: service: the fabric in etcd has, in this order: {}; add new ones at the end",
                     config.path.string(), fmt::join(fabric.services, ", ")));
   }
+}
+
+std::string service_difference(const Config& config, const FabricRecord& fabric) {
+  const std::vector<Service>& services = config.settings.services;
+  for (size_t id = 0; id < std::min(services.size(), fabric.terms.size()); ++id) {
+    const std::string found = difference(terms_of(services[id]), fabric.terms[id]);
+    if (found.empty()) continue;
+    return fmt::format(
+        "{0}: service \"{1}\": {2}. Correct the file, or if it is right, run `flowfabric service update "
+        "--config {0}`",
+        config.path.string(), services[id].name, found);
+  }
+  return "";
 }
 
 }  // namespace ff

@@ -16,6 +16,7 @@
 
 #include "control/config/config.h"
 #include "control/etcd/gateway.h"
+#include "control/registry/service_terms.h"
 #include "membership/membership.h"
 
 namespace ff {
@@ -26,6 +27,12 @@ constexpr int kEtcdFormat = 1;
 class Refused : public std::runtime_error {
  public:
   using std::runtime_error::runtime_error;
+};
+
+// etcd has been restored from a snapshot, and would give out nodes' ids a second time.
+class HistoryLost : public Refused {
+ public:
+  explicit HistoryLost(const std::string& evidence) : Refused("etcd has lost its history: " + evidence) {}
 };
 
 class KeySpace {
@@ -66,6 +73,8 @@ struct FabricRecord {
   std::vector<std::string> sites;
   std::vector<std::string> services;
   std::string seed_fingerprint;
+  std::vector<ServiceTerms> terms;  // By service. Versions before 0.3.0 recorded none.
+  bool history_lost = false;        // A node has found that etcd went back in time.
 };
 
 struct Registration {
@@ -113,7 +122,9 @@ Overrides decode_overrides(const etcd::Entry& entry);
 Drains decode_drains(const etcd::Entry& entry);
 
 FabricRecord fabric_of(const Config& config);
-// Throws Refused if a node with this configuration would disagree with the fabric.
+// Throws Refused if this configuration is another fabric's, or the fabric is beyond use.
 void check_fits(const Config& config, const FabricRecord& fabric);
+// How a service of the configuration differs from its record, and what to do. Empty if none does.
+std::string service_difference(const Config& config, const FabricRecord& fabric);
 
 }  // namespace ff

@@ -31,16 +31,32 @@ void Store::edit(etcd::Entry entry, absl::FunctionRef<std::string(const etcd::En
 
 // A starting node waits for a quorum only once, to write. What it reads before that, the write checks.
 Store::Entrance Store::enter_fabric(const std::string& key) {
-  const etcd::Outcome lately = client_.run(etcd::Txn().read(keys_.fabric()).read(key).without_quorum());
+  const etcd::Txn reading = etcd::Txn().read(keys_.fabric()).read(key);
+  etcd::Outcome lately = client_.run(etcd::Txn(reading).without_quorum());
+  if (const etcd::Entry entry = lately.find(keys_.fabric());
+      entry.exists() && !service_difference(config_, decode_fabric(entry)).empty()) {
+    lately = client_.run(reading);  // The member may not have heard of the operator's update.
+  }
   const FabricRecord own = fabric_of(config_);
   FabricRecord fabric;
   edit(lately.find(keys_.fabric()), [&](const etcd::Entry& entry) {
     fabric = entry.exists() ? decode_fabric(entry) : own;
     check_fits(config_, fabric);
+    if (!service_difference(config_, fabric).empty()) return entry.value;
     if (own.services.size() > fabric.services.size()) fabric.services = own.services;
+    if (own.terms.size() > fabric.terms.size()) fabric.terms = own.terms;
     return encode(fabric);
   });
-  return {fabric.identity, lately.find(key)};
+  return {fabric, lately.find(key)};
+}
+
+void Store::record_lost_history(uint64_t identity) {
+  edit(read(keys_.fabric()), [&](const etcd::Entry& entry) {
+    if (!entry.exists() || decode_fabric(entry).identity != identity) return entry.value;
+    FabricRecord fabric = decode_fabric(entry);
+    fabric.history_lost = true;
+    return encode(fabric);
+  });
 }
 
 etcd::Txn Store::ending(const etcd::Entry& entry) const {
@@ -123,10 +139,14 @@ void Store::update_registration(const std::string& key, const Registration& regi
   });
 }
 
-void Store::retire(const std::string& key, NodeId id) {
+void Store::retire(const std::string& key, NodeId id, Leaving leaving) {
+  const KeySpace::Meaning node = keys_.meaning_of(key);
   etcd::Entry entry = read(key);
   while (entry.exists() && registration_in(entry).node.id == id) {
-    entry = client_.run(ending(entry).erase(key)).find(key);
+    etcd::Txn txn = ending(entry).erase(key);
+    if (leaving == Leaving::kForGood && node.kind == KeySpace::Kind::kHost)
+      txn.erase(keys_.overrides(node.site, node.host));
+    entry = client_.run(txn).find(key);
   }
 }
 
@@ -149,7 +169,8 @@ void Store::carry_out(const MembershipChange& change, const Membership& known) {
   } else if (const auto* retirement = std::get_if<RetireHost>(&change)) {
     for (const SiteMembers& site : known.sites) {
       for (const HostRecord& host : *site.hosts) {
-        if (host.node.id == retirement->host) retire(keys_.host(host.node.site, host.name), host.node.id);
+        if (host.node.id == retirement->host)
+          retire(keys_.host(host.node.site, host.name), host.node.id, Leaving::kForNow);
       }
     }
   } else if (const NodeId host = std::get<ForgetHost>(change).host;

@@ -16,11 +16,14 @@ class Store {
   Store(const Config& config, Duration patience, std::stop_token stop = {});
 
   struct Entrance {
-    uint64_t identity = 0;  // The fabric's.
-    etcd::Entry entry;      // What the node's key held lately.
+    FabricRecord fabric;
+    etcd::Entry entry;  // What the node's key held lately.
   };
-  // Founds the fabric if there is none. Throws Refused if this node does not fit.
+  // Founds the fabric if there is none, and records the services that it lacks unless the others differ.
+  // Throws Refused if this node does not fit.
   Entrance enter_fabric(const std::string& key);
+  // Bars every node from this etcd, if it holds the fabric with this identity.
+  void record_lost_history(uint64_t identity);
 
   // Takes the key over from whoever has it, in one write unless `entry` is out of date. A host's predecessor
   // is retired in the same transaction. Throws while a node at another IP address has the key,
@@ -28,8 +31,10 @@ class Store {
   NodeId register_node(etcd::Entry entry, const Registration& registration);
   // Rewrites a registration under the id that it names, unless that id has been retired.
   void update_registration(const std::string& key, const Registration& registration);
+  // A host that only fell silent may come back, and should then find its drains and weights.
+  enum class Leaving : uint8_t { kForNow, kForGood };
   // Ends the registration if it still has this id.
-  void retire(const std::string& key, NodeId id);
+  void retire(const std::string& key, NodeId id, Leaving leaving);
 
   // Does nothing if `known` shows that the change is done or can no longer apply.
   void carry_out(const MembershipChange& change, const Membership& known);

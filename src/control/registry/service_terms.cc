@@ -1,0 +1,56 @@
+#include "control/registry/service_terms.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <set>
+
+namespace ff {
+namespace {
+
+std::string listed(const auto& words) { return fmt::to_string(fmt::join(words, ", ")); }
+
+std::string ports_text(std::vector<PortRange> ports) {
+  std::ranges::sort(ports, {}, &PortRange::first);
+  std::vector<std::string> words;
+  for (auto next = ports.begin(); next != ports.end();) {
+    PortRange run = *next;
+    for (; next != ports.end() && next->first <= run.last + 1; ++next)
+      run.last = std::max(run.last, next->last);
+    words.push_back(run.first == run.last ? fmt::to_string(run.first)
+                                          : fmt::format("{}-{}", run.first, run.last));
+  }
+  return listed(words);
+}
+
+std::string value_of(const ServiceTerms& terms, const std::string& key) {
+  const auto found = terms.find(key);
+  return found == terms.end() ? "the default" : found->second;
+}
+
+}  // namespace
+
+ServiceTerms terms_of(const Service& service) {
+  std::set<std::string> addresses;
+  for (const IpAddress& address : service.addresses) addresses.insert(address.to_string());
+  std::set<std::string> protocols;
+  for (const Protocol protocol : service.protocols)
+    protocols.insert(protocol == Protocol::kTcp ? "tcp" : "udp");
+  return {{"addresses", listed(addresses)},
+          {"protocols", listed(protocols)},
+          {"ports", ports_text(service.ports)}};
+}
+
+std::string difference(const ServiceTerms& own, const ServiceTerms& recorded) {
+  ServiceTerms either = own;
+  either.insert(recorded.begin(), recorded.end());
+  std::vector<std::string> parts;
+  for (const auto& [key, unused] : either) {
+    if (value_of(own, key) == value_of(recorded, key)) continue;
+    parts.push_back(
+        fmt::format("{}: {} here, but {} in etcd", key, value_of(own, key), value_of(recorded, key)));
+  }
+  return fmt::to_string(fmt::join(parts, "; "));
+}
+
+}  // namespace ff

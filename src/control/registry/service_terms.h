@@ -1,0 +1,18 @@
+// A service's settings in one spelling, so that nodes can compare theirs with the fabric's.
+#pragma once
+
+#include <map>
+#include <string>
+
+#include "membership/service.h"
+
+namespace ff {
+
+// By the setting's key in a node's file. One that has its default is left out.
+using ServiceTerms = std::map<std::string, std::string>;
+
+ServiceTerms terms_of(const Service& service);
+// Such as `ports: 7000 here, but 7001 in etcd`. Empty if there is none.
+std::string difference(const ServiceTerms& own, const ServiceTerms& recorded);
+
+}  // namespace ff
