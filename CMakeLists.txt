@@ -45,13 +45,15 @@ target_compile_definitions(ff_control PRIVATE FLOWFABRIC_VERSION="${PROJECT_VERS
 add_layer(ff_node FOLDERS src/node
           USES ff_control PkgConfig::systemd)
 
+add_layer(ff_rules FOLDERS lab/rules
+          USES ff_core)
+target_include_directories(ff_rules PUBLIC .)
+
 add_layer(ff_sim FOLDERS lab/sim
-          USES ff_core Threads::Threads)
-target_include_directories(ff_sim PUBLIC .)
+          USES ff_rules Threads::Threads)
 
 add_layer(ff_lab FOLDERS lab/check lab/drill lab/fleet lab/kernel lab/net lab/scenario lab/spread lab/traffic
-          USES ff_control)
-target_include_directories(ff_lab PUBLIC .)
+          USES ff_control ff_rules)
 include(cmake/stepped_clock.cmake)
 include(lab/kernel/bird_files.cmake)
 

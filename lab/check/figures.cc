@@ -27,6 +27,8 @@ Json connections(const Figures& figures) {
           {"opened", figures[Count::kOpened]},
           {"refused", figures[Count::kRefused]},
           {"refused_calm", figures[Count::kRefusedCalm]},
+          {"refused_dead_tuple", figures[Count::kRefusedOnDeadTuple]},
+          {"refused_needlessly", figures[Count::kRefusedNeedlessly]},
           {"moved", figures[Count::kMoved]},
           {"moved_survived", figures[Count::kMovedSurvived]},
           {"survived", figures[Count::kSurvived]},
@@ -61,7 +63,7 @@ void Figures::merge(const Figures& other) {
   series.merge(other.series);
   census.resize(std::max(census.size(), other.census.size()));
   for (size_t i = 0; i < other.census.size(); ++i) census[i] += other.census[i];
-  for (size_t i = 0; i < kViolations; ++i) {
+  for (size_t i = 0; i < examples.size(); ++i) {
     for (const std::string& example : other.examples[i]) {
       if (examples[i].size() < kExamplesOfEach) examples[i].push_back(example);
     }
@@ -94,6 +96,9 @@ Json Figures::to_json(Duration timed_part) const {
   for (size_t i = 0; i < kReasons; ++i) {
     report["excused"][std::string(name_of(static_cast<Reason>(i)))] = excused[i];
   }
+  report["missed"] = {{"delay", (*this)[Count::kMissedDelay]},
+                      {"reset", (*this)[Count::kMissedReset]},
+                      {"answer", (*this)[Count::kMissedAnswer]}};
   report["connections"] = connections(*this);
   report["added_delay_ms"] = spread(added_delay);
   report["fabric_delay_ms"] = spread(fabric_delay);

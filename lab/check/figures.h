@@ -19,9 +19,16 @@ enum class Count : uint8_t {
   kBlackholed,
   kUnanswered,
 
+  // Every missed deadline, excused or not.
+  kMissedDelay,
+  kMissedReset,
+  kMissedAnswer,
+
   kOpened,
   kRefused,
   kRefusedCalm,
+  kRefusedOnDeadTuple,  // In a calm, but the tuple's last server is dead.
+  kRefusedNeedlessly,   // Of those two, the ones that neither a full table nor a dead UDP server explains.
   kMoved,
   kMovedSurvived,
   kSurvived,
@@ -53,7 +60,7 @@ struct Figures {
   Histogram lab_lateness;        // How far behind a worker was, for each millisecond of the run.
   std::vector<uint64_t> census;  // Open connections, every kCensusInterval from time 0.
   Series series;
-  std::array<std::vector<std::string>, kViolations> examples;
+  std::array<std::vector<std::string>, kViolations + 1> examples;  // The last are needless refusals.
 
   uint64_t& operator[](Count count) { return counts[static_cast<size_t>(count)]; }
   uint64_t operator[](Count count) const { return counts[static_cast<size_t>(count)]; }

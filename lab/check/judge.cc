@@ -6,6 +6,7 @@
 
 #include "lab/check/describe.h"
 #include "lab/check/excuses.h"
+#include "lab/check/resets.h"
 #include "lab/check/split.h"
 
 namespace ff::lab {
@@ -46,35 +47,25 @@ bool separates(const Happening& fault, const Story& story, const Record& record)
   return fault.stalls(server);
 }
 
-// A client that never moved was cut off for the whole split, though it may have sent nothing until the end.
-bool sat_across(const Happening& split, const Story& story, const Record& record) {
-  return story.sites_seen == 1U << story.first_site && story.established <= split.at &&
-         story.ended >= split.end && separates(split, story, record);
-}
-
-// An outage after which a reset at the story's end is as right as going on.
-const Happening* long_outage(const Story& story, const Record& record) {
-  for (const Happening& fault : record.faults()) {
-    if (!fault.is_long() || story.ended - kMostAnswerTime > fault.end) continue;
-    if (!record.is_even_split(fault)) {
-      if (separates(fault, story, record)) return &fault;
-    } else if (has_crossed(story, fault) || sat_across(fault, story, record)) {
-      return &fault;
-    }
-  }
-  return nullptr;
-}
-
-bool was_young_at(const Happening& fault, const Story& story) {
-  return story.first_sent <= fault.at && fault.at < story.established + kYoung && fault.at <= story.ended;
+bool was_young_at(Time fault, const Story& story) {
+  return story.first_sent <= fault && fault < story.established + kYoung && fault <= story.ended;
 }
 
 bool is_calm(const Story& story, const Record& record) {
-  if (death_of(story.previous_server, record) <= story.ended) return false;
+  constexpr std::array kHarmless{Action::kRouteShift, Action::kMembershipLag, Action::kClockStep};
   return std::ranges::none_of(record.faults(), [&](const Happening& fault) {
-    const Time in_force_until = fault.event.for_ms ? fault.end : fault.at;
+    if (std::ranges::count(kHarmless, fault.event.action) > 0) return false;
+    const Action action = fault.event.action;
+    const bool is_loss = action == Action::kSiteDown || action == Action::kBackendCrash ||
+                         action == Action::kForwarderCrash || action == Action::kControlCrash;
+    const Time in_force_until = is_loss && !fault.event.for_ms ? fault.at : fault.end;
     return fault.at <= story.ended && story.first_sent < std::max(in_force_until, fault.at + kMostAnswerTime);
   });
+}
+
+Count missed_by(Count violation) {
+  if (violation == Count::kUnanswered) return Count::kMissedAnswer;
+  return violation == Count::kBlackholed ? Count::kMissedReset : Count::kMissedDelay;
 }
 
 bool is_bystander(const Story& story, const Record& record) {
@@ -175,9 +166,18 @@ void Judge::judge_setup(const Story& story, const Record& record) {
   if (!has_answer || answered - story.first_sent > kMostAnswerTime) {
     charge(Count::kUnanswered, excuse_setup(story, answered, record), story, record);
   }
-  if (story.ending != Ending::kRefused) return;
+  if (story.ending == Ending::kRefused) judge_refusal(story, record);
+}
+
+// Only TCP shows that a client on a dead server's tuple is a new one.
+void Judge::judge_refusal(const Story& story, const Record& record) {
   ++figures_[Count::kRefused];
-  if (is_calm(story, record)) ++figures_[Count::kRefusedCalm];
+  if (!is_calm(story, record)) return;
+  const bool follows_the_dead = death_of(story.previous_server, record) <= story.ended;
+  ++figures_[follows_the_dead ? Count::kRefusedOnDeadTuple : Count::kRefusedCalm];
+  if (story.met_full_table || (follows_the_dead && story.is_udp)) return;
+  ++figures_[Count::kRefusedNeedlessly];
+  add_example(figures_.examples.back(), "refused in a calm", story, record);
 }
 
 // Returns whether the connection survived.
@@ -219,13 +219,13 @@ bool Judge::judge_overstay(const Story& story, const Record& record) {
 }
 
 void Judge::judge_reset(const Story& story, const Record& record) {
-  const Happening* outage = long_outage(story, record);
-  const auto young = [&](const Happening& fault) { return was_young_at(fault, story); };
-  if (outage != nullptr ? young(*outage) : std::ranges::any_of(record.faults(), young)) {
+  const std::optional<Time> outage = outage_behind_reset(story, record);
+  const auto young = [&](const Happening& fault) { return was_young_at(fault.at, story); };
+  if (outage ? was_young_at(*outage, story) : std::ranges::any_of(record.faults(), young)) {
     ++figures_[Count::kYoungLost];
   }
-  if (outage == nullptr) return charge(Count::kBroken, std::nullopt, story, record);
-  figures_.reset.add(story.ended - std::max(outage->at, story.first_sent));
+  if (!outage) return charge(Count::kBroken, std::nullopt, story, record);
+  figures_.reset.add(story.ended - *outage);
 }
 
 void Judge::judge_hung(const Story& story, const Record& record) {
@@ -254,16 +254,22 @@ void Judge::judge_survivor(const Story& story, const Record& record) {
 }
 
 void Judge::charge(Count violation, std::optional<Reason> excuse, const Story& story, const Record& record) {
+  // An excused hang is a delay without end.
+  if (violation != Count::kBroken || excuse) ++figures_[missed_by(violation)];
   if (excuse) {
     ++figures_.excused[static_cast<size_t>(*excuse)];
     excuse_ = excuse;
     return;
   }
   ++figures_[violation];
-  auto& examples = figures_.examples[static_cast<size_t>(violation)];
+  add_example(figures_.examples[static_cast<size_t>(violation)], name_of_violation(violation), story, record);
+}
+
+void Judge::add_example(std::vector<std::string>& examples, std::string_view title, const Story& story,
+                        const Record& record) {
   if (examples.size() < kExamplesOfEach) {
-    examples.push_back(fmt::format("{}: {}", name_of_violation(violation),
-                                   describe(story, scenario_.traffic[story.group], record, zero_)));
+    examples.push_back(
+        fmt::format("{}: {}", title, describe(story, scenario_.traffic[story.group], record, zero_)));
   }
 }
 

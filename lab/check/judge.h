@@ -26,6 +26,7 @@ class Judge {
 
  private:
   void judge_setup(const Story& story, const Record& record);
+  void judge_refusal(const Story& story, const Record& record);
   bool judge_fate(const Story& story, const Record& record);
   void judge_doomed(const Story& story, Time died, const Record& record);
   bool judge_overstay(const Story& story, const Record& record);
@@ -33,6 +34,8 @@ class Judge {
   void judge_hung(const Story& story, const Record& record);
   void judge_survivor(const Story& story, const Record& record);
   void charge(Count violation, std::optional<Reason> excuse, const Story& story, const Record& record);
+  void add_example(std::vector<std::string>& examples, std::string_view title, const Story& story,
+                   const Record& record);
 
   const Scenario& scenario_;
   bool keep_history_;

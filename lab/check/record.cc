@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "fabric/settings.h"
+
 namespace ff::lab {
 namespace {
 
@@ -71,7 +73,12 @@ Time Happening::holds_until() const {
   return freezes && !is_long() ? at + from_ms(event.for_ms.value_or(0)) : kNever;
 }
 
-Record::Record(const Topology& topology) : sites_(topology.sites), jitter_(from_ms(topology.jitter_ms)) {
+Record::Record(const Topology& topology)
+    : sites_(topology.sites),
+      forwarders_(topology.forwarders_per_site),
+      max_flows_(topology.max_flows_per_forwarder > 0 ? topology.max_flows_per_forwarder
+                                                      : Settings{}.max_flows),
+      jitter_(from_ms(topology.jitter_ms)) {
   for (const std::vector<double>& row : topology.site_rtt_ms) {
     for (const double rtt_ms : row) one_way_.push_back(from_ms(rtt_ms / 2));
   }
@@ -169,6 +176,61 @@ Record::Detour Record::detour(int from, int to, Time now) const {
     best = Detour::kDark;
   }
   return best;
+}
+
+bool Record::has_planned_path(int from, const Server& server, Time now) const {
+  const auto any_fault = [&](const auto& does) {
+    return std::ranges::any_of(faults_, [&](const Happening& fault) {
+      return fault.at <= now && now < fault.planned_end() && does(fault);
+    });
+  };
+  const auto joined = [&](int a, int b) {
+    return !any_fault([&](const Happening& fault) { return fault.cuts(a, b) || fault.cuts(b, a); });
+  };
+  if (any_fault([&](const Happening& fault) { return fault.stalls(server); })) return false;
+  if (joined(from, server.site)) return true;
+  for (int via = 0; via < sites_; ++via) {
+    const auto freezes = [&](const Happening& fault) {
+      return fault.event.action == Action::kSitePause && fault.event.site == via;
+    };
+    if (joined(from, via) && joined(via, server.site) && !is_dark(via, now) && !any_fault(freezes))
+      return true;
+  }
+  return false;
+}
+
+std::vector<Spans> Record::without_path(ServerId server, Time since) const {
+  constexpr Duration kForEver = 1000h;
+  std::vector<Time> edges{since, since + kForEver};
+  for (const Happening& happening : happenings_) {
+    for (const Time edge : {happening.at, happening.planned_end()}) {
+      if (edge > since && edge != kNever) edges.push_back(edge);
+    }
+  }
+  std::ranges::sort(edges);
+  std::vector<Spans> outages(sites_);
+  for (size_t i = 0; i + 1 < edges.size(); ++i) {
+    for (int site = 0; site < sites_; ++site) {
+      if (has_planned_path(site, servers_[server], edges[i])) continue;
+      Spans& spans = outages[site];
+      if (spans.empty() || spans.back().to < edges[i]) spans.push_back({edges[i], edges[i]});
+      spans.back().to = edges[i + 1];
+    }
+  }
+  return outages;
+}
+
+// Every site has an entry for each connection. Its forwarders' shares are not quite equal.
+bool Record::fills_a_table(uint64_t connections, Time now) const {
+  constexpr double kFull = 0.7;
+  std::vector<int> left = forwarders_;
+  for (const Happening& happening : happenings_) {
+    const Event& event = happening.event;
+    if (event.action == Action::kForwarderCrash && happening.in_force(now)) --left[event.site];
+    if (event.action == Action::kForwarderAdd) ++left[event.site];
+  }
+  const auto room = static_cast<double>(max_flows_ * std::max(std::ranges::min(left), 1));
+  return static_cast<double>(connections) >= kFull * room;
 }
 
 const Happening* Record::outage(ServerId server, Time now) const {

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "lab/check/story.h"
+#include "lab/rules/reset_grounds.h"
 #include "lab/scenario/scenario.h"
 
 namespace ff::lab {
@@ -37,6 +38,7 @@ struct Happening {
 
   // By the scenario's number, so that a late timer cannot turn a short outage into a long one.
   bool is_long() const { return !event.for_ms || *event.for_ms > 1000; }
+  Time planned_end() const { return event.for_ms ? at + from_ms(*event.for_ms) : end; }
   bool in_force(Time now) const { return at <= now && now < end; }
   // Whether it stops packets from one site to another.
   bool cuts(int from, int to) const;
@@ -83,6 +85,11 @@ class Record {
   bool has_obstacles(Time now) const { return now < obstacles_end_; }
   // What even a perfect fabric could not get a packet past, on its way to `server`.
   std::optional<Obstacle> obstacle(Path path, ServerId server, Duration convergence, Time now) const;
+  // For each site, when it has no way to the server, not even through a third site. Faults count for their
+  // planned lengths, and are left out if they ended before `since`.
+  std::vector<Spans> without_path(ServerId server, Time since) const;
+  // Whether this many connections all but fill the tables of the site that has the fewest forwarders left.
+  bool fills_a_table(uint64_t connections, Time now) const;
   // The fault that stalls a server now, if any.
   const Happening* outage(ServerId server, Time now) const;
 
@@ -93,11 +100,14 @@ class Record {
   bool is_cut(int from, int to, Time now) const;
   bool is_dark(int site, Time now) const;
   Detour detour(int from, int to, Time now) const;
+  bool has_planned_path(int from, const Server& server, Time now) const;
   void kill(Host& host, Time now);
   void restart(Host& host, Time now);
   void index_faults();
 
   int sites_;
+  std::vector<int> forwarders_;
+  uint64_t max_flows_;
   Duration jitter_;
   std::vector<Duration> one_way_;
   Duration longest_one_way_{};

@@ -51,6 +51,8 @@ void Story::note_loss(const Loss& loss) {
   losses.push_back(loss);
 }
 
+void Story::note_departure(const Departure& departure) { trouble_of(*this).departures.push_back(departure); }
+
 void Story::note_crossing(const Crossing& crossing) { trouble_of(*this).crossings.push_back(crossing); }
 
 void Story::note_delivery(const Delivery& delivery) {

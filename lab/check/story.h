@@ -67,7 +67,14 @@ struct Crossing {
   Time left = kNever;  // Its next packet on a whole path.
 };
 
+// The client's first packet to another site than `site`.
+struct Departure {
+  uint8_t site = kNoSite;
+  Time at;
+};
+
 struct Trouble {
+  std::vector<Departure> departures;  // Only those near a cut or a stall.
   std::vector<Crossing> crossings;
   std::vector<Loss> losses;
   std::vector<Delivery> stalls;
@@ -85,8 +92,9 @@ struct Story {
   Ending ending = Ending::kNotYet;
   bool is_udp = false;
   bool moved = false;
-  bool resends_all = false;  // A timeout resends every lost byte, not just the first.
-  uint16_t open_visits = 0;  // Game servers that have yet to send their last word on it.
+  bool met_full_table = false;  // It was refused while live connections filled a table.
+  bool resends_all = false;     // A timeout resends every lost byte, not just the first.
+  uint16_t open_visits = 0;     // Game servers that have yet to send their last word on it.
   uint32_t stream_errors = 0;
 
   Duration worst_delay{};
@@ -103,6 +111,7 @@ struct Story {
   bool has_seen(int site) const { return site >= 0 && (sites_seen >> site & 1) != 0; }
   void note_site(uint8_t site, Time now);
   void note_loss(const Loss& loss);
+  void note_departure(const Departure& departure);
   void note_crossing(const Crossing& crossing);
   void note_delivery(const Delivery& delivery);
 };

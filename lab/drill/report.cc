@@ -62,9 +62,18 @@ Duration length_of(const std::vector<Gap>& gaps) {
   return length;
 }
 
+// Only a forwarder knows that it was overloaded, so its word is taken for as many refusals as it counted.
+uint64_t wrong_refusals(const Json& figures, const Json& forwarders) {
+  const uint64_t needless = figures.at("connections").at("refused_needlessly");
+  const uint64_t busy = forwarders.at("refused_connections").at("busy");
+  return needless - std::min(needless, busy);
+}
+
 Json figures_of(Json figures, const Series& series, const Measurements& m) {
   const Json agents = counters_of(m.agents);
   figures["stray_packets"] = agents.at("dropped_packets").at("stray");
+  const Json forwarders = counters_of(m.forwarders);
+  figures["wrong_refusals"] = wrong_refusals(figures, forwarders);
   figures["net_delay_ms"] = {{"max", to_ms(worst_net_delay(series.worst_delays, m.standstills))}};
   figures["catch_up_ms"] = {{"max", to_ms(m.longest_catch_up)}};
   figures["cost"] = cost_of(m);
@@ -89,7 +98,7 @@ Json figures_of(Json figures, const Series& series, const Measurements& m) {
                                             std::max(1.0, agents.at("opened_connections").get<double>())},
                       {"unused", m.agents.unused}};
   figures["left"] = {{"votes", m.votes_left}, {"holds", m.holds_left}};
-  figures["counters"] = {{"forwarders", counters_of(m.forwarders)}, {"agents", agents}};
+  figures["counters"] = {{"forwarders", forwarders}, {"agents", agents}};
   return figures;
 }
 
@@ -101,7 +110,8 @@ std::optional<double> find_number(const Json& figures, const std::string& key) {
     found = &found->at(part);
   }
   if (found->is_number()) return found->get<double>();
-  const bool has_sum = key == "excused" || key == "violations" || key.starts_with("counters.");
+  const bool has_sum =
+      key == "excused" || key == "violations" || key == "missed" || key.starts_with("counters.");
   if (!has_sum || !std::ranges::all_of(*found, &Json::is_number)) return std::nullopt;
   return std::accumulate(found->begin(), found->end(), 0.0,
                          [](double sum, double count) { return sum + count; });
@@ -164,11 +174,12 @@ Json make_report(const Scenario& scenario, const Outcome& outcome, const Measure
   const bool as_expected =
       std::ranges::all_of(expectations, [](const Json& result) { return result.at("held") == true; });
   // No lateness of the lab's can explain a packet at the wrong server.
-  const bool misrouted = figures.at("violations").at("misrouted") != 0;
+  const bool misrouted = figures.at("violations").at("misrouted") != 0 || figures.at("stray_packets") != 0;
+  const bool is_right = outcome.violations == 0 && !misrouted && figures.at("wrong_refusals") == 0;
   const std::string why_void = misrouted ? "" : void_reason(outcome, measurements);
 
   Json report{{"name", scenario.name}, {"seed", scenario.seed}, {"duration_ms", scenario.duration_ms}};
-  report["verdict"] = outcome.violations == 0 && as_expected ? "held" : "broken";
+  report["verdict"] = is_right && as_expected ? "held" : "broken";
   if (!why_void.empty()) report.update({{"verdict", "void"}, {"void_reason", why_void}});
   report.update(figures);
   report["expectations"] = expectations;
@@ -183,7 +194,8 @@ std::string summarize(const Json& report) {
                           "reset_ms", "setup_ms", "load", "violations", "excused"}) {
     text += fmt::format("{:<19} {}\n", key, pairs_of(report.at(key)));
   }
-  text += fmt::format("{:<19} {}\n", "stray_packets", report.at("stray_packets").dump());
+  for (const char* key : {"stray_packets", "wrong_refusals"})
+    text += fmt::format("{:<19} {}\n", key, report.at(key).dump());
   for (const std::string example : report.at("examples")) text += fmt::format("violation: {}\n", example);
   for (const std::string chore : report.at("unfinished_events"))
     text += fmt::format("not carried out: {}\n", chore);
@@ -197,6 +209,7 @@ std::string summarize(const Json& report) {
   if (const double still_ms = report.at("machines").at("standstill_ms"); still_ms > 0)
     text += fmt::format("the machine stood still for {:.0f} ms in all\n", still_ms);
   if (report.contains("void_reason")) text += report.at("void_reason").get<std::string>() + "\n";
+  text += fmt::format("missed, excused or not: {}\n", pairs_of(report.at("missed")));
   return text + fmt::format("verdict: {}\n", report.at("verdict").get<std::string>());
 }
 

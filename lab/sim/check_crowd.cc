@@ -18,7 +18,7 @@ void check_delay(const World& world, const Connection& connection) {
   const Duration worst = std::max(connection.streams[0].worst_delay, connection.streams[1].worst_delay);
   const Duration added = worst - path_delay(world.plan, connection, connection.server->site);
   if (added <= kAddedDelay) return;
-  const Duration excused = time_without_path(world.outages, connection, world.now()) +
+  const Duration excused = time_without_path(world.plan, world.outages, connection, world.now()) +
                            std::max(Duration{}, world.plan.convergence - kQuickRouter);
   if (added > kAddedDelay + excused) {
     throw Violation(Breach::kLateDelivery, fmt::format("{} was {} ms late, of which {} are excused",

@@ -11,6 +11,10 @@ constexpr Duration kLongOutage = 900ms;
 constexpr Duration kOutageMemory = 5s;
 constexpr Duration kFollowUp = 1s;
 
+// Positions in kGroundNames.
+constexpr size_t kOutageWentOn = 3;
+constexpr size_t kNoRoute = 4;
+
 // A gate asks a silent client for 3 minutes before it takes it for gone. With no way into the fabric for half
 // of that time, a few lost packets do the rest.
 constexpr Duration kKeepaliveSpan = 180s;
@@ -53,7 +57,7 @@ void Safety::check_reset(const Connection& connection, const Packet& reset) {
   if (server.died || connection.server_gave_up) return;
   const Time now = timeline_.now();
   if (const std::optional<Ground> ground = ground_for_reset(plan_, outages_, connection, now, now)) {
-    allow(*ground);
+    allow(static_cast<size_t>(*ground));
   } else {
     follow(connection, now);
   }
@@ -75,7 +79,7 @@ void Safety::follow(Connection connection, Time reset_at) {
                              follow(std::move(followed), reset_at);
                            });
   }
-  if (ground_for_reset(plan_, outages_, connection, reset_at, now)) return allow(Ground::kOutageWentOn);
+  if (ground_for_reset(plan_, outages_, connection, reset_at, now)) return allow(kOutageWentOn);
   findings_.tolerate(
       wrong_reset(connection),
       fmt::format("{} was reset at {:.3f} s, though {} lives and its path was not out for a second",
@@ -95,7 +99,7 @@ void Safety::check_server_reset(const Connection& connection, const Packet& rese
   const bool is_old = connection.established && timeline_.now() - *connection.established >= kKeepaliveSpan;
   if (!is_old || outages_.without_route(kKeepaliveSpan) < kKeepaliveSpan / 2)
     return check_reset(connection, reset);
-  if (history_.made_by_fabric(reset.bytes)) allow(Ground::kNoRoute);
+  if (history_.made_by_fabric(reset.bytes)) allow(kNoRoute);
 }
 
 // Where datagrams straggle, one may come after its connection has gone. That is no fault of the fabric's.

@@ -9,15 +9,15 @@ void Outages::sample(const std::vector<bool>& staffed, const std::vector<HostSta
   for (size_t index = 0; index < hosts.size(); ++index) {
     const HostState& host = hosts[index];
     Reach& reach = hosts_[index];
-    size_t without = 0;
+    reach.without_path.resize(staffed.size());
     bool out = !staffed[host.site];
     for (SiteId from = 0; from < staffed.size(); ++from) {
       if (host.running && has_way(from, host.site, staffed)) continue;
       extend(reach.without_path[from]);
-      ++without;
+
       out |= staffed[from];
     }
-    if (without > staffed.size() / 2) extend(reach.lost_to_majority);
+
     if (out) extend(reach.out_of_reach);
     if (out || majority_is_silent) extend(reach.out_of_touch);
   }

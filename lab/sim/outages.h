@@ -2,6 +2,7 @@
 // whose game server lives. It knows the faults, and nothing of what the product believes.
 #pragma once
 
+#include "lab/rules/reset_grounds.h"
 #include "lab/sim/network.h"
 
 namespace ff::lab::sim {
@@ -9,13 +10,6 @@ namespace ff::lab::sim {
 class Outages {
  public:
   static constexpr Duration kSamplePeriod = 10ms;
-
-  struct Span {
-    Time from;
-    Time to;
-    Duration length() const { return to - from; }
-  };
-  using Spans = std::vector<Span>;
 
   struct HostState {
     SiteId site = 0;
@@ -26,9 +20,8 @@ class Outages {
 
   // A site is `staffed` while any of its forwarders runs.
   void sample(const std::vector<bool>& staffed, const std::vector<HostState>& hosts);
-  // When its agent did not run, or `site` could reach it neither directly nor through a third site.
-  const Spans& without_path(size_t host, SiteId site) const { return hosts_.at(host).without_path[site]; }
-  const Spans& lost_to_majority(size_t host) const { return hosts_.at(host).lost_to_majority; }
+  // For each site, when it could reach the host's agent neither directly nor through a third site.
+  const std::vector<Spans>& without_path(size_t host) const { return hosts_.at(host).without_path; }
   // For how much of the last `window` the host was out of reach...
   Duration out_of_reach(size_t host, Duration window) const {
     return recent(hosts_.at(host).out_of_reach, window);
@@ -44,8 +37,7 @@ class Outages {
 
  private:
   struct Reach {
-    std::array<Spans, kMaxSites> without_path;
-    Spans lost_to_majority;
+    std::vector<Spans> without_path;
     Spans out_of_reach;
     Spans out_of_touch;
   };

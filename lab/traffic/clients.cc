@@ -1,6 +1,7 @@
 #include "lab/traffic/clients.h"
 
 #include "lab/check/excuses.h"
+#include "lab/check/resets.h"
 #include "lab/check/split.h"
 
 namespace ff::lab {
@@ -176,6 +177,7 @@ void Clients::note_route(const Message& message, uint8_t site, Time now) {
   const bool may_be_blocked = story.server != kNoServer && world_->record.has_obstacles(now);
   const Path path{site, may_be_blocked ? world_->routes.meant_site(client.tuple.address) : site};
   if (may_be_blocked) note_path(story, path, world_->record, now);
+  note_move(story, site, world_->record, now);
   story.note_site(site, now);
   update_rtt(client);
   if (!may_be_blocked) return;
@@ -358,7 +360,10 @@ void Clients::end(Client& client, Ending ending, Time now) {
   if (ending == Ending::kReset && world_->is_timed(now)) {
     ++judge_.figures().series.at(story.last_site, now - world_->zero).resets;
   }
-  if (ending == Ending::kRefused) ++progress_.refused;
+  if (ending == Ending::kRefused) {
+    ++progress_.refused;
+    story.met_full_table = world_->record.fills_a_table(progress_.open * plan_.client_workers, now);
+  }
   if (ending == Ending::kReset || ending == Ending::kRefused) come_back(client, now);
 }
 

@@ -20,16 +20,32 @@ TEST(Report, AViolationBreaksIt) {
   EXPECT_EQ(report_of("", {blank_figures(), 1})["verdict"], "broken");
 }
 
+TEST(Report, AStrayBreaksIt) {
+  Measurements measurements;
+  measurements.agents.counters["dropped_packets.stray"] = 1;
+  EXPECT_EQ(report_of("", {blank_figures()}, measurements)["verdict"], "broken");
+}
+
+TEST(Report, ANeedlessRefusalBreaksItUnlessAForwarderWasOverloaded) {
+  Outcome outcome{blank_figures()};
+  outcome.figures["connections"]["refused_needlessly"] = 5;
+  Measurements measurements;
+  measurements.forwarders.counters["refused_connections.busy"] = 4;
+  EXPECT_EQ(report_of("", outcome, measurements)["verdict"], "broken");
+  measurements.forwarders.counters["refused_connections.busy"] = 5;
+  EXPECT_EQ(report_of("", outcome, measurements)["verdict"], "held");
+}
+
 TEST(Report, BoundsAreInclusive) {
   Measurements measurements;
-  measurements.agents.counters["dropped_packets.stray"] = 3;
+  measurements.votes_left = 3;
   const auto judge = [&](const std::string& bounds) {
-    return report_of("stray_packets = " + bounds, {blank_figures()}, measurements);
+    return report_of("left.votes = " + bounds, {blank_figures()}, measurements);
   };
   EXPECT_EQ(judge("{ min = 3, max = 3 }")["verdict"], "held");
   EXPECT_EQ(judge("{ min = 4 }")["verdict"], "broken");
   EXPECT_EQ(judge("{ max = 2 }")["verdict"], "broken");
-  EXPECT_THAT(summarize(judge("{ max = 2 }")), HasSubstr("stray_packets is 3, but its max is 2"));
+  EXPECT_THAT(summarize(judge("{ max = 2 }")), HasSubstr("left.votes is 3, but its max is 2"));
 }
 
 TEST(Report, ExcusedStandsForItsSum) {

@@ -286,6 +286,9 @@ TEST(Checker, ExcusesASlowRouterButStillReportsItsDelay) {
   EXPECT_EQ(figures.violations(), 0) << examples(figures);
   EXPECT_GT(excused(figures, Reason::kRouterConvergence), 40);
   EXPECT_GT(figures.added_delay.quantile(0.5), 1300ms);
+  EXPECT_GT(figures[Count::kMissedDelay], 40);
+  EXPECT_EQ(figures[Count::kMissedDelay] + figures[Count::kMissedReset] + figures[Count::kMissedAnswer],
+            excused(figures, Reason::kRouterConvergence));
 }
 
 TEST(Checker, DoesNotExcuseADropInTheFabricAfterTheRouterHasConverged) {
@@ -383,6 +386,20 @@ TEST(Checker, TellsCalmRefusalsFromThoseAfterAFault) {
   EXPECT_GT(during[Count::kRefused], 50);
   EXPECT_EQ(during[Count::kRefusedCalm], 0);
   EXPECT_GT(refuse_between(4100ms, 6s)[Count::kRefusedCalm], 50);
+}
+
+TEST(Checker, OnlyLiveConnectionsFillATable) {
+  const auto needless = [](uint64_t max_flows) {
+    Scenario scenario = lasting(small_scenario());
+    scenario.topology.max_flows_per_forwarder = max_flows;
+    StandIn fabric(scenario);
+    fabric.spoil = [&](Passage& passage) {
+      if (passage.message.is_opening() && passage.message.tag.conn > 300) reset(fabric, passage);
+    };
+    return fabric.run()[Count::kRefusedNeedlessly];
+  };
+  EXPECT_EQ(needless(300), 0);
+  EXPECT_GT(needless(1000), 200);
 }
 
 TEST(Checker, CountsYoungConnectionsThatWereLost) {

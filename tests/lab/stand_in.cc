@@ -18,6 +18,7 @@ void change_payload(std::vector<uint8_t>& packet) {
 Scenario small_scenario() {
   Scenario scenario{.duration_ms = 6000};
   scenario.topology = {.sites = 3,
+                       .forwarders_per_site = {1, 1, 1},
                        .site_rtt_ms = {{0, 40, 40}, {40, 0, 40}, {40, 40, 0}},
                        .site_share = {1.0 / 3, 1.0 / 3, 1.0 / 3},
                        .convergence_ms = Distribution::constant(400)};

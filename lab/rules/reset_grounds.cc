@@ -1,0 +1,113 @@
+#include "lab/rules/reset_grounds.h"
+
+#include <algorithm>
+
+namespace ff::lab {
+namespace {
+
+// Packets in flight blur the ends of a stay, and of an outage as others see it, by this much.
+constexpr Duration kBlur = 100ms;
+constexpr Duration kShortestStay = 1s - kBlur;
+// A reset may come this long after the outage that allows it.
+constexpr Duration kResetDeadline = 2s;
+
+std::optional<Span> overlap(const Span& a, const Span& b) {
+  const Span both{std::max(a.from, b.from), std::min(a.to, b.to)};
+  return both.from <= both.to ? std::optional(both) : std::nullopt;
+}
+
+Spans joined(Spans spans, Duration longest_lull) {
+  std::ranges::sort(spans, {}, &Span::from);
+  Spans all;
+  for (const Span& span : spans) {
+    if (all.empty() || span.from - all.back().to > longest_lull) all.push_back(span);
+    all.back().to = std::max(all.back().to, span.to);
+  }
+  return all;
+}
+
+Spans long_ones(const Spans& spans, const OutageRule& rule) {
+  Spans all = joined(spans, rule.longest_lull);
+  for (Span& span : all) span.from = std::max(span.from, rule.counts_from);
+  std::erase_if(all, [&](const Span& span) { return span.length() < rule.shortest; });
+  return all;
+}
+
+bool allows(const Span& span, Time reset_at) {
+  return span.from <= reset_at && reset_at - kResetDeadline <= span.to;
+}
+
+// From the first moment to the last at which the client was at `site` during `outage`.
+std::optional<Span> presence(const Journey& journey, size_t site, const Span& outage) {
+  std::optional<Span> hull;
+  for (const Stay& stay : journey.stays) {
+    const std::optional<Span> both = stay.site == site ? overlap(stay.span, outage) : std::nullopt;
+    if (both) hull = hull ? Span{std::min(hull->from, both->from), std::max(hull->to, both->to)} : *both;
+  }
+  return hull;
+}
+
+Spans lost_to_majority(const Journey& journey) {
+  std::vector<std::pair<Time, int>> changes;
+  for (const Spans& spans : journey.without_path) {
+    for (const Span& span : joined(spans, {})) changes.insert(changes.end(), {{span.from, 1}, {span.to, -1}});
+  }
+  std::ranges::sort(changes);
+  const auto majority = static_cast<int>(journey.without_path.size() / 2) + 1;
+  Spans lost;
+  int without = 0;
+  for (const auto& [at, change] : changes) {
+    if (change < 0 && without == majority) lost.back().to = at;
+    without += change;
+    if (change > 0 && without == majority) lost.push_back({at, at});
+  }
+  return lost;
+}
+
+bool met_long_cut(const Journey& journey, const OutageRule& rule, Time reset_at) {
+  for (size_t site = 0; site < journey.without_path.size(); ++site) {
+    for (const Span& outage : long_ones(journey.without_path[site], rule)) {
+      const std::optional<Span> met = presence(journey, site, outage);
+      if (met && met->length() >= kShortestStay && allows(*met, reset_at)) return true;
+    }
+  }
+  return false;
+}
+
+bool met_lost_host(const Journey& journey, const OutageRule& rule, Time reset_at) {
+  const Spans lost = long_ones(lost_to_majority(journey), rule);
+  for (const Stay& stay : journey.stays) {
+    for (const Span& outage : long_ones(journey.without_path[stay.site], rule)) {
+      // The site learns of the host's return one trip later.
+      const std::optional<Span> met =
+          overlap(stay.span, {outage.from, outage.to + journey.longest_trip + kBlur});
+      const auto is_then = [&](const Span& span) { return overlap(outage, span).has_value(); };
+      if (met && allows(*met, reset_at) && std::ranges::any_of(lost, is_then)) return true;
+    }
+  }
+  return false;
+}
+
+}  // namespace
+
+Spans own_outages(const Journey& journey) {
+  Spans found;
+  for (const Stay& stay : journey.stays) {
+    if (stay.is_copy) continue;
+    for (const Span& outage : journey.without_path[stay.site]) {
+      if (const std::optional<Span> both = overlap(stay.span, outage)) found.push_back(*both);
+    }
+  }
+  return joined(std::move(found), {});
+}
+
+std::optional<Ground> ground_for_reset(const Journey& journey, const OutageRule& rule, Time reset_at) {
+  for (const Span& outage : long_ones(own_outages(journey), rule)) {
+    if (allows(outage, reset_at)) return Ground::kPathOut;
+  }
+  if (met_long_cut(journey, rule, reset_at)) return Ground::kMetLongCut;
+  if (met_lost_host(journey, rule, reset_at)) return Ground::kHostLost;
+  return std::nullopt;
+}
+
+}  // namespace ff::lab

@@ -1,0 +1,51 @@
+// Whether the faults allowed the reset of a connection whose game server lives. The drill and the simulator
+// share this rule.
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "packet/time.h"
+
+namespace ff::lab {
+
+enum class Ground : uint8_t {
+  kPathOut,     // Wherever the router took it, it had no way to its server for a second on end.
+  kMetLongCut,  // It was at one site early and late in such an outage. That site cannot see the rest.
+  kHostLost,    // It came to a site in such an outage, which most sites shared.
+};
+
+struct Span {
+  Time from;
+  Time to;
+
+  Duration length() const { return to - from; }
+};
+using Spans = std::vector<Span>;
+
+// A client is taken to be where its last packet went.
+struct Stay {
+  size_t site = 0;
+  Span span;
+  bool is_copy = false;  // A packet that the network repeated, late and at any site. It has no length.
+};
+
+// What the emulator knows of one connection's way to its server.
+struct Journey {
+  std::vector<Spans> without_path;  // By site. Spans may overlap, and come in any order.
+  std::vector<Stay> stays;
+  Duration longest_trip{};  // One way between two sites.
+};
+
+struct OutageRule {
+  Time counts_from;         // An outage is timed from here at the earliest.
+  Duration shortest{};      // A shorter one allows no reset.
+  Duration longest_lull{};  // A path that is back for no longer than this does not end an outage.
+};
+
+std::optional<Ground> ground_for_reset(const Journey& journey, const OutageRule& rule, Time reset_at);
+
+// When the site that had the client had no way to its server.
+Spans own_outages(const Journey& journey);
+
+}  // namespace ff::lab

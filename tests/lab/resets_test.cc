@@ -1,0 +1,72 @@
+// Which resets the drill's record allows, of a connection whose server lives in site 0 of five.
+#include "lab/check/resets.h"
+
+#include <gtest/gtest.h>
+
+namespace ff::lab {
+namespace {
+
+constexpr Time kZero{1h};
+
+class Resets : public testing::Test {
+ protected:
+  Resets() {
+    record_.add_host(0, 0, 1);
+    story_.note_site(3, kZero - 5s);
+    story_.established = kZero - 5s;
+  }
+
+  void strike(Duration at, const Event& event) { record_.begin(event, kZero + at); }
+  void move(Duration at, uint8_t site) {
+    note_move(story_, site, record_, kZero + at);
+    story_.note_site(site, kZero + at);
+  }
+  bool may_be_reset(Duration at) {
+    story_.ended = kZero + at;
+    return outage_behind_reset(story_, record_).has_value();
+  }
+
+  Record record_{{.sites = 5, .site_rtt_ms = std::vector(5, std::vector(5, 40.0))}};
+  Story story_{.server = 0};
+};
+
+TEST_F(Resets, ALongCutWithAWayRoundAllowsNone) {
+  strike(0s, {.action = Action::kLinkCut, .site = 0, .peer = 3, .for_ms = 5000});
+  EXPECT_FALSE(may_be_reset(2s));
+}
+
+TEST_F(Resets, AClientThatLeftAnIsolatedSiteInTimeMustGoOn) {
+  strike(0s, {.action = Action::kSiteIsolate, .site = 3, .for_ms = 5000});
+  move(700ms, 1);
+  EXPECT_FALSE(may_be_reset(1200ms));
+}
+
+TEST_F(Resets, OneThatStayedThereNeedNot) {
+  strike(0s, {.action = Action::kSiteIsolate, .site = 3, .for_ms = 5000});
+  EXPECT_TRUE(may_be_reset(1200ms));
+  EXPECT_FALSE(may_be_reset(7100ms));
+}
+
+TEST_F(Resets, ShortOutagesCountTogetherOnlyIfTheyTouch) {
+  strike(0s, {.action = Action::kSitePause, .site = 0, .for_ms = 800});
+  strike(850ms, {.action = Action::kPartition, .sites = {0, 1}, .for_ms = 800});
+  EXPECT_FALSE(may_be_reset(1500ms));
+  strike(1600ms, {.action = Action::kAgentRestart, .site = 0, .backend = 0, .for_ms = 300});
+  EXPECT_TRUE(may_be_reset(1900ms));
+}
+
+TEST_F(Resets, AnOutageCountsFromTheOpening) {
+  strike(0s, {.action = Action::kPartition, .sites = {0, 1}, .for_ms = 1500});
+  story_.established = kZero + 600ms;
+  EXPECT_FALSE(may_be_reset(1400ms));
+}
+
+TEST_F(Resets, AStallOnItsOwnSideOfALongSplitAllowsNone) {
+  move(-1s, 1);
+  strike(0s, {.action = Action::kSitePause, .site = 0, .for_ms = 900});
+  strike(500ms, {.action = Action::kPartition, .sites = {0, 1}, .for_ms = 3000});
+  EXPECT_FALSE(may_be_reset(1400ms));
+}
+
+}  // namespace
+}  // namespace ff::lab
