@@ -56,9 +56,12 @@ bool is_calm(const Story& story, const Record& record) {
   return std::ranges::none_of(record.faults(), [&](const Happening& fault) {
     if (std::ranges::count(kHarmless, fault.event.action) > 0) return false;
     const Action action = fault.event.action;
+
     const bool is_loss = action == Action::kSiteDown || action == Action::kBackendCrash ||
                          action == Action::kForwarderCrash || action == Action::kControlCrash;
-    const Time in_force_until = is_loss && !fault.event.for_ms ? fault.at : fault.end;
+    // A perfect fabric goes round a broken path, however long it lasts.
+    const Time in_force_until =
+        (is_loss && !fault.event.for_ms) || action == Action::kPathCut ? fault.at : fault.end;
     return fault.at <= story.ended && story.first_sent < std::max(in_force_until, fault.at + kMostAnswerTime);
   });
 }

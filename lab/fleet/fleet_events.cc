@@ -84,6 +84,14 @@ void Fleet::begin(const Event& event) {
       return change_backend(event);
     case Action::kControlCrash:
       return processes_.hold(etcd_.process(event.member));
+    case Action::kPathCut:
+      for (const size_t peer : layout_.targets({.site = event.peer})) {
+        const NodePlace& place = layout_.nodes[peer];
+        if (place.role == Role::kForwarder &&
+            (event.peer_forwarder == kAll || event.peer_forwarder == place.number))
+          network_.break_path(event, layout_.nodes[targets.at(0)].wan_address, place.wan_address);
+      }
+      return;
     case Action::kClockStep:
       return clocks_.at(event.site).step(from_ms(event.by_ms));
     default:

@@ -57,8 +57,8 @@ void check_machines(const Hosts& hosts, const TomlValue& list, int sites) {
 }
 
 void check_outside(const Scenario& scenario, const TomlValue& outside) {
-  constexpr std::array kNeedEmulatedLinks{Action::kSiteUp, Action::kLinkCut, Action::kLinkDegrade,
-                                          Action::kReplicationLag, Action::kMembershipLag};
+  constexpr std::array kNeedEmulatedLinks{Action::kSiteUp,  Action::kLinkCut,        Action::kLinkDegrade,
+                                          Action::kPathCut, Action::kReplicationLag, Action::kMembershipLag};
   size_t awaited = 0;
   for (const Event& event : make_timeline(scenario)) {
     if (std::ranges::count(kNeedEmulatedLinks, event.action) > 0) {

@@ -33,6 +33,12 @@ void worsen(LinkConditions& link, int from, int to, const Event& fault) {
 
 }  // namespace
 
+bool BrokenPath::loses(const Endpoint& sender, uint16_t sent_from, const Endpoint& receiver) const {
+  if (sender != from || receiver != to) return false;
+  uint16_t port = 0;
+  return !cause.one_tuple || source_port->compare_exchange_strong(port, sent_from) || port == sent_from;
+}
+
 Network::Network(Topology topology) : topology_(std::move(topology)) { publish(); }
 
 void Network::begin(const Event& event) {
@@ -61,9 +67,15 @@ void Network::begin(const Event& event) {
 
 void Network::end(const Event& event) {
   const std::scoped_lock lock(mutex_);
-  const auto fault = std::ranges::find(faults_, event);
-  if (fault == faults_.end()) return;
-  faults_.erase(fault);
+  std::erase_if(broken_paths_, [&](const BrokenPath& path) { return path.cause == event; });
+  if (const auto fault = std::ranges::find(faults_, event); fault != faults_.end()) faults_.erase(fault);
+  publish();
+}
+
+void Network::break_path(const Event& event, const Endpoint& node, const Endpoint& peer) {
+  const std::scoped_lock lock(mutex_);
+  if (event.way != Way::kOut) broken_paths_.push_back({event, peer, node});
+  if (event.way != Way::kIn) broken_paths_.push_back({event, node, peer});
   publish();
 }
 
@@ -73,7 +85,7 @@ std::shared_ptr<const Conditions> Network::conditions() const {
 }
 
 void Network::publish() {
-  Conditions next{.sites = power_};
+  Conditions next{.broken_paths = broken_paths_, .sites = power_};
   for (const Event& fault : faults_) {
     if (fault.action == Action::kReplicationLag)
       next.sites.at(fault.site).replication_lag += from_ms(fault.delay_ms);

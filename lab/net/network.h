@@ -2,6 +2,7 @@
 #pragma once
 
 #include <array>
+#include <atomic>
 #include <list>
 #include <memory>
 #include <mutex>
@@ -9,6 +10,7 @@
 #include "lab/scenario/milliseconds.h"
 #include "lab/scenario/scenario.h"
 #include "membership/ids.h"
+#include "packet/address.h"
 #include "packet/time.h"
 
 namespace ff::lab {
@@ -28,7 +30,19 @@ struct SiteConditions {
   Duration membership_lag{};
 };
 
+// One direction between two nodes, by their wide-area addresses.
+struct BrokenPath {
+  Event cause;
+  Endpoint from;
+  Endpoint to;
+  // If only one 4-tuple fails, it is that of the first datagram.
+  std::shared_ptr<std::atomic<uint16_t>> source_port = std::make_shared<std::atomic<uint16_t>>(0);
+
+  bool loses(const Endpoint& sender, uint16_t sent_from, const Endpoint& receiver) const;
+};
+
 struct Conditions {
+  std::vector<BrokenPath> broken_paths;
   std::array<std::array<LinkConditions, kMaxSites>, kMaxSites> links;  // [from][to]
   std::array<SiteConditions, kMaxSites> sites;
 };
@@ -42,6 +56,8 @@ class Network {
   // and a link is cut while any fault cuts it.
   void begin(const Event& event);
   void end(const Event& event);
+  // Between the event's node and one of its peers, until the event ends.
+  void break_path(const Event& event, const Endpoint& node, const Endpoint& peer);
 
   std::shared_ptr<const Conditions> conditions() const;
 
@@ -51,6 +67,7 @@ class Network {
   const Topology topology_;
   mutable std::mutex mutex_;
   std::list<Event> faults_;
+  std::vector<BrokenPath> broken_paths_;
   std::array<SiteConditions, kMaxSites> power_;
   std::shared_ptr<const Conditions> conditions_;
 };

@@ -11,6 +11,7 @@
 #include "io/clock.h"
 #include "io/poller.h"
 #include "io/udp_socket.h"
+#include "wire/datagram.h"
 
 namespace ff::lab {
 namespace {
@@ -127,10 +128,20 @@ class Relay::Lane {
       const Time now = clock_now();
       const std::scoped_lock lock(mutex_);
       for (const Datagram& datagram : datagrams) {
+        if (is_on_broken_path(datagram, inlets_[inlet].route)) continue;
         accept({.due = now, .inlet = inlet, .unread_us = static_cast<uint32_t>((now - pass_start).count())},
                datagram.bytes);
       }
     }
+  }
+
+  bool is_on_broken_path(const Datagram& datagram, const RelayRoute& route) const {
+    if (conditions_->broken_paths.empty()) return false;
+    const std::variant<Opened, Unopened> contents = read_unchecked(datagram.bytes);
+    const Opened* opened = std::get_if<Opened>(&contents);
+    return opened != nullptr && std::ranges::any_of(conditions_->broken_paths, [&](const BrokenPath& path) {
+             return path.loses(opened->sender, datagram.from.port, route.listen);
+           });
   }
 
   void accept(Waiting datagram, Bytes bytes) {

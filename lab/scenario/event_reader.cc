@@ -33,8 +33,8 @@ std::optional<double> read_optional_time(const TomlValue& value) {
   return value.present() ? std::optional(value.number(0, kMaxTimeMs)) : std::nullopt;
 }
 
-int read_peer(const TomlValue& value, const Event& event, int sites) {
-  const int peer = read_target(value, sites);
+int read_peer(const TomlValue& value, const Event& event, int sites, Words words = Words::kOnlyRandom) {
+  const int peer = read_target(value, sites, words);
   if (peer >= 0 && peer == event.site) value.fail("must differ from `site`");
   return peer;
 }
@@ -64,6 +64,14 @@ void read_targets(const TomlValue& table, int sites, Event& event) {
       event.site = read_target(table["site"], sites, Words::kAlsoAll);
       event.forwarder = read_target(table["forwarder"], kMaxForwardersPerSite, Words::kAlsoAll);
       return;
+    case Action::kPathCut:
+      event.site = read_target(table["site"], sites);
+      if (table["backend"].present()) {
+        event.backend = read_target(table["backend"], kMaxBackendsPerSite, Words::kAlsoAll);
+      } else {
+        event.forwarder = read_target(table["forwarder"], kMaxForwardersPerSite, Words::kAlsoAll);
+      }
+      return;
     case Action::kAgentRestart:
     case Action::kAgentUpgrade:
     case Action::kBackendDrain:
@@ -88,6 +96,7 @@ std::optional<double> read_length(const TomlValue& table, Action action) {
     case Action::kPartition:
     case Action::kLinkCut:
     case Action::kLinkDegrade:
+    case Action::kPathCut:
     case Action::kReplicationLag:
     case Action::kMembershipLag:
     case Action::kRouteShift:
@@ -121,6 +130,13 @@ void read_details(const TomlValue& table, int sites, Event& event) {
     case Action::kReplicationLag:
     case Action::kMembershipLag:
       event.delay_ms = table["lag_ms"].number(0, kMaxTimeMs);
+      break;
+    case Action::kPathCut:
+      event.peer = read_peer(table["peer"], event, sites, Words::kAlsoAll);
+      event.peer_forwarder =
+          static_cast<int>(table["peer_forwarder"].integer(0, kMaxForwardersPerSite - 1, kAll));
+      event.way = static_cast<Way>(table["way"].choice({"both", "in", "out"}, 0));
+      event.one_tuple = table["one_tuple"].flag(false);
       break;
     case Action::kRouteShift:
       event.peer = read_peer(table["to"], event, sites);

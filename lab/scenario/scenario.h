@@ -68,6 +68,7 @@ enum class Action : uint8_t {
   kPartition,
   kLinkCut,
   kLinkDegrade,
+  kPathCut,
   kReplicationLag,
   kMembershipLag,
   kRouteShift,
@@ -88,17 +89,26 @@ enum class Action : uint8_t {
 };
 
 // The values of `do`, in the same order.
-inline constexpr auto kActionNames = std::to_array<std::string_view>(
-    {"site_down",      "site_up",         "site_pause",        "site_isolate",      "site_drain",
-     "partition",      "link_cut",        "link_degrade",      "replication_lag",   "membership_lag",
-     "route_shift",    "forwarder_crash", "forwarder_restart", "forwarder_upgrade", "forwarder_pause",
-     "forwarder_add",  "agent_restart",   "agent_upgrade",     "backend_add",       "backend_drain",
-     "backend_weight", "backend_crash",   "control_crash",     "clock_step",        "flood"});
+inline constexpr auto kActionNames =
+    std::to_array<std::string_view>({"site_down",         "site_up",
+                                     "site_pause",        "site_isolate",
+                                     "site_drain",        "partition",
+                                     "link_cut",          "link_degrade",
+                                     "path_cut",          "replication_lag",
+                                     "membership_lag",    "route_shift",
+                                     "forwarder_crash",   "forwarder_restart",
+                                     "forwarder_upgrade", "forwarder_pause",
+                                     "forwarder_add",     "agent_restart",
+                                     "agent_upgrade",     "backend_add",
+                                     "backend_drain",     "backend_weight",
+                                     "backend_crash",     "control_crash",
+                                     "clock_step",        "flood"});
 static_assert(kActionNames.size() == static_cast<size_t>(Action::kFlood) + 1);
 
 constexpr std::string_view action_name(Action action) { return kActionNames.at(static_cast<size_t>(action)); }
 
 enum class Disk : uint8_t { kKept, kOld, kEmpty };
+enum class Way : uint8_t { kBoth, kIn, kOut };  // As the event's node sees it.
 enum class FloodKind : uint8_t { kSyn, kAck, kGarbage };
 
 // In an event, a site, forwarder, backend or member is its number or one of these.
@@ -119,11 +129,14 @@ struct Event {
   int forwarder = kNone;
   int backend = kNone;
   int member = kNone;
+  int peer_forwarder = kNone;
   std::vector<int> sites;  // One side of a partition.
 
   std::optional<double> for_ms;  // `for_ms` or `restart_after_ms`. Absent: it has no end.
   Disk disk = Disk::kKept;
   bool one_way = false;
+  Way way = Way::kBoth;
+  bool one_tuple = false;
   double loss = 0;
   double delay_ms = 0;  // `delay_ms` or `lag_ms`.
   double share = 0;

@@ -110,6 +110,10 @@ void Roster::check_exists(const Event& event) const {
   };
   check("forwarder", event.forwarder, forwarders);
   check("backend", event.backend, backends);
+  for (const int peer : numbers(event.peer, sites_.size())) {
+    if (peer != kNone && peer != event.site)
+      check("peer_forwarder", event.peer_forwarder, sites_[peer].forwarders.size());
+  }
 }
 
 std::vector<Event> Roster::in_site(const Event& event, int site) const {
@@ -251,6 +255,7 @@ std::string describe(const Event& event) {
                                     {event.action == Action::kRouteShift ? "to" : "peer", event.peer},
                                     {"forwarder", event.forwarder},
                                     {"backend", event.backend},
+                                    {"peer_forwarder", event.peer_forwarder},
                                     {"member", event.member}}) {
     if (number >= 0) text += fmt::format(" {}={}", key, number);
   }

@@ -144,6 +144,30 @@ void Faults::cut_link(Duration duration) {
   if (!one_way) cut(peer, site, duration);
 }
 
+void Faults::break_path(Duration duration) {
+  Random& random = world_.random();
+  const SiteId site = any_site();
+  const SiteId peer_site = other_site(site);
+  Processes near = fleet_.processes_of(site);
+  const Process& node = *random.pick(near);
+  Processes peers = fleet_.forwarders_of(peer_site);
+  if (random.chance(0.5)) peers = {random.pick(peers)};
+  // A site's only forwarder has no neighbour to go through.
+  const bool is_alone = fleet_.forwarders_of(site) == Processes{near.front()} && &node == near.front();
+  if (!is_alone && random.chance(0.3)) {
+    peers.clear();
+    for (Process& forwarder : fleet_.forwarders) {
+      if (forwarder.node().site != site) peers.push_back(&forwarder);
+    }
+  }
+  const std::string_view way = random.one_of({"<->", "<-", "->"});
+  for (const Process* peer : peers) {
+    note(fmt::format("the path {} {} {} is broken", node.name(), way, peer->name()), duration);
+    if (way != "<-") world_.network.break_path(node.node(), peer->node(), duration);
+    if (way != "->") world_.network.break_path(peer->node(), node.node(), duration);
+  }
+}
+
 void Faults::degrade_link(Duration duration) {
   const SiteId site = any_site();
   const SiteId peer = other_site(site);

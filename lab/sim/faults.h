@@ -37,6 +37,9 @@ class Faults {
   void isolate_site(Duration duration);
   void partition(Duration duration);
   void cut_link(Duration duration);
+  // One node loses a forwarder of another site, or all of that site's, or all but its own site's, one way or
+  // both. There is always a way round.
+  void break_path(Duration duration);
   void degrade_link(Duration duration);
   void lag_table(Duration duration);
   // What is tunnelled between sites in the next second or so arrives `duration` late; the rest overtakes it.

@@ -15,6 +15,8 @@ void Nemesis::start() {
   if (world_.plan.timed()) return plan_incident();
   if (world_.plan.has_crowd()) {
     gather_crowd();
+    if (world_.plan.kind == Kind::kBrokenPath)
+      return aim({}, &Faults::break_path, world_.random().between(300ms, 7s));
     return world_.plan.has_one_fault() ? plan_one_fault() : plan_overlap();
   }
   if (world_.plan.kind != Kind::kMixed) keep_hashes_apart();
@@ -140,11 +142,12 @@ void Nemesis::aim(Duration after, Fault fault, Duration duration) {
   const Time at = world_.now() + kCrowdGathers + after;
   const bool is_loss = fault == &Faults::power_off_site || fault == &Faults::crash_host;
   strike_after(at - world_.now(), fault, is_loss ? world_.plan.fault_phase : duration);
+  const bool passes_at_once = is_loss || fault == &Faults::break_path;
   dark_sites_ += fault == &Faults::power_off_site ? 1 : 0;
   const bool most_live = 2 * dark_sites_ < world_.plan.sites.size();
   incident_.at = std::max(incident_.at, at);
   incident_.began = std::min(incident_.began, at);
-  incident_.over = std::max(incident_.over, !most_live ? end_ : is_loss ? at : at + duration);
+  incident_.over = std::max(incident_.over, !most_live ? end_ : passes_at_once ? at : at + duration);
 }
 
 Duration Nemesis::short_or_long() {

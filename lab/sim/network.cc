@@ -1,12 +1,14 @@
 #include "lab/sim/network.h"
 
+#include <algorithm>
+
 #include "wire/datagram.h"
 
 namespace ff::lab::sim {
 
 NodeInfo Network::attach(SiteId site, Receiver receiver) {
   constexpr uint16_t kPort = 7000;
-  const auto machine = static_cast<uint32_t>(site << 8 | receivers_.size());
+  const auto machine = static_cast<uint32_t>(site << 12 | receivers_.size());
   const NodeInfo node{.site = site,
                       .address = {IpAddress::v4(0x0a000000 | machine), kPort},
                       .wan_address = {IpAddress::v4(0xac100000 | machine), kPort}};
@@ -16,7 +18,13 @@ NodeInfo Network::attach(SiteId site, Receiver receiver) {
   return node;
 }
 
-void Network::send(SiteId from, const Endpoint& to, Bytes datagram) {
+void Network::break_path(const NodeInfo& from, const NodeInfo& to, Duration duration) {
+  std::erase_if(broken_paths_, [this](const BrokenPath& path) { return path.until <= timeline_.now(); });
+  broken_paths_.push_back({machine_of(from), machine_of(to), timeline_.now() + duration});
+}
+
+void Network::send(const NodeInfo& sender, const Endpoint& to, Bytes datagram) {
+  const SiteId from = sender.site;
   // The salt and the tag are random.
   timeline_.absorb(datagram.first(kFixedHeaderBytes - sizeof(Salt)));
   timeline_.absorb(datagram.first(datagram.size() - kTagBytes).subspan(kFixedHeaderBytes));
@@ -24,6 +32,11 @@ void Network::send(SiteId from, const Endpoint& to, Bytes datagram) {
   if (found == addresses_.end() || (found->second.site != from && !found->second.wide_area)) {
     throw Violation(Breach::kMalfunction, fmt::format("s{} cannot reach {}", from, to.to_string()));
   }
+  const auto loses_it = [&](const BrokenPath& path) {
+    return path.to == found->second.receiver && timeline_.now() < path.until &&
+           path.from == machine_of(sender);
+  };
+  if (std::ranges::any_of(broken_paths_, loses_it)) return;
   if (found->second.site == from) {
     deliver(found->second, datagram, plan_.delay(from, from));
   } else {

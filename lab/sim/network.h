@@ -24,7 +24,9 @@ class Network {
 
   // Returns the new machine's addresses.
   NodeInfo attach(SiteId site, Receiver receiver);
-  void send(SiteId from, const Endpoint& to, Bytes datagram);
+  void send(const NodeInfo& sender, const Endpoint& to, Bytes datagram);
+  // Datagrams from one machine to another are lost for this long, while all else works.
+  void break_path(const NodeInfo& from, const NodeInfo& to, Duration duration);
 
   Link& link(SiteId from, SiteId to) { return links_[from][to]; }
   // Whether the direct link works both ways.
@@ -32,18 +34,26 @@ class Network {
   void set_weather(const Weather& weather) { weather_ = weather; }
 
  private:
+  struct BrokenPath {
+    size_t from = 0;
+    size_t to = 0;
+    Time until;
+  };
+
   struct Address {
     SiteId site = 0;
     bool wide_area = false;
     size_t receiver = 0;
   };
 
+  size_t machine_of(const NodeInfo& node) const { return addresses_.at(node.address).receiver; }
   void cross(SiteId from, const Address& to, Bytes datagram);
   void deliver(const Address& to, Bytes datagram, Duration delay);
 
   Timeline& timeline_;
   const Plan& plan_;
   Weather weather_;
+  std::vector<BrokenPath> broken_paths_;
   std::array<std::array<Link, kMaxSites>, kMaxSites> links_{};
   absl::flat_hash_map<Endpoint, Address> addresses_;
   std::vector<Receiver> receivers_;

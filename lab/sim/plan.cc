@@ -10,7 +10,7 @@ namespace ff::lab::sim {
 namespace {
 
 Kind draw_kind(Random& random) {
-  constexpr std::array<size_t, kKindNames.size()> kPercent{14, 8, 14, 24, 24, 8, 2, 6, 0, 0};
+  constexpr std::array<size_t, kKindNames.size()> kPercent{14, 8, 14, 24, 24, 8, 2, 6, 0, 0, 0};
   size_t roll = random.below(100);
   size_t kind = 0;
   while (roll >= kPercent[kind]) roll -= kPercent[kind++];
@@ -22,8 +22,16 @@ size_t draw_site_count(Random& random, Kind kind) {
   if (kind == Kind::kLong || kind == Kind::kAmbush) return random.one_of<size_t>({3, 3, 3, 4, 5});
   if (kind == Kind::kRace) return random.one_of<size_t>({3, 3, 3, 4, 4, 5, 6});
   if (kind == Kind::kCut) return random.one_of<size_t>({3, 4, 4, 5, 6, 6, 6, 8});
-  if (kind == Kind::kOneFault || kind == Kind::kOverlap) return random.one_of<size_t>({3, 4, 4, 5, 6, 6, 6});
+  if (kind >= Kind::kOneFault) return random.one_of<size_t>({3, 4, 4, 5, 6, 6, 6});
   return random.chance(0.6) ? random.between(3, 5) : random.between(kMinSites, kMaxSites);
+}
+
+// Larger sites, and very unequal ones.
+void widen(Random& random, std::vector<SitePlan>& sites) {
+  for (SitePlan& site : sites) {
+    site.forwarders = random.one_of<size_t>({1, 2, 4, 7});
+    site.hosts = random.one_of<size_t>({1, 2, 4, 6});
+  }
 }
 
 // Sites stand on a grid, so no detour is shorter than the direct link. Round trips reach 340 ms.
@@ -37,6 +45,7 @@ std::vector<SitePlan> draw_sites(Random& random, Kind kind) {
     site.hosts = random.one_of<size_t>({1, 1, 2});
     places.push_back({random.up_to(side), random.up_to(side)});
   }
+  if (kind >= Kind::kOneFault && sites.size() <= 4 && random.chance(0.4)) widen(random, sites);
   for (size_t from = 0; from < sites.size(); ++from) {
     for (size_t to = 0; to < sites.size(); ++to) {
       const Duration distance = abs(places[from][0] - places[to][0]) + abs(places[from][1] - places[to][1]);
@@ -56,6 +65,7 @@ Settings draw_settings(Random& random, const Plan& plan) {
   settings.keys.hash_seed = random.bits();
   for (uint8_t& byte : settings.keys.cluster.emplace_back()) byte = static_cast<uint8_t>(random.bits());
   settings.shards = random.one_of<uint32_t>({4, 8});
+  if (std::ranges::max(plan.sites, {}, &SitePlan::forwarders).forwarders > 3) settings.shards = 16;
   settings.max_flows = plan.rough() && random.chance(0.1) ? random.between(16, 64) : 4096;
   settings.max_datagram = random.one_of<size_t>({1452, 1452, 576});
   settings.bundle = random.chance(0.7);

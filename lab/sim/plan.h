@@ -13,23 +13,25 @@
 namespace ff::lab::sim {
 
 enum class Kind : uint8_t {
-  kSiteLoss,  // One site dies. The timed promises are judged, here and in the next two.
-  kHostLoss,  // One host dies or reboots.
-  kStall,     // One pause, cut or restart of under a second.
-  kMixed,     // Faults of every sort, on top of each other.
-  kRace,      // Sites disagree on the hash, while seats move and messages straggle.
-  kAmbush,    // One of a few scripted coincidences, again and again.
-  kLong,      // Minutes: retirement, fencing, and the end of every hold and vote.
-  kCut,       // One even split or cut link of seconds, with the timed promises.
-  kOneFault,  // Any one fault, short or long, or a site loss with churn and lag, strikes a crowd.
-  kOverlap,   // Two or three do, within about a second.
+  kSiteLoss,    // One site dies. The timed promises are judged, here and in the next two.
+  kHostLoss,    // One host dies or reboots.
+  kStall,       // One pause, cut or restart of under a second.
+  kMixed,       // Faults of every sort, on top of each other.
+  kRace,        // Sites disagree on the hash, while seats move and messages straggle.
+  kAmbush,      // One of a few scripted coincidences, again and again.
+  kLong,        // Minutes: retirement, fencing, and the end of every hold and vote.
+  kCut,         // One even split or cut link of seconds, with the timed promises.
+  kOneFault,    // Any one fault, short or long, or a site loss with churn and lag, strikes a crowd.
+  kOverlap,     // Two or three do, within about a second.
+  kBrokenPath,  // The path between some nodes fails for seconds, under a crowd.
 };
-inline constexpr std::array<std::string_view, 10> kKindNames{
-    "site-loss", "host-loss", "stall", "mixed", "race", "ambush", "long", "cut", "one-fault", "overlap"};
+inline constexpr std::array<std::string_view, 11> kKindNames{"site-loss", "host-loss", "stall",      "mixed",
+                                                             "race",      "ambush",    "long",       "cut",
+                                                             "one-fault", "overlap",   "broken-path"};
 
 // Then every deadline must hold.
 constexpr bool has_one_fault(Kind kind) {
-  return kind <= Kind::kStall || kind == Kind::kCut || kind == Kind::kOneFault;
+  return kind <= Kind::kStall || kind == Kind::kCut || kind == Kind::kOneFault || kind == Kind::kBrokenPath;
 }
 
 // The design's assumption about clients: a packet reaches an ingress within this time, or never.
@@ -84,7 +86,7 @@ struct Plan {
   Duration longest_calm{};  // Between bursts of faults.
 
   bool timed() const { return kind <= Kind::kStall || kind == Kind::kCut; }
-  bool has_crowd() const { return kind == Kind::kOneFault || kind == Kind::kOverlap; }
+  bool has_crowd() const { return kind >= Kind::kOneFault; }
   // Links and clients misbehave all the time, so no deadline can be judged.
   bool rough() const { return !timed() && !has_crowd(); }
   bool has_one_fault() const { return sim::has_one_fault(kind); }

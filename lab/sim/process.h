@@ -47,7 +47,7 @@ class Process {
   // The process ends by itself, and its supervisor starts another.
   void exit();
   void send(const Endpoint& to, Bytes datagram) {
-    if (!unplugged_) world_.network.send(node_.site, to, datagram);
+    if (!unplugged_) world_.network.send(node_, to, datagram);
   }
   Time local_now() const;
   Settings new_settings();

@@ -44,6 +44,22 @@ TEST(Network, PartitionsOnlyAcrossTheSides) {
               ElementsAre(false, false, true, true));
 }
 
+TEST(Network, BreaksOnePathOneWayOrOnlyItsFirstSourcePort) {
+  const Endpoint node = *Endpoint::parse("127.0.0.1:1");
+  const Endpoint peer = *Endpoint::parse("127.0.0.1:2");
+  const Event cut{.action = Action::kPathCut, .way = Way::kIn, .one_tuple = true};
+  Network network(topology(""));
+  network.break_path(cut, node, peer);
+  ASSERT_EQ(network.conditions()->broken_paths.size(), 1);
+  const BrokenPath path = network.conditions()->broken_paths.front();
+  EXPECT_FALSE(path.loses(node, 7, peer));
+  EXPECT_TRUE(path.loses(peer, 8, node));
+  EXPECT_FALSE(path.loses(peer, 9, node));
+  EXPECT_TRUE(path.loses(peer, 8, node));
+  network.end(cut);
+  EXPECT_THAT(network.conditions()->broken_paths, testing::IsEmpty());
+}
+
 // One node in site 0, behind the relay.
 class Rig {
  public:
