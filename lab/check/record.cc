@@ -143,9 +143,7 @@ void Record::index_faults() {
 }
 
 bool Record::is_even_split(const Happening& fault) const {
-  if (fault.event.action != Action::kPartition || !fault.is_long() ||
-      2 * std::ssize(fault.event.sites) != sites_)
-    return false;
+  if (!fault.halves(sites_) || !fault.is_long()) return false;
   return std::ranges::none_of(happenings_, [&](const Happening& other) {
     const bool is_itself = other.at == fault.at && other.event == fault.event;
     return !is_itself && other.at < fault.end && other.end > fault.at - kSettling && displaces_players(other);

@@ -42,6 +42,9 @@ struct Happening {
   bool in_force(Time now) const { return at <= now && now < end; }
   // Whether it stops packets from one site to another.
   bool cuts(int from, int to) const;
+  bool halves(int sites) const {
+    return event.action == Action::kPartition && 2 * std::ssize(event.sites) == sites;
+  }
   // Whether it freezes a game server, or takes its agent away.
   bool stalls(const Server& server) const;
   // Whether it silences forwarders, all of a site's or one.

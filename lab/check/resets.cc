@@ -4,7 +4,6 @@
 #include <utility>
 
 #include "lab/check/excuses.h"
-#include "lab/check/split.h"
 
 namespace ff::lab {
 namespace {
@@ -23,32 +22,32 @@ Journey journey_of(const Story& story, const Record& record) {
   for (const Departure& departure : story.trouble ? story.trouble->departures : std::vector<Departure>{}) {
     journey.stays.push_back({departure.site, {std::exchange(since, departure.at), departure.at}});
   }
-  journey.stays.push_back({story.last_site, {since, kNever}});
+  journey.stays.push_back({story.counts_at, {since, kNever}});
   return journey;
 }
 
-// In an even split the fabric answers for the players that its own routes send across.
-bool stayed_on_its_side(const Story& story, const Record& record) {
-  return std::ranges::any_of(record.faults(), [&](const Happening& split) {
-    const bool is_recent = split.at <= story.ended && story.ended - kMostAnswerTime <= split.end;
-    if (!is_recent || !record.is_even_split(split) || has_crossed(story, split)) return false;
-    // A client that never moved was cut off throughout, though it may have sent nothing until the end.
-    const bool sat_through = !story.moved && story.established <= split.at && story.ended >= split.end;
-    const Server& server = record.server(story.server);
-    const auto stalls_it = [&](const Happening& fault) { return fault.is_long() && fault.stalls(server); };
-    return !sat_through && std::ranges::none_of(record.faults(), stalls_it);
-  });
+// With no majority no site is better than another, so the fabric answers for players that its own routes send
+// across an even split. They count as where they were meant to be.
+int site_that_counts(Path path, const Record& record, Time now) {
+  const auto is_crossed = [&](const Happening& fault) {
+    return fault.halves(record.sites()) && fault.in_force(now) && fault.cuts(path.ingress, path.meant_for);
+  };
+  const bool is_diverted = path.ingress != path.meant_for && std::ranges::any_of(record.faults(), is_crossed);
+  return is_diverted ? path.meant_for : path.ingress;
 }
 
 }  // namespace
 
-void note_move(Story& story, uint8_t site, const Record& record, Time now) {
-  const bool moves = site != story.last_site && story.established != kNever && now <= story.ended;
-  if (moves && record.has_obstacles(now - kMemory)) story.note_departure({story.last_site, now});
+void note_move(Story& story, Path path, const Record& record, Time now) {
+  const auto site = static_cast<uint8_t>(site_that_counts(path, record, now));
+  if (site == story.counts_at || now > story.ended) return;
+  if (story.established != kNever && record.has_obstacles(now - kMemory))
+    story.note_departure({story.counts_at, now});
+  story.counts_at = site;
 }
 
 std::optional<Time> outage_behind_reset(const Story& story, const Record& record) {
-  if (story.server == kNoServer || stayed_on_its_side(story, record)) return std::nullopt;
+  if (story.server == kNoServer) return std::nullopt;
   const Journey journey = journey_of(story, record);
   if (!ground_for_reset(journey, {story.established, kLongOutage}, story.ended)) return std::nullopt;
   Time began = story.established;

@@ -47,10 +47,6 @@ void note_path(Story& story, Path path, const Record& record, Time now) {
     crossing.due = std::max(crossing.since, now - kPerfectReset) + kMostAnswerTime;
 }
 
-bool has_crossed(const Story& story, const Happening& split) {
-  return std::ranges::count(crossings_of(story), split.at, &Crossing::split_at) > 0;
-}
-
 std::optional<Time> overstayed_since(const Story& story, const Record& record) {
   for (const Crossing& crossing : crossings_of(story)) {
     if (crossing.due >= std::min(story.ended, crossing.left)) continue;

@@ -9,8 +9,6 @@ namespace ff::lab {
 // For each packet of the client, before the story notes its site.
 void note_path(Story& story, Path path, const Record& record, Time now);
 
-bool has_crossed(const Story& story, const Happening& split);
-
 // When the connection was cut off, if it stayed there and was not reset in time.
 std::optional<Time> overstayed_since(const Story& story, const Record& record);
 

@@ -88,6 +88,7 @@ struct Story {
   uint16_t sites_seen = 0;       // A bit for each site since `first_site`, and for that one.
   uint8_t first_site = kNoSite;  // Where its packets went when it was established.
   uint8_t last_site = kNoSite;
+  uint8_t counts_at = kNoSite;    // The same, unless the fabric itself sent it across an even split.
   uint8_t accepted_in = kNoSite;  // The site that its server's first answer came from.
   Ending ending = Ending::kNotYet;
   bool is_udp = false;

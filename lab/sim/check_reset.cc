@@ -17,8 +17,10 @@ Journey journey_of(const Plan& plan, const Outages& outages, const Connection& c
   std::ranges::stable_sort(arrivals, {}, &Arrival::at);
   std::vector<Stay>& stays = journey.stays;
   std::optional<size_t> current;
-  for (const Arrival& arrival : arrivals) {
+  for (Arrival& arrival : arrivals) {
     if (arrival.at > now) break;
+    // With no majority no site is better than another, so the fabric answers for sending a player across.
+    if (arrival.is_diverted && !plan.rough()) arrival.site = arrival.meant_for;
     if (arrival.is_copy) {
       stays.push_back({arrival.site, {arrival.at, arrival.at}, true});
     } else if (!current || stays[*current].site != arrival.site) {

@@ -39,8 +39,9 @@ struct Stream {
 struct Arrival {
   Time at;
   SiteId site = 0;
-  SiteId meant_for = 0;  // Where it would have gone if every site had announced its best route.
-  bool is_copy = false;  // The network made it, late and at any site.
+  SiteId meant_for = 0;      // Where it would have gone if every site had announced its best route.
+  bool is_diverted = false;  // The fabric's own routes sent it across an even split.
+  bool is_copy = false;      // The network made it, late and at any site.
 };
 
 // One use of a 5-tuple.

@@ -22,7 +22,7 @@ Players::Players(World& world, Router& router)
   world.safety.locate_with([this](const Connection& connection) -> std::optional<Arrival> {
     const ForwarderProcess* forwarder = router_.route(connection.flow, connection.nearest_site);
     if (forwarder == nullptr) return std::nullopt;
-    return Arrival{world_.now(), forwarder->node().site, router_.shifted(connection.nearest_site)};
+    return router_.arrival(connection.nearest_site, *forwarder, world_.now());
   });
   world.send_to_player = [this](SiteId from, Bytes packet) { send_back(from, packet); };
 }
@@ -142,8 +142,8 @@ void Players::carry(const Connection& connection, Bytes packet, SiteId site, Dur
     const Duration delay = path_delay(world_.plan, connection, forwarder->node().site);
     Connection* sender = world_.history.connection_of(bytes);
     if (sender != nullptr)
-      sender->arrivals.push_back(
-          {world_.now() + delay, forwarder->node().site, router_.shifted(site), is_copy});
+      sender->arrivals.emplace_back(router_.arrival(site, *forwarder, world_.now() + delay)).is_copy =
+          is_copy;
     world_.timeline.after(
         delay, [this, forwarder, sender, sent = world_.now(), arrived = std::move(bytes)]() mutable {
           if (sender != nullptr && !sender->first_heard && forwarder->running()) sender->first_heard = sent;

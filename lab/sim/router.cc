@@ -30,6 +30,19 @@ ForwarderProcess* Router::route(const Flow& flow, SiteId site) {
   return choices[(flow.client.address.low32() + flow.client.port) % choices.size()];
 }
 
+Arrival Router::arrival(SiteId site, const ForwarderProcess& forwarder, Time at) const {
+  Arrival arrival{at, forwarder.node().site, shifts_[site]};
+  if (world_.network.joined(arrival.site, arrival.meant_for)) return arrival;
+  size_t side = 0;
+  for (SiteId peer = 0; peer < shifts_.size(); ++peer)
+    side += world_.network.joined(arrival.meant_for, peer) ? 1 : 0;
+  for (size_t index = 0; index < routes_.size() && 2 * side == shifts_.size(); ++index) {
+    arrival.is_diverted |= fleet_.forwarders[index].node().site == arrival.meant_for &&
+                           routes_[index].heard == Announcement::kLastResort;
+  }
+  return arrival;
+}
+
 bool Router::converged() const {
   return std::ranges::all_of(routes_,
                              [](const Route& route) { return route.heard == Announcement::kPreferred; });

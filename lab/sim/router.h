@@ -15,7 +15,9 @@ class Router {
   ForwarderProcess* route(const Flow& flow, SiteId site);
   // Players near `from` are treated as if they were near `to`.
   void shift(SiteId from, SiteId to) { shifts_[from] = to; }
-  SiteId shifted(SiteId site) const { return shifts_[site]; }
+
+  // Where a packet from near `site` arrives, if `forwarder` gets it.
+  Arrival arrival(SiteId site, const ForwarderProcess& forwarder, Time at) const;
   bool converged() const;
 
  private:

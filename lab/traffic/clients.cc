@@ -177,7 +177,7 @@ void Clients::note_route(const Message& message, uint8_t site, Time now) {
   const bool may_be_blocked = story.server != kNoServer && world_->record.has_obstacles(now);
   const Path path{site, may_be_blocked ? world_->routes.meant_site(client.tuple.address) : site};
   if (may_be_blocked) note_path(story, path, world_->record, now);
-  note_move(story, site, world_->record, now);
+  note_move(story, path, world_->record, now);
   story.note_site(site, now);
   update_rtt(client);
   if (!may_be_blocked) return;
@@ -346,10 +346,7 @@ void Clients::end(Client& client, Ending ending, Time now) {
   }
   if (ending == Ending::kReset) {
     // The router may have moved it since it last sent anything.
-    if (const auto site = world_->routes.site_for(client.tuple.address, now)) {
-      story.sites_seen |= 1U << *site;
-      note_path(story, {*site, world_->routes.meant_site(client.tuple.address)}, world_->record, now);
-    }
+    if (const auto site = world_->routes.site_for(client.tuple.address, now)) story.sites_seen |= 1U << *site;
   }
   story.ending = ending;
   story.ended = now;

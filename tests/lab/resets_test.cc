@@ -12,15 +12,12 @@ class Resets : public testing::Test {
  protected:
   Resets() {
     record_.add_host(0, 0, 1);
-    story_.note_site(3, kZero - 5s);
+    move(-5s, 3);
     story_.established = kZero - 5s;
   }
 
   void strike(Duration at, const Event& event) { record_.begin(event, kZero + at); }
-  void move(Duration at, uint8_t site) {
-    note_move(story_, site, record_, kZero + at);
-    story_.note_site(site, kZero + at);
-  }
+  void move(Duration at, uint8_t site) { note_move(story_, {site, site}, record_, kZero + at); }
   bool may_be_reset(Duration at) {
     story_.ended = kZero + at;
     return outage_behind_reset(story_, record_).has_value();

@@ -14,7 +14,7 @@ class ResetGrounds : public testing::Test {
   }
 
   void packet_at(SiteId site, bool is_copy = false) {
-    connection_.arrivals.push_back({world_.now(), site, site, is_copy});
+    connection_.arrivals.push_back({.at = world_.now(), .site = site, .is_copy = is_copy});
   }
   // Sites below `first_far` lose the others.
   void split(SiteId first_far, int cuts = 1) {
