@@ -26,14 +26,14 @@ TEST(Report, AStrayBreaksIt) {
   EXPECT_EQ(report_of("", {blank_figures()}, measurements)["verdict"], "broken");
 }
 
-TEST(Report, ANeedlessRefusalBreaksItUnlessAForwarderWasOverloaded) {
+TEST(Report, ANeedlessRefusalIsWrongUnlessAForwarderWasOverloaded) {
   Outcome outcome{blank_figures()};
   outcome.figures["connections"]["refused_needlessly"] = 5;
   Measurements measurements;
   measurements.forwarders.counters["refused_connections.busy"] = 4;
-  EXPECT_EQ(report_of("", outcome, measurements)["verdict"], "broken");
+  EXPECT_EQ(report_of("", outcome, measurements)["wrong_refusals"], 1);
   measurements.forwarders.counters["refused_connections.busy"] = 5;
-  EXPECT_EQ(report_of("", outcome, measurements)["verdict"], "held");
+  EXPECT_EQ(report_of("", outcome, measurements)["wrong_refusals"], 0);
 }
 
 TEST(Report, BoundsAreInclusive) {
