@@ -1,0 +1,184 @@
+// Nodes that only send each other packets: broken paths, relays, sizes and classes of service.
+#include <fmt/format.h>
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <set>
+
+#include "fabric/common/node.h"
+#include "tests/fabric/wired_fabric.h"
+
+namespace ff {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+// Site s has the forwarders 100 * s + 1 and up, and the hosts 100 * s + 51 and up. A datagram takes 1 ms.
+class Network final : Ports {
+ public:
+  struct Arrival {
+    uint32_t from;
+    uint32_t to;
+    Owned packet;
+  };
+
+  Network(uint32_t forwarders, uint32_t hosts) {
+    Membership membership{.revision = Revision{1000}};
+    for (uint32_t site = 0; site < fuzzing::kSites; ++site) {
+      std::vector<ForwarderRecord> forwarder_records;
+      std::vector<HostRecord> host_records;
+      for (uint32_t at = 0; at < forwarders; ++at)
+        forwarder_records.push_back({add(100 * site + 1 + at), static_cast<uint16_t>(at)});
+      for (uint32_t at = 0; at < hosts; ++at)
+        host_records.push_back({add(100 * site + 51 + at), std::to_string(51 + at), {{}}});
+      membership.sites.push_back({std::make_shared<decltype(forwarder_records)>(forwarder_records),
+                                  std::make_shared<decltype(host_records)>(host_records),
+                                  std::make_shared<Seating>()});
+    }
+    build_steering(membership, nullptr);
+    for (auto& [id, node] : nodes) node->peers.on_membership(std::make_shared<Membership>(membership));
+  }
+
+  void send(uint32_t from, uint32_t to, Bytes packet) {
+    nodes.at(from)->post.send(NodeId{to}, msg::Data{HoldId{UINT32_MAX}, packet});
+  }
+  void run_for(Duration span) {
+    for (const Time end = now_ + span; now_ < end;) {
+      now_ += 1ms;
+      for (auto& [id, node] : nodes) node->clocks.advance(now_);
+      for (const Owned& datagram : std::exchange(in_flight_, {})) {
+        const Bytes bytes = datagram;
+        reader_ = fmt::underlying(std::get<Opened>(read_unchecked(bytes)).header.to);
+        nodes.at(reader_)->receive({&bytes, 1}, *this);
+      }
+      for (auto& [id, node] : nodes) node->post.flush();
+    }
+  }
+  // One packet in each 10 ms. Returns how many did not arrive.
+  size_t lost_of_stream(uint32_t from, uint32_t to, Duration span) {
+    arrivals.clear();
+    for (Duration past{}; past < span; past += 10ms) {
+      send(from, to, udp_packet(flow_from(1, Protocol::kUdp)));
+      run_for(10ms);
+    }
+    return span / 10ms - arrivals.size();
+  }
+
+  void read(std::span<const Letter> letters) {
+    for (const Letter& letter : letters) nodes.at(reader_)->read(letter, *this);
+  }
+  void on(const Peer& from, const msg::Data& data) {
+    arrivals.push_back({fmt::underlying(from.info.id), reader_, {data.packet.begin(), data.packet.end()}});
+  }
+
+  std::map<uint32_t, std::unique_ptr<Node>> nodes;
+  std::set<std::pair<uint32_t, uint32_t>> broken;
+  std::vector<Arrival> arrivals;
+  std::vector<Owned> sent;
+
+ private:
+  NodeInfo add(uint32_t id) {
+    const Endpoint address{IpAddress::v4(0x0a000000 + id), 7000};
+    const NodeInfo info{NodeId{id}, static_cast<SiteId>(id / 100), address, address};
+    nodes[id] = std::make_unique<Node>(fuzzing::small_settings(), info, 0, static_cast<Ports&>(*this), now_);
+    return info;
+  }
+  void send_datagram(const Endpoint& /*to*/, Bytes datagram) override {
+    const Header header = std::get<Opened>(read_unchecked(datagram)).header;
+    sent.emplace_back(datagram.begin(), datagram.end());
+    if (!broken.contains({fmt::underlying(header.from), fmt::underlying(header.to)}))
+      in_flight_.push_back(sent.back());
+  }
+  void send_to_player(const IpAddress& /*player*/, Bytes /*packet*/) override {}
+
+  Time now_ = fuzzing::kStart;
+  uint32_t reader_ = 0;
+  std::vector<Owned> in_flight_;
+};
+
+TEST(BrokenPath, IsGoneRoundShownAndLeftAgainOnceItWorks) {
+  for (const auto& [from, to] : {std::pair(1U, 151U), {151U, 1U}, {1U, 101U}, {1U, 51U}, {51U, 1U}}) {
+    SCOPED_TRACE(fmt::format("{} to {}", from, to));
+    Network network(1, 1);
+    const Node& sender = *network.nodes.at(from);
+    EXPECT_EQ(network.lost_of_stream(from, to, 500ms), 0);
+    network.broken.emplace(from, to);
+    EXPECT_LE(network.lost_of_stream(from, to, 500ms), 25);
+    EXPECT_EQ(network.lost_of_stream(from, to, 1500ms), 0);
+    EXPECT_EQ(network.arrivals.back().from, from);
+    EXPECT_THAT(sender.post.paths().broken_paths(), ElementsAre(NodeId{to}));
+
+    network.broken.clear();
+    network.run_for(100ms);
+    EXPECT_THAT(sender.post.paths().broken_paths(), IsEmpty());
+    EXPECT_FALSE(sender.post.paths().broken(*sender.peers.find(NodeId{to})));
+  }
+}
+
+TEST(BrokenPath, ARelayGoesRoundItsOwn) {
+  Network network(1, 1);
+  network.broken = {{1, 151}, {101, 151}};
+  network.lost_of_stream(1, 151, 500ms);
+  EXPECT_EQ(network.lost_of_stream(1, 151, 500ms), 0);
+}
+
+TEST(BrokenPath, MessagesToANodeThatNobodyReachesDoNotGoRoundForEver) {
+  Network network(2, 1);
+  for (const auto& [id, node] : network.nodes) network.broken.emplace(id, 151);
+  EXPECT_EQ(network.lost_of_stream(1, 151, 2s), 200);
+  network.run_for(20ms);
+  network.sent.clear();
+  network.run_for(200ms);
+  for (const Owned& datagram : network.sent)
+    EXPECT_THAT(std::get<Opened>(read_unchecked(datagram)).body, IsEmpty());
+}
+
+TEST(BrokenPath, OneLostDatagramDoesNotMakeOne) {
+  Network network(1, 1);
+  network.broken.emplace(1, 151);
+  network.lost_of_stream(1, 151, 10ms);
+  network.broken.clear();
+  network.run_for(2s);
+  EXPECT_THAT(network.nodes.at(1)->post.paths().broken_paths(), IsEmpty());
+}
+
+TEST(Relay, KeepsDatagramsWithinTheLimit) {
+  Network network(1, 1);
+  network.broken.emplace(1, 151);
+  network.lost_of_stream(1, 151, 500ms);
+  network.arrivals.clear();
+  const size_t largest = network.nodes.at(1)->post.largest_packet();
+  for (size_t size = 20; size <= largest; ++size) network.send(1, 151, Owned(size));
+  network.run_for(10ms);
+  EXPECT_EQ(network.arrivals.size(), largest - 19);
+  for (const Owned& datagram : network.sent)
+    ASSERT_LE(datagram.size(), fuzzing::small_settings().max_datagram);
+}
+
+TEST(Dscp, EveryDatagramHasThatOfItsPacketsAlsoThroughARelay) {
+  Network network(1, 1);
+  network.broken.emplace(1, 151);
+  network.lost_of_stream(1, 151, 500ms);
+  network.sent.clear();
+  const Owned plain = udp_packet(flow_from(1, Protocol::kUdp));
+  Owned v4 = udp_packet(flow_from(2, Protocol::kUdp));
+  v4[1] = 46 << 2 | 1;
+  Owned v6 = udp_packet(flow_from(3, Protocol::kUdp, false));
+  store_be(v6.data(), uint16_t{6 << 12 | 34 << 6 | 2 << 4});
+  for (int round = 0; round < 3; ++round) {
+    for (const Owned& packet : {plain, v4, v6}) network.send(1, 151, packet);
+  }
+  network.run_for(10ms);
+
+  for (const auto& [packet, dscp] : {std::pair(plain, 0), {v4, 46}, {v6, 34}}) {
+    std::vector<int> marks;
+    for (const Owned& datagram : network.sent) {
+      if (!std::ranges::search(datagram, packet).empty()) marks.push_back(datagram[kDscpOffset]);
+    }
+    EXPECT_THAT(marks, ElementsAre(dscp, dscp));
+  }
+}
+
+}  // namespace
+}  // namespace ff
