@@ -35,7 +35,9 @@ def test_no_nonce_is_used_twice_with_one_key(tmp_path):
         tap.start()
         address, port = tap.socket.getsockname()
         text = fabric.file(node).read_text()
-        fabric.file(node).write_text(text.replace("[node]\n", f'[node]\nwan_address = "{address}:{port}"\n', 1))
+        fabric.file(node).write_text(
+            text.replace("[node]\n", f'[node]\nwan_address = "{address}:{port}"\n', 1)
+        )
     forwarders = [f"{site}-forwarder" for site in SITES]
     try:
         fabric.start_all()

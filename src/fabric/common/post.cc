@@ -77,15 +77,13 @@ void Post::dispatch(Batch& batch) {
   Peer& to = *batch.to;
   if (to.info.id == self_.id) {
     own_.emplace_back(batch.messages().begin(), batch.messages().end());
-  } else if (batch.relays) {
+  } else if (!goes_by_relay(batch)) {
     transmit(batch);
   } else if (batch.channel == Channel::kLiveness) {
     transmit(batch);  // Heartbeats go on trying a cut link, which is how its repair is seen.
     relay_heartbeats(batch);
-  } else if (Peer& hop = paths_.next_hop(to); &hop != &to) {
-    relay_through(hop, batch);
   } else {
-    transmit(batch);
+    relay_through(paths_.next_hop(to), batch);
   }
   restart(batch);
 }
