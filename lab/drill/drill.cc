@@ -67,6 +67,10 @@ class Drill {
     traffic_.stop_servers();
     party_.meet(doze);
     const Outcome outcome = traffic_.finish();
+    if (const std::string reason = void_reason(outcome, measured_);
+        !reason.empty() && stage_.hosts != nullptr) {
+      measured_.void_reason = fmt::format("on machine {}, {}", stage_.machine, reason);
+    }
     read_nodes(fleet_, measured_);
     fleet_.check();
     party_.leave(doze);

@@ -36,14 +36,17 @@ void from_json(const json& in, Series& series) { series = {in.at(0), {in.at(1).g
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Figures, counts, excused, added_delay, fabric_delay, bystander_delay,
                                    reset, setup, lab_lateness, census, series, examples)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Tally, figures, timed_part, client_workers, server_workers)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CrosslinkFigures, lateness, lost)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HostSeconds, accepted, weight)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Breakdown, misses, hosts, last_fault_s, crosslink)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Tally, figures, breakdown, timed_part, client_workers, server_workers)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RoleCost, cpu_s, busiest_cpu_s, rss_bytes, counters, most_opened, unused)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RelayFigures, datagrams, bytes, lost, overflowed, late)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(MachineFigures, count, cores, busy_cores, busiest_share, clock_error,
                                    start_time)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Measurements, forwarders, agents, etcd, lab_cpu_s, wide_area_bytes, relay,
                                    events, worst_event_lateness, longest_catch_up, unfinished_chores,
-                                   unseen_faults, votes_left, holds_left, machines)
+                                   unseen_faults, votes_left, holds_left, machines, void_reason)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Part, run, seed, scale, machine, machines, dark_machines, tally,
                                    measurements)
 
@@ -89,6 +92,7 @@ void add(Measurements& sum, const Measurements& other) {
   sum.longest_catch_up = std::max(sum.longest_catch_up, other.longest_catch_up);
   std::ranges::copy(other.unfinished_chores, std::back_inserter(sum.unfinished_chores));
   sum.unseen_faults = std::max(sum.unseen_faults, other.unseen_faults);
+  if (sum.void_reason.empty()) sum.void_reason = other.void_reason;
   sum.votes_left += other.votes_left;
   sum.holds_left += other.holds_left;
 }

@@ -136,20 +136,6 @@ Json judge_expectations(const Scenario& scenario, const Json& figures) {
   return results;
 }
 
-std::string void_reason(const Outcome& outcome, const Measurements& measurements) {
-  const RelayFigures& relay = measurements.relay;
-  if (measurements.unseen_faults > 0) return "a fault that should have come from outside was not seen";
-  if (!outcome.void_reason.empty()) return outcome.void_reason;
-  if (static_cast<double>(relay.overflowed) > kMostRelayOverflow * static_cast<double>(datagrams_of(relay))) {
-    return fmt::format("the wide-area relay could not keep up, and dropped {} datagrams", relay.overflowed);
-  }
-  if (relay.lateness(0.99) > kMostRelayLateness) {
-    return fmt::format("the wide-area relay was {} ms late for one datagram in a hundred",
-                       relay.lateness(0.99) / 1ms);
-  }
-  return "";
-}
-
 std::string pairs_of(const Json& numbers) {
   std::vector<std::string> pairs;
   for (const auto& [key, number] : numbers.items()) {
@@ -163,6 +149,20 @@ std::string pairs_of(const Json& numbers) {
 }
 
 }  // namespace
+
+std::string void_reason(const Outcome& outcome, const Measurements& measurements) {
+  const RelayFigures& relay = measurements.relay;
+  if (measurements.unseen_faults > 0) return "a fault that should have come from outside was not seen";
+  if (!outcome.void_reason.empty()) return outcome.void_reason;
+  if (static_cast<double>(relay.overflowed) > kMostRelayOverflow * static_cast<double>(datagrams_of(relay))) {
+    return fmt::format("the wide-area relay could not keep up, and dropped {} datagrams", relay.overflowed);
+  }
+  if (relay.lateness(0.99) > kMostRelayLateness) {
+    return fmt::format("the wide-area relay was {} ms late for one datagram in a hundred",
+                       relay.lateness(0.99) / 1ms);
+  }
+  return measurements.void_reason;
+}
 
 void check_expectation_keys(const Scenario& scenario) {
   judge_expectations(scenario, figures_of(blank_figures(), {}, {}));
@@ -191,7 +191,7 @@ Json make_report(const Scenario& scenario, const Outcome& outcome, const Measure
 std::string summarize(const Json& report) {
   std::string text;
   for (const char* key : {"connections", "added_delay_ms", "fabric_delay_ms", "bystander_delay_ms",
-                          "reset_ms", "setup_ms", "load", "violations", "excused"}) {
+                          "reset_ms", "setup_ms", "load", "host_shares", "violations", "excused"}) {
     text += fmt::format("{:<19} {}\n", key, pairs_of(report.at(key)));
   }
   for (const char* key : {"stray_packets", "wrong_refusals"})

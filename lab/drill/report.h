@@ -44,11 +44,15 @@ struct Measurements {
   uint64_t votes_left = 0;
   uint64_t holds_left = 0;
   MachineFigures machines;
+  std::string void_reason;       // One machine's own, which the sum of many would hide.
   std::vector<Gap> standstills;  // Since the first connection. A drill on several machines knows none.
 };
 
 // Throws InputError if an expectation names a number that no report has.
 void check_expectation_keys(const Scenario& scenario);
+
+// Why the lab failed to offer what the scenario says, or an empty string.
+std::string void_reason(const Outcome& outcome, const Measurements& measurements);
 
 nlohmann::ordered_json make_report(const Scenario& scenario, const Outcome& outcome,
                                    const Measurements& measurements);

@@ -6,12 +6,16 @@
 namespace ff::lab {
 namespace {
 
-// Of all nodes with this role, those that run on this machine.
-double own_share(const Stage& stage, Role role) {
-  const auto own = std::ranges::count_if(stage.layout.nodes, [&](const NodePlace& node) {
+size_t own_count(const Stage& stage, Role role) {
+  return std::ranges::count_if(stage.layout.nodes, [&](const NodePlace& node) {
     return node.role == role && node.machine == stage.machine;
   });
-  return static_cast<double>(own) / static_cast<double>(std::max<size_t>(1, stage.layout.count(role)));
+}
+
+// Of all nodes with this role, those that run on this machine.
+double own_share(const Stage& stage, Role role) {
+  return static_cast<double>(own_count(stage, role)) /
+         static_cast<double>(std::max<size_t>(1, stage.layout.count(role)));
 }
 
 // Returns a host's `servers.link`.
@@ -55,7 +59,7 @@ TrafficOptions traffic_options(const Stage& stage) {
                    .router = router == routers.end() ? Endpoint{stage.address} : *router,
                    .courier = {stage.address, kClaimPort},
                    .game_servers = own_share(stage, Role::kAgent),
-                   .batch = stage.hosts->batch};
+                   .hosts = own_count(stage, Role::kAgent)};
   return traffic;
 }
 

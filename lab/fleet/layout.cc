@@ -27,7 +27,7 @@ class Planner {
     for (int i = 0; i < threads; ++i) layout.gateways.push_back(next(machine));
   }
 
-  // On the site's last machine, which has the fewest nodes.
+  // On the site's last machine.
   MemberPlace member(int site) {
     const size_t machine = sites_[site].machines.back();
     MemberPlace place{.site = site, .client = next(machine), .peer = next(machine), .machine = machine};
@@ -65,12 +65,19 @@ class Planner {
   };
 
   NodePlace node(Role role, int site, int number, bool later) {
+    const Topology& topology = scenario_.topology;
+    const size_t at_first = role == Role::kForwarder
+                                ? topology.forwarders_per_site[site]
+                                : (topology.backends_per_site[site] + topology.backends_per_host - 1) /
+                                      topology.backends_per_host;
     const std::vector<size_t>& machines = sites_[site].machines;
-    const size_t machine = machines[number % machines.size()];
+    const size_t machine =
+        machines[later ? number % machines.size() : ((2 * number) + 1) * machines.size() / (2 * at_first)];
     const Endpoint address = next(machine);
     return {.role = role,
             .site = site,
             .number = number,
+            .digits = role == Role::kAgent && at_first > 0 ? std::to_string(at_first - 1).size() : 1,
             .later = later,
             .address = address,
             .wan_address = in_front_of(address, machine),
@@ -115,7 +122,7 @@ std::string site_name(int site) { return fmt::format("s{}", site); }
 std::string backend_name(int backend) { return fmt::format("b{}", backend); }
 
 std::string NodePlace::name() const {
-  return fmt::format("{}{}", role == Role::kForwarder ? 'f' : 'h', number);
+  return fmt::format("{}{:0{}}", role == Role::kForwarder ? 'f' : 'h', number, digits);
 }
 std::string NodePlace::label() const { return fmt::format("{}-{}", site_name(site), name()); }
 

@@ -18,6 +18,7 @@ struct NodePlace {
   Role role = Role::kForwarder;
   int site = 0;
   int number = 0;      // Among the site's forwarders, or among its hosts.
+  size_t digits = 1;   // In its name, so that a site's hosts sort by their numbers.
   bool later = false;  // An event adds it.
   int first_backend = 0;
   int backends = 0;
@@ -63,7 +64,8 @@ std::string backend_name(int backend);
 
 // It has room for the nodes that `timeline` adds. Throws InputError if the ports run out.
 Layout make_layout(const Scenario& scenario, const std::vector<Event>& timeline, const IpAddress& address);
-// Each site's nodes are dealt out to its machines. On real links, no relay or proxy stands between them.
+// The nth part of a site's forwarders, and of its hosts, goes to its nth machine.
+// On real links, no relay or proxy stands between them.
 Layout spread_layout(const Scenario& scenario, const std::vector<Event>& timeline, const Hosts& hosts);
 
 }  // namespace ff::lab

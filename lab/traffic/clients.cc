@@ -60,7 +60,7 @@ void Clients::finish(Time now) {
     Client& client = clients_[slot];
     if (client.phase == Phase::kFree) continue;
     if (client.phase != Phase::kEnded) end(client, Ending::kHung, now);
-    judge_.sentence(client.story, world_->record);
+    sentence(client.story);
   }
 }
 
@@ -223,7 +223,7 @@ void Clients::observe(const Observation& seen, Time now) {
   add_to_story(client.story, seen, world_->record);
   judge_.check_server(seen, client.story.server, world_->record);
   if (seen.kind == Observation::Kind::kOpened) update_rtt(client);
-  if (client.phase == Phase::kEnded && client.story.open_visits == 0 && now >= client.story.ended + kLinger) {
+  if (client.phase == Phase::kEnded && !awaits_word(client.story) && now >= client.story.ended + kLinger) {
     release(slot);
   }
 }
@@ -247,7 +247,7 @@ void Clients::ring(uint32_t slot, Time now) {
   if (client.due <= now) {
     client.due = kNever;
     if (client.phase == Phase::kOpen) end_life(client, now);
-    if (client.phase == Phase::kEnded && client.due == kNever && client.story.open_visits == 0) {
+    if (client.phase == Phase::kEnded && client.due == kNever && !awaits_word(client.story)) {
       return release(slot);
     }
   }
@@ -297,7 +297,7 @@ void Clients::send(Message& message, Time now) {
     ++judge_.figures()[Count::kPacketsOffered];
     judge_.figures()[Count::kBytesOffered] += message.ip_bytes();
   }
-  gateway_.from_player(message, now);
+  gateway_.from_player(*world_, message, now);
 }
 
 void Clients::establish(Client& client, Time now) {
@@ -375,9 +375,25 @@ void Clients::come_back(const Client& client, Time now) {
   }
 }
 
+// However slowly a server's word travels, its connection is not judged without it.
+bool Clients::awaits_word(const Story& story) {
+  return story.open_visits > 0 || (story.established != kNever && story.server == kNoServer);
+}
+
+void Clients::sentence(const Story& story) {
+  const std::span counts = std::span(judge_.figures().counts).first<kViolations>();
+  std::array<uint64_t, kViolations> before{};
+  std::ranges::copy(counts, before.begin());
+  judge_.sentence(story, world_->record);
+  for (size_t i = 0; i < kViolations; ++i) {
+    if (counts[i] > before[i])
+      breakdown_.note_miss(static_cast<Count>(i), story, world_->record, world_->zero);
+  }
+}
+
 void Clients::release(uint32_t slot) {
   Client& client = clients_[slot];
-  judge_.sentence(client.story, world_->record);
+  sentence(client.story);
   *ledger_entry(client.story.conn) = client.story.server;
   if (client.owns_tuple) by_tuple_.erase(client.tuple.key());
   clients_.give_back(slot);

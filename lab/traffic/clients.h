@@ -3,6 +3,7 @@
 
 #include "lab/check/judge.h"
 #include "lab/traffic/arrivals.h"
+#include "lab/traffic/breakdown.h"
 #include "lab/traffic/flood.h"
 #include "lab/traffic/gateway.h"
 #include "lab/traffic/progress.h"
@@ -22,6 +23,7 @@ class Clients : private Gateway::Players {
   void set_world(const World& world);
   // A packet that a node in `site` sent to a player.
   void receive(int site, Bytes packet, Time now) { gateway_.from_fabric(*world_, site, packet, now); }
+  void receive(const Transit& transit, Time now) { gateway_.take(transit, now); }
   void observe(std::span<const Observation> observations, Time now);
   void advance(Time now);
 
@@ -32,6 +34,7 @@ class Clients : private Gateway::Players {
 
   const Progress& progress() const { return progress_; }
   Judge& judge() { return judge_; }
+  const Breakdown& breakdown() const { return breakdown_; }
 
  private:
   enum class Phase : uint8_t {
@@ -75,6 +78,8 @@ class Clients : private Gateway::Players {
   void start_final_exchange(Client& client, Time now);
   void end(Client& client, Ending ending, Time now);
   void come_back(const Client& client, Time now);
+  static bool awaits_word(const Story& story);
+  void sentence(const Story& story);
   void release(uint32_t slot);
   void update_rtt(Client& client);
   void sweep(Time now);
@@ -84,6 +89,7 @@ class Clients : private Gateway::Players {
   uint32_t worker_;
   Dice dice_;
   Judge judge_;
+  Breakdown breakdown_;
   Gateway gateway_;
   Floods floods_;
   Arrivals arrivals_;

@@ -13,8 +13,9 @@ namespace asio = boost::asio;
 using asio::ip::tcp;
 using boost::system::error_code;
 
-// Far below the time for which a client worker waits for a server's word.
-constexpr Duration kRound = 20ms;
+// A round writes to each machine once. After a site's loss that is nearly all of them.
+constexpr Duration kShortestRound = 20ms;
+constexpr Duration kRoundPerMachine = 500us;
 
 static_assert(std::is_trivially_copyable_v<Observation>);
 
@@ -105,6 +106,7 @@ class Courier::Sender {
     for (auto& [machine, route] : routes_) {
       route.socket.connect(machine);
       route.socket.set_option(tcp::no_delay(true));
+      route.socket.non_blocking(true);
     }
     done_ = std::async(std::launch::async, [this] { run(); });
   }
@@ -118,31 +120,41 @@ class Courier::Sender {
   struct Route {
     tcp::socket socket;
     std::vector<Mailbox*> mailboxes;
+    std::vector<uint8_t> unsent;
   };
 
   void run() {
     pthread_setname_np(pthread_self(), "lab-courier");
-    for (; !finishes_; std::this_thread::sleep_for(kRound)) send_round();
-    send_round();
+    const Duration round = std::max(kShortestRound, std::ssize(routes_) * kRoundPerMachine);
+    while (!finishes_) {
+      for (auto& [machine, route] : routes_) send(route);
+      std::this_thread::sleep_for(round);
+    }
+    for (auto& [machine, route] : routes_) {
+      route.socket.non_blocking(false);
+      send(route);
+    }
     for (auto& [machine, route] : routes_) route.socket.shutdown(tcp::socket::shutdown_send);
     for (auto& [machine, route] : routes_) route.socket.wait(tcp::socket::wait_read);
   }
 
-  void send_round() {
-    for (auto& [machine, route] : routes_) {
-      letters_.clear();
-      for (Mailbox* mailbox : route.mailboxes) {
-        mailbox->take(taken_);
-        letters_.insert(letters_.end(), taken_.begin(), taken_.end());
-      }
-      asio::write(route.socket, asio::buffer(letters_));
+  // A machine that takes nothing does not hold up the others.
+  void send(Route& route) {
+    for (Mailbox* mailbox : route.mailboxes) {
+      mailbox->take(taken_);
+      const auto* first = reinterpret_cast<const uint8_t*>(taken_.data());
+      route.unsent.insert(route.unsent.end(), first, first + (taken_.size() * sizeof(Observation)));
     }
+    if (route.unsent.empty()) return;
+    error_code error;
+    const size_t written = asio::write(route.socket, asio::buffer(route.unsent), error);
+    if (error && error != asio::error::would_block) throw boost::system::system_error(error);
+    route.unsent.erase(route.unsent.begin(), route.unsent.begin() + static_cast<ptrdiff_t>(written));
   }
 
   asio::io_context context_;
   std::map<tcp::endpoint, Route> routes_;
   std::vector<Observation> taken_;
-  std::vector<Observation> letters_;
   std::atomic<bool> finishes_ = false;
   std::future<void> done_;
 };

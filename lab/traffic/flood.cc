@@ -30,30 +30,39 @@ bool Floods::send(const World& world, FloodKind kind, int site, Time now) {
                     .port = static_cast<uint16_t>(bits >> 32 | 0x400),
                     .is_v6 = !plan_.groups.empty() && plan_.scenario.traffic.front().ip == 6};
   const std::optional<uint32_t> forwarder = world.routes.choose_in(site, tuple.address, tuple.key(), now);
-  if (forwarder) outlet_.send(world.routes.forwarder(*forwarder).players, 0, make(kind, tuple));
-  return forwarder.has_value();
+  if (!forwarder) return false;
+  const Transit transit{make(kind, tuple), now + kMostForesight, *forwarder};
+  if (!outlet_.carry(transit, now)) {
+    outlet_.send(world.routes.forwarder(*forwarder).players, 0,
+                 encode_for_forwarder(transit.message, dice_, buffer_));
+  }
+  return true;
 }
 
-Bytes Floods::make(FloodKind kind, Tuple tuple) {
+Message Floods::make(FloodKind kind, Tuple tuple) {
   const uint64_t bits = dice_.bits();
   const bool is_syn = kind == FloodKind::kSyn;
-  const Message message{.tuple = tuple,
-                        .flags = is_syn ? tcp::kSyn : tcp::kAck,
-                        .mss = 1460,
-                        .seq = static_cast<uint32_t>(bits),
-                        .ack = is_syn ? 0 : static_cast<uint32_t>(bits >> 32)};
-  const Bytes packet = encode(message, Direction::kToServer, buffer_);
-  if (kind != FloodKind::kGarbage) return packet;
+  return {.tuple = tuple,
+          .flags = is_syn ? tcp::kSyn : tcp::kAck,
+          .is_damaged = kind == FloodKind::kGarbage,
+          .mss = 1460,
+          .seq = static_cast<uint32_t>(bits),
+          .ack = is_syn ? 0 : static_cast<uint32_t>(bits >> 32)};
+}
+
+Bytes encode_for_forwarder(const Message& message, Dice& dice, MutableBytes out) {
+  const Bytes packet = encode(message, Direction::kToServer, out);
+  if (!message.is_damaged) return packet;
 
   // Noise throughout, or noise behind a true IP header and ports, at any length.
   constexpr size_t kMostNoiseBytes = 128;
   constexpr size_t kAfterPortsBytes = 16;
-  const bool keeps_header = (bits & 1) != 0;
-  const size_t size = keeps_header ? packet.size() : 1 + (dice_.bits() % kMostNoiseBytes);
+  const bool keeps_header = (message.seq & 1) != 0;
+  const size_t size = keeps_header ? packet.size() : 1 + (dice.bits() % kMostNoiseBytes);
   for (size_t at = keeps_header ? size - kAfterPortsBytes : 0; at < size; at += sizeof(uint64_t)) {
-    store_be(&buffer_[at], dice_.bits());
+    store_be(&out[at], dice.bits());
   }
-  return {buffer_.data(), size};
+  return out.first(size);
 }
 
 }  // namespace ff::lab

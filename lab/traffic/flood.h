@@ -5,6 +5,9 @@
 
 namespace ff::lab {
 
+// A message that is marked as damaged becomes garbage.
+Bytes encode_for_forwarder(const Message& message, Dice& dice, MutableBytes out);
+
 class Floods {
  public:
   Floods(const Plan& plan, Outlet& outlet, uint64_t seed);
@@ -14,7 +17,7 @@ class Floods {
 
  private:
   bool send(const World& world, FloodKind kind, int site, Time now);
-  Bytes make(FloodKind kind, Tuple tuple);
+  Message make(FloodKind kind, Tuple tuple);
 
   const Plan& plan_;
   Outlet& outlet_;

@@ -1,5 +1,6 @@
 #include "lab/traffic/gateway.h"
 
+#include "lab/traffic/flood.h"
 #include "lab/traffic/tuples.h"
 
 namespace ff::lab {
@@ -16,11 +17,16 @@ Gateway::Gateway(const Plan& plan, Players& players, Outlet& outlet, uint64_t se
       outlet_(outlet),
       dice_(seed),
       outbound_(now),
+      routed_(now),
       inbound_(now),
       buffer_(kMaxPacketBytes) {}
 
-void Gateway::from_player(const Message& message, Time now) {
-  cross(outbound_, message, now + plan_.client_rtt(message.tuple) / 2, now);
+void Gateway::from_player(const World& world, const Message& message, Time now) {
+  const Duration way = plan_.client_rtt(message.tuple) / 2;
+  cross(message, now + way, now, [&](Time arrival) {
+    if (plan_.is_spread && way <= kMostForesight) return route_ahead(world, {message, arrival}, now);
+    outbound_.add(arrival, message);
+  });
 }
 
 void Gateway::from_fabric(const World& world, int site, Bytes packet, Time now) {
@@ -29,10 +35,17 @@ void Gateway::from_fabric(const World& world, int site, Bytes packet, Time now) 
   message->from_site = static_cast<uint8_t>(site);
   const int ingress = world.routes.site_for(message->tuple.address, now).value_or(site);
   const Duration way = world.record.one_way(ingress, site) + plan_.client_rtt(message->tuple) / 2;
-  cross(inbound_, *message, now + way, now);
+  const Transit transit{*message, now + way};
+  if (!outlet_.carry(transit, now)) take(transit, now);
 }
 
-void Gateway::cross(Wheel<Message>& link, const Message& message, Time arrival, Time now) {
+void Gateway::take(const Transit& transit, Time now) {
+  if (transit.forwarder != Transit::kToPlayer) return routed_.add(transit.due, transit);
+  cross(transit.message, transit.due, now, [&](Time arrival) { inbound_.add(arrival, transit.message); });
+}
+
+template <typename Arrive>
+void Gateway::cross(const Message& message, Time arrival, Time now, Arrive&& arrive) {
   const Topology& topology = plan_.scenario.topology;
   if (dice_.chance(topology.loss)) {
     // What the fabric made itself, it could make again after a round trip.
@@ -40,38 +53,54 @@ void Gateway::cross(Wheel<Message>& link, const Message& message, Time arrival, 
     return players_.note_loss(message, message.tag.conn == kNoConn ? own : message.tag.lost(own.reason));
   }
   for (int copies = dice_.chance(topology.duplicate) ? 2 : 1; copies > 0; --copies) {
-    link.add(topology.jitter_ms > 0 ? arrival + from_ms(dice_.share() * topology.jitter_ms) : arrival,
-             message);
+    arrive(topology.jitter_ms > 0 ? arrival + from_ms(dice_.share() * topology.jitter_ms) : arrival);
   }
 }
 
 void Gateway::advance(const World& world, Time now) {
   inbound_.advance(now, [&](Time, const std::vector<Message>& messages) { players_.deliver(messages, now); });
   outbound_.advance(now, [&](Time, std::vector<Message>& messages) {
-    for (Message& message : messages) route(world, message, now);
+    for (Message& message : messages) {
+      const std::optional<uint32_t> forwarder = route(world, message, now);
+      if (forwarder && !outlet_.carry({message, now, *forwarder}, now)) hand_over(world, message, *forwarder);
+    }
+  });
+  routed_.advance(now, [&](Time, const std::vector<Transit>& transits) {
+    for (const Transit& transit : transits) hand_over(world, transit.message, transit.forwarder);
   });
 }
 
-void Gateway::route(const World& world, Message& message, Time now) {
+void Gateway::route_ahead(const World& world, Transit transit, Time now) {
+  const std::optional<uint32_t> forwarder = route(world, transit.message, transit.due);
+  if (!forwarder) return;
+  transit.forwarder = *forwarder;
+  if (!outlet_.carry(transit, now)) take(transit, now);
+}
+
+void Gateway::hand_over(const World& world, const Message& message, uint32_t forwarder) {
+  outlet_.send(world.routes.forwarder(forwarder).players, 0, encode_for_forwarder(message, dice_, buffer_));
+}
+
+std::optional<uint32_t> Gateway::route(const World& world, Message& message, Time arrival) {
   const std::optional<RouteChoice> choice =
-      world.routes.choose(message.tuple.address, message.tuple.key(), now);
+      world.routes.choose(message.tuple.address, message.tuple.key(), arrival);
   if (!choice) {
     const auto all_stopped = [&](Time at) {
       return world.routes.sees_all_stopped(message.tuple.address, at);
     };
-    if (message.tag.conn != kNoConn && (all_stopped(now) || all_stopped(now - kProgramLoad)))
+    if (message.tag.conn != kNoConn && (all_stopped(arrival) || all_stopped(arrival - kProgramLoad)))
       players_.note_loss(message, message.tag.lost(Reason::kRouterConvergence));
-    return;
+    return std::nullopt;
   }
-  if (choice->site != message.tag.site || world.record.has_obstacles(now)) {
-    players_.note_route(message, choice->site, now);
+  if (choice->site != message.tag.site || world.record.has_obstacles(arrival)) {
+    players_.note_route(message, choice->site, arrival);
   }
   const Routes::Forwarder& forwarder = world.routes.forwarder(choice->forwarder);
   if (forwarder.is_silent() && message.tag.conn != kNoConn) {
     players_.note_loss(message, message.tag.lost(Reason::kRouterConvergence, forwarder.holds_until));
   }
   message.tag.site = choice->site;
-  outlet_.send(forwarder.players, 0, encode(message, Direction::kToServer, buffer_));
+  return choice->forwarder;
 }
 
 }  // namespace ff::lab

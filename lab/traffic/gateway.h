@@ -19,20 +19,26 @@ class Gateway {
 
   Gateway(const Plan& plan, Players& players, Outlet& outlet, uint64_t seed, Time now);
 
-  void from_player(const Message& message, Time now);
+  void from_player(const World& world, const Message& message, Time now);
   void from_fabric(const World& world, int site, Bytes packet, Time now);
+  // A packet that another gateway has carried here.
+  void take(const Transit& transit, Time now);
   // Passes on what has crossed its link by now.
   void advance(const World& world, Time now);
 
  private:
-  void cross(Wheel<Message>& link, const Message& message, Time arrival, Time now);
-  void route(const World& world, Message& message, Time now);
+  template <typename Arrive>
+  void cross(const Message& message, Time arrival, Time now, Arrive&& arrive);
+  std::optional<uint32_t> route(const World& world, Message& message, Time arrival);
+  void route_ahead(const World& world, Transit transit, Time now);
+  void hand_over(const World& world, const Message& message, uint32_t forwarder);
 
   const Plan& plan_;
   Players& players_;
   Outlet& outlet_;
   Dice dice_;
   Wheel<Message> outbound_;
+  Wheel<Transit> routed_;
   Wheel<Message> inbound_;
   std::vector<uint8_t> buffer_;
 };

@@ -1,6 +1,7 @@
 #include "lab/traffic/routes.h"
 
 #include <algorithm>
+#include <numeric>
 
 namespace ff::lab {
 namespace {
@@ -109,6 +110,7 @@ std::shared_ptr<const Routes::SiteRoutes> Routes::gather(int site, const Table* 
   if (previous != nullptr) {
     const auto& old = previous->sites[site];
     if (old->best == routes.best && old->members == routes.members) return old;
+    routes.has_first_members = routes.members == tables_.front()->sites[site]->members;
   }
   if (topology_->ecmp == Topology::Ecmp::kResilient) {
     routes.buckets = resilient_buckets(routes.members);
@@ -154,6 +156,29 @@ bool Routes::sees_all_stopped(uint32_t address, Time now) const {
   return table != nullptr && table->all_stopped;
 }
 
+// Among all players, from 0 to 1. The sites' shares lie side by side on this line.
+double Routes::place_of(uint32_t address) const {
+  return (address % bands_ + share_of(hash_of(seed_, address >> kPrefixShift))) / bands_;
+}
+
+uint32_t Routes::pick(const SiteRoutes& routes, int site, uint32_t address, uint64_t flow_hash) const {
+  const bool is_resilient = topology_->ecmp == Topology::Ecmp::kResilient;
+  if (bands_ == 1 || (!routes.has_first_members && !is_resilient)) return routes.pick(flow_hash);
+  const std::vector<double>& shares = topology_->site_share;
+  const double within =
+      (place_of(address) - std::reduce(shares.begin(), shares.begin() + site)) / shares[site];
+  const std::vector<uint32_t>& first = tables_.front()->sites[site]->members;
+  const bool is_at_home = within >= 0 && within < 1;
+  if (!is_at_home || first.empty()) return routes.pick(flow_hash);
+  const uint32_t beside = first[static_cast<size_t>(within * static_cast<double>(first.size()))];
+  if (routes.has_first_members) return beside;
+  // Only the flows of a forwarder that has left move, and a new forwarder's share.
+  const uint32_t hashed = routes.pick(flow_hash);
+  const bool stays =
+      std::ranges::binary_search(routes.members, beside) && std::ranges::binary_search(first, hashed);
+  return stays ? beside : hashed;
+}
+
 int Routes::site_by_share(double left) const {
   int site = 0;
   for (int i = 0; i + 1 < topology_->sites; ++i) {
@@ -179,7 +204,7 @@ int Routes::displace(int home, uint64_t prefix_hash, uint16_t usable) const {
 
 uint8_t Routes::site_among(uint16_t usable, uint32_t address) const {
   const uint64_t prefix_hash = hash_of(seed_, address >> kPrefixShift);
-  int site = site_by_share((address % bands_ + share_of(prefix_hash)) / bands_);
+  int site = site_by_share(place_of(address));
   if (!has(usable, site)) site = displace(site, prefix_hash, usable);
   for (const Shift& shift : shifts_) {
     const bool is_shifted = site == shift.site && share_of(hash_of(~prefix_hash, shift.to)) < shift.share;
@@ -198,7 +223,7 @@ std::optional<RouteChoice> Routes::choose(uint32_t address, uint64_t flow_hash, 
   const Table* table = table_for(address, now);
   if (table == nullptr || table->usable == 0) return std::nullopt;
   const uint8_t site = site_among(table->usable, address);
-  return RouteChoice{site, table->sites[site]->pick(flow_hash)};
+  return RouteChoice{site, pick(*table->sites[site], site, address, flow_hash)};
 }
 
 std::optional<uint32_t> Routes::choose_in(int site, uint32_t address, uint64_t flow_hash, Time now) const {

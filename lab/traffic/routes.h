@@ -33,8 +33,8 @@ class Routes {
     bool is_silent() const { return !is_heard || pauses > 0; }
   };
 
-  // With several `bands`, the players whose addresses leave one remainder live near each other. A gateway
-  // then talks to one site's nodes, and not to all.
+  // With several `bands`, the players whose addresses leave one remainder live near each other. At home, and
+  // while its forwarders are the first ones, the nth part of a site's players goes to the nth part of them.
   Routes(const Topology& topology, uint64_t seed, uint32_t bands = 1);
 
   void add_forwarder(int site, int number, const Endpoint& players);
@@ -63,6 +63,7 @@ class Routes {
     std::vector<uint32_t> members;  // The forwarders that announce `best`.
     std::vector<uint32_t> buckets;  // A flow's hash picks one.
     uint64_t salt = 0;
+    bool has_first_members = true;
 
     uint32_t pick(uint64_t flow_hash) const {
       return buckets[(hash_of(salt, flow_hash) >> 32) * buckets.size() >> 32];
@@ -85,6 +86,8 @@ class Routes {
   void publish(Time now);
   // Null until settle().
   const Table* table_for(uint32_t address, Time now) const;
+  double place_of(uint32_t address) const;
+  uint32_t pick(const SiteRoutes& routes, int site, uint32_t address, uint64_t flow_hash) const;
   int site_by_share(double left) const;
   int displace(int home, uint64_t prefix_hash, uint16_t usable) const;
   uint8_t site_among(uint16_t usable, uint32_t address) const;

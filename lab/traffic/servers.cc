@@ -120,9 +120,18 @@ void Servers::accept(const Handed& handed, Time now) {
                           traffic.server_packets_per_s, dice_);
   update_rtt(session);
   report_packet(Kind::kOpened, handed, now);
+  if (conn != kNoConn && world_->is_timed(now)) count_accepted(session.server, now);
   session.talker.with_end([&](auto& end) { end.accept(message, now, effects_); });
   apply(slot, now);
   if (conn == kNoConn && ++strangers_ > kMostStrangers) close(slot);
+}
+
+void Servers::count_accepted(ServerId server, Time now) {
+  const size_t host = world_->record.server(server).host;
+  const size_t second = (now - world_->zero) / 1s;
+  if (host >= accepted_.size()) accepted_.resize(host + 1);
+  if (second >= accepted_[host].size()) accepted_[host].resize(second + 1);
+  ++accepted_[host][second];
 }
 
 void Servers::count(Session& session, const Message& message, Time now) {

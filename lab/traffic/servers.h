@@ -25,6 +25,8 @@ class Servers {
 
   const Progress& progress() const { return progress_; }
   Figures& figures() { return figures_; }
+  // By host, the new connections in each second of the timed part.
+  const std::vector<std::vector<uint64_t>>& accepted() const { return accepted_; }
 
  private:
   struct Key {
@@ -62,6 +64,7 @@ class Servers {
   void handle(const Handed& handed, Time now);
   void handle_unknown(const Handed& handed, Time now);
   void accept(const Handed& handed, Time now);
+  void count_accepted(ServerId server, Time now);
   void count(Session& session, const Message& message, Time now);
   void report_packet(Observation::Kind kind, const Handed& handed, Time now);
   void update_rtt(Session& session);
@@ -85,6 +88,7 @@ class Servers {
   Effects effects_;
   Progress progress_;
   Figures figures_;
+  std::vector<std::vector<uint64_t>> accepted_;
   std::vector<uint8_t> buffer_;
 };
 

@@ -44,6 +44,7 @@ Plan make_plan(const Scenario& scenario, const TrafficOptions& options) {
                                     : choose_workers(scenario, options.client_workers));
   if (options.opening_per_s > 0) plan.opening_per_s = options.opening_per_s;
   plan.keep_history = options.keep_history;
+  plan.is_spread = options.share.has_value();
   return plan;
 }
 
@@ -55,10 +56,11 @@ void stop_all(Workers& workers, bool abandon) {
 
 }  // namespace
 
-nlohmann::ordered_json blank_figures() { return Figures().to_json(1s); }
+nlohmann::ordered_json blank_figures() { return outcome_of({.timed_part = 1s}, 0).figures; }
 
 void Tally::merge(const Tally& other) {
   figures.merge(other.figures);
+  breakdown.merge(other.breakdown);
   timed_part = std::max(timed_part, other.timed_part);
   client_workers += other.client_workers;
   server_workers += other.server_workers;
@@ -70,6 +72,8 @@ Outcome outcome_of(const Tally& tally, int sites) {
                   .void_reason = tally.figures.void_reason(),
                   .series = tally.figures.series,
                   .tally = tally};
+  if (outcome.void_reason.empty()) outcome.void_reason = tally.breakdown.void_reason();
+  tally.breakdown.add_to(outcome.figures);
   outcome.series.by_site.resize(sites);
   outcome.figures["lab"]["client_workers"] = tally.client_workers;
   outcome.figures["lab"]["server_workers"] = tally.server_workers;
@@ -92,15 +96,15 @@ struct Traffic::Engine {
         listener(share.router, bulletin) {
     const size_t bundle_bytes = scenario.topology.bundle ? options.bundle_bytes : 0;
     const auto commons = [&](const Endpoint& bind) {
-      return Commons{plan, bulletin, mailboxes, bind, bundle_bytes, share.batch};
+      return Commons{plan, bulletin, mailboxes, bind, bundle_bytes, share.gateways, options.bundle_bytes};
     };
     for (int i = 0; i < plan.client_workers; ++i) {
       if (share.gateways[i].address != address) continue;
       share.gateways[i] = clients.emplace_back(commons(share.gateways[i]), i).address();
       for (size_t group = 0; group < plan.groups.size(); ++group) standing += plan.standing_of(group, i);
     }
-    const int workers =
-        share.game_servers > 0 ? choose_workers(scenario, options.server_workers, share.game_servers) : 0;
+    int workers = choose_workers(scenario, options.server_workers, share.game_servers);
+    if (options.share) workers = std::min(workers, static_cast<int>(share.hosts));
     for (int i = 0; i < workers; ++i) servers.emplace_back(commons({address}), share.game_servers / workers);
     if (options.share) courier.emplace(share.courier, share.gateways, mailboxes);
   }
@@ -118,8 +122,8 @@ struct Traffic::Engine {
   std::deque<ClientWorker> clients;
   std::deque<ServerWorker> servers;
   std::optional<Courier> courier;
-  uint64_t standing = 0;  // Of this machine's client workers.
-  size_t own_hosts = 0;
+  uint64_t standing = 0;       // Of this machine's client workers.
+  std::vector<int> own_hosts;  // They are dealt out to the server workers in turn.
 };
 
 Traffic::Traffic(const Scenario& scenario, const TrafficOptions& options)
@@ -127,7 +131,11 @@ Traffic::Traffic(const Scenario& scenario, const TrafficOptions& options)
 
 Traffic::~Traffic() = default;
 
-std::vector<Endpoint> Traffic::gateways() const { return engine_->share.gateways; }
+std::vector<Endpoint> Traffic::gateways() const {
+  std::vector<Endpoint> own;
+  for (const Worker& worker : engine_->clients) own.push_back(worker.address());
+  return own.empty() ? engine_->share.gateways : own;
+}
 
 Endpoint Traffic::router() const { return engine_->listener.address(); }
 
@@ -137,10 +145,12 @@ void Traffic::add_forwarder(int site, int number, const Endpoint& players) {
 
 Endpoint Traffic::add_host(int site, int first_backend, int backends, const Endpoint& players,
                            const Endpoint& servers) {
+  int host = 0;
   engine_->bulletin.change(
-      [&](World& world) { world.add_host(site, first_backend, backends, players, servers); });
+      [&](World& world) { host = world.add_host(site, first_backend, backends, players, servers); });
   if (engine_->courier && servers.address != engine_->address) return {};
-  return engine_->servers[engine_->own_hosts++ % engine_->servers.size()].address();
+  engine_->own_hosts.push_back(host);
+  return engine_->servers[(engine_->own_hosts.size() - 1) % engine_->servers.size()].address();
 }
 
 Time Traffic::open_standing() {
@@ -204,6 +214,11 @@ Outcome Traffic::finish() {
               .server_workers = engine_->servers.size()};
   for (Worker& worker : engine_->clients) tally.figures.merge(worker.figures());
   for (Worker& worker : engine_->servers) tally.figures.merge(worker.figures());
+  for (const ClientWorker& worker : engine_->clients) tally.breakdown.merge(worker.breakdown());
+  for (size_t turn = 0; const int host : engine_->own_hosts) {
+    const ServerWorker& worker = engine_->servers[turn++ % engine_->servers.size()];
+    tally.breakdown.add_host(host, worker.accepted(host), world->record, world->zero, world->stop);
+  }
   return outcome_of(tally, world->record.sites());
 }
 

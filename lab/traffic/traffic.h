@@ -6,8 +6,8 @@
 #include <memory>
 #include <nlohmann/json.hpp>
 
-#include "lab/check/figures.h"
 #include "lab/scenario/scenario.h"
+#include "lab/traffic/breakdown.h"
 #include "lab/traffic/lab_clock.h"
 #include "lab/traffic/message.h"
 #include "lab/traffic/progress.h"
@@ -21,7 +21,7 @@ struct TrafficShare {
   Endpoint router;
   Endpoint courier;
   double game_servers = 0;  // This machine's share of them.
-  Duration batch{};         // If not zero, workers wake only this often, and so send fewer datagrams.
+  size_t hosts = 0;         // On this machine.
 };
 
 struct TrafficOptions {
@@ -37,6 +37,7 @@ struct TrafficOptions {
 // What the workers counted. Those of several machines can be added together.
 struct Tally {
   Figures figures;
+  Breakdown breakdown;
   Duration timed_part{};
   size_t client_workers = 0;
   size_t server_workers = 0;
@@ -66,7 +67,8 @@ class Traffic {
   Traffic(const Scenario& scenario, const TrafficOptions& options);
   ~Traffic();
 
-  // For each node's file: `players.gateways`, and the one entry of `routing.routers`.
+  // For each node's file: `players.gateways`, and the one entry of `routing.routers`. On several
+  // machines they are this one's, if it has any.
   std::vector<Endpoint> gateways() const;
   Endpoint router() const;
 

@@ -80,8 +80,7 @@ bool Worker::read_socket(Duration budget) {
 void Worker::run() {
   pthread_setname_np(pthread_self(), wakes_for_packets_ ? "lab-servers" : "lab-clients");
   Poller poller;
-  if (wakes_for_packets_ && commons_.batch == Duration::zero()) poller.watch(socket_.fd(), 0);
-  const Duration beat = std::max<Duration>(kTick, commons_.batch);
+  if (wakes_for_packets_ && !commons_.plan.is_spread) poller.watch(socket_.fd(), 0);
   Time caught_up = lab_now();
   Time counted = caught_up;
   Duration busy{};
@@ -104,9 +103,10 @@ void Worker::run() {
       figures().lab_lateness.add(done - caught_up, world_->is_timed(done) ? ticks : 0);
     if (!is_drained) continue;
     caught_up = now;
-    const Time next_beat{(now.time_since_epoch() / beat + 1) * beat};
+    const Time next_beat{(now.time_since_epoch() / kTick + 1) * kTick};
     if (done >= next_beat) continue;
-    std::this_thread::sleep_for(std::min(pacer.next_pass(now), next_beat) - done);
+    if (!commons_.plan.is_spread)
+      std::this_thread::sleep_for(std::min(pacer.next_pass(now), next_beat) - done);
     poller.wait_until(next_beat - lab_clock_offset.load());
   }
   figures()[Count::kLabDrops] = socket_.receive_drops() + socket_.send_drops();
@@ -116,13 +116,24 @@ void Worker::run() {
 ClientWorker::ClientWorker(const Commons& commons, int index)
     : Worker(commons),
       mailbox_(commons.mailboxes[index]),
-      clients_(commons.plan, index, world(), *this, lab_now()) {}
+      clients_(commons.plan, index, world(), *this, lab_now()) {
+  if (commons.plan.is_spread) crosslink_.emplace(commons.gateways, index, socket(), commons.datagram_bytes);
+}
+
+Breakdown ClientWorker::breakdown() const {
+  Breakdown breakdown = clients_.breakdown();
+  if (crosslink_) breakdown.crosslink = crosslink_->figures();
+  return breakdown;
+}
 
 void ClientWorker::take(const Datagram& datagram, Time now) {
   const auto site = world().site_of.find(datagram.from);
-  if (site == world().site_of.end()) return;
-  for_each_frame(datagram.bytes,
-                 [&](uint16_t, Bytes packet) { clients_.receive(site->second, packet, now); });
+  if (site != world().site_of.end()) {
+    for_each_frame(datagram.bytes,
+                   [&](uint16_t, Bytes packet) { clients_.receive(site->second, packet, now); });
+  } else if (crosslink_) {
+    for (const Transit& transit : crosslink_->unpack(datagram, now)) clients_.receive(transit, now);
+  }
 }
 
 void ClientWorker::read_mail(Time now) {
@@ -134,6 +145,7 @@ void ClientWorker::read_mail(Time now) {
 void ClientWorker::advance(Time now) {
   read_mail(now);
   clients_.advance(now);
+  if (crosslink_) crosslink_->send_due(now);
   publish(clients_.progress(), clients_.is_settled(now));
 }
 
@@ -145,6 +157,10 @@ void ClientWorker::finish(Time now) {
 ServerWorker::ServerWorker(const Commons& commons, double share)
     : Worker(commons), servers_(commons.plan, share, world(), *this, lab_now()) {
   wakes_for_packets_ = true;
+}
+
+std::vector<uint64_t> ServerWorker::accepted(size_t host) const {
+  return host < servers_.accepted().size() ? servers_.accepted()[host] : std::vector<uint64_t>{};
 }
 
 void ServerWorker::take(const Datagram& datagram, Time now) {

@@ -8,6 +8,7 @@
 
 #include "io/frames.h"
 #include "lab/traffic/clients.h"
+#include "lab/traffic/crosslink.h"
 #include "lab/traffic/servers.h"
 
 namespace ff::lab {
@@ -64,7 +65,8 @@ struct Commons {
   std::deque<Mailbox>& mailboxes;
   Endpoint bind;
   size_t bundle_bytes = 0;
-  Duration batch{};  // If not zero, a worker wakes only this often.
+  const std::vector<Endpoint>& gateways;
+  size_t datagram_bytes = 0;  // Between the machines.
 };
 
 class Worker : protected Outlet {
@@ -94,6 +96,7 @@ class Worker : protected Outlet {
   void report(const Observation& seen) override;
   void refresh_world();
   void flush();
+  UdpSocket& socket() { return socket_; }
   void publish(const Progress& progress, bool is_settled);
   const World& world() const { return *world_; }
 
@@ -123,16 +126,21 @@ class ClientWorker final : public Worker {
 
   Figures& figures() override { return clients_.judge().figures(); }
   History& history() { return clients_.judge().history(); }
+  Breakdown breakdown() const;
 
  private:
   void take(const Datagram& datagram, Time now) override;
   void advance(Time now) override;
   void finish(Time now) override;
   void use(const World& world) override { clients_.set_world(world); }
+  bool carry(const Transit& transit, Time now) override {
+    return crosslink_ && crosslink_->carry(world(), transit, now);
+  }
   void read_mail(Time now);
 
   Mailbox& mailbox_;
   std::vector<Observation> mail_;
+  std::optional<Crosslink> crosslink_;
   Clients clients_;
 };
 
@@ -142,6 +150,7 @@ class ServerWorker final : public Worker {
   ServerWorker(const Commons& commons, double share);
 
   Figures& figures() override { return servers_.figures(); }
+  std::vector<uint64_t> accepted(size_t host) const;
 
  private:
   void take(const Datagram& datagram, Time now) override;

@@ -36,6 +36,7 @@ struct Plan {
   std::vector<Group> groups;
   double opening_per_s;  // Of the standing connections.
   bool keep_history = false;
+  bool is_spread = false;  // Over several machines.
 };
 
 struct World {
@@ -61,12 +62,27 @@ struct World {
   Time settled = kNever;
 };
 
+// On several machines a packet is routed as it enters a link no slower than this, and so has that time to
+// reach its forwarder's machine.
+inline constexpr Duration kMostForesight = 30ms;
+
+// A packet between a player's link and the router.
+struct Transit {
+  static constexpr uint32_t kToPlayer = UINT32_MAX;
+
+  Message message;
+  Time due;                        // At the link's far end.
+  uint32_t forwarder = kToPlayer;  // Its index in Routes.
+};
+
 // Where the emulation's packets and observations go: sockets in a drill, a stand-in fabric in tests.
 class Outlet {
  public:
   virtual ~Outlet() = default;
   virtual void send(const Endpoint& to, uint16_t channel, Bytes packet) = 0;
   virtual void report(const Observation& seen) = 0;
+  // Returns whether the packet is another gateway's to deliver, and has been sent there.
+  virtual bool carry(const Transit& /*transit*/, Time /*now*/) { return false; }
 };
 
 inline Observation lost(ConnId conn, const Loss& loss) {

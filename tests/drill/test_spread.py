@@ -77,6 +77,8 @@ def test_three_machines_judge_one_drill(tmp_path):
     report = expect_a_site_loss_that_held(tmp_path, merge(tmp_path, [2, 0, 1]))
     assert report["machines"]["count"] == 3
     assert report["lab"]["client_workers"] == 3
+    assert report["lab"]["crosslink"]["packets"] > 1000
+    assert 0.4 < report["host_shares"]["min"] <= 1 <= report["host_shares"]["max"] < 2
     assert (tmp_path / "0.part").stat().st_size < 100_000
 
     for machines, message in [([0, 1], "machine 2 is missing"), ([0, 1, 1, 2], "a second part of machine 1")]:

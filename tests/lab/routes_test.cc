@@ -3,6 +3,8 @@
 
 #include <gtest/gtest.h>
 
+#include <set>
+
 namespace ff::lab {
 namespace {
 
@@ -11,8 +13,8 @@ constexpr Time kFault{1h};
 
 class Router : public testing::Test {
  protected:
-  void start() {
-    routes.emplace(topology, 1);
+  void start(uint32_t bands = 1) {
+    routes.emplace(topology, 1, bands);
     for (int site = 0; site < 3; ++site) {
       for (int number = 0; number < 4; ++number) routes->add_forwarder(site, number, {});
       announce(site, Announcement::kPreferred, {});
@@ -119,6 +121,29 @@ TEST_F(Router, ShiftsAShareAndBack) {
   EXPECT_NEAR(share_at(2, 0s), 0.4, 0.02);
   routes->end(shift);
   EXPECT_NEAR(share_at(2, 1s), 0.1, 0.02);
+}
+
+TEST_F(Router, ABandHasOneForwarderAtHomeAndAllOfThemElsewhere) {
+  constexpr uint32_t kBands = 12;
+  topology.site_share = {1.0 / 3, 1.0 / 3, 1.0 / 3};
+  start(kBands);
+  announce(0, Announcement::kWithdrawn, kFault);
+  routes->announce(1, 3, Announcement::kWithdrawn, kFault + 10s);
+  const auto forwarders_of = [&](uint32_t band, Duration after) {
+    std::set<uint32_t> reached;
+    for (uint32_t i = 0; i < 1000; ++i) {
+      reached.insert(routes->choose((i * 256 * kBands) + band, i, kFault + after).value().forwarder);
+    }
+    return reached.size();
+  };
+  std::set<uint32_t> at_home;
+  for (uint32_t band = 0; band < kBands; ++band) {
+    at_home.insert(routes->choose(band, band, kFault - 1s).value().forwarder);
+    EXPECT_EQ(forwarders_of(band, -1s), 1);
+    EXPECT_EQ(forwarders_of(band, 1s), band < 4 ? 8 : 1);
+  }
+  EXPECT_EQ(at_home.size(), kBands);
+  EXPECT_EQ(forwarders_of(4, 11s), 3) << "a rehash moves the site's own players too";
 }
 
 }  // namespace
