@@ -195,8 +195,13 @@ void TcpEnd::resend(Time now, Effects& effects) {
     backoff_ = std::min<uint8_t>(backoff_ + 1, kMostBackoff);
   }
   resend_at_ = now + timeout();
-  const size_t count = is_linux() ? 1 : std::min(unacked_.size(), kMostResentAtOnce);
-  for (size_t i = 0; i < count; ++i) send_piece(unacked_[i], now, effects);
+  // Linux joins to the oldest segment those that it has sent since, as far as they fit.
+  const auto is_joined = [&](const Piece& piece) {
+    return piece.sent != kNever && piece.seq + piece.length - snd_una_ <= mss_;
+  };
+  const size_t count = is_linux() ? std::ranges::find_if_not(unacked_, is_joined) - unacked_.begin()
+                                  : std::min(unacked_.size(), kMostResentAtOnce);
+  for (size_t i = 0; i < std::max<size_t>(count, 1); ++i) send_piece(unacked_[i], now, effects);
 }
 
 void TcpEnd::resend_handshake(Time now, Effects& effects) {
@@ -334,6 +339,7 @@ void TcpEnd::take_progress(const Message& message, Time now) {
       std::none_of(unacked_.begin(), rest, [](const Piece& piece) { return piece.was_resent; });
   if (is_sample) measure(now - unacked_.front().sent);
   const int was_in_flight = in_flight();
+  const Time oldest_sent = unacked_.empty() ? kNever : unacked_.front().sent;
   unacked_.erase(unacked_.begin(), rest);
   const bool recovers = std::exchange(timed_out_, false);
   backoff_ = 0;
@@ -341,7 +347,9 @@ void TcpEnd::take_progress(const Message& message, Time now) {
   if (recovers && message.tag.acks_original) {
     window_.undo_timeout();
   } else if (recovers) {
-    for (Piece& piece : unacked_) piece.give_up_for_lost();
+    for (Piece& piece : unacked_) {
+      if (piece.sent < oldest_sent) piece.give_up_for_lost();
+    }
   } else {
     window_.acknowledge(was_in_flight - in_flight(), was_in_flight);
   }

@@ -123,7 +123,10 @@ void StandIn::forward(int site, const Message& message) {
     entry.last = message;
     entry.is_reset = false;
   }
-  if (record.server(entry.server).died <= now_) return;
+  if (record.server(entry.server).died <= now_) {
+    if (message.is_opening()) refuse(message);
+    return;
+  }
   if (is_stopped(site, entry.server)) return on_stopped(message);
 
   Passage passage{.message = message, .host = record.server(entry.server).host};

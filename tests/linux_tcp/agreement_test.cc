@@ -55,7 +55,17 @@ class Dialogue {
 
   void listen(Duration time) {
     const Time deadline = client.now() + time;
-    while (const std::optional<Message> message = client.next(deadline)) {
+    std::optional<Message> last;
+    while (std::optional<Message> message = client.next(deadline)) {
+      // The emulated client resends at one instant what the kernel joins in one segment.
+      if (last && message->tag.is_resend && client.now() == cue_ && last->end_seq() == message->seq) {
+        message->seq = last->seq;
+        message->length += last->length;
+        cue_ -= waits.back();
+        lines.pop_back();
+        waits.pop_back();
+      }
+      last = message;
       note(fmt::format("{}{} seq {} ack {} length {}", message->has(kSyn) ? "SYN" : "",
                        message->has(kRst) ? "RST" : "", message->seq - isn_,
                        message->has(kAck) ? message->ack - kServerIsn : 0, message->length));
@@ -182,6 +192,18 @@ TEST_P(Agreement, TenSegmentsFillTheWindowAndLaterWritesAreJoined) {
         d.listen(50ms);
       },
       12, false);
+}
+
+TEST_P(Agreement, ATimeoutResendsSmallSegmentsTogether) {
+  expect(
+      [](Dialogue& d) {
+        d.accept();
+        d.write(10);
+        d.listen(30ms);
+        d.write(20);
+        d.listen(300ms);
+      },
+      4, false);
 }
 
 TEST_P(Agreement, OnlyTheExactResetCountsAndChallengesAreLimited) {
