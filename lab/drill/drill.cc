@@ -53,11 +53,12 @@ class Drill {
     start_fabric();
     const RelayFigures unloaded = fleet_.relay_figures();
     const Time opening = traffic_.open_standing();
-    StandstillWatch watch(opening);
+    std::optional<StandstillWatch> watch;
+    if (stage_.hosts == nullptr) watch.emplace(opening);
     await_standing(opening);
     run_timed_part();
     while (!traffic_.settled()) advance();
-    measured_.standstills = watch.finish();
+    if (watch) measured_.standstills = watch->finish();
 
     meet();
     measured_.relay = fleet_.relay_figures();

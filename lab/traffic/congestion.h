@@ -42,7 +42,9 @@ class CongestionWindow {
   void acknowledge(int acknowledged, int in_flight) {
     if (segments_ < threshold_) {
       if (segments_ < 2 * in_flight) segments_ = bounded(std::min<int>(segments_ + acknowledged, threshold_));
-    } else if (in_flight >= segments_ && (credit_ = bounded(credit_ + acknowledged)) >= segments_) {
+    } else if (in_flight >= segments_) {
+      credit_ = bounded(credit_ + acknowledged);
+      if (credit_ < segments_) return;
       credit_ = 0;
       segments_ = bounded(segments_ + 1);
     }

@@ -80,7 +80,7 @@ class Slots {
   }
 
  private:
-  static constexpr size_t kHotBytes = 256;  // What a packet needs comes first in an item.
+  static constexpr size_t kHotBytes = 320;  // What a packet needs comes first in an item.
   static constexpr uint32_t kChunk = 1 << 19;
 
   using Chunk = std::vector<T, HugePageAllocator<T>>;

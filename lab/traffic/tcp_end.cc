@@ -133,7 +133,7 @@ Message& TcpEnd::emit(uint8_t flags, uint32_t seq, Time now, Effects& effects) {
 void TcpEnd::send_syn(Time now, Effects& effects) {
   const bool is_client = state_ == State::kSynSent;
   Message& syn = emit(is_client ? tcp::kSyn : tcp::kSyn | tcp::kAck, snd_una_, now, effects);
-  syn_sent_ = now;
+  syn_after_us_ = static_cast<uint32_t>((now - progress_at_).count());
   syn.mss = mss_ + kOptionBytes;
   syn.tag.retry = peer_retry_ > now ? std::min(peer_retry_, resend_at_) : resend_at_;
 }
@@ -266,7 +266,7 @@ void TcpEnd::receive_connecting(const Message& message, Time now, Effects& effec
     abandon(effects.reset);
   } else if (message.has(tcp::kSyn)) {
     take_handshake(message);
-    measure_handshake(now - syn_sent_);
+    measure_handshake(since_syn(now));
     state_ = State::kOpen;
     effects.established = true;
     take_ack(message, now, effects);
@@ -285,7 +285,7 @@ void TcpEnd::receive_half_open(const Message& message, Time now, Effects& effect
     abandon(effects.reset);
   } else if (message.has(tcp::kAck)) {
     // If data completes the handshake, the ACK before it was lost.
-    measure_handshake(message.end_seq() == message.seq ? now - syn_sent_ : rtt());
+    measure_handshake(message.end_seq() == message.seq ? since_syn(now) : rtt());
     state_ = State::kOpen;
     effects.established = true;
     receive_open(message, now, effects);
@@ -331,7 +331,7 @@ void TcpEnd::take_progress(const Message& message, Time now) {
   snd_una_ = message.ack;
   progress_at_ = now;
   if (before(recovered_at_, snd_una_)) recovered_at_ = snd_una_;
-  const auto rest =
+  Piece* const rest =
       std::ranges::find_if(unacked_, [this](const Piece& piece) { return before(snd_una_, piece.end()); });
   // Karn's rule: an ACK for something that was resent says nothing about the round trip.
   const bool is_sample =

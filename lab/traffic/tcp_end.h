@@ -52,6 +52,7 @@ class TcpEnd {
   };
 
   Duration rtt() const { return Duration{rtt_us_}; }
+  Duration since_syn(Time now) const { return now - progress_at_ - Duration{syn_after_us_}; }
   bool is_linux() const { return retransmit_us_ == 0; }
   Duration first_timeout(const RoundTrips& trips) const;
   Duration timeout(const RoundTrips& trips) const;
@@ -90,6 +91,7 @@ class TcpEnd {
   uint32_t rtt_us_ = 0;
   uint32_t retransmit_us_ = 0;
   uint32_t recovered_at_ = 0;  // The window is cut once for all losses before this sequence number.
+  uint32_t syn_after_us_ = 0;  // From the beginning of the handshake to its last SYN.
   RoundTrips measured_;
   // The same without the fabric's delay to the handshake. The checker is told of these timeouts, so that a
   // slow fabric earns no excuse.
@@ -107,7 +109,6 @@ class TcpEnd {
   Time challenged_at_ = Time::min();
   Time peer_retry_;   // When the peer will resend what an ACK now would acknowledge.
   Time progress_at_;  // When the handshake began, or the last ACK took something.
-  Time syn_sent_;
   absl::InlinedVector<Piece, 1> unacked_;
   std::unique_ptr<std::vector<Piece>> out_of_order_;  // Sorted.
 };
