@@ -59,8 +59,13 @@ include(lab/kernel/bird_files.cmake)
 
 file(GLOB cli_sources CONFIGURE_DEPENDS cli/*.cc)
 add_executable(flowfabric ${cli_sources})
-target_link_libraries(flowfabric PRIVATE ff_node ff_lab ff_sim CLI11::CLI11)
-target_compile_definitions(flowfabric PRIVATE FLOWFABRIC_VERSION="${PROJECT_VERSION}")
+target_link_libraries(flowfabric PRIVATE ff_node CLI11::CLI11)
+set_source_files_properties(cli/program.cc PROPERTIES COMPILE_DEFINITIONS FLOWFABRIC_VERSION="${PROJECT_VERSION}")
+
+file(GLOB lab_cli_sources CONFIGURE_DEPENDS cli/lab/*.cc)
+add_executable(flowfabric-lab ${lab_cli_sources} cli/program.cc)
+target_link_libraries(flowfabric-lab PRIVATE ff_lab ff_sim CLI11::CLI11)
+add_dependencies(flowfabric flowfabric-lab)  # `flowfabric drill` runs it.
 
 file(GLOB bench_sources CONFIGURE_DEPENDS bench/*.cc)
 add_executable(flowfabric-bench ${bench_sources})

@@ -33,6 +33,10 @@ void print_status(const json& report) {
     fmt::print("Hosts that take new connections: {} of {}.\n", cell_text(report["hosts_accepting"]),
                cell_text(report["hosts"]));
   }
+  for (const auto& [from, to] : report["broken_paths"].items()) {
+    fmt::print("Broken path: from forwarder {} to {}.\n", from,
+               fmt::join(to.get<std::vector<std::string>>(), ", "));
+  }
   fmt::print("Can lose a site now: {}{}.\n", cell_text(report["can_lose_a_site"]),
              report["reason"].is_null() ? "" : fmt::format(" ({})", cell_text(report["reason"])));
 }

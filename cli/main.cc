@@ -1,54 +1,38 @@
-#include <exception>
-#include <iostream>
+// The program flowfabric: the nodes, and the operator's commands.
+#include <unistd.h>
+
+#include <cstdio>
+#include <filesystem>
 
 #include "commands.h"
-#include "control/config/toml_reader.h"
 
 namespace ff::cli {
 namespace {
 
-// Whoever stops short of a command is shown the choices.
-std::string explain(const CLI::App* app, const CLI::Error& error) {
-  const bool stopped_short = error.what() == std::string(CLI::RequiredError::Subcommand(1).what());
-  return stopped_short ? app->help() : CLI::FailureMessage::simple(app, error);
-}
-
-int run(int argc, char** argv) {
-  CLI::App app{"An anycast layer-4 load balancer that keeps connections through the loss of a site."};
-  app.set_version_flag("--version", "flowfabric " FLOWFABRIC_VERSION);
-  app.require_subcommand(1);
-  app.failure_message(explain);
-
+void add_commands(CLI::App& app) {
   add_node_commands(app);
   add_setup_commands(app);
   add_inspect_commands(app);
   add_backend_commands(app);
   add_site_commands(app);
-  add_drill_command(app);
-  add_simulate(app);
-  add_lab_commands(app);
+  for (const LabCommand& command : kLabCommands) command.add_to(app);  // For the help.
+}
 
-  try {
-    app.parse(argc, argv);
-  } catch (const CLI::RuntimeError& error) {
-    return error.get_exit_code();
-  } catch (const CLI::ParseError& error) {
-    return app.exit(error) == 0 ? 0 : kBadInput;
-  }
-  return 0;
+bool is_lab_command(std::string_view word) {
+  return std::ranges::any_of(kLabCommands, [&](const LabCommand& command) { return word == command.name; });
+}
+
+int become_the_lab(char** argv) {
+  const auto program = std::filesystem::read_symlink("/proc/self/exe").replace_filename("flowfabric-lab");
+  execv(program.c_str(), argv);
+  std::perror(("flowfabric: this command needs " + program.string()).c_str());
+  return kFailed;
 }
 
 }  // namespace
 }  // namespace ff::cli
 
 int main(int argc, char** argv) {
-  try {
-    return ff::cli::run(argc, argv);
-  } catch (const ff::InputError& error) {
-    std::cerr << error.what() << '\n';
-    return ff::cli::kBadInput;
-  } catch (const std::exception& error) {
-    std::cerr << "flowfabric: " << error.what() << '\n';
-    return ff::cli::kFailed;
-  }
+  if (argc > 1 && ff::cli::is_lab_command(argv[1])) return ff::cli::become_the_lab(argv);
+  return ff::cli::run_program(argc, argv, ff::cli::add_commands);
 }

@@ -2,9 +2,9 @@
 include(GNUInstallDirs)
 set(shared_dir ${CMAKE_INSTALL_DATADIR}/flowfabric)
 
-install(TARGETS flowfabric)
+install(TARGETS flowfabric flowfabric-lab)
 install(DIRECTORY scenarios packaging/bird packaging/examples packaging/wireshark DESTINATION ${shared_dir})
-install(FILES packaging/alerts.yml DESTINATION ${shared_dir})
+install(FILES packaging/alerts.yml packaging/dashboard.json DESTINATION ${shared_dir})
 install(DIRECTORY packaging/systemd/ DESTINATION lib/systemd/system)
 install(FILES packaging/sysusers.conf DESTINATION lib/sysusers.d RENAME flowfabric.conf)
 install(FILES packaging/flowfabric.1 DESTINATION ${CMAKE_INSTALL_MANDIR}/man1)

@@ -1,7 +1,7 @@
 # Other designs, as node programs for `flowfabric drill --node-program`. Only their own targets build them.
 # Each defines some of the product's classes anew, so the linker leaves the library's versions out.
 
-add_library(experiment_main OBJECT node_main.cc ../cli/node_commands.cc ../cli/simulate.cc)
+add_library(experiment_main OBJECT node_main.cc ../cli/node_commands.cc ../cli/lab/simulate.cc)
 target_link_libraries(experiment_main PUBLIC ff_node ff_lab ff_sim CLI11::CLI11)
 
 add_library(usual_nodes OBJECT usual_designs/agent.cc usual_designs/forwarder.cc usual_designs/steerer.cc)

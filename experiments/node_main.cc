@@ -2,6 +2,7 @@
 #include <iostream>
 
 #include "cli/commands.h"
+#include "cli/lab/commands.h"
 
 int main(int argc, char** argv) {
   try {

@@ -33,6 +33,13 @@ groups:
         annotations:
           summary: Site {{ $labels.peer }} is reached through a third site.
 
+      - alert: FlowfabricPathBroken
+        expr: flowfabric_broken_paths > 0
+        for: 2m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} has no direct path to {{ $value }} nodes; `flowfabric status` names them."
+
       - alert: FlowfabricNodeDown
         expr: up{job="flowfabric"} == 0 or (flowfabric_ready == 0 and flowfabric_draining == 0)
         for: 2m

@@ -13,7 +13,7 @@ namespace ff::lab {
 struct DrillOptions {
   std::filesystem::path history;       // Empty: none is kept.
   std::filesystem::path html;          // Empty: no page is written.
-  std::filesystem::path node_program;  // Empty: this program.
+  std::filesystem::path node_program;  // Empty: the flowfabric beside this program.
   bool pin_forwarders = false;
   bool keep_logs = false;  // They are always kept if the promises did not hold.
   // 0: chosen from the load and the cores.

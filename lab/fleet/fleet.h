@@ -17,7 +17,8 @@ enum class HostState : uint8_t { kOff, kFrozen, kOn };
 
 struct FleetOptions {
   std::filesystem::path folder;  // Absolute; for configuration, logs and disks.
-  std::filesystem::path node_program = std::filesystem::read_symlink("/proc/self/exe");
+  std::filesystem::path node_program =
+      std::filesystem::read_symlink("/proc/self/exe").replace_filename("flowfabric");
   std::vector<int> forwarder_cores;  // One for each forwarder, in the layout's order; or none.
   int nicer_by = 0;                  // For every process.
   Surroundings surroundings;

@@ -42,8 +42,22 @@ def test_it_names_its_version_and_libraries(deb, root, program):
 
 
 def test_the_files_that_the_manual_names_are_there(shared):
-    for name in ["alerts.yml", "bird/forwarder.conf", "wireshark/flowfabric.lua", "scenarios/site-loss.toml"]:
+    for name in [
+        "alerts.yml",
+        "dashboard.json",
+        "bird/forwarder.conf",
+        "wireshark/flowfabric.lua",
+        "scenarios/site-loss.toml",
+    ]:
         assert (shared / name).is_file()
+
+
+def test_the_nodes_program_holds_no_lab(program, tmp_path):
+    assert b"convergence_ms" in program.with_name("flowfabric-lab").read_bytes()
+    assert b"convergence_ms" not in program.read_bytes()
+    alone = subprocess.run([shutil.copy(program, tmp_path), "simulate"], text=True, capture_output=True)
+    assert alone.returncode == 1
+    assert f"needs {tmp_path}/flowfabric-lab" in alone.stderr
 
 
 def test_the_manual_page_has_every_command(root, program):

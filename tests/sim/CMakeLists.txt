@@ -9,6 +9,6 @@ add_test(NAME sim.mutants_apply COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/find_mutants
 set_tests_properties(sim.quick_seeds sim.cut_seeds sim.mutants_apply PROPERTIES LABELS sim)
 set_tests_properties(sim.quick_seeds PROPERTIES PROCESSORS 2)
 
-add_executable(simulate_alone EXCLUDE_FROM_ALL simulate_alone.cc ${PROJECT_SOURCE_DIR}/cli/simulate.cc)
-target_include_directories(simulate_alone PRIVATE ${PROJECT_SOURCE_DIR}/cli)
+add_executable(simulate_alone EXCLUDE_FROM_ALL simulate_alone.cc ${PROJECT_SOURCE_DIR}/cli/lab/simulate.cc)
+target_include_directories(simulate_alone PRIVATE ${PROJECT_SOURCE_DIR}/cli/lab)
 target_link_libraries(simulate_alone PRIVATE ff_sim CLI11::CLI11)

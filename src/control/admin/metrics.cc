@@ -100,12 +100,20 @@ void add_backends(const json& backends, Families& families) {
 
 std::string metrics_text(const json& status) {
   Families families;
+  const std::string node = status["name"];
   families.begin("info", "Always 1.");
-  families.add(1, {{"role", status["role"]}, {"node", status["name"]}, {"version", status["version"]}});
+  families.add(1, {{"role", status["role"]},
+                   {"site", node.substr(0, node.find('/'))},
+                   {"node", node},
+                   {"version", status["version"]}});
   for (const auto& [field, help] : kNodeGauges) {
     if (!status.contains(field)) continue;
     families.begin(field, help);
     families.add(status[field]);
+  }
+  if (status.contains("broken_paths")) {
+    families.begin("broken_paths", "Nodes that this one reaches only through another.");
+    families.add(status["broken_paths"].size());
   }
   add_counters(status["counters"], families);
   if (status.contains("sites")) add_sites(status["sites"], families);

@@ -176,6 +176,9 @@ std::string headline(const json& status) {
   for (const char* problem : {"etcd_trouble", "reload_refusal", "service_difference"}) {
     if (!text(status[problem]).empty()) html += fmt::format("<p>{}</p>", marked("warn", status[problem]));
   }
+  if (const std::vector<std::string> peers = status.value("broken_paths", json::array()); !peers.empty())
+    html += fmt::format(
+        "<p>{}</p>", marked("warn", fmt::format("The direct path is broken to: {}", fmt::join(peers, ", "))));
   return html;
 }
 

@@ -62,6 +62,20 @@ json backend_row(const SurveyedSite& site, const SurveyedHost& host, size_t posi
           {"connections", field(live, "holds")}};
 }
 
+// Each forwarder in reach that has some, with the nodes at their other ends.
+json broken_paths(const Survey& survey) {
+  json paths = json::object();
+  const auto add = [&](const json& status) {
+    if (!field(status, "broken_paths").empty())
+      paths[status["name"].get<std::string>()] = status["broken_paths"];
+  };
+  add(survey.view);
+  for (const SurveyedSite& site : survey.sites) {
+    for (const SurveyedForwarder& forwarder : site.forwarders) add(forwarder.status);
+  }
+  return paths;
+}
+
 }  // namespace
 
 json fabric_report(const Survey& survey) {
@@ -77,6 +91,7 @@ json fabric_report(const Survey& survey) {
           {"has_quorum", if_seen(voting_sites(survey) >= survey.quorum())},
           {"hosts", field(survey.view, "hosts")},
           {"hosts_accepting", field(survey.view, "hosts_accepting")},
+          {"broken_paths", broken_paths(survey)},
           {"can_lose_a_site", if_seen(!objection)},
           {"reason", objection ? json(*objection) : json()}};
 }

@@ -26,8 +26,7 @@ void exec(const std::string& folder, const lab::Words& words) {
 }  // namespace
 
 void add_lab_commands(CLI::App& app) {
-  CLI::App* group =
-      app.add_subcommand("lab", "Try real clients and servers on a fabric in network namespaces");
+  CLI::App* group = kLab.add_to(app);
   group->require_subcommand(1);
   const auto arguments = std::make_shared<LabArguments>();
   const auto add = [&](const std::string& name, const std::string& description) {

@@ -32,7 +32,7 @@ void simulate(Options options) {
 void add_simulate(CLI::App& app) {
   auto options = std::make_shared<Options>();
   sim::Campaign& campaign = options->campaign;
-  CLI::App* command = app.add_subcommand("simulate", "Run the protocol in virtual time under random faults");
+  CLI::App* command = kSimulate.add_to(app);
   command->add_option("--seed", campaign.first_seed, "The first seed")
       ->check(CLI::Range(int64_t{0}, std::numeric_limits<int64_t>::max()))
       ->capture_default_str();

@@ -134,7 +134,7 @@ void add_spread_options(CLI::App& command, Arguments& arguments) {
 
 void add_merge_command(CLI::App& app) {
   const auto arguments = std::make_shared<Arguments>();
-  CLI::App& command = *app.add_subcommand("drill-merge", "Judge a drill that ran on several machines");
+  CLI::App& command = *kDrillMerge.add_to(app);
   add_common(command, arguments);
   command.add_option("parts", arguments->parts, "Each machine's --part file")->required()->type_name("FILE");
 }
@@ -145,8 +145,7 @@ void add_drill_command(CLI::App& app) {
   constexpr int kMostThreads = 256;
   const auto arguments = std::make_shared<Arguments>();
   lab::DrillOptions& options = arguments->options;
-  CLI::App& command =
-      *app.add_subcommand("drill", "Start a whole fabric, load it, break it and judge the promises");
+  CLI::App& command = *kDrill.add_to(app);
   add_common(command, arguments);
   command.add_option("--seed", arguments->seed, "In place of the scenario's seed")
       ->check(CLI::Range(int64_t{0}, INT64_MAX).description(""));

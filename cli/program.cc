@@ -1,0 +1,42 @@
+#include "program.h"
+
+#include <exception>
+#include <iostream>
+
+#include "control/config/toml_reader.h"
+
+namespace ff::cli {
+namespace {
+
+// Whoever stops short of a command is shown the choices.
+std::string explain(const CLI::App* app, const CLI::Error& error) {
+  const bool stopped_short = error.what() == std::string(CLI::RequiredError::Subcommand(1).what());
+  return stopped_short ? app->help() : CLI::FailureMessage::simple(app, error);
+}
+
+}  // namespace
+
+int run_program(int argc, char** argv, void (*add_commands)(CLI::App&)) {
+  CLI::App app{"An anycast layer-4 load balancer that keeps connections through the loss of a site.",
+               "flowfabric"};
+  app.set_version_flag("--version", "flowfabric " FLOWFABRIC_VERSION);
+  app.require_subcommand(1);
+  app.failure_message(explain);
+  try {
+    add_commands(app);
+    app.parse(argc, argv);
+    return 0;
+  } catch (const CLI::RuntimeError& error) {
+    return error.get_exit_code();
+  } catch (const CLI::ParseError& error) {
+    return app.exit(error) == 0 ? 0 : kBadInput;
+  } catch (const InputError& error) {
+    std::cerr << error.what() << '\n';
+    return kBadInput;
+  } catch (const std::exception& error) {
+    std::cerr << "flowfabric: " << error.what() << '\n';
+    return kFailed;
+  }
+}
+
+}  // namespace ff::cli

@@ -1,0 +1,61 @@
+"""The Grafana dashboard's queries, asked of a Prometheus that scrapes real nodes."""
+
+import json
+import urllib.parse
+import urllib.request
+from collections.abc import Iterator
+from pathlib import Path
+
+import pytest
+from loopback_fabric import Fabric, eventually
+
+DASHBOARD = json.loads((Path(__file__).parents[2] / "packaging/dashboard.json").read_text())
+PANELS = {panel["title"]: panel["targets"] for panel in DASHBOARD["panels"]}
+
+
+@pytest.fixture
+def fabric(tmp_path: Path) -> Iterator[Fabric]:
+    fabric = Fabric(tmp_path)
+    try:
+        fabric.start_all()
+        targets = [fabric.config(node)["node"]["admin"] for node in fabric.nodes]
+        job = {"job_name": "fleet", "scrape_interval": "500ms", "static_configs": [{"targets": targets}]}
+        (tmp_path / "prometheus.yml").write_text(json.dumps({"scrape_configs": [job]}))
+        fabric.spawn(
+            "prometheus",
+            [
+                "prometheus",
+                f"--config.file={tmp_path}/prometheus.yml",
+                f"--storage.tsdb.path={tmp_path}/data",
+            ],
+            [f"--web.listen-address={fabric.net}.9:7050"],
+        )
+        yield fabric
+    finally:
+        fabric.close()
+
+
+def lines(fabric: Fabric, target: dict[str, str]) -> dict[str, float]:
+    """Each line's present value, by its legend."""
+    query = target["expr"].replace("$job", "fleet").replace("$__rate_interval", "1m")
+    url = f"http://{fabric.net}.9:7050/api/v1/query?{urllib.parse.urlencode({'query': query})}"
+    with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(url) as answer:
+        found = json.load(answer)["data"]["result"]
+    legend = target["legendFormat"].replace("{{", "{").replace("}}", "}")
+    return {legend.format(**line["metric"]): float(line["value"][1]) for line in found}
+
+
+def test_every_panel_has_data_and_the_top_row_shows_a_dead_site(fabric: Fabric) -> None:
+    def top_row() -> list[float | None]:
+        titles = ["Sites to spare", "Dead sites", "Nodes not serving"]
+        return [lines(fabric, PANELS[title][0]).get("") for title in titles]
+
+    site, _ = fabric.play(5000)
+    for targets in PANELS.values():
+        for target in targets:
+            eventually(lambda target=target: lines(fabric, target))
+    connections = PANELS["Connections, by the server's site"][0]
+    eventually(lambda: lines(fabric, connections) == {"west": 0, "central": 0, "east": 0, site: 1})
+    eventually(lambda: top_row() == [1, 0, 0])
+    fabric.kill("east-forwarder", "east-agent")
+    eventually(lambda: top_row() == [0, 1, 2])
