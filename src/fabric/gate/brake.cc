@@ -16,7 +16,8 @@ bool Brake::is_unanswered(const Hold& hold, const Packet& reply) {
   const Time now = node_.clocks.awake();
   const Wait& wait =
       waits_.try_emplace(hold.id, Wait{now, hold.server_acked != hold.server_next}).first->second;
-  return (wait.began_earlier && cut_off_.has(hold.via_site)) || now - wait.since >= kLongestAnswer;
+  const bool way_is_cut = cut_off_.has(hold.via_site) && !node_.peers.alive(hold.via);
+  return (wait.began_earlier && way_is_cut) || now - wait.since >= kLongestAnswer;
 }
 
 void Brake::tick() {
