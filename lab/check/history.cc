@@ -20,15 +20,16 @@ std::string cell(const std::string& text) {
 void write_clients(fmt::ostream file, const History& history, const Scenario& scenario, Time zero) {
   file.print(
       "conn,group,first_sent_us,established_us,ended_us,end,stream_errors,added_delay_us,first_site,"
-      "last_site,excuse\n");
+      "last_site,excuse,violation\n");
   for (const History::Attempt& row : history.attempts) {
     const bool has_ended = row.ending != Ending::kOpen && row.ending != Ending::kHung;
-    file.print("{},{},{},{},{},{},{},{},{},{},{}\n", row.conn, cell(scenario.traffic[row.group].name),
+    file.print("{},{},{},{},{},{},{},{},{},{},{},{}\n", row.conn, cell(scenario.traffic[row.group].name),
                cell(row.first_sent, zero), cell(row.established, zero),
                cell(has_ended ? row.ended : kNever, zero), name_of(row.ending), row.stream_errors,
                row.established == kNever ? "" : fmt::to_string(row.added_delay.count()),
                cell(row.first_site, row.first_site != kNoSite), cell(row.last_site, row.last_site != kNoSite),
-               row.excuse ? name_of(*row.excuse) : "");
+               row.excuse ? name_of(*row.excuse) : "",
+               row.violation ? name_of_violation(*row.violation) : "");
   }
   file.close();
 }

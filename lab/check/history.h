@@ -3,6 +3,7 @@
 
 #include <filesystem>
 
+#include "lab/check/figures.h"
 #include "lab/check/record.h"
 
 namespace ff::lab {
@@ -20,6 +21,7 @@ struct History {
     Time ended;
     Duration added_delay{};
     std::optional<Reason> excuse;
+    std::optional<Count> violation;
   };
   // Several may name the same pair.
   struct Visit {

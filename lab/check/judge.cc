@@ -147,6 +147,7 @@ void Judge::check_server(const Observation& seen, ServerId first, const Record& 
 
 void Judge::sentence(const Story& story, const Record& record) {
   excuse_.reset();
+  violation_.reset();
   judge_setup(story, record);
   if (story.established != kNever) {
     ++figures_[Count::kOpened];
@@ -158,7 +159,7 @@ void Judge::sentence(const Story& story, const Record& record) {
   if (keep_history_) {
     history_.attempts.push_back({story.conn, story.group, story.first_site, story.last_site, story.ending,
                                  story.stream_errors, story.first_sent, story.established, story.ended,
-                                 added_delay(story, record), excuse_});
+                                 added_delay(story, record), excuse_, violation_});
   }
 }
 
@@ -265,6 +266,7 @@ void Judge::charge(Count violation, std::optional<Reason> excuse, const Story& s
     return;
   }
   ++figures_[violation];
+  violation_ = violation;
   add_example(figures_.examples[static_cast<size_t>(violation)], name_of_violation(violation), story, record);
 }
 

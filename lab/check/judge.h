@@ -41,6 +41,7 @@ class Judge {
   bool keep_history_;
   Time zero_ = kNever;
   std::optional<Reason> excuse_;  // Given to the story in hand.
+  std::optional<Count> violation_;
   Figures figures_;
   History history_;
 };
