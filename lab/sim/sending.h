@@ -14,15 +14,12 @@ inline Duration path_delay(const Plan& plan, const Connection& connection, SiteI
 }
 
 inline TcpEnd::Options tcp_options(World& world, const Connection& connection, Direction direction) {
-  constexpr Duration kShortestTimeout = 200ms;
-  const std::optional<Duration>& fixed = world.plan.traffic.retransmit;
   constexpr uint32_t kNearTheWrap = 0xffffffe0;
   const bool wraps = direction == Direction::kToServer && connection.number == 0;
   const auto isn = static_cast<uint32_t>(world.random().bits());
   return {.direction = direction,
           .isn = wraps ? kNearTheWrap : isn,
-          .first_timeout = fixed.value_or(kShortestTimeout + 2 * connection.access_delay),
-          .backs_off = !fixed,
+          .fixed_timeout = world.plan.traffic.retransmit,
           .hurries_syn = world.plan.traffic.hurries_syn};
 }
 

@@ -56,16 +56,14 @@ void TcpEnd::write() {
   const uint32_t offset = sent();
   ++messages_;
   connection_.stream(options_.direction).written.push_back(timeline_.now());
-  send_from(offset);
-  if (acknowledged_ == offset) arm_timer();
+  send_new(offset);
 }
 
 void TcpEnd::close() {
   if (!writable()) return;
   const uint32_t offset = sent();
   closing_ = true;
-  send_from(offset);
-  if (acknowledged_ == offset) arm_timer();
+  send_new(offset);
 }
 
 void TcpEnd::drop(End end) {
@@ -150,6 +148,8 @@ bool TcpEnd::take_ack(const Packet& packet) {
   }
   if (advance <= 0) return true;
   acknowledged_ += advance;
+  if (timed_ && acknowledged_ > timed_->offset)
+    round_trips_.add(timeline_.now() - std::exchange(timed_, std::nullopt)->sent);
   timeouts_ = 0;
   const bool opens = std::exchange(state_, State::kOpen) != State::kOpen;
   arm_timer();
@@ -186,7 +186,16 @@ void TcpEnd::send_ack() {
   owner_.transmit({.seq = next_seq(), .ack = expected_seq_, .flags = tcp::kAck, .window = kWindow}, true);
 }
 
+void TcpEnd::send_new(uint32_t offset) {
+  const Timed timed = timed_.value_or(Timed{offset, timeline_.now()});
+  send_from(offset);
+  timed_ = timed;
+  if (acknowledged_ == offset) arm_timer();
+}
+
+// Resent data is not timed. A handshake is, from its last try.
 void TcpEnd::send_from(uint32_t offset) {
+  timed_ = offset == 0 ? std::optional(Timed{0, timeline_.now()}) : std::nullopt;
   Segment segment{.seq = options_.isn + offset, .ack = expected_seq_, .flags = tcp::kAck, .window = kWindow};
   Buffer payload;
   if (offset == 0) {
@@ -207,12 +216,12 @@ void TcpEnd::send_from(uint32_t offset) {
 void TcpEnd::arm_timer() {
   const uint64_t timer = ++timer_;
   if (all_acknowledged()) return;
-  Duration wait = options_.first_timeout;
+  Duration wait = options_.fixed_timeout.value_or(round_trips_.timeout());
   if (state_ == State::kSynSent) {
-    wait = options_.hurries_syn ? options_.first_timeout : kSynGaps[timeouts_];
+    if (!options_.hurries_syn) wait = kSynGaps[timeouts_];
   } else if (state_ == State::kSynReceived) {
     wait = 1s * (1 << timeouts_);
-  } else if (options_.backs_off) {
+  } else if (!options_.fixed_timeout) {
     wait *= 1 << std::min(timeouts_, kMostDoublings);
   }
   timeline_.after(wait, [this, timer] {
@@ -222,7 +231,7 @@ void TcpEnd::arm_timer() {
 
 void TcpEnd::on_timeout() {
   ++timeouts_;
-  const bool impatient = options_.direction == Direction::kToClient && options_.backs_off;
+  const bool impatient = options_.direction == Direction::kToClient && !options_.fixed_timeout;
   if ((state_ == State::kSynSent && !options_.hurries_syn && std::cmp_equal(timeouts_, kSynGaps.size())) ||
       (state_ == State::kSynReceived && timeouts_ == kSynAckTries) ||
       (impatient && timeouts_ == kServerTries)) {

@@ -2,6 +2,7 @@
 // accepts, and what draws a challenge ACK. It keeps no segment that comes out of order.
 #pragma once
 
+#include "lab/rules/round_trips.h"
 #include "lab/sim/history.h"
 #include "packet/build.h"
 
@@ -26,8 +27,7 @@ class TcpEnd {
   struct Options {
     Direction direction = Direction::kToServer;  // Of what it sends.
     uint32_t isn = 0;
-    Duration first_timeout{};
-    bool backs_off = true;
+    std::optional<Duration> fixed_timeout;  // A game's own timer, in place of Linux's.
     bool hurries_syn = false;
   };
 
@@ -58,6 +58,12 @@ class TcpEnd {
  private:
   enum class State : uint8_t { kSynSent, kSynReceived, kOpen, kOver };
 
+  // The segment whose round trip is being measured.
+  struct Timed {
+    uint32_t offset = 0;
+    Time sent;
+  };
+
   // Sequence space used so far, the SYN and the FIN included.
   uint32_t sent() const { return static_cast<uint32_t>(1 + messages_ * kMessageBytes + (closing_ ? 1 : 0)); }
   bool in_window(uint32_t seq) const;
@@ -69,6 +75,7 @@ class TcpEnd {
   void take_data(const Packet& packet);
   void challenge();
   void send_ack();
+  void send_new(uint32_t offset);
   void send_from(uint32_t offset);
   void arm_timer();
   void on_timeout();
@@ -87,6 +94,8 @@ class TcpEnd {
   bool closing_ = false;
   bool peer_closed_ = false;
   bool resent_syn_early_ = false;
+  RoundTrips round_trips_;
+  std::optional<Timed> timed_;
   int timeouts_ = 0;
   uint64_t timer_ = 0;  // Only the newest timer counts.
   std::optional<Time> challenged_;

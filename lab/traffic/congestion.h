@@ -1,5 +1,4 @@
-// What a Linux sender learns of its path: how long to wait for an ACK, and how many segments may be on their
-// way.
+// How many segments a Linux sender may have on their way.
 #pragma once
 
 #include <algorithm>
@@ -7,30 +6,6 @@
 #include "lab/traffic/effects.h"
 
 namespace ff::lab {
-
-// RFC 6298, with Linux's floor under the variance. The first timeout is three times the first round trip.
-class RoundTrips {
- public:
-  void add(Duration sample) {
-    const auto us = static_cast<int32_t>(std::min<Duration>(sample, 60s).count());
-    if (smoothed_us_ == 0) {
-      smoothed_us_ = std::max(us, 1);
-      margin_us_ = 2 * us;
-      return;
-    }
-    const int32_t error_us = us - smoothed_us_;
-    smoothed_us_ += error_us / 8;
-    // A fall in the round trip is no reason to wait much longer.
-    const int32_t rise_us = std::abs(error_us) - (margin_us_ / 4);
-    margin_us_ += error_us < 0 && rise_us > 0 ? rise_us / 8 : rise_us;
-  }
-
-  Duration timeout() const { return Duration{smoothed_us_} + std::max(Duration{margin_us_}, kLeastTimeout); }
-
- private:
-  int32_t smoothed_us_ = 0;
-  int32_t margin_us_ = 0;  // Four times the mean deviation.
-};
 
 // Slow start and Reno's growth from ten segments, with CUBIC's cut to 70%. Unlike Linux's it never falls
 // below ten: the checker would charge the fabric with the waits that chance losses then cause.

@@ -1,11 +1,11 @@
 // What one step of a TCP or UDP end did. The ends have no socket and no clock.
 #pragma once
 
+#include "lab/rules/round_trips.h"
 #include "lab/traffic/message.h"
 
 namespace ff::lab {
 
-inline constexpr Duration kLeastTimeout = 200ms;
 inline constexpr Duration kDelayedAck = 40ms;
 
 struct Effects {
