@@ -7,8 +7,6 @@
 
 namespace ff::lab {
 
-inline constexpr Duration kMostAnswerTime = 2s;  // For a reset, an acceptance or a refusal.
-
 // One way between the client and its server, on the path on which it was established.
 Duration usual_delay(const Story& story, const Record& record);
 

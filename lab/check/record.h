@@ -7,13 +7,10 @@
 
 #include "lab/check/story.h"
 #include "lab/rules/reset_grounds.h"
+#include "lab/rules/split_deadline.h"
 #include "lab/scenario/scenario.h"
 
 namespace ff::lab {
-
-// The perfect fabric, against which excuses are measured.
-inline constexpr Duration kPerfectSuspicion = 250ms;
-inline constexpr Duration kPerfectReset = 1100ms;
 
 struct Server {
   int site = 0;

@@ -32,19 +32,13 @@ void note_path(Story& story, Path path, const Record& record, Time now) {
     if (was_across) earlier.back().left = now;
     return;
   }
-  if (!was_across) {
-    // One that was quiet until a perfect fabric would have reset it is timed from its first packet.
-    const bool from_the_start = path.ingress == story.last_site && now <= split->at + kPerfectReset;
-    story.note_crossing({split->at, from_the_start ? split->at : now});
-  }
+  if (!was_across)
+    story.note_crossing({split->at, stranded_since(split->at, now, path.ingress != story.last_site)});
   Crossing& crossing = crossings_of(story).back();
   if (story.established == kNever || crossing.due != kNever) return;
   crossing.since = std::max(crossing.since, story.established);
-  // A TCP client that is seen once the split is suspected can be probed. A UDP client must show that it has
-  // stayed.
-  const Time counts_from = story.is_udp ? crossing.since + kPerfectReset : split->at + kPerfectSuspicion;
-  if (now >= counts_from + record.one_way(server_site, path.ingress))
-    crossing.due = std::max(crossing.since, now - kPerfectReset) + kMostAnswerTime;
+  const Time noticeable = split->at + record.one_way(server_site, path.ingress);
+  crossing.due = reset_due(noticeable, crossing.since, now, story.is_udp).value_or(kNever);
 }
 
 std::optional<Time> overstayed_since(const Story& story, const Record& record) {

@@ -5,6 +5,7 @@
 #include <cmath>
 
 #include "control/admin/html.h"
+#include "lab/drill/promises.h"
 #include "lab/drill/report.h"
 #include "lab/scenario/timeline.h"
 
@@ -24,20 +25,24 @@ h1 { font-size: 22px; margin: 0 0 4px } h2 { font-size: 16px; margin: 20px 0 6px
 .plots { width: 100%; border-collapse: collapse } .plots th { font-weight: 600; white-space: nowrap }
 svg { display: block; width: 100% } svg text { font-size: 10px; fill: #52606d }
 .axis { stroke: #cbd2d9; fill: none } .event { stroke: #1f2933; stroke-dasharray: 2 3; opacity: .25 } .event.major { opacity: .9 }
+.limit { stroke: #c62828; stroke-width: 1.2; stroke-dasharray: 4 2 }
+.promises { display: grid; grid-template-columns: repeat(auto-fit, minmax(260px, 1fr)); gap: 14px; margin: 14px 0 }
+.promises section { border: 1px solid #cbd2d9; border-radius: 6px; padding: 10px 12px } .promises h2, .promises p { margin: 0 }
 pre { font-size: 12px; background: #f5f7fa; padding: 10px; margin: 0; overflow-x: auto })";
 
 struct Measure {
   std::string_view title;
   std::string_view colour;
   double (*of)(const Slice&);
-  bool is_rate;  // Merged slices give their mean, not their worst.
+  bool is_rate;      // Merged slices give their mean, not their worst.
+  double limit = 0;  // Drawn in, unless it is 0.
 };
 
 constexpr std::array kMeasures{
     Measure{"Packets delivered, a second", "#3b7dd8",
             [](const Slice& s) { return static_cast<double>(s.packets) / kSliceS; }, true},
     Measure{"Worst added delay, ms", "#e08a1e", [](const Slice& s) { return to_ms(s.worst_added_delay); },
-            false},
+            false, kMostAddedDelay / 1ms},
     Measure{"Resets, a second", "#c62828",
             [](const Slice& s) { return static_cast<double>(s.resets) / kSliceS; }, true}};
 
@@ -103,13 +108,17 @@ std::string plots(const Outcome& outcome, const std::vector<Event>& timeline, do
   for (const Measure& measure : kMeasures) {
     head += fmt::format("<th>{}</th>", measure.title);
     std::vector<std::vector<double>> by_site;
-    double highest = 0;
+    double highest = measure.limit;
     for (const std::vector<Slice>& slices : outcome.series.by_site) {
       highest =
           std::max(highest, std::ranges::max(by_site.emplace_back(columns_of(slices, duration_s, measure))));
     }
     for (size_t site = 0; site < rows.size(); ++site) {
-      const std::string overlay = marks(timeline, static_cast<int>(site), duration_s);
+      std::string overlay = marks(timeline, static_cast<int>(site), duration_s);
+      if (measure.limit > 0) {
+        overlay += fmt::format(R"(<path class="limit" d="M0 {:.1f}H{}"/>)",
+                               kHeight * (1 - (measure.limit / round_up(highest))), kWidth);
+      }
       rows[site] += fmt::format("<td>{}</td>",
                                 plot(by_site[site], round_up(highest), measure.colour, overlay, duration_s));
     }
@@ -135,7 +144,9 @@ std::string render_page(const nlohmann::ordered_json& report, const Outcome& out
 <html lang="en"><meta charset="utf-8"><meta name="viewport" content="width=device-width">
 <title>{0}: {1}</title><style>{2}</style>
 <h1>{0}, seed {3}: <span class="{1}">{1}</span></h1>
-<p>Each row shows the players that the router was sending to that site. Dashed lines are events; dark ones befall a whole site.</p>
+{7}
+<h2>Site by site</h2>
+<p>Each row shows the players that the router was sending to that site. Upright lines are events; dark ones befall a whole site. The red line is the limit.</p>
 {4}
 <h2>Figures</h2><pre>{5}</pre>
 <h2>Events</h2><pre>{6}</pre>
@@ -144,7 +155,7 @@ std::string render_page(const nlohmann::ordered_json& report, const Outcome& out
                      html_escaped(report.at("name")), report.at("verdict").get<std::string>(), kStyle,
                      report.at("seed").dump(),
                      plots(outcome, timeline, report.at("duration_ms").get<double>() / 1000),
-                     html_escaped(summarize(report)), first_events(timeline));
+                     html_escaped(summarize(report)), first_events(timeline), render_promises(report));
 }
 
 }  // namespace ff::lab

@@ -1,13 +1,13 @@
 #include "lab/sim/check_split.h"
 
+#include "lab/rules/split_deadline.h"
+
 namespace ff::lab::sim {
 namespace {
 
 constexpr Duration kShortCut = 1s;
-constexpr Duration kResetDeadline = 2s;
+
 constexpr Duration kRepairSeen = 250ms;  // By then a heartbeat has crossed the longest link.
-constexpr Duration kPerfectSuspicion = 250ms;
-constexpr Duration kPerfectReset = 1100ms;
 
 bool crosses(const Connection& connection, const Incident& incident, const Arrival& arrival) {
   const auto is_across = [&](SiteId site) {
@@ -18,8 +18,6 @@ bool crosses(const Connection& connection, const Incident& incident, const Arriv
          is_across(arrival.meant_for);
 }
 
-// A TCP client can be probed once it has sent a packet into a suspected cut. A UDP client has to send one
-// more.
 void check_reset_in_time(const Plan& plan, const Connection& connection, const Incident& incident, Time now) {
   std::optional<Time> since;
   Time due = Time::max();
@@ -36,19 +34,14 @@ void check_reset_in_time(const Plan& plan, const Connection& connection, const I
       due = Time::max();
       continue;
     }
-    if (!since)
-      since = moved || arrival.at > incident.at + kPerfectReset
-                  ? arrival.at
-                  : std::max(incident.at, *connection.established);
-    const Time counts_from = connection.flow.is_tcp() ? noticeable + kPerfectSuspicion
-                                                      : std::max(*since, noticeable) + kPerfectReset;
-    if (arrival.at >= counts_from)
-      due = std::min(due, std::max(*since, arrival.at - kPerfectReset) + kResetDeadline);
+    if (!since) since = std::max(stranded_since(incident.at, arrival.at, moved), *connection.established);
+    due = std::min(due, reset_due(noticeable, *since, arrival.at, !connection.flow.is_tcp()).value_or(due));
   }
 
   if (due < incident.at + incident.cut && connection.ended.value_or(now) > due) {
-    throw Violation(Breach::kLateReset, fmt::format("{} was cut off at {:.3f} s, and not reset by {:.3f} s",
-                                                    connection.name(), in_seconds(*since), in_seconds(due)));
+    throw Violation(Breach::kLateReset,
+                    fmt::format("{} was cut off at {:.3f} s, and not reset by {:.3f} s", connection.name(),
+                                in_seconds(since.value_or(incident.at)), in_seconds(due)));
   }
 }
 

@@ -124,7 +124,8 @@ def test_a_missed_expectation_gives_status_1(scratch, tmp_path):
     assert 0 < report["cost"]["forwarder_cpu_s"] < report["cost"]["product_cpu_s"]
     assert report["cost"]["replication_bytes"] > 0
     page = (tmp_path / "p.html").read_text()
-    assert page.count("<svg") == 9
+    assert page.count("<svg") == 4 + 9
+    assert page.count("limit 2000 ms") == 2
     assert "&lt;b&gt;" in page
     assert "<b>" not in page
 

@@ -1,0 +1,33 @@
+// When a connection that is stranded across an even split must have been reset. The drill and the simulator
+// share this rule.
+#pragma once
+
+#include <algorithm>
+#include <optional>
+
+#include "packet/time.h"
+
+namespace ff::lab {
+
+// The perfect fabric, against which excuses are measured.
+inline constexpr Duration kPerfectSuspicion = 250ms;
+inline constexpr Duration kPerfectReset = 1100ms;
+
+inline constexpr Duration kMostAnswerTime = 2s;  // For a reset, an acceptance or a refusal.
+
+// One that has moved, or was quiet until a perfect fabric would have reset it, is timed from its first
+// packet.
+inline Time stranded_since(Time split_at, Time first_packet, bool has_moved) {
+  return has_moved || first_packet > split_at + kPerfectReset ? first_packet : split_at;
+}
+
+// The deadline that a packet across sets, if any. A TCP client that is seen once the split is suspected can
+// be probed. A UDP client must show that it has stayed. `noticeable` is when the last heartbeats had arrived.
+inline std::optional<Time> reset_due(Time noticeable, Time since, Time packet, bool is_udp) {
+  const Time counts_from =
+      is_udp ? std::max(since, noticeable) + kPerfectReset : noticeable + kPerfectSuspicion;
+  if (packet < counts_from) return std::nullopt;
+  return std::max(since, packet - kPerfectReset) + kMostAnswerTime;
+}
+
+}  // namespace ff::lab
