@@ -57,10 +57,6 @@ void Callers::hear_as_player(const Packet& packet, Time now) {
     answering_.emplace_back(now + kPlayerRoundTrip, packet.flow);
   } else if (is(packet, kDown, tcp::kFin | tcp::kAck, 1, 2)) {
     send(packet.flow, kUp, tcp::kAck, 2, 2);
-  } else if (packet.flags == (tcp::kSyn | tcp::kAck)) {
-    // A challenge, which TCP answers with a RST and its SYN again.
-    send(packet.flow, kUp, tcp::kRst, packet.ack - client_isn(packet.flow), 0);
-    if (connecting_.contains(packet.flow)) send(packet.flow, kUp, tcp::kSyn, 0, 0);
   } else if (packet.has(tcp::kRst)) {
     connecting_.erase(packet.flow);  // It will count as never closed.
   } else {

@@ -29,7 +29,7 @@ constexpr std::string_view kClient = R"(
   ip address add 192.0.2.1/24 dev nat
   ip address add 2001:db8:2::1/64 dev nat)";
 
-// As a home router does, it lets in only what belongs to a connection that it tracks, and neighbour discovery.
+// Like a home router, it lets in only packets of tracked connections, and neighbour discovery.
 constexpr std::string_view kNatRouter = R"(
   ip link set outer up
   ip address add 192.0.2.2/24 dev outer

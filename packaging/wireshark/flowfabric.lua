@@ -56,6 +56,7 @@ local MESSAGES = {
   { "Passed", "received:ballot packet:packet" },
   { "Relayed", "from:Address messages:messages" },
   { "Finished", "flow:flow host isn spread" },
+  { "Confirmed", "flow:flow" },
 }
 -- Numbers of these types are written against the last one of the same type.
 local SERIES = { ballot = true, proposal = true, grant = true, vouch = true }

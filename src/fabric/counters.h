@@ -24,6 +24,7 @@ namespace ff {
   X(kDropTooOld, "dropped_packets", "too_old")                        \
   X(kDropBacklogFull, "dropped_packets", "backlog_full")              \
   X(kDropLookupsFull, "dropped_packets", "lookups_full")              \
+  X(kDropNoRoom, "dropped_packets", "no_room")                        \
   X(kDropUnknownTuple, "dropped_packets", "unknown_tuple")            \
   X(kDropNoRoute, "dropped_packets", "no_route")                      \
   X(kDropCutOff, "dropped_packets", "cut_off")                        \
@@ -37,6 +38,7 @@ namespace ff {
   X(kDatagramRetiredSender, "dropped_datagrams", "retired_sender")    \
   X(kDatagramReplayed, "dropped_datagrams", "replayed")               \
   X(kDatagramInboxFull, "dropped_datagrams", "inbox_full")            \
+  X(kDeferredSyns, "deferred_syns", "")                               \
   X(kShedProposals, "shed_proposals", "")                             \
   X(kSocketDropFabric, "socket_drops", "fabric")                      \
   X(kSocketDropLink, "socket_drops", "link")                          \

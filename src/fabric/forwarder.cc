@@ -26,7 +26,7 @@ struct Forwarder::Parts {
     coming_votes.push_back(node.hasher.key(message.flow));
   }
   template <typename Message>
-    requires msg::kIn<Message, msg::mp_list<msg::Mine, msg::Found>>
+    requires msg::kIn<Message, msg::mp_list<msg::Mine, msg::Found, msg::Confirmed>>
   void expect(const Message& message) {
     coming_routes.push_back(node.hasher.key(message.flow));
   }
@@ -50,6 +50,9 @@ struct Forwarder::Parts {
   }
   void on(Peer& from, const msg::NotMine& not_mine) {
     ingress.lookups().on_not_mine(node.hasher.key(not_mine.flow), from.info.id, not_mine);
+  }
+  void on(Peer& /*from*/, const msg::Confirmed& confirmed) {
+    ingress.openings().on_confirmed(node.hasher.key(confirmed.flow));
   }
   void on(Peer& from, const msg::Rejected& rejected) { ingress.openings().on_rejected(from, rejected); }
   void on(Peer& /*from*/, const msg::Fragment& fragment) { ingress.on_fragment(fragment); }

@@ -35,7 +35,7 @@ struct ForwarderStatus {
   size_t hosts_accepting = 0;  // Alive, and taking new connections for some service.
   // With a bit for each of its services that the host takes no new connections for.
   std::vector<std::pair<NodeId, uint64_t>> closed_hosts;
-  bool challenging = false;  // New clients must prove their address.
+  bool challenging = false;  // New clients must send their first packet again.
   Counters counters;
   std::vector<NodeId> broken_paths;  // Live nodes that it reaches only through a relay, if at all.
 };

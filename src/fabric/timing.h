@@ -10,6 +10,8 @@ constexpr Duration kLinger = 15s;  // A packet reaches an ingress within this.
 constexpr Duration kSpan = 140s;   // Every copy of a SYN does, within this of the first.
 
 constexpr Duration kDeadline = 850ms;  // An ingress tunnels a packet within this, or never.
+// Promise 4, from a client's first SYN: its second comes after a second.
+constexpr Duration kSynAnsweredWithin = 1s + kDeadline;
 constexpr Duration kFloorLag = 2s;
 constexpr Duration kMargin = 5s;
 constexpr Duration kRetirementWait = 160s;
@@ -18,6 +20,9 @@ static_assert(kRetirementWait >= kSpan + kLinger + kMargin);
 constexpr Duration kBeat = 50ms;
 // Of silence: with the links and the beat, about 250 ms after the fault.
 constexpr Duration kSuspectAfter = 200ms;
+constexpr Duration kFailureKnownWithin = 500ms;  // By every node, on the longest links.
+// From the suspicion of a forwarder: the rest of the router's gap, and the client's second.
+constexpr Duration kResendsFollowFor = 1750ms;
 constexpr Duration kDeadAfter = 1150ms;  // A stall of 1 s, a beat on each side of it, and some slack.
 constexpr Duration kUnseatAfter = 2s;
 // With no verdict, a connection that is still routed here is reset once its host has been suspect this long.

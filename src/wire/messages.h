@@ -80,6 +80,9 @@ struct NotMine {  // Answers Data, whose ack number it returns.
   bool has_ack;
   uint32_t ack;
 };
+struct Confirmed {  // The client has replied to its server: see fabric/ingress/unconfirmed_shares.h.
+  Flow flow;
+};
 struct Fragment {  // To the forwarder that joins this packet's pieces.
   Ballot received;
   Bytes packet;
@@ -353,13 +356,14 @@ struct Relayed {  // Their last hop.
 
 using boost::mp11::mp_list;
 // A message's place here is its number on the wire, so new ones go at the end.
-using All = mp_list<Data, Admit, Rejected, Query, Mine, Absent, NotMine, Fragment, Who, Introduce, Offer,
-                    Ahead, Open, Chosen, Refused, Propose, Grant, Deny, Routed, Release, Read, Votes, Config,
-                    Copy, Page, Behind, Stamp, Proposed, Vouch, Found, Ping, Pong, Young, Closed, Brief, Beat,
-                    Report, Echo, View, Relay, Owed, SoleCopy, Scattered, Passed, Relayed, Finished>;
+using All =
+    mp_list<Data, Admit, Rejected, Query, Mine, Absent, NotMine, Fragment, Who, Introduce, Offer, Ahead, Open,
+            Chosen, Refused, Propose, Grant, Deny, Routed, Release, Read, Votes, Config, Copy, Page, Behind,
+            Stamp, Proposed, Vouch, Found, Ping, Pong, Young, Closed, Brief, Beat, Report, Echo, View, Relay,
+            Owed, SoleCopy, Scattered, Passed, Relayed, Finished, Confirmed>;
 // The others are flow-table messages.
 using OnTunnel = mp_list<Data, Admit, Rejected, Query, Mine, Absent, NotMine, Fragment, Who, Introduce, Offer,
-                         Ahead, Owed, Scattered>;
+                         Ahead, Owed, Scattered, Confirmed>;
 using OnLiveness = mp_list<Beat, Report, Echo, View>;
 
 template <typename Message, typename List>

@@ -87,6 +87,7 @@ void BusyFabric::take_answers() {
   for (const WiredFabric::Sent& sent : std::exchange(wired_.to_servers, {})) {
     const Packet packet = parse_packet(sent.bytes, Direction::kToServer);
     const uint32_t player = player_of(packet);
+    wired_.answer_as_server(packet, 0);
     if (packet.flags == tcp::kAck && packet.seq > 1) {
       outcome_.worst_delay = std::max(outcome_.worst_delay, Duration{(seq_at(sent.at) - packet.seq) * 1ms});
     } else if (packet.is_syn() && !answered_[player]) {
@@ -98,9 +99,7 @@ void BusyFabric::take_answers() {
   for (const Owned& bytes : std::exchange(wired_.to_players, {})) {
     const Packet packet = parse_packet(bytes, Direction::kToClient);
     const uint32_t player = player_of(packet);
-    if (answered_[player]) continue;
-    if (!packet.has(tcp::kRst)) send(player, {.seq = packet.ack, .flags = tcp::kRst});
-    if (!packet.has(tcp::kRst)) continue;
+    if (answered_[player] || !packet.has(tcp::kRst)) continue;
     answered_[player] = true;
     ++outcome_.refused;
     reconnects_.insert(wired_.now + player % 500 * 1ms);

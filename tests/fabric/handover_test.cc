@@ -77,13 +77,13 @@ TEST(KeyRotation, NoPacketIsLostRepeatedOrDelayed) {
 }
 
 TEST(Handover, VotesThatChangeBetweenSlicesAreCarried) {
-  WiredFabric fabric;
+  WiredFabric fabric(1'000'000);  // The flows are never confirmed.
   uint16_t opened = 0;
   const auto open = [&](int flows) {
     for (; flows > 0; --flows) fabric.from_player(2, udp_packet(flow_from(++opened, Protocol::kUdp)));
     fabric.run_for(50ms);
   };
-  open(30'000);
+  while (opened < 30'000) open(1000);
   ASSERT_GT(fabric.hand_over(1, [&] { open(1000); }), 3);
 
   EXPECT_EQ(fabric.forwarder(1).status().votes, opened);
@@ -93,28 +93,6 @@ TEST(Handover, VotesThatChangeBetweenSlicesAreCarried) {
     ASSERT_TRUE(votes[0].routed);
     ASSERT_EQ(votes[0].host, fabric.forwarder(2).votes(flow_from(port, Protocol::kUdp)).at(0).host);
   }
-}
-
-TEST(Handover, AFloodIsStillChallengedAndEarlierCookiesStillCount) {
-  WiredFabric fabric;
-  const auto syn = [&](uint16_t port) {
-    fabric.from_player(1, tcp_packet(flow_from(port, Protocol::kTcp), {.seq = port, .flags = tcp::kSyn}));
-  };
-  for (uint16_t port = 1; port <= 100; ++port) syn(port);
-  fabric.run_for(500ms);
-  ASSERT_TRUE(fabric.forwarder(1).status().challenging);
-  syn(1000);
-  const Owned bytes = fabric.to_players.back();
-  const Packet challenge = parse_packet(bytes, Direction::kToClient);
-
-  fabric.hand_over(1);
-  fabric.to_servers.clear();
-  for (uint16_t port = 101; port <= 200; ++port) syn(port);
-  fabric.from_player(1, tcp_packet(challenge.flow, {.seq = challenge.ack, .flags = tcp::kRst}));
-  syn(1000);
-  fabric.run_for(100ms);
-  ASSERT_EQ(fabric.to_servers.size(), 1);
-  EXPECT_EQ(parse_packet(fabric.to_servers[0].bytes, Direction::kToServer).flow, challenge.flow);
 }
 
 TEST(Handover, ABackstopStillRefusesTheClientOfAnIngressThatFails) {

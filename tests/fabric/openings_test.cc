@@ -21,18 +21,5 @@ TEST(Openings, ASynThatAVoteShowsToBeAResendHasOnlyTheTimeThatIsLeft) {
   EXPECT_EQ(fabric.count(Counter::kRefusedTimeout), 1U);
 }
 
-TEST(Openings, WithNoFloodAChallengeIsSentTwice) {
-  WiredFabric fabric(64);
-  for (uint16_t port = 1; port <= 60; ++port)
-    fabric.from_player(1, udp_packet(flow_from(port, Protocol::kUdp)));
-  fabric.run_for(200ms);
-  fabric.from_player(1, syn());
-  EXPECT_EQ(fabric.count(Counter::kProbeAddressProof), 1U);
-  fabric.run_for(300ms);
-  EXPECT_EQ(fabric.count(Counter::kProbeAddressProof), 2U);
-  fabric.run_for(2s);
-  EXPECT_EQ(fabric.count(Counter::kProbeAddressProof), 2U);
-}
-
 }  // namespace
 }  // namespace ff

@@ -22,10 +22,11 @@ class OverloadTest : public testing::Test {
 
   void expect_recovery() {
     EXPECT_LT(run_for(5s).worst_delay, 250ms);
+    const uint64_t deferred = fabric_.wired().count(Counter::kDeferredSyns);
     const BusyFabric::Outcome calm = run_for(1s);
     EXPECT_EQ(calm.refused, 0);
     EXPECT_NEAR(calm.opened, kConnectsPerMs * 1000, kConnectsPerMs * 50);
-    EXPECT_EQ(fabric_.wired().count(Counter::kProbeAddressProof), 0);
+    EXPECT_EQ(fabric_.wired().count(Counter::kDeferredSyns), deferred);
     EXPECT_EQ(fabric_.wired().count("reset_connections"), 0);
   }
 
@@ -49,7 +50,7 @@ TEST_F(OverloadTest, ABurstOfNewConnectionsGetsOnlyTheTimeThatOpenOnesLeave) {
   run_for(1s);
   const BusyFabric::Outcome burst = run_for(1500ms, 3 * kConnectsPerMs);
   EXPECT_LT(burst.worst_delay, 100ms);
-  EXPECT_GT(burst.refused, 0) << "it was no overload";
+  EXPECT_GT(fabric_.wired().count(Counter::kDeferredSyns), 0) << "it was no overload";
   EXPECT_GT(burst.opened, kConnectsPerMs * 1500);
   expect_recovery();
 }
@@ -69,36 +70,9 @@ TEST_F(OverloadTest, ASynFloodThatIsTooMuchToAdmitRefusesNobodyWhileItIsBeingNot
   run_for(1s, kRealPerMs);
   fabric_.set_flood(10 * kRealPerMs);
   const BusyFabric::Outcome outcome = run_for(2s, kRealPerMs);
-  EXPECT_EQ(outcome.refused, 0);
-  EXPECT_NEAR(outcome.opened, kRealPerMs * 2000, kRealPerMs * 50);
-}
-
-// Challenges take a client's round trip, in which a flood sends thousands of SYNs.
-TEST(Flood, AChallengedClientsAnswerOpensItsConnectionWithoutAnotherSyn) {
-  constexpr uint16_t kClients = 200;
-  WiredFabric fabric;
-  uint32_t forged = 10 << 24;
-  const auto flood = [&](size_t syns) {
-    for (Flow flow = flow_from(1, Protocol::kTcp); syns > 0; --syns) {
-      flow.client.address = IpAddress::v4(++forged);
-      fabric.from_player(1, tcp_packet(flow, {.flags = tcp::kSyn}));
-    }
-  };
-  flood(100);
-  fabric.run_for(500ms);
-  fabric.to_players.clear();
-  fabric.to_servers.clear();
-  for (uint16_t port = 1; port <= kClients; ++port)
-    fabric.from_player(1, tcp_packet(flow_from(port, Protocol::kTcp), {.flags = tcp::kSyn}));
-  const std::vector<Owned> challenges = std::exchange(fabric.to_players, {});
-  ASSERT_EQ(challenges.size(), kClients);
-  flood(8000);
-  for (const Owned& bytes : challenges) {
-    const Packet challenge = parse_packet(bytes, Direction::kToClient);
-    fabric.from_player(1, tcp_packet(challenge.flow, {.seq = challenge.ack, .flags = tcp::kRst}));
-  }
-  fabric.run_for(50ms);
-  EXPECT_EQ(fabric.to_servers.size(), kClients);
+  const BusyFabric::Outcome repeats = run_for(1100ms, 0);
+  EXPECT_EQ(outcome.refused + repeats.refused, 0);
+  EXPECT_GE(outcome.opened + repeats.opened, kRealPerMs * 2000);
 }
 
 TEST_F(OverloadTest, AForwarderThatSeldomGetsItsCoreButThenCatchesUpRefusesNobody) {

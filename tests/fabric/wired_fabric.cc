@@ -83,6 +83,19 @@ void WiredFabric::brief(Agent& agent) const {
   agent.set_backends({LocalBackend{}});
 }
 
+void WiredFabric::answer_as_server(const Packet& packet, uint32_t isn) {
+  if (packet.flow.is_tcp() && !packet.is_syn()) return;
+  std::array<uint8_t, kMaxHeaderBytes> room{};
+  const Segment syn_ack{.seq = isn, .ack = packet.seq + 1, .flags = tcp::kSyn | tcp::kAck};
+  const Bytes built = packet.is_syn() ? build_tcp(room, packet.flow, Direction::kToClient, syn_ack)
+                                      : build_udp(room, packet.flow, Direction::kToClient, {});
+  Owned bytes(built.begin(), built.end());
+  const MutableBytes answer = bytes;
+  for (const auto& node : agents_) {
+    if (node->backend_of(packet.flow)) node->on_server_packets({&answer, 1}, now);
+  }
+}
+
 void WiredFabric::deliver(uint32_t id, Bytes datagram) {
   if (frozen.contains(id)) return;
   id <= kSites ? forwarder(id).on_datagram(datagram, now) : agent(id)->on_datagram(datagram, now);

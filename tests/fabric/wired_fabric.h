@@ -44,6 +44,8 @@ class WiredFabric final : fuzzing::Unplugged {
   explicit WiredFabric(size_t max_flows = 50'000);
 
   void from_player(uint32_t id, Bytes packet) { forwarder(id).on_player_packets({&packet, 1}, now, now); }
+  // The server accepts a SYN, with this ISN, and answers a datagram.
+  void answer_as_server(const Packet& packet, uint32_t isn);
   void deliver(uint32_t id, Bytes datagram);
   void run_for(Duration span);
   void set_keys(uint32_t id, const std::vector<ClusterKey>& keys);

@@ -195,7 +195,7 @@ TEST(Answers, ASynThatDiesWithAllForwardersIsAnsweredThoughItsResendIsLost) {
 }
 
 // Routes that are recalled before any seat once made the table look full.
-TEST(Answers, RestartedForwardersChallengeNobody) {
+TEST(Answers, RestartedForwardersTurnNobodyAway) {
   AnswerStage stage(Protocol::kTcp, Pace::kSparse, 60ms);
   stage.connect();
   for (ForwarderProcess& forwarder : stage.fleet.forwarders) forwarder.crash();
@@ -204,7 +204,8 @@ TEST(Answers, RestartedForwardersChallengeNobody) {
     stage.players.connect_newcomers(4);
     stage.run_for(50ms);
   }
-  EXPECT_EQ(stage.fleet.counters()[Counter::kProbeAddressProof], 0U);
+  EXPECT_EQ(stage.fleet.counters()[Counter::kDeferredSyns] + stage.fleet.counters()[Counter::kRefusedBusy],
+            0U);
 }
 
 TEST(Answers, ASiteThatStopsGrantingGetsNoNewTuplesBeforeItIsSuspect) {
@@ -227,31 +228,17 @@ TEST(Answers, ASiteThatStopsGrantingGetsNoNewTuplesBeforeItIsSuspect) {
             0);
 }
 
-TEST(Answers, AHeldUpSitePromptsItsClientsToConnectThroughAnother) {
+// A connecting client answers a probe with a RST, which closes its NAT's mapping.
+TEST(Answers, AHeldUpSiteAnswersInTimeAndProbesNoConnectingClient) {
   AnswerStage stage(Protocol::kTcp, Pace::kSparse);
   stage.lag(0, Channel::kTable, 3s);
   stage.players.connect_newcomers(24);  // Their slow rounds make the site lower its route.
   stage.run_for(200ms);
-  const Time second_wave = stage.world.now();
   stage.players.connect_newcomers(96);
-  stage.run_for(2s);
-  EXPECT_EQ(stage.count([&](const Connection& connection) {
-    return connection.first_sent >= second_wave && !connection.established;
-  }),
-            0);
-}
-
-// A lookup that a held-up site cannot finish would stand in the way of the tuple's next connection.
-TEST(Answers, TheAnswerToAPromptStartsNoLookup) {
-  AnswerStage stage(Protocol::kTcp, Pace::kSparse);
-  stage.world.plan.convergence = 5s;
-  stage.lag(0, Channel::kTable, 3s);
-  stage.players.connect_newcomers(24);
-  stage.run_for(200ms);
-  stage.players.connect_newcomers(96);
-  stage.run_for(1500ms);
-  EXPECT_GT(stage.fleet.counters()[Counter::kProbeStranded], 5U);
-  EXPECT_EQ(stage.fleet.counters()[Counter::kLookupLocal], 0U);
+  stage.run_for(2100ms);
+  EXPECT_GT(stage.refused(), 5);
+  EXPECT_EQ(stage.answered_late(), 0);
+  EXPECT_EQ(stage.fleet.counters()[Counter::kProbeStranded], 0U);
 }
 
 // Each half of a split votes for a host of its own, so that no host can win when the split ends.

@@ -329,8 +329,14 @@ TEST(Attempts, NorDoesItIfTheSitesExpectDifferentHosts) {
 struct FullSiteStage : AttemptStage {
   FullSiteStage() : AttemptStage(full_plan()) {
     send_everyone_to(1);
-    players.connect_newcomers(world.plan.settings.max_flows + 8);
+    // A few at a time, which reply to their servers, since unconfirmed flows get only a share of the table.
+    for (size_t count = 0; count < world.plan.settings.max_flows + 8; count += 8) {
+      const std::vector<Client*> clients = players.connect_newcomers(8);
+      run_for(300ms);
+      for (Client* client : clients) client->begin_exchange();
+    }
     run_for(1s);
+    EXPECT_EQ(fleet.forwarders.front().forwarder()->status().votes, world.plan.settings.max_flows);
     send_everyone_to(0);
   }
 

@@ -92,6 +92,7 @@ TEST(Scripts, AFloodThatIsTooSlowToNoticeLeavesRoomForPlayers) {
     stage.run_for(20ms);
   }
   stage.connect();
+  stage.run_for(1s);  // They are owed an answer within 2 s.
   stage.expect_all_go_on();
 }
 

@@ -202,6 +202,7 @@ TEST(EvenSplit, AHeldUpSiteCallsItsPlayersBack) {
 TEST(EvenSplit, AHeldUpSiteTakesBackAClientThatHasOpenedElsewhere) {
   for (Duration split_after = 1s; split_after <= 1600ms; split_after += 200ms) {
     SplitStage stage(0, 0);
+    stage.world.plan.traffic.hurries_syn = true;
     stage.lag(0, Channel::kTable, 5s);
     for (Duration waited{}; waited < split_after; waited += 50ms) {
       const std::vector<Client*> clients = stage.players.connect_newcomers(8);

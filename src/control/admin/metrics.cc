@@ -34,7 +34,7 @@ constexpr std::array kNodeGauges{
     Gauge{"table_bytes", "Memory of this forwarder's tables."},
     Gauge{"hosts", "Registered hosts."},
     Gauge{"hosts_accepting", "Hosts that are alive and take new connections."},
-    Gauge{"challenging", "New clients must prove their address."},
+    Gauge{"challenging", "New clients must send their first packet again."},
     Gauge{"holds", "Connections that this agent holds."}};
 constexpr std::array kBackendGauges{Gauge{"weight", "The backend's weight."},
                                     Gauge{"draining", "The operator has drained the backend."},

@@ -1,4 +1,5 @@
-// Whether a forwarder has fallen behind its two queues, and what it puts off for that reason. Each of these
+// Whether a forwarder has fallen behind its queues, or the homes behind theirs, and what it puts off for that
+// reason. Each of these
 // breaks a loop in which lateness makes more work.
 #pragma once
 
@@ -13,7 +14,6 @@ class Load {
 
   // How long the players' latest packets have waited, at most.
   void note_packets(Duration waited) {
-    packets_waited_ = waited;
     packets_behind_until_ = waited >= kPacketsBehind ? clocks_.awake() + kNoteLasts : Time{};
     packets_late_until_ = waited >= kPacketsLate ? clocks_.awake() + kNoteLasts : Time{};
     packets_turn_ends_ = std::min(packets_turn_ends_, clocks_.awake() + kPacketsTurn);
@@ -27,6 +27,12 @@ class Load {
     if (inbox_behind_) slow_until_ = clocks_.awake() + kSlowFor;
   }
 
+  // A round has won, this much later than the links alone would make it.
+  void note_answer(Duration late) {
+    answers_late_ = std::max(late, Duration{});
+    answered_at_ = clocks_.awake();
+  }
+
   // A packet has milliseconds, and a lookup or a reset has seconds. So while packets queue, timers and the
   // inbox have a turn only now and then.
   bool take_turn_from_packets() {
@@ -38,9 +44,12 @@ class Load {
   // While it is behind, new connections wait.
   bool behind() const { return inbox_behind_ || clocks_.awake() < packets_behind_until_; }
   bool inbox_behind() const { return inbox_behind_; }
-  Duration packets_waited() const { return packets_waited_; }
   // What `work` counts for against the pace of a task that has no deadline.
   size_t weigh(size_t work) const { return clocks_.awake() < slow_until_ ? work * kSlowdown : work; }
+  // Whether a question that is this late is most likely in a queue, as those were that are being answered.
+  bool may_be_queued(Duration late) const {
+    return inbox_behind_ || (late < 2 * answers_late_ && clocks_.awake() - answered_at_ < answers_late_);
+  }
   // A question that has no answer yet may be lost, or only queued. If many have none, they are queued.
   bool may_resend() { return !inbox_behind_ && resends_.take(clocks_.now()); }
 
@@ -54,11 +63,12 @@ class Load {
   static constexpr size_t kSlowdown = 16;
 
   const Clocks& clocks_;
-  Duration packets_waited_{};
   Time packets_behind_until_{};  // These times are on the awake clock.
   Time packets_late_until_{};
   Time packets_turn_ends_ = Time::max();
   Time slow_until_{};
+  Time answered_at_{};
+  Duration answers_late_{};
   bool inbox_behind_ = false;
   Allowance resends_{5'000, 2'000};
 };

@@ -3,9 +3,7 @@
 namespace ff {
 namespace {
 
-constexpr size_t kMaxDebts = 65536;
-// After the answer was due, until a failure just before that would be known.
-constexpr Duration kWatchFor = 500ms;
+constexpr size_t kMaxDebts = 524288;
 
 }  // namespace
 
@@ -19,8 +17,8 @@ void Backstop::on_owed(const Peer& ingress, const msg::Owed& owed) {
   if (debt == nullptr) debt = &debts_.add(node_.hasher.key(owed.flow));
   debt->isn = owed.isn;
   debt->ingress = ingress.info.id;
-  debts_.schedule(*debt, node_.now() + std::min<Duration>(owed.within_ms * 1ms, kDeadline));
-  debt->watched_until = debt->due + kWatchFor;
+  debt->overdue = false;
+  debts_.schedule(*debt, node_.now() + std::min<Duration>(owed.within_ms * 1ms, kSynAnsweredWithin));
 }
 
 bool Backstop::has_failed(NodeId ingress) const {
@@ -32,8 +30,8 @@ Time Backstop::tick(bool fresh_view) {
   return debts_.run(node_.now(), [&](Debt& debt) {
     if (!fresh_view || has_failed(debt.ingress)) {
       node_.notifier.refuse(debt.key.flow, debt.isn, Counter::kRefusedBackstop);
-    } else if (node_.now() < debt.watched_until) {
-      return debts_.schedule(debt, node_.now() + kBeat);
+    } else if (!std::exchange(debt.overdue, true)) {
+      return debts_.schedule(debt, node_.now() + kFailureKnownWithin);
     }
     debts_.erase(debt);
   });

@@ -1,8 +1,8 @@
 // A SYN that waits at an ingress dies with it, and the client's next one may go the same way before the
-// router has noticed. So an ingress whose opening is slow tells an agent, which outlives it and all other
-// forwarders, when the answer is due. The agent refuses the client then, unless it has been told that the
-// answer was given, or the ingress lives: that word can be lost. That RST names the SYN's number, so it ends
-// no other attempt, and an open connection ignores it.
+// router has noticed. So an ingress that is slow to answer one tells an agent, which outlives it and all
+// other forwarders, when the answer is due. The agent refuses the client then, unless it has been told that
+// the answer was given, or the ingress lives: that word can be lost. That RST names the SYN's number, so it
+// ends no other attempt, and an open connection ignores it.
 #pragma once
 
 #include "fabric/common/node.h"
@@ -17,14 +17,14 @@ class Backstop {
   void on_owed(const Peer& ingress, const msg::Owed& owed);
   Time tick(bool fresh_view);
   void carry(Archive& archive) {
-    debts_.carry(archive, [&](Debt& debt) { archive(debt.isn, debt.ingress, debt.watched_until); });
+    debts_.carry(archive, [&](Debt& debt) { archive(debt.isn, debt.ingress, debt.overdue); });
   }
 
  private:
   struct Debt : PendingItem {
     uint32_t isn = 0;
     NodeId ingress = NodeId::kNone;
-    Time watched_until{};
+    bool overdue = false;  // It is kept until a failure just before it was due would be known.
   };
 
   bool has_failed(NodeId ingress) const;

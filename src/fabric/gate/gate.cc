@@ -113,6 +113,7 @@ Hold* Gate::begin_hold(const Key& key, uint32_t isn) {
     refuse(key, isn, backend ? Counter::kRefusedTableFull : Counter::kRefusedNoBackend);
     return nullptr;
   }
+  if (!key.flow.is_tcp()) hold->attempt = Hold::Attempt::kSent;
   node_.counters.add(Counter::kOpened);
   return hold;
 }
@@ -129,6 +130,7 @@ void Gate::on_data(Peer& from, const msg::Data& data) {
   }
   const bool was_open = hold->open();
   const uint32_t server_isn = hold->attempt_server_isn;
+  if (hold->is_confirmed_by(packet)) node_.post.send(from, msg::Confirmed{packet.flow});
   if (hold->on_client_packet(packet, to_seconds(node_.now()))) {
     if (hold->attempt_server_isn != server_isn) announce(*hold);
     if (was_open && !hold->open()) announce_close(*hold);

@@ -76,10 +76,17 @@ bool Hold::in_window(const Packet& packet) const {
   return !packet.has(tcp::kAck) || between(packet.ack, server_acked - kNear, server_next);
 }
 
+bool Hold::is_confirmed_by(const Packet& packet) const {
+  if (attempt != Attempt::kAnswered) return false;
+  return packet.kind == PacketKind::kUdp ||
+         (completes_attempt(packet) && between(packet.ack, attempt_server_isn + 1, attempt_server_next));
+}
+
 bool Hold::on_client_packet(const Packet& packet, Seconds now) {
   if (packet.kind == PacketKind::kIcmpError) return true;
   if (packet.kind == PacketKind::kUdp) {
     hear_client(now);
+    if (attempt == Attempt::kAnswered) attempt = Attempt::kNone;
     return true;
   }
   if (endangers_attempt(packet)) return false;
@@ -123,6 +130,7 @@ void Hold::follow_reset() {
 void Hold::follow_udp_server(const Packet& packet, Seconds now) {
   if (packet.kind == PacketKind::kUdp) {
     state = State::kNone;
+    if (attempt == Attempt::kSent) attempt = Attempt::kAnswered;
     keep_until = std::max(keep_until, now + kAfterLastDatagram);
   } else if (packet.is_port_unreachable()) {
     if (std::exchange(state, State::kAborted) != State::kAborted) attempt_until = now + kAfterLastPacket;

@@ -15,6 +15,7 @@ inline Seconds to_seconds(Time time) { return std::chrono::ceil<Seconds>(time.ti
 // Part of the agent's table format.
 struct Hold {
   enum class State : uint8_t { kNone, kOpen, kAborted, kFinished };
+  // A UDP flow is an attempt until it is confirmed.
   // kTurnedDown: the server has shown since that it still has the earlier connection's socket.
   enum class Attempt : uint8_t { kNone, kSent, kAnswered, kTurnedDown };
 
@@ -49,6 +50,8 @@ struct Hold {
   void on_lookup(Seconds now);
   // False for a packet of no connection that this host has had: a straggler from the tuple's last use.
   bool on_client_packet(const Packet& packet, Seconds now);
+  // Whether the client is replying to the server for the first time, which a forged sender cannot do.
+  bool is_confirmed_by(const Packet& packet) const;
   void on_server_packet(const Packet& packet, Seconds now);
 
   void came_through(const NodeInfo& forwarder, uint32_t seq) {

@@ -46,7 +46,7 @@ bool established(const Hold& hold) { return hold.id != HoldId::kNone && hold.ope
 
 // Its client may be open, and backing off, or still connecting.
 bool half_open(const Hold& hold) {
-  return hold.id != HoldId::kNone && hold.attempt == Hold::Attempt::kAnswered;
+  return hold.id != HoldId::kNone && hold.flow.is_tcp() && hold.attempt == Hold::Attempt::kAnswered;
 }
 
 }  // namespace

@@ -32,7 +32,8 @@ Time Canary::tick() {
   size_t alive = 0;
   size_t prompt = 0;
   for (SiteId site = 0; site < node_.settings.sites; ++site) {
-    if (!seats_.alive(shard_, site)) {
+    // An answer may be in our own inbox. A busy forwarder that sent its players away would overload the next.
+    if (!seats_.alive(shard_, site) || node_.load.inbox_behind()) {
       answered_[site] = now;
       continue;
     }

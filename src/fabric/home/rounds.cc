@@ -6,7 +6,6 @@ namespace ff {
 namespace {
 
 constexpr size_t kMaxRounds = 262144;
-constexpr Duration kAnswerWithin = 1s + kDeadline;  // Of the first SYN.
 
 // A vote with the SYN's number shows that it is a resend, and since when its client has waited at least.
 // Nothing is gained by hurrying for one that is late already.
@@ -14,7 +13,7 @@ Duration time_for_round(const Node& node, const Votes& votes, const Key& key, ui
   const Vote* earlier =
       votes.table().find(key, [&](const Vote& vote) { return vote.has_isn && vote.isn == isn; });
   if (earlier == nullptr || !key.flow.is_tcp()) return kDeadline;
-  const Duration left = time_between(node.clocks.ballot(), earlier->ballot() + kAnswerWithin);
+  const Duration left = time_between(node.clocks.ballot(), earlier->ballot() + kSynAnsweredWithin);
   return left > Duration{} ? std::min(left, kDeadline) : kDeadline;
 }
 
@@ -101,6 +100,10 @@ void Rounds::await_grants(Round& round) {
   rounds_.schedule(round, std::min(node_.now() + round.patience, round.deadline));
 }
 
+Duration Rounds::lateness(const Round& round) const {
+  return time_between(round.ballot, node_.clocks.ballot()) - node_.peers.quorum_round_trip();
+}
+
 void Rounds::on_grant(Peer& from, const msg::Grant& grant) {
   roll_call_.on_answer(from.info.site);
   Round* round = rounds_.find(grant.id);
@@ -108,6 +111,7 @@ void Rounds::on_grant(Peer& from, const msg::Grant& grant) {
   round->granted.add(from.info.site);
   round->denied.remove(from.info.site);
   if (round->granted.size() < node_.settings.quorum()) return;
+  node_.load.note_answer(lateness(*round));
   node_.post.send(round->ingress, msg::Chosen{round->request.id, round->host, round->ballot, round->epoch});
   rounds_.erase(*round);
 }
@@ -180,7 +184,8 @@ void Rounds::retry(Round& round) {
   canary_.on_slow_round(round.key.shard);
   home_.seats().ask_for_news(round.key.shard);
   round.patience += round.patience / 4;
-  node_.load.may_resend() ? propose(round) : await_grants(round);
+  !node_.load.may_be_queued(lateness(round)) && node_.load.may_resend() ? propose(round)
+                                                                        : await_grants(round);
   reconsider(round);
 }
 

@@ -42,6 +42,7 @@ class Rounds {
   void name_collector(Round& round);
   void propose(Round& round);
   void await_grants(Round& round);
+  Duration lateness(const Round& round) const;
   void reconsider(Round& round);
   void retry(Round& round);
   void hurry_outdated();

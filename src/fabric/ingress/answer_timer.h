@@ -1,6 +1,7 @@
-// Promise 4 for a SYN whose opening is slow. A SYN does not say whether it is its client's first, so it is
-// answered by the deadline, even if this forwarder fails meanwhile. Quick openings never come here: if one
-// dies with the forwarder, the router has most of a second to move the client's next SYN.
+// Promise 4 for a SYN that is slow to open, or is left for its client to send again. A SYN does not say
+// whether it is its client's first, so an opening is answered by the deadline, even if this forwarder fails
+// meanwhile. Quick openings never come here: if one dies with the forwarder, the router has most of a second
+// to move the client's next SYN.
 #pragma once
 
 #include "fabric/home/recall.h"
@@ -13,10 +14,10 @@ struct Answer {
   uint32_t isn = 0;
   Time received{};
   Time due{};
+  bool repeated = false;            // The client is known to have sent its first packet before.
   NodeId backstop = NodeId::kNone;  // The agent that refuses the client if this forwarder fails.
-  bool prompted = false;
 
-  void carry(Archive& archive) { archive(isn, received, due, backstop, prompted); }
+  void carry(Archive& archive) { archive(isn, received, due, repeated, backstop); }
 };
 
 class AnswerTimer {
@@ -24,8 +25,8 @@ class AnswerTimer {
   AnswerTimer(Node& node, const Recall& recall)
       : node_(node), recall_(recall), running_since_(node.clocks.awake()) {}
 
-  // While no round has won. Returns when to call again, at the latest.
-  Time while_voting(const Key& key, Answer& answer);
+  // While no round has won.
+  void hurry_if_last_resort(Answer& answer) const;
   // `silent_host` has yet to answer its Admit, and may be kNone.
   void leave_with_backstop(const Key& key, Answer& answer, NodeId silent_host);
   // Whether the host could answer an Admit before the refusal is due. In a calm, the refusal waits for it.
@@ -33,14 +34,32 @@ class AnswerTimer {
   // The backstop has nothing more to do.
   void release(const Key& key, Answer& answer);
 
+  // Whether the client's next SYN would still be in time: nothing has happened that could have lost one.
+  bool may_defer(const Answer& answer);
+  // Its client is refused after all, should this forwarder fail before it has answered the next SYN.
+  void defer(const Key& key, const Answer& answer);
+  // For that next SYN.
+  NodeId backstop_of_deferred() const { return deferred_with_; }
+
+  // A successor has not seen the SYNs that were deferred.
+  void carry(Archive& archive) {
+    if (archive.loading()) defers_from_ = node_.now() + kResendsFollowFor;
+  }
+
  private:
-  bool may_be_resend(const Answer& answer) const;
-  bool may_send() { return !node_.load.behind() && allowance_.take(node_.now()); }
+  bool may_be_resend(const Answer& answer);
+  Time last_failure();
+  void send_owed(const Peer& agent, const Key& key, uint32_t isn, Time due);
 
   Node& node_;
   const Recall& recall_;
-  Time running_since_;  // On the awake clock.
-  Allowance allowance_{5'000, 2'000};
+  Time running_since_;  // On the awake clock, like the next.
+  Time last_failure_{};
+  uint64_t failures_seen_ = 0;
+  Time defers_from_ = Time::min();
+  NodeId deferred_with_ = NodeId::kNone;
+  Allowance slow_allowance_{5'000, 2'000};
+  Allowance deferred_allowance_{200'000, 20'000};
 };
 
 }  // namespace ff

@@ -16,8 +16,7 @@ Ingress::Ingress(Node& node, Home& home)
     : node_(node),
       home_(home),
       cache_(node),
-      proof_(node),
-      openings_({node, home.seats(), cache_, budget_}, proof_, home.recall(),
+      openings_({node, home.seats(), cache_, budget_}, home,
                 [this](const Key& key, Backlog backlog, const Openings::Failure& failure) {
                   lookups_.on_failed_opening(key, std::move(backlog), failure);
                 }),
@@ -75,12 +74,7 @@ void Ingress::steer_group(Group group, Time received) {
 [[gnu::always_inline]] inline void Ingress::steer(const Staged& staged, Time received) {
   const auto& [packet, key, cached, host] = staged;
   if (!has_tuple(packet)) return handle_other(packet, received);
-  if (packet.has(tcp::kRst) && openings_.on_reset(key, packet.seq)) return;
   if (cached == nullptr) return steer_unrouted(packet, key, received);
-  if (cached->handshake != 0) {
-    proof_.handshake_finished(cached->handshake);
-    cached->handshake = 0;
-  }
   if (tunnel(packet, key, received, {cached->host, cached->hold}, host) && !packet.has(tcp::kRst))
     cache_.renew(*cached);
 }
@@ -147,7 +141,6 @@ void Ingress::on_fragment(const msg::Fragment& fragment) {
 }
 
 Time Ingress::tick() {
-  if (proof_.tick(home_.seats(), home_.votes())) openings_.challenge_put_off();
   const Time openings_due = openings_.tick();
   const Time lookups_due = lookups_.tick();
   return std::min({openings_due, lookups_due, node_.notifier.tick(), cache_.tick(), joiner_.tick()});

@@ -15,12 +15,12 @@ class Ingress {
   void on_fragment(const msg::Fragment& fragment);
   Time tick();
   // The cache is not carried: the local homes fill it again.
-  void carry(Archive& archive) { archive(proof_, openings_, lookups_); }
+  void carry(Archive& archive) { archive(openings_, lookups_); }
 
   Openings& openings() { return openings_; }
   Lookups& lookups() { return lookups_; }
   const RouteCache& cache() const { return cache_; }
-  bool challenging() const { return proof_.challenging(); }
+  bool challenging() const { return openings_.wants_repeats(); }
 
  private:
   static constexpr size_t kGroupPackets = 16;
@@ -46,7 +46,6 @@ class Ingress {
   Home& home_;
   BacklogBudget budget_;
   RouteCache cache_;
-  AddressProof proof_;
   Openings openings_;
   Lookups lookups_;
   Joiner joiner_;

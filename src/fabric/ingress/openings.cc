@@ -8,19 +8,35 @@ namespace {
 constexpr size_t kMaxOpenings = 262144;
 constexpr Duration kAddressWait = 2ms;
 constexpr size_t kStartsPerTick = 32;
+constexpr size_t kLineRoom = 4096;
+// A UDP client that is turned away has no second try, so it is kept until it may have sent its next packet.
+constexpr size_t kFirstUdpLineRoom = 65536;
+// The window: rounds may run this far ahead of their answers, and this many may always run.
+constexpr Duration kMostQueueing = 100ms;
+constexpr size_t kLeastWindow = 1024;
 
 }  // namespace
 
-Openings::Openings(const IngressParts& parts, AddressProof& proof, const Recall& recall, HandBack hand_back)
+Openings::Openings(const IngressParts& parts, Home& home, HandBack hand_back)
     : node_(parts.node),
       seats_(parts.seats),
       cache_(parts.cache),
-      proof_(proof),
+      votes_(home.votes()),
       budget_(parts.budget),
       hand_back_(std::move(hand_back)),
-      answers_(parts.node, recall) {}
+      tcp_lines_{WaitingLine(kLineRoom), WaitingLine(kLineRoom)},
+      udp_lines_{WaitingLine(kFirstUdpLineRoom), WaitingLine(kLineRoom)},
+      shares_(parts.node),
+      answers_(parts.node, home.recall()) {}
 
-bool Openings::has_room() const { return openings_.size() < kMaxOpenings; }
+WaitingLine& Openings::line_for(Protocol protocol, bool repeated) {
+  Lines& lines = protocol == Protocol::kTcp ? tcp_lines_ : udp_lines_;
+  return repeated ? lines.repeated : lines.first;
+}
+
+bool Openings::has_room(const Key& key, bool repeated) {
+  return openings_.size() < kMaxOpenings && line_for(key.flow.protocol, repeated).has_room();
+}
 
 void Openings::on_syn(const Key& key, const Packet& syn, Time received) {
   if (Opening* earlier = openings_.find(key.flow)) {
@@ -30,94 +46,118 @@ void Openings::on_syn(const Key& key, const Packet& syn, Time received) {
     if (earlier->answer.isn == syn.seq && !spent) return on_copy(*earlier);
     end(*earlier);
   }
-  if (!proof_.admits(key, syn.bytes, received)) return;
+  Answer answer{syn.seq, received, received + kDeadline, first_tries_.has(key, syn.seq, node_.now())};
+  if (answer.repeated) answer.backstop = answers_.backstop_of_deferred();
   Backlog backlog;
-  if (has_room() && backlog.keep(node_, budget_, syn.bytes, received)) {
-    begin(key, std::move(backlog), syn.seq, true);
+  if (has_room(key, answer.repeated) && backlog.keep(node_, budget_, syn.bytes, received)) {
+    begin(key, std::move(backlog), answer, true);
   } else {
-    node_.notifier.refuse(key.flow, syn.seq, msg::Refusal::kBusy);
+    turn_away_syn(key, answer);
   }
 }
 
 // Once the first copy has gone, the server may have turned it away, and this is the client's answer.
 void Openings::on_copy(Opening& opening) {
-  if (std::exchange(opening.copy_expected, false) || node_.now() >= opening.deadline()) return;
+  if (node_.now() >= opening.deadline()) return;
+  if (opening.waiting) return note_repeat(opening);
   if (opening.chosen) return pursue(opening);
   opening.copy_waiting = opening.offered_to != NodeId::kNone;
 }
 
-bool Openings::on_reset(const Key& key, uint32_t seq) {
-  const Opening* waiting = openings_.find(key.flow);
-  if (waiting != nullptr && waiting->answer.prompted && waiting->answer.isn == seq) return true;
-  const std::optional<KeptSyns::Syn> answer = proof_.take_answer(key, seq);
-  if (!answer) return false;
-  const Packet syn = parse_packet(answer->bytes, Direction::kToServer);
-  if (!syn.is_syn() || syn.flow != key.flow) return true;
-  on_syn(key, syn, answer->received);
-  if (Opening* opening = openings_.find(key.flow)) opening->copy_expected = true;
-  return true;
+void Openings::turn_away_syn(const Key& key, const Answer& answer) {
+  if (!answers_.may_defer(answer) || !first_tries_.add(key, answer.isn, node_.now()))
+    return node_.notifier.refuse(key.flow, answer.isn, msg::Refusal::kBusy);
+  node_.counters.add(Counter::kDeferredSyns);
+  answers_.defer(key, answer);
 }
 
 void Openings::open_udp(const Key& key, Backlog backlog, bool looked_up, Time since) {
   if (openings_.find(key.flow) != nullptr) return;
   backlog.drop_expired(node_);
-  if (backlog.empty() || !has_room()) {
-    hand_back_(key, {},
-               {backlog.empty() ? msg::Refusal::kTimeout : msg::Refusal::kBusy, NodeId::kNone, looked_up,
-                node_.now(), since});
+  Failure failure{msg::Refusal::kTimeout, NodeId::kNone, looked_up, node_.now(), since};
+  if (backlog.empty()) return hand_back_(key, {}, failure);
+  const Time received = backlog.front().received;
+  const bool repeated = backlog.packets().size() > 1 || first_tries_.has(key, 0, node_.now());
+  if (has_room(key, repeated)) {
+    begin(key, std::move(backlog), {0, received, received + kDeadline, repeated}, looked_up).since = since;
   } else {
-    begin(key, std::move(backlog), 0, looked_up).since = since;
+    failure.why = msg::Refusal::kBusy;
+    turn_away_udp(key, std::move(backlog), failure);
   }
+}
+
+void Openings::turn_away_udp(const Key& key, Backlog backlog, const Failure& failure) {
+  first_tries_.add(key, 0, node_.now());
+  if (!udp_refusals_.take(node_.now())) return backlog.drop(node_, Counter::kDropNoRoom);
+  hand_back_(key, std::move(backlog), failure);
 }
 
 bool Openings::keep(const Key& key, Bytes packet, Time received) {
   Opening* opening = openings_.find(key.flow);
-  if (opening != nullptr) opening->backlog.keep(node_, budget_, packet, received);
-  return opening != nullptr;
+  if (opening == nullptr) return false;
+  opening->backlog.keep(node_, budget_, packet, received);
+  if (opening->waiting) note_repeat(*opening);
+  return true;
 }
 
-Openings::Opening& Openings::begin(const Key& key, Backlog backlog, uint32_t isn, bool persist) {
+Openings::Opening& Openings::begin(const Key& key, Backlog backlog, const Answer& answer, bool persist) {
   Opening& opening = openings_.add(key);
-  const Time received = backlog.front().received;
-  opening.answer = {.isn = isn, .received = received, .due = received + kDeadline};
+  opening.answer = answer;
   opening.backlog = std::move(backlog);
   opening.persist = persist;
-  opening.put_off = node_.load.behind() || !put_off_.empty();
-  if (opening.put_off) {
-    put_off_.join(opening.id, received);
-    openings_.schedule(opening, opening.deadline());
-  } else {
-    start(opening);
-  }
+  WaitingLine& line = line_for(key.flow.protocol, answer.repeated);
+  if (line.empty() && start(opening)) return opening;
+  opening.waiting = true;
+  line.join(opening.id);
+  openings_.schedule(opening, std::min(node_.now() + WaitingLine::kLongestWait, opening.deadline()));
   return opening;
 }
 
-void Openings::start(Opening& opening) {
-  opening.put_off = false;
-  const ShardId shard = opening.key.shard;
-  const bool home_lives = seats_.alive(shard, node_.self.site);
-  ask_for_round(opening, home_lives ? seats_.holder(shard, node_.self.site) : node_.self.id);
+void Openings::note_repeat(Opening& opening) {
+  if (opening.answer.repeated || !has_room(opening.key, true)) return;
+  opening.answer.repeated = true;
+  line_for(opening.key.flow.protocol, true).join(opening.id);
 }
 
-// New connections get the time that open ones leave.
-void Openings::start_some() {
-  put_off_.tick(node_.now());
-  for (size_t count = 0; count < kStartsPerTick && !put_off_.empty() && !node_.load.behind(); ++count) {
-    Opening* opening = openings_.find(put_off_.take_next(node_.now()));
-    if (opening != nullptr && node_.now() < opening->deadline()) start(*opening);
+// New connections get the time that open ones leave, here and at the homes.
+bool Openings::has_time() const {
+  const Duration ahead = node_.now() - answered_up_to_ - patience_for(node_.peers.quorum_round_trip());
+  return !node_.load.behind() && (running_ < kLeastWindow || ahead < kMostQueueing);
+}
+
+bool Openings::start(Opening& opening) {
+  if (!has_time()) return false;
+  const Key& key = opening.key;
+  opening.share =
+      shares_.take(key.flow.protocol, opening.answer.repeated, !answers_.may_defer(opening.answer));
+  if (opening.share == Share::kNone) return false;
+  opening.waiting = false;
+  opening.started = node_.now();
+  ++running_;
+  line_for(key.flow.protocol, opening.answer.repeated).count_served();
+  const bool home_lives = seats_.alive(key.shard, node_.self.site);
+  ask_for_round(opening, home_lives ? seats_.holder(key.shard, node_.self.site) : node_.self.id);
+  return true;
+}
+
+bool Openings::start_next(WaitingLine& line) {
+  for (; !line.empty(); line.pop()) {
+    Opening* opening = openings_.find(line.front());
+    if (opening != nullptr && opening->waiting && node_.now() < opening->deadline()) return start(*opening);
   }
+  return false;
 }
 
-// The queue is mostly the flood's own SYNs, which came before it was noticed.
-void Openings::challenge_put_off() {
-  put_off_.erase_if([&](uint64_t id) {
-    Opening* opening = openings_.find(id);
-    if (opening == nullptr) return true;
-    const Backlog::Kept& first = opening->backlog.front();
-    if (!opening->key.flow.is_tcp() || proof_.admits(opening->key, first.bytes, first.received)) return false;
-    end(*opening);
-    return true;
-  });
+Time Openings::start_some() {
+  for (size_t started = 0; started < kStartsPerTick;) {
+    const size_t before = started;
+    for (Lines* lines : {&tcp_lines_, &udp_lines_})
+      started += start_next(lines->repeated) || start_next(lines->first) ? 1 : 0;
+    if (started > before) continue;
+    const auto idle = [](const Lines& lines) { return lines.first.empty() && lines.repeated.empty(); };
+    return idle(tcp_lines_) && idle(udp_lines_) ? Time::max() : node_.now() + 1ms;
+  }
+  return node_.now();
 }
 
 void Openings::ask_for_round(Opening& opening, NodeId runner) {
@@ -152,6 +192,8 @@ void Openings::on_chosen(Peer& from, const msg::Chosen& chosen) {
   Opening* opening = openings_.find(chosen.id);
   if (opening == nullptr || opening->chosen) return;
   opening->chosen = chosen;
+  answered_up_to_ = std::max(answered_up_to_, opening->started);
+  node_.load.note_answer(node_.now() - opening->started - node_.peers.quorum_round_trip());
   node_.ask_about(chosen.host, from);
   const Peer* host = node_.peers.find(chosen.host);
   // A round that began again may have won with no collector.
@@ -181,18 +223,31 @@ void Openings::await_mine(Opening& opening, const Peer& host) {
   openings_.schedule(opening, std::min(node_.now() + wait, opening.answer.due));
 }
 
+// To ask again what is only queued would lengthen the queue.
+void Openings::on_timer(Opening& opening) {
+  if (opening.waiting) return fail(opening, msg::Refusal::kBusy);
+  const Peer* host = opening.chosen ? node_.peers.find(opening.chosen->host) : nullptr;
+  const Duration usual =
+      node_.peers.quorum_round_trip() + (host != nullptr ? node_.peers.round_trip(*host) : 0ms);
+  const bool asked = !opening.chosen || opening.admitted_to != NodeId::kNone;
+  if (asked && node_.now() < opening.answer.due &&
+      node_.load.may_be_queued(node_.now() - opening.started - usual))
+    return openings_.schedule(opening, std::min(node_.now() + kBeat, opening.answer.due));
+  pursue(opening);
+}
+
 void Openings::pursue(Opening& opening) {
-  Answer& answer = opening.answer;
-  if (!opening.key.flow.is_tcp() || node_.now() >= opening.deadline()) return retry(opening);
-  const Time again = opening.chosen ? answer.due : answers_.while_voting(opening.key, answer);
-  answers_.leave_with_backstop(opening.key, answer, opening.admitted_to);
-  if (opening.chosen || !opening.last_round || node_.now() >= again) return retry(opening);
-  await_round(opening, again);
+  if (opening.key.flow.is_tcp() && node_.now() < opening.deadline()) {
+    if (!opening.chosen) answers_.hurry_if_last_resort(opening.answer);
+    answers_.leave_with_backstop(opening.key, opening.answer, opening.admitted_to);
+    if (!opening.chosen && opening.last_round && node_.now() < opening.answer.due)
+      return await_round(opening, opening.answer.due);
+  }
+  retry(opening);
 }
 
 void Openings::retry(Opening& opening) {
-  if (node_.now() >= opening.answer.due)
-    return fail(opening, opening.put_off ? msg::Refusal::kBusy : msg::Refusal::kTimeout);
+  if (node_.now() >= opening.answer.due) return fail(opening, msg::Refusal::kTimeout);
   if (node_.now() >= opening.deadline() || (!opening.chosen && opening.last_round))
     return openings_.schedule(opening, opening.answer.due);
   if (!opening.chosen) return ask_for_round(opening, node_.self.id);
@@ -203,6 +258,8 @@ void Openings::retry(Opening& opening) {
 
 void Openings::end(Opening& opening) {
   answers_.release(opening.key, opening.answer);
+  if (!opening.waiting) --running_;
+  shares_.give_back(opening.key.flow.protocol, opening.share, false);
   openings_.erase(opening);
 }
 
@@ -227,10 +284,17 @@ void Openings::on_mine(uint64_t id, Route route) {
   const Key& key = opening->key;
   if (opening->copy_waiting && !opening->chosen) return cache_.put(key, route);
   node_.counters.add(Counter::kOpened);
-  cache_.put(key, route, key.flow.is_tcp() ? proof_.handshake_begun() : 0);
+  cache_.put(key, route);
+  // The tuple needs one place, however often it is opened.
+  if (CachedRoute* cached = cache_.find(key)) std::swap(cached->share, opening->share);
   opening->backlog.pop_front();
   opening->backlog.tunnel(node_, route);
   end(*opening);
+}
+
+void Openings::on_confirmed(const Key& key) {
+  if (CachedRoute* cached = cache_.find(key))
+    shares_.give_back(key.flow.protocol, std::exchange(cached->share, Share::kNone), true);
 }
 
 void Openings::on_open_already(const Key& key, Route route) {
@@ -243,32 +307,36 @@ void Openings::on_open_already(const Key& key, Route route) {
 
 void Openings::fail(Opening& opening, msg::Refusal why) {
   const Key key = opening.key;
-  const uint32_t isn = opening.answer.isn;
+  const Answer answer = opening.answer;
+  const bool waited = opening.waiting;
   const Failure failure{why,           opening.admitted_to, opening.persist, opening.answer.received,
                         opening.since, opening.offered_to};
   Backlog backlog = std::move(opening.backlog);
   end(opening);
-  if (key.flow.is_tcp()) {
-    node_.notifier.refuse(key.flow, isn, why);
-    return;
-  }
+  if (waited)
+    return key.flow.is_tcp() ? turn_away_syn(key, answer) : turn_away_udp(key, std::move(backlog), failure);
+  if (key.flow.is_tcp()) return node_.notifier.refuse(key.flow, answer.isn, why);
   if (failure.admitted_to != NodeId::kNone) backlog.pop_front();  // A tunnelled packet is never steered anew.
   hand_back_(key, std::move(backlog), failure);
 }
 
 Time Openings::tick() {
-  start_some();
-  const Time due = openings_.run(node_.now(), [this](Opening& opening) { pursue(opening); });
-  return put_off_.empty() ? due : std::min(due, node_.now() + (node_.load.behind() ? 1ms : 0ms));
+  shares_.tick(seats_, votes_);
+  first_tries_.tick(node_.now());
+  for (WaitingLine* line : {&tcp_lines_.first, &tcp_lines_.repeated, &udp_lines_.first, &udp_lines_.repeated})
+    line->tick(node_.now());
+  const Time starts_due = start_some();
+  return std::min(starts_due, openings_.run(node_.now(), [this](Opening& opening) { on_timer(opening); }));
 }
 
+// The shares begin afresh, as does the cache that knows who has a place in them.
 void Openings::carry(Archive& archive) {
-  archive(put_off_);
+  archive(tcp_lines_.first, tcp_lines_.repeated, udp_lines_.first, udp_lines_.repeated, answers_, running_);
   openings_.carry(archive, [&](Opening& opening) {
     opening.backlog.carry(archive, budget_);
-    archive(opening.put_off, opening.answer, opening.persist, opening.last_round, opening.copy_expected,
-            opening.copy_waiting, opening.chosen, opening.admitted_to, opening.offered_to, opening.offered_at,
-            opening.since);
+    archive(opening.waiting, opening.answer, opening.persist, opening.last_round, opening.copy_waiting,
+            opening.chosen, opening.admitted_to, opening.offered_to, opening.offered_at, opening.since,
+            opening.started);
   });
 }
 

@@ -1,11 +1,17 @@
 // A new connection at its ingress: a round, then the first packet as an Admit, until the host says Mine.
+//
+// It starts when the forwarder has time for it and the tables have a place. If not, as in a flood or an
+// overload, clients that have sent their first packet again go first. A first SYN that gets no turn is
+// deferred: it draws no answer, since any but the server's own would mislead a NAT or firewall on the way.
+// Everybody else who gets no turn is refused.
 #pragma once
 
 #include <functional>
 
 #include "fabric/home/collector.h"
-#include "fabric/ingress/address_proof.h"
+#include "fabric/home/home.h"
 #include "fabric/ingress/answer_timer.h"
+#include "fabric/ingress/first_tries.h"
 #include "fabric/ingress/parts.h"
 #include "fabric/ingress/waiting_line.h"
 #include "table/pending.h"
@@ -25,13 +31,9 @@ class Openings {
   };
   using HandBack = std::function<void(const Key&, Backlog, const Failure&)>;
 
-  Openings(const IngressParts& parts, AddressProof& proof, const Recall& recall, HandBack hand_back);
+  Openings(const IngressParts& parts, Home& home, HandBack hand_back);
 
   void on_syn(const Key& key, const Packet& syn, Time received);
-  // True if the RST answered a challenge or a prompt, and so was for us.
-  bool on_reset(const Key& key, uint32_t seq);
-  // Call it when challenges begin.
-  void challenge_put_off();
   void open_udp(const Key& key, Backlog backlog, bool looked_up, Time since);
   // Keeps a UDP packet if its flow is being opened.
   bool keep(const Key& key, Bytes packet, Time received);
@@ -41,9 +43,11 @@ class Openings {
   void on_refused(const msg::Refused& refused);
   void on_rejected(Peer& from, const msg::Rejected& rejected);
   void on_mine(uint64_t id, Route route);
+  void on_confirmed(const Key& key);
   // A host has said that it holds a UDP flow, in answer to a question.
   void on_open_already(const Key& key, Route route);
 
+  bool wants_repeats() const { return first_tries_.in_use(node_.now()); }
   Time tick();
   void carry(Archive& archive);
 
@@ -51,12 +55,13 @@ class Openings {
   struct Opening : PendingItem {
     Backlog backlog;
     Answer answer;
-    bool persist = true;         // False only for a UDP flow that has not been looked up.
-    bool put_off = false;        // Its round has yet to be asked for.
-    bool last_round = false;     // The ingress will not run another itself.
-    bool copy_expected = false;  // A challenged client sends its SYN again.
-    bool copy_waiting = false;   // It came after the offer, and is admitted when the round ends.
-    Time since{};                // See Failure.
+    bool persist = true;        // False only for a UDP flow that has not been looked up.
+    bool waiting = false;       // Its round has yet to be asked for.
+    bool last_round = false;    // The ingress will not run another itself.
+    bool copy_waiting = false;  // It came after the offer, and is admitted when the round ends.
+    Time since{};               // See Failure.
+    Time started{};
+    Share share = Share::kNone;
     std::optional<msg::Chosen> chosen;
     NodeId admitted_to = NodeId::kNone;
     NodeId offered_to = NodeId::kNone;
@@ -65,11 +70,24 @@ class Openings {
     Time deadline() const { return answer.received + kDeadline; }  // Rule 2.
   };
 
+  // One protocol's.
+  struct Lines {
+    WaitingLine first;
+    WaitingLine repeated;
+  };
+
   void on_copy(Opening& opening);
-  bool has_room() const;
-  Opening& begin(const Key& key, Backlog backlog, uint32_t isn, bool persist);
-  void start(Opening& opening);
-  void start_some();
+  WaitingLine& line_for(Protocol protocol, bool repeated);
+  bool has_room(const Key& key, bool repeated);
+  void turn_away_syn(const Key& key, const Answer& answer);
+  void turn_away_udp(const Key& key, Backlog backlog, const Failure& failure);
+  Opening& begin(const Key& key, Backlog backlog, const Answer& answer, bool persist);
+  void note_repeat(Opening& opening);
+  bool has_time() const;
+  bool start(Opening& opening);
+  bool start_next(WaitingLine& line);
+  Time start_some();
+  void on_timer(Opening& opening);
   void ask_for_round(Opening& opening, NodeId runner);
   void admit(Opening& opening);
   void await_mine(Opening& opening, const Peer& host);
@@ -82,11 +100,17 @@ class Openings {
   Node& node_;
   Seats& seats_;
   RouteCache& cache_;
-  AddressProof& proof_;
+  const Votes& votes_;
   BacklogBudget& budget_;
   HandBack hand_back_;
   Pending<Opening, true> openings_;
-  WaitingLine put_off_;
+  size_t running_ = 0;     // Those that do not wait.
+  Time answered_up_to_{};  // When the newest round that has won was started.
+  Lines tcp_lines_;
+  Lines udp_lines_;
+  UnconfirmedShares shares_;
+  FirstTries first_tries_;
+  Allowance udp_refusals_{20'000, 20'000};  // Each takes a lookup in every site.
   AnswerTimer answers_;
 };
 

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "fabric/common/node.h"
+#include "fabric/ingress/unconfirmed_shares.h"
 #include "table/flow_table.h"
 #include "table/pacing.h"
 
@@ -12,7 +13,7 @@ struct [[gnu::packed]] CachedRoute {
   NodeId host;
   HoldId hold;
   uint16_t used_s;
-  uint8_t handshake;  // AddressProof's mark, until the client shows that it got the server's SYN-ACK.
+  Share share;  // In which the flow has a place, until it is confirmed.
 };
 
 class RouteCache {
@@ -36,13 +37,12 @@ class RouteCache {
   void renew(CachedRoute& cached) const { cached.used_s = now_s(); }
 
   // When the cache is full, each packet asks the local home.
-  void put(const Key& key, Route route, uint8_t handshake = 0) {
+  void put(const Key& key, Route route) {
     ++changes_;
-    const CachedRoute fresh{route.host, route.hold, now_s(), handshake};
     if (CachedRoute* cached = table_.find(key)) {
-      *cached = fresh;
+      *cached = {route.host, route.hold, now_s(), cached->share};
     } else if (table_.size() < node_.settings.max_flows) {
-      table_.add(key, fresh);
+      table_.add(key, {route.host, route.hold, now_s(), Share::kNone});
     }
   }
 

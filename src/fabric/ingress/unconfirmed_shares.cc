@@ -1,0 +1,75 @@
+#include "fabric/ingress/unconfirmed_shares.h"
+
+namespace ff {
+namespace {
+
+constexpr double kCommonShare = 1.0 / 3;
+constexpr double kRepeatersShare = 1.0 / 6;
+constexpr double kCreditPerSecond = 1000;  // Above what a few servers that accept nobody would use.
+constexpr double kCreditForConfirmed = 2;
+constexpr double kFewestPlaces = 16;  // So that real clients can fill a table to its end.
+
+}  // namespace
+
+void UnconfirmedShares::Places::refill(double new_limit, double part_of_lifetime) {
+  new_limit = std::max(new_limit, kFewestPlaces);
+  // A share that a flood has emptied stays so when the tables gain room.
+  free *= std::max(new_limit / limit, 1.0);
+  limit = new_limit;
+  free = std::min(free + limit * part_of_lifetime, limit);
+  credit = std::min(credit + kCreditPerSecond * kBeat / 1s, kMostCredit);
+}
+
+Share UnconfirmedShares::take(Protocol protocol, bool repeated, bool last_chance) {
+  for (const Share share : {Share::kRepeaters, Share::kCommon}) {
+    Places& from = places(protocol, share);
+    if ((share == Share::kRepeaters && !repeated) || from.free < 1) continue;
+    if (from.credit >= 1) {
+      --from.credit;
+    } else if (protocol == Protocol::kTcp && !(last_chance && last_chances_.take(node_.now()))) {
+      continue;
+    }
+    --from.free;
+    return share;
+  }
+  return Share::kNone;
+}
+
+void UnconfirmedShares::give_back(Protocol protocol, Share share, bool confirmed) {
+  if (share == Share::kNone) return;
+  Places& to = places(protocol, share);
+  ++to.free;
+  to.credit += confirmed ? kCreditForConfirmed : 1;
+}
+
+// Every site has a copy of each vote, so ours tell how full the homes are in the site with the fewest.
+double UnconfirmedShares::room_for_this_ingress(const Seats& seats, const Votes& votes) const {
+  const size_t shards = node_.settings.shards;
+  size_t own_seats = 0;
+  for (size_t shard = 0; shard < shards; ++shard)
+    own_seats += seats.mine(static_cast<ShardId>(shard)) ? 1 : 0;
+  size_t ingresses = 0;
+  size_t hosts = 0;
+  size_t fewest_homes = shards;
+  for (const SiteMembers& site : node_.peers.membership()->sites) {
+    ingresses += site.forwarders->size();
+    hosts += site.hosts->size();
+    if (!site.forwarders->empty()) fewest_homes = std::min(fewest_homes, site.forwarders->size());
+  }
+  const size_t capacity = node_.settings.max_flows * std::clamp<size_t>(hosts, 1, fewest_homes);
+  const size_t flows = own_seats == 0 ? 0 : votes.table().size() * shards / own_seats;
+  return static_cast<double>(capacity - std::min(flows, capacity)) /
+         static_cast<double>(std::max<size_t>(ingresses, 1));
+}
+
+void UnconfirmedShares::tick(const Seats& seats, const Votes& votes) {
+  if (!timer_.due(node_.now())) return;
+  const double room = room_for_this_ingress(seats, votes);
+  for (const Protocol protocol : {Protocol::kTcp, Protocol::kUdp}) {
+    const std::chrono::duration<double> lifetime = protocol == Protocol::kTcp ? kSpan + kMargin : kUdpIdle;
+    places(protocol, Share::kCommon).refill(room * kCommonShare, kBeat / lifetime);
+    places(protocol, Share::kRepeaters).refill(room * kRepeatersShare, kBeat / lifetime);
+  }
+}
+
+}  // namespace ff

@@ -1,0 +1,174 @@
+// Forged first packets get only a share of the tables, and real clients still connect within 2 s.
+#include <gtest/gtest.h>
+
+#include "tests/fabric/wired_fabric.h"
+
+namespace ff {
+namespace {
+
+constexpr size_t kMaxFlows = 3000;
+constexpr uint32_t kServerIsn = 5'000'000;
+
+Owned syn(const Flow& flow, uint32_t isn = 1) { return tcp_packet(flow, {.seq = isn, .flags = tcp::kSyn}); }
+Owned first_packet(const Flow& flow) { return flow.is_tcp() ? syn(flow) : udp_packet(flow); }
+
+class Flood : public testing::Test {
+ protected:
+  // Returns the flows whose packets have reached a server since the last call.
+  std::vector<Flow> serve() {
+    std::vector<Flow> served;
+    for (const WiredFabric::Sent& sent : std::exchange(fabric_.to_servers, {})) {
+      const Packet packet = parse_packet(sent.bytes, Direction::kToServer);
+      served.push_back(packet.flow);
+      if (servers_answer_) fabric_.answer_as_server(packet, kServerIsn);
+    }
+    return served;
+  }
+
+  // Two new tuples a millisecond at each of these forwarders. Each sends `packets`, 10 ms apart.
+  void flood(Protocol protocol, Duration span, uint32_t packets = 1, uint32_t forwarders = 3) {
+    for (const Time end = fabric_.now + span; fabric_.now < end; fabric_.run_for(10ms)) {
+      forged_ += 20 * forwarders;
+      for (uint32_t back = 0; back < 20 * forwarders * packets; ++back) {
+        Flow flow = flow_from(1, protocol);
+        flow.client.address = IpAddress::v4(forged_ - back);
+        fabric_.from_player(1 + (forged_ - back) % forwarders, first_packet(flow));
+      }
+      serve();
+    }
+  }
+
+  // Like a real client, it sends its first packet again if it has to, and replies to its server.
+  bool connects(const Flow& flow, Duration resend_after) {
+    for (int tries = 0; tries < 2; ++tries) {
+      serve();
+      fabric_.from_player(1, first_packet(flow));
+      fabric_.run_for(40ms);
+      if (std::ranges::count(serve(), flow) > 0) {
+        const Segment ack{.seq = 2, .ack = kServerIsn + 1, .flags = tcp::kAck};
+        fabric_.from_player(1, flow.is_tcp() ? tcp_packet(flow, ack) : udp_packet(flow));
+        return true;
+      }
+      if (tries == 0) flood(flooded_with_, resend_after - 40ms);
+    }
+    return false;
+  }
+
+  size_t votes() { return fabric_.forwarder(2).status().votes; }
+  size_t sent_to(const Flow& flow) const {
+    return std::ranges::count_if(fabric_.to_players, [&](const Owned& packet) {
+      return parse_packet(packet, Direction::kToClient).flow == flow;
+    });
+  }
+
+  WiredFabric fabric_{kMaxFlows};
+  uint32_t forged_ = 10 << 24;
+  bool servers_answer_ = true;
+  Protocol flooded_with_ = Protocol::kTcp;
+  const Flow player_ = flow_from(2, Protocol::kTcp);
+};
+
+TEST_F(Flood, OfSynsTakesAThirdOfTheTablesAndARealClientHearsOnlyItsServer) {
+  flood(Protocol::kTcp, 3s);
+  EXPECT_TRUE(fabric_.forwarder(1).status().challenging);
+  EXPECT_TRUE(connects(player_, 1s));
+  EXPECT_EQ(sent_to(player_), 1);
+  EXPECT_TRUE(connects(flow_from(2, Protocol::kUdp), 50ms));
+  EXPECT_NEAR(votes(), kMaxFlows / 3, kMaxFlows / 30);
+  EXPECT_EQ(fabric_.count("refused_connections"), 0);
+}
+
+TEST_F(Flood, OfUdpTakesAThirdOfTheTablesAlthoughTheServersAnswer) {
+  flooded_with_ = Protocol::kUdp;
+  flood(Protocol::kUdp, 3s);
+  EXPECT_TRUE(connects(player_, 50ms));
+  EXPECT_TRUE(connects(flow_from(2, Protocol::kUdp), 50ms));
+  EXPECT_NEAR(votes(), kMaxFlows / 3, kMaxFlows / 30);
+}
+
+TEST_F(Flood, AUdpClientThatSendsOnceIsRefusedInTimeAndItsNextTryOpens) {
+  flood(Protocol::kUdp, 2s);
+  const Flow flow = flow_from(2, Protocol::kUdp);
+  fabric_.from_player(1, udp_packet(flow));
+  flood(Protocol::kUdp, 1900ms);
+  EXPECT_EQ(sent_to(flow), 1);
+  EXPECT_TRUE(connects(flow, 50ms));
+}
+
+TEST_F(Flood, ThatRepeatsItsPacketsTakesHalfAndLeavesRoomForTheOtherProtocol) {
+  servers_answer_ = false;
+  flood(Protocol::kUdp, 3s, 4);
+  EXPECT_NEAR(votes(), kMaxFlows / 2, kMaxFlows / 20);
+  EXPECT_TRUE(connects(player_, 50ms));
+}
+
+TEST_F(Flood, ABlindAckConfirmsNothing) {
+  for (uint16_t port = 1; port <= kMaxFlows; ++port) {
+    const Flow flow = flow_from(port, Protocol::kTcp);
+    fabric_.from_player(1, syn(flow));
+    if (port % 100 != 0) continue;
+    fabric_.run_for(50ms);
+    for (const Flow& opened : serve())
+      fabric_.from_player(1, tcp_packet(opened, {.seq = 2, .ack = 77, .flags = tcp::kAck}));
+  }
+  EXPECT_LT(votes(), kMaxFlows / 8);
+}
+
+TEST_F(Flood, RealClientsGiveTheirPlacesBack) {
+  for (uint16_t port = 1; port <= kMaxFlows / 6; ++port) {
+    ASSERT_TRUE(connects(flow_from(port, Protocol::kTcp), 50ms)) << port;
+    ASSERT_TRUE(connects(flow_from(port, Protocol::kUdp), 50ms)) << port;
+  }
+  EXPECT_FALSE(fabric_.forwarder(1).status().challenging);
+  EXPECT_EQ(votes(), kMaxFlows / 3);
+}
+
+TEST_F(Flood, AServerThatIgnoresTheSameSynsAgainAndAgainStartsNoDefence) {
+  servers_answer_ = false;
+  for (int second = 0; second < 10; ++second) {
+    for (uint16_t port = 1; port <= 100; ++port) fabric_.from_player(1, syn(flow_from(port, Protocol::kTcp)));
+    fabric_.run_for(1s);
+    EXPECT_EQ(serve().size(), 100);
+  }
+  EXPECT_FALSE(fabric_.forwarder(1).status().challenging);
+}
+
+// Its second SYN may fall into the router's gap.
+TEST_F(Flood, ADeferredClientIsRefusedInTimeIfItsIngressFails) {
+  for (const Duration fails_after : {500ms, 1400ms}) {
+    fabric_.frozen = {};
+    flood(Protocol::kTcp, 3s, 1, 1);
+    const Flow flow = flow_from(static_cast<uint16_t>(fails_after / 1ms), Protocol::kTcp);
+    fabric_.from_player(1, syn(flow));
+    fabric_.run_for(fails_after);
+    ASSERT_EQ(sent_to(flow), 0);
+    fabric_.frozen = {1};
+    fabric_.run_for(1900ms - fails_after);
+    EXPECT_EQ(sent_to(flow), 1) << fails_after / 1ms;
+  }
+}
+
+// Its first may have.
+TEST_F(Flood, AfterAFailureASynThatGetsNoTurnIsRefusedAndNotDeferred) {
+  flood(Protocol::kTcp, 2s, 1, 1);
+  fabric_.frozen = {3, 6};
+  flood(Protocol::kTcp, 1s, 1, 1);
+  fabric_.from_player(1, syn(player_));
+  flood(Protocol::kTcp, 800ms, 1, 1);
+  EXPECT_EQ(sent_to(player_), 1);
+}
+
+TEST_F(Flood, AClientThatWasDeferredBeforeAHandoverIsAnsweredAtItsSecondSyn) {
+  flood(Protocol::kTcp, 2s);
+  fabric_.from_player(1, syn(player_));
+  flood(Protocol::kTcp, 500ms);
+  fabric_.hand_over(1);
+  flood(Protocol::kTcp, 500ms);
+  ASSERT_EQ(sent_to(player_), 0);
+  fabric_.from_player(1, syn(player_));
+  flood(Protocol::kTcp, 800ms);
+  EXPECT_EQ(sent_to(player_), 1);
+}
+
+}  // namespace
+}  // namespace ff
