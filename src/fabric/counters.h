@@ -13,6 +13,7 @@ namespace ff {
   X(kTunnelled, "tunnelled_packets", "")                              \
   X(kDelivered, "delivered_packets", "")                              \
   X(kReplies, "reply_packets", "")                                    \
+  X(kAdmitted, "admitted_packets", "")                                \
   X(kOpened, "opened_connections", "")                                \
   X(kRelayed, "relayed_datagrams", "")                                \
   X(kDropStray, "dropped_packets", "stray")                           \
@@ -68,7 +69,8 @@ namespace ff {
   X(kProbeDyingHost, "probes", "dying_host")                          \
   X(kProbeStranded, "probes", "stranded")                             \
   X(kProbeKeepalive, "probes", "keepalive")                           \
-  X(kProbeNudge, "probes", "nudge")                                   \
+  X(kProbeHalfOpen, "probes", "half_open")                            \
+  X(kNudges, "nudges", "")                                            \
   X(kProbeAddressProof, "probes", "address_proof")                    \
   X(kVoteReleased, "freed_votes", "released")                         \
   X(kVoteForgotten, "freed_votes", "forgotten")                       \

@@ -129,7 +129,7 @@ TEST_F(NudgerTest, ALostSitesClientsAreNudgedLateInTheSecondAndNotForLong) {
   EXPECT_THAT(nudged(), ElementsAre(1));
   EXPECT_THAT(nudged(Direction::kToServer), IsEmpty());
   ASSERT_EQ(sent_.size(), 8);
-  EXPECT_EQ(node_.counters[Counter::kProbeNudge], 8);
+  EXPECT_EQ(node_.counters[Counter::kNudges], 4);
   EXPECT_GT(sent_.front().at - lost, 750ms);
   EXPECT_LT(sent_.front().at - lost, 850ms);
   EXPECT_LT(sent_.back().at - lost, 1600ms);

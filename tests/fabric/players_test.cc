@@ -101,6 +101,24 @@ class PlayersTest : public testing::Test {
   uint16_t backend_ = 0;
 };
 
+TEST_F(PlayersTest, AConnectionCountsOnceItsHandshakeIsOverAndOnlyOnce) {
+  const auto opened = [&] {
+    uint64_t count = 0;
+    for (SiteId site = 0; site < kSites; ++site)
+      count += fabric_.agent(site).status().counters[Counter::kOpened];
+    return count;
+  };
+  send(segment(kTcpFlow, {.seq = kIsn, .flags = kSyn}));
+  EXPECT_EQ(opened(), 0);
+  ASSERT_TRUE(connect(kTcpFlow));
+  ASSERT_TRUE(connect(kTcpFlow));
+  EXPECT_EQ(opened(), 1);
+  ASSERT_TRUE(connect(kTcpFlow, kIsn + 5'000'000));
+  send(datagram(kUdpFlow));
+  send(datagram(kUdpFlow));
+  EXPECT_EQ(opened(), 3);
+}
+
 TEST_F(PlayersTest, EachServiceHasItsOwnBackends) {
   for (const auto* game : {"198.51.100.1:1", "198.51.100.1:100", "[2001:db8::1]:50"}) {
     ASSERT_TRUE(connect(flow_to(game, Protocol::kTcp))) << game;

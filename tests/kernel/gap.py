@@ -103,7 +103,7 @@ class Arena:
 
     def nudges(self):
         hosts = [host for host in self.lab.info["backends"] if host["site"] != PLAYERS_SITE]
-        return sum(self.lab.status(host)["counters"]["probes"]["nudge"] for host in hosts)
+        return sum(self.lab.status(host)["counters"]["nudges"] for host in hosts)
 
 
 async def beats(over, busy):

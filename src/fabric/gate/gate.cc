@@ -113,7 +113,8 @@ Hold* Gate::begin_hold(const Key& key, uint32_t isn) {
     refuse(key, isn, backend ? Counter::kRefusedTableFull : Counter::kRefusedNoBackend);
     return nullptr;
   }
-  if (!key.flow.is_tcp()) hold->attempt = Hold::Attempt::kSent;
+  if (key.flow.is_tcp()) return hold;
+  hold->attempt = Hold::Attempt::kSent;
   node_.counters.add(Counter::kOpened);
   return hold;
 }
@@ -129,9 +130,11 @@ void Gate::on_data(Peer& from, const msg::Data& data) {
     return node_.post.send(from, msg::NotMine{packet.flow, data.hold, has_ack, packet.ack});
   }
   const bool was_open = hold->open();
+  const bool was_connecting = hold->connecting();
   const uint32_t server_isn = hold->attempt_server_isn;
   if (hold->is_confirmed_by(packet)) node_.post.send(from, msg::Confirmed{packet.flow});
   if (hold->on_client_packet(packet, to_seconds(node_.now()))) {
+    if (was_connecting && hold->flow.is_tcp() && !hold->connecting()) node_.counters.add(Counter::kOpened);
     if (hold->attempt_server_isn != server_isn) announce(*hold);
     if (was_open && !hold->open()) announce_close(*hold);
     if (packet.kind == PacketKind::kTcp) hold->came_through(from.info, packet.seq);

@@ -70,8 +70,9 @@ struct Hold {
   bool ended(Seconds now) const;
   // Of the last connection that the server has answered.
   Isns isns() const {
+    if (!flow.is_tcp()) return {};
     if (attempt == Attempt::kAnswered) return {true, attempt_isn, attempt_server_isn};
-    return flow.is_tcp() && state != State::kNone ? Isns{true, isn, attempt_server_isn} : Isns{};
+    return state != State::kNone ? Isns{true, isn, attempt_server_isn} : Isns{};
   }
   // A client that a server's RST has missed may still be open.
   bool finished() const { return state == State::kFinished; }

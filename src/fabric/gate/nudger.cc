@@ -177,7 +177,7 @@ Time Nudger::watch_half_open() {
       busy_.nudges.push(nudge);
     } else if (half_open(hold) && nudge.rounds_left > 0) {
       if (nudge.rounds_left-- % kWatchesPerProbe == 0 && reserve_.take(now))
-        node_.notifier.probe(hold.flow, hold.isns(), Counter::kProbeNudge);
+        node_.notifier.probe(hold.flow, hold.isns(), Counter::kProbeHalfOpen);
       nudge.due = now + half_open_.interval;
       half_open_.nudges.push(nudge);
     } else {
@@ -235,7 +235,7 @@ void Nudger::send(const Hold& hold, Direction direction) {
   }
   packets_.spend(node_.now(), kErrorsPerNudge);
   reserve_.spend(node_.now(), kErrorsPerNudge);
-  node_.counters.add(Counter::kProbeNudge, kErrorsPerNudge);
+  node_.counters.add(Counter::kNudges);
 }
 
 }  // namespace ff

@@ -283,7 +283,7 @@ void Openings::on_mine(uint64_t id, Route route) {
   if (opening == nullptr) return;
   const Key& key = opening->key;
   if (opening->copy_waiting && !opening->chosen) return cache_.put(key, route);
-  node_.counters.add(Counter::kOpened);
+  node_.counters.add(Counter::kAdmitted);
   cache_.put(key, route);
   // The tuple needs one place, however often it is opened.
   if (CachedRoute* cached = cache_.find(key)) std::swap(cached->share, opening->share);
