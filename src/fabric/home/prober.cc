@@ -33,6 +33,8 @@ Prober::Prober(Node& node, Home& home, std::function<void(const Key&, Route)> lo
 
 Time Prober::tick() {
   if (std::exchange(changes_seen_, node_.peers.changes()) != node_.peers.changes()) find_troubled_hosts();
+  if (std::exchange(failures_seen_, node_.peers.failures()) != node_.peers.failures())
+    failed_at_ = node_.now();
   while (allowance_.open(node_.now())) {
     if (!current_) {
       // The marks that would spare a later pass its probes may be in the queue.
@@ -42,8 +44,7 @@ Time Prober::tick() {
         if (due > node_.now()) return due;
         current_ = std::move(later_passes_.extract(later_passes_.begin()).mapped());
         move_up(*current_);
-        if (comes_too_soon(*current_)) {
-          const Time later = current_->stranded_at;
+        if (const Time later = earliest(*current_); later > node_.now()) {
           later_passes_.emplace(later, *std::exchange(current_, std::nullopt));
           continue;
         }
@@ -123,9 +124,11 @@ void Prober::move_up(Pass& pass) const {
 
 // With no quorum, an ingress believes only an answer that comes once the client is stranded. A probe just
 // before then would make the client ignore the one that counts.
-bool Prober::comes_too_soon(const Pass& pass) const {
-  return !node_.peers.has_quorum() && node_.now() < pass.stranded_at &&
-         node_.now() + kBetweenProbes > pass.stranded_at;
+// Likewise, an answer that the router gives to an ingress that has just failed costs the client's next one.
+Time Prober::earliest(const Pass& pass) const {
+  if (!node_.peers.has_quorum() && node_.now() + kBetweenProbes > pass.stranded_at) return pass.stranded_at;
+  if (node_.peers.failures() == pass.failures || pass.round < kEveryoneJoins) return {};
+  return std::min(failed_at_ + kBetweenProbes, pass.stranded_at);
 }
 
 // Something else has failed since the first pass, and the reset is not yet overdue.

@@ -56,13 +56,15 @@ class Prober {
   void probe_targets();
   Duration stagger(const Pass& pass) const;
   void schedule_next(Pass pass);
-  bool comes_too_soon(const Pass& pass) const;
+  Time earliest(const Pass& pass) const;
   bool repairs(const Pass& pass) const;
 
   Node& node_;
   Home& home_;
   std::function<void(const Key&, Route)> look_up_;
   uint64_t changes_seen_ = 0;
+  uint64_t failures_seen_ = 0;
+  Time failed_at_{};
   std::map<NodeId, Trouble> troubled_;
   std::deque<Pass> first_passes_;
   std::multimap<Time, Pass> later_passes_;  // By when they are due.
