@@ -6,6 +6,7 @@ import random
 import signal
 import subprocess
 import time
+from pathlib import Path
 
 import pytest
 
@@ -108,3 +109,20 @@ def test_a_site_without_a_machine_is_refused(tmp_path):
     output, _ = drill.communicate(timeout=30)
     assert drill.returncode == 2
     assert "no machine has site 1" in output
+
+
+def test_vetting_blames_a_bad_machine_and_not_its_peers(tmp_path):
+    names = ["good", "deaf", "robbed", "slow", "fine"]
+    for name in names:
+        result = {
+            "address": name,
+            "sent": dict.fromkeys(names, 1000),
+            "in_time": dict.fromkeys(names, 900 if name == "deaf" else 1000),
+            "steal": 0.3 if name == "robbed" else 0,
+            "stall_ms": 5,
+            "work": 50 if name == "slow" else 100,
+        }
+        (tmp_path / name).write_text(json.dumps(result))
+    script = Path(__file__).resolve().parents[2] / "scripts/vet-machines"
+    verdicts = json.loads(subprocess.check_output([script, "judge", *names], cwd=tmp_path))
+    assert [verdict["address"] for verdict in verdicts if verdict["fit"]] == ["good", "fine"]
