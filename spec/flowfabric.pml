@@ -12,6 +12,10 @@ init {
     started = true;
     settle()
   };
+#if NEW_ISN
+end_of_syns:
+  d_step { syn_lives -> syn_lives = false };
+#endif
   /* The client falls silent, and the time within which its packets may reach an ingress and leave it ends. */
 end:
   d_step { watched_open -> watched_open = false; end_lookup(); settle() };

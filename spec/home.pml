@@ -4,10 +4,16 @@
 #define ME home[P]
 #define MY_COPY copy[ME.copier - 1]
 #define SPEAKS_FOR(e) (ME.life == READY && (ME.epoch == e || BROKEN(MIXED_EPOCHS)))
-#define GRANTS(h) \
-  (host[h].life != UNREGISTERED && !(h == 0 && ME.knows_retired) && \
-   (ME.vote[1 - (h)] == NO_VOTE || BROKEN(GRANT_DESPITE_CONFLICT)))
-#define ENOUGH_SOURCES (SITES - QUORUM + 1 - BROKEN(FEW_SOURCES))
+#define MAY_GRANT(h) \
+  (host[h].life != UNREGISTERED && !(h == 0 && (ME.knows_retired || ME.deposited && !BROKEN(DEPOSITOR_GRANTS))))
+/* With NEW_ISN the rival need not even be dead, since a verdict may come at any time. */
+#define NO_RIVAL(h, is_other) \
+  (ME.vote[1 - (h)] == NO_VOTE || NEW_ISN && (is_other || !(ME.seen & BIT(1 - (h)))) || BROKEN(GRANT_DESPITE_CONFLICT))
+/* The witnesses' grants show that no rival has won. Of two rounds that have them, only the later may go on. */
+#define OVERRIDES(r) \
+  (OVERRIDE && round[r].grants >= WITNESSES - BROKEN(OVERRIDE_ON_FEW) && \
+   (VOTE(round[r].t) > ME.vote[1 - TARGET(r)] || BROKEN(OVERRIDE_NEWER_VOTE)))
+#define ENOUGH_SOURCES (WITNESSES - BROKEN(FEW_SOURCES))
 
 inline grant(h, ballot) {
   if
@@ -18,22 +24,28 @@ inline grant(h, ballot) {
 
 /* Any PROPOSE may arrive at any time, however old, and its answer may be lost. */
 #define STRAY_PROPOSE(h, ballot) \
-  d_step { !CALM && ballot <= BALLOTS && ME.life == READY && GRANTS(h) && ME.vote[h] < VOTE(ballot) && \
-           (ballot > host[h].released || STALE_VOTES) -> \
+  d_step { !CALM && ballot <= BALLOTS && ME.life == READY && MAY_GRANT(h) && NO_RIVAL(h, 1) && \
+           ME.vote[h] < VOTE(ballot) && (ballot > host[h].released || STALE_VOTES) -> \
            grant(h, ballot); settle() }
 
 /* A home that answered with a conflict may grant the same PROPOSE when it is resent. */
 #define COUNTED_PROPOSE(r) \
   d_step { r < ROUNDS && round[r % ROUNDS].t > 0 && !WON(r % ROUNDS) && !(ME.granted & BIT(r)) && \
-           SPEAKS_FOR(round[r % ROUNDS].epoch) && GRANTS(TARGET(r)) -> count_grant(r % ROUNDS); settle() }
+           SPEAKS_FOR(round[r % ROUNDS].epoch) && MAY_GRANT(TARGET(r)) && \
+           (NO_RIVAL(TARGET(r), round[r % ROUNDS].other) || OVERRIDES(r % ROUNDS)) -> count_grant(r % ROUNDS); settle() }
 
 /* The tally is the ingress's or the collector's: both count the grants of one round. */
 inline count_grant(r) {
   grant(TARGET(r), round[r].t);
+  if
+  :: NEW_ISN && !round[r].other -> ME.seen = ME.seen | BIT(TARGET(r))
+  :: round[r].other && BROKEN(ONE_ISN_A_VOTE) -> ME.seen = ME.seen & ~BIT(TARGET(r))
+  :: else
+  fi;
   ME.granted = ME.granted | BIT(r);
   round[r].grants++;
   if
-  :: WON(r) -> clear_tally(r); round[r].watched = MAY_TUNNEL || round[r].offered; round[r].offered = 0
+  :: WON(r) -> clear_tally(r); round[r].watched = CARRIES_WATCHED(r) || round[r].offered; round[r].offered = 0
   :: else
   fi
 }
@@ -49,18 +61,12 @@ inline count_grant(r) {
            (ME.vote[h] <= VOTE(host[h].released) || host[h].life == FORGOTTEN || BROKEN(VOTES_EXPIRE) || \
             BROKEN(RELEASE_ANY_BALLOT) && host[h].released > 0) -> ME.vote[h] = NO_VOTE; settle() }
 
-/* Rule 6, for a retired host. */
-inline end_inquiry() {
-  inquiry.busy = 0; inquiry.epoch = 0; inquiry.clear = 0;
-  for (i : 0 .. HOMES - 1) { home[i].inquires = 0; home[i].cleared = 0 }
-}
-#define ACQUITTED (inquiry.clear >= SITES - QUORUM + 1 - BROKEN(FEW_ACQUITTERS))
-
 inline stop_copying() {
   if
   :: ME.copier > 0 ->
      for (i : 0 .. HOMES - 1) { home[i].gave = home[i].gave & ~BIT(ME.copier - 1) };
      MY_COPY.busy = 0; MY_COPY.sources = 0; MY_COPY.sole = 0; MY_COPY.listed = 0;
+     MY_COPY.lacking[0] = 0; MY_COPY.lacking[1] = 0;
      ME.copier = 0
   :: else
   fi
@@ -73,6 +79,7 @@ inline adopt_next() {
   if
   :: ME.epoch == ME.until ->
      ME.since = 0; ME.whole = 0; ME.doubts = 0; ME.granted = 0; ME.answered = 0; ME.gave = 0; ME.knows_retired = 0;
+     ME.deposited = 0;
      if
      :: FORMER && (ME.life == READY || BROKEN(FORMER_NOT_READY)) -> ME.life = UNSEATED
      :: else -> ME.life = ABSENT; ME.epoch = 0; ME.until = 0; ME.seat = 0; ME.vote[0] = NO_VOTE; ME.vote[1] = NO_VOTE
@@ -85,7 +92,11 @@ inline adopt_next() {
 inline lose_seat() {
   newest++;
   ME.until = newest;
-  ME.seat = (ME.seat == 0 -> newest : ME.seat)
+  ME.seat = (ME.seat == 0 -> newest : ME.seat);
+  if
+  :: ME.deposited -> deposit.seat = ME.seat; deposit.until = newest
+  :: else
+  fi
 }
 
 inline seat_empty_process(which) {
@@ -93,7 +104,8 @@ inline seat_empty_process(which) {
   :: home[i].life == ABSENT -> break
   :: else -> i++
   od;
-  home[i].life = NEW; home[i].epoch = newest; home[i].seat = which; home[i].since = (FORMER || VACATE -> newest : 0)
+  home[i].life = NEW; home[i].epoch = newest; home[i].seat = which;
+  home[i].since = (FORMER || VACATE || DEPOSIT -> newest : 0)
 }
 
 #define MAY_MOVE (SEATED(P) && ME.until == 0 && newest < MOVES)
@@ -119,23 +131,33 @@ inline find_copier(c) {
   od
 }
 
+inline merge_into(p) {
+  add_vote(p, 0, ME.vote[0]);
+  add_vote(p, 1, ME.vote[1]);
+  home[p].seen = home[p].seen | (BROKEN(COPY_OMITS_ISNS) -> 0 : ME.seen)
+}
+
 inline give_votes(c) {
   find_copier(c);
   if
-  :: copy[c].sources < ENOUGH_SOURCES &&
+  :: (copy[c].sources < ENOUGH_SOURCES || PRUNE) &&
      (ME.epoch == home[i].epoch || BROKEN(SOURCE_KEEPS_EPOCH) && ME.epoch < home[i].epoch && ME.until == 0) ->
-     add_vote(i, 0, ME.vote[0]);
-     add_vote(i, 1, ME.vote[1]);
+     merge_into(i);
+     for (count : 0 .. HOSTS - 1) {
+       copy[c].lacking[count] = copy[c].lacking[count] + (PRUNE && ME.vote[count] == NO_VOTE)
+     };
      ME.gave = ME.gave | BIT(c);
      copy[c].sources++
   :: else
   fi
 }
 
-/* One home is enough if it has every vote that the copier's seat gave before the copier took it. */
+/* One home is enough if it has every vote that the copier's seat gave before the copier took it. An
+   empty seat gives none. The former holder and the copier may be one process. */
 #define SAT_JUST_BEFORE(p) \
   (FORMER && ME.seat == home[p].seat && (ME.life == UNSEATED || BROKEN(FORMER_KEEPS_EPOCH)) && ME.until > 0 && \
-   (ME.until == home[p].since || BROKEN(ANY_FORMER_HOLDER) && ME.until < home[p].since))
+   (ME.until == home[p].since || ME.until == vacancy.since && vacancy.until == home[p].since || \
+    BROKEN(ANY_FORMER_HOLDER) && ME.until < home[p].since))
 /* While only a quorum of seats is filled, no round wins without this home. */
 #define IN_EVERY_QUORUM_UNTIL(e) \
   (SITES - 1 == QUORUM && vacancy.since > 0 && ME.whole >= vacancy.since && \
@@ -148,8 +170,7 @@ inline give_sole_copy(c) {
   find_copier(c);
   if
   :: home[i].life == NEW && home[i].since > 0 && (SAT_JUST_BEFORE(i) || WHOLE_FOR(i)) ->
-     add_vote(i, 0, ME.vote[0]);
-     add_vote(i, 1, ME.vote[1]);
+     merge_into(i);
      copy[c].sole = 1
   :: else
   fi
@@ -166,10 +187,22 @@ inline give_sole_copy(c) {
             host[h].life >= RETIRED && (WAITED_OUT(h) || BROKEN(REBUILD_NO_WAIT))) -> \
            MY_COPY.listed = MY_COPY.listed | BIT(h) }
 
+/* The deposit stands in for host 0's list, whether or not that host runs. */
+#define DEPOSIT_IS_PREDECESSORS \
+  (deposit.kept && deposit.until > 0 && deposit.seat == ME.seat && \
+   (deposit.until == ME.since || BROKEN(ANY_DEPOSITOR)))
+#define KEEPER_HEEDS (RUNS(1) && ME.epoch >= host[1].minimum)
+
 inline list_holds(h) {
   host[h].minimum = (ME.epoch > host[h].minimum -> ME.epoch : host[h].minimum);
   if
   :: HOLDS(h) -> add_vote(P, h, VOTE(host[h].floor + 1 - BROKEN(LIST_AT_FLOOR)))
+  :: else
+  fi;
+  ME.seen = ME.seen | (NEW_ISN && host[h].watched && !BROKEN(LIST_OMITS_ISNS)) << h;
+  if
+  :: h == 1 && DEPOSIT_IS_PREDECESSORS ->
+     add_vote(P, 0, deposit.vote); ME.seen = ME.seen | deposit.seen; MY_COPY.listed = MY_COPY.listed | BIT(0)
   :: else
   fi;
   MY_COPY.listed = MY_COPY.listed | BIT(h);
@@ -201,6 +234,9 @@ inline finish_copying() {
      for (i : 0 .. HOMES - 1) {
        home[i].doubts = home[i].doubts || LOOKUPS && !UNAWARE && ME.life == NEW && !COPIED && IS_EARLIER_HOLDER(i)
      };
+     for (i : 0 .. HOSTS - 1) {
+       ME.vote[i] = (ME.life == NEW && MY_COPY.lacking[i] >= WITNESSES - BROKEN(PRUNE_ON_FEW) -> NO_VOTE : ME.vote[i])
+     };
      ME.whole = (GROWN_WHOLE -> ME.epoch : ME.whole);
      stop_copying();
      ME.life = READY
@@ -215,6 +251,7 @@ end:
   :: COUNTED_PROPOSE(0) :: COUNTED_PROPOSE(1) :: COUNTED_PROPOSE(2)
   :: ROUTE(0) :: ROUTE(1)
   :: DROP_VOTE(0) :: DROP_VOTE(1)
+  :: d_step { ME.seen && (!syn_lives && !offers_last || BROKEN(ISN_FORGOTTEN_EARLY)) -> ME.seen = 0; settle() }
   :: d_step { lookup.busy && lookup.answers < QUORUM && !ME.answered && !ME.doubts && SPEAKS_FOR(lookup.epoch) ->
               lookup.named = lookup.named | (ME.vote[0] != NO_VOTE) | (ME.vote[1] != NO_VOTE) << 1;
               lookup.answers++; ME.answered = 1; settle() }
@@ -234,13 +271,13 @@ end:
   :: d_step { BROKEN(NO_CATCH_UP) && ME.life == NEW && ME.copier == 0 -> ME.life = READY; settle() }
 
   :: d_step { SEATED(P) && host[0].life == RETIRED && !ME.knows_retired -> ME.knows_retired = 1; settle() }
-  :: d_step { ACQUIT && !inquiry.busy && SEATED(P) && ME.vote[0] != NO_VOTE &&
-              (ME.knows_retired || BROKEN(ACQUIT_RUNNING_HOST)) ->
-              inquiry.busy = 1; inquiry.epoch = ME.epoch; ME.inquires = 1; settle() }
-  :: d_step { inquiry.busy && !ACQUITTED && !ME.cleared && SPEAKS_FOR(inquiry.epoch) && ME.vote[0] == NO_VOTE ->
-              inquiry.clear++; ME.cleared = 1; settle() }
-  :: d_step { ME.inquires && ACQUITTED && ME.epoch == inquiry.epoch ->
-              ME.vote[0] = NO_VOTE; end_inquiry(); settle() }
-  :: d_step { ME.inquires -> end_inquiry(); settle() }
+
+  :: d_step { DEPOSIT && !deposit.made && (ME.life == READY || BROKEN(DEPOSITOR_NOT_READY) && ME.life == NEW) &&
+              KEEPER_HEEDS ->
+              ME.deposited = 1; deposit.made = 1; deposit.kept = 1; deposit.vote = ME.vote[0];
+              deposit.seen = ME.seen & 1; deposit.seat = ME.seat; deposit.until = ME.until; settle() }
+  /* Host 1 may lose the deposit at any time. That it has none counts only at the depositor's own epoch. */
+  :: d_step { ME.deposited && !deposit.kept && (KEEPER_HEEDS || BROKEN(WITHDRAWN_AFTER_LISTING)) ->
+              ME.deposited = 0; deposit.made = 0; deposit.seat = 0; deposit.until = 0; settle() }
   od
 }

@@ -19,7 +19,9 @@ inline spread_route() {
 
 #define ADMITTED(r) \
   (r < ROUNDS && TARGET(r) == H && WON(r % ROUNDS) && ADMISSIBLE(H, round[r % ROUNDS].t, round[r % ROUNDS].epoch))
-#define ADMIT_OTHER(r) d_step { !CALM && ADMITTED(r) && !IT.others -> IT.others = 1; spread_route(); settle() }
+#define ADMIT_OTHER(r) \
+  d_step { !CALM && ADMITTED(r) && !IT.others && (!NEW_ISN || round[r % ROUNDS].other) -> \
+           IT.others = 1; spread_route(); settle() }
 #define ADMIT_WATCHED(r) \
   d_step { ADMITTED(r) && round[r % ROUNDS].watched -> deliver_watched(); IT.watched = 1; spread_route(); settle() }
 
@@ -62,8 +64,10 @@ end:
   :: ADMIT_OTHER(0) :: ADMIT_OTHER(1) :: ADMIT_OTHER(2)
   :: ADMIT_WATCHED(0) :: ADMIT_WATCHED(1) :: ADMIT_WATCHED(2)
 
-  /* A UDP flow's very first packet may follow a route, and then keeps that hold alive. */
-  :: d_step { IT.routed && RUNS(H) && HOLDS(H) -> deliver_watched(); IT.watched = IT.watched || UDP }
+  /* A UDP flow's very first packet may follow a route, and then keeps that hold alive. With NEW_ISN two
+     hosts may hold a TCP tuple, and the gate's sequence windows must tell their connections apart. */
+  :: d_step { IT.routed && RUNS(H) && (NEW_ISN && !BROKEN(GATE_IGNORES_NUMBERS) -> IT.watched : HOLDS(H)) ->
+              deliver_watched(); IT.watched = IT.watched || UDP }
 
   :: d_step { !CALM && RUNS(H) && IT.floor < BALLOTS -> IT.floor++; end_dead_rounds(); release_if_free(); settle() }
   :: d_step { BROKEN(FLOOR_FORGOTTEN) && IT.floor > 0 -> IT.floor = 0 }
@@ -72,6 +76,7 @@ end:
   :: d_step { IT.watched && (!watched_open && (!offers_last || BROKEN(HOLD_IGNORES_OFFERS)) || BROKEN(LET_GO_EARLY)) ->
               IT.watched = 0; release_if_free(); settle() }
 
+  :: d_step { H == 1 && deposit.kept -> deposit.kept = 0; deposit.vote = NO_VOTE; deposit.seen = 0 }
   :: d_step { IT.life == UNREGISTERED -> IT.life = RUNNING; IT.registered = newest;
               IT.minimum = (BROKEN(NEW_HOST_NO_MINIMUM) -> 0 : newest) }
   :: d_step { RETIRE && H == 0 && IT.life == RUNNING -> retire(); settle() }

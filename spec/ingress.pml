@@ -4,6 +4,7 @@
 #define WON(r) (round[r].grants >= ENOUGH_GRANTS)
 #define TARGET(r) ((r) % HOSTS)
 #define MAY_TUNNEL (watched_open || BROKEN(NO_DEADLINE))
+#define CARRIES_WATCHED(r) (MAY_TUNNEL && syn_lives && !round[r].other)
 
 /* Rule 4. An ADMIT that fails this once fails it for ever, so its round is dropped from the state. */
 #define ADMISSIBLE(h, ballot, e) \
@@ -15,6 +16,7 @@ inline clear_tally(r) {
 
 inline end_round(r) {
   round[r].t = 0; round[r].epoch = 0; round[r].grants = 0; round[r].watched = 0; round[r].offered = 0;
+  round[r].other = 0;
   clear_tally(r)
 }
 
@@ -25,10 +27,14 @@ inline end_lookup() {
 
 /* A first try, a retry after a conflict and a rerun after TOO_OLD are all a new round: any host, any ballot,
    and any configuration that has ever existed. The offer leaves at once, since it may be delayed or lost anyway. */
-#define START(ballot, e) \
-  d_step { round[R].t == 0 && ballot <= BALLOTS && e <= newest && ADMISSIBLE(TARGET(R), ballot, e) -> \
-           round[R].t = ballot; round[R].epoch = e; round[R].offered = COLLECT && MAY_TUNNEL }
-#define START_IN_ANY_EPOCH(ballot) START(ballot, 0) :: START(ballot, 1) :: START(ballot, 2) :: START(ballot, 3)
+#define START(ballot, e, is_other) \
+  d_step { round[R].t == 0 && ballot <= BALLOTS && e <= newest && ADMISSIBLE(TARGET(R), ballot, e) && \
+           (NEW_ISN || !is_other) -> round[R].t = ballot; round[R].epoch = e; round[R].other = is_other; \
+           round[R].offered = COLLECT && CARRIES_WATCHED(R) }
+#define START_FOR_ANY_ISN(ballot, e) START(ballot, e, 0) :: START(ballot, e, 1)
+#define START_IN_ANY_EPOCH(ballot) \
+  START_FOR_ANY_ISN(ballot, 0) :: START_FOR_ANY_ISN(ballot, 1) :: START_FOR_ANY_ISN(ballot, 2) :: \
+  START_FOR_ANY_ISN(ballot, 3)
 
 #define R (_pid)
 active [ROUNDS] proctype rounds() provided (IN_PLAY) {
@@ -55,7 +61,7 @@ inline reset(dead) {
   d_step { LOOKUPS && !lookup.busy && e <= newest && (ESTABLISHED || BROKEN(RESET_LATER_PACKETS)) -> \
            lookup.busy = 1; lookup.epoch = e }
 #define ASK(h) \
-  d_step { (lookup.named & ~lookup.said_no & BIT(h)) && RUNS(h) && !HOLDS(h) -> \
+  d_step { (lookup.named & ~lookup.said_no & BIT(h)) && RUNS(h) && !(NEW_ISN -> host[h].watched : HOLDS(h)) -> \
            lookup.said_no = lookup.said_no | BIT(h) }
 
 active proctype lookups() provided (IN_PLAY) {

@@ -48,8 +48,17 @@
 #ifndef REBUILDS   /* 0 leaves them out, to afford more moves. */
 #define REBUILDS 1
 #endif
-#ifndef ACQUIT     /* A home drops a retired host's vote that the witnesses lack. */
-#define ACQUIT 0
+#ifndef PRUNE      /* A new home copies any number of homes, and drops a vote that the witnesses lack. */
+#define PRUNE 0
+#endif
+#ifndef OVERRIDE   /* Once the witnesses have granted a round, the other homes grant it beside older votes. */
+#define OVERRIDE 0
+#endif
+#ifndef NEW_ISN    /* A vote stands in the way of only those SYNs that it has seen. */
+#define NEW_ISN 0
+#endif
+#ifndef DEPOSIT    /* A home may leave its vote for host 0 with host 1, for its successor's rebuild. */
+#define DEPOSIT 0
 #endif
 #ifndef UDP
 #define UDP 0
@@ -67,13 +76,16 @@ mtype = {
   LIST_AT_FLOOR, NEW_HOST_NO_MINIMUM, REBUILD_NO_WAIT, RETIRE_RUNNING_HOST,
   FORGET_NO_WAIT, UDP_REFUSED_AT_DEADLINE, UDP_REFUSED_FOR_DEAD_VOTE, NO_LAPSE, HOLD_IGNORES_OFFERS,
   WAIT_IGNORES_OFFERS, ANY_FORMER_HOLDER, FORMER_KEEPS_EPOCH, FORMER_NOT_READY, WHOLE_WITHOUT_COPY,
-  WHOLE_AFTER_FILLING, SCATTERED_NO_LAPSE, FEW_ACQUITTERS, ACQUIT_RUNNING_HOST
+  WHOLE_AFTER_FILLING, SCATTERED_NO_LAPSE, PRUNE_ON_FEW, OVERRIDE_ON_FEW, OVERRIDE_NEWER_VOTE,
+  ONE_ISN_A_VOTE, ISN_FORGOTTEN_EARLY, COPY_OMITS_ISNS, LIST_OMITS_ISNS, GATE_IGNORES_NUMBERS, DEPOSITOR_GRANTS,
+  WITHDRAWN_AFTER_LISTING, ANY_DEPOSITOR, DEPOSITOR_NOT_READY
 };
 #define BROKEN(name) (MUTANT == name)
 
 #define HOSTS 2
 #define HOMES (SITES + MOVES - VACATE)
 #define QUORUM (SITES / 2 + 1)
+#define WITNESSES (SITES - QUORUM + 1)
 #define BIT(n) (1 << (n))
 #define NOBODY HOSTS
 
@@ -93,7 +105,7 @@ typedef Home {
   unsigned epoch : 2;      /* The configuration that it has adopted. */
   unsigned until : 2;      /* The first configuration without it; 0 while it is seated. */
   unsigned seat : 2;       /* Shared by the holders of a seat that has changed hands; else 0. */
-  unsigned since : 2;      /* The first configuration with it. Kept only with FORMER or VACATE. */
+  unsigned since : 2;      /* The first configuration with it. Kept only where a rule reads it. */
   unsigned whole : 2;      /* It has every vote that won in a configuration before this one. */
   unsigned granted : 3;    /* The rounds that have counted its grant. */
   unsigned answered : 1;   /* The lookup has counted its answer. */
@@ -101,8 +113,8 @@ typedef Home {
   unsigned gave : 2;       /* The copiers that have counted its votes. */
   unsigned doubts : 1;     /* It has noticed its own absence, and its answers to lookups do not count. */
   unsigned knows_retired : 1;
-  unsigned inquires : 1;   /* The inquiry is its own. */
-  unsigned cleared : 1;    /* The inquiry has counted its answer. */
+  unsigned seen : 2;       /* With NEW_ISN: the hosts whose vote has seen the watched connection's ISN. */
+  unsigned deposited : 1;  /* It has made the deposit, and not heard that it is withdrawn. */
   byte vote[HOSTS]
 };
 
@@ -128,14 +140,16 @@ typedef Round {
   unsigned epoch : 2;
   unsigned grants : 3;   /* With a quorum, an ADMIT of some other connection is on its way. */
   unsigned watched : 1;  /* So is one of the watched connection. */
-  unsigned offered : 1   /* A watched packet is at the collector, or on its way there. */
+  unsigned offered : 1;  /* A watched packet is at the collector, or on its way there. */
+  unsigned other : 1     /* With NEW_ISN: it is for another ISN than the watched connection's. */
 };
 
 typedef Copy {
   unsigned busy : 1;
   unsigned sources : 3;  /* Homes copied. */
   unsigned sole : 1;     /* One of them was enough by itself. */
-  unsigned listed : 2    /* Hosts listed or skipped. */
+  unsigned listed : 2;   /* Hosts listed or skipped. */
+  byte lacking[HOSTS]    /* With PRUNE: the homes copied that had no vote for each host. */
 };
 
 typedef Lookup {
@@ -146,10 +160,13 @@ typedef Lookup {
   unsigned said_no : 2
 };
 
-typedef Inquiry {
-  unsigned busy : 1;
-  unsigned epoch : 2;
-  unsigned clear : 3   /* Homes that had no vote for host 0. */
+typedef Deposit {
+  unsigned made : 1;   /* One home at a time makes one. */
+  unsigned kept : 1;   /* Host 1 has it. */
+  unsigned seat : 2;
+  unsigned until : 2;  /* As in the depositor's Home. */
+  unsigned vote : 2;
+  unsigned seen : 1
 };
 
 typedef Vacancy {
@@ -163,11 +180,12 @@ Host host[HOSTS];
 Round round[ROUNDS];
 Copy copy[COPIERS];
 Lookup lookup;
-Inquiry inquiry;
+Deposit deposit;
 Vacancy vacancy;
 byte newest;               /* The newest configuration in etcd. */
 bool started;
 bool watched_open = true;  /* An ingress may still tunnel packets of the watched connection. */
+bool syn_lives = true;     /* ... and copies of its SYN. Only NEW_ISN lets this end sooner. */
 bool offers_last = COLLECT;  /* The stamp that one of its offers quotes may be under 3 s old. */
 byte owner = NOBODY;       /* The host that its packets have reached. Only the checks read it. */
 byte i, count;             /* Scratch: 0 between steps. */
@@ -202,6 +220,11 @@ c_code {
 
 /* Ends every step. */
 inline settle() {
+#if NEW_ISN
+  for (i : 0 .. HOMES - 1) {
+    home[i].seen = home[i].seen & ((home[i].vote[0] != NO_VOTE) | (home[i].vote[1] != NO_VOTE) << 1)
+  };
+#endif
   i = 0;
   count = 0;
   c_code { sort_homes(now.home, sizeof now.home / sizeof *now.home); }
