@@ -108,7 +108,7 @@ inline seat_empty_process(which) {
   home[i].since = (FORMER || VACATE || DEPOSIT -> newest : 0)
 }
 
-#define MAY_MOVE (SEATED(P) && ME.until == 0 && newest < MOVES)
+#define MAY_MOVE (SEATED(P) && ME.until == 0 && newest < MOVES && (!ONE_SEAT || newest == 0 || ME.seat != 0))
 #define MAY_GROW_WHOLE (VACATE && ME.life == READY && ME.whole < ME.epoch)
 #define START_COPYING(c) \
   d_step { c < COPIERS && (ME.life == NEW || MAY_GROW_WHOLE) && ME.copier == 0 && !copy[c % COPIERS].busy -> \

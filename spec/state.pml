@@ -60,6 +60,9 @@
 #ifndef DEPOSIT    /* A home may leave its vote for host 0 with host 1, for its successor's rebuild. */
 #define DEPOSIT 0
 #endif
+#ifndef ONE_SEAT   /* To afford more moves: they all hit one seat. */
+#define ONE_SEAT 0
+#endif
 #ifndef UDP
 #define UDP 0
 #endif

@@ -25,7 +25,7 @@ local MESSAGES = {
   { "Open", "id flow:flow isn persist" },
   { "Chosen", "id host ballot:ballot epoch" },
   { "Refused", "id why" },
-  { "Propose", "id:proposal flow:flow host ballot:ballot isn epoch collectors" },
+  { "Propose", "id:proposal flow:flow host ballot:ballot isn epoch collectors overrides" },
   { "Grant", "id:grant" },
   { "Deny", "id rival" },
   { "Routed", "flow:flow route:Route spread isns:Isns" },
@@ -34,7 +34,7 @@ local MESSAGES = {
   { "Votes", "id sure votes:Route* behind elsewhere" },
   { "Config", "shard seats:Seat*" },
   { "Copy", "id shard epoch first last" },
-  { "Page", "id shard first last entries:Listed*" },
+  { "Page", "id shard first last entries:Listed* cover:Cover" },
   { "Behind", "id shard" },
   { "Stamp", "sent ballot:ballot" },
   { "Proposed", "id round host ballot:ballot epoch collector stamp" },
@@ -57,16 +57,21 @@ local MESSAGES = {
   { "Relayed", "from:Address messages:messages" },
   { "Finished", "flow:flow host isn spread" },
   { "Confirmed", "flow:flow" },
+  { "Deposit", "sent:ballot epoch page:Page" },
+  { "DepositKept", "id shard" },
 }
 -- Numbers of these types are written against the last one of the same type.
 local SERIES = { ballot = true, proposal = true, grant = true, vouch = true }
 local STRUCTS = {
   Address = "id site endpoint:endpoint",
   Copy = "id shard epoch first last",
+  Cover = "held_at hosts:number*",
   Exception = "node contact closed",
   Isns = "known client server",
-  Listed = "flow:flow route:Route ballot:ballot has_isn isn has_server_isn server_isn finished",
+  Listed = "flow:flow route:Route ballot:ballot has_isn isn has_server_isn server_isn finished "
+    .. "any_isn earlier_isns:number* superseded",
   NodeInfo = "id site address:endpoint wan_address:endpoint",
+  Page = "id shard first last entries:Listed* cover:Cover",
   Route = "host hold",
   Seat = "holder since",
   SiteView = "contact doubted hears_us next_hop covers known settled",

@@ -26,9 +26,10 @@ struct Agent::Parts {
       : table(memory, settings, fresh_header(self.id, now),
               preview != nullptr ? std::move(*preview) : HoldIndex(settings)),
         node(std::move(settings), self, table.header().lives, ports, now),
-        gate(node, ports, table),
+        gate(node, ports, table, deposits),
         nudger(node, ports, table) {
     node.clocks.restore_ballot_offset(table.header().ballot_offset_ms);
+    deposits.start();
     node.post.keep_marks(std::bind_front(&ReplayMarks::find, &marks));
   }
 
@@ -46,6 +47,7 @@ struct Agent::Parts {
   void on(Peer& from, const msg::Query& query) { gate.on_query(from, query); }
   void on(Peer& from, const msg::Copy& copy) { gate.on_copy(from, copy); }
   void on(Peer& from, const msg::Owed& owed) { backstop.on_owed(from, owed); }
+  void on(Peer& from, const msg::Deposit& deposit) { deposits.on_deposit(from, deposit); }
   void on(Peer& from, const msg::Who& who) {
     if (who.node == node.self.id) node.post.send(from, msg::Introduce{node.self});
   }
@@ -76,6 +78,7 @@ struct Agent::Parts {
 
   HoldTable table;
   Node node;
+  Deposits deposits{node, table};
   Gate gate;
   Nudger nudger;
   Backstop backstop{node};
@@ -150,6 +153,7 @@ Time Agent::tick(Time now) {
   if (!parts_->serving(now)) return now + kBeat;
   Member& member = parts_->member;
   if (member.beat_due()) member.beat({.closed = parts_->closed()});
+  parts_->deposits.tick();
   const Time gate_due = parts_->gate.tick(member.has_fresh_view());
   const Time nudge_due = parts_->nudger.tick(member.has_fresh_view());
   return std::min({member.next_beat(), gate_due, nudge_due, parts_->backstop.tick(member.has_fresh_view()),

@@ -69,10 +69,7 @@ struct Forwarder::Parts {
   void on(Peer& /*from*/, const msg::Ahead& ahead) { home.on_ahead(ahead); }
   void on(Peer& /*from*/, const msg::Scattered& scattered) { home.on_scattered(scattered); }
   void on(Peer& /*from*/, const msg::Found& found) { ingress.lookups().on_found(found); }
-  void on(Peer& from, const msg::Votes& votes) {
-    home.acquitter().on_votes(from, votes);
-    ingress.lookups().on_votes(from, votes);
-  }
+  void on(Peer& from, const msg::Votes& votes) { ingress.lookups().on_votes(from, votes); }
   void on(Peer& from, const msg::Brief& brief) { deputy.on_brief(from, brief); }
 
   void on(Peer& from, const msg::Open& open) { rounds.on_open(from, open); }
@@ -96,6 +93,7 @@ struct Forwarder::Parts {
   void on(Peer& from, const msg::Copy& copy) { home.on_copy(from, copy); }
   void on(Peer& from, const msg::SoleCopy& sole) { home.on_sole_copy(from, sole.copy); }
   void on(Peer& from, const msg::Page& page) { home.on_page(from, page); }
+  void on(Peer& from, const msg::DepositKept& kept) { home.depositor().on_kept(from, kept); }
   void on(Peer& from, const msg::Behind& behind) { home.transfers().on_behind(from, behind); }
 
   void on(Peer& from, const msg::Beat& beat) { monitor.on_beat(from, beat); }

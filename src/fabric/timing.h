@@ -16,6 +16,7 @@ constexpr Duration kFloorLag = 2s;
 constexpr Duration kMargin = 5s;
 constexpr Duration kRetirementWait = 160s;
 static_assert(kRetirementWait >= kSpan + kLinger + kMargin);
+constexpr Duration kIsnKeptFor = kSpan + kMargin;  // By a home, from the last proposal with it or later.
 
 constexpr Duration kBeat = 50ms;
 // Of silence: with the links and the beat, about 250 ms after the fault.

@@ -123,6 +123,7 @@ struct Propose {
   uint32_t isn;
   Revision epoch;
   uint16_t collectors;  // A bit for the site whose home is to be sent a Vouch, if any.
+  bool overrides;       // The witnesses have granted it.
 };
 struct Grant {
   Serial<Series::kGrants> id;
@@ -272,6 +273,13 @@ struct Listed {
   bool has_server_isn;  // This and the rest are of the connection that began with `isn`.
   uint32_t server_isn;
   bool finished;
+  bool any_isn;  // The host may have had any SYN of the tuple, and not only those with `isn` and these:
+  std::vector<uint32_t> earlier_isns;
+  bool superseded;
+};
+struct Cover {                // The entries include all the votes that a home had for `hosts`, as a deposit.
+  Revision held_at;           // A seating of the home's site in which it held the seat.
+  std::vector<NodeId> hosts;  // Only in the page that begins at 0.
 };
 struct Page {
   uint64_t id;
@@ -279,6 +287,17 @@ struct Page {
   uint32_t first;
   uint32_t last;
   std::vector<Listed> entries;
+  Cover cover;
+};
+struct Deposit {  // From a home to an agent: see fabric/home/depositor.h.
+  Ballot sent;
+  Revision epoch;
+  Page page;
+};
+struct DepositKept {  // It has all the pages with this id, or will keep none, and has dropped the earlier
+                      // ones.
+  uint64_t id;
+  ShardId shard;
 };
 struct Behind {  // The home has the Copy's configuration, and has not caught up either.
   uint64_t id;
@@ -360,7 +379,7 @@ using All =
     mp_list<Data, Admit, Rejected, Query, Mine, Absent, NotMine, Fragment, Who, Introduce, Offer, Ahead, Open,
             Chosen, Refused, Propose, Grant, Deny, Routed, Release, Read, Votes, Config, Copy, Page, Behind,
             Stamp, Proposed, Vouch, Found, Ping, Pong, Young, Closed, Brief, Beat, Report, Echo, View, Relay,
-            Owed, SoleCopy, Scattered, Passed, Relayed, Finished, Confirmed>;
+            Owed, SoleCopy, Scattered, Passed, Relayed, Finished, Confirmed, Deposit, DepositKept>;
 // The others are flow-table messages.
 using OnTunnel = mp_list<Data, Admit, Rejected, Query, Mine, Absent, NotMine, Fragment, Who, Introduce, Offer,
                          Ahead, Owed, Scattered, Confirmed>;

@@ -14,28 +14,34 @@ class StaleRouteTest : public testing::Test {
   static constexpr uint32_t kIsn = 1000;
 
   StaleRouteTest() {
-    votes_.vote(key_, kRoute.host, kFirst, kIsn);
+    vote(kFirst, kIsn);
     votes_.set_route(key_, kRoute);
   }
 
+  Votes::Outcome vote(Ballot ballot, uint32_t isn) {
+    return votes_.vote(key_, {.host = kRoute.host, .ballot = ballot, .isn = isn},
+                       [](NodeId) { return false; });
+  }
+
   Hasher hasher_{1, 4};
-  Votes votes_{hasher_, 10};
+  Clocks clocks_{Time{}};
+  Votes votes_{hasher_, clocks_, 10};
   Key key_ =
       hasher_.key({{IpAddress::v4(0xcb007102), 4000}, {IpAddress::v4(0xc6336401), 80}, Protocol::kTcp});
 };
 
 TEST_F(StaleRouteTest, ANewConnectionTakesTheVoteButNotARouteThatMayHaveEnded) {
-  EXPECT_TRUE(votes_.vote(key_, kRoute.host, kFirst + kLinger + kMargin, kIsn + 1).granted);
+  EXPECT_TRUE(vote(kFirst + kLinger + kMargin, kIsn + 1).granted);
   EXPECT_EQ(votes_.best(key_), Route{kRoute.host});
 }
 
 TEST_F(StaleRouteTest, TheRouteStaysWhileItsHoldMust) {
-  votes_.vote(key_, kRoute.host, kFirst + 1s, kIsn + 1);
+  vote(kFirst + 1s, kIsn + 1);
   EXPECT_EQ(votes_.best(key_), kRoute);
 }
 
 TEST_F(StaleRouteTest, ALateCopyOfTheSynLeavesTheRoute) {
-  votes_.vote(key_, kRoute.host, kFirst + kSpan, kIsn);
+  vote(kFirst + kSpan, kIsn);
   EXPECT_EQ(votes_.best(key_), kRoute);
 }
 
@@ -54,7 +60,7 @@ TEST_F(StaleRouteTest, ACopyOfTheNextConnectionsVoteEndsTheRouteToo) {
 
 TEST_F(StaleRouteTest, ACopyFromAHomeThatMissedTheReleaseDoesNotBringItBack) {
   constexpr Route kNext{kRoute.host, HoldId{8}};
-  votes_.vote(key_, kRoute.host, kFirst + 30s, kIsn + 1);
+  vote(kFirst + 30s, kIsn + 1);
   votes_.set_route(key_, kNext);
   votes_.merge(key_, {key_.flow, kRoute, kFirst, true, kIsn});
   EXPECT_EQ(votes_.best(key_), kNext);

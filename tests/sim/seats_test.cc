@@ -9,19 +9,8 @@ namespace {
 
 constexpr SiteId kDark = 2;
 
-void darken(Stage& stage, SiteId site) {
-  for (Process* process : stage.fleet.processes_of(site)) process->power_off();
-}
-
 void revive(Stage& stage, SiteId site) {
   for (Process* process : stage.fleet.processes_of(site)) process->power_on();
-}
-
-size_t newcomers_turned_away(Stage& stage) {
-  const std::vector<Client*> clients = stage.players.connect_newcomers(48);
-  stage.run_for(2s);
-  return static_cast<size_t>(
-      std::ranges::count_if(clients, [](Client* client) { return !client->connection().established; }));
 }
 
 size_t votes_of(const ForwarderProcess& process) { return process.forwarder()->status().votes; }
@@ -33,9 +22,9 @@ TEST(Seats, AForwarderThatJoinsAsASiteDiesIsFilledByTheFormerHolder) {
     stage.connect();
     stage.fleet.add_forwarder(0);
     stage.run_for(apart);
-    darken(stage, kDark);
+    stage.darken(kDark);
     stage.run_for(2s);
-    EXPECT_EQ(newcomers_turned_away(stage), 0U);
+    EXPECT_EQ(stage.newcomers_turned_away(), 0U);
   }
 }
 
@@ -52,10 +41,10 @@ TEST(Seats, AFormerHolderLetsGoOfItsVotesOnceItsSuccessorHasThem) {
 TEST(Seats, AForwarderThatSleepsAsASiteDiesHandsOverWhenItWakes) {
   Stage stage(plan_with({2, 2, 2}));
   stage.connect();
-  darken(stage, kDark);
+  stage.darken(kDark);
   stage.pause({&stage.forwarder(0, 1)}, 4s);
   stage.run_for(2s);
-  EXPECT_EQ(newcomers_turned_away(stage), 0U);
+  EXPECT_EQ(stage.newcomers_turned_away(), 0U);
 }
 
 TEST(Seats, AHomeCatchesUpThoughItsMembershipLags) {
@@ -74,7 +63,7 @@ class BareQuorum : public testing::TestWithParam<size_t> {
  protected:
   BareQuorum() {
     stage_.connect();
-    for (auto site = static_cast<SiteId>(GetParam() / 2 + 1); site < GetParam(); ++site) darken(stage_, site);
+    for (auto site = static_cast<SiteId>(GetParam() / 2 + 1); site < GetParam(); ++site) stage_.darken(site);
     stage_.run_for(3500ms);
   }
 
@@ -86,14 +75,14 @@ TEST_P(BareQuorum, ADeadForwardersShardsServeAgainWithinTwoSeconds) {
   stage_.run_for(1700ms);
   EXPECT_EQ(stage_.fleet.forwarders.front().forwarder()->status().seats_caught_up,
             stage_.world.plan.settings.shards);
-  EXPECT_EQ(newcomers_turned_away(stage_), 0U);
+  EXPECT_EQ(stage_.newcomers_turned_away(), 0U);
 }
 
 TEST_P(BareQuorum, ForwardersMayRestartOneAfterAnother) {
   for (SiteId site = 0; site <= GetParam() / 2; ++site) {
     for (Process* forwarder : stage_.fleet.forwarders_of(site)) stage_.restart(*forwarder);
   }
-  EXPECT_EQ(newcomers_turned_away(stage_), 0U);
+  EXPECT_EQ(stage_.newcomers_turned_away(), 0U);
 }
 
 INSTANTIATE_TEST_SUITE_P(Seats, BareQuorum, testing::Values(3, 4, 5));
@@ -101,12 +90,31 @@ INSTANTIATE_TEST_SUITE_P(Seats, BareQuorum, testing::Values(3, 4, 5));
 TEST(Seats, AReturningSiteIsFilledByTheOneHomeThatIsLeft) {
   Stage stage(plan_with({1, 1, 1}));
   stage.connect();
-  darken(stage, kDark);
+  stage.darken(kDark);
   stage.run_for(4s);
   stage.forwarder(0, 0).crash();
   revive(stage, kDark);
   stage.run_for(3s);
-  EXPECT_EQ(newcomers_turned_away(stage), 0U);
+  EXPECT_EQ(stage.newcomers_turned_away(), 0U);
+}
+
+// The third site has had no time to grow whole.
+TEST(Seats, ASiteWhoseSeatsWereEmptiedBringsItsVotesBack) {
+  for (Duration delay = 0ms; delay <= 100ms; delay += 20ms) {
+    SCOPED_TRACE(delay / 1ms);
+    Plan plan = plan_with({2, 2, 2}, 40ms);
+    plan.kind = Kind::kMixed;  // Its outages may be long enough to end connections.
+    Stage stage(plan);
+    stage.connect();
+    for (const SiteId site : {0, 1}) stage.cut(site, kDark);
+    while (!stage.world.etcd.latest().sites[kDark].seating->forwarders.empty()) stage.run_for(1ms);
+    stage.run_for(delay);
+    stage.darken(1);
+    stage.run_for(500ms);
+    stage.world.network.link(0, kDark).cuts = stage.world.network.link(kDark, 0).cuts = 0;
+    stage.run_for(3s);
+    EXPECT_EQ(stage.newcomers_turned_away(), 0U);
+  }
 }
 
 TEST(Seats, ASiteThatWasOnlyFrozenGetsItsSeatsBack) {
@@ -115,9 +123,9 @@ TEST(Seats, ASiteThatWasOnlyFrozenGetsItsSeatsBack) {
   EXPECT_TRUE(stage.world.etcd.latest().sites[kDark].seating->forwarders.empty());
   stage.run_for(2s);
   EXPECT_EQ(stage.world.etcd.latest().sites[kDark].seating->forwarders.size(), 2U);
-  darken(stage, 0);
+  stage.darken(0);
   stage.run_for(2s);
-  EXPECT_EQ(newcomers_turned_away(stage), 0U);
+  EXPECT_EQ(stage.newcomers_turned_away(), 0U);
 }
 
 }  // namespace

@@ -54,6 +54,15 @@ struct Stage {
     players.connect_newcomers(48);
     run_for(1s);
   }
+  void darken(SiteId site) {
+    for (Process* process : fleet.processes_of(site)) process->power_off();
+  }
+  size_t newcomers_turned_away() {
+    const std::vector<Client*> clients = players.connect_newcomers(48);
+    run_for(2s);
+    return static_cast<size_t>(
+        std::ranges::count_if(clients, [](Client* client) { return !client->connection().established; }));
+  }
   void restart(Process& process) {
     process.crash();
     process.restart();

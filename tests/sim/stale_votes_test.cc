@@ -1,6 +1,7 @@
 // A vote whose release was lost must not turn the tuple's later connections away.
 #include <gtest/gtest.h>
 
+#include "fabric/timing.h"
 #include "tests/sim/stage.h"
 
 namespace ff::lab::sim {
@@ -8,17 +9,17 @@ namespace {
 
 // It begins with some connections to the hosts of site 0, through that site.
 struct StaleStage : Stage {
-  explicit StaleStage(SiteId sites = 4) : Stage(plan(sites)) {
+  explicit StaleStage(SiteId sites = 4, Protocol protocol = Protocol::kTcp) : Stage(plan(sites, protocol)) {
     for (SiteId site = 0; site < sites; ++site) router.shift(site, 0);
     serve_only_in(0);
     connect();
     first_uses = world.history.connections().size();
   }
 
-  static Plan plan(SiteId sites) {
+  static Plan plan(SiteId sites, Protocol protocol) {
     Plan plan = plan_with(std::vector<size_t>(sites, 1));
     for (SiteId site = 2; site < sites; ++site) plan.sites[site].delay_to[1] = 10ms;
-    plan.traffic.udp = 0;
+    plan.traffic.udp = protocol == Protocol::kUdp ? 1 : 0;
     plan.traffic.longest_life = 1h;
     return plan;
   }
@@ -31,10 +32,16 @@ struct StaleStage : Stage {
       for (const SiteId site : sites)
         world.network.link(0, site).lag[static_cast<size_t>(Channel::kTable)] = lag;
     };
-    delay_releases(1h);
     players.close_all();
-    run_for(30s);
+    if (world.plan.traffic.udp > 0) run_for(kUdpIdle - 20s);
+    delay_releases(1h);
+    run_for(world.plan.traffic.udp > 0 ? 23s : 30s);
     delay_releases(0s);
+  }
+  size_t homes_with_votes() {
+    return static_cast<size_t>(std::ranges::count_if(fleet.forwarders, [](const ForwarderProcess& process) {
+      return process.running() && process.forwarder()->status().votes > 0;
+    }));
   }
   ptrdiff_t reuses_turned_away() {
     const std::deque<Connection>& all = world.history.connections();
@@ -86,6 +93,26 @@ TEST(StaleVotes, ADeadHostsDoNotSpreadToHomesThatRefresh) {
   stage.pause({&stage.forwarder(2, 0), &stage.forwarder(3, 0)}, 400ms);  // They copy from site 1.
   stage.run_for(3s);
   EXPECT_EQ(stage.reuses_turned_away(), 0);
+}
+
+// A UDP tuple has no ISN to show that its flow is a new one.
+TEST(StaleVotes, ADarkSitesDoNotSpreadToNewHomes) {
+  StaleStage stage(6, Protocol::kUdp);
+  stage.end_all_unheard_in({1});
+  stage.serve_only_in(5);
+  stage.darken(0);
+  stage.run_for(2s);
+  for (const SiteId site : {2, 3, 4}) stage.restart(stage.forwarder(site, 0));
+  EXPECT_EQ(stage.homes_with_votes(), 1U);
+}
+
+TEST(StaleVotes, AHomeThatRejoinsAuditsWhatItsSourceLacks) {
+  StaleStage stage;
+  stage.end_all_unheard_in({2});
+  ASSERT_EQ(stage.homes_with_votes(), 1U);
+  stage.pause({&stage.forwarder(2, 0)}, 400ms);
+  stage.run_for(3s);
+  EXPECT_EQ(stage.homes_with_votes(), 0U);
 }
 
 // Or else a new home copies the vote from one whose turn has yet to come, and so on without end.

@@ -19,26 +19,43 @@ inline msg::Copy recall_of(ShardId shard) {
   return {(uint64_t{1} << 63) + shard, shard, Revision::kNone, 0, UINT32_MAX};
 }
 
+constexpr int64_t kCopiedPerSecond = 1'000'000;
+
+// The parts of a shard, by Key::position, whose pages have yet to come.
+class MissingRanges {
+ public:
+  using Range = std::pair<uint32_t, uint32_t>;
+
+  void receive(uint32_t first, uint32_t last);
+  bool has(uint32_t position) const;
+  bool empty() const { return ranges_.empty(); }
+  std::span<const Range> ranges() const { return ranges_; }
+
+ private:
+  absl::InlinedVector<Range, 1> ranges_{Range{0, UINT32_MAX}};
+};
+
+// Cuts the entries in the range of `whole` into pages that fit a datagram.
+void split_into_pages(const Node& node, const msg::Page& whole,
+                      absl::FunctionRef<void(const msg::Page&)> send);
+
 class PageServer {
  public:
-  // Appends a whole shard's entries. False if the shard may no longer be served at the request's epoch.
-  using List = absl::FunctionRef<bool(const msg::Copy&, std::vector<msg::Listed>&)>;
+  // Fills in a whole shard's entries. False if the shard may no longer be served at the request's epoch.
+  using List = absl::FunctionRef<bool(SiteId asker, const msg::Copy&, msg::Page& whole)>;
 
   explicit PageServer(Node& node) : node_(node) {}
 
-  void request(NodeId from, const msg::Copy& copy);
+  void request(const Peer& from, const msg::Copy& copy);
   Time run(List list);
 
  private:
-  static constexpr int64_t kEntriesPerSecond = 1'000'000;
   using Identity = std::tuple<NodeId, uint64_t, uint32_t>;
 
-  void serve(NodeId to, const msg::Copy& copy, const std::vector<msg::Listed>& entries);
-
   Node& node_;
-  std::deque<std::pair<NodeId, msg::Copy>> queue_;
+  std::deque<std::tuple<NodeId, SiteId, msg::Copy>> queue_;
   std::set<Identity> queued_;
-  Allowance allowance_{kEntriesPerSecond, kEntriesPerSecond / 1000};
+  Allowance allowance_{kCopiedPerSecond, kCopiedPerSecond / 1000};
 };
 
 }  // namespace ff

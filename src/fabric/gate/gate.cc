@@ -26,10 +26,11 @@ bool may_miss_hosts(const Node& node, QuestionId question) {
 
 }  // namespace
 
-Gate::Gate(Node& node, AgentPorts& ports, HoldTable& table)
+Gate::Gate(Node& node, AgentPorts& ports, HoldTable& table, const Deposits& deposits)
     : node_(node),
       ports_(ports),
       table_(table),
+      deposits_(deposits),
       pages_(node),
       sweeper_(node.settings.shards, kSweepLap, kScansPerSecond) {}
 
@@ -166,22 +167,28 @@ void Gate::on_copy(Peer& from, const msg::Copy& copy) {
   if (copy.shard >= node_.settings.shards) return;
   Revision& minimum = table_.minimum(copy.shard);
   minimum = std::max(minimum, copy.epoch);
-  if (table_.size(copy.shard) > 0) return pages_.request(from.info.id, copy);
+  if (table_.size(copy.shard) > 0 || deposits_.find(from.info.site, copy.shard) != nullptr)
+    return pages_.request(from, copy);
   // Most of a small host's shards are empty, and cost less to answer than to queue.
   if (copy.epoch != Revision::kNone && copy.epoch >= minimum)
     node_.post.send(from, msg::Page{copy.id, copy.shard, copy.first, copy.last, {}});
 }
 
-bool Gate::list(const msg::Copy& copy, std::vector<msg::Listed>& entries) {
+bool Gate::list(SiteId asker, const msg::Copy& copy, msg::Page& whole) {
+  std::vector<msg::Listed>& entries = whole.entries;
   const bool hint = copy.epoch == Revision::kNone;
   if (!hint && copy.epoch < table_.minimum(copy.shard)) return false;
+  if (const msg::Page* deposit = hint ? nullptr : deposits_.find(asker, copy.shard)) {
+    entries = deposit->entries;
+    whole.cover = deposit->cover;
+  }
   const Ballot above_every_release = floor() + 1ms;
   table_.scan(copy.shard, [&](const Hold& hold) {
     const uint32_t isn = hold.latest_isn();
     const Isns isns = hold.isns();
     const Route route{node_.self.id, hold.id};
     entries.push_back({hold.flow, route, above_every_release, true, isn, isns.known && isns.client == isn,
-                       isns.server, hold.finished() && hold.isn == isn});
+                       isns.server, hold.finished() && hold.isn == isn, hold.flow.is_tcp() && !hold.one_isn});
   });
   return !hint || !entries.empty();
 }
@@ -232,7 +239,7 @@ Time Gate::tick(bool fresh_view) {
     sweep_from_ = node_.now() + kSweepLap;
   const Time announce_due = announce_unanswered();
   return std::min(
-      {announce_due, pages_.run([this](const msg::Copy& copy, auto& entries) { return list(copy, entries); }),
+      {announce_due, pages_.run(std::bind_front(&Gate::list, this)),
        node_.now() < sweep_from_ ? sweep_from_ : sweeper_.run(node_.now(), [this](ShardId stripe) {
          return node_.load.weigh(sweep(stripe));
        })});

@@ -7,13 +7,14 @@
 #include "fabric/common/pages.h"
 #include "fabric/gate/backends.h"
 #include "fabric/gate/brake.h"
+#include "fabric/gate/deposits.h"
 #include "fabric/gate/hold_table.h"
 
 namespace ff {
 
 class Gate {
  public:
-  Gate(Node& node, AgentPorts& ports, HoldTable& table);
+  Gate(Node& node, AgentPorts& ports, HoldTable& table, const Deposits& deposits);
 
   void expect(Bytes packet, Direction direction) {
     table_.expect(node_.hasher.key(parse_packet(packet, direction).flow));
@@ -62,11 +63,12 @@ class Gate {
   void release_refused();
   void send_to_server(const Hold& hold, const Segment& segment);
   void reset_server(const Hold& hold);
-  bool list(const msg::Copy& copy, std::vector<msg::Listed>& entries);
+  bool list(SiteId asker, const msg::Copy& copy, msg::Page& whole);
 
   Node& node_;
   AgentPorts& ports_;
   HoldTable& table_;
+  const Deposits& deposits_;
   Backends backends_;
   Brake brake_{node_};
   Bars bars_{node_};

@@ -29,6 +29,7 @@ void Hold::hear_client(Seconds now) {
 
 void Hold::on_admit(const Packet& packet, Seconds now) {
   hear_client(now);
+  one_isn = (state == State::kNone && attempt == Attempt::kNone) || (one_isn && packet.seq == latest_isn());
   if (!flow.is_tcp() || (open() && packet.seq == isn)) return;
   if (attempt == Attempt::kAnswered && packet.seq != attempt_isn) {
     // This may be a straggler, while the client is about to finish the answered handshake.
@@ -156,6 +157,7 @@ void Hold::on_server_packet(const Packet& packet, Seconds now) {
 // Of several SYNs, the server decides which one counts, however near their ISNs are.
 void Hold::follow_syn_ack(const Packet& packet, Seconds now) {
   if (!packet.has(tcp::kAck)) return;
+  one_isn = one_isn && packet.ack - 1 == latest_isn();
   if (attempt == Attempt::kNone || !between(packet.ack, attempt_isn + 1, attempt_isn + kLargestSyn)) {
     if (open() && between(packet.ack, isn + 1, client_next)) return;
     follow_attempt(packet.ack - 1);

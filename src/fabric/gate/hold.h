@@ -29,8 +29,9 @@ struct Hold {
   bool awaited : 1;     // It is being nudged, and the client has not resumed since the gap.
   SiteId via_site : 4;  // Of `via`, which may have been replaced long since.
   bool attempt_server_fin : 1;
-  uint8_t keepalives;  // Sent since the client was last heard.
-  NodeId via;          // The forwarder that tunnelled the client's last packet.
+  uint8_t keepalives : 7;  // Sent since the client was last heard.
+  bool one_isn : 1;        // It has had no SYN but that of latest_isn().
+  NodeId via;              // The forwarder that tunnelled the client's last packet.
 
   Seconds heard_at;
   Seconds keep_until;

@@ -14,11 +14,8 @@ constexpr size_t kSmallTable = 1024;
 
 }  // namespace
 
-Auditor::Auditor(Node& node, Votes& votes, Acquitter& acquitter)
-    : node_(node),
-      votes_(votes),
-      acquitter_(acquitter),
-      sweeper_(node.settings.shards, kAuditLap, kAuditScansPerSecond) {}
+Auditor::Auditor(Node& node, Votes& votes)
+    : node_(node), votes_(votes), sweeper_(node.settings.shards, kAuditLap, kAuditScansPerSecond) {}
 
 Time Auditor::tick() {
   return sweeper_.run(node_.now(), [this](ShardId shard) { return node_.load.weigh(audit(shard)); });
@@ -26,33 +23,34 @@ Time Auditor::tick() {
 
 size_t Auditor::audit(ShardId shard) {
   const size_t scanned = votes_.table().size(shard);
-  if (scanned == 0) return 0;
   const Ballot now = node_.clocks.ballot();
   // Each process begins at another turn, or homes that keep restarting would copy the same stale votes from
   // each other for ever.
   const uint32_t turn = sweeper_.laps() + shard + static_cast<uint32_t>(node_.settings.random_seed);
   const uint32_t laps = votes_.table().size() <= kSmallTable ? kLapsPerSlowAuditIfSmall : kLapsPerSlowAudit;
-  votes_.table().sweep(shard, [&](const auto& flow, Vote& vote) {
-    const bool slow_turn = ((turn + flow.client_port) & (laps - 1)) == 0;
+  size_t inactive = 0;
+  const auto keep = [&](const auto& flow, Vote& vote) {
     Peer* host = node_.peers.find(vote.host);
-    if (host == nullptr) {
-      if (node_.peers.forgotten(vote.host)) {
-        node_.counters.add(Counter::kVoteForgotten);
-        return false;
-      }
-      if (node_.peers.retired(vote.host)) acquitter_.consider(flow.unpack(), vote, sweeper_.laps());
-      return true;
+    if (host == nullptr && node_.peers.forgotten(vote.host)) {
+      node_.counters.add(Counter::kVoteForgotten);
+      return false;
     }
-    if (!node_.peers.alive(*host)) return true;
+    const bool silent = host != nullptr ? !node_.peers.alive(*host) : node_.peers.retired(vote.host);
+    inactive += silent || vote.finished ? 1 : 0;
+    if (silent || host == nullptr) return true;
     if (vote.looked_up) vote.looked_up = vote.closed = false;
-    const bool routed = vote.hold != HoldId::kNone;
-    if (routed ? slow_turn && vote.ballot() + kAuditRoutedAfter < now
-               : vote.ballot() + kAuditUnroutedAfter < now) {
+    const bool slow_turn = ((turn + flow.client_port) & (laps - 1)) == 0;
+    const bool due = vote.hold != HoldId::kNone ? slow_turn && vote.ballot() + kAuditRoutedAfter < now
+                                                : vote.ballot() + kAuditUnroutedAfter < now;
+    if (due || vote.disputed) {
+      vote.disputed = false;
       node_.counters.add(Counter::kAudits);
       node_.post.send(*host, msg::Query{0, flow.unpack()});
     }
     return true;
-  });
+  };
+  if (scanned > 0) votes_.table().sweep(shard, keep);
+  votes_.on_audited(shard, inactive);
   return scanned;
 }
 

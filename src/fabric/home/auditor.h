@@ -1,9 +1,8 @@
-// Rule 6: asks the hosts about old votes, in case a release was lost. The answer is a route or a release.
-// It also drops the votes of forgotten hosts.
+// Rule 6: asks the hosts about old or disputed votes, in case a release was lost. The answer is a route or a
+// release. It also drops the votes of forgotten hosts.
 #pragma once
 
 #include "fabric/common/node.h"
-#include "fabric/home/acquitter.h"
 #include "fabric/home/votes.h"
 #include "table/pacing.h"
 
@@ -11,7 +10,7 @@ namespace ff {
 
 class Auditor {
  public:
-  Auditor(Node& node, Votes& votes, Acquitter& acquitter);
+  Auditor(Node& node, Votes& votes);
 
   Time tick();
 
@@ -21,7 +20,6 @@ class Auditor {
 
   Node& node_;
   Votes& votes_;
-  Acquitter& acquitter_;
   Sweeper sweeper_;
 };
 

@@ -16,11 +16,11 @@ constexpr Duration kListenAfterPause = 500ms;
 Home::Home(Node& node)
     : node_(node),
       seats_(node, [this](ShardId shard, Seat before) { transfers_.on_seats_changed(shard, before); }),
-      votes_(node.hasher, node.settings.max_flows),
+      votes_(node.hasher, node.clocks, node.settings.max_flows),
       transfers_(node, seats_, votes_),
       recall_(node, seats_, transfers_),
       pages_(node),
-      auditor_(node, votes_, acquitter_) {}
+      auditor_(node, votes_) {}
 
 // The vote is kept even when it may not be counted, so that the home can probe this client later.
 void Home::on_propose(Peer& from, const msg::Propose& propose) {
@@ -31,7 +31,8 @@ void Home::on_propose(Peer& from, const msg::Propose& propose) {
     if (node_.peers.retired(propose.host)) return;
     node_.ask_about(propose.host, from);
   }
-  const Votes::Outcome outcome = votes_.vote(key, propose.host, propose.ballot, propose.isn);
+  const Votes::Outcome outcome =
+      votes_.vote(key, propose, [this](NodeId rival) { return node_.peers.retired(rival); });
   overflowed_ |= !outcome.granted && outcome.rival == NodeId::kNone;
   if (!key.flow.is_tcp()) {
     votes_.table().each(key, [&](Vote& vote) {
@@ -46,7 +47,7 @@ void Home::on_propose(Peer& from, const msg::Propose& propose) {
   }
   if (!agreed || !transfers_.caught_up(key.shard)) return;
   if (!outcome.granted) return node_.post.send(from, msg::Deny{propose.id, NodeId::kNone});
-  if (!bars_.has(key.flow)) grant(from, key.shard, propose);
+  if (!bars_.has(key.flow) && !depositor_.withholds(key.shard, propose.host)) grant(from, key.shard, propose);
 }
 
 void Home::grant(Peer& runner, ShardId shard, const msg::Propose& propose) {
@@ -103,8 +104,7 @@ void Home::on_page(Peer& from, const msg::Page& page) {
   const bool wants_only_routes = transfers_.only_refreshes(page.shard);
   for (const msg::Listed& listed : page.entries) {
     // It may be stale, and its host cannot release it. At enough homes it would block the tuple.
-    if (wants_only_routes && listed.route.hold == HoldId::kNone &&
-        node_.peers.health(listed.route.host) == Health::kDead)
+    if (wants_only_routes && !listed.flow.is_tcp() && node_.peers.health(listed.route.host) == Health::kDead)
       continue;
     if (!votes_.merge(node_.hasher.key(listed.flow), listed)) continue;
     node_.ask_about(listed.route.host, from);
@@ -115,6 +115,7 @@ void Home::on_page(Peer& from, const msg::Page& page) {
 
 void Home::on_membership(const Membership& membership) {
   seats_.on_membership(membership);
+  transfers_.on_membership();
   recall_.on_membership(membership);
 }
 
@@ -236,7 +237,7 @@ bool Home::complete(ShardId shard) const {
 void Home::on_copy(Peer& from, const msg::Copy& copy) {
   if (copy.shard >= node_.settings.shards || !seats_.agree(from, copy.shard, copy.epoch)) return;
   if (transfers_.caught_up(copy.shard)) {
-    pages_.request(from.info.id, copy);
+    pages_.request(from, copy);
   } else {
     node_.post.send(from, msg::Behind{copy.id, copy.shard});
   }
@@ -244,15 +245,16 @@ void Home::on_copy(Peer& from, const msg::Copy& copy) {
 
 void Home::on_sole_copy(Peer& from, const msg::Copy& copy) {
   if (copy.shard >= node_.settings.shards || !seats_.agree(from, copy.shard, copy.epoch)) return;
-  if (transfers_.sole_witness().suffices(copy.shard, from.info.site)) pages_.request(from.info.id, copy);
+  if (transfers_.sole_witness().suffices(copy.shard, from.info.site)) pages_.request(from, copy);
 }
 
-bool Home::list(const msg::Copy& copy, std::vector<msg::Listed>& entries) {
+bool Home::list(const msg::Copy& copy, msg::Page& whole) {
   const bool has_votes =
       transfers_.caught_up(copy.shard) || transfers_.sole_witness().keeps_votes(copy.shard);
   if (seats_.epoch(copy.shard) != copy.epoch || !has_votes) return false;
-  votes_.table().scan(
-      copy.shard, [&](const auto& flow, const Vote& vote) { entries.push_back(vote.listed(flow.unpack())); });
+  votes_.table().scan(copy.shard, [&](const auto& flow, const Vote& vote) {
+    whole.entries.push_back(votes_.listed(flow.unpack(), vote));
+  });
   return true;
 }
 
@@ -262,9 +264,10 @@ Time Home::tick() {
   notice_absence();
   stamp_new_forwarders();
   seats_.tick();
-  return std::min({transfers_.tick(), recall_.tick(),
-                   pages_.run([this](const msg::Copy& copy, auto& entries) { return list(copy, entries); }),
-                   auditor_.tick(), acquitter_.tick()});
+  return std::min(
+      {transfers_.tick(), recall_.tick(),
+       pages_.run([this](SiteId, const msg::Copy& copy, msg::Page& whole) { return list(copy, whole); }),
+       auditor_.tick(), depositor_.tick()});
 }
 
 void Home::notice_absence() {

@@ -4,6 +4,7 @@
 #include "fabric/common/bars.h"
 #include "fabric/common/pages.h"
 #include "fabric/home/auditor.h"
+#include "fabric/home/depositor.h"
 #include "fabric/home/recall.h"
 #include "fabric/home/route_waiters.h"
 #include "packet/parse.h"
@@ -39,12 +40,12 @@ class Home {
   Seats& seats() { return seats_; }
   Votes& votes() { return votes_; }
   Transfers& transfers() { return transfers_; }
-  Acquitter& acquitter() { return acquitter_; }
+  Depositor& depositor() { return depositor_; }
   const Recall& recall() const { return recall_; }
 
   // All but the votes, which a VoteCopier has carried before.
   void carry(Archive& archive) {
-    archive(seats_, transfers_, waiters_, bars_, overflowed_, cut_off_, woke_at_, must_reach_);
+    archive(seats_, transfers_, depositor_, waiters_, bars_, overflowed_, cut_off_, woke_at_, must_reach_);
   }
 
  private:
@@ -56,7 +57,7 @@ class Home {
   void make_room_for_shard(const msg::Page& page);
   void notice_absence();
   bool complete(ShardId shard) const;
-  bool list(const msg::Copy& copy, std::vector<msg::Listed>& entries);
+  bool list(const msg::Copy& copy, msg::Page& whole);
   template <typename Message>
   void spread(ShardId shard, Message message);
 
@@ -66,7 +67,7 @@ class Home {
   Transfers transfers_;
   Recall recall_;
   PageServer pages_;
-  Acquitter acquitter_{node_, seats_, votes_};
+  Depositor depositor_{node_, seats_, transfers_, votes_};
   Auditor auditor_;
   RouteWaiters waiters_{node_};
   Bars bars_{node_};

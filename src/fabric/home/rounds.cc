@@ -23,10 +23,9 @@ void Rounds::on_open(Peer& from, const msg::Open& open) {
   const Key key = node_.hasher.key(open.flow);
   const auto refuse_now = [&](msg::Refusal why) { node_.post.send(from, msg::Refused{open.id, why}); };
   if (rounds_.size() >= kMaxRounds) return refuse_now(msg::Refusal::kBusy);
-  const NodeId voted = home_.votes().best(key).host;
+  const NodeId voted = voted_host(key);
   if (voted == NodeId::kNone && home_.votes().full()) return refuse_now(msg::Refusal::kTableFull);
-  const NodeId host =
-      voted != NodeId::kNone && node_.peers.health(voted) != Health::kDead ? voted : choose_host(key);
+  const NodeId host = voted != NodeId::kNone ? voted : choose_host(key);
   if (host == NodeId::kNone) return refuse_now(msg::Refusal::kNoBackend);
 
   node_.counters.add(Counter::kRoundStarted);
@@ -36,6 +35,17 @@ void Rounds::on_open(Peer& from, const msg::Open& open) {
   round.deadline = node_.now() +
                    (voted == NodeId::kNone ? kDeadline : time_for_round(node_, home_.votes(), key, open.isn));
   begin(round, host);
+}
+
+// Of those that are not dead, the one with the route, or else one that is not superseded.
+NodeId Rounds::voted_host(const Key& key) const {
+  const auto rank = [](const Vote& vote) { return std::pair(vote.hold != HoldId::kNone, !vote.superseded); };
+  const Vote* best = nullptr;
+  home_.votes().table().each(key, [&](const Vote& vote) {
+    if (node_.peers.health(vote.host) != Health::kDead && (best == nullptr || rank(vote) > rank(*best)))
+      best = &vote;
+  });
+  return best != nullptr ? NodeId{best->host} : NodeId::kNone;
 }
 
 NodeId Rounds::choose_host(const Key& key) const {
@@ -63,6 +73,7 @@ void Rounds::begin(Round& round, NodeId host) {
   round.epoch = home_.seats().epoch(round.key.shard);
   round.granted = round.denied = round.full = {};
   round.rival = NodeId::kNone;
+  round.overrides = false;
   round.patience = patience_for(node_.peers.quorum_round_trip());
   name_collector(round);
   propose(round);
@@ -91,7 +102,7 @@ void Rounds::on_stamp(Peer& from, const msg::Stamp& stamp) const {
 void Rounds::propose(Round& round) {
   home_.seats().send(round.key.shard,
                      msg::Propose{round.id, round.key.flow, round.host, round.ballot, round.request.isn,
-                                  round.epoch, round.collectors},
+                                  round.epoch, round.collectors, round.overrides},
                      round.granted);
   await_grants(round);
 }
@@ -110,7 +121,7 @@ void Rounds::on_grant(Peer& from, const msg::Grant& grant) {
   if (round == nullptr) return;
   round->granted.add(from.info.site);
   round->denied.remove(from.info.site);
-  if (round->granted.size() < node_.settings.quorum()) return;
+  if (round->granted.size() < node_.settings.quorum()) return reconsider(*round);
   node_.load.note_answer(lateness(*round));
   node_.post.send(round->ingress, msg::Chosen{round->request.id, round->host, round->ballot, round->epoch});
   rounds_.erase(*round);
@@ -162,11 +173,19 @@ void Rounds::reconsider(Round& round) {
     return refuse(round, msg::Refusal::kTableFull);
   if (round.rival == NodeId::kNone || live_seats_outside(round, round.denied) >= quorum) return;
   if (node_.peers.health(round.rival) == Health::kDead) {
-    if (seats_that_may_grant(round, round.denied) < quorum) refuse(round, msg::Refusal::kDeadHost);
+    pass_dead_rival(round);
   } else if (round.denied.size() >= quorum) {
     node_.counters.add(Counter::kRoundSwitched);
     begin(round, round.rival);
   }
+}
+
+// A dead host releases nothing. But if the witnesses grant the round, its votes are stale: it has won no
+// quorum.
+void Rounds::pass_dead_rival(Round& round) {
+  const size_t witnesses = node_.settings.witnesses();
+  if (seats_that_may_grant(round, round.denied) < witnesses) return refuse(round, msg::Refusal::kDeadHost);
+  if (round.granted.size() >= witnesses && !std::exchange(round.overrides, true)) propose(round);
 }
 
 void Rounds::retry(Round& round) {
@@ -176,6 +195,10 @@ void Rounds::retry(Round& round) {
   const size_t in_reach = std::min(node_.peers.sites_alive(), home_.seats().homes_alive(round.key.shard));
   if (!round.request.persist && in_reach < node_.settings.quorum()) {
     return refuse(round, msg::Refusal::kTimeout);
+  }
+  if (node_.peers.health(round.host) == Health::kDead) {
+    const NodeId other = choose_host(round.key);
+    return other != NodeId::kNone ? begin(round, other) : refuse(round, msg::Refusal::kDeadHost);
   }
   if (round.epoch != home_.seats().epoch(round.key.shard)) {
     node_.counters.add(Counter::kRoundReconfigured);
@@ -221,7 +244,8 @@ Time Rounds::tick() {
 void Rounds::carry(Archive& archive) {
   rounds_.carry(archive, [&](Round& round) {
     archive(round.ingress, round.request, round.deadline, round.patience, round.host, round.ballot,
-            round.epoch, round.granted, round.denied, round.full, round.rival, round.collectors);
+            round.epoch, round.granted, round.denied, round.full, round.rival, round.collectors,
+            round.overrides);
   });
 }
 

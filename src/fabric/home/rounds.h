@@ -35,8 +35,10 @@ class Rounds {
     SiteSet full;
     NodeId rival = NodeId::kNone;
     uint16_t collectors = 0;
+    bool overrides = false;
   };
 
+  NodeId voted_host(const Key& key) const;
   NodeId choose_host(const Key& key) const;
   void begin(Round& round, NodeId host);
   void name_collector(Round& round);
@@ -44,6 +46,7 @@ class Rounds {
   void await_grants(Round& round);
   Duration lateness(const Round& round) const;
   void reconsider(Round& round);
+  void pass_dead_rival(Round& round);
   void retry(Round& round);
   void hurry_outdated();
   size_t live_seats_outside(const Round& round, SiteSet excluded) const;

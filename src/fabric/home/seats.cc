@@ -31,18 +31,20 @@ void Seats::on_membership(const Membership& membership) {
   }
 }
 
-// A snapshot may skip seatings, and with them holders that have voted.
+// A snapshot may skip seatings, and with them holders that have voted. But each names the one before it.
 void Seats::note_successions(SiteId site, const std::shared_ptr<const Seating>& seating) {
   const std::shared_ptr<const Seating> before = std::exchange(seatings_[site], seating);
-  if (!before || before->seats.empty() || before->revision != seating->follows) return;
-  for (size_t shard = 0; shard < configs_.size(); ++shard) {
-    const Succession succession{before->seats[shard].since, seating->seats[shard].since};
-    if (succession.first != succession.second) successions_[shard][site] = succession;
+  if (seating->follows == Revision::kNone || (before && before->revision == seating->revision)) return;
+  const bool seen = before && !before->seats.empty() && before->revision == seating->follows;
+  for (size_t shard = 0; shard < seating->seats.size(); ++shard) {
+    if (seating->seats[shard].since == seating->revision)
+      successions_[shard][site] = {seen ? before->seats[shard].since : seating->follows, seating->revision};
   }
 }
 
-bool Seats::follows(ShardId shard, SiteId site, Revision since) const {
-  return successions_[shard][site] == Succession{since, configs_[shard].seats[site].since};
+bool Seats::follows(ShardId shard, SiteId site, Revision then) const {
+  const auto [from, until] = successions_[shard][site];
+  return from <= then && then < until && until == configs_[shard].seats[site].since;
 }
 
 void Seats::on_config(Peer& from, const msg::Config& config) {

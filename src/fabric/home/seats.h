@@ -46,8 +46,8 @@ class Seats {
   size_t homes_alive(ShardId shard) const;
   // The shard's first live home, going round the sites from `first_site`. kNone if there is none.
   NodeId first_live_home(ShardId shard, size_t first_site, SiteSet skipped = {}) const;
-  // Whether the seat's present tenure is known to be the very next after the one that began at `since`.
-  bool follows(ShardId shard, SiteId site, Revision since) const;
+  // Whether the seat's present tenure is known to be the very next after the one that was in force `then`.
+  bool follows(ShardId shard, SiteId site, Revision then) const;
 
   // Whether a request's epoch is ours. If not, the two nodes exchange configurations.
   bool agree(Peer& from, ShardId shard, Revision epoch);
@@ -66,7 +66,7 @@ class Seats {
   void carry(Archive& archive);
 
  private:
-  using Succession = std::pair<Revision, Revision>;  // When two tenures in a row began.
+  using Succession = std::pair<Revision, Revision>;  // One tenure lasted from the first to the second.
 
   // A peer has told us of a seat that is ours. There will be more, and etcd may be slow to say which.
   struct Rumour {

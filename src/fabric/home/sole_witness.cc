@@ -9,7 +9,12 @@ void SoleWitness::on_unseated(ShardId shard, Revision since) {
 
 void SoleWitness::forget(ShardId shard) {
   whole_in_[shard] = {};
-  sat_since_[shard] = Revision::kNone;
+  stop_keeping(shard);
+}
+
+void SoleWitness::note_empty_seat(ShardId shard) {
+  const Seat& seat = seats_.config(shard).seats[node_.self.site];
+  if (seat.holder == NodeId::kNone && suffices(shard, node_.self.site)) sat_since_[shard] = seat.since;
 }
 
 bool SoleWitness::suffices(ShardId shard, SiteId site) const {

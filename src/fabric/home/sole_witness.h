@@ -15,6 +15,13 @@ class SoleWitness {
   void on_whole(ShardId shard) { whole_in_[shard] = seats_.config(shard); }
   // This forwarder had caught up in the seat that it held `since`, and keeps the votes.
   void on_unseated(ShardId shard, Revision since);
+  // An empty seat gives no votes, so its former holder goes on having them all.
+  void note_empty_seat(ShardId shard);
+  // Whether it has all the votes that its site's seat gave until the end of this tenure.
+  bool has_votes_of(ShardId shard, Seat seat) const {
+    return keeps_votes(shard) && sat_since_[shard] == seat.since;
+  }
+  void stop_keeping(ShardId shard) { sat_since_[shard] = Revision::kNone; }
   void forget(ShardId shard);
 
   bool suffices(ShardId shard, SiteId site) const;

@@ -10,13 +10,8 @@ constexpr size_t kMaxListsAwaited = 32768;
 
 }  // namespace
 
-void Transfers::Source::receive(Range page) {
-  absl::InlinedVector<Range, 1> left;
-  for (const auto& [first, last] : missing) {
-    if (first < page.first) left.emplace_back(first, std::min(last, page.first - 1));
-    if (last > page.second) left.emplace_back(std::max(first, page.second + 1), last);
-  }
-  missing = std::move(left);
+void Transfers::Source::receive(const msg::Page& page) {
+  missing.receive(page.first, page.last);
   slow = false;
 }
 
@@ -43,11 +38,11 @@ void Transfers::on_own_seat_changed(ShardId shard, Seat before) {
   if (caught_up(shard) && !seats_.mine(shard)) {
     sole_witness_.on_unseated(shard, before.since);
     handing_over_.push_back(shard);
-  } else {
+  } else if (!sole_witness_.has_votes_of(shard, before) || before.holder != NodeId::kNone) {
     if (!seats_.mine(shard) || sole_witness_.keeps_votes(shard)) votes_.table().clear(shard);
     sole_witness_.forget(shard);
   }
-  former_holders_[shard] = before.holder;
+  if (before.holder != NodeId::kNone) former_holders_[shard] = before.holder;
   set_standing(shard, /*complete=*/false);
 }
 
@@ -61,11 +56,16 @@ void Transfers::drop_handed_over() {
   const Revision settled = node_.peers.site(node_.self.site).view.settled;
   std::erase_if(handing_over_, [&](ShardId shard) {
     if (!sole_witness_.keeps_votes(shard)) return true;
-    if (settled < seats_.config(shard).seats[node_.self.site].since) return false;
-    sole_witness_.forget(shard);
-    votes_.table().clear(shard);
+    const Seat& seat = seats_.config(shard).seats[node_.self.site];
+    if (seat.holder == NodeId::kNone || settled < seat.since) return false;
+    sole_witness_.stop_keeping(shard);
+    if (!seats_.mine(shard)) votes_.table().clear(shard);
     return true;
   });
+}
+
+void Transfers::on_membership() {
+  for (const ShardId shard : handing_over_) sole_witness_.note_empty_seat(shard);
 }
 
 void Transfers::refresh_all() {
@@ -79,6 +79,7 @@ void Transfers::begin(ShardId shard) {
   end(shard);
   transfers_[shard] = std::make_unique<Transfer>(Transfer{.id = ++last_id_, .sole_id = ++last_id_});
   ++under_way_;
+  votes_.table().scan(shard, [](const auto&, Vote& vote) { vote.copies = 0; });
 }
 
 void Transfers::end(ShardId shard) {
@@ -93,27 +94,43 @@ void Transfers::on_page(Peer& from, const msg::Page& page) {
   last_page_at_[from.info.id] = node_.now();
   Transfer& transfer = *transfers_[page.shard];
   const SiteId site = from.info.site;
-  const Range range{page.first, page.last};
   if (page.id == transfer.sole_id) {
-    transfer.sole_witnesses[site].receive(range);
+    transfer.sole_witnesses[site].receive(page);
   } else if (page.id != transfer.id) {
     return;
   } else if (from.info.id == seats_.holder(page.shard, site)) {
-    transfer.homes[site].receive(range);
+    count_copies(page, transfer.homes[site]);
+    transfer.homes[site].receive(page);
     transfer.adopters.add(site);
     transfer.behind.remove(site);
   } else if (transfer.hosts) {
-    on_list(transfer, from.info.id, range);
+    on_list(transfer, from.info.id, page);
     if (!transfer.hosts->empty()) return;
   }
   finish_if_done(page.shard, transfer);
 }
 
-void Transfers::on_list(Transfer& transfer, NodeId host, Range range) {
+void Transfers::count_copies(const msg::Page& page, const Source& source) {
+  for (const msg::Listed& listed : page.entries) {
+    const Key key = node_.hasher.key(listed.flow);
+    Vote* vote = source.missing.has(key.position()) ? votes_.find(key, listed.route.host) : nullptr;
+    if (vote != nullptr) ++vote->copies;
+  }
+}
+
+void Transfers::on_list(Transfer& transfer, NodeId host, const msg::Page& page) {
   const auto awaited = transfer.hosts->find(host);
   if (awaited == transfer.hosts->end()) return;
-  awaited->second.receive(range);
-  if (!awaited->second.copied()) return;
+  Source& source = awaited->second;
+  // An agent that restarts between two pages loses its deposit, so each page must show that it had it.
+  source.has_deposit &= seats_.follows(page.shard, node_.self.site, page.cover.held_at);
+  if (page.first == 0) source.covered = page.cover.hosts;
+  source.receive(page);
+  if (!source.copied()) return;
+  if (source.has_deposit && !source.covered.empty()) {
+    transfer.covered.insert(source.covered.begin(), source.covered.end());
+    transfer.due = {};
+  }
   transfer.hosts->erase(awaited);
   if (transfer.lists_awaited == 0) return;
   --transfer.lists_awaited;
@@ -193,7 +210,7 @@ size_t Transfers::copies_needed(ShardId shard) const {
 
 // Asks as few homes as will do, and one more for each that is behind or slow.
 void Transfers::ask_homes(ShardId shard, Transfer& transfer, std::span<const SiteId> nearest_first) {
-  size_t needed = copies_needed(shard);
+  size_t needed = transfer.asks_all ? node_.settings.sites : copies_needed(shard);
   for (const SiteId site : nearest_first) {
     if (needed == 0) break;
     Source& source = transfer.homes[site];
@@ -229,7 +246,7 @@ void Transfers::ask(ShardId shard, uint64_t id, NodeId from, Source& source) {
     source.slow = true;
   }
   source.asked_at = node_.now();
-  for (const auto& [first, last] : source.missing) {
+  for (const auto& [first, last] : source.missing.ranges()) {
     node_.post.send(from, Request{msg::Copy{id, shard, seats_.epoch(shard), first, last}});
   }
 }
@@ -245,7 +262,7 @@ bool Transfers::can_catch_up(ShardId shard, const Transfer& transfer, Health wor
 }
 
 // A host that registered after the epoch took it as its minimum from the start, so it need not be asked.
-// A retired one cannot answer, which holds the rebuild up until it is forgotten.
+// A retired one cannot answer, which holds the rebuild up until a deposit speaks for it or it is forgotten.
 void Transfers::begin_rebuild(ShardId shard, Transfer& transfer) {
   const Membership& membership = *node_.peers.membership();
   const Revision epoch = seats_.epoch(shard);
@@ -261,7 +278,10 @@ void Transfers::begin_rebuild(ShardId shard, Transfer& transfer) {
 }
 
 size_t Transfers::ask_hosts(ShardId shard, Transfer& transfer) {
-  absl::erase_if(*transfer.hosts, [&](const auto& entry) { return node_.peers.forgotten(entry.first); });
+  absl::erase_if(*transfer.hosts, [&](const auto& entry) {
+    const NodeId host = entry.first;
+    return node_.peers.forgotten(host) || (transfer.covered.contains(host) && !node_.peers.alive(host));
+  });
   size_t asked = 0;
   for (auto& [host, source] : *transfer.hosts) {
     if (!node_.peers.alive(host)) continue;
@@ -301,10 +321,45 @@ std::optional<Counter> Transfers::outcome(ShardId shard, const Transfer& transfe
   return std::nullopt;
 }
 
-void Transfers::finish_if_done(ShardId shard, const Transfer& transfer) {
+// A UDP vote for a dead host may be stale, and nobody can release it. Each new home that kept it would bring
+// it nearer to blocking its tuple, so the other homes are heard as well if they could prove it stale.
+bool Transfers::awaits_more_copies(ShardId shard, Transfer& transfer, size_t copied) {
+  const size_t more = node_.settings.count_sites([&](SiteId site) {
+    const Source& source = transfer.homes[site];
+    return site != node_.self.site && !source.copied() && !source.slow && !transfer.behind.has(site) &&
+           seats_.alive(shard, site);
+  });
+  if (more == 0 || transfer.asks_all) return more > 0;
+  const size_t witnesses = node_.settings.witnesses();
+  votes_.table().select(
+      shard,
+      [&](const Vote& vote) {
+        return vote.copies > 0 && vote.copies < copied && vote.copies + witnesses <= copied + more;
+      },
+      [&](const auto& flow, const Vote& vote) {
+        transfer.asks_all |= flow.protocol != Protocol::kTcp && may_be_dead(vote.host);
+      });
+  if (transfer.asks_all) transfer.due = {};
+  return transfer.asks_all;
+}
+
+// Some home has missed the release of a vote that a source lacks, unless the vote is young. A live host can
+// tell. For a silent one, a new home needs no vote that the witnesses lack, since no round has won with it.
+void Transfers::weed_out(ShardId shard, size_t copied) {
+  votes_.table().sweep(shard, [&](const auto&, Vote& vote) {
+    if (vote.copies >= copied) return true;
+    vote.disputed = true;
+    return caught_up(shard) || vote.copies + node_.settings.witnesses() > copied || !may_be_dead(vote.host);
+  });
+}
+
+void Transfers::finish_if_done(ShardId shard, Transfer& transfer) {
   const auto copied = static_cast<size_t>(std::ranges::count_if(transfer.homes, &Source::copied));
   const std::optional<Counter> how = outcome(shard, transfer, copied);
   if (!how) return;
+  if (!caught_up(shard) && copied >= copies_needed(shard) && awaits_more_copies(shard, transfer, copied))
+    return;
+  weed_out(shard, copied);
   node_.counters.add(*how);
   set_standing(shard, /*complete=*/true);
   if (copied + 1 >= node_.settings.witnesses()) sole_witness_.on_whole(shard);

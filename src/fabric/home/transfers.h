@@ -4,9 +4,11 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/container/flat_hash_set.h>
 
 #include <memory>
 
+#include "fabric/common/pages.h"
 #include "fabric/home/sole_witness.h"
 #include "fabric/home/votes.h"
 #include "table/pacing.h"
@@ -18,6 +20,7 @@ class Transfers {
   Transfers(Node& node, Seats& seats, Votes& votes);
 
   void on_seats_changed(ShardId shard, Seat own_seat_before);
+  void on_membership();
   void refresh_all();
   // Until then a rebuild waits for every other seat to be filled, since each new holder would make it begin
   // again. While one is `certain` to come, nothing is asked at all.
@@ -48,14 +51,15 @@ class Transfers {
 
  private:
   enum class Standing : uint8_t { kUnseated, kBehind, kCaughtUp };
-  using Range = std::pair<uint32_t, uint32_t>;
 
   struct Source {
-    absl::InlinedVector<Range, 1> missing{Range{0, UINT32_MAX}};
+    MissingRanges missing;
     std::optional<Time> asked_at;
     bool slow = false;
+    bool has_deposit = true;      // A host's list includes the deposit of this seat's last holder...
+    std::vector<NodeId> covered;  // ...for these hosts.
 
-    void receive(Range page);
+    void receive(const msg::Page& page);
     bool copied() const { return missing.empty(); }
   };
   struct Transfer {
@@ -67,15 +71,18 @@ class Transfers {
     std::array<Source, kMaxSites> sole_witnesses;  // In our own site, the seat's former holder.
     SiteSet adopters;  // They have answered, so they will never again act on an older configuration.
     SiteSet behind;
+    bool asks_all = false;
     // In a rebuild: the hosts that have yet to list the shard.
     std::optional<absl::btree_map<NodeId, Source>> hosts;
+    absl::flat_hash_set<NodeId> covered;  // A deposit has spoken for them.
   };
 
   void on_own_seat_changed(ShardId shard, Seat before);
   void drop_handed_over();
   void begin(ShardId shard);
   void end(ShardId shard);
-  void on_list(Transfer& transfer, NodeId host, Range range);
+  void count_copies(const msg::Page& page, const Source& source);
+  void on_list(Transfer& transfer, NodeId host, const msg::Page& page);
   void pursue(ShardId shard, Transfer& transfer, std::span<const SiteId> nearest_first);
   void note_unsettled(ShardId shard, Transfer& transfer) const;
   bool all_seats_filled(ShardId shard, const Transfer& transfer) const;
@@ -90,7 +97,10 @@ class Transfers {
   size_t ask_hosts(ShardId shard, Transfer& transfer);
   bool adopted(ShardId shard, const Transfer& transfer) const;
   std::optional<Counter> outcome(ShardId shard, const Transfer& transfer, size_t copied) const;
-  void finish_if_done(ShardId shard, const Transfer& transfer);
+  bool may_be_dead(NodeId host) const { return !node_.peers.has_view() || !node_.peers.alive(host); }
+  bool awaits_more_copies(ShardId shard, Transfer& transfer, size_t copied);
+  void weed_out(ShardId shard, size_t copied);
+  void finish_if_done(ShardId shard, Transfer& transfer);
 
   Node& node_;
   Seats& seats_;

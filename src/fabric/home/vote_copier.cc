@@ -12,12 +12,13 @@ bool VoteCopier::save_slice(Archive& archive) {
   std::vector<Flow> changed = votes_.take_changes();
   std::vector<msg::Listed> listed;
   for (const Flow& flow : changed) {
-    votes_.table().each(hasher_.key(flow), [&](const Vote& vote) { listed.push_back(vote.listed(flow)); });
+    votes_.table().each(hasher_.key(flow),
+                        [&](const Vote& vote) { listed.push_back(votes_.listed(flow, vote)); });
   }
   const size_t enough = listed.size() + kVotesPerSlice;
   for (; next_shard_ < hasher_.shards() && listed.size() < enough; ++next_shard_) {
     votes_.table().scan(static_cast<ShardId>(next_shard_), [&](const auto& flow, const Vote& vote) {
-      listed.push_back(vote.listed(flow.unpack()));
+      listed.push_back(votes_.listed(flow.unpack(), vote));
     });
   }
   archive(changed, listed);

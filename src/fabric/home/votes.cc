@@ -1,9 +1,9 @@
 #include "fabric/home/votes.h"
 
-#include "fabric/common/clocks.h"
-
 namespace ff {
 namespace {
+
+constexpr size_t kLeastInactiveShare = 1 << 20;  // What 50,000 closes a second leave behind.
 
 // The tuple's client may have moved on to another connection, which a probe with these numbers could harm.
 void forget_connection(Vote& vote) { vote.has_server_isn = vote.finished = false; }
@@ -16,10 +16,22 @@ void learn_isns(Vote& vote, Isns isns) {
   vote.server_isn = isns.server;
 }
 
-void keep_highest(Vote& vote, Ballot ballot, bool has_isn, uint32_t isn) {
+}  // namespace
+
+Votes::Votes(const Hasher& hasher, const Clocks& clocks, size_t limit)
+    : hasher_(hasher),
+      table_(hasher),
+      seen_(hasher, clocks, std::max(limit, kLeastInactiveShare)),
+      limit_(limit),
+      inactive_by_shard_(hasher.shards()) {}
+
+void Votes::keep_highest(const Key& key, Vote& vote, Ballot ballot, bool has_isn, uint32_t isn) {
   // The hold may have ended, and its release been lost. The admit brings the route again.
   if (has_isn && vote.isn != isn && vote.ballot() + kLinger < ballot) vote.hold = HoldId::kNone;
-  if (has_isn && (ballot >= vote.ballot() || !vote.has_isn)) {
+  const bool latest = ballot >= vote.ballot() || !vote.has_isn;
+  const uint32_t earlier_isn = latest ? vote.isn : isn;
+  if (has_isn && vote.has_isn && vote.isn != isn && key.flow.is_tcp()) seen_.add(key, vote.host, earlier_isn);
+  if (has_isn && latest) {
     vote.closed = vote.closed && ballot <= vote.ballot();
     if (vote.isn != isn) forget_connection(vote);
     vote.finished = vote.finished && ballot <= vote.ballot();
@@ -29,8 +41,6 @@ void keep_highest(Vote& vote, Ballot ballot, bool has_isn, uint32_t isn) {
   vote.ballot_ms = static_cast<uint64_t>(std::max(vote.ballot(), ballot));
 }
 
-}  // namespace
-
 bool Vote::may_be_stale_for(uint32_t seq, Ballot now) const {
   constexpr uint64_t kBytesPerMs = 64;  // More than a game's client sends.
   if (!has_isn) return true;
@@ -38,42 +48,65 @@ bool Vote::may_be_stale_for(uint32_t seq, Ballot now) const {
   return seq - isn > (static_cast<uint64_t>(now) - ballot_ms) * kBytesPerMs;
 }
 
-Votes::Outcome Votes::vote(const Key& key, NodeId host, Ballot ballot, uint32_t isn) {
+// Safety rests only on the ISN and on the witnesses' grants. The verdict keeps a stray SYN from taking the
+// tuple of a connection that lives.
+bool Votes::blocks(const Key& key, const Vote& rival, const msg::Propose& propose, bool dead) const {
+  // Of two rounds that the witnesses have granted, only the later goes on.
+  if (propose.overrides && rival.ballot() < propose.ballot) return false;
+  if (!key.flow.is_tcp() || !(dead || rival.superseded)) return true;
+  return (rival.has_isn && rival.isn == propose.isn) || seen_.has(key, rival.host, propose.isn);
+}
+
+Votes::Outcome Votes::vote(const Key& key, const msg::Propose& propose,
+                           absl::FunctionRef<bool(NodeId)> is_dead) {
   note_change(key);
   Vote* own = nullptr;
-  const Vote* rival = table_.find(key, [&](Vote& vote) {
-    if (vote.host == host) own = &vote;
-    return vote.host != host;
+  bool has_rivals = false;
+  NodeId blocker = NodeId::kNone;
+  table_.each(key, [&](Vote& vote) {
+    if (vote.isn != propose.isn) vote.has_server_isn = false;
+    if (vote.host == propose.host) {
+      own = &vote;
+      return;
+    }
+    has_rivals = true;
+    if (blocks(key, vote, propose, is_dead(vote.host))) blocker = vote.host;
   });
-  if (rival != nullptr) {
-    table_.each(key, [&](Vote& vote) {
-      if (vote.isn != isn) vote.has_server_isn = false;
-    });
-    return {.rival = rival->host};
-  }
+  if (blocker != NodeId::kNone) return {.rival = blocker};
   if (own == nullptr && full()) return {};
-  keep_highest(own != nullptr ? *own : table_.add(key, {.host = host}), ballot, true, isn);
+  if (has_rivals) table_.each(key, [&](Vote& vote) { vote.superseded = vote.host != propose.host; });
+  keep_highest(key, own != nullptr ? *own : table_.add(key, {.host = propose.host}), propose.ballot, true,
+               propose.isn);
   return {.granted = true};
 }
 
 bool Votes::release(const Key& key, NodeId host, Ballot floor) {
   note_change(key);
-  const size_t before = table_.size();
-  table_.erase(key, [&](const Vote& vote) { return vote.host == host && vote.ballot() <= floor; });
-  return table_.size() < before;
+  bool released = false;
+  table_.erase(key, [&](const Vote& vote) {
+    released = vote.host == host && vote.ballot() <= floor;
+    if (released && vote.finished && inactive_by_shard_[key.shard] > 0)
+      set_inactive(key.shard, inactive_by_shard_[key.shard] - 1);
+    return released;
+  });
+  if (released) seen_.erase(key, host);
+  return released;
 }
 
 bool Votes::set_route(const Key& key, Route route, Isns isns) {
   note_change(key);
-  bool found = false;
+  // A host that was only cut off still holds the connection that its client has given up.
+  const Vote* own = find(key, route.host);
+  if (own != nullptr && own->superseded && best(key).hold != HoldId::kNone && best(key).host != route.host)
+    return true;
   table_.each(key, [&](Vote& vote) {
     vote.hold = vote.host == route.host ? route.hold : HoldId::kNone;
     vote.has_server_isn = vote.has_server_isn && vote.host == route.host;
     if (vote.host != route.host) return;
-    found = true;
+    vote.superseded = false;
     learn_isns(vote, isns);
   });
-  if (found) return true;
+  if (own != nullptr) return true;
   if (full()) return false;
   learn_isns(table_.add(key, {.host = route.host, .hold = route.hold}), isns);
   return true;
@@ -82,14 +115,20 @@ bool Votes::set_route(const Key& key, Route route, Isns isns) {
 void Votes::finish(const Key& key, NodeId host, uint32_t isn) {
   note_change(key);
   Vote* vote = find(key, host);
-  if (vote != nullptr && vote->has_isn && vote->isn == isn) vote->finished = true;
+  if (vote == nullptr || !vote->has_isn || vote->isn != isn || vote->finished) return;
+  vote->finished = true;
+  set_inactive(key.shard, inactive_by_shard_[key.shard] + 1);
 }
 
 bool Votes::merge(const Key& key, const msg::Listed& listed) {
   note_change(key);
   Vote* vote = find(key, listed.route.host);
   Vote& merged = vote != nullptr ? *vote : table_.add(key, {.host = listed.route.host});
-  keep_highest(merged, listed.ballot, listed.has_isn, listed.isn);
+  if (listed.ballot >= merged.ballot())
+    merged.superseded = listed.superseded || (merged.superseded && listed.ballot == merged.ballot());
+  keep_highest(key, merged, listed.ballot, listed.has_isn, listed.isn);
+  if (listed.any_isn) seen_.add(key, listed.route.host, std::nullopt);
+  for (const uint32_t isn : listed.earlier_isns) seen_.add(key, listed.route.host, isn);
   if (listed.has_isn && merged.isn == listed.isn) {
     learn_isns(merged, {listed.has_server_isn, listed.isn, listed.server_isn});
     merged.finished |= listed.finished;
@@ -98,11 +137,32 @@ bool Votes::merge(const Key& key, const msg::Listed& listed) {
   const auto is_of_later_connection = [&](const Vote& kept) {
     return listed.has_isn && kept.isn != listed.isn && listed.ballot + kLinger < kept.ballot();
   };
-  const bool outdated = table_.find(key, is_of_later_connection) != nullptr;
+  const bool outdated = merged.superseded || table_.find(key, is_of_later_connection) != nullptr;
   const bool new_route =
       listed.route.hold != HoldId::kNone && !outdated && (vote == nullptr || vote->hold != listed.route.hold);
   if (new_route) set_route(key, listed.route);
   return vote == nullptr || new_route;
+}
+
+msg::Listed Votes::listed(const Flow& flow, const Vote& vote) const {
+  msg::Listed listed{flow,     vote.route(),        vote.ballot(),   vote.has_isn,
+                     vote.isn, vote.has_server_isn, vote.server_isn, vote.finished};
+  listed.superseded = vote.superseded;
+  if (!seen_.empty()) seen_.list(hasher_.key(flow), listed);
+  return listed;
+}
+
+size_t Votes::active() const {
+  return table_.size() - std::min({inactive_, std::max(limit_, kLeastInactiveShare), table_.size()});
+}
+
+void Votes::set_inactive(ShardId shard, size_t count) {
+  inactive_ += count - std::exchange(inactive_by_shard_[shard], count);
+}
+
+void Votes::on_audited(ShardId shard, size_t inactive) {
+  set_inactive(shard, inactive);
+  seen_.erase_expired(shard);
 }
 
 Route Votes::best(const Key& key) const {

@@ -1,10 +1,12 @@
-// A home's copy of the flow table. A vote leaves only by release or acquittal, or once its host is forgotten.
+// A home's copy of the flow table. A vote that it may have granted leaves only by release, or once its host
+// is forgotten.
 #pragma once
+
+#include <absl/functional/function_ref.h>
 
 #include <optional>
 
-#include "table/flow_table.h"
-#include "wire/messages.h"
+#include "fabric/home/seen_isns.h"
 
 namespace ff {
 
@@ -13,7 +15,10 @@ struct [[gnu::packed]] Vote {
   HoldId hold;
   uint32_t isn;
   uint32_t server_isn;
-  uint64_t ballot_ms : 48;
+  uint64_t ballot_ms : 42;
+  uint64_t copies : 4;  // While its shard is being copied: how many homes have listed it.
+  bool disputed : 1;    // Another home lacks it, so it is audited next.
+  bool superseded : 1;  // The home has since granted another host.
   bool has_isn : 1;
   bool has_server_isn : 1;  // The host has answered `isn` with it, and no other SYN has come since.
   bool finished : 1;        // The host has seen that client close.
@@ -28,22 +33,19 @@ struct [[gnu::packed]] Vote {
   // known.
   bool may_be_stale_for(uint32_t seq, Ballot now) const;
   Isns isns() const { return {has_server_isn, isn, server_isn}; }
-  msg::Listed listed(const Flow& flow) const {
-    return {flow, route(), ballot(), has_isn, isn, has_server_isn, server_isn, finished};
-  }
 };
 static_assert(sizeof(PackedFlow<4>) + sizeof(Vote) == 36);
 
 class Votes {
  public:
-  Votes(const Hasher& hasher, size_t limit) : table_(hasher), limit_(limit) {}
+  Votes(const Hasher& hasher, const Clocks& clocks, size_t limit);
 
   struct Outcome {
     bool granted = false;
     NodeId rival = NodeId::kNone;  // With neither, the table is full.
   };
   // Rule 3.
-  Outcome vote(const Key& key, NodeId host, Ballot ballot, uint32_t isn);
+  Outcome vote(const Key& key, const msg::Propose& propose, absl::FunctionRef<bool(NodeId)> is_dead);
   // Rule 6. True if a vote went.
   bool release(const Key& key, NodeId host, Ballot floor);
   // Rule 7. A home that missed the round gains a vote, which can only make it stricter. False if full.
@@ -55,8 +57,18 @@ class Votes {
   // The tuple's route if it has one, or else any of its votes, or else a Route to no host.
   Route best(const Key& key) const;
   const Vote* best_vote(const Key& key) const;
-  bool full() const { return table_.size() >= limit_; }
-  bool nearly_full() const { return table_.size() >= limit_ - limit_ / 4; }
+  Vote* find(const Key& key, NodeId host) const {
+    return table_.find(key, [&](const Vote& vote) { return vote.host == host; });
+  }
+  msg::Listed listed(const Flow& flow, const Vote& vote) const;
+
+  // How many votes count against the limit. Those of closed connections and of silent hosts are inactive, and
+  // have a share of their own.
+  size_t active() const;
+  bool full() const { return active() >= limit_; }
+  bool nearly_full() const { return active() >= limit_ - limit_ / 4; }
+  // The auditor has counted the shard's inactive votes afresh.
+  void on_audited(ShardId shard, size_t inactive);
   FlowTable<Vote>& table() { return table_; }
   const FlowTable<Vote>& table() const { return table_; }
 
@@ -70,12 +82,16 @@ class Votes {
   void note_change(const Key& key) {
     if (changes_) changes_->push_back(key.flow);
   }
-  Vote* find(const Key& key, NodeId host) const {
-    return table_.find(key, [&](const Vote& vote) { return vote.host == host; });
-  }
+  bool blocks(const Key& key, const Vote& rival, const msg::Propose& propose, bool dead) const;
+  void keep_highest(const Key& key, Vote& vote, Ballot ballot, bool has_isn, uint32_t isn);
+  void set_inactive(ShardId shard, size_t count);
 
+  const Hasher& hasher_;
   FlowTable<Vote> table_;
+  SeenIsns seen_;
   size_t limit_;
+  std::vector<size_t> inactive_by_shard_;
+  size_t inactive_ = 0;
   std::optional<std::vector<Flow>> changes_;
 };
 

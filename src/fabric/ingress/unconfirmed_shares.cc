@@ -57,7 +57,7 @@ double UnconfirmedShares::room_for_this_ingress(const Seats& seats, const Votes&
     if (!site.forwarders->empty()) fewest_homes = std::min(fewest_homes, site.forwarders->size());
   }
   const size_t capacity = node_.settings.max_flows * std::clamp<size_t>(hosts, 1, fewest_homes);
-  const size_t flows = own_seats == 0 ? 0 : votes.table().size() * shards / own_seats;
+  const size_t flows = own_seats == 0 ? 0 : votes.active() * shards / own_seats;
   return static_cast<double>(capacity - std::min(flows, capacity)) /
          static_cast<double>(std::max<size_t>(ingresses, 1));
 }

@@ -1,0 +1,63 @@
+#include "fabric/gate/deposits.h"
+
+namespace ff {
+namespace {
+
+constexpr size_t kMostEntries = 2'000'000;
+
+}  // namespace
+
+void Deposits::on_deposit(Peer& from, const msg::Deposit& deposit) {
+  const msg::Page& page = deposit.page;
+  if (page.shard >= node_.settings.shards || deposit.sent <= started_at_) return;
+  // The sender's successor may have read what is here, so the sender must stay bound by it.
+  if (deposit.epoch < table_.minimum(page.shard)) return;
+  node_.clocks.adopt(deposit.sent);
+  table_.header().ballot_offset_ms = node_.clocks.ballot_offset_ms();
+
+  Seat& seat = seats_[{from.info.site, page.shard}];
+  const std::pair version{page.cover.held_at, page.id};
+  if (version < seat.latest) return;
+  if (std::exchange(seat.latest, version) != version) {
+    drop(seat.arriving);
+    seat.missing = {};
+  }
+  if (!seat.missing.has(page.first)) return;
+  if (entries_ + page.entries.size() > kMostEntries) {
+    drop(seat.arriving);
+    seat.missing.receive(0, UINT32_MAX);
+  } else {
+    if (page.first == 0) seat.arriving.cover = page.cover;
+    seat.arriving.entries.insert(seat.arriving.entries.end(), page.entries.begin(), page.entries.end());
+    entries_ += page.entries.size();
+    seat.missing.receive(page.first, page.last);
+  }
+  if (!seat.missing.empty()) return;
+  drop(seat.kept);
+  std::swap(seat.kept, seat.arriving);
+  node_.post.send(from, msg::DepositKept{page.id, page.shard});
+}
+
+const msg::Page* Deposits::find(SiteId site, ShardId shard) const {
+  const auto seat = seats_.find({site, shard});
+  return seat != seats_.end() && !seat->second.kept.cover.hosts.empty() ? &seat->second.kept : nullptr;
+}
+
+void Deposits::drop(msg::Page& page) {
+  entries_ -= page.entries.size();
+  page = msg::Page{};
+}
+
+// A deposit has served once the seat's next holder has caught up.
+void Deposits::tick() {
+  if (node_.peers.membership() == nullptr || !timer_.due(node_.now())) return;
+  for (auto& [place, seat] : seats_) {
+    const auto [site, shard] = place;
+    const Seating& seating = *node_.peers.membership()->sites[site].seating;
+    if (seating.seats.empty()) continue;
+    const Revision since = seating.seats[shard].since;
+    if (since > seat.kept.cover.held_at && node_.peers.site(site).view.settled >= since) drop(seat.kept);
+  }
+}
+
+}  // namespace ff

@@ -1,0 +1,42 @@
+// Rule 9: the votes that homes have left here for silent hosts. See fabric/home/depositor.h.
+// Losing a deposit is always safe. Keeping one after confirming a later version is not.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include "fabric/common/pages.h"
+#include "fabric/gate/hold_table.h"
+
+namespace ff {
+
+class Deposits {
+ public:
+  Deposits(Node& node, HoldTable& table) : node_(node), table_(table) {}
+
+  // Once the fabric's clock has been restored from the table.
+  void start() { started_at_ = node_.clocks.ballot(); }
+  void on_deposit(Peer& from, const msg::Deposit& deposit);
+  // What the shard's home in that site has left, or null.
+  const msg::Page* find(SiteId site, ShardId shard) const;
+  void tick();
+
+ private:
+  struct Seat {
+    std::pair<Revision, uint64_t> latest{};  // The tenure and the id of the version that is arriving.
+    MissingRanges missing;
+    msg::Page arriving{};
+    msg::Page kept{};
+  };
+
+  void drop(msg::Page& page);
+
+  Node& node_;
+  HoldTable& table_;
+  // An earlier process may have confirmed a later version than any deposit that was sent by then.
+  Ballot started_at_ = Ballot::kNone;
+  absl::flat_hash_map<std::pair<SiteId, ShardId>, Seat> seats_;
+  size_t entries_ = 0;
+  Periodic timer_{1s};
+};
+
+}  // namespace ff

@@ -1,0 +1,58 @@
+// Rule 9. A rebuild needs every host's tuples, and a dead host cannot list its own. So as soon as a host is
+// silent, each home leaves its votes for that host with an agent, where the seat's next holder finds them.
+// The home grants that host nothing until the agent has confirmed that the deposit no longer speaks for it.
+#pragma once
+
+#include <absl/container/flat_hash_set.h>
+
+#include "fabric/common/pages.h"
+#include "fabric/home/transfers.h"
+
+namespace ff {
+
+class Depositor {
+ public:
+  Depositor(Node& node, const Seats& seats, const Transfers& transfers, Votes& votes)
+      : node_(node), seats_(seats), transfers_(transfers), votes_(votes), deposits_(node.settings.shards) {}
+
+  // Some agent may have a deposit that claims to have all of this shard's votes for the host.
+  bool withholds(ShardId shard, NodeId host) const;
+  void on_kept(const Peer& keeper, const msg::DepositKept& kept);
+  Time tick();
+  void carry(Archive& archive);
+
+ private:
+  using Hosts = std::shared_ptr<const std::vector<NodeId>>;  // Sorted, and never null.
+
+  // What one agent has been sent for one shard. A version for no hosts is a withdrawal.
+  struct Deposit {
+    NodeId keeper = NodeId::kNone;
+    std::vector<Hosts> hosts;  // The last is wanted now. The keeper may still have a version for the others.
+    Revision held_at = Revision::kNone;
+    uint64_t wanted_from = 0;  // The id of the first version for the wanted hosts.
+    Time due{};
+  };
+
+  void survey_hosts();
+  Revision held_at(ShardId shard) const;
+  void review(ShardId shard);
+  void send(ShardId shard, Deposit& deposit);
+
+  Node& node_;
+  const Seats& seats_;
+  const Transfers& transfers_;
+  Votes& votes_;
+  const Hosts none_ = std::make_shared<std::vector<NodeId>>();
+  Hosts silent_ = none_;
+  absl::flat_hash_set<NodeId> is_silent_;
+  std::vector<NodeId> keepers_;  // The live hosts of the first site that has any, from our own on.
+  std::vector<std::vector<Deposit>> deposits_;  // By shard. Of a shard's, the last is the one in use.
+  uint64_t last_id_ = 0;
+  uint64_t changes_seen_ = 0;
+  bool idle_ = true;
+  uint32_t next_shard_ = 0;
+  Time next_lap_{};
+  Allowance allowance_{kCopiedPerSecond, kCopiedPerSecond / 1000};
+};
+
+}  // namespace ff

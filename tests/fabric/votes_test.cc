@@ -1,0 +1,99 @@
+// Which proposals a home's votes let pass, and which votes count against its limit.
+#include "fabric/home/votes.h"
+
+#include <gtest/gtest.h>
+
+namespace ff {
+namespace {
+
+constexpr NodeId kOld{4};
+constexpr NodeId kNew{5};
+
+class VotesTest : public testing::Test {
+ protected:
+  Key key(uint16_t port = 4000, Protocol protocol = Protocol::kTcp) const {
+    return hasher_.key({{IpAddress::v4(0xcb007102), port}, {IpAddress::v4(0xc6336401), 80}, protocol});
+  }
+  bool grants(Votes& votes, const Key& key, NodeId host, uint32_t isn, bool overrides = false) {
+    ballot_ = ballot_ + 1ms;
+    const msg::Propose propose{.host = host, .ballot = ballot_, .isn = isn, .overrides = overrides};
+    return votes.vote(key, propose, [&](NodeId rival) { return rival == dead_; }).granted;
+  }
+  bool grants(NodeId host, uint32_t isn) { return grants(votes_, key(), host, isn); }
+  void wait(Duration time) {
+    clocks_.advance(clocks_.now() + time);
+    votes_.on_audited(key().shard, 0);
+  }
+
+  Hasher hasher_{1, 1};
+  Clocks clocks_{Time{}};
+  Votes votes_{hasher_, clocks_, 4};
+  Ballot ballot_{100'000};
+  NodeId dead_ = NodeId::kNone;
+};
+
+TEST_F(VotesTest, ANewIsnPassesOnlyADeadHostsVote) {
+  ASSERT_TRUE(grants(kOld, 1));
+  EXPECT_FALSE(grants(kNew, 2));
+  dead_ = kOld;
+  EXPECT_FALSE(grants(kNew, 1));
+  EXPECT_TRUE(grants(kNew, 2));
+}
+
+TEST_F(VotesTest, AHostThatComesBackTakesNeitherTheNewConnectionNorItsRoute) {
+  ASSERT_TRUE(grants(kOld, 1));
+  dead_ = kOld;
+  ASSERT_TRUE(grants(kNew, 2));
+  votes_.set_route(key(), {kNew, HoldId{8}});
+  dead_ = NodeId::kNone;
+  votes_.set_route(key(), {kOld, HoldId{7}});
+  EXPECT_EQ(votes_.best(key()).host, kNew);
+  EXPECT_FALSE(grants(kOld, 2));
+  EXPECT_FALSE(grants(kNew, 1));
+  EXPECT_TRUE(grants(kNew, 2));
+}
+
+TEST_F(VotesTest, AnEarlierIsnIsRefusedForAsLongAsItsSynMayCome) {
+  ASSERT_TRUE(grants(kOld, 1) && grants(kOld, 2));
+  dead_ = kOld;
+  wait(kSpan);
+  EXPECT_FALSE(grants(kNew, 1));
+  wait(kLinger);
+  EXPECT_TRUE(grants(kNew, 1));
+}
+
+TEST_F(VotesTest, ACopyRefusesTheSameIsnsHoweverManyThereAre) {
+  for (const uint32_t count : {3, 1000}) {
+    for (uint32_t isn = 1; isn <= count; ++isn) ASSERT_TRUE(grants(kOld, isn));
+    Votes copy(hasher_, clocks_, 4);
+    copy.merge(key(), votes_.listed(key().flow, *votes_.find(key(), kOld)));
+    dead_ = kOld;
+    for (uint32_t isn = 1; isn <= count; ++isn) ASSERT_FALSE(grants(copy, key(), kNew, isn)) << isn;
+    EXPECT_EQ(grants(copy, key(), kNew, 5000), count == 3);
+  }
+}
+
+TEST_F(VotesTest, AUdpVoteYieldsOnlyToALaterRoundThatTheWitnessesGranted) {
+  const Key udp = key(4000, Protocol::kUdp);
+  ASSERT_TRUE(grants(votes_, udp, kOld, 0));
+  dead_ = kOld;
+  EXPECT_FALSE(grants(votes_, udp, kNew, 0));
+  ballot_ = ballot_ - 1s;
+  EXPECT_FALSE(grants(votes_, udp, kNew, 0, /*overrides=*/true));
+  ballot_ = ballot_ + 1s;
+  EXPECT_TRUE(grants(votes_, udp, kNew, 0, /*overrides=*/true));
+  EXPECT_NE(votes_.find(udp, kOld), nullptr);
+}
+
+TEST_F(VotesTest, OnlyOpenConnectionsFillTheTable) {
+  for (uint16_t port = 1; port <= 100; ++port) {
+    ASSERT_TRUE(grants(votes_, key(port), kOld, 1));
+    votes_.finish(key(port), kOld, 1);
+  }
+  for (uint16_t port = 1; port <= 50; ++port) ASSERT_TRUE(votes_.release(key(port), kOld, ballot_));
+  for (uint16_t port = 101; port <= 104; ++port) EXPECT_TRUE(grants(votes_, key(port), kOld, 1));
+  EXPECT_FALSE(grants(votes_, key(105), kOld, 1));
+}
+
+}  // namespace
+}  // namespace ff

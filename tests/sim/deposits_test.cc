@@ -1,0 +1,113 @@
+// A rebuild must neither wait for a dead host nor give its tuples to another.
+#include <gtest/gtest.h>
+
+#include "tests/sim/stage.h"
+
+namespace ff::lab::sim {
+namespace {
+
+constexpr SiteId kLost = 2;
+
+struct DepositStage : Stage {
+  DepositStage(size_t sites, size_t forwarders) : Stage(plan(sites, forwarders)) { connect(); }
+
+  static Plan plan(size_t sites, size_t forwarders) {
+    Plan plan = plan_with(std::vector<size_t>(sites, forwarders), 40ms);
+    plan.traffic.longest_life = 1h;
+    return plan;
+  }
+  Process& lost_host() { return *hosts_of(kLost).front(); }
+  void crash_running_forwarders() {
+    std::vector<Process*> running;
+    for (Process& process : fleet.forwarders) {
+      if (process.running()) running.push_back(&process);
+    }
+    for (Process* process : running) process->crash();
+    run_for(200ms);
+    for (Process* process : running) process->restart();
+    run_for(3s);
+  }
+  void expect_lost_hosts_tuples_known() {
+    size_t lost = 0;
+    for (const Connection& connection : world.history.connections()) {
+      if (connection.server == nullptr || connection.server->site != kLost) continue;
+      ++lost;
+      const auto homes = std::ranges::count_if(fleet.forwarders, [&](const ForwarderProcess& process) {
+        return process.running() && !process.forwarder()->votes(connection.flow).empty();
+      });
+      EXPECT_GE(homes, world.plan.settings.quorum()) << connection.name();
+    }
+    EXPECT_GT(lost, 0U);
+  }
+  void expect_recovered() {
+    expect_lost_hosts_tuples_known();
+    EXPECT_EQ(newcomers_turned_away(), 0U);
+  }
+};
+
+// Sites, and forwarders in each.
+class AfterADeath : public testing::TestWithParam<std::pair<size_t, size_t>> {
+ protected:
+  DepositStage stage_{GetParam().first, GetParam().second};
+};
+
+TEST_P(AfterADeath, OfAHostEveryForwarderMayCrash) {
+  stage_.lost_host().power_off();
+  stage_.run_for(500ms);
+  stage_.crash_running_forwarders();
+  stage_.expect_recovered();
+}
+
+TEST_P(AfterADeath, OfASiteEveryForwarderMayCrashTwice) {
+  stage_.darken(kLost);
+  stage_.run_for(500ms);
+  stage_.crash_running_forwarders();
+  stage_.crash_running_forwarders();
+  stage_.expect_recovered();
+}
+
+TEST_P(AfterADeath, AndARebootEveryForwarderMayCrash) {
+  stage_.lost_host().power_off();
+  stage_.lost_host().power_on();
+  stage_.run_for(500ms);
+  stage_.crash_running_forwarders();
+  stage_.expect_recovered();
+}
+
+INSTANTIATE_TEST_SUITE_P(Deposits, AfterADeath,
+                         testing::Values(std::pair(3, 1), std::pair(3, 3), std::pair(4, 2), std::pair(6, 2)));
+
+TEST(Deposits, MoveWhenTheirKeeperDies) {
+  DepositStage stage(3, 1);
+  stage.lost_host().power_off();
+  stage.run_for(2s);
+  stage.hosts_of(1).front()->power_off();
+  stage.run_for(500ms);
+  stage.crash_running_forwarders();
+  stage.expect_recovered();
+}
+
+TEST(Deposits, AreMadeAgainAfterTheAgentsRestart) {
+  DepositStage stage(3, 1);
+  stage.lost_host().power_off();
+  stage.run_for(2s);
+  for (const SiteId site : {0, 1}) {
+    for (Process* host : stage.hosts_of(site)) stage.restart(*host);
+  }
+  stage.crash_running_forwarders();
+  stage.expect_recovered();
+}
+
+// It has had new tuples since, and the forwarders die with it: nothing knows those, so the rebuild must wait.
+TEST(Deposits, DoNotSpeakForAHostThatCameBack) {
+  DepositStage stage(3, 1);
+  stage.pause({&stage.lost_host()}, 800ms);
+  stage.run_for(500ms);
+  ASSERT_EQ(stage.newcomers_turned_away(), 0U);
+  stage.lost_host().power_off();
+  stage.crash_running_forwarders();
+  EXPECT_EQ(stage.newcomers_turned_away(), 48U);
+}
+
+}  // namespace
+}  // namespace ff::lab::sim
