@@ -9,7 +9,7 @@ namespace ff::lab {
 namespace {
 
 constexpr Duration kLongOutage = 1s + 1us;
-// A move this long after the last obstacle cannot bear on a reset, so it is not kept.
+// A move this long after the last obstacle matters little, so only the latest is kept.
 constexpr Duration kMemory = 2 * kMostAnswerTime;
 constexpr Duration kLookBack = 20s;  // Bounds the work in a long drill.
 
@@ -17,7 +17,12 @@ constexpr Duration kLookBack = 20s;  // Bounds the work in a long drill.
 Journey journey_of(const Story& story, const Record& record) {
   Journey journey{
       .without_path = record.without_path(story.server, std::max(story.established, story.ended - kLookBack)),
-      .longest_trip = record.longest_one_way()};
+      .longest_trip = record.longest_one_way(),
+      .is_udp = story.is_udp};
+  if (story.calm_departure.site != kNoSite) {
+    const Time left = story.calm_departure.at;
+    journey.stays.push_back({story.calm_departure.site, {left, left}});
+  }
   Time since = story.established;
   for (const Departure& departure : story.trouble ? story.trouble->departures : std::vector<Departure>{}) {
     journey.stays.push_back({departure.site, {std::exchange(since, departure.at), departure.at}});
@@ -41,9 +46,10 @@ int site_that_counts(Path path, const Record& record, Time now) {
 void note_move(Story& story, Path path, const Record& record, Time now) {
   const auto site = static_cast<uint8_t>(site_that_counts(path, record, now));
   if (site == story.counts_at || now > story.ended) return;
-  if (story.established != kNever && record.has_obstacles(now - kMemory))
-    story.note_departure({story.counts_at, now});
-  story.counts_at = site;
+  const Departure departure{std::exchange(story.counts_at, site), now};
+  if (story.established == kNever) return;
+  if (record.has_obstacles(now - kMemory)) return story.note_departure(departure);
+  story.calm_departure = departure;
 }
 
 std::optional<Time> outage_behind_reset(const Story& story, const Record& record) {

@@ -26,12 +26,14 @@ void note_path(Story& story, Path path, const Record& record, Time now) {
   if (split == nullptr || story.server == kNoServer || now > story.ended) return;
   const int server_site = record.server(story.server).site;
   const std::span<Crossing> earlier = crossings_of(story);
-  const bool was_across =
-      !earlier.empty() && earlier.back().split_at == split->at && earlier.back().left == kNever;
-  if (!split->cuts(path.ingress, server_site) || !split->cuts(path.meant_for, server_site)) {
-    if (was_across) earlier.back().left = now;
-    return;
+  bool was_across = !earlier.empty() && earlier.back().split_at == split->at && earlier.back().left == kNever;
+  const bool is_across = split->cuts(path.ingress, server_site) && split->cuts(path.meant_for, server_site);
+  // A site cannot tell whether a newcomer was stranded at its last site too.
+  if (was_across && (!is_across || path.ingress != story.last_site)) {
+    earlier.back().left = now;
+    was_across = false;
   }
+  if (!is_across) return;
   if (!was_across)
     story.note_crossing({split->at, stranded_since(split->at, now, path.ingress != story.last_site)});
   Crossing& crossing = crossings_of(story).back();

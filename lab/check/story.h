@@ -106,7 +106,8 @@ struct Story {
   Time first_sent;
   Time established = kNever;
   Time ended = kNever;
-  Time moved_at = kNever;  // Set until its server has had a packet through `last_site`.
+  Time moved_at = kNever;    // Set until its server has had a packet through `last_site`.
+  Departure calm_departure;  // The latest that is not in `trouble`.
   std::unique_ptr<Trouble> trouble;
 
   bool has_seen(int site) const { return site >= 0 && (sites_seen >> site & 1) != 0; }

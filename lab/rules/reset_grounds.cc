@@ -11,6 +11,12 @@ constexpr Duration kShortestStay = 1s - kBlur;
 // A reset may come this long after the outage that allows it.
 constexpr Duration kResetDeadline = 2s;
 
+// A client that may only have been quiet was at the site this long before an outage, and is back this soon.
+constexpr Duration kLongestAbsence = 16s;
+constexpr Duration kLatestReturn = 1300ms;
+// A forced reset is right only when the deadline leaves no more time to wait.
+constexpr Duration kLastMoment = 1500ms;
+
 std::optional<Span> overlap(const Span& a, const Span& b) {
   const Span both{std::max(a.from, b.from), std::min(a.to, b.to)};
   return both.from <= both.to ? std::optional(both) : std::nullopt;
@@ -88,6 +94,27 @@ bool met_lost_host(const Journey& journey, const OutageRule& rule, Time reset_at
   return false;
 }
 
+bool is_last_moment(const Span& outage, Time reset_at) {
+  return allows(outage, reset_at) && reset_at >= outage.from + kLastMoment;
+}
+
+bool has_returned(const Journey& journey, const OutageRule& rule, Time reset_at) {
+  for (size_t site = 0; site < journey.without_path.size(); ++site) {
+    for (const Span& outage : long_ones(journey.without_path[site], rule)) {
+      if (is_last_moment(outage, reset_at) &&
+          presence(journey, site, {outage.from - kLongestAbsence, outage.from}) &&
+          presence(journey, site, {outage.from + kShortestStay, outage.from + kLatestReturn}))
+        return true;
+    }
+  }
+  return false;
+}
+
+bool was_unheard(const Journey& journey, const OutageRule& rule, Time reset_at) {
+  const auto is_due = [&](const Span& lost) { return is_last_moment(lost, reset_at); };
+  return journey.is_udp && std::ranges::any_of(long_ones(lost_to_majority(journey), rule), is_due);
+}
+
 }  // namespace
 
 Spans own_outages(const Journey& journey) {
@@ -107,6 +134,8 @@ std::optional<Ground> ground_for_reset(const Journey& journey, const OutageRule&
   }
   if (met_long_cut(journey, rule, reset_at)) return Ground::kMetLongCut;
   if (met_lost_host(journey, rule, reset_at)) return Ground::kHostLost;
+  if (has_returned(journey, rule, reset_at)) return Ground::kReturned;
+  if (was_unheard(journey, rule, reset_at)) return Ground::kUnheard;
   return std::nullopt;
 }
 

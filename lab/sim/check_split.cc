@@ -22,18 +22,20 @@ void check_reset_in_time(const Plan& plan, const Connection& connection, const I
   std::optional<Time> since;
   Time due = Time::max();
   bool moved = false;
+  SiteId site = connection.nearest_site;
   for (const Arrival& arrival : connection.arrivals) {
     if (arrival.at > due) break;
     if (arrival.at < std::max(incident.at, *connection.established)) continue;
     // The last heartbeats are still on their way when the cut begins.
     const Time noticeable = incident.at + plan.delay(connection.server->site, arrival.site);
-    moved |= arrival.site != connection.nearest_site;
-    if (!crosses(connection, incident, arrival)) {
+    const bool is_across = crosses(connection, incident, arrival);
+    // A site cannot tell whether a newcomer was stranded at its last site too.
+    if (std::exchange(site, arrival.site) != arrival.site || !is_across) {
       moved = true;
       since.reset();
       due = Time::max();
-      continue;
     }
+    if (!is_across) continue;
     if (!since) since = std::max(stranded_since(incident.at, arrival.at, moved), *connection.established);
     due = std::min(due, reset_due(noticeable, *since, arrival.at, !connection.flow.is_tcp()).value_or(due));
   }

@@ -50,6 +50,15 @@ void check_answer(const Connection& connection, const Incident& incident, Time n
   }
 }
 
+// A new UDP flow looks like one that has moved, and late table messages then hide which it is.
+bool meets_split_and_lag(const Connection& connection, const Incident& incident) {
+  const auto meets = [&](Time from, Time to) {
+    return connection.first_sent < to && from < connection.first_sent + kAnswerDeadline;
+  };
+  return !connection.flow.is_tcp() && !incident.side.empty() &&
+         meets(incident.at, incident.at + incident.cut) && meets(incident.lag_from, incident.lag_until);
+}
+
 void check_calm(const Connection& connection, const Incident& incident, Time now,
                 absl::flat_hash_set<Flow>& stuck) {
   const bool loss = incident.stall + incident.cut == Duration{};
@@ -73,7 +82,8 @@ void check_timing(World& world, const Incident& incident, Time until) {
     if (connection.first_sent >= until) break;
     // The server of a connection that was reset across a cut keeps its socket, and turns the next SYNs down.
     if (connection.server == nullptr || !half_open.contains(connection.flow)) {
-      world.findings.check([&] { check_answer(connection, incident, world.now()); });
+      world.findings.check([&] { check_answer(connection, incident, world.now()); },
+                           meets_split_and_lag(connection, incident));
       world.findings.check([&] { check_calm(connection, incident, world.now(), stuck); });
     }
     if (connection.established) half_open.erase(connection.flow);

@@ -40,7 +40,8 @@ struct Violation : std::runtime_error {
 struct Finding {
   Breach breach = Breach::kMalfunction;
   std::string detail;
-  bool tolerated = false;  // Version 0.2.0 has it, and the cure has not come yet.
+  bool is_under_overlap = false;  // Two faults met on this connection, though its run is of a kind with one.
+  bool tolerated = false;         // Version 0.2.0 has it, and the cure has not come yet.
 };
 
 class Findings {
@@ -52,12 +53,15 @@ class Findings {
     if (!collecting_) throw Violation(breach, detail);
     all_.push_back({breach, std::move(detail)});
   }
-  void tolerate(Breach breach, std::string detail) { all_.push_back({breach, std::move(detail), true}); }
-  void check(auto&& checker) {
+  void tolerate(Breach breach, std::string detail) {
+    all_.push_back({breach, std::move(detail), false, true});
+  }
+  void check(auto&& checker, bool is_under_overlap = false) {
     try {
       checker();
     } catch (const Violation& violation) {
       report(violation.breach, violation.what());
+      all_.back().is_under_overlap = is_under_overlap;
     }
   }
 

@@ -10,6 +10,13 @@ namespace {
 // The verdicts and answers that the last faults set off are still under way for this long.
 constexpr Duration kAftermath = 1500ms;
 
+void add_breaches(Breaches& total, const Breaches& more) {
+  for (size_t breach = 0; breach < total.size(); ++breach) {
+    total[breach].cases += more[breach].cases;
+    total[breach].runs += more[breach].runs;
+  }
+}
+
 class Run {
  public:
   Run(uint64_t seed, std::optional<Kind> kind, std::ostream* trace) : world_(seed, kind, trace) {}
@@ -39,8 +46,8 @@ class Run {
     std::vector<Finding> findings = world_.findings.all();
     std::ranges::stable_sort(findings, {}, &Finding::tolerated);
     for (const Finding& finding : findings) {
-      Count& count =
-          tally.breaches[static_cast<size_t>(world_.plan.kind)][static_cast<size_t>(finding.breach)];
+      Breaches& breaches = outcome.is_under_one_fault(finding) ? tally.under_one_fault : tally.under_overlap;
+      Count& count = breaches[static_cast<size_t>(finding.breach)];
       count.runs = 1;
       if (count.cases++ == 0) outcome.findings.push_back(finding);
     }
@@ -91,13 +98,6 @@ class Run {
 
 }  // namespace
 
-void add_breaches(Breaches& total, const Breaches& more) {
-  for (size_t breach = 0; breach < total.size(); ++breach) {
-    total[breach].cases += more[breach].cases;
-    total[breach].runs += more[breach].runs;
-  }
-}
-
 void Tally::add(const Tally& other) {
   for (size_t kind = 0; kind < runs.size(); ++kind) runs[kind] += other.runs[kind];
   for (size_t end = 0; end < ends.size(); ++end) ends[end] += other.ends[end];
@@ -105,7 +105,8 @@ void Tally::add(const Tally& other) {
   connections += other.connections;
   established += other.established;
   for (size_t ground = 0; ground < grounds.size(); ++ground) grounds[ground] += other.grounds[ground];
-  for (size_t kind = 0; kind < breaches.size(); ++kind) add_breaches(breaches[kind], other.breaches[kind]);
+  add_breaches(under_one_fault, other.under_one_fault);
+  add_breaches(under_overlap, other.under_overlap);
   counters.add(other.counters);
 }
 

@@ -14,7 +14,6 @@ struct Count {
   uint64_t runs = 0;
 };
 using Breaches = std::array<Count, kBreachNames.size()>;
-void add_breaches(Breaches& total, const Breaches& more);
 
 // What one run did, or many together.
 struct Tally {
@@ -24,7 +23,8 @@ struct Tally {
   uint64_t established = 0;
   std::array<uint64_t, kEndNames.size()> ends{};
   Grounds grounds{};
-  std::array<Breaches, kKindNames.size()> breaches{};  // By kind.
+  Breaches under_one_fault{};
+  Breaches under_overlap{};
   Counters counters;
 
   void add(const Tally& other);
@@ -39,7 +39,10 @@ struct Outcome {
 
   // Under overlapping faults a missed deadline is only counted.
   bool fails(const Finding& finding) const {
-    return !finding.tolerated && (is_wrong_answer(finding.breach) || has_one_fault(kind));
+    return !finding.tolerated && (is_wrong_answer(finding.breach) || is_under_one_fault(finding));
+  }
+  bool is_under_one_fault(const Finding& finding) const {
+    return has_one_fault(kind) && !finding.is_under_overlap;
   }
   bool held() const {
     return std::ranges::none_of(findings, [this](const Finding& one) { return fails(one); });

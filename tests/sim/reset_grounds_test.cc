@@ -30,7 +30,7 @@ class ResetGrounds : public testing::Test {
   World world_{1, plan_with({1, 1, 1, 1})};
   std::vector<bool> staffed_ = std::vector<bool>(4, true);
   ServerLife server_;
-  Connection connection_{.established = Time{}, .server = &server_};
+  Connection connection_{.flow = {.protocol = Protocol::kTcp}, .established = Time{}, .server = &server_};
 };
 
 TEST_F(ResetGrounds, ItsOwnPathMustBeOutForAWholeSecond) {
@@ -77,6 +77,28 @@ TEST_F(ResetGrounds, AnIsolatedHostLosesOnlyTheClientsThatLeaveItsSite) {
   EXPECT_EQ(ground_after(2s), std::nullopt);
   packet_at(3);
   EXPECT_EQ(ground_after(50ms), Ground::kHostLost);
+}
+
+TEST_F(ResetGrounds, AClientThatReturnsLikeAQuietOneMayBeResetOnlyAtTheLastMoment) {
+  packet_at(2);
+  world_.timeline.run_for(1s);
+  packet_at(1);
+  world_.timeline.run_for(1s);
+  split(2);
+  EXPECT_EQ(ground_after(1090ms), std::nullopt);
+  packet_at(2);
+  EXPECT_EQ(ground_after(300ms), std::nullopt);
+  EXPECT_EQ(ground_after(300ms), Ground::kReturned);
+  connection_.arrivals.erase(connection_.arrivals.begin());
+  EXPECT_EQ(ground_after(0s), std::nullopt);
+}
+
+TEST_F(ResetGrounds, SoMayAUdpFlowOfAnIsolatedSite) {
+  connection_.flow.protocol = Protocol::kUdp;
+  packet_at(0);
+  split(1);
+  EXPECT_EQ(ground_after(1400ms), std::nullopt);
+  EXPECT_EQ(ground_after(200ms), Ground::kUnheard);
 }
 
 TEST_F(ResetGrounds, ASiteWithNoForwarderStillHasItsHosts) {

@@ -250,6 +250,15 @@ TEST_F(SplitCheck, AnActiveConnectionAcrossMustBeResetInTwoSeconds) {
   EXPECT_FALSE(judge());
 }
 
+TEST_F(SplitCheck, TheTwoSecondsBeginAgainAtAnotherSite) {
+  connection_.arrivals = {{Time{5100ms}, 2, 2}, {Time{6100ms}, 3, 3}};
+  connection_.reset_by_fabric = true;
+  connection_.ended = Time{8101ms};
+  EXPECT_THROW(judge(), Violation);
+  connection_.ended = Time{8100ms};
+  EXPECT_FALSE(judge());
+}
+
 TEST_F(SplitCheck, OneThatTheFabricItselfSentAcrossMayNotBe) {
   connection_.arrivals = {{Time{6100ms}, 2, 1}};
   EXPECT_TRUE(judge());
