@@ -53,19 +53,20 @@ std::optional<Span> presence(const Journey& journey, size_t site, const Span& ou
   return hull;
 }
 
-Spans lost_to_majority(const Journey& journey) {
+// When at least this many sites had no way.
+Spans lost_to(const Journey& journey, int sites) {
   std::vector<std::pair<Time, int>> changes;
   for (const Spans& spans : journey.without_path) {
     for (const Span& span : joined(spans, {})) changes.insert(changes.end(), {{span.from, 1}, {span.to, -1}});
   }
   std::ranges::sort(changes);
-  const auto majority = static_cast<int>(journey.without_path.size() / 2) + 1;
+
   Spans lost;
   int without = 0;
   for (const auto& [at, change] : changes) {
-    if (change < 0 && without == majority) lost.back().to = at;
+    if (change < 0 && without == sites) lost.back().to = at;
     without += change;
-    if (change > 0 && without == majority) lost.push_back({at, at});
+    if (change > 0 && without == sites) lost.push_back({at, at});
   }
   return lost;
 }
@@ -81,7 +82,8 @@ bool met_long_cut(const Journey& journey, const OutageRule& rule, Time reset_at)
 }
 
 bool met_lost_host(const Journey& journey, const OutageRule& rule, Time reset_at) {
-  const Spans lost = long_ones(lost_to_majority(journey), rule);
+  const int majority = static_cast<int>(journey.without_path.size() / 2) + 1;
+  const Spans lost = long_ones(lost_to(journey, majority), rule);
   for (const Stay& stay : journey.stays) {
     for (const Span& outage : long_ones(journey.without_path[stay.site], rule)) {
       // The site learns of the host's return one trip later.
@@ -112,7 +114,8 @@ bool has_returned(const Journey& journey, const OutageRule& rule, Time reset_at)
 
 bool was_unheard(const Journey& journey, const OutageRule& rule, Time reset_at) {
   const auto is_due = [&](const Span& lost) { return is_last_moment(lost, reset_at); };
-  return journey.is_udp && std::ranges::any_of(long_ones(lost_to_majority(journey), rule), is_due);
+  const int all_others = static_cast<int>(journey.without_path.size()) - 1;
+  return journey.is_udp && std::ranges::any_of(long_ones(lost_to(journey, all_others), rule), is_due);
 }
 
 }  // namespace

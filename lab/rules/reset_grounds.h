@@ -16,7 +16,8 @@ enum class Ground : uint8_t {
   // The last two are forced. The fabric cannot tell them from a connection that it must reset within 2 s.
   kReturned,  // It left a site shortly before such an outage, and came back early in it, like one that was
               // quiet.
-  kUnheard,  // A UDP flow whose host most sites had lost. They heard nothing of it, as if its site were dead.
+  kUnheard,  // A UDP flow whose host every other site had lost. They heard nothing of it, as if its site were
+             // dead.
 };
 
 struct Span {
