@@ -26,6 +26,7 @@ pkg_check_modules(sodium REQUIRED IMPORTED_TARGET libsodium)
 pkg_check_modules(systemd REQUIRED IMPORTED_TARGET libsystemd)
 pkg_check_modules(xdp REQUIRED IMPORTED_TARGET libxdp libbpf)
 
+include(cmake/bpf.cmake)
 include(cmake/layer.cmake)
 
 # The protocol: no socket, thread or clock.
@@ -44,6 +45,7 @@ target_compile_definitions(ff_control PRIVATE FLOWFABRIC_VERSION="${PROJECT_VERS
 
 add_layer(ff_node FOLDERS src/node
           USES ff_control PkgConfig::systemd)
+add_bpf_object(ff_node host)
 
 add_layer(ff_rules FOLDERS lab/rules
           USES ff_core)

@@ -35,6 +35,10 @@ size_t Agent::table_bytes(const Settings& /*settings*/) { return 4096; }
 
 std::optional<NodeId> Agent::table_owner(Bytes /*table*/) { return std::nullopt; }
 
+std::array<Bytes, 2> Agent::fixed_parts(const Settings& /*settings*/, Bytes /*table*/) { return {}; }
+
+std::vector<Flow> Agent::udp_flows(const Settings& /*settings*/, Bytes /*table*/) { return {}; }
+
 std::shared_ptr<HoldIndex> Agent::preview(const Settings& /*settings*/, Bytes /*table*/) { return nullptr; }
 
 Agent::Agent(Settings settings, const NodeInfo& self, MutableBytes /*table*/, AgentPorts& ports, Time now,
@@ -47,6 +51,8 @@ void Agent::set_backends(std::vector<LocalBackend> backends) {
   parts_->backends.set(backends, parts_->node.now());
   parts_->member.hurry();
 }
+
+void Agent::set_fault(std::string_view /*reason*/) {}
 
 void Agent::set_cluster_keys(const std::vector<ClusterKey>& keys) { parts_->node.post.set_keys(keys); }
 

@@ -42,7 +42,7 @@ class KernelRoutes {
     std::vector<KernelRoute> routes;
     for (const Service& service : services_) {
       for (const IpAddress& address : service.addresses) {
-        routes.push_back({Prefix::host(address), device_.index(), kTable, metric});
+        routes.push_back({Prefix::host(address), device_.restore(), kTable, metric});
       }
     }
     return routes;

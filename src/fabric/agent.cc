@@ -60,9 +60,15 @@ struct Agent::Parts {
       header.fenced_at = std::max(header.fenced_at, from_wire(view.touched) + kFenceAfter);
   }
 
+  std::string_view fault() const {
+    if (!network_fault.empty()) return network_fault;
+    return gate.has_storage() ? "" : "the file system of state_dir is full";
+  }
+
   // A bit for each service that takes no new connections here.
   uint64_t closed() {
-    return table.header().minimums_read && !lag.behind() ? gate.backends().closed() : ~uint64_t{0};
+    return table.header().minimums_read && !lag.behind() && fault().empty() ? gate.backends().closed()
+                                                                            : ~uint64_t{0};
   }
 
   // Rule 10: false once the host may have been retired.
@@ -85,12 +91,25 @@ struct Agent::Parts {
   Reminder reminder{node, gate};
   Lag lag{node};
   Member member{node, true};
+  std::string network_fault;
   ReplayMarks marks{table.marks(), node.peers};
 };
 
 size_t Agent::table_bytes(const Settings& settings) { return HoldTable::bytes_for(settings); }
 
 std::optional<NodeId> Agent::table_owner(Bytes table) { return HoldTable::owner_of(table); }
+
+std::array<Bytes, 2> Agent::fixed_parts(const Settings& settings, Bytes table) {
+  return HoldTable::fixed_parts(table, settings);
+}
+
+std::vector<Flow> Agent::udp_flows(const Settings& settings, Bytes table) {
+  std::vector<Flow> flows;
+  for (const Hold& hold : HoldTable::records_in(table, settings)) {
+    if (hold.id != HoldId::kNone && !hold.flow.is_tcp()) flows.push_back(hold.flow);
+  }
+  return flows;
+}
 
 std::shared_ptr<HoldIndex> Agent::preview(const Settings& settings, Bytes table) {
   return std::make_shared<HoldIndex>(HoldTable::preview(table, settings));
@@ -107,6 +126,12 @@ void Agent::set_backends(std::vector<LocalBackend> backends) {
   const uint64_t closed = current.closed();
   current.set(backends, parts_->node.now());
   if (current.closed() != closed) parts_->member.hurry();
+}
+
+void Agent::set_fault(std::string_view reason) {
+  if (reason == parts_->network_fault) return;
+  parts_->network_fault = reason;
+  parts_->member.hurry();
 }
 
 void Agent::set_cluster_keys(const std::vector<ClusterKey>& keys) { parts_->node.post.set_keys(keys); }
@@ -165,9 +190,10 @@ void Agent::carry(Archive& archive) { archive(parts_->node, parts_->member, part
 bool Agent::finished() const { return parts_->table.header().finished; }
 
 AgentStatus Agent::status() const {
-  return {parts_->node.self,     parts_->member.has_fresh_view(),
-          parts_->table.size(),  parts_->gate.holds_by_backend(),
-          parts_->node.counters, parts_->node.post.paths().broken_paths()};
+  return {parts_->node.self,           parts_->member.has_fresh_view(),
+          parts_->table.size(),        parts_->gate.holds_by_backend(),
+          parts_->node.counters,       parts_->node.post.paths().broken_paths(),
+          std::string(parts_->fault())};
 }
 
 std::optional<uint16_t> Agent::backend_of(const Flow& flow) const {

@@ -21,6 +21,10 @@ class Agent {
   // The host whose table this is, or nothing if the memory is blank. Throws on an unknown format.
   static std::optional<NodeId> table_owner(Bytes table);
 
+  // What an agent may touch without asking AgentPorts::reserve_table().
+  static std::array<Bytes, 2> fixed_parts(const Settings& settings, Bytes table);
+  static std::vector<Flow> udp_flows(const Settings& settings, Bytes table);
+
   // Most of the work of taking up a table, done while the agent that has it still runs.
   static std::shared_ptr<HoldIndex> preview(const Settings& settings, Bytes table);
 
@@ -33,6 +37,8 @@ class Agent {
 
   // A backend keeps its position for as long as the table lives.
   void set_backends(std::vector<LocalBackend> backends);
+  // While there is a reason, the host takes no new connections and is not ready.
+  void set_fault(std::string_view reason);
   void set_cluster_keys(const std::vector<ClusterKey>& keys);
 
   void on_datagrams(std::span<const Bytes> datagrams, Time now);

@@ -23,6 +23,8 @@ class AgentPorts : public Ports {
  public:
   // `backend` is a position in the list given to Agent::set_backends.
   virtual void send_to_server(uint16_t backend, Bytes packet) = 0;
+  // A part of the table may be touched only once this has said yes. Plain memory always has room.
+  virtual bool reserve_table(Bytes /*part*/) { return true; }
 };
 
 }  // namespace ff

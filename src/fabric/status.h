@@ -47,6 +47,7 @@ struct AgentStatus {
   std::vector<size_t> holds_by_backend;
   Counters counters;
   std::vector<NodeId> broken_paths;  // Live nodes that it reaches only through a relay, if at all.
+  std::string fault;                 // Why its host cannot take players, if it cannot.
 };
 
 // A home's record of a tuple.

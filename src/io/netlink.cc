@@ -4,11 +4,11 @@
 #include <libmnl/libmnl.h>
 #include <linux/fib_rules.h>
 #include <linux/if_link.h>
-#include <linux/ip.h>
 #include <linux/rtnetlink.h>
 #include <net/if.h>
 #include <netinet/in.h>
 
+#include <algorithm>
 #include <array>
 
 #include "io/descriptor.h"
@@ -43,11 +43,6 @@ class Message {
     const Bytes bytes = Bytes(address.bytes).last(address.is_v4() ? 4 : 16);
     mnl_attr_put(start_, type, bytes.size(), bytes.data());
   }
-  void put(uint16_t type, const PortRange& ports) {
-    constexpr uint16_t kHighestRulePort = 65534;
-    put(type,
-        fib_rule_port_range{std::min(ports.first, kHighestRulePort), std::min(ports.last, kHighestRulePort)});
-  }
 
  private:
   alignas(nlmsghdr) std::array<uint8_t, 512> bytes_{};
@@ -66,12 +61,26 @@ void put_route(Message& message, const KernelRoute& route) {
   message.put(RTA_TABLE, route.table);
   message.put(RTA_PRIORITY, route.metric);
   if (route.device != 0) message.put(RTA_OIF, route.device);
-  if (route.source) message.put(RTA_PREFSRC, *route.source);
 }
 
-uint8_t action_of(const PolicyRule& rule) {
-  if (rule.table != 0) return FR_ACT_TO_TBL;
-  return rule.skip_to != 0 ? FR_ACT_GOTO : FR_ACT_NOP;
+Bytes payload_of(const nlattr& attribute) {
+  return {static_cast<const uint8_t*>(mnl_attr_get_payload(&attribute)),
+          mnl_attr_get_payload_len(&attribute)};
+}
+
+IpAddress address_in(Bytes bytes) {
+  IpAddress address = IpAddress::v4(0);
+  std::ranges::copy_backward(bytes, address.bytes.end());
+  return address;
+}
+
+std::vector<unsigned> devices_of_next_hops(Bytes list) {
+  std::vector<unsigned> devices;
+  for (rtnexthop hop{}; list.size() >= sizeof(hop); list = list.subspan(hop.rtnh_len)) {
+    std::memcpy(&hop, list.data(), sizeof(hop));
+    if ((hop.rtnh_flags & RTNH_F_DEAD) == 0) devices.push_back(static_cast<unsigned>(hop.rtnh_ifindex));
+  }
+  return devices;
 }
 
 }  // namespace
@@ -80,12 +89,23 @@ Netlink::Netlink() : socket_(mnl_socket_open2(NETLINK_ROUTE, SOCK_CLOEXEC), mnl_
   checked(socket_ ? mnl_socket_bind(socket_.get(), 0, MNL_SOCKET_AUTOPID) : -1, "cannot open netlink");
 }
 
-bool Netlink::request(nlmsghdr* message, int harmless, std::string_view what) {
+bool Netlink::request(nlmsghdr* message, std::initializer_list<int> harmless, std::string_view what,
+                      Reader read) {
+  const mnl_cb_t read_route = [](const nlmsghdr* route, void* reader) {
+    const mnl_attr_cb_t read_one = [](const nlattr* attribute, void* each) {
+      (*static_cast<Reader*>(each))(*attribute);
+      return MNL_CB_OK;
+    };
+    return mnl_attr_parse(route, sizeof(rtmsg), read_one, reader);
+  };
   checked(mnl_socket_sendto(socket_.get(), message, message->nlmsg_len), what);
-  alignas(nlmsghdr) std::array<uint8_t, 4096> answer{};
-  const ssize_t size = checked(mnl_socket_recvfrom(socket_.get(), answer.data(), answer.size()), what);
-  const int result = mnl_cb_run(answer.data(), static_cast<size_t>(size), 0, 0, nullptr, nullptr);
-  if (result < 0 && errno == harmless) return false;
+  alignas(nlmsghdr) std::array<uint8_t, 8192> answer{};
+  int result = MNL_CB_OK;
+  while (result == MNL_CB_OK) {
+    const ssize_t size = checked(mnl_socket_recvfrom(socket_.get(), answer.data(), answer.size()), what);
+    result = mnl_cb_run(answer.data(), static_cast<size_t>(size), 0, 0, read ? read_route : nullptr, &read);
+  }
+  if (result < 0 && std::ranges::count(harmless, errno) > 0) return false;
   checked(result, what);
   return true;
 }
@@ -100,27 +120,17 @@ void Netlink::bring_up(unsigned device, uint32_t mtu, uint32_t queue_packets) {
   settings.put(IFLA_INET6_ADDR_GEN_MODE, uint8_t{IN6_ADDR_GEN_MODE_NONE});
   mnl_attr_nest_end(settings.get(), v6);
   mnl_attr_nest_end(settings.get(), families);
-  request(settings.get(), EAFNOSUPPORT, "cannot configure a network device");
+  request(settings.get(), {EAFNOSUPPORT}, "cannot configure a network device");
 
   Message up(RTM_NEWLINK, 0,
              ifinfomsg{.ifi_index = static_cast<int>(device), .ifi_flags = IFF_UP, .ifi_change = IFF_UP});
-  request(up.get(), 0, "cannot bring a network device up");
-}
-
-void Netlink::accept_local_sources(unsigned device) {
-  Message message(RTM_NEWLINK, 0, ifinfomsg{.ifi_index = static_cast<int>(device)});
-  nlattr* families = mnl_attr_nest_start(message.get(), IFLA_AF_SPEC);
-  nlattr* v4 = mnl_attr_nest_start(message.get(), AF_INET);
-  nlattr* settings = mnl_attr_nest_start(message.get(), IFLA_INET_CONF);
-  message.put(IPV4_DEVCONF_ACCEPT_LOCAL, uint32_t{1});
-  for (nlattr* nest : {settings, v4, families}) mnl_attr_nest_end(message.get(), nest);
-  request(message.get(), 0, "cannot configure a network device");
+  request(up.get(), {}, "cannot bring a network device up");
 }
 
 void Netlink::remove_device(const std::string& name) {
   Message message(RTM_DELLINK, 0, ifinfomsg{});
   mnl_attr_put_strz(message.get(), IFLA_IFNAME, name.substr(0, IFNAMSIZ).c_str());
-  request(message.get(), ENODEV, "cannot remove the device " + name);
+  request(message.get(), {ENODEV}, "cannot remove the device " + name);
 }
 
 void Netlink::add_address(unsigned device, const IpAddress& address) {
@@ -130,46 +140,59 @@ void Netlink::add_address(unsigned device, const IpAddress& address) {
                             .ifa_flags = IFA_F_NODAD,
                             .ifa_index = device});
   message.put(IFA_LOCAL, address);
-  request(message.get(), EEXIST, "cannot add the address " + address.to_string());
+  request(message.get(), {EEXIST}, "cannot add the address " + address.to_string());
 }
 
 void Netlink::add_route(const KernelRoute& route) {
   Message message(RTM_NEWROUTE, NLM_F_CREATE | NLM_F_REPLACE, route_header(route));
   put_route(message, route);
-  request(message.get(), 0,
+  request(message.get(), {},
           fmt::format("cannot add a route to {}/{}", route.to.address.to_string(), route.to.bits));
 }
 
 void Netlink::remove_route(const KernelRoute& route) {
   Message message(RTM_DELROUTE, 0, route_header(route));
   put_route(message, route);
-  request(message.get(), ESRCH, "cannot remove the route to " + route.to.address.to_string());
+  request(message.get(), {ESRCH}, "cannot remove the route to " + route.to.address.to_string());
 }
 
-void Netlink::add_rule(const PolicyRule& rule) {
-  Message message(
-      RTM_NEWRULE, NLM_F_CREATE | NLM_F_EXCL,
-      fib_rule_hdr{
-          .family = family_of(rule.from.address), .src_len = rule.from.bits, .action = action_of(rule)});
-  message.put(FRA_PRIORITY, rule.priority);
-  message.put(FRA_PROTOCOL, kOrigin);
-  mnl_attr_put_strz(message.get(), FRA_IIFNAME, "lo");
-  if (rule.from.bits != 0) message.put(FRA_SRC, rule.from.address);
-  if (rule.udp_only) message.put(FRA_IP_PROTO, uint8_t{IPPROTO_UDP});
-  if (rule.source_ports) message.put(FRA_SPORT_RANGE, *rule.source_ports);
-  if (rule.destination_ports) message.put(FRA_DPORT_RANGE, *rule.destination_ports);
-  if (rule.table != 0) message.put(FRA_TABLE, rule.table);
-  if (rule.skip_to != 0) message.put(FRA_GOTO, rule.skip_to);
-  request(message.get(), EEXIST, "cannot add a routing rule");
+void Netlink::add_route_if_absent(const KernelRoute& route) {
+  Message message(RTM_NEWROUTE, NLM_F_CREATE | NLM_F_EXCL, route_header(route));
+  put_route(message, route);
+  request(message.get(), {EEXIST}, "cannot add a route to " + route.to.address.to_string());
 }
 
-void Netlink::remove_rules() {
-  for (const uint8_t family : std::array<uint8_t, 2>{AF_INET, AF_INET6}) {
-    Message message(RTM_DELRULE, 0, fib_rule_hdr{.family = family});
-    message.put(FRA_PROTOCOL, kOrigin);
-    while (request(message.get(), ENOENT, "cannot remove a routing rule")) {
-    }
+// The first answer is the route of one packet, and the second the table's entry with all its next hops.
+std::optional<FoundRoute> Netlink::find_route(const IpAddress& to, const std::optional<IpAddress>& from) {
+  FoundRoute found;
+  for (const unsigned flags : std::array<unsigned, 2>{0, RTM_F_FIB_MATCH}) {
+    Message message(RTM_GETROUTE, 0,
+                    rtmsg{.rtm_family = family_of(to),
+                          .rtm_dst_len = Prefix::host(to).bits,
+                          .rtm_src_len = from ? Prefix::host(*from).bits : uint8_t{0},
+                          .rtm_flags = flags});
+    message.put(RTA_DST, to);
+    if (from) message.put(RTA_SRC, *from);
+    const auto read = [&](const nlattr& attribute) {
+      const uint16_t type = mnl_attr_get_type(&attribute);
+      if (type == RTA_OIF) found.devices = {mnl_attr_get_u32(&attribute)};
+      if (type == RTA_MULTIPATH) found.devices = devices_of_next_hops(payload_of(attribute));
+      if (type == RTA_PREFSRC) found.source = address_in(payload_of(attribute));
+    };
+    // The last three are what routes of the types unreachable, prohibit and blackhole give.
+    if (!request(message.get(), {ENETUNREACH, EHOSTUNREACH, EACCES, EINVAL}, "cannot look up a route", read))
+      return std::nullopt;
   }
+  return found.devices.empty() ? std::nullopt : std::optional(found);
+}
+
+bool Netlink::remove_rules(bool v4) {
+  Message message(RTM_DELRULE, 0, fib_rule_hdr{.family = static_cast<uint8_t>(v4 ? AF_INET : AF_INET6)});
+  message.put(FRA_PROTOCOL, kOrigin);
+  bool any = false;
+  while (request(message.get(), {ENOENT, EAFNOSUPPORT, EOPNOTSUPP}, "cannot remove a routing rule"))
+    any = true;
+  return any;
 }
 
 }  // namespace ff

@@ -1,8 +1,9 @@
-// Devices, addresses, routes and policy rules of the network namespace in which the object was made.
+// Devices, addresses and routes of the network namespace in which the object was made.
 #pragma once
 
 #include <linux/netlink.h>
 
+#include <functional>
 #include <memory>
 #include <optional>
 #include <string>
@@ -28,18 +29,11 @@ struct KernelRoute {
   unsigned device = 0;  // Without one, packets are dropped in silence.
   uint32_t table = kMainTable;
   uint32_t metric = 1;
-  std::optional<IpAddress> source;  // For sockets that have not chosen one.
 };
 
-// It applies only to what this host sends. With neither `table` nor `skip_to` it does nothing.
-struct PolicyRule {
-  uint32_t priority = 0;
-  Prefix from;
-  bool udp_only = false;
-  std::optional<PortRange> source_ports;
-  std::optional<PortRange> destination_ports;
-  uint32_t table = 0;
-  uint32_t skip_to = 0;  // A later priority.
+struct FoundRoute {
+  std::vector<unsigned> devices;  // One for each next hop.
+  IpAddress source;               // For sockets that have not chosen one.
 };
 
 // Adding what is there, or removing what is not, succeeds. Any other refusal throws.
@@ -49,19 +43,23 @@ class Netlink {
 
   // It gets no link-local address, so the kernel sends nothing of its own through it.
   void bring_up(unsigned device, uint32_t mtu, uint32_t queue_packets);
-  // IPv4 packets that come in by it may have one of the host's own addresses as their source, as IPv6's may.
-  void accept_local_sources(unsigned device);
   void remove_device(const std::string& name);
   void add_address(unsigned device, const IpAddress& address);
   void add_route(const KernelRoute& route);
   void remove_route(const KernelRoute& route);
-  void add_rule(const PolicyRule& rule);
-  // Only those that add_rule() made, in any process.
-  void remove_rules();
+  // Unlike add_route(), it leaves one with the same prefix and metric, and so announces no change.
+  void add_route_if_absent(const KernelRoute& route);
+  // Nothing if packets for `to` would be dropped.
+  std::optional<FoundRoute> find_route(const IpAddress& to, const std::optional<IpAddress>& from = {});
+  // Only the policy rules that an earlier version of this program made. False if there were none.
+  bool remove_rules(bool v4);
 
  private:
-  // False if the kernel answered with the error `harmless`.
-  bool request(nlmsghdr* message, int harmless, std::string_view what);
+  using Reader = std::function<void(const nlattr&)>;
+
+  // False if the kernel answered with one of the `harmless` errors. `read` gets the attributes of a route.
+  bool request(nlmsghdr* message, std::initializer_list<int> harmless, std::string_view what,
+               Reader read = {});
 
   std::unique_ptr<mnl_socket, int (*)(mnl_socket*)> socket_;
 };

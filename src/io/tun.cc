@@ -32,26 +32,41 @@ struct VirtioHeader {
   uint16_t checksum_offset = 0;
 };
 
+void bind_device(int fd, const TunDevice::Options& options) {
+  ifreq request{};
+  options.name.copy(request.ifr_name, IFNAMSIZ - 1);
+  request.ifr_flags = IFF_TUN | IFF_NO_PI | IFF_VNET_HDR | (options.shared ? IFF_MULTI_QUEUE : 0);
+  const std::string failure = "cannot attach to the TUN device " + options.name + " (it takes CAP_NET_ADMIN)";
+  checked(ioctl(fd, TUNSETIFF, &request), failure);
+  checked(ioctl(fd, TUNSETOFFLOAD, TUN_F_CSUM | TUN_F_TSO4 | TUN_F_TSO6),
+          "cannot set a TUN device's offloads");
+  Netlink().bring_up(if_nametoindex(request.ifr_name), options.mtu, TunDevice::kQueuePackets);
+}
+
 }  // namespace
 
-Descriptor TunDevice::attach(const std::string& name, uint32_t mtu, bool shared) {
+Descriptor TunDevice::attach(const Options& options) {
   Descriptor fd(checked(open("/dev/net/tun", O_RDWR | O_NONBLOCK | O_CLOEXEC), "cannot open /dev/net/tun"));
-  ifreq request{};
-  name.copy(request.ifr_name, IFNAMSIZ - 1);
-  request.ifr_flags = IFF_TUN | IFF_NO_PI | IFF_VNET_HDR | (shared ? IFF_MULTI_QUEUE : 0);
-  const std::string failure = "cannot attach to the TUN device " + name + " (it takes CAP_NET_ADMIN)";
-  checked(ioctl(fd.get(), TUNSETIFF, &request), failure);
-  checked(ioctl(fd.get(), TUNSETOFFLOAD, TUN_F_CSUM | TUN_F_TSO4 | TUN_F_TSO6),
-          "cannot set a TUN device's offloads");
-  Netlink().bring_up(if_nametoindex(request.ifr_name), mtu, kQueuePackets);
+  bind_device(fd.get(), options);
   return fd;
 }
 
-TunDevice::TunDevice(Descriptor attached)
-    : fd_(std::move(attached)), memory_(Mapping::anonymous(kBatchBytes + kRoomBytes)) {
+TunDevice::TunDevice(Options options, Descriptor attached)
+    : options_(std::move(options)),
+      fd_(std::move(attached)),
+      memory_(Mapping::anonymous(kBatchBytes + kRoomBytes)) {}
+
+unsigned TunDevice::restore() const {
   ifreq request{};
-  checked(ioctl(fd(), TUNGETIFF, &request), "cannot read a TUN device's name");
-  index_ = if_nametoindex(request.ifr_name);
+  if (ioctl(fd(), TUNGETIFF, &request) < 0) bind_device(fd(), options_);
+  const std::string failure = "cannot find the TUN device " + options_.name;
+  checked(ioctl(fd(), TUNGETIFF, &request), failure);  // It may have been renamed.
+  const Descriptor any(checked(socket(AF_UNIX, SOCK_DGRAM | SOCK_CLOEXEC, 0), failure));
+  checked(ioctl(any.get(), SIOCGIFFLAGS, &request), failure);
+  const bool is_up = (request.ifr_flags & IFF_UP) != 0;
+  const unsigned index = if_nametoindex(request.ifr_name);
+  if (!is_up) Netlink().bring_up(index, options_.mtu, kQueuePackets);
+  return index;
 }
 
 void TunDevice::keep() const { checked(ioctl(fd(), TUNSETPERSIST, 1), "cannot keep a TUN device"); }
@@ -63,7 +78,7 @@ std::span<const MutableBytes> TunDevice::receive() {
   for (dequeued_ = 0; std::max(packets_.size(), dequeued_) < kBatchPackets && room.size() >= kRoomBytes;
        ++dequeued_) {
     const ssize_t size = read(fd(), room.data(), sizeof(VirtioHeader) + kMaxPacketBytes);
-    if (size < 0 && errno == EAGAIN) {
+    if (size < 0 && (errno == EAGAIN || errno == EBADFD)) {  // The second, while the device is deleted.
       drained_ = true;
       split_since_drained_ = 0;
       break;
@@ -109,14 +124,15 @@ MutableBytes TunDevice::split(const Packet& whole, size_t segment_bytes, Mutable
 void TunDevice::send(Bytes packet) {
   if (joiner_.append(packet)) return;
   flush();
-  if (!joiner_.begin(packet)) write({.packet = packet});
+  if (!joiner_.begin(packet) && !write({.packet = packet})) ++drops_;
 }
 
 void TunDevice::flush() {
-  if (!joiner_.empty()) write(joiner_.take());
+  if (joiner_.empty()) return;
+  if (const SegmentJoiner::Joined joined = joiner_.take(); !write(joined)) drops_ += joined.segments;
 }
 
-void TunDevice::write(const SegmentJoiner::Joined& joined) {
+bool TunDevice::write(const SegmentJoiner::Joined& joined) const {
   VirtioHeader header;
   if (joined.segments > 1) {
     header = {.flags = VirtioHeader::kNeedsChecksum,
@@ -128,7 +144,7 @@ void TunDevice::write(const SegmentJoiner::Joined& joined) {
   }
   const std::array<iovec, 2> pieces{
       {{&header, sizeof(header)}, {const_cast<uint8_t*>(joined.packet.data()), joined.packet.size()}}};
-  if (writev(fd(), pieces.data(), pieces.size()) < 0) drops_ += joined.segments;
+  return writev(fd(), pieces.data(), pieces.size()) >= 0;
 }
 
 }  // namespace ff

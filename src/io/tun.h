@@ -18,19 +18,27 @@ class TunDevice {
   static constexpr size_t kBacklogSegments = 16384;
   static constexpr uint32_t kUsualMtu = 1500;
 
-  // Creates the device, or attaches to one that was kept, and brings it up.
-  explicit TunDevice(const std::string& name, uint32_t mtu = kUsualMtu) : TunDevice(attach(name, mtu)) {}
-  // The two halves of that, for a device that passes from one process to another.
-  // With `shared` it is one of several queues, and the kernel picks one for each flow.
-  static Descriptor attach(const std::string& name, uint32_t mtu, bool shared = false);
-  explicit TunDevice(Descriptor attached);
+  struct Options {
+    std::string name;
+    uint32_t mtu = kUsualMtu;
+    bool shared = false;  // It is one of several queues, and the kernel picks one for each flow.
+  };
 
+  // Creates the device, or attaches to one that was kept, and brings it up.
+  explicit TunDevice(const std::string& name, uint32_t mtu = kUsualMtu)
+      : TunDevice({name, mtu}, attach({name, mtu})) {}
+  // The two halves of that, for a device that passes from one process to another.
+  static Descriptor attach(const Options& options);
+  TunDevice(Options options, Descriptor attached);
+
+  // Makes the device again if it was deleted, brings it up if it is down, and returns its index. Any thread
+  // may call this, keep() and send_at_once().
+  unsigned restore() const;
   // From now on the device, with its addresses and routes, outlives the process. While nobody is attached
   // it drops packets, and their senders see no error.
   void keep() const;
 
   int fd() const { return fd_.get(); }
-  unsigned index() const { return index_; }
 
   // One batch, perhaps empty. The bytes are valid until the next call.
   std::span<const MutableBytes> receive();
@@ -42,16 +50,17 @@ class TunDevice {
   // A TCP segment that others may follow waits for them until flush(). The order is kept.
   void send(Bytes packet);
   void flush();
+  void send_at_once(Bytes packet) const { write({.packet = packet}); }
   // Packets that the kernel refused, and segments that were shed from a backlog.
   uint64_t drops() const { return drops_; }
 
  private:
   MutableBytes unpack(MutableBytes room, size_t read_bytes);
   MutableBytes split(const Packet& whole, size_t segment_bytes, MutableBytes room);
-  void write(const SegmentJoiner::Joined& joined);
+  bool write(const SegmentJoiner::Joined& joined) const;
 
+  Options options_;
   Descriptor fd_;
-  unsigned index_ = 0;
   Mapping memory_;
   std::vector<MutableBytes> packets_;
   bool drained_ = true;

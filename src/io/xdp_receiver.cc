@@ -12,6 +12,7 @@
 #include <thread>
 
 #include "io/arrival_bound.h"
+#include "io/bpf_object.h"
 #include "io/clock.h"
 #include "io/mapping.h"
 
@@ -22,12 +23,6 @@ constexpr uint32_t kQueuePackets = 16384;
 constexpr uint32_t kBatchPackets = 1024;
 constexpr uint32_t kFrameBytes = 2048;
 constexpr int kLargestMtu = kFrameBytes - XDP_PACKET_HEADROOM - ETH_HLEN;
-
-// libxdp returns the error's number, negated.
-void check_result(int result, std::string_view what) {
-  errno = -result;
-  checked(result, what);
-}
 
 struct Interface {
   unsigned index = 0;
@@ -54,19 +49,21 @@ Interface inspect(const std::string& name) {
 
 class XdpReceiver::Queue {
  public:
-  Queue(const std::string& interface, uint32_t number, bool copy)
+  Queue(const std::string& interface, uint32_t number)
       : frames_(Mapping::anonymous(size_t{kQueuePackets} * kFrameBytes)) {
     const xsk_umem_config memory_config{
         .fill_size = kQueuePackets, .comp_size = 1, .frame_size = kFrameBytes};
     xsk_umem* memory = nullptr;
-    check_result(xsk_umem__create(&memory, frames_.bytes().data(), frames_.bytes().size(), &fill_,
-                                  &completions_, &memory_config),
-                 "cannot lock memory for AF_XDP (it takes CAP_NET_RAW and CAP_IPC_LOCK)");
+    checked_bpf(xsk_umem__create(&memory, frames_.bytes().data(), frames_.bytes().size(), &fill_,
+                                 &completions_, &memory_config),
+                "cannot lock memory for AF_XDP (it takes CAP_NET_RAW and CAP_IPC_LOCK)");
     memory_.reset(memory);
 
     xsk_socket_config config{.rx_size = kQueuePackets};
     config.libxdp_flags = XSK_LIBXDP_FLAGS__INHIBIT_PROG_LOAD;
-    config.bind_flags = copy ? XDP_COPY : 0;
+    // Without the copy, all of the queue's packets would need our frames, so a backlog of players' packets
+    // would drop heartbeats and BFD too.
+    config.bind_flags = XDP_COPY;
     xsk_socket* socket = nullptr;
     int result = 0;
     // The kernel frees a predecessor's queue a moment after its end.
@@ -74,7 +71,7 @@ class XdpReceiver::Queue {
       result = xsk_socket__create(&socket, interface.c_str(), number, memory, &received_, nullptr, &config);
       if (result != -EBUSY || clock_now() > end) break;
     }
-    check_result(result, fmt::format("cannot open an AF_XDP socket on queue {} of {}", number, interface));
+    checked_bpf(result, fmt::format("cannot open an AF_XDP socket on queue {} of {}", number, interface));
     socket_.reset(socket);
 
     for (uint64_t frame = 0; frame < kQueuePackets; ++frame) lent_.push_back(frame * kFrameBytes);
@@ -136,7 +133,7 @@ XdpReceiver::XdpReceiver(const std::string& interface, const std::vector<IpAddre
   const Interface device = inspect(interface);
   filter_ = std::make_unique<XdpFilter>(device.index, device.queues, addresses, generic);
   for (uint32_t number = 0; number < device.queues; ++number) {
-    const Queue& queue = *queues_.emplace_back(std::make_unique<Queue>(interface, number, generic));
+    const Queue& queue = *queues_.emplace_back(std::make_unique<Queue>(interface, number));
     filter_->add_socket(number, queue.fd());
     poller_.watch(queue.fd(), number);
   }

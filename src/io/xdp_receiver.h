@@ -1,5 +1,5 @@
 // Takes the IP packets for some addresses straight from an Ethernet interface, with an AF_XDP socket on each
-// of its queues. The kernel copies them only if the driver cannot write into our memory.
+// of its queues.
 #pragma once
 
 #include <memory>

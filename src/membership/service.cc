@@ -32,6 +32,16 @@ bool is_service_address(const std::vector<Service>& services, const IpAddress& a
                              [&](const Service& service) { return contains(service.addresses, address); });
 }
 
+std::vector<IpAddress> addresses_of(const std::vector<Service>& services) {
+  std::vector<IpAddress> addresses;
+  for (const Service& service : services) {
+    for (const IpAddress& address : service.addresses) {
+      if (!contains(addresses, address)) addresses.push_back(address);
+    }
+  }
+  return addresses;
+}
+
 bool serves_v6(const std::vector<Service>& services) {
   return !std::ranges::all_of(services, [](const Service& service) {
     return std::ranges::all_of(service.addresses, &IpAddress::is_v4);

@@ -28,6 +28,8 @@ struct Service {
 
 std::optional<ServiceId> find_service(const std::vector<Service>& services, const Flow& flow);
 bool is_service_address(const std::vector<Service>& services, const IpAddress& address);
+// Each once.
+std::vector<IpAddress> addresses_of(const std::vector<Service>& services);
 bool serves_v6(const std::vector<Service>& services);
 
 }  // namespace ff

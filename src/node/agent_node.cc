@@ -3,7 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "io/clock.h"
-#include "node/host_network.h"
+#include "node/host_hooks.h"
 #include "node/node.h"
 #include "node/packet_loop.h"
 #include "node/table_file.h"
@@ -28,7 +28,7 @@ class AgentNode final : public PacketLoop::Node, AgentPorts {
   bool stopped() const { return stopped_; }
 
   void on_datagrams(std::span<const Bytes> datagrams, Time now) override {
-    agent_.on_datagrams(datagrams, now);
+    if (!is_cut_off_) agent_.on_datagrams(datagrams, now);
   }
 
   void on_packets(const Link::Batch& batch, Time now) override {
@@ -43,6 +43,9 @@ class AgentNode final : public PacketLoop::Node, AgentPorts {
   void on_stop(Time /*now*/) override { stopped_ = true; }
 
   std::optional<Time> tick(Time now) override {
+    const std::optional<NetworkFault> fault = link_.fault();
+    is_cut_off_ = fault && fault->is_total;
+    agent_.set_fault(fault ? fault->reason : "");
     const Time next = agent_.tick(now);
     return stopped_ || agent_.finished() ? std::nullopt : std::optional(next);
   }
@@ -57,11 +60,14 @@ class AgentNode final : public PacketLoop::Node, AgentPorts {
   void carry(Archive& archive) { archive(agent_, link_); }
 
  private:
-  void send_datagram(const Endpoint& to, Bytes datagram) override { loop_.send_datagram(to, datagram); }
+  void send_datagram(const Endpoint& to, Bytes datagram) override {
+    if (!is_cut_off_) loop_.send_datagram(to, datagram);
+  }
   void send_to_player(const IpAddress& player, Bytes packet) override {
     link_.send_to_player(player, packet);
   }
   void send_to_server(uint16_t backend, Bytes packet) override { link_.send_to_server(backend, packet); }
+  bool reserve_table(Bytes part) override { return table_.reserve(part); }
 
   ControlPlane& control_;
   PacketLoop& loop_;
@@ -69,6 +75,8 @@ class AgentNode final : public PacketLoop::Node, AgentPorts {
   TableFile& table_;
   NodeId id_;
   bool stopped_ = false;
+  // No player can be served. The agent then keeps silent, so that the fabric resets them if it lasts.
+  bool is_cut_off_ = false;
   Agent agent_;
 };
 
@@ -76,6 +84,7 @@ class AgentNode final : public PacketLoop::Node, AgentPorts {
 // `config` follows reloads.
 bool serve(Config& config, PacketLoop& loop, AgentLink& link, TableFile& table,
            std::optional<Predecessor> predecessor) {
+  for (const Bytes part : Agent::fixed_parts(config.settings, table.bytes())) table.require(part);
   const std::optional<NodeId> kept = Agent::table_owner(table.bytes());
   ControlPlane control(config, kept, loop.waker());
   const std::optional<ControlPlane::Joined> joined = loop.join(control, predecessor.has_value());
@@ -112,9 +121,12 @@ void run_agent(const Config& config, Start start) {
     throw std::runtime_error("the running agent has given up its table");
   }
   table.pin_backends(config.backends);
-  const std::unique_ptr<AgentLink> link = config.agent.servers.kind == LinkKind::kTun
-                                              ? make_tun_agent_link(config, inheritance)
-                                              : make_udp_agent_link(config, inheritance);
+  const std::unique_ptr<AgentLink> link =
+      config.agent.servers.kind == LinkKind::kTun
+          ? make_tun_agent_link(
+                config, inheritance,
+                predecessor ? std::vector<Flow>{} : Agent::udp_flows(config.settings, table.bytes()))
+          : make_udp_agent_link(config, inheritance);
   PacketLoop loop(config, *link, inheritance, node_signals());
 
   for (Config current = config;
@@ -134,7 +146,7 @@ void leave_fabric(const Config& config) {
     }
   }
   table.discard();
-  if (config.agent.servers.kind == LinkKind::kTun) remove_reply_routing(config.agent.servers.interface);
+  if (config.agent.servers.kind == LinkKind::kTun) HostHooks::remove(config);
 }
 
 }  // namespace ff

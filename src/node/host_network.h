@@ -1,5 +1,5 @@
-// The addresses, routes and rules that send the anycast addresses' packets through a node's TUN device.
-// Setting them up again changes nothing, so a restart disturbs no packet.
+// The routes that send the anycast addresses' packets through a forwarder's TUN device. Setting them up again
+// changes nothing, so a restart disturbs no packet.
 #pragma once
 
 #include "io/tun.h"
@@ -7,15 +7,9 @@
 
 namespace ff {
 
-// On a forwarder's host. Throws if the host does not forward packets.
+// Throws if the host does not forward packets, or would still send them elsewhere.
 void route_players_to(const TunDevice& tun, const std::vector<Service>& services);
 // Blackhole routes for the anycast addresses, which outlive the forwarder.
 void drop_unclaimed_players(const std::vector<Service>& services);
-
-// On an agent's host: the anycast addresses become local, and what is sent from them goes to `tun`.
-void route_replies_to(const TunDevice& tun, const std::vector<Service>& services);
-// Lets the replies that are written back to `tun` go on to the players. Throws if the host does not forward.
-void forward_replies_from(const TunDevice& tun, const std::vector<Service>& services);
-void remove_reply_routing(const std::string& interface);
 
 }  // namespace ff

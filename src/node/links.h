@@ -6,6 +6,7 @@
 
 #include "control/config/config.h"
 #include "io/inheritance.h"
+#include "io/network_watch.h"
 #include "wire/archive.h"
 
 namespace ff {
@@ -35,12 +36,15 @@ class Link {
 class AgentLink : public Link {
  public:
   virtual void send_to_server(uint16_t backend, Bytes packet) = 0;
+  virtual std::optional<NetworkFault> fault() const { return std::nullopt; }
 };
 
 std::unique_ptr<Link> make_udp_forwarder_link(const Config& config, Inheritance& inheritance);
 std::unique_ptr<AgentLink> make_udp_agent_link(const Config& config, Inheritance& inheritance);
 std::unique_ptr<Link> make_tun_forwarder_link(const Config& config, Inheritance& inheritance);
-std::unique_ptr<AgentLink> make_tun_agent_link(const Config& config, Inheritance& inheritance);
+// `udp_flows` are those that the last agent left.
+std::unique_ptr<AgentLink> make_tun_agent_link(const Config& config, Inheritance& inheritance,
+                                               const std::vector<Flow>& udp_flows);
 std::unique_ptr<Link> make_xdp_forwarder_link(const Config& config);
 
 }  // namespace ff

@@ -2,11 +2,12 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
-#include <fmt/os.h>
+#include <spdlog/spdlog.h>
 #include <sys/file.h>
 
 #include <thread>
 
+#include "control/replace_file.h"
 #include "fabric/agent.h"
 #include "io/clock.h"
 
@@ -19,16 +20,13 @@ constexpr std::string_view kTable = "table";
 constexpr std::string_view kBootId = "boot_id";
 constexpr std::string_view kBackends = "backends";
 
+// It takes some 30 microseconds in memory, and has room for 680 holds.
+constexpr size_t kStepBytes = size_t{1} << 16;
+
 // A killed agent holds its lock until the kernel has torn it down.
 constexpr Duration kLockPatience = 2s;
 
 std::string read_if_present(const fs::path& path) { return fs::exists(path) ? read_small_file(path) : ""; }
-
-void replace_file(const fs::path& path, std::string_view text) {
-  const std::string draft = path.string() + ".new";
-  fmt::output_file(draft).print("{}", text);
-  fs::rename(draft, path);
-}
 
 void resize(const Descriptor& file, size_t bytes) {
   checked(ftruncate(file.get(), static_cast<off_t>(bytes)), "cannot size the agent's table");
@@ -68,16 +66,42 @@ Descriptor TableFile::lock(const fs::path& folder) {
 
 TableFile::TableFile(const AgentConfig& config, size_t bytes, Descriptor locked)
     : folder_(config.state_dir), file_(std::move(locked)), mapping_(map_table(file_, config, bytes)) {
+  require(mapping_.bytes().first(1));
   if (Agent::table_owner(mapping_.bytes())) pinned_ = read_if_present(folder_ / kBackends);
+}
+
+bool TableFile::reserve(Bytes part) {
+  if (part.empty()) return true;
+  reserved_.resize(bytes().size() / kStepBytes + 1);
+  const auto first = static_cast<size_t>(part.data() - bytes().data());
+  for (size_t step = first / kStepBytes; step * kStepBytes < first + part.size(); ++step) {
+    if (reserved_[step]) continue;
+    const size_t at = step * kStepBytes;
+    const int error = posix_fallocate(file_.get(), static_cast<off_t>(at),
+                                      static_cast<off_t>(std::min(kStepBytes, bytes().size() - at)));
+    if (!std::exchange(is_full_, error != 0) && is_full_)
+      spdlog::error("the table in {} cannot grow: {}", folder_.string(),
+                    std::generic_category().message(error));
+    if (is_full_) return false;
+    reserved_[step] = true;
+  }
+  return true;
+}
+
+void TableFile::require(Bytes part) {
+  if (!reserve(part))
+    throw std::runtime_error("there is no room for the agent's table in " + folder_.string());
 }
 
 void TableFile::wipe() {
   discard();
   resize(file_, bytes().size());
+  require(bytes().first(1));
 }
 
 void TableFile::discard() {
   resize(file_, 0);
+  reserved_.clear();
   pinned_.clear();
 }
 

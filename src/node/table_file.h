@@ -19,6 +19,10 @@ class TableFile {
   TableFile(const AgentConfig& config, size_t bytes, Descriptor locked);
 
   MutableBytes bytes() const { return mapping_.bytes(); }
+  // The file is sparse, and touching a page for which its file system has no room would raise SIGBUS. So each
+  // part of bytes() is reserved first, but for the very start. The first returns false and the second throws.
+  bool reserve(Bytes part);
+  void require(Bytes part);
   void wipe();
   // Leaves an empty file, which any later max_flows fits. bytes() must not be used again.
   void discard();
@@ -31,6 +35,8 @@ class TableFile {
   std::filesystem::path folder_;
   Descriptor file_;
   Mapping mapping_;
+  std::vector<bool> reserved_;  // By step.
+  bool is_full_ = false;
   std::string pinned_;  // The backends' names, one a line.
 };
 

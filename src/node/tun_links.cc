@@ -1,12 +1,13 @@
 // Links that exchange packets with the host's own kernel.
-#include <algorithm>
+#include <netinet/in.h>
 
 #include "io/arrival_bound.h"
 #include "io/clock.h"
-#include "io/raw_sender.h"
 #include "io/tun.h"
+#include "node/host_hooks.h"
 #include "node/host_network.h"
 #include "node/links.h"
+#include "packet/fragment.h"
 
 namespace ff {
 namespace {
@@ -14,18 +15,15 @@ namespace {
 // Large enough for whatever the network delivers: the tunnel's datagrams are fragmented if need be.
 constexpr uint32_t kForwarderMtu = 9216;
 
-// Replies leave by a raw socket, which drops what the host's own link cannot carry and tells the server
-// nothing. So the server's kernel must know that link's MTU, and max_datagram is 48 bytes less.
-uint32_t reply_mtu(const Settings& settings) {
-  return static_cast<uint32_t>(std::clamp<size_t>(settings.max_datagram + 48, 1280, TunDevice::kUsualMtu));
+bool is_plain_udp(Bytes packet) {
+  return packet[0] >> 4 == 6 ? packet[6] == IPPROTO_UDP : packet[0] == 0x45 && packet[9] == IPPROTO_UDP;
 }
 
 template <typename Base>
 class TunLink : public Base {
  public:
-  TunLink(const std::string& name, uint32_t mtu, bool shared, Inheritance& inheritance,
-          Time created = clock_now())
-      : tun_(inheritance.open("tun", [&] { return TunDevice::attach(name, mtu, shared); })),
+  TunLink(const TunDevice::Options& options, Inheritance& inheritance, Time created = clock_now())
+      : tun_(options, inheritance.open("tun", [&] { return TunDevice::attach(options); })),
         // The device has a ring, and a queueing discipline before it.
         arrivals_(size_t{3} * TunDevice::kQueuePackets, created) {}
 
@@ -35,6 +33,7 @@ class TunLink : public Base {
     arrivals_.after_read(now, tun_.dequeued(), batch.drained);
     return batch;
   }
+  void send_to_player(const IpAddress& /*player*/, Bytes packet) override { tun_.send(packet); }
   void flush() override { tun_.flush(); }
   uint64_t drops() const override { return tun_.drops(); }
 
@@ -48,42 +47,51 @@ class TunLink : public Base {
   ArrivalBound arrivals_;
 };
 
+// A forwarder that cannot keep its routes exits, and so its announcement is withdrawn.
 class TunForwarderLink final : public TunLink<Link> {
  public:
   TunForwarderLink(const Config& config, Inheritance& inheritance)
-      : TunLink(config.players.value().interface, kForwarderMtu, config.threads > 1, inheritance) {
-    route_players_to(tun(), config.settings.services);
+      : TunLink({config.players.value().interface, kForwarderMtu, config.threads > 1}, inheritance),
+        watch_([this, services = config.settings.services] {
+          route_players_to(tun(), services);
+          return std::nullopt;
+        }) {
+    require_routes();
   }
 
-  void send_to_player(const IpAddress& /*player*/, Bytes packet) override { tun().send(packet); }
-};
-
-// A raw socket takes one segment at a time. The device takes them joined, but only a host that forwards sends
-// them on, and its firewall must let them.
-class TunAgentLink final : public TunLink<AgentLink> {
- public:
-  TunAgentLink(const Config& config, Inheritance& inheritance)
-      : TunLink(config.agent.servers.interface, reply_mtu(config.settings), false, inheritance) {
-    if (config.agent.servers.forward_replies) {
-      forward_replies_from(tun(), config.settings.services);
-    } else {
-      raw_.emplace(serves_v6(config.settings.services));
-    }
-    tun().keep();
-    route_replies_to(tun(), config.settings.services);
+  Batch receive(Time now) override {
+    require_routes();
+    return TunLink::receive(now);
   }
-
-  void send_to_player(const IpAddress& player, Bytes packet) override {
-    if (!raw_) return tun().send(packet);
-    refused_ += raw_->send(player, packet) ? 0 : 1;
-  }
-  // The kernel finds the server by its port.
-  void send_to_server(uint16_t /*backend*/, Bytes packet) override { tun().send(packet); }
-  uint64_t drops() const override { return TunLink::drops() + refused_; }
 
  private:
-  std::optional<RawSender> raw_;
-  uint64_t refused_ = 0;
+  void require_routes() const {
+    if (const std::optional<NetworkFault> fault = watch_.fault()) throw std::runtime_error(fault->reason);
+  }
+
+  NetworkWatch watch_;
+};
+
+class TunAgentLink final : public TunLink<AgentLink> {
+ public:
+  TunAgentLink(const Config& config, Inheritance& inheritance, const std::vector<Flow>& udp_flows)
+      : TunLink({config.agent.servers.interface}, inheritance),
+        hooks_(config, tun(), inheritance, udp_flows),
+        watch_([this] { return hooks_.restore(); }) {}
+
+  // The kernel finds the server by its port. A datagram whose fragments the forwarder has joined is split
+  // again, since the kernel would neither forward it whole to a container, nor redirect it if it is very
+  // long.
+  void send_to_server(uint16_t /*backend*/, Bytes packet) override {
+    if (packet.size() <= TunDevice::kUsualMtu || !is_plain_udp(packet)) return tun().send(packet);
+    for_each_fragment(packet, ++fragmented_, [&](Bytes piece) { tun().send(piece); });
+  }
+  std::optional<NetworkFault> fault() const override { return watch_.fault(); }
+
+ private:
+  uint32_t fragmented_ = 0;
+  HostHooks hooks_;
+  NetworkWatch watch_;
 };
 
 }  // namespace
@@ -92,8 +100,9 @@ std::unique_ptr<Link> make_tun_forwarder_link(const Config& config, Inheritance&
   return std::make_unique<TunForwarderLink>(config, inheritance);
 }
 
-std::unique_ptr<AgentLink> make_tun_agent_link(const Config& config, Inheritance& inheritance) {
-  return std::make_unique<TunAgentLink>(config, inheritance);
+std::unique_ptr<AgentLink> make_tun_agent_link(const Config& config, Inheritance& inheritance,
+                                               const std::vector<Flow>& udp_flows) {
+  return std::make_unique<TunAgentLink>(config, inheritance, udp_flows);
 }
 
 }  // namespace ff

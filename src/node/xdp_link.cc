@@ -7,14 +7,6 @@
 namespace ff {
 namespace {
 
-std::vector<IpAddress> addresses_of(const std::vector<Service>& services) {
-  std::vector<IpAddress> addresses;
-  for (const Service& service : services) {
-    addresses.insert(addresses.end(), service.addresses.begin(), service.addresses.end());
-  }
-  return addresses;
-}
-
 // Resets and probes are few, so they leave by the host's routes, and the link needs no neighbour table.
 class XdpForwarderLink final : public Link {
  public:

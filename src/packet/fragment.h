@@ -1,4 +1,4 @@
-// Splits a packet that one of build.h's functions has made, so that any path carries it.
+// Splits a packet that has no options or extension headers, so that any path carries it.
 #pragma once
 
 #include <absl/functional/function_ref.h>

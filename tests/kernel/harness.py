@@ -40,6 +40,7 @@ class Lab:
     def __init__(self, folder, *flags, topology=TOPOLOGY):
         self.folder = folder / "lab"
         self.programs = []
+        self.contained = []
         self.namespaces = {}
         scenario = folder / "scenario.toml"
         scenario.write_text(topology)
@@ -51,6 +52,9 @@ class Lab:
         return self
 
     def __exit__(self, *_):
+        for program in self.contained:
+            program.kill()
+            program.communicate(timeout=10)
         for descriptor in self.namespaces.values():
             os.close(descriptor)
         subprocess.run(self.command("down"), check=True, timeout=60)
@@ -107,17 +111,6 @@ class Lab:
     def forwarder_statuses(self, site):
         return [self.status(node) for node in self.info["forwarders"] if node["site"] == site]
 
-    def forward_replies(self, site, number):
-        """Turns that setting on, by way of a handover."""
-        self.run(
-            f"backend {site} {number}", "sysctl", "net.ipv4.ip_forward=1", "net.ipv6.conf.all.forwarding=1"
-        )
-        config = Path(self.backend(site, number)["config"])
-        config.write_text(config.read_text().replace("[servers]\n", "[servers]\nforward_replies = true\n"))
-        before = self.handovers()
-        self.do("agent_upgrade", site=site, backend=number)
-        wait_until(lambda: self.handovers() > before, "the agent hands over")
-
     def backend(self, site, number):
         return [node for node in self.info["backends"] if node["site"] == site][number]
 
@@ -132,6 +125,13 @@ class Lab:
         for server in servers:
             assert server.stdout.readline() == "ready\n"
         return servers
+
+    def serve_echo_in(self, place):
+        """In a container, whose programs the lab does not know and so cannot end."""
+        command = [sys.executable, HERE / "echo_server.py", *place.split()[1:], str(ECHO_PORT)]
+        server = self.inside(place, lambda: subprocess.Popen(command, stdout=subprocess.PIPE, text=True))
+        self.contained.append(server)
+        assert server.stdout.readline() == "ready\n"
 
     def wait_for_port(self, place, port):
         wait_until(lambda: self.run(place, "ss", "-Hlntu", f"sport = {port}"), f"{place} listens on {port}")

@@ -90,8 +90,8 @@ def test_a_server_sees_no_error_while_its_agent_is_away(lab, family):
         udp.send(b"who")
         before = udp.recv(1000)
         with lab.open(family, socket.SOCK_DGRAM, place=place) as sender:
+            sender.bind((lab.vips[family], 0))
             sender.connect((tcp.getsockname()[0], 9999))
-            assert sender.getsockname()[0] == lab.vips[family]
             for site, backend in {(server["site"], server["number"]), tuple(json.loads(before).values())[:2]}:
                 lab.do("agent_restart", site=site, backend=backend, restart_after_ms=500)
             wait_until(lambda: "NO-CARRIER" in lab.run(place, "ip", "link", "show", TUN), "the agent is away")
@@ -164,14 +164,16 @@ def test_a_lab_touches_nothing_outside_and_leaves_nothing(tmp_path):
     assert subprocess.run([PROGRAM, "lab", "down", "--dir", own.folder], check=False).returncode == 0
 
 
-def test_an_agent_that_leaves_takes_its_device_and_rules_with_it(lab):
+def test_an_agent_that_leaves_takes_its_device_and_filters_with_it(lab):
     site, number = BACKENDS[-1]
     place = f"backend {site} {number}"
     lab.do("agent_restart", site=site, backend=number, restart_after_ms=600_000)
-    assert "7000:" in lab.run(place, "ip", "rule")
+    filters = ["tc", "filter", "show", "dev", "eth0", "egress"]
+    assert "leaving" in lab.run(place, *filters)
     lab.run(place, PROGRAM, "agent", "--config", lab.info["backends"][-1]["config"], "--leave")
 
     assert TUN not in lab.run(place, "ip", "link")
+    assert lab.run(place, *filters) == ""
     assert [lab.run(place, "ip", flag, "rule") for flag in ("-4", "-6")] == [
         lab.run("client", "ip", flag, "rule") for flag in ("-4", "-6")
     ]

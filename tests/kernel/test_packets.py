@@ -20,20 +20,13 @@ TCP_RECV_QUEUE, TCP_SEND_QUEUE = 1, 2
 PADDING_HEADER = bytes([0, 0, 1, 4, 0, 0, 0, 0])
 
 
-@pytest.fixture(scope="module", params=["raw", "forwarded"])
-def replies(request):
-    return request.param
-
-
 @pytest.fixture(scope="module")
-def lab(tmp_path_factory, replies):
+def lab(tmp_path_factory):
     with Lab(tmp_path_factory.mktemp("packets"), "--bgp") as running:
         for site, number in BACKENDS:
             # Hosts behind one address must share the key of their Fast Open cookies.
             settings = ["net.ipv4.tcp_fastopen=3", "net.ipv4.tcp_fastopen_key=1-2-3-4"]
             running.run(f"backend {site} {number}", "sysctl", *settings)
-            if replies == "forwarded":
-                running.forward_replies(site, number)
         running.run("client", "sysctl", "net.ipv4.tcp_ecn=1")
         running.serve_echo()
         yield running

@@ -11,7 +11,8 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from harness import BACKENDS, ECHO_PORT, TUN, Lab, read_greeting
+from containers import start_container
+from harness import BACKENDS, ECHO_PORT, SITES, TUN, Lab, read_greeting
 
 LOST_SITE = 1
 PER_KIND = 40  # The chance that some kind has no connection to the lost site is under 1 in 10,000.
@@ -94,8 +95,11 @@ def clients_in(capture):
 
 @pytest.fixture(scope="module", params=[[], ["--bgp"]], ids=["simulated", "bgp"])
 def loss(request, tmp_path_factory):
+    """Each site has one server on its host and one in a container."""
     with Lab(tmp_path_factory.mktemp("loss"), *request.param) as lab:
-        lab.serve_echo()
+        lab.serve_echo([(site, 0) for site in range(SITES)])
+        for site in range(SITES):
+            lab.serve_echo_in(start_container(lab, site, 1, published=ECHO_PORT, port=ECHO_PORT))
         captures = {backend: start_capture(lab, *backend) for backend in BACKENDS}
         with ThreadPoolExecutor(8) as threads:
             players = [join(lab, kind) for kind in KINDS]
@@ -109,7 +113,7 @@ def loss(request, tmp_path_factory):
 def test_connections_whose_server_lives_go_on_within_a_second(loss):
     players, _, _ = loss
     survivors = [player for player in players if player.server["site"] != LOST_SITE]
-    assert {player.kind for player in survivors} == set(KINDS)
+    assert {(p.kind, p.server["number"]) for p in survivors} == set(itertools.product(KINDS, [0, 1]))
     assert [player for player in survivors if player.reset_at] == []
     added_s = [max(p.round_trips_s) - min(p.round_trips_s) for p in survivors if p.round_trips_s]
     print(f"worst added delay: {max(added_s):.3f} s")

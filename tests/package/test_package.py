@@ -106,13 +106,16 @@ def starts(program, role, config, capabilities):
 
 @pytest.mark.parametrize("role", ROLES)
 def test_the_example_needs_exactly_its_units_capabilities(root, program, shared, role, tmp_path):
+    if role == "agent" and os.geteuid() != 0:
+        pytest.skip("a user namespace cannot load BPF programs")
     config = Path(shutil.copy(shared / f"examples/{role}.toml", tmp_path))
     config.write_text(config.read_text().replace("[agent]", '[agent]\nstate_dir = "state"'))
     run(program, "key", "new", tmp_path / "fabric.key")
     run(program, "certificates", tmp_path, "--etcd", "https://192.0.2.5:2379")
     granted = set(re.search(r"^AmbientCapabilities=(.*)", unit_text(root, role), re.MULTILINE)[1].split())
     assert starts(program, role, config, granted)
-    for capability in granted:
+    # Without CAP_PERFMON, the verifier of Linux 6.1 refuses the BPF programs, and later ones do not.
+    for capability in granted - {"CAP_PERFMON"}:
         assert not starts(program, role, config, granted - {capability})
 
 

@@ -99,6 +99,20 @@ TEST_P(XdpTest, LeavesTheHostsOwnTrafficToTheKernel) {
   EXPECT_THAT(link_->receive(clock_now()).packets, testing::IsEmpty());
 }
 
+TEST_P(XdpTest, ABacklogOfPlayersPacketsDropsNoneOfTheHostsOwn) {
+  open_link();
+  UdpSocket fabric = socket_in(*host_, "10.0.0.2:7000");
+  std::vector<UdpSocket> peers;
+  while (peers.size() < 30) peers.push_back(socket_in(*players_, "10.0.0.1:0"));
+  for (uint32_t number = 0; number < 120'000; ++number) send_number(peers[number % 30], service_v4_, number);
+  ASSERT_GT(link_->drops(), 0);
+  for (UdpSocket& peer : peers) {
+    send_number(peer, fabric.local(), 1);
+    ASSERT_TRUE(becomes_readable(fabric.fd()));
+    EXPECT_EQ(fabric.receive().size(), 1);
+  }
+}
+
 // Many ports reach every queue, and each queue gets more packets than it has frames.
 TEST_P(XdpTest, ReusesItsFramesOnEveryQueue) {
   constexpr uint32_t kAtOnce = 100;

@@ -120,7 +120,8 @@ json status_json(const AgentStatus& status, const ControlStatus& control) {
     all_draining &= backend.draining;
   }
   json result = common_json(status.self, status.counters, control);
-  result.update({{"ready", status.in_touch && !control.registry.misfit},
+  result.update({{"ready", status.in_touch && !control.registry.misfit && status.fault.empty()},
+                 {"fault", status.fault},
                  {"draining", all_draining},
                  {"in_touch", status.in_touch},
                  {"holds", status.holds},

@@ -183,8 +183,8 @@ LinkConfig read_link(const TomlValue& table, std::string_view peers, Role role) 
   if (role == Role::kForwarder) kinds.emplace_back("xdp");
   LinkConfig link{.kind = static_cast<LinkKind>(table["kind"].choice(kinds))};
   if (link.kind == LinkKind::kXdp) link.generic = table["generic"].flag(false);
-  if (link.kind == LinkKind::kTun && peers == "link")
-    link.forward_replies = table["forward_replies"].flag(false);
+  // Files of version 0.2.0 may have this key. It no longer changes anything.
+  if (link.kind == LinkKind::kTun && peers == "link") table["forward_replies"].flag(false);
   if (link.kind == LinkKind::kUdp) {
     link.listen = read_endpoint(table["listen"]);
     link.peers =

@@ -31,11 +31,10 @@ enum class LinkKind : uint8_t { kUdp, kTun, kXdp };
 // The way to the players, or to an agent's game servers.
 struct LinkConfig {
   LinkKind kind = LinkKind::kUdp;
-  Endpoint listen;               // kUdp.
-  std::vector<Endpoint> peers;   // kUdp: the players' `gateways`, or the servers' one `link`.
-  std::string interface;         // kTun and kXdp.
-  bool generic = false;          // kXdp: not in the driver.
-  bool forward_replies = false;  // kTun, to servers: replies leave through the device, not by a raw socket.
+  Endpoint listen;              // kUdp.
+  std::vector<Endpoint> peers;  // kUdp: the players' `gateways`, or the servers' one `link`.
+  std::string interface;        // kTun and kXdp.
+  bool generic = false;         // kXdp: not in the driver.
 
   bool operator==(const LinkConfig&) const = default;
 };

@@ -109,7 +109,9 @@ Hold* Gate::begin_hold(const Key& key, uint32_t isn) {
   const std::optional<ServiceId> service = find_service(node_.settings.services, key.flow);
   std::optional<uint16_t> backend = service ? backends_.pick(*service, key.position()) : std::nullopt;
   if (backend && past_drain(key.flow, *backend)) backend.reset();
-  Hold* hold = backend ? table_.add(key, *backend, to_seconds(node_.now() + kLinger + kMargin)) : nullptr;
+  Hold* hold = backend && has_storage()
+                   ? table_.add(key, *backend, to_seconds(node_.now() + kLinger + kMargin))
+                   : nullptr;
   if (hold == nullptr) {
     refuse(key, isn, backend ? Counter::kRefusedTableFull : Counter::kRefusedNoBackend);
     return nullptr;

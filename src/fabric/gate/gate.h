@@ -29,6 +29,7 @@ class Gate {
   // Resets both ends of every connection.
   void abort_all();
 
+  bool has_storage() const { return ports_.reserve_table(table_.next_growth()); }
   Backends& backends() { return backends_; }
   std::vector<size_t> holds_by_backend() const;
 

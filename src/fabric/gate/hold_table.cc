@@ -56,11 +56,19 @@ std::optional<NodeId> HoldTable::owner_of(Bytes memory) {
   return header.owner;
 }
 
+std::array<Bytes, 2> HoldTable::fixed_parts(Bytes memory, const Settings& settings) {
+  return {memory.first(records_offset(settings.shards)), memory.subspan(marks_offset(settings))};
+}
+
+std::span<const Hold> HoldTable::records_in(Bytes memory, const Settings& settings) {
+  return {reinterpret_cast<const Hold*>(&memory[records_offset(settings.shards)]),
+          std::min<size_t>(reinterpret_cast<const Header*>(memory.data())->records_used, settings.max_flows)};
+}
+
 HoldIndex HoldTable::preview(Bytes memory, const Settings& settings) {
   HoldIndex index(settings);
-  const auto* records = reinterpret_cast<const Hold*>(&memory[records_offset(settings.shards)]);
-  index.previewed.resize(
-      std::min<size_t>(reinterpret_cast<const Header*>(memory.data())->records_used, settings.max_flows));
+  const std::span<const Hold> records = records_in(memory, settings);
+  index.previewed.resize(records.size());
   for (uint32_t record = 0; record < index.previewed.size(); ++record) {
     if (records[record].id != HoldId::kNone) index.previewed[record] = records[record].flow;
   }
@@ -121,6 +129,11 @@ void HoldTable::take_up(const HoldIndex& index, uint32_t record) {
     }
   }
   if (used) index_.add(index.hasher.key(hold.flow), {record});
+}
+
+Bytes HoldTable::next_growth() const {
+  if (!free_.empty() || header_.records_used == records_.size()) return {};
+  return {reinterpret_cast<const uint8_t*>(&records_[header_.records_used]), sizeof(Hold)};
 }
 
 Hold* HoldTable::add(const Key& key, uint16_t backend, Seconds keep_until) {

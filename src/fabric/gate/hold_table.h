@@ -43,6 +43,10 @@ class HoldTable {
   static size_t bytes_for(const Settings& settings);
   static std::optional<NodeId> owner_of(Bytes memory);
 
+  // All but the records.
+  static std::array<Bytes, 2> fixed_parts(Bytes memory, const Settings& settings);
+  static std::span<const Hold> records_in(Bytes memory, const Settings& settings);
+
   // Indexes a table that another agent is still changing. Whatever it misreads, the constructor puts right.
   static HoldIndex preview(Bytes memory, const Settings& settings);
 
@@ -73,6 +77,8 @@ class HoldTable {
     const Place* place = index_.find(key);
     return place != nullptr ? &records_[place->record] : nullptr;
   }
+  // The memory that the next add() would touch for the first time, if any.
+  Bytes next_growth() const;
   // Null if the table is full.
   Hold* add(const Key& key, uint16_t backend, Seconds keep_until);
   void erase(const Key& key, Hold& hold);

@@ -1,0 +1,111 @@
+#include "io/bpf_object.h"
+
+#include <bpf/libbpf.h>
+#include <spdlog/spdlog.h>
+
+namespace ff {
+namespace {
+
+constexpr uint32_t kFilterHandle = 0x7000;
+// Filters of different kinds cannot share a priority.
+constexpr uint32_t kLastPriority = 8;
+
+// libbpf also warns of what it gets round, such as the kernel's refusal of C++ type information. So its words
+// are shown only after a failure.
+thread_local std::string libbpf_log;
+
+int keep_warnings(libbpf_print_level level, const char* format, va_list arguments) {
+  constexpr size_t kLastBytes = 2000;
+  char* text = nullptr;
+  if (level != LIBBPF_WARN || vasprintf(&text, format, arguments) < 0) return 0;
+  libbpf_log += std::unique_ptr<char, void (*)(void*)>(text, free).get();
+  libbpf_log.erase(0, std::max(libbpf_log.size(), kLastBytes) - kLastBytes);
+  return 0;
+}
+
+bpf_object* open_object(Bytes file) {
+  libbpf_set_print(keep_warnings);
+  bpf_object* object = bpf_object__open_mem(file.data(), file.size(), nullptr);
+  checked(object != nullptr ? 0 : -1, "cannot read the BPF programs");
+  return object;
+}
+
+bpf_tc_hook hook_of(unsigned device, TcHook hook) {
+  return {.sz = sizeof(bpf_tc_hook),
+          .ifindex = static_cast<int>(device),
+          .attach_point = hook == TcHook::kIngress ? BPF_TC_INGRESS : BPF_TC_EGRESS};
+}
+
+void detach_from(const bpf_tc_hook& place, uint32_t first_priority) {
+  for (uint32_t priority = first_priority; priority <= kLastPriority; ++priority) {
+    const bpf_tc_opts filter{.sz = sizeof(filter), .handle = kFilterHandle, .priority = priority};
+    bpf_tc_detach(&place, &filter);
+  }
+}
+
+}  // namespace
+
+int checked_bpf(int result, std::string_view what) {
+  errno = -result;
+  return checked(result, what);
+}
+
+BpfObject::BpfObject(Bytes file, const std::map<std::string, size_t>& sizes, Inheritance& inheritance)
+    : object_(open_object(file), bpf_object__close) {
+  bpf_map* map = nullptr;
+  bpf_object__for_each_map(map, object_.get()) {
+    if (const auto kept = inheritance.all().find(bpf_map__name(map)); kept != inheritance.all().end()) {
+      checked_bpf(bpf_map__reuse_fd(map, kept->second.get()), "cannot take over a BPF map");
+    } else if (const auto size = sizes.find(bpf_map__name(map)); size != sizes.end()) {
+      bpf_map__set_max_entries(map, static_cast<uint32_t>(size->second));
+    }
+  }
+  const int result = bpf_object__load(object_.get());
+  if (result < 0 && result != -EPERM) spdlog::error("{}", libbpf_log);
+  checked_bpf(result,
+              "cannot load the BPF programs (they take CAP_BPF, CAP_NET_ADMIN, CAP_PERFMON and Linux 5.17)");
+  bpf_object__for_each_map(map, object_.get()) {
+    if (bpf_map__is_internal(map)) continue;  // The programs' constants.
+    inheritance.add(bpf_map__name(map), Descriptor(checked(fcntl(bpf_map__fd(map), F_DUPFD_CLOEXEC, 0),
+                                                           "cannot keep a BPF map")));
+  }
+}
+
+int BpfObject::program(const char* name) const {
+  return checked_bpf(bpf_program__fd(bpf_object__find_program_by_name(object_.get(), name)), name);
+}
+
+int BpfObject::map_fd(const char* name) const {
+  return checked_bpf(bpf_object__find_map_fd_by_name(object_.get(), name), name);
+}
+
+void attach_tc(unsigned device, TcHook hook, int program, const std::string& device_name) {
+  bpf_tc_hook place = hook_of(device, hook);
+  int result = bpf_tc_hook_create(&place);
+  if (result != -EEXIST) checked_bpf(result, "cannot add a clsact qdisc to " + device_name);
+  uint32_t priority = 0;
+  do {
+    bpf_tc_opts filter{.sz = sizeof(filter),
+                       .prog_fd = program,
+                       .flags = BPF_TC_F_REPLACE,
+                       .handle = kFilterHandle,
+                       .priority = ++priority};
+    result = bpf_tc_attach(&place, &filter);
+  } while (result == -EINVAL && priority < kLastPriority);
+  checked_bpf(result, "cannot add a tc filter to " + device_name);
+  detach_from(place, priority + 1);
+}
+
+void detach_tc(unsigned device, TcHook hook) {
+  libbpf_set_print(keep_warnings);
+  detach_from(hook_of(device, hook), 1);
+}
+
+Descriptor attach_socket_lookup(int program) {
+  const Descriptor space(
+      checked(open("/proc/thread-self/ns/net", O_RDONLY | O_CLOEXEC), "cannot open the network namespace"));
+  return Descriptor(checked_bpf(bpf_link_create(program, space.get(), BPF_SK_LOOKUP, nullptr),
+                                "cannot attach a program to socket lookups"));
+}
+
+}  // namespace ff

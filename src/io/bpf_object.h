@@ -1,0 +1,72 @@
+// BPF programs and their maps, loaded from an object file that the build has embedded.
+#pragma once
+
+#include <bpf/bpf.h>
+
+#include <memory>
+#include <vector>
+
+#include "io/inheritance.h"
+#include "packet/bytes.h"
+
+struct bpf_object;
+
+namespace ff {
+
+// libbpf and libxdp return the error's number, negated.
+int checked_bpf(int result, std::string_view what);
+
+// A view of a map that its BpfObject owns.
+template <typename Key, typename Value>
+class BpfMap {
+ public:
+  explicit BpfMap(int fd) : fd_(fd) {}
+
+  void put(const Key& key, const Value& value) const {
+    checked_bpf(bpf_map_update_elem(fd_, &key, &value, BPF_ANY), "cannot write to a BPF map");
+  }
+  void put_all(const std::vector<Key>& keys, const std::vector<Value>& values) const {
+    auto count = static_cast<uint32_t>(keys.size());
+    checked_bpf(bpf_map_update_batch(fd_, keys.data(), values.data(), &count, nullptr),
+                "cannot write to a BPF map");
+  }
+  Value at(const Key& key) const {
+    Value value{};
+    checked_bpf(bpf_map_lookup_elem(fd_, &key, &value), "cannot read a BPF map");
+    return value;
+  }
+
+ private:
+  int fd_;
+};
+
+class BpfObject {
+ public:
+  // `sizes` overrides the numbers of entries of some maps. A map that `inheritance` has is used as it is, and
+  // the others are added to it.
+  BpfObject(Bytes file, const std::map<std::string, size_t>& sizes, Inheritance& inheritance);
+
+  int program(const char* name) const;
+  template <typename Key, typename Value>
+  BpfMap<Key, Value> map(const char* name) const {
+    return BpfMap<Key, Value>(map_fd(name));
+  }
+
+ private:
+  int map_fd(const char* name) const;
+
+  std::unique_ptr<bpf_object, void (*)(bpf_object*)> object_;
+};
+
+enum class TcHook : uint8_t { kIngress, kEgress };
+
+// Puts `program` at a device's hook, in place of any that an earlier call put there, and as early as the
+// other filters allow. It stays when the process ends. Throws if the kernel refuses.
+void attach_tc(unsigned device, TcHook hook, int program, const std::string& device_name);
+// The device's clsact qdisc stays, since others may use it.
+void detach_tc(unsigned device, TcHook hook);
+
+// Runs `program` at the socket lookups of this network namespace, until the descriptor is closed.
+Descriptor attach_socket_lookup(int program);
+
+}  // namespace ff

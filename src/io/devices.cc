@@ -1,0 +1,51 @@
+#include "io/devices.h"
+
+#include <ifaddrs.h>
+#include <net/if.h>
+#include <netpacket/packet.h>
+
+#include <memory>
+
+#include "io/descriptor.h"
+#include "io/socket_address.h"
+
+namespace ff {
+namespace {
+
+std::optional<IpAddress> routable_address(const sockaddr& any) {
+  SocketAddress address{};
+  if (any.sa_family != AF_INET && any.sa_family != AF_INET6) return std::nullopt;
+  std::memcpy(&address, &any, any.sa_family == AF_INET ? sizeof(sockaddr_in) : sizeof(sockaddr_in6));
+  if (any.sa_family == AF_INET6 && IN6_IS_ADDR_LINKLOCAL(&address.v6.sin6_addr)) return std::nullopt;
+  return address.endpoint().address;
+}
+
+}  // namespace
+
+std::map<unsigned, Device> list_devices() {
+  ifaddrs* first = nullptr;
+  checked(getifaddrs(&first), "cannot list the network devices");
+  const std::unique_ptr<ifaddrs, void (*)(ifaddrs*)> list(first, freeifaddrs);
+  std::map<std::string_view, Device> by_name;
+  for (const ifaddrs* entry = first; entry != nullptr; entry = entry->ifa_next) {
+    const std::string_view label = entry->ifa_name;  // An IPv4 address's may be "eth0:1".
+    Device& device = by_name[label.substr(0, label.find(':'))];
+    device.is_up = (entry->ifa_flags & IFF_UP) != 0;
+    device.is_loopback = (entry->ifa_flags & IFF_LOOPBACK) != 0;
+    if (entry->ifa_addr == nullptr) continue;
+    if (entry->ifa_addr->sa_family == AF_PACKET) {
+      device.hardware_address =
+          std::to_array(reinterpret_cast<const sockaddr_ll*>(entry->ifa_addr)->sll_addr);
+    } else if (const std::optional<IpAddress> address = routable_address(*entry->ifa_addr)) {
+      device.addresses.push_back(*address);
+    }
+  }
+  std::map<unsigned, Device> devices;
+  for (auto& [name, device] : by_name) {
+    device.name = name;
+    if (const unsigned index = if_nametoindex(device.name.c_str())) devices[index] = std::move(device);
+  }
+  return devices;
+}
+
+}  // namespace ff

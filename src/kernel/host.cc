@@ -1,0 +1,191 @@
+// The programs on a game server's host. They put the agent outside the host's firewall and NAT: a player's
+// packet comes in as if by the uplink, and a reply is taken from its device when netfilter has done with it.
+//
+//   agent -> TUN device -> from_agent -> uplink's ingress -> netfilter -> server
+//   server -> netfilter -> leaving -> TUN device -> agent -> TUN device -> from_agent -> the same device
+#include <bit>
+
+#include "fabric/timing.h"
+#include "kernel/host_maps.h"
+#include "kernel/skb.h"
+
+using namespace ff;
+using namespace ff::bpf;
+
+namespace {
+
+struct FragmentKey {
+  IpAddress source;
+  IpAddress destination;
+  uint32_t id;
+};
+
+constexpr uint32_t kRecent = 4096;
+constexpr auto kUdpFlowLifeS = static_cast<uint32_t>((kUdpIdle + kMargin) / 1s);
+
+}  // namespace
+
+BPF_MAP(devices, uint32_t, HostDevices, BPF_MAP_TYPE_ARRAY, 1);
+BPF_MAP(tests, uint32_t, uint64_t, BPF_MAP_TYPE_ARRAY, 1);
+BPF_MAP(anycast, IpAddress, uint8_t, BPF_MAP_TYPE_HASH, 1);
+// By player: the device that its replies leave by, unless that is the uplink.
+BPF_MAP(exits, IpAddress, uint32_t, BPF_MAP_TYPE_LRU_HASH, 8 * kRecent);
+BPF_MAP(udp_flows, UdpPeer, UdpFlow, BPF_MAP_TYPE_LRU_HASH, kMostUdpFlows);
+// By the low bits of the player's port: the datagram that is on its way through netfilter.
+BPF_MAP(arriving, uint32_t, Flow, BPF_MAP_TYPE_ARRAY, kRecent);
+// What a datagram's first fragment was rewritten to.
+BPF_MAP(fragments, FragmentKey, Endpoint, BPF_MAP_TYPE_LRU_HASH, kRecent);
+
+namespace {
+
+bool is_anycast(const IpAddress& address) { return anycast.find(address) != nullptr; }
+
+// The agent tests its hooks with packets from an anycast address to itself.
+bool count_if_test(const Skb& packet) {
+  if (packet.source.address != packet.destination.address || !is_anycast(packet.source.address)) return false;
+  if (uint64_t* count = tests.find(0)) __sync_fetch_and_add(count, 1);
+  return true;
+}
+
+void note_udp_flow(const UdpPeer& peer, const Endpoint& service) {
+  const UdpFlow fresh{.used_at_s = seconds_now(), .service = service};
+  if (UdpFlow* known = udp_flows.find(peer)) {
+    *known = fresh;
+  } else {
+    udp_flows.put(peer, fresh);
+  }
+}
+
+bool find_service(const UdpPeer& peer, Endpoint& service) {
+  UdpFlow* flow = udp_flows.find(peer);
+  const uint32_t now = seconds_now();
+  if (flow == nullptr || now > flow->used_at_s + kUdpFlowLifeS) return false;
+  flow->used_at_s = now;
+  service = flow->service;
+  return true;
+}
+
+// Calls `choose(to)` for a datagram or its first fragment, and gives the same answer for the fragments that
+// follow.
+template <typename Choose>
+bool for_whole_datagram(Skb& packet, Endpoint& to, Choose choose) {
+  const FragmentKey datagram{packet.source.address, packet.destination.address, packet.fragment_id};
+  if (packet.protocol == headers::kUdp && packet.is_later_fragment) {
+    const Endpoint* chosen = fragments.find(datagram);
+    if (chosen != nullptr) to = *chosen;
+    return chosen != nullptr;
+  }
+  if (!packet.read_udp_ports()) return false;
+  const bool chosen = choose(to);
+  if (packet.is_fragment) chosen ? fragments.put(datagram, to) : fragments.erase(datagram);
+  return chosen;
+}
+
+// A UDP socket on the wildcard address sends from the host's own. If this is such a socket's reply to a
+// player, it gets the source that the player addressed.
+bool restore_source(Skb& packet) {
+  Endpoint service;
+  const auto choose = [&](Endpoint& to) {
+    return find_service({packet.destination, packet.source.port}, to);
+  };
+  if (!for_whole_datagram(packet, service, choose)) return false;
+  packet.set_source(service);
+  return true;
+}
+
+bool has_connected_socket(__sk_buff* skb, const Skb& packet, const IpAddress& local) {
+  bpf_sock_tuple tuple{.ipv6 = {}};
+  if (packet.v4) {
+    tuple.ipv4 = {__builtin_bswap32(packet.source.address.low32()), __builtin_bswap32(local.low32()),
+                  __builtin_bswap16(packet.source.port), __builtin_bswap16(packet.destination.port)};
+  } else {
+    __builtin_memcpy(tuple.ipv6.saddr, &packet.source.address, sizeof(IpAddress));
+    __builtin_memcpy(tuple.ipv6.daddr, &local, sizeof(IpAddress));
+    tuple.ipv6.sport = __builtin_bswap16(packet.source.port);
+    tuple.ipv6.dport = __builtin_bswap16(packet.destination.port);
+  }
+  bpf_sock* socket = call<BPF_FUNC_sk_lookup_udp, bpf_sock*>(
+      skb, &tuple, packet.v4 ? sizeof(tuple.ipv4) : sizeof(tuple.ipv6), int64_t{BPF_F_CURRENT_NETNS},
+      uint64_t{0});
+  if (socket == nullptr) return false;
+  const bool connected = socket->state == BPF_TCP_ESTABLISHED;
+  call<BPF_FUNC_sk_release>(socket);
+  return connected;
+}
+
+void follow_if_udp(__sk_buff* skb, Skb& packet, const Uplink& uplink) {
+  const auto choose = [&](Endpoint& own) {
+    note_udp_flow({packet.source, packet.destination.port}, packet.destination);
+    if (Flow* slot = arriving.find(packet.source.port % kRecent)) {
+      slot->client = packet.source;
+      slot->service = packet.destination;
+    }
+    // connect() binds a wildcard socket to the host's own address, and it then hears no other.
+    own = {uplink.source, packet.destination.port};
+    return has_connected_socket(skb, packet, own.address);
+  };
+  if (Endpoint to; for_whole_datagram(packet, to, choose)) packet.set_destination(to);
+}
+
+IpAddress address_of(const bpf_sk_lookup& lookup, const uint32_t& v4, const uint32_t (&v6)[4]) {
+  constexpr uint32_t kInet = 2;
+  const auto once = [](const uint32_t& word) { return *static_cast<const volatile uint32_t*>(&word); };
+  if (lookup.family == kInet) return IpAddress::v4(__builtin_bswap32(once(v4)));
+  return std::bit_cast<IpAddress>(std::array{once(v6[0]), once(v6[1]), once(v6[2]), once(v6[3])});
+}
+
+}  // namespace
+
+// At every device's egress. It lets later filters see whatever it does not take.
+BPF_PROGRAM("tc") int leaving(__sk_buff* skb) {
+  const HostDevices* host = devices.find(0);
+  Skb packet(skb);
+  if (host == nullptr || skb->ingress_ifindex == host->tun || !packet.read_ip()) return TC_ACT_UNSPEC;
+  if (count_if_test(packet)) return TC_ACT_STOLEN;
+  if (!is_anycast(packet.source.address) && !restore_source(packet)) return TC_ACT_UNSPEC;
+
+  const uint32_t device = skb->ifindex;
+  if (device == (packet.v4 ? host->v4 : host->v6).device) {
+    exits.erase(packet.destination.address);
+  } else if (const uint32_t* known = exits.find(packet.destination.address); !known || *known != device) {
+    exits.put(packet.destination.address, device);
+  }
+  return static_cast<int>(call<BPF_FUNC_redirect>(host->tun, uint64_t{0}));
+}
+
+// At the TUN device's ingress.
+BPF_PROGRAM("tc") int from_agent(__sk_buff* skb) {
+  const HostDevices* host = devices.find(0);
+  Skb packet(skb);
+  if (host == nullptr || !packet.read_ip()) return TC_ACT_SHOT;
+  if (count_if_test(packet)) return TC_ACT_STOLEN;
+  const Uplink& uplink = packet.v4 ? host->v4 : host->v6;
+
+  if (is_anycast(packet.destination.address)) {
+    follow_if_udp(skb, packet, uplink);
+    if (!packet.push_ethernet(uplink.hardware_address)) return TC_ACT_SHOT;
+    return static_cast<int>(call<BPF_FUNC_redirect>(uplink.device, uint64_t{BPF_F_INGRESS}));
+  }
+  const uint32_t* exit = exits.find(packet.destination.address);
+  const uint32_t device = exit != nullptr ? *exit : uplink.device;
+  if (!packet.push_ethernet({})) return TC_ACT_SHOT;
+  return static_cast<int>(call<BPF_FUNC_redirect_neigh>(device, nullptr, 0, uint64_t{0}));
+}
+
+// Where the kernel looks for a datagram's socket, after any NAT. It chooses nothing, and only learns which
+// address the socket's replies to this sender must come from.
+BPF_PROGRAM("sk_lookup") int delivering(bpf_sk_lookup* lookup) {
+  const HostDevices* host = devices.find(0);
+  if (host == nullptr || lookup->protocol != headers::kUdp || lookup->ingress_ifindex == host->tun)
+    return SK_PASS;
+  const UdpPeer peer{
+      {address_of(*lookup, lookup->remote_ip4, lookup->remote_ip6), __builtin_bswap16(lookup->remote_port)},
+      static_cast<uint16_t>(*static_cast<volatile uint32_t*>(&lookup->local_port))};
+  if (!is_anycast(address_of(*lookup, lookup->local_ip4, lookup->local_ip6))) {
+    udp_flows.erase(peer);
+  } else if (const Flow* flow = arriving.find(peer.player.port % kRecent);
+             flow != nullptr && flow->service.port != peer.server_port && flow->client == peer.player) {
+    note_udp_flow(peer, flow->service);
+  }
+  return SK_PASS;
+}

@@ -1,0 +1,37 @@
+// What the agent shares with its programs in the kernel. A successor inherits the maps, so a change to these
+// layouts needs a new version of the handover.
+#pragma once
+
+#include "packet/address.h"
+
+namespace ff::bpf {
+
+// The device of the default route.
+struct Uplink {
+  uint32_t device = 0;
+  IpAddress source;  // What the host sends from, unless a socket chooses.
+  std::array<uint8_t, 8> hardware_address{};
+};
+
+struct HostDevices {
+  uint32_t tun = 0;
+  Uplink v4;
+  Uplink v6;
+};
+
+// A UDP flow as its server's socket sees it.
+struct UdpPeer {
+  Endpoint player;
+  uint16_t server_port = 0;
+};
+
+struct UdpFlow {
+  uint32_t used_at_s = 0;
+  Endpoint service;  // What the player addressed.
+  uint16_t unused = 0;
+};
+
+// Each of a player's datagrams renews its entry, so a host with more flows loses only those at rest.
+constexpr uint32_t kMostUdpFlows = 1 << 17;
+
+}  // namespace ff::bpf

@@ -1,0 +1,129 @@
+// Reads and rewrites the headers of a packet at a tc hook. It may be a fragment, or many segments long.
+#pragma once
+
+#include <linux/if_ether.h>
+
+#include "kernel/helpers.h"
+#include "packet/headers.h"
+
+namespace ff::bpf {
+
+class Skb {
+ public:
+  explicit Skb(__sk_buff* skb) : skb_(skb), total_bytes_(skb->len) {}
+
+  // False unless it is IP.
+  bool read_ip() {
+    v4 = skb_->protocol == __builtin_bswap16(ETH_P_IP);
+    return v4 ? read_ipv4() : skb_->protocol == __builtin_bswap16(ETH_P_IPV6) && read_ipv6();
+  }
+
+  // False unless it has a UDP header.
+  bool read_udp_ports() {
+    std::array<uint8_t, 4> ports{};
+    if (protocol != headers::kUdp || is_later_fragment || !load(transport_at_, ports)) return false;
+    source.port = load_be<uint16_t>(ports.data());
+    destination.port = load_be<uint16_t>(&ports[2]);
+    return true;
+  }
+
+  // These two are for UDP, and keep the checksums right.
+  void set_source(const Endpoint& to) { rewrite(source, to, v4 ? 12 : 8, 0); }
+  void set_destination(const Endpoint& to) { rewrite(destination, to, v4 ? 16 : 24, 2); }
+
+  // For a packet that has no link header.
+  bool push_ethernet(const std::array<uint8_t, 8>& to) {
+    ethhdr header{.h_proto = static_cast<uint16_t>(skb_->protocol)};
+    __builtin_memcpy(header.h_dest, to.data(), ETH_ALEN);
+    return call<BPF_FUNC_skb_change_head>(skb_, ETH_HLEN, uint64_t{0}) == 0 && store(0, &header, ETH_HLEN);
+  }
+
+  alignas(4) Endpoint source;
+  alignas(4) Endpoint destination;
+  bool v4 = false;
+  uint8_t protocol = 0;
+  bool is_fragment = false;
+  bool is_later_fragment = false;
+  uint32_t fragment_id = 0;
+
+ private:
+  // The first way reads only the linear part, which a packet from a TUN device may lack.
+  template <size_t kSize>
+  bool load(uint32_t at, std::array<uint8_t, kSize>& bytes) const {
+    return call<BPF_FUNC_skb_load_bytes_relative>(skb_, at, bytes.data(), kSize, BPF_HDR_START_NET) == 0 ||
+           call<BPF_FUNC_skb_load_bytes>(skb_, link_bytes() + at, bytes.data(), kSize) == 0;
+  }
+  bool store(uint32_t at, const void* bytes, uint32_t size) {
+    return call<BPF_FUNC_skb_store_bytes>(skb_, at, bytes, size, uint64_t{0}) == 0;
+  }
+  // Nothing is padded yet at these hooks.
+  uint32_t link_bytes() const { return skb_->len - total_bytes_; }
+
+  bool read_ipv4() {
+    std::array<uint8_t, headers::kIpv4Bytes> header{};
+    if (!load(0, header)) return false;
+    const auto fragment = load_be<uint16_t>(&header[6]);
+    source.address = IpAddress::v4(load_be<uint32_t>(&header[12]));
+    destination.address = IpAddress::v4(load_be<uint32_t>(&header[16]));
+    protocol = header[9];
+    is_fragment = (fragment & (headers::kMoreFragments | headers::kFragmentOffset)) != 0;
+    is_later_fragment = (fragment & headers::kFragmentOffset) != 0;
+    fragment_id = load_be<uint16_t>(&header[4]);
+    transport_at_ = (header[0] & 0x0fU) * 4;
+    total_bytes_ = load_be<uint16_t>(&header[2]);
+    return true;
+  }
+
+  bool read_ipv6() {
+    constexpr int kMostExtensions = 4;
+    std::array<uint8_t, headers::kIpv6Bytes> header{};
+    if (!load(0, header)) return false;
+    __builtin_memcpy(source.address.bytes.data(), &header[8], sizeof(IpAddress));
+    __builtin_memcpy(destination.address.bytes.data(), &header[24], sizeof(IpAddress));
+    protocol = header[6];
+    transport_at_ = headers::kIpv6Bytes;
+    total_bytes_ = headers::kIpv6Bytes + load_be<uint16_t>(&header[4]);
+    for (int seen = 0; seen < kMostExtensions && headers::is_extension(protocol) && !is_later_fragment;
+         ++seen) {
+      std::array<uint8_t, headers::kFragmentBytes> extension{};
+      if (!load(transport_at_, extension)) break;
+      if (protocol == headers::kFragment) {
+        is_fragment = true;
+        is_later_fragment = load_be<uint16_t>(&extension[2]) >> 3 != 0;
+        fragment_id = load_be<uint32_t>(&extension[4]);
+      }
+      protocol = extension[0];
+      transport_at_ += (extension[1] + 1U) * 8;
+    }
+    return true;
+  }
+
+  void rewrite(const Endpoint& from, const Endpoint& to, uint32_t address_at, uint32_t port_at) {
+    const uint32_t ip = link_bytes();
+    const uint32_t udp = ip + transport_at_;
+    alignas(4) const IpAddress address = to.address;
+    const auto change = static_cast<uint32_t>(
+        call<BPF_FUNC_csum_diff>(&from.address, sizeof(IpAddress), &address, sizeof(IpAddress), 0));
+    if (v4) {
+      store(ip + address_at, &address.bytes[12], 4);
+      call<BPF_FUNC_l3_csum_replace>(skb_, ip + 10, uint64_t{0}, uint64_t{change}, uint64_t{0});
+    } else {
+      store(ip + address_at, &address, sizeof(address));
+    }
+    if (is_later_fragment) return;
+    const uint16_t port = __builtin_bswap16(to.port);
+    store(udp + port_at, &port, sizeof(port));
+    fix_udp_checksum(udp, 0, change, BPF_F_PSEUDO_HDR);
+    fix_udp_checksum(udp, __builtin_bswap16(from.port), port, sizeof(port));
+  }
+
+  void fix_udp_checksum(uint32_t udp, uint64_t from, uint64_t to, uint64_t flags) {
+    call<BPF_FUNC_l4_csum_replace>(skb_, udp + 6, from, to, flags | BPF_F_MARK_MANGLED_0);
+  }
+
+  __sk_buff* skb_;
+  uint32_t transport_at_ = 0;
+  uint32_t total_bytes_;
+};
+
+}  // namespace ff::bpf

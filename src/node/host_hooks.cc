@@ -1,0 +1,180 @@
+#include "node/host_hooks.h"
+
+#include <fmt/format.h>
+#include <linux/if_ether.h>
+#include <netinet/in.h>
+#include <netpacket/packet.h>
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "packet/build.h"
+
+extern "C" const uint8_t ff_bpf_host[], ff_bpf_host_end[];
+
+namespace ff {
+namespace {
+
+// Addresses that stand for the Internet when the kernel is asked for a route. Nothing is sent to them.
+const IpAddress kAnyV4Player = IpAddress::v4(0x01000000);
+constexpr IpAddress kAnyV6Player{{0x20}};
+
+// A TCP segment and a datagram of each family, from an anycast address to itself.
+std::vector<std::vector<uint8_t>> make_tests(const std::vector<IpAddress>& anycast) {
+  std::vector<std::vector<uint8_t>> tests;
+  const auto add = [&](Bytes packet) { tests.emplace_back(packet.begin(), packet.end()); };
+  for (const bool v4 : {true, false}) {
+    const auto address = std::ranges::find(anycast, v4, &IpAddress::is_v4);
+    if (address == anycast.end()) continue;
+    std::array<uint8_t, kMaxHeaderBytes> buffer{};
+    add(build_tcp(buffer, {{*address}, {*address}, Protocol::kTcp}, Direction::kToClient,
+                  {.flags = tcp::kRst}));
+    add(build_udp(buffer, {{*address}, {*address}, Protocol::kUdp}, Direction::kToClient, {}));
+  }
+  return tests;
+}
+
+// Version 0.2.0 led replies to the device by rules, and a routing table for each service.
+void remove_old_rules(Netlink& netlink, unsigned tun, size_t services) {
+  constexpr uint32_t kFirstTable = 7000;
+  for (const bool v4 : {true, false}) {
+    if (!netlink.remove_rules(v4)) continue;
+    for (uint32_t table = kFirstTable; table < kFirstTable + services; ++table)
+      netlink.remove_route({.to = Prefix::everything(v4), .device = tun, .table = table});
+  }
+}
+
+}  // namespace
+
+HostHooks::HostHooks(const Config& config, const TunDevice& tun, Inheritance& inheritance,
+                     const std::vector<Flow>& udp_flows)
+    : tun_(tun),
+      services_(config.settings.services),
+      anycast_(addresses_of(services_)),
+      own_address_(config.node.address.address),
+      programs_({ff_bpf_host, ff_bpf_host_end}, {{"anycast_map", anycast_.size()}}, inheritance),
+      socket_lookups_(attach_socket_lookup(programs_.program("delivering"))),
+      test_socket_(checked(socket(AF_PACKET, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0),
+                           "cannot open a packet socket (it takes CAP_NET_RAW)")),
+      tests_(make_tests(anycast_)) {
+  for (const IpAddress& address : anycast_) programs_.map<IpAddress, uint8_t>("anycast_map").put(address, 0);
+  remember(udp_flows);
+}
+
+void HostHooks::remember(const std::vector<Flow>& udp_flows) const {
+  timespec now{};
+  clock_gettime(CLOCK_MONOTONIC_COARSE, &now);
+  std::vector<bpf::UdpPeer> peers;
+  std::vector<bpf::UdpFlow> flows;
+  for (const Flow& flow :
+       std::span(udp_flows).first(std::min<size_t>(udp_flows.size(), bpf::kMostUdpFlows))) {
+    peers.push_back({flow.client, flow.service.port});
+    flows.push_back({static_cast<uint32_t>(now.tv_sec), flow.service});
+  }
+  programs_.map<bpf::UdpPeer, bpf::UdpFlow>("udp_flows_map").put_all(peers, flows);
+}
+
+std::optional<NetworkFault> HostHooks::restore() {
+  const unsigned tun = tun_.restore();
+  tun_.keep();
+  if (!std::exchange(has_removed_old_rules_, true)) remove_old_rules(netlink_, tun, services_.size());
+  for (const IpAddress& address : anycast_) netlink_.add_address(tun, address);
+
+  const std::map<unsigned, Device> devices = list_devices();
+  std::erase_if(hooked_, [&](unsigned index) { return !devices.contains(index); });
+  std::set<unsigned> exits;
+  const bpf::HostDevices host{tun, find_uplink(true, devices, exits), find_uplink(false, devices, exits)};
+  programs_.map<uint32_t, bpf::HostDevices>("devices_map").put(0, host);
+  hook(tun, devices.at(tun), TcHook::kIngress);
+  for (const unsigned index : exits) hook(index, devices.at(index), TcHook::kEgress);
+
+  // A device with no address, such as a container's end of a bridge, leads to no player.
+  std::optional<NetworkFault> fault;
+  for (const auto& [index, device] : devices) {
+    if (index == tun || exits.contains(index) || !device.is_up || device.addresses.empty()) continue;
+    try {
+      hook(index, device, TcHook::kEgress);
+    } catch (const std::runtime_error& error) {
+      fault = {.reason = error.what(), .is_total = false};
+    }
+  }
+  return fault;
+}
+
+// A host that has never had a default route is taken to reach its players as it reaches the fabric.
+bpf::Uplink HostHooks::find_uplink(bool v4, const std::map<unsigned, Device>& devices,
+                                   std::set<unsigned>& exits) {
+  const auto anycast = std::ranges::find(anycast_, v4, &IpAddress::is_v4);
+  if (anycast == anycast_.end()) return {};
+  const IpAddress& player = v4 ? kAnyV4Player : kAnyV6Player;
+  const std::optional<FoundRoute> own = netlink_.find_route(player);
+  const std::optional<FoundRoute> replies = netlink_.find_route(player, *anycast);
+  if (own) exits.insert(own->devices.begin(), own->devices.end());
+  if (replies) {
+    had_default_route_.at(v4 ? 1 : 0) = true;
+    exits.insert(replies->devices.begin(), replies->devices.end());
+    const unsigned index = replies->devices.front();
+    return {index, own ? own->source : *anycast, devices.at(index).hardware_address};
+  }
+  for (const auto& [index, device] : devices) {
+    if (had_default_route_.at(v4 ? 1 : 0) || std::ranges::count(device.addresses, own_address_) == 0)
+      continue;
+    const auto source = std::ranges::find(device.addresses, v4, &IpAddress::is_v4);
+    exits.insert(index);
+    return {index, source != device.addresses.end() ? *source : IpAddress{}, device.hardware_address};
+  }
+  throw std::runtime_error(fmt::format("there is no default route for {}", v4 ? "IPv4" : "IPv6"));
+}
+
+void HostHooks::hook(unsigned index, const Device& device, TcHook where) {
+  if (device.is_loopback) return;
+  const bool is_known = !hooked_.insert(index).second;
+  if (is_known && is_hooked(index, device, where)) return;
+  const int program = programs_.program(where == TcHook::kIngress ? "from_agent" : "leaving");
+  // The second time it goes ahead of the filters that have been added since.
+  for (int tries = 0; tries < 2; ++tries) {
+    attach_tc(index, where, program, device.name);
+    if (is_hooked(index, device, where)) {
+      if (is_known) spdlog::warn("the agent's tc filter on {} had gone, and is back", device.name);
+      return;
+    }
+    detach_tc(index, where);
+  }
+  throw std::runtime_error(
+      fmt::format("packets on {} do not reach the agent's tc filter: an `ingress` qdisc, or another filter, "
+                  "is in the way",
+                  device.name));
+}
+
+// Listing the filters would not show what the others do, so packets are sent. One that the program misses is
+// addressed to the device's own hardware address, and goes no further than its link.
+bool HostHooks::is_hooked(unsigned index, const Device& device, TcHook where) const {
+  const auto count = programs_.map<uint32_t, uint64_t>("tests_map");
+  const uint64_t before = count.at(0);
+  for (const std::vector<uint8_t>& test : tests_) {
+    sockaddr_ll to{.sll_family = AF_PACKET,
+                   .sll_protocol = htons(test[0] >> 4 == 4 ? ETH_P_IP : ETH_P_IPV6),
+                   .sll_ifindex = static_cast<int>(index),
+                   .sll_halen = sizeof(to.sll_addr)};
+    std::ranges::copy(device.hardware_address, to.sll_addr);
+    if (where == TcHook::kIngress) {
+      tun_.send_at_once(test);
+    } else {
+      sendto(test_socket_.get(), test.data(), test.size(), 0, reinterpret_cast<const sockaddr*>(&to),
+             sizeof(to));
+    }
+  }
+  const auto all_seen = [&] { return count.at(0) - before >= tests_.size(); };
+  // Another core may be doing the TUN device's receiving.
+  if (!all_seen() && where == TcHook::kIngress) std::this_thread::sleep_for(10ms);
+  return all_seen();
+}
+
+void HostHooks::remove(const Config& config) {
+  for (const auto& [index, device] : list_devices()) detach_tc(index, TcHook::kEgress);
+  Netlink netlink;
+  remove_old_rules(netlink, 0, 0);
+  netlink.remove_device(config.agent.servers.interface);  // Its addresses and routes go with it.
+}
+
+}  // namespace ff

@@ -1,0 +1,50 @@
+// The agent's place in its host's network: its TUN device with the anycast addresses, and the programs of
+// kernel/host.cc at their hooks. All but one of those stay when the process ends, so that no reply passes
+// unseen.
+#pragma once
+
+#include <set>
+
+#include "control/config/config.h"
+#include "io/bpf_object.h"
+#include "io/devices.h"
+#include "io/netlink.h"
+#include "io/network_watch.h"
+#include "io/tun.h"
+#include "kernel/host_maps.h"
+
+namespace ff {
+
+class HostHooks {
+ public:
+  // `udp_flows` are those that the last agent left. Throws if the programs cannot be loaded.
+  HostHooks(const Config& config, const TunDevice& tun, Inheritance& inheritance,
+            const std::vector<Flow>& udp_flows);
+
+  // Puts right whatever is missing. Calling it again changes nothing, so a restart disturbs no packet.
+  std::optional<NetworkFault> restore();
+
+  static void remove(const Config& config);
+
+ private:
+  void remember(const std::vector<Flow>& udp_flows) const;
+  // Adds the devices that the default route uses to `exits`.
+  bpf::Uplink find_uplink(bool v4, const std::map<unsigned, Device>& devices, std::set<unsigned>& exits);
+  void hook(unsigned index, const Device& device, TcHook where);
+  bool is_hooked(unsigned index, const Device& device, TcHook where) const;
+
+  const TunDevice& tun_;
+  const std::vector<Service> services_;
+  const std::vector<IpAddress> anycast_;
+  const IpAddress own_address_;
+  Netlink netlink_;
+  BpfObject programs_;
+  Descriptor socket_lookups_;
+  Descriptor test_socket_;
+  std::vector<std::vector<uint8_t>> tests_;
+  std::set<unsigned> hooked_;                // By this process: the others may have an older program.
+  std::array<bool, 2> had_default_route_{};  // For IPv6 and IPv4.
+  bool has_removed_old_rules_ = false;
+};
+
+}  // namespace ff

@@ -1,0 +1,43 @@
+"""A container on a lab's host, wired and published as Docker does it."""
+
+import os
+
+# As Docker's: masquerading on the way out, and nothing forwarded in but the published port.
+WIRING = """
+sysctl -q net.ipv4.ip_forward=1 net.ipv6.conf.all.forwarding=1
+ip link add docker0 up type bridge mcast_snooping 0
+ip address add 172.17.0.1/24 dev docker0
+ip address add fd17::1/64 dev docker0 nodad
+ip link add box master docker0 up type veth peer name eth0 netns {pid}
+nsenter -t {pid} -n sh -ec '
+    sysctl -q net.ipv6.conf.eth0.accept_dad=0
+    ip link set eth0 up
+    ip address add 172.17.0.2/24 dev eth0
+    ip address add fd17::2/64 dev eth0 nodad
+    ip route add default via 172.17.0.1
+    ip route add default via fd17::1'
+nft 'table inet docker {{
+    chain in {{ type nat hook prerouting priority dstnat; fib daddr type local jump published; }}
+    chain published {{
+        meta l4proto {{ tcp, udp }} th dport {published} dnat ip to 172.17.0.2:{port}
+        meta l4proto {{ tcp, udp }} th dport {published} dnat ip6 to [fd17::2]:{port}
+    }}
+    chain out {{ type nat hook postrouting priority srcnat; iifname docker0 masquerade; }}
+    chain through {{
+        type filter hook forward priority filter; policy drop;
+        ct state invalid drop; ct status dnat accept; ct state established,related accept
+        iifname docker0 accept
+    }}
+}}'
+"""
+
+
+def start_container(lab, site, number, published, port):
+    """Returns its place, for lab.open() and lab.inside(). It lasts as long as the lab."""
+    host, place = f"backend {site} {number}", f"container {site} {number}"
+    keeper = lab.start(host, "unshare", "--net", "sh", "-c", "echo; exec sleep 600")
+    keeper.stdout.readline()
+    lab.namespaces[place] = os.open(f"/proc/{keeper.pid}/ns/net", os.O_RDONLY)
+    lab.run(host, "sh", "-ec", WIRING.format(pid=keeper.pid, published=published, port=port))
+    keeper.kill()
+    return place

@@ -1,0 +1,342 @@
+"""A game server's host as operators keep it: with NAT, a firewall, a full disk, and programs that tidy up."""
+
+import contextlib
+import itertools
+import json
+import os
+import select
+import socket
+import time
+import tomllib
+from pathlib import Path
+
+import pytest
+from containers import start_container
+from harness import ECHO_PORT, PROGRAM, TUN, Lab, assert_echoes, read_greeting, wait_until
+
+V4, V6, TCP, UDP = socket.AF_INET, socket.AF_INET6, socket.SOCK_STREAM, socket.SOCK_DGRAM
+both_families = pytest.mark.parametrize("family", [V4, V6], ids=["v4", "v6"])
+
+HOST = "backend 0 0"  # The only one that takes players.
+TOPOLOGY = """
+[topology]
+sites = 3
+forwarders_per_site = 1
+backends_per_site = 1
+site_rtt_ms = 2
+client_rtt_ms = 2
+"""
+PORTS = {"plain": ECHO_PORT, "container": 7001, "redirect": 7002, "new-port": 7003, "by-uplink": 7004}
+every_nat = pytest.mark.parametrize("port", PORTS.values(), ids=PORTS.keys())
+OWN_PORT = 7100  # For the tests' own servers.
+
+STRICT_HOST = f"""
+sysctl -q net.ipv4.conf.all.rp_filter=1
+nft 'table inet host {{
+    chain nat {{
+        type nat hook prerouting priority dstnat;
+        meta l4proto {{ tcp, udp }} th dport {PORTS["redirect"]} redirect to {ECHO_PORT}
+        meta l4proto {{ tcp, udp }} th dport {PORTS["new-port"]} dnat to :{ECHO_PORT}
+        iifname eth0 meta l4proto {{ tcp, udp }} th dport {PORTS["by-uplink"]} redirect to {ECHO_PORT}
+    }}
+    chain reverse_path {{
+        type filter hook prerouting priority raw; meta l4proto {{ tcp, udp }} fib saddr . iif oif missing drop
+    }}
+    chain in {{ type filter hook input priority filter; meta l4proto tcp ct state invalid drop; }}
+}}'
+"""
+
+
+@pytest.fixture(scope="module")
+def lab(tmp_path_factory):
+    with Lab(tmp_path_factory.mktemp("host"), "--bgp", topology=TOPOLOGY) as running:
+        for site in (1, 2):
+            running.do("backend_drain", site=site, backend=0)
+        running.serve_echo([(0, 0)])
+        running.serve_echo_in(start_container(running, 0, 0, published=PORTS["container"], port=ECHO_PORT))
+        shell(running, STRICT_HOST)
+        wait_for_hosts(running, 1)
+        yield running
+
+
+def shell(lab, script, place=HOST):
+    return lab.run(place, "sh", "-ec", script)
+
+
+def agent_status(lab):
+    return lab.status(lab.backend(0, 0))
+
+
+def wait_for_hosts(lab, count):
+    def counts():
+        return {lab.status(node)["hosts_accepting"] for node in lab.info["forwarders"]}
+
+    wait_until(lambda: counts() == {count}, f"{count} hosts take new connections")
+
+
+def own_address(lab, family):
+    devices = json.loads(shell(lab, f"ip -json -{4 if family == V4 else 6} address show eth0 scope global"))
+    return devices[0]["addr_info"][0]["local"]
+
+
+def open_server(lab, family, address=""):
+    server = lab.open(family, UDP, place=HOST)
+    server.bind((address, OWN_PORT))
+    return server
+
+
+def exchange(udp, data):
+    udp.send(data)
+    return udp.recv(65536)
+
+
+def is_answered(udp):
+    udp.send(data := os.urandom(8))
+    while select.select([udp], [], [], 0.05)[0]:
+        if udp.recv(100) == data:
+            return True
+    return False
+
+
+@contextlib.contextmanager
+def players(lab, ports=(ECHO_PORT, PORTS["container"])):
+    with contextlib.ExitStack() as stack:
+        kinds = itertools.product([V4, V6], [TCP, UDP], ports)
+        sockets = [stack.enter_context(lab.connect(family, kind, port=port)) for family, kind, port in kinds]
+        for player in sockets:
+            read_greeting(player) if player.type == TCP else assert_go_on([player])
+        yield sockets
+
+
+def assert_go_on(sockets):
+    for player in sockets:
+        if player.type == TCP:
+            assert_echoes(player, 20_000)
+        else:
+            wait_until(lambda player=player: is_answered(player), "a datagram is answered", patience_s=2)
+
+
+@both_families
+@every_nat
+def test_a_large_transfer_passes_the_hosts_nat(lab, family, port):
+    with lab.connect(family, place="nat-client", port=port) as tcp:
+        read_greeting(tcp)
+        assert_echoes(tcp, 3 << 20)
+
+
+@both_families
+@every_nat
+def test_datagrams_and_their_fragments_pass_the_hosts_nat(lab, family, port):
+    with lab.connect(family, UDP, port=port) as udp:
+        seen = json.loads(exchange(udp, b"who"))
+        assert (seen["address"], seen["port"]) == udp.getsockname()[:2]
+        for size in (0, 100, 1400, 5000):
+            assert exchange(udp, data := os.urandom(size)) == data
+
+
+def test_flows_go_on_when_the_hosts_nat_has_forgotten_them(lab):
+    timeouts = (
+        "sysctl -q net.netfilter.nf_conntrack_udp_timeout={} net.netfilter.nf_conntrack_udp_timeout_stream={}"
+    )
+    shell(lab, timeouts.format(1, 1))
+    with players(lab, PORTS.values()) as resting:
+        time.sleep(1.5)
+        assert_go_on(resting)
+    shell(lab, timeouts.format(30, 120))
+
+
+@pytest.mark.skipif("FLOWFABRIC_SLOW" not in os.environ, reason="it takes three minutes")
+def test_flows_go_on_after_a_rest_with_keepalives(lab):
+    with players(lab, PORTS.values()) as resting:
+        time.sleep(170)
+        assert_go_on(resting)
+    assert agent_status(lab)["counters"]["probes"]["keepalive"] > 0
+
+
+@both_families
+@pytest.mark.parametrize("port", [53, 1023])
+def test_a_player_on_a_low_port_is_answered_from_the_anycast_address(lab, family, port):
+    with lab.open(family, UDP) as udp:
+        udp.bind(("", port))
+        udp.connect((lab.vips[family], ECHO_PORT))
+        assert exchange(udp, b"low") == b"low"
+
+
+@both_families
+def test_a_wildcard_socket_that_connects_to_its_player_goes_on_hearing_it(lab, family):
+    with open_server(lab, family) as server, lab.connect(family, UDP, port=OWN_PORT) as udp:
+        udp.send(b"first")
+        server.connect(server.recvfrom(100)[1])
+        for sender, receiver in [(udp, server), (server, udp)] * 2:
+            for data in (b"more", os.urandom(4000)):
+                sender.send(data)
+                assert receiver.recv(5000) == data
+
+
+@both_families
+def test_a_reply_comes_from_the_address_that_was_asked(lab, family):
+    with lab.open(family, UDP, place="router") as asker:
+        for address in [own_address(lab, family), lab.vips[family]] * 2:
+            asker.sendto(b"?", (address, ECHO_PORT))
+            assert asker.recvfrom(10)[1][:2] == (address, ECHO_PORT)
+
+
+@both_families
+def test_what_the_host_sends_of_its_own_from_a_services_port_is_left_alone(lab, family):
+    with (
+        open_server(lab, family) as server,
+        lab.connect(family, UDP, port=OWN_PORT) as udp,
+        lab.open(family, UDP) as directory,
+    ):
+        udp.send(b"join")
+        player = server.recvfrom(100)[1]
+        directory.bind((player[0], 0))
+        for data in (b"I am here", os.urandom(4000)):
+            server.sendto(data, directory.getsockname())
+            received, source = directory.recvfrom(5000)
+            assert (received, source[0]) == (data, own_address(lab, family))
+
+
+@both_families
+@pytest.mark.parametrize("action", ["agent_restart", "agent_upgrade"])
+def test_a_wildcard_server_can_speak_first_under_a_new_agent(lab, family, action):
+    with open_server(lab, family) as server, lab.connect(family, UDP, port=OWN_PORT) as udp:
+        udp.send(b"join")
+        player = server.recvfrom(100)[1]
+        filter_before = shell(lab, f"tc filter show dev {TUN} ingress")
+        lab.do(action, site=0, backend=0, **({"restart_after_ms": 0} if action == "agent_restart" else {}))
+        wait_until(lambda: shell(lab, f"tc filter show dev {TUN} ingress") != filter_before, "a new program")
+        wait_until(lambda: server.sendto(b"news", player) and select.select([udp], [], [], 0.1)[0], "news", 2)
+        assert udp.recv(100) == b"news"
+
+
+PASS_ALL = "bpf bytecode '1,6 0 0 1' classid 1:1"  # Like any filter that matches, it ends the search.
+MEDDLING = {
+    "rules-flushed": "ip rule flush; ip rule add priority 32766 table main",
+    "qdisc-deleted": "tc qdisc delete dev eth0 clsact",
+    "filters-deleted": f"tc filter delete dev eth0 egress; tc filter delete dev {TUN} ingress",
+    "filter-ahead": f"tc filter add dev eth0 egress priority 1 handle 1 {PASS_ALL}",
+    "priority-taken": "tc filter delete dev eth0 egress; "
+    "until tc filter add dev eth0 egress priority 1 protocol ip u32 match ip dport 9 0xffff classid 1:1; "
+    "do tc filter delete dev eth0 egress; done",
+    "addresses-flushed": f"ip address flush dev {TUN}",
+    "device-down": f"ip link set {TUN} down",
+    "device-deleted": f"ip link delete {TUN}",
+}
+
+
+@pytest.mark.parametrize("script", MEDDLING.values(), ids=MEDDLING.keys())
+def test_the_agent_restores_what_another_program_undoes(lab, script):
+    with players(lab) as old:
+        shell(lab, script)
+        assert_go_on(old)
+        with players(lab) as new:
+            assert_go_on(new)
+    assert agent_status(lab)["ready"]
+
+
+@pytest.mark.parametrize("script", [f"ip link delete {TUN}", f"ip route flush dev {TUN}"])
+def test_a_forwarder_restores_its_device_and_routes(lab, script):
+    with players(lab) as old:
+        for site in range(3):
+            shell(lab, script, f"forwarder {site} 0")
+        assert_go_on(old)
+
+
+def test_replies_keep_to_a_second_uplink_that_appears_later(lab):
+    pid = lab.start(HOST, "sh", "-c", "echo; exec sleep 60")
+    pid.stdout.readline()
+    shell(lab, f"ip link add second up type veth peer name eth1 netns {pid.pid}", "router")
+    shell(lab, "ip address add 198.19.9.1/24 dev second", "router")
+    shell(lab, "ip link set eth1 up; ip address add 198.19.9.2/24 dev eth1")
+    shell(lab, f"ip route add default via 198.19.9.1 table 9; ip rule add from {lab.vips[V4]} table 9")
+    with lab.connect(V4) as tcp:
+        read_greeting(tcp)
+        assert_echoes(tcp, 1 << 20)
+    assert json.loads(shell(lab, "ip -json -stats link show eth1"))[0]["stats64"]["tx"]["bytes"] > 1 << 20
+    shell(lab, "ip link delete eth1; ip rule delete table 9")
+    with players(lab) as new:
+        assert_go_on(new)
+
+
+BEYOND_REPAIR = {
+    "ingress-qdisc": (
+        "until tc qdisc add dev eth0 ingress; do tc qdisc delete dev eth0 clsact; done",
+        "tc qdisc delete dev eth0 ingress",
+        "eth0",
+    ),
+    "no-route": ("ip -6 route delete default", "ip route add default via fd00::1", "default route"),
+}
+
+
+@pytest.mark.parametrize(("harm", "cure", "reason"), BEYOND_REPAIR.values(), ids=BEYOND_REPAIR.keys())
+def test_a_host_that_cannot_be_put_right_closes_and_its_players_are_reset(lab, harm, cure, reason):
+    with lab.connect(V6) as tcp:
+        read_greeting(tcp)
+        shell(lab, harm)
+        harmed_at = time.monotonic()
+        with pytest.raises(ConnectionResetError):
+            tcp.recv(1)
+        assert time.monotonic() - harmed_at <= 2
+    status = agent_status(lab)
+    assert not status["ready"]
+    assert reason in status["fault"]
+    wait_for_hosts(lab, 0)
+    shell(lab, cure)
+    wait_for_hosts(lab, 1)
+    with players(lab) as new:
+        assert_go_on(new)
+
+
+def test_an_upgrade_removes_the_rules_and_routes_of_version_0_2_0(lab):
+    before = shell(lab, "ip -4 rule; ip -6 rule")
+    script = ""
+    for flag, vip in (("-4", lab.vips[V4]), ("-6", lab.vips[V6])):
+        script += f"""
+            ip {flag} route add default dev {TUN} table 7000 scope global metric 1 protocol 70
+            ip {flag} rule add priority 7000 from {vip} iif lo table 7000 protocol 70
+            ip {flag} rule add priority 7003 iif lo nop protocol 70"""
+    with players(lab) as old:
+        lab.do("agent_restart", site=0, backend=0, restart_after_ms=400)
+        shell(lab, script)
+        wait_until(lambda: shell(lab, "ip -4 rule; ip -6 rule") == before, "the rules go")
+        assert_go_on(old)
+    assert "table 7000" not in shell(lab, "ip route show table all")
+
+
+def test_a_full_state_folder_is_a_refusal(lab):
+    config = lab.backend(0, 0)["config"]
+    folder = Path(config).parent / tomllib.loads(Path(config).read_text())["agent"]["state_dir"]
+    lab.do("agent_restart", site=0, backend=0, restart_after_ms=600_000)
+    wait_until(lambda: "NO-CARRIER" in shell(lab, f"ip link show {TUN}"), "the agent has gone")
+
+    def start_with_room(size):
+        script = f"mount -t tmpfs -o size={size} none {folder}; exec {PROGRAM} agent --config {config} 2>&1"
+        return lab.start(HOST, "unshare", "--mount", "sh", "-ec", script)
+
+    cramped = start_with_room("128k")
+    assert cramped.wait(10) == 1
+    assert "no room for the agent's table" in cramped.stdout.read()
+
+    agent = start_with_room("4m")
+    assert any("with a blank table" in line for line in agent.stdout)
+    wait_for_hosts(lab, 1)
+    filler = f"/proc/{agent.pid}/root{folder}/filler"
+    with players(lab) as old, lab.open(V4, UDP) as crowd:
+        shell(lab, f"! cat /dev/zero >{filler}")
+        ports = iter(range(10_000, 60_000))
+
+        def is_full():
+            for port in itertools.islice(ports, 200):
+                crowd.sendto(b"join", (lab.vips[V4], port))
+            return "full" in agent_status(lab)["fault"]
+
+        wait_until(is_full, "the table can grow no more")
+        wait_for_hosts(lab, 0)
+        with pytest.raises(ConnectionRefusedError):
+            lab.connect(V4)
+        assert_go_on(old)
+    shell(lab, f"rm {filler}")
+    wait_for_hosts(lab, 1)
+    with players(lab) as new:
+        assert_go_on(new)
