@@ -175,7 +175,7 @@ Json make_report(const Scenario& scenario, const Outcome& outcome, const Measure
       std::ranges::all_of(expectations, [](const Json& result) { return result.at("held") == true; });
   // No lateness of the lab's can explain a packet at the wrong server.
   const bool misrouted = figures.at("violations").at("misrouted") != 0 || figures.at("stray_packets") != 0;
-  const bool is_right = outcome.violations == 0 && !misrouted;
+  const bool is_right = outcome.violations == 0 && !misrouted && figures.at("wrong_refusals") == 0;
   const std::string why_void = misrouted ? "" : void_reason(outcome, measurements);
 
   Json report{{"name", scenario.name}, {"seed", scenario.seed}, {"duration_ms", scenario.duration_ms}};

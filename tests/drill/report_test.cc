@@ -26,14 +26,14 @@ TEST(Report, AStrayBreaksIt) {
   EXPECT_EQ(report_of("", {blank_figures()}, measurements)["verdict"], "broken");
 }
 
-TEST(Report, ANeedlessRefusalIsWrongUnlessAForwarderWasOverloaded) {
+TEST(Report, ANeedlessRefusalBreaksItUnlessAForwarderWasOverloaded) {
   Outcome outcome{blank_figures()};
   outcome.figures["connections"]["refused_needlessly"] = 5;
   Measurements measurements;
   measurements.forwarders.counters["refused_connections.busy"] = 4;
-  EXPECT_EQ(report_of("", outcome, measurements)["wrong_refusals"], 1);
+  EXPECT_EQ(report_of("", outcome, measurements)["verdict"], "broken");
   measurements.forwarders.counters["refused_connections.busy"] = 5;
-  EXPECT_EQ(report_of("", outcome, measurements)["wrong_refusals"], 0);
+  EXPECT_EQ(report_of("", outcome, measurements)["verdict"], "held");
 }
 
 TEST(Report, BoundsAreInclusive) {
