@@ -11,7 +11,7 @@ local CONTACTS = { [0] = "direct", "relayed", "suspect", "dead", "unheard" }
 -- `name:type`; `name:type*` is a list.
 local MESSAGES = {
   { "Data", "hold packet:packet" },
-  { "Admit", "ingress id ballot:ballot epoch packet:packet" },
+  { "Admit", "ingress id ballot:ballot epoch packet:packet repeated" },
   { "Rejected", "flow:flow floor:ballot" },
   { "Query", "id flow:flow" },
   { "Mine", "id flow:flow hold isns:Isns" },
@@ -20,7 +20,7 @@ local MESSAGES = {
   { "Fragment", "received:ballot packet:packet" },
   { "Who", "node" },
   { "Introduce", "node:NodeInfo" },
-  { "Offer", "id runner round host ballot:ballot epoch stamp packet:packet" },
+  { "Offer", "id runner round host ballot:ballot epoch stamp packet:packet repeated" },
   { "Ahead", "host isn packet:packet" },
   { "Open", "id flow:flow isn persist" },
   { "Chosen", "id host ballot:ballot epoch" },
@@ -59,6 +59,7 @@ local MESSAGES = {
   { "Confirmed", "flow:flow" },
   { "Deposit", "sent:ballot epoch page:Page" },
   { "DepositKept", "id shard" },
+  { "NoPlace", "id" },
 }
 -- Numbers of these types are written against the last one of the same type.
 local SERIES = { ballot = true, proposal = true, grant = true, vouch = true }

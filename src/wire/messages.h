@@ -54,6 +54,10 @@ struct Admit {
   Ballot ballot;
   Revision epoch;
   Bytes packet;
+  bool repeated;  // The client has sent its first packet before.
+};
+struct NoPlace {  // Answers an Admit: the table has room only for those that are repeated.
+  uint64_t id;
 };
 struct Rejected {  // The Admit's ballot or epoch was too low.
   Flow flow;
@@ -157,6 +161,7 @@ struct Offer {
   Revision epoch;
   uint64_t stamp;
   Bytes packet;
+  bool repeated;
 };
 struct Vouch {  // A copy of a Grant.
   NodeId runner;
@@ -379,10 +384,10 @@ using All =
     mp_list<Data, Admit, Rejected, Query, Mine, Absent, NotMine, Fragment, Who, Introduce, Offer, Ahead, Open,
             Chosen, Refused, Propose, Grant, Deny, Routed, Release, Read, Votes, Config, Copy, Page, Behind,
             Stamp, Proposed, Vouch, Found, Ping, Pong, Young, Closed, Brief, Beat, Report, Echo, View, Relay,
-            Owed, SoleCopy, Scattered, Passed, Relayed, Finished, Confirmed, Deposit, DepositKept>;
+            Owed, SoleCopy, Scattered, Passed, Relayed, Finished, Confirmed, Deposit, DepositKept, NoPlace>;
 // The others are flow-table messages.
 using OnTunnel = mp_list<Data, Admit, Rejected, Query, Mine, Absent, NotMine, Fragment, Who, Introduce, Offer,
-                         Ahead, Owed, Scattered, Confirmed>;
+                         Ahead, Owed, Scattered, Confirmed, NoPlace>;
 using OnLiveness = mp_list<Beat, Report, Echo, View>;
 
 template <typename Message, typename List>

@@ -102,7 +102,7 @@ void BusyFabric::take_answers() {
     if (answered_[player] || !packet.has(tcp::kRst)) continue;
     answered_[player] = true;
     ++outcome_.refused;
-    reconnects_.insert(wired_.now + player % 500 * 1ms);
+    if (reconnecting_) reconnects_.insert(wired_.now + player % 500 * 1ms);
   }
 }
 
@@ -114,6 +114,8 @@ BusyFabric::Outcome BusyFabric::run_for(Duration span, size_t connects_per_ms, s
     while (const auto resend = resends_.extract(wired_.now)) {
       const uint32_t player = resend.mapped();
       if (answered_[player]) continue;
+      syns_.resize(answered_.size());
+      if (++syns_[player] == 3) ++outcome_.answered_late;
       send(player, {.flags = tcp::kSyn});
       resends_.emplace(wired_.now + 1s, player);
     }

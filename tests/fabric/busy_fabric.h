@@ -16,7 +16,8 @@ class BusyFabric {
   struct Outcome {
     size_t opened = 0;
     size_t refused = 0;
-    size_t packets_lost = 0;  // Of open connections, like the delay.
+    size_t answered_late = 0;  // Third SYNs.
+    size_t packets_lost = 0;   // Of open connections, like the delay.
     Duration worst_delay{};
     size_t last_resorts = 0;  // Milliseconds for which a forwarder has lowered its route.
   };
@@ -27,6 +28,8 @@ class BusyFabric {
   Outcome run_for(Duration span, size_t connects_per_ms, size_t packets_per_ms);
   // From now on, so many SYNs come each millisecond from addresses that never answer.
   void set_flood(size_t syns_per_ms) { flood_per_ms_ = syns_per_ms; }
+  // Whether a refused player comes back.
+  void set_reconnects(bool on) { reconnecting_ = on; }
   WiredFabric& wired() { return wired_; }
 
  private:
@@ -51,13 +54,15 @@ class BusyFabric {
   WiredFabric wired_{1'000'000};
   Sealer sealer_{wired_.settings.keys.cluster};
   std::array<Core, fuzzing::kSites> cores_;
-  std::vector<bool> answered_;  // By player.
+  std::vector<bool> answered_;  // By player, like the next.
+  std::vector<uint8_t> syns_;
   std::vector<uint32_t> open_;
   std::multimap<Time, uint32_t> resends_;
   std::multimap<Time, uint32_t> handshakes_;
   std::multiset<Time> reconnects_;
   size_t packets_sent_ = 0;
   size_t flood_per_ms_ = 0;
+  bool reconnecting_ = true;
   Outcome outcome_;
 };
 

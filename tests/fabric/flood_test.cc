@@ -14,6 +14,9 @@ Owned first_packet(const Flow& flow) { return flow.is_tcp() ? syn(flow) : udp_pa
 
 class Flood : public testing::Test {
  protected:
+  explicit Flood(size_t max_flows = kMaxFlows, size_t max_holds = kMaxFlows)
+      : fabric_(max_flows, max_holds) {}
+
   // Returns the flows whose packets have reached a server since the last call.
   std::vector<Flow> serve() {
     std::vector<Flow> served;
@@ -43,7 +46,7 @@ class Flood : public testing::Test {
     for (int tries = 0; tries < 2; ++tries) {
       serve();
       fabric_.from_player(1, first_packet(flow));
-      fabric_.run_for(40ms);
+      fabric_.run_for(tries == 0 ? 40ms : 200ms);
       if (std::ranges::count(serve(), flow) > 0) {
         const Segment ack{.seq = 2, .ack = kServerIsn + 1, .flags = tcp::kAck};
         fabric_.from_player(1, flow.is_tcp() ? tcp_packet(flow, ack) : udp_packet(flow));
@@ -61,7 +64,7 @@ class Flood : public testing::Test {
     });
   }
 
-  WiredFabric fabric_{kMaxFlows};
+  WiredFabric fabric_;
   uint32_t forged_ = 10 << 24;
   bool servers_answer_ = true;
   Protocol flooded_with_ = Protocol::kTcp;
@@ -74,7 +77,7 @@ TEST_F(Flood, OfSynsTakesAThirdOfTheTablesAndARealClientHearsOnlyItsServer) {
   EXPECT_TRUE(connects(player_, 1s));
   EXPECT_EQ(sent_to(player_), 1);
   EXPECT_TRUE(connects(flow_from(2, Protocol::kUdp), 50ms));
-  EXPECT_NEAR(votes(), kMaxFlows / 3, kMaxFlows / 30);
+  EXPECT_NEAR(votes(), kMaxFlows / 3.0, kMaxFlows / 30.0);
   EXPECT_EQ(fabric_.count("refused_connections"), 0);
 }
 
@@ -83,7 +86,7 @@ TEST_F(Flood, OfUdpTakesAThirdOfTheTablesAlthoughTheServersAnswer) {
   flood(Protocol::kUdp, 3s);
   EXPECT_TRUE(connects(player_, 50ms));
   EXPECT_TRUE(connects(flow_from(2, Protocol::kUdp), 50ms));
-  EXPECT_NEAR(votes(), kMaxFlows / 3, kMaxFlows / 30);
+  EXPECT_NEAR(votes(), kMaxFlows / 3.0, kMaxFlows / 30.0);
 }
 
 TEST_F(Flood, AUdpClientThatSendsOnceIsRefusedInTimeAndItsNextTryOpens) {
@@ -98,7 +101,7 @@ TEST_F(Flood, AUdpClientThatSendsOnceIsRefusedInTimeAndItsNextTryOpens) {
 TEST_F(Flood, ThatRepeatsItsPacketsTakesHalfAndLeavesRoomForTheOtherProtocol) {
   servers_answer_ = false;
   flood(Protocol::kUdp, 3s, 4);
-  EXPECT_NEAR(votes(), kMaxFlows / 2, kMaxFlows / 20);
+  EXPECT_NEAR(votes(), kMaxFlows / 2.0, kMaxFlows / 20.0);
   EXPECT_TRUE(connects(player_, 50ms));
 }
 
@@ -168,6 +171,30 @@ TEST_F(Flood, AClientThatWasDeferredBeforeAHandoverIsAnsweredAtItsSecondSyn) {
   fabric_.from_player(1, syn(player_));
   flood(Protocol::kTcp, 800ms);
   EXPECT_EQ(sent_to(player_), 1);
+}
+
+class FloodOfSmallHosts : public Flood {
+ protected:
+  FloodOfSmallHosts() : Flood(1'000'000, kMaxFlows / 3) {}
+
+  uint64_t holds() const {
+    uint64_t holds = 0;
+    for (uint32_t id = 4; id <= 6; ++id) holds += fabric_.holds(id);
+    return holds;
+  }
+};
+
+TEST_F(FloodOfSmallHosts, LeavesRoomForBothProtocolsAlsoAfterTheAgentsRestart) {
+  for (const Protocol protocol : {Protocol::kUdp, Protocol::kTcp}) {
+    flooded_with_ = protocol;
+    flood(protocol, 1s);
+    for (uint32_t id = 4; id <= 6; ++id) fabric_.crash_agent(id);
+    flood(protocol, 1s);
+    const auto port = static_cast<uint16_t>(protocol);
+    EXPECT_TRUE(connects(flow_from(port, Protocol::kTcp), 1s));
+    EXPECT_TRUE(connects(flow_from(port, Protocol::kUdp), 100ms));
+  }
+  EXPECT_NEAR(holds(), kMaxFlows * 5 / 9.0, kMaxFlows / 30.0);  // A third, and a third of the rest.
 }
 
 }  // namespace

@@ -55,6 +55,30 @@ TEST_F(OverloadTest, ABurstOfNewConnectionsGetsOnlyTheTimeThatOpenOnesLeave) {
   expect_recovery();
 }
 
+TEST_F(OverloadTest, FarMoreThanCapacityKeepsAdmissionsUpAndEndsWithItsCause) {
+  // Here a refusal costs as much as a message, so this takes the fifth of the cores that twelve times the
+  // capacity does in a drill.
+  constexpr size_t kBurstPerMs = 140;
+  fabric_.set_reconnects(false);
+  const auto run = [&](Duration span, size_t connects_per_ms) {
+    return fabric_.run_for(span, connects_per_ms, 20);
+  };
+  run(500ms, 2);
+  std::vector<size_t> opened;
+  for (int second = 0; second < 3; ++second) {
+    const BusyFabric::Outcome burst = run(1s, kBurstPerMs);
+    EXPECT_EQ(burst.packets_lost + burst.last_resorts + burst.answered_late, 0);
+    EXPECT_LT(burst.worst_delay, 100ms);
+    EXPECT_LT(burst.opened, kBurstPerMs * 1000 / 2) << "it was no overload";
+    opened.push_back(burst.opened);
+  }
+  EXPECT_GT(std::ranges::min(opened), std::ranges::max(opened) * 8 / 10);
+  EXPECT_EQ(run(2s, 2).answered_late, 0);
+  const BusyFabric::Outcome calm = run(500ms, 2);
+  EXPECT_EQ(calm.refused, 0);
+  EXPECT_NEAR(calm.opened, 1000, 10);
+}
+
 TEST_F(OverloadTest, AShortQueueThatNeverEmptiesStarvesNobody) { EXPECT_EQ(refused_from_window(2s), 0); }
 
 TEST_F(OverloadTest, AShortQueueIsServedInOrderAgainAfterAHoldUp) {

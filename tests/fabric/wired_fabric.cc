@@ -47,13 +47,14 @@ Owned udp_packet(const Flow& flow, size_t payload_bytes) {
   return packet;
 }
 
-WiredFabric::WiredFabric(size_t max_flows) {
+WiredFabric::WiredFabric(size_t max_flows, std::optional<size_t> max_holds)
+    : max_holds_(max_holds.value_or(max_flows)) {
   settings.shards = 64;
   settings.max_flows = max_flows;
   membership_ = make_membership(settings.shards);
   for (uint32_t id = 1; id <= kSites; ++id) {
     forwarders_.push_back(make_forwarder(id));
-    tables_.emplace_back(Agent::table_bytes(settings) / sizeof(fuzzing::TableMemory) + 1);
+    tables_.emplace_back(Agent::table_bytes(agent_settings()) / sizeof(fuzzing::TableMemory) + 1);
     brief(*agents_.emplace_back(make_agent(kSites + id)));
   }
   run_for(1s);
@@ -64,13 +65,20 @@ std::unique_ptr<Forwarder> WiredFabric::make_forwarder(uint32_t id) {
   return std::make_unique<Forwarder>(settings, self, membership_, static_cast<Unplugged&>(*this), now);
 }
 
+Settings WiredFabric::agent_settings() const {
+  Settings of_agent = settings;
+  of_agent.max_flows = max_holds_;
+  return of_agent;
+}
+
 MutableBytes WiredFabric::table(uint32_t id) {
-  return {reinterpret_cast<uint8_t*>(tables_.at(id - 1 - kSites).data()), Agent::table_bytes(settings)};
+  return {reinterpret_cast<uint8_t*>(tables_.at(id - 1 - kSites).data()),
+          Agent::table_bytes(agent_settings())};
 }
 
 std::unique_ptr<Agent> WiredFabric::make_agent(uint32_t id, HoldIndex* preview) {
-  return std::make_unique<Agent>(settings, node_info(id), table(id), static_cast<Unplugged&>(*this), now,
-                                 preview);
+  return std::make_unique<Agent>(agent_settings(), node_info(id), table(id), static_cast<Unplugged&>(*this),
+                                 now, preview);
 }
 
 void WiredFabric::crash_agent(uint32_t id) {
@@ -139,7 +147,7 @@ void WiredFabric::restart_forwarders(const std::vector<uint32_t>& ids) {
 
 size_t WiredFabric::hand_over(uint32_t id, const std::function<void()>& between_slices) {
   if (id > kSites) {
-    const std::shared_ptr<HoldIndex> preview = Agent::preview(settings, table(id));
+    const std::shared_ptr<HoldIndex> preview = Agent::preview(agent_settings(), table(id));
     Archive saving;
     agent(id)->carry(saving);
     agent(id) = make_agent(id, preview.get());

@@ -41,7 +41,7 @@ class WiredFabric final : fuzzing::Unplugged {
   };
 
   // Returns when the fabric takes connections.
-  explicit WiredFabric(size_t max_flows = 50'000);
+  explicit WiredFabric(size_t max_flows = 50'000, std::optional<size_t> max_holds = std::nullopt);
 
   void from_player(uint32_t id, Bytes packet) { forwarder(id).on_player_packets({&packet, 1}, now, now); }
   // The server accepts a SYN, with this ISN, and answers a datagram.
@@ -59,6 +59,7 @@ class WiredFabric final : fuzzing::Unplugged {
 
   const std::shared_ptr<const Membership>& membership() const { return membership_; }
   Forwarder& forwarder(uint32_t id) { return *forwarders_.at(id - 1); }
+  size_t holds(uint32_t id) const { return agents_.at(id - 1 - fuzzing::kSites)->status().holds; }
   // Over all nodes.
   uint64_t count(Counter counter) const;
   uint64_t count(std::string_view family) const;
@@ -78,11 +79,13 @@ class WiredFabric final : fuzzing::Unplugged {
   void send_to_server(uint16_t backend, Bytes packet) override;
 
   std::unique_ptr<Forwarder> make_forwarder(uint32_t id);
+  Settings agent_settings() const;
   MutableBytes table(uint32_t id);
   std::unique_ptr<Agent> make_agent(uint32_t id, HoldIndex* preview = nullptr);
   void brief(Agent& agent) const;
   std::unique_ptr<Agent>& agent(uint32_t id) { return agents_.at(id - 1 - fuzzing::kSites); }
 
+  size_t max_holds_;
   std::shared_ptr<const Membership> membership_;
   std::array<std::deque<Owned>, fuzzing::kSites> unread_;
   size_t delivered_ = 0;  // Of `tapped`.

@@ -35,7 +35,11 @@ void Notifier::refuse(const Flow& flow, uint32_t isn, msg::Refusal why) {
 }
 
 void Notifier::refuse(const Flow& flow, uint32_t isn, Counter why, uint32_t repeats) {
-  record(refusals_, {flow, why, NodeId::kNone, flow.is_tcp() ? isn : 0, now_});
+  if (why == Counter::kRefusedBusy && flow.is_tcp() && !logged_as_busy_.take(now_)) {
+    counters_.add(why);
+  } else {
+    record(refusals_, {flow, why, NodeId::kNone, flow.is_tcp() ? isn : 0, now_});
+  }
   send({flow, {.ack = isn + 1, .flags = tcp::kRst | tcp::kAck}, repeats});
 }
 

@@ -65,6 +65,7 @@ class Notifier {
   EndingLog resets_;
   EndingLog refusals_;
   std::deque<Notice> repeats_;
+  Allowance logged_as_busy_{1'000, 1'000};  // The log costs an overloaded node more than the RST.
   Allowance allowance_{150'000, 1'500};  // After a site loss, the first notices matter more than the repeats.
 };
 

@@ -1,5 +1,7 @@
 #include "fabric/gate/gate.h"
 
+#include "fabric/common/shares.h"
+
 namespace ff {
 namespace {
 
@@ -48,6 +50,11 @@ void Gate::on_admit(const msg::Admit& admit) {
   const bool announces = hold != nullptr || !key.flow.is_tcp();
   if (hold == nullptr) {
     if (bars_.has(key.flow)) return node_.counters.add(Counter::kDropRejectedAdmit);
+    if (!has_place(key.flow, true)) return refuse(key, packet.seq, Counter::kRefusedTableFull);
+    if (!has_place(key.flow, admit.repeated)) {
+      release_later(key);
+      return node_.post.send(admit.ingress, msg::NoPlace{admit.id});
+    }
     hold = begin_hold(key, packet.seq);
     if (hold == nullptr) return;
   } else if (!hold->has_seen_syn(packet.seq) && past_drain(key.flow, hold->backend)) {
@@ -86,10 +93,14 @@ void Gate::announce_close(const Hold& hold) {
   tell_homes(hold, msg::Finished{hold.flow, node_.self.id, hold.isn, true});
 }
 
-// The refused packet's votes would lead the client's next try here too, and can be released once the floor
-// has passed them.
 void Gate::refuse(const Key& key, uint32_t isn, Counter why) {
   node_.notifier.refuse(key.flow, isn, why);
+  release_later(key);
+}
+
+// The refused packet's votes would lead the client's next try here too, and can be released once the floor
+// has passed them.
+void Gate::release_later(const Key& key) {
   if (refused_.size() < kMostRefused) refused_.emplace_back(node_.now() + kFloorLag + kBeat, key);
 }
 
@@ -105,6 +116,14 @@ bool Gate::past_drain(const Flow& flow, uint16_t backend) const {
   return flow.is_tcp() && backends_.closed_for(backend, node_.now()) > kDrainDeadline;
 }
 
+// The ingresses' shares assume that this table is as large as theirs, and gets its even part of the flows.
+bool Gate::has_place(const Flow& flow, bool repeated) const {
+  const size_t unconfirmed = table_.unconfirmed(flow);
+  const auto room = static_cast<double>(node_.settings.max_flows - table_.size() + unconfirmed);
+  const double share = kCommonShare + (repeated ? kRepeatersShare : 0);
+  return static_cast<double>(unconfirmed) < std::max(room * share, kFewestPlaces * (repeated ? 2 : 1));
+}
+
 Hold* Gate::begin_hold(const Key& key, uint32_t isn) {
   const std::optional<ServiceId> service = find_service(node_.settings.services, key.flow);
   std::optional<uint16_t> backend = service ? backends_.pick(*service, key.position()) : std::nullopt;
@@ -116,9 +135,7 @@ Hold* Gate::begin_hold(const Key& key, uint32_t isn) {
     refuse(key, isn, backend ? Counter::kRefusedTableFull : Counter::kRefusedNoBackend);
     return nullptr;
   }
-  if (key.flow.is_tcp()) return hold;
-  hold->attempt = Hold::Attempt::kSent;
-  node_.counters.add(Counter::kOpened);
+  if (!key.flow.is_tcp()) node_.counters.add(Counter::kOpened);
   return hold;
 }
 
@@ -134,9 +151,12 @@ void Gate::on_data(Peer& from, const msg::Data& data) {
   }
   const bool was_open = hold->open();
   const bool was_connecting = hold->connecting();
+  const bool was_unconfirmed = hold->unconfirmed();
   const uint32_t server_isn = hold->attempt_server_isn;
   if (hold->is_confirmed_by(packet)) node_.post.send(from, msg::Confirmed{packet.flow});
-  if (hold->on_client_packet(packet, to_seconds(node_.now()))) {
+  const bool belongs = hold->on_client_packet(packet, to_seconds(node_.now()));
+  if (was_unconfirmed && !hold->unconfirmed()) table_.note_confirmed(*hold);
+  if (belongs) {
     if (was_connecting && hold->flow.is_tcp() && !hold->connecting()) node_.counters.add(Counter::kOpened);
     if (hold->attempt_server_isn != server_isn) announce(*hold);
     if (was_open && !hold->open()) announce_close(*hold);

@@ -46,6 +46,7 @@ class Gate {
   Ballot floor() const { return node_.clocks.ballot() - kFloorLag; }
   bool past_drain(const Flow& flow, uint16_t backend) const;
   // Null if the client has been refused.
+  bool has_place(const Flow& flow, bool repeated) const;
   Hold* begin_hold(const Key& key, uint32_t isn);
   void deliver(const Hold& hold, const Packet& packet);
   void follow_server(Hold& hold, const Packet& packet);
@@ -61,6 +62,7 @@ class Gate {
   void let_go(Hold& hold);
   void release(const Key& key);
   void refuse(const Key& key, uint32_t isn, Counter why);
+  void release_later(const Key& key);
   void release_refused();
   void send_to_server(const Hold& hold, const Segment& segment);
   void reset_server(const Hold& hold);

@@ -63,6 +63,7 @@ struct Hold {
   }
 
   bool open() const { return state == State::kOpen; }
+  bool unconfirmed() const { return flow.is_tcp() ? state == State::kNone : attempt != Attempt::kNone; }
   // The server may have a socket for the attempt.
   bool connecting() const { return attempt == Attempt::kSent || attempt == Attempt::kAnswered; }
   bool has_seen_syn(uint32_t seq) const {

@@ -118,6 +118,7 @@ void HoldTable::take_up(const HoldIndex& index, uint32_t record) {
   if (used) {
     require_intact(intact(hold));
     ++sizes_by_backend_[hold.backend];
+    if (hold.unconfirmed()) ++unconfirmed_like(hold);
     if (hold.awaited) hold.awaited = false;  // The nudges ended with the last agent.
   } else {
     free_.push_back(record);
@@ -146,15 +147,18 @@ Hold* HoldTable::add(const Key& key, uint16_t backend, Seconds keep_until) {
   header_.last_hold_id = header_.last_hold_id % UINT32_MAX + 1;
   Hold& hold = records_[record];
   hold = {.flow = key.flow, .backend = backend, .keep_until = keep_until};
+  if (!key.flow.is_tcp()) hold.attempt = Hold::Attempt::kSent;
   order_stores();
   hold.id = HoldId{header_.last_hold_id};
   index_.add(key, {record});
   ++sizes_by_backend_[backend];
+  ++unconfirmed_like(hold);
   return &hold;
 }
 
 void HoldTable::erase(const Key& key, Hold& hold) {
   --sizes_by_backend_[hold.backend];
+  if (hold.unconfirmed()) --unconfirmed_like(hold);
   hold.id = HoldId::kNone;
   index_.erase(key, [](const Place&) { return true; });
   free_.push_back(static_cast<uint32_t>(&hold - records_.data()));

@@ -60,6 +60,8 @@ class HoldTable {
   size_t size() const { return index_.size(); }
   size_t size(ShardId shard) const { return index_.size(shard); }
   std::span<const size_t> sizes_by_backend() const { return sizes_by_backend_; }
+  size_t unconfirmed(const Flow& like) const { return unconfirmed_[like.is_tcp() ? 0 : 1]; }
+  void note_confirmed(const Hold& hold) { --unconfirmed_like(hold); }
   std::span<ReplayMarks::Record> marks() { return marks_; }
   std::span<Hold> records() { return records_.first(header_.records_used); }
 
@@ -91,6 +93,7 @@ class HoldTable {
  private:
   using Place = HoldIndex::Place;
 
+  size_t& unconfirmed_like(const Hold& hold) { return unconfirmed_[hold.flow.is_tcp() ? 0 : 1]; }
   void take_up(const HoldIndex& index, uint32_t record);
 
   Header& header_;
@@ -99,6 +102,7 @@ class HoldTable {
   std::span<ReplayMarks::Record> marks_;
   FlowTable<Place> index_;
   std::vector<size_t> sizes_by_backend_;
+  std::array<size_t, 2> unconfirmed_{};  // Of each protocol.
   std::vector<uint32_t> free_;
   std::vector<Key> coming_;
 };

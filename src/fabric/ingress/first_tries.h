@@ -8,6 +8,7 @@
 #include "hashing/mix.h"
 #include "packet/time.h"
 #include "table/key.h"
+#include "table/prefetch.h"
 #include "table/zeroed_array.h"
 
 namespace ff {
@@ -24,6 +25,9 @@ class FirstTries {
     return true;
   }
 
+  void prefetch(const Key& key, Time now) {
+    if (in_use(now)) prefetch_lines(&groups_[key.hash], 2);
+  }
   bool has(const Key& key, uint32_t isn, Time now) {
     if (!in_use(now)) return false;
     const uint32_t tag = tag_of(key, isn);
@@ -53,7 +57,7 @@ class FirstTries {
     return entry.tag == 0 ? Duration::max() : kStep * static_cast<uint8_t>(step_at(now) - entry.step);
   }
 
-  ZeroedArray<Group, size_t{1} << 18> groups_;  // 16 MiB, or over a million a second.
+  ZeroedArray<Group, size_t{1} << 17> groups_;  // 8 MiB: about a million a second.
   Time in_use_until_ = Time::min();
 };
 

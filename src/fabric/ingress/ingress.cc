@@ -49,7 +49,8 @@ Ingress::Group Ingress::stage(std::span<const Bytes> packets, Group room) {
   for (Staged& next : group) new (&next.key) Key(node_.hasher.key(next.packet.flow));
   for (const Staged& next : group) cache_.prefetch(next.key);
   if (misses_ > group.size() / 8) {
-    for (const Staged& next : group) home_.prefetch(next.key);
+    for (const Staged& next : group)
+      next.packet.is_syn() ? openings_.prefetch(next.key) : home_.prefetch(next.key);
   }
   return group;
 }

@@ -65,7 +65,8 @@ void Openings::on_copy(Opening& opening) {
 }
 
 void Openings::turn_away_syn(const Key& key, const Answer& answer) {
-  if (!answers_.may_defer(answer) || !first_tries_.add(key, answer.isn, node_.now()))
+  const bool may_help = shares_.syns_look_forged() || real_deferrals_.take(node_.now());
+  if (!may_help || !answers_.may_defer(answer) || !first_tries_.add(key, answer.isn, node_.now()))
     return node_.notifier.refuse(key.flow, answer.isn, msg::Refusal::kBusy);
   node_.counters.add(Counter::kDeferredSyns);
   answers_.defer(key, answer);
@@ -96,7 +97,7 @@ bool Openings::keep(const Key& key, Bytes packet, Time received) {
   Opening* opening = openings_.find(key.flow);
   if (opening == nullptr) return false;
   opening->backlog.keep(node_, budget_, packet, received);
-  if (opening->waiting) note_repeat(*opening);
+  note_repeat(*opening);
   return true;
 }
 
@@ -114,9 +115,10 @@ Openings::Opening& Openings::begin(const Key& key, Backlog backlog, const Answer
 }
 
 void Openings::note_repeat(Opening& opening) {
-  if (opening.answer.repeated || !has_room(opening.key, true)) return;
+  WaitingLine& line = line_for(opening.key.flow.protocol, true);
+  if (opening.answer.repeated || (opening.waiting && !line.has_room())) return;
   opening.answer.repeated = true;
-  line_for(opening.key.flow.protocol, true).join(opening.id);
+  if (opening.waiting) line.join(opening.id);
 }
 
 // New connections get the time that open ones leave, here and at the homes.
@@ -183,9 +185,9 @@ void Openings::on_proposed(Peer& from, const msg::Proposed& proposed) {
   if (node_.now() + kOfferWaits >= opening->deadline()) return;
   opening->offered_to = proposed.host;
   opening->offered_at = proposed.ballot;
-  node_.post.send(proposed.collector,
-                  msg::Offer{opening->id, from.info.id, proposed.round, proposed.host, proposed.ballot,
-                             proposed.epoch, proposed.stamp, opening->backlog.front().bytes});
+  node_.post.send(proposed.collector, msg::Offer{opening->id, from.info.id, proposed.round, proposed.host,
+                                                 proposed.ballot, proposed.epoch, proposed.stamp,
+                                                 opening->backlog.front().bytes, opening->answer.repeated});
 }
 
 void Openings::on_chosen(Peer& from, const msg::Chosen& chosen) {
@@ -212,7 +214,7 @@ void Openings::admit(Opening& opening) {
       opening.admitted_to == NodeId::kNone)
     return openings_.schedule(opening, opening.answer.due);
   node_.post.send(*host, msg::Admit{node_.self.id, opening.id, chosen.ballot, chosen.epoch,
-                                    opening.backlog.front().bytes});
+                                    opening.backlog.front().bytes, opening.answer.repeated});
   await_mine(opening, *host);
 }
 
@@ -292,6 +294,14 @@ void Openings::on_mine(uint64_t id, Route route) {
   end(*opening);
 }
 
+// A UDP flow is admitted again until its deadline, since its next packet may come by then.
+void Openings::on_no_place(uint64_t id) {
+  Opening* opening = openings_.find(id);
+  if (opening == nullptr) return;
+  opening->no_place = true;
+  if (opening->key.flow.is_tcp()) fail(*opening, msg::Refusal::kBusy);
+}
+
 void Openings::on_confirmed(const Key& key) {
   if (CachedRoute* cached = cache_.find(key))
     shares_.give_back(key.flow.protocol, std::exchange(cached->share, Share::kNone), true);
@@ -306,14 +316,15 @@ void Openings::on_open_already(const Key& key, Route route) {
 }
 
 void Openings::fail(Opening& opening, msg::Refusal why) {
+  const bool got_no_turn = opening.waiting || opening.no_place;
+  if (got_no_turn) why = msg::Refusal::kBusy;
   const Key key = opening.key;
   const Answer answer = opening.answer;
-  const bool waited = opening.waiting;
   const Failure failure{why,           opening.admitted_to, opening.persist, opening.answer.received,
                         opening.since, opening.offered_to};
   Backlog backlog = std::move(opening.backlog);
   end(opening);
-  if (waited)
+  if (got_no_turn)
     return key.flow.is_tcp() ? turn_away_syn(key, answer) : turn_away_udp(key, std::move(backlog), failure);
   if (key.flow.is_tcp()) return node_.notifier.refuse(key.flow, answer.isn, why);
   if (failure.admitted_to != NodeId::kNone) backlog.pop_front();  // A tunnelled packet is never steered anew.
@@ -336,7 +347,7 @@ void Openings::carry(Archive& archive) {
     opening.backlog.carry(archive, budget_);
     archive(opening.waiting, opening.answer, opening.persist, opening.last_round, opening.copy_waiting,
             opening.chosen, opening.admitted_to, opening.offered_to, opening.offered_at, opening.since,
-            opening.started);
+            opening.started, opening.no_place);
   });
 }
 

@@ -3,7 +3,7 @@
 // It starts when the forwarder has time for it and the tables have a place. If not, as in a flood or an
 // overload, clients that have sent their first packet again go first. A first SYN that gets no turn is
 // deferred: it draws no answer, since any but the server's own would mislead a NAT or firewall on the way.
-// Everybody else who gets no turn is refused.
+// That would only double a lasting overload of real clients, who are refused like all the others.
 #pragma once
 
 #include <functional>
@@ -33,6 +33,7 @@ class Openings {
 
   Openings(const IngressParts& parts, Home& home, HandBack hand_back);
 
+  void prefetch(const Key& key) { first_tries_.prefetch(key, node_.now()); }
   void on_syn(const Key& key, const Packet& syn, Time received);
   void open_udp(const Key& key, Backlog backlog, bool looked_up, Time since);
   // Keeps a UDP packet if its flow is being opened.
@@ -43,6 +44,7 @@ class Openings {
   void on_refused(const msg::Refused& refused);
   void on_rejected(Peer& from, const msg::Rejected& rejected);
   void on_mine(uint64_t id, Route route);
+  void on_no_place(uint64_t id);
   void on_confirmed(const Key& key);
   // A host has said that it holds a UDP flow, in answer to a question.
   void on_open_already(const Key& key, Route route);
@@ -57,6 +59,7 @@ class Openings {
     Answer answer;
     bool persist = true;        // False only for a UDP flow that has not been looked up.
     bool waiting = false;       // Its round has yet to be asked for.
+    bool no_place = false;      // At its host.
     bool last_round = false;    // The ingress will not run another itself.
     bool copy_waiting = false;  // It came after the offer, and is admitted when the round ends.
     Time since{};               // See Failure.
@@ -110,7 +113,8 @@ class Openings {
   Lines udp_lines_;
   UnconfirmedShares shares_;
   FirstTries first_tries_;
-  Allowance udp_refusals_{20'000, 20'000};  // Each takes a lookup in every site.
+  Allowance real_deferrals_{1'000, 10'000};  // Enough for a hold-up.
+  Allowance udp_refusals_{20'000, 20'000};   // Each takes a lookup in every site.
   AnswerTimer answers_;
 };
 

@@ -1,13 +1,13 @@
 #include "fabric/ingress/unconfirmed_shares.h"
 
+#include "fabric/common/shares.h"
+
 namespace ff {
 namespace {
 
-constexpr double kCommonShare = 1.0 / 3;
-constexpr double kRepeatersShare = 1.0 / 6;
 constexpr double kCreditPerSecond = 1000;  // Above what a few servers that accept nobody would use.
 constexpr double kCreditForConfirmed = 2;
-constexpr double kFewestPlaces = 16;  // So that real clients can fill a table to its end.
+constexpr double kKeptEachBeat = 0.8;  // Of the recent counts.
 
 }  // namespace
 
@@ -30,6 +30,7 @@ Share UnconfirmedShares::take(Protocol protocol, bool repeated, bool last_chance
       continue;
     }
     --from.free;
+    if (protocol == Protocol::kTcp) ++syns_taken_;
     return share;
   }
   return Share::kNone;
@@ -39,7 +40,13 @@ void UnconfirmedShares::give_back(Protocol protocol, Share share, bool confirmed
   if (share == Share::kNone) return;
   Places& to = places(protocol, share);
   ++to.free;
+  if (protocol == Protocol::kTcp) confirmed ? ++syns_confirmed_ : --syns_taken_;
   to.credit += confirmed ? kCreditForConfirmed : 1;
+}
+
+bool UnconfirmedShares::syns_look_forged() {
+  const Places& common = places(Protocol::kTcp, Share::kCommon);
+  return common.free < 1 || common.credit < kMostCredit / 2 || syns_confirmed_ < syns_taken_ / 2;
 }
 
 // Every site has a copy of each vote, so ours tell how full the homes are in the site with the fewest.
@@ -64,6 +71,8 @@ double UnconfirmedShares::room_for_this_ingress(const Seats& seats, const Votes&
 
 void UnconfirmedShares::tick(const Seats& seats, const Votes& votes) {
   if (!timer_.due(node_.now())) return;
+  syns_taken_ *= kKeptEachBeat;
+  syns_confirmed_ *= kKeptEachBeat;
   const double room = room_for_this_ingress(seats, votes);
   for (const Protocol protocol : {Protocol::kTcp, Protocol::kUdp}) {
     const std::chrono::duration<double> lifetime = protocol == Protocol::kTcp ? kSpan + kMargin : kUdpIdle;

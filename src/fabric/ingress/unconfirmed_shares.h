@@ -19,6 +19,8 @@ class UnconfirmedShares {
   // kNone if there is no place. `last_chance`: the client is refused if it gets none.
   Share take(Protocol protocol, bool repeated, bool last_chance);
   void give_back(Protocol protocol, Share share, bool confirmed);
+  // The places are running out, or most of the SYNs that get one go unconfirmed.
+  bool syns_look_forged();
   void tick(const Seats& seats, const Votes& votes);
 
  private:
@@ -42,6 +44,8 @@ class UnconfirmedShares {
   const Node& node_;
   std::array<std::array<Places, 2>, 2> places_;
   Allowance last_chances_{20'000, 20'000};  // Beyond the credit.
+  double syns_taken_ = 0;                   // Lately, like the next.
+  double syns_confirmed_ = 0;
   Periodic timer_{kBeat};
 };
 
