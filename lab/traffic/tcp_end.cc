@@ -28,6 +28,7 @@ TcpEnd::TcpEnd(const EndOptions& options, uint32_t isn)
       rtt_us_(static_cast<uint32_t>(options.rtt.count())),
       retransmit_us_(static_cast<uint32_t>(options.retransmit.count())),
       recovered_at_(isn),
+      jitter_ms_(static_cast<uint16_t>(std::min<int64_t>(options.jitter / 1ms, UINT16_MAX))),
       mss_(options.mss) {}
 
 void TcpEnd::connect(Time now, Effects& effects) {
@@ -81,7 +82,8 @@ Duration TcpEnd::timeout(const RoundTrips& trips) const {
 // An answer that comes sooner than the path allows is one to an earlier try.
 void TcpEnd::measure_handshake(Duration sample) {
   measured_.add(std::max(sample, rtt()));
-  of_path_.add(std::clamp(sample, rtt(), rtt() + kLabTicks));
+  constexpr int kLinks = 3;  // To a site, on to the server's, and back.
+  of_path_.add(std::clamp(sample, rtt(), rtt() + kLabTicks + kLinks * jitter_ms_ * 1ms));
 }
 
 // A longer one may follow a lost ACK, and the checker could not tell whose fault the longer timeout was.

@@ -97,6 +97,7 @@ class TcpEnd {
   // slow fabric earns no excuse.
   RoundTrips of_path_;
   CongestionWindow window_;
+  uint16_t jitter_ms_ = 0;
   uint16_t mss_ = 0;
   State state_ = State::kClosed;
   uint8_t backoff_ = 0;  // In the handshake, the number of tries.
