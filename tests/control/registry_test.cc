@@ -268,8 +268,9 @@ TEST_F(RegistryTest, ANodeThatDisagreesWithTheFabricIsRefused) {
 TEST_F(RegistryTest, AMistypedServiceIsRefusedAndNamed) {
   Node(forwarder()).join();
   const std::vector<std::array<std::string, 3>> slips{
-      {"100.1", "100.2", "addresses: 198.51.100.2, 2001:db8::1 here, but 198.51.100.1, 2001:db8::1 in etcd"},
-      {"443", "433", "ports: 433, 7000-7009 here, but 443, 7000-7009 in etcd"},
+      {"198.51.100.1", "198.51.100.2",
+       "addresses: 198.51.100.2, 2001:db8::1 here, but 198.51.100.1, 2001:db8::1 in etcd"},
+      {"443]", "433]", "ports: 433, 7000-7009 here, but 443, 7000-7009 in etcd"},
       {R"("tcp", )", "", "protocols: udp here, but tcp, udp in etcd"}};
   for (const std::string& text : {forwarder_file(cluster.urls(), 1), agent_file(cluster.urls())}) {
     for (const auto& [from, to, message] : slips)
@@ -291,7 +292,7 @@ TEST_F(RegistryTest, ServicesAreAddedFreelyAndChangedOnTheOperatorsWord) {
   Node(agent()).join();
   EXPECT_THAT(Node(parse(replaced(longer, "[22]", "[23]"))).refusal(), HasSubstr("service \"chat\": ports"));
 
-  const Config changed = parse(replaced(longer, "443", "444"));
+  const Config changed = parse(replaced(longer, "443]", "444]"));
   EXPECT_THAT(Operator(changed).update_services(), ElementsAre("game"));
   Node(changed).join();
   EXPECT_THAT(Node(forwarder(2)).refusal(), HasSubstr("443, 7000-7009 here"));
@@ -304,7 +305,8 @@ TEST_F(RegistryTest, ARecordWithNamesAloneIsCompletedByTheFirstNode) {
   bare.terms.clear();
   run(etcd::Txn().put("/flowfabric/fabric", encode(bare)));
   Node(forwarder()).join();
-  EXPECT_THAT(Node(parse(replaced(agent_file(cluster.urls()), "443", "444"))).refusal(), HasSubstr("ports"));
+  EXPECT_THAT(Node(parse(replaced(agent_file(cluster.urls()), "443]", "444]"))).refusal(),
+              HasSubstr("ports"));
 }
 
 TEST_F(RegistryTest, AnUnknownFormatStopsSnapshotsAndIsNamed) {
