@@ -18,6 +18,7 @@ namespace {
 using nlohmann::json;
 
 constexpr const char* kBackendForm = "SITE/HOST/BACKEND, or SITE/HOST for all of the host's";
+constexpr const char* kDrainForm = "SITE/HOST/BACKEND, or SITE/HOST or SITE for all of its backends";
 
 struct Target {
   explicit Target(const Session& session) {
@@ -48,42 +49,80 @@ Survey close_backends(Session& session, const Target& target, const std::functio
   session.surveyor.ask_near_forwarders(before);
   const SurveyedHost& host =
       target.backend ? target.ask(session, before) : before.sites[target.site_id].host(target.host);
-  session.heed(against_closing_backends(before, host, target.backend));
+  session.heed(against_closing_backends(before, {&host, 1}, target.backend));
   const Overrides replaced = write();
 
   Survey after = session.surveyor.read(session.operations);
   after.view = before.view;
   if (target.backend) target.ask(session, after);
-  session.heed_late(against_closing_backends(after, host, target.backend),
+  session.heed_late(against_closing_backends(after, {&host, 1}, target.backend),
                     [&] { session.operations.restore_overrides(target.site, target.host, replaced); });
   return after;
 }
 
-DrainProgress connections_left(const json& status, const Target& target) {
+DrainProgress connections_left(const json& status, const std::optional<std::string>& only) {
   if (status.is_null()) return {};
   uint64_t left = 0;
   bool heard = true;
   for (const json& backend : status["backends"]) {
-    if (target.backend && backend["name"] != *target.backend) continue;
+    if (only && backend["name"] != *only) continue;
     left += backend["holds"].get<uint64_t>();
     heard = heard && backend["draining"];
   }
   return {left, heard};
 }
 
+bool names_a_site(const Session& session) { return session.options.target.find('/') == std::string::npos; }
+
+DrainProgress connections_left_in(SiteId site, Session& session) {
+  Survey survey = session.surveyor.read(session.operations);
+  session.surveyor.ask_hosts(survey, [&](const HostRecord& host) { return host.node.site == site; });
+  DrainProgress sum{0, true};
+  for (const SurveyedHost& host : survey.sites[site].hosts) {
+    const DrainProgress one = connections_left(host.status, {});
+    if (!one.left) return {};
+    sum = {sum.left.value_or(0) + *one.left, sum.heard && one.heard};
+  }
+  return sum;
+}
+
+void drain_site(Session& session) {
+  const std::string& name = session.options.target;
+  const SiteId site = session.operations.site_named(name);
+  Survey before = session.surveyor.read(session.operations);
+  session.surveyor.ask_near_forwarders(before);
+  const std::vector<SurveyedHost>& hosts = before.sites[site].hosts;
+  session.heed(against_closing_backends(before, hosts, {}));
+  session.operations.set_servers_draining(name, true);
+  Survey after = session.surveyor.read(session.operations);
+  after.view = before.view;
+  session.heed_late(against_closing_backends(after, hosts, {}),
+                    [&] { session.operations.set_servers_draining(name, false); });
+  follow_drain(session, "connections", [&] { return connections_left_in(site, session); });
+}
+
 void drain(Session& session) {
+  if (names_a_site(session)) return drain_site(session);
   const Target target(session);
   Survey survey = close_backends(session, target, [&] {
     return session.operations.set_backend_draining(target.site, target.host, target.backend, true);
   });
   follow_drain(session, "connections",
-               [&] { return connections_left(target.ask(session, survey).status, target); });
+               [&] { return connections_left(target.ask(session, survey).status, target.backend); });
 }
 
 void undrain(Session& session) {
-  const Target target(session);
-  session.operations.set_backend_draining(target.site, target.host, target.backend, false);
-  session.report(session.options.target + " is no longer draining", {{"draining", false}});
+  bool with_site = false;
+  if (names_a_site(session)) {
+    session.operations.set_servers_draining(session.options.target, false);
+  } else {
+    const Target target(session);
+    session.operations.set_backend_draining(target.site, target.host, target.backend, false);
+    with_site = session.surveyor.read(session.operations).sites[target.site_id].servers_draining;
+  }
+  session.report(
+      session.options.target + (with_site ? " is still draining, with its site" : " is no longer draining"),
+      {{"draining", with_site}});
 }
 
 void weigh(Session& session, const std::string& text) {
@@ -185,10 +224,10 @@ void add_backend_commands(CLI::App& app) {
       ->required();
 
   add_operator_command(group, "drain", "Stop new connections; the old ones go on", drain)
-      .target(kBackendForm)
+      .target(kDrainForm)
       .forceable()
       .waitable();
-  add_operator_command(group, "undrain", "Take new connections again", undrain).target(kBackendForm);
+  add_operator_command(group, "undrain", "Take new connections again", undrain).target(kDrainForm);
   add_operator_command(group, "retire", "Declare that a host has stopped for good", retire)
       .target("SITE/HOST")
       .forceable();

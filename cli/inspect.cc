@@ -37,6 +37,10 @@ void print_status(const json& report) {
     fmt::print("Broken path: from forwarder {} to {}.\n", from,
                fmt::join(to.get<std::vector<std::string>>(), ", "));
   }
+  for (const json& site : report["sites"]) {
+    if (site["servers_draining"] == true)
+      fmt::print("The game servers of {} are draining.\n", cell_text(site["name"]));
+  }
   fmt::print("Can lose a site now: {}{}.\n", cell_text(report["can_lose_a_site"]),
              report["reason"].is_null() ? "" : fmt::format(" ({})", cell_text(report["reason"])));
 }

@@ -105,23 +105,23 @@ TEST(SafetyTest, ABackendThatFailsIsNotOneThatIsLeft) {
   Survey survey = fabric(3);
   SurveyedHost& last = survey.sites[2].hosts[0];
   survey.view["closed_hosts"] = {{"30", 0b01}, {"31", 0b10}};
-  EXPECT_EQ(against_closing_backends(survey, last, "b"), std::nullopt);
+  EXPECT_EQ(against_closing_backends(survey, {&last, 1}, "b"), std::nullopt);
   survey.view["closed_hosts"]["31"] = 0b01;
-  EXPECT_NE(against_closing_backends(survey, last, "b"), std::nullopt);
+  EXPECT_NE(against_closing_backends(survey, {&last, 1}, "b"), std::nullopt);
   EXPECT_THAT(against_losing_a_site(survey), Optional(HasSubstr("backends are in s2")));
   last.record.backends.push_back({"spare"});
-  EXPECT_EQ(against_closing_backends(survey, last, "b"), std::nullopt);
+  EXPECT_EQ(against_closing_backends(survey, {&last, 1}, "b"), std::nullopt);
   last.status["backends"].push_back({{"name", "spare"}, {"healthy", false}});
-  EXPECT_NE(against_closing_backends(survey, last, "b"), std::nullopt);
+  EXPECT_NE(against_closing_backends(survey, {&last, 1}, "b"), std::nullopt);
 }
 
 TEST(SafetyTest, AServicesLastBackendIsNotClosed) {
   Survey survey = fabric(3);
   survey.sites[0].hosts[0].record.backends[0].weight = 0;
-  EXPECT_EQ(against_closing_backends(survey, survey.sites[2].hosts[0], "b"), std::nullopt);
+  EXPECT_EQ(against_closing_backends(survey, survey.sites[2].hosts, "b"), std::nullopt);
   survey.sites[1].hosts[0].record.backends[0].draining = true;
-  EXPECT_NE(against_closing_backends(survey, survey.sites[2].hosts[0], "b"), std::nullopt);
-  EXPECT_EQ(against_closing_backends(survey, survey.sites[1].hosts[0], {}), std::nullopt);
+  EXPECT_NE(against_closing_backends(survey, survey.sites[2].hosts, "b"), std::nullopt);
+  EXPECT_EQ(against_closing_backends(survey, survey.sites[1].hosts, {}), std::nullopt);
 }
 
 }  // namespace

@@ -68,6 +68,30 @@ def test_a_drained_backend_keeps_its_players_and_gets_no_more(fabric):
     accepting(fabric, 2)
 
 
+def test_one_command_drains_a_sites_servers(fabric):
+    site, _ = fabric.play(5000)
+    second, last = (each for each in SITES if each != site)
+    assert "connections left: 1" in fabric.run("backend", "drain", site, "--wait", "--timeout", 1, status=1)
+    assert f"servers of {site} are draining" in fabric.run("status")
+    fabric.run("backend", "drain", f"{second}/host0")
+    assert fabric.ask("backend", "drain", second, "--wait")["drained"]
+    assert "no other backend" in fabric.run("backend", "drain", last, status=1)
+    flowfabric("backend", "add", "later", "--config", fabric.file(f"{site}-agent"))
+    eventually(
+        lambda: [row["draining"] for row in fabric.status(f"{site}-agent")["backends"]] == [True, True]
+    )
+    accepting(fabric, 1)
+    assert {fabric.play(port)[0] for port in range(6000, 6010)} == {last}
+    assert fabric.play(5000)[0] == site
+    assert "with its site" in fabric.run("backend", "undrain", f"{site}/host0")
+    for each in (site, second):
+        fabric.run("backend", "undrain", each)
+    accepting(fabric, 2)
+    assert [row["name"] for row in fabric.ask("backend", "list") if row["draining"]] == [
+        f"{second}/host0/game0"
+    ]
+
+
 def test_a_failing_check_stops_new_connections_and_resets_nobody(fabric):
     site, _ = fabric.play(5000)
     agent = f"{site}-agent"
@@ -137,7 +161,7 @@ def test_the_runbook_cures_a_full_etcd(fabric):
     assert fabric.ask("backend", "drain", "east/host0", "--wait")["drained"]
 
 
-@pytest.mark.parametrize(("noun", "part"), [("backend", "/host0"), ("forwarder", "/0")])
+@pytest.mark.parametrize(("noun", "part"), [("backend", "/host0"), ("backend", ""), ("forwarder", "/0")])
 def test_drains_begun_together_leave_one(fabric, noun, part):
     for _ in range(3):
         drains = [

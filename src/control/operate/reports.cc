@@ -27,6 +27,7 @@ json recorded_part(const SurveyedSite& site) {
   size_t backends = 0;
   for (const SurveyedHost& host : site.hosts) backends += host.record.backends.size();
   return {{"draining", site.draining},
+          {"servers_draining", site.servers_draining},
           {"forwarders", site.forwarders.size()},
           {"forwarders_draining", std::ranges::count(site.forwarders, true, &SurveyedForwarder::draining)},
           {"hosts", site.hosts.size()},
@@ -40,8 +41,8 @@ json site_report(const Survey& survey, SiteId id) {
   const json seen = survey.view.is_null() ? json() : survey.view["sites"][id];
   json report{{"name", survey.sites[id].name},
               {"voting", seen.is_null() ? json() : json(is_voting(survey, id))}};
-  for (const char* name : {"health", "settled", "forwarders", "hosts", "draining", "forwarders_draining",
-                           "backends", "seats", "seats_caught_up", "votes"}) {
+  for (const char* name : {"health", "settled", "forwarders", "hosts", "draining", "servers_draining",
+                           "forwarders_draining", "backends", "seats", "seats_caught_up", "votes"}) {
     report[name] = field(seen, name);
   }
   if (survey.revision != Revision::kNone) report.update(recorded_part(survey.sites[id]));

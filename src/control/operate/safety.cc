@@ -148,12 +148,14 @@ Objection against_retiring_site(const Survey& survey, SiteId site) {
   return "the site is not declared dead; drain it, and stop its nodes first";
 }
 
-Objection against_closing_backends(const Survey& survey, const SurveyedHost& host,
+Objection against_closing_backends(const Survey& survey, std::span<const SurveyedHost> hosts,
                                    const std::optional<std::string>& backend) {
+  std::set<NodeId> ids;
+  for (const SurveyedHost& host : hosts) ids.insert(host.record.node.id);
   const auto closed = [&](const HostRecord& its_host, const BackendRecord& one) {
-    return its_host.node.id == host.record.node.id && (!backend || one.name == backend);
+    return ids.contains(its_host.node.id) && (!backend || one.name == backend);
   };
-  if (!loses_a_service(survey, {&host, 1}, closed)) return std::nullopt;
+  if (!loses_a_service(survey, hosts, closed)) return std::nullopt;
   return "no other backend would take the service's new connections";
 }
 

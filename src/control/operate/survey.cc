@@ -40,9 +40,12 @@ Survey Surveyor::read(Operator& operations) const {
   };
   Survey survey{.revision = membership->revision};
   for (const SiteMembers& members : membership->sites) {
-    const Drains& drains = mirror.drains(static_cast<SiteId>(survey.sites.size()));
-    SurveyedSite site{
-        .name = config_.sites[survey.sites.size()], .draining = drains.site, .seating = members.seating};
+    const auto id = static_cast<SiteId>(survey.sites.size());
+    const Drains& drains = mirror.drains(id);
+    SurveyedSite site{.name = config_.sites[id],
+                      .draining = drains.site,
+                      .servers_draining = mirror.servers_drained(id),
+                      .seating = members.seating};
     for (const ForwarderRecord& one : *members.forwarders) {
       site.forwarders.push_back({one, drains.covers(one.number), reachable(mirror.admin_of(one), one.node)});
     }

@@ -22,6 +22,7 @@ struct SurveyedHost {
 struct SurveyedSite {
   std::string name;
   bool draining = false;
+  bool servers_draining = false;
   std::vector<SurveyedForwarder> forwarders;
   std::vector<SurveyedHost> hosts;
   std::shared_ptr<const Seating> seating;

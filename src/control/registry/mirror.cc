@@ -45,15 +45,22 @@ void Mirror::apply(const etcd::Entry& change) {
     case KeySpace::Kind::kDrain:
       site.drains = decode_drains(change);
       break;
+    case KeySpace::Kind::kDrainedServers:
+      site.servers_drained = change.exists();
+      site.shared.hosts.reset();
+      break;
     case KeySpace::Kind::kOther:
       break;
   }
 }
 
-const Overrides& Mirror::Site::overrides_of(const std::string& host) const {
-  static const Overrides kNone;
+Overrides Mirror::Site::overrides_of(const std::string& host,
+                                     const std::vector<BackendRecord>& backends) const {
   const auto found = overrides.find(host);
-  return found == overrides.end() ? kNone : found->second;
+  Overrides result = found == overrides.end() ? Overrides() : found->second;
+  if (!servers_drained) return result;
+  for (const BackendRecord& backend : backends) result[backend.name].draining = true;
+  return result;
 }
 
 void Mirror::Site::rebuild() {
@@ -67,7 +74,8 @@ void Mirror::Site::rebuild() {
   if (!shared.hosts) {
     auto records = std::make_shared<std::vector<HostRecord>>();
     for (const auto& [name, registration] : hosts) {
-      records->push_back({registration.node, name, overridden(registration.backends, overrides_of(name))});
+      records->push_back({registration.node, name,
+                          overridden(registration.backends, overrides_of(name, registration.backends))});
     }
     std::ranges::sort(*records, {}, [](const HostRecord& host) { return host.node.id; });
     shared.hosts = std::move(records);

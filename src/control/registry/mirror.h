@@ -15,8 +15,11 @@ class Mirror {
   std::shared_ptr<const Membership> snapshot(Revision revision);
 
   const Drains& drains(SiteId site) const { return sites_[site].drains; }
-  const Overrides& overrides(SiteId site, const std::string& host) const {
-    return sites_[site].overrides_of(host);
+  bool servers_drained(SiteId site) const { return sites_[site].servers_drained; }
+  // The host's own, and its site's drain for each of `backends`.
+  Overrides overrides(SiteId site, const std::string& host,
+                      const std::vector<BackendRecord>& backends) const {
+    return sites_[site].overrides_of(host, backends);
   }
   bool is_claimed(SiteId site, uint16_t forwarder) const;
   std::optional<Endpoint> admin_of(const ForwarderRecord& forwarder) const;
@@ -28,9 +31,10 @@ class Mirror {
     std::map<std::string, Registration> hosts;
     std::map<std::string, Overrides> overrides;
     Drains drains;
+    bool servers_drained = false;
     SiteMembers shared;  // A null part has changed since the last snapshot.
 
-    const Overrides& overrides_of(const std::string& host) const;
+    Overrides overrides_of(const std::string& host, const std::vector<BackendRecord>& backends) const;
     void rebuild();
   };
 

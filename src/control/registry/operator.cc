@@ -138,6 +138,12 @@ void Operator::set_site_draining(const std::string& site, bool draining) {
   edit_drains(site_named(site), [&](Drains& drains) { drains.site = draining; });
 }
 
+void Operator::set_servers_draining(const std::string& site, bool draining) {
+  const std::string key = keys_.drained_servers(site_named(site));
+  store_.edit(read(etcd::Txn().read(key)).find(key),
+              [&](const etcd::Entry& /*before*/) { return draining ? encode_mark() : ""; });
+}
+
 bool Operator::end_registration(const std::string& key) {
   const etcd::Entry entry = read(etcd::Txn().read(key)).find(key);
   if (entry.exists()) store_.retire(key, decode_registration(entry, 0).node.id, Store::Leaving::kForGood);

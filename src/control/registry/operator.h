@@ -31,6 +31,8 @@ class Operator {
   void remove_forwarder(const std::string& site, uint16_t number);
 
   void set_site_draining(const std::string& site, bool draining);
+  // Of all the site's backends, those that register later too. Their own drains are left as they are.
+  void set_servers_draining(const std::string& site, bool draining);
 
   // The operator's word that all of the site's hosts and forwarders have stopped.
   void retire_site(const std::string& site);

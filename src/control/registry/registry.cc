@@ -193,7 +193,12 @@ std::shared_ptr<const Membership> Registry::take_glimpse() {
 void Registry::publish(std::shared_ptr<const Membership> membership, const Mirror& mirror) {
   note_trouble("");
   const SiteId site = config_.node.site;
-  if (override_file_) override_file_->store(mirror.overrides(site, config_.agent.name));
+  if (override_file_) {
+    std::unique_lock lock(mutex_);
+    const Overrides overrides = mirror.overrides(site, config_.agent.name, registration_.backends);
+    lock.unlock();
+    override_file_->store(overrides);
+  }
   {
     const std::lock_guard lock(mutex_);
     view_.membership.swap(membership);

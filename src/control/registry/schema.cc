@@ -130,6 +130,7 @@ KeySpace::Meaning KeySpace::meaning_of(std::string_view key) const {
     return {Kind::kForwarder, site, "", number};
   }
   if (parts[0] == "seating") return {Kind::kSeating, site};
+  if (parts[0] == "drained-servers") return {Kind::kDrainedServers, site};
   if (parts[0] == "drain") return {Kind::kDrain, site};
   if (parts[0] == "host" && parts[3] == "life") return {Kind::kHost, site, parts[2]};
   if (parts[0] == "host" && parts[3] == "overrides") return {Kind::kOverrides, site, parts[2]};
@@ -241,6 +242,8 @@ Drains decode_drains(const etcd::Entry& entry) {
   if (!entry.exists()) return {};
   return decode(entry, [](const json& value) { return Drains{value.at("site"), value.at("forwarders")}; });
 }
+
+std::string encode_mark() { return versioned({}).dump(); }
 
 std::string encode_tombstone(const std::string& host_key) { return versioned({{"was", host_key}}).dump(); }
 

@@ -3,6 +3,7 @@
 //     fabric                            the sites, the services, and the fingerprint of the hash seed
 //     common/forwarder/SITE/NUMBER      a forwarder's registration
 //     common/seating/SITE               who sits in the site's seats
+//     common/drained-servers/SITE       present while the operator has drained all of the site's backends
 //     host/SITE/NAME/life               a host's registration, with all its backends
 //     host/SITE/NAME/overrides          the operator's weights and drains for them
 //     retired/ID                        a host whose votes must still be kept
@@ -37,7 +38,16 @@ class HistoryLost : public Refused {
 
 class KeySpace {
  public:
-  enum class Kind : uint8_t { kOther, kForwarder, kSeating, kHost, kOverrides, kRetired, kDrain };
+  enum class Kind : uint8_t {
+    kOther,
+    kForwarder,
+    kSeating,
+    kHost,
+    kOverrides,
+    kRetired,
+    kDrain,
+    kDrainedServers
+  };
   struct Meaning {
     Kind kind = Kind::kOther;
     SiteId site = 0;
@@ -52,6 +62,7 @@ class KeySpace {
   std::string common() const { return prefix_ + "common/"; }
   std::string forwarder(SiteId site, uint16_t number) const;
   std::string seating(SiteId site) const { return common() + "seating/" + sites_[site]; }
+  std::string drained_servers(SiteId site) const { return common() + "drained-servers/" + sites_[site]; }
   std::string hosts_of(SiteId site) const { return prefix_ + "host/" + sites_[site] + "/"; }
   std::string about_host(SiteId site, const std::string& name) const { return hosts_of(site) + name + "/"; }
   std::string host(SiteId site, const std::string& name) const { return about_host(site, name) + "life"; }
@@ -111,6 +122,7 @@ std::string encode(const Registration& registration);
 std::string encode(const Seating& seating);
 std::string encode(const Overrides& overrides);
 std::string encode(const Drains& drains);
+std::string encode_mark();  // For a key whose presence says it all.
 std::string encode_tombstone(const std::string& host_key);
 
 // These throw Refused for an unknown format or a damaged value. The last three take an absent entry too.

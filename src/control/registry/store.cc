@@ -22,8 +22,8 @@ etcd::Entry Store::read(const std::string& key) { return client_.run(etcd::Txn()
 void Store::edit(etcd::Entry entry, absl::FunctionRef<std::string(const etcd::Entry&)> edit) {
   const std::string key = entry.key;
   for (std::string value = edit(entry); value != entry.value; value = edit(entry)) {
-    const auto outcome =
-        client_.run(etcd::Txn().if_modified_at(key, entry.modified).put(key, value).read(key));
+    etcd::Txn txn = etcd::Txn().if_modified_at(key, entry.modified).read(key);
+    const auto outcome = client_.run(value.empty() ? txn.erase(key) : txn.put(key, value));
     if (outcome.applied) return;
     entry = outcome.find(key);
   }

@@ -39,7 +39,8 @@ class Store {
   // Does nothing if `known` shows that the change is done or can no longer apply.
   void carry_out(const MembershipChange& change, const Membership& known);
 
-  // Replaces the key's value with what `edit` makes of it, again if someone else wrote meanwhile.
+  // Replaces the key's value with what `edit` makes of it, again if someone else wrote meanwhile. An empty
+  // value erases the key.
   void edit(etcd::Entry entry, absl::FunctionRef<std::string(const etcd::Entry&)> edit);
 
   etcd::Client& client() { return client_; }
