@@ -98,10 +98,10 @@ TEST_F(Flood, AUdpClientThatSendsOnceIsRefusedInTimeAndItsNextTryOpens) {
   EXPECT_TRUE(connects(flow, 50ms));
 }
 
-TEST_F(Flood, ThatRepeatsItsPacketsTakesHalfAndLeavesRoomForTheOtherProtocol) {
+TEST_F(Flood, ThatRepeatsItsPacketsTakesUnderHalfAndLeavesRoomForTheOtherProtocol) {
   servers_answer_ = false;
   flood(Protocol::kUdp, 3s, 4);
-  EXPECT_NEAR(votes(), kMaxFlows / 2.0, kMaxFlows / 20.0);
+  EXPECT_NEAR(votes(), kMaxFlows * 0.45, kMaxFlows / 20.0);
   EXPECT_TRUE(connects(player_, 50ms));
 }
 
@@ -114,7 +114,7 @@ TEST_F(Flood, ABlindAckConfirmsNothing) {
     for (const Flow& opened : serve())
       fabric_.from_player(1, tcp_packet(opened, {.seq = 2, .ack = 77, .flags = tcp::kAck}));
   }
-  EXPECT_LT(votes(), kMaxFlows / 8);
+  EXPECT_NEAR(votes(), kMaxFlows / 7.0, kMaxFlows / 100.0);  // One ingress's part of the share.
 }
 
 TEST_F(Flood, RealClientsGiveTheirPlacesBack) {
@@ -138,7 +138,7 @@ TEST_F(Flood, AServerThatIgnoresTheSameSynsAgainAndAgainStartsNoDefence) {
 
 // Its second SYN may fall into the router's gap.
 TEST_F(Flood, ADeferredClientIsRefusedInTimeIfItsIngressFails) {
-  for (const Duration fails_after : {500ms, 1400ms}) {
+  for (const Duration fails_after : {500ms, 1300ms}) {
     fabric_.frozen = {};
     flood(Protocol::kTcp, 3s, 1, 1);
     const Flow flow = flow_from(static_cast<uint16_t>(fails_after / 1ms), Protocol::kTcp);
@@ -151,7 +151,23 @@ TEST_F(Flood, ADeferredClientIsRefusedInTimeIfItsIngressFails) {
   }
 }
 
-// Its first may have.
+TEST_F(Flood, AndAlsoIfItsHostFailsBetweenTakingTheSecondSynAndAnsweringIt) {
+  flood(Protocol::kTcp, 2s);
+  fabric_.from_player(1, syn(player_));
+  flood(Protocol::kTcp, 1s);
+  fabric_.from_player(1, syn(player_));
+  fabric_.run_for(40ms);
+  servers_answer_ = false;
+  ASSERT_EQ(std::ranges::count(serve(), player_), 1);
+  fabric_.frozen = {4, 5, 6};
+  fabric_.run_for(860ms);
+  EXPECT_TRUE(std::ranges::any_of(fabric_.to_players, [&](const Owned& bytes) {
+    const Packet packet = parse_packet(bytes, Direction::kToClient);
+    return packet.flow == player_ && packet.has(tcp::kRst);
+  }));
+}
+
+// Its first SYN may have fallen into that gap.
 TEST_F(Flood, AfterAFailureASynThatGetsNoTurnIsRefusedAndNotDeferred) {
   flood(Protocol::kTcp, 2s, 1, 1);
   fabric_.frozen = {3, 6};

@@ -1,6 +1,7 @@
-"""A SYN flood that would fill the tables harms nobody behind a NAT or firewall, strict or lenient."""
+"""The defences against SYN and ACK floods harm nobody behind a NAT or firewall, strict or lenient."""
 
 import itertools
+import re
 import socket
 import time
 from collections.abc import Iterator
@@ -17,9 +18,12 @@ forwarders_per_site = 2
 backends_per_site = 1
 site_rtt_ms = 20
 client_rtt_ms = 10
+convergence_ms = 300
 max_flows_per_forwarder = {MAX_FLOWS}
 """
 KINDS = list(itertools.product(["client", "nat-client"], [socket.AF_INET, socket.AF_INET6]))
+COUNT_SYN_ACKS = """table inet count { chain through { type filter hook forward priority 10;
+    iif outer tcp flags & syn == syn counter; }; }"""
 OWN_FIREWALL = "table inet wall { chain in { type filter hook input priority 0; ct state invalid drop; }; }"
 
 
@@ -47,12 +51,16 @@ def join(lab: Lab, place: str, family: int) -> tuple[socket.socket, float]:
     return connection, waited_s
 
 
-@pytest.mark.parametrize("lenient", [0, 1])
-def test_players_connect_in_time_and_their_mappings_last(lab: Lab, lenient: int) -> None:
-    # A mapping that is left in any state but "established" now ends in the players' rest.
+def set_nat(lab: Lab, lenient: int) -> None:
+    """A mapping that is left in any state but "established" then ends within a second's rest."""
     states = ["close", "syn_recv", "last_ack", "time_wait"]
     settings = [f"be_liberal={lenient}", *(f"timeout_{state}=1" for state in states), "loose=0"]
     lab.run("nat-router", "sysctl", *(f"net.netfilter.nf_conntrack_tcp_{setting}" for setting in settings))
+
+
+@pytest.mark.parametrize("lenient", [0, 1])
+def test_players_connect_in_time_and_their_mappings_last(lab: Lab, lenient: int) -> None:
+    set_nat(lab, lenient)
 
     with ThreadPoolExecutor(40) as pool:
         players = list(pool.map(lambda kind: join(lab, *kind), KINDS * 10))
@@ -66,3 +74,27 @@ def test_players_connect_in_time_and_their_mappings_last(lab: Lab, lenient: int)
         with connection:
             assert_echoes(connection, 10)
     assert all(status["votes"] < MAX_FLOWS / 2 for status in statuses(lab))
+
+
+def test_players_that_move_in_an_ack_flood_answer_its_probes_unharmed(lab: Lab) -> None:
+    # A twelfth of them move to a forwarder whose local home is down.
+    with ThreadPoolExecutor(120) as pool:
+        families = [socket.AF_INET, socket.AF_INET6] * 60
+        players = list(pool.map(lambda family: join(lab, "nat-client", family)[0], families))
+        lab.run("nat-router", "nft", COUNT_SYN_ACKS)
+        lab.do("flood", site="all", kind="ack", per_s=5000, for_ms=20000)
+        probes = 0
+        for lenient in (0, 1):
+            set_nat(lab, lenient)
+            lab.do("forwarder_crash", site=lenient, forwarder=0)
+            time.sleep(0.5)
+            list(pool.map(lambda connection: assert_echoes(connection, 10), players))
+            counted = int(
+                re.findall(r"packets (\d+)", lab.run("nat-router", "nft", "list table inet count"))[0]
+            )
+            assert counted > probes, "no player was probed"
+            probes = counted
+            time.sleep(2)
+            list(pool.map(lambda connection: assert_echoes(connection, 10), players))
+    for connection in players:
+        connection.close()

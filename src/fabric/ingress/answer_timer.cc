@@ -4,6 +4,8 @@ namespace ff {
 namespace {
 
 constexpr Duration kLearnsOfOldFailuresWithin = 600ms;  // Of a forwarder's start.
+// A deferred client has used up its spare second, and just when the machines are busy.
+constexpr Duration kSlackWhenBusy = 100ms;
 
 Duration farthest_round_trip(const Node& node) {
   Duration farthest{};
@@ -62,7 +64,13 @@ void AnswerTimer::defer(const Key& key, const Answer& answer) {
   const Peer* agent = choose_backstop(node_, NodeId::kNone);
   if (agent == nullptr || !deferred_allowance_.take(node_.now())) return;
   deferred_with_ = agent->info.id;
-  send_owed(*agent, key, answer.isn, answer.received + kSynAnsweredWithin - kFailureKnownWithin);
+  send_owed(*agent, key, answer.isn,
+            answer.received + kSynAnsweredWithin - kSlackWhenBusy - kFailureKnownWithin);
+}
+
+void AnswerTimer::resume(Answer& answer) const {
+  answer.backstop = deferred_with_;
+  answer.due -= kSlackWhenBusy;
 }
 
 bool AnswerTimer::make_time_for(const Peer& host, const Key& key, Answer& answer) {

@@ -39,7 +39,7 @@ class AnswerTimer {
   // Its client is refused after all, should this forwarder fail before it has answered the next SYN.
   void defer(const Key& key, const Answer& answer);
   // For that next SYN.
-  NodeId backstop_of_deferred() const { return deferred_with_; }
+  void resume(Answer& answer) const;
 
   // A successor has not seen the SYNs that were deferred.
   void carry(Archive& archive) {

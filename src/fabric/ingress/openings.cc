@@ -35,7 +35,10 @@ WaitingLine& Openings::line_for(Protocol protocol, bool repeated) {
 }
 
 bool Openings::has_room(const Key& key, bool repeated) {
-  return openings_.size() < kMaxOpenings && line_for(key.flow.protocol, repeated).has_room();
+  const WaitingLine& line = line_for(key.flow.protocol, repeated);
+  // In a flood the wait would be mostly in vain, and a client takes its timeout from its handshake's length.
+  if (key.flow.is_tcp() && !repeated && !line.empty() && shares_.out_of_credit()) return false;
+  return openings_.size() < kMaxOpenings && line.has_room();
 }
 
 void Openings::on_syn(const Key& key, const Packet& syn, Time received) {
@@ -47,7 +50,7 @@ void Openings::on_syn(const Key& key, const Packet& syn, Time received) {
     end(*earlier);
   }
   Answer answer{syn.seq, received, received + kDeadline, first_tries_.has(key, syn.seq, node_.now())};
-  if (answer.repeated) answer.backstop = answers_.backstop_of_deferred();
+  if (answer.repeated) answers_.resume(answer);
   Backlog backlog;
   if (has_room(key, answer.repeated) && backlog.keep(node_, budget_, syn.bytes, received)) {
     begin(key, std::move(backlog), answer, true);
@@ -135,7 +138,7 @@ bool Openings::start(Opening& opening) {
   if (opening.share == Share::kNone) return false;
   opening.waiting = false;
   opening.started = node_.now();
-  ++running_;
+  if (running_++ == 0) answered_up_to_ = node_.now();
   line_for(key.flow.protocol, opening.answer.repeated).count_served();
   const bool home_lives = seats_.alive(key.shard, node_.self.site);
   ask_for_round(opening, home_lives ? seats_.holder(key.shard, node_.self.site) : node_.self.id);
@@ -289,9 +292,23 @@ void Openings::on_mine(uint64_t id, Route route) {
   cache_.put(key, route);
   // The tuple needs one place, however often it is opened.
   if (CachedRoute* cached = cache_.find(key)) std::swap(cached->share, opening->share);
+  if (key.flow.is_tcp() && opening->answer.repeated)
+    last_tries_.push_back(
+        {key, opening->answer.isn, std::min(node_.now() + kFailureKnownWithin, opening->deadline())});
   opening->backlog.pop_front();
   opening->backlog.tunnel(node_, route);
   end(*opening);
+}
+
+Time Openings::check_last_tries() {
+  for (; !last_tries_.empty(); last_tries_.pop_front()) {
+    const auto& [key, isn, due] = last_tries_.front();
+    if (due > node_.now()) return due;
+    const CachedRoute* cached = cache_.find(key);
+    if (cached != nullptr && cached->share != Share::kNone && !node_.peers.alive(cached->host))
+      node_.notifier.refuse(key.flow, isn, msg::Refusal::kDeadHost);
+  }
+  return Time::max();
 }
 
 // A UDP flow is admitted again until its deadline, since its next packet may come by then.
@@ -336,7 +353,7 @@ Time Openings::tick() {
   first_tries_.tick(node_.now());
   for (WaitingLine* line : {&tcp_lines_.first, &tcp_lines_.repeated, &udp_lines_.first, &udp_lines_.repeated})
     line->tick(node_.now());
-  const Time starts_due = start_some();
+  const Time starts_due = std::min(start_some(), check_last_tries());
   return std::min(starts_due, openings_.run(node_.now(), [this](Opening& opening) { on_timer(opening); }));
 }
 

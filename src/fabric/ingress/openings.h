@@ -90,6 +90,7 @@ class Openings {
   bool start(Opening& opening);
   bool start_next(WaitingLine& line);
   Time start_some();
+  Time check_last_tries();
   void on_timer(Opening& opening);
   void ask_for_round(Opening& opening, NodeId runner);
   void admit(Opening& opening);
@@ -109,6 +110,13 @@ class Openings {
   Pending<Opening, true> openings_;
   size_t running_ = 0;     // Those that do not wait.
   Time answered_up_to_{};  // When the newest round that has won was started.
+  // Second SYNs that a host has taken. Should it fail before its server answers, the third would be late.
+  struct LastTry {
+    Key key;
+    uint32_t isn = 0;
+    Time due{};
+  };
+  std::deque<LastTry> last_tries_;
   Lines tcp_lines_;
   Lines udp_lines_;
   UnconfirmedShares shares_;

@@ -11,25 +11,22 @@ constexpr double kKeptEachBeat = 0.8;  // Of the recent counts.
 
 }  // namespace
 
-void UnconfirmedShares::Places::refill(double new_limit, double part_of_lifetime) {
-  new_limit = std::max(new_limit, kFewestPlaces);
-  // A share that a flood has emptied stays so when the tables gain room.
-  free *= std::max(new_limit / limit, 1.0);
-  limit = new_limit;
-  free = std::min(free + limit * part_of_lifetime, limit);
+void UnconfirmedShares::Places::refill(double room, double share, double part_of_lifetime) {
+  limit = std::max((room + used) * share, kFewestPlaces);
+  used = std::max(used - std::max(used, limit) * part_of_lifetime, 0.0);
   credit = std::min(credit + kCreditPerSecond * kBeat / 1s, kMostCredit);
 }
 
 Share UnconfirmedShares::take(Protocol protocol, bool repeated, bool last_chance) {
   for (const Share share : {Share::kRepeaters, Share::kCommon}) {
     Places& from = places(protocol, share);
-    if ((share == Share::kRepeaters && !repeated) || from.free < 1) continue;
+    if ((share == Share::kRepeaters && !repeated) || from.full()) continue;
     if (from.credit >= 1) {
       --from.credit;
     } else if (protocol == Protocol::kTcp && !(last_chance && last_chances_.take(node_.now()))) {
       continue;
     }
-    --from.free;
+    ++from.used;
     if (protocol == Protocol::kTcp) ++syns_taken_;
     return share;
   }
@@ -39,14 +36,14 @@ Share UnconfirmedShares::take(Protocol protocol, bool repeated, bool last_chance
 void UnconfirmedShares::give_back(Protocol protocol, Share share, bool confirmed) {
   if (share == Share::kNone) return;
   Places& to = places(protocol, share);
-  ++to.free;
+  to.used = std::max(to.used - 1, 0.0);
   if (protocol == Protocol::kTcp) confirmed ? ++syns_confirmed_ : --syns_taken_;
   to.credit += confirmed ? kCreditForConfirmed : 1;
 }
 
 bool UnconfirmedShares::syns_look_forged() {
   const Places& common = places(Protocol::kTcp, Share::kCommon);
-  return common.free < 1 || common.credit < kMostCredit / 2 || syns_confirmed_ < syns_taken_ / 2;
+  return common.full() || common.credit < kMostCredit / 2 || syns_confirmed_ < syns_taken_ / 2;
 }
 
 // Every site has a copy of each vote, so ours tell how full the homes are in the site with the fewest.
@@ -76,8 +73,8 @@ void UnconfirmedShares::tick(const Seats& seats, const Votes& votes) {
   const double room = room_for_this_ingress(seats, votes);
   for (const Protocol protocol : {Protocol::kTcp, Protocol::kUdp}) {
     const std::chrono::duration<double> lifetime = protocol == Protocol::kTcp ? kSpan + kMargin : kUdpIdle;
-    places(protocol, Share::kCommon).refill(room * kCommonShare, kBeat / lifetime);
-    places(protocol, Share::kRepeaters).refill(room * kRepeatersShare, kBeat / lifetime);
+    places(protocol, Share::kCommon).refill(room, kCommonShare, kBeat / lifetime);
+    places(protocol, Share::kRepeaters).refill(room, kRepeatersShare, kBeat / lifetime);
   }
 }
 

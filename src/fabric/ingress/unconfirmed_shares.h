@@ -21,6 +21,7 @@ class UnconfirmedShares {
   void give_back(Protocol protocol, Share share, bool confirmed);
   // The places are running out, or most of the SYNs that get one go unconfirmed.
   bool syns_look_forged();
+  bool out_of_credit() { return places(Protocol::kTcp, Share::kCommon).credit < 1; }
   void tick(const Seats& seats, const Votes& votes);
 
  private:
@@ -28,12 +29,13 @@ class UnconfirmedShares {
 
   struct Places {
     double limit = std::numeric_limits<uint32_t>::max();  // Until the first tick.
-    double free = limit;
+    double used = 0;
     // TCP's further limit. Forged handshakes cost rounds, and probes if their host dies, so they get only a
     // trickle however large the tables are. Real ones earn more than they take.
     double credit = kMostCredit;
 
-    void refill(double new_limit, double part_of_lifetime);
+    bool full() const { return used + 1 > limit; }
+    void refill(double room, double share, double part_of_lifetime);
   };
 
   Places& places(Protocol protocol, Share share) {
