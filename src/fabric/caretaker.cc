@@ -45,6 +45,10 @@ struct Caretaker::Speaker {
   void on(const Peer& from, const msg::NotMine& not_mine) {
     routes.forget(not_mine.flow, {from.info.id, not_mine.hold});
   }
+  void on(Peer& from, const msg::Moved& moved) {
+    if (moved.ingress == from.info.id)
+      node.post.send(from, msg::Returned{moved.received, moved.host, {}, moved.packet});
+  }
   void on(Peer& from, const msg::Read& read) {
     if (!is_useful() || !routes.tell(from, read.flow)) routes.tell_when_learnt(from, read.flow);
   }

@@ -58,7 +58,7 @@ namespace ff {
   X(kResetHostRetired, "reset_connections", "host_retired")           \
   X(kLookupLocal, "lookups", "local")                                 \
   X(kLookupAhead, "lookups", "passed_ahead")                          \
-  X(kLookupScattered, "lookups", "scattered")                         \
+  X(kLookupEverySite, "lookups", "every_site")                        \
   X(kLookupPassedOn, "lookups", "passed_on")                          \
   X(kLookupWide, "lookups", "wide")                                   \
   X(kRoundStarted, "rounds", "started")                               \

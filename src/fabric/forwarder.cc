@@ -26,27 +26,31 @@ struct Forwarder::Parts {
     coming_votes.push_back(node.hasher.key(message.flow));
   }
   template <typename Message>
-    requires msg::kIn<Message, msg::mp_list<msg::Mine, msg::Found, msg::Confirmed>>
+    requires msg::kIn<Message, msg::mp_list<msg::Admitted, msg::Verified, msg::Confirmed>>
   void expect(const Message& message) {
     coming_routes.push_back(node.hasher.key(message.flow));
+  }
+  void expect(const msg::Moved& moved) {
+    if (moved.host == NodeId::kNone)
+      coming_votes.push_back(node.hasher.key(parse_packet(moved.packet, Direction::kToServer).flow));
   }
   void expect(const msg::Votes& votes) { ingress.lookups().prefetch(votes.id); }
   void expect(const msg::Grant& grant) const { rounds.prefetch(grant.id); }
   void expect(const msg::Vouch& vouch) const { collector.prefetch(vouch.runner, vouch.round); }
 
+  void on(Peer& from, const msg::Admitted& admitted) {
+    ingress.openings().on_admitted(admitted.id, {from.info.id, admitted.hold});
+    ingress.lookups().on_opened(admitted.flow);
+  }
   void on(Peer& from, const msg::Mine& mine) {
-    const Key key = node.hasher.key(mine.flow);
-    const Route route{from.info.id, mine.hold};
-    if (mine.id == 0) {
-      home.on_routed(from, {mine.flow, route, false, mine.isns});
-    } else {
-      ingress.openings().on_mine(mine.id, route);
-    }
-    ingress.lookups().on_mine(key, route);
+    if (mine.asker == msg::Asker::kMovedPacket) return ingress.moved().on_mine(from, mine);
+    home.on_routed(from, {mine.flow, {from.info.id, mine.hold}, false, mine.isns});
+    if (mine.asker != msg::Asker::kHome) ingress.lookups().on_mine(from, mine);
   }
   void on(Peer& from, const msg::Absent& absent) {
     home.on_absent(from, absent);
-    ingress.lookups().on_absent(from, absent);
+    if (absent.asker == msg::Asker::kMovedPacket) return ingress.moved().on_absent(from, absent);
+    if (absent.asker != msg::Asker::kHome) ingress.lookups().on_absent(from, absent);
   }
   void on(Peer& from, const msg::NotMine& not_mine) {
     ingress.lookups().on_not_mine(node.hasher.key(not_mine.flow), from.info.id, not_mine);
@@ -66,9 +70,9 @@ struct Forwarder::Parts {
   void on(Peer& from, const msg::Proposed& proposed) { ingress.openings().on_proposed(from, proposed); }
   void on(Peer& from, const msg::Chosen& chosen) { ingress.openings().on_chosen(from, chosen); }
   void on(Peer& /*from*/, const msg::Refused& refused) { ingress.openings().on_refused(refused); }
-  void on(Peer& /*from*/, const msg::Young& young) { ingress.lookups().on_young(young); }
-  void on(Peer& /*from*/, const msg::Ahead& ahead) { home.on_ahead(ahead); }
-  void on(Peer& /*from*/, const msg::Scattered& scattered) { home.on_scattered(scattered); }
+  void on(Peer& from, const msg::Moved& moved) { ingress.moved().on_moved(from, moved); }
+  void on(Peer& from, const msg::Returned& returned) { ingress.on_returned(from, returned); }
+  void on(Peer& from, const msg::Verified& verified) { ingress.lookups().on_verified(from, verified); }
   void on(Peer& /*from*/, const msg::Found& found) { ingress.lookups().on_found(found); }
   void on(Peer& from, const msg::Votes& votes) { ingress.lookups().on_votes(from, votes); }
   void on(Peer& from, const msg::Brief& brief) { deputy.on_brief(from, brief); }

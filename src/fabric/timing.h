@@ -1,40 +1,86 @@
-// The protocol's times. docs/protocol.md says what rests on each; tuning values live beside their users.
+// Every duration that a promise rests on. The first three groups are given, and the rest follow from them.
+// Paces and other tuning values live beside their users.
 #pragma once
+
+#include <algorithm>
 
 #include "packet/time.h"
 
 namespace ff {
 
-// Assumptions about clients.
-constexpr Duration kLinger = 15s;  // A packet reaches an ingress within this.
-constexpr Duration kSpan = 140s;   // Every copy of a SYN does, within this of the first.
+// The promises.
+constexpr Duration kOutageAllowed = 1s;  // A connection outlives any outage up to this long.
+constexpr Duration kAnswerDue = 2s;      // From a fault to the reset, and from a first packet to its answer.
 
-constexpr Duration kDeadline = 850ms;  // An ingress tunnels a packet within this, or never.
-// Promise 4, from a client's first SYN: its second comes after a second.
-constexpr Duration kSynAnsweredWithin = 1s + kDeadline;
-constexpr Duration kFloorLag = 2s;
-constexpr Duration kMargin = 5s;
-constexpr Duration kRetirementWait = 160s;
-static_assert(kRetirementWait >= kSpan + kLinger + kMargin);
-constexpr Duration kIsnKeptFor = kSpan + kMargin;  // By a home, from the last proposal with it or later.
+// Assumptions about clients, routers and links.
+constexpr Duration kLinger = 15s;                // A packet reaches an ingress within this.
+constexpr Duration kSpan = 140s;                 // Every copy of a SYN does, within this of the first.
+constexpr Duration kClientRetriesAfter = 1s;     // Its SYN, or its UDP greeting.
+constexpr Duration kClientAnswersEvery = 500ms;  // It ignores more probes than that.
+constexpr Duration kRouterTakes = 1s;            // To follow a change in a forwarder's route.
+constexpr Duration kLongestTrip = 175ms;         // One way, between two sites. A longer one costs only time.
 
+// The fabric's own choices.
 constexpr Duration kBeat = 50ms;
-// Of silence: with the links and the beat, about 250 ms after the fault.
-constexpr Duration kSuspectAfter = 200ms;
-constexpr Duration kFailureKnownWithin = 500ms;  // By every node, on the longest links.
-// From the suspicion of a forwarder: the rest of the router's gap, and the client's second.
-constexpr Duration kResendsFollowFor = 1750ms;
-constexpr Duration kDeadAfter = 1150ms;  // A stall of 1 s, a beat on each side of it, and some slack.
-constexpr Duration kUnseatAfter = 2s;
-// With no verdict, a connection that is still routed here is reset once its host has been suspect this long.
-constexpr Duration kStrandedAfter = 1300ms;
-// The last moment before that at which the client must have been seen here: a second into the fault.
-constexpr Duration kStillHereAfter = 850ms;
-constexpr Duration kBetweenProbes = 510ms;  // A client answers one in 500 ms.
-constexpr Duration kFenceAfter = 90s;       // A host that is out of touch this long stops for good...
-constexpr Duration kRetireAfter = 120s;     // ...well before it is retired for silence.
+constexpr Duration kFloorLag = 2s;  // How old a ballot may be at the gate.
+constexpr Duration kMargin = 5s;    // Covers a packet's whole time in the fabric.
+constexpr Duration kUdpIdle = 300s;
+constexpr Duration kFenceAfter = 90s;    // A host that is out of touch this long stops for good...
+constexpr Duration kRetireAfter = 120s;  // ...well before it is retired for silence.
 static_assert(kFenceAfter < kRetireAfter);
 
-constexpr Duration kUdpIdle = 300s;
+// Liveness, counted in silence.
+constexpr Duration kSuspectAfter = 4 * kBeat;
+constexpr Duration kFailureKnownWithin = kSuspectAfter + kLongestTrip + 5 * kBeat / 2;  // By every node.
+// A beat on each side of the longest stall, and one of slack.
+constexpr Duration kDeadAfter = kOutageAllowed + 3 * kBeat;
+// The silence reaches the monitors, their reports reach each other, and the reset reaches the client.
+static_assert(kDeadAfter + 3 * kLongestTrip + 2 * kBeat <= kAnswerDue);
+
+// Liveness, counted from the suspicion.
+constexpr Duration kBypassedWithin = 2 * kSuspectAfter;          // A cut link.
+constexpr Duration kDoubtIsDeathAfter = kDeadAfter + 3 * kBeat;  // Even if the monitors restart.
+constexpr Duration kUnseatAfter = kAnswerDue;
+// The rest of the router's gap, and the client's second.
+constexpr Duration kResendsFollowFor = kRouterTakes - kSuspectAfter - kBeat + kClientRetriesAfter;
+static_assert(kSuspectAfter + kDoubtIsDeathAfter + 2 * kLongestTrip + 2 * kBeat <= kAnswerDue);
+
+// From a site's isolation, until it has lowered its route and the router has followed.
+constexpr Duration kRouterLeavesWithin = kLongestTrip + kSuspectAfter + 2 * kBeat + kRouterTakes;
+// Its UDP flows that have not come to another site since are ended at the last moment. If several sites fall
+// silent together, no deadline applies.
+constexpr Duration kUnheardFlowEndsAfter = kAnswerDue - 5 * kBeat;
+constexpr Duration kUnheardFlowOfManySitesEndsAfter = kRouterLeavesWithin + kAnswerDue - kBeat;
+static_assert(kRouterLeavesWithin <= kUnheardFlowEndsAfter - kLongestTrip);
+
+// A packet's time in the fabric. Its ingress tunnels it by the deadline, or never.
+constexpr Duration kDeadline = kAnswerDue - kClientRetriesAfter - 3 * kBeat;
+constexpr Duration kSynAnsweredWithin = kClientRetriesAfter + kDeadline;  // From the client's first.
+constexpr Duration kMovedPacketLasts = 2 * kDeadline;                     // At other forwarders.
+constexpr Duration kCaseLasts = kAnswerDue + 3 * kClientAnswersEvery;
+static_assert(kUnheardFlowOfManySitesEndsAfter < kCaseLasts);
+constexpr Duration kRetirementWait = kSpan + kLinger + kMargin;
+constexpr Duration kIsnKeptFor = kSpan + kMargin;  // By a home, from the last proposal with it or later.
+static_assert(kMovedPacketLasts + kDeadline < kMargin);
+
+// A UDP flow that does not open, from its first packet at an ingress. That may be its second try.
+constexpr Duration kRefuseFlowAfter = kAnswerDue - kClientRetriesAfter - 2 * kLongestTrip - kBeat;
+constexpr Duration kHomesLagAfter = kRefuseFlowAfter / 2;  // Beyond their usual time.
+constexpr Duration kClientRetriesWithin = kClientRetriesAfter + 4 * kBeat;
+constexpr Duration kLastRoundAfter = kClientRetriesWithin;
+constexpr Duration kLongestBar = kClientRetriesAfter;
+static_assert(kLastRoundAfter + 4 * kLongestTrip < kAnswerDue);
+
+// The proof that a client is cut off.
+constexpr Duration kStay = kOutageAllowed - kBeat;  // A retry may come a little early.
+constexpr Duration kBetweenProbes = kClientAnswersEvery + 10ms;
+constexpr Duration kProbeAgainAfter = kBetweenProbes / 3;  // Another node's probe may have had the answer.
+constexpr Duration kSteadyGap = 8 * kBeat;                 // A client with longer ones is sparse.
+constexpr Duration kSparsePacketShowsFor = kClientAnswersEvery;
+// For a client that was here before the cut, but has not been seen since it began.
+constexpr Duration kStayAssumedAfter = kAnswerDue - kStay - kClientAnswersEvery;
+static_assert(kStayAssumedAfter + kStay + kLongestTrip + 5 * kBeat <= kAnswerDue);
+// The cut is noticed and lasts, and the client ignores one probe or has just sent a packet.
+static_assert(kLongestTrip + kDeadAfter + std::max(kBetweenProbes, kSteadyGap) + 3 * kBeat <= kAnswerDue);
 
 }  // namespace ff

@@ -59,24 +59,35 @@ struct Admit {
 struct NoPlace {  // Answers an Admit: the table has room only for those that are repeated.
   uint64_t id;
 };
+struct Admitted {
+  uint64_t id;
+  Flow flow;
+  HoldId hold;
+};
 struct Rejected {  // The Admit's ballot or epoch was too low.
   Flow flow;
   Ballot floor;
 };
+enum class Asker : uint8_t { kHome, kLookup, kSearch, kMovedPacket };  // Each has its own ids.
 struct Query {
-  uint64_t id;  // See fabric/common/question_id.h.
+  uint64_t id;
   Flow flow;
+  Asker asker;
+  uint16_t bar_ms;     // See fabric/common/bars.h.
+  Revision relies_on;  // A host that knows a newer membership than this, if it is given, denies nothing.
 };
 struct Mine {
-  uint64_t id;  // The Admit's, or 0 in answer to a Query.
+  uint64_t id;
   Flow flow;
   HoldId hold;
+  Asker asker;
   Isns isns;
 };
 struct Absent {  // Answers a Query, and is a release as well.
   uint64_t id;
   Flow flow;
   Ballot floor;
+  Asker asker;
 };
 struct NotMine {  // Answers Data, whose ack number it returns.
   Flow flow;
@@ -189,16 +200,17 @@ struct Release {
   bool spread;
 };
 struct Read {
-  uint64_t id;  // As a Query's.
+  uint64_t id;
   Flow flow;
   Revision epoch;  // kNone asks the local home for a hint.
+  uint16_t bar_ms;
 };
 struct Votes {
   uint64_t id;
   bool sure;  // It counts toward a quorum. In a hint: the home believes that it has missed nothing.
   absl::InlinedVector<Route, 2> votes;
-  bool behind;     // It has not caught up, and grants nothing.
-  bool elsewhere;  // A site other than the home's may have opened this UDP flow unannounced.
+  bool behind;  // It has not caught up, and grants nothing.
+  Isns isns;    // To probe the client with, if its host is in trouble.
 };
 
 struct Closed {  // A client of a host in trouble has sent a RST, as a closed one does when it is probed.
@@ -213,21 +225,25 @@ struct Brief {  // What it takes to reset a client of a host in trouble, should 
   uint32_t ack;
 };
 
-struct Young {  // Goes before a hint whose one vote has no route yet.
+// A packet whose ingress has no route: see fabric/ingress/moved_packets.h.
+struct Moved {
+  NodeId ingress;
+  Ballot received;
+  NodeId host;  // kNone: the receiver's vote is to say.
+  Bytes packet;
+};
+struct Returned {
+  Ballot received;
+  NodeId host;  // It was on its way to this one. If kNone, the local home gives its hint.
+  Votes hint;
+  Bytes packet;
+};
+struct Verified {  // The host has given this route since the packet came.
   Flow flow;
-  NodeId host;
-  uint32_t isn;
+  Route route;
+  Ballot received;
 };
-struct Ahead {  // A young connection's packet, for the home in its host's site to tunnel.
-  NodeId host;
-  uint32_t isn;
-  Bytes packet;
-};
-struct Scattered {  // A packet with no route, for the home in its host's site to tunnel. It lapses as an
-                    // offer.
-  uint64_t stamp;
-  Bytes packet;
-};
+
 struct Passed {     // A player's packet, from a forwarder that etcd has yet to register.
   Ballot received;  // On the receiver's clock, or earlier.
   Bytes packet;
@@ -380,14 +396,14 @@ struct Relayed {  // Their last hop.
 
 using boost::mp11::mp_list;
 // A message's place here is its number on the wire, so new ones go at the end.
-using All =
-    mp_list<Data, Admit, Rejected, Query, Mine, Absent, NotMine, Fragment, Who, Introduce, Offer, Ahead, Open,
-            Chosen, Refused, Propose, Grant, Deny, Routed, Release, Read, Votes, Config, Copy, Page, Behind,
-            Stamp, Proposed, Vouch, Found, Ping, Pong, Young, Closed, Brief, Beat, Report, Echo, View, Relay,
-            Owed, SoleCopy, Scattered, Passed, Relayed, Finished, Confirmed, Deposit, DepositKept, NoPlace>;
+using All = mp_list<Data, Admit, Rejected, Query, Mine, Absent, NotMine, Fragment, Who, Introduce, Offer,
+                    Moved, Open, Chosen, Refused, Propose, Grant, Deny, Routed, Release, Read, Votes, Config,
+                    Copy, Page, Behind, Stamp, Proposed, Vouch, Found, Ping, Pong, Returned, Closed, Brief,
+                    Beat, Report, Echo, View, Relay, Owed, SoleCopy, Verified, Passed, Relayed, Finished,
+                    Confirmed, Deposit, DepositKept, NoPlace, Admitted>;
 // The others are flow-table messages.
 using OnTunnel = mp_list<Data, Admit, Rejected, Query, Mine, Absent, NotMine, Fragment, Who, Introduce, Offer,
-                         Ahead, Owed, Scattered, Confirmed, NoPlace>;
+                         Moved, Owed, Returned, Verified, Confirmed, NoPlace, Admitted>;
 using OnLiveness = mp_list<Beat, Report, Echo, View>;
 
 template <typename Message, typename List>

@@ -14,7 +14,7 @@ class BarsTest : public testing::Test {
 
   void raise() {
     const Peer& ingress = *node_.peers.learn(fuzzing::node_info(2), true);
-    ASSERT_TRUE(bars_.heed(ingress, QuestionId(1).with_bar(node_.clocks.ballot() + kLength), flow_));
+    ASSERT_TRUE(bars_.heed(ingress, flow_, to_ms(kLength)));
   }
   void run_for(Duration span, Bars& bars) {
     for (const Time end = node_.now() + span; node_.now() < end; bars.tick())
@@ -59,8 +59,7 @@ TEST(Handover, AGateStillAdmitsNoFlowThatItHasBarred) {
   fabric.deliver(1, seal(key, 4, 1, msg::Beat{.clock = kFabricsClock}));
   fabric.run_for(150ms);
   for (const uint32_t host : {4, 5, 6}) {
-    fabric.deliver(host,
-                   seal(key, 2, host, msg::Query{QuestionId(0).with_bar(kFabricsClock + 1s).value(), flow}));
+    fabric.deliver(host, seal(key, 2, host, msg::Query{1, flow, msg::Asker::kSearch, 1000}));
     fabric.hand_over(host);
   }
   fabric.from_player(3, udp_packet(flow));

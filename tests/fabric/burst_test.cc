@@ -43,7 +43,7 @@ TEST(Burst, ThatFillsTheRouteCacheAsItGoesReachesTheRightServersInOrder) {
   }
   fabric.forwarder(2).on_player_packets(std::vector<Bytes>(burst.begin(), burst.end()), fabric.now,
                                         fabric.now);
-  fabric.run_for(10ms);
+  fabric.run_for(50ms);
   EXPECT_EQ(take_arrivals(fabric), expected);
 }
 

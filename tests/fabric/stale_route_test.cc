@@ -45,14 +45,6 @@ TEST_F(StaleRouteTest, ALateCopyOfTheSynLeavesTheRoute) {
   EXPECT_EQ(votes_.best(key_), kRoute);
 }
 
-TEST_F(StaleRouteTest, OnlyAPacketFarFromAnOldSynPutsTheRouteInDoubt) {
-  const Vote& vote = *votes_.best_vote(key_);
-  EXPECT_TRUE(vote.may_be_stale_for(kIsn + 100'000'000, kFirst + 30s));
-  EXPECT_TRUE(vote.may_be_stale_for(kIsn - 1, kFirst + 30s));
-  EXPECT_FALSE(vote.may_be_stale_for(kIsn + 100'000'000, kFirst + kLinger));
-  EXPECT_FALSE(vote.may_be_stale_for(kIsn + 100'000'000, kFirst + 1h));
-}
-
 TEST_F(StaleRouteTest, ACopyOfTheNextConnectionsVoteEndsTheRouteToo) {
   votes_.merge(key_, {key_.flow, {kRoute.host}, kFirst + 30s, true, kIsn + 1});
   EXPECT_EQ(votes_.best(key_), Route{kRoute.host});

@@ -25,6 +25,15 @@ struct AttemptStage : Stage {
   void send_everyone_to(SiteId to) {
     for (SiteId site = 0; site < world.plan.sites.size(); ++site) router.shift(site, to);
   }
+  // Each client sends one more packet, which the router takes to `site`.
+  void pass_through(SiteId site, const std::vector<Client*>& clients) {
+    send_everyone_to(site);
+    for (Client* client : clients) client->begin_exchange();
+    run_for(1ms);
+  }
+  void open_only_at(SiteId site) {
+    for (Host& host : fleet.hosts) host.set_backend(0, 100, /*draining=*/host.node().site != site);
+  }
   void favour(SiteId site) {
     for (Host& host : fleet.hosts)
       host.set_backend(0, host.node().site == site ? 100 : 1, /*draining=*/false);
@@ -53,17 +62,32 @@ struct AttemptStage : Stage {
   }
 };
 
-// The split takes the first round's answers, and leaves votes for hosts beyond it.
-TEST(Attempts, ASecondTryAtAnotherSiteIsRefusedWithoutAThird) {
-  AttemptStage stage(4, 1s);
-  stage.world.plan.traffic.punctual = true;
-  stage.send_everyone_to(0);
-  stage.players.connect_newcomers(kFlows);
-  stage.split();
-  stage.run_for(500ms);
-  stage.send_everyone_to(1);
-  stage.run_for(1450ms);
-  EXPECT_EQ(stage.unanswered(), 0);
+// The split takes the first round's answers, and leaves votes for hosts beyond it. Site 1 then sees one
+// packet of each flow, whether that is a second try or a packet of a flow that opened at the last moment.
+TEST(Attempts, ASecondTryAtAnotherSiteIsToldFromAnOpenFlowByItsThird) {
+  for (const bool opened : {false, true}) {
+    AttemptStage stage(4, 1s);
+    stage.world.plan.traffic.punctual = true;
+    stage.send_everyone_to(0);
+    if (opened) {
+      stage.open_only_at(2);
+      stage.run_for(200ms);
+      stage.players.connect_newcomers(8);  // An offer needs a stamp.
+      stage.run_for(300ms);
+      stage.players.close_all();
+    }
+    const std::vector<Client*> clients = stage.players.connect_newcomers(kFlows);
+    if (opened) stage.run_for(60ms);
+    stage.split();
+    if (opened) stage.pass_through(2, clients);
+    stage.run_for(500ms);
+    stage.send_everyone_to(1);
+    stage.run_for(600ms);
+    if (opened) stage.pass_through(2, clients);
+    stage.run_for(1s);
+    EXPECT_EQ(stage.reset(), 0);
+    EXPECT_TRUE(opened ? stage.open() > std::ssize(clients) / 2 : stage.unanswered() == 0) << opened;
+  }
 }
 
 TEST(Attempts, AFlowThatBeginsAsASplitEndsIsNotRefused) {
@@ -81,7 +105,7 @@ TEST(Attempts, AFlowThatBeginsAsASplitEndsIsNotRefused) {
 
 // The split takes some hosts' answers to the lagging site's last questions.
 TEST(Attempts, AFlowWhoseRoundFailedBeforeASplitKeepsItsDeadline) {
-  for (Duration split_after = 850ms; split_after <= 1100ms; split_after += 25ms) {
+  for (Duration split_after = 975ms; split_after <= 1100ms; split_after += 25ms) {
     AttemptStage stage(4, 6s);
     stage.world.plan.traffic.punctual = true;
     stage.world.plan.convergence = 10s;
@@ -92,6 +116,39 @@ TEST(Attempts, AFlowWhoseRoundFailedBeforeASplitKeepsItsDeadline) {
     stage.split();
     stage.run_for(1950ms - split_after);
     EXPECT_EQ(stage.unanswered(), 0) << split_after / 1ms;
+  }
+}
+
+// A split that comes before the hosts have denied the flow hides whether it is open beyond, with votes that
+// site 0 has missed. Only the client's next packets tell, and the split must then last a second.
+TEST(Attempts, OneWhoseHostsCouldNotBeAskedIsToldFromAnOpenFlowByItsNextTries) {
+  for (Duration split_after = 850ms; split_after < 975ms; split_after += 25ms) {
+    for (const bool opened : {false, true}) {
+      AttemptStage stage(4, 6s);
+      stage.world.plan.traffic.punctual = true;
+      stage.world.plan.convergence = 10s;
+      stage.open_only_at(2);
+      stage.deafen(0);
+      stage.run_for(200ms);
+      stage.send_everyone_to(opened ? 2 : 0);
+      const std::vector<Client*> clients = stage.players.connect_newcomers(kFlows);
+      if (opened) {
+        stage.run_for(300ms);
+        stage.open_only_at(1);  // So that site 0's rounds do not come upon the flows' own host.
+        stage.run_for(200ms);
+        stage.pass_through(0, clients);
+      }
+      stage.lag(0, Channel::kTable, 5s);
+      stage.run_for(split_after);
+      stage.split();
+      stage.run_for(1s - split_after);
+      stage.pass_through(opened ? 2 : 0, clients);
+      stage.run_for(1s);
+      stage.pass_through(opened ? 2 : 0, clients);
+      stage.run_for(split_after + 1250ms - 2s);
+      EXPECT_EQ(stage.reset(), 0) << split_after / 1ms;
+      EXPECT_EQ(stage.unanswered(), 0) << split_after / 1ms;
+    }
   }
 }
 
@@ -593,9 +650,10 @@ TEST(Stranded, AnIsolatedSiteSparesAYoungConnectionThatPassesBy) {
   for (const SiteId peer : {1, 2}) stage.cut(0, peer);
   stage.send_everyone_to(0);
   stage.players.connect_newcomers(kFlows);
-  stage.run_for(700ms);
-  for (const Connection& connection : stage.world.history.connections()) stage.stray_reset(connection);
+  stage.run_for(650ms);
   stage.send_everyone_to(1);
+  stage.run_for(50ms);
+  for (const Connection& connection : stage.world.history.connections()) stage.stray_reset(connection);
   stage.run_for(900ms);
   ASSERT_GT(stage.open(), 20);
   stage.send_everyone_to(0);

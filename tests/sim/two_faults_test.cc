@@ -22,14 +22,15 @@ void darken(Stage& stage, SiteId site) {
   for (Process* process : stage.fleet.processes_of(site)) process->power_off();
 }
 
-void expect_resets_in_time(Stage& stage) {
+void expect_resets_in_time(Stage& stage, Time not_before = {}) {
   stage.run_for(4s);
   size_t orphans = 0;
   for (const Connection& connection : stage.world.history.connections()) {
     if (connection.server == nullptr || !connection.server->died) continue;
     ++orphans;
     ASSERT_TRUE(connection.ended) << connection.name();
-    ASSERT_LE((*connection.ended - *connection.server->died) / 1ms, 2000) << connection.name();
+    ASSERT_LE((*connection.ended - std::max(*connection.server->died, not_before)) / 1ms, 2000)
+        << connection.name();
   }
   EXPECT_GT(orphans, 0U);
 }
@@ -134,8 +135,43 @@ TEST_P(SiteLossWithNoMajorityLeft, ResetsSilentClientsInTime) {
       darken(stage, site);
     stage.run_for(apart);
     darken(stage, 0);
-    expect_resets_in_time(stage);
+    // If the first sites have no verdict yet, only a stay tells their clients from the next test's. That
+    // takes 2.2 s: the router's 500 ms, as long again if an answer was lost meanwhile, the stay, and three
+    // trips.
+    expect_resets_in_time(stage, apart < 1s ? stage.world.now() + 200ms : Time{});
   }
+}
+
+// The same silences, but the sites are only cut off. The clients have had a whole path, and pass by for 800
+// ms just when a dead site's clients would first be seen.
+TEST(TwoFaults, ASplitInTwoStepsSparesClientsThatPassBy) {
+  Plan plan = tcp_plan(std::vector<size_t>(6, 2));
+  plan.kind = Kind::kMixed;
+  Stage stage(plan);
+  stage.world.plan.convergence = 10s;
+  const auto route_to = [&](SiteId to) {
+    for (SiteId from = 0; from < 6; ++from) stage.router.shift(from, to);
+  };
+  route_to(1);
+  connect_silent_clients(stage);
+  const auto cut_off = [&](SiteId site) {
+    for (const SiteId far : {3, 4, 5}) stage.cut(site, far);
+  };
+  for (const SiteId site : {1, 2}) cut_off(site);
+  stage.run_for(700ms);
+  cut_off(0);
+  stage.run_for(500ms);
+  route_to(3);
+  stage.run_for(800ms);
+  route_to(1);
+  stage.run_for(2s);
+  size_t whole = 0;
+  for (const Connection& connection : stage.world.history.connections()) {
+    if (connection.server->site != 1) continue;
+    ++whole;
+    EXPECT_FALSE(connection.reset_by_fabric) << connection.name();
+  }
+  EXPECT_GT(whole, 0U);
 }
 
 INSTANTIATE_TEST_SUITE_P(TwoFaults, SiteLossWithNoMajorityLeft, testing::Values(3, 4, 6));

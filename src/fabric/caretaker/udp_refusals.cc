@@ -3,29 +3,30 @@
 namespace ff {
 namespace {
 
-// The packet may be its client's second try, a second after the first, and the answers take a round trip.
-constexpr Duration kAskAfter = 600ms;
-constexpr Duration kBarLasts = 400ms;  // Longer than any round trip.
+constexpr Duration kBarLasts = 2 * kLongestTrip + kBeat;
 constexpr Duration kBetweenAsks = 100ms;
 
 }  // namespace
 
 void UdpRefusals::pursue(const Packet& packet, Time received) {
   const Time now = node_.now();
-  if (packet.kind != PacketKind::kUdp || now - received < kAskAfter || !questions_.open(now)) return;
+  if (packet.kind != PacketKind::kUdp || now - received < kRefuseFlowAfter || !questions_.open(now)) return;
   if (!node_.is_genuine(packet) || !find_service(node_.settings.services, packet.flow)) return;
   Search& search = searches_[packet.flow];
   if (!is_barred(search)) begin(search);
   if (now < search.ask_at) return;
   search.ask_at = now + kBetweenAsks;
   questions_.spend(now, search.awaited.size());
-  for (const NodeId host : search.awaited) node_.post.send(host, msg::Query{search.question, packet.flow});
+  const msg::Query query{search.question, packet.flow, msg::Asker::kSearch,
+                         static_cast<uint16_t>(to_ms(search.barred_until - now) + 1), search.revision};
+  for (const NodeId host : search.awaited) node_.post.send(host, query);
 }
 
-void UdpRefusals::begin(Search& search) const {
+void UdpRefusals::begin(Search& search) {
   const Membership& membership = *node_.peers.membership();
-  search.barred_until = node_.clocks.ballot() + kBarLasts;
-  search.question = QuestionId::relying_on(membership.revision).with_bar(search.barred_until).value();
+  search.barred_until = node_.now() + kBarLasts;
+  search.question = ++last_id_;
+  search.revision = membership.revision;
   search.awaited.clear();
   for (const SiteMembers& site : membership.sites) {
     for (const HostRecord& host : *site.hosts) search.awaited.push_back(host.node.id);
@@ -33,14 +34,10 @@ void UdpRefusals::begin(Search& search) const {
 }
 
 bool UdpRefusals::on_absent(const Peer& host, const msg::Absent& absent) {
-  // The bar ends by the host's clock, and ours may have heard no other yet.
-  const Ballot its_clock = absent.floor + kFloorLag;
-  node_.clocks.adopt(its_clock);
   const auto found = searches_.find(absent.flow);
   if (found == searches_.end()) return false;
   Search& search = found->second;
-  const bool bars = is_barred(search) && search.barred_until <= its_clock + kLongestBar;
-  if (!bars || absent.id != search.question) return false;
+  if (!is_barred(search) || absent.id != search.question) return false;
   if (std::erase(search.awaited, host.info.id) == 0 || !search.awaited.empty()) return false;
   search.refused_at = node_.now();
   node_.notifier.refuse(absent.flow, 0, Counter::kRefusedTimeout);

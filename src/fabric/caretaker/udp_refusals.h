@@ -6,7 +6,6 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "fabric/common/node.h"
-#include "fabric/common/question_id.h"
 #include "table/pacing.h"
 
 namespace ff {
@@ -24,18 +23,21 @@ class UdpRefusals {
 
  private:
   struct Search {
-    Ballot barred_until{};
+    Time barred_until{};
     uint64_t question = 0;
+    Revision revision{};
     Time ask_at{};
     std::vector<NodeId> awaited;
     Time refused_at = Time::min();
   };
 
-  void begin(Search& search) const;
-  bool is_barred(const Search& search) const { return node_.clocks.ballot() < search.barred_until; }
+  void begin(Search& search);
+  bool is_barred(const Search& search) const { return node_.now() < search.barred_until; }
 
   Node& node_;
   absl::flat_hash_map<Flow, Search> searches_;
+  uint64_t last_id_ =
+      node_.settings.random_seed >> 1;  // Its predecessor may have asked under the same node id.
   Allowance questions_{50'000, 10'000};
   Periodic sweep_{kLongestBar};
 };

@@ -5,7 +5,6 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "fabric/common/node.h"
-#include "fabric/common/question_id.h"
 #include "table/pacing.h"
 
 namespace ff {
@@ -15,14 +14,14 @@ class Bars {
   explicit Bars(Node& node) : node_(node) {}
 
   // False if there is no room for the question's bar. It must then go unanswered.
-  bool heed(const Peer& from, QuestionId id, const Flow& flow) {
-    const std::optional<Duration> left = id.bar_left(node_.clocks.ballot());
-    if (!left || flow.is_tcp()) return true;
+  bool heed(const Peer& from, const Flow& flow, uint16_t bar_ms) {
+    if (bar_ms == 0) return true;
     if (until_.size() >= kMostBars) return false;
-    // Our clock may be a trip ahead of the sender's, and a reply from here may gain a trip on its error.
-    const Duration margin = std::min(patience_for(node_.peers.round_trip(from)), kLongestBar);
+    // A reply from here may gain a trip on the asker's error.
+    const Duration length =
+        std::min<Duration>(bar_ms * 1ms, kLongestBar) + patience_for(node_.peers.round_trip(from) / 2);
     Time& until = until_[flow];
-    until = std::max(until, node_.now() + *left + margin);
+    until = std::max(until, node_.now() + length);
     return true;
   }
   bool has(const Flow& flow) const {

@@ -74,7 +74,7 @@ class Clocks {
   static constexpr Duration kFirstBallot = 1min;  // So that a floor is never negative.
   static constexpr Duration kLongestStep = kBeat + 10ms;
   // Two short stalls may have followed each other, so they get as long as a stranded client.
-  static constexpr Duration kPauseSlack = kSuspectAfter + kStrandedAfter - kDeadAfter;
+  static constexpr Duration kPauseSlack = kSuspectAfter + kDoubtIsDeathAfter - kDeadAfter;
 
   struct Pause {
     Time ended{};  // On the awake clock.

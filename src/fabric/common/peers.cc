@@ -79,6 +79,7 @@ bool Peers::forgotten(NodeId id) const {
 }
 
 void Peers::apply(const msg::View& view) {
+  if (has_view() && !has_quorum()) lacked_quorum_at_ = clocks_.awake();
   bool changed = apply_sites(view) || !has_view();
   if (view.exceptions != exceptions_) {
     for (const msg::Exception& exception : std::exchange(exceptions_, view.exceptions)) {
@@ -95,7 +96,6 @@ void Peers::apply(const msg::View& view) {
 
 bool Peers::apply_sites(const msg::View& view) {
   bool changed = false;
-  const size_t alive_before = sites_alive();
   for (SiteId id = 0; id < settings_.sites; ++id) {
     SiteState& site = sites_[id];
     if (site_alive(id) && health_of(view.sites[id].contact) != Health::kAlive) {
@@ -106,8 +106,6 @@ bool Peers::apply_sites(const msg::View& view) {
     changed |= site.view.contact != view.sites[id].contact || site.view.doubted != view.sites[id].doubted;
     site.view = view.sites[id];
   }
-  if (has_view() && sites_alive() > alive_before && alive_before < settings_.quorum())
-    regained_at_ = clocks_.awake();
   return changed;
 }
 
@@ -142,6 +140,8 @@ void Peers::review(Peer& peer) {
   const Time now = clocks_.awake();
   const SiteState& site = sites_[peer.info.site];
   const bool was_alive = peer.verdict == Health::kAlive;
+  // Its silence across a split is no evidence of death, also once the split has ended.
+  if (peer.doubted_since && !site_alive(peer.info.site) && may_be_split()) peer.doubted_since = now;
   peer.verdict = verdict_on(peer);
   peer.reviewed = health(peer);
   if (peer.verdict == Health::kAlive) return peer.doubted_since.reset();
@@ -157,6 +157,18 @@ void Peers::review(Peer& peer) {
   }
 }
 
+// A silent site whose hosts are heard has only lost its forwarders, and serves no players beyond a split.
+bool Peers::may_be_split() const {
+  if (has_quorum()) return false;
+  SiteSet accounted_for;
+  for (const msg::Exception& exception : exceptions_) {
+    const Peer* peer = exception.contact == Contact::kDirect ? find(exception.node) : nullptr;
+    if (peer != nullptr) accounted_for.add(peer->info.site);
+  }
+  return settings_.count_sites([&](SiteId site) { return site_alive(site) || accounted_for.has(site); }) <
+         settings_.quorum();
+}
+
 // Monitors that fail or restart count a node's silence afresh, and its clients cannot wait for that. So a
 // node that has been doubted for long enough is dead, whoever did the doubting, unless we may only be cut
 // off from it.
@@ -164,9 +176,8 @@ Health Peers::verdict_on(const Peer& peer) const {
   const msg::SiteView& site = sites_[peer.info.site].view;
   const Health reported = health_of(peer.excepted ? peer.contact : site.contact);
   const bool overdue = reported == Health::kSuspect && (peer.excepted || site.doubted) &&
-                       peer.doubted_since && clocks_.awake() - *peer.doubted_since >= kStrandedAfter;
-  const bool may_be_across_a_split = !has_quorum() && !site_alive(peer.info.site);
-  return overdue && !isolated() && !may_be_across_a_split ? Health::kDead : reported;
+                       peer.doubted_since && clocks_.awake() - *peer.doubted_since >= kDoubtIsDeathAfter;
+  return overdue ? Health::kDead : reported;
 }
 
 void Peers::apply_round_trips(const msg::View& view) {
@@ -294,7 +305,7 @@ void Peers::carry(Archive& archive) {
     archive(peer != nullptr ? *peer : loaded);  // The successor may know that it is retired.
   }
   archive(sites_, heard_relays_, exceptions_, quorum_round_trip_, longest_round_trip_, changes_, failures_,
-          regained_at_);
+          lacked_quorum_at_);
   if (archive.loading()) review_all();
 }
 

@@ -103,10 +103,8 @@ class Peers {
   bool has_quorum() const { return sites_alive() >= settings_.quorum(); }
   // It suspects a majority of the sites.
   bool isolated() const { return settings_.sites - sites_alive() >= settings_.quorum(); }
-  // It hears exactly half of the sites, so the other half has no quorum either.
-  bool evenly_split() const { return 2 * sites_alive() == settings_.sites; }
-  // Since it last came to hear another site while it had no quorum.
-  Duration since_regained() const { return clocks_.awake() - regained_at_; }
+  // Since it last had no quorum.
+  Duration since_quorum() const { return clocks_.awake() - lacked_quorum_at_; }
   // It hears no other node of its own site, nor a quorum of sites, so the others may take it for dead.
   bool alone() const;
   Duration round_trip(const Peer& peer) const { return sites_[peer.info.site].round_trip; }
@@ -157,6 +155,7 @@ class Peers {
   void review_all();
   bool review_troubled();
   void review(Peer& peer);
+  bool may_be_split() const;
   Health verdict_on(const Peer& peer) const;
   void apply_round_trips(const msg::View& view);
   void apply_relays(const msg::View& view);
@@ -179,7 +178,7 @@ class Peers {
   Duration longest_round_trip_{};
   uint64_t changes_ = 0;
   uint64_t failures_ = 0;
-  Time regained_at_{};
+  Time lacked_quorum_at_{};
 };
 
 // Calls `visit(const NodeInfo&)` for the site's forwarders, seated or registered, and for its hosts.

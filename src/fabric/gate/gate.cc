@@ -17,12 +17,11 @@ constexpr Seconds kKeepaliveInterval{15};
 constexpr uint8_t kKeepalives = 12;
 
 // The sender takes every host's denial to mean that nobody has the tuple, but its list may be out of date.
-bool may_miss_hosts(const Node& node, QuestionId question) {
-  const std::optional<Revision> theirs = question.relies_on();
-  if (!theirs) return false;
+bool may_miss_hosts(const Node& node, Revision theirs) {
+  if (theirs == Revision::kNone) return false;
   const Membership* ours = node.peers.membership();
-  return (ours != nullptr && ours->revision > *theirs) || node.settings.count_sites([&](SiteId site) {
-    return node.peers.site(site).view.covers > *theirs;
+  return (ours != nullptr && ours->revision > theirs) || node.settings.count_sites([&](SiteId site) {
+    return node.peers.site(site).view.covers > theirs;
   }) > 0;
 }
 
@@ -64,7 +63,7 @@ void Gate::on_admit(const msg::Admit& admit) {
   if (const Peer* ingress = node_.peers.find(admit.ingress); ingress != nullptr && !hold->open())
     hold->came_through(ingress->info, packet.seq);
   deliver(*hold, packet);
-  node_.post.send(admit.ingress, msg::Mine{admit.id, key.flow, hold->id});
+  node_.post.send(admit.ingress, msg::Admitted{admit.id, key.flow, hold->id});
   if (announces) return announce(*hold);
   unanswered_.push_back({node_.now() + kServerAnswersWithin, hold, hold->id});
 }
@@ -177,10 +176,10 @@ void Gate::deliver(const Hold& hold, const Packet& packet) {
 
 void Gate::on_query(Peer& from, const msg::Query& query) {
   if (Hold* hold = table_.find(node_.hasher.key(query.flow))) {
-    if (query.id != 0) hold->on_lookup(to_seconds(node_.now()));
-    node_.post.send(from, msg::Mine{0, query.flow, hold->id, hold->isns()});
-  } else if (const QuestionId id(query.id); !may_miss_hosts(node_, id) && bars_.heed(from, id, query.flow)) {
-    node_.post.send(from, msg::Absent{query.id, query.flow, floor()});
+    if (query.asker != msg::Asker::kHome) hold->on_lookup(to_seconds(node_.now()));
+    node_.post.send(from, msg::Mine{query.id, query.flow, hold->id, query.asker, hold->isns()});
+  } else if (!may_miss_hosts(node_, query.relies_on) && bars_.heed(from, query.flow, query.bar_ms)) {
+    node_.post.send(from, msg::Absent{query.id, query.flow, floor(), query.asker});
   }
 }
 

@@ -1,8 +1,5 @@
 #include "fabric/home/home.h"
 
-#include "fabric/home/collector.h"
-#include "fabric/home/doubts.h"
-
 namespace ff {
 namespace {
 
@@ -34,12 +31,6 @@ void Home::on_propose(Peer& from, const msg::Propose& propose) {
   const Votes::Outcome outcome =
       votes_.vote(key, propose, [this](NodeId rival) { return node_.peers.retired(rival); });
   overflowed_ |= !outcome.granted && outcome.rival == NodeId::kNone;
-  if (!key.flow.is_tcp()) {
-    votes_.table().each(key, [&](Vote& vote) {
-      if (propose.ballot >= vote.ballot()) vote.elsewhere = from.info.site != node_.self.site;
-      vote.shared |= from.info.site != node_.self.site;
-    });
-  }
   if (outcome.rival != NodeId::kNone) {
     // A rival is one at any epoch. If its release was lost, that comes again now, and the next try wins.
     node_.post.send(from, msg::Deny{propose.id, outcome.rival});
@@ -119,19 +110,6 @@ void Home::on_membership(const Membership& membership) {
   recall_.on_membership(membership);
 }
 
-// One that has just started needs stamps to scatter its first packets.
-void Home::stamp_new_forwarders() {
-  const Membership& membership = *node_.peers.membership();
-  if (std::exchange(stamped_up_to_, membership.revision) == membership.revision) return;
-  for (const SiteMembers& site : membership.sites) {
-    for (const ForwarderRecord& record : *site.forwarders) {
-      Peer& forwarder = *node_.peers.find(record.node.id);
-      if (record.node.id > node_.self.id && forwarder.stamped_at == Time{})
-        stamp(forwarder, node_.clocks.ballot());
-    }
-  }
-}
-
 void Home::on_release(const msg::Release& release) {
   const Key key = node_.hasher.key(release.flow);
   spread(key.shard, release);
@@ -144,43 +122,33 @@ void Home::on_absent(const Peer& host, const msg::Absent& absent) {
   const Key key = node_.hasher.key(absent.flow);
   if (!votes_.release(key, host.info.id, absent.floor)) return;
   node_.counters.add(Counter::kVoteReleased);
-  if (absent.id == 0) spread(key.shard, msg::Release{absent.flow, host.info.id, absent.floor, true});
+  if (absent.asker == msg::Asker::kHome)
+    spread(key.shard, msg::Release{absent.flow, host.info.id, absent.floor, true});
 }
 
 void Home::on_read(Peer& from, const msg::Read& read) {
   const Key key = node_.hasher.key(read.flow);
-  if (!bars_.heed(from, QuestionId(read.id), key.flow)) return;
-  const bool hint = read.epoch == Revision::kNone;
-  if (!hint && recall_.inherits(key.shard)) return pass_on_recalled(from, key);
-  msg::Votes answer{.id = read.id, .behind = !transfers_.caught_up(key.shard)};
-  if (hint) {
-    answer.sure = complete(key.shard);
-  } else {
+  if (!bars_.heed(from, key.flow, read.bar_ms)) return;
+  const bool wide = read.epoch != Revision::kNone;
+  if (wide && recall_.inherits(key.shard)) return pass_on_recalled(from, key);
+  msg::Votes answer = hint(from, key);
+  answer.id = read.id;
+  if (wide) {
     answer.sure = seats_.agree(from, key.shard, read.epoch) && !woke_at_ &&
                   (transfers_.caught_up(key.shard) || transfers_.knows_the_living(key.shard));
+    votes_.table().each(key, [&](Vote& vote) { vote.looked_up |= !node_.peers.alive(vote.host); });
   }
-  const std::optional<uint32_t> seq = key.flow.is_tcp() ? QuestionId(read.id).seq() : std::nullopt;
-  votes_.table().each(key, [&](Vote& vote) {
-    const bool doubted = seq && doubts_route(node_, vote, *seq);
-    // The ingress then scatters the packet, which spares it the wait for the host's word.
-    if (doubted && hint) {
-      answer.sure = false;
-      return;
-    }
-    answer.votes.push_back(doubted ? Route{vote.host} : vote.route());
-    answer.elsewhere |= may_be_open_elsewhere(node_, vote);
-    if (!hint && !node_.peers.alive(vote.host)) vote.looked_up = true;
-  });
-  if (hint && answer.votes.size() == 1 && answer.votes[0].hold == HoldId::kNone) await_route(from, key);
-  if (answer.votes.empty() && answer.behind) waiters_.add(from, key.flow);
   node_.post.send(from, answer);
 }
 
-Route Home::route_for(const Key& key, const Packet& packet) const {
-  const Vote* vote = votes_.best_vote(key);
-  if (vote == nullptr) return {};
-  const bool doubted = packet.kind == PacketKind::kTcp && doubts_route(node_, *vote, packet.seq);
-  return doubted ? Route{vote->host} : vote->route();
+msg::Votes Home::hint(const Peer& ingress, const Key& key) {
+  msg::Votes answer{.sure = complete(key.shard), .behind = !transfers_.caught_up(key.shard)};
+  votes_.table().each(key, [&](const Vote& vote) {
+    answer.votes.push_back(vote.route());
+    if (vote.hold != HoldId::kNone && !node_.peers.alive(vote.host)) answer.isns = vote.isns();
+  });
+  if (answer.votes.empty() && answer.behind) waiters_.add(ingress, key.flow);
+  return answer;
 }
 
 // It is not the shard's home yet, so its silence about a tuple must not count as a reply.
@@ -203,31 +171,6 @@ void Home::on_closed(const msg::Closed& closed) {
         vote.has_isn && vote.isn == closed.seq && vote.ballot() + kHandshakeOverAfter < node_.clocks.ballot();
   });
   if (news) spread(key.shard, closed);
-}
-
-// A young connection's route is on its way, and will be here before the host could answer a question.
-void Home::await_route(Peer& ingress, const Key& key) {
-  waiters_.add(ingress, key.flow);
-  const Vote& vote = *votes_.table().find(key);
-  if (key.flow.is_tcp() && vote.has_isn) node_.post.send(ingress, msg::Young{key.flow, vote.host, vote.isn});
-}
-
-void Home::on_ahead(const msg::Ahead& ahead) {
-  const Packet packet = parse_packet(ahead.packet, Direction::kToServer);
-  const Vote* vote = votes_.table().find(node_.hasher.key(packet.flow), [&](const Vote& kept) {
-    return kept.host == ahead.host && kept.has_isn && kept.isn == ahead.isn && kept.hold != HoldId::kNone;
-  });
-  if (vote != nullptr) node_.post.send(ahead.host, msg::Data{vote->hold, ahead.packet});
-}
-
-// The stamp bounds the packet's age, so the route that is here now cannot be of a later use of the tuple.
-void Home::on_scattered(const msg::Scattered& scattered) {
-  const Packet packet = parse_packet(scattered.packet, Direction::kToServer);
-  if (packet.kind != PacketKind::kTcp || node_.now() - kOfferLasts >= from_wire(scattered.stamp)) return;
-  const Route route = votes_.best(node_.hasher.key(packet.flow));
-  Peer* host = route.hold != HoldId::kNone ? node_.peers.find(route.host) : nullptr;
-  if (host != nullptr && host->info.site == node_.self.site)
-    node_.post.send(*host, msg::Data{route.hold, scattered.packet});
 }
 
 bool Home::complete(ShardId shard) const {
@@ -262,7 +205,6 @@ Time Home::tick() {
   waiters_.tick();
   bars_.tick();
   notice_absence();
-  stamp_new_forwarders();
   seats_.tick();
   return std::min(
       {transfers_.tick(), recall_.tick(),

@@ -7,7 +7,6 @@
 #include "fabric/home/depositor.h"
 #include "fabric/home/recall.h"
 #include "fabric/home/route_waiters.h"
-#include "packet/parse.h"
 
 namespace ff {
 
@@ -26,16 +25,14 @@ class Home {
   void on_absent(const Peer& host, const msg::Absent& absent);
   void on_read(Peer& from, const msg::Read& read);
   void on_closed(const msg::Closed& closed);
-  void on_ahead(const msg::Ahead& ahead);
-  void on_scattered(const msg::Scattered& scattered);
   void on_copy(Peer& from, const msg::Copy& copy);
   void on_sole_copy(Peer& from, const msg::Copy& copy);
   void on_page(Peer& from, const msg::Page& page);
   void on_membership(const Membership& membership);
   Time tick();
 
-  // As Votes::best(), but with no hold if the route may be that of the tuple's last connection.
-  Route route_for(const Key& key, const Packet& packet) const;
+  // Its votes for the tuple. If it is still copying the shard, the ingress is told of a route that comes.
+  msg::Votes hint(const Peer& ingress, const Key& key);
 
   Seats& seats() { return seats_; }
   Votes& votes() { return votes_; }
@@ -51,8 +48,6 @@ class Home {
  private:
   void grant(Peer& runner, ShardId shard, const msg::Propose& propose);
   void stamp(Peer& forwarder, Ballot ballot);
-  void stamp_new_forwarders();
-  void await_route(Peer& ingress, const Key& key);
   void pass_on_recalled(Peer& ingress, const Key& key);
   void make_room_for_shard(const msg::Page& page);
   void notice_absence();
@@ -73,7 +68,6 @@ class Home {
   Bars bars_{node_};
   bool overflowed_ = false;  // It has had no room for a vote that other homes may have.
   bool cut_off_ = false;
-  Revision stamped_up_to_ = Revision::kNone;
   // After a long pause, or a time alone, its seats may have moved. So its answers count for no quorum until
   // it has had time to hear the other sites, and has then read as far in etcd as any of them.
   std::optional<Time> woke_at_;

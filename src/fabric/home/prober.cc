@@ -101,7 +101,7 @@ void Prober::begin_passes(const std::shared_ptr<const Hosts>& hosts, Duration le
     ++done;
     const auto after = [&](Duration whole) { return node_.now() + whole * done / std::ssize(shards); };
     first_passes_.push_back({hosts, shard, rank(shard), node_.peers.failures(), after(leisure),
-                             after(leisure + kBriskLasts), node_.now() + kStrandedAfter - trouble});
+                             after(leisure + kBriskLasts), node_.now() + kDoubtIsDeathAfter - trouble});
   }
 }
 
@@ -122,11 +122,8 @@ void Prober::move_up(Pass& pass) const {
   if (node_.peers.failures() != pass.failures) pass.rank = std::min(pass.rank, rank(pass.shard));
 }
 
-// With no quorum, an ingress believes only an answer that comes once the client is stranded. A probe just
-// before then would make the client ignore the one that counts.
-// Likewise, an answer that the router gives to an ingress that has just failed costs the client's next one.
+// An answer that the router gives to an ingress that has just failed costs the client's next one.
 Time Prober::earliest(const Pass& pass) const {
-  if (!node_.peers.has_quorum() && node_.now() + kBetweenProbes > pass.stranded_at) return pass.stranded_at;
   if (node_.peers.failures() == pass.failures || pass.round < kEveryoneJoins) return {};
   return std::min(failed_at_ + kBetweenProbes, pass.stranded_at);
 }

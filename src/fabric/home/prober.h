@@ -35,7 +35,7 @@ class Prober {
     uint64_t failures = 0;  // Peers::failures() at the first pass.
     Time brisk_at{};
     Time hurry_at{};
-    Time stranded_at{};  // When its hosts will have been in trouble for kStrandedAfter.
+    Time stranded_at{};  // When its hosts will have been in trouble for kDoubtIsDeathAfter.
     uint32_t round = 0;
     uint32_t encore = 0;  // How often this round has been run before.
   };

@@ -132,7 +132,6 @@ void Rounds::on_deny(Peer& from, const msg::Deny& deny) {
   Round* round = rounds_.find(deny.id);
   if (round == nullptr || round->granted.has(from.info.site)) return;
   round->denied.add(from.info.site);
-  ask_for_udp_route(*round, deny.rival);
   if (deny.rival == NodeId::kNone) {
     round->full.add(from.info.site);
   } else if (!round->request.persist) {
@@ -212,14 +211,7 @@ void Rounds::retry(Round& round) {
   reconsider(round);
 }
 
-// The homes that know an open flow may all be out of reach, and its refusal would end it. Its host's Mine
-// prevents that.
-void Rounds::ask_for_udp_route(const Round& round, NodeId host) {
-  if (!round.key.flow.is_tcp()) node_.post.send(host, msg::Query{0, round.key.flow});
-}
-
 void Rounds::refuse(Round& round, msg::Refusal why) {
-  if (why == msg::Refusal::kTimeout) ask_for_udp_route(round, round.host);
   node_.post.send(round.ingress, msg::Refused{round.request.id, why});
   rounds_.erase(round);
 }

@@ -51,7 +51,6 @@ class Rounds {
   void hurry_outdated();
   size_t live_seats_outside(const Round& round, SiteSet excluded) const;
   size_t seats_that_may_grant(const Round& round, SiteSet excluded) const;
-  void ask_for_udp_route(const Round& round, NodeId host);
   void refuse(Round& round, msg::Refusal why);
 
   Node& node_;

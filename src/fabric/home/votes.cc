@@ -41,13 +41,6 @@ void Votes::keep_highest(const Key& key, Vote& vote, Ballot ballot, bool has_isn
   vote.ballot_ms = static_cast<uint64_t>(std::max(vote.ballot(), ballot));
 }
 
-bool Vote::may_be_stale_for(uint32_t seq, Ballot now) const {
-  constexpr uint64_t kBytesPerMs = 64;  // More than a game's client sends.
-  if (!has_isn) return true;
-  if (ballot() + kLinger >= now) return false;
-  return seq - isn > (static_cast<uint64_t>(now) - ballot_ms) * kBytesPerMs;
-}
-
 // Safety rests only on the ISN and on the witnesses' grants. The verdict keeps a stray SYN from taking the
 // tuple of a connection that lives.
 bool Votes::blocks(const Key& key, const Vote& rival, const msg::Propose& propose, bool dead) const {

@@ -24,14 +24,9 @@ struct [[gnu::packed]] Vote {
   bool finished : 1;        // The host has seen that client close.
   bool looked_up : 1;       // Its host is in trouble, and an ingress has taken up the client's case.
   bool closed : 1;          // And the client has no connection left to reset.
-  bool elsewhere : 1;       // See msg::Votes.
-  bool shared : 1;          // Another site has proposed this UDP tuple, whether for this host or a rival.
 
   Ballot ballot() const { return Ballot{ballot_ms}; }
   Route route() const { return {host, hold}; }
-  // Whether a TCP packet may be of a later connection than the route: it is far from an old SYN, or none is
-  // known.
-  bool may_be_stale_for(uint32_t seq, Ballot now) const;
   Isns isns() const { return {has_server_isn, isn, server_isn}; }
 };
 static_assert(sizeof(PackedFlow<4>) + sizeof(Vote) == 36);

@@ -17,8 +17,7 @@ class Backlog {
   struct Kept {
     std::vector<uint8_t> bytes;
     Time received{};
-    bool scattered = false;
-    bool tried = false;  // It went to a suspect host, and is kept in case it was lost.
+    bool passed = false;  // It has been sent on, and is kept in case that was in vain.
   };
 
   Backlog() = default;
@@ -32,7 +31,6 @@ class Backlog {
 
   bool empty() const { return packets_.empty(); }
   std::span<const Kept> packets() const { return packets_; }
-  std::span<Kept> packets() { return {packets_.data(), packets_.size()}; }
   const Kept& front() const { return packets_.front(); }
 
   bool keep(Node& node, BacklogBudget& budget, Bytes packet, Time received) {
@@ -61,7 +59,7 @@ class Backlog {
   void drop_expired(Node& node, Duration age = kDeadline) {
     const auto expired = std::ranges::remove_if(packets_, [&](const Kept& packet) {
       if (node.now() - packet.received < age) return false;
-      if (!packet.tried) node.counters.add(Counter::kDropTooOld);
+      if (!packet.passed) node.counters.add(Counter::kDropTooOld);
       budget_->bytes_left += packet.bytes.size();
       return true;
     });
@@ -75,16 +73,27 @@ class Backlog {
     clear();
   }
 
-  // TCP's next resend may be far off when the way is back, so the first packets stay to be tunnelled again.
-  void try_tunnel(Node& node, Route route) {
+  // Calls `send(const Kept&)` for those that have not been passed on yet. The first ones stay.
+  template <typename Send>
+  void pass_on(Node& node, Send send) {
     drop_expired(node);
     for (Kept& packet : packets_) {
-      if (std::exchange(packet.tried, true)) continue;
-      node.post.send(route.host, msg::Data{route.hold, packet.bytes});
-      node.counters.add(Counter::kTunnelled);
+      if (!std::exchange(packet.passed, true)) send(packet);
     }
     for (; packets_.size() > kMaxPackets / 2; packets_.pop_back())
       budget_->bytes_left += packets_.back().bytes.size();
+  }
+  // A packet that was passed on has come back. False if it is not here.
+  bool take_back(Bytes packet) {
+    const auto is_it = [&](const Kept& kept) {
+      return kept.passed && std::ranges::equal(kept.bytes, packet);
+    };
+    auto* const found = std::ranges::find_if(packets_, is_it);
+    if (found != packets_.end()) found->passed = false;
+    return found != packets_.end();
+  }
+  void drop_passed() {
+    while (!empty() && front().passed) pop_front();
   }
 
   void carry(Archive& archive, BacklogBudget& budget) {

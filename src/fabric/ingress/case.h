@@ -1,38 +1,49 @@
 // One tuple whose route is missing or leads to a host in trouble: its lookup, and its waiting client.
 #pragma once
 
-#include "fabric/ingress/attempt.h"
+#include "fabric/ending/stay.h"
 #include "fabric/ingress/backlog.h"
+#include "fabric/ingress/lookup.h"
 #include "fabric/ingress/lookup_limits.h"
-#include "fabric/ingress/stranded.h"
 
 namespace ff {
+
+// What a packet tells about how to reset its sender.
+struct Evidence {
+  uint32_t seq = 0;
+  uint32_t ack = 0;
+};
+
+// A UDP flow that came with no route.
+struct Attempt {
+  Time since{};  // Its first packet here. It lasts through rounds.
+  std::optional<msg::Refusal> failure;
+  bool looked_up = false;  // Before the round that failed.
+
+  void carry(Archive& archive) { archive(since, failure, looked_up); }
+};
 
 struct Case : Lookup {
   Time opened_at{};
   Backlog backlog;
-  Sightings client;
+  Stay stay;
+  std::optional<Time> probed_at;
   // A reset may rest only on a packet that came before the lookup went wide. A later one waits for the next.
   std::optional<Evidence> evidence;
   std::optional<Evidence> later_evidence;
-  std::optional<msg::Young> young;
-  uint16_t packets_scattered = 0;
-  Unvouched unvouched;   // A successor judges afresh.
-  bool waiting = false;  // It is on the list of cases that a change in liveness may settle.
-  bool briefed = false;  // A deputy has the evidence.
-
-  // What ends the wait if the lookup does not.
-  Stranded stranded;
-  std::optional<Attempt> attempt;  // Of a UDP flow that came with no route.
+  std::optional<Attempt> attempt;
+  Unvouched unvouched;        // A successor judges afresh.
+  bool follows_hints = true;  // Not once a packet has come back from a host's site.
+  bool waiting = false;       // It is on the list of cases that a change in liveness may settle.
+  bool briefed = false;       // A deputy has the evidence.
 
   bool has_evidence() const { return evidence || later_evidence; }
-  bool may_be_new() const { return attempt && !has_route(); }
+  Evidence latest_evidence() const { return later_evidence.value_or(evidence.value_or(Evidence{})); }
 
   void carry(Archive& archive, BacklogBudget& budget) {
     Lookup::carry(archive);
     backlog.carry(archive, budget);
-    archive(opened_at, client, evidence, later_evidence, young, packets_scattered, waiting, briefed, stranded,
-            attempt);
+    archive(opened_at, stay, probed_at, evidence, later_evidence, attempt, follows_hints, waiting, briefed);
   }
 };
 

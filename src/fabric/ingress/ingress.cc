@@ -49,8 +49,9 @@ Ingress::Group Ingress::stage(std::span<const Bytes> packets, Group room) {
   for (Staged& next : group) new (&next.key) Key(node_.hasher.key(next.packet.flow));
   for (const Staged& next : group) cache_.prefetch(next.key);
   if (misses_ > group.size() / 8) {
-    for (const Staged& next : group)
-      next.packet.is_syn() ? openings_.prefetch(next.key) : home_.prefetch(next.key);
+    for (const Staged& next : group) {
+      if (next.packet.is_syn()) openings_.prefetch(next.key);
+    }
   }
   return group;
 }
@@ -98,12 +99,18 @@ void Ingress::steer_unrouted(const Packet& packet, const Key& key, Time received
   if (!find_service(node_.settings.services, key.flow)) return refuse_unserved(packet);
   if (packet.is_syn()) return openings_.on_syn(key, packet, received);
   if (packet.kind == PacketKind::kUdp && openings_.keep(key, packet.bytes, received)) return;
-  const Route route = home_.route_for(key, packet);
-  const bool alive = node_.peers.alive(route.host);
-  if (route.hold == HoldId::kNone || (alive && packet.has(tcp::kRst)) || lookups_.has_case(key.flow))
-    return lookups_.on_miss(key, packet, received);
-  if (alive) cache_.put(key, route);
-  tunnel(packet, key, received, route, node_.peers.find(route.host));
+  if (packet.kind == PacketKind::kTcp && openings_.keep_after_syn(key, packet, received)) return;
+  lookups_.on_miss(key, packet, received);
+}
+
+void Ingress::on_returned(Peer& from, const msg::Returned& returned) {
+  const Packet packet = parse_packet(returned.packet, Direction::kToServer);
+  if (!has_tuple(packet) || packet.is_syn()) return node_.counters.add(Counter::kDropMalformed);
+  const Duration age = time_between(returned.received, node_.clocks.ballot());
+  if (age >= kDeadline) return node_.counters.add(Counter::kDropTooOld);
+  const Key key = node_.hasher.key(packet.flow);
+  if (packet.kind == PacketKind::kUdp && openings_.keep(key, packet.bytes, node_.now() - age)) return;
+  lookups_.on_returned(from, key, packet, node_.now() - age, returned);
 }
 
 void Ingress::refuse_unserved(const Packet& packet) {
@@ -142,6 +149,7 @@ void Ingress::on_fragment(const msg::Fragment& fragment) {
 }
 
 Time Ingress::tick() {
+  moved_.tick();
   const Time openings_due = openings_.tick();
   const Time lookups_due = lookups_.tick();
   return std::min({openings_due, lookups_due, node_.notifier.tick(), cache_.tick(), joiner_.tick()});

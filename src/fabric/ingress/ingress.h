@@ -4,6 +4,7 @@
 #include "fabric/home/home.h"
 #include "fabric/ingress/joiner.h"
 #include "fabric/ingress/lookups.h"
+#include "fabric/ingress/moved_packets.h"
 
 namespace ff {
 
@@ -13,12 +14,14 @@ class Ingress {
 
   void on_packets(std::span<const Bytes> packets, Time received);
   void on_fragment(const msg::Fragment& fragment);
+  void on_returned(Peer& from, const msg::Returned& returned);
   Time tick();
   // The cache is not carried: the local homes fill it again.
-  void carry(Archive& archive) { archive(openings_, lookups_); }
+  void carry(Archive& archive) { archive(openings_, lookups_, moved_); }
 
   Openings& openings() { return openings_; }
   Lookups& lookups() { return lookups_; }
+  MovedPackets& moved() { return moved_; }
   const RouteCache& cache() const { return cache_; }
   bool challenging() const { return openings_.wants_repeats(); }
 
@@ -48,12 +51,13 @@ class Ingress {
   RouteCache cache_;
   Openings openings_;
   Lookups lookups_;
+  MovedPackets moved_{node_, home_};
   Joiner joiner_;
   Allowance answers_;         // To pings, and to packets for no service.
   Allowance larger_answers_;  // Those that are larger than what they answer.
   std::vector<uint8_t> echo_;
   std::array<std::array<Staged, kGroupPackets>, 2> groups_;
-  size_t misses_ = 0;  // In the last group. If many, as after a site loss, more will follow.
+  size_t misses_ = 0;  // In the last group. If many, as in a flood, more will follow.
 };
 
 }  // namespace ff

@@ -1,100 +1,77 @@
 #include "fabric/ingress/lookup.h"
 
+#include "fabric/invariant.h"
+
 namespace ff {
 namespace {
 
-constexpr Duration kLongestWait = 400ms;      // A lookup that lacks only a verdict is woken by it.
+constexpr Duration kLongestRest = 400ms;      // A lookup that lacks only a verdict is woken by it.
 constexpr Duration kLongestPatience = 100ms;  // Beyond the first, which follows the links.
 constexpr Duration kBetweenPings = 20ms;
-constexpr Duration kBetweenAsks = 30ms;
-constexpr Duration kHomesLagAfter = 300ms;  // Beyond their usual time.
 
-// No round for another host can win while these votes stand. A dead host's stand for minutes, so the seats of
-// dead sites count against such a round as well.
-bool blocks_rounds(const Node& node, const Lookup::Named& named) {
-  if (named.by.empty()) return false;
-  size_t against = named.by.size();
-  if (node.peers.health(named.route.host) == Health::kDead) {
-    for (SiteId site = 0; site < node.settings.sites; ++site)
-      against += node.peers.site_health(site) == Health::kDead && !named.by.has(site) ? 1 : 0;
-  }
-  return against >= node.settings.witnesses();
-}
-
-// A host that has rebooted is retired at once, and its clients' resets are due as for one that has just died.
-Duration trouble_of(const Node& node, NodeId host) {
-  if (const Peer* peer = node.peers.find(host)) return node.peers.trouble(*peer);
-  if (node.peers.forgotten(host)) return kRetirementWait;
-  return node.peers.retired(host) ? kStrandedAfter : Duration{};
+size_t sites_lost_with(const Node& node, SiteId lost) {
+  if (node.peers.site_alive(lost)) return 0;
+  return node.settings.count_sites([&](SiteId site) {
+    const Duration apart = std::chrono::abs(node.peers.site_trouble(site) - node.peers.site_trouble(lost));
+    return !node.peers.site_alive(site) && apart < kFailureKnownWithin;
+  });
 }
 
 }  // namespace
-
-void Lookup::go_wide(Node& node, Seats& seats, bool bars) {
-  node.counters.add(Counter::kLookupWide);
-  if (!is_wide()) waiting_since_ = node.now();
-  wide_at_ = node.now();
-  bar_ = bars ? std::optional(next_bar(node)) : std::nullopt;
-  search_skipped_ = false;
-  epoch_ = seats.epoch(key.shard);
-  replied_ = answered_ = {};
-  deniers_.clear();
-  patience_ = patience_for(node.peers.quorum_round_trip());
-  for (Named& named : named_) named = {named.route};
-  read_homes(node, seats);
-}
-
-// A bar also holds up the client's next try, so it is short unless the last one ended too soon.
-Lookup::Bar Lookup::next_bar(const Node& node) {
-  const Duration look_takes = patience_for(node.peers.longest_round_trip());
-  const Duration length = std::min(look_takes * ++bars_raised_, kLongestBar);
-  return {node.now() + length, node.clocks.ballot() + length};
-}
-
-QuestionId Lookup::question() const {
-  const QuestionId plain(id);
-  if (seq_) return plain.with_seq(*seq_);
-  return bar_ ? plain.with_bar(bar_->ballot) : plain;
-}
-
-void Lookup::observe(Node& node, Seats& seats) {
-  homes_alive_ = static_cast<uint8_t>(seats.homes_alive(key.shard));
-  if (std::exchange(lacks_quorum_, !node.peers.has_quorum()) && !lacks_quorum_) {
-    waiting_since_ = node.now();
-    read_homes(node, seats);
-  }
-}
-
-bool Lookup::read_again(Node& node, Seats& seats) {
-  if (node.now() - read_at_ < patience_ || !node.load.may_resend()) return false;
-  patience_ = std::max(patience_, std::min(patience_ * 3 / 2, kLongestPatience));
-  seats.ask_for_news(key.shard);
-  read_homes(node, seats);
-  return true;
-}
-
-void Lookup::read_homes(Node& node, Seats& seats) {
-  read_at_ = node.now();
-  seats.send(key.shard, msg::Read{question().value(), key.flow, epoch_}, answered_);
-}
 
 // Until the lookup is wide it has no epoch, which asks for a hint.
 void Lookup::ask_local_home(Node& node, const Seats& seats) const {
   Peer* home = node.peers.find(seats.hinter(key.shard));
   if (home == nullptr) return;
   home->owes_hint_since = std::min(home->owes_hint_since, node.clocks.awake());
-  node.post.send(*home, msg::Read{question().value(), key.flow, epoch_});
+  node.post.send(*home, msg::Read{id, key.flow, epoch_, bar_ms(node)});
 }
 
-bool Lookup::local_home_consents(Node& node, const Seats& seats, bool may_object) {
-  if (!seats.alive(key.shard, node.self.site)) return true;
-  if (local_.spoke_at == node.now() && !(may_object && local_.objects)) return true;
-  local_.awaited = true;
-  if (node.now() - local_.asked_at >= kBetweenAsks) {
-    local_.asked_at = node.now();
-    ask_local_home(node, seats);
+void Lookup::go_wide(Node& node, Seats& seats, bool bars) {
+  node.counters.add(Counter::kLookupWide);
+  if (!is_wide()) waiting_since_ = node.now();
+  wide_at_ = node.now();
+  barred_until_ = {};
+  if (bars) {
+    // A bar also holds up the client's next try, so it is short unless the last one ended too soon.
+    const Duration length = patience_for(node.peers.longest_round_trip()) * ++bars_raised_;
+    barred_until_ = node.now() + std::min(length, kLongestBar);
   }
-  return false;
+  epoch_ = seats.epoch(key.shard);
+  answered_ = {};
+  searched_at_.reset();
+  deniers_.clear();
+  patience_ = patience_for(node.peers.quorum_round_trip());
+  for (Named& named : named_) named = {named.route};
+  read_homes(node, seats);
+}
+
+uint16_t Lookup::bar_ms(const Node& node) const {
+  return node.now() < barred_until_ ? static_cast<uint16_t>(to_ms(barred_until_ - node.now()) + 1) : 0;
+}
+
+msg::Query Lookup::query(const Node& node, msg::Asker asker) const {
+  return {id, key.flow, asker, bar_ms(node)};
+}
+
+void Lookup::observe(Node& node, Seats& seats) {
+  if (std::exchange(lacks_quorum_, !node.peers.has_quorum()) && !lacks_quorum_) {
+    waiting_since_ = node.now();
+    read_homes(node, seats);
+  }
+}
+
+void Lookup::read_again(Node& node, Seats& seats) {
+  if (node.now() - read_at_ < patience_ || !node.load.may_resend()) return;
+  patience_ = std::max(patience_, std::min(patience_ * 3 / 2, kLongestPatience));
+  seats.ask_for_news(key.shard);
+  read_homes(node, seats);
+}
+
+void Lookup::read_homes(Node& node, Seats& seats) {
+  invariant(is_wide(), "only a wide lookup has an epoch to read at");
+  read_at_ = node.now();
+  seats.send(key.shard, msg::Read{id, key.flow, epoch_, bar_ms(node)}, answered_);
 }
 
 // One answer from a host in trouble clears it for all its tuples, so it is asked about few of them.
@@ -110,39 +87,38 @@ void Lookup::ask_hosts(Node& node) {
       host->asked_at = now;
     }
     named.asked_at = now;
-    node.post.send(*host, msg::Query{question().value(), key.flow});
+    node.post.send(*host, query(node, msg::Asker::kLookup));
   }
 }
 
+// The hosts are asked on another channel than the homes, so they answer even while those lag.
 void Lookup::search(Node& node, Allowance& questions) {
+  if (searched_at_ && node.now() - *searched_at_ < patience_for(node.peers.longest_round_trip())) return;
+  if (node.load.behind() || !questions.open(node.now())) return;
   searched_at_ = node.now();
-  search_skipped_ = node.load.behind() || !questions.open(node.now());
-  if (search_skipped_) return;
-  const msg::Query query{bar_ ? question().for_search().value() : 0, key.flow};
-  for (const SiteMembers& site : node.peers.membership()->sites) {
-    questions.spend(node.now(), site.hosts->size());
-    for (const HostRecord& host : *site.hosts) {
-      if (node.peers.alive(host.node.id) && !has_denied(host.node.id)) node.post.send(host.node.id, query);
-    }
+  for (SiteId site = 0; site < node.settings.sites; ++site) search_site(node, site, questions);
+}
+
+void Lookup::search_site(Node& node, SiteId site, Allowance& questions) const {
+  for (const HostRecord& host : *node.peers.membership()->sites[site].hosts) {
+    if (!node.peers.alive(host.node.id) || has_denied(host.node.id)) continue;
+    questions.spend(node.now(), 1);
+    node.post.send(host.node.id, query(node, msg::Asker::kSearch));
   }
 }
 
-void Lookup::hear_denial(NodeId host, QuestionId asked) {
-  if (!bar_ || asked.value() != question().for_search().value()) return;
+void Lookup::hear_denial(NodeId host) {
   const auto place = std::ranges::lower_bound(deniers_, host);
   if (place == deniers_.end() || *place != host) deniers_.insert(place, host);
+  for (Named& named : named_) named.absent |= named.route.host == host;
 }
 
 Lookup::Named& Lookup::name(Route route) {
   auto* found = std::ranges::find(named_, route.host, [](const Named& known) { return known.route.host; });
-  if (found == named_.end()) return named_.emplace_back(Named{route});
+  if (found == named_.end()) return named_.emplace_back(Named{route, has_denied(route.host)});
   if (route.hold == HoldId::kNone || route == found->route) return *found;
-  found->route = route;
-  // The host may have admitted a UDP flow since it denied it, and an ICMP error would end that flow too.
-  if (!key.flow.is_tcp() && std::exchange(found->absent, false)) {
-    found->asked_at.reset();
-    distrust_hints();
-  }
+  // The host may have admitted a connection since it denied the tuple.
+  *found = {.route = route, .by = found->by};
   return *found;
 }
 
@@ -152,109 +128,123 @@ bool Lookup::hear(Node& node, Peer& home, const msg::Votes& votes) {
   for (const Route& vote : votes.votes) {
     news |= named_.size() != 1 || named_.front().route != vote;
     news |= node.peers.health(vote.host) == Health::kDead;  // Its reset is due, and may need no quorum.
-    const size_t known = named_.size();
     Named& named = name(vote);
-    if (named_.size() > known) last_named_at_ = node.now();
     if (counts) named.by.add(home.info.site);
     node.ask_about(vote.host, home);
   }
-  replied_.add(home.info.site);
+  if (votes.isns.known) isns_ = votes.isns;
   if (counts) answered_.add(home.info.site);
   rebuild_waits_ |= counts && votes.behind;
-  if (home.info.site == node.self.site) {
-    news |= std::exchange(local_.awaited, false);
-    local_.spoke_at = node.now();
-    local_.objects = votes.elsewhere;
-  }
   // Of the homes that agree, only the one that completes the quorum changes anything, if there can be one.
-  return news || answers() == node.settings.quorum() || lacks_quorum_;
+  return news || answered_.size() == node.settings.quorum() || lacks_quorum_;
 }
 
-bool Lookup::is_witnessed(const Node& node) const {
-  const size_t within_reach = std::min(node.peers.sites_alive(), node.settings.quorum());
-  return answers() >= std::max(node.settings.witnesses(), within_reach);
+bool Lookup::homes_in_sight_answered(const Node& node) const {
+  return answered_.size() >= std::min(node.peers.sites_alive(), node.settings.quorum());
 }
 
-bool Lookup::lacks_homes(const Node& node) const {
-  return node.peers.has_quorum() && homes_alive_ < node.settings.quorum();
+bool Lookup::homes_answered(const Node& node) const {
+  return homes_in_sight_answered(node) && answered_.size() >= node.settings.witnesses();
 }
 
-bool Lookup::awaits_new_homes(const Node& node) const {
-  const size_t unsure = replied_.size() - answers();
-  return is_wide() && homes_alive_ < node.settings.quorum() + unsure;
+bool Lookup::homes_fail(const Node& node, const Seats& seats) const {
+  if (homes_in_sight_answered(node)) return !homes_answered(node) && candidates(node) == Candidates::kDead;
+  if (seats.homes_alive(key.shard) < std::min(node.peers.sites_alive(), node.settings.quorum())) return true;
+  // A dead host's clients have no time to spare.
+  const Duration spare = candidates(node) == Candidates::kDead ? Duration{} : kHomesLagAfter;
+  return node.now() - waiting_since_ >= patience_for(node.peers.quorum_round_trip()) + spare;
 }
 
-// The hosts are asked on another channel than the homes, so they answer even while those lag.
-bool Lookup::needs_search(const Node& node) const {
-  if (!node.peers.has_quorum() || answers() >= node.settings.witnesses() || agreed_route()) return false;
-  if (node.now() - searched_at_ < patience_for(node.peers.longest_round_trip())) return false;
-  return homes_alive_ < node.settings.witnesses() ||
-         node.now() - waiting_since_ >= node.peers.quorum_round_trip() + kHomesLagAfter;
+Candidates Lookup::candidates(const Node& node) const {
+  constexpr std::array kByHealth{Candidates::kAlive, Candidates::kSilent, Candidates::kDead};
+  Candidates found = Candidates::kNone;
+  for (const Named& named : named_) {
+    if (!named.absent)
+      found = std::max(found, kByHealth[static_cast<size_t>(node.peers.health(named.route.host))]);
+  }
+  return found;
 }
 
-bool Lookup::denied_by_all(const Node& node, Duration given_up_after) const {
+Route Lookup::likeliest() const {
+  Route route;
+  for (const Named& named : named_) {
+    if (!named.absent && route.hold == HoldId::kNone) route = named.route;
+  }
+  return route;
+}
+
+std::optional<Route> Lookup::agreed_route() const {
+  const auto is_routed = [](const Named& named) {
+    return !named.absent && named.route.hold != HoldId::kNone;
+  };
+  return std::ranges::count_if(named_, is_routed) == 1 ? std::optional(likeliest()) : std::nullopt;
+}
+
+// Once a quorum has named no other host, the seats of dead sites count against any other round as well.
+bool Lookup::ties(const Node& node, const Named& named) const {
+  if (named.absent || named.by.empty()) return false;
+  const size_t dead_sites = node.settings.count_sites(
+      [&](SiteId site) { return node.peers.site_health(site) == Health::kDead && !named.by.has(site); });
+  return named.by.size() + (quorum_answered(node) ? dead_sites : 0) >= node.settings.witnesses();
+}
+
+bool Lookup::denied_by_all(const Node& node, Health excused) const {
+  if (!searched_at_) return false;
   const auto is_settled = [&](const HostRecord& host) {
-    const NodeId other = host.node.id;
-    const Health health = node.peers.health(other);
-    return has_denied(other) || health == Health::kDead ||
-           (health == Health::kSuspect && trouble_of(node, other) >= given_up_after);
+    return has_denied(host.node.id) || node.peers.health(host.node.id) >= excused;
   };
   const Membership& membership = *node.peers.membership();
   for (SiteId site = 0; site < node.settings.sites; ++site) {
-    // A membership that lags may lack the very host that has the flow.
-    if (node.peers.has_quorum() && membership.revision < node.peers.site(site).view.covers) return false;
+    // A membership that lags may lack the very host that has the connection.
+    if (membership.revision < node.peers.site(site).view.covers) return false;
     if (!std::ranges::all_of(*membership.sites[site].hosts, is_settled)) return false;
   }
   return true;
 }
 
-bool Lookup::has_route() const {
-  return any_candidate([](const Named& named) { return named.route.hold != HoldId::kNone; });
-}
-
-std::optional<Route> Lookup::agreed_route() const {
-  std::optional<Route> route;
-  for (const Named& named : named_) {
-    if (named.absent || named.route.hold == HoldId::kNone) continue;
-    if (route) return std::nullopt;
-    route = named.route;
-  }
-  return route;
-}
-
-bool Lookup::names_host_in_trouble(const Node& node) const {
-  return any_candidate([&](const Named& named) { return !node.peers.alive(named.route.host); });
-}
-
-std::optional<Duration> Lookup::least_trouble(const Node& node) const {
-  std::optional<Duration> least;
-  for (const Named& named : named_) {
-    if (!named.absent) least = std::min(least.value_or(Duration::max()), trouble_of(node, named.route.host));
-  }
-  return least;
-}
-
-Holder Lookup::holder(const Node& node, bool client_waits, bool may_open) const {
-  if (!quorum_answered(node)) return Holder::kUndecided;
-  Holder holder = Holder::kNobody;
+std::optional<Silence> Lookup::silence(const Node& node) const {
+  std::optional<Silence> found;
+  const auto add = [&](Duration trouble, SiteId site) {
+    const Silence more{trouble + kSuspectAfter, node.peers.site(site).round_trip / 2};
+    found =
+        found ? Silence{std::min(found->length, more.length), std::max(found->one_way, more.one_way)} : more;
+  };
   for (const Named& named : named_) {
     if (named.absent) continue;
-    if (node.peers.health(named.route.host) != Health::kDead) {
-      if (client_waits) return Holder::kUndecided;
-    } else if (named.route.hold != HoldId::kNone || !may_open || blocks_rounds(node, named)) {
-      holder = Holder::kDead;
-    }
+    const Peer* host = node.peers.find(named.route.host);
+    host != nullptr ? add(node.peers.trouble(*host), host->info.site) : add(kDeadAfter, node.self.site);
   }
-  return holder;
+  for (SiteId site = 0; !has_route() && site < node.settings.sites; ++site) {
+    if (!node.peers.site_alive(site)) add(node.peers.site_trouble(site), site);
+  }
+  return found;
 }
 
-bool Lookup::is_tied(const Node& node) const {
-  return any_candidate([&](const Named& named) { return blocks_rounds(node, named); });
+Facts Lookup::facts(const Node& node) const {
+  invariant(is_wide(), "a hint proves nothing");
+  const Peer* host = node.peers.find(likeliest().host);
+  return {
+      .tcp = key.flow.is_tcp(),
+      .since_own_pause = node.clocks.since_pause(),
+      .quorum_in_sight = node.peers.has_quorum(),
+      .isolated = node.peers.isolated(),
+      .longest_trip = node.peers.longest_round_trip() / 2,
+      .since_quorum = node.peers.since_quorum(),
+      .since_asked = since_asked(node),
+      .candidates = candidates(node),
+      .routed = has_route(),
+      .sites_lost = host != nullptr ? sites_lost_with(node, host->info.site) : 0,
+      .tied = std::ranges::any_of(named_, [&](const Named& named) { return ties(node, named); }),
+      .homes_answered = homes_answered(node),
+      .hosts_answered = denied_by_all(node, Health::kDead),
+      .sight_answered = homes_in_sight_answered(node) || denied_by_all(node, Health::kSuspect),
+      .barred = node.now() < barred_until_ ? std::optional(barred_until_ - node.now()) : std::nullopt,
+      .silence = silence(node),
+  };
 }
 
 Duration Lookup::rest(const Node& node) const {
-  Duration rest = quorum_answered(node) ? kLongestWait : patience_;
-  if (local_.awaited) rest = std::min(rest, kBetweenAsks);
+  Duration rest = quorum_answered(node) ? kLongestRest : patience_;
   for (const Named& named : named_) {
     const Peer* host = named.absent ? nullptr : node.peers.find(named.route.host);
     if (host != nullptr && node.peers.alive(*host))

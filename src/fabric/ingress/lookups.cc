@@ -1,15 +1,13 @@
 #include "fabric/ingress/lookups.h"
 
 #include "fabric/ingress/deputy.h"
-#include "fabric/ingress/young.h"
+#include "fabric/ingress/moved_packets.h"
+#include "fabric/invariant.h"
 
 namespace ff {
 namespace {
 
 constexpr size_t kMaxCases = size_t{1} << 20;
-constexpr Duration kLocalHomePatience = 30ms;
-constexpr Duration kCaseLifetime = 3500ms;
-constexpr Duration kLikelyCutAfter = 400ms;  // A packet that is kept from then on outlasts a mere stall.
 constexpr size_t kRechecksPerTick = 256;
 constexpr size_t kRechecksAhead = 4;
 
@@ -17,6 +15,26 @@ std::optional<Evidence> evidence_in(const Packet& packet) {
   if (packet.kind == PacketKind::kUdp) return Evidence{};
   if (packet.kind != PacketKind::kTcp || packet.has(tcp::kRst) || !packet.has(tcp::kAck)) return std::nullopt;
   return Evidence{packet.seq, packet.ack};
+}
+
+// A quorum's answer shows that whatever held the last round up is over. But if the votes are split, each
+// further round would only renew them.
+bool may_win_round(const Case& open_case, const Attempt& attempt) {
+  if (!attempt.failure) return true;
+  if (attempt.failure == msg::Refusal::kConflict) return !attempt.looked_up;
+  return attempt.failure == msg::Refusal::kTimeout && !open_case.rebuild_waits() &&
+         open_case.named().size() <= 1;
+}
+
+// An older packet's round would most likely end in a refusal.
+Duration oldest_for_round(const Node& node) {
+  return kDeadline - patience_for(node.peers.quorum_round_trip());
+}
+
+// Nobody resends a UDP packet, so it is better kept for the end of a cut than sent into it.
+bool is_better_kept(const Node& node, const Case& open_case, const Peer& host) {
+  return node.peers.health(host) == Health::kDead ||
+         (!open_case.key.flow.is_tcp() && node.peers.trouble(host) >= kBypassedWithin);
 }
 
 }  // namespace
@@ -40,7 +58,6 @@ Case* Lookups::find_or_open(const Key& key) {
 }
 
 void Lookups::note(Case& open_case, Evidence evidence) {
-  if (open_case.stranded.was_just_told(node_.now())) return;
   if (!open_case.is_wide()) {
     open_case.evidence = evidence;
   } else if (!open_case.evidence || open_case.evidence->ack != evidence.ack) {
@@ -56,47 +73,81 @@ void Lookups::note(Case& open_case, Evidence evidence) {
 
 void Lookups::take(Case& open_case, const Packet& packet, Time received) {
   open_case.backlog.keep(node_, budget_, packet.bytes, received);
-  if (packet.kind == PacketKind::kTcp) open_case.note_seq(packet.seq);
   const std::optional<Evidence> evidence = evidence_in(packet);
   if (!evidence) return;
-  const bool bare_ack = packet.kind == PacketKind::kTcp && packet.payload.empty();
-  bare_ack ? open_case.client.see_ack(node_.now()) : open_case.client.see_data(node_.now());
+  if (!node_.peers.has_quorum()) open_case.opened_at = node_.now();  // A stay must not end with its case.
+  open_case.stay.see(received, open_case.key.flow.is_tcp());
   note(open_case, *evidence);
 }
 
+// Most misses are of connections that have moved, and need no case. But a UDP packet may open a flow, and
+// nobody resends it if the home has just failed, so it is kept here while the home is asked.
 void Lookups::on_miss(const Key& key, const Packet& packet, Time received) {
+  const bool udp = packet.kind == PacketKind::kUdp;
+  if (!udp && seats_.alive(key.shard, node_.self.site) && cases_.find(key.flow) == nullptr) {
+    node_.counters.add(Counter::kLookupLocal);
+    return node_.post.send(
+        seats_.holder(key.shard, node_.self.site),
+        msg::Moved{node_.self.id, on_fabrics_clock(node_, received), NodeId::kNone, packet.bytes});
+  }
   Case* open_case = find_or_open(key);
   if (open_case == nullptr) return;
   take(*open_case, packet, received);
-  if (open_case->young) pass_ahead(node_, seats_, key, *open_case->young, packet.bytes);
-  if (open_case->packets_scattered > 0 || scatter_.home_is_silent(key.shard)) scatter_.send(*open_case);
-  // A forwarder that has just started is given the packets that have waited with caretakers.
-  if (packet.kind == PacketKind::kUdp && !open_case->attempt)
-    open_case->attempt.emplace(node_.peers.has_view() ? node_.now() : received);
+  if (udp && !open_case->attempt) open_case->attempt = {received};
   if (open_case->is_wide()) return advance(*open_case);
   if (open_case->unvouched.challenged && evidence_in(packet)) {
     open_case->unvouched.seen_twice = true;
     return pursue_unvouched(*open_case);
   }
-  if (open_case->due != Time::max()) return;
-  if (seats_.hinter(key.shard) == NodeId::kNone) return retry(*open_case);
+  if (follow_hint(*open_case) || open_case->due != Time::max()) return;
+  if (seats_.hinter(key.shard) == NodeId::kNone) return pursue_unvouched(*open_case);
   node_.counters.add(Counter::kLookupLocal);
   open_case->ask_local_home(node_, seats_);
-  cases_.schedule(*open_case, node_.now() + kLocalHomePatience);
+  cases_.schedule(*open_case, node_.now() + patience_for(2 * hint_takes_));
+}
+
+void Lookups::on_returned(Peer& from, const Key& key, const Packet& packet, Time received,
+                          const msg::Returned& returned) {
+  Case* open_case = find_or_open(key);
+  if (open_case == nullptr) return;
+  std::ranges::for_each(returned.hint.votes, [&](const Route& vote) { open_case->name(vote); });
+  // The case may have kept it.
+  if (!open_case->backlog.take_back(packet.bytes)) take(*open_case, packet, received);
+  if (packet.kind == PacketKind::kUdp && !open_case->attempt) open_case->attempt = {received};
+  if (returned.host != NodeId::kNone) {
+    open_case->follows_hints = false;
+    open_case->name({returned.host});
+    return pursue(*open_case);
+  }
+  if (open_case->is_wide()) return advance(*open_case);
+  open_case->hear(node_, from, returned.hint);
+  on_hint(*open_case, returned.hint);
 }
 
 void Lookups::on_doubtful_route(const Key& key, const Packet& packet, Time received, Route route) {
-  if (packet.has(tcp::kRst) && !node_.peers.alive(route.host) && !has_case(key.flow)) {
+  if (!evidence_in(packet) && !node_.peers.alive(route.host)) {
     node_.counters.add(Counter::kDropNoRoute);
     return report_closed(key, packet);
   }
-  if (!evidence_in(packet) && node_.peers.health(route.host) == Health::kDead)
-    return node_.counters.add(Counter::kDropNoRoute);
   Case* open_case = find_or_open(key);
   if (open_case == nullptr) return;
+  if (!open_case->stay.begun()) recall_last_use(*open_case);
   take(*open_case, packet, received);
   open_case->name(route);
   pursue(*open_case);
+}
+
+// Packets were tunnelled until the host was suspect, and the cache has the time of the last.
+void Lookups::recall_last_use(Case& open_case) {
+  const CachedRoute* cached = cache_.find(open_case.key);
+  const Peer* host = cached != nullptr ? node_.peers.find(cached->host) : nullptr;
+  if (host == nullptr) return;
+  const Silence silence{node_.peers.trouble(*host) + kSuspectAfter, node_.peers.round_trip(*host) / 2};
+  if (const Duration idle = cache_.idle(*cached); idle <= silence.outage()) {
+    open_case.stay.see(node_.now() - idle, open_case.key.flow.is_tcp());
+  } else if (silence.outage() <= kClientRetriesWithin) {
+    open_case.stay.note_earlier_visit();
+  }
 }
 
 // Half of the tuples that are probed belong to connections that have closed. There is nobody to reset, and so
@@ -119,13 +170,15 @@ void Lookups::on_failed_opening(const Key& key, Backlog backlog, const Openings:
   if (open_case == nullptr) return;
   open_case->backlog = std::move(backlog);
   open_case->evidence = Evidence{};
-  open_case->attempt.emplace(node_, failure);
-  open_case->client.see_data(failure.began);
-  for (const Backlog::Kept& kept : open_case->backlog.packets()) open_case->client.see_data(kept.received);
+  open_case->attempt = {failure.since, failure.why, failure.looked_up};
+  for (const Time seen : {failure.since, failure.began}) open_case->stay.see(seen, /*tcp=*/false);
+  for (const Backlog::Kept& kept : open_case->backlog.packets())
+    open_case->stay.see(kept.received, /*tcp=*/false);
   for (const NodeId host : {failure.offered_to, failure.admitted_to}) {
     if (host != NodeId::kNone) open_case->name({host});
   }
   go_wide(*open_case);
+  if (failure.why == msg::Refusal::kTimeout) open_case->count_wait_from(failure.began);
   advance(*open_case);
 }
 
@@ -133,60 +186,41 @@ void Lookups::on_not_mine(const Key& key, NodeId host, const msg::NotMine& not_m
   cache_.erase(key, {host, not_mine.hold});
   Case* open_case = find_or_open(key);
   if (open_case == nullptr) return;
-  open_case->distrust_hints();
+  open_case->follows_hints = false;
   open_case->name({host});
-  if (not_mine.has_ack) {
-    open_case->client.see_ack(node_.now());
-    note(*open_case, {.ack = not_mine.ack});
-  }
+  if (not_mine.has_ack) note(*open_case, {.ack = not_mine.ack});
   pursue(*open_case);
 }
 
 void Lookups::on_votes(Peer& from, const msg::Votes& votes) {
-  from.owes_hint_since = Time::max();
-  Case* open_case = cases_.find(QuestionId(votes.id).lookup());
+  if (const Time since = std::exchange(from.owes_hint_since, Time::max()); since != Time::max())
+    hint_takes_ = std::max(std::min(node_.clocks.awake() - since, kSuspectAfter / 2), hint_takes_ * 15 / 16);
+  Case* open_case = cases_.find(votes.id);
   if (open_case == nullptr) return;
   const bool news = open_case->hear(node_, from, votes);
   if (!open_case->is_wide()) return on_hint(*open_case, votes);
   if (votes.sure && open_case->named().empty()) limits_.on_vain(*open_case);
-  if (news || open_case->may_be_new()) advance(*open_case);
-}
-
-void Lookups::on_young(const msg::Young& young) {
-  Case* open_case = cases_.find(young.flow);
-  if (open_case == nullptr || open_case->young) return;
-  open_case->young = young;
-  open_case->backlog.drop_expired(node_);
-  for (const Backlog::Kept& kept : open_case->backlog.packets())
-    pass_ahead(node_, seats_, open_case->key, young, kept.bytes);
+  if (news) advance(*open_case);
 }
 
 void Lookups::on_found(const msg::Found& found) {
   Case* open_case = cases_.find(found.flow);
   if (open_case == nullptr) return;
   open_case->name(found.route);
-  follow_hint(*open_case);
+  pursue(*open_case);
 }
 
 void Lookups::on_hint(Case& open_case, const msg::Votes& hint) {
-  if (follow_hint(open_case)) return;
-  const Key key = open_case.key;
-  if (open_case.attempt) open_case.attempt->on_hint(hint);
+  if (drop_unanswerable(open_case)) return;
+  if (follow_hint(open_case))
+    return cases_.schedule(open_case, node_.now() + patience_for(node_.peers.longest_round_trip()));
   if (hint.votes.empty()) {
     if (hint.sure && open_case.attempt && node_.peers.has_quorum())
       return open(open_case, /*looked_up=*/false);
     if (!hint.sure || open_case.attempt) return pursue_unvouched(open_case);
-    if (!limits_.allow_unknown(key)) return close(open_case, Counter::kDropUnknownTuple);
-  } else if (!open_case.evidence && std::ranges::all_of(hint.votes, [&](const Route& vote) {
-               const Health health = node_.peers.health(vote.host);
-               return health == Health::kDead || (health == Health::kSuspect && vote.hold != HoldId::kNone);
-             })) {
-    for (const Backlog::Kept& kept : open_case.backlog.packets())
-      report_closed(key, parse_packet(kept.bytes, Direction::kToServer));
-    return close(open_case, Counter::kDropNoRoute);
+    if (!limits_.allow_unknown(open_case.key)) return close(open_case, Counter::kDropUnknownTuple);
   }
-  go_wide(open_case);
-  advance(open_case);
+  pursue(open_case);
 }
 
 void Lookups::pursue(Case& open_case) {
@@ -198,7 +232,12 @@ void Lookups::pursue_unvouched(Case& open_case) {
   const Time until = limits_.hold_unvouched(open_case);
   if (until <= node_.now()) return close(open_case, Counter::kDropUnknownTuple);
   if (until != Time::max()) return cases_.schedule(open_case, until);
-  scatter_.send(open_case);
+  if (open_case.key.flow.is_tcp() && open_case.named().empty() && open_case.has_evidence()) {
+    pass_to_every_site(open_case);
+    go_wide(open_case);
+    if (limits_.searches().open(node_.now()))
+      open_case.search_site(node_, node_.self.site, limits_.searches());
+  }
   pursue(open_case);
 }
 
@@ -210,185 +249,220 @@ void Lookups::go_wide(Case& open_case, bool bars) {
 }
 
 void Lookups::on_absent(Peer& from, const msg::Absent& absent) {
-  const QuestionId question(absent.id);
-  const bool searched = question.lookup() == 0;
-  Case* open_case = searched ? cases_.find(absent.flow) : cases_.find(question.lookup());
-  if (open_case == nullptr || (searched && !open_case->is_barred(node_.now()))) return;
-  if (searched) {
-    open_case->hear_denial(from.info.id, question);
-  } else {
-    open_case->name({from.info.id}).absent = true;
+  Case* open_case = cases_.find(absent.id);
+  if (open_case == nullptr || !open_case->is_wide()) return;
+  open_case->hear_denial(from.info.id);
+  if (absent.asker == msg::Asker::kLookup)
     seats_.send(open_case->key.shard, msg::Release{absent.flow, from.info.id, absent.floor, false});
-  }
   advance(*open_case);
 }
 
-void Lookups::on_mine(const Key& key, Route route) {
-  if (!key.flow.is_tcp()) openings_.on_open_already(key, route);
-  if (Case* open_case = cases_.find(key.flow)) resolve(*open_case, route);
+// The id shows that the answer is recent, and so that the hold will outlast the cached route.
+void Lookups::on_mine(const Peer& from, const msg::Mine& mine) {
+  Case* open_case = cases_.find(mine.id);
+  if (open_case == nullptr || !open_case->is_wide()) return;
+  if (open_case->since_asked(node_) >= kMovedPacketLasts) {
+    go_wide(*open_case);
+    return advance(*open_case);
+  }
+  cache_.put(open_case->key, {from.info.id, mine.hold});
+  resolve(*open_case, {from.info.id, mine.hold});
+}
+
+void Lookups::on_verified(Peer& from, const msg::Verified& verified) {
+  if (is_too_old(node_, verified.received)) return;
+  node_.ask_about(verified.route.host, from);
+  const Key key = node_.hasher.key(verified.flow);
+  const CachedRoute* cached = cache_.find(key);
+  if (cached == nullptr || Route{cached->host, cached->hold} != verified.route)
+    cache_.put(key, verified.route);
+  on_opened(verified.flow);
+}
+
+void Lookups::on_opened(const Flow& flow) {
+  if (Case* open_case = cases_.find(flow)) follow_cached_route(*open_case);
 }
 
 void Lookups::advance(Case& open_case) {
   // This process has slept through the case's end, and its verdicts and answers are as old.
-  if (node_.now() - open_case.opened_at >= kCaseLifetime + kDeadline)
+  if (node_.now() - open_case.opened_at >= kCaseLasts + kDeadline)
     return close(open_case, Counter::kDropNoRoute);
   open_case.observe(node_, seats_);
-  open_case.stranded.observe(node_, open_case, cache_);
-  if (open_case.attempt) open_case.attempt->observe(node_, open_case);
-  if (follow_hint(open_case) || conclude(open_case)) return;
-  const std::optional<Time> wake =
-      open_case.may_be_new() ? answer_attempt(open_case) : reset_if_stranded(open_case);
-  if (!wake) return;
+  if (follow_cached_route(open_case) || drop_unanswerable(open_case)) return;
+  if (!open_case.has_evidence()) return wait(open_case, Duration::max());
+  if (!follow_hint(open_case) && open_case.homes_fail(node_, seats_)) do_without_homes(open_case);
+
+  const Decision decision = decide(facts_of(open_case));
+  switch (decision.action) {
+    case Action::kOpen:
+      return open(open_case, /*looked_up=*/true);
+    case Action::kEnd:
+      return end(open_case, decision.proof);
+    case Action::kForget:
+      return close(open_case, Counter::kDropNoRoute);
+    case Action::kBar:
+    case Action::kAskAgain:
+      go_wide(open_case, /*bars=*/decision.action == Action::kBar);
+      if (open_case.homes_fail(node_, seats_)) do_without_homes(open_case);
+      break;
+    case Action::kProbe:
+      open_case.probed_at = node_.now();
+      node_.notifier.probe(open_case.key.flow, open_case.isns(), Counter::kProbeStranded);
+      break;
+    case Action::kWait:
+      break;
+  }
+  wait(open_case, decision.again_in);
+}
+
+Facts Lookups::facts_of(const Case& open_case) const {
+  const Time now = node_.now();
+  Facts facts = open_case.facts(node_);
+  if (const std::optional<Attempt>& attempt = open_case.attempt;
+      attempt && !(facts.routed && facts.candidates != Candidates::kDead)) {
+    const bool has_packet = std::ranges::any_of(open_case.backlog.packets(), [&](const Backlog::Kept& kept) {
+      return now - kept.received < oldest_for_round(node_);
+    });
+    facts.new_flow = {now - attempt->since, attempt->failure.has_value(), may_win_round(open_case, *attempt),
+                      has_packet};
+  }
+  if (open_case.stay.begun()) {
+    facts.presence = open_case.stay.presence(now);
+    if (open_case.probed_at) facts.presence->since_probe = now - *open_case.probed_at;
+  }
+  return facts;
+}
+
+void Lookups::wait(Case& open_case, Duration at_most) {
+  invariant(at_most > Duration{}, "a case that waits lets time pass");
   brief_deputy(node_, seats_, open_case);
   open_case.ask_hosts(node_);
   if (!std::exchange(open_case.waiting, true)) waiting_.push_back(open_case.id);
-
-  const Time due = std::min(*wake, node_.now() + open_case.rest(node_));
-  const bool may_rest = open_case.quorum_answered(node_) && due - node_.now() > open_case.patience();
+  const Time due = node_.now() + std::min(at_most, open_case.rest(node_));
+  const bool may_rest =
+      open_case.quorum_answered(node_) && open_case.candidates(node_) == Candidates::kSilent;
   if (due < open_case.due || may_rest) cases_.schedule(open_case, due);
 }
 
 void Lookups::retry(Case& open_case) {
-  if (node_.now() - open_case.opened_at >= kCaseLifetime) return close(open_case, Counter::kDropNoRoute);
+  if (node_.now() - open_case.opened_at >= kCaseLasts) return close(open_case, Counter::kDropNoRoute);
   open_case.backlog.drop_expired(node_);
-  if (!open_case.is_wide()) return pursue_unvouched(open_case);
-  if (!open_case.quorum_answered(node_)) {
-    if (open_case.is_outdated(seats_)) {
-      go_wide(open_case);
-    } else if (open_case.read_again(node_, seats_) && open_case.has_evidence() &&
-               open_case.needs_search(node_)) {
-      open_case.search(node_, limits_.searches());
-    }
-  }
+  if (!open_case.is_wide()) return open_case.has_route() ? pursue(open_case) : pursue_unvouched(open_case);
+  if (!open_case.quorum_answered(node_))
+    open_case.is_outdated(node_, seats_) ? go_wide(open_case) : open_case.read_again(node_, seats_);
   advance(open_case);
 }
 
-// A home's route is good enough to send packets by, since the gate checks it. A suspect host gets them too.
-bool Lookups::follow_hint(Case& open_case) {
-  const std::optional<Route> route = open_case.trusted_route();
-  const Peer* host = route ? node_.peers.find(route->host) : nullptr;
+// A cached route is the host's own word, so even a suspect host gets the packets.
+bool Lookups::follow_cached_route(Case& open_case) {
+  const CachedRoute* cached = cache_.find(open_case.key);
+  const Peer* host = cached != nullptr ? node_.peers.find(cached->host) : nullptr;
   if (host == nullptr) return false;
-  const Health health = node_.peers.health(*host);
-  if (!open_case.has_evidence()) {
-    // A lone RST is most likely a closed client's answer to a probe, so it waits for the host's own word.
-    if (health != Health::kAlive) open_case.backlog.drop(node_, Counter::kDropNoRoute);
-    return false;
-  }
-  // Nobody resends a UDP packet, so a sparse flow's is better kept for the end of a cut than sent into it.
-  const bool keep = !open_case.key.flow.is_tcp() && !open_case.client.is_steady() &&
-                    node_.peers.trouble(*host) >= kLikelyCutAfter;
-  if (health == Health::kSuspect && open_case.key.flow.is_tcp()) {
-    open_case.backlog.try_tunnel(node_, *route);
-  } else if (health == Health::kSuspect && !keep) {
-    open_case.backlog.tunnel(node_, *route);
-  }
-  if (health == Health::kAlive) resolve(open_case, *route);
-  return health == Health::kAlive;
-}
-
-bool Lookups::conclude(Case& open_case) {
-  const bool may_open = open_case.attempt && open_case.attempt->wants_round(open_case);
-  const Holder holder =
-      open_case.holder(node_, open_case.has_evidence() || !open_case.backlog.empty(), may_open);
-  if (holder == Holder::kUndecided) return false;
-  const bool dead_holder = holder == Holder::kDead;
-  // An attempt takes care over its refusal, unless no ingress can open the flow.
-  if (open_case.may_be_new() && !open_case.is_tied(node_))
-    return may_open && !dead_holder && open_after_lookup(open_case);
-  if (!open_case.key.flow.is_tcp() && !may_end_udp(open_case, dead_holder)) return false;
-  const Proof why = dead_holder ? Proof::kDead : Proof::kGone;
-  if (!open_case.later_evidence) {
-    reset(open_case, why);
+  const Route route{cached->host, cached->hold};
+  if (node_.peers.alive(*host)) {
+    resolve(open_case, route);
     return true;
   }
-  if (open_case.evidence)
-    node_.notifier.reset(open_case.key.flow, open_case.evidence->ack, why, NodeId::kNone);
-  go_wide(open_case);
+  if (is_better_kept(node_, open_case, *host)) return false;
+  open_case.backlog.pass_on(node_, [&](const Backlog::Kept& kept) {
+    node_.post.send(route.host, msg::Data{route.hold, kept.bytes});
+    node_.counters.add(Counter::kTunnelled);
+  });
   return false;
 }
 
-// An ICMP error would also end a flow that has opened since the answers, unless votes or a bar prevent that.
-bool Lookups::may_end_udp(Case& open_case, bool dead_holder) {
-  // A silent flow has ended by itself, or never opened, unless a route or its votes tie it to a dead host.
-  const bool orphaned = dead_holder && (open_case.has_route() || open_case.is_tied(node_));
-  if (!orphaned && !open_case.client.any()) open_case.evidence.reset();
-  if (!open_case.evidence || open_case.is_tied(node_) || open_case.is_barred(node_.now())) return true;
-  go_wide(open_case, /*bars=*/true);
-  return false;
-}
-
-bool Lookups::open_after_lookup(Case& open_case) {
-  open_case.backlog.drop_expired(node_, open_case.attempt->oldest_packet(node_, open_case.client));
-  if (open_case.backlog.empty() || open_case.is_barred(node_.now())) return false;
-  open(open_case, /*looked_up=*/true);
+// A lone RST is most likely a closed client's answer to a probe, and nothing can be sent in answer to it.
+bool Lookups::drop_unanswerable(Case& open_case) {
+  if (open_case.has_evidence() || open_case.stay.begun()) return false;
+  const Candidates candidates = open_case.candidates(node_);
+  if (candidates == Candidates::kAlive) return false;
+  if (candidates == Candidates::kNone && !open_case.quorum_answered(node_)) return false;
+  for (const Backlog::Kept& kept : open_case.backlog.packets()) {
+    if (candidates != Candidates::kNone)
+      report_closed(open_case.key, parse_packet(kept.bytes, Direction::kToServer));
+  }
+  close(open_case, Counter::kDropNoRoute);
   return true;
 }
 
-std::optional<Time> Lookups::answer_attempt(Case& open_case) {
-  const Attempt& attempt = *open_case.attempt;
-  const auto local_home_consents = [&] {
-    return open_case.local_home_consents(node_, seats_,
-                                         attempt.home_may_object(node_, open_case, open_case.client));
-  };
-  const Attempt::Step step = attempt.next(node_, open_case, open_case.client);
-  if (step.action == Attempt::Action::kBar) {
-    if (!local_home_consents()) return Time::max();
-    const bool homes_answer = open_case.is_witnessed(node_);
-    go_wide(open_case, /*bars=*/true);
-    if (!homes_answer) open_case.search(node_, limits_.searches());
-    return open_case.barred_until();
-  }
-  if (step.action == Attempt::Action::kWait) return step.until;
-  if (step.action == Attempt::Action::kRefuseIfHomeConsents && !local_home_consents()) return Time::max();
-  node_.notifier.refuse(open_case.key.flow, 0, attempt.refusal());
-  close(open_case, Counter::kDropNoRoute);
-  return std::nullopt;
+// A home's route is only a hint, so the packets go by a forwarder that asks the host first.
+bool Lookups::follow_hint(Case& open_case) {
+  const std::optional<Route> route = open_case.follows_hints ? open_case.agreed_route() : std::nullopt;
+  const Peer* host = route ? node_.peers.find(route->host) : nullptr;
+  if (host == nullptr || is_better_kept(node_, open_case, *host)) return false;
+  Peer* next = forwarder_near(node_, seats_, open_case.key.shard, *host);
+  if (next == nullptr) return false;
+  open_case.backlog.pass_on(node_, [&](const Backlog::Kept& kept) {
+    node_.post.send(
+        *next, msg::Moved{node_.self.id, on_fabrics_clock(node_, kept.received), route->host, kept.bytes});
+    node_.counters.add(Counter::kLookupAhead);
+  });
+  return node_.peers.alive(*host);
 }
 
-Time Lookups::reset_if_stranded(Case& open_case) {
+// With no home to say where the host is, the home in its site still lies on the packets' way.
+void Lookups::pass_to_every_site(Case& open_case) {
+  SiteSet own;
+  own.add(node_.self.site);
+  open_case.backlog.pass_on(node_, [&](const Backlog::Kept& kept) {
+    node_.counters.add(Counter::kLookupEverySite);
+    seats_.send(open_case.key.shard,
+                msg::Moved{node_.self.id, on_fabrics_clock(node_, kept.received), NodeId::kNone, kept.bytes},
+                own);
+  });
+}
+
+void Lookups::do_without_homes(Case& open_case) {
+  if (open_case.key.flow.is_tcp() || open_case.has_route()) pass_to_every_site(open_case);
+  open_case.search(node_, limits_.searches());
+}
+
+void Lookups::end(Case& open_case, Proof proof) {
+  invariant(open_case.has_evidence() && open_case.candidates(node_) != Candidates::kAlive,
+            "no client is reset while a host that may have it can be asked");
+  if (proof == Proof::kCut) return end_cut(open_case);
   const Flow& flow = open_case.key.flow;
-  const std::optional<Evidence> evidence =
-      open_case.later_evidence ? open_case.later_evidence : open_case.evidence;
-  // A UDP flow with no route becomes an attempt at its next packet.
-  if (!evidence || !(flow.is_tcp() || open_case.has_route())) return Time::max();
-  const Stranded::Action action = open_case.stranded.next(node_, open_case, open_case.client);
-  if (action == Stranded::Action::kProbe)
-    node_.notifier.probe_sender(flow, evidence->seq, evidence->ack, Counter::kProbeStranded);
-  if (action == Stranded::Action::kReset) {
-    // Its host may live, and take the tuple's next flow through another site, so an ICMP error goes once.
-    node_.notifier.reset(flow, evidence->ack, Proof::kCut, NodeId::kNone);
-    // The server's bytes may overtake a RST. The case stays, so that the next packet is answered at once.
-    open_case.evidence = open_case.later_evidence = std::nullopt;
-    open_case.backlog.drop(node_, Counter::kDropNoRoute);
+  const NodeId host = open_case.likeliest().host;
+  if (open_case.attempt && !open_case.has_route()) {
+    node_.notifier.refuse(flow, 0, open_case.attempt->failure.value_or(msg::Refusal::kTimeout));
+  } else if (open_case.evidence || !flow.is_tcp()) {
+    node_.notifier.reset(flow, open_case.evidence.value_or(Evidence{}).ack, proof, host);
   }
-  return open_case.stranded.wake_at(node_, open_case);
+  if (!flow.is_tcp() || !open_case.later_evidence) return close(open_case, Counter::kDropNoRoute);
+  go_wide(open_case);
+  wait(open_case, Duration::max());
+}
+
+// The server's bytes may overtake a RST, so the case stays to answer the next packet at once. A UDP tuple's
+// next flow needs a proof of its own.
+void Lookups::end_cut(Case& open_case) {
+  const Key key = open_case.key;
+  const Route route = open_case.likeliest();
+  node_.notifier.reset(key.flow, open_case.latest_evidence().ack, Proof::kCut, route.host);
+  if (!key.flow.is_tcp()) {
+    cache_.erase(key, route);
+    return close(open_case, Counter::kDropNoRoute);
+  }
+  open_case.evidence = open_case.later_evidence = std::nullopt;
+  open_case.backlog.drop(node_, Counter::kDropNoRoute);
+  wait(open_case, Duration::max());
 }
 
 void Lookups::open(Case& open_case, bool looked_up) {
+  invariant(open_case.attempt.has_value(), "only a UDP flow opens from a lookup");
   const Key key = open_case.key;
+  const Time since = open_case.attempt->since;
+  if (looked_up) open_case.backlog.drop_expired(node_, oldest_for_round(node_));
   Backlog backlog = std::move(open_case.backlog);
-  const Time since = open_case.attempt->since();
   cases_.erase(open_case);
   openings_.open_udp(key, std::move(backlog), looked_up, since);
 }
 
+// TCP's next resend may be far off, and it takes no harm from a packet that comes twice.
 void Lookups::resolve(Case& open_case, Route route) {
-  scatter_.on_resolved(open_case);
-  cache_.put(open_case.key, route);
+  if (!open_case.key.flow.is_tcp()) open_case.backlog.drop_passed();
   open_case.backlog.tunnel(node_, route);
   cases_.erase(open_case);
-}
-
-void Lookups::reset(Case& open_case, Proof why) {
-  if (!open_case.evidence) return close(open_case, Counter::kDropNoRoute);
-  if (open_case.attempt && open_case.attempt->has_failed()) {
-    node_.notifier.refuse(open_case.key.flow, 0, open_case.attempt->refusal());
-  } else {
-    const bool only_once = !open_case.key.flow.is_tcp() && !open_case.is_tied(node_);
-    node_.notifier.reset(open_case.key.flow, open_case.evidence->ack, only_once ? Proof::kGone : why,
-                         NodeId::kNone);
-  }
-  close(open_case, Counter::kDropNoRoute);
 }
 
 void Lookups::close(Case& open_case, Counter backlog_cause) {

@@ -1,12 +1,10 @@
 // Rule 7: finds a tuple's route, or finds that there is none and tells the client. For a host in trouble this
-// is done before the verdict, so that the reset can follow it at once. This class keeps the cases, and
-// carries out what their parts decide: lookup.h, lookup_limits.h, attempt.h and stranded.h.
+// is done before the verdict, so that the reset can follow it at once. This class keeps the cases, gathers
+// their facts, and carries out what ending/decision.h makes of them.
 #pragma once
 
 #include "fabric/ingress/case.h"
-#include "fabric/ingress/lookup_limits.h"
 #include "fabric/ingress/openings.h"
-#include "fabric/ingress/scatter.h"
 
 namespace ff {
 
@@ -15,21 +13,25 @@ class Lookups {
   Lookups(const IngressParts& parts, Openings& openings);
 
   void on_miss(const Key& key, const Packet& packet, Time received);
-  // `route` leads to a host that is not alive, or that we have no address for.
+  // A packet that went off as msg::Moved.
+  void on_returned(Peer& from, const Key& key, const Packet& packet, Time received,
+                   const msg::Returned& returned);
+  // The cached `route` leads to a host that is not alive, or that we have no address for.
   void on_doubtful_route(const Key& key, const Packet& packet, Time received, Route route);
   // A client of a host in trouble that has sent nothing here: a UDP one, or one whose own ingress has failed.
   void on_silent_client(const Key& key, Route route, Evidence evidence = {});
   void on_failed_opening(const Key& key, Backlog backlog, const Openings::Failure& failure);
   void on_not_mine(const Key& key, NodeId host, const msg::NotMine& not_mine);
 
-  void prefetch(uint64_t id) const { cases_.prefetch(QuestionId(id).lookup()); }
+  void prefetch(uint64_t id) const { cases_.prefetch(id); }
   void on_votes(Peer& from, const msg::Votes& votes);
-  void on_young(const msg::Young& young);
   void on_found(const msg::Found& found);
   void on_absent(Peer& from, const msg::Absent& absent);
-  void on_mine(const Key& key, Route route);
+  void on_mine(const Peer& from, const msg::Mine& mine);
+  void on_verified(Peer& from, const msg::Verified& verified);
+  // The tuple may have got a cached route.
+  void on_opened(const Flow& flow);
   void on_introduction() { recheck_waiting(); }
-  bool has_case(const Flow& flow) const { return cases_.find(flow) != nullptr; }
   Time tick();
   void carry(Archive& archive) {
     cases_.carry(archive, [&](Case& open_case) { open_case.carry(archive, budget_); });
@@ -41,29 +43,32 @@ class Lookups {
   Case* find_or_open(const Key& key);
   void note(Case& open_case, Evidence evidence);
   void take(Case& open_case, const Packet& packet, Time received);
+  void recall_last_use(Case& open_case);
   void report_closed(const Key& key, const Packet& packet);
   void go_wide(Case& open_case, bool bars = false);
-  bool may_end_udp(Case& open_case, bool dead_holder);
+  void pass_to_every_site(Case& open_case);
+  void do_without_homes(Case& open_case);
+  Facts facts_of(const Case& open_case) const;
+  void wait(Case& open_case, Duration at_most);
 
-  // These may close the case. Whatever is learnt leads to advance().
+  // These may close the case. Whatever a wide lookup learns leads to advance().
   void on_hint(Case& open_case, const msg::Votes& hint);
   void pursue(Case& open_case);
   void pursue_unvouched(Case& open_case);
   void advance(Case& open_case);
   void retry(Case& open_case);
+  void end(Case& open_case, Proof proof);
+  void end_cut(Case& open_case);
+  // These return whether they did.
+  bool follow_cached_route(Case& open_case);
+  bool drop_unanswerable(Case& open_case);
 
-  // The ways out that advance() tries, in order. Each returns whether it closed the case.
+  // Returns whether the packets are on their way to a live host.
   bool follow_hint(Case& open_case);
-  bool conclude(Case& open_case);
-  bool open_after_lookup(Case& open_case);
-  // Failing those, one of these two runs. Each returns when to run again, and the first may close the case.
-  std::optional<Time> answer_attempt(Case& open_case);
-  Time reset_if_stranded(Case& open_case);
 
   // These close the case.
   void resolve(Case& open_case, Route route);
   void open(Case& open_case, bool looked_up);
-  void reset(Case& open_case, Proof why);
   void close(Case& open_case, Counter backlog_cause);
 
   void recheck_waiting();
@@ -74,12 +79,12 @@ class Lookups {
   Openings& openings_;
   BacklogBudget& budget_;
   LookupLimits limits_{node_};
-  Scatter scatter_{node_, seats_};
   Pending<Case, true> cases_;
   std::vector<uint64_t> waiting_;
   std::deque<uint64_t> recheck_;
   Allowance rechecks_{400'000, 4'000};  // So that a verdict's resets do not all go in one burst.
   uint64_t changes_seen_ = 0;
+  Duration hint_takes_{};  // The longest of late.
 };
 
 }  // namespace ff

@@ -96,6 +96,17 @@ void Openings::turn_away_udp(const Key& key, Backlog backlog, const Failure& fai
   hand_back_(key, std::move(backlog), failure);
 }
 
+// The server answers the client directly, so in an overload the client's next packets overtake the host's
+// word to us. Looking each of them up would add to the overload.
+bool Openings::keep_after_syn(const Key& key, const Packet& packet, Time received) {
+  constexpr uint32_t kFirstFlight = 1U << 16;
+  Opening* opening = openings_.find(key.flow);
+  if (opening == nullptr || packet.seq - opening->answer.isn - 1 >= kFirstFlight) return false;
+  const bool admitted =
+      opening->admitted_to != NodeId::kNone || (opening->offered_to != NodeId::kNone && node_.load.behind());
+  return admitted && opening->backlog.keep(node_, budget_, packet.bytes, received);
+}
+
 bool Openings::keep(const Key& key, Bytes packet, Time received) {
   Opening* opening = openings_.find(key.flow);
   if (opening == nullptr) return false;
@@ -205,7 +216,7 @@ void Openings::on_chosen(Peer& from, const msg::Chosen& chosen) {
   const bool offered = opening->offered_to == chosen.host && opening->offered_at == chosen.ballot;
   const bool lapsed = node_.now() - opening->answer.received >= kOfferWaits;
   if (host == nullptr || !offered || lapsed || opening->copy_waiting) return retry(*opening);
-  await_mine(*opening, *host);  // The collector has most likely admitted it already.
+  await_host(*opening, *host);  // The collector has most likely admitted it already.
 }
 
 void Openings::admit(Opening& opening) {
@@ -218,10 +229,10 @@ void Openings::admit(Opening& opening) {
     return openings_.schedule(opening, opening.answer.due);
   node_.post.send(*host, msg::Admit{node_.self.id, opening.id, chosen.ballot, chosen.epoch,
                                     opening.backlog.front().bytes, opening.answer.repeated});
-  await_mine(opening, *host);
+  await_host(opening, *host);
 }
 
-void Openings::await_mine(Opening& opening, const Peer& host) {
+void Openings::await_host(Opening& opening, const Peer& host) {
   node_.counters.add(Counter::kTunnelled);
   opening.admitted_to = host.info.id;
   const Duration wait = patience_for(node_.peers.round_trip(host)) + kBeat;
@@ -283,7 +294,7 @@ void Openings::on_rejected(Peer& from, const msg::Rejected& rejected) {
   ask_for_round(*opening, node_.self.id);  // It is our clock that has just been put right.
 }
 
-void Openings::on_mine(uint64_t id, Route route) {
+void Openings::on_admitted(uint64_t id, Route route) {
   Opening* opening = openings_.find(id);
   if (opening == nullptr) return;
   const Key& key = opening->key;
@@ -322,14 +333,6 @@ void Openings::on_no_place(uint64_t id) {
 void Openings::on_confirmed(const Key& key) {
   if (CachedRoute* cached = cache_.find(key))
     shares_.give_back(key.flow.protocol, std::exchange(cached->share, Share::kNone), true);
-}
-
-void Openings::on_open_already(const Key& key, Route route) {
-  Opening* opening = openings_.find(key.flow);
-  if (opening == nullptr || opening->admitted_to != NodeId::kNone) return;  // The Admit has its own answer.
-  cache_.put(key, route);
-  opening->backlog.tunnel(node_, route);
-  end(*opening);
 }
 
 void Openings::fail(Opening& opening, msg::Refusal why) {

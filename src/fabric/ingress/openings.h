@@ -1,4 +1,5 @@
-// A new connection at its ingress: a round, then the first packet as an Admit, until the host says Mine.
+// A new connection at its ingress: a round, then the first packet as an Admit, until the host has admitted
+// it.
 //
 // It starts when the forwarder has time for it and the tables have a place. If not, as in a flood or an
 // overload, clients that have sent their first packet again go first. A first SYN that gets no turn is
@@ -38,16 +39,16 @@ class Openings {
   void open_udp(const Key& key, Backlog backlog, bool looked_up, Time since);
   // Keeps a UDP packet if its flow is being opened.
   bool keep(const Key& key, Bytes packet, Time received);
+  // Keeps a TCP packet that follows a SYN whose host is about to answer.
+  bool keep_after_syn(const Key& key, const Packet& packet, Time received);
 
   void on_proposed(Peer& from, const msg::Proposed& proposed);
   void on_chosen(Peer& from, const msg::Chosen& chosen);
   void on_refused(const msg::Refused& refused);
   void on_rejected(Peer& from, const msg::Rejected& rejected);
-  void on_mine(uint64_t id, Route route);
+  void on_admitted(uint64_t id, Route route);
   void on_no_place(uint64_t id);
   void on_confirmed(const Key& key);
-  // A host has said that it holds a UDP flow, in answer to a question.
-  void on_open_already(const Key& key, Route route);
 
   bool wants_repeats() const { return first_tries_.in_use(node_.now()); }
   Time tick();
@@ -94,7 +95,7 @@ class Openings {
   void on_timer(Opening& opening);
   void ask_for_round(Opening& opening, NodeId runner);
   void admit(Opening& opening);
-  void await_mine(Opening& opening, const Peer& host);
+  void await_host(Opening& opening, const Peer& host);
   void await_round(Opening& opening, Time at_latest);
   void pursue(Opening& opening);
   void retry(Opening& opening);

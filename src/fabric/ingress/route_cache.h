@@ -12,8 +12,8 @@ namespace ff {
 struct [[gnu::packed]] CachedRoute {
   NodeId host;
   HoldId hold;
-  uint16_t used_s;
-  Share share;  // In which the flow has a place, until it is confirmed.
+  uint16_t used_at;  // In the cache's own ticks.
+  Share share;       // In which the flow has a place, until it is confirmed.
 };
 
 class RouteCache {
@@ -34,15 +34,17 @@ class RouteCache {
     return cached == nullptr || expired(*cached) ? nullptr : cached;
   }
   // Only for a packet that has gone to the host, and will keep its hold too.
-  void renew(CachedRoute& cached) const { cached.used_s = now_s(); }
+  void renew(CachedRoute& cached) const { cached.used_at = ticks(); }
+  // At least so long.
+  Duration idle(const CachedRoute& cached) const { return std::max(ticks_since_use(cached) - 1, 0) * kTick; }
 
   // When the cache is full, each packet asks the local home.
   void put(const Key& key, Route route) {
     ++changes_;
     if (CachedRoute* cached = table_.find(key)) {
-      *cached = {route.host, route.hold, now_s(), cached->share};
+      *cached = {route.host, route.hold, ticks(), cached->share};
     } else if (table_.size() < node_.settings.max_flows) {
-      table_.add(key, {route.host, route.hold, now_s(), Share::kNone});
+      table_.add(key, {route.host, route.hold, ticks(), Share::kNone});
     }
   }
 
@@ -53,6 +55,8 @@ class RouteCache {
 
   Time tick() {
     ++changes_;
+    elapsed_ = elapsed();
+    ticked_at_ = node_.now();
     return sweeper_.run(node_.now(), [this](ShardId shard) {
       const size_t scanned = table_.size(shard);
       table_.sweep(shard, [this](const auto&, const CachedRoute& cached) { return !expired(cached); });
@@ -63,19 +67,25 @@ class RouteCache {
   const Table& table() const { return table_; }
 
  private:
-  static constexpr std::chrono::seconds kLifetime = 15s;
-  static_assert(kLifetime + 1s + kDeadline < kLinger + kMargin);
+  static constexpr Duration kLifetime = kLinger;
+  static constexpr Duration kTick = 16384us;
+  static_assert(kMovedPacketLasts + kLifetime + kTick + kDeadline < kLinger + kMargin);
   static constexpr int64_t kScansPerSecond = 2'000'000;
 
-  uint16_t now_s() const { return static_cast<uint16_t>(node_.now().time_since_epoch() / 1s); }
-  bool expired(const CachedRoute& cached) const {
-    return static_cast<uint16_t>(now_s() - cached.used_s) > kLifetime.count();
+  // A long pause of the process counts for less, so that the ticks cannot come round.
+  Duration elapsed() const { return elapsed_ + std::min(node_.now() - ticked_at_, 2 * kLifetime); }
+  uint16_t ticks() const { return static_cast<uint16_t>(elapsed() / kTick); }
+  int ticks_since_use(const CachedRoute& cached) const {
+    return static_cast<uint16_t>(ticks() - cached.used_at);
   }
+  bool expired(const CachedRoute& cached) const { return ticks_since_use(cached) > kLifetime / kTick; }
 
   Node& node_;
   Table table_;
   Sweeper sweeper_;
   uint64_t changes_ = 0;
+  Time ticked_at_ = node_.now();
+  Duration elapsed_{};
 };
 
 }  // namespace ff

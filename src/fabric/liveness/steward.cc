@@ -11,7 +11,7 @@ constexpr Duration kGatheringForEach = 10ms;
 // A monitor that restarts takes its verdicts with it, and its successor must listen before it repeats them.
 constexpr Duration kVerdictReturnsWithin = 4 * kDeadAfter;
 // Any sooner, a new epoch would hold up the resets of a dark site's clients.
-constexpr Duration kEmptyAfter = kStrandedAfter;
+constexpr Duration kEmptyAfter = kDoubtIsDeathAfter;
 constexpr Duration kStandInForEachSite = 5s;
 constexpr size_t kWritesPerSecond = 256;
 

@@ -1,0 +1,119 @@
+#include "fabric/ending/decision.h"
+
+#include <algorithm>
+
+#include "fabric/timing.h"
+
+namespace ff {
+namespace {
+
+constexpr Decision wait(Duration span = Duration::max()) { return {.again_in = span}; }
+constexpr Decision end(Proof proof) { return {Action::kEnd, proof}; }
+
+// Nobody holds the flow, or only a dead host whose votes a round can outvote.
+std::optional<Decision> try_round(const Facts& facts, const NewFlow& flow) {
+  const bool in_time = flow.waited < kRefuseFlowAfter;
+  // The trouble may be about to end, or another site's round be on its way to the host.
+  if (!facts.quorum_in_sight || !facts.homes_answered)
+    return in_time ? std::optional(wait(kRefuseFlowAfter - flow.waited)) : std::nullopt;
+  if (!flow.may_win) return std::nullopt;
+  if (facts.barred) return in_time ? std::optional(wait(*facts.barred)) : std::nullopt;
+  const bool opens = flow.has_packet && (flow.waited < kLastRoundAfter || !flow.tried);
+  return opens ? std::optional(Decision{Action::kOpen}) : std::nullopt;
+}
+
+// A site that is only cut off still serves its own players, until the router has taken them to the others.
+// Their next packet then has its answer, so an error that answers none leaves as late as it can.
+Duration until_unheard_flow_ends(const Facts& facts) {
+  if (facts.tcp || facts.presence || facts.sites_lost == 0 || !facts.silence) return {};
+  const Duration after =
+      facts.sites_lost == 1 ? kUnheardFlowEndsAfter - facts.longest_trip : kUnheardFlowOfManySitesEndsAfter;
+  return std::max(after - facts.silence->outage(),
+                  kRouterLeavesWithin - std::min(facts.since_quorum, facts.since_own_pause));
+}
+
+// No live host has the tuple.
+Decision end_unheld(const Facts& facts) {
+  const bool dead = facts.candidates == Candidates::kDead;
+  if (facts.tcp) return end(dead ? Proof::kDead : Proof::kGone);
+  if (!facts.presence && !(dead && facts.routed)) return {Action::kForget};
+  // An ICMP error names only the tuple, so it would also end a flow that has opened since the answers.
+  return facts.barred ? end(Proof::kGone) : Decision{Action::kBar};
+}
+
+// With a quorum in sight there is a way round or a verdict, so the wait is only for a dead host's witnesses.
+bool has_no_way(const Facts& facts) {
+  if (!facts.silence || !facts.presence || facts.candidates == Candidates::kAlive) return false;
+  if (facts.quorum_in_sight) return facts.routed && !facts.homes_answered && !facts.tied;
+  return facts.routed || facts.sight_answered;
+}
+
+// A client answers one probe in 500 ms. One half way through the stay shows that it is unbroken, and leaves
+// the client free to answer when the proof is due.
+Decision probe_for_proof(const Presence& client, Duration stuck, Duration due_in) {
+  if (client.since_packet > kClientRetriesWithin) return wait();
+  const Duration since_half_way = stuck - kBetweenProbes;
+  if (since_half_way < Duration{}) return wait(-since_half_way);
+  const Duration last_probe_in = std::max(due_in - kBeat, kBetweenProbes - since_half_way);
+  const bool unbroken = std::min(client.since_packet, client.since_probe) <= since_half_way;
+  if (last_probe_in > Duration{} && (unbroken || due_in < kBetweenProbes)) return wait(last_probe_in);
+  if (client.since_probe < kProbeAgainAfter) return wait(kProbeAgainAfter - client.since_probe);
+  return {.action = Action::kProbe,
+          .again_in = last_probe_in > Duration{} ? last_probe_in : kProbeAgainAfter};
+}
+
+// A UDP client cannot be probed, and this packet may be its last before its answer is due.
+bool is_last_packet(const Facts& facts, Duration outage) {
+  const Presence& client = *facts.presence;
+  if (facts.tcp || !client.is_sparse()) return false;
+  if (client.was_here && outage - client.since_packet >= kOutageAllowed + kBeat) return true;
+  return facts.new_flow && client.longest_gap >= kStay && client.stayed > client.since_packet;
+}
+
+Decision end_if_cut(const Facts& facts) {
+  const Presence& client = *facts.presence;
+  const Silence& silence = *facts.silence;
+  const Duration outage = std::min(silence.outage(), facts.since_own_pause);
+  // One that was here before may have been away since, so it gets as long as the deadline allows.
+  const Duration stuck =
+      std::max(std::min(client.stayed, outage), client.was_here ? outage - kStayAssumedAfter : 0s);
+  const bool is_last = is_last_packet(facts, outage);
+  // An isolated site has sent its players away, so only a packet that comes once they have left counts.
+  const Duration left_in = facts.isolated ? kRouterLeavesWithin - outage : -outage;
+  const bool stayed = (is_last || stuck - client.since_packet >= kStay) && client.since_packet <= -left_in;
+  if (stayed && facts.candidates == Candidates::kNone && facts.since_asked > client.since_packet &&
+      stuck - facts.since_asked < kStay)
+    return {Action::kAskAgain};
+
+  // Had the way come back during the stay, a heartbeat would have shown it by then. A sparse UDP client gets
+  // less margin, so that its error can answer a packet.
+  const Duration margin = !facts.tcp && client.is_sparse() ? kBeat / 2 : 2 * kBeat;
+  const Duration due_in =
+      std::max({kStay + silence.one_way + margin - stuck, kDeadAfter - silence.length, left_in + kBeat});
+  // A steady client soon sends again, so it is ended only in direct answer to a packet.
+  const bool present = client.is_sparse() ? client.since_packet < (is_last ? kStay : kSparsePacketShowsFor)
+                                          : client.since_packet <= std::min(kBeat, -due_in);
+  const bool may_end = !facts.quorum_in_sight || facts.candidates == Candidates::kDead;
+  if (stayed && present && may_end) return due_in > Duration{} ? wait(due_in) : end(Proof::kCut);
+  return facts.tcp ? probe_for_proof(client, stuck, due_in) : wait();
+}
+
+}  // namespace
+
+Decision decide(const Facts& facts) {
+  if (facts.since_own_pause < kSuspectAfter) return wait(kSuspectAfter - facts.since_own_pause);
+  if (facts.candidates == Candidates::kDead) {
+    if (const Duration left = until_unheard_flow_ends(facts); left > Duration{}) return wait(left);
+    // Until it fell silent it could release its votes, and the tuple then open elsewhere.
+    const bool outdated = !facts.tcp && facts.silence && facts.since_asked > facts.silence->length;
+    if (facts.tied) return outdated ? Decision{Action::kAskAgain} : end(Proof::kDead);
+  }
+  const bool none_lives = facts.candidates == Candidates::kNone || facts.candidates == Candidates::kDead;
+  if (none_lives && (facts.homes_answered || facts.hosts_answered)) {
+    const std::optional<Decision> round = facts.new_flow ? try_round(facts, *facts.new_flow) : std::nullopt;
+    return round.value_or(end_unheld(facts));
+  }
+  return has_no_way(facts) ? end_if_cut(facts) : wait();
+}
+
+}  // namespace ff

@@ -1,0 +1,71 @@
+// For how long a client's own packets show it to have been routed to this ingress. The router takes a client
+// away without a word, so a pause that is long for this client begins the stay anew.
+#pragma once
+
+#include <algorithm>
+#include <optional>
+
+#include "fabric/timing.h"
+#include "wire/archive.h"
+
+namespace ff {
+
+struct Presence {
+  Duration stayed{};
+  Duration since_packet{};
+  Duration longest_gap{};  // Between its packets. Zero until it has sent two.
+  bool was_here = false;   // It also sent here before the outage, and may have stayed since.
+  Duration since_probe = Duration::max();
+
+  // Its next packet may be too late for a deadline.
+  bool is_sparse() const { return longest_gap == Duration{} || longest_gap >= kSteadyGap; }
+};
+
+class Stay {
+ public:
+  void see(Time at, bool tcp) {
+    if (!last_) {
+      since_ = at;
+    } else if (at <= *last_) {
+      return;
+    } else {
+      const Duration gap = at - *last_;
+      if (gap > longest_pause(tcp)) {
+        since_ = at;
+        was_here_ = false;
+      }
+      if (gap >= kCopiesWithin) {
+        longest_gap_ = std::max(longest_gap_, gap);
+        ++gaps_;
+      }
+    }
+    last_ = at;
+  }
+  void note_earlier_visit() { was_here_ = true; }
+
+  bool begun() const { return last_.has_value(); }
+  Presence presence(Time now) const {
+    return {now - since_, now - last_.value_or(now), longest_gap_, was_here_};
+  }
+
+  void carry(Archive& archive) { archive(since_, last_, longest_gap_, gaps_, was_here_); }
+
+ private:
+  static constexpr Duration kCopiesWithin = 20ms;
+  static constexpr uint32_t kGapsThatShowThePace = 3;
+  static constexpr int kPaceVariesBy = 4;
+
+  Duration longest_pause(bool tcp) const {
+    if (tcp) return kOutageAllowed;  // It is being probed.
+    return std::max(kPaceVariesBy * longest_gap_,
+                    gaps_ < kGapsThatShowThePace ? kClientRetriesWithin : kSuspectAfter);
+  }
+
+  Time since_{};
+  std::optional<Time> last_;
+  Duration longest_gap_{};
+  uint32_t gaps_ = 0;
+  bool was_here_ = false;
+};
+
+}  // namespace ff

@@ -1,0 +1,99 @@
+#include "fabric/ingress/moved_packets.h"
+
+#include "fabric/invariant.h"
+
+namespace ff {
+namespace {
+
+constexpr size_t kMostWaiting = size_t{1} << 20;
+constexpr size_t kMostBytes = size_t{64} << 20;
+
+}  // namespace
+
+Peer* forwarder_near(const Node& node, const Seats& seats, ShardId shard, const Peer& host) {
+  const SiteId site = host.info.site;
+  if (site == node.self.site) return node.peers.find(node.self.id);
+  if (seats.alive(shard, site) || !node.peers.site_alive(site))
+    return node.peers.find(seats.holder(shard, site));
+  const std::vector<ForwarderRecord>& forwarders = *node.peers.membership()->sites[site].forwarders;
+  for (size_t step = 0; step < forwarders.size(); ++step) {
+    Peer* forwarder = node.peers.find(forwarders[(shard + step) % forwarders.size()].node.id);
+    if (node.peers.alive(*forwarder)) return forwarder;
+  }
+  return nullptr;
+}
+
+void MovedPackets::on_moved(Peer& from, msg::Moved moved) {
+  const Packet packet = parse_packet(moved.packet, Direction::kToServer);
+  if (packet.kind > PacketKind::kIcmpError) return node_.counters.add(Counter::kDropMalformed);
+  node_.ask_about(moved.ingress, from);
+  const bool went_to_every_site = moved.host == NodeId::kNone && from.info.site != node_.self.site;
+  // An ingress that has just started may have yet to hear the fabric's clock, so it has the last word on age.
+  const bool fresh = !is_too_old(node_, moved.received);
+  if (moved.host != NodeId::kNone || !fresh) {
+    if (Peer* host = fresh ? node_.peers.find(moved.host) : nullptr) return ask(*host, moved, packet);
+    if (!went_to_every_site)
+      node_.post.send(moved.ingress, msg::Returned{moved.received, moved.host, {}, moved.packet});
+    return;
+  }
+
+  const Key key = node_.hasher.key(packet.flow);
+  Peer* host = node_.peers.find(home_.votes().best(key).host);
+  const bool host_lives = host != nullptr && node_.peers.alive(*host);
+  if (host_lives && host->info.site == node_.self.site) return ask(*host, moved, packet);
+  if (went_to_every_site) return;
+  Peer* next = host_lives ? forwarder_near(node_, home_.seats(), key.shard, *host) : nullptr;
+  if (next == nullptr || !node_.peers.alive(*next))
+    return node_.post.send(from,
+                           msg::Returned{moved.received, NodeId::kNone, home_.hint(from, key), moved.packet});
+  moved.host = host->info.id;
+  node_.counters.add(Counter::kLookupAhead);
+  node_.post.send(*next, moved);
+}
+
+void MovedPackets::ask(Peer& host, const msg::Moved& moved, const Packet& packet) {
+  if (waiting_.size() >= kMostWaiting || bytes_ + moved.packet.size() > kMostBytes)
+    return node_.counters.add(Counter::kDropBacklogFull);
+  node_.post.send(host, msg::Query{first_id_ + waiting_.size(), packet.flow, msg::Asker::kMovedPacket});
+  waiting_.push_back({moved.ingress,
+                      host.info.id,
+                      moved.received,
+
+                      {moved.packet.begin(), moved.packet.end()}});
+  bytes_ += moved.packet.size();
+}
+
+std::optional<MovedPackets::Waiting> MovedPackets::take(const Peer& host, uint64_t id) {
+  if (id - first_id_ >= waiting_.size()) return std::nullopt;
+  Waiting& waiting = waiting_[id - first_id_];
+  if (waiting.host != host.info.id || waiting.packet.empty() || is_too_old(node_, waiting.received))
+    return std::nullopt;
+  bytes_ -= waiting.packet.size();
+  return std::exchange(waiting, {});
+}
+
+void MovedPackets::on_mine(Peer& host, const msg::Mine& mine) {
+  const std::optional<Waiting> waiting = take(host, mine.id);
+  if (!waiting) return;
+  node_.post.send(host, msg::Data{mine.hold, waiting->packet});
+  node_.counters.add(Counter::kTunnelled);
+  node_.post.send(waiting->ingress, msg::Verified{mine.flow, {host.info.id, mine.hold}, waiting->received});
+}
+
+void MovedPackets::on_absent(const Peer& host, const msg::Absent& absent) {
+  if (const std::optional<Waiting> waiting = take(host, absent.id))
+    node_.post.send(waiting->ingress, msg::Returned{waiting->received, host.info.id, {}, waiting->packet});
+}
+
+void MovedPackets::tick() {
+  for (; !waiting_.empty(); waiting_.pop_front(), ++first_id_) {
+    const Waiting& oldest = waiting_.front();
+    if (oldest.packet.empty()) continue;
+    if (!is_too_old(node_, oldest.received)) return;
+    bytes_ -= oldest.packet.size();
+    node_.counters.add(Counter::kDropTooOld);
+  }
+  invariant(bytes_ == 0, "no packet waits, so none is counted");
+}
+
+}  // namespace ff

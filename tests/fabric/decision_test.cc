@@ -1,0 +1,227 @@
+// The decision to end a connection, row by row. Most rows differ from the one before in one fact.
+#include "fabric/ending/decision.h"
+
+#include <gtest/gtest.h>
+
+#include <functional>
+
+namespace ff {
+namespace {
+
+constexpr Decision kWait{};
+constexpr Decision kGone{Action::kEnd, Proof::kGone};
+constexpr Decision kDead{Action::kEnd, Proof::kDead};
+constexpr Decision kCut{Action::kEnd, Proof::kCut};
+constexpr Decision wait(Duration span) { return {.again_in = span}; }
+constexpr Decision probe(Duration again_in) { return {.action = Action::kProbe, .again_in = again_in}; }
+
+struct Row {
+  const char* name;
+  std::function<void(Facts&)> change;
+  Decision expected;
+};
+
+void expect_rows(const Facts& base, const std::vector<Row>& rows) {
+  for (const Row& row : rows) {
+    Facts facts = base;
+    row.change(facts);
+    const Decision decision = decide(facts);
+    EXPECT_EQ(decision.action, row.expected.action) << row.name;
+    EXPECT_EQ(decision.proof, row.expected.proof) << row.name;
+    EXPECT_EQ(decision.again_in.count(), row.expected.again_in.count()) << row.name;
+  }
+}
+
+void as_it_is(Facts& /*facts*/) {}
+
+TEST(Decision, GoneForTcp) {
+  expect_rows({.homes_answered = true, .presence = Presence{}},
+              {{"nobody has it", as_it_is, kGone},
+               {"too few homes answer", [](Facts& f) { f.homes_answered = false; }, kWait},
+               {"every host denies it instead",
+                [](Facts& f) { f.homes_answered = !(f.hosts_answered = true); }, kGone},
+               {"a named host has yet to answer", [](Facts& f) { f.candidates = Candidates::kAlive; }, kWait},
+               {"a named host is only silent", [](Facts& f) { f.candidates = Candidates::kSilent; }, kWait},
+               {"a named host is dead", [](Facts& f) { f.candidates = Candidates::kDead; }, kDead},
+               {"we have just woken", [](Facts& f) { f.since_own_pause = 150ms; }, wait(50ms)}});
+}
+
+TEST(Decision, GoneForUdp) {
+  const auto old_flow_of_the_dead = [](Facts& f) {
+    f = {.tcp = false, .candidates = Candidates::kDead, .routed = true, .homes_answered = true};
+  };
+  expect_rows({.tcp = false, .homes_answered = true, .barred = 80ms, .presence = Presence{}},
+              {{"nobody has it, and nobody may open it", as_it_is, kGone},
+               {"it could open meanwhile", [](Facts& f) { f.barred.reset(); }, {Action::kBar}},
+               {"it has sent nothing", [](Facts& f) { f.presence.reset(); }, {Action::kForget}},
+               {"it has sent nothing, but a dead host had it", old_flow_of_the_dead, {Action::kBar}}});
+}
+
+TEST(Decision, ANewUdpFlow) {
+  const Facts base{.tcp = false,
+                   .homes_answered = true,
+                   .new_flow = NewFlow{.waited = 100ms, .may_win = true, .has_packet = true},
+                   .presence = Presence{}};
+  expect_rows(
+      base,
+      {{"a round can win", as_it_is, {Action::kOpen}},
+       {"it can outvote a dead host", [](Facts& f) { f.candidates = Candidates::kDead; }, {Action::kOpen}},
+       {"it cannot", [](Facts& f) { f.candidates = Candidates::kDead, f.tied = true; }, kDead},
+       {"no round can win", [](Facts& f) { f.new_flow->may_win = false; }, {Action::kBar}},
+       {"its packet is too old", [](Facts& f) { f.new_flow->has_packet = false; }, {Action::kBar}},
+       {"it is late for a first round", [](Facts& f) { f.new_flow->waited = 1200ms; }, {Action::kOpen}},
+       {"and for a second",
+        [](Facts& f) { f.new_flow->waited = 1200ms, f.new_flow->tried = true; },
+        {Action::kBar}},
+       {"our own bar is in the way", [](Facts& f) { f.barred = 80ms; }, wait(80ms)},
+       {"and time is short", [](Facts& f) { f.barred = 80ms, f.new_flow->waited = 600ms; }, kGone},
+       {"the split may be ending", [](Facts& f) { f.quorum_in_sight = false; }, wait(500ms)},
+       {"it has not",
+        [](Facts& f) { f.quorum_in_sight = false, f.new_flow->waited = 600ms; },
+        {Action::kBar}},
+       {"only the hosts answer", [](Facts& f) { f.homes_answered = !(f.hosts_answered = true); },
+        wait(500ms)},
+       {"nobody answers, however long", [](Facts& f) { f.homes_answered = false, f.new_flow->waited = 1h; },
+        kWait}});
+}
+
+TEST(Decision, Dead) {
+  const Facts base{
+      .candidates = Candidates::kDead, .routed = true, .tied = true, .silence = Silence{1150ms, 20ms}};
+  const auto silent_flow_of_a_site = [](Duration silence, Duration since_quorum, size_t sites = 1) {
+    return [=](Facts& f) {
+      f.tcp = false;
+      f.sites_lost = sites;
+      f.longest_trip = 100ms;
+      f.silence->length = silence;
+      f.since_quorum = since_quorum;
+    };
+  };
+  expect_rows(base, {{"the witnesses name a dead host", as_it_is, kDead},
+                     {"too few do", [](Facts& f) { f.tied = false; }, kWait},
+                     {"it has no verdict", [](Facts& f) { f.candidates = Candidates::kSilent; }, kWait},
+                     {"another host may have it", [](Facts& f) { f.candidates = Candidates::kAlive; }, kWait},
+                     {"a silent UDP flow", [](Facts& f) { f.tcp = false; }, kDead},
+                     {"its votes were read before the death",
+                      [](Facts& f) { f.tcp = false, f.since_asked = 2s; },
+                      {Action::kAskAgain}},
+                     {"its site may still serve it", silent_flow_of_a_site(1150ms, 1h), wait(530ms)},
+                     {"its deadline has come", silent_flow_of_a_site(1680ms, 1h), kDead},
+                     {"two sites may be a side of a split", silent_flow_of_a_site(2455ms, 1h, 2), wait(1s)},
+                     {"it had nowhere to go till now", silent_flow_of_a_site(1h, 475ms), wait(1s)}});
+}
+
+// The host is 20 ms away.
+Facts cut_off(bool tcp, Duration gap) {
+  return {.tcp = tcp,
+          .quorum_in_sight = false,
+          .since_asked = 2s,
+          .candidates = Candidates::kSilent,
+          .routed = true,
+          .silence = Silence{2s, 20ms},
+          .presence = Presence{.stayed = 1070ms, .longest_gap = gap}};
+}
+
+TEST(Decision, CutNeedsNoWay) {
+  const auto no_candidate = [](Duration since_asked, bool answered) {
+    return [=](Facts& f) {
+      f.candidates = Candidates::kNone;
+      f.routed = false;
+      f.since_asked = since_asked;
+      f.sight_answered = answered;
+    };
+  };
+  expect_rows(cut_off(/*tcp=*/false, 50ms),
+              {{"it has stayed through a cut", as_it_is, kCut},
+               {"a quorum will find a way or a verdict", [](Facts& f) { f.quorum_in_sight = true; }, kWait},
+               {"the verdict's witnesses lag",
+                [](Facts& f) { f.quorum_in_sight = true, f.candidates = Candidates::kDead; }, kCut},
+               {"the host is only slow", [](Facts& f) { f.candidates = Candidates::kAlive; }, kWait},
+               {"it may be a stall", [](Facts& f) { f.silence->length = 1140ms; }, kWait},
+               {"the router is taking it away",
+                [](Facts& f) { f.isolated = true, f.silence->length = 1400ms; }, kWait},
+               {"the router has not", [](Facts& f) { f.isolated = true; }, kCut},
+               {"we slept through part of it", [](Facts& f) { f.since_own_pause = 900ms; }, kWait},
+               {"nobody in sight has it", no_candidate(50ms, true), kCut},
+               {"nobody had it a second ago", no_candidate(1s, true), {Action::kAskAgain}},
+               {"somebody in sight has not answered", no_candidate(50ms, false), kWait}});
+}
+
+TEST(Decision, CutAnswersASteadyUdpClientsPacket) {
+  expect_rows(
+      cut_off(/*tcp=*/false, 50ms),
+      {{"the cut may have ended unheard", [](Facts& f) { f.presence->stayed = 1060ms; }, kWait},
+       {"its last packet came just too soon", [](Facts& f) { f.presence->since_packet = 1ms; }, kWait},
+       {"it may have left", [](Facts& f) { f.presence->stayed = 5s, f.presence->since_packet = 60ms; },
+        kWait},
+       {"it has sent nothing here", [](Facts& f) { f.presence.reset(); }, kWait}});
+}
+
+TEST(Decision, CutDoesNotAwaitASparseUdpClientsNextPacket) {
+  const auto seen = [](Duration stayed, Duration since_packet) {
+    return [=](Facts& f) { f.presence->stayed = stayed, f.presence->since_packet = since_packet; };
+  };
+  const auto greets_again_early_in_the_cut = [](bool is_new) {
+    return [=](Facts& f) {
+      f.silence->length = 1150ms;
+      f.presence->stayed = 1600ms;
+      f.presence->since_packet = 600ms;
+      f.new_flow = is_new ? std::optional(NewFlow{}) : std::nullopt;
+    };
+  };
+  expect_rows(cut_off(/*tcp=*/false, 1s),
+              {{"its next packet after a second", seen(1s, 0ms), kCut},
+               {"a little sooner", seen(950ms, 0ms), wait(45ms)},
+               {"too soon", seen(1400ms, 460ms), kWait},
+               {"too long ago", seen(2s, 500ms), kWait},
+               {"a new flow's second greeting", greets_again_early_in_the_cut(true), kCut},
+               {"an open flow may send at any time", greets_again_early_in_the_cut(false), kWait}});
+}
+
+TEST(Decision, CutProbesAQuietTcpClient) {
+  const auto seen = [](Duration stayed, Duration since_packet, Duration since_probe = Duration::max()) {
+    return [=](Facts& f) { f.presence = Presence{stayed, since_packet, 510ms, false, since_probe}; };
+  };
+  expect_rows(cut_off(/*tcp=*/true, 0ms),
+              {{"its first packet may have answered a probe", seen(0ms, 0ms), wait(510ms)},
+               {"the early probe", seen(510ms, 510ms), probe(510ms)},
+               {"it is left free for the last", seen(700ms, 700ms, 190ms), wait(320ms)},
+               {"the last probe", seen(1020ms, 490ms, 510ms), probe(170ms)},
+               {"its answer may be on its way", seen(1050ms, 520ms, 30ms), wait(140ms)},
+               {"its answer", seen(1090ms, 0ms, 20ms), kCut},
+               {"it has left", seen(2s, 1300ms, 170ms), kWait}});
+}
+
+TEST(Decision, CutGivesAClientThatMayHaveBeenAwayAsLongAsTheDeadlineAllows) {
+  const auto first_seen = [](Duration into_outage, Duration outage, bool was_here) {
+    return [=](Facts& f) {
+      f.silence->length = outage + 30ms;
+      f.presence = Presence{outage - into_outage, outage - into_outage, 0ms, was_here};
+    };
+  };
+  expect_rows(cut_off(/*tcp=*/false, 0ms),
+              {{"it turns up after a second", first_seen(1150ms, 1150ms, true), wait(395ms)},
+               {"and has not been seen to leave", first_seen(1150ms, 1545ms, true), kCut},
+               {"it is new here", first_seen(1150ms, 1545ms, false), kWait},
+               {"it turns up sooner, and will send again", first_seen(1s, 1545ms, true), kWait}});
+}
+
+Duration stayed(bool tcp, const std::vector<Duration>& packets) {
+  Stay stay;
+  for (const Duration at : packets) stay.see(Time{1h} + at, tcp);
+  return stay.presence(Time{1h} + packets.back()).stayed;
+}
+
+TEST(Stay, BeginsAnewAfterAPauseThatIsLongForThisClient) {
+  EXPECT_EQ(stayed(false, {0ms, 1s, 2s}), 2s);
+  EXPECT_EQ(stayed(false, {0ms, 1300ms}), 0s);
+  EXPECT_EQ(stayed(false, {0ms, 2s, 4s}), 2s) << "its pace is known by then";
+  EXPECT_EQ(stayed(false, {0ms, 50ms, 100ms, 150ms, 350ms}), 350ms);
+  EXPECT_EQ(stayed(false, {0ms, 50ms, 100ms, 150ms, 360ms}), 0s);
+  EXPECT_EQ(stayed(false, {0ms, 1ms, 2ms, 3ms, 1s}), 1s) << "copies show no pace";
+  EXPECT_EQ(stayed(true, {0ms, 50ms, 100ms, 150ms, 1100ms}), 1100ms);
+  EXPECT_EQ(stayed(true, {0ms, 1070ms}), 0s) << "it would have answered a probe";
+}
+
+}  // namespace
+}  // namespace ff
