@@ -176,6 +176,13 @@ Record::Detour Record::detour(int from, int to, Time now) const {
   return best;
 }
 
+bool Record::is_silent(int site, Time now) const {
+  return is_dark(site, now) || std::ranges::any_of(faults_, [&](const Happening& fault) {
+           return fault.event.action == Action::kSitePause && fault.event.site == site && fault.at <= now &&
+                  now < fault.planned_end();
+         });
+}
+
 bool Record::has_planned_path(int from, const Server& server, Time now) const {
   const auto any_fault = [&](const auto& does) {
     return std::ranges::any_of(faults_, [&](const Happening& fault) {
@@ -188,11 +195,7 @@ bool Record::has_planned_path(int from, const Server& server, Time now) const {
   if (any_fault([&](const Happening& fault) { return fault.stalls(server); })) return false;
   if (joined(from, server.site)) return true;
   for (int via = 0; via < sites_; ++via) {
-    const auto freezes = [&](const Happening& fault) {
-      return fault.event.action == Action::kSitePause && fault.event.site == via;
-    };
-    if (joined(from, via) && joined(via, server.site) && !is_dark(via, now) && !any_fault(freezes))
-      return true;
+    if (joined(from, via) && joined(via, server.site) && !is_silent(via, now)) return true;
   }
   return false;
 }

@@ -35,7 +35,13 @@ Journey journey_of(const Story& story, const Record& record) {
 // across an even split. They count as where they were meant to be.
 int site_that_counts(Path path, const Record& record, Time now) {
   const auto is_crossed = [&](const Happening& fault) {
-    return fault.halves(record.sites()) && fault.in_force(now) && fault.cuts(path.ingress, path.meant_for);
+    if (!fault.halves(record.sites()) || !fault.in_force(now) || !fault.cuts(path.ingress, path.meant_for))
+      return false;
+    // A half that has lost a site is a minority, and right to send its players away.
+    for (int site = 0; site < record.sites(); ++site) {
+      if (!fault.cuts(path.meant_for, site) && record.is_silent(site, now)) return false;
+    }
+    return true;
   };
   const bool is_diverted = path.ingress != path.meant_for && std::ranges::any_of(record.faults(), is_crossed);
   return is_diverted ? path.meant_for : path.ingress;

@@ -34,8 +34,10 @@ Arrival Router::arrival(SiteId site, const ForwarderProcess& forwarder, Time at)
   Arrival arrival{at, forwarder.node().site, shifts_[site]};
   if (world_.network.joined(arrival.site, arrival.meant_for)) return arrival;
   size_t side = 0;
-  for (SiteId peer = 0; peer < shifts_.size(); ++peer)
-    side += world_.network.joined(arrival.meant_for, peer) ? 1 : 0;
+  for (SiteId peer = 0; peer < shifts_.size(); ++peer) {
+    const bool is_staffed = std::ranges::any_of(fleet_.forwarders_of(peer), &Process::running);
+    side += is_staffed && world_.network.joined(arrival.meant_for, peer) ? 1 : 0;
+  }
   for (size_t index = 0; index < routes_.size() && 2 * side == shifts_.size(); ++index) {
     arrival.is_diverted |= fleet_.forwarders[index].node().site == arrival.meant_for &&
                            routes_[index].heard == Announcement::kLastResort;
