@@ -69,12 +69,18 @@ struct Rejected {  // The Admit's ballot or epoch was too low.
   Ballot floor;
 };
 enum class Asker : uint8_t { kHome, kLookup, kSearch, kMovedPacket };  // Each has its own ids.
+struct Numbers {  // Of a TCP packet with an ACK. They tell the tuple's connections apart.
+  bool known;
+  uint32_t seq;
+  uint32_t ack;
+};
 struct Query {
   uint64_t id;
   Flow flow;
   Asker asker;
   uint16_t bar_ms;     // See fabric/common/bars.h.
   Revision relies_on;  // A host that knows a newer membership than this, if it is given, denies nothing.
+  Numbers numbers;     // If they are known, it asks only about that packet's connection.
 };
 struct Mine {
   uint64_t id;
@@ -83,17 +89,16 @@ struct Mine {
   Asker asker;
   Isns isns;
 };
-struct Absent {  // Answers a Query, and is a release as well.
+struct Absent {  // Answers a Query. With a floor, the host does not hold the tuple, and releases it.
   uint64_t id;
   Flow flow;
   Ballot floor;
   Asker asker;
 };
-struct NotMine {  // Answers Data, whose ack number it returns.
+struct NotMine {  // Answers Data.
   Flow flow;
   HoldId hold;
-  bool has_ack;
-  uint32_t ack;
+  Numbers numbers;
 };
 struct Confirmed {  // The client has replied to its server: see fabric/ingress/unconfirmed_shares.h.
   Flow flow;

@@ -104,6 +104,17 @@ TEST(StaleVotes, ADarkSitesDoNotSpreadToNewHomes) {
   stage.run_for(2s);
   for (const SiteId site : {2, 3, 4}) stage.restart(stage.forwarder(site, 0));
   EXPECT_EQ(stage.homes_with_votes(), 1U);
+  EXPECT_EQ(stage.reuses_turned_away(), 0);
+}
+
+TEST(StaleVotes, ARoundThatTheWitnessesGrantOverridesADeadHosts) {
+  StaleStage stage(6, Protocol::kUdp);
+  stage.end_all_unheard_in({1, 2});
+  stage.serve_only_in(5);
+  stage.darken(0);
+  stage.run_for(2s);
+  ASSERT_EQ(stage.homes_with_votes(), 2U);
+  EXPECT_EQ(stage.reuses_turned_away(), 0);
 }
 
 TEST(StaleVotes, AHomeThatRejoinsAuditsWhatItsSourceLacks) {

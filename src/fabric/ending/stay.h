@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <optional>
+#include <utility>
 
 #include "fabric/timing.h"
 #include "wire/archive.h"
@@ -41,6 +42,14 @@ class Stay {
     }
     last_ = at;
   }
+  // A stay is one connection's, and a dead host's tuple may have a new one. True if this ack number shows that.
+  bool begins_anew_for(uint32_t ack) {
+    const std::optional<uint32_t> before = std::exchange(ack_, ack);
+    if (!before || ack - *before + kLargestWindow <= 2 * kLargestWindow) return false;
+    *this = Stay{};
+    ack_ = ack;
+    return true;
+  }
   void note_earlier_visit() { was_here_ = true; }
 
   bool begun() const { return last_.has_value(); }
@@ -48,12 +57,13 @@ class Stay {
     return {now - since_, now - last_.value_or(now), longest_gap_, was_here_};
   }
 
-  void carry(Archive& archive) { archive(since_, last_, longest_gap_, gaps_, was_here_); }
+  void carry(Archive& archive) { archive(since_, last_, longest_gap_, gaps_, was_here_, ack_); }
 
  private:
   static constexpr Duration kCopiesWithin = 20ms;
   static constexpr uint32_t kGapsThatShowThePace = 3;
   static constexpr int kPaceVariesBy = 4;
+  static constexpr uint32_t kLargestWindow = 1U << 22;
 
   Duration longest_pause(bool tcp) const {
     if (tcp) return kOutageAllowed;  // It is being probed.
@@ -66,6 +76,7 @@ class Stay {
   Duration longest_gap_{};
   uint32_t gaps_ = 0;
   bool was_here_ = false;
+  std::optional<uint32_t> ack_;
 };
 
 }  // namespace ff

@@ -1,6 +1,7 @@
 #include "fabric/gate/gate.h"
 
 #include "fabric/common/shares.h"
+#include "fabric/common/numbers.h"
 
 namespace ff {
 namespace {
@@ -143,10 +144,10 @@ void Gate::on_data(Peer& from, const msg::Data& data) {
   if (packet.kind > PacketKind::kIcmpError || packet.is_syn())
     return node_.counters.add(Counter::kDropMalformed);
   Hold* hold = table_.find(node_.hasher.key(packet.flow));
-  const bool has_ack = packet.has(tcp::kAck) && !packet.has(tcp::kRst);
+  const msg::NotMine not_mine{packet.flow, data.hold, numbers_of(packet)};
   if (hold == nullptr || hold->id != data.hold) {
     node_.counters.add(Counter::kDropStray);
-    return node_.post.send(from, msg::NotMine{packet.flow, data.hold, has_ack, packet.ack});
+    return node_.post.send(from, not_mine);
   }
   const bool was_open = hold->open();
   const bool was_connecting = hold->connecting();
@@ -164,9 +165,7 @@ void Gate::on_data(Peer& from, const msg::Data& data) {
     return deliver(*hold, packet);
   }
   node_.counters.add(Counter::kDropOutOfWindow);
-  // The sender's connection is nowhere, since this host has the tuple and has no such connection.
-  if (has_ack && !hold->open() && checksums_hold(packet))
-    node_.notifier.reset(packet.flow, packet.ack, Proof::kGone, node_.self.id);
+  if (hold->disowns(not_mine.numbers, to_seconds(node_.now())) && checksums_hold(packet)) node_.post.send(from, not_mine);
 }
 
 void Gate::deliver(const Hold& hold, const Packet& packet) {
@@ -176,6 +175,11 @@ void Gate::deliver(const Hold& hold, const Packet& packet) {
 
 void Gate::on_query(Peer& from, const msg::Query& query) {
   if (Hold* hold = table_.find(node_.hasher.key(query.flow))) {
+    if (hold->disowns(query.numbers, to_seconds(node_.now()))) {
+      if (!may_miss_hosts(node_, query.relies_on))
+        node_.post.send(from, msg::Absent{query.id, query.flow, Ballot::kNone, query.asker});
+      return;
+    }
     if (query.asker != msg::Asker::kHome) hold->on_lookup(to_seconds(node_.now()));
     node_.post.send(from, msg::Mine{query.id, query.flow, hold->id, query.asker, hold->isns()});
   } else if (!may_miss_hosts(node_, query.relies_on) && bars_.heed(from, query.flow, query.bar_ms)) {

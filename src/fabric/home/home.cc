@@ -29,7 +29,7 @@ void Home::on_propose(Peer& from, const msg::Propose& propose) {
     node_.ask_about(propose.host, from);
   }
   const Votes::Outcome outcome =
-      votes_.vote(key, propose, [this](NodeId rival) { return node_.peers.retired(rival); });
+      votes_.vote(key, propose, [this](NodeId rival) { return node_.peers.health(rival) == Health::kDead; });
   overflowed_ |= !outcome.granted && outcome.rival == NodeId::kNone;
   if (outcome.rival != NodeId::kNone) {
     // A rival is one at any epoch. If its release was lost, that comes again now, and the next try wins.

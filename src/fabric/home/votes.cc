@@ -77,7 +77,7 @@ bool Votes::release(const Key& key, NodeId host, Ballot floor) {
   note_change(key);
   bool released = false;
   table_.erase(key, [&](const Vote& vote) {
-    released = vote.host == host && vote.ballot() <= floor;
+    released = vote.host == host && floor != Ballot::kNone && vote.ballot() <= floor;
     if (released && vote.finished && inactive_by_shard_[key.shard] > 0)
       set_inactive(key.shard, inactive_by_shard_[key.shard] - 1);
     return released;

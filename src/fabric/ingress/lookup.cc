@@ -27,7 +27,8 @@ void Lookup::ask_local_home(Node& node, const Seats& seats) const {
   node.post.send(*home, msg::Read{id, key.flow, epoch_, bar_ms(node)});
 }
 
-void Lookup::go_wide(Node& node, Seats& seats, bool bars) {
+void Lookup::go_wide(Node& node, Seats& seats, bool bars, msg::Numbers numbers) {
+  numbers_ = numbers;
   node.counters.add(Counter::kLookupWide);
   if (!is_wide()) waiting_since_ = node.now();
   wide_at_ = node.now();
@@ -51,7 +52,7 @@ uint16_t Lookup::bar_ms(const Node& node) const {
 }
 
 msg::Query Lookup::query(const Node& node, msg::Asker asker) const {
-  return {id, key.flow, asker, bar_ms(node)};
+  return {id, key.flow, asker, bar_ms(node), Revision::kNone, numbers_};
 }
 
 void Lookup::observe(Node& node, Seats& seats) {
@@ -185,6 +186,8 @@ bool Lookup::ties(const Node& node, const Named& named) const {
   if (named.absent || named.by.empty()) return false;
   const size_t dead_sites = node.settings.count_sites(
       [&](SiteId site) { return node.peers.site_health(site) == Health::kDead && !named.by.has(site); });
+  // A UDP flow may yet open if the witnesses are free to grant it, and an ICMP error would then end it.
+  if (!key.flow.is_tcp() && named.by.size() + dead_sites < node.settings.quorum()) return false;
   return named.by.size() + (quorum_answered(node) ? dead_sites : 0) >= node.settings.witnesses();
 }
 

@@ -24,7 +24,7 @@ class Lookup : public PendingItem {
   void ask_local_home(Node& node, const Seats& seats) const;
   // Forgets the answers so far. The id must be fresh, so that only those given from now on count.
   // With `bars`, each home and host that answers also bars the tuple, for a little longer than that takes.
-  void go_wide(Node& node, Seats& seats, bool bars);
+  void go_wide(Node& node, Seats& seats, bool bars, msg::Numbers numbers);
   // The homes have left a round unanswered since then.
   void count_wait_from(Time since) { waiting_since_ = since; }
   // Reads the homes at once if a quorum of sites has just come back.
@@ -74,7 +74,7 @@ class Lookup : public PendingItem {
 
   void carry(Archive& archive) {
     archive(wide_at_, waiting_since_, read_at_, searched_at_, barred_until_, patience_, epoch_, answered_,
-            lacks_quorum_, rebuild_waits_, bars_raised_, named_, deniers_, isns_);
+            lacks_quorum_, rebuild_waits_, bars_raised_, named_, deniers_, isns_, numbers_);
   }
 
  private:
@@ -103,6 +103,7 @@ class Lookup : public PendingItem {
   uint8_t bars_raised_ = 0;
   absl::InlinedVector<Named, 1> named_;
   std::vector<NodeId> deniers_;  // Sorted.
+  msg::Numbers numbers_{};  // The hosts are asked about this packet's connection.
 };
 
 }  // namespace ff

@@ -1,5 +1,6 @@
 #include "fabric/ingress/lookups.h"
 
+#include "fabric/common/numbers.h"
 #include "fabric/ingress/deputy.h"
 #include "fabric/ingress/moved_packets.h"
 #include "fabric/invariant.h"
@@ -13,7 +14,7 @@ constexpr size_t kRechecksAhead = 4;
 
 std::optional<Evidence> evidence_in(const Packet& packet) {
   if (packet.kind == PacketKind::kUdp) return Evidence{};
-  if (packet.kind != PacketKind::kTcp || packet.has(tcp::kRst) || !packet.has(tcp::kAck)) return std::nullopt;
+  if (!numbers_of(packet).known) return std::nullopt;
   return Evidence{packet.seq, packet.ack};
 }
 
@@ -76,8 +77,10 @@ void Lookups::take(Case& open_case, const Packet& packet, Time received) {
   const std::optional<Evidence> evidence = evidence_in(packet);
   if (!evidence) return;
   if (!node_.peers.has_quorum()) open_case.opened_at = node_.now();  // A stay must not end with its case.
+  const bool other_connection = open_case.stay.begins_anew_for(evidence->ack);
   open_case.stay.see(received, open_case.key.flow.is_tcp());
   note(open_case, *evidence);
+  if (other_connection && open_case.later_evidence) go_wide(open_case);
 }
 
 // Most misses are of connections that have moved, and need no case. But a UDP packet may open a flow, and
@@ -188,7 +191,7 @@ void Lookups::on_not_mine(const Key& key, NodeId host, const msg::NotMine& not_m
   if (open_case == nullptr) return;
   open_case->follows_hints = false;
   open_case->name({host});
-  if (not_mine.has_ack) note(*open_case, {.ack = not_mine.ack});
+  if (not_mine.numbers.known) note(*open_case, {not_mine.numbers.seq, not_mine.numbers.ack});
   pursue(*open_case);
 }
 
@@ -245,7 +248,8 @@ void Lookups::go_wide(Case& open_case, bool bars) {
   cases_.renew(open_case);
   if (open_case.later_evidence) open_case.evidence = std::exchange(open_case.later_evidence, std::nullopt);
   open_case.waiting = false;
-  open_case.go_wide(node_, seats_, bars);
+  const Evidence asked = open_case.evidence.value_or(Evidence{});
+  open_case.go_wide(node_, seats_, bars, {open_case.evidence && open_case.key.flow.is_tcp(), asked.seq, asked.ack});
 }
 
 void Lookups::on_absent(Peer& from, const msg::Absent& absent) {

@@ -1,5 +1,6 @@
 #include "fabric/ingress/moved_packets.h"
 
+#include "fabric/common/numbers.h"
 #include "fabric/invariant.h"
 
 namespace ff {
@@ -54,7 +55,7 @@ void MovedPackets::on_moved(Peer& from, msg::Moved moved) {
 void MovedPackets::ask(Peer& host, const msg::Moved& moved, const Packet& packet) {
   if (waiting_.size() >= kMostWaiting || bytes_ + moved.packet.size() > kMostBytes)
     return node_.counters.add(Counter::kDropBacklogFull);
-  node_.post.send(host, msg::Query{first_id_ + waiting_.size(), packet.flow, msg::Asker::kMovedPacket});
+  node_.post.send(host, msg::Query{first_id_ + waiting_.size(), packet.flow, msg::Asker::kMovedPacket, 0, Revision::kNone, numbers_of(packet)});
   waiting_.push_back({moved.ingress,
                       host.info.id,
                       moved.received,
