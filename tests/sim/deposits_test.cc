@@ -1,6 +1,7 @@
 // A rebuild must neither wait for a dead host nor give its tuples to another.
 #include <gtest/gtest.h>
 
+#include "fabric/timing.h"
 #include "tests/sim/stage.h"
 
 namespace ff::lab::sim {
@@ -9,10 +10,10 @@ namespace {
 constexpr SiteId kLost = 2;
 
 struct DepositStage : Stage {
-  DepositStage(size_t sites, size_t forwarders) : Stage(plan(sites, forwarders)) { connect(); }
+  DepositStage(size_t sites, size_t forwarders, Duration one_way = 40ms) : Stage(plan(sites, forwarders, one_way)) { connect(); }
 
-  static Plan plan(size_t sites, size_t forwarders) {
-    Plan plan = plan_with(std::vector<size_t>(sites, forwarders), 40ms);
+  static Plan plan(size_t sites, size_t forwarders, Duration one_way) {
+    Plan plan = plan_with(std::vector<size_t>(sites, forwarders), one_way);
     plan.traffic.longest_life = 1h;
     return plan;
   }
@@ -76,6 +77,25 @@ TEST_P(AfterADeath, AndARebootEveryForwarderMayCrash) {
 
 INSTANTIATE_TEST_SUITE_P(Deposits, AfterADeath,
                          testing::Values(std::pair(3, 1), std::pair(3, 3), std::pair(4, 2), std::pair(6, 2)));
+
+TEST(Deposits, AreMadeWithinHalfASecondOnTheLongestLinks) {
+  for (const bool whole_site : {false, true}) {
+    for (Duration phase = 0ms; phase < kBeat; phase += 10ms) {
+      SCOPED_TRACE(fmt::format("{} {}", whole_site, phase / 1ms));
+      DepositStage stage(6, 2, kLongestTrip);
+      stage.run_for(phase);
+      whole_site ? stage.darken(kLost) : stage.lost_host().power_off();
+      stage.run_for(500ms);
+      stage.crash_running_forwarders();
+      stage.run_for(1s);
+      for (const ForwarderProcess& process : stage.fleet.forwarders) {
+        if (!process.running()) continue;
+        const ForwarderStatus status = process.forwarder()->status();
+        ASSERT_EQ(status.seats_caught_up, status.seats) << process.name();
+      }
+    }
+  }
+}
 
 TEST(Deposits, MoveWhenTheirKeeperDies) {
   DepositStage stage(3, 1);
