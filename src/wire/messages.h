@@ -318,7 +318,7 @@ struct Page {
 struct Deposit {  // From a home to an agent: see fabric/home/depositor.h.
   Ballot sent;
   Revision epoch;
-  Page page;
+  Page page;  // Its range counts pages. The last one's runs to the end.
 };
 struct DepositKept {  // It has all the pages with this id, or will keep none, and has dropped the earlier
                       // ones.

@@ -4,7 +4,6 @@ namespace ff {
 namespace {
 
 constexpr size_t kMaxQueued = 65536;
-constexpr size_t kPageOverheadBytes = 120;  // The envelope, and the page's own fields.
 
 }  // namespace
 
@@ -23,11 +22,10 @@ bool MissingRanges::has(uint32_t position) const {
 }
 
 // Each page names the range that it covers whole, so the receiver can ask again for exactly what was lost.
-void split_into_pages(const Node& node, const msg::Page& whole,
-                      absl::FunctionRef<void(const msg::Page&)> send) {
+void PageServer::serve(NodeId to, const msg::Page& whole) {
   std::vector<std::pair<uint32_t, const msg::Listed*>> ordered;
   for (const msg::Listed& entry : whole.entries) {
-    const uint32_t position = node.hasher.key(entry.flow).position();
+    const uint32_t position = node_.hasher.key(entry.flow).position();
     if (whole.first <= position && position <= whole.last) ordered.emplace_back(position, &entry);
   }
   std::ranges::sort(ordered);
@@ -40,10 +38,10 @@ void split_into_pages(const Node& node, const msg::Page& whole,
   for (const auto& [position, entry] : ordered) {
     measure.put(*entry);
     const bool full =
-        !page.entries.empty() && measure.size() + kPageOverheadBytes > node.settings.max_datagram;
+        !page.entries.empty() && measure.size() + kPageOverheadBytes > node_.settings.max_datagram;
     if (full && position != previous) {
       page.last = position - 1;
-      send(page);
+      node_.post.send(to, page);
       page.entries.clear();
       page.cover.hosts.clear();
       page.first = position;
@@ -54,7 +52,7 @@ void split_into_pages(const Node& node, const msg::Page& whole,
     page.entries.push_back(*entry);
     previous = position;
   }
-  send(page);
+  node_.post.send(to, page);
 }
 
 void PageServer::request(const Peer& from, const msg::Copy& copy) {
@@ -68,8 +66,7 @@ Time PageServer::run(List list) {
     queue_.pop_front();
     queued_.erase({from, copy.id, copy.first});
     msg::Page whole{copy.id, copy.shard, copy.first, copy.last};
-    if (list(site, copy, whole))
-      split_into_pages(node_, whole, [&, to = from](const msg::Page& page) { node_.post.send(to, page); });
+    if (list(site, copy, whole)) serve(from, whole);
     allowance_.spend(node_.now(), node_.load.weigh(whole.entries.size() + 1));
   }
   return queue_.empty() ? Time::max() : allowance_.opens_at() + 500us;

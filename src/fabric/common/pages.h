@@ -20,8 +20,9 @@ inline msg::Copy recall_of(ShardId shard) {
 }
 
 constexpr int64_t kCopiedPerSecond = 1'000'000;
+constexpr size_t kPageOverheadBytes = 120;  // The envelope, and the page's own fields.
 
-// The parts of a shard, by Key::position, whose pages have yet to come.
+// The parts of a shard whose pages have yet to come.
 class MissingRanges {
  public:
   using Range = std::pair<uint32_t, uint32_t>;
@@ -35,10 +36,6 @@ class MissingRanges {
   absl::InlinedVector<Range, 1> ranges_{Range{0, UINT32_MAX}};
 };
 
-// Cuts the entries in the range of `whole` into pages that fit a datagram.
-void split_into_pages(const Node& node, const msg::Page& whole,
-                      absl::FunctionRef<void(const msg::Page&)> send);
-
 class PageServer {
  public:
   // Fills in a whole shard's entries. False if the shard may no longer be served at the request's epoch.
@@ -51,6 +48,8 @@ class PageServer {
 
  private:
   using Identity = std::tuple<NodeId, uint64_t, uint32_t>;
+
+  void serve(NodeId to, const msg::Page& whole);
 
   Node& node_;
   std::deque<std::tuple<NodeId, SiteId, msg::Copy>> queue_;

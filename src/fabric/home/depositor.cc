@@ -5,6 +5,7 @@ namespace {
 
 constexpr Duration kRenewAfter = 5s;  // An agent that restarts loses its deposits.
 constexpr size_t kScansPerEntry = 50;
+constexpr size_t kListedBytes = 26;  // Beside the tuple, and seldom more.
 
 }  // namespace
 
@@ -49,14 +50,15 @@ void Depositor::survey_hosts() {
       const NodeId id = host.node.id;
       if (node_.peers.alive(id)) {
         if (keeps) keepers_.push_back(id);
-      } else if (node_.peers.has_quorum() || is_silent_.contains(id)) {
+      } else if (node_.peers.has_quorum() || std::ranges::binary_search(*silent_, id)) {
         silent.push_back(id);
       }
     }
   }
   std::ranges::sort(silent);
   if (silent == *silent_) return;
-  is_silent_ = {silent.begin(), silent.end()};
+  may_be_silent_.reset();
+  for (const NodeId host : silent) may_be_silent_.set(hole_of(host));
   silent_ = silent.empty() ? none_ : std::make_shared<const std::vector<NodeId>>(silent);
   idle_ = false;
   next_shard_ = 0;
@@ -93,24 +95,41 @@ void Depositor::review(ShardId shard) {
   }
 }
 
+// A lost page is made good by a whole new version, so the pages are only numbered, and the votes need no
+// order.
 void Depositor::send(ShardId shard, Deposit& deposit) {
+  Peer& keeper = *node_.peers.find(deposit.keeper);
   const std::vector<NodeId>& hosts = *deposit.hosts.back();
   deposit.held_at = held_at(shard);
-  deposit.due = node_.now() + patience_for(node_.peers.round_trip(*node_.peers.find(deposit.keeper))) + kBeat;
-  msg::Page whole{.id = ++last_id_, .shard = shard, .last = UINT32_MAX, .cover = {deposit.held_at, hosts}};
-  size_t scanned = 0;
+  deposit.due = node_.now() + patience_for(node_.peers.round_trip(keeper)) + kBeat;
+  msg::Deposit message{node_.clocks.ballot(),
+                       seats_.epoch(shard),
+                       {.id = ++last_id_, .shard = shard, .cover = {deposit.held_at, hosts}}};
+  msg::Page& page = message.page;
+  size_t bytes = hosts.size() * sizeof(NodeId);
+  size_t work = 1;
+  const auto add = [&](const auto& flow, const Vote& vote) {
+    if (!std::ranges::binary_search(hosts, NodeId{vote.host})) return;
+    msg::Listed listed = votes_.listed(flow.unpack(), vote);
+    const size_t size = sizeof(flow) + kListedBytes + listed.earlier_isns.size() * (sizeof(uint32_t) + 1);
+    if (bytes + size + kPageOverheadBytes > node_.settings.max_datagram) {
+      node_.post.send(keeper, message);
+      page.entries.clear();
+      page.cover.hosts.clear();
+      page.first = ++page.last;
+      bytes = 0;
+    }
+    page.entries.push_back(std::move(listed));
+    bytes += size;
+    ++work;
+  };
   if (!hosts.empty()) {
-    scanned = votes_.table().size(shard);
-    votes_.table().select(
-        shard, [&](const Vote& vote) { return is_silent_.contains(NodeId{vote.host}); },
-        [&](const auto& flow, const Vote& vote) {
-          whole.entries.push_back(votes_.listed(flow.unpack(), vote));
-        });
+    work += votes_.table().size(shard) / kScansPerEntry;
+    votes_.table().select(shard, [&](const Vote& vote) { return may_be_silent_[hole_of(vote.host)]; }, add);
   }
-  split_into_pages(node_, whole, [&](const msg::Page& page) {
-    node_.post.send(deposit.keeper, msg::Deposit{node_.clocks.ballot(), seats_.epoch(shard), page});
-  });
-  allowance_.spend(node_.now(), node_.load.weigh(1 + whole.entries.size() + scanned / kScansPerEntry));
+  page.last = UINT32_MAX;
+  node_.post.send(keeper, message);
+  allowance_.spend(node_.now(), node_.load.weigh(work));
 }
 
 // The successor knows only what may stand, and sends each deposit again.

@@ -3,7 +3,7 @@
 // The home grants that host nothing until the agent has confirmed that the deposit no longer speaks for it.
 #pragma once
 
-#include <absl/container/flat_hash_set.h>
+#include <bitset>
 
 #include "fabric/common/pages.h"
 #include "fabric/home/transfers.h"
@@ -33,6 +33,9 @@ class Depositor {
     Time due{};
   };
 
+  static constexpr size_t kHoles = 16384;
+  static size_t hole_of(NodeId host) { return static_cast<size_t>(host) % kHoles; }
+
   void survey_hosts();
   Revision held_at(ShardId shard) const;
   void review(ShardId shard);
@@ -44,8 +47,8 @@ class Depositor {
   Votes& votes_;
   const Hosts none_ = std::make_shared<std::vector<NodeId>>();
   Hosts silent_ = none_;
-  absl::flat_hash_set<NodeId> is_silent_;
-  std::vector<NodeId> keepers_;  // The live hosts of the first site that has any, from our own on.
+  std::bitset<kHoles> may_be_silent_;  // It lets a scan pass over most votes without a search.
+  std::vector<NodeId> keepers_;        // The live hosts of the first site that has any, from our own on.
   std::vector<std::vector<Deposit>> deposits_;  // By shard. Of a shard's, the last is the one in use.
   uint64_t last_id_ = 0;
   uint64_t changes_seen_ = 0;
