@@ -1,4 +1,5 @@
-// A TCP client may come back on a dead host's tuple. The safety checks see to it that no SYN reaches two servers.
+// A TCP client may come back on a dead host's tuple. The safety checks see to it that no SYN reaches two
+// servers.
 #include <gtest/gtest.h>
 
 #include "tests/sim/stage.h"

@@ -10,7 +10,10 @@ namespace {
 constexpr SiteId kLost = 2;
 
 struct DepositStage : Stage {
-  DepositStage(size_t sites, size_t forwarders, Duration one_way = 40ms) : Stage(plan(sites, forwarders, one_way)) { connect(); }
+  DepositStage(size_t sites, size_t forwarders, Duration one_way = 40ms)
+      : Stage(plan(sites, forwarders, one_way)) {
+    connect();
+  }
 
   static Plan plan(size_t sites, size_t forwarders, Duration one_way) {
     Plan plan = plan_with(std::vector<size_t>(sites, forwarders), one_way);

@@ -42,7 +42,8 @@ class Stay {
     }
     last_ = at;
   }
-  // A stay is one connection's, and a dead host's tuple may have a new one. True if this ack number shows that.
+  // A stay is one connection's, and a dead host's tuple may have a new one. True if this ack number shows
+  // that.
   bool begins_anew_for(uint32_t ack) {
     const std::optional<uint32_t> before = std::exchange(ack_, ack);
     if (!before || ack - *before + kLargestWindow <= 2 * kLargestWindow) return false;

@@ -1,7 +1,7 @@
 #include "fabric/gate/gate.h"
 
-#include "fabric/common/shares.h"
 #include "fabric/common/numbers.h"
+#include "fabric/common/shares.h"
 
 namespace ff {
 namespace {
@@ -165,7 +165,8 @@ void Gate::on_data(Peer& from, const msg::Data& data) {
     return deliver(*hold, packet);
   }
   node_.counters.add(Counter::kDropOutOfWindow);
-  if (hold->disowns(not_mine.numbers, to_seconds(node_.now())) && checksums_hold(packet)) node_.post.send(from, not_mine);
+  if (hold->disowns(not_mine.numbers, to_seconds(node_.now())) && checksums_hold(packet))
+    node_.post.send(from, not_mine);
 }
 
 void Gate::deliver(const Hold& hold, const Packet& packet) {

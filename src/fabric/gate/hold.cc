@@ -82,7 +82,8 @@ bool Hold::disowns(const msg::Numbers& numbers, Seconds now) const {
   if (!numbers.known || ((open() || connecting()) && now <= heard_at + Seconds{1})) return false;
   const auto [known, seq, ack] = numbers;
   if (attempt != Attempt::kNone && between(seq, attempt_isn, attempt_isn + kNear)) return false;
-  if (attempt == Attempt::kAnswered && between(ack, attempt_server_isn + 1, attempt_server_next)) return false;
+  if (attempt == Attempt::kAnswered && between(ack, attempt_server_isn + 1, attempt_server_next))
+    return false;
   if (state == State::kNone) return true;
   const bool near = between(seq, client_acked - kLargestWindow, client_next + kLargestWindow);
   return !between(ack, server_acked - (near ? kNear : 0), server_next);

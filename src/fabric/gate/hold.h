@@ -69,7 +69,8 @@ struct Hold {
   bool has_seen_syn(uint32_t seq) const {
     return (open() && seq == isn) || (attempt != Attempt::kNone && seq == attempt_isn);
   }
-  // Whether the packet is of none of its connections. Another host may have it, if this one was taken for dead.
+  // Whether the packet is of none of its connections. Another host may have it, if this one was taken for
+  // dead.
   bool disowns(const msg::Numbers& numbers, Seconds now) const;
   bool ended(Seconds now) const;
   // Of the last connection that the server has answered.

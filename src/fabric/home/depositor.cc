@@ -1,5 +1,7 @@
 #include "fabric/home/depositor.h"
 
+#include "fabric/invariant.h"
+
 namespace ff {
 namespace {
 
@@ -27,15 +29,24 @@ void Depositor::on_kept(const Peer& keeper, const msg::DepositKept& kept) {
 }
 
 Time Depositor::tick() {
-  if (std::exchange(changes_seen_, node_.peers.changes()) != node_.peers.changes()) survey_hosts();
-  if (idle_ || node_.now() < next_lap_) return idle_ ? Time::max() : next_lap_;
+  const std::pair changes{node_.peers.changes(), transfers_.changes()};
+  if (changes.first != changes_seen_.first) survey_hosts();
+  if (std::exchange(changes_seen_, changes) != changes && (has_deposits_ || !silent_->empty()))
+    next_lap_ = {};
+  if (next_shard_ == deposits_.size()) {
+    // Under a stream of changes, a lap begins at most once a beat unless the silent hosts are others.
+    const Time due = std::max(next_lap_, rest_until_);
+    if (node_.now() < due) return due;
+    next_shard_ = 0;
+    next_lap_ = Time::max();
+    rest_until_ = node_.now() + kBeat;
+    has_deposits_ = false;
+  }
   for (; next_shard_ < deposits_.size(); ++next_shard_) {
     if (!allowance_.open(node_.now())) return allowance_.opens_at() + 500us;
     review(static_cast<ShardId>(next_shard_));
   }
-  next_shard_ = 0;
-  idle_ = silent_->empty() && std::ranges::all_of(deposits_, &std::vector<Deposit>::empty);
-  return next_lap_ = node_.now() + kBeat;
+  return std::max(next_lap_, rest_until_);
 }
 
 // With no quorum in sight the silence is more likely our own, and nearly the whole table would have to go.
@@ -60,9 +71,7 @@ void Depositor::survey_hosts() {
   may_be_silent_.reset();
   for (const NodeId host : silent) may_be_silent_.set(hole_of(host));
   silent_ = silent.empty() ? none_ : std::make_shared<const std::vector<NodeId>>(silent);
-  idle_ = false;
   next_shard_ = 0;
-  next_lap_ = {};
 }
 
 // The latest of our site's seatings that is known to have this forwarder in the seat.
@@ -82,22 +91,24 @@ void Depositor::review(ShardId shard) {
     const auto known = std::ranges::find(deposits, keeper, &Deposit::keeper);
     known != deposits.end() ? std::swap(*known, deposits.back()) : deposits.push_back({.keeper = keeper});
   }
+  has_deposits_ |= !deposits.empty();
   for (Deposit& deposit : deposits) {
     if (!node_.peers.alive(deposit.keeper)) continue;
     const Hosts& wanted = &deposit == &deposits.back() ? silent_ : none_;
     if (deposit.hosts.empty() || deposit.hosts.back() != wanted) {
       deposit.hosts.push_back(wanted);
       deposit.wanted_from = last_id_ + 1;
-    } else if (node_.now() < deposit.due && deposit.held_at == held_at(shard)) {
-      continue;
+      deposit.due = {};
     }
-    send(shard, deposit);
+    if (node_.now() >= deposit.due || deposit.held_at != held_at(shard)) send(shard, deposit);
+    next_lap_ = std::min(next_lap_, deposit.due);
   }
 }
 
 // A lost page is made good by a whole new version, so the pages are only numbered, and the votes need no
 // order.
 void Depositor::send(ShardId shard, Deposit& deposit) {
+  invariant(transfers_.caught_up(shard), "only a home that has all its seat's votes speaks for a host");
   Peer& keeper = *node_.peers.find(deposit.keeper);
   const std::vector<NodeId>& hosts = *deposit.hosts.back();
   deposit.held_at = held_at(shard);
@@ -144,7 +155,7 @@ void Depositor::carry(Archive& archive) {
       archive(deposit.keeper, all);
       if (!archive.loading()) continue;
       deposit.hosts = {std::make_shared<std::vector<NodeId>>(std::move(all))};
-      idle_ = false;
+      next_shard_ = 0;
     }
   }
 }

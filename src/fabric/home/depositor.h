@@ -51,10 +51,11 @@ class Depositor {
   std::vector<NodeId> keepers_;        // The live hosts of the first site that has any, from our own on.
   std::vector<std::vector<Deposit>> deposits_;  // By shard. Of a shard's, the last is the one in use.
   uint64_t last_id_ = 0;
-  uint64_t changes_seen_ = 0;
-  bool idle_ = true;
-  uint32_t next_shard_ = 0;
-  Time next_lap_{};
+  std::pair<uint64_t, uint64_t> changes_seen_;
+  bool has_deposits_ = false;
+  size_t next_shard_ = deposits_.size();  // Of the lap that is under way.
+  Time next_lap_ = Time::max();
+  Time rest_until_{};
   Allowance allowance_{kCopiedPerSecond, kCopiedPerSecond / 1000};
 };
 

@@ -1,5 +1,7 @@
 #include "fabric/home/home.h"
 
+#include "fabric/invariant.h"
+
 namespace ff {
 namespace {
 
@@ -42,6 +44,8 @@ void Home::on_propose(Peer& from, const msg::Propose& propose) {
 }
 
 void Home::grant(Peer& runner, ShardId shard, const msg::Propose& propose) {
+  invariant(seats_.mine(shard) && transfers_.caught_up(shard) && propose.epoch == seats_.epoch(shard),
+            "a grant is a caught-up holder's, at its own epoch");
   node_.post.send(runner, msg::Grant{propose.id});
   if (propose.collectors != 0) {
     const auto site = static_cast<SiteId>(std::countr_zero(propose.collectors));

@@ -1,6 +1,7 @@
 #include "fabric/home/seats.h"
 
 #include "fabric/common/epochs.h"
+#include "fabric/invariant.h"
 
 namespace ff {
 namespace {
@@ -60,6 +61,7 @@ void Seats::on_config(Peer& from, const msg::Config& config) {
 void Seats::adopt(ShardId shard, std::span<const Seat> seats) {
   ShardConfig& config = configs_[shard];
   const Revision epoch = epoch_of(seats);
+  invariant(seats.size() == node_.settings.sites, "a shard has a seat in each site");
   if (epoch <= config.epoch) return;
   const Seat before = config.seats[node_.self.site];
   config.epoch = epoch;

@@ -2,6 +2,8 @@
 
 #include <numeric>
 
+#include "fabric/invariant.h"
+
 namespace ff {
 namespace {
 
@@ -48,7 +50,9 @@ void Transfers::on_own_seat_changed(ShardId shard, Seat before) {
 
 void Transfers::set_standing(ShardId shard, bool complete) {
   const Standing lacking = seats_.mine(shard) ? Standing::kBehind : Standing::kUnseated;
+  invariant(!complete || seats_.mine(shard), "only a seat's holder catches up");
   standings_[shard] = complete ? Standing::kCaughtUp : lacking;
+  ++changes_;
 }
 
 // A former holder's votes are needed until the site's homes have caught up.
@@ -84,6 +88,7 @@ void Transfers::begin(ShardId shard) {
 
 void Transfers::end(ShardId shard) {
   if (!in_progress(shard)) return;
+  invariant(lists_awaited_ >= transfers_[shard]->lists_awaited, "every awaited list is counted");
   lists_awaited_ -= transfers_[shard]->lists_awaited;
   transfers_[shard].reset();
   --under_way_;

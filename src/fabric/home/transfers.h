@@ -34,6 +34,8 @@ class Transfers {
   Time tick();
 
   bool caught_up(ShardId shard) const { return standings_[shard] == Standing::kCaughtUp; }
+  // Rises whenever that changes for a shard.
+  uint64_t changes() const { return changes_; }
   bool in_progress(ShardId shard) const { return shard < transfers_.size() && transfers_[shard]; }
   // It is catching up, and has not turned to the agents.
   bool awaits_homes(ShardId shard) const;
@@ -113,6 +115,7 @@ class Transfers {
   size_t under_way_ = 0;
   absl::flat_hash_map<NodeId, Time> last_page_at_;
   uint64_t last_id_ = 0;
+  uint64_t changes_ = 0;
   Time seats_move_until_{};
   Time rest_until_{};
   uint64_t changes_seen_ = 0;

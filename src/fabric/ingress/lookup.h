@@ -103,7 +103,7 @@ class Lookup : public PendingItem {
   uint8_t bars_raised_ = 0;
   absl::InlinedVector<Named, 1> named_;
   std::vector<NodeId> deniers_;  // Sorted.
-  msg::Numbers numbers_{};  // The hosts are asked about this packet's connection.
+  msg::Numbers numbers_{};       // The hosts are asked about this packet's connection.
 };
 
 }  // namespace ff

@@ -249,7 +249,8 @@ void Lookups::go_wide(Case& open_case, bool bars) {
   if (open_case.later_evidence) open_case.evidence = std::exchange(open_case.later_evidence, std::nullopt);
   open_case.waiting = false;
   const Evidence asked = open_case.evidence.value_or(Evidence{});
-  open_case.go_wide(node_, seats_, bars, {open_case.evidence && open_case.key.flow.is_tcp(), asked.seq, asked.ack});
+  open_case.go_wide(node_, seats_, bars,
+                    {open_case.evidence && open_case.key.flow.is_tcp(), asked.seq, asked.ack});
 }
 
 void Lookups::on_absent(Peer& from, const msg::Absent& absent) {

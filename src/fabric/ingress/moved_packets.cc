@@ -55,7 +55,8 @@ void MovedPackets::on_moved(Peer& from, msg::Moved moved) {
 void MovedPackets::ask(Peer& host, const msg::Moved& moved, const Packet& packet) {
   if (waiting_.size() >= kMostWaiting || bytes_ + moved.packet.size() > kMostBytes)
     return node_.counters.add(Counter::kDropBacklogFull);
-  node_.post.send(host, msg::Query{first_id_ + waiting_.size(), packet.flow, msg::Asker::kMovedPacket, 0, Revision::kNone, numbers_of(packet)});
+  node_.post.send(host, msg::Query{first_id_ + waiting_.size(), packet.flow, msg::Asker::kMovedPacket, 0,
+                                   Revision::kNone, numbers_of(packet)});
   waiting_.push_back({moved.ingress,
                       host.info.id,
                       moved.received,
