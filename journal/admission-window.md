@@ -37,10 +37,12 @@ The first second is the best even when nothing goes wrong, since its connections
 ## Wrong guesses
 
 - "One rule will do for floods and overloads: defer every first SYN." It doubles the packets. In the third row, turning clients away took the whole core: 28% was one cache miss in the table of first
-  tries, and 19% the log of refusals. That table is now prefetched, the log keeps 1,000 busy refusals a second, and deferring stops after 10,000 while most admitted SYNs prove real.
+  tries, and 19% the log of refusals. That table is now prefetched, the log keeps 1,000 busy refusals a second, and deferring stops after 4,000 while most admitted SYNs prove real.
 - Whether they prove real was first judged by first SYNs alone. Repeats then took all the turns, the estimate went stale, and deferring came back every second.
 - An [earlier finding](overload.md#refusing-early-made-it-worse) was that refused players come back at once, so waiting is cheaper. It was right about the cost, but a refusal that allocates nothing is cheap enough:
   the same test, with reconnecting players, passes.
+- "The window protects every home." A quorum does without its slowest, which then serves others' rounds at their pace. In the test rig its own players waited 264 ms. It now drops
+  proposals once they have waited 80 ms, which made that 138. Slowing the copies whenever a client waits changed nothing, and was removed.
 - After a rest the window measured from its last answer, long ago, and held a surge to 1,024 rounds for a round trip.
 
 ## Not done

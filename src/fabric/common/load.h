@@ -14,6 +14,7 @@ class Load {
 
   // How long the players' latest packets have waited, at most.
   void note_packets(Duration waited) {
+    packets_far_behind_ = waited >= 2 * kPacketsBehind;
     packets_behind_until_ = waited >= kPacketsBehind ? clocks_.awake() + kNoteLasts : Time{};
     packets_late_until_ = waited >= kPacketsLate ? clocks_.awake() + kNoteLasts : Time{};
     packets_turn_ends_ = std::min(packets_turn_ends_, clocks_.awake() + kPacketsTurn);
@@ -43,6 +44,8 @@ class Load {
   }
   // While it is behind, new connections wait.
   bool behind() const { return inbox_behind_ || clocks_.awake() < packets_behind_until_; }
+  // Then other sites' new connections must do without this home, or wait too.
+  bool far_behind() const { return packets_far_behind_ && clocks_.awake() < packets_behind_until_; }
   bool inbox_behind() const { return inbox_behind_; }
   // What `work` counts for against the pace of a task that has no deadline.
   size_t weigh(size_t work) const { return clocks_.awake() < slow_until_ ? work * kSlowdown : work; }
@@ -69,6 +72,7 @@ class Load {
   Time slow_until_{};
   Time answered_at_{};
   Duration answers_late_{};
+  bool packets_far_behind_ = false;
   bool inbox_behind_ = false;
   Allowance resends_{5'000, 2'000};
 };

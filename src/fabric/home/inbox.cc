@@ -46,7 +46,7 @@ Duration Inbox::longest_wait() const {
 
 size_t Inbox::read_some(Read read) {
   letters_.clear();
-  const bool stale = longest_wait() >= kStaleAfter;
+  const bool stale = longest_wait() >= kStaleAfter || node_.load.far_behind();
   size_t bytes = 0;
   auto next = queue_.begin();
   for (; next != queue_.end() && bytes < kBytesAtOnce; ++next) {

@@ -122,8 +122,8 @@ class Openings {
   Lines udp_lines_;
   UnconfirmedShares shares_;
   FirstTries first_tries_;
-  Allowance real_deferrals_{1'000, 10'000};  // Enough for a hold-up.
-  Allowance udp_refusals_{20'000, 20'000};   // Each takes a lookup in every site.
+  Allowance real_deferrals_{1'000, 4'000};  // As many as a line takes when they come back.
+  Allowance udp_refusals_{20'000, 20'000};  // Each takes a lookup in every site.
   AnswerTimer answers_;
 };
 
