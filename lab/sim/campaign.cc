@@ -41,9 +41,7 @@ void write_totals(std::string_view title, const Tally& tally, bool one_fault, st
 
 void write_findings(const Outcome& outcome, std::ostream& out) {
   for (const Finding& finding : outcome.findings) {
-    const char* label = outcome.fails(finding)            ? "BROKEN"
-                        : is_wrong_answer(finding.breach) ? "WRONG"
-                                                          : "LATE";
+    const char* label = outcome.fails(finding) ? "BROKEN" : "LATE";
     out << fmt::format("{} --seed {} --kind {} [{}] {}\n", label, outcome.seed,
                        kKindNames[static_cast<size_t>(outcome.kind)], name_of(finding.breach),
                        finding.detail);

@@ -5,10 +5,6 @@
 namespace ff::lab::sim {
 namespace {
 
-// An outage of over a second allows a reset. Short ones that follow each other closely add up, and the
-// heartbeats around one may be lost too, so the bar is a little lower. Stall runs hold the exact line.
-constexpr Duration kLongOutage = 900ms;
-constexpr Duration kOutageMemory = 5s;
 constexpr Duration kFollowUp = 1s;
 
 // Positions in kGroundNames.
@@ -56,17 +52,10 @@ void Safety::check_reset(const Connection& connection, const Packet& reset) {
   const ServerLife& server = *connection.server;
   if (server.died || connection.server_gave_up) return;
   const Time now = timeline_.now();
-  if (const std::optional<Ground> ground = ground_for_reset(plan_, outages_, connection, now, now)) {
-    allow(static_cast<size_t>(*ground));
-  } else {
-    follow(connection, now);
-  }
-  if (plan_.kind == Kind::kCut || plan_.has_crowd()) return;
-  const Duration outage = outages_.out_of_reach(server.host, kOutageMemory);
-  if (!plan_.timed() && outage >= kLongOutage) return;
-  findings_.report(wrong_reset(connection),
-                   fmt::format("{} was reset, though {} lives and was lately out of reach for only {} ms",
-                               connection.name(), server.name, outage / 1ms));
+  if (const std::optional<Ground> ground = ground_for_reset(plan_, outages_, connection, now, now))
+    return allow(static_cast<size_t>(*ground));
+  const bool has_long_outages = !plan_.timed() || plan_.kind == Kind::kCut;
+  has_long_outages ? follow(connection, now) : condemn(connection, now);
 }
 
 // The reset is right after all if the outage goes on, wherever the router would have taken the connection.
@@ -80,7 +69,11 @@ void Safety::follow(Connection connection, Time reset_at) {
                            });
   }
   if (ground_for_reset(plan_, outages_, connection, reset_at, now)) return allow(kOutageWentOn);
-  findings_.tolerate(
+  condemn(connection, reset_at);
+}
+
+void Safety::condemn(const Connection& connection, Time reset_at) {
+  findings_.report(
       wrong_reset(connection),
       fmt::format("{} was reset at {:.3f} s, though {} lives and its path was not out for a second",
                   connection.name(), in_seconds(reset_at), connection.server->name));
@@ -113,8 +106,8 @@ void Safety::check_stray(size_t host, const std::string& name, const std::vector
   if (astray == packets.end() && plan_.rough()) return;
   const std::string what =
       astray == packets.end() ? "a packet" : describe(parse_packet(*astray, Direction::kToServer), history_);
-  findings_.tolerate(Breach::kStray,
-                     fmt::format("at {:.3f} s, {} stopped {}", in_seconds(timeline_.now()), name, what));
+  findings_.report(Breach::kStray,
+                   fmt::format("at {:.3f} s, {} stopped {}", in_seconds(timeline_.now()), name, what));
 }
 
 void Safety::check_fencing(size_t host, const std::string& name) const {

@@ -41,6 +41,7 @@ class Safety {
 
  private:
   void follow(Connection connection, Time reset_at);
+  void condemn(const Connection& connection, Time reset_at);
   void allow(size_t ground) { ++grounds_.at(ground); }
 
   Timeline& timeline_;

@@ -5,8 +5,6 @@
 namespace ff::lab::sim {
 namespace {
 
-constexpr Duration kShortCut = 1s;
-
 constexpr Duration kRepairSeen = 250ms;  // By then a heartbeat has crossed the longest link.
 
 bool crosses(const Connection& connection, const Incident& incident, const Arrival& arrival) {
@@ -19,7 +17,7 @@ bool crosses(const Connection& connection, const Incident& incident, const Arriv
 }
 
 void check_reset_in_time(const Plan& plan, const Connection& connection, const Incident& incident, Time now) {
-  std::optional<Time> since;
+  Time since = Time::max();
   Time due = Time::max();
   bool moved = false;
   SiteId site = connection.nearest_site;
@@ -32,18 +30,18 @@ void check_reset_in_time(const Plan& plan, const Connection& connection, const I
     // A site cannot tell whether a newcomer was stranded at its last site too.
     if (std::exchange(site, arrival.site) != arrival.site || !is_across) {
       moved = true;
-      since.reset();
+      since = Time::max();
       due = Time::max();
     }
     if (!is_across) continue;
-    if (!since) since = std::max(stranded_since(incident.at, arrival.at, moved), *connection.established);
-    due = std::min(due, reset_due(noticeable, *since, arrival.at, !connection.flow.is_tcp()).value_or(due));
+    if (since == Time::max())
+      since = std::max(stranded_since(incident.at, arrival.at, moved), *connection.established);
+    due = std::min(due, reset_due(noticeable, since, arrival.at, !connection.flow.is_tcp()).value_or(due));
   }
 
   if (due < incident.at + incident.cut && connection.ended.value_or(now) > due) {
-    throw Violation(Breach::kLateReset,
-                    fmt::format("{} was cut off at {:.3f} s, and not reset by {:.3f} s", connection.name(),
-                                in_seconds(since.value_or(incident.at)), in_seconds(due)));
+    throw Violation(Breach::kLateReset, fmt::format("{} was cut off at {:.3f} s, and not reset by {:.3f} s",
+                                                    connection.name(), in_seconds(since), in_seconds(due)));
   }
 }
 
@@ -51,23 +49,9 @@ void check_reset_in_time(const Plan& plan, const Connection& connection, const I
 
 bool check_split(const Plan& plan, const Connection& connection, const Incident& incident, Time now) {
   if (!connection.established || connection.server == nullptr) return true;
-  const auto crosses_after = [&](Time from) {
-    return std::ranges::any_of(connection.arrivals, [&](const Arrival& arrival) {
-      return arrival.at >= from && crosses(connection, incident, arrival);
-    });
-  };
-  // A quiet one counts as across until it is seen elsewhere.
-  const auto is_before_end = [&](const Arrival& arrival) { return arrival.at <= connection.ended; };
-  const auto last =
-      std::ranges::find_if(connection.arrivals.rbegin(), connection.arrivals.rend(), is_before_end);
-  const bool stayed = last != connection.arrivals.rend() && crosses(connection, incident, *last) &&
-                      connection.ended > incident.at + kShortCut;
-  if (connection.reset_by_fabric && !stayed && !crosses_after(incident.at + kShortCut)) {
-    throw Violation(wrong_reset(connection),
-                    fmt::format("{} was reset, though its path was whole", connection.name()));
-  }
   check_reset_in_time(plan, connection, incident, now);
-  return !crosses_after(incident.at);
+  return std::ranges::none_of(connection.arrivals,
+                              [&](const Arrival& arrival) { return crosses(connection, incident, arrival); });
 }
 
 }  // namespace ff::lab::sim

@@ -1,5 +1,5 @@
-// What a long cut may do to a connection. One whose path is whole goes on, and an active one across an even
-// split is reset in time. A path is judged by where the router would send it if no site lowered its route.
+// An active connection across an even split is reset in time. A path is judged by where the router would send
+// it if no site lowered its route.
 #pragma once
 
 #include "lab/sim/nemesis.h"

@@ -41,7 +41,6 @@ struct Finding {
   Breach breach = Breach::kMalfunction;
   std::string detail;
   bool is_under_overlap = false;  // Two faults met on this connection, though its run is of a kind with one.
-  bool tolerated = false;         // Version 0.2.0 has it, and the cure has not come yet.
 };
 
 class Findings {
@@ -52,9 +51,6 @@ class Findings {
   void report(Breach breach, std::string detail) {
     if (!collecting_) throw Violation(breach, detail);
     all_.push_back({breach, std::move(detail)});
-  }
-  void tolerate(Breach breach, std::string detail) {
-    all_.push_back({breach, std::move(detail), false, true});
   }
   void check(auto&& checker, bool is_under_overlap = false) {
     try {

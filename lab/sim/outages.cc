@@ -18,7 +18,6 @@ void Outages::sample(const std::vector<bool>& staffed, const std::vector<HostSta
       out |= staffed[from];
     }
 
-    if (out) extend(reach.out_of_reach);
     if (out || majority_is_silent) extend(reach.out_of_touch);
   }
 }

@@ -22,11 +22,8 @@ class Outages {
   void sample(const std::vector<bool>& staffed, const std::vector<HostState>& hosts);
   // For each site, when it could reach the host's agent neither directly nor through a third site.
   const std::vector<Spans>& without_path(size_t host) const { return hosts_.at(host).without_path; }
-  // For how much of the last `window` the host was out of reach...
-  Duration out_of_reach(size_t host, Duration window) const {
-    return recent(hosts_.at(host).out_of_reach, window);
-  }
-  // ...or was that, or had too few sites left to be sure that no majority is retiring it.
+  // For how much of the last `window` the host was out of some site's reach, or had too few sites left to be
+  // sure that no majority is retiring it.
   Duration out_of_touch(size_t host, Duration window) const {
     return recent(hosts_.at(host).out_of_touch, window);
   }
@@ -38,7 +35,7 @@ class Outages {
  private:
   struct Reach {
     std::vector<Spans> without_path;
-    Spans out_of_reach;
+
     Spans out_of_touch;
   };
 

@@ -43,9 +43,7 @@ class Run {
       if (connection.ended) ++tally.ends[static_cast<size_t>(connection.end)];
     }
     Outcome outcome{.seed = seed, .kind = world_.plan.kind, .digest = world_.timeline.digest()};
-    std::vector<Finding> findings = world_.findings.all();
-    std::ranges::stable_sort(findings, {}, &Finding::tolerated);
-    for (const Finding& finding : findings) {
+    for (const Finding& finding : world_.findings.all()) {
       Breaches& breaches = outcome.is_under_one_fault(finding) ? tally.under_one_fault : tally.under_overlap;
       Count& count = breaches[static_cast<size_t>(finding.breach)];
       count.runs = 1;

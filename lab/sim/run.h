@@ -39,7 +39,7 @@ struct Outcome {
 
   // Under overlapping faults a missed deadline is only counted.
   bool fails(const Finding& finding) const {
-    return !finding.tolerated && (is_wrong_answer(finding.breach) || is_under_one_fault(finding));
+    return is_wrong_answer(finding.breach) || is_under_one_fault(finding);
   }
   bool is_under_one_fault(const Finding& finding) const {
     return has_one_fault(kind) && !finding.is_under_overlap;

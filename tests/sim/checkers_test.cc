@@ -9,7 +9,7 @@ namespace {
 
 class Checkers : public testing::Test {
  protected:
-  explicit Checkers(Kind kind = Kind::kMixed) : world_(1, kind, nullptr) {
+  explicit Checkers(Kind kind = Kind::kStall) : world_(1, kind, nullptr) {
     world_.timeline.every(Outages::kSamplePeriod,
                           [this] { world_.outages.sample(staffed_, {{0, host_runs_}}); });
   }
@@ -31,7 +31,8 @@ class Checkers : public testing::Test {
   Connection& connection_ =
       world_.history.add({.flow = {*Endpoint::parse("203.0.113.1:1"), *Endpoint::parse("198.51.100.1:2")},
                           .established = Time{},
-                          .server = &server_});
+                          .server = &server_,
+                          .arrivals = {{.site = 1}}});
   PacketSpace space_{};
 };
 

@@ -51,6 +51,12 @@ TEST_F(ResetGrounds, AnotherClientsOutageIsNoGround) {
   EXPECT_EQ(ground_after(800ms), std::nullopt);
 }
 
+TEST_F(ResetGrounds, NorIsASplitThatTheFabricItselfSentItAcross) {
+  split(2);
+  connection_.arrivals.push_back({.at = world_.now(), .site = 2, .meant_for = 1, .is_diverted = true});
+  EXPECT_EQ(ground_after(3s), std::nullopt);
+}
+
 TEST_F(ResetGrounds, TwoShortOutagesDoNotAddUp) {
   packet_at(2);
   split(2);

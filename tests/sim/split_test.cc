@@ -259,12 +259,5 @@ TEST_F(SplitCheck, TheTwoSecondsBeginAgainAtAnotherSite) {
   EXPECT_FALSE(judge());
 }
 
-TEST_F(SplitCheck, OneThatTheFabricItselfSentAcrossMayNotBe) {
-  connection_.arrivals = {{Time{6100ms}, 2, 1}};
-  EXPECT_TRUE(judge());
-  connection_.reset_by_fabric = true;
-  EXPECT_THROW(judge(), Violation);
-}
-
 }  // namespace
 }  // namespace ff::lab::sim
