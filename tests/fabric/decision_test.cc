@@ -173,7 +173,7 @@ TEST(Decision, CutDoesNotAwaitASparseUdpClientsNextPacket) {
               {{"its next packet after a second", seen(1s, 0ms), kCut},
                {"a little sooner", seen(950ms, 0ms), wait(45ms)},
                {"too soon", seen(1400ms, 460ms), kWait},
-               {"too long ago", seen(2s, 500ms), kWait},
+               {"too long ago", seen(2s, 501ms), kWait},
                {"a new flow's second greeting", greets_again_early_in_the_cut(true), kCut},
                {"an open flow may send at any time", greets_again_early_in_the_cut(false), kWait}});
 }
@@ -182,14 +182,16 @@ TEST(Decision, CutProbesAQuietTcpClient) {
   const auto seen = [](Duration stayed, Duration since_packet, Duration since_probe = Duration::max()) {
     return [=](Facts& f) { f.presence = Presence{stayed, since_packet, 510ms, false, since_probe}; };
   };
-  expect_rows(cut_off(/*tcp=*/true, 0ms),
-              {{"its first packet may have answered a probe", seen(0ms, 0ms), wait(510ms)},
-               {"the early probe", seen(510ms, 510ms), probe(510ms)},
-               {"it is left free for the last", seen(700ms, 700ms, 190ms), wait(320ms)},
-               {"the last probe", seen(1020ms, 490ms, 510ms), probe(170ms)},
-               {"its answer may be on its way", seen(1050ms, 520ms, 30ms), wait(140ms)},
-               {"its answer", seen(1090ms, 0ms, 20ms), kCut},
-               {"it has left", seen(2s, 1300ms, 170ms), kWait}});
+  expect_rows(
+      cut_off(/*tcp=*/true, 0ms),
+      {{"its first packet may have answered a probe", seen(0ms, 0ms), wait(510ms)},
+       {"the early probe", seen(510ms, 510ms), probe(510ms)},
+       {"it is left free for the last", seen(700ms, 700ms, 190ms), wait(320ms)},
+       {"the last probe", seen(1020ms, 490ms, 510ms), probe(170ms)},
+       {"its answer may be on its way", seen(1050ms, 520ms, 30ms), wait(140ms)},
+       {"its answer", seen(1090ms, 0ms, 20ms), kCut},
+       {"a busier client's answer", [](Facts& f) { f.presence = Presence{1040ms, 0ms, 300ms}; }, wait(30ms)},
+       {"it has left", seen(2s, 1300ms, 170ms), kWait}});
 }
 
 TEST(Decision, CutGivesAClientThatMayHaveBeenAwayAsLongAsTheDeadlineAllows) {
@@ -215,6 +217,7 @@ Duration stayed(bool tcp, const std::vector<Duration>& packets) {
 TEST(Stay, BeginsAnewAfterAPauseThatIsLongForThisClient) {
   EXPECT_EQ(stayed(false, {0ms, 1s, 2s}), 2s);
   EXPECT_EQ(stayed(false, {0ms, 1300ms}), 0s);
+  EXPECT_EQ(stayed(false, {0ms, 1s, 3s}), 0s) << "one of its packets went elsewhere";
   EXPECT_EQ(stayed(false, {0ms, 2s, 4s}), 2s) << "its pace is known by then";
   EXPECT_EQ(stayed(false, {0ms, 50ms, 100ms, 150ms, 350ms}), 350ms);
   EXPECT_EQ(stayed(false, {0ms, 50ms, 100ms, 150ms, 360ms}), 0s);

@@ -70,6 +70,13 @@ bool is_last_packet(const Facts& facts, Duration outage) {
   return facts.new_flow && client.longest_gap >= kStay && client.stayed > client.since_packet;
 }
 
+// For how long a packet shows that its client is here. A steady one soon sends again, so it is ended only in
+// answer to a packet. A probe's answer may come a beat early.
+Duration packet_shows_for(const Facts& facts, bool is_last, Duration due_in) {
+  if (facts.presence->is_sparse()) return is_last ? kStay : kSparsePacketShowsFor;
+  return facts.tcp ? std::min(kSparsePacketShowsFor, kBeat - due_in) : std::min(kBeat, -due_in);
+}
+
 Decision end_if_cut(const Facts& facts) {
   const Presence& client = *facts.presence;
   const Silence& silence = *facts.silence;
@@ -90,9 +97,7 @@ Decision end_if_cut(const Facts& facts) {
   const Duration margin = !facts.tcp && client.is_sparse() ? kBeat / 2 : 2 * kBeat;
   const Duration due_in =
       std::max({kStay + silence.one_way + margin - stuck, kDeadAfter - silence.length, left_in + kBeat});
-  // A steady client soon sends again, so it is ended only in direct answer to a packet.
-  const bool present = client.is_sparse() ? client.since_packet < (is_last ? kStay : kSparsePacketShowsFor)
-                                          : client.since_packet <= std::min(kBeat, -due_in);
+  const bool present = client.since_packet <= packet_shows_for(facts, is_last, due_in);
   const bool may_end = !facts.quorum_in_sight || facts.candidates == Candidates::kDead;
   if (stayed && present && may_end) return due_in > Duration{} ? wait(due_in) : end(Proof::kCut);
   return facts.tcp ? probe_for_proof(client, stuck, due_in) : wait();

@@ -68,8 +68,9 @@ class Stay {
 
   Duration longest_pause(bool tcp) const {
     if (tcp) return kOutageAllowed;  // It is being probed.
-    return std::max(kPaceVariesBy * longest_gap_,
-                    gaps_ < kGapsThatShowThePace ? kClientRetriesWithin : kSuspectAfter);
+    const Duration at_most = std::max(kClientRetriesWithin, longest_gap_ + longest_gap_ / 4);
+    if (gaps_ < kGapsThatShowThePace) return at_most;
+    return std::clamp(kPaceVariesBy * longest_gap_, kSuspectAfter, at_most);
   }
 
   Time since_{};
