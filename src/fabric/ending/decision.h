@@ -51,7 +51,7 @@ struct Facts {
   bool tied = false;               // A candidate has votes at enough homes to meet every quorum.
   bool homes_answered = false;     // A quorum or, with none in sight, all in sight if they meet every quorum.
   bool hosts_answered = false;     // Every host of a current membership has denied the tuple, or is dead.
-  bool sight_answered = false;     // Every home in sight, or every host in sight.
+  bool sight_answered = false;     // Those homes have, or else every host in sight.
   std::optional<Duration> barred;  // For so much longer, whoever answered lets no flow of the tuple open.
 
   std::optional<NewFlow> new_flow;

@@ -102,7 +102,7 @@ void Lookup::search(Node& node, Allowance& questions) {
 
 void Lookup::search_site(Node& node, SiteId site, Allowance& questions) const {
   for (const HostRecord& host : *node.peers.membership()->sites[site].hosts) {
-    if (!node.peers.alive(host.node.id) || has_denied(host.node.id)) continue;
+    if (node.peers.health(host.node.id) == Health::kDead || has_denied(host.node.id)) continue;
     questions.spend(node.now(), 1);
     node.post.send(host.node.id, query(node, msg::Asker::kSearch));
   }
@@ -149,7 +149,8 @@ bool Lookup::homes_answered(const Node& node) const {
 }
 
 bool Lookup::homes_fail(const Node& node, const Seats& seats) const {
-  if (homes_in_sight_answered(node)) return !homes_answered(node) && candidates(node) == Candidates::kDead;
+  if (homes_in_sight_answered(node))
+    return !homes_answered(node) && (!has_route() || candidates(node) == Candidates::kDead);
   if (seats.homes_alive(key.shard) < std::min(node.peers.sites_alive(), node.settings.quorum())) return true;
   // A dead host's clients have no time to spare.
   const Duration spare = candidates(node) == Candidates::kDead ? Duration{} : kHomesLagAfter;
@@ -240,7 +241,7 @@ Facts Lookup::facts(const Node& node) const {
       .tied = std::ranges::any_of(named_, [&](const Named& named) { return ties(node, named); }),
       .homes_answered = homes_answered(node),
       .hosts_answered = denied_by_all(node, Health::kDead),
-      .sight_answered = homes_in_sight_answered(node) || denied_by_all(node, Health::kSuspect),
+      .sight_answered = homes_answered(node) || denied_by_all(node, Health::kSuspect),
       .barred = node.now() < barred_until_ ? std::optional(barred_until_ - node.now()) : std::nullopt,
       .silence = silence(node),
   };

@@ -32,7 +32,7 @@ class Lookup : public PendingItem {
   // Reads again the homes that are overdue.
   void read_again(Node& node, Seats& seats);
   void ask_hosts(Node& node);
-  // Asks every host in sight that has not denied the tuple, unless that was done just now.
+  // Asks every host that is not dead and has not denied the tuple, unless that was done just now.
   void search(Node& node, Allowance& questions);
   void search_site(Node& node, SiteId site, Allowance& questions) const;
 
@@ -53,7 +53,7 @@ class Lookup : public PendingItem {
     return epoch_ != seats.epoch(key.shard) && node.now() >= barred_until_;
   }
   bool quorum_answered(const Node& node) const { return answered_.size() >= node.settings.quorum(); }
-  // Too few of the homes in sight live, or they have had their time.
+  // Too few homes are in sight or live, or they have had their time.
   bool homes_fail(const Node& node, const Seats& seats) const;
   // A home waits for a dead host before it grants anything.
   bool rebuild_waits() const { return rebuild_waits_; }

@@ -84,10 +84,12 @@ void Lookups::take(Case& open_case, const Packet& packet, Time received) {
 }
 
 // Most misses are of connections that have moved, and need no case. But a UDP packet may open a flow, and
-// nobody resends it if the home has just failed, so it is kept here while the home is asked.
+// nobody resends it if the home has just failed, so it is kept here while the home is asked. And if
+// the tuple is still being opened here, its host may have been cut off.
 void Lookups::on_miss(const Key& key, const Packet& packet, Time received) {
   const bool udp = packet.kind == PacketKind::kUdp;
-  if (!udp && seats_.alive(key.shard, node_.self.site) && cases_.find(key.flow) == nullptr) {
+  if (!udp && seats_.alive(key.shard, node_.self.site) && cases_.find(key.flow) == nullptr &&
+      !openings_.has(key.flow)) {
     node_.counters.add(Counter::kLookupLocal);
     return node_.post.send(
         seats_.holder(key.shard, node_.self.site),
