@@ -12,7 +12,7 @@ constexpr Decision end(Proof proof) { return {Action::kEnd, proof}; }
 
 // Nobody holds the flow, or only a dead host whose votes a round can outvote.
 std::optional<Decision> try_round(const Facts& facts, const NewFlow& flow) {
-  const bool in_time = flow.waited < kRefuseFlowAfter;
+  const bool in_time = flow.waited < kRefuseFlowAfter && !facts.routed;
   // The trouble may be about to end, or another site's round be on its way to the host.
   if (!facts.quorum_in_sight || !facts.homes_answered)
     return in_time ? std::optional(wait(kRefuseFlowAfter - flow.waited)) : std::nullopt;

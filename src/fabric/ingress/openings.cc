@@ -100,11 +100,10 @@ void Openings::turn_away_udp(const Key& key, Backlog backlog, const Failure& fai
 // word to us. Looking each of them up would add to the overload.
 bool Openings::keep_after_syn(const Key& key, const Packet& packet, Time received) {
   constexpr uint32_t kFirstFlight = 1U << 16;
-  Opening* opening = openings_.find(key.flow);
+  Opening* opening = node_.load.behind() ? openings_.find(key.flow) : nullptr;
   if (opening == nullptr || packet.seq - opening->answer.isn - 1 >= kFirstFlight) return false;
-  const bool admitted =
-      opening->admitted_to != NodeId::kNone || (opening->offered_to != NodeId::kNone && node_.load.behind());
-  return admitted && opening->backlog.keep(node_, budget_, packet.bytes, received);
+  const bool sent = opening->admitted_to != NodeId::kNone || opening->offered_to != NodeId::kNone;
+  return sent && opening->backlog.keep(node_, budget_, packet.bytes, received);
 }
 
 bool Openings::keep(const Key& key, Bytes packet, Time received) {
