@@ -55,7 +55,7 @@ groups:
           summary: "{{ $labels.instance }} has seats that do not catch up."
 
       - alert: FlowfabricTableNearlyFull
-        expr: (flowfabric_votes or flowfabric_holds) / flowfabric_max_flows > 0.8
+        expr: (flowfabric_active_votes or flowfabric_holds) / flowfabric_max_flows > 0.8
         for: 1m
         labels: {severity: page}
         annotations:

@@ -9,33 +9,33 @@ void ForwarderProcess::receive_from_player(Buffer packet) {
   feed([this, bytes = std::move(packet), received = local_now()] {
     const std::array<Bytes, 1> packets{bytes};
     forwarder_ ? forwarder_->on_player_packets(packets, received, local_now())
-               : caretaker_->on_player_packets(packets, received, local_now());
+               : startup_->on_player_packets(packets, received, local_now());
   });
 }
 
 void ForwarderProcess::on_datagram(Bytes datagram) {
   forwarder_ ? forwarder_->on_datagram(datagram, local_now())
-             : caretaker_->on_datagrams({&datagram, 1}, local_now());
+             : startup_->on_datagrams({&datagram, 1}, local_now());
 }
 
 Announcement ForwarderProcess::announcement() const {
   if (!awake()) return Announcement::kWithdrawn;
-  return forwarder_ ? forwarder_->announcement() : caretaker_->announcement();
+  return forwarder_ ? forwarder_->announcement() : startup_->announcement();
 }
 
 void ForwarderProcess::take_care() {
-  if (!caretaker_) {
+  if (!startup_) {
     NodeInfo self = node_;
     self.id = NodeId::kNone;
     ForwarderPorts& ports = *this;
     const Duration wall_clock_error =
         world_.random().chance(world_.plan.clock_error_ppm > 0 ? 0.2 : 0) ? 1h : 0h;
-    caretaker_ = std::make_unique<Caretaker>(new_settings(), self, ports,
-                                             world_.now().time_since_epoch() + wall_clock_error, local_now());
+    startup_ = std::make_unique<StartupForwarder>(
+        new_settings(), self, ports, world_.now().time_since_epoch() + wall_clock_error, local_now());
     has_glimpse_ = false;
   }
   if (world_.etcd.readable() && !std::exchange(has_glimpse_, true))
-    caretaker_->on_membership(world_.etcd.view(node_.site), local_now());
+    startup_->on_membership(world_.etcd.view(node_.site), local_now());
 }
 
 void ForwarderProcess::boot() {
@@ -46,20 +46,20 @@ void ForwarderProcess::boot() {
   world_.timeline.trace("{} starts as #{}", name(), fmt::underlying(node_.id));
   ForwarderPorts& ports = *this;
   forwarder_ = std::make_unique<Forwarder>(new_settings(), node_, view, ports, local_now());
-  if (caretaker_) std::exchange(caretaker_, nullptr)->hand_over(*forwarder_, local_now());
+  if (startup_) std::exchange(startup_, nullptr)->hand_over(*forwarder_, local_now());
   forwarder_->set_draining(drains_ > 0);
   take_membership(view);
 }
 
 void ForwarderProcess::halt() {
   if (joined()) world_.counters.add(forwarder_->status().counters);
-  caretaker_.reset();
+  startup_.reset();
   forwarder_.reset();
   node_.id = NodeId::kNone;
 }
 
 Time ForwarderProcess::tick() {
-  if (!joined()) return caretaker_->tick(local_now());
+  if (!joined()) return startup_->tick(local_now());
   const Time again = forwarder_->tick(local_now());
   if (forwarder_->replaced()) exit();
   return again;

@@ -1,7 +1,7 @@
 // A machine that runs the product's Forwarder.
 #pragma once
 
-#include "fabric/caretaker.h"
+#include "fabric/startup_forwarder.h"
 #include "lab/sim/process.h"
 
 namespace ff::lab::sim {
@@ -19,7 +19,7 @@ class ForwarderProcess final : public Process, private ForwarderPorts {
   Announcement announcement() const;
 
  private:
-  bool alive() const override { return forwarder_ || caretaker_; }
+  bool alive() const override { return forwarder_ || startup_; }
   bool joined() const override { return forwarder_ != nullptr; }
   void boot() override;
   void halt() override;
@@ -36,7 +36,7 @@ class ForwarderProcess final : public Process, private ForwarderPorts {
 
   uint16_t number_;
   int drains_ = 0;
-  std::unique_ptr<Caretaker> caretaker_;
+  std::unique_ptr<StartupForwarder> startup_;
   bool has_glimpse_ = false;
   std::unique_ptr<Forwarder> forwarder_;
 };

@@ -7,7 +7,7 @@
 #include "fabric/gate/gate.h"
 #include "fabric/gate/lag.h"
 #include "fabric/gate/nudger.h"
-#include "fabric/gate/reminder.h"
+#include "fabric/gate/route_push.h"
 #include "fabric/liveness/member.h"
 
 namespace ff {
@@ -88,7 +88,7 @@ struct Agent::Parts {
   Gate gate;
   Nudger nudger;
   Backstop backstop{node};
-  Reminder reminder{node, gate};
+  RoutePush route_push{node, gate};
   Lag lag{node};
   Member member{node, true};
   std::string network_fault;
@@ -171,7 +171,7 @@ void Agent::on_membership(std::shared_ptr<const Membership> membership, Time now
   }
   node.post.flush_all();
   node.peers.on_membership(std::move(membership));
-  parts_->reminder.on_membership(*node.peers.membership());
+  parts_->route_push.on_membership(*node.peers.membership());
 }
 
 Time Agent::tick(Time now) {

@@ -82,7 +82,7 @@ struct Forwarder::Parts {
   void on(Peer& from, const msg::Offer& offer) { collector.on_offer(from, offer); }
   void on(Peer& from, const msg::Vouch& vouch) { collector.on_vouch(from, vouch); }
   void on(Peer& from, const msg::Ping& ping) { node.post.send(from, msg::Pong{ping.sent}); }
-  void on(Peer& from, const msg::Pong& pong) { canary.on_pong(from, pong); }
+  void on(Peer& from, const msg::Pong& pong) { rounds.on_pong(from, pong); }
   void on(Peer& from, const msg::Grant& grant) { rounds.on_grant(from, grant); }
   void on(Peer& from, const msg::Deny& deny) { rounds.on_deny(from, deny); }
 
@@ -158,7 +158,7 @@ struct Forwarder::Parts {
     // In this order, since each may give work to those after it.
     const std::array due{member.next_beat(), monitor.tick(), steward.tick(monitor.active()),
                          home.tick(),        prober.tick(),  deputy.tick(),
-                         ingress.tick(),     rounds.tick(),  canary.tick()};
+                         ingress.tick(),     rounds.tick()};
     return std::ranges::min(due);
   }
 
@@ -170,8 +170,7 @@ struct Forwarder::Parts {
   Node node;
   Inbox inbox{node};
   Home home{node};
-  Canary canary{node, home.seats()};
-  Rounds rounds{node, home, canary};
+  Rounds rounds{node, home};
   VoteCopier copier{node.hasher, home.votes()};
   Collector collector{node};
   Ingress ingress{node, home};
@@ -205,7 +204,8 @@ void Forwarder::inherit(const Legacy& legacy) {
   Home& home = parts_->home;
   for (const auto& [flow, route] : legacy.routes) {
     const Key key = node.hasher.key(flow);
-    if (home.recall().inherits(key.shard) || home.seats().mine(key.shard)) home.votes().set_route(key, route);
+    if (home.route_fetch().inherits(key.shard) || home.seats().mine(key.shard))
+      home.votes().set_route(key, route);
   }
 }
 
@@ -294,6 +294,7 @@ ForwarderStatus Forwarder::status() const {
       .announcement = announcement(),
       .revision = membership.revision,
       .votes = home.votes().table().size(),
+      .active_votes = home.votes().active(),
       .cached_routes = parts_->ingress.cache().table().size(),
       .table_bytes = home.votes().table().bytes() + parts_->ingress.cache().table().bytes(),
       .challenging = parts_->ingress.challenging(),

@@ -22,7 +22,7 @@ class Forwarder {
             ForwarderPorts& ports, Time now);
   ~Forwarder();
 
-  // What a Caretaker leaves.
+  // What a StartupForwarder leaves.
   struct Legacy {
     NodeId spoke_as = NodeId::kNone;  // This may be the forwarder's own id, if others knew it first.
     uint64_t unused_sequence = 0;

@@ -29,6 +29,7 @@ struct ForwarderStatus {
   size_t seats = 0;
   size_t seats_caught_up = 0;
   size_t votes = 0;
+  size_t active_votes = 0;  // Those that count against max_flows.
   size_t cached_routes = 0;
   size_t table_bytes = 0;
   size_t hosts = 0;

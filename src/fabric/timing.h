@@ -62,6 +62,11 @@ static_assert(kUnheardFlowOfManySitesEndsAfter < kCaseLasts);
 constexpr Duration kRetirementWait = kSpan + kLinger + kMargin;
 constexpr Duration kIsnKeptFor = kSpan + kMargin;  // By a home, from the last proposal with it or later.
 static_assert(kMovedPacketLasts + kDeadline < kMargin);
+// An offer lapses this long after the time that it quotes, which the collector gave out earlier.
+constexpr Duration kOfferLasts = 3s;
+static_assert(kDeadline + kOfferLasts < kMargin);
+// It also lapses this long after it came, so that the host does not admit what the ingress has just refused.
+constexpr Duration kOfferWaits = 500ms;
 
 // A UDP flow that does not open, from its first packet at an ingress. That may be its second try.
 constexpr Duration kRefuseFlowAfter = kAnswerDue - kClientRetriesAfter - 2 * kLongestTrip - kBeat;

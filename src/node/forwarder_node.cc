@@ -3,7 +3,7 @@
 
 #include <spdlog/spdlog.h>
 
-#include "fabric/caretaker.h"
+#include "fabric/startup_forwarder.h"
 #include "io/clock.h"
 #include "node/node.h"
 
@@ -117,32 +117,32 @@ class ForwarderNode final : public PacketLoop::Node, ForwarderPorts {
   Forwarder forwarder_;
 };
 
-class CaretakerNode final : public PacketLoop::Interim, Ports {
+class StartupNode final : public PacketLoop::Interim, Ports {
  public:
-  CaretakerNode(ControlPlane& control, PacketLoop& loop, Link& link, Announcer& announcer)
+  StartupNode(ControlPlane& control, PacketLoop& loop, Link& link, Announcer& announcer)
       : control_(control),
         loop_(loop),
         link_(link),
         announcer_(announcer),
-        caretaker_(control.config().settings, control.config().node, *this, wall_clock(), clock_now()) {}
+        startup_(control.config().settings, control.config().node, *this, wall_clock(), clock_now()) {}
 
   void on_datagrams(std::span<const Bytes> datagrams, Time now) override {
-    caretaker_.on_datagrams(datagrams, now);
+    startup_.on_datagrams(datagrams, now);
   }
 
   void on_packets(const Link::Batch& batch, Time now) override {
     packets_.assign(batch.packets.begin(), batch.packets.end());
-    caretaker_.on_player_packets(packets_, batch.received, now);
+    startup_.on_player_packets(packets_, batch.received, now);
   }
 
   Time tick(Time now) override {
-    if (auto glimpse = control_.take_glimpse()) caretaker_.on_membership(std::move(glimpse), now);
-    const Time next = caretaker_.tick(now);
-    announcer_.announce(caretaker_.announcement(), now);
+    if (auto glimpse = control_.take_glimpse()) startup_.on_membership(std::move(glimpse), now);
+    const Time next = startup_.tick(now);
+    announcer_.announce(startup_.announcement(), now);
     return next;
   }
 
-  void hand_over(Forwarder& forwarder) { caretaker_.hand_over(forwarder, clock_now()); }
+  void hand_over(Forwarder& forwarder) { startup_.hand_over(forwarder, clock_now()); }
 
  private:
   void send_datagram(const Endpoint& to, Bytes datagram) override { loop_.send_datagram(to, datagram); }
@@ -155,7 +155,7 @@ class CaretakerNode final : public PacketLoop::Interim, Ports {
   Link& link_;
   Announcer& announcer_;
   std::vector<Bytes> packets_;
-  Caretaker caretaker_;
+  StartupForwarder startup_;
 };
 
 std::unique_ptr<Link> make_link(const Config& config, Inheritance& inheritance) {
@@ -175,14 +175,14 @@ ForwarderWorker::ForwarderWorker(Config config, Inheritance& inheritance, Signal
 void ForwarderWorker::run(Announcer& announcer, std::optional<Predecessor> predecessor) {
   ControlPlane control(config_, predecessor ? std::optional(predecessor->id()) : std::nullopt, loop_.waker());
   // A predecessor still has the link and the route.
-  auto caretaker = predecessor ? nullptr : std::make_unique<CaretakerNode>(control, loop_, *link_, announcer);
-  const std::optional<ControlPlane::Joined> joined = loop_.join(control, false, caretaker.get());
+  auto startup = predecessor ? nullptr : std::make_unique<StartupNode>(control, loop_, *link_, announcer);
+  const std::optional<ControlPlane::Joined> joined = loop_.join(control, false, startup.get());
   if (!joined) return;
   spdlog::info("forwarder {} of {} runs as node {}", config_.forwarder_number,
                config_.sites[config_.node.site], static_cast<uint32_t>(joined->self.id));
   ForwarderNode node(*joined, control, loop_, *link_, announcer);
   if (predecessor) node.take_over(*std::exchange(predecessor, std::nullopt));
-  if (caretaker) std::exchange(caretaker, nullptr)->hand_over(node.forwarder());
+  if (startup) std::exchange(startup, nullptr)->hand_over(node.forwarder());
   if (loop_.run(node, control) == PacketLoop::End::kHandedOver) return;
   if (!control.retire(kLastWordPatience)) spdlog::warn("etcd did not hear that this forwarder has stopped");
 }

@@ -34,7 +34,7 @@ def kill_forwarders_under_udp(plan, author):
     return at_ms
 
 
-def caretakers_lack_a_new_host(plan, author):
+def startup_forwarders_lack_a_new_host(plan, author):
     at_ms = kill_forwarders_under_udp(plan, author)
     for site in author.dice.sample(author.sites, author.dice.randint(1, 2)):
         plan.add(500, "membership_lag", site=site, lag_ms=author.dice.choice([1500, 3000]), for_ms=8000)
@@ -42,7 +42,7 @@ def caretakers_lack_a_new_host(plan, author):
         plan.add(at_ms - before_ms, "backend_add", site=author.site())
 
 
-def caretakers_beside_a_short_outage(plan, author):
+def startup_forwarders_beside_a_short_outage(plan, author):
     """A host that is away for under a second keeps its flows."""
     dice = author.dice
     at_ms = kill_forwarders_under_udp(plan, author) + dice.randrange(-300, 3500)
@@ -68,8 +68,8 @@ def every_forwarder_killed_beside_lagging_hosts(plan, author):
 
 SWEEPS = [
     stall_into_an_even_split,
-    caretakers_lack_a_new_host,
-    caretakers_beside_a_short_outage,
+    startup_forwarders_lack_a_new_host,
+    startup_forwarders_beside_a_short_outage,
     stall_into_an_even_split,
     every_forwarder_killed_beside_lagging_hosts,
 ]

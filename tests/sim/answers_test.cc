@@ -194,7 +194,7 @@ TEST(Answers, ASynThatDiesWithAllForwardersIsAnsweredThoughItsResendIsLost) {
   EXPECT_GT(stage.refused(), 5);
 }
 
-// Routes that are recalled before any seat once made the table look full.
+// Routes that are fetched before any seat once made the table look full.
 TEST(Answers, RestartedForwardersTurnNobodyAway) {
   AnswerStage stage(Protocol::kTcp, Pace::kSparse, 60ms);
   stage.connect();

@@ -30,6 +30,7 @@ constexpr std::array kNodeGauges{
     Gauge{"seats", "Shards whose home in this site is this forwarder."},
     Gauge{"seats_caught_up", "Seats that have their shard's votes."},
     Gauge{"votes", "Votes in this forwarder's table."},
+    Gauge{"active_votes", "The votes that count against max_flows."},
     Gauge{"cached_routes", "Routes that this forwarder keeps as an ingress."},
     Gauge{"table_bytes", "Memory of this forwarder's tables."},
     Gauge{"hosts", "Registered hosts."},

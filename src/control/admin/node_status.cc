@@ -94,6 +94,7 @@ json status_json(const ForwarderStatus& status, const ControlStatus& control) {
                  {"seats", status.seats},
                  {"seats_caught_up", status.seats_caught_up},
                  {"votes", status.votes},
+                 {"active_votes", status.active_votes},
                  {"cached_routes", status.cached_routes},
                  {"table_bytes", status.table_bytes},
                  {"hosts", status.hosts},

@@ -103,7 +103,7 @@ std::string forwarder_part(const json& status) {
   return fmt::format(
       "<dl class=\"wide\">{}{}{}{}{}</dl>{}{}",
       figure(fmt::format("Sites alive (quorum {})", text(status["quorum"])), alive, sites.size()),
-      figure("Connections known here", status["votes"], status["max_flows"]),
+      figure("Connections known here", status["active_votes"], status["max_flows"]),
       figure("Routes in use", status["cached_routes"]),
       figure("Seats caught up", status["seats_caught_up"], status["seats"]),
       figure("Hosts accepting", status["hosts_accepting"], status["hosts"]),

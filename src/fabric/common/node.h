@@ -105,7 +105,7 @@ struct Node {
   Peers peers;
   Post post;
   Notifier notifier{ports, counters, clocks.now()};
-  Time held_up_until{};  // Set by the Canary, on the awake clock.
+  Time held_up_until{};  // Set by the TableDelay, on the awake clock.
 
  private:
   template <typename Handler>

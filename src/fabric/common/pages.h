@@ -11,11 +11,11 @@
 
 namespace ff {
 
-// Forwarders of several sites that restart within this time of each other recall their routes.
+// Forwarders of several sites that restart within this time of each other fetch their routes.
 constexpr Duration kRestartsTogetherWithin = 1s;
 
 // Asks a host for a shard's routes, as hints. No transfer has such an id, or no epoch.
-inline msg::Copy recall_of(ShardId shard) {
+inline msg::Copy route_fetch_of(ShardId shard) {
   return {(uint64_t{1} << 63) + shard, shard, Revision::kNone, 0, UINT32_MAX};
 }
 

@@ -7,7 +7,7 @@ namespace {
 constexpr uint8_t kMostHops = 3;
 constexpr unsigned kSequenceBitsPerLife = 44;
 constexpr unsigned kSequenceBitsPerMs = 20;
-constexpr uint64_t kFirstCaretakerSequence = uint64_t{1} << 63;
+constexpr uint64_t kFirstStartupSequence = uint64_t{1} << 63;
 
 Counter counter_for(Unopened why) {
   switch (why) {
@@ -252,7 +252,7 @@ bool Post::is_fresh(Peer& from, const Header& header) {
 }
 
 uint64_t Post::sequence_at(Duration wall_clock) {
-  return kFirstCaretakerSequence | to_ms(std::max(wall_clock, Duration{})) << kSequenceBitsPerMs;
+  return kFirstStartupSequence | to_ms(std::max(wall_clock, Duration{})) << kSequenceBitsPerMs;
 }
 
 NodeId Post::receiver_of(Bytes datagram) {
@@ -273,8 +273,9 @@ std::optional<Letter> Post::open(Bytes datagram) {
 
   Peer* from = peers_.learn({header.from, header.site, sender, sender}, false);
   if (from == nullptr) return drop(Counter::kDatagramRetiredSender);
-  // A replayed datagram can give a caretaker the id of a live node, whose own numbers it would then outdate.
-  if (header.sequence >= kFirstCaretakerSequence && sender != address_of(from->info, self_.site))
+  // A replayed datagram can give a startup forwarder the id of a live node, whose own numbers it would then
+  // outdate.
+  if (header.sequence >= kFirstStartupSequence && sender != address_of(from->info, self_.site))
     return drop(Counter::kDatagramMisaddressed);
   if (!is_fresh(*from, header)) return drop(Counter::kDatagramReplayed);
   if (header.pong != 0) from->path.on_pong(header.pong);

@@ -69,7 +69,8 @@ class Post {
   // The next of this node's messages to itself. They last until the next call.
   std::optional<Letter> take_own();
 
-  // A caretaker cannot know how far its id's sequence numbers have come, so it takes its own from the time.
+  // A startup forwarder cannot know how far its id's sequence numbers have come, so it takes its own from the
+  // time.
   static uint64_t sequence_at(Duration wall_clock);
   void number_from(uint64_t sequence) { first_sequence_ = sequence; }
   bool has_sent() const { return has_sent_; }

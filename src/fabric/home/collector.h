@@ -9,14 +9,6 @@
 
 namespace ff {
 
-// An offer quotes a time that the collector gave out earlier, and lapses this long after it. That bounds the
-// packet's age, as the ingress's deadline does on the long way, and needs no agreement between clocks.
-constexpr Duration kOfferLasts = 3s;
-static_assert(kDeadline + kOfferLasts < kMargin);
-
-// It also lapses this long after it came, so that the host does not admit what the ingress has just refused.
-constexpr Duration kOfferWaits = 500ms;
-
 class Collector {
  public:
   explicit Collector(Node& node) : node_(node) {}

@@ -8,7 +8,6 @@ namespace {
 constexpr Duration kBetweenStamps = 250ms;
 constexpr Duration kHandshakeOverAfter = 3s;
 constexpr size_t kMostReserved = 16384;
-constexpr Duration kListenAfterPause = 500ms;
 
 }  // namespace
 
@@ -17,7 +16,7 @@ Home::Home(Node& node)
       seats_(node, [this](ShardId shard, Seat before) { transfers_.on_seats_changed(shard, before); }),
       votes_(node.hasher, node.clocks, node.settings.max_flows),
       transfers_(node, seats_, votes_),
-      recall_(node, seats_, transfers_),
+      route_fetch_(node, seats_, transfers_),
       pages_(node),
       auditor_(node, votes_) {}
 
@@ -92,9 +91,9 @@ void Home::make_room_for_shard(const msg::Page& page) {
     votes_.table().reserve(node_.hasher.key(page.entries.front().flow), expected);
 }
 
-// A recalled page, or one for a transfer that has begun again, does not count, but its routes are wanted now.
+// A fetched page, or one for a transfer that has begun again, does not count, but its routes are wanted now.
 void Home::on_page(Peer& from, const msg::Page& page) {
-  if (!transfers_.in_progress(page.shard) && !recall_.inherits(page.shard)) return;
+  if (!transfers_.in_progress(page.shard) && !route_fetch_.inherits(page.shard)) return;
   make_room_for_shard(page);
   const bool wants_only_routes = transfers_.only_refreshes(page.shard);
   for (const msg::Listed& listed : page.entries) {
@@ -111,7 +110,7 @@ void Home::on_page(Peer& from, const msg::Page& page) {
 void Home::on_membership(const Membership& membership) {
   seats_.on_membership(membership);
   transfers_.on_membership();
-  recall_.on_membership(membership);
+  route_fetch_.on_membership(membership);
 }
 
 void Home::on_release(const msg::Release& release) {
@@ -134,7 +133,7 @@ void Home::on_read(Peer& from, const msg::Read& read) {
   const Key key = node_.hasher.key(read.flow);
   if (!bars_.heed(from, key.flow, read.bar_ms)) return;
   const bool wide = read.epoch != Revision::kNone;
-  if (wide && recall_.inherits(key.shard)) return pass_on_recalled(from, key);
+  if (wide && route_fetch_.inherits(key.shard)) return pass_on_fetched(from, key);
   msg::Votes answer = hint(from, key);
   answer.id = read.id;
   if (wide) {
@@ -156,7 +155,7 @@ msg::Votes Home::hint(const Peer& ingress, const Key& key) {
 }
 
 // It is not the shard's home yet, so its silence about a tuple must not count as a reply.
-void Home::pass_on_recalled(Peer& ingress, const Key& key) {
+void Home::pass_on_fetched(Peer& ingress, const Key& key) {
   const Route route = votes_.best(key);
   if (route.hold == HoldId::kNone) return waiters_.add(ingress, key.flow);
   node_.post.send(ingress, msg::Found{key.flow, route});
@@ -211,7 +210,7 @@ Time Home::tick() {
   notice_absence();
   seats_.tick();
   return std::min(
-      {transfers_.tick(), recall_.tick(),
+      {transfers_.tick(), route_fetch_.tick(),
        pages_.run([this](SiteId, const msg::Copy& copy, msg::Page& whole) { return list(copy, whole); }),
        auditor_.tick(), depositor_.tick()});
 }
@@ -228,7 +227,7 @@ void Home::notice_absence() {
 
   if (gap > kDeadAfter || node_.peers.alone()) woke_at_ = node_.clocks.awake();
   if (!woke_at_) return;
-  if (node_.clocks.awake() - *woke_at_ < kListenAfterPause) {
+  if (node_.clocks.awake() - *woke_at_ < kFailureKnownWithin) {
     for (SiteId site = 0; site < node_.settings.sites; ++site) {
       must_reach_ = std::max(must_reach_, node_.peers.site(site).view.covers);
     }

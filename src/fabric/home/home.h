@@ -5,7 +5,7 @@
 #include "fabric/common/pages.h"
 #include "fabric/home/auditor.h"
 #include "fabric/home/depositor.h"
-#include "fabric/home/recall.h"
+#include "fabric/home/route_fetch.h"
 #include "fabric/home/route_waiters.h"
 
 namespace ff {
@@ -38,7 +38,7 @@ class Home {
   Votes& votes() { return votes_; }
   Transfers& transfers() { return transfers_; }
   Depositor& depositor() { return depositor_; }
-  const Recall& recall() const { return recall_; }
+  const RouteFetch& route_fetch() const { return route_fetch_; }
 
   // All but the votes, which a VoteCopier has carried before.
   void carry(Archive& archive) {
@@ -48,7 +48,7 @@ class Home {
  private:
   void grant(Peer& runner, ShardId shard, const msg::Propose& propose);
   void stamp(Peer& forwarder, Ballot ballot);
-  void pass_on_recalled(Peer& ingress, const Key& key);
+  void pass_on_fetched(Peer& ingress, const Key& key);
   void make_room_for_shard(const msg::Page& page);
   void notice_absence();
   bool complete(ShardId shard) const;
@@ -60,7 +60,7 @@ class Home {
   Seats seats_;
   Votes votes_;
   Transfers transfers_;
-  Recall recall_;
+  RouteFetch route_fetch_;
   PageServer pages_;
   Depositor depositor_{node_, seats_, transfers_, votes_};
   Auditor auditor_;

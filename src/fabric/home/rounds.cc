@@ -1,7 +1,5 @@
 #include "fabric/home/rounds.h"
 
-#include "fabric/home/collector.h"
-
 namespace ff {
 namespace {
 
@@ -57,7 +55,7 @@ NodeId Rounds::choose_host(const Key& key) const {
   // Other ingresses may miss nobody. If one of them proposed another host, its refusal could end a UDP flow.
   const auto doubtful = [&](NodeId host) {
     return peers.may_be_retired(host) ||
-           (key.flow.is_tcp() && roll_call_.missing(peers.find(host)->info.site));
+           (key.flow.is_tcp() && overdue_sites_.missing(peers.find(host)->info.site));
   };
   if (first == NodeId::kNone || !doubtful(first)) return first;
   const NodeId surer = peers.membership()->pick_host(
@@ -67,7 +65,7 @@ NodeId Rounds::choose_host(const Key& key) const {
 
 void Rounds::begin(Round& round, NodeId host) {
   if (round.host != NodeId::kNone) rounds_.renew(round);
-  roll_call_.on_proposed();
+  overdue_sites_.on_proposed();
   round.host = host;
   round.ballot = node_.clocks.ballot();
   round.epoch = home_.seats().epoch(round.key.shard);
@@ -116,7 +114,7 @@ Duration Rounds::lateness(const Round& round) const {
 }
 
 void Rounds::on_grant(Peer& from, const msg::Grant& grant) {
-  roll_call_.on_answer(from.info.site);
+  overdue_sites_.on_answer(from.info.site);
   Round* round = rounds_.find(grant.id);
   if (round == nullptr) return;
   round->granted.add(from.info.site);
@@ -128,7 +126,7 @@ void Rounds::on_grant(Peer& from, const msg::Grant& grant) {
 }
 
 void Rounds::on_deny(Peer& from, const msg::Deny& deny) {
-  roll_call_.on_answer(from.info.site);
+  overdue_sites_.on_answer(from.info.site);
   Round* round = rounds_.find(deny.id);
   if (round == nullptr || round->granted.has(from.info.site)) return;
   round->denied.add(from.info.site);
@@ -203,7 +201,7 @@ void Rounds::retry(Round& round) {
     node_.counters.add(Counter::kRoundReconfigured);
     return begin(round, round.host);
   }
-  canary_.on_slow_round(round.key.shard);
+  table_delay_.on_slow_round(round.key.shard);
   home_.seats().ask_for_news(round.key.shard);
   round.patience += round.patience / 4;
   !node_.load.may_be_queued(lateness(round)) && node_.load.may_resend() ? propose(round)
@@ -230,7 +228,8 @@ void Rounds::hurry_outdated() {
 
 Time Rounds::tick() {
   if (seat_changes_seen_ != home_.seats().changes() && outdated_timer_.due(node_.now())) hurry_outdated();
-  return rounds_.run(node_.now(), [this](Round& round) { retry(round); });
+  const Time due = rounds_.run(node_.now(), [this](Round& round) { retry(round); });
+  return std::min(due, table_delay_.tick());
 }
 
 void Rounds::carry(Archive& archive) {

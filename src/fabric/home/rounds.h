@@ -2,22 +2,23 @@
 // round, so that a forwarder's wide-area messages go to the same few peers.
 #pragma once
 
-#include "fabric/home/canary.h"
 #include "fabric/home/home.h"
-#include "fabric/home/roll_call.h"
+#include "fabric/home/overdue_sites.h"
+#include "fabric/home/table_delay.h"
 #include "table/pending.h"
 
 namespace ff {
 
 class Rounds {
  public:
-  Rounds(Node& node, Home& home, Canary& canary) : node_(node), home_(home), canary_(canary) {}
+  Rounds(Node& node, Home& home) : node_(node), home_(home) {}
 
   void prefetch(uint64_t id) const { rounds_.prefetch(id); }
   void on_open(Peer& from, const msg::Open& open);
   void on_stamp(Peer& from, const msg::Stamp& stamp) const;
   void on_grant(Peer& from, const msg::Grant& grant);
   void on_deny(Peer& from, const msg::Deny& deny);
+  void on_pong(Peer& from, const msg::Pong& pong) { table_delay_.on_pong(from, pong); }
   Time tick();
   void carry(Archive& archive);
 
@@ -55,8 +56,8 @@ class Rounds {
 
   Node& node_;
   Home& home_;
-  Canary& canary_;
-  RollCall roll_call_{node_};
+  TableDelay table_delay_{node_, home_.seats()};
+  OverdueSites overdue_sites_{node_};
   Pending<Round, false> rounds_;
   uint64_t seat_changes_seen_ = 0;
   Periodic outdated_timer_{10ms};

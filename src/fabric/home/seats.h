@@ -38,7 +38,7 @@ class Seats {
   NodeId holder(ShardId shard, SiteId site) const { return configs_[shard].seats[site].holder; }
   bool mine(ShardId shard) const { return holder(shard, node_.self.site) == node_.self.id; }
   // Whom to ask for a hint in our own site: the home or, until its seats move, the process that has taken its
-  // number and recalls its routes. Nobody if that one is not alive.
+  // number and fetches its routes. Nobody if that one is not alive.
   NodeId hinter(ShardId shard) const;
   // A seat with no holder is dead.
   Health health(ShardId shard, SiteId site) const;
@@ -53,7 +53,7 @@ class Seats {
   bool agree(Peer& from, ShardId shard, Revision epoch);
 
   // To the holders of all the shard's seats but those of `skipped`, and but the dead. A replaced holder's
-  // successor gets it instead, since it may have recalled a route.
+  // successor gets it instead, since it may have fetched a route.
   template <typename Message>
   void send(ShardId shard, const Message& message, SiteSet skipped = {}) {
     for (SiteId site = 0; site < node_.settings.sites; ++site) {

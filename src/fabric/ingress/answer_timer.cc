@@ -85,7 +85,7 @@ bool AnswerTimer::make_time_for(const Peer& host, const Key& key, Answer& answer
 // If not, only chance can have lost an earlier SYN, and a needless refusal is the far greater risk.
 bool AnswerTimer::may_be_resend(const Answer& answer) {
   const Time since = node_.clocks.awake() - (node_.now() - answer.received) - kResendsFollowFor;
-  if (node_.last_resort() || (recall_.begun() && running_since_ > since)) return true;
+  if (node_.last_resort() || (route_fetch_.begun() && running_since_ > since)) return true;
   return answer.repeated || last_failure() > std::max(since, running_since_ + kLearnsOfOldFailuresWithin);
 }
 

@@ -4,7 +4,7 @@
 // to move the client's next SYN.
 #pragma once
 
-#include "fabric/home/recall.h"
+#include "fabric/home/route_fetch.h"
 #include "table/pacing.h"
 
 namespace ff {
@@ -22,8 +22,8 @@ struct Answer {
 
 class AnswerTimer {
  public:
-  AnswerTimer(Node& node, const Recall& recall)
-      : node_(node), recall_(recall), running_since_(node.clocks.awake()) {}
+  AnswerTimer(Node& node, const RouteFetch& route_fetch)
+      : node_(node), route_fetch_(route_fetch), running_since_(node.clocks.awake()) {}
 
   // While no round has won.
   void hurry_if_last_resort(Answer& answer) const;
@@ -52,7 +52,7 @@ class AnswerTimer {
   void send_owed(const Peer& agent, const Key& key, uint32_t isn, Time due);
 
   Node& node_;
-  const Recall& recall_;
+  const RouteFetch& route_fetch_;
   Time running_since_;  // On the awake clock, like the next.
   Time last_failure_{};
   uint64_t failures_seen_ = 0;

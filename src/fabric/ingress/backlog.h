@@ -55,7 +55,7 @@ class Backlog {
     node.counters.add(cause, packets_.size());
     clear();
   }
-  // One that a caretaker has passed on may be older than those before it.
+  // One that a startup forwarder has passed on may be older than those before it.
   void drop_expired(Node& node, Duration age = kDeadline) {
     const auto expired = std::ranges::remove_if(packets_, [&](const Kept& packet) {
       if (node.now() - packet.received < age) return false;

@@ -27,7 +27,7 @@ Openings::Openings(const IngressParts& parts, Home& home, HandBack hand_back)
       tcp_lines_{WaitingLine(kLineRoom), WaitingLine(kLineRoom)},
       udp_lines_{WaitingLine(kFirstUdpLineRoom), WaitingLine(kLineRoom)},
       shares_(parts.node),
-      answers_(parts.node, home.recall()) {}
+      answers_(parts.node, home.route_fetch()) {}
 
 WaitingLine& Openings::line_for(Protocol protocol, bool repeated) {
   Lines& lines = protocol == Protocol::kTcp ? tcp_lines_ : udp_lines_;

@@ -1,5 +1,5 @@
 // Looks after the players who reach a forwarder before etcd has registered it, which can take seconds. It
-// passes their packets on to a forwarder that it hears. If there is none, it recalls routes from the agents
+// passes their packets on to a forwarder that it hears. If there is none, it fetches routes from the agents
 // and tunnels by them. What is left waits for the Forwarder, and a new connection is refused in time.
 //
 // It speaks under the id of the last process at its address. So it never beats, votes, answers for a quorum
@@ -12,12 +12,12 @@
 
 namespace ff {
 
-class Caretaker {
+class StartupForwarder {
  public:
   // `self` has no id yet. The wall clock only numbers its datagrams above its predecessors'; if that is
   // wrong, they are dropped.
-  Caretaker(Settings settings, const NodeInfo& self, Ports& ports, Duration wall_clock, Time now);
-  ~Caretaker();
+  StartupForwarder(Settings settings, const NodeInfo& self, Ports& ports, Duration wall_clock, Time now);
+  ~StartupForwarder();
 
   void on_player_packets(std::span<const Bytes> packets, Time received, Time now);
   void on_datagrams(std::span<const Bytes> datagrams, Time now);

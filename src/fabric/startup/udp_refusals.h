@@ -1,6 +1,6 @@
-// Refuses the UDP flows that a caretaker can neither open nor pass on. An ICMP error would also end a live
-// flow, so it leaves only while every host has denied the tuple and bars it (common/bars.h). A caretaker has
-// no verdicts, so one silent host is enough to prevent that.
+// Refuses the UDP flows that a startup forwarder can neither open nor pass on. An ICMP error would also end a
+// live flow, so it leaves only while every host has denied the tuple and bars it (common/bars.h). A startup
+// forwarder has no verdicts, so one silent host is enough to prevent that.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>

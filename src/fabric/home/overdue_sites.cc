@@ -1,4 +1,4 @@
-#include "fabric/home/roll_call.h"
+#include "fabric/home/overdue_sites.h"
 
 namespace ff {
 namespace {
@@ -11,7 +11,7 @@ constexpr Duration kEarlyBy = 10ms;
 
 }  // namespace
 
-void RollCall::on_proposed() {
+void OverdueSites::on_proposed() {
   const Time now = node_.clocks.awake();
   if (!proposed_at_.empty() && now - proposed_at_.back() < kResolution) return;
   proposed_at_.push_back(now);
@@ -19,7 +19,7 @@ void RollCall::on_proposed() {
 }
 
 // Nothing has come since the answer was due to the latest proposal that has had its time.
-bool RollCall::overdue(SiteId site) const {
+bool OverdueSites::overdue(SiteId site) const {
   const Duration round_trip = node_.peers.site(site).round_trip;
   const Time had_its_time = node_.clocks.awake() - patience_for(round_trip);
   if (answered_at_[site] >= had_its_time + round_trip) return false;
@@ -28,7 +28,7 @@ bool RollCall::overdue(SiteId site) const {
   return answered_at_[site] < *std::prev(later) + round_trip - round_trip / 8 - kEarlyBy;
 }
 
-bool RollCall::missing(SiteId site) const {
+bool OverdueSites::missing(SiteId site) const {
   if (!overdue(site) || node_.clocks.awake() - answered_at_[site] > kSuspectedWithin) return false;
   return node_.settings.count_sites([&](SiteId other) { return !overdue(other); }) >= node_.settings.quorum();
 }

@@ -1,17 +1,17 @@
-// The routes by which a caretaker tunnels. It recalls its predecessor's from the agents, and asks its
+// The routes by which a startup forwarder tunnels. It fetches its predecessor's from the agents, and asks its
 // siblings for the others. All are mere hints, which the gate checks.
 #pragma once
 
-#include "fabric/home/recall.h"
+#include "fabric/home/route_fetch.h"
 #include "fabric/home/route_waiters.h"
 #include "fabric/ingress/route_cache.h"
 #include "packet/parse.h"
 
 namespace ff {
 
-class RecalledRoutes {
+class FetchedRoutes {
  public:
-  explicit RecalledRoutes(Node& node) : node_(node) {}
+  explicit FetchedRoutes(Node& node) : node_(node) {}
 
   // False if it is only a vote.
   bool learn(const Flow& flow, Route route);
@@ -29,13 +29,13 @@ class RecalledRoutes {
   void ask_sibling(const Key& key);
 
  private:
-  NodeId recaller_of(ShardId shard) const;
-  bool recalls(ShardId shard) const;
+  NodeId fetcher_of(ShardId shard) const;
+  bool fetches(ShardId shard) const;
 
   Node& node_;
   RouteCache cache_{node_};
   RouteWaiters waiters_{node_};
-  RecallSweep sweep_;
+  FetchSweep sweep_;
   Periodic next_sweep_{3s};
 };
 

@@ -1,8 +1,8 @@
-#include "fabric/caretaker.h"
+#include "fabric/startup_forwarder.h"
 
-#include "fabric/caretaker/passer.h"
-#include "fabric/caretaker/recalled_routes.h"
-#include "fabric/caretaker/udp_refusals.h"
+#include "fabric/startup/fetched_routes.h"
+#include "fabric/startup/passer.h"
+#include "fabric/startup/udp_refusals.h"
 
 namespace ff {
 namespace {
@@ -24,7 +24,7 @@ void give_up_on(Node& node, Bytes bytes) {
 }  // namespace
 
 // The parts that need an id, and which of them takes each message and packet.
-struct Caretaker::Speaker {
+struct StartupForwarder::Speaker {
   Speaker(Settings settings, const NodeInfo& self, Ports& ports, Time started)
       : node(std::move(settings), self, 0, ports, started), started_at(started) {}
 
@@ -94,20 +94,21 @@ struct Caretaker::Speaker {
   Node node;
   Time started_at;
   Passer passer{node, started_at};
-  RecalledRoutes routes{node};
+  FetchedRoutes routes{node};
   UdpRefusals refusals{node};
   bool news = false;  // Waiting packets may have a way now.
 };
 
-Caretaker::Caretaker(Settings settings, const NodeInfo& self, Ports& ports, Duration wall_clock, Time now)
+StartupForwarder::StartupForwarder(Settings settings, const NodeInfo& self, Ports& ports, Duration wall_clock,
+                                   Time now)
     : wall_clock_(wall_clock),
       started_at_(now),
       speaker_(std::make_unique<Speaker>(std::move(settings), self, ports, now)) {}
 
-Caretaker::~Caretaker() = default;
+StartupForwarder::~StartupForwarder() = default;
 
 // Once this process is registered, the others soon retire its predecessor, and may know of that before we do.
-void Caretaker::speak_as(NodeId id) {
+void StartupForwarder::speak_as(NodeId id) {
   Node& before = speaker_->node;
   if (id <= before.self.id) return;
   before.post.flush_all();
@@ -123,11 +124,11 @@ void Caretaker::speak_as(NodeId id) {
   speaker_ = std::move(next);
 }
 
-uint64_t Caretaker::unused_sequence() const {
+uint64_t StartupForwarder::unused_sequence() const {
   return Post::sequence_at(wall_clock_ + (speaker_->node.now() - started_at_) + 1ms);
 }
 
-void Caretaker::on_player_packets(std::span<const Bytes> packets, Time received, Time now) {
+void StartupForwarder::on_player_packets(std::span<const Bytes> packets, Time received, Time now) {
   speaker_->node.clocks.advance(now);
   release_waiting();
   for (const Bytes packet : packets) {
@@ -140,7 +141,7 @@ void Caretaker::on_player_packets(std::span<const Bytes> packets, Time received,
   }
 }
 
-void Caretaker::on_datagrams(std::span<const Bytes> datagrams, Time now) {
+void StartupForwarder::on_datagrams(std::span<const Bytes> datagrams, Time now) {
   speaker_->node.clocks.advance(now);
   for (const Bytes datagram : datagrams) {
     speak_as(speaker_->node.post.receiver_of(datagram));
@@ -150,7 +151,7 @@ void Caretaker::on_datagrams(std::span<const Bytes> datagrams, Time now) {
   speaker_->node.receive(datagrams, *speaker_);
 }
 
-void Caretaker::on_membership(std::shared_ptr<const Membership> membership, Time now) {
+void StartupForwarder::on_membership(std::shared_ptr<const Membership> membership, Time now) {
   speaker_->node.clocks.advance(now);
   const NodeInfo self = speaker_->node.self;
   for (const ForwarderRecord& record : *membership->sites[self.site].forwarders) {
@@ -162,7 +163,7 @@ void Caretaker::on_membership(std::shared_ptr<const Membership> membership, Time
   speaker_->node.peers.on_membership(membership_);
 }
 
-void Caretaker::release_waiting() {
+void StartupForwarder::release_waiting() {
   const Time now = speaker_->node.now();
   const bool may_ask = now >= ask_again_at_;
   if (!std::exchange(speaker_->news, false) && !may_ask) return;
@@ -172,29 +173,29 @@ void Caretaker::release_waiting() {
   });
 }
 
-void Caretaker::expire_waiting() {
+void StartupForwarder::expire_waiting() {
   for (; !waiting_.empty() && speaker_->node.now() - waiting_.front().received >= kDeadline;
        waiting_.pop_front())
     give_up_on(speaker_->node, waiting_.front().bytes);
 }
 
-Time Caretaker::tick(Time now) {
+Time StartupForwarder::tick(Time now) {
   speaker_->node.clocks.advance(now);
-  const Time recall_due = speaker_->tick();
+  const Time fetch_due = speaker_->tick();
   expire_waiting();
   release_waiting();
   speaker_->node.post.flush_all();
   return std::min(
-      {recall_due, ask_again_at_, waiting_.empty() ? Time::max() : waiting_.front().received + kDeadline});
+      {fetch_due, ask_again_at_, waiting_.empty() ? Time::max() : waiting_.front().received + kDeadline});
 }
 
 // The router takes longer to return than etcd to answer. A last resort draws players only if they have no
 // other way in, and after a while a forwarder that is merely cut off serves them better.
-Announcement Caretaker::announcement() const {
+Announcement StartupForwarder::announcement() const {
   return speaker_->is_useful() ? Announcement::kLastResort : Announcement::kWithdrawn;
 }
 
-void Caretaker::hand_over(Forwarder& forwarder, Time now) {
+void StartupForwarder::hand_over(Forwarder& forwarder, Time now) {
   Node& node = speaker_->node;
   node.clocks.advance(now);
   expire_waiting();

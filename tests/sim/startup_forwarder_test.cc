@@ -99,7 +99,7 @@ TEST(Election, ANewUdpFlowIsAnsweredInTimeThoughEveryForwarderIsKilled) {
   }
 }
 
-TEST(Election, ACaretakerSparesTheFlowsOfASilentHost) {
+TEST(Election, AStartupForwarderSparesTheFlowsOfASilentHost) {
   UdpStage stage(50ms);
   stage.connect();
   stage.kill_every_forwarder_in_an_election(1h);
@@ -108,7 +108,7 @@ TEST(Election, ACaretakerSparesTheFlowsOfASilentHost) {
   EXPECT_EQ(stage.reset(), 0);
 }
 
-TEST(Election, ACaretakerSparesTheFlowsOfAHostThatItsMembershipLacks) {
+TEST(Election, AStartupForwarderSparesTheFlowsOfAHostThatItsMembershipLacks) {
   UdpStage stage(50ms);
   stage.world.etcd.add_lag(0, 1h);
   stage.fleet.add_host(1);
@@ -121,7 +121,7 @@ TEST(Election, ACaretakerSparesTheFlowsOfAHostThatItsMembershipLacks) {
   EXPECT_EQ(stage.reset(), 0);
 }
 
-// Its own forwarders stay caretakers, and its host knows the other sites' only by their old ids.
+// Its own forwarders stay startup forwarders, and its host knows the other sites' only by their old ids.
 TEST(Restarts, ALaggingSitesHostIsNotTakenForDeadWhenEveryForwarderIsKilled) {
   for (Duration later = 0ms; later < 1s; later += 100ms) {
     UdpStage stage(1s);

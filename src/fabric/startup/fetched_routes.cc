@@ -1,17 +1,17 @@
-#include "fabric/caretaker/recalled_routes.h"
+#include "fabric/startup/fetched_routes.h"
 
 #include "fabric/common/epochs.h"
 
 namespace ff {
 
-bool RecalledRoutes::learn(const Flow& flow, Route route) {
+bool FetchedRoutes::learn(const Flow& flow, Route route) {
   if (route.hold == HoldId::kNone) return false;
   cache_.put(node_.hasher.key(flow), route);
   waiters_.tell(flow, route);
   return true;
 }
 
-std::vector<std::pair<Flow, Route>> RecalledRoutes::list() const {
+std::vector<std::pair<Flow, Route>> FetchedRoutes::list() const {
   std::vector<std::pair<Flow, Route>> listed;
   for (uint32_t shard = 0; shard < node_.settings.shards; ++shard) {
     cache_.table().select(
@@ -23,12 +23,12 @@ std::vector<std::pair<Flow, Route>> RecalledRoutes::list() const {
   return listed;
 }
 
-void RecalledRoutes::tick() {
+void FetchedRoutes::tick() {
   waiters_.tick();
   cache_.tick();
 }
 
-bool RecalledRoutes::tunnel(const Packet& packet, const Key& key) {
+bool FetchedRoutes::tunnel(const Packet& packet, const Key& key) {
   CachedRoute* route = cache_.find(key);
   if (route == nullptr) return false;
   node_.post.send(route->host, msg::Data{route->hold, packet.bytes});
@@ -37,23 +37,23 @@ bool RecalledRoutes::tunnel(const Packet& packet, const Key& key) {
   return true;
 }
 
-bool RecalledRoutes::tell(Peer& asker, const Flow& flow) {
+bool FetchedRoutes::tell(Peer& asker, const Flow& flow) {
   const CachedRoute* route = cache_.find(node_.hasher.key(flow));
   if (route != nullptr) node_.post.send(asker, msg::Found{flow, {route->host, route->hold}});
   return route != nullptr;
 }
 
-Time RecalledRoutes::ask_agents() {
+Time FetchedRoutes::ask_agents() {
   if (next_sweep_.due(node_.now())) sweep_ = {};
-  return sweep_.run(node_, [this](ShardId shard) { return recalls(shard); });
+  return sweep_.run(node_, [this](ShardId shard) { return fetches(shard); });
 }
 
-void RecalledRoutes::ask_sibling(const Key& key) {
-  if (!recalls(key.shard)) node_.post.send(recaller_of(key.shard), msg::Read{0, key.flow, Revision::kNone});
+void FetchedRoutes::ask_sibling(const Key& key) {
+  if (!fetches(key.shard)) node_.post.send(fetcher_of(key.shard), msg::Read{0, key.flow, Revision::kNone});
 }
 
 // The process that was last registered with the number of the shard's local home.
-NodeId RecalledRoutes::recaller_of(ShardId shard) const {
+NodeId FetchedRoutes::fetcher_of(ShardId shard) const {
   const SiteMembers& site = node_.peers.membership()->sites[node_.self.site];
   if (site.seating->seats.empty()) return NodeId::kNone;
   const NodeId holder = site.seating->seats[shard].holder;
@@ -61,9 +61,9 @@ NodeId RecalledRoutes::recaller_of(ShardId shard) const {
   return successor != NodeId::kNone ? successor : holder;
 }
 
-bool RecalledRoutes::recalls(ShardId shard) const {
-  const Peer* recaller = node_.peers.find(recaller_of(shard));
-  return recaller != nullptr && recaller->info.address == node_.self.address;
+bool FetchedRoutes::fetches(ShardId shard) const {
+  const Peer* fetcher = node_.peers.find(fetcher_of(shard));
+  return fetcher != nullptr && fetcher->info.address == node_.self.address;
 }
 
 }  // namespace ff

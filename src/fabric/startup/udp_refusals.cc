@@ -1,4 +1,4 @@
-#include "fabric/caretaker/udp_refusals.h"
+#include "fabric/startup/udp_refusals.h"
 
 namespace ff {
 namespace {

@@ -7,9 +7,9 @@
 
 namespace ff {
 
-class Canary {
+class TableDelay {
  public:
-  Canary(Node& node, Seats& seats) : node_(node), seats_(seats) {}
+  TableDelay(Node& node, Seats& seats) : node_(node), seats_(seats) {}
 
   void on_slow_round(ShardId shard);
   void on_pong(Peer& from, const msg::Pong& pong);

@@ -1,16 +1,13 @@
-#include "fabric/home/canary.h"
+#include "fabric/home/table_delay.h"
 
 namespace ff {
 namespace {
 
 constexpr Duration kPingFor = 2s;
-// Longer than a stall takes to be suspected, and a link to be bypassed.
-constexpr Duration kTolerated = 400ms;
-constexpr Duration kHeldUpFor = 1s;
 
 }  // namespace
 
-void Canary::on_slow_round(ShardId shard) {
+void TableDelay::on_slow_round(ShardId shard) {
   const Time now = node_.clocks.awake();
   if (now >= ping_until_) {
     shard_ = shard;
@@ -19,11 +16,11 @@ void Canary::on_slow_round(ShardId shard) {
   ping_until_ = now + kPingFor;
 }
 
-void Canary::on_pong(Peer& from, const msg::Pong& pong) {
+void TableDelay::on_pong(Peer& from, const msg::Pong& pong) {
   answered_[from.info.site] = std::max(answered_[from.info.site], from_wire(pong.sent));
 }
 
-Time Canary::tick() {
+Time TableDelay::tick() {
   const Time now = node_.clocks.awake();
   if (now >= ping_until_) return Time::max();
   if (!timer_.due(node_.now())) return timer_.next();
@@ -38,11 +35,11 @@ Time Canary::tick() {
       continue;
     }
     ++alive;
-    prompt += now - answered_[site] <= node_.peers.site(site).round_trip + kTolerated ? 1 : 0;
+    prompt += now - answered_[site] <= node_.peers.site(site).round_trip + kBypassedWithin ? 1 : 0;
   }
   // If only our own site answers in time, the delay is ours.
   if (alive > node_.settings.quorum() && prompt <= 1) {
-    node_.held_up_until = now + kHeldUpFor;
+    node_.held_up_until = now + kRouterTakes;
     ping_until_ = now + kPingFor;
   }
   return timer_.next();

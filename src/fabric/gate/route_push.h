@@ -1,4 +1,4 @@
-// The agent's half of the recall. When forwarders restart in several sites, it lists their routes to them
+// The agent's half of the fetch. When forwarders restart in several sites, it lists their routes to them
 // before they ask. That spares their players a wide-area round trip, and the asking repairs what is lost.
 #pragma once
 
@@ -8,9 +8,9 @@
 
 namespace ff {
 
-class Reminder {
+class RoutePush {
  public:
-  Reminder(Node& node, Gate& gate) : node_(node), gate_(gate) {}
+  RoutePush(Node& node, Gate& gate) : node_(node), gate_(gate) {}
 
   void on_membership(const Membership& membership);
 
@@ -19,11 +19,11 @@ class Reminder {
     NodeId predecessor;
     SiteId site;
     Time noticed_at;
-    bool reminded = false;
+    bool pushed = false;
   };
 
   void note_restarts(const Membership& membership);
-  void remind(NodeId successor, NodeId predecessor, const Seating& seating);
+  void push(NodeId successor, NodeId predecessor, const Seating& seating);
 
   Node& node_;
   Gate& gate_;

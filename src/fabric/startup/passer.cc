@@ -1,4 +1,4 @@
-#include "fabric/caretaker/passer.h"
+#include "fabric/startup/passer.h"
 
 namespace ff {
 namespace {

@@ -1,4 +1,4 @@
-#include "fabric/home/recall.h"
+#include "fabric/home/route_fetch.h"
 
 #include "fabric/common/epochs.h"
 #include "fabric/common/pages.h"
@@ -10,21 +10,21 @@ constexpr size_t kListsAtOnce = 16384;
 
 }  // namespace
 
-Time RecallSweep::run(Node& node, absl::FunctionRef<bool(ShardId)> wanted) {
+Time FetchSweep::run(Node& node, absl::FunctionRef<bool(ShardId)> wanted) {
   if (next_shard_ == node.settings.shards) return Time::max();
   if (!timer_.due(node.now())) return timer_.next();
   for (size_t asked = 0; next_shard_ < node.settings.shards && asked < kListsAtOnce; ++next_shard_) {
     const auto shard = static_cast<ShardId>(next_shard_);
     if (!wanted(shard)) continue;
     for (const SiteMembers& site : node.peers.membership()->sites) {
-      for (const HostRecord& host : *site.hosts) node.post.send(host.node.id, recall_of(shard));
+      for (const HostRecord& host : *site.hosts) node.post.send(host.node.id, route_fetch_of(shard));
       asked += site.hosts->size();
     }
   }
   return timer_.next();
 }
 
-void Recall::on_membership(const Membership& membership) {
+void RouteFetch::on_membership(const Membership& membership) {
   if (node_.now() - started_at_ > kRestartsTogetherWithin) return;
   if (predecessor_ == NodeId::kNone) predecessor_ = seated_predecessor(membership, node_.self);
   const bool others_unseated = std::ranges::any_of(membership.sites, [&](const SiteMembers& site) {
@@ -37,12 +37,12 @@ void Recall::on_membership(const Membership& membership) {
   if (begun_) transfers_.expect_new_seats(started_at_ + kRestartsTogetherWithin, others_unseated);
 }
 
-bool Recall::inherits(ShardId shard) const {
+bool RouteFetch::inherits(ShardId shard) const {
   return predecessor_ != NodeId::kNone && shard < node_.settings.shards &&
          seats_.holder(shard, node_.self.site) == predecessor_;
 }
 
-Time Recall::tick() {
+Time RouteFetch::tick() {
   if (!begun_) return Time::max();
   return sweep_.run(node_,
                     [this](ShardId shard) { return inherits(shard) || transfers_.awaits_homes(shard); });

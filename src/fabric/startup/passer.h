@@ -1,4 +1,5 @@
-// Passes a caretaker's packets on to the forwarders that it has just heard, those of its own site first.
+// Passes a startup forwarder's packets on to the forwarders that it has just heard, those of its own site
+// first.
 #pragma once
 
 #include <map>

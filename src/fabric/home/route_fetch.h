@@ -9,7 +9,7 @@
 namespace ff {
 
 // Asks every host for some shards' routes, once, at a pace that suits the largest fabric.
-class RecallSweep {
+class FetchSweep {
  public:
   Time run(Node& node, absl::FunctionRef<bool(ShardId)> wanted);
 
@@ -18,9 +18,9 @@ class RecallSweep {
   Periodic timer_{20ms};
 };
 
-class Recall {
+class RouteFetch {
  public:
-  Recall(Node& node, const Seats& seats, Transfers& transfers)
+  RouteFetch(Node& node, const Seats& seats, Transfers& transfers)
       : node_(node), seats_(seats), transfers_(transfers), started_at_(node.now()) {}
 
   void on_membership(const Membership& membership);
@@ -37,7 +37,7 @@ class Recall {
   Time started_at_;
   NodeId predecessor_ = NodeId::kNone;
   bool begun_ = false;
-  RecallSweep sweep_;
+  FetchSweep sweep_;
 };
 
 }  // namespace ff

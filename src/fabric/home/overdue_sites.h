@@ -9,9 +9,9 @@
 
 namespace ff {
 
-class RollCall {
+class OverdueSites {
  public:
-  explicit RollCall(const Node& node) : node_(node) {}
+  explicit OverdueSites(const Node& node) : node_(node) {}
 
   void on_proposed();
   void on_answer(SiteId site) { answered_at_[site] = node_.clocks.awake(); }

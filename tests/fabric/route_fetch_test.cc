@@ -9,11 +9,11 @@ namespace {
 using testing::IsEmpty;
 using testing::SizeIs;
 
-class RecallTest : public testing::Test {
+class RouteFetchTest : public testing::Test {
  protected:
   static constexpr uint16_t kFlows = 30;
 
-  RecallTest() { send_on_every_flow(); }
+  RouteFetchTest() { send_on_every_flow(); }
 
   void send_on_every_flow() {
     fabric_.to_servers.clear();
@@ -25,7 +25,7 @@ class RecallTest : public testing::Test {
   WiredFabric fabric_;
 };
 
-TEST_F(RecallTest, RoutesComeBackBeforeSeatsOrAView) {
+TEST_F(RouteFetchTest, RoutesComeBackBeforeSeatsOrAView) {
   fabric_.restart_forwarders({1, 2, 3});
   EXPECT_EQ(fabric_.forwarder(1).announcement(), Announcement::kLastResort);
   fabric_.run_for(20ms);
@@ -35,7 +35,7 @@ TEST_F(RecallTest, RoutesComeBackBeforeSeatsOrAView) {
   EXPECT_EQ(fabric_.forwarder(1).status().seats_caught_up, 0);
 }
 
-TEST_F(RecallTest, ALookupIsAnsweredByOtherForwardersThatHaveNoSeatsYet) {
+TEST_F(RouteFetchTest, ALookupIsAnsweredByOtherForwardersThatHaveNoSeatsYet) {
   fabric_.frozen = {1};
   fabric_.restart_forwarders({1, 2, 3});
   fabric_.run_for(20ms);
@@ -44,7 +44,7 @@ TEST_F(RecallTest, ALookupIsAnsweredByOtherForwardersThatHaveNoSeatsYet) {
   EXPECT_EQ(fabric_.forwarder(1).status().counters[Counter::kLookupAhead], kFlows);
 }
 
-TEST_F(RecallTest, AgentsListTheRoutesUnasked) {
+TEST_F(RouteFetchTest, AgentsListTheRoutesUnasked) {
   const size_t before = fabric_.tapped.size();
   fabric_.frozen = {1, 2, 3};
   fabric_.restart_forwarders({1, 2, 3});
@@ -55,7 +55,7 @@ TEST_F(RecallTest, AgentsListTheRoutesUnasked) {
   EXPECT_EQ(fabric_.forwarder(1).status().votes, kFlows);
 }
 
-TEST_F(RecallTest, ALoneRestartLeavesTheAgentsAloneAndIsOnlyALastResort) {
+TEST_F(RouteFetchTest, ALoneRestartLeavesTheAgentsAloneAndIsOnlyALastResort) {
   fabric_.restart_forwarders({1});
   EXPECT_EQ(fabric_.forwarder(1).announcement(), Announcement::kLastResort);
   fabric_.run_for(200ms);

@@ -1,5 +1,5 @@
 // A forwarder that etcd has yet to register.
-#include "fabric/caretaker.h"
+#include "fabric/startup_forwarder.h"
 
 #include <gmock/gmock.h>
 
@@ -27,10 +27,10 @@ struct Plug : Ports {
   std::vector<Owned> to_players;
 };
 
-// Forwarder 1 has died, and a caretaker has its address.
-class CaretakerTest : public testing::Test {
+// Forwarder 1 has died, and a startup forwarder has its address.
+class StartupForwarderTest : public testing::Test {
  protected:
-  CaretakerTest() {
+  StartupForwarderTest() {
     fabric_.from_player(1, datagram_);
     fabric_.run_for(200ms);
     fabric_.to_servers.clear();
@@ -42,28 +42,28 @@ class CaretakerTest : public testing::Test {
   void start(Duration wall_clock) {
     NodeInfo self = fuzzing::node_info(1);
     self.id = NodeId::kNone;
-    caretaker_ = std::make_unique<Caretaker>(fabric_.settings, self, plug_, wall_clock, fabric_.now);
+    startup_ = std::make_unique<StartupForwarder>(fabric_.settings, self, plug_, wall_clock, fabric_.now);
   }
   void from_player(Bytes packet, Duration age = {}) {
-    caretaker_->on_player_packets({&packet, 1}, fabric_.now - age, fabric_.now);
+    startup_->on_player_packets({&packet, 1}, fabric_.now - age, fabric_.now);
   }
-  void receive(Bytes datagram) { caretaker_->on_datagrams({&datagram, 1}, fabric_.now); }
+  void receive(Bytes datagram) { startup_->on_datagrams({&datagram, 1}, fabric_.now); }
   void run_for(Duration span) {
     for (const Time end = fabric_.now + span; fabric_.now < end; fabric_.run_for(1ms)) {
       for (; read_ < fabric_.tapped.size(); ++read_) {
         if (fabric_.tapped[read_].to == 1 && !deaf_) receive(Owned(fabric_.tapped[read_].bytes));
       }
-      caretaker_->tick(fabric_.now);
+      startup_->tick(fabric_.now);
     }
   }
   void hand_over() {
     fabric_.restart_forwarders({1});
     fabric_.frozen.erase(1);
-    caretaker_->hand_over(fabric_.forwarder(1), fabric_.now);
+    startup_->hand_over(fabric_.forwarder(1), fabric_.now);
   }
   void be_alone() {
     fabric_.frozen = {1, 2, 3};
-    caretaker_->on_membership(fabric_.membership(), fabric_.now);
+    startup_->on_membership(fabric_.membership(), fabric_.now);
   }
 
   WiredFabric fabric_;
@@ -71,12 +71,12 @@ class CaretakerTest : public testing::Test {
   const Flow flow_ = flow_from(1, Protocol::kTcp);
   const Owned syn_ = tcp_packet(flow_, {.seq = 77, .flags = tcp::kSyn});
   const Owned datagram_ = udp_packet(flow_from(2, Protocol::kUdp));  // Of an open flow.
-  std::unique_ptr<Caretaker> caretaker_;
+  std::unique_ptr<StartupForwarder> startup_;
   bool deaf_ = false;
   size_t read_ = 0;
 };
 
-TEST_F(CaretakerTest, PassesPacketsOnWithNoWordFromEtcd) {
+TEST_F(StartupForwarderTest, PassesPacketsOnWithNoWordFromEtcd) {
   from_player(datagram_);
   from_player(syn_);
   run_for(400ms);
@@ -84,7 +84,7 @@ TEST_F(CaretakerTest, PassesPacketsOnWithNoWordFromEtcd) {
   EXPECT_THAT(plug_.to_players, IsEmpty());
 }
 
-TEST_F(CaretakerTest, APacketThatIsPassedOnKeepsItsDeadline) {
+TEST_F(StartupForwarderTest, APacketThatIsPassedOnKeepsItsDeadline) {
   run_for(300ms);
   plug_.delay = 100ms;
   from_player(datagram_, kDeadline - plug_.delay);
@@ -96,7 +96,7 @@ TEST_F(CaretakerTest, APacketThatIsPassedOnKeepsItsDeadline) {
 }
 
 // The flow has sent to the other forwarder too, whose round is still under way.
-TEST_F(CaretakerTest, AlsoIfItWaitsThereBehindYoungerOnes) {
+TEST_F(StartupForwarderTest, AlsoIfItWaitsThereBehindYoungerOnes) {
   const Owned older = udp_packet(flow_from(3, Protocol::kUdp), 9);
   const Owned younger = udp_packet(flow_from(3, Protocol::kUdp), 10);
   constexpr Ballot kFabricsClock{1'000'000};
@@ -111,7 +111,7 @@ TEST_F(CaretakerTest, AlsoIfItWaitsThereBehindYoungerOnes) {
   EXPECT_EQ(fabric_.to_servers.back().bytes, younger);
 }
 
-TEST_F(CaretakerTest, KeepsItsPacketsFromAMonitorWhoseClockIsAboutToJump) {
+TEST_F(StartupForwarderTest, KeepsItsPacketsFromAMonitorWhoseClockIsAboutToJump) {
   deaf_ = true;
   run_for(300ms);
   const ClusterKey& key = fabric_.settings.keys.cluster.front();
@@ -122,7 +122,7 @@ TEST_F(CaretakerTest, KeepsItsPacketsFromAMonitorWhoseClockIsAboutToJump) {
   EXPECT_THAT(plug_.to_players, SizeIs(1));
 }
 
-TEST_F(CaretakerTest, RefusesASynThatIsTooOldToPassOn) {
+TEST_F(StartupForwarderTest, RefusesASynThatIsTooOldToPassOn) {
   run_for(300ms);
   plug_.delay = 100ms;
   from_player(syn_, kDeadline - plug_.delay);
@@ -130,19 +130,19 @@ TEST_F(CaretakerTest, RefusesASynThatIsTooOldToPassOn) {
   EXPECT_THAT(plug_.to_players, SizeIs(1));
 }
 
-TEST_F(CaretakerTest, TakesItsOwnIdOnceTheOthersUseIt) {
+TEST_F(StartupForwarderTest, TakesItsOwnIdOnceTheOthersUseIt) {
   run_for(300ms);
   fabric_.restart_forwarders({1});
   run_for(100ms);
   const size_t before = fabric_.tapped.size();
   from_player(datagram_);
-  caretaker_->tick(fabric_.now);
+  startup_->tick(fabric_.now);
   ASSERT_THAT(fabric_.tapped, SizeIs(before + 1));
   const auto opened = Sealer(fabric_.settings.keys.cluster).open(fabric_.tapped.back().bytes);
   EXPECT_EQ(std::get<Opened>(opened).header.from, fabric_.forwarder(1).status().self.id);
 }
 
-TEST_F(CaretakerTest, IsHeardAfterAnEarlierCaretaker) {
+TEST_F(StartupForwarderTest, IsHeardAfterAnEarlierStartupForwarder) {
   from_player(datagram_);
   run_for(400ms);
   start(1h + 400ms);
@@ -151,7 +151,7 @@ TEST_F(CaretakerTest, IsHeardAfterAnEarlierCaretaker) {
   EXPECT_THAT(fabric_.to_servers, SizeIs(2));
 }
 
-TEST_F(CaretakerTest, RecallsRoutesWhenNoForwarderIsLeftAndHandsThemOver) {
+TEST_F(StartupForwarderTest, FetchesRoutesWhenNoForwarderIsLeftAndHandsThemOver) {
   be_alone();
   from_player(datagram_);
   run_for(100ms);
@@ -161,20 +161,20 @@ TEST_F(CaretakerTest, RecallsRoutesWhenNoForwarderIsLeftAndHandsThemOver) {
   EXPECT_EQ(fabric_.forwarder(1).status().seats_caught_up, 0);
 }
 
-TEST_F(CaretakerTest, HandsPacketsOverOnceAndWithTheirAge) {
+TEST_F(StartupForwarderTest, HandsPacketsOverOnceAndWithTheirAge) {
   deaf_ = true;
   from_player(datagram_);
   run_for(100ms);
   from_player(datagram_);
   fabric_.run_for(kDeadline - 100ms);
   hand_over();
-  caretaker_->hand_over(fabric_.forwarder(1), fabric_.now);
+  startup_->hand_over(fabric_.forwarder(1), fabric_.now);
   fabric_.run_for(200ms);
   EXPECT_THAT(fabric_.to_servers, SizeIs(1));
 }
 
 // No other site answers, so the forwarder can only refuse it.
-TEST_F(CaretakerTest, ASynThatIsHandedOverKeepsItsDeadline) {
+TEST_F(StartupForwarderTest, ASynThatIsHandedOverKeepsItsDeadline) {
   be_alone();
   from_player(syn_);
   run_for(kDeadline / 2);
@@ -185,7 +185,7 @@ TEST_F(CaretakerTest, ASynThatIsHandedOverKeepsItsDeadline) {
   EXPECT_EQ(parse_packet(fabric_.to_players[0], Direction::kToClient).ack, 78U);
 }
 
-TEST_F(CaretakerTest, RefusesASynAtItsDeadline) {
+TEST_F(StartupForwarderTest, RefusesASynAtItsDeadline) {
   be_alone();
   from_player(syn_);
   run_for(kDeadline);
@@ -200,7 +200,7 @@ TEST_F(CaretakerTest, RefusesASynAtItsDeadline) {
   EXPECT_EQ(fabric_.forwarder(1).status().counters[Counter::kPlayerPackets], 1);
 }
 
-TEST_F(CaretakerTest, RefusesANewUdpFlowOnceAndKeepsItsPacketsFromTheForwarder) {
+TEST_F(StartupForwarderTest, RefusesANewUdpFlowOnceAndKeepsItsPacketsFromTheForwarder) {
   be_alone();
   const Owned first = udp_packet(flow_from(3, Protocol::kUdp));
   from_player(first);
@@ -216,7 +216,7 @@ TEST_F(CaretakerTest, RefusesANewUdpFlowOnceAndKeepsItsPacketsFromTheForwarder) 
   EXPECT_THAT(fabric_.to_players, IsEmpty());
 }
 
-TEST_F(CaretakerTest, RefusesNoUdpFlowOnceTheBarsHaveLapsed) {
+TEST_F(StartupForwarderTest, RefusesNoUdpFlowOnceTheBarsHaveLapsed) {
   be_alone();
   run_for(200ms);
   plug_.delay = 500ms;
@@ -225,7 +225,7 @@ TEST_F(CaretakerTest, RefusesNoUdpFlowOnceTheBarsHaveLapsed) {
   EXPECT_THAT(plug_.to_players, IsEmpty());
 }
 
-TEST_F(CaretakerTest, AnswersNothingElse) {
+TEST_F(StartupForwarderTest, AnswersNothingElse) {
   be_alone();
   Owned damaged = syn_;
   damaged.back() ^= 1;
@@ -239,18 +239,18 @@ TEST_F(CaretakerTest, AnswersNothingElse) {
   EXPECT_THAT(fabric_.to_servers, IsEmpty());
 }
 
-TEST_F(CaretakerTest, IsALastResortOnlyWhileEtcdMayStillAnswerOrNobodyElseRuns) {
-  EXPECT_EQ(caretaker_->announcement(), Announcement::kLastResort);
+TEST_F(StartupForwarderTest, IsALastResortOnlyWhileEtcdMayStillAnswerOrNobodyElseRuns) {
+  EXPECT_EQ(startup_->announcement(), Announcement::kLastResort);
   run_for(3s);
-  EXPECT_EQ(caretaker_->announcement(), Announcement::kLastResort);
+  EXPECT_EQ(startup_->announcement(), Announcement::kLastResort);
   run_for(2s);
-  EXPECT_EQ(caretaker_->announcement(), Announcement::kWithdrawn);
+  EXPECT_EQ(startup_->announcement(), Announcement::kWithdrawn);
   be_alone();
   run_for(200ms);
-  EXPECT_EQ(caretaker_->announcement(), Announcement::kLastResort);
+  EXPECT_EQ(startup_->announcement(), Announcement::kLastResort);
 }
 
-TEST_F(CaretakerTest, AReplayedDatagramCannotMakeItSilenceALiveForwarder) {
+TEST_F(StartupForwarderTest, AReplayedDatagramCannotMakeItSilenceALiveForwarder) {
   deaf_ = true;
   run_for(300ms);
   receive(seal(fabric_.settings.keys.cluster.front(), 3, 2, msg::Report{.clock = Ballot{1'000'000}}));
@@ -262,14 +262,14 @@ TEST_F(CaretakerTest, AReplayedDatagramCannotMakeItSilenceALiveForwarder) {
   EXPECT_THAT(fabric_.to_servers, SizeIs(1));
 }
 
-TEST_F(CaretakerTest, AForwarderWhoseOwnIdItUsedIsStillHeard) {
+TEST_F(StartupForwarderTest, AForwarderWhoseOwnIdItUsedIsStillHeard) {
   fabric_.restart_forwarders({1});
   read_ = fabric_.tapped.size();
   from_player(datagram_);
   run_for(400ms);
   EXPECT_THAT(fabric_.to_servers, SizeIs(1));
   fabric_.frozen.clear();
-  caretaker_->hand_over(fabric_.forwarder(1), fabric_.now);
+  startup_->hand_over(fabric_.forwarder(1), fabric_.now);
   fabric_.from_player(1, syn_);
   fabric_.run_for(200ms);
   EXPECT_EQ(fabric_.count(Counter::kDatagramReplayed), 0);
