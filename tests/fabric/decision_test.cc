@@ -73,6 +73,9 @@ TEST(Decision, ANewUdpFlow) {
        {"and for a second",
         [](Facts& f) { f.new_flow->waited = 1200ms, f.new_flow->tried = true; },
         {Action::kBar}},
+       {"the homes are too slow for a second",
+        [](Facts& f) { f.since_asked = 1100ms, f.new_flow->tried = true; },
+        {Action::kBar}},
        {"our own bar is in the way", [](Facts& f) { f.barred = 80ms; }, wait(80ms)},
        {"and time is short", [](Facts& f) { f.barred = 80ms, f.new_flow->waited = 600ms; }, kGone},
        {"the split may be ending", [](Facts& f) { f.quorum_in_sight = false; }, wait(500ms)},
@@ -195,17 +198,20 @@ TEST(Decision, CutProbesAQuietTcpClient) {
 }
 
 TEST(Decision, CutGivesAClientThatMayHaveBeenAwayAsLongAsTheDeadlineAllows) {
-  const auto first_seen = [](Duration into_outage, Duration outage, bool was_here) {
+  const auto seen_twice_by = [](Duration into_outage, Duration outage, bool was_here) {
     return [=](Facts& f) {
       f.silence->length = outage + 30ms;
-      f.presence = Presence{outage - into_outage, outage - into_outage, 0ms, was_here};
+      f.presence = Presence{outage - into_outage + 100ms, outage - into_outage, 500ms, was_here};
     };
   };
-  expect_rows(cut_off(/*tcp=*/false, 0ms),
-              {{"it turns up after a second", first_seen(1150ms, 1150ms, true), wait(395ms)},
-               {"and has not been seen to leave", first_seen(1150ms, 1545ms, true), kCut},
-               {"it is new here", first_seen(1150ms, 1545ms, false), kWait},
-               {"it turns up sooner, and will send again", first_seen(1s, 1545ms, true), kWait}});
+  expect_rows(
+      cut_off(/*tcp=*/false, 0ms),
+      {{"it turns up after a second", seen_twice_by(1150ms, 1150ms, true), wait(395ms)},
+       {"and has not been seen to leave", seen_twice_by(1150ms, 1545ms, true), kCut},
+       {"one packet shows no stay",
+        [](Facts& f) { f.silence->length = 1575ms, f.presence = Presence{395ms, 395ms, 0ms, true}; }, kWait},
+       {"it is new here", seen_twice_by(1150ms, 1545ms, false), kWait},
+       {"it turns up sooner, and will send again", seen_twice_by(1s, 1545ms, true), kWait}});
 }
 
 Duration stayed(bool tcp, const std::vector<Duration>& packets) {
@@ -221,6 +227,7 @@ TEST(Stay, BeginsAnewAfterAPauseThatIsLongForThisClient) {
   EXPECT_EQ(stayed(false, {0ms, 2s, 4s}), 2s) << "its pace is known by then";
   EXPECT_EQ(stayed(false, {0ms, 50ms, 100ms, 150ms, 350ms}), 350ms);
   EXPECT_EQ(stayed(false, {0ms, 50ms, 100ms, 150ms, 360ms}), 0s);
+  EXPECT_EQ(stayed(false, {0ms, 500ms, 600ms, 700ms, 800ms}), 300ms) << "its pace shows only later";
   EXPECT_EQ(stayed(false, {0ms, 1ms, 2ms, 3ms, 1s}), 1s) << "copies show no pace";
   EXPECT_EQ(stayed(true, {0ms, 50ms, 100ms, 150ms, 1100ms}), 1100ms);
   EXPECT_EQ(stayed(true, {0ms, 1070ms}), 0s) << "it would have answered a probe";

@@ -18,7 +18,8 @@ std::optional<Decision> try_round(const Facts& facts, const NewFlow& flow) {
     return in_time ? std::optional(wait(kRefuseFlowAfter - flow.waited)) : std::nullopt;
   if (!flow.may_win) return std::nullopt;
   if (facts.barred) return in_time ? std::optional(wait(*facts.barred)) : std::nullopt;
-  const bool opens = flow.has_packet && (flow.waited < kLastRoundAfter || !flow.tried);
+  // A round takes about as long as the homes have just taken to answer.
+  const bool opens = flow.has_packet && (!flow.tried || flow.waited + facts.since_asked < kLastRoundAfter);
   return opens ? std::optional(Decision{Action::kOpen}) : std::nullopt;
 }
 
@@ -66,8 +67,9 @@ Decision probe_for_proof(const Presence& client, Duration stuck, Duration due_in
 bool is_last_packet(const Facts& facts, Duration outage) {
   const Presence& client = *facts.presence;
   if (facts.tcp || !client.is_sparse()) return false;
+  if (client.stayed == client.since_packet) return false;  // One packet shows no stay.
   if (client.was_here && outage - client.since_packet >= kOutageAllowed + kBeat) return true;
-  return facts.new_flow && client.longest_gap >= kStay && client.stayed > client.since_packet;
+  return facts.new_flow && client.longest_gap >= kStay;
 }
 
 // For how long a packet shows that its client is here. A steady one soon sends again, so it is ended only in

@@ -31,14 +31,8 @@ class Stay {
       return;
     } else {
       const Duration gap = at - *last_;
-      if (gap > longest_pause(tcp)) {
-        since_ = at;
-        was_here_ = false;
-      }
-      if (gap >= kCopiesWithin) {
-        longest_gap_ = std::max(longest_gap_, gap);
-        ++gaps_;
-      }
+      if (gap > (tcp ? kOutageAllowed : longest_pause())) begin_anew(at);  // TCP is being probed.
+      if (gap >= kCopiesWithin) note_gap(at, gap, tcp);
     }
     last_ = at;
   }
@@ -58,7 +52,9 @@ class Stay {
     return {now - since_, now - last_.value_or(now), longest_gap_, was_here_};
   }
 
-  void carry(Archive& archive) { archive(since_, last_, longest_gap_, gaps_, was_here_, ack_); }
+  void carry(Archive& archive) {
+    archive(since_, last_, longest_gap_, longest_ended_at_, usual_gap_, gaps_, was_here_, ack_);
+  }
 
  private:
   static constexpr Duration kCopiesWithin = 20ms;
@@ -66,16 +62,26 @@ class Stay {
   static constexpr int kPaceVariesBy = 4;
   static constexpr uint32_t kLargestWindow = 1U << 22;
 
-  Duration longest_pause(bool tcp) const {
-    if (tcp) return kOutageAllowed;  // It is being probed.
-    const Duration at_most = std::max(kClientRetriesWithin, longest_gap_ + longest_gap_ / 4);
-    if (gaps_ < kGapsThatShowThePace) return at_most;
-    return std::clamp(kPaceVariesBy * longest_gap_, kSuspectAfter, at_most);
+  Duration longest_pause() const { return std::max(kClientRetriesWithin, longest_gap_ + longest_gap_ / 4); }
+  void begin_anew(Time at) {
+    since_ = std::max(since_, at);
+    was_here_ = false;
+  }
+  // A pause may prove to have been long only once the client's pace is known.
+  void note_gap(Time at, Duration gap, bool tcp) {
+    if (gap > longest_gap_) longest_ended_at_ = at;
+    usual_gap_ = std::max(usual_gap_, std::min(gap, longest_gap_));
+    longest_gap_ = std::max(longest_gap_, gap);
+    if (++gaps_ > kGapsThatShowThePace && !tcp &&
+        longest_gap_ > std::max(kPaceVariesBy * usual_gap_, kSuspectAfter))
+      begin_anew(longest_ended_at_);
   }
 
   Time since_{};
   std::optional<Time> last_;
   Duration longest_gap_{};
+  Time longest_ended_at_{};
+  Duration usual_gap_{};  // The second longest.
   uint32_t gaps_ = 0;
   bool was_here_ = false;
   std::optional<uint32_t> ack_;
