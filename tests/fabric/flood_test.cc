@@ -177,6 +177,17 @@ TEST_F(Flood, AfterAFailureASynThatGetsNoTurnIsRefusedAndNotDeferred) {
   EXPECT_EQ(sent_to(player_), 1);
 }
 
+TEST_F(Flood, ThatIsOverRefusesNobodyAfterAFailure) {
+  flood(Protocol::kTcp, 2s);
+  fabric_.run_for(500ms);
+  fabric_.frozen = {3, 6};
+  fabric_.run_for(500ms);
+  for (uint16_t port = 1; port <= 20; ++port) fabric_.from_player(1, syn(flow_from(port, Protocol::kTcp)));
+  serve();
+  fabric_.run_for(100ms);
+  EXPECT_EQ(serve().size(), 20);
+}
+
 TEST_F(Flood, AClientThatWasDeferredBeforeAHandoverIsAnsweredAtItsSecondSyn) {
   flood(Protocol::kTcp, 2s);
   fabric_.from_player(1, syn(player_));

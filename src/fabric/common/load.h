@@ -46,9 +46,10 @@ class Load {
   bool behind() const { return inbox_behind_ || clocks_.awake() < packets_behind_until_; }
   // Then other sites' new connections must do without this home, or wait too.
   bool far_behind() const { return packets_far_behind_ && clocks_.awake() < packets_behind_until_; }
+  bool lately_behind() const { return clocks_.awake() < slow_until_; }
   bool inbox_behind() const { return inbox_behind_; }
   // What `work` counts for against the pace of a task that has no deadline.
-  size_t weigh(size_t work) const { return clocks_.awake() < slow_until_ ? work * kSlowdown : work; }
+  size_t weigh(size_t work) const { return lately_behind() ? work * kSlowdown : work; }
   // Whether a question that is this late is most likely in a queue, as those were that are being answered.
   bool may_be_queued(Duration late) const {
     return inbox_behind_ || (late < 2 * answers_late_ && clocks_.awake() - answered_at_ < answers_late_);

@@ -336,7 +336,9 @@ void Openings::on_confirmed(const Key& key) {
 
 void Openings::fail(Opening& opening, msg::Refusal why) {
   const bool got_no_turn = opening.waiting || opening.no_place;
-  if (got_no_turn) why = msg::Refusal::kBusy;
+  const bool too_busy =
+      why == msg::Refusal::kTimeout && opening.key.flow.is_tcp() && node_.load.lately_behind();
+  if (got_no_turn || too_busy) why = msg::Refusal::kBusy;
   const Key key = opening.key;
   const Answer answer = opening.answer;
   const Failure failure{why,           opening.admitted_to, opening.persist, opening.answer.received,

@@ -20,7 +20,11 @@ void UnconfirmedShares::Places::refill(double room, double share, double part_of
 Share UnconfirmedShares::take(Protocol protocol, bool repeated, bool last_chance) {
   for (const Share share : {Share::kRepeaters, Share::kCommon}) {
     Places& from = places(protocol, share);
-    if ((share == Share::kRepeaters && !repeated) || from.full()) continue;
+    const bool reserved = share == Share::kRepeaters && !repeated;
+    // A last chance may be a repeat, for all we know.
+    const bool borrows = last_chance && protocol == Protocol::kTcp &&
+                         places(protocol, Share::kCommon).full() && from.used < from.limit / 2;
+    if ((reserved && !borrows) || from.full()) continue;
     if (from.credit >= 1) {
       --from.credit;
     } else if (protocol == Protocol::kTcp && !(last_chance && last_chances_.take(node_.now()))) {
