@@ -29,8 +29,12 @@ class PathCheck {
     if (answered != unanswered_.end()) unanswered_.erase(unanswered_.begin(), answered + 1);
   }
 
-  void on_ping(uint8_t ping) { pong_ = ping; }
-  bool owes_pong() const { return pong_ != 0; }
+  // An `urgent` pong goes in a datagram of its own if no other takes it along.
+  void on_ping(uint8_t ping, bool urgent) {
+    pong_urgent_ = pong_urgent() || urgent;
+    pong_ = ping;
+  }
+  bool pong_urgent() const { return pong_ != 0 && pong_urgent_; }
   uint8_t take_pong() { return std::exchange(pong_, 0); }
 
   bool awaits_pong() const { return !unanswered_.empty(); }
@@ -42,7 +46,7 @@ class PathCheck {
   }
   // One lost datagram must not leave an idle path broken.
   bool should_repeat(Time now, Duration round_trip) const {
-    return awaits_pong() && now - unanswered_.front().sent >= patience_for(round_trip) + kPongWaits &&
+    return awaits_pong() && now - unanswered_.front().sent >= patience_for(round_trip) + kBeat &&
            (ping_due(now) || !unanswered_.back().prompt);
   }
   // A peer that is only slow counts too. That costs its messages a hop, and nothing else.
@@ -64,6 +68,7 @@ class PathCheck {
   Time pinged_at_{};
   uint8_t last_ping_ = 0;
   uint8_t pong_ = 0;
+  bool pong_urgent_ = false;
 };
 
 }  // namespace ff

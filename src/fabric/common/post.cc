@@ -79,18 +79,14 @@ void Post::dispatch(Batch& batch) {
     own_.emplace_back(batch.messages().begin(), batch.messages().end());
   } else if (!goes_by_relay(batch)) {
     transmit(batch);
-  } else if (batch.channel == Channel::kLiveness) {
-    transmit(batch);  // Heartbeats go on trying a cut link, which is how its repair is seen.
-    relay_heartbeats(batch);
   } else {
     relay_through(paths_.next_hop(to), batch);
+    if (batch.channel == Channel::kLiveness) copy_heartbeats(batch);
   }
   restart(batch);
 }
 
-void Post::transmit(Batch& batch) {
-  seal_and_send(batch, batch.channel != Channel::kLiveness && batch.to->path.ping_due(clocks_.awake()));
-}
+void Post::transmit(Batch& batch) { seal_and_send(batch, batch.to->path.ping_due(clocks_.awake())); }
 
 void Post::seal_and_send(Batch& batch, bool pings) {
   has_sent_ = true;
@@ -135,11 +131,12 @@ void Post::relay_through(Peer& hop, Batch& batch) {
                      batch.messages()});
 }
 
-// Through every monitor of the third site, so that the crash of one relay does not make a whole site suspect.
-void Post::relay_heartbeats(Batch& batch) {
-  Peer* relay = paths_.bypass(*batch.to);
+// They go on trying the direct way, which is how a link's repair is seen. Round a cut link they go through every
+// monitor of the third site, so that the crash of one relay does not make a whole site suspect.
+void Post::copy_heartbeats(Batch& batch) {
+  transmit(batch);
+  const Peer* relay = paths_.bypass(*batch.to);
   if (relay == nullptr) return;
-  relay_through(*relay, batch);
   for (const NodeId id : peers_.heard_relays()) {
     Peer* other = peers_.find(id);
     if (other != nullptr && other != relay && other->info.site == relay->info.site)
@@ -191,7 +188,7 @@ Time Post::check_paths() {
       // Liveness has an explanation for the silence.
       if (!peers_.alive(*peer) || paths_.bypass(*peer) != nullptr) path.forget_pings();
       const bool repeats = path.should_repeat(clocks_.awake(), peers_.round_trip(*peer));
-      if (repeats || path.owes_pong()) transmit_empty(*peer, repeats);
+      if (repeats || path.pong_urgent()) transmit_empty(*peer, repeats);
       path.watched = path.awaits_pong();
       return !path.watched;
     });
@@ -199,11 +196,7 @@ Time Post::check_paths() {
   return watched_.empty() ? Time::max() : check_at_;
 }
 
-bool Post::goes_by_relay(const Batch& batch) const {
-  if (batch.relays) return false;
-  return batch.channel == Channel::kLiveness ? paths_.bypass(*batch.to) != nullptr
-                                             : &paths_.next_hop(*batch.to) != batch.to;
-}
+bool Post::goes_by_relay(const Batch& batch) const { return !batch.relays && &paths_.next_hop(*batch.to) != batch.to; }
 
 Time Post::flush_until(Time limit) {
   // What is relayed goes first, since it joins other batches. Those may be new, and so grow the list.
@@ -280,8 +273,8 @@ std::optional<Letter> Post::open(Bytes datagram) {
   if (!is_fresh(*from, header)) return drop(Counter::kDatagramReplayed);
   if (header.pong != 0) from->path.on_pong(header.pong);
   if (header.ping != 0) {
-    watch(*from);
-    from->path.on_ping(header.ping);
+    if (header.channel != Channel::kLiveness) watch(*from);  // A heartbeat's pong rides on the next one back.
+    from->path.on_ping(header.ping, header.channel != Channel::kLiveness);
   }
   // Flow-table messages may have queued for long, so they say little about the present.
   if (header.channel != Channel::kTable && !body.empty()) from->heard_at = clocks_.awake();

@@ -117,7 +117,7 @@ class Post {
   void seal_and_send(Batch& batch, bool pings);
   void transmit_empty(Peer& to, bool pings);
   void relay_through(Peer& hop, Batch& batch);
-  void relay_heartbeats(Batch& batch);
+  void copy_heartbeats(Batch& batch);
   template <typename Envelope>
   void enclose(Peer& hop, Channel channel, uint8_t dscp, const Envelope& envelope);
   Peer* learn(const msg::Address& address);
