@@ -28,3 +28,5 @@ The bypass of a cut link between sites uses the same envelope.
 - **"Send a separate ping beside each flow-table datagram."** That doubled a thin pair's datagrams.
 - **"One bit is enough: I have heard you lately."** On a long link an old pong then clears a newer lost ping, and a break is seen half a round trip later, or with thin traffic never. Pings are numbered.
 - **"No timer is needed."** An agent that crashed with a pong unsent left an idle path marked broken for ever. An unanswered ping is repeated.
+- **"Heartbeats have three monitors, and need no detour."** A monitor that could not hear a one-forwarder site suspected all of it, and its hosts held back replies: 12 of 1,000
+  simulated runs were up to 4.8 s late. With heartbeats on the same rule, none of 2,000 was. In `scenarios/broken-path.toml` the worst delay is about 320 ms.

@@ -131,8 +131,8 @@ void Post::relay_through(Peer& hop, Batch& batch) {
                      batch.messages()});
 }
 
-// They go on trying the direct way, which is how a link's repair is seen. Round a cut link they go through every
-// monitor of the third site, so that the crash of one relay does not make a whole site suspect.
+// They go on trying the direct way, which is how a link's repair is seen. Round a cut link they go through
+// every monitor of the third site, so that the crash of one relay does not make a whole site suspect.
 void Post::copy_heartbeats(Batch& batch) {
   transmit(batch);
   const Peer* relay = paths_.bypass(*batch.to);
@@ -196,7 +196,9 @@ Time Post::check_paths() {
   return watched_.empty() ? Time::max() : check_at_;
 }
 
-bool Post::goes_by_relay(const Batch& batch) const { return !batch.relays && &paths_.next_hop(*batch.to) != batch.to; }
+bool Post::goes_by_relay(const Batch& batch) const {
+  return !batch.relays && &paths_.next_hop(*batch.to) != batch.to;
+}
 
 Time Post::flush_until(Time limit) {
   // What is relayed goes first, since it joins other batches. Those may be new, and so grow the list.
