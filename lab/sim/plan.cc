@@ -69,6 +69,7 @@ Settings draw_settings(Random& random, const Plan& plan) {
   settings.max_flows = plan.rough() && random.chance(0.1) ? random.between(16, 64) : 4096;
   settings.max_datagram = random.one_of<size_t>({1452, 1452, 576});
   settings.bundle = random.chance(0.7);
+  if (settings.keys.hash_seed % 3 == 0) settings.small_fabric_nodes = 0;  // Lanes, however few the nodes.
   return settings;
 }
 

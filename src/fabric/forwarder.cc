@@ -151,8 +151,9 @@ struct Forwarder::Parts {
     if (member.beat_due()) {
       const Membership& membership = *node.peers.membership();
       const bool settled = home.transfers().all_caught_up();
-      member.beat(
-          {.known = membership.revision, .settled = settled ? newest_seating(membership) : Revision::kNone});
+      member.beat({.closed = draining ? 1U : 0U,
+                   .known = membership.revision,
+                   .settled = settled ? newest_seating(membership) : Revision::kNone});
     }
     collector.tick();
     // In this order, since each may give work to those after it.

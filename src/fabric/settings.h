@@ -10,12 +10,13 @@ struct Settings {
   size_t sites = 0;
   std::vector<Service> services;
   Keys keys;
-  uint32_t shards = kShards;     // A power of two, the same on every node.
-  size_t max_flows = 8'000'000;  // A forwarder's votes, or an agent's holds.
-  size_t max_datagram = 1452;    // Records share a datagram up to this size; a larger record goes alone.
-  bool bundle = true;            // Whether players' packets may share a datagram.
-  bool nudge = true;             // Whether an agent undoes TCP's back-off after a gap.
-  uint64_t random_seed = 0;      // Differs for every process.
+  uint32_t shards = kShards;       // A power of two, the same on every node.
+  size_t max_flows = 8'000'000;    // A forwarder's votes, or an agent's holds.
+  size_t max_datagram = 1452;      // Records share a datagram up to this size; a larger record goes alone.
+  bool bundle = true;              // Whether players' packets may share a datagram.
+  bool nudge = true;               // Whether an agent undoes TCP's back-off after a gap.
+  size_t small_fabric_nodes = 48;  // Up to here there are no lanes, and all nodes talk to each other.
+  uint64_t random_seed = 0;        // Differs for every process.
 
   size_t quorum() const { return sites / 2 + 1; }
   // The fewest sites that meet every quorum.

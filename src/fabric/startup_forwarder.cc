@@ -26,7 +26,9 @@ void give_up_on(Node& node, Bytes bytes) {
 // The parts that need an id, and which of them takes each message and packet.
 struct StartupForwarder::Speaker {
   Speaker(Settings settings, const NodeInfo& self, Ports& ports, Time started)
-      : node(std::move(settings), self, 0, ports, started), started_at(started) {}
+      : node(std::move(settings), self, 0, ports, started), started_at(started) {
+    node.post.speak_as_caretaker();
+  }
 
   void read(std::span<const Letter> letters) {
     for (const Letter& letter : letters) node.read(letter, *this);

@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "membership/ids.h"
+#include "membership/lane.h"
 
 namespace ff {
 
@@ -74,9 +75,10 @@ struct Membership {
   std::vector<Retirement> retired;
   std::shared_ptr<const Steering> steering;
 
-  // Weighted Maglev hashing in two levels: a site, then one of its hosts. Hosts that are not `usable` are
-  // passed over. kNone only if no usable host has weight for the service.
-  NodeId pick_host(ServiceId service, uint64_t hash, absl::FunctionRef<bool(NodeId)> usable) const;
+  // Weighted Maglev hashing in two levels: a site, then one of its hosts in the lane. Hosts that are not
+  // `usable` are passed over. kNone only if no usable host has weight for the service.
+  NodeId pick_host(ServiceId service, uint64_t hash, absl::FunctionRef<bool(NodeId)> usable,
+                   Lane lane = {}) const;
 };
 
 // Fills in `next.steering`, reusing the tables of `previous` (which may be null) for unchanged sites.

@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <numeric>
 
 #include "hashing/mix.h"
 
@@ -12,6 +13,7 @@ namespace {
 
 // With five sites of six unusable, 3 picks in 1,000 are left for the scan.
 constexpr int kDrawsBeforeScan = 32;
+constexpr uint32_t kDrawsForEachLane = 8;  // 3 picks in 10,000 then leave their lane.
 
 // Hands out a table that exists already, if one has the wanted entries.
 class TableCache {
@@ -43,20 +45,54 @@ std::vector<std::pair<uint64_t, const HostRecord*>> sorted_by_key(size_t site,
   return keyed;
 }
 
+std::vector<Stretch> lay_out(const SteeringTable& table, const std::vector<std::string_view>& names) {
+  std::vector<size_t> order(names.size());
+  std::iota(order.begin(), order.end(), 0);
+  std::ranges::sort(order, {}, [&](size_t at) { return names[at]; });
+  const auto point_after = [&](uint64_t weight) {
+    return static_cast<uint64_t>(0x1p32 * static_cast<double>(weight) /
+                                 static_cast<double>(std::max(table.total_weight, uint64_t{1})));
+  };
+  std::vector<Stretch> stretches(names.size());
+  for (uint64_t weight = 0; const size_t at : order) {
+    stretches[at].begin = point_after(weight);
+    weight += table.entries[at].weight;
+    stretches[at].end = point_after(weight);
+  }
+  return stretches;
+}
+
+// Draws a host by Maglev, and a point of its stretch, until the point is in the lane. A change of hosts thus
+// moves few picks. The draws number about as many as the lanes, and each lane has that much less traffic.
+NodeId pick_in_lane(const HostPool& hosts, uint64_t hash, Lane lane) {
+  if (lane.count == 1) return NodeId::kNone;
+  const Stretch wanted = lane.stretch();
+  for (uint32_t draw = 0; draw < kDrawsForEachLane * lane.count; ++draw) {
+    const uint64_t bits = remix(~hash + draw);
+    const uint16_t at = maglev_pick(hosts.table->slots, static_cast<uint32_t>(bits));
+    const uint64_t point = hosts.stretches[at].point(static_cast<uint32_t>(bits >> 32));
+    if (point - wanted.begin < wanted.end - wanted.begin) return hosts.hosts[at];
+  }
+  return NodeId::kNone;
+}
+
 std::shared_ptr<const SiteSteering> steer_site(size_t site, const SiteMembers& members,
                                                const SiteSteering* previous) {
   SiteSteering next{.source = members.hosts};
   std::vector<std::vector<MaglevEntry>> entries;  // By service.
+  std::vector<std::vector<std::string_view>> names;
   for (const auto& [key, host] : sorted_by_key(site, *members.hosts)) {
     for (const BackendRecord& backend : host->backends) {
       if (backend.service >= entries.size()) {
         entries.resize(backend.service + 1U);
         next.pools.resize(entries.size());
+        names.resize(entries.size());
       }
       // A drained host stays in the list, so that draining never changes a table's size.
       std::vector<NodeId>& hosts = next.pools[backend.service].hosts;
       if (hosts.empty() || hosts.back() != host->node.id) {
         hosts.push_back(host->node.id);
+        names[backend.service].push_back(host->name);
         entries[backend.service].push_back({.key = key});
       }
       if (!backend.draining) entries[backend.service].back().weight += backend.weight;
@@ -69,6 +105,7 @@ std::shared_ptr<const SiteSteering> steer_site(size_t site, const SiteMembers& m
   }
   for (size_t service = 0; service < entries.size(); ++service) {
     next.pools[service].table = cache.get(std::move(entries[service]));
+    next.pools[service].stretches = lay_out(*next.pools[service].table, names[service]);
   }
   return std::make_shared<const SiteSteering>(std::move(next));
 }
@@ -104,7 +141,8 @@ const HostPool* Steering::pool(size_t site, size_t service) const {
   return service < pools.size() ? &pools[service] : nullptr;
 }
 
-NodeId Steering::pick(ServiceId service, uint64_t hash, absl::FunctionRef<bool(NodeId)> usable) const {
+NodeId Steering::pick(ServiceId service, uint64_t hash, absl::FunctionRef<bool(NodeId)> usable,
+                      Lane lane) const {
   if (service >= site_tables_.size() || site_tables_[service]->slots.empty()) return NodeId::kNone;
   // Each draw starts again from the sites, so an unusable host's share is spread over all the others.
   for (int draw = 0; draw < kDrawsBeforeScan; ++draw) {
@@ -112,7 +150,10 @@ NodeId Steering::pick(ServiceId service, uint64_t hash, absl::FunctionRef<bool(N
     const uint16_t site = maglev_pick(site_tables_[service]->slots, static_cast<uint32_t>(hash >> 32));
     const HostPool& hosts = sites_[site]->pools[service];
     const NodeId host = hosts.hosts[maglev_pick(hosts.table->slots, static_cast<uint32_t>(hash))];
-    if (usable(host)) return host;
+    if (!usable(host)) continue;
+    // An unusable host's share goes to all the others too, and not only to its lane.
+    const NodeId near = pick_in_lane(hosts, hash, lane);
+    return near != NodeId::kNone && usable(near) ? near : host;
   }
   return scan(service, hash, usable);
 }
@@ -133,8 +174,9 @@ NodeId Steering::scan(ServiceId service, uint64_t hash, absl::FunctionRef<bool(N
   return chosen;
 }
 
-NodeId Membership::pick_host(ServiceId service, uint64_t hash, absl::FunctionRef<bool(NodeId)> usable) const {
-  return steering ? steering->pick(service, hash, usable) : NodeId::kNone;
+NodeId Membership::pick_host(ServiceId service, uint64_t hash, absl::FunctionRef<bool(NodeId)> usable,
+                             Lane lane) const {
+  return steering ? steering->pick(service, hash, usable, lane) : NodeId::kNone;
 }
 
 void build_steering(Membership& next, const Membership* previous) {

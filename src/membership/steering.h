@@ -16,7 +16,8 @@ struct SteeringTable {
 // The hosts of one site that have a backend for one service.
 struct HostPool {
   std::shared_ptr<const SteeringTable> table;
-  std::vector<NodeId> hosts;  // In the order of the table's entries.
+  std::vector<NodeId> hosts;       // In the order of the table's entries.
+  std::vector<Stretch> stretches;  // Likewise.
 };
 
 struct SiteSteering {
@@ -28,7 +29,7 @@ class Steering {
  public:
   Steering(const std::vector<SiteMembers>& members, const Steering* previous);
 
-  NodeId pick(ServiceId service, uint64_t hash, absl::FunctionRef<bool(NodeId)> usable) const;
+  NodeId pick(ServiceId service, uint64_t hash, absl::FunctionRef<bool(NodeId)> usable, Lane lane) const;
 
   // Null if the site has no backend for the service, or for any later one.
   const HostPool* pool(size_t site, size_t service) const;

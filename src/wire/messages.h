@@ -336,7 +336,8 @@ struct Beat {
   Ballot clock;
   uint64_t sent;
   bool host;
-  uint64_t closed;   // A host's: a bit for each service that it takes no new connections for.
+  uint64_t
+      closed;  // A bit for each service that a host takes no new connections for; 1 if a forwarder drains.
   Revision known;    // A forwarder's membership.
   Revision settled;  // The newest seating that a forwarder knows, if all its homes have caught up.
   bool reply;        // It only answers a view, and does not ask the receiver to be a monitor.
@@ -392,10 +393,12 @@ struct Relay {  // Messages for a forwarder to pass on.
   Address to;
   Address from;
   uint8_t hops;  // How many have passed them on so far.
+  Channel channel;
   Bytes messages;
 };
 struct Relayed {  // Their last hop.
   Address from;
+  Channel channel;
   Bytes messages;
 };
 

@@ -104,10 +104,12 @@ class Sampler {
     fill(relay.to);
     fill(relay.from);
     fill(relay.hops);
+    fill(relay.channel);
     relay.messages = enclosed();
   }
   void fill(msg::Relayed& relayed) {
     fill(relayed.from);
+    fill(relayed.channel);
     relayed.messages = enclosed();
   }
   Bytes enclosed() {

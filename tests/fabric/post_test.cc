@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include <ranges>
 #include <set>
 
 #include "fabric/common/node.h"
@@ -154,6 +155,49 @@ TEST(Relay, KeepsDatagramsWithinTheLimit) {
   EXPECT_EQ(network.arrivals.size(), largest - 19);
   for (const Owned& datagram : network.sent)
     ASSERT_LE(datagram.size(), fuzzing::small_settings().max_datagram);
+}
+
+// The most nodes that any one has sent a datagram to.
+size_t most_peers(const Network& network) {
+  std::map<NodeId, std::set<NodeId>> peers;
+  for (const Owned& datagram : network.sent) {
+    const Header header = std::get<Opened>(read_unchecked(datagram)).header;
+    peers[header.from].insert(header.to);
+  }
+  return std::ranges::max(peers | std::views::values | std::views::transform(std::ranges::size));
+}
+
+void send_all_to_all(Network& network) {
+  for (const auto& [from, sender] : network.nodes) {
+    for (const auto& [to, receiver] : network.nodes) {
+      const bool both_hosts = from % 100 > 50 && to % 100 > 50;
+      if (from != to && !both_hosts) network.send(from, to, udp_packet(flow_from(1, Protocol::kUdp)));
+    }
+  }
+  network.run_for(10ms);
+}
+
+TEST(Lanes, EveryNodeReachesEveryOtherThroughFewPeers) {
+  Network network(12, 24);
+  send_all_to_all(network);
+  EXPECT_EQ(network.arrivals.size(), 36 * 35 + 2 * 36 * 72);
+  EXPECT_EQ(most_peers(network), 11 + 2 + 3 * 2);  // Its site, its namesakes, and its lane's hosts.
+}
+
+TEST(Lanes, ASilentRelayIsPassedOver) {
+  Network network(12, 24);
+  const NodeId relay =
+      network.nodes.at(1)->lanes.relay_to(*network.nodes.at(1)->peers.find(NodeId{170}))->info.id;
+  network.broken.emplace(1, fmt::underlying(relay));
+  EXPECT_THAT(network.lost_of_stream(1, 170, 500ms), testing::AllOf(testing::Gt(0), testing::Le(25)));
+}
+
+TEST(Lanes, ABusyPeerIsTalkedToDirectly) {
+  Network network(12, 24);
+  const Node& node = *network.nodes.at(1);
+  EXPECT_NE(node.lanes.relay_to(*node.peers.find(NodeId{170})), nullptr);
+  network.lost_of_stream(1, 170, 1100ms);
+  EXPECT_EQ(node.lanes.relay_to(*node.peers.find(NodeId{170})), nullptr);
 }
 
 TEST(Dscp, EveryDatagramHasThatOfItsPacketsAlsoThroughARelay) {

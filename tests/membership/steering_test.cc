@@ -139,6 +139,54 @@ TEST(Steering, DoesNotDependOnTheSnapshotsBefore) {
   }
 }
 
+// Each of three sites of forwarders brings a third of the connections, evenly over its lanes.
+TEST(Lanes, SharesFollowWeightsWithUnequalSitesAndUnusableHosts) {
+  std::vector<Hosts> sites(3);
+  std::map<uint32_t, double> weights;
+  for (uint32_t id = 1; id <= 36; ++id) {
+    const uint32_t weight = id % 9 == 0 ? 1000 : 100 + 50 * (id % 3);
+    sites[id <= 20 ? 0 : 1 + id % 2].push_back(host(id, {{.weight = weight}}));
+    if (id > 5) weights[id] = weight;  // The first five are neighbours, and fill whole lanes.
+  }
+  const Membership membership = fabric(sites);
+  constexpr uint64_t kEach = 200'000;
+  std::map<uint32_t, double> picks;
+  for (const uint32_t lanes : {3U, 16U, 41U}) {
+    for (uint64_t hash = 0; hash < kEach; ++hash) {
+      const Lane lane{static_cast<uint32_t>(hash % lanes), lanes};
+      ++picks[number(membership.pick_host(0, hash * lanes, [](NodeId id) { return number(id) > 5; }, lane))];
+    }
+  }
+  double total = 0;
+  for (const auto& [id, weight] : weights) total += weight;
+  EXPECT_EQ(picks.size(), weights.size());
+  for (const auto& [id, weight] : weights)
+    EXPECT_NEAR(picks[id] / (3 * kEach) / (weight / total), 1, 0.05) << id;
+}
+
+TEST(Lanes, HoldFewHostsOfEverySite) {
+  const Membership membership = even_fabric(6, 300);
+  std::map<uint32_t, uint64_t> picks;
+  for (uint64_t hash = 0; hash < kPicks; ++hash)
+    ++picks[number(membership.pick_host(0, hash, anyone, {7, 100}))];
+  std::erase_if(picks, [](const auto& entry) { return entry.second < kPicks / 1000; });
+  EXPECT_EQ(picks.size(), 6 * 3);
+  uint64_t in_lane = 0;
+  for (const auto& [id, count] : picks) in_lane += count;
+  EXPECT_GT(in_lane, kPicks * 0.998);
+}
+
+TEST(Lanes, ADrainMovesFewPicks) {
+  const Membership before = even_fabric(6, 49);
+  const Membership after = edited(before, 2, [](Hosts& hosts) { hosts[7].backends[0].draining = true; });
+  uint64_t moved = 0;
+  for (uint64_t hash = 0; hash < kPicks; ++hash) {
+    const Lane lane{static_cast<uint32_t>(hash % 4), 4};
+    moved += after.pick_host(0, hash, anyone, lane) != before.pick_host(0, hash, anyone, lane) ? 1 : 0;
+  }
+  EXPECT_LT(moved, kPicks / 30);
+}
+
 TEST(Steering, ServicesWithTheSameWeightsShareATable) {
   const Membership membership =
       fabric({{host(1, {{.service = 0}, {.service = 1}, {.service = 2, .weight = 5}})}});

@@ -16,7 +16,8 @@ struct Node {
         hasher(settings.keys.hash_seed, settings.shards),
         clocks(start),
         peers(settings, self, clocks),
-        post(settings, self, life, clocks, peers, ports, counters) {}
+        lanes(settings, self, peers),
+        post(settings, self, life, clocks, peers, lanes, ports, counters) {}
 
   Time now() const { return clocks.now(); }
   // Its players are better served elsewhere, so the router may be taking them away. Unless the other sites
@@ -103,6 +104,7 @@ struct Node {
   Load load{clocks};
   Counters counters;
   Peers peers;
+  Lanes lanes;
   Post post;
   Notifier notifier{ports, counters, clocks.now()};
   Time held_up_until{};  // Set by the TableDelay, on the awake clock.

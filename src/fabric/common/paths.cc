@@ -13,9 +13,12 @@ Peer* Paths::bypass(const Peer& to) const {
   return relay == NodeId::kNone ? nullptr : peers_.find(relay);
 }
 
-Peer& Paths::next_hop(Peer& to, NodeId origin, NodeId last_hop) const {
+Peer& Paths::next_hop(Peer& to, const Journey& journey) const {
   Peer* hop = bypass(to);
-  if (hop == nullptr && broken(to)) hop = detour(to, origin, last_hop);
+  if (hop != nullptr) return *hop;
+  hop = journey.by_lanes ? lanes_.relay_to(to) : nullptr;
+  if (hop != nullptr && can_relay(*hop)) return *hop;
+  hop = broken(to) ? detour(to, journey) : nullptr;
   return hop != nullptr ? *hop : to;
 }
 
@@ -25,7 +28,7 @@ bool Paths::can_relay(const Peer& peer) const {
 
 // A forwarder beside either end adds no distance, and uses other addresses and ports. A host's own site is
 // tried first, since it is there that the host is known to be heard.
-Peer* Paths::detour(const Peer& to, NodeId origin, NodeId last_hop) const {
+Peer* Paths::detour(const Peer& to, const Journey& journey) const {
   const Membership* membership = peers_.membership();
   if (membership == nullptr) return nullptr;
   absl::InlinedVector<SiteId, kMaxSites + 2> sites{to.info.site, self_.site};
@@ -40,7 +43,8 @@ Peer* Paths::detour(const Peer& to, NodeId origin, NodeId last_hop) const {
     for (size_t step = 0, tries = 0; step < forwarders.size() && tries < kTriesInASite; ++step) {
       Peer& peer = *peers_.find(forwarders[(first + step) % forwarders.size()].node.id);
       const NodeId id = peer.info.id;
-      if (id == self_.id || id == to.info.id || id == origin || id == last_hop || !peers_.alive(peer))
+      if (id == self_.id || id == to.info.id || id == journey.origin || id == journey.last_hop ||
+          !peers_.alive(peer))
         continue;
       if (can_relay(peer)) return &peer;
       ++tries;

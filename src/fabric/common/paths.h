@@ -1,19 +1,24 @@
 // Chooses the next hop toward a peer: the peer itself, or a forwarder that relays.
 #pragma once
 
-#include "fabric/common/peers.h"
+#include "fabric/common/lanes.h"
 
 namespace ff {
 
 class Paths {
  public:
-  Paths(const NodeInfo& self, const Clocks& clocks, const Peers& peers)
-      : self_(self), clocks_(clocks), peers_(peers) {}
+  struct Journey {
+    bool by_lanes = false;
+    NodeId origin = NodeId::kNone;  // A message never goes back to these two.
+    NodeId last_hop = NodeId::kNone;
+  };
+
+  Paths(const NodeInfo& self, const Clocks& clocks, const Peers& peers, const Lanes& lanes)
+      : self_(self), clocks_(clocks), peers_(peers), lanes_(lanes) {}
 
   // The forwarder in a third site that takes our messages to `to`, if the link between the sites is cut.
   Peer* bypass(const Peer& to) const;
-  // Never the message's `origin`, nor the node that it has just come from.
-  Peer& next_hop(Peer& to, NodeId origin = NodeId::kNone, NodeId last_hop = NodeId::kNone) const;
+  Peer& next_hop(Peer& to, const Journey& journey) const;
   // The peer lives, and does not answer on the direct path.
   bool broken(const Peer& to) const { return !answers(to) && peers_.alive(to); }
   // Those that have been broken for too long to be only slow.
@@ -22,11 +27,12 @@ class Paths {
  private:
   bool answers(const Peer& to) const { return !to.path.broken(clocks_.awake(), peers_.round_trip(to)); }
   bool can_relay(const Peer& peer) const;
-  Peer* detour(const Peer& to, NodeId origin, NodeId last_hop) const;
+  Peer* detour(const Peer& to, const Journey& journey) const;
 
   NodeInfo self_;
   const Clocks& clocks_;
   const Peers& peers_;
+  const Lanes& lanes_;
 };
 
 }  // namespace ff

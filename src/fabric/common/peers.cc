@@ -51,6 +51,7 @@ Peer* Peers::learn(const NodeInfo& info, bool introduced) {
 
 void Peers::on_membership(std::shared_ptr<const Membership> membership) {
   const std::shared_ptr<const Membership> before = std::exchange(membership_, std::move(membership));
+  ++memberships_;
   absl::flat_hash_set<NodeId> gone;
   std::erase_if(unlisted_, [&](NodeId id) { return passed(id) && gone.insert(id).second; });
   for (size_t site = 0; site < settings_.sites; ++site) {
@@ -273,10 +274,6 @@ bool Peers::accepts(NodeId host, ServiceId service) const {
   if (peer->excepted) return peer->contact <= Contact::kRelayed && (peer->closed >> service & 1) == 0;
   // A host that its own site's monitors do not know yet may not have started.
   return !has_view() || registered_at(host) <= sites_[peer->info.site].view.covers;
-}
-
-NodeId Peers::pick_host(ServiceId service, uint64_t hash) const {
-  return membership_->pick_host(service, hash, [&](NodeId host) { return accepts(host, service); });
 }
 
 bool Peers::may_be_retired(NodeId host) const {

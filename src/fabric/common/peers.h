@@ -26,6 +26,15 @@ struct Peer {
     uint64_t* mark = nullptr;  // An agent's lasting copy of the number after the highest received.
   };
 
+  // Kept by Lanes.
+  struct Place {
+    Stretch stretch;
+    Lane lane;  // A forwarder's, as is the number.
+    uint16_t number = 0;
+    bool busy = false;
+    uint64_t sent_bytes = 0;
+  };
+
   NodeInfo info;
   bool introduced = false;  // Both of its addresses are known, not only the one that we use.
   bool replaced = false;    // A forwarder that is still seated, but whose number another process has taken.
@@ -47,6 +56,7 @@ struct Peer {
   uint64_t stamp = 0;
   std::array<Link, kChannels> links;
   PathCheck path;
+  Place place;
 
   // All but what the membership says.
   void carry(Archive& archive);
@@ -90,6 +100,8 @@ class Peers {
   bool has_view() const { return changes_ > 0; }
   // Rises whenever a node's health may have changed.
   uint64_t changes() const { return changes_; }
+  // Rises with that, and with each membership. It is 0 until there is one.
+  uint64_t version() const { return membership_ ? changes_ + memberships_ : 0; }
   // Rises whenever a node or a site fails.
   uint64_t failures() const { return failures_; }
   const SiteState& site(SiteId site) const { return sites_[site]; }
@@ -133,8 +145,6 @@ class Peers {
   // For how long the node has not been alive.
   Duration trouble(const Peer& peer) const;
   bool accepts(NodeId host, ServiceId service) const;
-  // Maglev's choice among the hosts that accept.
-  NodeId pick_host(ServiceId service, uint64_t hash) const;
   // Its site has just come back, and may have retired it in a membership that has yet to reach us.
   bool may_be_retired(NodeId host) const;
 
@@ -177,6 +187,7 @@ class Peers {
   Duration quorum_round_trip_{};
   Duration longest_round_trip_{};
   uint64_t changes_ = 0;
+  uint64_t memberships_ = 0;
   uint64_t failures_ = 0;
   Time lacked_quorum_at_{};
 };

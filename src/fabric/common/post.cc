@@ -27,25 +27,27 @@ const Endpoint& address_of(const NodeInfo& node, SiteId seen_from) {
   return node.site == seen_from ? node.address : node.wan_address;
 }
 
-// Without its messages. An id takes up to 5 bytes, a length 3, and a type, a site and a count of hops 1 each.
+// Without its messages. An id takes up to 5 bytes, a length 3, and a type, a site, the channel and a count of
+// hops 1 each.
 size_t envelope_bytes(const NodeInfo& self) {
   const size_t endpoint = self.address.address.is_v4() && self.wan_address.address.is_v4() ? 7 : 19;
-  return 1 + 2 * (5 + 1 + endpoint) + 1 + 3;
+  return 1 + 2 * (5 + 1 + endpoint) + 1 + 1 + 3;
 }
 
 }  // namespace
 
 Post::Post(const Settings& settings, const NodeInfo& self, uint32_t life, const Clocks& clocks, Peers& peers,
-           Ports& ports, Counters& counters)
+           Lanes& lanes, Ports& ports, Counters& counters)
     : settings_(settings),
       self_(self),
       first_sequence_(uint64_t{life} << kSequenceBitsPerLife),
       clocks_(clocks),
       peers_(peers),
+      lanes_(lanes),
       ports_(ports),
       counters_(counters),
       sealer_(settings.keys.cluster),
-      paths_(self, clocks, peers),
+      paths_(self, clocks, peers, lanes),
       room_(settings.max_datagram - kTagBytes - envelope_bytes(self)) {}
 
 size_t Post::largest_packet() const {
@@ -77,10 +79,13 @@ void Post::dispatch(Batch& batch) {
   Peer& to = *batch.to;
   if (to.info.id == self_.id) {
     own_.emplace_back(batch.messages().begin(), batch.messages().end());
-  } else if (!goes_by_relay(batch)) {
+    return restart(batch);
+  }
+  if (batch.channel != Channel::kLiveness) lanes_.note_sent(to, batch.messages().size());
+  if (Peer& hop = next_hop(batch); &hop == &to) {
     transmit(batch);
   } else {
-    relay_through(paths_.next_hop(to), batch);
+    relay_through(hop, batch);
     if (batch.channel == Channel::kLiveness) copy_heartbeats(batch);
   }
   restart(batch);
@@ -114,20 +119,21 @@ void Post::transmit_empty(Peer& to, bool pings) {
 }
 
 template <typename Envelope>
-void Post::enclose(Peer& hop, Channel channel, uint8_t dscp, const Envelope& envelope) {
-  Batch& batch = batch_for(hop, channel, dscp);
+void Post::enclose(Peer& hop, uint8_t dscp, const Envelope& envelope) {
+  Batch& batch = batch_for(hop, envelope.channel, dscp);
   append(batch, envelope, settings_.max_datagram - kTagBytes);
   batch.relays = true;
   batch.due = clocks_.now();
-  if (channel == Channel::kTunnel && !settings_.bundle) dispatch(batch);
+  if (envelope.channel == Channel::kTunnel && !settings_.bundle) dispatch(batch);
 }
 
 void Post::relay_through(Peer& hop, Batch& batch) {
   const Peer& to = *batch.to;
-  enclose(hop, batch.channel, batch.dscp,
+  enclose(hop, batch.dscp,
           msg::Relay{{to.info.id, to.info.site, address_of(to.info, hop.info.site)},
                      {self_.id, self_.site, address_of(self_, to.info.site)},
                      0,
+                     batch.channel,
                      batch.messages()});
 }
 
@@ -150,15 +156,17 @@ Peer* Post::learn(const msg::Address& address) {
 }
 
 void Post::pass_on(const Letter& letter, const msg::Relay& relay) {
-  Peer* to = learn(relay.to);
+  Peer* to = relay.channel <= Channel::kLiveness ? learn(relay.to) : nullptr;
   if (to == nullptr) return;
   counters_.add(Counter::kRelayed);
-  const bool last = relay.hops + 1 >= kMostHops || letter.channel == Channel::kLiveness;
-  Peer& hop = last ? *to : paths_.next_hop(*to, relay.from.id, letter.from->info.id);
-  if (&hop == to) return enclose(hop, letter.channel, letter.dscp, msg::Relayed{relay.from, relay.messages});
+  const NodeId last_hop = letter.from->info.id;
+  const bool last = relay.hops + 1 >= kMostHops || relay.channel == Channel::kLiveness;
+  // A forwarder has chosen us for its receiver's sake, and a host only because we are beside it.
+  Peer& hop = last ? *to : paths_.next_hop(*to, {letter.from->is_host, relay.from.id, last_hop});
+  if (&hop == to) return enclose(hop, letter.dscp, msg::Relayed{relay.from, relay.channel, relay.messages});
   msg::Relay next = relay;
   ++next.hops;
-  enclose(hop, letter.channel, letter.dscp, next);
+  enclose(hop, letter.dscp, next);
 }
 
 std::optional<Letter> Post::unwrap(const Letter& letter, const msg::Relayed& relayed) {
@@ -167,8 +175,8 @@ std::optional<Letter> Post::unwrap(const Letter& letter, const msg::Relayed& rel
     counters_.add(Counter::kDatagramRetiredSender);
     return std::nullopt;
   }
-  if (letter.channel != Channel::kTable) from->heard_at = clocks_.awake();
-  return Letter{from, true, relayed.messages, letter.channel, letter.stale, letter.dscp};
+  if (relayed.channel != Channel::kTable) from->heard_at = clocks_.awake();
+  return Letter{from, true, relayed.messages, relayed.channel, letter.stale, letter.dscp};
 }
 
 void Post::watch(Peer& peer) {
@@ -196,16 +204,21 @@ Time Post::check_paths() {
   return watched_.empty() ? Time::max() : check_at_;
 }
 
-bool Post::goes_by_relay(const Batch& batch) const {
-  return !batch.relays && &paths_.next_hop(*batch.to) != batch.to;
+// A heartbeat speaks of its own path, and a packet that shares no datagram gains nothing by lanes.
+Peer& Post::next_hop(const Batch& batch) const {
+  if (batch.relays) return *batch.to;
+  return paths_.next_hop(*batch.to, {.by_lanes = batch.channel == Channel::kTable ||
+                                                 (batch.channel == Channel::kTunnel && settings_.bundle)});
 }
 
 Time Post::flush_until(Time limit) {
+  lanes_.tick(clocks_.now());
   // What is relayed goes first, since it joins other batches. Those may be new, and so grow the list.
   for (const bool only_relayed : {true, false}) {
     for (size_t index = 0; index < open_.size(); ++index) {  // NOLINT(modernize-loop-convert)
       Batch& batch = *open_[index];
-      if (!batch.empty() && batch.due <= limit && (!only_relayed || goes_by_relay(batch))) dispatch(batch);
+      if (!batch.empty() && batch.due <= limit && (!only_relayed || &next_hop(batch) != batch.to))
+        dispatch(batch);
     }
   }
   Time next = Time::max();

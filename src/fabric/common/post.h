@@ -41,7 +41,7 @@ class Post {
  public:
   // `life` counts the processes that have used this node's id, so that sequence numbers never repeat.
   Post(const Settings& settings, const NodeInfo& self, uint32_t life, const Clocks& clocks, Peers& peers,
-       Ports& ports, Counters& counters);
+       Lanes& lanes, Ports& ports, Counters& counters);
 
   template <typename Message>
   void send(Peer& to, const Message& message) {
@@ -73,6 +73,7 @@ class Post {
   // time.
   static uint64_t sequence_at(Duration wall_clock);
   void number_from(uint64_t sequence) { first_sequence_ = sequence; }
+  void speak_as_caretaker() { is_caretaker_ = true; }
   bool has_sent() const { return has_sent_; }
 
   void set_keys(const std::vector<ClusterKey>& keys) { sealer_.set_keys(keys); }
@@ -91,7 +92,12 @@ class Post {
   template <typename Message>
   static constexpr bool kCarriesPacket = requires(Message message) { Bytes{message.packet}; };
 
+  // Inside a site nothing holds flow-table messages up, so they need no datagrams of their own. But a
+  // caretaker's must not pass for a sign of life from the process whose id it has.
+  bool shares_datagrams(const Peer& to) const { return to.info.site == self_.site && !is_caretaker_; }
+
   Batch& batch_for(Peer& to, Channel channel, uint8_t dscp) {
+    if (channel == Channel::kTable && shares_datagrams(to)) channel = Channel::kTunnel;
     Batch* batch = to.links[static_cast<size_t>(channel)].batch;
     while (batch != nullptr && batch->dscp != dscp) batch = batch->next;
     return batch != nullptr ? *batch : begin(to, channel, dscp);
@@ -119,9 +125,9 @@ class Post {
   void relay_through(Peer& hop, Batch& batch);
   void copy_heartbeats(Batch& batch);
   template <typename Envelope>
-  void enclose(Peer& hop, Channel channel, uint8_t dscp, const Envelope& envelope);
+  void enclose(Peer& hop, uint8_t dscp, const Envelope& envelope);
   Peer* learn(const msg::Address& address);
-  bool goes_by_relay(const Batch& batch) const;
+  Peer& next_hop(const Batch& batch) const;
   void watch(Peer& peer);
   Time check_paths();
   Time flush_until(Time limit);
@@ -131,8 +137,10 @@ class Post {
   NodeInfo self_;
   uint64_t first_sequence_;
   bool has_sent_ = false;
+  bool is_caretaker_ = false;
   const Clocks& clocks_;
   Peers& peers_;
+  Lanes& lanes_;
   Ports& ports_;
   Counters& counters_;
   Sealer sealer_;

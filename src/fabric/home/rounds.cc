@@ -1,5 +1,7 @@
 #include "fabric/home/rounds.h"
 
+#include "fabric/home/host_choice.h"
+
 namespace ff {
 namespace {
 
@@ -23,7 +25,7 @@ void Rounds::on_open(Peer& from, const msg::Open& open) {
   if (rounds_.size() >= kMaxRounds) return refuse_now(msg::Refusal::kBusy);
   const NodeId voted = voted_host(key);
   if (voted == NodeId::kNone && home_.votes().full()) return refuse_now(msg::Refusal::kTableFull);
-  const NodeId host = voted != NodeId::kNone ? voted : choose_host(key);
+  const NodeId host = voted != NodeId::kNone ? voted : choose_host(key, from.info.id);
   if (host == NodeId::kNone) return refuse_now(msg::Refusal::kNoBackend);
 
   node_.counters.add(Counter::kRoundStarted);
@@ -46,21 +48,12 @@ NodeId Rounds::voted_host(const Key& key) const {
   return best != nullptr ? NodeId{best->host} : NodeId::kNone;
 }
 
-NodeId Rounds::choose_host(const Key& key) const {
-  const std::optional<ServiceId> service = find_service(node_.settings.services, key.flow);
-  if (!service) return NodeId::kNone;
-
+NodeId Rounds::choose_host(const Key& key, NodeId ingress) const {
   const Peers& peers = node_.peers;
-  const NodeId first = peers.pick_host(*service, key.hash);
-  // Other ingresses may miss nobody. If one of them proposed another host, its refusal could end a UDP flow.
-  const auto doubtful = [&](NodeId host) {
+  return ff::choose_host(node_, key, ingress, [&](NodeId host) {
     return peers.may_be_retired(host) ||
            (key.flow.is_tcp() && overdue_sites_.missing(peers.find(host)->info.site));
-  };
-  if (first == NodeId::kNone || !doubtful(first)) return first;
-  const NodeId surer = peers.membership()->pick_host(
-      *service, key.hash, [&](NodeId host) { return peers.accepts(host, *service) && !doubtful(host); });
-  return surer != NodeId::kNone ? surer : first;
+  });
 }
 
 void Rounds::begin(Round& round, NodeId host) {
@@ -194,7 +187,7 @@ void Rounds::retry(Round& round) {
     return refuse(round, msg::Refusal::kTimeout);
   }
   if (node_.peers.health(round.host) == Health::kDead) {
-    const NodeId other = choose_host(round.key);
+    const NodeId other = choose_host(round.key, round.ingress);
     return other != NodeId::kNone ? begin(round, other) : refuse(round, msg::Refusal::kDeadHost);
   }
   if (round.epoch != home_.seats().epoch(round.key.shard)) {

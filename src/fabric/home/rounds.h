@@ -40,7 +40,7 @@ class Rounds {
   };
 
   NodeId voted_host(const Key& key) const;
-  NodeId choose_host(const Key& key) const;
+  NodeId choose_host(const Key& key, NodeId ingress) const;
   void begin(Round& round, NodeId host);
   void name_collector(Round& round);
   void propose(Round& round);
