@@ -2,6 +2,7 @@
 #pragma once
 
 #include "membership/service.h"
+#include "packet/time.h"
 #include "wire/keys.h"
 
 namespace ff {
@@ -14,6 +15,7 @@ struct Settings {
   size_t max_flows = 8'000'000;    // A forwarder's votes, or an agent's holds.
   size_t max_datagram = 1452;      // Records share a datagram up to this size; a larger record goes alone.
   bool bundle = true;              // Whether players' packets may share a datagram.
+  Duration batch{};                // A node wakes, and sends datagrams that are not full, at most this often.
   bool nudge = true;               // Whether an agent undoes TCP's back-off after a gap.
   size_t small_fabric_nodes = 48;  // Up to here there are no lanes, and all nodes talk to each other.
   uint64_t random_seed = 0;        // Differs for every process.

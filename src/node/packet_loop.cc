@@ -48,7 +48,7 @@ PacketLoop::PacketLoop(const Config& config, Link& link, Inheritance& inheritanc
       fabric_(inheritance.open("fabric", [&] { return UdpSocket::bind(config.node.address); })),
       link_(link),
       inheritance_(inheritance),
-      batch_(config.batch),
+      batch_(config.settings.batch),
       pacer_(batch_ > 0us ? Pacer(batch_, 0) : Pacer::under_load()) {
   use_huge_pages_for_tables();
 }

@@ -174,7 +174,7 @@ void read_node(const TomlValue& table, Config& config) {
   settings.max_flows = table["max_flows"].integer(1, kMaxFlows, settings.max_flows);
   settings.max_datagram = table["max_datagram"].integer(512, 65'000, settings.max_datagram);
   settings.bundle = table["bundle"].flag(settings.bundle);
-  config.batch = Duration{table["batch_us"].integer(0, kLongestBatch.count(), 0)};
+  config.settings.batch = Duration{table["batch_us"].integer(0, kLongestBatch.count(), 0)};
 }
 
 // `peers` is a list for the players, and one endpoint for the servers.

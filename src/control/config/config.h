@@ -92,7 +92,7 @@ struct Config {
   Role role = Role::kForwarder;
   NodeInfo node;  // Without an id.
   std::optional<Endpoint> admin;
-  Duration batch{};  // The least time between two passes of the packet loop, unless there is a backlog.
+
   std::optional<LinkConfig> players;  // Absent only for an agent whose servers are behind a TUN device.
 
   uint16_t forwarder_number = 0;

@@ -41,7 +41,7 @@ void check_reload(const Config& running, const Config& next) {
   require(before.services == after.services, "service");
   require(running.node == next.node && running.admin == next.admin && before.max_flows == after.max_flows &&
               before.max_datagram == after.max_datagram && before.bundle == after.bundle &&
-              running.batch == next.batch,
+              running.settings.batch == next.settings.batch,
           "node");
   require(running.players == next.players, "players");
   require(running.role == next.role && running.forwarder_number == next.forwarder_number, "forwarder");

@@ -211,6 +211,13 @@ Peer& Post::next_hop(const Batch& batch) const {
                                                  (batch.channel == Channel::kTunnel && settings_.bundle)});
 }
 
+// A node that is too busy to rest must not lose its batches as well. One that rests may wake a little early.
+Time Post::flush() {
+  if (clocks_.now() < flush_at_) return flush_at_;
+  flush_at_ = clocks_.now() + settings_.batch * 7 / 8;
+  return flush_until(clocks_.now());
+}
+
 Time Post::flush_until(Time limit) {
   lanes_.tick(clocks_.now());
   // What is relayed goes first, since it joins other batches. Those may be new, and so grow the list.

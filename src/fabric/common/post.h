@@ -58,7 +58,7 @@ class Post {
   }
 
   // Sends what is due, and returns when the rest will be.
-  Time flush() { return flush_until(clocks_.now()); }
+  Time flush();
   void flush_all() { flush_until(Time::max()); }
 
   std::optional<Letter> open(Bytes datagram);
@@ -148,6 +148,7 @@ class Post {
   size_t room_;                  // For a batch that may yet be put in an envelope.
   std::vector<NodeId> watched_;  // The peers that owe us a pong, or that we owe one.
   Time check_at_{};
+  Time flush_at_{};
   std::function<uint64_t*(NodeId, Channel)> find_mark_;
   std::vector<std::unique_ptr<Batch>> open_;
   std::vector<std::unique_ptr<Batch>> spare_;
