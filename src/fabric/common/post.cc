@@ -130,7 +130,7 @@ void Post::enclose(Peer& hop, uint8_t dscp, const Envelope& envelope) {
 void Post::relay_through(Peer& hop, Batch& batch) {
   const Peer& to = *batch.to;
   enclose(hop, batch.dscp,
-          msg::Relay{{to.info.id, to.info.site, address_of(to.info, hop.info.site)},
+          msg::Relay{address_for(hop, to),
                      {self_.id, self_.site, address_of(self_, to.info.site)},
                      0,
                      batch.channel,
@@ -150,8 +150,15 @@ void Post::copy_heartbeats(Batch& batch) {
   }
 }
 
+// Of a node in our site that nobody has introduced, we know only the address that works here.
+msg::Address Post::address_for(const Peer& hop, const Peer& to) const {
+  const bool known = to.introduced || to.info.site != self_.site || hop.info.site == self_.site;
+  return {to.info.id, to.info.site, known ? address_of(to.info, hop.info.site) : Endpoint{}};
+}
+
 Peer* Post::learn(const msg::Address& address) {
   if (address.id == self_.id) return nullptr;
+  if (address.endpoint == Endpoint{}) return peers_.find(address.id);
   return peers_.learn({address.id, address.site, address.endpoint, address.endpoint}, false);
 }
 
@@ -165,6 +172,7 @@ void Post::pass_on(const Letter& letter, const msg::Relay& relay) {
   Peer& hop = last ? *to : paths_.next_hop(*to, {letter.from->is_host, relay.from.id, last_hop});
   if (&hop == to) return enclose(hop, letter.dscp, msg::Relayed{relay.from, relay.channel, relay.messages});
   msg::Relay next = relay;
+  next.to = address_for(hop, *to);
   ++next.hops;
   enclose(hop, letter.dscp, next);
 }

@@ -126,6 +126,7 @@ class Post {
   void copy_heartbeats(Batch& batch);
   template <typename Envelope>
   void enclose(Peer& hop, uint8_t dscp, const Envelope& envelope);
+  msg::Address address_for(const Peer& hop, const Peer& to) const;
   Peer* learn(const msg::Address& address);
   Peer& next_hop(const Batch& batch) const;
   void watch(Peer& peer);
