@@ -2,6 +2,7 @@
 
 #include "fabric/common/numbers.h"
 #include "fabric/invariant.h"
+#include "hashing/mix.h"
 
 namespace ff {
 namespace {
@@ -12,6 +13,7 @@ constexpr size_t kMostBytes = size_t{64} << 20;
 }  // namespace
 
 Peer* forwarder_near(const Node& node, const Seats& seats, ShardId shard, const Peer& host) {
+  if (Peer* beside = node.lanes.forwarder_beside(host, static_cast<uint32_t>(remix(shard)))) return beside;
   const SiteId site = host.info.site;
   if (site == node.self.site) return node.peers.find(node.self.id);
   if (seats.alive(shard, site) || !node.peers.site_alive(site))
@@ -41,9 +43,11 @@ void MovedPackets::on_moved(Peer& from, msg::Moved moved) {
   const Key key = node_.hasher.key(packet.flow);
   Peer* host = node_.peers.find(home_.votes().best(key).host);
   const bool host_lives = host != nullptr && node_.peers.alive(*host);
-  if (host_lives && host->info.site == node_.self.site) return ask(*host, moved, packet);
-  if (went_to_every_site) return;
+  if (went_to_every_site && !(host_lives && host->info.site == node_.self.site)) return;
   Peer* next = host_lives ? forwarder_near(node_, home_.seats(), key.shard, *host) : nullptr;
+  if (host_lives && host->info.site == node_.self.site &&
+      (next->info.id == node_.self.id || !node_.peers.alive(*next)))
+    return ask(*host, moved, packet);
   if (next == nullptr || !node_.peers.alive(*next))
     return node_.post.send(from,
                            msg::Returned{moved.received, NodeId::kNone, home_.hint(from, key), moved.packet});
