@@ -61,7 +61,7 @@ include(lab/kernel/bird_files.cmake)
 
 file(GLOB cli_sources CONFIGURE_DEPENDS cli/*.cc)
 add_executable(flowfabric ${cli_sources})
-target_link_libraries(flowfabric PRIVATE ff_node CLI11::CLI11)
+target_link_libraries(flowfabric PRIVATE ff_node absl::time CLI11::CLI11)
 set_source_files_properties(cli/program.cc PROPERTIES COMPILE_DEFINITIONS FLOWFABRIC_VERSION="${PROJECT_VERSION}")
 
 file(GLOB lab_cli_sources CONFIGURE_DEPENDS cli/lab/*.cc)

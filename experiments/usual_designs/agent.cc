@@ -100,4 +100,11 @@ AgentStatus Agent::status() const {
 
 std::optional<uint16_t> Agent::backend_of(const Flow& flow) const { return parts_->backend_of(flow); }
 
+const EndingLog& Agent::resets() const {
+  static const EndingLog kNone;
+  return kNone;
+}
+
+const EndingLog& Agent::refusals() const { return resets(); }
+
 }  // namespace ff

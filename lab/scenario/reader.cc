@@ -8,6 +8,7 @@
 
 #include "lab/scenario/event_reader.h"
 #include "membership/ids.h"
+#include "membership/service.h"
 
 namespace ff::lab {
 namespace {
@@ -116,6 +117,9 @@ Topology read_topology(const TomlValue& table) {
   t.duplicate = table["duplicate"].number(0, 1, 0);
   t.jitter_ms = table["jitter_ms"].number(0, kMaxRoundTripMs, 0);
   t.max_flows_per_forwarder = table["max_flows_per_forwarder"].integer(0, kMaxConnections, 0);
+  t.udp_goodbye = table["udp_goodbye"].text("");
+  if (t.udp_goodbye.size() > kMaxGoodbyeBytes)
+    table["udp_goodbye"].fail(fmt::format("expected {} bytes at most", kMaxGoodbyeBytes));
   return t;
 }
 

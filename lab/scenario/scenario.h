@@ -33,6 +33,7 @@ struct Topology {
   double duplicate = 0;
   double jitter_ms = 0;
   uint64_t max_flows_per_forwarder = 0;  // 0: the product's default.
+  std::string udp_goodbye;
 };
 
 struct TrafficGroup {

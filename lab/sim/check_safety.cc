@@ -25,7 +25,10 @@ void Safety::check_packet(const Packet& packet) const {
   if (!history_.made_by_fabric(packet.bytes)) return;
   const bool control =
       packet.kind == PacketKind::kIcmpError || (packet.kind == PacketKind::kTcp && packet.payload.empty());
-  if (!control || !checksums_hold(packet)) {
+  const std::vector<uint8_t>& goodbye = plan_.settings.services.front().udp_goodbye;
+  const bool is_goodbye =
+      packet.kind == PacketKind::kUdp && !goodbye.empty() && std::ranges::equal(packet.payload, goodbye);
+  if (!(control || is_goodbye) || !checksums_hold(packet)) {
     throw Violation(Breach::kWrongBytes, fmt::format("nobody sent {}", describe(packet, history_)));
   }
 }

@@ -8,6 +8,7 @@ namespace {
 // A UDP client is never silent, and gives up well before the fabric may take its flow for idle.
 constexpr Duration kUdpPatience = 8s;
 constexpr Duration kUdpWriteGap = 1s;
+static_assert(kUdpPatience + kUdpWriteGap < kUdpClientTimeout);
 
 }  // namespace
 
@@ -107,7 +108,7 @@ void Client::write() {
 
 void Client::receive_udp(const Packet& packet) {
   if (connection_.ended) return;
-  if (packet.kind == PacketKind::kIcmpError)
+  if (packet.kind == PacketKind::kIcmpError || world_.history.made_by_fabric(packet.bytes))
     return on_end(connection_.established ? End::kReset : End::kRefused, &packet);
   if (world_.history.connection_of(packet.bytes) != &connection_) return;
   if (!connection_.established) on_open();

@@ -55,6 +55,12 @@ std::vector<SitePlan> draw_sites(Random& random, Kind kind) {
   return sites;
 }
 
+// With dice of its own, so that a new option leaves the runs that do not have it as they were.
+void draw_options(Random random, Service& service) {
+  if (random.chance(0.2)) service.udp_goodbye = {'b', 'y', 'e'};
+  if (random.chance(0.5)) service.udp_timeout = kUdpClientTimeout;
+}
+
 Settings draw_settings(Random& random, const Plan& plan) {
   Settings settings;
   settings.sites = plan.sites.size();
@@ -63,6 +69,7 @@ Settings draw_settings(Random& random, const Plan& plan) {
                         .protocols = {Protocol::kTcp, Protocol::kUdp},
                         .ports = {{1, 65535}}}};
   settings.keys.hash_seed = random.bits();
+  draw_options(Random(settings.keys.hash_seed), settings.services.front());
   for (uint8_t& byte : settings.keys.cluster.emplace_back()) byte = static_cast<uint8_t>(random.bits());
   settings.shards = random.one_of<uint32_t>({4, 8});
   if (std::ranges::max(plan.sites, {}, &SitePlan::forwarders).forwarders > 3) settings.shards = 16;

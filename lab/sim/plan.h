@@ -36,6 +36,8 @@ constexpr bool has_one_fault(Kind kind) {
 
 // The design's assumption about clients: a packet reaches an ingress within this time, or never.
 constexpr Duration kClientLinger = 15s;
+// A UDP client has given up this long after it last heard its server.
+constexpr Duration kUdpClientTimeout = 10s;
 
 struct SitePlan {
   size_t forwarders = 1;

@@ -32,6 +32,12 @@ void Gateway::from_player(const World& world, const Message& message, Time now) 
 void Gateway::from_fabric(const World& world, int site, Bytes packet, Time now) {
   std::optional<Message> message = decode(packet, Direction::kToClient, now);
   if (!message || message->tuple.address - kFirstPlayer >= kPlayerAddresses) return;
+  const std::string& goodbye = plan_.scenario.topology.udp_goodbye;
+  // These clients go by the ICMP error that comes with it.
+  if (message->is_damaged && !goodbye.empty() &&
+      std::ranges::equal(parse_packet(packet, Direction::kToClient).payload, goodbye, {}, {},
+                         [](char c) { return static_cast<uint8_t>(c); }))
+    return;
   message->from_site = static_cast<uint8_t>(site);
   const int ingress = world.routes.site_for(message->tuple.address, now).value_or(site);
   const Duration way = world.record.one_way(ingress, site) + plan_.client_rtt(message->tuple) / 2;

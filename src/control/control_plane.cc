@@ -138,7 +138,8 @@ struct ControlPlane::Parts {
                          return ControlStatus{applied->config, view, applied->reload_refusal,
                                               applied->healthy};
                        },
-                   .flow = flow});
+                   .flow = flow,
+                   .endings = {&machine.resets(), &machine.refusals()}});
   }
 
   const bool kept;

@@ -196,6 +196,10 @@ AgentStatus Agent::status() const {
           std::string(parts_->fault())};
 }
 
+const EndingLog& Agent::resets() const { return parts_->node.notifier.resets(); }
+
+const EndingLog& Agent::refusals() const { return parts_->node.notifier.refusals(); }
+
 std::optional<uint16_t> Agent::backend_of(const Flow& flow) const {
   const Hold* hold = parts_->table.find(parts_->node.hasher.key(flow));
   return hold != nullptr ? std::optional(hold->backend) : std::nullopt;

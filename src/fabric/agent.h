@@ -5,6 +5,7 @@
 #include <memory>
 #include <optional>
 
+#include "fabric/ending/ending_log.h"
 #include "fabric/ports.h"
 #include "fabric/settings.h"
 #include "fabric/status.h"
@@ -59,6 +60,8 @@ class Agent {
   bool finished() const;
   AgentStatus status() const;
   std::optional<uint16_t> backend_of(const Flow& flow) const;
+  const EndingLog& resets() const;
+  const EndingLog& refusals() const;
 
  private:
   struct Parts;

@@ -7,8 +7,11 @@
 
 #include "membership/ids.h"
 #include "packet/flow.h"
+#include "packet/time.h"
 
 namespace ff {
+
+constexpr size_t kMaxGoodbyeBytes = 128;  // It may go to a forged address.
 
 struct PortRange {
   uint16_t first = 0;
@@ -22,6 +25,9 @@ struct Service {
   std::vector<IpAddress> addresses;
   std::vector<Protocol> protocols;
   std::vector<PortRange> ports;
+  std::vector<uint8_t> udp_goodbye;  // Unless empty, a datagram for a UDP client whose flow is ended.
+  // A UDP client that has heard nothing for this long sends no more of that session.
+  std::optional<Duration> udp_timeout;
 
   bool operator==(const Service&) const = default;
 };

@@ -11,6 +11,7 @@
 #include "control/config/key_file.h"
 #include "control/http_client.h"
 #include "control/registry/mirror.h"
+#include "io/clock.h"
 #include "tests/control/fixtures.h"
 
 namespace ff::test {
@@ -43,7 +44,8 @@ class AdminTest : public testing::Test {
       if (stuck) continue;
       admin.answer({.status = [&] { return machine; },
                     .control = [&] { return control; },
-                    .flow = [](const Flow& flow) { return json(flow.client.to_string()); }});
+                    .flow = [](const Flow& flow) { return json(flow.client.to_string()); },
+                    .endings = {&resets, &refusals}});
     }
     return request->succeeded() ? request->body : request->failure();
   }
@@ -54,6 +56,8 @@ class AdminTest : public testing::Test {
   ForwarderStatus machine{.announcement = Announcement::kPreferred, .votes = 7};
   ControlStatus control{std::make_shared<Config>(config),
                         {.membership = Mirror(config).snapshot(Revision{1})}};
+  EndingLog resets;
+  EndingLog refusals;
   bool stuck = false;
   Endpoint address = free_endpoint();
   Background background;
@@ -95,6 +99,32 @@ TEST_F(AdminTest, AFlowNeedsItsWholeTuple) {
             "\"[2001:db8::7]:9\"\n");
   EXPECT_EQ(fetch("/flow?client=192.0.2.1%3A9&service=198.51.100.1%3A443&protocol=tcp"), "\"192.0.2.1:9\"\n");
   EXPECT_THAT(fetch("/flow?client=192.0.2.1:9"), HasSubstr("400"));
+}
+
+TEST_F(AdminTest, AnEndingNamesItsHostEvenAfterThatIsRetired) {
+  Mirror mirror(config);
+  etcd::Entry host{KeySpace(config).host(2, "h7"), encode(Registration{.node = config.node}), Revision{5}};
+  mirror.apply(host);
+  control.registry.membership = mirror.snapshot(Revision{5});
+  fetch("/status");
+  host.deleted = true;
+  mirror.apply(host);
+  control.registry.membership = mirror.snapshot(Revision{6});
+
+  const auto flow = [](uint32_t player, uint16_t port) {
+    return Flow{{IpAddress::v4(0xc0000200 + player), port}, {IpAddress::v4(0xc6336401), 443}, Protocol::kTcp};
+  };
+  resets.add({flow(1, 9), Counter::kResetDead, NodeId{5}, 0, clock_now() - 60s});
+  resets.add({flow(2, 9), Counter::kResetGone});
+  for (uint16_t port = 1000; port < 1200; ++port) refusals.add({flow(1, port), Counter::kRefusedBusy});
+  const json endings = json::parse(fetch("/endings?client=192.0.2.1:9"))["endings"];
+  ASSERT_EQ(endings.size(), 1);
+  EXPECT_EQ(endings[0]["ending"], "reset");
+  EXPECT_EQ(endings[0]["cause"], "dead");
+  EXPECT_EQ(endings[0]["host"], "s2/h7");
+  EXPECT_GE(endings[0]["age_ms"], 60'000);
+  EXPECT_EQ(json::parse(fetch("/endings?client=192.0.2.1"))["endings"].size(), 101);
+  EXPECT_THAT(fetch("/endings?client=someone"), HasSubstr("400"));
 }
 
 TEST_F(AdminTest, ChangesAndForeignNamesNeedTheToken) {

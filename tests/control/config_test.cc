@@ -58,6 +58,16 @@ TEST_F(ConfigTest, ReadsAForwarder) {
   EXPECT_NE(config.settings.random_seed, parse(forwarder).settings.random_seed);
 }
 
+TEST_F(ConfigTest, AGoodbyeIsTextOrBytes) {
+  const auto with = [&](const std::string& value) {
+    return replaced(agent, "[[service]]", "[[service]]\nudp_goodbye = " + value);
+  };
+  EXPECT_THAT(parse(with(R"("\u0000é")")).settings.services[0].udp_goodbye, ElementsAre(0, 0xc3, 0xa9));
+  EXPECT_THAT(parse(with("[0xff, 0]")).settings.services[0].udp_goodbye, ElementsAre(0xff, 0));
+  EXPECT_THAT(mistakes(with("[256]")), HasSubstr("from 0 to 255"));
+  EXPECT_THAT(mistakes(with("'" + std::string(129, 'x') + "'")), HasSubstr("128 bytes at most"));
+}
+
 TEST_F(ConfigTest, ReadsAFileSavedOnWindows) {
   const std::string windows =
       "\xef\xbb\xbf" + absl::StrReplaceAll(replaced(agent, "50", "5e1"), {{"\n", "\r\n"}});

@@ -21,12 +21,19 @@ class NotifierTest : public testing::Test, Ports {
     for (Time due = now_; due != Time::max(); due = notifier_.tick()) now_ = std::max(now_, due);
   }
   void send_datagram(const Endpoint& /*to*/, Bytes /*datagram*/) override {}
-  void send_to_player(const IpAddress& /*player*/, Bytes /*packet*/) override { ++sent_; }
+  void send_to_player(const IpAddress& /*player*/, Bytes bytes) override {
+    ++sent_;
+    const Packet packet = parse_packet(bytes, Direction::kToClient);
+    if (packet.kind == PacketKind::kUdp && checksums_hold(packet))
+      datagrams_.append(packet.payload.begin(), packet.payload.end());
+  }
 
   Time now_{1h};
   Counters counters_;
-  Notifier notifier_{*this, counters_, now_};
+  std::vector<Service> services_;
+  Notifier notifier_{services_, *this, counters_, now_};
   size_t sent_ = 0;
+  std::string datagrams_;
 };
 
 TEST_F(NotifierTest, AFlowThatIgnoresItsErrorsIsCountedOnce) {
@@ -43,6 +50,24 @@ TEST_F(NotifierTest, AFlowThatIgnoresItsErrorsIsCountedOnce) {
   now_ += 1min;
   notifier_.reset(flow, 0, Proof::kCut, kHost);
   EXPECT_EQ(counters_[Counter::kResetCut], 2);
+}
+
+TEST_F(NotifierTest, AGoodbyeGoesWithAServicesIcmpErrorsButNotInAFlood) {
+  Flow flow = flow_from(1, Protocol::kUdp);
+  services_.push_back({"game",
+                       {flow.service.address},
+                       {Protocol::kTcp, Protocol::kUdp},
+                       {{flow.service.port, flow.service.port}},
+                       {'b', 'y', 'e'}});
+  notifier_.reset(flow, 0, Proof::kGone, kHost);
+  notifier_.refuse(flow, 0, msg::Refusal::kDeadHost);
+  EXPECT_EQ(datagrams_, "byebye");
+  notifier_.refuse(flow, 0, msg::Refusal::kBusy);
+  notifier_.reset(flow_from(1, Protocol::kTcp), 0, Proof::kGone, kHost);
+  ++flow.service.port;
+  notifier_.refuse(flow, 0, Counter::kRefusedNoService);
+  EXPECT_EQ(datagrams_, "byebye");
+  EXPECT_EQ(sent_, 7);
 }
 
 TEST_F(NotifierTest, AResentSynIsNoNewRefusalButANewIsnIs) {

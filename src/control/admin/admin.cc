@@ -35,6 +35,7 @@ Admin::Admin(Background& background, const Config& config, const Endpoint& addre
       wake_(std::move(wake)),
       reload_(std::move(reload)),
       events_(config.sites),
+      host_names_(config.sites),
       timer_(background.io()),
       server_(background, address, config.settings.keys.cluster, std::bind_front(&Admin::route, this)) {
   look_for_events();
@@ -74,6 +75,7 @@ void Admin::with_status(std::function<void(const json&)> use) {
     background_.post([this, use, machine = inspector.status(), control = inspector.control()] {
       json status = std::visit([&](const auto& one) { return status_json(one, control); }, machine);
       events_.observe(status, control.registry.membership, clock_now());
+      host_names_.observe(control.registry.membership);
       status["events"] = events_.to_json(clock_now());
       use(status);
     });
@@ -94,6 +96,20 @@ void Admin::serve_flow(const AdminRequest& request, AdminServer::Reply reply) {
   });
 }
 
+void Admin::serve_endings(const AdminRequest& request, AdminServer::Reply reply) {
+  const std::optional<Endpoint> client = parse_client(std::map(request.query)["client"]);
+  if (!client) return reply({400, "Expected /endings?client=ADDRESS[:PORT]\n"});
+  ask([this, client = *client, reply = std::move(reply)](const Inspector& inspector) {
+    std::vector<Ending> found;
+    for (const EndingLog* log : inspector.endings) find_endings(*log, client, found);
+    background_.post(
+        [this, reply, found = std::move(found), membership = inspector.control().registry.membership] {
+          host_names_.observe(membership);
+          reply(json_response(endings_json(found, host_names_, clock_now())));
+        });
+  });
+}
+
 void Admin::route(const AdminRequest& request, AdminServer::Reply reply) {
   static const std::map<std::string, AdminResponse (*)(const json&)> kViews{{"/", page_response},
                                                                             {"/status", json_response},
@@ -104,11 +120,14 @@ void Admin::route(const AdminRequest& request, AdminServer::Reply reply) {
         [reply = std::move(reply), render = view->second](const json& status) { reply(render(status)); });
   } else if (request.path == "/flow") {
     serve_flow(request, std::move(reply));
+  } else if (request.path == "/endings") {
+    serve_endings(request, std::move(reply));
   } else if (request.path == "/reload" && request.post) {
     const std::string refusal = reload_();
     reply(refusal.empty() ? json_response({{"reloaded", true}}) : AdminResponse{409, refusal + "\n"});
   } else {
-    reply({404, "This port serves GET /, /status, /ready, /metrics and /flow, and POST /reload.\n"});
+    reply(
+        {404, "This port serves GET /, /status, /ready, /metrics, /flow and /endings, and POST /reload.\n"});
   }
 }
 

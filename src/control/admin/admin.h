@@ -5,6 +5,7 @@
 #include <boost/asio/steady_timer.hpp>
 #include <mutex>
 
+#include "control/admin/endings.h"
 #include "control/admin/event_log.h"
 #include "control/admin/node_status.h"
 #include "control/admin/server.h"
@@ -16,6 +17,7 @@ struct Inspector {
   std::function<std::variant<ForwarderStatus, AgentStatus>()> status;
   std::function<ControlStatus()> control;
   std::function<nlohmann::json(const Flow&)> flow;
+  std::array<const EndingLog*, 2> endings;
 };
 
 class Admin {
@@ -36,12 +38,14 @@ class Admin {
   void with_status(std::function<void(const nlohmann::json&)> use);
   void route(const AdminRequest& request, AdminServer::Reply reply);
   void serve_flow(const AdminRequest& request, AdminServer::Reply reply);
+  void serve_endings(const AdminRequest& request, AdminServer::Reply reply);
   void look_for_events();
 
   Background& background_;
   std::function<void()> wake_;
   std::function<std::string()> reload_;
   EventLog events_;
+  HostNames host_names_;
   boost::asio::steady_timer timer_;
   std::mutex mutex_;
   std::deque<Question> questions_;

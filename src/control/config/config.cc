@@ -12,6 +12,7 @@
 #include <set>
 
 #include "control/config/key_file.h"
+#include "fabric/timing.h"
 
 namespace ff {
 namespace {
@@ -125,6 +126,20 @@ PortRange read_ports(const TomlValue& value) {
   return {static_cast<uint16_t>(first), static_cast<uint16_t>(last)};
 }
 
+// Text, or a list of bytes, since TOML's text cannot hold every one.
+std::vector<uint8_t> read_goodbye(const TomlValue& value) {
+  std::vector<uint8_t> bytes;
+  if (value.is_list()) {
+    for (const TomlValue& byte : value.list())
+      bytes.push_back(static_cast<uint8_t>(byte.integer(0, UINT8_MAX)));
+  } else {
+    std::ranges::copy(value.text(""), std::back_inserter(bytes));
+  }
+  if (bytes.size() > kMaxGoodbyeBytes)
+    value.fail(fmt::format("expected {} bytes at most, found {}", kMaxGoodbyeBytes, bytes.size()));
+  return bytes;
+}
+
 Service read_service(const TomlValue& table, std::set<std::string>& names) {
   Service service{.name = read_unique_name(table["name"], names)};
   for (const TomlValue& value : table["addresses"].list(1, kMaxListed)) {
@@ -138,6 +153,9 @@ Service read_service(const TomlValue& table, std::set<std::string>& names) {
   }
   for (const TomlValue& value : table["ports"].list(1, kMaxListed))
     service.ports.push_back(read_ports(value));
+  service.udp_goodbye = read_goodbye(table["udp_goodbye"]);
+  if (table["udp_timeout_ms"].present())
+    service.udp_timeout = std::chrono::milliseconds(table["udp_timeout_ms"].integer(1000, kSpan / 1ms));
   return service;
 }
 

@@ -36,9 +36,13 @@ ServiceTerms terms_of(const Service& service) {
   std::set<std::string> protocols;
   for (const Protocol protocol : service.protocols)
     protocols.insert(protocol == Protocol::kTcp ? "tcp" : "udp");
-  return {{"addresses", listed(addresses)},
-          {"protocols", listed(protocols)},
-          {"ports", ports_text(service.ports)}};
+  ServiceTerms terms{{"addresses", listed(addresses)},
+                     {"protocols", listed(protocols)},
+                     {"ports", ports_text(service.ports)}};
+  if (!service.udp_goodbye.empty())
+    terms["udp_goodbye"] = fmt::format("{:#04x}", fmt::join(service.udp_goodbye, ", "));
+  if (service.udp_timeout) terms["udp_timeout_ms"] = fmt::to_string(*service.udp_timeout / 1ms);
+  return terms;
 }
 
 std::string difference(const ServiceTerms& own, const ServiceTerms& recorded) {

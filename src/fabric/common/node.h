@@ -106,7 +106,7 @@ struct Node {
   Peers peers;
   Lanes lanes;
   Post post;
-  Notifier notifier{ports, counters, clocks.now()};
+  Notifier notifier{settings.services, ports, counters, clocks.now()};
   Time held_up_until{};  // Set by the TableDelay, on the awake clock.
 
  private:

@@ -40,7 +40,7 @@ void Notifier::refuse(const Flow& flow, uint32_t isn, Counter why, uint32_t repe
   } else {
     record(refusals_, {flow, why, NodeId::kNone, flow.is_tcp() ? isn : 0, now_});
   }
-  send({flow, {.ack = isn + 1, .flags = tcp::kRst | tcp::kAck}, repeats});
+  send({flow, {.ack = isn + 1, .flags = tcp::kRst | tcp::kAck}, repeats, why == Counter::kRefusedBusy});
 }
 
 void Notifier::turn_away(const Packet& packet) {
@@ -73,9 +73,19 @@ void Notifier::record(EndingLog& log, const Ending& ending) {
   if (log.add(ending)) counters_.add(ending.cause);
 }
 
+// A moved flow that is refused cannot be told from a new one, so both get it.
+void Notifier::say_goodbye(const Flow& flow) {
+  const std::optional<ServiceId> service = find_service(services_, flow);
+  if (!service || services_[*service].udp_goodbye.empty()) return;
+  std::array<uint8_t, kMaxHeaderBytes + kMaxGoodbyeBytes> buffer;
+  ports_.send_to_player(flow.client.address,
+                        build_udp(buffer, flow, Direction::kToClient, services_[*service].udp_goodbye));
+}
+
 void Notifier::send(Notice notice) {
   std::array<uint8_t, kMaxHeaderBytes> buffer;
   const Flow& flow = notice.flow;
+  if (!flow.is_tcp() && !notice.in_bulk) say_goodbye(flow);
   ports_.send_to_player(flow.client.address,
                         flow.is_tcp()
                             ? build_tcp(buffer, flow, Direction::kToClient, notice.segment)

@@ -7,6 +7,7 @@
 #include "fabric/ending/ending_log.h"
 #include "fabric/ending/proof.h"
 #include "fabric/ports.h"
+#include "membership/service.h"
 #include "packet/build.h"
 #include "table/pacing.h"
 #include "wire/messages.h"
@@ -16,8 +17,8 @@ namespace ff {
 class Notifier {
  public:
   // `now` follows the node's clock.
-  Notifier(Ports& ports, Counters& counters, const Time& now)
-      : ports_(ports), counters_(counters), now_(now) {}
+  Notifier(const std::vector<Service>& services, Ports& ports, Counters& counters, const Time& now)
+      : services_(services), ports_(ports), counters_(counters), now_(now) {}
 
   // Ends an open connection. `seq` must be exactly what a TCP client expects next.
   void reset(const Flow& flow, uint32_t seq, Proof proof, NodeId host);
@@ -52,13 +53,16 @@ class Notifier {
     Flow flow;
     Segment segment;  // Unless the flow is UDP.
     uint32_t repeats = 0;
+    bool in_bulk = false;  // As in a flood, which a goodbye would amplify.
     Time due{};
   };
 
   void record(EndingLog& log, const Ending& ending);
   void refuse(const Flow& flow, uint32_t isn, Counter why, uint32_t repeats);
   void send(Notice notice);
+  void say_goodbye(const Flow& flow);
 
+  const std::vector<Service>& services_;
   Ports& ports_;
   Counters& counters_;
   const Time& now_;

@@ -17,11 +17,23 @@ constexpr size_t kSmallTable = 1024;
 Auditor::Auditor(Node& node, Votes& votes)
     : node_(node), votes_(votes), sweeper_(node.settings.shards, kAuditLap, kAuditScansPerSecond) {}
 
+// A host has stopped before it is retired. One that is only dead may be cut off, and still be answering.
+bool Auditor::has_timed_out(const Flow& flow, NodeId host) {
+  if (flow.is_tcp() || !node_.peers.retired(host)) return false;
+  const std::optional<ServiceId> service = find_service(node_.settings.services, flow);
+  const std::optional<Duration> timeout =
+      service ? node_.settings.services[*service].udp_timeout : std::nullopt;
+  const Time now = node_.clocks.awake();
+  return timeout && now - retired_by_.try_emplace(host, now).first->second > *timeout + kLinger + kMargin;
+}
+
 Time Auditor::tick() {
   return sweeper_.run(node_.now(), [this](ShardId shard) { return node_.load.weigh(audit(shard)); });
 }
 
 size_t Auditor::audit(ShardId shard) {
+  if (shard == 0)
+    absl::erase_if(retired_by_, [&](const auto& one) { return node_.peers.forgotten(one.first); });
   const size_t scanned = votes_.table().size(shard);
   const Ballot now = node_.clocks.ballot();
   // Each process begins at another turn, or homes that keep restarting would copy the same stale votes from
@@ -31,7 +43,7 @@ size_t Auditor::audit(ShardId shard) {
   size_t inactive = 0;
   const auto keep = [&](const auto& flow, Vote& vote) {
     Peer* host = node_.peers.find(vote.host);
-    if (host == nullptr && node_.peers.forgotten(vote.host)) {
+    if (host == nullptr && (node_.peers.forgotten(vote.host) || has_timed_out(flow.unpack(), vote.host))) {
       node_.counters.add(Counter::kVoteForgotten);
       return false;
     }

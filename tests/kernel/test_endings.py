@@ -1,0 +1,115 @@
+"""Draining a site's servers, the goodbye and `why`, with real clients through a site loss."""
+
+import datetime
+import json
+import socket
+import subprocess
+import time
+import types
+from pathlib import Path
+
+import pytest
+from harness import (
+    BACKENDS,
+    ECHO_PORT,
+    HERE,
+    PROGRAM,
+    TOPOLOGY,
+    Lab,
+    assert_echoes,
+    read_greeting,
+    wait_until,
+)
+
+LOST = 3
+ENET_PORT = 7001
+ENET_DISCONNECT = b"\0\0\x44" + bytes(7)
+
+
+def operate(lab: Lab, *words: str) -> str:
+    return lab.run("router", PROGRAM, *words, "--config", lab.info["config"])
+
+
+def accept_only(lab: Lab, hosts: int) -> None:
+    def counts() -> set[int]:
+        return {status["hosts_accepting"] for site in range(4) for status in lab.forwarder_statuses(site)}
+
+    wait_until(lambda: counts() == {hosts}, f"{hosts} hosts accept")
+
+
+def join(lab: Lab) -> tuple[socket.socket, int]:
+    connection = lab.connect(socket.AF_INET)
+    return connection, read_greeting(connection)["site"]
+
+
+def start_enet(lab: Lab, folder: Path) -> subprocess.Popen[str]:
+    subprocess.run(["cc", "-O1", HERE / "enet_echo.c", "-o", folder / "enet_echo", "-lenet"], check=True)
+    for place in (f"backend {site} {number}" for site, number in BACKENDS if site == LOST):
+        lab.start(place, folder / "enet_echo", ENET_PORT)
+        lab.wait_for_port(place, ENET_PORT)
+    game = lab.start("nat-client", folder / "enet_echo", ENET_PORT, lab.info["vip"], 10000)
+    assert game.stdout.readline() == "connected\n"
+    return game
+
+
+@pytest.fixture(scope="module")
+def seen(tmp_path_factory: pytest.TempPathFactory) -> types.SimpleNamespace:
+    folder = tmp_path_factory.mktemp("endings")
+    with Lab(folder, topology=TOPOLOGY + f"udp_goodbye = {json.dumps(ENET_DISCONNECT.decode())}\n") as lab:
+        lab.serve_echo()
+        early = [join(lab) for _ in range(24)]
+        for site in range(LOST):
+            operate(lab, "backend", "drain", f"s{site}")
+        accept_only(lab, 2)
+        late = [join(lab) for _ in range(12)]
+        enet = start_enet(lab, folder)
+        unconnected = lab.open(socket.AF_INET6, socket.SOCK_DGRAM)
+        unconnected.sendto(b"hello", (lab.info["vip6"], ECHO_PORT))
+        assert unconnected.recv(99) == b"hello"
+        time.sleep(0.5)
+
+        lost_at = time.time()
+        lab.do("site_down", site=LOST)
+        enet.wait(30)
+        enet_s = time.time() - lost_at
+        goodbye = unconnected.recvfrom(99)
+        victim = late[0][0]
+        player = "{}:{}".format(*victim.getsockname())
+        with pytest.raises(ConnectionResetError):
+            victim.recv(1)
+        for connection, site in early:
+            if site != LOST:
+                assert_echoes(connection, 1000)
+        return types.SimpleNamespace(
+            lost_at=lost_at,
+            sites=({site for _, site in early}, {site for _, site in late}),
+            enet_s=enet_s,
+            goodbye=(goodbye[0], goodbye[1][:2]),
+            service=(lab.info["vip6"], ECHO_PORT),
+            why=json.loads(operate(lab, "why", player, "--json"))["endings"],
+            why_in_words=operate(lab, "why", "192.0.2.2"),
+        )
+
+
+def test_drained_sites_keep_their_players_and_get_no_more(seen: types.SimpleNamespace) -> None:
+    early, late = seen.sites
+    assert len(early) > 1
+    assert late == {LOST}
+
+
+def test_an_enet_game_hears_within_two_seconds_that_its_server_is_gone(seen: types.SimpleNamespace) -> None:
+    print(f"ENet left after {seen.enet_s:.2f} s")
+    assert 1 < seen.enet_s <= 2
+
+
+def test_a_silent_unconnected_socket_gets_the_goodbye(seen: types.SimpleNamespace) -> None:
+    assert seen.goodbye == (ENET_DISCONNECT, seen.service)
+
+
+def test_why_names_the_time_the_proof_and_the_server(seen: types.SimpleNamespace) -> None:
+    print(seen.why_in_words)
+    first = seen.why[0]
+    assert (first["ending"], first["cause"]) == ("reset", "dead")
+    assert first["host"].startswith(f"s{LOST}/")
+    assert 0.9 < datetime.datetime.fromisoformat(first["time"]).timestamp() - seen.lost_at < 2
+    assert f"its server was on s{LOST}/" in seen.why_in_words

@@ -1,0 +1,61 @@
+// When a dead host's UDP tuples open again, if the service states its clients' time-out.
+#include "tests/sim/stage.h"
+
+namespace ff::lab::sim {
+namespace {
+
+// Every client has a flow to a host in the first site.
+struct FixedPorts : Stage {
+  static Plan plan_of(std::optional<Duration> timeout) {
+    Plan plan = plan_with({1, 1, 1});
+    plan.traffic.udp = 1;
+    plan.settings.services.front().udp_timeout = timeout;
+    return plan;
+  }
+
+  explicit FixedPorts(std::optional<Duration> timeout = kUdpClientTimeout) : Stage(plan_of(timeout)) {
+    connect();
+    for (const Connection& connection : world.history.connections()) {
+      if (fleet.forwarders[0].forwarder()->votes(connection.flow).at(0).host == host.node().id)
+        lost.push_back(&connection);
+    }
+  }
+
+  size_t let_back_in() {
+    const size_t first = world.history.connections().size();
+    for (const Connection* connection : lost) players.reconnect(*connection);
+    run_for(2s);
+    const auto& all = world.history.connections();
+    return std::count_if(all.begin() + static_cast<ptrdiff_t>(first), all.end(),
+                         [](const Connection& one) { return one.established.has_value(); });
+  }
+
+  Process& host = *hosts_of(0).front();
+  std::vector<const Connection*> lost;
+};
+
+TEST(UdpTimeout, ARebootedHostsTuplesOpenOnceNoPacketOfTheOldFlowsCanCome) {
+  for (const bool stated : {true, false}) {
+    FixedPorts stage(stated ? std::optional(kUdpClientTimeout) : std::nullopt);
+    ASSERT_GT(stage.lost.size(), 3U);
+    stage.host.power_off();
+    stage.host.power_on();
+    stage.run_for(kUdpClientTimeout + kClientLinger);
+    EXPECT_EQ(stage.let_back_in(), 0U);
+    stage.run_for(10s);
+    EXPECT_EQ(stage.let_back_in(), stated ? stage.lost.size() : 0U);
+  }
+}
+
+// Until it is retired, it may only be cut off.
+TEST(UdpTimeout, ADarkHostsTuplesWaitForItsRetirement) {
+  FixedPorts stage;
+  stage.host.power_off();
+  stage.run_for(120s);
+  EXPECT_EQ(stage.let_back_in(), 0U);
+  stage.run_for(36s);
+  EXPECT_EQ(stage.let_back_in(), stage.lost.size());
+}
+
+}  // namespace
+}  // namespace ff::lab::sim
