@@ -94,7 +94,7 @@ inline lose_seat() {
   ME.until = newest;
   ME.seat = (ME.seat == 0 -> newest : ME.seat);
   if
-  :: ME.deposited -> deposit.seat = ME.seat; deposit.until = newest
+  :: ME.deposited && deposit.until == 0 -> deposit.seat = ME.seat; deposit.until = newest
   :: else
   fi
 }
@@ -189,8 +189,10 @@ inline give_sole_copy(c) {
 
 /* The deposit stands in for host 0's list, whether or not that host runs. */
 #define DEPOSIT_IS_PREDECESSORS \
-  (deposit.kept && deposit.until > 0 && deposit.seat == ME.seat && \
-   (deposit.until == ME.since || BROKEN(ANY_DEPOSITOR)))
+  (deposit.kept && deposit.seat == ME.seat && \
+   (ME.deposited || deposit.until > 0 && (deposit.until == ME.since || BROKEN(ANY_DEPOSITOR))))
+/* A home that has read it may make its own at once, so that the seat can change hands again. */
+#define HAS_READ_DEPOSIT (ME.life == NEW && ME.copier > 0 && MY_COPY.listed == BIT(HOSTS) - 1 && DEPOSIT_IS_PREDECESSORS)
 #define KEEPER_HEEDS (RUNS(1) && ME.epoch >= host[1].minimum)
 
 inline list_holds(h) {
@@ -272,8 +274,8 @@ end:
 
   :: d_step { SEATED(P) && host[0].life == RETIRED && !ME.knows_retired -> ME.knows_retired = 1; settle() }
 
-  :: d_step { DEPOSIT && !deposit.made && (ME.life == READY || BROKEN(DEPOSITOR_NOT_READY) && ME.life == NEW) &&
-              KEEPER_HEEDS ->
+  :: d_step { DEPOSIT && KEEPER_HEEDS && !ME.deposited &&
+              (HAS_READ_DEPOSIT || !deposit.made && (ME.life == READY || BROKEN(DEPOSITOR_NOT_READY) && ME.life == NEW)) ->
               ME.deposited = 1; deposit.made = 1; deposit.kept = 1; deposit.vote = ME.vote[0];
               deposit.seen = ME.seen & 1; deposit.seat = ME.seat; deposit.until = ME.until; settle() }
   /* Host 1 may lose the deposit at any time. That it has none counts only at the depositor's own epoch. */

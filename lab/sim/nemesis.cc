@@ -209,8 +209,9 @@ void Nemesis::strike_burst() {
 
 // Coincidences that chance alone would seldom bring about.
 void Nemesis::plan_ambush() {
-  const auto ambush = world_.random().one_of({&Nemesis::wake_a_sleeper, &Nemesis::admit_late,
-                                              &Nemesis::forget_mid_round, &Nemesis::move_seats_unseen});
+  const auto ambush =
+      world_.random().one_of({&Nemesis::wake_a_sleeper, &Nemesis::admit_late, &Nemesis::forget_mid_round,
+                              &Nemesis::move_seats_unseen, &Nemesis::die_after_a_stall});
   (this->*ambush)();
 }
 
@@ -246,6 +247,17 @@ void Nemesis::move_seats_unseen() {
   strike_after(random.up_to(1s), &Faults::add_forwarder, {});
   for (int count = 0; count < 3; ++count) {
     strike_after(random.between(1s, 10s), &Faults::unseat_forwarder_unawares, world_.plan.fault_phase);
+  }
+}
+
+// A host that has been deposited for takes new connections, and then dies together with the homes.
+void Nemesis::die_after_a_stall() {
+  Random& random = world_.random();
+  for (Duration at = random.up_to(1s); at < world_.plan.fault_phase; at += random.between(8s, 12s)) {
+    strike_after(at, &Faults::pause_site, random.between(400ms, kLongestStall));
+    const Duration crash = at + random.between(2s, 5s);
+    strike_after(crash, &Faults::crash_host, 3s);
+    strike_after(crash, &Faults::crash_all_forwarders_but_one, 10ms);
   }
 }
 

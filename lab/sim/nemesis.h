@@ -44,6 +44,7 @@ class Nemesis {
   void admit_late();
   void forget_mid_round();
   void move_seats_unseen();
+  void die_after_a_stall();
   void strike_after(Duration delay, Fault fault, Duration duration);
   void keep_hashes_apart();
 

@@ -171,6 +171,7 @@ void Agent::on_membership(std::shared_ptr<const Membership> membership, Time now
   }
   node.post.flush_all();
   node.peers.on_membership(std::move(membership));
+  parts_->deposits.on_membership(*node.peers.membership());
   parts_->route_push.on_membership(*node.peers.membership());
 }
 

@@ -21,7 +21,7 @@ struct DepositStage : Stage {
     return plan;
   }
   Process& lost_host() { return *hosts_of(kLost).front(); }
-  void crash_running_forwarders() {
+  void crash_running_forwarders(Duration then_run_for = 3s) {
     std::vector<Process*> running;
     for (Process& process : fleet.forwarders) {
       if (process.running()) running.push_back(&process);
@@ -29,7 +29,7 @@ struct DepositStage : Stage {
     for (Process* process : running) process->crash();
     run_for(200ms);
     for (Process* process : running) process->restart();
-    run_for(3s);
+    run_for(then_run_for);
   }
   void expect_lost_hosts_tuples_known() {
     size_t lost = 0;
@@ -65,7 +65,7 @@ TEST_P(AfterADeath, OfAHostEveryForwarderMayCrash) {
 TEST_P(AfterADeath, OfASiteEveryForwarderMayCrashTwice) {
   stage_.darken(kLost);
   stage_.run_for(500ms);
-  stage_.crash_running_forwarders();
+  stage_.crash_running_forwarders(800ms);  // Before the verdict, which their rebuilds wait for.
   stage_.crash_running_forwarders();
   stage_.expect_recovered();
 }

@@ -48,6 +48,16 @@ void Deposits::drop(msg::Page& page) {
   page = msg::Page{};
 }
 
+// A new holder may know of no seating but its own and the one before.
+void Deposits::on_membership(const Membership& membership) {
+  for (auto& [place, seat] : seats_) {
+    const Seating& seating = *membership.sites[place.first].seating;
+    Revision& held_at = seat.kept.cover.held_at;
+    if (!seating.seats.empty() && seating.seats[place.second].since <= held_at)
+      held_at = std::max(held_at, seating.revision);
+  }
+}
+
 // A deposit has served once the seat's next holder has caught up.
 void Deposits::tick() {
   if (node_.peers.membership() == nullptr || !timer_.due(node_.now())) return;

@@ -18,6 +18,7 @@ class Deposits {
   void on_deposit(Peer& from, const msg::Deposit& deposit);
   // What the shard's home in that site has left, or null.
   const msg::Page* find(SiteId site, ShardId shard) const;
+  void on_membership(const Membership& membership);
   void tick();
 
  private:

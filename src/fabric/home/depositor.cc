@@ -83,7 +83,9 @@ Revision Depositor::held_at(ShardId shard) const {
 void Depositor::review(ShardId shard) {
   std::vector<Deposit>& deposits = deposits_[shard];
   // They are its successor's now, and no later holder will trust them.
-  if (!transfers_.caught_up(shard)) return deposits.clear();
+  if (!seats_.mine(shard)) return deposits.clear();
+  has_deposits_ |= !deposits.empty();
+  if (!transfers_.has_votes_for(shard, *silent_)) return;
   std::erase_if(deposits, [&](const Deposit& deposit) { return node_.peers.retired(deposit.keeper); });
   if (!silent_->empty() && !keepers_.empty() &&
       (deposits.empty() || !node_.peers.alive(deposits.back().keeper))) {
@@ -91,8 +93,8 @@ void Depositor::review(ShardId shard) {
     const auto known = std::ranges::find(deposits, keeper, &Deposit::keeper);
     known != deposits.end() ? std::swap(*known, deposits.back()) : deposits.push_back({.keeper = keeper});
   }
-  has_deposits_ |= !deposits.empty();
   for (Deposit& deposit : deposits) {
+    has_deposits_ = true;
     if (!node_.peers.alive(deposit.keeper)) continue;
     const Hosts& wanted = &deposit == &deposits.back() ? silent_ : none_;
     if (deposit.hosts.empty() || deposit.hosts.back() != wanted) {
@@ -108,7 +110,8 @@ void Depositor::review(ShardId shard) {
 // A lost page is made good by a whole new version, so the pages are only numbered, and the votes need no
 // order.
 void Depositor::send(ShardId shard, Deposit& deposit) {
-  invariant(transfers_.caught_up(shard), "only a home that has all its seat's votes speaks for a host");
+  invariant(transfers_.has_votes_for(shard, *deposit.hosts.back()),
+            "a deposit has all the votes that it claims");
   Peer& keeper = *node_.peers.find(deposit.keeper);
   const std::vector<NodeId>& hosts = *deposit.hosts.back();
   deposit.held_at = held_at(shard);

@@ -128,12 +128,14 @@ void Transfers::on_list(Transfer& transfer, NodeId host, const msg::Page& page) 
   if (awaited == transfer.hosts->end()) return;
   Source& source = awaited->second;
   // An agent that restarts between two pages loses its deposit, so each page must show that it had it.
-  source.has_deposit &= seats_.follows(page.shard, node_.self.site, page.cover.held_at);
+  const bool is_own = page.cover.held_at >= seats_.config(page.shard).seats[node_.self.site].since;
+  source.has_deposit &= is_own || seats_.follows(page.shard, node_.self.site, page.cover.held_at);
   if (page.first == 0) source.covered = page.cover.hosts;
   source.receive(page);
   if (!source.copied()) return;
   if (source.has_deposit && !source.covered.empty()) {
     transfer.covered.insert(source.covered.begin(), source.covered.end());
+    ++changes_;
     transfer.due = {};
   }
   transfer.hosts->erase(awaited);
@@ -202,10 +204,17 @@ void Transfers::note_unsettled(ShardId shard, Transfer& transfer) const {
   }
 }
 
-// By processes that are running, so that no new holder is to be expected.
+// By processes that are running, so that no new holder is to be expected. None is in a site whose hosts are
+// silent too.
 bool Transfers::all_seats_filled(ShardId shard, const Transfer& transfer) const {
+  const auto is_final = [&](SiteId site) {
+    const auto lives = [&](const HostRecord& host) { return node_.peers.alive(host.node.id); };
+    return seats_.alive(shard, site) ||
+           (!node_.peers.site_alive(site) &&
+            std::ranges::none_of(*node_.peers.membership()->sites[site].hosts, lives));
+  };
   return transfer.adopters.size() + 1 == node_.settings.sites ||
-         (node_.peers.has_view() && seats_.homes_alive(shard) == node_.settings.sites);
+         (node_.peers.has_view() && node_.settings.count_sites(is_final) == node_.settings.sites);
 }
 
 size_t Transfers::copies_needed(ShardId shard) const {
@@ -304,6 +313,11 @@ bool Transfers::adopted(ShardId shard, const Transfer& transfer) const {
     if (!accounted_for) return false;
   }
   return transfer.adopters.size() + 1 >= node_.settings.quorum();
+}
+
+bool Transfers::has_votes_for(ShardId shard, std::span<const NodeId> hosts) const {
+  if (caught_up(shard) || !in_progress(shard)) return caught_up(shard);
+  return std::ranges::all_of(hosts, [&](NodeId host) { return transfers_[shard]->covered.contains(host); });
 }
 
 bool Transfers::awaits_homes(ShardId shard) const {

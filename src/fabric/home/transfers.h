@@ -34,7 +34,10 @@ class Transfers {
   Time tick();
 
   bool caught_up(ShardId shard) const { return standings_[shard] == Standing::kCaughtUp; }
-  // Rises whenever that changes for a shard.
+  // Whether it has all the votes that its seat gave these hosts. A deposit may tell that before it has caught
+  // up.
+  bool has_votes_for(ShardId shard, std::span<const NodeId> hosts) const;
+  // Rises whenever either may have changed for a shard.
   uint64_t changes() const { return changes_; }
   bool in_progress(ShardId shard) const { return shard < transfers_.size() && transfers_[shard]; }
   // It is catching up, and has not turned to the agents.
