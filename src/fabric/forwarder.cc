@@ -20,21 +20,29 @@ struct Forwarder::Parts {
       : node(std::move(settings), self, 0, ports, now), steward(node, ports) {}
 
   template <typename Message>
-    requires msg::kIn<Message, msg::mp_list<msg::Open, msg::Propose, msg::Routed, msg::Finished, msg::Release,
-                                            msg::Read, msg::Closed>>
+    requires msg::kIn<
+        Message, msg::mp_list<msg::Open, msg::Routed, msg::Finished, msg::Release, msg::Read, msg::Closed>>
   void expect(const Message& message) {
     coming_votes.push_back(node.hasher.key(message.flow));
   }
   template <typename Message>
-    requires msg::kIn<Message, msg::mp_list<msg::Admitted, msg::Verified, msg::Confirmed>>
+    requires msg::kIn<Message, msg::mp_list<msg::Verified, msg::Confirmed>>
   void expect(const Message& message) {
     coming_routes.push_back(node.hasher.key(message.flow));
+  }
+  void expect(const msg::Admitted& admitted) {
+    ingress.openings().prefetch(admitted.id);
+    coming_routes.push_back(node.hasher.key(admitted.flow));
+  }
+  void expect(const msg::Propose& propose) {
+    home.prefetch_for_proposal(coming_votes.emplace_back(node.hasher.key(propose.flow)));
   }
   void expect(const msg::Moved& moved) {
     if (moved.host == NodeId::kNone)
       coming_votes.push_back(node.hasher.key(parse_packet(moved.packet, Direction::kToServer).flow));
   }
   void expect(const msg::Votes& votes) { ingress.lookups().prefetch(votes.id); }
+  void expect(const msg::Chosen& chosen) { ingress.openings().prefetch(chosen.id); }
   void expect(const msg::Grant& grant) const { rounds.prefetch(grant.id); }
   void expect(const msg::Vouch& vouch) const { collector.prefetch(vouch.runner, vouch.round); }
 

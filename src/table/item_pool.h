@@ -11,7 +11,7 @@ namespace ff {
 template <typename Item>
 class ItemPool {
  public:
-  static constexpr size_t kMostInHeap = 1024;
+  static constexpr size_t kMostInHeap = 64;
 
   struct Recycle {
     ItemPool* pool = nullptr;  // Null for an item in the heap.

@@ -1,7 +1,7 @@
 // Work in progress: items with ids that are never reused, each with one timer.
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 
 #include <deque>
 #include <queue>
@@ -18,6 +18,7 @@ namespace ff {
 struct PendingItem {
   uint64_t id = 0;
   Time due = Time::max();
+  Time wakes_at = Time::max();  // Its entry among the timers, which is never later than `due`.
   Key key;
 };
 
@@ -30,7 +31,7 @@ class Pending {
   Item& add(const Key& key) {
     Item& item = enter(pool_.make(size_));
     item.key = key;
-    if constexpr (kOnePerFlow) by_flow_.emplace(key.flow, &item);
+    if constexpr (kOnePerFlow) by_flow_.insert(&item);
     return item;
   }
 
@@ -46,7 +47,7 @@ class Pending {
   {
     if (by_flow_.empty()) return nullptr;
     const auto found = by_flow_.find(flow);
-    return found == by_flow_.end() ? nullptr : found->second;
+    return found == by_flow_.end() ? nullptr : *found;
   }
 
   // `visit` may schedule the item, but neither renew nor erase it.
@@ -58,7 +59,7 @@ class Pending {
   }
 
   // Answers to the item's old id will find nothing. Its timer is cleared.
-  void renew(Item& item) { enter(extract(item.id)).due = Time::max(); }
+  void renew(Item& item) { enter(extract(item.id)).due = item.wakes_at = Time::max(); }
 
   void erase(Item& item) {
     if constexpr (kOnePerFlow) by_flow_.erase(item.key.flow);
@@ -66,7 +67,9 @@ class Pending {
   }
 
   void schedule(Item& item, Time due) {
-    if (std::exchange(item.due, due) != due) timers_.emplace(due, item.id);
+    item.due = due;
+    // Most items end before any timer of theirs fires, so one that is put off keeps its entry until then.
+    if (due < item.wakes_at) timers_.emplace(item.wakes_at = due, item.id);
   }
 
   // Calls `fire` for items that are due, a bounded number at a time. Returns when to call again.
@@ -77,13 +80,18 @@ class Pending {
       const auto [due, id] = timers_.top();
       if (steps == kTimersPerRun) return now;
       Item* item = find(id);
-      const bool current = item != nullptr && item->due == due;
+      const bool current = item != nullptr && item->wakes_at == due;
       if (current && due > now) return due;
       timers_.pop();
       if (!timers_.empty()) prefetch(timers_.top().second);
       if (!current) continue;
-      item->due = Time::max();
-      fire(*item);
+      item->wakes_at = Time::max();
+      if (item->due > due) {
+        schedule(*item, item->due);
+      } else {
+        item->due = Time::max();
+        fire(*item);
+      }
     }
     if (size_ == 0 && peak_size_ > kKeptRoom) give_back_room();
     return Time::max();
@@ -103,8 +111,8 @@ class Pending {
       carry_item(*item);
       if (!archive.loading()) continue;
       ++size_;
-      if constexpr (kOnePerFlow) by_flow_.emplace(item->key.flow, item.get());
-      if (item->due != Time::max()) timers_.emplace(item->due, item->id);
+      if constexpr (kOnePerFlow) by_flow_.insert(item.get());
+      schedule(*item, item->due);
     }
   }
 
@@ -113,6 +121,16 @@ class Pending {
   static constexpr size_t kKeptRoom = 1024;
   using Pointer = ItemPool<Item>::Pointer;
   using Timer = std::pair<Time, uint64_t>;
+
+  // Hashes and compares items by their tuples.
+  struct ByFlow {
+    using is_transparent = void;
+
+    static const Flow& flow_of(const Flow& flow) { return flow; }
+    static const Flow& flow_of(const Item* item) { return item->key.flow; }
+    size_t operator()(const auto& one) const { return absl::HashOf(flow_of(one)); }
+    bool operator()(const auto& one, const auto& other) const { return flow_of(one) == flow_of(other); }
+  };
 
   Item& enter(Pointer item) {
     item->id = first_id_ + by_id_.size();
@@ -135,7 +153,7 @@ class Pending {
   ItemPool<Item> pool_;
   // From the oldest item on, with gaps. Items last for seconds, and answers come roughly in this order.
   std::deque<Pointer> by_id_;
-  absl::flat_hash_map<Flow, Item*> by_flow_;
+  absl::flat_hash_set<Item*, ByFlow, ByFlow> by_flow_;
   std::priority_queue<Timer, std::vector<Timer>, std::greater<>> timers_;
   uint64_t first_id_ = 1;
   size_t size_ = 0;

@@ -29,6 +29,9 @@ void Collector::on_vouch(Peer& from, const msg::Vouch& vouch) {
   if (open == nullptr) return;
   open->granted.add(from.info.site);
   admit_if_granted(*open);
+  // Nothing more will come, and a small table stays in the processor's cache.
+  if (open->host != NodeId::kNone && open->granted.size() == node_.settings.sites)
+    collections_.erase({vouch.runner, vouch.round});
 }
 
 void Collector::admit_if_granted(Collection& collection) {

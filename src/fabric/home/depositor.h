@@ -17,6 +17,7 @@ class Depositor {
 
   // Some agent may have a deposit that claims to have all of this shard's votes for the host.
   bool withholds(ShardId shard, NodeId host) const;
+  void prefetch(ShardId shard) const { prefetch_lines(&deposits_[shard], 1); }
   void on_kept(const Peer& keeper, const msg::DepositKept& kept);
   Time tick();
   void carry(Archive& archive);

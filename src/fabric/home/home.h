@@ -18,6 +18,7 @@ class Home {
     seats_.prefetch(key.shard);
     votes_.table().prefetch(key, 5);
   }
+  void prefetch_for_proposal(const Key& key) const { depositor_.prefetch(key.shard); }
   void on_propose(Peer& from, const msg::Propose& propose);
   void on_routed(Peer& from, const msg::Routed& routed);
   void on_finished(const msg::Finished& finished);

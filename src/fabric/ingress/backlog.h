@@ -15,16 +15,20 @@ struct BacklogBudget {
 class Backlog {
  public:
   struct Kept {
-    std::vector<uint8_t> bytes;
+    absl::InlinedVector<uint8_t, 80> bytes;  // A SYN needs no allocation.
     Time received{};
     bool passed = false;  // It has been sent on, and is kept in case that was in vain.
   };
 
   Backlog() = default;
-  Backlog(Backlog&& other) noexcept { *this = std::move(other); }
+  Backlog(Backlog&& other) noexcept : packets_(std::move(other.packets_)), budget_(other.budget_) {
+    other.packets_.clear();
+  }
   Backlog& operator=(Backlog&& other) noexcept {
-    std::swap(packets_, other.packets_);
-    std::swap(budget_, other.budget_);
+    clear();
+    packets_ = std::move(other.packets_);
+    other.packets_.clear();
+    budget_ = other.budget_;
     return *this;
   }
   ~Backlog() { clear(); }
@@ -40,7 +44,9 @@ class Backlog {
     }
     budget_ = &budget;
     budget.bytes_left -= packet.size();
-    packets_.push_back({{packet.begin(), packet.end()}, received});
+    Kept& kept = packets_.emplace_back();
+    kept.bytes.assign(packet.data(), packet.data() + packet.size());
+    kept.received = received;
     return true;
   }
 

@@ -35,6 +35,7 @@ class Openings {
   Openings(const IngressParts& parts, Home& home, HandBack hand_back);
 
   void prefetch(const Key& key) { first_tries_.prefetch(key, node_.now()); }
+  void prefetch(uint64_t id) const { openings_.prefetch(id); }
   void on_syn(const Key& key, const Packet& syn, Time received);
   void open_udp(const Key& key, Backlog backlog, bool looked_up, Time since);
   bool has(const Flow& flow) const { return openings_.find(flow) != nullptr; }

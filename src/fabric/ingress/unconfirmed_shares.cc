@@ -51,11 +51,8 @@ bool UnconfirmedShares::syns_look_forged() {
 }
 
 // Every site has a copy of each vote, so ours tell how full the homes are in the site with the fewest.
-double UnconfirmedShares::room_for_this_ingress(const Seats& seats, const Votes& votes) const {
+double UnconfirmedShares::room_for_this_ingress(const Votes& votes) const {
   const size_t shards = node_.settings.shards;
-  size_t own_seats = 0;
-  for (size_t shard = 0; shard < shards; ++shard)
-    own_seats += seats.mine(static_cast<ShardId>(shard)) ? 1 : 0;
   size_t ingresses = 0;
   size_t hosts = 0;
   size_t fewest_homes = shards;
@@ -65,7 +62,7 @@ double UnconfirmedShares::room_for_this_ingress(const Seats& seats, const Votes&
     if (!site.forwarders->empty()) fewest_homes = std::min(fewest_homes, site.forwarders->size());
   }
   const size_t capacity = node_.settings.max_flows * std::clamp<size_t>(hosts, 1, fewest_homes);
-  const size_t flows = own_seats == 0 ? 0 : votes.active() * shards / own_seats;
+  const size_t flows = own_seats_ == 0 ? 0 : votes.active() * shards / own_seats_;
   return static_cast<double>(capacity - std::min(flows, capacity)) /
          static_cast<double>(std::max<size_t>(ingresses, 1));
 }
@@ -74,7 +71,12 @@ void UnconfirmedShares::tick(const Seats& seats, const Votes& votes) {
   if (!timer_.due(node_.now())) return;
   syns_taken_ *= kKeptEachBeat;
   syns_confirmed_ *= kKeptEachBeat;
-  const double room = room_for_this_ingress(seats, votes);
+  if (std::exchange(seat_changes_seen_, seats.changes()) != seats.changes() || own_seats_ == 0) {
+    own_seats_ = 0;
+    for (size_t shard = 0; shard < node_.settings.shards; ++shard)
+      own_seats_ += seats.mine(static_cast<ShardId>(shard)) ? 1 : 0;
+  }
+  const double room = room_for_this_ingress(votes);
   for (const Protocol protocol : {Protocol::kTcp, Protocol::kUdp}) {
     const std::chrono::duration<double> lifetime = protocol == Protocol::kTcp ? kSpan + kMargin : kUdpIdle;
     places(protocol, Share::kCommon).refill(room, kCommonShare, kBeat / lifetime);

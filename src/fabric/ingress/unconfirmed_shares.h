@@ -41,13 +41,15 @@ class UnconfirmedShares {
   Places& places(Protocol protocol, Share share) {
     return places_[protocol == Protocol::kTcp ? 0 : 1][share == Share::kCommon ? 0 : 1];
   }
-  double room_for_this_ingress(const Seats& seats, const Votes& votes) const;
+  double room_for_this_ingress(const Votes& votes) const;
 
   const Node& node_;
   std::array<std::array<Places, 2>, 2> places_;
   Allowance last_chances_{20'000, 20'000};  // Beyond the credit.
   double syns_taken_ = 0;                   // Lately, like the next.
   double syns_confirmed_ = 0;
+  size_t own_seats_ = 0;
+  uint64_t seat_changes_seen_ = 0;
   Periodic timer_{kBeat};
 };
 
