@@ -30,12 +30,18 @@ class PathCheck {
   }
 
   // An `urgent` pong goes in a datagram of its own if no other takes it along.
-  void on_ping(uint8_t ping, bool urgent) {
-    pong_urgent_ = pong_urgent() || urgent;
+  void on_ping(uint8_t ping, bool urgent, Time now) {
+    pong_urgent_ = pong_urgent_ || urgent;
     pong_ = ping;
+    pong_lapses_at_ = now + 2 * kBeat;
   }
-  bool pong_urgent() const { return pong_ != 0 && pong_urgent_; }
-  uint8_t take_pong() { return std::exchange(pong_, 0); }
+  bool pong_urgent() const { return pong_urgent_; }
+  // Every datagram repeats it for a while, since any one of them shows that the path works.
+  uint8_t take_pong(Time now, bool prompt) {
+    const bool fresh = pong_urgent_ || now < pong_lapses_at_;
+    pong_urgent_ = pong_urgent_ && !prompt;
+    return fresh ? pong_ : 0;
+  }
 
   bool awaits_pong() const { return !unanswered_.empty(); }
   void forget_pings() { unanswered_.clear(); }
@@ -66,6 +72,7 @@ class PathCheck {
 
   std::vector<Ping> unanswered_;
   Time pinged_at_{};
+  Time pong_lapses_at_{};
   uint8_t last_ping_ = 0;
   uint8_t pong_ = 0;
   bool pong_urgent_ = false;

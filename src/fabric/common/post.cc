@@ -104,7 +104,7 @@ void Post::seal_and_send(Batch& batch, bool pings) {
                 .dscp = batch.dscp};
   // Flow-table messages may be held up between sites, which would say nothing of the path.
   const bool prompt = batch.channel != Channel::kTable || to.info.site == self_.site;
-  if (prompt) header.pong = to.path.take_pong();
+  header.pong = to.path.take_pong(clocks_.awake(), prompt);
   if (pings) {
     header.ping = to.path.take_ping(clocks_.awake(), prompt);
     watch(to);
@@ -304,7 +304,7 @@ std::optional<Letter> Post::open(Bytes datagram) {
   if (header.pong != 0) from->path.on_pong(header.pong);
   if (header.ping != 0) {
     if (header.channel != Channel::kLiveness) watch(*from);  // A heartbeat's pong rides on the next one back.
-    from->path.on_ping(header.ping, header.channel != Channel::kLiveness);
+    from->path.on_ping(header.ping, header.channel != Channel::kLiveness, clocks_.awake());
   }
   // Flow-table messages may have queued for long, so they say little about the present.
   if (header.channel != Channel::kTable && !body.empty()) from->heard_at = clocks_.awake();
