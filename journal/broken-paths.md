@@ -30,3 +30,4 @@ The bypass of a cut link between sites uses the same envelope.
 - **"No timer is needed."** An agent that crashed with a pong unsent left an idle path marked broken for ever. An unanswered ping is repeated.
 - **"Heartbeats have three monitors, and need no detour."** A monitor that could not hear a one-forwarder site suspected all of it, and its hosts held back replies: 12 of 1,000
   simulated runs were up to 4.8 s late. With heartbeats on the same rule, none of 2,000 was. In `scenarios/broken-path.toml` the worst delay is about 320 ms.
+- **"A pong is sent once."** With the tunnel's channel held up it was lost there, and flow-table messages took needless detours. Every datagram now repeats it for 100 ms.
