@@ -80,7 +80,7 @@ static_assert(kLastRoundAfter + 4 * kLongestTrip < kAnswerDue);
 constexpr Duration kStay = kOutageAllowed - kBeat;  // A retry may come a little early.
 constexpr Duration kBetweenProbes = kClientAnswersEvery + 10ms;
 constexpr Duration kProbeAgainAfter = kBetweenProbes / 3;  // Another node's probe may have had the answer.
-constexpr Duration kSteadyGap = 8 * kBeat;                 // A client with longer ones is sparse.
+constexpr Duration kSteadyGap = 5 * kBeat;                 // A client with longer ones is sparse.
 constexpr Duration kSparsePacketShowsFor = kClientAnswersEvery;
 // For a client that was here before the cut, but has not been seen since it began.
 constexpr Duration kStayAssumedAfter = kAnswerDue - kStay - kClientAnswersEvery;

@@ -193,7 +193,7 @@ TEST(Decision, CutProbesAQuietTcpClient) {
        {"the last probe", seen(1020ms, 490ms, 510ms), probe(170ms)},
        {"its answer may be on its way", seen(1050ms, 520ms, 30ms), wait(140ms)},
        {"its answer", seen(1090ms, 0ms, 20ms), kCut},
-       {"a busier client's answer", [](Facts& f) { f.presence = Presence{1040ms, 0ms, 300ms}; }, wait(30ms)},
+       {"a busier client's answer", [](Facts& f) { f.presence = Presence{1040ms, 0ms, 200ms}; }, wait(30ms)},
        {"it has left", seen(2s, 1300ms, 170ms), kWait}});
 }
 

@@ -69,7 +69,7 @@ bool is_last_packet(const Facts& facts, Duration outage) {
   if (facts.tcp || !client.is_sparse()) return false;
   if (client.stayed == client.since_packet) return false;  // One packet shows no stay.
   if (client.was_here && outage - client.since_packet >= kOutageAllowed + kBeat) return true;
-  return facts.new_flow && client.longest_gap >= kStay;
+  return facts.new_flow && client.longest_gap >= kClientRetriesAfter - 2 * kBeat;
 }
 
 // For how long a packet shows that its client is here. A steady one soon sends again, so it is ended only in
@@ -88,7 +88,9 @@ Decision end_if_cut(const Facts& facts) {
       std::max(std::min(client.stayed, outage), client.was_here ? outage - kStayAssumedAfter : 0s);
   const bool is_last = is_last_packet(facts, outage);
   // An isolated site has sent its players away, so only a packet that comes once they have left counts.
-  const Duration left_in = facts.isolated ? kRouterLeavesWithin - outage : -outage;
+  // A flow that has tried twice in vain is owed its answer before then.
+  const Duration left_in =
+      facts.isolated && !(is_last && !facts.routed) ? kRouterLeavesWithin - outage : -outage;
   const bool stayed = (is_last || stuck - client.since_packet >= kStay) && client.since_packet <= -left_in;
   if (stayed && facts.candidates == Candidates::kNone && facts.since_asked > client.since_packet &&
       stuck - facts.since_asked < kStay)

@@ -148,7 +148,9 @@ void Lookups::recall_last_use(Case& open_case) {
   const Peer* host = cached != nullptr ? node_.peers.find(cached->host) : nullptr;
   if (host == nullptr) return;
   const Silence silence{node_.peers.trouble(*host) + kSuspectAfter, node_.peers.round_trip(*host) / 2};
-  if (const Duration idle = cache_.idle(*cached); idle <= silence.outage()) {
+  // What was tunnelled just after our own pause may have waited through it.
+  const Duration idle = cache_.idle(*cached);
+  if (idle <= std::min(silence.outage(), node_.clocks.since_pause() - kSuspectAfter)) {
     open_case.stay.see(node_.now() - idle, open_case.key.flow.is_tcp());
   } else if (silence.outage() <= kClientRetriesWithin) {
     open_case.stay.note_earlier_visit();
