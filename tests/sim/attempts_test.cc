@@ -142,7 +142,8 @@ TEST(Attempts, OneWhoseHostsCouldNotBeAskedIsToldFromAnOpenFlowByItsNextTries) {
       stage.run_for(split_after);
       stage.split();
       stage.run_for(1s - split_after);
-      stage.pass_through(opened ? 2 : 0, clients);
+      stage.pass_through(0, clients);
+      if (opened) stage.pass_through(2, clients);
       stage.run_for(1s);
       stage.pass_through(opened ? 2 : 0, clients);
       stage.run_for(split_after + 1250ms - 2s);

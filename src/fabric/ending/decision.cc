@@ -68,8 +68,9 @@ bool is_last_packet(const Facts& facts, Duration outage) {
   const Presence& client = *facts.presence;
   if (facts.tcp || !client.is_sparse()) return false;
   if (client.stayed == client.since_packet) return false;  // One packet shows no stay.
-  if (client.was_here && outage - client.since_packet >= kOutageAllowed + kBeat) return true;
-  return facts.new_flow && client.longest_gap >= kClientRetriesAfter - 2 * kBeat;
+  const Duration into_outage = outage - client.since_packet;
+  if (client.was_here && into_outage >= kOutageAllowed + kBeat) return true;
+  return facts.new_flow && client.longest_gap >= kClientRetriesAfter - 2 * kBeat && into_outage >= kStay / 2;
 }
 
 // For how long a packet shows that its client is here. A steady one soon sends again, so it is ended only in

@@ -400,7 +400,7 @@ bool Lookups::follow_hint(Case& open_case) {
   const Peer* host = route ? node_.peers.find(route->host) : nullptr;
   if (host == nullptr || is_better_kept(node_, open_case, *host)) return false;
   Peer* next = forwarder_near(node_, seats_, open_case.key.shard, *host);
-  if (next == nullptr) return false;
+  if (next == nullptr || (node_.peers.alive(*host) && !node_.peers.alive(*next))) return false;
   open_case.backlog.pass_on(node_, [&](const Backlog::Kept& kept) {
     node_.post.send(
         *next, msg::Moved{node_.self.id, on_fabrics_clock(node_, kept.received), route->host, kept.bytes});
