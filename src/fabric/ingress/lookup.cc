@@ -219,7 +219,13 @@ std::optional<Silence> Lookup::silence(const Node& node) const {
     host != nullptr ? add(node.peers.trouble(*host), host->info.site) : add(kDeadAfter, node.self.site);
   }
   for (SiteId site = 0; !has_route() && site < node.settings.sites; ++site) {
-    if (!node.peers.site_alive(site)) add(node.peers.site_trouble(site), site);
+    if (node.peers.site_alive(site)) continue;
+    add(node.peers.site_trouble(site), site);
+    if (node.peers.has_quorum()) continue;
+    // A site that has only lost its forwarders is silent long before the way to its hosts is cut.
+    for (const HostRecord& host : *node.peers.membership()->sites[site].hosts) {
+      if (!has_denied(host.node.id)) add(node.peers.trouble(*node.peers.find(host.node.id)), site);
+    }
   }
   return found;
 }
