@@ -36,7 +36,8 @@ Things that we got wrong on the way:
 - **A second try.** We took a new UDP flow's second try for its last, however early in the cut it came. An open flow that passes by twice looks the same. It must now come half a second in.
 - **An isolated site** has sent its players away, so it believes only packets that come after the router has had time to move them.
 - **A pause of our own.** What lay in a socket through a pause looks fresh. No proof counts time from before it, and a gate opens no UDP flow from such an Admit.
-- **A host's silence.** A forwarder watches a host only once it has business with it, so that silence can be much shorter than the outage, or say nothing at all.
+- **Whose silence.** A site with no forwarder is silent long before the way to its hosts is cut, so the hosts' own silence counts too.
+  And one late heartbeat makes an old split look new, so a client is taken to have stayed only after a quorum that lasted.
 
 ## The model
 

@@ -152,13 +152,9 @@ void Lookups::recall_last_use(Case& open_case) {
   const Duration idle = cache_.idle(*cached);
   if (idle <= std::min(silence.outage(), node_.clocks.since_pause() - kSuspectAfter)) {
     open_case.stay.see(node_.now() - idle, open_case.key.flow.is_tcp());
-    return;
+  } else if (silence.outage() <= kClientRetriesWithin && node_.peers.quorum_lasted() >= kOutageAllowed) {
+    open_case.stay.note_earlier_visit();  // Not in a long split, whose silence a late heartbeat has broken.
   }
-  // One late datagram begins the host's silence anew, but not its site's.
-  const SiteId site = host->info.site;
-  if (silence.outage() <= kClientRetriesWithin &&
-      (node_.peers.site_alive(site) || node_.peers.site_trouble(site) <= kClientRetriesWithin))
-    open_case.stay.note_earlier_visit();
 }
 
 // Half of the tuples that are probed belong to connections that have closed. There is nobody to reset, and so
