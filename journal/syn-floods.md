@@ -60,10 +60,11 @@ except that a UDP client may never send again, so it is refused if no second dat
 ## The prompt went too
 
 A site that had lowered its route made connecting clients send their SYN again at once, by a probe. Their RST closes a NAT's mapping just as the challenge's did, while the first SYN may still be accepted.
-Those clients are now refused in time. The probe that an ACK flood draws goes to open connections only. `tests/kernel/test_flood.py` shows it passing a strict and a lenient NAT, and harming neither.
+Those clients are now refused in time. The probe that an ACK flood draws answers a packet of an open connection. `tests/kernel/test_flood.py` shows it passing a strict and a lenient NAT, and harming neither.
 
 ## What is left
 
 - A flood that sends each SYN twice is stopped only by the shares. Open connections and the other protocol are safe, but most new TCP clients are refused.
 - Real UDP flows that never reply to their server count as forged, and so get half of the free room.
+- If that packet was a straggler, and its tuple is connecting again just then, the probe draws the harmful RST after all. It takes an ACK flood and a local home that is down as well.
 - A backstop's refusal can reach a client that has just connected through another site. TCP ignores it. A lenient NAT may shorten that mapping's life until its next packet (read, not run).

@@ -126,10 +126,10 @@ class Pending {
   struct ByFlow {
     using is_transparent = void;
 
-    static const Flow& flow_of(const Flow& flow) { return flow; }
-    static const Flow& flow_of(const Item* item) { return item->key.flow; }
-    size_t operator()(const auto& one) const { return absl::HashOf(flow_of(one)); }
-    bool operator()(const auto& one, const auto& other) const { return flow_of(one) == flow_of(other); }
+    static const Flow* flow_of(const Flow& flow) { return &flow; }
+    static const Flow* flow_of(const Item* item) { return &item->key.flow; }
+    size_t operator()(const auto& one) const { return absl::HashOf(*flow_of(one)); }
+    bool operator()(const auto& one, const auto& other) const { return *flow_of(one) == *flow_of(other); }
   };
 
   Item& enter(Pointer item) {
