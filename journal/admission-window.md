@@ -31,8 +31,9 @@ Admissions are for each second of the burst, in thousands. Each row is one run, 
 | With the window, on a slower core | 61, 20, 0.4, 0.5, 0.5 | 776,023 | 7,887 ms |
 | Real clients refused at once; cheaper refusals | 75, 52, 60, 49, 52 | 0 | 80 ms |
 | The same, twice more | 52, 47, 56, 51, 47; 47, 33, 33, 27, 34 | 0 | 97; 86 ms |
+| With compilers taking half of that core | 41, 32, 14, 19, 11; 25, 23, 32, 29, 22 | 0 | 169; 180 ms |
 
-The first second is the best even when nothing goes wrong, since its connections have yet to close.
+So the worst second had 65, 84 and 59% of the best on a core of their own, against an aim of 80%. The first second is the best even when nothing goes wrong, since its connections have yet to close.
 
 ## Wrong guesses
 

@@ -336,9 +336,11 @@ void Openings::on_confirmed(const Key& key) {
 
 void Openings::fail(Opening& opening, msg::Refusal why) {
   const bool got_no_turn = opening.waiting || opening.no_place;
-  const bool too_busy =
-      why == msg::Refusal::kTimeout && opening.key.flow.is_tcp() && node_.load.lately_behind();
-  if (got_no_turn || too_busy) why = msg::Refusal::kBusy;
+  // A round that began late, or among others that must wait, has run out of time for the same reason.
+  const bool crowded = node_.load.lately_behind() || !tcp_lines_.first.empty() ||
+                       opening.started - opening.answer.received > kBeat;
+  if (got_no_turn || (why == msg::Refusal::kTimeout && opening.key.flow.is_tcp() && crowded))
+    why = msg::Refusal::kBusy;
   const Key key = opening.key;
   const Answer answer = opening.answer;
   const Failure failure{why,           opening.admitted_to, opening.persist, opening.answer.received,
