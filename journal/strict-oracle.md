@@ -15,7 +15,7 @@ packet or a calm refusal. The simulator also stopped at its first violation, so 
 |---|---|---|
 | The first and last site, and each fault's length, as the script does | Simple | It allows a reset at a client's first packet across a split that is about to heal. It cannot see a site in between. |
 | The client's own path, sampled, for a second before the reset | The rule as stated | It blames resets that no fabric can avoid (below). |
-| That, with named grounds for the forced cases, each counted | Chosen. A ground that is used too often shows in the report. | Five grounds in place of one. |
+| That, with named grounds for the forced cases, each counted | Chosen. A ground that is used too often shows in the report. | Six grounds in place of one. |
 
 The rule is one pure function in `lab/rules`, over spans of time. Each judge only says where the client was, and when each site had no way to the server.
 The drill runs it for live connections that were reset, and for no others. Per attempt it keeps one more site and time.
@@ -37,8 +37,10 @@ A deadline and a right answer conflict where two histories look the same to the 
 - **Returned.** A quiet client sends its first packet 1.09 s into a split, and is owed a reset by 2 s. Its twin had left that site before the split, and comes back at 1.09 s.
   Moving the deadline would have been the purer choice, but it breaks a promise that a player can see, for a client that did meet a long cut.
 - **Unheard.** A silent UDP flow of a dead site is owed a reset within 2 s. Its twin's site is only isolated, and its router is slow. No packet can pass between the two sides.
+- **Inherited.** A UDP flow vanishes across a split, and a new one opens on its 5-tuple elsewhere and then comes to the same site. Nothing in a datagram tells them apart.
+  We found this one late, when the new endings left 48 such resets in one scenario that the script allowed.
 
-Both hold only from 1.5 s into the outage. That limit at once found a returning client that was reset at 1.12 s, in a split that healed at 1.6 s.
+The first two hold only from 1.5 s into the outage. That limit at once found a returning client that was reset at 1.12 s, in a split that healed at 1.6 s.
 
 In the opposite case we moved the deadline: a client that hops between two cut-off sites has its 2 s again, because the second site cannot tell it from one that had a whole path.
 

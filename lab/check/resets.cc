@@ -15,10 +15,10 @@ constexpr Duration kLookBack = 20s;  // Bounds the work in a long drill.
 
 // The last stay has no end: an outage that is planned to go on counts in full.
 Journey journey_of(const Story& story, const Record& record) {
-  Journey journey{
-      .without_path = record.without_path(story.server, std::max(story.established, story.ended - kLookBack)),
-      .longest_trip = record.longest_one_way(),
-      .is_udp = story.is_udp};
+  Journey journey{.without_path = record.without_path(story.server, story.ended - kLookBack),
+                  .longest_trip = record.longest_one_way(),
+                  .is_udp = story.is_udp,
+                  .previous_ended = story.previous_server == kNoServer ? Time::min() : story.previous_ended};
   if (story.calm_departure.site != kNoSite) {
     const Time left = story.calm_departure.at;
     journey.stays.push_back({story.calm_departure.site, {left, left}});

@@ -103,6 +103,7 @@ struct Story {
   Duration convergence{};
   Duration fabric_delay{-1};  // The worst of its moves; negative if none was measured.
   Duration syn_retry{};       // From the first SYN to the second.
+  Time previous_ended;        // The 5-tuple's last use, if any.
   Time first_sent;
   Time established = kNever;
   Time ended = kNever;

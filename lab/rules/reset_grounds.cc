@@ -118,6 +118,19 @@ bool was_unheard(const Journey& journey, const OutageRule& rule, Time reset_at) 
   return journey.is_udp && std::ranges::any_of(long_ones(lost_to(journey, all_others), rule), is_due);
 }
 
+bool has_inherited(const Journey& journey, const OutageRule& rule, Time reset_at) {
+  if (!journey.is_udp) return false;
+  for (const Stay& stay : journey.stays) {
+    for (const Span& outage : joined(journey.without_path[stay.site], rule.longest_lull)) {
+      const std::optional<Span> met = overlap(stay.span, outage);
+      if (outage.from <= journey.previous_ended && !long_ones({outage}, rule).empty() && met &&
+          allows(*met, reset_at))
+        return true;
+    }
+  }
+  return false;
+}
+
 }  // namespace
 
 Spans own_outages(const Journey& journey) {
@@ -139,6 +152,7 @@ std::optional<Ground> ground_for_reset(const Journey& journey, const OutageRule&
   if (met_lost_host(journey, rule, reset_at)) return Ground::kHostLost;
   if (has_returned(journey, rule, reset_at)) return Ground::kReturned;
   if (was_unheard(journey, rule, reset_at)) return Ground::kUnheard;
+  if (has_inherited(journey, rule, reset_at)) return Ground::kInherited;
   return std::nullopt;
 }
 

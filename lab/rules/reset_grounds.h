@@ -13,11 +13,10 @@ enum class Ground : uint8_t {
   kPathOut,     // Wherever the router took it, it had no way to its server for a second on end.
   kMetLongCut,  // It was at one site early and late in such an outage. That site cannot see the rest.
   kHostLost,    // It came to a site in such an outage, which most sites shared.
-  // The last two are forced. The fabric cannot tell them from a connection that it must reset within 2 s.
-  kReturned,  // It left a site shortly before such an outage, and came back early in it, like one that was
-              // quiet.
-  kUnheard,  // A UDP flow whose host every other site had lost. They heard nothing of it, as if its site were
-             // dead.
+  // The rest are forced. The fabric cannot tell them from a connection that it must reset within 2 s.
+  kReturned,   // It left a site before such an outage and was back early in it, like one that was quiet.
+  kUnheard,    // A UDP flow whose host every other site had lost, like a silent one of a dead site.
+  kInherited,  // It came to a site in such an outage, which had begun under its UDP 5-tuple's last flow.
 };
 
 struct Span {
@@ -41,6 +40,7 @@ struct Journey {
   std::vector<Stay> stays;
   Duration longest_trip{};  // One way between two sites.
   bool is_udp = false;
+  Time previous_ended = Time::min();  // The last connection on its 5-tuple.
 };
 
 struct OutageRule {

@@ -13,7 +13,8 @@ constexpr Duration kHeartbeats = 100ms;
 Journey journey_of(const Plan& plan, const Outages& outages, const Connection& connection, Time now) {
   Journey journey{.without_path = outages.without_path(connection.server->host),
                   .longest_trip = plan.longest_delay(),
-                  .is_udp = !connection.flow.is_tcp()};
+                  .is_udp = !connection.flow.is_tcp(),
+                  .previous_ended = connection.previous_ended};
   std::vector<Arrival> arrivals = connection.arrivals;
   std::ranges::stable_sort(arrivals, {}, &Arrival::at);
   std::vector<Stay>& stays = journey.stays;

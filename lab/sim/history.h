@@ -49,7 +49,8 @@ struct Connection {
   uint32_t number = 0;
   Flow flow;
   SiteId nearest_site = 0;
-  Duration access_delay{};  // One way, between the client and its nearest site.
+  Duration access_delay{};            // One way, between the client and its nearest site.
+  Time previous_ended = Time::min();  // The last connection on its 5-tuple.
   Time first_sent;
   std::optional<Time> first_heard;  // When the first packet that a running forwarder got was sent.
   std::optional<Time> established;

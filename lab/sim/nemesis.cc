@@ -144,7 +144,12 @@ void Nemesis::aim(Duration after, Fault fault, Duration duration) {
   strike_after(at - world_.now(), fault, is_loss ? world_.plan.fault_phase : duration);
   const bool passes_at_once = is_loss || fault == &Faults::break_path;
   dark_sites_ += fault == &Faults::power_off_site ? 1 : 0;
-  const bool most_live = 2 * dark_sites_ < world_.plan.sites.size();
+  if (fault == &Faults::power_off_site) first_loss_ = std::min(first_loss_.value_or(at), at);
+  if (fault == &Faults::crash_forwarder) first_crash_ = std::min(first_crash_.value_or(at), at);
+  // Two of three sites can lose a tuple's votes before either knows that they must be put by.
+  const bool votes_lost =
+      world_.plan.sites.size() == 3 && first_loss_ && first_crash_ && *first_crash_ < *first_loss_ + 500ms;
+  const bool most_live = 2 * dark_sites_ < world_.plan.sites.size() && !votes_lost;
   incident_.at = std::max(incident_.at, at);
   incident_.began = std::min(incident_.began, at);
   incident_.over = std::max(incident_.over, !most_live ? end_ : passes_at_once ? at : at + duration);

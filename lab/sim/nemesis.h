@@ -54,6 +54,8 @@ class Nemesis {
   Time end_;
   Incident incident_;
   size_t dark_sites_ = 0;
+  std::optional<Time> first_loss_;   // Of a site.
+  std::optional<Time> first_crash_;  // Of a forwarder.
   std::vector<Fault> repertoire_;
 };
 

@@ -127,6 +127,7 @@ void Clients::open(const Arrival& arrival, Time now) {
       .client_rtt = plan_.client_rtt(used.tuple),
       .convergence = world_->routes.convergence(used.tuple.address),
       .syn_retry = traffic.retransmit_ms > 0 ? from_ms(traffic.retransmit_ms) : connect_timeout(1),
+      .previous_ended = used.ended,
       .first_sent = now};
   client.talker = Talker(used.tuple,
                          {.conn = conn,

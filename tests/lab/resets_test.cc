@@ -58,6 +58,20 @@ TEST_F(Resets, AnOutageCountsFromTheOpening) {
   EXPECT_FALSE(may_be_reset(1400ms));
 }
 
+TEST_F(Resets, AUdpFlowMayInheritTheOutageOfItsTuplesLastFlow) {
+  move(-1s, 1);
+  strike(0s, {.action = Action::kPartition, .sites = {0, 1, 2}, .for_ms = 3000});
+  story_.is_udp = true;
+  story_.established = kZero + 1500ms;
+  move(2500ms, 3);
+  EXPECT_FALSE(may_be_reset(2520ms));
+  story_.previous_server = 0;
+  story_.previous_ended = kZero + 1400ms;
+  EXPECT_TRUE(may_be_reset(2520ms));
+  story_.is_udp = false;
+  EXPECT_FALSE(may_be_reset(2520ms));
+}
+
 TEST_F(Resets, AStallOnItsOwnSideOfALongSplitAllowsNone) {
   move(-1s, 1);
   strike(0s, {.action = Action::kSitePause, .site = 0, .for_ms = 900});
