@@ -24,5 +24,17 @@ We played each variant against the checker's perfect fabric, with 5% loss:
 A small window makes a byte wait for a round trip that the checker knows nothing of. We took 10, the initial window. That is kinder than Linux under repeated loss.
 
 The new timeouts at first made 5 of 2.1 million connections late in Kestrel's drill. Those that we read had lost two small segments, and resent the second only after the first was
-acknowledged. We asked the kernel: it joins them at the timeout. With that, 9 of 7.8 million were late, on busier machines. We still send no tail loss probe, which
+acknowledged. We asked the kernel: it joins them at the timeout. With that, 9 of 7.8 million were late, on busier machines. At that point we sent no tail loss probe, which
 would come after twice the round trip and 200 ms, so beyond 200 ms a young emulated connection is slower than one with SACK.
+
+## The tail loss probe
+
+A drill then failed where table lag had stretched a handshake to 385 ms on an 80 ms path: the first timeout was 1,155 ms. We guessed that Linux's probe would save such a client, and asked the kernel.
+
+| Lost | The emulator resent the oldest byte after | Linux |
+|---|--:|--:|
+| One segment | 1,155 ms | 970 ms |
+| Two, 125 ms apart | 1,155 ms | 2,110 ms |
+
+With two, Linux probes the newest, ignores its SACK because that came quicker than the handshake, and starts the timeout again. So the emulator was too harsh in one case and too kind in the other. It now does both,
+but only where the timeout is over two round trips and 200 ms. Elsewhere Linux's probe shifts the schedule by one step, either way, and we kept the plain doubling.

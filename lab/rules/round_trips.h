@@ -3,6 +3,7 @@
 
 #include <algorithm>
 #include <cstdint>
+#include <optional>
 
 #include "packet/time.h"
 
@@ -28,6 +29,14 @@ class RoundTrips {
   }
 
   Duration timeout() const { return Duration{smoothed_us_} + std::max(Duration{margin_us_}, kLeastTimeout); }
+
+  // How long after its last new segment Linux sends a tail loss probe (RFC 8985). That matters only where the
+  // timeout is long, as it is after a slow handshake; elsewhere none is emulated.
+  std::optional<Duration> probe_wait(bool one_in_flight) const {
+    const Duration twice = 2 * Duration{smoothed_us_};
+    if (twice + kLeastTimeout >= timeout()) return std::nullopt;
+    return twice + (one_in_flight ? kLeastTimeout : 2ms);
+  }
 
  private:
   int32_t smoothed_us_ = 0;

@@ -17,6 +17,7 @@ constexpr std::array<uint8_t, 12> kPlayersV6{0x20, 0x01, 0x0d, 0xb8, 0, 1};
 constexpr uint8_t kNop = 1;
 constexpr uint8_t kMss = 2;
 constexpr uint8_t kWindowScale = 3;
+constexpr uint8_t kSackPermitted = 4;
 constexpr uint8_t kSack = 5;
 constexpr uint8_t kWindowShift = 7;
 constexpr uint8_t kTagBytes = 16;
@@ -83,6 +84,7 @@ size_t write_options(uint8_t* const start, const Message& message) {
     at =
         std::ranges::copy(std::array<uint8_t, 8>{kMss, 4, 0, 0, kNop, kWindowScale, 3, kWindowShift}, at).out;
     store_be(at - 6, message.mss);
+    at = std::ranges::copy(std::array<uint8_t, 4>{kNop, kNop, kSackPermitted, 2}, at).out;
   } else if (message.has_sack) {
     at = std::ranges::copy(std::array<uint8_t, 12>{kNop, kNop, kSack, 10}, at).out;
     store_be(at - 8, message.sack_end - 1);

@@ -60,6 +60,7 @@ void TcpEnd::write_last(Time now, Effects& effects) { queue(1, true, now, effect
 void TcpEnd::close(Time now, Effects& effects) { queue(0, false, now, effects); }
 
 void TcpEnd::expire(Time now, Effects& effects) {
+  if (probe_at_ <= now) probe(now, effects);
   if (resend_at_ <= now) {
     state_ == State::kOpen ? resend(now, effects) : resend_handshake(now, effects);
   }
@@ -82,12 +83,14 @@ Duration TcpEnd::timeout(const RoundTrips& trips) const {
 // An answer that comes sooner than the path allows is one to an earlier try.
 void TcpEnd::measure_handshake(Duration sample) {
   measured_.add(std::max(sample, rtt()));
+  least_trip_us_ = static_cast<uint32_t>(std::max(sample, rtt()).count());
   constexpr int kLinks = 3;  // To a site, on to the server's, and back.
   of_path_.add(std::clamp(sample, rtt(), rtt() + kLabTicks + kLinks * jitter_ms_ * 1ms));
 }
 
 // A longer one may follow a lost ACK, and the checker could not tell whose fault the longer timeout was.
 void TcpEnd::measure(Duration sample) {
+  least_trip_us_ = static_cast<uint32_t>(std::min<int64_t>(least_trip_us_, sample.count()));
   for (RoundTrips* trips : {&measured_, &of_path_}) {
     trips->add(std::clamp(sample, rtt(), rtt() + kLabTicks + kDelayedAck));
   }
@@ -111,6 +114,7 @@ void TcpEnd::transmit(Time now, Effects& effects) {
     joinable_bytes = (joins ? joinable_bytes : mss_) - piece.length;
     if (is_oldest) resend_at_ = now + timeout();
     piece.takes_window = !joins;
+    if (piece.sent == kNever) plan_probe(now);
     send_piece(piece, now, effects);
   }
 }
@@ -152,6 +156,26 @@ void TcpEnd::send_piece(Piece& piece, Time now, Effects& effects) {
   message.tag.is_resend = is_resend;
   message.tag.written = piece.written;
   message.tag.retry = std::max(now, resend_at_ - timeout() + timeout(of_path_));
+  const std::optional<Duration> probe_wait = of_path_.probe_wait(true);
+  if (probe_at_ != kNever && probe_wait && unacked_.size() == 1)
+    message.tag.retry = std::min(message.tag.retry, now + *probe_wait);
+}
+
+// Once for each flight, and not while it recovers from a loss.
+void TcpEnd::plan_probe(Time now) {
+  const auto is_repeated = [](const Piece& piece) { return piece.was_resent || piece.is_lost; };
+  const std::optional<Duration> wait = measured_.probe_wait(unacked_.size() == 1);
+  const bool may = wait && is_linux() && !unacked_.empty() && std::ranges::none_of(unacked_, is_repeated);
+  probe_at_ = may ? std::min(now + *wait, resend_at_) : kNever;
+}
+
+// It repeats the newest segment, and is no back-off.
+void TcpEnd::probe(Time now, Effects& effects) {
+  probe_at_ = kNever;
+  if (unacked_.empty() || unacked_.back().sent == kNever || timed_out_) return;
+  resend_at_ = now + timeout();
+  unacked_.back().was_probe = true;
+  send_piece(unacked_.back(), now, effects);
 }
 
 void TcpEnd::send_ack(Time now, Effects& effects) { emit(tcp::kAck, snd_nxt_, now, effects); }
@@ -222,7 +246,7 @@ void TcpEnd::resend_handshake(Time now, Effects& effects) {
 void TcpEnd::abandon(bool& effect) {
   effect = true;
   state_ = State::kClosed;
-  resend_at_ = ack_at_ = kNever;
+  resend_at_ = probe_at_ = ack_at_ = kNever;
 }
 
 void TcpEnd::receive(const Message& message, Time now, Effects& effects) {
@@ -356,20 +380,25 @@ void TcpEnd::take_progress(const Message& message, Time now) {
     window_.acknowledge(was_in_flight - in_flight(), was_in_flight);
   }
   if (unacked_.empty()) {
-    resend_at_ = kNever;
+    resend_at_ = probe_at_ = kNever;
     return;
   }
   // While ACKs keep coming, however late, nothing times out.
   const Time sent = std::min(unacked_.front().sent, now);
   resend_at_ = (recovers || sent <= now - timeout() ? now : sent) + timeout();
+  plan_probe(now);
 }
 
 // As RACK has it, a segment is lost if a later one has arrived and it has had a round trip to.
 void TcpEnd::take_sack(const Message& message, Time now) {
+  // The answer to a probe proves nothing if it is quicker than any round trip so far.
+  const Piece* sacked = std::ranges::find(unacked_, message.sack_end, &Piece::end);
+  if (sacked != unacked_.end() && sacked->was_probe && now - sacked->sent < Duration{least_trip_us_}) return;
   for (Piece& piece : unacked_) {
     if (piece.end() == message.sack_end) piece.takes_window = piece.is_lost = false;
     if (!before(piece.end(), message.sack_end) || piece.sent > now - rtt()) continue;
     piece.give_up_for_lost();
+    probe_at_ = kNever;
     if (before(piece.seq, recovered_at_)) continue;
     recovered_at_ = snd_nxt_;
     window_.cut();

@@ -24,7 +24,7 @@ class TcpEnd {
 
   void prefetch() const { __builtin_prefetch(unacked_.data()); }
   void set_rtt(Duration rtt) { rtt_us_ = static_cast<uint32_t>(rtt.count()); }
-  Time deadline() const { return std::min(resend_at_, ack_at_); }
+  Time deadline() const { return std::min({resend_at_, probe_at_, ack_at_}); }
   // Both FINs have been acknowledged, or the connection was reset or given up.
   bool is_finished() const { return state_ == State::kTimeWait || state_ == State::kClosed; }
   // The oldest byte that the peer is not known to have, as if it were delivered `now`.
@@ -40,6 +40,7 @@ class TcpEnd {
     bool is_last : 1 = false;
     bool is_lost : 1 = false;  // And not yet sent again.
     bool was_resent : 1 = false;
+    bool was_probe : 1 = false;
     bool takes_window : 1 = false;
     Time written;
     Time sent = kNever;
@@ -68,6 +69,8 @@ class TcpEnd {
   void challenge(Time now, Effects& effects);
   bool may_challenge(Time now);
   void queue(uint16_t length, bool is_last, Time now, Effects& effects);
+  void plan_probe(Time now);
+  void probe(Time now, Effects& effects);
   void resend(Time now, Effects& effects);
   void resend_handshake(Time now, Effects& effects);
   void abandon(bool& effect);
@@ -92,6 +95,7 @@ class TcpEnd {
   uint32_t retransmit_us_ = 0;
   uint32_t recovered_at_ = 0;  // The window is cut once for all losses before this sequence number.
   uint32_t syn_after_us_ = 0;  // From the beginning of the handshake to its last SYN.
+  uint32_t least_trip_us_ = UINT32_MAX;
   RoundTrips measured_;
   // The same without the fabric's delay to the handshake. The checker is told of these timeouts, so that a
   // slow fabric earns no excuse.
@@ -106,6 +110,7 @@ class TcpEnd {
   bool fin_queued_ = false;
   bool fin_received_ = false;
   Time resend_at_ = kNever;
+  Time probe_at_ = kNever;
   Time ack_at_ = kNever;
   Time challenged_at_ = Time::min();
   Time peer_retry_;   // When the peer will resend what an ACK now would acknowledge.

@@ -43,6 +43,14 @@ class Dialogue {
                     .ack = isn_ + ack});
   }
 
+  void sack(uint32_t to) {
+    cue_ = client.now();
+    Message message{.tuple = tuple_, .flags = kAck, .seq = kServerIsn + 1, .ack = isn_ + 1};
+    message.has_sack = true;
+    message.sack_end = isn_ + to;
+    client.receive(message);
+  }
+
   void unreachable(uint32_t quoted_seq) {
     cue_ = client.now();
     client.receive({.tuple = tuple_, .kind = Message::Kind::kHostUnreachable, .seq = isn_ + quoted_seq});
@@ -92,6 +100,12 @@ class Dialogue {
 
 class Agreement : public testing::TestWithParam<bool> {
  protected:
+  // The emulated client sends a tail loss probe only after a slow handshake.
+  void SetUp() override { allow_tail_loss_probes(false); }
+  static void allow_tail_loss_probes(bool allowed) {
+    std::ofstream("/proc/sys/net/ipv4/tcp_early_retrans") << (allowed ? 3 : 0);
+  }
+
   // `packets` guards against two clients that agree by saying nothing.
   static void expect(const std::function<void(Dialogue&)>& script, size_t packets, bool fails) {
     const Tuple tuple{.address = 0x10000001, .port = 40000, .is_v6 = GetParam()};
@@ -177,6 +191,42 @@ TEST_P(Agreement, TheFirstTimeoutIsThreeTimesTheFirstRoundTrip) {
         d.listen(1200ms);
       },
       3, false);
+}
+
+TEST_P(Agreement, AfterASlowHandshakeAProbeComesBeforeTheTimeoutAndIsNoBackOff) {
+  allow_tail_loss_probes(true);
+  expect(
+      [](Dialogue& d) {
+        d.listen(900ms);
+        d.accept();
+        d.write(10);
+        d.listen(2450ms);  // The probe is due after 2 s, the timeout after 2.7 s.
+        d.unreachable(1);
+        d.listen(1s);
+      },
+      3, false);
+}
+
+// Two segments are lost, and the probe's SACK comes after `round_trip`.
+void lose_two_after_a_slow_handshake(Dialogue& d, Duration round_trip) {
+  d.listen(385ms);
+  d.accept();
+  d.write(10);
+  d.listen(125ms);
+  d.write(1);
+  d.listen(775ms + round_trip);
+  d.sack(12);
+  d.listen(1400ms - round_trip);
+}
+
+TEST_P(Agreement, TheProbeRepeatsTheNewestSegmentAndItsSackBringsTheRest) {
+  allow_tail_loss_probes(true);
+  expect([](Dialogue& d) { lose_two_after_a_slow_handshake(d, 480ms); }, 5, false);
+}
+
+TEST_P(Agreement, ButNotIfTheSackIsQuickerThanEveryRoundTripSoFar) {
+  allow_tail_loss_probes(true);
+  expect([](Dialogue& d) { lose_two_after_a_slow_handshake(d, 80ms); }, 5, false);
 }
 
 TEST_P(Agreement, TenSegmentsFillTheWindowAndLaterWritesAreJoined) {

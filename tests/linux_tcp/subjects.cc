@@ -59,8 +59,7 @@ class Kernel : public Subject {
         "ip address add {} dev players {} && ip route add {} dev players", flow_.client.address.to_string(),
         tuple.is_v6 ? "nodad" : "", flow_.service.address.to_string());
     if (std::system(commands.c_str()) != 0) throw std::runtime_error("failed: " + commands);
-    // The emulated clients send no tail loss probe, and no test may learn from the one before.
-    std::ofstream("/proc/sys/net/ipv4/tcp_early_retrans") << 0;
+    // No test may learn from the one before.
     std::ofstream("/proc/sys/net/ipv4/tcp_no_metrics_save") << 1;
     socket_ = Descriptor(
         checked(socket(tuple.is_v6 ? AF_INET6 : AF_INET, SOCK_STREAM | SOCK_NONBLOCK, 0), "socket"));
