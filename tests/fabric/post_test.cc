@@ -38,7 +38,7 @@ class Network final : Ports {
                                   std::make_shared<Seating>()});
     }
     build_steering(membership, nullptr);
-    for (auto& [id, node] : nodes) node->peers.on_membership(std::make_shared<Membership>(membership));
+    for (auto& [id, node] : nodes) node->peers.on_membership(as_seen_by(node->self, membership));
   }
 
   void send(uint32_t from, uint32_t to, Bytes packet) {
@@ -79,6 +79,17 @@ class Network final : Ports {
   std::vector<Owned> sent;
 
  private:
+  // An agent's has no host but its own.
+  static std::shared_ptr<Membership> as_seen_by(const NodeInfo& node, Membership membership) {
+    if (fmt::underlying(node.id) % 100 <= 50) return std::make_shared<Membership>(membership);
+    for (SiteMembers& site : membership.sites) {
+      std::vector<HostRecord> hosts = *site.hosts;
+      std::erase_if(hosts, [&](const HostRecord& host) { return host.node != node; });
+      site.hosts = std::make_shared<decltype(hosts)>(hosts);
+    }
+    build_steering(membership, nullptr);
+    return std::make_shared<Membership>(membership);
+  }
   NodeInfo add(uint32_t id) {
     const Endpoint address{IpAddress::v4(0x0a000000 + id), 7000};
     const NodeInfo info{NodeId{id}, static_cast<SiteId>(id / 100), address, address};
@@ -167,21 +178,22 @@ size_t most_peers(const Network& network) {
   return std::ranges::max(peers | std::views::values | std::views::transform(std::ranges::size));
 }
 
-void send_all_to_all(Network& network) {
+void send_all_to_all(Network& network, bool from_hosts) {
   for (const auto& [from, sender] : network.nodes) {
     for (const auto& [to, receiver] : network.nodes) {
-      const bool both_hosts = from % 100 > 50 && to % 100 > 50;
-      if (from != to && !both_hosts) network.send(from, to, udp_packet(flow_from(1, Protocol::kUdp)));
+      if (from != to && (from % 100 > 50) == from_hosts && !(from_hosts && to % 100 > 50))
+        network.send(from, to, udp_packet(flow_from(1, Protocol::kUdp)));
     }
   }
   network.run_for(10ms);
 }
 
 TEST(Lanes, EveryNodeReachesEveryOtherThroughFewPeers) {
-  Network network(12, 24);
-  send_all_to_all(network);
-  EXPECT_EQ(network.arrivals.size(), 36 * 35 + 2 * 36 * 72);
-  EXPECT_EQ(most_peers(network), 11 + 2 + 3 * 2);  // Its site, its namesakes, and its lane's hosts.
+  Network network(16, 32);
+  send_all_to_all(network, false);
+  send_all_to_all(network, true);
+  EXPECT_EQ(network.arrivals.size(), 48 * 47 + 2 * 48 * 96);
+  EXPECT_EQ(most_peers(network), 15 + 2 + 3 * 2);  // Its site, its namesakes, and its lane's hosts.
 }
 
 TEST(Lanes, ASilentRelayIsPassedOver) {

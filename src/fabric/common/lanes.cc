@@ -74,10 +74,12 @@ Peer* Lanes::relay_to(const Peer& peer) const {
     return nullptr;
   const Peer& self = *peers_.find(self_.id);
   Peer* relay = nullptr;
-  if (self.is_host || peer.is_host) {
+  if (self.is_host) {
+    Peer* beside = peers_.find(beside_);
+    if (!is_heard(&peer) && is_heard(beside)) relay = beside;
+  } else if (peer.is_host) {
     if (self.place.stretch.overlaps(peer.place.stretch)) return nullptr;
-    relay = forwarder_at(self_.site,
-                         (self.is_host ? self : peer).place.stretch.point(spread_of(self_.id, peer.info.id)));
+    relay = forwarder_at(self_.site, peer.place.stretch.point(spread_of(self_.id, peer.info.id)));
   } else {
     relay = relay_to_forwarder(self, peer);
   }
@@ -95,6 +97,7 @@ Peer* Lanes::relay_to_forwarder(const Peer& self, const Peer& forwarder) const {
 void Lanes::tick(Time now) {
   if (now < weigh_at_) return;
   weigh_at_ = now + kBetweenWeighings;
+  ++weighings_;
   const uint64_t total = std::exchange(sent_bytes_, 0);
   peers_.each([&](Peer& peer) {
     const uint64_t part = peer.place.busy ? 2 * kBusyPart : kBusyPart;

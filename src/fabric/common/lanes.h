@@ -26,9 +26,18 @@ class Lanes {
     to.place.sent_bytes += bytes;
     sent_bytes_ += bytes;
   }
+  // The peer has sent us more than a heartbeat, with no relay. A host knows of no other host, and so of no
+  // lanes: it goes by this.
+  void note_heard(Peer& from) {
+    from.place.heard_in = weighings_;
+    if (from.info.site == self_.site && !is_heard(peers_.find(beside_))) beside_ = from.info.id;
+  }
   void tick(Time now);
 
  private:
+  bool is_heard(const Peer* peer) const {
+    return peer != nullptr && peer->place.heard_in + 1 >= weighings_ && peer->verdict == Health::kAlive;
+  }
   void refresh() const;
   void place_nodes(const Membership& membership, SiteId site) const;
   Peer* forwarder_at(SiteId site, uint64_t point) const;
@@ -39,6 +48,8 @@ class Lanes {
   const Peers& peers_;
   uint64_t sent_bytes_ = 0;
   Time weigh_at_{};
+  uint32_t weighings_ = 2;         // So that 0 is long ago.
+  NodeId beside_ = NodeId::kNone;  // A host's relay.
 
   // What follows from the membership and the view, worked out when it is first needed.
   mutable uint64_t seen_version_ = 0;

@@ -32,6 +32,7 @@ struct Peer {
     Lane lane;  // A forwarder's, as is the number.
     uint16_t number = 0;
     bool busy = false;
+    uint32_t heard_in = 0;
     uint64_t sent_bytes = 0;
   };
 

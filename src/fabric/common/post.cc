@@ -309,6 +309,7 @@ std::optional<Letter> Post::open(Bytes datagram) {
   // Flow-table messages may have queued for long, so they say little about the present.
   if (header.channel != Channel::kTable && !body.empty()) from->heard_at = clocks_.awake();
   if (header.channel == Channel::kLiveness) from->heard_directly_at = clocks_.awake();
+  if (header.channel != Channel::kLiveness && !body.empty()) lanes_.note_heard(*from);
   return Letter{.from = from, .body = body, .channel = header.channel, .dscp = header.dscp};
 }
 
