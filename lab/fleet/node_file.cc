@@ -63,6 +63,8 @@ toml::table node_file(const Topology& topology, const Layout& layout, const Node
                       {"addresses", texts(surroundings.service_addresses, std::identity())},
                       {"protocols", toml::array{"tcp", "udp"}},
                       {"ports", toml::array{"1-65535"}}};
+  if (topology.nearest) service.insert("placement", "nearest");
+  if (topology.address_affinity) service.insert("affinity", "address");
   if (!topology.udp_goodbye.empty()) service.insert("udp_goodbye", topology.udp_goodbye);
   toml::table file{
       {"sites", std::move(sites)},

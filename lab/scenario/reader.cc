@@ -117,6 +117,8 @@ Topology read_topology(const TomlValue& table) {
   t.duplicate = table["duplicate"].number(0, 1, 0);
   t.jitter_ms = table["jitter_ms"].number(0, kMaxRoundTripMs, 0);
   t.max_flows_per_forwarder = table["max_flows_per_forwarder"].integer(0, kMaxConnections, 0);
+  t.nearest = table["placement"].choice({"anywhere", "nearest"}, 0) == 1;
+  t.address_affinity = table["affinity"].choice({"flow", "address"}, 0) == 1;
   t.udp_goodbye = table["udp_goodbye"].text("");
   if (t.udp_goodbye.size() > kMaxGoodbyeBytes)
     table["udp_goodbye"].fail(fmt::format("expected {} bytes at most", kMaxGoodbyeBytes));

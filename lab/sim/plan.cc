@@ -59,6 +59,8 @@ std::vector<SitePlan> draw_sites(Random& random, Kind kind) {
 void draw_options(Random random, Service& service) {
   if (random.chance(0.2)) service.udp_goodbye = {'b', 'y', 'e'};
   if (random.chance(0.5)) service.udp_timeout = kUdpClientTimeout;
+  if (random.chance(0.15)) service.placement = Placement::kNearest;
+  if (random.chance(0.15)) service.affinity = Affinity::kAddress;
 }
 
 Settings draw_settings(Random& random, const Plan& plan) {

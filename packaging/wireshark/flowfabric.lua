@@ -61,6 +61,9 @@ local MESSAGES = {
   { "DepositKept", "id shard" },
   { "NoPlace", "id" },
   { "Admitted", "id flow:flow hold" },
+  { "Place", "open:Open ingress" },
+  { "Placed", "open:Open ingress host" },
+  { "Resident", "flow:flow host spread" },
 }
 -- Numbers of these types are written against the last one of the same type.
 local SERIES = { ballot = true, proposal = true, grant = true, vouch = true }
@@ -74,6 +77,7 @@ local STRUCTS = {
     .. "any_isn earlier_isns:number* superseded",
   NodeInfo = "id site address:endpoint wan_address:endpoint",
   Numbers = "known seq ack",
+  Open = "id flow:flow isn persist",
   Page = "id shard first last entries:Listed* cover:Cover",
   Route = "host hold",
   Seat = "holder since",

@@ -65,10 +65,21 @@ struct Agent::Parts {
     return gate.has_storage() ? "" : "the file system of state_dir is full";
   }
 
+  // A site that takes all of its own players must pass them on before its tables refuse them.
+  uint64_t spilling() const {
+    const Settings& settings = node.settings;
+    if (table.size() < settings.max_flows - settings.max_flows / 8) return 0;
+    uint64_t services = 0;
+    for (size_t id = 0; id < settings.services.size(); ++id)
+      services |= uint64_t{settings.services[id].placement == Placement::kNearest} << id;
+    return services;
+  }
+
   // A bit for each service that takes no new connections here.
   uint64_t closed() {
-    return table.header().minimums_read && !lag.behind() && fault().empty() ? gate.backends().closed()
-                                                                            : ~uint64_t{0};
+    return table.header().minimums_read && !lag.behind() && fault().empty()
+               ? gate.backends().closed() | spilling()
+               : ~uint64_t{0};
   }
 
   // Rule 10: false once the host may have been retired.

@@ -86,6 +86,9 @@ struct Forwarder::Parts {
   void on(Peer& from, const msg::Brief& brief) { deputy.on_brief(from, brief); }
 
   void on(Peer& from, const msg::Open& open) { rounds.on_open(from, open); }
+  void on(Peer& from, const msg::Place& place) { residents.on_place(from, place); }
+  void on(Peer& /*from*/, const msg::Placed& placed) { rounds.on_placed(placed); }
+  void on(Peer& /*from*/, const msg::Resident& resident) { residents.on_resident(resident); }
   void on(Peer& from, const msg::Stamp& stamp) const { rounds.on_stamp(from, stamp); }
   void on(Peer& from, const msg::Offer& offer) { collector.on_offer(from, offer); }
   void on(Peer& from, const msg::Vouch& vouch) { collector.on_vouch(from, vouch); }
@@ -167,7 +170,7 @@ struct Forwarder::Parts {
     // In this order, since each may give work to those after it.
     const std::array due{member.next_beat(), monitor.tick(), steward.tick(monitor.active()),
                          home.tick(),        prober.tick(),  deputy.tick(),
-                         ingress.tick(),     rounds.tick()};
+                         ingress.tick(),     rounds.tick(),  residents.tick()};
     return std::ranges::min(due);
   }
 
@@ -179,7 +182,8 @@ struct Forwarder::Parts {
   Node node;
   Inbox inbox{node};
   Home home{node};
-  Rounds rounds{node, home};
+  Residents residents{node, home.seats()};
+  Rounds rounds{node, home, residents};
   VoteCopier copier{node.hasher, home.votes()};
   Collector collector{node};
   Ingress ingress{node, home};

@@ -20,6 +20,9 @@ struct PortRange {
   bool operator==(const PortRange&) const = default;
 };
 
+enum class Placement : uint8_t { kAnywhere, kNearest };
+enum class Affinity : uint8_t { kFlow, kAddress };
+
 struct Service {
   std::string name;
   std::vector<IpAddress> addresses;
@@ -28,6 +31,8 @@ struct Service {
   std::vector<uint8_t> udp_goodbye;  // Unless empty, a datagram for a UDP client whose flow is ended.
   // A UDP client that has heard nothing for this long sends no more of that session.
   std::optional<Duration> udp_timeout;
+  Placement placement = Placement::kAnywhere;
+  Affinity affinity = Affinity::kFlow;
 
   bool operator==(const Service&) const = default;
 };

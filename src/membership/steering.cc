@@ -155,15 +155,27 @@ NodeId Steering::pick(ServiceId service, uint64_t hash, absl::FunctionRef<bool(N
     const NodeId near = pick_in_lane(hosts, hash, lane);
     return near != NodeId::kNone && usable(near) ? near : host;
   }
-  return scan(service, hash, usable);
+  return scan({}, service, hash, usable);
+}
+
+NodeId Steering::pick_in(SiteId site, ServiceId service, uint64_t hash,
+                         absl::FunctionRef<bool(NodeId)> usable, Lane lane) const {
+  const HostPool* hosts = pool(site, service);
+  if (hosts == nullptr || hosts->table->total_weight == 0) return NodeId::kNone;
+  hash = remix(hash);
+  const NodeId near = pick_in_lane(*hosts, hash, lane);
+  if (near != NodeId::kNone && usable(near)) return near;
+  const NodeId host = hosts->hosts[maglev_pick(hosts->table->slots, static_cast<uint32_t>(hash))];
+  return usable(host) ? host : scan(site, service, hash, usable);
 }
 
 // One weighted draw from all the usable hosts, in a single pass.
-NodeId Steering::scan(ServiceId service, uint64_t hash, absl::FunctionRef<bool(NodeId)> usable) const {
+NodeId Steering::scan(std::optional<SiteId> only, ServiceId service, uint64_t hash,
+                      absl::FunctionRef<bool(NodeId)> usable) const {
   NodeId chosen = NodeId::kNone;
   uint64_t weight_seen = 0;
   for (size_t site = 0; site < sites_.size(); ++site) {
-    const HostPool* hosts = pool(site, service);
+    const HostPool* hosts = only.value_or(site) == site ? pool(site, service) : nullptr;
     for (size_t at = 0; hosts != nullptr && at < hosts->hosts.size(); ++at) {
       const auto [key, weight] = hosts->table->entries[at];
       if (weight == 0 || !usable(hosts->hosts[at])) continue;

@@ -1,6 +1,8 @@
 // The Maglev tables behind Membership::pick_host: for each service, one over the sites and one in each site.
 #pragma once
 
+#include <optional>
+
 #include "hashing/maglev.h"
 #include "membership/membership.h"
 
@@ -30,12 +32,16 @@ class Steering {
   Steering(const std::vector<SiteMembers>& members, const Steering* previous);
 
   NodeId pick(ServiceId service, uint64_t hash, absl::FunctionRef<bool(NodeId)> usable, Lane lane) const;
+  // The same among one site's hosts.
+  NodeId pick_in(SiteId site, ServiceId service, uint64_t hash, absl::FunctionRef<bool(NodeId)> usable,
+                 Lane lane) const;
 
   // Null if the site has no backend for the service, or for any later one.
   const HostPool* pool(size_t site, size_t service) const;
 
  private:
-  NodeId scan(ServiceId service, uint64_t hash, absl::FunctionRef<bool(NodeId)> usable) const;
+  NodeId scan(std::optional<SiteId> only, ServiceId service, uint64_t hash,
+              absl::FunctionRef<bool(NodeId)> usable) const;
 
   std::vector<std::shared_ptr<const SiteSteering>> sites_;
   std::vector<std::shared_ptr<const SteeringTable>> site_tables_;  // By service.

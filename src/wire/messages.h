@@ -125,6 +125,21 @@ struct Open {  // Asks the local home to run a round.
   uint32_t isn;
   bool persist;  // False: give up at the first conflict.
 };
+// Address affinity. A round's runner asks the home of the client's address, and keeps nothing meanwhile.
+struct Place {
+  Open open;
+  NodeId ingress;
+};
+struct Placed {
+  Open open;
+  NodeId ingress;
+  NodeId host;  // kNone if the address is not known.
+};
+struct Resident {  // The host has this flow, and so its client's address.
+  Flow flow;
+  NodeId host;
+  bool spread;
+};
 struct Chosen {
   uint64_t id;
   NodeId host;
@@ -408,7 +423,7 @@ using All = mp_list<Data, Admit, Rejected, Query, Mine, Absent, NotMine, Fragmen
                     Moved, Open, Chosen, Refused, Propose, Grant, Deny, Routed, Release, Read, Votes, Config,
                     Copy, Page, Behind, Stamp, Proposed, Vouch, Found, Ping, Pong, Returned, Closed, Brief,
                     Beat, Report, Echo, View, Relay, Owed, SoleCopy, Verified, Passed, Relayed, Finished,
-                    Confirmed, Deposit, DepositKept, NoPlace, Admitted>;
+                    Confirmed, Deposit, DepositKept, NoPlace, Admitted, Place, Placed, Resident>;
 // The others are flow-table messages.
 using OnTunnel = mp_list<Data, Admit, Rejected, Query, Mine, Absent, NotMine, Fragment, Who, Introduce, Offer,
                          Moved, Owed, Returned, Verified, Confirmed, NoPlace, Admitted>;
@@ -424,7 +439,7 @@ constexpr Channel kChannelOf = kIn<Message, OnTunnel>     ? Channel::kTunnel
 
 // These may wait a few milliseconds for other messages to share a datagram with.
 template <typename Message>
-constexpr bool kPatient = kIn<Message, mp_list<Routed, Finished, Release, Closed>>;
+constexpr bool kPatient = kIn<Message, mp_list<Routed, Finished, Release, Closed, Resident>>;
 
 template <typename Message>
 void write(Writer& writer, const Message& message) {

@@ -1,5 +1,6 @@
 #include "fabric/gate/gate.h"
 
+#include "fabric/common/affinity.h"
 #include "fabric/common/numbers.h"
 #include "fabric/common/shares.h"
 
@@ -91,6 +92,12 @@ Time Gate::announce_unanswered() {
   return Time::max();
 }
 
+void Gate::announce_resident(const Hold& hold) {
+  const std::optional<Key> address = address_key(node_, hold.flow);
+  if (Peer* home = address ? spreader(address->shard) : nullptr)
+    node_.post.send(*home, msg::Resident{hold.flow, node_.self.id, true});
+}
+
 void Gate::announce_close(const Hold& hold) {
   tell_homes(hold, msg::Finished{hold.flow, node_.self.id, hold.isn, true});
 }
@@ -128,7 +135,9 @@ bool Gate::has_place(const Flow& flow, bool repeated) const {
 
 Hold* Gate::begin_hold(const Key& key, uint32_t isn) {
   const std::optional<ServiceId> service = find_service(node_.settings.services, key.flow);
-  std::optional<uint16_t> backend = service ? backends_.pick(*service, key.position()) : std::nullopt;
+  std::optional<uint16_t> backend =
+      service ? backends_.pick(*service, address_key(node_, key.flow).value_or(key).position())
+              : std::nullopt;
   if (backend && past_drain(key.flow, *backend)) backend.reset();
   Hold* hold = backend && has_storage()
                    ? table_.add(key, *backend, to_seconds(node_.now() + kLinger + kMargin))
@@ -155,7 +164,10 @@ void Gate::on_data(Peer& from, const msg::Data& data) {
   const bool was_connecting = hold->connecting();
   const bool was_unconfirmed = hold->unconfirmed();
   const uint32_t server_isn = hold->attempt_server_isn;
-  if (hold->is_confirmed_by(packet)) node_.post.send(from, msg::Confirmed{packet.flow});
+  if (hold->is_confirmed_by(packet)) {
+    node_.post.send(from, msg::Confirmed{packet.flow});
+    announce_resident(*hold);
+  }
   const bool belongs = hold->on_client_packet(packet, to_seconds(node_.now()));
   if (was_unconfirmed && !hold->unconfirmed()) table_.note_confirmed(*hold);
   if (belongs) {
@@ -282,6 +294,9 @@ size_t Gate::sweep(size_t stripe) {
   for (Hold& hold : records.subspan(first, end - first)) {
     if (hold.id == HoldId::kNone) continue;
     if (hold.open()) keep_alive(hold, now);
+    const bool its_turn =
+        (sweeper_.laps() + hold.flow.client.address.low32()) % kSweepsBetweenResidentNotices == 0;
+    if (its_turn && !hold.connecting()) announce_resident(hold);
     if (hold.ended(now)) let_go(hold);
   }
   return end - first;

@@ -54,6 +54,7 @@ class Gate {
   void tell_homes(const Hold& hold, const Message& message);
   void announce(const Hold& hold);
   Time announce_unanswered();
+  void announce_resident(const Hold& hold);
   void announce_close(const Hold& hold);
   // The home that passes this host's routes and releases on to the other sites.
   Peer* spreader(ShardId shard) const;

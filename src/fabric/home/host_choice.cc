@@ -1,15 +1,45 @@
 #include "fabric/home/host_choice.h"
 
-namespace ff {
+#include <numeric>
 
-NodeId choose_host(const Node& node, const Key& key, NodeId ingress,
-                   absl::FunctionRef<bool(NodeId)> doubtful) {
+#include "fabric/common/affinity.h"
+#include "membership/steering.h"
+
+namespace ff {
+namespace {
+
+using Usable = absl::FunctionRef<bool(NodeId)>;
+
+NodeId pick_nearest(const Node& node, ServiceId service, uint64_t hash, Usable usable, Lane lane) {
+  absl::InlinedVector<SiteId, kMaxSites> sites(node.settings.sites);
+  std::iota(sites.begin(), sites.end(), 0);
+  std::ranges::sort(sites, {}, [&](SiteId site) {
+    return std::pair(site != node.self.site, node.peers.site(site).round_trip);
+  });
+  for (const SiteId site : sites) {
+    const NodeId host = node.peers.membership()->steering->pick_in(site, service, hash, usable, lane);
+    if (host != NodeId::kNone) return host;
+  }
+  return NodeId::kNone;
+}
+
+}  // namespace
+
+NodeId choose_host(const Node& node, const Key& key, NodeId ingress, NodeId known, Usable doubtful) {
   const std::optional<ServiceId> service = find_service(node.settings.services, key.flow);
   if (!service) return NodeId::kNone;
-  const auto pick = [&](absl::FunctionRef<bool(NodeId)> usable) {
-    return node.peers.membership()->pick_host(*service, key.hash, usable, node.lanes.lane_of(ingress));
-  };
   const auto accepts = [&](NodeId host) { return node.peers.accepts(host, *service); };
+  if (known != NodeId::kNone && accepts(known)) return known;
+
+  // Flows of an address that open together must agree, whatever their ingresses' lanes.
+  const std::optional<Key> address = address_key(node, key.flow);
+  const uint64_t hash = address.value_or(key).hash;
+  const Lane lane = address ? Lane{} : node.lanes.lane_of(ingress);
+  const auto pick = [&](Usable usable) {
+    return node.settings.services[*service].placement == Placement::kNearest
+               ? pick_nearest(node, *service, hash, usable, lane)
+               : node.peers.membership()->pick_host(*service, hash, usable, lane);
+  };
   const NodeId sure = pick([&](NodeId host) { return accepts(host) && !doubtful(host); });
   return sure != NodeId::kNone ? sure : pick(accepts);
 }

@@ -7,9 +7,9 @@
 
 namespace ff {
 
-// By weight, among the hosts that accept the service, and if it can among those of the ingress's lane that
-// are not `doubtful`. kNone if none accepts.
-NodeId choose_host(const Node& node, const Key& key, NodeId ingress,
+// The host that has the client's address, if that is `known`. Otherwise by weight, as the service's settings
+// say, and if it can among those of the ingress's lane that are not `doubtful`. kNone if no host accepts.
+NodeId choose_host(const Node& node, const Key& key, NodeId ingress, NodeId known,
                    absl::FunctionRef<bool(NodeId)> doubtful);
 
 }  // namespace ff

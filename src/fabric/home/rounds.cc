@@ -20,17 +20,25 @@ Duration time_for_round(const Node& node, const Votes& votes, const Key& key, ui
 }  // namespace
 
 void Rounds::on_open(Peer& from, const msg::Open& open) {
+  Peer* home = residents_.home_for(open.flow);
+  home != nullptr ? node_.post.send(*home, msg::Place{open, from.info.id})
+                  : start(from.info.id, open, NodeId::kNone);
+}
+
+void Rounds::on_placed(const msg::Placed& placed) { start(placed.ingress, placed.open, placed.host); }
+
+void Rounds::start(NodeId ingress, const msg::Open& open, NodeId known) {
   const Key key = node_.hasher.key(open.flow);
-  const auto refuse_now = [&](msg::Refusal why) { node_.post.send(from, msg::Refused{open.id, why}); };
+  const auto refuse_now = [&](msg::Refusal why) { node_.post.send(ingress, msg::Refused{open.id, why}); };
   if (rounds_.size() >= kMaxRounds) return refuse_now(msg::Refusal::kBusy);
   const NodeId voted = voted_host(key);
   if (voted == NodeId::kNone && home_.votes().full()) return refuse_now(msg::Refusal::kTableFull);
-  const NodeId host = voted != NodeId::kNone ? voted : choose_host(key, from.info.id);
+  const NodeId host = voted != NodeId::kNone ? voted : choose_host(key, ingress, known);
   if (host == NodeId::kNone) return refuse_now(msg::Refusal::kNoBackend);
 
   node_.counters.add(Counter::kRoundStarted);
   Round& round = rounds_.add(key);
-  round.ingress = from.info.id;
+  round.ingress = ingress;
   round.request = open;
   round.deadline = node_.now() +
                    (voted == NodeId::kNone ? kDeadline : time_for_round(node_, home_.votes(), key, open.isn));
@@ -48,9 +56,9 @@ NodeId Rounds::voted_host(const Key& key) const {
   return best != nullptr ? NodeId{best->host} : NodeId::kNone;
 }
 
-NodeId Rounds::choose_host(const Key& key, NodeId ingress) const {
+NodeId Rounds::choose_host(const Key& key, NodeId ingress, NodeId known) const {
   const Peers& peers = node_.peers;
-  return ff::choose_host(node_, key, ingress, [&](NodeId host) {
+  return ff::choose_host(node_, key, ingress, known, [&](NodeId host) {
     return peers.may_be_retired(host) ||
            (key.flow.is_tcp() && overdue_sites_.missing(peers.find(host)->info.site));
   });

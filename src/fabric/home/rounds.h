@@ -4,6 +4,7 @@
 
 #include "fabric/home/home.h"
 #include "fabric/home/overdue_sites.h"
+#include "fabric/home/residents.h"
 #include "fabric/home/table_delay.h"
 #include "table/pending.h"
 
@@ -11,10 +12,12 @@ namespace ff {
 
 class Rounds {
  public:
-  Rounds(Node& node, Home& home) : node_(node), home_(home) {}
+  Rounds(Node& node, Home& home, const Residents& residents)
+      : node_(node), home_(home), residents_(residents) {}
 
   void prefetch(uint64_t id) const { rounds_.prefetch(id); }
   void on_open(Peer& from, const msg::Open& open);
+  void on_placed(const msg::Placed& placed);
   void on_stamp(Peer& from, const msg::Stamp& stamp) const;
   void on_grant(Peer& from, const msg::Grant& grant);
   void on_deny(Peer& from, const msg::Deny& deny);
@@ -40,7 +43,8 @@ class Rounds {
   };
 
   NodeId voted_host(const Key& key) const;
-  NodeId choose_host(const Key& key, NodeId ingress) const;
+  NodeId choose_host(const Key& key, NodeId ingress, NodeId known = NodeId::kNone) const;
+  void start(NodeId ingress, const msg::Open& open, NodeId known);
   void begin(Round& round, NodeId host);
   void name_collector(Round& round);
   void propose(Round& round);
@@ -56,6 +60,7 @@ class Rounds {
 
   Node& node_;
   Home& home_;
+  const Residents& residents_;
   TableDelay table_delay_{node_, home_.seats()};
   OverdueSites overdue_sites_{node_};
   Pending<Round, false> rounds_;

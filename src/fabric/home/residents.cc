@@ -1,0 +1,45 @@
+#include "fabric/home/residents.h"
+
+#include "fabric/common/affinity.h"
+
+namespace ff {
+
+// An address that is on two hosts stays with the one that had it first, for as long as that accepts.
+void Residents::on_resident(const msg::Resident& resident) {
+  const std::optional<Key> key = address_key(node_, resident.flow);
+  if (!key) return;
+  if (resident.spread) seats_.send(key->shard, msg::Resident{resident.flow, resident.host, false});
+  if (!seats_.mine(key->shard)) return;
+  const Entry fresh{resident.host, node_.now().time_since_epoch().count()};
+  const auto service = static_cast<ServiceId>(key->flow.service.port);
+  if (Entry* entry = table_.find(*key)) {
+    if (entry->host == resident.host || !node_.peers.accepts(entry->host, service)) *entry = fresh;
+  } else if (table_.size() < node_.settings.max_flows) {
+    table_.add(*key, fresh);
+  }
+}
+
+void Residents::on_place(Peer& from, const msg::Place& place) {
+  const std::optional<Key> key = address_key(node_, place.open.flow);
+  const Entry* entry = key ? table_.find(*key) : nullptr;
+  node_.post.send(
+      from, msg::Placed{place.open, place.ingress, entry != nullptr ? NodeId{entry->host} : NodeId::kNone});
+}
+
+Peer* Residents::home_for(const Flow& flow) const {
+  const std::optional<Key> key = address_key(node_, flow);
+  if (!key || !seats_.alive(key->shard, node_.self.site)) return nullptr;
+  return node_.peers.find(seats_.holder(key->shard, node_.self.site));
+}
+
+Time Residents::tick() {
+  if (table_.size() == 0) return Time::max();
+  const Time::rep oldest = (node_.now() - kResidentLasts).time_since_epoch().count();
+  return sweeper_.run(node_.now(), [&](ShardId shard) {
+    const size_t scanned = table_.size(shard);
+    table_.sweep(shard, [&](const auto& /*address*/, const Entry& entry) { return entry.heard_at > oldest; });
+    return scanned;
+  });
+}
+
+}  // namespace ff

@@ -1,0 +1,32 @@
+// The hosts that have the client addresses of this home's shards. See common/affinity.h.
+#pragma once
+
+#include "fabric/home/seats.h"
+#include "table/flow_table.h"
+#include "table/pacing.h"
+
+namespace ff {
+
+class Residents {
+ public:
+  Residents(Node& node, Seats& seats) : node_(node), seats_(seats) {}
+
+  void on_resident(const msg::Resident& resident);
+  void on_place(Peer& from, const msg::Place& place);
+  // The live home of the flow's address in this site. Null if there is none, or no affinity.
+  Peer* home_for(const Flow& flow) const;
+  Time tick();
+
+ private:
+  struct [[gnu::packed]] Entry {
+    NodeId host;
+    Time::rep heard_at;
+  };
+
+  Node& node_;
+  Seats& seats_;
+  FlowTable<Entry> table_{node_.hasher};
+  Sweeper sweeper_{node_.settings.shards, 30s, 1'000'000};
+};
+
+}  // namespace ff

@@ -1,0 +1,66 @@
+"""`nearest` and address affinity, with real clients through a site loss."""
+
+import json
+import socket
+from pathlib import Path
+
+from harness import TOPOLOGY, Lab, assert_echoes, read_greeting, wait_until
+
+LINE = """
+[topology]
+sites = 4
+forwarders_per_site = 2
+backends_per_site = 2
+site_rtt_ms = [[0, 10, 40, 60], [10, 0, 30, 50], [40, 30, 0, 20], [60, 50, 20, 0]]
+site_share = [1000000, 1, 1, 1]
+displaced = "nearest"
+client_rtt_ms = 10
+convergence_ms = 300
+placement = "nearest"
+"""
+
+
+def accepting(lab: Lab, site: int, hosts: int) -> None:
+    wait_until(lambda: {one["hosts_accepting"] for one in lab.forwarder_statuses(site)} == {hosts}, "hosts")
+
+
+def test_nearest_spills_to_the_next_site(tmp_path: Path) -> None:
+    def join() -> tuple[list[socket.socket], set[int]]:
+        players = [lab.connect(socket.AF_INET) for _ in range(8)]
+        return players, {read_greeting(player)["site"] for player in players}
+
+    with Lab(tmp_path, topology=LINE) as lab:
+        lab.serve_echo()
+        assert join()[1] == {0}
+        for backend in range(2):
+            lab.do("backend_drain", site=0, backend=backend)
+        accepting(lab, 0, 6)
+        spilled, sites = join()
+        assert sites == {1}
+        lab.do("site_down", site=0)
+        for player in spilled:
+            assert_echoes(player, 1000)
+        assert join()[1] == {1}
+
+
+def test_an_address_keeps_its_server_while_others_come_and_go(tmp_path: Path) -> None:
+    def server_of(address: str, kind: int) -> tuple[int, int]:
+        player = lab.open(socket.AF_INET, kind)
+        players.append(player)
+        player.bind((address, 0))
+        player.connect((lab.info["vip"], 7000))
+        if kind == socket.SOCK_DGRAM:
+            player.send(b"who")
+        who = read_greeting(player) if kind == socket.SOCK_STREAM else json.loads(player.recv(999))
+        return who["site"], who["number"]
+
+    players: list[socket.socket] = []
+    with Lab(tmp_path, topology=TOPOLOGY + 'affinity = "address"\n') as lab:
+        lab.serve_echo()
+        first = {f"203.0.113.{n}": server_of(f"203.0.113.{n}", socket.SOCK_STREAM) for n in range(10, 40)}
+        assert len(set(first.values())) > 4
+        lab.do("backend_weight", site=1, backend=0, weight=5000)
+        lab.do("site_down", site=3)
+        accepting(lab, 0, 6)
+        kept = {address: server for address, server in first.items() if server[0] != 3}
+        assert {address: server_of(address, socket.SOCK_DGRAM) for address in kept} == kept

@@ -1,0 +1,81 @@
+// Where new connections go, with `nearest` and with address affinity.
+#include "tests/sim/stage.h"
+
+namespace ff::lab::sim {
+namespace {
+
+// Sites on a line, 10 ms apart.
+Plan line_of_sites(Placement placement, Affinity affinity) {
+  Plan plan = plan_with({2, 2, 2, 2, 2});
+  for (size_t from = 0; from < plan.sites.size(); ++from) {
+    for (size_t to = 0; to < plan.sites.size(); ++to)
+      plan.sites[from].delay_to[to] = 100us + 10ms * (std::max(from, to) - std::min(from, to));
+  }
+  plan.settings.services.front().placement = placement;
+  plan.settings.services.front().affinity = affinity;
+  return plan;
+}
+
+// The sites whose servers got the newcomers that came in at the first.
+std::set<SiteId> sites_serving_the_first(Stage& stage) {
+  const std::vector<Client*> clients = stage.players.connect_newcomers(48);
+  stage.run_for(1s);
+  std::set<SiteId> sites;
+  for (const Client* client : clients) {
+    const Connection& connection = client->connection();
+    EXPECT_TRUE(connection.established) << connection.name();
+    if (connection.established && connection.nearest_site == 0) sites.insert(connection.server->site);
+  }
+  return sites;
+}
+
+TEST(Nearest, TheOwnSiteServesAndThenTheNextThatAccepts) {
+  Stage stage(line_of_sites(Placement::kNearest, Affinity::kFlow));
+  EXPECT_EQ(sites_serving_the_first(stage), std::set<SiteId>{0});
+  for (Host& host : stage.fleet.hosts) {
+    if (host.node().site == 0) host.set_backend(0, 100, true);
+  }
+  stage.run_for(500ms);
+  EXPECT_EQ(sites_serving_the_first(stage), std::set<SiteId>{1});
+  stage.darken(1);
+  stage.run_for(2s);
+  EXPECT_EQ(sites_serving_the_first(stage), std::set<SiteId>{2});
+}
+
+// The same address from another port and site, and by the other protocol.
+const Connection& come_again(Stage& stage, const Connection& first, uint16_t port) {
+  Connection other{.flow = first.flow,
+                   .nearest_site = static_cast<SiteId>((first.nearest_site + 1) % 5),
+                   .access_delay = 5ms};
+  other.flow.client.port = port;
+  other.flow.protocol = first.flow.is_tcp() ? Protocol::kUdp : Protocol::kTcp;
+  stage.players.reconnect(other);
+  return stage.world.history.connections().back();
+}
+
+TEST(AddressAffinity, AnAddressKeepsItsServerThroughNewWeightsRestartsAndASiteLoss) {
+  for (const Placement placement : {Placement::kAnywhere, Placement::kNearest}) {
+    Stage stage(line_of_sites(placement, Affinity::kAddress));
+    std::map<std::string, const Connection*> firsts;
+    while (firsts.size() < 30) {
+      const Connection& connection = stage.players.connect_newcomers(1, 500ms).front()->connection();
+      firsts.try_emplace(connection.flow.client.address.to_string(), &connection);
+      stage.run_for(300ms);
+    }
+    stage.fleet.hosts.front().set_backend(0, 10'000, false);
+    stage.restart(stage.forwarder(2, 0));
+    stage.run_for(35s);
+    stage.darken(4);
+    stage.run_for(2s);
+    std::vector<std::pair<const Connection*, const Connection*>> pairs;
+    for (const auto& [address, first] : firsts) {
+      if (first->server->site != 4) pairs.emplace_back(first, &come_again(stage, *first, 60'000));
+    }
+    stage.run_for(1s);
+    for (const auto& [first, second] : pairs) EXPECT_EQ(second->server, first->server) << first->name();
+    EXPECT_GT(pairs.size(), 15U);
+  }
+}
+
+}  // namespace
+}  // namespace ff::lab::sim
