@@ -163,8 +163,12 @@ void add_key(CLI::App& app) {
   CLI::App* token = key->add_subcommand("token", "Print the password for reading nodes' admin ports");
   const CLI::Option* change =
       token->add_flag("--change")->description("Print the one that may also reload a node");
-  token->callback([path, change] {
-    fmt::print("{}\n", (*change ? change_token : read_token)(read_key_file(*path).cluster.front()));
+  const CLI::Option* claim = token->add_flag("--claim")
+                                 ->description("Print the one with which game servers claim ports")
+                                 ->excludes("--change");
+  token->callback([path, change, claim] {
+    const auto derive = *claim ? claim_token : read_token;
+    fmt::print("{}\n", (*change ? change_token : derive)(read_key_file(*path).cluster.front()));
   });
   for (CLI::App* command : key->get_subcommands({}))
     command->add_option("FILE", *path, "The key file")->required();

@@ -82,6 +82,13 @@ groups:
         annotations:
           summary: "{{ $value }} nodes cannot follow etcd, so seats and backends cannot change for them."
 
+      - alert: FlowfabricRevisionsRunOut
+        expr: max(predict_linear(flowfabric_revision[1d], 30 * 86400)) > 2 ^ 32
+        for: 1h
+        labels: {severity: ticket}
+        annotations:
+          summary: At this rate, etcd's revision passes the fabric's limit within 30 days.
+
       - alert: FlowfabricReloadRefused
         expr: flowfabric_reload_refused == 1
         labels: {severity: ticket}

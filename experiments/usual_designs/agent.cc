@@ -21,7 +21,8 @@ struct Agent::Parts {
 
   std::optional<uint16_t> backend_of(const Flow& flow) const {
     const std::optional<ServiceId> service = find_service(node.settings.services, flow);
-    return service ? backends.pick(*service, node.hasher.key(flow).position()) : std::nullopt;
+    return service ? backends.pick(*service, flow.service.port, node.hasher.key(flow).position())
+                   : std::nullopt;
   }
 
   Node node;
@@ -100,6 +101,7 @@ AgentStatus Agent::status() const {
 
 std::optional<uint16_t> Agent::backend_of(const Flow& flow) const { return parts_->backend_of(flow); }
 
+// NOLINTNEXTLINE(readability-convert-member-functions-to-static): the product's interface.
 const EndingLog& Agent::resets() const {
   static const EndingLog kNone;
   return kNone;

@@ -147,6 +147,7 @@ ShardId Forwarder::shard_of(const Flow& flow) const { return parts_->node.hasher
 // NOLINTNEXTLINE(readability-convert-member-functions-to-static): the product's interface.
 std::vector<VoteStatus> Forwarder::votes(const Flow& /*flow*/) const { return {}; }
 
+// NOLINTNEXTLINE(readability-convert-member-functions-to-static): the product's interface.
 const EndingLog& Forwarder::resets() const {
   static const EndingLog kNone;
   return kNone;

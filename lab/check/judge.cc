@@ -176,7 +176,7 @@ void Judge::judge_setup(const Story& story, const Record& record) {
 // Only TCP shows that a client on a dead server's tuple is a new one.
 void Judge::judge_refusal(const Story& story, const Record& record) {
   ++figures_[Count::kRefused];
-  if (!is_calm(story, record)) return;
+  if (!is_calm(story, record) || record.has_dead_claim(kFirstGroupPort + story.group, story.ended)) return;
   const bool follows_the_dead = death_of(story.previous_server, record) <= story.ended;
   ++figures_[follows_the_dead ? Count::kRefusedOnDeadTuple : Count::kRefusedCalm];
   if (story.met_full_table || (follows_the_dead && story.is_udp)) return;

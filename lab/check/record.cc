@@ -15,9 +15,10 @@ constexpr Duration kBoot = 20ms;
 constexpr Duration kSettling = 2s;  // After a fault, for the routes to be back.
 
 bool is_fault(Action action) {
-  constexpr std::array kOrderly{Action::kSiteUp,           Action::kSiteDrain,        Action::kForwarderAdd,
-                                Action::kForwarderRestart, Action::kBackendAdd,       Action::kBackendDrain,
-                                Action::kBackendWeight,    Action::kForwarderUpgrade, Action::kAgentUpgrade};
+  constexpr std::array kOrderly{Action::kSiteUp,           Action::kSiteDrain,    Action::kForwarderAdd,
+                                Action::kForwarderRestart, Action::kBackendAdd,   Action::kBackendDrain,
+                                Action::kBackendWeight,    Action::kBackendClaim, Action::kForwarderUpgrade,
+                                Action::kAgentUpgrade};
   return std::ranges::find(kOrderly, action) == kOrderly.end();
 }
 
@@ -174,6 +175,17 @@ Record::Detour Record::detour(int from, int to, Time now) const {
     best = Detour::kDark;
   }
   return best;
+}
+
+bool Record::has_dead_claim(int port, Time now) const {
+  const Happening* claim = nullptr;
+  for (const Happening& one : happenings_) {
+    if (one.event.action == Action::kBackendClaim && one.event.port == port && one.at <= now) claim = &one;
+  }
+  return claim != nullptr && std::ranges::any_of(servers_, [&](const Server& server) {
+           return server.site == claim->event.site && server.backend == claim->event.backend &&
+                  claim->at < server.died && server.died <= now;
+         });
 }
 
 bool Record::is_silent(int site, Time now) const {

@@ -90,6 +90,8 @@ class Record {
   std::vector<Spans> without_path(ServerId server, Time since) const;
   // Whether this many connections all but fill the tables of the site that has the fewest forwarders left.
   bool fills_a_table(uint64_t connections, Time now) const;
+  // Whether the last game server to claim the port has died.
+  bool has_dead_claim(int port, Time now) const;
   // Whether the site is dark or frozen.
   bool is_silent(int site, Time now) const;
   // The fault that stalls a server now, if any.

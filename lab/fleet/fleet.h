@@ -98,6 +98,7 @@ class Fleet {
   void replace_member(size_t member);
   void pause_site(const Event& event, bool paused);
   void drain_site(int site, int change);
+  void claim_port(const Event& event);
   void change_backend(const Event& event);
   std::vector<size_t> members_in(int site) const;
 

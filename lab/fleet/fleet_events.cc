@@ -5,6 +5,7 @@
 #include <boost/uuid/random_generator.hpp>
 #include <boost/uuid/uuid_io.hpp>
 
+#include "control/operate/admin_client.h"
 #include "control/registry/operator.h"
 #include "lab/fleet/fleet.h"
 #include "lab/fleet/text_file.h"
@@ -82,6 +83,8 @@ void Fleet::begin(const Event& event) {
     case Action::kBackendDrain:
     case Action::kBackendWeight:
       return change_backend(event);
+    case Action::kBackendClaim:
+      return claim_port(event);
     case Action::kControlCrash:
       return processes_.hold(etcd_.process(event.member));
     case Action::kPathCut:
@@ -221,6 +224,16 @@ void Fleet::drain_site(int site, int change) {
   drains_[site] += change;
   chores_->add("draining " + site_name(site), [this, site, draining = drains_[site] > 0] {
     Operator(operator_config_, kOperatorPatience).set_site_draining(site_name(site), draining);
+  });
+}
+
+void Fleet::claim_port(const Event& event) {
+  const size_t node = layout_.targets(event).at(0);
+  if (!is_here(node)) return;
+  const std::string target =
+      fmt::format("/claim?ports={}&backend={}&ttl_s=0", event.port, backend_name(event.backend));
+  chores_->add(fmt::format("claiming port {}", event.port), [this, node, target] {
+    AdminClient(operator_config_).post({layout_.nodes[node].admin, target});
   });
 }
 

@@ -211,7 +211,8 @@ void Lab::wait_for_effect(const Event& event) {
   };
   const auto has_effect = [&] {
     if (event.action == Action::kBackendAdd) return std::ranges::all_of(layout_.targets(event), is_ready);
-    const bool is_write = event.action == Action::kBackendDrain || event.action == Action::kBackendWeight;
+    const bool is_write = event.action == Action::kBackendDrain || event.action == Action::kBackendWeight ||
+                          event.action == Action::kBackendClaim;
     return !is_write || fleet_.unfinished_chores().empty();
   };
   for (const Time end = clock_now() + kEffectPatience; !has_effect() && clock_now() < end; advance()) {

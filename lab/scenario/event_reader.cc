@@ -76,6 +76,7 @@ void read_targets(const TomlValue& table, int sites, Event& event) {
     case Action::kAgentUpgrade:
     case Action::kBackendDrain:
     case Action::kBackendWeight:
+    case Action::kBackendClaim:
     case Action::kBackendCrash:
       event.backend = read_target(table["backend"], kMaxBackendsPerSite, Words::kAlsoAll);
       event.site = read_target(table["site"], sites, Words::kAlsoAll);
@@ -147,6 +148,9 @@ void read_details(const TomlValue& table, int sites, Event& event) {
       break;
     case Action::kBackendWeight:
       event.weight = static_cast<uint32_t>(table["weight"].integer(0, kMaxWeight));
+      break;
+    case Action::kBackendClaim:
+      event.port = static_cast<uint16_t>(table["port"].integer(1, UINT16_MAX));
       break;
     case Action::kClockStep:
       event.by_ms = table["by_ms"].number(-kMaxStepMs, kMaxStepMs);

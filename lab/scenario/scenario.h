@@ -38,6 +38,8 @@ struct Topology {
   bool address_affinity = false;
 };
 
+inline constexpr uint16_t kFirstGroupPort = 7000;  // Each group connects to the next.
+
 struct TrafficGroup {
   enum class Protocol : uint8_t { kTcp, kUdp };
 
@@ -85,6 +87,7 @@ enum class Action : uint8_t {
   kBackendAdd,
   kBackendDrain,
   kBackendWeight,
+  kBackendClaim,
   kBackendCrash,
   kControlCrash,
   kClockStep,
@@ -92,20 +95,13 @@ enum class Action : uint8_t {
 };
 
 // The values of `do`, in the same order.
-inline constexpr auto kActionNames =
-    std::to_array<std::string_view>({"site_down",         "site_up",
-                                     "site_pause",        "site_isolate",
-                                     "site_drain",        "partition",
-                                     "link_cut",          "link_degrade",
-                                     "path_cut",          "replication_lag",
-                                     "membership_lag",    "route_shift",
-                                     "forwarder_crash",   "forwarder_restart",
-                                     "forwarder_upgrade", "forwarder_pause",
-                                     "forwarder_add",     "agent_restart",
-                                     "agent_upgrade",     "backend_add",
-                                     "backend_drain",     "backend_weight",
-                                     "backend_crash",     "control_crash",
-                                     "clock_step",        "flood"});
+inline constexpr auto kActionNames = std::to_array<std::string_view>(
+    {"site_down",       "site_up",        "site_pause",      "site_isolate",      "site_drain",
+     "partition",       "link_cut",       "link_degrade",    "path_cut",          "replication_lag",
+     "membership_lag",  "route_shift",    "forwarder_crash", "forwarder_restart", "forwarder_upgrade",
+     "forwarder_pause", "forwarder_add",  "agent_restart",   "agent_upgrade",     "backend_add",
+     "backend_drain",   "backend_weight", "backend_claim",   "backend_crash",     "control_crash",
+     "clock_step",      "flood"});
 static_assert(kActionNames.size() == static_cast<size_t>(Action::kFlood) + 1);
 
 constexpr std::string_view action_name(Action action) { return kActionNames.at(static_cast<size_t>(action)); }
@@ -133,6 +129,7 @@ struct Event {
   int backend = kNone;
   int member = kNone;
   int peer_forwarder = kNone;
+  uint16_t port = 0;       // Of a claim.
   std::vector<int> sites;  // One side of a partition.
 
   std::optional<double> for_ms;  // `for_ms` or `restart_after_ms`. Absent: it has no end.

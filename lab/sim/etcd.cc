@@ -84,6 +84,14 @@ void Etcd::set_backends(const NodeInfo& host, std::vector<BackendRecord> backend
   commit(std::move(changed));
 }
 
+void Etcd::claim(ServicePort port, NodeId host) {
+  Membership changed = next();
+  changed.claims.set(port, host);
+  timeline_.trace("etcd {}: port {} is #{}'s", fmt::underlying(changed.revision), port.port,
+                  fmt::underlying(host));
+  commit(std::move(changed));
+}
+
 void Etcd::request(SiteId from, const MembershipChange& change) {
   timeline_.after(timeline_.random().between(1ms, kSlowestWrite), [this, from, change] {
     if (reachable(from)) std::visit([this](const auto& write) { apply(write); }, change);

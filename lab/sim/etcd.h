@@ -29,6 +29,8 @@ class Etcd {
   NodeId register_forwarder(NodeInfo node, uint16_t number);
   NodeId register_host(HostRecord host);
   void set_backends(const NodeInfo& host, std::vector<BackendRecord> backends);
+  // With kNone, nobody has it.
+  void claim(ServicePort port, NodeId host);
   // A forwarder's write, which takes a while and may be lost.
   void request(SiteId from, const MembershipChange& change);
   void apply(const RetireHost& change);

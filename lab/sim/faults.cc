@@ -85,6 +85,10 @@ void Faults::drain_backend(Duration duration) {
 
 void Faults::swing_weights(Duration /*duration*/) {
   const Host& favourite = world_.random().pick(fleet_.hosts);
+  if (world_.plan.claims) {
+    world_.etcd.claim({0, kGamePort}, favourite.node().id);
+    world_.timeline.after(1s, [this] { world_.etcd.claim({0, kGamePort}, NodeId::kNone); });
+  }
   const size_t heavy = world_.random().below(world_.plan.backends_per_host);
   for (Host& host : fleet_.hosts) {
     for (size_t backend = 0; backend < world_.plan.backends_per_host; ++backend) {

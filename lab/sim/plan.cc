@@ -56,10 +56,12 @@ std::vector<SitePlan> draw_sites(Random& random, Kind kind) {
 }
 
 // With dice of its own, so that a new option leaves the runs that do not have it as they were.
-void draw_options(Random random, Service& service) {
+void draw_options(Random random, Settings& settings) {
+  Service& service = settings.services.front();
   if (random.chance(0.2)) service.udp_goodbye = {'b', 'y', 'e'};
   if (random.chance(0.5)) service.udp_timeout = kUdpClientTimeout;
-  if (random.chance(0.15)) service.placement = Placement::kNearest;
+  // A host with a tiny table would then rightly stay closed, which the check of recovery takes for a fault.
+  if (random.chance(0.15) && settings.max_flows > 64) service.placement = Placement::kNearest;
   if (random.chance(0.15)) service.affinity = Affinity::kAddress;
 }
 
@@ -71,7 +73,6 @@ Settings draw_settings(Random& random, const Plan& plan) {
                         .protocols = {Protocol::kTcp, Protocol::kUdp},
                         .ports = {{1, 65535}}}};
   settings.keys.hash_seed = random.bits();
-  draw_options(Random(settings.keys.hash_seed), settings.services.front());
   for (uint8_t& byte : settings.keys.cluster.emplace_back()) byte = static_cast<uint8_t>(random.bits());
   settings.shards = random.one_of<uint32_t>({4, 8});
   if (std::ranges::max(plan.sites, {}, &SitePlan::forwarders).forwarders > 3) settings.shards = 16;
@@ -79,6 +80,7 @@ Settings draw_settings(Random& random, const Plan& plan) {
   settings.max_datagram = random.one_of<size_t>({1452, 1452, 576});
   settings.bundle = random.chance(0.7);
   if (settings.keys.hash_seed % 3 == 0) settings.small_fabric_nodes = 0;  // Lanes, however few the nodes.
+  draw_options(Random(settings.keys.hash_seed), settings);
   return settings;
 }
 
@@ -159,6 +161,7 @@ Plan draw_plan(Random& random, std::optional<Kind> kind) {
   plan.kind = kind.value_or(draw_kind(random));
   plan.sites = draw_sites(random, plan.kind);
   plan.settings = draw_settings(random, plan);
+  plan.claims = plan.rough() && Random(~plan.settings.keys.hash_seed).chance(0.2);
   plan.backends_per_host = random.between(1, 2);
   plan.clock_error_ppm = !plan.rough() ? 100 : random.one_of({100, 10'000});
   const bool quick_router = plan.timed() || (plan.has_crowd() && random.chance(0.7));

@@ -39,6 +39,8 @@ constexpr Duration kClientLinger = 15s;
 // A UDP client has given up this long after it last heard its server.
 constexpr Duration kUdpClientTimeout = 10s;
 
+constexpr uint16_t kGamePort = 27015;
+
 struct SitePlan {
   size_t forwarders = 1;
   size_t hosts = 1;
@@ -75,6 +77,7 @@ struct TrafficPlan {
 };
 
 struct Plan {
+  bool claims = false;  // A host that swings the weights also claims the port for a while.
   Kind kind = Kind::kMixed;
   Settings settings;
   std::vector<SitePlan> sites;

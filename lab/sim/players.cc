@@ -5,7 +5,6 @@
 namespace ff::lab::sim {
 namespace {
 
-constexpr uint16_t kGamePort = 27015;
 constexpr Duration kLongestPath = 200ms;
 constexpr Duration kLongestDeafness = 70s;
 

@@ -2,13 +2,13 @@
 
 #include <algorithm>
 
+#include "lab/scenario/scenario.h"
 #include "lab/traffic/draws.h"
 #include "packet/headers.h"
 
 namespace ff::lab {
 namespace {
 
-constexpr uint16_t kFirstPort = 7000;
 constexpr uint16_t kMostGroups = 1 << 14;
 const IpAddress kServiceAddressV4 = IpAddress::parse(kServiceV4).value_or(IpAddress{});
 const IpAddress kServiceAddressV6 = IpAddress::parse(kServiceV6).value_or(IpAddress{});
@@ -158,7 +158,7 @@ Bytes decode_udp(const Packet& packet, Time now, Message& message) {
 }
 
 bool is_emulated(const Flow& flow) {
-  if (static_cast<uint16_t>(flow.service.port - kFirstPort) >= kMostGroups) return false;
+  if (static_cast<uint16_t>(flow.service.port - kFirstGroupPort) >= kMostGroups) return false;
   if (flow.is_v4()) return flow.service.address == kServiceAddressV4;
   return flow.service.address == kServiceAddressV6 &&
          std::equal(kPlayersV6.begin(), kPlayersV6.end(), flow.client.address.bytes.begin());
@@ -178,10 +178,10 @@ std::optional<Message::Kind> icmp_kind(const Packet& packet) {
 Flow Tuple::flow() const {
   IpAddress client = IpAddress::v4(address);
   if (is_v6) std::ranges::copy(kPlayersV6, client.bytes.begin());
-  return {
-      .client = {client, port},
-      .service = {is_v6 ? kServiceAddressV6 : kServiceAddressV4, static_cast<uint16_t>(kFirstPort + group)},
-      .protocol = is_udp ? Protocol::kUdp : Protocol::kTcp};
+  return {.client = {client, port},
+          .service = {is_v6 ? kServiceAddressV6 : kServiceAddressV4,
+                      static_cast<uint16_t>(kFirstGroupPort + group)},
+          .protocol = is_udp ? Protocol::kUdp : Protocol::kTcp};
 }
 
 size_t Message::ip_bytes() const {
@@ -208,7 +208,7 @@ Bytes encode(const Message& message, Direction direction, MutableBytes out) {
   message.emplace();
   message->tuple = {.address = flow.client.address.low32(),
                     .port = flow.client.port,
-                    .group = static_cast<uint16_t>(flow.service.port - kFirstPort),
+                    .group = static_cast<uint16_t>(flow.service.port - kFirstGroupPort),
                     .is_udp = !flow.is_tcp(),
                     .is_v6 = !flow.is_v4()};
   message->is_damaged = !checksums_hold(packet);

@@ -5,6 +5,7 @@
 #include <csignal>
 
 #include "control/admin/admin.h"
+#include "control/claim_book.h"
 #include "control/health_check.h"
 #include "control/registry/registry.h"
 
@@ -18,6 +19,7 @@ struct Local {
   std::shared_ptr<const Config> config;
   std::vector<bool> healthy;  // By backend. One that has a check is unhealthy until that first passes.
   std::string reload_refusal;
+  ClaimBook::PortsByBackend claimed;
 };
 
 json flow_json(const Forwarder& forwarder, const Flow& flow) {
@@ -44,11 +46,31 @@ struct ControlPlane::Parts {
     for (size_t i = 0; i < config.backends.size(); ++i) decided.healthy[i] = !config.backends[i].check;
     applied = published = std::make_shared<Local>(decided);
     if (config.admin)
-      admin.emplace(background, config, *config.admin, wake, [this] { return reload_process(); });
+      admin.emplace(
+          background, config, *config.admin, wake, [this] { return reload_process(); },
+          config.role == Role::kAgent ? AdminServer::Handler(std::bind_front(&Parts::serve_claim, this))
+                                      : nullptr);
     background.post([this] { start_checks({}); });
     background.start();
   }
   ~Parts() { background.stop(); }
+
+  void open_claims(NodeId host) {
+    if (claims) return;
+    claims.emplace(*decided.config, host, [this](ClaimBook::PortsByBackend ports) {
+      background.post([this, changed = std::move(ports)] {
+        decided.claimed = changed;
+        publish();
+      });
+    });
+  }
+
+  void serve_claim(const AdminRequest& request, const AdminServer::Reply& reply) {
+    if (!claims) return reply({503, "this host has not joined the fabric yet\n"});
+    claims->serve(*decided.config, request, [this, reply](const AdminResponse& response) {
+      background.post([reply, response] { reply(response); });
+    });
+  }
 
   void publish() {
     {
@@ -161,6 +183,7 @@ struct ControlPlane::Parts {
 
   Registry registry;
   std::optional<Admin> admin;
+  std::optional<ClaimBook> claims;  // The background thread's.
 };
 
 ControlPlane::ControlPlane(const Config& config, std::optional<NodeId> kept, std::function<void()> wake)
@@ -191,6 +214,8 @@ void ControlPlane::update(Forwarder& forwarder, Time now) {
 }
 
 void ControlPlane::update(Agent& agent, Time now) {
+  if (!parts_->started)
+    parts_->background.post([parts = parts_.get()] { parts->open_claims(parts->registry.view().id); });
   if (parts_->pass_news(agent, now)) {
     std::vector<LocalBackend> backends;
     for (const BackendRecord& backend :
@@ -198,6 +223,9 @@ void ControlPlane::update(Agent& agent, Time now) {
       const bool open =
           !backend.draining && parts_->applied->healthy[backends.size()] && !parts_->view.misfit;
       backends.push_back({backend.service, backend.weight, open});
+    }
+    for (const auto& [backend, ports] : parts_->applied->claimed) {
+      if (backend < backends.size()) backends[backend].claimed_ports = ports;
     }
     agent.set_backends(std::move(backends));
   }

@@ -36,6 +36,7 @@ struct LocalBackend {
   ServiceId service = 0;
   uint32_t weight = 100;
   bool accepting = true;  // Neither draining nor failing its health check.
+  std::vector<uint16_t> claimed_ports;
 };
 
 }  // namespace ff

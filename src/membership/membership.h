@@ -9,6 +9,7 @@
 #include <variant>
 #include <vector>
 
+#include "membership/claims.h"
 #include "membership/ids.h"
 #include "membership/lane.h"
 
@@ -74,6 +75,7 @@ struct Membership {
   // Retired hosts whose votes must still be kept. One that is in neither list is forgotten.
   std::vector<Retirement> retired;
   std::shared_ptr<const Steering> steering;
+  Claims claims;  // A retired host keeps its own until it is forgotten.
 
   // Weighted Maglev hashing in two levels: a site, then one of its hosts in the lane. Hosts that are not
   // `usable` are passed over. kNone only if no usable host has weight for the service.

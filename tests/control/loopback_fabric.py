@@ -53,7 +53,8 @@ def udp_frame(port):
 
 
 class Fabric:
-    def __init__(self, folder):
+    def __init__(self, folder, etcd_bytes=8_000_000):
+        self.etcd_bytes = etcd_bytes
         self.folder = folder
         self.processes = {}
         # A part of 127.0.0.0/8 of its own, so that copies can run side by side.
@@ -85,7 +86,7 @@ class Fabric:
                 "etcd",
                 f"--data-dir={self.folder}/etcd",
                 "--unsafe-no-fsync",
-                "--quota-backend-bytes=8000000",
+                f"--quota-backend-bytes={self.etcd_bytes}",
                 f"--initial-cluster=default={peer}",
             ],
             [f"--listen-client-urls={self.etcd}", f"--advertise-client-urls={self.etcd}"],

@@ -1,6 +1,8 @@
 // Registration, retirement, seats and overrides, with a healthy etcd.
 #include <fmt/format.h>
 
+#include <future>
+
 #include "control/config/key_file.h"
 #include "tests/control/registry_fixture.h"
 
@@ -120,6 +122,43 @@ TEST_F(RegistryTest, AHostIsRetiredAndThenForgotten) {
   watcher->change(ForgetHost{silent.id()});
   ASSERT_TRUE(watcher.sees([](const Membership& m) { return m.retired.size() == 1; }));
   EXPECT_EQ(watcher.now()->retired[0].host, polite.id());
+}
+
+TEST_F(RegistryTest, OfHostsThatClaimAPortTogetherOneGetsItAndLeavesNothing) {
+  Node watcher(forwarder());
+  std::vector<ClaimRecord> hosts;
+  for (const char* name : {"a", "b", "c", "d"})
+    hosts.push_back({Node(agent(0, name)).id(), KeySpace(agent()).host(0, name)});
+  const auto claims = [&](const ClaimRecord& host, uint16_t other_port) {
+    try {
+      Store(agent(), 60s).claim_ports(host, {{{0, 443}, {0, other_port}}});
+      return true;
+    } catch (const Refused&) {
+      return false;
+    }
+  };
+  std::vector<std::future<bool>> tries;
+  tries.reserve(hosts.size());
+  for (const ClaimRecord& host : hosts)
+    tries.push_back(std::async(std::launch::async, claims, host, 7000 + tries.size()));
+  std::vector<ClaimRecord> winners;
+  for (size_t i = 0; i < hosts.size(); ++i) {
+    if (tries[i].get()) winners.push_back(hosts[i]);
+  }
+  ASSERT_EQ(winners.size(), 1);
+  const auto stored = [&] { return run(etcd::Txn().read_under("/flowfabric/claim/")).entries.size(); };
+  EXPECT_EQ(stored(), 2);
+
+  const NodeId first = winners[0].host;
+  const ClaimRecord next = hosts[hosts[0].host == first ? 1 : 0];
+  Store(agent(), 60s).retire(winners[0].host_key, first, Store::Leaving::kForNow);
+  EXPECT_FALSE(claims(winners[0], 7008));
+  EXPECT_TRUE(claims(next, 7009));
+  ASSERT_TRUE(watcher.sees([&](const Membership& m) { return m.claims.owner({0, 443}) == next.host; }));
+  watcher->change(ForgetHost{first});
+  ASSERT_TRUE(watcher.sees([](const Membership& m) { return m.retired.empty(); }));
+  EXPECT_THAT(watcher.now()->claims.ports_of(first), IsEmpty());
+  EXPECT_EQ(stored(), 2);
 }
 
 TEST_F(RegistryTest, AnAgentHearsOfForwardersButNotOfOtherHosts) {

@@ -1,10 +1,14 @@
-"""`nearest` and address affinity, with real clients through a site loss."""
+"""Claims, `nearest` and address affinity, with real clients through a site loss."""
 
 import json
 import socket
+import subprocess
+import sys
+import time
 from pathlib import Path
 
-from harness import TOPOLOGY, Lab, assert_echoes, read_greeting, wait_until
+import pytest
+from harness import HERE, PROGRAM, TOPOLOGY, Lab, assert_echoes, read_greeting, wait_until
 
 LINE = """
 [topology]
@@ -41,6 +45,41 @@ def test_nearest_spills_to_the_next_site(tmp_path: Path) -> None:
         for player in spilled:
             assert_echoes(player, 1000)
         assert join()[1] == {1}
+
+
+def test_players_reach_the_server_that_claimed_their_port(tmp_path: Path) -> None:
+    def join() -> tuple[list[socket.socket], set[tuple[int, int]]]:
+        time.sleep(1)
+        players = [lab.connect(family) for family in [socket.AF_INET, socket.AF_INET6] * 8]
+        return players, {(who["site"], who["number"]) for who in map(read_greeting, players)}
+
+    with Lab(tmp_path) as lab:
+        lab.serve_echo()
+        match = lab.start("backend 1 1", "sleep", 60)
+        config = Path(lab.backend(1, 1)["config"])
+        keeper = lab.start(
+            "backend 1 1", PROGRAM, "claim", 7000, "--while", match.pid, "--ttl", 1, "-c", config
+        )
+        assert keeper.stdout.readline() == "7000 is claimed\n"
+        first_match, servers = join()
+        assert servers == {(1, 1)}
+        match.kill()
+        assert keeper.wait(10) == 0
+
+        key = next(lab.folder.rglob("fabric.key"))
+        token = subprocess.check_output([PROGRAM, "key", "token", "--claim", key], text=True).strip()
+        matchmaker = HERE.parents[1] / "packaging/examples/matchmaker.py"
+        agent = lab.backend(3, 0)["admin"]
+        assert lab.run("router", sys.executable, matchmaker, token, 7000, 7000, agent) == f"{agent} 7000\n"
+        assert join()[1] == {(3, 0)}
+        lab.do("site_down", site=3)
+        for player in first_match:
+            assert_echoes(player, 1000)
+        time.sleep(1)
+        asked_at = time.monotonic()
+        with pytest.raises(ConnectionRefusedError):
+            lab.connect(socket.AF_INET)
+        assert time.monotonic() - asked_at < 2
 
 
 def test_an_address_keeps_its_server_while_others_come_and_go(tmp_path: Path) -> None:

@@ -1,4 +1,4 @@
-// Where new connections go, with `nearest` and with address affinity.
+// Where new connections go, with `nearest`, claims and address affinity.
 #include "tests/sim/stage.h"
 
 namespace ff::lab::sim {
@@ -40,6 +40,20 @@ TEST(Nearest, TheOwnSiteServesAndThenTheNextThatAccepts) {
   stage.darken(1);
   stage.run_for(2s);
   EXPECT_EQ(sites_serving_the_first(stage), std::set<SiteId>{2});
+}
+
+TEST(Claims, APortGoesToItsHostAloneAndIsRefusedOnceThatIsDead) {
+  Stage stage(line_of_sites(Placement::kNearest, Affinity::kAddress));
+  stage.connect();
+  Process& host = *stage.hosts_of(3).front();
+  stage.world.etcd.claim({0, kGamePort}, host.node().id);
+  stage.run_for(100ms);
+  EXPECT_EQ(sites_serving_the_first(stage), std::set<SiteId>{3});
+  host.power_off();
+  stage.run_for(2s);
+  const std::vector<Client*> late = stage.players.connect_newcomers(24);
+  stage.run_for(2s);
+  for (const Client* client : late) EXPECT_EQ(client->connection().end, End::kRefused);
 }
 
 // The same address from another port and site, and by the other protocol.

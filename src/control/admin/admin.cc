@@ -30,10 +30,11 @@ AdminResponse ready_response(const json& status) {
 }  // namespace
 
 Admin::Admin(Background& background, const Config& config, const Endpoint& address,
-             std::function<void()> wake, std::function<std::string()> reload)
+             std::function<void()> wake, std::function<std::string()> reload, AdminServer::Handler claims)
     : background_(background),
       wake_(std::move(wake)),
       reload_(std::move(reload)),
+      claims_(std::move(claims)),
       events_(config.sites),
       host_names_(config.sites),
       timer_(background.io()),
@@ -122,12 +123,15 @@ void Admin::route(const AdminRequest& request, AdminServer::Reply reply) {
     serve_flow(request, std::move(reply));
   } else if (request.path == "/endings") {
     serve_endings(request, std::move(reply));
+  } else if (request.is_about_claims() && claims_) {
+    claims_(request, std::move(reply));
   } else if (request.path == "/reload" && request.post) {
     const std::string refusal = reload_();
     reply(refusal.empty() ? json_response({{"reloaded", true}}) : AdminResponse{409, refusal + "\n"});
   } else {
-    reply(
-        {404, "This port serves GET /, /status, /ready, /metrics, /flow and /endings, and POST /reload.\n"});
+    reply({404,
+           "This port serves GET /, /status, /ready, /metrics, /flow and /endings, and POST /reload; an "
+           "agent's also POST /claim and /release.\n"});
   }
 }
 

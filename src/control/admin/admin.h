@@ -24,7 +24,7 @@ class Admin {
  public:
   // `reload` runs on the background thread, and returns why it refused, if it did.
   Admin(Background& background, const Config& config, const Endpoint& address, std::function<void()> wake,
-        std::function<std::string()> reload);
+        std::function<std::string()> reload, AdminServer::Handler claims = {});
 
   // On the packet thread.
   void answer(const Inspector& inspector);
@@ -44,6 +44,7 @@ class Admin {
   Background& background_;
   std::function<void()> wake_;
   std::function<std::string()> reload_;
+  AdminServer::Handler claims_;  // Only an agent has one.
   EventLog events_;
   HostNames host_names_;
   boost::asio::steady_timer timer_;

@@ -103,8 +103,9 @@ struct AdminServer::Listener : std::enable_shared_from_this<Listener> {
       return token.size() == offered.size() && sodium_memcmp(token.data(), offered.data(), token.size()) == 0;
     };
     return std::ranges::any_of(keys, [&](const ClusterKey& key) {
-      return is_offered(change_token(key)) ||
-             (request.method() != http::verb::post && is_offered(read_token(key)));
+      if (is_offered(change_token(key))) return true;
+      if (request.method() != http::verb::post) return is_offered(read_token(key));
+      return read_target(request).is_about_claims() && is_offered(claim_token(key));
     });
   }
 

@@ -15,6 +15,8 @@ struct AdminRequest {
   bool post = false;
   std::string path;
   std::map<std::string, std::string> query;
+
+  bool is_about_claims() const { return post && (path == "/claim" || path == "/release"); }
 };
 
 struct AdminResponse {
@@ -29,8 +31,8 @@ class AdminServer {
   using Reply = std::function<void(AdminResponse)>;
   using Handler = std::function<void(const AdminRequest&, Reply)>;
 
-  // A POST needs the change token of one of `keys`. All else needs either token, unless `address` is
-  // loopback.
+  // A POST needs the change token of one of `keys`, or for claims the claim token. All else needs the read or
+  // change token, unless `address` is loopback.
   AdminServer(Background& background, const Endpoint& address, const std::vector<ClusterKey>& keys,
               Handler handler);
 

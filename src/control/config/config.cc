@@ -116,14 +116,9 @@ EtcdConfig read_etcd(const TomlValue& table, const fs::path& folder) {
 
 PortRange read_ports(const TomlValue& value) {
   const std::string text = value.is_number() ? fmt::to_string(value.integer(1, UINT16_MAX)) : value.text();
-  const std::vector<std::string> ends = absl::StrSplit(text, '-');
-  uint32_t first = 0;
-  uint32_t last = 0;
-  if (ends.size() > 2 || !absl::SimpleAtoi(ends.front(), &first) || !absl::SimpleAtoi(ends.back(), &last) ||
-      first == 0 || first > last || last > UINT16_MAX) {
-    value.fail("expected a port from 1 to 65535, or a range like \"7000-7099\"");
-  }
-  return {static_cast<uint16_t>(first), static_cast<uint16_t>(last)};
+  const std::optional<PortRange> range = parse_ports(text);
+  if (!range) value.fail("expected a port from 1 to 65535, or a range like \"7000-7099\"");
+  return range.value_or(PortRange{});
 }
 
 // Text, or a list of bytes, since TOML's text cannot hold every one.
@@ -324,6 +319,17 @@ Config parse_config(std::string_view text, const fs::path& path) {
   root["agent"].present() ? read_agent(root, folder, config) : read_forwarder(root, config);
   file.finish();
   return config;
+}
+
+std::optional<PortRange> parse_ports(const std::string& text) {
+  const std::vector<std::string> ends = absl::StrSplit(text, '-');
+  uint32_t first = 0;
+  uint32_t last = 0;
+  if (ends.size() > 2 || !absl::SimpleAtoi(ends.front(), &first) || !absl::SimpleAtoi(ends.back(), &last) ||
+      first == 0 || first > last || last > UINT16_MAX) {
+    return std::nullopt;
+  }
+  return PortRange{static_cast<uint16_t>(first), static_cast<uint16_t>(last)};
 }
 
 bool is_plain_name(std::string_view name) {

@@ -119,6 +119,8 @@ Config thread_config(Config config, uint16_t thread, uint16_t threads);
 // Throws InputError unless a node that runs with `running` can take `next` without a restart.
 void check_reload(const Config& running, const Config& next);
 
+// "7000" or "7000-7099".
+std::optional<PortRange> parse_ports(const std::string& text);
 // Names go into etcd's keys, metrics and commands, so they are kept plain.
 bool is_plain_name(std::string_view name);
 bool is_wildcard(const IpAddress& address);

@@ -126,6 +126,8 @@ std::string seed_fingerprint(const Keys& keys) { return derive("flowfabric seed 
 
 std::string read_token(const ClusterKey& key) { return derive("flowfabric admin token", key, 16); }
 
+std::string claim_token(const ClusterKey& key) { return derive("flowfabric claim token", key, 16); }
+
 std::string change_token(const ClusterKey& key) { return derive("flowfabric change token", key, 16); }
 
 }  // namespace ff

@@ -110,6 +110,11 @@ Txn& Txn::read_under(const std::string& prefix) {
   return *this;
 }
 
+Txn& Txn::read_under_each(const std::vector<std::string>& prefixes) {
+  for (const std::string& prefix : prefixes) read_under(prefix);
+  return *this;
+}
+
 Txn& Txn::read_names_under(const std::string& prefix) {
   read_under(prefix).reads_.back()["request_range"]["keys_only"] = true;
   return *this;

@@ -20,6 +20,7 @@ class Txn {
   // The client throws Compacted if that is too long ago.
   Txn& read_at(const std::string& key, Revision revision);
   Txn& read_under(const std::string& prefix);
+  Txn& read_under_each(const std::vector<std::string>& prefixes);
   Txn& read_names_under(const std::string& prefix);
 
   // Marks a read of many keys, which even a healthy member takes a while over.

@@ -42,11 +42,11 @@ std::vector<nlohmann::json> AdminClient::get(const std::vector<Question>& questi
   return answers;
 }
 
-void AdminClient::reload(const Endpoint& admin) {
-  const auto request = start({admin, "/reload"}, change_token(key_));
+void AdminClient::post(const Question& question) {
+  const auto request = start(question, change_token(key_));
   request->post("");
   while (!request->done()) http_.run(1s);
-  if (!request->succeeded()) throw std::runtime_error("the node did not reload: " + request->failure());
+  if (!request->succeeded()) throw std::runtime_error("the node did not do it: " + request->failure());
 }
 
 Endpoint reachable_admin(Endpoint listen, const Endpoint& node) {

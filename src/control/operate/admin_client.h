@@ -20,7 +20,8 @@ class AdminClient {
   // Many at a time. An answer is null if its node did not give one.
   std::vector<nlohmann::json> get(const std::vector<Question>& questions);
   // Throws, with the node's reason if it refuses.
-  void reload(const Endpoint& admin);
+  void post(const Question& question);
+  void reload(const Endpoint& admin) { post({admin, "/reload"}); }
 
  private:
   std::unique_ptr<HttpClient::Request> start(const Question& question, const std::string& token);

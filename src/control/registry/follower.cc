@@ -130,7 +130,9 @@ void Follower::take_changes() {
       }
       apply(*mirror_, change);
       stream.seen = change.modified;
-      added += change.key.starts_with(keys_.common()) ? kGapForAnother : kGapForAHost;
+      added += change.key.starts_with(keys_.common()) || change.key.starts_with(keys_.claims())
+                   ? kGapForAnother
+                   : kGapForAHost;
     }
   }
   if (added == 0s) return;

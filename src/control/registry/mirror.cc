@@ -49,6 +49,9 @@ void Mirror::apply(const etcd::Entry& change) {
       site.servers_drained = change.exists();
       site.shared.hosts.reset();
       break;
+    case KeySpace::Kind::kClaim:
+      claims_.set(key.claimed, decode_claim(change).host);
+      break;
     case KeySpace::Kind::kOther:
       break;
   }
@@ -85,6 +88,7 @@ void Mirror::Site::rebuild() {
 std::shared_ptr<const Membership> Mirror::snapshot(Revision revision) {
   auto next = std::make_shared<Membership>();
   next->revision = revision;
+  next->claims = claims_;
   for (Site& site : sites_) {
     site.rebuild();
     next->sites.push_back(site.shared);

@@ -41,6 +41,7 @@ class Mirror {
   KeySpace keys_;
   std::vector<Site> sites_;
   std::map<NodeId, Retirement> retired_;
+  Claims claims_;
   std::shared_ptr<const Membership> last_;
 };
 

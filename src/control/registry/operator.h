@@ -44,7 +44,7 @@ class Operator {
     Mirror mirror;
     std::shared_ptr<const Membership> membership;
   };
-  // All that etcd holds, at one revision.
+  // All that etcd holds but the claims, at one revision.
   Fabric read_fabric();
   SiteId site_named(const std::string& site) const;
 

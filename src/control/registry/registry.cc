@@ -172,7 +172,7 @@ void Registry::glimpse(const std::stop_token& stop) {
   try {
     etcd::Client client(config_.etcd, kLongestPatience, stop);
     const etcd::Outcome outcome =
-        client.run(etcd::Txn().read_under(KeySpace(config_).all()).large().without_leader());
+        client.run(etcd::Txn().read_under_each(KeySpace(config_).members()).large().without_leader());
     Mirror mirror(config_);
     for (const etcd::Entry& entry : outcome.entries) mirror.apply(entry);
     std::shared_ptr<const Membership> membership = mirror.snapshot(outcome.revision);

@@ -118,12 +118,20 @@ std::string KeySpace::retired(NodeId host) const {
   return fmt::format("{}retired/{}", prefix_, static_cast<uint32_t>(host));
 }
 
+std::string KeySpace::claim(ServicePort port) const {
+  return fmt::format("{}{}/{}", claims(), port.service, port.port);
+}
+
 KeySpace::Meaning KeySpace::meaning_of(std::string_view key) const {
   key.remove_prefix(key.starts_with(common()) ? common().size() : prefix_.size());
   std::vector<std::string> parts = absl::StrSplit(std::string(key), '/');
   parts.resize(4);
   uint32_t number = 0;
   if (parts[0] == "retired" && absl::SimpleAtoi(parts[1], &number)) return {Kind::kRetired, 0, "", number};
+  if (uint32_t port = 0; parts[0] == "claim" && absl::SimpleAtoi(parts[1], &number) &&
+                         number < kMaxServices && absl::SimpleAtoi(parts[2], &port) && port <= UINT16_MAX) {
+    return {.kind = Kind::kClaim, .claimed = {static_cast<ServiceId>(number), static_cast<uint16_t>(port)}};
+  }
   const auto site = static_cast<SiteId>(std::ranges::find(sites_, parts[1]) - sites_.begin());
   if (site == sites_.size()) return {};
   if (parts[0] == "forwarder" && absl::SimpleAtoi(parts[2], &number) && number < kMaxForwardersPerSite) {
@@ -241,6 +249,15 @@ std::string encode(const Drains& drains) {
 Drains decode_drains(const etcd::Entry& entry) {
   if (!entry.exists()) return {};
   return decode(entry, [](const json& value) { return Drains{value.at("site"), value.at("forwarders")}; });
+}
+
+std::string encode(const ClaimRecord& claim) {
+  return versioned({{"host", claim.host}, {"key", claim.host_key}}).dump();
+}
+
+ClaimRecord decode_claim(const etcd::Entry& entry) {
+  if (!entry.exists()) return {};
+  return decode(entry, [](const json& value) { return ClaimRecord{value.at("host"), value.at("key")}; });
 }
 
 std::string encode_mark() { return versioned({}).dump(); }

@@ -6,6 +6,7 @@
 //     common/drained-servers/SITE       present while the operator has drained all of the site's backends
 //     host/SITE/NAME/life               a host's registration, with all its backends
 //     host/SITE/NAME/overrides          the operator's weights and drains for them
+//     claim/SERVICE/PORT                the host that has claimed a port of the service at that position
 //     retired/ID                        a host whose votes must still be kept
 //     drain/SITE                        which of the site's forwarders the operator has drained
 //
@@ -46,13 +47,15 @@ class KeySpace {
     kOverrides,
     kRetired,
     kDrain,
-    kDrainedServers
+    kDrainedServers,
+    kClaim
   };
   struct Meaning {
     Kind kind = Kind::kOther;
     SiteId site = 0;
     std::string host;
     uint32_t number = 0;  // A forwarder's number, or a retired host's id.
+    ServicePort claimed;
   };
 
   explicit KeySpace(const Config& config) : prefix_(config.etcd.prefix), sites_(config.sites) {}
@@ -68,6 +71,12 @@ class KeySpace {
   std::string host(SiteId site, const std::string& name) const { return about_host(site, name) + "life"; }
   std::string overrides(SiteId site, const std::string& name) const {
     return about_host(site, name) + "overrides";
+  }
+  std::string claims() const { return prefix_ + "claim/"; }
+  std::string claim(ServicePort port) const;
+  // The prefixes of all but the fabric's record and the claims, which may be very many.
+  std::vector<std::string> members() const {
+    return {common(), prefix_ + "drain/", prefix_ + "host/", prefix_ + "retired/"};
   }
   std::string retired(NodeId host) const;
   std::string drain(SiteId site) const { return prefix_ + "drain/" + sites_[site]; }
@@ -107,6 +116,11 @@ using Overrides = std::map<std::string, Override>;  // By backend.
 std::vector<BackendRecord> backend_records(const std::vector<BackendConfig>& backends);
 std::vector<BackendRecord> overridden(std::vector<BackendRecord> backends, const Overrides& overrides);
 
+struct ClaimRecord {
+  NodeId host = NodeId::kNone;
+  std::string host_key;
+};
+
 struct Drains {
   bool site = false;
   std::set<uint16_t> forwarders;
@@ -122,16 +136,18 @@ std::string encode(const Registration& registration);
 std::string encode(const Seating& seating);
 std::string encode(const Overrides& overrides);
 std::string encode(const Drains& drains);
+std::string encode(const ClaimRecord& claim);
 std::string encode_mark();  // For a key whose presence says it all.
 std::string encode_tombstone(const std::string& host_key);
 
-// These throw Refused for an unknown format or a damaged value. The last three take an absent entry too.
+// These throw Refused for an unknown format or a damaged value. The last four take an absent entry too.
 FabricRecord decode_fabric(const etcd::Entry& entry);
 Registration decode_registration(const etcd::Entry& entry, SiteId site);
 Retirement decode_tombstone(const etcd::Entry& entry, NodeId host);
 Seating decode_seating(const etcd::Entry& entry, SiteId site);
 Overrides decode_overrides(const etcd::Entry& entry);
 Drains decode_drains(const etcd::Entry& entry);
+ClaimRecord decode_claim(const etcd::Entry& entry);
 
 FabricRecord fabric_of(const Config& config);
 // Throws Refused if this configuration is another fabric's, or the fabric is beyond use.

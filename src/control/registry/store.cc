@@ -150,6 +150,47 @@ void Store::retire(const std::string& key, NodeId id, Leaving leaving) {
   }
 }
 
+bool Store::is_registered(const ClaimRecord& host) {
+  return registration_in(read(host.host_key)).node.id == host.host;
+}
+
+// Only the write waits for a quorum, and it checks what was read. Anything else is decided on a sure read.
+void Store::claim_ports(const ClaimRecord& claimant, std::span<const ServicePort> ports) {
+  etcd::Txn reading = etcd::Txn().read(claimant.host_key);
+  for (const ServicePort port : ports) reading.read(keys_.claim(port));
+  for (bool sure = false;; sure = true) {
+    const etcd::Outcome stored = client_.run(sure ? reading : etcd::Txn(reading).without_quorum());
+    const etcd::Entry life = stored.find(claimant.host_key);
+    std::string obstacle = registration_in(life).node.id == claimant.host ? "" : "this host is retired";
+    etcd::Txn writing = etcd::Txn().if_modified_at(life.key, life.modified);
+    std::set<NodeId> checked{NodeId::kNone, claimant.host};
+    for (const ServicePort port : ports) {
+      const etcd::Entry entry = stored.find(keys_.claim(port));
+      const ClaimRecord owner = decode_claim(entry);
+      if (checked.insert(owner.host).second && is_registered(owner)) {
+        const KeySpace::Meaning host = keys_.meaning_of(owner.host_key);
+        obstacle = fmt::format("port {} belongs to {}/{}", port.port, config_.sites[host.site], host.host);
+      }
+      writing.if_modified_at(entry.key, entry.modified).put(entry.key, encode(claimant));
+    }
+    if (obstacle.empty() && client_.run(writing).applied) return;
+    if (!obstacle.empty() && sure) throw Refused(obstacle);
+  }
+}
+
+void Store::release_ports(NodeId host, std::span<const ServicePort> ports) {
+  while (!ports.empty()) {
+    const std::span<const ServicePort> some = ports.first(std::min(ports.size(), kMaxPortsInAClaim));
+    etcd::Txn reading;
+    for (const ServicePort port : some) reading.read(keys_.claim(port));
+    std::vector<etcd::Entry> own = client_.run(reading).entries;
+    std::erase_if(own, [&](const etcd::Entry& entry) { return decode_claim(entry).host != host; });
+    etcd::Txn writing;
+    for (const etcd::Entry& entry : own) writing.if_modified_at(entry.key, entry.modified).erase(entry.key);
+    if (own.empty() || client_.run(writing).applied) ports = ports.subspan(some.size());
+  }
+}
+
 void Store::write_seating(const Reseat& change, const Membership& known) {
   const Seating& before = *known.sites.at(change.site).seating;
   if (before.revision > change.based_on) return;
@@ -175,6 +216,7 @@ void Store::carry_out(const MembershipChange& change, const Membership& known) {
     }
   } else if (const NodeId host = std::get<ForgetHost>(change).host;
              std::ranges::count(known.retired, host, &Retirement::host) > 0) {
+    release_ports(host, known.claims.ports_of(host));
     // Needs no condition: an id is retired only once.
     client_.run(etcd::Txn().erase(keys_.retired(host)));
   }

@@ -11,6 +11,8 @@ constexpr Duration kChangeLasts = 1s;
 // A running forwarder answers a claim to its number within this, even through an election in etcd.
 constexpr Duration kClaimPatience = 5s;
 
+constexpr size_t kMaxPortsInAClaim = 100;  // A transaction has 128 steps at most.
+
 class Store {
  public:
   Store(const Config& config, Duration patience, std::stop_token stop = {});
@@ -36,6 +38,11 @@ class Store {
   // Ends the registration if it still has this id.
   void retire(const std::string& key, NodeId id, Leaving leaving);
 
+  // All of the ports or none. Throws Refused if an unretired host has one, or the claimant is retired.
+  void claim_ports(const ClaimRecord& claimant, std::span<const ServicePort> ports);
+  // Those that are still the host's.
+  void release_ports(NodeId host, std::span<const ServicePort> ports);
+
   // Does nothing if `known` shows that the change is done or can no longer apply.
   void carry_out(const MembershipChange& change, const Membership& known);
 
@@ -50,6 +57,7 @@ class Store {
   etcd::Entry read(const std::string& key);
   // A transaction that runs only if `entry` is still there, and leaves a tombstone if it was a host.
   etcd::Txn ending(const etcd::Entry& entry) const;
+  bool is_registered(const ClaimRecord& host);
   void check_room(const std::string& key);
   void check_vacant(const etcd::Entry& entry, const NodeInfo& node);
   bool has_ignored_claim(const etcd::Entry& entry);

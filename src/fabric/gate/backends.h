@@ -2,9 +2,11 @@
 #pragma once
 
 #include <algorithm>
+#include <map>
 #include <optional>
 
 #include "fabric/settings.h"
+#include "membership/claims.h"
 #include "packet/time.h"
 
 namespace ff {
@@ -15,6 +17,11 @@ class Backends {
     closed_at_.resize(backends.size(), Time::max());
     for (size_t position = 0; position < backends.size(); ++position)
       closed_at_[position] = backends[position].accepting ? Time::max() : std::min(closed_at_[position], now);
+    claimed_.clear();
+    for (size_t position = 0; position < backends.size(); ++position) {
+      for (const uint16_t port : backends[position].claimed_ports)
+        claimed_[{backends[position].service, port}] = static_cast<uint16_t>(position);
+    }
     closed_ = 0;
     for (ServiceId service = 0; service < kMaxServices; ++service) {
       std::vector<Share>& shares = shares_[service];
@@ -34,7 +41,8 @@ class Backends {
     }
   }
 
-  std::optional<uint16_t> pick(ServiceId service, uint64_t hash) const {
+  std::optional<uint16_t> pick(ServiceId service, uint16_t port, uint64_t hash) const {
+    if (const auto claim = claimed_.find({service, port}); claim != claimed_.end()) return claim->second;
     const std::vector<Share>& shares = shares_[service];
     if (shares.empty()) return std::nullopt;
     return std::ranges::upper_bound(shares, hash % shares.back().end, {}, &Share::end)->backend;
@@ -56,6 +64,7 @@ class Backends {
 
   std::array<std::vector<Share>, kMaxServices> shares_;
   std::vector<Time> closed_at_;  // By backend.
+  std::map<ServicePort, uint16_t> claimed_;
   uint64_t closed_ = 0;
 };
 

@@ -136,7 +136,8 @@ bool Gate::has_place(const Flow& flow, bool repeated) const {
 Hold* Gate::begin_hold(const Key& key, uint32_t isn) {
   const std::optional<ServiceId> service = find_service(node_.settings.services, key.flow);
   std::optional<uint16_t> backend =
-      service ? backends_.pick(*service, address_key(node_, key.flow).value_or(key).position())
+      service ? backends_.pick(*service, key.flow.service.port,
+                               address_key(node_, key.flow).value_or(key).position())
               : std::nullopt;
   if (backend && past_drain(key.flow, *backend)) backend.reset();
   Hold* hold = backend && has_storage()

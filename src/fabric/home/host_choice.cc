@@ -28,6 +28,10 @@ NodeId pick_nearest(const Node& node, ServiceId service, uint64_t hash, Usable u
 NodeId choose_host(const Node& node, const Key& key, NodeId ingress, NodeId known, Usable doubtful) {
   const std::optional<ServiceId> service = find_service(node.settings.services, key.flow);
   if (!service) return NodeId::kNone;
+  // A drain does not keep players from a match that has its port.
+  if (const NodeId owner = node.peers.membership()->claims.owner({*service, key.flow.service.port});
+      owner != NodeId::kNone)
+    return node.peers.alive(owner) ? owner : NodeId::kNone;
   const auto accepts = [&](NodeId host) { return node.peers.accepts(host, *service); };
   if (known != NodeId::kNone && accepts(known)) return known;
 

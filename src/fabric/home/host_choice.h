@@ -7,8 +7,9 @@
 
 namespace ff {
 
-// The host that has the client's address, if that is `known`. Otherwise by weight, as the service's settings
-// say, and if it can among those of the ingress's lane that are not `doubtful`. kNone if no host accepts.
+// The host that has claimed the port, or else the one `known` to have the client's address. Otherwise by
+// weight, as the service's settings say, and if it can among those of the ingress's lane that are not
+// `doubtful`. kNone if the claim's host is silent, or no host accepts.
 NodeId choose_host(const Node& node, const Key& key, NodeId ingress, NodeId known,
                    absl::FunctionRef<bool(NodeId)> doubtful);
 

@@ -1,0 +1,85 @@
+// `claim` and `release`: ask this host's agent for a service's ports.
+#include <fmt/format.h>
+#include <poll.h>
+#include <sys/syscall.h>
+
+#include "commands.h"
+#include "io/descriptor.h"
+#include "operator_session.h"
+
+namespace ff::cli {
+namespace {
+
+struct ClaimOptions {
+  std::string backend;
+  std::string owner;
+  uint32_t ttl_s = 30;
+  pid_t process = 0;
+};
+
+void ask_agent(Session& session, const ClaimOptions& options, std::string_view verb) {
+  const Config& config = session.config;
+  if (config.role != Role::kAgent || !config.admin)
+    throw InputError(config.path.string() + ": this needs an agent's file, with node.admin set");
+  const std::optional<PortRange> ports = parse_ports(session.options.target);
+  if (!ports)
+    throw InputError(
+        fmt::format("expected a port, or a range like 7000-7009, found {:?}", session.options.target));
+  session.surveyor.admins().post(
+      {reachable_admin(*config.admin, config.node.address),
+       fmt::format("/{}?ports={}-{}&backend={}&owner={}&ttl_s={}", verb, ports->first, ports->last,
+                   options.backend, options.owner, options.ttl_s)});
+}
+
+void renew_until_it_ends(const Descriptor& process, Session& session, const ClaimOptions& options) {
+  const int pause_ms = options.ttl_s == 0 ? -1 : static_cast<int>(options.ttl_s * 1000 / 4);
+  for (pollfd ended{process.get(), POLLIN}; poll(&ended, 1, pause_ms) <= 0;) {
+    try {
+      ask_agent(session, options, "claim");
+    } catch (const std::runtime_error& error) {
+      fmt::print(stderr, "{}\n", error.what());  // The agent may be restarting.
+    }
+  }
+}
+
+void claim(Session& session, const ClaimOptions& options) {
+  std::optional<Descriptor> process;
+  if (options.process != 0)
+    process.emplace(checked(static_cast<int>(syscall(SYS_pidfd_open, options.process, 0)), "--while"));
+  ask_agent(session, options, "claim");
+  session.report(session.options.target + " is claimed", {{"claimed", true}});
+  if (!process) return;
+  std::fflush(stdout);
+  renew_until_it_ends(*process, session, options);
+  ask_agent(session, options, "release");
+}
+
+void release(Session& session, const ClaimOptions& options) {
+  ask_agent(session, options, "release");
+  session.report(session.options.target + " is released", {{"claimed", false}});
+}
+
+}  // namespace
+
+void add_claim_commands(CLI::App& app) {
+  const auto options = std::make_shared<ClaimOptions>();
+  const CLI::Validator plain([](const std::string& name) { return is_plain_name(name) ? "" : "not a name"; },
+                             "NAME");
+  const auto add = [&](const char* name, const char* description, auto run) {
+    OperatorCommand command = add_operator_command(
+        app, name, description, [options, run](Session& session) { run(session, *options); });
+    command.target("PORT or FIRST-LAST");
+    command->add_option("--backend", options->backend, "Needed if several of the host's serve the port")
+        ->check(plain);
+    command->add_option("--owner", options->owner, "Tells the servers of one backend apart")->check(plain);
+    return command;
+  };
+  const OperatorCommand claiming = add("claim", "Send a port's new connections to this host alone", claim);
+  claiming
+      ->add_option("--ttl", options->ttl_s, "Seconds until it ends unless renewed (default 30); 0 for never")
+      ->check(CLI::Range(0, 86'400));
+  claiming->add_option("--while", options->process, "Keep renewing it until the process with this id ends");
+  add("release", "End a claim of this host's", release);
+}
+
+}  // namespace ff::cli
