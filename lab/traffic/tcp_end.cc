@@ -223,7 +223,7 @@ void TcpEnd::resend(Time now, Effects& effects) {
   resend_at_ = now + timeout();
   // Linux joins to the oldest segment those that it has sent since, as far as they fit.
   const auto is_joined = [&](const Piece& piece) {
-    return piece.sent != kNever && piece.seq + piece.length - snd_una_ <= mss_;
+    return piece.sent != kNever && !piece.was_sacked && piece.seq + piece.length - snd_una_ <= mss_;
   };
   const size_t count = is_linux() ? std::ranges::find_if_not(unacked_, is_joined) - unacked_.begin()
                                   : std::min(unacked_.size(), kMostResentAtOnce);
@@ -392,7 +392,8 @@ void TcpEnd::take_progress(const Message& message, Time now) {
 // As RACK has it, a segment is lost if a later one has arrived and it has had a round trip to.
 void TcpEnd::take_sack(const Message& message, Time now) {
   // The answer to a probe proves nothing if it is quicker than any round trip so far.
-  const Piece* sacked = std::ranges::find(unacked_, message.sack_end, &Piece::end);
+  Piece* sacked = std::ranges::find(unacked_, message.sack_end, &Piece::end);
+  if (sacked != unacked_.end()) sacked->was_sacked = true;
   if (sacked != unacked_.end() && sacked->was_probe && now - sacked->sent < Duration{least_trip_us_}) return;
   for (Piece& piece : unacked_) {
     if (piece.end() == message.sack_end) piece.takes_window = piece.is_lost = false;

@@ -41,6 +41,7 @@ class TcpEnd {
     bool is_lost : 1 = false;  // And not yet sent again.
     bool was_resent : 1 = false;
     bool was_probe : 1 = false;
+    bool was_sacked : 1 = false;
     bool takes_window : 1 = false;
     Time written;
     Time sent = kNever;
