@@ -1,10 +1,10 @@
-# Did the tests get easier after 0.1.0?
+# Did the tests get easier?
 
 When a fault test fails, the system is fixed. A test that is itself wrong is replaced by one as strict. A miss is excused only if the
 emulator's record shows that a perfect fabric would have missed too. A reviewer who had written none of the changes held each one since
 0.1.0 (e178c9a) against those rules. Tests that were only added are not listed.
 
-## Looser, and repaired
+## 0.2.0: looser, and repaired
 
 | Change | Why it was looser | Repair |
 |---|---|---|
@@ -17,7 +17,7 @@ emulator's record shows that a perfect fabric would have missed too. A reviewer 
 The first repair shows a real miss. In a SYN flood with 3% loss, 21 of about 6,000 new connections are answered just after 2 s. The looser checker
 counted 3. A challenge is sent once, because a second would double what a flood reflects.
 
-## The others
+## 0.2.0: the others
 
 | Change | Verdict | Why |
 |---|---|---|
@@ -114,3 +114,52 @@ Read by an independent tester who had written none of these.
 | e731f6b: `AnswersNothingElse` sends a damaged UDP datagram, not a sound one | As strict | Silence toward a new flow was the fault that c1bd02b repaired. What it guarded, that no error ends a live flow, is now held by the test of lapsed bars and two simulated ones, with a silent host and an unlisted one. |
 | 7f07eae: `ASiteThatStalledJustBeforeKeepsItsOwnSidesClients` shares a helper with a new test | **Looser** | It had 30% UDP and a router of 100 ms. It now has no UDP and 400 ms, and the new cases try UDP only at other times. The old file still passes on e731f6b, so nothing was hidden, but both forms should run. They now do. |
 | 453ed71: the independent judge lets a drained site serve while the last undrained one is cut off | Right, but looser, and repaired | [Operations](../docs/operations.md) promises that. But a cut also excused a connection that had come in before it. Only earlier cuts count now, and a new forgery, which the old judge passes, holds that. |
+
+## 0.3.0
+
+Each change was read against its commit by a reviewer who had not written it (model-labelled). A test is wrong only if it has a twin: a run that looks the same to the node,
+in which the answer that it demands ends a live connection. Renamed tests are not listed.
+
+### Looser, and repaired
+
+| Change | Why it was looser | Repair |
+|---|---|---|
+| A UDP flow whose hosts could not be asked before a split is refused after its next tries, not by 2 s | The scripted twin skipped one packet, so the ingress could tell the two apart. With that packet added, 35 of 48 live flows were reset. | The fabric was fixed, and the test has the true twin. |
+
+### Weaker, with no twin
+
+These follow from a choice in the product. Each stays within the promises.
+
+| Change | What is no longer demanded |
+|---|---|
+| A site whose table messages are held up no longer prompts its connecting clients | That they connect through another site. They are refused in time, because the prompt closed their NAT's mapping. The split test that relied on it now has clients that resend quickly. |
+| A first SYN in a flood or an overload waits for its repeat | An answer within 1 s. Two tests wait a second longer, and still allow no refusal. |
+| The flood tests' shares follow a new formula | 50% for players; it is 45%. These tests were an hour old, and pin the formula, not a promise. |
+
+### Sound
+
+| Change | Why |
+|---|---|
+| A second try at another site is refused after a third | It demanded an ICMP error on one packet. The replacement runs the open flow too, and allows 150 ms more. |
+| Two losses under a second apart that leave no majority: 2.2 s from the second | Twin: a split in two steps, with clients that pass by. Losses 3 s apart keep their limit. The 2.2 s includes 500 ms for a lost answer, so it may not be the earliest. |
+| `rebuild-held-up` became `rebuild-from-deposits` | Same faults and traffic. It demanded 500 refusals; now it allows none in a calm. A script covers a rebuild that must wait. |
+| The checker's "prompt" stand-in announces after 25 ms, not 50 | The checker excuses 30. It had passed only because no resend fell in between. |
+| The stand-in refuses a resent SYN whose server has died | It dropped it, so it was not the perfect fabric that the test claims. |
+| A burst waits 50 ms, not 10; an isolated site's clients move at 650 ms, not 700; tables are filled in waves | Set-up only. The order and the answers that they demand are the same. |
+| A UDP socket on a game-server host binds the anycast address | The test asserted the fault itself: that the host's own traffic was taken. |
+| Gone with their mechanisms: the SYN challenge, short messages, question ids, doubted routes, the acquitter's planted bug, `forward_replies`, talking to 0.1.0's programs | The flood, stray and stored-data tests, and two new planted bugs, cover what remains. |
+
+### Changes to the judges
+
+Their author made this review, so these have had no second reader here. [The rule for resets](strict-oracle.md) gives the reasons.
+
+| Change | Direction |
+|---|---|
+| A reset needs the connection's own outage. Strays and calm refusals fail. The excuse of a late refusal is gone. | Stricter |
+| Three forced grounds: returned, unheard, inherited | Looser than the rule, stricter than before. Each has a twin. |
+| A silent client may be reset in a split that it sits across, with no packet to show it | Looser than one line of a unit test |
+| A split's 2 s begin again at each new site | Looser. Twin: a client that comes from a whole path. |
+| A new UDP flow that meets both a split and a table lag is counted if late, and does not fail | Looser, with no twin: it is two faults. 0.2.0 missed it in 2 of 3,000 runs. |
+| With three sites, a forwarder's crash within 500 ms of a site's loss allows refusals | Applies only to a new kind of run |
+| The emulator's jitter counts in the handshake from which excuses are timed | Looser by up to 9 times the jitter, in the first timeout. The fabric's own delay still does not count. |
+| A tail loss probe after a slow handshake | Kinder for one lost segment and harsher for two, as Linux is |
