@@ -123,6 +123,24 @@ TEST(TwoFaults, AHostsShortStallIsNotLengthenedByAMonitorsPause) {
   stage.expect_all_go_on();
 }
 
+// The other sites are silent for well over a second, but the way to their hosts is cut for less.
+TEST(TwoFaults, AShortCutIsNotLengthenedByTheLossOfForwardersBeyondIt) {
+  for (Duration whole_for = 200ms; whole_for <= 600ms; whole_for += 100ms) {
+    Stage stage(tcp_plan({1, 1, 1}));
+    for (const SiteId site : {0, 2}) stage.router.shift(site, 1);
+    stage.connect();
+    for (Process& forwarder : stage.fleet.forwarders) forwarder.crash();
+    stage.forwarder(0, 0).restart();
+    stage.run_for(600ms + whole_for);
+    for (const SiteId site : {1, 2}) stage.cut(0, site);
+    stage.run_for(850ms);
+    for (const SiteId site : {1, 2})
+      stage.world.network.link(0, site).cuts = stage.world.network.link(site, 0).cuts = 0;
+    stage.run_for(1s);
+    EXPECT_EQ(stage.reset(), 0) << whole_for / 1ms;
+  }
+}
+
 // The first fault leaves a bare majority, and the second none.
 class SiteLossWithNoMajorityLeft : public testing::TestWithParam<size_t> {};
 
