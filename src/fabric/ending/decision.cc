@@ -50,17 +50,20 @@ bool has_no_way(const Facts& facts) {
 }
 
 // A client answers one probe in 500 ms. One half way through the stay shows that it is unbroken, and leaves
-// the client free to answer when the proof is due.
-Decision probe_for_proof(const Presence& client, Duration stuck, Duration due_in) {
+// the client free to answer when the proof is due. A far client is free sooner, so it is also tried `early`.
+Decision probe_for_proof(const Presence& client, Duration stuck, Duration due_in, Duration early) {
   if (client.since_packet > kClientRetriesWithin) return wait();
   const Duration since_half_way = stuck - kBetweenProbes;
   if (since_half_way < Duration{}) return wait(-since_half_way);
-  const Duration last_probe_in = std::max(due_in - kBeat, kBetweenProbes - since_half_way);
+  const Duration last_in = std::max(due_in - kBeat, kBetweenProbes - since_half_way);
+  const Duration next_in = last_in > early ? last_in - early : last_in;
   const bool unbroken = std::min(client.since_packet, client.since_probe) <= since_half_way;
-  if (last_probe_in > Duration{} && (unbroken || due_in < kBetweenProbes)) return wait(last_probe_in);
-  if (client.since_probe < kProbeAgainAfter) return wait(kProbeAgainAfter - client.since_probe);
-  return {.action = Action::kProbe,
-          .again_in = last_probe_in > Duration{} ? last_probe_in : kProbeAgainAfter};
+  if (last_in > early && (unbroken || due_in < kBetweenProbes)) return wait(next_in);
+  const Duration turn_began = last_in > Duration{} ? early - last_in : -last_in;
+  const Duration rest = kProbeAgainAfter - std::min(client.since_probe, kProbeAgainAfter);
+  if (rest > Duration{} && (last_in > early || client.since_probe <= turn_began))
+    return wait(next_in > Duration{} ? std::min(next_in, rest) : rest);
+  return {.action = Action::kProbe, .again_in = next_in > Duration{} ? next_in : kProbeAgainAfter};
 }
 
 // A UDP client cannot be probed, and this packet may be its last before its answer is due.
@@ -105,7 +108,8 @@ Decision end_if_cut(const Facts& facts) {
   const bool present = client.since_packet <= packet_shows_for(facts, is_last, due_in);
   const bool may_end = !facts.quorum_in_sight || facts.candidates == Candidates::kDead;
   if (stayed && present && may_end) return due_in > Duration{} ? wait(due_in) : end(Proof::kCut);
-  return facts.tcp ? probe_for_proof(client, stuck, due_in) : wait();
+  const Duration early = client.is_sparse() && !facts.isolated ? kBeat : Duration{};
+  return facts.tcp ? probe_for_proof(client, stuck, due_in, early) : wait();
 }
 
 }  // namespace
