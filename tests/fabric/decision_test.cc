@@ -188,9 +188,11 @@ TEST(Decision, CutProbesAQuietTcpClient) {
   expect_rows(
       cut_off(/*tcp=*/true, 0ms),
       {{"its first packet may have answered a probe", seen(0ms, 0ms), wait(510ms)},
-       {"the early probe", seen(510ms, 510ms), probe(510ms)},
-       {"it is left free for the last", seen(700ms, 700ms, 190ms), wait(320ms)},
-       {"the last probe", seen(1020ms, 490ms, 510ms), probe(170ms)},
+       {"the probe half way", seen(510ms, 510ms), probe(460ms)},
+       {"it is left free for the last", seen(700ms, 700ms, 190ms), wait(270ms)},
+       {"a far client is free by now", seen(970ms, 440ms, 460ms), probe(50ms)},
+       {"one try is enough", seen(990ms, 460ms, 20ms), wait(30ms)},
+       {"the last probe", seen(1020ms, 490ms, 50ms), probe(170ms)},
        {"its answer may be on its way", seen(1050ms, 520ms, 30ms), wait(140ms)},
        {"its answer", seen(1090ms, 0ms, 20ms), kCut},
        {"a busier client's answer", [](Facts& f) { f.presence = Presence{1040ms, 0ms, 200ms}; }, wait(30ms)},
@@ -210,6 +212,9 @@ TEST(Decision, CutGivesAClientThatMayHaveBeenAwayAsLongAsTheDeadlineAllows) {
        {"and has not been seen to leave", seen_twice_by(1150ms, 1545ms, true), kCut},
        {"one packet shows no stay",
         [](Facts& f) { f.silence->length = 1575ms, f.presence = Presence{395ms, 395ms, 0ms, true}; }, kWait},
+       {"it has missed its own pace, and so has left",
+        [](Facts& f) { f.silence->length = 1575ms, f.presence = Presence{855ms, 425ms, 280ms, true}; },
+        kWait},
        {"it is new here", seen_twice_by(1150ms, 1545ms, false), kWait},
        {"it turns up sooner, and will send again", seen_twice_by(1s, 1545ms, true), kWait}});
 }

@@ -479,7 +479,7 @@ TEST(Attempts, AHostSendsNoRefusalThatHasStraggled) {
 
 // Site 0's rounds fail, the flows open through site 2, and site 0 resets them when they come back across a
 // split. Its lookups end only with the split, when each tuple has a new flow.
-TEST(Stranded, AFailedRoundIsNotRefusedOnceItsClientHasBeenReset) {
+TEST(CutOff, AFailedRoundIsNotRefusedOnceItsClientHasBeenReset) {
   AttemptStage stage(4, 100ms);
   stage.world.plan.convergence = 10s;
   for (Host& host : stage.fleet.hosts) host.set_backend(0, 100, /*draining=*/host.node().site != 2);
@@ -553,7 +553,7 @@ TEST(Attempts, NorDoesTheWordOfAHomeThatBelievesItHasMissedNothing) {
   EXPECT_EQ(stage.reset(), 0);
 }
 
-TEST(Stranded, ASilentFlowOfADarkSiteIsResetThoughItsShardHasNoQuorum) {
+TEST(CutOff, ASilentFlowOfADarkSiteIsResetThoughItsShardHasNoQuorum) {
   Plan plan = plan_with({2, 2, 2});
   plan.traffic.udp = 1;
   plan.traffic.retransmit = 6s;
@@ -575,7 +575,7 @@ TEST(Stranded, ASilentFlowOfADarkSiteIsResetThoughItsShardHasNoQuorum) {
 }
 
 // The clients cross the split twice, and their tuples' next flows begin just before the errors are due.
-TEST(Stranded, ASteadyClientThatHasPausedGetsNoErrorAfterItHasLeft) {
+TEST(CutOff, ASteadyClientThatHasPausedGetsNoErrorAfterItHasLeft) {
   AttemptStage stage(4, 100ms);
   for (Host& host : stage.fleet.hosts) host.set_backend(0, 100, /*draining=*/host.node().site != 2);
   stage.run_for(200ms);
@@ -595,7 +595,7 @@ TEST(Stranded, ASteadyClientThatHasPausedGetsNoErrorAfterItHasLeft) {
 }
 
 // It falls asleep while it looks the tuples up, and their host is back long before it wakes.
-TEST(Stranded, AForwarderThatWakesEndsNoFlowOnAnOldVerdict) {
+TEST(CutOff, AForwarderThatWakesEndsNoFlowOnAnOldVerdict) {
   AttemptStage stage(5, 6s);
   stage.world.plan.traffic.punctual = true;
   for (Host& host : stage.fleet.hosts) host.set_backend(0, 100, /*draining=*/host.node().site != 2);
@@ -625,7 +625,7 @@ TEST(Stranded, AForwarderThatWakesEndsNoFlowOnAnOldVerdict) {
 }
 
 // A route waits a few milliseconds for other messages to share its datagram. The server's reply does not.
-TEST(Stranded, ASilentFlowIsResetThoughItsHostDiedBeforeAnnouncingIt) {
+TEST(CutOff, ASilentFlowIsResetThoughItsHostDiedBeforeAnnouncingIt) {
   for (const bool reboots : {false, true}) {
     AttemptStage stage(5, 6s);
     stage.world.plan.traffic.punctual = true;
@@ -643,7 +643,7 @@ TEST(Stranded, ASilentFlowIsResetThoughItsHostDiedBeforeAnnouncingIt) {
 
 // The isolated site knows these connections only by the votes of its own failed rounds. Stray packets
 // began its lookups, long before they opened.
-TEST(Stranded, AnIsolatedSiteSparesAYoungConnectionThatPassesBy) {
+TEST(CutOff, AnIsolatedSiteSparesAYoungConnectionThatPassesBy) {
   AttemptStage stage(3, 100ms);
   stage.world.plan.traffic.udp = 0;
   stage.world.plan.traffic.hurries_syn = true;

@@ -73,7 +73,7 @@ class Clocks {
  private:
   static constexpr Duration kFirstBallot = 1min;  // So that a floor is never negative.
   static constexpr Duration kLongestStep = kBeat + 10ms;
-  // Two short stalls may have followed each other, so they get as long as a stranded client.
+  // Two short stalls may have followed each other, so they get as long as a client that is cut off.
   static constexpr Duration kPauseSlack = kSuspectAfter + kDoubtIsDeathAfter - kDeadAfter;
 
   struct Pause {

@@ -79,7 +79,10 @@ bool is_last_packet(const Facts& facts, Duration outage) {
 // For how long a packet shows that its client is here. A steady one soon sends again, so it is ended only in
 // answer to a packet. A probe's answer may come a beat early.
 Duration packet_shows_for(const Facts& facts, bool is_last, Duration due_in) {
-  if (facts.presence->is_sparse()) return is_last ? kStay : kSparsePacketShowsFor;
+  const Presence& client = *facts.presence;
+  if (client.is_sparse() && facts.tcp) return kSparsePacketShowsFor;
+  if (client.is_sparse())
+    return std::min(is_last ? kStay : kSparsePacketShowsFor, client.longest_gap + kBeat);
   return facts.tcp ? std::min(kSparsePacketShowsFor, kBeat - due_in) : std::min(kBeat, -due_in);
 }
 

@@ -152,9 +152,13 @@ void Lookups::recall_last_use(Case& open_case) {
   const Duration idle = cache_.idle(*cached);
   if (idle <= std::min(silence.outage(), node_.clocks.since_pause() - kSuspectAfter)) {
     open_case.stay.see(node_.now() - idle, open_case.key.flow.is_tcp());
-  } else if (silence.outage() <= kClientRetriesWithin && node_.peers.quorum_lasted() >= kOutageAllowed) {
-    open_case.stay.note_earlier_visit();  // Not in a long split, whose silence a late heartbeat has broken.
+    return;
   }
+  // A late heartbeat, or a pause of our own, can make an old split look new.
+  const Duration whole_for =
+      std::min(node_.peers.quorum_lasted(), node_.clocks.since_pause() - silence.outage());
+  if (silence.outage() <= kClientRetriesWithin && whole_for >= kOutageAllowed)
+    open_case.stay.note_earlier_visit();
 }
 
 // Half of the tuples that are probed belong to connections that have closed. There is nobody to reset, and so
