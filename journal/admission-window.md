@@ -31,9 +31,9 @@ Admissions are for each second of the burst, in thousands. Each row is one run, 
 | With the window, on a slower core | 61, 20, 0.4, 0.5, 0.5 | 776,023 | 7,887 ms |
 | Real clients refused at once; cheaper refusals | 75, 52, 60, 49, 52 | 0 | 80 ms |
 | The same, twice more | 52, 47, 56, 51, 47; 47, 33, 33, 27, 34 | 0 | 97; 86 ms |
-| With compilers taking half of that core | 41, 32, 14, 19, 11; 25, 23, 32, 29, 22 | 0 | 169; 180 ms |
+| With short turns for the inbox, on a far busier machine | 45, 17, 25, 24, 16; 25, 26, 24, 25, 21 | 0 | 158; 213 ms |
 
-So the worst second had 65, 84 and 59% of the best on a core of their own, against an aim of 80%. The first second is the best even when nothing goes wrong, since its connections have yet to close.
+So the worst second had 65, 84, 59, 37 and 80% of the best, against an aim of 80%. None of these runs had a quiet machine. The first second is the best even when nothing goes wrong, since its connections have yet to close.
 
 ## Wrong guesses
 
@@ -42,8 +42,10 @@ So the worst second had 65, 84 and 59% of the best on a core of their own, again
 - Whether they prove real was first judged by first SYNs alone. Repeats then took all the turns, the estimate went stale, and deferring came back every second.
 - An [earlier finding](overload.md#refusing-early-made-it-worse) was that refused players come back at once, so waiting is cheaper. It was right about the cost, but a refusal that allocates nothing is cheap enough:
   the same test, with reconnecting players, passes.
-- "The window protects every home." A quorum does without its slowest, which then serves others' rounds at their pace. In the test rig its own players waited 264 ms. It now drops
-  proposals once they have waited 80 ms, which made that 138. Slowing the copies whenever a client waits changed nothing, and was removed.
+- "The window protects every home." A quorum does without its slowest, which then serves others' rounds at their pace. In the test rig its own players waited 264 ms. Slowing the copies
+  whenever a client waits changed nothing.
+- "So let it drop proposals once its players have waited 80 ms." That made 138 ms in the rig, but was a new loop: on a shared core all homes drop them at once. In three of four pairs of drills
+  run side by side it admitted a third fewer. Now its inbox merely gets its shortest turn, which makes 89 ms.
 - After a rest the window measured from its last answer, long ago, and held a surge to 1,024 rounds for a round trip.
 
 ## Not done

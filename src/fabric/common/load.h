@@ -44,7 +44,7 @@ class Load {
   }
   // While it is behind, new connections wait.
   bool behind() const { return inbox_behind_ || clocks_.awake() < packets_behind_until_; }
-  // Then other sites' new connections must do without this home, or wait too.
+  // Then other sites' messages get no more than their shortest turn.
   bool far_behind() const { return packets_far_behind_ && clocks_.awake() < packets_behind_until_; }
   bool lately_behind() const { return clocks_.awake() < slow_until_; }
   bool inbox_behind() const { return inbox_behind_; }

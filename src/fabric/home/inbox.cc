@@ -33,8 +33,9 @@ bool Inbox::keep(const Letter& letter) {
 }
 
 void Inbox::take_turn(Read read) {
+  const size_t longest_turn = node_.load.far_behind() ? kShortestTurnBytes : kLongestTurnBytes;
   const size_t turn_bytes =
-      std::clamp(to_ms(longest_wait()) * kTurnBytesPerMsWaited, kShortestTurnBytes, kLongestTurnBytes);
+      std::clamp(to_ms(longest_wait()) * kTurnBytesPerMsWaited, kShortestTurnBytes, longest_turn);
   while (!queue_.empty() && read_bytes_ < turn_bytes) read_bytes_ += read_some(read);
   read_bytes_ = 0;
   node_.load.note_inbox(longest_wait());
@@ -46,7 +47,7 @@ Duration Inbox::longest_wait() const {
 
 size_t Inbox::read_some(Read read) {
   letters_.clear();
-  const bool stale = longest_wait() >= kStaleAfter || node_.load.far_behind();
+  const bool stale = longest_wait() >= kStaleAfter;
   size_t bytes = 0;
   auto next = queue_.begin();
   for (; next != queue_.end() && bytes < kBytesAtOnce; ++next) {
