@@ -151,6 +151,10 @@ bool TcpEnd::take_ack(const Packet& packet) {
   if (timed_ && acknowledged_ > timed_->offset)
     round_trips_.add(timeline_.now() - std::exchange(timed_, std::nullopt)->sent);
   timeouts_ = 0;
+  if (resent_to_ && acknowledged_ >= *resent_to_) {
+    resent_to_.reset();
+    if (!all_acknowledged()) send_from(acknowledged_);
+  }
   const bool opens = std::exchange(state_, State::kOpen) != State::kOpen;
   arm_timer();
   if (opens) owner_.on_open();
@@ -207,6 +211,7 @@ void TcpEnd::send_from(uint32_t offset) {
       const Message message = connection_.message(options_.direction, index);
       payload.insert(payload.end(), message.begin(), message.end());
     }
+    if (last < messages_) resent_to_ = static_cast<uint32_t>(1 + last * kMessageBytes);
     if (closing_ && last == messages_) segment.flags |= tcp::kFin;
   }
   segment.payload = payload;

@@ -89,6 +89,7 @@ class TcpEnd {
   size_t messages_ = 0;
   uint32_t acknowledged_ = 0;  // Counted from the ISN.
   uint32_t peer_isn_ = 0;
+  std::optional<uint32_t> resent_to_;  // Set if the last resend did not fit one segment.
   uint32_t expected_seq_ = 0;
   size_t messages_received_ = 0;
   bool closing_ = false;
