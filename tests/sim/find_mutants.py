@@ -74,16 +74,18 @@ def hunt(mutant: Mutant, copy: Path, original: Path, seeds: int, jobs: int) -> b
     originals = {path: (copy / path).read_text() for path in mutant.files}
     for path, text in mutant.files.items():
         (copy / path).write_text(text)
-    failure = first_failure(build(copy, jobs), mutant.kind, 1, seeds, jobs)
+    program = build(copy, jobs)
+    failure = first_failure(program, mutant.kind, 1, seeds, jobs)
+    while failure is not None and first_failure(original, mutant.kind, failure[0], failure[0], 1) is not None:
+        print(f"{mutant.name}: {mutant.kind} seed {failure[0]} FAILS WITHOUT THE MUTANT too", flush=True)
+        rest = failure[0] + 1
+        failure = first_failure(program, mutant.kind, rest, seeds, jobs) if rest <= seeds else None
     for path, text in originals.items():
         (copy / path).write_text(text)
     if failure is None:
         print(f"{mutant.name}: NOT FOUND in {seeds} {mutant.kind} seeds", flush=True)
         return False
     seed, promise = failure
-    if first_failure(original, mutant.kind, seed, seed, 1) is not None:
-        print(f"{mutant.name}: {mutant.kind} seed {seed} FAILS WITHOUT THE MUTANT too", flush=True)
-        return False
     print(f"{mutant.name}: found by {mutant.kind} seed {seed} [{promise}]", flush=True)
     return True
 
