@@ -34,6 +34,9 @@ Things that we got wrong on the way:
 - **The time of the probe.** One at 440 ms was swallowed: Linux answers one in 500 ms, and another node had just had that answer. They are 510 ms apart.
 - **One packet.** We let a lone packet, late in a cut, end a UDP flow. One packet shows no stay.
 - **A second try.** We took a new UDP flow's second try for its last, however early in the cut it came. An open flow that passes by twice looks the same. It must now come half a second in.
+- **A client's pace.** We believed a sparse client's last packet for 950 ms, even if it sends every 280. Holding it to its own pace removed one wrong reset in 1,700 `cut` runs, and added one late answer.
+- **A client's own ICMP errors** waited in the backlog through a split. About one drill in five with reused UDP tuples had a flow whose server had stopped answering, and an old flow's
+  error would do just that. They are no longer kept with no quorum. We inferred this cause, and have not traced it.
 - **An isolated site** has sent its players away, so it believes only packets that come after the router has had time to move them.
 - **A pause of our own.** What lay in a socket through a pause looks fresh. No proof counts time from before it, and a gate opens no UDP flow from such an Admit.
 - **Whose silence.** A site with no forwarder is silent long before the way to its hosts is cut, so the hosts' own silence counts too.
@@ -47,16 +50,16 @@ It finds 13 planted bugs, and its largest safe run has 7.3 million states.
 
 ## What it cost
 
-1,000 seeds of each kind, just after the change:
+Per 1,000 simulated runs. 0.2.0 had 3,000 seeds of each kind; each later column had fresh ones.
 
-| Kind | Wrong resets per 1,000 runs, 0.2.0 | After |
-|---|--:|--:|
-| `one-fault` | 0.3 | 1 |
-| `cut` | 42 | 0 |
-| `race` | 16 | 4 |
-| `overlap` | 571 | 11 |
+| Wrong resets | 0.2.0 | At first | After the fixes above |
+|---|--:|--:|--:|
+| `one-fault` | 0.3 | 1 | 0 |
+| `cut` | 42 | 0 | 0 |
+| `race` | 16 | 4 | 1 in 700 runs |
+| `overlap` | 571 | 11 | 2 |
 
-(0.2.0's are from 3,000 other seeds.) In `overlap`, late resets went from 28 to 74 per 1,000 runs and late answers from 36 to 64: we wait where we guessed.
+We now wait where we guessed. In `overlap`, late resets went from 28 to 48, while late answers fell from 36 to 13. One `one-fault` run and four `cut` runs in 1,000 miss a deadline.
 What is still wrong is in [the guarantees](../docs/guarantees.md#known-faults).
 
 The change removed 1,464 lines of `src/fabric` and added 1,163.

@@ -73,6 +73,9 @@ void Lookups::note(Case& open_case, Evidence evidence) {
 }
 
 void Lookups::take(Case& open_case, const Packet& packet, Time received) {
+  // A client's ICMP error that waited out a cut could end the tuple's next flow at the server.
+  if (packet.kind == PacketKind::kIcmpError && !packet.flow.is_tcp() && !node_.peers.has_quorum())
+    return node_.counters.add(Counter::kDropNoRoute);
   open_case.backlog.keep(node_, budget_, packet.bytes, received);
   const std::optional<Evidence> evidence = evidence_in(packet);
   if (!evidence) return;
