@@ -15,11 +15,12 @@ argument; it only keeps a stray SYN from taking a live connection's tuple. The m
 | What does a rebuild learn? | One spare bit of the hold says that it has had one ISN only. Otherwise any ISN is refused, for 145 s. | The table's format stays, and an older table reads as "any". |
 | Only a retired host's tuples? | That came first, and was not enough. | A host that stays dark is retired after two minutes. A drill with stale votes for a dark site still refused 135 in a calm. |
 
-**A dead host may come back,** and then two hosts hold one tuple. Everything had assumed one. The simulator found two failures:
+**A dead host may come back,** and then two hosts hold one tuple. Everything had assumed one. The simulator found three failures:
 
 - The old host claimed the tuple, took the route back, and dropped the new connection's packets for ever. A lookup now carries its packet's numbers, and a host answers only for its own connections.
   The gate used to reset a packet that fitted no connection of a tuple that it held; it now hands the question back. It does so only once its own client has been silent for a second, so that stragglers cannot send a busy connection through lookups.
 - The old connection's stragglers made the proof that a client is cut off, and the new connection's first packet got the RST. A stay now belongs to one connection.
+- The old connection's cached route counted as the new one's earlier visit. It no longer does once the host may have had its verdict.
 
 The old connection's late packets are kept from the new server only by the gate's sequence windows, as they already were for a client that outlives its hold. The model assumes that those work (`GATE_IGNORES_NUMBERS`).
 

@@ -151,6 +151,9 @@ void Lookups::recall_last_use(Case& open_case) {
   const Peer* host = cached != nullptr ? node_.peers.find(cached->host) : nullptr;
   if (host == nullptr) return;
   const Silence silence{node_.peers.trouble(*host) + kSuspectAfter, node_.peers.round_trip(*host) / 2};
+  // Once the host may have had its verdict, the packet may be of a new connection that opened elsewhere.
+  const bool may_be_dead = node_.peers.health(*host) == Health::kDead || node_.peers.isolated();
+  if (open_case.key.flow.is_tcp() && may_be_dead && silence.length >= kDeadAfter) return;
   // What was tunnelled just after our own pause may have waited through it.
   const Duration idle = cache_.idle(*cached);
   if (idle <= std::min(silence.outage(), node_.clocks.since_pause() - kSuspectAfter)) {
