@@ -9,13 +9,17 @@ namespace ff::bench {
 struct Score {
   double pps = 0;
   double packets_per_datagram = 1;  // On the way out.
+  std::optional<double> longest_wait_ms;
+  std::optional<double> pps_in_time;  // With under 0.1% lost or late.
 };
 
 // kSpread is kSingle with a source port for each flow, so that the kernel can spread them over cores.
 enum class Way : uint8_t { kBundled, kSingle, kSpread, kXdp, kXdpBundled };
 std::unique_ptr<Sender> make_sender(Way way, size_t lane);
 
-Score measure_forwarder(Rig& rig, uint64_t seed, Way way, uint32_t hosts);
+// With `off_lane`, the forwarder has the flows of one of Kestrel's 200 in a site, and that share of them
+// have hosts outside its lane. Otherwise its flows are spread over all hosts.
+Score measure_forwarder(Rig& rig, uint64_t seed, Way way, uint32_t hosts, std::optional<double> off_lane);
 Score measure_agent(Rig& rig, uint64_t seed, bool bundle);
 
 Score measure_bare_relay(Rig& rig, uint64_t seed, Way way, uint32_t hosts);

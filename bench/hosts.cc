@@ -9,8 +9,26 @@ constexpr size_t kAnnouncementBytes = 1400;
 
 }  // namespace
 
-Hosts::Hosts(std::vector<NodeInfo> hosts, const Population& population, const Keys& keys)
-    : hosts_(std::move(hosts)), population_(population), sealer_(keys.cluster) {}
+HostChoices choices_of_lane(const std::vector<NodeInfo>& hosts, uint32_t lanes, double off_lane) {
+  constexpr uint32_t kChoices = 1 << 18;
+  std::vector<std::vector<HostRecord>> by_site(std::ranges::max(hosts, {}, &NodeInfo::site).site + 1U);
+  for (const NodeInfo& host : hosts) by_site[host.site].push_back({host, host.address.to_string(), {{"b0"}}});
+  Membership membership;
+  for (std::vector<HostRecord>& records : by_site)
+    membership.sites.push_back({.hosts = std::make_shared<const std::vector<HostRecord>>(std::move(records))});
+  build_steering(membership, nullptr);
+
+  HostChoices choices;
+  for (uint32_t index = 0; index < kChoices; ++index) {
+    const Lane lane{index < off_lane * kChoices ? 1 + index % (lanes - 1) : 0, lanes};
+    const NodeId host = membership.pick_host(0, remix(index), [](NodeId) { return true; }, lane);
+    choices.push_back(static_cast<uint32_t>(std::ranges::find(hosts, host, &NodeInfo::id) - hosts.begin()));
+  }
+  return choices;
+}
+
+Hosts::Hosts(std::vector<NodeInfo> hosts, const Population& population, const Keys& keys, HostChoices choices)
+    : hosts_(std::move(hosts)), choices_(std::move(choices)), population_(population), sealer_(keys.cluster) {}
 
 Route Hosts::route_of(const Flow& flow) const {
   const uint64_t mark = population_.mark(flow);
@@ -48,7 +66,20 @@ void Hosts::announce(const NodeInfo& home, uint32_t first, uint32_t end, Send se
   }
 }
 
-void Hosts::check(Bytes datagram, Tally& tally) {
+void Hosts::pong(const Opened& pinged, Send send) {
+  const Header& ping = pinged.header;
+  const auto host = std::ranges::lower_bound(hosts_, ping.to, {}, &NodeInfo::id);
+  if (host == hosts_.end() || host->id != ping.to) return;
+  Writer writer;
+  begin_datagram(writer, host->address);
+  send(pinged.sender, sealer_.seal(writer, {.site = host->site,
+                                            .to = ping.from,
+                                            .sequence = sent_[{host->id, Channel::kTunnel}]++,
+                                            .from = host->id,
+                                            .pong = ping.ping}));
+}
+
+void Hosts::check(Bytes datagram, Tally& tally, Send send) {
   const auto result = sealer_.open(datagram);
   const Opened* opened = std::get_if<Opened>(&result);
   const uint64_t packets_before = tally.packets;
@@ -58,10 +89,15 @@ void Hosts::check(Bytes datagram, Tally& tally) {
       const bool right =
           population_.intact(packet) && route_of(packet.flow) == Route{opened->header.to, message.hold};
       ++(right ? tally.packets : tally.wrong);
+      if (!right) return;
+      const Duration wait = tally.now - Population::sent_at(packet);
+      tally.late += wait > kLongestWait ? 1 : 0;
+      tally.longest_wait = std::max(tally.longest_wait, wait);
     }
   };
   if (opened == nullptr || !msg::read_all(opened->body, check_message)) ++tally.wrong;
   if (tally.packets > packets_before) ++tally.datagrams;
+  if (opened != nullptr && opened->header.ping != 0) pong(*opened, send);
 }
 
 }  // namespace ff::bench

@@ -80,20 +80,19 @@ void MemoryFabric::send_datagram(const Endpoint& to, Bytes datagram) {
 }
 
 void MemoryFabric::pass(Duration time) {
+  const auto send = [this](const Endpoint& to, Bytes datagram) { send_datagram(to, datagram); };
   std::swap(queue_, delivering_);
   for (const Queued& queued : delivering_.datagrams) {
     if (queued.port <= kSites) {
       forwarders_[queued.port - 1]->on_datagram(delivering_.at(queued), now_);
     } else if (hosts_) {
-      hosts_->check(delivering_.at(queued), tally_);
+      hosts_->check(delivering_.at(queued), tally_, send);
     }
   }
   delivering_.datagrams.clear();
   delivering_.bytes.clear();
   for (const auto& forwarder : forwarders_) forwarder->tick(now_);
-  if (hosts_ && beats_.due(now_)) {
-    hosts_->beat(forwarder_nodes_, now_, [this](const Endpoint& to, Bytes beat) { send_datagram(to, beat); });
-  }
+  if (hosts_ && beats_.due(now_)) hosts_->beat(forwarder_nodes_, now_, send);
   now_ += time;
 }
 

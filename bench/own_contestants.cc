@@ -10,6 +10,7 @@ namespace {
 
 constexpr SiteId kSites = 3;
 constexpr uint32_t kForwarderFlows = 1'000'000;
+constexpr uint32_t kForwardersInASite = 200;
 constexpr uint32_t kAgentFlows = 250'000;
 constexpr uint16_t kFabricPort = 5000;
 const Endpoint kGateway{kOutside, 9};  // Nothing should be sent to a player.
@@ -67,7 +68,7 @@ void give_routes(Cluster& cluster, size_t threads, Hosts hosts, uint32_t flows) 
 
 }  // namespace
 
-Score measure_forwarder(Rig& rig, uint64_t seed, Way way, uint32_t hosts) {
+Score measure_forwarder(Rig& rig, uint64_t seed, Way way, uint32_t hosts, std::optional<double> off_lane) {
   const bool xdp = way == Way::kXdp || way == Way::kXdpBundled;
   const bool bundle = way == Way::kBundled || way == Way::kXdpBundled;
   const size_t threads = rig.cores().size();
@@ -86,7 +87,8 @@ Score measure_forwarder(Rig& rig, uint64_t seed, Way way, uint32_t hosts) {
   const Population population(seed, kForwarderFlows, Protocol::kTcp);
   std::vector<NodeInfo> nodes = place_hosts(hosts);
   cluster.register_hosts(nodes);
-  const auto stand_ins = [&] { return Hosts(nodes, population, cluster.keys()); };
+  const HostChoices choices = off_lane ? choices_of_lane(nodes, kForwardersInASite, *off_lane) : HostChoices{};
+  const auto stand_ins = [&] { return Hosts(nodes, population, cluster.keys(), choices); };
   const std::jthread beats(keep_beating, stand_ins(), cluster.forwarders());
   Trials trials(
       population, [&](size_t thread) { return make_sender(way, thread % threads); },
@@ -94,9 +96,11 @@ Score measure_forwarder(Rig& rig, uint64_t seed, Way way, uint32_t hosts) {
   cluster.wait_until_ready(hosts);
   give_routes(cluster, threads, stand_ins(), population.flows());
   trials.open_flows();
-  const double first_pps = way == Way::kBundled && hosts < 1000 ? 1e6 : 2e5 * static_cast<double>(threads);
-  return {trials.highest_pps(first_pps, [&] { cluster.wait_until_ready(hosts); }),
-          trials.packets_per_datagram()};
+  const double first_pps = way == Way::kBundled && (hosts < 1000 || off_lane) ? 1e6 : 2e5 * static_cast<double>(threads);
+  Score score{trials.highest_pps(first_pps, [&] { cluster.wait_until_ready(hosts); }),
+              trials.packets_per_datagram(), 1000 * in_seconds(trials.longest_wait())};
+  if (off_lane) score.pps_in_time = trials.highest_pps_in_time();
+  return score;
 }
 
 // Three forwarders feed one agent, so that it is the agent that runs out of time.

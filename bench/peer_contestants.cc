@@ -14,7 +14,7 @@ constexpr uint32_t kConntrackFlows = 250'000;  // The table's limit is 262,144.
 // For contestants that pass UDP packets on as they are, but for their addresses.
 Score measure_with_plain_udp(uint64_t seed, uint32_t flows, bool stateful) {
   const Population population(seed, flows, Protocol::kUdp);
-  const auto check = [&](Bytes payload, Tally& tally) {
+  const auto check = [&](Bytes payload, Tally& tally, Hosts::Send /*answer*/) {
     ++(payload.size() == Population::kUdpPayload && population.intact(payload) ? tally.packets : tally.wrong);
     ++tally.datagrams;
   };

@@ -7,6 +7,7 @@
 #include "hashing/mix.h"
 #include "membership/service.h"
 #include "packet/build.h"
+#include "packet/time.h"
 
 namespace ff::bench {
 
@@ -50,15 +51,20 @@ class Population {
   }
 
   // A packet of kPacketBytes in the middle of the flow.
-  Bytes packet(uint32_t number, PacketBuffer& buffer) const {
+  Bytes packet(uint32_t number, PacketBuffer& buffer, Time sent = {}) const {
     const Flow of = flow(number);
     std::array<uint8_t, kPacketBytes> payload{};
     store_be(payload.data(), mark(of));
     store_be(&payload[sizeof(uint64_t)], number);
+    store_be(&payload[kSentOffset], static_cast<uint64_t>(sent.time_since_epoch().count()));
     if (!of.is_tcp())
       return build_udp(buffer.bytes, of, Direction::kToServer, Bytes(payload).subspan(0, kUdpPayload));
     return build_tcp(buffer.bytes, of, Direction::kToServer,
                      {.seq = number, .flags = tcp::kAck, .payload = Bytes(payload).first(kTcpPayload)});
+  }
+
+  static Time sent_at(const Packet& packet) {
+    return Time{Duration{load_be<uint64_t>(&packet.payload[kSentOffset])}};
   }
 
   // Whether this is what packet() built.
@@ -76,6 +82,8 @@ class Population {
   static constexpr size_t kUdpPayload = kPacketBytes - 28;
 
  private:
+  static constexpr size_t kSentOffset = sizeof(uint64_t) + sizeof(uint32_t);
+
   uint64_t seed_;
   uint32_t flows_;
   Protocol protocol_;

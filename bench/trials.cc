@@ -40,7 +40,7 @@ double find_highest_rate(double first_rate, absl::FunctionRef<std::optional<doub
   return std::round(best);
 }
 
-void check_frames(const Population& population, Bytes datagram, Tally& tally) {
+void check_frames(const Population& population, Bytes datagram, Tally& tally, Hosts::Send /*answer*/) {
   const bool whole = for_each_frame(datagram, [&](uint16_t /*channel*/, Bytes packet) {
     ++(population.intact(parse_packet(packet, Direction::kToServer)) ? tally.packets : tally.wrong);
   });
@@ -63,8 +63,11 @@ Trials::Trials(const Population& population, decltype(Offer::make_sender) make_s
 // A sink never waits on its socket, since the contestant's core would pay for waking it.
 void Trials::sink(const std::stop_token& stop, UdpSocket socket, const Check& check) {
   while (!stop.stop_requested()) {
-    Tally tally;
-    for (const Datagram& datagram : socket.receive()) check(datagram.bytes, tally);
+    const std::span<const Datagram> datagrams = socket.receive();
+    Tally tally{.now = clock_now()};
+    for (const Datagram& datagram : datagrams)
+      check(datagram.bytes, tally, [&](const Endpoint& to, Bytes answer) { socket.send(to, answer); });
+    socket.flush();
     if (tally.packets + tally.wrong > 0) {
       const std::scoped_lock lock(mutex_);
       arrivals_.tally += tally;
@@ -87,7 +90,7 @@ std::optional<double> Trials::run(uint64_t count, double pps,
                                   const std::function<uint32_t(uint64_t)>& flow_at) {
   const auto send = [&](Sender& sender, uint64_t position) {
     PacketBuffer buffer;  // NOLINT(*-member-init)
-    sender.send(population_.packet(flow_at(position), buffer));
+    sender.send(population_.packet(flow_at(position), buffer, clock_now()));
   };
   const Time start = send_paced({make_sender_, send, count, pps, senders_});
   const auto [tally, last] = await_arrivals();
@@ -96,9 +99,17 @@ std::optional<double> Trials::run(uint64_t count, double pps,
   require(loss > -kMostLoss, "{} packets were sent, and {} arrived", count, tally.packets);
   // The time runs to the last arrival, so what waited in a queue earns nothing.
   const double reached = static_cast<double>(tally.packets) / in_seconds(last - start);
-  fmt::print(stderr, "  offered {:9.0f}/s  arrived {:9.0f}/s  lost {:6.2f}%\n", pps, reached, 100 * loss);
+  const double late = ratio(tally.late, count);
+  last_missed_ = loss + late;
+  fmt::print(stderr, "  offered {:9.0f}/s  arrived {:9.0f}/s  lost {:6.2f}%", pps, reached, 100 * loss);
+  if (tally.longest_wait > Duration{})
+    fmt::print(stderr, "  late {:6.2f}%  longest {:.1f} ms", 100 * late, 1000 * in_seconds(tally.longest_wait));
+  fmt::print(stderr, "\n");
   if (loss >= kMostLoss) return std::nullopt;
-  if (reached > best_pps_) packets_per_datagram_ = ratio(tally.packets, tally.datagrams);
+  if (reached > best_pps_) {
+    packets_per_datagram_ = ratio(tally.packets, tally.datagrams);
+    longest_wait_ = tally.longest_wait;
+  }
   best_pps_ = std::max(best_pps_, reached);
   return reached;
 }
@@ -115,18 +126,32 @@ void Trials::open_flows() {
   }
 }
 
+std::optional<double> Trials::run_at(double pps) {
+  const auto count = static_cast<uint64_t>(pps * kTrialSeconds);
+  const uint64_t first = std::exchange(sent_, sent_ + count);
+  return run(count, pps, [&](uint64_t position) {
+    // A flow keeps to one lane, which is its sender's.
+    const uint32_t flow = population_.draw(first + position);
+    return static_cast<uint32_t>((flow - flow % lanes_ + position % lanes_) % population_.flows());
+  });
+}
+
 double Trials::highest_pps(double first_pps, const std::function<void()>& recover) {
   return find_highest_rate(first_pps, [&](double pps) {
-    const auto count = static_cast<uint64_t>(pps * kTrialSeconds);
-    const auto reached = run(count, pps, [&](uint64_t position) {
-      // A flow keeps to one lane, which is its sender's.
-      const uint32_t flow = population_.draw(sent_ + position);
-      return static_cast<uint32_t>((flow - flow % lanes_ + position % lanes_) % population_.flows());
-    });
-    sent_ += count;
+    const std::optional<double> reached = run_at(pps);
     if (!reached) recover();
     return reached;
   });
+}
+
+double Trials::highest_pps_in_time() {
+  constexpr int kSteps = 15;
+  double pps = best_pps_;
+  for (int step = 0; step < kSteps; ++step, pps *= 0.9) {
+    const std::optional<double> reached = run_at(pps);
+    if (reached && last_missed_ < kMostLoss) return std::round(*reached);
+  }
+  return 0;
 }
 
 }  // namespace ff::bench

@@ -15,11 +15,11 @@ namespace ff::bench {
 double find_highest_rate(double first_rate, absl::FunctionRef<std::optional<double>(double)> trial);
 
 // The check for a datagram of frames.
-void check_frames(const Population& population, Bytes datagram, Tally& tally);
+void check_frames(const Population& population, Bytes datagram, Tally& tally, Hosts::Send answer);
 
 class Trials {
  public:
-  using Check = std::function<void(Bytes datagram, Tally& tally)>;
+  using Check = std::function<void(Bytes datagram, Tally& tally, Hosts::Send answer)>;
 
   // Each sink's thread gets its own copy of what `make_check` returns. Each of the contestant's
   // `cores` adds as many senders.
@@ -32,6 +32,10 @@ class Trials {
   double highest_pps(double first_pps, const std::function<void()>& recover = [] {});
   // Of the best trial.
   double packets_per_datagram() const { return packets_per_datagram_; }
+  Duration longest_wait() const { return longest_wait_; }
+  // The first rate, down from highest_pps() in steps of a tenth, at which under 0.1% are lost or late. 0 if
+  // there is none.
+  double highest_pps_in_time();
 
  private:
   struct Arrivals {
@@ -44,6 +48,8 @@ class Trials {
   // The rate at the sinks, or nothing if too much was lost.
   std::optional<double> run(uint64_t count, double pps, const std::function<uint32_t(uint64_t)>& flow_at);
 
+  std::optional<double> run_at(double pps);
+
   Population population_;
   decltype(Offer::make_sender) make_sender_;
   size_t lanes_;
@@ -51,6 +57,8 @@ class Trials {
   uint64_t sent_ = 0;
   double best_pps_ = 0;
   double packets_per_datagram_ = 0;
+  Duration longest_wait_{};
+  double last_missed_ = 0;  // The share of the last trial's packets that were lost or late.
   std::mutex mutex_;
   Arrivals arrivals_;
   std::vector<std::jthread> sinks_;

@@ -15,8 +15,8 @@ struct Contestant {
 
 // Each of ours runs next to what it is compared with.
 std::vector<Contestant> contestants(uint16_t threads) {
-  const auto forwarder = [](Way way, uint32_t hosts) {
-    return [=](Rig& rig, uint64_t seed) { return measure_forwarder(rig, seed, way, hosts); };
+  const auto forwarder = [](Way way, uint32_t hosts, std::optional<double> off_lane = {}) {
+    return [=](Rig& rig, uint64_t seed) { return measure_forwarder(rig, seed, way, hosts, off_lane); };
   };
   const auto relay = [](Way way, uint32_t hosts) {
     return [=](Rig& rig, uint64_t seed) { return measure_bare_relay(rig, seed, way, hosts); };
@@ -26,6 +26,8 @@ std::vector<Contestant> contestants(uint16_t threads) {
   };
   return {{"pps_bundled", forwarder(Way::kBundled, 64)},
           {"conntrack_pps", measure_conntrack},
+          {"pps_bundled_lane", forwarder(Way::kBundled, 2000, 0.01)},
+          {"pps_bundled_lane_after_loss", forwarder(Way::kBundled, 2000, 1.0 / 6)},
           {"pps_bundled_2000_hosts", forwarder(Way::kBundled, 2000)},
           {"nginx_pps", measure_nginx},
           {"pps_single", forwarder(Way::kSingle, 64)},
@@ -74,14 +76,18 @@ Figures run_wire(const WireOptions& options) {
 
   Figures figures;
   Figures bundles = Figures::object();
+  Figures waits = Figures::object();
   for (const Contestant& contestant : chosen) {
     std::vector<Score>& rounds = scores[contestant.name];
     std::ranges::sort(rounds, {}, &Score::pps);
     const Score& median = rounds[(rounds.size() - 1) / 2];
     figures[contestant.name] = static_cast<uint64_t>(median.pps);
     if (median.packets_per_datagram > 1) bundles[contestant.name] = median.packets_per_datagram;
+    if (median.longest_wait_ms) waits[contestant.name] = *median.longest_wait_ms;
+    if (median.pps_in_time) figures[contestant.name + "_in_2_ms"] = static_cast<uint64_t>(*median.pps_in_time);
   }
   figures["packets_per_datagram"] = bundles;
+  figures["longest_wait_ms"] = waits;
   return figures;
 }
 
