@@ -49,7 +49,7 @@ local MESSAGES = {
   { "Report", "clock:ballot sent covers known settled reaches sites:number* exceptions:Exception*" },
   { "Echo", "sent" },
   { "View", "clock:ballot touched sites:SiteView* round_trips_us:number* exceptions:Exception* relays:NodeInfo*" },
-  { "Relay", "to:Address from:Address hops channel messages:messages" },
+  { "Relay", "to:Address from:Address hops channel urgent messages:messages" },
   { "Owed", "flow:flow isn within_ms settled" },
   { "SoleCopy", "copy:Copy" },
   { "Verified", "flow:flow route:Route received:ballot" },

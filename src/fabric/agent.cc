@@ -199,6 +199,8 @@ Time Agent::tick(Time now) {
 
 void Agent::carry(Archive& archive) { archive(parts_->node, parts_->member, parts_->backstop, parts_->gate); }
 
+bool Agent::in_large_fabric() const { return parts_->node.lanes.in_use(); }
+
 bool Agent::finished() const { return parts_->table.header().finished; }
 
 AgentStatus Agent::status() const {

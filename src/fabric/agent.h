@@ -58,6 +58,7 @@ class Agent {
   // The host was retired, or out of touch for so long that it may have been, and has reset its
   // connections. To serve again it needs a blank table and a new registration.
   bool finished() const;
+  bool in_large_fabric() const;
   AgentStatus status() const;
   std::optional<uint16_t> backend_of(const Flow& flow) const;
   const EndingLog& resets() const;

@@ -292,6 +292,8 @@ Announcement Forwarder::announcement() const {
                                                          : Announcement::kPreferred;
 }
 
+bool Forwarder::in_large_fabric() const { return parts_->node.lanes.in_use(); }
+
 bool Forwarder::replaced() const {
   const Node& node = parts_->node;
   return std::ranges::none_of(*node.peers.membership()->sites[node.self.site].forwarders,

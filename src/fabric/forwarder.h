@@ -57,6 +57,7 @@ class Forwarder {
   Announcement announcement() const;
   // Another process has registered with this one's number.
   bool replaced() const;
+  bool in_large_fabric() const;
   ForwarderStatus status() const;
   ShardId shard_of(const Flow& flow) const;
   std::vector<VoteStatus> votes(const Flow& flow) const;

@@ -10,6 +10,8 @@ class Ports {
  public:
   virtual ~Ports() = default;
   virtual void send_datagram(const Endpoint& to, Bytes datagram) = 0;
+  // Follows a datagram that should not wait while its receiver rests.
+  virtual void knock(const Endpoint& /*to*/, Bytes /*datagram*/) {}
   virtual void send_to_player(const IpAddress& player, Bytes packet) = 0;
 };
 

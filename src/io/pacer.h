@@ -11,19 +11,30 @@ namespace ff {
 class Pacer {
  public:
   // One pass in each `gap` on average. After a quiet time, `burst` more may follow without a rest.
-  Pacer(Duration gap, int burst) : gap_(gap), credit_(burst * gap) {}
+  Pacer(Duration gap, int burst) : gap_(gap), burst_(burst) {}
   // Rests only above 2,000 passes a second, so a lone packet never waits.
-  static Pacer under_load() { return {500us, 1}; }
+  static Pacer under_load() { return {kShortGap, 1}; }
+
+  static constexpr Duration kShortGap = 500us;
+  static constexpr Duration kLongGap = 2ms;
+
+  // A pass that serves a few packets is mostly its wake-up. This moves the gap, between those two, to where
+  // a pass has enough to read.
+  void fit_gap(size_t inputs_of_last_pass) {
+    constexpr int64_t kEnough = 256;
+    const auto inputs = std::max<int64_t>(static_cast<int64_t>(inputs_of_last_pass), 1);
+    gap_ = std::clamp<Duration>((gap_ + gap_ * kEnough / inputs) / 2, kShortGap, kLongGap);
+  }
 
   // When the next pass may begin, given when this one did: at most `gap` later.
   Time next_pass(Time began) {
-    next_ = std::clamp(next_, began - credit_, began) + gap_;
+    next_ = std::clamp(next_, began - burst_ * gap_, began) + gap_;
     return next_;
   }
 
  private:
   Duration gap_;
-  Duration credit_;
+  int burst_;
   Time next_;
 };
 

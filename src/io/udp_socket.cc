@@ -23,6 +23,8 @@ constexpr size_t kQueueBytes = size_t{1} << 20;
 // The kernel's limits on one segmented message. A segment must also fit the path's MTU.
 constexpr size_t kMaxSegments = 64;
 constexpr size_t kMaxSegmentBytes = 1452;
+// A shorter datagram may be a knock, and a receiver's kernel steers only whole messages.
+constexpr size_t kMinSegmentBytes = 5;
 
 struct alignas(cmsghdr) Control {
   std::array<uint8_t, 2 * CMSG_SPACE(sizeof(int))> bytes;
@@ -162,7 +164,7 @@ class UdpSocket::Writer {
     Control control{};
 
     bool takes(size_t size) const {
-      return segment_bytes <= kMaxSegmentBytes && size > 0 && size <= segment_bytes &&
+      return segment_bytes <= kMaxSegmentBytes && size >= kMinSegmentBytes && size <= segment_bytes &&
              bytes == count * segment_bytes && count < kMaxSegments && bytes + size <= kMaxDatagramBytes;
     }
   };

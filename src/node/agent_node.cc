@@ -50,6 +50,7 @@ class AgentNode final : public PacketLoop::Node, AgentPorts {
     return stopped_ || agent_.finished() ? std::nullopt : std::optional(next);
   }
 
+  bool in_large_fabric() const override { return agent_.in_large_fabric(); }
   NodeId id() const override { return id_; }
   bool save_slice(Archive& archive, Revision /*known*/) override {
     carry(archive);
@@ -63,6 +64,7 @@ class AgentNode final : public PacketLoop::Node, AgentPorts {
   void send_datagram(const Endpoint& to, Bytes datagram) override {
     if (!is_cut_off_) loop_.send_datagram(to, datagram);
   }
+  void knock(const Endpoint& to, Bytes datagram) override { loop_.knock(to, datagram); }
   void send_to_player(const IpAddress& player, Bytes packet) override {
     link_.send_to_player(player, packet);
   }

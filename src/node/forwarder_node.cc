@@ -66,6 +66,7 @@ class ForwarderNode final : public PacketLoop::Node, ForwarderPorts {
     return next;
   }
 
+  bool in_large_fabric() const override { return forwarder_.in_large_fabric(); }
   NodeId id() const override { return id_; }
 
   bool save_slice(Archive& archive, Revision known) override {
@@ -91,6 +92,7 @@ class ForwarderNode final : public PacketLoop::Node, ForwarderPorts {
 
  private:
   void send_datagram(const Endpoint& to, Bytes datagram) override { loop_.send_datagram(to, datagram); }
+  void knock(const Endpoint& to, Bytes datagram) override { loop_.knock(to, datagram); }
   void send_to_player(const IpAddress& player, Bytes packet) override {
     link_.send_to_player(player, packet);
   }

@@ -11,7 +11,7 @@
 namespace ff {
 namespace {
 
-enum Source : uint8_t { kPackets, kDoorbell, kSignals, kSuccessor };
+enum Source : uint8_t { kPackets, kKnock, kDoorbell, kSignals, kSuccessor };
 
 // A packet that ends a sleep may, for all we know, have arrived at its start.
 constexpr Duration kLongestSleep = 25ms;
@@ -23,6 +23,10 @@ constexpr Duration kLongestTurn = 20ms;
 constexpr Duration kTurnPerDestination = 64us;
 constexpr Duration kLongestGathering = 8ms;
 constexpr Duration kDropReportGap = 10s;
+
+void sleep_until(Time end) {
+  if (const Time now = clock_now(); end > now) std::this_thread::sleep_for(end - now);
+}
 
 // Calls `read_batch(now)` until it returns true, for "drained", or `turn` is over. Returns how long the
 // slowest batch took.
@@ -46,6 +50,7 @@ Signals node_signals() { return Signals({SIGTERM, SIGINT, SIGHUP, SIGUSR2, SIGPI
 PacketLoop::PacketLoop(const Config& config, Link& link, Inheritance& inheritance, Signals signals)
     : signals_(std::move(signals)),
       fabric_(inheritance.open("fabric", [&] { return UdpSocket::bind(config.node.address); })),
+      knocks_(inheritance.open("knocks", [&] { return Knocks::bind_beside(fabric_, kKnockBytes); })),
       link_(link),
       inheritance_(inheritance),
       batch_(config.settings.batch),
@@ -93,14 +98,19 @@ std::optional<ControlPlane::Joined> PacketLoop::join(ControlPlane& control, bool
 
 PacketLoop::End PacketLoop::run(Node& node, ControlPlane& control) {
   Succession succession(control.config(), inheritance_, node);
-  Poller poller;
-  poller.watch(succession.fd(), kSuccessor);
-  poller.watch(fabric_.fd(), kPackets);
-  poller.watch(link_.fd(), kPackets);
-  poller.watch(doorbell_.fd(), kDoorbell);
-  poller.watch(signals_.fd(), kSignals);
+  Poller idle;
+  Poller resting;
+  for (Poller* poller : {&idle, &resting}) {
+    poller->watch(succession.fd(), kSuccessor);
+    poller->watch(doorbell_.fd(), kDoorbell);
+    poller->watch(signals_.fd(), kSignals);
+  }
+  idle.watch(fabric_.fd(), kPackets);
+  idle.watch(link_.fd(), kPackets);
+  resting.watch(knocks_.fd(), kKnock);
   node.on_control(clock_now());
   while (true) {
+    rests_long_ = batch_ == 0us && node.in_large_fabric();
     const Time began = clock_now();
     const bool drained = read_inputs(node);
     const Time now = clock_now();
@@ -110,9 +120,16 @@ PacketLoop::End PacketLoop::run(Node& node, ControlPlane& control) {
     report_drops(now);
     succession.tick(now);
     if (drained) trimmer_.tick(now);
-    if (drained && *next > now) std::this_thread::sleep_for(pacer_.next_pass(began) - clock_now());
 
-    for (const uint32_t source : poller.wait_until(std::min(*next, now + kLongestSleep))) {
+    const Rest rest = drained && *next > now ? plan_rest(began) : Rest{};
+    const bool rests = rest.unless_knocked > std::max(rest.at_least, clock_now());
+    if (!rests) sleep_until(rest.at_least);
+    for (const uint32_t source : rests ? resting.wait_until(rest.unless_knocked)
+                                       : idle.wait_until(std::min(*next, now + kLongestSleep))) {
+      if (source == kKnock) {
+        sleep_until(rest.at_least);
+        knocks_.clear();
+      }
       if (source == kSignals && take_signals(control)) node.on_stop(clock_now());
       if (source == kSuccessor && succession.serve(control.config(), clock_now())) return End::kHandedOver;
       if (source == kDoorbell) {
@@ -124,7 +141,21 @@ PacketLoop::End PacketLoop::run(Node& node, ControlPlane& control) {
   }
 }
 
+// A pass that read nothing is followed by a sleep until something comes.
+PacketLoop::Rest PacketLoop::plan_rest(Time began) {
+  Rest rest{.at_least = pacer_.next_pass(began)};
+  if (!rests_long_ || inputs_ == 0) return rest;
+  long_pacer_.fit_gap(inputs_);
+  rest.unless_knocked = long_pacer_.next_pass(began);
+  return rest;
+}
+
+void PacketLoop::knock(const Endpoint& to, Bytes datagram) {
+  if (rests_long_ && knocked_.insert(to).second) fabric_.send(to, datagram.first(kKnockBytes));
+}
+
 void PacketLoop::flush() {
+  knocked_.clear();
   destinations_ = static_cast<int64_t>(fabric_.flush());
   link_.flush();
 }
@@ -135,14 +166,20 @@ bool PacketLoop::read_inputs(Reader& reader) {
   const Duration gathering =
       std::max(batch_, std::min(destinations_ * kTurnPerDestination, kLongestGathering));
   bool link_drained = false;
+  inputs_ = 0;
   turn_ = take_turn(std::max(turn_, gathering), [&](Time /*now*/) {
     datagrams_.clear();
-    for (const Datagram& datagram : fabric_.receive()) datagrams_.emplace_back(datagram.bytes);
+    for (const Datagram& datagram : fabric_.receive()) {
+      // A network card may have joined a knock to the datagram before it.
+      if (datagram.bytes.size() != kKnockBytes) datagrams_.emplace_back(datagram.bytes);
+    }
+    inputs_ += datagrams_.size();
     if (!datagrams_.empty()) reader.on_datagrams(datagrams_, clock_now());
     return fabric_.drained();
   });
   turn_ = take_turn(std::max(turn_, gathering), [&](Time began) {
     const Link::Batch batch = link_.receive(began);
+    inputs_ += batch.packets.size();
     if (!batch.packets.empty()) reader.on_packets(batch, clock_now());
     return link_drained = batch.drained;
   });

@@ -1,8 +1,11 @@
 // The packet thread's loop, the same for both roles: sleep, read both inputs in fair turns, tick, flush.
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
+
 #include "control/control_plane.h"
 #include "io/heap.h"
+#include "io/knocks.h"
 #include "io/pacer.h"
 #include "io/poller.h"
 #include "io/signals.h"
@@ -41,6 +44,7 @@ class PacketLoop {
     virtual void on_stop(Time now) = 0;
     // Returns when to be called again, or nothing to end the loop.
     virtual std::optional<Time> tick(Time now) = 0;
+    virtual bool in_large_fabric() const = 0;
   };
 
   // It binds the fabric's socket.
@@ -58,24 +62,38 @@ class PacketLoop {
   void send_datagram(const Endpoint& to, Bytes datagram) {
     fabric_.send(to, datagram, datagram[kDscpOffset]);
   }
+  void knock(const Endpoint& to, Bytes datagram);
   void flush();
 
  private:
+  // When the next pass may begin.
+  struct Rest {
+    Time at_least{};
+    Time unless_knocked{};
+  };
+
   // Returns whether the process was told to stop.
   bool take_signals(ControlPlane& control) const;
   // Returns whether it left both empty.
   bool read_inputs(Reader& reader);
+  Rest plan_rest(Time began);
   ControlPlane::SocketDrops drops() const;
   void report_drops(Time now);
 
   Signals signals_;
   Doorbell doorbell_;
   UdpSocket fabric_;
+  Knocks knocks_;
+  absl::flat_hash_set<Endpoint> knocked_;  // In this pass.
   std::vector<Bytes> datagrams_;
   Link& link_;
   Inheritance& inheritance_;
   Duration batch_;
   Pacer pacer_;
+  // In a large fabric a node has many peers, and little for each. It rests for longer, unless one knocks.
+  bool rests_long_ = false;
+  Pacer long_pacer_{Pacer::kLongGap, 2};
+  size_t inputs_ = 0;  // The last pass's datagrams and packets.
   HeapTrimmer trimmer_;
 
   Duration turn_{};           // How long one input may be read while the other waits.

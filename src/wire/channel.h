@@ -20,4 +20,7 @@ constexpr size_t kChannelOffset = 1;
 constexpr size_t kSiteOffset = 2;  // The sender's.
 constexpr size_t kDscpOffset = 3;  // That of the players' packets inside.
 
+// A datagram cut to this length is a knock: it ends its receiver's rest, and is not read.
+constexpr size_t kKnockBytes = 4;
+
 }  // namespace ff

@@ -409,6 +409,7 @@ struct Relay {  // Messages for a forwarder to pass on.
   Address from;
   uint8_t hops;  // How many have passed them on so far.
   Channel channel;
+  bool urgent;
   Bytes messages;
 };
 struct Relayed {  // Their last hop.
@@ -440,6 +441,13 @@ constexpr Channel kChannelOf = kIn<Message, OnTunnel>     ? Channel::kTunnel
 // These may wait a few milliseconds for other messages to share a datagram with.
 template <typename Message>
 constexpr bool kPatient = kIn<Message, mp_list<Routed, Finished, Release, Closed, Resident>>;
+
+// A moved connection's first packet crosses several nodes, and waits for none of their rests.
+template <typename Message>
+constexpr bool is_urgent(const Message& message) {
+  if constexpr (kIn<Message, mp_list<Query, Mine>>) return message.asker == Asker::kMovedPacket;
+  return kIn<Message, mp_list<Moved, Returned>>;
+}
 
 template <typename Message>
 void write(Writer& writer, const Message& message) {

@@ -105,6 +105,7 @@ class Sampler {
     fill(relay.from);
     fill(relay.hops);
     fill(relay.channel);
+    fill(relay.urgent);
     relay.messages = enclosed();
   }
   void fill(msg::Relayed& relayed) {

@@ -14,6 +14,10 @@ class Lanes {
   Lanes(const Settings& settings, const NodeInfo& self, const Peers& peers)
       : settings_(settings), self_(self), peers_(peers) {}
 
+  bool in_use() const {
+    refresh();
+    return large_;
+  }
   // Where the new connections of one of the fabric's forwarders go.
   Lane lane_of(NodeId forwarder) const;
   // A forwarder of the host's site that talks to it, chosen by `spread`. Null in a small fabric.

@@ -73,6 +73,7 @@ void Post::restart(Batch& batch) {
   batch.empty_size = batch.writer.size();
   batch.due = Time::max();
   batch.relays = false;
+  batch.urgent = false;
 }
 
 void Post::dispatch(Batch& batch) {
@@ -109,7 +110,9 @@ void Post::seal_and_send(Batch& batch, bool pings) {
     header.ping = to.path.take_ping(clocks_.awake(), prompt);
     watch(to);
   }
-  ports_.send_datagram(address_of(to.info, self_.site), sealer_.seal(batch.writer, header));
+  const Bytes datagram = sealer_.seal(batch.writer, header);
+  ports_.send_datagram(address_of(to.info, self_.site), datagram);
+  if (batch.urgent) ports_.knock(address_of(to.info, self_.site), datagram);
 }
 
 void Post::transmit_empty(Peer& to, bool pings) {
@@ -119,21 +122,23 @@ void Post::transmit_empty(Peer& to, bool pings) {
 }
 
 template <typename Envelope>
-void Post::enclose(Peer& hop, uint8_t dscp, const Envelope& envelope) {
+void Post::enclose(Peer& hop, uint8_t dscp, bool urgent, const Envelope& envelope) {
   Batch& batch = batch_for(hop, envelope.channel, dscp);
   append(batch, envelope, settings_.max_datagram - kTagBytes);
   batch.relays = true;
+  batch.urgent |= urgent;
   batch.due = clocks_.now();
   if (envelope.channel == Channel::kTunnel && !settings_.bundle) dispatch(batch);
 }
 
 void Post::relay_through(Peer& hop, Batch& batch) {
   const Peer& to = *batch.to;
-  enclose(hop, batch.dscp,
+  enclose(hop, batch.dscp, batch.urgent,
           msg::Relay{address_for(hop, to),
                      {self_.id, self_.site, address_of(self_, to.info.site)},
                      0,
                      batch.channel,
+                     batch.urgent,
                      batch.messages()});
 }
 
@@ -170,11 +175,11 @@ void Post::pass_on(const Letter& letter, const msg::Relay& relay) {
   const bool last = relay.hops + 1 >= kMostHops || relay.channel == Channel::kLiveness;
   // A forwarder has chosen us for its receiver's sake, and a host only because we are beside it.
   Peer& hop = last ? *to : paths_.next_hop(*to, {letter.from->is_host, relay.from.id, last_hop});
-  if (&hop == to) return enclose(hop, letter.dscp, msg::Relayed{relay.from, relay.channel, relay.messages});
+  if (&hop == to) return enclose(hop, letter.dscp, relay.urgent, msg::Relayed{relay.from, relay.channel, relay.messages});
   msg::Relay next = relay;
   next.to = address_for(hop, *to);
   ++next.hops;
-  enclose(hop, letter.dscp, next);
+  enclose(hop, letter.dscp, relay.urgent, next);
 }
 
 std::optional<Letter> Post::unwrap(const Letter& letter, const msg::Relayed& relayed) {

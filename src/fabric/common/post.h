@@ -22,6 +22,7 @@ struct Batch {
   size_t empty_size = 0;
   Time due{};
   bool relays = false;  // It holds messages whose next hop has been chosen, so it goes straight to `to`.
+  bool urgent = false;
 
   bool empty() const { return writer.size() == empty_size; }
   Bytes messages() { return writer.bytes().subspan(empty_size); }
@@ -45,10 +46,15 @@ class Post {
 
   template <typename Message>
   void send(Peer& to, const Message& message) {
+    send(to, message, msg::is_urgent(message));
+  }
+  template <typename Message>
+  void send(Peer& to, const Message& message, bool urgent) {
     uint8_t dscp = 0;
     if constexpr (kCarriesPacket<Message>) dscp = dscp_of(message.packet);
     Batch& batch = append(batch_for(to, msg::kChannelOf<Message>, dscp), message, room_);
     batch.due = std::min(batch.due, msg::kPatient<Message> ? clocks_.now() + kPatience : clocks_.now());
+    batch.urgent |= urgent;
     if (kCarriesPacket<Message> && !settings_.bundle) dispatch(batch);
   }
   // A message to a node that we do not know is lost.
@@ -125,7 +131,7 @@ class Post {
   void relay_through(Peer& hop, Batch& batch);
   void copy_heartbeats(Batch& batch);
   template <typename Envelope>
-  void enclose(Peer& hop, uint8_t dscp, const Envelope& envelope);
+  void enclose(Peer& hop, uint8_t dscp, bool urgent, const Envelope& envelope);
   msg::Address address_for(const Peer& hop, const Peer& to) const;
   Peer* learn(const msg::Address& address);
   Peer& next_hop(const Batch& batch) const;
