@@ -48,6 +48,8 @@ Cost forward(MemoryFabric& fabric, const Population& population, uint64_t count,
     cost.mac += time_of([&] { fabric.authenticate_queued(); });
     fabric.pass(kTickGap);
   }
+  // A flow's first packet goes by a forwarder that asks its host.
+  for (int hop = 0; hop < 4; ++hop) fabric.pass(kTickGap);
   cost.tally = fabric.take_tally();
   require(cost.tally.wrong == 0 && cost.tally.packets == count, "of {} packets, {} arrived and {} were wrong",
           count, cost.tally.packets, cost.tally.wrong);

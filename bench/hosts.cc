@@ -66,17 +66,19 @@ void Hosts::announce(const NodeInfo& home, uint32_t first, uint32_t end, Send se
   }
 }
 
-void Hosts::pong(const Opened& pinged, Send send) {
-  const Header& ping = pinged.header;
-  const auto host = std::ranges::lower_bound(hosts_, ping.to, {}, &NodeInfo::id);
-  if (host == hosts_.end() || host->id != ping.to) return;
+void Hosts::answer(const Opened& opened, Send send) {
+  const Header& asked = opened.header;
+  const auto host = std::ranges::lower_bound(hosts_, asked.to, {}, &NodeInfo::id);
+  if (host == hosts_.end() || host->id != asked.to) return;
   Writer writer;
   begin_datagram(writer, host->address);
-  send(pinged.sender, sealer_.seal(writer, {.site = host->site,
-                                            .to = ping.from,
+  for (const msg::Query& query : std::exchange(queries_, {}))
+    msg::write(writer, msg::Mine{query.id, query.flow, route_of(query.flow).hold, query.asker});
+  send(opened.sender, sealer_.seal(writer, {.site = host->site,
+                                            .to = asked.from,
                                             .sequence = sent_[{host->id, Channel::kTunnel}]++,
                                             .from = host->id,
-                                            .pong = ping.ping}));
+                                            .pong = asked.ping}));
 }
 
 void Hosts::check(Bytes datagram, Tally& tally, Send send) {
@@ -84,7 +86,13 @@ void Hosts::check(Bytes datagram, Tally& tally, Send send) {
   const Opened* opened = std::get_if<Opened>(&result);
   const uint64_t packets_before = tally.packets;
   const auto check_message = [&]<typename Message>(const Message& message) {
-    if constexpr (std::is_same_v<Message, msg::Data>) {
+    if constexpr (std::is_same_v<Message, msg::Query>) {
+      if (route_of(message.flow).host == opened->header.to) {
+        queries_.push_back(message);
+      } else {
+        ++tally.wrong;
+      }
+    } else if constexpr (std::is_same_v<Message, msg::Data>) {
       const Packet packet = parse_packet(message.packet, Direction::kToServer);
       const bool right =
           population_.intact(packet) && route_of(packet.flow) == Route{opened->header.to, message.hold};
@@ -97,7 +105,7 @@ void Hosts::check(Bytes datagram, Tally& tally, Send send) {
   };
   if (opened == nullptr || !msg::read_all(opened->body, check_message)) ++tally.wrong;
   if (tally.packets > packets_before) ++tally.datagrams;
-  if (opened != nullptr && opened->header.ping != 0) pong(*opened, send);
+  if (opened != nullptr && (opened->header.ping != 0 || !queries_.empty())) answer(*opened, send);
 }
 
 }  // namespace ff::bench

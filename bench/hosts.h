@@ -52,7 +52,7 @@ class Hosts {
   // Gives `home` the routes of the flows numbered from `first` up to `end`.
   void announce(const NodeInfo& home, uint32_t first, uint32_t end, Send send);
 
-  // It also answers the datagram's ping, or the forwarder would go round the path.
+  // It also answers the datagram's ping and its questions.
   void check(Bytes datagram, Tally& tally, Send send);
   // The first step of check(), which costs what sealing the datagram did.
   bool authentic(Bytes datagram) { return std::holds_alternative<Opened>(sealer_.open(datagram)); }
@@ -61,7 +61,7 @@ class Hosts {
   size_t host_of(uint64_t mark) const {
     return choices_.empty() ? (mark >> 32) % hosts_.size() : choices_[(mark >> 32) % choices_.size()];
   }
-  void pong(const Opened& pinged, Send send);
+  void answer(const Opened& opened, Send send);
   Route route_of(const Flow& flow) const;
   void seal_and_send(Writer& writer, const NodeInfo& from, const NodeInfo& to, Channel channel, Send send);
 
@@ -69,6 +69,7 @@ class Hosts {
   HostChoices choices_;
   Population population_;
   Sealer sealer_;
+  std::vector<msg::Query> queries_;  // Of the datagram that is being checked.
   absl::flat_hash_map<std::pair<NodeId, Channel>, uint64_t> sent_;
 };
 

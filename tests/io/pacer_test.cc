@@ -25,5 +25,21 @@ TEST(Pacer, RunsUpNoDebtForPassesThatDidNotRest) {
   for (int i = 0; i < 100; ++i) EXPECT_EQ(pacer.next_pass(kStart), kStart + 1ms);
 }
 
+Duration gap_at(size_t inputs_per_ms) {
+  Pacer pacer(Pacer::kLongGap, 0);
+  Duration gap = Pacer::kLongGap;
+  for (Time began = kStart; began < kStart + 100ms; began += gap) {
+    pacer.fit_gap(inputs_per_ms * static_cast<size_t>(gap.count()) / 1000);
+    gap = pacer.next_pass(began) - began;
+  }
+  return gap;
+}
+
+TEST(Pacer, RestsLongerTheLessThereIsToRead) {
+  EXPECT_EQ(gap_at(3), Pacer::kLongGap);
+  EXPECT_NEAR(gap_at(256).count(), 1000, 10);
+  EXPECT_EQ(gap_at(2000), Pacer::kShortGap);
+}
+
 }  // namespace
 }  // namespace ff
