@@ -15,7 +15,8 @@ HostChoices choices_of_lane(const std::vector<NodeInfo>& hosts, uint32_t lanes, 
   for (const NodeInfo& host : hosts) by_site[host.site].push_back({host, host.address.to_string(), {{"b0"}}});
   Membership membership;
   for (std::vector<HostRecord>& records : by_site)
-    membership.sites.push_back({.hosts = std::make_shared<const std::vector<HostRecord>>(std::move(records))});
+    membership.sites.push_back(
+        {.hosts = std::make_shared<const std::vector<HostRecord>>(std::move(records))});
   build_steering(membership, nullptr);
 
   HostChoices choices;
@@ -28,7 +29,10 @@ HostChoices choices_of_lane(const std::vector<NodeInfo>& hosts, uint32_t lanes, 
 }
 
 Hosts::Hosts(std::vector<NodeInfo> hosts, const Population& population, const Keys& keys, HostChoices choices)
-    : hosts_(std::move(hosts)), choices_(std::move(choices)), population_(population), sealer_(keys.cluster) {}
+    : hosts_(std::move(hosts)),
+      choices_(std::move(choices)),
+      population_(population),
+      sealer_(keys.cluster) {}
 
 Route Hosts::route_of(const Flow& flow) const {
   const uint64_t mark = population_.mark(flow);

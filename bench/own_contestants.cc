@@ -87,7 +87,8 @@ Score measure_forwarder(Rig& rig, uint64_t seed, Way way, uint32_t hosts, std::o
   const Population population(seed, kForwarderFlows, Protocol::kTcp);
   std::vector<NodeInfo> nodes = place_hosts(hosts);
   cluster.register_hosts(nodes);
-  const HostChoices choices = off_lane ? choices_of_lane(nodes, kForwardersInASite, *off_lane) : HostChoices{};
+  const HostChoices choices =
+      off_lane ? choices_of_lane(nodes, kForwardersInASite, *off_lane) : HostChoices{};
   const auto stand_ins = [&] { return Hosts(nodes, population, cluster.keys(), choices); };
   const std::jthread beats(keep_beating, stand_ins(), cluster.forwarders());
   Trials trials(
@@ -96,7 +97,8 @@ Score measure_forwarder(Rig& rig, uint64_t seed, Way way, uint32_t hosts, std::o
   cluster.wait_until_ready(hosts);
   give_routes(cluster, threads, stand_ins(), population.flows());
   trials.open_flows();
-  const double first_pps = way == Way::kBundled && (hosts < 1000 || off_lane) ? 1e6 : 2e5 * static_cast<double>(threads);
+  const double first_pps =
+      way == Way::kBundled && (hosts < 1000 || off_lane) ? 1e6 : 2e5 * static_cast<double>(threads);
   Score score{trials.highest_pps(first_pps, [&] { cluster.wait_until_ready(hosts); }),
               trials.packets_per_datagram(), 1000 * in_seconds(trials.longest_wait())};
   if (off_lane) score.pps_in_time = trials.highest_pps_in_time();

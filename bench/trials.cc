@@ -103,7 +103,8 @@ std::optional<double> Trials::run(uint64_t count, double pps,
   last_missed_ = loss + late;
   fmt::print(stderr, "  offered {:9.0f}/s  arrived {:9.0f}/s  lost {:6.2f}%", pps, reached, 100 * loss);
   if (tally.longest_wait > Duration{})
-    fmt::print(stderr, "  late {:6.2f}%  longest {:.1f} ms", 100 * late, 1000 * in_seconds(tally.longest_wait));
+    fmt::print(stderr, "  late {:6.2f}%  longest {:.1f} ms", 100 * late,
+               1000 * in_seconds(tally.longest_wait));
   fmt::print(stderr, "\n");
   if (loss >= kMostLoss) return std::nullopt;
   if (reached > best_pps_) {

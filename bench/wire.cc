@@ -84,7 +84,8 @@ Figures run_wire(const WireOptions& options) {
     figures[contestant.name] = static_cast<uint64_t>(median.pps);
     if (median.packets_per_datagram > 1) bundles[contestant.name] = median.packets_per_datagram;
     if (median.longest_wait_ms) waits[contestant.name] = *median.longest_wait_ms;
-    if (median.pps_in_time) figures[contestant.name + "_in_2_ms"] = static_cast<uint64_t>(*median.pps_in_time);
+    if (median.pps_in_time)
+      figures[contestant.name + "_in_2_ms"] = static_cast<uint64_t>(*median.pps_in_time);
   }
   figures["packets_per_datagram"] = bundles;
   figures["longest_wait_ms"] = waits;

@@ -1,6 +1,6 @@
-// Lets a peer end a loop's rest. Whatever comes to a UDP socket wakes all who wait on it, so a knock is steered
-// to a second socket with the same address, and a resting loop waits on that one alone. The datagrams that
-// matter keep their socket and their order.
+// Lets a peer end a loop's rest. Whatever comes to a UDP socket wakes all who wait on it, so a knock is
+// steered to a second socket with the same address, and a resting loop waits on that one alone. The datagrams
+// that matter keep their socket and their order.
 #pragma once
 
 #include "io/udp_socket.h"
