@@ -86,6 +86,7 @@ void Hosts::answer(const Opened& opened, Send send) {
 }
 
 void Hosts::check(Bytes datagram, Tally& tally, Send send) {
+  if (datagram.size() == kKnockBytes) return;
   const auto result = sealer_.open(datagram);
   const Opened* opened = std::get_if<Opened>(&result);
   const uint64_t packets_before = tally.packets;

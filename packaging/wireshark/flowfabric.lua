@@ -48,7 +48,7 @@ local MESSAGES = {
   { "Beat", "clock:ballot sent host closed known settled reply" },
   { "Report", "clock:ballot sent covers known settled reaches sites:number* exceptions:Exception*" },
   { "Echo", "sent" },
-  { "View", "clock:ballot touched sites:SiteView* round_trips_us:number* exceptions:Exception* relays:NodeInfo*" },
+  { "View", "clock:ballot touched sites:SiteView* round_trips_us:number* exceptions:Exception* relays:NodeInfo* large_fabric" },
   { "Relay", "to:Address from:Address hops channel urgent messages:messages" },
   { "Owed", "flow:flow isn within_ms settled" },
   { "SoleCopy", "copy:Copy" },
@@ -73,8 +73,7 @@ local STRUCTS = {
   Cover = "held_at hosts:number*",
   Exception = "node contact closed",
   Isns = "known client server",
-  Listed = "flow:flow route:Route ballot:ballot has_isn isn has_server_isn server_isn finished "
-    .. "any_isn earlier_isns:number* superseded",
+  Listed = "flow:flow route:Route ballot:ballot has_isn isn has_server_isn server_isn finished any_isn earlier_isns:number* superseded",
   NodeInfo = "id site address:endpoint wan_address:endpoint",
   Numbers = "known seq ack",
   Open = "id flow:flow isn persist",

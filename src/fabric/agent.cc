@@ -53,6 +53,7 @@ struct Agent::Parts {
   }
   void on(Peer& from, const msg::View& view) {
     member.on_view(from, view);
+    large_fabric = view.large_fabric;
     lag.on_view(from, view);
     HoldTable::Header& header = table.header();
     header.ballot_offset_ms = node.clocks.ballot_offset_ms();
@@ -103,6 +104,7 @@ struct Agent::Parts {
   Lag lag{node};
   Member member{node, true};
   std::string network_fault;
+  bool large_fabric = false;
   ReplayMarks marks{table.marks(), node.peers};
 };
 
@@ -199,7 +201,7 @@ Time Agent::tick(Time now) {
 
 void Agent::carry(Archive& archive) { archive(parts_->node, parts_->member, parts_->backstop, parts_->gate); }
 
-bool Agent::in_large_fabric() const { return parts_->node.lanes.in_use(); }
+bool Agent::in_large_fabric() const { return parts_->large_fabric; }
 
 bool Agent::finished() const { return parts_->table.header().finished; }
 

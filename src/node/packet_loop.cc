@@ -98,16 +98,15 @@ std::optional<ControlPlane::Joined> PacketLoop::join(ControlPlane& control, bool
 
 PacketLoop::End PacketLoop::run(Node& node, ControlPlane& control) {
   Succession succession(control.config(), inheritance_, node);
-  Poller idle;
-  Poller resting;
-  for (Poller* poller : {&idle, &resting}) {
+  Pollers pollers;
+  for (Poller* poller : {&pollers.idle, &pollers.resting}) {
     poller->watch(succession.fd(), kSuccessor);
     poller->watch(doorbell_.fd(), kDoorbell);
     poller->watch(signals_.fd(), kSignals);
   }
-  idle.watch(fabric_.fd(), kPackets);
-  idle.watch(link_.fd(), kPackets);
-  resting.watch(knocks_.fd(), kKnock);
+  pollers.idle.watch(fabric_.fd(), kPackets);
+  pollers.idle.watch(link_.fd(), kPackets);
+  pollers.resting.watch(knocks_.fd(), kKnock);
   node.on_control(clock_now());
   while (true) {
     rests_long_ = batch_ == 0us && node.in_large_fabric();
@@ -122,14 +121,7 @@ PacketLoop::End PacketLoop::run(Node& node, ControlPlane& control) {
     if (drained) trimmer_.tick(now);
 
     const Rest rest = drained && *next > now ? plan_rest(began) : Rest{};
-    const bool rests = rest.unless_knocked > std::max(rest.at_least, clock_now());
-    if (!rests) sleep_until(rest.at_least);
-    for (const uint32_t source : rests ? resting.wait_until(rest.unless_knocked)
-                                       : idle.wait_until(std::min(*next, now + kLongestSleep))) {
-      if (source == kKnock) {
-        sleep_until(rest.at_least);
-        knocks_.clear();
-      }
+    for (const uint32_t source : wait(pollers, rest, std::min(*next, now + kLongestSleep))) {
       if (source == kSignals && take_signals(control)) node.on_stop(clock_now());
       if (source == kSuccessor && succession.serve(control.config(), clock_now())) return End::kHandedOver;
       if (source == kDoorbell) {
@@ -148,6 +140,19 @@ PacketLoop::Rest PacketLoop::plan_rest(Time began) {
   long_pacer_.fit_gap(inputs_);
   rest.unless_knocked = long_pacer_.next_pass(began);
   return rest;
+}
+
+std::span<const uint32_t> PacketLoop::wait(Pollers& pollers, Rest rest, Time idle_until) {
+  if (rest.unless_knocked <= std::max(rest.at_least, clock_now())) {
+    sleep_until(rest.at_least);
+    return pollers.idle.wait_until(idle_until);
+  }
+  const std::span<const uint32_t> sources = pollers.resting.wait_until(rest.unless_knocked);
+  if (std::ranges::count(sources, kKnock) > 0) {
+    sleep_until(rest.at_least);
+    knocks_.clear();
+  }
+  return sources;
 }
 
 void PacketLoop::knock(const Endpoint& to, Bytes datagram) {

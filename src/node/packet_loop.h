@@ -71,12 +71,18 @@ class PacketLoop {
     Time at_least{};
     Time unless_knocked{};
   };
+  struct Pollers {
+    Poller idle;     // Wakes for any input.
+    Poller resting;  // Wakes for a knock.
+  };
 
   // Returns whether the process was told to stop.
   bool take_signals(ControlPlane& control) const;
   // Returns whether it left both empty.
   bool read_inputs(Reader& reader);
   Rest plan_rest(Time began);
+  // Until the next pass. Returns the sources that are ready.
+  std::span<const uint32_t> wait(Pollers& pollers, Rest rest, Time idle_until);
   ControlPlane::SocketDrops drops() const;
   void report_drops(Time now);
 

@@ -395,6 +395,7 @@ struct View {  // From a monitor to the nodes that beat to it.
   absl::InlinedVector<uint32_t, kMaxSites> round_trips_us;
   std::vector<Exception> exceptions;
   std::vector<NodeInfo> relays;  // The monitors that the sender hears in the sites that bypass a cut link.
+  bool large_fabric;             // An agent cannot tell, since its membership has no other host.
 };
 
 // Relaying. These travel on the channel of the messages inside.

@@ -238,6 +238,7 @@ void Monitor::send_reports() {
 // Silent nodes get views too: an agent that restarts finds its monitors by them.
 void Monitor::send_views() {
   view_.clock = node_.clocks.ballot();
+  view_.large_fabric = node_.lanes.in_use();
   for (const auto& [id, watched] : watched_) {
     view_.touched = in_touch_ ? watched.beat.sent : 0;
     node_.post.send(id, view_);
