@@ -100,7 +100,7 @@ Score measure_forwarder(Rig& rig, uint64_t seed, Way way, uint32_t hosts, std::o
   const double first_pps =
       way == Way::kBundled && (hosts < 1000 || off_lane) ? 1e6 : 2e5 * static_cast<double>(threads);
   Score score{trials.highest_pps(first_pps, [&] { cluster.wait_until_ready(hosts); }),
-              trials.packets_per_datagram(), 1000 * in_seconds(trials.longest_wait())};
+              trials.packets_per_datagram(), ratio(trials.longest_wait().count(), 1000)};
   if (off_lane) score.pps_in_time = trials.highest_pps_in_time();
   return score;
 }

@@ -99,7 +99,7 @@ std::optional<double> Trials::run(uint64_t count, double pps,
   require(loss > -kMostLoss, "{} packets were sent, and {} arrived", count, tally.packets);
   // The time runs to the last arrival, so what waited in a queue earns nothing.
   const double reached = static_cast<double>(tally.packets) / in_seconds(last - start);
-  const double late = ratio(tally.late, count);
+  const double late = static_cast<double>(tally.late) / static_cast<double>(count);
   last_missed_ = loss + late;
   fmt::print(stderr, "  offered {:9.0f}/s  arrived {:9.0f}/s  lost {:6.2f}%", pps, reached, 100 * loss);
   if (tally.longest_wait > Duration{})

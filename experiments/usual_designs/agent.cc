@@ -94,6 +94,8 @@ void Agent::carry(Archive& /*archive*/) { throw std::runtime_error("this design 
 // NOLINTNEXTLINE(readability-convert-member-functions-to-static): the product's interface.
 bool Agent::finished() const { return false; }
 
+bool Agent::in_large_fabric() const { return false; }
+
 AgentStatus Agent::status() const {
   return {parts_->node.self, parts_->member.has_fresh_view(), 0,
           std::vector<size_t>(parts_->backends.count()), parts_->node.counters};

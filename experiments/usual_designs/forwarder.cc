@@ -117,6 +117,8 @@ bool Forwarder::replaced() const {
   });
 }
 
+bool Forwarder::in_large_fabric() const { return false; }
+
 ForwarderStatus Forwarder::status() const {
   const Node& node = parts_->node;
   const Membership& membership = *node.peers.membership();
