@@ -22,7 +22,7 @@ whole protocol, the short way to admit and the nudge, and no tuning.
 
 The tag was set before these runs, because tuning was waiting for it. The ten seeds of `site-loss` and `slow-router` had
 held on an earlier commit. The full 60 s and the uneven variant were run on the tag afterwards, and
-[held](../docs/performance.md#a-site-loss-at-300000-connections).
+[held](performance-0.2.0.md#a-site-loss-at-300000-connections).
 
 ## A wrong guess
 

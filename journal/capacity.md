@@ -33,6 +33,6 @@ Commit ba923e3 cut the pace to 150,000. Other commits lie between the columns, s
 \* With four threads each for the lab's relay, clients and servers, in place of six.
 
 A profile of six seconds around the loss showed nothing: 22% idle, and no function of ours over 2%. Cut into tenths of a second, a later
-one showed the core full after the loss, with lookups on top ([figures](../docs/performance.md#capacity)).
+one showed the core full after the loss, with lookups on top ([figures](performance-0.2.0.md#capacity)).
 
 What came next is in [overload.md](overload.md).

@@ -1,6 +1,6 @@
 # Comparing with `baseline` and with Katran
 
-[docs/performance.md](../docs/performance.md) has the figures. This page has the methods that lost, and older results that were not measured again.
+[Another page](performance-0.2.0.md) has the figures. This page has the methods that lost, and older results that were not measured again.
 
 ## An old build under today's benchmarks
 
