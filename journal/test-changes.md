@@ -147,6 +147,8 @@ These follow from a choice in the product. Each stays within the promises.
 | The stand-in refuses a resent SYN whose server has died | It dropped it, so it was not the perfect fabric that the test claims. |
 | A burst waits 50 ms, not 10; an isolated site's clients move at 650 ms, not 700; tables are filled in waves | Set-up only. The order and the answers that they demand are the same. |
 | A UDP socket on a game-server host binds the anycast address | The test asserted the fault itself: that the host's own traffic was taken. |
+| The probe tests' servers finish their handshakes; a capture moves from the TUN device to netfilter | Set-up only, with the same times and limits. |
+| The new check for harmful probes allows an ISN that a server really used on that 5-tuple | The allowance came after a seed failed, but no sender can rule out such an old duplicate. |
 | Gone with their mechanisms: the SYN challenge, short messages, question ids, doubted routes, the acquitter's planted bug, `forward_replies`, talking to 0.1.0's programs | The flood, stray and stored-data tests, and two new planted bugs, cover what remains. |
 
 ### Changes to the judges
