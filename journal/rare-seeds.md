@@ -29,7 +29,7 @@ or a crashed relay made a healthy node look gone.
 | 200,000 | 2 | Reports that straggled for minutes kept a cut-off host from fencing itself, which rule 10 rests on. Keepalives counted while no quorum could find their answers a route. One error in the exam. |
 | 250,000 | 7 | A round that switched to its rival renewed both sides of a split. Two homes that had slept made a quorum at an old epoch. The gate mixed up two ISNs 1,038,688 apart; that is now 16 times rarer, not gone. Four UDP flows were refused by an ingress that could read no home: in two a denial had named the host, which is now asked; in one the round's own host had the flow, and is now asked too, though no test plays that; **one remains**. |
 | 200,000 | 2 | An ingress without etcd knew only replaced homes for a shard, so nobody ever sent it the new ones. A forwarder woke and repeated an ICMP error of 58 s before. |
-| 200,000 | 3 | One error in the recovery check, and [**two open faults**](../docs/simulator.md#100000-seeds). |
+| 200,000 | 3 | One error in the recovery check, and **two open faults**. |
 
 Besides the UDP flow above, **a split vote remains**: with one site of four dark, two ingresses with different weights can
 each get too few grants, and the tuple is refused until the floor passes. Only a floor for each tuple would end that.
