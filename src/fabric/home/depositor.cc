@@ -22,7 +22,8 @@ void Depositor::on_kept(const Peer& keeper, const msg::DepositKept& kept) {
   if (kept.shard >= deposits_.size()) return;
   std::vector<Deposit>& deposits = deposits_[kept.shard];
   const auto deposit = std::ranges::find(deposits, keeper.info.id, &Deposit::keeper);
-  if (deposit == deposits.end() || kept.id < deposit->wanted_from) return;
+  // With no hosts nothing has been sent yet, and this answers an earlier deposit.
+  if (deposit == deposits.end() || deposit->hosts.empty() || kept.id < deposit->wanted_from) return;
   deposit->hosts.erase(deposit->hosts.begin(), deposit->hosts.end() - 1);
   deposit->due = node_.now() + kRenewAfter;
   if (deposit->hosts.back()->empty()) deposits.erase(deposit);
