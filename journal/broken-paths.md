@@ -31,3 +31,5 @@ The bypass of a cut link between sites uses the same envelope.
 - **"Heartbeats have three monitors, and need no detour."** A monitor that could not hear a one-forwarder site suspected all of it, and its hosts held back replies: 12 of 1,000
   simulated runs were up to 4.8 s late. With heartbeats on the same rule, none of 2,000 was. In `scenarios/broken-path.toml` the worst delay is about 320 ms.
 - **"A pong is sent once."** With the tunnel's channel held up it was lost there, and flow-table messages took needless detours. Every datagram now repeats it for 100 ms.
+- **"Pings are too few to matter."** With 200 forwarders a site on starved machines every path in a site fell silent at once, and each drew 20 pings a second: a machine went from
+  36,000 datagrams a second to 250,000, and the fabric did not recover. A node now repeats 30 pings a second in all.

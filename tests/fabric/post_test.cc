@@ -146,6 +146,21 @@ TEST(BrokenPath, MessagesToANodeThatNobodyReachesDoNotGoRoundForEver) {
     EXPECT_THAT(std::get<Opened>(read_unchecked(datagram)).body, IsEmpty());
 }
 
+TEST(BrokenPath, ManySilentOnesDrawFewPings) {
+  Network network(40, 1);
+  for (uint32_t to = 2; to <= 40; ++to) {
+    network.broken.emplace(1, to);
+    network.send(1, to, udp_packet(flow_from(1, Protocol::kUdp)));
+  }
+  network.run_for(10ms);
+  network.sent.clear();
+  network.run_for(2s);
+  EXPECT_LT(network.sent.size(), 80);
+  network.broken.clear();
+  network.run_for(2s);
+  EXPECT_THAT(network.nodes.at(1)->post.paths().broken_paths(), IsEmpty());
+}
+
 TEST(BrokenPath, OneLostDatagramDoesNotMakeOne) {
   Network network(1, 1);
   network.broken.emplace(1, 151);

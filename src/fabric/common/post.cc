@@ -209,11 +209,14 @@ Time Post::check_paths() {
       PathCheck& path = peer->path;
       // Liveness has an explanation for the silence.
       if (!peers_.alive(*peer) || paths_.bypass(*peer) != nullptr) path.forget_pings();
-      const bool repeats = path.should_repeat(clocks_.awake(), peers_.round_trip(*peer));
+      const bool repeats =
+          path.should_repeat(clocks_.awake(), peers_.round_trip(*peer)) && repeats_.take(clocks_.now());
       if (repeats || path.pong_urgent()) transmit_empty(*peer, repeats);
       path.watched = path.awaits_pong();
       return !path.watched;
     });
+    if (!watched_.empty())
+      std::ranges::rotate(watched_, watched_.begin() + 1);  // Each has its turn to repeat.
   }
   return watched_.empty() ? Time::max() : check_at_;
 }

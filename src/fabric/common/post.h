@@ -9,6 +9,7 @@
 #include "fabric/common/paths.h"
 #include "fabric/ports.h"
 #include "packet/dscp.h"
+#include "table/pacing.h"
 #include "wire/datagram.h"
 
 namespace ff {
@@ -155,6 +156,7 @@ class Post {
   size_t room_;                  // For a batch that may yet be put in an envelope.
   std::vector<NodeId> watched_;  // The peers that owe us a pong, or that we owe one.
   Time check_at_{};
+  Allowance repeats_{30, 10};  // If many paths are silent, the cause is an overload, which pings would feed.
   Time flush_at_{};
   std::function<uint64_t*(NodeId, Channel)> find_mark_;
   std::vector<std::unique_ptr<Batch>> open_;
