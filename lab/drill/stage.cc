@@ -79,7 +79,8 @@ FleetOptions fleet_options(const Stage& stage, Traffic& traffic, std::function<v
                 .on_loss = [&traffic](Bytes datagram) { traffic.note_lost(datagram); }},
       .adapt =
           [&traffic, hosts = stage.hosts](const NodePlace& node, toml::table& file, Command&) {
-            if (hosts != nullptr) file["node"].as_table()->insert("batch_us", hosts->batch.count());
+            if (hosts != nullptr && hosts->batch > Duration{})
+              file["node"].as_table()->insert_or_assign("batch_us", hosts->batch.count());
             const Endpoint link = plug_in(node, traffic);
             if (node.role == Role::kAgent) file["servers"].as_table()->insert("link", link.to_string());
           },

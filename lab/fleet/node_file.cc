@@ -33,6 +33,7 @@ toml::table node_section(const Topology& topology, const NodePlace& node, int ma
   if (node.role == Role::kForwarder && topology.max_flows_per_forwarder > 0) {
     section.insert("max_flows", static_cast<int64_t>(topology.max_flows_per_forwarder));
   }
+  if (topology.batch_ms > 0) section.insert("batch_us", topology.batch_ms * 1000);
   return section;
 }
 

@@ -29,6 +29,7 @@ struct Topology {
   Ecmp ecmp = Ecmp::kRehash;
   bool bundle = true;
   bool nudge = true;
+  int batch_ms = 0;
   double loss = 0;
   double duplicate = 0;
   double jitter_ms = 0;

@@ -43,7 +43,7 @@ local MESSAGES = {
   { "Ping", "sent" },
   { "Pong", "sent" },
   { "Returned", "received:ballot host hint:Votes packet:packet" },
-  { "Closed", "flow:flow seq spread" },
+  { "Closed", "flow:flow seq" },
   { "Brief", "flow:flow route:Route ack" },
   { "Beat", "clock:ballot sent host closed known settled reply" },
   { "Report", "clock:ballot sent covers known settled reaches sites:number* exceptions:Exception*" },
@@ -64,6 +64,8 @@ local MESSAGES = {
   { "Place", "open:Open ingress" },
   { "Placed", "open:Open ingress host" },
   { "Resident", "flow:flow host spread" },
+  { "Witness", "id flow:flow host epoch has_ack ack" },
+  { "Witnessed", "id host voted rival" },
 }
 -- Numbers of these types are written against the last one of the same type.
 local SERIES = { ballot = true, proposal = true, grant = true, vouch = true }

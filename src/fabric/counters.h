@@ -60,6 +60,7 @@ namespace ff {
   X(kLookupAhead, "lookups", "passed_ahead")                          \
   X(kLookupEverySite, "lookups", "every_site")                        \
   X(kLookupPassedOn, "lookups", "passed_on")                          \
+  X(kLookupWitnesses, "lookups", "witnesses")                         \
   X(kLookupWide, "lookups", "wide")                                   \
   X(kRoundStarted, "rounds", "started")                               \
   X(kRoundCollected, "rounds", "collected")                           \

@@ -6,7 +6,6 @@
 #include "fabric/home/prober.h"
 #include "fabric/home/rounds.h"
 #include "fabric/home/vote_copier.h"
-#include "fabric/ingress/deputy.h"
 #include "fabric/ingress/ingress.h"
 #include "fabric/liveness/member.h"
 #include "fabric/liveness/monitor.h"
@@ -20,8 +19,8 @@ struct Forwarder::Parts {
       : node(std::move(settings), self, 0, ports, now), steward(node, ports) {}
 
   template <typename Message>
-    requires msg::kIn<
-        Message, msg::mp_list<msg::Open, msg::Routed, msg::Finished, msg::Release, msg::Read, msg::Closed>>
+    requires msg::kIn<Message, msg::mp_list<msg::Open, msg::Routed, msg::Finished, msg::Release, msg::Read,
+                                            msg::Closed, msg::Witness, msg::Brief>>
   void expect(const Message& message) {
     coming_votes.push_back(node.hasher.key(message.flow));
   }
@@ -43,6 +42,7 @@ struct Forwarder::Parts {
   }
   void expect(const msg::Votes& votes) { ingress.lookups().prefetch(votes.id); }
   void expect(const msg::Chosen& chosen) { ingress.openings().prefetch(chosen.id); }
+  void expect(const msg::Witnessed& witnessed) { ingress.lost().prefetch(witnessed); }
   void expect(const msg::Grant& grant) const { rounds.prefetch(grant.id); }
   void expect(const msg::Vouch& vouch) const { collector.prefetch(vouch.runner, vouch.round); }
 
@@ -78,12 +78,16 @@ struct Forwarder::Parts {
   void on(Peer& from, const msg::Proposed& proposed) { ingress.openings().on_proposed(from, proposed); }
   void on(Peer& from, const msg::Chosen& chosen) { ingress.openings().on_chosen(from, chosen); }
   void on(Peer& /*from*/, const msg::Refused& refused) { ingress.openings().on_refused(refused); }
-  void on(Peer& from, const msg::Moved& moved) { ingress.moved().on_moved(from, moved); }
+  void on(Peer& from, const msg::Moved& moved) {
+    if (!ingress.lost().take(from, moved)) ingress.moved().on_moved(from, moved);
+  }
   void on(Peer& from, const msg::Returned& returned) { ingress.on_returned(from, returned); }
   void on(Peer& from, const msg::Verified& verified) { ingress.lookups().on_verified(from, verified); }
   void on(Peer& /*from*/, const msg::Found& found) { ingress.lookups().on_found(found); }
   void on(Peer& from, const msg::Votes& votes) { ingress.lookups().on_votes(from, votes); }
-  void on(Peer& from, const msg::Brief& brief) { deputy.on_brief(from, brief); }
+  void on(Peer& from, const msg::Brief& brief) { ingress.lost().on_brief(from, brief); }
+  void on(Peer& from, const msg::Witness& witness) { ingress.lost().on_witness(from, witness); }
+  void on(Peer& from, const msg::Witnessed& witnessed) { ingress.lost().on_witnessed(from, witnessed); }
 
   void on(Peer& from, const msg::Open& open) { rounds.on_open(from, open); }
   void on(Peer& from, const msg::Place& place) { residents.on_place(from, place); }
@@ -168,15 +172,15 @@ struct Forwarder::Parts {
     }
     collector.tick();
     // In this order, since each may give work to those after it.
-    const std::array due{member.next_beat(), monitor.tick(), steward.tick(monitor.active()),
-                         home.tick(),        prober.tick(),  deputy.tick(),
-                         ingress.tick(),     rounds.tick(),  residents.tick()};
+    const std::array due{member.next_beat(), monitor.tick(),  steward.tick(monitor.active()),
+                         home.tick(),        prober.tick(),   ingress.tick(),
+                         rounds.tick(),      residents.tick()};
     return std::ranges::min(due);
   }
 
   void carry(Archive& archive) {
     while (!inbox.empty()) read_deferred_letters();
-    archive(node, home, rounds, collector, ingress, deputy, member, monitor);
+    archive(node, home, rounds, collector, ingress, member, monitor);
   }
 
   Node node;
@@ -188,11 +192,7 @@ struct Forwarder::Parts {
   Collector collector{node};
   Ingress ingress{node, home};
   Prober prober{node, home,
-                [this](const Key& key, Route route) { ingress.lookups().on_silent_client(key, route); }};
-  Deputy deputy{node, [this](const msg::Brief& brief) {
-                  ingress.lookups().on_silent_client(node.hasher.key(brief.flow), brief.route,
-                                                     {.ack = brief.ack});
-                }};
+                [this](const Key& key, Route route) { ingress.lost().on_silent_client(key, route); }};
   Member member{node, false};
   Monitor monitor{node};
   Steward steward;

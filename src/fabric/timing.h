@@ -76,6 +76,11 @@ constexpr Duration kLastRoundAfter = kClientRetriesWithin;
 constexpr Duration kLongestBar = kClientRetriesAfter;
 static_assert(kLastRoundAfter + 4 * kLongestTrip < kAnswerDue);
 
+// Probes for a dead host's silent clients, from its suspicion.
+constexpr Duration kFirstProbesWithin = kClientAnswersEvery;
+constexpr Duration kProbesYieldFor = 2 * kLongestTrip;  // At a forwarder that is behind.
+static_assert(kSuspectAfter + kBeat + kFirstProbesWithin + kProbesYieldFor + 5 * kLongestTrip <= kAnswerDue);
+
 // The proof that a client is cut off.
 constexpr Duration kStay = kOutageAllowed - kBeat;  // A retry may come a little early.
 constexpr Duration kBetweenProbes = kClientAnswersEvery + 10ms;

@@ -236,9 +236,23 @@ struct Votes {
 struct Closed {  // A client of a host in trouble has sent a RST, as a closed one does when it is probed.
   Flow flow;
   uint32_t seq;
-  bool spread;
 };
 
+// The clients of a dead host: see fabric/ingress/lost_clients.h.
+struct Witness {
+  uint64_t id;
+  Flow flow;
+  NodeId host;
+  Revision epoch;
+  bool has_ack;
+  uint32_t ack;
+};
+struct Witnessed {
+  uint64_t id;
+  NodeId host;
+  bool voted;  // The home has a vote for the host.
+  bool rival;  // It has one for another.
+};
 struct Brief {  // What it takes to reset a client of a host in trouble, should the sender fail first.
   Flow flow;
   Route route;
@@ -421,11 +435,12 @@ struct Relayed {  // Their last hop.
 
 using boost::mp11::mp_list;
 // A message's place here is its number on the wire, so new ones go at the end.
-using All = mp_list<Data, Admit, Rejected, Query, Mine, Absent, NotMine, Fragment, Who, Introduce, Offer,
-                    Moved, Open, Chosen, Refused, Propose, Grant, Deny, Routed, Release, Read, Votes, Config,
-                    Copy, Page, Behind, Stamp, Proposed, Vouch, Found, Ping, Pong, Returned, Closed, Brief,
-                    Beat, Report, Echo, View, Relay, Owed, SoleCopy, Verified, Passed, Relayed, Finished,
-                    Confirmed, Deposit, DepositKept, NoPlace, Admitted, Place, Placed, Resident>;
+using All =
+    mp_list<Data, Admit, Rejected, Query, Mine, Absent, NotMine, Fragment, Who, Introduce, Offer, Moved, Open,
+            Chosen, Refused, Propose, Grant, Deny, Routed, Release, Read, Votes, Config, Copy, Page, Behind,
+            Stamp, Proposed, Vouch, Found, Ping, Pong, Returned, Closed, Brief, Beat, Report, Echo, View,
+            Relay, Owed, SoleCopy, Verified, Passed, Relayed, Finished, Confirmed, Deposit, DepositKept,
+            NoPlace, Admitted, Place, Placed, Resident, Witness, Witnessed>;
 // The others are flow-table messages.
 using OnTunnel = mp_list<Data, Admit, Rejected, Query, Mine, Absent, NotMine, Fragment, Who, Introduce, Offer,
                          Moved, Owed, Returned, Verified, Confirmed, NoPlace, Admitted>;
@@ -441,7 +456,8 @@ constexpr Channel kChannelOf = kIn<Message, OnTunnel>     ? Channel::kTunnel
 
 // These may wait a few milliseconds for other messages to share a datagram with.
 template <typename Message>
-constexpr bool kPatient = kIn<Message, mp_list<Routed, Finished, Release, Closed, Resident>>;
+constexpr bool kPatient =
+    kIn<Message, mp_list<Routed, Finished, Release, Closed, Resident, Witness, Witnessed, Brief>>;
 
 // A moved connection's first packet crosses several nodes, and waits for none of their rests.
 template <typename Message>

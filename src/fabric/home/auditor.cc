@@ -50,7 +50,7 @@ size_t Auditor::audit(ShardId shard) {
     const bool silent = host != nullptr ? !node_.peers.alive(*host) : node_.peers.retired(vote.host);
     inactive += silent || vote.finished ? 1 : 0;
     if (silent || host == nullptr) return true;
-    if (vote.looked_up) vote.looked_up = vote.closed = false;
+    if (vote.heard) vote.heard = false;
     const bool slow_turn = ((turn + flow.client_port) & (laps - 1)) == 0;
     const bool due = vote.hold != HoldId::kNone ? slow_turn && vote.ballot() + kAuditRoutedAfter < now
                                                 : vote.ballot() + kAuditUnroutedAfter < now;

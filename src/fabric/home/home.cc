@@ -136,12 +136,12 @@ void Home::on_read(Peer& from, const msg::Read& read) {
   if (wide && route_fetch_.inherits(key.shard)) return pass_on_fetched(from, key);
   msg::Votes answer = hint(from, key);
   answer.id = read.id;
-  if (wide) {
-    answer.sure = seats_.agree(from, key.shard, read.epoch) && !woke_at_ &&
-                  (transfers_.caught_up(key.shard) || transfers_.knows_the_living(key.shard));
-    votes_.table().each(key, [&](Vote& vote) { vote.looked_up |= !node_.peers.alive(vote.host); });
-  }
+  if (wide) answer.sure = seats_.agree(from, key.shard, read.epoch) && is_witness(key.shard);
   node_.post.send(from, answer);
+}
+
+bool Home::is_witness(ShardId shard) const {
+  return !woke_at_ && (transfers_.caught_up(shard) || transfers_.knows_the_living(shard));
 }
 
 msg::Votes Home::hint(const Peer& ingress, const Key& key) {
@@ -161,19 +161,17 @@ void Home::pass_on_fetched(Peer& ingress, const Key& key) {
   node_.post.send(ingress, msg::Found{key.flow, route});
 }
 
-// It only spares probes, so it needs neither a quorum nor an answer. A client that is still connecting sends
-// the same RST, and may yet open.
+// A client that is still connecting answers with the same RST, and may yet open. And a NAT may answer in its
+// place, unless the probe was a SYN-ACK.
 void Home::on_closed(const msg::Closed& closed) {
-  const Key key = node_.hasher.key(closed.flow);
-  bool news = false;
-  votes_.table().each(key, [&](Vote& vote) {
-    if (node_.peers.alive(vote.host)) return;
-    news |= !vote.looked_up;
-    vote.looked_up = true;
-    vote.closed |=
-        vote.has_isn && vote.isn == closed.seq && vote.ballot() + kHandshakeOverAfter < node_.clocks.ballot();
+  const Vote* vote = votes_.table().find(node_.hasher.key(closed.flow), [&](const Vote& kept) {
+    const Health health = node_.peers.health(kept.host);
+    const bool may_open =
+        health != Health::kDead && kept.ballot() + kHandshakeOverAfter > node_.clocks.ballot();
+    return health != Health::kAlive && !kept.finished && !may_open &&
+           closed.seq == (kept.has_server_isn ? kept.isn : kept.isn - 1);
   });
-  if (news) spread(key.shard, closed);
+  if (vote != nullptr) on_finished({closed.flow, vote->host, vote->isn, true});
 }
 
 bool Home::complete(ShardId shard) const {

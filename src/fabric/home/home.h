@@ -35,6 +35,9 @@ class Home {
   // Its votes for the tuple. If it is still copying the shard, the ingress is told of a route that comes.
   msg::Votes hint(const Peer& ingress, const Key& key);
 
+  // Whether its votes for the shard count toward a quorum's answer.
+  bool is_witness(ShardId shard) const;
+
   Seats& seats() { return seats_; }
   Votes& votes() { return votes_; }
   Transfers& transfers() { return transfers_; }

@@ -5,75 +5,69 @@
 namespace ff {
 namespace {
 
-// The first answers may go to a site that the router has yet to leave.
-constexpr Duration kBetweenRounds = kBetweenProbes;
+constexpr uint32_t kUrgentRounds = kAnswerDue / kClientAnswersEvery;
 constexpr Duration kLeastStagger = 30ms;
-constexpr Duration kLongestStagger = 200ms;
-constexpr uint32_t kUrgentRounds = 4;
-// The first two homes go on at half the pace, for clients behind a slow router.
-constexpr uint32_t kRounds = 25;
-constexpr uint32_t kEveryoneJoins = 2;
-constexpr uint32_t kEncores = 3;
-// Each probe comes back as work for every site, so probes go no faster than they must. A pass begins at a
-// fifteenth of the full pace, which is enough for most fabrics to have their answers by the verdict. If it
-// falls behind it goes at a third, and at the full pace only when the resets' deadline is in danger.
+constexpr uint32_t kAllJoinedIn = 2;
+constexpr uint32_t kRounds = 25;  // The later ones are for clients behind a slow router.
+// Each probe comes back as work for every site, so probes go no faster than they must: at a fifteenth of the
+// full pace until their pass is late.
 constexpr int64_t kProbesPerSecond = 300'000;
-constexpr size_t kLeisurelyProbeCost = 15;
-constexpr size_t kBriskProbeCost = 3;
-constexpr Duration kLeisureEnds = 500ms;  // For the last shard's first pass, from the suspicion.
-constexpr Duration kBriskLasts = 350ms;
-constexpr Duration kLaterPassSlips = 50ms;
+constexpr size_t kUnhurriedProbeCost = 15;
 constexpr int64_t kProbeBurst = kProbesPerSecond / 100;  // The packet loop may sleep for 10 ms.
-constexpr size_t kScansPerProbe = 200;                   // What they cost, compared, with the lookup.
+constexpr Duration kRest = 4ms;         // So that probes, and the messages that they cause, share datagrams.
+constexpr size_t kScansPerProbe = 200;  // What they cost, compared.
 
 }  // namespace
 
-Prober::Prober(Node& node, Home& home, std::function<void(const Key&, Route)> look_up)
-    : node_(node), home_(home), look_up_(std::move(look_up)), allowance_(kProbesPerSecond, kProbeBurst) {}
+Prober::Prober(Node& node, Home& home, std::function<void(const Key&, Route)> on_silent_client)
+    : node_(node),
+      home_(home),
+      on_silent_client_(std::move(on_silent_client)),
+      allowance_(kProbesPerSecond, kProbeBurst) {}
 
 Time Prober::tick() {
+  const Time now = node_.now();
   if (std::exchange(changes_seen_, node_.peers.changes()) != node_.peers.changes()) find_troubled_hosts();
-  if (std::exchange(failures_seen_, node_.peers.failures()) != node_.peers.failures())
-    failed_at_ = node_.now();
-  while (allowance_.open(node_.now())) {
+  if (std::exchange(failures_seen_, node_.peers.failures()) != node_.peers.failures()) failed_at_ = now;
+  while (allowance_.open(now)) {
     if (!current_) {
-      // The marks that would spare a later pass its probes may be in the queue.
-      if (first_passes_.empty() && node_.load.inbox_behind()) return node_.now() + 1ms;
-      if (first_passes_.empty()) {
-        const Time due = later_passes_.empty() ? Time::max() : later_passes_.begin()->first;
-        if (due > node_.now()) return due;
-        current_ = std::move(later_passes_.extract(later_passes_.begin()).mapped());
-        move_up(*current_);
-        if (const Time later = earliest(*current_); later > node_.now()) {
-          later_passes_.emplace(later, *std::exchange(current_, std::nullopt));
-          continue;
-        }
-      } else {
-        current_ = std::move(first_passes_.front());
-        first_passes_.pop_front();
+      if (passes_.empty()) return Time::max();
+      const auto& [due, next] = *passes_.begin();
+      if (due > now) return std::max(due, now + kRest);
+      // Players' packets come first, and the inbox may hold news that spares the probes.
+      if (node_.load.behind() && now < next.hurry_at + kProbesYieldFor) return now + 1ms;
+      Pass pass = std::move(passes_.extract(passes_.begin()).mapped());
+      if (const Time later = earliest(pass); later > now) {
+        passes_.emplace(later, std::move(pass));
+        continue;
       }
-      scan(*current_);
+      current_ = std::move(pass);
+      if (is_my_turn(*current_)) scan(*current_);
+      if (targets_.empty() && current_->round + 1 == kUrgentRounds && node_.peers.has_quorum()) {
+        current_.reset();
+        continue;
+      }
     }
     probe_targets();
   }
-  return allowance_.opens_at() + 200us;
+  return allowance_.opens_at() + kRest;
 }
 
 void Prober::find_troubled_hosts() {
   auto fresh = std::make_shared<Hosts>();
   std::map<NodeId, Trouble> troubled;
-  Duration leisure = kLeisureEnds;
+  Duration spread = kFirstProbesWithin;
   Duration longest_trouble{};
   const auto note = [&](NodeId host, bool dead, Duration trouble) {
     const auto known = troubled_.find(host);
-    // A verdict that comes long after the doubt finds the ingresses' cases closed.
+    // A verdict that comes long after the doubt finds the clients' answers forgotten.
     const bool begin =
         known == troubled_.end() ||
-        (dead && !known->second.dead && node_.now() - known->second.probed_at > kDeadAfter + kBetweenRounds);
+        (dead && !known->second.dead && node_.now() - known->second.probed_at > kDeadAfter + kBetweenProbes);
     if (begin) {
       fresh->ids.insert(host);
       fresh->sieve[Hosts::hole_of(host)] = true;
-      leisure = std::min(leisure, dead ? Duration{} : kLeisureEnds - trouble);
+      spread = std::min(spread, dead ? Duration{} : kFirstProbesWithin - trouble);
       longest_trouble = std::max(longest_trouble, trouble);
     }
     troubled[host] = {begin ? node_.now() : known->second.probed_at, dead};
@@ -89,105 +83,83 @@ void Prober::find_troubled_hosts() {
   for (const Retirement& retirement : membership.retired) note(retirement.host, true, {});
   troubled_ = std::move(troubled);
 
-  if (!fresh->ids.empty()) begin_passes(fresh, leisure, longest_trouble);
+  if (!fresh->ids.empty()) begin_passes(fresh, longest_trouble, spread);
 }
 
-void Prober::begin_passes(const std::shared_ptr<const Hosts>& hosts, Duration leisure, Duration trouble) {
+void Prober::begin_passes(const std::shared_ptr<const Hosts>& hosts, Duration trouble, Duration spread) {
   std::vector<ShardId> shards;
   for (uint32_t index = 0; index < node_.settings.shards; ++index) {
     if (home_.seats().mine(static_cast<ShardId>(index))) shards.push_back(static_cast<ShardId>(index));
   }
   for (int64_t done = 0; const ShardId shard : shards) {
-    ++done;
-    const auto after = [&](Duration whole) { return node_.now() + whole * done / std::ssize(shards); };
-    first_passes_.push_back({hosts, shard, rank(shard), node_.peers.failures(), after(leisure),
-                             after(leisure + kBriskLasts), node_.now() + kDoubtIsDeathAfter - trouble});
+    const Time hurry_at = node_.now() + spread * ++done / std::ssize(shards);
+    passes_.emplace(node_.now(), Pass{hosts, shard, hurry_at, node_.now() - trouble, node_.now()});
   }
 }
 
 // This home's place among the shard's live ones, in an order that is shuffled for each shard. Homes that
 // disagree about a third still agree about each other. One that is catching up may lack the votes.
-uint32_t Prober::rank(ShardId shard) const {
+size_t Prober::rank(ShardId shard) const {
   const auto turn = [&](SiteId site) {
     const bool behind = node_.peers.site(site).view.settled == Revision::kNone;
     return std::pair(behind, remix(uint64_t{shard} * kMaxSites + site));
   };
-  const size_t ahead = node_.settings.count_sites(
+  return node_.settings.count_sites(
       [&](SiteId site) { return home_.seats().alive(shard, site) && turn(site) < turn(node_.self.site); });
-  return static_cast<uint32_t>(ahead);
 }
 
-// The homes ahead may have failed along with the ingresses whose marks the others trust.
-void Prober::move_up(Pass& pass) const {
-  if (node_.peers.failures() != pass.failures) pass.rank = std::min(pass.rank, rank(pass.shard));
-}
-
-// An answer that the router gives to an ingress that has just failed costs the client's next one.
+// An answer that the router gives to an ingress that has just failed costs the client's next one too.
 Time Prober::earliest(const Pass& pass) const {
-  if (node_.peers.failures() == pass.failures || pass.round < kEveryoneJoins) return {};
-  return std::min(failed_at_ + kBetweenProbes, pass.stranded_at);
+  if (!follows_failure(pass)) return {};
+  return std::min(failed_at_ + kBetweenProbes, pass.began_at + kDoubtIsDeathAfter);
 }
 
-// Something else has failed since the first pass, and the reset is not yet overdue.
-bool Prober::repairs(const Pass& pass) const {
-  return node_.peers.failures() != pass.failures && pass.rank <= 1 && pass.round >= kEveryoneJoins &&
-         pass.round <= kUrgentRounds;
+// One of any witnesses has the vote, and they have all joined by the third round.
+bool Prober::is_my_turn(const Pass& pass) const {
+  const size_t place = rank(pass.shard);
+  if (pass.round >= kUrgentRounds) return pass.round % 2 == 0 && place == pass.round / 2 % 2;
+  return place < (pass.round < kAllJoinedIn ? pass.round + 1 : node_.settings.witnesses());
 }
 
 void Prober::scan(const Pass& pass) {
-  if (pass.round < std::min(pass.rank, kEveryoneJoins)) return;
-  if (pass.round >= kUrgentRounds && (pass.rank > 1 || pass.round % 2 != 0)) return;
-  // The ingress that took up a case may have failed since. So the first home trusts none, once; and if
-  // something else has indeed failed, the first two trust none until the reset is overdue.
-  const bool second_failure = node_.peers.failures() != pass.failures;
-  const bool everyone =
-      second_failure ? repairs(pass) && pass.encore == 0 : pass.rank == 0 && pass.round == kEveryoneJoins;
   FlowTable<Vote>& table = home_.votes().table();
   allowance_.spend(node_.now(), table.size(pass.shard) / kScansPerProbe);
-  const auto unmarked = [&](const Vote& vote) {
-    const bool marked = vote.finished || (everyone ? vote.closed : vote.looked_up);
-    return pass.hosts->sieve[Hosts::hole_of(vote.host)] > marked;
+  const auto unheard = [&](const Vote& vote) {
+    return pass.hosts->sieve[Hosts::hole_of(vote.host)] > (vote.heard || vote.finished || vote.superseded);
   };
-  table.select(pass.shard, unmarked, [&](const auto& flow, const Vote& vote) {
+  table.select(pass.shard, unheard, [&](const auto& flow, const Vote& vote) {
     if (pass.hosts->ids.contains(NodeId{vote.host}) && !node_.peers.alive(vote.host))
       targets_.push_back({flow.unpack(), vote});
   });
 }
 
 void Prober::probe_targets() {
-  size_t cost = node_.now() < current_->hurry_at ? kBriskProbeCost : 1;
-  if (node_.now() < current_->brisk_at) cost = kLeisurelyProbeCost;
+  const size_t cost = node_.now() < current_->hurry_at ? kUnhurriedProbeCost : 1;
   for (; !targets_.empty() && allowance_.open(node_.now()); targets_.pop_back()) {
     allowance_.spend(node_.now(), cost);
     const auto& [flow, vote] = targets_.back();
-    if (flow.is_tcp()) {
+    // A client that is still connecting would answer with a RST, which closes its NAT's mapping.
+    const bool may_be_connecting = !vote.has_server_isn && node_.clocks.ballot() < vote.ballot() + kDeadline;
+    if (flow.is_tcp() && !may_be_connecting)
       node_.notifier.probe(flow, vote.isns(), Counter::kProbeDyingHost);
-    } else {
-      // Even with no route: the host may have replied, and died before it could announce one.
-      look_up_(node_.hasher.key(flow), vote.route());
-    }
+    // Even with no route: the host may have replied, and died before it could announce one.
+    if (!flow.is_tcp() || !vote.has_server_isn) on_silent_client_(node_.hasher.key(flow), vote.route());
   }
-  if (!targets_.empty()) return;
-  schedule_next(*std::exchange(current_, std::nullopt));
+  if (targets_.empty()) schedule_next(*std::exchange(current_, std::nullopt));
 }
 
 // A probe that takes a quicker way than the one before comes too soon, and is ignored. The second round
-// allows for a little of that, and the second home, which follows the first, for the rest.
-Duration Prober::stagger(const Pass& pass) const {
-  if (pass.round != 0) return {};
-  return std::clamp(pass.rank == 1 ? node_.peers.longest_round_trip() : Duration{}, kLeastStagger,
-                    kLongestStagger);
-}
-
-// After a second failure a client's last answer may have been lost at any moment, and it ignores probes for
-// 500 ms from then. So those whom nobody has looked up are probed between the rounds too.
+// allows for a little of that, and the second home, which follows the first, for the rest. After a further failure, an answer may have been lost at any moment.
 void Prober::schedule_next(Pass pass) {
-  const bool hurried = pass.encore > 0 || (repairs(pass) && pass.round < kUrgentRounds);
-  const Time due = node_.now() + stagger(pass) + (hurried ? kBetweenRounds / (kEncores + 1) : kBetweenRounds);
-  pass.encore = hurried && pass.encore < kEncores ? pass.encore + 1 : 0;
-  pass.brisk_at = due + kLaterPassSlips;
-  pass.hurry_at = pass.brisk_at + kLaterPassSlips;
-  if (pass.encore > 0 || ++pass.round < kRounds) later_passes_.emplace(due, std::move(pass));
+  const Time now = node_.now();
+  const bool repeats = follows_failure(pass) && now + kSuspectAfter + kProbeAgainAfter < pass.began_at + kAnswerDue;
+  Time due = now + (repeats ? kProbeAgainAfter : kBetweenProbes);
+  if (pass.round == 0) {
+    const Duration stagger = rank(pass.shard) == 1 ? node_.peers.longest_round_trip() : Duration{};
+    due += std::clamp(stagger, kLeastStagger, kSuspectAfter);
+  }
+  pass.hurry_at = due + kBeat;
+  if ((repeats && pass.round >= kAllJoinedIn) || ++pass.round < kRounds) passes_.emplace(due, std::move(pass));
 }
 
 }  // namespace ff

@@ -1,11 +1,10 @@
 // Finds the clients of hosts that seem to be dying, so that even silent ones are reset at the verdict. A TCP
-// client is probed, and its answer starts a lookup at whichever ingress it reaches. One site begins for each
-// shard, and the others join in for clients whose case nobody has taken up.
+// client is probed until it has been heard, at whichever ingress. One home begins for each shard, and others
+// join in, since it may lack a vote.
 #pragma once
 
 #include <absl/container/flat_hash_set.h>
 
-#include <deque>
 #include <map>
 
 #include "fabric/home/home.h"
@@ -14,8 +13,8 @@ namespace ff {
 
 class Prober {
  public:
-  // A UDP client cannot be probed, so `look_up` takes up its case from here.
-  Prober(Node& node, Home& home, std::function<void(const Key&, Route)> look_up);
+  // `on_silent_client` is told of those that are UDP, or that a probe may not reach.
+  Prober(Node& node, Home& home, std::function<void(const Key&, Route)> on_silent_client);
 
   Time tick();
 
@@ -31,13 +30,10 @@ class Prober {
   struct Pass {  // One scan of one shard.
     std::shared_ptr<const Hosts> hosts;
     ShardId shard = 0;
-    uint32_t rank = 0;
-    uint64_t failures = 0;  // Peers::failures() at the first pass.
-    Time brisk_at{};
     Time hurry_at{};
-    Time stranded_at{};  // When its hosts will have been in trouble for kDoubtIsDeathAfter.
+    Time began_at{};  // Its hosts' trouble.
+    Time first_at{};  // When their first passes were planned.
     uint32_t round = 0;
-    uint32_t encore = 0;  // How often this round has been run before.
   };
   struct Target {
     Flow flow;
@@ -49,25 +45,23 @@ class Prober {
   };
 
   void find_troubled_hosts();
-  void begin_passes(const std::shared_ptr<const Hosts>& hosts, Duration leisure, Duration trouble);
-  uint32_t rank(ShardId shard) const;
-  void move_up(Pass& pass) const;
+  void begin_passes(const std::shared_ptr<const Hosts>& hosts, Duration trouble, Duration spread);
+  size_t rank(ShardId shard) const;
+  bool follows_failure(const Pass& pass) const { return pass.round > 0 && failed_at_ > pass.first_at; }
+  Time earliest(const Pass& pass) const;
+  bool is_my_turn(const Pass& pass) const;
   void scan(const Pass& pass);
   void probe_targets();
-  Duration stagger(const Pass& pass) const;
   void schedule_next(Pass pass);
-  Time earliest(const Pass& pass) const;
-  bool repairs(const Pass& pass) const;
 
   Node& node_;
   Home& home_;
-  std::function<void(const Key&, Route)> look_up_;
+  std::function<void(const Key&, Route)> on_silent_client_;
   uint64_t changes_seen_ = 0;
   uint64_t failures_seen_ = 0;
   Time failed_at_{};
   std::map<NodeId, Trouble> troubled_;
-  std::deque<Pass> first_passes_;
-  std::multimap<Time, Pass> later_passes_;  // By when they are due.
+  std::multimap<Time, Pass> passes_;  // By when they may begin.
   std::optional<Pass> current_;
   std::vector<Target> targets_;
   Allowance allowance_;

@@ -32,7 +32,6 @@ void Votes::keep_highest(const Key& key, Vote& vote, Ballot ballot, bool has_isn
   const uint32_t earlier_isn = latest ? vote.isn : isn;
   if (has_isn && vote.has_isn && vote.isn != isn && key.flow.is_tcp()) seen_.add(key, vote.host, earlier_isn);
   if (has_isn && latest) {
-    vote.closed = vote.closed && ballot <= vote.ballot();
     if (vote.isn != isn) forget_connection(vote);
     vote.finished = vote.finished && ballot <= vote.ballot();
     vote.isn = isn;

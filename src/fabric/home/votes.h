@@ -21,9 +21,8 @@ struct [[gnu::packed]] Vote {
   bool superseded : 1;  // The home has since granted another host.
   bool has_isn : 1;
   bool has_server_isn : 1;  // The host has answered `isn` with it, and no other SYN has come since.
-  bool finished : 1;        // The host has seen that client close.
-  bool looked_up : 1;       // Its host is in trouble, and an ingress has taken up the client's case.
-  bool closed : 1;          // And the client has no connection left to reset.
+  bool finished : 1;        // That client has closed.
+  bool heard : 1;           // Its host is in trouble, and this home knows what it takes to reset the client.
 
   Ballot ballot() const { return Ballot{ballot_ms}; }
   Route route() const { return {host, hold}; }

@@ -35,7 +35,7 @@ struct Case : Lookup {
   Unvouched unvouched;        // A successor judges afresh.
   bool follows_hints = true;  // Not once a packet has come back from a host's site.
   bool waiting = false;       // It is on the list of cases that a change in liveness may settle.
-  bool briefed = false;       // A deputy has the evidence.
+  bool briefed = false;       // The homes have the evidence.
 
   bool has_evidence() const { return evidence || later_evidence; }
   Evidence latest_evidence() const { return later_evidence.value_or(evidence.value_or(Evidence{})); }

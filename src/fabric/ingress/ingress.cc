@@ -151,8 +151,10 @@ void Ingress::on_fragment(const msg::Fragment& fragment) {
 Time Ingress::tick() {
   moved_.tick();
   const Time openings_due = openings_.tick();
+  const Time lost_due = lost_.tick();
   const Time lookups_due = lookups_.tick();
-  return std::min({openings_due, lookups_due, node_.notifier.tick(), cache_.tick(), joiner_.tick()});
+  return std::min(
+      {openings_due, lost_due, lookups_due, node_.notifier.tick(), cache_.tick(), joiner_.tick()});
 }
 
 }  // namespace ff

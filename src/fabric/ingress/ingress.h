@@ -4,6 +4,7 @@
 #include "fabric/home/home.h"
 #include "fabric/ingress/joiner.h"
 #include "fabric/ingress/lookups.h"
+#include "fabric/ingress/lost_clients.h"
 #include "fabric/ingress/moved_packets.h"
 
 namespace ff {
@@ -17,11 +18,12 @@ class Ingress {
   void on_returned(Peer& from, const msg::Returned& returned);
   Time tick();
   // The cache is not carried: the local homes fill it again.
-  void carry(Archive& archive) { archive(openings_, lookups_, moved_); }
+  void carry(Archive& archive) { archive(openings_, lookups_, moved_, lost_); }
 
   Openings& openings() { return openings_; }
   Lookups& lookups() { return lookups_; }
   MovedPackets& moved() { return moved_; }
+  LostClients& lost() { return lost_; }
   const RouteCache& cache() const { return cache_; }
   bool challenging() const { return openings_.wants_repeats(); }
 
@@ -52,6 +54,7 @@ class Ingress {
   Openings openings_;
   Lookups lookups_;
   MovedPackets moved_{node_, home_};
+  LostClients lost_{node_, home_, lookups_, moved_};
   Joiner joiner_;
   Allowance answers_;         // To pings, and to packets for no service.
   Allowance larger_answers_;  // Those that are larger than what they answer.

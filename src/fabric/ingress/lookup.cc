@@ -75,7 +75,12 @@ void Lookup::read_homes(Node& node, Seats& seats) {
   seats.send(key.shard, msg::Read{id, key.flow, epoch_, bar_ms(node)}, answered_);
 }
 
-// One answer from a host in trouble clears it for all its tuples, so it is asked about few of them.
+bool take_turn_to_ask(const Node& node, Peer& host) {
+  if (node.clocks.awake() - host.asked_at < kBetweenPings) return false;
+  host.asked_at = node.clocks.awake();
+  return true;
+}
+
 void Lookup::ask_hosts(Node& node) {
   const Time now = node.clocks.awake();
   for (Named& named : named_) {
@@ -83,10 +88,7 @@ void Lookup::ask_hosts(Node& node) {
     if (host == nullptr) continue;
     const Duration patience = patience_for(node.peers.round_trip(*host));
     if (named.asked_at && now - *named.asked_at < patience) continue;
-    if (!node.peers.alive(*host)) {
-      if (now - host->asked_at < kBetweenPings) continue;
-      host->asked_at = now;
-    }
+    if (!node.peers.alive(*host) && !take_turn_to_ask(node, *host)) continue;
     named.asked_at = now;
     node.post.send(*host, query(node, msg::Asker::kLookup));
   }

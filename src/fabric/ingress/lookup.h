@@ -106,4 +106,7 @@ class Lookup : public PendingItem {
   msg::Numbers numbers_{};       // The hosts are asked about this packet's connection.
 };
 
+// One answer from a host in trouble clears it for all its tuples, so it is asked about few of them.
+bool take_turn_to_ask(const Node& node, Peer& host);
+
 }  // namespace ff

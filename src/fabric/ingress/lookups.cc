@@ -1,7 +1,6 @@
 #include "fabric/ingress/lookups.h"
 
 #include "fabric/common/numbers.h"
-#include "fabric/ingress/deputy.h"
 #include "fabric/ingress/moved_packets.h"
 #include "fabric/invariant.h"
 
@@ -86,6 +85,14 @@ void Lookups::take(Case& open_case, const Packet& packet, Time received) {
   if (other_connection && open_case.later_evidence) go_wide(open_case);
 }
 
+bool Lookups::pass_to_home(const Key& key, const Packet& packet, Time received) {
+  if (!seats_.alive(key.shard, node_.self.site) || cases_.find(key.flow) != nullptr) return false;
+  node_.counters.add(Counter::kLookupLocal);
+  node_.post.send(seats_.holder(key.shard, node_.self.site),
+                  msg::Moved{node_.self.id, on_fabrics_clock(node_, received), NodeId::kNone, packet.bytes});
+  return true;
+}
+
 // Most misses are of connections that have moved, and need no case. But a UDP packet may open a flow, and
 // nobody resends it if the home has just failed, so it is kept here while the home is asked. And if
 // the tuple is still being opened here, its host may have been cut off.
@@ -129,6 +136,12 @@ void Lookups::on_returned(Peer& from, const Key& key, const Packet& packet, Time
   }
   if (open_case->is_wide()) return advance(*open_case);
   open_case->hear(node_, from, returned.hint);
+  if (open_case->evidence && returned.hint.votes.size() == 1 &&
+      !node_.peers.alive(returned.hint.votes[0].host)) {
+    go_wide(*open_case);
+    open_case->count_wait_from(received);  // The local home may have waited for the others already.
+    return advance(*open_case);
+  }
   on_hint(*open_case, returned.hint);
 }
 
@@ -136,6 +149,12 @@ void Lookups::on_doubtful_route(const Key& key, const Packet& packet, Time recei
   if (!evidence_in(packet) && !node_.peers.alive(route.host)) {
     node_.counters.add(Counter::kDropNoRoute);
     return report_closed(key, packet);
+  }
+  if (packet.kind == PacketKind::kTcp && node_.peers.has_quorum() && !node_.peers.alive(route.host) &&
+      pass_to_home(key, packet, received)) {
+    if (node_.peers.health(route.host) == Health::kDead) return;
+    node_.counters.add(Counter::kTunnelled);
+    return node_.post.send(route.host, msg::Data{route.hold, packet.bytes});
   }
   Case* open_case = find_or_open(key);
   if (open_case == nullptr) return;
@@ -167,11 +186,10 @@ void Lookups::recall_last_use(Case& open_case) {
     open_case.stay.note_earlier_visit();
 }
 
-// Half of the tuples that are probed belong to connections that have closed. There is nobody to reset, and so
-// nothing to look up.
+// There is nobody to reset, and so nothing to look up.
 void Lookups::report_closed(const Key& key, const Packet& packet) {
   if (packet.has(tcp::kRst))
-    node_.post.send(seats_.holder(key.shard, node_.self.site), msg::Closed{key.flow, packet.seq, true});
+    node_.post.send(seats_.holder(key.shard, node_.self.site), msg::Closed{key.flow, packet.seq});
 }
 
 void Lookups::on_silent_client(const Key& key, Route route, Evidence evidence) {
@@ -354,13 +372,25 @@ Facts Lookups::facts_of(const Case& open_case) const {
 
 void Lookups::wait(Case& open_case, Duration at_most) {
   invariant(at_most > Duration{}, "a case that waits lets time pass");
-  brief_deputy(node_, seats_, open_case);
+  brief_homes(open_case);
   open_case.ask_hosts(node_);
   if (!std::exchange(open_case.waiting, true)) waiting_.push_back(open_case.id);
   const Time due = node_.now() + std::min(at_most, open_case.rest(node_));
   const bool may_rest =
       open_case.quorum_answered(node_) && open_case.candidates(node_) == Candidates::kSilent;
   if (due < open_case.due || may_rest) cases_.schedule(open_case, due);
+}
+
+// They stop probing, and take over if this ingress fails before the verdict.
+void Lookups::brief_homes(Case& open_case) {
+  if (open_case.briefed || !open_case.evidence) return;
+  if (open_case.key.flow.is_tcp() && !open_case.stay.begun())
+    return;  // It may have to be seen at its ingress.
+  for (const Lookup::Named& named : open_case.named()) {
+    if (named.absent || node_.peers.alive(named.route.host)) continue;
+    open_case.briefed = true;
+    seats_.send(open_case.key.shard, msg::Brief{open_case.key.flow, named.route, open_case.evidence->ack});
+  }
 }
 
 void Lookups::retry(Case& open_case) {

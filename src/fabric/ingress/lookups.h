@@ -44,6 +44,9 @@ class Lookups {
   void note(Case& open_case, Evidence evidence);
   void take(Case& open_case, const Packet& packet, Time received);
   void recall_last_use(Case& open_case);
+  // False if the tuple has a case, or its local home has failed.
+  bool pass_to_home(const Key& key, const Packet& packet, Time received);
+  void brief_homes(Case& open_case);
   void report_closed(const Key& key, const Packet& packet);
   void go_wide(Case& open_case, bool bars = false);
   void pass_to_every_site(Case& open_case);

@@ -1,0 +1,94 @@
+// Resets the TCP clients of a dead host with no case for each, since a site's loss has millions. The local
+// home notes a client's packet, and asks the other homes to witness that the silent host alone has votes for
+// the tuple. They keep a copy of the client's number, which stops their probes and lets them take over if
+// that home fails. Whatever is less plain than that goes back to its ingress, to be looked up.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <deque>
+#include <map>
+
+#include "fabric/ingress/lookups.h"
+#include "fabric/ingress/moved_packets.h"
+
+namespace ff {
+
+class LostClients {
+ public:
+  LostClients(Node& node, Home& home, Lookups& lookups, MovedPackets& moved)
+      : node_(node), home_(home), lookups_(lookups), moved_(moved) {}
+
+  // False if the packet is to go its usual way.
+  bool take(const Peer& from, const msg::Moved& moved);
+  // For a client that no probe may reach yet: it is UDP, or its server's ISN is unknown.
+  void on_silent_client(const Key& key, Route route) { take_over(key, route, std::nullopt); }
+  void on_witness(Peer& home, const msg::Witness& witness);
+  void prefetch(const msg::Witnessed& witnessed);
+  void on_witnessed(const Peer& home, const msg::Witnessed& witnessed);
+  void on_brief(const Peer& ingress, const msg::Brief& brief);
+  Time tick();
+  void carry(Archive& archive) { archive(hosts_, next_id_, entries_, bytes_, failures_seen_); }
+
+ private:
+  struct Note {
+    SiteSet answered;
+    SiteSet voted;      // Of those, the homes that have a vote for the host.
+    bool open = false;  // Not if it is settled, or only keeps the packet of a client that has another note.
+    Flow flow;
+    std::optional<uint32_t> ack;
+    Time at{};
+    NodeId ingress = NodeId::kNone;
+    Ballot received{};
+    std::vector<uint8_t> packet;
+
+    void carry(Archive& archive) { archive(flow, ack, at, open, answered, voted, ingress, received, packet); }
+  };
+  struct Copy {  // Of what `owner` will reset a client with.
+    Flow flow;
+    uint32_t ack;
+    NodeId owner;
+    Time at;
+  };
+  struct Host {
+    std::deque<Note> notes;  // By id, like the two places in it that follow.
+    uint64_t first_id = 0;
+    uint64_t overdue_up_to = 0;
+    uint64_t decided_up_to = 0;
+    absl::flat_hash_map<uint64_t, uint64_t> newest;  // The id of the last open note, by the tuple's hash.
+    std::deque<Copy> copies;
+
+    uint64_t end_id() const { return first_id + notes.size(); }
+    Note* find(uint64_t id) { return id - first_id < notes.size() ? &notes[id - first_id] : nullptr; }
+    void carry(Archive& archive) { archive(notes, first_id, overdue_up_to, decided_up_to, newest, copies); }
+  };
+
+  Host& host_of(NodeId id);
+  bool has_room() const;
+  Vote* sole_vote(const Key& key) const;
+  void take_over(const Key& key, Route route, std::optional<uint32_t> ack);
+  void look_up(const Key& key, Route route, uint32_t ack);
+  Note& add_note(const Key& key, Vote& vote, std::optional<uint32_t> ack);
+  bool keep_copy(NodeId host, const Copy& copy);
+  void take_over_from_failed();
+  Time serve(NodeId id, Host& host);
+  bool is_proved(const Note& note) const;
+  bool end_if_proved(NodeId host, Note& note);
+  void give_back(NodeId host, Note& note);
+  void drop_oldest_note(NodeId id, Host& host);
+  void probe_again(const Flow& flow, NodeId host);
+
+  Node& node_;
+  Home& home_;
+  Lookups& lookups_;
+  MovedPackets& moved_;
+  std::map<NodeId, Host> hosts_;
+  uint64_t next_id_ = 0;
+  size_t entries_ = 0;
+  size_t bytes_ = 0;
+  uint64_t failures_seen_ = 0;
+  Time quorum_seen_at_{};
+  Allowance pace_{400'000, 2'000};  // So that the work of a verdict or a recovery does not hold up packets.
+};
+
+}  // namespace ff
