@@ -18,7 +18,8 @@ class NotifierTest : public testing::Test, Ports {
     return flow;
   }
   void send_repeats() {
-    for (Time due = now_; due != Time::max(); due = notifier_.tick()) now_ = std::max(now_, due);
+    for (Time due = now_; due != Time::max(); due = notifier_.tick([](NodeId) { return true; }))
+      now_ = std::max(now_, due);
   }
   void send_datagram(const Endpoint& /*to*/, Bytes /*datagram*/) override {}
   void send_to_player(const IpAddress& /*player*/, Bytes bytes) override {

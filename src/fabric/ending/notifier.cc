@@ -22,7 +22,7 @@ constexpr std::array kRefusalCounters{Counter::kRefusedNoBackend, Counter::kRefu
 void Notifier::reset(const Flow& flow, uint32_t seq, Proof proof, NodeId host) {
   record(resets_, {flow, kResetCounters[static_cast<size_t>(proof)], host, 0, now_});
   const bool repeated = proof == Proof::kDead || (proof == Proof::kCut && flow.is_tcp());
-  send({flow, {.seq = seq, .flags = tcp::kRst}, repeated ? kResetRepeats : 0});
+  send({flow, {.seq = seq, .flags = tcp::kRst}, repeated ? kResetRepeats : 0, false, host});
 }
 
 void Notifier::refuse(const Flow& flow, uint32_t isn, Counter why) { refuse(flow, isn, why, 0); }
@@ -98,13 +98,13 @@ void Notifier::send(Notice notice) {
   repeats_.push_back(notice);
 }
 
-Time Notifier::tick() {
+Time Notifier::tick(absl::FunctionRef<bool(NodeId)> is_dead) {
   for (size_t sent = 0; sent < kRepeatsPerTick && !repeats_.empty() && repeats_.front().due <= now_; ++sent) {
     if (!allowance_.take(now_)) break;
     const Notice notice = repeats_.front();
     repeats_.pop_front();
-    // After a pause of this process, an ICMP error might end the tuple's next flow.
-    if (notice.flow.is_tcp() || now_ - notice.due < kSuspectAfter) send(notice);
+    // After a pause of this process, or the host's return, an ICMP error might end the tuple's next flow.
+    if (notice.flow.is_tcp() || (now_ - notice.due < kSuspectAfter && is_dead(notice.host))) send(notice);
   }
   return repeats_.empty() ? Time::max() : std::max(repeats_.front().due, allowance_.opens_at());
 }

@@ -2,6 +2,8 @@
 // that it ends or refuses once, however often the client has to be told.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <deque>
 
 #include "fabric/ending/ending_log.h"
@@ -42,7 +44,7 @@ class Notifier {
   void nudge(const Flow& flow, uint32_t quoted_seq);
 
   // Sends the repeats that are due. Only a forwarder has any.
-  Time tick();
+  Time tick(absl::FunctionRef<bool(NodeId)> is_dead);
 
   // Refusals are kept apart, so that a flood of them leaves the resets.
   const EndingLog& resets() const { return resets_; }
@@ -54,6 +56,7 @@ class Notifier {
     Segment segment;  // Unless the flow is UDP.
     uint32_t repeats = 0;
     bool in_bulk = false;  // As in a flood, which a goodbye would amplify.
+    NodeId host = NodeId::kNone;
     Time due{};
   };
 

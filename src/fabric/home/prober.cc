@@ -149,17 +149,20 @@ void Prober::probe_targets() {
 }
 
 // A probe that takes a quicker way than the one before comes too soon, and is ignored. The second round
-// allows for a little of that, and the second home, which follows the first, for the rest. After a further failure, an answer may have been lost at any moment.
+// allows for a little of that, and the second home, which follows the first, for the rest. After a further
+// failure, an answer may have been lost at any moment.
 void Prober::schedule_next(Pass pass) {
   const Time now = node_.now();
-  const bool repeats = follows_failure(pass) && now + kSuspectAfter + kProbeAgainAfter < pass.began_at + kAnswerDue;
+  const bool repeats =
+      follows_failure(pass) && now + kSuspectAfter + kProbeAgainAfter < pass.began_at + kAnswerDue;
   Time due = now + (repeats ? kProbeAgainAfter : kBetweenProbes);
   if (pass.round == 0) {
     const Duration stagger = rank(pass.shard) == 1 ? node_.peers.longest_round_trip() : Duration{};
     due += std::clamp(stagger, kLeastStagger, kSuspectAfter);
   }
   pass.hurry_at = due + kBeat;
-  if ((repeats && pass.round >= kAllJoinedIn) || ++pass.round < kRounds) passes_.emplace(due, std::move(pass));
+  if ((repeats && pass.round >= kAllJoinedIn) || ++pass.round < kRounds)
+    passes_.emplace(due, std::move(pass));
 }
 
 }  // namespace ff

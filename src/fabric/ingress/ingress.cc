@@ -153,8 +153,9 @@ Time Ingress::tick() {
   const Time openings_due = openings_.tick();
   const Time lost_due = lost_.tick();
   const Time lookups_due = lookups_.tick();
-  return std::min(
-      {openings_due, lost_due, lookups_due, node_.notifier.tick(), cache_.tick(), joiner_.tick()});
+  const Time notices_due =
+      node_.notifier.tick([this](NodeId host) { return node_.peers.health(host) == Health::kDead; });
+  return std::min({openings_due, lost_due, lookups_due, notices_due, cache_.tick(), joiner_.tick()});
 }
 
 }  // namespace ff
