@@ -29,9 +29,11 @@ swallowed earlier bytes and then healed, an Apple client would have discarded th
 
 Three cases lack the ISN, and each has a form that needs none:
 
-- The ingress has a packet of the client. Its ack plus 1.5 GB is beyond any window.
-- The host died between its server's SYN-ACK and the news of it. The client gets a bare ACK, which most NATs drop, and a SYN-ACK once the
-  verdict and the witnesses prove the connection dead.
+- The ingress has a packet of an unknown connection, in a flood of those. Its ack plus 1.5 GB is beyond any window. This was also used for a client
+  that is cut off, until a simulated run sent it after a straggler, to the tuple's next connection. That client now gets the homes' ISNs.
+- The host died between its server's SYN-ACK and the news of it. The client gets a bare ACK, which a NAT may drop. A SYN-ACK with any number, sent once
+  the connection was proved dead, seemed safe, since ending it is the right answer. It was built and taken out: a refused client came back from the same port, and
+  opened on another host while the probe was on its way.
 - The client may still be connecting. It gets nothing for 850 ms, since its RST would close its NAT's mapping.
 
 ## What it cost

@@ -64,7 +64,7 @@ local MESSAGES = {
   { "Place", "open:Open ingress" },
   { "Placed", "open:Open ingress host" },
   { "Resident", "flow:flow host spread" },
-  { "Witness", "id flow:flow host epoch has_ack ack" },
+  { "Witness", "id flow:flow host epoch ack" },
   { "Witnessed", "id host voted rival" },
 }
 -- Numbers of these types are written against the last one of the same type.

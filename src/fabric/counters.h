@@ -57,11 +57,11 @@ namespace ff {
   X(kResetVanishedClient, "reset_connections", "vanished_client")     \
   X(kResetHostRetired, "reset_connections", "host_retired")           \
   X(kLookupLocal, "lookups", "local")                                 \
-  X(kLookupAhead, "lookups", "passed_ahead")                          \
-  X(kLookupEverySite, "lookups", "every_site")                        \
-  X(kLookupPassedOn, "lookups", "passed_on")                          \
   X(kLookupWitnesses, "lookups", "witnesses")                         \
   X(kLookupWide, "lookups", "wide")                                   \
+  X(kPassedToHostsSite, "passed_packets", "to_hosts_site")            \
+  X(kPassedToEverySite, "passed_packets", "to_every_site")            \
+  X(kPassedBeforeRegistering, "passed_packets", "before_registering") \
   X(kRoundStarted, "rounds", "started")                               \
   X(kRoundCollected, "rounds", "collected")                           \
   X(kRoundDirect, "rounds", "direct")                                 \
@@ -71,8 +71,8 @@ namespace ff {
   X(kProbeStranded, "probes", "stranded")                             \
   X(kProbeKeepalive, "probes", "keepalive")                           \
   X(kProbeHalfOpen, "probes", "half_open")                            \
-  X(kNudges, "nudges", "")                                            \
   X(kProbeAddressProof, "probes", "address_proof")                    \
+  X(kNudges, "nudges", "")                                            \
   X(kVoteReleased, "freed_votes", "released")                         \
   X(kVoteForgotten, "freed_votes", "forgotten")                       \
   X(kTransferCatchUp, "transfers", "catch_up")                        \

@@ -192,7 +192,7 @@ struct Forwarder::Parts {
   Collector collector{node};
   Ingress ingress{node, home};
   Prober prober{node, home,
-                [this](const Key& key, Route route) { ingress.lost().on_silent_client(key, route); }};
+                [this](const Key& key, Route route) { ingress.lookups().on_silent_client(key, route); }};
   Member member{node, false};
   Monitor monitor{node};
   Steward steward;

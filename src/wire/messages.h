@@ -244,7 +244,6 @@ struct Witness {
   Flow flow;
   NodeId host;
   Revision epoch;
-  bool has_ack;
   uint32_t ack;
 };
 struct Witnessed {

@@ -2,7 +2,6 @@
 // has closed in order nothing.
 #include <gmock/gmock.h>
 
-#include "fabric/timing.h"
 #include "packet/parse.h"
 #include "tests/fabric/wired_fabric.h"
 
@@ -177,14 +176,12 @@ TEST_F(ProbesTest, AnotherConnectionsResetDoesNotHideAnOpenClient) {
   EXPECT_EQ(reset_, clients_);
 }
 
-// The server's answer has left, and the news of it has not. The client's NAT answers a bare ACK with a RST.
-TEST_F(ProbesTest, WithNoIsnASynAckWaitsForTheVerdict) {
+// The server's answer has left, and the news of it has not.
+TEST_F(ProbesTest, WithNoIsnTheProbeIsABareAck) {
   connect(/*servers_answer=*/false);
   stop_host();
-  const Time stopped = fabric_.now;
-  answer_probes(1600ms, [&](const Packet& probe) {
-    if (!probe.has(kSyn)) return kAsClosed(probe);
-    EXPECT_GE(fabric_.now - stopped, kDeadAfter - kBeat);
+  answer_probes(1600ms, [](const Packet& probe) {
+    EXPECT_EQ(std::tuple(probe.flags, probe.ack), std::tuple(kAck, kIsn));
     return kAsOpen(probe);
   });
   EXPECT_EQ(reset_, clients_);

@@ -41,7 +41,7 @@ TEST_F(RouteFetchTest, ALookupIsAnsweredByOtherForwardersThatHaveNoSeatsYet) {
   fabric_.run_for(20ms);
   fabric_.frozen = {4, 5, 6};  // So it can learn nothing from the agents.
   send_on_every_flow();
-  EXPECT_EQ(fabric_.forwarder(1).status().counters[Counter::kLookupAhead], kFlows);
+  EXPECT_EQ(fabric_.forwarder(1).status().counters[Counter::kPassedToHostsSite], kFlows);
 }
 
 TEST_F(RouteFetchTest, AgentsListTheRoutesUnasked) {

@@ -35,7 +35,7 @@ TEST(Scatter, AMovedPacketGoesByTheHomeInItsHostsSite) {
   stage.run_for(300ms);
   stage.send_everyone_to(0);
   stage.run_for(1500ms);
-  EXPECT_GT(stage.count(Counter::kLookupEverySite), 10);
+  EXPECT_GT(stage.count(Counter::kPassedToEverySite), 10);
   for (const Connection& connection : stage.world.history.connections()) {
     // One trip to the site and one to the host. A lookup would add two more.
     const Stream& stream = connection.streams[static_cast<size_t>(Direction::kToServer)];
@@ -57,7 +57,7 @@ TEST(Scatter, AFloodSoonSpendsItsCredit) {
   }
   stage.run_for(100ms);
   EXPECT_GT(stage.count(Counter::kLookupWide) + stage.count(Counter::kProbeAddressProof), kFlood / 3);
-  EXPECT_LT(stage.count(Counter::kLookupEverySite), kFlood / 6);
+  EXPECT_LT(stage.count(Counter::kPassedToEverySite), kFlood / 6);
 }
 
 // With etcd down the home's seats stay where they are.

@@ -61,10 +61,6 @@ void Notifier::probe_sender(const Flow& flow, uint32_t seq, uint32_t ack, Counte
   probe(flow, {true, seq - 1, ack + kBeyondAnyWindow}, why);
 }
 
-void Notifier::probe_lost(const Flow& flow, uint32_t isn, Counter why) {
-  probe(flow, {true, isn - 1, 0}, why);
-}
-
 void Notifier::nudge(const Flow& flow, uint32_t quoted_seq) {
   std::array<uint8_t, kMaxHeaderBytes> buffer;
   ports_.send_to_player(flow.client.address, build_unreachable(buffer, flow, Direction::kToClient,

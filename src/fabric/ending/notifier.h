@@ -38,8 +38,6 @@ class Notifier {
   void probe(const Flow& flow, Isns isns, Counter why);
   // A SYN-ACK beyond any window, for a client that has just sent these numbers.
   void probe_sender(const Flow& flow, uint32_t seq, uint32_t ack, Counter why);
-  // A SYN-ACK that may end the connection, so it needs the same proof as a reset. Its ack is `isn` - 1.
-  void probe_lost(const Flow& flow, uint32_t isn, Counter why);
   // An ICMP host-unreachable, which ends nothing: see gate/nudger.h.
   void nudge(const Flow& flow, uint32_t quoted_seq);
 

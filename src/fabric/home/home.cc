@@ -161,15 +161,13 @@ void Home::pass_on_fetched(Peer& ingress, const Key& key) {
   node_.post.send(ingress, msg::Found{key.flow, route});
 }
 
-// A client that is still connecting answers with the same RST, and may yet open. And a NAT may answer in its
-// place, unless the probe was a SYN-ACK.
+// A client that is still connecting answers with the same RST, and may yet open.
 void Home::on_closed(const msg::Closed& closed) {
   const Vote* vote = votes_.table().find(node_.hasher.key(closed.flow), [&](const Vote& kept) {
     const Health health = node_.peers.health(kept.host);
     const bool may_open =
         health != Health::kDead && kept.ballot() + kHandshakeOverAfter > node_.clocks.ballot();
-    return health != Health::kAlive && !kept.finished && !may_open &&
-           closed.seq == (kept.has_server_isn ? kept.isn : kept.isn - 1);
+    return health != Health::kAlive && !kept.finished && !may_open && closed.seq == kept.isn;
   });
   if (vote != nullptr) on_finished({closed.flow, vote->host, vote->isn, true});
 }

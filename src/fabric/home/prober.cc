@@ -143,7 +143,7 @@ void Prober::probe_targets() {
     if (flow.is_tcp() && !may_be_connecting)
       node_.notifier.probe(flow, vote.isns(), Counter::kProbeDyingHost);
     // Even with no route: the host may have replied, and died before it could announce one.
-    if (!flow.is_tcp() || !vote.has_server_isn) on_silent_client_(node_.hasher.key(flow), vote.route());
+    if (!flow.is_tcp()) on_silent_client_(node_.hasher.key(flow), vote.route());
   }
   if (targets_.empty()) schedule_next(*std::exchange(current_, std::nullopt));
 }

@@ -13,7 +13,7 @@ namespace ff {
 
 class Prober {
  public:
-  // `on_silent_client` is told of those that are UDP, or that a probe may not reach.
+  // A UDP client cannot be probed, so `on_silent_client` takes up its case from here.
   Prober(Node& node, Home& home, std::function<void(const Key&, Route)> on_silent_client);
 
   Time tick();

@@ -444,7 +444,7 @@ bool Lookups::follow_hint(Case& open_case) {
   open_case.backlog.pass_on(node_, [&](const Backlog::Kept& kept) {
     node_.post.send(
         *next, msg::Moved{node_.self.id, on_fabrics_clock(node_, kept.received), route->host, kept.bytes});
-    node_.counters.add(Counter::kLookupAhead);
+    node_.counters.add(Counter::kPassedToHostsSite);
   });
   return node_.peers.alive(*host);
 }
@@ -454,7 +454,7 @@ void Lookups::pass_to_every_site(Case& open_case) {
   SiteSet own;
   own.add(node_.self.site);
   open_case.backlog.pass_on(node_, [&](const Backlog::Kept& kept) {
-    node_.counters.add(Counter::kLookupEverySite);
+    node_.counters.add(Counter::kPassedToEverySite);
     seats_.send(open_case.key.shard,
                 msg::Moved{node_.self.id, on_fabrics_clock(node_, kept.received), NodeId::kNone, kept.bytes},
                 own);

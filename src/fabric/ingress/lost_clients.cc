@@ -56,12 +56,12 @@ bool LostClients::take(const Peer& from, const msg::Moved& moved) {
   return true;
 }
 
-void LostClients::take_over(const Key& key, Route route, std::optional<uint32_t> ack) {
+void LostClients::take_over(const Key& key, Route route, uint32_t ack) {
   Vote* vote = key.flow.is_tcp() && has_room() ? sole_vote(key) : nullptr;
   if (vote != nullptr && vote->host == route.host) {
     add_note(key, *vote, ack);
-  } else if (ack || !key.flow.is_tcp()) {
-    look_up(key, route, ack.value_or(0));
+  } else {
+    look_up(key, route, ack);
   }
 }
 
@@ -72,13 +72,13 @@ void LostClients::look_up(const Key& key, Route route, uint32_t ack) {
 }
 
 // A reset rests only on answers that were given after its packet came, so a new number needs new ones.
-LostClients::Note& LostClients::add_note(const Key& key, Vote& vote, std::optional<uint32_t> ack) {
+LostClients::Note& LostClients::add_note(const Key& key, Vote& vote, uint32_t ack) {
   Host& host = host_of(vote.host);
   const uint64_t id = host.end_id();
   next_id_ = std::max(next_id_, id + 1);
   const auto [newest, first] = host.newest.try_emplace(key.hash, id);
   const Note* last = first ? nullptr : host.find(newest->second);
-  const bool repeats = last != nullptr && last->open && last->flow == key.flow && (last->ack == ack || !ack);
+  const bool repeats = last != nullptr && last->open && last->flow == key.flow && last->ack == ack;
   ++entries_;
   Note& note =
       host.notes.emplace_back(Note{.open = !repeats, .flow = key.flow, .ack = ack, .at = node_.now()});
@@ -87,19 +87,16 @@ LostClients::Note& LostClients::add_note(const Key& key, Vote& vote, std::option
   newest->second = id;
   note.answered.add(node_.self.site);
   note.voted.add(node_.self.site);
-  vote.heard |= ack.has_value();
+  vote.heard = true;
   node_.counters.add(Counter::kLookupWitnesses);
-  home_.seats().send(
-      key.shard,
-      msg::Witness{id, key.flow, vote.host, home_.seats().epoch(key.shard), ack.has_value(), ack.value_or(0)},
-      note.answered);
+  home_.seats().send(key.shard, msg::Witness{id, key.flow, vote.host, home_.seats().epoch(key.shard), ack},
+                     note.answered);
   return note;
 }
 
 void LostClients::on_witness(Peer& home, const msg::Witness& witness) {
   const Key key = node_.hasher.key(witness.flow);
-  const bool kept =
-      witness.has_ack && keep_copy(witness.host, {key.flow, witness.ack, home.info.id, node_.now()});
+  const bool kept = keep_copy(witness.host, {key.flow, witness.ack, home.info.id, node_.now()});
   msg::Witnessed answer{witness.id, witness.host};
   home_.votes().table().each(key, [&](Vote& vote) {
     (vote.host == witness.host ? answer.voted : answer.rival) = true;
@@ -164,11 +161,7 @@ bool LostClients::end_if_proved(NodeId host, Note& note) {
                                     .homes_answered = note.answered.size() >= node_.settings.quorum()});
   if (decision.action != Action::kEnd) return false;
   note.open = false;
-  if (note.ack) {
-    node_.notifier.reset(note.flow, *note.ack, decision.proof, host);
-  } else if (const Vote* vote = sole_vote(node_.hasher.key(note.flow)); vote != nullptr && !vote->heard) {
-    node_.notifier.probe_lost(note.flow, vote->isn, Counter::kProbeDyingHost);
-  }
+  node_.notifier.reset(note.flow, note.ack, decision.proof, host);
   return true;
 }
 
@@ -183,8 +176,7 @@ void LostClients::give_back(NodeId host, Note& note) {
       !packet.empty() && ingress != nullptr && node_.clocks.ballot() < note.received + (kDeadline - kBeat);
   if (!packet.empty() && ingress != nullptr && !(host_lives && is_bare_ack(packet)))
     moved_.on_moved(*ingress, {note.ingress, note.received, NodeId::kNone, packet});
-  if (was_open && !host_lives && !returns && note.ack)
-    look_up(node_.hasher.key(note.flow), {host}, *note.ack);
+  if (was_open && !host_lives && !returns) look_up(node_.hasher.key(note.flow), {host}, note.ack);
 }
 
 void LostClients::probe_again(const Flow& flow, NodeId host) {

@@ -21,8 +21,6 @@ class LostClients {
 
   // False if the packet is to go its usual way.
   bool take(const Peer& from, const msg::Moved& moved);
-  // For a client that no probe may reach yet: it is UDP, or its server's ISN is unknown.
-  void on_silent_client(const Key& key, Route route) { take_over(key, route, std::nullopt); }
   void on_witness(Peer& home, const msg::Witness& witness);
   void prefetch(const msg::Witnessed& witnessed);
   void on_witnessed(const Peer& home, const msg::Witnessed& witnessed);
@@ -36,7 +34,7 @@ class LostClients {
     SiteSet voted;      // Of those, the homes that have a vote for the host.
     bool open = false;  // Not if it is settled, or only keeps the packet of a client that has another note.
     Flow flow;
-    std::optional<uint32_t> ack;
+    uint32_t ack = 0;
     Time at{};
     NodeId ingress = NodeId::kNone;
     Ballot received{};
@@ -66,9 +64,9 @@ class LostClients {
   Host& host_of(NodeId id);
   bool has_room() const;
   Vote* sole_vote(const Key& key) const;
-  void take_over(const Key& key, Route route, std::optional<uint32_t> ack);
+  void take_over(const Key& key, Route route, uint32_t ack);
   void look_up(const Key& key, Route route, uint32_t ack);
-  Note& add_note(const Key& key, Vote& vote, std::optional<uint32_t> ack);
+  Note& add_note(const Key& key, Vote& vote, uint32_t ack);
   bool keep_copy(NodeId host, const Copy& copy);
   void take_over_from_failed();
   Time serve(NodeId id, Host& host);

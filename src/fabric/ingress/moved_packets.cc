@@ -52,7 +52,7 @@ void MovedPackets::on_moved(Peer& from, msg::Moved moved) {
     return node_.post.send(from,
                            msg::Returned{moved.received, NodeId::kNone, home_.hint(from, key), moved.packet});
   moved.host = host->info.id;
-  node_.counters.add(Counter::kLookupAhead);
+  node_.counters.add(Counter::kPassedToHostsSite);
   node_.post.send(*next, moved);
 }
 

@@ -29,7 +29,7 @@ bool Passer::pass_on(Bytes packet, const Key& key, Time received) {
   const Ballot on_its_clock =
       heard.clock + std::chrono::floor<std::chrono::milliseconds>(received - heard.at);
   node_.post.send(monitor, msg::Passed{on_its_clock, packet});
-  node_.counters.add(Counter::kLookupPassedOn);
+  node_.counters.add(Counter::kPassedBeforeRegistering);
   return true;
 }
 
