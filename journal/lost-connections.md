@@ -27,9 +27,10 @@ A mark now means that this home holds the client's number, and can take over. So
 | 0.2.0, Kestrel's rates (half the size) | 1.9 | 1.0 | 62 | 1,383 |
 | The first build, silent | 1.0 | 0 | 23 | 1,384 |
 | The first build, Kestrel's rates | 0.8 | 0 | 19 | 1,406 |
-| Now, silent, one forwarder a site that wakes every 4 ms | 1.0 | 0.01 | 9 | 1,460 |
+| Now, silent, one forwarder a site that wakes every 4 ms | 1.0 | 0.01 | 7.7, 9.1 | 1,460 |
 
-Each is one trial. With Kestrel's churn and 120,000 connections there were 22,035 probes and 67 quorum reads for 20,306 resets.
+The last row is two trials, and the others one each. At Kestrel's rates that build reset everyone within 1,431 ms, but one moved connection was 5 ms late, so the benchmark gave no figure.
+With Kestrel's churn and 120,000 connections there were 22,035 probes and 67 quorum reads for 20,306 resets.
 
 **The 3 µs is not met.** In the first four rows most of the cost is that of waking idle processes for a few packets, so the last cannot be compared with them. In a profile, about 2.5 µs
 were the homes' notes and copies, 1.7 the deposits (since made cheaper), 1 the prober's scans of 4,096 shards, and the rest the wire and the kernel.
