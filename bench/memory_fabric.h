@@ -38,6 +38,7 @@ class MemoryFabric : private ForwarderPorts {
     Bytes at(const Queued& queued) const { return Bytes(bytes).subspan(queued.start, queued.size); }
   };
 
+  void knock(const Endpoint& /*to*/, Bytes /*datagram*/) override {}
   void send_datagram(const Endpoint& to, Bytes datagram) override;
   void send_to_player(const IpAddress& /*player*/, Bytes /*packet*/) override { ++tally_.wrong; }
   void change_membership(const MembershipChange& /*change*/) override {}

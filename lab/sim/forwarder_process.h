@@ -27,6 +27,7 @@ class ForwarderProcess final : public Process, private ForwarderPorts {
   void on_membership(const Snapshot& snapshot) override { forwarder_->on_membership(snapshot, local_now()); }
   Time tick() override;
 
+  void knock(const Endpoint& /*to*/, Bytes /*datagram*/) override {}
   void send_datagram(const Endpoint& to, Bytes datagram) override { send(to, datagram); }
   void send_to_player(const IpAddress& player, Bytes packet) override;
   void change_membership(const MembershipChange& change) override { world_.etcd.request(node_.site, change); }

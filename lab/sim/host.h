@@ -33,6 +33,7 @@ class Host final : public Process, private AgentPorts {
   void on_membership(const Snapshot& snapshot) override;
   Time tick() override;
 
+  void knock(const Endpoint& /*to*/, Bytes /*datagram*/) override {}
   void send_datagram(const Endpoint& to, Bytes datagram) override { send(to, datagram); }
   void send_to_player(const IpAddress& player, Bytes packet) override;
   void send_to_server(uint16_t backend, Bytes packet) override;

@@ -11,7 +11,7 @@ class Ports {
   virtual ~Ports() = default;
   virtual void send_datagram(const Endpoint& to, Bytes datagram) = 0;
   // Follows a datagram that should not wait while its receiver rests.
-  virtual void knock(const Endpoint& /*to*/, Bytes /*datagram*/) {}
+  virtual void knock(const Endpoint& to, Bytes datagram) = 0;
   virtual void send_to_player(const IpAddress& player, Bytes packet) = 0;
 };
 

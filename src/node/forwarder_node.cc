@@ -147,6 +147,7 @@ class StartupNode final : public PacketLoop::Interim, Ports {
   void hand_over(Forwarder& forwarder) { startup_.hand_over(forwarder, clock_now()); }
 
  private:
+  void knock(const Endpoint& /*to*/, Bytes /*datagram*/) override {}
   void send_datagram(const Endpoint& to, Bytes datagram) override { loop_.send_datagram(to, datagram); }
   void send_to_player(const IpAddress& player, Bytes packet) override {
     link_.send_to_player(player, packet);

@@ -21,6 +21,7 @@ class NotifierTest : public testing::Test, Ports {
     for (Time due = now_; due != Time::max(); due = notifier_.tick([](NodeId) { return true; }))
       now_ = std::max(now_, due);
   }
+  void knock(const Endpoint& /*to*/, Bytes /*datagram*/) override {}
   void send_datagram(const Endpoint& /*to*/, Bytes /*datagram*/) override {}
   void send_to_player(const IpAddress& /*player*/, Bytes bytes) override {
     ++sent_;

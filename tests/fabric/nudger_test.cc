@@ -92,6 +92,7 @@ class NudgerTest : public testing::Test, AgentPorts {
     return ports;
   }
 
+  void knock(const Endpoint& /*to*/, Bytes /*datagram*/) override {}
   void send_datagram(const Endpoint& /*to*/, Bytes /*datagram*/) override {}
   void send_to_player(const IpAddress& /*player*/, Bytes packet) override {
     note(packet, Direction::kToClient);

@@ -96,6 +96,7 @@ class Network final : Ports {
     nodes[id] = std::make_unique<Node>(fuzzing::small_settings(), info, 0, static_cast<Ports&>(*this), now_);
     return info;
   }
+  void knock(const Endpoint& /*to*/, Bytes /*datagram*/) override {}
   void send_datagram(const Endpoint& /*to*/, Bytes datagram) override {
     const Header header = std::get<Opened>(read_unchecked(datagram)).header;
     sent.emplace_back(datagram.begin(), datagram.end());

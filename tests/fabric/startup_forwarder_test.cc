@@ -15,6 +15,7 @@ using testing::SizeIs;
 struct Plug : Ports {
   explicit Plug(WiredFabric& wired) : fabric(wired) {}
 
+  void knock(const Endpoint& /*to*/, Bytes /*datagram*/) override {}
   void send_datagram(const Endpoint& to, Bytes datagram) override {
     fabric.tapped.push_back({to.port, {datagram.begin(), datagram.end()}, fabric.now + delay});
   }

@@ -74,6 +74,7 @@ class WiredFabric final : fuzzing::Unplugged {
   std::vector<Sent> to_servers;
 
  private:
+  void knock(const Endpoint& /*to*/, Bytes /*datagram*/) override {}
   void send_datagram(const Endpoint& to, Bytes datagram) override;
   void send_to_player(const IpAddress& player, Bytes packet) override;
   void send_to_server(uint16_t backend, Bytes packet) override;

@@ -39,6 +39,7 @@ struct alignas(64) TableMemory {
 
 class Unplugged : public ForwarderPorts, public AgentPorts {
  public:
+  void knock(const Endpoint& /*to*/, Bytes /*datagram*/) override {}
   void send_datagram(const Endpoint& /*to*/, Bytes /*datagram*/) override {}
   void send_to_player(const IpAddress& /*player*/, Bytes /*packet*/) override {}
   void send_to_server(uint16_t /*backend*/, Bytes /*packet*/) override {}
@@ -80,6 +81,7 @@ class SmallFabric final : Unplugged {
   std::function<void(uint16_t, Bytes)> on_server_packet = [](uint16_t, Bytes) {};
 
  private:
+  void knock(const Endpoint& /*to*/, Bytes /*datagram*/) override {}
   void send_datagram(const Endpoint& to, Bytes datagram) override;
   void send_to_player(const IpAddress& player, Bytes packet) override;
   void send_to_server(uint16_t backend, Bytes packet) override;

@@ -31,6 +31,7 @@ class TableFileTest : public testing::Test, AgentPorts {
   Settings settings{.sites = 3, .keys = generate_keys(), .max_flows = 1000};
 
  private:
+  void knock(const Endpoint& /*to*/, Bytes /*datagram*/) override {}
   void send_datagram(const Endpoint& /*to*/, Bytes /*datagram*/) override {}
   void send_to_player(const IpAddress& /*player*/, Bytes /*packet*/) override {}
   void send_to_server(uint16_t /*backend*/, Bytes /*packet*/) override {}
