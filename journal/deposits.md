@@ -48,6 +48,7 @@ a home has 25,000 such votes: about 3 ms and 1 MB, by extrapolation. The first v
 - **A late page could bring back a withdrawn deposit** after the agent's restart. An agent now takes no deposit that was sent before it started, by the fabric's clock.
 - **A second crash broke the chain of holders.** A rebuild ends only at the dark site's verdict, and began only a second after the restart, in the hope that the dark site's seats would be filled.
   It now begins at once if that site's hosts are silent too, and a home passes a deposit on as soon as it has read it. Two crashes a second apart are survived.
+- **Silent clients of shards that moved late were never probed,** since a home planned its probes once, for the seats that it had then. In one drill 17 of 50 waited for the end. A rebuilt shard now gets passes of its own.
 - **A restarted forwarder may first read etcd after its own seating,** and then does not know who sat before it. Each seating names the one before, and the agent notes until which seating the depositor kept its seat.
 
 ## Emptied seats

@@ -100,6 +100,29 @@ TEST(Deposits, AreMadeWithinHalfASecondOnTheLongestLinks) {
   }
 }
 
+// The later forwarders' shards reach the earlier ones only at a verdict, after those have planned their
+// probes.
+TEST(Deposits, LetSilentClientsBeResetThoughHalfOfTheForwardersStayDown) {
+  Plan plan = DepositStage::plan(4, 2, 40ms);
+  plan.kind = Kind::kMixed;  // Its outages may be long enough to end connections.
+  Stage stage(plan);
+  stage.players.connect_newcomers(96, std::nullopt);
+  stage.run_for(3s);
+  stage.darken(kLost);
+  stage.run_for(500ms);
+  for (Process& process : stage.fleet.forwarders) process.crash();
+  stage.run_for(1s);
+  for (const SiteId site : {0, 1, 3}) stage.forwarder(site, 0).restart();
+  stage.run_for(5s);
+  size_t lost = 0;
+  for (const Connection& connection : stage.world.history.connections()) {
+    if (connection.server == nullptr || !connection.server->died) continue;
+    ++lost;
+    EXPECT_TRUE(connection.ended) << connection.name();
+  }
+  EXPECT_GT(lost, 10U);
+}
+
 TEST(Deposits, MoveWhenTheirKeeperDies) {
   DepositStage stage(3, 1);
   stage.lost_host().power_off();

@@ -29,6 +29,7 @@ Time Prober::tick() {
   const Time now = node_.now();
   if (std::exchange(changes_seen_, node_.peers.changes()) != node_.peers.changes()) find_troubled_hosts();
   if (std::exchange(failures_seen_, node_.peers.failures()) != node_.peers.failures()) failed_at_ = now;
+  begin_rebuilt_passes();
   while (allowance_.open(now)) {
     if (!current_) {
       if (passes_.empty()) return Time::max();
@@ -65,8 +66,7 @@ void Prober::find_troubled_hosts() {
         known == troubled_.end() ||
         (dead && !known->second.dead && node_.now() - known->second.probed_at > kDeadAfter + kBetweenProbes);
     if (begin) {
-      fresh->ids.insert(host);
-      fresh->sieve[Hosts::hole_of(host)] = true;
+      fresh->add(host);
       spread = std::min(spread, dead ? Duration{} : kFirstProbesWithin - trouble);
       longest_trouble = std::max(longest_trouble, trouble);
     }
@@ -95,6 +95,17 @@ void Prober::begin_passes(const std::shared_ptr<const Hosts>& hosts, Duration tr
     const Time hurry_at = node_.now() + spread * ++done / std::ssize(shards);
     passes_.emplace(node_.now(), Pass{hosts, shard, hurry_at, node_.now() - trouble, node_.now()});
   }
+}
+
+// Its votes may have come after every home's passes, or it had no seat when those were planned.
+void Prober::begin_rebuilt_passes() {
+  const std::vector<ShardId> shards = home_.transfers().take_rebuilt();
+  if (shards.empty() || troubled_.empty()) return;
+  auto hosts = std::make_shared<Hosts>();
+  for (const auto& [host, trouble] : troubled_) hosts->add(host);
+  const Time now = node_.now();
+  for (const ShardId shard : shards)
+    passes_.emplace(now, Pass{hosts, shard, now, now - kDoubtIsDeathAfter, now});
 }
 
 // This home's place among the shard's live ones, in an order that is shuffled for each shard. Homes that

@@ -25,6 +25,11 @@ class Prober {
 
     absl::flat_hash_set<NodeId> ids;
     std::array<bool, kHoles> sieve{};  // Turns most other hosts away without a branch.
+
+    void add(NodeId host) {
+      ids.insert(host);
+      sieve[hole_of(host)] = true;
+    }
   };
 
   struct Pass {  // One scan of one shard.
@@ -46,6 +51,7 @@ class Prober {
 
   void find_troubled_hosts();
   void begin_passes(const std::shared_ptr<const Hosts>& hosts, Duration trouble, Duration spread);
+  void begin_rebuilt_passes();
   size_t rank(ShardId shard) const;
   bool follows_failure(const Pass& pass) const { return pass.round > 0 && failed_at_ > pass.first_at; }
   Time earliest(const Pass& pass) const;

@@ -380,6 +380,7 @@ void Transfers::finish_if_done(ShardId shard, Transfer& transfer) {
     return;
   weed_out(shard, copied);
   node_.counters.add(*how);
+  if (transfer.hosts) rebuilt_.push_back(shard);
   set_standing(shard, /*complete=*/true);
   if (copied + 1 >= node_.settings.witnesses()) sole_witness_.on_whole(shard);
   // A former holder may have slept through many routes.

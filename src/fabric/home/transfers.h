@@ -48,6 +48,8 @@ class Transfers {
   }
   // It may not vote yet, but all that it lacks is the tuples of dead hosts, which no lookup needs.
   bool knows_the_living(ShardId shard) const;
+  // The shards that had turned to the agents, and have caught up since the last call.
+  std::vector<ShardId> take_rebuilt() { return std::exchange(rebuilt_, {}); }
   bool all_caught_up() const { return std::ranges::count(standings_, Standing::kBehind) == 0; }
   const SoleWitness& sole_witness() const { return sole_witness_; }
 
@@ -112,6 +114,7 @@ class Transfers {
   Votes& votes_;
   SoleWitness sole_witness_;
   std::vector<ShardId> handing_over_;  // Their seats have moved, and their votes are still here.
+  std::vector<ShardId> rebuilt_;
   std::vector<NodeId> former_holders_;
   std::vector<Standing> standings_;
   std::vector<std::unique_ptr<Transfer>> transfers_;  // By shard.
