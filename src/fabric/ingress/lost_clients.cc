@@ -198,50 +198,66 @@ void LostClients::drop_oldest_note(NodeId id, Host& host) {
   host.decided_up_to = std::max(host.decided_up_to, host.first_id);
 }
 
-Time LostClients::serve(NodeId id, Host& host) {
-  const Time now = node_.now();
-  const Health health = node_.peers.health(id);
-  // With no quorum in sight there may be no verdict.
-  const bool gives_up = health == Health::kAlive || (health == Health::kSuspect && !node_.peers.has_quorum());
-  while (!host.notes.empty() && (gives_up || now - host.notes.front().at >= kCaseLasts)) {
-    if (gives_up && !pace_.take(now)) return pace_.opens_at() + 1ms;
+bool LostClients::drop_old_notes(NodeId id, Host& host, bool gives_up) {
+  while (!host.notes.empty() && (gives_up || node_.now() - host.notes.front().at >= kCaseLasts)) {
+    if (gives_up && !pace_.take(node_.now())) return false;
     if (gives_up) give_back(id, host.notes.front());
     drop_oldest_note(id, host);
   }
+  return true;
+}
+
+bool LostClients::drop_old_copies(NodeId id, Host& host, bool gives_up) {
   for (; !host.copies.empty(); --entries_) {
     // One that came with no quorum in sight is of a case, which goes on without.
     const Time at = host.copies.front().at;
-    const bool is_void = gives_up && (health == Health::kAlive || at <= quorum_seen_at_);
-    if (!is_void && now - at < kAnswerDue) break;
-    if (is_void && !pace_.take(now)) return pace_.opens_at() + 1ms;
+    const bool is_void = gives_up && (node_.peers.alive(id) || at <= quorum_seen_at_);
+    if (!is_void && node_.now() - at < kAnswerDue) break;
+    if (is_void && !pace_.take(node_.now())) return false;
     probe_again(host.copies.front().flow, id);
     host.copies.pop_front();
   }
-  if (host.notes.empty()) return Time::max();
+  return true;
+}
 
-  if (health == Health::kDead) {
-    for (; host.decided_up_to < host.end_id(); ++host.decided_up_to) {
-      Note& note = *host.find(host.decided_up_to);
-      if (note.open && !pace_.take(now)) return pace_.opens_at() + 1ms;
-      if (!end_if_proved(id, note)) return now + kBeat;
-    }
-  } else {
-    host.decided_up_to = host.first_id;
-    if (Peer* silent = node_.peers.find(id); take_turn_to_ask(node_, *silent))
-      node_.post.send(*silent, msg::Query{0, host.notes.back().flow, msg::Asker::kHome});
+Time LostClients::end_all_proved(NodeId id, Host& host) {
+  for (; host.decided_up_to < host.end_id(); ++host.decided_up_to) {
+    Note& note = *host.find(host.decided_up_to);
+    if (note.open && !pace_.take(node_.now())) return next_turn();
+    if (!end_if_proved(id, note)) return node_.now() + kBeat;
   }
+  return Time::max();
+}
 
-  // The homes may only be busy, and lookups would make that worse.
-  const Duration patience = std::max(patience_for(node_.peers.quorum_round_trip()),
-                                     health == Health::kDead ? Duration{} : kDeadline / 2);
+Time LostClients::give_back_overdue(NodeId id, Host& host, Duration patience) {
+  const Time now = node_.now();
   for (; host.overdue_up_to < host.end_id(); ++host.overdue_up_to) {
     Note& note = *host.find(host.overdue_up_to);
     if (!note.open || is_proved(note)) continue;
     if (now < note.at + patience || node_.load.inbox_behind()) return std::max(note.at + patience, now + 1ms);
-    if (!pace_.take(now)) return pace_.opens_at() + 1ms;
+    if (!pace_.take(now)) return next_turn();
     give_back(id, note);
   }
   return Time::max();
+}
+
+Time LostClients::serve(NodeId id, Host& host) {
+  const Health health = node_.peers.health(id);
+  // With no quorum in sight there may be no verdict.
+  const bool gives_up = health == Health::kAlive || (health == Health::kSuspect && !node_.peers.has_quorum());
+  if (!drop_old_notes(id, host, gives_up) || !drop_old_copies(id, host, gives_up)) return next_turn();
+  if (host.notes.empty()) return Time::max();
+
+  const Duration patience = patience_for(node_.peers.quorum_round_trip());
+  if (health == Health::kDead) {
+    const Time due = end_all_proved(id, host);
+    return due != Time::max() ? due : give_back_overdue(id, host, patience);
+  }
+  host.decided_up_to = host.first_id;
+  if (Peer* silent = node_.peers.find(id); take_turn_to_ask(node_, *silent))
+    node_.post.send(*silent, msg::Query{0, host.notes.back().flow, msg::Asker::kHome});
+  // The homes may only be busy, and lookups would make that worse.
+  return give_back_overdue(id, host, std::max(patience, kDeadline / 2));
 }
 
 Time LostClients::tick() {

@@ -70,6 +70,12 @@ class LostClients {
   bool keep_copy(NodeId host, const Copy& copy);
   void take_over_from_failed();
   Time serve(NodeId id, Host& host);
+  // False if the pace has stopped them.
+  bool drop_old_notes(NodeId id, Host& host, bool gives_up);
+  bool drop_old_copies(NodeId id, Host& host, bool gives_up);
+  Time end_all_proved(NodeId id, Host& host);
+  Time give_back_overdue(NodeId id, Host& host, Duration patience);
+  Time next_turn() const { return pace_.opens_at() + 1ms; }
   bool is_proved(const Note& note) const;
   bool end_if_proved(NodeId host, Note& note);
   void give_back(NodeId host, Note& note);
