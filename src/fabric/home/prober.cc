@@ -172,8 +172,8 @@ void Prober::schedule_next(Pass pass) {
     due += std::clamp(stagger, kLeastStagger, kSuspectAfter);
   }
   pass.hurry_at = due + kBeat;
-  if ((repeats && pass.round >= kAllJoinedIn) || ++pass.round < kRounds)
-    passes_.emplace(due, std::move(pass));
+  if (!repeats || pass.round < kAllJoinedIn) ++pass.round;
+  if (pass.round < kRounds) passes_.emplace(due, std::move(pass));
 }
 
 }  // namespace ff
