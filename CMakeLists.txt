@@ -45,6 +45,7 @@ target_compile_definitions(ff_control PRIVATE FLOWFABRIC_VERSION="${PROJECT_VERS
 
 add_layer(ff_node FOLDERS src/node
           USES ff_control PkgConfig::systemd)
+add_bpf_object(ff_node forwarder)
 add_bpf_object(ff_node host)
 
 add_layer(ff_rules FOLDERS lab/rules
@@ -72,6 +73,9 @@ add_dependencies(flowfabric flowfabric-lab)  # `flowfabric drill` runs it.
 file(GLOB bench_sources CONFIGURE_DEPENDS bench/*.cc)
 add_executable(flowfabric-bench ${bench_sources})
 target_link_libraries(flowfabric-bench PRIVATE ff_node ff_lab CLI11::CLI11)
+
+add_executable(echo_load bench/kernel/echo_load.cc)
+target_link_libraries(echo_load PRIVATE ff_io CLI11::CLI11)
 
 include(cmake/package.cmake)
 add_executable(load_generator experiments/load_generator.cc)

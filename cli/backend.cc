@@ -176,7 +176,7 @@ void list(Session& session) {
     throw InputError(fmt::format("no site or host {:?} has backends", session.options.target));
   session.options.json
       ? print_json(rows)
-      : print_table(rows, {"name", "service", "weight", "draining", "healthy", "connections"});
+      : print_table(rows, {"name", "service", "weight", "draining", "healthy", "packet_path", "connections"});
 }
 
 void add(Session& session, NewBackend backend) {

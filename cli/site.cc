@@ -97,8 +97,8 @@ void remove_forwarder(Session& session) {
 void list_forwarders(Session& session) {
   const nlohmann::json rows = forwarder_report(session.survey());
   session.options.json ? print_json(rows)
-                       : print_table(rows, {"name", "address", "announcement", "draining", "seats",
-                                            "seats_caught_up", "votes", "version", "keys"});
+                       : print_table(rows, {"name", "address", "announcement", "packet_path", "draining",
+                                            "seats", "seats_caught_up", "votes", "version", "keys"});
 }
 
 void retire_site(Session& session) {

@@ -32,7 +32,7 @@ add_subdirectory(sim)
 add_subdirectory(linux_tcp)
 
 # Real programs and the kernel's own TCP, in network namespaces. They need root, and they judge deadlines.
-foreach(name site_loss flood nudge programs packets operation endings placement upgrade host)
+foreach(name site_loss flood nudge programs packets operation endings placement upgrade host kernel_path)
   add_test(NAME kernel.${name}
            COMMAND ${pytest} ${CMAKE_CURRENT_SOURCE_DIR}/kernel/test_${name}.py)
   set_tests_properties(kernel.${name} PROPERTIES LABELS kernel RUN_SERIAL TRUE TIMEOUT 300

@@ -51,6 +51,8 @@ Forwarder::Forwarder(Settings settings, const NodeInfo& self, std::shared_ptr<co
 
 Forwarder::~Forwarder() = default;
 
+LentRoutes* Forwarder::lent_routes() { return nullptr; }
+
 void Forwarder::on_player_packets(std::span<const Bytes> packets, Time /*received*/, Time now) {
   parts_->node.clocks.advance(now);
   for (const Bytes packet : packets) parts_->steerer.on_packet(packet);

@@ -11,7 +11,9 @@
 #include "io/clock.h"
 #include "io/poller.h"
 #include "io/udp_socket.h"
+#include "packet/offload.h"
 #include "wire/datagram.h"
+#include "wire/tunnel.h"
 
 namespace ff::lab {
 namespace {
@@ -36,6 +38,15 @@ void allow_most_descriptors() {
   getrlimit(RLIMIT_NOFILE, &files);
   files.rlim_cur = files.rlim_max;
   setrlimit(RLIMIT_NOFILE, &files);
+}
+
+// A real link would have had a network card do this.
+void finish_inner_checksum(MutableBytes tunnelled) {
+  const MutableBytes inner = tunnelled.subspan(TunnelHeader::kBytes);
+  const Packet packet = parse_packet(inner, Direction::kToServer);
+  std::vector<uint8_t> room;
+  if (packet.kind <= PacketKind::kUdp && with_finished_checksum(packet, room).data() == room.data())
+    std::ranges::copy(room, inner.begin());
 }
 
 }  // namespace
@@ -151,6 +162,7 @@ class Relay::Lane {
     ++figures_.datagrams.at(channel);
     figures_.bytes.at(channel) += bytes.size();
     datagram.bytes.assign(bytes.begin(), bytes.end());
+    if (TunnelHeader::begins(bytes)) finish_inner_checksum(datagram.bytes);
 
     const SiteConditions& origin = conditions_->sites.at(bytes[kSiteOffset]);
     if (Channel{channel} != Channel::kTable || origin.replication_lag == Duration::zero() || origin.down) {

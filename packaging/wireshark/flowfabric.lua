@@ -104,10 +104,14 @@ local header = {
   from = ProtoField.uint32("flowfabric.header.from", "Sender"),
   counter = ProtoField.uint64("flowfabric.header.counter", "Nonce counter"),
   endpoint = ProtoField.string("flowfabric.header.endpoint", "Sender's endpoint"),
+  hold = ProtoField.uint32("flowfabric.header.hold", "Hold"),
+  token = ProtoField.bytes("flowfabric.header.token", "Token"),
   tag = ProtoField.bytes("flowfabric.header.tag", "Tag"),
 }
 local HEADER_LAYOUT = { { "version", 1 }, { "channel", 1 }, { "site", 1 }, { "dscp", 1 }, { "to", 4 },
   { "sequence", 8 }, { "from", 4 }, { "counter", 8 }, { "ping", 1 }, { "pong", 1 }, { "salt", 12 } }
+local TUNNEL_LAYOUT = { { "version", 1 }, { "channel", 1 }, { "site", 1 }, { "dscp", 1 }, { "from", 4 },
+  { "hold", 4 }, { "token", 8 } }
 
 -- Every number, endpoint and flow can be filtered on as flowfabric.NAME.
 local fields = { message = ProtoField.string("flowfabric.message", "Message") }
@@ -227,7 +231,16 @@ function Reader:show_messages(tree)
   end
 end
 
+-- What a forwarder's kernel sends: see src/wire/tunnel.h.
+function Reader:show_tunnelled(tree)
+  self.stop = self.tvb:len()
+  for _, part in ipairs(TUNNEL_LAYOUT) do tree:add(header[part[1]], self:take(part[2])) end
+  table.insert(self.names, "Tunnelled")
+  table.insert(self.packets, self:take(self.stop - self.at))
+end
+
 function Reader:show_datagram(tree)
+  if self.tvb(0, 1):uint() == 0x80 + VERSION then return self:show_tunnelled(tree) end
   if self.tvb(0, 1):uint() ~= VERSION then error("unknown version " .. self.tvb(0, 1):uint(), 0) end
   for _, part in ipairs(HEADER_LAYOUT) do tree:add(header[part[1]], self:take(part[2])) end
   local endpoint = self:endpoint()

@@ -27,7 +27,7 @@ struct Agent::Parts {
               preview != nullptr ? std::move(*preview) : HoldIndex(settings)),
         node(std::move(settings), self, table.header().lives, ports, now),
         gate(node, ports, table, deposits),
-        nudger(node, ports, table) {
+        nudger(node, ports, table, gate.lent()) {
     node.clocks.restore_ballot_offset(table.header().ballot_offset_ms);
     deposits.start();
     node.post.keep_marks(std::bind_front(&ReplayMarks::find, &marks));
@@ -150,7 +150,15 @@ void Agent::set_fault(std::string_view reason) {
 void Agent::set_cluster_keys(const std::vector<ClusterKey>& keys) { parts_->node.post.set_keys(keys); }
 
 void Agent::on_datagrams(std::span<const Bytes> datagrams, Time now) {
-  if (parts_->serving(now)) parts_->node.receive(datagrams, *parts_);
+  if (!parts_->serving(now)) return;
+  while (!datagrams.empty()) {
+    const auto sealed =
+        static_cast<size_t>(std::ranges::find_if(datagrams, TunnelHeader::begins) - datagrams.begin());
+    parts_->node.receive(datagrams.first(sealed), *parts_);
+    if (sealed == datagrams.size()) return;
+    parts_->gate.on_tunnelled(datagrams[sealed]);
+    datagrams = datagrams.subspan(sealed + 1);
+  }
 }
 
 void Agent::on_server_packets(std::span<const MutableBytes> packets, Time now) {
@@ -193,7 +201,7 @@ Time Agent::tick(Time now) {
   Member& member = parts_->member;
   if (member.beat_due()) member.beat({.closed = parts_->closed()});
   parts_->deposits.tick();
-  const Time gate_due = parts_->gate.tick(member.has_fresh_view());
+  const Time gate_due = parts_->gate.tick(member.has_fresh_view(), parts_->network_fault.empty());
   const Time nudge_due = parts_->nudger.tick(member.has_fresh_view());
   return std::min({member.next_beat(), gate_due, nudge_due, parts_->backstop.tick(member.has_fresh_view()),
                    parts_->node.post.flush()});
@@ -206,10 +214,14 @@ bool Agent::in_large_fabric() const { return parts_->large_fabric; }
 bool Agent::finished() const { return parts_->table.header().finished; }
 
 AgentStatus Agent::status() const {
-  return {parts_->node.self,           parts_->member.has_fresh_view(),
-          parts_->table.size(),        parts_->gate.holds_by_backend(),
-          parts_->node.counters,       parts_->node.post.paths().broken_paths(),
-          std::string(parts_->fault())};
+  return {parts_->node.self,
+          parts_->member.has_fresh_view(),
+          parts_->table.size(),
+          parts_->gate.holds_by_backend(),
+          parts_->node.counters,
+          parts_->node.post.paths().broken_paths(),
+          std::string(parts_->fault()),
+          parts_->gate.lent().in_use()};
 }
 
 const EndingLog& Agent::resets() const { return parts_->node.notifier.resets(); }

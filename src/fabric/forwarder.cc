@@ -261,7 +261,12 @@ void Forwarder::set_draining(bool draining, SiteSet drained_sites) {
   parts_->drained_sites = drained_sites;
 }
 
-void Forwarder::set_cluster_keys(const std::vector<ClusterKey>& keys) { parts_->node.post.set_keys(keys); }
+void Forwarder::set_cluster_keys(const std::vector<ClusterKey>& keys) {
+  parts_->node.post.set_keys(keys);
+  lent_routes()->take_back_all();
+}
+
+LentRoutes* Forwarder::lent_routes() { return &parts_->ingress.lent_routes(); }
 
 // A successor that had read less of etcd might vote for a host that this forwarder knew to be retired.
 bool Forwarder::save_slice(Archive& archive, Revision known) {
@@ -314,7 +319,8 @@ ForwarderStatus Forwarder::status() const {
       .table_bytes = home.votes().table().bytes() + parts_->ingress.cache().table().bytes(),
       .challenging = parts_->ingress.challenging(),
       .counters = node.counters,
-      .broken_paths = node.post.paths().broken_paths()};
+      .broken_paths = node.post.paths().broken_paths(),
+      .in_kernel = parts_->ingress.lent_routes().in_use()};
   for (SiteId id = 0; id < node.settings.sites; ++id) {
     const SiteState& site = node.peers.site(id);
     const bool settled = site.view.hears_us && site.view.settled != Revision::kNone &&

@@ -14,6 +14,7 @@
 namespace ff {
 
 class Archive;
+class LentRoutes;
 
 class Forwarder {
  public:
@@ -58,6 +59,8 @@ class Forwarder {
   // Another process has registered with this one's number.
   bool replaced() const;
   bool in_large_fabric() const;
+  // For whoever has programs in the kernel. Null if this kind of forwarder lends no routes.
+  LentRoutes* lent_routes();
   ForwarderStatus status() const;
   ShardId shard_of(const Flow& flow) const;
   std::vector<VoteStatus> votes(const Flow& flow) const;

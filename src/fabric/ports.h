@@ -6,6 +6,10 @@
 
 namespace ff {
 
+struct LentHold;
+template <typename Slot>
+struct SharedSlots;
+
 class Ports {
  public:
   virtual ~Ports() = default;
@@ -27,6 +31,9 @@ class AgentPorts : public Ports {
   virtual void send_to_server(uint16_t backend, Bytes packet) = 0;
   // A part of the table may be touched only once this has said yes. Plain memory always has room.
   virtual bool reserve_table(Bytes /*part*/) { return true; }
+  // Memory that programs in the kernel use, if there are any. It is blank, or this table's last agent has
+  // left it.
+  virtual const SharedSlots<LentHold>* kernel_holds() { return nullptr; }
 };
 
 }  // namespace ff

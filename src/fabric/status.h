@@ -39,6 +39,7 @@ struct ForwarderStatus {
   bool challenging = false;  // New clients must send their first packet again.
   Counters counters;
   std::vector<NodeId> broken_paths;  // Live nodes that it reaches only through a relay, if at all.
+  bool in_kernel = false;            // Open connections' packets do not pass through this process.
 };
 
 struct AgentStatus {
@@ -49,6 +50,7 @@ struct AgentStatus {
   Counters counters;
   std::vector<NodeId> broken_paths;  // Live nodes that it reaches only through a relay, if at all.
   std::string fault;                 // Why its host cannot take players, if it cannot.
+  bool in_kernel = false;            // Open connections' packets do not pass through this process.
 };
 
 // A home's record of a tuple.

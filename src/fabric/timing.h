@@ -37,6 +37,11 @@ constexpr Duration kDeadAfter = kOutageAllowed + 3 * kBeat;
 // The silence reaches the monitors, their reports reach each other, and the reset reaches the client.
 static_assert(kDeadAfter + 3 * kLongestTrip + 2 * kBeat <= kAnswerDue);
 
+// The kernel passes packets for so long after its node's last turn. Replies stop before a verdict's resets
+// leave.
+constexpr Duration kKernelLease = kOutageAllowed - 2 * kBeat;
+static_assert(kKernelLease < kDeadAfter && kKernelLease < kMargin);
+
 // Liveness, counted from the suspicion.
 constexpr Duration kBypassedWithin = 2 * kSuspectAfter;          // A cut link.
 constexpr Duration kDoubtIsDeathAfter = kDeadAfter + 3 * kBeat;  // Even if the monitors restart.

@@ -36,9 +36,9 @@ bpf_tc_hook hook_of(unsigned device, TcHook hook) {
           .attach_point = hook == TcHook::kIngress ? BPF_TC_INGRESS : BPF_TC_EGRESS};
 }
 
-void detach_from(const bpf_tc_hook& place, uint32_t first_priority) {
+void detach_from(const bpf_tc_hook& place, uint32_t first_priority, uint16_t number) {
   for (uint32_t priority = first_priority; priority <= kLastPriority; ++priority) {
-    const bpf_tc_opts filter{.sz = sizeof(filter), .handle = kFilterHandle, .priority = priority};
+    const bpf_tc_opts filter{.sz = sizeof(filter), .handle = kFilterHandle + number, .priority = priority};
     bpf_tc_detach(&place, &filter);
   }
 }
@@ -75,11 +75,19 @@ int BpfObject::program(const char* name) const {
   return checked_bpf(bpf_program__fd(bpf_object__find_program_by_name(object_.get(), name)), name);
 }
 
+MutableBytes BpfObject::map_memory(const char* name) {
+  const int fd = map_fd(name);
+  const bpf_map* map = bpf_object__find_map_by_name(object_.get(), name);
+  return mappings_
+      .emplace_back(Mapping::of_file(fd, size_t{bpf_map__value_size(map)} * bpf_map__max_entries(map)))
+      .bytes();
+}
+
 int BpfObject::map_fd(const char* name) const {
   return checked_bpf(bpf_object__find_map_fd_by_name(object_.get(), name), name);
 }
 
-void attach_tc(unsigned device, TcHook hook, int program, const std::string& device_name) {
+void attach_tc(unsigned device, TcHook hook, int program, const std::string& device_name, uint16_t number) {
   bpf_tc_hook place = hook_of(device, hook);
   int result = bpf_tc_hook_create(&place);
   if (result != -EEXIST) checked_bpf(result, "cannot add a clsact qdisc to " + device_name);
@@ -88,17 +96,27 @@ void attach_tc(unsigned device, TcHook hook, int program, const std::string& dev
     bpf_tc_opts filter{.sz = sizeof(filter),
                        .prog_fd = program,
                        .flags = BPF_TC_F_REPLACE,
-                       .handle = kFilterHandle,
+                       .handle = kFilterHandle + number,
                        .priority = ++priority};
     result = bpf_tc_attach(&place, &filter);
   } while (result == -EINVAL && priority < kLastPriority);
   checked_bpf(result, "cannot add a tc filter to " + device_name);
-  detach_from(place, priority + 1);
+  detach_from(place, priority + 1, number);
+}
+
+bool has_tc_filter(unsigned device, TcHook hook, uint16_t number) {
+  libbpf_set_print(keep_warnings);
+  const bpf_tc_hook place = hook_of(device, hook);
+  for (uint32_t priority = 1; priority <= kLastPriority; ++priority) {
+    bpf_tc_opts filter{.sz = sizeof(filter), .handle = kFilterHandle + number, .priority = priority};
+    if (bpf_tc_query(&place, &filter) == 0) return true;
+  }
+  return false;
 }
 
 void detach_tc(unsigned device, TcHook hook) {
   libbpf_set_print(keep_warnings);
-  detach_from(hook_of(device, hook), 1);
+  detach_from(hook_of(device, hook), 1, 0);
 }
 
 Descriptor attach_socket_lookup(int program) {

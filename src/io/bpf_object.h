@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "io/inheritance.h"
-#include "packet/bytes.h"
+#include "io/mapping.h"
 
 struct bpf_object;
 
@@ -51,18 +51,29 @@ class BpfObject {
   BpfMap<Key, Value> map(const char* name) const {
     return BpfMap<Key, Value>(map_fd(name));
   }
+  // The entries of an array, for as long as this object lives.
+  template <typename Value>
+  std::span<Value> share(const char* name) {
+    const MutableBytes bytes = map_memory(name);
+    return {reinterpret_cast<Value*>(bytes.data()), bytes.size() / sizeof(Value)};
+  }
 
  private:
+  MutableBytes map_memory(const char* name);
   int map_fd(const char* name) const;
 
   std::unique_ptr<bpf_object, void (*)(bpf_object*)> object_;
+  std::vector<Mapping> mappings_;
 };
 
 enum class TcHook : uint8_t { kIngress, kEgress };
 
 // Puts `program` at a device's hook, in place of any that an earlier call put there, and as early as the
-// other filters allow. It stays when the process ends. Throws if the kernel refuses.
-void attach_tc(unsigned device, TcHook hook, int program, const std::string& device_name);
+// other filters allow. It stays when the process ends. Throws if the kernel refuses. Filters with different
+// numbers do not replace each other.
+void attach_tc(unsigned device, TcHook hook, int program, const std::string& device_name,
+               uint16_t number = 0);
+bool has_tc_filter(unsigned device, TcHook hook, uint16_t number);
 // The device's clsact qdisc stays, since others may use it.
 void detach_tc(unsigned device, TcHook hook);
 

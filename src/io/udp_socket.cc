@@ -263,6 +263,8 @@ Descriptor UdpSocket::bind(const Endpoint& local, const UdpOptions& options) {
   set_socket_buffers(fd.get(), options.buffer_bytes);
   // A datagram that is too large for its path is fragmented, not refused. IPv6 does that by default.
   set_socket_option(fd.get(), IPPROTO_IP, IP_MTU_DISCOVER, IP_PMTUDISC_DONT);
+  // What a forwarder's kernel tunnels has no checksum of its own (RFC 6935).
+  set_socket_option(fd.get(), SOL_UDP, UDP_NO_CHECK6_RX, 1);
   set_socket_option(fd.get(), SOL_UDP, UDP_GRO, options.offload ? 1 : 0);
   set_socket_option(fd.get(), SOL_SOCKET, SO_REUSEPORT, options.shared ? 1 : 0);
   const std::string failure = "cannot listen on UDP " + local.to_string();

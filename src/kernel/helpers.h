@@ -6,19 +6,26 @@
 
 #include <cstdint>
 
+#include "table/shared_slots.h"
+
 #define BPF_PROGRAM(kind) extern "C" [[gnu::section(kind)]]
 
 // Defines a map in the form that libbpf reads from the debug information.
-#define BPF_MAP(name, Key, Value, kind, entries)       \
-  extern "C" {                                         \
-  [[gnu::section(".maps")]] struct name##_definition { \
-    int (*type)[kind];                                 \
-    int (*key_size)[sizeof(Key)];                      \
-    int (*value_size)[sizeof(Value)];                  \
-    int (*max_entries)[entries];                       \
-  } name##_map;                                        \
-  }                                                    \
+#define BPF_MAP_WITH_FLAGS(name, Key, Value, kind, entries, flags) \
+  extern "C" {                                                     \
+  [[gnu::section(".maps")]] struct name##_definition {             \
+    int (*type)[kind];                                             \
+    int (*key_size)[sizeof(Key)];                                  \
+    int (*value_size)[sizeof(Value)];                              \
+    int (*max_entries)[entries];                                   \
+    int (*map_flags)[flags];                                       \
+  } name##_map;                                                    \
+  }                                                                \
   constexpr ff::bpf::Map<Key, Value> name { &name##_map }
+#define BPF_MAP(name, Key, Value, kind, entries) BPF_MAP_WITH_FLAGS(name, Key, Value, kind, entries, 0)
+// One that user space maps into its memory.
+#define BPF_SHARED_ARRAY(name, Value, entries) \
+  BPF_MAP_WITH_FLAGS(name, uint32_t, Value, BPF_MAP_TYPE_ARRAY, entries, BPF_F_MMAPABLE)
 
 namespace ff::bpf {
 
@@ -44,6 +51,10 @@ struct Map {
 
 inline uint32_t seconds_now() {
   return static_cast<uint32_t>(call<BPF_FUNC_ktime_get_coarse_ns, uint64_t>() / 1'000'000'000);
+}
+
+inline SlotsControl::Counts& counts_of(SlotsControl& control) {
+  return control.counts[call<BPF_FUNC_get_smp_processor_id, uint32_t>() % SlotsControl::kCounts];
 }
 
 }  // namespace ff::bpf

@@ -3,11 +3,17 @@
 //
 //   agent -> TUN device -> from_agent -> uplink's ingress -> netfilter -> server
 //   server -> netfilter -> leaving -> TUN device -> agent -> TUN device -> from_agent -> the same device
+//
+// The packets of a hold that the agent has lent them skip it:
+//
+//   tunnel -> arriving -> netfilter -> server -> netfilter -> leaving -> player
 #include <bit>
 
+#include "fabric/gate/lent_hold.h"
 #include "fabric/timing.h"
 #include "kernel/host_maps.h"
 #include "kernel/skb.h"
+#include "wire/tunnel.h"
 
 using namespace ff;
 using namespace ff::bpf;
@@ -26,13 +32,17 @@ constexpr auto kUdpFlowLifeS = static_cast<uint32_t>((kUdpIdle + kMargin) / 1s);
 }  // namespace
 
 BPF_MAP(devices, uint32_t, HostDevices, BPF_MAP_TYPE_ARRAY, 1);
+BPF_SHARED_ARRAY(control, SlotsControl, 1);
+BPF_SHARED_ARRAY(holds, LentHold, 1);
 BPF_MAP(tests, uint32_t, uint64_t, BPF_MAP_TYPE_ARRAY, 1);
 BPF_MAP(anycast, IpAddress, uint8_t, BPF_MAP_TYPE_HASH, 1);
 // By player: the device that its replies leave by, unless that is the uplink.
 BPF_MAP(exits, IpAddress, uint32_t, BPF_MAP_TYPE_LRU_HASH, 8 * kRecent);
 BPF_MAP(udp_flows, UdpPeer, UdpFlow, BPF_MAP_TYPE_LRU_HASH, kMostUdpFlows);
 // By the low bits of the player's port: the datagram that is on its way through netfilter.
-BPF_MAP(arriving, uint32_t, Flow, BPF_MAP_TYPE_ARRAY, kRecent);
+BPF_MAP(latest, uint32_t, Flow, BPF_MAP_TYPE_ARRAY, kRecent);
+// Set while a socket lookup is our own.
+BPF_MAP(is_asking, uint32_t, bool, BPF_MAP_TYPE_PERCPU_ARRAY, 1);
 // What a datagram's first fragment was rewritten to.
 BPF_MAP(fragments, FragmentKey, Endpoint, BPF_MAP_TYPE_LRU_HASH, kRecent);
 
@@ -104,9 +114,13 @@ bool has_connected_socket(__sk_buff* skb, const Skb& packet, const IpAddress& lo
     tuple.ipv6.sport = __builtin_bswap16(packet.source.port);
     tuple.ipv6.dport = __builtin_bswap16(packet.destination.port);
   }
+  bool* asking = is_asking.find(0);
+  if (asking == nullptr) return false;
+  *asking = true;
   bpf_sock* socket = call<BPF_FUNC_sk_lookup_udp, bpf_sock*>(
       skb, &tuple, packet.v4 ? sizeof(tuple.ipv4) : sizeof(tuple.ipv6), int64_t{BPF_F_CURRENT_NETNS},
       uint64_t{0});
+  *asking = false;
   if (socket == nullptr) return false;
   const bool connected = socket->state == BPF_TCP_ESTABLISHED;
   call<BPF_FUNC_sk_release>(socket);
@@ -116,7 +130,7 @@ bool has_connected_socket(__sk_buff* skb, const Skb& packet, const IpAddress& lo
 void follow_if_udp(__sk_buff* skb, Skb& packet, const Uplink& uplink) {
   const auto choose = [&](Endpoint& own) {
     note_udp_flow({packet.source, packet.destination.port}, packet.destination);
-    if (Flow* slot = arriving.find(packet.source.port % kRecent)) {
+    if (Flow* slot = latest.find(packet.source.port % kRecent)) {
       slot->client = packet.source;
       slot->service = packet.destination;
     }
@@ -127,11 +141,42 @@ void follow_if_udp(__sk_buff* skb, Skb& packet, const Uplink& uplink) {
   if (Endpoint to; for_whole_datagram(packet, to, choose)) packet.set_destination(to);
 }
 
+// Parses the packet that begins `at` bytes into `outer`, and counts it if it may pass without the agent.
+template <Direction kDirection>
+bool passes(__sk_buff* skb, const Skb& outer, uint32_t at, uint64_t token, bool& v4) {
+  SlotsControl* slots = control.find(0);
+  Packet packet;
+  if (slots == nullptr || !outer.parse(at, kDirection, packet)) return false;
+  if (!passes_lent_hold<kDirection>(
+          *slots, [](uint32_t index) { return holds.find(index); }, packet, token,
+          call<BPF_FUNC_ktime_get_boot_ns, uint64_t>())) {
+    return false;
+  }
+  const uint32_t each = skb->gso_size;
+  const uint64_t segments = each == 0 ? 1 : (packet.payload.size() + each - 1) / each;
+  SlotsControl::Counts& counts = counts_of(*slots);
+  __sync_fetch_and_add(kDirection == Direction::kToServer ? &counts.to_server : &counts.to_client, segments);
+  v4 = packet.flow.is_v4();
+  return true;
+}
+
 IpAddress address_of(const bpf_sk_lookup& lookup, const uint32_t& v4, const uint32_t (&v6)[4]) {
   constexpr uint32_t kInet = 2;
   const auto once = [](const uint32_t& word) { return *static_cast<const volatile uint32_t*>(&word); };
   if (lookup.family == kInet) return IpAddress::v4(__builtin_bswap32(once(v4)));
   return std::bit_cast<IpAddress>(std::array{once(v6[0]), once(v6[1]), once(v6[2]), once(v6[3])});
+}
+
+// A player's packet, at some device's ingress, goes on at the uplink's.
+int entering(__sk_buff* skb) {
+  const HostDevices* host = devices.find(0);
+  Skb packet(skb);
+  if (host == nullptr || !packet.read_ip()) return TC_ACT_SHOT;
+  const Uplink& uplink = packet.v4 ? host->v4 : host->v6;
+  follow_if_udp(skb, packet, uplink);
+  if (skb->ifindex == uplink.device) return TC_ACT_UNSPEC;
+  if (!packet.address_to(uplink.hardware_address)) return TC_ACT_SHOT;
+  return static_cast<int>(call<BPF_FUNC_redirect>(uplink.device, uint64_t{BPF_F_INGRESS}));
 }
 
 }  // namespace
@@ -150,7 +195,26 @@ BPF_PROGRAM("tc") int leaving(__sk_buff* skb) {
   } else if (const uint32_t* known = exits.find(packet.destination.address); !known || *known != device) {
     exits.put(packet.destination.address, device);
   }
+  if (bool v4 = false; passes<Direction::kToClient>(skb, packet, 0, 0, v4)) return TC_ACT_UNSPEC;
   return static_cast<int>(call<BPF_FUNC_redirect>(host->tun, uint64_t{0}));
+}
+
+// At every device's ingress. What it leaves reaches the agent's socket.
+BPF_PROGRAM("tc") int arriving(__sk_buff* skb) {
+  const HostDevices* host = devices.find(0);
+  Skb outer(skb);
+  alignas(4) std::array<uint8_t, TunnelHeader::kBytes> header{};
+  if (host == nullptr || !outer.read_ip() || outer.is_fragment || skb->gso_size != 0 ||
+      !outer.read_udp_ports() || outer.destination != host->fabric ||
+      !outer.load_whole(outer.udp_payload_at(), header) || !TunnelHeader::begins(header)) {
+    return TC_ACT_UNSPEC;
+  }
+  const uint32_t wrapping = outer.udp_payload_at() + TunnelHeader::kBytes;
+  bool v4 = false;
+  if (!passes<Direction::kToServer>(skb, outer, wrapping, TunnelHeader::read(header.data()).token, v4))
+    return TC_ACT_UNSPEC;
+  if (!outer.unwrap(wrapping, v4)) return TC_ACT_SHOT;
+  return entering(skb);
 }
 
 // At the TUN device's ingress.
@@ -159,15 +223,10 @@ BPF_PROGRAM("tc") int from_agent(__sk_buff* skb) {
   Skb packet(skb);
   if (host == nullptr || !packet.read_ip()) return TC_ACT_SHOT;
   if (count_if_test(packet)) return TC_ACT_STOLEN;
-  const Uplink& uplink = packet.v4 ? host->v4 : host->v6;
+  if (is_anycast(packet.destination.address)) return entering(skb);
 
-  if (is_anycast(packet.destination.address)) {
-    follow_if_udp(skb, packet, uplink);
-    if (!packet.push_ethernet(uplink.hardware_address)) return TC_ACT_SHOT;
-    return static_cast<int>(call<BPF_FUNC_redirect>(uplink.device, uint64_t{BPF_F_INGRESS}));
-  }
   const uint32_t* exit = exits.find(packet.destination.address);
-  const uint32_t device = exit != nullptr ? *exit : uplink.device;
+  const uint32_t device = exit != nullptr ? *exit : (packet.v4 ? host->v4 : host->v6).device;
   if (!packet.push_ethernet({})) return TC_ACT_SHOT;
   return static_cast<int>(call<BPF_FUNC_redirect_neigh>(device, nullptr, 0, uint64_t{0}));
 }
@@ -175,15 +234,14 @@ BPF_PROGRAM("tc") int from_agent(__sk_buff* skb) {
 // Where the kernel looks for a datagram's socket, after any NAT. It chooses nothing, and only learns which
 // address the socket's replies to this sender must come from.
 BPF_PROGRAM("sk_lookup") int delivering(bpf_sk_lookup* lookup) {
-  const HostDevices* host = devices.find(0);
-  if (host == nullptr || lookup->protocol != headers::kUdp || lookup->ingress_ifindex == host->tun)
-    return SK_PASS;
+  const bool* asking = is_asking.find(0);
+  if (lookup->protocol != headers::kUdp || asking == nullptr || *asking) return SK_PASS;
   const UdpPeer peer{
       {address_of(*lookup, lookup->remote_ip4, lookup->remote_ip6), __builtin_bswap16(lookup->remote_port)},
       static_cast<uint16_t>(*static_cast<volatile uint32_t*>(&lookup->local_port))};
   if (!is_anycast(address_of(*lookup, lookup->local_ip4, lookup->local_ip6))) {
     udp_flows.erase(peer);
-  } else if (const Flow* flow = arriving.find(peer.player.port % kRecent);
+  } else if (const Flow* flow = latest.find(peer.player.port % kRecent);
              flow != nullptr && flow->service.port != peer.server_port && flow->client == peer.player) {
     note_udp_flow(peer, flow->service);
   }

@@ -17,6 +17,8 @@ struct HostDevices {
   uint32_t tun = 0;
   Uplink v4;
   Uplink v6;
+  Endpoint fabric;  // The agent's, to which tunnels lead.
+  uint16_t unused = 0;
 };
 
 // A UDP flow as its server's socket sees it.
@@ -33,5 +35,8 @@ struct UdpFlow {
 
 // Each of a player's datagrams renews its entry, so a host with more flows loses only those at rest.
 constexpr uint32_t kMostUdpFlows = 1 << 17;
+
+// The connections that find no slot stay in user space.
+constexpr uint32_t kHoldSlots = 1 << 17;
 
 }  // namespace ff::bpf

@@ -4,7 +4,7 @@
 #include <linux/if_ether.h>
 
 #include "kernel/helpers.h"
-#include "packet/headers.h"
+#include "kernel/plain_packet.h"
 
 namespace ff::bpf {
 
@@ -25,6 +25,39 @@ class Skb {
     source.port = load_be<uint16_t>(ports.data());
     destination.port = load_be<uint16_t>(&ports[2]);
     return true;
+  }
+
+  // From `at` bytes into the IP packet to its end, which must be the end of the buffer too.
+  bool parse(uint32_t at, Direction direction, Packet& packet) const {
+    const uint32_t start = link_bytes() + at;
+    const auto copy = [&](uint32_t from, uint8_t* to, uint32_t size) {
+      return call<BPF_FUNC_skb_load_bytes>(skb_, start + from, to, size) == 0;
+    };
+    return at < total_bytes_ && parse_plain(copy, total_bytes_ - at, direction, packet);
+  }
+  uint32_t udp_payload_at() const { return transport_at_ + headers::kUdpBytes; }
+  template <size_t kSize>
+  bool load_whole(uint32_t at, std::array<uint8_t, kSize>& bytes) const {
+    return call<BPF_FUNC_skb_load_bytes>(skb_, link_bytes() + at, bytes.data(), kSize) == 0;
+  }
+
+  // Removes the first `size` bytes of the IP packet, and leaves the one that they enclose.
+  bool unwrap(uint32_t size, bool inner_v4) {
+    constexpr uint32_t kLonger = headers::kIpv6Bytes - headers::kIpv4Bytes;
+    const uint16_t type = __builtin_bswap16(inner_v4 ? ETH_P_IP : ETH_P_IPV6);
+    const uint32_t link = link_bytes();
+    if (inner_v4 != v4) {
+      if (call<BPF_FUNC_skb_change_proto>(skb_, type, uint64_t{0}) != 0) return false;
+      if (link == ETH_HLEN) store(offsetof(ethhdr, h_proto), &type, sizeof(type));
+      size = inner_v4 ? size - kLonger : size + kLonger;
+    }
+    return call<BPF_FUNC_skb_adjust_room>(skb_, -static_cast<int32_t>(size), BPF_ADJ_ROOM_MAC, uint64_t{0}) ==
+           0;
+  }
+
+  // It replaces an Ethernet header's destination, and gives a packet that has no link header one.
+  bool address_to(const std::array<uint8_t, 8>& to) {
+    return link_bytes() == 0 ? push_ethernet(to) : link_bytes() == ETH_HLEN && store(0, to.data(), ETH_ALEN);
   }
 
   // These two are for UDP, and keep the checksums right.
@@ -51,12 +84,12 @@ class Skb {
   template <size_t kSize>
   bool load(uint32_t at, std::array<uint8_t, kSize>& bytes) const {
     return call<BPF_FUNC_skb_load_bytes_relative>(skb_, at, bytes.data(), kSize, BPF_HDR_START_NET) == 0 ||
-           call<BPF_FUNC_skb_load_bytes>(skb_, link_bytes() + at, bytes.data(), kSize) == 0;
+           load_whole(at, bytes);
   }
   bool store(uint32_t at, const void* bytes, uint32_t size) {
     return call<BPF_FUNC_skb_store_bytes>(skb_, at, bytes, size, uint64_t{0}) == 0;
   }
-  // Nothing is padded yet at these hooks.
+  // Nothing is padded yet on the way out, and a tunnel's datagram is too long for that.
   uint32_t link_bytes() const { return skb_->len - total_bytes_; }
 
   bool read_ipv4() {

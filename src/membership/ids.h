@@ -27,6 +27,9 @@ enum class Revision : uint32_t { kNone = 0 };
 // never reused, and a node that is absent from a later revision has been retired.
 enum class NodeId : uint32_t { kNone = 0 };
 
+// Names one stay of a tuple at a host.
+enum class HoldId : uint32_t { kNone = 0 };
+
 constexpr Revision registered_at(NodeId id) { return Revision{static_cast<uint32_t>(id)}; }
 
 struct NodeInfo {

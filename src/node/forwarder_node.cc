@@ -3,6 +3,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "fabric/ingress/lent_routes.h"
 #include "fabric/startup_forwarder.h"
 #include "io/clock.h"
 #include "node/node.h"
@@ -61,6 +62,10 @@ class ForwarderNode final : public PacketLoop::Node, ForwarderPorts {
           "this forwarder was removed, or another process has registered with its number");
     }
     const Time next = forwarder_.tick(now);
+    if (LentRoutes* lent = forwarder_.lent_routes()) {
+      link_.offer_kernel(*lent, now);
+      last_heard_ = std::max(last_heard_, lent->busy_at());
+    }
     announce(leave_by_ ? Announcement::kWithdrawn : forwarder_.announcement(), now);
     if (leave_by_ && now >= std::min(*leave_by_, last_heard_ + kQuiet)) return std::nullopt;
     return next;

@@ -30,7 +30,8 @@ struct Welcome {
 };
 
 std::string describe(const LinkConfig& link) {
-  return fmt::format("{} {} {}", static_cast<int>(link.kind), link.listen.to_string(), link.interface);
+  return fmt::format("{} {} {} {}", static_cast<int>(link.kind), link.listen.to_string(), link.interface,
+                     link.in_kernel);
 }
 
 // What the descriptors, the table and the registration rest on, by its key in the node's file.

@@ -4,9 +4,11 @@
 #include <linux/if_ether.h>
 #include <netinet/in.h>
 #include <netpacket/packet.h>
+#include <sodium.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <bit>
 
 #include "packet/build.h"
 
@@ -18,6 +20,10 @@ namespace {
 // Addresses that stand for the Internet when the kernel is asked for a route. Nothing is sent to them.
 const IpAddress kAnyV4Player = IpAddress::v4(0x01000000);
 constexpr IpAddress kAnyV6Player{{0x20}};
+
+size_t hold_slots(const Config& config) {
+  return std::min<size_t>(std::bit_ceil(4 * config.settings.max_flows), bpf::kHoldSlots);
+}
 
 // A TCP segment and a datagram of each family, from an anycast address to itself.
 std::vector<std::vector<uint8_t>> make_tests(const std::vector<IpAddress>& anycast) {
@@ -51,14 +57,19 @@ HostHooks::HostHooks(const Config& config, const TunDevice& tun, Inheritance& in
     : tun_(tun),
       services_(config.settings.services),
       anycast_(addresses_of(services_)),
-      own_address_(config.node.address.address),
-      programs_({ff_bpf_host, ff_bpf_host_end}, {{"anycast_map", anycast_.size()}}, inheritance),
+      own_(config.node.address),
+      programs_({ff_bpf_host, ff_bpf_host_end},
+                {{"anycast_map", anycast_.size()}, {"holds_map", hold_slots(config)}}, inheritance),
+      holds_{programs_.share<SlotsControl>("control_map").data(), programs_.share<LentHold>("holds_map")},
       socket_lookups_(attach_socket_lookup(programs_.program("delivering"))),
       test_socket_(checked(socket(AF_PACKET, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0),
                            "cannot open a packet socket (it takes CAP_NET_RAW)")),
       tests_(make_tests(anycast_)) {
   for (const IpAddress& address : anycast_) programs_.map<IpAddress, uint8_t>("anycast_map").put(address, 0);
   remember(udp_flows);
+  if (holds_.control->mask != 0) return;  // A predecessor is using it.
+  holds_.control->mask = static_cast<uint32_t>(holds_.slots.size() - 1);
+  randombytes_buf(&holds_.control->seed, sizeof(holds_.control->seed));
 }
 
 void HostHooks::remember(const std::vector<Flow>& udp_flows) const {
@@ -75,15 +86,17 @@ void HostHooks::remember(const std::vector<Flow>& udp_flows) const {
 }
 
 std::optional<NetworkFault> HostHooks::restore() {
-  const unsigned tun = tun_.restore();
+  const unsigned tun = tun_index_ = tun_.restore();
   tun_.keep();
   if (!std::exchange(has_removed_old_rules_, true)) remove_old_rules(netlink_, tun, services_.size());
   for (const IpAddress& address : anycast_) netlink_.add_address(tun, address);
 
   const std::map<unsigned, Device> devices = list_devices();
-  std::erase_if(hooked_, [&](unsigned index) { return !devices.contains(index); });
+  for (std::set<unsigned>* known : {&hooked_, &unwraps_})
+    std::erase_if(*known, [&](unsigned index) { return !devices.contains(index); });
   std::set<unsigned> exits;
-  const bpf::HostDevices host{tun, find_uplink(true, devices, exits), find_uplink(false, devices, exits)};
+  const bpf::HostDevices host{tun, find_uplink(true, devices, exits), find_uplink(false, devices, exits),
+                              own_};
   programs_.map<uint32_t, bpf::HostDevices>("devices_map").put(0, host);
   hook(tun, devices.at(tun), TcHook::kIngress);
   for (const unsigned index : exits) hook(index, devices.at(index), TcHook::kEgress);
@@ -117,7 +130,7 @@ bpf::Uplink HostHooks::find_uplink(bool v4, const std::map<unsigned, Device>& de
     return {index, own ? own->source : *anycast, devices.at(index).hardware_address};
   }
   for (const auto& [index, device] : devices) {
-    if (had_default_route_.at(v4 ? 1 : 0) || std::ranges::count(device.addresses, own_address_) == 0)
+    if (had_default_route_.at(v4 ? 1 : 0) || std::ranges::count(device.addresses, own_.address) == 0)
       continue;
     const auto source = std::ranges::find(device.addresses, v4, &IpAddress::is_v4);
     exits.insert(index);
@@ -129,14 +142,14 @@ bpf::Uplink HostHooks::find_uplink(bool v4, const std::map<unsigned, Device>& de
 void HostHooks::hook(unsigned index, const Device& device, TcHook where) {
   if (device.is_loopback) return;
   const bool is_known = !hooked_.insert(index).second;
-  if (is_known && is_hooked(index, device, where)) return;
+  if (is_known && is_hooked(index, device, where)) return hook_tunnels(index, device);
   const int program = programs_.program(where == TcHook::kIngress ? "from_agent" : "leaving");
   // The second time it goes ahead of the filters that have been added since.
   for (int tries = 0; tries < 2; ++tries) {
     attach_tc(index, where, program, device.name);
     if (is_hooked(index, device, where)) {
       if (is_known) spdlog::warn("the agent's tc filter on {} had gone, and is back", device.name);
-      return;
+      return hook_tunnels(index, device);
     }
     detach_tc(index, where);
   }
@@ -144,6 +157,13 @@ void HostHooks::hook(unsigned index, const Device& device, TcHook where) {
       fmt::format("packets on {} do not reach the agent's tc filter: an `ingress` qdisc, or another filter, "
                   "is in the way",
                   device.name));
+}
+
+// Without this filter the agent unwraps the tunnels' packets itself.
+void HostHooks::hook_tunnels(unsigned index, const Device& device) {
+  if (index == tun_index_ || (!unwraps_.insert(index).second && has_tc_filter(index, TcHook::kIngress, 0)))
+    return;
+  attach_tc(index, TcHook::kIngress, programs_.program("arriving"), device.name);
 }
 
 // Listing the filters would not show what the others do, so packets are sent. One that the program misses is
@@ -171,7 +191,9 @@ bool HostHooks::is_hooked(unsigned index, const Device& device, TcHook where) co
 }
 
 void HostHooks::remove(const Config& config) {
-  for (const auto& [index, device] : list_devices()) detach_tc(index, TcHook::kEgress);
+  for (const auto& [index, device] : list_devices()) {
+    for (const TcHook where : {TcHook::kIngress, TcHook::kEgress}) detach_tc(index, where);
+  }
   Netlink netlink;
   remove_old_rules(netlink, 0, 0);
   netlink.remove_device(config.agent.servers.interface);  // Its addresses and routes go with it.

@@ -6,6 +6,7 @@
 #include <set>
 
 #include "control/config/config.h"
+#include "fabric/gate/lent_hold.h"
 #include "io/bpf_object.h"
 #include "io/devices.h"
 #include "io/netlink.h"
@@ -24,6 +25,8 @@ class HostHooks {
   // Puts right whatever is missing. Calling it again changes nothing, so a restart disturbs no packet.
   std::optional<NetworkFault> restore();
 
+  const SharedSlots<LentHold>& holds() const { return holds_; }
+
   static void remove(const Config& config);
 
  private:
@@ -31,18 +34,22 @@ class HostHooks {
   // Adds the devices that the default route uses to `exits`.
   bpf::Uplink find_uplink(bool v4, const std::map<unsigned, Device>& devices, std::set<unsigned>& exits);
   void hook(unsigned index, const Device& device, TcHook where);
+  void hook_tunnels(unsigned index, const Device& device);
   bool is_hooked(unsigned index, const Device& device, TcHook where) const;
 
   const TunDevice& tun_;
   const std::vector<Service> services_;
   const std::vector<IpAddress> anycast_;
-  const IpAddress own_address_;
+  const Endpoint own_;
   Netlink netlink_;
   BpfObject programs_;
+  SharedSlots<LentHold> holds_;
   Descriptor socket_lookups_;
   Descriptor test_socket_;
   std::vector<std::vector<uint8_t>> tests_;
-  std::set<unsigned> hooked_;                // By this process: the others may have an older program.
+  unsigned tun_index_ = 0;
+  std::set<unsigned> hooked_;  // By this process: the others may have an older program.
+  std::set<unsigned> unwraps_;
   std::array<bool, 2> had_default_route_{};  // For IPv6 and IPv4.
   bool has_removed_old_rules_ = false;
 };

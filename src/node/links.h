@@ -5,11 +5,14 @@
 #include <memory>
 
 #include "control/config/config.h"
+#include "fabric/ports.h"
 #include "io/inheritance.h"
 #include "io/network_watch.h"
 #include "wire/archive.h"
 
 namespace ff {
+
+class LentRoutes;
 
 // Its packets come from the players if it is a forwarder's, and from the game servers if an agent's.
 class Link {
@@ -29,6 +32,8 @@ class Link {
   virtual void flush() = 0;
   // Packets that the kernel refused or had no room for, and datagrams with a broken frame.
   virtual uint64_t drops() const = 0;
+  // A forwarder calls this at every tick. A link that has programs in the kernel gives it their memory.
+  virtual void offer_kernel(LentRoutes& /*routes*/, Time /*now*/) {}
   // For a successor: what it must know about the packets that are waiting.
   virtual void carry(Archive& archive) = 0;
 };
@@ -36,6 +41,7 @@ class Link {
 class AgentLink : public Link {
  public:
   virtual void send_to_server(uint16_t backend, Bytes packet) = 0;
+  virtual const SharedSlots<LentHold>* kernel_holds() const { return nullptr; }
   virtual std::optional<NetworkFault> fault() const { return std::nullopt; }
 };
 

@@ -6,6 +6,7 @@
 #include "io/tun.h"
 #include "node/host_hooks.h"
 #include "node/host_network.h"
+#include "node/kernel_tunnels.h"
 #include "node/links.h"
 #include "packet/fragment.h"
 
@@ -52,8 +53,14 @@ class TunForwarderLink final : public TunLink<Link> {
  public:
   TunForwarderLink(const Config& config, Inheritance& inheritance)
       : TunLink({config.players.value().interface, kForwarderMtu, config.threads > 1}, inheritance),
-        watch_([this, services = config.settings.services] {
+        kernel_(config,
+                [this, number = config.thread](const BpfObject& programs) {
+                  attach_tc(tun().restore(), TcHook::kEgress, programs.program("tunnelling"),
+                            "the TUN device", number);
+                }),
+        watch_([this, services = config.settings.services, number = config.thread] {
           route_players_to(tun(), services);
+          if (!has_tc_filter(tun().restore(), TcHook::kEgress, number)) kernel_.attach_again();
           return std::nullopt;
         }) {
     require_routes();
@@ -63,12 +70,14 @@ class TunForwarderLink final : public TunLink<Link> {
     require_routes();
     return TunLink::receive(now);
   }
+  void offer_kernel(LentRoutes& routes, Time now) override { kernel_.serve(routes, now); }
 
  private:
   void require_routes() const {
     if (const std::optional<NetworkFault> fault = watch_.fault()) throw std::runtime_error(fault->reason);
   }
 
+  KernelTunnels kernel_;
   NetworkWatch watch_;
 };
 
@@ -76,6 +85,7 @@ class TunAgentLink final : public TunLink<AgentLink> {
  public:
   TunAgentLink(const Config& config, Inheritance& inheritance, const std::vector<Flow>& udp_flows)
       : TunLink({config.agent.servers.interface}, inheritance),
+        in_kernel_(config.agent.servers.in_kernel),
         hooks_(config, tun(), inheritance, udp_flows),
         watch_([this] { return hooks_.restore(); }) {}
 
@@ -86,9 +96,13 @@ class TunAgentLink final : public TunLink<AgentLink> {
     if (packet.size() <= TunDevice::kUsualMtu || !is_plain_udp(packet)) return tun().send(packet);
     for_each_fragment(packet, ++fragmented_, [&](Bytes piece) { tun().send(piece); });
   }
+  const SharedSlots<LentHold>* kernel_holds() const override {
+    return in_kernel_ ? &hooks_.holds() : nullptr;
+  }
   std::optional<NetworkFault> fault() const override { return watch_.fault(); }
 
  private:
+  bool in_kernel_;
   uint32_t fragmented_ = 0;
   HostHooks hooks_;
   NetworkWatch watch_;

@@ -44,6 +44,21 @@ bool headers_match(Bytes one, Bytes other, bool v4) {
 
 }  // namespace
 
+Bytes with_finished_checksum(const Packet& packet, std::vector<uint8_t>& room) {
+  const headers::IpLayer ip = headers::read_ip(packet.bytes);
+  const size_t checksum_at = ip.header_bytes + (packet.flow.is_tcp() ? kTcpChecksumOffset : 6);
+  Checksum partial;
+  partial.add_pseudo_header(packet.flow.client.address, packet.flow.service.address, ip.protocol,
+                            packet.bytes.size() - ip.header_bytes);
+  if (load_be<uint16_t>(&packet.bytes[checksum_at]) != static_cast<uint16_t>(~partial.value()) ||
+      checksums_hold(packet)) {
+    return packet.bytes;
+  }
+  room.assign(packet.bytes.begin(), packet.bytes.end());
+  finish_checksum(room, ip.header_bytes, checksum_at);
+  return room;
+}
+
 void finish_checksum(MutableBytes packet, size_t from, size_t field_at) {
   if (field_at < from || field_at + 2 > packet.size()) return;
   const uint16_t checksum = Checksum().add(packet.subspan(from)).value();

@@ -53,4 +53,8 @@ class SegmentJoiner {
   bool ended_ = false;  // By a short or pushed segment.
 };
 
+// Between virtual devices a packet may still have the partial checksum that its sender left to the card.
+// Returns a finished copy in `room` of such a TCP or UDP packet, and any other as it is.
+Bytes with_finished_checksum(const Packet& packet, std::vector<uint8_t>& room);
+
 }  // namespace ff

@@ -12,9 +12,6 @@
 
 namespace ff {
 
-// Names one stay of a tuple at a host.
-enum class HoldId : uint32_t { kNone = 0 };
-
 struct Route {
   NodeId host = NodeId::kNone;
   HoldId hold = HoldId::kNone;  // kNone in a vote that the host has not confirmed.

@@ -60,6 +60,14 @@ def test_fields_have_the_names_of_the_source():
         assert [field.split(":")[0] for field in layout.split()] == members, name
 
 
+def test_a_kernels_tunnel_shows_its_header_and_packet():
+    header = "82 00 03 2e  00000005 00000007 0102030405060708"
+    inner = "4500001c 00000000 40110000 cb007102 c6336401  0fa0 0050 0008 0000"
+    (packet,) = dissect([bytes.fromhex(header + inner)])
+    assert shown(packet, r"flowfabric\.header\.(site|dscp|from|hold)") == ["3", "46", "5", "7"]
+    assert shown(packet, r"udp\.srcport") == ["7000", "4000"]
+
+
 def test_damage_is_marked(samples):
     good = bytes.fromhex(samples[0]["hex"])
     unknown_message = good[:-12] + b"\x7f" + good[-12:]

@@ -56,7 +56,7 @@ class NudgerTest : public testing::Test, AgentPorts {
   void restart_agent(Duration down_for) {
     table_.header().fenced_at = node_.now() - kBeat + kFenceAfter;
     node_.clocks.advance(node_.now() + down_for);
-    nudger_.emplace(node_, static_cast<AgentPorts&>(*this), table_);
+    nudger_.emplace(node_, static_cast<AgentPorts&>(*this), table_, lent_.emplace(node_, nullptr));
   }
 
   Hold& connect(uint16_t port, uint32_t via, Duration quiet_for = {}) {
@@ -115,6 +115,7 @@ class NudgerTest : public testing::Test, AgentPorts {
   HoldTable table_{{reinterpret_cast<uint8_t*>(memory_.data()), HoldTable::bytes_for(node_.settings)},
                    node_.settings,
                    {.owner = kHost.id}};
+  std::optional<LentHolds> lent_;
   std::optional<Nudger> nudger_;
   msg::View view_{};  // NOLINT(bugprone-throw-keyword-missing): its "exceptions" are nodes.
   bool in_touch_ = true;

@@ -1,13 +1,16 @@
 """Drives `flowfabric lab` as a user would, and opens sockets in its namespaces."""
 
 import concurrent.futures
+import contextlib
 import ctypes
 import json
 import os
+import signal
 import socket
 import subprocess
 import sys
 import time
+import tomllib
 from pathlib import Path
 
 HERE = Path(__file__).parent
@@ -34,6 +37,14 @@ def wait_until(condition, what, patience_s=20):
     while not condition():
         assert time.monotonic() < deadline, f"never happened: {what}"
         time.sleep(0.02)
+
+
+def processes_that_mention(text):
+    found = []
+    for path in Path("/proc").glob("[0-9]*/cmdline"):
+        with contextlib.suppress(OSError):
+            found += [int(path.parent.name)] if os.fsencode(text) in path.read_bytes() else []
+    return found
 
 
 class Lab:
@@ -110,6 +121,38 @@ class Lab:
 
     def forwarder_statuses(self, site):
         return [self.status(node) for node in self.info["forwarders"] if node["site"] == site]
+
+    def leave_kernel(self, site):
+        """Restarts the site's first forwarder and agent with `in_kernel = false`."""
+        forwarder = next(node for node in self.info["forwarders"] if node["site"] == site)
+        for node, table in ((forwarder, "[players]\n"), (self.backend(site, 0), "[servers]\n")):
+            config = Path(node["config"])
+            config.write_text(config.read_text().replace(table, table + "in_kernel = false\n"))
+        self.do("forwarder_crash", site=site, forwarder=0, restart_after_ms=0)
+        self.do("agent_restart", site=site, backend=0, restart_after_ms=0)
+
+        def is_back(node):
+            with contextlib.suppress(subprocess.CalledProcessError):
+                status = self.status(node)
+                return status["ready"] and status["packet_path"] == "user_space"
+            return False
+
+        wait_until(lambda: is_back(forwarder) and is_back(self.backend(site, 0)), "both are back")
+
+    @contextlib.contextmanager
+    def frozen(self, node):
+        processes = processes_that_mention(node["config"])
+        for process in processes:
+            os.kill(process, signal.SIGSTOP)
+        try:
+            yield
+        finally:
+            for process in processes:
+                os.kill(process, signal.SIGCONT)
+
+    @staticmethod
+    def fabric_port(node, key):
+        return tomllib.loads(Path(node["config"]).read_text())["node"][key].rpartition(":")[2]
 
     def backend(self, site, number):
         return [node for node in self.info["backends"] if node["site"] == site][number]

@@ -208,6 +208,7 @@ def test_a_wildcard_server_can_speak_first_under_a_new_agent(lab, family, action
         wait_until(lambda: shell(lab, f"tc filter show dev {TUN} ingress") != filter_before, "a new program")
         wait_until(lambda: server.sendto(b"news", player) and select.select([udp], [], [], 0.1)[0], "news", 2)
         assert udp.recv(100) == b"news"
+    wait_for_hosts(lab, 1)
 
 
 PASS_ALL = "bpf bytecode '1,6 0 0 1' classid 1:1"  # Like any filter that matches, it ends the search.

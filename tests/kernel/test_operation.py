@@ -1,15 +1,22 @@
 """BIRD's routes, restarts, and the lab's own housekeeping."""
 
 import json
-import os
 import socket
 import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
-from pathlib import Path
 
 import pytest
-from harness import BACKENDS, PROGRAM, TUN, Lab, assert_echoes, read_greeting, wait_until
+from harness import (
+    BACKENDS,
+    PROGRAM,
+    TUN,
+    Lab,
+    assert_echoes,
+    processes_that_mention,
+    read_greeting,
+    wait_until,
+)
 
 
 @pytest.fixture(scope="module")
@@ -135,16 +142,6 @@ def test_a_wrong_request_is_refused(lab, words, complaint):
     result = subprocess.run(lab.command(*words), capture_output=True, text=True, check=False)
     assert result.returncode == 2
     assert complaint in result.stderr
-
-
-def processes_that_mention(text):
-    found = []
-    for path in Path("/proc").glob("[0-9]*/cmdline"):
-        try:
-            found += [path] if os.fsencode(text) in path.read_bytes() else []
-        except OSError:
-            continue
-    return found
 
 
 def test_a_lab_touches_nothing_outside_and_leaves_nothing(tmp_path):

@@ -12,7 +12,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from containers import start_container
-from harness import BACKENDS, ECHO_PORT, SITES, TUN, Lab, read_greeting
+from harness import BACKENDS, ECHO_PORT, SITES, Lab, read_greeting
 
 LOST_SITE = 1
 PER_KIND = 40  # The chance that some kind has no connection to the lost site is under 1 in 10,000.
@@ -80,7 +80,11 @@ async def lose_site(lab, players, captures):
 
 def start_capture(lab, site, number):
     path = lab.folder / f"{site}-{number}.pcap"
-    options = ["-i", TUN, "-Q", "in", "-s", 128, "-Z", "root", "--immediate-mode", "-U", "-w", path]
+    # Netfilter sees a player's packet whether the agent or the kernel has unwrapped it.
+    rule = f"type filter hook prerouting priority raw; iifname eth0 tcp dport {ECHO_PORT} log group 1"
+    rule += " snaplen 128 queue-threshold 1;"
+    lab.run(f"backend {site} {number}", "nft", f"table inet capture {{ chain in {{ {rule} }}; }}")
+    options = ["-i", "nflog:1", "-s", 512, "-Z", "root", "--immediate-mode", "-U", "-w", path]
     capture = lab.start(f"backend {site} {number}", "tcpdump", *options, stderr=subprocess.PIPE)
     assert "listening" in capture.stderr.readline()
     return path

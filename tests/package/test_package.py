@@ -115,7 +115,8 @@ def test_the_example_needs_exactly_its_units_capabilities(root, program, shared,
     granted = set(re.search(r"^AmbientCapabilities=(.*)", unit_text(root, role), re.MULTILINE)[1].split())
     assert starts(program, role, config, granted)
     # Without CAP_PERFMON, the verifier of Linux 6.1 refuses the BPF programs, and later ones do not.
-    for capability in granted - {"CAP_PERFMON"}:
+    # A forwarder with no CAP_BPF tunnels in user space.
+    for capability in granted - {"CAP_PERFMON", "CAP_BPF" if role == "forwarder" else ""}:
         assert not starts(program, role, config, granted - {capability})
 
 

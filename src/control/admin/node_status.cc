@@ -101,6 +101,7 @@ json status_json(const ForwarderStatus& status, const ControlStatus& control) {
                  {"hosts_accepting", status.hosts_accepting},
                  {"closed_hosts", closed_hosts},
                  {"broken_paths", node_names(status.broken_paths, control)},
+                 {"packet_path", status.in_kernel ? "kernel" : "user_space"},
                  {"challenging", status.challenging}});
   return result;
 }
@@ -127,6 +128,7 @@ json status_json(const AgentStatus& status, const ControlStatus& control) {
                  {"in_touch", status.in_touch},
                  {"holds", status.holds},
                  {"broken_paths", node_names(status.broken_paths, control)},
+                 {"packet_path", status.in_kernel ? "kernel" : "user_space"},
                  {"holds_by_backend", status.holds_by_backend},
                  {"backends", backends}});
   return result;

@@ -35,6 +35,7 @@ struct LinkConfig {
   std::vector<Endpoint> peers;  // kUdp: the players' `gateways`, or the servers' one `link`.
   std::string interface;        // kTun and kXdp.
   bool generic = false;         // kXdp: not in the driver.
+  bool in_kernel = true;        // kTun and kXdp: open connections skip the process.
 
   bool operator==(const LinkConfig&) const = default;
 };

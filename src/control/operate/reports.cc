@@ -60,6 +60,7 @@ json backend_row(const SurveyedSite& site, const SurveyedHost& host, size_t posi
           {"weight", backend.weight},
           {"draining", backend.draining},
           {"healthy", field(live, "healthy")},
+          {"packet_path", field(host.status, "packet_path")},
           {"connections", field(live, "holds")}};
 }
 
@@ -105,7 +106,7 @@ json forwarder_report(const Survey& survey) {
                {"address", record.node.address.to_string()},
                {"draining", draining},
                {"seats", std::ranges::count(site.seating->seats, record.node.id, &Seat::holder)}};
-      for (const char* name : {"announcement", "seats_caught_up", "votes", "version", "keys"})
+      for (const char* name : {"announcement", "packet_path", "seats_caught_up", "votes", "version", "keys"})
         row[name] = field(status, name);
       rows.push_back(std::move(row));
     }

@@ -50,6 +50,8 @@ Post::Post(const Settings& settings, const NodeInfo& self, uint32_t life, const 
       paths_(self, clocks, peers, lanes),
       room_(settings.max_datagram - kTagBytes - envelope_bytes(self)) {}
 
+const Endpoint& Post::endpoint_of(const Peer& peer) const { return address_of(peer.info, self_.site); }
+
 size_t Post::largest_packet() const {
   constexpr size_t kEndpointBytes = 19;
   constexpr size_t kDataFieldsBytes = 9;

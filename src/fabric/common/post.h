@@ -11,6 +11,7 @@
 #include "packet/dscp.h"
 #include "table/pacing.h"
 #include "wire/datagram.h"
+#include "wire/tunnel_tokens.h"
 
 namespace ff {
 
@@ -83,9 +84,17 @@ class Post {
   void speak_as_caretaker() { is_caretaker_ = true; }
   bool has_sent() const { return has_sent_; }
 
-  void set_keys(const std::vector<ClusterKey>& keys) { sealer_.set_keys(keys); }
+  void set_keys(const std::vector<ClusterKey>& keys) {
+    sealer_.set_keys(keys);
+    tokens_.set_keys(keys);
+  }
   // For a node whose id outlives its process: `find_mark` gives a link's Peer::Link::mark, or null.
   void keep_marks(std::function<uint64_t*(NodeId, Channel)> find_mark) { find_mark_ = std::move(find_mark); }
+
+  // For a path that packets take without the post.
+  void ping(Peer& to) { transmit_empty(to, true); }
+  const Endpoint& endpoint_of(const Peer& peer) const;
+  const TunnelTokens& tokens() const { return tokens_; }
 
   const Paths& paths() const { return paths_; }
   // The largest player's packet whose datagram keeps within the limit, however it is relayed.
@@ -152,6 +161,7 @@ class Post {
   Ports& ports_;
   Counters& counters_;
   Sealer sealer_;
+  TunnelTokens tokens_{settings_.keys.cluster};
   Paths paths_;
   size_t room_;                  // For a batch that may yet be put in an envelope.
   std::vector<NodeId> watched_;  // The peers that owe us a pong, or that we owe one.

@@ -21,6 +21,7 @@ class Brake {
   bool holds_back(const Hold& hold, const Packet& reply) {
     return !cut_off_.empty() && is_unanswered(hold, reply);
   }
+  bool is_on() const { return !cut_off_.empty(); }
   void tick();
 
  private:

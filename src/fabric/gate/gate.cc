@@ -3,6 +3,7 @@
 #include "fabric/common/affinity.h"
 #include "fabric/common/numbers.h"
 #include "fabric/common/shares.h"
+#include "packet/offload.h"
 
 namespace ff {
 namespace {
@@ -34,8 +35,15 @@ Gate::Gate(Node& node, AgentPorts& ports, HoldTable& table, const Deposits& depo
       ports_(ports),
       table_(table),
       deposits_(deposits),
+      lent_(node, ports.kernel_holds()),
       pages_(node),
       sweeper_(node.settings.shards, kSweepLap, kScansPerSecond) {}
+
+Hold* Gate::find(const Key& key) {
+  Hold* hold = table_.find(key);
+  if (hold != nullptr) lent_.refresh(*hold);
+  return hold;
+}
 
 void Gate::on_admit(const msg::Admit& admit) {
   const Packet packet = parse_packet(admit.packet, Direction::kToServer);
@@ -47,6 +55,7 @@ void Gate::on_admit(const msg::Admit& admit) {
     return node_.post.send(admit.ingress, msg::Rejected{key.flow, floor()});
   }
   Hold* hold = table_.find(key);
+  if (hold != nullptr) lent_.take_back(*hold);
   // The route of a new TCP tuple waits for the server's answer, so that one message has its ISN too.
   const bool announces = hold != nullptr || !key.flow.is_tcp();
   if (hold == nullptr) {
@@ -155,7 +164,7 @@ void Gate::on_data(Peer& from, const msg::Data& data) {
   const Packet packet = parse_packet(data.packet, Direction::kToServer);
   if (packet.kind > PacketKind::kIcmpError || packet.is_syn())
     return node_.counters.add(Counter::kDropMalformed);
-  Hold* hold = table_.find(node_.hasher.key(packet.flow));
+  Hold* hold = find(node_.hasher.key(packet.flow));
   const msg::NotMine not_mine{packet.flow, data.hold, numbers_of(packet)};
   if (hold == nullptr || hold->id != data.hold) {
     node_.counters.add(Counter::kDropStray);
@@ -175,13 +184,25 @@ void Gate::on_data(Peer& from, const msg::Data& data) {
     if (was_connecting && hold->flow.is_tcp() && !hold->connecting()) node_.counters.add(Counter::kOpened);
     if (hold->attempt_server_isn != server_isn) announce(*hold);
     if (was_open && !hold->open()) announce_close(*hold);
-    if (packet.kind == PacketKind::kTcp) hold->came_through(from.info, packet.seq);
+    if (packet.kind != PacketKind::kIcmpError) hold->came_through(from.info, packet.seq);
     brake_.on_client_packet(*hold);
+    lent_.settle(*hold);
     return deliver(*hold, packet);
   }
   node_.counters.add(Counter::kDropOutOfWindow);
   if (hold->disowns(not_mine.numbers, to_seconds(node_.now())) && checksums_hold(packet))
     node_.post.send(from, not_mine);
+}
+
+// It may have been sent by anybody who has seen the flow, so it does not show that the forwarder lives.
+void Gate::on_tunnelled(Bytes datagram) {
+  const TunnelHeader header = TunnelHeader::read(datagram.data());
+  const Packet packet = parse_packet(datagram.subspan(TunnelHeader::kBytes), Direction::kToServer);
+  if (packet.kind > PacketKind::kUdp || !node_.post.tokens().accepts(header, packet.flow, node_.self.id))
+    return node_.counters.add(Counter::kDatagramUnauthenticated);
+  Peer* from = node_.peers.find(header.from);
+  if (from == nullptr) return node_.counters.add(Counter::kDatagramRetiredSender);
+  on_data(*from, {header.hold, with_finished_checksum(packet, mended_)});
 }
 
 void Gate::deliver(const Hold& hold, const Packet& packet) {
@@ -190,7 +211,7 @@ void Gate::deliver(const Hold& hold, const Packet& packet) {
 }
 
 void Gate::on_query(Peer& from, const msg::Query& query) {
-  if (Hold* hold = table_.find(node_.hasher.key(query.flow))) {
+  if (Hold* hold = find(node_.hasher.key(query.flow))) {
     if (hold->disowns(query.numbers, to_seconds(node_.now()))) {
       if (!may_miss_hosts(node_, query.relies_on))
         node_.post.send(from, msg::Absent{query.id, query.flow, Ballot::kNone, query.asker});
@@ -238,6 +259,7 @@ void Gate::on_server_packet(MutableBytes bytes) {
   const Packet packet = parse_packet(bytes, Direction::kToClient);
   if (packet.kind >= PacketKind::kTruncated) return node_.counters.add(Counter::kDropMalformed);
   Hold* hold = packet.kind <= PacketKind::kIcmpError ? table_.find(node_.hasher.key(packet.flow)) : nullptr;
+  if (hold != nullptr) lent_.take_back(*hold);
   if (hold != nullptr && brake_.holds_back(*hold, packet)) return node_.counters.add(Counter::kDropCutOff);
   if (hold != nullptr) follow_server(*hold, packet);
   if (packet.has(tcp::kSyn)) clamp_mss(bytes, node_.post.largest_packet());
@@ -257,6 +279,7 @@ void Gate::follow_server(Hold& hold, const Packet& packet) {
   hold.on_server_packet(packet, to_seconds(node_.now()));
   if (hold.isns() != before) announce(hold);
   if (was_open && hold.finished()) announce_close(hold);
+  lent_.settle(hold);
 }
 
 Peer* Gate::spreader(ShardId shard) const {
@@ -270,9 +293,11 @@ Peer* Gate::spreader(ShardId shard) const {
   return nullptr;
 }
 
-Time Gate::tick(bool fresh_view) {
+Time Gate::tick(bool fresh_view, bool host_is_sound) {
   quorum_in_sight_ = fresh_view && node_.peers.has_quorum();
   brake_.tick();
+  const bool lends = host_is_sound && !brake_.is_on();
+  lent_.tick(lends ? std::min(node_.now() + kKernelLease, table_.header().fenced_at) : Time{});
   bars_.tick();
   release_refused();
   // After an absence, packets are waiting that would have kept their holds.
@@ -294,10 +319,13 @@ size_t Gate::sweep(size_t stripe) {
   const Seconds now = to_seconds(node_.now());
   for (Hold& hold : records.subspan(first, end - first)) {
     if (hold.id == HoldId::kNone) continue;
+    lent_.refresh(hold);
     if (hold.open()) keep_alive(hold, now);
     const bool its_turn =
         (sweeper_.laps() + hold.flow.client.address.low32()) % kSweepsBetweenResidentNotices == 0;
     if (its_turn && !hold.connecting()) announce_resident(hold);
+    if (hold.ended(now)) lent_.take_back(hold);  // A last packet may just have kept it.
+    if (hold.lent) lent_.settle(hold);
     if (hold.ended(now)) let_go(hold);
   }
   return end - first;
@@ -312,6 +340,7 @@ void Gate::keep_alive(Hold& hold, Seconds now) {
     hold.heard_at += kKeepaliveInterval;  // The answer might find no route, and prove nothing by its absence.
     return;
   }
+  lent_.take_back(hold);  // The server's answer must come to us.
   if (hold.keepalives++ < kKeepalives) {
     node_.counters.add(Counter::kProbeKeepalive);
     send_to_server(hold, {.seq = hold.client_acked - 1, .ack = hold.server_acked, .flags = tcp::kAck});
@@ -324,6 +353,7 @@ void Gate::keep_alive(Hold& hold, Seconds now) {
 
 void Gate::let_go(Hold& hold) {
   const Key key = node_.hasher.key(hold.flow);
+  lent_.take_back(hold);
   table_.erase(key, hold);
   release(key);
 }
@@ -343,7 +373,9 @@ void Gate::reset_server(const Hold& hold) {
 }
 
 void Gate::abort_all() {
-  for (const Hold& hold : table_.records()) {
+  lent_.tick(Time{});
+  for (Hold& hold : table_.records()) {
+    if (hold.id != HoldId::kNone) lent_.take_back(hold);
     if (hold.id == HoldId::kNone || (hold.flow.is_tcp() && !hold.open())) continue;
     node_.notifier.reset(hold.flow, hold.server_next, Proof::kRetired, node_.self.id);
     if (hold.flow.is_tcp()) reset_server(hold);

@@ -9,6 +9,7 @@
 #include "fabric/gate/brake.h"
 #include "fabric/gate/deposits.h"
 #include "fabric/gate/hold_table.h"
+#include "fabric/gate/lent_holds.h"
 
 namespace ff {
 
@@ -21,15 +22,19 @@ class Gate {
   }
   void on_admit(const msg::Admit& admit);
   void on_data(Peer& from, const msg::Data& data);
+  // A datagram from a forwarder's kernel that this host's has left to us.
+  void on_tunnelled(Bytes datagram);
   void on_query(Peer& from, const msg::Query& query);
   void on_copy(Peer& from, const msg::Copy& copy);
   void on_server_packet(MutableBytes bytes);
-  Time tick(bool fresh_view);
+  // The kernel passes no packet unless `host_is_sound`.
+  Time tick(bool fresh_view, bool host_is_sound);
 
   // Resets both ends of every connection.
   void abort_all();
 
   bool has_storage() const { return ports_.reserve_table(table_.next_growth()); }
+  const LentHolds& lent() const { return lent_; }
   Backends& backends() { return backends_; }
   std::vector<size_t> holds_by_backend() const;
 
@@ -43,6 +48,8 @@ class Gate {
     HoldId id;
   };
 
+  // With what the kernel has seen of it.
+  Hold* find(const Key& key);
   Ballot floor() const { return node_.clocks.ballot() - kFloorLag; }
   bool past_drain(const Flow& flow, uint16_t backend) const;
   // Null if the client has been refused.
@@ -74,6 +81,8 @@ class Gate {
   HoldTable& table_;
   const Deposits& deposits_;
   Backends backends_;
+  LentHolds lent_;
+  std::vector<uint8_t> mended_;
   Brake brake_{node_};
   Bars bars_{node_};
   PageServer pages_;

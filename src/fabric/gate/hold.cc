@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "fabric/gate/window.h"
+
 namespace ff {
 namespace {
 
@@ -9,15 +11,9 @@ constexpr auto kAfterLastPacket = std::chrono::duration_cast<Seconds>(kLinger + 
 constexpr auto kAfterLastSyn = std::chrono::duration_cast<Seconds>(kSpan + kMargin);
 constexpr auto kAfterLastDatagram = std::chrono::duration_cast<Seconds>(kUdpIdle);
 
-// A packet outside these distances is dropped, and TCP sends it again if it was genuine.
-constexpr uint32_t kNear = 1U << 20;
 constexpr uint32_t kLargestSyn = 1U << 16;
-constexpr uint32_t kLargestWindow = 1U << 26;
 
-bool between(uint32_t value, uint32_t first, uint32_t last) { return value - first <= last - first; }
-void advance(uint32_t& value, uint32_t to) {
-  if (static_cast<int32_t>(to - value) > 0) value = to;
-}
+using namespace window;
 
 }  // namespace
 
@@ -25,6 +21,11 @@ void Hold::hear_client(Seconds now) {
   heard_at = now;
   keepalives = 0;
   keep_until = std::max(keep_until, now + (flow.is_tcp() ? kAfterLastPacket : kAfterLastDatagram));
+}
+
+void Hold::on_unseen_packets(Seconds client, Seconds server) {
+  if (client > heard_at) hear_client(client);
+  if (!flow.is_tcp()) keep_until = std::max(keep_until, server + kAfterLastDatagram);
 }
 
 void Hold::on_admit(const Packet& packet, Seconds now) {
@@ -68,13 +69,13 @@ bool Hold::is_exact_reset(const Packet& packet) const {
   return packet.has(tcp::kRst) && (packet.seq == client_acked || packet.seq == client_next);
 }
 
+uint32_t Hold::lag() const { return lagging ? kMostLag : 0; }
+
 bool Hold::in_window(const Packet& packet) const {
   if (state == State::kNone) return false;
   // TCP judges a RST by its sequence number alone, and some firewalls put nothing sensible in its ack.
   if (is_exact_reset(packet)) return true;
-  const uint32_t reach = packet.has(tcp::kRst) ? kNear : kLargestWindow;
-  if (!between(packet.seq, client_acked - reach, client_next + reach)) return false;
-  return !packet.has(tcp::kAck) || between(packet.ack, server_acked - kNear, server_next);
+  return fits_client(*this, packet, lag());
 }
 
 // A client that is being heard has not moved on, and its packets must not wait for a straggler's lookup.
@@ -86,7 +87,7 @@ bool Hold::disowns(const msg::Numbers& numbers, Seconds now) const {
     return false;
   if (state == State::kNone) return true;
   const bool near = between(seq, client_acked - kLargestWindow, client_next + kLargestWindow);
-  return !between(ack, server_acked - (near ? kNear : 0), server_next);
+  return !between(ack, server_acked - (near ? kNear : 0), server_next + lag());
 }
 
 bool Hold::is_confirmed_by(const Packet& packet) const {
@@ -111,6 +112,7 @@ bool Hold::on_client_packet(const Packet& packet, Seconds now) {
     server_acked = packet.ack;
     server_next = latest ? attempt_server_next : packet.ack;
     client_fin = false;
+    lagging = false;
     server_fin = latest && attempt_server_fin;
     attempt = Attempt::kNone;
     state = State::kOpen;
@@ -126,8 +128,7 @@ bool Hold::on_client_packet(const Packet& packet, Seconds now) {
     if (is_exact_reset(packet)) follow_reset();
     return true;
   }
-  advance(client_next, packet.end_seq());
-  if (packet.has(tcp::kAck)) advance(server_acked, packet.ack);
+  follow_client(*this, packet);
   client_fin |= packet.has(tcp::kFin);
   finish_if_both_closed();
   return true;
@@ -190,7 +191,7 @@ void Hold::follow_server(const Packet& packet, Seconds now) {
       between(packet.seq, server_acked - kLargestWindow, server_acked - kNear)) {
     server_acked = packet.seq;
   }
-  if (!between(packet.seq, server_acked - kNear, server_next + kLargestWindow)) return;
+  if (!fits_server(*this, packet)) return;
   if (packet.has(tcp::kRst)) {
     if (open() && between(packet.seq, server_acked, server_next)) {
       state = State::kAborted;
@@ -200,9 +201,7 @@ void Hold::follow_server(const Packet& packet, Seconds now) {
   }
   if (state == State::kAborted) state = State::kOpen;  // The server did not take the RST.
   if (attempt == Attempt::kSent) attempt = Attempt::kTurnedDown;
-  advance(server_next, packet.end_seq());
-  if (packet.has(tcp::kAck)) advance(client_acked, packet.ack);
-  advance(client_next, client_acked);
+  window::follow_server(*this, packet);
   server_fin |= packet.has(tcp::kFin);
   finish_if_both_closed();
 }

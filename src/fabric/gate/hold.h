@@ -29,8 +29,10 @@ struct Hold {
   bool awaited : 1;     // It is being nudged, and the client has not resumed since the gap.
   SiteId via_site : 4;  // Of `via`, which may have been replaced long since.
   bool attempt_server_fin : 1;
-  uint8_t keepalives : 7;  // Sent since the client was last heard.
+  uint8_t keepalives : 5;  // Sent since the client was last heard.
   bool one_isn : 1;        // It has had no SYN but that of latest_isn().
+  bool lent : 1;           // The kernel has it too, and may know of later packets.
+  bool lagging : 1;        // The kernel did know of some, so the numbers may be behind for good.
   NodeId via;              // The forwarder that tunnelled the client's last packet.
 
   Seconds heard_at;
@@ -54,6 +56,8 @@ struct Hold {
   // Whether the client is replying to the server for the first time, which a forged sender cannot do.
   bool is_confirmed_by(const Packet& packet) const;
   void on_server_packet(const Packet& packet, Seconds now);
+  // The kernel passed each end's last packet then.
+  void on_unseen_packets(Seconds client, Seconds server);
 
   void came_through(const NodeInfo& forwarder, uint32_t seq) {
     via = forwarder.id;
@@ -93,6 +97,7 @@ struct Hold {
   void follow_udp_server(const Packet& packet, Seconds now);
   void follow_server(const Packet& packet, Seconds now);
   bool is_exact_reset(const Packet& packet) const;
+  uint32_t lag() const;
   bool in_window(const Packet& packet) const;
   void finish_if_both_closed();
 };

@@ -51,10 +51,11 @@ bool half_open(const Hold& hold) {
 
 }  // namespace
 
-Nudger::Nudger(Node& node, AgentPorts& ports, HoldTable& table)
+Nudger::Nudger(Node& node, AgentPorts& ports, HoldTable& table, const LentHolds& lent)
     : node_(node),
       ports_(ports),
       table_(table),
+      lent_(lent),
       ticked_at_(node.now()),
       busy_{kBusyRounds, kBusyInterval, {}},
       quiet_{kQuietRounds, kQuietInterval, {}},
@@ -138,10 +139,12 @@ Time Nudger::search() {
 
 void Nudger::enlist(const Gap& gap, uint32_t record) {
   Hold& hold = table_.records()[record];
+  if (hold.id == HoldId::kNone || (!gap.sites.has(hold.via_site) && !gap.forwarders.contains(hold.via)))
+    return;
+  if (hold.flow.is_tcp()) lent_.take_back(hold);  // So that we see its client resume.
   const bool heard_lately = hold.heard_at + kBusyWithin >= to_seconds(node_.now());
   const bool watch = heard_lately && half_open(hold);
   if (!(watch || established(hold)) || hold.awaited) return;
-  if (!gap.sites.has(hold.via_site) && !gap.forwarders.contains(hold.via)) return;
   const bool busy = heard_lately || hold.server_acked != hold.server_next;
   Queue& queue = watch ? half_open_ : (busy ? busy_ : quiet_);
   if (queue.nudges.size() >= (watch ? kMostWatched : kMostNudges)) return;
@@ -197,6 +200,7 @@ Time Nudger::serve(Queue& queue) {
     queue.nudges.pop();
     Hold& hold = table_.records()[nudge.record];
     if (hold.id != nudge.id) continue;
+    lent_.refresh(hold);
     if (now - nudge.due < kPointlessAfter && send_round(nudge, hold, &queue == &busy_) &&
         --nudge.rounds_left > 0) {
       nudge.due += queue.interval;

@@ -9,13 +9,14 @@
 
 #include "fabric/common/node.h"
 #include "fabric/gate/hold_table.h"
+#include "fabric/gate/lent_holds.h"
 #include "table/pacing.h"
 
 namespace ff {
 
 class Nudger {
  public:
-  Nudger(Node& node, AgentPorts& ports, HoldTable& table);
+  Nudger(Node& node, AgentPorts& ports, HoldTable& table, const LentHolds& lent);
 
   // `node.peers` can be believed only with a fresh view.
   Time tick(bool fresh_view);
@@ -64,6 +65,7 @@ class Nudger {
   Node& node_;
   AgentPorts& ports_;
   HoldTable& table_;
+  const LentHolds& lent_;
 
   Time ticked_at_;
   bool fresh_view_ = false;

@@ -77,8 +77,9 @@ void Ingress::steer_group(Group group, Time received) {
   const auto& [packet, key, cached, host] = staged;
   if (!has_tuple(packet)) return handle_other(packet, received);
   if (cached == nullptr) return steer_unrouted(packet, key, received);
-  if (tunnel(packet, key, received, {cached->host, cached->hold}, host) && !packet.has(tcp::kRst))
-    cache_.renew(*cached);
+  if (!tunnel(packet, key, received, {cached->host, cached->hold}, host) || packet.has(tcp::kRst)) return;
+  cache_.renew(*cached);
+  if (cache_.lent().in_use()) cache_.lent().lend(packet, *host, cached->hold);
 }
 
 [[gnu::always_inline]] inline bool Ingress::tunnel(const Packet& packet, const Key& key, Time received,

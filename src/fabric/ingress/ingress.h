@@ -24,6 +24,7 @@ class Ingress {
   Lookups& lookups() { return lookups_; }
   MovedPackets& moved() { return moved_; }
   LostClients& lost() { return lost_; }
+  LentRoutes& lent_routes() { return cache_.lent(); }
   const RouteCache& cache() const { return cache_; }
   bool challenging() const { return openings_.wants_repeats(); }
 

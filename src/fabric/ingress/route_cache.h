@@ -3,6 +3,7 @@
 #pragma once
 
 #include "fabric/common/node.h"
+#include "fabric/ingress/lent_routes.h"
 #include "fabric/ingress/unconfirmed_shares.h"
 #include "table/flow_table.h"
 #include "table/pacing.h"
@@ -31,6 +32,7 @@ class RouteCache {
 
   CachedRoute* find(const Key& key) const {
     CachedRoute* cached = table_.find(key);
+    if (cached != nullptr && lent_.in_use()) note_kernels_use(key.flow, *cached);
     return cached == nullptr || expired(*cached) ? nullptr : cached;
   }
   // Only for a packet that has gone to the host, and will keep its hold too.
@@ -41,7 +43,9 @@ class RouteCache {
   // When the cache is full, each packet asks the local home.
   void put(const Key& key, Route route) {
     ++changes_;
-    if (CachedRoute* cached = table_.find(key)) {
+    CachedRoute* cached = table_.find(key);
+    if (cached == nullptr || Route{cached->host, cached->hold} != route) lent_.take_back(key.flow);
+    if (cached != nullptr) {
       *cached = {route.host, route.hold, ticks(), cached->share};
     } else if (table_.size() < node_.settings.max_flows) {
       table_.add(key, {route.host, route.hold, ticks(), Share::kNone});
@@ -50,6 +54,7 @@ class RouteCache {
 
   void erase(const Key& key, Route route) {
     ++changes_;
+    lent_.take_back(key.flow);
     table_.erase(key, [&](const CachedRoute& cached) { return Route{cached.host, cached.hold} == route; });
   }
 
@@ -57,13 +62,17 @@ class RouteCache {
     ++changes_;
     elapsed_ = elapsed();
     ticked_at_ = node_.now();
-    return sweeper_.run(node_.now(), [this](ShardId shard) {
+    return std::min(lent_.tick(), sweeper_.run(node_.now(), [this](ShardId shard) {
       const size_t scanned = table_.size(shard);
-      table_.sweep(shard, [this](const auto&, const CachedRoute& cached) { return !expired(cached); });
+      table_.sweep(shard, [this](const auto& flow, CachedRoute& cached) {
+        if (expired(cached) && lent_.in_use()) note_kernels_use(flow.unpack(), cached);
+        return !expired(cached);
+      });
       return scanned;
-    });
+    }));
   }
 
+  LentRoutes& lent() { return lent_; }
   const Table& table() const { return table_; }
 
  private:
@@ -79,8 +88,15 @@ class RouteCache {
     return static_cast<uint16_t>(ticks() - cached.used_at);
   }
   bool expired(const CachedRoute& cached) const { return ticks_since_use(cached) > kLifetime / kTick; }
+  void note_kernels_use(const Flow& flow, CachedRoute& cached) const {
+    const std::optional<Time> used = lent_.last_use(flow);
+    if (!used) return;
+    if (const int64_t ago = (node_.now() - *used) / kTick; ago < ticks_since_use(cached))
+      cached.used_at = static_cast<uint16_t>(ticks() - ago);
+  }
 
   Node& node_;
+  LentRoutes lent_{node_};
   Table table_;
   Sweeper sweeper_;
   uint64_t changes_ = 0;

@@ -1,0 +1,79 @@
+/* One slot of the table that an agent shares with the kernel (src/fabric/gate/lent_hold.h). A forwarder's routes
+ * use the same slots, with no number.
+ *
+ * Programs on LENDING cores take packets of hold 1, each step on its own. The agent lends that hold, takes it
+ * back, and gives the slot to hold 2; or it stops at any step, and time goes on. */
+
+#define NO_LEASE 1
+#define NO_RECHECK 2
+#define READ_BEFORE_REMOVAL 3
+#define PLAIN_STORE 4
+#ifndef MUTANT
+#define MUTANT 0
+#endif
+
+#define LEASE 1
+#define FENCE 3        /* After so long a silence, the host's holds have ended. */
+#define SECOND_START 9 /* Hold 2's sequence number. */
+
+byte now, heard, until;
+byte version, key, number; /* The slot. */
+byte stored;               /* Hold 1's number in the agent's table. */
+bool taken_back;
+
+inline turn() { atomic { if :: now - heard < FENCE -> heard = now; until = now + LEASE :: else fi } }
+
+active proctype agent() {
+  key = 1;
+  number = 0;
+  version++;
+  turn();
+#if MUTANT == READ_BEFORE_REMOVAL
+  stored = number;
+  version++;
+#else
+  version++;
+  stored = number;
+#endif
+  taken_back = true;
+  key = 2;
+  number = SECOND_START;
+  version++;
+  turn();
+  assert(number == SECOND_START)
+}
+
+active proctype clock() {
+end:
+  do
+  :: atomic { now < FENCE + 2 -> now++ }
+  od
+}
+
+active [LENDING] proctype program() {
+  byte seen, before, mine = _pid;
+  bool had_ended, moved;
+  atomic {
+    had_ended = taken_back || now - heard >= FENCE;
+    if
+    :: MUTANT != NO_LEASE && now >= until -> goto leave
+    :: else
+    fi
+  }
+  seen = version;
+  if :: seen % 2 == 0 || key != 1 -> goto leave :: else fi;
+  before = number;
+  if :: version != seen -> goto leave :: else fi;
+  atomic {
+    moved = before >= mine || number == before || MUTANT == PLAIN_STORE;
+    if :: moved && before < mine -> number = mine :: else fi
+  }
+  if :: !moved || (MUTANT != NO_RECHECK && version != seen) -> goto leave :: else fi;
+
+  /* The packet passes: its hold had not ended when it came, and the agent will not miss its number. */
+  assert(!had_ended);
+end_wait:
+  taken_back -> assert(stored >= mine);
+leave:
+  skip
+}

@@ -1,0 +1,43 @@
+// Lends the kernel those holds that are merely open, and takes them back. Without memory it lends nothing.
+#pragma once
+
+#include "fabric/common/node.h"
+#include "fabric/gate/hold.h"
+#include "fabric/gate/lent_hold.h"
+
+namespace ff {
+
+class LentHolds {
+ public:
+  LentHolds(Node& node, const SharedSlots<LentHold>* slots)
+      : node_(node), slots_(slots != nullptr ? *slots : SharedSlots<LentHold>{}) {}
+
+  bool in_use() const { return bool{slots_}; }
+
+  // Before a hold is read: it gets what the kernel has seen.
+  void refresh(Hold& hold) const {
+    if (hold.lent) fetch(hold, false);
+  }
+  // Before a hold is changed other than by a client's packet.
+  void take_back(Hold& hold) const {
+    if (hold.lent) fetch(hold, true);
+  }
+  // After either: the kernel has the hold if it is merely open, and otherwise not.
+  void settle(Hold& hold) const {
+    if (slots_) lend_or_take_back(hold);
+  }
+
+  // The kernel passes nothing after `until`.
+  void tick(Time until);
+
+ private:
+  void fetch(Hold& hold, bool takes_back) const;
+  void lend_or_take_back(Hold& hold) const;
+  void adopt(Hold& hold, const LentHold& lent) const;
+
+  Node& node_;
+  SharedSlots<LentHold> slots_;
+  Time count_at_{};
+};
+
+}  // namespace ff

@@ -1,0 +1,77 @@
+// A route as the kernel has it, and what the kernel does with it: it tunnels an ordinary packet to a host
+// that is alive and directly reachable, and leaves any other to the ingress. This file compiles for both.
+#pragma once
+
+#include "fabric/timing.h"
+#include "packet/parse.h"
+#include "table/shared_slots.h"
+#include "wire/tunnel.h"
+
+namespace ff {
+
+struct alignas(32) LentHost {
+  static constexpr uint32_t kPlaces = 1 << 15;
+  static uint32_t place_of(uint32_t tag) { return tag % kPlaces; }
+
+  Endpoint endpoint;
+  uint32_t tag;  // Its place and how often that has been given out, or 0 while its packets are the ingress's.
+  uint32_t is_used;  // Set by the kernel, so that the path gets checked.
+};
+
+struct LentRoute {
+  // No host has this tag. Joined segments are the ingress's, and the packets that follow must not overtake
+  // them.
+  static constexpr uint32_t kGivenBack = LentHost::kPlaces;
+
+  bool is_younger_than(Duration age, uint32_t now) const {
+    return static_cast<int32_t>(now - load_once(head.heard_at)) < SlotTime::ticks_in(age);
+  }
+  // A host keeps a tuple for longer than this after its last packet.
+  bool has_expired(uint32_t now) const { return !is_younger_than(kLinger, now); }
+
+  SlotHead head;
+  uint64_t token;
+  HoldId hold;
+  uint32_t host_tag;
+};
+static_assert(sizeof(LentRoute) == 64);
+
+// What all of a forwarder's tunnels share.
+struct TunnelSource {
+  Endpoint endpoint;
+  SiteId site;
+  NodeId id;
+  uint32_t largest_packet;
+};
+
+struct Tunnel {
+  Endpoint to;
+  TunnelHeader header;
+  LentRoute* route;
+  LentHost* host;
+
+  // Only once the packet is sure to go, and so to keep the host's hold too.
+  void note_use(uint64_t now_ns) const {
+    if (const uint32_t now = SlotTime::of_ns(now_ns); load_once(route->head.heard_at) != now)
+      store_once(route->head.heard_at, now);
+    if (load_once(host->is_used) == 0) store_once(host->is_used, uint32_t{1});
+  }
+};
+
+// For a TCP or UDP packet. It fills in all but the header's sender.
+template <typename SlotAt, typename HostAt>
+bool find_tunnel(const SlotsControl& control, SlotAt slot_at, HostAt host_at, const Packet& packet,
+                 uint64_t now_ns, Tunnel& tunnel) {
+  if (packet.has(tcp::kSyn | tcp::kRst) || !control.is_leased(now_ns)) return false;
+  uint32_t version = 0;
+  LentRoute* route = find_slot(control, SlotKey::of(packet.flow), slot_at, version);
+  if (route == nullptr || route->has_expired(SlotTime::of_ns(now_ns))) return false;
+  const uint32_t tag = load_once(route->host_tag);
+  LentHost* host = host_at(LentHost::place_of(tag));
+  if (host == nullptr || load_once(host->tag) != tag) return false;
+  order_loads();
+  tunnel = {host->endpoint, {.hold = load_once(route->hold), .token = load_once(route->token)}, route, host};
+  return route->head.is_still(version) && load_once(host->tag) == tag;
+}
+
+}  // namespace ff

@@ -1,0 +1,135 @@
+#include "fabric/ingress/lent_routes.h"
+
+#include <atomic>
+
+namespace ff {
+namespace {
+
+// Health also changes with no news, as a silence grows.
+constexpr Duration kReviewGap = kBeat / 5;
+// These pings have no datagram to ride on. A broken path is still left before TCP's second resend.
+constexpr Duration kPingGap = 3 * kBeat;
+// More of its stream is likely to be waiting, and must not be overtaken.
+constexpr size_t kFullSegmentBytes = 1200;
+constexpr Duration kBulkEndsAfter = 4 * kBeat;
+
+}  // namespace
+
+void LentRoutes::use(const RouteMemory& memory) {
+  if (in_use()) {
+    memory_.routes.lease_until(Time{});
+    count();
+  }
+  const RouteMemory old = std::exchange(memory_, memory);
+  if (!in_use()) return;
+  *memory_.source = {node_.self.address, node_.self.site, node_.self.id,
+                     static_cast<uint32_t>(node_.post.largest_packet())};
+  std::ranges::copy(old.hosts, memory_.hosts.begin());
+  const uint32_t now = SlotTime::of(node_.now());
+  for (const LentRoute& route : old.routes.slots) {
+    if (route.head.in_use() && !route.has_expired(now)) add(route);
+  }
+  left_out_ = 0;
+  if (old.routes) return;
+  hosts_.clear();
+  free_tags_.clear();
+  for (uint32_t place = 1; place < memory_.hosts.size(); ++place) free_tags_.push_back(place);
+}
+
+void LentRoutes::lend(const Packet& packet, Peer& host, HoldId hold) {
+  const Flow& flow = packet.flow;
+  const bool is_bulk = flow.is_tcp() && packet.payload.size() >= kFullSegmentBytes;
+  const uint32_t tag = is_bulk ? LentRoute::kGivenBack : tag_of(host);
+  if (tag == 0) return;
+  const SlotKey key = SlotKey::of(flow);
+  const uint32_t now = SlotTime::of(node_.now());
+  if (LentRoute* lent = memory_.routes.find(key)) {
+    const uint32_t lent_tag = load_once(lent->host_tag);
+    if (lent_tag == tag && lent->hold == hold) return store_once(lent->head.heard_at, now);
+    if (lent_tag == LentRoute::kGivenBack && lent->is_younger_than(kBulkEndsAfter, now)) return;
+    SharedSlots<LentRoute>::remove(*lent);
+  }
+  add({{.heard_at = now, .key = key},
+       node_.post.tokens().make(flow, node_.self.id, host.info.id, hold),
+       hold,
+       tag});
+}
+
+void LentRoutes::add(const LentRoute& route) {
+  const uint32_t now = SlotTime::of(node_.now());
+  if (!memory_.routes.add(route, [&](const LentRoute& other) { return other.has_expired(now); })) ++left_out_;
+}
+
+void LentRoutes::take_back(const Flow& flow) const {
+  if (!in_use()) return;
+  if (LentRoute* lent = memory_.routes.find(SlotKey::of(flow))) SharedSlots<LentRoute>::remove(*lent);
+}
+
+void LentRoutes::take_back_all() {
+  if (!in_use()) return;
+  for (const auto& [id, host] : hosts_) release(host);
+  hosts_.clear();
+}
+
+std::optional<Time> LentRoutes::last_use(const Flow& flow) const {
+  const LentRoute* lent = in_use() ? memory_.routes.find(SlotKey::of(flow)) : nullptr;
+  if (lent == nullptr) return std::nullopt;
+  return std::min(SlotTime::time_of(load_once(lent->head.heard_at), node_.now()), node_.now());
+}
+
+uint32_t LentRoutes::tag_of(Peer& peer) {
+  if (const auto known = hosts_.find(peer.info.id); known != hosts_.end()) return known->second.tag;
+  if (free_tags_.empty()) return 0;
+  Host& host = hosts_[peer.info.id] = {free_tags_.front(), node_.now()};
+  free_tags_.pop_front();
+  memory_.hosts[LentHost::place_of(host.tag)].endpoint = node_.post.endpoint_of(peer);
+  std::atomic_thread_fence(std::memory_order_release);
+  review(peer, host);
+  return host.tag;
+}
+
+// The place's next tag matches none of the routes that still name it.
+void LentRoutes::release(const Host& host) {
+  store_once(memory_.hosts[LentHost::place_of(host.tag)].tag, uint32_t{0});
+  free_tags_.push_back(host.tag + LentHost::kPlaces);
+}
+
+void LentRoutes::review(Peer& peer, Host& host) {
+  LentHost& lent = memory_.hosts[LentHost::place_of(host.tag)];
+  const bool is_direct = node_.peers.alive(peer) && &node_.post.paths().next_hop(peer, {}) == &peer;
+  if (const uint32_t tag = is_direct ? host.tag : 0; lent.tag != tag) store_once(lent.tag, tag);
+  if (node_.now() - host.pinged_at < kPingGap || load_once(lent.is_used) == 0) return;
+  store_once(lent.is_used, uint32_t{0});
+  host.pinged_at = node_.now();
+  node_.post.ping(peer);
+}
+
+void LentRoutes::count() {
+  const uint64_t packets = memory_.routes.take_counts().to_server;
+  if (packets > 0) busy_at_ = node_.now();
+  for (const Counter counter : {Counter::kPlayerPackets, Counter::kTunnelled, Counter::kKernelPackets})
+    node_.counters.add(counter, packets);
+}
+
+Time LentRoutes::tick() {
+  if (!in_use()) return Time::max();
+  if (node_.now() < review_at_ && node_.peers.changes() == changes_seen_) return review_at_;
+  changes_seen_ = node_.peers.changes();
+  review_at_ = node_.now() + kReviewGap;
+  for (auto next = hosts_.begin(); next != hosts_.end();) {
+    const auto entry = next++;
+    Peer* peer = node_.peers.find(entry->first);
+    if (peer != nullptr &&
+        node_.post.endpoint_of(*peer) == memory_.hosts[LentHost::place_of(entry->second.tag)].endpoint) {
+      review(*peer, entry->second);
+    } else {
+      release(entry->second);
+      hosts_.erase(entry);
+    }
+  }
+  memory_.routes.lease_until(node_.now() + kKernelLease);
+  count();
+  return review_at_;
+}
+
+}  // namespace ff

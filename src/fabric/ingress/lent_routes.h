@@ -1,0 +1,62 @@
+// Lends the kernel the routes that are in use, and tells it which hosts it may send to. Without memory it
+// lends nothing.
+#pragma once
+
+#include "fabric/common/node.h"
+#include "fabric/ingress/lent_route.h"
+
+namespace ff {
+
+// Blank memory that programs in the kernel read.
+struct RouteMemory {
+  SharedSlots<LentRoute> routes;
+  std::span<LentHost> hosts;
+  TunnelSource* source = nullptr;
+};
+
+class LentRoutes {
+ public:
+  explicit LentRoutes(Node& node) : node_(node) {}
+
+  // The routes move over from the last memory, which may then be freed.
+  void use(const RouteMemory& memory);
+  bool in_use() const { return bool{memory_.routes}; }
+  bool is_crowded() const { return in_use() && left_out_ > memory_.routes.slots.size() / kCrowdedShare; }
+
+  // For the route by which `packet` has just gone.
+  void lend(const Packet& packet, Peer& host, HoldId hold);
+  void take_back(const Flow& flow) const;
+  // Their tokens are out of date.
+  void take_back_all();
+  std::optional<Time> last_use(const Flow& flow) const;
+
+  // About when the kernel last tunnelled a packet.
+  Time busy_at() const { return busy_at_; }
+  Time tick();
+
+ private:
+  static constexpr size_t kCrowdedShare = 256;
+
+  struct Host {
+    uint32_t tag;
+    Time pinged_at{};
+  };
+
+  // 0 if there is no place for it.
+  uint32_t tag_of(Peer& peer);
+  void review(Peer& peer, Host& host);
+  void add(const LentRoute& route);
+  void release(const Host& host);
+  void count();
+
+  Node& node_;
+  RouteMemory memory_;
+  absl::flat_hash_map<NodeId, Host> hosts_;
+  std::deque<uint32_t> free_tags_;
+  size_t left_out_ = 0;
+  uint64_t changes_seen_ = 0;
+  Time review_at_{};
+  Time busy_at_{};
+};
+
+}  // namespace ff

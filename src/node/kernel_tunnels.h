@@ -1,0 +1,40 @@
+// A forwarder's programs in the kernel, and the memory that it shares with them. They are loaded in the
+// background, since a large table takes long to clear, and again whenever that is to grow.
+#pragma once
+
+#include <future>
+
+#include "control/config/config.h"
+#include "fabric/ingress/lent_routes.h"
+#include "io/bpf_object.h"
+
+namespace ff {
+
+class KernelTunnels {
+ public:
+  // `attach` puts the programs in place of any earlier ones. It is called in the background, and may throw.
+  using Attach = std::function<void(const BpfObject&)>;
+
+  KernelTunnels(const Config& config, Attach attach);
+
+  // Call it at every tick. While the kernel refuses the programs, all packets pass through user space.
+  void serve(LentRoutes& routes, Time now);
+  // If the programs have been removed. Any thread may call it.
+  void attach_again() { must_attach_ = true; }
+
+ private:
+  struct Loaded;
+
+  void finish_work(LentRoutes& routes, Time now);
+  void attach_in_background(std::shared_ptr<Loaded> old);
+
+  size_t most_slots_;
+  Attach attach_;
+  std::shared_ptr<Loaded> current_;
+  std::atomic<bool> must_attach_ = false;
+  Time load_at_;
+  std::string refusal_;
+  std::future<std::shared_ptr<Loaded>> work_;
+};
+
+}  // namespace ff

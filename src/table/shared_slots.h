@@ -1,0 +1,172 @@
+// A table of flows in memory that one thread shares with BPF programs. Only that thread adds and removes, and
+// nobody ever waits: a reader that meets a change treats the flow as absent. This file compiles for both.
+#pragma once
+
+#include <span>
+
+#include "packet/flow.h"
+#include "packet/time.h"
+
+namespace ff {
+
+// Of CLOCK_BOOTTIME, which both sides read. It comes round in two years.
+struct SlotTime {
+  static constexpr int kShift = 24;  // A tick is 17 ms.
+
+  static uint32_t of_ns(uint64_t ns) { return static_cast<uint32_t>(ns >> kShift); }
+  static uint32_t of(Time time) { return of_ns(ns_of(time)); }
+  static uint64_t ns_of(Time time) { return static_cast<uint64_t>(time.time_since_epoch() / 1ns); }
+  static constexpr int32_t ticks_in(Duration span) { return static_cast<int32_t>((span / 1ns) >> kShift); }
+  // The start of that tick.
+  static Time time_of(uint32_t ticks, Time now) {
+    const int64_t whole = static_cast<int64_t>(ns_of(now) >> kShift) + static_cast<int32_t>(ticks - of(now));
+    return Time{Duration{(whole << kShift) / 1000}};
+  }
+};
+
+template <typename T>
+T load_once(const T& shared) {
+  return *static_cast<const volatile T*>(&shared);
+}
+
+template <typename T>
+void store_once(T& shared, T value) {
+  *static_cast<volatile T*>(&shared) = value;
+}
+
+// No load passes it. BPF has no fence but an atomic operation.
+inline void order_loads() {
+#ifdef __x86_64__
+  asm volatile("" ::: "memory");
+#elif defined(__bpf__)
+  uint64_t word = 0;
+  asm volatile("" ::"r"(__sync_fetch_and_add(&word, 1)) : "memory");
+#else
+  __atomic_thread_fence(__ATOMIC_ACQUIRE);
+#endif
+}
+
+// Programs outlive their process, so they work only until a time that it keeps moving on.
+struct SlotsControl {
+  struct alignas(64) Counts {
+    uint64_t to_server;
+    uint64_t to_client;
+  };
+  static constexpr uint32_t kCounts = 64;
+
+  bool is_leased(uint64_t now_ns) const { return now_ns < load_once(until_ns); }
+
+  uint64_t until_ns;
+  uint64_t seed;
+  uint32_t mask;                       // The number of slots, less one.
+  std::array<Counts, kCounts> counts;  // Of packets, by the low bits of the core's number.
+};
+
+struct SlotKey {
+  static SlotKey of(const Flow& flow) {
+    SlotKey key;
+    __builtin_memcpy(key.words.data(), &flow.client.address, sizeof(IpAddress));
+    __builtin_memcpy(&key.words[2], &flow.service.address, sizeof(IpAddress));
+    key.words[4] = flow.client.port | uint64_t{flow.service.port} << 16 |
+                   uint64_t{static_cast<uint8_t>(flow.protocol)} << 32;
+    return key;
+  }
+
+  // Tuples that collide only stay in user space, so this need not be strong.
+  uint32_t hash(uint64_t seed) const {
+    for (const uint64_t word : words) {
+      seed = (seed ^ word) * 0x9e3779b97f4a7c15;
+      seed ^= seed >> 32;
+    }
+    return static_cast<uint32_t>(seed);
+  }
+
+  bool matches(const SlotKey& shared) const {
+    return words[4] == load_once(shared.words[4]) && words[1] == load_once(shared.words[1]) &&
+           words[3] == load_once(shared.words[3]) && words[0] == load_once(shared.words[0]) &&
+           words[2] == load_once(shared.words[2]);
+  }
+
+  std::array<uint64_t, 5> words;
+};
+
+struct SlotHead {
+  bool in_use() const { return (load_once(version) & 1) != 0; }
+  // What was read since `seen` was, belongs together.
+  bool is_still(uint32_t seen) const {
+    order_loads();
+    return load_once(version) == seen;
+  }
+
+  uint32_t version;   // Odd while the slot is in use. Its key and payload are written while it is even.
+  uint32_t heard_at;  // The client's last packet, in SlotTime.
+  SlotKey key;
+};
+
+// A flow is in one of so many slots from its hash on, or in none.
+constexpr uint32_t kSlotChoices = 8;
+
+// `slot_at(index)` may give null. The caller reads what it needs, and then asks `head.is_still(version)`.
+template <typename SlotAt>
+auto find_slot(const SlotsControl& control, const SlotKey& key, SlotAt slot_at, uint32_t& version)
+    -> decltype(slot_at(0)) {
+  const uint32_t first = key.hash(control.seed);
+  for (uint32_t step = 0; step < kSlotChoices; ++step) {
+    auto* slot = slot_at((first + step) & control.mask);
+    if (slot == nullptr) break;
+    version = load_once(slot->head.version);
+    order_loads();
+    if ((version & 1) != 0 && key.matches(slot->head.key)) return slot;
+  }
+  return nullptr;
+}
+
+// The writer's side. It owns no memory.
+template <typename Slot>
+struct SharedSlots {
+  explicit operator bool() const { return control != nullptr; }
+
+  Slot* find(const SlotKey& key) const {
+    uint32_t version = 0;
+    return find_slot(*control, key, [this](uint32_t index) { return &slots[index]; }, version);
+  }
+
+  // For a key that is absent. It takes a free slot or one that `is_stale`, and returns false if there is
+  // none.
+  template <typename IsStale>
+  bool add(Slot fresh, IsStale is_stale) const {
+    const uint32_t first = fresh.head.key.hash(control->seed);
+    for (uint32_t step = 0; step < kSlotChoices; ++step) {
+      Slot& slot = slots[(first + step) & control->mask];
+      if (slot.head.in_use() && !is_stale(slot)) continue;
+      if (slot.head.in_use()) remove(slot);
+      fresh.head.version = slot.head.version;
+      slot = fresh;
+      __atomic_store_n(&slot.head.version, fresh.head.version + 1, __ATOMIC_RELEASE);
+      return true;
+    }
+    return false;
+  }
+
+  // What a program wrote before it found the slot unchanged can be read after this.
+  static void remove(Slot& slot) { __atomic_fetch_add(&slot.head.version, 1, __ATOMIC_SEQ_CST); }
+
+  void lease_until(Time time) const { store_once(control->until_ns, SlotTime::ns_of(time)); }
+
+  // The packets that the programs have passed since the last call.
+  SlotsControl::Counts take_counts() const {
+    SlotsControl::Counts sum{};
+    for (SlotsControl::Counts& counts : control->counts) {
+      if (load_once(counts.to_server) != 0)
+        sum.to_server += __atomic_exchange_n(&counts.to_server, 0, __ATOMIC_RELAXED);
+      if (load_once(counts.to_client) != 0)
+        sum.to_client += __atomic_exchange_n(&counts.to_client, 0, __ATOMIC_RELAXED);
+    }
+    return sum;
+  }
+
+  SlotsControl* control = nullptr;
+  std::span<Slot> slots;
+};
+
+}  // namespace ff

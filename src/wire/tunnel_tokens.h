@@ -1,0 +1,25 @@
+// A token shows that one forwarder may send one flow's packets to one hold. It is a keyed hash of just that,
+// so the kernel only copies and compares it. It does not cover the packet: whoever has seen it has seen the
+// connection too, and could as well send to the anycast address.
+#pragma once
+
+#include "packet/flow.h"
+#include "wire/keys.h"
+#include "wire/tunnel.h"
+
+namespace ff {
+
+class TunnelTokens {
+ public:
+  explicit TunnelTokens(const std::vector<ClusterKey>& keys) { set_keys(keys); }
+  void set_keys(const std::vector<ClusterKey>& keys);
+
+  uint64_t make(const Flow& flow, NodeId from, NodeId host, HoldId hold) const;
+  // Under any of the keys.
+  bool accepts(const TunnelHeader& header, const Flow& flow, NodeId host) const;
+
+ private:
+  std::vector<std::array<uint8_t, 16>> keys_;
+};
+
+}  // namespace ff

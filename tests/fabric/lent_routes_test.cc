@@ -1,0 +1,139 @@
+// A forwarder with routes in the kernel. The program's own logic runs here, on plain memory and simulated
+// time.
+#include "fabric/ingress/lent_routes.h"
+
+#include <gtest/gtest.h>
+
+#include "tests/fabric/wired_fabric.h"
+
+namespace ff {
+namespace {
+
+struct PlainMemory {
+  explicit PlainMemory(size_t slots) : routes(slots) { control.mask = static_cast<uint32_t>(slots - 1); }
+  RouteMemory view() { return {{&control, routes}, hosts, &source}; }
+
+  SlotsControl control{};
+  std::vector<LentRoute> routes;
+  std::vector<LentHost> hosts{LentHost::kPlaces};
+  TunnelSource source{};
+};
+
+class LentRoutesTest : public testing::Test {
+ protected:
+  LentRoutesTest() {
+    fabric_.forwarder(1).lent_routes()->use(memory_->view());
+    open(flow_);
+    while (fabric_.holds(host_) == 0) ++host_;
+  }
+
+  void open(const Flow& flow) {
+    for (int packets = 0; packets < 3; ++packets) {
+      fabric_.from_player(1, udp_packet(flow));
+      fabric_.run_for(20ms);
+    }
+  }
+
+  // The datagram that the kernel would send, if any.
+  std::optional<Owned> tunnel(const Flow& flow) {
+    const Owned packet = udp_packet(flow);
+    const uint64_t now_ns = SlotTime::ns_of(fabric_.now);
+    Tunnel found;
+    if (!find_tunnel(
+            memory_->control, [&](uint32_t index) { return &memory_->routes[index]; },
+            [&](uint32_t place) { return &memory_->hosts[place]; },
+            parse_packet(packet, Direction::kToServer), now_ns, found)) {
+      return std::nullopt;
+    }
+    found.note_use(now_ns);
+    found.header.from = memory_->source.id;
+    Owned datagram(TunnelHeader::kBytes);
+    found.header.write(datagram.data());
+    datagram.insert(datagram.end(), packet.begin(), packet.end());
+    return datagram;
+  }
+
+  bool reaches_server(const Owned& datagram, uint32_t host) {
+    const size_t before = fabric_.to_servers.size();
+    fabric_.deliver(host, datagram);
+    return fabric_.to_servers.size() > before;
+  }
+
+  std::unique_ptr<PlainMemory> memory_ = std::make_unique<PlainMemory>(16);
+  WiredFabric fabric_;
+  const Flow flow_ = flow_from(4000, Protocol::kUdp);
+  uint32_t host_ = 4;
+};
+
+TEST_F(LentRoutesTest, AnAgentTakesWhatTheKernelTunnelsOnlyWithItsToken) {
+  const Owned genuine = tunnel(flow_).value();
+  EXPECT_TRUE(reaches_server(genuine, host_));
+  EXPECT_FALSE(reaches_server(genuine, host_ == 4 ? 5 : 4));
+  constexpr size_t kClientPortAt = TunnelHeader::kBytes + 21;
+  for (const size_t at : {size_t{7}, size_t{11}, size_t{19}, kClientPortAt}) {
+    Owned forged = genuine;
+    forged[at] ^= 2;
+    EXPECT_FALSE(reaches_server(forged, host_)) << at;
+  }
+  EXPECT_EQ(fabric_.count(Counter::kDatagramUnauthenticated), 5);
+}
+
+TEST_F(LentRoutesTest, AFrozenForwardersRoutesEndWithItsLease) {
+  fabric_.frozen = {1};
+  fabric_.run_for(kKernelLease - kBeat);
+  EXPECT_TRUE(tunnel(flow_));
+  fabric_.run_for(kBeat);
+  EXPECT_FALSE(tunnel(flow_));
+}
+
+TEST_F(LentRoutesTest, ASilentHostsPacketsAreTheIngresssUntilItIsHeard) {
+  fabric_.frozen = {host_};
+  fabric_.run_for(kSuspectAfter + 2 * kBeat);
+  EXPECT_FALSE(tunnel(flow_));
+  fabric_.frozen = {};
+  fabric_.run_for(3 * kBeat);
+  EXPECT_TRUE(tunnel(flow_));
+}
+
+TEST_F(LentRoutesTest, UseInTheKernelKeepsARouteAndDisuseEndsIt) {
+  for (int turn = 0; turn < 2; ++turn) {
+    fabric_.run_for(kLinger - 1s);
+    EXPECT_TRUE(tunnel(flow_));
+  }
+  EXPECT_EQ(fabric_.forwarder(1).status().cached_routes, 1);
+  fabric_.run_for(kLinger);
+  EXPECT_FALSE(tunnel(flow_));
+}
+
+TEST_F(LentRoutesTest, ARouteThatItsHostDeniesIsTakenBack) {
+  const HoldId hold = TunnelHeader::read(tunnel(flow_).value().data()).hold;
+  fabric_.deliver(1, seal(fabric_.settings.keys.cluster.front(), host_, 1, msg::NotMine{flow_, hold}));
+  EXPECT_FALSE(tunnel(flow_));
+}
+
+TEST_F(LentRoutesTest, ANewKeyGivesNewTokens) {
+  const Owned old = tunnel(flow_).value();
+  for (uint32_t id = 1; id <= WiredFabric::kNodes; ++id) fabric_.set_keys(id, {ClusterKey{9}});
+  EXPECT_FALSE(tunnel(flow_));
+  EXPECT_FALSE(reaches_server(old, host_));
+  open(flow_);
+  EXPECT_TRUE(reaches_server(tunnel(flow_).value(), host_));
+}
+
+TEST_F(LentRoutesTest, ACrowdedTableLosesNoPacketAndMovesToALargerOne) {
+  LentRoutes& lent = *fabric_.forwarder(1).lent_routes();
+  fabric_.to_servers.clear();
+  for (uint16_t port = 1; port <= 20; ++port) open(flow_from(port, Protocol::kUdp));
+  EXPECT_EQ(fabric_.to_servers.size(), 60);
+  EXPECT_TRUE(lent.is_crowded());
+
+  auto larger = std::make_unique<PlainMemory>(1024);
+  lent.use(larger->view());
+  memory_ = std::move(larger);
+  fabric_.run_for(kBeat);
+  EXPECT_FALSE(lent.is_crowded());
+  EXPECT_TRUE(reaches_server(tunnel(flow_).value(), host_));
+}
+
+}  // namespace
+}  // namespace ff

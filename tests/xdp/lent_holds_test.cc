@@ -1,0 +1,248 @@
+// One table of packets and verdicts, for the gate and for the programs in the kernel. It needs root.
+#include "fabric/gate/lent_holds.h"
+
+#include <gmock/gmock.h>
+#include <linux/if_ether.h>
+#include <linux/pkt_cls.h>
+
+#include "io/bpf_object.h"
+#include "io/clock.h"
+#include "kernel/host_maps.h"
+#include "packet/build.h"
+
+extern "C" const uint8_t ff_bpf_host[], ff_bpf_host_end[];
+
+namespace ff {
+namespace {
+
+using namespace tcp;
+using Owned = std::vector<uint8_t>;
+
+constexpr uint32_t kClientNext = 0xfffffff0;  // So that the numbers wrap.
+constexpr uint32_t kServerNext = 0x50000000;
+constexpr uint32_t kSent = 1000;  // By the server, and not yet acknowledged.
+constexpr NodeId kForwarder{1};
+constexpr NodeId kHost{2};
+constexpr unsigned kLoopback = 1;  // Where the kernel runs a test's packets.
+
+enum class Verdict : uint8_t { kKernel, kGate, kDropped };
+
+struct Row {
+  std::string_view name;
+  Direction direction;
+  uint8_t flags;
+  uint32_t seq;  // Past the sender's next number.
+  uint32_t ack;  // Past what it has acknowledged.
+  size_t bytes;
+  Verdict verdict;
+};
+
+constexpr Direction kIn = Direction::kToServer;
+constexpr Direction kOut = Direction::kToClient;
+constexpr std::array kRows{
+    Row{"data", kIn, kAck | kPsh, 0, 0, 100, Verdict::kKernel},
+    Row{"an ACK of all", kIn, kAck, 0, kSent, 0, Verdict::kKernel},
+    Row{"a resend", kIn, kAck, -100U, 0, 100, Verdict::kKernel},
+    Row{"data after a gap", kIn, kAck, 5000, 0, 100, Verdict::kKernel},
+    Row{"data far beyond the stored table", kIn, kAck, window::kMostLag, 0, 1, Verdict::kGate},
+    Row{"a FIN", kIn, kAck | kFin, 0, 0, 0, Verdict::kGate},
+    Row{"a RST", kIn, kRst, 0, 0, 0, Verdict::kGate},
+    Row{"a RST with an ACK", kIn, kRst | kAck, 0, 0, 0, Verdict::kGate},
+    Row{"no flags", kIn, 0, 0, 0, 10, Verdict::kGate},
+    Row{"an ACK of what was never sent", kIn, kAck, 0, kSent + 1, 0, Verdict::kDropped},
+    Row{"an ancient ACK", kIn, kAck, 0, -window::kNear - 1, 0, Verdict::kDropped},
+    Row{"another connection's data", kIn, kAck, 1U << 30, 0, 100, Verdict::kDropped},
+    Row{"a reply", kOut, kAck | kPsh, 0, 0, 100, Verdict::kKernel},
+    Row{"a reply that acknowledges", kOut, kAck, 0, 50, 0, Verdict::kKernel},
+    Row{"a resent reply", kOut, kAck, -kSent, 0, 100, Verdict::kKernel},
+    Row{"a reply far beyond the stored table", kOut, kAck, window::kMostLag, 0, 1, Verdict::kGate},
+    Row{"a reply from far back", kOut, kAck, -2 * window::kNear, 0, 100, Verdict::kGate},
+    Row{"the server's FIN", kOut, kAck | kFin, 0, 0, 0, Verdict::kGate},
+    Row{"the server's RST", kOut, kRst, 0, 0, 0, Verdict::kGate},
+    Row{"a SYN-ACK", kOut, kSyn | kAck, 0, 0, 0, Verdict::kGate},
+};
+
+Endpoint endpoint(std::string_view text) { return Endpoint::parse(text).value(); }
+
+auto numbers_of(const Hold& hold) {
+  return std::array{hold.client_next, hold.client_acked, hold.server_next, hold.server_acked};
+}
+
+// The parameters say whether the player, and the tunnel, use IPv4.
+class LentHoldsTest : public testing::TestWithParam<std::tuple<bool, bool>>, Ports {
+ protected:
+  void SetUp() override {
+    if (geteuid() != 0) GTEST_SKIP() << "BPF needs root";
+    programs_.emplace(Bytes{ff_bpf_host, ff_bpf_host_end}, Sizes{{"holds_map", 16}, {"udp_flows_map", 16}},
+                      none_);
+    slots_ = {programs_->share<SlotsControl>("control_map").data(), programs_->share<LentHold>("holds_map")};
+    slots_.control->mask = 15;
+    programs_->map<IpAddress, uint8_t>("anycast_map").put(flow_.service.address, 0);
+    programs_->map<uint32_t, bpf::HostDevices>("devices_map")
+        .put(0, {999, {kLoopback}, {kLoopback}, tunnel_.service});
+    lent_.emplace(node_, &slots_);
+    lent_->tick(clock_now() + 1h);
+  }
+
+  Hold open_hold() const {
+    Hold hold{
+        .id = HoldId{7}, .flow = flow_, .via = kForwarder, .heard_at = to_seconds(node_.now()) - Seconds{10}};
+    if (!flow_.is_tcp()) return hold;
+    hold.state = Hold::State::kOpen;
+    hold.client_next = hold.client_acked = kClientNext;
+    hold.server_next = kServerNext;
+    hold.server_acked = kServerNext - kSent;
+    return hold;
+  }
+
+  Owned packet_of(const Row& row) const {
+    Owned room(kMaxHeaderBytes + row.bytes);
+    const Owned payload(row.bytes, 7);
+    const bool in = row.direction == kIn;
+    const Segment segment{(in ? kClientNext : kServerNext) + row.seq,
+                          (in ? kServerNext - kSent : kClientNext) + row.ack, row.flags, 0, payload};
+    const Bytes packet = flow_.is_tcp() ? build_tcp(room, flow_, row.direction, segment)
+                                        : build_udp(room, flow_, row.direction, payload);
+    return {packet.begin(), packet.end()};
+  }
+
+  uint64_t token(NodeId from = kForwarder, HoldId hold = HoldId{7}) const {
+    return node_.post.tokens().make(flow_, from, kHost, hold);
+  }
+
+  // What the program made of the IP packet, or nothing if it redirected it.
+  std::optional<Owned> run(const char* program, Bytes packet) const {
+    Owned frame(ETH_HLEN);
+    store_be<uint16_t>(&frame[12], packet[0] >> 4 == 4 ? ETH_P_IP : ETH_P_IPV6);
+    frame.insert(frame.end(), packet.begin(), packet.end());
+    Owned out(frame.size() + 64);
+    bpf_test_run_opts options{.sz = sizeof(options),
+                              .data_in = frame.data(),
+                              .data_out = out.data(),
+                              .data_size_in = static_cast<uint32_t>(frame.size()),
+                              .data_size_out = static_cast<uint32_t>(out.size())};
+    checked_bpf(bpf_prog_test_run_opts(programs_->program(program), &options), "cannot run a program");
+    if (options.retval == TC_ACT_REDIRECT) return std::nullopt;
+    EXPECT_EQ(static_cast<int>(options.retval), TC_ACT_UNSPEC);
+    return Owned(out.begin() + ETH_HLEN, out.begin() + options.data_size_out);
+  }
+
+  // Whatever the kernel does not pass must reach the agent as it was.
+  bool kernel_passes(const Row& row, std::optional<uint64_t> with_token = {}) const {
+    const Owned packet = packet_of(row);
+    if (row.direction == kOut) return run("leaving", packet) == packet;
+    Owned payload(TunnelHeader::kBytes);
+    TunnelHeader{kForwarder, HoldId{7}, with_token.value_or(token())}.write(payload.data());
+    payload.insert(payload.end(), packet.begin(), packet.end());
+    Owned room(kMaxHeaderBytes + payload.size());
+    const Bytes wrapped = build_udp(room, tunnel_, kIn, payload);
+    const Owned out = run("arriving", wrapped).value();
+    EXPECT_THAT(out, testing::AnyOf(packet, Owned(wrapped.begin(), wrapped.end())));
+    return out == packet;
+  }
+
+  using Sizes = std::map<std::string, size_t>;
+
+  Flow flow_{endpoint(std::get<0>(GetParam()) ? "203.0.113.2:4000" : "[2001:db8:1::2]:4000"),
+             endpoint(std::get<0>(GetParam()) ? "198.51.100.1:80" : "[2001:db8::1]:80"), Protocol::kTcp};
+  const Flow tunnel_{endpoint(std::get<1>(GetParam()) ? "10.0.0.1:7000" : "[fd00::1]:7000"),
+                     endpoint(std::get<1>(GetParam()) ? "10.0.0.2:7000" : "[fd00::2]:7000"), Protocol::kUdp};
+  Node node_{{.sites = 3, .keys = {.cluster = {ClusterKey{1}}}}, {.id = kHost}, 0, *this, clock_now()};
+  Inheritance none_;
+  std::optional<BpfObject> programs_;
+  SharedSlots<LentHold> slots_;
+  std::optional<LentHolds> lent_;
+
+ private:
+  void send_datagram(const Endpoint& /*to*/, Bytes /*datagram*/) override {}
+  void send_to_player(const IpAddress& /*player*/, Bytes /*packet*/) override {}
+  void knock(const Endpoint& /*to*/, Bytes /*datagram*/) override {}
+};
+
+constexpr const Row& kData = kRows[0];
+constexpr const Row& kReply = kRows[12];
+
+TEST_P(LentHoldsTest, TheKernelAgreesWithTheGate) {
+  for (const Row& row : kRows) {
+    SCOPED_TRACE(row.name);
+    Hold at_gate = open_hold();
+    const Owned bytes = packet_of(row);
+    const Packet packet = parse_packet(bytes, row.direction);
+    if (row.direction == kIn) {
+      EXPECT_EQ(at_gate.on_client_packet(packet, to_seconds(node_.now())), row.verdict != Verdict::kDropped);
+    } else {
+      at_gate.on_server_packet(packet, to_seconds(node_.now()));
+    }
+    Hold lent = open_hold();
+    lent_->settle(lent);
+    EXPECT_EQ(kernel_passes(row), row.verdict == Verdict::kKernel);
+    lent_->take_back(lent);
+    EXPECT_EQ(numbers_of(lent), numbers_of(row.verdict == Verdict::kKernel ? at_gate : open_hold()));
+    EXPECT_EQ(lent.heard_at > open_hold().heard_at, row.verdict == Verdict::kKernel && row.direction == kIn);
+  }
+}
+
+TEST_P(LentHoldsTest, OnlyThatForwardersTokenForThatHoldPasses) {
+  Hold hold = open_hold();
+  lent_->settle(hold);
+  for (const uint64_t other : {uint64_t{0}, token() ^ 1, token(NodeId{3}), token(kForwarder, HoldId{8})})
+    EXPECT_FALSE(kernel_passes(kData, other));
+  EXPECT_TRUE(kernel_passes(kData));
+
+  const uint64_t old = token();
+  node_.post.set_keys({ClusterKey{2}});
+  lent_->settle(hold);
+  EXPECT_FALSE(kernel_passes(kData, old));
+  EXPECT_TRUE(kernel_passes(kData));
+}
+
+TEST_P(LentHoldsTest, NothingPassesOnceTheHoldIsTakenBackOrTheLeaseHasEnded) {
+  Hold hold = open_hold();
+  lent_->settle(hold);
+  lent_->tick(clock_now());
+  EXPECT_FALSE(kernel_passes(kData) || kernel_passes(kReply));
+  lent_->tick(clock_now() + 1h);
+  EXPECT_TRUE(kernel_passes(kData) && kernel_passes(kReply));
+  hold.client_fin = true;
+  lent_->settle(hold);
+  EXPECT_FALSE(kernel_passes(kData) || kernel_passes(kReply));
+}
+
+TEST_P(LentHoldsTest, TheAgentSeesWhatConfirmsAUdpFlow) {
+  using enum Hold::Attempt;
+  flow_.protocol = Protocol::kUdp;
+  Hold hold = open_hold();
+  for (const Hold::Attempt attempt : {kSent, kAnswered, kNone}) {
+    hold.attempt = attempt;
+    lent_->settle(hold);
+    EXPECT_EQ(kernel_passes(kData), attempt != kAnswered);
+    EXPECT_EQ(kernel_passes(kReply), attempt == kNone);
+  }
+}
+
+TEST_P(LentHoldsTest, AReplyInTheKernelKeepsAUdpFlow) {
+  flow_.protocol = Protocol::kUdp;
+  Hold hold = open_hold();
+  lent_->settle(hold);
+  ASSERT_TRUE(kernel_passes(kReply));
+  lent_->refresh(hold);
+  EXPECT_FALSE(hold.ended(to_seconds(node_.now() + kUdpIdle - 2s)));
+}
+
+TEST_P(LentHoldsTest, AConnectionGoesOnWhenWhatTheKernelKnewIsLost) {
+  constexpr Row kLongReply{"", kOut, kAck, window::kMostLag - 100, 0, 100, Verdict::kKernel};
+  Hold stored = open_hold();
+  lent_->settle(stored);
+  ASSERT_TRUE(kernel_passes(kLongReply));
+
+  LentHolds(node_, nullptr).refresh(stored);
+  const Owned answer = packet_of({"", kIn, kAck, 0, kSent + window::kMostLag, 10, Verdict::kGate});
+  const Packet packet = parse_packet(answer, kIn);
+  EXPECT_FALSE(stored.disowns({true, packet.seq, packet.ack}, to_seconds(node_.now())));
+  EXPECT_TRUE(stored.on_client_packet(packet, to_seconds(node_.now())));
+}
+
+INSTANTIATE_TEST_SUITE_P(BothFamilies, LentHoldsTest, testing::Combine(testing::Bool(), testing::Bool()));
+
+}  // namespace
+}  // namespace ff
