@@ -4,10 +4,10 @@
 of grace. It called 3 of one machine's 52 runs failures, while the drill's own checker called 8 broken. It then deleted
 the records if its own judge was content. So nobody knew which mixes break a promise, or whether the checker was right about them.
 
-**Method.** 43 behaviours were written with only the contract's keys: a forwarder's crash, a returning site, a flood, a split and so on.
+**Method.** 43 behaviours were written with only the documented scenario keys: a forwarder's crash, a returning site, a flood, a split and so on.
 Each ran alone, and all but the three returns also with a site loss before, during and after it. That is 163 scenarios. Each ran on four
 kinds of topology, with about 2,400 open connections and 220 new a second. A run holds if it has no violation, no stray packet, no calm
-refusal and no young connection lost. Two counts are ignored, because the contract's definitions make them certain: calm refusals by a
+refusal and no young connection lost. Two counts are ignored, because the checker's definitions make them certain: calm refusals by a
 full table, and young connections reset in an outage of over 1 s.
 
 Eight runs shared a machine of 8 cores, which was 90% busy. Each scenario ran once.

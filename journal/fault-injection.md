@@ -42,7 +42,7 @@ beforehand, and most of those runs came out void. A few came out broken, as it c
 the standing connections opened. It now covers all the time in which connections are judged.
 
 The builds ran at nice 15, and I took that to make them harmless. With the kernel's autogroup scheduling, nice values
-count only within one session.
+count only among the processes of one `setsid` group.
 
 On two cores the same thing happens inside one drill: the relay is one of about forty busy threads, and gets that share. Three changes
 went in together: the lab's threads run ten nice levels above the nodes, a relay pass starts at most every 500 µs (it was 200), and
