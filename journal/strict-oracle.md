@@ -57,3 +57,16 @@ In the opposite case we moved the deadline: a client that hops between two cut-o
 ## Not merged
 
 The two TCP models stay two. The drill's keeps no payload and is sized for millions of connections; the simulator's checks real bytes. They share the timeout. The small in-memory fabrics of the unit tests and fuzzers stay too.
+
+## Beside 0.2.0
+
+Its protocol was put under the same simulator and checks: 2,000 runs of each kind from seed 1000001, with about 460,000 connections.
+
+| | `one-fault` | 0.2.0 | `overlap` | 0.2.0 |
+|---|--:|--:|--:|--:|
+| Second backend, wrong bytes, strays | 0 | 0 | 0 | 0 |
+| Wrong resets | 0 | 1 | 12 | 910 |
+| Calm refusals | 0 | 0 | 15 | 4 |
+| Late deliveries | 0 | 0 | 1 | 4 |
+| Late resets | 0 | 0 | 131 | 67 |
+| Late answers | 0 | 4 | 35 | 60 |
