@@ -54,9 +54,9 @@ static_assert(kSuspectAfter + kDoubtIsDeathAfter + 2 * kLongestTrip + 2 * kBeat 
 constexpr Duration kRouterLeavesWithin = kLongestTrip + kSuspectAfter + 2 * kBeat + kRouterTakes;
 // Its UDP flows that have not come to another site since are ended at the last moment. If several sites fall
 // silent together, no deadline applies.
-constexpr Duration kUnheardFlowEndsAfter = kAnswerDue - 5 * kBeat;
+constexpr Duration kLatestEndingAfter = kAnswerDue - 5 * kBeat;
 constexpr Duration kUnheardFlowOfManySitesEndsAfter = kRouterLeavesWithin + kAnswerDue - kBeat;
-static_assert(kRouterLeavesWithin <= kUnheardFlowEndsAfter - kLongestTrip);
+static_assert(kRouterLeavesWithin <= kLatestEndingAfter - kLongestTrip);
 
 // A packet's time in the fabric. Its ingress tunnels it by the deadline, or never.
 constexpr Duration kDeadline = kAnswerDue - kClientRetriesAfter - 3 * kBeat;

@@ -50,10 +50,16 @@ TEST(Decision, GoneForUdp) {
   const auto old_flow_of_the_dead = [](Facts& f) {
     f = {.tcp = false, .candidates = Candidates::kDead, .routed = true, .homes_answered = true};
   };
+  const auto packet_before_the_quorum = [](Facts& f) {
+    f.silence = Silence{5s, 20ms};
+    f.since_quorum = 475ms;
+    f.presence->since_packet = 500ms;
+  };
   expect_rows({.tcp = false, .homes_answered = true, .barred = 80ms, .presence = Presence{}},
               {{"nobody has it, and nobody may open it", as_it_is, kGone},
                {"it could open meanwhile", [](Facts& f) { f.barred.reset(); }, {Action::kBar}},
                {"it has sent nothing", [](Facts& f) { f.presence.reset(); }, {Action::kForget}},
+               {"a silent site may have had it since its packet", packet_before_the_quorum, wait(1s)},
                {"it has sent nothing, but a dead host had it", old_flow_of_the_dead, {Action::kBar}}});
 }
 
@@ -140,6 +146,7 @@ TEST(Decision, CutNeedsNoWay) {
                {"the verdict's witnesses lag",
                 [](Facts& f) { f.quorum_in_sight = true, f.candidates = Candidates::kDead; }, kCut},
                {"the host is only slow", [](Facts& f) { f.candidates = Candidates::kAlive; }, kWait},
+               {"an answer has just come across", [](Facts& f) { f.since_crossed = 50ms; }, wait(150ms)},
                {"it may be a stall", [](Facts& f) { f.silence->length = 1140ms; }, kWait},
                {"the router is taking it away",
                 [](Facts& f) { f.isolated = true, f.silence->length = 1400ms; }, kWait},

@@ -23,14 +23,39 @@ std::optional<Decision> try_round(const Facts& facts, const NewFlow& flow) {
   return opens ? std::optional(Decision{Action::kOpen}) : std::nullopt;
 }
 
-// A site that is only cut off still serves its own players, until the router has taken them to the others.
-// Their next packet then has its answer, so an error that answers none leaves as late as it can.
+// A silent site may be only cut off, and still serve its players until the router has taken them away. It
+// does not while the others lack a quorum. So a packet from before that shows nothing of where its client is.
+Duration until_router_has_left(const Facts& facts) {
+  const Duration since_preferred = std::min(facts.since_quorum, facts.since_own_pause);
+  if (facts.presence && facts.presence->since_packet <= since_preferred) return {};
+  return kRouterLeavesWithin - since_preferred;
+}
+
+// Until an ending has to leave, if its 2 s began that long ago.
+Duration until_last_moment(const Facts& facts, Duration elapsed) {
+  return kLatestEndingAfter - facts.longest_trip - elapsed;
+}
+
+// A host that nobody has heard admit the connection may have done so in its silence, since replies pass a
+// cut. The connection is then younger than the outage, so it gets as long as its deadline allows.
+Duration until_unconfirmed_ends(const Facts& facts) {
+  if (facts.routed || facts.candidates == Candidates::kNone || !facts.silence) return {};
+  if (facts.tcp) return facts.sites_lost > 0 ? until_last_moment(facts, facts.silence->outage()) : Duration{};
+  const bool offered = facts.new_flow && facts.new_flow->tried && facts.sites_lost > 0 &&
+                       facts.new_flow->waited > facts.silence->outage();
+  return offered ? until_last_moment(facts, facts.new_flow->waited) : Duration{};
+}
+
+// A packet that comes after the verdict shows that its player has left the silent site. An error that answers
+// no such packet leaves as late as it can.
 Duration until_unheard_flow_ends(const Facts& facts) {
-  if (facts.tcp || facts.presence || facts.sites_lost == 0 || !facts.silence) return {};
-  const Duration after =
-      facts.sites_lost == 1 ? kUnheardFlowEndsAfter - facts.longest_trip : kUnheardFlowOfManySitesEndsAfter;
-  return std::max(after - facts.silence->outage(),
-                  kRouterLeavesWithin - std::min(facts.since_quorum, facts.since_own_pause));
+  if (facts.tcp || facts.sites_lost == 0 || !facts.silence) return {};
+  const Duration outage = facts.silence->outage();
+  Duration left =
+      facts.sites_lost == 1 ? until_last_moment(facts, outage) : kUnheardFlowOfManySitesEndsAfter - outage;
+  if (facts.new_flow) left = std::min(left, until_last_moment(facts, facts.new_flow->waited));
+  const bool heard = facts.presence && facts.presence->since_packet <= facts.silence->length - kDeadAfter;
+  return std::max(heard ? Duration{} : left, until_router_has_left(facts));
 }
 
 // No live host has the tuple.
@@ -38,6 +63,9 @@ Decision end_unheld(const Facts& facts) {
   const bool dead = facts.candidates == Candidates::kDead;
   if (facts.tcp) return end(dead ? Proof::kDead : Proof::kGone);
   if (!facts.presence && !(dead && facts.routed)) return {Action::kForget};
+  if (facts.quorum_in_sight && facts.silence) {
+    if (const Duration left = until_router_has_left(facts); left > Duration{}) return wait(left);
+  }
   // An ICMP error names only the tuple, so it would also end a flow that has opened since the answers.
   return facts.barred ? end(Proof::kGone) : Decision{Action::kBar};
 }
@@ -87,17 +115,19 @@ Duration packet_shows_for(const Facts& facts, bool is_last, Duration due_in) {
 }
 
 Decision end_if_cut(const Facts& facts) {
+  if (facts.since_crossed < kSuspectAfter) return wait(kSuspectAfter - facts.since_crossed);
   const Presence& client = *facts.presence;
   const Silence& silence = *facts.silence;
   const Duration outage = std::min(silence.outage(), facts.since_own_pause);
+  // Until the router has settled, a UDP flow with no known route may open through the quorum that we miss.
+  const Duration counted =
+      facts.isolated && !facts.tcp && !facts.routed ? outage - kRouterLeavesWithin : outage;
   // One that was here before may have been away since, so it gets as long as the deadline allows.
   const Duration stuck =
-      std::max(std::min(client.stayed, outage), client.was_here ? outage - kStayAssumedAfter : 0s);
-  const bool is_last = is_last_packet(facts, outage);
+      std::max(std::min(client.stayed, counted), client.was_here ? counted - kStayAssumedAfter : 0s);
+  const bool is_last = is_last_packet(facts, counted);
   // An isolated site has sent its players away, so only a packet that comes once they have left counts.
-  // A flow that has tried twice in vain is owed its answer before then.
-  const Duration left_in =
-      facts.isolated && !(is_last && !facts.routed) ? kRouterLeavesWithin - outage : -outage;
+  const Duration left_in = facts.isolated ? kRouterLeavesWithin - outage : -outage;
   const bool stayed = (is_last || stuck - client.since_packet >= kStay) && client.since_packet <= -left_in;
   if (stayed && facts.candidates == Candidates::kNone && facts.since_asked > client.since_packet &&
       stuck - facts.since_asked < kStay)
@@ -110,7 +140,9 @@ Decision end_if_cut(const Facts& facts) {
       std::max({kStay + silence.one_way + margin - stuck, kDeadAfter - silence.length, left_in + kBeat});
   const bool present = client.since_packet <= packet_shows_for(facts, is_last, due_in);
   const bool may_end = !facts.quorum_in_sight || facts.candidates == Candidates::kDead;
-  if (stayed && present && may_end) return due_in > Duration{} ? wait(due_in) : end(Proof::kCut);
+  // A TCP client's stay begins with an ACK, and so after its connection did.
+  const Duration ends_in = facts.tcp ? due_in : std::max(due_in, until_unconfirmed_ends(facts));
+  if (stayed && present && may_end) return ends_in > Duration{} ? wait(ends_in) : end(Proof::kCut);
   const Duration early = client.is_sparse() && !facts.isolated ? kBeat : Duration{};
   return facts.tcp ? probe_for_proof(client, stuck, due_in, early) : wait();
 }
@@ -120,7 +152,8 @@ Decision end_if_cut(const Facts& facts) {
 Decision decide(const Facts& facts) {
   if (facts.since_own_pause < kSuspectAfter) return wait(kSuspectAfter - facts.since_own_pause);
   if (facts.candidates == Candidates::kDead) {
-    if (const Duration left = until_unheard_flow_ends(facts); left > Duration{}) return wait(left);
+    const Duration left = std::max(until_unheard_flow_ends(facts), until_unconfirmed_ends(facts));
+    if (left > Duration{}) return wait(left);
     // Until it fell silent it could release its votes, and the tuple then open elsewhere.
     const bool outdated = !facts.tcp && facts.silence && facts.since_asked > facts.silence->length;
     if (facts.tied) return outdated ? Decision{Action::kAskAgain} : end(Proof::kDead);

@@ -59,8 +59,8 @@ void Gate::on_admit(const msg::Admit& admit) {
   // The route of a new TCP tuple waits for the server's answer, so that one message has its ISN too.
   const bool announces = hold != nullptr || !key.flow.is_tcp();
   if (hold == nullptr) {
-    // A UDP flow whose Admit has lain in the socket through a pause may be about to be refused.
-    const bool stale = !key.flow.is_tcp() && node_.clocks.may_have_waited(node_.clocks.awake());
+    // A connection whose Admit has lain in the socket through a pause may be about to be refused.
+    const bool stale = node_.clocks.may_have_waited(node_.clocks.awake());
     if (stale || bars_.has(key.flow)) return node_.counters.add(Counter::kDropRejectedAdmit);
     if (!has_place(key.flow, true)) return refuse(key, packet.seq, Counter::kRefusedTableFull);
     if (!has_place(key.flow, admit.repeated)) {

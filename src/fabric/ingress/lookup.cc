@@ -13,7 +13,10 @@ size_t sites_lost_with(const Node& node, SiteId lost) {
   if (node.peers.site_alive(lost)) return 0;
   return node.settings.count_sites([&](SiteId site) {
     const Duration apart = std::chrono::abs(node.peers.site_trouble(site) - node.peers.site_trouble(lost));
-    return !node.peers.site_alive(site) && apart < kFailureKnownWithin;
+    // The sites beyond a split are heard again one by one.
+    const bool silent =
+        !node.peers.site_alive(site) || node.clocks.awake() < node.peers.site(site).reacquainted_at;
+    return silent && apart < kFailureKnownWithin;
   });
 }
 
@@ -135,6 +138,7 @@ bool Lookup::hear(Node& node, Peer& home, const msg::Votes& votes) {
     if (counts) named.by.add(home.info.site);
     node.ask_about(vote.host, home);
   }
+  if (!node.peers.site_alive(home.info.site)) crossed_at_ = node.now();
   if (votes.isns.known) isns_ = votes.isns;
   if (counts) answered_.add(home.info.site);
   rebuild_waits_ |= counts && votes.behind;
@@ -242,6 +246,7 @@ Facts Lookup::facts(const Node& node) const {
       .isolated = node.peers.isolated(),
       .longest_trip = node.peers.longest_round_trip() / 2,
       .since_quorum = node.peers.since_quorum(),
+      .since_crossed = crossed_at_ ? node.now() - *crossed_at_ : Duration::max(),
       .since_asked = since_asked(node),
       .candidates = candidates(node),
       .routed = has_route(),

@@ -73,8 +73,8 @@ class Lookup : public PendingItem {
   Duration rest(const Node& node) const;
 
   void carry(Archive& archive) {
-    archive(wide_at_, waiting_since_, read_at_, searched_at_, barred_until_, patience_, epoch_, answered_,
-            lacks_quorum_, rebuild_waits_, bars_raised_, named_, deniers_, isns_, numbers_);
+    archive(wide_at_, waiting_since_, read_at_, searched_at_, crossed_at_, barred_until_, patience_, epoch_,
+            answered_, lacks_quorum_, rebuild_waits_, bars_raised_, named_, deniers_, isns_, numbers_);
   }
 
  private:
@@ -93,6 +93,7 @@ class Lookup : public PendingItem {
   Time waiting_since_{};  // Since when a quorum could have answered.
   Time read_at_{};
   std::optional<Time> searched_at_;
+  std::optional<Time> crossed_at_;
   Time barred_until_{};
   Duration patience_{};
   Revision epoch_ = Revision::kNone;

@@ -15,6 +15,16 @@ bool is_bare_ack(Bytes bytes) {
   return packet.end_seq() == packet.seq;
 }
 
+// A client that was last seen in a site that is silent with its host's may have a whole path there, should
+// they be only cut off, and the host only have stalled.
+bool may_be_served_unseen(const Node& node, NodeId seen_by, NodeId host_id) {
+  const Peer* witness = node.peers.find(seen_by);
+  const Peer* host = node.peers.find(host_id);
+  if (witness == nullptr || host == nullptr || node.peers.site_alive(witness->info.site)) return false;
+  return !node.peers.site_alive(host->info.site) && node.peers.health(*host) != Health::kDead &&
+         node.peers.trouble(*host) - node.peers.site_trouble(witness->info.site) <= kOutageAllowed;
+}
+
 }  // namespace
 
 // A late answer about an earlier silence must find no note.
@@ -27,13 +37,15 @@ LostClients::Host& LostClients::host_of(NodeId id) {
 
 bool LostClients::has_room() const { return entries_ < kMostEntries && bytes_ < kMostBytes; }
 
-// Null unless this home can witness that only a host in trouble has a vote for the tuple.
+// Null unless this home can witness that only a host in trouble has a vote for the tuple, and had admitted
+// it.
 Vote* LostClients::sole_vote(const Key& key) const {
   if (!node_.peers.has_quorum() || !home_.is_witness(key.shard)) return nullptr;
   Vote* sole = nullptr;
   const Vote* second =
       home_.votes().table().find(key, [&](Vote& vote) { return std::exchange(sole, &vote) != nullptr; });
-  return second == nullptr && sole != nullptr && !node_.peers.alive(sole->host) ? sole : nullptr;
+  if (second != nullptr || sole == nullptr || sole->route().hold == HoldId::kNone) return nullptr;
+  return node_.peers.alive(sole->host) ? nullptr : sole;
 }
 
 bool LostClients::take(const Peer& from, const msg::Moved& moved) {
@@ -141,7 +153,11 @@ void LostClients::take_over_from_failed() {
   for (auto& [id, host] : hosts_) {
     entries_ -= std::erase_if(host.copies, [&, host_id = id](const Copy& copy) {
       if (node_.peers.alive(copy.owner)) return false;
-      take_over(node_.hasher.key(copy.flow), {host_id}, copy.ack);
+      if (may_be_served_unseen(node_, copy.owner, host_id)) {
+        probe_again(copy.flow, host_id);
+      } else {
+        take_over(node_.hasher.key(copy.flow), {host_id}, copy.ack);
+      }
       return true;
     });
   }
