@@ -48,6 +48,8 @@ Seeds 1 to 1,000 of each kind, in connections.
 - **A deposit's keeper dies** (by its symptoms, `overlap` 440 with this change, and 500684 of 1d537be). Its home can never withdraw the deposit, so it grants nothing for the host that came back.
   With no site to spare that host's share of new connections is refused: 15 of 48 in a script, and none once the keeper was retired. The ingress would have to learn which hosts a home withholds.
 - **Of the 50 seeds** from that campaign that still had a wrong reset on 06d4328, 14 have one now, none under one fault. `overlap` 3130069 and 3040005 are flows that opened 0.6 s into a cut.
-  3270145 looks like a quiet client that came back. Not explained: `overlap` 3020765, 3080247, 3080731, 3140048, 3220306; `race` 3081227, 3120596, 3180906, 3231876; `mixed` 3101114, 3120341. We did not rerun the `long` seeds.
+  In 3140048 and 3080731 the client left a cut-off site and was back 0.9 s later, which looks like a stay.
+  In 3080247, and probably 3020765 and 3270145, a stall made one side of a split lower its routes, so the fabric itself sent the client across.
+  Not explained: `overlap` 3220306; `race` 3081227, 3120596, 3180906, 3231876; `mixed` 3101114, 3120341. We did not rerun the `long` seeds. All are of 80be83c.
 - **A late copy** of an old UDP packet is answered like a new flow's first. No bar reaches a cut-off site that serves the tuple.
 - `overlap` 400096 and 400275 and `race` 400520 were calm refusals near 1d537be. They did not come back, and are untraced.
