@@ -1,4 +1,4 @@
-# Scale
+# Scale, as measured on 0.2.0 and before
 
 Kestrel's full load is 30 million connections, 1.5 million new a second and about 40 Gbit/s, on 1,200 forwarders and
 12,000 game servers. **It has not been run whole.** Its fleet, its table and three tenths of its traffic have each been run
@@ -12,7 +12,7 @@ through the loss of a site, with every connection judged. No run handed a packet
 | The largest run of Kestrel's mix | 9 million, 450,000 new a second, 11.8 Gbit/s, on 36 forwarders | **106,902 missed deadlines** among 37 million attempts. |
 | Real cuts and power loss | 60,000 connections, a machine for each site | One run held. In the other, 2 connections were 1 ms late. |
 
-The aim of a `fabric_delay_ms.p999` under 20 was met in none of these runs. It is met [on one machine](performance.md), at 1.5 million connections.
+The aim of a `fabric_delay_ms.p999` under 20 was met in none of these runs. It is met [on one machine](../docs/performance.md), at 1.5 million connections.
 
 ## The machines
 
@@ -20,11 +20,11 @@ Virtual machines with 4 or 8 cores (AMD EPYC where we looked), joined by tunnels
 2 ms. Their hosts took up to half of a machine's CPU time, and that and the tunnels cost several times the product's own, so
 the figures vary from machine to machine. To spare that network, nodes and load tools woke only every few milliseconds (*batch* below). A moved
 connection's first packet waits for that at about five hops, and `fabric_delay_ms` includes it.
-[drill.md](drill.md#on-several-machines) says how to run these yourself. The scenarios are in `scenarios/large/`.
+[drill.md](../docs/drill.md#on-several-machines) says how to run these yourself. The scenarios are in `scenarios/large/`.
 
 ## The runs
 
-Each row is one run, and none on these commits is left out but the idle and catch-up runs described below. [The journal](../journal/scale.md) has those of earlier versions.
+Each row is one run, and none on these commits is left out but the idle and catch-up runs described below. [The journal](scale.md) has those of earlier versions.
 Violations are broken / late / misrouted / blackholed / unanswered. Delays are milliseconds.
 
 | Run | Connections | New a second | Gbit/s | Forwarders, hosts | Violations | `young_lost` | `fabric_delay_ms` p50, p99, p999 | `reset_ms` p50, p99, max |
@@ -87,7 +87,7 @@ and then another lost power. The MTU was 1,500 in 3a; 3b sent datagrams of that 
 
 The cut resets the connections to that site's game servers, by design. Every one in `young_lost` was such a connection, and the cut also sets the `fabric_delay_ms` tail.
 The router took 200 to 300 ms. The two late connections entered at the site that was cut off, and waited 1,001 ms. Another 103 (3a) and 93 (3b)
-missed a deadline and were [excused](judging.md#excuses) for packets sent into the cut. The dark machine's costs are missing.
+missed a deadline and were [excused](../docs/judging.md#excuses) for packets sent into the cut. The dark machine's costs are missing.
 
 ### 4. Kestrel's traffic
 
@@ -108,7 +108,7 @@ For six sites and Kestrel's mix: for each connection, 1.3 packets a second from 
 A forwarder uses one core. What decides is the second after a site's loss, when it takes a fifth more traffic and looks up its share of that site's connections.
 
 With packets bundled, give each **125,000 connections**, that is 6,250 new connections and 165,000 packets a second. Twice that held in a small fabric and not
-in a larger one. With one packet a datagram, give each [50,000](performance.md).
+in a larger one. With one packet a datagram, give each [50,000](../docs/performance.md).
 
 | Connections | New a second | Forwarders a site | Forwarders' cores in use | Forwarders' memory | Replication | |
 |---|---|---|---|---|---|---|
@@ -142,6 +142,6 @@ Seeds 870001 to 870003, on four cores each, ended within 0.3 MiB of these figure
 
 In the four runs no packet was misrouted or stray, nobody was wrongly reset or refused in a calm, and no vote or hold was left. **But only one held.** In the others, of 4.9 million connections,
 7 were answered after up to 2.21 s, and 2 were delayed by 1.08 and 2.41 s. None was traced. `young_lost` was about 1,600, in a drill that cuts sites off for 4 s.
-[The journal](../journal/soak-traced.md) has earlier runs.
+[The journal](soak-traced.md) has earlier runs.
 
 `scenarios/long/random-faults.toml` held with all four seeds, 870020 to 870023.
