@@ -94,6 +94,7 @@ void Agent::carry(Archive& /*archive*/) { throw std::runtime_error("this design 
 // NOLINTNEXTLINE(readability-convert-member-functions-to-static): the product's interface.
 bool Agent::finished() const { return false; }
 
+// NOLINTNEXTLINE(readability-convert-member-functions-to-static): the product's interface.
 bool Agent::in_large_fabric() const { return false; }
 
 AgentStatus Agent::status() const {

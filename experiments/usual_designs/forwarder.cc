@@ -51,6 +51,7 @@ Forwarder::Forwarder(Settings settings, const NodeInfo& self, std::shared_ptr<co
 
 Forwarder::~Forwarder() = default;
 
+// NOLINTNEXTLINE(readability-convert-member-functions-to-static): the product's interface.
 LentRoutes* Forwarder::lent_routes() { return nullptr; }
 
 void Forwarder::on_player_packets(std::span<const Bytes> packets, Time /*received*/, Time now) {
@@ -119,6 +120,7 @@ bool Forwarder::replaced() const {
   });
 }
 
+// NOLINTNEXTLINE(readability-convert-member-functions-to-static): the product's interface.
 bool Forwarder::in_large_fabric() const { return false; }
 
 ForwarderStatus Forwarder::status() const {

@@ -36,6 +36,8 @@ class Host final : public Process, private AgentPorts {
   void knock(const Endpoint& /*to*/, Bytes /*datagram*/) override {}
   void send_datagram(const Endpoint& to, Bytes datagram) override { send(to, datagram); }
   void send_to_player(const IpAddress& player, Bytes packet) override;
+  bool reserve_table(Bytes /*part*/) override { return true; }
+  const SharedSlots<LentHold>* kernel_holds() override { return nullptr; }
   void send_to_server(uint16_t backend, Bytes packet) override;
 
   void start_servers();

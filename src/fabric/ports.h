@@ -30,10 +30,10 @@ class AgentPorts : public Ports {
   // `backend` is a position in the list given to Agent::set_backends.
   virtual void send_to_server(uint16_t backend, Bytes packet) = 0;
   // A part of the table may be touched only once this has said yes. Plain memory always has room.
-  virtual bool reserve_table(Bytes /*part*/) { return true; }
+  virtual bool reserve_table(Bytes part) = 0;
   // Memory that programs in the kernel use, if there are any. It is blank, or this table's last agent has
   // left it.
-  virtual const SharedSlots<LentHold>* kernel_holds() { return nullptr; }
+  virtual const SharedSlots<LentHold>* kernel_holds() = 0;
 };
 
 }  // namespace ff

@@ -97,6 +97,8 @@ class NudgerTest : public testing::Test, AgentPorts {
   void send_to_player(const IpAddress& /*player*/, Bytes packet) override {
     note(packet, Direction::kToClient);
   }
+  bool reserve_table(Bytes /*part*/) override { return true; }
+  const SharedSlots<LentHold>* kernel_holds() override { return nullptr; }
   void send_to_server(uint16_t /*backend*/, Bytes packet) override { note(packet, Direction::kToServer); }
   void note(Bytes bytes, Direction direction) {
     const Packet packet = parse_packet(bytes, direction);

@@ -67,6 +67,10 @@ class Draw {
       boost::pfr::for_each_field(value, [this](auto& field) { this->fill(field); });
     }
   }
+  template <Series kSeries>
+  void fill(Serial<kSeries>& serial) {
+    fill(serial.value);
+  }
   void fill(Endpoint& endpoint) { endpoint = node_info(below(16)).address; }
   void fill(Bytes& bytes) { bytes = kept_.emplace_back(packet(Direction::kToServer)); }
   void fill(Flow& flow) {
