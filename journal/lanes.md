@@ -52,7 +52,7 @@ message, retries included, can forget to. Inside a site the flow-table messages 
 - **1,200 forwarders on 18 starved machines collapsed** before any fault, and one crashed on a stale receipt for a deposit. Repeated pings multiplied the datagrams by seven. With those bounded, 24 machines and
   a batch of 8 ms carried it. All three changed at once, so the bound's own share is not known. Nodes also recruit more monitors when theirs answer late, and monitors all report to each other. That loop is still there.
 - **The second after the loss** saturated forwarders at 83,000 connections each: `fabric_delay_ms` p99 was 237, with lookups of lost clients on top of the profile (18 machines; void for a stall between two of them).
-  With [resets that need no case](../docs/protocol.md) and 62,500 each it was 49 to 53.
+  With [resets that need no case](lost-connections.md) and 62,500 each it was 49 to 53.
 - **A site's own forwarders are still all-to-all.** With 200 and thin traffic, most datagrams carry one message.
 
 ## What now sets the missed deadlines
@@ -64,3 +64,17 @@ More machines will not cure it. Only a shorter wait at connect would, or a way t
 ## Why not 30 million
 
 It needs about 180 machines, since the test network carries 0.7 Gbit/s for each. Requests for 152, 40 and 13 were refused, and we reached 25 by adding a few at a time.
+
+## Beside 0.2.0
+
+One run of 0.2.0's nodes under today's lab, on the same 24 machines as the three runs of 3 million in [Scale](../docs/scale.md), which are of commit 077f3ca (the first thin run: 6a5ba52, a few commits before).
+
+| | 0.2.0 | With lanes |
+|---|---|---|
+| Late; refused in a calm | 1,902; 768 | 343 to 370; none |
+| Thousands of datagrams a second, median machine | 62 | 19 |
+| `fabric_delay_ms` p50, p99, p999 | 23, 114, 198 | 24, 49 to 53, 72 to 80 |
+| Bystanders' p999, ms | 676 | 62 to 91 |
+| Cores of the product | 16.2 | 15.3 to 15.9 |
+
+So at this size lanes buy a third of the datagrams and a shorter tail, and next to no CPU: relaying and the new messages for each connection take back what the system calls save.
