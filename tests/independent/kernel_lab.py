@@ -7,11 +7,19 @@ import sys
 import time
 from pathlib import Path
 
-from kernel_logs import read_log
+from kernel_logs import name_packets, read_log
 from record import Event
 
 HERE = Path(__file__).parent
 PORT = 7100
+RECORD_MAPPINGS = """table inet record {
+    set ports { type inet_service . inet_service; flags dynamic; };
+    chain out {
+        type filter hook postrouting priority srcnat + 1;
+        ct state new meta l4proto tcp add @ports { ct reply proto-dst . ct original proto-src };
+        ct state new meta l4proto udp add @ports { ct reply proto-dst . ct original proto-src };
+    };
+}"""
 
 
 class KernelRun:
@@ -30,6 +38,16 @@ class KernelRun:
 
     def call(self, *words):
         subprocess.run(self.command(*words), check=True, stdout=subprocess.DEVNULL, timeout=120)
+
+    def nft(self, *words: str) -> bytes:
+        return subprocess.check_output(self.command("exec", "nat-router", "--", "nft", *words), timeout=30)
+
+    def read_mappings(self) -> list[list[int]]:
+        """Each pair of the NAT's port and the client's."""
+        if not self.plan.behind_nat:
+            return []
+        listing = json.loads(self.nft("--json", "list set inet record ports"))
+        return [pair["concat"] for pair in listing["nftables"][-1]["set"]["elem"]]
 
     def start(self, place, script, log, *words):
         python = [sys.executable, "-B", HERE / script, log, PORT, *self.vips, *words]
@@ -70,8 +88,11 @@ class KernelRun:
     def play(self):
         self.wait_for([self.serve(site) for site in self.sites])
         length_s = self.plan.duration_ms / 1000
+        if self.plan.behind_nat:
+            self.nft(RECORD_MAPPINGS)
+        place = "nat-client" if self.plan.behind_nat else "client"
         client = self.start(
-            ("client",), "kernel_client.py", self.folder / "client.log", self.plan.seed, length_s
+            (place,), "kernel_client.py", self.folder / "client.log", self.plan.seed, length_s
         )
         zero = time.monotonic()
         for keys in self.plan.events:
@@ -88,13 +109,15 @@ class KernelRun:
             lab = json.loads((self.folder / "lab" / "lab.json").read_text())
             self.vips = [lab["vip"], lab["vip6"]]
             self.play()
+            mappings = self.read_mappings()
         finally:
             self.call("down")
             for process in self.processes:
                 process.wait(30)
+        client = read_log(self.folder / "client.log")
         servers = {
-            (site, 0, life): read_log(self.server_log(site, life))
+            (site, 0, life): name_packets(read_log(self.server_log(site, life)), client, mappings)
             for site in self.sites
             for life in range(self.lives[site])
         }
-        return self.events, read_log(self.folder / "client.log"), servers
+        return self.events, client, servers

@@ -7,6 +7,8 @@ from record import Attempt, Record, Visit
 
 Line = collections.namedtuple("Line", "at verb words")
 Message = collections.namedtuple("Message", "at number text")
+PLAYERS = {"203.0.113.2", "2001:db8:1::2"}
+NAT = {"192.0.2.2", "2001:db8:2::2"}
 GROUPS = [{"name": name} for name in ("match", "lobby", "silent", "upload")]
 GROUPS += [{"name": "voice", "protocol": "udp"}]
 
@@ -14,6 +16,27 @@ GROUPS += [{"name": "voice", "protocol": "udp"}]
 def read_log(path):
     whole_lines = path.read_text().split("\n")[:-1]
     return [Line(float(at), verb, words) for at, verb, *words in map(str.split, whole_lines)]
+
+
+def name_packets(server: list[Line], client: list[Line], mappings: list[list[int]]) -> list[Line]:
+    """Gives each captured packet its attempt's number, and leaves out those of a flood."""
+    began = {int(line.words[0]): line.at for line in client if line.verb == "began"}
+    named = []
+    for line in server:
+        if line.verb != "packet" or line.words[0] in PLAYERS:
+            named.append(line)
+        elif line.words[0] in NAT:
+            users = (inner for outer, inner in mappings if outer == int(line.words[1]))
+            latest = max((conn for conn in users if began[conn] <= line.at), key=began.get)
+            named.append(line._replace(words=[line.words[0], str(latest)]))
+    return named
+
+
+def share_captured(servers: dict[tuple, list[Line]]) -> float:
+    """Of the attempts that a server answered. A blind capture would pass any misrouted packet."""
+    lines = [line for lines in servers.values() for line in lines]
+    served = {line.words[0] for line in lines if line.verb == "got"}
+    return len(served & {line.words[1] for line in lines if line.verb == "packet"}) / len(served)
 
 
 def messages(lines, verb):

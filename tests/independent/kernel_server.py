@@ -4,14 +4,11 @@ usage: kernel_server.py LOG PORT VIP VIP6
 """
 
 import asyncio
-import ipaddress
 import socket
 import sys
 import time
 
-ETH_P_ALL = 3
 IP_FREEBIND = 15
-AGENT_DEVICE = "flowfabric0"
 
 
 def log(*words):
@@ -37,32 +34,40 @@ def serve_datagram(udp):
     udp.sendto(answer(line), client)
 
 
-def note_packet(tap, seen):
-    """Sockets show no SYN or stray segment, so the packets that the agent hands over are watched too."""
-    packet, (device, _, direction, *_) = tap.recvfrom(128)
-    if device != AGENT_DEVICE or direction == socket.PACKET_OUTGOING:
-        return
-    is_v4 = packet[0] >> 4 == 4
-    source, ports = (packet[12:16], packet[20:24]) if is_v4 else (packet[8:24], packet[40:44])
-    protocol = packet[9 if is_v4 else 6]
-    client = ipaddress.ip_address(source), int.from_bytes(ports[:2])
-    is_ours = protocol in (socket.IPPROTO_TCP, socket.IPPROTO_UDP) and int.from_bytes(ports[2:]) == PORT
-    if is_ours and client not in seen:
-        seen.add(client)
-        log("packet", *client)
+async def start_capture() -> asyncio.StreamReader:
+    """Netfilter sees a player's packet whether the agent or the kernel has unwrapped it."""
+    rule = f"meta l4proto {{ tcp, udp }} th dport {PORT} log group 1 snaplen 128 queue-threshold 1"
+    chain = f"type filter hook prerouting priority raw; {rule};"
+    nft = await asyncio.create_subprocess_exec("nft", f"table inet capture {{ chain in {{ {chain} }}; }}")
+    await nft.wait()
+    options = ["-i", "nflog:1", "-s", "512", "-Z", "root", "--immediate-mode", "-lnnqt"]
+    pipe = asyncio.subprocess.PIPE
+    tcpdump = await asyncio.create_subprocess_exec("tcpdump", *options, stdout=pipe, stderr=pipe)
+    while b"listening" not in (line := await tcpdump.stderr.readline()):
+        if not line:
+            sys.exit("tcpdump did not start")
+    return tcpdump.stdout
+
+
+async def note_packets(capture: asyncio.StreamReader) -> None:
+    """Sockets show no SYN or stray segment, so the packets that the host is handed are watched too."""
+    seen = set()
+    async for line in capture:
+        if (client := line.split()[1]) not in seen:
+            seen.add(client)
+            log("packet", *client.decode().rsplit(".", 1))
 
 
 async def main():
     loop = asyncio.get_running_loop()
-    tap = socket.socket(socket.AF_PACKET, socket.SOCK_DGRAM, socket.htons(ETH_P_ALL))
-    loop.add_reader(tap, note_packet, tap, set())
+    watcher = loop.create_task(note_packets(await start_capture()))
     for family, address in zip((socket.AF_INET, socket.AF_INET6), sys.argv[3:], strict=True):
         udp = socket.socket(family, socket.SOCK_DGRAM)
         udp.setsockopt(socket.IPPROTO_IP, IP_FREEBIND, 1)  # The agent may not have added the address yet.
         udp.bind((address, PORT))  # So that replies come from the anycast address.
         loop.add_reader(udp, serve_datagram, udp)
     await asyncio.start_server(serve_stream, port=PORT, backlog=1024)
-    while True:
+    while not watcher.done():
         log("alive")
         await asyncio.sleep(0.02)
 

@@ -23,6 +23,7 @@ class Plan:
     events: list = dataclasses.field(default_factory=list)
     duration_ms: int = 0
     expect: dict = dataclasses.field(default_factory=dict)
+    behind_nat: bool = False  # Of a kernel run's clients.
 
     def add(self, at_ms, do, **keys):
         self.events.append({"at_ms": at_ms, "do": do, **keys})
