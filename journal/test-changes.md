@@ -153,7 +153,7 @@ These follow from a choice in the product. Each stays within the promises.
 
 ### Changes to the judges
 
-Their author made this review, so these have had no second reader here. [The rule for resets](strict-oracle.md) gives the reasons.
+Their author made this table; a second reader's verdicts follow it. [The rule for resets](strict-oracle.md) gives the reasons.
 
 | Change | Direction |
 |---|---|
@@ -165,3 +165,30 @@ Their author made this review, so these have had no second reader here. [The rul
 | With three sites, a forwarder's crash within 500 ms of a site's loss allows refusals | Applies only to a new kind of run |
 | The emulator's jitter counts in the handshake from which excuses are timed | Looser by up to 9 times the jitter, in the first timeout. The fabric's own delay still does not count. |
 | A tail loss probe after a slow handshake | Kinder for one lost segment and harsher for two, as Linux is |
+
+### A second reading
+
+By a reviewer who wrote neither the product nor these tests, from the code and the commits (model-labelled). Nothing was run for it.
+
+| Change | As strict? | Why |
+|---|---|---|
+| A late refusal is no longer excused; a stray fails the verdict by itself | Stricter | |
+| A silent client that sat across a split may be reset during it | Looser, and sound | Its own path had been out for 3.9 s. The other four lines of the test stand. |
+| Grounds *returned* and *unheard* | Looser than the rule, and sound | Each needs an outage of over a second, and 1.5 s of it to have passed. The tests pin both sides. But only the simulator counts the grounds: a drill's report does not. |
+| Ground *inherited* | **Looser than its twin** | It asks only that the tuple's last flow ended after the outage began. It does not ask that this flow was ever at the site, how long ago it ended, or how far into the outage the reset came. So it would pass a fabric that reset any reused UDP tuple at its first packet across a long split. Not repaired. |
+| A split's 2 s begin again at each new site | Looser, and sound | The twin is real. A client that keeps hopping has no deadline at all, which the guarantees must say. |
+| A new UDP flow that meets a split and a table lag may be late | **Looser, with no twin** | It is narrow: UDP, both faults within its 2 s, and still counted. It turned a failure into a count, so it belongs among the limits. |
+| Three sites may refuse if a forwarder crashes near a site's loss | **Wider than listed** | The code allows a crash at any time *before* the loss too, even if the forwarder had caught up, and then allows refusals to the end of the faults. Only the new kind of run uses it. |
+| The emulator's jitter counts in the handshake | Looser, and sound | The sample is capped at the path and three links' jitter. Up to that cap, a delay of the fabric's can pass for jitter. Drills with no jitter are unchanged. |
+| The tail loss probe | Sound | Three tests compare it with the kernel, on both sides of the ignored SACK. An excuse is timed from the probe where that is sooner. Linux also probes after quick handshakes, which no test compares. |
+| The split test became a test of the rule; the checkers' fixture is a stall | Sound | It still denies a ground to a client that the fabric itself sent across. Judged from the new test alone. |
+| A refusal on a dead server's claimed port is not a calm one | Sound, but untested | The port is that server's alone, and the 2 s still hold. Only that port, and only after the death. No test of the checker shows that a *live* claim's refusal fails. |
+| The simulator never draws `nearest` with tiny tables | A gap, not a loosening | The option is new. But no random run now has `nearest` with a full table, even for wrong answers; only the check of recovery needed to be spared. |
+| Lanes in a third of the simulator's seeds | Stricter | Both ways run. Those seeds now take other paths, so a seed that once showed a fault may no longer. The simulator's fabrics are small; drills with over 48 nodes are in `tests/independent`. |
+| Two tests of short forms are deleted | Sound | There is one form now. The test of each series of ids keeps its bytes. |
+| The probe tests' fixture; the count of nudges; the true twin of a UDP flow | As strict, and the last is stricter | The same times and limits. The eight ICMP errors are still counted. |
+| The check for harmful probes allows an earlier server ISN | Sound | It is a new check, and the allowance does not cover the connection's own ISN. It has no time limit, though only a probe in flight needs it. |
+| A kernel test waits for its host to take players again | Set-up only | The refusal that led to it was not traced. |
+
+The independent check's own capture read the TUN device, which no longer sees an open connection's packets. It would have passed a misrouted one.
+It now reads netfilter, and a run fails if the capture misses over 2% of the connections that a server answered.
