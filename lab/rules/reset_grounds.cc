@@ -16,6 +16,8 @@ constexpr Duration kLongestAbsence = 16s;
 constexpr Duration kLatestReturn = 1300ms;
 // A forced reset is right only when the deadline leaves no more time to wait.
 constexpr Duration kLastMoment = 1500ms;
+// Two UDP flows on one 5-tuple look like one only if the second comes this soon after the first.
+constexpr Duration kLongestHandover = 2s;
 
 std::optional<Span> overlap(const Span& a, const Span& b) {
   const Span both{std::max(a.from, b.from), std::min(a.to, b.to)};
@@ -123,9 +125,10 @@ bool has_inherited(const Journey& journey, const OutageRule& rule, Time reset_at
   for (const Stay& stay : journey.stays) {
     for (const Span& outage : joined(journey.without_path[stay.site], rule.longest_lull)) {
       const std::optional<Span> met = overlap(stay.span, outage);
-      if (outage.from <= journey.previous_ended && !long_ones({outage}, rule).empty() && met &&
-          allows(*met, reset_at))
-        return true;
+      if (!met || outage.from > journey.previous_ended || long_ones({outage}, rule).empty()) continue;
+      const bool looks_like_one_stay =
+          met->from <= journey.previous_ended + kLongestHandover && reset_at >= outage.from + kShortestStay;
+      if (looks_like_one_stay && allows(*met, reset_at)) return true;
     }
   }
   return false;

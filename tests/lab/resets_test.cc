@@ -72,6 +72,20 @@ TEST_F(Resets, AUdpFlowMayInheritTheOutageOfItsTuplesLastFlow) {
   EXPECT_FALSE(may_be_reset(2520ms));
 }
 
+TEST_F(Resets, ButNotEarlyInTheOutageNorLongAfterThatFlow) {
+  move(-1s, 1);
+  strike(0s, {.action = Action::kPartition, .sites = {0, 1, 2}, .for_ms = 5000});
+  story_.is_udp = true;
+  story_.previous_server = 0;
+  story_.previous_ended = kZero + 100ms;
+  story_.established = kZero + 200ms;
+  move(300ms, 3);
+  move(350ms, 1);
+  EXPECT_FALSE(may_be_reset(400ms));
+  move(4s, 4);
+  EXPECT_FALSE(may_be_reset(4020ms));
+}
+
 TEST_F(Resets, AStallOnItsOwnSideOfALongSplitAllowsNone) {
   move(-1s, 1);
   strike(0s, {.action = Action::kSitePause, .site = 0, .for_ms = 900});
