@@ -134,7 +134,7 @@ These follow from a choice in the product. Each stays within the promises.
 |---|---|
 | A site whose table messages are held up no longer prompts its connecting clients | That they connect through another site. They are refused in time, because the prompt closed their NAT's mapping. The split test that relied on it now has clients that resend quickly. |
 | A first SYN in a flood or an overload waits for its repeat | An answer within 1 s. Two tests wait a second longer, and still allow no refusal. |
-| The flood tests' shares follow a new formula | 50% for players; it is 45%. These tests were an hour old, and pin the formula, not a promise. |
+| The flood tests' shares follow a new formula | That a repeating flood takes 50% of a table; it takes 45%. These tests were an hour old, and pin the formula, not a promise. |
 
 ### Sound
 
@@ -168,26 +168,29 @@ Their author made this table; a second reader's verdicts follow it. [The rule fo
 
 ### A second reading
 
-By a reviewer who wrote neither the product nor these tests, from the code and the commits (model-labelled). Nothing was run for it.
+By a reviewer who wrote neither the product nor these tests, from the code and the commits (model-labelled).
 
 | Change | As strict? | Why |
 |---|---|---|
 | A late refusal is no longer excused; a stray fails the verdict by itself | Stricter | |
 | A silent client that sat across a split may be reset during it | Looser, and sound | Its own path had been out for 3.9 s. The other four lines of the test stand. |
 | Grounds *returned* and *unheard* | Looser than the rule, and sound | Each needs an outage of over a second, and 1.5 s of it to have passed. The tests pin both sides. But only the simulator counts the grounds: a drill's report does not. |
-| Ground *inherited* | **Looser than its twin** | It asks only that the tuple's last flow ended after the outage began. It does not ask that this flow was ever at the site, how long ago it ended, or how far into the outage the reset came. So it would pass a fabric that reset any reused UDP tuple at its first packet across a long split. Not repaired. |
-| A split's 2 s begin again at each new site | Looser, and sound | The twin is real. A client that keeps hopping has no deadline at all, which the guarantees must say. |
+| Ground *inherited* | **Was looser than its twin; narrowed** | It passed the reset of any reused UDP tuple at its first packet across a long split. Now the outage must be 900 ms old, and the flow must come within 2 s of its tuple's last. That changed nothing in 800 simulated runs, none of which used the ground. It still does not ask that the last flow was at that site. |
+| A split's 2 s begin again at each new site | Looser, and sound | The twin is real. A client that keeps hopping has no deadline at all, as the guarantees say. |
 | A new UDP flow that meets a split and a table lag may be late | **Looser, with no twin** | It is narrow: UDP, both faults within its 2 s, and still counted. It turned a failure into a count, so it belongs among the limits. |
-| Three sites may refuse if a forwarder crashes near a site's loss | **Wider than listed** | The code allows a crash at any time *before* the loss too, even if the forwarder had caught up, and then allows refusals to the end of the faults. Only the new kind of run uses it. |
+| Three sites may refuse if a forwarder crashes near a site's loss | Wider than listed, and left | The code also allows a crash up to 1.2 s *before* the loss, when the forwarder is down or just back. It is the same race, and only the new kind of run uses it. |
 | The emulator's jitter counts in the handshake | Looser, and sound | The sample is capped at the path and three links' jitter. Up to that cap, a delay of the fabric's can pass for jitter. Drills with no jitter are unchanged. |
 | The tail loss probe | Sound | Three tests compare it with the kernel, on both sides of the ignored SACK. An excuse is timed from the probe where that is sooner. Linux also probes after quick handshakes, which no test compares. |
 | The split test became a test of the rule; the checkers' fixture is a stall | Sound | It still denies a ground to a client that the fabric itself sent across. Judged from the new test alone. |
-| A refusal on a dead server's claimed port is not a calm one | Sound, but untested | The port is that server's alone, and the 2 s still hold. Only that port, and only after the death. No test of the checker shows that a *live* claim's refusal fails. |
+| A refusal on a dead server's claimed port is not a calm one | Sound | The port is that server's alone, and the 2 s still hold. It had no test; one now shows that a live claim and another port get no allowance. |
 | The simulator never draws `nearest` with tiny tables | A gap, not a loosening | The option is new. But no random run now has `nearest` with a full table, even for wrong answers; only the check of recovery needed to be spared. |
 | Lanes in a third of the simulator's seeds | Stricter | Both ways run. Those seeds now take other paths, so a seed that once showed a fault may no longer. The simulator's fabrics are small; drills with over 48 nodes are in `tests/independent`. |
 | Two tests of short forms are deleted | Sound | There is one form now. The test of each series of ids keeps its bytes. |
 | The probe tests' fixture; the count of nudges; the true twin of a UDP flow | As strict, and the last is stricter | The same times and limits. The eight ICMP errors are still counted. |
 | The check for harmful probes allows an earlier server ISN | Sound | It is a new check, and the allowance does not cover the connection's own ISN. It has no time limit, though only a probe in flight needs it. |
+| A held-up site refuses, and a flood's clients wait for their second SYN | Weaker for players, as listed | The old tests pinned mechanisms that are gone. The new ones still demand an answer in time, and in a flood no refusal. |
+| The split test's clients resend their SYN quickly | **Weaker** | That test no longer has clients with Linux's SYN timing. They are now refused there, so it cannot be put back. |
+| A repeating flood takes 45% of a table, not 50% | As strict | The number is the flood's share, not the players', so less is safer. |
 | A kernel test waits for its host to take players again | Set-up only | The refusal that led to it was not traced. |
 
 The independent check's own capture read the TUN device, which no longer sees an open connection's packets. It would have passed a misrouted one.
