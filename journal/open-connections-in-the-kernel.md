@@ -35,7 +35,18 @@ The slot protocol has a Spin model, `spec/lending.pml`: 3.4 million states with 
 
 ## Measured
 
-Only on a machine with a load average of 70; [the manual](../docs/kernel-path.md#what-it-gains) has the table. Against a plain router the median round trip was 1.48 times (the aim was 1.2) and the CPU 1.06 times (1.1).
+[The manual](../docs/kernel-path.md#what-it-gains) has one quiet run: 1.03 times a plain router's round trip, 1.07 times its CPU, and 4.7 times the peak of user space.
+Two tries to repeat it on a fresh machine printed no result within the 70 s that they were given; why is not known.
+
+The first run had a load average of 70. We blamed that for the user-space round trip, wrongly: the path is saturated at this rate on a quiet machine too.
+
+| | A plain IP router | In the kernel | In user space |
+|---|---|---|---|
+| Median round trip at 33,000 a second (TCP), µs | 153 | 226 | 39,102, at the 26,000 that it managed |
+| CPU for a round trip, both ends included, µs | 61 | 65 | 56 |
+| Peak of UDP round trips a second, 4,000 flows | 123,000 | 126,000 | 34,000 |
+
+In that run, against a plain router the median round trip was 1.48 times (the aim was 1.2) and the CPU 1.06 times (1.1).
 The peak rate was 3.6 times that of user space (2). The miss has no profile. An earlier run, whose single calling thread was itself saturated, gave 1.09, 1.18 and 4.4, which shows how rough these are.
 
 Not measured: a million flows, 2,000 hosts, the forwarder alone against Katran, and a site's loss at the highest load. The route table's growth is tested only on plain memory.

@@ -33,3 +33,39 @@ Three designs were dropped on paper:
 - That lanes would give `wire` full bundles and short waits at once. Bundles are full, at 8.7 packets a datagram, but the longest wait is 20 ms or more at every rate tried. The wait had never been measured before, and its cause
   was not found. The profile has `Depositor::review` and `Auditor::audit` beside the packet path, which makes the sweeps of a million votes the first thing to rule out.
 - That the benchmarks still ran. Their stand-in hosts answered neither a `Query` nor a ping, so no packet arrived.
+
+## Earlier builds
+
+These runs predate the kernel path and the resets that need no lookup. [The manual](../docs/performance.md) has those of commits 06d4328 (capacity at 250,000 and 50,000) and 8161285 (the rest).
+At 250,000 the tail has since halved. The CPU of `many-hosts` no longer meets its aim, and the lab now finds late connections at capacity, with 0.2.0's nodes too.
+
+### Many hosts
+
+24 forwarders and 96 agents carry 200,000 connections through the loss of a site. The three programs ran in turn, and all nine runs held.
+Today's lab drove today's nodes and 0.2.0's, and 0.2.0's lab drove `baseline`.
+
+| | `baseline` | 0.2.0 | Now |
+|---|---|---|---|
+| `cost.product_cpu_s` | 415, 414, 410 | 428, 428, 431 | **211, 208, 214** |
+| The forwarders' part | 148 to 153 | 159 to 160 | 88 to 90 |
+| `fabric_delay_ms.p50` | 3.0 to 3.7 | 3.0 to 3.2 | 3.6 to 3.7 |
+| `fabric_delay_ms.p999` | 34, 28, 61 | 31, 31, 49 | **16, 14, 16** |
+| `bystander_delay_ms.p50` | 4.3 to 5.2 | 3.4 to 3.7 | 5.1 |
+| `bystander_delay_ms.p999` | 17, 16, 26 | 23, 17, 23 | 12, 8, 13 |
+
+The rests cost a bystander about 1.5 ms at the median. Of what is left, `sendmmsg` is 41% of an agent's time and 52% of a forwarder's, and going to sleep and waking 22% and 8%.
+
+### Capacity
+
+| Connections a core | `p999`, ms | Violations | Refused as busy | Busiest forwarder, share of its core |
+|---|---|---|---|---|
+| Bundled, 250,000, 0.2.0's nodes | 9.4 | 0 | 11,163 | 0.67 |
+| Bundled, 250,000 | 39, 52 | 0 | 77,781 and 90,158 | 0.72 |
+| Bundled, 400,000 | 5,374 | 903,735 | 5.3 million | 0.94 |
+| One packet a datagram, 50,000 | 47, 78 | 0 | 88 and 131 | 0.59 to 0.63 |
+| One packet a datagram, 100,000 | 3,162 | 64,006 | 70,930 | 0.94 |
+
+No size that was tried holds. These runs predate resets that need no lookup. The host took 15 to 355 s from the cores during them; the run at 400,000 lost 239 s, and had `perf` attached.
+
+**The misses.** Every home records every new connection, so at 400,000 a core is 93% busy before the loss: the kernel has 29%, the votes' writes and the rounds much of the rest, and no function over 4%.
+After the loss, lookups for the lost connections come on top. Why moved packets wait longer than in 0.2.0 at the smaller sizes was not traced.
