@@ -42,6 +42,10 @@ static_assert(kDeadAfter + 3 * kLongestTrip + 2 * kBeat <= kAnswerDue);
 constexpr Duration kKernelLease = kOutageAllowed - 2 * kBeat;
 static_assert(kKernelLease < kDeadAfter && kKernelLease < kMargin);
 
+// A client's first timeout is three times its handshake, and no nudge works before it. A site whose votes are
+// later than this sends its players elsewhere.
+constexpr Duration kLongestVoteDelay = kOutageAllowed / 4;
+
 // Liveness, counted from the suspicion.
 constexpr Duration kBypassedWithin = 2 * kSuspectAfter;          // A cut link.
 constexpr Duration kDoubtIsDeathAfter = kDeadAfter + 3 * kBeat;  // Even if the monitors restart.

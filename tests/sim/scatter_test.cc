@@ -45,6 +45,23 @@ TEST(Scatter, AMovedPacketGoesByTheHomeInItsHostsSite) {
   stage.expect_all_go_on();
 }
 
+TEST(Scatter, DataThatMeetsACrashOnItsWayDoesNotWaitForTheClientsNextTry) {
+  Plan plan = ScatterStage::plan();
+  plan.traffic.retransmit = 900ms;
+  ScatterStage stage(plan);
+  stage.send_everyone_to(1);
+  const std::vector<Client*> clients = stage.players.connect_newcomers(48, std::nullopt);
+  stage.run_for(1s);
+  stage.send_everyone_to(0);
+  stage.forwarder(2, 0).crash();
+  for (Client* client : clients) client->begin_exchange();
+  stage.run_for(700ms);
+  for (const Connection& connection : stage.world.history.connections()) {
+    const Stream& stream = connection.streams[static_cast<size_t>(Direction::kToServer)];
+    EXPECT_EQ(stream.delivered, stream.written.size()) << connection.name();
+  }
+}
+
 TEST(Scatter, AFloodSoonSpendsItsCredit) {
   constexpr size_t kFlood = 60'000;
   ScatterStage stage;

@@ -35,7 +35,7 @@ Time TableDelay::tick() {
       continue;
     }
     ++alive;
-    prompt += now - answered_[site] <= node_.peers.site(site).round_trip + kBypassedWithin ? 1 : 0;
+    prompt += now - answered_[site] <= node_.peers.site(site).round_trip + kLongestVoteDelay ? 1 : 0;
   }
   // If only our own site answers in time, the delay is ours.
   if (alive > node_.settings.quorum() && prompt <= 1) {

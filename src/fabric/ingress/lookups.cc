@@ -8,6 +8,7 @@ namespace ff {
 namespace {
 
 constexpr size_t kMaxCases = size_t{1} << 20;
+constexpr size_t kMostPassed = 64;  // So that a fabric that is only busy makes few lookups.
 constexpr size_t kRechecksPerTick = 256;
 constexpr size_t kRechecksAhead = 4;
 
@@ -98,12 +99,11 @@ bool Lookups::pass_to_home(const Key& key, const Packet& packet, Time received) 
 // the tuple is still being opened here, its host may have been cut off.
 void Lookups::on_miss(const Key& key, const Packet& packet, Time received) {
   const bool udp = packet.kind == PacketKind::kUdp;
-  if (!udp && seats_.alive(key.shard, node_.self.site) && cases_.find(key.flow) == nullptr &&
-      !openings_.has(key.flow)) {
-    node_.counters.add(Counter::kLookupLocal);
-    return node_.post.send(
-        seats_.holder(key.shard, node_.self.site),
-        msg::Moved{node_.self.id, on_fabrics_clock(node_, received), NodeId::kNone, packet.bytes});
+  if (!udp && !openings_.has(key.flow) && pass_to_home(key, packet, received)) {
+    if (passed_.size() < kMostPassed && !packet.payload.empty() && evidence_in(packet)) {
+      passed_.push_back({key, node_.clocks.awake(), received, {packet.bytes.begin(), packet.bytes.end()}});
+    }
+    return;
   }
   Case* open_case = find_or_open(key);
   if (open_case == nullptr) return;
@@ -524,7 +524,25 @@ void Lookups::recheck_waiting() {
   waiting_.clear();
 }
 
+// The route would be here by then, so a forwarder on the way may have failed. The client's next try may be
+// too late for the promise.
+Time Lookups::take_back_unanswered() {
+  const Duration patience = patience_for(node_.peers.longest_round_trip() + 2 * hint_takes_);
+  for (; !passed_.empty(); passed_.pop_front()) {
+    const Passed& passed = passed_.front();
+    const Duration waited = node_.clocks.awake() - passed.at;
+    if (waited < patience) return node_.now() + patience - waited;
+    if (cases_.find(passed.key.flow) != nullptr || cache_.find(passed.key) != nullptr) continue;
+    Case* open_case = find_or_open(passed.key);
+    if (open_case == nullptr) continue;
+    take(*open_case, parse_packet(passed.packet, Direction::kToServer), passed.received);
+    pursue_unvouched(*open_case);
+  }
+  return Time::max();
+}
+
 Time Lookups::tick() {
+  const Time passed_due = take_back_unanswered();
   if (std::exchange(changes_seen_, node_.peers.changes()) != node_.peers.changes()) recheck_waiting();
   if (waiting_.size() > 2 * cases_.size() + kRechecksPerTick) {
     std::erase_if(waiting_, [&](uint64_t id) { return cases_.find(id) == nullptr; });
@@ -537,7 +555,8 @@ Time Lookups::tick() {
     open_case->waiting = false;
     advance(*open_case);
   }
-  const Time next = cases_.run(node_.now(), [this](Case& open_case) { retry(open_case); });
+  const Time next =
+      std::min(passed_due, cases_.run(node_.now(), [this](Case& open_case) { retry(open_case); }));
   return recheck_.empty() ? next : std::min(next, std::max(node_.now(), rechecks_.opens_at()));
 }
 

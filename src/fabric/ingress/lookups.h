@@ -39,6 +39,14 @@ class Lookups {
   }
 
  private:
+  // A copy of a client's data that has gone to the local home, until its route is due.
+  struct Passed {
+    Key key;
+    Time at;  // On the awake clock.
+    Time received;
+    std::vector<uint8_t> packet;
+  };
+
   // Null if there is no room. A new case has no `due` time, and is not wide.
   Case* find_or_open(const Key& key);
   void note(Case& open_case, Evidence evidence);
@@ -75,6 +83,7 @@ class Lookups {
   void close(Case& open_case, Counter backlog_cause);
 
   void recheck_waiting();
+  Time take_back_unanswered();
 
   Node& node_;
   Seats& seats_;
@@ -83,6 +92,7 @@ class Lookups {
   BacklogBudget& budget_;
   LookupLimits limits_{node_};
   Pending<Case, true> cases_;
+  std::deque<Passed> passed_;
   std::vector<uint64_t> waiting_;
   std::deque<uint64_t> recheck_;
   Allowance rechecks_{400'000, 4'000};  // So that a verdict's resets do not all go in one burst.
