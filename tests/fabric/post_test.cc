@@ -171,6 +171,31 @@ TEST(BrokenPath, OneLostDatagramDoesNotMakeOne) {
   EXPECT_THAT(network.nodes.at(1)->post.paths().broken_paths(), IsEmpty());
 }
 
+TEST(LossyLink, DatagramsGoTwiceOnceLossesAreSeenAndArriveOnce) {
+  Network network(1, 1);
+  const auto copies_of_one = [&] {
+    network.sent.clear();
+    network.arrivals.clear();
+    const Owned packet = udp_packet(flow_from(7, Protocol::kUdp));
+    network.send(1, 101, packet);
+    network.run_for(5ms);
+    EXPECT_EQ(network.arrivals.size(), 1);
+    return std::ranges::count_if(
+        network.sent, [&](const Owned& sent) { return !std::ranges::search(sent, packet).empty(); });
+  };
+  network.lost_of_stream(101, 1, 3s);
+  EXPECT_EQ(copies_of_one(), 1);
+  for (int losses = 0; losses < 6; ++losses) {
+    network.broken.emplace(101, 1);
+    network.lost_of_stream(101, 1, 10ms);
+    network.broken.clear();
+    network.lost_of_stream(101, 1, 500ms);
+  }
+  EXPECT_EQ(copies_of_one(), 2);
+  network.run_for(31s);
+  EXPECT_EQ(copies_of_one(), 1);
+}
+
 TEST(Relay, KeepsDatagramsWithinTheLimit) {
   Network network(1, 1);
   network.broken.emplace(1, 151);

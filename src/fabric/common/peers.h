@@ -22,6 +22,7 @@ struct Peer {
   struct Link {
     Batch* batch = nullptr;  // The datagrams that are being filled, one for each DSCP.
     uint64_t sent = 0;
+    uint64_t next = 0;  // After the highest received.
     std::unique_ptr<ReplayWindow> received;
     uint64_t* mark = nullptr;  // An agent's lasting copy of the number after the highest received.
   };

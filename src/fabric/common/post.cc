@@ -114,6 +114,9 @@ void Post::seal_and_send(Batch& batch, bool pings) {
   }
   const Bytes datagram = sealer_.seal(batch.writer, header);
   ports_.send_datagram(address_of(to.info, self_.site), datagram);
+  if (to.info.site != self_.site && batch.channel != Channel::kLiveness && !batch.empty() &&
+      losses_.take_copy(clocks_.now()))
+    ports_.send_datagram(to.info.wan_address, datagram);
   if (batch.urgent) ports_.knock(address_of(to.info, self_.site), datagram);
 }
 
@@ -281,6 +284,7 @@ bool Post::is_fresh(Peer& from, const Header& header) {
   if (link.mark == nullptr && find_mark_) link.mark = find_mark_(header.from, header.channel);
   if (!link.received) link.received = std::make_unique<ReplayWindow>(link.mark != nullptr ? *link.mark : 0);
   if (!link.received->accept(header.sequence)) return false;
+  if (from.info.site != self_.site) losses_.note(header.sequence, link.next, clocks_.now());
   if (link.mark != nullptr) *link.mark = std::max(*link.mark, header.sequence + 1);
   return true;
 }

@@ -6,6 +6,7 @@
 #include <deque>
 #include <functional>
 
+#include "fabric/common/loss_watch.h"
 #include "fabric/common/paths.h"
 #include "fabric/ports.h"
 #include "packet/dscp.h"
@@ -163,6 +164,7 @@ class Post {
   Sealer sealer_;
   TunnelTokens tokens_{settings_.keys.cluster};
   Paths paths_;
+  LossWatch losses_;
   size_t room_;                  // For a batch that may yet be put in an envelope.
   std::vector<NodeId> watched_;  // The peers that owe us a pong, or that we owe one.
   Time check_at_{};

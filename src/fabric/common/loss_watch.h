@@ -1,0 +1,39 @@
+// Tells from gaps in the sequence numbers whether the links between sites lose datagrams by chance. While
+// they do, a bounded number of datagrams go twice: TCP that loses two tries in a row can be over a second
+// late.
+#pragma once
+
+#include "table/pacing.h"
+
+namespace ff {
+
+class LossWatch {
+ public:
+  // For each datagram from another site, once. `next` is the number after its link's highest so far.
+  void note(uint64_t sequence, uint64_t& next, Time now) {
+    if (sequence < next) {
+      --missing_;  // It was only late.
+    } else {
+      // A longer gap is a cut, a restart or a full queue, and copies would cure none of those.
+      if (sequence - next <= kLongestGap) missing_ += static_cast<int>(sequence - next);
+      next = sequence + 1;
+    }
+    if (++received_ < kSample) return;
+    if (missing_ >= kLeastMissing) lossy_until_ = now + kRememberedFor;
+    received_ = missing_ = 0;
+  }
+  bool take_copy(Time now) { return now < lossy_until_ && copies_.take(now); }
+
+ private:
+  static constexpr uint64_t kLongestGap = 2;
+  static constexpr int kSample = 200;
+  static constexpr int kLeastMissing = 2;
+  static constexpr Duration kRememberedFor = 30s;  // The others' copies hide the losses.
+
+  int received_ = 0;
+  int missing_ = 0;
+  Time lossy_until_{};
+  Allowance copies_{2000, 200};  // So that losses from an overload do not feed it.
+};
+
+}  // namespace ff
