@@ -3,6 +3,7 @@
 
 #include <deque>
 #include <functional>
+#include <map>
 
 #include "fabric/agent.h"
 #include "fabric/forwarder.h"
@@ -96,7 +97,7 @@ class SmallFabric final : Unplugged {
 
   Settings settings_ = small_settings();
   Sealer sealer_{settings_.keys.cluster};
-  uint64_t sequence_ = 0;
+  std::map<std::tuple<NodeId, NodeId, Channel>, uint64_t> sequences_;  // A gap would pass for a loss.
   Time now_ = kStart;
   std::deque<InFlight> in_flight_;
   NodeId cut_off_ = NodeId::kNone;

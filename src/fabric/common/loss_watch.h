@@ -19,15 +19,14 @@ class LossWatch {
       next = sequence + 1;
     }
     if (++received_ < kSample) return;
-    if (missing_ >= kLeastMissing) lossy_until_ = now + kRememberedFor;
+    if (missing_ > 0) lossy_until_ = now + kRememberedFor;
     received_ = missing_ = 0;
   }
   bool take_copy(Time now) { return now < lossy_until_ && copies_.take(now); }
 
  private:
   static constexpr uint64_t kLongestGap = 2;
-  static constexpr int kSample = 200;
-  static constexpr int kLeastMissing = 2;
+  static constexpr int kSample = 100;
   static constexpr Duration kRememberedFor = 30s;  // The others' copies hide the losses.
 
   int received_ = 0;
