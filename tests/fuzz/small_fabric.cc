@@ -130,7 +130,7 @@ void SmallFabric::deliver(InFlight& letter) {
   Writer writer;
   begin_datagram(writer, node_info(static_cast<uint32_t>(letter.header.from)).address);
   if (!letter.body.empty()) std::ranges::copy(letter.body, writer.extend(letter.body.size()));
-  letter.header.sequence = ++sequences_[{letter.header.from, letter.header.to, letter.header.channel}];
+  letter.header.sequence = sequences_[{letter.header.from, letter.header.to, letter.header.channel}]++;
   const Bytes datagram = sealer_.seal(writer, letter.header);
   const SiteId site = node_info(static_cast<uint32_t>(letter.header.to)).site;
   is_host(letter.header.to) ? agents_[site]->on_datagram(datagram, now_)
