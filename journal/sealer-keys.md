@@ -32,3 +32,4 @@ pass a salt in. That is exactly the door by which tests and production came to d
 
 Keeping version 1 readable would have kept the hole open, so the versions do not mix. A rolling upgrade would make each half declare the other dead.
 With no forwarder running, nobody can be reset, and the agents' tables are enough to rebuild from. `tests/upgrade/run` does that with 48,000 connections: none was reset.
+Nor was any in five runs of 19,000 on the final code. The drill's verdict was "broken" in six of the seven runs, since a stop of 1.5 s makes some bytes and answers late; one run also refused 71 clients afterwards.

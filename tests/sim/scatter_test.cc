@@ -56,10 +56,14 @@ TEST(Scatter, DataThatMeetsACrashOnItsWayDoesNotWaitForTheClientsNextTry) {
   stage.forwarder(2, 0).crash();
   for (Client* client : clients) client->begin_exchange();
   stage.run_for(700ms);
+  size_t writers = 0;
   for (const Connection& connection : stage.world.history.connections()) {
     const Stream& stream = connection.streams[static_cast<size_t>(Direction::kToServer)];
+    writers += stream.written.empty() ? 0 : 1;  // A server may have closed first.
     EXPECT_EQ(stream.delivered, stream.written.size()) << connection.name();
   }
+  EXPECT_GT(writers, clients.size() / 2);
+  EXPECT_GT(stage.count(Counter::kPassedToEverySite), 0) << "no packet met the crash";
 }
 
 TEST(Scatter, AFloodSoonSpendsItsCredit) {

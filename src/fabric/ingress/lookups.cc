@@ -532,6 +532,7 @@ Time Lookups::take_back_unanswered() {
     const Passed& passed = passed_.front();
     const Duration waited = node_.clocks.awake() - passed.at;
     if (waited < patience) return node_.now() + patience - waited;
+    if (node_.now() - passed.received >= kDeadline) continue;  // This process has been paused.
     if (cases_.find(passed.key.flow) != nullptr || cache_.find(passed.key) != nullptr) continue;
     Case* open_case = find_or_open(passed.key);
     if (open_case == nullptr) continue;
