@@ -41,7 +41,7 @@ Route Hosts::route_of(const Flow& flow) const {
 
 void Hosts::seal_and_send(Writer& writer, const NodeInfo& from, const NodeInfo& to, Channel channel,
                           Send send) {
-  const uint64_t sequence = sent_[{from.id, channel}]++;
+  const uint64_t sequence = sent_[{from.id, to.id, channel}]++;
   send(to.address, sealer_.seal(writer, {channel, from.site, to.id, sequence, from.id}));
 }
 
@@ -80,7 +80,7 @@ void Hosts::answer(const Opened& opened, Send send) {
     msg::write(writer, msg::Mine{query.id, query.flow, route_of(query.flow).hold, query.asker});
   send(opened.sender, sealer_.seal(writer, {.site = host->site,
                                             .to = asked.from,
-                                            .sequence = sent_[{host->id, Channel::kTunnel}]++,
+                                            .sequence = sent_[{host->id, asked.from, Channel::kTunnel}]++,
                                             .from = host->id,
                                             .pong = asked.ping}));
 }

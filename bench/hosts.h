@@ -70,7 +70,7 @@ class Hosts {
   Population population_;
   Sealer sealer_;
   std::vector<msg::Query> queries_;  // Of the datagram that is being checked.
-  absl::flat_hash_map<std::pair<NodeId, Channel>, uint64_t> sent_;
+  absl::flat_hash_map<std::tuple<NodeId, NodeId, Channel>, uint64_t> sent_;  // A gap would pass for a loss.
 };
 
 }  // namespace ff::bench
