@@ -25,4 +25,4 @@ What is left in `lossy-network` is mostly two losses on the player's own link, w
 ## A test's harness changed
 
 The small in-memory fabric numbered all datagrams with one counter, which looked like heavy loss, and the benchmarks' stand-in hosts had one for all receivers. Both now count for each link. No assertion changed, but the first still gives a copy a new number,
-so only `LossyLink` tests that a copy arrives once. A second reading also found that a kept packet could be looked up after a pause, past its deadline. It is now dropped.
+so only `LossyLink` tests that a copy arrives once. The test of nonces took a copy for a second use of its nonce, and now compares only datagrams that differ. A second reading also found that a kept packet could be looked up after a pause, past its deadline. It is now dropped.

@@ -1,4 +1,4 @@
-"""No two datagrams are signed with one key and one nonce, in real processes through their restarts."""
+"""No two different datagrams are signed with one key and one nonce, in real processes through their restarts."""
 
 import socket
 import threading
@@ -51,6 +51,7 @@ def test_no_nonce_is_used_twice_with_one_key(tmp_path):
     finally:
         fabric.close()
 
+    different = set(seen)  # After a loss, one sealed datagram is sent twice.
     # Nonces do repeat, so it is the keys that keep them apart.
-    assert max(Counter(datagram[NONCE] for datagram in seen).values()) > 1
-    assert max(Counter(datagram[SALT] + datagram[NONCE] for datagram in seen).values()) == 1
+    assert max(Counter(datagram[NONCE] for datagram in different).values()) > 1
+    assert max(Counter(datagram[SALT] + datagram[NONCE] for datagram in different).values()) == 1
