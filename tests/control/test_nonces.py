@@ -1,4 +1,4 @@
-"""No two different datagrams are signed with one key and one nonce, in real processes through their restarts."""
+"""No two different datagrams are signed with one key and nonce, by real processes that restart."""
 
 import socket
 import threading
