@@ -14,6 +14,8 @@ We found the rates by running each drill, on its shipped seed, on 25 quiet machi
 
 **These drills are still in the test suite with their limits, so it fails by chance about one time in four.**
 
+Before these runs, and after `lossy-network` had first failed, the checker began to count the emulator's own jitter in an excused timeout. [That is looser](test-changes.md), for drills with jitter.
+
 ## Options that we did not take
 
 - **Excuse the wait for votes in the checker.** No fabric that keeps promise 2 can do without it. But it is ours, and it would hide nearly every late connection at Kestrel's size.
