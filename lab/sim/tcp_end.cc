@@ -221,13 +221,12 @@ void TcpEnd::send_from(uint32_t offset) {
 void TcpEnd::arm_timer() {
   const uint64_t timer = ++timer_;
   if (all_acknowledged()) return;
-  Duration wait = options_.fixed_timeout.value_or(round_trips_.timeout());
+  Duration wait = options_.fixed_timeout.value_or(
+      round_trips_.wait({round_trips_.smoothed(), std::min(timeouts_, kMostDoublings), true}));
   if (state_ == State::kSynSent) {
     if (!options_.hurries_syn) wait = kSynGaps[timeouts_];
   } else if (state_ == State::kSynReceived) {
     wait = 1s * (1 << timeouts_);
-  } else if (!options_.fixed_timeout) {
-    wait *= 1 << std::min(timeouts_, kMostDoublings);
   }
   timeline_.after(wait, [this, timer] {
     if (timer == timer_ && !over()) on_timeout();

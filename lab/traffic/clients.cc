@@ -129,11 +129,7 @@ void Clients::open(const Arrival& arrival, Time now) {
       .syn_retry = traffic.retransmit_ms > 0 ? from_ms(traffic.retransmit_ms) : connect_timeout(1),
       .previous_ended = used.ended,
       .first_sent = now};
-  client.talker = Talker(used.tuple,
-                         {.conn = conn,
-                          .rtt = client.story.client_rtt,
-                          .retransmit = from_ms(traffic.retransmit_ms),
-                          .jitter = world_->record.jitter()},
+  client.talker = Talker(used.tuple, {conn, client.story.client_rtt, from_ms(traffic.retransmit_ms)},
                          traffic.packets_per_s, dice_);
   ++progress_.connecting;
   if (arrival.kind == Arrival::Kind::kNew) ++judge_.figures()[Count::kArrivals];

@@ -116,9 +116,7 @@ void Servers::accept(const Handed& handed, Time now) {
   session.site = message.tag.site;
   session.last_packet = now;
   session.talker = Talker(message.tuple,
-                          {.conn = conn,
-                           .retransmit = conn == kNoConn ? 0s : from_ms(traffic.retransmit_ms),
-                           .jitter = world_->record.jitter()},
+                          {.conn = conn, .retransmit = conn == kNoConn ? 0s : from_ms(traffic.retransmit_ms)},
                           traffic.server_packets_per_s, dice_);
   update_rtt(session);
   report_packet(Kind::kOpened, handed, now);

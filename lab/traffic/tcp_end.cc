@@ -28,7 +28,7 @@ TcpEnd::TcpEnd(const EndOptions& options, uint32_t isn)
       rtt_us_(static_cast<uint32_t>(options.rtt.count())),
       retransmit_us_(static_cast<uint32_t>(options.retransmit.count())),
       recovered_at_(isn),
-      jitter_ms_(static_cast<uint16_t>(std::min<int64_t>(options.jitter / 1ms, UINT16_MAX))),
+      round_ends_at_(isn + 1),
       mss_(options.mss) {}
 
 void TcpEnd::connect(Time now, Effects& effects) {
@@ -73,26 +73,36 @@ std::optional<Delivery> TcpEnd::undelivered(Time now) const {
 }
 
 Duration TcpEnd::first_timeout(const RoundTrips& trips) const {
-  return is_linux() ? trips.timeout() : Duration{retransmit_us_};
+  return is_linux() ? trips.timeout({rtt()}) : Duration{retransmit_us_};
 }
 
 Duration TcpEnd::timeout(const RoundTrips& trips) const {
-  return std::min(first_timeout(trips) * (1 << backoff_), kLongestTimeout);
+  return is_linux() ? std::min(trips.timeout(back_off()), kLongestTimeout) : first_timeout(trips);
+}
+
+// How much sooner the next resend would come if the fabric had not held the handshake up.
+Duration TcpEnd::handshakes_cost() const {
+  if (backoff_ != 1 || !began_with_probe_) return timeout() - timeout(of_path_);
+  const auto second_resend = [&](const RoundTrips& trips) {
+    return first_timeout(trips) + trips.wait(back_off());
+  };
+  return second_resend(measured_) - second_resend(of_path_);
 }
 
 // An answer that comes sooner than the path allows is one to an earlier try.
 void TcpEnd::measure_handshake(Duration sample) {
   measured_.add(std::max(sample, rtt()));
   least_trip_us_ = static_cast<uint32_t>(std::max(sample, rtt()).count());
-  constexpr int kLinks = 3;  // To a site, on to the server's, and back.
-  of_path_.add(std::clamp(sample, rtt(), rtt() + kLabTicks + kLinks * jitter_ms_ * 1ms));
+  of_path_.add(std::clamp(sample, rtt(), rtt() + kLabTicks));
 }
 
 // A longer one may follow a lost ACK, and the checker could not tell whose fault the longer timeout was.
 void TcpEnd::measure(Duration sample) {
   least_trip_us_ = static_cast<uint32_t>(std::min<int64_t>(least_trip_us_, sample.count()));
+  const bool ends_round = before(round_ends_at_, snd_una_);
+  if (ends_round) round_ends_at_ = snd_nxt_;
   for (RoundTrips* trips : {&measured_, &of_path_}) {
-    trips->add(std::clamp(sample, rtt(), rtt() + kLabTicks + kDelayedAck));
+    trips->add(std::clamp(sample, rtt(), rtt() + kLabTicks + kDelayedAck), ends_round);
   }
 }
 
@@ -155,25 +165,34 @@ void TcpEnd::send_piece(Piece& piece, Time now, Effects& effects) {
   message.tag.is_last = piece.is_last;
   message.tag.is_resend = is_resend;
   message.tag.written = piece.written;
-  message.tag.retry = std::max(now, resend_at_ - timeout() + timeout(of_path_));
+  message.tag.retry = std::max(now, resend_at_ - handshakes_cost());
   const std::optional<Duration> probe_wait = of_path_.probe_wait(true);
   if (probe_at_ != kNever && probe_wait && unacked_.size() == 1)
     message.tag.retry = std::min(message.tag.retry, now + *probe_wait);
 }
 
 // Once for each flight, and not while it recovers from a loss.
+bool TcpEnd::may_probe() const {
+  const auto shows_loss = [](const Piece& piece) {
+    return piece.was_resent || piece.is_lost || piece.was_sacked;
+  };
+  return is_linux() && !unacked_.empty() && !before(snd_una_, recovered_at_) &&
+         std::ranges::none_of(unacked_, shows_loss);
+}
+
 void TcpEnd::plan_probe(Time now) {
-  const auto is_repeated = [](const Piece& piece) { return piece.was_resent || piece.is_lost; };
   const std::optional<Duration> wait = measured_.probe_wait(unacked_.size() == 1);
-  const bool may = wait && is_linux() && !unacked_.empty() && std::ranges::none_of(unacked_, is_repeated);
-  probe_at_ = may ? std::min(now + *wait, resend_at_) : kNever;
+  probe_at_ = kNever;
+  if (!wait || !may_probe()) return;
+  const Time plain = std::min(unacked_.front().sent, now) + RoundTrips::plain_resend(1, rtt());
+  probe_at_ = std::min(std::max(now + *wait, plain), resend_at_);
 }
 
 // It repeats the newest segment, and is no back-off.
 void TcpEnd::probe(Time now, Effects& effects) {
   probe_at_ = kNever;
   if (unacked_.empty() || unacked_.back().sent == kNever || timed_out_) return;
-  resend_at_ = now + timeout();
+  resend_at_ = std::max(now + timeout(), unacked_.front().sent + RoundTrips::plain_resend(2, rtt()));
   unacked_.back().was_probe = true;
   send_piece(unacked_.back(), now, effects);
 }
@@ -212,15 +231,23 @@ void TcpEnd::queue(uint16_t length, bool is_last, Time now, Effects& effects) {
   if (!timed_out_) transmit(now, effects);
 }
 
+void TcpEnd::time_out() {
+  if (!timed_out_) {
+    window_.time_out();
+    const bool has_probed = std::ranges::any_of(
+        unacked_, [](const Piece& piece) { return piece.was_probe && !piece.was_sacked; });
+    began_with_probe_ = has_probed || may_probe();
+    backoff_ = has_probed ? 1 : 0;
+  }
+  recovered_at_ = snd_nxt_;
+  timed_out_ = true;
+  backoff_ = std::min<uint8_t>(backoff_ + 1, kMostBackoff);
+}
+
 void TcpEnd::resend(Time now, Effects& effects) {
   if (now - progress_at_ >= kDataPatience) return abandon(effects.gave_up);
-  if (is_linux()) {
-    if (!timed_out_) window_.time_out();
-    recovered_at_ = snd_nxt_;
-    timed_out_ = true;
-    backoff_ = std::min<uint8_t>(backoff_ + 1, kMostBackoff);
-  }
-  resend_at_ = now + timeout();
+  if (is_linux()) time_out();
+  resend_at_ = now + (is_linux() ? std::min(measured_.wait(back_off()), kLongestTimeout) : timeout());
   // Linux joins to the oldest segment those that it has sent since, as far as they fit.
   const auto is_joined = [&](const Piece& piece) {
     return piece.sent != kNever && !piece.was_sacked && piece.seq + piece.length - snd_una_ <= mss_;
@@ -367,7 +394,8 @@ void TcpEnd::take_progress(const Message& message, Time now) {
   const int was_in_flight = in_flight();
   const Time oldest_sent = unacked_.empty() ? kNever : unacked_.front().sent;
   unacked_.erase(unacked_.begin(), rest);
-  const bool recovers = std::exchange(timed_out_, false);
+  const bool recovers = timed_out_;
+  timed_out_ = false;
   backoff_ = 0;
   // If the first copy arrived after all, the timeout proves no loss (RFC 3522).
   if (recovers && message.tag.acks_original) {

@@ -57,8 +57,10 @@ class TcpEnd {
   Duration since_syn(Time now) const { return now - progress_at_ - Duration{syn_after_us_}; }
   bool is_linux() const { return retransmit_us_ == 0; }
   Duration first_timeout(const RoundTrips& trips) const;
+  BackOff back_off() const { return {rtt(), backoff_, began_with_probe_}; }
   Duration timeout(const RoundTrips& trips) const;
   Duration timeout() const { return timeout(measured_); }
+  Duration handshakes_cost() const;
   void measure_handshake(Duration sample);
   void measure(Duration sample);
   int in_flight() const;
@@ -70,8 +72,10 @@ class TcpEnd {
   void challenge(Time now, Effects& effects);
   bool may_challenge(Time now);
   void queue(uint16_t length, bool is_last, Time now, Effects& effects);
+  bool may_probe() const;
   void plan_probe(Time now);
   void probe(Time now, Effects& effects);
+  void time_out();
   void resend(Time now, Effects& effects);
   void resend_handshake(Time now, Effects& effects);
   void abandon(bool& effect);
@@ -95,6 +99,7 @@ class TcpEnd {
   uint32_t rtt_us_ = 0;
   uint32_t retransmit_us_ = 0;
   uint32_t recovered_at_ = 0;  // The window is cut once for all losses before this sequence number.
+  uint32_t round_ends_at_ = 0;
   uint32_t syn_after_us_ = 0;  // From the beginning of the handshake to its last SYN.
   uint32_t least_trip_us_ = UINT32_MAX;
   RoundTrips measured_;
@@ -102,14 +107,14 @@ class TcpEnd {
   // slow fabric earns no excuse.
   RoundTrips of_path_;
   CongestionWindow window_;
-  uint16_t jitter_ms_ = 0;
   uint16_t mss_ = 0;
   State state_ = State::kClosed;
   uint8_t backoff_ = 0;  // In the handshake, the number of tries.
-  bool timed_out_ = false;
-  bool got_original_ = false;  // The last segment that came was no resend.
-  bool fin_queued_ = false;
-  bool fin_received_ = false;
+  bool timed_out_ : 1 = false;
+  bool began_with_probe_ : 1 = false;
+  bool got_original_ : 1 = false;  // The last segment that came was no resend.
+  bool fin_queued_ : 1 = false;
+  bool fin_received_ : 1 = false;
   Time resend_at_ = kNever;
   Time probe_at_ = kNever;
   Time ack_at_ = kNever;

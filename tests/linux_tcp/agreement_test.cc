@@ -100,7 +100,7 @@ class Dialogue {
 
 class Agreement : public testing::TestWithParam<bool> {
  protected:
-  // The emulated client sends a tail loss probe only after a slow handshake.
+  // Without the probe Linux keeps the plain schedule, which is the later one after a quick handshake.
   void SetUp() override { allow_tail_loss_probes(false); }
   static void allow_tail_loss_probes(bool allowed) {
     std::ofstream("/proc/sys/net/ipv4/tcp_early_retrans") << (allowed ? 3 : 0);
@@ -191,6 +191,45 @@ TEST_P(Agreement, TheFirstTimeoutIsThreeTimesTheFirstRoundTrip) {
         d.listen(1200ms);
       },
       3, false);
+}
+
+// When a lone segment is resent, counted from its first sending.
+std::vector<Duration> resends_after(Duration handshake, Duration path, Subject& client, Tuple tuple) {
+  client.set_path(path);
+  Dialogue d(client, tuple);
+  d.listen(handshake);
+  d.accept();
+  d.write(10);
+  const Time sent = client.now();
+  std::vector<Duration> resends;
+  for (client.next(sent + 1s); resends.size() < 3 && client.next(sent + 5s);) {
+    resends.push_back(client.now() - sent);
+  }
+  return resends;
+}
+
+// Linux's first resend is a probe and no back-off, so its second and third are sooner than a doubling gives.
+void expect_the_later_schedule(Duration handshake, Duration path, bool is_v6) {
+  const Tuple tuple{.address = 0x10000001, .port = 40000, .is_v6 = is_v6};
+  const std::vector<Duration> ours = resends_after(handshake, path, *emulated_client(tuple), tuple);
+  const std::vector<Duration> theirs = resends_after(handshake, path, *kernel_client(tuple), tuple);
+  ASSERT_EQ(ours.size(), 3);
+  ASSERT_EQ(theirs.size(), 3);
+  for (int i = 0; i < 3; ++i) {
+    const Duration plain = (path + 200ms) * ((2 << i) - 1);
+    EXPECT_GE(ours[i], plain) << i;
+    EXPECT_NEAR(to_ms(std::max(theirs[i], plain)), to_ms(ours[i]), 80 + to_ms(ours[i]) / 6) << i;
+  }
+}
+
+TEST_P(Agreement, EachResendComesAtLinuxsTimeIfThatIsLaterThanThePlainSchedules) {
+  allow_tail_loss_probes(true);
+  expect_the_later_schedule(190ms, 20ms, GetParam());
+}
+
+TEST_P(Agreement, AndAtThePlainSchedulesIfThatIsLater) {
+  allow_tail_loss_probes(true);
+  expect_the_later_schedule(125ms, 60ms, GetParam());
 }
 
 TEST_P(Agreement, AfterASlowHandshakeAProbeComesBeforeTheTimeoutAndIsNoBackOff) {

@@ -23,6 +23,7 @@ class Emulated : public Subject {
   explicit Emulated(Tuple tuple) : tuple_(tuple), end_({}, kIsn), buffer_(kMaxPacketBytes) {}
 
   Time now() const override { return now_; }
+  void set_path(Duration round_trip) override { end_.set_rtt(round_trip); }
   void connect() override { end_.connect(now_, effects_); }
   void write(size_t bytes) override { end_.write(bytes, now_, effects_); }
   void close() override { end_.close(now_, effects_); }

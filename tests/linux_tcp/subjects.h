@@ -13,6 +13,8 @@ class Subject {
   virtual ~Subject() = default;
 
   virtual Time now() const = 0;
+  // The round trip of its path, which only the emulated client is told.
+  virtual void set_path(Duration /*round_trip*/) {}
   virtual void connect() = 0;
   virtual void write(size_t bytes) = 0;
   // Sends its FIN.
