@@ -123,6 +123,48 @@ TEST(Deposits, LetSilentClientsBeResetThoughHalfOfTheForwardersStayDown) {
   EXPECT_GT(lost, 10U);
 }
 
+// Its site then seems to have caught up, since the view speaks only of the homes that are heard.
+TEST(Deposits, OutlastAStallOfTheNextHolder) {
+  for (Duration phase = 0ms; phase < 1s; phase += 250ms) {
+    DepositStage stage(3, 2);
+    stage.darken(kLost);
+    stage.run_for(500ms + phase / 2);
+    Process& forwarder = stage.forwarder(0, 0);
+    forwarder.crash();
+    forwarder.restart();
+    const Revision before = stage.world.etcd.latest().sites[0].seating->revision;
+    stage.world.timeline.run_until(
+        [&] { return stage.world.etcd.latest().sites[0].seating->revision > before; }, 1s);
+    stage.pause({&forwarder}, 950ms);
+    stage.run_for(3s);
+    stage.expect_recovered();
+  }
+}
+
+// The crashed home had the clients' numbers, and its successor cannot register before the deadline.
+TEST(Deposits, AreNotNeededForResetsWhileEtcdElects) {
+  for (uint64_t seed = 1; seed <= 16; ++seed) {
+    Plan plan = DepositStage::plan(3, 2, 20ms);
+    plan.traffic.udp = 0;
+    plan.traffic.retransmit.reset();
+    plan.settings.keys.hash_seed = seed;
+    plan.settings.small_fabric_nodes = Settings().small_fabric_nodes;
+    Stage stage(plan, seed);
+    stage.players.connect_newcomers(200, 1500ms);
+    stage.players.connect_newcomers(60, std::nullopt);
+    stage.run_for(1s + seed * 4ms);
+    stage.darken(kLost);
+    stage.world.etcd.lose_leader();
+    stage.run_for(800ms);
+    stage.forwarder(0, 0).crash();
+    stage.run_for(200ms + seed * 2ms);
+    stage.forwarder(0, 0).restart();
+    stage.run_for(kAnswerDue - 1s - seed * 2ms);
+    for (const Connection& connection : stage.world.history.connections())
+      ASSERT_TRUE(!connection.server->died || connection.ended) << seed << " " << connection.name();
+  }
+}
+
 TEST(Deposits, MoveWhenTheirKeeperDies) {
   DepositStage stage(3, 1);
   stage.lost_host().power_off();

@@ -33,8 +33,8 @@ inline Plan plan_with(const std::vector<size_t>& forwarders, Duration one_way = 
 
 // The safety checks throw from within run_for(). With TRACE set in the environment, the run is printed.
 struct Stage {
-  explicit Stage(Plan plan)
-      : world(1, std::move(plan), std::getenv("TRACE") != nullptr ? &std::cout : nullptr) {
+  explicit Stage(Plan plan, uint64_t seed = 1)
+      : world(seed, std::move(plan), std::getenv("TRACE") != nullptr ? &std::cout : nullptr) {
     players.settle();
     progress.require_ready();
   }

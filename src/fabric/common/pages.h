@@ -19,6 +19,13 @@ inline msg::Copy route_fetch_of(ShardId shard) {
   return {(uint64_t{1} << 63) + shard, shard, Revision::kNone, 0, UINT32_MAX};
 }
 
+// Whether the seat's holder is known to have caught up. A site's view leaves out the homes that it misses.
+inline bool has_caught_up(const Peers& peers, SiteId site, Seat seat) {
+  const Peer* holder = peers.find(seat.holder);
+  return holder != nullptr && holder->verdict == Health::kAlive &&
+         peers.site(site).view.settled >= seat.since;
+}
+
 constexpr int64_t kCopiedPerSecond = 1'000'000;
 constexpr size_t kPageOverheadBytes = 120;  // The envelope, and the page's own fields.
 

@@ -8,6 +8,8 @@ namespace {
 constexpr Duration kUnmeasuredRoundTrip = 100ms;
 constexpr Duration kReacquaintance = 600ms;      // The longest round trip, and some beats.
 constexpr Duration kDoubtFollowsWithin = 400ms;  // Of a site's silence, unless the trouble is our own.
+// At least, also for a process that has started meanwhile.
+constexpr Duration kTroubleAtVerdict = kDeadAfter - kSuspectAfter;
 
 bool same_members(const SiteMembers& a, const SiteMembers& b) {
   return a.forwarders == b.forwarders && a.hosts == b.hosts && a.seating == b.seating;
@@ -107,6 +109,8 @@ bool Peers::apply_sites(const msg::View& view) {
     if (!site_alive(id)) site.reacquainted_at = clocks_.awake() + kReacquaintance;
     changed |= site.view.contact != view.sites[id].contact || site.view.doubted != view.sites[id].doubted;
     site.view = view.sites[id];
+    if (site_health(id) == Health::kDead)
+      site.troubled_since = std::min(site.troubled_since, clocks_.awake() - kTroubleAtVerdict);
   }
   return changed;
 }
@@ -152,6 +156,8 @@ void Peers::review(Peer& peer) {
     peer.troubled_since = now;
     failures_ += peer.excepted ? 1 : 0;
   }
+  if (peer.verdict == Health::kDead)
+    peer.troubled_since = std::min(peer.troubled_since, now - kTroubleAtVerdict);
   if (peer.excepted ? peer.contact != Contact::kUnheard : site.view.doubted) {
     peer.doubted_since = peer.doubted_since.value_or(now);
   } else if (!peer.excepted && now - site.troubled_since >= kDoubtFollowsWithin) {

@@ -109,12 +109,12 @@ class Post {
   template <typename Message>
   static constexpr bool kCarriesPacket = requires(Message message) { Bytes{message.packet}; };
 
-  // Inside a site nothing holds flow-table messages up, so they need no datagrams of their own. But a
-  // caretaker's must not pass for a sign of life from the process whose id it has.
-  bool shares_datagrams(const Peer& to) const { return to.info.site == self_.site && !is_caretaker_; }
-
+  // Inside a site nothing holds flow-table messages up, so they need no datagrams of their own. But nothing
+  // that a caretaker tells a forwarder may pass for a sign of life from the process whose id it has.
   Batch& batch_for(Peer& to, Channel channel, uint8_t dscp) {
-    if (channel == Channel::kTable && shares_datagrams(to)) channel = Channel::kTunnel;
+    if (channel == Channel::kTable && to.info.site == self_.site) channel = Channel::kTunnel;
+    if (is_caretaker_ && !to.is_host) [[unlikely]]
+      channel = Channel::kTable;
     Batch* batch = to.links[static_cast<size_t>(channel)].batch;
     while (batch != nullptr && batch->dscp != dscp) batch = batch->next;
     return batch != nullptr ? *batch : begin(to, channel, dscp);

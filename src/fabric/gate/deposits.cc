@@ -65,8 +65,8 @@ void Deposits::tick() {
     const auto [site, shard] = place;
     const Seating& seating = *node_.peers.membership()->sites[site].seating;
     if (seating.seats.empty()) continue;
-    const Revision since = seating.seats[shard].since;
-    if (since > seat.kept.cover.held_at && node_.peers.site(site).view.settled >= since) drop(seat.kept);
+    const auto now = seating.seats[shard];
+    if (now.since > seat.kept.cover.held_at && has_caught_up(node_.peers, site, now)) drop(seat.kept);
   }
 }
 

@@ -57,11 +57,10 @@ void Transfers::set_standing(ShardId shard, bool complete) {
 
 // A former holder's votes are needed until the site's homes have caught up.
 void Transfers::drop_handed_over() {
-  const Revision settled = node_.peers.site(node_.self.site).view.settled;
   std::erase_if(handing_over_, [&](ShardId shard) {
     if (!sole_witness_.keeps_votes(shard)) return true;
     const Seat& seat = seats_.config(shard).seats[node_.self.site];
-    if (seat.holder == NodeId::kNone || settled < seat.since) return false;
+    if (!has_caught_up(node_.peers, node_.self.site, seat)) return false;
     sole_witness_.stop_keeping(shard);
     if (!seats_.mine(shard)) votes_.table().clear(shard);
     return true;

@@ -277,8 +277,7 @@ Time LostClients::serve(NodeId id, Host& host) {
 }
 
 Time LostClients::tick() {
-  if (std::exchange(failures_seen_, node_.peers.failures()) != node_.peers.failures())
-    take_over_from_failed();
+  if (std::exchange(changes_seen_, node_.peers.changes()) != node_.peers.changes()) take_over_from_failed();
   if (node_.peers.has_quorum()) quorum_seen_at_ = node_.now();
   Time due = Time::max();
   for (auto& [id, host] : hosts_) due = std::min(due, serve(id, host));

@@ -26,7 +26,7 @@ class LostClients {
   void on_witnessed(const Peer& home, const msg::Witnessed& witnessed);
   void on_brief(const Peer& ingress, const msg::Brief& brief);
   Time tick();
-  void carry(Archive& archive) { archive(hosts_, next_id_, entries_, bytes_, failures_seen_); }
+  void carry(Archive& archive) { archive(hosts_, next_id_, entries_, bytes_, changes_seen_); }
 
  private:
   struct Note {
@@ -90,7 +90,7 @@ class LostClients {
   uint64_t next_id_ = 0;
   size_t entries_ = 0;
   size_t bytes_ = 0;
-  uint64_t failures_seen_ = 0;
+  uint64_t changes_seen_ = 0;
   Time quorum_seen_at_{};
   Allowance pace_{400'000, 2'000};  // So that the work of a verdict or a recovery does not hold up packets.
 };
