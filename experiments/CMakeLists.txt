@@ -26,3 +26,6 @@ add_round(plain_round plain_round)
 add_round(own_site own_site)
 add_round(nearby_plain_round nearby plain_round)
 add_round(nearby nearby)
+
+add_executable(perfect_fabric perfect_fabric.cc ../tests/lab/stand_in.cc)
+target_link_libraries(perfect_fabric PRIVATE ff_lab)
