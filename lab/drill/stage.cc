@@ -59,7 +59,8 @@ TrafficOptions traffic_options(const Stage& stage) {
                    .router = router == routers.end() ? Endpoint{stage.address} : *router,
                    .courier = {stage.address, kClaimPort},
                    .game_servers = own_share(stage, Role::kAgent),
-                   .hosts = own_count(stage, Role::kAgent)};
+                   .hosts = own_count(stage, Role::kAgent),
+                   .has_every_site = stage.hosts->are_alike(stage.scenario.topology.sites)};
   return traffic;
 }
 
@@ -91,7 +92,8 @@ FleetOptions fleet_options(const Stage& stage, Traffic& traffic, std::function<v
   if (stage.hosts != nullptr) {
     fleet.keys = stage.hosts->keys;
     fleet.surroundings.routers = stage.layout.routers;
-    fleet.surroundings.max_datagram = stage.hosts->max_datagram;
+    fleet.surroundings.max_datagram =
+        stage.hosts->max_datagram - (stage.hosts->trunk ? Trunk::kOverheadBytes : 0);
   }
   return fleet;
 }

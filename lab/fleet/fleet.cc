@@ -28,6 +28,15 @@ std::vector<RelayRoute> relay_routes(const Layout& layout, size_t machine) {
   return routes;
 }
 
+std::vector<TrunkStop> trunk_stops(const Layout& layout) {
+  std::vector<TrunkStop> stops;
+  for (const NodePlace& node : layout.nodes) {
+    stops.push_back({node.address, node.machine});
+    stops.push_back({node.wan_address, node.machine});
+  }
+  return stops;
+}
+
 std::string last_lines(const std::filesystem::path& log) {
   constexpr size_t kLines = 6;
   std::deque<std::string> lines;
@@ -52,6 +61,10 @@ Fleet::Fleet(const Scenario& scenario, const std::vector<Event>& timeline, Layou
       relay_(network_, relay_routes(layout_, options_.machine), options_.relay),
       processes_(options_.nicer_by),
       etcd_(scenario, layout_.members, options_.folder, network_, processes_, options_.machine) {
+  if (!layout_.trunks.empty()) {
+    trunk_.emplace(layout_.trunks, options_.machine, trunk_stops(layout_),
+                   options_.surroundings.max_datagram + Trunk::kOverheadBytes);
+  }
   create_directories(options_.folder / kDisksFolder);
   write_key_file(options_.folder / kKeyFile, options_.keys.value_or(generate_keys()));
   write_text(options_.folder / "operator.toml", operator_file(topology_, layout_, options_.surroundings));
@@ -222,6 +235,12 @@ void Fleet::check() {
     throw std::runtime_error(fmt::format("{} {}, unasked; see {}{}", log.stem().string(), exit.how,
                                          log.string(), last_lines(log)));
   }
+}
+
+RelayFigures Fleet::relay_figures() const {
+  RelayFigures figures = relay_.figures();
+  if (trunk_) figures += trunk_->figures();
+  return figures;
 }
 
 Usage Fleet::etcd_usage() const {

@@ -10,6 +10,7 @@
 #include "lab/fleet/node_file.h"
 #include "lab/fleet/wall_clock.h"
 #include "lab/net/relay.h"
+#include "lab/net/trunk.h"
 
 namespace ff::lab {
 
@@ -61,7 +62,7 @@ class Fleet {
   Monitor& monitor() { return *monitor_; }
   Usage node_usage(size_t node) const { return processes_.usage(nodes_[node].process); }
   Usage etcd_usage() const;
-  RelayFigures relay_figures() const { return relay_.figures(); }
+  RelayFigures relay_figures() const;
   std::vector<std::string> unfinished_chores() const { return chores_->unfinished(); }
 
  private:
@@ -114,6 +115,7 @@ class Fleet {
 
   Network network_;
   Relay relay_;
+  std::optional<Trunk> trunk_;
   Processes processes_;
   EtcdCluster etcd_;
   std::vector<Node> nodes_;

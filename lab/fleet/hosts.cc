@@ -82,6 +82,7 @@ Hosts read_hosts(const std::filesystem::path& path, const Scenario& scenario) {
   const TomlValue root = file.root();
   Hosts hosts{
       .outside = root["outside"].flag(false),
+      .trunk = root["trunk"].flag(false),
       .max_datagram = static_cast<int>(root["max_datagram"].integer(512, 65'000, kJumboDatagramBytes)),
       .batch = from_ms(root["batch_ms"].number(0, kLongestBatchMs, 0))};
   const std::string key_file = root["key_file"].text();
@@ -91,6 +92,7 @@ Hosts read_hosts(const std::filesystem::path& path, const Scenario& scenario) {
   file.stop_on_mistakes();
   check_machines(hosts, root["machine"], scenario.topology.sites);
   if (hosts.outside) check_outside(scenario, root["outside"]);
+  if (hosts.outside && hosts.trunk) root["trunk"].fail("a trunk would hide the real links of `outside`");
   file.finish();
   hosts.keys = read_key_file(path.parent_path() / key_file);
   return hosts;

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <numeric>
+#include <ranges>
 
 #include "control/config/toml_reader.h"
 #include "lab/scenario/timeline.h"
@@ -11,25 +12,32 @@ namespace ff::lab {
 namespace {
 
 constexpr uint16_t kLastPort = 16383;
+constexpr uint32_t kFirstTrunkAddress = 0x7f400001;  // 127.64.0.1, and a /24 for each machine.
 
 class Planner {
  public:
   Planner(const Scenario& scenario, const Hosts& hosts)
-      : scenario_(scenario), is_direct_(hosts.outside), sites_(scenario.topology.sites) {
+      : scenario_(scenario),
+        is_direct_(hosts.outside),
+        has_trunk_(hosts.trunk),
+        sites_(scenario.topology.sites) {
     for (const Machine& machine : hosts.machines) {
       for (const int site : machine.sites) sites_[site].machines.push_back(last_.size());
       last_.push_back({machine.address, kClaimPort});
     }
   }
 
-  void add_players(size_t machine, int threads, Layout& layout) {
+  void add_lab(size_t machine, int threads, Layout& layout) {
+    if (has_trunk_) layout.trunks.push_back(next(machine));
     if (threads > 0) layout.routers.push_back(next(machine));
     for (int i = 0; i < threads; ++i) layout.gateways.push_back(next(machine));
   }
 
-  // On the site's last machine.
-  MemberPlace member(int site) {
-    const size_t machine = sites_[site].machines.back();
+  // On the site's last machine that has the fewest members.
+  MemberPlace member(int site, const Layout& layout) {
+    const size_t machine = std::ranges::min(sites_[site].machines | std::views::reverse, {}, [&](size_t one) {
+      return std::ranges::count(layout.members, one, &MemberPlace::machine);
+    });
     MemberPlace place{.site = site, .client = next(machine), .peer = next(machine), .machine = machine};
     place.peer_proxy = in_front_of(place.peer, machine);
     while (place.client_proxies.size() < sites_.size()) {
@@ -79,11 +87,15 @@ class Planner {
             .number = number,
             .digits = role == Role::kAgent && at_first > 0 ? std::to_string(at_first - 1).size() : 1,
             .later = later,
-            .address = address,
-            .wan_address = in_front_of(address, machine),
+            .address = on_trunk(address, machine),
+            .wan_address = on_trunk(in_front_of(address, machine), machine),
             .admin = next(machine),
             .players = next(machine),
             .machine = machine};
+  }
+
+  Endpoint on_trunk(const Endpoint& real, size_t machine) const {
+    return has_trunk_ ? Endpoint{IpAddress::v4(kFirstTrunkAddress + (machine << 8)), real.port} : real;
   }
 
   Endpoint in_front_of(const Endpoint& real, size_t machine) { return is_direct_ ? real : next(machine); }
@@ -102,6 +114,7 @@ class Planner {
 
   const Scenario& scenario_;
   bool is_direct_;
+  bool has_trunk_;
   std::vector<Endpoint> last_;  // By machine.
   std::vector<Counts> sites_;
 };
@@ -144,9 +157,9 @@ Layout spread_layout(const Scenario& scenario, const std::vector<Event>& timelin
   Planner planner(scenario, hosts);
   Layout layout;
   for (size_t machine = 0; machine < hosts.machines.size(); ++machine) {
-    planner.add_players(machine, hosts.machines[machine].client_threads, layout);
+    planner.add_lab(machine, hosts.machines[machine].client_threads, layout);
   }
-  for (const int site : etcd_sites(scenario)) layout.members.push_back(planner.member(site));
+  for (const int site : etcd_sites(scenario)) layout.members.push_back(planner.member(site, layout));
   for (int site = 0; site < scenario.topology.sites; ++site) {
     planner.add_forwarders(site, scenario.topology.forwarders_per_site[site], false, layout);
     planner.add_backends(site, scenario.topology.backends_per_site[site], false, layout);

@@ -61,6 +61,10 @@ RelayFigures& RelayFigures::operator-=(const RelayFigures& other) {
   return *this;
 }
 
+void RelayFigures::note_late(Duration lateness, uint64_t count) {
+  late.at(std::clamp<int64_t>(lateness / kBucket, 0, std::ssize(late) - 1)) += count;
+}
+
 Duration RelayFigures::lateness(double share) const {
   const double wanted = share * static_cast<double>(std::reduce(late.begin(), late.end()));
   uint64_t seen = 0;
@@ -224,9 +228,7 @@ class Relay::Lane {
     }
     out_.flush();
     const Time gone = clock_now();
-    for (const Time due : sent_) {
-      ++figures_.late.at(std::min<size_t>((gone - due) / RelayFigures::kBucket, figures_.late.size() - 1));
-    }
+    for (const Time due : sent_) figures_.note_late(gone - due);
   }
 
   const Network& network_;

@@ -29,6 +29,7 @@ struct RelayFigures {
   uint64_t overflowed = 0;
   std::array<uint64_t, 2000> late{};  // Datagrams by how late they left; the last bucket has no end.
 
+  void note_late(Duration lateness, uint64_t count = 1);
   // An upper bound on the lateness of this share of the datagrams.
   Duration lateness(double share) const;
   RelayFigures& operator+=(const RelayFigures& other);

@@ -1,6 +1,6 @@
 #include "lab/traffic/crosslink.h"
 
-#include <cstring>
+#include "lab/net/plain_bytes.h"
 
 namespace ff::lab {
 namespace {
@@ -8,14 +8,6 @@ namespace {
 // A gateway that talks to all the others sends, and gets, about one datagram in this time.
 constexpr Duration kDatagramGap = 70us;
 constexpr Duration kShortestPeriod = 2ms;
-
-static_assert(std::is_trivially_copyable_v<Transit>);
-
-template <typename T>
-void append(std::vector<uint8_t>& bytes, const T& value) {
-  const auto* first = reinterpret_cast<const uint8_t*>(&value);
-  bytes.insert(bytes.end(), first, first + sizeof(value));
-}
 
 }  // namespace
 
@@ -70,9 +62,8 @@ void Crosslink::send_due(Time now) {
 std::span<const Transit> Crosslink::unpack(const Datagram& datagram, Time now) {
   uint64_t sent_before = 0;
   const auto sender = numbers_.find(datagram.from);
-  if (sender == numbers_.end() || datagram.bytes.size() < sizeof(sent_before) + sizeof(Transit)) return {};
-  std::memcpy(&sent_before, datagram.bytes.data(), sizeof(sent_before));
-  const Bytes body = datagram.bytes.subspan(sizeof(sent_before));
+  Bytes body = datagram.bytes;
+  if (sender == numbers_.end() || !take(body, sent_before) || body.size() < sizeof(Transit)) return {};
   unpacked_.resize(body.size() / sizeof(Transit));
   std::memcpy(unpacked_.data(), body.data(), unpacked_.size() * sizeof(Transit));
   Peer& peer = peers_[sender->second];
