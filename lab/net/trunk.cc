@@ -4,8 +4,8 @@
 
 #include <algorithm>
 
-#include "lab/net/plain_bytes.h"
 #include "lab/traffic/lab_clock.h"
+#include "lab/traffic/plain_bytes.h"
 
 namespace ff::lab {
 namespace {

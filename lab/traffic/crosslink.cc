@@ -1,6 +1,6 @@
 #include "lab/traffic/crosslink.h"
 
-#include "lab/net/plain_bytes.h"
+#include "lab/traffic/plain_bytes.h"
 
 namespace ff::lab {
 namespace {
