@@ -56,6 +56,7 @@ struct TrafficGroup {
   Distribution server_packets_per_s = Distribution::constant(1.3);
   Distribution payload_bytes = Distribution::constant(88);
   double retransmit_ms = 0;
+  bool loss_probe = true;
   uint64_t client_addresses = 0;
   double address_zipf = 1;
   double port_reuse = 0;

@@ -29,7 +29,8 @@ struct EndOptions {
   ConnId conn = kNoConn;
   Duration rtt{};
   Duration retransmit{};  // If not zero, a game's own transport that resends this often.
-  uint16_t mss = 1444;    // What fits 1500 bytes over IPv4, beside the tag.
+  bool loss_probe = true;
+  uint16_t mss = 1444;  // What fits 1500 bytes over IPv4, beside the tag.
 };
 
 // The wait after a client's nth try to connect, counted from 1: Linux sends at 0, 1, 2, 3, 4, 5, 7, 11 s...

@@ -116,7 +116,9 @@ void Servers::accept(const Handed& handed, Time now) {
   session.site = message.tag.site;
   session.last_packet = now;
   session.talker = Talker(message.tuple,
-                          {.conn = conn, .retransmit = conn == kNoConn ? 0s : from_ms(traffic.retransmit_ms)},
+                          {.conn = conn,
+                           .retransmit = conn == kNoConn ? 0s : from_ms(traffic.retransmit_ms),
+                           .loss_probe = traffic.loss_probe},
                           traffic.server_packets_per_s, dice_);
   update_rtt(session);
   report_packet(Kind::kOpened, handed, now);

@@ -29,7 +29,8 @@ TcpEnd::TcpEnd(const EndOptions& options, uint32_t isn)
       retransmit_us_(static_cast<uint32_t>(options.retransmit.count())),
       recovered_at_(isn),
       round_ends_at_(isn + 1),
-      mss_(options.mss) {}
+      mss_(options.mss),
+      has_loss_probe_(options.loss_probe && is_linux()) {}
 
 void TcpEnd::connect(Time now, Effects& effects) {
   state_ = State::kSynSent;
@@ -176,7 +177,7 @@ bool TcpEnd::may_probe() const {
   const auto shows_loss = [](const Piece& piece) {
     return piece.was_resent || piece.is_lost || piece.was_sacked;
   };
-  return is_linux() && !unacked_.empty() && !before(snd_una_, recovered_at_) &&
+  return has_loss_probe_ && !unacked_.empty() && !before(snd_una_, recovered_at_) &&
          std::ranges::none_of(unacked_, shows_loss);
 }
 

@@ -110,6 +110,7 @@ class TcpEnd {
   uint16_t mss_ = 0;
   State state_ = State::kClosed;
   uint8_t backoff_ = 0;  // In the handshake, the number of tries.
+  bool has_loss_probe_ : 1 = false;
   bool timed_out_ : 1 = false;
   bool began_with_probe_ : 1 = false;
   bool got_original_ : 1 = false;  // The last segment that came was no resend.

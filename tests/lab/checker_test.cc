@@ -98,6 +98,22 @@ TEST(Checker, PerfectFabricSurvivesSiteLossWithNoExcuse) {
   }
 }
 
+// The probe repeats a later write that was not lost, and the lost one then waits for a second timeout.
+TEST(Checker, OnLongLinksTheLossProbeMakesYoungConnectionsLateInAPerfectFabric) {
+  Scenario scenario = site_loss(200);
+  scenario.topology.site_rtt_ms = {{0, 230, 230}, {230, 0, 230}, {230, 230, 0}};
+  TrafficGroup& traffic = scenario.traffic[0];
+  traffic.new_per_s = 1000;
+  traffic.stop_ms = 1700;
+  traffic.packets_per_s = Distribution::constant(1.6);
+  traffic.server_packets_per_s = Distribution::constant(0);
+  EXPECT_GT(StandIn(scenario).run()[Count::kMissedDelay], 0);
+  traffic.loss_probe = false;
+  const Figures plain = StandIn(scenario).run();
+  EXPECT_EQ(plain[Count::kMissedDelay], 0);
+  EXPECT_GT(plain[Count::kMovedSurvived], 300);
+}
+
 TEST(Checker, PerfectFabricIsNotChargedForBadLinksOrOddClients) {
   for (Scenario scenario : {small_scenario(), over_udp(small_scenario())}) {
     scenario.topology.loss = 0.05;
