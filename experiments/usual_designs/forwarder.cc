@@ -17,7 +17,7 @@ struct Forwarder::Parts {
 
   void on(Peer& from, const msg::Routed& copy) { steerer.on_copy(from, copy); }
   void on(Peer& /*from*/, const msg::Release& release) { steerer.on_close(release); }
-  void on(Peer& from, const msg::Beat& beat) { monitor.on_beat(from, beat); }
+  void on(Peer& from, const msg::Beat& beat) { monitor.on_beat(from, beat, !beat.reply); }
   void on(const Letter& letter, const msg::Report& report) {
     monitor.on_report(*letter.from, letter.relayed, report);
   }

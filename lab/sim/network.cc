@@ -24,6 +24,7 @@ void Network::break_path(const NodeInfo& from, const NodeInfo& to, Duration dura
 }
 
 void Network::send(const NodeInfo& sender, const Endpoint& to, Bytes datagram) {
+  ++datagrams_sent_;
   const SiteId from = sender.site;
   // The salt and the tag are random.
   timeline_.absorb(datagram.first(kFixedHeaderBytes - sizeof(Salt)));

@@ -32,6 +32,7 @@ class Network {
   // Whether the direct link works both ways.
   bool joined(SiteId a, SiteId b) const { return links_[a][b].cuts == 0 && links_[b][a].cuts == 0; }
   void set_weather(const Weather& weather) { weather_ = weather; }
+  size_t datagrams_sent() const { return datagrams_sent_; }
 
  private:
   struct BrokenPath {
@@ -53,6 +54,7 @@ class Network {
   Timeline& timeline_;
   const Plan& plan_;
   Weather weather_;
+  size_t datagrams_sent_ = 0;
   std::vector<BrokenPath> broken_paths_;
   std::array<std::array<Link, kMaxSites>, kMaxSites> links_{};
   absl::flat_hash_map<Endpoint, Address> addresses_;

@@ -116,7 +116,9 @@ struct Forwarder::Parts {
   void on(Peer& from, const msg::DepositKept& kept) { home.depositor().on_kept(from, kept); }
   void on(Peer& from, const msg::Behind& behind) { home.transfers().on_behind(from, behind); }
 
-  void on(Peer& from, const msg::Beat& beat) { monitor.on_beat(from, beat); }
+  void on(Peer& from, const msg::Beat& beat) {
+    monitor.on_beat(from, beat, !beat.reply && member.needed_as_monitor(beat.known));
+  }
   void on(const Letter& letter, const msg::Report& report) {
     monitor.on_report(*letter.from, letter.relayed, report);
     home.seats().on_news(*letter.from, report.covers);
@@ -166,16 +168,19 @@ struct Forwarder::Parts {
     if (member.beat_due()) {
       const Membership& membership = *node.peers.membership();
       const bool settled = home.transfers().all_caught_up();
-      member.beat({.closed = draining ? 1U : 0U,
-                   .known = membership.revision,
-                   .settled = settled ? newest_seating(membership) : Revision::kNone});
+      member.beat(
+          {.closed = draining ? 1U : 0U, .settled = settled ? newest_seating(membership) : Revision::kNone});
     }
     collector.tick();
+    home.tick();
     // In this order, since each may give work to those after it.
-    const std::array due{member.next_beat(), monitor.tick(),  steward.tick(monitor.active()),
-                         home.tick(),        prober.tick(),   ingress.tick(),
-                         rounds.tick(),      residents.tick()};
-    return std::ranges::min(due);
+    return std::min(
+        {member.next_beat(), monitor.tick(), repair(), ingress.tick(), rounds.tick(), residents.tick()});
+  }
+
+  Time repair() {
+    if (!node.load.take_turn_to_repair()) return Time::max();
+    return std::min({steward.tick(monitor.active()), home.repair(), prober.tick()});
   }
 
   void carry(Archive& archive) {

@@ -363,7 +363,7 @@ struct Beat {
   bool host;
   uint64_t
       closed;  // A bit for each service that a host takes no new connections for; 1 if a forwarder drains.
-  Revision known;    // A forwarder's membership.
+  Revision known;    // The sender's membership.
   Revision settled;  // The newest seating that a forwarder knows, if all its homes have caught up.
   bool reply;        // It only answers a view, and does not ask the receiver to be a monitor.
 };

@@ -39,13 +39,19 @@ class Clocks {
   void advance(Time now) {
     const Duration gap = std::max(now - now_, Duration{});
     longest_gap_ = std::max(longest_gap_, gap);
-    awake_ += std::min(gap, kLongestStep);
+    awake_ += std::min(gap, kLongestStep) / (starved() ? kStarvedSlowdown : 1);
     now_ += gap;
     if (gap > kSuspectAfter) last_pause_ = {awake_, gap - kLongestStep};
   }
 
+  // How late a timer that is due once a beat has run.
+  void note_lateness(Duration late) { lateness_ += (std::min(late, kLongestStep) - lateness_) / 8; }
+  // The process keeps waiting for a core. One pause, however long, is not enough.
+  bool starved() const { return lateness_ >= kStarvedIfLate; }
+
   const Time& now() const { return now_; }
-  // Stands still while the process is paused. Silence is measured on it, so a node that wakes accuses nobody.
+  // Stands still while the process is paused, and crawls while it is starved. Silence is measured on it, so a
+  // node accuses nobody of its own lateness.
   Time awake() const { return awake_; }
   Duration since_pause() const { return awake_ - last_pause_.ended; }
   // What was read at this time on the awake clock may have lain in the socket through a pause.
@@ -73,6 +79,8 @@ class Clocks {
  private:
   static constexpr Duration kFirstBallot = 1min;  // So that a floor is never negative.
   static constexpr Duration kLongestStep = kBeat + 10ms;
+  static constexpr Duration kStarvedIfLate = 20ms;  // On average. A node that is only busy stays under half.
+  static constexpr int kStarvedSlowdown = 8;
   // Two short stalls may have followed each other, so they get as long as a client that is cut off.
   static constexpr Duration kPauseSlack = kSuspectAfter + kDoubtIsDeathAfter - kDeadAfter;
 
@@ -87,6 +95,7 @@ class Clocks {
   Time awake_ = Time{} + 1h;  // So that Time{} is long ago.
   Pause last_pause_;
   Duration longest_gap_{};
+  Duration lateness_{};
   uint64_t ballot_offset_ms_;
 };
 

@@ -42,6 +42,9 @@ class Load {
     packets_turn_ends_ = Time::max();
     return true;
   }
+  // Repairs and probes are paced for a forwarder that has a core. One that is starved sees faults that are
+  // only lateness, and would starve its machine for good by working on them.
+  bool take_turn_to_repair() { return !clocks_.starved() || starved_repairs_.due(clocks_.now()); }
   // While it is behind, new connections wait.
   bool behind() const { return inbox_behind_ || clocks_.awake() < packets_behind_until_; }
   // Then other sites' messages get no more than their shortest turn.
@@ -52,10 +55,10 @@ class Load {
   size_t weigh(size_t work) const { return lately_behind() ? work * kSlowdown : work; }
   // Whether a question that is this late is most likely in a queue, as those were that are being answered.
   bool may_be_queued(Duration late) const {
-    return inbox_behind_ || (late < 2 * answers_late_ && clocks_.awake() - answered_at_ < answers_late_);
+    return all_is_queued() || (late < 2 * answers_late_ && clocks_.awake() - answered_at_ < answers_late_);
   }
   // A question that has no answer yet may be lost, or only queued. If many have none, they are queued.
-  bool may_resend() { return !inbox_behind_ && resends_.take(clocks_.now()); }
+  bool may_resend() { return !all_is_queued() && resends_.take(clocks_.now()); }
 
  private:
   static constexpr Duration kPacketsBehind = 40ms;  // A packet that ends a sleep may seem 25 ms old.
@@ -66,6 +69,8 @@ class Load {
   static constexpr Duration kSlowFor = 250ms;
   static constexpr size_t kSlowdown = 16;
 
+  bool all_is_queued() const { return inbox_behind_ || clocks_.starved(); }
+
   const Clocks& clocks_;
   Time packets_behind_until_{};  // These times are on the awake clock.
   Time packets_late_until_{};
@@ -75,6 +80,7 @@ class Load {
   Duration answers_late_{};
   bool packets_far_behind_ = false;
   bool inbox_behind_ = false;
+  Periodic starved_repairs_{1s};
   Allowance resends_{5'000, 2'000};
 };
 

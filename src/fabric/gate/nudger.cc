@@ -214,7 +214,7 @@ Time Nudger::serve(Queue& queue) {
 
 // False if the connection needs no more.
 bool Nudger::send_round(const Nudge& nudge, const Hold& hold, bool busy) {
-  if (!established(hold) || !reserve_.open(node_.now())) return false;
+  if (!established(hold) || node_.clocks.starved() || !reserve_.open(node_.now())) return false;
   // A client that was quiet has most likely sent nothing, so a false alarm or a short one spares it.
   const bool has_written = busy || hold.client_next != hold.client_acked;
   const bool client_waits = hold.awaited && (has_written || nudge.agent_was_down || !way_is_back(hold));

@@ -200,10 +200,13 @@ bool Home::list(const msg::Copy& copy, msg::Page& whole) {
   return true;
 }
 
-Time Home::tick() {
+void Home::tick() {
   waiters_.tick();
   bars_.tick();
   notice_absence();
+}
+
+Time Home::repair() {
   seats_.tick();
   return std::min(
       {transfers_.tick(), route_fetch_.tick(),

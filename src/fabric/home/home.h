@@ -30,7 +30,9 @@ class Home {
   void on_sole_copy(Peer& from, const msg::Copy& copy);
   void on_page(Peer& from, const msg::Page& page);
   void on_membership(const Membership& membership);
-  Time tick();
+  void tick();
+  // Copies, audits and deposits.
+  Time repair();
 
   // Its votes for the tuple. If it is still copying the shard, the ingress is told of a route that comes.
   msg::Votes hint(const Peer& ingress, const Key& key);

@@ -22,6 +22,7 @@ void TableDelay::on_pong(Peer& from, const msg::Pong& pong) {
 
 Time TableDelay::tick() {
   const Time now = node_.clocks.awake();
+  if (node_.clocks.starved()) ping_until_ = {};  // The delay is in this machine, not on the way.
   if (now >= ping_until_) return Time::max();
   if (!timer_.due(node_.now())) return timer_.next();
   seats_.send(shard_, msg::Ping{to_wire(now)});

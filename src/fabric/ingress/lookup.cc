@@ -100,7 +100,7 @@ void Lookup::ask_hosts(Node& node) {
 // The hosts are asked on another channel than the homes, so they answer even while those lag.
 void Lookup::search(Node& node, Allowance& questions) {
   if (searched_at_ && node.now() - *searched_at_ < patience_for(node.peers.longest_round_trip())) return;
-  if (node.load.behind() || !questions.open(node.now())) return;
+  if (node.load.behind() || node.clocks.starved() || !questions.open(node.now())) return;
   searched_at_ = node.now();
   for (SiteId site = 0; site < node.settings.sites; ++site) search_site(node, site, questions);
 }

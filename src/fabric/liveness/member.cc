@@ -5,7 +5,6 @@ namespace {
 
 constexpr Duration kMissedTwoViews = 2 * kBeat + 10ms;
 constexpr Duration kAnswersWithin = kDeadAfter / 2;
-constexpr uint32_t kBeatsBetweenRetries = 4;
 
 }  // namespace
 
@@ -15,7 +14,7 @@ void Member::on_view(Peer& from, const msg::View& view) {
   const Time now = node_.clocks.awake();
   node_.clocks.adopt(view.clock);
   // An agent that has just restarted knows of no forwarder but those that send it views.
-  if (!monitors_.contains(from.info.id) && host_) hurry();
+  if (host_ && !monitors_.contains(from.info.id) && !tried_.contains(from.info.id)) hurry();
   monitors_[from.info.id] = now;
   if (from.info.site != node_.self.site) {
     if (orphaned()) node_.peers.follow_bypass(from.info.site, view);
@@ -28,18 +27,41 @@ void Member::on_view(Peer& from, const msg::View& view) {
   node_.peers.apply(view);
 }
 
+bool Member::answers(NodeId monitor) const {
+  const auto answered = monitors_.find(monitor);
+  return answered != monitors_.end() && node_.clocks.awake() - answered->second < kAnswersWithin;
+}
+
+bool Member::needed_as_monitor(Revision known) const {
+  size_t ahead = 0;
+  for (const ForwarderRecord& other : *node_.peers.membership()->sites[node_.self.site].forwarders) {
+    if (other.node.id == node_.self.id) break;
+    if (registered_at(other.node.id) <= known && answers(other.node.id) && ++ahead == kMonitors) return false;
+  }
+  return true;
+}
+
+bool Member::beat_due() {
+  const Time due = timer_.next();
+  if (!timer_.due(node_.now())) return false;
+  if (due != Time{}) node_.clocks.note_lateness(node_.now() - due);
+  return true;
+}
+
 void Member::beat(msg::Beat beat) {
   ++beats_;
   beat.clock = node_.clocks.ballot();
   beat.sent = to_wire(node_.now());
   beat.host = host_;
-  std::erase_if(monitors_, [&](const auto& monitor) { return node_.peers.retired(monitor.first); });
+  for (auto* times : {&monitors_, &tried_})
+    std::erase_if(*times, [&](const auto& entry) { return node_.peers.retired(entry.first); });
 
   const Membership* membership = node_.peers.membership();
   if (membership == nullptr) {
     for (const auto& [monitor, answered] : monitors_) node_.post.send(monitor, beat);
     return;
   }
+  beat.known = membership->revision;
   Chosen chosen;
   for (SiteId site = 0; site < node_.settings.sites; ++site) {
     if (site == node_.self.site || orphaned()) choose_monitors(*membership->sites[site].forwarders, chosen);
@@ -70,16 +92,21 @@ void Member::reply_to_others(const Chosen& chosen, msg::Beat beat) {
   }
 }
 
-// Walks the forwarders in order until three answer. Any forwarder that is sent beats acts as a monitor.
+// Walks the forwarders in order until three answer, or have only just been tried. The silent ones on the way
+// take turns, but for the first three.
 void Member::choose_monitors(const std::vector<ForwarderRecord>& forwarders, Chosen& chosen) {
   const Time now = node_.clocks.awake();
-  size_t answering = 0;
-  for (size_t rank = 0; rank < forwarders.size() && answering < kMonitors; ++rank) {
+  Chosen silent;
+  size_t rank = 0;
+  for (size_t hopeful = 0; rank < forwarders.size() && hopeful < kMonitors; ++rank) {
     const NodeId id = forwarders[rank].node.id;
-    const bool answers = now - monitors_.try_emplace(id, now).first->second < kAnswersWithin;
-    if (answers) ++answering;
-    if (answers || rank < kMonitors || beats_ % kBeatsBetweenRetries == 0) chosen.push_back(id);
+    const bool may_answer = now - tried_.try_emplace(id, now).first->second < kAnswersWithin || answers(id);
+    hopeful += may_answer ? 1 : 0;
+    (may_answer || rank < kMonitors ? chosen : silent).push_back(id);
   }
+  if (!silent.empty()) chosen.push_back(silent[beats_ % silent.size()]);
+  // The next walk that goes further gives each forwarder its full time again.
+  while (rank < forwarders.size() && tried_.erase(forwarders[rank].node.id) > 0) ++rank;
 }
 
 // Every forwarder in our membership may have been replaced, and the new ones would take us for dead.

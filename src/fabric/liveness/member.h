@@ -17,20 +17,25 @@ class Member {
 
   void on_view(Peer& from, const msg::View& view);
 
-  bool beat_due() { return timer_.due(node_.now()); }
-  // Fills in the beat's times and sends it.
+  // By a node whose membership is `known`. However late the monitors are, a site keeps only the first three
+  // that are heard, since each one more is work for all.
+  bool needed_as_monitor(Revision known) const;
+
+  bool beat_due();
+  // Fills in the beat's times and membership, and sends it.
   void beat(msg::Beat beat);
   Time next_beat() const { return timer_.next(); }
   // Sends the next beat at once, since it has news.
   void hurry() { timer_ = Periodic{kBeat}; }
   bool has_fresh_view() const { return node_.clocks.awake() - view_at_ < kSuspectAfter; }
 
-  void carry(Archive& archive) { archive(monitors_, source_, view_at_, local_view_at_); }
+  void carry(Archive& archive) { archive(monitors_, tried_, source_, view_at_, local_view_at_); }
 
  private:
   using Chosen = absl::InlinedVector<NodeId, kMonitors + 1>;
 
   bool orphaned() const;
+  bool answers(NodeId monitor) const;
   void choose_monitors(const std::vector<ForwarderRecord>& forwarders, Chosen& chosen);
   void choose_unlisted(Chosen& chosen) const;
   void reply_to_others(const Chosen& chosen, msg::Beat beat);
@@ -39,8 +44,9 @@ class Member {
   bool host_;
   Periodic timer_{kBeat};
   uint32_t beats_ = 0;
-  // When each monitor last answered, or was first tried. These times are on the awake clock.
+  // When each monitor last answered, and each forwarder was first tried. These times are on the awake clock.
   std::map<NodeId, Time> monitors_;
+  std::map<NodeId, Time> tried_;
   NodeId source_ = NodeId::kNone;
   Time view_at_{};
   Time local_view_at_;

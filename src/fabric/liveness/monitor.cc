@@ -33,9 +33,9 @@ void Monitor::start() {
   sites_.fill({started_at_});
 }
 
-void Monitor::on_beat(Peer& from, const msg::Beat& beat) {
+void Monitor::on_beat(Peer& from, const msg::Beat& beat, bool serves) {
   node_.clocks.adopt(beat.clock);
-  if (!beat.reply) {
+  if (serves) {
     if (!active()) start();
     last_beat_at_ = node_.clocks.awake();
   }

@@ -14,7 +14,8 @@ class Monitor {
  public:
   explicit Monitor(Node& node) : node_(node) {}
 
-  void on_beat(Peer& from, const msg::Beat& beat);
+  // `serves`: the beat makes or keeps this forwarder a monitor.
+  void on_beat(Peer& from, const msg::Beat& beat, bool serves);
   void on_report(Peer& from, bool relayed, const msg::Report& report);
   void on_echo(Peer& from, const msg::Echo& echo);
   Time tick();

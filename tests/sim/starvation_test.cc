@@ -1,0 +1,65 @@
+// Nodes that seldom get a core must not take each other's lateness for faults, or make more work of it.
+#include <gtest/gtest.h>
+
+#include "tests/sim/stage.h"
+
+namespace ff::lab::sim {
+namespace {
+
+Plan plan_with_a_large_site() {
+  Plan plan = plan_with({16, 1, 1});
+  plan.settings.shards = 16;
+  return plan;
+}
+
+size_t datagrams_in(Stage& stage, Duration span) {
+  const size_t before = stage.world.network.datagrams_sent();
+  stage.run_for(span);
+  return stage.world.network.datagrams_sent() - before;
+}
+
+// Until `end`, the process runs for a moment after each wait.
+void starve(Stage& stage, Process& process, Duration wait, Time end) {
+  Timeline& timeline = stage.world.timeline;
+  if (timeline.now() + wait > end) return;
+  process.pause();
+  timeline.after(wait, [&, wait, end] {
+    process.resume();
+    timeline.after(1ms, [&, wait, end] { starve(stage, process, wait, end); });
+  });
+}
+
+TEST(Starvation, ResetsNobodyThoughSomeNodesWaitMuchLongerThanOthers) {
+  Stage stage(plan_with({2, 2, 2}));
+  stage.connect();
+  const Time end = stage.world.now() + 8s;
+  for (Process& forwarder : stage.fleet.forwarders) starve(stage, forwarder, 90ms, end);
+  for (Process& host : stage.fleet.hosts) starve(stage, host, 1900ms, end);
+  stage.run_for(10s);
+  EXPECT_EQ(stage.reset(), 0);
+  EXPECT_EQ(stage.newcomers_turned_away(), 0);
+}
+
+TEST(Starvation, ANodeThatHearsNoMonitorRecruitsNoMore) {
+  Stage stage(plan_with_a_large_site());
+  const size_t calm = datagrams_in(stage, 1s);
+  const NodeInfo deaf = stage.hosts_of(0).front()->node();
+  for (const Process& forwarder : stage.fleet.forwarders)
+    stage.world.network.break_path(forwarder.node(), deaf, 10s);
+  stage.run_for(4s);
+  EXPECT_LT(datagrams_in(stage, 1s), calm * 3 / 2);
+}
+
+TEST(Starvation, ForwardersStillStepInForMonitorsThatAreGone) {
+  Stage stage(plan_with_a_large_site());
+  for (size_t number = 0; number < 7; ++number) stage.forwarder(0, number).crash();
+  stage.run_for(6s);
+  stage.connect();
+  for (Process* host : stage.hosts_of(0)) host->power_off();
+  stage.run_for(2s);
+  EXPECT_GT(stage.reset(), 0);
+  EXPECT_EQ(stage.newcomers_turned_away(), 0);
+}
+
+}  // namespace
+}  // namespace ff::lab::sim
