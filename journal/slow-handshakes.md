@@ -12,9 +12,9 @@ We found the rates by running each drill, on its shipped seed, on 25 quiet machi
 | `lossy-network` | 8 of 25 | Two chance losses in a row, with a timeout of 375 ms and not 296 | Datagrams between sites go twice while losses are seen | 6 of 62 |
 | `seats-move-while-dark`, `agent-restart` | about 1 in 40, and 1 in 40 | A handshake waited out one crash, and the first data met the next | None | |
 
-**These drills are still in the test suite with their limits, so it fails by chance about one time in four.**
+With these drills the suite failed by chance about one time in four. [Much of that was the emulator's fault](later-of-two-schedules.md).
 
-Before these runs, and after `lossy-network` had first failed, the checker began to count the emulator's own jitter in an excused timeout. [That is looser](test-changes.md), for drills with jitter.
+Before these runs, and after `lossy-network` had first failed, the checker began to count the emulator's own jitter in an excused timeout. [That was looser](test-changes.md), and has been taken back.
 
 ## Options that we did not take
 

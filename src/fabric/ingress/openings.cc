@@ -233,7 +233,7 @@ void Openings::admit(Opening& opening) {
 
 void Openings::await_host(Opening& opening, const Peer& host) {
   node_.counters.add(Counter::kTunnelled);
-  opening.admitted_to = host.info.id;
+  opening.asked_twice = std::exchange(opening.admitted_to, host.info.id) != NodeId::kNone;
   const Duration wait = patience_for(node_.peers.round_trip(host)) + kBeat;
   openings_.schedule(opening, std::min(node_.now() + wait, opening.answer.due));
 }
@@ -305,6 +305,7 @@ void Openings::on_admitted(uint64_t id, Route route) {
   if (key.flow.is_tcp() && opening->answer.repeated)
     last_tries_.push_back(
         {key, opening->answer.isn, std::min(node_.now() + kFailureKnownWithin, opening->deadline())});
+  if (key.flow.is_tcp() && opening->asked_twice) second_copies_.begin(key, route);
   opening->backlog.pop_front();
   opening->backlog.tunnel(node_, route);
   end(*opening);
@@ -359,7 +360,7 @@ Time Openings::tick() {
   first_tries_.tick(node_.now());
   for (WaitingLine* line : {&tcp_lines_.first, &tcp_lines_.repeated, &udp_lines_.first, &udp_lines_.repeated})
     line->tick(node_.now());
-  const Time starts_due = std::min(start_some(), check_last_tries());
+  const Time starts_due = std::min({start_some(), check_last_tries(), second_copies_.tick()});
   return std::min(starts_due, openings_.run(node_.now(), [this](Opening& opening) { on_timer(opening); }));
 }
 
