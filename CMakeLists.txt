@@ -20,11 +20,11 @@ find_package(PkgConfig REQUIRED)
 find_package(spdlog REQUIRED)
 find_package(Threads REQUIRED)
 find_package(tomlplusplus REQUIRED)
+pkg_check_modules(bpf REQUIRED IMPORTED_TARGET libbpf)
 pkg_check_modules(mnl REQUIRED IMPORTED_TARGET libmnl)
 pkg_check_modules(prometheus REQUIRED IMPORTED_TARGET prometheus-cpp-core)
 pkg_check_modules(sodium REQUIRED IMPORTED_TARGET libsodium)
 pkg_check_modules(systemd REQUIRED IMPORTED_TARGET libsystemd)
-pkg_check_modules(xdp REQUIRED IMPORTED_TARGET libxdp libbpf)
 
 include(cmake/bpf.cmake)
 include(cmake/layer.cmake)
@@ -36,7 +36,7 @@ add_layer(ff_core FOLDERS src/packet src/hashing src/membership src/wire src/tab
 target_include_directories(ff_core PUBLIC src)
 
 add_layer(ff_io FOLDERS src/io
-          USES ff_core PkgConfig::mnl PkgConfig::xdp spdlog::spdlog Threads::Threads)
+          USES ff_core PkgConfig::bpf PkgConfig::mnl spdlog::spdlog Threads::Threads)
 
 add_layer(ff_control FOLDERS src/control
           USES ff_io absl::strings CURL::libcurl nlohmann_json::nlohmann_json PkgConfig::prometheus
@@ -45,8 +45,8 @@ target_compile_definitions(ff_control PRIVATE FLOWFABRIC_VERSION="${PROJECT_VERS
 
 add_layer(ff_node FOLDERS src/node
           USES ff_control PkgConfig::systemd)
-add_bpf_object(ff_node forwarder)
-add_bpf_object(ff_node host)
+add_bpf_object(ff_node src/kernel/forwarder.cc)
+add_bpf_object(ff_node src/kernel/host.cc)
 
 add_layer(ff_rules FOLDERS lab/rules
           USES ff_core)
@@ -73,6 +73,7 @@ add_dependencies(flowfabric flowfabric-lab)  # `flowfabric drill` runs it.
 file(GLOB bench_sources CONFIGURE_DEPENDS bench/*.cc)
 add_executable(flowfabric-bench ${bench_sources})
 target_link_libraries(flowfabric-bench PRIVATE ff_node ff_lab CLI11::CLI11)
+add_bpf_object(flowfabric-bench bench/bpf/xdp_relay.cc)
 
 add_executable(echo_load bench/kernel/echo_load.cc)
 target_link_libraries(echo_load PRIVATE ff_io CLI11::CLI11)

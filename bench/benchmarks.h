@@ -33,8 +33,7 @@ struct AdmitOptions {
 Figures run_admit(const AdmitOptions& options);
 double measure_conntrackd(uint64_t seed, const std::vector<int>& cores);
 
-// `wire` starts these on its rig.
+// `wire` starts this on its rig.
 [[noreturn]] void run_udp_relay(uint32_t hosts);
-[[noreturn]] void run_xdp_relay();
 
 }  // namespace ff::bench

@@ -32,7 +32,8 @@ Hosts::Hosts(std::vector<NodeInfo> hosts, const Population& population, const Ke
     : hosts_(std::move(hosts)),
       choices_(std::move(choices)),
       population_(population),
-      sealer_(keys.cluster) {}
+      sealer_(keys.cluster),
+      tokens_(keys.cluster) {}
 
 Route Hosts::route_of(const Flow& flow) const {
   const uint64_t mark = population_.mark(flow);
@@ -78,6 +79,9 @@ void Hosts::answer(const Opened& opened, Send send) {
   begin_datagram(writer, host->address);
   for (const msg::Query& query : std::exchange(queries_, {}))
     msg::write(writer, msg::Mine{query.id, query.flow, route_of(query.flow).hold, query.asker});
+  // The rig has one path, so every port is as good as any.
+  if (const auto used = std::exchange(ports_used_, std::nullopt))
+    msg::write(writer, msg::PortsHeard{used->ports, used->ports});
   send(opened.sender, sealer_.seal(writer, {.site = host->site,
                                             .to = asked.from,
                                             .sequence = sent_[{host->id, asked.from, Channel::kTunnel}]++,
@@ -85,8 +89,28 @@ void Hosts::answer(const Opened& opened, Send send) {
                                             .pong = asked.ping}));
 }
 
+void Hosts::check_packet(const Packet& packet, Route route, Tally& tally) const {
+  const bool right = population_.intact(packet) && route_of(packet.flow) == route;
+  ++(right ? tally.packets : tally.wrong);
+  if (!right) return;
+  const Duration wait = tally.now - Population::sent_at(packet);
+  tally.late += wait > kLongestWait ? 1 : 0;
+  tally.longest_wait = std::max(tally.longest_wait, wait);
+}
+
+void Hosts::check_tunnelled(Bytes datagram, Tally& tally) const {
+  if (datagram.size() == TunnelHeader::kBytes) return;
+  const TunnelHeader header = TunnelHeader::read(datagram.data());
+  const Packet packet = parse_packet(datagram.subspan(TunnelHeader::kBytes), Direction::kToServer);
+  const NodeId host = route_of(packet.flow).host;
+  check_packet(packet, {tokens_.accepts(header, packet.flow, host) ? host : NodeId::kNone, header.hold},
+               tally);
+  ++tally.datagrams;
+}
+
 void Hosts::check(Bytes datagram, Tally& tally, Send send) {
   if (datagram.size() == kKnockBytes) return;
+  if (TunnelHeader::begins(datagram)) return check_tunnelled(datagram, tally);
   const auto result = sealer_.open(datagram);
   const Opened* opened = std::get_if<Opened>(&result);
   const uint64_t packets_before = tally.packets;
@@ -98,14 +122,10 @@ void Hosts::check(Bytes datagram, Tally& tally, Send send) {
         ++tally.wrong;
       }
     } else if constexpr (std::is_same_v<Message, msg::Data>) {
-      const Packet packet = parse_packet(message.packet, Direction::kToServer);
-      const bool right =
-          population_.intact(packet) && route_of(packet.flow) == Route{opened->header.to, message.hold};
-      ++(right ? tally.packets : tally.wrong);
-      if (!right) return;
-      const Duration wait = tally.now - Population::sent_at(packet);
-      tally.late += wait > kLongestWait ? 1 : 0;
-      tally.longest_wait = std::max(tally.longest_wait, wait);
+      check_packet(parse_packet(message.packet, Direction::kToServer), {opened->header.to, message.hold},
+                   tally);
+    } else if constexpr (std::is_same_v<Message, msg::PortsUsed>) {
+      ports_used_ = message;
     }
   };
   if (opened == nullptr || !msg::read_all(opened->body, check_message)) ++tally.wrong;

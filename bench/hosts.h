@@ -9,6 +9,7 @@
 #include "packet/time.h"
 #include "wire/datagram.h"
 #include "wire/messages.h"
+#include "wire/tunnel_tokens.h"
 
 namespace ff::bench {
 
@@ -61,6 +62,8 @@ class Hosts {
   size_t host_of(uint64_t mark) const {
     return choices_.empty() ? (mark >> 32) % hosts_.size() : choices_[(mark >> 32) % choices_.size()];
   }
+  void check_packet(const Packet& packet, Route route, Tally& tally) const;
+  void check_tunnelled(Bytes datagram, Tally& tally) const;
   void answer(const Opened& opened, Send send);
   Route route_of(const Flow& flow) const;
   void seal_and_send(Writer& writer, const NodeInfo& from, const NodeInfo& to, Channel channel, Send send);
@@ -69,7 +72,9 @@ class Hosts {
   HostChoices choices_;
   Population population_;
   Sealer sealer_;
+  TunnelTokens tokens_;
   std::vector<msg::Query> queries_;  // Of the datagram that is being checked.
+  std::optional<msg::PortsUsed> ports_used_;
   absl::flat_hash_map<std::tuple<NodeId, NodeId, Channel>, uint64_t> sent_;  // A gap would pass for a loss.
 };
 

@@ -2,7 +2,8 @@
 """Compares the kernel's path, the user-space path and a plain IP router, with real sockets at both ends.
 
 Callers in the lab's router reach an echo server through one forwarder's machine, and are answered directly.
-The three ways take turns, and each figure is the median of its rounds. It needs root.
+The three ways take turns, and each figure is the median of its rounds. Then one forwarder's core sends a
+million flows to 2,000 stand-in hosts, on the rig of `wire`. It needs root.
 """
 
 import argparse
@@ -10,6 +11,7 @@ import contextlib
 import json
 import resource
 import statistics
+import subprocess
 import sys
 import tempfile
 from collections.abc import Iterator
@@ -24,6 +26,12 @@ LOAD = Path(PROGRAM).with_name("echo_load")
 PORT = 7000
 ROUTED_ADDRESS = "198.51.100.99"
 TOPOLOGY = "[topology]\nsites = 3\nforwarders_per_site = 1\nbackends_per_site = 1\nsite_rtt_ms = 1\n"
+WIRE_FIGURES = {
+    "pps": "pps_tc_2000_hosts",
+    "xdp_pps": "pps_xdp_2000_hosts",
+    "router_pps": "router_pps_2000_hosts",
+    "user_space_pps": "pps_tun_2000_hosts",
+}
 FORWARDER, HOST = "forwarder 0 0", "backend 0 0"
 
 
@@ -65,14 +73,16 @@ class Way:
         paced = self.run("paced", "--per-second", options.per_second, "--threads", self.threads, *span)
         in_kernel = self.kernel_packets() - before
         peak = self.run("peak", "--flows", options.flows, "--threads", self.threads, *span)
-        return {
+        figures = {
             "rtt_p50_us": paced["p50_us"],
             "rtt_p99_us": paced["p99_us"],
             "cpu_us": (paced["client_cpu_us"] + paced["others_cpu_us"]) / paced["trips"],
             "trips_per_s": paced["trips"] / options.seconds,
             "kernel_steps_per_trip": in_kernel / paced["trips"],
-            "pps": peak["trips"] / options.seconds,
+            "echoes_per_s": peak["trips"] / options.seconds,
         }
+        print(self.target, figures, file=sys.stderr)
+        return figures
 
 
 @contextlib.contextmanager
@@ -95,14 +105,7 @@ def fabric(in_kernel: bool) -> Iterator[tuple[Any, list[Any]]]:
         yield lab, [forwarder, host]
 
 
-def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--rounds", type=int, default=5)
-    parser.add_argument("--seconds", type=float, default=2, help="for each figure of a round")
-    parser.add_argument("--per-second", type=int, default=33_000, help="TCP round trips")
-    parser.add_argument("--flows", type=int, default=16_000, help="UDP flows of the peak rate")
-    parser.add_argument("--threads", type=int, default=4, help="at each end")
-    options = parser.parse_args()
+def measure_echoes(options: argparse.Namespace) -> dict[str, float]:
     most_files = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
     resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
     with fabric(True) as (fast, fast_nodes), fabric(False) as (slow, slow_nodes):
@@ -112,12 +115,30 @@ def main() -> None:
             "user_space_": Way(slow, slow.info["vip"], slow_nodes, options.threads),
         }
         rounds = [{name: way.measure(options) for name, way in ways.items()} for _ in range(options.rounds)]
-    figures = {
+    return {
         name + key: round(statistics.median(each[name][key] for each in rounds), 2)
         for name in ways
         for key in rounds[0][name]
     }
-    print(json.dumps({**figures, "flows": options.flows, "hosts": 1}))
+
+
+def measure_forwarding() -> dict[str, float]:
+    command = [str(LOAD.with_name("flowfabric-bench")), "wire", "--only", *WIRE_FIGURES.values()]
+    wire = json.loads(subprocess.run(command, check=True, stdout=subprocess.PIPE).stdout)
+    share = wire["kernel_share"][WIRE_FIGURES["pps"]]
+    return {**{key: wire[name] for key, name in WIRE_FIGURES.items()}, "pps_kernel_share": share}
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--rounds", type=int, default=5)
+    parser.add_argument("--seconds", type=float, default=1, help="for each figure of a round")
+    parser.add_argument("--per-second", type=int, default=33_000, help="TCP round trips")
+    parser.add_argument("--flows", type=int, default=16_000, help="UDP flows of echoes_per_s")
+    parser.add_argument("--threads", type=int, default=4, help="at each end")
+    parser.add_argument("--echoes-only", action="store_true", help="leave the million flows out")
+    options = parser.parse_args()
+    print(json.dumps({**measure_echoes(options), **({} if options.echoes_only else measure_forwarding())}))
 
 
 if __name__ == "__main__":

@@ -56,7 +56,6 @@ int run(int argc, char** argv) {
       ->group("")
       ->callback([&] { run_udp_relay(hosts); })
       ->add_option("hosts", hosts);
-  app.add_subcommand("xdp-relay")->group("")->callback(run_xdp_relay);
 
   CLI11_PARSE(app, argc, argv);
   figures["seed"] = seed;

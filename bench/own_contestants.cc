@@ -26,6 +26,13 @@ void start_outside_forwarder(Cluster& cluster, SiteId site, bool bundle) {
                  .bundle = bundle});
 }
 
+toml::table players_for(Way way) {
+  if (way < Way::kTun) return udp_players({kInside, kPlayersPort}, {kGateway});
+  // Only generic XDP runs after the packet has been steered to the subject's core.
+  if (way == Way::kXdp) return toml::table{{"kind", "xdp"}, {"interface", "inside"}, {"generic", true}};
+  return toml::table{{"kind", "tun"}, {"interface", "players"}, {"in_kernel", way == Way::kTc}};
+}
+
 // They are in the other two sites, so the subject, like most forwarders, is not their monitor.
 std::vector<NodeInfo> place_hosts(uint32_t count) {
   std::vector<NodeInfo> hosts;
@@ -69,15 +76,13 @@ void give_routes(Cluster& cluster, size_t threads, Hosts hosts, uint32_t flows) 
 }  // namespace
 
 Score measure_forwarder(Rig& rig, uint64_t seed, Way way, uint32_t hosts, std::optional<double> off_lane) {
-  const bool xdp = way == Way::kXdp || way == Way::kXdpBundled;
-  const bool bundle = way == Way::kBundled || way == Way::kXdpBundled;
+  const bool bundle = way == Way::kBundled || way >= Way::kTun;
   const size_t threads = rig.cores().size();
 
   Cluster cluster(kSites, kOutside);
-  // Only generic XDP runs after the packet has been steered to the subject's core.
+  rig.space().run("sysctl -q net.ipv4.ip_forward=1");
   cluster.start({.address = {kInside, kFabricPort},
-                 .players = xdp ? toml::table{{"kind", "xdp"}, {"interface", "inside"}, {"generic", true}}
-                                : udp_players({kInside, kPlayersPort}, {kGateway}),
+                 .players = players_for(way),
                  .bundle = bundle,
                  .space = &rig.space(),
                  .cores = rig.cores()});
@@ -97,10 +102,17 @@ Score measure_forwarder(Rig& rig, uint64_t seed, Way way, uint32_t hosts, std::o
   cluster.wait_until_ready(hosts);
   give_routes(cluster, threads, stand_ins(), population.flows());
   trials.open_flows();
+  if (way >= Way::kTc) trials.open_flows();  // The kernel's table has grown meanwhile.
+  const nlohmann::json before = cluster.status(0)["counters"];
   const double first_pps =
       way == Way::kBundled && (hosts < 1000 || off_lane) ? 1e6 : 2e5 * static_cast<double>(threads);
   Score score{trials.highest_pps(first_pps, [&] { cluster.wait_until_ready(hosts); }),
               trials.packets_per_datagram(), ratio(trials.longest_wait().count(), 1000)};
+  const nlohmann::json after = cluster.status(0)["counters"];
+  const auto growth = [&](const char* name) {
+    return after[name].get<uint64_t>() - before[name].get<uint64_t>();
+  };
+  if (way >= Way::kTc) score.kernel_share = ratio(growth("kernel_packets"), growth("player_packets"));
   if (off_lane) score.pps_in_time = trials.highest_pps_in_time();
   return score;
 }

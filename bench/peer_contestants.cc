@@ -2,6 +2,9 @@
 #include "bench/contestants.h"
 #include "bench/measure.h"
 #include "bench/trials.h"
+#include "io/bpf_object.h"
+
+extern "C" const uint8_t ff_bpf_xdp_relay[], ff_bpf_xdp_relay_end[];
 
 namespace ff::bench {
 namespace {
@@ -12,13 +15,15 @@ constexpr uint32_t kNginxFlows = 16'000;       // Each takes a descriptor and an
 constexpr uint32_t kConntrackFlows = 250'000;  // The table's limit is 262,144.
 
 // For contestants that pass UDP packets on as they are, but for their addresses.
-Score measure_with_plain_udp(uint64_t seed, uint32_t flows, bool stateful) {
+Score measure_with_plain_udp(
+    uint64_t seed, uint32_t flows, bool stateful,
+    decltype(Offer::make_sender) make_sender = [](size_t) { return make_ethernet_sender(); }) {
   const Population population(seed, flows, Protocol::kUdp);
   const auto check = [&](Bytes payload, Tally& tally, Hosts::Send /*answer*/) {
     ++(payload.size() == Population::kUdpPayload && population.intact(payload) ? tally.packets : tally.wrong);
     ++tally.datagrams;
   };
-  Trials trials(population, [](size_t) { return make_ethernet_sender(); }, [&] { return check; });
+  Trials trials(population, std::move(make_sender), [&] { return check; });
   std::this_thread::sleep_for(500ms);
   if (stateful) trials.open_flows();
   return {trials.highest_pps(1e5)};
@@ -40,8 +45,18 @@ Score measure_bare_relay(Rig& rig, uint64_t seed, Way way, uint32_t hosts) {
 }
 
 Score measure_bare_xdp_relay(Rig& rig, uint64_t seed) {
-  rig.start({program_path("flowfabric-bench"), "xdp-relay"});
+  Inheritance none;
+  const BpfObject relay({ff_bpf_xdp_relay, ff_bpf_xdp_relay_end}, {}, none);
+  Descriptor card;
+  rig.space().inside([&] { card = reserve_xdp("inside", true); });
+  replace_xdp(card, relay.program("relay"));
   return measure_with_plain_udp(seed, kRelayFlows, false);
+}
+
+Score measure_router(Rig& rig, uint64_t seed, uint32_t hosts) {
+  rig.space().run("sysctl -q net.ipv4.ip_forward=1");
+  return measure_with_plain_udp(seed, kRelayFlows, false,
+                                [=](size_t) { return make_addressing_sender(hosts); });
 }
 
 Score measure_nginx(Rig& rig, uint64_t seed) {

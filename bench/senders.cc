@@ -89,6 +89,24 @@ class SpreadingSender final : public Sender {
   std::array<uint8_t, kFrameHeaderBytes + sizeof(PacketBuffer)> datagram_{};
 };
 
+class AddressingSender final : public Sender {
+ public:
+  explicit AddressingSender(uint32_t hosts) : hosts_(hosts) {}
+
+  void send(Bytes bytes) override {
+    const Packet packet = parse_packet(bytes, Direction::kToServer);
+    const Endpoint& from = packet.flow.client;
+    link_.send(build_udp(buffer_.bytes, {from, host_address(from.port % hosts_), Protocol::kUdp},
+                         Direction::kToServer, packet.payload));
+  }
+  void flush() override { link_.flush(); }
+
+ private:
+  uint32_t hosts_;
+  EthernetSender link_{0};
+  PacketBuffer buffer_{};
+};
+
 void send_share(const Offer& offer, size_t thread, Sender& sender, Time start) {
   const uint64_t longest_burst = 640 * offer.threads;
   for (uint64_t position = thread; position < offer.count;) {
@@ -111,6 +129,10 @@ std::unique_ptr<Sender> make_spreading_sender(const Endpoint& to, size_t lane) {
 }
 
 std::unique_ptr<Sender> make_ethernet_sender() { return std::make_unique<EthernetSender>(0); }
+
+std::unique_ptr<Sender> make_addressing_sender(uint32_t hosts) {
+  return std::make_unique<AddressingSender>(hosts);
+}
 
 Time send_paced(const Offer& offer) {
   std::vector<std::unique_ptr<Sender>> senders;

@@ -22,6 +22,8 @@ std::unique_ptr<Sender> make_frame_sender(const Endpoint& to, bool bundle);
 std::unique_ptr<Sender> make_spreading_sender(const Endpoint& to, size_t lane);
 // The packets themselves, on the rig's link.
 std::unique_ptr<Sender> make_ethernet_sender();
+// The same for UDP, but each flow is addressed to one of the hosts.
+std::unique_ptr<Sender> make_addressing_sender(uint32_t hosts);
 
 constexpr size_t kSenderThreads = 3;
 

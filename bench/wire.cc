@@ -39,7 +39,9 @@ std::vector<Contestant> contestants(uint16_t threads) {
           {"pps_xdp", forwarder(Way::kXdp, 64)},
           {"pps_xdp_2000_hosts", forwarder(Way::kXdp, 2000)},
           {"bare_xdp_pps", measure_bare_xdp_relay},
-          {"pps_xdp_bundled", forwarder(Way::kXdpBundled, 64)},
+          {"pps_tc_2000_hosts", forwarder(Way::kTc, 2000)},
+          {"router_pps_2000_hosts", [](Rig& rig, uint64_t seed) { return measure_router(rig, seed, 2000); }},
+          {"pps_tun_2000_hosts", forwarder(Way::kTun, 2000)},
           {"agent_pps_bundled", agent(true)},
           {"agent_pps_single", agent(false)}};
 }
@@ -48,7 +50,7 @@ std::vector<Contestant> contestants(uint16_t threads) {
 
 std::unique_ptr<Sender> make_sender(Way way, size_t lane) {
   const Endpoint players{kInside, kPlayersPort};
-  if (way == Way::kXdp || way == Way::kXdpBundled) return make_ethernet_sender();
+  if (way >= Way::kTun) return make_ethernet_sender();
   return way == Way::kSpread ? make_spreading_sender(players, lane)
                              : make_frame_sender(players, way == Way::kBundled);
 }
@@ -77,6 +79,7 @@ Figures run_wire(const WireOptions& options) {
   Figures figures;
   Figures bundles = Figures::object();
   Figures waits = Figures::object();
+  Figures shares = Figures::object();
   for (const Contestant& contestant : chosen) {
     std::vector<Score>& rounds = scores[contestant.name];
     std::ranges::sort(rounds, {}, &Score::pps);
@@ -84,11 +87,13 @@ Figures run_wire(const WireOptions& options) {
     figures[contestant.name] = static_cast<uint64_t>(median.pps);
     if (median.packets_per_datagram > 1) bundles[contestant.name] = median.packets_per_datagram;
     if (median.longest_wait_ms) waits[contestant.name] = *median.longest_wait_ms;
+    if (median.kernel_share) shares[contestant.name] = *median.kernel_share;
     if (median.pps_in_time)
       figures[contestant.name + "_in_2_ms"] = static_cast<uint64_t>(*median.pps_in_time);
   }
   figures["packets_per_datagram"] = bundles;
   figures["longest_wait_ms"] = waits;
+  figures["kernel_share"] = shares;
   return figures;
 }
 

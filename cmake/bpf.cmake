@@ -1,9 +1,10 @@
-# add_bpf_object(LIBRARY NAME): compiles src/kernel/NAME.cc for the kernel, and gives LIBRARY the object file as
+# add_bpf_object(LIBRARY FOLDER/NAME.cc): compiles the file for the kernel, and gives LIBRARY the object file as
 # the bytes from ff_bpf_NAME to ff_bpf_NAME_end.
 find_program(BPF_COMPILER clang++-19 REQUIRED)
 
-function(add_bpf_object library name)
-  set(source ${PROJECT_SOURCE_DIR}/src/kernel/${name}.cc)
+function(add_bpf_object library file)
+  set(source ${PROJECT_SOURCE_DIR}/${file})
+  cmake_path(GET file STEM name)
   set(object ${CMAKE_CURRENT_BINARY_DIR}/${name}.bpf.o)
   # The programs share the product's headers, so the standard library's must parse as they do on this machine.
   set(system_headers ${CMAKE_CXX_IMPLICIT_INCLUDE_DIRECTORIES})

@@ -66,6 +66,8 @@ local MESSAGES = {
   { "Resident", "flow:flow host spread" },
   { "Witness", "id flow:flow host epoch ack" },
   { "Witnessed", "id host voted rival" },
+  { "PortsUsed", "round ports" },
+  { "PortsHeard", "used heard" },
 }
 -- Numbers of these types are written against the last one of the same type.
 local SERIES = { ballot = true, proposal = true, grant = true, vouch = true }
@@ -106,12 +108,14 @@ local header = {
   endpoint = ProtoField.string("flowfabric.header.endpoint", "Sender's endpoint"),
   hold = ProtoField.uint32("flowfabric.header.hold", "Hold"),
   token = ProtoField.bytes("flowfabric.header.token", "Token"),
+  round = ProtoField.uint16("flowfabric.header.round", "Round"),
+  port = ProtoField.uint16("flowfabric.header.port", "Source port's number"),
   tag = ProtoField.bytes("flowfabric.header.tag", "Tag"),
 }
 local HEADER_LAYOUT = { { "version", 1 }, { "channel", 1 }, { "site", 1 }, { "dscp", 1 }, { "to", 4 },
   { "sequence", 8 }, { "from", 4 }, { "counter", 8 }, { "ping", 1 }, { "pong", 1 }, { "salt", 12 } }
 local TUNNEL_LAYOUT = { { "version", 1 }, { "channel", 1 }, { "site", 1 }, { "dscp", 1 }, { "from", 4 },
-  { "hold", 4 }, { "token", 8 } }
+  { "hold", 4 }, { "token", 8 }, { "round", 2 }, { "port", 2 } }
 
 -- Every number, endpoint and flow can be filtered on as flowfabric.NAME.
 local fields = { message = ProtoField.string("flowfabric.message", "Message") }
@@ -236,7 +240,7 @@ function Reader:show_tunnelled(tree)
   self.stop = self.tvb:len()
   for _, part in ipairs(TUNNEL_LAYOUT) do tree:add(header[part[1]], self:take(part[2])) end
   table.insert(self.names, "Tunnelled")
-  table.insert(self.packets, self:take(self.stop - self.at))
+  if self.at < self.stop then table.insert(self.packets, self:take(self.stop - self.at)) end
 end
 
 function Reader:show_datagram(tree)

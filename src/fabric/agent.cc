@@ -44,6 +44,7 @@ struct Agent::Parts {
 
   void on(Peer& from, const msg::Data& data) { gate.on_data(from, data); }
   void on(Peer& /*from*/, const msg::Admit& admit) { gate.on_admit(admit); }
+  void on(Peer& from, const msg::PortsUsed& used) { gate.on_ports_used(from, used); }
   void on(Peer& from, const msg::Query& query) { gate.on_query(from, query); }
   void on(Peer& from, const msg::Copy& copy) { gate.on_copy(from, copy); }
   void on(Peer& from, const msg::Owed& owed) { backstop.on_owed(from, owed); }

@@ -6,9 +6,7 @@
 
 namespace ff {
 
-struct LentHold;
-template <typename Slot>
-struct SharedSlots;
+struct HoldMemory;
 
 class Ports {
  public:
@@ -33,7 +31,7 @@ class AgentPorts : public Ports {
   virtual bool reserve_table(Bytes part) = 0;
   // Memory that programs in the kernel use, if there are any. It is blank, or this table's last agent has
   // left it.
-  virtual const SharedSlots<LentHold>* kernel_holds() = 0;
+  virtual const HoldMemory* kernel_holds() = 0;
 };
 
 }  // namespace ff

@@ -1,6 +1,8 @@
 #include "io/bpf_object.h"
 
 #include <bpf/libbpf.h>
+#include <linux/if_link.h>
+#include <net/if.h>
 #include <spdlog/spdlog.h>
 
 namespace ff {
@@ -117,6 +119,25 @@ bool has_tc_filter(unsigned device, TcHook hook, uint16_t number) {
 void detach_tc(unsigned device, TcHook hook) {
   libbpf_set_print(keep_warnings);
   detach_from(hook_of(device, hook), 1, 0);
+}
+
+Descriptor reserve_xdp(const std::string& device_name, bool generic) {
+  const unsigned device = if_nametoindex(device_name.c_str());
+  checked(device != 0 ? 0 : -1, "cannot use the interface " + device_name);
+  const std::array<bpf_insn, 2> pass{
+      {{.code = BPF_ALU64 | BPF_MOV, .dst_reg = BPF_REG_0, .imm = XDP_PASS}, {.code = BPF_JMP | BPF_EXIT}}};
+  const bpf_prog_load_opts kind{.sz = sizeof(kind), .expected_attach_type = BPF_XDP};
+  const Descriptor program(
+      checked_bpf(bpf_prog_load(BPF_PROG_TYPE_XDP, "flowfabric", "", pass.data(), pass.size(), &kind),
+                  "cannot load an XDP program (it takes CAP_BPF and CAP_NET_ADMIN)"));
+  const bpf_link_create_opts options{.sz = sizeof(options), .flags = generic ? XDP_FLAGS_SKB_MODE : 0};
+  return Descriptor(checked_bpf(bpf_link_create(program.get(), static_cast<int>(device), BPF_XDP, &options),
+                                "cannot attach an XDP program to " + device_name +
+                                    " (it can have only one, and its driver may limit the MTU)"));
+}
+
+void replace_xdp(const Descriptor& place, int program) {
+  checked_bpf(bpf_link_update(place.get(), program, nullptr), "cannot replace the XDP program");
 }
 
 Descriptor attach_socket_lookup(int program) {

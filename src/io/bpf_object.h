@@ -13,7 +13,7 @@ struct bpf_object;
 
 namespace ff {
 
-// libbpf and libxdp return the error's number, negated.
+// libbpf returns the error's number, negated.
 int checked_bpf(int result, std::string_view what);
 
 // A view of a map that its BpfObject owns.
@@ -76,6 +76,11 @@ void attach_tc(unsigned device, TcHook hook, int program, const std::string& dev
 bool has_tc_filter(unsigned device, TcHook hook, uint16_t number);
 // The device's clsact qdisc stays, since others may use it.
 void detach_tc(unsigned device, TcHook hook);
+
+// Takes the device's one place for an XDP program, until the descriptor is closed. Its first program passes
+// every frame. A `generic` one runs after the driver.
+Descriptor reserve_xdp(const std::string& device_name, bool generic);
+void replace_xdp(const Descriptor& place, int program);
 
 // Runs `program` at the socket lookups of this network namespace, until the descriptor is closed.
 Descriptor attach_socket_lookup(int program);

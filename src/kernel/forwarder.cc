@@ -24,6 +24,10 @@ namespace {
 
 constexpr uint8_t kHopLimit = 64;
 
+uint16_t port_of(const TunnelSource& sender, const Tunnel& tunnel) {
+  return sender.ports[tunnel.header.port % kTunnelPorts];
+}
+
 // All that goes before the player's packet. The IP header is aligned.
 template <bool kV4>
 struct Wrapping {
@@ -32,22 +36,21 @@ struct Wrapping {
 
   // An IPv4 one may be fragmented on its way, as the forwarder's own datagrams may.
   void fill(const TunnelSource& sender, const Tunnel& tunnel, uint32_t packet_bytes, uint8_t dscp) {
-    const Endpoint& from = sender.endpoint;
     const uint32_t udp_bytes = kBytes - kIpBytes + packet_bytes;
     if constexpr (kV4) {
       store_be(ip.data(), 0x45000000U | dscp << 18 | (kIpBytes + udp_bytes));
       store_be(&ip[4], call<BPF_FUNC_get_prandom_u32, uint32_t>() << 16);
       store_be(&ip[8], uint32_t{kHopLimit} << 24 | headers::kUdp << 16);
-      store_be(&ip[12], from.address.low32());
+      store_be(&ip[12], sender.address.low32());
       store_be(&ip[16], tunnel.to.address.low32());
       headers::seal_ipv4_header(MutableBytes(ip).first(kIpBytes));
     } else {
       store_be(ip.data(), 0x60000000U | dscp << 22);
       store_be(&ip[4], udp_bytes << 16 | headers::kUdp << 8 | kHopLimit);
-      __builtin_memcpy(&ip[8], &from.address, sizeof(IpAddress));
+      __builtin_memcpy(&ip[8], &sender.address, sizeof(IpAddress));
       __builtin_memcpy(&ip[24], &tunnel.to.address, sizeof(IpAddress));
     }
-    store_be(&ip[kIpBytes], uint32_t{from.port} << 16 | tunnel.to.port);
+    store_be(&ip[kIpBytes], uint32_t{port_of(sender, tunnel)} << 16 | tunnel.to.port);
     store_be(&ip[kIpBytes + 4], udp_bytes << 16);
     tunnel.header.write(&ip[kIpBytes + headers::kUdpBytes], sender.site, dscp);
   }
@@ -57,6 +60,11 @@ struct Wrapping {
 
 // What the programs know of a packet that they will tunnel.
 struct Plan {
+  void note_sent() const {
+    tunnel.note_use(now_ns);
+    __sync_fetch_and_add(&counts_of(*slots).to_server, 1);
+  }
+
   SlotsControl* slots;
   const TunnelSource* from;
   Tunnel tunnel;
@@ -65,14 +73,17 @@ struct Plan {
   uint8_t dscp;
 };
 
-// This and the tunnelling are not inlined, so that they share the 512 bytes of stack.
+// This and the tunnelling are not inlined, so that they share the 512 bytes of stack. The packet has `size`
+// bytes, with any padding.
 template <typename Load>
 [[gnu::noinline]] bool make_plan(Load load, uint32_t size, bool is_joined, Plan& plan) {
   Packet packet;
-  std::array<uint8_t, 2> start{};
+  alignas(4) std::array<uint8_t, 4> start{};
   plan.slots = control.find(0);
   plan.from = source.find(0);
   if (plan.slots == nullptr || plan.from == nullptr || !load(0, start.data(), start.size())) return false;
+  if (start[0] == headers::kPlainIpv4 && size == ETH_ZLEN - ETH_HLEN)
+    size = std::min<uint32_t>(size, load_be<uint16_t>(&start[2]));
   if (!parse_plain(load, size, Direction::kToServer, packet)) return false;
   plan.size = size;
   plan.dscp = dscp_of(start);
@@ -94,15 +105,15 @@ bool find_next_hop(void* context, uint32_t device, const Plan& plan, bpf_fib_loo
   constexpr uint8_t kInet6 = 10;
   hop.family = kV4 ? kInet : kInet6;
   hop.l4_protocol = headers::kUdp;
-  hop.sport = __builtin_bswap16(plan.from->endpoint.port);
+  hop.sport = __builtin_bswap16(port_of(*plan.from, plan.tunnel));
   hop.dport = __builtin_bswap16(plan.tunnel.to.port);
   hop.tot_len = static_cast<uint16_t>(plan.size + Wrapping<kV4>::kBytes);
   hop.ifindex = device;
   if constexpr (kV4) {
-    hop.ipv4_src = __builtin_bswap32(plan.from->endpoint.address.low32());
+    hop.ipv4_src = __builtin_bswap32(plan.from->address.low32());
     hop.ipv4_dst = __builtin_bswap32(plan.tunnel.to.address.low32());
   } else {
-    __builtin_memcpy(hop.ipv6_src, &plan.from->endpoint.address, sizeof(IpAddress));
+    __builtin_memcpy(hop.ipv6_src, &plan.from->address, sizeof(IpAddress));
     __builtin_memcpy(hop.ipv6_dst, &plan.tunnel.to.address, sizeof(IpAddress));
   }
   return call<BPF_FUNC_fib_lookup>(context, &hop, sizeof(hop), 0) == BPF_FIB_LKUP_RET_SUCCESS;
@@ -134,12 +145,67 @@ template <bool kV4>
       call<BPF_FUNC_skb_store_bytes>(skb, 0, &ethernet, ETH_HLEN, uint64_t{0}) != 0) {
     return TC_ACT_SHOT;
   }
-  plan.tunnel.note_use(plan.now_ns);
-  __sync_fetch_and_add(&counts_of(*plan.slots).to_server, 1);
+  plan.note_sent();
   return static_cast<int>(call<BPF_FUNC_redirect>(hop.ifindex, uint64_t{0}));
 }
 
+// Null unless the frame has those bytes.
+uint8_t* bytes_of(const xdp_md* frame, uint32_t at, uint32_t size) {
+  // NOLINTBEGIN(*-no-int-to-ptr)
+  auto* start = reinterpret_cast<uint8_t*>(uintptr_t{load_once(frame->data)}) + at;
+  return start + size <= reinterpret_cast<uint8_t*>(uintptr_t{load_once(frame->data_end)}) ? start : nullptr;
+  // NOLINTEND(*-no-int-to-ptr)
+}
+
+// Processors with XDP load words from any address.
+void copy_words(void* to, const void* from, uint32_t size) {
+  __builtin_memcpy(__builtin_assume_aligned(to, 4), __builtin_assume_aligned(from, 4), size);
+}
+
+// It answers only a frame that is addressed to the card, and whose tunnel leaves by the same.
+template <bool kV4>
+[[gnu::noinline]] int tunnel_frame(xdp_md* frame, const Plan& plan, uint32_t padding) {
+  constexpr int kBytes = Wrapping<kV4>::kBytes;
+  bpf_fib_lookup hop;
+  __builtin_memset(&hop, 0, sizeof(hop));
+  if (!find_next_hop<kV4>(frame, frame->ingress_ifindex, plan, hop) || hop.ifindex != frame->ingress_ifindex)
+    return XDP_PASS;
+  const uint8_t* addressed = bytes_of(frame, 0, ETH_HLEN);
+  if (addressed == nullptr || load_be<uint32_t>(addressed) != load_be<uint32_t>(hop.smac) ||
+      load_be<uint16_t>(addressed + 4) != load_be<uint16_t>(hop.smac + 4) ||
+      (padding != 0 && call<BPF_FUNC_xdp_adjust_tail>(frame, -static_cast<int>(padding)) != 0) ||
+      call<BPF_FUNC_xdp_adjust_head>(frame, -kBytes) != 0) {
+    return XDP_PASS;
+  }
+  Wrapping<kV4> wrapping;
+  wrapping.fill(*plan.from, plan.tunnel, plan.size, plan.dscp);
+  uint8_t* start = bytes_of(frame, 0, ETH_HLEN + kBytes);
+  if (start == nullptr) return XDP_DROP;
+  fill_ethernet<kV4>(*reinterpret_cast<ethhdr*>(start), hop);
+  copy_words(start + ETH_HLEN, wrapping.ip.data(), kBytes);
+  plan.note_sent();
+  return XDP_TX;
+}
+
 }  // namespace
+
+// At the card. What it leaves is routed to the TUN device.
+BPF_PROGRAM("xdp") int tunnelling_at_card(xdp_md* frame) {
+  const auto load = [frame](uint32_t at, uint8_t* to, uint32_t size) {
+    const uint8_t* from = bytes_of(frame, ETH_HLEN + at, size);
+    if (from != nullptr) copy_words(to, from, size);
+    return from != nullptr;
+  };
+  const uint8_t* link = bytes_of(frame, 0, ETH_HLEN + 1);
+  if (link == nullptr || load_be<uint16_t>(link + offsetof(ethhdr, h_proto)) !=
+                             (link[ETH_HLEN] >> 4 == 4 ? ETH_P_IP : ETH_P_IPV6))
+    return XDP_PASS;
+  const uint32_t size = load_once(frame->data_end) - load_once(frame->data) - ETH_HLEN;
+  Plan plan;
+  if (!make_plan(load, size, false, plan)) return XDP_PASS;
+  return plan.tunnel.to.address.is_v4() ? tunnel_frame<true>(frame, plan, size - plan.size)
+                                        : tunnel_frame<false>(frame, plan, size - plan.size);
+}
 
 // At the TUN device's egress: the host has routed the packet there, and its firewall has let it pass.
 BPF_PROGRAM("tc") int tunnelling(__sk_buff* skb) {

@@ -9,6 +9,7 @@
 //   tunnel -> arriving -> netfilter -> server -> netfilter -> leaving -> player
 #include <bit>
 
+#include "fabric/gate/heard_ports.h"
 #include "fabric/gate/lent_hold.h"
 #include "fabric/timing.h"
 #include "kernel/host_maps.h"
@@ -34,6 +35,7 @@ constexpr auto kUdpFlowLifeS = static_cast<uint32_t>((kUdpIdle + kMargin) / 1s);
 BPF_MAP(devices, uint32_t, HostDevices, BPF_MAP_TYPE_ARRAY, 1);
 BPF_SHARED_ARRAY(control, SlotsControl, 1);
 BPF_SHARED_ARRAY(holds, LentHold, 1);
+BPF_SHARED_ARRAY(heard, HeardPorts, HeardPorts::kPlaces);
 BPF_MAP(tests, uint32_t, uint64_t, BPF_MAP_TYPE_ARRAY, 1);
 BPF_MAP(anycast, IpAddress, uint8_t, BPF_MAP_TYPE_HASH, 1);
 // By player: the device that its replies leave by, unless that is the uplink.
@@ -213,6 +215,8 @@ BPF_PROGRAM("tc") int arriving(__sk_buff* skb) {
   bool v4 = false;
   if (!passes<Direction::kToServer>(skb, outer, wrapping, TunnelHeader::read(header.data()).token, v4))
     return TC_ACT_UNSPEC;
+  const TunnelHeader fields = TunnelHeader::read(header.data());
+  if (HeardPorts* ports = heard.find(HeardPorts::place_of(fields.from, fields.round))) ports->note(fields);
   if (!outer.unwrap(wrapping, v4)) return TC_ACT_SHOT;
   return entering(skb);
 }

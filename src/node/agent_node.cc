@@ -69,7 +69,7 @@ class AgentNode final : public PacketLoop::Node, AgentPorts {
     link_.send_to_player(player, packet);
   }
   void send_to_server(uint16_t backend, Bytes packet) override { link_.send_to_server(backend, packet); }
-  const SharedSlots<LentHold>* kernel_holds() override { return link_.kernel_holds(); }
+  const HoldMemory* kernel_holds() override { return link_.kernel_holds(); }
   bool reserve_table(Bytes part) override { return table_.reserve(part); }
 
   ControlPlane& control_;

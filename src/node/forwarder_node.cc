@@ -167,10 +167,8 @@ class StartupNode final : public PacketLoop::Interim, Ports {
 };
 
 std::unique_ptr<Link> make_link(const Config& config, Inheritance& inheritance) {
-  const LinkKind kind = config.players.value().kind;
-  if (kind == LinkKind::kXdp) return make_xdp_forwarder_link(config);
-  return kind == LinkKind::kTun ? make_tun_forwarder_link(config, inheritance)
-                                : make_udp_forwarder_link(config, inheritance);
+  return config.players.value().kind == LinkKind::kUdp ? make_udp_forwarder_link(config, inheritance)
+                                                       : make_tun_forwarder_link(config, inheritance);
 }
 
 }  // namespace

@@ -69,21 +69,14 @@ bool readable_within(const ParcelLine& line, Duration patience) {
   return poll(&readable, 1, static_cast<int>(patience / 1ms)) > 0;
 }
 
-ParcelLine call_running_node(const Config& config) {
-  if (config.players && config.players->kind == LinkKind::kXdp) {
-    throw InputError(config.path.string() +
-                     ": players.kind: AF_XDP's rings cannot be handed over, so it takes a stop and a start");
-  }
-  return ParcelLine::connect(handover_socket_name(config));
-}
-
 }  // namespace
 
 std::string handover_socket_name(const Config& config) {
   return "flowfabric/" + config.node.address.to_string();
 }
 
-Predecessor::Predecessor(const Config& config, Inheritance& inheritance) : line_(call_running_node(config)) {
+Predecessor::Predecessor(const Config& config, Inheritance& inheritance)
+    : line_(ParcelLine::connect(handover_socket_name(config))) {
   Parcel parcel = await();
   Archive archive(parcel.bytes);
   uint32_t version = 0;

@@ -60,16 +60,18 @@ HostHooks::HostHooks(const Config& config, const TunDevice& tun, Inheritance& in
       own_(config.node.address),
       programs_({ff_bpf_host, ff_bpf_host_end},
                 {{"anycast_map", anycast_.size()}, {"holds_map", hold_slots(config)}}, inheritance),
-      holds_{programs_.share<SlotsControl>("control_map").data(), programs_.share<LentHold>("holds_map")},
+      memory_{{programs_.share<SlotsControl>("control_map").data(), programs_.share<LentHold>("holds_map")},
+              programs_.share<HeardPorts>("heard_map")},
       socket_lookups_(attach_socket_lookup(programs_.program("delivering"))),
       test_socket_(checked(socket(AF_PACKET, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0),
                            "cannot open a packet socket (it takes CAP_NET_RAW)")),
       tests_(make_tests(anycast_)) {
   for (const IpAddress& address : anycast_) programs_.map<IpAddress, uint8_t>("anycast_map").put(address, 0);
   remember(udp_flows);
-  if (holds_.control->mask != 0) return;  // A predecessor is using it.
-  holds_.control->mask = static_cast<uint32_t>(holds_.slots.size() - 1);
-  randombytes_buf(&holds_.control->seed, sizeof(holds_.control->seed));
+  const SharedSlots<LentHold>& holds = memory_.holds;
+  if (holds.control->mask != 0) return;  // A predecessor is using it.
+  holds.control->mask = static_cast<uint32_t>(holds.slots.size() - 1);
+  randombytes_buf(&holds.control->seed, sizeof(holds.control->seed));
 }
 
 void HostHooks::remember(const std::vector<Flow>& udp_flows) const {

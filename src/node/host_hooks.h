@@ -6,7 +6,7 @@
 #include <set>
 
 #include "control/config/config.h"
-#include "fabric/gate/lent_hold.h"
+#include "fabric/gate/lent_holds.h"
 #include "io/bpf_object.h"
 #include "io/devices.h"
 #include "io/netlink.h"
@@ -25,7 +25,7 @@ class HostHooks {
   // Puts right whatever is missing. Calling it again changes nothing, so a restart disturbs no packet.
   std::optional<NetworkFault> restore();
 
-  const SharedSlots<LentHold>& holds() const { return holds_; }
+  const HoldMemory& memory() const { return memory_; }
 
   static void remove(const Config& config);
 
@@ -43,7 +43,7 @@ class HostHooks {
   const Endpoint own_;
   Netlink netlink_;
   BpfObject programs_;
-  SharedSlots<LentHold> holds_;
+  HoldMemory memory_;
   Descriptor socket_lookups_;
   Descriptor test_socket_;
   std::vector<std::vector<uint8_t>> tests_;

@@ -33,13 +33,8 @@ void route_players_to(const TunDevice& tun, const std::vector<Service>& services
                                " from the forwarder's TUN device");
     }
   }
-  drop_unclaimed_players(services);
-}
-
-// Until the router notices a forwarder's death, players' packets must neither loop nor draw an ICMP error,
-// which would abort a connect().
-void drop_unclaimed_players(const std::vector<Service>& services) {
-  Netlink netlink;
+  // Until the router notices a forwarder's death, players' packets must neither loop nor draw an ICMP error,
+  // which would abort a connect().
   for (const IpAddress& address : addresses_of(services))
     netlink.add_route_if_absent({.to = Prefix::host(address), .metric = kBlackholeMetric});
 }

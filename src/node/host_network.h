@@ -9,7 +9,5 @@ namespace ff {
 
 // Throws if the host does not forward packets, or would still send them elsewhere.
 void route_players_to(const TunDevice& tun, const std::vector<Service>& services);
-// Blackhole routes for the anycast addresses, which outlive the forwarder.
-void drop_unclaimed_players(const std::vector<Service>& services);
 
 }  // namespace ff

@@ -17,11 +17,13 @@ constexpr Duration kRetryGap = 10s;
 }  // namespace
 
 struct KernelTunnels::Loaded {
-  explicit Loaded(size_t slots)
+  Loaded(size_t slots, const TunnelPorts& ports)
       : programs({ff_bpf_forwarder, ff_bpf_forwarder_end}, {{"routes_map", slots}}, none),
         memory{{programs.share<SlotsControl>("control_map").data(), programs.share<LentRoute>("routes_map")},
                programs.share<LentHost>("hosts_map"),
-               programs.share<TunnelSource>("source_map").data()} {
+               programs.share<TunnelSource>("source_map").data(),
+               std::bind_front(&TunnelPorts::send_from, &ports)} {
+    memory.source->ports = ports.ports();
     memory.routes.control->mask = static_cast<uint32_t>(slots - 1);
     randombytes_buf(&memory.routes.control->seed, sizeof(uint64_t));
   }
@@ -32,7 +34,8 @@ struct KernelTunnels::Loaded {
 };
 
 KernelTunnels::KernelTunnels(const Config& config, Attach attach)
-    : most_slots_(std::min(kMostSlots, 2 * config.settings.max_flows)),
+    : own_(config.node.address),
+      most_slots_(std::min(kMostSlots, 2 * config.settings.max_flows)),
       attach_(std::move(attach)),
       load_at_(config.players.value().in_kernel ? Time{} : Time::max()) {}
 
@@ -41,8 +44,10 @@ void KernelTunnels::serve(LentRoutes& routes, Time now) {
   if (current_ && must_attach_) return attach_in_background(nullptr);
   const size_t slots = current_ ? current_->memory.routes.slots.size() : 0;
   if (now < load_at_ || (current_ && !(routes.is_crowded() && slots < most_slots_))) return;
-  work_ = std::async(std::launch::async,
-                     [slots] { return std::make_shared<Loaded>(std::max(kFirstSlots, kGrowth * slots)); });
+  work_ = std::async(std::launch::async, [this, slots] {
+    if (!ports_) ports_.emplace(own_);
+    return std::make_shared<Loaded>(std::max(kFirstSlots, kGrowth * slots), *ports_);
+  });
 }
 
 void KernelTunnels::finish_work(LentRoutes& routes, Time now) {

@@ -7,6 +7,7 @@
 #include "control/config/config.h"
 #include "fabric/ingress/lent_routes.h"
 #include "io/bpf_object.h"
+#include "node/tunnel_ports.h"
 
 namespace ff {
 
@@ -28,6 +29,8 @@ class KernelTunnels {
   void finish_work(LentRoutes& routes, Time now);
   void attach_in_background(std::shared_ptr<Loaded> old);
 
+  Endpoint own_;
+  std::optional<TunnelPorts> ports_;  // Taken late, when the nodes' own ports have been.
   size_t most_slots_;
   Attach attach_;
   std::shared_ptr<Loaded> current_;

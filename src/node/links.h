@@ -41,7 +41,7 @@ class Link {
 class AgentLink : public Link {
  public:
   virtual void send_to_server(uint16_t backend, Bytes packet) = 0;
-  virtual const SharedSlots<LentHold>* kernel_holds() const { return nullptr; }
+  virtual const HoldMemory* kernel_holds() const { return nullptr; }
   virtual std::optional<NetworkFault> fault() const { return std::nullopt; }
 };
 
@@ -51,6 +51,5 @@ std::unique_ptr<Link> make_tun_forwarder_link(const Config& config, Inheritance&
 // `udp_flows` are those that the last agent left.
 std::unique_ptr<AgentLink> make_tun_agent_link(const Config& config, Inheritance& inheritance,
                                                const std::vector<Flow>& udp_flows);
-std::unique_ptr<Link> make_xdp_forwarder_link(const Config& config);
 
 }  // namespace ff

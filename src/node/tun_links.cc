@@ -1,4 +1,5 @@
 // Links that exchange packets with the host's own kernel.
+#include <net/if.h>
 #include <netinet/in.h>
 
 #include "io/arrival_bound.h"
@@ -48,15 +49,27 @@ class TunLink : public Base {
   ArrivalBound arrivals_;
 };
 
+std::string tun_name(const LinkConfig& players) {
+  if (players.kind == LinkKind::kTun) return players.interface;
+  return ("ff-" + players.interface).substr(0, IFNAMSIZ - 1);
+}
+
+std::optional<Descriptor> open_card(const LinkConfig& players, Inheritance& inheritance) {
+  if (players.kind == LinkKind::kTun) return std::nullopt;
+  return inheritance.open("xdp", [&] { return reserve_xdp(players.interface, players.generic); });
+}
+
 // A forwarder that cannot keep its routes exits, and so its announcement is withdrawn.
 class TunForwarderLink final : public TunLink<Link> {
  public:
   TunForwarderLink(const Config& config, Inheritance& inheritance)
-      : TunLink({config.players.value().interface, kForwarderMtu, config.threads > 1}, inheritance),
+      : TunLink({tun_name(config.players.value()), kForwarderMtu, config.threads > 1}, inheritance),
+        card_(open_card(config.players.value(), inheritance)),
         kernel_(config,
                 [this, number = config.thread](const BpfObject& programs) {
                   attach_tc(tun().restore(), TcHook::kEgress, programs.program("tunnelling"),
                             "the TUN device", number);
+                  if (card_) replace_xdp(*card_, programs.program("tunnelling_at_card"));
                 }),
         watch_([this, services = config.settings.services, number = config.thread] {
           route_players_to(tun(), services);
@@ -77,6 +90,7 @@ class TunForwarderLink final : public TunLink<Link> {
     if (const std::optional<NetworkFault> fault = watch_.fault()) throw std::runtime_error(fault->reason);
   }
 
+  std::optional<Descriptor> card_;
   KernelTunnels kernel_;
   NetworkWatch watch_;
 };
@@ -96,9 +110,7 @@ class TunAgentLink final : public TunLink<AgentLink> {
     if (packet.size() <= TunDevice::kUsualMtu || !is_plain_udp(packet)) return tun().send(packet);
     for_each_fragment(packet, ++fragmented_, [&](Bytes piece) { tun().send(piece); });
   }
-  const SharedSlots<LentHold>* kernel_holds() const override {
-    return in_kernel_ ? &hooks_.holds() : nullptr;
-  }
+  const HoldMemory* kernel_holds() const override { return in_kernel_ ? &hooks_.memory() : nullptr; }
   std::optional<NetworkFault> fault() const override { return watch_.fault(); }
 
  private:

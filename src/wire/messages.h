@@ -100,6 +100,14 @@ struct NotMine {  // Answers Data.
 struct Confirmed {  // The client has replied to its server: see fabric/ingress/unconfirmed_shares.h.
   Flow flow;
 };
+struct PortsUsed {  // By the kernel's tunnels: see wire/tunnel.h.
+  uint16_t round;
+  uint16_t ports;
+};
+struct PortsHeard {
+  uint16_t used;
+  uint16_t heard;
+};
 struct Fragment {  // To the forwarder that joins this packet's pieces.
   Ballot received;
   Bytes packet;
@@ -436,10 +444,11 @@ using All =
             Chosen, Refused, Propose, Grant, Deny, Routed, Release, Read, Votes, Config, Copy, Page, Behind,
             Stamp, Proposed, Vouch, Found, Ping, Pong, Returned, Closed, Brief, Beat, Report, Echo, View,
             Relay, Owed, SoleCopy, Verified, Passed, Relayed, Finished, Confirmed, Deposit, DepositKept,
-            NoPlace, Admitted, Place, Placed, Resident, Witness, Witnessed>;
+            NoPlace, Admitted, Place, Placed, Resident, Witness, Witnessed, PortsUsed, PortsHeard>;
 // The others are flow-table messages.
-using OnTunnel = mp_list<Data, Admit, Rejected, Query, Mine, Absent, NotMine, Fragment, Who, Introduce, Offer,
-                         Moved, Owed, Returned, Verified, Confirmed, NoPlace, Admitted>;
+using OnTunnel =
+    mp_list<Data, Admit, Rejected, Query, Mine, Absent, NotMine, Fragment, Who, Introduce, Offer, Moved, Owed,
+            Returned, Verified, Confirmed, NoPlace, Admitted, PortsUsed, PortsHeard>;
 using OnLiveness = mp_list<Beat, Report, Echo, View>;
 
 template <typename Message, typename List>

@@ -11,7 +11,6 @@ namespace {
 
 struct PlainMemory {
   explicit PlainMemory(size_t slots) : routes(slots) { control.mask = static_cast<uint32_t>(slots - 1); }
-  RouteMemory view() { return {{&control, routes}, hosts, &source}; }
 
   SlotsControl control{};
   std::vector<LentRoute> routes;
@@ -22,9 +21,35 @@ struct PlainMemory {
 class LentRoutesTest : public testing::Test {
  protected:
   LentRoutesTest() {
-    fabric_.forwarder(1).lent_routes()->use(memory_->view());
+    use(*memory_);
     open(flow_);
     while (fabric_.holds(host_) == 0) ++host_;
+  }
+
+  void use(PlainMemory& memory) {
+    fabric_.forwarder(1).lent_routes()->use(
+        {{&memory.control, memory.routes},
+         memory.hosts,
+         &memory.source,
+         [this](uint16_t /*port*/, const Endpoint& /*to*/, Bytes datagram) {
+           tries_.emplace_back(datagram.begin(), datagram.end());
+         }});
+  }
+
+  // The flow sends every 10 ms, and the network loses what has a `broken` port. Returns the last packet's
+  // port.
+  uint16_t play(Duration span, PortSet broken = 0) {
+    const auto port_of = [](const Owned& datagram) { return TunnelHeader::read(datagram.data()).port; };
+    const auto arrives = [&](const Owned& datagram) { return (broken >> port_of(datagram) & 1) == 0; };
+    Owned sent;
+    for (const Time end = fabric_.now + span; fabric_.now < end; fabric_.run_for(10ms)) {
+      for (const Owned& empty : std::exchange(tries_, {})) {
+        if (arrives(empty)) fabric_.deliver(host_, empty);
+      }
+      sent = tunnel(flow_).value();
+      lost_ += arrives(sent) && reaches_server(sent, host_) ? 0 : 1;
+    }
+    return port_of(sent);
   }
 
   void open(const Flow& flow) {
@@ -63,6 +88,8 @@ class LentRoutesTest : public testing::Test {
   WiredFabric fabric_;
   const Flow flow_ = flow_from(4000, Protocol::kUdp);
   uint32_t host_ = 4;
+  std::vector<Owned> tries_;
+  int lost_ = 0;
 };
 
 TEST_F(LentRoutesTest, AnAgentTakesWhatTheKernelTunnelsOnlyWithItsToken) {
@@ -111,6 +138,26 @@ TEST_F(LentRoutesTest, ARouteThatItsHostDeniesIsTakenBack) {
   EXPECT_FALSE(tunnel(flow_));
 }
 
+TEST_F(LentRoutesTest, AFlowKeepsToAPortOfItsOwnWhileItsHostHearsThat) {
+  EXPECT_EQ(play(10ms), 0);
+  const uint16_t own = play(3s);
+  EXPECT_NE(own, 0);
+  for (int turn = 0; turn < 100; ++turn) ASSERT_EQ(play(10ms), own);
+  EXPECT_EQ(lost_, 0);
+
+  EXPECT_EQ(play(350ms, 1 << own), 0);
+  lost_ = 0;
+  EXPECT_EQ(play(5s, 1 << own), 0);
+  EXPECT_EQ(play(3s), own);
+  EXPECT_EQ(lost_, 0);
+  EXPECT_EQ(fabric_.count(Counter::kDatagramUnauthenticated), 0);
+}
+
+TEST_F(LentRoutesTest, AFirewallThatPassesOnlyTheNodesOwnPortsLosesNothing) {
+  EXPECT_EQ(play(5s, 0xfffe), 0);
+  EXPECT_EQ(lost_, 0);
+}
+
 TEST_F(LentRoutesTest, ANewKeyGivesNewTokens) {
   const Owned old = tunnel(flow_).value();
   for (uint32_t id = 1; id <= WiredFabric::kNodes; ++id) fabric_.set_keys(id, {ClusterKey{9}});
@@ -128,7 +175,7 @@ TEST_F(LentRoutesTest, ACrowdedTableLosesNoPacketAndMovesToALargerOne) {
   EXPECT_TRUE(lent.is_crowded());
 
   auto larger = std::make_unique<PlainMemory>(1024);
-  lent.use(larger->view());
+  use(*larger);
   memory_ = std::move(larger);
   fabric_.run_for(kBeat);
   EXPECT_FALSE(lent.is_crowded());

@@ -98,7 +98,7 @@ class NudgerTest : public testing::Test, AgentPorts {
     note(packet, Direction::kToClient);
   }
   bool reserve_table(Bytes /*part*/) override { return true; }
-  const SharedSlots<LentHold>* kernel_holds() override { return nullptr; }
+  const HoldMemory* kernel_holds() override { return nullptr; }
   void send_to_server(uint16_t /*backend*/, Bytes packet) override { note(packet, Direction::kToServer); }
   void note(Bytes bytes, Direction direction) {
     const Packet packet = parse_packet(bytes, direction);

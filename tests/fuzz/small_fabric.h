@@ -44,7 +44,7 @@ class Unplugged : public ForwarderPorts, public AgentPorts {
   void send_datagram(const Endpoint& /*to*/, Bytes /*datagram*/) override {}
   void send_to_player(const IpAddress& /*player*/, Bytes /*packet*/) override {}
   bool reserve_table(Bytes /*part*/) override { return true; }
-  const SharedSlots<LentHold>* kernel_holds() override { return nullptr; }
+  const HoldMemory* kernel_holds() override { return nullptr; }
   void send_to_server(uint16_t /*backend*/, Bytes /*packet*/) override {}
   void change_membership(const MembershipChange& /*change*/) override {}
 };

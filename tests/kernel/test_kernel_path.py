@@ -2,13 +2,16 @@
 
 import contextlib
 import itertools
+import json
 import os
+import re
 import select
 import socket
 import time
+from pathlib import Path
 
 import pytest
-from harness import Lab, assert_echoes, read_greeting, wait_until
+from harness import TUN, Lab, assert_echoes, read_greeting, wait_until
 
 V4, V6, TCP, UDP = socket.AF_INET, socket.AF_INET6, socket.SOCK_STREAM, socket.SOCK_DGRAM
 TOPOLOGY = """
@@ -19,6 +22,7 @@ backends_per_site = 1
 site_rtt_ms = 2
 client_rtt_ms = 2
 """
+FORWARDER = "forwarder 0 0"
 HOST = "backend 1 0"  # The only one that takes players. They come in at site 0.
 
 
@@ -41,7 +45,7 @@ def lab(tmp_path_factory):
 
 
 def link_address(lab):
-    return lab.run("forwarder 0 0", "ip", "-6", "-brief", "address", "show", "eth0").split()[2].split("/")[0]
+    return lab.run(FORWARDER, "ip", "-6", "-brief", "address", "show", "eth0").split()[2].split("/")[0]
 
 
 def kernel_packets(lab):
@@ -83,19 +87,16 @@ def wait_for_answer(player):
 
 @pytest.mark.parametrize("place", ["nat-client", "router"], ids=["checksummed", "offloaded"])
 def test_every_packet_of_an_open_connection_skips_both_processes(lab, place):
-    def all_skip(player):
+    def all_skip(sockets):
         """After a false alarm, as on a busy machine, a packet or two take the other path."""
         before = kernel_packets(lab)
-        for _ in range(20):
+        for player in sockets * 10:
             exchange(player)
         forwarder, host = (b - a for a, b in zip(before, kernel_packets(lab), strict=True))
-        return forwarder >= 20 and host >= 40
+        return forwarder >= 10 * len(sockets) and host >= 20 * len(sockets)
 
     with players(lab, place) as sockets:
-        for player in sockets:
-            wait_until(
-                lambda player=player: all_skip(player), "20 exchanges stay in the kernel", patience_s=2
-            )
+        wait_until(lambda: all_skip(sockets), "all exchanges stay in the kernel")
 
 
 def test_a_download_goes_on_past_what_the_kernel_may_pass_alone(lab):
@@ -104,22 +105,39 @@ def test_a_download_goes_on_past_what_the_kernel_may_pass_alone(lab):
         assert_echoes(tcp, 40 << 20)
 
 
-def test_a_frozen_agents_kernel_passes_replies_only_until_the_lease_ends(lab):
-    with lab.open(V4, UDP, place=HOST) as server, lab.connect(V4, UDP, port=7100) as udp:
-        server.bind(("", 7100))
+@contextlib.contextmanager
+def udp_flow(lab):
+    """Its two ends, each connected to the other."""
+    with lab.open(V4, UDP, place=HOST) as server, lab.connect(V4, UDP, port=7100) as client:
+        wait_until(lambda: lab.status(lab.info["forwarders"][0])["hosts_accepting"] == 1, "the host is back")
+        server.bind((lab.vips[V4], 7100))
         for _ in range(3):
-            udp.send(b"join")
-            player = server.recvfrom(100)[1]
-            server.sendto(b"welcome", player)
-            assert udp.recv(100) == b"welcome"
-        with lab.frozen(lab.backend(1, 0)):
-            frozen_at = time.monotonic()
-            heard = []
-            while (sent_at := time.monotonic() - frozen_at) < 1:
-                server.sendto(b"%f" % sent_at, player)
-                if select.select([udp], [], [], 0.02)[0]:
-                    heard.append(float(udp.recv(100)))
-        assert 0.5 < max(heard) <= 0.9
+            client.send(b"join")
+            server.connect(server.recvfrom(100)[1])
+            server.send(b"welcome")
+            assert client.recv(100) == b"welcome"
+        yield server, client
+
+
+def assert_passes_until_the_lease_ends(sender, receiver):
+    """For a process that has just stopped."""
+    stopped_at = time.monotonic()
+    heard = []
+    while (sent_at := time.monotonic() - stopped_at) < 1:
+        sender.send(b"%f" % sent_at)
+        if select.select([receiver], [], [], 0.02)[0]:
+            heard.append(float(receiver.recv(100)))
+    assert 0.5 < max(heard) <= 0.9
+
+
+def test_a_frozen_agents_kernel_passes_replies_only_until_the_lease_ends(lab):
+    with udp_flow(lab) as (server, client), lab.frozen(lab.backend(1, 0)):
+        assert_passes_until_the_lease_ends(server, client)
+
+
+def test_a_frozen_forwarders_kernel_tunnels_only_until_the_lease_ends(lab):
+    with udp_flow(lab) as (server, client), lab.frozen(lab.info["forwarders"][0]):
+        assert_passes_until_the_lease_ends(client, server)
 
 
 def test_a_killed_agents_successor_knows_its_busy_connections(lab):
@@ -135,22 +153,88 @@ def test_a_killed_agents_successor_knows_its_busy_connections(lab):
             wait_for_answer(player)
 
 
+@contextlib.contextmanager
+def at_router(lab, rule, sets=""):
+    """The rule is for the forwarder's datagrams to the host."""
+    port = lab.fabric_port(lab.backend(1, 0), "wan_address")
+    match = f"ip saddr {lab.info['forwarders'][0]['address']} udp dport {port}"
+    chain = f"chain in {{ type filter hook prerouting priority raw; {match} {rule}; }};"
+    lab.run("router", "nft", f"table inet test {{ {sets} {chain} }}")
+    try:
+        yield
+    finally:
+        lab.run("router", "nft", "delete table inet test")
+
+
+def assert_all_go_on_within_a_second(sockets):
+    began = time.monotonic()
+    for player in sockets:
+        wait_for_answer(player)
+    assert time.monotonic() - began <= 1
+
+
+def counted(lab, place="router"):
+    return int(lab.run(place, "nft", "list table inet test").split("counter packets")[1].split()[0])
+
+
 @pytest.mark.parametrize("place", ["client", "router"], ids=["checksummed", "offloaded"])
 def test_a_broken_path_is_gone_round_and_taken_again(lab, place):
-    forwarder = lab.info["forwarders"][0]
-    port = lab.fabric_port(lab.backend(1, 0), "wan_address")
-    rule = f"type filter hook prerouting priority raw; ip saddr {forwarder['address']} udp dport {port} drop;"
     with players(lab, place) as sockets:
-        lab.run("router", "nft", f"table inet cut {{ chain in {{ {rule} }}; }}")
-        cut_at = time.monotonic()
-        for player in sockets:
-            wait_for_answer(player)
-        assert 0.1 < time.monotonic() - cut_at <= 1
-        lab.run("router", "nft", "delete table inet cut")
+        with at_router(lab, "counter drop"):
+            assert_all_go_on_within_a_second(sockets)
+            assert counted(lab) > 0
         before = kernel_packets(lab)[0]
         wait_until(
             lambda: exchange(sockets[0]) or kernel_packets(lab)[0] > before, "the kernel tunnels again"
         )
+
+
+def test_flows_have_source_ports_of_their_own_and_leave_those_that_fail(lab):
+    own_port = lab.fabric_port(lab.info["forwarders"][0], "address")
+    with_packet = "udp length > 100"
+
+    def ports_seen(sockets):
+        for player in sockets:
+            exchange(player)
+        listing = json.loads(lab.run("router", "nft", "-j", "list set inet test seen"))
+        return len(listing["nftables"][1]["set"].get("elem", []))
+
+    with players(lab) as sockets:
+        rule = f"udp sport != {own_port} {with_packet} add @seen {{ udp sport }}"
+        with at_router(lab, rule, "set seen { type inet_service; flags dynamic; };"):
+            wait_until(lambda: ports_seen(sockets) >= 3, "the flows spread")  # One of them may have port 0.
+        with at_router(lab, f"udp sport != {own_port} counter drop"):
+            for player in sockets[:2]:
+                assert_all_go_on_within_a_second([player])
+            wait_until(lambda: exchange(sockets[0]) or counted(lab) > 0, "a port was tried")
+
+
+def test_with_xdp_open_connections_skip_netfilter_and_outlive_an_upgrade(lab):
+    def program():
+        card = lab.run(FORWARDER, "ip", "link", "show", "eth0")
+        return re.findall(r"prog/xdp id (\d+) name tunnelling", card)
+
+    def skip_netfilter(sockets):
+        before = counted(lab, FORWARDER)
+        for player in sockets * 5:
+            exchange(player)
+        return counted(lab, FORWARDER) == before
+
+    config = Path(lab.info["forwarders"][0]["config"])
+    with_tun = config.read_text()
+    config.write_text(with_tun.replace("'tun'", "'xdp'\ngeneric = true").replace(f"'{TUN}'", "'eth0'"))
+    lab.do("forwarder_crash", site=0, forwarder=0, restart_after_ms=0)
+    wait_until(program, "the program is at the card")
+    rule = "type filter hook forward priority filter; counter;"
+    lab.run(FORWARDER, "nft", f"table inet test {{ chain through {{ {rule} }}; }}")
+    with players(lab) as sockets:
+        wait_until(lambda: skip_netfilter(sockets), "the card's program takes every packet")
+        assert counted(lab, FORWARDER) > 0
+        first = program()
+        lab.do("forwarder_upgrade", site=0, forwarder=0)
+        wait_until(lambda: exchange(sockets[1]) or program() != first, "the successor's program is there")
+        wait_until(lambda: skip_netfilter(sockets), "it takes every packet")
+    config.write_text(with_tun)
 
 
 def test_the_user_space_path_can_be_chosen(lab):

@@ -2,6 +2,7 @@
 
 import asyncio
 import collections
+import contextlib
 import dataclasses
 import itertools
 import re
@@ -61,7 +62,23 @@ async def play(player, over):
     writer.close()
 
 
-async def lose_site(lab, players, captures):
+async def arrive(connection, address, after_s):
+    """How long a new connection waits to be greeted or refused."""
+    await asyncio.sleep(after_s)
+    connection.setblocking(False)
+    loop, began = asyncio.get_running_loop(), time.monotonic()
+    with contextlib.suppress(ConnectionError):
+        await loop.sock_connect(connection, (address, ECHO_PORT))
+        assert await loop.sock_recv(connection, 1)
+    return time.monotonic() - began
+
+
+def kernel_packets(lab, role):
+    nodes = [node for node in lab.info[role] if node["site"] != LOST_SITE]
+    return sum(lab.status(node)["counters"]["kernel_packets"] for node in nodes)
+
+
+async def lose_site(lab, players, newcomers, captures):
     over = asyncio.Event()
     games = asyncio.gather(*(play(player, over) for player in players))
     await asyncio.sleep(1)
@@ -72,10 +89,11 @@ async def lose_site(lab, players, captures):
     captures[3, 2] = await asyncio.to_thread(start_capture, lab, 3, 2)
     lost_at = time.monotonic()
     await asyncio.to_thread(lab.do, "site_down", site=LOST_SITE)
+    arrivals = asyncio.gather(*(arrive(new, lab.vips[new.family], n / 50) for n, new in enumerate(newcomers)))
     await asyncio.sleep(WATCH_S)
     over.set()
     await asyncio.wait_for(games, 10)
-    return lost_at
+    return lost_at, await asyncio.wait_for(arrivals, 10)
 
 
 def start_capture(lab, site, number):
@@ -110,12 +128,15 @@ def loss(request, tmp_path_factory):
             players += threads.map(lambda kind: join(lab, kind), KINDS * (PER_KIND - 1))
         carried = sum(status["counters"]["player_packets"] for status in lab.forwarder_statuses(LOST_SITE))
         assert carried > len(players) // 10, "the site that is to be lost must be carrying players"
-        lost_at = asyncio.run(lose_site(lab, players, captures))
-    return players, lost_at, captures
+        newcomers = [lab.open(family) for family in [socket.AF_INET, socket.AF_INET6] * 30]
+        lost_at, waits_s = asyncio.run(lose_site(lab, players, newcomers, captures))
+        for role in ["backends", "forwarders"] if request.param else ["backends"]:
+            assert kernel_packets(lab, role) > len(players), "the kernel must be carrying players"
+    return players, lost_at, captures, waits_s
 
 
 def test_connections_whose_server_lives_go_on_within_a_second(loss):
-    players, _, _ = loss
+    players, *_ = loss
     survivors = [player for player in players if player.server["site"] != LOST_SITE]
     assert {(p.kind, p.server["number"]) for p in survivors} == set(itertools.product(KINDS, [0, 1]))
     assert [player for player in survivors if player.reset_at] == []
@@ -126,7 +147,7 @@ def test_connections_whose_server_lives_go_on_within_a_second(loss):
 
 
 def test_connections_whose_server_died_are_reset_within_two_seconds(loss):
-    players, lost_at, _ = loss
+    players, lost_at, *_ = loss
     doomed = [player for player in players if player.server["site"] == LOST_SITE]
     assert {player.kind for player in doomed} == set(KINDS)
     assert [player.kind for player in doomed if not player.reset_at] == []
@@ -135,11 +156,18 @@ def test_connections_whose_server_died_are_reset_within_two_seconds(loss):
     assert 0 < min(resets_s) <= max(resets_s) <= 2
 
 
+def test_new_connections_are_answered_within_two_seconds(loss):
+    *_, waits_s = loss
+    print(f"slowest answer: {max(waits_s):.3f} s")
+    assert max(waits_s) <= 2
+
+
 def test_each_connection_was_captured_on_its_own_host_only(loss):
-    players, _, captures = loss
+    players, _, captures, _ = loss
     seen = collections.defaultdict(list)
     for backend, capture in captures.items():
         for client in clients_in(capture):
             seen[client].append(backend)
+    assert [hosts for hosts in seen.values() if len(hosts) > 1] == []
     greeted = [player.server for player in players]
-    assert seen == {(s["address"], s["port"]): [(s["site"], s["number"])] for s in greeted}
+    assert [seen[s["address"], s["port"]] for s in greeted] == [[(s["site"], s["number"])] for s in greeted]

@@ -23,6 +23,8 @@ constexpr uint32_t kServerNext = 0x50000000;
 constexpr uint32_t kSent = 1000;  // By the server, and not yet acknowledged.
 constexpr NodeId kForwarder{1};
 constexpr NodeId kHost{2};
+constexpr uint16_t kRound = 9;
+constexpr uint16_t kPort = 15;
 constexpr unsigned kLoopback = 1;  // Where the kernel runs a test's packets.
 
 enum class Verdict : uint8_t { kKernel, kGate, kDropped };
@@ -75,12 +77,14 @@ class LentHoldsTest : public testing::TestWithParam<std::tuple<bool, bool>>, Por
     if (geteuid() != 0) GTEST_SKIP() << "BPF needs root";
     programs_.emplace(Bytes{ff_bpf_host, ff_bpf_host_end}, Sizes{{"holds_map", 16}, {"udp_flows_map", 16}},
                       none_);
-    slots_ = {programs_->share<SlotsControl>("control_map").data(), programs_->share<LentHold>("holds_map")};
-    slots_.control->mask = 15;
+    memory_ = {
+        {programs_->share<SlotsControl>("control_map").data(), programs_->share<LentHold>("holds_map")},
+        programs_->share<HeardPorts>("heard_map")};
+    memory_.holds.control->mask = 15;
     programs_->map<IpAddress, uint8_t>("anycast_map").put(flow_.service.address, 0);
     programs_->map<uint32_t, bpf::HostDevices>("devices_map")
         .put(0, {999, {kLoopback}, {kLoopback}, tunnel_.service});
-    lent_.emplace(node_, &slots_);
+    lent_.emplace(node_, &memory_);
     lent_->tick(clock_now() + 1h);
   }
 
@@ -132,7 +136,7 @@ class LentHoldsTest : public testing::TestWithParam<std::tuple<bool, bool>>, Por
     const Owned packet = packet_of(row);
     if (row.direction == kOut) return run("leaving", packet) == packet;
     Owned payload(TunnelHeader::kBytes);
-    TunnelHeader{kForwarder, HoldId{7}, with_token.value_or(token())}.write(payload.data());
+    TunnelHeader{kForwarder, HoldId{7}, with_token.value_or(token()), kRound, kPort}.write(payload.data());
     payload.insert(payload.end(), packet.begin(), packet.end());
     Owned room(kMaxHeaderBytes + payload.size());
     const Bytes wrapped = build_udp(room, tunnel_, kIn, payload);
@@ -150,7 +154,7 @@ class LentHoldsTest : public testing::TestWithParam<std::tuple<bool, bool>>, Por
   Node node_{{.sites = 3, .keys = {.cluster = {ClusterKey{1}}}}, {.id = kHost}, 0, *this, clock_now()};
   Inheritance none_;
   std::optional<BpfObject> programs_;
-  SharedSlots<LentHold> slots_;
+  HoldMemory memory_;
   std::optional<LentHolds> lent_;
 
  private:
@@ -187,7 +191,11 @@ TEST_P(LentHoldsTest, OnlyThatForwardersTokenForThatHoldPasses) {
   lent_->settle(hold);
   for (const uint64_t other : {uint64_t{0}, token() ^ 1, token(NodeId{3}), token(kForwarder, HoldId{8})})
     EXPECT_FALSE(kernel_passes(kData, other));
+  const HeardPorts& heard = lent_->heard_ports(kForwarder, kRound);
+  EXPECT_EQ(heard.of(kForwarder, kRound), 0);
   EXPECT_TRUE(kernel_passes(kData));
+  EXPECT_EQ(heard.of(kForwarder, kRound), 1 << kPort);
+  EXPECT_EQ(heard.of(kForwarder, kRound + 2), 0);
 
   const uint64_t old = token();
   node_.post.set_keys({ClusterKey{2}});

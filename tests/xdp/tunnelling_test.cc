@@ -1,91 +1,225 @@
-// What a forwarder's program puts on a link, for each family of player and of tunnel. It needs root.
+// One table of packets and verdicts, for a forwarder's programs at each of their hooks and for their logic in
+// user space. Frames come by a real link, and each ends at the agent's socket or at the TUN device. It needs
+// root.
 #include <fmt/format.h>
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
+#include <linux/if_ether.h>
+#include <net/if.h>
+#include <netpacket/packet.h>
 
 #include "fabric/ingress/lent_route.h"
 #include "io/bpf_object.h"
 #include "io/clock.h"
 #include "io/poller.h"
+#include "io/socket_address.h"
 #include "io/tun.h"
 #include "io/udp_socket.h"
 #include "lab/kernel/net_namespace.h"
+#include "packet/build.h"
 
 extern "C" const uint8_t ff_bpf_forwarder[], ff_bpf_forwarder_end[];
 
 namespace ff {
 namespace {
 
+using Owned = std::vector<uint8_t>;
+
+enum class Hook : uint8_t { kTun, kDriver, kGeneric };
+
+constexpr uint32_t kLargestPacket = 1300;
+constexpr uint64_t kToken = 0x0102030405060708;
+constexpr uint16_t kOwnPort = 7007;  // Of hold 7.
+
+// What is lent, before a row changes it.
+struct State {
+  uint64_t& lease_until_ns;
+  LentRoute& route;
+  LentHost& host;
+};
+
+struct Row {
+  std::string_view name;
+  bool is_tunnelled;
+  Protocol protocol = Protocol::kTcp;
+  uint8_t flags = tcp::kAck;
+  size_t bytes = 100;
+  void (*change)(State) = [](State) {};
+};
+
+constexpr std::array kRows{
+    Row{"data", true},
+    Row{.name = "an ACK, which a link may pad", .is_tunnelled = true, .bytes = 0},
+    Row{.name = "a FIN", .is_tunnelled = true, .flags = tcp::kAck | tcp::kFin},
+    Row{.name = "a SYN", .is_tunnelled = false, .flags = tcp::kSyn},
+    Row{.name = "a RST", .is_tunnelled = false, .flags = tcp::kRst},
+    Row{"a datagram", true, Protocol::kUdp},
+    Row{.name = "an empty datagram", .is_tunnelled = true, .protocol = Protocol::kUdp, .bytes = 0},
+    Row{.name = "too long", .is_tunnelled = false, .protocol = Protocol::kUdp, .bytes = kLargestPacket},
+    Row{.name = "another flow",
+        .is_tunnelled = false,
+        .change = [](State lent) { lent.route.head.key.words[4] ^= 1; }},
+    Row{.name = "a route that was taken back",
+        .is_tunnelled = false,
+        .change = [](State lent) { SharedSlots<LentRoute>::remove(lent.route); }},
+    Row{.name = "a route that has expired",
+        .is_tunnelled = false,
+        .change = [](State lent) { lent.route.head.heard_at -= SlotTime::ticks_in(kLinger); }},
+    Row{.name = "a lease that has ended",
+        .is_tunnelled = false,
+        .change = [](State lent) { lent.lease_until_ns = SlotTime::ns_of(clock_now()); }},
+    Row{.name = "a suspect host", .is_tunnelled = false, .change = [](State lent) { lent.host.tag = 0; }},
+    Row{.name = "another host in its place",
+        .is_tunnelled = false,
+        .change = [](State lent) { lent.host.tag += LentHost::kPlaces; }},
+    Row{.name = "a port that the host does not hear",
+        .is_tunnelled = true,
+        .change = [](State lent) { lent.host.heard_ports = 0; }},
+};
+
 Endpoint either(bool v4, std::string_view first, std::string_view second) {
   return Endpoint::parse(v4 ? first : second).value();
 }
 
-void lend(BpfObject& programs, const Flow& flow, const Endpoint& from, const Endpoint& to) {
-  const SharedSlots<LentRoute> routes{programs.share<SlotsControl>("control_map").data(),
-                                      programs.share<LentRoute>("routes_map")};
-  programs.share<TunnelSource>("source_map")[0] = {from, 2, NodeId{5}, 1300};
-  programs.share<LentHost>("hosts_map")[1] = {.endpoint = to, .tag = 1};
-  routes.add(
-      {{.heard_at = SlotTime::of(clock_now()), .key = SlotKey::of(flow)}, 0x0102030405060708, HoldId{7}, 1},
-      [](const LentRoute&) { return false; });
-  routes.lease_until(clock_now() + 1h);
+// The parameters are the hook, and whether the player and the tunnel use IPv4.
+class TunnellingTest : public testing::TestWithParam<std::tuple<Hook, bool, bool>> {
+ protected:
+  void SetUp() override {
+    if (geteuid() != 0) GTEST_SKIP() << "BPF needs root";
+    programs_.emplace(Bytes{ff_bpf_forwarder, ff_bpf_forwarder_end}, std::map<std::string, size_t>{}, none_);
+    routes_ = {programs_->share<SlotsControl>("control_map").data(),
+               programs_->share<LentRoute>("routes_map")};
+    hosts_ = programs_->share<LentHost>("hosts_map");
+    TunnelSource& source = programs_->share<TunnelSource>("source_map")[0];
+    source = {from_.address, 2, NodeId{5}, kLargestPacket, {from_.port}};
+    source.ports[7] = kOwnPort;
+    connect_machines();
+    forwarder_->inside([&] { attach(); });
+    forwarder_->run(fmt::format("ip route add {} dev players", flow_.service.address.to_string()));
+    outside_->inside([&] {
+      agent_.emplace(to_);
+      link_ = Descriptor(socket(AF_PACKET, SOCK_DGRAM, 0));
+      device_ = static_cast<int>(if_nametoindex("outside"));
+      // A virtual link takes a driver's frames only if it has a program at this end too.
+      if (hook_ == Hook::kDriver) far_end_ = reserve_xdp("outside", false);
+    });
+  }
+
+  void connect_machines() {
+    outside_.emplace();
+    forwarder_.emplace().run(fmt::format(R"(
+      sysctl -q net.ipv4.ip_forward=1 net.ipv6.conf.all.forwarding=1
+      ip link add card address 02:00:00:00:00:01 up type veth peer name outside address 02:00:00:00:00:02 netns {}
+      ip address add 10.0.0.1/24 dev card; ip address add fd00::1/64 dev card nodad
+      for host in 10.0.0.2 fd00::2; do ip neighbour add $host lladdr 02:00:00:00:00:02 dev card; done)",
+                                         outside_->path()));
+    outside_->run(R"(
+      ip address add 10.0.0.2/24 dev outside; ip address add fd00::2/64 dev outside nodad
+      ip link set outside up)");
+    // The kernel brings a link into use a moment later, or when it is asked.
+    forwarder_->run("until ip link show card | grep -q 'state UP'; do sleep 0.01; done");
+    outside_->run("until ip link show outside | grep -q 'state UP'; do sleep 0.01; done");
+  }
+
+  // Alone, the card's program leaves the rest to the TUN device.
+  void attach() {
+    const unsigned tun = tun_.emplace("players").restore();
+    if (hook_ == Hook::kTun)
+      return attach_tc(tun, TcHook::kEgress, programs_->program("tunnelling"), "players");
+    card_ = reserve_xdp("card", hook_ == Hook::kGeneric);
+    replace_xdp(card_, programs_->program("tunnelling_at_card"));
+  }
+
+  Owned lend_and_build(const Row& row) {
+    flow_.protocol = row.protocol;
+    routes_.slots[0] = {{1, SlotTime::of(clock_now()), SlotKey::of(flow_)}, kToken, HoldId{7}, 1};
+    hosts_[1] = {.endpoint = to_, .round = 3, .tag = 1, .heard_ports = 1 << 7};
+    routes_.lease_until(clock_now() + 1h);
+    row.change({routes_.control->until_ns, routes_.slots[0], hosts_[1]});
+
+    Owned room(kMaxHeaderBytes + row.bytes);
+    const Owned payload(row.bytes, 7);
+    const Bytes packet = flow_.is_tcp()
+                             ? build_tcp(room, flow_, Direction::kToServer, {1, 2, row.flags, 0, payload})
+                             : build_udp(room, flow_, Direction::kToServer, payload);
+    return {packet.begin(), packet.end()};
+  }
+
+  bool user_space_finds_tunnel(const Packet& packet) {
+    Tunnel tunnel;
+    return packet.bytes.size() <= kLargestPacket &&
+           find_tunnel(
+               *routes_.control, [&](uint32_t index) { return &routes_.slots[index]; },
+               [&](uint32_t place) { return &hosts_[place]; }, packet, SlotTime::ns_of(clock_now()), tunnel);
+  }
+
+  // Returns the datagram that reached the agent, or only the packet that reached the forwarder.
+  Datagram send(Owned packet) {
+    const sockaddr_ll to{
+        AF_PACKET, htons(flow_.is_v4() ? ETH_P_IP : ETH_P_IPV6), device_, 0, 0, ETH_ALEN, {2, 0, 0, 0, 0, 1}};
+    packet.resize(std::max<size_t>(packet.size(), ETH_ZLEN - ETH_HLEN));
+    checked(sendto(link_.get(), packet.data(), packet.size(), 0, reinterpret_cast<const sockaddr*>(&to),
+                   sizeof(to)),
+            "cannot send");
+    Poller poller;
+    poller.watch(agent_->fd(), 0);
+    poller.watch(tun_->fd(), 0);
+    while (!poller.wait_until(clock_now() + 10s).empty()) {
+      if (const auto datagrams = agent_->receive(); !datagrams.empty()) return datagrams.front();
+      for (const MutableBytes read : tun_->receive()) {
+        if (parse_packet(read, Direction::kToServer).flow == flow_) return {read};
+      }
+    }
+    throw std::runtime_error("nothing came");
+  }
+
+  void expect_wrapping(const Datagram& datagram) {
+    const uint16_t port = hosts_[1].heard_ports != 0 ? 7 : 0;
+    EXPECT_EQ(datagram.from, (Endpoint{from_.address, port != 0 ? kOwnPort : from_.port}));
+    EXPECT_THAT(TunnelHeader::read(datagram.bytes.data()),
+                testing::FieldsAre(NodeId{5}, HoldId{7}, kToken, 3, port));
+    EXPECT_EQ(load_once(hosts_[1].used_ports), 1U << (kTunnelPorts + port));
+  }
+
+  const Hook hook_ = std::get<0>(GetParam());
+  Flow flow_{either(std::get<1>(GetParam()), "10.0.0.9:4000", "[fd00::9]:4000"),
+             either(std::get<1>(GetParam()), "198.51.100.1:80", "[2001:db8::1]:80")};
+  const Endpoint from_ = either(std::get<2>(GetParam()), "10.0.0.1:7000", "[fd00::1]:7000");
+  const Endpoint to_ = either(std::get<2>(GetParam()), "10.0.0.2:7001", "[fd00::2]:7001");
+  Inheritance none_;
+  std::optional<BpfObject> programs_;
+  SharedSlots<LentRoute> routes_;
+  std::span<LentHost> hosts_;
+  std::optional<lab::NetNamespace> outside_;
+  std::optional<lab::NetNamespace> forwarder_;
+  std::optional<TunDevice> tun_;
+  std::optional<UdpSocket> agent_;
+  Descriptor card_;
+  Descriptor far_end_;
+  Descriptor link_;
+  int device_ = 0;
+};
+
+TEST_P(TunnellingTest, EachPacketReachesTheAgentWrappedOrTheForwarderWhole) {
+  for (const Row& row : kRows) {
+    SCOPED_TRACE(row.name);
+    const Owned bytes = lend_and_build(row);
+    const Packet sent = parse_packet(bytes, Direction::kToServer);
+    EXPECT_EQ(user_space_finds_tunnel(sent), row.is_tunnelled);
+
+    const Datagram came = send(bytes);
+    ASSERT_EQ(TunnelHeader::begins(came.bytes), row.is_tunnelled);
+    if (row.is_tunnelled) expect_wrapping(came);
+    const Bytes inner = came.bytes.subspan(row.is_tunnelled ? TunnelHeader::kBytes : 0);
+    const Packet packet = parse_packet(inner, Direction::kToServer);
+    EXPECT_EQ(std::tuple(packet.flow, packet.flags, inner.size()),
+              std::tuple(flow_, sent.flags, bytes.size()));
+    EXPECT_TRUE(std::ranges::equal(packet.payload, sent.payload) && checksums_hold(packet));
+  }
 }
 
-Datagram exchange(UdpSocket& sender, const Endpoint& to, Bytes payload, UdpSocket& receiver) {
-  sender.send(to, payload);
-  sender.flush();
-  Poller poller;
-  poller.watch(receiver.fd(), 0);
-  if (poller.wait_until(clock_now() + 10s).empty()) throw std::runtime_error("nothing came");
-  return receiver.receive().front();
-}
-
-class TunnellingTest : public testing::TestWithParam<std::tuple<bool, bool>> {};
-
-TEST_P(TunnellingTest, TheAgentsSocketGetsTheHeaderAndThePacket) {
-  if (geteuid() != 0) GTEST_SKIP() << "BPF needs root";
-  const auto [player_v4, tunnel_v4] = GetParam();
-  const Flow flow{either(player_v4, "10.0.0.1:4000", "[fd00::1]:4000"),
-                  either(player_v4, "198.51.100.1:80", "[2001:db8::1]:80"), Protocol::kUdp};
-  const Endpoint from = either(tunnel_v4, "10.0.0.1:7000", "[fd00::1]:7000");
-  const Endpoint to = either(tunnel_v4, "10.0.0.2:7001", "[fd00::2]:7001");
-  Inheritance none;
-  BpfObject programs({ff_bpf_forwarder, ff_bpf_forwarder_end}, {}, none);
-  lend(programs, flow, from, to);
-
-  const lab::NetNamespace forwarder;
-  const lab::NetNamespace host;
-  forwarder.run(fmt::format(R"(
-    sysctl -q net.ipv4.ip_forward=1 net.ipv6.conf.all.forwarding=1
-    ip link add out up type veth peer name in netns {}
-    ip address add 10.0.0.1/24 dev out; ip address add fd00::1/64 dev out)",
-                            host.path()));
-  host.run("ip address add 10.0.0.2/24 dev in; ip address add fd00::2/64 dev in; ip link set in up");
-  std::optional<UdpSocket> agent;
-  host.inside([&] { agent.emplace(to); });
-  std::optional<TunDevice> tun;
-  std::optional<UdpSocket> player;
-  std::optional<UdpSocket> fabric;
-  forwarder.inside([&] {
-    attach_tc(tun.emplace("players").restore(), TcHook::kEgress, programs.program("tunnelling"), "players");
-    player.emplace(flow.client);
-    fabric.emplace(from);
-  });
-  forwarder.run(fmt::format("ip route add {} dev players", flow.service.address.to_string()));
-
-  const std::array<uint8_t, 5> payload{1, 2, 3, 4, 5};
-  exchange(*fabric, to, payload, *agent);  // So that the neighbour is known.
-  const Datagram tunnelled = exchange(*player, flow.service, payload, *agent);
-  EXPECT_EQ(tunnelled.from, from);
-  ASSERT_TRUE(TunnelHeader::begins(tunnelled.bytes));
-  const TunnelHeader header = TunnelHeader::read(tunnelled.bytes.data());
-  EXPECT_EQ(std::tuple(header.from, header.hold, header.token),
-            std::tuple(NodeId{5}, HoldId{7}, 0x0102030405060708U));
-  const Packet packet = parse_packet(tunnelled.bytes.subspan(TunnelHeader::kBytes), Direction::kToServer);
-  EXPECT_EQ(packet.flow, flow);
-  EXPECT_TRUE(std::ranges::equal(packet.payload, payload));
-}
-
-INSTANTIATE_TEST_SUITE_P(BothFamilies, TunnellingTest, testing::Combine(testing::Bool(), testing::Bool()));
+INSTANTIATE_TEST_SUITE_P(HooksAndFamilies, TunnellingTest,
+                         testing::Combine(testing::Values(Hook::kTun, Hook::kDriver, Hook::kGeneric),
+                                          testing::Bool(), testing::Bool()));
 
 }  // namespace
 }  // namespace ff

@@ -33,7 +33,7 @@ struct LinkConfig {
   LinkKind kind = LinkKind::kUdp;
   Endpoint listen;              // kUdp.
   std::vector<Endpoint> peers;  // kUdp: the players' `gateways`, or the servers' one `link`.
-  std::string interface;        // kTun and kXdp.
+  std::string interface;        // kTun: the device. kXdp: the card.
   bool generic = false;         // kXdp: not in the driver.
   bool in_kernel = true;        // kTun and kXdp: open connections skip the process.
 

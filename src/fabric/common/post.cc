@@ -126,6 +126,13 @@ void Post::transmit_empty(Peer& to, bool pings) {
   seal_and_send(empty_, pings);
 }
 
+void Post::ping(Peer& to, const msg::PortsUsed& question) {
+  empty_.to = &to;
+  restart(empty_);
+  msg::write(empty_.writer, question);
+  seal_and_send(empty_, true);
+}
+
 template <typename Envelope>
 void Post::enclose(Peer& hop, uint8_t dscp, bool urgent, const Envelope& envelope) {
   Batch& batch = batch_for(hop, envelope.channel, dscp);

@@ -93,7 +93,7 @@ class Post {
   void keep_marks(std::function<uint64_t*(NodeId, Channel)> find_mark) { find_mark_ = std::move(find_mark); }
 
   // For a path that packets take without the post.
-  void ping(Peer& to) { transmit_empty(to, true); }
+  void ping(Peer& to, const msg::PortsUsed& question);
   const Endpoint& endpoint_of(const Peer& peer) const;
   const TunnelTokens& tokens() const { return tokens_; }
 

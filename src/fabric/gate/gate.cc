@@ -198,11 +198,20 @@ void Gate::on_data(Peer& from, const msg::Data& data) {
 void Gate::on_tunnelled(Bytes datagram) {
   const TunnelHeader header = TunnelHeader::read(datagram.data());
   const Packet packet = parse_packet(datagram.subspan(TunnelHeader::kBytes), Direction::kToServer);
-  if (packet.kind > PacketKind::kUdp || !node_.post.tokens().accepts(header, packet.flow, node_.self.id))
+  const bool only_tries_port = datagram.size() == TunnelHeader::kBytes;
+  if ((packet.kind > PacketKind::kUdp && !only_tries_port) ||
+      !node_.post.tokens().accepts(header, packet.flow, node_.self.id))
     return node_.counters.add(Counter::kDatagramUnauthenticated);
+  lent_.heard_ports(header.from, header.round).note(header);
+  if (only_tries_port) return;
   Peer* from = node_.peers.find(header.from);
   if (from == nullptr) return node_.counters.add(Counter::kDatagramRetiredSender);
   on_data(*from, {header.hold, with_finished_checksum(packet, mended_)});
+}
+
+void Gate::on_ports_used(Peer& from, const msg::PortsUsed& used) {
+  const NodeId id = from.info.id;
+  node_.post.send(from, msg::PortsHeard{used.ports, lent_.heard_ports(id, used.round).of(id, used.round)});
 }
 
 void Gate::deliver(const Hold& hold, const Packet& packet) {

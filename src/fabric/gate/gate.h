@@ -24,6 +24,7 @@ class Gate {
   void on_data(Peer& from, const msg::Data& data);
   // A datagram from a forwarder's kernel that this host's has left to us.
   void on_tunnelled(Bytes datagram);
+  void on_ports_used(Peer& from, const msg::PortsUsed& used);
   void on_query(Peer& from, const msg::Query& query);
   void on_copy(Peer& from, const msg::Copy& copy);
   void on_server_packet(MutableBytes bytes);

@@ -82,6 +82,11 @@ void LentHolds::lend_or_take_back(Hold& hold) const {
                          [](const LentHold&) { return false; });
 }
 
+HeardPorts& LentHolds::heard_ports(NodeId from, uint16_t round) {
+  if (heard_.empty()) heard_ = own_heard_ = std::vector<HeardPorts>(HeardPorts::kPlaces);
+  return heard_[HeardPorts::place_of(from, round)];
+}
+
 void LentHolds::tick(Time until) {
   if (!slots_) return;
   slots_.lease_until(until);

@@ -2,15 +2,23 @@
 #pragma once
 
 #include "fabric/common/node.h"
+#include "fabric/gate/heard_ports.h"
 #include "fabric/gate/hold.h"
 #include "fabric/gate/lent_hold.h"
 
 namespace ff {
 
+// Memory that programs in the kernel use.
+struct HoldMemory {
+  SharedSlots<LentHold> holds;
+  std::span<HeardPorts> heard;
+};
+
 class LentHolds {
  public:
-  LentHolds(Node& node, const SharedSlots<LentHold>* slots)
-      : node_(node), slots_(slots != nullptr ? *slots : SharedSlots<LentHold>{}) {}
+  LentHolds(Node& node, const HoldMemory* memory) : node_(node) {
+    if (memory != nullptr) std::tie(slots_, heard_) = std::tie(memory->holds, memory->heard);
+  }
 
   bool in_use() const { return bool{slots_}; }
 
@@ -27,6 +35,8 @@ class LentHolds {
     if (slots_) lend_or_take_back(hold);
   }
 
+  HeardPorts& heard_ports(NodeId from, uint16_t round);
+
   // The kernel passes nothing after `until`.
   void tick(Time until);
 
@@ -37,6 +47,8 @@ class LentHolds {
 
   Node& node_;
   SharedSlots<LentHold> slots_;
+  std::span<HeardPorts> heard_;
+  std::vector<HeardPorts> own_heard_;
   Time count_at_{};
 };
 

@@ -12,10 +12,18 @@ namespace ff {
 struct alignas(32) LentHost {
   static constexpr uint32_t kPlaces = 1 << 15;
   static uint32_t place_of(uint32_t tag) { return tag % kPlaces; }
+  static uint32_t shift_for(uint16_t round) { return round % 2 * kTunnelPorts; }
+
+  void note_port(const TunnelHeader& sent) {
+    const uint32_t bit = 1U << (sent.port + shift_for(sent.round));
+    if ((load_once(used_ports) & bit) == 0) __sync_fetch_and_or(&used_ports, bit);
+  }
 
   Endpoint endpoint;
+  uint16_t round;
   uint32_t tag;  // Its place and how often that has been given out, or 0 while its packets are the ingress's.
-  uint32_t is_used;  // Set by the kernel, so that the path gets checked.
+  uint32_t used_ports;  // The kernel's sets, for even and for odd rounds.
+  PortSet heard_ports;  // A flow whose port is not among them takes number 0.
 };
 
 struct LentRoute {
@@ -38,10 +46,11 @@ static_assert(sizeof(LentRoute) == 64);
 
 // What all of a forwarder's tunnels share.
 struct TunnelSource {
-  Endpoint endpoint;
+  IpAddress address;
   SiteId site;
   NodeId id;
   uint32_t largest_packet;
+  std::array<uint16_t, kTunnelPorts> ports;
 };
 
 struct Tunnel {
@@ -54,7 +63,7 @@ struct Tunnel {
   void note_use(uint64_t now_ns) const {
     if (const uint32_t now = SlotTime::of_ns(now_ns); load_once(route->head.heard_at) != now)
       store_once(route->head.heard_at, now);
-    if (load_once(host->is_used) == 0) store_once(host->is_used, uint32_t{1});
+    host->note_port(header);
   }
 };
 
@@ -70,7 +79,15 @@ bool find_tunnel(const SlotsControl& control, SlotAt slot_at, HostAt host_at, co
   LentHost* host = host_at(LentHost::place_of(tag));
   if (host == nullptr || load_once(host->tag) != tag) return false;
   order_loads();
-  tunnel = {host->endpoint, {.hold = load_once(route->hold), .token = load_once(route->token)}, route, host};
+  const HoldId hold = load_once(route->hold);
+  const uint16_t port = static_cast<uint32_t>(hold) % kTunnelPorts;
+  tunnel = {host->endpoint,
+            {.hold = hold,
+             .token = load_once(route->token),
+             .round = load_once(host->round),
+             .port = (load_once(host->heard_ports) >> port & 1) != 0 ? port : uint16_t{0}},
+            route,
+            host};
   return route->head.is_still(version) && load_once(host->tag) == tag;
 }
 

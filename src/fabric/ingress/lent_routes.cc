@@ -7,8 +7,9 @@ namespace {
 
 // Health also changes with no news, as a silence grows.
 constexpr Duration kReviewGap = kBeat / 5;
-// These pings have no datagram to ride on. A broken path is still left before TCP's second resend.
-constexpr Duration kPingGap = 3 * kBeat;
+// Each ends with a ping, which has no datagram to ride on. A broken path is still left before TCP's second
+// resend.
+constexpr Duration kRound = 3 * kBeat;
 // More of its stream is likely to be waiting, and must not be overtaken.
 constexpr size_t kFullSegmentBytes = 1200;
 constexpr Duration kBulkEndsAfter = 4 * kBeat;
@@ -22,8 +23,8 @@ void LentRoutes::use(const RouteMemory& memory) {
   }
   const RouteMemory old = std::exchange(memory_, memory);
   if (!in_use()) return;
-  *memory_.source = {node_.self.address, node_.self.site, node_.self.id,
-                     static_cast<uint32_t>(node_.post.largest_packet())};
+  *memory_.source = {node_.self.address.address, node_.self.site, node_.self.id,
+                     static_cast<uint32_t>(node_.post.largest_packet()), memory_.source->ports};
   std::ranges::copy(old.hosts, memory_.hosts.begin());
   const uint32_t now = SlotTime::of(node_.now());
   for (const LentRoute& route : old.routes.slots) {
@@ -80,9 +81,9 @@ std::optional<Time> LentRoutes::last_use(const Flow& flow) const {
 uint32_t LentRoutes::tag_of(Peer& peer) {
   if (const auto known = hosts_.find(peer.info.id); known != hosts_.end()) return known->second.tag;
   if (free_tags_.empty()) return 0;
-  Host& host = hosts_[peer.info.id] = {free_tags_.front(), node_.now()};
+  Host& host = hosts_[peer.info.id] = {free_tags_.front(), node_.now() + kRound};
   free_tags_.pop_front();
-  memory_.hosts[LentHost::place_of(host.tag)].endpoint = node_.post.endpoint_of(peer);
+  memory_.hosts[LentHost::place_of(host.tag)] = {.endpoint = node_.post.endpoint_of(peer)};
   std::atomic_thread_fence(std::memory_order_release);
   review(peer, host);
   return host.tag;
@@ -98,10 +99,43 @@ void LentRoutes::review(Peer& peer, Host& host) {
   LentHost& lent = memory_.hosts[LentHost::place_of(host.tag)];
   const bool is_direct = node_.peers.alive(peer) && &node_.post.paths().next_hop(peer, {}) == &peer;
   if (const uint32_t tag = is_direct ? host.tag : 0; lent.tag != tag) store_once(lent.tag, tag);
-  if (node_.now() - host.pinged_at < kPingGap || load_once(lent.is_used) == 0) return;
-  store_once(lent.is_used, uint32_t{0});
-  host.pinged_at = node_.now();
-  node_.post.ping(peer);
+  check_ports(peer, host, lent);
+}
+
+// Each source port may take another path, so one is used only for as long as the host hears it. The question
+// waits a little for the round's last packets, and is a ping for port 0.
+void LentRoutes::check_ports(Peer& peer, Host& host, LentHost& lent) {
+  if (node_.now() >= host.ask_at) {
+    host.ask_at = Time::max();
+    const uint16_t round = lent.round - 1;
+    const uint32_t shift = LentHost::shift_for(round);
+    const uint32_t used = __sync_fetch_and_and(&lent.used_ports, ~(uint32_t{UINT16_MAX} << shift));
+    node_.post.ping(peer, {round, static_cast<PortSet>(used >> shift)});
+  } else if (node_.now() >= host.round_ends_at && load_once(lent.used_ports) != 0) {
+    try_port(peer, lent);
+    store_once<uint16_t>(lent.round, lent.round + 1);
+    host.round_ends_at = node_.now() + kRound;
+    host.ask_at = node_.now() + kReviewGap;
+  }
+}
+
+void LentRoutes::try_port(const Peer& peer, LentHost& lent) const {
+  const uint16_t port = lent.round % (kTunnelPorts - 1) + 1;
+  if ((lent.heard_ports >> port & 1) != 0) return;
+  const TunnelHeader header{node_.self.id, HoldId::kNone,
+                            node_.post.tokens().make({}, node_.self.id, peer.info.id, HoldId::kNone),
+                            lent.round, port};
+  std::array<uint8_t, TunnelHeader::kBytes> datagram{};
+  header.write(datagram.data(), node_.self.site);
+  memory_.send_from(port, lent.endpoint, datagram);
+  lent.note_port(header);
+}
+
+void LentRoutes::on_ports_heard(const Peer& from, const msg::PortsHeard& answer) {
+  const auto host = hosts_.find(from.info.id);
+  if (!in_use() || host == hosts_.end()) return;
+  PortSet& ports = memory_.hosts[LentHost::place_of(host->second.tag)].heard_ports;
+  store_once<PortSet>(ports, (ports & ~answer.used) | (answer.used & answer.heard));
 }
 
 void LentRoutes::count() {

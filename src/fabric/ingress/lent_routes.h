@@ -7,11 +7,12 @@
 
 namespace ff {
 
-// Blank memory that programs in the kernel read.
+// Blank memory that programs in the kernel read, and the ports that they send from.
 struct RouteMemory {
   SharedSlots<LentRoute> routes;
   std::span<LentHost> hosts;
-  TunnelSource* source = nullptr;
+  TunnelSource* source = nullptr;  // It has its ports.
+  std::function<void(uint16_t port, const Endpoint& to, Bytes datagram)> send_from;
 };
 
 class LentRoutes {
@@ -29,6 +30,7 @@ class LentRoutes {
   // Their tokens are out of date.
   void take_back_all();
   std::optional<Time> last_use(const Flow& flow) const;
+  void on_ports_heard(const Peer& from, const msg::PortsHeard& answer);
 
   // About when the kernel last tunnelled a packet.
   Time busy_at() const { return busy_at_; }
@@ -39,12 +41,15 @@ class LentRoutes {
 
   struct Host {
     uint32_t tag;
-    Time pinged_at{};
+    Time round_ends_at{};
+    Time ask_at = Time::max();
   };
 
   // 0 if there is no place for it.
   uint32_t tag_of(Peer& peer);
   void review(Peer& peer, Host& host);
+  void check_ports(Peer& peer, Host& host, LentHost& lent);
+  void try_port(const Peer& peer, LentHost& lent) const;
   void add(const LentRoute& route);
   void release(const Host& host);
   void count();
