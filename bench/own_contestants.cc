@@ -101,8 +101,8 @@ Score measure_forwarder(Rig& rig, uint64_t seed, Way way, uint32_t hosts, std::o
       [&] { return std::bind_front(&Hosts::check, std::make_shared<Hosts>(stand_ins())); }, threads);
   cluster.wait_until_ready(hosts);
   give_routes(cluster, threads, stand_ins(), population.flows());
-  trials.open_flows();
-  if (way >= Way::kTc) trials.open_flows();  // The kernel's table has grown meanwhile.
+  way >= Way::kTun ? trials.open_flows_slowly() : trials.open_flows();
+  if (way >= Way::kTc) trials.keep_flows_open();
   const nlohmann::json before = cluster.status(0)["counters"];
   const double first_pps =
       way == Way::kBundled && (hosts < 1000 || off_lane) ? 1e6 : 2e5 * static_cast<double>(threads);

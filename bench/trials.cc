@@ -127,10 +127,45 @@ void Trials::open_flows() {
   }
 }
 
+void Trials::pass_over_flows(bool forward) {
+  constexpr uint64_t kMostWaiting = 4000;
+  const std::unique_ptr<Sender> sender = make_sender_(0);
+  const Time start = clock_now();
+  uint64_t written_off = 0;
+  for (uint32_t sent = 0; sent < population_.flows();) {
+    std::unique_lock lock(mutex_);
+    const Arrivals so_far = arrivals_;
+    lock.unlock();
+    require(clock_now() - std::max(start, so_far.last) < kLinger, "the flows could not be opened");
+    if (clock_now() - std::max(start, so_far.last) > kDeadline) written_off = sent - so_far.tally.packets;
+    const uint64_t end =
+        std::min<uint64_t>(so_far.tally.packets + written_off + kMostWaiting, population_.flows());
+    for (PacketBuffer buffer{}; sent < end; ++sent)
+      sender->send(population_.packet(forward ? sent : population_.flows() - 1 - sent, buffer, clock_now()));
+    sender->flush();
+    std::this_thread::sleep_for(1ms);
+  }
+  const auto [tally, last] = await_arrivals();
+  require(tally.wrong == 0, "{} packets arrived changed, or at the wrong host", tally.wrong);
+  fmt::print(stderr, "  {} of the flows in {:.1f} s\n", tally.packets, in_seconds(last - start));
+}
+
+// Going back and forth, it reaches the latest flows again before they are forgotten.
+void Trials::keep_flows_open() {
+  constexpr int kMostTries = 4;
+  flows_take_turns_ = true;
+  for (int tries = 0; tries < kMostTries; ++tries) {
+    pass_over_flows(false);
+    if (time_of([&] { pass_over_flows(true); }) < kLinger / 2) return;
+  }
+  throw std::runtime_error("the flows could not be kept open");
+}
+
 std::optional<double> Trials::run_at(double pps) {
   const auto count = static_cast<uint64_t>(pps * kTrialSeconds);
   const uint64_t first = std::exchange(sent_, sent_ + count);
   return run(count, pps, [&](uint64_t position) {
+    if (flows_take_turns_) return static_cast<uint32_t>((first + position) % population_.flows());
     // A flow keeps to one lane, which is its sender's.
     const uint32_t flow = population_.draw(first + position);
     return static_cast<uint32_t>((flow - flow % lanes_ + position % lanes_) % population_.flows());

@@ -28,6 +28,11 @@ class Trials {
 
   // Sends a packet of each flow, again and more slowly until they all arrive.
   void open_flows();
+  // The same for a contestant that is slow to open flows: it never has many packets waiting.
+  void open_flows_slowly() { pass_over_flows(true); }
+  // For one that is then much faster, until it forgets a flow. From now on the flows take turns, so that all
+  // of them stay in use.
+  void keep_flows_open();
   // Packets a second, with under 0.1% lost. `recover` is called after each trial that overloads.
   double highest_pps(double first_pps, const std::function<void()>& recover = [] {});
   // Of the best trial.
@@ -48,6 +53,8 @@ class Trials {
   // The rate at the sinks, or nothing if too much was lost.
   std::optional<double> run(uint64_t count, double pps, const std::function<uint32_t(uint64_t)>& flow_at);
 
+  // Sends a packet of each flow, as fast as they arrive.
+  void pass_over_flows(bool forward);
   std::optional<double> run_at(double pps);
 
   Population population_;
@@ -55,6 +62,7 @@ class Trials {
   size_t lanes_;
   size_t senders_;
   uint64_t sent_ = 0;
+  bool flows_take_turns_ = false;
   double best_pps_ = 0;
   double packets_per_datagram_ = 0;
   Duration longest_wait_{};
