@@ -11,7 +11,7 @@
 namespace ff {
 namespace {
 
-constexpr size_t kMostDescriptors = 16;
+constexpr size_t kMostDescriptors = 32;
 
 // The name is abstract: it needs no file, and goes with its socket.
 template <typename Call>
