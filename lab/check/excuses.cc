@@ -125,6 +125,20 @@ std::vector<Loss> setup_losses(const Story& story, const Record& record) {
   return losses;
 }
 
+// Until then a refusal could have ended a flow that had opened beyond a cut.
+Time first_refusable_try(const Story& story, const Record& record) {
+  Time sent = story.first_sent;
+  for (const Happening& fault : record.faults()) {
+    const Action action = fault.event.action;
+    if (!story.trouble || (action != Action::kPartition && action != Action::kSiteIsolate)) continue;
+    Division division{fault.at, fault.end, {}, record.longest_one_way()};
+    for (int site = 0; site < record.sites(); ++site) division.side.push_back(fault.cuts(0, site));
+    if (const size_t counts = try_that_counts(story.trouble->tries, division); counts > 0)
+      sent = std::max(sent, story.trouble->tries[counts].at - story.client_rtt / 2);
+  }
+  return sent;
+}
+
 // When a perfect fabric would have been done, on links that were not degraded.
 struct Perfect {
   Time soonest;  // With no jitter...
@@ -174,6 +188,8 @@ std::optional<Reason> excuse_stall(const Story& story, const Delivery& stall, co
 }
 
 std::optional<Reason> excuse_setup(const Story& story, Time answered, const Record& record) {
+  const Time owed = first_refusable_try(story, record);
+  if (owed > story.first_sent && answered <= owed + kMostAnswerTime) return Reason::kLinkCut;
   const Duration degraded = link_delay(story, record, story.first_sent, answered);
   const Duration flight = longest_path(story, record, record.jitter()) + 2 * record.longest_one_way();
   const Tries tries{story.first_sent, story.syn_retry, flight, flight + degraded + kAckWait};

@@ -5,6 +5,8 @@
 namespace ff::lab {
 namespace {
 
+constexpr size_t kMostTries = 4;
+
 Trouble& trouble_of(Story& story) {
   if (!story.trouble) story.trouble = std::make_unique<Trouble>();
   return *story.trouble;
@@ -31,6 +33,12 @@ std::string_view name_of(Reason reason) {
 }
 
 void Story::note_site(uint8_t site, Time now) {
+  const bool waits = is_udp && established == kNever && ended == kNever && last_site != kNoSite;
+  if (waits && now - first_sent >= syn_retry / 2 && (!trouble || trouble->tries.size() < kMostTries)) {
+    std::vector<Try>& tries = trouble_of(*this).tries;
+    if (tries.empty()) tries.push_back({first_sent + client_rtt / 2, last_site});
+    tries.push_back({now, site});
+  }
   if (site == last_site || now > ended) return;
   last_site = site;
   if (established == kNever) {

@@ -6,6 +6,7 @@
 #include <string_view>
 #include <vector>
 
+#include "lab/rules/answer_deadline.h"
 #include "lab/scenario/milliseconds.h"
 
 namespace ff::lab {
@@ -75,6 +76,7 @@ struct Departure {
 
 struct Trouble {
   std::vector<Departure> departures;  // Only those near a cut or a stall.
+  std::vector<Try> tries;             // Of a UDP client that has waited for its answer.
   std::vector<Crossing> crossings;
   std::vector<Loss> losses;
   std::vector<Delivery> stalls;

@@ -34,7 +34,7 @@ void write_totals(std::string_view title, const Tally& tally, bool one_fault, st
   for (size_t kind = 0; kind < kKindNames.size(); ++kind) {
     if (has_one_fault(static_cast<Kind>(kind)) == one_fault) runs += tally.runs[kind];
   }
-  if (runs == 0 && std::ranges::max(total, {}, &Count::cases).cases == 0) return;
+  if (runs == 0) return;
   out << fmt::format("{}, {} runs\n  wrong answers: {}\n  missed deadlines: {}\n", title, runs,
                      list(total, /*wrong_answers=*/true), list(total, /*wrong_answers=*/false));
 }

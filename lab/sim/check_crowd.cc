@@ -1,5 +1,6 @@
 #include "lab/sim/check_crowd.h"
 
+#include "lab/sim/check_answer.h"
 #include "lab/sim/check_split.h"
 #include "lab/sim/sending.h"
 
@@ -35,16 +36,6 @@ void check_reset(const Connection& connection, const Incident& incident, Time no
   }
 }
 
-void check_answer(const World& world, const Connection& connection, const Incident& incident) {
-  const Time answered = connection.established.value_or(connection.ended.value_or(world.now()));
-  Time owed = connection.first_heard.value_or(connection.first_sent);
-  if (!world.plan.has_one_fault()) owed = std::max(owed, incident.at);
-  if (answered - owed > kDeadline) {
-    throw Violation(Breach::kLateAnswer,
-                    fmt::format("{} had no answer for {} ms", connection.name(), (answered - owed) / 1ms));
-  }
-}
-
 void check_calm(const Connection& connection, const Incident& incident) {
   if (!connection.ended || connection.end != End::kRefused) return;
   if (*connection.ended < incident.began || connection.first_sent > incident.over + kCalmAfter) {
@@ -58,7 +49,9 @@ void check_calm(const Connection& connection, const Incident& incident) {
 void check_crowd(World& world, const Incident& incident, Time until) {
   for (const Connection& connection : world.history.connections()) {
     if (connection.first_sent >= until) break;
-    world.findings.check([&] { check_answer(world, connection, incident); });
+    Time owed = connection.first_heard.value_or(connection.first_sent);
+    if (!world.plan.has_one_fault()) owed = std::max(owed, incident.at);
+    world.findings.check([&] { check_answer(world, connection, incident, owed); });
     world.findings.check([&] { check_calm(connection, incident); });
     if (!connection.established) continue;
     world.findings.check([&] { check_delay(world, connection); });

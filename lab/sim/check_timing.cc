@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_set.h>
 
+#include "lab/sim/check_answer.h"
 #include "lab/sim/check_split.h"
 #include "lab/sim/sending.h"
 
@@ -10,7 +11,6 @@ namespace {
 
 constexpr Duration kAddedDelay = 1s;
 constexpr Duration kResetDeadline = 2s;
-constexpr Duration kAnswerDeadline = 2s;
 constexpr Duration kAftermath = 2s;
 constexpr Duration kSynGap = 1s;
 
@@ -40,23 +40,9 @@ void check_reset(const Connection& connection, Time now) {
 }
 
 // A stall can swallow one more SYN than a loss can, whatever the fabric does.
-void check_answer(const Connection& connection, const Incident& incident, Time now) {
-  const Time answered = connection.established.value_or(connection.ended.value_or(now));
+Time answer_owed_from(const Connection& connection, const Incident& incident) {
   const bool stalled = incident.stall > Duration{} && connection.first_sent < incident.at + incident.stall;
-  const Duration wait = answered - connection.first_sent;
-  if (wait > kAnswerDeadline + (stalled ? kSynGap : Duration{})) {
-    throw Violation(Breach::kLateAnswer,
-                    fmt::format("{} had no answer for {} ms", connection.name(), wait / 1ms));
-  }
-}
-
-// A new UDP flow looks like one that has moved, and late table messages then hide which it is.
-bool meets_split_and_lag(const Connection& connection, const Incident& incident) {
-  const auto meets = [&](Time from, Time to) {
-    return connection.first_sent < to && from < connection.first_sent + kAnswerDeadline;
-  };
-  return !connection.flow.is_tcp() && !incident.side.empty() &&
-         meets(incident.at, incident.at + incident.cut) && meets(incident.lag_from, incident.lag_until);
+  return connection.first_sent + (stalled ? kSynGap : Duration{});
 }
 
 void check_calm(const Connection& connection, const Incident& incident, Time now,
@@ -82,8 +68,8 @@ void check_timing(World& world, const Incident& incident, Time until) {
     if (connection.first_sent >= until) break;
     // The server of a connection that was reset across a cut keeps its socket, and turns the next SYNs down.
     if (connection.server == nullptr || !half_open.contains(connection.flow)) {
-      world.findings.check([&] { check_answer(connection, incident, world.now()); },
-                           meets_split_and_lag(connection, incident));
+      world.findings.check(
+          [&] { check_answer(world, connection, incident, answer_owed_from(connection, incident)); });
       world.findings.check([&] { check_calm(connection, incident, world.now(), stuck); });
     }
     if (connection.established) half_open.erase(connection.flow);

@@ -40,7 +40,6 @@ struct Violation : std::runtime_error {
 struct Finding {
   Breach breach = Breach::kMalfunction;
   std::string detail;
-  bool is_under_overlap = false;  // Two faults met on this connection, though its run is of a kind with one.
 };
 
 class Findings {
@@ -52,12 +51,11 @@ class Findings {
     if (!collecting_) throw Violation(breach, detail);
     all_.push_back({breach, std::move(detail)});
   }
-  void check(auto&& checker, bool is_under_overlap = false) {
+  void check(auto&& checker) {
     try {
       checker();
     } catch (const Violation& violation) {
       report(violation.breach, violation.what());
-      all_.back().is_under_overlap = is_under_overlap;
     }
   }
 

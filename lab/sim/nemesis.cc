@@ -61,7 +61,7 @@ void Nemesis::plan_cut() {
   const bool splits = sites % 2 == 0 && random.chance(0.8);
   incident_ = {.at = world_.now() + delay, .cut = random.between(1100ms, 4s)};
   strike_after(delay, splits ? &Faults::partition : &Faults::cut_link, incident_.cut);
-  if (splits) note_sides(delay);
+  if (splits) note_sides(delay, incident_.cut);
   for (const Fault background : {&Faults::lag_table, &Faults::shift_route, &Faults::swing_weights}) {
     if (!random.chance(0.5)) continue;
     const Duration length = random.between(200ms, 3s);
@@ -73,10 +73,14 @@ void Nemesis::plan_cut() {
   }
 }
 
-void Nemesis::note_sides(Duration after) {
-  world_.timeline.after(after + 1ms, [this] {
+void Nemesis::note_sides(Duration after, Duration duration) {
+  const Time from = world_.now() + after;
+  world_.timeline.after(after + 1ms, [this, from, duration] {
+    Division division{from, from + duration, {}, world_.plan.longest_delay()};
     for (SiteId site = 0; site < world_.plan.sites.size(); ++site)
-      incident_.side.push_back(world_.network.joined(0, site));
+      division.side.push_back(world_.network.joined(0, site));
+    if (incident_.cut > Duration{}) incident_.side = division.side;
+    incident_.division = std::move(division);
   });
 }
 
@@ -101,10 +105,9 @@ void Nemesis::plan_one_fault() {
                      &Faults::crash_forwarder, &Faults::lag_table, &Faults::pause_forwarder});
   const Duration duration = short_or_long();
   aim({}, fault, duration);
-  if (fault == &Faults::partition && world_.plan.sites.size() % 2 == 0 && duration > 1s) {
+  if (fault == &Faults::partition && world_.plan.sites.size() % 2 == 0 && duration > 1s)
     incident_.cut = duration;
-    note_sides(kCrowdGathers);
-  }
+  if (fault == &Faults::partition || fault == &Faults::isolate_site) note_sides(kCrowdGathers, duration);
   if (fault != &Faults::power_off_site) return;
   const auto about_then = [&] { return kCrowdGathers - 500ms + random.up_to(1s); };
   strike_after(about_then(), &Faults::swing_weights, {});

@@ -1,17 +1,19 @@
 // Decides which faults strike, and when. All of them are over when the plan's fault phase ends.
 #pragma once
 
+#include "lab/rules/answer_deadline.h"
 #include "lab/sim/faults.h"
 
 namespace ff::lab::sim {
 
 // The one real fault of a timed run, or the faults that strike a crowd.
 struct Incident {
-  Time at;                      // When the last one began.
-  Duration stall{};             // Zero for a loss, which lasts to the end of the phase.
-  Duration cut{};               // The length of a long cut...
-  std::vector<bool> side;       // ...and each site's side, if it is a split.
-  Time lag_from = Time::max();  // Meanwhile a site's table messages may lag.
+  Time at;                           // When the last one began.
+  Duration stall{};                  // Zero for a loss, which lasts to the end of the phase.
+  Duration cut{};                    // The length of a long cut...
+  std::vector<bool> side;            // ...and each site's side, if it is a split.
+  std::optional<Division> division;  // Of any split or isolation, even or not.
+  Time lag_from = Time::max();       // Meanwhile a site's table messages may lag.
   Time lag_until{};
   Time began = Time::max();  // For a crowd: some fault is in force from here...
   Time over{};               // ...to here. A site or a host that stays dark is not, while most sites live.
@@ -30,7 +32,7 @@ class Nemesis {
 
   void plan_incident();
   void plan_cut();
-  void note_sides(Duration after);
+  void note_sides(Duration after, Duration duration);
   void gather_crowd();
   void plan_one_fault();
   void plan_overlap();

@@ -32,6 +32,7 @@ ForwarderProcess* Router::route(const Flow& flow, SiteId site) {
 
 Arrival Router::arrival(SiteId site, const ForwarderProcess& forwarder, Time at) const {
   Arrival arrival{at, forwarder.node().site, shifts_[site]};
+  arrival.is_lost = !forwarder.running();
   if (world_.network.joined(arrival.site, arrival.meant_for)) return arrival;
   size_t side = 0;
   for (SiteId peer = 0; peer < shifts_.size(); ++peer) {

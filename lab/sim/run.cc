@@ -44,7 +44,7 @@ class Run {
     }
     Outcome outcome{.seed = seed, .kind = world_.plan.kind, .digest = world_.timeline.digest()};
     for (const Finding& finding : world_.findings.all()) {
-      Breaches& breaches = outcome.is_under_one_fault(finding) ? tally.under_one_fault : tally.under_overlap;
+      Breaches& breaches = world_.plan.has_one_fault() ? tally.under_one_fault : tally.under_overlap;
       Count& count = breaches[static_cast<size_t>(finding.breach)];
       count.runs = 1;
       if (count.cases++ == 0) outcome.findings.push_back(finding);

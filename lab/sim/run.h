@@ -38,12 +38,7 @@ struct Outcome {
   Tally tally;
 
   // Under overlapping faults a missed deadline is only counted.
-  bool fails(const Finding& finding) const {
-    return is_wrong_answer(finding.breach) || is_under_one_fault(finding);
-  }
-  bool is_under_one_fault(const Finding& finding) const {
-    return has_one_fault(kind) && !finding.is_under_overlap;
-  }
+  bool fails(const Finding& finding) const { return is_wrong_answer(finding.breach) || has_one_fault(kind); }
   bool held() const {
     return std::ranges::none_of(findings, [this](const Finding& one) { return fails(one); });
   }

@@ -31,7 +31,7 @@ local MESSAGES = {
   { "Routed", "flow:flow route:Route spread isns:Isns" },
   { "Release", "flow:flow host floor:ballot spread" },
   { "Read", "id flow:flow epoch bar_ms" },
-  { "Votes", "id sure votes:Route* behind isns:Isns" },
+  { "Votes", "id sure votes:Route* behind isns:Isns proposed_ms" },
   { "Config", "shard seats:Seat*" },
   { "Copy", "id shard epoch first last" },
   { "Page", "id shard first last entries:Listed* cover:Cover" },
@@ -85,7 +85,7 @@ local STRUCTS = {
   Route = "host hold",
   Seat = "holder since",
   SiteView = "contact doubted hears_us next_hop covers known settled",
-  Votes = "id sure votes:Route* behind isns:Isns",
+  Votes = "id sure votes:Route* behind isns:Isns proposed_ms",
 }
 local NAMED_VALUES = { why = REFUSALS, contact = CONTACTS, sites = CONTACTS }
 

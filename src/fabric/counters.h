@@ -63,6 +63,7 @@ namespace ff {
   X(kPassedToHostsSite, "passed_packets", "to_hosts_site")            \
   X(kPassedToEverySite, "passed_packets", "to_every_site")            \
   X(kPassedBeforeRegistering, "passed_packets", "before_registering") \
+  X(kPassedOverdue, "passed_packets", "round_overdue")                \
   X(kRoundStarted, "rounds", "started")                               \
   X(kRoundCollected, "rounds", "collected")                           \
   X(kRoundDirect, "rounds", "direct")                                 \

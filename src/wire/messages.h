@@ -236,6 +236,8 @@ struct Votes {
   absl::InlinedVector<Route, 2> votes;
   bool behind;  // It has not caught up, and grants nothing.
   Isns isns;    // To probe the client with, if its host is in trouble.
+  // The age of a UDP vote with no route, plus 1. It is 0 if there is none, or no try can follow one so old.
+  uint16_t proposed_ms;
 };
 
 struct Closed {  // A client of a host in trouble has sent a RST, as a closed one does when it is probed.
@@ -282,7 +284,7 @@ struct Verified {  // The host has given this route since the packet came.
   Ballot received;
 };
 
-struct Passed {     // A player's packet, from a forwarder that etcd has yet to register.
+struct Passed {     // A player's packet, from a forwarder that is not registered or whose round is overdue.
   Ballot received;  // On the receiver's clock, or earlier.
   Bytes packet;
 };
@@ -448,7 +450,7 @@ using All =
 // The others are flow-table messages.
 using OnTunnel =
     mp_list<Data, Admit, Rejected, Query, Mine, Absent, NotMine, Fragment, Who, Introduce, Offer, Moved, Owed,
-            Returned, Verified, Confirmed, NoPlace, Admitted, PortsUsed, PortsHeard>;
+            Returned, Verified, Confirmed, NoPlace, Admitted, Passed, PortsUsed, PortsHeard>;
 using OnLiveness = mp_list<Beat, Report, Echo, View>;
 
 template <typename Message, typename List>

@@ -120,6 +120,22 @@ TEST(Decision, Dead) {
                      {"it had nowhere to go till now", silent_flow_of_a_site(1h, 475ms), wait(1s)}});
 }
 
+TEST(Decision, ADeadSitesFlowWithoutWitnessesIsBarredAheadOfItsDeadline) {
+  const Facts base{.tcp = false,
+                   .longest_trip = 100ms,
+                   .candidates = Candidates::kDead,
+                   .routed = true,
+                   .sites_lost = 1,
+                   .hosts_answered = true,
+                   .silence = Silence{1480ms, 20ms}};
+  expect_rows(base,
+              {{"a round trip is left", as_it_is, {Action::kBar}},
+               {"more is", [](Facts& f) { f.silence->length = 1400ms; }, wait(80ms)},
+               {"the bar stands", [](Facts& f) { f.barred = 245ms; }, wait(200ms)},
+               {"the time has come", [](Facts& f) { f.barred = 45ms, f.silence->length = 1680ms; }, kGone},
+               {"the witnesses have answered", [](Facts& f) { f.tied = true; }, wait(200ms)}});
+}
+
 // The host is 20 ms away.
 Facts cut_off(bool tcp, Duration gap) {
   return {.tcp = tcp,

@@ -90,6 +90,34 @@ class FarPlayer : public testing::Test {
                .established = kStart};
 };
 
+TEST_F(FarPlayer, AUdpFlowsSecondTryAtAnIsolatedSiteNeedsNoAnswer) {
+  happen({.action = Action::kSiteIsolate, .site = 1, .for_ms = 3000}, 10ms);
+  story_ = {.is_udp = true, .client_rtt = 40ms, .syn_retry = 1s, .first_sent = kStart};
+  story_.note_site(1, kStart + 20ms);
+  EXPECT_FALSE(excuses_answer(2100ms));
+  story_.note_site(1, kStart + 1020ms);
+  EXPECT_TRUE(excuses_answer(3000ms));
+  EXPECT_FALSE(excuses_answer(3001ms));
+}
+
+TEST(TryThatCounts, IsTheFirstUnlessALaterOneCouldBeAnOpenFlows) {
+  const auto counts = [](const std::vector<bool>& side, Duration first, size_t site, size_t next_site,
+                         Duration gap = 1s) {
+    const std::vector<Try> tries{{kStart + first, site}, {kStart + first + gap, next_site}};
+    return try_that_counts(tries, {kStart, kStart + 4s, side, 20ms});
+  };
+  const std::vector<bool> even{true, true, false, false};
+  EXPECT_EQ(counts(even, 99ms, 0, 1), 1U);
+  EXPECT_EQ(counts(even, 100ms, 0, 1), 0U);
+  EXPECT_EQ(counts(even, 0ms, 0, 0), 0U);
+  EXPECT_EQ(counts(even, 0ms, 0, 1, 100ms), 0U);
+  EXPECT_EQ(counts(even, -1001ms, 0, 1), 0U);
+  const std::vector<bool> uneven{true, false, false};
+  EXPECT_EQ(counts(uneven, 499ms, 0, 0), 1U);
+  EXPECT_EQ(counts(uneven, 500ms, 0, 0), 0U);
+  EXPECT_EQ(counts(uneven, 0ms, 0, 1), 0U);
+}
+
 TEST_F(FarPlayer, AResendIsLostToAFaultOnlyWhileItIsOnItsWay) {
   lose(0ms, 280ms);
   lose(280ms, 840ms);

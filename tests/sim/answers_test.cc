@@ -68,6 +68,7 @@ TEST(Answers, ASparseUdpClientNeedNotSendAgainToBeRefused) {
   AnswerStage stage(Protocol::kUdp, Pace::kSparse, 80ms);
   stage.world.plan.convergence = 5s;
   stage.lag(0, Channel::kTable, 3s);
+  stage.lose_what_is_passed_on(0);
   stage.players.connect_newcomers(200);
   stage.run_for(3s);
   EXPECT_EQ(stage.answered_late(), 0);

@@ -90,6 +90,61 @@ TEST(Attempts, ASecondTryAtAnotherSiteIsToldFromAnOpenFlowByItsThird) {
   }
 }
 
+// The first try comes before the split is suspected, so its round leaves the same votes. But their age shows
+// that it cannot have won.
+TEST(Attempts, ButNotIfTheFirstCameInTheSplit) {
+  for (Duration begun_after = 80ms; begun_after <= 200ms; begun_after += 40ms) {
+    AttemptStage stage(4, 1s);
+    stage.world.plan.traffic.punctual = true;
+    stage.send_everyone_to(0);
+    stage.split();
+    stage.run_for(begun_after);
+    stage.players.connect_newcomers(kFlows);
+    stage.run_for(500ms);
+    stage.send_everyone_to(1);
+    stage.run_for(1s);
+    EXPECT_EQ(stage.unanswered(), 0) << begun_after / 1ms;
+  }
+}
+
+// The hosts are cut off as the flows are admitted, and may be back just before the refusals are due.
+TEST(Attempts, ACutThatEndsAtTheLastMomentCostsNoDeadline) {
+  for (Duration length = 1300ms; length <= 1700ms; length += 50ms) {
+    AttemptStage stage(3, 1s, 100ms);
+    stage.world.plan.traffic.punctual = true;
+    stage.send_everyone_to(0);
+    stage.favour(2);
+    stage.run_for(500ms);
+    stage.players.connect_newcomers(kFlows);
+    for (const int cuts : {1, 0}) {
+      for (const SiteId peer : {0, 1})
+        stage.world.network.link(2, peer).cuts = stage.world.network.link(peer, 2).cuts = cuts;
+      stage.run_for(cuts > 0 ? length : 2s - length);
+    }
+    // The others took 100 ms more to reach site 0.
+    const auto is_late = [](const Connection& connection) {
+      return connection.nearest_site == 0 && !connection.established && !connection.ended;
+    };
+    EXPECT_EQ(stage.count(is_late), 0) << length / 1ms;
+  }
+}
+
+// The router gives their second tries to the dead site too.
+TEST(Attempts, AHeldUpSiteThatDiesHasPassedItsFlowsOn) {
+  AttemptStage stage(4, 1s);
+  stage.world.plan.traffic.punctual = true;
+  stage.world.plan.convergence = 10s;
+  stage.open_only_at(2);
+  stage.run_for(200ms);
+  stage.send_everyone_to(0);
+  stage.lag(0, Channel::kTable, 5s);
+  stage.players.connect_newcomers(kFlows);
+  stage.run_for(400ms);
+  stage.darken(0);
+  stage.run_for(500ms);
+  EXPECT_EQ(stage.open(), kFlows);
+}
+
 TEST(Attempts, AFlowThatBeginsAsASplitEndsIsNotRefused) {
   for (Duration begun_after = 0ms; begun_after <= 100ms; begun_after += 20ms) {
     AttemptStage stage(4, 1s);
@@ -139,6 +194,7 @@ TEST(Attempts, OneWhoseHostsCouldNotBeAskedIsToldFromAnOpenFlowByItsNextTries) {
         stage.pass_through(0, clients);
       }
       stage.lag(0, Channel::kTable, 5s);
+      stage.lose_what_is_passed_on(0);
       stage.run_for(split_after);
       stage.split();
       stage.run_for(1s - split_after);
@@ -462,6 +518,7 @@ TEST(Attempts, AHostSendsNoRefusalThatHasStraggled) {
   stage.world.plan.convergence = 10s;
   stage.send_everyone_to(0);
   stage.lag(0, Channel::kTable, 10s);
+  stage.lose_what_is_passed_on(0);
   const std::vector<Client*> clients = stage.players.connect_newcomers(kFlows);
   stage.run_for(905ms);
   stage.lag(0, Channel::kTunnel, 2s);

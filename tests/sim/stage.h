@@ -85,6 +85,11 @@ struct Stage {
     for (SiteId to = 0; to < world.plan.sites.size(); ++to)
       world.network.link(from, to).lag[static_cast<size_t>(channel)] = extra;
   }
+  // The UDP flows that begin now at a held-up site would otherwise open through another.
+  void lose_what_is_passed_on(SiteId site) {
+    world.timeline.after(250ms, [this, site] { lag(site, Channel::kTunnel, 1h); });
+    world.timeline.after(600ms, [this, site] { lag(site, Channel::kTunnel, 0s); });
+  }
   // A RST of the tuple's previous connection turns up at the first forwarder.
   void stray_reset(const Connection& connection) {
     PacketSpace space;

@@ -153,7 +153,9 @@ Decision decide(const Facts& facts) {
   if (facts.since_own_pause < kSuspectAfter) return wait(kSuspectAfter - facts.since_own_pause);
   if (facts.candidates == Candidates::kDead) {
     const Duration left = std::max(until_unheard_flow_ends(facts), until_unconfirmed_ends(facts));
-    if (left > Duration{}) return wait(left);
+    // Without its witnesses the error needs a bar, which takes a round trip to raise.
+    const Duration lead = facts.tcp || facts.tied || facts.barred ? Duration{} : 2 * facts.longest_trip;
+    if (left > Duration{}) return left > lead ? wait(left - lead) : Decision{Action::kBar};
     // Until it fell silent it could release its votes, and the tuple then open elsewhere.
     const bool outdated = !facts.tcp && facts.silence && facts.since_asked > facts.silence->length;
     if (facts.tied) return outdated ? Decision{Action::kAskAgain} : end(Proof::kDead);

@@ -36,6 +36,12 @@ class Stay {
     }
     last_ = at;
   }
+  // A UDP client's try before the only one that has come here.
+  void see_earlier(Time at) {
+    if (!last_ || gaps_ > 0) return;
+    const Time latest = *std::exchange(last_, std::nullopt);
+    for (const Time seen : {at, latest}) see(seen, /*tcp=*/false);
+  }
   // A stay is one connection's, and a dead host's tuple may have a new one. True if this ack number shows
   // that.
   bool begins_anew_for(uint32_t ack) {

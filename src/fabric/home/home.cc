@@ -149,6 +149,9 @@ msg::Votes Home::hint(const Peer& ingress, const Key& key) {
   votes_.table().each(key, [&](const Vote& vote) {
     answer.votes.push_back(vote.route());
     if (vote.hold != HoldId::kNone && !node_.peers.alive(vote.host)) answer.isns = vote.isns();
+    if (vote.hold != HoldId::kNone || key.flow.is_tcp()) return;
+    const Duration age = vote.udp_age(node_.clocks.ballot());
+    if (age < kAnswerDue) answer.proposed_ms = static_cast<uint16_t>(to_ms(age) + 1);
   });
   if (answer.votes.empty() && answer.behind) waiters_.add(ingress, key.flow);
   return answer;

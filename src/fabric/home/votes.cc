@@ -67,8 +67,11 @@ Votes::Outcome Votes::vote(const Key& key, const msg::Propose& propose,
   if (blocker != NodeId::kNone) return {.rival = blocker};
   if (own == nullptr && full()) return {};
   if (has_rivals) table_.each(key, [&](Vote& vote) { vote.superseded = vote.host != propose.host; });
-  keep_highest(key, own != nullptr ? *own : table_.add(key, {.host = propose.host}), propose.ballot, true,
-               propose.isn);
+  if (own == nullptr) {
+    own = &table_.add(key, {.host = propose.host});
+    if (!key.flow.is_tcp()) own->server_isn = static_cast<uint32_t>(propose.ballot);
+  }
+  keep_highest(key, *own, propose.ballot, true, propose.isn);
   return {.granted = true};
 }
 

@@ -14,7 +14,7 @@ struct [[gnu::packed]] Vote {
   NodeId host;
   HoldId hold;
   uint32_t isn;
-  uint32_t server_isn;
+  uint32_t server_isn;  // For UDP, the low bits of the vote's first ballot.
   uint64_t ballot_ms : 42;
   uint64_t copies : 4;  // While its shard is being copied: how many homes have listed it.
   bool disputed : 1;    // Another home lacks it, so it is audited next.
@@ -25,6 +25,7 @@ struct [[gnu::packed]] Vote {
   bool heard : 1;           // Its host is in trouble, and this home knows what it takes to reset the client.
 
   Ballot ballot() const { return Ballot{ballot_ms}; }
+  Duration udp_age(Ballot now) const { return 1ms * (static_cast<uint32_t>(now) - server_isn); }
   Route route() const { return {host, hold}; }
   Isns isns() const { return {has_server_isn, isn, server_isn}; }
 };

@@ -58,11 +58,18 @@ msg::Query Lookup::query(const Node& node, msg::Asker asker) const {
   return {id, key.flow, asker, bar_ms(node), Revision::kNone, numbers_};
 }
 
-void Lookup::observe(Node& node, Seats& seats) {
-  if (std::exchange(lacks_quorum_, !node.peers.has_quorum()) && !lacks_quorum_) {
+bool Lookup::observe(Node& node, Seats& seats) {
+  bool came_back = std::exchange(lacks_quorum_, !node.peers.has_quorum()) && !lacks_quorum_;
+  if (came_back) {
     waiting_since_ = node.now();
     read_homes(node, seats);
   }
+  for (Named& named : named_) {
+    if (!std::exchange(named.silent, !node.peers.alive(named.route.host)) || named.silent) continue;
+    named.asked_at.reset();
+    came_back = true;
+  }
+  return came_back;
 }
 
 void Lookup::read_again(Node& node, Seats& seats) {
@@ -140,6 +147,7 @@ bool Lookup::hear(Node& node, Peer& home, const msg::Votes& votes) {
   }
   if (!node.peers.site_alive(home.info.site)) crossed_at_ = node.now();
   if (votes.isns.known) isns_ = votes.isns;
+  if (votes.proposed_ms > 0 && !proposed_at_) proposed_at_ = node.now() - votes.proposed_ms * 1ms;
   if (counts) answered_.add(home.info.site);
   rebuild_waits_ |= counts && votes.behind;
   // Of the homes that agree, only the one that completes the quorum changes anything, if there can be one.

@@ -15,6 +15,7 @@ class Lookup : public PendingItem {
   struct Named {
     Route route;
     bool absent = false;  // It has said so under this lookup's id.
+    bool silent = false;  // When last observed.
     std::optional<Time> asked_at;
     SiteSet by;  // The homes that named it.
   };
@@ -27,8 +28,8 @@ class Lookup : public PendingItem {
   void go_wide(Node& node, Seats& seats, bool bars, msg::Numbers numbers);
   // The homes have left a round unanswered since then.
   void count_wait_from(Time since) { waiting_since_ = since; }
-  // Reads the homes at once if a quorum of sites has just come back.
-  void observe(Node& node, Seats& seats);
+  // Asks at once if a quorum of sites or a silent host has just come back, and returns whether one has.
+  bool observe(Node& node, Seats& seats);
   // Reads again the homes that are overdue.
   void read_again(Node& node, Seats& seats);
   void ask_hosts(Node& node);
@@ -66,6 +67,9 @@ class Lookup : public PendingItem {
   std::optional<Route> agreed_route() const;
   // Of the connection that a host in trouble has, if a home knows them.
   Isns isns() const { return isns_; }
+  // Of a round that a home has voted in, and whose outcome it has not heard.
+  std::optional<Time> proposed_at() const { return proposed_at_; }
+  std::optional<Silence> silence(const Node& node) const;
   // All but what the client has shown.
   Facts facts(const Node& node) const;
 
@@ -73,8 +77,9 @@ class Lookup : public PendingItem {
   Duration rest(const Node& node) const;
 
   void carry(Archive& archive) {
-    archive(wide_at_, waiting_since_, read_at_, searched_at_, crossed_at_, barred_until_, patience_, epoch_,
-            answered_, lacks_quorum_, rebuild_waits_, bars_raised_, named_, deniers_, isns_, numbers_);
+    archive(wide_at_, waiting_since_, read_at_, searched_at_, crossed_at_, proposed_at_, barred_until_,
+            patience_, epoch_, answered_, lacks_quorum_, rebuild_waits_, bars_raised_, named_, deniers_,
+            isns_, numbers_);
   }
 
  private:
@@ -87,13 +92,13 @@ class Lookup : public PendingItem {
   bool has_denied(NodeId host) const { return std::ranges::binary_search(deniers_, host); }
   // Whether every host has, but for those whose health is `excused` or worse.
   bool denied_by_all(const Node& node, Health excused) const;
-  std::optional<Silence> silence(const Node& node) const;
 
   std::optional<Time> wide_at_;
   Time waiting_since_{};  // Since when a quorum could have answered.
   Time read_at_{};
   std::optional<Time> searched_at_;
   std::optional<Time> crossed_at_;
+  std::optional<Time> proposed_at_;
   Time barred_until_{};
   Duration patience_{};
   Revision epoch_ = Revision::kNone;

@@ -32,6 +32,13 @@ Duration oldest_for_round(const Node& node) {
   return kDeadline - patience_for(node.peers.quorum_round_trip());
 }
 
+// A new flow's answer is due before it could be looked up, and then be opened or looked up again with a bar.
+bool is_short_of_time(const Node& node, const Case& open_case) {
+  if (!open_case.attempt || open_case.has_route()) return false;
+  const Duration needed = 3 * patience_for(node.peers.longest_round_trip());
+  return node.now() - open_case.attempt->since + needed >= kLatestEndingAfter;
+}
+
 // Nobody resends a UDP packet, so it is better kept for the end of a cut than sent into it.
 bool is_better_kept(const Node& node, const Case& open_case, const Peer& host) {
   return node.peers.health(host) == Health::kDead ||
@@ -324,9 +331,11 @@ void Lookups::advance(Case& open_case) {
   // This process has slept through the case's end, and its verdicts and answers are as old.
   if (node_.now() - open_case.opened_at >= kCaseLasts + kDeadline)
     return close(open_case, Counter::kDropNoRoute);
-  open_case.observe(node_, seats_);
+  if (open_case.observe(node_, seats_) && is_short_of_time(node_, open_case))
+    go_wide(open_case, /*bars=*/true);
   if (follow_cached_route(open_case) || drop_unanswerable(open_case)) return;
   if (!open_case.has_evidence()) return wait(open_case, Duration::max());
+  count_earlier_try(open_case);
   if (!follow_hint(open_case) && open_case.homes_fail(node_, seats_)) do_without_homes(open_case);
 
   const Decision decision = decide(facts_of(open_case));
@@ -350,6 +359,18 @@ void Lookups::advance(Case& open_case) {
       break;
   }
   wait(open_case, decision.again_in);
+}
+
+// A round that another ingress began a second ago was for this client's last try, and its 2 s run from then.
+// If the cut had begun, that round cannot have opened the flow, and the client has been on our side since.
+void Lookups::count_earlier_try(Case& open_case) const {
+  const std::optional<Time> tried_at = open_case.proposed_at();
+  if (!tried_at || !open_case.attempt || open_case.has_route()) return;
+  Time& since = open_case.attempt->since;
+  if (since - *tried_at < kRefuseFlowAfter || since - *tried_at > kClientRetriesWithin) return;
+  since = *tried_at;
+  const std::optional<Silence> silence = open_case.silence(node_);
+  if (silence && node_.now() - since <= silence->outage()) open_case.stay.see_earlier(since);
 }
 
 Facts Lookups::facts_of(const Case& open_case) const {

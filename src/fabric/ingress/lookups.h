@@ -59,6 +59,7 @@ class Lookups {
   void go_wide(Case& open_case, bool bars = false);
   void pass_to_every_site(Case& open_case);
   void do_without_homes(Case& open_case);
+  void count_earlier_try(Case& open_case) const;
   Facts facts_of(const Case& open_case) const;
   void wait(Case& open_case, Duration at_most);
 

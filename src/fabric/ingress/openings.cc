@@ -1,6 +1,7 @@
 #include "fabric/ingress/openings.h"
 
 #include "fabric/home/collector.h"
+#include "fabric/ingress/moved_packets.h"
 
 namespace ff {
 namespace {
@@ -148,6 +149,9 @@ bool Openings::start(Opening& opening) {
   if (opening.share == Share::kNone) return false;
   opening.waiting = false;
   opening.started = node_.now();
+  // An older packet may have been passed to us.
+  if (!key.flow.is_tcp() && node_.now() - opening.answer.received < kLongestVoteDelay)
+    opening.pass_at = node_.now() + node_.peers.quorum_round_trip() + kLongestVoteDelay;
   if (running_++ == 0) answered_up_to_ = node_.now();
   line_for(key.flow.protocol, opening.answer.repeated).count_served();
   const bool home_lives = seats_.alive(key.shard, node_.self.site);
@@ -184,7 +188,7 @@ void Openings::ask_for_round(Opening& opening, NodeId runner) {
 
 void Openings::await_round(Opening& opening, Time at_latest) {
   const Duration wait = patience_for(patience_for(node_.peers.quorum_round_trip()));
-  openings_.schedule(opening, std::min(node_.now() + wait, at_latest));
+  openings_.schedule(opening, std::min({node_.now() + wait, at_latest, opening.pass_at}));
 }
 
 void Openings::on_proposed(Peer& from, const msg::Proposed& proposed) {
@@ -258,13 +262,32 @@ void Openings::pursue(Opening& opening) {
     if (!opening.chosen && opening.last_round && node_.now() < opening.answer.due)
       return await_round(opening, opening.answer.due);
   }
+  if (node_.now() >= opening.pass_at) pass_to_another_site(opening);
   retry(opening);
+}
+
+// The trouble may be this site's own. Another can then open the flow, or refuse it, even if this one fails.
+void Openings::pass_to_another_site(Opening& opening) {
+  opening.pass_at = Time::max();
+  if (opening.chosen || !node_.peers.has_quorum() || !node_.load.may_resend()) return;
+  Peer* nearest = nullptr;
+  for (SiteId site = 0; site < node_.settings.sites; ++site) {
+    if (site == node_.self.site || !seats_.alive(opening.key.shard, site)) continue;
+    Peer* home = node_.peers.find(seats_.holder(opening.key.shard, site));
+    if (home != nullptr &&
+        (nearest == nullptr || node_.peers.round_trip(*home) < node_.peers.round_trip(*nearest)))
+      nearest = home;
+  }
+  if (nearest == nullptr) return;
+  node_.counters.add(Counter::kPassedOverdue);
+  node_.post.send(
+      *nearest, msg::Passed{on_fabrics_clock(node_, opening.answer.received), opening.backlog.front().bytes});
 }
 
 void Openings::retry(Opening& opening) {
   if (node_.now() >= opening.answer.due) return fail(opening, msg::Refusal::kTimeout);
   if (node_.now() >= opening.deadline() || (!opening.chosen && opening.last_round))
-    return openings_.schedule(opening, opening.answer.due);
+    return openings_.schedule(opening, std::min(opening.answer.due, opening.pass_at));
   if (!opening.chosen) return ask_for_round(opening, node_.self.id);
   if (node_.peers.health(opening.chosen->host) == Health::kDead)
     return fail(opening, msg::Refusal::kDeadHost);
@@ -371,7 +394,7 @@ void Openings::carry(Archive& archive) {
     opening.backlog.carry(archive, budget_);
     archive(opening.waiting, opening.answer, opening.persist, opening.last_round, opening.copy_waiting,
             opening.chosen, opening.admitted_to, opening.offered_to, opening.offered_at, opening.since,
-            opening.started, opening.no_place);
+            opening.started, opening.no_place, opening.pass_at);
   });
 }
 

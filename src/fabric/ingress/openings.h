@@ -70,6 +70,7 @@ class Openings {
     bool asked_twice = false;   // Its host.
     Time since{};               // See Failure.
     Time started{};
+    Time pass_at = Time::max();  // A UDP flow's packet then goes to another site too.
     Share share = Share::kNone;
     std::optional<msg::Chosen> chosen;
     NodeId admitted_to = NodeId::kNone;
@@ -103,6 +104,7 @@ class Openings {
   void await_host(Opening& opening, const Peer& host);
   void await_round(Opening& opening, Time at_latest);
   void pursue(Opening& opening);
+  void pass_to_another_site(Opening& opening);
   void retry(Opening& opening);
   void end(Opening& opening);
   void fail(Opening& opening, msg::Refusal why);

@@ -1,0 +1,49 @@
+// When the 2 s of a new UDP flow begin, if it meets a cut. An ICMP error would also end a flow that has
+// opened elsewhere, so no fabric may refuse a try that could be such a flow's packet. The drill and the
+// simulator share this rule.
+#pragma once
+
+#include <algorithm>
+#include <span>
+#include <vector>
+
+#include "packet/time.h"
+
+namespace ff::lab {
+
+// A packet that came before its client had an answer.
+struct Try {
+  Time at;
+  size_t site = 0;
+};
+
+// The sites are in two groups, with no link between them.
+struct Division {
+  Time from;
+  Time until;
+  std::vector<bool> side;
+  Duration longest_trip{};
+};
+
+// The try from which the answer is owed. It is the first, unless a client that sends once a second
+//  - tries again at a minority before the router has left it: its packets between may have opened the flow;
+//  or
+//  - tries as an even split begins, when its round may win unheard, and again at another site.
+inline size_t try_that_counts(std::span<const Try> tries, const Division& division) {
+  constexpr Duration kSparse = 800ms;
+  constexpr Duration kRouterLeavesWithin = 1500ms;
+  const Duration cut_known_within = 60ms + 2 * division.longest_trip;  // A heartbeat, and the clocks' spread.
+  size_t counts = 0;
+  for (size_t next = 1; next < tries.size() && tries[next].at - tries[next - 1].at >= kSparse; ++next) {
+    const auto [at, site] = tries[next];
+    if (at < division.from || at >= division.until) continue;
+    const size_t own_side = 2 * static_cast<size_t>(std::ranges::count(division.side, division.side[site]));
+    const bool passes_minority = own_side < division.side.size() && at < division.from + kRouterLeavesWithin;
+    const bool passes_split = own_side == division.side.size() && site != tries[next - 1].site &&
+                              tries.front().at < division.from + cut_known_within;
+    if (passes_minority || passes_split) counts = next;
+  }
+  return counts;
+}
+
+}  // namespace ff::lab

@@ -1,0 +1,11 @@
+// Promise 4: a new connection is accepted or refused within 2 s.
+#pragma once
+
+#include "lab/sim/nemesis.h"
+
+namespace ff::lab::sim {
+
+// Throws a Violation. The 2 s begin at `owed`, or later where no fabric could have answered by then.
+void check_answer(const World& world, const Connection& connection, const Incident& incident, Time owed);
+
+}  // namespace ff::lab::sim
