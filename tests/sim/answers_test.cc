@@ -64,6 +64,28 @@ struct AnswerStage : Stage {
   std::vector<bool> came_back;
 };
 
+// Of three sites one is dark, so no round wins while another's forwarder restarts.
+TEST(Answers, ASynThatAFailureHoldsUpIsLeftForItsRepeat) {
+  Plan plan = plan_with({2, 1, 1});
+  plan.traffic = {.longest_life = 1h};
+  Stage stage(plan);
+  stage.darken(2);
+  stage.run_for(5s);
+  stage.forwarder(0, 0).crash();
+  stage.world.timeline.after(300ms, [&] { stage.forwarder(0, 0).restart(); });
+  for (int count = 0; count < 100; ++count) {
+    stage.players.connect_newcomers(1);
+    stage.run_for(5ms);
+  }
+  stage.run_for(2s);
+  for (const Connection& connection : stage.world.history.connections()) {
+    ASSERT_TRUE(connection.established) << connection.name();
+    const Duration setup = *connection.established - connection.first_sent;
+    EXPECT_LT(setup % 1s, 350ms) << connection.name();
+    EXPECT_LT(setup, 2s) << connection.name();
+  }
+}
+
 TEST(Answers, ASparseUdpClientNeedNotSendAgainToBeRefused) {
   AnswerStage stage(Protocol::kUdp, Pace::kSparse, 80ms);
   stage.world.plan.convergence = 5s;

@@ -55,9 +55,22 @@ void AnswerTimer::release(const Key& key, Answer& answer) {
     node_.post.send(agent, msg::Owed{key.flow, answer.isn, 0, true});
 }
 
-bool AnswerTimer::may_defer(const Answer& answer) {
-  return node_.now() >= defers_from_ && node_.clocks.since_pause() >= kResendsFollowFor &&
-         !may_be_resend(answer);
+bool AnswerTimer::has_seen_all_syns() const {
+  return node_.now() >= defers_from_ && node_.clocks.since_pause() >= kResendsFollowFor;
+}
+
+bool AnswerTimer::may_defer(const Answer& answer) const { return has_seen_all_syns() && !may_be_resend(answer); }
+
+bool AnswerTimer::is_better_repeated(const Answer& answer) const {
+  const Duration waited = node_.now() - answer.received;
+  if (waited < node_.peers.quorum_round_trip() + kSuspectAfter) return false;
+  const Time came = node_.clocks.awake() - waited;
+  if (any_failure_ < came - kSuspectAfter || answer.repeated || node_.last_resort()) return false;
+  // The SYN before this one would have been sent before any of the failures.
+  const bool is_first = first_failure_ - kFailureKnownWithin > came - kClientRetriesAfter ||
+                        last_failure_ < came - kResendsFollowFor;
+  return is_first && running_since_ < came - kResendsFollowFor && has_seen_all_syns() &&
+         !node_.load.lately_behind();
 }
 
 void AnswerTimer::defer(const Key& key, const Answer& answer) {
@@ -83,21 +96,22 @@ bool AnswerTimer::make_time_for(const Peer& host, const Key& key, Answer& answer
 }
 
 // If not, only chance can have lost an earlier SYN, and a needless refusal is the far greater risk.
-bool AnswerTimer::may_be_resend(const Answer& answer) {
+bool AnswerTimer::may_be_resend(const Answer& answer) const {
   const Time since = node_.clocks.awake() - (node_.now() - answer.received) - kResendsFollowFor;
   if (node_.last_resort() || (route_fetch_.begun() && running_since_ > since)) return true;
-  return answer.repeated || last_failure() > std::max(since, running_since_ + kLearnsOfOldFailuresWithin);
+  return answer.repeated || last_failure_ > std::max(since, running_since_ + kLearnsOfOldFailuresWithin);
 }
 
-// Of a site, or of a forwarder in this one.
-Time AnswerTimer::last_failure() {
+void AnswerTimer::tick() {
   const Peers& peers = node_.peers;
-  if (std::exchange(failures_seen_, peers.failures()) == peers.failures()) return last_failure_;
+  if (std::exchange(failures_seen_, peers.failures()) == peers.failures()) return;
+  any_failure_ = node_.clocks.awake();
+  const Time before = last_failure_;
   for (SiteId site = 0; site < node_.settings.sites; ++site)
     last_failure_ = std::max(last_failure_, peers.site(site).troubled_since);
   for (const ForwarderRecord& other : *peers.membership()->sites[node_.self.site].forwarders)
     last_failure_ = std::max(last_failure_, peers.find(other.node.id)->troubled_since);
-  return last_failure_;
+  if (last_failure_ - before > kResendsFollowFor + kClientRetriesAfter) first_failure_ = last_failure_;
 }
 
 }  // namespace ff

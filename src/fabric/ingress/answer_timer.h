@@ -35,11 +35,16 @@ class AnswerTimer {
   void release(const Key& key, Answer& answer);
 
   // Whether the client's next SYN would still be in time: nothing has happened that could have lost one.
-  bool may_defer(const Answer& answer);
+  bool may_defer(const Answer& answer) const;
+  // A failure has held up what must be the client's first SYN. TCP's timeout would be three times that wait,
+  // too long for the next failure, whereas a second SYN measures only the path.
+  bool is_better_repeated(const Answer& answer) const;
   // Its client is refused after all, should this forwarder fail before it has answered the next SYN.
   void defer(const Key& key, const Answer& answer);
   // For that next SYN.
   void resume(Answer& answer) const;
+
+  void tick();
 
   // A successor has not seen the SYNs that were deferred.
   void carry(Archive& archive) {
@@ -47,14 +52,16 @@ class AnswerTimer {
   }
 
  private:
-  bool may_be_resend(const Answer& answer);
-  Time last_failure();
+  bool has_seen_all_syns() const;
+  bool may_be_resend(const Answer& answer) const;
   void send_owed(const Peer& agent, const Key& key, uint32_t isn, Time due);
 
   Node& node_;
   const RouteFetch& route_fetch_;
-  Time running_since_;  // On the awake clock, like the next.
-  Time last_failure_{};
+  Time running_since_;  // On the awake clock, like the next three.
+  Time any_failure_{};
+  Time last_failure_{};   // Of a site, or of a forwarder in this one: it may have lost SYNs.
+  Time first_failure_{};  // The first such failure after a calm.
   uint64_t failures_seen_ = 0;
   Time defers_from_ = Time::min();
   NodeId deferred_with_ = NodeId::kNone;

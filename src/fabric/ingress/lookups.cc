@@ -107,7 +107,7 @@ bool Lookups::pass_to_home(const Key& key, const Packet& packet, Time received) 
 void Lookups::on_miss(const Key& key, const Packet& packet, Time received) {
   const bool udp = packet.kind == PacketKind::kUdp;
   if (!udp && !openings_.has(key.flow) && pass_to_home(key, packet, received)) {
-    if (passed_.size() < kMostPassed && !packet.payload.empty() && evidence_in(packet)) {
+    if (passed_.size() < kMostPassed && packet.end_seq() != packet.seq && evidence_in(packet)) {
       passed_.push_back({key, node_.clocks.awake(), received, {packet.bytes.begin(), packet.bytes.end()}});
     }
     return;
@@ -557,7 +557,10 @@ Time Lookups::take_back_unanswered() {
     if (cases_.find(passed.key.flow) != nullptr || cache_.find(passed.key) != nullptr) continue;
     Case* open_case = find_or_open(passed.key);
     if (open_case == nullptr) continue;
-    take(*open_case, parse_packet(passed.packet, Direction::kToServer), passed.received);
+    for (const Passed& kept : passed_) {
+      if (kept.key.flow == passed.key.flow)
+        take(*open_case, parse_packet(kept.packet, Direction::kToServer), kept.received);
+    }
     pursue_unvouched(*open_case);
   }
   return Time::max();

@@ -70,10 +70,19 @@ void Openings::on_copy(Opening& opening) {
 
 void Openings::turn_away_syn(const Key& key, const Answer& answer) {
   const bool may_help = shares_.syns_look_forged() || real_deferrals_.take(node_.now());
-  if (!may_help || !answers_.may_defer(answer) || !first_tries_.add(key, answer.isn, node_.now()))
-    return node_.notifier.refuse(key.flow, answer.isn, msg::Refusal::kBusy);
+  if (!may_help || !answers_.may_defer(answer) || !defer(key, answer))
+    node_.notifier.refuse(key.flow, answer.isn, msg::Refusal::kBusy);
+}
+
+bool Openings::defer(const Key& key, const Answer& answer) {
+  if (!first_tries_.add(key, answer.isn, node_.now())) return false;
   node_.counters.add(Counter::kDeferredSyns);
   answers_.defer(key, answer);
+  return true;
+}
+
+bool Openings::is_better_repeated(const Opening& opening) const {
+  return opening.key.flow.is_tcp() && answers_.is_better_repeated(opening.answer);
 }
 
 void Openings::open_udp(const Key& key, Backlog backlog, bool looked_up, Time since) {
@@ -199,7 +208,7 @@ void Openings::on_proposed(Peer& from, const msg::Proposed& proposed) {
     opening->last_round = true;
     return;
   }
-  if (node_.now() + kOfferWaits >= opening->deadline()) return;
+  if (node_.now() + kOfferWaits >= opening->deadline() || is_better_repeated(*opening)) return;
   opening->offered_to = proposed.host;
   opening->offered_at = proposed.ballot;
   node_.post.send(proposed.collector, msg::Offer{opening->id, from.info.id, proposed.round, proposed.host,
@@ -226,6 +235,12 @@ void Openings::admit(Opening& opening) {
   const msg::Chosen& chosen = *opening.chosen;
   Peer* host = node_.peers.find(chosen.host);
   if (host == nullptr) return openings_.schedule(opening, node_.now() + kAddressWait);
+  if (is_better_repeated(opening)) {
+    if (!node_.peers.alive(*host))
+      return openings_.schedule(opening, std::min(node_.now() + kBeat, opening.answer.due));
+    answers_.release(opening.key, opening.answer);
+    if (defer(opening.key, opening.answer)) return end(opening);
+  }
   // A SYN's refusal would cross the host's answer, and leave the server with a socket in the next SYN's way.
   if (opening.key.flow.is_tcp() && !answers_.make_time_for(*host, opening.key, opening.answer) &&
       opening.admitted_to == NodeId::kNone)
@@ -380,6 +395,7 @@ void Openings::fail(Opening& opening, msg::Refusal why) {
 
 Time Openings::tick() {
   shares_.tick(seats_, votes_);
+  answers_.tick();
   first_tries_.tick(node_.now());
   for (WaitingLine* line : {&tcp_lines_.first, &tcp_lines_.repeated, &udp_lines_.first, &udp_lines_.repeated})
     line->tick(node_.now());

@@ -89,6 +89,8 @@ class Openings {
   void on_copy(Opening& opening);
   WaitingLine& line_for(Protocol protocol, bool repeated);
   bool has_room(const Key& key, bool repeated);
+  bool defer(const Key& key, const Answer& answer);
+  bool is_better_repeated(const Opening& opening) const;
   void turn_away_syn(const Key& key, const Answer& answer);
   void turn_away_udp(const Key& key, Backlog backlog, const Failure& failure);
   Opening& begin(const Key& key, Backlog backlog, const Answer& answer, bool persist);
