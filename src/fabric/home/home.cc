@@ -8,6 +8,7 @@ namespace {
 constexpr Duration kBetweenStamps = 250ms;
 constexpr Duration kHandshakeOverAfter = 3s;
 constexpr size_t kMostReserved = 16384;
+constexpr size_t kMostEarly = 4096;
 
 }  // namespace
 
@@ -37,9 +38,24 @@ void Home::on_propose(Peer& from, const msg::Propose& propose) {
     node_.post.send(from, msg::Deny{propose.id, outcome.rival});
     return node_.post.send(outcome.rival, msg::Query{0, key.flow});
   }
-  if (!agreed || !transfers_.caught_up(key.shard)) return;
+  if (!agreed) return;
+  if (!transfers_.caught_up(key.shard)) {
+    if (early_.size() == kMostEarly) early_.pop_front();
+    return early_.push_back({key.shard, from.info.id, propose});
+  }
   if (!outcome.granted) return node_.post.send(from, msg::Deny{propose.id, NodeId::kNone});
   if (!bars_.has(key.flow) && !depositor_.withholds(key.shard, propose.host)) grant(from, key.shard, propose);
+}
+
+// With no home to spare their rounds wait for this one, and their next try may be far off.
+void Home::answer_early_proposals() {
+  if (std::exchange(standings_seen_, transfers_.changes()) == transfers_.changes()) return;
+  std::erase_if(early_, [&](const Early& early) {
+    Peer* runner = transfers_.caught_up(early.shard) ? node_.peers.find(early.runner) : nullptr;
+    if (runner != nullptr && node_.clocks.ballot() < early.propose.ballot + kDeadline)
+      on_propose(*runner, early.propose);
+    return !transfers_.in_progress(early.shard) || runner != nullptr;
+  });
 }
 
 void Home::grant(Peer& runner, ShardId shard, const msg::Propose& propose) {
@@ -211,6 +227,7 @@ void Home::tick() {
 
 Time Home::repair() {
   seats_.tick();
+  answer_early_proposals();
   return std::min(
       {transfers_.tick(), route_fetch_.tick(),
        pages_.run([this](SiteId, const msg::Copy& copy, msg::Page& whole) { return list(copy, whole); }),

@@ -52,6 +52,13 @@ class Home {
   }
 
  private:
+  struct Early {  // A proposal that came while its shard was catching up.
+    ShardId shard;
+    NodeId runner;
+    msg::Propose propose;
+  };
+
+  void answer_early_proposals();
   void grant(Peer& runner, ShardId shard, const msg::Propose& propose);
   void stamp(Peer& forwarder, Ballot ballot);
   void pass_on_fetched(Peer& ingress, const Key& key);
@@ -72,6 +79,8 @@ class Home {
   Auditor auditor_;
   RouteWaiters waiters_{node_};
   Bars bars_{node_};
+  std::deque<Early> early_;
+  uint64_t standings_seen_ = 0;
   bool overflowed_ = false;  // It has had no room for a vote that other homes may have.
   bool cut_off_ = false;
   // After a long pause, or a time alone, its seats may have moved. So its answers count for no quorum until

@@ -59,7 +59,9 @@ bool AnswerTimer::has_seen_all_syns() const {
   return node_.now() >= defers_from_ && node_.clocks.since_pause() >= kResendsFollowFor;
 }
 
-bool AnswerTimer::may_defer(const Answer& answer) const { return has_seen_all_syns() && !may_be_resend(answer); }
+bool AnswerTimer::may_defer(const Answer& answer) const {
+  return has_seen_all_syns() && !may_be_resend(answer);
+}
 
 bool AnswerTimer::is_better_repeated(const Answer& answer) const {
   const Duration waited = node_.now() - answer.received;

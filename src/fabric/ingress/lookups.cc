@@ -108,7 +108,11 @@ void Lookups::on_miss(const Key& key, const Packet& packet, Time received) {
   const bool udp = packet.kind == PacketKind::kUdp;
   if (!udp && !openings_.has(key.flow) && pass_to_home(key, packet, received)) {
     if (passed_.size() < kMostPassed && packet.end_seq() != packet.seq && evidence_in(packet)) {
-      passed_.push_back({key, node_.clocks.awake(), received, {packet.bytes.begin(), packet.bytes.end()}});
+      passed_.push_back({key,
+                         node_.clocks.awake(),
+                         received,
+                         on_fabrics_clock(node_, received),
+                         {packet.bytes.begin(), packet.bytes.end()}});
     }
     return;
   }
@@ -130,6 +134,7 @@ void Lookups::on_miss(const Key& key, const Packet& packet, Time received) {
 
 void Lookups::on_returned(Peer& from, const Key& key, const Packet& packet, Time received,
                           const msg::Returned& returned) {
+  forget_passed(key, returned.received);
   Case* open_case = find_or_open(key);
   if (open_case == nullptr) return;
   std::ranges::for_each(returned.hint.votes, [&](const Route& vote) { open_case->name(vote); });
@@ -317,6 +322,7 @@ void Lookups::on_verified(Peer& from, const msg::Verified& verified) {
   if (is_too_old(node_, verified.received)) return;
   node_.ask_about(verified.route.host, from);
   const Key key = node_.hasher.key(verified.flow);
+  forget_passed(key, verified.received);
   const CachedRoute* cached = cache_.find(key);
   if (cached == nullptr || Route{cached->host, cached->hold} != verified.route)
     cache_.put(key, verified.route);
@@ -545,7 +551,13 @@ void Lookups::recheck_waiting() {
   waiting_.clear();
 }
 
-// The route would be here by then, so a forwarder on the way may have failed. The client's next try may be
+// A packet's own answer counts, and not its tuple's route: a later packet may have been lost all the same.
+void Lookups::forget_passed(const Key& key, Ballot received) {
+  std::erase_if(
+      passed_, [&](const Passed& passed) { return passed.key.hash == key.hash && passed.stamp <= received; });
+}
+
+// The answer would be here by then, so a forwarder on the way may have failed. The client's next try may be
 // too late for the promise.
 Time Lookups::take_back_unanswered() {
   const Duration patience = patience_for(node_.peers.longest_round_trip() + 2 * hint_takes_);
@@ -554,14 +566,11 @@ Time Lookups::take_back_unanswered() {
     const Duration waited = node_.clocks.awake() - passed.at;
     if (waited < patience) return node_.now() + patience - waited;
     if (node_.now() - passed.received >= kDeadline) continue;  // This process has been paused.
-    if (cases_.find(passed.key.flow) != nullptr || cache_.find(passed.key) != nullptr) continue;
     Case* open_case = find_or_open(passed.key);
     if (open_case == nullptr) continue;
-    for (const Passed& kept : passed_) {
-      if (kept.key.flow == passed.key.flow)
-        take(*open_case, parse_packet(kept.packet, Direction::kToServer), kept.received);
-    }
-    pursue_unvouched(*open_case);
+    take(*open_case, parse_packet(passed.packet, Direction::kToServer), passed.received);
+    if (!follow_cached_route(*open_case))
+      open_case->is_wide() ? advance(*open_case) : pursue_unvouched(*open_case);
   }
   return Time::max();
 }

@@ -44,6 +44,7 @@ class Lookups {
     Key key;
     Time at;  // On the awake clock.
     Time received;
+    Ballot stamp;  // The same on the fabric's clock, as its answer quotes it.
     std::vector<uint8_t> packet;
   };
 
@@ -84,6 +85,7 @@ class Lookups {
   void close(Case& open_case, Counter backlog_cause);
 
   void recheck_waiting();
+  void forget_passed(const Key& key, Ballot received);
   Time take_back_unanswered();
 
   Node& node_;
