@@ -1,0 +1,51 @@
+# Why young connections are late on long links
+
+## The problem
+
+In every run on Kestrel's links, one or two moved connections in 1,000 were over 1 s late, with forwarders half idle. We had blamed the first timeout: Linux makes it
+three times the handshake, and the handshake includes our wait for votes. That was a guess, and it was wrong by itself. The longest handshake from the lost site is 290 ms, and three of those fit in the second.
+
+## One connection, packet by packet
+
+Its handshake took 235 ms, so its timeout is 705 ms. Times are from the site's loss.
+
+| ms | |
+|---|---|
+| 116 | It writes. The router still sends that to the dead site. |
+| 749 | It writes again. This arrives, and the server answers with a SACK. |
+| 824 | The timer fires, and Linux sends a tail loss probe. That repeats the *newest* segment, and starts the timer again. |
+| 951 | The SACK comes. It is for a segment that was repeated under a round trip ago, so Linux learns nothing from it. |
+| 1,530 | The second timeout. Only now is the lost segment sent again. |
+
+We traced 25 late connections. All had a second segment outstanding when the timer fired, and most followed this pattern. It needs a young connection, since the timeout falls with each round trip.
+
+## How much is ours
+
+`experiments/young_moves.toml` at `--scale 0.002` moves 43,000 connections. `experiments/perfect_fabric` plays it through the tests' stand-in, which has no votes and no delay.
+The product ran it with 14 forwarders and 12 hosts. Each cell has three seeds: connections over 1 s late, excused or not, and the worst delay.
+
+| Clients | A perfect fabric | The product |
+|---|---|---|
+| With Linux's probe | 17, 16, 19; 1,623 ms | 55, 46, 49; 1,754 ms |
+| `loss_probe = false`: the same first timeout, and then a plain resend | 0, 0, 0; 892 ms | 0, 0, 0; 963 ms |
+
+So a third of these misses would happen behind any balancer that only steers packets. The rest are ours: two timeouts are six handshakes, which pass the second from 167 ms on, and our votes put more connections above that.
+
+## Options
+
+None was built. The times are calculated.
+
+| Option | Why not |
+|---|---|
+| A nudge | An ICMP error undoes a back-off, and a probe is none. The traces show the errors arrive and do nothing. |
+| The gate holds the SACK back until Linux would believe it | The lost segment then comes after four handshakes and the new way: in time only for handshakes under 235 ms, which is about half of the cases. The gate must also guess the client's timer. |
+| The agent closes the client's window, so that the probe repeats the lost segment | It stalls every young connection that moved, hundreds for each one saved, and forges the server's word. |
+| The ingress forges the SACK at once | It does not know what the server has, and a wrong SACK loses bytes. |
+| Quorums of three sites in six | From the lost site, the third grant comes 0 to 44 ms before the fourth. |
+| The gate answers the SYN before the votes are in | That is a SYN proxy. It must shift every sequence number, and resets an open client when the round fails. |
+| A first vote in two sites only, with a leader for each shard | It would remove nearly all of the wait. But a new leader must then read all five other sites, so a second failure refuses a third of new connections for minutes. |
+
+## Choice
+
+The product is unchanged, and the guarantees state the limit. The lab's clients keep the probe by default, because real ones have it, and these misses count as violations.
+The large runs are given both ways, since only the runs without the probe show whether the *load* makes anybody late.
