@@ -41,7 +41,7 @@ None was built. The times are calculated.
 | The gate holds the SACK back until Linux would believe it | The lost segment then comes after four handshakes and the new way: in time only for handshakes under 235 ms, which is about half of the cases. The gate must also guess the client's timer. |
 | The agent closes the client's window, so that the probe repeats the lost segment | It stalls every young connection that moved, hundreds for each one saved, and forges the server's word. |
 | The ingress forges the SACK at once | It does not know what the server has, and a wrong SACK loses bytes. |
-| Quorums of three sites in six | From the lost site, the third grant comes 0 to 44 ms before the fourth. |
+| Quorums of three sites in six | From the lost site, the third grant comes only 2 to 61 ms before the fourth. |
 | The gate answers the SYN before the votes are in | That is a SYN proxy. It must shift every sequence number, and resets an open client when the round fails. |
 | A first vote in two sites only, with a leader for each shard | It would remove nearly all of the wait. But a new leader must then read all five other sites, so a second failure refuses a third of new connections for minutes. |
 
