@@ -158,6 +158,7 @@ void read_details(const TomlValue& table, int sites, Event& event) {
     case Action::kFlood:
       event.kind = static_cast<FloodKind>(table["kind"].choice({"syn", "ack", "garbage"}));
       event.per_s = table["per_s"].number(0, kMaxRatePerS);
+      event.twice = table["twice"].flag(false);
       break;
     default:
       break;

@@ -146,6 +146,7 @@ struct Event {
   uint32_t weight = 100;
   double by_ms = 0;
   FloodKind kind = FloodKind::kSyn;
+  bool twice = false;  // Each packet of the flood comes again after a second.
   double per_s = 0;
 
   bool operator==(const Event&) const = default;

@@ -17,26 +17,34 @@ uint64_t Floods::advance(const World& world, Time now) {
     const double seconds = to_ms(std::min(now, faults[i].end) - faults[i].at) / 1000;
     for (; static_cast<double>(rounds_[i]) < seconds * event.per_s / plan_.client_workers; ++rounds_[i]) {
       for (int site = 0; site < world.record.sites(); ++site) {
-        if ((event.site == kAll || event.site == site) && send(world, event.kind, site, now)) ++sent;
+        if ((event.site == kAll || event.site == site) && send(world, event, site, now)) ++sent;
       }
     }
+  }
+  for (; !repeats_.empty() && repeats_.front().first <= now; repeats_.pop_front(), ++sent) {
+    const Transit& first = repeats_.front().second;
+    carry(world, {first.message, now + kMostForesight, first.forwarder}, now);
   }
   return sent;
 }
 
-bool Floods::send(const World& world, FloodKind kind, int site, Time now) {
+bool Floods::send(const World& world, const Event& flood, int site, Time now) {
   const uint64_t bits = dice_.bits();
   const Tuple tuple{.address = kFirstFlooder + static_cast<uint32_t>(bits % kFlooderAddresses),
                     .port = static_cast<uint16_t>(bits >> 32 | 0x400),
                     .is_v6 = !plan_.groups.empty() && plan_.scenario.traffic.front().ip == 6};
   const std::optional<uint32_t> forwarder = world.routes.choose_in(site, tuple.address, tuple.key(), now);
   if (!forwarder) return false;
-  const Transit transit{make(kind, tuple), now + kMostForesight, *forwarder};
-  if (!outlet_.carry(transit, now)) {
-    outlet_.send(world.routes.forwarder(*forwarder).players, 0,
-                 encode_for_forwarder(transit.message, dice_, buffer_));
-  }
+  const Transit transit{make(flood.kind, tuple), now + kMostForesight, *forwarder};
+  carry(world, transit, now);
+  if (flood.twice) repeats_.emplace_back(now + 1s, transit);
   return true;
+}
+
+void Floods::carry(const World& world, const Transit& transit, Time now) {
+  if (outlet_.carry(transit, now)) return;
+  outlet_.send(world.routes.forwarder(transit.forwarder).players, 0,
+               encode_for_forwarder(transit.message, dice_, buffer_));
 }
 
 Message Floods::make(FloodKind kind, Tuple tuple) {

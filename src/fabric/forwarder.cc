@@ -83,7 +83,10 @@ struct Forwarder::Parts {
     if (!ingress.lost().take(from, moved)) ingress.moved().on_moved(from, moved);
   }
   void on(Peer& from, const msg::Returned& returned) { ingress.on_returned(from, returned); }
-  void on(Peer& from, const msg::Verified& verified) { ingress.lookups().on_verified(from, verified); }
+  void on(Peer& from, const msg::Verified& verified) {
+    ingress.lookups().on_verified(from, verified);
+    ingress.openings().note_real_client(verified.flow);
+  }
   void on(Peer& /*from*/, const msg::Found& found) { ingress.lookups().on_found(found); }
   void on(Peer& from, const msg::Votes& votes) { ingress.lookups().on_votes(from, votes); }
   void on(Peer& from, const msg::Brief& brief) { ingress.lost().on_brief(from, brief); }

@@ -1,6 +1,7 @@
 // Forged first packets get only a share of the tables, and real clients still connect within 2 s.
 #include <gtest/gtest.h>
 
+#include "fabric/ingress/familiar_networks.h"
 #include "tests/fabric/wired_fabric.h"
 
 namespace ff {
@@ -103,6 +104,32 @@ TEST_F(Flood, ThatRepeatsItsPacketsTakesUnderHalfAndLeavesRoomForTheOtherProtoco
   flood(Protocol::kUdp, 3s, 4);
   EXPECT_NEAR(votes(), kMaxFlows * 0.45, kMaxFlows / 20.0);
   EXPECT_TRUE(connects(player_, 50ms));
+}
+
+TEST_F(Flood, ThatRepeatsItsSynsLetsInTheNeighbourOfARealClientAtItsFirstSynAndNoStranger) {
+  ASSERT_TRUE(connects(player_, 1s));
+  flood(Protocol::kTcp, 3s, 60);
+  Flow neighbour = player_;
+  neighbour.client.address = IpAddress::v4(player_.client.address.low32() ^ 0x4242);
+  Flow stranger = player_;
+  stranger.client.address = IpAddress::v4(player_.client.address.low32() ^ 0x10000);
+  for (const Flow& flow : {stranger, neighbour}) fabric_.from_player(1, syn(flow));
+  fabric_.run_for(40ms);
+  const std::vector<Flow> served = serve();
+  EXPECT_EQ(std::ranges::count(served, neighbour), 1);
+  EXPECT_EQ(std::ranges::count(served, stranger), 0);
+}
+
+TEST(FamiliarNetworks, AreForgottenWhenNoClientHasComeForTwoPeriods) {
+  const IpAddress client = *IpAddress::parse("2001:db8:1::1");
+  FamiliarNetworks networks;
+  networks.tick(Time{} + 1h);
+  networks.add(client);
+  networks.tick(Time{} + 1h + 10min);
+  EXPECT_TRUE(networks.has(*IpAddress::parse("2001:db8:ffff::2")));
+  EXPECT_FALSE(networks.has(*IpAddress::parse("2001:db9:1::1")));
+  networks.tick(Time{} + 1h + 20min);
+  EXPECT_FALSE(networks.has(client));
 }
 
 TEST_F(Flood, ABlindAckConfirmsNothing) {

@@ -25,20 +25,32 @@ Openings::Openings(const IngressParts& parts, Home& home, HandBack hand_back)
       votes_(home.votes()),
       budget_(parts.budget),
       hand_back_(std::move(hand_back)),
-      tcp_lines_{WaitingLine(kLineRoom), WaitingLine(kLineRoom)},
-      udp_lines_{WaitingLine(kFirstUdpLineRoom), WaitingLine(kLineRoom)},
+      lines_{Lines{WaitingLine(kLineRoom), WaitingLine(kLineRoom)},
+             Lines{WaitingLine(kLineRoom), WaitingLine(kLineRoom)},
+             Lines{WaitingLine(kFirstUdpLineRoom), WaitingLine(kLineRoom)}},
       shares_(parts.node),
       answers_(parts.node, home.route_fetch()) {}
 
-WaitingLine& Openings::line_for(Protocol protocol, bool repeated) {
-  Lines& lines = protocol == Protocol::kTcp ? tcp_lines_ : udp_lines_;
+Openings::Kind Openings::kind_of(const Flow& flow) const {
+  if (!flow.is_tcp()) return kUdp;
+  return familiar_.has(flow.client.address) ? kFamiliarTcp : kOtherTcp;
+}
+
+// A UDP flow's reply can be forged blindly.
+void Openings::note_real_client(const Flow& flow) {
+  if (flow.is_tcp()) familiar_.add(flow.client.address);
+}
+
+WaitingLine& Openings::line_for(const Flow& flow, bool repeated) {
+  Lines& lines = lines_[kind_of(flow)];
   return repeated ? lines.repeated : lines.first;
 }
 
 bool Openings::has_room(const Key& key, bool repeated) {
-  const WaitingLine& line = line_for(key.flow.protocol, repeated);
+  const WaitingLine& line = line_for(key.flow, repeated);
   // In a flood the wait would be mostly in vain, and a client takes its timeout from its handshake's length.
-  if (key.flow.is_tcp() && !repeated && !line.empty() && shares_.out_of_credit()) return false;
+  const Kind kind = kind_of(key.flow);
+  if (kind != kUdp && !repeated && !line.empty() && shares_.out_of_credit(kind == kFamiliarTcp)) return false;
   return openings_.size() < kMaxOpenings && line.has_room();
 }
 
@@ -129,7 +141,7 @@ Openings::Opening& Openings::begin(const Key& key, Backlog backlog, const Answer
   opening.answer = answer;
   opening.backlog = std::move(backlog);
   opening.persist = persist;
-  WaitingLine& line = line_for(key.flow.protocol, answer.repeated);
+  WaitingLine& line = line_for(key.flow, answer.repeated);
   if (line.empty() && start(opening)) return opening;
   opening.waiting = true;
   line.join(opening.id);
@@ -138,7 +150,7 @@ Openings::Opening& Openings::begin(const Key& key, Backlog backlog, const Answer
 }
 
 void Openings::note_repeat(Opening& opening) {
-  WaitingLine& line = line_for(opening.key.flow.protocol, true);
+  WaitingLine& line = line_for(opening.key.flow, true);
   if (opening.answer.repeated || (opening.waiting && !line.has_room())) return;
   opening.answer.repeated = true;
   if (opening.waiting) line.join(opening.id);
@@ -153,8 +165,9 @@ bool Openings::has_time() const {
 bool Openings::start(Opening& opening) {
   if (!has_time()) return false;
   const Key& key = opening.key;
-  opening.share =
-      shares_.take(key.flow.protocol, opening.answer.repeated, !answers_.may_defer(opening.answer));
+  opening.share = shares_.take(key.flow.protocol, {.repeated = opening.answer.repeated,
+                                                   .last_chance = !answers_.may_defer(opening.answer),
+                                                   .familiar = kind_of(key.flow) == kFamiliarTcp});
   if (opening.share == Share::kNone) return false;
   opening.waiting = false;
   opening.started = node_.now();
@@ -162,7 +175,7 @@ bool Openings::start(Opening& opening) {
   if (!key.flow.is_tcp() && node_.now() - opening.answer.received < kLongestVoteDelay)
     opening.pass_at = node_.now() + node_.peers.quorum_round_trip() + kLongestVoteDelay;
   if (running_++ == 0) answered_up_to_ = node_.now();
-  line_for(key.flow.protocol, opening.answer.repeated).count_served();
+  line_for(key.flow, opening.answer.repeated).count_served();
   const bool home_lives = seats_.alive(key.shard, node_.self.site);
   ask_for_round(opening, home_lives ? seats_.holder(key.shard, node_.self.site) : node_.self.id);
   return true;
@@ -179,11 +192,9 @@ bool Openings::start_next(WaitingLine& line) {
 Time Openings::start_some() {
   for (size_t started = 0; started < kStartsPerTick;) {
     const size_t before = started;
-    for (Lines* lines : {&tcp_lines_, &udp_lines_})
-      started += start_next(lines->repeated) || start_next(lines->first) ? 1 : 0;
+    for (Lines& lines : lines_) started += start_next(lines.repeated) || start_next(lines.first) ? 1 : 0;
     if (started > before) continue;
-    const auto idle = [](const Lines& lines) { return lines.first.empty() && lines.repeated.empty(); };
-    return idle(tcp_lines_) && idle(udp_lines_) ? Time::max() : node_.now() + 1ms;
+    return std::ranges::all_of(lines_, &Lines::empty) ? Time::max() : node_.now() + 1ms;
   }
   return node_.now();
 }
@@ -369,6 +380,7 @@ void Openings::on_no_place(uint64_t id) {
 }
 
 void Openings::on_confirmed(const Key& key) {
+  note_real_client(key.flow);
   if (CachedRoute* cached = cache_.find(key))
     shares_.give_back(key.flow.protocol, std::exchange(cached->share, Share::kNone), true);
 }
@@ -376,7 +388,7 @@ void Openings::on_confirmed(const Key& key) {
 void Openings::fail(Opening& opening, msg::Refusal why) {
   const bool got_no_turn = opening.waiting || opening.no_place;
   // A round that began late, or among others that must wait, has run out of time for the same reason.
-  const bool crowded = node_.load.lately_behind() || !tcp_lines_.first.empty() ||
+  const bool crowded = node_.load.lately_behind() || !line_for(opening.key.flow, false).empty() ||
                        opening.started - opening.answer.received > kBeat;
   if (got_no_turn || (why == msg::Refusal::kTimeout && opening.key.flow.is_tcp() && crowded))
     why = msg::Refusal::kBusy;
@@ -397,15 +409,19 @@ Time Openings::tick() {
   shares_.tick(seats_, votes_);
   answers_.tick();
   first_tries_.tick(node_.now());
-  for (WaitingLine* line : {&tcp_lines_.first, &tcp_lines_.repeated, &udp_lines_.first, &udp_lines_.repeated})
-    line->tick(node_.now());
+  familiar_.tick(node_.now());
+  for (Lines& lines : lines_) {
+    lines.first.tick(node_.now());
+    lines.repeated.tick(node_.now());
+  }
   const Time starts_due = std::min({start_some(), check_last_tries(), second_copies_.tick()});
   return std::min(starts_due, openings_.run(node_.now(), [this](Opening& opening) { on_timer(opening); }));
 }
 
 // The shares begin afresh, as does the cache that knows who has a place in them.
 void Openings::carry(Archive& archive) {
-  archive(tcp_lines_.first, tcp_lines_.repeated, udp_lines_.first, udp_lines_.repeated, answers_, running_);
+  for (Lines& lines : lines_) lines.carry(archive);
+  archive(answers_, running_);
   openings_.carry(archive, [&](Opening& opening) {
     opening.backlog.carry(archive, budget_);
     archive(opening.waiting, opening.answer, opening.persist, opening.last_round, opening.copy_waiting,

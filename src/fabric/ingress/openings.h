@@ -2,7 +2,7 @@
 // it.
 //
 // It starts when the forwarder has time for it and the tables have a place. If not, as in a flood or an
-// overload, clients that have sent their first packet again go first. A first SYN that gets no turn is
+// overload, familiar networks have their own turns, and repeats go first. A first SYN that gets no turn is
 // deferred: it draws no answer, since any but the server's own would mislead a NAT or firewall on the way.
 // That would only double a lasting overload of real clients, who are refused like all the others.
 #pragma once
@@ -12,6 +12,7 @@
 #include "fabric/home/collector.h"
 #include "fabric/home/home.h"
 #include "fabric/ingress/answer_timer.h"
+#include "fabric/ingress/familiar_networks.h"
 #include "fabric/ingress/first_tries.h"
 #include "fabric/ingress/parts.h"
 #include "fabric/ingress/second_copies.h"
@@ -52,6 +53,8 @@ class Openings {
   void on_admitted(uint64_t id, Route route);
   void on_no_place(uint64_t id);
   void on_confirmed(const Key& key);
+  // Its client has shown that it hears its server.
+  void note_real_client(const Flow& flow);
 
   SecondCopies& second_copies() { return second_copies_; }
   bool wants_repeats() const { return first_tries_.in_use(node_.now()); }
@@ -80,14 +83,19 @@ class Openings {
     Time deadline() const { return answer.received + kDeadline; }  // Rule 2.
   };
 
-  // One protocol's.
+  // Each kind of client has its own, and they are served in turn.
+  enum Kind : uint8_t { kFamiliarTcp, kOtherTcp, kUdp, kKinds };
   struct Lines {
     WaitingLine first;
     WaitingLine repeated;
+
+    bool empty() const { return first.empty() && repeated.empty(); }
+    void carry(Archive& archive) { archive(first, repeated); }
   };
 
   void on_copy(Opening& opening);
-  WaitingLine& line_for(Protocol protocol, bool repeated);
+  Kind kind_of(const Flow& flow) const;
+  WaitingLine& line_for(const Flow& flow, bool repeated);
   bool has_room(const Key& key, bool repeated);
   bool defer(const Key& key, const Answer& answer);
   bool is_better_repeated(const Opening& opening) const;
@@ -127,8 +135,8 @@ class Openings {
     Time due{};
   };
   std::deque<LastTry> last_tries_;
-  Lines tcp_lines_;
-  Lines udp_lines_;
+  FamiliarNetworks familiar_;
+  std::array<Lines, kKinds> lines_;
   UnconfirmedShares shares_;
   FirstTries first_tries_;
   Allowance real_deferrals_{1'000, 4'000};  // As many as a line takes when they come back.

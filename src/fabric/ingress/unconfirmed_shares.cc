@@ -17,17 +17,19 @@ void UnconfirmedShares::Places::refill(double room, double share, double part_of
   credit = std::min(credit + kCreditPerSecond * kBeat / 1s, kMostCredit);
 }
 
-Share UnconfirmedShares::take(Protocol protocol, bool repeated, bool last_chance) {
+Share UnconfirmedShares::take(Protocol protocol, Client client) {
+  const auto [repeated, last_chance, familiar] = client;
+  Allowance& last_chances = familiar ? last_chances_ : strangers_last_chances_;
   for (const Share share : {Share::kRepeaters, Share::kCommon}) {
     Places& from = places(protocol, share);
     const bool reserved = share == Share::kRepeaters && !repeated;
     // A last chance may be a repeat, for all we know.
     const bool borrows = last_chance && protocol == Protocol::kTcp &&
                          places(protocol, Share::kCommon).full() && from.used < from.limit / 2;
-    if ((reserved && !borrows) || from.full()) continue;
-    if (from.credit >= 1) {
+    if ((reserved && !borrows) || from.full(familiar)) continue;
+    if (from.has_credit(familiar)) {
       --from.credit;
-    } else if (protocol == Protocol::kTcp && !(last_chance && last_chances_.take(node_.now()))) {
+    } else if (protocol == Protocol::kTcp && !(last_chance && last_chances.take(node_.now()))) {
       continue;
     }
     ++from.used;

@@ -2,6 +2,7 @@
 // may evict it, so an ingress limits how many it opens: to its part of a share of the room that the tables
 // have left. A confirmed flow gives its place back, and the others' come back as slowly as those flows end.
 // TCP and UDP have separate shares, and each keeps one for clients that have sent their first packet again.
+// A client from a familiar network may overdraw the limits a little, so strangers cannot use up its part.
 #pragma once
 
 #include "fabric/home/seats.h"
@@ -16,16 +17,23 @@ class UnconfirmedShares {
  public:
   explicit UnconfirmedShares(const Node& node) : node_(node) {}
 
-  // kNone if there is no place. `last_chance`: the client is refused if it gets none.
-  Share take(Protocol protocol, bool repeated, bool last_chance);
+  struct Client {
+    bool repeated = false;
+    bool last_chance = false;  // It is refused if it gets no place.
+    bool familiar = false;
+  };
+
+  // kNone if there is no place.
+  Share take(Protocol protocol, Client client);
   void give_back(Protocol protocol, Share share, bool confirmed);
   // The places are running out, or most of the SYNs that get one go unconfirmed.
   bool syns_look_forged();
-  bool out_of_credit() { return places(Protocol::kTcp, Share::kCommon).credit < 1; }
+  bool out_of_credit(bool familiar) { return !places(Protocol::kTcp, Share::kCommon).has_credit(familiar); }
   void tick(const Seats& seats, const Votes& votes);
 
  private:
   static constexpr double kMostCredit = 16384;
+  static constexpr double kOverdraft = 1.0 / 4;
 
   struct Places {
     double limit = std::numeric_limits<uint32_t>::max();  // Until the first tick.
@@ -34,7 +42,8 @@ class UnconfirmedShares {
     // trickle however large the tables are. Real ones earn more than they take.
     double credit = kMostCredit;
 
-    bool full() const { return used + 1 > limit; }
+    bool full(bool familiar = false) const { return used + 1 > limit * (familiar ? 1 + kOverdraft : 1); }
+    bool has_credit(bool familiar) const { return credit >= (familiar ? -kOverdraft * kMostCredit : 1); }
     void refill(double room, double share, double part_of_lifetime);
   };
 
@@ -45,8 +54,9 @@ class UnconfirmedShares {
 
   const Node& node_;
   std::array<std::array<Places, 2>, 2> places_;
-  Allowance last_chances_{20'000, 20'000};  // Beyond the credit.
-  double syns_taken_ = 0;                   // Lately, like the next.
+  Allowance last_chances_{20'000, 20'000};  // Beyond the credit, like the next.
+  Allowance strangers_last_chances_{2'000, 4'000};
+  double syns_taken_ = 0;  // Lately, like the next.
   double syns_confirmed_ = 0;
   size_t own_seats_ = 0;
   uint64_t seat_changes_seen_ = 0;

@@ -1,0 +1,36 @@
+// The networks from which real TCP clients have lately come to this ingress. A flood's addresses are mostly
+// others. It only decides who goes first, so a sender that forges these addresses gains what any client has.
+#pragma once
+
+#include <bitset>
+
+#include "hashing/mix.h"
+#include "packet/address.h"
+#include "table/pacing.h"
+
+namespace ff {
+
+class FamiliarNetworks {
+ public:
+  void add(const IpAddress& client) {
+    const uint16_t network = network_of(client);
+    lately_[network] = remembered_[network] = true;
+  }
+  bool has(const IpAddress& client) const { return remembered_[network_of(client)]; }
+
+  void tick(Time now) {
+    if (period_.due(now)) remembered_ = std::exchange(lately_, {});
+  }
+
+ private:
+  // An IPv4 /16 or an IPv6 /32. One forwarder of many sees too few clients to learn smaller ones.
+  static uint16_t network_of(const IpAddress& client) {
+    return client.is_v4() ? client.low32() >> 16 : remix(load_be<uint32_t>(client.bytes.data()));
+  }
+
+  std::bitset<size_t{1} << 16> lately_;  // In this period.
+  std::bitset<size_t{1} << 16> remembered_;
+  Periodic period_{10min};
+};
+
+}  // namespace ff
