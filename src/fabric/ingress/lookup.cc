@@ -38,7 +38,7 @@ void Lookup::go_wide(Node& node, Seats& seats, bool bars, msg::Numbers numbers) 
   barred_until_ = {};
   if (bars) {
     // A bar also holds up the client's next try, so it is short unless the last one ended too soon.
-    const Duration length = patience_for(node.peers.longest_round_trip()) * ++bars_raised_;
+    const Duration length = answers_take(node) * ++bars_raised_;
     barred_until_ = node.now() + std::min(length, kLongestBar);
   }
   epoch_ = seats.epoch(key.shard);
@@ -48,6 +48,17 @@ void Lookup::go_wide(Node& node, Seats& seats, bool bars, msg::Numbers numbers) 
   patience_ = patience_for(node.peers.quorum_round_trip());
   for (Named& named : named_) named = {named.route};
   read_homes(node, seats);
+}
+
+// A named host may be heard again before its site is.
+Duration Lookup::answers_take(const Node& node) const {
+  Duration longest = node.peers.longest_round_trip();
+  for (const Named& named : named_) {
+    const Peer* host = node.peers.find(named.route.host);
+    if (host != nullptr && node.peers.health(*host) != Health::kDead)
+      longest = std::max(longest, node.peers.round_trip(*host));
+  }
+  return patience_for(longest);
 }
 
 uint16_t Lookup::bar_ms(const Node& node) const {

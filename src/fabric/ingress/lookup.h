@@ -73,6 +73,7 @@ class Lookup : public PendingItem {
   // All but what the client has shown.
   Facts facts(const Node& node) const;
 
+  Duration answers_take(const Node& node) const;
   // How long it can rest if no message comes.
   Duration rest(const Node& node) const;
 

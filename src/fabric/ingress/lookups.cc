@@ -35,8 +35,7 @@ Duration oldest_for_round(const Node& node) {
 // A new flow's answer is due before it could be looked up, and then be opened or looked up again with a bar.
 bool is_short_of_time(const Node& node, const Case& open_case) {
   if (!open_case.attempt || open_case.has_route()) return false;
-  const Duration needed = 3 * patience_for(node.peers.longest_round_trip());
-  return node.now() - open_case.attempt->since + needed >= kLatestEndingAfter;
+  return node.now() - open_case.attempt->since + 3 * open_case.answers_take(node) >= kLatestEndingAfter;
 }
 
 // Nobody resends a UDP packet, so it is better kept for the end of a cut than sent into it.
@@ -376,7 +375,9 @@ void Lookups::count_earlier_try(Case& open_case) const {
   if (since - *tried_at < kRefuseFlowAfter || since - *tried_at > kClientRetriesWithin) return;
   since = *tried_at;
   const std::optional<Silence> silence = open_case.silence(node_);
-  if (silence && node_.now() - since <= silence->outage()) open_case.stay.see_earlier(since);
+  // The other site's clock may be a trip ahead of ours.
+  if (silence && node_.now() - since + silence->one_way <= silence->outage())
+    open_case.stay.see_earlier(since);
 }
 
 Facts Lookups::facts_of(const Case& open_case) const {
@@ -425,7 +426,8 @@ void Lookups::retry(Case& open_case) {
   open_case.backlog.drop_expired(node_);
   if (!open_case.is_wide()) return open_case.has_route() ? pursue(open_case) : pursue_unvouched(open_case);
   if (!open_case.quorum_answered(node_))
-    open_case.is_outdated(node_, seats_) ? go_wide(open_case) : open_case.read_again(node_, seats_);
+    open_case.is_outdated(node_, seats_) ? go_wide(open_case, /*bars=*/is_short_of_time(node_, open_case))
+                                         : open_case.read_again(node_, seats_);
   advance(open_case);
 }
 
