@@ -79,6 +79,7 @@ void Hosts::answer(const Opened& opened, Send send) {
   begin_datagram(writer, host->address);
   for (const msg::Query& query : std::exchange(queries_, {}))
     msg::write(writer, msg::Mine{query.id, query.flow, route_of(query.flow).hold, query.asker});
+  for (const msg::DepositKept& receipt : std::exchange(receipts_, {})) msg::write(writer, receipt);
   // The rig has one path, so every port is as good as any.
   if (const auto used = std::exchange(ports_used_, std::nullopt))
     msg::write(writer, msg::PortsHeard{used->ports, used->ports});
@@ -121,6 +122,8 @@ void Hosts::check(Bytes datagram, Tally& tally, Send send) {
       } else {
         ++tally.wrong;
       }
+    } else if constexpr (std::is_same_v<Message, msg::Deposit>) {
+      if (message.page.last == UINT32_MAX) receipts_.push_back({message.page.id, message.page.shard});
     } else if constexpr (std::is_same_v<Message, msg::Data>) {
       check_packet(parse_packet(message.packet, Direction::kToServer), {opened->header.to, message.hold},
                    tally);
@@ -130,7 +133,7 @@ void Hosts::check(Bytes datagram, Tally& tally, Send send) {
   };
   if (opened == nullptr || !msg::read_all(opened->body, check_message)) ++tally.wrong;
   if (tally.packets > packets_before) ++tally.datagrams;
-  if (opened != nullptr && (opened->header.ping != 0 || !queries_.empty())) answer(*opened, send);
+  if (opened != nullptr && (opened->header.ping != 0 || !queries_.empty() || !receipts_.empty())) answer(*opened, send);
 }
 
 }  // namespace ff::bench

@@ -53,7 +53,7 @@ class Hosts {
   // Gives `home` the routes of the flows numbered from `first` up to `end`.
   void announce(const NodeInfo& home, uint32_t first, uint32_t end, Send send);
 
-  // It also answers the datagram's ping and its questions.
+  // It also answers the datagram's ping, questions and deposits.
   void check(Bytes datagram, Tally& tally, Send send);
   // The first step of check(), which costs what sealing the datagram did.
   bool authentic(Bytes datagram) { return std::holds_alternative<Opened>(sealer_.open(datagram)); }
@@ -74,6 +74,7 @@ class Hosts {
   Sealer sealer_;
   TunnelTokens tokens_;
   std::vector<msg::Query> queries_;  // Of the datagram that is being checked.
+  std::vector<msg::DepositKept> receipts_;  // A home would send its deposits for ever without them.
   std::optional<msg::PortsUsed> ports_used_;
   absl::flat_hash_map<std::tuple<NodeId, NodeId, Channel>, uint64_t> sent_;  // A gap would pass for a loss.
 };
