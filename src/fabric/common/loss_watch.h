@@ -22,17 +22,27 @@ class LossWatch {
     if (missing_ > 0) lossy_until_ = now + kRememberedFor;
     received_ = missing_ = 0;
   }
-  bool take_copy(Time now) { return now < lossy_until_ && copies_.take(now); }
+  // The losses may come from a full link, which copies would fill further. So the fabric's `nodes` share one
+  // small allowance of bytes.
+  bool take_copy(Time now, size_t bytes, size_t nodes) {
+    if (now >= lossy_until_ || !copies_.open(now)) return false;
+    copies_.spend(now, std::max(bytes, kLeastBytes) * std::max(nodes, kFewestNodes));
+    return true;
+  }
 
  private:
   static constexpr uint64_t kLongestGap = 2;
   static constexpr int kSample = 100;
   static constexpr Duration kRememberedFor = 30s;  // The others' copies hide the losses.
+  static constexpr int64_t kBytesPerSecond = 50'000'000;
+  // With these, one node copies at most 2,000 datagrams a second, and 1 MB.
+  static constexpr size_t kLeastBytes = 500;
+  static constexpr size_t kFewestNodes = 50;
 
   int received_ = 0;
   int missing_ = 0;
   Time lossy_until_{};
-  Allowance copies_{2000, 200};  // So that losses from an overload do not feed it.
+  Allowance copies_{kBytesPerSecond, kBytesPerSecond / 10};
 };
 
 }  // namespace ff

@@ -80,6 +80,7 @@ class Peers {
     const auto found = peers_.find(id);
     return found == peers_.end() ? nullptr : found->second.get();
   }
+  size_t count() const { return peers_.size(); }
   template <typename Visit>
   void each(Visit visit) const {
     for (const auto& [id, peer] : peers_) visit(*peer);

@@ -115,7 +115,7 @@ void Post::seal_and_send(Batch& batch, bool pings) {
   const Bytes datagram = sealer_.seal(batch.writer, header);
   ports_.send_datagram(address_of(to.info, self_.site), datagram);
   if (to.info.site != self_.site && batch.channel != Channel::kLiveness && !batch.empty() &&
-      losses_.take_copy(clocks_.now()))
+      losses_.take_copy(clocks_.now(), datagram.size(), peers_.count()))
     ports_.send_datagram(to.info.wan_address, datagram);
   if (batch.urgent) ports_.knock(address_of(to.info, self_.site), datagram);
 }
