@@ -1,6 +1,9 @@
 find_package(GTest REQUIRED)
 include(GoogleTest)
 set(pytest /usr/bin/python3 -B -m pytest -q)  # Debian's, which has python3-pytest.
+# The job slots of a test that runs a whole fabric and judges deadlines. On fewer cores it runs alone. With their
+# bursts, eight at once are too many for 32 virtual cores.
+set(fabric_cores 10)
 
 add_custom_target(unit_tests)
 
@@ -32,10 +35,11 @@ add_subdirectory(sim)
 add_subdirectory(linux_tcp)
 
 # Real programs and the kernel's own TCP, in network namespaces. They need root, and they judge deadlines.
-foreach(name site_loss flood nudge programs packets operation endings placement upgrade host kernel_path)
-  add_test(NAME kernel.${name}
-           COMMAND ${pytest} ${CMAKE_CURRENT_SOURCE_DIR}/kernel/test_${name}.py)
-  set_tests_properties(kernel.${name} PROPERTIES LABELS kernel RUN_SERIAL TRUE TIMEOUT 300
+file(GLOB kernel_tests CONFIGURE_DEPENDS kernel/test_*.py)
+foreach(file ${kernel_tests})
+  string(REGEX REPLACE ".*/test_(.*)\\.py" "kernel.\\1" name ${file})
+  add_test(NAME ${name} COMMAND ${pytest} -p no:cacheprovider ${file})
+  set_tests_properties(${name} PROPERTIES LABELS kernel PROCESSORS ${fabric_cores} TIMEOUT 300
                        ENVIRONMENT FLOWFABRIC=$<TARGET_FILE:flowfabric>)
 endforeach()
 add_subdirectory(control)
@@ -43,23 +47,24 @@ add_subdirectory(fuzz)
 add_subdirectory(dissector)
 add_subdirectory(package)
 
-# Whole drills. Each takes twelve of ctest's job slots: with its bursts, eight at once are too many for 32
-# virtual cores.
 file(GLOB scenarios CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/scenarios/*.toml)
 foreach(scenario ${scenarios})
   cmake_path(GET scenario STEM name)
   add_test(NAME drill.${name} COMMAND flowfabric drill ${scenario})
-  set_tests_properties(drill.${name} PROPERTIES LABELS drill PROCESSORS 12 TIMEOUT 180)
+  set_tests_properties(drill.${name} PROPERTIES LABELS drill PROCESSORS ${fabric_cores} TIMEOUT 180)
 endforeach()
 set_tests_properties(drill.rolling-restart PROPERTIES RUN_SERIAL TRUE) # It judges a delay of 50 ms.
 add_test(NAME drill.command
          COMMAND /usr/bin/python3 -B -m pytest -q -p no:cacheprovider ${CMAKE_CURRENT_SOURCE_DIR}/drill/test_drill_command.py)
-set_tests_properties(drill.command PROPERTIES LABELS drill PROCESSORS 12 TIMEOUT 400
+set_tests_properties(drill.command PROPERTIES LABELS drill PROCESSORS ${fabric_cores} TIMEOUT 400
                      ENVIRONMENT "FLOWFABRIC=$<TARGET_FILE:flowfabric>")
 # It checks every packet, and so fails if the benchmarks' stand-ins no longer open a flow.
 add_test(NAME bench.engine COMMAND flowfabric-bench engine --millions 1 --packets 100000)
 add_test(NAME bench.capacity COMMAND ${pytest} ${CMAKE_CURRENT_SOURCE_DIR}/drill/test_capacity.py)
 add_test(NAME drill.spread COMMAND ${pytest} -p no:cacheprovider ${CMAKE_CURRENT_SOURCE_DIR}/drill/test_spread.py)
-set_tests_properties(drill.spread PROPERTIES LABELS drill PROCESSORS 12 TIMEOUT 400
+set_tests_properties(drill.spread PROPERTIES LABELS drill PROCESSORS ${fabric_cores} TIMEOUT 400
                      ENVIRONMENT "FLOWFABRIC=$<TARGET_FILE:flowfabric>")
 add_subdirectory(independent)
+
+# The longest start first, so that none is left to run on by itself.
+set_tests_properties(drill.spread drill.command kernel.nudge kernel.fixed_ports kernel.site_loss PROPERTIES COST 30)

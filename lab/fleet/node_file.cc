@@ -67,6 +67,7 @@ toml::table node_file(const Topology& topology, const Layout& layout, const Node
   if (topology.nearest) service.insert("placement", "nearest");
   if (topology.address_affinity) service.insert("affinity", "address");
   if (!topology.udp_goodbye.empty()) service.insert("udp_goodbye", topology.udp_goodbye);
+  if (topology.udp_timeout_ms > 0) service.insert("udp_timeout_ms", topology.udp_timeout_ms);
   toml::table file{
       {"sites", std::move(sites)},
       {"key_file", kKeyFile},

@@ -120,6 +120,7 @@ Topology read_topology(const TomlValue& table) {
   t.max_flows_per_forwarder = table["max_flows_per_forwarder"].integer(0, kMaxConnections, 0);
   t.nearest = table["placement"].choice({"anywhere", "nearest"}, 0) == 1;
   t.address_affinity = table["affinity"].choice({"flow", "address"}, 0) == 1;
+  t.udp_timeout_ms = static_cast<int>(table["udp_timeout_ms"].integer(1000, 140000, 0));
   t.udp_goodbye = table["udp_goodbye"].text("");
   if (t.udp_goodbye.size() > kMaxGoodbyeBytes)
     table["udp_goodbye"].fail(fmt::format("expected {} bytes at most", kMaxGoodbyeBytes));

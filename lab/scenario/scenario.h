@@ -35,6 +35,7 @@ struct Topology {
   double jitter_ms = 0;
   uint64_t max_flows_per_forwarder = 0;  // 0: the product's default.
   std::string udp_goodbye;
+  int udp_timeout_ms = 0;
   bool nearest = false;
   bool address_affinity = false;
 };

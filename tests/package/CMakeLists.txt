@@ -1,6 +1,6 @@
 add_test(NAME package COMMAND ${pytest} ${CMAKE_CURRENT_SOURCE_DIR}/test_package.py)
-set_tests_properties(package PROPERTIES LABELS package PROCESSORS 12 ENVIRONMENT BUILD_DIR=${PROJECT_BINARY_DIR})
+set_tests_properties(package PROPERTIES LABELS package PROCESSORS ${fabric_cores} ENVIRONMENT BUILD_DIR=${PROJECT_BINARY_DIR})
 
 add_test(NAME kernel.deployment COMMAND ${pytest} ${CMAKE_CURRENT_SOURCE_DIR}/test_deployment.py)
-set_tests_properties(kernel.deployment PROPERTIES LABELS kernel RUN_SERIAL TRUE TIMEOUT 300
-                                                  ENVIRONMENT BUILD_DIR=${PROJECT_BINARY_DIR})
+set_tests_properties(kernel.deployment PROPERTIES LABELS kernel PROCESSORS ${fabric_cores} TIMEOUT 300
+                                                  COST 30 ENVIRONMENT BUILD_DIR=${PROJECT_BINARY_DIR})
