@@ -128,7 +128,7 @@ void Cluster::register_hosts(std::vector<NodeInfo>& hosts) const {
     const std::string key = store.keys().host(host.site, host.address.address.to_string());
     const Registration registration{.node = host, .backends = {{"b0"}}};
     const etcd::Txn txn =
-        etcd::Txn().if_modified_at(key, Revision::kNone).put(key, encode(registration)).read(key);
+        etcd::Txn().if_modified_at(key, EtcdRevision::kNone).put(key, encode(registration)).read(key);
     host.id = decode_registration(store.client().run(txn).find(key), host.site).node.id;
   }
 }

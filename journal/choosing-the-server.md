@@ -51,5 +51,5 @@ was out of its reach.
 made 250 and 229 changes a second, and every forwarder knew of each within 413 ms. A packet's way took 0.26 ms before and 0.27 ms
 during that (p99: 3.7 and 4.1 ms; the first run's figures also timed the script's own threads). A forwarder needed 2.8 s to start, since it reads them all.
 
-The price was found by arithmetic: nodes' ids are 32-bit revisions, and 250 changes a second use them up in 199 days. Claims in an
-etcd cluster of their own would lift that, and take their load from the membership's. It was not built, nor were 1,200 watchers tried.
+The price was found by arithmetic: nodes' ids are 32-bit revisions, and 250 changes a second use them up in 199 days. [That limit is gone](claims-and-revisions.md).
+1,200 watchers were not tried.

@@ -87,7 +87,7 @@ groups:
         for: 1h
         labels: {severity: ticket}
         annotations:
-          summary: At this rate, etcd's revision passes the fabric's limit within 30 days.
+          summary: At this rate, the membership's revision passes its limit within 30 days.
 
       - alert: FlowfabricReloadRefused
         expr: flowfabric_reload_refused == 1

@@ -20,8 +20,11 @@ using SiteId = uint8_t;     // Position in the configuration's list of sites.
 using ServiceId = uint8_t;  // Position in the configuration's list of services.
 using ShardId = uint16_t;
 
-// A position in etcd's history. A shard's epoch is the revision at which its seats last changed.
+// A position in the membership's history. A shard's epoch is the revision at which its seats last changed.
 enum class Revision : uint32_t { kNone = 0 };
+
+// A position in etcd's history, which claims make far longer.
+enum class EtcdRevision : uint64_t { kNone = 0 };
 
 // One run of a forwarder, or one life of a host's table. It is the revision of the registration, so it is
 // never reused, and a node that is absent from a later revision has been retired.

@@ -48,6 +48,7 @@ struct Seating {
   Revision follows = Revision::kNone;       // The site's seating just before this one, if its writer said.
   std::vector<ForwarderRecord> forwarders;  // By number. A record outlives its registration here.
   std::vector<Seat> seats;                  // By shard; empty until the site is first seated.
+  EtcdRevision stored_at = EtcdRevision::kNone;
 };
 
 // The seating that follows `before` when exactly `forwarders` are seated at `revision`. With none, the

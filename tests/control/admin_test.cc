@@ -54,8 +54,7 @@ class AdminTest : public testing::Test {
   Config config = parse_config(forwarder_file({"http://127.0.0.1:1"}), folder / "n.toml");
   std::string token = change_token(config.settings.keys.cluster.front());
   ForwarderStatus machine{.announcement = Announcement::kPreferred, .votes = 7};
-  ControlStatus control{std::make_shared<Config>(config),
-                        {.membership = Mirror(config).snapshot(Revision{1})}};
+  ControlStatus control{std::make_shared<Config>(config), {.membership = Mirror(config).snapshot()}};
   EndingLog resets;
   EndingLog refusals;
   bool stuck = false;
@@ -103,13 +102,14 @@ TEST_F(AdminTest, AFlowNeedsItsWholeTuple) {
 
 TEST_F(AdminTest, AnEndingNamesItsHostEvenAfterThatIsRetired) {
   Mirror mirror(config);
-  etcd::Entry host{KeySpace(config).host(2, "h7"), encode(Registration{.node = config.node}), Revision{5}};
+  etcd::Entry host{KeySpace(config).host(2, "h7"), encode(Registration{.node = config.node}),
+                   EtcdRevision{5}};
   mirror.apply(host);
-  control.registry.membership = mirror.snapshot(Revision{5});
+  control.registry.membership = mirror.snapshot();
   fetch("/status");
   host.deleted = true;
   mirror.apply(host);
-  control.registry.membership = mirror.snapshot(Revision{6});
+  control.registry.membership = mirror.snapshot();
 
   const auto flow = [](uint32_t player, uint16_t port) {
     return Flow{{IpAddress::v4(0xc0000200 + player), port}, {IpAddress::v4(0xc6336401), 443}, Protocol::kTcp};

@@ -53,7 +53,7 @@ def lags_ms(fabric: Fabric) -> list[float]:
     found, end = [], time.monotonic() + LENGTH_S
     while (began := time.monotonic()) < end:
         wanted = revision(fabric)
-        while min(fabric.status(f"{site}-forwarder")["revision"] for site in SITES) < wanted:
+        while min(fabric.status(f"{site}-forwarder")["etcd_revision"] for site in SITES) < wanted:
             time.sleep(0.01)
         found.append(1000 * (time.monotonic() - began))
     return found

@@ -17,14 +17,6 @@ class ThreeMembersTest : public WithEtcd {
   ThreeMembersTest() : WithEtcd(3) {}
 };
 
-void compact(const EtcdConfig& config, Revision revision) {
-  HttpClient http;
-  const auto request = etcd::post(http, config, 0, "/v3/kv/compaction",
-                                  nlohmann::json{{"revision", revision}, {"physical", true}}.dump());
-  while (!request->done()) http.run(1s);
-  ASSERT_TRUE(request->succeeded()) << request->failure();
-}
-
 TEST_F(ThreeMembersTest, AWatchLeavesAMemberThatFreezes) {
   run(etcd::Txn().read("ready"));
   Node watcher(forwarder());
@@ -151,7 +143,7 @@ class RestoredTest : public WithEtcd {
     cluster.start(0);
   }
   void pass(Revision revision) {
-    while (run(etcd::Txn().put("/another/user", "")).revision <= revision) {
+    while (run(etcd::Txn().put("/another/user", "")).revision <= static_cast<EtcdRevision>(revision)) {
     }
   }
 };

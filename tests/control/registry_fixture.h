@@ -61,6 +61,14 @@ inline std::vector<NodeId> hosts_of(const Membership& membership, SiteId site = 
   return ids;
 }
 
+inline void compact(const EtcdConfig& config, EtcdRevision revision) {
+  HttpClient http;
+  const auto request = etcd::post(http, config, 0, "/v3/kv/compaction",
+                                  nlohmann::json{{"revision", revision}, {"physical", true}}.dump());
+  while (!request->done()) http.run(1s);
+  ASSERT_TRUE(request->succeeded()) << request->failure();
+}
+
 class WithEtcd : public testing::Test {
  protected:
   explicit WithEtcd(size_t members = 1) : cluster(members) {}

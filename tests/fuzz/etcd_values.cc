@@ -15,14 +15,14 @@ void fuzz(Bytes input) {
   Mirror mirror(config);
   const NodeInfo self = node_info(1);
   uint32_t revision = 1;
-  mirror.apply({keys.forwarder(self.site, 0), encode(Registration{self}), Revision{revision}});
+  mirror.apply({keys.forwarder(self.site, 0), encode(Registration{self}), EtcdRevision{revision}});
   Unplugged ports;
-  Forwarder forwarder(config.settings, self, mirror.snapshot(Revision{revision}), ports, kStart);
+  Forwarder forwarder(config.settings, self, mirror.snapshot(), ports, kStart);
 
   const std::vector<std::string> lines = absl::StrSplit(std::string(as_text(input)), '\n');
   for (const std::string& line : lines) {
     const std::pair<std::string, std::string> parts = absl::StrSplit(line, absl::MaxSplits(' ', 1));
-    const etcd::Entry entry{keys.all() + parts.first, parts.second, Revision{++revision},
+    const etcd::Entry entry{keys.all() + parts.first, parts.second, EtcdRevision{++revision},
                             parts.second.empty()};
     try {
       entry.key == keys.fabric() ? check_fits(config, decode_fabric(entry)) : mirror.apply(entry);
@@ -30,7 +30,8 @@ void fuzz(Bytes input) {
       return;
     }
   }
-  const std::shared_ptr<const Membership> membership = mirror.snapshot(Revision{revision});
+  mirror.reach(EtcdRevision{revision});
+  const std::shared_ptr<const Membership> membership = mirror.snapshot();
   membership->pick_host(0, revision, [](NodeId) { return true; });
   forwarder.on_membership(membership, kStart);
   forwarder.tick(kStart);

@@ -112,14 +112,15 @@ Mirror released_fabric(const fs::path& folder = kFolder) {
     if (file.is_directory()) continue;
     const std::pair<std::string, std::string> name =
         absl::StrSplit(fs::relative(file, folder / "etcd").string(), '@');
-    mirror.apply(
-        {config.etcd.prefix + name.first, content_of(file), static_cast<Revision>(std::stoul(name.second))});
+    mirror.apply({config.etcd.prefix + name.first, content_of(file),
+                  static_cast<EtcdRevision>(std::stoul(name.second))});
   }
   return mirror;
 }
 
 TEST(ReleasedValues, NameTheFabric) {
-  const FabricRecord fabric = decode_fabric({"fabric", content_of(kFolder / "etcd/fabric@2"), Revision{2}});
+  const FabricRecord fabric =
+      decode_fabric({"fabric", content_of(kFolder / "etcd/fabric@2"), EtcdRevision{2}});
   EXPECT_EQ(fabric.identity, 612765074187085326);
   EXPECT_THAT(fabric.sites, ElementsAre("west", "central", "east"));
   EXPECT_THAT(fabric.services, ElementsAre("game"));
@@ -128,7 +129,7 @@ TEST(ReleasedValues, NameTheFabric) {
 
 TEST(ReleasedValues, GiveForwardersAndSeats) {
   Mirror mirror = released_fabric();
-  const SiteMembers west = mirror.snapshot(Revision{16})->sites[0];
+  const SiteMembers west = mirror.snapshot()->sites[0];
   ASSERT_EQ(west.forwarders->size(), 1);
   EXPECT_EQ(west.forwarders->front().node.address.to_string(), "127.43.209.2:7000");
   EXPECT_EQ(west.seating->forwarders, *west.forwarders);
@@ -139,7 +140,7 @@ TEST(ReleasedValues, GiveForwardersAndSeats) {
 }
 
 TEST(ReleasedValues, GiveHostsWithTheirOverrides) {
-  const std::shared_ptr<const Membership> membership = released_fabric().snapshot(Revision{16});
+  const std::shared_ptr<const Membership> membership = released_fabric().snapshot();
   const HostRecord& weighted = membership->sites[0].hosts->at(0);
   EXPECT_EQ(weighted.node.id, NodeId{5});
   EXPECT_EQ(weighted.backends.at(0).weight, 7);
@@ -150,7 +151,7 @@ TEST(ReleasedValues, GiveHostsWithTheirOverrides) {
 
 TEST(SecondReleasedValues, NameTheFabric) {
   const FabricRecord fabric =
-      decode_fabric({"fabric", content_of(kSecondFolder / "etcd/fabric@2"), Revision{2}});
+      decode_fabric({"fabric", content_of(kSecondFolder / "etcd/fabric@2"), EtcdRevision{2}});
   EXPECT_EQ(fabric.identity, 11538532158518925004U);
   EXPECT_THAT(fabric.services, ElementsAre("game"));
   EXPECT_EQ(fabric.seed_fingerprint, "17fcec8b");
@@ -159,7 +160,7 @@ TEST(SecondReleasedValues, NameTheFabric) {
 
 TEST(SecondReleasedValues, GiveARetiredSiteWithEmptySeats) {
   Mirror mirror = released_fabric(kSecondFolder);
-  const std::shared_ptr<const Membership> membership = mirror.snapshot(Revision{18});
+  const std::shared_ptr<const Membership> membership = mirror.snapshot();
   const Seating& central = *membership->sites[1].seating;
   EXPECT_TRUE(central.forwarders.empty());
   EXPECT_EQ(central.follows, Revision{10});

@@ -24,7 +24,7 @@ constexpr std::array kNodeGauges{
     Gauge{"etcd_reachable", "The node follows etcd."},
     Gauge{"reload_refused", "The last reload of the configuration was refused."},
     Gauge{"service_differs", "A service in the node's file differs from the fabric's record."},
-    Gauge{"revision", "The etcd revision of the node's membership."},
+    Gauge{"revision", "The revision of the node's membership."},
     Gauge{"max_flows", "The most votes or holds that the table takes."},
     Gauge{"quorum", "The sites that a new connection needs."},
     Gauge{"seats", "Shards whose home in this site is this forwarder."},

@@ -36,6 +36,7 @@ json common_json(const NodeInfo& self, const Counters& counters, const ControlSt
             {"address", self.address.to_string()},
             {"wan_address", self.wan_address.to_string()}}},
           {"revision", control.registry.membership ? control.registry.membership->revision : Revision::kNone},
+          {"etcd_revision", control.registry.etcd_revision},
           {"etcd_reachable", control.registry.membership && control.registry.trouble.empty()},
           {"etcd_trouble", control.registry.trouble},
           {"reload_refused", !control.reload_refusal.empty()},

@@ -69,18 +69,10 @@ Outcome read_outcome(const std::string& body) {
 
 }  // namespace
 
-Txn& Txn::compare(const std::string& key, const char* relation, uint64_t revision) {
+Txn& Txn::if_modified_at(const std::string& key, EtcdRevision revision) {
   conditions_.push_back(one_key(key));
-  conditions_.back().update({{"target", "MOD"}, {"result", relation}, {"mod_revision", revision}});
+  conditions_.back().update({{"target", "MOD"}, {"result", "EQUAL"}, {"mod_revision", revision}});
   return *this;
-}
-
-Txn& Txn::if_modified_at(const std::string& key, Revision revision) {
-  return compare(key, "EQUAL", number_of(revision));
-}
-
-Txn& Txn::if_not_modified_after(const std::string& key, Revision revision) {
-  return compare(key, "LESS", number_of(revision) + 1);
 }
 
 Txn& Txn::put(const std::string& key, const std::string& value) {
@@ -100,7 +92,7 @@ Txn& Txn::read(const std::string& key) {
   return *this;
 }
 
-Txn& Txn::read_at(const std::string& key, Revision revision) {
+Txn& Txn::read_at(const std::string& key, EtcdRevision revision) {
   read(key).reads_.back()["request_range"]["revision"] = number_of(revision);
   return *this;
 }

@@ -11,14 +11,13 @@ namespace ff::etcd {
 // The writes happen only if every condition holds. The reads happen either way, after the writes.
 class Txn {
  public:
-  // Revision::kNone: only if the key does not exist.
-  Txn& if_modified_at(const std::string& key, Revision revision);
-  Txn& if_not_modified_after(const std::string& key, Revision revision);
+  // EtcdRevision::kNone: only if the key does not exist.
+  Txn& if_modified_at(const std::string& key, EtcdRevision revision);
   Txn& put(const std::string& key, const std::string& value);
   Txn& erase(const std::string& key);
   Txn& read(const std::string& key);
   // The client throws Compacted if that is too long ago.
-  Txn& read_at(const std::string& key, Revision revision);
+  Txn& read_at(const std::string& key, EtcdRevision revision);
   Txn& read_under(const std::string& prefix);
   Txn& read_under_each(const std::vector<std::string>& prefixes);
   Txn& read_names_under(const std::string& prefix);
@@ -36,8 +35,6 @@ class Txn {
   std::string to_json() const;
 
  private:
-  Txn& compare(const std::string& key, const char* relation, uint64_t revision);
-
   std::vector<nlohmann::json> conditions_;
   std::vector<nlohmann::json> writes_;
   std::vector<nlohmann::json> reads_;
@@ -48,7 +45,7 @@ class Txn {
 
 struct Outcome {
   bool applied = false;
-  Revision revision = Revision::kNone;
+  EtcdRevision revision = EtcdRevision::kNone;
   std::vector<Entry> entries;
 
   Entry find(const std::string& key) const;

@@ -35,12 +35,11 @@ nlohmann::json keys_under(const std::string& prefix) {
   return {{"key", absl::Base64Escape(prefix)}, {"range_end", absl::Base64Escape(end)}};
 }
 
-Revision read_revision(const nlohmann::json& value) {
-  uint32_t revision = 0;
-  if (!absl::SimpleAtoi(value.get_ref<const std::string&>(), &revision) || revision == UINT32_MAX) {
-    throw Unavailable(fmt::format("etcd's revision {} is past the limit of 2^32 - 2", value.dump()));
-  }
-  return Revision{revision};
+EtcdRevision read_revision(const nlohmann::json& value) {
+  uint64_t revision = 0;
+  if (!absl::SimpleAtoi(value.get_ref<const std::string&>(), &revision))
+    throw Unavailable(fmt::format("etcd sent {} for a revision", value.dump()));
+  return EtcdRevision{revision};
 }
 
 Entry read_entry(const nlohmann::json& value) {

@@ -25,17 +25,17 @@ class Compacted : public Unavailable {
 struct Entry {
   std::string key;
   std::string value;
-  Revision modified = Revision::kNone;
+  EtcdRevision modified = EtcdRevision::kNone;
   bool deleted = false;  // Only in a watch.
 
-  bool exists() const { return modified != Revision::kNone && !deleted; }
+  bool exists() const { return modified != EtcdRevision::kNone && !deleted; }
 };
 
-inline uint64_t number_of(Revision revision) { return static_cast<uint64_t>(revision); }
+inline uint64_t number_of(EtcdRevision revision) { return static_cast<uint64_t>(revision); }
 
 nlohmann::json one_key(const std::string& key);
 nlohmann::json keys_under(const std::string& prefix);
-Revision read_revision(const nlohmann::json& value);
+EtcdRevision read_revision(const nlohmann::json& value);
 Entry read_entry(const nlohmann::json& value);
 // The gateway leaves out empty lists.
 const nlohmann::json& read_list(const nlohmann::json& object, const char* key);

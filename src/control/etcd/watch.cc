@@ -5,7 +5,7 @@
 namespace ff::etcd {
 
 Watch::Watch(HttpClient& http, const EtcdConfig& config, size_t endpoint, const std::string& prefix,
-             Revision after)
+             EtcdRevision after)
     : after_(after) {
   nlohmann::json create = keys_under(prefix);
   // From `after` itself. If etcd has compacted up to exactly the first revision that a watch asks for, it

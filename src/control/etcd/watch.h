@@ -9,7 +9,7 @@ class Watch {
  public:
   // Whoever runs `http` moves the stream along.
   Watch(HttpClient& http, const EtcdConfig& config, size_t endpoint, const std::string& prefix,
-        Revision after);
+        EtcdRevision after);
 
   // The changes that have come, in order, and never part of a transaction. Throws once the stream has ended.
   std::vector<Entry> take();
@@ -17,7 +17,7 @@ class Watch {
  private:
   void read_message(std::string_view line, std::vector<Entry>& changes) const;
 
-  Revision after_;
+  EtcdRevision after_;
   std::unique_ptr<HttpClient::Request> request_;
   size_t searched_ = 0;  // The body has no line's end before this.
 };

@@ -25,11 +25,12 @@ Follower::Follower(const Config& config, FabricRecord fabric, Revision oldest, P
                    const std::stop_token& stop)
     : config_(config),
       keys_(config),
+      oldest_(oldest),
       publish_(std::move(publish)),
       stop_(stop),
       client_(config.etcd, 0s, stop),
       fabric_(std::move(fabric)),
-      newest_(oldest) {
+      newest_(static_cast<EtcdRevision>(oldest)) {
   streams_.push_back({config.role == Role::kAgent ? keys_.common() : keys_.all()});
   if (config.role == Role::kAgent)
     streams_.push_back({keys_.about_host(config.node.site, config.agent.name)});
@@ -41,7 +42,7 @@ FabricRecord Follower::fabric() const {
 }
 
 etcd::Outcome Follower::read_checked(etcd::Client& client, etcd::Txn txn) {
-  const Revision newest = txn.needs_quorum() ? newest_.load() : Revision::kNone;
+  const EtcdRevision newest = txn.needs_quorum() ? newest_.load() : EtcdRevision::kNone;
   etcd::Outcome outcome = client.run(txn.read(keys_.fabric()));
   const etcd::Entry entry = outcome.find(keys_.fabric());
   if (!entry.exists() || decode_fabric(entry).identity != fabric().identity)
@@ -79,10 +80,15 @@ void Follower::apply(Mirror& mirror, const etcd::Entry& change) {
 
 void Follower::read_everything(etcd::Txn txn) {
   for (const Stream& stream : streams_) txn.read_under(stream.prefix);
-  const etcd::Outcome outcome = read_checked(client_, txn.large());
+  const etcd::Outcome outcome = read_checked(client_, txn.read(keys_.last_number()).large());
   if (outcome.revision < newest_) throw etcd::Unavailable("a member of etcd is behind");
   Mirror fresh(config_);
   for (const etcd::Entry& entry : outcome.entries) apply(fresh, entry);
+  fresh.reach(outcome.revision);
+  if (fresh.revision() < oldest_) {
+    if (txn.needs_quorum()) throw HistoryLost("it lacks this node's registration");
+    throw etcd::Unavailable("a member of etcd is behind");
+  }
   mirror_ = std::move(fresh);
   for (Stream& stream : streams_) stream.seen = outcome.revision;
   publish();
@@ -108,7 +114,7 @@ void Follower::catch_up() {
 void Follower::publish() {
   following_ = true;
   newest_ = streams_.front().seen;
-  publish_(mirror_->snapshot(newest_), *mirror_);
+  publish_(mirror_->snapshot(), *mirror_);
 }
 
 void Follower::open_watches() {
@@ -136,6 +142,8 @@ void Follower::take_changes() {
     }
   }
   if (added == 0s) return;
+  // An agent's watches would not show when revisions begin to be skipped, so it goes by the values alone.
+  if (config_.role == Role::kForwarder) mirror_->reach(streams_.front().seen);
   spoke_ = true;
   publish();
   rest(added);

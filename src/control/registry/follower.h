@@ -38,7 +38,7 @@ class Follower {
  private:
   struct Stream {
     std::string prefix;
-    Revision seen = Revision::kNone;
+    EtcdRevision seen = EtcdRevision::kNone;
     std::optional<etcd::Watch> watch;
   };
 
@@ -54,6 +54,7 @@ class Follower {
 
   const Config& config_;
   KeySpace keys_;
+  Revision oldest_;
   Publish publish_;
   std::stop_token stop_;
   etcd::Client client_;
@@ -69,7 +70,7 @@ class Follower {
 
   mutable std::mutex mutex_;
   FabricRecord fabric_;
-  std::atomic<Revision> newest_;
+  std::atomic<EtcdRevision> newest_;  // No write's revision is above etcd's for it.
   std::atomic<size_t> wanted_endpoint_ = 0;
   std::atomic<bool> spoke_ = false;
   std::atomic<bool> following_ = false;

@@ -21,7 +21,11 @@ Mirror::Mirror(const Config& config) : keys_(config), sites_(config.sites.size()
 void Mirror::apply(const etcd::Entry& change) {
   const KeySpace::Meaning key = keys_.meaning_of(change.key);
   Site& site = sites_[key.site];
-  const auto registration = [&] { return decode_registration(change, key.site); };
+  const auto registration = [&] {
+    Registration decoded = decode_registration(change, key.site);
+    note(registered_at(decoded.node.id));
+    return decoded;
+  };
   switch (key.kind) {
     case KeySpace::Kind::kForwarder:
       store(site.forwarders, static_cast<uint16_t>(key.number), change, registration);
@@ -37,6 +41,7 @@ void Mirror::apply(const etcd::Entry& change) {
       break;
     case KeySpace::Kind::kSeating:
       site.shared.seating = std::make_shared<Seating>(decode_seating(change, key.site));
+      note(site.shared.seating->revision);
       break;
     case KeySpace::Kind::kRetired:
       store(retired_, NodeId{key.number}, change,
@@ -52,9 +57,18 @@ void Mirror::apply(const etcd::Entry& change) {
     case KeySpace::Kind::kClaim:
       claims_.set(key.claimed, decode_claim(change).host);
       break;
+    case KeySpace::Kind::kLastNumber:
+      skips_revisions_ = true;
+      if (change.exists()) note(decode_number(change));
+      break;
     case KeySpace::Kind::kOther:
       break;
   }
+}
+
+void Mirror::reach(EtcdRevision revision) {
+  etcd_revision_ = revision;
+  if (!skips_revisions_) note(as_revision(etcd::number_of(revision)));
 }
 
 Overrides Mirror::Site::overrides_of(const std::string& host,
@@ -85,9 +99,9 @@ void Mirror::Site::rebuild() {
   }
 }
 
-std::shared_ptr<const Membership> Mirror::snapshot(Revision revision) {
+std::shared_ptr<const Membership> Mirror::snapshot() {
   auto next = std::make_shared<Membership>();
-  next->revision = revision;
+  next->revision = revision_;
   next->claims = claims_;
   for (Site& site : sites_) {
     site.rebuild();

@@ -11,9 +11,13 @@ class Mirror {
 
   // Throws Refused if the value cannot be read; the mirror is then of no more use.
   void apply(const etcd::Entry& change);
+  // It has been given every change of its keys up to here.
+  void reach(EtcdRevision revision);
   // Shares whatever did not change with the snapshot before.
-  std::shared_ptr<const Membership> snapshot(Revision revision);
+  std::shared_ptr<const Membership> snapshot();
 
+  Revision revision() const { return revision_; }
+  EtcdRevision etcd_revision() const { return etcd_revision_; }
   const Drains& drains(SiteId site) const { return sites_[site].drains; }
   bool servers_drained(SiteId site) const { return sites_[site].servers_drained; }
   // The host's own, and its site's drain for each of `backends`.
@@ -38,7 +42,12 @@ class Mirror {
     void rebuild();
   };
 
+  void note(Revision revision) { revision_ = std::max(revision_, revision); }
+
   KeySpace keys_;
+  Revision revision_ = Revision::kNone;
+  EtcdRevision etcd_revision_ = EtcdRevision::kNone;
+  bool skips_revisions_ = false;
   std::vector<Site> sites_;
   std::map<NodeId, Retirement> retired_;
   Claims claims_;

@@ -40,7 +40,8 @@ Operator::Fabric Operator::read_fabric() {
   const etcd::Outcome outcome = read(etcd::Txn().read_under_each(keys_.members()));
   Fabric fabric{Mirror(config_)};
   for (const etcd::Entry& entry : outcome.entries) fabric.mirror.apply(entry);
-  fabric.membership = fabric.mirror.snapshot(outcome.revision);
+  fabric.mirror.reach(outcome.revision);
+  fabric.membership = fabric.mirror.snapshot();
   return fabric;
 }
 
@@ -94,7 +95,7 @@ size_t Operator::prune_overrides(const std::string& prefix, size_t keep) {
     const KeySpace::Meaning key = keys_.meaning_of(entry.key);
     store_.client().run(etcd::Txn()
                             .if_modified_at(entry.key, entry.modified)
-                            .if_modified_at(keys_.host(key.site, key.host), Revision::kNone)
+                            .if_modified_at(keys_.host(key.site, key.host), EtcdRevision::kNone)
                             .erase(entry.key));
   }
   return entries.size();

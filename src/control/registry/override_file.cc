@@ -9,7 +9,7 @@ namespace ff {
 OverrideFile::OverrideFile(const AgentConfig& config) : path_(config.state_dir / "overrides.json") {
   try {
     if (std::filesystem::exists(path_))
-      overrides_ = decode_overrides({path_, read_small_file(path_), kThisWrite});
+      overrides_ = decode_overrides({path_, read_small_file(path_), EtcdRevision{1}});
   } catch (const std::exception& error) {
     spdlog::warn("{}", error.what());
   }

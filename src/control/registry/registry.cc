@@ -175,7 +175,8 @@ void Registry::glimpse(const std::stop_token& stop) {
         client.run(etcd::Txn().read_under_each(KeySpace(config_).members()).large().without_leader());
     Mirror mirror(config_);
     for (const etcd::Entry& entry : outcome.entries) mirror.apply(entry);
-    std::shared_ptr<const Membership> membership = mirror.snapshot(outcome.revision);
+    mirror.reach(outcome.revision);
+    std::shared_ptr<const Membership> membership = mirror.snapshot();
     lock.lock();
     glimpse_ = std::move(membership);
     lock.unlock();
@@ -202,6 +203,7 @@ void Registry::publish(std::shared_ptr<const Membership> membership, const Mirro
   {
     const std::lock_guard lock(mutex_);
     view_.membership.swap(membership);
+    view_.etcd_revision = mirror.etcd_revision();
     if (override_file_) view_.overrides = override_file_->overrides();
     view_.draining = mirror.drains(site).covers(config_.forwarder_number);
     for (SiteId other = 0; other < config_.sites.size(); ++other)

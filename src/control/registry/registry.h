@@ -20,7 +20,8 @@ class Registry {
     NodeId id = NodeId::kNone;
     // Null until the node is registered. An agent's has no host but its own, and no retirements.
     std::shared_ptr<const Membership> membership;
-    bool draining = false;  // The operator has drained this forwarder or its site.
+    EtcdRevision etcd_revision = EtcdRevision::kNone;  // How far a forwarder has read.
+    bool draining = false;                             // The operator has drained this forwarder or its site.
     SiteSet drained_sites;
     Overrides overrides;             // An agent's own.
     std::string refusal;             // Why the node can never join.

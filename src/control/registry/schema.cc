@@ -17,9 +17,16 @@ void require(bool holds, const char* problem) {
   if (!holds) throw std::invalid_argument(problem);
 }
 
-json versioned(json value) {
-  value["format"] = kEtcdFormat;
+json versioned(json value, Stamp stamp = {}) {
+  value.emplace("format", kEtcdFormat);
+  if (stamp.number != 0) value["number"] = stamp.number;
+  if (stamp.skipped != 0) value["skipped"] = stamp.skipped;
   return value;
+}
+
+Revision read_number(const json& value, const etcd::Entry& entry) {
+  return as_revision(
+      value.value("number", etcd::number_of(entry.modified) - value.value("skipped", uint64_t{0})));
 }
 
 // The library would convert such a number to any integer type, whether or not it fits.
@@ -35,12 +42,12 @@ void require_whole_numbers(const json& value) {
 
 // Values are JSON, which etcdctl can show, except seatings: they are large and go to every node.
 template <typename Reader>
-auto decode(const etcd::Entry& entry, Reader read) {
+auto decode(const etcd::Entry& entry, Reader read, int other_format = kEtcdFormat) {
   try {
     const json value = entry.value.starts_with('{') ? json::parse(entry.value) : json::from_cbor(entry.value);
-    if (value.at("format") != kEtcdFormat) {
+    if (value.at("format") != kEtcdFormat && value["format"] != other_format) {
       throw Refused(fmt::format("{} has format {}, and this flowfabric knows only format {}", entry.key,
-                                value["format"].dump(), kEtcdFormat));
+                                value["format"].dump(), other_format));
     }
     require_whole_numbers(value);
     return read(value);
@@ -68,8 +75,10 @@ BackendRecord read_backend(const json& value) {
           .weight = read_bounded(value.at(2), kMaxWeight)};
 }
 
-Seating read_seating(const json& value, SiteId site, Revision revision) {
-  Seating seating{.revision = revision, .follows = value.value("follows", Revision::kNone)};
+Seating read_seating(const json& value, SiteId site, const etcd::Entry& entry) {
+  const Revision revision = read_number(value, entry);
+  Seating seating{
+      .revision = revision, .follows = value.value("follows", Revision::kNone), .stored_at = entry.modified};
   std::set<NodeId> seated{NodeId::kNone};
   for (const json& row : value.at("forwarders")) {
     const NodeInfo node{row.at(1), site, read_endpoint(row.at(2)), read_endpoint(row.back())};
@@ -91,6 +100,11 @@ Seating read_seating(const json& value, SiteId site, Revision revision) {
 }
 
 }  // namespace
+
+Revision as_revision(uint64_t number) {
+  if (number >= UINT32_MAX) throw Refused(fmt::format("revision {} is past the limit of 2^32 - 2", number));
+  return Revision{static_cast<uint32_t>(number)};
+}
 
 std::vector<BackendRecord> backend_records(const std::vector<BackendConfig>& backends) {
   std::vector<BackendRecord> records;
@@ -123,6 +137,7 @@ std::string KeySpace::claim(ServicePort port) const {
 }
 
 KeySpace::Meaning KeySpace::meaning_of(std::string_view key) const {
+  if (key == last_number()) return {Kind::kLastNumber};
   key.remove_prefix(key.starts_with(common()) ? common().size() : prefix_.size());
   std::vector<std::string> parts = absl::StrSplit(std::string(key), '/');
   parts.resize(4);
@@ -146,7 +161,8 @@ KeySpace::Meaning KeySpace::meaning_of(std::string_view key) const {
 }
 
 std::string encode(const FabricRecord& fabric) {
-  return versioned({{"identity", fabric.identity},
+  return versioned({{"format", fabric.skips_revisions ? kSkippingFormat : kEtcdFormat},
+                    {"identity", fabric.identity},
                     {"sites", fabric.sites},
                     {"services", fabric.services},
                     {"seed_fingerprint", fabric.seed_fingerprint},
@@ -156,17 +172,21 @@ std::string encode(const FabricRecord& fabric) {
 }
 
 FabricRecord decode_fabric(const etcd::Entry& entry) {
-  return decode(entry, [](const json& value) {
-    return FabricRecord{value.at("identity"),
-                        value.at("sites"),
-                        value.at("services"),
-                        value.at("seed_fingerprint"),
-                        etcd::read_list(value, "terms"),
-                        value.value("history_lost", false)};
-  });
+  return decode(
+      entry,
+      [](const json& value) {
+        return FabricRecord{value.at("identity"),
+                            value.at("sites"),
+                            value.at("services"),
+                            value.at("seed_fingerprint"),
+                            etcd::read_list(value, "terms"),
+                            value.value("history_lost", false),
+                            value["format"] == kSkippingFormat};
+      },
+      kSkippingFormat);
 }
 
-std::string encode(const Registration& registration) {
+std::string encode(const Registration& registration, Stamp stamp) {
   const NodeInfo& node = registration.node;
   json value{{"nonce", registration.nonce}, {"address", node.address.to_string()}};
   if (node.id != NodeId::kNone) value["id"] = node.id;
@@ -176,13 +196,14 @@ std::string encode(const Registration& registration) {
   for (const BackendRecord& backend : registration.backends) {
     value["backends"].push_back({backend.name, backend.service, backend.weight});
   }
-  return versioned(value).dump();
+  return versioned(value, stamp).dump();
 }
 
 Registration decode_registration(const etcd::Entry& entry, SiteId site) {
   return decode(entry, [&](const json& value) {
-    Registration registration{.node = {value.value("id", static_cast<NodeId>(entry.modified)), site,
-                                       read_endpoint(value.at("address")),
+    const NodeId id =
+        value.contains("id") ? value["id"].get<NodeId>() : static_cast<NodeId>(read_number(value, entry));
+    Registration registration{.node = {id, site, read_endpoint(value.at("address")),
                                        read_endpoint(value.value("wan_address", value.at("address")))},
                               .nonce = value.at("nonce"),
                               .claimed = value.value("claimed", false)};
@@ -195,7 +216,7 @@ Registration decode_registration(const etcd::Entry& entry, SiteId site) {
 }
 
 // Few pairs of a holder and a revision occur, so each seat is a position in a list of them.
-std::string encode(const Seating& seating) {
+std::string encode(const Seating& seating, Stamp stamp) {
   json value{{"forwarders", json::array()},
              {"tenures", json::array()},
              {"seats", json::array()},
@@ -212,13 +233,13 @@ std::string encode(const Seating& seating) {
     value["seats"].push_back(position->second);
   }
   std::string bytes;
-  json::to_cbor(versioned(std::move(value)), bytes);
+  json::to_cbor(versioned(std::move(value), stamp), bytes);
   return bytes;
 }
 
 Seating decode_seating(const etcd::Entry& entry, SiteId site) {
   if (!entry.exists()) return {};
-  return decode(entry, [&](const json& value) { return read_seating(value, site, entry.modified); });
+  return decode(entry, [&](const json& value) { return read_seating(value, site, entry); });
 }
 
 std::string encode(const Overrides& overrides) {
@@ -260,13 +281,19 @@ ClaimRecord decode_claim(const etcd::Entry& entry) {
   return decode(entry, [](const json& value) { return ClaimRecord{value.at("host"), value.at("key")}; });
 }
 
+std::string encode(Stamp stamp) { return versioned({}, stamp).dump(); }
+
+Revision decode_number(const etcd::Entry& entry) {
+  return decode(entry, [&](const json& value) { return read_number(value, entry); });
+}
+
 std::string encode_mark() { return versioned({}).dump(); }
 
-std::string encode_tombstone(const std::string& host_key) { return versioned({{"was", host_key}}).dump(); }
-
-Retirement decode_tombstone(const etcd::Entry& entry, NodeId host) {
-  return decode(entry, [&](const json& /*value*/) { return Retirement{host, entry.modified}; });
+std::string encode_tombstone(const std::string& host_key, Stamp stamp) {
+  return versioned({{"was", host_key}}, stamp).dump();
 }
+
+Retirement decode_tombstone(const etcd::Entry& entry, NodeId host) { return {host, decode_number(entry)}; }
 
 FabricRecord fabric_of(const Config& config) {
   FabricRecord fabric{.identity = config.settings.random_seed,

@@ -9,6 +9,7 @@
 //     claim/SERVICE/PORT                the host that has claimed a port of the service at that position
 //     retired/ID                        a host whose votes must still be kept
 //     drain/SITE                        which of the site's forwarders the operator has drained
+//     numbering/last, numbering/run     from the first claim on; see numbering.h
 //
 // Forwarders watch all of it. An agent watches only common/ and its own host.
 #pragma once
@@ -24,6 +25,8 @@
 namespace ff {
 
 constexpr int kEtcdFormat = 1;
+// Of the fabric's record once revisions are skipped, which bars the programs that would misread nodes' ids.
+constexpr int kSkippingFormat = 2;
 
 // What etcd holds rules this node or command out. Trying again does not help.
 class Refused : public std::runtime_error {
@@ -48,7 +51,8 @@ class KeySpace {
     kRetired,
     kDrain,
     kDrainedServers,
-    kClaim
+    kClaim,
+    kLastNumber
   };
   struct Meaning {
     Kind kind = Kind::kOther;
@@ -76,8 +80,10 @@ class KeySpace {
   std::string claim(ServicePort port) const;
   // The prefixes of all but the fabric's record and the claims, which may be very many.
   std::vector<std::string> members() const {
-    return {common(), prefix_ + "drain/", prefix_ + "host/", prefix_ + "retired/"};
+    return {common(), prefix_ + "drain/", prefix_ + "host/", prefix_ + "retired/", last_number()};
   }
+  std::string last_number() const { return prefix_ + "numbering/last"; }
+  std::string run() const { return prefix_ + "numbering/run"; }
   std::string retired(NodeId host) const;
   std::string drain(SiteId site) const { return prefix_ + "drain/" + sites_[site]; }
 
@@ -95,6 +101,13 @@ struct FabricRecord {
   std::string seed_fingerprint;
   std::vector<ServiceTerms> terms;  // By service. Versions before 0.3.0 recorded none.
   bool history_lost = false;        // A node has found that etcd went back in time.
+  bool skips_revisions = false;
+};
+
+// Stored with a value, it tells the revision of that write.
+struct Stamp {
+  uint64_t number = 0;   // The revision itself, if not 0.
+  uint64_t skipped = 0;  // Otherwise it is etcd's, less this.
 };
 
 struct Registration {
@@ -132,16 +145,21 @@ struct Drains {
 constexpr Revision kThisWrite{UINT32_MAX};
 
 std::string encode(const FabricRecord& fabric);
-std::string encode(const Registration& registration);
-std::string encode(const Seating& seating);
+std::string encode(const Registration& registration, Stamp stamp = {});
+std::string encode(const Seating& seating, Stamp stamp = {});
 std::string encode(const Overrides& overrides);
 std::string encode(const Drains& drains);
 std::string encode(const ClaimRecord& claim);
+std::string encode(Stamp stamp);
 std::string encode_mark();  // For a key whose presence says it all.
-std::string encode_tombstone(const std::string& host_key);
+std::string encode_tombstone(const std::string& host_key, Stamp stamp = {});
+
+// Throws Refused past the limit.
+Revision as_revision(uint64_t number);
 
 // These throw Refused for an unknown format or a damaged value. The last four take an absent entry too.
 FabricRecord decode_fabric(const etcd::Entry& entry);
+Revision decode_number(const etcd::Entry& entry);
 Registration decode_registration(const etcd::Entry& entry, SiteId site);
 Retirement decode_tombstone(const etcd::Entry& entry, NodeId host);
 Seating decode_seating(const etcd::Entry& entry, SiteId site);

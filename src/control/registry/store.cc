@@ -17,7 +17,13 @@ Registration registration_in(const etcd::Entry& entry) {
 Store::Store(const Config& config, Duration patience, std::stop_token stop)
     : config_(config), keys_(config), client_(config.etcd, patience, std::move(stop)) {}
 
-etcd::Entry Store::read(const std::string& key) { return client_.run(etcd::Txn().read(key)).find(key); }
+etcd::Entry Store::read(const std::string& key) { return read(etcd::Txn().read(key)).find(key); }
+
+etcd::Outcome Store::read(const etcd::Txn& txn) {
+  etcd::Outcome outcome = client_.run(numbering_.read(txn));
+  numbering_.note(outcome);
+  return outcome;
+}
 
 void Store::edit(etcd::Entry entry, absl::FunctionRef<std::string(const etcd::Entry&)> edit) {
   const std::string key = entry.key;
@@ -32,7 +38,7 @@ void Store::edit(etcd::Entry entry, absl::FunctionRef<std::string(const etcd::En
 // A starting node waits for a quorum only once, to write. What it reads before that, the write checks.
 Store::Entrance Store::enter_fabric(const std::string& key) {
   const etcd::Txn reading = etcd::Txn().read(keys_.fabric()).read(key);
-  etcd::Outcome lately = client_.run(etcd::Txn(reading).without_quorum());
+  etcd::Outcome lately = read(etcd::Txn(reading).without_quorum());
   if (const etcd::Entry entry = lately.find(keys_.fabric());
       entry.exists() && !service_difference(config_, decode_fabric(entry)).empty()) {
     lately = client_.run(reading);  // The member may not have heard of the operator's update.
@@ -59,13 +65,14 @@ void Store::record_lost_history(uint64_t identity) {
   });
 }
 
-etcd::Txn Store::ending(const etcd::Entry& entry) const {
-  etcd::Txn txn;
-  txn.if_modified_at(entry.key, entry.modified).read(entry.key);
-  if (entry.exists() && keys_.meaning_of(entry.key).kind == KeySpace::Kind::kHost) {
-    txn.put(keys_.retired(registration_in(entry).node.id), encode_tombstone(entry.key));
-  }
-  return txn;
+etcd::Entry Store::replace(const etcd::Entry& entry, absl::FunctionRef<etcd::Txn(Stamp)> build) {
+  const auto whole = [&](Stamp stamp) {
+    etcd::Txn txn = build(stamp).if_modified_at(entry.key, entry.modified).read(entry.key);
+    if (entry.exists() && keys_.meaning_of(entry.key).kind == KeySpace::Kind::kHost)
+      txn.put(keys_.retired(registration_in(entry).node.id), encode_tombstone(entry.key, stamp));
+    return txn;
+  };
+  return numbering_.write(whole, [&](const etcd::Txn& txn) { return client_.run(txn); }).find(entry.key);
 }
 
 void Store::check_room(const std::string& key) {
@@ -97,7 +104,7 @@ bool Store::has_ignored_claim(const etcd::Entry& entry) {
                            .read(entry.key))
                   .find(entry.key);
   }
-  claim_ = registration_in(claimed).claimed ? claimed.modified : Revision::kNone;
+  claim_ = registration_in(claimed).claimed ? claimed.modified : EtcdRevision::kNone;
   claim_due_ = std::chrono::steady_clock::now() + kClaimPatience;
   return false;
 }
@@ -125,7 +132,7 @@ NodeId Store::register_node(etcd::Entry entry, const Registration& registration)
   if (!entry.exists()) check_room(key);
   while (!entry.exists() || registration_in(entry).nonce != registration.nonce) {
     check_vacant(entry, registration.node);
-    entry = client_.run(ending(entry).put(key, encode(registration))).find(key);
+    entry = replace(entry, [&](Stamp stamp) { return etcd::Txn().put(key, encode(registration, stamp)); });
   }
   return registration_in(entry).node.id;
 }
@@ -143,10 +150,10 @@ void Store::retire(const std::string& key, NodeId id, Leaving leaving) {
   const KeySpace::Meaning node = keys_.meaning_of(key);
   etcd::Entry entry = read(key);
   while (entry.exists() && registration_in(entry).node.id == id) {
-    etcd::Txn txn = ending(entry).erase(key);
+    etcd::Txn txn = etcd::Txn().erase(key);
     if (leaving == Leaving::kForGood && node.kind == KeySpace::Kind::kHost)
       txn.erase(keys_.overrides(node.site, node.host));
-    entry = client_.run(txn).find(key);
+    entry = replace(entry, [&](Stamp /*stamp*/) { return txn; });
   }
 }
 
@@ -156,10 +163,10 @@ bool Store::is_registered(const ClaimRecord& host) {
 
 // Only the write waits for a quorum, and it checks what was read. Anything else is decided on a sure read.
 void Store::claim_ports(const ClaimRecord& claimant, std::span<const ServicePort> ports) {
-  etcd::Txn reading = etcd::Txn().read(claimant.host_key);
+  etcd::Txn reading = etcd::Txn().read(claimant.host_key).read(keys_.fabric());
   for (const ServicePort port : ports) reading.read(keys_.claim(port));
   for (bool sure = false;; sure = true) {
-    const etcd::Outcome stored = client_.run(sure ? reading : etcd::Txn(reading).without_quorum());
+    const etcd::Outcome stored = read(sure ? reading : etcd::Txn(reading).without_quorum());
     const etcd::Entry life = stored.find(claimant.host_key);
     std::string obstacle = registration_in(life).node.id == claimant.host ? "" : "this host is retired";
     etcd::Txn writing = etcd::Txn().if_modified_at(life.key, life.modified);
@@ -172,6 +179,12 @@ void Store::claim_ports(const ClaimRecord& claimant, std::span<const ServicePort
         obstacle = fmt::format("port {} belongs to {}/{}", port.port, config_.sites[host.site], host.host);
       }
       writing.if_modified_at(entry.key, entry.modified).put(entry.key, encode(claimant));
+    }
+    if (const etcd::Entry entry = stored.find(keys_.fabric()); obstacle.empty() && !numbering_.skips()) {
+      FabricRecord fabric = decode_fabric(entry);
+      fabric.skips_revisions = true;
+      numbering_.begin_skipping(
+          writing.if_modified_at(entry.key, entry.modified).put(entry.key, encode(fabric)));
     }
     if (obstacle.empty() && client_.run(writing).applied) return;
     if (!obstacle.empty() && sure) throw Refused(obstacle);
@@ -195,13 +208,19 @@ void Store::write_seating(const Reseat& change, const Membership& known) {
   const Seating& before = *known.sites.at(change.site).seating;
   if (before.revision > change.based_on) return;
   etcd::Txn txn;
-  txn.if_modified_at(keys_.seating(change.site), before.revision);
+  txn.if_modified_at(keys_.seating(change.site), before.stored_at);
   for (SiteId site = 0; !change.urgent && site < known.sites.size(); ++site) {
-    if (known.sites[site].seating->revision > change.based_on) return;
-    txn.if_not_modified_after(keys_.seating(site), change.based_on);
+    const Seating& other = *known.sites[site].seating;
+    if (other.revision > change.based_on) return;
+    txn.if_modified_at(keys_.seating(site), other.stored_at);
   }
-  txn.put(keys_.seating(change.site), encode(reseat(before, change.forwarders, kShards, kThisWrite)));
-  change.urgent ? client_.run(txn) : client_.run(txn, kChangeLasts);
+  if (numbering_.skips()) read(etcd::Txn().without_quorum());
+  const Seating next = reseat(before, change.forwarders, kShards, kThisWrite);
+  numbering_.write(
+      [&](Stamp stamp) { return etcd::Txn(txn).put(keys_.seating(change.site), encode(next, stamp)); },
+      [&](const etcd::Txn& whole) {
+        return change.urgent ? client_.run(whole) : client_.run(whole, kChangeLasts);
+      });
 }
 
 void Store::carry_out(const MembershipChange& change, const Membership& known) {

@@ -1,8 +1,7 @@
 // The fabric's transactions in etcd. Each blocks, throws etcd::Unavailable, and is safe to repeat.
 #pragma once
 
-#include "control/etcd/client.h"
-#include "control/registry/schema.h"
+#include "control/registry/numbering.h"
 
 namespace ff {
 
@@ -55,8 +54,10 @@ class Store {
 
  private:
   etcd::Entry read(const std::string& key);
-  // A transaction that runs only if `entry` is still there, and leaves a tombstone if it was a host.
-  etcd::Txn ending(const etcd::Entry& entry) const;
+  etcd::Outcome read(const etcd::Txn& txn);
+  // Makes the writes of `build` only if `entry` is still there, and leaves a tombstone if it was a host.
+  // Returns what is there afterwards.
+  etcd::Entry replace(const etcd::Entry& entry, absl::FunctionRef<etcd::Txn(Stamp)> build);
   bool is_registered(const ClaimRecord& host);
   void check_room(const std::string& key);
   void check_vacant(const etcd::Entry& entry, const NodeInfo& node);
@@ -66,7 +67,8 @@ class Store {
   Config config_;
   KeySpace keys_;
   etcd::Client client_;
-  Revision claim_ = Revision::kNone;  // The write that claimed a forwarder's number.
+  Numbering numbering_{keys_};
+  EtcdRevision claim_ = EtcdRevision::kNone;  // The write that claimed a forwarder's number.
   std::chrono::steady_clock::time_point claim_due_;
 };
 
