@@ -27,4 +27,4 @@ TCP client may still resend a SYN. The second part is needless for UDP once the 
 The first was the obvious reading of the wish, and was dropped on paper. A fleet manager that knows a machine to be off gets the
 short wait by retiring it.
 
-With real sockets, a time-out of 1 s and a lost site that is retired at once, the consoles were back after 23 to 32 s. That is the time-out, 15 s for an old packet on its way, 5 s of margin, and up to one lap of the audit.
+With real sockets, a time-out of 1 s and a lost site that is retired at once, the consoles were back after 23 to 25 s. That is the time-out, 15 s for an old packet on its way, 5 s of margin, and up to two laps of the audit.

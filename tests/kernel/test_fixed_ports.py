@@ -1,6 +1,8 @@
 """Consoles with fixed source ports come back after their servers' site is lost, given `udp_timeout_ms`."""
 
+import contextlib
 import json
+import select
 import socket
 import time
 from pathlib import Path
@@ -13,12 +15,9 @@ TIMEOUT_S = 1
 LINGER_S = 15  # An old session's last packet may take this long.
 
 
-def site_serving(console: socket.socket) -> int | None:
-    try:
-        console.send(b"who")
-        return json.loads(console.recv(999))["site"]
-    except ConnectionRefusedError:
-        return None
+def site_serving(console: socket.socket) -> int:
+    console.send(b"who")
+    return json.loads(console.recv(999))["site"]
 
 
 def test_a_lost_servers_tuples_open_again_after_the_stated_time_out(tmp_path: Path) -> None:
@@ -41,12 +40,17 @@ def test_a_lost_servers_tuples_open_again_after_the_stated_time_out(tmp_path: Pa
         retired_at = time.monotonic()
 
         waits_s = []
-        for console in lost:
-            while (site := site_serving(console)) is None:
-                assert time.monotonic() - retired_at < TIMEOUT_S + 30
-                time.sleep(0.5)
-            assert site != LOST
-            waits_s.append(time.monotonic() - retiring_at)
+        while lost:
+            assert time.monotonic() - retired_at < TIMEOUT_S + 30
+            for console in lost:
+                with contextlib.suppress(ConnectionRefusedError):
+                    console.send(b"who")
+            time.sleep(0.25)
+            for console in select.select(lost, [], [], 0)[0]:
+                with contextlib.suppress(ConnectionRefusedError):
+                    assert json.loads(console.recv(999))["site"] != LOST
+                    waits_s.append(time.monotonic() - retiring_at)
+                    lost.remove(console)
         print(f"back after {min(waits_s):.1f} to {max(waits_s):.1f} s")
         assert min(waits_s) > TIMEOUT_S + LINGER_S
         kept = {console: site for console, site in first.items() if site != LOST}
