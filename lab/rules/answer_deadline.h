@@ -32,7 +32,7 @@ struct Division {
 inline size_t try_that_counts(std::span<const Try> tries, const Division& division) {
   constexpr Duration kSparse = 800ms;
   constexpr Duration kRouterLeavesWithin = 1500ms;
-  const Duration cut_known_within = 60ms + 2 * division.longest_trip;  // A heartbeat, and the clocks' spread.
+  const Duration cut_known_within = 60ms + 3 * division.longest_trip;  // A heartbeat, and the clocks' spread.
   size_t counts = 0;
   for (size_t next = 1; next < tries.size() && tries[next].at - tries[next - 1].at >= kSparse; ++next) {
     const auto [at, site] = tries[next];

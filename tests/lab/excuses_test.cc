@@ -107,8 +107,8 @@ TEST(TryThatCounts, IsTheFirstUnlessALaterOneCouldBeAnOpenFlows) {
     return try_that_counts(tries, {kStart, kStart + 4s, side, 20ms});
   };
   const std::vector<bool> even{true, true, false, false};
-  EXPECT_EQ(counts(even, 99ms, 0, 1), 1U);
-  EXPECT_EQ(counts(even, 100ms, 0, 1), 0U);
+  EXPECT_EQ(counts(even, 119ms, 0, 1), 1U);
+  EXPECT_EQ(counts(even, 120ms, 0, 1), 0U);
   EXPECT_EQ(counts(even, 0ms, 0, 0), 0U);
   EXPECT_EQ(counts(even, 0ms, 0, 1, 100ms), 0U);
   EXPECT_EQ(counts(even, -1001ms, 0, 1), 0U);

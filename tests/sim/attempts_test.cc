@@ -145,6 +145,35 @@ TEST(Attempts, AHeldUpSiteThatDiesHasPassedItsFlowsOn) {
   EXPECT_EQ(stage.open(), kFlows);
 }
 
+// Its own rounds win too, but so late that they look queued.
+TEST(Attempts, ASiteThatKnowsItIsHeldUpPassesItsFlowsOnAtOnce) {
+  AttemptStage stage(6, 1s);
+  stage.world.plan.traffic.punctual = true;
+  stage.world.plan.convergence = 10s;
+  stage.send_everyone_to(0);
+  stage.lag(0, Channel::kTable, 450ms);
+  stage.players.connect_newcomers(8);
+  stage.run_for(700ms);
+  stage.players.connect_newcomers(kFlows);
+  stage.run_for(250ms);
+  EXPECT_EQ(stage.open(), kFlows + 8);
+}
+
+// No quorum answers in time, and one host cannot start until its site hears of it.
+TEST(Attempts, AHostThatHasYetToStartHoldsUpNoRefusal) {
+  AttemptStage stage(4, 1s);
+  stage.world.plan.traffic.punctual = true;
+  stage.darken(3);
+  stage.run_for(2s);
+  stage.world.etcd.add_lag(1, 5s);
+  stage.fleet.add_host(1);
+  stage.lag(1, Channel::kTable, 5s);
+  stage.send_everyone_to(0);
+  stage.players.connect_newcomers(kFlows);
+  stage.run_for(1500ms);
+  EXPECT_EQ(stage.unanswered(), 0);
+}
+
 TEST(Attempts, AFlowThatBeginsAsASplitEndsIsNotRefused) {
   for (Duration begun_after = 0ms; begun_after <= 100ms; begun_after += 20ms) {
     AttemptStage stage(4, 1s);

@@ -167,7 +167,8 @@ msg::Votes Home::hint(const Peer& ingress, const Key& key) {
     if (vote.hold != HoldId::kNone && !node_.peers.alive(vote.host)) answer.isns = vote.isns();
     if (vote.hold != HoldId::kNone || key.flow.is_tcp()) return;
     const Duration age = vote.udp_age(node_.clocks.ballot());
-    if (age < kAnswerDue) answer.proposed_ms = static_cast<uint16_t>(to_ms(age) + 1);
+    if (age < kAnswerDue)
+      answer.proposed_ms = std::max(answer.proposed_ms, static_cast<uint16_t>(to_ms(age) + 1));
   });
   if (answer.votes.empty() && answer.behind) waiters_.add(ingress, key.flow);
   return answer;

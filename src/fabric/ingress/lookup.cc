@@ -46,7 +46,7 @@ void Lookup::go_wide(Node& node, Seats& seats, bool bars, msg::Numbers numbers) 
   searched_at_.reset();
   deniers_.clear();
   patience_ = patience_for(node.peers.quorum_round_trip());
-  for (Named& named : named_) named = {named.route};
+  for (Named& named : named_) named = {.route = named.route, .silent = named.silent};
   read_homes(node, seats);
 }
 
@@ -158,7 +158,8 @@ bool Lookup::hear(Node& node, Peer& home, const msg::Votes& votes) {
   }
   if (!node.peers.site_alive(home.info.site)) crossed_at_ = node.now();
   if (votes.isns.known) isns_ = votes.isns;
-  if (votes.proposed_ms > 0 && !proposed_at_) proposed_at_ = node.now() - votes.proposed_ms * 1ms;
+  if (votes.proposed_ms > 0)
+    proposed_at_ = std::min(proposed_at_.value_or(Time::max()), node.now() - votes.proposed_ms * 1ms);
   if (counts) answered_.add(home.info.site);
   rebuild_waits_ |= counts && votes.behind;
   // Of the homes that agree, only the one that completes the quorum changes anything, if there can be one.
@@ -219,8 +220,13 @@ bool Lookup::ties(const Node& node, const Named& named) const {
 
 bool Lookup::denied_by_all(const Node& node, Health excused) const {
   if (!searched_at_) return false;
+  const size_t closed_seats = node.settings.count_sites(
+      [&](SiteId site) { return answered_.has(site) || node.peers.site_health(site) == Health::kDead; });
   const auto is_settled = [&](const HostRecord& host) {
-    return has_denied(host.node.id) || node.peers.health(host.node.id) >= excused;
+    // Nobody chooses a host that its monitors do not know yet, and the homes' bars cover the moment after.
+    const bool unborn = registered_at(host.node.id) > node.peers.site(host.node.site).view.covers &&
+                        node.peers.site_alive(host.node.site) && closed_seats >= node.settings.witnesses();
+    return has_denied(host.node.id) || node.peers.health(host.node.id) >= excused || unborn;
   };
   const Membership& membership = *node.peers.membership();
   for (SiteId site = 0; site < node.settings.sites; ++site) {

@@ -174,6 +174,7 @@ bool Openings::start(Opening& opening) {
   // An older packet may have been passed to us.
   if (!key.flow.is_tcp() && node_.now() - opening.answer.received < kLongestVoteDelay)
     opening.pass_at = node_.now() + node_.peers.quorum_round_trip() + kLongestVoteDelay;
+  if (node_.last_resort()) pass_to_another_site(opening);
   if (running_++ == 0) answered_up_to_ = node_.now();
   line_for(key.flow, opening.answer.repeated).count_served();
   const bool home_lives = seats_.alive(key.shard, node_.self.site);
@@ -271,6 +272,7 @@ void Openings::await_host(Opening& opening, const Peer& host) {
 // To ask again what is only queued would lengthen the queue.
 void Openings::on_timer(Opening& opening) {
   if (opening.waiting) return fail(opening, msg::Refusal::kBusy);
+  if (node_.last_resort()) pass_to_another_site(opening);
   const Peer* host = opening.chosen ? node_.peers.find(opening.chosen->host) : nullptr;
   const Duration usual =
       node_.peers.quorum_round_trip() + (host != nullptr ? node_.peers.round_trip(*host) : 0ms);
@@ -294,7 +296,7 @@ void Openings::pursue(Opening& opening) {
 
 // The trouble may be this site's own. Another can then open the flow, or refuse it, even if this one fails.
 void Openings::pass_to_another_site(Opening& opening) {
-  opening.pass_at = Time::max();
+  if (std::exchange(opening.pass_at, Time::max()) == Time::max()) return;
   if (opening.chosen || !node_.peers.has_quorum() || !node_.load.may_resend()) return;
   Peer* nearest = nullptr;
   for (SiteId site = 0; site < node_.settings.sites; ++site) {
