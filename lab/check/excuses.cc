@@ -133,7 +133,9 @@ Time first_refusable_try(const Story& story, const Record& record) {
     if (!story.trouble || (action != Action::kPartition && action != Action::kSiteIsolate)) continue;
     Division division{fault.at, fault.end, {}, record.longest_one_way()};
     for (int site = 0; site < record.sites(); ++site) division.side.push_back(fault.cuts(0, site));
-    if (const size_t counts = try_that_counts(story.trouble->tries, division); counts > 0)
+    if (const size_t counts =
+            try_that_counts(story.trouble->tries, division, story.previous_server != kNoServer);
+        counts > 0)
       sent = std::max(sent, story.trouble->tries[counts].at - story.client_rtt / 2);
   }
   return sent;

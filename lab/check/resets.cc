@@ -9,7 +9,7 @@ namespace ff::lab {
 namespace {
 
 constexpr Duration kLongOutage = 1s + 1us;
-// A move this long after the last obstacle matters little, so only the latest is kept.
+// A move this long after the last obstacle does not matter.
 constexpr Duration kMemory = 2 * kMostAnswerTime;
 constexpr Duration kLookBack = 20s;  // Bounds the work in a long drill.
 
@@ -19,10 +19,6 @@ Journey journey_of(const Story& story, const Record& record) {
                   .longest_trip = record.longest_one_way(),
                   .is_udp = story.is_udp,
                   .previous_ended = story.previous_server == kNoServer ? Time::min() : story.previous_ended};
-  if (story.calm_departure.site != kNoSite) {
-    const Time left = story.calm_departure.at;
-    journey.stays.push_back({story.calm_departure.site, {left, left}});
-  }
   Time since = story.established;
   for (const Departure& departure : story.trouble ? story.trouble->departures : std::vector<Departure>{}) {
     journey.stays.push_back({departure.site, {std::exchange(since, departure.at), departure.at}});
@@ -53,9 +49,7 @@ void note_move(Story& story, Path path, const Record& record, Time now) {
   const auto site = static_cast<uint8_t>(site_that_counts(path, record, now));
   if (site == story.counts_at || now > story.ended) return;
   const Departure departure{std::exchange(story.counts_at, site), now};
-  if (story.established == kNever) return;
-  if (record.has_obstacles(now - kMemory)) return story.note_departure(departure);
-  story.calm_departure = departure;
+  if (story.established != kNever && record.has_obstacles(now - kMemory)) story.note_departure(departure);
 }
 
 std::optional<Time> outage_behind_reset(const Story& story, const Record& record) {

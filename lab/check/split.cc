@@ -40,7 +40,8 @@ void note_path(Story& story, Path path, const Record& record, Time now) {
   if (story.established == kNever || crossing.due != kNever) return;
   crossing.since = std::max(crossing.since, story.established);
   const Time noticeable = split->at + record.one_way(server_site, path.ingress);
-  crossing.due = reset_due(noticeable, crossing.since, now, story.is_udp).value_or(kNever);
+  crossing.due =
+      reset_due(noticeable, crossing.since, now, story.is_udp, crossing.first_seen).value_or(kNever);
 }
 
 std::optional<Time> overstayed_since(const Story& story, const Record& record) {

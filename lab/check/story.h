@@ -66,6 +66,7 @@ struct Crossing {
   Time since;
   Time due = kNever;   // For the reset.
   Time left = kNever;  // Its next packet on a whole path.
+  Time first_seen = kNever;
 };
 
 // The client's first packet to another site than `site`.
@@ -109,8 +110,7 @@ struct Story {
   Time first_sent;
   Time established = kNever;
   Time ended = kNever;
-  Time moved_at = kNever;    // Set until its server has had a packet through `last_site`.
-  Departure calm_departure;  // The latest that is not in `trouble`.
+  Time moved_at = kNever;  // Set until its server has had a packet through `last_site`.
   std::unique_ptr<Trouble> trouble;
 
   bool has_seen(int site) const { return site >= 0 && (sites_seen >> site & 1) != 0; }

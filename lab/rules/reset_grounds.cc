@@ -11,9 +11,6 @@ constexpr Duration kShortestStay = 1s - kBlur;
 // A reset may come this long after the outage that allows it.
 constexpr Duration kResetDeadline = 2s;
 
-// A client that may only have been quiet was at the site this long before an outage, and is back this soon.
-constexpr Duration kLongestAbsence = 16s;
-constexpr Duration kLatestReturn = 1300ms;
 // A forced reset is right only when the deadline leaves no more time to wait.
 constexpr Duration kLastMoment = 1500ms;
 // Two UDP flows on one 5-tuple look like one only if the second comes this soon after the first.
@@ -102,26 +99,21 @@ bool is_last_moment(const Span& outage, Time reset_at) {
   return allows(outage, reset_at) && reset_at >= outage.from + kLastMoment;
 }
 
-bool has_returned(const Journey& journey, const OutageRule& rule, Time reset_at) {
-  for (size_t site = 0; site < journey.without_path.size(); ++site) {
-    for (const Span& outage : long_ones(journey.without_path[site], rule)) {
-      if (is_last_moment(outage, reset_at) &&
-          presence(journey, site, {outage.from - kLongestAbsence, outage.from}) &&
-          presence(journey, site, {outage.from + kShortestStay, outage.from + kLatestReturn}))
-        return true;
-    }
-  }
-  return false;
-}
-
 bool was_unheard(const Journey& journey, const OutageRule& rule, Time reset_at) {
   const auto is_due = [&](const Span& lost) { return is_last_moment(lost, reset_at); };
   const int all_others = static_cast<int>(journey.without_path.size()) - 1;
   return journey.is_udp && std::ranges::any_of(long_ones(lost_to(journey, all_others), rule), is_due);
 }
 
+// An ICMP error that is due to the tuple's earlier flow, or to a late copy of its packets, ends this one.
 bool has_inherited(const Journey& journey, const OutageRule& rule, Time reset_at) {
-  if (!journey.is_udp) return false;
+  if (!journey.is_udp || journey.previous_ended == Time::min()) return false;
+  Journey of_tuple = journey;
+  of_tuple.stays.insert(of_tuple.stays.end(), journey.earlier_copies.begin(), journey.earlier_copies.end());
+  const OutageRule from_the_start{Time::min(), rule.shortest, rule.longest_lull};
+  if (met_lost_host(of_tuple, from_the_start, reset_at) || was_unheard(of_tuple, from_the_start, reset_at) ||
+      met_long_cut(of_tuple, from_the_start, reset_at))
+    return true;
   for (const Stay& stay : journey.stays) {
     for (const Span& outage : joined(journey.without_path[stay.site], rule.longest_lull)) {
       const std::optional<Span> met = overlap(stay.span, outage);
@@ -153,7 +145,6 @@ std::optional<Ground> ground_for_reset(const Journey& journey, const OutageRule&
   }
   if (met_long_cut(journey, rule, reset_at)) return Ground::kMetLongCut;
   if (met_lost_host(journey, rule, reset_at)) return Ground::kHostLost;
-  if (has_returned(journey, rule, reset_at)) return Ground::kReturned;
   if (was_unheard(journey, rule, reset_at)) return Ground::kUnheard;
   if (has_inherited(journey, rule, reset_at)) return Ground::kInherited;
   return std::nullopt;

@@ -14,9 +14,8 @@ enum class Ground : uint8_t {
   kMetLongCut,  // It was at one site early and late in such an outage. That site cannot see the rest.
   kHostLost,    // It came to a site in such an outage, which most sites shared.
   // The rest are forced. The fabric cannot tell them from a connection that it must reset within 2 s.
-  kReturned,   // It left a site before such an outage and was back early in it, like one that was quiet.
   kUnheard,    // A UDP flow whose host every other site had lost, like a silent one of a dead site.
-  kInherited,  // It came to a site in such an outage, which had begun under its UDP 5-tuple's last flow.
+  kInherited,  // A UDP flow that looks like its 5-tuple's last, which would have one of these grounds.
 };
 
 struct Span {
@@ -41,6 +40,7 @@ struct Journey {
   Duration longest_trip{};  // One way between two sites.
   bool is_udp = false;
   Time previous_ended = Time::min();  // The last connection on its 5-tuple.
+  std::vector<Stay> earlier_copies;   // Of the packets of earlier ones.
 };
 
 struct OutageRule {

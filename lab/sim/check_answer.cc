@@ -20,8 +20,9 @@ Time answer_owed_from(const Plan& plan, const Connection& connection, const Inci
   for (const Arrival& arrival : connection.arrivals) {
     if (arrival.at < answered) tries.push_back({arrival.at, arrival.site});
   }
-  size_t counts =
-      incident.division && !connection.flow.is_tcp() ? try_that_counts(tries, *incident.division) : 0;
+  size_t counts = incident.division && !connection.flow.is_tcp()
+                      ? try_that_counts(tries, *incident.division, connection.previous != nullptr)
+                      : 0;
   if (loses_two_tries(plan, connection, incident)) counts = 1;
   if (counts == 0) return connection.first_sent;
   const Arrival& arrival = connection.arrivals[counts];

@@ -31,6 +31,12 @@ Journey journey_of(const Plan& plan, const Outages& outages, const Connection& c
       stays.push_back({arrival.site, {arrival.at, now}});
     }
   }
+  for (const Connection* earlier = connection.previous; earlier != nullptr; earlier = earlier->previous) {
+    for (const Arrival& arrival : earlier->arrivals) {
+      if (arrival.is_copy && arrival.at <= now)
+        journey.earlier_copies.push_back({arrival.site, {arrival.at, arrival.at}, true});
+    }
+  }
   return journey;
 }
 

@@ -8,8 +8,8 @@ namespace {
 constexpr Duration kFollowUp = 1s;
 
 // Positions in kGroundNames.
-constexpr size_t kOutageWentOn = 6;
-constexpr size_t kNoRoute = 7;
+constexpr size_t kOutageWentOn = 5;
+constexpr size_t kNoRoute = 6;
 
 // A gate asks a silent client for 3 minutes before it takes it for gone. With no way into the fabric for half
 // of that time, a few lost packets do the rest.

@@ -19,10 +19,12 @@ bool crosses(const Connection& connection, const Incident& incident, const Arriv
 void check_reset_in_time(const Plan& plan, const Connection& connection, const Incident& incident, Time now) {
   Time since = Time::max();
   Time due = Time::max();
+  Time first_seen = Time::max();
   bool moved = false;
   SiteId site = connection.nearest_site;
   for (const Arrival& arrival : connection.arrivals) {
     if (arrival.at > due) break;
+    if (arrival.at < incident.at) site = arrival.site;
     if (arrival.at < std::max(incident.at, *connection.established)) continue;
     // The last heartbeats are still on their way when the cut begins.
     const Time noticeable = incident.at + plan.delay(connection.server->site, arrival.site);
@@ -30,13 +32,13 @@ void check_reset_in_time(const Plan& plan, const Connection& connection, const I
     // A site cannot tell whether a newcomer was stranded at its last site too.
     if (std::exchange(site, arrival.site) != arrival.site || !is_across) {
       moved = true;
-      since = Time::max();
-      due = Time::max();
+      since = due = first_seen = Time::max();
     }
     if (!is_across) continue;
     if (since == Time::max())
       since = std::max(stranded_since(incident.at, arrival.at, moved), *connection.established);
-    due = std::min(due, reset_due(noticeable, since, arrival.at, !connection.flow.is_tcp()).value_or(due));
+    due = std::min(
+        due, reset_due(noticeable, since, arrival.at, !connection.flow.is_tcp(), first_seen).value_or(due));
   }
 
   if (due < incident.at + incident.cut && connection.ended.value_or(now) > due) {

@@ -52,6 +52,7 @@ struct Connection {
   SiteId nearest_site = 0;
   Duration access_delay{};            // One way, between the client and its nearest site.
   Time previous_ended = Time::min();  // The last connection on its 5-tuple.
+  const Connection* previous = nullptr;
   Time first_sent;
   std::optional<Time> first_heard;  // When the first packet that a running forwarder got was sent.
   std::optional<Time> established;

@@ -114,8 +114,10 @@ Client& Players::connect(const Player& player, Action ended) {
                                                .nearest_site = player.site,
                                                .access_delay = player.access_delay,
                                                .first_sent = world_.now()});
-  if (const auto port = ports_.find(player.flow); port != ports_.end())
-    connection.previous_ended = port->second.client->connection().ended.value_or(world_.now());
+  if (const auto port = ports_.find(player.flow); port != ports_.end()) {
+    connection.previous = &port->second.client->connection();
+    connection.previous_ended = connection.previous->ended.value_or(world_.now());
+  }
   Client::Hooks hooks{.send = [this, &connection](Bytes packet) { send(connection, packet); },
                       .ended = std::move(ended)};
   Client& client = clients_.emplace_back(world_, connection, std::move(hooks));

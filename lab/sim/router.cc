@@ -8,10 +8,13 @@ namespace ff::lab::sim {
 namespace {
 
 constexpr Duration kListenPeriod = Outages::kSamplePeriod;
+constexpr Duration kLongOutage = 1s;
+constexpr Duration kReturnSeenWithin = 300ms;
 
 }  // namespace
 
-Router::Router(World& world, Fleet& fleet) : world_(world), fleet_(fleet) {
+Router::Router(World& world, Fleet& fleet)
+    : world_(world), fleet_(fleet), staffing_(world.plan.sites.size()) {
   for (SiteId site = 0; site < world.plan.sites.size(); ++site) shifts_.push_back(site);
   world.timeline.every(kListenPeriod, [this] { listen(); });
 }
@@ -36,8 +39,9 @@ Arrival Router::arrival(SiteId site, const ForwarderProcess& forwarder, Time at)
   if (world_.network.joined(arrival.site, arrival.meant_for)) return arrival;
   size_t side = 0;
   for (SiteId peer = 0; peer < shifts_.size(); ++peer) {
-    const bool is_staffed = std::ranges::any_of(fleet_.forwarders_of(peer), &Process::running);
-    side += is_staffed && world_.network.joined(arrival.meant_for, peer) ? 1 : 0;
+    const Staffing& staffing = staffing_[peer];
+    const bool counts = !staffing.none_since && world_.now() >= staffing.missed_until;
+    side += counts && world_.network.joined(arrival.meant_for, peer) ? 1 : 0;
   }
   for (size_t index = 0; index < routes_.size() && 2 * side == shifts_.size(); ++index) {
     arrival.is_diverted |= fleet_.forwarders[index].node().site == arrival.meant_for &&
@@ -51,7 +55,21 @@ bool Router::converged() const {
                              [](const Route& route) { return route.heard == Announcement::kPreferred; });
 }
 
+// A half that has lacked a site for over a second was right to send its players away, and the router takes
+// its time to bring them back.
+void Router::note_staffing() {
+  for (SiteId site = 0; site < staffing_.size(); ++site) {
+    Staffing& staffing = staffing_[site];
+    const Time since = staffing.none_since.value_or(world_.now());
+    const bool is_staffed = std::ranges::any_of(fleet_.forwarders_of(site), &Process::running);
+    staffing.none_since = is_staffed ? std::nullopt : std::optional(since);
+    if (world_.now() - since > kLongOutage)
+      staffing.missed_until = world_.now() + kReturnSeenWithin + world_.plan.convergence;
+  }
+}
+
 void Router::listen() {
+  note_staffing();
   routes_.resize(fleet_.forwarders.size());
   if (best() == Announcement::kWithdrawn) world_.outages.note_no_route();
   for (size_t index = 0; index < routes_.size(); ++index) {

@@ -26,11 +26,18 @@ class Router {
     Announcement heard = Announcement::kWithdrawn;
   };
 
+  struct Staffing {
+    std::optional<Time> none_since;  // No forwarder of the site has run.
+    Time missed_until{};
+  };
+
   Announcement best() const { return std::ranges::max(routes_, {}, &Route::heard).heard; }
+  void note_staffing();
   void listen();
 
   World& world_;
   Fleet& fleet_;
+  std::vector<Staffing> staffing_;
   std::vector<Route> routes_;  // In the fleet's order.
   std::vector<SiteId> shifts_;
 };

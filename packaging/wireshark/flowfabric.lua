@@ -45,7 +45,7 @@ local MESSAGES = {
   { "Returned", "received:ballot host hint:Votes packet:packet" },
   { "Closed", "flow:flow seq" },
   { "Brief", "flow:flow route:Route ack" },
-  { "Beat", "clock:ballot sent host closed known settled reply" },
+  { "Beat", "clock:ballot sent host closed known settled reply hears" },
   { "Report", "clock:ballot sent covers known settled reaches sites:number* exceptions:Exception*" },
   { "Echo", "sent" },
   { "View", "clock:ballot touched sites:SiteView* round_trips_us:number* exceptions:Exception* relays:NodeInfo* large_fabric" },

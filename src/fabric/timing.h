@@ -95,10 +95,10 @@ constexpr Duration kStay = kOutageAllowed - kBeat;  // A retry may come a little
 constexpr Duration kBetweenProbes = kClientAnswersEvery + 10ms;
 constexpr Duration kProbeAgainAfter = kBetweenProbes / 3;  // Another node's probe may have had the answer.
 constexpr Duration kSteadyGap = 5 * kBeat;                 // A client with longer ones is sparse.
-constexpr Duration kSparsePacketShowsFor = kClientAnswersEvery;
-// For a client that was here before the cut, but has not been seen since it began.
-constexpr Duration kStayAssumedAfter = kAnswerDue - kStay - kClientAnswersEvery;
-static_assert(kStayAssumedAfter + kStay + kLongestTrip + 5 * kBeat <= kAnswerDue);
+constexpr Duration kPacketShowsFor = kClientAnswersEvery;
+// The router brings back within this a client that it took across while a site on its own side stalled.
+constexpr Duration kNewcomersStay = kDeadAfter + 2 * kBeat;
+static_assert(kNewcomersStay + 3 * kLongestTrip + 3 * kBeat <= kAnswerDue);
 // The cut is noticed and lasts, and the client ignores one probe or has just sent a packet.
 static_assert(kLongestTrip + kDeadAfter + std::max(kBetweenProbes, kSteadyGap) + 3 * kBeat <= kAnswerDue);
 

@@ -376,6 +376,7 @@ struct Beat {
   Revision known;    // The sender's membership.
   Revision settled;  // The newest seating that a forwarder knows, if all its homes have caught up.
   bool reply;        // It only answers a view, and does not ask the receiver to be a monitor.
+  uint16_t hears;    // From a host with no monitor in its site: a bit for each site whose views reach it.
 };
 struct Exception {  // A node that is not simply alive and open.
   NodeId node;

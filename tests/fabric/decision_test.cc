@@ -144,7 +144,7 @@ Facts cut_off(bool tcp, Duration gap) {
           .candidates = Candidates::kSilent,
           .routed = true,
           .silence = Silence{2s, 20ms},
-          .presence = Presence{.stayed = 1070ms, .longest_gap = gap}};
+          .presence = Presence{.stayed = 1070ms, .gap = gap}};
 }
 
 TEST(Decision, CutNeedsNoWay) {
@@ -183,63 +183,85 @@ TEST(Decision, CutAnswersASteadyUdpClientsPacket) {
        {"it has sent nothing here", [](Facts& f) { f.presence.reset(); }, kWait}});
 }
 
-TEST(Decision, CutDoesNotAwaitASparseUdpClientsNextPacket) {
-  const auto seen = [](Duration stayed, Duration since_packet) {
-    return [=](Facts& f) { f.presence->stayed = stayed, f.presence->since_packet = since_packet; };
-  };
-  const auto greets_again_early_in_the_cut = [](bool is_new) {
-    return [=](Facts& f) {
-      f.silence->length = 1150ms;
-      f.presence->stayed = 1600ms;
-      f.presence->since_packet = 600ms;
-      f.new_flow = is_new ? std::optional(NewFlow{}) : std::nullopt;
-    };
+std::function<void(Facts&)> seen(Duration stayed, Duration since_packet) {
+  return [=](Facts& f) { f.presence->stayed = stayed, f.presence->since_packet = since_packet; };
+}
+
+TEST(Decision, CutAnswersASparseUdpClientsPacketToo) {
+  const auto far = [](bool resident) {
+    return [=](Facts& f) { f.silence->one_way = 100ms, f.presence = Presence{1s, 0ms, 1s, resident}; };
   };
   expect_rows(cut_off(/*tcp=*/false, 1s),
               {{"its next packet after a second", seen(1s, 0ms), kCut},
-               {"a little sooner", seen(950ms, 0ms), wait(45ms)},
-               {"too soon", seen(1400ms, 460ms), kWait},
-               {"too long ago", seen(2s, 501ms), kWait},
-               {"a new flow's second greeting", greets_again_early_in_the_cut(true), kCut},
-               {"an open flow may send at any time", greets_again_early_in_the_cut(false), kWait}});
+               {"it has lain in the socket for a moment", seen(1003ms, 3ms), kCut},
+               {"a little sooner", seen(950ms, 0ms), kWait},
+               {"that packet does not count later either", seen(1050ms, 100ms), kWait},
+               {"it may be a stall", [](Facts& f) { f.silence->length = 1090ms; }, kWait},
+               {"a repair of a long link would not show yet", far(false), kWait},
+               {"it was here before its first packet in the cut", far(true), kCut},
+               {"it was quiet, and one packet shows no stay",
+                [](Facts& f) { f.presence = Presence{400ms, 0ms, 400ms, true}; }, kWait}});
+}
+
+TEST(Decision, CutDoesNotAwaitANewFlowsThirdTry) {
+  Facts base = cut_off(/*tcp=*/false, 1s);
+  base.routed = false;
+  base.sight_answered = true;
+  base.new_flow = NewFlow{};
+  const auto second_try = [](Duration since_packet) {
+    return [=](Facts& f) {
+      f.silence->length = 1150ms;
+      seen(1s + since_packet, since_packet)(f);
+    };
+  };
+  expect_rows(base, {{"its second try", seen(1s, 0ms), kCut},
+                     {"a little sooner", seen(950ms, 0ms), wait(45ms)},
+                     {"half a second into the cut", second_try(600ms), kCut},
+                     {"earlier", second_try(700ms), kWait},
+                     {"its round may have won",
+                      [](Facts& f) {
+                        f.silence->length = 1150ms;
+                        f.sites_lost = 2;
+                        f.new_flow = {.waited = 1200ms, .tried = true};
+                      },
+                      wait(550ms)}});
+}
+
+TEST(Decision, CutGivesANewcomerTimeToBeTakenBack) {
+  for (const bool tcp : {false, true}) {
+    Facts base = cut_off(tcp, 50ms);
+    base.silent_together = true;
+    expect_rows(base, {{"it has just come", as_it_is, tcp ? wait(180ms) : kWait},
+                       {"it has stayed for longer than a stall", seen(1250ms, 0ms), kCut},
+                       {"it was here before", [](Facts& f) { f.presence->resident = true; }, kCut},
+                       {"the sites died one by one", [](Facts& f) { f.silent_together = false; }, kCut}});
+  }
+}
+
+TEST(Decision, CutWaitsForAHeartbeatAfterAPacketThatEndsAPause) {
+  const auto back_for = [](Duration since) {
+    return [=](Facts& f) { f.presence = {1400ms + since, since, 900ms, true, 1h, since}; };
+  };
+  expect_rows(cut_off(/*tcp=*/true, 0ms), {{"it may be back from elsewhere", back_for(0ms), wait(120ms)},
+                                           {"the cut has lasted", back_for(120ms), kCut}});
 }
 
 TEST(Decision, CutProbesAQuietTcpClient) {
-  const auto seen = [](Duration stayed, Duration since_packet, Duration since_probe = Duration::max()) {
+  const auto probed = [](Duration stayed, Duration since_packet, Duration since_probe = Duration::max()) {
     return [=](Facts& f) { f.presence = Presence{stayed, since_packet, 510ms, false, since_probe}; };
   };
   expect_rows(
       cut_off(/*tcp=*/true, 0ms),
-      {{"its first packet may have answered a probe", seen(0ms, 0ms), wait(510ms)},
-       {"the probe half way", seen(510ms, 510ms), probe(460ms)},
-       {"it is left free for the last", seen(700ms, 700ms, 190ms), wait(270ms)},
-       {"a far client is free by now", seen(970ms, 440ms, 460ms), probe(50ms)},
-       {"one try is enough", seen(990ms, 460ms, 20ms), wait(30ms)},
-       {"the last probe", seen(1020ms, 490ms, 50ms), probe(170ms)},
-       {"its answer may be on its way", seen(1050ms, 520ms, 30ms), wait(140ms)},
-       {"its answer", seen(1090ms, 0ms, 20ms), kCut},
+      {{"its first packet may have answered a probe", probed(0ms, 0ms), wait(510ms)},
+       {"the probe half way", probed(510ms, 510ms), probe(460ms)},
+       {"it is left free for the last", probed(700ms, 700ms, 190ms), wait(270ms)},
+       {"a far client is free by now", probed(970ms, 440ms, 460ms), probe(50ms)},
+       {"one try is enough", probed(990ms, 460ms, 20ms), wait(30ms)},
+       {"the last probe", probed(1020ms, 490ms, 50ms), probe(170ms)},
+       {"its answer may be on its way", probed(1050ms, 520ms, 30ms), wait(140ms)},
+       {"its answer", probed(1090ms, 0ms, 20ms), kCut},
        {"a busier client's answer", [](Facts& f) { f.presence = Presence{1040ms, 0ms, 200ms}; }, wait(30ms)},
-       {"it has left", seen(2s, 1300ms, 170ms), kWait}});
-}
-
-TEST(Decision, CutGivesAClientThatMayHaveBeenAwayAsLongAsTheDeadlineAllows) {
-  const auto seen_twice_by = [](Duration into_outage, Duration outage, bool was_here) {
-    return [=](Facts& f) {
-      f.silence->length = outage + 30ms;
-      f.presence = Presence{outage - into_outage + 100ms, outage - into_outage, 500ms, was_here};
-    };
-  };
-  expect_rows(
-      cut_off(/*tcp=*/false, 0ms),
-      {{"it turns up after a second", seen_twice_by(1150ms, 1150ms, true), wait(395ms)},
-       {"and has not been seen to leave", seen_twice_by(1150ms, 1545ms, true), kCut},
-       {"one packet shows no stay",
-        [](Facts& f) { f.silence->length = 1575ms, f.presence = Presence{395ms, 395ms, 0ms, true}; }, kWait},
-       {"it has missed its own pace, and so has left",
-        [](Facts& f) { f.silence->length = 1575ms, f.presence = Presence{855ms, 425ms, 280ms, true}; },
-        kWait},
-       {"it is new here", seen_twice_by(1150ms, 1545ms, false), kWait},
-       {"it turns up sooner, and will send again", seen_twice_by(1s, 1545ms, true), kWait}});
+       {"it has left", probed(2s, 1300ms, 170ms), kWait}});
 }
 
 Duration stayed(bool tcp, const std::vector<Duration>& packets) {
@@ -253,6 +275,7 @@ TEST(Stay, BeginsAnewAfterAPauseThatIsLongForThisClient) {
   EXPECT_EQ(stayed(false, {0ms, 1300ms}), 0s);
   EXPECT_EQ(stayed(false, {0ms, 1s, 3s}), 0s) << "one of its packets went elsewhere";
   EXPECT_EQ(stayed(false, {0ms, 2s, 4s}), 2s) << "its pace is known by then";
+  EXPECT_EQ(stayed(false, {0ms, 2s, 3s, 5s}), 0s) << "and it was not that";
   EXPECT_EQ(stayed(false, {0ms, 50ms, 100ms, 150ms, 350ms}), 350ms);
   EXPECT_EQ(stayed(false, {0ms, 50ms, 100ms, 150ms, 360ms}), 0s);
   EXPECT_EQ(stayed(false, {0ms, 500ms, 600ms, 700ms, 800ms}), 300ms) << "its pace shows only later";

@@ -118,6 +118,18 @@ TEST(TryThatCounts, IsTheFirstUnlessALaterOneCouldBeAnOpenFlows) {
   EXPECT_EQ(counts(uneven, 0ms, 0, 1), 0U);
 }
 
+// An error that answers no packet could end the tuple's next flow beyond the split.
+TEST(TryThatCounts, OnAReusedTupleIsTheFirstUnlessTheSecondShowsNoStay) {
+  const auto counts = [](Duration first, Duration gap) {
+    const std::vector<Try> tries{{kStart + first, 0}, {kStart + first + gap, 0}};
+    return try_that_counts(tries, {kStart, kStart + 4s, {true, true, false, false}, 20ms},
+                           /*is_reused=*/true);
+  };
+  EXPECT_EQ(counts(120ms, 1s), 0U);
+  EXPECT_EQ(counts(119ms, 1s), 1U);
+  EXPECT_EQ(counts(500ms, 994ms), 1U);
+}
+
 TEST_F(FarPlayer, AResendIsLostToAFaultOnlyWhileItIsOnItsWay) {
   lose(0ms, 280ms);
   lose(280ms, 840ms);

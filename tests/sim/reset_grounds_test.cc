@@ -85,7 +85,7 @@ TEST_F(ResetGrounds, AnIsolatedHostLosesOnlyTheClientsThatLeaveItsSite) {
   EXPECT_EQ(ground_after(50ms), Ground::kHostLost);
 }
 
-TEST_F(ResetGrounds, AClientThatReturnsLikeAQuietOneMayBeResetOnlyAtTheLastMoment) {
+TEST_F(ResetGrounds, NorIsAVisitBeforeTheSplit) {
   packet_at(2);
   world_.timeline.run_for(1s);
   packet_at(1);
@@ -93,18 +93,44 @@ TEST_F(ResetGrounds, AClientThatReturnsLikeAQuietOneMayBeResetOnlyAtTheLastMomen
   split(2);
   EXPECT_EQ(ground_after(1090ms), std::nullopt);
   packet_at(2);
-  EXPECT_EQ(ground_after(300ms), std::nullopt);
-  EXPECT_EQ(ground_after(300ms), Ground::kReturned);
-  connection_.arrivals.erase(connection_.arrivals.begin());
-  EXPECT_EQ(ground_after(0s), std::nullopt);
+  EXPECT_EQ(ground_after(800ms), std::nullopt);
 }
 
-TEST_F(ResetGrounds, SoMayAUdpFlowOfAnIsolatedSite) {
+TEST_F(ResetGrounds, AUdpFlowOfAnIsolatedSiteMayBeResetOnlyAtTheLastMoment) {
   connection_.flow.protocol = Protocol::kUdp;
   packet_at(0);
   split(1);
   EXPECT_EQ(ground_after(1400ms), std::nullopt);
   EXPECT_EQ(ground_after(200ms), Ground::kUnheard);
+}
+
+// A flow that had only paused would send the same packets, and a dead site's is owed this error.
+TEST_F(ResetGrounds, AYoungUdpFlowInheritsItsHostsLossOnlyFromAnEarlierOne) {
+  connection_.flow.protocol = Protocol::kUdp;
+  split(1);
+  EXPECT_EQ(ground_after(1200ms), std::nullopt);
+  connection_.first_sent = *(connection_.established = world_.now());
+  packet_at(0);
+  packet_at(3);
+  EXPECT_EQ(ground_after(50ms), std::nullopt);
+  connection_.previous_ended = Time{500ms};
+  EXPECT_EQ(ground_after(0s), Ground::kInherited);
+  connection_.flow.protocol = Protocol::kTcp;
+  EXPECT_EQ(ground_after(0s), std::nullopt);
+}
+
+// A flow that is cut off would send the same packets.
+TEST_F(ResetGrounds, OrTheStayOfAnEarlierOnesLateCopiesButNotOfItsOwnPackets) {
+  connection_.flow.protocol = Protocol::kUdp;
+  Connection earlier = connection_;
+  connection_.previous = &earlier;
+  connection_.previous_ended = world_.now();
+  packet_at(1);
+  split(2);
+  earlier.arrivals = {{.at = Time{1100ms}, .site = 2}, {.at = Time{2100ms}, .site = 2}};
+  EXPECT_EQ(ground_after(1200ms), std::nullopt);
+  for (Arrival& arrival : earlier.arrivals) arrival.is_copy = true;
+  EXPECT_EQ(ground_after(0s), Ground::kInherited);
 }
 
 TEST_F(ResetGrounds, ASiteWithNoForwarderStillHasItsHosts) {

@@ -250,6 +250,32 @@ TEST_F(SplitCheck, AnActiveConnectionAcrossMustBeResetInTwoSeconds) {
   EXPECT_FALSE(judge());
 }
 
+// A flow that ends after its second packet would send the same, and its tuple's next one be reset.
+TEST_F(SplitCheck, AUdpFlowIsOwedItsResetOnceItsOwnPacketsShowAStay) {
+  connection_.flow.protocol = Protocol::kUdp;
+  connection_.arrivals = {{Time{5500ms}, 2, 2}, {Time{6200ms}, 2, 2}};
+  EXPECT_FALSE(judge());
+  connection_.arrivals.push_back({Time{6500ms}, 2, 2});
+  EXPECT_THROW(judge(), Violation);
+}
+
+// Its twin is UnseenClients.AClientComesBackLateInASplitAndLeavesAgain.
+TEST_F(SplitCheck, AQuietTcpClientIsOwedItsResetOnceItCanHaveShownAStay) {
+  connection_.arrivals = {{Time{6000ms}, 2, 2}};
+  connection_.ended = Time{7450ms};
+  EXPECT_FALSE(judge());
+  connection_.ended = Time{7451ms};
+  EXPECT_THROW(judge(), Violation);
+}
+
+TEST_F(SplitCheck, TheTwoSecondsBeginAgainForOneThatIsCalledBack) {
+  connection_.arrivals = {{Time{4900ms}, 0, 2}, {Time{5700ms}, 2, 2}};
+  connection_.ended = Time{7700ms};
+  EXPECT_FALSE(judge());
+  connection_.arrivals.front().site = 2;
+  EXPECT_THROW(judge(), Violation);
+}
+
 TEST_F(SplitCheck, TheTwoSecondsBeginAgainAtAnotherSite) {
   connection_.arrivals = {{Time{5100ms}, 2, 2}, {Time{6100ms}, 3, 3}};
   connection_.reset_by_fabric = true;

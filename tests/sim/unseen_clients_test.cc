@@ -174,5 +174,111 @@ TEST(UnseenClients, ASiteThatIsCutOffInAStallAdmitsNoSynThatWaited) {
   EXPECT_EQ(stage.reset(), 0);
 }
 
+// The site hears the host for half a second longer than the majority, whose verdict covers both faults.
+TEST(UnseenClients, AHostStallsAsAShortCutEndsThatLeftItWithOneOtherSite) {
+  SteeredStage stage(5, /*udp=*/0);
+  stage.stay_at(1, {});
+  stage.connect();
+  stage.set_split(2, true);
+  stage.run_for(500ms);
+  stage.world.timeline.after(100ms, [&] { stage.set_split(2, false); });
+  stage.pause(stage.fleet.processes_of(0), 900ms);
+  stage.run_for(2s);
+  stage.expect_served_by_first_site();
+}
+
+// The router has them across for as long as a stall on their own side lowers its routes.
+TEST(UnseenClients, ClientsAreAcrossAnEvenSplitForLittleOverASecond) {
+  for (const double udp : {0, 1}) {
+    SteeredStage stage(4, udp);
+    stage.connect();
+    stage.set_split(2, true);
+    stage.stay_at(0, 700ms);
+    stage.stay_at(2, 1200ms);
+    stage.stay_at(0, 2s);
+    stage.expect_served_by_first_site();
+  }
+}
+
+// To site 2 it looks like a client that had stayed, and was quiet.
+TEST(UnseenClients, AClientComesBackLateInASplitAndLeavesAgain) {
+  for (const double udp : {0, 1}) {
+    SteeredStage stage(4, udp);
+    stage.stay_at(2, {});
+    stage.connect();
+    stage.stay_at(0, 500ms);
+    stage.set_split(2, true);
+    stage.stay_at(0, 1s);
+    stage.stay_at(2, 800ms);
+    stage.stay_at(0, 2s);
+    stage.expect_served_by_first_site();
+  }
+}
+
+// The hosts know of no running forwarder but those that have spoken to them, and site 1's spoke first.
+TEST(UnseenClients, AHostWithAnOldMembershipLosesAllForwardersButOne) {
+  SteeredStage stage(5, /*udp=*/0);
+  for (Process* host : stage.hosts_of(0)) host->stall_watch();
+  for (SiteId site = 1; site < 5; ++site) {
+    stage.restart(stage.forwarder(site, 0));
+    stage.stay_at(site, {});
+    stage.connect();
+  }
+  for (const SiteId site : {0, 2, 3, 4}) stage.forwarder(site, 0).crash();
+  stage.stay_at(1, 4s);
+  stage.expect_served_by_first_site();
+}
+
+// Only site 2's host can tell site 1 that site 0 is not dead.
+TEST(UnseenClients, ALinkIsCutWhileTheThirdSiteHasNoForwarder) {
+  SteeredStage stage(3, /*udp=*/0);
+  stage.connect();
+  stage.forwarder(2, 0).crash();
+  stage.run_for(1s);
+  stage.cut(0, 1);
+  stage.run_for(2s);
+  stage.stay_at(1, 300ms);
+  stage.stay_at(0, 2s);
+  stage.expect_served_by_first_site();
+}
+
+TEST(UnseenClients, AClientIsBackAtAnIsolatedSiteJustBeforeItHearsTheOthers) {
+  SteeredStage stage(3, /*udp=*/0);
+  stage.connect();
+  stage.set_split(1, true);
+  stage.stay_at(0, 650ms);
+  stage.stay_at(1, 880ms);
+  stage.lag(1, Channel::kLiveness, 40ms);
+  stage.lag(2, Channel::kLiveness, 40ms);
+  stage.set_split(1, false);
+  stage.stay_at(0, 2s);
+  for (const Connection& connection : stage.world.history.connections())
+    EXPECT_FALSE(connection.server->site != 0 && connection.reset_by_fabric) << connection.name();
+}
+
+// Each flow sends once a second to site 2, and its host is in site 0. One that is open, or whose round is
+// under way, as the split begins then ends, and its tuple's next flow begins in site 0.
+TEST(UnseenClients, ATuplesNextFlowBeginsBeyondTheSplitJustAfterTheLastOnesPacket) {
+  for (const Duration split_after : {50ms, 70ms, 900ms, 980ms}) {
+    for (Duration next_after = 30ms; next_after <= 630ms; next_after += 200ms) {
+      SCOPED_TRACE(fmt::format("{} ms, {} ms", split_after / 1ms, next_after / 1ms));
+      SteeredStage stage(4);
+      stage.world.plan.traffic.retransmit = 1s;
+      for (Host& host : stage.fleet.hosts) host.set_backend(0, 100, /*draining=*/host.node().site != 0);
+      stage.stay_at(2, 200ms);
+      const std::vector<Client*> clients = stage.players.connect_newcomers(48);
+      stage.run_for(split_after);
+      stage.set_split(2, true);
+      stage.run_for((split_after < 500ms ? 1s : 2s) - split_after + next_after);
+      stage.players.close_all();
+      stage.stay_at(0, {});
+      for (const Client* client : clients) stage.players.reconnect(client->connection());
+      stage.run_for(2s);
+      for (const Connection& connection : stage.world.history.connections())
+        ASSERT_FALSE(connection.previous != nullptr && connection.reset_by_fabric) << connection.name();
+    }
+  }
+}
+
 }  // namespace
 }  // namespace ff::lab::sim

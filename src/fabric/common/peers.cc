@@ -83,7 +83,6 @@ bool Peers::forgotten(NodeId id) const {
 
 void Peers::apply(const msg::View& view) {
   if (has_view() && !has_quorum()) lacked_quorum_at_ = clocks_.awake();
-  if (has_quorum()) quorum_lasted_ = since_quorum();
   bool changed = apply_sites(view) || !has_view();
   if (view.exceptions != exceptions_) {
     for (const msg::Exception& exception : std::exchange(exceptions_, view.exceptions)) {
@@ -309,7 +308,7 @@ void Peers::carry(Archive& archive) {
     archive(peer != nullptr ? *peer : loaded);  // The successor may know that it is retired.
   }
   archive(sites_, heard_relays_, exceptions_, quorum_round_trip_, longest_round_trip_, changes_, failures_,
-          lacked_quorum_at_, quorum_lasted_);
+          lacked_quorum_at_);
   if (archive.loading()) review_all();
 }
 

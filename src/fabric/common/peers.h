@@ -120,8 +120,6 @@ class Peers {
   bool isolated() const { return settings_.sites - sites_alive() >= settings_.quorum(); }
   // Since it last had no quorum.
   Duration since_quorum() const { return clocks_.awake() - lacked_quorum_at_; }
-  // For how long it has had its present quorum, or had its last.
-  Duration quorum_lasted() const { return quorum_lasted_; }
   // It hears no other node of its own site, nor a quorum of sites, so the others may take it for dead.
   bool alone() const;
   Duration round_trip(const Peer& peer) const { return sites_[peer.info.site].round_trip; }
@@ -195,7 +193,6 @@ class Peers {
   uint64_t memberships_ = 0;
   uint64_t failures_ = 0;
   Time lacked_quorum_at_{};
-  Duration quorum_lasted_{};
 };
 
 // Calls `visit(const NodeInfo&)` for the site's forwarders, seated or registered, and for its hosts.

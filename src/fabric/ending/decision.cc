@@ -94,57 +94,81 @@ Decision probe_for_proof(const Presence& client, Duration stuck, Duration due_in
   return {.action = Action::kProbe, .again_in = next_in > Duration{} ? next_in : kProbeAgainAfter};
 }
 
-// A UDP client cannot be probed, and this packet may be its last before its answer is due.
-bool is_last_packet(const Facts& facts, Duration outage) {
-  const Presence& client = *facts.presence;
-  if (facts.tcp || !client.is_sparse()) return false;
-  if (client.stayed == client.since_packet) return false;  // One packet shows no stay.
-  const Duration into_outage = outage - client.since_packet;
-  if (client.was_here && into_outage >= kOutageAllowed + kBeat) return true;
-  return facts.new_flow && client.longest_gap >= kClientRetriesAfter - 2 * kBeat && into_outage >= kStay / 2;
+// If a site stalls as the fabric splits evenly, its side lowers its routes for as long. So a newcomer may
+// soon be taken back, and its 2 s began only when it came.
+Duration until_newcomer_has_stayed(const Facts& facts, Duration stuck) {
+  const bool may_go_back = facts.silent_together && !facts.isolated && !facts.presence->resident &&
+                           facts.candidates != Candidates::kNone;
+  return (may_go_back ? kNewcomersStay : kStay) - stuck;
 }
 
-// For how long a packet shows that its client is here. A steady one soon sends again, so it is ended only in
-// answer to a packet. A probe's answer may come a beat early.
-Duration packet_shows_for(const Facts& facts, bool is_last, Duration due_in) {
+// Had the way come back during the stay, a heartbeat would have shown it by then. A packet that ends a pause
+// may itself have come after the repair.
+Duration until_repair_would_show(const Facts& facts, Duration stuck) {
+  const Duration watched = std::min(stuck - kStay, facts.presence->since_pause);
+  return std::max(facts.silence->one_way + 2 * kBeat - watched, kDeadAfter - facts.silence->length);
+}
+
+Decision reset_if_stayed(const Facts& facts, Duration outage, Duration left_in, bool may_end) {
   const Presence& client = *facts.presence;
-  if (client.is_sparse() && facts.tcp) return kSparsePacketShowsFor;
-  if (client.is_sparse())
-    return std::min(is_last ? kStay : kSparsePacketShowsFor, client.longest_gap + kBeat);
-  return facts.tcp ? std::min(kSparsePacketShowsFor, kBeat - due_in) : std::min(kBeat, -due_in);
+  const Duration stuck = std::min(client.stayed, outage);
+  const bool stayed = stuck - client.since_packet >= kStay && client.since_packet <= -left_in;
+  if (stayed && facts.candidates == Candidates::kNone && facts.since_asked > client.since_packet &&
+      stuck - facts.since_asked < kStay)
+    return {Action::kAskAgain};
+  const Duration due_in = std::max(until_repair_would_show(facts, stuck), left_in + kBeat);
+  const Duration early = client.is_sparse() && !facts.isolated ? kBeat : Duration{};
+  if (!stayed) return probe_for_proof(client, stuck, due_in, early);
+  if (const Duration left = until_newcomer_has_stayed(facts, stuck); left + client.since_packet > Duration{})
+    return probe_for_proof(client, stuck, left + kBeat, {});
+  // A steady client soon sends again, so it is reset only in answer to a packet, or a beat after one.
+  const Duration shows_for = std::min(kPacketShowsFor, client.is_sparse() ? kPacketShowsFor : kBeat - due_in);
+  if (client.since_packet > shows_for || !may_end) return probe_for_proof(client, stuck, due_in, early);
+  return due_in > Duration{} ? wait(due_in) : end(Proof::kCut);
+}
+
+// An ICMP error ends whichever flow has the tuple when it arrives, and the next one may be served beyond the
+// cut at any moment. So it goes only in answer to a packet. The exception is a new flow that tries seldom:
+// if a host there has admitted it, that host bars the tuple meanwhile.
+Decision answer_if_stayed(const Facts& facts, Duration outage, Duration left_in, bool may_end) {
+  const Presence& client = *facts.presence;
+  // Until the router has settled, a flow with no known route may open through the quorum that we miss.
+  const Duration counted = facts.isolated && !facts.routed ? outage - kRouterLeavesWithin : outage;
+  const Duration stuck = std::min(client.stayed, counted);
+  const bool sparse = client.is_sparse() && !(client.one_long_gap && (facts.isolated || !client.resident));
+  const bool tries_seldom = facts.new_flow && !facts.routed && sparse;
+  const bool is_last_try = tries_seldom && client.gap >= kClientRetriesAfter - 2 * kBeat;
+  const bool stayed = is_last_try
+                          ? client.stayed > client.since_packet && counted - client.since_packet >= kStay / 2
+                          : stuck - client.since_packet >= kStay;
+  if (!stayed || client.since_packet > -left_in) return wait();
+  if (facts.candidates == Candidates::kNone && facts.since_asked > client.since_packet &&
+      stuck - facts.since_asked < kStay)
+    return {Action::kAskAgain};
+  if (!may_end) return wait();
+
+  // A sparse client's next packet may be too late, so it gets less slack.
+  const Duration here_for = client.resident ? counted : stuck;
+  const Duration proved_in =
+      sparse ? std::max(kStay + facts.silence->one_way + kBeat / 2 - here_for,
+                        kDeadAfter - kBeat - facts.silence->length)
+             : std::max(until_repair_would_show(facts, stuck), until_newcomer_has_stayed(facts, stuck));
+  const Duration due_in = std::max(proved_in, until_unconfirmed_ends(facts));
+  if (!tries_seldom)
+    return due_in <= Duration{} && client.since_packet <= std::min(kBeat, -proved_in) ? end(Proof::kCut)
+                                                                                      : wait();
+  if (client.since_packet > std::min(is_last_try ? kStay : kPacketShowsFor, client.gap + kBeat))
+    return wait();
+  return due_in > Duration{} ? wait(due_in) : end(Proof::kCut);
 }
 
 Decision end_if_cut(const Facts& facts) {
   if (facts.since_crossed < kSuspectAfter) return wait(kSuspectAfter - facts.since_crossed);
-  const Presence& client = *facts.presence;
-  const Silence& silence = *facts.silence;
-  const Duration outage = std::min(silence.outage(), facts.since_own_pause);
-  // Until the router has settled, a UDP flow with no known route may open through the quorum that we miss.
-  const Duration counted =
-      facts.isolated && !facts.tcp && !facts.routed ? outage - kRouterLeavesWithin : outage;
-  // One that was here before may have been away since, so it gets as long as the deadline allows.
-  const Duration stuck =
-      std::max(std::min(client.stayed, counted), client.was_here ? counted - kStayAssumedAfter : 0s);
-  const bool is_last = is_last_packet(facts, counted);
+  const Duration outage = std::min(facts.silence->outage(), facts.since_own_pause);
   // An isolated site has sent its players away, so only a packet that comes once they have left counts.
   const Duration left_in = facts.isolated ? kRouterLeavesWithin - outage : -outage;
-  const bool stayed = (is_last || stuck - client.since_packet >= kStay) && client.since_packet <= -left_in;
-  if (stayed && facts.candidates == Candidates::kNone && facts.since_asked > client.since_packet &&
-      stuck - facts.since_asked < kStay)
-    return {Action::kAskAgain};
-
-  // Had the way come back during the stay, a heartbeat would have shown it by then. A sparse UDP client gets
-  // less margin, so that its error can answer a packet.
-  const Duration margin = !facts.tcp && client.is_sparse() ? kBeat / 2 : 2 * kBeat;
-  const Duration due_in =
-      std::max({kStay + silence.one_way + margin - stuck, kDeadAfter - silence.length, left_in + kBeat});
-  const bool present = client.since_packet <= packet_shows_for(facts, is_last, due_in);
   const bool may_end = !facts.quorum_in_sight || facts.candidates == Candidates::kDead;
-  // A TCP client's stay begins with an ACK, and so after its connection did.
-  const Duration ends_in = facts.tcp ? due_in : std::max(due_in, until_unconfirmed_ends(facts));
-  if (stayed && present && may_end) return ends_in > Duration{} ? wait(ends_in) : end(Proof::kCut);
-  const Duration early = client.is_sparse() && !facts.isolated ? kBeat : Duration{};
-  return facts.tcp ? probe_for_proof(client, stuck, due_in, early) : wait();
+  return (facts.tcp ? reset_if_stayed : answer_if_stayed)(facts, outage, left_in, may_end);
 }
 
 }  // namespace

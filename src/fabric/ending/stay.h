@@ -14,12 +14,14 @@ namespace ff {
 struct Presence {
   Duration stayed{};
   Duration since_packet{};
-  Duration longest_gap{};  // Between its packets. Zero until it has sent two.
-  bool was_here = false;   // It also sent here before the outage, and may have stayed since.
+  Duration gap{};         // The longest between its packets. Zero until it has sent two.
+  bool resident = false;  // It also sent here before the outage was noticed.
   Duration since_probe = Duration::max();
+  Duration since_pause = Duration::max();  // Since a packet that ended a longer one than probes leave.
+  bool one_long_gap = false;  // The others were short, so it may be a steady client that was away.
 
   // Its next packet may be too late for a deadline.
-  bool is_sparse() const { return longest_gap == Duration{} || longest_gap >= kSteadyGap; }
+  bool is_sparse() const { return gap == Duration{} || gap >= kSteadyGap; }
 };
 
 class Stay {
@@ -32,6 +34,7 @@ class Stay {
     } else {
       const Duration gap = at - *last_;
       if (gap > (tcp ? kOutageAllowed : longest_pause())) begin_anew(at);  // TCP is being probed.
+      if (gap > kBetweenProbes + kProbeAgainAfter + kBeat) pause_ended_at_ = at;
       if (gap >= kCopiesWithin) note_gap(at, gap, tcp);
     }
     last_ = at;
@@ -51,15 +54,21 @@ class Stay {
     ack_ = ack;
     return true;
   }
-  void note_earlier_visit() { was_here_ = true; }
+  void note_residence() { resident_ = true; }
 
   bool begun() const { return last_.has_value(); }
   Presence presence(Time now) const {
-    return {now - since_, now - last_.value_or(now), longest_gap_, was_here_};
+    return {.stayed = now - since_,
+            .since_packet = now - last_.value_or(now),
+            .gap = longest_gap_,
+            .resident = resident_,
+            .since_pause = pause_ended_at_ ? now - *pause_ended_at_ : Duration::max(),
+            .one_long_gap = gaps_ > 1 && usual_gap_ < kSteadyGap};
   }
 
   void carry(Archive& archive) {
-    archive(since_, last_, longest_gap_, longest_ended_at_, usual_gap_, gaps_, was_here_, ack_);
+    archive(since_, last_, pause_ended_at_, last_gap_, longest_gap_, longest_ended_at_, usual_gap_, gaps_,
+            resident_, ack_);
   }
 
  private:
@@ -68,13 +77,15 @@ class Stay {
   static constexpr int kPaceVariesBy = 4;
   static constexpr uint32_t kLargestWindow = 1U << 22;
 
-  Duration longest_pause() const { return std::max(kClientRetriesWithin, longest_gap_ + longest_gap_ / 4); }
+  Duration longest_pause() const { return std::max(kClientRetriesWithin, last_gap_ + last_gap_ / 4); }
   void begin_anew(Time at) {
-    since_ = std::max(since_, at);
-    was_here_ = false;
+    if (at <= since_) return;
+    since_ = at;
+    resident_ = false;
   }
   // A pause may prove to have been long only once the client's pace is known.
   void note_gap(Time at, Duration gap, bool tcp) {
+    last_gap_ = gap;
     if (gap > longest_gap_) longest_ended_at_ = at;
     usual_gap_ = std::max(usual_gap_, std::min(gap, longest_gap_));
     longest_gap_ = std::max(longest_gap_, gap);
@@ -85,11 +96,13 @@ class Stay {
 
   Time since_{};
   std::optional<Time> last_;
+  std::optional<Time> pause_ended_at_;
+  Duration last_gap_{};
   Duration longest_gap_{};
   Time longest_ended_at_{};
   Duration usual_gap_{};  // The second longest.
   uint32_t gaps_ = 0;
-  bool was_here_ = false;
+  bool resident_ = false;
   std::optional<uint32_t> ack_;
 };
 

@@ -28,6 +28,19 @@ bool may_miss_hosts(const Node& node, Revision theirs) {
   }) > 0;
 }
 
+Duration silence_of(const Node& node, NodeId id) {
+  const Peer* peer = node.peers.find(id);
+  return peer == nullptr || node.peers.alive(*peer) ? Duration{} : node.peers.trouble(*peer) + kSuspectAfter;
+}
+
+// In a split its ingress may never have heard that it opened, and be refusing it just now. That ICMP error
+// must not find the tuple's next flow open.
+bool may_be_refused_unseen(const Node& node, const Hold& hold) {
+  if (hold.flow.is_tcp() || node.peers.has_quorum()) return false;
+  const Duration silence = silence_of(node, hold.via);
+  return silence >= kStay - kLongestTrip && silence < kAnswerDue;
+}
+
 }  // namespace
 
 Gate::Gate(Node& node, AgentPorts& ports, HoldTable& table, const Deposits& deposits)
@@ -59,8 +72,9 @@ void Gate::on_admit(const msg::Admit& admit) {
   // The route of a new TCP tuple waits for the server's answer, so that one message has its ISN too.
   const bool announces = hold != nullptr || !key.flow.is_tcp();
   if (hold == nullptr) {
-    // A connection whose Admit has lain in the socket through a pause may be about to be refused.
-    const bool stale = node_.clocks.may_have_waited(node_.clocks.awake());
+    // If its Admit has lain in the socket through a pause, or its ingress is silent, it may soon be refused.
+    const bool stale = node_.clocks.may_have_waited(node_.clocks.awake()) ||
+                       silence_of(node_, admit.ingress) >= kBypassedWithin;
     if (stale || bars_.has(key.flow)) return node_.counters.add(Counter::kDropRejectedAdmit);
     if (!has_place(key.flow, true)) return refuse(key, packet.seq, Counter::kRefusedTableFull);
     if (!has_place(key.flow, admit.repeated)) {
@@ -173,6 +187,8 @@ void Gate::on_data(Peer& from, const msg::Data& data) {
   const bool was_open = hold->open();
   const bool was_connecting = hold->connecting();
   const bool was_unconfirmed = hold->unconfirmed();
+  if (was_unconfirmed && may_be_refused_unseen(node_, *hold))
+    return node_.counters.add(Counter::kDropNoRoute);
   const uint32_t server_isn = hold->attempt_server_isn;
   if (hold->is_confirmed_by(packet)) {
     node_.post.send(from, msg::Confirmed{packet.flow});

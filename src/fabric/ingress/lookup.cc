@@ -20,6 +20,17 @@ size_t sites_lost_with(const Node& node, SiteId lost) {
   });
 }
 
+bool silent_together(const Node& node) {
+  Duration shortest = Duration::max();
+  Duration longest{};
+  for (SiteId site = 0; site < node.settings.sites; ++site) {
+    if (node.peers.site_alive(site)) continue;
+    shortest = std::min(shortest, node.peers.site_trouble(site));
+    longest = std::max(longest, node.peers.site_trouble(site));
+  }
+  return longest - shortest <= kLongestTrip + 2 * kBeat;
+}
+
 }  // namespace
 
 // Until the lookup is wide it has no epoch, which asks for a hint.
@@ -269,6 +280,7 @@ Facts Lookup::facts(const Node& node) const {
       .since_own_pause = node.clocks.since_pause(),
       .quorum_in_sight = node.peers.has_quorum(),
       .isolated = node.peers.isolated(),
+      .silent_together = !node.peers.has_quorum() && silent_together(node),
       .longest_trip = node.peers.longest_round_trip() / 2,
       .since_quorum = node.peers.since_quorum(),
       .since_crossed = crossed_at_ ? node.now() - *crossed_at_ : Duration::max(),

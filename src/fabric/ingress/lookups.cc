@@ -86,6 +86,7 @@ void Lookups::take(Case& open_case, const Packet& packet, Time received) {
   const std::optional<Evidence> evidence = evidence_in(packet);
   if (!evidence) return;
   if (!node_.peers.has_quorum()) open_case.opened_at = node_.now();  // A stay must not end with its case.
+  if (!open_case.stay.begun()) recall_last_use(open_case);
   const bool other_connection = open_case.stay.begins_anew_for(evidence->ack);
   open_case.stay.see(received, open_case.key.flow.is_tcp());
   note(open_case, *evidence);
@@ -169,7 +170,6 @@ void Lookups::on_doubtful_route(const Key& key, const Packet& packet, Time recei
   }
   Case* open_case = find_or_open(key);
   if (open_case == nullptr) return;
-  if (!open_case->stay.begun()) recall_last_use(*open_case);
   take(*open_case, packet, received);
   open_case->name(route);
   pursue(*open_case);
@@ -186,15 +186,9 @@ void Lookups::recall_last_use(Case& open_case) {
   if (open_case.key.flow.is_tcp() && may_be_dead && silence.length >= kDeadAfter) return;
   // What was tunnelled just after our own pause may have waited through it.
   const Duration idle = cache_.idle(*cached);
-  if (idle <= std::min(silence.outage(), node_.clocks.since_pause() - kSuspectAfter)) {
+  if (idle <= std::min(silence.outage(), node_.clocks.since_pause() - kSuspectAfter))
     open_case.stay.see(node_.now() - idle, open_case.key.flow.is_tcp());
-    return;
-  }
-  // A late heartbeat, or a pause of our own, can make an old split look new.
-  const Duration whole_for =
-      std::min(node_.peers.quorum_lasted(), node_.clocks.since_pause() - silence.outage());
-  if (silence.outage() <= kClientRetriesWithin && whole_for >= kOutageAllowed)
-    open_case.stay.note_earlier_visit();
+  if (idle <= silence.outage() || silence.outage() <= kClientRetriesWithin) open_case.stay.note_residence();
 }
 
 // There is nobody to reset, and so nothing to look up.

@@ -253,6 +253,8 @@ void Openings::admit(Opening& opening) {
     answers_.release(opening.key, opening.answer);
     if (defer(opening.key, opening.answer)) return end(opening);
   }
+  // The other sites would take a connection that opened behind a cut to be as old as the cut.
+  if (node_.peers.isolated()) return openings_.schedule(opening, node_.now() + kBeat);
   // A SYN's refusal would cross the host's answer, and leave the server with a socket in the next SYN's way.
   if (opening.key.flow.is_tcp() && !answers_.make_time_for(*host, opening.key, opening.answer) &&
       opening.admitted_to == NodeId::kNone)

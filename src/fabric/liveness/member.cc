@@ -68,7 +68,10 @@ void Member::beat(msg::Beat beat) {
   }
   // The monitor that we follow may be newer than our membership.
   if (registered_at(source_) > membership->revision) chosen.push_back(source_);
-  if (orphaned()) choose_unlisted(chosen);
+  if (orphaned()) {
+    choose_unlisted(chosen);
+    beat.hears = sites_heard();
+  }
   for (const NodeId id : chosen) {
     Peer* monitor = node_.peers.find(id);
     if (monitor == nullptr) continue;
@@ -80,6 +83,16 @@ void Member::beat(msg::Beat beat) {
 }
 
 bool Member::orphaned() const { return host_ && node_.clocks.awake() - local_view_at_ >= kMissedTwoViews; }
+
+uint16_t Member::sites_heard() const {
+  uint16_t sites = 0;
+  for (const auto& [id, answered] : monitors_) {
+    const Peer* monitor = node_.peers.find(id);
+    if (monitor != nullptr && node_.clocks.awake() - answered < kMissedTwoViews)
+      sites |= 1U << monitor->info.site;
+  }
+  return sites;
+}
 
 // A monitor judges its whole site, also the nodes that have not chosen it, and its report may be the only one
 // to reach another site.
@@ -111,13 +124,16 @@ void Member::choose_monitors(const std::vector<ForwarderRecord>& forwarders, Cho
 
 // Every forwarder in our membership may have been replaced, and the new ones would take us for dead.
 void Member::choose_unlisted(Chosen& chosen) const {
-  const std::span<const NodeId> unlisted = node_.peers.unlisted();
-  for (size_t left = unlisted.size(), wanted = kMonitors; left > 0 && wanted > 0; --left) {
-    const Peer* forwarder = node_.peers.find(unlisted[left - 1]);
-    if (forwarder == nullptr || forwarder->info.site == node_.self.site) continue;
-    chosen.push_back(forwarder->info.id);
-    --wanted;
+  std::vector<const Peer*> forwarders;
+  for (const NodeId id : node_.peers.unlisted()) {
+    const Peer* peer = node_.peers.find(id);
+    if (peer != nullptr && peer->info.site != node_.self.site) forwarders.push_back(peer);
   }
+  std::ranges::sort(forwarders, std::greater{}, [&](const Peer* peer) {
+    return std::tuple(answers(peer->info.id), peer->heard_at, peer->info.id);
+  });
+  for (size_t rank = 0; rank < std::min(forwarders.size(), kMonitors); ++rank)
+    chosen.push_back(forwarders[rank]->info.id);
 }
 
 }  // namespace ff

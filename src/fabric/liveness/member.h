@@ -35,6 +35,7 @@ class Member {
   using Chosen = absl::InlinedVector<NodeId, kMonitors + 1>;
 
   bool orphaned() const;
+  uint16_t sites_heard() const;
   bool answers(NodeId monitor) const;
   void choose_monitors(const std::vector<ForwarderRecord>& forwarders, Chosen& chosen);
   void choose_unlisted(Chosen& chosen) const;

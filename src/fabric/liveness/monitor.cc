@@ -108,6 +108,10 @@ Time Monitor::tick() {
   };
   Links links{.round_trips_us = round_trips_us_, .relayed = relayed_, .reaches = report_.reaches};
   std::ranges::transform(sites_, links.heard_at.begin(), &Listened::silent_since);
+  for (const auto& [id, watched] : watched_) {
+    if (watched.beat.hears != 0 && watched.listened.contact(node_.clocks) == Contact::kDirect)
+      links.heard_by_hosts |= watched.beat.hears;
+  }
   msg::View view = judge(node_.settings, node_.self.site, reports, site_of, links);
   const bool view_changed =
       view.exceptions != view_.exceptions ||

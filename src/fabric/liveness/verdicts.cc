@@ -40,11 +40,11 @@ size_t lost_with(const Settings& settings, SiteId site, const ReportsBySite& rep
 
 // A verdict takes a majority of all sites. A doubt only starts probes, and must come with no majority left
 // too, unless the cut is our own: an isolated site, or half of an even split, loses many sites at once.
-msg::SiteView judge_silent_site(const Settings& settings, SiteId site, const ReportsBySite& reports,
-                                const Links& links) {
+msg::SiteView judge_silent_site(const Settings& settings, SiteId self, SiteId site,
+                                const ReportsBySite& reports, const Links& links) {
   size_t doubters = 0;
   size_t accusers = 0;
-  bool heard = false;
+  bool heard = (links.heard_by_hosts >> site & 1) != 0;
   for (SiteId listener = 0; listener < settings.sites; ++listener) {
     const Contact contact = contact_between(reports, listener, site);
     doubters += contact == Contact::kSuspect || contact == Contact::kDead ? 1 : 0;
@@ -53,7 +53,10 @@ msg::SiteView judge_silent_site(const Settings& settings, SiteId site, const Rep
   }
   const size_t lost = lost_with(settings, site, reports, links);
   const bool its_own_fault = !heard && doubters > 0 && (lost == 1 || lost < doubters);
-  return {.contact = accusers >= settings.quorum() ? Contact::kDead : Contact::kSuspect,
+  // If this site heard it for longer than the others, so did its players.
+  const bool is_dead =
+      accusers >= settings.quorum() && contact_between(reports, self, site) != Contact::kSuspect;
+  return {.contact = is_dead ? Contact::kDead : Contact::kSuspect,
           .doubted = doubters >= settings.quorum() || its_own_fault};
 }
 
@@ -109,7 +112,7 @@ msg::View judge(const Settings& settings, SiteId self, const ReportsBySite& repo
                 absl::FunctionRef<std::optional<SiteId>(NodeId)> site_of, const Links& links) {
   msg::View view{};
   for (SiteId site = 0; site < settings.sites; ++site) {
-    view.sites.push_back(reports[site].empty() ? judge_silent_site(settings, site, reports, links)
+    view.sites.push_back(reports[site].empty() ? judge_silent_site(settings, self, site, reports, links)
                                                : judge_heard_site(site, reports));
     view.sites.back().next_hop = next_hop(settings, self, site, reports, links.round_trips_us);
     view.sites.back().hears_us = contact_between(reports, site, self) <= Contact::kRelayed;
