@@ -50,6 +50,18 @@ TEST(Starvation, ANodeThatHearsNoMonitorRecruitsNoMore) {
   EXPECT_LT(datagrams_in(stage, 1s), calm * 3 / 2);
 }
 
+// Each change of a route may move all of its site's flows, which would be more work for the slow.
+TEST(Starvation, OnlyADelayOfTheFlowTableChannelAloneLowersARoute) {
+  for (const bool alone : {true, false}) {
+    Stage stage(plan_with({1, 1, 1, 1, 1}));
+    stage.lag(0, Channel::kTable, 500ms);
+    if (!alone) stage.lag(0, Channel::kTunnel, 500ms);
+    stage.players.connect_newcomers(48);
+    const auto lowered = [&] { return stage.fleet.forwarders[0].announcement() != Announcement::kPreferred; };
+    EXPECT_EQ(stage.world.timeline.run_until(lowered, 2s), alone);
+  }
+}
+
 TEST(Starvation, ForwardersStillStepInForMonitorsThatAreGone) {
   Stage stage(plan_with_a_large_site());
   for (size_t number = 0; number < 7; ++number) stage.forwarder(0, number).crash();

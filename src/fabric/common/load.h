@@ -49,7 +49,7 @@ class Load {
   bool behind() const { return inbox_behind_ || clocks_.awake() < packets_behind_until_; }
   // Then other sites' messages get no more than their shortest turn.
   bool far_behind() const { return packets_far_behind_ && clocks_.awake() < packets_behind_until_; }
-  bool lately_behind() const { return clocks_.awake() < slow_until_; }
+  bool lately_behind() const { return clocks_.awake() < slow_until_ || clocks_.starved(); }
   bool inbox_behind() const { return inbox_behind_; }
   // What `work` counts for against the pace of a task that has no deadline.
   size_t weigh(size_t work) const { return lately_behind() ? work * kSlowdown : work; }

@@ -92,6 +92,7 @@ class Post {
   // For a node whose id outlives its process: `find_mark` gives a link's Peer::Link::mark, or null.
   void keep_marks(std::function<uint64_t*(NodeId, Channel)> find_mark) { find_mark_ = std::move(find_mark); }
 
+  void ping(Peer& to) { transmit_empty(to, true); }
   // For a path that packets take without the post.
   void ping(Peer& to, const msg::PortsUsed& question);
   const Endpoint& endpoint_of(const Peer& peer) const;

@@ -27,11 +27,16 @@ Time TableDelay::tick() {
   if (!timer_.due(node_.now())) return timer_.next();
   seats_.send(shard_, msg::Ping{to_wire(now)});
 
+  const bool may_lower_route = seats_.homes_alive(shard_) > node_.settings.quorum();
   size_t alive = 0;
   size_t prompt = 0;
   for (SiteId site = 0; site < node_.settings.sites; ++site) {
-    // An answer may be in our own inbox. A busy forwarder that sent its players away would overload the next.
-    if (!seats_.alive(shard_, site) || node_.load.inbox_behind()) {
+    Peer* home = seats_.alive(shard_, site) ? node_.peers.find(seats_.holder(shard_, site)) : nullptr;
+    if (home != nullptr && site != node_.self.site && may_lower_route) node_.post.ping(*home);
+    // An answer may be in our own inbox, or one end be slow on every channel. A busy forwarder that sent its
+    // players away would overload the next.
+    if (home == nullptr || node_.load.inbox_behind() ||
+        home->path.silence(now) > node_.peers.round_trip(*home) + kBeat) {
       answered_[site] = now;
       continue;
     }

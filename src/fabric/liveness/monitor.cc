@@ -12,8 +12,8 @@ constexpr Duration kReadsBacklogWithin = 10ms;  // After a pause. Until then it 
 constexpr Duration kLongestRoundTrip = 2s;
 constexpr Duration kReportVouchesFor = 10s;
 static_assert(kFenceAfter + kReportVouchesFor < kRetireAfter);
-// A site's first forwarders may be gone, and the monitors in their place not know us. So reports try this
-// many in turn.
+// A site's first forwarders may be gone, and the monitors in their place not know us. So while a site has too
+// few, reports try this many in turn.
 constexpr size_t kCandidates = 12;
 
 }  // namespace
@@ -94,7 +94,7 @@ Time Monitor::tick() {
 
   ReportsBySite reports;
   for (const auto& [id, colleague] : colleagues_) {
-    if (now - colleague.heard_at < kSuspectAfter) reports[colleague.site].push_back(&colleague.report);
+    if (is_fresh(colleague)) reports[colleague.site].push_back(&colleague.report);
   }
   msg::Report report = own_report(reports);
   const bool report_changed = report.sites != report_.sites || report.reaches != report_.reaches ||
@@ -211,7 +211,7 @@ void Monitor::name_relays() {
     if (view_.sites[site].next_hop != site) hops.add(view_.sites[site].next_hop);
   }
   for (const auto& [id, colleague] : colleagues_) {
-    if (!hops.has(colleague.site) || node_.clocks.awake() - colleague.heard_at >= kSuspectAfter) continue;
+    if (!hops.has(colleague.site) || !is_fresh(colleague)) continue;
     if (const Peer* peer = node_.peers.find(id)) view_.relays.push_back(peer->info);
   }
 }
@@ -226,7 +226,9 @@ void Monitor::send_reports() {
     for (size_t rank = 0; rank < std::min(kMonitors, forwarders.size()); ++rank) {
       targets.insert(forwarders[rank].node.id);
     }
-    if (!forwarders.empty())
+    const auto heard = static_cast<size_t>(std::ranges::count_if(
+        colleagues_, [&](const auto& entry) { return entry.second.site == site && is_fresh(entry.second); }));
+    if (heard + (site == node_.self.site ? 1 : 0) < std::min(kMonitors, forwarders.size()))
       targets.insert(forwarders[rounds_ % std::min(kCandidates, forwarders.size())].node.id);
   }
   for (const auto& [id, colleague] : colleagues_) {

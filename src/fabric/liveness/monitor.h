@@ -53,6 +53,9 @@ class Monitor {
   void start();
   Listened hear(const Peer& from, Ballot sent) const;
   bool is_recent(const Peer& from, Ballot sent) const;
+  bool is_fresh(const Colleague& colleague) const {
+    return node_.clocks.awake() - colleague.heard_at < kSuspectAfter;
+  }
   void follow_membership();
   msg::Report own_report(const ReportsBySite& reports) const;
   bool reaches(const ReportsBySite& reports, SiteId site) const;
