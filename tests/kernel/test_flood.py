@@ -27,13 +27,17 @@ COUNT_SYN_ACKS = """table inet count { chain through { type filter hook forward 
 OWN_FIREWALL = "table inet wall { chain in { type filter hook input priority 0; ct state invalid drop; }; }"
 
 
-@pytest.fixture(scope="module", name="lab")
-def flooded_lab(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Lab]:
+@pytest.fixture(scope="module", name="lab", params=[0, 1], ids=["strict", "lenient"])
+def flooded_lab(tmp_path_factory: pytest.TempPathFactory, request: pytest.FixtureRequest) -> Iterator[Lab]:
+    """Each NAT has a fabric of its own, since only strangers wait for their second SYN."""
     with Lab(tmp_path_factory.mktemp("flood"), topology=TOPOLOGY) as lab:
         lab.serve_echo([(site, 0) for site in range(3)])
         lab.run("client", "nft", OWN_FIREWALL)
+        set_nat(lab, request.param)
         for place, family in KINDS:
-            lab.connect(family, place=place).close()
+            with lab.connect(family, socket.SOCK_DGRAM, place=place) as flow:
+                flow.send(b"is the way open?")
+                flow.recv(1000)
         lab.do("flood", site="all", kind="syn", per_s=2000, for_ms=60000)
         wait_until(lambda: all(status["challenging"] for status in statuses(lab)), "the flood is noticed")
         yield lab
@@ -58,10 +62,7 @@ def set_nat(lab: Lab, lenient: int) -> None:
     lab.run("nat-router", "sysctl", *(f"net.netfilter.nf_conntrack_tcp_{setting}" for setting in settings))
 
 
-@pytest.mark.parametrize("lenient", [0, 1])
-def test_players_connect_in_time_and_their_mappings_last(lab: Lab, lenient: int) -> None:
-    set_nat(lab, lenient)
-
+def test_players_connect_in_time_and_their_mappings_last(lab: Lab) -> None:
     with ThreadPoolExecutor(40) as pool:
         players = list(pool.map(lambda kind: join(lab, *kind), KINDS * 10))
     waits_s = sorted(waited_s for _, waited_s in players)
@@ -83,18 +84,12 @@ def test_players_that_move_in_an_ack_flood_answer_its_probes_unharmed(lab: Lab) 
         players = list(pool.map(lambda family: join(lab, "nat-client", family)[0], families))
         lab.run("nat-router", "nft", COUNT_SYN_ACKS)
         lab.do("flood", site="all", kind="ack", per_s=5000, for_ms=20000)
-        probes = 0
-        for lenient in (0, 1):
-            set_nat(lab, lenient)
-            lab.do("forwarder_crash", site=lenient, forwarder=0)
-            time.sleep(0.5)
-            list(pool.map(lambda connection: assert_echoes(connection, 10), players))
-            counted = int(
-                re.findall(r"packets (\d+)", lab.run("nat-router", "nft", "list table inet count"))[0]
-            )
-            assert counted > probes, "no player was probed"
-            probes = counted
-            time.sleep(2)
-            list(pool.map(lambda connection: assert_echoes(connection, 10), players))
+        lab.do("forwarder_crash", site=0, forwarder=0)
+        time.sleep(0.5)
+        list(pool.map(lambda connection: assert_echoes(connection, 10), players))
+        probes = int(re.findall(r"packets (\d+)", lab.run("nat-router", "nft", "list table inet count"))[0])
+        assert probes > 0, "no player was probed"
+        time.sleep(2)
+        list(pool.map(lambda connection: assert_echoes(connection, 10), players))
     for connection in players:
         connection.close()
