@@ -19,6 +19,10 @@ struct AnnouncementLine {
 };
 std::optional<AnnouncementLine> parse_announcement(Bytes datagram);
 
+// A packet thread repeats its announcement this often, and loses its route once it has been silent this long.
+constexpr Duration kAnnounceEvery = 50ms;
+constexpr Duration kWithdrawAfterSilence = 250ms;
+
 // A new one announces nothing. What it announces ends with its process, however that ends, unless a successor
 // has inherited it.
 class Announcer {
@@ -27,7 +31,7 @@ class Announcer {
   static std::unique_ptr<Announcer> make(const Config& config, Inheritance& inheritance);
   virtual ~Announcer() = default;
 
-  // Cheap while nothing changes. Call it at least every 50 ms.
+  // Cheap while nothing changes. Call it at least once in kAnnounceEvery.
   void announce(Announcement announcement, Time now) {
     if (announcement == announced_ && now < repeat_at_) return;
     announced_ = announcement;

@@ -20,9 +20,6 @@ constexpr uint32_t kTable = 7100;
 constexpr uint32_t kPreferredMetric = 100;
 constexpr uint32_t kLastResortMetric = 200;
 
-constexpr Duration kRepeat = 50ms;
-constexpr Duration kStuckAfter = 250ms;
-
 class KernelRoutes {
  public:
   explicit KernelRoutes(const std::vector<Service>& services) : services_(services) {}
@@ -60,7 +57,8 @@ class KernelRoutes {
   try {
     for (pollfd readable{.fd = line.get(), .events = POLLIN};;) {
       Announcement wanted = Announcement::kWithdrawn;
-      if (poll(&readable, 1, kStuckAfter / 1ms) > 0 && recv(line.get(), &wanted, sizeof(wanted), 0) <= 0)
+      if (poll(&readable, 1, kWithdrawAfterSilence / 1ms) > 0 &&
+          recv(line.get(), &wanted, sizeof(wanted), 0) <= 0)
         break;
       routes.set(wanted);
     }
@@ -86,7 +84,7 @@ Descriptor start_keeper(const std::vector<Service>& services) {
 
 class BirdAnnouncer final : public Announcer {
  public:
-  explicit BirdAnnouncer(Descriptor line) : Announcer(kRepeat), line_(std::move(line)) {}
+  explicit BirdAnnouncer(Descriptor line) : Announcer(kAnnounceEvery), line_(std::move(line)) {}
 
   void say(Announcement announcement) override {
     if (send(line_.get(), &announcement, sizeof(announcement), MSG_DONTWAIT | MSG_NOSIGNAL) < 0 &&

@@ -6,10 +6,9 @@
 #include <sys/resource.h>
 
 #include <boost/lockfree/spsc_queue.hpp>
-#include <csignal>
-#include <thread>
 
 #include "io/mapping.h"
+#include "io/signals.h"
 #include "table/arena.h"
 
 namespace ff {
@@ -31,7 +30,7 @@ class ThreadPager final : public Pager {
     // A core dump would write all of the space to its pipe, and hold up the restart.
     madvise(space_.data(), space_.size(), MADV_DONTDUMP);
     sem_init(&orders_waiting_, 0, 0);
-    start_thread();
+    start_without_signals([this] { serve(); }).detach();
   }
 
   std::span<uint8_t> space() const override { return space_; }
@@ -50,16 +49,6 @@ class ThreadPager final : public Pager {
 
   // On a full core that it shares with a packet thread, it gets a tenth.
   static constexpr int kNiceness = 10;
-
-  // The thread takes none of the process's signals.
-  void start_thread() {
-    sigset_t all;
-    sigset_t before;
-    sigfillset(&all);
-    pthread_sigmask(SIG_SETMASK, &all, &before);
-    std::thread([this] { serve(); }).detach();
-    pthread_sigmask(SIG_SETMASK, &before, nullptr);
-  }
 
   void order(Order next) {
     orders_.push(next);

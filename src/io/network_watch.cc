@@ -4,9 +4,8 @@
 #include <spdlog/spdlog.h>
 #include <sys/socket.h>
 
-#include <csignal>
-
 #include "io/clock.h"
+#include "io/signals.h"
 
 namespace ff {
 namespace {
@@ -42,13 +41,7 @@ std::optional<NetworkFault> attempt(const NetworkWatch::Restore& restore) {
 
 NetworkWatch::NetworkWatch(Restore restore) : restore_(std::move(restore)), changes_(subscribe()) {
   check();
-  // The thread is born with this mask, and so never takes a signal that is meant for the node.
-  sigset_t all;
-  sigset_t before;
-  sigfillset(&all);
-  pthread_sigmask(SIG_SETMASK, &all, &before);
-  thread_ = std::jthread(std::bind_front(&NetworkWatch::run, this));
-  pthread_sigmask(SIG_SETMASK, &before, nullptr);
+  thread_ = start_without_signals(std::bind_front(&NetworkWatch::run, this));
 }
 
 NetworkWatch::~NetworkWatch() {

@@ -8,6 +8,7 @@
 #include <csignal>
 #include <initializer_list>
 #include <optional>
+#include <thread>
 #include <tuple>
 
 #include "io/descriptor.h"
@@ -39,6 +40,18 @@ class Signals {
  private:
   Descriptor fd_;
 };
+
+// The thread is born with all signals blocked, and so never takes one that is meant for the node.
+template <typename Run>
+std::jthread start_without_signals(Run run) {
+  sigset_t all;
+  sigset_t before;
+  sigfillset(&all);
+  pthread_sigmask(SIG_SETMASK, &all, &before);
+  std::jthread thread(std::move(run));
+  pthread_sigmask(SIG_SETMASK, &before, nullptr);
+  return thread;
+}
 
 // Gives one thread signals of its own, since only one reader gets each of the process's.
 class SignalRelay {

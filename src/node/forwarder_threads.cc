@@ -14,16 +14,14 @@ namespace ff {
 namespace {
 
 constexpr Duration kWatchInterval = 10ms;
-constexpr Duration kWishInterval = 50ms;
-constexpr Duration kStuckAfter = 250ms;
 
 // What one thread would announce.
 class Wish final : public Announcer {
  public:
-  Wish() : Announcer(kWishInterval) {}
+  Wish() : Announcer(kAnnounceEvery) {}
 
   Announcement at(Time now) const {
-    return now - said_at_.load() < kStuckAfter ? said_.load() : Announcement::kWithdrawn;
+    return now - said_at_.load() < kWithdrawAfterSilence ? said_.load() : Announcement::kWithdrawn;
   }
 
  private:

@@ -18,6 +18,11 @@ void store(Map& map, const typename Map::key_type& key, const etcd::Entry& chang
 
 Mirror::Mirror(const Config& config) : keys_(config), sites_(config.sites.size()) {}
 
+Mirror::Mirror(const Config& config, const etcd::Outcome& read) : Mirror(config) {
+  for (const etcd::Entry& entry : read.entries) apply(entry);
+  reach(read.revision);
+}
+
 void Mirror::apply(const etcd::Entry& change) {
   const KeySpace::Meaning key = keys_.meaning_of(change.key);
   Site& site = sites_[key.site];

@@ -1,6 +1,7 @@
 // A copy of the fabric's keys in etcd, from which snapshots are made.
 #pragma once
 
+#include "control/etcd/client.h"
 #include "control/registry/schema.h"
 
 namespace ff {
@@ -8,6 +9,8 @@ namespace ff {
 class Mirror {
  public:
   explicit Mirror(const Config& config);
+  // Of the keys that one read has returned.
+  Mirror(const Config& config, const etcd::Outcome& read);
 
   // Throws Refused if the value cannot be read; the mirror is then of no more use.
   void apply(const etcd::Entry& change);

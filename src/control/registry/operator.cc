@@ -37,10 +37,7 @@ etcd::Outcome Operator::read(etcd::Txn txn) {
 }
 
 Operator::Fabric Operator::read_fabric() {
-  const etcd::Outcome outcome = read(etcd::Txn().read_under_each(keys_.members()));
-  Fabric fabric{Mirror(config_)};
-  for (const etcd::Entry& entry : outcome.entries) fabric.mirror.apply(entry);
-  fabric.mirror.reach(outcome.revision);
+  Fabric fabric{Mirror(config_, read(etcd::Txn().read_under_each(keys_.members())))};
   fabric.membership = fabric.mirror.snapshot();
   return fabric;
 }

@@ -173,10 +173,7 @@ void Registry::glimpse(const std::stop_token& stop) {
     etcd::Client client(config_.etcd, kLongestPatience, stop);
     const etcd::Outcome outcome =
         client.run(etcd::Txn().read_under_each(KeySpace(config_).members()).large().without_leader());
-    Mirror mirror(config_);
-    for (const etcd::Entry& entry : outcome.entries) mirror.apply(entry);
-    mirror.reach(outcome.revision);
-    std::shared_ptr<const Membership> membership = mirror.snapshot();
+    std::shared_ptr<const Membership> membership = Mirror(config_, outcome).snapshot();
     lock.lock();
     glimpse_ = std::move(membership);
     lock.unlock();
