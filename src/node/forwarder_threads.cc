@@ -16,9 +16,9 @@ namespace {
 constexpr Duration kWatchInterval = 10ms;
 
 // What one thread would announce.
-class Wish final : public Announcer {
+class ThreadAnnouncer final : public Announcer {
  public:
-  Wish() : Announcer(kAnnounceEvery) {}
+  ThreadAnnouncer() : Announcer(kAnnounceEvery) {}
 
   Announcement at(Time now) const {
     return now - said_at_.load() < kWithdrawAfterSilence ? said_.load() : Announcement::kWithdrawn;
@@ -44,10 +44,10 @@ class Thread {
   }
 
   void start() {
-    end_ = std::async(std::launch::async, [this] { worker_.run(wish_, std::nullopt); });
+    end_ = std::async(std::launch::async, [this] { worker_.run(announcer_, std::nullopt); });
   }
   void signal(int number) const { signals_.pass_on(number); }
-  Announcement wish(Time now) const { return wish_.at(now); }
+  Announcement announcement(Time now) const { return announcer_.at(now); }
   // Throws what the forwarder threw.
   bool has_ended() {
     if (end_.valid() && end_.wait_for(0s) == std::future_status::ready) end_.get();
@@ -57,7 +57,7 @@ class Thread {
  private:
   SignalRelay signals_;
   Inheritance inheritance_;
-  Wish wish_;
+  ThreadAnnouncer announcer_;
   ForwarderWorker worker_;
   std::future<void> end_;  // Its destructor waits for the thread.
 };
@@ -89,7 +89,7 @@ void run_forwarder_threads(const Config& config, uint16_t count) {
     // Any thread may be given any player, so the route is as good as the worst of them.
     const Time now = clock_now();
     Announcement worst = Announcement::kPreferred;
-    for (const Thread& thread : threads) worst = std::min(worst, thread.wish(now));
+    for (const Thread& thread : threads) worst = std::min(worst, thread.announcement(now));
     announcer->announce(worst, now);
     poller.wait_until(now + kWatchInterval);
   }

@@ -77,7 +77,7 @@ bool Registry::persist(etcd::Client& client, absl::FunctionRef<void()> step) {
       step();
       return true;
     } catch (const HistoryLost& loss) {
-      if (!refuse(loss.what())) shun_etcd(loss.what());
+      if (!refuse(loss.what())) stop_using_etcd(loss.what());
       return false;
     } catch (const Refused& refusal) {
       if (refuse(refusal.what())) return false;
@@ -118,7 +118,7 @@ void Registry::note_trouble(const std::string& trouble) {
 
 // For good, since etcd's revision will pass this node's again. Nodes that start later cannot tell by
 // themselves, so they are left word.
-void Registry::shun_etcd(const std::string& reason) {
+void Registry::stop_using_etcd(const std::string& reason) {
   if (!stop_.request_stop()) return;
   spdlog::error("{}", reason);
   {

@@ -54,7 +54,7 @@ class Registry {
   void note_trouble(const std::string& trouble);
   void note_services(const FabricRecord& fabric);
   void join(Store& store);
-  void shun_etcd(const std::string& reason);
+  void stop_using_etcd(const std::string& reason);
   void glimpse(const std::stop_token& stop);
   void keep(Store& store);
   void write_next(Store& store, Clock::time_point until);

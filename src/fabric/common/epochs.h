@@ -42,8 +42,8 @@ inline NodeId successor_of(const SiteMembers& site, NodeId seated) {
   const auto holder =
       std::ranges::find(holders, seated, [](const ForwarderRecord& one) { return one.node.id; });
   if (holder == holders.end()) return NodeId::kNone;
-  const auto heir = std::ranges::find(*site.forwarders, holder->number, &ForwarderRecord::number);
-  return heir != site.forwarders->end() && *heir != *holder ? heir->node.id : NodeId::kNone;
+  const auto successor = std::ranges::find(*site.forwarders, holder->number, &ForwarderRecord::number);
+  return successor != site.forwarders->end() && *successor != *holder ? successor->node.id : NodeId::kNone;
 }
 
 }  // namespace ff

@@ -3,22 +3,22 @@
 namespace ff {
 namespace {
 
-constexpr size_t kMaxDebts = 524288;
+constexpr size_t kMaxAnswers = 524288;
 
 }  // namespace
 
 void Backstop::on_owed(const Peer& ingress, const msg::Owed& owed) {
-  Debt* debt = debts_.find(owed.flow);
+  OwedAnswer* answer = answers_.find(owed.flow);
   if (owed.settled) {
-    if (debt != nullptr && debt->isn == owed.isn) debts_.erase(*debt);
+    if (answer != nullptr && answer->isn == owed.isn) answers_.erase(*answer);
     return;
   }
-  if (!owed.flow.is_tcp() || debts_.size() >= kMaxDebts) return;
-  if (debt == nullptr) debt = &debts_.add(node_.hasher.key(owed.flow));
-  debt->isn = owed.isn;
-  debt->ingress = ingress.info.id;
-  debt->overdue = false;
-  debts_.schedule(*debt, node_.now() + std::min<Duration>(owed.within_ms * 1ms, kSynAnsweredWithin));
+  if (!owed.flow.is_tcp() || answers_.size() >= kMaxAnswers) return;
+  if (answer == nullptr) answer = &answers_.add(node_.hasher.key(owed.flow));
+  answer->isn = owed.isn;
+  answer->ingress = ingress.info.id;
+  answer->overdue = false;
+  answers_.schedule(*answer, node_.now() + std::min<Duration>(owed.within_ms * 1ms, kSynAnsweredWithin));
 }
 
 bool Backstop::has_failed(NodeId ingress) const {
@@ -27,13 +27,13 @@ bool Backstop::has_failed(NodeId ingress) const {
 }
 
 Time Backstop::tick(bool fresh_view) {
-  return debts_.run(node_.now(), [&](Debt& debt) {
-    if (!fresh_view || has_failed(debt.ingress)) {
-      node_.notifier.refuse(debt.key.flow, debt.isn, Counter::kRefusedBackstop);
-    } else if (!std::exchange(debt.overdue, true)) {
-      return debts_.schedule(debt, node_.now() + kFailureKnownWithin);
+  return answers_.run(node_.now(), [&](OwedAnswer& answer) {
+    if (!fresh_view || has_failed(answer.ingress)) {
+      node_.notifier.refuse(answer.key.flow, answer.isn, Counter::kRefusedBackstop);
+    } else if (!std::exchange(answer.overdue, true)) {
+      return answers_.schedule(answer, node_.now() + kFailureKnownWithin);
     }
-    debts_.erase(debt);
+    answers_.erase(answer);
   });
 }
 

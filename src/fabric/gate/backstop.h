@@ -17,11 +17,11 @@ class Backstop {
   void on_owed(const Peer& ingress, const msg::Owed& owed);
   Time tick(bool fresh_view);
   void carry(Archive& archive) {
-    debts_.carry(archive, [&](Debt& debt) { archive(debt.isn, debt.ingress, debt.overdue); });
+    answers_.carry(archive, [&](OwedAnswer& answer) { archive(answer.isn, answer.ingress, answer.overdue); });
   }
 
  private:
-  struct Debt : PendingItem {
+  struct OwedAnswer : PendingItem {
     uint32_t isn = 0;
     NodeId ingress = NodeId::kNone;
     bool overdue = false;  // It is kept until a failure just before it was due would be known.
@@ -30,7 +30,7 @@ class Backstop {
   bool has_failed(NodeId ingress) const;
 
   Node& node_;
-  Pending<Debt, true> debts_;
+  Pending<OwedAnswer, true> answers_;
 };
 
 }  // namespace ff

@@ -22,7 +22,7 @@ Seats::Seats(Node& node, std::function<void(ShardId, Seat)> changed)
       successions_(node.settings.shards) {}
 
 void Seats::on_membership(const Membership& membership) {
-  informant_ = NodeId::kNone;
+  better_informed_ = NodeId::kNone;
   const Revision newest = newest_seating(membership);
   if (std::exchange(newest_seating_, newest) == newest) return;
   for (SiteId site = 0; site < node_.settings.sites; ++site)
@@ -52,8 +52,8 @@ void Seats::on_config(Peer& from, const msg::Config& config) {
   if (config.shard >= configs_.size() || config.seats.size() != node_.settings.sites) return;
   adopt(config.shard, config.seats);
   const Seat& own = config.seats[node_.self.site];
-  if (own.holder == node_.self.id && own.since > rumour_.since)
-    rumour_ = {from.info.id, own.since, node_.now() + kEtcdTellsWithin};
+  if (own.holder == node_.self.id && own.since > new_seat_.since)
+    new_seat_ = {from.info.id, own.since, node_.now() + kEtcdTellsWithin};
   if (!agree(from, config.shard, epoch_of(config.seats))) return;
   for (const Seat& seat : config.seats) node_.ask_about(seat.holder, from);
 }
@@ -76,14 +76,14 @@ Health Seats::health(ShardId shard, SiteId site) const {
   return id == NodeId::kNone || (peer != nullptr && peer->replaced) ? Health::kDead : node_.peers.health(id);
 }
 
-NodeId Seats::heir(ShardId shard, SiteId site) const {
+NodeId Seats::successor(ShardId shard, SiteId site) const {
   return successor_of(node_.peers.membership()->sites[site], holder(shard, site));
 }
 
 NodeId Seats::hinter(ShardId shard) const {
   const SiteId site = node_.self.site;
   if (alive(shard, site)) return holder(shard, site);
-  const NodeId next = heir(shard, site);
+  const NodeId next = successor(shard, site);
   return node_.peers.alive(next) ? next : NodeId::kNone;
 }
 
@@ -113,20 +113,20 @@ bool Seats::agree(Peer& from, ShardId shard, Revision epoch) {
 
 void Seats::on_news(const Peer& from, Revision revision) {
   if (revision > node_.peers.membership()->revision && from.info.id != node_.self.id)
-    informant_ = from.info.id;
+    better_informed_ = from.info.id;
 }
 
 void Seats::ask_for_news(ShardId shard) {
-  if (informant_ != NodeId::kNone) node_.post.send(informant_, config_of(shard));
+  if (better_informed_ != NodeId::kNone) node_.post.send(better_informed_, config_of(shard));
 }
 
 void Seats::tick() {
-  if (!rumour_.ask_at || node_.now() < *rumour_.ask_at) return;
-  rumour_.ask_at.reset();
-  if (rumour_.since <= node_.peers.membership()->revision) return;
+  if (!new_seat_.ask_at || node_.now() < *new_seat_.ask_at) return;
+  new_seat_.ask_at.reset();
+  if (new_seat_.since <= node_.peers.membership()->revision) return;
   for (uint32_t shard = 0; shard < configs_.size(); ++shard) {
     if (!mine(static_cast<ShardId>(shard)))
-      node_.post.send(rumour_.from, config_of(static_cast<ShardId>(shard)));
+      node_.post.send(new_seat_.from, config_of(static_cast<ShardId>(shard)));
   }
 }
 

@@ -58,7 +58,7 @@ class Seats {
   void send(ShardId shard, const Message& message, SiteSet skipped = {}) {
     for (SiteId site = 0; site < node_.settings.sites; ++site) {
       Peer* peer = skipped.has(site) ? nullptr : node_.peers.find(holder(shard, site));
-      if (peer != nullptr && peer->replaced) peer = node_.peers.find(heir(shard, site));
+      if (peer != nullptr && peer->replaced) peer = node_.peers.find(successor(shard, site));
       if (peer != nullptr && node_.peers.health(*peer) != Health::kDead) node_.post.send(*peer, message);
     }
   }
@@ -69,13 +69,13 @@ class Seats {
   using Succession = std::pair<Revision, Revision>;  // One tenure lasted from the first to the second.
 
   // A peer has told us of a seat that is ours. There will be more, and etcd may be slow to say which.
-  struct Rumour {
+  struct NewSeat {
     NodeId from = NodeId::kNone;
     Revision since = Revision::kNone;
     std::optional<Time> ask_at;
   };
 
-  NodeId heir(ShardId shard, SiteId site) const;
+  NodeId successor(ShardId shard, SiteId site) const;
   void note_successions(SiteId site, const std::shared_ptr<const Seating>& seating);
   void adopt(ShardId shard, std::span<const Seat> seats);
   msg::Config config_of(ShardId shard) const;
@@ -85,10 +85,10 @@ class Seats {
   std::vector<ShardConfig> configs_;
   std::array<std::shared_ptr<const Seating>, kMaxSites> seatings_;
   std::vector<std::array<Succession, kMaxSites>> successions_;
-  Rumour rumour_;
+  NewSeat new_seat_;
   uint64_t changes_ = 0;
   Revision newest_seating_ = Revision::kNone;
-  NodeId informant_ = NodeId::kNone;  // A forwarder that knows more than our membership.
+  NodeId better_informed_ = NodeId::kNone;  // A forwarder that knows more than our membership.
 };
 
 }  // namespace ff

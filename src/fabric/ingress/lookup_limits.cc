@@ -6,7 +6,7 @@ namespace ff {
 namespace {
 
 constexpr Duration kClientAnswersWithin = 300ms;
-constexpr Duration kWaryFor = 1s;
+constexpr Duration kProbesRequiredFor = 1s;
 
 }  // namespace
 
@@ -23,18 +23,18 @@ bool LookupLimits::allow_unknown(const Key& key) {
 Time LookupLimits::hold_unvouched(Case& open_case) {
   const Time now = node_.now();
   Unvouched& lookup = open_case.unvouched;
-  if (open_case.key.flow.is_tcp() && now < wary_until_) {
+  if (open_case.key.flow.is_tcp() && now < probes_required_until_) {
     // The owner of a forged address answers a probe too, but with a RST.
     if (!lookup.challenged && open_case.has_evidence()) lookup.seen_twice |= seen_before(open_case.key);
-    if (!lookup.seen_twice || !repeated_waste_.open(now)) return challenge(open_case);
+    if (!lookup.seen_twice || !repeated_waste_.open(now)) return probe_first(open_case);
   }
   lookup.trusted = open_case.key.flow.is_tcp();
   return unvouched_.take(now) || allow_unknown(open_case.key) ? Time::max() : now;
 }
 
-Time LookupLimits::challenge(Case& open_case) {
+Time LookupLimits::probe_first(Case& open_case) {
   Unvouched& lookup = open_case.unvouched;
-  if (!lookup.challenged && !lookup.seen_twice && open_case.evidence && challenges_.take(node_.now())) {
+  if (!lookup.challenged && !lookup.seen_twice && open_case.evidence && probes_.take(node_.now())) {
     lookup.challenged = true;
     node_.notifier.probe_sender(open_case.key.flow, open_case.evidence->seq, open_case.evidence->ack,
                                 Counter::kProbeAddressProof);
@@ -52,7 +52,7 @@ void LookupLimits::on_vain(Case& open_case) {
 }
 
 void LookupLimits::note_waste() {
-  if (!waste_.take(node_.now())) wary_until_ = node_.now() + kWaryFor;
+  if (!waste_.take(node_.now())) probes_required_until_ = node_.now() + kProbesRequiredFor;
 }
 
 }  // namespace ff

@@ -36,7 +36,7 @@ class LookupLimits {
 
  private:
   bool seen_before(const Key& key);
-  Time challenge(Case& open_case);
+  Time probe_first(Case& open_case);
   void note_waste();
 
   Node& node_;
@@ -46,8 +46,8 @@ class LookupLimits {
   Allowance unvouched_{200'000, 200'000};
   Allowance waste_{100, 200};
   Allowance repeated_waste_{5'000, 200'000};  // A rebuilt home has no vote for any client of a dead site.
-  Allowance challenges_{200'000, 20'000};
-  Time wary_until_ = Time::min();
+  Allowance probes_{200'000, 20'000};
+  Time probes_required_until_ = Time::min();
   Allowance searches_{50'000, 10'000};
 };
 
