@@ -178,13 +178,14 @@ inline give_sole_copy(c) {
 
 /* Rule 9. */
 #define MAY_LIST(h) \
-  (REBUILDS && ME.copier > 0 && ME.life == NEW && MY_COPY.sources == 0 && !MY_COPY.sole && !(MY_COPY.listed & BIT(h)))
+  (REBUILDS && ME.copier > 0 && ME.life == NEW && !MY_COPY.sole && !(MY_COPY.listed & BIT(h)) && \
+   MY_COPY.sources == (BROKEN(SURVIVORS_WILL_DO) -> WITNESSES - 1 : 0))
 #define LIST(h) d_step { MAY_LIST(h) && RUNS(h) -> list_holds(h); settle() }
 /* A home may not have heard of a host that registered after its configuration was made. */
 #define SKIP(h) \
   d_step { MAY_LIST(h) && \
            (LATE_HOST && h == 1 && (host[h].life == UNREGISTERED || host[h].registered >= ME.epoch) || \
-            host[h].life >= RETIRED && (WAITED_OUT(h) || BROKEN(REBUILD_NO_WAIT))) -> \
+            host[h].life >= RETIRED && (WAITED_OUT(h) || BROKEN(REBUILD_NO_WAIT) || BROKEN(SURVIVORS_WILL_DO))) -> \
            MY_COPY.listed = MY_COPY.listed | BIT(h) }
 
 /* The deposit stands in for host 0's list, whether or not that host runs. */

@@ -105,8 +105,8 @@ void Etcd::apply(const Reseat& change) {
   }
   Membership changed = next();
   auto& seating = changed.sites[change.site].seating;
-  seating =
-      std::make_shared<Seating>(reseat(*seating, change.forwarders, plan_.settings.shards, changed.revision));
+  seating = std::make_shared<Seating>(
+      reseat(*seating, change.forwarders, plan_.settings.shards, changed.revision, change.anew));
   std::string holders;
   for (const Seat& seat : seating->seats) holders += fmt::format(" #{}", fmt::underlying(seat.holder));
   timeline_.trace("etcd {}: s{} is seated{}", fmt::underlying(changed.revision), change.site, holders);

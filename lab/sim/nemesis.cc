@@ -147,11 +147,13 @@ void Nemesis::aim(Duration after, Fault fault, Duration duration) {
   strike_after(at - world_.now(), fault, is_loss ? world_.plan.fault_phase : duration);
   const bool passes_at_once = is_loss || fault == &Faults::break_path;
   dark_sites_ += fault == &Faults::power_off_site ? 1 : 0;
-  if (fault == &Faults::power_off_site) first_loss_ = std::min(first_loss_.value_or(at), at);
-  if (fault == &Faults::crash_forwarder) first_crash_ = std::min(first_crash_.value_or(at), at);
-  // Two of three sites can lose a tuple's votes before either knows that they must be put by.
+  if (is_loss) last_loss_ = std::max(last_loss_, at);
+  if (fault == &Faults::crash_forwarder) crashes_.push_back(at);
+  // A quorum of seats has lost its votes for a dead host before it could deposit them. No rule can then tell
+  // a new SYN from a resent one: see SURVIVORS_WILL_DO in the model.
+  const auto is_too_soon = [&](Time crash) { return crash < last_loss_ + 500ms; };
   const bool votes_lost =
-      world_.plan.sites.size() == 3 && first_loss_ && first_crash_ && *first_crash_ < *first_loss_ + 500ms;
+      dark_sites_ + std::ranges::count_if(crashes_, is_too_soon) >= world_.plan.settings.quorum();
   const bool most_live = 2 * dark_sites_ < world_.plan.sites.size() && !votes_lost;
   incident_.at = std::max(incident_.at, at);
   incident_.began = std::min(incident_.began, at);

@@ -56,8 +56,8 @@ class Nemesis {
   Time end_;
   Incident incident_;
   size_t dark_sites_ = 0;
-  std::optional<Time> first_loss_;   // Of a site.
-  std::optional<Time> first_crash_;  // Of a forwarder.
+  Time last_loss_ = Time::min();  // Of a site or a host.
+  std::vector<Time> crashes_;     // Of forwarders.
   std::vector<Fault> repertoire_;
 };
 

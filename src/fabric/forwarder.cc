@@ -176,6 +176,7 @@ struct Forwarder::Parts {
           {.closed = draining ? 1U : 0U, .settled = settled ? newest_seating(membership) : Revision::kNone});
     }
     collector.tick();
+    if (home.depositor().is_stuck()) steward.renew_tenures();
     home.tick();
     // In this order, since each may give work to those after it.
     return std::min(

@@ -54,7 +54,7 @@ struct Seating {
 // The seating that follows `before` when exactly `forwarders` are seated at `revision`. With none, the
 // seats are empty.
 Seating reseat(const Seating& before, std::vector<ForwarderRecord> forwarders, uint32_t shards,
-               Revision revision);
+               Revision revision, bool anew = false);
 
 // No pointer is null.
 struct SiteMembers {
@@ -94,6 +94,7 @@ struct Reseat {
   // Applies only if no site's seating is newer than this, or, if `urgent`, if this site's is not.
   Revision based_on = Revision::kNone;
   bool urgent = false;
+  bool anew = false;  // Every seat begins a new tenure, even with the same holder.
 
   bool operator==(const Reseat&) const = default;
 };

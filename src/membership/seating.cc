@@ -41,13 +41,13 @@ std::vector<NodeId> holders_by_shard(const Seating& before, std::span<const Forw
 }  // namespace
 
 Seating reseat(const Seating& before, std::vector<ForwarderRecord> forwarders, uint32_t shards,
-               Revision revision) {
+               Revision revision, bool anew) {
   std::ranges::sort(forwarders, {}, &ForwarderRecord::number);
   Seating next{.revision = revision, .follows = before.revision, .forwarders = std::move(forwarders)};
   next.seats.reserve(shards);
   for (const NodeId holder : holders_by_shard(before, next.forwarders, shards)) {
     const size_t shard = next.seats.size();
-    const bool kept = shard < before.seats.size() && before.seats[shard].holder == holder;
+    const bool kept = !anew && shard < before.seats.size() && before.seats[shard].holder == holder;
     next.seats.push_back({.holder = holder, .since = kept ? before.seats[shard].since : revision});
   }
   return next;

@@ -2,6 +2,8 @@
 // servers.
 #include <gtest/gtest.h>
 
+#include <ranges>
+
 #include "tests/sim/stage.h"
 
 namespace ff::lab::sim {
@@ -75,6 +77,42 @@ TEST(DeadHostsTuples, StayWithTheirNewHostsWhenTheOldOneComesBack) {
   stage.progress.require_open_connections_work();
   EXPECT_EQ(stage.served_of_the_latest(), TupleStage::kTuples);
   EXPECT_TRUE(stage.world.findings.all().empty());
+}
+
+// The clients return to ingresses that have the old routes, while late copies still reach the old host.
+TEST(DeadHostsTuples, StayWithTheirNewHostsThoughTheOldOneHearsStragglers) {
+  TupleStage stage;
+  absl::flat_hash_map<Flow, Segment> acks;
+  auto send = std::move(stage.world.send_to_player);
+  bool records = true;
+  stage.world.send_to_player = [&](SiteId from, Bytes bytes) {
+    const Packet packet = parse_packet(bytes, Direction::kToClient);
+    if (records) acks[packet.flow] = {.seq = packet.ack, .ack = packet.end_seq(), .flags = tcp::kAck};
+    send(from, bytes);
+  };
+  stage.run_for(3s);
+  for (Client& client : stage.players.clients()) client.leave(End::kVanished);
+  stage.run_for(500ms);
+  records = false;
+  stage.host().pause();
+  stage.run_for(2s);
+  for (SiteId site = 0; site < 4; ++site) stage.router.shift(site, (site + 1) % 4);
+  ASSERT_EQ(stage.reuse_tuples(), TupleStage::kTuples);
+  stage.host().resume();
+  stage.run_for(500ms);
+  stage.world.timeline.every(500ms, [&] {
+    for (const Connection& old : stage.world.history.connections() | std::views::take(TupleStage::kTuples)) {
+      if (!acks.contains(old.flow)) continue;
+      PacketSpace space;
+      const Bytes packet = build_tcp(space, old.flow, Direction::kToServer, acks.at(old.flow));
+      stage.world.history.note_sent(packet, nullptr);
+      stage.fleet.forwarders[old.nearest_site].receive_from_player(copy_of(packet));
+    }
+  });
+  stage.run_for(1s);
+  for (SiteId site = 0; site < 4; ++site) stage.router.shift(site, site);
+  stage.progress.require_open_connections_work();
+  EXPECT_EQ(stage.served_of_the_latest(), TupleStage::kTuples);
 }
 
 }  // namespace

@@ -175,6 +175,24 @@ TEST(Deposits, MoveWhenTheirKeeperDies) {
   stage.expect_recovered();
 }
 
+// One site is dark, so every round needs the home whose keeper cannot confirm the withdrawal.
+TEST(Deposits, DoNotBindAHomeWhoseKeeperHasDied) {
+  for (const bool forwarders_crash : {false, true}) {
+    DepositStage stage(3, 2);
+    stage.darken(kLost);
+    stage.run_for(2s);
+    Process& stalled = *stage.hosts_of(0).front();
+    stalled.pause();
+    stage.run_for(400ms);
+    stage.hosts_of(1).front()->power_off();
+    stage.run_for(300ms);
+    stalled.resume();
+    stage.run_for(2s);
+    if (forwarders_crash) stage.crash_running_forwarders();
+    EXPECT_EQ(stage.newcomers_turned_away(), 0U);
+  }
+}
+
 TEST(Deposits, AreMadeAgainAfterTheAgentsRestart) {
   DepositStage stage(3, 1);
   stage.lost_host().power_off();

@@ -65,6 +65,25 @@ TEST_P(SiteLossAfterHostLoss, DelaysNoReset) {
 INSTANTIATE_TEST_SUITE_P(TwoFaults, SiteLossAfterHostLoss, testing::Values(0, 1));
 
 // The new monitors, or the woken ones, have not watched the host fall silent.
+// The site's new monitors speak before its old hosts are known to be retired, so a home may take those for
+// alive and drop its notes, while the other homes still rely on it.
+TEST(TwoFaults, ASiteThatRebootsBeforeItsVerdictLeavesNoClientHanging) {
+  for (uint64_t seed = 1; seed <= 20; ++seed) {
+    SCOPED_TRACE(seed);
+    Plan plan = tcp_plan({1, 1, 1, 1, 1, 1});
+    plan.convergence = 100ms;
+    plan.sites[0].delay_to[3] = plan.sites[3].delay_to[0] = 2ms;
+    Stage stage(plan, seed);
+    stage.players.connect_newcomers(96, std::nullopt);
+    stage.run_for(1s);
+    darken(stage, 0);
+    stage.run_for(900ms);
+    stage.world.etcd.add_lag(3, 100ms);
+    for (Process* process : stage.fleet.processes_of(0)) process->power_on();
+    expect_resets_in_time(stage);
+  }
+}
+
 TEST(TwoFaults, AHostThatDiesAsItsMonitorsRestartIsResetInTime) {
   for (Duration apart = 0ms; apart <= 1000ms; apart += 200ms) {
     for (const Duration down : {400ms, 900ms}) {

@@ -246,7 +246,7 @@ TEST_P(LentHoldsTest, AConnectionGoesOnWhenWhatTheKernelKnewIsLost) {
   LentHolds(node_, nullptr).refresh(stored);
   const Owned answer = packet_of({"", kIn, kAck, 0, kSent + window::kMostLag, 10, Verdict::kGate});
   const Packet packet = parse_packet(answer, kIn);
-  EXPECT_FALSE(stored.disowns({true, packet.seq, packet.ack}, to_seconds(node_.now())));
+  EXPECT_FALSE(stored.disowns({true, packet.seq, packet.ack}));
   EXPECT_TRUE(stored.on_client_packet(packet, to_seconds(node_.now())));
 }
 

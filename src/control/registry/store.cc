@@ -215,7 +215,7 @@ void Store::write_seating(const Reseat& change, const Membership& known) {
     txn.if_modified_at(keys_.seating(site), other.stored_at);
   }
   if (numbering_.skips()) read(etcd::Txn().without_quorum());
-  const Seating next = reseat(before, change.forwarders, kShards, kThisWrite);
+  const Seating next = reseat(before, change.forwarders, kShards, kThisWrite, change.anew);
   numbering_.write(
       [&](Stamp stamp) { return etcd::Txn(txn).put(keys_.seating(change.site), encode(next, stamp)); },
       [&](const etcd::Txn& whole) {

@@ -206,8 +206,15 @@ void Gate::on_data(Peer& from, const msg::Data& data) {
     return deliver(*hold, packet);
   }
   node_.counters.add(Counter::kDropOutOfWindow);
-  if (hold->disowns(not_mine.numbers, to_seconds(node_.now())) && checksums_hold(packet))
-    node_.post.send(from, not_mine);
+  if (disowns(*hold, not_mine.numbers) && checksums_hold(packet)) node_.post.send(from, not_mine);
+}
+
+// A client that is being heard has not moved on, and its packets must not wait for a straggler's lookup. But
+// after an absence it may have, and what is heard be the stragglers.
+bool Gate::disowns(const Hold& hold, const msg::Numbers& numbers) const {
+  const bool may_have_moved_on =
+      node_.now() < absent_at_ + kLinger || !hold.is_being_heard(to_seconds(node_.now()));
+  return may_have_moved_on && hold.disowns(numbers);
 }
 
 // It may have been sent by anybody who has seen the flow, so it does not show that the forwarder lives.
@@ -237,7 +244,7 @@ void Gate::deliver(const Hold& hold, const Packet& packet) {
 
 void Gate::on_query(Peer& from, const msg::Query& query) {
   if (Hold* hold = find(node_.hasher.key(query.flow))) {
-    if (hold->disowns(query.numbers, to_seconds(node_.now()))) {
+    if (disowns(*hold, query.numbers)) {
       if (!may_miss_hosts(node_, query.relies_on))
         node_.post.send(from, msg::Absent{query.id, query.flow, Ballot::kNone, query.asker});
       return;
@@ -328,6 +335,8 @@ Time Gate::tick(bool fresh_view, bool host_is_sound) {
   // After an absence, packets are waiting that would have kept their holds.
   if (node_.now() - std::exchange(ticked_at_, node_.now()) > kSuspectAfter)
     sweep_from_ = node_.now() + kSweepLap;
+  const bool seems_silent = node_.peers.find(node_.self.id)->verdict != Health::kAlive;
+  if (!quorum_in_sight_ || seems_silent || node_.now() < sweep_from_) absent_at_ = node_.now();
   const Time announce_due = announce_unanswered();
   return std::min(
       {announce_due, pages_.run(std::bind_front(&Gate::list, this)),

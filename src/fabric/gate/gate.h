@@ -56,6 +56,7 @@ class Gate {
   // Null if the client has been refused.
   bool has_place(const Flow& flow, bool repeated) const;
   Hold* begin_hold(const Key& key, uint32_t isn);
+  bool disowns(const Hold& hold, const msg::Numbers& numbers) const;
   void deliver(const Hold& hold, const Packet& packet);
   void follow_server(Hold& hold, const Packet& packet);
   template <typename Message>
@@ -91,6 +92,7 @@ class Gate {
   std::deque<std::pair<Time, Key>> refused_;  // With the time to release each.
   std::deque<Unanswered> unanswered_;
   bool quorum_in_sight_ = false;
+  Time absent_at_{};  // When others may last have taken this host for dead.
   Time ticked_at_{};
   Time sweep_from_{};
 };

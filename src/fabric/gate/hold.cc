@@ -78,9 +78,8 @@ bool Hold::in_window(const Packet& packet) const {
   return fits_client(*this, packet, lag());
 }
 
-// A client that is being heard has not moved on, and its packets must not wait for a straggler's lookup.
-bool Hold::disowns(const msg::Numbers& numbers, Seconds now) const {
-  if (!numbers.known || ((open() || connecting()) && now <= heard_at + Seconds{1})) return false;
+bool Hold::disowns(const msg::Numbers& numbers) const {
+  if (!numbers.known) return false;
   const auto [known, seq, ack] = numbers;
   if (attempt != Attempt::kNone && between(seq, attempt_isn, attempt_isn + kNear)) return false;
   if (attempt == Attempt::kAnswered && between(ack, attempt_server_isn + 1, attempt_server_next))

@@ -75,7 +75,8 @@ struct Hold {
   }
   // Whether the packet is of none of its connections. Another host may have it, if this one was taken for
   // dead.
-  bool disowns(const msg::Numbers& numbers, Seconds now) const;
+  bool disowns(const msg::Numbers& numbers) const;
+  bool is_being_heard(Seconds now) const { return (open() || connecting()) && now <= heard_at + Seconds{1}; }
   bool ended(Seconds now) const;
   // Of the last connection that the server has answered.
   Isns isns() const {

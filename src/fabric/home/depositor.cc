@@ -41,7 +41,7 @@ Time Depositor::tick() {
     next_shard_ = 0;
     next_lap_ = Time::max();
     rest_until_ = node_.now() + kBeat;
-    has_deposits_ = false;
+    has_deposits_ = stuck_ = false;
   }
   for (; next_shard_ < deposits_.size(); ++next_shard_) {
     if (!allowance_.open(node_.now())) return allowance_.opens_at() + 500us;
@@ -81,13 +81,24 @@ Revision Depositor::held_at(ShardId shard) const {
   return std::max(seats_.config(shard).seats[node_.self.site].since, seating.revision);
 }
 
+bool Depositor::covers_live_host(const Deposit& deposit) const {
+  return std::ranges::any_of(deposit.hosts, [&](const Hosts& hosts) {
+    return std::ranges::any_of(*hosts, [&](NodeId host) { return node_.peers.alive(host); });
+  });
+}
+
 void Depositor::review(ShardId shard) {
   std::vector<Deposit>& deposits = deposits_[shard];
   // They are its successor's now, and no later holder will trust them.
   if (!seats_.mine(shard)) return deposits.clear();
   has_deposits_ |= !deposits.empty();
   if (!transfers_.has_votes_for(shard, *silent_)) return;
-  std::erase_if(deposits, [&](const Deposit& deposit) { return node_.peers.retired(deposit.keeper); });
+  // One of an earlier tenure counts only for the holder of this one.
+  const Revision since = seats_.config(shard).seats[node_.self.site].since;
+  std::erase_if(deposits, [&](const Deposit& deposit) {
+    return node_.peers.retired(deposit.keeper) ||
+           (deposit.held_at < since && !node_.peers.alive(deposit.keeper));
+  });
   if (!silent_->empty() && !keepers_.empty() &&
       (deposits.empty() || !node_.peers.alive(deposits.back().keeper))) {
     const NodeId keeper = keepers_[shard % keepers_.size()];
@@ -96,6 +107,7 @@ void Depositor::review(ShardId shard) {
   }
   for (Deposit& deposit : deposits) {
     has_deposits_ = true;
+    stuck_ = stuck_ || (node_.peers.health(deposit.keeper) == Health::kDead && covers_live_host(deposit));
     if (!node_.peers.alive(deposit.keeper)) continue;
     const Hosts& wanted = &deposit == &deposits.back() ? silent_ : none_;
     if (deposit.hosts.empty() || deposit.hosts.back() != wanted) {
@@ -156,7 +168,7 @@ void Depositor::carry(Archive& archive) {
       std::vector<NodeId> all;
       for (const Hosts& hosts : deposit.hosts) all.insert(all.end(), hosts->begin(), hosts->end());
       std::ranges::sort(all);
-      archive(deposit.keeper, all);
+      archive(deposit.keeper, deposit.held_at, all);
       if (!archive.loading()) continue;
       deposit.hosts = {std::make_shared<std::vector<NodeId>>(std::move(all))};
       next_shard_ = 0;

@@ -17,6 +17,8 @@ class Depositor {
 
   // Some agent may have a deposit that claims to have all of this shard's votes for the host.
   bool withholds(ShardId shard, NodeId host) const;
+  // It withholds a live host, and the agent that would have to confirm the withdrawal is dead.
+  bool is_stuck() const { return stuck_; }
   void prefetch(ShardId shard) const { prefetch_lines(&deposits_[shard], 1); }
   void on_kept(const Peer& keeper, const msg::DepositKept& kept);
   Time tick();
@@ -39,6 +41,7 @@ class Depositor {
 
   void survey_hosts();
   Revision held_at(ShardId shard) const;
+  bool covers_live_host(const Deposit& deposit) const;
   void review(ShardId shard);
   void send(ShardId shard, Deposit& deposit);
 
@@ -53,7 +56,8 @@ class Depositor {
   std::vector<std::vector<Deposit>> deposits_;  // By shard. Of a shard's, the last is the one in use.
   uint64_t last_id_ = 0;
   std::pair<uint64_t, uint64_t> changes_seen_;
-  bool has_deposits_ = false;
+  bool has_deposits_ = false;  // As the latest lap has found, like the next.
+  bool stuck_ = false;
   size_t next_shard_ = deposits_.size();  // Of the lap that is under way.
   Time next_lap_ = Time::max();
   Time rest_until_{};

@@ -43,7 +43,7 @@ Time Prober::tick() {
         continue;
       }
       current_ = std::move(pass);
-      if (is_my_turn(*current_)) scan(*current_);
+      if (current_->round > 0 || is_my_turn(*current_)) scan(*current_);
       if (targets_.empty() && current_->round + 1 == kUrgentRounds && node_.peers.has_quorum()) {
         current_.reset();
         continue;
@@ -132,11 +132,14 @@ bool Prober::is_my_turn(const Pass& pass) const {
   return place < (pass.round < kAllJoinedIn ? pass.round + 1 : node_.settings.witnesses());
 }
 
+// A home that has let go of a note joins in out of turn, since the others may go on relying on it.
 void Prober::scan(const Pass& pass) {
   FlowTable<Vote>& table = home_.votes().table();
   allowance_.spend(node_.now(), table.size(pass.shard) / kScansPerProbe);
+  const bool is_turn = is_my_turn(pass);
   const auto unheard = [&](const Vote& vote) {
-    return pass.hosts->sieve[Hosts::hole_of(vote.host)] > (vote.heard || vote.finished || vote.superseded);
+    return pass.hosts->sieve[Hosts::hole_of(vote.host)] >
+           (vote.heard || vote.finished || vote.superseded || !(is_turn || vote.noted));
   };
   table.select(pass.shard, unheard, [&](const auto& flow, const Vote& vote) {
     if (pass.hosts->ids.contains(NodeId{vote.host}) && !node_.peers.alive(vote.host))

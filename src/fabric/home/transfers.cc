@@ -37,7 +37,9 @@ void Transfers::on_seats_changed(ShardId shard, Seat own_seat_before) {
 }
 
 void Transfers::on_own_seat_changed(ShardId shard, Seat before) {
-  if (caught_up(shard) && !seats_.mine(shard)) {
+  // It has succeeded itself.
+  if (caught_up(shard) && seats_.mine(shard) && seats_.follows(shard, node_.self.site, before.since)) return;
+  if (caught_up(shard)) {
     sole_witness_.on_unseated(shard, before.since);
     handing_over_.push_back(shard);
   } else if (!sole_witness_.has_votes_of(shard, before) || before.holder != NodeId::kNone) {

@@ -23,6 +23,7 @@ struct [[gnu::packed]] Vote {
   bool has_server_isn : 1;  // The host has answered `isn` with it, and no other SYN has come since.
   bool finished : 1;        // That client has closed.
   bool heard : 1;           // Its host is in trouble, and this home knows what it takes to reset the client.
+  bool noted : 1;           // It has told the other homes so, and they may rely on it still.
 
   Ballot ballot() const { return Ballot{ballot_ms}; }
   Duration udp_age(Ballot now) const { return 1ms * (static_cast<uint32_t>(now) - server_isn); }

@@ -65,7 +65,7 @@ bool AnswerTimer::may_defer(const Answer& answer) const {
 
 bool AnswerTimer::is_better_repeated(const Answer& answer) const {
   const Duration waited = node_.now() - answer.received;
-  if (waited < node_.peers.quorum_round_trip() + kSuspectAfter) return false;
+  if (waited < 2 * node_.peers.quorum_round_trip() + kBeat) return false;
   const Time came = node_.clocks.awake() - waited;
   if (any_failure_ < came - kSuspectAfter || answer.repeated || node_.last_resort()) return false;
   // The SYN before this one would have been sent before any of the failures.

@@ -99,7 +99,7 @@ LostClients::Note& LostClients::add_note(const Key& key, Vote& vote, uint32_t ac
   newest->second = id;
   note.answered.add(node_.self.site);
   note.voted.add(node_.self.site);
-  vote.heard = true;
+  vote.heard = vote.noted = true;
   node_.counters.add(Counter::kLookupWitnesses);
   home_.seats().send(key.shard, msg::Witness{id, key.flow, vote.host, home_.seats().epoch(key.shard), ack},
                      note.answered);

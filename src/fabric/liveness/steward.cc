@@ -155,10 +155,22 @@ std::optional<Reseat> Steward::dark_site_to_empty() const {
 void Steward::move_seats() {
   std::optional<Reseat> change = own_reseat();
   if (!change) change = dark_site_to_empty();
-  if (!change || (is_rival(*change, asked_for_) && node_.now() - asked_at_ < kAskAgainAfter)) return;
-  asked_for_ = *change;
+  if (change) ask_for(*change);
+}
+
+// Not while a home of the site may still need its predecessor's deposit.
+void Steward::renew_tenures() {
+  const SiteId site = node_.self.site;
+  const Seating& seating = *node_.peers.membership()->sites[site].seating;
+  if (intact(site) && node_.peers.site(site).view.settled >= seating.revision)
+    ask_for({site, seating.forwarders, seating.revision, /*urgent=*/true, /*anew=*/true});
+}
+
+void Steward::ask_for(const Reseat& change) {
+  if (is_rival(change, asked_for_) && node_.now() - asked_at_ < kAskAgainAfter) return;
+  asked_for_ = change;
   asked_at_ = node_.now();
-  ports_.change_membership(*change);
+  ports_.change_membership(change);
 }
 
 // Without a majority, we may be the ones who are cut off.

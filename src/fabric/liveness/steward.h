@@ -16,6 +16,8 @@ class Steward {
 
   // Only monitors take part, which spares the rest of a large fleet the work.
   Time tick(bool monitor);
+  // Any forwarder may ask for this. The deposits of earlier tenures then count for nobody.
+  void renew_tenures();
 
  private:
   struct Absence {
@@ -35,6 +37,7 @@ class Steward {
   std::optional<Reseat> own_reseat();
   std::optional<Reseat> dark_site_to_empty() const;
   void move_seats();
+  void ask_for(const Reseat& change);
   void end_absences();
   void time_absences();
   void time_retirements();
