@@ -229,6 +229,21 @@ TEST(UnseenClients, AHostWithAnOldMembershipLosesAllForwardersButOne) {
   stage.expect_served_by_first_site();
 }
 
+// The one forwarder that is left has not heard of the hosts, and those that had are gone.
+TEST(UnseenClients, AForwarderWithAnOldMembershipOutlivesAllOthers) {
+  SteeredStage stage(3, /*udp=*/0);
+  stage.forwarder(0, 0).stall_watch();
+  for (Host& host : stage.fleet.hosts) host.set_backend(0, 100, /*draining=*/true);
+  stage.fleet.add_host(1);
+  for (SiteId from = 1; from < 3; ++from)
+    stage.world.network.link(from, 0).lag[static_cast<size_t>(Channel::kTable)] = 1h;
+  stage.stay_at(1, 1s);
+  stage.connect();
+  for (const SiteId site : {1, 2}) stage.forwarder(site, 0).crash();
+  stage.stay_at(0, 900ms);
+  EXPECT_EQ(stage.reset(), 0);
+}
+
 // Only site 2's host can tell site 1 that site 0 is not dead.
 TEST(UnseenClients, ALinkIsCutWhileTheThirdSiteHasNoForwarder) {
   SteeredStage stage(3, /*udp=*/0);

@@ -108,6 +108,7 @@ bool Peers::apply_sites(const msg::View& view) {
     if (!site_alive(id)) site.reacquainted_at = clocks_.awake() + kReacquaintance;
     changed |= site.view.contact != view.sites[id].contact || site.view.doubted != view.sites[id].doubted;
     site.view = view.sites[id];
+    newest_revision_ = std::max(newest_revision_, site.view.covers);
     if (site_health(id) == Health::kDead)
       site.troubled_since = std::min(site.troubled_since, clocks_.awake() - kTroubleAtVerdict);
   }
@@ -308,7 +309,7 @@ void Peers::carry(Archive& archive) {
     archive(peer != nullptr ? *peer : loaded);  // The successor may know that it is retired.
   }
   archive(sites_, heard_relays_, exceptions_, quorum_round_trip_, longest_round_trip_, changes_, failures_,
-          lacked_quorum_at_);
+          lacked_quorum_at_, newest_revision_);
   if (archive.loading()) review_all();
 }
 

@@ -91,6 +91,8 @@ class Peers {
   void on_membership(std::shared_ptr<const Membership> membership);
   // Null until the first snapshot.
   const Membership* membership() const { return membership_.get(); }
+  // The highest that any view has shown, though the monitors that knew of it may have failed since.
+  Revision newest_revision() const { return newest_revision_; }
   // The nodes that are newer than the membership, in the order in which we learnt of them.
   std::span<const NodeId> unlisted() const { return unlisted_; }
   bool retired(NodeId id) const { return passed(id) && find(id) == nullptr; }
@@ -193,6 +195,7 @@ class Peers {
   uint64_t memberships_ = 0;
   uint64_t failures_ = 0;
   Time lacked_quorum_at_{};
+  Revision newest_revision_ = Revision::kNone;
 };
 
 // Calls `visit(const NodeInfo&)` for the site's forwarders, seated or registered, and for its hosts.

@@ -240,9 +240,9 @@ bool Lookup::denied_by_all(const Node& node, Health excused) const {
     return has_denied(host.node.id) || node.peers.health(host.node.id) >= excused || unborn;
   };
   const Membership& membership = *node.peers.membership();
+  // A membership that lags may lack the very host that has the connection.
+  if (membership.revision < node.peers.newest_revision()) return false;
   for (SiteId site = 0; site < node.settings.sites; ++site) {
-    // A membership that lags may lack the very host that has the connection.
-    if (membership.revision < node.peers.site(site).view.covers) return false;
     if (!std::ranges::all_of(*membership.sites[site].hosts, is_settled)) return false;
   }
   return true;
