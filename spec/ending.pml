@@ -2,11 +2,13 @@
  * How an ingress ends a connection: the decision of src/fabric/ending/decision.cc.
  *
  * PROOF=ANSWERS checks GONE and DEAD, which rest on what homes and hosts say while connections open and close.
- * PROOF=CUT checks CUT, which rests on time. The error is to end a connection that could have gone on.
+ * PROOF=CUT checks CUT, which rests on time, and PROOF=OPENING checks it for a UDP flow whose Admit is on its way
+ * as a split begins. The error is to end a connection that could have gone on.
  */
 
 #define ANSWERS 1
 #define CUT 2
+#define OPENING 3
 
 #define FEW_HOMES 1
 #define LATER_PACKET 2
@@ -21,6 +23,10 @@
 #define NOT_IN_ANSWER 11
 #define OWN_PAUSE_COUNTS 12
 #define VOTES_BEFORE_DEATH 13
+#define LATE_ADMIT 14
+#define AS_OLD_AS_THE_CUT 15
+#define NO_GATE_BAR 16
+#define PAUSE_UNCONFIRMED 17
 
 #ifndef MUTANT
 #define MUTANT 0
@@ -167,7 +173,7 @@ end:
   od
 }
 
-#else
+#elif PROOF == CUT
 
 /* In ticks. Heartbeats take TRIP, and an outage of STAY allows a reset. */
 #define STAY 4
@@ -180,7 +186,7 @@ end:
 bool way[TRIP + 1];  /* Whether there was one, that many ticks ago. */
 bool here;
 bool met;            /* The client has been here during the present outage... */
-byte out_for;        /* ...which has lasted so long since. */
+byte out_for;        /* ...so long ago. It is allowed to be reset once it is here again a stay later. */
 bool allowed;
 
 /* What the ingress knows. */
@@ -189,6 +195,8 @@ byte awake;
 bool seen;
 byte stayed;
 byte since_packet;
+bool proved;         /* A packet has come a whole stay after the first... */
+byte since_proof;    /* ...so long ago. */
 
 bool paused;
 bool packet;
@@ -202,16 +210,16 @@ inline pass_time() {
   :: met -> COUNT_UP(out_for)
   :: else
   fi;
-  allowed = allowed || out_for >= STAY;
   COUNT_UP(stayed);
   COUNT_UP(since_packet);
+  COUNT_UP(since_proof);
   COUNT_UP(awake)
 }
 
 inline observe() {
   if
   :: way[0] -> met = false; out_for = 0
-  :: else -> met = met || here
+  :: else -> met = met || here; allowed = allowed || (here && out_for >= STAY)
   fi;
   /* A process that is paused hears nothing. */
   if
@@ -229,17 +237,22 @@ inline observe() {
 }
 
 /*
- * The stay counts from its first packet in the outage. The code also counts from the outage's start for a client
- * that it has seen before and after, since it cannot see one leave and return between two packets.
+ * The stay counts from its first packet in the outage. The ingress cannot see a client leave and return between
+ * two packets, so the packet that completes the stay must be followed by a trip of silence.
  */
 inline decide() {
   if
-  :: (silence == 0 || awake == 0) && MUTANT != STAY_BEFORE_OUTAGE -> seen = false
+  :: (silence == 0 || awake == 0) && MUTANT != STAY_BEFORE_OUTAGE -> seen = false; proved = false
   :: else
   fi;
   stuck = (MUTANT == NO_STAY -> silence : stayed);
   if
-  :: seen && !paused && MIN(silence, awake) > STAY && stuck >= STAY + (MUTANT == NO_CONFIRMATION -> 0 : TRIP) &&
+  :: seen && !proved && since_packet == 0 && stuck >= STAY -> proved = true; since_proof = 0
+  :: else
+  fi;
+  if
+  :: proved && !paused && MIN(silence, awake) > STAY &&
+     (MUTANT == PAUSE_UNCONFIRMED -> stuck - STAY : since_proof) >= (MUTANT == NO_CONFIRMATION -> 0 : TRIP) &&
      since_packet <= (MUTANT == NOT_IN_ANSWER -> 1 : 0) ->
      assert(allowed && here)
   :: else
@@ -256,6 +269,49 @@ active proctype world() {
        if :: here = false; packet = false :: here = true; packet = false :: here = true; packet = true fi;
        d_step { observe(); decide() }
      }
+  od
+}
+
+#else
+
+/*
+ * In ticks of 250 ms from the split, which begins as the flow's first try comes. The ingress never hears whether
+ * the host has admitted it, and sends its error unasked, since the third try would be too late.
+ */
+#define STAY 4
+#define TRIP 1
+#define GATE_ADMITS_FOR 2
+#define LAST_MOMENT 7
+#define ANSWER_DUE 8
+#define NEVER 255
+
+byte now;
+byte healed_at = NEVER;
+byte opened_at = NEVER;
+bool held;       /* The host holds the tuple, and serves any packet of it that reaches its side. */
+byte flow = 1;   /* The one that has the tuple. */
+bool open;
+byte error_at = NEVER;
+
+#define SILENT (healed_at == NEVER || now < healed_at + TRIP)
+#define BARRED (SILENT && now >= STAY - TRIP && now <= ANSWER_DUE && MUTANT != NO_GATE_BAR)
+#define ERROR_DUE (MUTANT == AS_OLD_AS_THE_CUT -> STAY + TRIP : LAST_MOMENT)
+#define MAY_BE_ENDED (flow == 1 && (healed_at == NEVER || healed_at >= opened_at + STAY))
+
+/*
+ * A packet that is served confirms the hold and lifts its bar, so the next flow begins only after the second try.
+ * The bar also lifts with the repair, so it begins before that.
+ */
+active proctype world() {
+end:
+  do
+  :: d_step { !held && flow == 1 && (now <= GATE_ADMITS_FOR || MUTANT == LATE_ADMIT) -> held = true; open = true; opened_at = now }
+  :: d_step { healed_at == NEVER && now > 0 -> healed_at = now }
+  :: d_step { flow == 1 && now >= STAY -> flow = 2; open = false }
+  :: d_step { flow == 2 && held && !open && !BARRED && healed_at == NEVER -> open = true }
+  :: d_step { now == ERROR_DUE && SILENT && error_at == NEVER -> error_at = now + TRIP }
+  :: d_step { now == error_at -> assert(!open || MAY_BE_ENDED) }
+  :: d_step { now < ANSWER_DUE -> now++ }
   od
 }
 
