@@ -3,7 +3,7 @@ include(GoogleTest)
 set(pytest /usr/bin/python3 -B -m pytest -q)  # Debian's, which has python3-pytest.
 # The job slots of a test that runs a whole fabric and judges deadlines. On fewer cores it runs alone. With their
 # bursts, eight at once are too many for 32 virtual cores.
-set(fabric_cores 10)
+set(fabric_cores 12)
 
 add_custom_target(unit_tests)
 
@@ -65,6 +65,8 @@ add_test(NAME drill.spread COMMAND ${pytest} -p no:cacheprovider ${CMAKE_CURRENT
 set_tests_properties(drill.spread PROPERTIES LABELS drill PROCESSORS ${fabric_cores} TIMEOUT 400
                      ENVIRONMENT "FLOWFABRIC=$<TARGET_FILE:flowfabric>")
 add_subdirectory(independent)
+# Their deadlines have little margin, so no other such fabric runs beside them.
+set_tests_properties(kernel.nudge kernel.site_loss kernel.kernel_path kernel.flood PROPERTIES PROCESSORS 24)
 
 # The longest start first, so that none is left to run on by itself.
 set_tests_properties(drill.spread drill.command kernel.nudge kernel.fixed_ports kernel.site_loss PROPERTIES COST 30)
