@@ -59,7 +59,7 @@ DrainProgress packet_rate(Session& session, Survey& survey, const Target& target
   if (!before.left) return {};
   std::this_thread::sleep_for(kRateWindow);
   const DrainProgress after = count_packets(session, survey, target);
-  if (!after.left) return {};
+  if (!after.left || *after.left < *before.left) return {};  // One that has restarted counts from 0.
   return {*after.left - *before.left, after.heard};
 }
 

@@ -67,6 +67,16 @@ std::vector<Loss> losses_in_flight(const Story& story, const Record& record, con
   return losses;
 }
 
+// After a slow handshake the client resends later than it would have with a perfect fabric, so the earlier tries
+// are in no record. They are lost if it has stayed behind a cut. No sender tries again before twice the time.
+std::optional<Loss> loss_behind_cut(const Story& story, const Record& record, Time written, Time sent) {
+  if (sent == written || story.moved || story.resends_all || story.counts_at != story.first_site) return std::nullopt;
+  const std::optional<Obstacle> obstacle = record.obstacle(
+      {story.first_site, story.first_site}, story.server, story.convergence, sent + story.client_rtt / 2);
+  if (!obstacle || obstacle->reason != Reason::kLinkCut || obstacle->until != kNever) return std::nullopt;
+  return Loss{written, sent, sent + (sent - written), Reason::kLinkCut};
+}
+
 // A frozen server sends nothing, so nothing of its own is in the record either.
 void add_pauses(const Story& story, const Record& record, std::vector<Loss>& losses) {
   for (const Happening& fault : record.faults()) {
@@ -177,8 +187,12 @@ std::optional<Reason> excuse_stall(const Story& story, const Delivery& stall, co
   std::vector<Loss> losses = losses_of(story);
   add_pauses(story, record, losses);
   const Tries tries{stall.written, stall.first_retry, path + degraded, 2 * path + degraded + kAckWait};
-  const Chance chance =
-      first_chance(losses, tries, [&](Time sent) { return losses_in_flight(story, record, tries, sent); });
+  const Chance chance = first_chance(losses, tries, [&](Time sent) {
+    std::vector<Loss> unrecorded = losses_in_flight(story, record, tries, sent);
+    const std::optional<Loss> cut = loss_behind_cut(story, record, stall.written, sent);
+    if (cut && stall.is_to_server) unrecorded.push_back(*cut);
+    return unrecorded;
+  });
 
   // The bytes behind a resent segment follow when that one has been acknowledged.
   const bool waits_for_ack = chance.reason && !chance.is_resend_of_first && !story.resends_all;

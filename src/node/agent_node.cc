@@ -37,7 +37,11 @@ class AgentNode final : public PacketLoop::Node, AgentPorts {
 
   void on_control(Time now) override {
     control_.update(agent_, now);
-    table_.pin_backends(control_.config().backends);
+    try {
+      table_.pin_backends(control_.config().backends);
+    } catch (const std::exception& error) {
+      if (!std::exchange(pinning_failed_, true)) spdlog::warn("keep the backends' order: {}", error.what());
+    }
   }
 
   void on_stop(Time /*now*/) override { stopped_ = true; }
@@ -79,6 +83,7 @@ class AgentNode final : public PacketLoop::Node, AgentPorts {
   NodeId id_;
   bool stopped_ = false;
   // No player can be served. The agent then keeps silent, so that the fabric resets them if it lasts.
+  bool pinning_failed_ = false;
   bool is_cut_off_ = false;
   Agent agent_;
 };

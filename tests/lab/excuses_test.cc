@@ -176,6 +176,29 @@ TEST_F(CutLink, ALongOneExcusesADelayIfTheWayRoundIsDark) {
   EXPECT_TRUE(excuses_resends(2000ms));
 }
 
+// Only the first try is lost, since a slow handshake has put the second off until after the cut.
+class SlowResender : public CutLink {
+ protected:
+  bool is_excused_by_a_split_of(double for_ms) {
+    happen({.action = Action::kPartition, .sites = {1}, .for_ms = 3000 + for_ms}, -3s);
+    record_.end(0, kStart + from_ms(for_ms));
+    story_.counts_at = 1;
+    story_.note_loss({kStart, kStart, kStart + 280ms, Reason::kLinkCut});
+    return excuses_delivery(1600ms);
+  }
+};
+
+TEST_F(SlowResender, IsExcusedIfAQuickOnesResendsWouldHaveMetTheCutToo) {
+  EXPECT_TRUE(is_excused_by_a_split_of(600));
+}
+
+TEST_F(SlowResender, ButNotIfOneOfThemWouldHavePassed) { EXPECT_FALSE(is_excused_by_a_split_of(500)); }
+
+TEST_F(SlowResender, NorIfItHasMoved) {
+  story_.moved = true;
+  EXPECT_FALSE(is_excused_by_a_split_of(600));
+}
+
 TEST_F(CutLink, ButNotIfItIsLit) {
   cut_for(1500);
   EXPECT_FALSE(excuses_resends(2000ms));

@@ -173,8 +173,8 @@ std::string headline(const json& status) {
   std::string html = fmt::format("<h1>{} {}: {}</h1><small>flowfabric {}, membership revision {}</small>",
                                  text(status["role"]), text(status["name"]), state, text(status["version"]),
                                  text(status["revision"]));
-  for (const char* problem : {"etcd_trouble", "reload_refusal", "service_difference"}) {
-    if (!text(status[problem]).empty()) html += fmt::format("<p>{}</p>", marked("warn", status[problem]));
+  for (const char* problem : {"fault", "etcd_trouble", "reload_refusal", "service_difference"}) {
+    if (!status.value(problem, "").empty()) html += fmt::format("<p>{}</p>", marked("warn", status[problem]));
   }
   if (const std::vector<std::string> peers = status.value("broken_paths", json::array()); !peers.empty())
     html += fmt::format(
