@@ -2,7 +2,7 @@
 -- Copy it to ~/.local/lib/wireshark/plugins, or run `tshark -X lua_script:flowfabric.lua`. It takes UDP port
 -- 7000, and any other whose datagrams parse. It does not check tags, so it needs no key.
 
-local VERSION, HEADER_BYTES, TAG_BYTES = 2, 42, 12
+local VERSION, LENGTH_OFFSET, HEADER_BYTES, TAG_BYTES = 2, 30, 44, 12
 local CHANNELS = { [0] = "tunnel", "table", "liveness" }
 local REFUSALS = { [0] = "no backend", "table full", "conflict", "dead host", "busy", "timeout" }
 local CONTACTS = { [0] = "direct", "relayed", "suspect", "dead", "unheard" }
@@ -99,6 +99,7 @@ local header = {
   dscp = ProtoField.uint8("flowfabric.header.dscp", "DSCP"),
   ping = ProtoField.uint8("flowfabric.header.ping", "Ping"),
   pong = ProtoField.uint8("flowfabric.header.pong", "Pong"),
+  length = ProtoField.uint16("flowfabric.header.length", "Length without padding"),
   salt = ProtoField.bytes("flowfabric.header.salt", "Salt of the sender's key"),
   site = ProtoField.uint8("flowfabric.header.site", "Sender's site"),
   to = ProtoField.uint32("flowfabric.header.to", "Receiver"),
@@ -113,7 +114,8 @@ local header = {
   tag = ProtoField.bytes("flowfabric.header.tag", "Tag"),
 }
 local HEADER_LAYOUT = { { "version", 1 }, { "channel", 1 }, { "site", 1 }, { "dscp", 1 }, { "to", 4 },
-  { "sequence", 8 }, { "from", 4 }, { "counter", 8 }, { "ping", 1 }, { "pong", 1 }, { "salt", 12 } }
+  { "sequence", 8 }, { "from", 4 }, { "counter", 8 }, { "ping", 1 }, { "pong", 1 }, { "length", 2 },
+  { "salt", 12 } }
 local TUNNEL_LAYOUT = { { "version", 1 }, { "channel", 1 }, { "site", 1 }, { "dscp", 1 }, { "from", 4 },
   { "hold", 4 }, { "token", 8 }, { "round", 2 }, { "port", 2 } }
 
@@ -247,6 +249,9 @@ function Reader:show_datagram(tree)
   if self.tvb(0, 1):uint() == 0x80 + VERSION then return self:show_tunnelled(tree) end
   if self.tvb(0, 1):uint() ~= VERSION then error("unknown version " .. self.tvb(0, 1):uint(), 0) end
   for _, part in ipairs(HEADER_LAYOUT) do tree:add(header[part[1]], self:take(part[2])) end
+  local length = self.tvb(LENGTH_OFFSET, 2):uint()
+  if length > self.tvb:len() then error("it ends too soon", 0) end
+  self.stop = length - TAG_BYTES
   local endpoint = self:endpoint()
   tree:add(header.endpoint, self:since(HEADER_BYTES), endpoint)
   self:show_messages(tree)

@@ -117,13 +117,15 @@ class UdpSocket::Writer {
     }
     if (used_bytes_ + datagram.size() > kQueueBytes || queued_.size() == kQueueDatagrams) flush(fd);
     uint8_t* copy = &memory_.bytes()[used_bytes_];
-    std::ranges::copy(datagram, copy);
+    if (!datagram.empty()) std::memcpy(copy, datagram.data(), datagram.size());
     used_bytes_ += datagram.size();
 
     const size_t index = run_for(to, datagram.size(), dscp);
     Run& run = runs_[index];
-    queued_.push_back({{copy, datagram.size()}, index, run.count++});
+    queued_.push_back({{copy, datagram.size()}, index});
+    ++run.count;
     run.bytes += datagram.size();
+    run.segment_bytes = std::max(run.segment_bytes, datagram.size());
   }
 
   void flush(int fd) {
@@ -148,36 +150,39 @@ class UdpSocket::Writer {
 
   size_t take_most_destinations() { return std::exchange(most_destinations_, 0); }
   uint64_t drops() const { return drops_; }
+  void allow_padding(size_t bytes) { padding_ = bytes; }
 
  private:
   static constexpr size_t kNoRun = SIZE_MAX;
 
-  // Datagrams for one destination that go in one message: all of one size, but the last may be shorter.
+  // Datagrams for one destination that go in one message: all of one size with their padding, but the last
+  // may be shorter.
   struct Run {
     SocketAddress to;
     size_t next = kNoRun;  // For the same destination.
     size_t segment_bytes = 0;
     uint8_t dscp = 0;
     size_t count = 0;
-    size_t bytes = 0;
-    iovec* pieces = nullptr;  // Set by lay_out().
+    size_t bytes = 0;   // Without padding.
+    size_t header = 0;  // Set by lay_out().
     Control control{};
 
-    bool takes(size_t size) const {
-      return segment_bytes <= kMaxSegmentBytes && size >= kMinSegmentBytes && size <= segment_bytes &&
-             bytes == count * segment_bytes && count < kMaxSegments && bytes + size <= kMaxDatagramBytes;
+    bool takes(size_t size, size_t padding) const {
+      const size_t widest = std::max(size, segment_bytes);
+      return widest <= kMaxSegmentBytes && std::min(size, segment_bytes) >= kMinSegmentBytes &&
+             count * widest - bytes <= count * padding && count < kMaxSegments &&
+             count * widest + size <= kMaxDatagramBytes;
     }
   };
   struct Queued {
     iovec bytes;
     size_t run;
-    size_t position;
   };
 
   size_t run_for(const Endpoint& to, size_t size, uint8_t dscp) {
     const auto [entry, is_new] = last_run_.try_emplace(to);
     size_t& last = entry->second;
-    if (!is_new && offload_ && runs_[last].dscp == dscp && runs_[last].takes(size)) return last;
+    if (!is_new && offload_ && runs_[last].dscp == dscp && runs_[last].takes(size, padding_)) return last;
     if (is_new) {
       first_runs_.push_back(runs_.size());
     } else {
@@ -191,23 +196,28 @@ class UdpSocket::Writer {
   // Waking a reader on this machine costs the sender far more than a datagram does. Its datagrams go back to
   // back, and in their order, so that it has no time to fall asleep between them.
   void lay_out() {
-    pieces_.resize(queued_.size());
+    pieces_.resize(2 * queued_.size());
     headers_.clear();
     std::span<iovec> unused = pieces_;
     for (const size_t first : first_runs_) {
       for (size_t index = first; index != kNoRun; index = runs_[index].next) {
         Run& run = runs_[index];
-        run.pieces = unused.data();
-        unused = unused.subspan(run.count);
-        headers_.push_back({header_for(run), 0});
+        run.header = headers_.size();
+        headers_.push_back({header_for(run, unused.data()), 0});
+        unused = unused.subspan(2 * run.count);
       }
     }
-    for (const Queued& queued : queued_) runs_[queued.run].pieces[queued.position] = queued.bytes;
+    for (const Queued& queued : queued_) {
+      Run& run = runs_[queued.run];
+      msghdr& header = headers_[run.header].msg_hdr;
+      header.msg_iov[header.msg_iovlen++] = queued.bytes;
+      const size_t short_by = run.segment_bytes - queued.bytes.iov_len;
+      if (--run.count > 0 && short_by > 0) header.msg_iov[header.msg_iovlen++] = {zeros_.data(), short_by};
+    }
   }
 
-  static msghdr header_for(Run& run) {
-    msghdr header{
-        .msg_name = &run.to, .msg_namelen = run.to.size(), .msg_iov = run.pieces, .msg_iovlen = run.count};
+  static msghdr header_for(Run& run, iovec* pieces) {
+    msghdr header{.msg_name = &run.to, .msg_namelen = run.to.size(), .msg_iov = pieces};
     header.msg_control = &run.control;
     if (run.dscp != 0) {
       const bool v4 = run.to.any.sa_family == AF_INET;
@@ -230,20 +240,19 @@ class UdpSocket::Writer {
 
   // A path with a small MTU, or through IPsec, refuses a segmented message but takes its datagrams singly.
   void salvage(int fd, const msghdr& refused) {
-    if (refused.msg_iovlen == 1 || (errno != EINVAL && errno != EMSGSIZE && errno != EIO)) {
-      drops_ += refused.msg_iovlen;
-      return;
-    }
+    const bool may_pass = refused.msg_iovlen > 1 && (errno == EINVAL || errno == EMSGSIZE || errno == EIO);
     msghdr single = refused;
-    single.msg_controllen -= CMSG_SPACE(sizeof(uint16_t));  // The segments' size comes last.
+    if (may_pass) single.msg_controllen -= CMSG_SPACE(sizeof(uint16_t));  // The segments' size comes last.
     single.msg_iovlen = 1;
     for (iovec& piece : std::span(refused.msg_iov, refused.msg_iovlen)) {
       single.msg_iov = &piece;
-      if (sendmsg(fd, &single, 0) < 0) ++drops_;
+      if (piece.iov_base != zeros_.data() && (!may_pass || sendmsg(fd, &single, 0) < 0)) ++drops_;
     }
   }
 
   bool offload_;
+  size_t padding_ = 0;
+  std::array<uint8_t, kMaxSegmentBytes> zeros_{};
   Mapping memory_;
   size_t used_bytes_ = 0;
   std::vector<Queued> queued_;
@@ -297,6 +306,8 @@ bool UdpSocket::drained() const { return reader_->drained(); }
 void UdpSocket::send(const Endpoint& to, Bytes datagram, uint8_t dscp) {
   writer_->send(fd(), to, datagram, dscp);
 }
+
+void UdpSocket::allow_padding(size_t bytes) { writer_->allow_padding(bytes); }
 
 size_t UdpSocket::flush() {
   writer_->flush(fd());

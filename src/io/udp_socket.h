@@ -46,6 +46,9 @@ class UdpSocket {
 
   // Queues a copy; a full queue is flushed. Datagrams to one destination keep their order.
   void send(const Endpoint& to, Bytes datagram, uint8_t dscp = 0);
+  // For datagrams that say how long they are. Zeros may be added to make those of a run equal, up to so many
+  // for each datagram that joins it.
+  void allow_padding(size_t bytes);
   // Never waits: what the kernel will not take is counted and dropped. Returns how many destinations there
   // were, or if the queue filled up meanwhile, the most in one queue.
   size_t flush();

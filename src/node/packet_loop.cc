@@ -22,6 +22,10 @@ constexpr Duration kLongestTurn = 20ms;
 // them, a short turn would spend the thread on those trips and never work its backlog off.
 constexpr Duration kTurnPerDestination = 64us;
 constexpr Duration kLongestGathering = 8ms;
+// Datagrams of one length make one trip through the kernel together. A little padding is always worth that,
+// and much of it when the thread has no time left to rest.
+constexpr size_t kPaddingAtEase = 16;
+constexpr size_t kPaddingWhenBusy = 512;
 constexpr Duration kDropReportGap = 10s;
 
 void sleep_until(Time end) {
@@ -119,6 +123,8 @@ PacketLoop::End PacketLoop::run(Node& node, ControlPlane& control) {
     report_drops(now);
     succession.tick(now);
     if (drained) trimmer_.tick(now);
+    busy_ = !drained || clock_now() - began > std::max(batch_, Pacer::kShortGap);
+    fabric_.allow_padding(busy_ ? kPaddingWhenBusy : kPaddingAtEase);
 
     const Rest rest = drained && *next > now ? plan_rest(began) : Rest{};
     for (const uint32_t source : wait(pollers, rest, std::min(*next, now + kLongestSleep))) {
@@ -156,11 +162,13 @@ std::span<const uint32_t> PacketLoop::wait(Pollers& pollers, Rest rest, Time idl
 }
 
 void PacketLoop::knock(const Endpoint& to, Bytes datagram) {
+  has_urgent_ = true;
   if (rests_long_ && knocked_.insert(to).second) fabric_.send(to, datagram.first(kKnockBytes));
 }
 
 void PacketLoop::flush() {
   knocked_.clear();
+  has_urgent_ = false;
   destinations_ = static_cast<int64_t>(fabric_.flush());
   link_.flush();
 }
@@ -182,6 +190,10 @@ bool PacketLoop::read_inputs(Reader& reader) {
     if (!datagrams_.empty()) reader.on_datagrams(datagrams_, clock_now());
     return fabric_.drained();
   });
+  if (busy_ && batch_ == 0us) {
+    reader.send_urgent();
+    if (std::exchange(has_urgent_, false)) fabric_.flush();
+  }
   turn_ = take_turn(std::max(turn_, gathering), [&](Time began) {
     const Link::Batch batch = link_.receive(began);
     inputs_ += batch.packets.size();

@@ -26,6 +26,8 @@ class PacketLoop {
     virtual ~Reader() = default;
     virtual void on_datagrams(std::span<const Bytes> datagrams, Time now) = 0;
     virtual void on_packets(const Link::Batch& batch, Time now) = 0;
+    // Between the two, in a pass that may be long.
+    virtual void send_urgent() {}
   };
 
   // What reads the inputs until the node is registered.
@@ -91,6 +93,7 @@ class PacketLoop {
   UdpSocket fabric_;
   Knocks knocks_;
   absl::flat_hash_set<Endpoint> knocked_;  // In this pass.
+  bool has_urgent_ = false;                // Among the datagrams that are queued.
   std::vector<Bytes> datagrams_;
   Link& link_;
   Inheritance& inheritance_;
@@ -99,6 +102,7 @@ class PacketLoop {
   // In a large fabric a node has many peers, and little for each. It rests for longer, unless one knocks.
   bool rests_long_ = false;
   Pacer long_pacer_{Pacer::kLongGap, 2};
+  bool busy_ = false;  // The last pass left no time to rest.
   size_t inputs_ = 0;  // The last pass's datagrams and packets.
   HeapTrimmer trimmer_;
 

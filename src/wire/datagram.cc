@@ -14,7 +14,8 @@ constexpr size_t kFromOffset = 16;  // The nonce begins here.
 constexpr size_t kCounterOffset = 20;
 constexpr size_t kPingOffset = 28;
 constexpr size_t kPongOffset = 29;
-constexpr size_t kSaltOffset = 30;
+constexpr size_t kLengthOffset = 30;
+constexpr size_t kSaltOffset = 32;
 static_assert(kSaltOffset + sizeof(Salt) == kFixedHeaderBytes);
 
 // More than one node can have as live peers. Those of ended processes go when it is reached.
@@ -24,6 +25,14 @@ Gmac derive(const ClusterKey& cluster, const Salt& salt) {
   ClusterKey key;
   crypto_generichash(key.data(), key.size(), salt.data(), salt.size(), cluster.data(), cluster.size());
   return Gmac(key);
+}
+
+// One whose length is impossible stays whole, and its tag will not fit.
+Bytes without_padding(Bytes datagram) {
+  if (datagram.size() < kFixedHeaderBytes) return datagram;
+  const size_t length = load_be<uint16_t>(&datagram[kLengthOffset]);
+  return length >= kFixedHeaderBytes + kTagBytes && length <= datagram.size() ? datagram.first(length)
+                                                                              : datagram;
 }
 
 }  // namespace
@@ -63,6 +72,7 @@ Bytes Sealer::seal(Writer& writer, const Header& header) {
   store_be(&datagram[kCounterOffset], counter_++);
   datagram[kPingOffset] = header.ping;
   datagram[kPongOffset] = header.pong;
+  store_be(&datagram[kLengthOffset], static_cast<uint16_t>(datagram.size()));
   std::ranges::copy(salt_, &datagram[kSaltOffset]);
   own_->sign(&datagram[kFromOffset], datagram.first(end.size), tag);
   return datagram;
@@ -89,6 +99,7 @@ bool Sealer::is_authentic(Bytes datagram) {
 }
 
 std::variant<Opened, Unopened> Sealer::open(Bytes datagram) {
+  datagram = without_padding(datagram);
   const bool has_tag =
       datagram.size() >= kFixedHeaderBytes + kTagBytes && datagram[kVersionOffset] == kWireVersion;
   if (has_tag && !is_authentic(datagram)) return Unopened::kUnauthenticated;
@@ -96,6 +107,7 @@ std::variant<Opened, Unopened> Sealer::open(Bytes datagram) {
 }
 
 std::variant<Opened, Unopened> read_unchecked(Bytes datagram) {
+  datagram = without_padding(datagram);
   if (!datagram.empty() && datagram[kVersionOffset] != kWireVersion) return Unopened::kUnknownVersion;
   if (datagram.size() < kFixedHeaderBytes + kTagBytes) return Unopened::kTruncated;
 

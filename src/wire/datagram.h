@@ -3,8 +3,10 @@
 //   0 version   1 channel   2 sender's site   3 DSCP
 //   4 receiver (32 bits)    8 sequence number (64)
 //  16 sender (32)          20 counter (64): with the sender, the nonce
-//  28 ping   29 pong       30 salt (96)
-//  42 sender's endpoint, as the receiver reaches it; then the messages; then the tag (12 bytes)
+//  28 ping   29 pong       30 length (16)   32 salt (96)
+//  44 sender's endpoint, as the receiver reaches it; then the messages; then the tag (12 bytes)
+//
+// The length runs to the end of the tag. Whatever follows is padding, and is not read.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -18,7 +20,7 @@
 
 namespace ff {
 
-constexpr size_t kFixedHeaderBytes = 42;
+constexpr size_t kFixedHeaderBytes = 44;
 
 struct Header {
   Channel channel = Channel::kTunnel;

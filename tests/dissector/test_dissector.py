@@ -70,9 +70,15 @@ def test_a_kernels_tunnel_shows_its_header_and_packet():
     assert not shown(empty, r"flowfabric\.malformed")
 
 
+def test_padding_is_not_read(samples):
+    (packet,) = dissect([bytes.fromhex(samples[0]["hex"]) + bytes(40)])
+    assert shown(packet, r"flowfabric\.message") == samples[0]["messages"]
+    assert not shown(packet, r"flowfabric\.malformed")
+
+
 def test_damage_is_marked(samples):
     good = bytes.fromhex(samples[0]["hex"])
-    unknown_message = good[:-12] + b"\x7f" + good[-12:]
+    unknown_message = good[:30] + (len(good) + 1).to_bytes(2, "big") + good[32:-12] + b"\x7f" + good[-12:]
     for packet in dissect([b"\x01" + good[1:], good[:-1], good[:20], good[:1], unknown_message]):
         assert packet.find(".//field[@name='flowfabric.malformed']") is not None
 

@@ -47,6 +47,24 @@ INSTANTIATE_TEST_SUITE_P(Io, UdpTest,
                          testing::Combine(testing::Values("127.0.0.1", "::1"), testing::Bool(),
                                           testing::Bool()));
 
+TEST(UdpSocketTest, PadsWithZerosOnlyAsFarAsItMay) {
+  UdpSocket sender(loopback());
+  UdpSocket receiver(loopback());
+  sender.allow_padding(30);
+  // A run's last needs none. The fourth would need too much, and the sixth may be a knock.
+  const std::vector<std::pair<size_t, size_t>> given_and_sent{{100, 120}, {120, 120}, {110, 110}, {400, 400},
+                                                              {390, 390}, {4, 4},     {6, 6}};
+  std::vector<Buffer> expected;
+  for (const auto& [given, sent] : given_and_sent) {
+    Buffer& datagram = expected.emplace_back(given, static_cast<uint8_t>(expected.size() + 1));
+    sender.send(receiver.local(), datagram);
+    datagram.resize(sent);
+  }
+  sender.flush();
+
+  EXPECT_EQ(receive(receiver, expected.size()), expected);
+}
+
 TEST(UdpSocketTest, AnUnsendableDatagramIsCountedAndHoldsUpNoOther) {
   UdpSocket sender(loopback());
   UdpSocket receiver(loopback());
@@ -57,6 +75,15 @@ TEST(UdpSocketTest, AnUnsendableDatagramIsCountedAndHoldsUpNoOther) {
 
   EXPECT_EQ(receive(receiver, 1), std::vector<Buffer>{{2}});
   EXPECT_EQ(sender.send_drops(), 2);
+}
+
+TEST(UdpSocketTest, PaddingIsNotCountedAsDropped) {
+  UdpSocket sender(loopback());
+  sender.allow_padding(30);
+  for (const size_t size : {100, 120, 110}) sender.send(loopback(), Buffer(size));  // Port 0.
+  sender.flush();
+
+  EXPECT_EQ(sender.send_drops(), 3);
 }
 
 TEST(UdpSocketTest, CountsWhatAFullQueueDropped) {

@@ -89,6 +89,13 @@ TEST(Sealer, OpensWhatItSealed) {
   EXPECT_EQ(opened.body.size(), 3);
 }
 
+TEST(Sealer, ReadsNoPadding) {
+  std::vector<uint8_t> datagram = sealed_with(kKey);
+  datagram.resize(datagram.size() + 100, 7);
+  EXPECT_EQ(std::get<Opened>(Sealer({kKey}).open(datagram)).body.size(), 3);
+  EXPECT_EQ(std::get<Opened>(read_unchecked(datagram)).body.size(), 3);
+}
+
 TEST(Sealer, RefusesEveryFlippedBitAndEveryTruncation) {
   const std::vector<uint8_t> datagram = sealed_with(kKey);
   Sealer sealer({kKey});
