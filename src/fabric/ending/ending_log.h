@@ -29,10 +29,11 @@ class EndingLog {
 
   // False if the client is only being told again.
   bool add(const Ending& ending) {
-    const auto [place, fresh] = newest_.try_emplace(ending.flow, 0);
+    const auto [place, fresh] = newest_.try_emplace(absl::HashOf(ending.flow), 0);
     if (!fresh) {
       Ending& last = entries_[place->second - dropped_];
-      if (last.isn == ending.isn && ending.at - last.last_told_at < kSameClientWithin) {
+      if (last.flow == ending.flow && last.isn == ending.isn &&
+          ending.at - last.last_told_at < kSameClientWithin) {
         last.last_told_at = ending.at;
         return false;
       }
@@ -51,14 +52,15 @@ class EndingLog {
   static constexpr Duration kSameClientWithin = 5s;
 
   void drop_oldest() {
-    const auto place = newest_.find(entries_.front().flow);
+    const auto place = newest_.find(absl::HashOf(entries_.front().flow));
     if (place->second == dropped_) newest_.erase(place);
     entries_.pop_front();
     ++dropped_;
   }
 
   std::deque<Ending> entries_;
-  absl::flat_hash_map<Flow, uint64_t> newest_;  // Each tuple's last entry, numbered from the first ever.
+  // Each tuple's last entry, numbered from the first ever. By hash, so that it is small and grows quickly.
+  absl::flat_hash_map<size_t, uint64_t> newest_;
   uint64_t dropped_ = 0;
 };
 

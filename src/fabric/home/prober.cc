@@ -16,6 +16,7 @@ constexpr size_t kUnhurriedProbeCost = 15;
 constexpr int64_t kProbeBurst = kProbesPerSecond / 100;  // The packet loop may sleep for 10 ms.
 constexpr Duration kRest = 4ms;         // So that probes, and the messages that they cause, share datagrams.
 constexpr size_t kScansPerProbe = 200;  // What they cost, compared.
+constexpr size_t kMostAtOnce = 300;     // Probes, or scans as dear. Packets wait meanwhile.
 
 }  // namespace
 
@@ -30,7 +31,8 @@ Time Prober::tick() {
   if (std::exchange(changes_seen_, node_.peers.changes()) != node_.peers.changes()) find_troubled_hosts();
   if (std::exchange(failures_seen_, node_.peers.failures()) != node_.peers.failures()) failed_at_ = now;
   begin_rebuilt_passes();
-  while (allowance_.open(now)) {
+  for (size_t work = 0; allowance_.open(now);) {
+    if (work >= kMostAtOnce) return now;
     if (!current_) {
       if (passes_.empty()) return Time::max();
       const auto& [due, next] = *passes_.begin();
@@ -43,7 +45,10 @@ Time Prober::tick() {
         continue;
       }
       current_ = std::move(pass);
-      if (current_->round > 0 || is_my_turn(*current_)) scan(*current_);
+      if (current_->round > 0 || is_my_turn(*current_)) {
+        scan(*current_);
+        work += home_.votes().table().size(current_->shard) / kScansPerProbe + targets_.size();
+      }
       if (targets_.empty() && current_->round + 1 == kUrgentRounds && node_.peers.has_quorum()) {
         current_.reset();
         continue;

@@ -145,12 +145,15 @@ void LostClients::on_brief(const Peer& ingress, const msg::Brief& brief) {
 bool LostClients::keep_copy(NodeId host, const Copy& copy) {
   if (!has_room() || node_.peers.alive(host)) return false;
   ++entries_;
-  host_of(host).copies.push_back(copy);
+  Host& silent = host_of(host);
+  silent.copies.push_back(copy);
+  silent.owners.insert(copy.owner);
   return true;
 }
 
 void LostClients::take_over_from_failed() {
   for (auto& [id, host] : hosts_) {
+    if (absl::erase_if(host.owners, [&](NodeId owner) { return !node_.peers.alive(owner); }) == 0) continue;
     entries_ -= std::erase_if(host.copies, [&, host_id = id](const Copy& copy) {
       if (node_.peers.alive(copy.owner)) return false;
       if (may_be_served_unseen(node_, copy.owner, host_id)) {

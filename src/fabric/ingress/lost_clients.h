@@ -5,6 +5,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 
 #include <deque>
 #include <map>
@@ -55,10 +56,14 @@ class LostClients {
     uint64_t decided_up_to = 0;
     absl::flat_hash_map<uint64_t, uint64_t> newest;  // The id of the last open note, by the tuple's hash.
     std::deque<Copy> copies;
+    absl::flat_hash_set<NodeId> owners;  // Of the copies, which are too many to search at each change.
 
     uint64_t end_id() const { return first_id + notes.size(); }
     Note* find(uint64_t id) { return id - first_id < notes.size() ? &notes[id - first_id] : nullptr; }
-    void carry(Archive& archive) { archive(notes, first_id, overdue_up_to, decided_up_to, newest, copies); }
+    void carry(Archive& archive) {
+      archive(notes, first_id, overdue_up_to, decided_up_to, newest, copies);
+      for (const Copy& copy : copies) owners.insert(copy.owner);
+    }
   };
 
   Host& host_of(NodeId id);
@@ -92,7 +97,7 @@ class LostClients {
   size_t bytes_ = 0;
   uint64_t changes_seen_ = 0;
   Time quorum_seen_at_{};
-  Allowance pace_{400'000, 2'000};  // So that the work of a verdict or a recovery does not hold up packets.
+  Allowance pace_{400'000, 1'000};  // So that the work of a verdict or a recovery does not hold up packets.
 };
 
 }  // namespace ff
