@@ -16,7 +16,7 @@ class Pacer {
   static Pacer under_load() { return {kShortGap, 1}; }
 
   static constexpr Duration kShortGap = 500us;
-  static constexpr Duration kLongGap = 2ms;
+  static constexpr Duration kLongGap = 2500us;
 
   // A pass that serves a few packets is mostly its wake-up. This moves the gap, between those two, to where
   // a pass has enough to read.
