@@ -133,7 +133,8 @@ void Hosts::check(Bytes datagram, Tally& tally, Send send) {
   };
   if (opened == nullptr || !msg::read_all(opened->body, check_message)) ++tally.wrong;
   if (tally.packets > packets_before) ++tally.datagrams;
-  if (opened != nullptr && (opened->header.ping != 0 || !queries_.empty() || !receipts_.empty())) answer(*opened, send);
+  if (opened != nullptr && (opened->header.ping != 0 || !queries_.empty() || !receipts_.empty()))
+    answer(*opened, send);
 }
 
 }  // namespace ff::bench

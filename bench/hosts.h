@@ -73,7 +73,7 @@ class Hosts {
   Population population_;
   Sealer sealer_;
   TunnelTokens tokens_;
-  std::vector<msg::Query> queries_;  // Of the datagram that is being checked.
+  std::vector<msg::Query> queries_;         // Of the datagram that is being checked.
   std::vector<msg::DepositKept> receipts_;  // A home would send its deposits for ever without them.
   std::optional<msg::PortsUsed> ports_used_;
   absl::flat_hash_map<std::tuple<NodeId, NodeId, Channel>, uint64_t> sent_;  // A gap would pass for a loss.

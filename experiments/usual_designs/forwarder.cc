@@ -60,6 +60,7 @@ void Forwarder::on_player_packets(std::span<const Bytes> packets, Time /*receive
 }
 
 void Forwarder::on_players_drained() {}
+void Forwarder::send_urgent() {}
 
 void Forwarder::on_datagrams(std::span<const Bytes> datagrams, Time now) {
   parts_->node.clocks.advance(now);

@@ -33,13 +33,14 @@ struct Agent::Parts {
     node.post.keep_marks(std::bind_front(&ReplayMarks::find, &marks));
   }
 
-  void expect(const msg::Data& data) { gate.expect(data.packet, Direction::kToServer); }
-  void expect(const msg::Admit& admit) { gate.expect(admit.packet, Direction::kToServer); }
-  void expect(const msg::Query& query) { table.expect(node.hasher.key(query.flow)); }
+  void expect(const msg::Data& data) { gate.coming().expect(data.packet, Direction::kToServer); }
+  void expect(const msg::Admit& admit) { gate.coming().expect(admit.packet, Direction::kToServer); }
+  void expect(const msg::Query& query) { gate.coming().expect(query.flow); }
 
   void read(std::span<const Letter> letters) {
-    table.prefetch();
+    gate.coming().begin();
     for (const Letter& letter : letters) node.read(letter, *this);
+    gate.coming().clear();
   }
 
   void on(Peer& from, const msg::Data& data) { gate.on_data(from, data); }
@@ -163,13 +164,15 @@ void Agent::on_datagrams(std::span<const Bytes> datagrams, Time now) {
 }
 
 void Agent::on_server_packets(std::span<const MutableBytes> packets, Time now) {
-  constexpr size_t kAtOnce = 32;
+  constexpr size_t kAtOnce = 96;
   if (!parts_->serving(now)) return;
+  ComingPackets& coming = parts_->gate.coming();
   while (!packets.empty()) {
     const std::span<const MutableBytes> some = packets.first(std::min(packets.size(), kAtOnce));
-    for (const MutableBytes packet : some) parts_->gate.expect(packet, Direction::kToClient);
-    parts_->table.prefetch();
+    for (const MutableBytes packet : some) coming.expect(packet, Direction::kToClient);
+    coming.begin();
     for (const MutableBytes packet : some) parts_->gate.on_server_packet(packet);
+    coming.clear();
     packets = packets.subspan(some.size());
   }
 }

@@ -18,27 +18,38 @@ struct Forwarder::Parts {
   Parts(Settings settings, const NodeInfo& self, ForwarderPorts& ports, Time now)
       : node(std::move(settings), self, 0, ports, now), steward(node, ports) {}
 
+  void expect_vote(const Flow& flow) {
+    const Spot spot = node.hasher.key(flow).spot();
+    home.prefetch_shard(spot);
+    coming_votes.push_back(spot);
+  }
+  void expect_route(const Flow& flow) {
+    const Spot spot = node.hasher.key(flow).spot();
+    ingress.cache().table().prefetch_shard(spot);
+    coming_routes.push_back(spot);
+  }
+  // Before each message. So many lines would only wait for each other if they were all loaded at once.
+  void load_ahead() {
+    if (votes_loaded < coming_votes.size()) home.prefetch(coming_votes[votes_loaded++]);
+  }
+
   template <typename Message>
-    requires msg::kIn<Message, msg::mp_list<msg::Open, msg::Routed, msg::Finished, msg::Release, msg::Read,
-                                            msg::Closed, msg::Witness, msg::Brief>>
+    requires msg::kIn<Message, msg::mp_list<msg::Open, msg::Propose, msg::Routed, msg::Finished, msg::Release,
+                                            msg::Read, msg::Closed, msg::Witness, msg::Brief>>
   void expect(const Message& message) {
-    coming_votes.push_back(node.hasher.key(message.flow));
+    expect_vote(message.flow);
   }
   template <typename Message>
     requires msg::kIn<Message, msg::mp_list<msg::Verified, msg::Confirmed>>
   void expect(const Message& message) {
-    coming_routes.push_back(node.hasher.key(message.flow));
+    expect_route(message.flow);
   }
   void expect(const msg::Admitted& admitted) {
     ingress.openings().prefetch(admitted.id);
-    coming_routes.push_back(node.hasher.key(admitted.flow));
-  }
-  void expect(const msg::Propose& propose) {
-    home.prefetch_for_proposal(coming_votes.emplace_back(node.hasher.key(propose.flow)));
+    expect_route(admitted.flow);
   }
   void expect(const msg::Moved& moved) {
-    if (moved.host == NodeId::kNone)
-      coming_votes.push_back(node.hasher.key(parse_packet(moved.packet, Direction::kToServer).flow));
+    if (moved.host == NodeId::kNone) expect_vote(parse_packet(moved.packet, Direction::kToServer).flow);
   }
   void expect(const msg::Votes& votes) { ingress.lookups().prefetch(votes.id); }
   void expect(const msg::Chosen& chosen) { ingress.openings().prefetch(chosen.id); }
@@ -143,11 +154,15 @@ struct Forwarder::Parts {
   }
 
   void read(std::span<const Letter> letters) {
-    for (const Key& key : coming_votes) home.prefetch(key);
-    for (const Key& key : coming_routes) ingress.cache().prefetch(key);
+    // Only in a tight loop do the waits for page tables overlap, so each entry's first line is loaded here.
+    for (const Spot spot : coming_votes) home.votes().table().prefetch(spot, 1);
+    for (const Spot spot : coming_routes) ingress.cache().table().prefetch(spot);
+    constexpr int kAhead = 8;
+    for (int step = 0; step < kAhead; ++step) load_ahead();
+    for (const Letter& letter : letters) node.read(letter, *this);
     coming_votes.clear();
     coming_routes.clear();
-    for (const Letter& letter : letters) node.read(letter, *this);
+    votes_loaded = 0;
   }
 
   bool defer(const Letter& letter) { return inbox.keep(letter); }
@@ -206,8 +221,9 @@ struct Forwarder::Parts {
   Member member{node, false};
   Monitor monitor{node};
   Steward steward;
-  std::vector<Key> coming_votes;
-  std::vector<Key> coming_routes;
+  std::vector<Spot> coming_votes;
+  std::vector<Spot> coming_routes;
+  size_t votes_loaded = 0;
   bool draining = false;
   SiteSet drained_sites;
 };
@@ -244,6 +260,8 @@ void Forwarder::on_datagrams(std::span<const Bytes> datagrams, Time now) {
   parts_->node.clocks.advance(now);
   parts_->node.receive(datagrams, *parts_);
 }
+
+void Forwarder::send_urgent() { parts_->node.post.flush_urgent(); }
 
 void Forwarder::on_membership(std::shared_ptr<const Membership> membership, Time now) {
   Node& node = parts_->node;

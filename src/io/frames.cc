@@ -1,38 +1,45 @@
 #include "io/frames.h"
 
-#include <array>
-
 namespace ff {
+namespace {
+
+void write_frame(uint8_t* at, uint16_t channel, Bytes packet) {
+  store_be(at, static_cast<uint16_t>(packet.size()));
+  store_be(at + 2, channel);
+  if (!packet.empty()) std::memcpy(at + kFrameHeaderBytes, packet.data(), packet.size());
+}
+
+}  // namespace
 
 void append_frame(std::vector<uint8_t>& datagram, uint16_t channel, Bytes packet) {
-  std::array<uint8_t, kFrameHeaderBytes> header{};
-  store_be(header.data(), static_cast<uint16_t>(packet.size()));
-  store_be(&header[2], channel);
-  datagram.insert(datagram.end(), header.begin(), header.end());
-  datagram.insert(datagram.end(), packet.begin(), packet.end());
+  const size_t size = datagram.size();
+  datagram.resize(size + kFrameHeaderBytes + packet.size());
+  write_frame(&datagram[size], channel, packet);
 }
 
-FrameWriter::Bundle& FrameWriter::bundle_for(const Endpoint& to) {
-  const auto [open, is_new] = open_.try_emplace(to, open_.size());
-  if (open->second == bundles_.size()) bundles_.emplace_back();
-  Bundle& bundle = bundles_[open->second];
-  if (is_new) bundle.to = to;
-  return bundle;
+size_t FrameWriter::place_of(const Endpoint& to) {
+  const auto [place, is_new] = places_.try_emplace(to, bundles_.size());
+  if (is_new) bundles_.push_back({.to = to});
+  return place->second;
 }
 
-void FrameWriter::send(const Endpoint& to, uint16_t channel, Bytes packet) {
-  std::vector<uint8_t>& bytes = bundle_for(to).bytes;
-  if (!bytes.empty() && bytes.size() + kFrameHeaderBytes + packet.size() > bundle_bytes_) {
-    socket_.send(to, bytes);
-    bytes.clear();
+void FrameWriter::send(size_t place, uint16_t channel, Bytes packet) {
+  Bundle& bundle = bundles_[place];
+  const size_t frame_bytes = kFrameHeaderBytes + packet.size();
+  if (bundle.size == 0) {
+    open_.push_back(place);
+  } else if (bundle.size + frame_bytes > bundle_bytes_) {
+    socket_.send(bundle.to, {bundle.room.data(), std::exchange(bundle.size, 0)});
   }
-  append_frame(bytes, channel, packet);
+  if (bundle.room.size() < bundle.size + frame_bytes) bundle.room.resize(2 * (bundle.size + frame_bytes));
+  write_frame(&bundle.room[bundle.size], channel, packet);
+  bundle.size += frame_bytes;
 }
 
 void FrameWriter::flush() {
-  for (Bundle& bundle : std::span(bundles_).first(open_.size())) {
-    socket_.send(bundle.to, bundle.bytes);
-    bundle.bytes.clear();
+  for (const size_t place : open_) {
+    Bundle& bundle = bundles_[place];
+    socket_.send(bundle.to, {bundle.room.data(), std::exchange(bundle.size, 0)});
   }
   open_.clear();
   socket_.flush();

@@ -33,22 +33,25 @@ class FrameWriter {
   // Frames share a datagram up to `bundle_bytes`, and a larger one goes alone. With 0, every frame does.
   FrameWriter(UdpSocket& socket, size_t bundle_bytes) : socket_(socket), bundle_bytes_(bundle_bytes) {}
 
-  void send(const Endpoint& to, uint16_t channel, Bytes packet);
+  // A number for the destination, which spares each packet a search.
+  size_t place_of(const Endpoint& to);
+  void send(size_t place, uint16_t channel, Bytes packet);
+  void send(const Endpoint& to, uint16_t channel, Bytes packet) { send(place_of(to), channel, packet); }
   // Flushes the socket too.
   void flush();
 
  private:
   struct Bundle {
     Endpoint to;
-    std::vector<uint8_t> bytes;
+    std::vector<uint8_t> room;
+    size_t size = 0;
   };
-
-  Bundle& bundle_for(const Endpoint& to);
 
   UdpSocket& socket_;
   size_t bundle_bytes_;
-  std::vector<Bundle> bundles_;  // Those past `open_.size()` are empty, and kept for their memory.
-  absl::flat_hash_map<Endpoint, size_t> open_;
+  std::vector<Bundle> bundles_;  // By place.
+  absl::flat_hash_map<Endpoint, size_t> places_;
+  std::vector<size_t> open_;
 };
 
 }  // namespace ff

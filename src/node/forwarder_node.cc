@@ -44,6 +44,8 @@ class ForwarderNode final : public PacketLoop::Node, ForwarderPorts {
     if (batch.drained) forwarder_.on_players_drained();
   }
 
+  void send_urgent() override { forwarder_.send_urgent(); }
+
   void on_control(Time now) override {
     control_.update(forwarder_, now);
     if (leave_by_) forwarder_.set_draining(true);

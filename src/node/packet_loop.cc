@@ -123,8 +123,7 @@ PacketLoop::End PacketLoop::run(Node& node, ControlPlane& control) {
     report_drops(now);
     succession.tick(now);
     if (drained) trimmer_.tick(now);
-    busy_ = !drained || clock_now() - began > std::max(batch_, Pacer::kShortGap);
-    fabric_.allow_padding(busy_ ? kPaddingWhenBusy : kPaddingAtEase);
+    note_pass(began, drained);
 
     const Rest rest = drained && *next > now ? plan_rest(began) : Rest{};
     for (const uint32_t source : wait(pollers, rest, std::min(*next, now + kLongestSleep))) {
@@ -137,6 +136,11 @@ PacketLoop::End PacketLoop::run(Node& node, ControlPlane& control) {
       }
     }
   }
+}
+
+void PacketLoop::note_pass(Time began, bool drained) {
+  busy_ = !drained || clock_now() - began > std::max(batch_, Pacer::kShortGap);
+  fabric_.allow_padding(busy_ ? kPaddingWhenBusy : kPaddingAtEase);
 }
 
 // A pass that read nothing is followed by a sleep until something comes.

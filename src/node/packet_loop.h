@@ -82,6 +82,7 @@ class PacketLoop {
   bool take_signals(ControlPlane& control) const;
   // Returns whether it left both empty.
   bool read_inputs(Reader& reader);
+  void note_pass(Time began, bool drained);
   Rest plan_rest(Time began);
   // Until the next pass. Returns the sources that are ready.
   std::span<const uint32_t> wait(Pollers& pollers, Rest rest, Time idle_until);

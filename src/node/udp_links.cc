@@ -18,7 +18,9 @@ class FramedSocket {
                              [&] { return UdpSocket::bind(link.listen, {.shared = config.threads > 1}); })),
         writer_(socket_, config.settings.bundle ? config.settings.max_datagram : 0),
         arrivals_(socket_.receive_queue_bytes(), created),
-        peers_(link.peers) {}
+        peers_(link.peers) {
+    for (const Endpoint& peer : peers_) places_.push_back(writer_.place_of(peer));
+  }
 
   int fd() const { return socket_.fd(); }
 
@@ -36,7 +38,7 @@ class FramedSocket {
 
   // Equal keys go to the same peer.
   void send(uint32_t key, uint16_t channel, Bytes packet) {
-    writer_.send(peers_[key % peers_.size()], channel, packet);
+    writer_.send(places_[key % static_cast<uint32_t>(places_.size())], channel, packet);
   }
   void flush() { writer_.flush(); }
   uint64_t drops() const { return refused_ + socket_.receive_drops() + socket_.send_drops(); }
@@ -52,6 +54,7 @@ class FramedSocket {
   FrameWriter writer_;
   ArrivalBound arrivals_;
   std::vector<Endpoint> peers_;
+  std::vector<size_t> places_;
   std::vector<MutableBytes> packets_;
   uint64_t refused_ = 0;
 };

@@ -23,9 +23,13 @@ class FlowTable {
     return total;
   }
 
+  // What prefetch() has to read.
+  void prefetch_shard(Spot spot) const {
+    spot.v4 ? prefetch_lines(&v4_[spot.shard], 1) : prefetch_lines(&v6_[spot.shard], 1);
+  }
   // Two lines usually reach a tuple's entry. To find that it has no other takes more.
-  void prefetch(const Key& key, size_t lines = 2) const {
-    with_slots(*this, key, [&](auto& slots, const auto&) { slots.prefetch(key.position(), lines); });
+  void prefetch(Spot spot, size_t lines = 2) const {
+    spot.v4 ? v4_[spot.shard].prefetch(spot.position, lines) : v6_[spot.shard].prefetch(spot.position, lines);
   }
 
   template <typename Accept>

@@ -66,6 +66,13 @@ struct [[gnu::packed]] PackedFlow {
   }
 };
 
+// Where a tuple lies in a table.
+struct Spot {
+  uint32_t position;
+  ShardId shard;
+  bool v4;
+};
+
 struct Key {
   Flow flow;
   ShardId shard = 0;
@@ -73,6 +80,7 @@ struct Key {
 
   // Orders the tuples of a shard in the same way on every node.
   uint32_t position() const { return static_cast<uint32_t>(hash); }
+  Spot spot() const { return {position(), shard, flow.is_v4()}; }
 };
 
 class Hasher {

@@ -14,4 +14,10 @@ inline void prefetch_lines(const void* start, size_t lines) {
   asm volatile("");
 }
 
+template <typename T>
+void prefetch_object(const T& object) {
+  prefetch_lines(&object, (sizeof(T) + 63) / 64);
+  prefetch_lines(reinterpret_cast<const char*>(&object + 1) - 1, 1);
+}
+
 }  // namespace ff

@@ -7,6 +7,7 @@
 #include <boost/mp11.hpp>
 
 #include "membership/membership.h"
+#include "packet/time.h"
 #include "wire/channel.h"
 #include "wire/codec.h"
 
@@ -462,10 +463,12 @@ constexpr Channel kChannelOf = kIn<Message, OnTunnel>     ? Channel::kTunnel
                                : kIn<Message, OnLiveness> ? Channel::kLiveness
                                                           : Channel::kTable;
 
-// These may wait a few milliseconds for other messages to share a datagram with.
+// How long a message may wait for others to share a datagram with.
 template <typename Message>
-constexpr bool kPatient =
-    kIn<Message, mp_list<Routed, Finished, Release, Closed, Resident, Witness, Witnessed, Brief>>;
+constexpr Duration kPatience =
+    kIn<Message, mp_list<Confirmed, Finished, Release>>                          ? 25ms
+    : kIn<Message, mp_list<Routed, Closed, Resident, Witness, Witnessed, Brief>> ? 4ms
+                                                                                 : 0ms;
 
 // A moved connection's first packet crosses several nodes, and waits for none of their rests.
 template <typename Message>

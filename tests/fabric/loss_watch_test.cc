@@ -18,7 +18,8 @@ LossWatch after_datagrams(uint64_t step) {
 // Of 10,000 datagrams a second, in ten seconds.
 double copies_per_s(LossWatch watch, size_t bytes, size_t nodes) {
   int copies = 0;
-  for (Time now = kStart; now < kStart + 10s; now += 100us) copies += watch.take_copy(now, bytes, nodes) ? 1 : 0;
+  for (Time now = kStart; now < kStart + 10s; now += 100us)
+    copies += watch.take_copy(now, bytes, nodes) ? 1 : 0;
   return copies / 10.0;
 }
 

@@ -69,6 +69,7 @@ struct Node {
         if (const auto inner = letter.relayed ? std::nullopt : post.unwrap(letter, message))
           read(*inner, handler);
       }
+      if constexpr (requires { handler.load_ahead(); }) handler.load_ahead();
       if constexpr (requires { handler.on(*letter.from, message); }) handler.on(*letter.from, message);
       if constexpr (requires { handler.on(letter, message); }) handler.on(letter, message);
     });

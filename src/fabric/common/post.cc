@@ -247,16 +247,24 @@ Time Post::flush() {
   return flush_until(clocks_.now());
 }
 
-Time Post::flush_until(Time limit) {
-  lanes_.tick(clocks_.now());
-  // What is relayed goes first, since it joins other batches. Those may be new, and so grow the list.
+// What is relayed goes first, since it joins other batches. Those may be new, and so grow the list.
+template <typename Wanted>
+void Post::dispatch_all(Wanted wanted) {
   for (const bool only_relayed : {true, false}) {
     for (size_t index = 0; index < open_.size(); ++index) {  // NOLINT(modernize-loop-convert)
       Batch& batch = *open_[index];
-      if (!batch.empty() && batch.due <= limit && (!only_relayed || &next_hop(batch) != batch.to))
-        dispatch(batch);
+      if (!batch.empty() && wanted(batch) && (!only_relayed || &next_hop(batch) != batch.to)) dispatch(batch);
     }
   }
+}
+
+void Post::flush_urgent() {
+  dispatch_all([](const Batch& batch) { return batch.urgent; });
+}
+
+Time Post::flush_until(Time limit) {
+  lanes_.tick(clocks_.now());
+  dispatch_all([&](const Batch& batch) { return batch.due <= limit; });
   Time next = Time::max();
   std::erase_if(open_, [&](std::unique_ptr<Batch>& batch) {
     if (!batch->empty()) {

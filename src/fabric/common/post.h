@@ -56,7 +56,7 @@ class Post {
     uint8_t dscp = 0;
     if constexpr (kCarriesPacket<Message>) dscp = dscp_of(message.packet);
     Batch& batch = append(batch_for(to, msg::kChannelOf<Message>, dscp), message, room_);
-    batch.due = std::min(batch.due, msg::kPatient<Message> ? clocks_.now() + kPatience : clocks_.now());
+    batch.due = std::min(batch.due, clocks_.now() + msg::kPatience<Message>);
     batch.urgent |= urgent;
     if (kCarriesPacket<Message> && !settings_.bundle) dispatch(batch);
   }
@@ -68,6 +68,7 @@ class Post {
 
   // Sends what is due, and returns when the rest will be.
   Time flush();
+  void flush_urgent();
   void flush_all() { flush_until(Time::max()); }
 
   std::optional<Letter> open(Bytes datagram);
@@ -105,8 +106,6 @@ class Post {
   void carry(Archive& archive) { archive(first_sequence_, own_); }
 
  private:
-  static constexpr Duration kPatience = 4ms;
-
   template <typename Message>
   static constexpr bool kCarriesPacket = requires(Message message) { Bytes{message.packet}; };
 
@@ -149,6 +148,8 @@ class Post {
   Peer& next_hop(const Batch& batch) const;
   void watch(Peer& peer);
   Time check_paths();
+  template <typename Wanted>
+  void dispatch_all(Wanted wanted);
   Time flush_until(Time limit);
   bool is_fresh(Peer& from, const Header& header);
 

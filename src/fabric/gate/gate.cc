@@ -52,17 +52,17 @@ Gate::Gate(Node& node, AgentPorts& ports, HoldTable& table, const Deposits& depo
       pages_(node),
       sweeper_(node.settings.shards, kSweepLap, kScansPerSecond) {}
 
-Hold* Gate::find(const Key& key) {
-  Hold* hold = table_.find(key);
+Hold* Gate::refreshed(Hold* hold) {
   if (hold != nullptr) lent_.refresh(*hold);
   return hold;
 }
 
 void Gate::on_admit(const msg::Admit& admit) {
-  const Packet packet = parse_packet(admit.packet, Direction::kToServer);
+  const ComingPackets::Coming& coming = coming_.take(admit.packet, Direction::kToServer);
+  const Packet& packet = coming.packet;
   if (!packet.is_syn() && packet.kind != PacketKind::kUdp) return node_.counters.add(Counter::kDropMalformed);
   if (!table_.header().minimums_read) return node_.counters.add(Counter::kDropGateShut);
-  const Key key = node_.hasher.key(packet.flow);
+  const Key& key = coming.key;
   if (admit.ballot <= floor() || admit.epoch < table_.minimum(key.shard)) {
     node_.counters.add(Counter::kDropRejectedAdmit);
     return node_.post.send(admit.ingress, msg::Rejected{key.flow, floor()});
@@ -175,14 +175,17 @@ Hold* Gate::begin_hold(const Key& key, uint32_t isn) {
 }
 
 void Gate::on_data(Peer& from, const msg::Data& data) {
-  const Packet packet = parse_packet(data.packet, Direction::kToServer);
+  const ComingPackets::Coming& coming = coming_.take(data.packet, Direction::kToServer);
+  const Packet& packet = coming.packet;
   if (packet.kind > PacketKind::kIcmpError || packet.is_syn())
     return node_.counters.add(Counter::kDropMalformed);
-  Hold* hold = find(node_.hasher.key(packet.flow));
-  const msg::NotMine not_mine{packet.flow, data.hold, numbers_of(packet)};
+  Hold* hold = refreshed(coming_.hold_of(coming));
+  const auto not_mine = [&] {
+    node_.post.send(from, msg::NotMine{packet.flow, data.hold, numbers_of(packet)});
+  };
   if (hold == nullptr || hold->id != data.hold) {
     node_.counters.add(Counter::kDropStray);
-    return node_.post.send(from, not_mine);
+    return not_mine();
   }
   const bool was_open = hold->open();
   const bool was_connecting = hold->connecting();
@@ -206,7 +209,7 @@ void Gate::on_data(Peer& from, const msg::Data& data) {
     return deliver(*hold, packet);
   }
   node_.counters.add(Counter::kDropOutOfWindow);
-  if (disowns(*hold, not_mine.numbers) && checksums_hold(packet)) node_.post.send(from, not_mine);
+  if (disowns(*hold, numbers_of(packet)) && checksums_hold(packet)) not_mine();
 }
 
 // A client that is being heard has not moved on, and its packets must not wait for a straggler's lookup. But
@@ -243,7 +246,8 @@ void Gate::deliver(const Hold& hold, const Packet& packet) {
 }
 
 void Gate::on_query(Peer& from, const msg::Query& query) {
-  if (Hold* hold = find(node_.hasher.key(query.flow))) {
+  coming_.take_tuple();
+  if (Hold* hold = refreshed(table_.find(node_.hasher.key(query.flow)))) {
     if (disowns(*hold, query.numbers)) {
       if (!may_miss_hosts(node_, query.relies_on))
         node_.post.send(from, msg::Absent{query.id, query.flow, Ballot::kNone, query.asker});
@@ -288,9 +292,10 @@ bool Gate::list(SiteId asker, const msg::Copy& copy, msg::Page& whole) {
 }
 
 void Gate::on_server_packet(MutableBytes bytes) {
-  const Packet packet = parse_packet(bytes, Direction::kToClient);
+  const ComingPackets::Coming& coming = coming_.take(bytes, Direction::kToClient);
+  const Packet& packet = coming.packet;
   if (packet.kind >= PacketKind::kTruncated) return node_.counters.add(Counter::kDropMalformed);
-  Hold* hold = packet.kind <= PacketKind::kIcmpError ? table_.find(node_.hasher.key(packet.flow)) : nullptr;
+  Hold* hold = packet.kind <= PacketKind::kIcmpError ? coming_.hold_of(coming) : nullptr;
   if (hold != nullptr) lent_.take_back(*hold);
   if (hold != nullptr && brake_.holds_back(*hold, packet)) return node_.counters.add(Counter::kDropCutOff);
   if (hold != nullptr) follow_server(*hold, packet);

@@ -7,8 +7,8 @@
 #include "fabric/common/pages.h"
 #include "fabric/gate/backends.h"
 #include "fabric/gate/brake.h"
+#include "fabric/gate/coming_packets.h"
 #include "fabric/gate/deposits.h"
-#include "fabric/gate/hold_table.h"
 #include "fabric/gate/lent_holds.h"
 
 namespace ff {
@@ -17,9 +17,7 @@ class Gate {
  public:
   Gate(Node& node, AgentPorts& ports, HoldTable& table, const Deposits& deposits);
 
-  void expect(Bytes packet, Direction direction) {
-    table_.expect(node_.hasher.key(parse_packet(packet, direction).flow));
-  }
+  ComingPackets& coming() { return coming_; }
   void on_admit(const msg::Admit& admit);
   void on_data(Peer& from, const msg::Data& data);
   // A datagram from a forwarder's kernel that this host's has left to us.
@@ -50,7 +48,7 @@ class Gate {
   };
 
   // With what the kernel has seen of it.
-  Hold* find(const Key& key);
+  Hold* refreshed(Hold* hold);
   Ballot floor() const { return node_.clocks.ballot() - kFloorLag; }
   bool past_drain(const Flow& flow, uint16_t backend) const;
   // Null if the client has been refused.
@@ -81,6 +79,7 @@ class Gate {
   Node& node_;
   AgentPorts& ports_;
   HoldTable& table_;
+  ComingPackets coming_{node_.hasher, table_};
   const Deposits& deposits_;
   Backends backends_;
   LentHolds lent_;

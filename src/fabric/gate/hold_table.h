@@ -65,16 +65,8 @@ class HoldTable {
   std::span<ReplayMarks::Record> marks() { return marks_; }
   std::span<Hold> records() { return records_.first(header_.records_used); }
 
-  // A hold is two loads away. prefetch() makes both, for all the tuples expected since its last call.
-  void expect(const Key& key) { coming_.push_back(key); }
-  void prefetch() {
-    for (const Key& key : coming_) index_.prefetch(key);
-    for (const Key& key : coming_) {
-      if (const Hold* hold = find(key)) prefetch_lines(hold, 3);
-    }
-    coming_.clear();
-  }
-
+  void prefetch_shard(const Key& key) const { index_.prefetch_shard(key.spot()); }
+  void prefetch_place(const Key& key) const { index_.prefetch(key.spot()); }
   Hold* find(const Key& key) const {
     const Place* place = index_.find(key);
     return place != nullptr ? &records_[place->record] : nullptr;
@@ -104,7 +96,6 @@ class HoldTable {
   std::vector<size_t> sizes_by_backend_;
   std::array<size_t, 2> unconfirmed_{};  // Of each protocol.
   std::vector<uint32_t> free_;
-  std::vector<Key> coming_;
 };
 
 }  // namespace ff

@@ -7,11 +7,13 @@ namespace {
 
 constexpr Duration kRenewAfter = 5s;  // An agent that restarts loses its deposits.
 constexpr size_t kScansPerEntry = 50;
+constexpr size_t kHostsPerEntry = 10;
 constexpr size_t kListedBytes = 26;  // Beside the tuple, and seldom more.
 
 }  // namespace
 
 bool Depositor::withholds(ShardId shard, NodeId host) const {
+  if (!may_be_named_[hole_of(host)]) return false;
   return std::ranges::any_of(deposits_[shard], [&](const Deposit& deposit) {
     return std::ranges::any_of(deposit.hosts,
                                [&](const Hosts& hosts) { return std::ranges::binary_search(*hosts, host); });
@@ -47,6 +49,7 @@ Time Depositor::tick() {
     if (!allowance_.open(node_.now())) return allowance_.opens_at() + 500us;
     review(static_cast<ShardId>(next_shard_));
   }
+  if (!has_deposits_) may_be_named_ = may_be_silent_;
   return std::max(next_lap_, rest_until_);
 }
 
@@ -71,6 +74,7 @@ void Depositor::survey_hosts() {
   if (silent == *silent_) return;
   may_be_silent_.reset();
   for (const NodeId host : silent) may_be_silent_.set(hole_of(host));
+  may_be_named_ |= may_be_silent_;
   silent_ = silent.empty() ? none_ : std::make_shared<const std::vector<NodeId>>(silent);
   next_shard_ = 0;
 }
@@ -134,7 +138,7 @@ void Depositor::send(ShardId shard, Deposit& deposit) {
                        {.id = ++last_id_, .shard = shard, .cover = {deposit.held_at, hosts}}};
   msg::Page& page = message.page;
   size_t bytes = hosts.size() * sizeof(NodeId);
-  size_t work = 1;
+  size_t work = 1 + hosts.size() / kHostsPerEntry;
   const auto add = [&](const auto& flow, const Vote& vote) {
     if (!std::ranges::binary_search(hosts, NodeId{vote.host})) return;
     msg::Listed listed = votes_.listed(flow.unpack(), vote);
@@ -170,6 +174,7 @@ void Depositor::carry(Archive& archive) {
       std::ranges::sort(all);
       archive(deposit.keeper, deposit.held_at, all);
       if (!archive.loading()) continue;
+      for (const NodeId host : all) may_be_named_.set(hole_of(host));
       deposit.hosts = {std::make_shared<std::vector<NodeId>>(std::move(all))};
       next_shard_ = 0;
     }

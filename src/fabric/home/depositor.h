@@ -19,7 +19,6 @@ class Depositor {
   bool withholds(ShardId shard, NodeId host) const;
   // It withholds a live host, and the agent that would have to confirm the withdrawal is dead.
   bool is_stuck() const { return stuck_; }
-  void prefetch(ShardId shard) const { prefetch_lines(&deposits_[shard], 1); }
   void on_kept(const Peer& keeper, const msg::DepositKept& kept);
   Time tick();
   void carry(Archive& archive);
@@ -52,6 +51,7 @@ class Depositor {
   const Hosts none_ = std::make_shared<std::vector<NodeId>>();
   Hosts silent_ = none_;
   std::bitset<kHoles> may_be_silent_;  // It lets a scan pass over most votes without a search.
+  std::bitset<kHoles> may_be_named_;   // By some deposit. It spares most proposals their shard's deposits.
   std::vector<NodeId> keepers_;        // The live hosts of the first site that has any, from our own on.
   std::vector<std::vector<Deposit>> deposits_;  // By shard. Of a shard's, the last is the one in use.
   uint64_t last_id_ = 0;

@@ -14,11 +14,12 @@ class Home {
  public:
   explicit Home(Node& node);
 
-  void prefetch(const Key& key) const {
-    seats_.prefetch(key.shard);
-    votes_.table().prefetch(key, 5);
+  // The second reads what the first loads.
+  void prefetch_shard(Spot spot) const { votes_.prefetch_shard(spot); }
+  void prefetch(Spot spot) const {
+    seats_.prefetch(spot.shard);
+    votes_.table().prefetch(spot, 6);
   }
-  void prefetch_for_proposal(const Key& key) const { depositor_.prefetch(key.shard); }
   void on_propose(Peer& from, const msg::Propose& propose);
   void on_routed(Peer& from, const msg::Routed& routed);
   void on_finished(const msg::Finished& finished);

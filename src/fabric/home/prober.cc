@@ -31,8 +31,8 @@ Time Prober::tick() {
   if (std::exchange(changes_seen_, node_.peers.changes()) != node_.peers.changes()) find_troubled_hosts();
   if (std::exchange(failures_seen_, node_.peers.failures()) != node_.peers.failures()) failed_at_ = now;
   begin_rebuilt_passes();
-  for (size_t work = 0; allowance_.open(now);) {
-    if (work >= kMostAtOnce) return now;
+  size_t work = 0;
+  while (work < kMostAtOnce && allowance_.open(now)) {
     if (!current_) {
       if (passes_.empty()) return Time::max();
       const auto& [due, next] = *passes_.begin();
@@ -45,10 +45,7 @@ Time Prober::tick() {
         continue;
       }
       current_ = std::move(pass);
-      if (current_->round > 0 || is_my_turn(*current_)) {
-        scan(*current_);
-        work += home_.votes().table().size(current_->shard) / kScansPerProbe + targets_.size();
-      }
+      work += scan(*current_);
       if (targets_.empty() && current_->round + 1 == kUrgentRounds && node_.peers.has_quorum()) {
         current_.reset();
         continue;
@@ -56,7 +53,7 @@ Time Prober::tick() {
     }
     probe_targets();
   }
-  return allowance_.opens_at() + kRest;
+  return allowance_.open(now) ? now : allowance_.opens_at() + kRest;
 }
 
 void Prober::find_troubled_hosts() {
@@ -138,7 +135,9 @@ bool Prober::is_my_turn(const Pass& pass) const {
 }
 
 // A home that has let go of a note joins in out of turn, since the others may go on relying on it.
-void Prober::scan(const Pass& pass) {
+// Returns what the scan and its probes cost.
+size_t Prober::scan(const Pass& pass) {
+  if (pass.round == 0 && !is_my_turn(pass)) return 0;
   FlowTable<Vote>& table = home_.votes().table();
   allowance_.spend(node_.now(), table.size(pass.shard) / kScansPerProbe);
   const bool is_turn = is_my_turn(pass);
@@ -150,6 +149,7 @@ void Prober::scan(const Pass& pass) {
     if (pass.hosts->ids.contains(NodeId{vote.host}) && !node_.peers.alive(vote.host))
       targets_.push_back({flow.unpack(), vote});
   });
+  return table.size(pass.shard) / kScansPerProbe + targets_.size();
 }
 
 void Prober::probe_targets() {

@@ -56,7 +56,7 @@ class Prober {
   bool follows_failure(const Pass& pass) const { return pass.round > 0 && failed_at_ > pass.first_at; }
   Time earliest(const Pass& pass) const;
   bool is_my_turn(const Pass& pass) const;
-  void scan(const Pass& pass);
+  size_t scan(const Pass& pass);
   void probe_targets();
   void schedule_next(Pass pass);
 

@@ -36,6 +36,11 @@ class Votes {
  public:
   Votes(const Hasher& hasher, const Clocks& clocks, size_t limit);
 
+  void prefetch_shard(Spot spot) const {
+    table_.prefetch_shard(spot);
+    prefetch_lines(&inactive_by_shard_[spot.shard], 1);
+  }
+
   struct Outcome {
     bool granted = false;
     NodeId rival = NodeId::kNone;  // With neither, the table is full.
@@ -86,7 +91,7 @@ class Votes {
   FlowTable<Vote> table_;
   SeenIsns seen_;
   size_t limit_;
-  std::vector<size_t> inactive_by_shard_;
+  std::vector<uint32_t> inactive_by_shard_;
   size_t inactive_ = 0;
   std::optional<std::vector<Flow>> changes_;
 };

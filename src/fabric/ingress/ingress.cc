@@ -48,23 +48,22 @@ Ingress::Group Ingress::stage(std::span<const Bytes> packets, Group room) {
   }
   for (Staged& next : group) new (&next.key) Key(node_.hasher.key(next.packet.flow));
   for (const Staged& next : group) cache_.prefetch(next.key);
-  if (misses_ > group.size() / 8) {
-    for (const Staged& next : group) {
-      if (next.packet.is_syn()) openings_.prefetch(next.key);
-    }
+  for (const Staged& next : group) {
+    if (next.packet.is_syn()) openings_.prefetch(next.key);
   }
   return group;
 }
 
 void Ingress::find_routes(Group group) {
   for (Staged& next : group) next.cached = next.packet.is_syn() ? nullptr : cache_.find(next.key);
-  for (Staged& next : group)
+  for (Staged& next : group) {
     next.host = next.cached != nullptr ? node_.peers.find(next.cached->host) : nullptr;
+    if (next.cached == nullptr) home_.seats().prefetch(next.key.shard);
+  }
 }
 
 void Ingress::steer_group(Group group, Time received) {
   if (group.empty()) return;
-  misses_ = 0;
   find_routes(group);
   const uint64_t changes = cache_.changes();
   for (Staged& next : group) {
@@ -96,7 +95,6 @@ void Ingress::steer_group(Group group, Time received) {
 }
 
 void Ingress::steer_unrouted(const Packet& packet, const Key& key, Time received) {
-  ++misses_;
   // On a known route, the server checks.
   if (!node_.is_genuine(packet)) return node_.counters.add(Counter::kDropMalformed);
   if (!find_service(node_.settings.services, key.flow)) return refuse_unserved(packet);

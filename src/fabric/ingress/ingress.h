@@ -61,7 +61,6 @@ class Ingress {
   Allowance larger_answers_;  // Those that are larger than what they answer.
   std::vector<uint8_t> echo_;
   std::array<std::array<Staged, kGroupPackets>, 2> groups_;
-  size_t misses_ = 0;  // In the last group. If many, as in a flood, more will follow.
 };
 
 }  // namespace ff

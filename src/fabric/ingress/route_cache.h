@@ -25,7 +25,7 @@ class RouteCache {
   explicit RouteCache(Node& node)
       : node_(node), table_(node.hasher), sweeper_(node.settings.shards, kLifetime / 3, kScansPerSecond) {}
 
-  void prefetch(const Key& key) const { table_.prefetch(key); }
+  void prefetch(const Key& key) const { table_.prefetch(key.spot()); }
 
   // What find() has returned holds for as long as this stays the same.
   uint64_t changes() const { return changes_; }
