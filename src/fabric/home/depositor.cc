@@ -6,6 +6,7 @@ namespace ff {
 namespace {
 
 constexpr Duration kRenewAfter = 5s;  // An agent that restarts loses its deposits.
+constexpr uint32_t kMostDoublings = 3;
 constexpr size_t kScansPerEntry = 50;
 constexpr size_t kHostsPerEntry = 10;
 constexpr size_t kListedBytes = 26;  // Beside the tuple, and seldom more.
@@ -28,6 +29,7 @@ void Depositor::on_kept(const Peer& keeper, const msg::DepositKept& kept) {
   if (deposit == deposits.end() || deposit->hosts.empty() || kept.id < deposit->wanted_from) return;
   deposit->hosts.erase(deposit->hosts.begin(), deposit->hosts.end() - 1);
   deposit->due = node_.now() + kRenewAfter;
+  deposit->unanswered = 0;
   if (deposit->hosts.back()->empty()) deposits.erase(deposit);
 }
 
@@ -53,19 +55,28 @@ Time Depositor::tick() {
   return std::max(next_lap_, rest_until_);
 }
 
+// It has registered, and its first beat is on the way. A deposit would only hold up its first connections.
+bool Depositor::is_starting(NodeId host) const {
+  const Peer& peer = *node_.peers.find(host);
+  return registered_at(host) > registered_at(node_.self.id) && !started_.contains(host) && peer.excepted &&
+         peer.contact == Contact::kUnheard && !peer.doubted_since;
+}
+
 // With no quorum in sight the silence is more likely our own, and nearly the whole table would have to go.
 void Depositor::survey_hosts() {
   const Membership& membership = *node_.peers.membership();
   std::vector<NodeId> silent;
   for (const Retirement& retirement : membership.retired) silent.push_back(retirement.host);
   keepers_.clear();
+  absl::erase_if(started_, [&](NodeId host) { return node_.peers.retired(host); });
   for (size_t step = 0; step < node_.settings.sites; ++step) {
     const bool keeps = keepers_.empty();
     for (const HostRecord& host : *membership.sites[(node_.self.site + step) % node_.settings.sites].hosts) {
       const NodeId id = host.node.id;
       if (node_.peers.alive(id)) {
         if (keeps) keepers_.push_back(id);
-      } else if (node_.peers.has_quorum() || std::ranges::binary_search(*silent_, id)) {
+        if (registered_at(id) <= node_.peers.site(host.node.site).view.covers) started_.insert(id);
+      } else if (!is_starting(id) && (node_.peers.has_quorum() || std::ranges::binary_search(*silent_, id))) {
         silent.push_back(id);
       }
     }
@@ -118,6 +129,7 @@ void Depositor::review(ShardId shard) {
       deposit.hosts.push_back(wanted);
       deposit.wanted_from = last_id_ + 1;
       deposit.due = {};
+      deposit.unanswered = 0;
     }
     if (node_.now() >= deposit.due || deposit.held_at != held_at(shard)) send(shard, deposit);
     next_lap_ = std::min(next_lap_, deposit.due);
@@ -132,7 +144,9 @@ void Depositor::send(ShardId shard, Deposit& deposit) {
   Peer& keeper = *node_.peers.find(deposit.keeper);
   const std::vector<NodeId>& hosts = *deposit.hosts.back();
   deposit.held_at = held_at(shard);
-  deposit.due = node_.now() + patience_for(node_.peers.round_trip(keeper)) + kBeat;
+  // Thousands go at once, so one with no receipt is more likely queued than lost.
+  const Duration patience = patience_for(node_.peers.round_trip(keeper)) + kBeat;
+  deposit.due = node_.now() + patience * (1 << std::min(deposit.unanswered++, kMostDoublings));
   msg::Deposit message{node_.clocks.ballot(),
                        seats_.epoch(shard),
                        {.id = ++last_id_, .shard = shard, .cover = {deposit.held_at, hosts}}};

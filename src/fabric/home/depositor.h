@@ -3,6 +3,8 @@
 // The home grants that host nothing until the agent has confirmed that the deposit no longer speaks for it.
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
+
 #include <bitset>
 
 #include "fabric/common/pages.h"
@@ -33,11 +35,13 @@ class Depositor {
     Revision held_at = Revision::kNone;
     uint64_t wanted_from = 0;  // The id of the first version for the wanted hosts.
     Time due{};
+    uint32_t unanswered = 0;  // Versions for the wanted hosts.
   };
 
   static constexpr size_t kHoles = 16384;
   static size_t hole_of(NodeId host) { return static_cast<size_t>(host) % kHoles; }
 
+  bool is_starting(NodeId host) const;
   void survey_hosts();
   Revision held_at(ShardId shard) const;
   bool covers_live_host(const Deposit& deposit) const;
@@ -50,9 +54,10 @@ class Depositor {
   Votes& votes_;
   const Hosts none_ = std::make_shared<std::vector<NodeId>>();
   Hosts silent_ = none_;
-  std::bitset<kHoles> may_be_silent_;  // It lets a scan pass over most votes without a search.
-  std::bitset<kHoles> may_be_named_;   // By some deposit. It spares most proposals their shard's deposits.
-  std::vector<NodeId> keepers_;        // The live hosts of the first site that has any, from our own on.
+  std::bitset<kHoles> may_be_silent_;    // It lets a scan pass over most votes without a search.
+  std::bitset<kHoles> may_be_named_;     // By some deposit. It spares most proposals their shard's deposits.
+  std::vector<NodeId> keepers_;          // The live hosts of the first site that has any, from our own on.
+  absl::flat_hash_set<NodeId> started_;  // The hosts that their monitors have heard.
   std::vector<std::vector<Deposit>> deposits_;  // By shard. Of a shard's, the last is the one in use.
   uint64_t last_id_ = 0;
   std::pair<uint64_t, uint64_t> changes_seen_;
