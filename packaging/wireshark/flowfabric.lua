@@ -37,7 +37,7 @@ local MESSAGES = {
   { "Page", "id shard first last entries:Listed* cover:Cover" },
   { "Behind", "id shard" },
   { "Stamp", "sent ballot:ballot" },
-  { "Proposed", "id round host ballot:ballot epoch collector stamp" },
+  { "Proposed", "id round host ballot:ballot epoch collector stamp resent" },
   { "Vouch", "runner round:vouch" },
   { "Found", "flow:flow route:Route" },
   { "Ping", "sent" },

@@ -188,6 +188,7 @@ struct Proposed {  // Tells the ingress of a round, before its outcome.
   Revision epoch;
   NodeId collector;
   uint64_t stamp;
+  bool resent;  // The home had a vote for this very SYN. The other fields are then empty.
 };
 struct Offer {
   uint64_t id;

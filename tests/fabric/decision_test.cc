@@ -76,6 +76,9 @@ TEST(Decision, ANewUdpFlow) {
        {"no round can win", [](Facts& f) { f.new_flow->may_win = false; }, {Action::kBar}},
        {"its packet is too old", [](Facts& f) { f.new_flow->has_packet = false; }, {Action::kBar}},
        {"it is late for a first round", [](Facts& f) { f.new_flow->waited = 1200ms; }, {Action::kOpen}},
+       {"too late, with homes so slow",
+        [](Facts& f) { f.new_flow->waited = 1200ms, f.since_asked = 275ms; },
+        {Action::kBar}},
        {"and for a second",
         [](Facts& f) { f.new_flow->waited = 1200ms, f.new_flow->tried = true; },
         {Action::kBar}},
@@ -224,7 +227,7 @@ TEST(Decision, CutDoesNotAwaitANewFlowsThirdTry) {
                         f.sites_lost = 2;
                         f.new_flow = {.waited = 1200ms, .tried = true};
                       },
-                      wait(550ms)}});
+                      wait(530ms)}});
 }
 
 TEST(Decision, CutGivesANewcomerTimeToBeTakenBack) {

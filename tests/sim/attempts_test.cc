@@ -148,15 +148,40 @@ TEST(Attempts, AHeldUpSiteThatDiesHasPassedItsFlowsOn) {
 // Its own rounds win too, but so late that they look queued.
 TEST(Attempts, ASiteThatKnowsItIsHeldUpPassesItsFlowsOnAtOnce) {
   AttemptStage stage(6, 1s);
+  stage.world.plan.traffic.udp = 0.5;
   stage.world.plan.traffic.punctual = true;
   stage.world.plan.convergence = 10s;
   stage.send_everyone_to(0);
   stage.lag(0, Channel::kTable, 450ms);
   stage.players.connect_newcomers(8);
-  stage.run_for(700ms);
+  stage.run_for(1200ms);
   stage.players.connect_newcomers(kFlows);
   stage.run_for(250ms);
-  EXPECT_EQ(stage.open(), kFlows + 8);
+  EXPECT_EQ(stage.count([](const Connection& made) { return made.established.has_value(); }), kFlows + 8);
+}
+
+// The router is slow, so the second SYNs come here too, some to the other forwarder.
+TEST(Attempts, AHeldUpSiteOpensNoSlowHandshake) {
+  for (const Duration lag : {450ms, 3000ms}) {
+    Plan plan = plan_with({2, 1, 1, 1, 1, 1});
+    plan.traffic = {.longest_life = 1h};
+    AttemptStage stage(std::move(plan));
+    stage.world.plan.convergence = 700ms;
+    stage.send_everyone_to(0);
+    stage.connect();
+    stage.run_for(1s);
+    stage.lag(0, Channel::kTable, lag);
+    for (int count = 0; count < 200; ++count) {
+      stage.players.connect_newcomers(1);
+      stage.run_for(5ms);
+    }
+    stage.run_for(1s);
+    for (const Connection& connection : stage.world.history.connections()) {
+      ASSERT_TRUE(connection.established) << connection.name();
+      const Duration setup = *connection.established - connection.first_sent;
+      EXPECT_TRUE(setup < 2s && setup % 1s < 250ms) << connection.name() << " " << setup / 1ms;
+    }
+  }
 }
 
 // No quorum answers in time, and one host cannot start until its site hears of it.

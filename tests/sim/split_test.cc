@@ -201,16 +201,19 @@ TEST(EvenSplit, AHeldUpSiteCallsItsPlayersBack) {
 // A stray packet begins a lookup, and the host denies the tuple just before it admits it.
 TEST(EvenSplit, AHeldUpSiteTakesBackAClientThatHasOpenedElsewhere) {
   for (Duration split_after = 1s; split_after <= 1600ms; split_after += 200ms) {
-    SplitStage stage(0, 0);
-    stage.world.plan.traffic.hurries_syn = true;
-    stage.lag(0, Channel::kTable, 5s);
-    for (Duration waited{}; waited < split_after; waited += 50ms) {
-      const std::vector<Client*> clients = stage.players.connect_newcomers(8);
-      stage.run_for(50ms);
-      for (const Client* client : clients) stage.stray_reset(client->connection());
+    for (const bool hurries_syn : {false, true}) {
+      SplitStage stage(0, 0);
+      stage.world.plan.traffic.hurries_syn = hurries_syn;
+      stage.run_for(500ms);  // A forwarder that has just started takes any SYN for a second one.
+      stage.lag(0, Channel::kTable, 5s);
+      for (Duration waited{}; waited < split_after; waited += 50ms) {
+        const std::vector<Client*> clients = stage.players.connect_newcomers(8);
+        stage.run_for(50ms);
+        for (const Client* client : clients) stage.stray_reset(client->connection());
+      }
+      stage.split();
+      EXPECT_GT(stage.judge(), 10);
     }
-    stage.split();
-    EXPECT_GT(stage.judge(), 10);
   }
 }
 

@@ -19,7 +19,9 @@ std::optional<Decision> try_round(const Facts& facts, const NewFlow& flow) {
   if (!flow.may_win) return std::nullopt;
   if (facts.barred) return in_time ? std::optional(wait(*facts.barred)) : std::nullopt;
   // A round takes about as long as the homes have just taken to answer.
-  const bool opens = flow.has_packet && (!flow.tried || flow.waited + facts.since_asked < kLastRoundAfter);
+  const bool has_time = flow.tried ? flow.waited + facts.since_asked < kLastRoundAfter
+                                   : flow.waited + 2 * facts.since_asked < kLatestEndingAfter;
+  const bool opens = flow.has_packet && has_time;
   return opens ? std::optional(Decision{Action::kOpen}) : std::nullopt;
 }
 
@@ -43,7 +45,9 @@ Duration until_unconfirmed_ends(const Facts& facts) {
   if (facts.tcp) return facts.sites_lost > 0 ? until_last_moment(facts, facts.silence->outage()) : Duration{};
   const bool offered = facts.new_flow && facts.new_flow->tried && facts.sites_lost > 0 &&
                        facts.new_flow->waited > facts.silence->outage();
-  return offered ? until_last_moment(facts, facts.new_flow->waited) : Duration{};
+  // Should the host be back just before that, it has yet to be asked.
+  const Duration farther = std::max(facts.silence->one_way - facts.longest_trip, Duration{});
+  return offered ? until_last_moment(facts, facts.new_flow->waited + farther) : Duration{};
 }
 
 // A packet that comes after the verdict shows that its player has left the silent site. An error that answers

@@ -27,6 +27,10 @@ void Collector::on_offer(Peer& from, const msg::Offer& offer) {
 void Collector::on_vouch(Peer& from, const msg::Vouch& vouch) {
   Collection* open = collection({vouch.runner, vouch.round});
   if (open == nullptr) return;
+  // The runner's own vote left with the offer. If its site is held up, so slow a handshake is better not had.
+  const bool held_up =
+      open->granted.empty() && node_.now() > open->lapses_at - kOfferWaits + kLongestVoteDelay;
+  if (held_up && !node_.load.lately_behind()) open->packet.clear();
   open->granted.add(from.info.site);
   admit_if_granted(*open);
   // Nothing more will come, and a small table stays in the processor's cache.

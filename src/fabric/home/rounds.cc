@@ -8,12 +8,14 @@ namespace {
 constexpr size_t kMaxRounds = 262144;
 
 // A vote with the SYN's number shows that it is a resend, and since when its client has waited at least.
+const Vote* vote_for_syn(const Votes& votes, const Key& key, uint32_t isn) {
+  if (!key.flow.is_tcp()) return nullptr;
+  return votes.table().find(key, [&](const Vote& vote) { return vote.has_isn && vote.isn == isn; });
+}
+
 // Nothing is gained by hurrying for one that is late already.
-Duration time_for_round(const Node& node, const Votes& votes, const Key& key, uint32_t isn) {
-  const Vote* earlier =
-      votes.table().find(key, [&](const Vote& vote) { return vote.has_isn && vote.isn == isn; });
-  if (earlier == nullptr || !key.flow.is_tcp()) return kDeadline;
-  const Duration left = time_between(node.clocks.ballot(), earlier->ballot() + kSynAnsweredWithin);
+Duration time_for_resend(const Node& node, const Vote& earlier) {
+  const Duration left = time_between(node.clocks.ballot(), earlier.ballot() + kSynAnsweredWithin);
   return left > Duration{} ? std::min(left, kDeadline) : kDeadline;
 }
 
@@ -40,8 +42,9 @@ void Rounds::start(NodeId ingress, const msg::Open& open, NodeId known) {
   Round& round = rounds_.add(key);
   round.ingress = ingress;
   round.request = open;
-  round.deadline = node_.now() +
-                   (voted == NodeId::kNone ? kDeadline : time_for_round(node_, home_.votes(), key, open.isn));
+  const Vote* earlier = voted != NodeId::kNone ? vote_for_syn(home_.votes(), key, open.isn) : nullptr;
+  round.deadline = node_.now() + (earlier != nullptr ? time_for_resend(node_, *earlier) : kDeadline);
+  if (earlier != nullptr) node_.post.send(ingress, msg::Proposed{.id = open.id, .resent = true});
   begin(round, host);
 }
 

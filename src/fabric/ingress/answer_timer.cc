@@ -67,7 +67,8 @@ bool AnswerTimer::is_better_repeated(const Answer& answer) const {
   const Duration waited = node_.now() - answer.received;
   if (waited < 2 * node_.peers.quorum_round_trip() + kBeat) return false;
   const Time came = node_.clocks.awake() - waited;
-  if (any_failure_ < came - kSuspectAfter || answer.repeated || node_.last_resort()) return false;
+  const bool held_up = node_.last_resort() ? !node_.peers.isolated() : any_failure_ >= came - kSuspectAfter;
+  if (!held_up || answer.repeated) return false;
   // The SYN before this one would have been sent before any of the failures.
   const bool is_first = first_failure_ - kFailureKnownWithin > came - kClientRetriesAfter ||
                         last_failure_ < came - kResendsFollowFor;

@@ -36,8 +36,8 @@ class AnswerTimer {
 
   // Whether the client's next SYN would still be in time: nothing has happened that could have lost one.
   bool may_defer(const Answer& answer) const;
-  // A failure has held up what must be the client's first SYN. TCP's timeout would be three times that wait,
-  // too long for the next failure, whereas a second SYN measures only the path.
+  // A failure or a lag has held up what must be the client's first SYN. TCP's timeout would be three times
+  // that wait, too long for the next failure, whereas a second SYN measures only the path.
   bool is_better_repeated(const Answer& answer) const;
   // Its client is refused after all, should this forwarder fail before it has answered the next SYN.
   void defer(const Key& key, const Answer& answer);

@@ -208,6 +208,7 @@ void Lookups::on_silent_client(const Key& key, Route route, Evidence evidence) {
 void Lookups::on_failed_opening(const Key& key, Backlog backlog, const Openings::Failure& failure) {
   Case* open_case = find_or_open(key);
   if (open_case == nullptr) return;
+  open_case->backlog.drop(node_, Counter::kDropNoRoute);
   open_case->backlog = std::move(backlog);
   open_case->evidence = Evidence{};
   open_case->attempt = {failure.since, failure.why, failure.looked_up};

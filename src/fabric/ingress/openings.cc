@@ -94,11 +94,18 @@ bool Openings::defer(const Key& key, const Answer& answer) {
 }
 
 bool Openings::is_better_repeated(const Opening& opening) const {
-  return opening.key.flow.is_tcp() && answers_.is_better_repeated(opening.answer);
+  return opening.key.flow.is_tcp() && !opening.resent && answers_.is_better_repeated(opening.answer);
+}
+
+bool Openings::leave_for_repeat(Opening& opening) {
+  answers_.release(opening.key, opening.answer);
+  if (!defer(opening.key, opening.answer)) return false;
+  end(opening);
+  return true;
 }
 
 void Openings::open_udp(const Key& key, Backlog backlog, bool looked_up, Time since) {
-  if (openings_.find(key.flow) != nullptr) return;
+  if (openings_.find(key.flow) != nullptr) return backlog.drop(node_, Counter::kDropNoRoute);
   backlog.drop_expired(node_);
   Failure failure{msg::Refusal::kTimeout, NodeId::kNone, looked_up, node_.now(), since};
   if (backlog.empty()) return hand_back_(key, {}, failure);
@@ -172,7 +179,9 @@ bool Openings::start(Opening& opening) {
   opening.waiting = false;
   opening.started = node_.now();
   // An older packet may have been passed to us.
-  if (!key.flow.is_tcp() && node_.now() - opening.answer.received < kLongestVoteDelay)
+  const bool fresh = node_.now() - opening.answer.received < kLongestVoteDelay;
+  // A SYN goes at once or never, since TCP takes its timeout from its handshake's length.
+  if (fresh && (!key.flow.is_tcp() || node_.last_resort()))
     opening.pass_at = node_.now() + node_.peers.quorum_round_trip() + kLongestVoteDelay;
   if (node_.last_resort()) pass_to_another_site(opening);
   if (running_++ == 0) answered_up_to_ = node_.now();
@@ -215,6 +224,8 @@ void Openings::await_round(Opening& opening, Time at_latest) {
 void Openings::on_proposed(Peer& from, const msg::Proposed& proposed) {
   Opening* opening = openings_.find(proposed.id);
   if (opening == nullptr || opening->chosen) return;
+  opening->resent |= proposed.resent;
+  if (proposed.resent) return;
   // A second round, knowing no vote, might renew the other side of a tie, and then neither would be released.
   if (proposed.host == NodeId::kNone) {
     opening->last_round = true;
@@ -238,7 +249,7 @@ void Openings::on_chosen(Peer& from, const msg::Chosen& chosen) {
   const Peer* host = node_.peers.find(chosen.host);
   // A round that began again may have won with no collector.
   const bool offered = opening->offered_to == chosen.host && opening->offered_at == chosen.ballot;
-  const bool lapsed = node_.now() - opening->answer.received >= kOfferWaits;
+  const bool lapsed = node_.now() - opening->answer.received >= kOfferWaits || node_.last_resort();
   if (host == nullptr || !offered || lapsed || opening->copy_waiting) return retry(*opening);
   await_host(*opening, *host);  // The collector has most likely admitted it already.
 }
@@ -250,8 +261,7 @@ void Openings::admit(Opening& opening) {
   if (is_better_repeated(opening)) {
     if (!node_.peers.alive(*host))
       return openings_.schedule(opening, std::min(node_.now() + kBeat, opening.answer.due));
-    answers_.release(opening.key, opening.answer);
-    if (defer(opening.key, opening.answer)) return end(opening);
+    if (leave_for_repeat(opening)) return;
   }
   // The other sites would take a connection that opened behind a cut to be as old as the cut.
   if (node_.peers.isolated()) return openings_.schedule(opening, node_.now() + kBeat);
@@ -274,7 +284,10 @@ void Openings::await_host(Opening& opening, const Peer& host) {
 // To ask again what is only queued would lengthen the queue.
 void Openings::on_timer(Opening& opening) {
   if (opening.waiting) return fail(opening, msg::Refusal::kBusy);
-  if (node_.last_resort()) pass_to_another_site(opening);
+  if (node_.last_resort()) {
+    pass_to_another_site(opening);
+    if (!opening.chosen && is_better_repeated(opening) && leave_for_repeat(opening)) return;
+  }
   const Peer* host = opening.chosen ? node_.peers.find(opening.chosen->host) : nullptr;
   const Duration usual =
       node_.peers.quorum_round_trip() + (host != nullptr ? node_.peers.round_trip(*host) : 0ms);
@@ -430,7 +443,7 @@ void Openings::carry(Archive& archive) {
     opening.backlog.carry(archive, budget_);
     archive(opening.waiting, opening.answer, opening.persist, opening.last_round, opening.copy_waiting,
             opening.chosen, opening.admitted_to, opening.offered_to, opening.offered_at, opening.since,
-            opening.started, opening.no_place, opening.pass_at);
+            opening.started, opening.no_place, opening.pass_at, opening.resent);
   });
 }
 

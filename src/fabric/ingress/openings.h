@@ -67,13 +67,14 @@ class Openings {
     Answer answer;
     bool persist = true;        // False only for a UDP flow that has not been looked up.
     bool waiting = false;       // Its round has yet to be asked for.
+    bool resent = false;        // A home has seen its SYN before.
     bool no_place = false;      // At its host.
     bool last_round = false;    // The ingress will not run another itself.
     bool copy_waiting = false;  // It came after the offer, and is admitted when the round ends.
     bool asked_twice = false;   // Its host.
     Time since{};               // See Failure.
     Time started{};
-    Time pass_at = Time::max();  // A UDP flow's packet then goes to another site too.
+    Time pass_at = Time::max();  // The first packet then goes to another site too.
     Share share = Share::kNone;
     std::optional<msg::Chosen> chosen;
     NodeId admitted_to = NodeId::kNone;
@@ -99,6 +100,7 @@ class Openings {
   bool has_room(const Key& key, bool repeated);
   bool defer(const Key& key, const Answer& answer);
   bool is_better_repeated(const Opening& opening) const;
+  bool leave_for_repeat(Opening& opening);
   void turn_away_syn(const Key& key, const Answer& answer);
   void turn_away_udp(const Key& key, Backlog backlog, const Failure& failure);
   Opening& begin(const Key& key, Backlog backlog, const Answer& answer, bool persist);
