@@ -132,12 +132,16 @@ void Trials::pass_over_flows(bool forward) {
   const std::unique_ptr<Sender> sender = make_sender_(0);
   const Time start = clock_now();
   uint64_t written_off = 0;
+  Time written_off_at = start;
   for (uint32_t sent = 0; sent < population_.flows();) {
     std::unique_lock lock(mutex_);
     const Arrivals so_far = arrivals_;
     lock.unlock();
     require(clock_now() - std::max(start, so_far.last) < kLinger, "the flows could not be opened");
-    if (clock_now() - std::max(start, so_far.last) > kDeadline) written_off = sent - so_far.tally.packets;
+    if (clock_now() - std::max(written_off_at, so_far.last) > kDeadline) {
+      written_off = sent - so_far.tally.packets;
+      written_off_at = clock_now();
+    }
     const uint64_t end =
         std::min<uint64_t>(so_far.tally.packets + written_off + kMostWaiting, population_.flows());
     for (PacketBuffer buffer{}; sent < end; ++sent)
