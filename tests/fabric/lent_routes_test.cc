@@ -130,6 +130,8 @@ TEST_F(LentRoutesTest, UseInTheKernelKeepsARouteAndDisuseEndsIt) {
   EXPECT_EQ(fabric_.forwarder(1).status().cached_routes, 1);
   fabric_.run_for(kLinger);
   EXPECT_FALSE(tunnel(flow_));
+  fabric_.run_for(kLinger / 2);
+  EXPECT_TRUE(std::ranges::none_of(memory_->routes, &SlotHead::in_use, &LentRoute::head));
 }
 
 TEST_F(LentRoutesTest, ARouteThatItsHostDeniesIsTakenBack) {

@@ -125,8 +125,9 @@ def assert_passes_until_the_lease_ends(sender, receiver):
     heard = []
     while (sent_at := time.monotonic() - stopped_at) < 1:
         sender.send(b"%f" % sent_at)
-        if select.select([receiver], [], [], 0.02)[0]:
-            heard.append(float(receiver.recv(100)))
+        with contextlib.suppress(ConnectionRefusedError):  # The verdict on a host that stays away.
+            if select.select([receiver], [], [], 0.02)[0]:
+                heard.append(float(receiver.recv(100)))
     assert 0.5 < max(heard) <= 0.9
 
 
@@ -244,3 +245,10 @@ def test_the_user_space_path_can_be_chosen(lab):
             exchange(player)
     assert kernel_packets(lab)[0] == 0
     assert lab.status(lab.backend(0, 0))["packet_path"] == "user_space"
+
+
+def test_a_dead_agents_kernel_passes_replies_only_until_the_lease_ends(lab):
+    """It comes last, since the host stays away."""
+    with udp_flow(lab) as (server, client):
+        lab.do("agent_restart", site=1, backend=0, restart_after_ms=60_000)
+        assert_passes_until_the_lease_ends(server, client)

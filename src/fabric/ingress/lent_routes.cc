@@ -73,8 +73,10 @@ void LentRoutes::take_back_all() {
 }
 
 std::optional<Time> LentRoutes::last_use(const Flow& flow) const {
-  const LentRoute* lent = in_use() ? memory_.routes.find(SlotKey::of(flow)) : nullptr;
+  LentRoute* lent = in_use() ? memory_.routes.find(SlotKey::of(flow)) : nullptr;
   if (lent == nullptr) return std::nullopt;
+  // Left in its slot, it would seem young again when SlotTime has come round.
+  if (lent->has_expired(SlotTime::of(node_.now()))) SharedSlots<LentRoute>::remove(*lent);
   return std::min(SlotTime::time_of(load_once(lent->head.heard_at), node_.now()), node_.now());
 }
 
