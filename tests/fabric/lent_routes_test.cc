@@ -160,6 +160,16 @@ TEST_F(LentRoutesTest, AFirewallThatPassesOnlyTheNodesOwnPortsLosesNothing) {
   EXPECT_EQ(lost_, 0);
 }
 
+TEST_F(LentRoutesTest, AMovedFlowsSecondPacketIsTheKernels) {
+  const Flow moved = flow_from(4001, Protocol::kUdp);
+  for (const uint32_t forwarder : {2, 2, 1}) {
+    EXPECT_FALSE(tunnel(moved));
+    fabric_.from_player(forwarder, udp_packet(moved));
+    fabric_.run_for(100ms);
+  }
+  EXPECT_TRUE(tunnel(moved));
+}
+
 TEST_F(LentRoutesTest, ANewKeyGivesNewTokens) {
   const Owned old = tunnel(flow_).value();
   for (uint32_t id = 1; id <= WiredFabric::kNodes; ++id) fabric_.set_keys(id, {ClusterKey{9}});

@@ -80,7 +80,7 @@ void Ingress::steer_group(Group group, Time received) {
   cache_.renew(*cached);
   if (SecondCopies& copies = openings_.second_copies(); copies.in_use())
     copies.on_tunnelled(packet, {cached->host, cached->hold}, received);
-  if (cache_.lent().in_use()) cache_.lent().lend(packet, *host, cached->hold);
+  if (cache_.lent().in_use()) cache_.lent().lend(packet.flow, *host, cached->hold, packet.payload.size());
 }
 
 [[gnu::always_inline]] inline bool Ingress::tunnel(const Packet& packet, const Key& key, Time received,

@@ -16,20 +16,21 @@ constexpr Duration kBulkEndsAfter = 4 * kBeat;
 
 }  // namespace
 
+// The old programs go on meanwhile, since nothing is taken back before this returns.
 void LentRoutes::use(const RouteMemory& memory) {
-  if (in_use()) {
-    memory_.routes.lease_until(Time{});
-    count();
-  }
+  if (in_use()) count();
   const RouteMemory old = std::exchange(memory_, memory);
+  const uint32_t now = SlotTime::of(node_.now());
+  for (const LentRoute& route : old.routes.slots) {
+    if (in_use() && route.head.in_use() && !route.has_expired(now)) add(route);
+  }
+  const uint64_t until_ns = old.routes ? old.routes.control->until_ns : 0;
+  if (old.routes) old.routes.lease_until(Time{});
   if (!in_use()) return;
   *memory_.source = {node_.self.address.address, node_.self.site, node_.self.id,
                      static_cast<uint32_t>(node_.post.largest_packet()), memory_.source->ports};
   std::ranges::copy(old.hosts, memory_.hosts.begin());
-  const uint32_t now = SlotTime::of(node_.now());
-  for (const LentRoute& route : old.routes.slots) {
-    if (route.head.in_use() && !route.has_expired(now)) add(route);
-  }
+  memory_.routes.control->until_ns = until_ns;
   left_out_ = 0;
   if (old.routes) return;
   hosts_.clear();
@@ -37,9 +38,8 @@ void LentRoutes::use(const RouteMemory& memory) {
   for (uint32_t place = 1; place < memory_.hosts.size(); ++place) free_tags_.push_back(place);
 }
 
-void LentRoutes::lend(const Packet& packet, Peer& host, HoldId hold) {
-  const Flow& flow = packet.flow;
-  const bool is_bulk = flow.is_tcp() && packet.payload.size() >= kFullSegmentBytes;
+void LentRoutes::lend(const Flow& flow, Peer& host, HoldId hold, size_t payload_bytes) {
+  const bool is_bulk = flow.is_tcp() && payload_bytes >= kFullSegmentBytes;
   const uint32_t tag = is_bulk ? LentRoute::kGivenBack : tag_of(host);
   if (tag == 0) return;
   const SlotKey key = SlotKey::of(flow);
@@ -54,6 +54,10 @@ void LentRoutes::lend(const Packet& packet, Peer& host, HoldId hold) {
        node_.post.tokens().make(flow, node_.self.id, host.info.id, hold),
        hold,
        tag});
+}
+
+void LentRoutes::lend(const Flow& flow, Route route) {
+  if (Peer* host = in_use() ? node_.peers.find(route.host) : nullptr) lend(flow, *host, route.hold, 0);
 }
 
 void LentRoutes::add(const LentRoute& route) {

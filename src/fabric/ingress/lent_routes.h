@@ -24,8 +24,10 @@ class LentRoutes {
   bool in_use() const { return bool{memory_.routes}; }
   bool is_crowded() const { return in_use() && left_out_ > memory_.routes.slots.size() / kCrowdedShare; }
 
-  // For the route by which `packet` has just gone.
-  void lend(const Packet& packet, Peer& host, HoldId hold);
+  // For the route by which a packet has just gone.
+  void lend(const Flow& flow, Peer& host, HoldId hold, size_t payload_bytes);
+  // For one that has just been found for a moved flow. A lost site's flows all come at once.
+  void lend(const Flow& flow, Route route);
   void take_back(const Flow& flow) const;
   // Their tokens are out of date.
   void take_back_all();

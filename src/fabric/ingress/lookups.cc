@@ -309,6 +309,7 @@ void Lookups::on_mine(const Peer& from, const msg::Mine& mine) {
     return advance(*open_case);
   }
   cache_.put(open_case->key, {from.info.id, mine.hold});
+  cache_.lent().lend(mine.flow, {from.info.id, mine.hold});
   resolve(*open_case, {from.info.id, mine.hold});
 }
 
@@ -320,6 +321,7 @@ void Lookups::on_verified(Peer& from, const msg::Verified& verified) {
   const CachedRoute* cached = cache_.find(key);
   if (cached == nullptr || Route{cached->host, cached->hold} != verified.route)
     cache_.put(key, verified.route);
+  cache_.lent().lend(verified.flow, verified.route);
   on_opened(verified.flow);
 }
 
