@@ -12,6 +12,7 @@ struct Score {
   std::optional<double> longest_wait_ms;
   std::optional<double> pps_in_time;   // With under 0.1% lost or late.
   std::optional<double> kernel_share;  // Of the packets of all trials.
+  double process_cores = 0;            // Beside the one that runs the kernel's programs.
 };
 
 // kSpread is kSingle with a source port for each flow, so that the kernel can spread them over cores.

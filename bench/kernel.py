@@ -125,8 +125,8 @@ def measure_echoes(options: argparse.Namespace) -> dict[str, float]:
 def measure_forwarding() -> dict[str, float]:
     command = [str(LOAD.with_name("flowfabric-bench")), "wire", "--only", *WIRE_FIGURES.values()]
     wire = json.loads(subprocess.run(command, check=True, stdout=subprocess.PIPE).stdout)
-    share = wire["kernel_share"][WIRE_FIGURES["pps"]]
-    return {**{key: wire[name] for key, name in WIRE_FIGURES.items()}, "pps_kernel_share": share}
+    in_kernel = {f"pps_{key}": value for key, value in wire["in_kernel"][WIRE_FIGURES["pps"]].items()}
+    return {**{key: wire[name] for key, name in WIRE_FIGURES.items()}, **in_kernel}
 
 
 def main() -> None:

@@ -85,7 +85,8 @@ Score measure_forwarder(Rig& rig, uint64_t seed, Way way, uint32_t hosts, std::o
                  .players = players_for(way),
                  .bundle = bundle,
                  .space = &rig.space(),
-                 .cores = rig.cores()});
+                 // The kernel's programs would starve it. So it runs elsewhere, and its time is reported.
+                 .cores = way >= Way::kTc ? std::vector<int>{} : rig.cores()});
   for (SiteId site = 1; site < kSites; ++site) start_outside_forwarder(cluster, site, bundle);
   cluster.wait_until_ready(0);
 
@@ -112,7 +113,10 @@ Score measure_forwarder(Rig& rig, uint64_t seed, Way way, uint32_t hosts, std::o
   const auto growth = [&](const char* name) {
     return after[name].get<uint64_t>() - before[name].get<uint64_t>();
   };
-  if (way >= Way::kTc) score.kernel_share = ratio(growth("kernel_packets"), growth("player_packets"));
+  if (way >= Way::kTc) {
+    score.kernel_share = ratio(growth("kernel_packets"), growth("player_packets"));
+    score.process_cores = trials.cores_used_at(score.pps, [&] { return cluster.cpu_s(0); });
+  }
   if (off_lane) score.pps_in_time = trials.highest_pps_in_time();
   return score;
 }

@@ -184,6 +184,13 @@ double Trials::highest_pps(double first_pps, const std::function<void()>& recove
   });
 }
 
+double Trials::cores_used_at(double pps, const std::function<double()>& cpu_s) {
+  const double before = cpu_s();
+  const Time start = clock_now();
+  run_at(pps);
+  return ratio(cpu_s() - before, in_seconds(clock_now() - start));
+}
+
 double Trials::highest_pps_in_time() {
   constexpr int kSteps = 15;
   double pps = best_pps_;

@@ -35,6 +35,8 @@ class Trials {
   void keep_flows_open();
   // Packets a second, with under 0.1% lost. `recover` is called after each trial that overloads.
   double highest_pps(double first_pps, const std::function<void()>& recover = [] {});
+  // One more trial. Returns the cores that a process used meanwhile, by its count of CPU seconds.
+  double cores_used_at(double pps, const std::function<double()>& cpu_s);
   // Of the best trial.
   double packets_per_datagram() const { return packets_per_datagram_; }
   Duration longest_wait() const { return longest_wait_; }

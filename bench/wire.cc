@@ -87,13 +87,15 @@ Figures run_wire(const WireOptions& options) {
     figures[contestant.name] = static_cast<uint64_t>(median.pps);
     if (median.packets_per_datagram > 1) bundles[contestant.name] = median.packets_per_datagram;
     if (median.longest_wait_ms) waits[contestant.name] = *median.longest_wait_ms;
-    if (median.kernel_share) shares[contestant.name] = *median.kernel_share;
+    if (median.kernel_share)
+      shares[contestant.name] = {{"kernel_share", *median.kernel_share},
+                                 {"process_cores", median.process_cores}};
     if (median.pps_in_time)
       figures[contestant.name + "_in_2_ms"] = static_cast<uint64_t>(*median.pps_in_time);
   }
   figures["packets_per_datagram"] = bundles;
   figures["longest_wait_ms"] = waits;
-  figures["kernel_share"] = shares;
+  figures["in_kernel"] = shares;
   return figures;
 }
 
