@@ -105,6 +105,9 @@ void LentRoutes::review(Peer& peer, Host& host) {
   LentHost& lent = memory_.hosts[LentHost::place_of(host.tag)];
   const bool is_direct = node_.peers.alive(peer) && &node_.post.paths().next_hop(peer, {}) == &peer;
   if (const uint32_t tag = is_direct ? host.tag : 0; lent.tag != tag) store_once(lent.tag, tag);
+  // The post tries few broken paths a second, and after a burst of loss this thread would carry all the
+  // others.
+  if (!is_direct && node_.post.paths().broken(peer)) lent.note_port({.round = lent.round});
   check_ports(peer, host, lent);
 }
 
