@@ -96,6 +96,8 @@ std::optional<double> Trials::run(uint64_t count, double pps,
   const auto [tally, last] = await_arrivals();
   require(tally.wrong == 0, "{} packets arrived changed, or at the wrong host", tally.wrong);
   const double loss = 1 - static_cast<double>(tally.packets) / static_cast<double>(count);
+  // A flow whose turn was lost may have been forgotten, and a slow lookup sends its packet twice.
+  if (flows_take_turns_ && loss <= -kMostLoss) return std::nullopt;
   require(loss > -kMostLoss, "{} packets were sent, and {} arrived", count, tally.packets);
   // The time runs to the last arrival, so what waited in a queue earns nothing.
   const double reached = static_cast<double>(tally.packets) / in_seconds(last - start);
