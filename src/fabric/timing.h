@@ -1,4 +1,4 @@
-// Every duration that a promise rests on. The first three groups are given, and the rest follow from them.
+// Every duration that a promise rests on. The first three groups are given, and most others follow from them.
 // Paces and other tuning values live beside their users.
 #pragma once
 
@@ -16,6 +16,7 @@ constexpr Duration kAnswerDue = 2s;      // From a fault to the reset, and from 
 constexpr Duration kLinger = 15s;                // A packet reaches an ingress within this.
 constexpr Duration kSpan = 140s;                 // Every copy of a SYN does, within this of the first.
 constexpr Duration kClientRetriesAfter = 1s;     // Its SYN, or its UDP greeting.
+constexpr Duration kHandshakeOverAfter = 3s;     // From its last SYN.
 constexpr Duration kClientAnswersEvery = 500ms;  // It ignores more probes than that.
 constexpr Duration kRouterTakes = 1s;            // To follow a change in a forwarder's route.
 constexpr Duration kLongestTrip = 175ms;         // One way, between two sites. A longer one costs only time.
@@ -25,9 +26,10 @@ constexpr Duration kBeat = 50ms;
 constexpr Duration kFloorLag = 2s;  // How old a ballot may be at the gate.
 constexpr Duration kMargin = 5s;    // Covers a packet's whole time in the fabric.
 constexpr Duration kUdpIdle = 300s;
-constexpr Duration kFenceAfter = 90s;    // A host that is out of touch this long stops for good...
-constexpr Duration kRetireAfter = 120s;  // ...well before it is retired for silence.
-static_assert(kFenceAfter < kRetireAfter);
+constexpr Duration kFenceAfter = 90s;        // A host that is out of touch this long stops for good...
+constexpr Duration kRetireAfter = 120s;      // ...well before it is retired for silence.
+constexpr Duration kReportVouchesFor = 10s;  // An older one does not show that a site is in touch.
+static_assert(kFenceAfter + kReportVouchesFor < kRetireAfter);
 
 // Liveness, counted in silence.
 constexpr Duration kSuspectAfter = 4 * kBeat;
@@ -36,6 +38,12 @@ constexpr Duration kFailureKnownWithin = kSuspectAfter + kLongestTrip + 5 * kBea
 constexpr Duration kDeadAfter = kOutageAllowed + 3 * kBeat;
 // The silence reaches the monitors, their reports reach each other, and the reset reaches the client.
 static_assert(kDeadAfter + 3 * kLongestTrip + 2 * kBeat <= kAnswerDue);
+// A node's own word overrules a verdict for so long. The monitors count from its last beat, which left up to
+// a beat before that word.
+constexpr Duration kOverrulesVerdictFor = kDeadAfter - 2 * kBeat;
+constexpr Duration kTimeToBeHeard = 2 * kSuspectAfter;  // After the listener's own pause.
+constexpr Duration kMonitorWarmUp = 400ms;  // A new monitor sends no views until it has heard the far sites.
+static_assert(2 * kLongestTrip + kBeat <= kMonitorWarmUp);
 
 // The kernel passes packets for so long after its node's last turn. Replies stop before a verdict's resets
 // leave.
@@ -46,10 +54,27 @@ static_assert(kKernelLease < kDeadAfter && kKernelLease < kMargin);
 // later than this sends its players elsewhere.
 constexpr Duration kLongestVoteDelay = kOutageAllowed / 4;
 
+// A nudge buys one resend, and the next cannot follow for 200 ms or more. So the first waits for as long as
+// the promised second allows: an earlier one would spend the resend inside the gap.
+constexpr Duration kFirstNudge = 780ms;
+// The promised second, less two round trips of a client that is 50 ms from its site.
+constexpr Duration kTimeToRecover = 900ms;
+// After a shorter gap, TCP's first or second resend is in time by itself.
+constexpr Duration kHarmlessGap = 330ms;
+static_assert(kHarmlessGap < kFirstNudge && kFirstNudge < kTimeToRecover && kTimeToRecover < kOutageAllowed);
+
 // Liveness, counted from the suspicion.
+constexpr Duration kDoubtFollowsWithin = 400ms;  // Of a site's silence, unless the trouble is our own.
+// A verdict implies this much. It is longer than any stall that must cost nothing, so the brake begins then.
+constexpr Duration kTroubleAtVerdict = kDeadAfter - kSuspectAfter;
 constexpr Duration kBypassedWithin = 2 * kSuspectAfter;          // A cut link.
 constexpr Duration kDoubtIsDeathAfter = kDeadAfter + 3 * kBeat;  // Even if the monitors restart.
 constexpr Duration kUnseatAfter = kAnswerDue;
+// Of the listener's own pause, this much is not counted as silence. Two short stalls may have followed each
+// other, so they get as long as a client that is cut off.
+constexpr Duration kPauseSlack = kSuspectAfter + kDoubtIsDeathAfter - kDeadAfter;
+constexpr Duration kReacquaintance = 600ms;  // From a site's return: the longest round trip, and some beats.
+static_assert(2 * kLongestTrip + 2 * kBeat <= kReacquaintance);
 // The rest of the router's gap, and the client's second.
 constexpr Duration kResendsFollowFor = kRouterTakes - kSuspectAfter - kBeat + kClientRetriesAfter;
 static_assert(kSuspectAfter + kDoubtIsDeathAfter + 2 * kLongestTrip + 2 * kBeat <= kAnswerDue);
@@ -83,6 +108,8 @@ constexpr Duration kHomesLagAfter = kRefuseFlowAfter / 2;  // Beyond their usual
 constexpr Duration kClientRetriesWithin = kClientRetriesAfter + 4 * kBeat;
 constexpr Duration kLastRoundAfter = kClientRetriesWithin;
 constexpr Duration kLongestBar = kClientRetriesAfter;
+constexpr Duration kStartupBarLasts = 2 * kLongestTrip + kBeat;  // A startup forwarder has measured no link.
+static_assert(kStartupBarLasts <= kLongestBar);
 static_assert(kLastRoundAfter + 4 * kLongestTrip < kAnswerDue);
 
 // Probes for a dead host's silent clients, from its suspicion.
@@ -96,6 +123,8 @@ constexpr Duration kBetweenProbes = kClientAnswersEvery + 10ms;
 constexpr Duration kProbeAgainAfter = kBetweenProbes / 3;  // Another node's probe may have had the answer.
 constexpr Duration kSteadyGap = 5 * kBeat;                 // A client with longer ones is sparse.
 constexpr Duration kPacketShowsFor = kClientAnswersEvery;
+// For a client that the router has taken across the cut since it was last heard.
+constexpr Duration kBrakeAfterUnanswered = 500ms;
 // The router brings back within this a client that it took across while a site on its own side stalled.
 constexpr Duration kNewcomersStay = kDeadAfter + 2 * kBeat;
 static_assert(kNewcomersStay + 3 * kLongestTrip + 3 * kBeat <= kAnswerDue);

@@ -32,8 +32,6 @@ constexpr Duration patience_for(Duration round_trip) { return round_trip + round
 
 class Clocks {
  public:
-  static constexpr Duration kTimeToBeHeard = 2 * kSuspectAfter;  // After a pause.
-
   explicit Clocks(Time now) : now_(now), ballot_offset_ms_(to_ms(kFirstBallot) - now_ms()) {}
 
   void advance(Time now) {
@@ -81,8 +79,6 @@ class Clocks {
   static constexpr Duration kLongestStep = kBeat + 10ms;
   static constexpr Duration kStarvedIfLate = 20ms;  // On average. A node that is only busy stays under half.
   static constexpr int kStarvedSlowdown = 8;
-  // Two short stalls may have followed each other, so they get as long as a client that is cut off.
-  static constexpr Duration kPauseSlack = kSuspectAfter + kDoubtIsDeathAfter - kDeadAfter;
 
   struct Pause {
     Time ended{};  // On the awake clock.

@@ -6,10 +6,6 @@ namespace ff {
 namespace {
 
 constexpr Duration kUnmeasuredRoundTrip = 100ms;
-constexpr Duration kReacquaintance = 600ms;      // The longest round trip, and some beats.
-constexpr Duration kDoubtFollowsWithin = 400ms;  // Of a site's silence, unless the trouble is our own.
-// At least, also for a process that has started meanwhile.
-constexpr Duration kTroubleAtVerdict = kDeadAfter - kSuspectAfter;
 
 bool same_members(const SiteMembers& a, const SiteMembers& b) {
   return a.forwarders == b.forwarders && a.hosts == b.hosts && a.seating == b.seating;

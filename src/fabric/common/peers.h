@@ -135,7 +135,7 @@ class Peers {
     const Duration silence = clocks_.silence_since(peer.heard_at);
     if (silence < kSuspectAfter) return Health::kAlive;
     const Duration overrules_for =
-        clocks_.may_have_waited(peer.heard_at) ? Clocks::kTimeToBeHeard : kOverrulesVerdictFor;
+        clocks_.may_have_waited(peer.heard_at) ? kTimeToBeHeard : kOverrulesVerdictFor;
     return silence < overrules_for ? Health::kSuspect : peer.verdict;
   }
   // A node that we have not heard of yet is taken to be alive.
@@ -156,9 +156,6 @@ class Peers {
   void carry(Archive& archive);
 
  private:
-  // The monitors count from a node's last beat, which left up to a beat before its last word to us.
-  static constexpr Duration kOverrulesVerdictFor = kDeadAfter - 2 * kBeat;
-
   static Health health_of(Contact contact) {
     if (contact <= Contact::kRelayed) return Health::kAlive;
     return contact == Contact::kDead ? Health::kDead : Health::kSuspect;

@@ -1,14 +1,6 @@
 #include "fabric/gate/brake.h"
 
 namespace ff {
-namespace {
-
-// Longer than any stall that must cost nothing, and soon enough for the first RST to count.
-constexpr Duration kLongCut = kDeadAfter - kSuspectAfter;
-// For a client that the router has taken across the cut since it was last heard.
-constexpr Duration kLongestAnswer = 500ms;
-
-}  // namespace
 
 bool Brake::is_unanswered(const Hold& hold, const Packet& reply) {
   if (!hold.open() || reply.kind != PacketKind::kTcp || reply.has(tcp::kSyn | tcp::kRst)) return false;
@@ -17,13 +9,13 @@ bool Brake::is_unanswered(const Hold& hold, const Packet& reply) {
   const Wait& wait =
       waits_.try_emplace(hold.id, Wait{now, hold.server_acked != hold.server_next}).first->second;
   const bool way_is_cut = cut_off_.has(hold.via_site) && !node_.peers.alive(hold.via);
-  return (wait.began_earlier && way_is_cut) || now - wait.since >= kLongestAnswer;
+  return (wait.began_earlier && way_is_cut) || now - wait.since >= kBrakeAfterUnanswered;
 }
 
 void Brake::tick() {
   for (SiteId site = 0; site < node_.settings.sites; ++site) {
     cut_off_.set(site, node_.peers.site_health(site) == Health::kSuspect &&
-                           node_.peers.site_trouble(site) >= kLongCut);
+                           node_.peers.site_trouble(site) >= kTroubleAtVerdict);
   }
   if (cut_off_.empty() && !waits_.empty()) waits_ = {};
 }

@@ -3,11 +3,6 @@
 namespace ff {
 namespace {
 
-// A nudge buys one resend, and the next cannot follow for 200 ms or more. So the first waits for as long as
-// the promised second allows: an earlier one would spend the resend inside the gap.
-constexpr Duration kFirstNudge = 780ms;
-// The promised second, less two round trips of a client that is 50 ms from its site.
-constexpr Duration kTimeToRecover = 900ms;
 constexpr Duration kLongestLead = 100ms;
 constexpr Duration kBusyInterval = 250ms;
 constexpr uint8_t kBusyRounds = 4;
@@ -22,8 +17,6 @@ constexpr uint8_t kWatchesPerProbe = 51;  // A client answers one probe in 500 m
 constexpr size_t kMostWatched = 2048;
 
 constexpr Seconds kBusyWithin{3};
-// After a shorter gap, TCP's first or second resend is in time by itself.
-constexpr Duration kHarmlessGap = 330ms;
 // A restart loses a resend once it is as long as TCP's least timeout. Its length is known to within a beat.
 constexpr Duration kHarmlessRestart = 200ms - kBeat / 2;
 // On average a node's last beat leaves half a beat before its end.

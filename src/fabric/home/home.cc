@@ -6,7 +6,6 @@ namespace ff {
 namespace {
 
 constexpr Duration kBetweenStamps = 250ms;
-constexpr Duration kHandshakeOverAfter = 3s;
 constexpr size_t kMostReserved = 16384;
 constexpr size_t kMostEarly = 4096;
 

@@ -7,11 +7,8 @@
 namespace ff {
 namespace {
 
-constexpr Duration kWarmUp = 400ms;
 constexpr Duration kReadsBacklogWithin = 10ms;  // After a pause. Until then it would vouch for everybody.
 constexpr Duration kLongestRoundTrip = 2s;
-constexpr Duration kReportVouchesFor = 10s;
-static_assert(kFenceAfter + kReportVouchesFor < kRetireAfter);
 // A site's first forwarders may be gone, and the monitors in their place not know us. So while a site has too
 // few, reports try this many in turn.
 constexpr size_t kCandidates = 12;
@@ -21,7 +18,7 @@ constexpr size_t kCandidates = 12;
 Contact Monitor::Listened::contact(const Clocks& clocks) const {
   const Duration silence = clocks.silence_since(silent_since());
   // Newer beats may not have fitted the socket, so the wait counts only once the node has had time to speak.
-  if (silence >= Clocks::kTimeToBeHeard && silence + waited >= kDeadAfter) return Contact::kDead;
+  if (silence >= kTimeToBeHeard && silence + waited >= kDeadAfter) return Contact::kDead;
   if (!heard_at) return Contact::kUnheard;
   return silence >= kSuspectAfter ? Contact::kSuspect : Contact::kDirect;
 }
@@ -266,9 +263,9 @@ void Monitor::show_bypass_to_orphans() {
 // A monitor that has only just begun would make the far sites look suspect.
 bool Monitor::warm() const {
   const Duration age = node_.clocks.awake() - started_at_;
-  return age >= kWarmUp || (age > kBeat && std::ranges::all_of(report_.sites, [](Contact contact) {
-                              return contact <= Contact::kRelayed;
-                            }));
+  return age >= kMonitorWarmUp || (age > kBeat && std::ranges::all_of(report_.sites, [](Contact contact) {
+                                     return contact <= Contact::kRelayed;
+                                   }));
 }
 
 }  // namespace ff

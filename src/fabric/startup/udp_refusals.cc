@@ -3,7 +3,6 @@
 namespace ff {
 namespace {
 
-constexpr Duration kBarLasts = 2 * kLongestTrip + kBeat;
 constexpr Duration kBetweenAsks = 100ms;
 
 }  // namespace
@@ -24,7 +23,7 @@ void UdpRefusals::pursue(const Packet& packet, Time received) {
 
 void UdpRefusals::begin(Search& search) {
   const Membership& membership = *node_.peers.membership();
-  search.barred_until = node_.now() + kBarLasts;
+  search.barred_until = node_.now() + kStartupBarLasts;
   search.question = ++last_id_;
   search.revision = membership.revision;
   search.awaited.clear();
