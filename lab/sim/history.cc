@@ -19,7 +19,7 @@ void Connection::note_delivery(Direction direction, size_t index, Time now) {
 }
 
 std::string Connection::name() const {
-  return fmt::format("c{} ({} {})", number, flow.is_tcp() ? "tcp" : "udp", flow.client.to_string());
+  return fmt::format("c{} ({} {})", number, protocol_name(flow.protocol), flow.client.to_string());
 }
 
 Connection& History::add(Connection connection) {

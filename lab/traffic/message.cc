@@ -203,7 +203,7 @@ Bytes encode(const Message& message, Direction direction, MutableBytes out) {
 [[gnu::flatten]] std::optional<Message> decode(Bytes bytes, Direction direction, Time now) {
   const Packet packet = parse_packet(bytes, direction);
   std::optional<Message> message;
-  if (packet.kind > PacketKind::kIcmpError || !is_emulated(packet.flow)) return message;
+  if (!packet.has_tuple() || !is_emulated(packet.flow)) return message;
   const Flow& flow = packet.flow;
   message.emplace();
   message->tuple = {.address = flow.client.address.low32(),

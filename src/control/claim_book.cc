@@ -23,11 +23,6 @@ void require(bool holds, const std::string& problem) {
   if (!holds) throw InputError(problem);
 }
 
-bool has_port(const Service& service, uint16_t port) {
-  return std::ranges::any_of(service.ports,
-                             [&](PortRange range) { return range.first <= port && port <= range.last; });
-}
-
 }  // namespace
 
 void ClaimBook::Entry::renew() {

@@ -1,7 +1,5 @@
 #include "fabric/agent.h"
 
-#include <atomic>
-
 #include "fabric/common/epochs.h"
 #include "fabric/gate/backstop.h"
 #include "fabric/gate/gate.h"
@@ -190,7 +188,7 @@ void Agent::on_membership(std::shared_ptr<const Membership> membership, Time now
       const auto shard = static_cast<ShardId>(index);
       table.minimum(shard) = std::max(table.minimum(shard), epoch_of(seats_of(*membership, shard)));
     }
-    std::atomic_signal_fence(std::memory_order_seq_cst);
+    order_stores();
     table.header().minimums_read = true;
     parts_->member.hurry();
   }

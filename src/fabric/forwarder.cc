@@ -82,9 +82,7 @@ struct Forwarder::Parts {
   void on(Peer& from, const msg::Rejected& rejected) { ingress.openings().on_rejected(from, rejected); }
   void on(Peer& /*from*/, const msg::Fragment& fragment) { ingress.on_fragment(fragment); }
   void on(Peer& /*from*/, const msg::Passed& passed) {
-    const Ballot now = node.clocks.ballot();
-    const Ballot received = std::clamp(passed.received, now - kDeadline, now);
-    const std::chrono::milliseconds age{static_cast<uint64_t>(now) - static_cast<uint64_t>(received)};
+    const Duration age = std::min(time_between(passed.received, node.clocks.ballot()), kDeadline);
     ingress.on_packets({&passed.packet, 1}, node.now() - age);
   }
   void on(Peer& from, const msg::Proposed& proposed) { ingress.openings().on_proposed(from, proposed); }

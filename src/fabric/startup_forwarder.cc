@@ -69,7 +69,7 @@ struct StartupForwarder::Speaker {
     if (node.now() - received >= kDeadline) return false;
     const Packet packet = parse_packet(bytes, Direction::kToServer);
     const Key key = node.hasher.key(packet.flow);
-    const bool may_be_open = packet.kind <= PacketKind::kIcmpError && !packet.is_syn();
+    const bool may_be_open = packet.has_tuple() && !packet.is_syn();
     // A SYN that came too late there would go unanswered.
     const bool may_pass = !packet.is_syn() || node.now() - received < kDeadline / 2;
     if (refusals.has_answered(packet.flow, received) ||

@@ -12,13 +12,16 @@ bool contains(const std::vector<T>& list, const T& wanted) {
 }
 
 bool serves(const Service& service, const Flow& flow) {
-  const uint16_t port = flow.service.port;
   return contains(service.addresses, flow.service.address) && contains(service.protocols, flow.protocol) &&
-         std::ranges::any_of(service.ports,
-                             [&](PortRange range) { return range.first <= port && port <= range.last; });
+         has_port(service, flow.service.port);
 }
 
 }  // namespace
+
+bool has_port(const Service& service, uint16_t port) {
+  return std::ranges::any_of(service.ports,
+                             [&](PortRange range) { return range.first <= port && port <= range.last; });
+}
 
 std::optional<ServiceId> find_service(const std::vector<Service>& services, const Flow& flow) {
   for (size_t id = 0; id < services.size(); ++id) {
@@ -40,12 +43,6 @@ std::vector<IpAddress> addresses_of(const std::vector<Service>& services) {
     }
   }
   return addresses;
-}
-
-bool serves_v6(const std::vector<Service>& services) {
-  return !std::ranges::all_of(services, [](const Service& service) {
-    return std::ranges::all_of(service.addresses, &IpAddress::is_v4);
-  });
 }
 
 }  // namespace ff

@@ -37,10 +37,10 @@ struct Service {
   bool operator==(const Service&) const = default;
 };
 
+bool has_port(const Service& service, uint16_t port);
 std::optional<ServiceId> find_service(const std::vector<Service>& services, const Flow& flow);
 bool is_service_address(const std::vector<Service>& services, const IpAddress& address);
 // Each once.
 std::vector<IpAddress> addresses_of(const std::vector<Service>& services);
-bool serves_v6(const std::vector<Service>& services);
 
 }  // namespace ff

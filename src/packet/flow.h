@@ -7,6 +7,8 @@ namespace ff {
 
 enum class Protocol : uint8_t { kTcp = 6, kUdp = 17 };
 
+constexpr const char* protocol_name(Protocol protocol) { return protocol == Protocol::kTcp ? "tcp" : "udp"; }
+
 struct Flow {
   Endpoint client;
   Endpoint service;  // The anycast address and port.

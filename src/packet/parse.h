@@ -40,6 +40,7 @@ struct Packet {
   uint32_t fragment_id = 0;
 
   bool has(uint8_t flag) const { return (flags & flag) != 0; }
+  bool has_tuple() const { return kind <= PacketKind::kIcmpError; }
   // A SYN that asks for a connection.
   bool is_syn() const { return (flags & (tcp::kSyn | tcp::kAck | tcp::kRst)) == tcp::kSyn; }
   bool is_port_unreachable() const {

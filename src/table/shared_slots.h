@@ -34,6 +34,9 @@ void store_once(T& shared, T value) {
   *static_cast<volatile T*>(&shared) = value;
 }
 
+// What was stored before this is in memory before anything stored after it, should the process be killed.
+inline void order_stores() { __atomic_signal_fence(__ATOMIC_SEQ_CST); }
+
 // No load passes it. BPF has no fence but an atomic operation.
 inline void order_loads() {
 #ifdef __x86_64__

@@ -61,7 +61,7 @@ nlohmann::json endings_json(const std::vector<Ending>& endings, const HostNames&
   for (const Ending& ending : endings) {
     const auto [family, cause] = name_of(ending);
     rows.push_back({{"age_ms", (now - ending.at) / 1ms},
-                    {"protocol", ending.flow.is_tcp() ? "tcp" : "udp"},
+                    {"protocol", protocol_name(ending.flow.protocol)},
                     {"client", ending.flow.client.to_string()},
                     {"service", ending.flow.service.to_string()},
                     {"ending", family.substr(0, family.find('_'))},

@@ -11,8 +11,6 @@ using nlohmann::json;
 
 constexpr size_t kMaxPossibleFlows = 256;
 
-const char* protocol_name(const Flow& flow) { return flow.is_tcp() ? "tcp" : "udp"; }
-
 void add_flows(const Service& offered, Flow flow, std::vector<Flow>& flows) {
   for (const IpAddress& address : offered.addresses) {
     if (address.is_v4() != flow.is_v4()) continue;
@@ -37,7 +35,7 @@ std::vector<json> ask(AdminClient& admins, const std::vector<const Node*>& nodes
     return node != nullptr && node->admin && !node->status.is_null();
   };
   const std::string target = fmt::format("/flow?client={}&service={}&protocol={}", flow.client.to_string(),
-                                         flow.service.to_string(), protocol_name(flow));
+                                         flow.service.to_string(), protocol_name(flow.protocol));
   std::vector<AdminClient::Question> questions;
   for (const Node* node : nodes) {
     if (in_reach(node)) questions.push_back({*node->admin, target});
@@ -117,7 +115,7 @@ std::optional<json> find_flow(const Survey& survey, AdminClient& admins, const F
   const NodeId host = likeliest_host(answers);
   if (host == NodeId::kNone) return std::nullopt;
   const json held = ask(admins, std::vector{host_with(survey, host)}, flow).front();
-  json report{{"protocol", protocol_name(flow)},
+  json report{{"protocol", protocol_name(flow.protocol)},
               {"client", flow.client.to_string()},
               {"service", flow.service.to_string()},
               {"shard", shard},

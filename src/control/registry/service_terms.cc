@@ -34,8 +34,7 @@ ServiceTerms terms_of(const Service& service) {
   std::set<std::string> addresses;
   for (const IpAddress& address : service.addresses) addresses.insert(address.to_string());
   std::set<std::string> protocols;
-  for (const Protocol protocol : service.protocols)
-    protocols.insert(protocol == Protocol::kTcp ? "tcp" : "udp");
+  for (const Protocol protocol : service.protocols) protocols.insert(protocol_name(protocol));
   ServiceTerms terms{{"addresses", listed(addresses)},
                      {"protocols", listed(protocols)},
                      {"ports", ports_text(service.ports)}};

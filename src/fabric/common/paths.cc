@@ -33,9 +33,7 @@ Peer* Paths::detour(const Peer& to, const Journey& journey) const {
   if (membership == nullptr) return nullptr;
   absl::InlinedVector<SiteId, kMaxSites + 2> sites{to.info.site, self_.site};
   if (peers_.find(self_.id)->is_host) std::swap(sites[0], sites[1]);
-  for (SiteId site = 0; site < membership->sites.size(); ++site) sites.push_back(site);
-  std::stable_sort(sites.begin() + 2, sites.end(),
-                   [&](SiteId a, SiteId b) { return peers_.site(a).round_trip < peers_.site(b).round_trip; });
+  std::ranges::copy(peers_.sites_nearest_first(), std::back_inserter(sites));
 
   const size_t first = static_cast<size_t>(self_.id) + static_cast<size_t>(to.info.id);
   for (const SiteId site : sites) {

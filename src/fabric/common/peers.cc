@@ -2,6 +2,8 @@
 
 #include <absl/container/flat_hash_set.h>
 
+#include <numeric>
+
 namespace ff {
 namespace {
 
@@ -243,6 +245,14 @@ NodeId Peers::listed_relay(SiteId site) const {
     if (watched && alive(id)) return id;
   }
   return NodeId::kNone;
+}
+
+absl::InlinedVector<SiteId, kMaxSites> Peers::sites_nearest_first() const {
+  absl::InlinedVector<SiteId, kMaxSites> sites(settings_.sites);
+  std::iota(sites.begin(), sites.end(), 0);
+  std::ranges::sort(
+      sites, {}, [&](SiteId site) { return std::tuple(site != self_.site, sites_[site].round_trip, site); });
+  return sites;
 }
 
 size_t Peers::sites_alive() const {

@@ -125,6 +125,8 @@ class Peers {
   // It hears no other node of its own site, nor a quorum of sites, so the others may take it for dead.
   bool alone() const;
   Duration round_trip(const Peer& peer) const { return sites_[peer.info.site].round_trip; }
+  // Our own comes first.
+  absl::InlinedVector<SiteId, kMaxSites> sites_nearest_first() const;
   // How long the nearest quorum takes to answer, and the farthest live site.
   Duration quorum_round_trip() const { return quorum_round_trip_; }
   Duration longest_round_trip() const { return longest_round_trip_; }

@@ -177,8 +177,7 @@ Hold* Gate::begin_hold(const Key& key, uint32_t isn) {
 void Gate::on_data(Peer& from, const msg::Data& data) {
   const ComingPackets::Coming& coming = coming_.take(data.packet, Direction::kToServer);
   const Packet& packet = coming.packet;
-  if (packet.kind > PacketKind::kIcmpError || packet.is_syn())
-    return node_.counters.add(Counter::kDropMalformed);
+  if (!packet.has_tuple() || packet.is_syn()) return node_.counters.add(Counter::kDropMalformed);
   Hold* hold = refreshed(coming_.hold_of(coming));
   const auto not_mine = [&] {
     node_.post.send(from, msg::NotMine{packet.flow, data.hold, numbers_of(packet)});
@@ -295,7 +294,7 @@ void Gate::on_server_packet(MutableBytes bytes) {
   const ComingPackets::Coming& coming = coming_.take(bytes, Direction::kToClient);
   const Packet& packet = coming.packet;
   if (packet.kind >= PacketKind::kTruncated) return node_.counters.add(Counter::kDropMalformed);
-  Hold* hold = packet.kind <= PacketKind::kIcmpError ? coming_.hold_of(coming) : nullptr;
+  Hold* hold = packet.has_tuple() ? coming_.hold_of(coming) : nullptr;
   if (hold != nullptr) lent_.take_back(*hold);
   if (hold != nullptr && brake_.holds_back(*hold, packet)) return node_.counters.add(Counter::kDropCutOff);
   if (hold != nullptr) follow_server(*hold, packet);

@@ -2,7 +2,6 @@
 
 #include <fmt/format.h>
 
-#include <atomic>
 #include <stdexcept>
 
 namespace ff {
@@ -23,9 +22,6 @@ size_t marks_offset(const Settings& settings) {
 
 // One for each seat, which is four times as many as a fabric can have forwarders.
 size_t mark_count(const Settings& settings) { return settings.sites * settings.shards; }
-
-// What was stored before this is in the table before anything stored after it.
-void order_stores() { std::atomic_signal_fence(std::memory_order_seq_cst); }
 
 void require_intact(bool intact) {
   if (!intact) throw std::runtime_error("the agent's table is damaged");

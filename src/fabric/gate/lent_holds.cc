@@ -1,7 +1,5 @@
 #include "fabric/gate/lent_holds.h"
 
-#include <atomic>
-
 namespace ff {
 namespace {
 
@@ -47,7 +45,7 @@ void LentHolds::fetch(Hold& hold, bool takes_back) const {
     if (takes_back) SharedSlots<LentHold>::remove(*lent);
     adopt(hold, *lent);
   }
-  std::atomic_signal_fence(std::memory_order_seq_cst);
+  order_stores();
   hold.lent = lent != nullptr && !takes_back;
 }
 
@@ -71,7 +69,7 @@ void LentHolds::lend_or_take_back(Hold& hold) const {
   take_back(hold);
   const uint32_t heard_at = SlotTime::of(Time{hold.heard_at - 1s});
   hold.lent = true;  // First, in case this process is killed.
-  std::atomic_signal_fence(std::memory_order_seq_cst);
+  order_stores();
   hold.lent = slots_.add({.head = {.heard_at = heard_at, .key = key},
                           .token = token,
                           .replied_at = heard_at,

@@ -2,10 +2,10 @@
 // has no replay windows, and takes everything below these marks as seen.
 #pragma once
 
-#include <atomic>
 #include <span>
 
 #include "fabric/common/peers.h"
+#include "table/shared_slots.h"
 
 namespace ff {
 
@@ -38,7 +38,7 @@ class ReplayMarks {
     if (record == records_.end()) return nullptr;
     by_sender_.erase(record->sender);
     record->next = {};
-    std::atomic_signal_fence(std::memory_order_seq_cst);
+    order_stores();
     record->sender = sender;
     return by_sender_[sender] = &*record;
   }

@@ -1,7 +1,5 @@
 #include "fabric/home/host_choice.h"
 
-#include <numeric>
-
 #include "fabric/common/affinity.h"
 #include "membership/steering.h"
 
@@ -11,12 +9,7 @@ namespace {
 using Usable = absl::FunctionRef<bool(NodeId)>;
 
 NodeId pick_nearest(const Node& node, ServiceId service, uint64_t hash, Usable usable, Lane lane) {
-  absl::InlinedVector<SiteId, kMaxSites> sites(node.settings.sites);
-  std::iota(sites.begin(), sites.end(), 0);
-  std::ranges::sort(sites, {}, [&](SiteId site) {
-    return std::pair(site != node.self.site, node.peers.site(site).round_trip);
-  });
-  for (const SiteId site : sites) {
+  for (const SiteId site : node.peers.sites_nearest_first()) {
     const NodeId host = node.peers.membership()->steering->pick_in(site, service, hash, usable, lane);
     if (host != NodeId::kNone) return host;
   }

@@ -1,7 +1,5 @@
 #include "fabric/home/transfers.h"
 
-#include <numeric>
-
 #include "fabric/invariant.h"
 
 namespace ff {
@@ -163,10 +161,8 @@ Time Transfers::tick() {
   if (node_.now() < rest_until_) return rest_until_;
   if (!timer_.due(node_.now())) return timer_.next();
   drop_handed_over();
-  std::vector<SiteId> others(node_.settings.sites);
-  std::iota(others.begin(), others.end(), 0);
-  std::erase(others, node_.self.site);
-  std::ranges::stable_sort(others, {}, [&](SiteId site) { return node_.peers.site(site).round_trip; });
+  const auto sites = node_.peers.sites_nearest_first();
+  const auto others = std::span(sites).subspan(1);
 
   const bool news = std::exchange(changes_seen_, node_.peers.changes()) != node_.peers.changes();
   for (uint32_t index = 0; index < transfers_.size(); ++index) {

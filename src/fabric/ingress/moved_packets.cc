@@ -28,7 +28,7 @@ Peer* forwarder_near(const Node& node, const Seats& seats, ShardId shard, const 
 
 void MovedPackets::on_moved(Peer& from, msg::Moved moved) {
   const Packet packet = parse_packet(moved.packet, Direction::kToServer);
-  if (packet.kind > PacketKind::kIcmpError) return node_.counters.add(Counter::kDropMalformed);
+  if (!packet.has_tuple()) return node_.counters.add(Counter::kDropMalformed);
   node_.ask_about(moved.ingress, from);
   const bool went_to_every_site = moved.host == NodeId::kNone && from.info.site != node_.self.site;
   // An ingress that has just started may have yet to hear the fabric's clock, so it has the last word on age.

@@ -15,6 +15,8 @@ struct [[gnu::packed]] CachedRoute {
   HoldId hold;
   uint16_t used_at;  // In the cache's own ticks.
   Share share;       // In which the flow has a place, until it is confirmed.
+
+  Route route() const { return {host, hold}; }
 };
 
 class RouteCache {
@@ -44,7 +46,7 @@ class RouteCache {
   void put(const Key& key, Route route) {
     ++changes_;
     CachedRoute* cached = table_.find(key);
-    if (cached == nullptr || Route{cached->host, cached->hold} != route) lent_.take_back(key.flow);
+    if (cached == nullptr || cached->route() != route) lent_.take_back(key.flow);
     if (cached != nullptr) {
       *cached = {route.host, route.hold, ticks(), cached->share};
     } else if (table_.size() < node_.settings.max_flows) {
@@ -55,7 +57,7 @@ class RouteCache {
   void erase(const Key& key, Route route) {
     ++changes_;
     lent_.take_back(key.flow);
-    table_.erase(key, [&](const CachedRoute& cached) { return Route{cached.host, cached.hold} == route; });
+    table_.erase(key, [&](const CachedRoute& cached) { return cached.route() == route; });
   }
 
   Time tick() {

@@ -17,7 +17,7 @@ std::vector<std::pair<Flow, Route>> FetchedRoutes::list() const {
     cache_.table().select(
         static_cast<ShardId>(shard), [](const CachedRoute&) { return true; },
         [&](const auto& flow, const CachedRoute& cached) {
-          listed.emplace_back(flow.unpack(), Route{cached.host, cached.hold});
+          listed.emplace_back(flow.unpack(), cached.route());
         });
   }
   return listed;
@@ -39,7 +39,7 @@ bool FetchedRoutes::tunnel(const Packet& packet, const Key& key) {
 
 bool FetchedRoutes::tell(Peer& asker, const Flow& flow) {
   const CachedRoute* route = cache_.find(node_.hasher.key(flow));
-  if (route != nullptr) node_.post.send(asker, msg::Found{flow, {route->host, route->hold}});
+  if (route != nullptr) node_.post.send(asker, msg::Found{flow, route->route()});
   return route != nullptr;
 }
 
