@@ -32,9 +32,9 @@ void ForwarderProcess::take_care() {
         world_.random().chance(world_.plan.clock_error_ppm > 0 ? 0.2 : 0) ? 1h : 0h;
     startup_ = std::make_unique<StartupForwarder>(
         new_settings(), self, ports, world_.now().time_since_epoch() + wall_clock_error, local_now());
-    has_glimpse_ = false;
+    has_early_membership_ = false;
   }
-  if (world_.etcd.readable() && !std::exchange(has_glimpse_, true))
+  if (world_.etcd.readable() && !std::exchange(has_early_membership_, true))
     startup_->on_membership(world_.etcd.view(node_.site), local_now());
 }
 

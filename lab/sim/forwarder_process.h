@@ -38,7 +38,7 @@ class ForwarderProcess final : public Process, private ForwarderPorts {
   uint16_t number_;
   int drains_ = 0;
   std::unique_ptr<StartupForwarder> startup_;
-  bool has_glimpse_ = false;
+  bool has_early_membership_ = false;
   std::unique_ptr<Forwarder> forwarder_;
 };
 

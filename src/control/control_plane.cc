@@ -205,7 +205,9 @@ std::optional<ControlPlane::Joined> ControlPlane::joined() const {
   return joined;
 }
 
-std::shared_ptr<const Membership> ControlPlane::take_glimpse() { return parts_->registry.take_glimpse(); }
+std::shared_ptr<const Membership> ControlPlane::take_early_membership() {
+  return parts_->registry.take_early_membership();
+}
 
 void ControlPlane::update(Forwarder& forwarder, Time now) {
   if (parts_->pass_news(forwarder, now))

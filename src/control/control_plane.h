@@ -29,7 +29,7 @@ class ControlPlane {
   // Nothing until the node has its id. Throws if the fabric refuses the node.
   std::optional<Joined> joined() const;
   // For a forwarder whose registration is slow: what some member of etcd last knew, once. Otherwise null.
-  std::shared_ptr<const Membership> take_glimpse();
+  std::shared_ptr<const Membership> take_early_membership();
 
   // Call once after making the state machine, and after every `wake`. It hands over what is new
   // (membership, drain state, cluster keys, backends) and answers the admin port's questions.

@@ -27,7 +27,7 @@ void give_up_on(Node& node, Bytes bytes) {
 struct StartupForwarder::Speaker {
   Speaker(Settings settings, const NodeInfo& self, Ports& ports, Time started)
       : node(std::move(settings), self, 0, ports, started), started_at(started) {
-    node.post.speak_as_caretaker();
+    node.post.speak_as_startup_forwarder();
   }
 
   void read(std::span<const Letter> letters) {

@@ -145,7 +145,7 @@ class StartupNode final : public PacketLoop::Interim, Ports {
   }
 
   Time tick(Time now) override {
-    if (auto glimpse = control_.take_glimpse()) startup_.on_membership(std::move(glimpse), now);
+    if (auto early = control_.take_early_membership()) startup_.on_membership(std::move(early), now);
     const Time next = startup_.tick(now);
     announcer_.announce(startup_.announcement(), now);
     return next;

@@ -60,9 +60,9 @@ TEST_F(ThreeMembersTest, AForwarderGetsAGlimpseFromAMemberWithNoLeader) {
   cluster.crash(2);
   ASSERT_TRUE(eventually([&] { return !watcher->view().trouble.empty(); }));
   Node starting(forwarder(1));
-  std::shared_ptr<const Membership> glimpse;
-  ASSERT_TRUE(eventually([&] { return (glimpse = starting->take_glimpse()) != nullptr; }));
-  EXPECT_THAT(hosts_of(*glimpse), ElementsAre(host));
+  std::shared_ptr<const Membership> early;
+  ASSERT_TRUE(eventually([&] { return (early = starting->take_early_membership()) != nullptr; }));
+  EXPECT_THAT(hosts_of(*early), ElementsAre(host));
   EXPECT_EQ(starting->view().membership, nullptr);
 }
 

@@ -12,7 +12,7 @@ namespace {
 constexpr Duration kFirstPatience = 16s;
 constexpr Duration kLongestPatience = 64s;
 constexpr Duration kRetryPause = 100ms;
-constexpr Duration kGlimpseAfter = 30ms;  // Most registrations need none.
+constexpr Duration kReadEarlyAfter = 30ms;  // Most registrations need none.
 constexpr Duration kRefusedPause = 2s;
 constexpr Duration kCheckInterval = 1s;
 constexpr unsigned kChecksBetweenReturns = 30;  // Then the nearest member gets another chance.
@@ -53,11 +53,11 @@ Registry::Registry(Config config, std::optional<NodeId> kept, std::function<void
   keeper_ = std::jthread([this] {
     Store store(config_, kFirstPatience, stop_.get_token());
     store.client().on_delay(std::bind_front(&Registry::note_trouble, this));
-    std::jthread glimpsing;
+    std::jthread early_reader;
     if (config_.role == Role::kForwarder && !kept_)
-      glimpsing = std::jthread(std::bind_front(&Registry::glimpse, this));
+      early_reader = std::jthread(std::bind_front(&Registry::read_early_membership, this));
     if (!persist(store.client(), [&] { join(store); })) return;
-    glimpsing.request_stop();
+    early_reader.request_stop();
     const std::jthread following([this] { persist(follower_->client(), [this] { follower_->run(); }); });
     persist(store.client(), [&] { keep(store); });
   });
@@ -165,9 +165,9 @@ void Registry::join(Store& store) {
 }
 
 // A registration waits for a leader and a quorum, but any member can say what it knew last.
-void Registry::glimpse(const std::stop_token& stop) {
+void Registry::read_early_membership(const std::stop_token& stop) {
   std::unique_lock lock(mutex_);
-  changed_.wait_for(lock, stop, kGlimpseAfter, [] { return false; });
+  changed_.wait_for(lock, stop, kReadEarlyAfter, [] { return false; });
   lock.unlock();
   try {
     etcd::Client client(config_.etcd, kLongestPatience, stop);
@@ -175,17 +175,17 @@ void Registry::glimpse(const std::stop_token& stop) {
         client.run(etcd::Txn().read_under_each(KeySpace(config_).members()).large().without_leader());
     std::shared_ptr<const Membership> membership = Mirror(config_, outcome).snapshot();
     lock.lock();
-    glimpse_ = std::move(membership);
+    early_membership_ = std::move(membership);
     lock.unlock();
     on_change_();
   } catch (const std::exception& error) {
-    spdlog::debug("no glimpse of the membership: {}", error.what());  // The registration reports the trouble.
+    spdlog::debug("no early membership: {}", error.what());  // The registration reports the trouble.
   }
 }
 
-std::shared_ptr<const Membership> Registry::take_glimpse() {
+std::shared_ptr<const Membership> Registry::take_early_membership() {
   const std::lock_guard lock(mutex_);
-  return std::exchange(glimpse_, nullptr);
+  return std::exchange(early_membership_, nullptr);
 }
 
 void Registry::publish(std::shared_ptr<const Membership> membership, const Mirror& mirror) {

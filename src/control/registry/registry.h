@@ -36,7 +36,7 @@ class Registry {
   ~Registry();
 
   View view() const;
-  std::shared_ptr<const Membership> take_glimpse();
+  std::shared_ptr<const Membership> take_early_membership();
   // Best effort: a change that fails, or has to wait for long, is dropped.
   void change(const MembershipChange& change);
   void set_backends(const std::vector<BackendConfig>& backends);
@@ -55,7 +55,7 @@ class Registry {
   void note_services(const FabricRecord& fabric);
   void join(Store& store);
   void stop_using_etcd(const std::string& reason);
-  void glimpse(const std::stop_token& stop);
+  void read_early_membership(const std::stop_token& stop);
   void keep(Store& store);
   void write_next(Store& store, Clock::time_point until);
   // True if it ends the node, which is so until the node has begun to serve.
@@ -74,7 +74,7 @@ class Registry {
   mutable std::mutex mutex_;
   std::condition_variable_any changed_;
   View view_;
-  std::shared_ptr<const Membership> glimpse_;
+  std::shared_ptr<const Membership> early_membership_;
   Registration registration_;
   bool registration_changed_ = false;
   bool claimed_ = false;  // Rewriting the registration answers the claim.

@@ -83,7 +83,7 @@ class Post {
   // time.
   static uint64_t sequence_at(Duration wall_clock);
   void number_from(uint64_t sequence) { first_sequence_ = sequence; }
-  void speak_as_caretaker() { is_caretaker_ = true; }
+  void speak_as_startup_forwarder() { is_startup_forwarder_ = true; }
   bool has_sent() const { return has_sent_; }
 
   void set_keys(const std::vector<ClusterKey>& keys) {
@@ -110,10 +110,10 @@ class Post {
   static constexpr bool kCarriesPacket = requires(Message message) { Bytes{message.packet}; };
 
   // Inside a site nothing holds flow-table messages up, so they need no datagrams of their own. But nothing
-  // that a caretaker tells a forwarder may pass for a sign of life from the process whose id it has.
+  // that a startup forwarder tells a forwarder may pass for a sign of life from the process whose id it has.
   Batch& batch_for(Peer& to, Channel channel, uint8_t dscp) {
     if (channel == Channel::kTable && to.info.site == self_.site) channel = Channel::kTunnel;
-    if (is_caretaker_ && !to.is_host) [[unlikely]]
+    if (is_startup_forwarder_ && !to.is_host) [[unlikely]]
       channel = Channel::kTable;
     Batch* batch = to.links[static_cast<size_t>(channel)].batch;
     while (batch != nullptr && batch->dscp != dscp) batch = batch->next;
@@ -157,7 +157,7 @@ class Post {
   NodeInfo self_;
   uint64_t first_sequence_;
   bool has_sent_ = false;
-  bool is_caretaker_ = false;
+  bool is_startup_forwarder_ = false;
   const Clocks& clocks_;
   Peers& peers_;
   Lanes& lanes_;

@@ -39,7 +39,7 @@ void Transfers::on_own_seat_changed(ShardId shard, Seat before) {
   if (caught_up(shard) && seats_.mine(shard) && seats_.follows(shard, node_.self.site, before.since)) return;
   if (caught_up(shard)) {
     sole_witness_.on_unseated(shard, before.since);
-    handing_over_.push_back(shard);
+    unseated_.push_back(shard);
   } else if (!sole_witness_.has_votes_of(shard, before) || before.holder != NodeId::kNone) {
     if (!seats_.mine(shard) || sole_witness_.keeps_votes(shard)) votes_.table().clear(shard);
     sole_witness_.forget(shard);
@@ -56,8 +56,8 @@ void Transfers::set_standing(ShardId shard, bool complete) {
 }
 
 // A former holder's votes are needed until the site's homes have caught up.
-void Transfers::drop_handed_over() {
-  std::erase_if(handing_over_, [&](ShardId shard) {
+void Transfers::drop_unseated_votes() {
+  std::erase_if(unseated_, [&](ShardId shard) {
     if (!sole_witness_.keeps_votes(shard)) return true;
     const Seat& seat = seats_.config(shard).seats[node_.self.site];
     if (!has_caught_up(node_.peers, node_.self.site, seat)) return false;
@@ -68,7 +68,7 @@ void Transfers::drop_handed_over() {
 }
 
 void Transfers::on_membership() {
-  for (const ShardId shard : handing_over_) sole_witness_.note_empty_seat(shard);
+  for (const ShardId shard : unseated_) sole_witness_.note_empty_seat(shard);
 }
 
 void Transfers::refresh_all() {
@@ -154,13 +154,13 @@ void Transfers::on_behind(Peer& from, const msg::Behind& behind) {
 }
 
 Time Transfers::tick() {
-  if (under_way_ == 0 && handing_over_.empty()) {
+  if (under_way_ == 0 && unseated_.empty()) {
     last_page_at_.clear();
     return Time::max();
   }
   if (node_.now() < rest_until_) return rest_until_;
   if (!timer_.due(node_.now())) return timer_.next();
-  drop_handed_over();
+  drop_unseated_votes();
   const auto sites = node_.peers.sites_nearest_first();
   const auto others = std::span(sites).subspan(1);
 
@@ -361,7 +361,7 @@ bool Transfers::awaits_more_copies(ShardId shard, Transfer& transfer, size_t cop
 
 // Some home has missed the release of a vote that a source lacks, unless the vote is young. A live host can
 // tell. For a silent one, a new home needs no vote that the witnesses lack, since no round has won with it.
-void Transfers::weed_out(ShardId shard, size_t copied) {
+void Transfers::dispute_missing_votes(ShardId shard, size_t copied) {
   votes_.table().sweep(shard, [&](const auto&, Vote& vote) {
     if (vote.copies >= copied) return true;
     vote.disputed = true;
@@ -375,7 +375,7 @@ void Transfers::finish_if_done(ShardId shard, Transfer& transfer) {
   if (!how) return;
   if (!caught_up(shard) && copied >= copies_needed(shard) && awaits_more_copies(shard, transfer, copied))
     return;
-  weed_out(shard, copied);
+  dispute_missing_votes(shard, copied);
   node_.counters.add(*how);
   if (transfer.hosts) rebuilt_.push_back(shard);
   set_standing(shard, /*complete=*/true);

@@ -85,7 +85,7 @@ class Transfers {
   };
 
   void on_own_seat_changed(ShardId shard, Seat before);
-  void drop_handed_over();
+  void drop_unseated_votes();
   void begin(ShardId shard);
   void end(ShardId shard);
   void count_copies(const msg::Page& page, const Source& source);
@@ -106,14 +106,14 @@ class Transfers {
   std::optional<Counter> outcome(ShardId shard, const Transfer& transfer, size_t copied) const;
   bool may_be_dead(NodeId host) const { return !node_.peers.has_view() || !node_.peers.alive(host); }
   bool awaits_more_copies(ShardId shard, Transfer& transfer, size_t copied);
-  void weed_out(ShardId shard, size_t copied);
+  void dispute_missing_votes(ShardId shard, size_t copied);
   void finish_if_done(ShardId shard, Transfer& transfer);
 
   Node& node_;
   Seats& seats_;
   Votes& votes_;
   SoleWitness sole_witness_;
-  std::vector<ShardId> handing_over_;  // Their seats have moved, and their votes are still here.
+  std::vector<ShardId> unseated_;  // Their seats have moved, and their votes are still here.
   std::vector<ShardId> rebuilt_;
   std::vector<NodeId> former_holders_;
   std::vector<Standing> standings_;
