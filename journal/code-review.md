@@ -111,7 +111,46 @@ Each has a test that failed before. An acquitter's inquiries and the limits on l
 
 400 simulator runs gave the same digest before and after.
 
-## Left
+## The fifth review
+
+This one was made before 0.3.0 by a model that had written none of the code, and its findings are model-labelled. It read all of `src/fabric`
+and most of the rest of `src/` and `cli/`, but of `lab/` and `tests/` only the layout. Its faults come from reading; none was reproduced.
+It found no wrong answer to a player.
+
+| Fault | State |
+|---|---|
+| `flowfabric why` gave a false reason for three of the four refusals that count as `dead_host`. | Mended. |
+| An agent's page said "not ready" without the reason. | Mended. |
+| `site drain --wait` subtracted unsigned counts across a forwarder's restart. | Mended. |
+| `backend add` ended the agent if its folder was full. | Mended. |
+| `why` knows nothing of what a startup forwarder refused, or of anything before a handover. | Left. |
+| A packet that is passed on counts in `player_packets` twice, and two rare drops of a backlog not at all. | Left. |
+
+| Design | Change |
+|---|---|
+| `timing.h` said that it had every time that a promise rests on, but the nudge's, the brake's and several of the verdicts' stood elsewhere. | Fourteen have moved there, with four more assertions. |
+| The sites were sorted by distance in three places. A packet's having a tuple, a cached route, the fence between stores, a protocol's name, a service's ports, a thread without signals and a mirror of one read were each spelt out two to eight times. | One of each. |
+| Caretaker, heir, rumour, informant, glimpse, wish, debt, shun, wary and weed out. | Named for what they do. |
+| `serves_v6` had no caller. | Deleted. |
+
+100 simulator runs gave the same report before and after the changes to `timing.h` and the sort, and four gave the same trace.
+
+The protocol was to shrink below 0.2.0's 11,204 lines, and has about 14,900. Tidying won fewer than 20: `duplicates` finds no repeated logic in it,
+and every counter, setting and message has a user. The size is in mechanisms that share a job, each added for a measured miss.
+Eight look after a slow or lost SYN, and five find routes after a restart. None was removed, since that takes a campaign of its own.
+The first to try are `ingress/second_copies`, which the deferral of a held-up SYN mostly covers, and `gate/route_push`, which saves one round trip of `home/route_fetch`.
+
+Also left:
+
+- Backstop, brake, steward, post, letter and knock are still metaphors. A deferred SYN is `challenging` in the metrics, which users have.
+  Witness, round, keeper and claim each have several meanings.
+- A moved packet, a dead host's client, an offer and a deferred letter each cost an allocation. The packet thread takes the arena's lock when
+  a table grows, and the registry's, under which another thread may be logging. It also calls `fsync` when a backend is added.
+- `ingress/lookups`, `ingress/openings`, `gate/gate` and `common/peers` each have several jobs. The prober and the depositor each have a filter of hosts,
+  and the monitors and the lookups count the sites that fell silent together within different windows.
+- The gate and liveness assert no invariant. Sites, services and shards are plain integers.
+
+## Left by the earlier reviews
 
 - A handover still loses the repeats of resets, unjoined fragments, the steward's waits, and how long a backend has been draining. The last two only begin again.
 - `Gate` both checks packets and sweeps its holds. `Attempt` is a UDP flow in the ingress, and a TCP handshake in a hold.
