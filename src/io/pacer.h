@@ -18,12 +18,21 @@ class Pacer {
   static constexpr Duration kShortGap = 500us;
   static constexpr Duration kLongGap = 2500us;
 
-  // A pass that serves a few packets is mostly its wake-up. This moves the gap, between those two, to where
-  // a pass has enough to read.
+  static constexpr Duration kCrowdedGap = 10ms;
+
+  // How late a rest has ended. On a crowded machine each pass takes the core from another process, and finds
+  // its caches cold. So the longest gap grows with the wait, until the machine has room again.
+  void note_wait_for_core(Duration waited) {
+    wait_for_core_ += (std::min(waited, kCrowdedGap) - wait_for_core_) / 16;
+  }
+
+  // A pass that serves a few packets is mostly its wake-up. This moves the gap, between the short and the
+  // longest, to where a pass has enough to read.
   void fit_gap(size_t inputs_of_last_pass) {
     constexpr int64_t kEnough = 256;
     const auto inputs = std::max<int64_t>(static_cast<int64_t>(inputs_of_last_pass), 1);
-    gap_ = std::clamp<Duration>((gap_ + gap_ * kEnough / inputs) / 2, kShortGap, kLongGap);
+    const Duration longest = std::clamp(8 * wait_for_core_, kLongGap, kCrowdedGap);
+    gap_ = std::clamp<Duration>((gap_ + gap_ * kEnough / inputs) / 2, kShortGap, longest);
   }
 
   // When the next pass may begin, given when this one did: at most `gap` later.
@@ -36,6 +45,7 @@ class Pacer {
   Duration gap_;
   int burst_;
   Time next_;
+  Duration wait_for_core_{};
 };
 
 }  // namespace ff

@@ -155,13 +155,20 @@ PacketLoop::Rest PacketLoop::plan_rest(Time began) {
 std::span<const uint32_t> PacketLoop::wait(Pollers& pollers, Rest rest, Time idle_until) {
   if (rest.unless_knocked <= std::max(rest.at_least, clock_now())) {
     sleep_until(rest.at_least);
-    return pollers.idle.wait_until(idle_until);
+    return sleep_on(pollers.idle, idle_until);
   }
-  const std::span<const uint32_t> sources = pollers.resting.wait_until(rest.unless_knocked);
+  const std::span<const uint32_t> sources = sleep_on(pollers.resting, rest.unless_knocked);
   if (std::ranges::count(sources, kKnock) > 0) {
     sleep_until(rest.at_least);
     knocks_.clear();
   }
+  return sources;
+}
+
+std::span<const uint32_t> PacketLoop::sleep_on(Poller& poller, Time until) {
+  const bool sleeps = rests_long_ && until > clock_now();
+  const std::span<const uint32_t> sources = poller.wait_until(until);
+  if (sleeps && sources.empty()) long_pacer_.note_wait_for_core(std::max(clock_now() - until, Duration{}));
   return sources;
 }
 

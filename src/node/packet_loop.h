@@ -86,6 +86,7 @@ class PacketLoop {
   Rest plan_rest(Time began);
   // Until the next pass. Returns the sources that are ready.
   std::span<const uint32_t> wait(Pollers& pollers, Rest rest, Time idle_until);
+  std::span<const uint32_t> sleep_on(Poller& poller, Time until);
   ControlPlane::SocketDrops drops() const;
   void report_drops(Time now);
 

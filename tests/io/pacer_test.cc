@@ -41,5 +41,20 @@ TEST(Pacer, RestsLongerTheLessThereIsToRead) {
   EXPECT_EQ(gap_at(2000), Pacer::kShortGap);
 }
 
+TEST(Pacer, RestsLongerOnlyWhileItWaitsForItsCoreAndHasLittleToRead) {
+  Pacer pacer(Pacer::kLongGap, 0);
+  const auto gap_after = [&](Duration waited, size_t inputs) {
+    for (int pass = 0; pass < 100; ++pass) {
+      pacer.note_wait_for_core(waited);
+      pacer.fit_gap(inputs);
+    }
+    return pacer.next_pass(Time{}) - Time{};
+  };
+  EXPECT_EQ(gap_after(100us, 3), Pacer::kLongGap);
+  EXPECT_EQ(gap_after(3ms, 3), Pacer::kCrowdedGap);
+  EXPECT_EQ(gap_after(3ms, 1000), Pacer::kShortGap);
+  EXPECT_EQ(gap_after(100us, 3), Pacer::kLongGap);
+}
+
 }  // namespace
 }  // namespace ff

@@ -5,6 +5,7 @@ namespace {
 
 // After so many relays, messages go straight to their receiver, whatever the path.
 constexpr uint8_t kMostHops = 3;
+constexpr uint64_t kDatagramsPerPing = 8;
 constexpr unsigned kSequenceBitsPerLife = 44;
 constexpr unsigned kSequenceBitsPerMs = 20;
 constexpr uint64_t kFirstStartupSequence = uint64_t{1} << 63;
@@ -94,7 +95,16 @@ void Post::dispatch(Batch& batch) {
   restart(batch);
 }
 
-void Post::transmit(Batch& batch) { seal_and_send(batch, batch.to->path.ping_due(clocks_.awake())); }
+void Post::transmit(Batch& batch) { seal_and_send(batch, should_ping(batch)); }
+
+// On a thin path each ping draws a datagram of its own, and a node of a large fabric has hundreds of those.
+bool Post::should_ping(const Batch& batch) {
+  if (!batch.to->path.ping_due(clocks_.awake())) return false;
+  return batch.channel == Channel::kLiveness || !lanes_.in_use() ||
+         batch.to->links[static_cast<size_t>(batch.channel)].sent % kDatagramsPerPing ==
+             kDatagramsPerPing - 1 ||
+         spare_pings_.take(clocks_.now());
+}
 
 void Post::seal_and_send(Batch& batch, bool pings) {
   has_sent_ = true;

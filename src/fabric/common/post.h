@@ -137,6 +137,7 @@ class Post {
   // Sends the batch's messages, and leaves it open and empty.
   void dispatch(Batch& batch);
   void transmit(Batch& batch);
+  bool should_ping(const Batch& batch);
   void seal_and_send(Batch& batch, bool pings);
   void transmit_empty(Peer& to, bool pings);
   void relay_through(Peer& hop, Batch& batch);
@@ -171,6 +172,7 @@ class Post {
   std::vector<NodeId> watched_;  // The peers that owe us a pong, or that we owe one.
   Time check_at_{};
   Allowance repeats_{30, 10};  // If many paths are silent, the cause is an overload, which pings would feed.
+  Allowance spare_pings_{20, 20};
   Time flush_at_{};
   std::function<uint64_t*(NodeId, Channel)> find_mark_;
   std::vector<std::unique_ptr<Batch>> open_;
