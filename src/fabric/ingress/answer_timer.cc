@@ -29,10 +29,12 @@ const Peer* choose_backstop(const Node& node, NodeId silent_host) {
 
 }  // namespace
 
-// If the router is taking players away, the refusal may have a longer way to go.
-void AnswerTimer::hurry_if_last_resort(Answer& answer) const {
-  if (node_.last_resort())
-    answer.due = std::min(answer.due, answer.received + kDeadline - farthest_round_trip(node_) / 2);
+// If the router is taking players away, the refusal may have a longer way to go. In an even split the SYN may
+// also have come a long way, as the repeat that a held-up site has asked for.
+void AnswerTimer::hurry_if_diverted(Answer& answer) const {
+  if (!node_.last_resort() && node_.peers.has_quorum()) return;
+  const Duration detour = farthest_round_trip(node_) / (node_.last_resort() ? 2 : 1);
+  answer.due = std::min(answer.due, answer.received + kDeadline - detour);
 }
 
 void AnswerTimer::leave_with_backstop(const Key& key, Answer& answer, NodeId silent_host) {

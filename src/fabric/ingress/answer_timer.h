@@ -26,7 +26,7 @@ class AnswerTimer {
       : node_(node), route_fetch_(route_fetch), running_since_(node.clocks.awake()) {}
 
   // While no round has won.
-  void hurry_if_last_resort(Answer& answer) const;
+  void hurry_if_diverted(Answer& answer) const;
   // `silent_host` has yet to answer its Admit, and may be kNone.
   void leave_with_backstop(const Key& key, Answer& answer, NodeId silent_host);
   // Whether the host could answer an Admit before the refusal is due. In a calm, the refusal waits for it.

@@ -333,8 +333,10 @@ void Lookups::advance(Case& open_case) {
   // This process has slept through the case's end, and its verdicts and answers are as old.
   if (node_.now() - open_case.opened_at >= kCaseLasts + kDeadline)
     return close(open_case, Counter::kDropNoRoute);
-  if (open_case.observe(node_, seats_) && is_short_of_time(node_, open_case))
+  if (open_case.observe(node_, seats_) && is_short_of_time(node_, open_case)) {
     go_wide(open_case, /*bars=*/true);
+    open_case.search(node_, limits_.searches());  // There is no time to learn that the homes lag.
+  }
   if (follow_cached_route(open_case) || drop_unanswerable(open_case)) return;
   if (!open_case.has_evidence()) return wait(open_case, Duration::max());
   count_earlier_try(open_case);

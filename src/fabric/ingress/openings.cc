@@ -300,7 +300,7 @@ void Openings::on_timer(Opening& opening) {
 
 void Openings::pursue(Opening& opening) {
   if (opening.key.flow.is_tcp() && node_.now() < opening.deadline()) {
-    if (!opening.chosen) answers_.hurry_if_last_resort(opening.answer);
+    if (!opening.chosen) answers_.hurry_if_diverted(opening.answer);
     answers_.leave_with_backstop(opening.key, opening.answer, opening.admitted_to);
     if (!opening.chosen && opening.last_round && node_.now() < opening.answer.due)
       return await_round(opening, opening.answer.due);
