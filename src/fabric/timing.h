@@ -122,6 +122,7 @@ constexpr Duration kStay = kOutageAllowed - kBeat;  // A retry may come a little
 constexpr Duration kBetweenProbes = kClientAnswersEvery + 10ms;
 constexpr Duration kProbeAgainAfter = kBetweenProbes / 3;  // Another node's probe may have had the answer.
 constexpr Duration kSteadyGap = 5 * kBeat;                 // A client with longer ones is sparse.
+constexpr Duration kErrorFollowsWithin = 5ms;  // Of its packet, so as to come before any next flow's reply.
 constexpr Duration kPacketShowsFor = kClientAnswersEvery;
 // For a client that the router has taken across the cut since it was last heard.
 constexpr Duration kBrakeAfterUnanswered = 500ms;

@@ -170,6 +170,7 @@ TEST(Decision, CutNeedsNoWay) {
                {"the router is taking it away",
                 [](Facts& f) { f.isolated = true, f.silence->length = 1400ms; }, kWait},
                {"the router has not", [](Facts& f) { f.isolated = true; }, kCut},
+               {"a quorum was in sight a moment ago", [](Facts& f) { f.since_quorum_lost = 400ms; }, kWait},
                {"we slept through part of it", [](Facts& f) { f.since_own_pause = 900ms; }, kWait},
                {"nobody in sight has it", no_candidate(50ms, true), kCut},
                {"nobody had it a second ago", no_candidate(1s, true), {Action::kAskAgain}},
@@ -197,6 +198,7 @@ TEST(Decision, CutAnswersASparseUdpClientsPacketToo) {
   expect_rows(cut_off(/*tcp=*/false, 1s),
               {{"its next packet after a second", seen(1s, 0ms), kCut},
                {"it has lain in the socket for a moment", seen(1003ms, 3ms), kCut},
+               {"for longer, and its tuple's next flow may be open", seen(1100ms, 6ms), kWait},
                {"a little sooner", seen(950ms, 0ms), kWait},
                {"that packet does not count later either", seen(1050ms, 100ms), kWait},
                {"it may be a stall", [](Facts& f) { f.silence->length = 1090ms; }, kWait},
@@ -277,8 +279,8 @@ TEST(Stay, BeginsAnewAfterAPauseThatIsLongForThisClient) {
   EXPECT_EQ(stayed(false, {0ms, 1s, 2s}), 2s);
   EXPECT_EQ(stayed(false, {0ms, 1300ms}), 0s);
   EXPECT_EQ(stayed(false, {0ms, 1s, 3s}), 0s) << "one of its packets went elsewhere";
-  EXPECT_EQ(stayed(false, {0ms, 2s, 4s}), 2s) << "its pace is known by then";
-  EXPECT_EQ(stayed(false, {0ms, 2s, 3s, 5s}), 0s) << "and it was not that";
+  EXPECT_EQ(stayed(false, {0ms, 2s, 4s, 6s}), 2s) << "its pace is known by then";
+  EXPECT_EQ(stayed(false, {0ms, 1s, 3s, 5s}), 0s) << "every other packet goes elsewhere";
   EXPECT_EQ(stayed(false, {0ms, 50ms, 100ms, 150ms, 350ms}), 350ms);
   EXPECT_EQ(stayed(false, {0ms, 50ms, 100ms, 150ms, 360ms}), 0s);
   EXPECT_EQ(stayed(false, {0ms, 500ms, 600ms, 700ms, 800ms}), 300ms) << "its pace shows only later";

@@ -295,5 +295,42 @@ TEST(UnseenClients, ATuplesNextFlowBeginsBeyondTheSplitJustAfterTheLastOnesPacke
   }
 }
 
+// Between two short cuts there is a way round by site 2, but for too short a time to be found.
+TEST(UnseenClients, TwoShortCutsAreNotTakenForOne) {
+  Plan plan = steered_plan(3, /*udp=*/0);
+  plan.sites[0].delay_to[2] = plan.sites[2].delay_to[0] = 170ms;
+  Stage stage(std::move(plan));
+  stage.world.plan.convergence = 1h;
+  for (const SiteId site : {1, 2}) stage.router.shift(site, 0);
+  stage.players.connect_newcomers(48);
+  stage.run_for(2s);
+  const auto set_cut = [&](SiteId peer, int cuts, Duration then) {
+    stage.world.network.link(0, peer).cuts = stage.world.network.link(peer, 0).cuts = cuts;
+    stage.run_for(then);
+  };
+  set_cut(1, 1, {});
+  set_cut(2, 1, 700ms);
+  set_cut(2, 0, 200ms);
+  set_cut(2, 1, 850ms);
+  set_cut(1, 0, {});
+  set_cut(2, 0, 2s);
+  EXPECT_EQ(stage.reset(), 0);
+}
+
+// Their host has had one packet of each when the split begins.
+TEST(UnseenClients, YoungSteadyFlowsAreServedOnceTheyAreOnTheirHostsSide) {
+  SteeredStage stage(4);
+  for (Host& host : stage.fleet.hosts) host.set_backend(0, 100, /*draining=*/host.node().site != 0);
+  stage.stay_at(2, 200ms);
+  stage.players.connect_newcomers(48);
+  stage.run_for(90ms);
+  stage.set_split(2, true);
+  stage.run_for(900ms);
+  stage.stay_at(0, 400ms);
+  for (const Connection& connection : stage.world.history.connections())
+    EXPECT_GT(connection.streams[static_cast<size_t>(Direction::kToServer)].delivered, 10U)
+        << connection.name();
+}
+
 }  // namespace
 }  // namespace ff::lab::sim

@@ -80,7 +80,7 @@ bool Peers::forgotten(NodeId id) const {
 }
 
 void Peers::apply(const msg::View& view) {
-  if (has_view() && !has_quorum()) lacked_quorum_at_ = clocks_.awake();
+  if (has_view()) (has_quorum() ? had_quorum_at_ : lacked_quorum_at_) = clocks_.awake();
   bool changed = apply_sites(view) || !has_view();
   if (view.exceptions != exceptions_) {
     for (const msg::Exception& exception : std::exchange(exceptions_, view.exceptions)) {
@@ -315,7 +315,7 @@ void Peers::carry(Archive& archive) {
     archive(peer != nullptr ? *peer : loaded);  // The successor may know that it is retired.
   }
   archive(sites_, heard_relays_, exceptions_, quorum_round_trip_, longest_round_trip_, changes_, failures_,
-          lacked_quorum_at_, newest_revision_);
+          lacked_quorum_at_, had_quorum_at_, newest_revision_);
   if (archive.loading()) review_all();
 }
 

@@ -122,6 +122,7 @@ class Peers {
   bool isolated() const { return settings_.sites - sites_alive() >= settings_.quorum(); }
   // Since it last had no quorum.
   Duration since_quorum() const { return clocks_.awake() - lacked_quorum_at_; }
+  Duration since_quorum_lost() const { return clocks_.awake() - had_quorum_at_; }
   // It hears no other node of its own site, nor a quorum of sites, so the others may take it for dead.
   bool alone() const;
   Duration round_trip(const Peer& peer) const { return sites_[peer.info.site].round_trip; }
@@ -194,6 +195,7 @@ class Peers {
   uint64_t memberships_ = 0;
   uint64_t failures_ = 0;
   Time lacked_quorum_at_{};
+  Time had_quorum_at_{};
   Revision newest_revision_ = Revision::kNone;
 };
 

@@ -158,9 +158,9 @@ Decision answer_if_stayed(const Facts& facts, Duration outage, Duration left_in,
                         kDeadAfter - kBeat - facts.silence->length)
              : std::max(until_repair_would_show(facts, stuck), until_newcomer_has_stayed(facts, stuck));
   const Duration due_in = std::max(proved_in, until_unconfirmed_ends(facts));
+  const Duration answers_within = std::min(sparse ? kErrorFollowsWithin : kBeat, -proved_in);
   if (!tries_seldom)
-    return due_in <= Duration{} && client.since_packet <= std::min(kBeat, -proved_in) ? end(Proof::kCut)
-                                                                                      : wait();
+    return due_in <= Duration{} && client.since_packet <= answers_within ? end(Proof::kCut) : wait();
   if (client.since_packet > std::min(is_last_try ? kStay : kPacketShowsFor, client.gap + kBeat))
     return wait();
   return due_in > Duration{} ? wait(due_in) : end(Proof::kCut);
@@ -168,7 +168,10 @@ Decision answer_if_stayed(const Facts& facts, Duration outage, Duration left_in,
 
 Decision end_if_cut(const Facts& facts) {
   if (facts.since_crossed < kSuspectAfter) return wait(kSuspectAfter - facts.since_crossed);
-  const Duration outage = std::min(facts.silence->outage(), facts.since_own_pause);
+  Duration outage = std::min(facts.silence->outage(), facts.since_own_pause);
+  // While a quorum was in sight, a way round may have stood that was not found in time.
+  if (facts.candidates == Candidates::kSilent && !facts.quorum_in_sight && facts.since_quorum_lost < outage)
+    outage = std::min(outage, facts.since_quorum_lost + kFailureKnownWithin);
   // An isolated site has sent its players away, so only a packet that comes once they have left counts.
   const Duration left_in = facts.isolated ? kRouterLeavesWithin - outage : -outage;
   const bool may_end = !facts.quorum_in_sight || facts.candidates == Candidates::kDead;

@@ -38,10 +38,11 @@ struct Facts {
   bool tcp = true;
   Duration since_own_pause = Duration::max();
   bool quorum_in_sight = true;
-  bool isolated = false;                     // It misses most sites, and has lowered its route.
-  bool silent_together = false;              // The silent sites fell so at one moment, as in a split.
-  Duration longest_trip{};                   // To another site, and so to any client.
-  Duration since_quorum = Duration::max();   // Since it last had none.
+  bool isolated = false;                    // It misses most sites, and has lowered its route.
+  bool silent_together = false;             // The silent sites fell so at one moment, as in a split.
+  Duration longest_trip{};                  // To another site, and so to any client.
+  Duration since_quorum = Duration::max();  // Since it last had none.
+  Duration since_quorum_lost = Duration::max();
   Duration since_crossed = Duration::max();  // Since an answer came from a site that is taken to be silent.
 
   // The answers to the questions that were asked `since_asked` ago. A TCP reset by kGone or kDead takes its

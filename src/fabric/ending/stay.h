@@ -67,8 +67,8 @@ class Stay {
   }
 
   void carry(Archive& archive) {
-    archive(since_, last_, pause_ended_at_, last_gap_, longest_gap_, longest_ended_at_, usual_gap_, gaps_,
-            resident_, ack_);
+    archive(since_, last_, pause_ended_at_, last_gap_, pace_, longest_gap_, longest_ended_at_, usual_gap_,
+            gaps_, resident_, ack_);
   }
 
  private:
@@ -77,7 +77,7 @@ class Stay {
   static constexpr int kPaceVariesBy = 4;
   static constexpr uint32_t kLargestWindow = 1U << 22;
 
-  Duration longest_pause() const { return std::max(kClientRetriesWithin, last_gap_ + last_gap_ / 4); }
+  Duration longest_pause() const { return std::max(kClientRetriesWithin, pace_ + pace_ / 4); }
   void begin_anew(Time at) {
     if (at <= since_) return;
     since_ = at;
@@ -85,7 +85,7 @@ class Stay {
   }
   // A pause may prove to have been long only once the client's pace is known.
   void note_gap(Time at, Duration gap, bool tcp) {
-    last_gap_ = gap;
+    pace_ = std::min(gap, std::exchange(last_gap_, gap));
     if (gap > longest_gap_) longest_ended_at_ = at;
     usual_gap_ = std::max(usual_gap_, std::min(gap, longest_gap_));
     longest_gap_ = std::max(longest_gap_, gap);
@@ -98,6 +98,7 @@ class Stay {
   std::optional<Time> last_;
   std::optional<Time> pause_ended_at_;
   Duration last_gap_{};
+  Duration pace_{};  // The shorter of the last two gaps.
   Duration longest_gap_{};
   Time longest_ended_at_{};
   Duration usual_gap_{};  // The second longest.

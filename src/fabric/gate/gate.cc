@@ -33,14 +33,6 @@ Duration silence_of(const Node& node, NodeId id) {
   return peer == nullptr || node.peers.alive(*peer) ? Duration{} : node.peers.trouble(*peer) + kSuspectAfter;
 }
 
-// In a split its ingress may never have heard that it opened, and be refusing it just now. That ICMP error
-// must not find the tuple's next flow open.
-bool may_be_refused_unseen(const Node& node, const Hold& hold) {
-  if (hold.flow.is_tcp() || node.peers.has_quorum()) return false;
-  const Duration silence = silence_of(node, hold.via);
-  return silence >= kStay - kLongestTrip && silence < kAnswerDue;
-}
-
 }  // namespace
 
 Gate::Gate(Node& node, AgentPorts& ports, HoldTable& table, const Deposits& deposits)
@@ -174,6 +166,17 @@ Hold* Gate::begin_hold(const Key& key, uint32_t isn) {
   return hold;
 }
 
+// In a split its ingress may never have heard that it opened, and be refusing it unasked just now. That ICMP
+// error must not find the tuple's next flow open. A steady client gets none, and shows itself by its next
+// packet.
+bool Gate::withholds(const Hold& hold) {
+  if (hold.flow.is_tcp() || node_.peers.has_quorum()) return false;
+  const Duration silence = silence_of(node_, hold.via);
+  if (silence < kStay - kLongestTrip || silence >= kAnswerDue) return false;
+  const Time now = node_.clocks.awake();
+  return now - std::exchange(withheld_at_[hold.flow], now) >= kSteadyGap;
+}
+
 void Gate::on_data(Peer& from, const msg::Data& data) {
   const ComingPackets::Coming& coming = coming_.take(data.packet, Direction::kToServer);
   const Packet& packet = coming.packet;
@@ -189,8 +192,7 @@ void Gate::on_data(Peer& from, const msg::Data& data) {
   const bool was_open = hold->open();
   const bool was_connecting = hold->connecting();
   const bool was_unconfirmed = hold->unconfirmed();
-  if (was_unconfirmed && may_be_refused_unseen(node_, *hold))
-    return node_.counters.add(Counter::kDropNoRoute);
+  if (was_unconfirmed && withholds(*hold)) return node_.counters.add(Counter::kDropNoRoute);
   const uint32_t server_isn = hold->attempt_server_isn;
   if (hold->is_confirmed_by(packet)) {
     node_.post.send(from, msg::Confirmed{packet.flow});
@@ -335,6 +337,7 @@ Time Gate::tick(bool fresh_view, bool host_is_sound) {
   const bool lends = host_is_sound && !brake_.is_on();
   lent_.tick(lends ? std::min(node_.now() + kKernelLease, table_.header().fenced_at) : Time{});
   bars_.tick();
+  if (quorum_in_sight_ && !withheld_at_.empty()) withheld_at_ = {};
   release_refused();
   // After an absence, packets are waiting that would have kept their holds.
   if (node_.now() - std::exchange(ticked_at_, node_.now()) > kSuspectAfter)

@@ -55,6 +55,7 @@ class Gate {
   bool has_place(const Flow& flow, bool repeated) const;
   Hold* begin_hold(const Key& key, uint32_t isn);
   bool disowns(const Hold& hold, const msg::Numbers& numbers) const;
+  bool withholds(const Hold& hold);
   void deliver(const Hold& hold, const Packet& packet);
   void follow_server(Hold& hold, const Packet& packet);
   template <typename Message>
@@ -86,6 +87,7 @@ class Gate {
   std::vector<uint8_t> mended_;
   Brake brake_{node_};
   Bars bars_{node_};
+  absl::flat_hash_map<Flow, Time> withheld_at_;  // On the awake clock.
   PageServer pages_;
   Sweeper sweeper_;
   std::deque<std::pair<Time, Key>> refused_;  // With the time to release each.

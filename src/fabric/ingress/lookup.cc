@@ -283,6 +283,7 @@ Facts Lookup::facts(const Node& node) const {
       .silent_together = !node.peers.has_quorum() && silent_together(node),
       .longest_trip = node.peers.longest_round_trip() / 2,
       .since_quorum = node.peers.since_quorum(),
+      .since_quorum_lost = node.peers.since_quorum_lost(),
       .since_crossed = crossed_at_ ? node.now() - *crossed_at_ : Duration::max(),
       .since_asked = since_asked(node),
       .candidates = candidates(node),
