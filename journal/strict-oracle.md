@@ -40,6 +40,8 @@ A deadline and a right answer conflict where two histories look the same to the 
 - **Inherited.** A UDP flow vanishes across a split, and a new one opens on its 5-tuple elsewhere and then comes to the same site. Nothing in a datagram tells them apart.
   We found this one late, when the new endings left 48 such resets in one scenario that the script allowed.
 
+*Returned* was later [given up for the deadline](answering-a-packet.md), and *inherited* widened.
+
 The first two hold only from 1.5 s into the outage. That limit at once found a returning client that was reset at 1.12 s, in a split that healed at 1.6 s.
 
 In the opposite case we moved the deadline: a client that hops between two cut-off sites has its 2 s again, because the second site cannot tell it from one that had a whole path.

@@ -45,6 +45,8 @@ Seeds 1 to 1,000 of each kind, in connections.
 
 ## What is left
 
+[A third pass](answering-a-packet.md) took up the wrong resets.
+
 - **A deposit's keeper dies** (by its symptoms, `overlap` 440 with this change, and 500684 of 1d537be). Its home can never withdraw the deposit, so it grants nothing for the host that came back.
   With no site to spare that host's share of new connections is refused: 15 of 48 in a script, and none once the keeper was retired. The ingress would have to learn which hosts a home withholds.
 - **Of the 50 seeds** from that campaign that still had a wrong reset on 06d4328, 14 have one now, none under one fault. `overlap` 3130069 and 3040005 are flows that opened 0.6 s into a cut.
