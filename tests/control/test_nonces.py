@@ -7,7 +7,8 @@ from collections import Counter
 from loopback_fabric import SITES, Fabric, endpoint, eventually
 
 NONCE = slice(16, 28)
-SALT = slice(30, 42)
+LENGTH = slice(30, 32)  # Padding may follow, and is not signed.
+SALT = slice(32, 44)
 
 
 class Tap(threading.Thread):
@@ -51,7 +52,8 @@ def test_no_nonce_is_used_twice_with_one_key(tmp_path):
     finally:
         fabric.close()
 
-    different = set(seen)  # After a loss, one sealed datagram is sent twice.
+    # After a loss, one sealed datagram is sent twice.
+    different = {datagram[: int.from_bytes(datagram[LENGTH], "big")] for datagram in seen}
     # Nonces do repeat, so it is the keys that keep them apart.
     assert max(Counter(datagram[NONCE] for datagram in different).values()) > 1
     assert max(Counter(datagram[SALT] + datagram[NONCE] for datagram in different).values()) == 1
