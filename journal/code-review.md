@@ -137,8 +137,8 @@ It found no wrong answer to a player.
 
 The protocol was to shrink below 0.2.0's 11,204 lines, and has about 14,900. Tidying won fewer than 20: `duplicates` finds no repeated logic in it,
 and every counter, setting and message has a user. The size is in mechanisms that share a job, each added for a measured miss.
-Eight look after a slow or lost SYN, and five find routes after a restart. None was removed, since that takes a campaign of its own.
-The first to try are `ingress/second_copies`, which the deferral of a held-up SYN mostly covers, and `gate/route_push`, which saves one round trip of `home/route_fetch`.
+At the time, eight looked after a slow or lost SYN, and five found routes after a restart. The review removed none, since that takes a campaign of its own.
+It named two to try first: the second copies of a slowly opened connection's segments, which the deferral of a held-up SYN mostly covers, and `gate/route_push`, which saves one round trip of `home/route_fetch`.
 
 Also left:
 
