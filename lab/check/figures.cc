@@ -56,7 +56,7 @@ std::string_view name_of_violation(Count count) {
 void Figures::merge(const Figures& other) {
   for (size_t i = 0; i < kCounts; ++i) counts[i] += other.counts[i];
   for (size_t i = 0; i < kReasons; ++i) excused[i] += other.excused[i];
-  for (const auto histogram : {&Figures::added_delay, &Figures::fabric_delay, &Figures::bystander_delay,
+  for (const auto histogram : {&Figures::added_delay, &Figures::fabric_delay, &Figures::bystander_delay, &Figures::round_trip,
                                &Figures::reset, &Figures::setup, &Figures::lab_lateness}) {
     (this->*histogram).merge(other.*histogram);
   }
@@ -102,6 +102,7 @@ Json Figures::to_json(Duration timed_part) const {
   report["connections"] = connections(*this);
   report["added_delay_ms"] = spread(added_delay);
   report["fabric_delay_ms"] = spread(fabric_delay);
+  report["round_trip_ms"] = spread(round_trip);
   report["bystander_delay_ms"] = spread(bystander_delay);
   report["reset_ms"] = spread(reset);
   report["setup_ms"] = spread(setup);

@@ -57,6 +57,7 @@ struct Figures {
   Histogram bystander_delay;
   Histogram reset;
   Histogram setup;
+  Histogram round_trip;
   Histogram lab_lateness;        // How far behind a worker was, for each millisecond of the run.
   std::vector<uint64_t> census;  // Open connections, every kCensusInterval from time 0.
   Series series;
