@@ -4,7 +4,7 @@
 namespace ff::lab::sim {
 namespace {
 
-TEST(SecondCopies, ASlowHandshakeDoesNotMakeTheNextOutageLate) {
+TEST(SlowHandshake, DoesNotMakeTheNextOutageLate) {
   Plan plan = plan_with({1, 1, 1});
   plan.traffic.udp = 0;
   plan.traffic.retransmit.reset();
