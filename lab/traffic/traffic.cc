@@ -40,10 +40,8 @@ int choose_workers(const Scenario& scenario, int asked, double share = 1) {
 }
 
 Plan make_plan(const Scenario& scenario, const TrafficOptions& options) {
-  Plan plan(scenario,
-            options.share ? static_cast<int>(options.share->gateways.size())
-                          : choose_workers(scenario, options.client_workers),
-            allowed_cores().size());
+  Plan plan(scenario, options.share ? static_cast<int>(options.share->gateways.size())
+                                    : choose_workers(scenario, options.client_workers));
   if (options.opening_per_s > 0) plan.opening_per_s = options.opening_per_s;
   plan.keep_history = options.keep_history;
   plan.is_spread = options.share.has_value();

@@ -6,7 +6,7 @@
 namespace ff::lab {
 namespace {
 
-constexpr double kOpeningPerSForACore = 1000;
+constexpr double kLeastOpeningPerS = 8000;
 constexpr double kOpeningSeconds = 30;
 
 // The address of rank r belongs to worker r % workers.
@@ -27,15 +27,14 @@ Plan::Group plan_group(const TrafficGroup& traffic, size_t workers) {
 
 }  // namespace
 
-Plan::Plan(Scenario whole, int workers, size_t cores)
+Plan::Plan(Scenario whole, int workers)
     : scenario(std::move(whole)), client_workers(workers), client_rtt_ms(scenario.topology.client_rtt_ms) {
   double new_per_s = 0;
   for (const TrafficGroup& traffic : scenario.traffic) {
     groups.push_back(plan_group(traffic, workers));
     if (traffic.start_ms == 0) new_per_s += traffic.new_per_s;
   }
-  const double least = kOpeningPerSForACore * static_cast<double>(std::min(cores, kEnoughCores));
-  opening_per_s = std::max({least, new_per_s, static_cast<double>(standing()) / kOpeningSeconds});
+  opening_per_s = std::max({kLeastOpeningPerS, new_per_s, static_cast<double>(standing()) / kOpeningSeconds});
 }
 
 uint64_t Plan::standing() const {

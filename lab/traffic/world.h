@@ -19,10 +19,7 @@ struct Plan {
     std::vector<std::vector<double>> address_weights;
   };
 
-  // With fewer cores, the standing connections open more slowly.
-  static constexpr size_t kEnoughCores = 8;
-
-  Plan(Scenario whole, int workers, size_t cores = kEnoughCores);
+  Plan(Scenario whole, int workers);
 
   Duration client_rtt(Tuple tuple) const {
     return from_ms(client_rtt_ms.at(hash_of(scenario.seed, tuple.key())));
