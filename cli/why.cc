@@ -22,7 +22,8 @@ std::string in_words(const std::string& cause) {
       {"no_backend", "no game server took new connections"},
       {"table_full", "a table was full"},
       {"conflict", "the sites did not agree on a server"},
-      {"dead_host", "the host that was chosen for it, or that last had its address and port, died or fell silent"},
+      {"dead_host",
+       "the host that was chosen for it, or that last had its address and port, died or fell silent"},
       {"busy", "the fabric was overloaded"},
       {"timeout", "a majority of the sites, or the host, did not answer in time"},
       {"backstop", "the forwarder failed while it opened the connection"}};

@@ -41,7 +41,24 @@ Each had a SYN that waited for a restarting agent, so a handshake of 220 to 470 
 |---|---|
 | Never hand a first SYN over late, and let the client's repeat give a true sample | Eight lines, but connecting takes 1.1 s and not 0.3. And if the player's link had lost an earlier SYN, the answer comes after 2 s. That is likelier than a second restart. Dropped on paper. |
 | The same, only if the host is suspect | A restart of 100 ms raises no suspicion, and 2 of the 4 had waited only that long. |
-| **Tunnel such a connection's first 16 segments twice,** 500 ms apart | Chosen: none late in 5 runs. It costs no deadline anything, and only connections whose host had to be asked twice. |
+| **Tunnel such a connection's first 16 segments twice,** 500 ms apart | Built first: none late in 5 runs. It costs no deadline anything, and only connections whose host had to be asked twice. |
 
 Half a second is when an outage is either over or known. Packets for a suspect host are kept anyway, so only the outage's first 200 ms, and a restart too short to be noticed, needed cover.
 It does nothing for a packet that the router loses, nor for a handshake that waited for a forwarder.
+
+That last case failed `seats-move-while-dark`, and was cured by deferring the SYN after all, but only when a fresh failure has held it up. So we tried that cure alone on the same drill:
+
+| Without the second copies, a SYN is deferred after | Runs with a late connection |
+|---|--:|
+| 200 ms | 4 of 8, mostly with handshakes of 225 ms |
+| A round's usual time and 50 ms | 0 of 10 |
+
+One mechanism was enough, and the second copies were deleted: 80 lines and a test on every packet's way. The cost that we had feared is real. A connection that meets an agent's restart now opens in 1.1 s, not 0.2 to 0.5.
+
+## Two more things that a slow handshake showed
+
+**The checker charged a client that had been quicker than a perfect fabric's.** It follows the recorded losses from one perfect try to the next. After a slow handshake the real resend came later, so no loss stood
+at the perfect one's time, though a split had two more seconds to run. It now asks the record whether that try would have met the cut. That is looser, and only for a client that never moved.
+
+**On two cores, a drill's first connections were refused in one run of eight.** We blamed the set-up's 8,000 connections a second, and paced it by the cores. At 2,000 a second they were still refused,
+even in a drill with 400. The cause was a storm of deposits for hosts that had registered and not yet beaten. That was mended, and the pace put back.

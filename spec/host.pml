@@ -9,11 +9,11 @@ inline deliver_watched() {
 }
 
 /* Any ingress may know any route, and uses it as soon as it can: the packet may be delayed or lost anyway.
-   So may any home that has a scattered packet. A TCP client sends data only once a host has answered. */
+   So may any home that has a moved packet. A TCP client sends data only once a host has answered. */
 inline spread_route() {
   IT.route = 1;
   for (i : 0 .. HOSTS - 1) {
-    host[i].routed = host[i].routed || host[i].route && (MAY_TUNNEL || SCATTERED) && (UDP || owner != NOBODY)
+    host[i].routed = host[i].routed || host[i].route && (MAY_TUNNEL || MOVED_PACKET) && (UDP || owner != NOBODY)
   }
 }
 

@@ -79,7 +79,7 @@ mtype = {
   LIST_AT_FLOOR, NEW_HOST_NO_MINIMUM, REBUILD_NO_WAIT, RETIRE_RUNNING_HOST,
   FORGET_NO_WAIT, UDP_REFUSED_AT_DEADLINE, UDP_REFUSED_FOR_DEAD_VOTE, NO_LAPSE, HOLD_IGNORES_OFFERS,
   WAIT_IGNORES_OFFERS, ANY_FORMER_HOLDER, FORMER_KEEPS_EPOCH, FORMER_NOT_READY, WHOLE_WITHOUT_COPY,
-  WHOLE_AFTER_FILLING, SCATTERED_NO_LAPSE, PRUNE_ON_FEW, OVERRIDE_ON_FEW, OVERRIDE_NEWER_VOTE,
+  WHOLE_AFTER_FILLING, MOVED_NO_LAPSE, PRUNE_ON_FEW, OVERRIDE_ON_FEW, OVERRIDE_NEWER_VOTE,
   ONE_ISN_A_VOTE, ISN_FORGOTTEN_EARLY, COPY_OMITS_ISNS, LIST_OMITS_ISNS, GATE_IGNORES_NUMBERS, DEPOSITOR_GRANTS,
   WITHDRAWN_AFTER_LISTING, ANY_DEPOSITOR, DEPOSITOR_NOT_READY, SURVIVORS_WILL_DO
 };
@@ -202,11 +202,11 @@ byte i, count;             /* Scratch: 0 between steps. */
    The search stops where there is none. What may follow is covered by runs that watch a later connection. */
 #define STRAY_ADMIT(r) (round[(r) % ROUNDS].watched && (r) % ROUNDS % HOSTS != owner)
 #define STRAY_PACKET(h) (host[h].routed && h != owner)
-#define SCATTERED (COLLECT && !UDP && (offers_last || BROKEN(SCATTERED_NO_LAPSE)))
+#define MOVED_PACKET (COLLECT && !UDP && (offers_last || BROKEN(MOVED_NO_LAPSE)))
 #define OFFERED(r) round[(r) % ROUNDS].offered
 #define IN_PLAY \
   (started && (watched_open || BROKEN(NO_DEADLINE) || STRAY_ADMIT(0) || STRAY_ADMIT(1) || STRAY_ADMIT(2) || \
-               STRAY_PACKET(0) || STRAY_PACKET(1) || OFFERED(0) || OFFERED(1) || OFFERED(2) || SCATTERED))
+               STRAY_PACKET(0) || STRAY_PACKET(1) || OFFERED(0) || OFFERED(1) || OFFERED(2) || MOVED_PACKET))
 
 /* Sites are interchangeable, so states that differ only in the order of the homes are stored as one. */
 c_code {

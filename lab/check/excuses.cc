@@ -67,12 +67,14 @@ std::vector<Loss> losses_in_flight(const Story& story, const Record& record, con
   return losses;
 }
 
-// After a slow handshake the client resends later than it would have with a perfect fabric, so the earlier tries
-// are in no record. They are lost if it has stayed behind a cut. No sender tries again before twice the time.
+// After a slow handshake the client resends later than it would have with a perfect fabric, so the earlier
+// tries are in no record. They are lost if it has stayed behind a cut. No sender tries again before twice the
+// time.
 std::optional<Loss> loss_behind_cut(const Story& story, const Record& record, Time written, Time sent) {
-  if (sent == written || story.moved || story.resends_all || story.counts_at != story.first_site) return std::nullopt;
-  const std::optional<Obstacle> obstacle = record.obstacle(
-      {story.first_site, story.first_site}, story.server, story.convergence, sent + story.client_rtt / 2);
+  if (sent == written || story.moved || story.resends_all || story.counts_at != story.first_site)
+    return std::nullopt;
+  const std::optional<Obstacle> obstacle = record.obstacle({story.first_site, story.first_site}, story.server,
+                                                           story.convergence, sent + story.client_rtt / 2);
   if (!obstacle || obstacle->reason != Reason::kLinkCut || obstacle->until != kNever) return std::nullopt;
   return Loss{written, sent, sent + (sent - written), Reason::kLinkCut};
 }

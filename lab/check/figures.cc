@@ -56,8 +56,9 @@ std::string_view name_of_violation(Count count) {
 void Figures::merge(const Figures& other) {
   for (size_t i = 0; i < kCounts; ++i) counts[i] += other.counts[i];
   for (size_t i = 0; i < kReasons; ++i) excused[i] += other.excused[i];
-  for (const auto histogram : {&Figures::added_delay, &Figures::fabric_delay, &Figures::bystander_delay, &Figures::round_trip,
-                               &Figures::reset, &Figures::setup, &Figures::lab_lateness}) {
+  for (const auto histogram :
+       {&Figures::added_delay, &Figures::fabric_delay, &Figures::bystander_delay, &Figures::round_trip,
+        &Figures::reset, &Figures::setup, &Figures::lab_lateness}) {
     (this->*histogram).merge(other.*histogram);
   }
   series.merge(other.series);

@@ -151,7 +151,7 @@ void Judge::sentence(const Story& story, const Record& record) {
   judge_setup(story, record);
   if (story.established != kNever) {
     ++figures_[Count::kOpened];
-  figures_.round_trip.add(2 * usual_delay(story, record));
+    figures_.round_trip.add(2 * usual_delay(story, record));
     if (story.moved) ++figures_[Count::kMoved];
     if (story.ending == Ending::kReset) ++figures_[Count::kReset];
     if (story.fabric_delay >= Duration::zero()) figures_.fabric_delay.add(story.fabric_delay);

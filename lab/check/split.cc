@@ -28,14 +28,14 @@ void note_path(Story& story, Path path, const Record& record, Time now) {
   const std::span<Crossing> earlier = crossings_of(story);
   bool was_across = !earlier.empty() && earlier.back().split_at == split->at && earlier.back().left == kNever;
   const bool is_across = split->cuts(path.ingress, server_site) && split->cuts(path.meant_for, server_site);
-  // A site cannot tell whether a newcomer was stranded at its last site too.
+  // A site cannot tell whether a newcomer was cut off at its last site too.
   if (was_across && (!is_across || path.ingress != story.last_site)) {
     earlier.back().left = now;
     was_across = false;
   }
   if (!is_across) return;
   if (!was_across)
-    story.note_crossing({split->at, stranded_since(split->at, now, path.ingress != story.last_site)});
+    story.note_crossing({split->at, cut_off_since(split->at, now, path.ingress != story.last_site)});
   Crossing& crossing = crossings_of(story).back();
   if (story.established == kNever || crossing.due != kNever) return;
   crossing.since = std::max(crossing.since, story.established);

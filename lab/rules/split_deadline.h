@@ -1,4 +1,4 @@
-// When a connection that is stranded across an even split must have been reset. The drill and the simulator
+// When a connection that is cut off by an even split must have been reset. The drill and the simulator
 // share this rule.
 #pragma once
 
@@ -17,7 +17,7 @@ inline constexpr Duration kMostAnswerTime = 2s;  // For a reset, an acceptance o
 
 // One that has moved, or was quiet until a perfect fabric would have reset it, is timed from its first
 // packet.
-inline Time stranded_since(Time split_at, Time first_packet, bool has_moved) {
+inline Time cut_off_since(Time split_at, Time first_packet, bool has_moved) {
   return has_moved || first_packet > split_at + kPerfectReset ? first_packet : split_at;
 }
 

@@ -29,14 +29,14 @@ void check_reset_in_time(const Plan& plan, const Connection& connection, const I
     // The last heartbeats are still on their way when the cut begins.
     const Time noticeable = incident.at + plan.delay(connection.server->site, arrival.site);
     const bool is_across = crosses(connection, incident, arrival);
-    // A site cannot tell whether a newcomer was stranded at its last site too.
+    // A site cannot tell whether a newcomer was cut off at its last site too.
     if (std::exchange(site, arrival.site) != arrival.site || !is_across) {
       moved = true;
       since = due = first_seen = Time::max();
     }
     if (!is_across) continue;
     if (since == Time::max())
-      since = std::max(stranded_since(incident.at, arrival.at, moved), *connection.established);
+      since = std::max(cut_off_since(incident.at, arrival.at, moved), *connection.established);
     due = std::min(
         due, reset_due(noticeable, since, arrival.at, !connection.flow.is_tcp(), first_seen).value_or(due));
   }

@@ -106,7 +106,7 @@ TEST(Handover, ABackstopStillRefusesTheClientOfAnIngressThatFails) {
   EXPECT_EQ(parse_packet(fabric.to_players[0], Direction::kToClient).ack, owed.isn + 1);
 }
 
-TEST(Handover, ADeputyStillResetsTheClientOfAnIngressThatFails) {
+TEST(Handover, ABackstopStillResetsTheClientOfAnIngressThatFails) {
   WiredFabric fabric;
   fabric.frozen = {6};
   fabric.run_for(400ms);

@@ -25,7 +25,7 @@ Scenario split(TrafficGroup::Protocol protocol = TrafficGroup::Protocol::kTcp) {
 }
 
 // The stand-in answers each packet that is stopped by the split with a reset, from this long into it.
-void reset_stranded(StandIn& fabric, Duration after) {
+void reset_cut_off(StandIn& fabric, Duration after) {
   fabric.on_stopped = [&fabric, after](const Message& message) {
     if (fabric.time() >= kSplitAt + after) fabric.refuse(message);
   };
@@ -34,7 +34,7 @@ void reset_stranded(StandIn& fabric, Duration after) {
 Figures run_resetting_after(Scenario scenario, Duration after) {
   scenario.traffic[0].server_packets_per_s = Distribution::constant(0);
   StandIn fabric(scenario);
-  reset_stranded(fabric, after);
+  reset_cut_off(fabric, after);
   return fabric.run();
 }
 
@@ -99,7 +99,7 @@ Figures run_sending_players_across(Duration back) {
   scenario.topology.displaced = Topology::Displaced::kNearest;
   scenario.traffic[0].server_packets_per_s = Distribution::constant(0);
   StandIn fabric(scenario);
-  reset_stranded(fabric, 1800ms);
+  reset_cut_off(fabric, 1800ms);
   fabric.spoil = [&](StandIn::Passage&) {
     const bool lowered = fabric.time() > kSplitAt - 500ms && fabric.time() < kSplitAt + back;
     fabric.announce(0, lowered ? Announcement::kLastResort : Announcement::kPreferred);

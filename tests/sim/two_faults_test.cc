@@ -297,7 +297,7 @@ TEST(TwoFaults, AnIngressThatHasLoweredItsRouteForLagResetsAtTheVerdict) {
   expect_resets_in_time(stage);
 }
 
-// Any two of them may be an ingress and its deputy, and also a shard's first two probers.
+// Any two of them may be an ingress and its backstop, and also a shard's first two probers.
 TEST(TwoFaults, TheNextHomeProbesInPlaceOfTwoThatFail) {
   for (SiteId first = 1; first < 6; ++first) {
     for (SiteId second = first + 1; second < 6; ++second) {

@@ -8,8 +8,8 @@ namespace {
 
 constexpr Duration kOneWay = 50ms;
 
-struct ScatterStage : Stage {
-  explicit ScatterStage(Plan given = plan()) : Stage(std::move(given)) {}
+struct MoveStage : Stage {
+  explicit MoveStage(Plan given = plan()) : Stage(std::move(given)) {}
 
   static Plan plan() {
     Plan plan = plan_with({2, 1, 1, 1}, kOneWay);
@@ -26,8 +26,8 @@ struct ScatterStage : Stage {
   }
 };
 
-TEST(Scatter, AMovedPacketGoesByTheHomeInItsHostsSite) {
-  ScatterStage stage;
+TEST(MovedPackets, AMovedPacketGoesByTheHomeInItsHostsSite) {
+  MoveStage stage;
   stage.send_everyone_to(1);
   stage.players.connect_newcomers(48, 700ms);
   stage.run_for(1s);
@@ -45,10 +45,10 @@ TEST(Scatter, AMovedPacketGoesByTheHomeInItsHostsSite) {
   stage.expect_all_go_on();
 }
 
-TEST(Scatter, DataThatMeetsACrashOnItsWayDoesNotWaitForTheClientsNextTry) {
-  Plan plan = ScatterStage::plan();
+TEST(MovedPackets, DataThatMeetsACrashOnItsWayDoesNotWaitForTheClientsNextTry) {
+  Plan plan = MoveStage::plan();
   plan.traffic.retransmit = 900ms;
-  ScatterStage stage(plan);
+  MoveStage stage(plan);
   stage.send_everyone_to(1);
   const std::vector<Client*> clients = stage.players.connect_newcomers(48, std::nullopt);
   stage.run_for(1s);
@@ -66,9 +66,9 @@ TEST(Scatter, DataThatMeetsACrashOnItsWayDoesNotWaitForTheClientsNextTry) {
   EXPECT_GT(stage.count(Counter::kPassedToEverySite), 0) << "no packet met the crash";
 }
 
-TEST(Scatter, AFloodSoonSpendsItsCredit) {
+TEST(MovedPackets, AFloodSoonSpendsItsCredit) {
   constexpr size_t kFlood = 60'000;
-  ScatterStage stage;
+  MoveStage stage;
   stage.connect();
   stage.forwarder(0, 0).crash();
   stage.run_for(300ms);
@@ -82,8 +82,8 @@ TEST(Scatter, AFloodSoonSpendsItsCredit) {
 }
 
 // With etcd down the home's seats stay where they are.
-struct FloodStage : ScatterStage {
-  FloodStage() : ScatterStage(slow_to_resend()) {
+struct FloodStage : MoveStage {
+  FloodStage() : MoveStage(slow_to_resend()) {
     for (SiteId site = 1; site < 4; ++site) router.shift(site, 1);
     players.connect_newcomers(48, 700ms);
     run_for(1s);
@@ -134,7 +134,7 @@ TEST(Unvouched, ADeadHostsClientsAreResetInTimeInAFlood) {
 }
 
 TEST(Unvouched, WithNoFloodNobodyIsProbedHoweverManyMove) {
-  ScatterStage stage;
+  MoveStage stage;
   stage.send_everyone_to(1);
   for (int step = 0; step < 40; ++step) {
     stage.players.connect_newcomers(50, 700ms);
