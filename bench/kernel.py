@@ -3,7 +3,7 @@
 
 Callers in the lab's router reach an echo server through one forwarder's machine, and are answered directly.
 The three ways take turns, and each figure is the median of its rounds. Then one forwarder's core sends a
-million flows to 2,000 stand-in hosts, on the rig of `wire`. It needs root.
+million flows to 2,000 stand-in hosts, on the rig of `wire`. It needs root, and takes three minutes.
 """
 
 import argparse
@@ -39,9 +39,9 @@ def cpu_us(processes: list[int]) -> float:
     """It includes the kernel's work on their packets, which a virtual link does in the sender's thread."""
     total_ns = 0
     for process in processes:
-        for task in Path(f"/proc/{process}/task").glob("*/schedstat"):
+        for task in Path(f"/proc/{process}/task").iterdir():
             with contextlib.suppress(OSError):
-                total_ns += int(task.read_text().split()[0])
+                total_ns += int((task / "schedstat").read_text().split()[0])
     return total_ns / 1000
 
 

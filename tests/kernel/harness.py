@@ -41,9 +41,9 @@ def wait_until(condition, what, patience_s=20):
 
 def processes_that_mention(text):
     found = []
-    for path in Path("/proc").glob("[0-9]*/cmdline"):
+    for path in Path("/proc").glob("[0-9]*"):
         with contextlib.suppress(OSError):
-            found += [int(path.parent.name)] if os.fsencode(text) in path.read_bytes() else []
+            found += [int(path.name)] if os.fsencode(text) in (path / "cmdline").read_bytes() else []
     return found
 
 
