@@ -90,6 +90,10 @@ class Drill {
       party_.check();
       doze();
     });
+    // A router that knew only its own machine's forwarders would give displaced players an easier way.
+    for (const Time end = lab_now() + kOpeningStall; !traffic_.router_hears_all(); doze()) {
+      if (lab_now() > end) throw std::runtime_error("the router does not hear every forwarder");
+    }
     meet();
     measured_.machines.start_time = lab_now() - began;
     say(fmt::format("the fabric is ready after {:.1f} s", in_seconds(measured_.machines.start_time)));

@@ -53,7 +53,8 @@ TrafficOptions traffic_options(const Stage& stage) {
                          .keep_history = !stage.options.history.empty()};
   if (stage.hosts == nullptr) return traffic;
   const std::vector<Endpoint>& routers = stage.layout.routers;
-  const auto router = std::ranges::find(routers, stage.address, &Endpoint::address);
+  const auto router =
+      std::ranges::find(routers, stage.layout.node_addresses[stage.machine], &Endpoint::address);
   traffic.bundle_bytes = stage.hosts->max_datagram;
   traffic.share = {.gateways = stage.layout.gateways,
                    .router = router == routers.end() ? Endpoint{stage.address} : *router,

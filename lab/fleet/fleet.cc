@@ -34,6 +34,10 @@ std::vector<TrunkStop> trunk_stops(const Layout& layout) {
     stops.push_back({node.address, node.machine});
     stops.push_back({node.wan_address, node.machine});
   }
+  for (const Endpoint& router : layout.routers) {
+    const auto address = std::ranges::find(layout.node_addresses, router.address);
+    stops.push_back({router, static_cast<size_t>(address - layout.node_addresses.begin())});
+  }
   return stops;
 }
 

@@ -29,7 +29,8 @@ class Planner {
 
   void add_lab(size_t machine, int threads, Layout& layout) {
     if (has_trunk_) layout.trunks.push_back(next(machine));
-    if (threads > 0) layout.routers.push_back(next(machine));
+    if (threads > 0) layout.routers.push_back(on_trunk(next(machine), machine));
+    layout.node_addresses.push_back(on_trunk(last_[machine], machine).address);
     for (int i = 0; i < threads; ++i) layout.gateways.push_back(next(machine));
   }
 

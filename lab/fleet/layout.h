@@ -51,8 +51,9 @@ struct Layout {
   std::vector<NodePlace> nodes;
   // Only on several machines. On one, these take any free ports.
   std::vector<Endpoint> gateways;
-  std::vector<Endpoint> routers;  // Each machine with players has one.
-  std::vector<Endpoint> trunks;   // Each machine has one, or none has.
+  std::vector<Endpoint> routers;          // Each machine with players has one.
+  std::vector<IpAddress> node_addresses;  // By machine: that of its nodes and its router.
+  std::vector<Endpoint> trunks;           // Each machine has one, or none has.
 
   size_t count(Role role) const { return std::ranges::count(nodes, role, &NodePlace::role); }
   // The positions in `nodes` that a resolved event acts on: one node, the hosts that it adds, or a whole

@@ -2,6 +2,7 @@
 // own convergence time ago.
 #pragma once
 
+#include <algorithm>
 #include <memory>
 
 #include "fabric/status.h"
@@ -44,6 +45,7 @@ class Routes {
 
   void add_forwarder(int site, int number, const Endpoint& players);
   bool is_news(int site, int number, Announcement announced) const;
+  bool hears_all() const { return std::ranges::all_of(forwarders_, &Forwarder::is_heard); }
   void announce(int site, int number, Announcement announced, Time now);
   void begin(const Happening& happening);
   void end(const Happening& happening);

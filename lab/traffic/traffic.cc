@@ -140,6 +140,10 @@ std::vector<Endpoint> Traffic::gateways() const {
 
 Endpoint Traffic::router() const { return engine_->listener.address(); }
 
+bool Traffic::router_hears_all() const {
+  return engine_->clients.empty() || engine_->bulletin.read()->routes.hears_all();
+}
+
 void Traffic::add_forwarder(int site, int number, const Endpoint& players) {
   engine_->bulletin.change([&](World& world) { world.add_forwarder(site, number, players); });
 }

@@ -72,6 +72,7 @@ class Traffic {
   // machines they are this one's, if it has any.
   std::vector<Endpoint> gateways() const;
   Endpoint router() const;
+  bool router_hears_all() const;
 
   // Call these once for each node of any machine, in the same order on all, before it first starts. `players`
   // and `servers` are its `listen` addresses, which must outlive restarts. add_host() returns the agent's
