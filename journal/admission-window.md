@@ -35,6 +35,10 @@ Admissions are for each second of the burst, in thousands. Each row is one run, 
 
 So the worst second had 65, 84, 59, 37 and 80% of the best, against an aim of 80%. None of these runs had a quiet machine. The first second is the best even when nothing goes wrong, since its connections have yet to close.
 
+Four later runs, with the machine's load average between 35 and 90, gave 37, 45, 44, 42, 43; 66, 52, 49, 55, 57; 53, 32, 33, 41, 44; and 62, 43, 49, 47, 52. That is 82, 74, 61 and 70%, so the aim is still
+missed. No open connection lost anything or waited over 169 ms, every attempt was answered, and the last refusal came within a second of the burst's end. In the one run that we traced, 290,000
+real SYNs were deferred in the first second, before any had proved real, and their repeats made the second second's packets a third more.
+
 ## Wrong guesses
 
 - "One rule will do for floods and overloads: defer every first SYN." It doubles the packets. In the third row, turning clients away took the whole core: 28% was one cache miss in the table of first

@@ -64,6 +64,8 @@ Those clients are now refused in time. The probe that an ACK flood draws answers
 
 ## What is left
 
+[Familiar networks](familiar-networks.md) have since eased the first point, and the refusals after a failure.
+
 - A flood that sends each SYN twice is stopped only by the shares. Open connections and the other protocol are safe, but most new TCP clients are refused.
 - Real UDP flows that never reply to their server count as forged, and so get half of the free room.
 - If that packet was a straggler, and its tuple is connecting again just then, the probe draws the harmful RST after all. It takes an ACK flood and a local home that is down as well.
