@@ -177,7 +177,7 @@ By a reviewer who wrote neither the product nor these tests, from the code and t
 | Grounds *returned* and *unheard* | Looser than the rule, and sound | Each needs an outage of over a second, and 1.5 s of it to have passed. The tests pin both sides. But only the simulator counts the grounds: a drill's report does not. |
 | Ground *inherited* | **Was looser than its twin; narrowed** | It passed the reset of any reused UDP tuple at its first packet across a long split. Now the outage must be 900 ms old, and the flow must come within 2 s of its tuple's last. That changed nothing in 800 simulated runs, none of which used the ground. It still does not ask that the last flow was at that site. |
 | A split's 2 s begin again at each new site | Looser, and sound | The twin is real. A client that keeps hopping has no deadline at all, as the guarantees say. |
-| A new UDP flow that meets a split and a table lag may be late | **Looser, with no twin** | It is narrow: UDP, both faults within its 2 s, and still counted. It turned a failure into a count, so it belongs among the limits. |
+| A new UDP flow that meets a split and a table lag may be late | **Was looser, with no twin; restored** | It turned a failure into a count. The fabric was fixed, and only [three cases](second-tries.md#what-no-fabric-can-answer-in-time) are now timed from the second try. |
 | Three sites may refuse if a forwarder crashes near a site's loss | Wider than listed, and left | The code also allows a crash up to 1.2 s *before* the loss, when the forwarder is down or just back. It is the same race, and only the new kind of run uses it. |
 | The emulator's jitter counts in the handshake | Looser, and sound | The sample is capped at the path and three links' jitter. Up to that cap, a delay of the fabric's can pass for jitter. Drills with no jitter are unchanged. |
 | The tail loss probe | Sound | Three tests compare it with the kernel, on both sides of the ignored SACK. An excuse is timed from the probe where that is sooner. Linux also probes after quick handshakes, which no test compares. |
@@ -189,7 +189,7 @@ By a reviewer who wrote neither the product nor these tests, from the code and t
 | The probe tests' fixture; the count of nudges; the true twin of a UDP flow | As strict, and the last is stricter | The same times and limits. The eight ICMP errors are still counted. |
 | The check for harmful probes allows an earlier server ISN | Sound | It is a new check, and the allowance does not cover the connection's own ISN. It has no time limit, though only a probe in flight needs it. |
 | A held-up site refuses, and a flood's clients wait for their second SYN | Weaker for players, as listed | The old tests pinned mechanisms that are gone. The new ones still demand an answer in time, and in a flood no refusal. |
-| The split test's clients resend their SYN quickly | **Weaker** | That test no longer has clients with Linux's SYN timing. They are now refused there, so it cannot be put back. |
+| The split test's clients resend their SYN quickly | **Was weaker; restored** | Clients with Linux's SYN timing were refused there. A held-up site now passes them on or defers them, and the test runs both kinds. |
 | A repeating flood takes 45% of a table, not 50% | As strict | The number is the flood's share, not the players', so less is safer. |
 | A kernel test waits for its host to take players again | Set-up only | The refusal that led to it was not traced. |
 
