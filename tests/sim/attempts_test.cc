@@ -184,6 +184,25 @@ TEST(Attempts, AHeldUpSiteOpensNoSlowHandshake) {
   }
 }
 
+// The first try dies with its site, and the third site's answers are late.
+TEST(Attempts, ASecondTryDoesNotWaitToLearnThatTheHomesLag) {
+  AttemptStage stage(4, 1s, 110ms);
+  stage.world.plan.traffic.punctual = true;
+  stage.open_only_at(2);
+  stage.run_for(500ms);
+  stage.send_everyone_to(0);
+  stage.lag(3, Channel::kTable, 5s);
+  stage.players.connect_newcomers(kFlows);
+  stage.run_for(30ms);
+  stage.darken(0);
+  stage.send_everyone_to(1);
+  stage.run_for(1970ms);
+  const auto is_late = [](const Connection& connection) {
+    return connection.nearest_site == 0 && !connection.established && !connection.ended;
+  };
+  EXPECT_EQ(stage.count(is_late), 0);
+}
+
 // No quorum answers in time, and one host cannot start until its site hears of it.
 TEST(Attempts, AHostThatHasYetToStartHoldsUpNoRefusal) {
   AttemptStage stage(4, 1s);

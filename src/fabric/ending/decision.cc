@@ -157,7 +157,8 @@ Decision answer_if_stayed(const Facts& facts, Duration outage, Duration left_in,
       sparse ? std::max(kStay + facts.silence->one_way + kBeat / 2 - here_for,
                         kDeadAfter - kBeat - facts.silence->length)
              : std::max(until_repair_would_show(facts, stuck), until_newcomer_has_stayed(facts, stuck));
-  const Duration due_in = std::max(proved_in, until_unconfirmed_ends(facts));
+  // A steady client's error answers its last packet before the last moment.
+  const Duration due_in = std::max(proved_in, until_unconfirmed_ends(facts) - (sparse ? 0ms : client.gap));
   const Duration answers_within = std::min(sparse ? kErrorFollowsWithin : kBeat, -proved_in);
   if (!tries_seldom)
     return due_in <= Duration{} && client.since_packet <= answers_within ? end(Proof::kCut) : wait();

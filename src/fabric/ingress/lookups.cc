@@ -333,14 +333,12 @@ void Lookups::advance(Case& open_case) {
   // This process has slept through the case's end, and its verdicts and answers are as old.
   if (node_.now() - open_case.opened_at >= kCaseLasts + kDeadline)
     return close(open_case, Counter::kDropNoRoute);
-  if (open_case.observe(node_, seats_) && is_short_of_time(node_, open_case)) {
+  if (open_case.observe(node_, seats_) && is_short_of_time(node_, open_case))
     go_wide(open_case, /*bars=*/true);
-    open_case.search(node_, limits_.searches());  // There is no time to learn that the homes lag.
-  }
   if (follow_cached_route(open_case) || drop_unanswerable(open_case)) return;
   if (!open_case.has_evidence()) return wait(open_case, Duration::max());
   count_earlier_try(open_case);
-  if (!follow_hint(open_case) && open_case.homes_fail(node_, seats_)) do_without_homes(open_case);
+  if (!follow_hint(open_case) && needs_hosts(open_case)) do_without_homes(open_case);
 
   const Decision decision = decide(facts_of(open_case));
   switch (decision.action) {
@@ -353,7 +351,7 @@ void Lookups::advance(Case& open_case) {
     case Action::kBar:
     case Action::kAskAgain:
       go_wide(open_case, /*bars=*/decision.action == Action::kBar);
-      if (open_case.homes_fail(node_, seats_)) do_without_homes(open_case);
+      if (needs_hosts(open_case)) do_without_homes(open_case);
       break;
     case Action::kProbe:
       open_case.probed_at = node_.now();
@@ -487,6 +485,13 @@ void Lookups::pass_to_every_site(Case& open_case) {
                 msg::Moved{node_.self.id, on_fabrics_clock(node_, kept.received), NodeId::kNone, kept.bytes},
                 own);
   });
+}
+
+// A new flow may have no time to learn that the homes lag.
+bool Lookups::needs_hosts(const Case& open_case) const {
+  return open_case.homes_fail(node_, seats_) ||
+         (node_.peers.has_quorum() && !open_case.quorum_answered(node_) &&
+          is_short_of_time(node_, open_case));
 }
 
 void Lookups::do_without_homes(Case& open_case) {

@@ -59,6 +59,7 @@ class Lookups {
   void report_closed(const Key& key, const Packet& packet);
   void go_wide(Case& open_case, bool bars = false);
   void pass_to_every_site(Case& open_case);
+  bool needs_hosts(const Case& open_case) const;
   void do_without_homes(Case& open_case);
   void count_earlier_try(Case& open_case) const;
   Facts facts_of(const Case& open_case) const;
