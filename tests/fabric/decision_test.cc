@@ -219,17 +219,21 @@ TEST(Decision, CutDoesNotAwaitANewFlowsThirdTry) {
       seen(1s + since_packet, since_packet)(f);
     };
   };
-  expect_rows(base, {{"its second try", seen(1s, 0ms), kCut},
-                     {"a little sooner", seen(950ms, 0ms), wait(45ms)},
-                     {"half a second into the cut", second_try(600ms), kCut},
-                     {"earlier", second_try(700ms), kWait},
-                     {"its round may have won",
-                      [](Facts& f) {
-                        f.silence->length = 1150ms;
-                        f.sites_lost = 2;
-                        f.new_flow = {.waited = 1200ms, .tried = true};
-                      },
-                      wait(530ms)}});
+  expect_rows(base,
+              {{"its second try", seen(1s, 0ms), kCut},
+               {"a little sooner", seen(950ms, 0ms), wait(45ms)},
+               {"half a second into the cut", second_try(600ms), kCut},
+               {"earlier", second_try(700ms), kWait},
+               {"an earlier try may yet open it elsewhere",
+                [](Facts& f) { f.isolated = true, f.silence->length = 3s, f.new_flow->waited = 1300ms; },
+                wait(450ms)},
+               {"its round may have won",
+                [](Facts& f) {
+                  f.silence->length = 1150ms;
+                  f.sites_lost = 2;
+                  f.new_flow = {.waited = 1200ms, .tried = true};
+                },
+                wait(530ms)}});
 }
 
 TEST(Decision, CutGivesANewcomerTimeToBeTakenBack) {

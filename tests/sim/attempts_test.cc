@@ -319,7 +319,8 @@ TEST(Attempts, ASecondTryEarlyInASplitIsRefusedWithoutAThird) {
   EXPECT_EQ(stage.unanswered(), 0);
 }
 
-TEST(Attempts, ASiteThatHasLongBeenIsolatedRefusesAClientThatStaysForASecond) {
+// No sooner, or it would end UnseenClients.AnEarlierTryOpensAFlowLateWhileItIsAtALongIsolatedSite.
+TEST(Attempts, ASiteThatHasLongBeenIsolatedRefusesAClientThatStays) {
   for (const Duration gap : {1000ms, 50ms}) {
     AttemptStage stage(3, gap);
     stage.world.plan.traffic.punctual = true;
@@ -328,7 +329,7 @@ TEST(Attempts, ASiteThatHasLongBeenIsolatedRefusesAClientThatStaysForASecond) {
     for (const SiteId peer : {1, 2}) stage.cut(0, peer);
     stage.run_for(1500ms);
     stage.players.connect_newcomers(kFlows);
-    stage.run_for(1s + 500ms);
+    stage.run_for(1900ms);
     EXPECT_EQ(stage.unanswered(), 0);
   }
 }

@@ -317,6 +317,20 @@ TEST(UnseenClients, TwoShortCutsAreNotTakenForOne) {
   EXPECT_EQ(stage.reset(), 0);
 }
 
+TEST(UnseenClients, AnEarlierTryOpensAFlowLateWhileItIsAtALongIsolatedSite) {
+  SteeredStage stage(3);
+  stage.set_split(1, true);
+  stage.stay_at(1, 2s);
+  stage.lag_tunnels(700ms);
+  stage.players.connect_newcomers(48);
+  stage.run_for(70ms);
+  stage.stay_at(0, 300ms);
+  stage.lag_tunnels({});
+  stage.run_for(1100ms);
+  stage.stay_at(1, 2s);
+  EXPECT_EQ(stage.reset(), 0);
+}
+
 // Their host has had one packet of each when the split begins.
 TEST(UnseenClients, YoungSteadyFlowsAreServedOnceTheyAreOnTheirHostsSide) {
   SteeredStage stage(4);

@@ -41,6 +41,9 @@ Duration until_last_moment(const Facts& facts, Duration elapsed) {
 // A host that nobody has heard admit the connection may have done so in its silence, since replies pass a
 // cut. The connection is then younger than the outage, so it gets as long as its deadline allows.
 Duration until_unconfirmed_ends(const Facts& facts) {
+  // Its last packet to another site may yet open it there.
+  if (facts.isolated && facts.new_flow && !facts.routed)
+    return until_last_moment(facts, facts.new_flow->waited);
   if (facts.routed || facts.candidates == Candidates::kNone || !facts.silence) return {};
   if (facts.tcp) return facts.sites_lost > 0 ? until_last_moment(facts, facts.silence->outage()) : Duration{};
   const bool offered = facts.new_flow && facts.new_flow->tried && facts.sites_lost > 0 &&
