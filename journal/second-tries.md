@@ -3,7 +3,7 @@
 ## The problem
 
 A new connection is owed an answer within 2 s, and a stock client tries at 0, 1 and 2 s. For TCP a refusal harms nobody. For UDP it is an ICMP error, which
-would also end the flow if it had opened, so it needs a proof. The drill `partition-after-lag` failed about one run in seven on an answer at 2,025 ms, and
+would also end the flow if it had opened, so it needs a proof. The drill `partition-after-lag` failed now and then on an answer at 2,025 ms, and
 `simulate --kind one-fault` had 48 late runs in 20,000.
 
 Those rates are too low to work with. So both were replayed in the simulator with a new flow every 3 ms around the fault, about 1,100 a run, and with every fact
@@ -17,6 +17,7 @@ that the decision saw printed for the late flow. The drill's replica then failed
 | The cut ended just before the refusal was due. The host was asked, said no, and was asked again with a bar: two round trips, and a third for a question that had gone into the cut. | When a way comes back and time is short, the first question has the bar, and goes to every host. |
 | A dead host's witnesses lagged. The error waited for its last moment, and only then began to raise its bar. | The bar is raised one round trip ahead. |
 | The ingress's site lagged and then died with the packet. Or its membership lagged, so it could not trust the hosts' denials. | A first packet whose round is 250 ms overdue also goes to another site, on the tunnels' channel. A site that knows it is held up sends it at once. |
+| A second try waited half a second to learn that the homes lagged. | When time is short the hosts are asked beside the homes. |
 | A host had registered, but its site's membership lagged, so it never started and never denied anything. | Nobody chooses a host that its monitors do not know, so it need not deny a flow once the witnesses have. |
 
 Passing a packet on does more than keep the deadline: a flow that a lagging site used to refuse now opens.
@@ -60,5 +61,5 @@ The simulator used to let off every UDP flow that met both a split and a lag. It
 
 ## What is left
 
-- With three sites, one dark, the second's votes late and the third's membership late, neither homes nor hosts can prove anything until a lag ends. Resets were 125 ms late.
+- With three or four sites, one dark and another's votes late, only the hosts can prove anything, and not to an ingress whose membership lags too. Its bars are then shorter than the homes' answers take. Answers and resets were up to 150 ms late.
 - Under overlapping faults most late answers come when no site has a majority. Each then takes itself for the one isolated site, and waits until the router would have left it. That is the second twin again.
