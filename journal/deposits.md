@@ -75,5 +75,6 @@ In the last, etcd's election and the registration took 3 s of the 3.8. With all 
 If the homes die with the host, before any deposit, nothing knows its tuples. A rebuild that skips it gives a resent SYN to a second server: `MUTANT=REBUILD_NO_WAIT DEPOSIT=1` shows that.
 The same holds for a holder that dies between taking its seat and depositing, since nobody can tell whether it granted anything (`ANY_DEPOSITOR`).
 
-Two more cases are left, though not forced. An agent that restarts unnoticed has no deposits until they are renewed, up to 5 s later. And if an agent dies while it keeps a deposit for a host that then returns,
-that home grants the host nothing until the agent is retired. The other homes still make a quorum.
+Copying every home that is left does not help (`SURVIVORS_WILL_DO`).
+
+One more case is left, though not forced: an agent that restarts unnoticed has no deposits until they are renewed, up to 5 s later. A keeper's death [was cured later](dark-site-and-a-second-fault.md#a-dead-keeper).
