@@ -12,7 +12,7 @@ A drill takes 16 s and shows a failure once in ten runs. So each was rewritten a
 
 | Symptom | Cause | Change | Script's seeds, before and after |
 |---|---|---|---|
-| Resets waited for etcd's election | A startup forwarder returned moved packets in the tunnel channel, which passed for its predecessor's sign of life and drew more of them. And the other homes took over only at the moment of a failure, when they might still hear the failed one. | It tells forwarders nothing in that channel. The take-over looks at every change of health. | 14 of 500 late, then 0 of 1,000 |
+| Resets waited for etcd's election | A startup forwarder returned moved packets in the tunnel channel, which passed for its predecessor's sign of life and drew more of them. And the other homes took over only at the moment of a failure, when they might still hear the failed one. | It tells forwarders nothing in that channel. The take-over looks at every change of health. | 15 of 500 late, then 0 of 1,000 |
 | A reset at 2.64 s | A restarted forwarder counted a host's silence from its own start. | A verdict implies 1,150 ms. | 1 of 500, then 0 |
 | A quarter of all new connections refused, for minutes | A site's view says "settled" of the homes that it hears. One agent dropped its deposits while the seat's next holder was merely unheard. | The holder must be heard too. | Once in a drill on a busy machine; a script pauses the holder |
 | Bytes 1.08 s late | A moved FIN was not kept, as it has no payload. And a tuple's second moved packet was given up because its first had brought the route. | Each packet is taken back unless it has had an answer of its own. | Packets held over 170 ms: 2 in 400 runs after the first half of this, then 0 |
@@ -22,8 +22,8 @@ A drill takes 16 s and shows a failure once in ten runs. So each was rewritten a
 | The simulator's hang | Two hosts held a tuple. The old one kept hearing stragglers, took its client for present, and dropped the new connection's packets without a word. | For 15 s after an absence, a gate goes by the numbers alone. | 1 run; a script |
 | Calm refusals, 6 of the 7 that we read | A host came back while the agent with its deposit was dead. | [See below](#a-dead-keeper). | `overlap`: 7 of 6,000, then 0 of 9,000 |
 
-The script for the silent clients has the topology and faults of the independent check's `drill-315006`. The drill itself did not fail again in two runs, so the match is by symptom:
-a few silent clients of that site, found only when another site's new forwarders probed for its retired hosts.
+The script for the silent clients has the topology and faults of the independent check's `drill-315006`. The drill itself did not fail again in two runs, so the match is by symptom.
+Its late clients were probably found when a second site came back, whose new forwarders probe for every retired host.
 
 ## Slow handshakes
 
