@@ -41,8 +41,10 @@ The existing test of overload did not fire either: a process that waits for its 
 | 3 cores for 25 s | Clock and monitors | **7** | 16,739 | 313 | 10 s |
 | 3 cores for 12 s | With routes | 0 | 136 | 0 | 4 s |
 | 2 cores for 12 s | With routes | 0 | 46 | 7 | 6 s |
+| 3 cores for 22 s | All | 0 | 50 | 0 | 4 s |
+| 1 core for 22 s | All | 0 | 2,136 | 222 | 6 s |
 
-No run had a stray packet. The seven resets came in the first seconds of their squeeze, and were not traced.
+The last column is known to within 4 s. No run had a stray packet. In the milder squeezes, 116 to 212 refusals were not counted as `busy`, which breaks a drill's verdict. The seven resets came in the first seconds of their squeeze, and were not traced.
 
 ## What an idle node costs
 
