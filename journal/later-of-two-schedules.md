@@ -54,7 +54,6 @@ That last case failed `seats-move-while-dark`, and was cured by deferring the SY
 | A round's usual time and 50 ms | 0 of 10 |
 
 One mechanism was enough, and the second copies were deleted: 80 lines and a test on every packet's way. The cost that we had feared is real. A connection that meets an agent's restart now opens in 1.1 s, not 0.2 to 0.5.
-And a SYN that may be a second one, as in a forwarder's first 1.75 s, is still handed over late, with nothing to cover its next loss.
 
 ## Two more things that a slow handshake showed
 

@@ -78,6 +78,8 @@ void Ingress::steer_group(Group group, Time received) {
   if (cached == nullptr) return steer_unrouted(packet, key, received);
   if (!tunnel(packet, key, received, {cached->host, cached->hold}, host) || packet.has(tcp::kRst)) return;
   cache_.renew(*cached);
+  if (SecondCopies& copies = openings_.second_copies(); copies.in_use())
+    copies.on_tunnelled(packet, {cached->host, cached->hold}, received);
   if (cache_.lent().in_use()) cache_.lent().lend(packet.flow, *host, cached->hold, packet.payload.size());
 }
 

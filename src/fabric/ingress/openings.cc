@@ -276,7 +276,7 @@ void Openings::admit(Opening& opening) {
 
 void Openings::await_host(Opening& opening, const Peer& host) {
   node_.counters.add(Counter::kTunnelled);
-  opening.admitted_to = host.info.id;
+  opening.asked_twice = std::exchange(opening.admitted_to, host.info.id) != NodeId::kNone;
   const Duration wait = patience_for(node_.peers.round_trip(host)) + kBeat;
   openings_.schedule(opening, std::min(node_.now() + wait, opening.answer.due));
 }
@@ -371,6 +371,7 @@ void Openings::on_admitted(uint64_t id, Route route) {
   if (key.flow.is_tcp() && opening->answer.repeated)
     last_tries_.push_back(
         {key, opening->answer.isn, std::min(node_.now() + kFailureKnownWithin, opening->deadline())});
+  if (key.flow.is_tcp() && opening->asked_twice) second_copies_.begin(key, route);
   opening->backlog.pop_front();
   opening->backlog.tunnel(node_, route);
   end(*opening);
@@ -430,7 +431,7 @@ Time Openings::tick() {
     lines.first.tick(node_.now());
     lines.repeated.tick(node_.now());
   }
-  const Time starts_due = std::min(start_some(), check_last_tries());
+  const Time starts_due = std::min({start_some(), check_last_tries(), second_copies_.tick()});
   return std::min(starts_due, openings_.run(node_.now(), [this](Opening& opening) { on_timer(opening); }));
 }
 

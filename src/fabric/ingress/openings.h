@@ -15,6 +15,7 @@
 #include "fabric/ingress/familiar_networks.h"
 #include "fabric/ingress/first_tries.h"
 #include "fabric/ingress/parts.h"
+#include "fabric/ingress/second_copies.h"
 #include "fabric/ingress/waiting_line.h"
 #include "table/pending.h"
 
@@ -55,6 +56,7 @@ class Openings {
   // Its client has shown that it hears its server.
   void note_real_client(const Flow& flow);
 
+  SecondCopies& second_copies() { return second_copies_; }
   bool wants_repeats() const { return first_tries_.in_use(node_.now()); }
   Time tick();
   void carry(Archive& archive);
@@ -69,6 +71,7 @@ class Openings {
     bool no_place = false;      // At its host.
     bool last_round = false;    // The ingress will not run another itself.
     bool copy_waiting = false;  // It came after the offer, and is admitted when the round ends.
+    bool asked_twice = false;   // Its host.
     Time since{};               // See Failure.
     Time started{};
     Time pass_at = Time::max();  // The first packet then goes to another site too.
@@ -141,6 +144,7 @@ class Openings {
   Allowance real_deferrals_{1'000, 4'000};  // As many as a line takes when they come back.
   Allowance udp_refusals_{20'000, 20'000};  // Each takes a lookup in every site.
   AnswerTimer answers_;
+  SecondCopies second_copies_{node_, budget_};
 };
 
 }  // namespace ff
