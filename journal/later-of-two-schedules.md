@@ -41,7 +41,7 @@ Each had a SYN that waited for a restarting agent, so a handshake of 220 to 470 
 |---|---|
 | Never hand a first SYN over late, and let the client's repeat give a true sample | Eight lines, but connecting takes 1.1 s and not 0.3. And if the player's link had lost an earlier SYN, the answer comes after 2 s. That is likelier than a second restart. Dropped on paper. |
 | The same, only if the host is suspect | A restart of 100 ms raises no suspicion, and 2 of the 4 had waited only that long. |
-| **Tunnel such a connection's first 16 segments twice,** 500 ms apart | Built first: none late in 5 runs. It costs no deadline anything, and only connections whose host had to be asked twice. |
+| **Tunnel such a connection's first 16 segments twice,** 500 ms apart | Chosen: none late in 5 runs. It costs no deadline anything, and only connections whose host had to be asked twice. |
 
 Half a second is when an outage is either over or known. Packets for a suspect host are kept anyway, so only the outage's first 200 ms, and a restart too short to be noticed, needed cover.
 It does nothing for a packet that the router loses, nor for a handshake that waited for a forwarder.
@@ -53,7 +53,14 @@ That last case failed `seats-move-while-dark`, and was cured by deferring the SY
 | 200 ms | 4 of 8, mostly with handshakes of 225 ms |
 | A round's usual time and 50 ms | 0 of 10 |
 
-One mechanism was enough, and the second copies were deleted: 80 lines and a test on every packet's way. The cost that we had feared is real. A connection that meets an agent's restart now opens in 1.1 s, not 0.2 to 0.5.
+So we deleted the second copies, and were wrong twice. At six times their load, the shipped drills then showed:
+
+| Drill | Failed | Cause | Change |
+|---|---|---|---|
+| `agent-restart` | 1 of 14 | A restart of 100 ms is no known failure, so it defers nothing. In our sharper drill a longer restart had always been near enough to stand in for it. | The second copies are back. |
+| `lossy-network` | 4 of 12 | In two, a SYN was deferred and chance took the one before or after it: the cost that we had feared on paper. The other two had handshakes of 250 ms from lost votes. | Nothing is deferred for this reason while links lose datagrams. |
+
+A player whose own link loses a SYN, on clean links between the sites, can still be deferred past 2 s.
 
 ## Two more things that a slow handshake showed
 

@@ -24,8 +24,9 @@ class LossWatch {
   }
   // The losses may come from a full link, which copies would fill further. So the fabric's `nodes` share one
   // small allowance of bytes.
+  bool is_lossy(Time now) const { return now < lossy_until_; }
   bool take_copy(Time now, size_t bytes, size_t nodes) {
-    if (now >= lossy_until_ || !copies_.open(now)) return false;
+    if (!is_lossy(now) || !copies_.open(now)) return false;
     copies_.spend(now, std::max(bytes, kLeastBytes) * std::max(nodes, kFewestNodes));
     return true;
   }

@@ -102,6 +102,7 @@ class Post {
   const Paths& paths() const { return paths_; }
   // The largest player's packet whose datagram keeps within the limit, however it is relayed.
   size_t largest_packet() const;
+  bool links_are_lossy() const { return losses_.is_lossy(clocks_.now()); }
 
   void carry(Archive& archive) { archive(first_sequence_, own_); }
 

@@ -70,7 +70,8 @@ bool AnswerTimer::is_better_repeated(const Answer& answer) const {
   if (waited < 2 * node_.peers.quorum_round_trip() + kBeat) return false;
   const Time came = node_.clocks.awake() - waited;
   const bool held_up = node_.last_resort() ? !node_.peers.isolated() : any_failure_ >= came - kSuspectAfter;
-  if (!held_up || answer.repeated) return false;
+  // Chance may have taken the SYN before this one, or take the next, and a third comes too late.
+  if (!held_up || answer.repeated || node_.post.links_are_lossy()) return false;
   // The SYN before this one would have been sent before any of the failures.
   const bool is_first = first_failure_ - kFailureKnownWithin > came - kClientRetriesAfter ||
                         last_failure_ < came - kResendsFollowFor;
