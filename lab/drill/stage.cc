@@ -60,8 +60,7 @@ TrafficOptions traffic_options(const Stage& stage) {
                    .router = router == routers.end() ? Endpoint{stage.address} : *router,
                    .courier = {stage.address, kClaimPort},
                    .game_servers = own_share(stage, Role::kAgent),
-                   .hosts = own_count(stage, Role::kAgent),
-                   .has_every_site = stage.hosts->are_alike(stage.scenario.topology.sites)};
+                   .hosts = own_count(stage, Role::kAgent)};
   return traffic;
 }
 

@@ -30,13 +30,6 @@ struct Hosts {
   bool trunk = false;  // Whether the lab bundles the nodes' datagrams for each machine.
   int max_datagram = 0;
   Duration batch{};
-
-  // Whether each machine has players, and a part of every site.
-  bool are_alike(size_t sites) const {
-    return std::ranges::all_of(machines, [&](const Machine& machine) {
-      return machine.sites.size() == sites && machine.client_threads == machines.front().client_threads;
-    });
-  }
 };
 
 // Throws InputError, also if the scenario cannot run on these machines.

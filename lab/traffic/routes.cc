@@ -30,7 +30,7 @@ std::vector<uint32_t> resilient_buckets(const std::vector<uint32_t>& members) {
 
 }  // namespace
 
-Routes::Routes(const Topology& topology, uint64_t seed, Bands bands)
+Routes::Routes(const Topology& topology, uint64_t seed, uint32_t bands)
     : topology_(std::make_shared<Topology>(topology)),
       convergence_ms_(std::make_shared<Quantiles>(topology.convergence_ms)),
       seed_(scramble(seed)),
@@ -156,23 +156,17 @@ bool Routes::sees_all_stopped(uint32_t address, Time now) const {
   return table != nullptr && table->all_stopped;
 }
 
-double Routes::first_place_of(int site) const {
-  return std::reduce(topology_->site_share.begin(), topology_->site_share.begin() + site);
-}
-
 // Among all players, from 0 to 1. The sites' shares lie side by side on this line.
 double Routes::place_of(uint32_t address) const {
-  const uint64_t prefix_hash = hash_of(seed_, address >> kPrefixShift);
-  const auto in_band = [&](double share) { return (address % bands_.count + share) / bands_.count; };
-  if (!bands_.cross_sites) return in_band(share_of(prefix_hash));
-  const int site = site_by_share(share_of(prefix_hash));
-  return first_place_of(site) + (topology_->site_share[site] * in_band(share_of(scramble(prefix_hash))));
+  return (address % bands_ + share_of(hash_of(seed_, address >> kPrefixShift))) / bands_;
 }
 
 uint32_t Routes::pick(const SiteRoutes& routes, int site, uint32_t address, uint64_t flow_hash) const {
   const bool is_resilient = topology_->ecmp == Topology::Ecmp::kResilient;
-  if (bands_.count == 1 || (!routes.has_first_members && !is_resilient)) return routes.pick(flow_hash);
-  const double within = (place_of(address) - first_place_of(site)) / topology_->site_share[site];
+  if (bands_ == 1 || (!routes.has_first_members && !is_resilient)) return routes.pick(flow_hash);
+  const std::vector<double>& shares = topology_->site_share;
+  const double within =
+      (place_of(address) - std::reduce(shares.begin(), shares.begin() + site)) / shares[site];
   const std::vector<uint32_t>& first = tables_.front()->sites[site]->members;
   const bool is_at_home = within >= 0 && within < 1;
   if (!is_at_home || first.empty()) return routes.pick(flow_hash);

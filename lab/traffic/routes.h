@@ -17,13 +17,6 @@ struct RouteChoice {
   uint32_t forwarder = 0;  // Its index in Routes.
 };
 
-// The players whose addresses leave one remainder by `count` live near each other. At home, and while its
-// forwarders are the first ones, the nth part of a site's players goes to the nth part of them.
-struct Bands {
-  uint32_t count = 1;
-  bool cross_sites = false;  // Each has a part of every site's players. Otherwise the sites come in turn.
-};
-
 // A copy is cheap, and can be read while the original changes.
 class Routes {
  public:
@@ -41,7 +34,9 @@ class Routes {
     bool is_silent() const { return !is_heard || pauses > 0; }
   };
 
-  Routes(const Topology& topology, uint64_t seed, Bands bands = {});
+  // With several `bands`, the players whose addresses leave one remainder live near each other. At home, and
+  // while its forwarders are the first ones, the nth part of a site's players goes to the nth part of them.
+  Routes(const Topology& topology, uint64_t seed, uint32_t bands = 1);
 
   void add_forwarder(int site, int number, const Endpoint& players);
   bool is_news(int site, int number, Announcement announced) const;
@@ -93,7 +88,6 @@ class Routes {
   void publish(Time now);
   // Null until settle().
   const Table* table_for(uint32_t address, Time now) const;
-  double first_place_of(int site) const;
   double place_of(uint32_t address) const;
   uint32_t pick(const SiteRoutes& routes, int site, uint32_t address, uint64_t flow_hash) const;
   int site_by_share(double left) const;
@@ -103,7 +97,7 @@ class Routes {
   std::shared_ptr<const Topology> topology_;
   std::shared_ptr<const Quantiles> convergence_ms_;
   uint64_t seed_;
-  Bands bands_;
+  uint32_t bands_;
   std::vector<Forwarder> forwarders_;
   std::vector<std::shared_ptr<const Table>> tables_;
   std::vector<Shift> shifts_;

@@ -20,9 +20,8 @@ struct TrafficShare {
   std::vector<Endpoint> gateways;  // Of all machines. This one has a client worker for each at its address.
   Endpoint router;
   Endpoint courier;
-  double game_servers = 0;      // This machine's share of them.
-  size_t hosts = 0;             // On this machine.
-  bool has_every_site = false;  // As every other machine has.
+  double game_servers = 0;  // This machine's share of them.
+  size_t hosts = 0;         // On this machine.
 };
 
 struct TrafficOptions {

@@ -13,7 +13,7 @@ constexpr Time kFault{1h};
 
 class Router : public testing::Test {
  protected:
-  void start(Bands bands = {}) {
+  void start(uint32_t bands = 1) {
     routes.emplace(topology, 1, bands);
     for (int site = 0; site < 3; ++site) {
       for (int number = 0; number < 4; ++number) routes->add_forwarder(site, number, {});
@@ -126,7 +126,7 @@ TEST_F(Router, ShiftsAShareAndBack) {
 TEST_F(Router, ABandHasOneForwarderAtHomeAndAllOfThemElsewhere) {
   constexpr uint32_t kBands = 12;
   topology.site_share = {1.0 / 3, 1.0 / 3, 1.0 / 3};
-  start({kBands});
+  start(kBands);
   announce(0, Announcement::kWithdrawn, kFault);
   routes->announce(1, 3, Announcement::kWithdrawn, kFault + 10s);
   const auto forwarders_of = [&](uint32_t band, Duration after) {
@@ -144,24 +144,6 @@ TEST_F(Router, ABandHasOneForwarderAtHomeAndAllOfThemElsewhere) {
   }
   EXPECT_EQ(at_home.size(), kBands);
   EXPECT_EQ(forwarders_of(4, 11s), 3) << "a rehash moves the site's own players too";
-}
-
-TEST_F(Router, ABandThatCrossesTheSitesHasOneForwarderInEach) {
-  constexpr uint32_t kBands = 4;
-  topology.site_share = {0.5, 0.25, 0.25};
-  start({kBands, true});
-  announce(0, Announcement::kWithdrawn, kFault);
-  for (uint32_t band = 0; band < kBands; ++band) {
-    std::set<uint32_t> at_home;
-    std::set<uint32_t> displaced;
-    for (uint32_t i = 0; i < 1000; ++i) {
-      at_home.insert(routes->choose((i * 256) + band, i, kFault - 1s).value().forwarder);
-      displaced.insert(routes->choose((i * 256) + band, i, kFault + 1s).value().forwarder);
-    }
-    EXPECT_EQ(at_home, (std::set{band, 4 + band, 8 + band}));
-    EXPECT_EQ(displaced.size(), 8) << "they meet forwarders that have never seen them";
-  }
-  EXPECT_NEAR(share_at(0, -1s), 0.5, 0.02);
 }
 
 }  // namespace
