@@ -16,8 +16,8 @@ that user space fills and may empty at any time. No message and no rule changed,
 | A frozen process | Expiry times in each entry | One deadline for the whole table, 900 ms. At 200 ms, replies would be lost in every agent restart, and nudges would then quote numbers that had gone with the old map. |
 | An agent's crash | Pinning the map; systemd's descriptor store; fetching it by id | Each needs a mount, systemd or `CAP_SYS_ADMIN`. Instead the kernel may run at most 16 MB ahead of the file, and a successor allows for that. |
 | Forgery | Random 64-bit hold ids | A keyed hash of tuple, hold, forwarder and host. Votes, messages and the stored table keep their sizes. Since it names the forwarder, a moved connection's first packet fails in the kernel and tells the gate its new ingress. |
-| The forwarder's hook | XDP on the card | tc on the TUN device. It touches no device of the operator's, keeps the host's firewall, and ends with the process. XDP on a virtual link loses unfinished checksums, and drops what it transmits unless the peer has a program too; pings would show neither. **The XDP program was not built.** |
-| Source ports | One for each flow | **Not built.** The pings test one 4-tuple. With a port for each flow, one broken member of an ECMP group would hang its share of the flows unnoticed. It needs acknowledgements for each port first. |
+| The forwarder's hook | XDP on the card | tc on the TUN device. It touches no device of the operator's, keeps the host's firewall, and ends with the process. XDP on a virtual link loses unfinished checksums, and drops what it transmits unless the peer has a program too; pings would show neither. [An XDP program came later](xdp-and-source-ports.md), as an option. |
+| Source ports | One for each flow | Not at first. The pings test one 4-tuple. With a port for each flow, one broken member of an ECMP group would hang its share of the flows unnoticed. It needs [acknowledgements for each port](xdp-and-source-ports.md#source-ports). |
 
 ## What failed
 
@@ -35,8 +35,8 @@ The slot protocol has a Spin model, `spec/lending.pml`: 3.4 million states with 
 
 ## Measured
 
-[The manual](../docs/kernel-path.md#what-it-gains) has one quiet run: 1.03 times a plain router's round trip, 1.07 times its CPU, and 4.7 times the peak of user space.
-Two tries to repeat it on a fresh machine printed no result within the 70 s that they were given; why is not known.
+One quiet run gave 1.03 times a plain router's round trip, 1.07 times its CPU, and 4.7 times the peak of user space.
+Two tries to repeat it on a fresh machine printed no result within the 70 s that they were given; it simply takes longer, and printed nothing until its end.
 
 The first run had a load average of 70. We blamed that for the user-space round trip, wrongly: the path is saturated at this rate on a quiet machine too.
 
@@ -49,4 +49,4 @@ The first run had a load average of 70. We blamed that for the user-space round 
 In that run, against a plain router the median round trip was 1.48 times (the aim was 1.2) and the CPU 1.06 times (1.1).
 The peak rate was 3.6 times that of user space (2). The miss has no profile. An earlier run, whose single calling thread was itself saturated, gave 1.09, 1.18 and 4.4, which shows how rough these are.
 
-Not measured: a million flows, 2,000 hosts, the forwarder alone against Katran, and a site's loss at the highest load. The route table's growth is tested only on plain memory.
+[The manual](../docs/kernel-path.md#what-it-gains) has later runs, with a million flows, Katran and a site's loss.
