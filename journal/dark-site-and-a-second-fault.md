@@ -52,6 +52,11 @@ A home grants nothing for a host while a deposit may still speak for it, and onl
 
 In a drill of that case, 332 attempts were refused in a calm, and then none.
 
+## A packet at a second server
+
+A last campaign found one, in 8,000 runs. A late copy of a dead host's connection came while the tuple's next connection was half open at another host, and its sequence number lay 983,376 above the new ISN.
+The gate passed any packet within 1 MB of that ISN, whatever it acknowledged, which is one straggler in 4,096. Once the server has answered, an ACK now passes only if it completes the handshake.
+
 ## What is left
 
 - **A quorum of seats that lose their votes before a host's death is known.** The survivors' votes and the live hosts' lists do not show whether the dead host had a SYN:

@@ -117,8 +117,9 @@ bool Hold::on_client_packet(const Packet& packet, Seconds now) {
     state = State::kOpen;
   }
   if (!in_window(packet)) {
-    const bool of_attempt =
-        attempt != Attempt::kNone && between(packet.seq, attempt_isn, attempt_isn + kNear);
+    // Once the server has answered, an ACK that does not complete the handshake is of another connection.
+    const bool may_be = attempt == Attempt::kSent || (attempt != Attempt::kNone && packet.has(tcp::kRst));
+    const bool of_attempt = may_be && between(packet.seq, attempt_isn, attempt_isn + kNear);
     if (of_attempt) hear_client(now);
     return of_attempt;
   }
