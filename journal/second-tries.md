@@ -31,7 +31,14 @@ So a held-up site leaves the SYNs that it already has for their repeat, and an o
 | A split beside a lag of any length and timing: in 300 runs | 344 | 30, before the margin for the clocks |
 | `one-fault`: runs with a late answer or reset | 11 of 500 | 2 of 3,000 beside the kinds below, and both were then fixed |
 
-[The simulator's page](../docs/simulator.md#results) has the ordinary campaigns.
+In ordinary campaigns on fresh seeds, with no wrong answer in any. Other changes to the ending of connections came in between, and the judge [changed too](#what-no-fabric-can-answer-in-time).
+
+| Runs with a missed deadline | Before | After |
+|---|--:|--:|
+| `one-fault` | 48 of 20,000 | 2 of 10,000, by 6 and 35 ms |
+| `broken-path` | 0 of 4,800 | 1 of 1,500, a delivery under 1 ms late |
+| `cut` | not judged for UDP beside a lag | 4 of 2,000 |
+| `overlap`, late answers | 536 of 19,200 | 44 of 2,500 |
 
 ## What no fabric can answer in time
 
@@ -62,4 +69,5 @@ The simulator used to let off every UDP flow that met both a split and a lag. It
 ## What is left
 
 - With three or four sites, one dark and another's votes late, only the hosts can prove anything, and not to an ingress whose membership lags too. Its bars are then shorter than the homes' answers take. Answers and resets were up to 150 ms late.
+- Leaving a SYN for its repeat spends the client's spare second. If a cut link then holds up the next site too, the answer is late, where a refusal used to be in time: 2 of those 4 `cut` runs.
 - Under overlapping faults most late answers come when no site has a majority. Each then takes itself for the one isolated site, and waits until the router would have left it. That is the second twin again.
