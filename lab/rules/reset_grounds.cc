@@ -111,9 +111,12 @@ bool has_inherited(const Journey& journey, const OutageRule& rule, Time reset_at
   Journey of_tuple = journey;
   of_tuple.stays.insert(of_tuple.stays.end(), journey.earlier_copies.begin(), journey.earlier_copies.end());
   const OutageRule from_the_start{Time::min(), rule.shortest, rule.longest_lull};
-  if (met_lost_host(of_tuple, from_the_start, reset_at) || was_unheard(of_tuple, from_the_start, reset_at) ||
-      met_long_cut(of_tuple, from_the_start, reset_at))
+  if (journey.has_earlier_ones_host &&
+      (met_lost_host(of_tuple, from_the_start, reset_at) || was_unheard(of_tuple, from_the_start, reset_at)))
     return true;
+  Journey of_copies = of_tuple;
+  std::erase_if(of_copies.stays, [](const Stay& stay) { return !stay.is_copy; });
+  if (met_long_cut(of_copies, from_the_start, reset_at)) return true;
   for (const Stay& stay : journey.stays) {
     for (const Span& outage : joined(journey.without_path[stay.site], rule.longest_lull)) {
       const std::optional<Span> met = overlap(stay.span, outage);

@@ -41,6 +41,7 @@ struct Journey {
   bool is_udp = false;
   Time previous_ended = Time::min();  // The last connection on its 5-tuple.
   std::vector<Stay> earlier_copies;   // Of the packets of earlier ones.
+  bool has_earlier_ones_host = false;
 };
 
 struct OutageRule {

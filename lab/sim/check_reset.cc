@@ -32,6 +32,8 @@ Journey journey_of(const Plan& plan, const Outages& outages, const Connection& c
     }
   }
   for (const Connection* earlier = connection.previous; earlier != nullptr; earlier = earlier->previous) {
+    journey.has_earlier_ones_host |=
+        earlier->server != nullptr && earlier->server->host == connection.server->host;
     for (const Arrival& arrival : earlier->arrivals) {
       if (arrival.is_copy && arrival.at <= now)
         journey.earlier_copies.push_back({arrival.site, {arrival.at, arrival.at}, true});

@@ -223,6 +223,7 @@ TEST(Decision, CutDoesNotAwaitANewFlowsThirdTry) {
               {{"its second try", seen(1s, 0ms), kCut},
                {"a little sooner", seen(950ms, 0ms), wait(45ms)},
                {"half a second into the cut", second_try(600ms), kCut},
+               {"its long gap came before this stay", seen(1s, 300ms), kWait},
                {"earlier", second_try(700ms), kWait},
                {"an earlier try may yet open it elsewhere",
                 [](Facts& f) { f.isolated = true, f.silence->length = 3s, f.new_flow->waited = 1300ms; },

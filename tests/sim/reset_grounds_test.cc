@@ -113,7 +113,11 @@ TEST_F(ResetGrounds, AYoungUdpFlowInheritsItsHostsLossOnlyFromAnEarlierOne) {
   packet_at(0);
   packet_at(3);
   EXPECT_EQ(ground_after(50ms), std::nullopt);
+  Connection earlier;
+  connection_.previous = &earlier;
   connection_.previous_ended = Time{500ms};
+  EXPECT_EQ(ground_after(0s), std::nullopt);
+  earlier.server = &server_;
   EXPECT_EQ(ground_after(0s), Ground::kInherited);
   connection_.flow.protocol = Protocol::kTcp;
   EXPECT_EQ(ground_after(0s), std::nullopt);

@@ -144,10 +144,10 @@ Decision answer_if_stayed(const Facts& facts, Duration outage, Duration left_in,
   const Duration stuck = std::min(client.stayed, counted);
   const bool sparse = client.is_sparse() && !(client.one_long_gap && (facts.isolated || !client.resident));
   const bool tries_seldom = facts.new_flow && !facts.routed && sparse;
-  const bool is_last_try = tries_seldom && client.gap >= kClientRetriesAfter - 2 * kBeat;
-  const bool stayed = is_last_try
-                          ? client.stayed > client.since_packet && counted - client.since_packet >= kStay / 2
-                          : stuck - client.since_packet >= kStay;
+  const bool is_last_try = tries_seldom && std::min(client.gap, client.stayed - client.since_packet) >=
+                                               kClientRetriesAfter - 2 * kBeat;
+  const bool stayed =
+      is_last_try ? counted - client.since_packet >= kStay / 2 : stuck - client.since_packet >= kStay;
   if (!stayed || client.since_packet > -left_in) return wait();
   if (facts.candidates == Candidates::kNone && facts.since_asked > client.since_packet &&
       stuck - facts.since_asked < kStay)
