@@ -51,6 +51,15 @@ Each has a twin, which sends the same packets and is owed the reset.
 
 *Unheard* stays, since a dead site's silent flows are owed their error. So does the rule that a split's 2 s begin again at each site.
 
+## What is left
+
+On the last three builds, 37,680 fresh runs had two wrong resets, and each then got its rule. Other campaigns found two more, which stand:
+
+- `overlap` 9006216 at 380efb2: the fabric's routes sent a client across for 1.15 s, to a site that still had its route from an earlier visit.
+- `race` 2049 at 380efb2: a way round several cuts had stood for 550 ms, and had not been found.
+
+The drill of reused tuples had a wrong reset on 1 seed of 75 before the 5 ms bound. A forwarder that stalls between its decision and the send can still cause one.
+
 ## Wrong guesses
 
 - **Patience for every newcomer** made the resets 400 to 600 ms late when half of the sites died one after another. It now applies only if they fell silent together.
