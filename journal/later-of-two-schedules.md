@@ -60,6 +60,7 @@ So we deleted the second copies, and were wrong twice. At six times their load, 
 | `agent-restart` | 1 of 14 | A restart of 100 ms is no known failure, so it defers nothing. In our sharper drill a longer restart had always been near enough to stand in for it. | The second copies are back. |
 | `lossy-network` | 4 of 12 | In two, a SYN was deferred and chance took the one before or after it: the cost that we had feared on paper. The other two had handshakes of 250 ms from lost votes. | Nothing is deferred for this reason while links lose datagrams. |
 
+With both changes, `lossy-network` held 20 of 20 runs at that load, and `agent-restart` 14 of 14. Nothing cures a handshake that lost votes have stretched: 2 late in 1.1 million connections.
 A player whose own link loses a SYN, on clean links between the sites, can still be deferred past 2 s.
 
 ## Two more things that a slow handshake showed
