@@ -277,5 +277,20 @@ TEST(Dscp, EveryDatagramHasThatOfItsPacketsAlsoThroughARelay) {
   }
 }
 
+TEST(Post, TwoSitesThatAreEachOthersWayRoundStillGetTheirPackets) {
+  Network network(1, 0);
+  Peers& peers = network.nodes.at(1)->peers;
+  for (const SiteId site : {1, 2}) {
+    msg::View view{.relays = {network.nodes.at(101)->self, network.nodes.at(201)->self}};
+    view.sites.resize(fuzzing::kSites);
+    view.sites[0].next_hop = 3 - site;
+    peers.follow_bypass(site, view);
+  }
+  const Owned packet(network.nodes.at(1)->post.largest_packet() * 2 / 3);
+  for (const uint32_t to : {101, 201, 101, 201}) network.send(1, to, packet);
+  network.run_for(10ms);
+  EXPECT_EQ(network.arrivals.size(), 4);
+}
+
 }  // namespace
 }  // namespace ff

@@ -146,6 +146,7 @@ void Post::ping(Peer& to, const msg::PortsUsed& question) {
 template <typename Envelope>
 void Post::enclose(Peer& hop, uint8_t dscp, bool urgent, const Envelope& envelope) {
   Batch& batch = batch_for(hop, envelope.channel, dscp);
+  batch.relays = true;  // If it is full, it must not go round by the batch that is being enclosed.
   append(batch, envelope, settings_.max_datagram - kTagBytes);
   batch.relays = true;
   batch.urgent |= urgent;
