@@ -3,7 +3,7 @@
 import dataclasses
 import math
 
-from judge import Judge
+from judge import FIRST_PORT, Judge
 from kernel_logs import Line, make_record
 from record import Event, Visit
 
@@ -41,7 +41,12 @@ def forged_histories(record):
     more_drains = [Event({"do": "site_drain", "site": site}, drain.at, math.inf) for site in drained]
     later_cut = Event({"do": "site_isolate", "site": last}, victim.established + 0.001, math.inf)
     reborn = Visit(server.site, server.backend, server.incarnation + 1, victim.ended)
+    port = FIRST_PORT + [group["name"] for group in record.plan.traffic].index(victim.group)
+    claim = Event({"do": "backend_claim", **keys, "backend": server.backend + 1, "port": port}, drain.at, 0)
+    long_pause = Event({"do": "site_pause", "site": server.site, "for_ms": 4000}, victim.established, math.inf)
     forgeries = [
+        ("claim", [claim], {}),
+        ("survival", [long_pause], {"end": "reset", "ended": long_pause.at + 0.899}),
         ("survival", [], {"end": "reset"}),
         ("survival", [], {"end": "hung", "ended": math.inf}),
         ("survival", [], {"stream_errors": 1}),

@@ -3,6 +3,8 @@
 import collections
 import math
 
+from record import Visit
+
 MOST_ADDED_S = 1
 MOST_ANSWER_S = 2
 LONG_OUTAGE_S = 1
@@ -10,6 +12,10 @@ SUSPICION_S = 0.25
 LONGEST_FIRST_RESEND_S = 0.4
 RESEND_AND_PATH_S = 0.13
 DRAIN_S = 2
+FIRST_PORT = 7000
+BRIEF_VISIT_S = 0.5
+# The server and the client learn of an opening at different times.
+SHORTEST_OUTAGE_S = 0.9
 # A server can take a packet just after its death is stamped. Its successor takes none for 20 ms.
 DYING_S = 0.01
 # Where faults overlap, the history cannot tell whose fault a missed deadline is. Nothing may hang, though.
@@ -19,6 +25,7 @@ DEATHS = {"site_down", "backend_crash"}
 CUTS = {"site_isolate", "partition"}
 MOVES = {"route_shift", "site_drain"}
 ORDERLY = {"site_up", "site_drain", "forwarder_add", "backend_add", "backend_drain", "backend_weight"}
+ORDERLY |= {"backend_claim"}
 UPGRADES = {"forwarder_upgrade", "agent_upgrade"}
 # Not even a refusal may come of these.
 HARMLESS = ORDERLY | UPGRADES | {"clock_step", "flood", "route_shift"}
@@ -50,6 +57,7 @@ class Judge:
             self.refusal,
             self.drain,
             self.site_drain,
+            self.claim,
         )
         return [
             Finding(check.__name__, why, attempt)
@@ -72,8 +80,9 @@ class Judge:
 
     def hits_host(self, event, visit):
         per_host = self.topology.get("backends_per_host", 1)
-        host = event.keys.get("backend", visit.backend) // per_host
-        return event.keys["site"] == visit.site and host == visit.backend // per_host
+        backend = event.keys.get("backend", "all")
+        is_hit = backend == "all" or backend // per_host == visit.backend // per_host
+        return event.keys["site"] == visit.site and is_hit
 
     def death(self, attempt):
         """When the attempt's game server died."""
@@ -120,6 +129,15 @@ class Judge:
             if event.at <= attempt.ended and attempt.first_sent <= event.until + MOST_ANSWER_S
         ]
 
+    def is_brief_visit(self, shift, attempt):
+        """Whether it moved an open connection for a moment, and no other shift has its source or its target."""
+        if shift.do != "route_shift" or shift.planned_s > BRIEF_VISIT_S:
+            return False
+        shifts = [event for event in self.during(attempt) if event.do == "route_shift"]
+        is_alone = all(len({event.keys[key] for event in shifts}) == len(shifts) for key in ("site", "to"))
+        may_have_opened_away = shift.keys["to"] == attempt.sites[0] and shift.at < attempt.established
+        return is_alone and not may_have_opened_away
+
     def kept_to_its_half(self, attempt, recent):
         """Whether the only cut is an even split, and nothing sent the client away from its server's side."""
         cuts = [event for event in recent if event.do in CUTS or event.do == "link_cut"]
@@ -130,6 +148,7 @@ class Judge:
         may_have_moved = any(
             event.do in MOVES | {"replication_lag"} or event.keys.get("site") in (site, "all")
             for event in recent
+            if not self.is_brief_visit(event, attempt)
         )
         return not may_have_moved and (site in side) == (attempt.visits[0].site in side)
 
@@ -140,7 +159,9 @@ class Judge:
         outages = [event for event in recent if self.separates(event, attempt)]
         if not self.record.plan.exact:  # With another fault, a cut may leave no way round.
             outages += [event for event in recent if event.do in CUTS or event.do == "link_cut"]
-        return any(event.planned_s > LONG_OUTAGE_S for event in outages)
+        began = max(attempt.established, min((event.at for event in outages), default=math.inf))
+        has_lasted = attempt.ended - began >= SHORTEST_OUTAGE_S
+        return has_lasted and any(event.planned_s > LONG_OUTAGE_S for event in outages)
 
     def most_delay_s(self, attempt):
         """1 s, or the first resend after an outage that no fabric can hide, if that comes later."""
@@ -157,6 +178,8 @@ class Judge:
         group = self.groups[attempt.group]
         if group.get("protocol") != "udp" and not group.get("retransmit_ms"):
             wait_s += wait_s + min(wait_s, LONGEST_FIRST_RESEND_S)  # Resends come at r, 3r, 7r and so on.
+        if group.get("protocol") == "udp" and isinstance(rate := group.get("packets_per_s"), dict) and wait_s:
+            wait_s += 1 / rate["uniform"][0]  # A datagram that an outage took waits for the next.
         return MOST_ADDED_S if wait_s + RESEND_AND_PATH_S <= MOST_ADDED_S else wait_s + MOST_ADDED_S
 
     def one_backend(self, attempt):
@@ -207,7 +230,7 @@ class Judge:
         return None
 
     def refusal(self, attempt):
-        if attempt.end != "refused" or self.has_overfilled(attempt):
+        if attempt.end != "refused" or self.has_overfilled(attempt) or self.has_lost_its_claimant(attempt):
             return None
         if any(event.do not in HARMLESS | SLOW_NEWS for event in self.during(attempt)):
             return None
@@ -221,6 +244,30 @@ class Judge:
 
     def has_overfilled(self, attempt):
         return "storm" in self.groups and attempt.ended >= self.groups["storm"]["start_ms"] / 1000
+
+    def claims_on(self, attempt):
+        port = FIRST_PORT + list(self.groups).index(attempt.group)
+        return [e for e in self.record.events if e.do == "backend_claim" and e.keys["port"] == port]
+
+    def has_lost_its_claimant(self, attempt):
+        return any(
+            event.do in DEATHS
+            and event.at < attempt.ended
+            and self.hits_host(event, Visit(claim.keys["site"], claim.keys["backend"], 0, 0))
+            for claim in self.claims_on(attempt)
+            for event in self.record.events
+        )
+
+    def claim(self, attempt):
+        if not attempt.visits or self.has_lost_its_claimant(attempt):
+            return None
+        server = {"site": attempt.visits[0].site, "backend": attempt.visits[0].backend}
+        for claim in self.claims_on(attempt):
+            lags_s = [e.keys["lag_ms"] / 1000 for e in self.record.events if e.do == "membership_lag"]
+            known = claim.at + 1 + max(lags_s, default=0)
+            if attempt.first_sent > known and not server.items() <= claim.keys.items():
+                return f"its port was another server's by {known:.3f} s"
+        return None
 
     def drain(self, attempt):
         if not attempt.visits or self.groups[attempt.group].get("port_reuse"):

@@ -2,6 +2,7 @@
 
 import collections
 import json
+import re
 import subprocess
 import sys
 import time
@@ -12,6 +13,7 @@ from record import Event
 
 HERE = Path(__file__).parent
 PORT = 7100
+RESTART_S = 6  # Until new forwarders have their seats and their BGP sessions.
 RECORD_MAPPINGS = """table inet record {
     set ports { type inet_service . inet_service; flags dynamic; };
     chain out {
@@ -85,6 +87,17 @@ class KernelRun:
             # Until the server listens, its host's own kernel refuses clients.
             self.events.append(Event({"do": "server_start"}, event.at + event.planned_s, time.monotonic()))
 
+    def switch_to_xdp(self, forwarders: list[dict]) -> None:
+        for forwarder in forwarders:
+            config = Path(forwarder["config"])
+            text = re.sub(r"(?m)^interface = .*", "interface = 'eth0'", config.read_text())
+            config.write_text(text.replace("'tun'", "'xdp'\ngeneric = true"))
+        self.call("do", "forwarder_crash", 'site="all"', 'forwarder="all"', "restart_after_ms=0")
+        time.sleep(RESTART_S)
+        card = subprocess.check_output(self.command("exec", "forwarder", 0, 0, "--", "ip", "link", "show", "eth0"))
+        if b"prog/xdp" not in card:
+            raise RuntimeError("the forwarder has no XDP program")
+
     def play(self):
         self.wait_for([self.serve(site) for site in self.sites])
         length_s = self.plan.duration_ms / 1000
@@ -104,10 +117,12 @@ class KernelRun:
     def run(self):
         """Returns the events as they happened, the client's log, and each server's."""
         (self.folder / "scenario.toml").write_text(self.plan.toml())
-        self.call("up", self.folder / "scenario.toml", "--kernel")
+        self.call("up", self.folder / "scenario.toml", "--kernel", *(["--bgp"] if self.plan.card else []))
         try:
             lab = json.loads((self.folder / "lab" / "lab.json").read_text())
             self.vips = [lab["vip"], lab["vip6"]]
+            if self.plan.card == "xdp":
+                self.switch_to_xdp(lab["forwarders"])
             self.play()
             mappings = self.read_mappings()
         finally:

@@ -118,3 +118,18 @@ def make_kernel_network(seed: int) -> Plan:
     author.flood(at, site=author.site(), per_s=3000, for_ms=SETTLE_MS)
     plan.duration_ms = at + SETTLE_MS + 1000
     return plan
+
+
+def make_routed_run(seed: int) -> Plan:
+    """Both ends of the tunnel are in the kernel, and each flow has its own source port. Odd seeds use XDP."""
+    dice = random.Random(f"routed {seed}")
+    card = "xdp" if seed % 2 else "tun"
+    plan = Plan(f"routed_{card}-{seed}", seed, True, make_kernel_run(seed, 0).topology, card=card)
+    plan.behind_nat = dice.random() < 0.5
+    author = Network(plan, dice)
+    others = [author.forwarder_crash, author.forwarder_pause, author.agent_restart, author.upgrades]
+    at = 2000
+    for episode in dice.sample([author.site_loss, author.path_cut, *dice.sample(others, 2)], 4):
+        at += episode(at) + SETTLE_MS
+    plan.duration_ms = at
+    return plan

@@ -24,6 +24,8 @@ class Plan:
     duration_ms: int = 0
     expect: dict = dataclasses.field(default_factory=dict)
     behind_nat: bool = False  # Of a kernel run's clients.
+    card: str = ""  # "tun" or "xdp": a kernel run's forwarders are behind BGP, and take packets from that.
+    machines: int = 1  # Of a drill. Each is a process with a loopback address of its own.
 
     def add(self, at_ms, do, **keys):
         self.events.append({"at_ms": at_ms, "do": do, **keys})
