@@ -151,6 +151,19 @@ def isolated_site_hears_its_neighbour_first(plan, author):
     plan.add(LOSS_AT_MS, "site_isolate", site=author.dice.randrange(4), for_ms=2500)
 
 
+def reused_udp_ports_cross_a_split(plan: Plan, author: Author) -> None:
+    """A known fault: the error that answers a tuple's last flow can end its next."""
+    plan.topology |= {"sites": 4, "site_rtt_ms": 50, "site_share": [1] * 4}
+    plan.topology |= {"forwarders_per_site": [2] * 4, "backends_per_site": [4] * 4}
+    reuse = {"port_reuse": 0.9, "port_reuse_after_ms": {"uniform": [5, 400]}, "protocol": "udp"}
+    add_group(plan, author, "console", 400, 700, 8, **reuse)
+    add_group(plan, author, "beacon", 400, 1500, 1, **reuse)
+    plan.add(2000, "partition", sites=[0, 1], for_ms=4500)
+    for site in range(4):
+        at_ms = author.dice.randint(3000, 5000)
+        author.timed(at_ms, "route_shift", [250, 450], site=site, to=(site + 2) % 4, share=0.8)
+
+
 CORNERS = [
     every_forwarder_killed_in_an_election,
     restarts_without_etcd,
@@ -167,6 +180,7 @@ CORNERS = [
     two_faults_within_a_second,
     last_undrained_site_is_cut_off,
     isolated_site_hears_its_neighbour_first,
+    reused_udp_ports_cross_a_split,
 ]
 
 

@@ -130,7 +130,7 @@ class Judge:
         ]
 
     def is_brief_visit(self, shift, attempt):
-        """Whether it moved an open connection for a moment, and no other shift has its source or its target."""
+        """Whether it moved an open connection for a moment, and shares no source or target with another."""
         if shift.do != "route_shift" or shift.planned_s > BRIEF_VISIT_S:
             return False
         shifts = [event for event in self.during(attempt) if event.do == "route_shift"]

@@ -1,4 +1,4 @@
-"""Drills of how connections open: held-up SYNs, UDP at a split, dead keepers of deposits, claims and stalls."""
+"""Drills of how connections open: held-up SYNs, UDP at a split, lost deposits, claims and stalls."""
 
 import random
 
