@@ -43,7 +43,9 @@ def forged_histories(record):
     reborn = Visit(server.site, server.backend, server.incarnation + 1, victim.ended)
     port = FIRST_PORT + [group["name"] for group in record.plan.traffic].index(victim.group)
     claim = Event({"do": "backend_claim", **keys, "backend": server.backend + 1, "port": port}, drain.at, 0)
-    long_pause = Event({"do": "site_pause", "site": server.site, "for_ms": 4000}, victim.established, math.inf)
+    long_pause = Event(
+        {"do": "site_pause", "site": server.site, "for_ms": 4000}, victim.established, math.inf
+    )
     forgeries = [
         ("claim", [claim], {}),
         ("survival", [long_pause], {"end": "reset", "ended": long_pause.at + 0.899}),

@@ -41,9 +41,13 @@ def run_spread_drill(program: Path, plan: Plan, folder: Path) -> None:
 
         start("key", "new", "key").wait(30)
         drill = ["drill", "scenario.toml", "--hosts", "hosts.toml", "--start", str(int(time.time()))]
-        for process in [start(*drill, "--machine", n, "--part", f"{n}.part", "--history", n) for n in machines]:
+        for process in [
+            start(*drill, "--machine", n, "--part", f"{n}.part", "--history", n) for n in machines
+        ]:
             process.wait(300)
-        start("drill-merge", "scenario.toml", *(f"{n}.part" for n in machines), "--report", "report.json").wait(60)
+        start(
+            "drill-merge", "scenario.toml", *(f"{n}.part" for n in machines), "--report", "report.json"
+        ).wait(60)
     if not (folder / "report.json").exists():
         raise RuntimeError((folder / "drill.log").read_text())
     for name in ("clients.csv", "servers.csv", "events.csv"):

@@ -94,7 +94,9 @@ class KernelRun:
             config.write_text(text.replace("'tun'", "'xdp'\ngeneric = true"))
         self.call("do", "forwarder_crash", 'site="all"', 'forwarder="all"', "restart_after_ms=0")
         time.sleep(RESTART_S)
-        card = subprocess.check_output(self.command("exec", "forwarder", 0, 0, "--", "ip", "link", "show", "eth0"))
+        card = subprocess.check_output(
+            self.command("exec", "forwarder", 0, 0, "--", "ip", "link", "show", "eth0")
+        )
         if b"prog/xdp" not in card:
             raise RuntimeError("the forwarder has no XDP program")
 

@@ -81,7 +81,9 @@ def claims_through_a_fault(plan: Plan, author: Author) -> None:
     """Ports are claimed under open connections, while one site hears of it late."""
     plan.add(500, "membership_lag", site=author.site(), lag_ms=author.dice.choice([200, 900]), for_ms=800)
     for number in author.dice.sample(range(len(plan.traffic)), 4):
-        plan.add(author.dice.randint(500, 1200), "backend_claim", **author.backend(), port=FIRST_PORT + number)
+        plan.add(
+            author.dice.randint(500, 1200), "backend_claim", **author.backend(), port=FIRST_PORT + number
+        )
     episodes = [author.site_loss, author.forwarder_crash, author.agent_restart, author.backend_crash]
     author.dice.choice(episodes)(FAULT_AT_MS + 2000)
 
