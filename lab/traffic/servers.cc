@@ -74,7 +74,9 @@ void Servers::handle(const Handed& handed, Time now) {
   if (found == index_.end()) return handle_unknown(handed, now);
   const uint32_t slot = found->second;
   Session& session = sessions_[slot];
-  if (message.tag.conn == kNoConn || message.tag.conn == session.conn) {
+  // A client that is connecting again answers the old session's segments just as one with no socket does.
+  if (message.tag.conn == kNoConn || message.tag.conn == session.conn ||
+      session.talker.is_reset_by(message)) {
     count(session, message, now);
   } else if (message.tuple.is_udp && message.is_opening() && message.tag.conn > session.conn) {
     close(slot);

@@ -33,6 +33,10 @@ class Talker {
   void prefetch() const {
     if (const TcpEnd* tcp = std::get_if<TcpEnd>(&end_)) tcp->prefetch();
   }
+  bool is_reset_by(const Message& message) const {
+    const TcpEnd* tcp = std::get_if<TcpEnd>(&end_);
+    return tcp != nullptr && tcp->is_reset_by(message);
+  }
   Time deadline() {
     return std::min(write_at_, with_end([](auto& end) { return end.deadline(); }));
   }

@@ -27,6 +27,9 @@ class TcpEnd {
   Time deadline() const { return std::min({resend_at_, probe_at_, ack_at_}); }
   // Both FINs have been acknowledged, or the connection was reset or given up.
   bool is_finished() const { return state_ == State::kTimeWait || state_ == State::kClosed; }
+  bool is_reset_by(const Message& message) const {
+    return message.flags == tcp::kRst && message.seq == rcv_nxt_;
+  }
   // The oldest byte that the peer is not known to have, as if it were delivered `now`.
   std::optional<Delivery> undelivered(Time now) const;
 

@@ -242,6 +242,30 @@ TEST(Checker, CatchesOneMisroutedPacket) {
   EXPECT_THAT(violations(figures), ElementsAre(0, 0, 1, 0, 0));
 }
 
+// A client that is connecting on a reused tuple sends one, in answer to the old server's segment.
+TEST(Checker, OnlyABareResetWithASessionsExactNumberIsThatSessionsWhoeverSentIt) {
+  const auto misrouted = [](uint8_t flags, uint32_t offset) {
+    StandIn fabric(lasting(small_scenario()));
+    std::optional<Passage> elsewhere;
+    bool is_done = false;
+    fabric.spoil = [&](Passage& passage) {
+      Message& message = passage.message;
+      if (!elsewhere) elsewhere = passage;
+      if (is_done || fabric.time() < 1s || message.length == 0 || passage.host == elsewhere->host) return;
+      is_done = true;
+      message = {.tuple = message.tuple, .flags = flags, .seq = message.seq + offset, .tag = message.tag};
+      message.tag.conn = elsewhere->message.tag.conn;
+    };
+    const uint64_t count = fabric.run()[Count::kMisrouted];
+    EXPECT_TRUE(is_done);
+    return count;
+  };
+  EXPECT_EQ(misrouted(tcp::kRst, 0), 0);
+  EXPECT_EQ(misrouted(tcp::kRst, 1), 1);
+  EXPECT_EQ(misrouted(tcp::kRst | tcp::kAck, 0), 1);
+  EXPECT_EQ(misrouted(tcp::kAck, 0), 1);
+}
+
 TEST(Checker, CatchesAStragglerAtARestartedServerLongAfterItsConnectionEnded) {
   const Scenario scenario =
       with(small_scenario(),
