@@ -11,12 +11,12 @@ That works on a crowded machine too. A moved packet waits out a pass at three fo
 | In the log | Cause | Cure |
 |---|---|---|
 | One packet a datagram: nothing long, but a full core for 0.75 s | Probes and their answers came on top of a core that spent two thirds of its time in the kernel | Padding, below |
-| Timers of 7 to 8 ms with few inputs, twice at each forwarder, growing with the lost connections | At each change of the view, all copies of lost clients were searched for one with a failed owner | A set of the owners |
+| Timers of 7 to 8 ms with few inputs, twice at each forwarder, growing with the lost connections | At each change of the view, all copies of lost clients were searched for one with a failed owner | A set of the owners. This cause was found by reading, and the log was not taken again. |
 | Timers of 3 to 5 ms | The prober might scan 600,000 votes at once, and 2,000 resets might leave at once | 60,000, and 1,000 |
 | Timers of 30 to 50 ms while 2,000 hosts were silent | Each shard's deposit lists all silent hosts, and counted as one unit of work | The list counts |
 | `wire`: 1,000 destinations and 10 ms of sending, fourteen times a second | The stand-in hosts never confirmed a deposit, so 4,096 were sent for ever | They do |
 
-The last was the benchmark's fault, and had also cost it a third of its rate or more.
+The last was the benchmark's fault. With that and padding, `pps_bundled_lane` rose from 1.3 to 1.8 million to 2.2.
 
 ## Padding
 
