@@ -53,7 +53,8 @@ foreach(scenario ${scenarios})
   add_test(NAME drill.${name} COMMAND flowfabric drill ${scenario})
   set_tests_properties(drill.${name} PROPERTIES LABELS drill PROCESSORS ${fabric_cores} TIMEOUT 180)
 endforeach()
-set_tests_properties(drill.rolling-restart PROPERTIES RUN_SERIAL TRUE) # It judges a delay of 50 ms.
+# These judge a delay of 50 ms, have 50 ms to spare, and start twelve processes at once.
+set_tests_properties(drill.rolling-restart drill.slow-router drill.all-forwarders-killed PROPERTIES RUN_SERIAL TRUE)
 add_test(NAME drill.command
          COMMAND /usr/bin/python3 -B -m pytest -q -p no:cacheprovider ${CMAKE_CURRENT_SOURCE_DIR}/drill/test_drill_command.py)
 set_tests_properties(drill.command PROPERTIES LABELS drill PROCESSORS ${fabric_cores} TIMEOUT 400

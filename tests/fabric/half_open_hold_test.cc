@@ -10,8 +10,7 @@ namespace {
 constexpr uint32_t kIsn = 1000;
 constexpr uint32_t kServerIsn = 5'000'000;
 
-bool passes(uint32_t seq, uint32_t ack, uint8_t flags = tcp::kAck) {
-  Hold hold{};
+bool passes(uint32_t seq, uint32_t ack, uint8_t flags = tcp::kAck, Hold hold = {}) {
   hold.flow = {{IpAddress::v4(0xcb007102), 2000}, {IpAddress::v4(0xc6336401), 80}, Protocol::kTcp};
   hold.attempt = Hold::Attempt::kAnswered;
   hold.attempt_isn = kIsn;
@@ -31,6 +30,12 @@ TEST(HalfOpenHold, TakesItsOwnClientsAnswers) {
 
 TEST(HalfOpenHold, StopsAnEarlierConnectionsPacketWhoseSequenceNumberIsNear) {
   EXPECT_FALSE(passes(kIsn + 983'376, 77));
+  EXPECT_FALSE(
+      passes(kIsn + 983'376, 77, tcp::kAck, {.state = Hold::State::kAborted, .isn = kIsn + 5'000'000}));
+}
+
+TEST(HalfOpenHold, TakesAClientWhoseSynCameAgainAfterItsServerHadClosed) {
+  EXPECT_TRUE(passes(kIsn + 9, 77, tcp::kAck, {.state = Hold::State::kAborted, .isn = kIsn}));
 }
 
 }  // namespace

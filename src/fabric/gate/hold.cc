@@ -117,9 +117,12 @@ bool Hold::on_client_packet(const Packet& packet, Seconds now) {
     state = State::kOpen;
   }
   if (!in_window(packet)) {
-    // Once the server has answered, an ACK that does not complete the handshake is of another connection.
-    const bool may_be = attempt == Attempt::kSent || (attempt != Attempt::kNone && packet.has(tcp::kRst));
-    const bool of_attempt = may_be && between(packet.seq, attempt_isn, attempt_isn + kNear);
+    // Once the server has answered, an ACK that does not complete the handshake is of another connection,
+    // unless the SYN was a late copy. That client must hear from its server that the connection is gone.
+    const bool is_copy = state != State::kNone && isn == attempt_isn;
+    const bool may_be = attempt == Attempt::kSent || is_copy || packet.has(tcp::kRst);
+    const bool of_attempt =
+        attempt != Attempt::kNone && may_be && between(packet.seq, attempt_isn, attempt_isn + kNear);
     if (of_attempt) hear_client(now);
     return of_attempt;
   }
