@@ -195,3 +195,48 @@ By a reviewer who wrote neither the product nor these tests, from the code and t
 
 The independent check's own capture read the TUN device, which no longer sees an open connection's packets. It would have passed a misrouted one.
 It now reads netfilter, and a run fails if the capture misses over 2% of the connections that a server answered.
+
+## From b88c03c to the release of 0.3.0
+
+By a reviewer who wrote none of the product, from the differences in the tests, checkers, lab clients and models (model-labelled). No scenario changed.
+Nothing here was run again unless its row says so.
+
+### Looser than a twin or Linux can justify
+
+| Change | Why | Now |
+|---|---|---|
+| The drill follows a perfect fabric's resends through a cut (`loss_behind_cut`) | The idea is sound, but it puts the tries at P, 2P, 4P, and the emulated client resends no sooner than P, 3P, 7P. In its own test, a split of 600 ms, that client would get through at 840 ms; 1,600 ms is excused. It needs a client that never moved, and it excuses only delay. | **Left** |
+| `test_every_packet_of_an_open_connection_skips_both_processes` | Four sockets share one count, and the test is "at least". TCP's bare ACKs can make up for UDP packets that left the kernel. It waits 20 s for one good round of 10 exchanges, and waited 2 s for 20. The program's own tests still try each protocol. | **Left** |
+| The simulator allows refusals once a quorum of seats has lost its votes | The model shows that they are forced. But two crashes in one site count as two seats. By its draw that is under one overlapping run in 1,000. | **Left** |
+| A new UDP flow that meets a cut is timed from a later try (`try_that_counts`) | Each of its three cases has a twin. But it gives a whole second where the fabric mostly needs 0.2 s, and takes any reused tuple, however long ago. The drill had no such excuse. `missed.answer` still counts them. | **Left** |
+| The simulator times a client from its second try if two died with a site | Sound for a packet in flight, as in the drill. It adds 250 ms to that, and does not ask that anything held the round up. | **Left** |
+| The simulator's TCP always takes its first resend for a probe | Linux sends none while it recovers from a loss, and the drill's client knows that. It was not listed. | **Left** |
+| Ground *inherited* took in a host's loss from before the flow | It passed any reused UDP tuple, though its twin needs the earlier flow on the same host. | Narrowed to that. It still has no time limit, and it [passes real wrong resets](independent-check-0.3.md#wrong-answers). |
+| The test of a slow handshake first let the forwarders run for 2 s | It failed without that, once the second copies were deleted. | The mechanism and the old test are back. |
+
+### Looser, and sound
+
+| Change | Why |
+|---|---|
+| The emulated TCP resends at the later of Linux's time and the plain one | Two new tests compare it with the kernel, and another shows that it is never sooner than either. |
+| In a split, a quiet TCP client is owed its reset 1.45 s after its first packet, and a UDP client must show a stay of 975 ms | Each has a twin that the old demand reset, and a test of both sides. Promise 3 is weaker for it, as the guarantees say. |
+| The simulator takes a client's site before a split from its last packet | The drill does too. It is stricter for a client that had been shifted. |
+| A half that lacked a site for over a second may have sent its players away | It has a twin. A stall of under a second excuses nothing. |
+| An isolated site refuses by 1.9 s, not 1.5; a slow pace is believed after two gaps | Each has a twin, and the promise is 2 s. |
+| Three scripts lose the packets that a held-up site passes on | Otherwise their flows now open, and there is nothing to refuse. The demands are the same. |
+| A bare RST with exactly a session's number is that session's | **The reviewer's own change.** A client with no socket sends the same bytes. [The check](independent-check-0.3.md#two-alarms-that-were-the-labs) has the trace. Its test still faults another number, or another flag. |
+
+### Stricter
+
+- The ground *returned*, the allowance for jitter in a handshake, and the one for a split with a table lag are gone.
+- The emulated timeout falls as slowly as Linux's. The split test has clients with Linux's SYN timing again, though its fabric is 500 ms older.
+- The model of a cut allows a reset only when the client is there again a stay later. There are new models of an opening and of the kernel's routes.
+- The simulator's quick set has 260 runs, with crowds. Its old kinds lose one or two runs each, and most seeds now draw another kind.
+- The kernel's site loss has newcomers, and must show that the kernel carried the players. Most kernel tests no longer have the machine to themselves.
+
+### As strict
+
+- The flood tests warm up with UDP, and have a fabric for each NAT. So no kernel client tries a flood from a familiar network.
+- The broken path's test counts dropped packets, in place of a least delay. The captures allow for newcomers.
+- The tests of nonces and of the dissector follow the padded header. Two planted bugs have new search texts.
+- The tests of AF_XDP, of the unasked UDP error and of the assumed stay went with those mechanisms. Their successors have tests.
