@@ -239,4 +239,5 @@ Nothing here was run again unless its row says so.
 - The flood tests warm up with UDP, and have a fabric for each NAT. So no kernel client tries a flood from a familiar network.
 - The broken path's test counts dropped packets, in place of a least delay. The captures allow for newcomers.
 - The tests of nonces and of the dissector follow the padded header. Two planted bugs have new search texts.
+- `slow-router` and `all-forwarders-killed` now run alone, with the same limits. That is kinder to their timing.
 - The tests of AF_XDP, of the unasked UDP error and of the assumed stay went with those mechanisms. Their successors have tests.
