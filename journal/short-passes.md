@@ -16,7 +16,7 @@ That works on a crowded machine too. A moved packet waits out a pass at three fo
 | Timers of 30 to 50 ms while 2,000 hosts were silent | Each shard's deposit lists all silent hosts, and counted as one unit of work | The list counts |
 | `wire`: 1,000 destinations and 10 ms of sending, fourteen times a second | The stand-in hosts never confirmed a deposit, so 4,096 were sent for ever | They do |
 
-The last was the benchmark's fault. With that and padding, `pps_bundled_lane` rose from 1.3 to 1.8 million to 2.2.
+The last was the benchmark's fault. With that and padding, `pps_bundled_lane` rose from 1.3 to 1.8 million to 2.2 to 3.4.
 
 ## Padding
 
