@@ -1,5 +1,6 @@
 #include "fabric/startup_forwarder.h"
 
+#include "fabric/ingress/moved_packets.h"
 #include "fabric/startup/fetched_routes.h"
 #include "fabric/startup/passer.h"
 #include "fabric/startup/udp_refusals.h"
@@ -47,8 +48,9 @@ struct StartupForwarder::Speaker {
   void on(const Peer& from, const msg::NotMine& not_mine) {
     routes.forget(not_mine.flow, {from.info.id, not_mine.hold});
   }
+  // If every site returned its copy, each would be sent to every site again.
   void on(Peer& from, const msg::Moved& moved) {
-    if (moved.ingress == from.info.id)
+    if (moved.ingress == from.info.id && !went_to_every_site(node, from, moved))
       node.post.send(from, msg::Returned{moved.received, moved.host, {}, moved.packet});
   }
   void on(Peer& from, const msg::Read& read) {

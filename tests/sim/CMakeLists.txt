@@ -4,11 +4,14 @@ target_link_libraries(test_sim PRIVATE ff_sim GTest::gtest_main)
 gtest_discover_tests(test_sim DISCOVERY_MODE PRE_TEST PROPERTIES LABELS sim)
 
 add_test(NAME sim.quick_seeds COMMAND flowfabric simulate --seed 1 --runs 260 --jobs 2)
+# One forwarder registers long before the others. It never ends if its moved packets multiply.
+add_test(NAME sim.late_registrations COMMAND flowfabric simulate --seed 41040638)
 add_test(NAME sim.cut_seeds COMMAND flowfabric simulate --seed 1 --runs 60 --kind cut)
 add_test(NAME sim.broken_path_seeds COMMAND flowfabric simulate --seed 1 --runs 60 --kind broken-path)
 add_test(NAME sim.mutants_apply COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/find_mutants.py --check)
 set_tests_properties(sim.quick_seeds sim.cut_seeds sim.broken_path_seeds sim.mutants_apply PROPERTIES LABELS sim)
 set_tests_properties(sim.quick_seeds PROPERTIES PROCESSORS 2)
+set_tests_properties(sim.late_registrations PROPERTIES LABELS sim TIMEOUT 120)
 
 add_executable(simulate_alone EXCLUDE_FROM_ALL simulate_alone.cc ${PROJECT_SOURCE_DIR}/cli/lab/simulate.cc)
 target_include_directories(simulate_alone PRIVATE ${PROJECT_SOURCE_DIR}/cli/lab)

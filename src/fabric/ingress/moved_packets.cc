@@ -30,20 +30,19 @@ void MovedPackets::on_moved(Peer& from, msg::Moved moved) {
   const Packet packet = parse_packet(moved.packet, Direction::kToServer);
   if (!packet.has_tuple()) return node_.counters.add(Counter::kDropMalformed);
   node_.ask_about(moved.ingress, from);
-  const bool went_to_every_site = moved.host == NodeId::kNone && from.info.site != node_.self.site;
+  const bool is_copy = went_to_every_site(node_, from, moved);
   // An ingress that has just started may have yet to hear the fabric's clock, so it has the last word on age.
   const bool fresh = !is_too_old(node_, moved.received);
   if (moved.host != NodeId::kNone || !fresh) {
     if (Peer* host = fresh ? node_.peers.find(moved.host) : nullptr) return ask(*host, moved, packet);
-    if (!went_to_every_site)
-      node_.post.send(moved.ingress, msg::Returned{moved.received, moved.host, {}, moved.packet});
+    if (!is_copy) node_.post.send(moved.ingress, msg::Returned{moved.received, moved.host, {}, moved.packet});
     return;
   }
 
   const Key key = node_.hasher.key(packet.flow);
   Peer* host = node_.peers.find(home_.votes().best(key).host);
   const bool host_lives = host != nullptr && node_.peers.alive(*host);
-  if (went_to_every_site && !(host_lives && host->info.site == node_.self.site)) return;
+  if (is_copy && !(host_lives && host->info.site == node_.self.site)) return;
   Peer* next = host_lives ? forwarder_near(node_, home_.seats(), key.shard, *host) : nullptr;
   if (host_lives && host->info.site == node_.self.site &&
       (next->info.id == node_.self.id || !node_.peers.alive(*next)))

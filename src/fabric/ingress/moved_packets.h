@@ -14,6 +14,9 @@ namespace ff {
 inline bool is_too_old(const Node& node, Ballot received) {
   return received + kMovedPacketLasts <= node.clocks.ballot();
 }
+inline bool went_to_every_site(const Node& node, const Peer& from, const msg::Moved& moved) {
+  return moved.host == NodeId::kNone && from.info.site != node.self.site;
+}
 inline Ballot on_fabrics_clock(const Node& node, Time time) {
   return node.clocks.ballot() - (node.now() - time);
 }
