@@ -57,6 +57,8 @@ message, retries included, can forget to. Inside a site the flow-table messages 
 
 ## What now sets the missed deadlines
 
+This explanation was incomplete: [the tail loss probe](loss-probes.md) is the cause.
+
 We expected overload. But at 3 million, with forwarders under half busy, about 350 connections are late in every run. Those that the drill prints opened in the last 4 s before the loss. Their handshake
 waited 100 ms or more for votes, Linux makes its first timeout three times the handshake, and no nudge works before a first timeout. The lab's TCP used to be kinder than that.
 More machines will not cure it. Only a shorter wait at connect would, or a way to give the client one true sample of its round trip, and we found neither.
@@ -67,7 +69,7 @@ It needs about 180 machines, since the test network carries 0.7 Gbit/s for each.
 
 ## Beside 0.2.0
 
-One run of 0.2.0's nodes under today's lab, on the same 24 machines as the three runs of 3 million in [Scale](../docs/scale.md), which are of commit 077f3ca (the first thin run: 6a5ba52, a few commits before).
+One run of 0.2.0's nodes under today's lab, on the same 24 machines as the three runs of 3 million in [the table of that time](scale-before-the-trunk.md), which are of commit 077f3ca (the first thin run: 6a5ba52, a few commits before).
 
 | | 0.2.0 | With lanes |
 |---|---|---|

@@ -17,7 +17,7 @@ Its handshake took 235 ms, so its timeout is 705 ms. Times are from the site's l
 | 951 | The SACK comes. It is for a segment that was repeated under a round trip ago, so Linux learns nothing from it. |
 | 1,530 | The second timeout. Only now is the lost segment sent again. |
 
-We traced 25 late connections. All had a second segment outstanding when the timer fired, and most followed this pattern. It needs a young connection, since the timeout falls with each round trip.
+We traced 25 late connections. All had a second segment outstanding when the timer fired, and most followed this pattern. The lab's timeout has since been made to fall as slowly as Linux's, which doubled the counts. It needs a young connection, since the timeout falls with each round trip.
 
 ## How much is ours
 
