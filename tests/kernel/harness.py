@@ -21,6 +21,14 @@ TUN = "flowfabric0"
 
 SITES = 4
 BACKENDS = [(site, number) for site in range(SITES) for number in range(2)]
+SMALLEST_TOPOLOGY = """
+[topology]
+sites = 3
+forwarders_per_site = 1
+backends_per_site = 1
+site_rtt_ms = 2
+client_rtt_ms = 2
+"""
 TOPOLOGY = f"""
 [topology]
 sites = {SITES}

@@ -12,20 +12,12 @@ from pathlib import Path
 
 import pytest
 from containers import start_container
-from harness import ECHO_PORT, PROGRAM, TUN, Lab, assert_echoes, read_greeting, wait_until
+from harness import ECHO_PORT, PROGRAM, SMALLEST_TOPOLOGY, TUN, Lab, assert_echoes, read_greeting, wait_until
 
 V4, V6, TCP, UDP = socket.AF_INET, socket.AF_INET6, socket.SOCK_STREAM, socket.SOCK_DGRAM
 both_families = pytest.mark.parametrize("family", [V4, V6], ids=["v4", "v6"])
 
 HOST = "backend 0 0"  # The only one that takes players.
-TOPOLOGY = """
-[topology]
-sites = 3
-forwarders_per_site = 1
-backends_per_site = 1
-site_rtt_ms = 2
-client_rtt_ms = 2
-"""
 PORTS = {"plain": ECHO_PORT, "container": 7001, "redirect": 7002, "new-port": 7003, "by-uplink": 7004}
 every_nat = pytest.mark.parametrize("port", PORTS.values(), ids=PORTS.keys())
 OWN_PORT = 7100  # For the tests' own servers.
@@ -49,7 +41,7 @@ nft 'table inet host {{
 
 @pytest.fixture(scope="module")
 def lab(tmp_path_factory):
-    with Lab(tmp_path_factory.mktemp("host"), "--bgp", topology=TOPOLOGY) as running:
+    with Lab(tmp_path_factory.mktemp("host"), "--bgp", topology=SMALLEST_TOPOLOGY) as running:
         for site in (1, 2):
             running.do("backend_drain", site=site, backend=0)
         running.serve_echo([(0, 0)])

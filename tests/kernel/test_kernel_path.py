@@ -11,24 +11,16 @@ import time
 from pathlib import Path
 
 import pytest
-from harness import TUN, Lab, assert_echoes, read_greeting, wait_until
+from harness import SMALLEST_TOPOLOGY, TUN, Lab, assert_echoes, read_greeting, wait_until
 
 V4, V6, TCP, UDP = socket.AF_INET, socket.AF_INET6, socket.SOCK_STREAM, socket.SOCK_DGRAM
-TOPOLOGY = """
-[topology]
-sites = 3
-forwarders_per_site = 1
-backends_per_site = 1
-site_rtt_ms = 2
-client_rtt_ms = 2
-"""
 FORWARDER = "forwarder 0 0"
 HOST = "backend 1 0"  # The only one that takes players. They come in at site 0.
 
 
 @pytest.fixture(scope="module")
 def lab(tmp_path_factory):
-    with Lab(tmp_path_factory.mktemp("path"), "--bgp", topology=TOPOLOGY) as running:
+    with Lab(tmp_path_factory.mktemp("path"), "--bgp", topology=SMALLEST_TOPOLOGY) as running:
         for site in (0, 2):
             running.do("backend_drain", site=site, backend=0)
         running.serve_echo([(1, 0)])

@@ -76,10 +76,10 @@ void Ingress::steer_group(Group group, Time received) {
   const auto& [packet, key, cached, host] = staged;
   if (!has_tuple(packet)) return handle_other(packet, received);
   if (cached == nullptr) return steer_unrouted(packet, key, received);
-  if (!tunnel(packet, key, received, {cached->host, cached->hold}, host) || packet.has(tcp::kRst)) return;
+  if (!tunnel(packet, key, received, cached->route(), host) || packet.has(tcp::kRst)) return;
   cache_.renew(*cached);
   if (SecondCopies& copies = openings_.second_copies(); copies.in_use())
-    copies.on_tunnelled(packet, {cached->host, cached->hold}, received);
+    copies.on_tunnelled(packet, cached->route(), received);
   if (cache_.lent().in_use()) cache_.lent().lend(packet.flow, *host, cached->hold, packet.payload.size());
 }
 

@@ -319,8 +319,7 @@ void Lookups::on_verified(Peer& from, const msg::Verified& verified) {
   const Key key = node_.hasher.key(verified.flow);
   forget_passed(key, verified.received);
   const CachedRoute* cached = cache_.find(key);
-  if (cached == nullptr || Route{cached->host, cached->hold} != verified.route)
-    cache_.put(key, verified.route);
+  if (cached == nullptr || cached->route() != verified.route) cache_.put(key, verified.route);
   cache_.lent().lend(verified.flow, verified.route);
   on_opened(verified.flow);
 }
@@ -433,7 +432,7 @@ bool Lookups::follow_cached_route(Case& open_case) {
   const CachedRoute* cached = cache_.find(open_case.key);
   const Peer* host = cached != nullptr ? node_.peers.find(cached->host) : nullptr;
   if (host == nullptr) return false;
-  const Route route{cached->host, cached->hold};
+  const Route route = cached->route();
   if (node_.peers.alive(*host)) {
     resolve(open_case, route);
     return true;
