@@ -206,10 +206,10 @@ Nothing here was run again unless its row says so.
 | Change | Why | Now |
 |---|---|---|
 | The drill follows a perfect fabric's resends through a cut (`loss_behind_cut`) | The idea is sound, but it puts the tries at P, 2P, 4P, and the emulated client resends no sooner than P, 3P, 7P. In its own test, a split of 600 ms, that client would get through at 840 ms; 1,600 ms is excused. It needs a client that never moved, and it excuses only delay. | **Left** |
-| `test_every_packet_of_an_open_connection_skips_both_processes` | Four sockets share one count, and the test is "at least". TCP's bare ACKs can make up for UDP packets that left the kernel. It waits 20 s for one good round of 10 exchanges, and waited 2 s for 20. The program's own tests still try each protocol. | **Left** |
+| `test_every_packet_of_an_open_connection_skips_both_processes` | Four sockets share one count, and the test is "at least". TCP's bare ACKs can make up for UDP packets that left the kernel. It waits 20 s for one good round of 10 exchanges, and waited 2 s for 20. The program's own tests still try each protocol. | Each socket has its own count again. **The 20 s are left.** |
 | The simulator allows refusals once a quorum of seats has lost its votes | The model shows that they are forced. But two crashes in one site count as two seats. By its draw that is under one overlapping run in 1,000. | **Left** |
 | A new UDP flow that meets a cut is timed from a later try (`try_that_counts`) | Each of its three cases has a twin. But it gives a whole second where the fabric mostly needs 0.2 s, and takes any reused tuple, however long ago. The drill had no such excuse. `missed.answer` still counts them. | **Left** |
-| The simulator times a client from its second try if two died with a site | Sound for a packet in flight, as in the drill. It adds 250 ms to that, and does not ask that anything held the round up. | **Left** |
+| The simulator times a client from its second try if two died with a site | Sound for a packet in flight, as in the drill. It adds 250 ms to that, and does not ask that anything held the round up. | The 250 ms are gone. The published campaign still had them. **The rest is left.** |
 | The simulator's TCP always takes its first resend for a probe | Linux sends none while it recovers from a loss, and the drill's client knows that. It was not listed. | **Left** |
 | Ground *inherited* took in a host's loss from before the flow | It passed any reused UDP tuple, though its twin needs the earlier flow on the same host. | Narrowed to that. It still has no time limit, and it [passes real wrong resets](independent-check-0.3.md#wrong-answers). |
 | The test of a slow handshake first let the forwarders run for 2 s | It failed without that, once the second copies were deleted. | The mechanism and the old test are back. |

@@ -6,12 +6,12 @@
 namespace ff::lab::sim {
 namespace {
 
-// The first dies with its ingress before a perfect fabric would have missed its votes, and the router gives
+// The first dies with its ingress while its round is still on its way, and the router gives
 // the second to that ingress too. Nobody else has a packet to answer.
 bool loses_two_tries(const Plan& plan, const Connection& connection, const Incident& incident) {
   const std::vector<Arrival>& tries = connection.arrivals;
   return tries.size() > 2 && tries[1].is_lost && tries[0].at < incident.at &&
-         incident.at < tries[0].at + 2 * plan.longest_delay() + kPerfectSuspicion;
+         incident.at < tries[0].at + 2 * plan.longest_delay();
 }
 
 Time answer_owed_from(const Plan& plan, const Connection& connection, const Incident& incident,

@@ -79,16 +79,17 @@ def wait_for_answer(player):
 
 @pytest.mark.parametrize("place", ["nat-client", "router"], ids=["checksummed", "offloaded"])
 def test_every_packet_of_an_open_connection_skips_both_processes(lab, place):
-    def all_skip(sockets):
+    def all_skip(player):
         """After a false alarm, as on a busy machine, a packet or two take the other path."""
         before = kernel_packets(lab)
-        for player in sockets * 10:
+        for _ in range(10):
             exchange(player)
         forwarder, host = (b - a for a, b in zip(before, kernel_packets(lab), strict=True))
-        return forwarder >= 10 * len(sockets) and host >= 20 * len(sockets)
+        return forwarder >= 10 and host >= 20
 
     with players(lab, place) as sockets:
-        wait_until(lambda: all_skip(sockets), "all exchanges stay in the kernel")
+        for player in sockets:
+            wait_until(lambda player=player: all_skip(player), "its exchanges stay in the kernel")
 
 
 def test_a_download_goes_on_past_what_the_kernel_may_pass_alone(lab):
