@@ -11,7 +11,7 @@
 
 namespace ff {
 
-constexpr uint32_t kHandoverVersion = 3;
+constexpr uint32_t kHandoverVersion = 4;
 
 class Archive {
  public:

@@ -66,6 +66,34 @@ TEST(MovedPackets, DataThatMeetsACrashOnItsWayDoesNotWaitForTheClientsNextTry) {
   EXPECT_GT(stage.count(Counter::kPassedToEverySite), 0) << "no packet met the crash";
 }
 
+// The parameter is the site whose membership lags: the new ingress's, or the host's.
+class ReplacedBesideHost : public testing::TestWithParam<SiteId> {};
+
+TEST_P(ReplacedBesideHost, NoPacketGoesToAForwarderThatIsNotThere) {
+  Plan plan = MoveStage::plan();
+  plan.sites[2].forwarders = 2;
+  plan.settings.small_fabric_nodes = 0;
+  plan.traffic.retransmit = 900ms;
+  MoveStage stage(plan);
+  stage.send_everyone_to(1);
+  const std::vector<Client*> clients = stage.players.connect_newcomers(3000, std::nullopt);
+  stage.run_for(1s);
+  stage.world.etcd.add_lag(GetParam(), 10s);
+  stage.restart(stage.forwarder(2, 1));
+  stage.send_everyone_to(0);
+  stage.run_for(200ms);
+  for (Client* client : clients) client->begin_exchange();
+  stage.run_for(700ms);
+  size_t stalled = 0;
+  for (const Connection& connection : stage.world.history.connections()) {
+    const Stream& stream = connection.streams[static_cast<size_t>(Direction::kToServer)];
+    stalled += stream.delivered != stream.written.size() ? 1 : 0;
+  }
+  EXPECT_EQ(stalled, 0U);
+}
+
+INSTANTIATE_TEST_SUITE_P(MovedPackets, ReplacedBesideHost, testing::Values(0, 2));
+
 TEST(MovedPackets, AFloodSoonSpendsItsCredit) {
   constexpr size_t kFlood = 60'000;
   MoveStage stage;

@@ -10,9 +10,7 @@ namespace {
 constexpr size_t kMostWaiting = size_t{1} << 20;
 constexpr size_t kMostBytes = size_t{64} << 20;
 
-}  // namespace
-
-Peer* forwarder_near(const Node& node, const Seats& seats, ShardId shard, const Peer& host) {
+Peer* listed_near(const Node& node, const Seats& seats, ShardId shard, const Peer& host) {
   if (Peer* beside = node.lanes.forwarder_beside(host, static_cast<uint32_t>(remix(shard)))) return beside;
   const SiteId site = host.info.site;
   if (site == node.self.site) return node.peers.find(node.self.id);
@@ -24,6 +22,15 @@ Peer* forwarder_near(const Node& node, const Seats& seats, ShardId shard, const 
     if (node.peers.alive(*forwarder)) return forwarder;
   }
   return nullptr;
+}
+
+}  // namespace
+
+// Nothing comes back from a forwarder that is not there, and asking from here costs only a round trip.
+Peer* forwarder_near(const Node& node, const Seats& seats, ShardId shard, const Peer& host) {
+  Peer* near = listed_near(node, seats, shard, host);
+  const bool may_be_gone = near != nullptr && node.peers.alive(*near) && !node.peers.is_watched(*near);
+  return may_be_gone ? node.peers.find(node.self.id) : near;
 }
 
 void MovedPackets::on_moved(Peer& from, msg::Moved moved) {
@@ -44,8 +51,8 @@ void MovedPackets::on_moved(Peer& from, msg::Moved moved) {
   const bool host_lives = host != nullptr && node_.peers.alive(*host);
   if (is_copy && !(host_lives && host->info.site == node_.self.site)) return;
   Peer* next = host_lives ? forwarder_near(node_, home_.seats(), key.shard, *host) : nullptr;
-  if (host_lives && host->info.site == node_.self.site &&
-      (next->info.id == node_.self.id || !node_.peers.alive(*next)))
+  if (next != nullptr &&
+      (next->info.id == node_.self.id || (host->info.site == node_.self.site && !node_.peers.alive(*next))))
     return ask(*host, moved, packet);
   if (next == nullptr || !node_.peers.alive(*next))
     return node_.post.send(from,

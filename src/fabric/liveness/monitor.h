@@ -72,6 +72,7 @@ class Monitor {
   Periodic send_{kBeat};
   Time last_beat_at_{};
   Time started_at_{};
+  std::optional<Time> reads_until_;  // On the real clock.
   Revision followed_ = Revision::kNone;
   uint32_t rounds_ = 0;
   std::map<NodeId, Watched> watched_;
