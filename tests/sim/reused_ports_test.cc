@@ -1,0 +1,64 @@
+// What ends a UDP flow must not end its tuple's next one.
+#include <gtest/gtest.h>
+
+#include "tests/sim/steered.h"
+
+namespace ff::lab::sim {
+namespace {
+
+// Of the flows that have followed another on their tuple.
+ptrdiff_t next_flows_reset(const Stage& stage) {
+  return std::ranges::count_if(stage.world.history.connections(), [](const Connection& one) {
+    return one.previous != nullptr && one.established && one.reset_by_fabric;
+  });
+}
+
+// The tuple's last flow was cut off at site 2. The next opens on its host's side, and is at site 2 for only
+// the last 700 ms of the split.
+TEST(ReusedPorts, ATuplesNextFlowOutlivesAShortVisitToTheLastOnesSite) {
+  for (const Duration gap : {125ms, 1000ms}) {
+    Routed stage(punctual_plan({1, 1, 1, 1}, /*udp=*/1, gap, Kind::kCut));
+    stage.world.plan.convergence = 1h;
+    stage.place_in(0);
+    stage.stay_at(2, {});
+    const std::vector<Client*> clients = stage.players.connect_newcomers(48);
+    stage.run_for(1600ms);
+    stage.set_split(2, true);
+    stage.run_for(700ms);
+    stage.players.close_all();
+    stage.stay_at(0, {});
+    for (const Client* client : clients) stage.players.reconnect(client->connection());
+    stage.run_for(gap < 1s ? 200ms : 700ms);
+    stage.stay_at(2, 700ms);
+    stage.set_split(2, false);
+    stage.run_for(2s);
+    EXPECT_EQ(next_flows_reset(stage), 0) << gap / 1ms;
+  }
+}
+
+// The last flow ends just after the packet that draws its error, at a site that is far from the client.
+TEST(ReusedPorts, ATuplesNextFlowOutlivesAnErrorThatIsOnItsWay) {
+  ptrdiff_t reset = 0;
+  for (Duration ends_after = 1100ms; ends_after <= 1500ms; ends_after += 50ms) {
+    Plan plan = punctual_plan({1, 1, 1, 1}, /*udp=*/1, 100ms, Kind::kCut);
+    for (SiteId site = 0; site < 4; ++site)
+      plan.sites[site].delay_to[site ^ 2] = plan.sites[site].delay_to[site ^ 3] = 60ms;
+    Routed stage(std::move(plan));
+    stage.world.plan.convergence = 1h;
+    stage.place_in(0);
+    stage.stay_at(2, {});
+    const std::vector<Client*> clients = stage.players.connect_newcomers(48);
+    stage.run_for(2s);
+    stage.set_split(2, true);
+    stage.run_for(ends_after);
+    stage.players.close_all();
+    stage.stay_at(0, {});
+    for (const Client* client : clients) stage.players.reconnect(client->connection());
+    stage.run_for(2s);
+    reset += next_flows_reset(stage);
+  }
+  EXPECT_EQ(reset, 0);
+}
+
+}  // namespace
+}  // namespace ff::lab::sim
