@@ -45,6 +45,8 @@ void add_simulate(CLI::App& app) {
   command->add_option("--kind", options->kind, "Only this kind of run (default: each seed draws its own)")
       ->check(CLI::IsMember(std::vector<std::string>(sim::kKindNames.begin(), sim::kKindNames.end())));
   command->add_flag("--stop-at-first", campaign.stop_at_first, "Stop at the first broken promise");
+  command->add_flag("--allow-known-issues", campaign.allows_known_issues,
+                    "Still report a run that only meets a known issue, but do not fail for it");
   command->add_flag("--trace", options->trace, "Print every fault, membership change and player's packet")
       ->excludes(jobs);
   command->callback([options] { simulate(*options); });

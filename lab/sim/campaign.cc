@@ -42,9 +42,10 @@ void write_totals(std::string_view title, const Tally& tally, bool one_fault, st
 void write_findings(const Outcome& outcome, std::ostream& out) {
   for (const Finding& finding : outcome.findings) {
     const char* label = outcome.fails(finding) ? "BROKEN" : "LATE";
-    out << fmt::format("{} --seed {} --kind {} [{}] {}\n", label, outcome.seed,
-                       kKindNames[static_cast<size_t>(outcome.kind)], name_of(finding.breach),
-                       finding.detail);
+    out << fmt::format(
+        "{} --seed {} --kind {} [{}] {}{}\n", label, outcome.seed,
+        kKindNames[static_cast<size_t>(outcome.kind)], name_of(finding.breach), finding.detail,
+        finding.known_issue.empty() ? "" : fmt::format(" (known issue: {})", finding.known_issue));
   }
 }
 
@@ -60,8 +61,10 @@ CampaignResult run_campaign(const Campaign& campaign) {
       const std::lock_guard lock(mutex);
       result.tally.add(outcome.tally);
       result.digest += outcome.digest;
-      result.failures += outcome.held() ? 0 : 1;
-      if (campaign.stop_at_first && !outcome.held()) started = campaign.runs;
+      const bool fails = campaign.allows_known_issues ? outcome.has_unknown_failure() : !outcome.held();
+      result.broken += outcome.held() ? 0 : 1;
+      result.failures += fails ? 1 : 0;
+      if (campaign.stop_at_first && fails) started = campaign.runs;
       if (!outcome.findings.empty()) result.notable.push_back(std::move(outcome));
     }
   };
@@ -88,10 +91,14 @@ void write_report(const CampaignResult& result, std::ostream& out) {
                      list(kEndNames, tally.ends));
   out << fmt::format("Resets of live connections that the faults allowed: {}\n",
                      list(kGroundNames, tally.grounds));
+  out << fmt::format("Packets of ended connections that a wrong host's gate was sent: {}\n",
+                     tally.stragglers);
   write_totals("One fault", tally, /*one_fault=*/true, out);
   write_totals("Overlapping faults", tally, /*one_fault=*/false, out);
-  out << fmt::format("{} of {} runs broke a promise\n", result.failures,
+  out << fmt::format("{} of {} runs broke a promise\n", result.broken,
                      std::reduce(tally.runs.begin(), tally.runs.end()));
+  if (result.failures < result.broken)
+    out << fmt::format("{} of those met only known issues\n", result.broken - result.failures);
 }
 
 }  // namespace ff::lab::sim

@@ -10,7 +10,8 @@ struct Campaign {
   uint64_t runs = 1;
   size_t jobs = 1;
   std::optional<Kind> kind;
-  bool stop_at_first = false;  // No new run starts once a promise is broken.
+  bool stop_at_first = false;        // No new run starts once a promise is broken.
+  bool allows_known_issues = false;  // They are reported as broken, but neither stop nor fail the campaign.
   std::ostream* trace = nullptr;
 };
 
@@ -18,7 +19,8 @@ struct CampaignResult {
   Tally tally;
   uint64_t digest = 0;           // The same for any number of jobs.
   std::vector<Outcome> notable;  // The runs with a finding, by seed.
-  uint64_t failures = 0;
+  uint64_t broken = 0;           // Runs that broke a promise...
+  uint64_t failures = 0;         // ...less those that the campaign allows.
 };
 
 CampaignResult run_campaign(const Campaign& campaign);

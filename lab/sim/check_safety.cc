@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "lab/rules/known_issues.h"
+
 namespace ff::lab::sim {
 namespace {
 
@@ -18,6 +20,13 @@ constexpr Duration kKeepaliveSpan = 180s;
 // An agent may fence itself only after an outage of an altogether different size.
 constexpr Duration kFencingOutage = 30s;
 constexpr Duration kFencingMemory = 600s;
+
+bool had_tuple_before(const Connection& connection, size_t host) {
+  for (const Connection* earlier = connection.previous; earlier != nullptr; earlier = earlier->previous) {
+    if (earlier->server != nullptr && earlier->server->host == host) return true;
+  }
+  return false;
+}
 
 }  // namespace
 
@@ -98,19 +107,30 @@ void Safety::check_server_reset(const Connection& connection, const Packet& rese
   if (history_.made_by_fabric(reset.bytes)) allow(kNoRoute);
 }
 
-// Where datagrams straggle, one may come after its connection has gone. That is no fault of the fabric's.
-void Safety::check_stray(size_t host, const std::string& name, const std::vector<Buffer>& packets) {
-  const auto is_astray = [&](const Buffer& packet) {
-    const Connection* connection = history_.connection_of(packet);
-    return connection != nullptr && !connection->ended &&
-           (connection->server == nullptr || connection->server->host != host);
+// An ended connection's packet may follow its tuple's new route. Nobody waits for it, and the gate must stop
+// it like any forgery, so it is only counted. Where datagrams straggle, one may also outlive its own hold.
+void Safety::check_gate(size_t host, const std::string& name, const std::vector<Buffer>& packets,
+                        bool has_counted) {
+  const auto report = [&](const std::string& what, std::string_view known) {
+    findings_.report(Breach::kStray,
+                     fmt::format("at {:.3f} s, {} was sent {}", in_seconds(timeline_.now()), name, what),
+                     known);
   };
-  const auto astray = std::ranges::find_if(packets, is_astray);
-  if (astray == packets.end() && plan_.rough()) return;
-  const std::string what =
-      astray == packets.end() ? "a packet" : describe(parse_packet(*astray, Direction::kToServer), history_);
-  findings_.report(Breach::kStray,
-                   fmt::format("at {:.3f} s, {} stopped {}", in_seconds(timeline_.now()), name, what));
+  bool found = false;
+  for (const Buffer& packet : packets) {
+    const Connection* connection = history_.connection_of(packet);
+    if (connection == nullptr) continue;
+    // A UDP flow's first packet may come by its tuple's old route, and that server is then its own.
+    if (connection->server == nullptr ? !has_counted : connection->server->host == host) continue;
+    if (connection->ended) {
+      stragglers_ += connection->server != nullptr ? 1 : 0;
+      continue;
+    }
+    found = true;
+    report(describe(parse_packet(packet, Direction::kToServer), history_),
+           !has_counted && had_tuple_before(*connection, host) ? known_issue::kStrayAtAnEarlierHold : "");
+  }
+  if (has_counted && !found && !plan_.rough()) report("a packet for which it has no hold", {});
 }
 
 void Safety::check_fencing(size_t host, const std::string& name) const {

@@ -32,12 +32,14 @@ class Safety {
   void check_server_reset(const Connection& connection, const Packet& reset);
   // An open client has got a SYN that some TCPs would not survive.
   void check_harmful_syn(const Connection& connection, const Packet& syn, uint32_t server_isn);
-  // The host's gate has stopped one of these packets as a stray.
-  void check_stray(size_t host, const std::string& name, const std::vector<Buffer>& packets);
+  // These packets have come to the host's gate, which may itself have counted one as a stray.
+  void check_gate(size_t host, const std::string& name, const std::vector<Buffer>& packets, bool has_counted);
   // The host's agent has given up its connections for good.
   void check_fencing(size_t host, const std::string& name) const;
 
   const Grounds& grounds() const { return grounds_; }
+  // Packets that reached a wrong host's gate after their client had ended the connection.
+  uint64_t stragglers() const { return stragglers_; }
 
  private:
   void follow(Connection connection, Time reset_at);
@@ -51,6 +53,7 @@ class Safety {
   Findings& findings_;
   Locator locate_ = [](const Connection&) { return std::nullopt; };
   Grounds grounds_{};
+  uint64_t stragglers_ = 0;
 };
 
 }  // namespace ff::lab::sim

@@ -39,12 +39,14 @@ class Client final : private TcpEnd::Owner {
   void keep_writing();
   void write();
   void receive_udp(const Packet& packet);
-  void send(Bytes packet, bool ours);
+  Connection* owner_of_reset_for(const Packet& packet) const;
+  void send(Bytes packet, Connection* owner);
 
   World& world_;
   Connection& connection_;
   Hooks hooks_;
   std::optional<TcpEnd> tcp_;
+  Connection* reset_owner_ = nullptr;  // Whose RST the last packet would draw.
   std::optional<Duration> write_gap_;
   std::optional<Time> unanswered_since_;  // For UDP.
   size_t answered_ = 0;                   // The server has answered this many of the messages.

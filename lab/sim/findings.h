@@ -33,13 +33,16 @@ constexpr std::string_view name_of(Breach breach) { return kBreachNames[static_c
 
 // Thrown by a check. Unless Findings::check() catches it, it ends the run.
 struct Violation : std::runtime_error {
-  Violation(Breach kind, const std::string& detail) : runtime_error(detail), breach(kind) {}
+  Violation(Breach kind, const std::string& detail, std::string_view known = {})
+      : runtime_error(detail), breach(kind), known_issue(known) {}
   Breach breach;
+  std::string_view known_issue;
 };
 
 struct Finding {
   Breach breach = Breach::kMalfunction;
   std::string detail;
+  std::string_view known_issue;  // One of lab/rules/known_issues.h, or empty.
 };
 
 class Findings {
@@ -47,15 +50,15 @@ class Findings {
   // A script stops at its first violation. A seeded run calls this, and goes on to count them all.
   void collect() { collecting_ = true; }
 
-  void report(Breach breach, std::string detail) {
-    if (!collecting_) throw Violation(breach, detail);
-    all_.push_back({breach, std::move(detail)});
+  void report(Breach breach, std::string detail, std::string_view known_issue = {}) {
+    if (!collecting_) throw Violation(breach, detail, known_issue);
+    all_.push_back({breach, std::move(detail), known_issue});
   }
   void check(auto&& checker) {
     try {
       checker();
     } catch (const Violation& violation) {
-      report(violation.breach, violation.what());
+      report(violation.breach, violation.what(), violation.known_issue);
     }
   }
 

@@ -66,7 +66,7 @@ void Host::on_datagram(Bytes datagram) {
   const bool is_tunnel = datagram[kChannelOffset] == static_cast<uint8_t>(Channel::kTunnel);
   const uint64_t before = is_tunnel ? strays() : 0;
   agent_->on_datagram(datagram, local_now());
-  if (is_tunnel && strays() > before) world_.safety.check_stray(index_, name(), tunnelled_packets(datagram));
+  if (is_tunnel) world_.safety.check_gate(index_, name(), tunnelled_packets(datagram), strays() > before);
 }
 
 void Host::on_membership(const Snapshot& snapshot) {

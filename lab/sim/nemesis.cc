@@ -19,7 +19,7 @@ void Nemesis::start() {
       return aim({}, &Faults::break_path, world_.random().between(300ms, 7s));
     return world_.plan.has_one_fault() ? plan_one_fault() : plan_overlap();
   }
-  if (world_.plan.kind != Kind::kMixed) keep_hashes_apart();
+  if (world_.plan.kind != Kind::kMixed && world_.plan.kind != Kind::kStorm) keep_hashes_apart();
   if (world_.plan.kind == Kind::kAmbush) return plan_ambush();
   choose_repertoire();
   plan_burst();
@@ -187,6 +187,12 @@ void Nemesis::choose_repertoire() {
     }
   };
   const bool race = world_.plan.kind == Kind::kRace;
+  if (world_.plan.kind == Kind::kStorm) {
+    repertoire_ = {&Faults::cut_link, world_.random().one_of({&Faults::partition, &Faults::isolate_site})};
+    take(seats, 0.25);
+    take(views, 0.3);
+    take(rest, 0.15);
+  }
   while (repertoire_.empty()) {
     take(seats, race ? 0.4 : 0.25);
     take(views, 0.3);
@@ -212,7 +218,9 @@ void Nemesis::strike_burst() {
   const Duration spread = random.any_scale(10ms, 1s);
   for (size_t count = random.between(1, 3); count > 0; --count) {
     const Duration delay = random.up_to(spread);
-    const Duration duration = random.any_scale(50ms, world_.plan.longest_fault);
+    const Duration duration = world_.plan.kind == Kind::kStorm
+                                  ? random.between(200ms, 2500ms)
+                                  : random.any_scale(50ms, world_.plan.longest_fault);
     strike_after(delay, random.pick(repertoire_), duration);
   }
 }

@@ -25,16 +25,17 @@ class Run {
     world_.findings.collect();
     try {
       play_phases();
+    } catch (const Violation& violation) {
+      world_.findings.report(violation.breach, dated(violation), violation.known_issue);
     } catch (const std::exception& error) {
-      const auto* violation = dynamic_cast<const Violation*>(&error);
-      world_.findings.report(violation != nullptr ? violation->breach : Breach::kMalfunction,
-                             fmt::format("at {:.3f} s, {}", in_seconds(world_.now()), error.what()));
+      world_.findings.report(Breach::kMalfunction, dated(error));
     }
   }
 
   Outcome outcome(uint64_t seed) const {
     Tally tally{.virtual_time = world_.now().time_since_epoch(),
                 .grounds = world_.safety.grounds(),
+                .stragglers = world_.safety.stragglers(),
                 .counters = fleet_.counters()};
     ++tally.runs[static_cast<size_t>(world_.plan.kind)];
     for (const Connection& connection : world_.history.connections()) {
@@ -47,13 +48,21 @@ class Run {
       Breaches& breaches = world_.plan.has_one_fault() ? tally.under_one_fault : tally.under_overlap;
       Count& count = breaches[static_cast<size_t>(finding.breach)];
       count.runs = 1;
-      if (count.cases++ == 0) outcome.findings.push_back(finding);
+      ++count.cases;
+      const auto is_alike = [&](const Finding& other) {
+        return other.breach == finding.breach && other.known_issue == finding.known_issue;
+      };
+      if (std::ranges::none_of(outcome.findings, is_alike)) outcome.findings.push_back(finding);
     }
     outcome.tally = tally;
     return outcome;
   }
 
  private:
+  std::string dated(const std::exception& error) const {
+    return fmt::format("at {:.3f} s, {}", in_seconds(world_.now()), error.what());
+  }
+
   void play_phases() {
     world_.timeline.trace("{}", world_.plan.describe());
     progress_.require_ready();
@@ -103,6 +112,7 @@ void Tally::add(const Tally& other) {
   connections += other.connections;
   established += other.established;
   for (size_t ground = 0; ground < grounds.size(); ++ground) grounds[ground] += other.grounds[ground];
+  stragglers += other.stragglers;
   add_breaches(under_one_fault, other.under_one_fault);
   add_breaches(under_overlap, other.under_overlap);
   counters.add(other.counters);

@@ -23,6 +23,7 @@ struct Tally {
   uint64_t established = 0;
   std::array<uint64_t, kEndNames.size()> ends{};
   Grounds grounds{};
+  uint64_t stragglers = 0;
   Breaches under_one_fault{};
   Breaches under_overlap{};
   Counters counters;
@@ -41,6 +42,10 @@ struct Outcome {
   bool fails(const Finding& finding) const { return is_wrong_answer(finding.breach) || has_one_fault(kind); }
   bool held() const {
     return std::ranges::none_of(findings, [this](const Finding& one) { return fails(one); });
+  }
+  bool has_unknown_failure() const {
+    return std::ranges::any_of(findings,
+                               [this](const Finding& one) { return fails(one) && one.known_issue.empty(); });
   }
 };
 

@@ -51,6 +51,7 @@ class TcpEnd {
   bool all_acknowledged() const { return acknowledged_ == sent(); }
   uint32_t peer_isn() const { return peer_isn_; }
   uint32_t next_seq() const { return options_.isn + sent(); }
+  bool has_sent_up_to(uint32_t seq) const { return seq - options_.isn <= sent(); }
   // Whether a SYN would end the open connection on FreeBSD 9, or make any BSD discard bytes that it must
   // resend.
   bool would_be_harmed_by(const Packet& packet) const;

@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "lab/sim/check_timing.h"
+#include "lab/sim/client.h"
 #include "lab/sim/sending.h"
 
 namespace ff::lab::sim {
@@ -42,6 +43,37 @@ TEST_F(Checkers, ASecondServerMayNotSeeEvenAResentSyn) {
   EXPECT_NO_THROW(world_.safety.check_one_backend(syn, server_));
   server_.died = Time{};
   EXPECT_THROW(world_.safety.check_one_backend(syn, {.name = "second"}), Violation);
+}
+
+TEST_F(Checkers, AStrayCountsThoughTheGateCountsNone) {
+  const Packet data = packet(Direction::kToServer, {.seq = 7, .flags = tcp::kAck});
+  world_.history.note_sent(data.bytes, &connection_);
+  const auto reach = [&](size_t host) {
+    world_.safety.check_gate(host, "host", {copy_of(data.bytes)}, false);
+  };
+  EXPECT_NO_THROW(reach(server_.host));
+  EXPECT_THROW(reach(server_.host + 1), Violation);
+  connection_.ended = Time{};
+  EXPECT_NO_THROW(reach(server_.host + 1));
+  EXPECT_EQ(world_.safety.stragglers(), 1);
+}
+
+TEST_F(Checkers, AClosedClientsResetIsThatOfTheConnectionThatDrewIt) {
+  Connection& next = world_.history.add({.flow = connection_.flow, .previous = &connection_});
+  Buffer sent;
+  Client client(world_, next, {.send = [&](Bytes bytes) { sent = copy_of(bytes); }, .ended = [] {}});
+  client.start(std::nullopt);
+  const Packet old = packet(Direction::kToClient, {.seq = 7, .ack = 8, .flags = tcp::kAck});
+  world_.history.note_sent(old.bytes, &connection_);
+  for (const bool is_connecting : {true, false}) {
+    if (!is_connecting) client.leave(End::kAborted);
+    sent.clear();
+    client.receive(old);
+    const Packet reset = parse_packet(sent, Direction::kToServer);
+    ASSERT_TRUE(reset.has(tcp::kRst));
+    EXPECT_NO_THROW(world_.safety.check_one_backend(reset, server_));
+    EXPECT_THROW(world_.safety.check_one_backend(reset, {.name = "second"}), Violation);
+  }
 }
 
 TEST_F(Checkers, TheFabricMayNotMakeUpData) {
