@@ -63,13 +63,15 @@ Survey close_backends(Session& session, const Target& target, const std::functio
 DrainProgress connections_left(const json& status, const std::optional<std::string>& only) {
   if (status.is_null()) return {};
   uint64_t left = 0;
+  uint64_t claims = 0;
   bool heard = true;
   for (const json& backend : status["backends"]) {
     if (only && backend["name"] != *only) continue;
     left += backend["holds"].get<uint64_t>();
+    claims += backend.value("claims", uint64_t{0});
     heard = heard && backend["draining"];
   }
-  return {left, heard};
+  return {left, heard, claims};
 }
 
 bool names_a_site(const Session& session) { return session.options.target.find('/') == std::string::npos; }
@@ -81,7 +83,7 @@ DrainProgress connections_left_in(SiteId site, Session& session) {
   for (const SurveyedHost& host : survey.sites[site].hosts) {
     const DrainProgress one = connections_left(host.status, {});
     if (!one.left) return {};
-    sum = {sum.left.value_or(0) + *one.left, sum.heard && one.heard};
+    sum = {sum.left.value_or(0) + *one.left, sum.heard && one.heard, sum.claims + one.claims};
   }
   return sum;
 }
@@ -155,8 +157,12 @@ void retire(Session& session) {
                          [](const SurveyedHost& one) { return one.record.name; }) > 0) {
     const SurveyedHost& host = target.ask(session, survey);
     session.heed(against_retiring_host(host));
-    session.surveyor.ask_near_forwarders(survey);
-    session.heed(against_taking_for_stopped(survey, host));
+    session.heed_patiently([&] {
+      survey.view = nullptr;
+      session.surveyor.ask_near_forwarders(survey);
+      if (survey.view.is_null()) session.surveyor.ask_forwarders(survey);
+      return against_taking_for_stopped(survey, host.record.node, host.record.name);
+    });
   }
   session.operations.retire_host(target.site, target.host);
   session.report(session.options.target + " is retired", {{"retired", true}});

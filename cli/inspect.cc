@@ -12,16 +12,6 @@ namespace {
 
 using nlohmann::json;
 
-// It must work in an outage, so a silent etcd only narrows it.
-Survey survey_what_answers(Session& session) {
-  try {
-    return session.survey();
-  } catch (const etcd::Unavailable& error) {
-    fmt::print(stderr, "{}\n", error.what());
-    return session.surveyor.without_etcd();
-  }
-}
-
 void print_status(const json& report) {
   print_table(report["sites"], {"name", "health", "voting", "draining", "forwarders", "hosts", "backends",
                                 "seats", "seats_caught_up", "votes"});
@@ -41,12 +31,15 @@ void print_status(const json& report) {
     if (site["servers_draining"] == true)
       fmt::print("The game servers of {} are draining.\n", cell_text(site["name"]));
   }
-  fmt::print("Can lose a site now: {}{}.\n", cell_text(report["can_lose_a_site"]),
+  fmt::print("Can lose a site now: {}{}.\n",
+             report["can_lose_a_site"].is_null() ? "not known" : cell_text(report["can_lose_a_site"]),
              report["reason"].is_null() ? "" : fmt::format(" ({})", cell_text(report["reason"])));
 }
 
 void show_status(Session& session) {
-  const json report = fabric_report(survey_what_answers(session));
+  Survey survey = session.survey_what_answers();
+  if (survey.revision != Revision::kNone) survey.etcd_alarm = session.operations.etcd_alarm();
+  const json report = fabric_report(survey);
   session.options.json ? print_json(report) : print_status(report);
   if (report["has_quorum"] != true) throw CLI::RuntimeError(kFailed);
 }

@@ -21,10 +21,14 @@ struct Session {
 
   // etcd's record, and what the forwarders in reach say.
   Survey survey();
+  // For what must work in an outage: an etcd that is silent or unusable only narrows it.
+  Survey survey_what_answers();
   // The parts of the target, which must look like `form`, such as "SITE/HOST[/BACKEND]".
   std::vector<std::string> target_parts(std::string_view form, size_t fewest, size_t most) const;
   // Throws unless the operator has overruled it.
   void heed(const Objection& objection) const;
+  // The same, once a node that has only just stopped has had the time to be declared dead.
+  void heed_patiently(const std::function<Objection()>& look) const;
   // For a change that has just been written: another, begun at the same moment, may have made it unsafe. Of
   // two such, at least the later sees the other, and is undone.
   void heed_late(const Objection& objection, const std::function<void()>& undo) const;
@@ -63,6 +67,7 @@ OperatorCommand add_operator_command(CLI::App& parent, const std::string& name,
 struct DrainProgress {
   std::optional<uint64_t> left;  // Nothing if a node does not answer.
   bool heard = false;            // Every node has learnt of the drain.
+  uint64_t claims = 0;           // Claimed ports, which go on drawing players.
 };
 
 // Shows the drain's progress once, or with --wait until `measure` finds nothing left, in `unit`.

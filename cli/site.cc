@@ -70,7 +70,7 @@ void drain(Session& session, const Target& target) {
   session.heed(against_draining(survey, target.site, target.forwarder));
   set_draining(session, target, true);
   Survey after = session.surveyor.read(session.operations);
-  after.view = survey.view;
+  after.recall(survey);
   if (!was_draining) {
     session.heed_late(against_draining(after, target.site, target.forwarder),
                       [&] { set_draining(session, target, false); });
@@ -89,7 +89,7 @@ void undrain(Session& session, const Target& target) {
 void remove_forwarder(Session& session) {
   const Target target = forwarder_target(session);
   const uint16_t number = target.forwarder.value_or(0);
-  session.heed(against_removing_forwarder(session.survey(), target.site, number));
+  session.heed_patiently([&] { return against_removing_forwarder(session.survey(), target.site, number); });
   session.operations.remove_forwarder(target.name, number);
   session.report(session.options.target + " is removed", {{"removed", true}});
 }
@@ -103,10 +103,11 @@ void list_forwarders(Session& session) {
 
 void retire_site(Session& session) {
   const Target target = site_target(session);
-  const Survey survey = session.survey();
-  session.heed(against_retiring_site(survey, target.site));
-  for (const SurveyedHost& host : survey.sites[target.site].hosts)
-    session.heed(against_taking_for_stopped(survey, host));
+  session.heed_patiently([&] {
+    Survey survey = session.survey();
+    session.surveyor.ask_hosts(survey, [&](const HostRecord& host) { return host.node.site == target.site; });
+    return against_retiring_site(survey, target.site);
+  });
   session.operations.retire_site(target.name);
   session.report(fmt::format("the hosts and forwarders of {} are retired", target.name), {{"retired", true}});
 }

@@ -33,7 +33,7 @@ std::string in_words(const std::string& cause) {
 
 // Every node that answers, with its name.
 std::vector<std::pair<std::string, Endpoint>> nodes_in_reach(Session& session, size_t& registered) {
-  Survey survey = session.survey();
+  Survey survey = session.survey_what_answers();
   session.surveyor.ask_hosts(survey, [](const HostRecord& /*any*/) { return true; });
   std::vector<std::pair<std::string, Endpoint>> nodes;
   const auto add = [&](const auto& some) {
@@ -45,6 +45,14 @@ std::vector<std::pair<std::string, Endpoint>> nodes_in_reach(Session& session, s
   for (const SurveyedSite& site : survey.sites) {
     add(site.forwarders);
     add(site.hosts);
+  }
+  const Config& config = session.config;
+  if (survey.revision == Revision::kNone && config.admin) {
+    fmt::print(stderr, "So only the node of {} is asked.\n", config.path.string());
+    const Endpoint own = reachable_admin(*config.admin, config.node.address);
+    const json status = session.surveyor.admins().get({{own, "/status"}}).front();
+    ++registered;
+    if (!status.is_null()) nodes.emplace_back(status["name"], own);
   }
   return nodes;
 }

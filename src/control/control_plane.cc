@@ -19,7 +19,7 @@ struct Local {
   std::shared_ptr<const Config> config;
   std::vector<bool> healthy;  // By backend. One that has a check is unhealthy until that first passes.
   std::string reload_refusal;
-  ClaimBook::PortsByBackend claimed;
+  std::optional<PortsByBackend> claimed;  // Nothing until the book is open.
 };
 
 json flow_json(const Forwarder& forwarder, const Flow& flow) {
@@ -57,13 +57,15 @@ struct ControlPlane::Parts {
 
   void open_claims(NodeId host) {
     if (claims) return;
-    claims.emplace(*decided.config, host, [this](ClaimBook::PortsByBackend ports) {
+    claims.emplace(*decided.config, host, [this](PortsByBackend ports) {
       background.post([this, changed = std::move(ports)] {
         decided.claimed = changed;
         publish();
       });
     });
   }
+
+  const PortsByBackend& claimed() const { return applied->claimed ? *applied->claimed : first_claimed; }
 
   void serve_claim(const AdminRequest& request, const AdminServer::Reply& reply) {
     if (!claims) return reply({503, "this host has not joined the fabric yet\n"});
@@ -158,7 +160,7 @@ struct ControlPlane::Parts {
                    .control =
                        [this] {
                          return ControlStatus{applied->config, view, applied->reload_refusal,
-                                              applied->healthy};
+                                              applied->healthy, claimed()};
                        },
                    .flow = flow,
                    .endings = {&machine.resets(), &machine.refusals()}});
@@ -179,6 +181,7 @@ struct ControlPlane::Parts {
   std::shared_ptr<const Local> applied;
   Registry::View view;
   bool started = false;
+  PortsByBackend first_claimed;  // As the file had them, so that no player reaches another backend meanwhile.
   SocketDrops socket_drops;
 
   Registry registry;
@@ -216,8 +219,11 @@ void ControlPlane::update(Forwarder& forwarder, Time now) {
 }
 
 void ControlPlane::update(Agent& agent, Time now) {
-  if (!parts_->started)
-    parts_->background.post([parts = parts_.get()] { parts->open_claims(parts->registry.view().id); });
+  if (!parts_->started) {
+    const NodeId id = parts_->registry.view().id;
+    parts_->first_claimed = ports_by_backend(ClaimFile(config().agent.state_dir, id).load());
+    parts_->background.post([parts = parts_.get(), id] { parts->open_claims(id); });
+  }
   if (parts_->pass_news(agent, now)) {
     std::vector<LocalBackend> backends;
     for (const BackendRecord& backend :
@@ -226,7 +232,7 @@ void ControlPlane::update(Agent& agent, Time now) {
           !backend.draining && parts_->applied->healthy[backends.size()] && !parts_->view.misfit;
       backends.push_back({backend.service, backend.weight, open});
     }
-    for (const auto& [backend, ports] : parts_->applied->claimed) {
+    for (const auto& [backend, ports] : parts_->claimed()) {
       if (backend < backends.size()) backends[backend].claimed_ports = ports;
     }
     agent.set_backends(std::move(backends));

@@ -20,7 +20,7 @@ class NumberingTest : public WithEtcd {
     const std::array<ServicePort, 1> ports{{{0, 7000}}};
     for (int turn = 0; turn < 10; ++turn) {
       store.claim_ports(claimant, ports);
-      store.release_ports(claimant.host, ports);
+      store.release_ports(claimant, ports);
     }
   }
 

@@ -101,6 +101,8 @@ json status_json(const ForwarderStatus& status, const ControlStatus& control) {
                  {"hosts", status.hosts},
                  {"hosts_accepting", status.hosts_accepting},
                  {"closed_hosts", closed_hosts},
+                 {"suspect_nodes", status.suspect_nodes},
+                 {"dead_nodes", status.dead_nodes},
                  {"broken_paths", node_names(status.broken_paths, control)},
                  {"packet_path", status.in_kernel ? "kernel" : "user_space"},
                  {"challenging", status.challenging}});
@@ -119,6 +121,7 @@ json status_json(const AgentStatus& status, const ControlStatus& control) {
                         {"weight", backend.weight},
                         {"draining", backend.draining},
                         {"healthy", control.healthy[i]},
+                        {"claims", control.claimed.contains(i) ? control.claimed.at(i).size() : 0},
                         {"holds", i < status.holds_by_backend.size() ? status.holds_by_backend[i] : 0}});
     all_draining &= backend.draining;
   }

@@ -3,6 +3,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "control/claim_file.h"
 #include "control/registry/registry.h"
 #include "fabric/status.h"
 
@@ -14,6 +15,7 @@ struct ControlStatus {
   Registry::View registry;
   std::string reload_refusal;
   std::vector<bool> healthy;  // By backend.
+  PortsByBackend claimed;
 };
 
 nlohmann::json status_json(const ForwarderStatus& status, const ControlStatus& control);

@@ -60,6 +60,8 @@ class Client {
   // Throws Unavailable when its patience ends or it is stopped.
   Outcome run(const Txn& txn) { return run(txn, patience_); }
   Outcome run(const Txn& txn, Duration patience);
+  // Why etcd refuses writes though it answers reads. Empty if it does not. Throws likewise.
+  std::string alarm();
 
   // The member that answered last, which the next transaction asks first.
   size_t endpoint() const { return endpoint_; }
@@ -70,6 +72,15 @@ class Client {
   void on_delay(std::function<void(const std::string&)> complain) { complain_ = std::move(complain); }
 
  private:
+  struct Question {
+    std::string_view path;
+    std::string content;
+    bool needs_leader = false;
+    bool large = false;
+  };
+
+  std::string ask(const Question& question, Duration patience);
+
   EtcdConfig config_;
   Duration patience_;
   std::stop_token stop_;

@@ -20,7 +20,8 @@ constexpr std::string_view kSettings =
     R"(# This is /etc/default/etcd on {host}. The three .pem files go in /etc/etcd.
 ETCD_NAME={name}
 ETCD_DATA_DIR=/var/lib/etcd/flowfabric
-ETCD_AUTO_COMPACTION_RETENTION=1h
+ETCD_AUTO_COMPACTION_RETENTION=10m
+ETCD_QUOTA_BACKEND_BYTES=8000000000
 ETCD_PRE_VOTE=true
 ETCD_INITIAL_CLUSTER={cluster}
 
@@ -88,10 +89,10 @@ std::vector<NewFile> etcd_files(const fs::path& folder, const std::vector<std::s
     files.push_back({stem.string() + "-key.pem", credentials.key});
   };
   const bool has_authority = fs::exists(folder / "etcd-ca.pem");
-  const Credentials authority = has_authority ? Credentials{read_small_file(folder / "etcd-ca.pem"),
-                                                            read_small_file(folder / "etcd-ca-key.pem")}
+  const Credentials authority = has_authority ? renew_authority({read_small_file(folder / "etcd-ca.pem"),
+                                                                 read_small_file(folder / "etcd-ca-key.pem")})
                                               : new_authority();
-  if (!has_authority) add(folder / "etcd-ca", authority);
+  add(folder / "etcd-ca", authority);
   add(folder / "node", issue_certificate(authority, "flowfabric node"));
   for (const Member& member : members) {
     const fs::path own = folder / member.name;

@@ -84,9 +84,12 @@ json fabric_report(const Survey& survey) {
   json sites = json::array();
   for (SiteId site = 0; site < survey.sites.size(); ++site) sites.push_back(site_report(survey, site));
   const Objection objection = against_losing_a_site(survey);
+  const bool is_known = !survey.view.is_null() && (objection || survey.revision != Revision::kNone);
+  const Objection reason =
+      is_known || objection ? objection : "etcd does not answer, so the drains are not known";
   const auto if_seen = [&](const json& value) { return survey.view.is_null() ? json() : value; };
   return {{"sites", sites},
-          {"etcd_reachable", survey.revision != Revision::kNone},
+          {"etcd_reachable", survey.revision != Revision::kNone && survey.etcd_alarm.empty()},
           {"seen_by", field(survey.view, "name")},
           {"quorum", survey.quorum()},
           {"sites_voting", if_seen(voting_sites(survey))},
@@ -94,8 +97,8 @@ json fabric_report(const Survey& survey) {
           {"hosts", field(survey.view, "hosts")},
           {"hosts_accepting", field(survey.view, "hosts_accepting")},
           {"broken_paths", broken_paths(survey)},
-          {"can_lose_a_site", if_seen(!objection)},
-          {"reason", objection ? json(*objection) : json()}};
+          {"can_lose_a_site", is_known ? json(!objection) : json()},
+          {"reason", reason ? json(*reason) : json()}};
 }
 
 json forwarder_report(const Survey& survey) {

@@ -11,7 +11,8 @@ using Objection = std::optional<std::string>;
 bool is_voting(const Survey& survey, SiteId site);
 size_t voting_sites(const Survey& survey);
 
-// To the sudden loss of any one site.
+// To the sudden loss of any one site. Without etcd only the votes are known, so the lack of one proves
+// little.
 Objection against_losing_a_site(const Survey& survey);
 
 // With no `forwarder`, the change is to all of the site's.
@@ -23,7 +24,8 @@ Objection against_retiring_site(const Survey& survey, SiteId site);
 Objection against_closing_backends(const Survey& survey, std::span<const SurveyedHost> hosts,
                                    const std::optional<std::string>& backend);
 Objection against_retiring_host(const SurveyedHost& host);
-// An admin port is also silent behind a firewall, or to an outdated key, so the forwarders' word counts too.
-Objection against_taking_for_stopped(const Survey& survey, const SurveyedHost& host);
+// An admin port is also silent behind a firewall, or to an outdated key, so the forwarders must also have
+// declared the node dead.
+Objection against_taking_for_stopped(const Survey& survey, const NodeInfo& node, const std::string& name);
 
 }  // namespace ff

@@ -31,6 +31,17 @@ const SurveyedHost& SurveyedSite::host(const std::string& host_name) const {
   return *found;
 }
 
+void Survey::recall(const Survey& earlier) {
+  view = earlier.view;
+  for (size_t site = 0; site < sites.size(); ++site) {
+    for (SurveyedForwarder& forwarder : sites[site].forwarders) {
+      for (const SurveyedForwarder& known : earlier.sites[site].forwarders) {
+        if (known.record.node.id == forwarder.record.node.id) forwarder.status = known.status;
+      }
+    }
+  }
+}
+
 Survey Surveyor::read(Operator& operations) const {
   const auto [mirror, membership] = operations.read_fabric();
   const auto reachable = [this](std::optional<Endpoint> admin, const NodeInfo& node) {

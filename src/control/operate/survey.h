@@ -34,10 +34,13 @@ struct SurveyedSite {
 struct Survey {
   std::vector<SurveyedSite> sites;
   Revision revision = Revision::kNone;  // kNone if etcd did not answer; the sites are then empty.
+  std::string etcd_alarm;               // Why etcd takes no writes, if it was asked and does not.
   // The status of the forwarder that hears the most sites, or null. It says which are alive and caught up.
   nlohmann::json view;
 
   size_t quorum() const { return sites.size() / 2 + 1; }
+  // Takes what the nodes told an earlier survey.
+  void recall(const Survey& earlier);
 };
 
 class Surveyor {

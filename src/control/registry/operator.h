@@ -46,6 +46,8 @@ class Operator {
   };
   // All that etcd holds but the claims, at one revision.
   Fabric read_fabric();
+  // Why etcd takes no writes. Empty if it does.
+  std::string etcd_alarm() { return store_.client().alarm(); }
   SiteId site_named(const std::string& site) const;
 
  private:

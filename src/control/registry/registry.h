@@ -56,6 +56,7 @@ class Registry {
   void join(Store& store);
   void stop_using_etcd(const std::string& reason);
   void read_early_membership(const std::stop_token& stop);
+  void watch_alarms(const std::stop_token& stop);
   void keep(Store& store);
   void write_next(Store& store, Clock::time_point until);
   // True if it ends the node, which is so until the node has begun to serve.
@@ -74,6 +75,7 @@ class Registry {
   mutable std::mutex mutex_;
   std::condition_variable_any changed_;
   View view_;
+  std::string alarm_;
   std::shared_ptr<const Membership> early_membership_;
   Registration registration_;
   bool registration_changed_ = false;

@@ -39,8 +39,11 @@ class Store {
 
   // All of the ports or none. Throws Refused if an unretired host has one, or the claimant is retired.
   void claim_ports(const ClaimRecord& claimant, std::span<const ServicePort> ports);
-  // Those that are still the host's.
-  void release_ports(NodeId host, std::span<const ServicePort> ports);
+  // Those that are still the host's. No claim that it has sent before takes effect afterwards.
+  void release_ports(const ClaimRecord& claimant, std::span<const ServicePort> ports);
+  // These take kMaxPortsInAClaim ports at most. The second throws Refused if an unretired host has one.
+  std::vector<ServicePort> claimed_by(NodeId host, std::span<const ServicePort> ports);
+  void check_unclaimed(std::span<const ServicePort> ports);
 
   // Does nothing if `known` shows that the change is done or can no longer apply.
   void carry_out(const MembershipChange& change, const Membership& known);
@@ -48,6 +51,8 @@ class Store {
   // Replaces the key's value with what `edit` makes of it, again if someone else wrote meanwhile. An empty
   // value erases the key.
   void edit(etcd::Entry entry, absl::FunctionRef<std::string(const etcd::Entry&)> edit);
+  // The same, but it writes even an unchanged value, so that no earlier request can still take effect.
+  void rewrite(etcd::Entry entry, absl::FunctionRef<std::string(const etcd::Entry&)> edit);
 
   etcd::Client& client() { return client_; }
   const KeySpace& keys() const { return keys_; }
@@ -58,7 +63,9 @@ class Store {
   // Makes the writes of `build` only if `entry` is still there, and leaves a tombstone if it was a host.
   // Returns what is there afterwards.
   etcd::Entry replace(const etcd::Entry& entry, absl::FunctionRef<etcd::Txn(Stamp)> build);
-  bool is_registered(const ClaimRecord& host);
+  etcd::Txn reading_claims(std::span<const ServicePort> ports) const;
+  // Names a port that an unretired host other than `own` has. Empty if there is none.
+  std::string rival_claim(const etcd::Outcome& stored, std::span<const ServicePort> ports, NodeId own);
   void check_room(const std::string& key);
   void check_vacant(const etcd::Entry& entry, const NodeInfo& node);
   bool has_ignored_claim(const etcd::Entry& entry);
@@ -68,6 +75,7 @@ class Store {
   KeySpace keys_;
   etcd::Client client_;
   Numbering numbering_{keys_};
+  EtcdRevision registration_fence_ = EtcdRevision::kNone;
   EtcdRevision claim_ = EtcdRevision::kNone;  // The write that claimed a forwarder's number.
   std::chrono::steady_clock::time_point claim_due_;
 };

@@ -1,0 +1,71 @@
+#include "control/claim_file.h"
+
+#include <fcntl.h>
+#include <spdlog/spdlog.h>
+#include <sys/file.h>
+
+#include <fstream>
+#include <nlohmann/json.hpp>
+
+#include "control/replace_file.h"
+
+namespace ff {
+
+using nlohmann::json;
+
+PortsByBackend ports_by_backend(const HeldClaims& claims) {
+  PortsByBackend ports;
+  for (const auto& [port, claim] : claims) ports[claim.claimant.backend].push_back(port.port);
+  return ports;
+}
+
+ClaimFile::ClaimFile(const std::filesystem::path& state_dir, NodeId host)
+    : path_(state_dir / "claims.json"),
+      doubted_path_(state_dir / "claims.doubted.json"),
+      lock_path_(state_dir / "claims.lock"),
+      host_(host) {}
+
+// Where the lock's file cannot be made, no other process has it either.
+bool ClaimFile::try_to_own() {
+  const int file = open(lock_path_.c_str(), O_RDONLY | O_CREAT | O_CLOEXEC, 0600);
+  return file < 0 || flock(lock_.emplace(file).get(), LOCK_EX | LOCK_NB) == 0 || errno != EWOULDBLOCK;
+}
+
+HeldClaims ClaimFile::load() const {
+  std::ifstream file(path_);
+  const bool doubted = !file.is_open();
+  if (doubted) file.open(doubted_path_);
+  HeldClaims claims;
+  try {
+    if (!file.is_open()) return {};
+    const json stored = json::parse(file);
+    if (stored.at("host") != host_) return {};
+    for (json row : stored.at("claims")) {
+      if (row.size() == 6) row.insert(row.end(), {false, 0});  // As version 0.3.0 wrote it.
+      HeldClaim& claim = claims[{row.at(0), row.at(1)}] = {.claimant = {row.at(2), row.at(3), row.at(7)},
+                                                           .ttl_s = row.at(4),
+                                                           .confirmed = row.at(6) && !doubted};
+      if (row.at(5)) claim.renew();
+    }
+  } catch (const std::exception& error) {
+    spdlog::warn("{}: {}", path_.string(), error.what());
+  }
+  return claims;
+}
+
+void ClaimFile::save(const HeldClaims& claims) const {
+  json rows = json::array();
+  for (const auto& [port, claim] : claims) {
+    const auto& [backend, owner, process] = claim.claimant;
+    rows.push_back(
+        {port.service, port.port, backend, owner, claim.ttl_s, claim.is_live(), claim.confirmed, process});
+  }
+  replace_file(path_, json{{"host", host_}, {"claims", rows}}.dump());
+  remove(doubted_path_);
+}
+
+void ClaimFile::doubt() const {
+  if (exists(path_)) rename(path_, doubted_path_);
+}
+
+}  // namespace ff

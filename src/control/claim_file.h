@@ -1,0 +1,51 @@
+// An agent's claims on its disk, so that they outlive its process.
+#pragma once
+
+#include <chrono>
+#include <filesystem>
+#include <map>
+#include <optional>
+
+#include "control/claim_request.h"
+#include "io/descriptor.h"
+
+namespace ff {
+
+struct HeldClaim {
+  using Clock = std::chrono::steady_clock;
+  static constexpr Clock::time_point kEnded{};
+
+  Claimant claimant;
+  uint32_t ttl_s = 0;
+  Clock::time_point ends = kEnded;
+  bool confirmed = false;  // etcd has it, and no release of it has been sent.
+
+  bool is_live() const { return ends > Clock::now(); }
+  void renew() { ends = ttl_s == 0 ? Clock::time_point::max() : Clock::now() + std::chrono::seconds(ttl_s); }
+};
+using HeldClaims = std::map<ServicePort, HeldClaim>;
+
+using PortsByBackend = std::map<uint16_t, std::vector<uint16_t>>;
+PortsByBackend ports_by_backend(const HeldClaims& claims);
+
+class ClaimFile {
+ public:
+  ClaimFile(const std::filesystem::path& state_dir, NodeId host);
+
+  // False while another process writes the file, as in a handover.
+  bool try_to_own();
+  // The servers could not renew while the agent was away, so each live claim gets its whole time again.
+  HeldClaims load() const;
+  void save(const HeldClaims& claims) const;
+  // Makes load() take no claim for confirmed, until the next save(). It needs no room on the disk.
+  void doubt() const;
+
+ private:
+  std::filesystem::path path_;
+  std::filesystem::path doubted_path_;
+  std::filesystem::path lock_path_;
+  NodeId host_;
+  std::optional<Descriptor> lock_;
+};
+
+}  // namespace ff

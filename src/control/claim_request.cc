@@ -1,0 +1,69 @@
+#include "control/claim_request.h"
+
+#include <absl/strings/numbers.h>
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <csignal>
+
+#include "control/registry/store.h"
+
+namespace ff {
+namespace {
+
+constexpr uint32_t kUsualTtlSeconds = 30;
+constexpr std::array kParameters{"ports", "owner", "ttl_s", "backend", "process"};
+
+void require(bool holds, const std::string& problem) {
+  if (!holds) throw InputError(problem);
+}
+
+bool is_running(pid_t process) { return kill(process, 0) == 0 || errno == EPERM; }
+
+}  // namespace
+
+// A process takes over from one that has ended, or that has its name. It never releases another's claim.
+bool ClaimRequest::speaks_for(const Claimant& holder) const {
+  if (claimant.backend != holder.backend || claimant.owner != holder.owner) return false;
+  if (claimant.process == 0 || holder.process == 0 || claimant.process == holder.process) return true;
+  return !release && (!claimant.owner.empty() || !is_running(holder.process));
+}
+
+ClaimRequest read_claim_request(const Config& config, const AdminRequest& request) {
+  for (const auto& [name, value] : request.query) {
+    require(name.empty() || std::ranges::count(kParameters, name) > 0,
+            fmt::format("unknown parameter {:?}; they are {}", name, fmt::join(kParameters, ", ")));
+  }
+  auto query = request.query;
+  ClaimRequest read{.release = request.path == "/release",
+                    .claimant = {.owner = query["owner"]},
+                    .ttl_s = kUsualTtlSeconds};
+  const std::optional<PortRange> range = parse_ports(query["ports"]);
+  if (!range) throw InputError("ports: expected a port, or a range like 7000-7009");
+  require(size_t{range->last} - range->first < kMaxPortsInAClaim,
+          fmt::format("ports: {} at most in one request", kMaxPortsInAClaim));
+  require(!query.contains("ttl_s") || absl::SimpleAtoi(query["ttl_s"], &read.ttl_s),
+          "ttl_s: expected a number of seconds");
+  require(!query.contains("process") ||
+              (absl::SimpleAtoi(query["process"], &read.claimant.process) && read.claimant.process >= 0),
+          "process: expected a process id");
+  require(read.claimant.owner.empty() || is_plain_name(read.claimant.owner),
+          "owner: expected letters, digits, '.', '_' or '-'");
+  const auto fits = [&](const BackendConfig& backend) {
+    return (query["backend"].empty() || backend.name == query["backend"]) &&
+           has_port(config.settings.services[backend.service], range->first);
+  };
+  const auto fitting = std::ranges::count_if(config.backends, fits);
+  require(fitting > 0, "no such backend of this host serves that port");
+  require(fitting == 1, "several backends of this host serve that port; name one");
+  const auto backend = std::ranges::find_if(config.backends, fits);
+  read.claimant.backend = static_cast<uint16_t>(backend - config.backends.begin());
+  for (uint32_t port = range->first; port <= range->last; ++port) {
+    require(has_port(config.settings.services[backend->service], port),
+            fmt::format("the backend's service has no port {}", port));
+    read.ports.push_back({backend->service, static_cast<uint16_t>(port)});
+  }
+  return read;
+}
+
+}  // namespace ff

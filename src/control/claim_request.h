@@ -1,0 +1,32 @@
+// What a game server asks of its agent in a POST to /claim or /release.
+#pragma once
+
+#include <sys/types.h>
+
+#include "control/admin/server.h"
+#include "control/config/config.h"
+#include "membership/claims.h"
+
+namespace ff {
+
+// Which of a host's game servers a claim is for.
+struct Claimant {
+  uint16_t backend = 0;
+  std::string owner;
+  pid_t process = 0;  // That the claim lasts for, if any.
+};
+
+struct ClaimRequest {
+  bool release = false;
+  std::vector<ServicePort> ports;
+  Claimant claimant;
+  uint32_t ttl_s = 0;  // 0: for as long as the host lives.
+
+  // Whether it may renew or release the claim of `holder`.
+  bool speaks_for(const Claimant& holder) const;
+};
+
+// Throws InputError.
+ClaimRequest read_claim_request(const Config& config, const AdminRequest& request);
+
+}  // namespace ff
