@@ -85,6 +85,18 @@ TEST_F(NotifierTest, OnlyADeadHostsFlowGetsItsIcmpErrorAgain) {
   }
 }
 
+// A client may connect again from the same port at once, and a later RST would close its NAT's new mapping.
+TEST_F(NotifierTest, NoCopyOfARstWaits) {
+  notifier_.reset(numbered(1), 0, Proof::kDead, kHost);
+  notifier_.refuse(numbered(2), 0, msg::Refusal::kTimeout);
+  EXPECT_EQ(sent_, 5);
+  for (uint32_t client = 3; client <= 100'000; ++client)
+    notifier_.reset(numbered(client), 0, Proof::kCut, kHost);
+  sent_ = 0;
+  send_repeats();
+  EXPECT_EQ(sent_, 0);
+}
+
 TEST_F(NotifierTest, AStormLeavesTheNewestRecordsAndABoundedQueue) {
   constexpr uint32_t kClients = 400'000;
   for (uint32_t client = 1; client <= kClients; ++client)

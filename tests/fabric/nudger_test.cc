@@ -212,6 +212,17 @@ TEST_F(NudgerTest, AHalfOpenClientIsProbedAndNudgedOnlyOnceItHasAnswered) {
   EXPECT_FALSE(silent.awaited);
 }
 
+// A client answers one probe in 500 ms, and the ingress beyond the split needs the next for its proof.
+TEST_F(NudgerTest, AHalfOpenClientIsProbedOnlyOnceInASplit) {
+  Hold& hold = connect(1, 2);
+  hold.state = Hold::State::kNone;
+  hold.attempt = Hold::Attempt::kAnswered;
+  hold.attempt_isn = 1;
+  for (const SiteId site : {1, 2}) set_site(site, Contact::kSuspect);
+  run_for(10s);
+  EXPECT_THAT(probes_, ElementsAre(1));
+}
+
 TEST_F(NudgerTest, OneLostForwarderSparesTheRestOfItsSite) {
   connect(1, 1);
   connect(2, 4);

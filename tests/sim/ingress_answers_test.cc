@@ -52,6 +52,20 @@ TEST_P(IngressAnswers, NoSynIsLeftForItsRepeatTwice) {
   EXPECT_EQ(std::ranges::count_if(stage.world.history.connections(), is_late), 0);
 }
 
+// Their ingress dies before it has answered, they do not try again, and no new home can be seated.
+TEST_P(IngressAnswers, TheLastHomeRefusesUdpFlowsThatWereGivenToADeadHost) {
+  Steered stage(punctual_plan({2, 2, 2}, 1, 6s), GetParam());
+  stage.place_in(2);
+  stage.stay_at(0, {});
+  stage.world.etcd.stop();
+  stage.darken(2);
+  const std::vector<Client*> clients = stage.players.connect_newcomers(48);
+  stage.run_for(800ms);
+  stage.forwarder(0, 0).crash();
+  stage.run_for(1200ms);
+  for (const Client* client : clients) EXPECT_TRUE(client->connection().ended) << client->connection().name();
+}
+
 TEST(NeedlessRefusals, EndedUdpFlowsTurnNoTcpClientAway) {
   Plan plan = punctual_plan({1, 1, 1}, /*udp=*/1, 100ms, Kind::kCut);
   plan.settings.max_flows = 256;

@@ -60,6 +60,7 @@ struct Facts {
   std::optional<NewFlow> new_flow;
   std::optional<Silence> silence;
   std::optional<Presence> presence;  // Nothing if the client has sent no packet here.
+  Duration since_probe = Duration::max();
 };
 
 enum class Action : uint8_t {

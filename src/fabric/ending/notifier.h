@@ -41,7 +41,7 @@ class Notifier {
   // An ICMP host-unreachable, which ends nothing: see gate/nudger.h.
   void nudge(const Flow& flow, uint32_t quoted_seq);
 
-  // Sends the repeats that are due. Only a forwarder has any.
+  // Sends the repeats of ICMP errors that are due. Only a forwarder has any.
   Time tick(absl::FunctionRef<bool(NodeId)> is_dead);
 
   // Refusals are kept apart, so that a flood of them leaves the resets.
@@ -71,7 +71,9 @@ class Notifier {
   EndingLog refusals_;
   std::deque<Notice> repeats_;
   Allowance logged_as_busy_{1'000, 1'000};  // The log costs an overloaded node more than the RST.
-  Allowance allowance_{150'000, 1'500};  // After a site loss, the first notices matter more than the repeats.
+  // After a site loss, the first notices matter more than the repeats. A RST's copies cannot wait.
+  Allowance allowance_{150'000, 1'500};
+  Allowance copies_{150'000, 20'000};
 };
 
 }  // namespace ff

@@ -52,10 +52,6 @@ void Lookups::advance(Case& open_case) {
       if (needs_hosts(open_case)) do_without_homes(open_case);
       break;
     case Action::kProbe:
-      // With no stay, the facts do not tell of the last probe.
-      if (!open_case.stay.begun() && open_case.probed_at &&
-          node_.now() - *open_case.probed_at < kBetweenProbes)
-        break;
       open_case.probed_at = node_.now();
       node_.notifier.probe(open_case.key.flow, open_case.isns(), Counter::kProbeStranded);
       break;
@@ -90,10 +86,8 @@ Facts Lookups::facts_of(const Case& open_case) const {
     facts.new_flow = {now - attempt->since, attempt->failure.has_value(), may_win_round(open_case, *attempt),
                       has_packet};
   }
-  if (open_case.stay.begun()) {
-    facts.presence = open_case.stay.presence(now);
-    if (open_case.probed_at) facts.presence->since_probe = now - *open_case.probed_at;
-  }
+  if (open_case.stay.begun()) facts.presence = open_case.stay.presence(now);
+  if (open_case.probed_at) facts.since_probe = now - *open_case.probed_at;
   return facts;
 }
 

@@ -83,6 +83,7 @@ class LostClients {
   Time next_turn() const { return pace_.opens_at() + 1ms; }
   bool is_proved(const Note& note) const;
   bool end_if_proved(NodeId host, Note& note);
+  void probe_afresh(const Flow& flow, NodeId host);
   void give_back(NodeId host, Note& note);
   void drop_oldest_note(NodeId id, Host& host);
   void probe_again(const Flow& flow, NodeId host);
