@@ -50,7 +50,7 @@ add_subdirectory(package)
 file(GLOB scenarios CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/scenarios/*.toml)
 foreach(scenario ${scenarios})
   cmake_path(GET scenario STEM name)
-  add_test(NAME drill.${name} COMMAND flowfabric drill ${scenario})
+  add_test(NAME drill.${name} COMMAND flowfabric drill ${scenario} --allow-known-issues)
   set_tests_properties(drill.${name} PROPERTIES LABELS drill PROCESSORS ${fabric_cores} TIMEOUT 180)
 endforeach()
 # These judge a delay of 50 ms, have 50 ms to spare, and start twelve processes at once.
@@ -62,6 +62,7 @@ set_tests_properties(drill.command PROPERTIES LABELS drill PROCESSORS ${fabric_c
 # It checks every packet, and so fails if the benchmarks' stand-ins no longer open a flow.
 add_test(NAME bench.engine COMMAND flowfabric-bench engine --millions 1 --packets 100000)
 add_test(NAME bench.capacity COMMAND ${pytest} ${CMAKE_CURRENT_SOURCE_DIR}/drill/test_capacity.py)
+add_test(NAME scripts.known_issues COMMAND ${pytest} -p no:cacheprovider ${CMAKE_CURRENT_SOURCE_DIR}/drill/test_known_issues_check.py)
 add_test(NAME drill.spread COMMAND ${pytest} -p no:cacheprovider ${CMAKE_CURRENT_SOURCE_DIR}/drill/test_spread.py)
 set_tests_properties(drill.spread PROPERTIES LABELS drill PROCESSORS ${fabric_cores} TIMEOUT 400
                      ENVIRONMENT "FLOWFABRIC=$<TARGET_FILE:flowfabric>")

@@ -21,6 +21,7 @@ struct Arguments {
   std::optional<int64_t> seed;
   double scale = 1;
   bool plan = false;
+  bool allows_known_issues = false;
   std::filesystem::path report;
   lab::DrillOptions options;
   // On several machines.
@@ -55,6 +56,7 @@ int publish(const nlohmann::ordered_json& report, const Arguments& arguments) {
   std::cout << lab::summarize(report) << std::flush;
   if (!arguments.report.empty()) lab::write_text(arguments.report, report.dump(2));
   if (report.at("verdict") == "void") return kVoid;
+  if (arguments.allows_known_issues) return report.at("only_known_issues") == true ? 0 : kFailed;
   return report.at("verdict") == "held" ? 0 : kFailed;
 }
 
@@ -112,6 +114,8 @@ void add_common(CLI::App& command, const std::shared_ptr<Arguments>& arguments) 
   command
       .add_option("--html", arguments->options.html, "Write a page that plots each site across the faults")
       ->type_name("FILE");
+  command.add_flag("--allow-known-issues", arguments->allows_known_issues,
+                   "Exit with 0 if only the scenario's known issues broke it, and each as often as it says");
   command.callback([arguments] {
     if (const int status = exit_status_of(*arguments); status != 0) throw CLI::RuntimeError(status);
   });

@@ -1,4 +1,7 @@
 // `flowfabric simulate`: seeded runs of the whole protocol in virtual time.
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
+
 #include <algorithm>
 #include <iostream>
 #include <limits>
@@ -14,17 +17,29 @@ namespace sim = lab::sim;
 struct Options {
   sim::Campaign campaign;
   std::string kind;
+  std::vector<std::string> expected;
   bool trace = false;
 };
 
+sim::ExpectedFinding read_expected(const std::string& text) {
+  const auto [seed, name] =
+      std::pair<std::string, std::string>(absl::StrSplit(text, absl::MaxSplits(':', 1)));
+  const auto* breach = std::ranges::find(sim::kBreachNames, name);
+  sim::ExpectedFinding expected{.breach = static_cast<sim::Breach>(breach - sim::kBreachNames.begin())};
+  if (breach == sim::kBreachNames.end() || !absl::SimpleAtoi(seed, &expected.seed))
+    throw CLI::ValidationError("--expect", "expected a seed and a finding, such as \"7:late answer\"");
+  return expected;
+}
+
 void simulate(Options options) {
+  for (const std::string& text : options.expected) options.campaign.expected.push_back(read_expected(text));
   const auto* kind = std::ranges::find(sim::kKindNames, options.kind);
   if (kind != sim::kKindNames.end())
     options.campaign.kind = static_cast<sim::Kind>(kind - sim::kKindNames.begin());
   if (options.trace) options.campaign.trace = &std::cout;
   const sim::CampaignResult result = sim::run_campaign(options.campaign);
   sim::write_report(result, std::cout);
-  if (result.failures > 0) throw CLI::RuntimeError(kFailed);
+  if (result.failures > 0 || !result.missing.empty()) throw CLI::RuntimeError(kFailed);
 }
 
 }  // namespace
@@ -47,6 +62,8 @@ void add_simulate(CLI::App& app) {
   command->add_flag("--stop-at-first", campaign.stop_at_first, "Stop at the first broken promise");
   command->add_flag("--allow-known-issues", campaign.allows_known_issues,
                     "Still report a run that only meets a known issue, but do not fail for it");
+  command->add_option("--expect", options->expected, "Fail unless this seed has this finding, and not for it")
+      ->type_name("SEED:FINDING");
   command->add_flag("--trace", options->trace, "Print every fault, membership change and player's packet")
       ->excludes(jobs);
   command->callback([options] { simulate(*options); });

@@ -68,15 +68,15 @@ std::vector<Loss> losses_in_flight(const Story& story, const Record& record, con
 }
 
 // After a slow handshake the client resends later than it would have with a perfect fabric, so the earlier
-// tries are in no record. They are lost if it has stayed behind a cut. No sender tries again before twice the
-// time.
-std::optional<Loss> loss_behind_cut(const Story& story, const Record& record, Time written, Time sent) {
+// tries are in no record. They are lost if it has stayed behind a cut. They come at P, 3P, 7P and so on.
+std::optional<Loss> loss_behind_cut(const Story& story, const Record& record, const Tries& tries, Time sent) {
+  const Time written = tries.first;
   if (sent == written || story.moved || story.resends_all || story.counts_at != story.first_site)
     return std::nullopt;
   const std::optional<Obstacle> obstacle = record.obstacle({story.first_site, story.first_site}, story.server,
                                                            story.convergence, sent + story.client_rtt / 2);
   if (!obstacle || obstacle->reason != Reason::kLinkCut || obstacle->until != kNever) return std::nullopt;
-  return Loss{written, sent, sent + (sent - written), Reason::kLinkCut};
+  return Loss{written, sent, sent + (sent - written) + tries.retry, Reason::kLinkCut};
 }
 
 // A frozen server sends nothing, so nothing of its own is in the record either.
@@ -191,7 +191,7 @@ std::optional<Reason> excuse_stall(const Story& story, const Delivery& stall, co
   const Tries tries{stall.written, stall.first_retry, path + degraded, 2 * path + degraded + kAckWait};
   const Chance chance = first_chance(losses, tries, [&](Time sent) {
     std::vector<Loss> unrecorded = losses_in_flight(story, record, tries, sent);
-    const std::optional<Loss> cut = loss_behind_cut(story, record, stall.written, sent);
+    const std::optional<Loss> cut = loss_behind_cut(story, record, tries, sent);
     if (cut && stall.is_to_server) unrecorded.push_back(*cut);
     return unrecorded;
   });
@@ -205,9 +205,12 @@ std::optional<Reason> excuse_stall(const Story& story, const Delivery& stall, co
   return weigh(chance, perfect, crossings * degraded, deadline, stall.delivered, kMostAddedDelay);
 }
 
-std::optional<Reason> excuse_setup(const Story& story, Time answered, const Record& record) {
+bool waited_for_a_refusable_try(const Story& story, Time answered, const Record& record) {
   const Time owed = first_refusable_try(story, record);
-  if (owed > story.first_sent && answered <= owed + kMostAnswerTime) return Reason::kLinkCut;
+  return owed > story.first_sent && answered <= owed + kMostAnswerTime;
+}
+
+std::optional<Reason> excuse_setup(const Story& story, Time answered, const Record& record) {
   const Duration degraded = link_delay(story, record, story.first_sent, answered);
   const Duration flight = longest_path(story, record, record.jitter()) + 2 * record.longest_one_way();
   const Tries tries{story.first_sent, story.syn_retry, flight, flight + degraded + kAckWait};

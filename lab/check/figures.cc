@@ -14,6 +14,11 @@ constexpr Duration kSustainedLateness = 100ms;
 constexpr double kSustainedShare = 0.95;
 constexpr uint64_t kPacketsForEachDrop = 1000;
 
+void add_each(std::vector<uint64_t>& sums, const std::vector<uint64_t>& more) {
+  sums.resize(std::max(sums.size(), more.size()));
+  for (size_t i = 0; i < more.size(); ++i) sums[i] += more[i];
+}
+
 Json spread(const Histogram& histogram) {
   return {{"p50", to_ms(histogram.quantile(0.5))},
           {"p99", to_ms(histogram.quantile(0.99))},
@@ -62,8 +67,8 @@ void Figures::merge(const Figures& other) {
     (this->*histogram).merge(other.*histogram);
   }
   series.merge(other.series);
-  census.resize(std::max(census.size(), other.census.size()));
-  for (size_t i = 0; i < other.census.size(); ++i) census[i] += other.census[i];
+  add_each(census, other.census);
+  add_each(known, other.known);
   for (size_t i = 0; i < examples.size(); ++i) {
     for (const std::string& example : other.examples[i]) {
       if (examples[i].size() < kExamplesOfEach) examples[i].push_back(example);

@@ -52,6 +52,7 @@ inline constexpr Duration kCensusInterval = 100ms;
 struct Figures {
   std::array<uint64_t, kCounts> counts{};
   std::array<uint64_t, kReasons> excused{};
+  std::vector<uint64_t> known;  // Connections, for each of the scenario's known issues that one has met.
   Histogram added_delay;
   Histogram fabric_delay;
   Histogram bystander_delay;

@@ -169,7 +169,9 @@ void Judge::judge_setup(const Story& story, const Record& record) {
   const bool has_answer = story.established != kNever || story.ending == Ending::kRefused;
   if (has_answer) figures_.setup.add(answered - story.first_sent);
   if (!has_answer || answered - story.first_sent > kMostAnswerTime) {
-    charge(Count::kUnanswered, excuse_setup(story, answered, record), story, record);
+    const bool is_known = waited_for_a_refusable_try(story, answered, record);
+    charge(Count::kUnanswered, excuse_setup(story, answered, record), story, record,
+           {Symptom::kUnanswered, is_known ? known_issue::kUnanswerableTry : ""});
   }
   if (story.ending == Ending::kRefused) judge_refusal(story, record);
 }
@@ -182,7 +184,7 @@ void Judge::judge_refusal(const Story& story, const Record& record) {
   ++figures_[follows_the_dead ? Count::kRefusedOnDeadTuple : Count::kRefusedCalm];
   if (story.met_full_table || (follows_the_dead && story.is_udp)) return;
   ++figures_[Count::kRefusedNeedlessly];
-  add_example(figures_.examples.back(), "refused in a calm", story, record);
+  note_wrong(figures_.examples.back(), "refused in a calm", story, record, {Symptom::kRefused});
 }
 
 // Returns whether the connection survived.
@@ -190,7 +192,7 @@ bool Judge::judge_fate(const Story& story, const Record& record) {
   const Time died =
       story.server == kNoServer ? death_of_unheard_server(story, record) : death_of(story.server, record);
   if (story.stream_errors > 0) {
-    charge(Count::kBroken, std::nullopt, story, record);
+    charge(Count::kBroken, std::nullopt, story, record, {});
   } else if (died <= story.ended) {
     judge_doomed(story, died, record);
   } else if (judge_overstay(story, record)) {
@@ -208,41 +210,43 @@ bool Judge::judge_fate(const Story& story, const Record& record) {
 void Judge::judge_doomed(const Story& story, Time died, const Record& record) {
   if (story.ending == Ending::kReset) figures_.reset.add(story.ended - died);
   if (story.ending == Ending::kHung) {
-    charge(Count::kBlackholed, std::nullopt, story, record);
+    charge(Count::kBlackholed, std::nullopt, story, record, {Symptom::kBlackholed});
   } else if (story.ended - died > kMostAnswerTime) {
-    charge(Count::kBlackholed, excuse_reset(story, died, record), story, record);
+    charge(Count::kBlackholed, excuse_reset(story, died, record), story, record, {Symptom::kBlackholed});
   }
 }
 
-// Returns whether the connection was left waiting across a split, with no excuse.
+// Returns whether the connection was left waiting behind an outage, with no excuse.
 bool Judge::judge_overstay(const Story& story, const Record& record) {
-  const std::optional<Time> since = overstayed_since(story, record);
-  if (!since) return false;
-  const std::optional<Reason> excuse = excuse_reset(story, *since, record);
-  charge(Count::kBlackholed, excuse, story, record);
-  return !excuse;
+  const std::optional<Overstay> overstay = overstay_of(story, record);
+  if (!overstay) return false;
+  const std::optional<Reason> excuse = excuse_reset(story, overstay->since, record);
+  charge(Count::kBlackholed, excuse, story, record, {Symptom::kBlackholed, overstay->known_issue});
+  // A known issue must not hide what became of the connection.
+  return !excuse && overstay->known_issue.empty();
 }
 
 void Judge::judge_reset(const Story& story, const Record& record) {
-  const std::optional<Time> outage = outage_behind_reset(story, record);
+  const auto [ground, outage] = cause_of_reset(story, record);
   const auto young = [&](const Happening& fault) { return was_young_at(fault.at, story); };
-  if (outage ? was_young_at(*outage, story) : std::ranges::any_of(record.faults(), young)) {
+  if (ground ? was_young_at(outage, story) : std::ranges::any_of(record.faults(), young)) {
     ++figures_[Count::kYoungLost];
   }
-  if (!outage) return charge(Count::kBroken, std::nullopt, story, record);
-  figures_.reset.add(story.ended - *outage);
+  if (!allows_reset(ground))
+    return charge(Count::kBroken, std::nullopt, story, record, {Symptom::kReset, known_issue_of(ground)});
+  figures_.reset.add(story.ended - outage);
 }
 
 void Judge::judge_hung(const Story& story, const Record& record) {
   const bool was_cut_off = std::ranges::any_of(record.faults(), [&](const Happening& fault) {
     return fault.is_long() && separates(fault, story, record);
   });
-  if (was_cut_off) return charge(Count::kBlackholed, std::nullopt, story, record);
+  if (was_cut_off) return charge(Count::kBlackholed, std::nullopt, story, record, {Symptom::kBlackholed});
   // Only the byte that was stuck at the end can explain a hang.
   const bool is_stuck =
       story.trouble &&
       std::ranges::any_of(story.trouble->stalls, [](const Delivery& stall) { return stall.is_stuck; });
-  charge(Count::kBroken, is_stuck ? lateness(story, record).excuse : std::nullopt, story, record);
+  charge(Count::kBroken, is_stuck ? lateness(story, record).excuse : std::nullopt, story, record, {});
 }
 
 void Judge::judge_survivor(const Story& story, const Record& record) {
@@ -254,11 +258,12 @@ void Judge::judge_survivor(const Story& story, const Record& record) {
     figures_.bystander_delay.add(added_delay(story, record));
   }
   if (const Lateness late = lateness(story, record); late.is_late) {
-    charge(Count::kLate, late.excuse, story, record);
+    charge(Count::kLate, late.excuse, story, record, {Symptom::kLate});
   }
 }
 
-void Judge::charge(Count violation, std::optional<Reason> excuse, const Story& story, const Record& record) {
+void Judge::charge(Count violation, std::optional<Reason> excuse, const Story& story, const Record& record,
+                   Sign sign) {
   // An excused hang is a delay without end.
   if (violation != Count::kBroken || excuse) ++figures_[missed_by(violation)];
   if (excuse) {
@@ -268,15 +273,33 @@ void Judge::charge(Count violation, std::optional<Reason> excuse, const Story& s
   }
   ++figures_[violation];
   violation_ = violation;
-  add_example(figures_.examples[static_cast<size_t>(violation)], name_of_violation(violation), story, record);
+  note_wrong(figures_.examples[static_cast<size_t>(violation)], name_of_violation(violation), story, record,
+             sign);
 }
 
-void Judge::add_example(std::vector<std::string>& examples, std::string_view title, const Story& story,
-                        const Record& record) {
-  if (examples.size() < kExamplesOfEach) {
-    examples.push_back(
-        fmt::format("{}: {}", title, describe(story, scenario_.traffic[story.group], record, zero_)));
-  }
+// Returns how many connections have now met that one of the scenario's known issues, or 0 if none fits.
+uint64_t Judge::count_if_known(const Story& story, Sign sign) {
+  const std::vector<KnownIssue>& issues = scenario_.known_issues;
+  const auto found = std::ranges::find_if(issues, [&](const KnownIssue& issue) {
+    const bool looks_alike = issue.symptom == Symptom::kRecognised ? issue.test == sign.known_issue
+                                                                   : issue.symptom == sign.symptom;
+    return looks_alike && issue.group.value_or(story.group) == story.group &&
+           story.ended - zero_ >= from_ms(issue.from_ms) &&
+           story.first_sent - zero_ <= from_ms(issue.until_ms);
+  });
+  if (found == issues.end()) return 0;
+  figures_.known.resize(issues.size());
+  return ++figures_.known[found - issues.begin()];
+}
+
+void Judge::note_wrong(std::vector<std::string>& examples, std::string_view title, const Story& story,
+                       const Record& record, Sign sign) {
+  // Known ones must leave room for the examples of others.
+  if (count_if_known(story, sign) > 1 || examples.size() >= kExamplesOfEach) return;
+  const std::string_view known = sign.known_issue;
+  examples.push_back(fmt::format("{}: {}{}", title,
+                                 describe(story, scenario_.traffic[story.group], record, zero_),
+                                 known.empty() ? "" : fmt::format(" (known issue: {})", known)));
 }
 
 }  // namespace ff::lab

@@ -25,6 +25,13 @@ class Judge {
   History& history() { return history_; }
 
  private:
+  using Symptom = KnownIssue::Symptom;
+  // What a violation looks like. One with no symptom cannot pass for a known issue.
+  struct Sign {
+    std::optional<Symptom> symptom;
+    std::string_view known_issue;  // If the checker recognises it.
+  };
+
   void judge_setup(const Story& story, const Record& record);
   void judge_refusal(const Story& story, const Record& record);
   bool judge_fate(const Story& story, const Record& record);
@@ -33,9 +40,11 @@ class Judge {
   void judge_reset(const Story& story, const Record& record);
   void judge_hung(const Story& story, const Record& record);
   void judge_survivor(const Story& story, const Record& record);
-  void charge(Count violation, std::optional<Reason> excuse, const Story& story, const Record& record);
-  void add_example(std::vector<std::string>& examples, std::string_view title, const Story& story,
-                   const Record& record);
+  void charge(Count violation, std::optional<Reason> excuse, const Story& story, const Record& record,
+              Sign sign);
+  uint64_t count_if_known(const Story& story, Sign sign);
+  void note_wrong(std::vector<std::string>& examples, std::string_view title, const Story& story,
+                  const Record& record, Sign sign);
 
   const Scenario& scenario_;
   bool keep_history_;

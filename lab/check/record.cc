@@ -233,6 +233,28 @@ std::vector<Spans> Record::without_path(ServerId server, Time since) const {
   return outages;
 }
 
+bool Record::has_way(int from, ServerId server, Time now) const {
+  const auto stalls = [&](const Happening& fault) {
+    return fault.in_force(now) && fault.stalls(servers_[server]);
+  };
+  const int to = servers_[server].site;
+  return std::ranges::none_of(faults_, stalls) &&
+         (!is_cut(from, to, now) || detour(from, to, now) == Detour::kOpen);
+}
+
+std::optional<Time> Record::no_way_since(int site, ServerId server, Time now) const {
+  std::optional<Time> since;
+  for (Time at = now; !has_way(site, server, at); at = *since - 1us) {
+    since = Time::min();
+    for (const Happening& happening : happenings_) {
+      for (const Time edge : {happening.at, happening.end}) {
+        if (edge <= at) since = std::max(*since, edge);
+      }
+    }
+  }
+  return since;
+}
+
 // Every site has an entry for each connection. Its forwarders' shares are not quite equal.
 bool Record::fills_a_table(uint64_t connections, Time now) const {
   constexpr double kFull = 0.7;

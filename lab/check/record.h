@@ -88,6 +88,8 @@ class Record {
   // For each site, when it has no way to the server, not even through a third site. Faults count for their
   // planned lengths, and are left out if they ended before `since`.
   std::vector<Spans> without_path(ServerId server, Time since) const;
+  // Since when no packet from the site can reach the server, not even through a third site, if none can now.
+  std::optional<Time> no_way_since(int site, ServerId server, Time now) const;
   // Whether this many connections all but fill the tables of the site that has the fewest forwarders left.
   bool fills_a_table(uint64_t connections, Time now) const;
   // Whether the last game server to claim the port has died.
@@ -104,6 +106,7 @@ class Record {
   bool is_cut(int from, int to, Time now) const;
   bool is_dark(int site, Time now) const;
   Detour detour(int from, int to, Time now) const;
+  bool has_way(int from, ServerId server, Time now) const;
   bool has_planned_path(int from, const Server& server, Time now) const;
   void kill(Host& host, Time now);
   void restart(Host& host, Time now);

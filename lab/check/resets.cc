@@ -53,17 +53,16 @@ void note_move(Story& story, Path path, const Record& record, Time now) {
   if (story.established != kNever && record.has_obstacles(now - kMemory)) story.note_departure(departure);
 }
 
-std::optional<Time> outage_behind_reset(const Story& story, const Record& record) {
-  if (story.server == kNoServer) return std::nullopt;
+ResetCause cause_of_reset(const Story& story, const Record& record) {
+  if (story.server == kNoServer) return {};
   const Journey journey = journey_of(story, record);
-  if (!ground_for_reset(journey, {story.established, kLongOutage}, story.ended)) return std::nullopt;
   Time began = story.established;
   for (const Stay& stay : journey.stays) {
     for (const Span& outage : journey.without_path[stay.site]) {
       if (outage.from <= story.ended) began = std::max(began, outage.from);
     }
   }
-  return began;
+  return {ground_for_reset(journey, {story.established, kLongOutage}, story.ended), began};
 }
 
 }  // namespace ff::lab

@@ -1,15 +1,19 @@
-// What an even split of the sites may do to a connection. With no majority nobody can be sent to a better
-// site, so one whose path is whole must go on, and an active one across the split must be reset.
+// A connection that is cut off from its living server, and keeps sending, must be reset in time.
 #pragma once
 
 #include "lab/check/record.h"
 
 namespace ff::lab {
 
-// For each packet of the client, before the story notes its site.
+// For each packet of the client.
 void note_path(Story& story, Path path, const Record& record, Time now);
 
-// When the connection was cut off, if it stayed there and was not reset in time.
-std::optional<Time> overstayed_since(const Story& story, const Record& record);
+struct Overstay {
+  Time since;  // When its 2 s began.
+  std::string_view known_issue;
+};
+
+// None, unless it was still waiting when its reset was due.
+std::optional<Overstay> overstay_of(const Story& story, const Record& record);
 
 }  // namespace ff::lab

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "lab/rules/answer_deadline.h"
+#include "lab/rules/split_deadline.h"
 #include "lab/scenario/milliseconds.h"
 
 namespace ff::lab {
@@ -60,13 +61,15 @@ struct Delivery {
 // A delivery that took longer than this is kept whole, since it may have been late.
 inline constexpr Duration kMostAddedDelay = 1s;
 
-// A stay on the far side of an even split from the game server.
+// A stay at a site that has no way to the game server.
 struct Crossing {
-  Time split_at;
+  Time outage_at;
   Time since;
-  Time due = kNever;   // For the reset.
-  Time left = kNever;  // Its next packet on a whole path.
-  Time first_seen = kNever;
+  uint8_t site = kNoSite;
+  bool is_even_split = false;
+  ResetDue due;
+  Time last_seen;
+  Time left = kNever;  // Its next packet at another site, or on a whole path.
 };
 
 // The client's first packet to another site than `site`.

@@ -34,8 +34,9 @@ void to_json(json& out, const Series& series) {
 void from_json(const json& in, Series& series) { series = {in.at(0), {in.at(1).get<Duration>()}}; }
 // NOLINTEND(misc-use-internal-linkage)
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Figures, counts, excused, added_delay, fabric_delay, bystander_delay,
-                                   round_trip, reset, setup, lab_lateness, census, series, examples)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Figures, counts, excused, known, added_delay, fabric_delay,
+                                   bystander_delay, round_trip, reset, setup, lab_lateness, census, series,
+                                   examples)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CrosslinkFigures, lateness, lost)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HostSeconds, accepted, weight)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Breakdown, misses, hosts, last_fault_s, crosslink)

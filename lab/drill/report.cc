@@ -136,6 +136,24 @@ Json judge_expectations(const Scenario& scenario, const Json& figures) {
   return results;
 }
 
+// Whether the run broke no promise but by the scenario's known issues, and met each as often as that says.
+bool add_known_issues(const Scenario& scenario, const Outcome& outcome, Json& report) {
+  std::vector<uint64_t> counts = outcome.tally.figures.known;
+  counts.resize(scenario.known_issues.size());
+  uint64_t violations = 0;
+  uint64_t refusals = 0;
+  bool as_stated = true;
+  Json& results = report["known_issues"] = Json::array();
+  for (size_t index = 0; index < counts.size(); ++index) {
+    const KnownIssue& issue = scenario.known_issues[index];
+    const uint64_t count = counts[index];
+    (issue.symptom == KnownIssue::Symptom::kRefused ? refusals : violations) += count;
+    as_stated &= issue.min <= count && count <= issue.max;
+    results.push_back({{"test", issue.test}, {"count", count}, {"min", issue.min}, {"max", issue.max}});
+  }
+  return as_stated && outcome.violations == violations && report.at("wrong_refusals") <= refusals;
+}
+
 std::string pairs_of(const Json& numbers) {
   std::vector<std::string> pairs;
   for (const auto& [key, number] : numbers.items()) {
@@ -183,6 +201,8 @@ Json make_report(const Scenario& scenario, const Outcome& outcome, const Measure
   if (!why_void.empty()) report.update({{"verdict", "void"}, {"void_reason", why_void}});
   report.update(figures);
   report["expectations"] = expectations;
+  const bool is_known = add_known_issues(scenario, outcome, report);
+  report["only_known_issues"] = is_known && !misrouted && as_expected;
   report["examples"] = outcome.examples;
   report["unfinished_events"] = measurements.unfinished_chores;
   return report;
@@ -205,6 +225,11 @@ std::string summarize(const Json& report) {
     text +=
         fmt::format("expectation missed: {} is {}, but its {} is {}\n", result.at("key").get<std::string>(),
                     result.at("value").get<double>(), bound, result.at(bound).get<double>());
+  }
+  for (const Json& issue : report.at("known_issues")) {
+    text += fmt::format("known issue {}: {} connections, of {} to {} expected\n",
+                        issue.at("test").get<std::string>(), issue.at("count").dump(), issue.at("min").dump(),
+                        issue.at("max").dump());
   }
   if (const double still_ms = report.at("machines").at("standstill_ms"); still_ms > 0)
     text += fmt::format("the machine stood still for {:.0f} ms in all\n", still_ms);

@@ -1,6 +1,6 @@
-// When the 2 s of a new UDP flow begin, if it meets a cut. An ICMP error would also end a flow that has
-// opened elsewhere, so no fabric may refuse a try that could be such a flow's packet. The drill and the
-// simulator share this rule.
+// Which late answers to a new UDP flow that meets a cut are a known issue. An ICMP error would also end a
+// flow that has opened elsewhere, so no fabric may refuse a try that could be such a flow's packet. The drill
+// and the simulator share this rule.
 #pragma once
 
 #include <algorithm>
@@ -25,7 +25,8 @@ struct Division {
   Duration longest_trip{};
 };
 
-// The try from which the answer is owed. It is the first, unless a client that sends once a second
+// The try from which any fabric could answer within 2 s. It is the first, unless a client that sends once a
+// second
 //  - tries again at a minority before the router has left it: its packets between may have opened the flow;
 //  - tries again in an even split too soon to show a stay, on a 5-tuple whose last flow a host beyond may
 //  hold; or

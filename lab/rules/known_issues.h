@@ -9,4 +9,18 @@ namespace ff::lab::known_issue {
 inline constexpr std::string_view kStrayAtAnEarlierHold =
     "KnownIssueStrays.NoPacketReachesTheHostOfItsTuplesEarlierConnection";
 
+inline constexpr std::string_view kResetBetweenVisits =
+    "KnownIssueResets.AClientThatVisitsACutOffSiteTwiceGoesOn";
+inline constexpr std::string_view kUnheardFlow = "KnownIssueResets.UdpFlowsOfAnIsolatedSiteGoOn";
+inline constexpr std::string_view kInheritedReset =
+    "KnownIssueResets.AUdpFlowOutlivesTheErrorOfItsTuplesLastFlow";
+
+inline constexpr std::string_view kSparseClientInASplit =
+    "KnownIssueDeadlines.ASparseClientAcrossASplitIsResetInTime";
+inline constexpr std::string_view kUnanswerableTry =
+    "KnownIssueDeadlines.AUdpFlowThatOpensInACutIsAnsweredInTime";
+
+inline constexpr std::string_view kVotesLost =
+    "KnownIssueRefusals.NewcomersAreAcceptedAfterADeathBesideCrashes";
+
 }  // namespace ff::lab::known_issue

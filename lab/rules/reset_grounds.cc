@@ -146,8 +146,8 @@ std::optional<Ground> ground_for_reset(const Journey& journey, const OutageRule&
   for (const Span& outage : long_ones(own_outages(journey), rule)) {
     if (allows(outage, reset_at)) return Ground::kPathOut;
   }
-  if (met_long_cut(journey, rule, reset_at)) return Ground::kMetLongCut;
   if (met_lost_host(journey, rule, reset_at)) return Ground::kHostLost;
+  if (met_long_cut(journey, rule, reset_at)) return Ground::kMetLongCut;
   if (was_unheard(journey, rule, reset_at)) return Ground::kUnheard;
   if (has_inherited(journey, rule, reset_at)) return Ground::kInherited;
   return std::nullopt;

@@ -1,22 +1,34 @@
-// Whether the faults allowed the reset of a connection whose game server lives. The drill and the simulator
-// share this rule.
+// Why a connection whose game server lives was reset, and whether the faults allowed it. The drill and the
+// simulator share this rule.
 #pragma once
 
 #include <optional>
 #include <vector>
 
+#include "lab/rules/known_issues.h"
 #include "packet/time.h"
 
 namespace ff::lab {
 
 enum class Ground : uint8_t {
-  kPathOut,     // Wherever the router took it, it had no way to its server for a second on end.
+  kPathOut,   // Wherever the router took it, it had no way to its server for a second on end.
+  kHostLost,  // It came to a site in such an outage, which most sites shared.
+  // The rest break the promise. The fabric cannot tell them from a connection that it must reset within 2 s.
   kMetLongCut,  // It was at one site early and late in such an outage. That site cannot see the rest.
-  kHostLost,    // It came to a site in such an outage, which most sites shared.
-  // The rest are forced. The fabric cannot tell them from a connection that it must reset within 2 s.
-  kUnheard,    // A UDP flow whose host every other site had lost, like a silent one of a dead site.
-  kInherited,  // A UDP flow that looks like its 5-tuple's last, which would have one of these grounds.
+  kUnheard,     // A UDP flow whose host every other site had lost, like a silent one of a dead site.
+  kInherited,   // A UDP flow that looks like its 5-tuple's last, which would have one of these grounds.
 };
+
+constexpr bool allows_reset(std::optional<Ground> ground) {
+  return ground == Ground::kPathOut || ground == Ground::kHostLost;
+}
+
+// Of a wrong reset. It is empty if nothing explains it.
+constexpr std::string_view known_issue_of(std::optional<Ground> ground) {
+  if (ground == Ground::kMetLongCut) return known_issue::kResetBetweenVisits;
+  if (ground == Ground::kUnheard) return known_issue::kUnheardFlow;
+  return ground == Ground::kInherited ? known_issue::kInheritedReset : "";
+}
 
 struct Span {
   Time from;

@@ -1,9 +1,8 @@
-// When a connection that is cut off by an even split must have been reset. The drill and the simulator
-// share this rule.
+// When a connection that is cut off from its living server must have been reset. The drill and the
+// simulator share this rule.
 #pragma once
 
 #include <algorithm>
-#include <optional>
 
 #include "packet/time.h"
 
@@ -21,21 +20,29 @@ inline Time cut_off_since(Time split_at, Time first_packet, bool has_moved) {
   return has_moved || first_packet > split_at + kPerfectReset ? first_packet : split_at;
 }
 
-// The deadline that a packet across sets, if any. A TCP client that is seen once the split is suspected can
-// be probed. A UDP client's own packets must show that it has stayed, since an error that answers none could
-// end its tuple's next flow. `noticeable` is when the last heartbeats had arrived. `first_seen` keeps the
-// first packet that surely came in the split, and begins as Time::max().
-inline std::optional<Time> reset_due(Time noticeable, Time since, Time packet, bool is_udp,
-                                     Time& first_seen) {
-  constexpr Duration kHeartbeats = 75ms;
-  constexpr Duration kQuietFor = 550ms;
-  constexpr Duration kShownStay = 975ms;
-  if (packet >= noticeable + kHeartbeats) first_seen = std::min(first_seen, packet);
-  const Time counts_from =
-      is_udp ? std::max(since, noticeable) + kPerfectReset : noticeable + kPerfectSuspicion;
-  if (packet < counts_from || (is_udp && packet - first_seen < kShownStay)) return std::nullopt;
-  // A quiet TCP client looks like one that was elsewhere until its first packet.
-  return std::max({since, packet - kPerfectReset, is_udp ? since : first_seen - kQuietFor}) + kMostAnswerTime;
-}
+// The deadlines that a client's packets set, during one stay at a site that has no way to its server.
+struct ResetDue {
+  Time promised = Time::max();
+  // A sparse client looks like one that was elsewhere between its packets, which must go on. A reset that
+  // misses the promise but comes by this time is a known issue.
+  Time at_the_latest = Time::max();
+  Time first_seen = Time::max();  // The first packet that surely came in the outage.
+
+  // A TCP client that is seen once the outage is suspected can be probed. A UDP client's error must answer a
+  // packet, or it could end its tuple's next flow. `noticeable` is when the last heartbeats had arrived.
+  void note_packet(Time noticeable, Time since, Time packet, bool is_udp) {
+    constexpr Duration kHeartbeats = 75ms;
+    constexpr Duration kQuietFor = 550ms;
+    constexpr Duration kShownStay = 975ms;
+    if (packet >= noticeable + kHeartbeats) first_seen = std::min(first_seen, packet);
+    if (packet < (is_udp ? std::max(since, noticeable) + kPerfectReset : noticeable + kPerfectSuspicion))
+      return;
+    const Time from = std::max(since, packet - kPerfectReset);
+    promised = std::min(promised, from + kMostAnswerTime);
+    if (is_udp && packet - first_seen < kShownStay) return;
+    at_the_latest =
+        std::min(at_the_latest, (is_udp ? from : std::max(from, first_seen - kQuietFor)) + kMostAnswerTime);
+  }
+};
 
 }  // namespace ff::lab

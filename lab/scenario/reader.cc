@@ -187,6 +187,24 @@ void read_expectations(const TomlValue& table, const std::string& prefix, std::v
   }
 }
 
+KnownIssue read_known_issue(const TomlValue& table, const Scenario& scenario) {
+  KnownIssue issue{.test = table["test"].text("")};
+  if (issue.test.empty()) table.fail("expected `test`, the name of the test that shows the bug");
+  issue.symptom = static_cast<KnownIssue::Symptom>(
+      table["symptom"].choice({"recognised", "reset", "late", "blackholed", "unanswered", "refused"}, 0));
+  if (const TomlValue group = table["group"]; group.present()) {
+    const auto found = std::ranges::find(scenario.traffic, group.text(""), &TrafficGroup::name);
+    if (found == scenario.traffic.end()) group.fail("expected the name of a traffic group");
+    issue.group = static_cast<uint16_t>(found - scenario.traffic.begin());
+  }
+  issue.from_ms = table["from_ms"].number(0, kMaxTimeMs, 0);
+  issue.until_ms = table["until_ms"].number(issue.from_ms, kMaxTimeMs, kMaxTimeMs);
+  const int64_t most = table["max"].integer(1, kMaxConnections);
+  issue.max = most;
+  issue.min = table["min"].integer(0, most, 0);
+  return issue;
+}
+
 }  // namespace
 
 Scenario read_scenario(const std::filesystem::path& path) {
@@ -207,6 +225,8 @@ Scenario parse_scenario(std::string_view text, const std::string& name) {
   for (const TomlValue& table : root["event"].list(0, kMaxEvents))
     scenario.events.push_back(read_event(table, scenario));
   read_expectations(root["expect"], "", scenario.expectations);
+  for (const TomlValue& table : root["known_issue"].list(0, kMaxEvents))
+    scenario.known_issues.push_back(read_known_issue(table, scenario));
   file.finish();
   if (root.members().empty()) throw InputError(name + ":1: the scenario is empty");
   return scenario;

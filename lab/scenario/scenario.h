@@ -160,6 +160,20 @@ struct Expectation {
   int line = 0;
 };
 
+// An open bug that the drill may meet. It breaks the run all the same.
+struct KnownIssue {
+  // The first stands for whatever the checker itself puts down to `test`.
+  enum class Symptom : uint8_t { kRecognised, kReset, kLate, kBlackholed, kUnanswered, kRefused };
+
+  std::string test;  // The one that shows it, and is named in the README.
+  Symptom symptom = Symptom::kRecognised;
+  std::optional<uint16_t> group;
+  double from_ms = 0;   // Its connections were open, or trying, at some time from here...
+  double until_ms = 0;  // ...to here.
+  uint64_t min = 0;     // Connections.
+  uint64_t max = 0;
+};
+
 struct Scenario {
   std::string file;  // For messages.
   std::string name = "example";
@@ -169,6 +183,7 @@ struct Scenario {
   std::vector<TrafficGroup> traffic;
   std::vector<Event> events;
   std::vector<Expectation> expectations;
+  std::vector<KnownIssue> known_issues;
 };
 
 }  // namespace ff::lab

@@ -49,10 +49,17 @@ void write_findings(const Outcome& outcome, std::ostream& out) {
   }
 }
 
+bool has_unexpected_failure(const Outcome& outcome, const Campaign& campaign) {
+  return std::ranges::any_of(outcome.findings, [&](const Finding& finding) {
+    return outcome.fails(finding) && (finding.known_issue.empty() || !campaign.allows_known_issues) &&
+           std::ranges::count(campaign.expected, ExpectedFinding{outcome.seed, finding.breach}) == 0;
+  });
+}
+
 }  // namespace
 
 CampaignResult run_campaign(const Campaign& campaign) {
-  CampaignResult result;
+  CampaignResult result{.missing = campaign.expected};
   std::mutex mutex;
   std::atomic<uint64_t> started = 0;
   const auto work = [&] {
@@ -61,7 +68,9 @@ CampaignResult run_campaign(const Campaign& campaign) {
       const std::lock_guard lock(mutex);
       result.tally.add(outcome.tally);
       result.digest += outcome.digest;
-      const bool fails = campaign.allows_known_issues ? outcome.has_unknown_failure() : !outcome.held();
+      for (const Finding& finding : outcome.findings)
+        std::erase(result.missing, ExpectedFinding{outcome.seed, finding.breach});
+      const bool fails = has_unexpected_failure(outcome, campaign);
       result.broken += outcome.held() ? 0 : 1;
       result.failures += fails ? 1 : 0;
       if (campaign.stop_at_first && fails) started = campaign.runs;
@@ -99,6 +108,8 @@ void write_report(const CampaignResult& result, std::ostream& out) {
                      std::reduce(tally.runs.begin(), tally.runs.end()));
   if (result.failures < result.broken)
     out << fmt::format("{} of those met only known issues\n", result.broken - result.failures);
+  for (const auto& [seed, breach] : result.missing)
+    out << fmt::format("Seed {} was expected to have a {}, and has none\n", seed, name_of(breach));
 }
 
 }  // namespace ff::lab::sim

@@ -5,6 +5,14 @@
 
 namespace ff::lab::sim {
 
+// An open bug that no check recognises, in the one run that shows it.
+struct ExpectedFinding {
+  uint64_t seed = 0;
+  Breach breach = Breach::kMalfunction;
+
+  bool operator==(const ExpectedFinding&) const = default;
+};
+
 struct Campaign {
   uint64_t first_seed = 1;
   uint64_t runs = 1;
@@ -12,6 +20,7 @@ struct Campaign {
   std::optional<Kind> kind;
   bool stop_at_first = false;        // No new run starts once a promise is broken.
   bool allows_known_issues = false;  // They are reported as broken, but neither stop nor fail the campaign.
+  std::vector<ExpectedFinding> expected;  // Likewise, but it fails if one of them does not show.
   std::ostream* trace = nullptr;
 };
 
@@ -21,6 +30,7 @@ struct CampaignResult {
   std::vector<Outcome> notable;  // The runs with a finding, by seed.
   uint64_t broken = 0;           // Runs that broke a promise...
   uint64_t failures = 0;         // ...less those that the campaign allows.
+  std::vector<ExpectedFinding> missing;
 };
 
 CampaignResult run_campaign(const Campaign& campaign);

@@ -14,30 +14,34 @@ bool loses_two_tries(const Plan& plan, const Connection& connection, const Incid
          incident.at < tries[0].at + 2 * plan.longest_delay();
 }
 
-Time answer_owed_from(const Plan& plan, const Connection& connection, const Incident& incident,
-                      Time answered) {
+Time sent_at(const Plan& plan, const Connection& connection, size_t try_number) {
+  const Arrival& arrival = connection.arrivals[try_number];
+  return arrival.at - path_delay(plan, connection, arrival.site);
+}
+
+std::string_view known_issue_of(const Plan& plan, const Connection& connection, const Incident& incident,
+                                Time answered) {
+  if (!incident.division || connection.flow.is_tcp()) return {};
   std::vector<Try> tries;
   for (const Arrival& arrival : connection.arrivals) {
     if (arrival.at < answered) tries.push_back({arrival.at, arrival.site});
   }
-  size_t counts = incident.division && !connection.flow.is_tcp()
-                      ? try_that_counts(tries, *incident.division, connection.previous != nullptr)
-                      : 0;
-  if (loses_two_tries(plan, connection, incident)) counts = 1;
-  if (counts == 0) return connection.first_sent;
-  const Arrival& arrival = connection.arrivals[counts];
-  return arrival.at - path_delay(plan, connection, arrival.site);
+  const size_t counts = try_that_counts(tries, *incident.division, connection.previous != nullptr);
+  const bool is_known = counts > 0 && answered - sent_at(plan, connection, counts) <= kMostAnswerTime;
+  return is_known ? known_issue::kUnanswerableTry : "";
 }
 
 }  // namespace
 
 void check_answer(const World& world, const Connection& connection, const Incident& incident, Time owed) {
+  const Plan& plan = world.plan;
   const Time answered = connection.established.value_or(connection.ended.value_or(world.now()));
-  if (world.plan.has_one_fault())
-    owed = std::max(owed, answer_owed_from(world.plan, connection, incident, answered));
+  if (plan.has_one_fault() && loses_two_tries(plan, connection, incident))
+    owed = std::max(owed, sent_at(plan, connection, 1));
   if (answered - owed > kMostAnswerTime) {
     throw Violation(Breach::kLateAnswer,
-                    fmt::format("{} had no answer for {} ms", connection.name(), (answered - owed) / 1ms));
+                    fmt::format("{} had no answer for {} ms", connection.name(), (answered - owed) / 1ms),
+                    known_issue_of(plan, connection, incident, answered));
   }
 }
 

@@ -5,7 +5,7 @@
 
 namespace ff::lab::sim {
 
-// Throws a Violation. The 2 s begin at `owed`, or later where no fabric could have answered by then.
+// Throws a Violation. The 2 s begin at `owed`, or later if no forwarder was given a try in time.
 void check_answer(const World& world, const Connection& connection, const Incident& incident, Time owed);
 
 }  // namespace ff::lab::sim

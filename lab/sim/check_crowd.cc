@@ -39,8 +39,11 @@ void check_reset(const Connection& connection, const Incident& incident, Time no
 void check_calm(const Connection& connection, const Incident& incident) {
   if (!connection.ended || connection.end != End::kRefused) return;
   if (*connection.ended < incident.began || connection.first_sent > incident.over + kCalmAfter) {
-    throw Violation(Breach::kCalmRefusal, fmt::format("{} was refused at {:.3f} s", connection.name(),
-                                                      in_seconds(*connection.ended)));
+    const bool is_known = incident.has_lost_votes && *connection.ended >= incident.began;
+    throw Violation(
+        Breach::kCalmRefusal,
+        fmt::format("{} was refused at {:.3f} s", connection.name(), in_seconds(*connection.ended)),
+        is_known ? known_issue::kVotesLost : "");
   }
 }
 
@@ -49,7 +52,7 @@ void check_calm(const Connection& connection, const Incident& incident) {
 void check_crowd(World& world, const Incident& incident, Time until) {
   for (const Connection& connection : world.history.connections()) {
     if (connection.first_sent >= until) break;
-    Time owed = connection.first_heard.value_or(connection.first_sent);
+    Time owed = connection.first_sent;
     if (!world.plan.has_one_fault()) owed = std::max(owed, incident.at);
     world.findings.check([&] { check_answer(world, connection, incident, owed); });
     world.findings.check([&] { check_calm(connection, incident); });

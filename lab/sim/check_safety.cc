@@ -10,8 +10,8 @@ namespace {
 constexpr Duration kFollowUp = 1s;
 
 // Positions in kGroundNames.
-constexpr size_t kOutageWentOn = 5;
-constexpr size_t kNoRoute = 6;
+constexpr size_t kOutageWentOn = 2;
+constexpr size_t kNoRoute = 3;
 
 // A gate asks a silent client for 3 minutes before it takes it for gone. With no way into the fabric for half
 // of that time, a few lost packets do the rest.
@@ -64,10 +64,10 @@ void Safety::check_reset(const Connection& connection, const Packet& reset) {
   const ServerLife& server = *connection.server;
   if (server.died || connection.server_gave_up) return;
   const Time now = timeline_.now();
-  if (const std::optional<Ground> ground = ground_for_reset(plan_, outages_, connection, now, now))
-    return allow(static_cast<size_t>(*ground));
+  const std::optional<Ground> ground = ground_for_reset(plan_, outages_, connection, now, now);
+  if (ground && allows_reset(ground)) return allow(static_cast<size_t>(*ground));
   const bool has_long_outages = !plan_.timed() || plan_.kind == Kind::kCut;
-  has_long_outages ? follow(connection, now) : condemn(connection, now);
+  has_long_outages ? follow(connection, now) : condemn(connection, now, ground);
 }
 
 // The reset is right after all if the outage goes on, wherever the router would have taken the connection.
@@ -80,15 +80,16 @@ void Safety::follow(Connection connection, Time reset_at) {
                              follow(std::move(followed), reset_at);
                            });
   }
-  if (ground_for_reset(plan_, outages_, connection, reset_at, now)) return allow(kOutageWentOn);
-  condemn(connection, reset_at);
+  const std::optional<Ground> ground = ground_for_reset(plan_, outages_, connection, reset_at, now);
+  allows_reset(ground) ? allow(kOutageWentOn) : condemn(connection, reset_at, ground);
 }
 
-void Safety::condemn(const Connection& connection, Time reset_at) {
+void Safety::condemn(const Connection& connection, Time reset_at, std::optional<Ground> ground) {
   findings_.report(
       wrong_reset(connection),
       fmt::format("{} was reset at {:.3f} s, though {} lives and its path was not out for a second",
-                  connection.name(), in_seconds(reset_at), connection.server->name));
+                  connection.name(), in_seconds(reset_at), connection.server->name),
+      known_issue_of(ground));
 }
 
 // A probe that repeats an earlier connection's ISN is an old duplicate, which no sender can rule out: the

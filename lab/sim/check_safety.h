@@ -8,8 +8,8 @@ namespace ff::lab::sim {
 // Resets of connections whose game server lived, by the ground that allowed them.
 // After those of the rule come two more: one of them came true only after the reset; and the server's
 // keepalives went unanswered for minutes, because no site was announced.
-inline constexpr std::array<std::string_view, 7> kGroundNames{
-    "path out", "met a long cut", "host lost", "unheard", "inherited", "outage went on", "no route"};
+inline constexpr std::array<std::string_view, 4> kGroundNames{"path out", "host lost", "outage went on",
+                                                              "no route"};
 using Grounds = std::array<uint64_t, kGroundNames.size()>;
 
 class Safety {
@@ -43,7 +43,7 @@ class Safety {
 
  private:
   void follow(Connection connection, Time reset_at);
-  void condemn(const Connection& connection, Time reset_at);
+  void condemn(const Connection& connection, Time reset_at, std::optional<Ground> ground);
   void allow(size_t ground) { ++grounds_.at(ground); }
 
   Timeline& timeline_;

@@ -18,12 +18,21 @@ bool crosses(const Connection& connection, const Incident& incident, const Arriv
 
 void check_reset_in_time(const Plan& plan, const Connection& connection, const Incident& incident, Time now) {
   Time since = Time::max();
-  Time due = Time::max();
-  Time first_seen = Time::max();
+  ResetDue due;
+  std::optional<Violation> known;
+  const auto judge = [&](Time until) {
+    const auto waits_at = [&](Time at) {
+      return at < std::min({incident.at + incident.cut, until, connection.ended.value_or(now)});
+    };
+    if (!waits_at(due.promised)) return;
+    const std::string detail = fmt::format("{} was cut off at {:.3f} s, and not reset by {:.3f} s",
+                                           connection.name(), in_seconds(since), in_seconds(due.promised));
+    if (waits_at(due.at_the_latest)) throw Violation(Breach::kLateReset, detail);
+    known.emplace(Breach::kLateReset, detail, known_issue::kSparseClientInASplit);
+  };
   bool moved = false;
   SiteId site = connection.nearest_site;
   for (const Arrival& arrival : connection.arrivals) {
-    if (arrival.at > due) break;
     if (arrival.at < incident.at) site = arrival.site;
     if (arrival.at < std::max(incident.at, *connection.established)) continue;
     // The last heartbeats are still on their way when the cut begins.
@@ -31,20 +40,18 @@ void check_reset_in_time(const Plan& plan, const Connection& connection, const I
     const bool is_across = crosses(connection, incident, arrival);
     // A site cannot tell whether a newcomer was cut off at its last site too.
     if (std::exchange(site, arrival.site) != arrival.site || !is_across) {
+      judge(arrival.at);
       moved = true;
-      since = due = first_seen = Time::max();
+      since = Time::max();
+      due = {};
     }
     if (!is_across) continue;
     if (since == Time::max())
       since = std::max(cut_off_since(incident.at, arrival.at, moved), *connection.established);
-    due = std::min(
-        due, reset_due(noticeable, since, arrival.at, !connection.flow.is_tcp(), first_seen).value_or(due));
+    due.note_packet(noticeable, since, arrival.at, !connection.flow.is_tcp());
   }
-
-  if (due < incident.at + incident.cut && connection.ended.value_or(now) > due) {
-    throw Violation(Breach::kLateReset, fmt::format("{} was cut off at {:.3f} s, and not reset by {:.3f} s",
-                                                    connection.name(), in_seconds(since), in_seconds(due)));
-  }
+  judge(now);
+  if (known) throw Violation(*known);
 }
 
 }  // namespace

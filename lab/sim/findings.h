@@ -1,6 +1,7 @@
 // What the checkers hold against a run: wrong answers, and missed deadlines.
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <cstdint>
 #include <stdexcept>
@@ -49,9 +50,12 @@ class Findings {
  public:
   // A script stops at its first violation. A seeded run calls this, and goes on to count them all.
   void collect() { collecting_ = true; }
+  // A script that cannot avoid a known issue goes on past it, and still demands everything else.
+  void allow(std::string_view known_issue) { allowed_.push_back(known_issue); }
 
   void report(Breach breach, std::string detail, std::string_view known_issue = {}) {
-    if (!collecting_) throw Violation(breach, detail, known_issue);
+    if (!collecting_ && std::ranges::count(allowed_, known_issue) == 0)
+      throw Violation(breach, detail, known_issue);
     all_.push_back({breach, std::move(detail), known_issue});
   }
   void check(auto&& checker) {
@@ -66,6 +70,7 @@ class Findings {
 
  private:
   bool collecting_ = false;
+  std::vector<std::string_view> allowed_;
   std::vector<Finding> all_;
 };
 

@@ -149,12 +149,10 @@ void Nemesis::aim(Duration after, Fault fault, Duration duration) {
   dark_sites_ += fault == &Faults::power_off_site ? 1 : 0;
   if (is_loss) last_loss_ = std::max(last_loss_, at);
   if (fault == &Faults::crash_forwarder) crashes_.push_back(at);
-  // A quorum of seats has lost its votes for a dead host before it could deposit them. No rule can then tell
-  // a new SYN from a resent one: see SURVIVORS_WILL_DO in the model.
   const auto is_too_soon = [&](Time crash) { return crash < last_loss_ + 500ms; };
-  const bool votes_lost =
+  incident_.has_lost_votes =
       dark_sites_ + std::ranges::count_if(crashes_, is_too_soon) >= world_.plan.settings.quorum();
-  const bool most_live = 2 * dark_sites_ < world_.plan.sites.size() && !votes_lost;
+  const bool most_live = 2 * dark_sites_ < world_.plan.sites.size();
   incident_.at = std::max(incident_.at, at);
   incident_.began = std::min(incident_.began, at);
   incident_.over = std::max(incident_.over, !most_live ? end_ : passes_at_once ? at : at + duration);

@@ -147,15 +147,13 @@ void Players::carry(const Connection& connection, Bytes packet, SiteId site, Dur
     if (sender != nullptr)
       sender->arrivals.emplace_back(router_.arrival(site, *forwarder, world_.now() + delay)).is_copy =
           is_copy;
-    world_.timeline.after(
-        delay, [this, forwarder, sender, sent = world_.now(), arrived = std::move(bytes)]() mutable {
-          if (sender != nullptr && !sender->first_heard && forwarder->running()) sender->first_heard = sent;
-          if (world_.timeline.tracing()) {
-            world_.timeline.trace("{} gets {}", forwarder->name(),
-                                  describe(parse_packet(arrived, Direction::kToServer), world_.history));
-          }
-          forwarder->receive_from_player(std::move(arrived));
-        });
+    world_.timeline.after(delay, [this, forwarder, arrived = std::move(bytes)]() mutable {
+      if (world_.timeline.tracing()) {
+        world_.timeline.trace("{} gets {}", forwarder->name(),
+                              describe(parse_packet(arrived, Direction::kToServer), world_.history));
+      }
+      forwarder->receive_from_player(std::move(arrived));
+    });
   });
 }
 

@@ -43,10 +43,6 @@ struct Outcome {
   bool held() const {
     return std::ranges::none_of(findings, [this](const Finding& one) { return fails(one); });
   }
-  bool has_unknown_failure() const {
-    return std::ranges::any_of(findings,
-                               [this](const Finding& one) { return fails(one) && one.known_issue.empty(); });
-  }
 };
 
 // The same seed and kind always give the same run. `trace` may be null.

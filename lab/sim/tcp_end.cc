@@ -222,7 +222,7 @@ void TcpEnd::arm_timer() {
   const uint64_t timer = ++timer_;
   if (all_acknowledged()) return;
   Duration wait = options_.fixed_timeout.value_or(
-      round_trips_.wait({round_trips_.smoothed(), std::min(timeouts_, kMostDoublings), true}));
+      round_trips_.wait({round_trips_.smoothed(), std::min(timeouts_, kMostDoublings), began_with_probe_}));
   if (state_ == State::kSynSent) {
     if (!options_.hurries_syn) wait = kSynGaps[timeouts_];
   } else if (state_ == State::kSynReceived) {
@@ -234,7 +234,8 @@ void TcpEnd::arm_timer() {
 }
 
 void TcpEnd::on_timeout() {
-  ++timeouts_;
+  if (timeouts_++ == 0) began_with_probe_ = acknowledged_ >= recovered_at_;
+  if (state_ == State::kOpen) recovered_at_ = sent();
   const bool impatient = options_.direction == Direction::kToClient && !options_.fixed_timeout;
   if ((state_ == State::kSynSent && !options_.hurries_syn && std::cmp_equal(timeouts_, kSynGaps.size())) ||
       (state_ == State::kSynReceived && timeouts_ == kSynAckTries) ||

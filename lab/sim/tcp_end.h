@@ -99,7 +99,9 @@ class TcpEnd {
   RoundTrips round_trips_;
   std::optional<Timed> timed_;
   int timeouts_ = 0;
-  uint64_t timer_ = 0;  // Only the newest timer counts.
+  uint32_t recovered_at_ = 0;     // What had been sent at the last timeout of an open connection.
+  bool began_with_probe_ = true;  // Linux sends none until all that is acknowledged.
+  uint64_t timer_ = 0;            // Only the newest timer counts.
   std::optional<Time> challenged_;
 };
 

@@ -315,7 +315,11 @@ void TcpEnd::receive_connecting(const Message& message, Time now, Effects& effec
   if (!message.has(tcp::kAck)) return;
   if (message.ack != snd_nxt_) {
     if (backoff_ <= 1) resend_at_ = std::min(resend_at_, now + kSynAfterBadAck);
-    if (!message.has(tcp::kRst)) emit(tcp::kRst, message.ack, now, effects).tag.retry = resend_at_;
+    if (message.has(tcp::kRst)) return;
+    Tag& tag = emit(tcp::kRst, message.ack, now, effects).tag;
+    tag.retry = resend_at_;
+    // It has the number of the connection that drew it, and belongs to that one's server.
+    if (message.tag.conn != kNoConn && message.tag.conn != conn_) tag.conn = message.tag.conn;
   } else if (message.has(tcp::kRst)) {
     abandon(effects.reset);
   } else if (message.has(tcp::kSyn)) {

@@ -36,6 +36,40 @@ TEST(Report, ANeedlessRefusalBreaksItUnlessAForwarderWasOverloaded) {
   EXPECT_EQ(report_of("", outcome, measurements)["verdict"], "held");
 }
 
+TEST(Report, AKnownIssueBreaksItAndHidesNothingElse) {
+  const auto is_only_known = [](uint64_t violations, uint64_t known, const std::string& expect = "",
+                                const Measurements& measurements = {}) {
+    Outcome outcome{blank_figures(), violations};
+    outcome.tally.figures.known = {known};
+    const auto report =
+        report_of(expect + "\n[[known_issue]]\ntest = 'A.B'\nmin = 2\nmax = 3", outcome, measurements);
+    EXPECT_EQ(report["verdict"], violations > 0 ? "broken" : "held");
+    return report["only_known_issues"] == true;
+  };
+  EXPECT_TRUE(is_only_known(2, 2));
+  EXPECT_TRUE(is_only_known(3, 3));
+  EXPECT_FALSE(is_only_known(0, 0));
+  EXPECT_FALSE(is_only_known(4, 4));
+  EXPECT_FALSE(is_only_known(3, 2));
+  EXPECT_FALSE(is_only_known(2, 2, "left.votes = { min = 1 }"));
+  Measurements stray;
+  stray.agents.counters["dropped_packets.stray"] = 1;
+  EXPECT_FALSE(is_only_known(2, 2, "", stray));
+}
+
+TEST(Report, KnownRefusalsCoverNeitherOthersNorViolations) {
+  const auto is_only_known = [](uint64_t violations, uint64_t refusals) {
+    Outcome outcome{blank_figures(), violations};
+    outcome.figures["connections"]["refused_needlessly"] = refusals;
+    outcome.tally.figures.known = {2};
+    return report_of("[[known_issue]]\ntest = 'A.B'\nsymptom = 'refused'\nmax = 3",
+                     outcome)["only_known_issues"] == true;
+  };
+  EXPECT_TRUE(is_only_known(0, 2));
+  EXPECT_FALSE(is_only_known(0, 3));
+  EXPECT_FALSE(is_only_known(2, 2));
+}
+
 TEST(Report, BoundsAreInclusive) {
   Measurements measurements;
   measurements.votes_left = 3;

@@ -185,6 +185,24 @@ TEST(Checker, CatchesAReset) {
   }
 }
 
+TEST(Checker, AKnownIssueTakesOnlyItsOwnSymptomGroupAndTime) {
+  using Symptom = KnownIssue::Symptom;
+  Scenario scenario = small_scenario();
+  scenario.known_issues = {{.test = "another", .until_ms = 9000},
+                           {.symptom = Symptom::kLate, .until_ms = 9000},
+                           {.symptom = Symptom::kReset, .group = 1, .until_ms = 9000},
+                           {.symptom = Symptom::kReset, .from_ms = 3000, .until_ms = 9000},
+                           {.symptom = Symptom::kReset, .group = 0, .until_ms = 9000}};
+  const Figures figures = run_spoiled(scenario, 1s, 2s, reset);
+  EXPECT_THAT(violations(figures), ElementsAre(1, 0, 0, 0, 0));
+  EXPECT_THAT(figures.known, ElementsAre(0, 0, 0, 0, 1));
+
+  const Figures changed = run_spoiled(
+      scenario, 1s, 2s, [](StandIn&, Passage& passage) { passage.is_changed = passage.message.length > 0; });
+  EXPECT_THAT(violations(changed), ElementsAre(1, 0, 0, 0, 0));
+  EXPECT_THAT(changed.known, ElementsAre());
+}
+
 TEST(Checker, CatchesChangedBytesUnderARightChecksum) {
   for (const Scenario& scenario : {small_scenario(), over_udp(small_scenario())}) {
     const Figures figures = run_spoiled(scenario, 1s, 1100ms, [](StandIn&, Passage& passage) {

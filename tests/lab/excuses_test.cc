@@ -90,14 +90,15 @@ class FarPlayer : public testing::Test {
                .established = kStart};
 };
 
-TEST_F(FarPlayer, AUdpFlowsSecondTryAtAnIsolatedSiteNeedsNoAnswer) {
+TEST_F(FarPlayer, AUdpFlowsUnansweredSecondTryAtAnIsolatedSiteIsAKnownIssueAndNoExcuse) {
   happen({.action = Action::kSiteIsolate, .site = 1, .for_ms = 3000}, 10ms);
   story_ = {.is_udp = true, .client_rtt = 40ms, .syn_retry = 1s, .first_sent = kStart};
   story_.note_site(1, kStart + 20ms);
-  EXPECT_FALSE(excuses_answer(2100ms));
+  EXPECT_FALSE(waited_for_a_refusable_try(story_, kStart + 2100ms, record_));
   story_.note_site(1, kStart + 1020ms);
-  EXPECT_TRUE(excuses_answer(3000ms));
-  EXPECT_FALSE(excuses_answer(3001ms));
+  EXPECT_FALSE(excuses_answer(2100ms));
+  EXPECT_TRUE(waited_for_a_refusable_try(story_, kStart + 3000ms, record_));
+  EXPECT_FALSE(waited_for_a_refusable_try(story_, kStart + 3001ms, record_));
 }
 
 TEST(TryThatCounts, IsTheFirstUnlessALaterOneCouldBeAnOpenFlows) {
@@ -184,19 +185,20 @@ class SlowResender : public CutLink {
     record_.end(0, kStart + from_ms(for_ms));
     story_.counts_at = 1;
     story_.note_loss({kStart, kStart, kStart + 280ms, Reason::kLinkCut});
-    return excuses_delivery(1600ms);
+    return excuses_delivery(2050ms);
   }
 };
 
 TEST_F(SlowResender, IsExcusedIfAQuickOnesResendsWouldHaveMetTheCutToo) {
-  EXPECT_TRUE(is_excused_by_a_split_of(600));
+  EXPECT_TRUE(is_excused_by_a_split_of(900));
 }
 
-TEST_F(SlowResender, ButNotIfOneOfThemWouldHavePassed) { EXPECT_FALSE(is_excused_by_a_split_of(500)); }
+// Its resends come after 280 and 840 ms.
+TEST_F(SlowResender, ButNotIfOneOfThemWouldHavePassed) { EXPECT_FALSE(is_excused_by_a_split_of(600)); }
 
 TEST_F(SlowResender, NorIfItHasMoved) {
   story_.moved = true;
-  EXPECT_FALSE(is_excused_by_a_split_of(600));
+  EXPECT_FALSE(is_excused_by_a_split_of(900));
 }
 
 TEST_F(CutLink, ButNotIfItIsLit) {

@@ -18,10 +18,11 @@ class Resets : public testing::Test {
 
   void strike(Duration at, const Event& event) { record_.begin(event, kZero + at); }
   void move(Duration at, uint8_t site) { note_move(story_, {site, site}, record_, kZero + at); }
-  bool may_be_reset(Duration at) {
+  std::optional<Ground> ground_at(Duration at) {
     story_.ended = kZero + at;
-    return outage_behind_reset(story_, record_).has_value();
+    return cause_of_reset(story_, record_).ground;
   }
+  bool may_be_reset(Duration at) { return allows_reset(ground_at(at)); }
 
   Record record_{{.sites = 5, .site_rtt_ms = std::vector(5, std::vector(5, 40.0))}};
   Story story_{.server = 0};
@@ -58,21 +59,22 @@ TEST_F(Resets, AnOutageCountsFromTheOpening) {
   EXPECT_FALSE(may_be_reset(1400ms));
 }
 
-TEST_F(Resets, AUdpFlowMayInheritTheOutageOfItsTuplesLastFlow) {
+TEST_F(Resets, AUdpFlowThatInheritsTheOutageOfItsTuplesLastFlowIsWronglyReset) {
   move(-1s, 1);
   strike(0s, {.action = Action::kPartition, .sites = {0, 1, 2}, .for_ms = 3000});
   story_.is_udp = true;
   story_.established = kZero + 1500ms;
   move(2500ms, 3);
-  EXPECT_FALSE(may_be_reset(2520ms));
+  EXPECT_EQ(ground_at(2520ms), std::nullopt);
   story_.previous_server = 0;
   story_.previous_ended = kZero + 1400ms;
-  EXPECT_TRUE(may_be_reset(2520ms));
-  story_.is_udp = false;
   EXPECT_FALSE(may_be_reset(2520ms));
+  EXPECT_EQ(ground_at(2520ms), Ground::kInherited);
+  story_.is_udp = false;
+  EXPECT_EQ(ground_at(2520ms), std::nullopt);
 }
 
-TEST_F(Resets, ButNotEarlyInTheOutageNorLongAfterThatFlow) {
+TEST_F(Resets, NoneIsInheritedEarlyInTheOutageNorLongAfterThatFlow) {
   move(-1s, 1);
   strike(0s, {.action = Action::kPartition, .sites = {0, 1, 2}, .for_ms = 5000});
   story_.is_udp = true;
@@ -81,9 +83,28 @@ TEST_F(Resets, ButNotEarlyInTheOutageNorLongAfterThatFlow) {
   story_.established = kZero + 200ms;
   move(300ms, 3);
   move(350ms, 1);
-  EXPECT_FALSE(may_be_reset(400ms));
+  EXPECT_EQ(ground_at(400ms), std::nullopt);
   move(4s, 4);
-  EXPECT_FALSE(may_be_reset(4020ms));
+  EXPECT_EQ(ground_at(4020ms), std::nullopt);
+}
+
+TEST_F(Resets, TwoShortVisitsToACutOffSiteAllowNone) {
+  move(-1s, 1);
+  strike(0s, {.action = Action::kPartition, .sites = {0, 1, 2}, .for_ms = 3000});
+  for (const Duration at : {200ms, 1200ms}) {
+    move(at, 3);
+    move(at + 100ms, 1);
+  }
+  EXPECT_EQ(ground_at(1400ms), Ground::kMetLongCut);
+  EXPECT_FALSE(may_be_reset(1400ms));
+}
+
+TEST_F(Resets, NorDoesTheIsolationOfASiteThatAUdpFlowNeverLeft) {
+  move(-1s, 0);
+  story_.is_udp = true;
+  strike(0s, {.action = Action::kSiteIsolate, .site = 0, .for_ms = 3000});
+  EXPECT_EQ(ground_at(1800ms), Ground::kUnheard);
+  EXPECT_FALSE(may_be_reset(1800ms));
 }
 
 TEST_F(Resets, AStallOnItsOwnSideOfALongSplitAllowsNone) {

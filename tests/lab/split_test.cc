@@ -1,4 +1,6 @@
 // The checker in an even split: whole paths go on, and active connections across it are reset in time.
+#include "lab/check/split.h"
+
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
@@ -49,6 +51,51 @@ TEST(Split, ACrossingConnectionMustBeResetWithinTwoSeconds) {
   }
 }
 
+TEST(Split, SoMustOneBehindAnyOtherLastingOutage) {
+  const auto one_way = [](int from, int to) {
+    return Event{
+        .action = Action::kLinkCut, .at_ms = 1000, .site = from, .peer = to, .for_ms = 4000, .one_way = true};
+  };
+  const std::vector<std::vector<Event>> outages{
+      {one_way(1, 0), one_way(2, 0), one_way(3, 0)},
+      {one_way(0, 1), one_way(0, 2), one_way(0, 3)},
+      {{.action = Action::kSiteIsolate, .at_ms = 1000, .site = 0, .for_ms = 4000}},
+      {{.action = Action::kAgentRestart, .at_ms = 1000, .site = 0, .backend = 0, .for_ms = 4000}}};
+  for (const std::vector<Event>& events : outages) {
+    Scenario scenario = split();
+    scenario.events = events;
+    const Figures in_time = run_resetting_after(scenario, 1800ms);
+    EXPECT_EQ(in_time.violations(), 0) << testing::PrintToString(in_time.examples);
+    EXPECT_GT(in_time[Count::kReset], 30);
+    for (const Duration after : {Duration{2050ms}, Duration{1h}})
+      EXPECT_EQ(run_resetting_after(scenario, after)[Count::kBlackholed], in_time[Count::kReset]);
+  }
+}
+
+// Its first packet comes 1 s into the split. The promise is due at 2 s, and the known issue ends at 2.45 s.
+TEST(Split, ASparseClientsLaterDeadlineIsNoExcuse) {
+  constexpr Time kBegin{1h};
+  Scenario scenario = split();
+  scenario.known_issues = {{.test = std::string(known_issue::kSparseClientInASplit), .until_ms = 1e6}};
+  Record record(scenario.topology);
+  record.add_host(0, 0, 1);
+  record.begin(scenario.events[0], kBegin);
+  const auto late_and_known = [&](Duration reset_at) {
+    Story story{
+        .server = 0, .last_site = 2, .counts_at = 2, .first_sent = kBegin - 2s, .established = kBegin - 2s};
+    note_path(story, {2, 2}, record, kBegin + 1s);
+    story.ending = Ending::kReset;
+    story.ended = kBegin + reset_at;
+    Judge judge(scenario, false);
+    judge.set_zero(kBegin);
+    judge.sentence(story, record);
+    return std::pair(judge.figures()[Count::kBlackholed] > 0, !judge.figures().known.empty());
+  };
+  EXPECT_EQ(late_and_known(2000ms), std::pair(false, false));
+  EXPECT_EQ(late_and_known(2001ms), std::pair(true, true));
+  EXPECT_EQ(late_and_known(2451ms), std::pair(true, false));
+}
+
 TEST(Split, ASilentConnectionMayWaitItOut) {
   Scenario scenario = split();
   scenario.traffic[0].packets_per_s = Distribution::constant(0);
@@ -88,9 +135,13 @@ TEST(Split, ASilentClientThatSatAcrossItMayBeResetAsItEnds) {
 TEST(Split, PlayersThatTheRouterShiftsAcrossMayBeReset) {
   Scenario scenario = split();
   scenario.events.push_back(
-      {.action = Action::kRouteShift, .at_ms = 1500, .site = 0, .peer = 2, .for_ms = 3000, .share = 1});
+      {.action = Action::kRouteShift, .at_ms = 1500, .site = 0, .peer = 2, .for_ms = 3600, .share = 1});
   const Figures figures = run_resetting_after(scenario, kPerfectReset);
   EXPECT_EQ(figures.violations(), 0) << testing::PrintToString(figures.examples);
+
+  // Those whom it took to their servers' side are now across for only the first and the last half second.
+  scenario.events.back().for_ms = 3000;
+  EXPECT_GT(run_resetting_after(scenario, kPerfectReset)[Count::kBroken], 20);
 }
 
 // Site 0 lowers its route from just before the split until `back`, and its players go to site 2.

@@ -1,6 +1,7 @@
 // Sites 0 and 1 lose sites 2 and 3. Whole paths go on, and the other connections are reset in time.
 #include <gtest/gtest.h>
 
+#include "lab/rules/known_issues.h"
 #include "lab/sim/check_split.h"
 #include "lab/sim/check_timing.h"
 #include "tests/sim/stage.h"
@@ -235,6 +236,15 @@ TEST(BareMajority, DoesNotSendItsPlayersToTheSiteThatIsCutOff) {
 class SplitCheck : public testing::Test {
  protected:
   bool judge() const { return check_split(plan_, connection_, incident_, Time{20s}); }
+  // Empty for a miss that is no known issue.
+  std::optional<std::string_view> miss() const {
+    try {
+      judge();
+    } catch (const Violation& violation) {
+      return violation.known_issue;
+    }
+    return std::nullopt;
+  }
 
   Plan plan_ = four_sites(0, 0);
   Incident incident_{.at = Time{5s}, .cut = kLength, .side = {true, true, false, false}};
@@ -254,21 +264,23 @@ TEST_F(SplitCheck, AnActiveConnectionAcrossMustBeResetInTwoSeconds) {
 }
 
 // A flow that ends after its second packet would send the same, and its tuple's next one be reset.
-TEST_F(SplitCheck, AUdpFlowIsOwedItsResetOnceItsOwnPacketsShowAStay) {
+TEST_F(SplitCheck, AUdpFlowsLateResetIsAKnownIssueUntilItsOwnPacketsShowAStay) {
   connection_.flow.protocol = Protocol::kUdp;
   connection_.arrivals = {{Time{5500ms}, 2, 2}, {Time{6200ms}, 2, 2}};
-  EXPECT_FALSE(judge());
+  EXPECT_EQ(miss(), known_issue::kSparseClientInASplit);
   connection_.arrivals.push_back({Time{6500ms}, 2, 2});
-  EXPECT_THROW(judge(), Violation);
+  EXPECT_EQ(miss(), "");
 }
 
 // Its twin is UnseenClients.AClientComesBackLateInASplitAndLeavesAgain.
-TEST_F(SplitCheck, AQuietTcpClientIsOwedItsResetOnceItCanHaveShownAStay) {
+TEST_F(SplitCheck, AQuietTcpClientsIsOneUntilItCanHaveShownAStay) {
   connection_.arrivals = {{Time{6000ms}, 2, 2}};
+  connection_.ended = Time{7s};
+  EXPECT_EQ(miss(), std::nullopt);
   connection_.ended = Time{7450ms};
-  EXPECT_FALSE(judge());
+  EXPECT_EQ(miss(), known_issue::kSparseClientInASplit);
   connection_.ended = Time{7451ms};
-  EXPECT_THROW(judge(), Violation);
+  EXPECT_EQ(miss(), "");
 }
 
 TEST_F(SplitCheck, TheTwoSecondsBeginAgainForOneThatIsCalledBack) {
