@@ -1,0 +1,81 @@
+// The open bugs that the judges recognise, each in its plainest run. lab/rules/known_issues.h names these
+// tests.
+#include "lab/rules/known_issues.h"
+
+#include <gtest/gtest.h>
+
+#include "lab/sim/check_timing.h"
+#include "tests/known_issue.h"
+#include "tests/sim/steered.h"
+
+namespace ff::lab::sim {
+namespace {
+
+// The checks must object, and put all that they find down to this very test.
+void expect_findings_of(std::string_view known_issue, const Stage& stage) {
+  const testing::TestInfo& test = *testing::UnitTest::GetInstance()->current_test_info();
+  EXPECT_EQ(known_issue, fmt::format("{}.{}", test.test_suite_name(), test.name()));
+  expect_known_issue(known_issue, [&] {
+    for (const Finding& finding : stage.world.findings.all())
+      ADD_FAILURE() << finding.detail << " (" << finding.known_issue << ")";
+  });
+}
+
+Incident split_evenly(Routed& stage, Duration length) {
+  const Time now = stage.world.now();
+  const std::vector<bool> side{true, true, false, false};
+  stage.world.findings.collect();
+  stage.set_split(2, true);
+  return {.at = now,
+          .cut = length,
+          .side = side,
+          .division = Division{now, now + length, side, stage.world.plan.longest_delay()}};
+}
+
+// They send once a second. The router takes them across the split for just two of their packets.
+TEST(KnownIssueResets, AClientThatVisitsACutOffSiteTwiceGoesOn) {
+  Steered stage(punctual_plan({1, 1, 1, 1}, /*udp=*/1, 1s, Kind::kCut));
+  stage.place_in(0);
+  stage.stay_at(0, {});
+  stage.players.connect_newcomers(48);
+  stage.run_for(1500ms);
+  split_evenly(stage, 5s);
+  for (int visit = 0; visit < 2; ++visit) {
+    stage.stay_at(0, visit == 0 ? 1400ms : 700ms);
+    stage.stay_at(2, 300ms);
+    stage.stay_at(0, {});
+    for (Client& client : stage.players.clients()) client.begin_exchange();
+  }
+  stage.run_for(2s);
+  expect_findings_of(known_issue::kResetBetweenVisits, stage);
+}
+
+// Their first packet comes 1 s into the split.
+TEST(KnownIssueDeadlines, ASparseClientAcrossASplitIsResetInTime) {
+  Steered stage(punctual_plan({1, 1, 1, 1}, /*udp=*/0, 200ms, Kind::kCut));
+  stage.place_in(0);
+  stage.stay_at(2, {});
+  stage.players.connect_newcomers(48, std::nullopt);
+  stage.run_for(2s);
+  const Incident incident = split_evenly(stage, 4s);
+  stage.run_for(1s);
+  for (Client& client : stage.players.clients()) client.begin_exchange();
+  stage.run_for(3s);
+  check_timing(stage.world, incident, incident.at);
+  expect_findings_of(known_issue::kSparseClientInASplit, stage);
+}
+
+// They try once a second: as the split begins, and then at another site.
+TEST(KnownIssueDeadlines, AUdpFlowThatOpensInACutIsAnsweredInTime) {
+  Steered stage(punctual_plan({1, 1, 1, 1}, /*udp=*/1, 1s, Kind::kCut));
+  stage.stay_at(0, {});
+  stage.players.connect_newcomers(96);
+  const Incident incident = split_evenly(stage, 4s);
+  stage.run_for(500ms);
+  stage.stay_at(1, 3500ms);
+  check_timing(stage.world, incident, stage.world.now());
+  expect_findings_of(known_issue::kUnanswerableTry, stage);
+}
+
+}  // namespace
+}  // namespace ff::lab::sim
