@@ -9,13 +9,16 @@ import struct
 import subprocess
 import time
 import tomllib
+import urllib.error
 import urllib.request
+from base64 import b64decode
 from pathlib import Path
 
 PROGRAM = os.environ.get("FLOWFABRIC", str(Path(__file__).parents[2] / "build" / "flowfabric"))
 SITES = ["west", "central", "east"]
 SERVICE = ("198.51.100.1", 7777)
 PLAYER = "192.0.2.9"
+DIRECT = urllib.request.build_opener(urllib.request.ProxyHandler({}))
 
 
 def flowfabric(*words, status=0):
@@ -78,6 +81,11 @@ class Fabric:
     def config(self, node):
         return tomllib.loads(self.file(node).read_text())
 
+    def edit(self, node, old, new):
+        text = self.file(node).read_text()
+        assert old in text
+        self.file(node).write_text(text.replace(old, new))
+
     def start_all(self):
         peer = f"http://{self.net}.9:7031"
         self.spawn(
@@ -130,10 +138,24 @@ class Fabric:
         return f"http://{self.config(node)['node']['admin']}{path}"
 
     def get(self, node, path):
-        with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(
-            self.url(node, path)
-        ) as answer:
+        with DIRECT.open(self.url(node, path)) as answer:
             return answer.read().decode()
+
+    def post(self, node, path):
+        """The status of the answer to a game server's request."""
+        token = flowfabric("key", "token", "--claim", self.folder / "fabric.key").strip()
+        request = urllib.request.Request(self.url(node, path), b"", {"Authorization": f"Bearer {token}"})
+        try:
+            with DIRECT.open(request) as answer:
+                return answer.status
+        except urllib.error.HTTPError as error:
+            return error.code
+
+    def stored(self, prefix=""):
+        """What etcd has under the fabric's prefix."""
+        reading = ["etcdctl", "--endpoints", self.etcd, "get", "-w", "json", "--prefix", f"/flowfabric/{prefix}"]
+        entries = json.loads(subprocess.check_output(reading)).get("kvs", [])
+        return {b64decode(one["key"]).decode(): b64decode(one.get("value", "")) for one in entries}
 
     def status(self, node):
         return json.loads(self.get(node, "/status"))

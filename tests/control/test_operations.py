@@ -8,22 +8,9 @@ import subprocess
 from pathlib import Path
 
 import pytest
-from loopback_fabric import PLAYER, PROGRAM, SITES, Fabric, endpoint, eventually, flowfabric
+from loopback_fabric import PLAYER, PROGRAM, SITES, endpoint, eventually, flowfabric
 
 ROOT = Path(__file__).parents[2]
-
-
-@pytest.fixture
-def files(tmp_path):
-    fabric = Fabric(tmp_path)
-    yield fabric
-    fabric.close()
-
-
-@pytest.fixture
-def fabric(files):
-    files.start_all()
-    return files
 
 
 def accepting(fabric, hosts):
@@ -90,32 +77,6 @@ def test_one_command_drains_a_sites_servers(fabric):
     assert [row["name"] for row in fabric.ask("backend", "list") if row["draining"]] == [
         f"{second}/host0/game0"
     ]
-
-
-def test_a_claim_picks_its_backend_outlives_the_agent_and_ends_unless_renewed(fabric):
-    def on(site, *words, status=0):
-        return flowfabric(*words, "--config", fabric.file(f"{site}-agent"), status=status)
-
-    def stored():
-        keys = ["etcdctl", "--endpoints", fabric.etcd, "get", "--keys-only", "--prefix", "/flowfabric/claim/"]
-        return subprocess.check_output(keys, text=True).split()
-
-    on("east", "backend", "add", "match", "--weight", 0)
-    assert "name one" in on("east", "claim", 7777, status=1)
-    assert "no port 7778" in on("west", "claim", "7777-7778", status=1)
-    mine = [7777, "--backend", "match", "--owner", "a"]
-    on("east", "claim", *mine, "--ttl", 0)
-    assert "belongs to east/host0" in on("west", "claim", 7777, status=1)
-    assert "another server" in on("east", "release", 7777, "--backend", "match", status=1)
-    fabric.kill("east-agent")
-    fabric.start("east-agent")
-    ports = iter(range(5000, 9000))
-    eventually(lambda: fabric.play(next(ports)) == ("east", 1))
-    assert {fabric.play(next(ports)) for _ in range(20)} == {("east", 1)}
-    on("east", "release", *mine)
-    assert stored() == []
-    on("west", "claim", 7777, "--ttl", 2)
-    eventually(lambda: stored() == [])
 
 
 def test_a_failing_check_stops_new_connections_and_resets_nobody(fabric):

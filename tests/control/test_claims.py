@@ -1,0 +1,227 @@
+"""Claims of ports, against real nodes and a real etcd."""
+
+import json
+import signal
+import subprocess
+import time
+from base64 import b64encode
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import pytest
+from etcd_link import EtcdLink, behind_a_link
+from loopback_fabric import PROGRAM, Fabric, eventually, flowfabric
+
+EAST, WEST = "east-agent", "west-agent"
+
+
+@pytest.fixture
+def files(files: Fabric) -> Fabric:
+    for node in files.nodes:
+        files.edit(node, '"7777"', '"7777-7877"')
+    return files
+
+
+@pytest.fixture
+def servers() -> Iterator[list[subprocess.Popen[bytes]]]:
+    """Two stand-ins for game servers."""
+    started = [subprocess.Popen(["sleep", "600"]) for _ in range(2)]
+    yield started
+    for server in started:
+        server.kill()
+        server.wait()
+
+
+def on(fabric: Fabric, node: str, *words: object, status: int = 0) -> str:
+    return flowfabric(*words, "--config", fabric.file(node), status=status)
+
+
+def claimed(fabric: Fabric) -> list[int]:
+    return [int(key.rpartition("/")[2]) for key in fabric.stored("claim/")]
+
+
+def claim_while(fabric: Fabric, server: subprocess.Popen[bytes], ttl: int) -> subprocess.Popen[bytes]:
+    words = ["claim", "7777", "--while", str(server.pid), "--ttl", str(ttl)]
+    fabric.spawn("claim", [PROGRAM, *words, "--config", fabric.file(EAST)])
+    eventually(lambda: claimed(fabric) == [7777])
+    return fabric.processes["claim"]
+
+
+def book(fabric: Fabric) -> Path:
+    return fabric.folder / "east-state" / "claims.json"
+
+
+def start_again(fabric: Fabric) -> None:
+    fabric.start(EAST)
+    eventually(lambda: fabric.post(EAST, "/claim?ports=1") == 400)
+
+
+def test_a_claim_picks_its_backend_outlives_the_agent_and_ends_unless_renewed(fabric: Fabric) -> None:
+    on(fabric, EAST, "backend", "add", "match", "--weight", 0)
+    assert "name one" in on(fabric, EAST, "claim", 7777, status=1)
+    assert "no port 7878" in on(fabric, WEST, "claim", "7877-7878", status=1)
+    mine = [7777, "--backend", "match", "--owner", "a"]
+    on(fabric, EAST, "claim", *mine, "--ttl", 0)
+    assert "belongs to east/host0" in on(fabric, WEST, "claim", 7777, status=1)
+    assert "another server" in on(fabric, EAST, "release", 7777, "--backend", "match", status=1)
+    fabric.kill(EAST)
+    fabric.start(EAST)
+    ports = iter(range(5000, 9000))
+    eventually(lambda: fabric.play(next(ports)) == ("east", 1))
+    assert {fabric.play(next(ports)) for _ in range(20)} == {("east", 1)}
+    on(fabric, EAST, "release", *mine)
+    assert claimed(fabric) == []
+    on(fabric, WEST, "claim", 7777, "--ttl", 2)
+    eventually(lambda: claimed(fabric) == [])
+
+
+def test_renewals_do_not_wait_behind_releases_while_etcd_is_out(fabric: Fabric) -> None:
+    others = range(7800, 7810)
+    for port in (7777, *others):
+        assert fabric.post(EAST, f"/claim?ports={port}") == 200
+    fabric.processes["etcd"].send_signal(signal.SIGSTOP)
+    with ThreadPoolExecutor(len(others)) as pool:
+        releases = pool.map(lambda port: fabric.post(EAST, f"/release?ports={port}"), others)
+        time.sleep(0.5)
+        assert fabric.post(EAST, "/claim?ports=7777") == 200
+        assert set(releases) == {503}
+    fabric.processes["etcd"].send_signal(signal.SIGCONT)
+    eventually(lambda: claimed(fabric) == [7777])
+
+
+def test_a_renewal_needs_no_etcd_after_the_agents_restart(fabric: Fabric) -> None:
+    assert fabric.post(EAST, "/claim?ports=7777") == 200
+    fabric.kill("etcd", EAST)
+    start_again(fabric)
+    assert fabric.post(EAST, "/claim?ports=7777") == 200
+
+
+def test_a_refused_range_leaves_the_claims_in_it_as_they_were(fabric: Fabric) -> None:
+    assert fabric.post(WEST, "/claim?ports=7778&ttl_s=0") == 200
+    assert fabric.post(EAST, "/claim?ports=7777&ttl_s=0") == 200
+    assert fabric.post(EAST, "/claim?ports=7777-7778&ttl_s=1") == 409
+    time.sleep(2)
+    assert claimed(fabric) == [7777, 7778]
+
+
+def test_an_unknown_parameter_is_refused(fabric: Fabric) -> None:
+    assert fabric.post(EAST, "/claim?ports=7777&ttl=0") == 400
+    assert claimed(fabric) == []
+
+
+def test_a_release_on_the_wrong_host_is_refused(fabric: Fabric) -> None:
+    assert fabric.post(EAST, "/claim?ports=7777&ttl_s=0") == 200
+    assert "belongs to east/host0" in on(fabric, WEST, "release", 7777, status=1)
+    assert claimed(fabric) == [7777]
+    assert fabric.post(WEST, "/release?ports=7778") == 200
+
+
+def test_a_claim_that_the_file_has_lost_can_be_released(fabric: Fabric) -> None:
+    assert fabric.post(EAST, "/claim?ports=7777&ttl_s=0") == 200
+    fabric.kill(EAST)
+    book(fabric).write_text("")
+    start_again(fabric)
+    assert fabric.post(EAST, "/release?ports=7777") == 200
+    assert claimed(fabric) == []
+
+
+def test_the_claims_that_0_3_0_stored_are_kept(fabric: Fabric) -> None:
+    assert fabric.post(EAST, "/claim?ports=7777&ttl_s=0&owner=a") == 200
+    fabric.kill(EAST)
+    host = json.loads(book(fabric).read_text())["host"]
+    book(fabric).write_text(f'{{"claims":[[0,7777,0,"a",0,true]],"host":{host}}}')
+    start_again(fabric)
+    time.sleep(1)
+    assert claimed(fabric) == [7777]
+    assert fabric.post(EAST, "/claim?ports=7777&owner=b") == 409
+    assert fabric.post(EAST, "/claim?ports=7777&ttl_s=0&owner=a") == 200
+
+
+def test_a_crash_in_a_release_does_not_give_the_port_two_owners(files: Fabric) -> None:
+    link = behind_a_link(files, EAST)
+    files.start_all()
+    assert files.post(EAST, "/claim?ports=7777&ttl_s=0") == 200
+
+    def hold_the_answer(request: bytes) -> None:
+        if b"request_delete" in request and b64encode(b"/flowfabric/claim/0/7777") in request:
+            link.answers.clear()
+
+    link.on_request = hold_the_answer
+    with ThreadPoolExecutor(1) as pool:
+        pool.submit(files.post, EAST, "/release?ports=7777")
+        eventually(lambda: claimed(files) == [])
+        files.kill(EAST)
+    link.on_request = lambda _: None
+    link.answers.set()
+    assert files.post(WEST, "/claim?ports=7777&ttl_s=0") == 200
+    start_again(files)
+    assert files.post(EAST, "/claim?ports=7777&ttl_s=0") == 409
+
+
+def test_claims_leave_a_member_that_was_slow_and_has_gone_dark(files: Fabric) -> None:
+    near, far = EtcdLink(files), EtcdLink(files)
+    files.edit(EAST, files.etcd, f'{near.url}", "{far.url}')
+    files.start_all()
+    assert files.post(EAST, "/claim?ports=7800") == 200  # A fabric's first takes more writes.
+    near.on_request = lambda request: time.sleep(0.8 if b"request_put" in request else 0)
+    far.on_request = near.on_request
+    assert files.post(EAST, "/claim?ports=7777") == 200
+    far.on_request = lambda _: None
+    near.answers.clear()
+    assert 200 in [files.post(EAST, "/claim?ports=7778") for _ in range(3)]
+
+
+def test_a_claim_outlives_a_key_rotation(fabric: Fabric, servers: list[subprocess.Popen[bytes]]) -> None:
+    claim_while(fabric, servers[0], ttl=3)
+    for step in ("add", "promote", "drop"):
+        flowfabric("key", "rotate", step, fabric.folder / "fabric.key")
+        for node in fabric.nodes:
+            flowfabric("config", "reload", fabric.file(node))
+    time.sleep(5)
+    assert claimed(fabric) == [7777]
+
+
+def test_a_second_server_on_the_host_is_refused(fabric: Fabric, servers: list[subprocess.Popen[bytes]]) -> None:
+    claim_while(fabric, servers[0], ttl=30)
+    second = [PROGRAM, "claim", "7777", "--while", str(servers[1].pid), "--config", fabric.file(EAST)]
+    assert b"another server" in subprocess.run(second, capture_output=True, timeout=20).stderr
+    assert claimed(fabric) == [7777]
+
+
+def test_a_claim_ends_with_a_server_that_ends_while_the_agent_is_away(
+    fabric: Fabric, servers: list[subprocess.Popen[bytes]]
+) -> None:
+    claiming = claim_while(fabric, servers[0], ttl=0)
+    fabric.kill(EAST)
+    servers[0].kill()
+    time.sleep(0.5)
+    fabric.start(EAST)
+    assert claiming.wait(60) == 0
+    assert claimed(fabric) == []
+
+
+def test_a_release_on_a_full_disk_is_confirmed_and_stays(files: Fabric) -> None:
+    state = book(files).parent
+    state.mkdir(exist_ok=True)
+    subprocess.run(["mount", "-t", "tmpfs", "-o", "size=512m", "none", state], check=True)
+    try:
+        files.start_all()
+        assert files.post(EAST, "/claim?ports=7777&ttl_s=0&owner=a") == 200
+        assert subprocess.run(["cp", "/dev/zero", state / "filler"], capture_output=True).returncode == 1
+        assert files.post(EAST, "/release?ports=7777&owner=a") == 200
+        files.kill(EAST)
+        (state / "filler").unlink()
+        start_again(files)
+        eventually(lambda: files.post(EAST, "/claim?ports=7777&owner=b") == 200)
+    finally:
+        files.kill(*files.processes)
+        subprocess.run(["umount", state], check=True)
+
+
+def test_a_host_with_a_claim_is_not_drained(fabric: Fabric) -> None:
+    assert fabric.post(EAST, "/claim?ports=7777&ttl_s=0") == 200
+    waiting = ["backend", "drain", "east/host0", "--wait", "--timeout", 5]
+    assert "claimed ports: 1" in fabric.run(*waiting, status=1)
+    assert fabric.post(EAST, "/release?ports=7777") == 200
+    assert fabric.ask(*waiting[:4])["drained"]
