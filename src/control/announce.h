@@ -38,6 +38,8 @@ class Announcer {
     repeat_at_ = now + repeat_;
     say(announcement);
   }
+  // What the routers are told, which is less if the route is shared.
+  virtual Announcement in_force() const { return announced_; }
 
  protected:
   explicit Announcer(Duration repeat) : repeat_(repeat) {}

@@ -160,7 +160,7 @@ struct ControlPlane::Parts {
                    .control =
                        [this] {
                          return ControlStatus{applied->config, view, applied->reload_refusal,
-                                              applied->healthy, claimed()};
+                                              applied->healthy, claimed(), in_force};
                        },
                    .flow = flow,
                    .endings = {&machine.resets(), &machine.refusals()}});
@@ -183,6 +183,7 @@ struct ControlPlane::Parts {
   bool started = false;
   PortsByBackend first_claimed;  // As the file had them, so that no player reaches another backend meanwhile.
   SocketDrops socket_drops;
+  Announcement in_force = Announcement::kWithdrawn;
 
   Registry registry;
   std::optional<Admin> admin;
@@ -212,7 +213,8 @@ std::shared_ptr<const Membership> ControlPlane::take_early_membership() {
   return parts_->registry.take_early_membership();
 }
 
-void ControlPlane::update(Forwarder& forwarder, Time now) {
+void ControlPlane::update(Forwarder& forwarder, Announcement in_force, Time now) {
+  parts_->in_force = in_force;
   if (parts_->pass_news(forwarder, now))
     forwarder.set_draining(parts_->view.draining, parts_->view.drained_sites);
   parts_->answer(forwarder, [&](const Flow& flow) { return flow_json(forwarder, flow); });

@@ -33,7 +33,7 @@ class ControlPlane {
 
   // Call once after making the state machine, and after every `wake`. It hands over what is new
   // (membership, drain state, cluster keys, backends) and answers the admin port's questions.
-  void update(Forwarder& forwarder, Time now);
+  void update(Forwarder& forwarder, Announcement in_force, Time now);
   void update(Agent& agent, Time now);
   // Totals, for the answers of the next update().
   struct SocketDrops {

@@ -47,7 +47,7 @@ class ForwarderNode final : public PacketLoop::Node, ForwarderPorts {
   void send_urgent() override { forwarder_.send_urgent(); }
 
   void on_control(Time now) override {
-    control_.update(forwarder_, now);
+    control_.update(forwarder_, announcer_.in_force(), now);
     if (leave_by_) forwarder_.set_draining(true);
   }
 

@@ -20,6 +20,9 @@ class ThreadAnnouncer final : public Announcer {
  public:
   ThreadAnnouncer() : Announcer(kAnnounceEvery) {}
 
+  Announcement in_force() const override { return shared_; }
+  void set_in_force(Announcement shared) { shared_ = shared; }
+
   Announcement at(Time now) const {
     return now - said_at_.load() < kWithdrawAfterSilence ? said_.load() : Announcement::kWithdrawn;
   }
@@ -32,6 +35,7 @@ class ThreadAnnouncer final : public Announcer {
 
   std::atomic<Announcement> said_ = Announcement::kWithdrawn;
   std::atomic<Time> said_at_{};
+  std::atomic<Announcement> shared_ = Announcement::kWithdrawn;
 };
 
 class Thread {
@@ -47,7 +51,7 @@ class Thread {
     end_ = std::async(std::launch::async, [this] { worker_.run(announcer_, std::nullopt); });
   }
   void signal(int number) const { signals_.pass_on(number); }
-  Announcement announcement(Time now) const { return announcer_.at(now); }
+  ThreadAnnouncer& announcer() { return announcer_; }
   // Throws what the forwarder threw.
   bool has_ended() {
     if (end_.valid() && end_.wait_for(0s) == std::future_status::ready) end_.get();
@@ -89,8 +93,9 @@ void run_forwarder_threads(const Config& config, uint16_t count) {
     // Any thread may be given any player, so the route is as good as the worst of them.
     const Time now = clock_now();
     Announcement worst = Announcement::kPreferred;
-    for (const Thread& thread : threads) worst = std::min(worst, thread.announcement(now));
+    for (Thread& thread : threads) worst = std::min(worst, thread.announcer().at(now));
     announcer->announce(worst, now);
+    for (Thread& thread : threads) thread.announcer().set_in_force(announcer->in_force());
     poller.wait_until(now + kWatchInterval);
   }
 }

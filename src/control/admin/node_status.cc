@@ -86,9 +86,10 @@ json status_json(const ForwarderStatus& status, const ControlStatus& control) {
   for (const auto& [host, services] : status.closed_hosts)
     closed_hosts[fmt::to_string(fmt::underlying(host))] = services;
   json result = common_json(status.self, status.counters, control);
-  result.update({{"ready", status.announcement == Announcement::kPreferred},
+  const Announcement announcement = std::min(status.announcement, control.in_force);
+  result.update({{"ready", announcement == Announcement::kPreferred},
                  {"draining", control.registry.draining},
-                 {"announcement", announcement_name(status.announcement)},
+                 {"announcement", announcement_name(announcement)},
                  {"revision", status.revision},
                  {"quorum", control.config->settings.quorum()},
                  {"sites", sites_json(status, control)},

@@ -16,6 +16,7 @@ struct ControlStatus {
   std::string reload_refusal;
   std::vector<bool> healthy;  // By backend.
   PortsByBackend claimed;
+  Announcement in_force = Announcement::kPreferred;  // What a forwarder's routers are told.
 };
 
 nlohmann::json status_json(const ForwarderStatus& status, const ControlStatus& control);
