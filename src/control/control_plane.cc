@@ -159,7 +159,7 @@ struct ControlPlane::Parts {
                        },
                    .control =
                        [this] {
-                         return ControlStatus{applied->config, view, applied->reload_refusal,
+                         return ControlStatus{applied->config,  view,      applied->reload_refusal,
                                               applied->healthy, claimed(), in_force};
                        },
                    .flow = flow,

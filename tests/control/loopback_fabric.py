@@ -153,7 +153,16 @@ class Fabric:
 
     def stored(self, prefix=""):
         """What etcd has under the fabric's prefix."""
-        reading = ["etcdctl", "--endpoints", self.etcd, "get", "-w", "json", "--prefix", f"/flowfabric/{prefix}"]
+        reading = [
+            "etcdctl",
+            "--endpoints",
+            self.etcd,
+            "get",
+            "-w",
+            "json",
+            "--prefix",
+            f"/flowfabric/{prefix}",
+        ]
         entries = json.loads(subprocess.check_output(reading)).get("kvs", [])
         return {b64decode(one["key"]).decode(): b64decode(one.get("value", "")) for one in entries}
 

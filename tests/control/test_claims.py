@@ -182,7 +182,9 @@ def test_a_claim_outlives_a_key_rotation(fabric: Fabric, servers: list[subproces
     assert claimed(fabric) == [7777]
 
 
-def test_a_second_server_on_the_host_is_refused(fabric: Fabric, servers: list[subprocess.Popen[bytes]]) -> None:
+def test_a_second_server_on_the_host_is_refused(
+    fabric: Fabric, servers: list[subprocess.Popen[bytes]]
+) -> None:
     claim_while(fabric, servers[0], ttl=30)
     second = [PROGRAM, "claim", "7777", "--while", str(servers[1].pid), "--config", fabric.file(EAST)]
     assert b"another server" in subprocess.run(second, capture_output=True, timeout=20).stderr

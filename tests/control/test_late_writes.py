@@ -1,4 +1,4 @@
-"""A copy of a write may reach etcd at any later time, as from a member that was cut off. It must change nothing."""
+"""A copy of a write may reach etcd at any later time, as from a member that was cut off."""
 
 from collections.abc import Callable
 
