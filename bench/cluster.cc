@@ -87,7 +87,7 @@ toml::table Cluster::file_of(const Started& node) const {
                             {"protocols", toml::array{"tcp", "udp"}},
                             {"ports", toml::array{"1-65535"}}};
   toml::table file{{"sites", std::move(sites)},
-                   {"etcd", toml::table{{"endpoints", toml::array{etcd_url_}}}},
+                   {"etcd", toml::table{{"endpoints", toml::array{etcd_url_}}, {"insecure", true}}},
                    {"service", toml::array{service}},
                    {"players", plan.players},
                    {"node", toml::table{{"site", lab::site_name(plan.site)},

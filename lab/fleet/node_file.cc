@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "control/config/config.h"
 #include "lab/fleet/http.h"
 
 namespace ff::lab {
@@ -14,6 +15,14 @@ toml::array texts(const Range& range, Text text_of) {
   toml::array array;
   for (const auto& element : range) array.push_back(std::invoke(text_of, element));
   return array;
+}
+
+// A drill's etcd has no TLS, even when the drill spans machines.
+toml::table etcd_section(const toml::array& endpoints) {
+  toml::table section{{"endpoints", endpoints}};
+  const auto is_open = [](const toml::node& url) { return is_open_to_the_network(url.ref<std::string>()); };
+  if (std::ranges::any_of(endpoints, is_open)) section.insert("insecure", true);
+  return section;
 }
 
 toml::array etcd_endpoints(const Topology& topology, std::vector<MemberPlace> members, int site) {
@@ -71,7 +80,7 @@ toml::table node_file(const Topology& topology, const Layout& layout, const Node
   toml::table file{
       {"sites", std::move(sites)},
       {"key_file", kKeyFile},
-      {"etcd", toml::table{{"endpoints", etcd_endpoints(topology, layout.members, node.site)}}},
+      {"etcd", etcd_section(etcd_endpoints(topology, layout.members, node.site))},
       {"service", toml::array{std::move(service)}},
       {"node", node_section(topology, node, surroundings.max_datagram)},
       {"players", toml::table{{"kind", "udp"},
@@ -91,7 +100,7 @@ toml::table node_file(const Topology& topology, const Layout& layout, const Node
 toml::table operator_file(const Topology& topology, const Layout& layout, const Surroundings& surroundings) {
   toml::table file = node_file(topology, layout, layout.nodes.front(), surroundings);
   const auto direct = [](const MemberPlace& member) { return url_of(member.client); };
-  file.insert_or_assign("etcd", toml::table{{"endpoints", texts(layout.members, direct)}});
+  file.insert_or_assign("etcd", etcd_section(texts(layout.members, direct)));
   return file;
 }
 

@@ -1,6 +1,7 @@
 #include "control/replace_file.h"
 
 #include <absl/cleanup/cleanup.h>
+#include <fcntl.h>
 #include <sys/stat.h>
 
 #include <cstdlib>
@@ -22,6 +23,10 @@ void replace_file(const std::filesystem::path& path, std::string_view text) {
   while (!text.empty()) text.remove_prefix(checked(write(file.get(), text.data(), text.size()), failure));
   checked(fsync(file.get()), failure);
   checked(rename(scratch.c_str(), target.c_str()), failure);
+  // The new name is the folder's, and a power cut would undo it.
+  const std::filesystem::path parent = std::filesystem::absolute(target).parent_path();
+  const Descriptor folder(checked(open(parent.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC), failure));
+  checked(fsync(folder.get()), failure);
 }
 
 }  // namespace ff

@@ -1,5 +1,6 @@
 #include "io/parcel_line.h"
 
+#include <fcntl.h>
 #include <sys/mman.h>
 #include <sys/socket.h>
 #include <sys/stat.h>
@@ -7,6 +8,7 @@
 
 #include <array>
 #include <cstring>
+#include <utility>
 
 namespace ff {
 namespace {
@@ -34,9 +36,12 @@ struct Envelope {
       .msg_iov = &data, .msg_iovlen = 1, .msg_control = control.data(), .msg_controllen = control.size()};
 };
 
-std::vector<uint8_t> read_whole(const Descriptor& file) {
+std::vector<uint8_t> read_whole(const Descriptor& file, size_t most_bytes) {
+  // Only memory files have seals. Reading any other file could take for ever.
+  checked(fcntl(file.get(), F_GET_SEALS), "cannot read a parcel");
   struct stat facts{};
   checked(fstat(file.get(), &facts), "cannot read a parcel");
+  if (std::cmp_greater(facts.st_size, most_bytes)) throw std::runtime_error("a parcel is too long");
   std::vector<uint8_t> bytes(static_cast<size_t>(facts.st_size));
   bytes.resize(checked(pread(file.get(), bytes.data(), bytes.size(), 0), "cannot read a parcel"));
   return bytes;
@@ -87,7 +92,7 @@ void ParcelLine::send(Bytes bytes, std::span<const int> descriptors) const {
   checked(sendmsg(fd(), &envelope.header, MSG_NOSIGNAL), "the other process has hung up");
 }
 
-std::optional<Parcel> ParcelLine::receive() const {
+std::optional<Parcel> ParcelLine::receive(size_t most_bytes) const {
   Envelope envelope;
   const ssize_t received = recvmsg(fd(), &envelope.header, MSG_CMSG_CLOEXEC);
   if (received < 0 && errno == EAGAIN) return std::nullopt;
@@ -97,7 +102,7 @@ std::optional<Parcel> ParcelLine::receive() const {
   std::memcpy(all.data(), CMSG_DATA(control), all.size() * sizeof(int));
   Parcel parcel;
   for (const int descriptor : all) parcel.descriptors.emplace_back(descriptor);
-  parcel.bytes = read_whole(parcel.descriptors.back());
+  parcel.bytes = read_whole(parcel.descriptors.back(), most_bytes);
   parcel.descriptors.pop_back();
   return parcel;
 }

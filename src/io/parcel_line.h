@@ -27,7 +27,8 @@ class ParcelLine {
   pid_t peer() const { return peer_; }
 
   void send(Bytes bytes, std::span<const int> descriptors = {}) const;
-  std::optional<Parcel> receive() const;
+  // Throws if the parcel is longer than `most_bytes`.
+  std::optional<Parcel> receive(size_t most_bytes = SIZE_MAX) const;
   // From now on the other side's send() fails. What it has sent before can still be received.
   void stop_receiving() const;
 

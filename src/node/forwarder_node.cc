@@ -184,7 +184,7 @@ void ForwarderWorker::run(Announcer& announcer, std::optional<Predecessor> prede
   ControlPlane control(config_, predecessor ? std::optional(predecessor->id()) : std::nullopt, loop_.waker());
   // A predecessor still has the link and the route.
   auto startup = predecessor ? nullptr : std::make_unique<StartupNode>(control, loop_, *link_, announcer);
-  const std::optional<ControlPlane::Joined> joined = loop_.join(control, false, startup.get());
+  const std::optional<ControlPlane::Joined> joined = loop_.join(control, predecessor, startup.get());
   if (!joined) return;
   spdlog::info("forwarder {} of {} runs as node {}", config_.forwarder_number,
                config_.sites[config_.node.site], static_cast<uint32_t>(joined->self.id));

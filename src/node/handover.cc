@@ -9,6 +9,7 @@
 
 #include <csignal>
 
+#include "control/config/key_file.h"
 #include "io/clock.h"
 
 namespace ff {
@@ -16,18 +17,29 @@ namespace {
 
 enum Source : uint8_t { kListener, kCaller };
 
+constexpr size_t kMaxCredentialBytes = 1024;
 constexpr Duration kStartPatience = 30s;  // The successor must read the fabric from etcd.
 constexpr Duration kSlicePatience = 2s;
 // Packets wait for this long if the successor hangs, and the node must not be declared dead for it.
 constexpr Duration kConfirmationPatience = 500ms;
 
-// It follows the format's version.
+// The running node begins with the format's version and a nonce. These two follow.
+struct Credentials {
+  std::vector<std::string> signatures;
+  std::string nonce;
+};
 struct Welcome {
+  std::vector<std::string> signatures;  // None, and nothing else, if the caller has no key of the node's.
   NodeId id = NodeId::kNone;
   std::map<std::string, std::string> terms;
-  Keys keys;
   std::vector<std::string> descriptor_names;
 };
+
+// With the side and the socket's name in it, a signature cannot be sent back, or passed on to another node.
+std::vector<std::string> sign(const Config& config, std::string_view side, const std::string& nonce) {
+  return signatures(config.settings.keys.cluster,
+                    fmt::format("{} at {}: {}", side, handover_socket_name(config), nonce));
+}
 
 std::string describe(const LinkConfig& link) {
   return fmt::format("{} {} {} {}", static_cast<int>(link.kind), link.listen.to_string(), link.interface,
@@ -41,6 +53,7 @@ std::map<std::string, std::string> terms_of(const Config& config) {
     for (const IpAddress& address : service.addresses) addresses += address.to_string() + ' ';
   }
   return {{"sites", fmt::to_string(fmt::join(config.sites, " "))},
+          {"key_file", seed_fingerprint(config.settings.keys)},
           {"etcd.prefix", config.etcd.prefix},
           {"service.addresses", addresses},
           {"node.site", fmt::to_string(config.node.site)},
@@ -59,9 +72,6 @@ void check_fit(const Config& config, Welcome& welcome) {
     throw InputError(fmt::format("{}: {}: differs from the running node's, so it takes a stop and a start",
                                  config.path.string(), key));
   }
-  Config running = config;
-  running.settings.keys = welcome.keys;
-  check_reload(running, config);
 }
 
 bool readable_within(const ParcelLine& line, Duration patience) {
@@ -77,8 +87,8 @@ std::string handover_socket_name(const Config& config) {
 
 Predecessor::Predecessor(const Config& config, Inheritance& inheritance)
     : line_(ParcelLine::connect(handover_socket_name(config))) {
-  Parcel parcel = await();
-  Archive archive(parcel.bytes);
+  const Parcel greeting = await();
+  Archive archive(greeting.bytes);
   uint32_t version = 0;
   archive(version);
   if (version != kHandoverVersion) {
@@ -86,14 +96,31 @@ Predecessor::Predecessor(const Config& config, Inheritance& inheritance)
         fmt::format("the running node hands over in format version {}, and this program reads version {}",
                     version, kHandoverVersion));
   }
+  std::string nonce;
+  archive(nonce);
+  Credentials credentials{sign(config, "successor", nonce), fresh_nonce()};
+  Archive reply;
+  reply(credentials);
+  line_.send(reply.saved());
+
+  Parcel parcel = await();
   Welcome welcome;
-  archive(welcome);
+  Archive{parcel.bytes}(welcome);
+  if (!are_one_step_apart(welcome.signatures, sign(config, "predecessor", credentials.nonce))) {
+    throw InputError(
+        fmt::format("{}: key_file: is not the running node's key, or skips a step of `flowfabric key rotate`",
+                    config.path.string()));
+  }
   Archive::require(welcome.descriptor_names.size() == parcel.descriptors.size());
   check_fit(config, welcome);
   id_ = welcome.id;
   for (size_t index = 0; index < parcel.descriptors.size(); ++index) {
     inheritance.add(welcome.descriptor_names[index], std::move(parcel.descriptors[index]));
   }
+}
+
+void Predecessor::check_line() const {
+  if (readable_within(line_, 0s)) throw std::runtime_error("the running node has called the handover off");
 }
 
 Parcel Predecessor::await() const {
@@ -130,7 +157,17 @@ Succession::Succession(const Config& config, Inheritance& inheritance, Estate& e
 }
 
 bool Succession::serve(const Config& config, Time now) {
-  if (std::ranges::count(poller_.wait_until(now), kListener) > 0) welcome(config, now);
+  try {
+    const bool has_call = std::ranges::count(poller_.wait_until(now), kListener) > 0;
+    hear_stranger(config, now);
+    if (has_call) challenge();
+  } catch (const std::exception& error) {
+    stranger_.reset();
+    if (now >= quiet_log_until_) {  // Any process on the host can call.
+      quiet_log_until_ = now + 1s;
+      spdlog::warn("no handover: {}", error.what());
+    }
+  }
   try {
     const std::optional<Parcel> request = caller_ ? caller_->receive() : std::nullopt;
     return request && answer(*request, now);
@@ -144,29 +181,43 @@ void Succession::tick(Time now) {
   if (caller_ && now >= give_up_at_) hang_up("the other process has fallen silent");
 }
 
-void Succession::welcome(const Config& config, Time now) {
-  try {
-    ParcelLine line = ParcelLine::accept(listener_);
-    if (caller_) throw std::runtime_error("another handover is under way");
-    uint32_t version = kHandoverVersion;
-    Welcome welcome{estate_.id(), terms_of(config), config.settings.keys};
-    std::vector<int> descriptors;
-    for (const auto& [name, descriptor] : inheritance_.all()) {
-      welcome.descriptor_names.push_back(name);
-      descriptors.push_back(descriptor.get());
-    }
-    Archive archive;
-    archive(version, welcome);
-    line.send(archive.saved(), descriptors);
-    poller_.watch(line.fd(), kCaller);
-    caller_ = std::move(line);
-    give_up_at_ = now + kStartPatience;
-  } catch (const std::exception& error) {
-    // Any process on the host can call.
-    if (now < quiet_log_until_) return;
-    quiet_log_until_ = now + 1s;
-    spdlog::warn("no handover: {}", error.what());
+void Succession::challenge() {
+  Stranger stranger{ParcelLine::accept(listener_), fresh_nonce()};
+  uint32_t version = kHandoverVersion;
+  Archive greeting;
+  greeting(version, stranger.nonce);
+  stranger.line.send(greeting.saved());
+  poller_.watch(stranger.line.fd(), kCaller);
+  stranger_ = std::move(stranger);
+}
+
+void Succession::hear_stranger(const Config& config, Time now) {
+  if (!stranger_) return;
+  if (const std::optional<Parcel> reply = stranger_->line.receive(kMaxCredentialBytes))
+    welcome(config, std::exchange(stranger_, std::nullopt).value(), *reply, now);
+}
+
+void Succession::welcome(const Config& config, Stranger stranger, const Parcel& reply, Time now) {
+  Credentials credentials;
+  Archive{reply.bytes}(credentials);
+  Welcome welcome;
+  Archive archive;
+  if (!are_one_step_apart(credentials.signatures, sign(config, "successor", stranger.nonce))) {
+    archive(welcome);
+    stranger.line.send(archive.saved());
+    throw std::runtime_error("the other process does not have this node's key");
   }
+  if (caller_) throw std::runtime_error("another handover is under way");
+  welcome = {sign(config, "predecessor", credentials.nonce), estate_.id(), terms_of(config)};
+  std::vector<int> descriptors;
+  for (const auto& [name, descriptor] : inheritance_.all()) {
+    welcome.descriptor_names.push_back(name);
+    descriptors.push_back(descriptor.get());
+  }
+  archive(welcome);
+  stranger.line.send(archive.saved(), descriptors);
+  caller_ = std::move(stranger.line);
+  give_up_at_ = now + kStartPatience;
 }
 
 bool Succession::answer(const Parcel& request, Time now) {

@@ -1,6 +1,9 @@
 // A planned restart. A new process calls the running one and is given its descriptors and its id. It gets
 // ready while the old one serves, and then asks for slices of state, one at a time. With the last slice the
 // old one stops reading packets. It ends when the new one confirms, and otherwise goes on as before.
+//
+// Any process in the network namespace can call, or listen in an absent node's place. So before all else each
+// side signs a nonce of the other's with the fabric's keys, which never cross the line themselves.
 #pragma once
 
 #include <absl/functional/function_ref.h>
@@ -22,6 +25,8 @@ class Predecessor {
   Predecessor(const Config& config, Inheritance& inheritance);
 
   NodeId id() const { return id_; }
+  // Throws if the running process has called the handover off, or has ended. Only before take_over().
+  void check_line() const;
   // `load` takes each slice, and returns whether it was the last. `known` tells how far this process has read
   // in etcd. When it returns, the node is this process.
   void take_over(absl::FunctionRef<Revision()> known, absl::FunctionRef<bool(Archive&)> load) const;
@@ -56,7 +61,14 @@ class Succession {
   void tick(Time now);
 
  private:
-  void welcome(const Config& config, Time now);
+  struct Stranger {
+    ParcelLine line;
+    std::string nonce;
+  };
+
+  void challenge();
+  void hear_stranger(const Config& config, Time now);
+  void welcome(const Config& config, Stranger stranger, const Parcel& reply, Time now);
   bool answer(const Parcel& request, Time now);
   void await_confirmation() const;
   void hang_up(std::string_view why);
@@ -65,6 +77,7 @@ class Succession {
   Estate& estate_;
   Descriptor listener_;
   Poller poller_;
+  std::optional<Stranger> stranger_;  // It has not signed yet, and makes way for the next.
   std::optional<ParcelLine> caller_;
   Time give_up_at_;
   Time quiet_log_until_;

@@ -1,12 +1,14 @@
 #include "node/packet_loop.h"
 
 #include <spdlog/spdlog.h>
+#include <systemd/sd-daemon.h>
 
 #include <algorithm>
 #include <thread>
 
 #include "io/clock.h"
 #include "io/huge_pages.h"
+#include "node/node.h"
 
 namespace ff {
 namespace {
@@ -49,6 +51,11 @@ Duration take_turn(Duration turn, ReadBatch read_batch) {
 
 }  // namespace
 
+void defer_signals(Start start) {
+  const Signals stay_blocked({SIGHUP, SIGUSR2, SIGPIPE});
+  if (start == Start::kAfresh) sd_notify(0, "READY=1");
+}
+
 Signals node_signals() { return Signals({SIGTERM, SIGINT, SIGHUP, SIGUSR2, SIGPIPE}); }
 
 PacketLoop::PacketLoop(const Config& config, Link& link, Inheritance& inheritance, Signals signals)
@@ -76,7 +83,8 @@ bool PacketLoop::take_signals(ControlPlane& control) const {
   return stop;
 }
 
-std::optional<ControlPlane::Joined> PacketLoop::join(ControlPlane& control, bool with_membership,
+std::optional<ControlPlane::Joined> PacketLoop::join(ControlPlane& control,
+                                                     const std::optional<Predecessor>& predecessor,
                                                      Interim* interim) {
   Poller poller;
   poller.watch(doorbell_.fd(), kDoorbell);
@@ -88,7 +96,9 @@ std::optional<ControlPlane::Joined> PacketLoop::join(ControlPlane& control, bool
   while (!take_signals(control)) {
     doorbell_.clear();
     std::optional<ControlPlane::Joined> joined = control.joined();
-    if (joined && (joined->membership || !with_membership)) return joined;
+    if (joined && (joined->membership || !predecessor)) return joined;
+    // This process has the node's sockets and lock too, and would keep the node from starting again.
+    if (predecessor) predecessor->check_line();
     Time next = clock_now() + kLongestSleep;
     if (interim != nullptr) {
       read_inputs(*interim);

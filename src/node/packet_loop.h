@@ -54,9 +54,10 @@ class PacketLoop {
 
   // For the control plane to call, from any thread.
   std::function<void()> waker() const;
-  // Waits for the node's registration, and if asked for a membership. Nothing if it was told to stop first.
-  // With no `interim`, the inputs are left unread.
-  std::optional<ControlPlane::Joined> join(ControlPlane& control, bool with_membership = false,
+  // Waits for the node's registration. Nothing if it was told to stop first. A successor also waits for a
+  // membership, and throws once its `predecessor` gives up. With no `interim`, the inputs are left unread.
+  std::optional<ControlPlane::Joined> join(ControlPlane& control,
+                                           const std::optional<Predecessor>& predecessor,
                                            Interim* interim = nullptr);
   enum class End : uint8_t { kByItself, kHandedOver };
   End run(Node& node, ControlPlane& control);

@@ -28,22 +28,33 @@ constexpr Duration kLockPatience = 2s;
 
 std::string read_if_present(const fs::path& path) { return fs::exists(path) ? read_small_file(path) : ""; }
 
+std::string names_of(const std::vector<BackendConfig>& backends) {
+  std::string names;
+  for (const BackendConfig& backend : backends) names += backend.name + '\n';
+  return names;
+}
+
 void resize(const Descriptor& file, size_t bytes) {
   checked(ftruncate(file.get(), static_cast<off_t>(bytes)), "cannot size the agent's table");
 }
 
-Mapping map_table(const Descriptor& file, const AgentConfig& config, size_t bytes) {
+Mapping map_table(const Descriptor& file, const AgentConfig& config, size_t bytes, TableFile::State state) {
   const std::string boot_id = read_small_file(config.boot_id_file);
   if (read_if_present(config.state_dir / kBootId) != boot_id) {
+    if (state == TableFile::State::kInUse) {
+      throw InputError(
+          fmt::format("{} says that the running agent's connections have ended, so it takes a "
+                      "stop and a start",
+                      config.boot_id_file.string()));
+    }
     resize(file, 0);  // First, so that a crash in between cannot give an old table the new id.
     replace_file(config.state_dir / kBootId, boot_id);
   }
   const size_t kept_bytes = fs::file_size(config.state_dir / kTable);
   if (kept_bytes != 0 && kept_bytes != bytes) {
     throw InputError(
-        fmt::format("the table in {} was made with another max_flows: put that back; to change it, drain the "
-                    "host and run "
-                    "`flowfabric agent --leave` first",
+        fmt::format("the table in {} was made with another max_flows, or is damaged: put that back; or "
+                    "drain the host and run `flowfabric agent --leave` first",
                     config.state_dir.string()));
   }
   resize(file, bytes);
@@ -64,8 +75,8 @@ Descriptor TableFile::lock(const fs::path& folder) {
   return file;
 }
 
-TableFile::TableFile(const AgentConfig& config, size_t bytes, Descriptor locked)
-    : folder_(config.state_dir), file_(std::move(locked)), mapping_(map_table(file_, config, bytes)) {
+TableFile::TableFile(const AgentConfig& config, size_t bytes, Descriptor locked, State state)
+    : folder_(config.state_dir), file_(std::move(locked)), mapping_(map_table(file_, config, bytes, state)) {
   require(mapping_.bytes().first(1));
   if (Agent::table_owner(mapping_.bytes())) pinned_ = read_if_present(folder_ / kBackends);
 }
@@ -94,27 +105,28 @@ void TableFile::require(Bytes part) {
 }
 
 void TableFile::wipe() {
-  discard();
+  discard(file_);
+  reserved_.clear();
+  pinned_.clear();
   resize(file_, bytes().size());
   require(bytes().first(1));
 }
 
-void TableFile::discard() {
-  resize(file_, 0);
-  reserved_.clear();
-  pinned_.clear();
-}
+void TableFile::discard(const Descriptor& locked) { resize(locked, 0); }
 
-void TableFile::pin_backends(const std::vector<BackendConfig>& backends) {
-  std::string names;
-  for (const BackendConfig& backend : backends) names += backend.name + '\n';
-  if (names == pinned_) return;
-  if (!names.starts_with(pinned_)) {
+void TableFile::check_backends(const std::vector<BackendConfig>& backends) const {
+  if (!names_of(backends).starts_with(pinned_)) {
     throw InputError(fmt::format(
         "the [[backend]] list must begin with those in {}, in that order, because this host's connections "
         "name them by position: give one weight 0 instead of removing it",
         (folder_ / kBackends).string()));
   }
+}
+
+void TableFile::pin_backends(const std::vector<BackendConfig>& backends) {
+  const std::string names = names_of(backends);
+  if (names == pinned_) return;
+  check_backends(backends);
   replace_file(folder_ / kBackends, names);
   pinned_ = names;
 }

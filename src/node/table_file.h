@@ -14,9 +14,13 @@ class TableFile {
  public:
   // Throws if another agent has the folder, or if a kept table has another size.
   TableFile(const AgentConfig& config, size_t bytes) : TableFile(config, bytes, lock(config.state_dir)) {}
-  // The two halves of that. A successor inherits the descriptor, and the lock with it.
+  // The two halves of that. A successor inherits the descriptor, and the lock with it. Its table is kInUse,
+  // and is never emptied.
+  enum class State : uint8_t { kIdle, kInUse };
   static Descriptor lock(const std::filesystem::path& folder);
-  TableFile(const AgentConfig& config, size_t bytes, Descriptor locked);
+  TableFile(const AgentConfig& config, size_t bytes, Descriptor locked, State state = State::kIdle);
+  // Leaves an empty file, which any later max_flows fits.
+  static void discard(const Descriptor& locked);
 
   MutableBytes bytes() const { return mapping_.bytes(); }
   // The file is sparse, and touching a page for which its file system has no room would raise SIGBUS. So each
@@ -24,11 +28,11 @@ class TableFile {
   bool reserve(Bytes part);
   void require(Bytes part);
   void wipe();
-  // Leaves an empty file, which any later max_flows fits. bytes() must not be used again.
-  void discard();
 
   // Holds name backends by position, so while the table lives its list may only grow. Throws InputError if
-  // `backends` breaks that, and otherwise records it.
+  // `backends` breaks that.
+  void check_backends(const std::vector<BackendConfig>& backends) const;
+  // The same, and records the list.
   void pin_backends(const std::vector<BackendConfig>& backends);
 
  private:

@@ -131,11 +131,23 @@ TEST_F(ConfigTest, NoNodeStartsWithoutAWholeKey) {
   EXPECT_THAT(mistakes(agent), AllOf(HasSubstr("No such file"), HasSubstr("flowfabric key new")));
 }
 
-TEST_F(ConfigTest, WarnsOfAnOpenEtcd) {
-  EXPECT_THAT(warnings_about(parse(agent)), testing::IsEmpty());
-  EXPECT_THAT(warnings_about(parse(agent_file({"https://192.0.2.5:2379"}))), testing::IsEmpty());
-  EXPECT_THAT(warnings_about(parse(agent_file({"http://192.0.2.5:2379"}))),
-              ElementsAre(HasSubstr("whoever can reach http://192.0.2.5:2379")));
+TEST_F(ConfigTest, RefusesAnOpenEtcdUnlessTheFileAllowsIt) {
+  for (const char* url : {"http://127.0.0.1:2379", "http://[::1]:2379", "http://localhost:2379"})
+    EXPECT_THAT(warnings_about(parse(agent_file({url}))), testing::IsEmpty());
+  for (const std::string url : {"http://192.0.2.5:2379", "http://[2001:db8::5]:2379",
+                                "http://127.example:2379", "http://localhost:1@192.0.2.5:2379"}) {
+    const std::string file = agent_file({"http://127.0.0.1:2379", url});
+    EXPECT_THAT(mistakes(file), HasSubstr("etcd.endpoints[1]: whoever can reach")) << url;
+    EXPECT_THAT(warnings_about(parse(replaced(file, "[etcd]", "[etcd]\ninsecure = true"))),
+                ElementsAre(HasSubstr("whoever can reach " + url)));
+  }
+}
+
+TEST_F(ConfigTest, WarnsOfAnEtcdThatAsksForNoCertificate) {
+  const Starter starter{.etcd = {"https://192.0.2.5:2379"}};
+  EXPECT_THAT(warnings_about(read_config(write_starter(folder / "new", starter).at(1))), testing::IsEmpty());
+  EXPECT_THAT(warnings_about(parse(agent_file(starter.etcd))),
+              ElementsAre(HasSubstr("no client certificate")));
 }
 
 TEST_F(ConfigTest, RefusesKeysThatAreOpenToEveryUser) {

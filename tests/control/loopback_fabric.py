@@ -120,6 +120,17 @@ class Fabric:
             process.kill()
             process.wait()
 
+    def restart(self, node: str) -> None:
+        self.kill(node)
+        self.start(node)
+
+    def log(self, node: str) -> str:
+        return (self.folder / f"{node}.log").read_text()
+
+    def player_of(self, site: str) -> int:
+        """The port of a new player whom that site's game server has."""
+        return next(port for port in range(10000, 10200) if self.play(port)[0] == site)
+
     def hang_up(self, node):
         self.processes[node].send_signal(signal.SIGHUP)
 

@@ -1,11 +1,14 @@
 """Planned restarts of real processes, as an operator and systemd would see them."""
 
+import hashlib
 import os
 import shutil
 import signal
 import socket
 import struct
 import subprocess
+import tomllib
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
@@ -29,8 +32,34 @@ def socket_name(fabric, node):
     return "\0flowfabric/" + fabric.config(node)["node"]["address"]
 
 
-def log(fabric, node):
-    return (fabric.folder / f"{node}.log").read_text()
+def signatures(fabric: Fabric, node: str, side: str, nonce: bytes) -> bytes:
+    """As a list in a parcel."""
+    key = bytes.fromhex(tomllib.loads((fabric.folder / "fabric.key").read_text())["key"])
+    statement = f"flowfabric signature {side} at {socket_name(fabric, node)[1:]}: ".encode() + nonce
+    return b"\x01\x20" + hashlib.blake2b(statement + key, digest_size=32).hexdigest()[:32].encode()
+
+
+def receive_parcel(line: socket.socket) -> tuple[bytes, int]:
+    """Its bytes, and the number of descriptors that came with them."""
+    descriptors = socket.recv_fds(line, 1, 32)[1]
+    content = os.pread(descriptors[-1], 1 << 20, 0)
+    for descriptor in descriptors:
+        os.close(descriptor)
+    return content, len(descriptors) - 1
+
+
+def call(fabric: Fabric, node: str) -> socket.socket:
+    line = socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET)
+    line.settimeout(30)
+    line.connect(socket_name(fabric, node))
+    return line
+
+
+def sign_in(line: socket.socket, fabric: Fabric, node: str) -> tuple[bytes, int]:
+    greeting, descriptors = receive_parcel(line)
+    assert descriptors == 0
+    send_parcel(line, signatures(fabric, node, "successor", greeting[-32:]) + b"\x01n")
+    return receive_parcel(line)
 
 
 @pytest.mark.parametrize("node", NODES)
@@ -43,6 +72,7 @@ def test_a_signal_starts_the_newly_installed_program_and_systemd_is_told(fabric,
         systemd.settimeout(30)
         command = [program, node.split("-")[1], "--config", fabric.file(node)]
         fabric.spawn(node, ["env", f"NOTIFY_SOCKET=@{fabric.net}-notify"], command)
+        assert systemd.recv(100) == b"READY=1"
         eventually(lambda: fabric.status(node)["ready"])
         owners = [fabric.play(port) for port in range(5000, 5020)]
         before = fabric.status(node)
@@ -67,13 +97,13 @@ def test_a_failed_handover_leaves_the_running_node_as_it_was(fabric):
         fabric.file(node).write_text(text.replace('"east"]', '"east", "north"]'))
         assert "sites: differs from the running node's" in take_over(fabric, node, status=2)
         fabric.file(node).write_text(text)
-        eventually(lambda node=node: "has hung up" in log(fabric, node))
+        eventually(lambda node=node: "has hung up" in fabric.log(node))
 
         # This successor asks for the state, and then hangs.
-        with socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET) as line:
-            line.connect(socket_name(fabric, node))
+        with call(fabric, node) as line:
+            sign_in(line, fabric, node)
             send_parcel(line, b"\xff\xff\x7f")
-            eventually(lambda node=node: "did not confirm" in log(fabric, node))
+            eventually(lambda node=node: "did not confirm" in fabric.log(node))
             with pytest.raises((BrokenPipeError, ConnectionResetError)):
                 send_parcel(line, b"")
         assert fabric.processes[node].poll() is None
@@ -99,3 +129,73 @@ def test_an_unknown_format_is_refused_by_name(fabric, node):
                 send_parcel(line, struct.pack("B", 99))
                 assert "hands over in format version 99" in successor.stderr.read()
             assert successor.wait() == 1
+
+
+def test_only_a_caller_with_the_key_gets_anything_and_nobody_gets_the_key(fabric: Fabric) -> None:
+    fabric.start_all()
+    secrets = tomllib.loads((fabric.folder / "fabric.key").read_text())
+    key = bytes.fromhex(secrets["key"])
+    as_varints = b"".join(bytes([byte, 1] if byte > 127 else [byte]) for byte in key)
+    for node, other in (NODES, reversed(NODES)):
+        for side, signer in (("successor", other), ("predecessor", node)):
+            with call(fabric, node) as line:
+                greeting, descriptors = receive_parcel(line)
+                assert (len(greeting), descriptors) == (34, 0)
+                send_parcel(line, signatures(fabric, signer, side, greeting[-32:]) + b"\x01n")
+                assert receive_parcel(line) == (bytes(4), 0)
+
+        # A caller that says nothing is in nobody's way.
+        with call(fabric, node) as idle:
+            receive_parcel(idle)
+            with call(fabric, node) as line:
+                welcome, descriptors = sign_in(line, fabric, node)
+                assert descriptors > 0
+                send_parcel(line, b"\xff\xff\x7f")
+                seen = welcome + receive_parcel(line)[0]
+        assert not any(form in seen for form in (key, as_varints, secrets["key"].encode()))
+
+
+def test_a_successor_takes_nothing_from_a_listener_without_the_key(fabric: Fabric) -> None:
+    fabric.start_all()
+    node = "west-forwarder"
+    with call(fabric, node) as line:
+        greeting = receive_parcel(line)[0]
+    with call(fabric, node) as line:
+        recorded = sign_in(line, fabric, node)[0]
+    fabric.kill(node)
+    with socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET) as listener, ThreadPoolExecutor() as pool:
+        listener.bind(socket_name(fabric, node))
+        listener.listen()
+        listener.settimeout(30)
+        outcome = pool.submit(take_over, fabric, node, 2)
+        with listener.accept()[0] as line:
+            send_parcel(line, greeting)
+            receive_parcel(line)
+            send_parcel(line, recorded)
+            assert "is not the running node's key" in outcome.result()
+
+
+def test_a_successor_that_fails_changes_nothing_in_state_dir(fabric: Fabric) -> None:
+    fabric.start_all()
+    port = fabric.player_of("west")
+    (fabric.folder / "generation").write_text("1\n")
+    fabric.edit("west-agent", "[agent]\n", '[agent]\nboot_id_file = "generation"\n')
+    assert "takes a stop and a start" in take_over(fabric, "west-agent", status=2)
+    assert fabric.status("west-agent")["holds"] > 0
+    assert fabric.play(port)[0] == "west"
+
+
+def test_a_successor_that_waits_for_etcd_lets_the_agent_restart(fabric: Fabric) -> None:
+    fabric.start_all()
+    port = fabric.player_of("west")
+    fabric.kill("etcd")
+    file = fabric.file("west-agent")
+    text = file.read_text()
+    file.write_text(text + '[[backend]]\nname = "never"\n')
+    fabric.spawn("successor", [PROGRAM, "agent", "--config", file, "--take-over"])
+    eventually(lambda: "etcd" in fabric.log("successor"))
+    file.write_text(text)
+    fabric.restart("west-agent")
+    assert fabric.processes["successor"].wait(10) == 1
+    assert eventually(lambda: fabric.status("west-agent"))["holds"] > 0
+    assert fabric.play(port)[0] == "west"

@@ -22,6 +22,9 @@ struct EtcdConfig {
   std::filesystem::path ca_file;
   std::filesystem::path cert_file;
   std::filesystem::path key_file;
+  // Allows an etcd without TLS beyond loopback. It is off because whoever reaches such an etcd can reset any
+  // host's players. Turn it on only where nothing but the nodes can reach etcd: see journal/plain-etcd.md.
+  bool insecure = false;
 
   bool operator==(const EtcdConfig&) const = default;
 };
@@ -112,6 +115,7 @@ Config parse_config(std::string_view text, const std::filesystem::path& path);
 
 // A line for each thing that leaves the fabric open to others.
 std::vector<std::string> warnings_about(const Config& config);
+// Without TLS, and beyond loopback.
 bool is_open_to_the_network(const std::string& etcd_url);
 
 // For one of a process's forwarders: the number, and the ports of fabric and admin, are `thread` higher.

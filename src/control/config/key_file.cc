@@ -119,6 +119,20 @@ void rotate_key_file(const std::filesystem::path& path, RotationStep step) {
   write_ring(path, ring);
 }
 
+std::vector<std::string> signatures(const std::vector<ClusterKey>& keys, std::string_view statement) {
+  std::vector<std::string> result;
+  std::ranges::transform(keys, std::back_inserter(result), [&](const ClusterKey& key) {
+    return derive(fmt::format("flowfabric signature {}", statement), key, 16);
+  });
+  return result;
+}
+
+bool is_same_secret(std::string_view one, std::string_view other) {
+  return one.size() == other.size() && sodium_memcmp(one.data(), other.data(), one.size()) == 0;
+}
+
+std::string fresh_nonce() { return to_hex(random_secret<std::array<uint8_t, 16>>()); }
+
 std::string fingerprint(const ClusterKey& key) { return derive("flowfabric key name", key, 4); }
 
 // Short on purpose: it leaves 2^32 seeds to choose from, however long an observer searches.

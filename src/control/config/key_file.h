@@ -1,6 +1,7 @@
 // The file that holds a fabric's secrets.
 #pragma once
 
+#include <algorithm>
 #include <filesystem>
 #include <string>
 
@@ -23,6 +24,21 @@ enum class RotationStep : uint8_t {
 constexpr std::array<std::string_view, 3> kRotationSteps{"add", "promote", "drop"};
 // Throws InputError if the file is not due for that step.
 void rotate_key_file(const std::filesystem::path& path, RotationStep step);
+
+// Whether two nodes accept each other's datagrams, given their keys, or what stands for each. One that has
+// skipped a step of a rotation signs with a key that the other lacks, or lacks the other's.
+template <typename Ring>
+bool are_one_step_apart(const Ring& one, const Ring& other) {
+  return !one.empty() && !other.empty() && std::ranges::count(one, other.front()) > 0 &&
+         std::ranges::count(other, one.front()) > 0;
+}
+
+// For each key, what only those who have it can work out for `statement`.
+std::vector<std::string> signatures(const std::vector<ClusterKey>& keys, std::string_view statement);
+// In a time that does not tell how close a wrong one was.
+bool is_same_secret(std::string_view one, std::string_view other);
+// For a statement that has never been signed.
+std::string fresh_nonce();
 
 // Short public names that tell secrets apart without giving them away.
 std::string fingerprint(const ClusterKey& key);

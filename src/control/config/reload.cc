@@ -4,6 +4,7 @@
 #include <algorithm>
 
 #include "control/config/config.h"
+#include "control/config/key_file.h"
 
 namespace ff {
 namespace {
@@ -14,13 +15,6 @@ bool keeps_positions(const std::vector<BackendConfig>& before, const std::vector
     return a.name == b.name && a.service == b.service;
   };
   return std::ranges::mismatch(before, after, same).in1 == before.end();
-}
-
-// A node that signs with a key that it did not accept before, or stops accepting the one that it signed
-// with, has skipped a step and would be cut off from the nodes that have not reloaded yet.
-bool is_one_rotation_step(const Keys& before, const Keys& after) {
-  return std::ranges::count(before.cluster, after.cluster.front()) > 0 &&
-         std::ranges::count(after.cluster, before.cluster.front()) > 0;
 }
 
 }  // namespace
@@ -35,7 +29,7 @@ void check_reload(const Config& running, const Config& next) {
   const Settings& after = next.settings;
   require(running.sites == next.sites, "sites", "never changes in a fabric's life");
   require(before.keys.hash_seed == after.keys.hash_seed, "key_file", "is another fabric's key");
-  require(is_one_rotation_step(before.keys, after.keys), "key_file",
+  require(are_one_step_apart(before.keys.cluster, after.keys.cluster), "key_file",
           "skips a step of `flowfabric key rotate`");
   require(running.etcd == next.etcd, "etcd");
   require(before.services == after.services, "service");

@@ -1,14 +1,31 @@
 // What is valid in a node's file, but leaves the fabric open to others.
+#include <curl/curl.h>
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <memory>
 
 #include "control/config/config.h"
 
 namespace ff {
+namespace {
+
+// By the parser that will make the connection, since a name may begin like an address.
+bool is_on_loopback(const std::string& url) {
+  const std::unique_ptr<CURLU, decltype(&curl_url_cleanup)> parsed(curl_url(), curl_url_cleanup);
+  char* found = nullptr;
+  curl_url_set(parsed.get(), CURLUPART_URL, url.c_str(), 0);
+  if (curl_url_get(parsed.get(), CURLUPART_HOST, &found, 0) != CURLUE_OK) return false;
+  const std::string host = found;
+  curl_free(found);
+  const std::optional<Endpoint> endpoint = Endpoint::parse(host + ":1");
+  return host == "localhost" || (endpoint && is_loopback(endpoint->address));
+}
+
+}  // namespace
+
 bool is_open_to_the_network(const std::string& etcd_url) {
-  constexpr std::array kGuarded{"https://", "http://127.", "http://[::1]", "http://localhost:"};
-  return std::ranges::none_of(kGuarded, [&](const char* start) { return etcd_url.starts_with(start); });
+  return !etcd_url.starts_with("https://") && !is_on_loopback(etcd_url);
 }
 
 std::vector<std::string> warnings_about(const Config& config) {
@@ -17,6 +34,8 @@ std::vector<std::string> warnings_about(const Config& config) {
   if (const auto open = std::ranges::find_if(urls, is_open_to_the_network); open != urls.end()) {
     warnings.push_back(fmt::format(
         "whoever can reach {} can retire any host; give etcd https and client certificates", *open));
+  } else if (config.etcd.cert_file.empty() && !std::ranges::all_of(urls, is_on_loopback)) {
+    warnings.emplace_back("an etcd that asks for no client certificate lets anyone retire any host");
   }
   return warnings;
 }

@@ -1,0 +1,66 @@
+"""What surrounds a node's process must not stop it: its log, early signals, a power cut."""
+
+import contextlib
+import os
+import re
+import signal
+import socket
+import subprocess
+from pathlib import Path
+
+import pytest
+from loopback_fabric import PROGRAM, Fabric, eventually
+
+UNITS = Path(__file__).parents[2] / "packaging/systemd"
+
+
+def full_pipe() -> tuple[int, int]:
+    reader, writer = os.pipe()
+    os.set_blocking(writer, False)
+    with contextlib.suppress(BlockingIOError):
+        while os.write(writer, bytes(4096)):
+            pass
+    os.set_blocking(writer, True)
+    return reader, writer
+
+
+def test_a_node_whose_log_nobody_reads_serves_and_stops(fabric: Fabric) -> None:
+    port = fabric.player_of("west")
+    reader, writer = full_pipe()
+    with os.fdopen(reader), os.fdopen(writer, "w") as log:
+        nodes = ["west-agent", "west-forwarder"]
+        for node in nodes:
+            fabric.kill(node)
+            command = [PROGRAM, node.split("-")[1], "--config", fabric.file(node)]
+            fabric.processes[node] = subprocess.Popen(command, stderr=log)
+            eventually(lambda node=node: fabric.status(node)["ready"])
+        fabric.kill("etcd")
+        for node in nodes:
+            eventually(lambda node=node: not fabric.status(node)["etcd_reachable"])
+        assert fabric.play(port)[0] == "west"
+        for node in nodes:
+            fabric.processes[node].terminate()
+            assert fabric.processes[node].wait(30) == 0
+
+
+@pytest.mark.parametrize("role", ["forwarder", "agent"])
+def test_systemd_sends_no_reload_that_could_kill_the_node(files: Fabric, role: str) -> None:
+    assert "\nType=notify\n" in (UNITS / f"flowfabric-{role}.service").read_text()
+    node = f"west-{role}"
+    with socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM) as systemd:
+        systemd.bind(f"\0{files.net}-notify")
+        systemd.settimeout(30)
+        notified = ["env", f"NOTIFY_SOCKET=@{files.net}-notify"]
+        files.spawn(node, notified, [PROGRAM, role, "--config", files.file(node)])
+        assert systemd.recv(100) == b"READY=1"
+    files.processes[node].send_signal(signal.SIGHUP)
+    eventually(lambda: "reloaded" in files.log(node))
+    assert files.processes[node].poll() is None
+
+
+def test_a_rotated_key_is_on_the_disk_with_its_name(files: Fabric) -> None:
+    trace = files.folder / "trace"
+    strace = ["strace", "-y", "-o", trace, "-e", "trace=fsync,/^rename"]
+    subprocess.run([*strace, PROGRAM, "key", "rotate", "add", files.folder / "fabric.key"], check=True)
+    folder = re.escape(str(files.folder))
+    assert re.search(rf"fsync.*fabric\.key.*\nrename.*\nfsync\(\d+<{folder}>\) += 0", trace.read_text())

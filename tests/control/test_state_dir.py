@@ -1,0 +1,115 @@
+"""A table serves only the host that made it, and `--leave` ends only that host."""
+
+import shutil
+import subprocess
+
+import pytest
+from loopback_fabric import PROGRAM, Fabric, eventually, flowfabric
+
+AGENT = "west-agent"
+
+
+def refusal(fabric: Fabric, node: str) -> str:
+    done = subprocess.run(
+        [PROGRAM, "agent", "--config", fabric.file(node)], capture_output=True, text=True, timeout=20
+    )
+    assert done.returncode == 2, done.stderr
+    return done.stderr
+
+
+def leave(fabric: Fabric, node: str = AGENT, status: int = 0) -> str:
+    return flowfabric("agent", "--leave", "--config", fabric.file(node), status=status)
+
+
+def hosts(fabric: Fabric) -> list[str]:
+    return sorted(row["name"].rpartition("/")[0] for row in fabric.ask("backend", "list"))
+
+
+@pytest.mark.parametrize(
+    ("old", "new", "problem"),
+    [
+        (".2:701", ".7:701", "may be a copy"),
+        (":701", ":711", "may be a copy"),
+        ('"host0"', '"host1"', "is that of west/host0"),
+        ('site = "west"', 'site = "east"', "is that of west/host0"),
+    ],
+)
+def test_a_copy_of_a_live_table_is_refused_and_leaves_alone(
+    fabric: Fabric, old: str, new: str, problem: str
+) -> None:
+    port = fabric.player_of("west")
+    before = fabric.status(AGENT)["self"]
+    shutil.copy(fabric.file(AGENT), fabric.file("copy-agent"))
+    subprocess.run(["cp", "-r", fabric.folder / "west-state", fabric.folder / "copy-state"], check=True)
+    fabric.edit("copy-agent", "west-state", "copy-state")
+    fabric.edit("copy-agent", old, new)
+    if "may be a copy" not in problem:
+        fabric.edit("copy-agent", ".2:701", ".7:701")
+    assert problem in refusal(fabric, "copy-agent")
+    leave(fabric, "copy-agent")
+    assert len(hosts(fabric)) == 3
+    assert fabric.status(AGENT)["self"] == before
+    assert fabric.play(port)[0] == "west"
+
+
+def test_a_renamed_host_keeps_its_table_until_it_leaves(fabric: Fabric) -> None:
+    port = fabric.player_of("west")
+    for last in (False, True):
+        fabric.kill(AGENT)
+        fabric.edit(AGENT, '"host0"', '"host1"')
+        assert "put that site and name back" in refusal(fabric, AGENT)
+        if not last:
+            fabric.edit(AGENT, '"host1"', '"host0"')
+            fabric.start(AGENT)
+            assert fabric.play(port)[0] == "west"
+    leave(fabric)
+    fabric.start(AGENT)
+    eventually(lambda: hosts(fabric) == ["central/host0", "east/host0", "west/host1"])
+
+
+def test_a_host_keeps_its_players_at_a_new_address(fabric: Fabric) -> None:
+    port = fabric.player_of("west")
+    fabric.edit(AGENT, ".2:7010", ".7:7110")
+    fabric.restart(AGENT)
+    assert eventually(lambda: fabric.status(AGENT))["holds"] > 0
+    assert fabric.play(port)[0] == "west"
+
+
+def test_a_table_with_no_owner_as_of_0_3_0_opens_whole_and_gets_one(fabric: Fabric) -> None:
+    port = fabric.player_of("west")
+    before = fabric.status(AGENT)
+    for path in (fabric.folder / "west-state").iterdir():
+        if path.name not in {"table", "boot_id", "backends"}:
+            path.unlink()
+    fabric.restart(AGENT)
+    after = eventually(lambda: fabric.status(AGENT))
+    assert (after["self"], after["holds"]) == (before["self"], before["holds"])
+    assert fabric.play(port)[0] == "west"
+    fabric.kill(AGENT)
+    fabric.edit(AGENT, '"host0"', '"host1"')
+    assert "is that of west/host0" in refusal(fabric, AGENT)
+
+
+def test_another_fabrics_table_is_refused_by_name(fabric: Fabric) -> None:
+    fabric.kill(AGENT)
+    flowfabric("key", "new", fabric.folder / "other.key")
+    fabric.edit(AGENT, '"fabric.key"', '"other.key"')
+    assert "is another fabric's" in refusal(fabric, AGENT)
+
+
+@pytest.mark.parametrize("lost", ["boot_id", "table"])
+def test_leaving_ends_the_drain_whatever_is_left_of_the_table(fabric: Fabric, lost: str) -> None:
+    fabric.run("backend", "drain", "west/host0")
+    fabric.kill(AGENT)
+    (fabric.folder / "west-state" / lost).write_text("something else")
+    leave(fabric)
+    assert fabric.stored("host/west/") == {}
+    fabric.start(AGENT)
+    eventually(lambda: fabric.status(AGENT)["ready"])
+    assert not fabric.status(AGENT)["draining"]
+
+
+def test_a_running_agent_is_not_retired_from_another_folder(fabric: Fabric) -> None:
+    fabric.edit(AGENT, "west-state", "other-state")
+    assert "still runs" in leave(fabric, status=1)
+    assert len(hosts(fabric)) == 3
