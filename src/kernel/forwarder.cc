@@ -149,6 +149,26 @@ template <bool kV4>
   return static_cast<int>(call<BPF_FUNC_redirect>(hop.ifindex, uint64_t{0}));
 }
 
+// A program that user space runs has no device to return its packet to, so a copy is sent.
+template <bool kV4>
+[[gnu::noinline]] int send_probe(__sk_buff* skb, uint32_t device, const Plan& plan) {
+  bpf_fib_lookup hop;
+  __builtin_memset(&hop, 0, sizeof(hop));
+  if (!find_next_hop<kV4>(skb, device, plan, hop)) return TC_ACT_SHOT;
+  Wrapping<kV4> wrapping;
+  wrapping.fill(*plan.from, plan.tunnel, 0, 0);
+  alignas(2) ethhdr ethernet;
+  fill_ethernet<kV4>(ethernet, hop);
+  if (call<BPF_FUNC_skb_change_tail>(skb, ETH_HLEN + Wrapping<kV4>::kBytes, uint64_t{0}) != 0 ||
+      call<BPF_FUNC_skb_store_bytes>(skb, 0, &ethernet, ETH_HLEN, uint64_t{0}) != 0 ||
+      call<BPF_FUNC_skb_store_bytes>(skb, ETH_HLEN, wrapping.ip.data(), wrapping.ip.size(), uint64_t{0}) !=
+          0) {
+    return TC_ACT_SHOT;
+  }
+  call<BPF_FUNC_clone_redirect>(skb, hop.ifindex, uint64_t{0});
+  return TC_ACT_OK;
+}
+
 // Null unless the frame has those bytes.
 uint8_t* bytes_of(const xdp_md* frame, uint32_t at, uint32_t size) {
   // NOLINTBEGIN(*-no-int-to-ptr)
@@ -202,7 +222,7 @@ BPF_PROGRAM("xdp") int tunnelling_at_card(xdp_md* frame) {
     return XDP_PASS;
   const uint32_t size = load_once(frame->data_end) - load_once(frame->data) - ETH_HLEN;
   Plan plan;
-  if (!make_plan(load, size, false, plan)) return XDP_PASS;
+  if (!make_plan(load, size, false, plan) || load_once(plan.tunnel.host->skips_card)) return XDP_PASS;
   return plan.tunnel.to.address.is_v4() ? tunnel_frame<true>(frame, plan, size - plan.size)
                                         : tunnel_frame<false>(frame, plan, size - plan.size);
 }
@@ -215,4 +235,15 @@ BPF_PROGRAM("tc") int tunnelling(__sk_buff* skb) {
   Plan plan;
   if (!make_plan(load, skb->len, skb->gso_size != 0, plan)) return TC_ACT_UNSPEC;
   return plan.tunnel.to.address.is_v4() ? tunnel_skb<true>(skb, plan) : tunnel_skb<false>(skb, plan);
+}
+
+// The forwarder runs this one itself, on a frame that has a TunnelProbe after its Ethernet header.
+BPF_PROGRAM("tc") int probing(__sk_buff* skb) {
+  TunnelProbe probe;
+  Plan plan{.from = source.find(0)};
+  if (plan.from == nullptr || call<BPF_FUNC_skb_load_bytes>(skb, ETH_HLEN, &probe, sizeof(probe)) != 0)
+    return TC_ACT_SHOT;
+  plan.tunnel = {probe.to, probe.header};
+  return probe.to.address.is_v4() ? send_probe<true>(skb, probe.device, plan)
+                                  : send_probe<false>(skb, probe.device, plan);
 }

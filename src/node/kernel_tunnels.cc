@@ -17,12 +17,17 @@ constexpr Duration kRetryGap = 10s;
 }  // namespace
 
 struct KernelTunnels::Loaded {
-  Loaded(size_t slots, const TunnelPorts& ports)
+  Loaded(size_t slots, const TunnelPorts& ports, const std::atomic<unsigned>& device)
       : programs({ff_bpf_forwarder, ff_bpf_forwarder_end}, {{"routes_map", slots}}, none),
-        memory{{programs.share<SlotsControl>("control_map").data(), programs.share<LentRoute>("routes_map")},
-               programs.share<LentHost>("hosts_map"),
-               programs.share<TunnelSource>("source_map").data(),
-               std::bind_front(&TunnelPorts::send_from, &ports)} {
+        memory{
+            {programs.share<SlotsControl>("control_map").data(), programs.share<LentRoute>("routes_map")},
+            programs.share<LentHost>("hosts_map"),
+            programs.share<TunnelSource>("source_map").data(),
+            [program = programs.program("probing"), &device](const Endpoint& to, const TunnelHeader& header) {
+              const TunnelProbe probe{header, to, device};
+              run_tc_program(program, to.address.is_v4(),
+                             {reinterpret_cast<const uint8_t*>(&probe), sizeof(probe)});
+            }} {
     memory.source->ports = ports.ports();
     memory.routes.control->mask = static_cast<uint32_t>(slots - 1);
     randombytes_buf(&memory.routes.control->seed, sizeof(uint64_t));
@@ -46,7 +51,7 @@ void KernelTunnels::serve(LentRoutes& routes, Time now) {
   if (now < load_at_ || (current_ && !(routes.is_crowded() && slots < most_slots_))) return;
   work_ = std::async(std::launch::async, [this, slots] {
     if (!ports_) ports_.emplace(own_);
-    return std::make_shared<Loaded>(std::max(kFirstSlots, kGrowth * slots), *ports_);
+    return std::make_shared<Loaded>(std::max(kFirstSlots, kGrowth * slots), *ports_, device_);
   });
 }
 
@@ -70,7 +75,7 @@ void KernelTunnels::finish_work(LentRoutes& routes, Time now) {
 void KernelTunnels::attach_in_background(std::shared_ptr<Loaded> old) {
   must_attach_ = false;
   work_ = std::async(std::launch::async, [this, fresh = current_, old = std::move(old)]() mutable {
-    attach_(fresh->programs);
+    device_ = attach_(fresh->programs);
     old.reset();
     return std::shared_ptr<Loaded>();
   });

@@ -13,8 +13,9 @@ namespace ff {
 
 class KernelTunnels {
  public:
-  // `attach` puts the programs in place of any earlier ones. It is called in the background, and may throw.
-  using Attach = std::function<void(const BpfObject&)>;
+  // `attach` puts the programs in place of any earlier ones, and returns the TUN device's index. It is called
+  // in the background, and may throw.
+  using Attach = std::function<unsigned(const BpfObject&)>;
 
   KernelTunnels(const Config& config, Attach attach);
 
@@ -35,6 +36,7 @@ class KernelTunnels {
   Attach attach_;
   std::shared_ptr<Loaded> current_;
   std::atomic<bool> must_attach_ = false;
+  std::atomic<unsigned> device_ = 0;
   Time load_at_;
   std::string refusal_;
   std::future<std::shared_ptr<Loaded>> work_;

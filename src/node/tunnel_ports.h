@@ -1,4 +1,4 @@
-// The source ports of a forwarder's tunnels. Its sockets keep them from other programs, and try them out.
+// The source ports of a forwarder's tunnels. Its sockets keep them from other programs.
 #pragma once
 
 #include "io/socket_address.h"
@@ -20,14 +20,9 @@ class TunnelPorts {
   }
 
   const std::array<uint16_t, kTunnelPorts>& ports() const { return ports_; }
-  void send_from(uint16_t number, const Endpoint& to, Bytes datagram) const {
-    const SocketAddress address = SocketAddress::of(to);
-    sendto(sockets_[number].get(), datagram.data(), datagram.size(), MSG_DONTWAIT, &address.any,
-           address.size());
-  }
 
  private:
-  static constexpr size_t kQueueBytes = 1 << 17;
+  static constexpr size_t kQueueBytes = 2;  // Nothing is sent or read.
 
   std::array<uint16_t, kTunnelPorts> ports_;
   std::array<Descriptor, kTunnelPorts> sockets_;

@@ -31,32 +31,45 @@ class LentRoutesTest : public testing::Test {
         {{&memory.control, memory.routes},
          memory.hosts,
          &memory.source,
-         [this](uint16_t /*port*/, const Endpoint& /*to*/, Bytes datagram) {
-           tries_.emplace_back(datagram.begin(), datagram.end());
+         [this](const Endpoint& to, const TunnelHeader& header) {
+           header.write(tries_.emplace_back(to, TunnelHeader::kBytes).second.data());
          }});
   }
 
-  // The flow sends every 10 ms, and the network loses what has a `broken` port. Returns the last packet's
-  // port.
-  uint16_t play(Duration span, PortSet broken = 0) {
-    const auto port_of = [](const Owned& datagram) { return TunnelHeader::read(datagram.data()).port; };
-    const auto arrives = [&](const Owned& datagram) { return (broken >> port_of(datagram) & 1) == 0; };
-    Owned sent;
-    for (const Time end = fabric_.now + span; fabric_.now < end; fabric_.run_for(10ms)) {
-      for (const Owned& empty : std::exchange(tries_, {})) {
-        if (arrives(empty)) fabric_.deliver(host_, empty);
+  static uint16_t port_of(const Owned& datagram) { return TunnelHeader::read(datagram.data()).port; }
+  bool arrives(const Owned& datagram) const { return (broken_ >> port_of(datagram) & 1) == 0; }
+
+  void run_for(Duration span) {
+    for (const Time end = fabric_.now + span; fabric_.now < end; fabric_.run_for(5ms)) {
+      for (const auto& [to, empty] : std::exchange(tries_, {})) {
+        if (arrives(empty)) fabric_.deliver(to.port, empty);
       }
-      sent = tunnel(flow_).value();
-      lost_ += arrives(sent) && reaches_server(sent, host_) ? 0 : 1;
     }
-    return port_of(sent);
+  }
+
+  // The flow sends every 10 ms, and the network loses what has a `broken` port. Returns the last packet's
+  // port, or nothing if that was the ingress's.
+  std::optional<uint16_t> play(Duration span, PortSet broken = 0) {
+    broken_ = broken;
+    std::optional<Owned> sent;
+    for (const Time end = fabric_.now + span; fabric_.now < end; run_for(10ms)) {
+      sent = tunnel(flow_);
+      if (!sent) {
+        fabric_.from_player(1, udp_packet(flow_));
+      } else if ((card_drops_ && !memory_->hosts[1].skips_card) || !arrives(*sent) ||
+                 !reaches_server(*sent, host_)) {
+        ++lost_;
+      }
+    }
+    return sent ? std::optional(port_of(*sent)) : std::nullopt;
   }
 
   void open(const Flow& flow) {
     for (int packets = 0; packets < 3; ++packets) {
       fabric_.from_player(1, udp_packet(flow));
-      fabric_.run_for(20ms);
+      run_for(20ms);
     }
+    run_for(kBeat);  // For the first probe.
   }
 
   // The datagram that the kernel would send, if any.
@@ -88,7 +101,9 @@ class LentRoutesTest : public testing::Test {
   WiredFabric fabric_;
   const Flow flow_ = flow_from(4000, Protocol::kUdp);
   uint32_t host_ = 4;
-  std::vector<Owned> tries_;
+  std::vector<std::pair<Endpoint, Owned>> tries_;
+  PortSet broken_ = 0;
+  bool card_drops_ = false;
   int lost_ = 0;
 };
 
@@ -125,7 +140,7 @@ TEST_F(LentRoutesTest, ASilentHostsPacketsAreTheIngresssUntilItIsHeard) {
 TEST_F(LentRoutesTest, UseInTheKernelKeepsARouteAndDisuseEndsIt) {
   for (int turn = 0; turn < 2; ++turn) {
     fabric_.run_for(kLinger - 1s);
-    EXPECT_TRUE(tunnel(flow_));
+    EXPECT_TRUE(reaches_server(tunnel(flow_).value(), host_));
   }
   EXPECT_EQ(fabric_.forwarder(1).status().cached_routes, 1);
   fabric_.run_for(kLinger);
@@ -142,13 +157,14 @@ TEST_F(LentRoutesTest, ARouteThatItsHostDeniesIsTakenBack) {
 
 TEST_F(LentRoutesTest, AFlowKeepsToAPortOfItsOwnWhileItsHostHearsThat) {
   EXPECT_EQ(play(10ms), 0);
-  const uint16_t own = play(3s);
+  const uint16_t own = play(3s).value();
   EXPECT_NE(own, 0);
   for (int turn = 0; turn < 100; ++turn) ASSERT_EQ(play(10ms), own);
   EXPECT_EQ(lost_, 0);
 
-  EXPECT_EQ(play(350ms, 1 << own), 0);
+  EXPECT_NE(play(350ms, 1 << own), own);
   lost_ = 0;
+  EXPECT_EQ(play(200ms, 1 << own), 0);
   EXPECT_EQ(play(5s, 1 << own), 0);
   EXPECT_EQ(play(3s), own);
   EXPECT_EQ(lost_, 0);
@@ -160,12 +176,46 @@ TEST_F(LentRoutesTest, AFirewallThatPassesOnlyTheNodesOwnPortsLosesNothing) {
   EXPECT_EQ(lost_, 0);
 }
 
+TEST_F(LentRoutesTest, TunnelsThatNeverArriveCarryNoPacket) {
+  LentRoutes& lent = *fabric_.forwarder(1).lent_routes();
+  lent.take_back_all();
+  fabric_.to_servers.clear();
+  EXPECT_EQ(play(20s, UINT16_MAX), std::nullopt);
+  EXPECT_EQ(lost_, 0);
+  EXPECT_EQ(fabric_.to_servers.size(), 2000);
+  EXPECT_EQ(lent.unheard_hosts(), std::vector{NodeId{host_}});
+
+  EXPECT_EQ(play(200ms), 0);
+  EXPECT_TRUE(lent.unheard_hosts().empty());
+}
+
+TEST_F(LentRoutesTest, TunnelsThatStopArrivingAreLeftInOneStep) {
+  ASSERT_NE(play(3s).value(), 0);
+  EXPECT_EQ(play(350ms, UINT16_MAX), std::nullopt);
+  EXPECT_EQ(memory_->hosts[1].heard_ports, 0);
+  lost_ = 0;
+  EXPECT_EQ(play(20s, UINT16_MAX), std::nullopt);
+  EXPECT_EQ(lost_, 0);
+}
+
+TEST_F(LentRoutesTest, ACardThatDropsTunnelsIsTriedEverMoreSeldom) {
+  card_drops_ = true;
+  play(12s);
+  lost_ = 0;
+  EXPECT_NE(play(50s), std::nullopt);
+  EXPECT_EQ(lost_, 0);
+
+  card_drops_ = false;
+  play(20s);
+  EXPECT_FALSE(memory_->hosts[1].skips_card);
+}
+
 TEST_F(LentRoutesTest, AMovedFlowsSecondPacketIsTheKernels) {
   const Flow moved = flow_from(4001, Protocol::kUdp);
   for (const uint32_t forwarder : {2, 2, 1}) {
     EXPECT_FALSE(tunnel(moved));
     fabric_.from_player(forwarder, udp_packet(moved));
-    fabric_.run_for(100ms);
+    run_for(100ms);
   }
   EXPECT_TRUE(tunnel(moved));
 }

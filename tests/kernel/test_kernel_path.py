@@ -11,33 +11,16 @@ import time
 from pathlib import Path
 
 import pytest
-from harness import SMALLEST_TOPOLOGY, TUN, Lab, assert_echoes, read_greeting, wait_until
+from harness import TUN, assert_echoes, read_greeting, wait_until
+from one_host import FORWARDER, HOST, one_host_lab
 
 V4, V6, TCP, UDP = socket.AF_INET, socket.AF_INET6, socket.SOCK_STREAM, socket.SOCK_DGRAM
-FORWARDER = "forwarder 0 0"
-HOST = "backend 1 0"  # The only one that takes players. They come in at site 0.
 
 
 @pytest.fixture(scope="module")
 def lab(tmp_path_factory):
-    with Lab(tmp_path_factory.mktemp("path"), "--bgp", topology=SMALLEST_TOPOLOGY) as running:
-        for site in (0, 2):
-            running.do("backend_drain", site=site, backend=0)
-        running.serve_echo([(1, 0)])
-        forwarder = running.info["forwarders"][0]
-        running.run(
-            "router", "ip", "route", "add", running.vips[V4], "via", forwarder["address"], "metric", 1
-        )
-        running.run(
-            "router", "ip", "route", "add", running.vips[V6], "via", link_address(running), "metric", 1
-        )
-        wait_until(lambda: running.status(forwarder)["hosts_accepting"] == 1, "one host takes players")
-        wait_until(lambda: running.status(forwarder)["packet_path"] == "kernel", "the programs are loaded")
+    with one_host_lab(tmp_path_factory.mktemp("path")) as running:
         yield running
-
-
-def link_address(lab):
-    return lab.run(FORWARDER, "ip", "-6", "-brief", "address", "show", "eth0").split()[2].split("/")[0]
 
 
 def kernel_packets(lab):
@@ -130,8 +113,14 @@ def test_a_frozen_agents_kernel_passes_replies_only_until_the_lease_ends(lab):
 
 
 def test_a_frozen_forwarders_kernel_tunnels_only_until_the_lease_ends(lab):
-    with udp_flow(lab) as (server, client), lab.frozen(lab.info["forwarders"][0]):
-        assert_passes_until_the_lease_ends(client, server)
+    with udp_flow(lab) as (server, client):
+        before = kernel_packets(lab)[0]
+        wait_until(
+            lambda: client.send(b"move") and server.recv(100) and kernel_packets(lab)[0] > before,
+            "the host has heard the tunnels",
+        )
+        with lab.frozen(lab.info["forwarders"][0]):
+            assert_passes_until_the_lease_ends(client, server)
 
 
 def test_a_killed_agents_successor_knows_its_busy_connections(lab):
@@ -201,6 +190,27 @@ def test_flows_have_source_ports_of_their_own_and_leave_those_that_fail(lab):
             for player in sockets[:2]:
                 assert_all_go_on_within_a_second([player])
             wait_until(lambda: exchange(sockets[0]) or counted(lab) > 0, "a port was tried")
+
+
+def test_tunnels_that_the_network_drops_are_left_and_then_cost_no_packet(lab):
+    def all_go_by_tunnels(sockets):
+        before = kernel_packets(lab)[0]
+        for player in sockets:
+            exchange(player)
+        return kernel_packets(lab)[0] >= before + len(sockets)
+
+    with players(lab) as old:
+        wait_until(lambda: all_go_by_tunnels(old), "the kernel tunnels")
+        with at_router(lab, "udp checksum 0 counter drop"):
+            assert_all_go_on_within_a_second(old)
+            with players(lab) as new:
+                before, tries = kernel_packets(lab)[0], counted(lab)
+                for player in (old + new) * 25:
+                    exchange(player)
+                    time.sleep(0.01)
+                assert kernel_packets(lab)[0] == before
+                assert counted(lab) > tries
+        wait_until(lambda: all_go_by_tunnels(old), "the kernel tunnels again")
 
 
 def test_with_xdp_open_connections_skip_netfilter_and_outlive_an_upgrade(lab):

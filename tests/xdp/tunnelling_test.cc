@@ -73,6 +73,9 @@ constexpr std::array kRows{
         .change = [](State lent) { lent.host.tag += LentHost::kPlaces; }},
     Row{.name = "a port that the host does not hear",
         .is_tunnelled = true,
+        .change = [](State lent) { lent.host.heard_ports = 1; }},
+    Row{.name = "no port that the host hears",
+        .is_tunnelled = false,
         .change = [](State lent) { lent.host.heard_ports = 0; }},
 };
 
@@ -160,6 +163,10 @@ class TunnellingTest : public testing::TestWithParam<std::tuple<Hook, bool, bool
     checked(sendto(link_.get(), packet.data(), packet.size(), 0, reinterpret_cast<const sockaddr*>(&to),
                    sizeof(to)),
             "cannot send");
+    return receive();
+  }
+
+  Datagram receive() {
     Poller poller;
     poller.watch(agent_->fd(), 0);
     poller.watch(tun_->fd(), 0);
@@ -173,7 +180,7 @@ class TunnellingTest : public testing::TestWithParam<std::tuple<Hook, bool, bool
   }
 
   void expect_wrapping(const Datagram& datagram) {
-    const uint16_t port = hosts_[1].heard_ports != 0 ? 7 : 0;
+    const uint16_t port = hosts_[1].heard_ports != 1 ? 7 : 0;
     EXPECT_EQ(datagram.from, (Endpoint{from_.address, port != 0 ? kOwnPort : from_.port}));
     EXPECT_THAT(TunnelHeader::read(datagram.bytes.data()),
                 testing::FieldsAre(NodeId{5}, HoldId{7}, kToken, 3, port));
@@ -215,6 +222,24 @@ TEST_P(TunnellingTest, EachPacketReachesTheAgentWrappedOrTheForwarderWhole) {
               std::tuple(flow_, sent.flags, bytes.size()));
     EXPECT_TRUE(std::ranges::equal(packet.payload, sent.payload) && checksums_hold(packet));
   }
+}
+
+TEST_P(TunnellingTest, AProbeIsATunnelWithNoPacket) {
+  forwarder_->inside([&] {
+    const TunnelProbe probe{{NodeId{5}, HoldId::kNone, kToken, 3, 7}, to_, tun_->restore()};
+    run_tc_program(programs_->program("probing"), to_.address.is_v4(),
+                   {reinterpret_cast<const uint8_t*>(&probe), sizeof(probe)});
+  });
+  const Datagram came = receive();
+  EXPECT_EQ(came.from, (Endpoint{from_.address, kOwnPort}));
+  ASSERT_EQ(came.bytes.size(), TunnelHeader::kBytes);
+  EXPECT_THAT(TunnelHeader::read(came.bytes.data()),
+              testing::FieldsAre(NodeId{5}, HoldId::kNone, kToken, 3, 7));
+}
+
+TEST_P(TunnellingTest, ACardThatRestsLeavesItsHostToTheTunDevice) {
+  const Owned bytes = lend_and_build({.change = [](State lent) { lent.host.skips_card = true; }});
+  EXPECT_EQ(TunnelHeader::begins(send(bytes).bytes), hook_ == Hook::kTun);
 }
 
 INSTANTIATE_TEST_SUITE_P(HooksAndFamilies, TunnellingTest,

@@ -1,5 +1,5 @@
 // A route as the kernel has it, and what the kernel does with it: it tunnels an ordinary packet to a host
-// that is alive and directly reachable, and leaves any other to the ingress. This file compiles for both.
+// that is alive and hears its tunnels, and leaves any other to the ingress. This file compiles for both.
 #pragma once
 
 #include "fabric/timing.h"
@@ -23,7 +23,8 @@ struct alignas(32) LentHost {
   uint16_t round;
   uint32_t tag;  // Its place and how often that has been given out, or 0 while its packets are the ingress's.
   uint32_t used_ports;  // The kernel's sets, for even and for odd rounds.
-  PortSet heard_ports;  // A flow whose port is not among them takes number 0.
+  PortSet heard_ports;  // A flow whose port is not among them takes number 0, if that is.
+  bool skips_card;      // Its packets are left to the program at the TUN device.
 };
 
 struct LentRoute {
@@ -53,6 +54,13 @@ struct TunnelSource {
   std::array<uint16_t, kTunnelPorts> ports;
 };
 
+// A tunnel with no packet, which tries the way of one port.
+struct TunnelProbe {
+  TunnelHeader header;
+  Endpoint to;
+  uint32_t device;  // It is routed as if it had come by this one.
+};
+
 struct Tunnel {
   Endpoint to;
   TunnelHeader header;
@@ -80,12 +88,12 @@ bool find_tunnel(const SlotsControl& control, SlotAt slot_at, HostAt host_at, co
   if (host == nullptr || load_once(host->tag) != tag) return false;
   order_loads();
   const HoldId hold = load_once(route->hold);
-  const uint16_t port = static_cast<uint32_t>(hold) % kTunnelPorts;
+  const PortSet heard = load_once(host->heard_ports);
+  const uint16_t own = static_cast<uint32_t>(hold) % kTunnelPorts;
+  const uint16_t port = (heard >> own & 1) != 0 ? own : 0;
+  if ((heard >> port & 1) == 0) return false;
   tunnel = {host->endpoint,
-            {.hold = hold,
-             .token = load_once(route->token),
-             .round = load_once(host->round),
-             .port = (load_once(host->heard_ports) >> port & 1) != 0 ? port : uint16_t{0}},
+            {.hold = hold, .token = load_once(route->token), .round = load_once(host->round), .port = port},
             route,
             host};
   return route->head.is_still(version) && load_once(host->tag) == tag;
