@@ -6,9 +6,11 @@
 #define SPEAKS_FOR(e) (ME.life == READY && (ME.epoch == e || BROKEN(MIXED_EPOCHS)))
 #define MAY_GRANT(h) \
   (host[h].life != UNREGISTERED && !(h == 0 && (ME.knows_retired || ME.deposited && !BROKEN(DEPOSITOR_GRANTS))))
-/* With NEW_ISN the rival need not even be dead, since a verdict may come at any time. */
+/* A verdict may come at any time, so to pass a host that is only dead is to pass any. */
+#define MAY_PASS(rival) (NEW_ISN && ((rival) == 0 && ME.knows_retired || BROKEN(PASS_DEAD_HOST)))
 #define NO_RIVAL(h, is_other) \
-  (ME.vote[1 - (h)] == NO_VOTE || NEW_ISN && (is_other || !(ME.seen & BIT(1 - (h)))) || BROKEN(GRANT_DESPITE_CONFLICT))
+  (ME.vote[1 - (h)] == NO_VOTE || MAY_PASS(1 - (h)) && (is_other || !(ME.seen & BIT(1 - (h)))) || \
+   BROKEN(GRANT_DESPITE_CONFLICT))
 /* The witnesses' grants show that no rival has won. Of two rounds that have them, only the later may go on. */
 #define OVERRIDES(r) \
   (OVERRIDE && round[r].grants >= WITNESSES - BROKEN(OVERRIDE_ON_FEW) && \
@@ -38,7 +40,7 @@ inline grant(h, ballot) {
 inline count_grant(r) {
   grant(TARGET(r), round[r].t);
   if
-  :: NEW_ISN && !round[r].other -> ME.seen = ME.seen | BIT(TARGET(r))
+  :: NEW_ISN && !round[r].other -> ME.seen = ME.seen | BIT(TARGET(r)); watched_granted = true
   :: round[r].other && BROKEN(ONE_ISN_A_VOTE) -> ME.seen = ME.seen & ~BIT(TARGET(r))
   :: else
   fi;

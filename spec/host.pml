@@ -21,7 +21,7 @@ inline spread_route() {
   (r < ROUNDS && TARGET(r) == H && WON(r % ROUNDS) && ADMISSIBLE(H, round[r % ROUNDS].t, round[r % ROUNDS].epoch))
 #define ADMIT_OTHER(r) \
   d_step { !CALM && ADMITTED(r) && !IT.others && (!NEW_ISN || round[r % ROUNDS].other) -> \
-           IT.others = 1; spread_route(); settle() }
+           IT.others = 1; IT.earlier = NEW_ISN && !watched_granted; spread_route(); settle() }
 #define ADMIT_WATCHED(r) \
   d_step { ADMITTED(r) && round[r % ROUNDS].watched -> deliver_watched(); IT.watched = 1; spread_route(); settle() }
 
@@ -48,7 +48,7 @@ inline retire() {
   IT.life = RETIRED;
   if
   :: BROKEN(RETIRE_RUNNING_HOST)
-  :: else -> IT.watched = 0; IT.others = 0; IT.route = 0; IT.routed = 0; IT.floor = 0; IT.minimum = 0
+  :: else -> IT.watched = 0; IT.others = 0; IT.earlier = 0; IT.route = 0; IT.routed = 0; IT.floor = 0; IT.minimum = 0
   fi;
   end_dead_rounds()
 }
@@ -64,14 +64,15 @@ end:
   :: ADMIT_OTHER(0) :: ADMIT_OTHER(1) :: ADMIT_OTHER(2)
   :: ADMIT_WATCHED(0) :: ADMIT_WATCHED(1) :: ADMIT_WATCHED(2)
 
-  /* A UDP flow's very first packet may follow a route, and then keeps that hold alive. With NEW_ISN two
-     hosts may hold a TCP tuple, and the gate's sequence windows must tell their connections apart. */
-  :: d_step { IT.routed && RUNS(H) && (NEW_ISN && !BROKEN(GATE_IGNORES_NUMBERS) -> IT.watched : HOLDS(H)) ->
+  /* A UDP flow's very first packet may follow a route, and then keeps that hold alive. A TCP packet fits
+     the hold of any earlier connection. With NEW_ISN, only its numbers keep it out of a later one's. */
+  :: d_step { IT.routed && RUNS(H) &&
+              (NEW_ISN && !BROKEN(GATE_IGNORES_NUMBERS) -> IT.watched || IT.earlier : HOLDS(H)) ->
               deliver_watched(); IT.watched = IT.watched || UDP }
 
   :: d_step { !CALM && RUNS(H) && IT.floor < BALLOTS -> IT.floor++; end_dead_rounds(); release_if_free(); settle() }
   :: d_step { BROKEN(FLOOR_FORGOTTEN) && IT.floor > 0 -> IT.floor = 0 }
-  :: d_step { IT.others -> IT.others = 0; IT.watched = IT.watched && !BROKEN(ONE_RECORD);
+  :: d_step { IT.others -> IT.others = 0; IT.earlier = 0; IT.watched = IT.watched && !BROKEN(ONE_RECORD);
               release_if_free(); settle() }
   :: d_step { IT.watched && (!watched_open && (!offers_last || BROKEN(HOLD_IGNORES_OFFERS)) || BROKEN(LET_GO_EARLY)) ->
               IT.watched = 0; release_if_free(); settle() }

@@ -54,7 +54,7 @@
 #ifndef OVERRIDE   /* Once the witnesses have granted a round, the other homes grant it beside older votes. */
 #define OVERRIDE 0
 #endif
-#ifndef NEW_ISN    /* A vote stands in the way of only those SYNs that it has seen. */
+#ifndef NEW_ISN    /* With RETIRE: a retired host's vote stands in the way of only those SYNs that it has seen. */
 #define NEW_ISN 0
 #endif
 #ifndef DEPOSIT    /* A home may leave its vote for host 0 with host 1, for its successor's rebuild. */
@@ -81,7 +81,7 @@ mtype = {
   WAIT_IGNORES_OFFERS, ANY_FORMER_HOLDER, FORMER_KEEPS_EPOCH, FORMER_NOT_READY, WHOLE_WITHOUT_COPY,
   WHOLE_AFTER_FILLING, MOVED_NO_LAPSE, PRUNE_ON_FEW, OVERRIDE_ON_FEW, OVERRIDE_NEWER_VOTE,
   ONE_ISN_A_VOTE, ISN_FORGOTTEN_EARLY, COPY_OMITS_ISNS, LIST_OMITS_ISNS, GATE_IGNORES_NUMBERS, DEPOSITOR_GRANTS,
-  WITHDRAWN_AFTER_LISTING, ANY_DEPOSITOR, DEPOSITOR_NOT_READY, SURVIVORS_WILL_DO
+  WITHDRAWN_AFTER_LISTING, ANY_DEPOSITOR, DEPOSITOR_NOT_READY, SURVIVORS_WILL_DO, PASS_DEAD_HOST
 };
 #define BROKEN(name) (MUTANT == name)
 
@@ -133,6 +133,7 @@ typedef Host {
   unsigned registered : 2;  /* The newest configuration when it registered. */
   unsigned watched : 1;     /* It has a record of the watched connection. */
   unsigned others : 1;      /* It has records of other connections with the same tuple. */
+  unsigned earlier : 1;     /* With NEW_ISN: they began before the watched connection had a grant. */
   unsigned released : 2;    /* The highest floor in a RELEASE that it has sent. */
   unsigned route : 1;       /* Routes exist whose hold id its gate would accept. */
   unsigned routed : 1       /* A watched packet is on its way to it by such a route. */
@@ -189,6 +190,7 @@ byte newest;               /* The newest configuration in etcd. */
 bool started;
 bool watched_open = true;  /* An ingress may still tunnel packets of the watched connection. */
 bool syn_lives = true;     /* ... and copies of its SYN. Only NEW_ISN lets this end sooner. */
+bool watched_granted;      /* With NEW_ISN: some home has granted a round for its SYN. */
 bool offers_last = COLLECT;  /* The stamp that one of its offers quotes may be under 3 s old. */
 byte owner = NOBODY;       /* The host that its packets have reached. Only the checks read it. */
 byte i, count;             /* Scratch: 0 between steps. */

@@ -51,6 +51,14 @@ bool was_young_at(Time fault, const Story& story) {
   return story.first_sent <= fault && fault < story.established + kYoung && fault <= story.ended;
 }
 
+// A dark host looks like one that is cut off and still has the tuple, until it starts again or has been
+// silent for two minutes.
+bool may_seem_cut_off(const Story& story, const Record& record) {
+  constexpr Duration kRetiredWithin = 125s;
+  const Server& last = record.server(story.previous_server);
+  return story.first_sent - kMostAnswerTime < std::min(last.replaced, last.died + kRetiredWithin);
+}
+
 bool is_calm(const Story& story, const Record& record) {
   constexpr std::array kHarmless{Action::kRouteShift, Action::kMembershipLag, Action::kClockStep};
   return std::ranges::none_of(record.faults(), [&](const Happening& fault) {
@@ -176,13 +184,13 @@ void Judge::judge_setup(const Story& story, const Record& record) {
   if (story.ending == Ending::kRefused) judge_refusal(story, record);
 }
 
-// Only TCP shows that a client on a dead server's tuple is a new one.
+// Only TCP shows that a client on a dead server's tuple is a new one, and only once that server cannot return.
 void Judge::judge_refusal(const Story& story, const Record& record) {
   ++figures_[Count::kRefused];
   if (!is_calm(story, record) || record.has_dead_claim(kFirstGroupPort + story.group, story.ended)) return;
   const bool follows_the_dead = death_of(story.previous_server, record) <= story.ended;
   ++figures_[follows_the_dead ? Count::kRefusedOnDeadTuple : Count::kRefusedCalm];
-  if (story.met_full_table || (follows_the_dead && story.is_udp)) return;
+  if (story.met_full_table || (follows_the_dead && (story.is_udp || may_seem_cut_off(story, record)))) return;
   ++figures_[Count::kRefusedNeedlessly];
   note_wrong(figures_.examples.back(), "refused in a calm", story, record, {Symptom::kRefused});
 }

@@ -126,6 +126,7 @@ void Record::restart(Host& host, Time now) {
   kill(host, now);
   for (ServerId& id : host.servers) {
     Server next = servers_[id];
+    servers_[id].replaced = now;
     ++next.incarnation;
     next.takes_packets_from = next.died + kBoot;
     next.died = kNever;

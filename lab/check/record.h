@@ -19,6 +19,7 @@ struct Server {
   int incarnation = 0;
   Time takes_packets_from{};
   Time died = kNever;
+  Time replaced = kNever;  // When its host started again.
 };
 
 struct Host {

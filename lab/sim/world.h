@@ -4,6 +4,7 @@
 #include "fabric/counters.h"
 #include "lab/sim/check_safety.h"
 #include "lab/sim/etcd.h"
+#include "lab/sim/isns.h"
 
 namespace ff::lab::sim {
 
@@ -22,6 +23,7 @@ struct World {
   Network network{timeline, plan};
   Etcd etcd{timeline, plan, network};
   History history;
+  IsnChooser isns;
   Outages outages{timeline, network};
   Findings findings;
   Safety safety{timeline, plan, history, outages, findings};

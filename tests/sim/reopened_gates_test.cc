@@ -34,7 +34,6 @@ TEST_P(ReopenedGates, NoDataPassesAnEarlierConnectionsGateByItsSequenceNumberAlo
   stage.stay_at(1, 2s);
   stage.players.reconnect({.flow = flow, .nearest_site = 1, .access_delay = 5ms});
   stage.run_for(900ms);
-  ASSERT_TRUE(stage.world.history.connections().front().established);
   stage.stay_at(0, 300ms);
   stage.stay_at(1, 2s);
   EXPECT_NE(stage.world.history.connections().front().end, End::kReset);

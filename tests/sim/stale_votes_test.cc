@@ -95,26 +95,29 @@ TEST(StaleVotes, ADeadHostsDoNotSpreadToHomesThatRefresh) {
   EXPECT_EQ(stage.reuses_turned_away(), 0);
 }
 
-// A UDP tuple has no ISN to show that its flow is a new one.
 TEST(StaleVotes, ADarkSitesDoNotSpreadToNewHomes) {
-  StaleStage stage(6, Protocol::kUdp);
-  stage.end_all_unheard_in({1});
-  stage.serve_only_in(5);
-  stage.darken(0);
-  stage.run_for(2s);
-  for (const SiteId site : {2, 3, 4}) stage.restart(stage.forwarder(site, 0));
-  EXPECT_EQ(stage.homes_with_votes(), 1U);
-  EXPECT_EQ(stage.reuses_turned_away(), 0);
+  for (const Protocol protocol : {Protocol::kTcp, Protocol::kUdp}) {
+    StaleStage stage(6, protocol);
+    stage.end_all_unheard_in({1});
+    stage.serve_only_in(5);
+    stage.darken(0);
+    stage.run_for(2s);
+    for (const SiteId site : {2, 3, 4}) stage.restart(stage.forwarder(site, 0));
+    EXPECT_EQ(stage.homes_with_votes(), 1U);
+    EXPECT_EQ(stage.reuses_turned_away(), 0);
+  }
 }
 
 TEST(StaleVotes, ARoundThatTheWitnessesGrantOverridesADeadHosts) {
-  StaleStage stage(6, Protocol::kUdp);
-  stage.end_all_unheard_in({1, 2});
-  stage.serve_only_in(5);
-  stage.darken(0);
-  stage.run_for(2s);
-  ASSERT_EQ(stage.homes_with_votes(), 2U);
-  EXPECT_EQ(stage.reuses_turned_away(), 0);
+  for (const Protocol protocol : {Protocol::kTcp, Protocol::kUdp}) {
+    StaleStage stage(6, protocol);
+    stage.end_all_unheard_in({1, 2});
+    stage.serve_only_in(5);
+    stage.darken(0);
+    stage.run_for(2s);
+    ASSERT_EQ(stage.homes_with_votes(), 2U);
+    EXPECT_EQ(stage.reuses_turned_away(), 0);
+  }
 }
 
 TEST(StaleVotes, AHomeThatRejoinsAuditsWhatItsSourceLacks) {

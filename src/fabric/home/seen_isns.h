@@ -1,4 +1,4 @@
-// Rule 3. A SYN passes a dead host's vote only if that host cannot have had a copy of it. A vote has room for
+// Rule 3. A SYN passes a retired host's vote only if that host cannot have had a copy of it. A vote has room for
 // its latest ISN; the earlier ones stay here for as long as their SYNs may still arrive.
 #pragma once
 

@@ -337,7 +337,7 @@ std::optional<Counter> Transfers::outcome(ShardId shard, const Transfer& transfe
   return std::nullopt;
 }
 
-// A UDP vote for a dead host may be stale, and nobody can release it. Each new home that kept it would bring
+// A vote for a dead host may be stale, and nobody can release it. Each new home that kept it would bring
 // it nearer to blocking its tuple, so the other homes are heard as well if they could prove it stale.
 bool Transfers::awaits_more_copies(ShardId shard, Transfer& transfer, size_t copied) {
   const size_t more = node_.settings.count_sites([&](SiteId site) {
@@ -352,9 +352,7 @@ bool Transfers::awaits_more_copies(ShardId shard, Transfer& transfer, size_t cop
       [&](const Vote& vote) {
         return vote.copies > 0 && vote.copies < copied && vote.copies + witnesses <= copied + more;
       },
-      [&](const auto& flow, const Vote& vote) {
-        transfer.asks_all |= flow.protocol != Protocol::kTcp && may_be_dead(vote.host);
-      });
+      [&](const auto&, const Vote& vote) { transfer.asks_all |= may_be_dead(vote.host); });
   if (transfer.asks_all) transfer.due = {};
   return transfer.asks_all;
 }
