@@ -5,18 +5,13 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "lab/sim/history.h"
+#include "lab/sim/plan.h"
 
 namespace ff::lab::sim {
 
 class IsnChooser {
  public:
-  // From a tuple's last ISN to its next.
-  struct Steps {
-    int32_t client;
-    int32_t server;
-  };
-
-  void take_steps(Steps steps) { steps_ = steps; }
+  explicit IsnChooser(const Plan& plan) : steps_(plan.isn_steps) {}
 
   // A server's second socket for one connection keeps the number that was drawn for it.
   uint32_t choose(const Connection& connection, Direction direction, uint32_t drawn) {
@@ -34,7 +29,7 @@ class IsnChooser {
   }
 
  private:
-  std::optional<Steps> steps_;
+  std::optional<IsnSteps> steps_;
   absl::flat_hash_map<std::pair<const Connection*, Direction>, uint32_t> chosen_;
 };
 

@@ -23,7 +23,7 @@ struct World {
   Network network{timeline, plan};
   Etcd etcd{timeline, plan, network};
   History history;
-  IsnChooser isns;
+  IsnChooser isns{plan};
   Outages outages{timeline, network};
   Findings findings;
   Safety safety{timeline, plan, history, outages, findings};

@@ -27,6 +27,8 @@ TEST(Burst, ThatFillsTheRouteCacheAsItGoesReachesTheRightServersInOrder) {
     fabric.from_player(1, tcp_packet(flow_from(port, Protocol::kTcp), {.flags = tcp::kSyn}));
   }
   fabric.run_for(300ms);
+  for (const WiredFabric::Sent& syn : fabric.to_servers)
+    fabric.answer_as_server(parse_packet(syn.bytes, Direction::kToServer), UINT32_MAX);
   const Arrivals opened = take_arrivals(fabric);
   ASSERT_EQ(opened.size(), kFlows);
 

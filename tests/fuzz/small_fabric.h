@@ -77,6 +77,7 @@ class SmallFabric final : Unplugged {
   // On every host, backends 0 and 1 serve "game" and backend 2 serves "chat".
   void set_accepting(SiteId site, bool accepting);
 
+  Bytes table(SiteId site) const { return tables_[site].bytes; }
   const Agent& agent(SiteId site) const { return *agents_[site]; }
   const Forwarder& forwarder(SiteId site) const { return *forwarders_[site]; }
 

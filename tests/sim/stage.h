@@ -19,6 +19,7 @@ inline Plan plan_with(const std::vector<size_t>& forwarders, Duration one_way = 
   plan.settings.shards = 8;
   Service& service = plan.settings.services.front();
   service = {service.name, service.addresses, service.protocols, service.ports};
+  plan.isn_steps.reset();
   plan.backends_per_host = 1;
   plan.convergence = 100ms;
   plan.traffic.udp = 0.3;

@@ -48,7 +48,7 @@ bool follow_lent_numbers(LentHold& hold, uint32_t version, const Packet& packet)
     const LentHold::Numbers before = hold.read_numbers();
     LentHold::Numbers after = before;
     if constexpr (kDirection == Direction::kToServer) {
-      if (!window::fits_client(before, packet)) return false;
+      if (!window::is_current(before, packet)) return false;
       window::follow_client(after, packet);
     } else {
       if (!window::fits_server(before, packet)) return false;
