@@ -5,6 +5,8 @@ stale vote there, and anybody, once they filled the table. [The acquitter](stale
 
 ## A new ISN is a new connection
 
+Passing a host that is only dead [proved unsafe](data-at-a-second-server.md), and 0.4.0 passes only a retired one.
+
 A home now grants a SYN beside a dead host's vote if that vote has not seen its ISN. Any two quorums meet, so one ISN still wins for one host only. The verdict plays no part in that
 argument; it only keeps a stray SYN from taking a live connection's tuple. The model has it as `NEW_ISN=1`.
 

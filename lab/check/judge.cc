@@ -184,7 +184,8 @@ void Judge::judge_setup(const Story& story, const Record& record) {
   if (story.ending == Ending::kRefused) judge_refusal(story, record);
 }
 
-// Only TCP shows that a client on a dead server's tuple is a new one, and only once that server cannot return.
+// Only TCP shows that a client on a dead server's tuple is a new one, and only once that server cannot
+// return.
 void Judge::judge_refusal(const Story& story, const Record& record) {
   ++figures_[Count::kRefused];
   if (!is_calm(story, record) || record.has_dead_claim(kFirstGroupPort + story.group, story.ended)) return;

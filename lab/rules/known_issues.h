@@ -6,9 +6,6 @@
 
 namespace ff::lab::known_issue {
 
-inline constexpr std::string_view kStrayAtAnEarlierHold =
-    "KnownIssueStrays.NoPacketReachesTheHostOfItsTuplesEarlierConnection";
-
 inline constexpr std::string_view kResetBetweenVisits =
     "KnownIssueResets.AClientThatVisitsACutOffSiteTwiceGoesOn";
 inline constexpr std::string_view kUnheardFlow = "KnownIssueResets.UdpFlowsOfAnIsolatedSiteGoOn";

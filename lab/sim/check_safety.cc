@@ -21,13 +21,6 @@ constexpr Duration kKeepaliveSpan = 180s;
 constexpr Duration kFencingOutage = 30s;
 constexpr Duration kFencingMemory = 600s;
 
-bool had_tuple_before(const Connection& connection, size_t host) {
-  for (const Connection* earlier = connection.previous; earlier != nullptr; earlier = earlier->previous) {
-    if (earlier->server != nullptr && earlier->server->host == host) return true;
-  }
-  return false;
-}
-
 }  // namespace
 
 void Safety::check_packet(const Packet& packet) const {
@@ -112,10 +105,9 @@ void Safety::check_server_reset(const Connection& connection, const Packet& rese
 // it like any forgery, so it is only counted. Where datagrams straggle, one may also outlive its own hold.
 void Safety::check_gate(size_t host, const std::string& name, const std::vector<Buffer>& packets,
                         bool has_counted) {
-  const auto report = [&](const std::string& what, std::string_view known) {
+  const auto report = [&](const std::string& what) {
     findings_.report(Breach::kStray,
-                     fmt::format("at {:.3f} s, {} was sent {}", in_seconds(timeline_.now()), name, what),
-                     known);
+                     fmt::format("at {:.3f} s, {} was sent {}", in_seconds(timeline_.now()), name, what));
   };
   bool found = false;
   for (const Buffer& packet : packets) {
@@ -128,10 +120,9 @@ void Safety::check_gate(size_t host, const std::string& name, const std::vector<
       continue;
     }
     found = true;
-    report(describe(parse_packet(packet, Direction::kToServer), history_),
-           !has_counted && had_tuple_before(*connection, host) ? known_issue::kStrayAtAnEarlierHold : "");
+    report(describe(parse_packet(packet, Direction::kToServer), history_));
   }
-  if (has_counted && !found && !plan_.rough()) report("a packet for which it has no hold", {});
+  if (has_counted && !found && !plan_.rough()) report("a packet for which it has no hold");
 }
 
 void Safety::check_fencing(size_t host, const std::string& name) const {

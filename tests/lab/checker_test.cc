@@ -83,6 +83,24 @@ TEST(Checker, CalmRunHasTheStatedLoadAndNoDelay) {
   EXPECT_EQ(figures.setup.max(), 60ms);
 }
 
+TEST(Checker, ADeadHostsTcpTupleMayBeRefusedOnlyUntilTheHostHasStartedAgain) {
+  for (const std::optional<double> reboots_after : {std::optional<double>(), std::optional(100.0)}) {
+    Scenario scenario = with(
+        small_scenario(),
+        {.action = Action::kBackendCrash, .at_ms = 500, .site = 2, .backend = 0, .for_ms = reboots_after});
+    scenario.traffic[0].port_reuse = 1;
+    scenario.traffic[0].port_reuse_after_ms = Distribution::constant(3500);
+    StandIn fabric(scenario);
+    fabric.spoil = [&](Passage& passage) {
+      if (passage.message.is_opening() && fabric.time() > 4s) reset(fabric, passage);
+    };
+    const Figures figures = fabric.run();
+    ASSERT_GT(figures[Count::kRefusedOnDeadTuple], 0U);
+    EXPECT_EQ(figures[Count::kRefusedNeedlessly] - figures[Count::kRefusedCalm],
+              reboots_after ? figures[Count::kRefusedOnDeadTuple] : 0);
+  }
+}
+
 TEST(Checker, PerfectFabricSurvivesSiteLossWithNoExcuse) {
   for (Scenario scenario : {site_loss(), silent(site_loss()), over_udp(site_loss())}) {
     for (const int ip : {4, 6}) {

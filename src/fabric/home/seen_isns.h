@@ -1,5 +1,5 @@
-// Rule 3. A SYN passes a retired host's vote only if that host cannot have had a copy of it. A vote has room for
-// its latest ISN; the earlier ones stay here for as long as their SYNs may still arrive.
+// Rule 3. A SYN passes a retired host's vote only if that host cannot have had a copy of it. A vote has room
+// for its latest ISN; the earlier ones stay here for as long as their SYNs may still arrive.
 #pragma once
 
 #include "fabric/common/clocks.h"
