@@ -290,6 +290,10 @@ struct Passed {     // A player's packet, from a forwarder that is not registere
   Ballot received;  // On the receiver's clock, or earlier.
   Bytes packet;
 };
+struct Kept {  // Answers a Moved: its host is in trouble, and the local home looks after its client.
+  Flow flow;
+  Ballot received;
+};
 struct Found {  // The route that a hint lacked.
   Flow flow;
   Route route;
@@ -369,6 +373,12 @@ struct Behind {  // The home has the Copy's configuration, and has not caught up
 
 // Liveness. A `sent` time is in microseconds on its sender's own clock, and means nothing to others.
 
+// Whether a node has lately had a datagram: from anybody, or from another site if it beats to one.
+enum class Hearing : uint8_t {
+  kHears,
+  kNothing,
+  kCutOff,  // Nothing, and its own site's monitors have lost the other sites too.
+};
 struct Beat {
   Ballot clock;
   uint64_t sent;
@@ -379,13 +389,36 @@ struct Beat {
   Revision settled;  // The newest seating that a forwarder knows, if all its homes have caught up.
   bool reply;        // It only answers a view, and does not ask the receiver to be a monitor.
   uint16_t hears;    // From a host with no monitor in its site: a bit for each site whose views reach it.
+  Hearing hearing;
+  bool weightless;  // A service is closed only for its weights of 0, and serves the ports that are claimed.
 };
 struct Exception {  // A node that is not simply alive and open.
   NodeId node;
   Contact contact;
   uint64_t closed;
+  bool deaf;  // It speaks, and says that it hears nothing.
+  bool weightless;
 
   bool operator==(const Exception&) const = default;
+};
+// Long lists of exceptions: see fabric/liveness/exception_feed.h.
+enum class ListOf : uint8_t { kReport, kView };
+struct Listing {  // The numbers of a list's changes: after `first`, up to `last`. Zeros for a short list.
+  uint64_t first;
+  uint64_t last;
+
+  bool operator==(const Listing&) const = default;
+};
+struct Changes {  // Those after `after`, up to the listing's last.
+  ListOf of;
+  Listing listing;
+  uint64_t after;
+  std::vector<Exception> exceptions;
+  std::vector<NodeId> cleared;
+};
+struct ChangesRead {
+  ListOf of;
+  uint64_t last;
 };
 struct Report {  // From monitor to monitor.
   Ballot clock;
@@ -396,6 +429,8 @@ struct Report {  // From monitor to monitor.
   uint16_t reaches;  // A bit for each site that hears this one directly.
   absl::InlinedVector<Contact, kMaxSites> sites;
   std::vector<Exception> exceptions;
+  Listing listing;
+  uint16_t misses;  // A bit for each site from which no report comes; for its own, no datagram.
 };
 struct Echo {  // Returns a Report's `sent`, later by the time for which it was kept.
   uint64_t sent;
@@ -408,6 +443,7 @@ struct SiteView {
   Revision covers;
   Revision known;
   Revision settled;
+  bool deaf;  // Its reports come, and say that ours do not.
 
   bool operator==(const SiteView&) const = default;
 };
@@ -419,6 +455,8 @@ struct View {  // From a monitor to the nodes that beat to it.
   std::vector<Exception> exceptions;
   std::vector<NodeInfo> relays;  // The monitors that the sender hears in the sites that bypass a cut link.
   bool large_fabric;             // An agent cannot tell, since its membership has no other host.
+  Listing listing;
+  bool hears_nobody;  // So it would call every node dead.
 };
 
 // Relaying. These travel on the channel of the messages inside.
@@ -449,12 +487,12 @@ using All =
             Chosen, Refused, Propose, Grant, Deny, Routed, Release, Read, Votes, Config, Copy, Page, Behind,
             Stamp, Proposed, Vouch, Found, Ping, Pong, Returned, Closed, Brief, Beat, Report, Echo, View,
             Relay, Owed, SoleCopy, Verified, Passed, Relayed, Finished, Confirmed, Deposit, DepositKept,
-            NoPlace, Admitted, Place, Placed, Resident, Witness, Witnessed, PortsUsed, PortsHeard>;
+            NoPlace, Admitted, Place, Placed, Resident, Witness, Witnessed, PortsUsed, PortsHeard, Changes, ChangesRead, Kept>;
 // The others are flow-table messages.
 using OnTunnel =
     mp_list<Data, Admit, Rejected, Query, Mine, Absent, NotMine, Fragment, Who, Introduce, Offer, Moved, Owed,
             Returned, Verified, Confirmed, NoPlace, Admitted, Passed, PortsUsed, PortsHeard>;
-using OnLiveness = mp_list<Beat, Report, Echo, View>;
+using OnLiveness = mp_list<Beat, Report, Echo, View, Changes, ChangesRead>;
 
 template <typename Message, typename List>
 constexpr bool kIn = boost::mp11::mp_contains<List, Message>::value;

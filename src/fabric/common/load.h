@@ -17,7 +17,7 @@ class Load {
     packets_far_behind_ = waited >= 2 * kPacketsBehind;
     packets_behind_until_ = waited >= kPacketsBehind ? clocks_.awake() + kNoteLasts : Time{};
     packets_late_until_ = waited >= kPacketsLate ? clocks_.awake() + kNoteLasts : Time{};
-    packets_turn_ends_ = std::min(packets_turn_ends_, clocks_.awake() + kPacketsTurn);
+    packets_turn_ends_ = std::min(packets_turn_ends_, clocks_.now() + kPacketsTurn);
     if (waited >= kPacketsBehind) slow_until_ = clocks_.awake() + kSlowFor;
   }
   // None is left. A process that waits for its core finds old packets each time it runs, but is not behind.
@@ -37,7 +37,7 @@ class Load {
   // A packet has milliseconds, and a lookup or a reset has seconds. So while packets queue, timers and the
   // inbox have a turn only now and then.
   bool take_turn_from_packets() {
-    if (clocks_.awake() < std::min(packets_late_until_, packets_turn_ends_)) return false;
+    if (clocks_.awake() < packets_late_until_ && clocks_.now() < packets_turn_ends_) return false;
     packets_late_until_ = {};
     packets_turn_ends_ = Time::max();
     return true;
@@ -72,9 +72,9 @@ class Load {
   bool all_is_queued() const { return inbox_behind_ || clocks_.starved(); }
 
   const Clocks& clocks_;
+  Time packets_turn_ends_ = Time::max();  // In real time, or a starved node would send no heartbeats.
   Time packets_behind_until_{};  // These times are on the awake clock.
   Time packets_late_until_{};
-  Time packets_turn_ends_ = Time::max();
   Time slow_until_{};
   Time answered_at_{};
   Duration answers_late_{};

@@ -23,6 +23,7 @@ class Backends {
         claimed_[{backends[position].service, port}] = static_cast<uint16_t>(position);
     }
     closed_ = 0;
+    takes_claims_ = false;
     for (ServiceId service = 0; service < kMaxServices; ++service) {
       std::vector<Share>& shares = shares_[service];
       shares.clear();
@@ -31,6 +32,7 @@ class Backends {
         const LocalBackend& backend = backends[position];
         if (backend.service != service) continue;
         any = static_cast<uint16_t>(position);
+        takes_claims_ |= backend.accepting && backend.weight == 0;
         if (!backend.accepting || backend.weight == 0) continue;
         shares.push_back({(shares.empty() ? 0 : shares.back().end) + backend.weight, *any});
       }
@@ -55,6 +57,8 @@ class Backends {
   }
   // A bit for each service whose backends here all take no new connections.
   uint64_t closed() const { return closed_; }
+  // A backend is well, and has the weight 0.
+  bool takes_claims() const { return takes_claims_; }
 
  private:
   struct Share {
@@ -66,6 +70,7 @@ class Backends {
   std::vector<Time> closed_at_;  // By backend.
   std::map<ServicePort, uint16_t> claimed_;
   uint64_t closed_ = 0;
+  bool takes_claims_ = false;
 };
 
 }  // namespace ff

@@ -1,10 +1,11 @@
 // Every node's part in liveness: it beats to three monitors in its site, and takes one monitor's view.
-// An agent that no local monitor answers beats to the other sites, so a host outlives its site's forwarders.
+// An agent beats to the other sites too if no local monitor answers, or if those have lost the other sites. So
+// a host outlives its site's forwarders.
 #pragma once
 
 #include <map>
 
-#include "fabric/common/node.h"
+#include "fabric/liveness/exception_feed.h"
 #include "table/pacing.h"
 
 namespace ff {
@@ -13,9 +14,10 @@ constexpr size_t kMonitors = 3;
 
 class Member {
  public:
-  Member(Node& node, bool host) : node_(node), host_(host), local_view_at_(node.clocks.awake()) {}
+  Member(Node& node, bool host) : node_(node), host_(host), local_view_at_(node.now()) {}
 
   void on_view(Peer& from, const msg::View& view);
+  void on_changes(const Peer& from, const msg::Changes& changes) { lists_.on_changes(from, changes); }
 
   // By a node whose membership is `known`. However late the monitors are, a site keeps only the first three
   // that are heard, since each one more is work for all.
@@ -34,7 +36,9 @@ class Member {
  private:
   using Chosen = absl::InlinedVector<NodeId, kMonitors + 1>;
 
-  bool orphaned() const;
+  bool lacks_local_views() const;
+  bool orphaned() const { return host_ && (lacks_local_views() || node_.peers.out_of_touch()); }
+  msg::Hearing hearing_of(const Peer& monitor) const;
   uint16_t sites_heard() const;
   bool answers(NodeId monitor) const;
   void choose_monitors(const std::vector<ForwarderRecord>& forwarders, Chosen& chosen);
@@ -50,7 +54,8 @@ class Member {
   std::map<NodeId, Time> tried_;
   NodeId source_ = NodeId::kNone;
   Time view_at_{};
-  Time local_view_at_;
+  Time local_view_at_;  // In real time: to ask more monitors accuses nobody.
+  ExceptionCopies lists_{node_, msg::ListOf::kView};
 };
 
 }  // namespace ff

@@ -4,7 +4,8 @@
 
 #include <map>
 
-#include "fabric/common/node.h"
+#include "fabric/liveness/exception_feed.h"
+#include "fabric/liveness/two_way.h"
 #include "fabric/liveness/verdicts.h"
 #include "table/pacing.h"
 
@@ -18,13 +19,15 @@ class Monitor {
   void on_beat(Peer& from, const msg::Beat& beat, bool serves);
   void on_report(Peer& from, bool relayed, const msg::Report& report);
   void on_echo(Peer& from, const msg::Echo& echo);
+  void on_changes(const Peer& from, const msg::Changes& changes) { lists_.on_changes(from, changes); }
+  void on_read(const Peer& from, const msg::ChangesRead& read);
   Time tick();
 
   bool active() const { return node_.clocks.awake() - last_beat_at_ < kDeadAfter; }
 
   void carry(Archive& archive) {
     archive(last_beat_at_, started_at_, followed_, watched_, colleagues_, sites_, heard_directly_at_,
-            relayed_, round_trips_us_);
+            relayed_, round_trips_us_, reported_at_, two_way_);
   }
 
  private:
@@ -42,20 +45,39 @@ class Monitor {
     Listened listened;
     SiteId site = 0;
     msg::Beat beat{};
+    Speaker speaker;
   };
   struct Colleague {
     SiteId site = 0;
-    Time heard_at{};
+    Speaker speaker;
     Time arrived{};
-    msg::Report report;
+    bool deaf = false;
+    msg::Report report{};  // With its whole list.
+    uint64_t list_version = 0;
+  };
+  // All that the view's exceptions follow from. In a large fabric they take milliseconds to work out.
+  struct Grounds {
+    std::vector<std::tuple<NodeId, Revision, uint64_t>> lists;
+    uint16_t dead_sites = 0;
+    size_t peers = 0;
+
+    bool operator==(const Grounds&) const = default;
   };
 
   void start();
   Listened hear(const Peer& from, Ballot sent) const;
   bool is_recent(const Peer& from, Ballot sent) const;
-  bool is_fresh(const Colleague& colleague) const {
-    return node_.clocks.awake() - colleague.heard_at < kSuspectAfter;
-  }
+  bool is_fresh(const Colleague& colleague) const { return colleague.speaker.speaks(node_.clocks.awake()); }
+  bool is_heard(const Colleague& colleague) const { return is_fresh(colleague) && !colleague.deaf; }
+  Duration round_trip(SiteId site) const { return Duration{round_trips_us_[site]}; }
+  void note_hearing(Peer& from, bool deaf) const;
+  void keep(Peer& from, Colleague& colleague, const msg::Report& report);
+  bool reads_backlog();
+  bool renew_report(const ReportsBySite& reports);
+  bool renew_view(const ReportsBySite& all, const ReportsBySite& heard);
+  bool renew_exceptions(const ReportsBySite& heard);
+  void list_watched(msg::Report& report) const;
+  bool is_dead_to_siblings() const;
   void follow_membership();
   msg::Report own_report(const ReportsBySite& reports) const;
   bool reaches(const ReportsBySite& reports, SiteId site) const;
@@ -64,7 +86,7 @@ class Monitor {
   void name_relays();
   void send_reports();
   void send_views();
-  void show_bypass_to_orphans();
+  void call_orphans();
   bool warm() const;
 
   Node& node_;
@@ -75,14 +97,22 @@ class Monitor {
   std::optional<Time> reads_until_;  // On the real clock.
   Revision followed_ = Revision::kNone;
   uint32_t rounds_ = 0;
+  size_t calls_ = static_cast<size_t>(node_.self.id) * 1237;  // So that monitors begin at different hosts.
   std::map<NodeId, Watched> watched_;
   std::map<NodeId, Colleague> colleagues_;
   std::array<Listened, kMaxSites> sites_;
   std::array<Time, kMaxSites> heard_directly_at_{};
   SiteSet relayed_;
   std::array<uint32_t, kMaxSites> round_trips_us_{};
+  std::array<Time, kMaxSites> reported_at_{};  // Whether the site hears us or not.
+  TwoWay two_way_{node_.clocks};
   msg::Report report_{};
-  msg::View view_{};
+  msg::View view_{};  // Its lists are in the feeds.
+  Grounds grounds_;
+  ExceptionCopies lists_{node_, msg::ListOf::kReport};
+  ExceptionFeed to_monitors_{node_, msg::ListOf::kReport};
+  ExceptionFeed to_forwarders_{node_, msg::ListOf::kView};
+  ExceptionFeed to_hosts_{node_, msg::ListOf::kView};  // A host knows of no other.
   bool in_touch_ = false;
 };
 

@@ -33,6 +33,7 @@ class Steward {
   bool all_settled() const;
   bool heard_by_quorum() const;
   bool is_gathering(size_t registered);
+  bool has_proved_itself(const Peer& forwarder) const;
   Duration grace_for_the_dead() const;
   std::optional<Reseat> own_reseat();
   std::optional<Reseat> dark_site_to_empty() const;

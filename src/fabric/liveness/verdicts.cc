@@ -1,12 +1,9 @@
 #include "fabric/liveness/verdicts.h"
 
 #include <algorithm>
-#include <map>
 
 namespace ff {
 namespace {
-
-constexpr size_t kMaxExceptions = 8000;  // So that a view fits one datagram.
 
 bool reaches(const ReportsBySite& reports, SiteId from, SiteId to) {
   return std::ranges::any_of(reports[from],
@@ -72,33 +69,51 @@ msg::SiteView judge_heard_site(SiteId site, const ReportsBySite& reports) {
   return view;
 }
 
-struct Tally {
-  Contact contact = Contact::kUnheard;
-  uint64_t closed = 0;
-  absl::InlinedVector<const msg::Report*, 4> listed_by;
-};
-
-std::map<NodeId, Tally> tally_exceptions(const ReportsBySite& reports) {
-  std::map<NodeId, Tally> tallies;
-  for (const auto& site : reports) {
-    for (const msg::Report* report : site) {
-      for (const msg::Exception& exception : report->exceptions) {
-        Tally& tally = tallies[exception.node];
-        tally.contact = std::min(tally.contact, exception.contact);
-        if (exception.contact == Contact::kDirect) tally.closed |= exception.closed;
-        tally.listed_by.push_back(report);
-      }
+// Walks all the reports' lists side by side.
+class Tally {
+ public:
+  explicit Tally(const ReportsBySite& reports) {
+    for (SiteId site = 0; site < kMaxSites; ++site) {
+      for (const msg::Report* report : reports[site]) lists_.push_back({site, report->covers, report->exceptions});
     }
   }
-  return tallies;
-}
 
-// Whether a monitor of the node's own site hears it, and so has left it off its list.
-bool passed_over(NodeId node, const Tally& tally, const ReportsBySite::value_type& own_site) {
-  return std::ranges::any_of(own_site, [&](const msg::Report* report) {
-    return registered_at(node) <= report->covers && std::ranges::count(tally.listed_by, report) == 0;
-  });
-}
+  // The best that is said of the next node that anybody lists.
+  std::optional<msg::Exception> next() {
+    std::optional<NodeId> node;
+    for (const List& list : lists_) {
+      if (!list.rest.empty()) node = std::min(node.value_or(list.rest.front().node), list.rest.front().node);
+    }
+    if (!node) return std::nullopt;
+    msg::Exception best{.node = *node, .contact = Contact::kUnheard};
+    passed_over_by_ = {};
+    for (List& list : lists_) {
+      if (list.rest.empty() || list.rest.front().node != *node) {
+        if (registered_at(*node) <= list.covers) passed_over_by_.add(list.site);
+        continue;
+      }
+      const msg::Exception& said = list.rest.front();
+      list.rest = list.rest.subspan(1);
+      if (said.contact < best.contact) best = said;
+      if (said.contact != best.contact) continue;
+      best.closed |= said.closed;
+      best.deaf |= said.deaf;
+    }
+    return best;
+  }
+  // If that node is of `site`: whether a monitor there hears it, and so has left it off its list.
+  bool passed_over_by(SiteId site) const { return passed_over_by_.has(site); }
+
+ private:
+  struct List {
+    SiteId site;
+    Revision covers;
+    std::span<const msg::Exception> rest;
+  };
+
+  std::vector<List> lists_;
+  SiteSet passed_over_by_;
+};
 
 }  // namespace
 
@@ -108,28 +123,35 @@ Contact contact_between(const ReportsBySite& reports, SiteId listener, SiteId si
   return contact;
 }
 
-msg::View judge(const Settings& settings, SiteId self, const ReportsBySite& reports,
-                absl::FunctionRef<std::optional<SiteId>(NodeId)> site_of, const Links& links) {
+msg::View judge_sites(const Settings& settings, SiteId self, const ReportsBySite& all, const ReportsBySite& heard,
+                      const Links& links) {
   msg::View view{};
   for (SiteId site = 0; site < settings.sites; ++site) {
-    view.sites.push_back(reports[site].empty() ? judge_silent_site(settings, self, site, reports, links)
-                                               : judge_heard_site(site, reports));
-    view.sites.back().next_hop = next_hop(settings, self, site, reports, links.round_trips_us);
-    view.sites.back().hears_us = contact_between(reports, site, self) <= Contact::kRelayed;
+    msg::SiteView& judged = view.sites.emplace_back(
+        heard[site].empty() ? judge_silent_site(settings, self, site, heard, links) : judge_heard_site(site, heard));
+    judged.deaf = heard[site].empty() && !all[site].empty();
+    judged.next_hop = next_hop(settings, self, site, all, links.round_trips_us);
+    judged.hears_us = contact_between(heard, site, self) <= Contact::kRelayed;
     view.round_trips_us.push_back(links.round_trips_us[site]);
   }
-  for (const auto& [node, tally] : tally_exceptions(reports)) {
-    if (view.exceptions.size() == kMaxExceptions) break;
-    const std::optional<SiteId> site = site_of(node);
-    if (site && passed_over(node, tally, reports[*site])) continue;
+  return view;
+}
+
+std::vector<msg::Exception> judge_nodes(const msg::View& view, const ReportsBySite& heard,
+                                        absl::FunctionRef<std::optional<SiteId>(NodeId)> site_of) {
+  std::vector<msg::Exception> exceptions;
+  Tally tally(heard);
+  while (const std::optional<msg::Exception> exception = tally.next()) {
+    const std::optional<SiteId> site = site_of(exception->node);
+    if (site && tally.passed_over_by(*site)) continue;
     // Other sites' monitors can speak for a host, but only its own site's, or a majority, against it.
-    if (site && reports[*site].empty() && tally.contact != Contact::kDirect &&
+    if (site && heard[*site].empty() && exception->contact != Contact::kDirect &&
         view.sites[*site].contact != Contact::kDead) {
       continue;
     }
-    view.exceptions.push_back({node, tally.contact, tally.closed});
+    exceptions.push_back(*exception);
   }
-  return view;
+  return exceptions;
 }
 
 }  // namespace ff

@@ -23,8 +23,13 @@ struct Links {
 // What `listener`'s monitors together say of their contact with `site`.
 Contact contact_between(const ReportsBySite& reports, SiteId listener, SiteId site);
 
-// Fills in the view's sites and exceptions. `site_of` gives nothing for a node that is unknown.
-msg::View judge(const Settings& settings, SiteId self, const ReportsBySite& reports,
-                absl::FunctionRef<std::optional<SiteId>(NodeId)> site_of, const Links& links);
+// Fills in the view's sites. `heard` lacks the reports of monitors that do not hear us, which count only in
+// finding a way to them.
+msg::View judge_sites(const Settings& settings, SiteId self, const ReportsBySite& all, const ReportsBySite& heard,
+                      const Links& links);
+// The exceptions that go with that view, in the order of their nodes. `site_of` gives nothing for a node that
+// is unknown.
+std::vector<msg::Exception> judge_nodes(const msg::View& view, const ReportsBySite& heard,
+                                        absl::FunctionRef<std::optional<SiteId>(NodeId)> site_of);
 
 }  // namespace ff
