@@ -29,7 +29,9 @@ class VerdictsTest : public testing::Test {
     for (size_t site = 0; site < reports_.size(); ++site) {
       for (const msg::Report& report : reports_[site]) reports[site].push_back(&report);
     }
-    return judge({.sites = 6}, 0, reports, [](NodeId) { return std::optional(kHostSite); }, links_);
+    msg::View judged = judge_sites({.sites = 6}, 0, reports, reports, links_);
+    judged.exceptions = judge_nodes(judged, reports, [](NodeId) { return std::optional(kHostSite); });
+    return judged;
   }
 
   std::array<std::vector<msg::Report>, 6> reports_;

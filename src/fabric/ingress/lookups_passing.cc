@@ -76,28 +76,20 @@ void Lookups::resolve(Case& open_case, Route route) {
   cases_.erase(open_case);
 }
 
-// A packet's own answer counts, and not its tuple's route: a later packet may have been lost all the same.
-void Lookups::forget_passed(const Key& key, Ballot received) {
-  std::erase_if(
-      passed_, [&](const Passed& passed) { return passed.key.hash == key.hash && passed.stamp <= received; });
-}
-
 // The answer would be here by then, so a forwarder on the way may have failed. The client's next try may be
 // too late for the promise.
 Time Lookups::take_back_unanswered() {
   const Duration patience = patience_for(node_.peers.longest_round_trip() + 2 * hint_takes_);
-  for (; !passed_.empty(); passed_.pop_front()) {
-    const Passed& passed = passed_.front();
-    const Duration waited = node_.clocks.awake() - passed.at;
-    if (waited < patience) return node_.now() + patience - waited;
-    if (node_.now() - passed.received >= kDeadline) continue;  // This process has been paused.
+  return passed_.take_overdue(patience, [&](const PassedPackets::Passed& passed) {
+    if (node_.now() - passed.received >= kDeadline) return;  // This process has been paused.
+    // A fabric that is only busy must make few lookups.
+    if (!node_.load.may_resend() && !rescues_.take(node_.now())) return;
     Case* open_case = find_or_open(passed.key);
-    if (open_case == nullptr) continue;
+    if (open_case == nullptr) return;
     take(*open_case, parse_packet(passed.packet, Direction::kToServer), passed.received);
     if (!follow_cached_route(*open_case))
       open_case->is_wide() ? advance(*open_case) : pursue_unvouched(*open_case);
-  }
-  return Time::max();
+  });
 }
 
 }  // namespace ff
