@@ -45,10 +45,10 @@ local MESSAGES = {
   { "Returned", "received:ballot host hint:Votes packet:packet" },
   { "Closed", "flow:flow seq" },
   { "Brief", "flow:flow route:Route ack" },
-  { "Beat", "clock:ballot sent host closed known settled reply hears" },
-  { "Report", "clock:ballot sent covers known settled reaches sites:number* exceptions:Exception*" },
+  { "Beat", "clock:ballot sent host closed known settled reply hears hearing weightless" },
+  { "Report", "clock:ballot sent covers known settled reaches sites:number* exceptions:Exception* listing:Listing misses" },
   { "Echo", "sent" },
-  { "View", "clock:ballot touched sites:SiteView* round_trips_us:number* exceptions:Exception* relays:NodeInfo* large_fabric" },
+  { "View", "clock:ballot touched sites:SiteView* round_trips_us:number* exceptions:Exception* relays:NodeInfo* large_fabric listing:Listing hears_nobody" },
   { "Relay", "to:Address from:Address hops channel urgent messages:messages" },
   { "Owed", "flow:flow isn within_ms settled" },
   { "SoleCopy", "copy:Copy" },
@@ -68,6 +68,9 @@ local MESSAGES = {
   { "Witnessed", "id host voted rival" },
   { "PortsUsed", "round ports" },
   { "PortsHeard", "used heard" },
+  { "Changes", "of listing:Listing after exceptions:Exception* cleared:number*" },
+  { "ChangesRead", "of last" },
+  { "Kept", "flow:flow received:ballot" },
 }
 -- Numbers of these types are written against the last one of the same type.
 local SERIES = { ballot = true, proposal = true, grant = true, vouch = true }
@@ -75,16 +78,17 @@ local STRUCTS = {
   Address = "id site endpoint:endpoint",
   Copy = "id shard epoch first last",
   Cover = "held_at hosts:number*",
-  Exception = "node contact closed",
+  Exception = "node contact closed deaf weightless",
   Isns = "known client server",
   Listed = "flow:flow route:Route ballot:ballot has_isn isn has_server_isn server_isn finished any_isn earlier_isns:number* superseded",
+  Listing = "first last",
   NodeInfo = "id site address:endpoint wan_address:endpoint",
   Numbers = "known seq ack",
   Open = "id flow:flow isn persist",
   Page = "id shard first last entries:Listed* cover:Cover",
   Route = "host hold",
   Seat = "holder since",
-  SiteView = "contact doubted hears_us next_hop covers known settled",
+  SiteView = "contact doubted hears_us next_hop covers known settled deaf",
   Votes = "id sure votes:Route* behind isns:Isns proposed_ms",
 }
 local NAMED_VALUES = { why = REFUSALS, contact = CONTACTS, sites = CONTACTS }

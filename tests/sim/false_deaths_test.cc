@@ -49,6 +49,63 @@ TEST_P(FalseDeaths, ThreeShortFaultsDoNotAddUpToADeath) {
   EXPECT_EQ(stage.reset(), 0);
 }
 
+// To the other sites, the host dies, and then its monitor is down for 900 ms. But it has served in between.
+TEST_P(FalseDeaths, ANewMonitorDoesNotInheritADoubt) {
+  Steered stage(punctual_plan({1, 1, 1}, 0), GetParam());
+  stage.place_in(0);
+  stage.stay_at(0, {});
+  stage.connect();
+  for (Process* host : stage.hosts_of(0)) host->crash();
+  stage.run_for(400ms);
+  stage.set_split(1, true);
+  for (Process* host : stage.hosts_of(0)) host->restart();
+  stage.run_for(850ms);
+  for (Process* host : stage.hosts_of(0)) host->pause();
+  stage.forwarder(0, 0).crash();
+  stage.forwarder(0, 0).restart();
+  stage.set_split(1, false);
+  stage.stay_at(1, 850ms);
+  for (Process* host : stage.hosts_of(0)) host->resume();
+  stage.run_for(2s);
+  EXPECT_EQ(stage.reset(), 0);
+}
+
+// To the three sites that are left, site 0 dies, and then two forwarders crash. But it has only lost its forwarder, and its links to them.
+TEST_P(FalseDeaths, ADoubtDoesNotRipenOnceItsMajorityHasGone) {
+  Steered stage(punctual_plan({1, 1, 1, 1, 1, 1}, 0), GetParam());
+  stage.place_in(0);
+  stage.stay_at(0, {});
+  stage.connect();
+  stage.set_split(1, true);
+  stage.forwarder(0, 0).crash();
+  stage.run_for(400ms);
+  for (const SiteId site : {1, 2}) {
+    stage.forwarder(site, 0).crash();
+    stage.world.network.link(0, site).cuts = stage.world.network.link(site, 0).cuts = 0;
+  }
+  stage.run_for(1s);
+  stage.stay_at(3, 400ms);
+  stage.set_split(1, false);
+  stage.run_for(2s);
+  EXPECT_EQ(stage.reset(), 0);
+}
+
+// The host's beats go to forwarders that are no more, and it cannot learn of the new ones from etcd.
+TEST_P(FalseDeaths, NewForwardersFindAHostThatKnowsNoneOfThem) {
+  Steered stage(punctual_plan({1, 1, 1}, 0), GetParam());
+  stage.place_in(0);
+  stage.stay_at(1, {});
+  stage.connect();
+  for (Process* host : stage.hosts_of(0)) host->stall_watch();
+  stage.forwarder(0, 0).crash();
+  stage.run_for(3s);
+  for (const SiteId site : {1, 2}) stage.forwarder(site, 0).crash();
+  stage.run_for(300ms);
+  for (const SiteId site : {1, 2}) stage.forwarder(site, 0).restart();
+  stage.run_for(4s);
+  EXPECT_EQ(stage.reset(), 0);
+}
+
 // Site 1's reports of site 0's isolation reach site 2 eight seconds late, when it is cut off from both.
 TEST_P(FalseDeaths, AnOldReportCompletesNoMajority) {
   Steered stage(punctual_plan({1, 1, 1, 1}, 0), GetParam());

@@ -94,6 +94,27 @@ TEST_P(ReplacedBesideHost, NoPacketGoesToAForwarderThatIsNotThere) {
 
 INSTANTIATE_TEST_SUITE_P(MovedPackets, ReplacedBesideHost, testing::Values(0, 2));
 
+// Only the ingress's own watch lags, so it sends half of the packets to a home that has been replaced.
+TEST(MovedPackets, NoneIsLostOnAWayThatLosesEverything) {
+  Plan plan = MoveStage::plan();
+  plan.traffic.retransmit = 900ms;
+  MoveStage stage(plan);
+  stage.send_everyone_to(1);
+  const std::vector<Client*> clients = stage.players.connect_newcomers(2000, std::nullopt);
+  stage.run_for(1s);
+  stage.forwarder(0, 1).stall_watch();
+  stage.restart(stage.forwarder(0, 0));
+  stage.send_everyone_to(0);
+  stage.run_for(200ms);
+  for (Client* client : clients) client->begin_exchange();
+  stage.run_for(800ms);
+  const auto is_stalled = [](const Connection& connection) {
+    const Stream& stream = connection.streams[static_cast<size_t>(Direction::kToServer)];
+    return stream.delivered != stream.written.size();
+  };
+  EXPECT_EQ(std::ranges::count_if(stage.world.history.connections(), is_stalled), 0);
+}
+
 TEST(MovedPackets, AFloodSoonSpendsItsCredit) {
   constexpr size_t kFlood = 60'000;
   MoveStage stage;

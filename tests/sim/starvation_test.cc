@@ -1,6 +1,7 @@
 // Nodes that seldom get a core must not take each other's lateness for faults, or make more work of it.
 #include <gtest/gtest.h>
 
+#include "fabric/timing.h"
 #include "tests/sim/stage.h"
 
 namespace ff::lab::sim {
@@ -19,13 +20,13 @@ size_t datagrams_in(Stage& stage, Duration span) {
 }
 
 // Until `end`, the process runs for a moment after each wait.
-void starve(Stage& stage, Process& process, Duration wait, Time end) {
+void starve(Stage& stage, Process& process, Duration wait, Time end, Duration runs = 1ms) {
   Timeline& timeline = stage.world.timeline;
   if (timeline.now() + wait > end) return;
   process.pause();
-  timeline.after(wait, [&, wait, end] {
+  timeline.after(wait, [&, wait, end, runs] {
     process.resume();
-    timeline.after(1ms, [&, wait, end] { starve(stage, process, wait, end); });
+    timeline.after(runs, [&, wait, end, runs] { starve(stage, process, wait, end, runs); });
   });
 }
 
@@ -38,6 +39,19 @@ TEST(Starvation, ResetsNobodyThoughSomeNodesWaitMuchLongerThanOthers) {
   stage.run_for(10s);
   EXPECT_EQ(stage.reset(), 0);
   EXPECT_EQ(stage.newcomers_turned_away(), 0);
+}
+
+TEST(Starvation, StutteringMonitorsFenceNoHost) {
+  Plan plan = plan_with({1, 1, 1});
+  plan.traffic.longest_life = 1h;
+  Stage stage(plan);
+  stage.players.connect_newcomers(12, 5s);
+  stage.run_for(1s);
+  const Time end = stage.world.now() + kFenceAfter + 5s;
+  for (const SiteId site : {0, 1}) starve(stage, stage.forwarder(site, 0), 250ms, end, 50ms);
+  stage.run_for(kFenceAfter + 6s);
+  EXPECT_EQ(stage.reset(), 0);
+  EXPECT_TRUE(stage.world.etcd.latest().retired.empty());
 }
 
 TEST(Starvation, ANodeThatHearsNoMonitorRecruitsNoMore) {
@@ -60,6 +74,15 @@ TEST(Starvation, OnlyADelayOfTheFlowTableChannelAloneLowersARoute) {
     const auto lowered = [&] { return stage.fleet.forwarders[0].announcement() != Announcement::kPreferred; };
     EXPECT_EQ(stage.world.timeline.run_until(lowered, 2s), alone);
   }
+}
+
+TEST(Starvation, ASiteThatLosesARackOfMonitorsIsNotTakenForDead) {
+  Stage stage(plan_with_a_large_site());
+  for (size_t number = 0; number < 8; ++number) stage.forwarder(0, number).crash();
+  const auto is_dead = [&] {
+    return stage.fleet.forwarders.back().forwarder()->status().sites[0].health == Health::kDead;
+  };
+  EXPECT_FALSE(stage.world.timeline.run_until(is_dead, 3s));
 }
 
 TEST(Starvation, ForwardersStillStepInForMonitorsThatAreGone) {

@@ -1,6 +1,7 @@
 // A second fault that strikes while the fabric is still dealing with the first.
 #include <gtest/gtest.h>
 
+#include "tests/known_issue.h"
 #include "tests/sim/stage.h"
 
 namespace ff::lab::sim {
@@ -30,9 +31,17 @@ void expect_resets_in_time(Stage& stage, Time not_before = {}) {
     ++orphans;
     ASSERT_TRUE(connection.ended) << connection.name();
     ASSERT_LE((*connection.ended - std::max(*connection.server->died, not_before)) / 1ms, 2000)
-        << connection.name();
+        << connection.name() << " was reset late";
   }
   EXPECT_GT(orphans, 0U);
+}
+
+// A second fault may hide whether the host has been silent throughout. Each script that takes this has a twin in
+// false_deaths_test.cc, which looks the same to the other sites, and in which a reset would be wrong.
+enum class CountFrom : uint8_t { kDeath, kSecondFault };
+
+void expect_resets_in_time(Stage& stage, CountFrom from, Duration router = {}) {
+  expect_resets_in_time(stage, from == CountFrom::kDeath ? Time{} : stage.world.now() + router);
 }
 
 void expect_no_byte_overdue(Stage& stage) {
@@ -47,22 +56,23 @@ void expect_no_byte_overdue(Stage& stage) {
   EXPECT_GT(survivors, 0U);
 }
 
-// The second site to die is the host's own, or one whose ingresses await the verdict on it.
-class SiteLossAfterHostLoss : public testing::TestWithParam<SiteId> {};
-
-TEST_P(SiteLossAfterHostLoss, DelaysNoReset) {
+void lose_a_host_and_then(SiteId site, CountFrom from) {
   for (Duration apart = 100ms; apart <= 1500ms; apart += 100ms) {
     SCOPED_TRACE(apart / 1ms);
     Stage stage(tcp_plan({2, 2, 2, 2, 2}, 60ms));
     connect_silent_clients(stage);
     stage.fleet.hosts.front().power_off();
     stage.run_for(apart);
-    darken(stage, GetParam());
-    expect_resets_in_time(stage);
+    darken(stage, site);
+    expect_resets_in_time(stage, from);
   }
 }
 
-INSTANTIATE_TEST_SUITE_P(TwoFaults, SiteLossAfterHostLoss, testing::Values(0, 1));
+TEST(TwoFaults, TheLossOfASiteThatAwaitsAVerdictDelaysNoReset) { lose_a_host_and_then(1, CountFrom::kDeath); }
+
+TEST(TwoFaults, AHostThatDiesJustBeforeItsSiteIsResetWithTheSite) {
+  lose_a_host_and_then(0, CountFrom::kSecondFault);
+}
 
 // The new monitors, or the woken ones, have not watched the host fall silent.
 // The site's new monitors speak before its old hosts are known to be retired, so a home may take those for
@@ -84,7 +94,7 @@ TEST(TwoFaults, ASiteThatRebootsBeforeItsVerdictLeavesNoClientHanging) {
   }
 }
 
-TEST(TwoFaults, AHostThatDiesAsItsMonitorsRestartIsResetInTime) {
+void lose_a_host_as_its_monitors_restart(CountFrom from) {
   for (Duration apart = 0ms; apart <= 1000ms; apart += 200ms) {
     for (const Duration down : {400ms, 900ms}) {
       SCOPED_TRACE(fmt::format("{} ms apart, {} ms down", apart / 1ms, down / 1ms));
@@ -95,9 +105,13 @@ TEST(TwoFaults, AHostThatDiesAsItsMonitorsRestartIsResetInTime) {
       stage.forwarder(0, 0).crash();
       stage.run_for(down);
       stage.forwarder(0, 0).restart();
-      expect_resets_in_time(stage);
+      expect_resets_in_time(stage, from);
     }
   }
+}
+
+TEST(TwoFaults, AHostThatDiesAsItsMonitorsRestartIsResetByTheNewOnes) {
+  lose_a_host_as_its_monitors_restart(CountFrom::kSecondFault);
 }
 
 TEST(TwoFaults, AHostThatDiesAsItsSiteStallsIsResetInTime) {
@@ -213,14 +227,19 @@ TEST(TwoFaults, ASplitInTwoStepsSparesClientsThatPassBy) {
 
 INSTANTIATE_TEST_SUITE_P(TwoFaults, SiteLossWithNoMajorityLeft, testing::Values(3, 4, 6));
 
-TEST(TwoFaults, ASiteThatDiesWithAnothersForwardersIsNotTakenForASplit) {
+void lose_a_site_and_anothers_forwarders(CountFrom from) {
   for (const size_t sites : {3, 4}) {
     Stage stage(tcp_plan(std::vector<size_t>(sites, 1)));
     connect_silent_clients(stage);
     darken(stage, 0);
     stage.forwarder(1, 0).crash();
-    expect_resets_in_time(stage);
+    expect_resets_in_time(stage, from, stage.world.plan.convergence + 100ms);
   }
+}
+
+// With no majority, only their stay at a running forwarder can end them, and it begins when a probe finds them there.
+TEST(TwoFaults, ASiteThatDiesWithAnothersForwardersIsResetByItsClientsStay) {
+  lose_a_site_and_anothers_forwarders(CountFrom::kSecondFault);
 }
 
 void send_everybody_to(Stage& stage, SiteId site) {
@@ -298,7 +317,7 @@ TEST(TwoFaults, AnIngressThatHasLoweredItsRouteForLagResetsAtTheVerdict) {
 }
 
 // Any two of them may be an ingress and its backstop, and also a shard's first two probers.
-TEST(TwoFaults, TheNextHomeProbesInPlaceOfTwoThatFail) {
+void lose_a_site_and_two_of_its_probers(CountFrom from) {
   for (SiteId first = 1; first < 6; ++first) {
     for (SiteId second = first + 1; second < 6; ++second) {
       SCOPED_TRACE(fmt::format("sites {} and {}", first, second));
@@ -308,9 +327,20 @@ TEST(TwoFaults, TheNextHomeProbesInPlaceOfTwoThatFail) {
       stage.run_for(400ms);
       stage.forwarder(first, 0).crash();
       stage.forwarder(second, 0).crash();
-      expect_resets_in_time(stage);
+      expect_resets_in_time(stage, from);
     }
   }
+}
+
+TEST(TwoFaults, TheNextHomeProbesInPlaceOfTwoThatFail) {
+  lose_a_site_and_two_of_its_probers(CountFrom::kSecondFault);
+}
+
+TEST(KnownIssueDeadlines, ADeathThatASecondFaultHidesIsResetInTime) {
+  expect_known_issue("was reset late", [] { lose_a_host_and_then(0, CountFrom::kDeath); });
+  for (const auto play : {lose_a_host_as_its_monitors_restart, lose_a_site_and_anothers_forwarders,
+                          lose_a_site_and_two_of_its_probers})
+    expect_known_issue("was reset late", [&] { play(CountFrom::kDeath); });
 }
 
 // Resets across a cut of over a second are then allowed.

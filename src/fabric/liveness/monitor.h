@@ -27,7 +27,7 @@ class Monitor {
 
   void carry(Archive& archive) {
     archive(last_beat_at_, started_at_, followed_, watched_, colleagues_, sites_, heard_directly_at_,
-            relayed_, round_trips_us_, reported_at_, two_way_);
+            relayed_, round_trips_us_, reported_at_, two_way_, has_been_heard_);
   }
 
  private:
@@ -77,7 +77,7 @@ class Monitor {
   bool renew_view(const ReportsBySite& all, const ReportsBySite& heard);
   bool renew_exceptions(const ReportsBySite& heard);
   void list_watched(msg::Report& report) const;
-  bool is_dead_to_siblings() const;
+  void judge_self();
   void follow_membership();
   msg::Report own_report(const ReportsBySite& reports) const;
   bool reaches(const ReportsBySite& reports, SiteId site) const;
@@ -114,6 +114,8 @@ class Monitor {
   ExceptionFeed to_forwarders_{node_, msg::ListOf::kView};
   ExceptionFeed to_hosts_{node_, msg::ListOf::kView};  // A host knows of no other.
   bool in_touch_ = false;
+  bool has_been_heard_ = false;
+  Contact own_contact_ = Contact::kDirect;
 };
 
 }  // namespace ff

@@ -1,0 +1,192 @@
+// Nodes and sites that speak but cannot hear, or hear but are not heard.
+#include <gtest/gtest.h>
+
+#include "fabric/timing.h"
+#include "tests/sim/steered.h"
+
+namespace ff::lab::sim {
+namespace {
+
+struct OneWayStage : Routed {
+  OneWayStage(const std::vector<size_t>& forwarders, uint64_t seed)
+      : Routed(plan(forwarders), seed) {}
+
+  static Plan plan(const std::vector<size_t>& forwarders) {
+    Plan plan = punctual_plan(forwarders, 0.3, 100ms, Kind::kMixed);
+    plan.settings.shards = 16;
+    return plan;
+  }
+  // The checks know nothing of single paths, so they are told that no way leads to this host.
+  void count_as_out(const Process& lost) {
+    std::vector<Outages::HostState> hosts;
+    for (const Host& host : fleet.hosts) hosts.push_back({host.node().site, &host != &lost});
+    world.timeline.every(Outages::kSamplePeriod, [this, hosts] {
+      world.outages.sample(std::vector<bool>(world.plan.sites.size(), true), hosts);
+    });
+  }
+
+  void set_deaf(SiteId site, bool deaf) {
+    for (SiteId other = 0; other < world.plan.sites.size(); ++other)
+      world.network.link(other, site).cuts = deaf && other != site ? 1 : 0;
+  }
+  void set_unheard(SiteId site, bool unheard) {
+    for (SiteId other = 0; other < world.plan.sites.size(); ++other)
+      world.network.link(site, other).cuts = unheard && other != site ? 1 : 0;
+  }
+  std::vector<Process*> everyone() {
+    std::vector<Process*> all;
+    for (SiteId site = 0; site < world.plan.sites.size(); ++site)
+      std::ranges::copy(fleet.processes_of(site), std::back_inserter(all));
+    return all;
+  }
+  void deafen(const Process& process, Duration span) {
+    for (const Process* other : everyone()) world.network.break_path(other->node(), process.node(), span);
+  }
+  void silence(const Process& process, Duration span) {
+    for (const Process* other : everyone()) world.network.break_path(process.node(), other->node(), span);
+  }
+  // Those that are not reset, and whose server has waited for over a second.
+  ptrdiff_t hanging() const {
+    return std::ranges::count_if(world.history.connections(), [&](const Connection& connection) {
+      const Stream& sent = connection.streams[static_cast<size_t>(Direction::kToServer)];
+      return !connection.ended && sent.delivered < sent.written.size() &&
+             world.now() - sent.written[sent.delivered] > 1s;
+    });
+  }
+  bool is_seated(const Process& process) const {
+    return std::ranges::count(world.etcd.latest().sites[process.node().site].seating->forwarders,
+                              process.node().id,
+                              [](const ForwarderRecord& record) { return record.node.id; }) > 0;
+  }
+};
+
+class OneWay : public Seeded {};
+INSTANTIATE_TEST_SUITE_P(Seeds, OneWay, testing::Range<uint64_t>(1, 4));
+
+TEST_P(OneWay, ADeafOrUnheardSitesClientsAreResetInTime) {
+  for (const auto cut : {&OneWayStage::set_deaf, &OneWayStage::set_unheard}) {
+    OneWayStage stage({2, 1, 1, 1}, GetParam());
+    stage.connect();
+    (stage.*cut)(0, true);
+    stage.run_for(2s);
+    for (const Connection& connection : stage.world.history.connections())
+      EXPECT_TRUE(connection.server->site != 0 || connection.ended) << connection.name();
+    EXPECT_EQ(stage.hanging(), 0);
+    EXPECT_EQ(stage.newcomers_turned_away(), 0);
+    (stage.*cut)(0, false);
+    stage.run_for(1s);
+    EXPECT_EQ(stage.fleet.forwarders.front().announcement(), Announcement::kPreferred);
+  }
+}
+
+TEST_P(OneWay, AShortCutResetsNobody) {
+  for (const auto cut : {&OneWayStage::set_deaf, &OneWayStage::set_unheard}) {
+    OneWayStage stage({2, 1, 1, 1}, GetParam());
+    stage.connect();
+    (stage.*cut)(0, true);
+    stage.run_for(900ms);
+    (stage.*cut)(0, false);
+    stage.run_for(3s);
+    EXPECT_EQ(stage.reset(), 0);
+  }
+}
+
+TEST_P(OneWay, NobodyHangsBetweenTheLastTwoSites) {
+  OneWayStage stage({1, 1, 1}, GetParam());
+  stage.connect();
+  stage.darken(2);
+  stage.run_for(3500ms);
+  stage.world.network.link(0, 1).cuts = 1;
+  stage.run_for(3s);
+  EXPECT_EQ(stage.hanging(), 0);
+}
+
+// Every path to and from the site's hosts is whole.
+TEST_P(OneWay, HostsOutliveTheLinksOfTheirSitesForwarders) {
+  for (const auto& [out, in] : {std::pair(true, false), {false, true}, {true, true}}) {
+    OneWayStage stage({2, 1, 1, 1}, GetParam());
+    stage.players.connect_newcomers(96, std::nullopt);
+    stage.run_for(1s);
+    for (const Process* near : stage.fleet.forwarders_of(0)) {
+      for (const Process& far : stage.fleet.forwarders) {
+        if (far.node().site == 0) continue;
+        if (out) stage.world.network.break_path(near->node(), far.node(), 1h);
+        if (in) stage.world.network.break_path(far.node(), near->node(), 1h);
+      }
+    }
+    stage.run_for(4s);
+    EXPECT_EQ(stage.reset(), 0) << out << in;
+    EXPECT_EQ(stage.newcomers_turned_away(), 0) << out << in;
+  }
+}
+
+TEST_P(OneWay, ADeafHostsClientsAreResetInTime) {
+  OneWayStage stage({2, 1, 1}, GetParam());
+  stage.place_in(1);
+  stage.connect();
+  for (Host& host : stage.fleet.hosts) host.set_backend(0, 100, /*draining=*/false);
+  stage.deafen(*stage.hosts_of(1).front(), 1h);
+  stage.count_as_out(*stage.hosts_of(1).front());
+  stage.run_for(2s);
+  for (const Connection& connection : stage.world.history.connections())
+    EXPECT_TRUE(connection.ended) << connection.name();
+  EXPECT_EQ(stage.newcomers_turned_away(), 0);
+}
+
+TEST_P(OneWay, ADeafMonitorLosesItsSeatsAndMisleadsNobody) {
+  OneWayStage stage({4, 1, 1}, GetParam());
+  stage.connect();
+  stage.deafen(stage.forwarder(0, 0), 1h);
+  stage.run_for(5s);
+  EXPECT_FALSE(stage.is_seated(stage.forwarder(0, 0)));
+  EXPECT_EQ(stage.reset(), 0);
+  stage.darken(2);
+  stage.run_for(2s);
+  EXPECT_EQ(stage.newcomers_turned_away(), 0);
+}
+
+TEST_P(OneWay, ANewForwarderBehindAFirewallGetsNoSeatsAndNoPlayers) {
+  for (const auto firewall : {&OneWayStage::deafen, &OneWayStage::silence}) {
+    OneWayStage stage({1, 1, 1}, GetParam());
+    stage.fleet.add_forwarder(0);
+    const ForwarderProcess& newcomer = stage.fleet.forwarders.back();
+    (stage.*firewall)(newcomer, 1h);
+    const auto takes_part = [&] {
+      return stage.is_seated(newcomer) || newcomer.announcement() == Announcement::kPreferred;
+    };
+    EXPECT_FALSE(stage.world.timeline.run_until(takes_part, 5s));
+  }
+}
+
+// They hear each other, and have a majority of the sites.
+TEST_P(OneWay, NewNodesThatTheOldOnesShutOutRetireNobody) {
+  OneWayStage stage({1, 1, 1}, GetParam());
+  const std::vector<Process*> old = stage.everyone();
+  for (SiteId site = 0; site < 3; ++site) stage.fleet.add_forwarder(site);
+  stage.fleet.add_host(1);
+  stage.count_as_out(stage.fleet.hosts.back());
+  for (const Process* fresh : stage.everyone()) {
+    if (std::ranges::count(old, fresh) > 0) continue;
+    for (const Process* other : old) {
+      stage.world.network.break_path(fresh->node(), other->node(), 1h);
+      stage.world.network.break_path(other->node(), fresh->node(), 1h);
+    }
+  }
+  stage.run_for(kRetireAfter + 20s);
+  for (SiteId site = 0; site < 3; ++site) EXPECT_TRUE(stage.is_seated(stage.forwarder(site, 0)));
+  EXPECT_EQ(stage.world.etcd.latest().sites[0].hosts->size(), 2U);
+  EXPECT_EQ(stage.fleet.forwarders.back().announcement(), Announcement::kLastResort);
+}
+
+// It is no monitor, so no view tells it.
+TEST_P(OneWay, AForwarderThatHearsNothingSoonLowersItsRoute) {
+  OneWayStage stage({16, 1, 1}, GetParam());
+  const auto& last = dynamic_cast<ForwarderProcess&>(stage.forwarder(0, 15));
+  stage.deafen(last, 1h);
+  stage.silence(last, 1h);
+  stage.run_for(kSuspectAfter + kBeat);
+  EXPECT_EQ(last.announcement(), Announcement::kLastResort);
+}
+
+}  // namespace
+}  // namespace ff::lab::sim
