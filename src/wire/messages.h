@@ -482,12 +482,12 @@ struct Relayed {  // Their last hop.
 
 using boost::mp11::mp_list;
 // A message's place here is its number on the wire, so new ones go at the end.
-using All =
-    mp_list<Data, Admit, Rejected, Query, Mine, Absent, NotMine, Fragment, Who, Introduce, Offer, Moved, Open,
-            Chosen, Refused, Propose, Grant, Deny, Routed, Release, Read, Votes, Config, Copy, Page, Behind,
-            Stamp, Proposed, Vouch, Found, Ping, Pong, Returned, Closed, Brief, Beat, Report, Echo, View,
-            Relay, Owed, SoleCopy, Verified, Passed, Relayed, Finished, Confirmed, Deposit, DepositKept,
-            NoPlace, Admitted, Place, Placed, Resident, Witness, Witnessed, PortsUsed, PortsHeard, Changes, ChangesRead, Kept>;
+using All = mp_list<Data, Admit, Rejected, Query, Mine, Absent, NotMine, Fragment, Who, Introduce, Offer,
+                    Moved, Open, Chosen, Refused, Propose, Grant, Deny, Routed, Release, Read, Votes, Config,
+                    Copy, Page, Behind, Stamp, Proposed, Vouch, Found, Ping, Pong, Returned, Closed, Brief,
+                    Beat, Report, Echo, View, Relay, Owed, SoleCopy, Verified, Passed, Relayed, Finished,
+                    Confirmed, Deposit, DepositKept, NoPlace, Admitted, Place, Placed, Resident, Witness,
+                    Witnessed, PortsUsed, PortsHeard, Changes, ChangesRead, Kept>;
 // The others are flow-table messages.
 using OnTunnel =
     mp_list<Data, Admit, Rejected, Query, Mine, Absent, NotMine, Fragment, Who, Introduce, Offer, Moved, Owed,

@@ -70,7 +70,8 @@ TEST_P(FalseDeaths, ANewMonitorDoesNotInheritADoubt) {
   EXPECT_EQ(stage.reset(), 0);
 }
 
-// To the three sites that are left, site 0 dies, and then two forwarders crash. But it has only lost its forwarder, and its links to them.
+// To the three sites that are left, site 0 dies, and then two forwarders crash. But it has only lost its
+// forwarder, and its links to them.
 TEST_P(FalseDeaths, ADoubtDoesNotRipenOnceItsMajorityHasGone) {
   Steered stage(punctual_plan({1, 1, 1, 1, 1, 1}, 0), GetParam());
   stage.place_in(0);

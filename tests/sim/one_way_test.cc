@@ -8,8 +8,7 @@ namespace ff::lab::sim {
 namespace {
 
 struct OneWayStage : Routed {
-  OneWayStage(const std::vector<size_t>& forwarders, uint64_t seed)
-      : Routed(plan(forwarders), seed) {}
+  OneWayStage(const std::vector<size_t>& forwarders, uint64_t seed) : Routed(plan(forwarders), seed) {}
 
   static Plan plan(const std::vector<size_t>& forwarders) {
     Plan plan = punctual_plan(forwarders, 0.3, 100ms, Kind::kMixed);

@@ -143,7 +143,13 @@ TEST(StaleVotes, OneHomesAuditClearsThemAll) {
   };
   while (tuples_in(2).size() > stage.first_uses / 2) stage.run_for(1s);
   EXPECT_FALSE(tuples_in(2).empty());
-  EXPECT_EQ(tuples_in(2), tuples_in(3));
+  // The audits go on, so a release may be on its way from either to the other.
+  const std::array before{tuples_in(2), tuples_in(3)};
+  stage.run_for(100ms);
+  for (const SiteId site : {2, 3}) {
+    for (const std::string& name : tuples_in(site))
+      EXPECT_EQ(std::ranges::count(before.at(3 - site), name), 1);
+  }
 }
 
 TEST(StaleVotes, ASmallTableIsAuditedWithinThreeMinutes) {

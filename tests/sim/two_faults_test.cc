@@ -36,8 +36,8 @@ void expect_resets_in_time(Stage& stage, Time not_before = {}) {
   EXPECT_GT(orphans, 0U);
 }
 
-// A second fault may hide whether the host has been silent throughout. Each script that takes this has a twin in
-// false_deaths_test.cc, which looks the same to the other sites, and in which a reset would be wrong.
+// A second fault may hide whether the host has been silent throughout. Each script that takes this has a twin
+// in false_deaths_test.cc, which looks the same to the other sites, and in which a reset would be wrong.
 enum class CountFrom : uint8_t { kDeath, kSecondFault };
 
 void expect_resets_in_time(Stage& stage, CountFrom from, Duration router = {}) {
@@ -237,7 +237,8 @@ void lose_a_site_and_anothers_forwarders(CountFrom from) {
   }
 }
 
-// With no majority, only their stay at a running forwarder can end them, and it begins when a probe finds them there.
+// With no majority, only their stay at a running forwarder can end them, and it begins when a probe finds
+// them there.
 TEST(TwoFaults, ASiteThatDiesWithAnothersForwardersIsResetByItsClientsStay) {
   lose_a_site_and_anothers_forwarders(CountFrom::kSecondFault);
 }
@@ -282,11 +283,13 @@ TEST(TwoFaults, AHostThatTheIngressHasNotHeardOfIsNotTakenForDead) {
 }
 
 TEST(TwoFaults, ALaggingIngressGivesUpOnTheHomesPunctually) {
-  Stage stage(tcp_plan(std::vector<size_t>(5, 1), 120ms));
-  connect_silent_clients(stage);
-  stage.lag(1, Channel::kTable, 3s);
-  darken_under_everybody(stage, 900ms);
-  expect_resets_in_time(stage);
+  for (uint64_t seed = 1; seed <= 8; ++seed) {
+    Stage stage(tcp_plan(std::vector<size_t>(5, 1), 120ms), seed);
+    connect_silent_clients(stage);
+    stage.lag(1, Channel::kTable, 3s);
+    darken_under_everybody(stage, 900ms);
+    expect_resets_in_time(stage);
+  }
 }
 
 // The second round then reaches them less than 500 ms after the first.

@@ -73,7 +73,7 @@ class Load {
 
   const Clocks& clocks_;
   Time packets_turn_ends_ = Time::max();  // In real time, or a starved node would send no heartbeats.
-  Time packets_behind_until_{};  // These times are on the awake clock.
+  Time packets_behind_until_{};           // These times are on the awake clock.
   Time packets_late_until_{};
   Time slow_until_{};
   Time answered_at_{};

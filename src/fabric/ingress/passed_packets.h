@@ -24,7 +24,10 @@ class PassedPackets {
 
   void keep(const Key& key, Bytes packet, Time received) {
     if (passed_.size() >= kMost || bytes_ + packet.size() > kMostBytes) return;
-    passed_.push_back({key, node_.clocks.awake(), received, on_fabrics_clock(node_, received),
+    passed_.push_back({key,
+                       node_.clocks.awake(),
+                       received,
+                       on_fabrics_clock(node_, received),
                        {packet.begin(), packet.end()}});
     bytes_ += packet.size();
     ++tuples_[key.hash].packets;

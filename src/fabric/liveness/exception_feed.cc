@@ -116,8 +116,9 @@ const Exceptions* ExceptionCopies::long_list(Peer& from, msg::Listing listing) {
 }
 
 void ExceptionCopies::forget_the_silent() {
-  absl::erase_if(copies_,
-                 [&](const auto& entry) { return node_.clocks.awake() - entry.second.used_at > 2 * kDeadAfter; });
+  absl::erase_if(copies_, [&](const auto& entry) {
+    return node_.clocks.awake() - entry.second.used_at > 2 * kDeadAfter;
+  });
 }
 
 }  // namespace ff

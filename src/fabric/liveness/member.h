@@ -1,6 +1,6 @@
 // Every node's part in liveness: it beats to three monitors in its site, and takes one monitor's view.
-// An agent beats to the other sites too if no local monitor answers, or if those have lost the other sites. So
-// a host outlives its site's forwarders.
+// An agent beats to the other sites too if no local monitor answers, or if those have lost the other sites.
+// So a host outlives its site's forwarders.
 #pragma once
 
 #include <map>

@@ -1,5 +1,5 @@
-// Liveness counts both directions: a peer that speaks but cannot hear serves nobody, and counts as silent. But
-// after a silence of either end, the peer needs a round trip to hear us again, and is believed meanwhile.
+// Liveness counts both directions: a peer that speaks but cannot hear serves nobody, and counts as silent.
+// But after a silence of either end, the peer needs a round trip to hear us again, and is believed meanwhile.
 #pragma once
 
 #include "fabric/common/clocks.h"

@@ -74,7 +74,8 @@ class Tally {
  public:
   explicit Tally(const ReportsBySite& reports) {
     for (SiteId site = 0; site < kMaxSites; ++site) {
-      for (const msg::Report* report : reports[site]) lists_.push_back({site, report->covers, report->exceptions});
+      for (const msg::Report* report : reports[site])
+        lists_.push_back({site, report->covers, report->exceptions});
     }
   }
 
@@ -123,12 +124,13 @@ Contact contact_between(const ReportsBySite& reports, SiteId listener, SiteId si
   return contact;
 }
 
-msg::View judge_sites(const Settings& settings, SiteId self, const ReportsBySite& all, const ReportsBySite& heard,
-                      const Links& links) {
+msg::View judge_sites(const Settings& settings, SiteId self, const ReportsBySite& all,
+                      const ReportsBySite& heard, const Links& links) {
   msg::View view{};
   for (SiteId site = 0; site < settings.sites; ++site) {
-    msg::SiteView& judged = view.sites.emplace_back(
-        heard[site].empty() ? judge_silent_site(settings, self, site, heard, links) : judge_heard_site(site, heard));
+    msg::SiteView& judged =
+        view.sites.emplace_back(heard[site].empty() ? judge_silent_site(settings, self, site, heard, links)
+                                                    : judge_heard_site(site, heard));
     judged.deaf = heard[site].empty() && !all[site].empty();
     judged.next_hop = next_hop(settings, self, site, all, links.round_trips_us);
     judged.hears_us = contact_between(heard, site, self) <= Contact::kRelayed;

@@ -25,8 +25,8 @@ Contact contact_between(const ReportsBySite& reports, SiteId listener, SiteId si
 
 // Fills in the view's sites. `heard` lacks the reports of monitors that do not hear us, which count only in
 // finding a way to them.
-msg::View judge_sites(const Settings& settings, SiteId self, const ReportsBySite& all, const ReportsBySite& heard,
-                      const Links& links);
+msg::View judge_sites(const Settings& settings, SiteId self, const ReportsBySite& all,
+                      const ReportsBySite& heard, const Links& links);
 // The exceptions that go with that view, in the order of their nodes. `site_of` gives nothing for a node that
 // is unknown.
 std::vector<msg::Exception> judge_nodes(const msg::View& view, const ReportsBySite& heard,
