@@ -1,4 +1,4 @@
-// `init`, `certificates`, `config`, `service` and `key`: the commands that work on files.
+// `init`, `certificates`, `config`, `service`, `key` and `etcd`: the commands that work on files.
 #include <absl/strings/str_split.h>
 #include <fmt/format.h>
 
@@ -98,6 +98,26 @@ void add_service(CLI::App& app) {
                        update_services);
 }
 
+void clear_mark(Session& session) {
+  const bool cleared = session.operations.clear_mark();
+  session.report(cleared ? "cleared the mark; restart any node that still says that etcd has lost its history"
+                         : "this etcd has no mark",
+                 {{"cleared", cleared}});
+}
+
+void record_keys(Session& session) {
+  session.operations.record_keys();
+  const KeyNames names = names_of(session.config.settings.keys);
+  session.report(fmt::format("recorded the keys {}", fmt::join(names, " ")), {{"keys", names}});
+}
+
+void add_etcd(CLI::App& app) {
+  CLI::App* group = app.add_subcommand("etcd", "Correct what etcd says of the fabric")->require_subcommand(1);
+  add_operator_command(*group, "unmark", "Clear a false mark that etcd has lost its history", clear_mark);
+  add_operator_command(*group, "record-key", "Make a node's key file the one that every node must have",
+                       record_keys);
+}
+
 void check_files(const std::vector<std::string>& paths) {
   bool valid = true;
   for (const std::string& path : paths) {
@@ -182,6 +202,7 @@ void add_setup_commands(CLI::App& app) {
   add_config(app);
   add_service(app);
   add_key(app);
+  add_etcd(app);
 }
 
 }  // namespace ff::cli

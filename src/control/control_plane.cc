@@ -8,11 +8,15 @@
 #include "control/claim_book.h"
 #include "control/health_check.h"
 #include "control/registry/registry.h"
+#include "fabric/timing.h"
 
 namespace ff {
 namespace {
 
 using nlohmann::json;
+
+// Long enough for the others to have missed a forwarder that they can no longer hear.
+constexpr Duration kKeysProvenAfter = kDeadAfter + 2 * kLongestTrip;
 
 // What the background thread has decided. It is replaced whole.
 struct Local {
@@ -38,8 +42,10 @@ json flow_json(const Agent& agent, const Flow& flow, const Config& config) {
 }  // namespace
 
 struct ControlPlane::Parts {
-  Parts(const Config& config, std::optional<NodeId> kept_id, std::function<void()> on_news)
+  Parts(const Config& config, std::optional<NodeId> kept_id, std::function<void()> on_news,
+        const Past* earlier)
       : kept(kept_id.has_value()),
+        past(earlier != nullptr ? *earlier : no_past),
         wake(std::move(on_news)),
         decided{std::make_shared<Config>(config), std::vector<bool>(config.backends.size())},
         registry(config, kept_id, wake) {
@@ -114,6 +120,7 @@ struct ControlPlane::Parts {
       decided.reload_refusal.clear();
       start_checks(before->backends);
       if (next->backends != before->backends) registry.set_backends(next->backends);
+      registry.set_keys(next->settings.keys);
       if (admin) admin->set_keys(next->settings.keys.cluster);
       spdlog::info("reloaded {}", next->path.string());
     } catch (const InputError& error) {
@@ -138,7 +145,10 @@ struct ControlPlane::Parts {
     lock.unlock();
     Registry::View before = std::exchange(view, registry.view());
     const Keys& keys = applied->config->settings.keys;
-    if (keys.cluster != local->config->settings.keys.cluster) machine.set_cluster_keys(keys.cluster);
+    if (keys.cluster != local->config->settings.keys.cluster) {
+      machine.set_cluster_keys(keys.cluster);
+      keys_proven_at.reset();
+    }
     const bool new_membership = view.membership != before.membership;
     if (new_membership) machine.on_membership(view.membership, now);
     // Freeing an old snapshot is not work for the packet thread.
@@ -153,6 +163,7 @@ struct ControlPlane::Parts {
     admin->answer({.status =
                        [&] {
                          auto status = machine.status();
+                         status.counters.add(past.counters);
                          status.counters.add(Counter::kSocketDropFabric, socket_drops.fabric);
                          status.counters.add(Counter::kSocketDropLink, socket_drops.link);
                          return status;
@@ -163,10 +174,12 @@ struct ControlPlane::Parts {
                                               applied->healthy, claimed(), in_force};
                        },
                    .flow = flow,
-                   .endings = {&machine.resets(), &machine.refusals()}});
+                   .endings = {&machine.resets(), &machine.refusals(), &past.resets, &past.refusals}});
   }
 
   const bool kept;
+  const Past no_past;
+  const Past& past;
   const std::function<void()> wake;
   Background background;
 
@@ -181,6 +194,7 @@ struct ControlPlane::Parts {
   std::shared_ptr<const Local> applied;
   Registry::View view;
   bool started = false;
+  std::optional<Time> keys_proven_at;  // Time::max() once the registry has been told.
   PortsByBackend first_claimed;  // As the file had them, so that no player reaches another backend meanwhile.
   SocketDrops socket_drops;
   Announcement in_force = Announcement::kWithdrawn;
@@ -190,8 +204,15 @@ struct ControlPlane::Parts {
   std::optional<ClaimBook> claims;  // The background thread's.
 };
 
-ControlPlane::ControlPlane(const Config& config, std::optional<NodeId> kept, std::function<void()> wake)
-    : parts_(std::make_unique<Parts>(config, kept, std::move(wake))) {}
+void ControlPlane::Past::add(const Agent& agent) {
+  counters.add(agent.status().counters);
+  for (const Ending& ending : agent.resets().entries()) resets.add(ending);
+  for (const Ending& ending : agent.refusals().entries()) refusals.add(ending);
+}
+
+ControlPlane::ControlPlane(const Config& config, std::optional<NodeId> kept, std::function<void()> wake,
+                           const Past* past)
+    : parts_(std::make_unique<Parts>(config, kept, std::move(wake), past)) {}
 
 ControlPlane::~ControlPlane() = default;
 
@@ -243,6 +264,17 @@ void ControlPlane::update(Agent& agent, Time now) {
 }
 
 void ControlPlane::note(const SocketDrops& drops) { parts_->socket_drops = drops; }
+
+void ControlPlane::note(Announcement announcement, Time now) {
+  std::optional<Time>& due = parts_->keys_proven_at;
+  if (due == Time::max()) return;
+  if (!due || announcement != Announcement::kPreferred) due = now + kKeysProvenAfter;
+  if (now < *due) return;
+  due = Time::max();
+  parts_->registry.confirm_keys(config().settings.keys);
+}
+
+void ControlPlane::note_addressee(NodeId id) { parts_->registry.note_addressee(id); }
 
 const Config& ControlPlane::config() const { return *parts_->applied->config; }
 

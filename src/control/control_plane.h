@@ -20,10 +20,20 @@ class ControlPlane {
     std::shared_ptr<const Membership> membership;
   };
 
+  // What the process did under its earlier ids, which the admin port goes on showing.
+  struct Past {
+    Counters counters;
+    EndingLog resets;
+    EndingLog refusals;
+
+    void add(const Agent& agent);
+  };
+
   // Registers the node, unless `kept` names the owner of an agent's kept table, or a predecessor. `wake` is
   // called from other threads whenever joined() or update() has something new. If the admin port is taken, as
   // it is during a handover, it is tried again until it is free.
-  ControlPlane(const Config& config, std::optional<NodeId> kept, std::function<void()> wake);
+  ControlPlane(const Config& config, std::optional<NodeId> kept, std::function<void()> wake,
+               const Past* past = nullptr);
   ~ControlPlane();
 
   // Nothing until the node has its id. Throws if the fabric refuses the node.
@@ -41,6 +51,10 @@ class ControlPlane {
     uint64_t link = 0;
   };
   void note(const SocketDrops& drops);
+  // At each pass of a forwarder. A route that stays preferred shows that its keys are the fabric's.
+  void note(Announcement announcement, Time now);
+  // Before a forwarder is registered: the id that datagrams name.
+  void note_addressee(NodeId id);
   // The configuration that the last update() applied. A reload changes only keys and backends.
   const Config& config() const;
 

@@ -9,6 +9,7 @@
 #include <deque>
 
 #include "fabric/forwarder.h"
+#include "fabric/startup/assumed_id.h"
 
 namespace ff {
 
@@ -27,6 +28,8 @@ class StartupForwarder {
   Time tick(Time now);
 
   Announcement announcement() const;
+  // None until it has heard of the fabric.
+  NodeId id() const { return id_.get(); }
   // Gives it the routes, datagrams and packets that are here, before any other call to it.
   void hand_over(Forwarder& forwarder, Time now);
 
@@ -37,13 +40,14 @@ class StartupForwarder {
     Time received;
   };
 
-  void speak_as(NodeId id);
+  void follow_id();
   uint64_t unused_sequence() const;
   void release_waiting();
   void expire_waiting();
 
   Duration wall_clock_;
   Time started_at_;
+  AssumedId id_;
   std::unique_ptr<Speaker> speaker_;
   std::shared_ptr<const Membership> membership_;
   std::deque<Waiting> waiting_;

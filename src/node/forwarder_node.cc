@@ -107,6 +107,7 @@ class ForwarderNode final : public PacketLoop::Node, ForwarderPorts {
 
   void announce(Announcement announcement, Time now) {
     announcer_.announce(announcement, now);
+    control_.note(announcement, now);
     if (announcement == logged_ || now < quiet_log_until_) return;
     spdlog::info("the route is {}", announcement_name(announcement));
     logged_ = announcement;
@@ -137,6 +138,7 @@ class StartupNode final : public PacketLoop::Interim, Ports {
 
   void on_datagrams(std::span<const Bytes> datagrams, Time now) override {
     startup_.on_datagrams(datagrams, now);
+    control_.note_addressee(startup_.id());
   }
 
   void on_packets(const Link::Batch& batch, Time now) override {
@@ -189,7 +191,10 @@ void ForwarderWorker::run(Announcer& announcer, std::optional<Predecessor> prede
   spdlog::info("forwarder {} of {} runs as node {}", config_.forwarder_number,
                config_.sites[config_.node.site], static_cast<uint32_t>(joined->self.id));
   ForwarderNode node(*joined, control, loop_, *link_, announcer);
-  if (predecessor) node.take_over(*std::exchange(predecessor, std::nullopt));
+  if (predecessor) {
+    node.take_over(*std::exchange(predecessor, std::nullopt));
+    control.reload();  // The predecessor may have been told to, after this process had read the file.
+  }
   if (startup) std::exchange(startup, nullptr)->hand_over(node.forwarder());
   if (loop_.run(node, control) == PacketLoop::End::kHandedOver) return;
   if (!control.retire(kLastWordPatience)) spdlog::warn("etcd did not hear that this forwarder has stopped");

@@ -170,7 +170,11 @@ bool Succession::serve(const Config& config, Time now) {
   }
   try {
     const std::optional<Parcel> request = caller_ ? caller_->receive() : std::nullopt;
-    return request && answer(*request, now);
+    if (!request) return false;
+    if (config.settings.keys.cluster != welcomed_with_.settings.keys.cluster ||
+        config.backends != welcomed_with_.backends)
+      throw std::runtime_error("this node has reloaded a change that the other process may lack");
+    return answer(*request, now);
   } catch (const std::exception& error) {
     hang_up(error.what());
     return false;
@@ -217,6 +221,7 @@ void Succession::welcome(const Config& config, Stranger stranger, const Parcel& 
   archive(welcome);
   stranger.line.send(archive.saved(), descriptors);
   caller_ = std::move(stranger.line);
+  welcomed_with_ = config;
   give_up_at_ = now + kStartPatience;
 }
 

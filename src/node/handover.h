@@ -79,6 +79,7 @@ class Succession {
   Poller poller_;
   std::optional<Stranger> stranger_;  // It has not signed yet, and makes way for the next.
   std::optional<ParcelLine> caller_;
+  Config welcomed_with_;
   Time give_up_at_;
   Time quiet_log_until_;
 };

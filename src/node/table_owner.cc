@@ -37,9 +37,7 @@ bool is_behind_nat(const TableOwner& owner) { return owner.wan_address.address !
 
 }  // namespace
 
-bool has_stopped_here(const Endpoint& node, const IpAddress& own) {
-  return (node.address == own || is_on_this_machine(node.address)) && !is_in_use(node);
-}
+bool has_stopped_here(const Endpoint& node) { return is_on_this_machine(node.address) && !is_in_use(node); }
 
 TableOwner TableOwner::of(const Config& config, int table) {
   struct stat facts{};
@@ -90,7 +88,7 @@ void TableOwner::check_heir(const TableOwner& next, const fs::path& state_dir) c
   const bool has_another_nat =
       is_behind_nat(*this) && is_behind_nat(next) && wan_address.address != next.wan_address.address;
   const bool has_moved_within_machine =
-      address != next.address && inode == next.inode && has_stopped_here(address, next.address.address);
+      address != next.address && inode == next.inode && has_stopped_here(address);
   if (has_another_nat || (address != next.address && !has_moved_within_machine)) {
     refuse(
         fmt::format("may be a copy of that of the agent at {}: if this is that same host, with a new "

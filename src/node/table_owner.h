@@ -23,7 +23,7 @@ struct TableOwner {
   void check_heir(const TableOwner& next, const std::filesystem::path& state_dir) const;
 };
 
-// Whether the node at that address was on this machine, whose address is `own`, and no longer runs.
-bool has_stopped_here(const Endpoint& node, const IpAddress& own);
+// Whether the node at that address was on this machine, and no longer runs.
+bool has_stopped_here(const Endpoint& node);
 
 }  // namespace ff

@@ -1,7 +1,11 @@
 // Nodes while etcd's members die, freeze, lag, compact and lose their disks.
 #include <fmt/format.h>
 
+#include <csignal>
+
+#include "control/config/key_file.h"
 #include "control/operate/etcd_files.h"
+#include "control/registry/identity_file.h"
 #include "tests/control/registry_fixture.h"
 #include "tests/control/slow_link.h"
 
@@ -117,6 +121,9 @@ TEST_F(OneMemberTest, ANodeTakesNothingFromAnEtcdThatBeganAgain) {
   cluster.crash(0);
   cluster.wipe(0);
   cluster.start(0);
+  // With another key, or the watcher would bar these nodes.
+  write_key_file(folder / "fabric.key", generate_keys());
+  run(etcd::Txn().put("/flowfabric/fabric", encode(fabric_of(agent()))));
   while (registered_at(Node(agent()).id()) <= before->revision) {
   }
   EXPECT_TRUE(
@@ -180,6 +187,112 @@ TEST_F(RestoredTest, ANodeNoticesThoughTheRevisionCaughtUpBeforeItLooked) {
   EXPECT_THROW(follower.run(), HistoryLost);
 }
 
+bool is_marked(const std::string& url) {
+  const etcd::Entry entry =
+      etcd::Client({{url}}, 60s).run(etcd::Txn().read("/flowfabric/fabric")).find("/flowfabric/fabric");
+  return entry.exists() && decode_fabric(entry).history_lost;
+}
+
+TEST_F(RestoredTest, AKeptTableFromThisEtcdShowsIt) {
+  const NodeId id = Node(agent()).id();
+  restore();
+  Node again(agent(), id);
+  EXPECT_TRUE(again.complains("lost its history"));
+  EXPECT_TRUE(eventually([&] { return is_marked(cluster.urls()[0]); }));
+}
+
+// The restored member is a cluster of its own, at an address that nodes have as their second.
+TEST_F(RestoredTest, AWatchThatMovesToItNoticesAndMarksOnlyThatMember) {
+  EtcdCluster restored;
+  restored.crash(0);
+  restored.wipe(0);
+  std::filesystem::rename(folder / "snapshot", restored.disk(0));
+  restored.start(0);
+  const Config config = parse(forwarder_file({cluster.urls()[0], restored.urls()[0]}));
+  run(etcd::Txn().read("ready"));
+  restored.freeze(0);
+  Node watcher(config);
+  ASSERT_TRUE(watcher.reaches(Node(agent()).id()));
+  kill(restored.processes()[0], SIGCONT);
+  cluster.freeze(0);
+  EXPECT_TRUE(eventually([&] { return is_marked(restored.urls()[0]); }));
+  kill(cluster.processes()[0], SIGCONT);
+  EXPECT_TRUE(watcher.complains("lost its history"));
+  EXPECT_FALSE(is_marked(cluster.urls()[0]));
+}
+
+TEST_F(OneMemberTest, ATableFromAnotherEtcdMarksNothing) {
+  constexpr NodeId kForeign{5000};
+  Node watcher(forwarder());
+  watcher.join();
+  for (const bool names_its_etcd : {false, true}) {
+    if (names_its_etcd) store_identity(agent().agent, kForeign, 1);
+    Node stranger(agent(), kForeign);
+    EXPECT_TRUE(stranger.complains("lost its history"));
+    EXPECT_FALSE(stranger->retire(1s));
+    EXPECT_FALSE(is_marked(cluster.urls()[0]));
+  }
+  EXPECT_TRUE(watcher.reaches(Node(agent()).id()));
+}
+
+TEST_F(OneMemberTest, NodesComeBackOnceAFalseMarkIsCleared) {
+  Node watcher(forwarder());
+  Node host(agent());
+  ASSERT_TRUE(watcher.reaches(host.id()));
+  Store store(forwarder(), 60s);
+  store.record_lost_history(store.enter_fabric("unused").fabric.identity);
+  EXPECT_TRUE(watcher.complains("etcd unmark"));
+  EXPECT_TRUE(host.complains("etcd unmark"));
+  EXPECT_FALSE(watcher->retire(100ms));
+  EXPECT_TRUE(Operator(forwarder()).clear_mark());
+  EXPECT_FALSE(Operator(forwarder()).clear_mark());
+  const NodeId later = Node(forwarder(1)).id();
+  EXPECT_TRUE(watcher.reaches(later));
+  EXPECT_TRUE(host.reaches(later));
+}
+
+TEST_F(OneMemberTest, AMarkedEtcdConfirmsNoClaimOrRelease) {
+  Store store(agent(), 60s);
+  const ClaimRecord host{Node(agent()).id(), store.keys().host(0, "h0")};
+  const std::array<ServicePort, 1> ports{{{0, 7000}}};
+  store.claim_ports(host, ports);
+  store.record_lost_history(store.enter_fabric("unused").fabric.identity);
+  EXPECT_THROW(store.claim_ports(host, ports), etcd::Unavailable);
+  EXPECT_THROW(store.release_ports(host, ports), etcd::Unavailable);
+}
+
+class EmptiedTest : public WithEtcd {
+ protected:
+  void empty() {
+    cluster.crash(0);
+    cluster.wipe(0);
+    cluster.start(0);
+  }
+};
+
+TEST_F(EmptiedTest, ARunningNodeBarsASecondFabricWithItsKey) {
+  Node watcher(forwarder());
+  watcher.join();
+  for (const bool has_begun_again : {false, true}) {
+    empty();
+    if (has_begun_again) run(etcd::Txn().put("/flowfabric/fabric", encode(fabric_of(forwarder()))));
+    EXPECT_TRUE(eventually([&] { return is_marked(cluster.urls()[0]); }));
+    EXPECT_THAT(Node(forwarder(1)).refusal(), HasSubstr("emptied"));
+  }
+}
+
+TEST_F(EmptiedTest, NoNodeThatKnowsOfTheFabricFoundsAnother) {
+  const NodeId id = Node(agent()).id();
+  cluster.crash(0);
+  Node kept(agent(), id);
+  Node starting(forwarder());
+  starting->note_addressee(id);
+  empty();
+  EXPECT_TRUE(kept.complains("no longer in it"));
+  EXPECT_TRUE(starting.complains("no longer in it"));
+  EXPECT_TRUE(run(etcd::Txn().read_under("/flowfabric/")).entries.empty());
+}
+
 // The reasons come long before the 16 s after which a first try is given up.
 TEST(EtcdTroubleTest, ANodeSaysAtOnceWhyItCannotUseEtcd) {
   const Scratch folder;
@@ -224,14 +337,18 @@ TEST_F(OneMemberTest, AReseatThatWaitedOutAnOutageIsDropped) {
   }));
 }
 
-TEST(EtcdTlsTest, OnlyANodeWithACertificateGetsIn) {
-  const Scratch folder;
+EtcdCluster secure_cluster(const Scratch& folder) {
   write_files(etcd_files(folder / "", {"https://" + free_endpoint().to_string()}));
   const auto flag = [&](const char* name, const char* file) {
     return fmt::format("--{}={}", name, (folder / "etcd0" / file).string());
   };
-  const EtcdCluster cluster(1, {flag("cert-file", "etcd.pem"), flag("key-file", "etcd-key.pem"),
-                                flag("trusted-ca-file", "etcd-ca.pem"), "--client-cert-auth"});
+  return EtcdCluster(1, {flag("cert-file", "etcd.pem"), flag("key-file", "etcd-key.pem"),
+                         flag("trusted-ca-file", "etcd-ca.pem"), "--client-cert-auth"});
+}
+
+TEST(EtcdTlsTest, OnlyANodeWithACertificateGetsIn) {
+  const Scratch folder;
+  const EtcdCluster cluster = secure_cluster(folder);
   // The node's certificate is then a renewed one, of the same authority.
   write_files(etcd_files(folder / "", {}));
   const auto with = [&](const std::string& lines) {
@@ -246,6 +363,44 @@ TEST(EtcdTlsTest, OnlyANodeWithACertificateGetsIn) {
   EXPECT_THROW(Operator(with(authority), 1s).read_fabric(), etcd::Unavailable);
   EXPECT_THAT([&] { Operator(with(own), 3s).read_fabric(); },
               testing::ThrowsMessage<etcd::Unavailable>(HasSubstr("certificate")));
+}
+
+// etcd sends each change in a TLS record of its own, and the follower rests after each snapshot.
+TEST(EtcdTlsTest, ChangesThatHavePiledUpMakeFewSnapshots) {
+  constexpr size_t kChanges = 1000;
+  const Scratch folder;
+  const EtcdCluster cluster = secure_cluster(folder);
+  const Config config = parse_config(
+      replaced(forwarder_file(cluster.urls()), "[etcd]",
+               "[etcd]\ncert_file = 'node.pem'\nkey_file = 'node-key.pem'\nca_file = 'etcd-ca.pem'\n"),
+      folder / "n.toml");
+  Store store(config, 60s);
+  const auto write = [&] { return store.client().run(etcd::Txn().put("/flowfabric/other", "")).revision; };
+  std::atomic<size_t> snapshots = 0;
+  std::atomic<EtcdRevision> seen{};
+  std::mutex hold;
+  std::stop_source stop;
+  Follower follower(
+      config, store.enter_fabric("unused").fabric, Revision::kNone,
+      [&](const std::shared_ptr<const Membership>& /*membership*/, const Mirror& mirror) {
+        ++snapshots;
+        const std::lock_guard lock(hold);
+        seen = mirror.etcd_revision();
+      },
+      stop.get_token());
+  follower.client().set_patience(60s);
+  const std::jthread following([&] { follower.run(); });
+  EXPECT_TRUE(eventually([&] { return snapshots == 1; }));
+  EtcdRevision last = write();
+  EXPECT_TRUE(eventually([&] { return seen == last; }));
+  {
+    const std::lock_guard lock(hold);
+    for (size_t change = 0; change < kChanges; ++change) last = write();
+    snapshots = 0;
+  }
+  EXPECT_TRUE(eventually([&] { return seen == last; }));
+  EXPECT_LE(snapshots, 4);
+  stop.request_stop();
 }
 
 }  // namespace

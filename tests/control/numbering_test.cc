@@ -101,7 +101,10 @@ TEST_F(NumberingTest, HostsThatStartTogetherAmongClaimsAppearInTheOrderOfTheirId
   }
 }
 
-TEST_F(NumberingTest, OnlyAClaimBarsEarlierReleases) {
+TEST_F(NumberingTest, AClaimBarsEarlierReleasesFromTheirOwnRecord) {
+  FabricRecord old = decode_fabric(run(etcd::Txn().read("/flowfabric/fabric")).entries.at(0));
+  old.wire_version = 0;
+  run(etcd::Txn().put("/flowfabric/fabric", encode(old)));
   const auto format = [&] {
     return nlohmann::json::parse(run(etcd::Txn().read("/flowfabric/fabric")).entries.at(0).value)["format"];
   };

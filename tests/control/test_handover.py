@@ -199,3 +199,17 @@ def test_a_successor_that_waits_for_etcd_lets_the_agent_restart(fabric: Fabric) 
     assert fabric.processes["successor"].wait(10) == 1
     assert eventually(lambda: fabric.status("west-agent"))["holds"] > 0
     assert fabric.play(port)[0] == "west"
+
+
+@pytest.mark.parametrize("node", NODES)
+def test_a_handover_undoes_no_reload(fabric: Fabric, node: str) -> None:
+    fabric.start_all()
+    key = fabric.folder / "fabric.key"
+    fabric.processes["etcd"].send_signal(signal.SIGSTOP)
+    fabric.spawn("successor", [PROGRAM, node.split("-")[1], "--config", fabric.file(node), "--take-over"])
+    eventually(lambda: "etcd" in fabric.log("successor"))
+    flowfabric("key", "rotate", "add", key)
+    flowfabric("config", "reload", fabric.file(node))
+    fabric.processes["etcd"].send_signal(signal.SIGCONT)
+    eventually(lambda: any(fabric.processes[one].poll() is not None for one in (node, "successor")))
+    assert eventually(lambda: fabric.status(node))["keys"] == flowfabric("key", "show", key).split()

@@ -113,3 +113,41 @@ def test_a_running_agent_is_not_retired_from_another_folder(fabric: Fabric) -> N
     fabric.edit(AGENT, "west-state", "other-state")
     assert "still runs" in leave(fabric, status=1)
     assert len(hosts(fabric)) == 3
+
+
+def test_a_file_that_is_copied_to_another_machine_retires_nobody(fabric: Fabric) -> None:
+    """The host is only written into etcd, with an address that this machine lacks. Nothing is sent there."""
+    fabric.kill(*fabric.nodes)
+    key = "/flowfabric/host/west/host0/life"
+    own = fabric.config(AGENT)["node"]["address"]
+    moved = fabric.stored()[key].decode().replace(own, "203.0.113.77:7010")
+    subprocess.run(["etcdctl", "--endpoints", fabric.etcd, "put", key, moved], check=True)
+    fabric.edit(AGENT, own, "203.0.113.77:7010")
+    assert "on another machine" in leave(fabric, status=1)
+    assert key in fabric.stored()
+
+
+def test_a_start_that_cannot_bind_leaves_the_table_to_the_right_file(fabric: Fabric) -> None:
+    port = fabric.player_of("west")
+    fabric.kill(AGENT)
+    right = fabric.file(AGENT).read_text()
+    fabric.edit(
+        AGENT, fabric.config(AGENT)["node"]["address"], fabric.config("east-agent")["node"]["address"]
+    )
+    assert "cannot listen" in flowfabric("agent", "--config", fabric.file(AGENT), status=1)
+    fabric.file(AGENT).write_text(right)
+    fabric.start(AGENT)
+    assert eventually(lambda: fabric.status(AGENT))["holds"] > 0
+    assert fabric.play(port)[0] == "west"
+
+
+def test_an_agent_restarts_though_it_cannot_write_in_state_dir(fabric: Fabric) -> None:
+    """A limit of 0 on the size of files stands for a full disk, once the table has its size."""
+    port = fabric.player_of("west")
+    fabric.kill(AGENT)
+    (fabric.folder / "west-state/owner.json").unlink()
+    limited = ["sh", "-c", 'trap "" XFSZ; exec prlimit --fsize=0 "$@" 2>/dev/null', "sh"]
+    fabric.spawn(AGENT, limited, [PROGRAM, "agent", "--config", fabric.file(AGENT)])
+    assert eventually(lambda: fabric.status(AGENT))["holds"] > 0
+    assert not (fabric.folder / "west-state/owner.json").exists()
+    assert fabric.play(port)[0] == "west"

@@ -62,6 +62,17 @@ class StartupForwarderTest : public testing::Test {
     fabric_.frozen.erase(1);
     startup_->hand_over(fabric_.forwarder(1), fabric_.now);
   }
+  // Until a packet would pass at once.
+  void settle() {
+    from_player(datagram_);
+    run_for(500ms);
+    fabric_.to_servers.clear();
+  }
+  void replay_all_for(uint16_t node) {
+    for (const auto& datagram : std::vector(fabric_.tapped)) {
+      if (datagram.to == node) receive(datagram.bytes);
+    }
+  }
   void be_alone() {
     fabric_.frozen = {1, 2, 3};
     startup_->on_membership(fabric_.membership(), fabric_.now);
@@ -260,6 +271,35 @@ TEST_F(StartupForwarderTest, AReplayedDatagramCannotMakeItSilenceALiveForwarder)
   EXPECT_EQ(fabric_.forwarder(3).status().counters[Counter::kDatagramMisaddressed], 1);
   fabric_.from_player(2, syn_);
   fabric_.run_for(400ms);
+  EXPECT_THAT(fabric_.to_servers, SizeIs(1));
+}
+
+TEST_F(StartupForwarderTest, ADatagramThatIsReplayedAgainAndAgainDoesNotStopIt) {
+  settle();
+  const Owned replayed = seal(fabric_.settings.keys.cluster.front(), 2, 3, msg::Report{});
+  for (size_t sent = 1; sent <= 5; ++sent) {
+    receive(replayed);
+    from_player(datagram_);
+    run_for(20ms);
+    EXPECT_THAT(fabric_.to_servers, SizeIs(sent));
+  }
+}
+
+TEST_F(StartupForwarderTest, ARecordingOfAnothersDatagramsStopsItOnlyWhileThatIsPlayed) {
+  settle();
+  replay_all_for(3);
+  run_for(400ms);
+  from_player(datagram_);
+  run_for(200ms);
+  EXPECT_THAT(fabric_.to_servers, SizeIs(1));
+}
+
+TEST_F(StartupForwarderTest, EtcdsWordOverrulesARecording) {
+  settle();
+  startup_->on_membership(fabric_.membership(), fabric_.now);
+  replay_all_for(3);
+  from_player(datagram_);
+  run_for(20ms);
   EXPECT_THAT(fabric_.to_servers, SizeIs(1));
 }
 

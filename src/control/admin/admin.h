@@ -17,7 +17,7 @@ struct Inspector {
   std::function<std::variant<ForwarderStatus, AgentStatus>()> status;
   std::function<ControlStatus()> control;
   std::function<nlohmann::json(const Flow&)> flow;
-  std::array<const EndingLog*, 2> endings;
+  std::vector<const EndingLog*> endings;
 };
 
 class Admin {

@@ -28,10 +28,12 @@ class Follower {
   // The rest is for another thread.
 
   // Asks `prober` for a read that needs a leader, unless the watch has spoken since the last call. If
-  // another member answers before the watched one, the watch moves there.
+  // another member answers before the watched one, the watch moves there. If the answer is a refusal, the
+  // watched member is checked again.
   void check_watch(etcd::Client& prober, bool try_nearest);
   // etcd has passed its check and the watch has not broken since. It turns true just before a snapshot.
   bool following() const { return following_; }
+  size_t watched_member() const { return wanted_endpoint_; }
   // As check_watch() or run() last read it.
   FabricRecord fabric() const;
 
@@ -43,6 +45,7 @@ class Follower {
   };
 
   etcd::Outcome read_checked(etcd::Client& client, etcd::Txn txn);
+  void take_fabric(const etcd::Entry& entry);
   void check_history();
   void apply(Mirror& mirror, const etcd::Entry& change);
   void read_everything(etcd::Txn txn);
@@ -70,9 +73,11 @@ class Follower {
 
   mutable std::mutex mutex_;
   FabricRecord fabric_;
+  EtcdRevision fabric_modified_ = EtcdRevision::kNone;
   std::atomic<EtcdRevision> newest_;  // No write's revision is above etcd's for it.
   std::atomic<size_t> wanted_endpoint_ = 0;
   std::atomic<bool> spoke_ = false;
+  std::atomic<bool> in_doubt_ = false;
   std::atomic<bool> following_ = false;
 };
 

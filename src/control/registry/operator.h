@@ -46,6 +46,10 @@ class Operator {
   };
   // All that etcd holds but the claims, at one revision.
   Fabric read_fabric();
+  // Lets nodes use an etcd again that one has marked as lost. False if there was no mark.
+  bool clear_mark();
+  // The operator's word that all nodes have this configuration's keys.
+  void record_keys();
   // Why etcd takes no writes. Empty if it does.
   std::string etcd_alarm() { return store_.client().alarm(); }
   SiteId site_named(const std::string& site) const;

@@ -2,6 +2,7 @@
 // threads of its own, and any thread may call it.
 #pragma once
 
+#include <atomic>
 #include <condition_variable>
 #include <deque>
 #include <mutex>
@@ -40,6 +41,12 @@ class Registry {
   // Best effort: a change that fails, or has to wait for long, is dropped.
   void change(const MembershipChange& change);
   void set_backends(const std::vector<BackendConfig>& backends);
+  // After a reload. etcd then admits nodes with these keys too.
+  void set_keys(const Keys& keys);
+  // The node has heard the fabric with these keys, and been heard. etcd then refuses older keys and versions.
+  void confirm_keys(const Keys& keys);
+  // Before its registration, a forwarder has had a datagram for this id, so the fabric exists.
+  void note_addressee(NodeId id) { addressee_ = id; }
   bool retire(Duration patience);
 
  private:
@@ -53,12 +60,20 @@ class Registry {
   bool persist(etcd::Client& client, absl::FunctionRef<void()> step);
   void note_trouble(const std::string& trouble);
   void note_services(const FabricRecord& fabric);
+  void note_keys(const FabricRecord& fabric);
   void join(Store& store);
+  Store::Entrance enter(Store& store);
+  void check_welcome(Store& store, const FabricRecord& fabric);
   void stop_using_etcd(const std::string& reason);
+  // Leaves word at that member for the nodes that start later, which cannot tell by themselves.
+  void mark(size_t endpoint, absl::FunctionRef<void(Store&)> write);
+  // With the mutex held.
+  bool has_fabrics_keys() const;
   void read_early_membership(const std::stop_token& stop);
   void watch_alarms(const std::stop_token& stop);
   void keep(Store& store);
   void write_next(Store& store, Clock::time_point until);
+  void write_keys(Store& store, std::unique_lock<std::mutex>& lock);
   // True if it ends the node, which is so until the node has begun to serve.
   bool refuse(const std::string& reason);
   void publish(std::shared_ptr<const Membership> membership, const Mirror& mirror);
@@ -71,15 +86,21 @@ class Registry {
   std::stop_source ending_;  // Of the object.
   std::optional<Follower> follower_;
   std::optional<OverrideFile> override_file_;
+  std::optional<uint64_t> stored_identity_;  // Of the etcd that gave an agent its id.
+  std::atomic<NodeId> addressee_ = NodeId::kNone;
 
   mutable std::mutex mutex_;
   std::condition_variable_any changed_;
   View view_;
   std::string alarm_;
+  std::string key_difference_;
   std::shared_ptr<const Membership> early_membership_;
   Registration registration_;
   bool registration_changed_ = false;
   bool claimed_ = false;  // Rewriting the registration answers the claim.
+  KeyNames keys_;
+  KeyNames told_keys_;           // The last that etcd was told of.
+  bool keys_confirmed_ = false;  // And etcd has yet to hear that.
   std::deque<Queued> queue_;
   bool leaving_ = false;
   bool left_ = false;

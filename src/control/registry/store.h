@@ -20,11 +20,21 @@ class Store {
     FabricRecord fabric;
     etcd::Entry entry;  // What the node's key held lately.
   };
-  // Founds the fabric if there is none, and records the services that it lacks unless the others differ.
-  // Throws Refused if this node does not fit.
-  Entrance enter_fabric(const std::string& key);
+  // Founds the fabric if there is none, unless the node knows of an id that was `given` out under its key.
+  // Throws Refused if the fabric is another, or has lost its history.
+  Entrance enter_fabric(const std::string& key, NodeId given = NodeId::kNone);
+  // Whether a registered host has a backend for the service at that position, or for a later one.
+  bool is_served_from(size_t service);
+
   // Bars every node from this etcd, if it holds the fabric with this identity.
   void record_lost_history(uint64_t identity);
+  // The same if it holds no fabric, or has begun another with this one's key.
+  void record_lost_fabric(const FabricRecord& lost);
+  // Admits nodes with the keys `after` too, if those `before` are admitted.
+  void add_keys(const KeyNames& before, const KeyNames& after);
+  // Makes these keys and this program's version the fabric's only ones. Unless `by_force`, they must be
+  // admitted.
+  void confirm_keys(const KeyNames& keys, bool by_force = false);
 
   // Takes the key over from whoever has it, in one write unless `entry` is out of date. A host's predecessor
   // is retired in the same transaction. Throws while a node at another IP address has the key,

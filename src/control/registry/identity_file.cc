@@ -1,0 +1,38 @@
+#include "control/registry/identity_file.h"
+
+#include <absl/strings/numbers.h>
+#include <absl/strings/strip.h>
+#include <spdlog/spdlog.h>
+
+#include "control/replace_file.h"
+
+namespace ff {
+namespace {
+
+constexpr std::string_view kFile = "identity";
+
+std::string start_for(NodeId id) { return fmt::format("node {} of fabric ", fmt::underlying(id)); }
+
+}  // namespace
+
+std::optional<uint64_t> load_identity(const AgentConfig& config, NodeId id) {
+  try {
+    const std::string text = read_small_file(config.state_dir / kFile);
+    absl::string_view rest = text;
+    uint64_t identity = 0;
+    if (absl::ConsumePrefix(&rest, start_for(id)) && absl::SimpleAtoi(rest, &identity)) return identity;
+  } catch (const InputError& error) {
+    spdlog::debug("{}", error.what());
+  }
+  return std::nullopt;
+}
+
+void store_identity(const AgentConfig& config, NodeId id, uint64_t identity) {
+  try {
+    replace_file(config.state_dir / kFile, fmt::format("{}{}\n", start_for(id), identity));
+  } catch (const std::exception& error) {
+    spdlog::warn("{}", error.what());
+  }
+}
+
+}  // namespace ff

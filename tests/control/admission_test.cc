@@ -1,0 +1,165 @@
+// Who may register in a fabric, and act for it: the keys, the version and the services that etcd records.
+#include <fmt/format.h>
+
+#include "control/config/key_file.h"
+#include "tests/control/registry_fixture.h"
+#include "wire/channel.h"
+
+namespace ff::test {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+class AdmissionTest : public WithEtcd {
+ protected:
+  etcd::Entry stored(const std::string& key) const { return run(etcd::Txn().read(key)).find(key); }
+  FabricRecord record() const { return decode_fabric(stored(keys_.fabric())); }
+
+  // Takes the step, and has `node` reload.
+  Keys rotate(Node& node, RotationStep step) {
+    rotate_key_file(folder / "fabric.key", step);
+    const Keys keys = forwarder().settings.keys;
+    node->set_keys(keys);
+    EXPECT_TRUE(eventually([&] { return record().keys.back() == names_of(keys); }));
+    return keys;
+  }
+  Keys rotate_whole(Node& node) {
+    rotate(node, RotationStep::kAdd);
+    rotate(node, RotationStep::kPromote);
+    return rotate(node, RotationStep::kDrop);
+  }
+  void confirm(Node& node, const Keys& keys) {
+    node->confirm_keys(keys);
+    EXPECT_TRUE(eventually([&] { return record().keys == std::vector(1, names_of(keys)); }));
+  }
+  static std::string with_service(const std::string& file, const std::string& name) {
+    return fmt::format(
+        "{}[[service]]\nname = '{}'\naddresses = ['198.51.100.1']\nprotocols = ['tcp']\nports = [22]\n", file,
+        name);
+  }
+
+  const KeySpace keys_{forwarder()};
+};
+
+TEST_F(AdmissionTest, EachStepOfARotationAdmitsItsNeighboursAndNoOthers) {
+  Node running(forwarder());
+  running.join();
+  std::vector<Config> hosts{agent()};
+  for (const RotationStep step : {RotationStep::kAdd, RotationStep::kPromote, RotationStep::kDrop}) {
+    confirm(running, rotate(running, step));
+    Node(hosts.back()).join();
+    hosts.push_back(agent());
+    Node(hosts.back()).join();
+    for (const Config& old : std::span(hosts).first(hosts.size() - 2))
+      EXPECT_THAT(Node(old).refusal(), HasSubstr("Copy the file from another node"));
+  }
+}
+
+TEST_F(AdmissionTest, ANodeThatRotatesAloneBarsNobody) {
+  const Config other = forwarder(1);
+  Node alone(forwarder());
+  rotate_whole(alone.join());
+  Node(other).join();
+}
+
+TEST_F(AdmissionTest, AForwarderThatMissedARotationChangesNothing) {
+  const Config old = forwarder(1);
+  Node stale(old);
+  Node running(forwarder());
+  const NodeId host = Node(agent()).id();
+  ASSERT_TRUE(stale.reaches(host));
+  confirm(running, rotate_whole(running.join()));
+  ASSERT_TRUE(stale.complains("Copy the file from another node"));
+
+  const auto seen = stale.now();
+  const EtcdRevision before = run(etcd::Txn().read("any")).revision;
+  stale->confirm_keys(old.settings.keys);
+  stale->change(Reseat{1, *seen->sites[1].forwarders, seen->revision});
+  stale->change(RetireHost{host});
+  std::this_thread::sleep_for(2 * kChangeLasts);
+  EXPECT_EQ(run(etcd::Txn().read("any")).revision, before);
+
+  running->change(RetireHost{host});
+  EXPECT_TRUE(running.sees([](const Membership& m) { return hosts_of(m).empty(); }));
+}
+
+TEST_F(AdmissionTest, AKeyThatWasRotatedWithAllNodesStoppedTakesTheOperatorsWord) {
+  const Config old = forwarder();
+  Node(old).join();
+  for (const RotationStep step : {RotationStep::kAdd, RotationStep::kPromote, RotationStep::kDrop})
+    rotate_key_file(folder / "fabric.key", step);
+  EXPECT_THAT(Node(forwarder()).refusal(), HasSubstr("etcd record-key"));
+  Operator(forwarder()).record_keys();
+  Node(forwarder()).join();
+  EXPECT_THAT(Node(old).refusal(), HasSubstr("has the keys"));
+}
+
+TEST_F(AdmissionTest, EarlierReleasesAreBarredOnlyOnceThisOneWorks) {
+  const auto format_of = [&](const std::string& key) {
+    return nlohmann::json::parse(stored(key).value)["format"];
+  };
+  FabricRecord old = fabric_of(forwarder());
+  old.wire_version = 0;
+  run(etcd::Txn().put(keys_.fabric(), encode(old)));
+  Node upgraded(forwarder());
+  upgraded.join();
+  EXPECT_EQ(format_of(keys_.fabric()), kEtcdFormat);
+  EXPECT_FALSE(stored(keys_.barrier()).exists());
+
+  confirm(upgraded, forwarder().settings.keys);
+  EXPECT_GT(format_of(keys_.fabric()), kSkippingFormat);
+  EXPECT_THROW(decode_tombstone(stored(keys_.barrier()), NodeId::kNone), Refused);
+  EXPECT_TRUE(upgraded.reaches(Node(agent()).id()));
+  EXPECT_TRUE(upgraded.now()->retired.empty());
+}
+
+TEST_F(AdmissionTest, AFabricOfALaterReleaseRefusesThisOne) {
+  FabricRecord later = fabric_of(forwarder());
+  later.wire_version = kWireVersion + 1;
+  run(etcd::Txn().put(keys_.fabric(), encode(later)));
+  EXPECT_THAT(Node(forwarder()).refusal(), HasSubstr("upgrade it"));
+}
+
+TEST_F(AdmissionTest, AnAgentWithAStrayServiceIsRefusedAndRecordsNothing) {
+  Node(forwarder()).join();
+  const std::string file =
+      replaced(agent_file(cluster.urls()), "[node]", with_service("", "beta") + "[node]");
+  const auto named = [](const std::string& text, const std::string& backend) {
+    return replaced(text, backend, backend + "\nservice = 'game'");
+  };
+  EXPECT_THAT(Node(parse(named(named(file, "\"b0\""), "\"b1\""))).refusal(), HasSubstr("no such service"));
+  EXPECT_THAT(record().services, ElementsAre("game"));
+}
+
+TEST_F(AdmissionTest, ANewServiceCanBeCorrectedAndLeftOutUntilAHostHasIt) {
+  const auto update = [&](const std::string& name) {
+    return Operator(parse(with_service(forwarder_file(cluster.urls()), name))).update_services();
+  };
+  Node(forwarder()).join();
+  EXPECT_THAT(update("caht"), ElementsAre("caht"));
+  EXPECT_THAT(update("chat"), ElementsAre("caht", "chat"));
+  EXPECT_THAT(Operator(agent()).update_services(), ElementsAre());
+  Node(forwarder()).join();
+  EXPECT_THAT(Operator(forwarder()).update_services(), ElementsAre("chat"));
+  EXPECT_THAT(record().services, ElementsAre("game"));
+
+  update("chat");
+  const std::string host = replaced(replaced(agent_file(cluster.urls()), "\"b0\"", "'b0'\nservice = 'game'"),
+                                    "\"b1\"", "'b1'\nservice = 'chat'");
+  Node(parse(with_service(host, "chat"))).join();
+  EXPECT_THAT(Node(forwarder()).refusal(), HasSubstr("also has the service \"chat\""));
+  EXPECT_THROW(update("talk"), Refused);
+  EXPECT_THROW(Operator(forwarder()).update_services(), Refused);
+  EXPECT_THAT(record().services, ElementsAre("game", "chat"));
+}
+
+TEST_F(AdmissionTest, AKeptTableUnderARenamedServiceTakesNoPlayersAndFollowsEtcd) {
+  const NodeId id = Node(agent()).id();
+  Node again(parse(replaced(agent_file(cluster.urls()), "game", "chat")), id);
+  EXPECT_TRUE(again.reaches(Node(forwarder()).id()));
+  EXPECT_TRUE(again->view().misfit);
+}
+
+}  // namespace
+}  // namespace ff::test
