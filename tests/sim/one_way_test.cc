@@ -177,6 +177,27 @@ TEST_P(OneWay, NewNodesThatTheOldOnesShutOutRetireNobody) {
   EXPECT_EQ(stage.fleet.forwarders.back().announcement(), Announcement::kLastResort);
 }
 
+// It still reaches the other sites.
+TEST_P(OneWay, AForwarderThatLosesItsOwnSiteBuriesNobodyAndMovesNoSeat) {
+  for (const auto& [forwarders, number] : {std::pair<size_t, size_t>(2, 0), {3, 0}, {3, 2}, {6, 5}}) {
+    for (const auto lost : {&Fleet::processes_of, &Fleet::forwarders_of}) {
+      SCOPED_TRACE(fmt::format("forwarder {} of {}", number, forwarders));
+      OneWayStage stage({forwarders, 1, 1}, GetParam());
+      stage.connect();
+      const Revision revision = stage.world.etcd.latest().revision;
+      for (const Process* other : (stage.fleet.*lost)(0)) {
+        stage.world.network.break_path(stage.forwarder(0, number).node(), other->node(), 1h);
+        stage.world.network.break_path(other->node(), stage.forwarder(0, number).node(), 1h);
+      }
+      stage.run_for(5s);
+      EXPECT_EQ(stage.reset(), 0);
+      EXPECT_EQ(stage.hanging(), 0);
+      EXPECT_EQ(stage.world.etcd.latest().revision, revision);
+      EXPECT_EQ(stage.newcomers_turned_away(), 0);
+    }
+  }
+}
+
 // It is no monitor, so no view tells it.
 TEST_P(OneWay, AForwarderThatHearsNothingSoonLowersItsRoute) {
   OneWayStage stage({16, 1, 1}, GetParam());

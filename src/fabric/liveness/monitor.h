@@ -85,6 +85,7 @@ class Monitor {
   size_t sites_hearing_us(const ReportsBySite& reports) const;
   void name_relays();
   void send_reports();
+  void go_round_to(Peer& sibling);
   void send_views();
   void call_orphans();
   bool warm() const;
