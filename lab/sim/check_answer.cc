@@ -6,12 +6,21 @@
 namespace ff::lab::sim {
 namespace {
 
+constexpr Duration kLookup = 700ms;  // With its bar, on the longest links.
+
 // The first dies with its ingress while its round is still on its way, and the router gives
 // the second to that ingress too. Nobody else has a packet to answer.
 bool loses_two_tries(const Plan& plan, const Connection& connection, const Incident& incident) {
   const std::vector<Arrival>& tries = connection.arrivals;
   return tries.size() > 2 && tries[1].is_lost && tries[0].at < incident.at &&
          incident.at < tries[0].at + 2 * plan.longest_delay();
+}
+
+// A second for the resend leaves too little for a round that fails, a lookup and a bar.
+bool resends_into_a_lag(const Connection& connection, const Incident& incident) {
+  const std::vector<Arrival>& tries = connection.arrivals;
+  return tries.size() > 1 && tries[0].is_lost && tries[1].at < incident.lag_until &&
+         incident.lag_from < tries[0].at + kMostAnswerTime;
 }
 
 Time sent_at(const Plan& plan, const Connection& connection, size_t try_number) {
@@ -21,7 +30,10 @@ Time sent_at(const Plan& plan, const Connection& connection, size_t try_number) 
 
 std::string_view known_issue_of(const Plan& plan, const Connection& connection, const Incident& incident,
                                 Time answered) {
-  if (!incident.division || connection.flow.is_tcp()) return {};
+  if (connection.flow.is_tcp()) return {};
+  if (resends_into_a_lag(connection, incident) && answered - connection.first_sent <= kMostAnswerTime + kLookup)
+    return known_issue::kSecondTryInALag;
+  if (!incident.division) return {};
   std::vector<Try> tries;
   for (const Arrival& arrival : connection.arrivals) {
     if (arrival.at < answered) tries.push_back({arrival.at, arrival.site});

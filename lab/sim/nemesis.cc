@@ -116,8 +116,9 @@ void Nemesis::plan_one_fault() {
   if (!random.chance(0.5)) return;
   const Duration lag_after = about_then();
   strike_after(lag_after, &Faults::lag_table, 2s);
-  incident_.began = std::min(incident_.began, world_.now() + lag_after);
-  incident_.over = world_.now() + lag_after + 2s;
+  incident_.lag_from = world_.now() + lag_after;
+  incident_.began = std::min(incident_.began, incident_.lag_from);
+  incident_.over = incident_.lag_until = incident_.lag_from + 2s;
 }
 
 void Nemesis::plan_overlap() {

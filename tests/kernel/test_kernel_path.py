@@ -65,14 +65,14 @@ def test_every_packet_of_an_open_connection_skips_both_processes(lab, place):
     def all_skip(player):
         """After a false alarm, as on a busy machine, a packet or two take the other path."""
         before = kernel_packets(lab)
-        for _ in range(10):
+        for _ in range(20):
             exchange(player)
         forwarder, host = (b - a for a, b in zip(before, kernel_packets(lab), strict=True))
-        return forwarder >= 10 and host >= 20
+        return forwarder >= 20 and host >= 40
 
     with players(lab, place) as sockets:
         for player in sockets:
-            wait_until(lambda player=player: all_skip(player), "its exchanges stay in the kernel")
+            wait_until(lambda player=player: all_skip(player), "it stays in the kernel", patience_s=2)
 
 
 def test_a_download_goes_on_past_what_the_kernel_may_pass_alone(lab):

@@ -1,6 +1,8 @@
 // The checkers must object to made-up histories that break a promise, and only to those.
 #include <gtest/gtest.h>
 
+#include "lab/sim/campaign.h"
+#include "lab/sim/check_crowd.h"
 #include "lab/sim/check_timing.h"
 #include "lab/sim/client.h"
 #include "lab/sim/sending.h"
@@ -103,6 +105,19 @@ TEST_F(Checkers, ACutLinkExcusesNothingWhileItCanBeBypassed) {
   EXPECT_NO_THROW(reset());
 }
 
+TEST_F(Checkers, AResetBetweenTwoShortVisitsIsWrong) {
+  for (SiteId site = 0; site < staffed_.size(); ++site) world_.network.link(1, site).cuts = site == 1 ? 0 : 1;
+  connection_.arrivals = {{Time{100ms}, 1}, {Time{200ms}, 0}, {Time{1200ms}, 1}, {Time{1300ms}, 0}};
+  connection_.arrivals.insert(connection_.arrivals.begin(), Arrival{});
+  world_.timeline.run_for(1400ms);
+  EXPECT_THROW(reset(), Violation);
+  world_.findings.allow(known_issue::kUnheardFlow);
+  EXPECT_THROW(reset(), Violation);
+  world_.findings.allow(known_issue::kResetBetweenVisits);
+  EXPECT_NO_THROW(reset());
+  EXPECT_EQ(world_.findings.all().size(), 1);
+}
+
 TEST_F(Checkers, MinutesWithNoRouteExcuseOnlyTheResetOfAServer) {
   const auto reset_server = [this] {
     world_.safety.check_server_reset(connection_, packet(Direction::kToServer, {.flags = tcp::kRst}));
@@ -149,6 +164,68 @@ TEST_F(TimedCheckers, AnAttemptNeedsAnAnswerAndARefusalNeedsAFault) {
   connection_.first_sent = Time{5s};
   connection_.ended = Time{6s};
   EXPECT_NO_THROW(judge());
+}
+
+class CrowdCheckers : public Checkers {
+ protected:
+  CrowdCheckers() : Checkers(Kind::kOneFault) { world_.timeline.run_for(10s); }
+  void judge() { check_crowd(world_, incident_, world_.now()); }
+
+  Incident incident_{.at = Time{1s}, .began = Time{1s}, .over = Time{1s}};
+};
+
+TEST_F(CrowdCheckers, AnAnswerIsTimedFromTheFirstTryThoughThatWasLost) {
+  connection_.first_sent = Time{1100ms};
+  connection_.arrivals = {{.at = Time{1110ms}, .is_lost = true}, {.at = Time{2110ms}, .site = 1}};
+  connection_.established = Time{3100ms};
+  EXPECT_NO_THROW(judge());
+  connection_.established = Time{3101ms};
+  EXPECT_THROW(judge(), Violation);
+}
+
+TEST_F(CrowdCheckers, LostVotesExcuseNoRefusal) {
+  connection_.established.reset();
+  connection_.end = End::kRefused;
+  connection_.ended = connection_.first_sent = Time{5s};
+  incident_.has_lost_votes = true;
+  EXPECT_THROW(judge(), Violation);
+}
+
+TEST(Campaign, FailsIfAnExpectedFindingDoesNotShow) {
+  const std::vector<ExpectedFinding> expected{{1, Breach::kSecondBackend}};
+  EXPECT_EQ(run_campaign({.kind = Kind::kHostLoss, .expected = expected}).missing, expected);
+}
+
+// A client's TCP whose packets all get lost, unless the test answers them.
+class Resends : public Checkers, public TcpEnd::Owner {
+ protected:
+  void transmit(const Segment& segment, bool /*is_own*/) override {
+    if (!segment.payload.empty()) sent_.push_back(world_.now());
+  }
+  void on_open() override {}
+  void on_message(size_t /*index*/, Bytes /*message*/) override {}
+  void on_end(End /*end*/, const Packet* /*cause*/) override {}
+
+  // From the second resend of what is outstanding to the third.
+  Duration third_wait() {
+    sent_.clear();
+    world_.timeline.run_until([this] { return sent_.size() == 3; }, 1min);
+    return sent_.at(2) - sent_.at(1);
+  }
+
+  std::vector<Time> sent_;
+};
+
+TEST_F(Resends, BeginWithNoProbeUntilALossIsRepaired) {
+  TcpEnd client(world_.timeline, *this, connection_, {.direction = Direction::kToServer});
+  client.connect();
+  world_.timeline.run_for(300ms);
+  client.receive(packet(Direction::kToClient, {.ack = 1, .flags = tcp::kSyn | tcp::kAck}));
+  client.write();
+  client.write();
+  const Duration after_a_probe = third_wait();
+  client.receive(packet(Direction::kToClient, {.seq = 1, .ack = 1 + kMessageBytes, .flags = tcp::kAck}));
+  EXPECT_GT(third_wait(), after_a_probe);
 }
 
 }  // namespace

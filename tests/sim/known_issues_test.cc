@@ -77,5 +77,22 @@ TEST(KnownIssueDeadlines, AUdpFlowThatOpensInACutIsAnsweredInTime) {
   expect_findings_of(known_issue::kUnanswerableTry, stage);
 }
 
+// The quorum that is left needs a site whose table messages lag. The lookup and the bar take two round trips.
+TEST(KnownIssueDeadlines, AUdpFlowWhoseFirstTryDiesWithASiteIsAnsweredInTime) {
+  Plan plan = punctual_plan({1, 1, 1}, /*udp=*/1, 1s, Kind::kSiteLoss);
+  plan.sites = plan_with({1, 1, 1}, 40ms).sites;
+  Routed stage(std::move(plan));
+  stage.world.findings.collect();
+  stage.stay_at(1, {});
+  const Time now = stage.world.now();
+  stage.darken(1);
+  stage.players.connect_newcomers(48);
+  stage.run_for(900ms);
+  stage.lag(2, Channel::kTable, 3s);
+  stage.stay_at(2, 3s);
+  check_timing(stage.world, {.at = now, .lag_from = now + 900ms, .lag_until = now + 4s}, stage.world.now());
+  expect_findings_of(known_issue::kSecondTryInALag, stage);
+}
+
 }  // namespace
 }  // namespace ff::lab::sim
