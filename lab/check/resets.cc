@@ -13,7 +13,7 @@ constexpr Duration kLongOutage = 1s + 1us;
 constexpr Duration kMemory = 2 * kMostAnswerTime;
 constexpr Duration kLookBack = 20s;  // Bounds the work in a long drill.
 
-// The last stay has no end: an outage that is planned to go on counts in full.
+// The last stay has no end, since a client is followed for a second after its reset.
 Journey journey_of(const Story& story, const Record& record) {
   Journey journey{.without_path = record.without_path(story.server, story.ended - kLookBack),
                   .longest_trip = record.longest_one_way(),
@@ -48,7 +48,7 @@ int site_that_counts(Path path, const Record& record, Time now) {
 
 void note_move(Story& story, Path path, const Record& record, Time now) {
   const auto site = static_cast<uint8_t>(site_that_counts(path, record, now));
-  if (site == story.counts_at || now > story.ended) return;
+  if (site == story.counts_at) return;
   const Departure departure{std::exchange(story.counts_at, site), now};
   if (story.established != kNever && record.has_obstacles(now - kMemory)) story.note_departure(departure);
 }

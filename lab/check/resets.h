@@ -5,7 +5,7 @@
 
 namespace ff::lab {
 
-// For each packet of the client.
+// For each packet of the client, and after its reset for those that it might have sent.
 void note_move(Story& story, Path path, const Record& record, Time now);
 
 struct ResetCause {

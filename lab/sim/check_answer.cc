@@ -31,7 +31,8 @@ Time sent_at(const Plan& plan, const Connection& connection, size_t try_number) 
 std::string_view known_issue_of(const Plan& plan, const Connection& connection, const Incident& incident,
                                 Time answered) {
   if (connection.flow.is_tcp()) return {};
-  if (resends_into_a_lag(connection, incident) && answered - connection.first_sent <= kMostAnswerTime + kLookup)
+  if (resends_into_a_lag(connection, incident) &&
+      answered - connection.first_sent <= kMostAnswerTime + kLookup)
     return known_issue::kSecondTryInALag;
   if (!incident.division) return {};
   std::vector<Try> tries;

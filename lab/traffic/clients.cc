@@ -9,6 +9,7 @@ namespace {
 
 constexpr uint32_t kInSlot = 0x80000000;  // Marks a ledger entry that is a slot.
 constexpr Duration kLinger = 300ms;       // For a server's word to arrive.
+constexpr Duration kFollowUp = 1s;
 constexpr Duration kClockPoll = 20ms;
 constexpr Duration kStandingRetry = 200ms;
 constexpr Duration kFinalPatience = 15s;
@@ -179,7 +180,7 @@ void Clients::note_route(const Message& message, uint8_t site, Time now) {
   const bool may_be_blocked = story.server != kNoServer && world_->record.has_obstacles(now);
   const Path path{site, may_be_blocked ? world_->routes.meant_site(client.tuple.address) : site};
   if (may_be_blocked) note_path(story, path, world_->record, now);
-  note_move(story, path, world_->record, now);
+  if (now <= story.ended) note_move(story, path, world_->record, now);
   story.note_site(site, now);
   update_rtt(client);
   if (!may_be_blocked) return;
@@ -225,7 +226,8 @@ void Clients::observe(const Observation& seen, Time now) {
   add_to_story(client.story, seen, world_->record);
   judge_.check_server(seen, client.story.server, world_->record);
   if (seen.kind == Observation::Kind::kOpened) update_rtt(client);
-  if (client.phase == Phase::kEnded && !awaits_word(client.story) && now >= client.story.ended + kLinger) {
+  if (client.phase == Phase::kEnded && !client.is_followed && !awaits_word(client.story) &&
+      now >= client.story.ended + kLinger) {
     release(slot);
   }
 }
@@ -249,6 +251,7 @@ void Clients::ring(uint32_t slot, Time now) {
   if (client.due <= now) {
     client.due = kNever;
     if (client.phase == Phase::kOpen) end_life(client, now);
+    if (client.is_followed) follow(client, now);
     if (client.phase == Phase::kEnded && client.due == kNever && !awaits_word(client.story)) {
       return release(slot);
     }
@@ -322,6 +325,15 @@ void Clients::end_life(Client& client, Time now) {
   client.talker.with_end([&](auto& end) { end.close(now, effects_); });
 }
 
+// An early reset is right only if the outage would have lasted, wherever the router would have taken it.
+void Clients::follow(Client& client, Time now) {
+  const uint32_t address = client.tuple.address;
+  if (const auto site = world_->routes.site_for(address, now))
+    note_move(client.story, {*site, world_->routes.meant_site(address)}, world_->record, now);
+  client.is_followed = now < client.story.ended + kFollowUp;
+  if (client.is_followed) client.due = now + kClockPoll;
+}
+
 void Clients::start_final_exchange(Client& client, Time now) {
   client.phase = Phase::kFinalExchange;
   client.due = kNever;
@@ -353,7 +365,8 @@ void Clients::end(Client& client, Ending ending, Time now) {
   story.ending = ending;
   story.ended = now;
   client.phase = Phase::kEnded;
-  client.due = now + kLinger;
+  client.is_followed = ending == Ending::kReset && world_->record.has_obstacles(now);
+  client.due = now + (client.is_followed ? kClockPoll : kLinger);
   client.talker.stop_writing();
   if (ending == Ending::kReset) ++progress_.reset;
   if (ending == Ending::kReset && world_->is_timed(now)) {

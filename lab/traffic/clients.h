@@ -55,6 +55,7 @@ class Clients : private Gateway::Players {
     Phase phase = Phase::kFree;
     bool is_standing = false;
     bool owns_tuple = false;
+    bool is_followed = false;  // It has been reset, and the record of where it would have gone is not done.
     Talker talker;
     Story story;
   };
@@ -75,6 +76,7 @@ class Clients : private Gateway::Players {
   void send(Message& message, Time now);
   void establish(Client& client, Time now);
   void end_life(Client& client, Time now);
+  void follow(Client& client, Time now);
   void start_final_exchange(Client& client, Time now);
   void end(Client& client, Ending ending, Time now);
   void come_back(const Client& client, Time now);

@@ -84,8 +84,8 @@ TEST_F(Resets, NoneIsInheritedEarlyInTheOutageNorLongAfterThatFlow) {
   move(300ms, 3);
   move(350ms, 1);
   EXPECT_EQ(ground_at(400ms), std::nullopt);
-  move(4s, 4);
-  EXPECT_EQ(ground_at(4020ms), std::nullopt);
+  move(4200ms, 4);
+  EXPECT_EQ(ground_at(4220ms), std::nullopt);
 }
 
 TEST_F(Resets, TwoShortVisitsToACutOffSiteAllowNone) {

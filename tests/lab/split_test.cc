@@ -144,6 +144,19 @@ TEST(Split, PlayersThatTheRouterShiftsAcrossMayBeReset) {
   EXPECT_GT(run_resetting_after(scenario, kPerfectReset)[Count::kBroken], 20);
 }
 
+// The split is planned to go on, but the router takes them back.
+TEST(Split, PlayersThatAreAcrossOnlyBrieflyMayNotBeReset) {
+  const auto broken_by_a_visit_of = [](double for_ms) {
+    Scenario scenario = split();
+    scenario.topology.site_share = {1, 0, 0, 0};
+    scenario.events.push_back(
+        {.action = Action::kRouteShift, .at_ms = 3000, .site = 0, .peer = 2, .for_ms = for_ms, .share = 1});
+    return run_resetting_after(scenario, kPerfectReset)[Count::kBroken];
+  };
+  EXPECT_GT(broken_by_a_visit_of(200), 100);
+  EXPECT_EQ(broken_by_a_visit_of(1200), 0);
+}
+
 // Site 0 lowers its route from just before the split until `back`, and its players go to site 2.
 Figures run_sending_players_across(Duration back) {
   Scenario scenario = split();
