@@ -8,3 +8,5 @@ Found by a model-labelled review of 0.3.0.
 - By reading, a power cut could undo `key rotate`: a file was replaced without syncing its folder. That costs each write of `claims.json` one more sync.
 
 Tests: `test_a_successor_that_...` in `tests/control/test_handover.py`, and `test_a_rotated_key_is_on_the_disk_with_its_name`, which checks the system calls and cuts no power.
+
+A model-labelled tester found that a successor also undid a reload that came while it started. A change of keys or backends now calls the handover off, and a successor reloads once it has taken over (`test_a_handover_undoes_no_reload`).

@@ -10,6 +10,6 @@ Two attempts fell short. Asking only whether the machine has the old IP address 
 restarting on a full disk, which a model-labelled tester found: only a change is written, and a failure is a warning.
 
 `--leave` went by the table's id, and so left the drain after a reboot or a long silence. It goes by name now, unless that name's address is another machine's or
-in use. It no longer maps the table, so a damaged one can be discarded.
+in use. A model-labelled tester retired a live host with a copy of its file, so the machine itself must have the address. It no longer maps the table, so a damaged one can be discarded.
 
 The cost: a host that has lost its old address needs the operator to remove the file. Tests: `tests/control/test_state_dir.py`.

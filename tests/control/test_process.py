@@ -1,15 +1,19 @@
-"""What surrounds a node's process must not stop it: its log, early signals, a power cut."""
+"""What surrounds a node's process must not stop it: its log, early signals, a power cut, a stranger at its port."""
 
 import contextlib
+import http.server
 import os
 import re
 import signal
 import socket
 import subprocess
+import threading
+import urllib.error
+import urllib.request
 from pathlib import Path
 
 import pytest
-from loopback_fabric import PROGRAM, Fabric, eventually
+from loopback_fabric import DIRECT, PROGRAM, Fabric, endpoint, eventually, flowfabric
 
 UNITS = Path(__file__).parents[2] / "packaging/systemd"
 
@@ -64,3 +68,43 @@ def test_a_rotated_key_is_on_the_disk_with_its_name(files: Fabric) -> None:
     subprocess.run([*strace, PROGRAM, "key", "rotate", "add", files.folder / "fabric.key"], check=True)
     folder = re.escape(str(files.folder))
     assert re.search(rf"fsync.*fabric\.key.*\nrename.*\nfsync\(\d+<{folder}>\) += 0", trace.read_text())
+
+
+def test_whoever_has_an_absent_nodes_admin_port_gains_nothing_and_is_not_believed(fabric: Fabric) -> None:
+    agent = "west-agent"
+    answers = {path: fabric.get(agent, path) for path in ("/status", "/challenge")}
+    others = fabric.get("east-agent", "/challenge")
+    heard: list[tuple[str, str, str]] = []
+
+    class Stranger(http.server.BaseHTTPRequestHandler):
+        def answer(self) -> None:
+            if credential := self.headers["Authorization"]:
+                heard.append((self.command, self.path, credential))
+            self.send_response(200 if answers.get(self.path, "done") else 404)
+            self.end_headers()
+            self.wfile.write(answers.get(self.path, "done").encode())
+
+        do_GET = do_POST = answer  # noqa: N815
+
+    fabric.kill(agent)
+    with http.server.HTTPServer(endpoint(fabric.config(agent)["node"]["admin"]), Stranger) as server:
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        for challenge in (answers["/challenge"], others, ""):
+            answers["/challenge"] = challenge
+            assert "is not the node" in flowfabric("config", "reload", fabric.file(agent), status=1)
+            rows = {row["name"]: row["connections"] for row in fabric.ask("backend", "list")}
+            assert rows["west/host0/game0"] is None
+        server.shutdown()
+    fabric.start(agent)
+    eventually(lambda: fabric.status(agent))
+
+    key = fabric.folder / "fabric.key"
+    for kind in ([], ["--change"], ["--claim"]):
+        assert flowfabric("key", "token", *kind, key).strip() not in str(heard)
+    reloads = [credential for method, _, credential in heard if method == "POST"]
+    assert len(reloads) == 2
+    for node, credential in zip((agent, "east-agent"), reloads, strict=True):
+        with pytest.raises(urllib.error.HTTPError, match="401"):
+            DIRECT.open(
+                urllib.request.Request(fabric.url(node, "/reload"), b"", {"Authorization": credential})
+            )

@@ -38,7 +38,7 @@ Admin::Admin(Background& background, const Config& config, const Endpoint& addre
       events_(config.sites),
       host_names_(config.sites),
       timer_(background.io()),
-      server_(background, address, config.settings.keys.cluster, std::bind_front(&Admin::route, this)) {
+      server_(background, address, config, std::bind_front(&Admin::route, this)) {
   look_for_events();
 }
 

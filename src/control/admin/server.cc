@@ -5,7 +5,6 @@
 #include <absl/strings/str_split.h>
 #include <absl/strings/strip.h>
 #include <curl/curl.h>
-#include <sodium.h>
 #include <spdlog/spdlog.h>
 
 #include <boost/asio/as_tuple.hpp>
@@ -17,9 +16,11 @@
 #include <boost/beast/http.hpp>
 #include <list>
 
+#include "control/admin/signed_call.h"
 #include "control/asio_endpoint.h"
 #include "control/config/config.h"
 #include "control/config/key_file.h"
+#include "control/operate/admin_client.h"
 
 namespace ff {
 namespace {
@@ -99,14 +100,31 @@ struct AdminServer::Listener : std::enable_shared_from_this<Listener> {
     if (request.method() == http::verb::get && is_loopback(address.address) && names_this_machine(request))
       return true;
     const std::string offered = token_of(request);
-    const auto is_offered = [&](const std::string& token) {
-      return token.size() == offered.size() && sodium_memcmp(token.data(), offered.data(), token.size()) == 0;
-    };
+    const auto is_offered = [&](const std::string& token) { return is_same_secret(token, offered); };
     return std::ranges::any_of(keys, [&](const ClusterKey& key) {
       if (is_offered(change_token(key))) return true;
       if (request.method() != http::verb::post) return is_offered(read_token(key));
       return read_target(request).is_about_claims() && is_offered(claim_token(key));
     });
+  }
+
+  std::optional<SignedCall> signed_call(const Request& request) const {
+    const std::string header = request[http::field::authorization];
+    if (!header.starts_with(kSignedScheme)) return std::nullopt;
+    const std::pair<std::string, std::string> offered =
+        absl::StrSplit(header.substr(kSignedScheme.size()), ' ');
+    for (const ClusterKey& key : keys) {
+      for (const Endpoint& admin : reached_at) {
+        SignedCall call{key,
+                        admin,
+                        challenge,
+                        offered.first,
+                        request.method() == http::verb::post,
+                        std::string(request.target())};
+        if (is_same_secret(call.request_signature(), offered.second)) return call;
+      }
+    }
+    return std::nullopt;
   }
 
   bool try_listening() {
@@ -122,14 +140,24 @@ struct AdminServer::Listener : std::enable_shared_from_this<Listener> {
   }
 
   asio::awaitable<AdminResponse> answer(const Request& request) {
-    struct Pending {
-      asio::steady_timer timer;
-      std::optional<AdminResponse> response;
-    };
+    if (std::string(request.target()) == kChallengePath) co_return AdminResponse{200, challenge};
+    if (const std::optional<SignedCall> call = signed_call(request)) {
+      AdminResponse response = co_await handle(request);
+      response.body.insert(0, call->answer_signature(response.status, response.body));
+      co_return response;
+    }
     if (!allows(request)) {
       co_return AdminResponse{401, fmt::format("This needs the token that `flowfabric key token{}` prints.\n",
                                                request.method() == http::verb::post ? " --change" : "")};
     }
+    co_return co_await handle(request);
+  }
+
+  asio::awaitable<AdminResponse> handle(const Request& request) {
+    struct Pending {
+      asio::steady_timer timer;
+      std::optional<AdminResponse> response;
+    };
     const auto pending =
         std::make_shared<Pending>(asio::steady_timer(acceptor.get_executor(), kAnswerPatience));
     handler(read_target(request), [pending](AdminResponse response) {
@@ -177,6 +205,8 @@ struct AdminServer::Listener : std::enable_shared_from_this<Listener> {
   }
 
   Endpoint address;
+  std::array<Endpoint, 2> reached_at;  // From this site, and from the others.
+  const std::string challenge = fresh_nonce();
   Handler handler;
   tcp::acceptor acceptor;
   std::vector<ClusterKey> keys;
@@ -184,10 +214,12 @@ struct AdminServer::Listener : std::enable_shared_from_this<Listener> {
   uint64_t failures = 0;
 };
 
-AdminServer::AdminServer(Background& background, const Endpoint& address, const std::vector<ClusterKey>& keys,
+AdminServer::AdminServer(Background& background, const Endpoint& address, const Config& config,
                          Handler handler)
     : listener_(std::make_shared<Listener>(background.io(), address, std::move(handler))) {
-  set_keys(keys);
+  listener_->reached_at = {reachable_admin(address, config.node.address),
+                           reachable_admin(address, config.node.wan_address)};
+  set_keys(config.settings.keys.cluster);
   listener_->try_listening();
   asio::co_spawn(background.io(), Listener::accept(listener_), asio::detached);
 }

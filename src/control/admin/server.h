@@ -6,8 +6,7 @@
 #include <memory>
 
 #include "control/background.h"
-#include "packet/address.h"
-#include "wire/keys.h"
+#include "control/config/config.h"
 
 namespace ff {
 
@@ -31,10 +30,9 @@ class AdminServer {
   using Reply = std::function<void(AdminResponse)>;
   using Handler = std::function<void(const AdminRequest&, Reply)>;
 
-  // A POST needs the change token of one of `keys`, or for claims the claim token. All else needs the read or
-  // change token, unless `address` is loopback.
-  AdminServer(Background& background, const Endpoint& address, const std::vector<ClusterKey>& keys,
-              Handler handler);
+  // A POST needs the change token of one of the keys, or for claims the claim token. All else needs the read
+  // or change token, unless `address` is loopback. A SignedCall may do anything.
+  AdminServer(Background& background, const Endpoint& address, const Config& config, Handler handler);
 
   // On the background thread.
   void set_keys(const std::vector<ClusterKey>& keys);

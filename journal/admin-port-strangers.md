@@ -1,0 +1,9 @@
+# Another user could take an absent node's admin port
+
+Found by a model-labelled review of 0.3.0, by reading. The commands sent their token to whoever listened, and believed its answers.
+
+They now send none. They fetch a challenge that is the process's own, sign the request with it and with the address, and believe only a signed answer. Until etcd shows a fabric of 0.4.0 they fall back to the token, so that they work in the upgrade.
+
+Prometheus and game servers that use `curl` still send their lesser tokens. For them the units may bind a port below 1024, which no other user can.
+
+The cost is a second request. Test: `test_whoever_has_an_absent_nodes_admin_port_gains_nothing_and_is_not_believed`.

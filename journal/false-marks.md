@@ -1,0 +1,14 @@
+# One host's old table marked a healthy etcd as lost
+
+Found by a model-labelled review of 0.3.0. A table held an id, but not whose it was. An id above etcd's revision passed for proof of a restore, every node left etcd, and no command undid it.
+
+- A table with another fabric's key is [refused](table-owner.md). `state_dir/identity` names the etcd that gave the id, and only that etcd can be marked on a table's word.
+  The first attempt let no kept table mark anything, and so missed a restore that no process had outlived. That is still so for a table of 0.3.0, until its agent has once read etcd.
+- A node that has only seen the mark keeps asking, and comes back after `flowfabric etcd unmark`. One with evidence of its own stays away until it is restarted.
+- Claims and releases fail at a marked etcd. A model-labelled tester found that they were confirmed there, to no effect.
+
+The same tester found the opposite fault: an *emptied* etcd was not marked, so restarting nodes founded a second fabric with the same key, and UDP flows reached a second server.
+Now a process that has followed the fabric marks an etcd that has lost it, or has begun again with its key. A node with a kept id founds nothing, and neither does a starting forwarder that hears the old fabric.
+A new host can still found one in the two seconds or so before the mark, and forwarders that start just then join it.
+
+The cost: to begin again with the same key, every old node must really have stopped. Tests: `OneMemberTest.ATableFromAnotherEtcdMarksNothing`, `...FalseMarkIsCleared`, `...ConfirmsNoClaimOrRelease`, `RestoredTest` and `EmptiedTest`.
