@@ -50,6 +50,9 @@ class Agent {
   void on_membership(std::shared_ptr<const Membership> membership, Time now);
   // Returns the time by which it must be called again.
   Time tick(Time now);
+  // Between batches: a starved agent's pass may last longer than its monitors wait. Returns whether it has
+  // sent a heartbeat.
+  bool beat_if_late(Time now);
 
   // A planned restart: what the table does not keep. The successor is made after the running agent has saved
   // this and stopped, and loads it before any other call.

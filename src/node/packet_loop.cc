@@ -201,7 +201,8 @@ bool PacketLoop::read_inputs(Reader& reader) {
       std::max(batch_, std::min(destinations_ * kTurnPerDestination, kLongestGathering));
   bool link_drained = false;
   inputs_ = 0;
-  turn_ = take_turn(std::max(turn_, gathering), [&](Time /*now*/) {
+  turn_ = take_turn(std::max(turn_, gathering), [&](Time began) {
+    if (reader.beat_if_late(began)) fabric_.flush();
     datagrams_.clear();
     for (const Datagram& datagram : fabric_.receive()) {
       // A network card may have joined a knock to the datagram before it.
@@ -216,6 +217,7 @@ bool PacketLoop::read_inputs(Reader& reader) {
     if (std::exchange(has_urgent_, false)) fabric_.flush();
   }
   turn_ = take_turn(std::max(turn_, gathering), [&](Time began) {
+    if (reader.beat_if_late(began)) fabric_.flush();
     const Link::Batch batch = link_.receive(began);
     inputs_ += batch.packets.size();
     if (!batch.packets.empty()) reader.on_packets(batch, clock_now());

@@ -28,6 +28,8 @@ class PacketLoop {
     virtual void on_packets(const Link::Batch& batch, Time now) = 0;
     // Between the two, in a pass that may be long.
     virtual void send_urgent() {}
+    // Before each batch. Returns whether it has queued a datagram that cannot wait for the pass to end.
+    virtual bool beat_if_late(Time /*now*/) { return false; }
   };
 
   // What reads the inputs until the node is registered.

@@ -71,7 +71,7 @@ TEST(AddressAffinity, AnAddressKeepsItsServerThroughNewWeightsRestartsAndASiteLo
   for (const Placement placement : {Placement::kAnywhere, Placement::kNearest}) {
     Stage stage(line_of_sites(placement, Affinity::kAddress));
     std::map<std::string, const Connection*> firsts;
-    while (firsts.size() < 30) {
+    while (firsts.size() < 45) {
       const Connection& connection = stage.players.connect_newcomers(1, 500ms).front()->connection();
       firsts.try_emplace(connection.flow.client.address.to_string(), &connection);
       stage.run_for(300ms);
@@ -83,7 +83,8 @@ TEST(AddressAffinity, AnAddressKeepsItsServerThroughNewWeightsRestartsAndASiteLo
     stage.run_for(2s);
     std::vector<std::pair<const Connection*, const Connection*>> pairs;
     for (const auto& [address, first] : firsts) {
-      if (first->server->site != 4) pairs.emplace_back(first, &come_again(stage, *first, 60'000));
+      if (first->server->site != 4 && !first->ended)
+        pairs.emplace_back(first, &come_again(stage, *first, 60'000));
     }
     stage.run_for(1s);
     for (const auto& [first, second] : pairs) EXPECT_EQ(second->server, first->server) << first->name();

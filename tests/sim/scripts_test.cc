@@ -258,8 +258,9 @@ TEST(Scripts, AnIngressAsksTheRivalBeforeItRefusesAUdpFlow) {
 }
 
 // Two of the three sites that are left propose different hosts for the same flows.
-TEST(Scripts, AUdpFlowWhoseVotesAreSplitIsAnsweredInTime) {
-  Stage stage(udp_plan(4));
+// Returns how many were refused.
+size_t expect_answers_though_votes_are_split(uint64_t seed) {
+  Stage stage(udp_plan(4), seed);
   stage.forwarder(3, 0).crash();
   stage.forwarder(0, 0).stall_watch();
   stage.fleet.hosts[2].set_backend(0, 1, false);
@@ -274,6 +275,12 @@ TEST(Scripts, AUdpFlowWhoseVotesAreSplitIsAnsweredInTime) {
     EXPECT_TRUE(connection.established || connection.ended) << connection.name();
     refused += connection.end == End::kRefused ? 1 : 0;
   }
+  return refused;
+}
+
+TEST(Scripts, AUdpFlowWhoseVotesAreSplitIsAnsweredInTime) {
+  size_t refused = 0;
+  for (uint64_t seed = 1; seed <= 8; ++seed) refused += expect_answers_though_votes_are_split(seed);
   EXPECT_GT(refused, 0U) << "no vote was split";
 }
 
