@@ -4,6 +4,7 @@
 
 #include <gtest/gtest.h>
 
+#include "lab/sim/check_crowd.h"
 #include "lab/sim/check_timing.h"
 #include "tests/known_issue.h"
 #include "tests/sim/steered.h"
@@ -92,6 +93,19 @@ TEST(KnownIssueDeadlines, AUdpFlowWhoseFirstTryDiesWithASiteIsAnsweredInTime) {
   stage.stay_at(2, 3s);
   check_timing(stage.world, {.at = now, .lag_from = now + 900ms, .lag_until = now + 4s}, stage.world.now());
   expect_findings_of(known_issue::kSecondTryInALag, stage);
+}
+
+// Of three sites one dies, and another's only forwarder restarts. The newcomers come ten seconds later.
+TEST(KnownIssueRefusals, NewcomersAreAcceptedAfterADeathBesideCrashes) {
+  Routed stage(punctual_plan({1, 1, 1}, /*udp=*/0.5, 100ms, Kind::kOverlap));
+  stage.world.findings.collect();
+  const Time now = stage.world.now();
+  stage.darken(2);
+  stage.restart(stage.forwarder(0, 0));
+  stage.run_for(7s);
+  stage.newcomers_turned_away();
+  check_crowd(stage.world, {.at = now, .began = now, .over = now, .has_lost_votes = true}, stage.world.now());
+  expect_findings_of(known_issue::kVotesLost, stage);
 }
 
 }  // namespace
