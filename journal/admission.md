@@ -11,7 +11,9 @@ with other keys says so, and seats, retires and marks nothing.
 | The first node of a new release | Not taken. One canary would keep the old fabric's nodes from restarting. |
 | A reload only adds its keys. A forwarder whose route has been preferred for 1.5 s removes the others, and raises the format | Taken. |
 
-Earlier releases refuse the new format when they start. Those that still run would go on writing, so the same transaction puts a tombstone that they cannot read, and they stop following etcd.
+Earlier releases refuse the new format when they start. It is raised only once most hosts have registered with the new version, and the earlier forwarders are then removed, which makes them withdraw and end.
+A first attempt only stopped their writes, with a value that they could not read; they kept their routes, and refused half of the new connections.
+Until then, a forwarder of 0.3.0 that runs on through the upgrade resets its players by its own code.
 
 The cost: there is no way back to 0.3.0 on that etcd, and a key that was changed with every node stopped takes `flowfabric etcd record-key`. For 1.5 s after a rotation the old key still registers.
 Tests: `AdmissionTest`, and `test_a_rotation_bars_the_old_key`.

@@ -95,23 +95,28 @@ TEST_F(AdmissionTest, AKeyThatWasRotatedWithAllNodesStoppedTakesTheOperatorsWord
   EXPECT_THAT(Node(old).refusal(), HasSubstr("has the keys"));
 }
 
-TEST_F(AdmissionTest, EarlierReleasesAreBarredOnlyOnceThisOneWorks) {
-  const auto format_of = [&](const std::string& key) {
-    return nlohmann::json::parse(stored(key).value)["format"];
-  };
+TEST_F(AdmissionTest, EarlierReleasesAreRemovedAndBarredOnceMostHostsAreUpgraded) {
+  const auto format = [&] { return nlohmann::json::parse(stored(keys_.fabric()).value)["format"]; };
   FabricRecord old = fabric_of(forwarder());
   old.wire_version = 0;
   run(etcd::Txn().put(keys_.fabric(), encode(old)));
+  const auto register_old = [&](const std::string& key) {
+    return static_cast<NodeId>(run(etcd::Txn().put(key, encode(Registration{forwarder().node}))).revision);
+  };
+  register_old(keys_.forwarder(1, 0));
+  const NodeId host = register_old(keys_.host(0, "h0"));
   Node upgraded(forwarder());
   upgraded.join();
-  EXPECT_EQ(format_of(keys_.fabric()), kEtcdFormat);
-  EXPECT_FALSE(stored(keys_.barrier()).exists());
+  Node(agent(0, "canary")).join();
+  EXPECT_FALSE(Store(forwarder(), 60s).confirm_keys(names_of(forwarder().settings.keys)));
+  upgraded->confirm_keys(forwarder().settings.keys);
+  EXPECT_EQ(format(), kEtcdFormat);
+  EXPECT_TRUE(stored(keys_.forwarder(1, 0)).exists());
 
-  confirm(upgraded, forwarder().settings.keys);
-  EXPECT_GT(format_of(keys_.fabric()), kSkippingFormat);
-  EXPECT_THROW(decode_tombstone(stored(keys_.barrier()), NodeId::kNone), Refused);
-  EXPECT_TRUE(upgraded.reaches(Node(agent()).id()));
-  EXPECT_TRUE(upgraded.now()->retired.empty());
+  const Node restarted(agent(), host);
+  EXPECT_TRUE(upgraded.sees([](const Membership& m) { return m.sites[1].forwarders->empty(); }));
+  EXPECT_GT(format(), kSkippingFormat);
+  EXPECT_EQ(upgraded.now()->sites[0].forwarders->size(), 1);
 }
 
 TEST_F(AdmissionTest, AFabricOfALaterReleaseRefusesThisOne) {

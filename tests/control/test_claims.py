@@ -218,7 +218,8 @@ def test_a_release_on_a_full_disk_is_confirmed_and_stays(files: Fabric) -> None:
         eventually(lambda: files.post(EAST, "/claim?ports=7777&owner=b") == 200)
     finally:
         files.kill(*files.processes)
-        subprocess.run(["umount", state], check=True)
+        # A reader of /proc can keep a dead process's mappings for a moment.
+        subprocess.run(["umount", "--lazy", state], check=True)
 
 
 def test_a_host_with_a_claim_is_not_drained(fabric: Fabric) -> None:

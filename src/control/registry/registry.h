@@ -69,6 +69,7 @@ class Registry {
   void mark(size_t endpoint, absl::FunctionRef<void(Store&)> write);
   // With the mutex held.
   bool has_fabrics_keys() const;
+  bool has_keys_to_write() const;
   void read_early_membership(const std::stop_token& stop);
   void watch_alarms(const std::stop_token& stop);
   void keep(Store& store);
@@ -101,6 +102,7 @@ class Registry {
   KeyNames keys_;
   KeyNames told_keys_;           // The last that etcd was told of.
   bool keys_confirmed_ = false;  // And etcd has yet to hear that.
+  Clock::time_point confirm_after_;
   std::deque<Queued> queue_;
   bool leaving_ = false;
   bool left_ = false;

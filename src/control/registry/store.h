@@ -32,9 +32,12 @@ class Store {
   void record_lost_fabric(const FabricRecord& lost);
   // Admits nodes with the keys `after` too, if those `before` are admitted.
   void add_keys(const KeyNames& before, const KeyNames& after);
-  // Makes these keys and this program's version the fabric's only ones. Unless `by_force`, they must be
-  // admitted.
-  void confirm_keys(const KeyNames& keys, bool by_force = false);
+  // Makes these keys and this program's version the fabric's only ones, and removes the forwarders of earlier
+  // versions. Unless `by_force`, the keys must be admitted, and it returns false until most hosts are
+  // upgraded.
+  bool confirm_keys(const KeyNames& keys, bool by_force = false);
+  // The last call of that was cut short.
+  bool owes_removals() const { return has_raised_version_; }
 
   // Takes the key over from whoever has it, in one write unless `entry` is out of date. A host's predecessor
   // is retired in the same transaction. Throws while a node at another IP address has the key,
@@ -76,6 +79,8 @@ class Store {
   etcd::Txn reading_claims(std::span<const ServicePort> ports) const;
   // Names a port that an unretired host other than `own` has. Empty if there is none.
   std::string rival_claim(const etcd::Outcome& stored, std::span<const ServicePort> ports, NodeId own);
+  std::vector<Registration> read_hosts();
+  void remove_earlier_forwarders();
   void check_room(const std::string& key);
   void check_vacant(const etcd::Entry& entry, const NodeInfo& node);
   bool has_ignored_claim(const etcd::Entry& entry);
@@ -86,6 +91,7 @@ class Store {
   etcd::Client client_;
   Numbering numbering_{keys_};
   EtcdRevision registration_fence_ = EtcdRevision::kNone;
+  bool has_raised_version_ = false;           // Or tried to, and has not removed the earlier forwarders yet.
   EtcdRevision claim_ = EtcdRevision::kNone;  // The write that claimed a forwarder's number.
   std::chrono::steady_clock::time_point claim_due_;
 };
