@@ -76,6 +76,9 @@ class SmallFabric final : Unplugged {
   void apply_retirements();
   // On every host, backends 0 and 1 serve "game" and backend 2 serves "chat".
   void set_accepting(SiteId site, bool accepting);
+  void set_backends(SiteId site, std::vector<LocalBackend> backends) {
+    agents_[site]->set_backends(std::move(backends));
+  }
 
   Bytes table(SiteId site) const { return tables_[site].bytes; }
   const Agent& agent(SiteId site) const { return *agents_[site]; }

@@ -6,17 +6,20 @@
 #include <optional>
 
 #include "fabric/settings.h"
+#include "fabric/timing.h"
 #include "membership/claims.h"
-#include "packet/time.h"
 
 namespace ff {
 
 class Backends {
  public:
   void set(const std::vector<LocalBackend>& backends, Time now) {
-    closed_at_.resize(backends.size(), Time::max());
-    for (size_t position = 0; position < backends.size(); ++position)
-      closed_at_[position] = backends[position].accepting ? Time::max() : std::min(closed_at_[position], now);
+    spells_.resize(backends.size());
+    for (size_t position = 0; position < backends.size(); ++position) {
+      auto& [closed_at, failed_at] = spells_[position];
+      closed_at = backends[position].accepting ? Time::max() : std::min(closed_at, now);
+      failed_at = backends[position].failing ? std::min(failed_at, now) : Time::max();
+    }
     claimed_.clear();
     for (size_t position = 0; position < backends.size(); ++position) {
       for (const uint16_t port : backends[position].claimed_ports)
@@ -50,11 +53,18 @@ class Backends {
     return std::ranges::upper_bound(shares, hash % shares.back().end, {}, &Share::end)->backend;
   }
 
-  size_t count() const { return closed_at_.size(); }
-  // How long a backend has taken no new connections.
-  Duration closed_for(uint16_t backend, Time now) const {
-    return backend < count() ? now - std::min(closed_at_[backend], now) : Duration{};
+  // Whether a new TCP connection may still go to the backend that has its tuple. A client that keeps
+  // reconnecting from one port would otherwise never leave it.
+  bool keeps_tuple(uint16_t backend, ServicePort port, Time now) const {
+    constexpr Duration kDrainDeadline = 5min;
+    if (backend >= count()) return true;
+    const auto [closed_at, failed_at] = spells_[backend];
+    if (closed_at < now - kDrainDeadline) return false;
+    if (const auto claim = claimed_.find(port); claim != claimed_.end()) return claim->second == backend;
+    return failed_at >= now - kAnswerDue;  // By then the forwarders choose it no more.
   }
+
+  size_t count() const { return spells_.size(); }
   // A bit for each service whose backends here all take no new connections.
   uint64_t closed() const { return closed_; }
   // A backend is well, and has the weight 0.
@@ -65,9 +75,13 @@ class Backends {
     uint64_t end;
     uint16_t backend;
   };
+  struct Spell {
+    Time closed_at = Time::max();
+    Time failed_at = Time::max();
+  };
 
   std::array<std::vector<Share>, kMaxServices> shares_;
-  std::vector<Time> closed_at_;  // By backend.
+  std::vector<Spell> spells_;  // By backend.
   std::map<ServicePort, uint16_t> claimed_;
   uint64_t closed_ = 0;
   bool takes_claims_ = false;

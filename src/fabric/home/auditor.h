@@ -1,6 +1,6 @@
 // Rule 6: asks the hosts about old or disputed votes, in case a release was lost. The answer is a route or a
 // release. It also drops the votes of forgotten hosts, and those of a retired host whose clients
-// have timed out.
+// have timed out. A UDP client that goes on sending keeps its vote.
 #pragma once
 
 #include "fabric/common/node.h"
@@ -13,17 +13,22 @@ class Auditor {
  public:
   Auditor(Node& node, Votes& votes);
 
+  // A packet of the tuple has come to some ingress, or may have.
+  void on_packet(const Key& key);
   Time tick();
+
+  void carry(Archive& archive) { archive(heard_at_); }
 
  private:
   // Returns how many votes it looked at.
   size_t audit(ShardId shard);
-  bool has_timed_out(const Flow& flow, NodeId host);
+  bool may_go(const Flow& flow, NodeId host);
 
   Node& node_;
   Votes& votes_;
   Sweeper sweeper_;
   absl::flat_hash_map<NodeId, Time> retired_by_;  // When it was first seen to be, on the awake clock.
+  absl::flat_hash_map<Flow, Time> heard_at_;      // The UDP tuples of retired hosts that are still in use.
 };
 
 }  // namespace ff
