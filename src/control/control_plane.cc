@@ -251,9 +251,11 @@ void ControlPlane::update(Agent& agent, Time now) {
     std::vector<LocalBackend> backends;
     for (const BackendRecord& backend :
          overridden(backend_records(config().backends), parts_->view.overrides)) {
-      const bool open =
-          !backend.draining && parts_->applied->healthy[backends.size()] && !parts_->view.misfit;
-      backends.push_back({backend.service, backend.weight, open});
+      const bool failing = !parts_->applied->healthy[backends.size()];
+      backends.push_back({.service = backend.service,
+                          .weight = backend.weight,
+                          .accepting = !backend.draining && !failing && !parts_->view.misfit,
+                          .failing = failing});
     }
     for (const auto& [backend, ports] : parts_->claimed()) {
       if (backend < backends.size()) backends[backend].claimed_ports = ports;
