@@ -4,6 +4,7 @@
 #include <gmock/gmock.h>
 
 #include "fabric/common/clocks.h"
+#include "fabric/common/pages.h"
 #include "tests/fabric/wired_fabric.h"
 
 namespace ff {
@@ -171,6 +172,36 @@ TEST_F(StartupForwarderTest, FetchesRoutesWhenNoForwarderIsLeftAndHandsThemOver)
   hand_over();
   EXPECT_EQ(fabric_.forwarder(1).status().votes, 1);
   EXPECT_EQ(fabric_.forwarder(1).status().seats_caught_up, 0);
+}
+
+// Neither message shows when a host last had the tuple.
+TEST_F(StartupForwarderTest, TunnelsByNoRouteThatItsHostHasNotJustGiven) {
+  be_alone();
+  run_for(300ms);
+  const ClusterKey& key = fabric_.settings.keys.cluster.front();
+  const Flow found = flow_from(5, Protocol::kTcp);
+  const Flow listed = flow_from(6, Protocol::kTcp);
+  const Route stale{NodeId{5}, HoldId{99}};
+  receive(seal(key, 2, 1, msg::Found{found, stale}));
+  receive(seal(key, 5, 1, msg::Page{.id = route_fetch_of(0).id, .entries = {{listed, stale}}}));
+  for (const Flow& flow : {found, listed}) from_player(tcp_packet(flow, {.seq = 78, .ack = 5, .flags = tcp::kAck}));
+  run_for(400ms);
+  EXPECT_EQ(fabric_.count(Counter::kDropStray), 0);
+}
+
+// Packets that are lost on their way do not keep the hold.
+TEST_F(StartupForwarderTest, DoesNotKeepARouteByUsingIt) {
+  be_alone();
+  run_for(300ms);
+  deaf_ = true;
+  for (Duration passed{}; passed < kLinger; passed += 1s) {
+    from_player(datagram_);
+    run_for(1s);
+  }
+  ASSERT_THAT(std::exchange(fabric_.to_servers, {}), SizeIs(kLinger / 1s));
+  from_player(datagram_);
+  run_for(1s);
+  EXPECT_THAT(fabric_.to_servers, IsEmpty());
 }
 
 TEST_F(StartupForwarderTest, HandsPacketsOverOnceAndWithTheirAge) {

@@ -14,9 +14,15 @@ namespace ff {
 // Forwarders of several sites that restart within this time of each other fetch their routes.
 constexpr Duration kRestartsTogetherWithin = 1s;
 
-// Asks a host for a shard's routes, as hints. No transfer has such an id, or no epoch.
-inline msg::Copy route_fetch_of(ShardId shard) {
-  return {(uint64_t{1} << 63) + shard, shard, Revision::kNone, 0, UINT32_MAX};
+// An id that tells how old its answer can be, by the asker's clock. No transfer has such an id.
+inline uint64_t dated_id(Time asked_at, uint16_t tag) {
+  return (uint64_t{1} << 63) | (static_cast<uint64_t>(asked_at.time_since_epoch() / 1ms) << 16) | tag;
+}
+inline Time date_of(uint64_t id) { return Time{1ms * static_cast<int64_t>((id << 1) >> 17)}; }
+
+// Asks a host for a shard's routes, as hints. No transfer lacks an epoch.
+inline msg::Copy route_fetch_of(ShardId shard, Time asked_at = {}) {
+  return {dated_id(asked_at, shard), shard, Revision::kNone, 0, UINT32_MAX};
 }
 
 // Whether the seat's holder is known to have caught up. A site's view leaves out the homes that it misses.

@@ -10,14 +10,14 @@ constexpr size_t kListsAtOnce = 16384;
 
 }  // namespace
 
-Time FetchSweep::run(Node& node, absl::FunctionRef<bool(ShardId)> wanted) {
+Time FetchSweep::run(Node& node, absl::FunctionRef<bool(ShardId)> wanted, Time date) {
   if (next_shard_ == node.settings.shards) return Time::max();
   if (!timer_.due(node.now())) return timer_.next();
   for (size_t asked = 0; next_shard_ < node.settings.shards && asked < kListsAtOnce; ++next_shard_) {
     const auto shard = static_cast<ShardId>(next_shard_);
     if (!wanted(shard)) continue;
     for (const SiteMembers& site : node.peers.membership()->sites) {
-      for (const HostRecord& host : *site.hosts) node.post.send(host.node.id, route_fetch_of(shard));
+      for (const HostRecord& host : *site.hosts) node.post.send(host.node.id, route_fetch_of(shard, date));
       asked += site.hosts->size();
     }
   }

@@ -11,7 +11,7 @@ namespace ff {
 // Asks every host for some shards' routes, once, at a pace that suits the largest fabric.
 class FetchSweep {
  public:
-  Time run(Node& node, absl::FunctionRef<bool(ShardId)> wanted);
+  Time run(Node& node, absl::FunctionRef<bool(ShardId)> wanted, Time date = {});
 
  private:
   uint32_t next_shard_ = 0;

@@ -1,54 +1,109 @@
 #include "fabric/startup/fetched_routes.h"
 
 #include "fabric/common/epochs.h"
+#include "fabric/common/pages.h"
 
 namespace ff {
+namespace {
 
-bool FetchedRoutes::learn(const Flow& flow, Route route) {
-  if (route.hold == HoldId::kNone) return false;
-  cache_.put(node_.hasher.key(flow), route);
-  waiters_.tell(flow, route);
+// A host keeps a tuple for kLinger + kMargin after it has given its route.
+constexpr Duration kLifetime = kLinger;
+constexpr Duration kAskAgainAfter = kLifetime / 3;
+constexpr int64_t kScansPerSecond = 2'000'000;
+
+}  // namespace
+
+FetchedRoutes::FetchedRoutes(Node& node)
+    : node_(node), table_(node.hasher), sweeper_(node.settings.shards, kLifetime / 3, kScansPerSecond) {}
+
+bool FetchedRoutes::lasts(const Entry& entry) const {
+  return entry.at() <= node_.now() && node_.now() - entry.at() < kLifetime;
+}
+
+const FetchedRoutes::Entry* FetchedRoutes::find(const Key& key) const {
+  const Entry* entry = table_.find(key);
+  return entry != nullptr && lasts(*entry) ? entry : nullptr;
+}
+
+bool FetchedRoutes::learn(const Flow& flow, Route route, uint64_t question) {
+  const Entry given{route, date_of(question), true};
+  return put(flow, lasts(given) ? given : Entry{route, node_.now(), false});
+}
+
+void FetchedRoutes::check(const Flow& flow, Route hint) {
+  if (put(flow, {hint, node_.now(), false})) ask_host(flow, hint.host);
+}
+
+bool FetchedRoutes::put(const Flow& flow, const Entry& entry) {
+  if (entry.hold == HoldId::kNone) return false;
+  const Key key = node_.hasher.key(flow);
+  const auto rank = [](const Entry& one) { return std::pair(bool{one.given}, one.at()); };
+  if (Entry* known = table_.find(key)) {
+    if (!lasts(*known) || rank(entry) >= rank(*known)) *known = entry;
+  } else if (table_.size() < node_.settings.max_flows) {
+    table_.add(key, entry);
+  }
+  waiters_.tell(flow, entry.route());
   return true;
+}
+
+void FetchedRoutes::take_over(const FetchedRoutes& earlier) {
+  earlier.each([this](const Flow& flow, const Entry& entry) { put(flow, entry); });
+}
+
+void FetchedRoutes::forget(const Flow& flow, Route route) {
+  table_.erase(node_.hasher.key(flow), [&](const Entry& entry) { return entry.route() == route; });
+}
+
+void FetchedRoutes::each(absl::FunctionRef<void(const Flow&, const Entry&)> visit) const {
+  for (uint32_t shard = 0; shard < node_.settings.shards; ++shard) {
+    table_.select(
+        static_cast<ShardId>(shard), [this](const Entry& entry) { return lasts(entry); },
+        [&](const auto& flow, const Entry& entry) { visit(flow.unpack(), entry); });
+  }
 }
 
 std::vector<std::pair<Flow, Route>> FetchedRoutes::list() const {
   std::vector<std::pair<Flow, Route>> listed;
-  for (uint32_t shard = 0; shard < node_.settings.shards; ++shard) {
-    cache_.table().select(
-        static_cast<ShardId>(shard), [](const CachedRoute&) { return true; },
-        [&](const auto& flow, const CachedRoute& cached) {
-          listed.emplace_back(flow.unpack(), cached.route());
-        });
-  }
+  each([&](const Flow& flow, const Entry& entry) { listed.emplace_back(flow, entry.route()); });
   return listed;
 }
 
 void FetchedRoutes::tick() {
   waiters_.tick();
-  cache_.tick();
+  sweeper_.run(node_.now(), [this](ShardId shard) {
+    const size_t scanned = table_.size(shard);
+    table_.sweep(shard, [this](const auto&, const Entry& entry) { return lasts(entry); });
+    return scanned;
+  });
 }
 
 bool FetchedRoutes::tunnel(const Packet& packet, const Key& key) {
-  CachedRoute* route = cache_.find(key);
-  if (route == nullptr) return false;
-  node_.post.send(route->host, msg::Data{route->hold, packet.bytes});
+  const Entry* entry = find(key);
+  if (entry == nullptr || !entry->given) return false;
+  node_.post.send(entry->host, msg::Data{entry->hold, packet.bytes});
   node_.counters.add(Counter::kTunnelled);
-  if (!packet.has(tcp::kRst)) cache_.renew(*route);
+  if (node_.now() - entry->at() > kAskAgainAfter) ask_host(key.flow, entry->host);
   return true;
 }
 
 bool FetchedRoutes::tell(Peer& asker, const Flow& flow) {
-  const CachedRoute* route = cache_.find(node_.hasher.key(flow));
-  if (route != nullptr) node_.post.send(asker, msg::Found{flow, route->route()});
-  return route != nullptr;
+  const Entry* entry = find(node_.hasher.key(flow));
+  if (entry != nullptr) node_.post.send(asker, msg::Found{flow, entry->route()});
+  return entry != nullptr;
 }
 
 Time FetchedRoutes::ask_agents() {
   if (next_sweep_.due(node_.now())) sweep_ = {};
-  return sweep_.run(node_, [this](ShardId shard) { return fetches(shard); });
+  return sweep_.run(node_, [this](ShardId shard) { return fetches(shard); }, node_.now());
 }
 
-void FetchedRoutes::ask_sibling(const Key& key) {
+void FetchedRoutes::ask_host(const Flow& flow, NodeId host) {
+  node_.post.send(host, msg::Query{dated_id(node_.now(), 0), flow, msg::Asker::kSearch});
+}
+
+void FetchedRoutes::ask_about(const Key& key) {
+  if (const Entry* hint = find(key)) ask_host(key.flow, hint->host);
   if (!fetches(key.shard)) node_.post.send(fetcher_of(key.shard), msg::Read{0, key.flow, Revision::kNone});
 }
 

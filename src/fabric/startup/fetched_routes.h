@@ -1,39 +1,62 @@
 // The routes by which a startup forwarder tunnels. It fetches its predecessor's from the agents, and asks its
-// siblings for the others. All are mere hints, which the gate checks.
+// siblings for the others. It hears of no host's trouble, so a route's use does not show that its hold lasts:
+// only the host's recent answer does.
 #pragma once
 
 #include "fabric/home/route_fetch.h"
 #include "fabric/home/route_waiters.h"
-#include "fabric/ingress/route_cache.h"
 #include "packet/parse.h"
+#include "table/flow_table.h"
 
 namespace ff {
 
 class FetchedRoutes {
  public:
-  explicit FetchedRoutes(Node& node) : node_(node) {}
+  explicit FetchedRoutes(Node& node);
 
-  // False if it is only a vote.
-  bool learn(const Flow& flow, Route route);
-  void forget(const Flow& flow, Route route) { cache_.erase(node_.hasher.key(flow), route); }
+  // A host's answer to a question with a dated id. False if it is only a vote.
+  bool learn(const Flow& flow, Route route, uint64_t question);
+  // Another forwarder's word.
+  void check(const Flow& flow, Route hint);
+  void take_over(const FetchedRoutes& earlier);
+  void forget(const Flow& flow, Route route);
   std::vector<std::pair<Flow, Route>> list() const;
   void tick();
 
-  // These two return false if it has no route.
+  // These two return false if it has no route. A hint will do for the second.
   bool tunnel(const Packet& packet, const Key& key);
   bool tell(Peer& asker, const Flow& flow);
   void tell_when_learnt(const Peer& asker, const Flow& flow) { waiters_.add(asker, flow); }
 
   // These two need a membership.
   Time ask_agents();
-  void ask_sibling(const Key& key);
+  void ask_about(const Key& key);
 
  private:
+  struct [[gnu::packed]] Entry {
+    Entry() = default;
+    Entry(Route route, Time at, bool is_given) : host(route.host), hold(route.hold), at_us(to_wire(at)), given(is_given) {}
+
+    Route route() const { return {host, hold}; }
+    Time at() const { return from_wire(at_us); }
+
+    NodeId host;
+    HoldId hold;
+    uint64_t at_us : 63;  // When the host was asked, or the hint came.
+    bool given : 1;
+  };
+
+  bool put(const Flow& flow, const Entry& entry);
+  bool lasts(const Entry& entry) const;
+  const Entry* find(const Key& key) const;
+  void each(absl::FunctionRef<void(const Flow&, const Entry&)> visit) const;
+  void ask_host(const Flow& flow, NodeId host);
   NodeId fetcher_of(ShardId shard) const;
   bool fetches(ShardId shard) const;
 
   Node& node_;
-  RouteCache cache_{node_};
+  FlowTable<Entry> table_;
+  Sweeper sweeper_;
   RouteWaiters waiters_{node_};
   FetchSweep sweep_;
   Periodic next_sweep_{3s};

@@ -1,5 +1,7 @@
 #include "fabric/startup/udp_refusals.h"
 
+#include "fabric/common/pages.h"
+
 namespace ff {
 namespace {
 
@@ -24,7 +26,7 @@ void UdpRefusals::pursue(const Packet& packet, Time received) {
 void UdpRefusals::begin(Search& search) {
   const Membership& membership = *node_.peers.membership();
   search.barred_until = node_.now() + kStartupBarLasts;
-  search.question = ++last_id_;
+  search.question = dated_id(node_.now(), 1);  // FetchedRoutes asks with 0, and bars nothing.
   search.revision = membership.revision;
   search.awaited.clear();
   for (const SiteMembers& site : membership.sites) {

@@ -36,8 +36,6 @@ class UdpRefusals {
 
   Node& node_;
   absl::flat_hash_map<Flow, Search> searches_;
-  uint64_t last_id_ =
-      node_.settings.random_seed >> 1;  // Its predecessor may have asked under the same node id.
   Allowance questions_{50'000, 10'000};
   Periodic sweep_{kLongestBar};
 };
