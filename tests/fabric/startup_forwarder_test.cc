@@ -184,7 +184,8 @@ TEST_F(StartupForwarderTest, TunnelsByNoRouteThatItsHostHasNotJustGiven) {
   const Route stale{NodeId{5}, HoldId{99}};
   receive(seal(key, 2, 1, msg::Found{found, stale}));
   receive(seal(key, 5, 1, msg::Page{.id = route_fetch_of(0).id, .entries = {{listed, stale}}}));
-  for (const Flow& flow : {found, listed}) from_player(tcp_packet(flow, {.seq = 78, .ack = 5, .flags = tcp::kAck}));
+  for (const Flow& flow : {found, listed})
+    from_player(tcp_packet(flow, {.seq = 78, .ack = 5, .flags = tcp::kAck}));
   run_for(400ms);
   EXPECT_EQ(fabric_.count(Counter::kDropStray), 0);
 }

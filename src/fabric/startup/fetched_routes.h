@@ -35,7 +35,8 @@ class FetchedRoutes {
  private:
   struct [[gnu::packed]] Entry {
     Entry() = default;
-    Entry(Route route, Time at, bool is_given) : host(route.host), hold(route.hold), at_us(to_wire(at)), given(is_given) {}
+    Entry(Route route, Time at, bool is_given)
+        : host(route.host), hold(route.hold), at_us(to_wire(at)), given(is_given) {}
 
     Route route() const { return {host, hold}; }
     Time at() const { return from_wire(at_us); }
