@@ -71,6 +71,7 @@ local MESSAGES = {
   { "Changes", "of listing:Listing after exceptions:Exception* cleared:number*" },
   { "ChangesRead", "of last" },
   { "Kept", "flow:flow received:ballot" },
+  { "NoWayBack", "flow:flow seq" },
 }
 -- Numbers of these types are written against the last one of the same type.
 local SERIES = { ballot = true, proposal = true, grant = true, vouch = true }

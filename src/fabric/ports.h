@@ -32,6 +32,8 @@ class AgentPorts : public Ports {
   // Memory that programs in the kernel use, if there are any. It is blank, or this table's last agent has
   // left it.
   virtual const HoldMemory* kernel_holds() = 0;
+  // Whether the host has a route for its replies.
+  virtual bool reaches(const IpAddress& /*player*/) { return true; }
 };
 
 }  // namespace ff

@@ -40,8 +40,10 @@ struct ForwarderStatus {
   std::vector<NodeId> dead_nodes;
   bool challenging = false;  // New clients must send their first packet again.
   Counters counters;
-  std::vector<NodeId> broken_paths;  // Live nodes that it reaches only through a relay, if at all.
-  bool in_kernel = false;            // Open connections' packets do not pass through this process.
+  std::vector<NodeId> broken_paths;       // Live nodes that it reaches only through a relay, if at all.
+  bool in_kernel = false;                 // Open connections' packets do not pass through this process.
+  std::vector<NodeId> unheard_tunnels{};  // Hosts whose packets do, since they miss the kernel's tunnels.
+  std::string fault{};
 };
 
 struct AgentStatus {

@@ -63,6 +63,7 @@ class ForwarderNode final : public PacketLoop::Node, ForwarderPorts {
       throw std::runtime_error(
           "this forwarder was removed, or another process has registered with its number");
     }
+    forwarder_.set_fault(link_.fault().value_or(NetworkFault{}).reason);
     const Time next = forwarder_.tick(now);
     if (LentRoutes* lent = forwarder_.lent_routes()) {
       link_.offer_kernel(*lent, now);

@@ -1,5 +1,8 @@
 #include "node/host_network.h"
 
+#include <algorithm>
+#include <set>
+
 #include "control/config/toml_reader.h"
 #include "io/netlink.h"
 
@@ -37,6 +40,19 @@ void route_players_to(const TunDevice& tun, const std::vector<Service>& services
   // which would abort a connect().
   for (const IpAddress& address : addresses_of(services))
     netlink.add_route_if_absent({.to = Prefix::host(address), .metric = kBlackholeMetric});
+}
+
+std::vector<Flow> sample_flows(const std::vector<Service>& services, bool v4) {
+  std::vector<Flow> flows;
+  for (const Service& service : services) {
+    const auto address = std::ranges::find(service.addresses, v4, &IpAddress::is_v4);
+    if (address == service.addresses.end()) continue;
+    for (const Protocol protocol : service.protocols) {
+      for (const uint16_t port : std::set{service.ports.front().first, service.ports.back().last})
+        flows.push_back({.service = {*address, port}, .protocol = protocol});
+    }
+  }
+  return flows;
 }
 
 }  // namespace ff

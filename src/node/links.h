@@ -34,6 +34,8 @@ class Link {
   virtual uint64_t drops() const = 0;
   // A forwarder calls this at every tick. A link that has programs in the kernel gives it their memory.
   virtual void offer_kernel(LentRoutes& /*routes*/, Time /*now*/) {}
+  // What keeps players' packets from passing this host.
+  virtual std::optional<NetworkFault> fault() const { return std::nullopt; }
   // For a successor: what it must know about the packets that are waiting.
   virtual void carry(Archive& archive) = 0;
 };
@@ -42,7 +44,7 @@ class AgentLink : public Link {
  public:
   virtual void send_to_server(uint16_t backend, Bytes packet) = 0;
   virtual const HoldMemory* kernel_holds() const { return nullptr; }
-  virtual std::optional<NetworkFault> fault() const { return std::nullopt; }
+  virtual bool reaches(const IpAddress& /*player*/) { return true; }
 };
 
 std::unique_ptr<Link> make_udp_forwarder_link(const Config& config, Inheritance& inheritance);

@@ -101,6 +101,10 @@ struct NotMine {  // Answers Data.
 struct Confirmed {  // The client has replied to its server: see fabric/ingress/unconfirmed_shares.h.
   Flow flow;
 };
+struct NoWayBack {  // The host has no route to this client, which is to be reset at `seq`.
+  Flow flow;
+  uint32_t seq;
+};
 struct PortsUsed {  // By the kernel's tunnels: see wire/tunnel.h.
   uint16_t round;
   uint16_t ports;
@@ -487,11 +491,11 @@ using All = mp_list<Data, Admit, Rejected, Query, Mine, Absent, NotMine, Fragmen
                     Copy, Page, Behind, Stamp, Proposed, Vouch, Found, Ping, Pong, Returned, Closed, Brief,
                     Beat, Report, Echo, View, Relay, Owed, SoleCopy, Verified, Passed, Relayed, Finished,
                     Confirmed, Deposit, DepositKept, NoPlace, Admitted, Place, Placed, Resident, Witness,
-                    Witnessed, PortsUsed, PortsHeard, Changes, ChangesRead, Kept>;
+                    Witnessed, PortsUsed, PortsHeard, Changes, ChangesRead, Kept, NoWayBack>;
 // The others are flow-table messages.
 using OnTunnel =
     mp_list<Data, Admit, Rejected, Query, Mine, Absent, NotMine, Fragment, Who, Introduce, Offer, Moved, Owed,
-            Returned, Verified, Confirmed, NoPlace, Admitted, Passed, PortsUsed, PortsHeard>;
+            Returned, Verified, Confirmed, NoPlace, Admitted, Passed, PortsUsed, PortsHeard, NoWayBack>;
 using OnLiveness = mp_list<Beat, Report, Echo, View, Changes, ChangesRead>;
 
 template <typename Message, typename List>

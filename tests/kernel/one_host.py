@@ -1,11 +1,14 @@
 """A lab in which all players come in at site 0, and are served by the host of site 1."""
 
 import contextlib
-from collections.abc import Iterator
+import itertools
+import os
+import time
+from collections.abc import Iterator, Sequence
 from pathlib import Path
-from socket import AF_INET, AF_INET6
+from socket import AF_INET, AF_INET6, SOCK_DGRAM, SOCK_STREAM, socket
 
-from harness import SMALLEST_TOPOLOGY, Lab, wait_until
+from harness import ECHO_PORT, SMALLEST_TOPOLOGY, Lab, read_greeting, wait_until
 
 FORWARDER = "forwarder 0 0"
 HOST = "backend 1 0"
@@ -24,3 +27,38 @@ def one_host_lab(folder: Path) -> Iterator[Lab]:
         wait_until(lambda: lab.status(forwarder)["hosts_accepting"] == 1, "one host takes players")
         wait_until(lambda: lab.status(forwarder)["packet_path"] == "kernel", "the programs are loaded")
         yield lab
+
+
+def shell(lab: Lab, place: str, script: str) -> str:
+    return lab.run(place, "sh", "-ec", script)
+
+
+def exchange(player: socket) -> None:
+    player.send(data := os.urandom(101))
+    assert player.recv(200) == data
+
+
+@contextlib.contextmanager
+def players(
+    lab: Lab, place: str = "client", families: Sequence[int] = (AF_INET, AF_INET6), port: int = ECHO_PORT
+) -> Iterator[list[socket]]:
+    """One by TCP and one by UDP for each family. They have been served."""
+    forwarder = lab.info["forwarders"][0]
+    wait_until(lambda: lab.status(forwarder)["hosts_accepting"] == 1, "the host takes players")
+    with contextlib.ExitStack() as stack:
+        kinds = itertools.product(families, [SOCK_STREAM, SOCK_DGRAM])
+        sockets = [stack.enter_context(lab.connect(*kind, place=place, port=port)) for kind in kinds]
+        for player in sockets:
+            if player.type == SOCK_STREAM:
+                read_greeting(player)
+            for _ in range(3):
+                exchange(player)
+        yield sockets
+
+
+def assert_served(lab: Lab, families: Sequence[int] = (AF_INET, AF_INET6), port: int = ECHO_PORT) -> None:
+    """For long enough to be taken into the kernel."""
+    with players(lab, families=families, port=port) as sockets:
+        for player in sockets * 20:
+            exchange(player)
+            time.sleep(0.005)

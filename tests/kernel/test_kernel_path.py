@@ -1,9 +1,7 @@
 """Open connections stay in the kernel, and leave it when something is wrong."""
 
 import contextlib
-import itertools
 import json
-import os
 import re
 import select
 import socket
@@ -12,7 +10,7 @@ from pathlib import Path
 
 import pytest
 from harness import TUN, assert_echoes, read_greeting, wait_until
-from one_host import FORWARDER, HOST, one_host_lab
+from one_host import FORWARDER, HOST, exchange, one_host_lab, players
 
 V4, V6, TCP, UDP = socket.AF_INET, socket.AF_INET6, socket.SOCK_STREAM, socket.SOCK_DGRAM
 
@@ -27,26 +25,6 @@ def kernel_packets(lab):
     time.sleep(0.1)  # The nodes collect their programs' counts now and then.
     nodes = (lab.info["forwarders"][0], lab.backend(1, 0))
     return [lab.status(node)["counters"]["kernel_packets"] for node in nodes]
-
-
-@contextlib.contextmanager
-def players(lab, place="client"):
-    forwarder = lab.info["forwarders"][0]
-    wait_until(lambda: lab.status(forwarder)["hosts_accepting"] == 1, "the host takes players")
-    with contextlib.ExitStack() as stack:
-        kinds = itertools.product([V4, V6], [TCP, UDP])
-        sockets = [stack.enter_context(lab.connect(family, kind, place=place)) for family, kind in kinds]
-        for player in sockets:
-            if player.type == TCP:
-                read_greeting(player)
-            for _ in range(3):
-                exchange(player)
-        yield sockets
-
-
-def exchange(player):
-    player.send(data := os.urandom(101))
-    assert player.recv(200) == data
 
 
 def wait_for_answer(player):

@@ -106,6 +106,8 @@ json status_json(const ForwarderStatus& status, const ControlStatus& control) {
                  {"dead_nodes", status.dead_nodes},
                  {"broken_paths", node_names(status.broken_paths, control)},
                  {"packet_path", status.in_kernel ? "kernel" : "user_space"},
+                 {"unheard_tunnels", node_names(status.unheard_tunnels, control)},
+                 {"fault", status.fault},
                  {"challenging", status.challenging}});
   return result;
 }

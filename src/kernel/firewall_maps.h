@@ -1,0 +1,23 @@
+// What a forwarder shares with the programs of firewall_test.cc, for each address family. A successor
+// inherits the maps, so a change to these layouts needs a new version of the handover.
+#pragma once
+
+#include "packet/address.h"
+
+namespace ff::bpf {
+
+// Whom the test's packets seem to come from, and by which device.
+struct FirewallTrial {
+  uint32_t device = 0;
+  std::array<uint8_t, 8> hardware_address{};
+  Endpoint source;
+  uint16_t unused = 0;
+};
+
+struct FirewallArrivals {
+  uint32_t syns = 0;
+  uint32_t acks = 0;
+  uint32_t datagrams = 0;
+};
+
+}  // namespace ff::bpf

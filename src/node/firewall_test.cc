@@ -1,0 +1,91 @@
+#include "node/firewall_test.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "io/devices.h"
+#include "node/host_network.h"
+#include "packet/build.h"
+
+extern "C" const uint8_t ff_bpf_firewall_test[], ff_bpf_firewall_test_end[];
+
+namespace ff {
+namespace {
+
+constexpr Duration kGap = 150ms;
+constexpr unsigned kMissesInARow = 4;  // An overloaded host drops some.
+constexpr uint16_t kSourcePort = 61007;
+constexpr uint16_t kFilterNumber = 0x800;  // Beyond those of the threads.
+
+// A firewall may answer the packets, and may well drop an address that nobody can have. The last two bits
+// are never both set, as in a broadcast address.
+IpAddress neighbour_of(IpAddress own) {
+  uint8_t& last = own.bytes.back();
+  last = (last & ~3U) | (last % 4 == 0 || last % 4 == 2 ? 1 : 2);
+  return own;
+}
+
+}  // namespace
+
+FirewallTest::FirewallTest(std::vector<Service> services, Inheritance& inheritance)
+    : services_(std::move(services)),
+      programs_({ff_bpf_firewall_test, ff_bpf_firewall_test_end}, {}, inheritance) {}
+
+std::optional<NetworkFault> FirewallTest::run(unsigned tun, Time now) {
+  if (now < due_) return fault_;
+  due_ = now + kGap;
+  fault_.reset();
+  for (Family& family : families_) {
+    if (std::optional<NetworkFault> fault = judge(family)) fault_ = std::move(fault);
+  }
+  if (!has_tc_filter(tun, TcHook::kEgress, kFilterNumber))
+    attach_tc(tun, TcHook::kEgress, programs_.program("noticing"), "the TUN device", kFilterNumber);
+  for (Family& family : families_) family.way = send(family.v4);
+  return fault_;
+}
+
+// A firewall may be meant to keep out some of a service's ports, or one protocol. But it is never meant to
+// keep out all, or the rest of a handshake.
+std::optional<NetworkFault> FirewallTest::judge(Family& family) const {
+  const bpf::FirewallArrivals now =
+      programs_.map<uint32_t, bpf::FirewallArrivals>("arrivals_map").at(family.v4 ? 1 : 0);
+  const bpf::FirewallArrivals before = std::exchange(family.arrived, now);
+  const bool has_syns = now.syns != before.syns;
+  const bool passes = now.acks != before.acks || (!has_syns && now.datagrams != before.datagrams);
+  family.misses = passes || family.way.empty() ? 0 : family.misses + 1;
+  if (family.misses < kMissesInARow) return std::nullopt;
+  return NetworkFault{
+      fmt::format("its firewall keeps {} {} from the TUN device",
+                  has_syns ? "TCP segments that follow a SYN (are they `invalid`?)" : "packets", family.way),
+      false};
+}
+
+std::string FirewallTest::send(bool v4) {
+  const std::optional<FoundRoute> out = netlink_.find_route(any_player(v4));
+  if (!out) return "";
+  const Endpoint source{neighbour_of(out->source), kSourcePort};
+  const std::optional<FoundRoute> back = netlink_.find_route(source.address);
+  const std::map<unsigned, Device> devices = list_devices();
+  const auto device = back ? devices.find(back->devices.front()) : devices.end();
+  if (device == devices.end() || std::ranges::count(out->devices, device->first) == 0) return "";
+  programs_.map<uint32_t, bpf::FirewallTrial>("trials_map")
+      .put(v4 ? 1 : 0, {device->first, device->second.hardware_address, source});
+
+  std::array<uint8_t, kMaxHeaderBytes> buffer{};
+  const auto inject = [&](Bytes packet) { run_tc_program(programs_.program("injecting"), v4, packet); };
+  std::vector<Flow> flows = sample_flows(services_, v4);
+  for (Flow& flow : flows) {
+    flow.client = source;
+    if (flow.is_tcp()) {
+      inject(build_tcp(buffer, flow, Direction::kToServer, {.flags = tcp::kSyn, .window = UINT16_MAX}));
+      inject(build_tcp(buffer, flow, Direction::kToServer,
+                       {.seq = 1, .ack = 1, .flags = tcp::kAck, .window = UINT16_MAX}));
+    } else {
+      inject(build_udp(buffer, flow, Direction::kToServer, {}));
+    }
+  }
+  return flows.empty() ? "" : fmt::format("of {} on {}", source.address.to_string(), device->second.name);
+}
+
+}  // namespace ff

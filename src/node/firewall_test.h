@@ -1,0 +1,41 @@
+// Whether players' packets get through a forwarder's host. Packets like theirs are put in at the device of
+// the default route, and looked for at the TUN device, where they end.
+#pragma once
+
+#include "io/bpf_object.h"
+#include "io/netlink.h"
+#include "io/network_watch.h"
+#include "kernel/firewall_maps.h"
+#include "packet/time.h"
+
+namespace ff {
+
+class FirewallTest {
+ public:
+  // Throws if the programs cannot be loaded.
+  FirewallTest(std::vector<Service> services, Inheritance& inheritance);
+
+  // Judges the last packets and sends the next, if they are due.
+  std::optional<NetworkFault> run(unsigned tun, Time now);
+
+ private:
+  struct Family {
+    bool v4 = false;
+    bpf::FirewallArrivals arrived{};
+    std::string way{};  // Of the last packets. Empty if none was sent.
+    unsigned misses = 0;
+  };
+
+  std::optional<NetworkFault> judge(Family& family) const;
+  // Returns their way, in words.
+  std::string send(bool v4);
+
+  const std::vector<Service> services_;
+  BpfObject programs_;
+  Netlink netlink_;
+  std::array<Family, 2> families_{{{.v4 = true}, {.v4 = false}}};
+  std::optional<NetworkFault> fault_;
+  Time due_{};
+};
+
+}  // namespace ff

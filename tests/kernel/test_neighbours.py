@@ -1,0 +1,167 @@
+"""Nodes beside other programs that filter, tidy up, freeze them or share their host."""
+
+import collections
+import contextlib
+import os
+import re
+import socket
+import struct
+import subprocess
+import time
+from collections.abc import Iterator
+from pathlib import Path
+from socket import AF_INET, AF_INET6, SOCK_DGRAM
+
+import pytest
+from containers import start_container
+from harness import PROGRAM, TUN, Lab, wait_until
+from one_host import FORWARDER, HOST, assert_served, one_host_lab, shell
+
+both_families = pytest.mark.parametrize("family", [AF_INET, AF_INET6], ids=["v4", "v6"])
+
+
+@pytest.fixture(scope="module")
+def lab(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Lab]:
+    with one_host_lab(tmp_path_factory.mktemp("neighbours")) as running:
+        yield running
+
+
+@contextlib.contextmanager
+def firewall(lab: Lab, place: str, hook: str, rules: str) -> Iterator[None]:
+    shell(
+        lab, place, f"nft 'table inet wall {{ chain c {{ type filter hook {hook} priority 0; {rules}; }}; }}'"
+    )
+    try:
+        yield
+    finally:
+        shell(lab, place, "nft delete table inet wall")
+
+
+def announced(lab: Lab) -> set[int]:
+    """The metrics of the routes that BIRD reads."""
+    routes = shell(lab, FORWARDER, "ip -4 route show table all; ip -6 route show table all")
+    return {int(metric) for metric in re.findall(r"table 7100 .*metric (\d+)", routes)}
+
+
+def forwarder_status(lab: Lab) -> dict:
+    return lab.status(lab.info["forwarders"][0])
+
+
+@pytest.mark.parametrize("rules", ["policy drop", "ct state invalid drop", "meta nfproto ipv6 drop"])
+def test_a_forwarder_whose_firewall_drops_players_is_a_last_resort(lab: Lab, rules: str) -> None:
+    with firewall(lab, FORWARDER, "forward", rules):
+        wait_until(lambda: announced(lab) == {200}, "it is a last resort", patience_s=5)
+        status = forwarder_status(lab)
+        assert not status["ready"]
+        assert "firewall" in status["fault"]
+    wait_until(lambda: announced(lab) == {100}, "it is preferred again")
+    assert_served(lab)
+
+
+def test_a_firewall_that_passes_only_a_games_protocol_is_no_fault(lab: Lab) -> None:
+    with firewall(lab, FORWARDER, "forward", f"policy drop; iif eth0 oif {TUN} meta l4proto udp accept"):
+        time.sleep(2)
+        assert forwarder_status(lab)["fault"] == ""
+
+
+@pytest.mark.xfail(strict=True, raises=TimeoutError)
+def test_known_issue_a_game_hosts_firewall_is_noticed(lab: Lab) -> None:
+    with firewall(lab, HOST, "input", "tcp dport 7000 drop"), lab.open(AF_INET) as tcp:
+        time.sleep(2)
+        tcp.settimeout(2)
+        with pytest.raises(ConnectionRefusedError):
+            tcp.connect((lab.vips[AF_INET], 7000))
+
+
+@pytest.mark.parametrize("script", ["ip route flush table 7100", "ip link set ff-announce0 down"])
+def test_a_removed_announcement_is_put_back(lab: Lab, script: str) -> None:
+    shell(lab, FORWARDER, script)
+    routes = "ip -4 route show table all"
+    wait_until(lambda: "table 7100" in shell(lab, FORWARDER, routes), "the route is back", patience_s=5)
+
+
+def test_a_forwarder_that_is_frozen_as_a_whole_loses_its_route_until_it_runs(lab: Lab) -> None:
+    with lab.frozen(lab.info["forwarders"][0]):
+        wait_until(lambda: not announced(lab), "the route goes", patience_s=2)
+    wait_until(lambda: announced(lab) == {100}, "it is preferred again")
+    assert_served(lab)
+
+
+def test_a_second_agent_that_cannot_start_harms_nobody(lab: Lab) -> None:
+    config = Path(lab.backend(1, 0)["config"])
+    text = re.sub(r"(?m)^state_dir = .*", 'state_dir = "second"', config.read_text())
+    second = config.with_name("second.toml")
+    second.write_text(text.replace(TUN, "flowfabric1"))
+    failed = lab.start(HOST, PROGRAM, "agent", "--config", second, stderr=subprocess.STDOUT)
+    assert failed.wait(20) == 1
+    assert "in use" in failed.stdout.read()
+    assert_served(lab)
+
+
+@both_families
+def test_each_of_two_servers_answers_one_socket_from_its_own_port(lab: Lab, family: int) -> None:
+    """With packet steering, as on any real card, the second arrives before the first is delivered."""
+    cpus = f"{1 << max(os.sched_getaffinity(0)):0256x}"
+    mask = ",".join(re.findall(".{8}", cpus)).lstrip("0,")
+    steering = f"mount -t sysfs none /sys; echo {mask} >/sys/class/net/eth0/queues/rx-0/rps_cpus"
+    lab.run(HOST, "unshare", "--mount", "sh", "-ec", steering)
+    with contextlib.ExitStack() as stack:
+        player = stack.enter_context(lab.open(family, SOCK_DGRAM))
+        servers = {
+            port: stack.enter_context(lab.open(family, SOCK_DGRAM, place=HOST)) for port in (7100, 7101)
+        }
+        for port, server in servers.items():
+            server.bind(("", port))
+        for _ in range(300):
+            for port in servers:
+                player.sendto(b"?", (lab.vips[family], port))
+            for port, server in servers.items():
+                server.sendto(b"%d" % port, server.recvfrom(10)[1])
+                data, source = player.recvfrom(10)
+                assert int(data) == source[1]
+
+
+def test_long_ipv6_datagrams_reach_a_container_with_a_narrow_link(lab: Lab) -> None:
+    container = start_container(lab, 1, 0, published=7001, port=7000)
+    shell(lab, HOST, "ip link set box mtu 1400; ip link set docker0 mtu 1400")
+    with lab.open(AF_INET6, SOCK_DGRAM, place=container) as server, lab.open(AF_INET6, SOCK_DGRAM) as player:
+        server.bind(("", 7000))
+        server.settimeout(0.2)
+
+        def arrives() -> bool:
+            player.sendto(data := os.urandom(1420), (lab.vips[AF_INET6], 7001))
+            with contextlib.suppress(TimeoutError):
+                return server.recv(2000) == data
+            return False
+
+        wait_until(arrives, "a datagram arrives", patience_s=5)
+        time.sleep(1)
+        wait_until(arrives, "the next ones do too", patience_s=2)
+    shell(lab, HOST, "nft delete table inet docker")
+
+
+def test_with_more_udp_flows_than_the_kernel_remembers_a_fresh_answer_has_the_right_source(lab: Lab) -> None:
+    buffer_force, packet_info = 33, 8
+    from_each = [
+        [(socket.IPPROTO_IP, packet_info, struct.pack("i4s4s", 0, bytes([203, 0, 113, host]), bytes(4)))]
+        for host in range(3, 253)
+    ]
+    service, sources = (lab.vips[AF_INET], 7200), collections.Counter()
+    deadline = time.monotonic() + 150
+    with contextlib.ExitStack() as stack:
+        server = stack.enter_context(lab.open(AF_INET, SOCK_DGRAM, place=HOST))
+        crowd = lab.inside("client", lambda: [socket.socket(AF_INET, SOCK_DGRAM) for _ in range(560)])
+        for each in (server, *map(stack.enter_context, crowd)):
+            each.setsockopt(socket.SOL_SOCKET, buffer_force, 1 << 22)
+            each.bind(("", service[1] if each is server else 0))
+            each.settimeout(1)
+        for player in [player for player in crowd for _ in range(3)] + crowd * 3:
+            for source in from_each:
+                player.sendmsg([b"move"], source, 0, service)
+            assert time.monotonic() < deadline
+            with contextlib.suppress(TimeoutError):
+                for data, peer in [server.recvfrom(100) for _ in from_each]:
+                    server.sendto(data, peer)
+                sources.update(player.recvfrom(10)[1][0] for _ in from_each)
+    assert set(sources) == {service[0]}
+    assert sources.total() > 500_000

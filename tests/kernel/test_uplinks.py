@@ -1,0 +1,187 @@
+"""A game server's host whose way to its players is not one plain card with default routes."""
+
+import contextlib
+import subprocess
+import time
+from collections.abc import Iterator
+from pathlib import Path
+from socket import AF_INET, AF_INET6, SOCK_DGRAM
+
+import pytest
+from containers import start_container
+from harness import TUN, Lab, assert_echoes, read_greeting, wait_until
+from one_host import HOST, assert_served, exchange, one_host_lab, players, shell
+
+
+@pytest.fixture
+def lab(tmp_path: Path) -> Iterator[Lab]:
+    with one_host_lab(tmp_path) as running:
+        yield running
+
+
+def fault(lab: Lab) -> str | None:
+    """None while the agent is away."""
+    with contextlib.suppress(subprocess.CalledProcessError):
+        return lab.status(lab.backend(1, 0))["fault"]
+    return None
+
+
+def restart_agent(lab: Lab, script: str = "") -> None:
+    """The script is run while it is away."""
+    before = shell(lab, HOST, f"tc filter show dev {TUN} ingress")
+    lab.do("agent_restart", site=1, backend=0, restart_after_ms=2000 if script else 0)
+    if script:
+        wait_until(lambda: fault(lab) is None, "the agent has gone")
+        shell(lab, HOST, script)
+    wait_until(lambda: shell(lab, HOST, f"tc filter show dev {TUN} ingress") != before, "a new agent")
+    wait_until(lambda: fault(lab) is not None, "it answers")
+
+
+def move_uplink(lab: Lab, script: str) -> None:
+    """The script makes the device `up0`, which gets the host's addresses and routes."""
+    own6 = shell(lab, HOST, "ip -6 -brief address show eth0 scope global").split()[2]
+    restart_agent(
+        lab,
+        f"""ip address flush dev eth0; ip -6 route flush dev eth0; tc qdisc delete dev eth0 clsact
+        {script}
+        ip address add {lab.backend(1, 0)["address"]}/16 dev up0; ip address add {own6} dev up0 nodad
+        ip route add default via 198.18.0.1; ip route replace default via fd00::1""",
+    )
+    shell(lab, "router", "ip neighbour flush dev sites")
+
+
+def add_second_card(lab: Lab) -> None:
+    visitor = lab.start(HOST, "sh", "-c", "echo; exec sleep 60")
+    visitor.stdout.readline()
+    script = f"""ip link add second up type veth peer name eth1 netns {visitor.pid}
+        ip address add 198.19.9.1/24 dev second; ip address add fe80::1/64 dev second nodad"""
+    shell(lab, "router", script)
+    shell(lab, HOST, "ip link set eth1 up")
+
+
+def wait_for_filter(lab: Lab, device: str) -> None:
+    wait_until(lambda: shell(lab, HOST, f"tc filter show dev {device} egress"), "the agent's filter")
+
+
+def require_device_type(kind: str) -> None:
+    script = f"ip link add a type veth; ip link add link a name b type {kind}"
+    if subprocess.run(["unshare", "--net", "sh", "-ec", script], capture_output=True).returncode != 0:
+        pytest.skip(f"this kernel has no module for `{kind}`")
+
+
+def test_players_packets_pass_the_nat_of_a_host_on_a_bridge(lab: Lab) -> None:
+    if not Path("/proc/sys/net/bridge").exists():
+        pytest.skip("this kernel has no br_netfilter")
+    card = shell(lab, HOST, "ip -brief link show eth0").split()[2]
+    move_uplink(
+        lab,
+        f"""ip link add up0 address {card} up type bridge mcast_snooping 0; ip link set eth0 master up0
+        sysctl -q net.bridge.bridge-nf-call-iptables=1 net.bridge.bridge-nf-call-ip6tables=1""",
+    )
+    lab.serve_echo_in(start_container(lab, 1, 0, published=7001, port=7000))
+    assert_served(lab, port=7001)
+
+
+def test_a_host_on_a_vlan_of_a_card_with_an_address_is_served(lab: Lab) -> None:
+    require_device_type("vlan id 100")
+    index = shell(lab, HOST, "ip -oneline link show eth0").split("@if")[1].split(":")[0]
+    cable = shell(lab, "router", f"ip -oneline link | grep ^{index}:").split()[1].split("@")[0]
+    tagging = (
+        f"ip link set {cable} nomaster; ip link add link {cable} tagged master sites up type vlan id 100"
+    )
+    shell(lab, "router", tagging)
+    move_uplink(lab, "ip address add 10.9.9.2/24 dev eth0; ip link add link eth0 up0 up type vlan id 100")
+    assert_served(lab)
+
+
+def test_no_reply_leaves_by_the_card_beneath_a_macvlan(lab: Lab) -> None:
+    require_device_type("macvlan")
+    move_uplink(lab, "ip address add 10.9.9.2/24 dev eth0; ip link add link eth0 up0 up type macvlan")
+    with players(lab, families=[AF_INET]) as (_, busy):
+        for _ in range(30):
+            with lab.open(AF_INET) as tcp:
+                tcp.setblocking(False)
+                tcp.connect_ex((lab.vips[AF_INET], 7000))
+                for _ in range(3):
+                    exchange(busy)
+        assert busy.getsockname()[0] not in shell(lab, HOST, "ip neighbour show dev eth0")
+
+
+def test_replies_keep_to_the_route_that_a_mark_has_chosen(lab: Lab) -> None:
+    add_second_card(lab)
+    marking = "type route hook output priority mangle; th sport 7000 meta mark set 9;"
+    script = f"""ip address add 198.19.9.2/24 dev eth1
+        ip route add default via 198.19.9.1 table 9; ip rule add fwmark 9 table 9
+        nft 'table ip marks {{ chain out {{ {marking} }}; }}'"""
+    shell(lab, HOST, script)
+    wait_for_filter(lab, "eth1")
+    assert_served(lab, [AF_INET])
+
+
+def test_replies_by_a_device_with_no_address_are_seen(lab: Lab) -> None:
+    add_second_card(lab)
+    shell(lab, HOST, "ip route add 203.0.113.0/24 via inet6 fe80::1 dev eth1")
+    wait_for_filter(lab, "eth1")
+    assert_served(lab, [AF_INET])
+    with lab.connect(AF_INET) as tcp:
+        read_greeting(tcp)
+        assert_echoes(tcp, 3 << 20)
+
+
+def classify_first(lab: Lab, port: int) -> None:
+    taking = (
+        f"tc filter add dev eth0 egress priority 1 protocol ip u32 match ip sport {port} 0xffff classid 1:1"
+    )
+    shell(lab, HOST, f"until tc filter delete dev eth0 egress; {taking}; do :; done")
+
+
+def test_an_earlier_filter_for_the_services_ports_is_a_fault(lab: Lab) -> None:
+    classify_first(lab, 65535)
+    wait_until(lambda: "another filter" in fault(lab), "the fault", patience_s=5)
+
+
+@pytest.mark.xfail(strict=True, raises=TimeoutError)
+def test_known_issue_an_earlier_filter_for_a_port_within_a_range_does_no_harm(lab: Lab) -> None:
+    assert_served(lab)
+    classify_first(lab, 7000)
+    time.sleep(1)
+    with lab.connect(AF_INET, SOCK_DGRAM) as udp, contextlib.suppress(ConnectionRefusedError):
+        udp.settimeout(2)
+        exchange(udp)
+
+
+def test_the_hosts_own_connections_never_come_from_the_anycast_address(lab: Lab) -> None:
+    gateway = shell(lab, "router", "ip -6 -brief address show sites scope link").split()[2].split("/")[0]
+    script = f"""ip -6 address flush dev eth0 scope global; ip address add 2001:db8:200::5/128 dev lo
+        ip -6 route replace default via {gateway} dev eth0"""
+    shell(lab, HOST, script)
+    for to in ("2001:db8:1::2", "2001:db8:200:1::9", "fd00::1"):
+        assert " src 2001:db8:200::5 " in shell(lab, HOST, f"ip -6 route get {to}")
+
+
+def test_losing_the_ipv6_route_ends_only_the_ipv6_players(lab: Lab) -> None:
+    with players(lab) as (tcp4, udp4, tcp6, udp6):
+        shell(lab, HOST, "ip -6 route delete default")
+        lost_at = time.monotonic()
+        with pytest.raises(ConnectionResetError):
+            tcp6.recv(1)
+        with pytest.raises(ConnectionRefusedError):
+            udp6.recv(1)
+        assert time.monotonic() - lost_at <= 2
+        restart_agent(lab)
+        assert "no default route for IPv6" in fault(lab)
+        time.sleep(2)
+        exchange(tcp4)
+        exchange(udp4)
+        with pytest.raises(ConnectionRefusedError):
+            lab.connect(AF_INET6)
+
+
+def test_a_host_with_only_a_route_to_some_players_serves_them_and_refuses_the_others(lab: Lab) -> None:
+    with lab.connect(AF_INET6, SOCK_DGRAM) as known:
+        route = f"ip route add {known.getsockname()[0]} via fd00::1"
+    restart_agent(lab, f"ip -6 route delete default; {route}")
+    assert fault(lab) == ""
+    assert_served(lab)
+    with pytest.raises(ConnectionRefusedError):
+        lab.connect(AF_INET6, place="nat-client")
