@@ -14,7 +14,7 @@ from pathlib import Path
 HERE = Path(__file__).resolve().parent
 ROOT = HERE.parent.parent
 NOT_SOURCE = shutil.ignore_patterns(".git", "build", "build-*")
-BROKEN = re.compile(r"^BROKEN --seed (\d+) --kind \S+ \[(.+?)\]", re.MULTILINE)
+BROKEN = re.compile(r"^BROKEN --seed (\d+) --kind \S+ \[([\w ]+)\](?!.*\(known issue: )", re.MULTILINE)
 
 
 @dataclass
@@ -59,6 +59,7 @@ def prepare(copy: Path, jobs: int) -> Path:
 
 def first_failure(program: Path, kind: str, first: int, last: int, jobs: int) -> tuple[int, str] | None:
     options = [f"--kind={kind}", f"--seed={first}", f"--runs={last - first + 1}", f"--jobs={jobs}"]
+    options.append("--allow-known-issues")  # The unchanged code has those too.
     result = subprocess.run(
         [program, "simulate", "--stop-at-first", *options], capture_output=True, text=True, check=False
     )
