@@ -11,6 +11,7 @@ class Paths {
     bool by_lanes = false;
     NodeId origin = NodeId::kNone;  // A message never goes back to these two.
     NodeId last_hop = NodeId::kNone;
+    bool is_detour = false;  // A node before us has found its own path broken.
   };
 
   Paths(const NodeInfo& self, const Clocks& clocks, const Peers& peers, const Lanes& lanes)

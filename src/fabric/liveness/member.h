@@ -38,7 +38,7 @@ class Member {
 
   bool lacks_local_views() const;
   bool orphaned() const { return host_ && (lacks_local_views() || node_.peers.out_of_touch()); }
-  msg::Hearing hearing_of(const Peer& monitor) const;
+  msg::Hearing hearing_of(SiteId site) const;
   uint16_t sites_heard() const;
   bool answers(NodeId monitor) const;
   void choose_monitors(const std::vector<ForwarderRecord>& forwarders, Chosen& chosen);

@@ -25,6 +25,7 @@ class Steward {
     Time last_seen_dead;
   };
 
+  bool is_heard() const;
   bool succeeds_seated() const;
   bool awaits_siblings() const;
   bool leads_site() const;
