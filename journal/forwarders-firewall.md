@@ -1,0 +1,18 @@
+# A forwarder whose firewall dropped players stayed announced
+
+Found by a model-labelled review of 0.3.0.
+
+**How it showed.** With the forward policy of Docker or ufw, or `ct state invalid drop`, the forwarder said "ready" and served nobody.
+
+**Cause.** It checked only its route and the sysctl.
+
+**Fix.** A BPF program puts a SYN, the ACK after it and a datagram in at the uplink, and another counts them at the TUN device. If none arrives, or only the SYN, the forwarder is a last resort and says why.
+It does not withdraw, since the test can be wrong and all forwarders may have the same rules.
+
+**Rejected.** Writing the packets into the TUN device needs no BPF, but fails a sound rule that names the uplink. A source in a documentation range fails a filter of bogons.
+
+**Cost.** Six to twelve small packets for each service, five times a second. A firewall that admits players only by a card without the default route draws a false alarm.
+
+**Still open.** A game host's firewall goes unnoticed. A test packet there would reach the game server, and a host cannot tell a dropped datagram from one that its server does not answer.
+
+**Test.** `test_a_forwarder_whose_firewall_drops_players_is_a_last_resort` in `tests/kernel/test_neighbours.py`, which fails on 0.3.0.

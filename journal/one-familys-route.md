@@ -1,0 +1,15 @@
+# Losing the IPv6 route reset the IPv4 players
+
+Found by a model-labelled review of 0.3.0.
+
+**How it showed.** The host's IPv6 default route went, and all its players were reset. After a restart of the agent, the host took IPv6 players and never answered them.
+
+**Cause.** A missing route was a fault of the whole host, which then fell silent. At a start the agent guessed an uplink instead.
+
+**Fix.** Without a default route the agent asks the kernel about each player. It admits nobody whom it cannot answer, and after a second has a forwarder reset those that it has (`NoWayBack`). The others go on.
+
+**Failed attempt.** Only removing the guess made the upgrade reset every player of a host that has routes to its players but no default. A model-labelled tester found that.
+
+**Cost.** A new message. While a default route is lost the host takes no new connections of either family, and its packets pass through user space.
+
+**Test.** The last two tests of `tests/kernel/test_uplinks.py`, which fail on 0.3.0.
