@@ -25,6 +25,12 @@ bool is_short_of_time(const Node& node, const Case& open_case) {
   return node.now() - open_case.attempt->since + 3 * open_case.answers_take(node) >= kLatestEndingAfter;
 }
 
+// A client is taken to be no farther away than the farthest site, silent or not.
+Duration client_answers_within(const Node& node) {
+  const SiteId farthest = node.peers.sites_nearest_first().back();
+  return std::max(kProbeAgainAfter, node.peers.site(farthest).round_trip) + 2 * kBeat;
+}
+
 }  // namespace
 
 void Lookups::advance(Case& open_case) {
@@ -53,6 +59,7 @@ void Lookups::advance(Case& open_case) {
       break;
     case Action::kProbe:
       open_case.probed_at = node_.now();
+      open_case.stay.note_probe(node_.now(), client_answers_within(node_));
       node_.notifier.probe(open_case.key.flow, open_case.isns(), Counter::kProbeStranded);
       break;
     case Action::kWait:

@@ -1,0 +1,105 @@
+#include "fabric/ending/stay.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace ff {
+namespace {
+
+constexpr Duration kCopiesWithin = 20ms;
+constexpr uint32_t kGapsThatShowThePace = 3;
+constexpr int kPaceVariesBy = 4;
+constexpr int kMarksNear = 32;
+constexpr uint32_t kOddMarksHeeded = 2;
+constexpr uint32_t kLargestWindow = 1U << 22;
+
+}  // namespace
+
+void Stay::see_earlier(Time at) {
+  if (!last_ || gaps_ > 0) return;
+  const Time latest = *std::exchange(last_, std::nullopt);
+  for (const Time seen : {at, latest}) see(seen, /*tcp=*/false);
+}
+
+// Only a connected UDP socket hears an error. Linux gives each an IPv4 id that counts up from a random start,
+// or an IPv6 flow label. So a jump shows the tuple's next flow, a pause that skips an id shows packets that
+// went elsewhere, and the very next id shows that none did. Marks that are always odd are another stack's.
+void Stay::see_datagram(Time at, uint16_t mark) {
+  const int step = static_cast<int16_t>(mark - mark_.value_or(mark));
+  const bool paused = last_ && at - *last_ >= kSteadyGap;
+  const uint32_t odd_marks = std::abs(step) > (paused ? 1 : kMarksNear) ? odd_marks_ + 1 : 0;
+  if (odd_marks > 0 && odd_marks <= kOddMarksHeeded) *this = Stay{};
+  mark_ = mark;
+  odd_marks_ = odd_marks;
+  see(at, /*tcp=*/false, /*none_missed=*/step == 1);
+}
+
+// Bytes that never came here went elsewhere, and so did the answer to a probe. A keepalive is one byte
+// behind.
+bool Stay::see_segment(Time at, const Packet& packet) {
+  const bool is_other = ack_ && packet.ack - *ack_ + kLargestWindow > 2 * kLargestWindow;
+  if (is_other) *this = Stay{};
+  ack_ = packet.ack;
+
+  const auto beyond = [&](uint32_t seq) { return static_cast<int32_t>(seq - sent_up_to_.value_or(seq)); };
+  if (has_seen_newest_ && beyond(packet.seq) > 1) begin_anew(at);
+  has_seen_newest_ |= packet.end_seq() == packet.seq || sent_up_to_ == packet.seq;
+  if (beyond(packet.end_seq()) >= 0) sent_up_to_ = packet.end_seq();
+
+  if (const std::optional<Time> probed_at = std::exchange(probed_at_, std::nullopt)) {
+    if (at - *probed_at > answer_takes_) begin_anew(at);
+    answer_takes_ = std::max(answer_takes_, at - *probed_at + kBeat);  // It may only be far away.
+  }
+  see(at, /*tcp=*/true);
+  return is_other;
+}
+
+// Had a client that is here answered another probe lately, we would have seen that.
+void Stay::note_probe(Time at, Duration answer_takes) {
+  if (!last_ || probed_at_ || at - *last_ < kClientAnswersEvery) return;
+  probed_at_ = at;
+  answer_takes_ = std::max(answer_takes_, answer_takes);
+}
+
+Presence Stay::presence(Time now) const {
+  return {.stayed = now - since_,
+          .since_packet = now - last_.value_or(now),
+          .gap = longest_gap_,
+          .resident = resident_,
+          .since_pause = pause_ended_at_ ? now - *pause_ended_at_ : Duration::max(),
+          .one_long_gap = gaps_ > 1 && usual_gap_ < kSteadyGap};
+}
+
+void Stay::see(Time at, bool tcp, bool none_missed) {
+  if (!last_) {
+    since_ = at;
+  } else if (at <= *last_) {
+    return;
+  } else {
+    const Duration gap = at - *last_;
+    // TCP is being probed.
+    const Duration longest_pause = tcp ? kOutageAllowed : std::max(kClientRetriesWithin, pace_ + pace_ / 4);
+    if (gap > longest_pause && !none_missed) begin_anew(at);
+    if (gap > kBetweenProbes + kProbeAgainAfter + kBeat) pause_ended_at_ = at;
+    if (gap >= kCopiesWithin) note_gap(at, gap, !tcp && !none_missed);
+  }
+  last_ = at;
+}
+
+// A pause may prove to have been long only once the client's pace is known.
+void Stay::note_gap(Time at, Duration gap, bool may_hide_absence) {
+  pace_ = std::min(gap, std::exchange(last_gap_, gap));
+  if (gap > longest_gap_) longest_ended_at_ = may_hide_absence ? at : Time{};
+  usual_gap_ = std::max(usual_gap_, std::min(gap, longest_gap_));
+  longest_gap_ = std::max(longest_gap_, gap);
+  if (++gaps_ > kGapsThatShowThePace && longest_gap_ > std::max(kPaceVariesBy * usual_gap_, kSuspectAfter))
+    begin_anew(longest_ended_at_);
+}
+
+void Stay::begin_anew(Time at) {
+  if (at <= since_) return;
+  since_ = at;
+  resident_ = false;
+}
+
+}  // namespace ff
