@@ -28,14 +28,15 @@ struct Division {
 // The try from which any fabric could answer within 2 s. It is the first, unless a client that sends once a
 // second
 //  - tries again at a minority before the router has left it: its packets between may have opened the flow;
-//  - tries again in an even split too soon to show a stay, on a 5-tuple whose last flow a host beyond may
-//  hold; or
+//  - tries again in an even split too soon to show a stay, when a host beyond may hold the 5-tuple: it has
+//    been used before, or the first try came before the split was suspected; or
 //  - tries as an even split begins, when its round may win unheard, and again at another site.
 inline size_t try_that_counts(std::span<const Try> tries, const Division& division, bool is_reused = false) {
   constexpr Duration kSparse = 800ms;
   constexpr Duration kRouterLeavesWithin = 1500ms;
   constexpr Duration kShortestStay = 975ms;
   constexpr Duration kLongCutKnownAfter = 1100ms;
+  constexpr Duration kSuspectedWithin = 300ms;
   const Duration cut_known_within = 60ms + 3 * division.longest_trip;  // A heartbeat, and the clocks' spread.
   size_t counts = 0;
   for (size_t next = 1; next < tries.size() && tries[next].at - tries[next - 1].at >= kSparse; ++next) {
@@ -47,7 +48,9 @@ inline size_t try_that_counts(std::span<const Try> tries, const Division& divisi
                               tries.front().at < division.from + cut_known_within;
     const bool shows_no_stay = at - division.longest_trip <
                                std::max(tries.front().at + kShortestStay, division.from + kLongCutKnownAfter);
-    const bool is_too_soon = own_side == division.side.size() && is_reused && shows_no_stay;
+    const bool may_be_held =
+        is_reused || tries.front().at < division.from + kSuspectedWithin + division.longest_trip;
+    const bool is_too_soon = own_side == division.side.size() && may_be_held && shows_no_stay;
     if (passes_minority || passes_split || is_too_soon) counts = next;
   }
   return counts;

@@ -21,6 +21,7 @@ class Client final : private TcpEnd::Owner {
   void receive(const Packet& packet);
   // Only before the handshake has ended.
   void fall_silent() { write_gap_.reset(); }
+  void set_write_gap(Duration write_gap) { write_gap_ = write_gap; }
   // Closes, aborts or vanishes.
   void leave(End how);
 

@@ -110,7 +110,9 @@ TEST(TryThatCounts, IsTheFirstUnlessALaterOneCouldBeAnOpenFlows) {
   const std::vector<bool> even{true, true, false, false};
   EXPECT_EQ(counts(even, 119ms, 0, 1), 1U);
   EXPECT_EQ(counts(even, 120ms, 0, 1), 0U);
-  EXPECT_EQ(counts(even, 0ms, 0, 0), 0U);
+  EXPECT_EQ(counts(even, 119ms, 0, 0), 1U);
+  EXPECT_EQ(counts(even, 120ms, 0, 0), 0U);
+  EXPECT_EQ(counts(even, 320ms, 0, 0, 900ms), 0U);
   EXPECT_EQ(counts(even, 0ms, 0, 1, 100ms), 0U);
   EXPECT_EQ(counts(even, -1001ms, 0, 1), 0U);
   const std::vector<bool> uneven{true, false, false};

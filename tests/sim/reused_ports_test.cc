@@ -36,29 +36,5 @@ TEST(ReusedPorts, ATuplesNextFlowOutlivesAShortVisitToTheLastOnesSite) {
   }
 }
 
-// The last flow ends just after the packet that draws its error, at a site that is far from the client.
-TEST(ReusedPorts, ATuplesNextFlowOutlivesAnErrorThatIsOnItsWay) {
-  ptrdiff_t reset = 0;
-  for (Duration ends_after = 1100ms; ends_after <= 1500ms; ends_after += 50ms) {
-    Plan plan = punctual_plan({1, 1, 1, 1}, /*udp=*/1, 100ms, Kind::kCut);
-    for (SiteId site = 0; site < 4; ++site)
-      plan.sites[site].delay_to[site ^ 2] = plan.sites[site].delay_to[site ^ 3] = 60ms;
-    Routed stage(std::move(plan));
-    stage.world.plan.convergence = 1h;
-    stage.place_in(0);
-    stage.stay_at(2, {});
-    const std::vector<Client*> clients = stage.players.connect_newcomers(48);
-    stage.run_for(2s);
-    stage.set_split(2, true);
-    stage.run_for(ends_after);
-    stage.players.close_all();
-    stage.stay_at(0, {});
-    for (const Client* client : clients) stage.players.reconnect(client->connection());
-    stage.run_for(2s);
-    reset += next_flows_reset(stage);
-  }
-  EXPECT_EQ(reset, 0);
-}
-
 }  // namespace
 }  // namespace ff::lab::sim

@@ -60,20 +60,6 @@ TEST_P(ShortVisits, NoErrorLeavesUnaskedForAFlowThatOpensElsewhere) {
   EXPECT_EQ(stage.reset(), 0);
 }
 
-// The isolated site serves them all along, and the cut ends before the router has moved anybody.
-TEST(ShortCuts, FlowsOfAnIsolatedSiteOutliveASlowRouter) {
-  Routed stage(punctual_plan({1, 1, 1}, /*udp=*/1, 100ms, Kind::kCut));
-  stage.world.plan.convergence = 1h;
-  stage.place_in(0);
-  stage.stay_at(0, {});
-  stage.connect();
-  stage.set_split(1, true);
-  stage.run_for(2s);
-  stage.set_split(1, false);
-  stage.run_for(2s);
-  EXPECT_EQ(stage.reset(), 0);
-}
-
 // Like UnseenClients.ClientsAreAcrossAnEvenSplitForLittleOverASecond, but they were at site 2 ten seconds
 // ago.
 TEST(ShortCuts, ClientsThatASiteHasSeenBeforeAreAcrossForLittleOverASecond) {

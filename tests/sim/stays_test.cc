@@ -1,0 +1,115 @@
+// What a client's own packets show of its stay across an even split, and what they do not.
+#include <gtest/gtest.h>
+
+#include "tests/sim/steered.h"
+
+namespace ff::lab::sim {
+namespace {
+
+class Stays : public Seeded {
+ protected:
+  // The servers are in site 0, and the clients at `site`.
+  static void connect_at(Steered& stage, SiteId site, std::optional<Duration> write_gap = std::nullopt) {
+    stage.place_in(0);
+    stage.stay_at(site, {});
+    stage.players.connect_newcomers(48, write_gap);
+    stage.run_for(2s);
+  }
+  static void everybody_writes(Steered& stage) {
+    for (Client& client : stage.players.clients()) client.begin_exchange();
+  }
+  // They would go on resending at site 2.
+  static void everybody_writes_and_leaves(Steered& stage) {
+    stage.stay_at(2, {});
+    everybody_writes(stage);
+    stage.run_for(1ms);
+    stage.stay_at(0, {});
+  }
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, Stays, ten_seeds());
+
+TEST_P(Stays, BytesThatWentElsewhereEndATcpClientsStay) {
+  Steered stage(punctual_plan({1, 1, 1, 1}, 0), GetParam());
+  connect_at(stage, 2, 100ms);
+  stage.set_split(2, true);
+  stage.stay_at(2, 600ms);
+  stage.stay_at(0, 400ms);
+  stage.stay_at(2, 700ms);
+  stage.stay_at(0, 2s);
+  EXPECT_EQ(stage.reset(), 0);
+}
+
+// Site 2 gets one message of each, and then sees them again 900 ms later.
+TEST_P(Stays, SoDoesAProbeWhoseAnswerWentElsewhere) {
+  Steered stage(punctual_plan({1, 1, 1, 1}, 0), GetParam());
+  connect_at(stage, 2);
+  stage.set_split(2, true);
+  stage.run_for(400ms);
+  everybody_writes_and_leaves(stage);
+  stage.run_for(900ms);
+  stage.stay_at(2, {});
+  everybody_writes(stage);
+  stage.run_for(500ms);
+  stage.stay_at(0, 2s);
+  EXPECT_EQ(stage.reset(), 0);
+}
+
+// Its own resends are too far apart to help, and it answers only one probe in 500 ms.
+TEST_P(Stays, AQuietNewcomerIsProbedWhenItsLongerStayIsOver) {
+  Steered stage(punctual_plan({1, 1, 1, 1}, 0, 3s, Kind::kCut), GetParam());
+  connect_at(stage, 0);
+  stage.set_split(2, true);
+  stage.run_for(700ms);
+  stage.stay_at(2, {});
+  everybody_writes(stage);
+  stage.run_for(1520ms);
+  EXPECT_EQ(stage.reset(), 48);
+}
+
+// Only IPv4 numbers a socket's packets, and so shows that none went elsewhere in the first long gap.
+TEST_P(Stays, AUdpClientThatSlowsDownIsResetInTime) {
+  Steered stage(punctual_plan({1, 1, 1, 1}, 1, 50ms, Kind::kCut), GetParam());
+  connect_at(stage, 2);
+  stage.set_split(2, true);
+  stage.run_for(900ms);
+  for (Client& client : stage.players.clients()) client.set_write_gap(260ms);
+  stage.run_for(1100ms);
+  size_t numbered = 0;
+  for (const Connection& connection : stage.world.history.connections()) {
+    if (!connection.flow.is_v4()) continue;
+    ++numbered;
+    EXPECT_TRUE(connection.reset_by_fabric) << connection.name();
+  }
+  EXPECT_GT(numbered, 0U);
+}
+
+// The router has them across for as long as a stall on their own side lowers its routes.
+TEST_P(Stays, ASparseUdpNewcomerIsGivenTimeToBeTakenBack) {
+  Steered stage(punctual_plan({1, 1, 1, 1}, 1, 1s, Kind::kCut), GetParam());
+  connect_at(stage, 0);
+  stage.set_split(2, true);
+  stage.stay_at(0, 900ms);
+  stage.stay_at(2, 1200ms);
+  stage.stay_at(0, 2s);
+  EXPECT_EQ(stage.reset(), 0);
+}
+
+// The split takes the news that they have opened. After their second tries they reach their hosts.
+TEST_P(Stays, NoErrorFollowsASecondTryUnasked) {
+  Steered stage(punctual_plan({1, 1, 1, 1}, 1, 1s, Kind::kCut), GetParam());
+  connect_at(stage, 2);
+  stage.players.close_all();
+  stage.players.connect_newcomers(48);
+  stage.run_for(55ms);
+  stage.set_split(2, true);
+  stage.run_for(950ms);
+  for (int packet = 0; packet < 10; ++packet) {
+    stage.stay_at(0, {});
+    everybody_writes(stage);
+    stage.run_for(100ms);
+  }
+  EXPECT_EQ(stage.reset(), 0);
+}
+
+}  // namespace
+}  // namespace ff::lab::sim
