@@ -34,12 +34,15 @@ struct ResetDue {
     constexpr Duration kHeartbeats = 75ms;
     constexpr Duration kQuietFor = 550ms;
     constexpr Duration kShownStay = 975ms;
-    if (packet >= noticeable + kHeartbeats) first_seen = std::min(first_seen, packet);
+    constexpr Duration kNewcomersStay = 1275ms;
+    // Until the suspicion a TCP client's packets are only tunnelled, and it cannot be probed.
+    if (packet >= noticeable + (is_udp ? kHeartbeats : kPerfectSuspicion))
+      first_seen = std::min(first_seen, packet);
     if (packet < (is_udp ? std::max(since, noticeable) + kPerfectReset : noticeable + kPerfectSuspicion))
       return;
     const Time from = std::max(since, packet - kPerfectReset);
     promised = std::min(promised, from + kMostAnswerTime);
-    if (is_udp && packet - first_seen < kShownStay) return;
+    if (is_udp && packet - first_seen < (since > noticeable ? kNewcomersStay : kShownStay)) return;
     at_the_latest =
         std::min(at_the_latest, (is_udp ? from : std::max(from, first_seen - kQuietFor)) + kMostAnswerTime);
   }

@@ -44,6 +44,8 @@ bool Stay::see_segment(Time at, const Packet& packet) {
   const auto beyond = [&](uint32_t seq) { return static_cast<int32_t>(seq - sent_up_to_.value_or(seq)); };
   if (has_seen_newest_ && beyond(packet.seq) > 1) begin_anew(at);
   has_seen_newest_ |= packet.end_seq() == packet.seq || sent_up_to_ == packet.seq;
+  const int past_mark = mark_ ? static_cast<int16_t>(packet.seq - *mark_) : -1;
+  has_seen_newest_ |= past_mark >= 0;
   if (beyond(packet.end_seq()) >= 0) sent_up_to_ = packet.end_seq();
 
   if (const std::optional<Time> probed_at = std::exchange(probed_at_, std::nullopt)) {
@@ -51,6 +53,8 @@ bool Stay::see_segment(Time at, const Packet& packet) {
     answer_takes_ = std::max(answer_takes_, at - *probed_at + kBeat);  // It may only be far away.
   }
   see(at, /*tcp=*/true);
+  // A client that resends those bytes has not been served since.
+  if (lost_at_ && past_mark == 0 && !packet.payload.empty()) since_ = std::min(since_, *lost_at_);
   return is_other;
 }
 
@@ -100,6 +104,7 @@ void Stay::begin_anew(Time at) {
   if (at <= since_) return;
   since_ = at;
   resident_ = false;
+  lost_at_.reset();
 }
 
 }  // namespace ff
