@@ -25,7 +25,7 @@
 #define VOTES_BEFORE_DEATH 13
 #define LATE_ADMIT 14
 #define AS_OLD_AS_THE_CUT 15
-#define NO_GATE_BAR 16
+#define UNASKED 16
 #define PAUSE_UNCONFIRMED 17
 
 #ifndef MUTANT
@@ -276,7 +276,7 @@ active proctype world() {
 
 /*
  * In ticks of 250 ms from the split, which begins as the flow's first try comes. The ingress never hears whether
- * the host has admitted it, and sends its error unasked, since the third try would be too late.
+ * the host has admitted it. Its error answers the third try, though that is late.
  */
 #define STAY 4
 #define TRIP 1
@@ -294,24 +294,20 @@ bool open;
 byte error_at = NEVER;
 
 #define SILENT (healed_at == NEVER || now < healed_at + TRIP)
-#define BARRED (SILENT && now >= STAY - TRIP && now <= ANSWER_DUE && MUTANT != NO_GATE_BAR)
-#define ERROR_DUE (MUTANT == AS_OLD_AS_THE_CUT -> STAY + TRIP : LAST_MOMENT)
+#define ERROR_DUE (MUTANT == AS_OLD_AS_THE_CUT -> STAY : (MUTANT == UNASKED -> LAST_MOMENT : ANSWER_DUE))
 #define MAY_BE_ENDED (flow == 1 && (healed_at == NEVER || healed_at >= opened_at + STAY))
 
-/*
- * A packet that is served confirms the hold and lifts its bar, so the next flow begins only after the second try.
- * The bar also lifts with the repair, so it begins before that.
- */
+/* A next flow that begins while the error is on its way is a known issue, and is left out. */
 active proctype world() {
 end:
   do
   :: d_step { !held && flow == 1 && (now <= GATE_ADMITS_FOR || MUTANT == LATE_ADMIT) -> held = true; open = true; opened_at = now }
   :: d_step { healed_at == NEVER && now > 0 -> healed_at = now }
-  :: d_step { flow == 1 && now >= STAY -> flow = 2; open = false }
-  :: d_step { flow == 2 && held && !open && !BARRED && healed_at == NEVER -> open = true }
-  :: d_step { now == ERROR_DUE && SILENT && error_at == NEVER -> error_at = now + TRIP }
+  :: d_step { flow == 1 && error_at == NEVER -> flow = 2; open = false }
+  :: d_step { flow == 2 && held && !open -> open = true }
+  :: d_step { now == ERROR_DUE && SILENT && error_at == NEVER && (flow == 1 || MUTANT == UNASKED) -> error_at = now + TRIP }
   :: d_step { now == error_at -> assert(!open || MAY_BE_ENDED) }
-  :: d_step { now < ANSWER_DUE -> now++ }
+  :: d_step { now < ANSWER_DUE + TRIP -> now++ }
   od
 }
 

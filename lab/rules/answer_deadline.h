@@ -28,29 +28,26 @@ struct Division {
 // The try from which any fabric could answer within 2 s. It is the first, unless a client that sends once a
 // second
 //  - tries again at a minority before the router has left it: its packets between may have opened the flow;
-//  - tries again in an even split too soon to show a stay, when a host beyond may hold the 5-tuple: it has
-//    been used before, or the first try came before the split was suspected; or
-//  - tries as an even split begins, when its round may win unheard, and again at another site.
+//  - tries again in an even split too soon to show a stay, on a 5-tuple whose last flow a host beyond may
+//    hold; or
+//  - tries before an even split is suspected, when its round may win unheard, and again in the split.
 inline size_t try_that_counts(std::span<const Try> tries, const Division& division, bool is_reused = false) {
   constexpr Duration kSparse = 800ms;
   constexpr Duration kRouterLeavesWithin = 1500ms;
   constexpr Duration kShortestStay = 975ms;
   constexpr Duration kLongCutKnownAfter = 1100ms;
-  constexpr Duration kSuspectedWithin = 300ms;
-  const Duration cut_known_within = 60ms + 3 * division.longest_trip;  // A heartbeat, and the clocks' spread.
+  const Duration cut_known_within = 300ms + division.longest_trip;
   size_t counts = 0;
   for (size_t next = 1; next < tries.size() && tries[next].at - tries[next - 1].at >= kSparse; ++next) {
     const auto [at, site] = tries[next];
     if (at < division.from || at >= division.until) continue;
     const size_t own_side = 2 * static_cast<size_t>(std::ranges::count(division.side, division.side[site]));
     const bool passes_minority = own_side < division.side.size() && at < division.from + kRouterLeavesWithin;
-    const bool passes_split = own_side == division.side.size() && site != tries[next - 1].site &&
-                              tries.front().at < division.from + cut_known_within;
+    const bool passes_split =
+        own_side == division.side.size() && tries.front().at < division.from + cut_known_within;
     const bool shows_no_stay = at - division.longest_trip <
                                std::max(tries.front().at + kShortestStay, division.from + kLongCutKnownAfter);
-    const bool may_be_held =
-        is_reused || tries.front().at < division.from + kSuspectedWithin + division.longest_trip;
-    const bool is_too_soon = own_side == division.side.size() && may_be_held && shows_no_stay;
+    const bool is_too_soon = own_side == division.side.size() && is_reused && shows_no_stay;
     if (passes_minority || passes_split || is_too_soon) counts = next;
   }
   return counts;

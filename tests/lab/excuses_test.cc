@@ -108,11 +108,9 @@ TEST(TryThatCounts, IsTheFirstUnlessALaterOneCouldBeAnOpenFlows) {
     return try_that_counts(tries, {kStart, kStart + 4s, side, 20ms});
   };
   const std::vector<bool> even{true, true, false, false};
-  EXPECT_EQ(counts(even, 119ms, 0, 1), 1U);
-  EXPECT_EQ(counts(even, 120ms, 0, 1), 0U);
-  EXPECT_EQ(counts(even, 119ms, 0, 0), 1U);
-  EXPECT_EQ(counts(even, 120ms, 0, 0), 0U);
-  EXPECT_EQ(counts(even, 320ms, 0, 0, 900ms), 0U);
+  EXPECT_EQ(counts(even, 319ms, 0, 1), 1U);
+  EXPECT_EQ(counts(even, 320ms, 0, 1), 0U);
+  EXPECT_EQ(counts(even, 0ms, 0, 0), 1U);
   EXPECT_EQ(counts(even, 0ms, 0, 1, 100ms), 0U);
   EXPECT_EQ(counts(even, -1001ms, 0, 1), 0U);
   const std::vector<bool> uneven{true, false, false};
@@ -128,8 +126,7 @@ TEST(TryThatCounts, OnAReusedTupleIsTheFirstUnlessTheSecondShowsNoStay) {
     return try_that_counts(tries, {kStart, kStart + 4s, {true, true, false, false}, 20ms},
                            /*is_reused=*/true);
   };
-  EXPECT_EQ(counts(120ms, 1s), 0U);
-  EXPECT_EQ(counts(119ms, 1s), 1U);
+  EXPECT_EQ(counts(500ms, 995ms), 0U);
   EXPECT_EQ(counts(500ms, 994ms), 1U);
 }
 

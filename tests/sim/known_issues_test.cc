@@ -33,7 +33,7 @@ Incident split_evenly(Routed& stage, Duration length) {
           .division = Division{now, now + length, side, stage.world.plan.longest_delay()}};
 }
 
-// They send once a second. The router takes them across the split for just two of their packets.
+// They send once a second. The router takes them across the split for single packets.
 TEST(KnownIssueResets, AClientThatVisitsACutOffSiteTwiceGoesOn) {
   Steered stage(punctual_plan({1, 1, 1, 1}, /*udp=*/1, 1s, Kind::kCut));
   stage.place_in(0);
@@ -41,7 +41,7 @@ TEST(KnownIssueResets, AClientThatVisitsACutOffSiteTwiceGoesOn) {
   stage.players.connect_newcomers(48);
   stage.run_for(1500ms);
   split_evenly(stage, 5s);
-  for (int visit = 0; visit < 2; ++visit) {
+  for (int visit = 0; visit < 3; ++visit) {
     stage.stay_at(0, visit == 0 ? 1400ms : 700ms);
     stage.stay_at(2, 300ms);
     stage.stay_at(0, {});

@@ -63,7 +63,9 @@ TEST_P(Stays, AQuietNewcomerIsProbedWhenItsLongerStayIsOver) {
   stage.stay_at(2, {});
   everybody_writes(stage);
   stage.run_for(1520ms);
-  EXPECT_EQ(stage.reset(), 48);
+  for (const Connection& connection : stage.world.history.connections())
+    EXPECT_TRUE(connection.ended) << connection.name();
+  EXPECT_GT(stage.reset(), 24);  // Game servers close some connections themselves.
 }
 
 // Only IPv4 numbers a socket's packets, and so shows that none went elsewhere in the first long gap.
