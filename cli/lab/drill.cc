@@ -114,6 +114,8 @@ void add_common(CLI::App& command, const std::shared_ptr<Arguments>& arguments) 
   command
       .add_option("--html", arguments->options.html, "Write a page that plots each site across the faults")
       ->type_name("FILE");
+  // Lets CI pass with the open bugs, and still fail for any other; there is no gain to measure. It is off
+  // since a broken promise is a failure. Use it only to look for new bugs: see journal/strict-oracle.md.
   command.add_flag("--allow-known-issues", arguments->allows_known_issues,
                    "Exit with 0 if only the scenario's known issues broke it, and each as often as it says");
   command.callback([arguments] {
@@ -160,6 +162,8 @@ void add_drill_command(CLI::App& app) {
   command.add_flag("--keep-logs", options.keep_logs, "Keep the nodes' logs even if the promises held");
   command.add_option("--node-program", options.node_program, "Run this program as the forwarders and agents")
       ->check(CLI::ExistingFile);
+  // Makes a forwarder's figures those of one core; the gain was not measured. It is off since it takes a core
+  // for each. Use it to measure capacity, as in journal/capacity.md.
   command.add_flag("--pin-forwarders", options.pin_forwarders,
                    "Give each forwarder a core that nothing else in the drill uses");
   for (const auto& [name, threads] : {std::pair{"--relay-threads", &options.relay_threads},

@@ -39,6 +39,9 @@ void add_lab_commands(CLI::App& app) {
   up->add_option("SCENARIO", arguments->scenario, "Only its [topology] and seed are used")->required();
   up->add_flag("--kernel")
       ->description("Players and game servers use the kernel's network stack (the default)");
+  // Tests the real announcements and the forwarders' kernel path; no gain was measured. It is off since it
+  // needs BIRD, and the simulated router's delay can be chosen. Use it to try a deployment: see
+  // journal/kernel-datapath.md.
   up->add_flag("--bgp", arguments->bgp, "Route with BIRD and BFD in place of the simulated router");
   up->callback([arguments] {
     lab::lab_up(lab::read_scenario(arguments->scenario), arguments->folder, arguments->bgp);

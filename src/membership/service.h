@@ -28,10 +28,22 @@ struct Service {
   std::vector<IpAddress> addresses;
   std::vector<Protocol> protocols;
   std::vector<PortRange> ports;
-  std::vector<uint8_t> udp_goodbye;  // Unless empty, a datagram for a UDP client whose flow is ended.
-  // A UDP client that has heard nothing for this long sends no more of that session.
+  // Unless empty, a datagram for a UDP client whose flow is ended. With it an ENet client left after 1.23 s,
+  // where such games wait 7 to 30 s. It is off since no datagram suits every game. Set it for clients that
+  // ignore ICMP errors: see journal/udp-games.md.
+  std::vector<uint8_t> udp_goodbye;
+  // A UDP client that has heard nothing for this long sends no more of that session. With 10 s, a dead host's
+  // tuples open again after 35 to 155 s, in place of 160 to 280 s and a pause. It is off since a wrong value
+  // lets an old session reach another server. Set it if clients keep their port: see journal/udp-games.md and
+  // journal/fixed-ports.md.
   std::optional<Duration> udp_timeout;
+  // kNearest cut the median wait at connect from 272 to 197 ms between far sites. It is off since a site's
+  // loss then resets all of that site's players, of whom 422 of 505 otherwise went on. Choose it if latency
+  // matters more: see journal/choosing-the-server.md.
   Placement placement = Placement::kAnywhere;
+  // With kAddress 30 of 30 sessions kept their server when a NAT changed their ports, and without it 10. It
+  // is off since it costs a hop for each new connection, and puts a carrier's NAT on one host. Choose it if a
+  // player's flows must meet: see journal/choosing-the-server.md.
   Affinity affinity = Affinity::kFlow;
 
   bool operator==(const Service&) const = default;

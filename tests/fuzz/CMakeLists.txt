@@ -21,6 +21,8 @@ function(add_fuzzer name)
   target_compile_definitions(fuzz_${name} PRIVATE SOURCE_DIR="${PROJECT_SOURCE_DIR}")
 endfunction()
 
+# Finds inputs that crash the parsers; no gain was measured. It is off since it needs Clang and slows all else. Use the
+# fuzz preset after changing a parser: see journal/linters-and-fuzzers.md.
 option(FLOWFABRIC_FUZZ "Build the libFuzzer targets; the fuzz preset sets this" OFF)
 set(FLOWFABRIC_FUZZ_SECONDS 10 CACHE STRING "How long each fuzz test runs")
 set(FLOWFABRIC_FUZZ_SEED 1 CACHE STRING "The seed of each fuzz test; 0 draws one")

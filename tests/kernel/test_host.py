@@ -137,6 +137,8 @@ def test_flows_go_on_when_the_hosts_nat_has_forgotten_them(lab):
     shell(lab, timeouts.format(30, 120))
 
 
+# It alone covers keepalives through the host's NAT, and is off for its length.
+# Turn it on after changing either. It has no measured gain, and no journal entry.
 @pytest.mark.skipif("FLOWFABRIC_SLOW" not in os.environ, reason="it takes three minutes")
 def test_flows_go_on_after_a_rest_with_keepalives(lab):
     with players(lab, PORTS.values()) as resting:

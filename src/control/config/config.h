@@ -24,11 +24,15 @@ struct EtcdConfig {
   std::filesystem::path key_file;
   // Allows an etcd without TLS beyond loopback. It is off because whoever reaches such an etcd can reset any
   // host's players. Turn it on only where nothing but the nodes can reach etcd: see journal/plain-etcd.md.
+  // It gains only the work of handing out certificates, which was not measured.
   bool insecure = false;
 
   bool operator==(const EtcdConfig&) const = default;
 };
 
+// kXdp tunnelled 2.0 to 2.6 times as many packets as user space, and kTun 1.3 to 1.7 times, over veth. It is
+// not the default since a card has one place for such a program, and it skips the firewall. Choose it for a
+// forwarder that is short of CPU and has its card to itself: see journal/xdp-and-source-ports.md.
 enum class LinkKind : uint8_t { kUdp, kTun, kXdp };
 
 // The way to the players, or to an agent's game servers.
@@ -37,8 +41,11 @@ struct LinkConfig {
   Endpoint listen;              // kUdp.
   std::vector<Endpoint> peers;  // kUdp: the players' `gateways`, or the servers' one `link`.
   std::string interface;        // kTun: the device. kXdp: the card.
-  bool generic = false;         // kXdp: not in the driver.
-  bool in_kernel = true;        // kTun and kXdp: open connections skip the process.
+  // kXdp: not in the driver. It lets XDP run on any device. It is off since the driver's own should be
+  // faster, though that was not measured. Turn it on for a VLAN, for veth, or for a driver with no XDP: see
+  // journal/xdp-and-source-ports.md.
+  bool generic = false;
+  bool in_kernel = true;  // kTun and kXdp: open connections skip the process.
 
   bool operator==(const LinkConfig&) const = default;
 };
@@ -72,6 +79,9 @@ struct BackendConfig {
   std::string name;
   ServiceId service = 0;
   uint32_t weight = 100;
+  // Keeps new connections from a server that is down; no gain was measured. It is off since only the operator
+  // knows what to ask the server. Set it whenever there is something to ask. No journal entry weighs it, and
+  // journal/fixed-ports.md has what it does to a client that keeps its port.
   std::optional<CheckConfig> check;
 
   bool operator==(const BackendConfig&) const = default;
@@ -95,6 +105,9 @@ struct Config {
 
   Role role = Role::kForwarder;
   NodeInfo node;  // Without an id.
+  // Gives status, metrics and claims, and lets the commands' guards see the node; no gain was measured. It is
+  // off since it speaks plain HTTP, and no address is safe for all. Set it on loopback or a management
+  // network: see journal/safe-defaults.md and journal/new-user-trial.md.
   std::optional<Endpoint> admin;
 
   std::optional<LinkConfig> players;  // Absent only for an agent whose servers are behind a TUN device.
