@@ -115,7 +115,8 @@ void add_common(CLI::App& command, const std::shared_ptr<Arguments>& arguments) 
       .add_option("--html", arguments->options.html, "Write a page that plots each site across the faults")
       ->type_name("FILE");
   // Lets CI pass with the open bugs, and still fail for any other; there is no gain to measure. It is off
-  // since a broken promise is a failure. Use it only to look for new bugs: see journal/strict-oracle.md.
+  // since a broken promise is a failure. Use it only to look for new bugs: see
+  // journal/hidden-by-the-oracle.md.
   command.add_flag("--allow-known-issues", arguments->allows_known_issues,
                    "Exit with 0 if only the scenario's known issues broke it, and each as often as it says");
   command.callback([arguments] {

@@ -61,7 +61,8 @@ void add_simulate(CLI::App& app) {
       ->check(CLI::IsMember(std::vector<std::string>(sim::kKindNames.begin(), sim::kKindNames.end())));
   command->add_flag("--stop-at-first", campaign.stop_at_first, "Stop at the first broken promise");
   // Lets CI pass with the open bugs, and still fail for any other; there is no gain to measure. It is off
-  // since a broken promise is a failure. Use it only to look for new bugs: see journal/strict-oracle.md.
+  // since a broken promise is a failure. Use it only to look for new bugs: see
+  // journal/hidden-by-the-oracle.md.
   command->add_flag("--allow-known-issues", campaign.allows_known_issues,
                     "Still report a run that only meets a known issue, but do not fail for it");
   command->add_option("--expect", options->expected, "Fail unless this seed has this finding, and not for it")

@@ -76,6 +76,11 @@ def test_systemd_accepts_the_unit(root, program, role, tmp_path):
     assert run("systemd-analyze", "verify", "--man=no", unit, stderr=subprocess.STDOUT) == ""
 
 
+@pytest.mark.parametrize("role", ["forwarder", "agent"])
+def test_a_node_runs_ahead_of_the_game_servers(root, role):
+    assert {"CPUWeight=10000", "Nice=-10", "MemorySwapMax=0"} <= set(unit_text(root, role).splitlines())
+
+
 def test_the_agents_table_outlives_a_restart(root):
     assert {"RuntimeDirectory=flowfabric", "RuntimeDirectoryPreserve=yes"} <= set(
         unit_text(root, "agent").split()
