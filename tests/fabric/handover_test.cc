@@ -1,6 +1,7 @@
 // Planned restarts and a change of key, under traffic.
 #include <gtest/gtest.h>
 
+#include "packet/fragment.h"
 #include "tests/fabric/wired_fabric.h"
 #include "wire/archive.h"
 
@@ -119,6 +120,23 @@ TEST(Handover, ABackstopStillResetsTheClientOfAnIngressThatFails) {
   const Packet reset = parse_packet(fabric.to_players[0], Direction::kToClient);
   EXPECT_TRUE(reset.has(tcp::kRst));
   EXPECT_EQ(reset.seq, brief.ack);
+}
+
+TEST(Handover, ADatagramWhoseFragmentsComeOnBothSidesOfItArrivesOnce) {
+  for (const Duration gap : {5ms, 20ms, 100ms}) {
+    WiredFabric fabric;
+    std::vector<Owned> pieces;
+    for_each_fragment(udp_packet(flow_from(1, Protocol::kUdp), 2000), 1,
+                      [&](Bytes piece) { pieces.emplace_back(piece.begin(), piece.end()); });
+    ASSERT_EQ(pieces.size(), 2);
+    for (const Owned& piece : pieces) {
+      fabric.from_player(1, piece);
+      fabric.run_for(gap);
+      for (uint32_t id = 1; id <= fuzzing::kSites; ++id) fabric.hand_over(id);
+    }
+    fabric.run_for(1s);
+    EXPECT_EQ(fabric.to_servers.size(), 1) << gap / 1ms << " ms apart";
+  }
 }
 
 TEST(Handover, AnAbandonedOneBeginsAgain) {

@@ -18,7 +18,7 @@ class Ingress {
   void on_returned(Peer& from, const msg::Returned& returned);
   Time tick();
   // The cache is not carried: the local homes fill it again.
-  void carry(Archive& archive) { archive(openings_, lookups_, moved_, lost_); }
+  void carry(Archive& archive) { archive(openings_, lookups_, moved_, lost_, joiner_); }
 
   Openings& openings() { return openings_; }
   Lookups& lookups() { return lookups_; }

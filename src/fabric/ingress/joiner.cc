@@ -33,25 +33,52 @@ std::optional<Bytes> Joiner::join(const msg::Fragment& fragment) {
   const Packet piece = parse_packet(fragment.packet, Direction::kToServer);
   if (piece.kind != PacketKind::kFragment) return std::nullopt;
   const std::optional<Bytes> whole = reassembly_.add(piece, node_.now());
-  if (!whole && waiting_bytes_ < kMostWaitingBytes) {
-    waiting_.push_back(
-        {node_.now() + kLocalPatience, fragment.received, {piece.bytes.begin(), piece.bytes.end()}});
-    waiting_bytes_ += piece.bytes.size();
-  }
+  if (!whole) waiting_.add({node_.now(), fragment.received, {piece.bytes.begin(), piece.bytes.end()}});
   return whole;
 }
 
 Time Joiner::tick() {
-  for (; !waiting_.empty() && waiting_.front().due <= node_.now(); waiting_.pop_front()) {
-    const Waiting& waiting = waiting_.front();
-    waiting_bytes_ -= waiting.bytes.size();
-    const Packet piece = parse_packet(waiting.bytes, Direction::kToServer);
-    if (!reassembly_.unfinished(piece)) continue;
-    const ShardId shard = shard_of(piece);
+  while (std::optional<Piece> piece = waiting_.take_if_came_by(node_.now() - kLocalPatience)) {
+    const Packet packet = piece->packet();
+    if (!reassembly_.unfinished(packet)) continue;
+    const ShardId shard = shard_of(packet);
     const NodeId home = seats_.first_live_home(shard, shard);
-    if (home != node_.self.id) node_.post.send(home, msg::Fragment{waiting.received, piece.bytes});
+    if (home != node_.self.id) node_.post.send(home, msg::Fragment{piece->received, packet.bytes});
+    overdue_.add(std::move(*piece));
   }
-  return waiting_.empty() ? Time::max() : waiting_.front().due;
+  while (overdue_.take_if_came_by(node_.now() - kDeadline)) {
+  }
+  return waiting_.pieces.empty() ? Time::max() : waiting_.pieces.front().came + kLocalPatience;
+}
+
+// A successor joins the unfinished packets' pieces anew.
+void Joiner::carry(Archive& archive) {
+  for (Pieces* kept : {&overdue_, &waiting_}) {
+    std::vector<Piece> unfinished;
+    std::ranges::copy_if(kept->pieces, std::back_inserter(unfinished),
+                         [&](const Piece& piece) { return reassembly_.unfinished(piece.packet()); });
+    archive(unfinished);
+    if (!archive.loading()) continue;
+    for (Piece& piece : unfinished) {
+      Archive::require(piece.packet().kind == PacketKind::kFragment);
+      reassembly_.add(piece.packet(), piece.came);
+      kept->add(std::move(piece));
+    }
+  }
+}
+
+void Joiner::Pieces::add(Piece piece) {
+  if (bytes >= kMostWaitingBytes) return;
+  bytes += piece.bytes.size();
+  pieces.push_back(std::move(piece));
+}
+
+std::optional<Joiner::Piece> Joiner::Pieces::take_if_came_by(Time time) {
+  if (pieces.empty() || pieces.front().came > time) return std::nullopt;
+  Piece piece = std::move(pieces.front());
+  pieces.pop_front();
+  bytes -= piece.bytes.size();
+  return piece;
 }
 
 }  // namespace ff

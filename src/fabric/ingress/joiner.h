@@ -19,12 +19,23 @@ class Joiner {
   // Takes one that was passed on to this forwarder. The whole packet is valid until the next call.
   std::optional<Bytes> join(const msg::Fragment& fragment);
   Time tick();
+  void carry(Archive& archive);
 
  private:
-  struct Waiting {
-    Time due;
+  struct Piece {
+    Time came;
     Ballot received;
     std::vector<uint8_t> bytes;
+
+    Packet packet() const { return parse_packet(bytes, Direction::kToServer); }
+  };
+  // Oldest first, in a bounded amount of memory.
+  struct Pieces {
+    std::deque<Piece> pieces;
+    size_t bytes = 0;
+
+    void add(Piece piece);
+    std::optional<Piece> take_if_came_by(Time time);
   };
 
   ShardId shard_of(const Packet& piece) const;
@@ -32,8 +43,8 @@ class Joiner {
   Node& node_;
   const Seats& seats_;
   Reassembly reassembly_;
-  std::deque<Waiting> waiting_;
-  size_t waiting_bytes_ = 0;
+  Pieces waiting_;  // For the rest to come to this site.
+  Pieces overdue_;  // Kept only for a successor.
 };
 
 }  // namespace ff
