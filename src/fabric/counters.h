@@ -73,6 +73,7 @@ namespace ff {
   X(kProbeStranded, "probes", "stranded")                             \
   X(kProbeKeepalive, "probes", "keepalive")                           \
   X(kProbeHalfOpen, "probes", "half_open")                            \
+  X(kProbeShutWindow, "probes", "shut_window")                        \
   X(kProbeAddressProof, "probes", "address_proof")                    \
   X(kNudges, "nudges", "")                                            \
   X(kVoteReleased, "freed_votes", "released")                         \

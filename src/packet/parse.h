@@ -37,6 +37,7 @@ struct Packet {
   uint8_t flags = 0;
   uint8_t icmp_type = 0;
   uint8_t icmp_code = 0;
+  bool window_is_shut = false;  // TCP's is 0.
   uint32_t fragment_id = 0;
 
   bool has(uint8_t flag) const { return (flags & flag) != 0; }

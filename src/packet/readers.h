@@ -53,6 +53,7 @@ inline PacketKind read_tcp(Bytes segment, Ends ends, Packet& packet) {
   packet.seq = load_be<uint32_t>(&segment[4]);
   packet.ack = load_be<uint32_t>(&segment[8]);
   packet.flags = segment[13];
+  packet.window_is_shut = load_be<uint16_t>(&segment[14]) == 0;
   packet.payload = segment.subspan(header_bytes);
   return PacketKind::kTcp;
 }

@@ -103,6 +103,8 @@ class NudgerTest : public testing::Test, AgentPorts {
   void note(Bytes bytes, Direction direction) {
     const Packet packet = parse_packet(bytes, direction);
     if (packet.flags == (tcp::kSyn | tcp::kAck)) return probes_.push_back(packet.ack);
+    if (direction == Direction::kToServer && packet.flags == tcp::kAck)
+      return questions_.push_back(packet.flow.client.port);
     ASSERT_EQ(packet.kind, PacketKind::kIcmpError);
     sent_.push_back({node_.now(), direction, packet.flow.client.port, packet.seq});
   }
@@ -122,7 +124,8 @@ class NudgerTest : public testing::Test, AgentPorts {
   msg::View view_{};  // NOLINT(bugprone-throw-keyword-missing): its "exceptions" are nodes.
   bool in_touch_ = true;
   std::vector<Sent> sent_;
-  std::vector<uint32_t> probes_;  // What each acknowledged.
+  std::vector<uint32_t> probes_;     // What each acknowledged.
+  std::vector<uint16_t> questions_;  // To servers, by the client's port.
 };
 
 TEST_F(NudgerTest, ALostSitesClientsAreNudgedLateInTheSecondAndNotForLong) {
@@ -221,6 +224,35 @@ TEST_F(NudgerTest, AHalfOpenClientIsProbedOnlyOnceInASplit) {
   for (const SiteId site : {1, 2}) set_site(site, Contact::kSuspect);
   run_for(10s);
   EXPECT_THAT(probes_, ElementsAre(1));
+}
+
+TEST_F(NudgerTest, OnlyAClientWhoseWindowIsShutIsProbedAndOnlyUntilItIsHeard) {
+  Hold& hold = connect(1, 2, 60s);
+  hold.isn = 1;
+  hold.client_window_shut = true;
+  connect(2, 2);
+  set_site(1, Contact::kSuspect);
+  run_for(100ms);
+  set_site(1, Contact::kDirect);
+  run_for(850ms);
+  EXPECT_THAT(probes_, ElementsAre(1, 1));
+  hold.came_through(forwarder(1), kClientUna);
+  run_for(10s);
+  EXPECT_THAT(probes_, ElementsAre(1, 1));
+}
+
+TEST_F(NudgerTest, ARestartedAgentAsksOnlyAServerWhoseWindowWasShut) {
+  for (const uint16_t port : {1, 2}) {
+    const Packet ack{.kind = PacketKind::kTcp,
+                     .seq = kServerUna,
+                     .ack = kClientUna,
+                     .flags = tcp::kAck,
+                     .window_is_shut = port == 1};
+    connect(port, 2).on_server_packet(ack, to_seconds(node_.now()));
+  }
+  restart_agent(250ms);
+  run_for(10ms);
+  EXPECT_THAT(questions_, ElementsAre(1));
 }
 
 TEST_F(NudgerTest, OneLostForwarderSparesTheRestOfItsSite) {

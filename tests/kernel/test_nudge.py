@@ -4,13 +4,15 @@ import errno
 import select
 import socket
 import time
+from pathlib import Path
 
 import pytest
-from gap import FAMILIES, PLAYERS_SITE, PORT, Arena, topology
+from gap import FAMILIES, PLACES, PLAYERS_SITE, PORT, Arena, topology
 from harness import Lab, receive_exactly
 
 GAP_MS = 700
 RTT_MS = 20
+SO_SNDBUFFORCE = 32
 RECVERR = {socket.AF_INET: (socket.IPPROTO_IP, 11), socket.AF_INET6: (socket.IPPROTO_IPV6, 25)}
 
 
@@ -67,3 +69,26 @@ def test_both_ends_go_on_within_a_second_of_a_slow_restart_of_the_agent(tmp_path
         assert arena.nudges() > 0
     assert [match for match in matches if match.client.error or match.server.error] == []
     assert 0.6 < max(match.added_delay_s for match in matches) <= 1
+
+
+def test_a_window_that_reopens_in_a_gap_costs_under_a_second(tmp_path: Path) -> None:
+    size = 400_000
+    with Lab(tmp_path, topology=topology(300, RTT_MS, True)) as lab:
+        arena = Arena(lab)
+        matches = [arena.join("quiet", place, family) for place in PLACES for family in FAMILIES]
+        for match in matches:
+            match.server.connection.setsockopt(socket.SOL_SOCKET, SO_SNDBUFFORCE, 1 << 20)
+            match.server.connection.sendall(bytes(size))
+        time.sleep(4.5)  # The servers' next probes of the shut windows are then about 3 s away.
+        lab.do("site_down", site=PLAYERS_SITE)
+        time.sleep(0.02)
+        began = time.monotonic()
+        left = {match.client.connection: size - len(match.client.connection.recv(size)) for match in matches}
+        assert all(left.values()), "a window never shut"
+        for connection in left:
+            assert select.select([connection], [], [], 10)[0]
+        stall_s = time.monotonic() - began
+        for connection, rest in left.items():
+            assert receive_exactly(connection, rest) == bytes(rest)
+    print(f"stall: {stall_s:.3f} s")
+    assert stall_s <= 1

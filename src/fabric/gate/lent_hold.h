@@ -44,6 +44,7 @@ template <Direction kDirection>
 bool follow_lent_numbers(LentHold& hold, uint32_t version, const Packet& packet) {
   constexpr int kTries = 3;
   if ((packet.flags & (tcp::kSyn | tcp::kFin | tcp::kRst | tcp::kAck)) != tcp::kAck) return false;
+  if (packet.window_is_shut) return false;  // The nudger must know of it.
   for (int tries = 0; tries < kTries; ++tries) {
     const LentHold::Numbers before = hold.read_numbers();
     LentHold::Numbers after = before;

@@ -59,6 +59,9 @@ class Nudger {
   Time watch_half_open();
   Time serve(Queue& queue);
   bool send_round(const Nudge& nudge, const Hold& hold, bool busy);
+  void ask_for_windows(const Nudge& nudge, const Hold& hold);
+  bool may_probe(const Nudge& nudge, const Queue& queue) const;
+  void spend(size_t packets);
   bool way_is_back(const Hold& hold) const;
   void send(const Hold& hold, Direction direction);
 
