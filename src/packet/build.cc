@@ -11,6 +11,9 @@ namespace {
 constexpr uint8_t kHopLimit = 64;
 constexpr size_t kTcpSeqAt = 4;
 constexpr size_t kTcpChecksumAt = 16;
+constexpr uint8_t kNop = 1;
+constexpr uint8_t kMss = 2;
+constexpr uint8_t kMultipath = 30;
 
 const Endpoint& source_of(const Flow& flow, Direction direction) {
   return direction == Direction::kToServer ? flow.client : flow.service;
@@ -65,15 +68,14 @@ Bytes build_icmp(MutableBytes out, const Flow& flow, Direction direction, IcmpHe
   return wrap(out, flow, direction, protocol, message.size());
 }
 
-// The offset of the MSS option's value in a TCP header, or 0 if there is none.
-size_t find_mss(Bytes header) {
+// The offset of the first whole option of this kind in a TCP header, or 0 if there is none.
+size_t find_option(Bytes header, uint8_t kind) {
   constexpr uint8_t kEnd = 0;
-  constexpr uint8_t kNop = 1;
-  constexpr uint8_t kMss = 2;
-  for (size_t at = headers::kTcpBytes; at + 4 <= header.size() && header[at] != kEnd;) {
-    if (header[at] == kMss && header[at + 1] == 4) return at + 2;
-    if (header[at] != kNop && header[at + 1] < 2) break;
-    at += header[at] == kNop ? 1 : header[at + 1];
+  for (size_t at = headers::kTcpBytes; at + 2 <= header.size() && header[at] != kEnd;) {
+    const size_t length = header[at] == kNop ? 1 : header[at + 1];
+    if ((header[at] != kNop && length < 2) || at + length > header.size()) break;
+    if (header[at] == kind) return at;
+    at += length;
   }
   return 0;
 }
@@ -138,9 +140,19 @@ void clamp_mss(MutableBytes packet, size_t mtu) {
   if (syn.kind != PacketKind::kTcp || !syn.has(tcp::kSyn)) return;
   const MutableBytes header = tcp_header(packet, syn);
   const size_t overhead_bytes = headers::ip_bytes(syn.flow.is_v4()) + headers::kTcpBytes;
-  const size_t at = find_mss(header);
-  if (at == 0 || mtu <= overhead_bytes || load_be<uint16_t>(&header[at]) <= mtu - overhead_bytes) return;
-  rewrite(header, at, static_cast<uint16_t>(mtu - overhead_bytes));
+  const size_t at = find_option(header, kMss);
+  if (at == 0 || header[at + 1] != 4 || mtu <= overhead_bytes) return;
+  if (load_be<uint16_t>(&header[at + 2]) > mtu - overhead_bytes)
+    rewrite(header, at + 2, static_cast<uint16_t>(mtu - overhead_bytes));
+}
+
+void decline_multipath(MutableBytes packet) {
+  const Packet syn = parse_packet(packet, Direction::kToClient);
+  if (syn.kind != PacketKind::kTcp || !syn.has(tcp::kSyn)) return;
+  const MutableBytes header = tcp_header(packet, syn);
+  const size_t start = find_option(header, kMultipath);
+  if (start == 0) return;
+  for (size_t at = start, end = start + header[start + 1]; at < end; ++at) rewrite(header, at, kNop);
 }
 
 void set_tcp_seq(MutableBytes packet, uint32_t seq) {

@@ -32,6 +32,10 @@ Bytes build_echo_reply(MutableBytes out, const Packet& request);
 // Lowers the MSS option of a SYN or SYN-ACK so that the peer's packets fit `mtu`, and mends the checksum.
 void clamp_mss(MutableBytes packet, size_t mtu);
 
+// Blanks the Multipath TCP option of a SYN-ACK, so that both ends fall back to plain TCP (RFC 8684, 3.7). A
+// RST ends only a subflow, and to end the whole connection takes a key that dies with the server.
+void decline_multipath(MutableBytes packet);
+
 // Changes a TCP segment's sequence number, and mends the checksum.
 void set_tcp_seq(MutableBytes packet, uint32_t seq);
 

@@ -30,6 +30,7 @@ void examine(Bytes bytes) {
 
   std::vector<uint8_t> copy(bytes.begin(), bytes.end());
   clamp_mss(copy, 1280);
+  decline_multipath(copy);
   const Packet clamped = parse_packet(copy, Direction::kToServer);
   require(clamped.kind == packet.kind && clamped.flow == packet.flow, "clamping keeps the flow");
   require(checksums_hold(clamped) == summed_right, "clamping neither breaks nor mends a checksum");

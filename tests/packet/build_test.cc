@@ -115,5 +115,19 @@ TEST(ClampMss, DoesNotMakeADamagedSegmentLookIntact) {
   EXPECT_FALSE(checksums_hold(parse_packet(clamped(v4().ip(6, damaged), 1400), Direction::kToServer)));
 }
 
+TEST(DeclineMultipath, BlanksTheOptionOfASynAckAndMendsTheChecksum) {
+  const Data capable = join({{30, 12, 1, 1}, counting(8)});
+  for (const Path& path : {v4(), v6()}) {
+    const auto segment = [&](uint8_t flags, const Data& option) {
+      return path.ip(6, path.tcp(1, 1, flags, {}, join({mss(1460), {1}, option, {3, 3, 7}})));
+    };
+    for (const uint8_t flags : {uint8_t{tcp::kSyn | tcp::kAck}, tcp::kAck}) {
+      Data packet = segment(flags, capable);
+      decline_multipath(packet);
+      EXPECT_EQ(packet, segment(flags, flags == tcp::kAck ? capable : Data(capable.size(), 1)));
+    }
+  }
+}
+
 }  // namespace
 }  // namespace ff
