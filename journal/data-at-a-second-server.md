@@ -20,9 +20,12 @@ put each ISN within the windows of its tuple's last one. With only the first fix
 
 ## What is left
 
-A late packet passes if the new connection's client could have sent its very header: its seq is up to 64 MB after the new ISN, and it acknowledges a byte that the new server has sent.
+A late packet passes if the new connection's client could have sent its very header: its seq is up to 64 MB after the new ISN, and it acknowledges a byte that the new server has sent
+(or may have sent, in the seconds after [its agent's crash](unverified-packets.md#a-window-that-stayed-wide)).
 No gate can stop that one and pass its twin. It takes a client whose new ISN is not beyond its old numbers, which TCP forbids, and then a chance of the bytes sent in 2^32.
 `KnownIssueNearNumbers.NoOldPacketPassesThoughBothEndsRepeatTheirNumbers` shows it.
+
+An operator who retires a host that still runs makes two holders again, until that host stops itself 90 s into its cut. The model has that as `RETIRE_RUNNING_HOST`.
 
 ## Not taken
 

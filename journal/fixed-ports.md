@@ -22,7 +22,7 @@ After a port had changed hands, a client that retried stayed with the old owner 
 
 - The gate refuses a new ISN if another server has claimed the port, here or elsewhere, or if the tuple's server has failed its check for 2 s. The hold then runs out. A drain keeps its five minutes.
 - The gate's refusal was not enough. Tries under 2 s apart kept the vote above the floor, so no release freed it. The runner now refuses without a round if the voted host is not the claimant,
-  or is closed and has left a SYN of the last 3 s unanswered.
+  or is closed and has given no route for a SYN of the last 3 s. A gate that refuses a tuple which it does not hold withdraws the old route.
 
 The client is served 20 s after a close, or 145 s after the last SYN that the old server got.
 
