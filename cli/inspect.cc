@@ -27,6 +27,8 @@ void print_status(const json& report) {
     fmt::print("Broken path: from forwarder {} to {}.\n", from,
                fmt::join(to.get<std::vector<std::string>>(), ", "));
   }
+  if (const std::vector<std::string> hosts = report["awaited_hosts"]; !hosts.empty())
+    fmt::print("A rebuild waits for these silent hosts: {}.\n", fmt::join(hosts, ", "));
   for (const json& site : report["sites"]) {
     if (site["servers_draining"] == true)
       fmt::print("The game servers of {} are draining.\n", cell_text(site["name"]));

@@ -11,10 +11,11 @@
 #define NO_RIVAL(h, is_other) \
   (ME.vote[1 - (h)] == NO_VOTE || MAY_PASS(1 - (h)) && (is_other || !(ME.seen & BIT(1 - (h)))) || \
    BROKEN(GRANT_DESPITE_CONFLICT))
-/* The witnesses' grants show that no rival has won. Of two rounds that have them, only the later may go on. */
+/* The witnesses' grants show that no rival has won. Of two rounds that have them, only the later may go on,
+   and of two with one ballot, the higher host's. */
 #define OVERRIDES(r) \
   (OVERRIDE && round[r].grants >= WITNESSES - BROKEN(OVERRIDE_ON_FEW) && \
-   (VOTE(round[r].t) > ME.vote[1 - TARGET(r)] || BROKEN(OVERRIDE_NEWER_VOTE)))
+   (VOTE(round[r].t) + TARGET(r) > ME.vote[1 - TARGET(r)] || BROKEN(OVERRIDE_NEWER_VOTE)))
 #define ENOUGH_SOURCES (WITNESSES - BROKEN(FEW_SOURCES))
 
 inline grant(h, ballot) {
@@ -190,10 +191,11 @@ inline give_sole_copy(c) {
             host[h].life >= RETIRED && (WAITED_OUT(h) || BROKEN(REBUILD_NO_WAIT) || BROKEN(SURVIVORS_WILL_DO))) -> \
            MY_COPY.listed = MY_COPY.listed | BIT(h) }
 
-/* The deposit stands in for host 0's list, whether or not that host runs. */
+/* The deposit stands in for host 0's list, whether or not that host runs. It outlasts an empty seat. */
 #define DEPOSIT_IS_PREDECESSORS \
   (deposit.kept && deposit.seat == ME.seat && \
-   (ME.deposited || deposit.until > 0 && (deposit.until == ME.since || BROKEN(ANY_DEPOSITOR))))
+   (ME.deposited || deposit.until > 0 && \
+    (deposit.until == ME.since || deposit.until == vacancy.since && vacancy.until == ME.since || BROKEN(ANY_DEPOSITOR))))
 /* A home that has read it may make its own at once, so that the seat can change hands again. */
 #define HAS_READ_DEPOSIT (ME.life == NEW && ME.copier > 0 && MY_COPY.listed == BIT(HOSTS) - 1 && DEPOSIT_IS_PREDECESSORS)
 #define KEEPER_HEEDS (RUNS(1) && ME.epoch >= host[1].minimum)

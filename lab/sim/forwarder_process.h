@@ -11,6 +11,10 @@ class ForwarderProcess final : public Process, private ForwarderPorts {
   ForwarderProcess(World& world, SiteId site, uint16_t number);
 
   void receive_from_player(Buffer packet);
+  // Begins an orderly stop. The script ends the process once its forwarder has left.
+  void leave() {
+    feed([this] { forwarder_->leave(); });
+  }
   void drain() { set_drains(drains_ + 1); }
   void undrain() { set_drains(drains_ - 1); }
 

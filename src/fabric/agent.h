@@ -25,6 +25,7 @@ class Agent {
   // What an agent may touch without asking AgentPorts::reserve_table().
   static std::array<Bytes, 2> fixed_parts(const Settings& settings, Bytes table);
   static std::vector<Flow> udp_flows(const Settings& settings, Bytes table);
+  static bool holds_nothing(const Settings& settings, Bytes table);
 
   // Most of the work of taking up a table, done while the agent that has it still runs.
   static std::shared_ptr<HoldIndex> preview(const Settings& settings, Bytes table);

@@ -44,6 +44,7 @@ struct ForwarderStatus {
   bool in_kernel = false;                 // Open connections' packets do not pass through this process.
   std::vector<NodeId> unheard_tunnels{};  // Hosts whose packets do, since they miss the kernel's tunnels.
   std::string fault{};
+  std::vector<NodeId> awaited_hosts{};  // Silent or retired ones, which hold up a rebuild.
 };
 
 struct AgentStatus {

@@ -52,7 +52,8 @@ class ForwarderNode final : public PacketLoop::Node, ForwarderPorts {
   }
 
   void on_stop(Time now) override {
-    leave_by_ = leave_by_ ? now : now + kLongestGoodbye;  // A second signal ends the wait.
+    is_hurried_ = leave_by_.has_value();  // A second signal ends the waits.
+    leave_by_ = now + kLongestGoodbye;
     last_heard_ = now;
     forwarder_.set_draining(true);
   }
@@ -64,14 +65,16 @@ class ForwarderNode final : public PacketLoop::Node, ForwarderPorts {
           "this forwarder was removed, or another process has registered with its number");
     }
     forwarder_.set_fault(link_.fault().value_or(NetworkFault{}).reason);
+    if (players_have_left_) forwarder_.leave();
     const Time next = forwarder_.tick(now);
     if (LentRoutes* lent = forwarder_.lent_routes()) {
       link_.offer_kernel(*lent, now);
       last_heard_ = std::max(last_heard_, lent->busy_at());
     }
     announce(leave_by_ ? Announcement::kWithdrawn : forwarder_.announcement(), now);
-    if (leave_by_ && now >= std::min(*leave_by_, last_heard_ + kQuiet)) return std::nullopt;
-    return next;
+    if (is_hurried_ || forwarder_.has_left()) return std::nullopt;
+    if (!leave_by_ || now < std::min(*leave_by_, last_heard_ + kQuiet)) return next;
+    return std::exchange(players_have_left_, true) ? next : now;
   }
 
   bool in_large_fabric() const override { return forwarder_.in_large_fabric(); }
@@ -123,6 +126,8 @@ class ForwarderNode final : public PacketLoop::Node, ForwarderPorts {
   std::vector<Bytes> packets_;
   Time last_heard_;
   std::optional<Time> leave_by_;
+  bool players_have_left_ = false;
+  bool is_hurried_ = false;
   Announcement logged_ = Announcement::kWithdrawn;
   Time quiet_log_until_;
   Forwarder forwarder_;

@@ -114,6 +114,14 @@ void TableFile::wipe() {
 
 void TableFile::discard(const Descriptor& locked) { resize(locked, 0); }
 
+std::optional<Mapping> TableFile::peek(const AgentConfig& config, size_t bytes, const Descriptor& locked) {
+  if (read_if_present(config.state_dir / kBootId) != read_small_file(config.boot_id_file) ||
+      fs::file_size(config.state_dir / kTable) != bytes) {
+    return std::nullopt;
+  }
+  return Mapping::of_file(locked.get(), bytes);
+}
+
 void TableFile::check_backends(const std::vector<BackendConfig>& backends) const {
   if (!names_of(backends).starts_with(pinned_)) {
     throw InputError(fmt::format(

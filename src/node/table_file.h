@@ -21,6 +21,8 @@ class TableFile {
   TableFile(const AgentConfig& config, size_t bytes, Descriptor locked, State state = State::kIdle);
   // Leaves an empty file, which any later max_flows fits.
   static void discard(const Descriptor& locked);
+  // The kept table, if it is of this boot and size.
+  static std::optional<Mapping> peek(const AgentConfig& config, size_t bytes, const Descriptor& locked);
 
   MutableBytes bytes() const { return mapping_.bytes(); }
   // The file is sparse, and touching a page for which its file system has no room would raise SIGBUS. So each

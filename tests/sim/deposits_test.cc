@@ -11,9 +11,8 @@ constexpr SiteId kLost = 2;
 
 struct DepositStage : Stage {
   DepositStage(size_t sites, size_t forwarders, Duration one_way = 40ms)
-      : Stage(plan(sites, forwarders, one_way)) {
-    connect();
-  }
+      : DepositStage(plan(sites, forwarders, one_way)) {}
+  explicit DepositStage(Plan plan) : Stage(std::move(plan)) { connect(); }
 
   static Plan plan(size_t sites, size_t forwarders, Duration one_way) {
     Plan plan = plan_with(std::vector<size_t>(sites, forwarders), one_way);
@@ -30,6 +29,12 @@ struct DepositStage : Stage {
     run_for(200ms);
     for (Process* process : running) process->restart();
     run_for(then_run_for);
+  }
+  void stop_in_order(ForwarderProcess& process) {
+    process.leave();
+    world.timeline.run_until([&] { return process.forwarder()->has_left(); }, 3s);
+    ASSERT_TRUE(process.forwarder()->has_left());
+    process.crash();
   }
   void expect_lost_hosts_tuples_known() {
     size_t lost = 0;
@@ -75,6 +80,14 @@ TEST_P(AfterADeath, AndARebootEveryForwarderMayCrash) {
   stage_.lost_host().power_on();
   stage_.run_for(500ms);
   stage_.crash_running_forwarders();
+  stage_.expect_recovered();
+}
+
+TEST_P(AfterADeath, OfAHostEveryForwarderMayCrashAgainBeforeItsFirstView) {
+  stage_.lost_host().power_off();
+  stage_.run_for(3s);
+  for (int crash = 0; crash < 3; ++crash) stage_.crash_running_forwarders(kMonitorWarmUp - kBeat);
+  stage_.run_for(3s);
   stage_.expect_recovered();
 }
 
@@ -213,6 +226,62 @@ TEST(Deposits, DoNotSpeakForAHostThatCameBack) {
   stage.lost_host().power_off();
   stage.crash_running_forwarders();
   EXPECT_EQ(stage.newcomers_turned_away(), 48U);
+}
+
+TEST(OrderlyStop, LetsASiteDieBeforeTheSuccessorHasCaughtUp) {
+  for (const size_t forwarders : {1, 2}) {
+    for (Duration delay = 0ms; delay <= 400ms; delay += 50ms) {
+      SCOPED_TRACE(fmt::format("{} {}", forwarders, delay / 1ms));
+      DepositStage stage(3, forwarders);
+      ForwarderProcess& stopping = stage.fleet.forwarders.front();
+      stage.stop_in_order(stopping);
+      stage.world.timeline.after(200ms, [&] { stopping.restart(); });
+      stage.run_for(delay);
+      stage.darken(kLost);
+      stage.run_for(3s);
+      stage.expect_recovered();
+    }
+  }
+}
+
+// With a long gap, the first site's seats are emptied meanwhile.
+TEST(OrderlyStop, OfEveryForwarderLetsAHostStayAway) {
+  for (const Duration gap : {0ms, 3000ms}) {
+    SCOPED_TRACE(gap / 1ms);
+    Plan plan = DepositStage::plan(3, 1, 40ms);
+    plan.kind = Kind::kMixed;  // Its outages may be long enough to end connections.
+    DepositStage stage(plan);
+    for (ForwarderProcess& process : stage.fleet.forwarders) {
+      stage.stop_in_order(process);
+      if (process.node().site == 0) stage.run_for(gap);
+    }
+    stage.fleet.hosts.back().power_off();
+    for (Process& process : stage.fleet.forwarders) process.restart();
+    stage.run_for(4s);
+    EXPECT_EQ(stage.newcomers_turned_away(), 0U);
+  }
+}
+
+TEST(OrderlyStop, TakesTwoSecondsAtMostIfNoAgentAnswers) {
+  DepositStage stage(3, 1);
+  ForwarderProcess& stopping = stage.fleet.forwarders.front();
+  stage.lag(0, Channel::kTable, 1h);
+  for (Process* host : stage.hosts_of(0)) host->pause();
+  stopping.leave();
+  stage.run_for(100ms);
+  EXPECT_FALSE(stopping.forwarder()->has_left());
+  stage.run_for(2s);
+  EXPECT_TRUE(stopping.forwarder()->has_left());
+}
+
+TEST(Rebuild, NamesTheHostsThatItWaitsFor) {
+  DepositStage stage(3, 1);
+  const NodeId lost = stage.lost_host().node().id;
+  EXPECT_TRUE(stage.fleet.forwarders.front().forwarder()->status().awaited_hosts.empty());
+  stage.lost_host().power_off();
+  stage.crash_running_forwarders();
+  for (const ForwarderProcess& process : stage.fleet.forwarders)
+    EXPECT_EQ(process.forwarder()->status().awaited_hosts, std::vector{lost});
 }
 
 }  // namespace

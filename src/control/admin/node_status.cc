@@ -79,6 +79,17 @@ json node_names(const std::vector<NodeId>& nodes, const ControlStatus& control) 
   return names;
 }
 
+// etcd keeps no name of a retired host.
+json awaited_hosts(const ForwarderStatus& status, const ControlStatus& control) {
+  json names = node_names(status.awaited_hosts, control);
+  if (!control.registry.membership) return names;
+  for (const Retirement& retirement : control.registry.membership->retired) {
+    if (std::ranges::binary_search(status.awaited_hosts, retirement.host))
+      names.push_back(fmt::format("retired node {}", fmt::underlying(retirement.host)));
+  }
+  return names;
+}
+
 }  // namespace
 
 json status_json(const ForwarderStatus& status, const ControlStatus& control) {
@@ -104,6 +115,7 @@ json status_json(const ForwarderStatus& status, const ControlStatus& control) {
                  {"closed_hosts", closed_hosts},
                  {"suspect_nodes", status.suspect_nodes},
                  {"dead_nodes", status.dead_nodes},
+                 {"awaited_hosts", awaited_hosts(status, control)},
                  {"broken_paths", node_names(status.broken_paths, control)},
                  {"packet_path", status.in_kernel ? "kernel" : "user_space"},
                  {"unheard_tunnels", node_names(status.unheard_tunnels, control)},

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <set>
 
 #include "control/operate/safety.h"
 
@@ -78,6 +79,19 @@ json broken_paths(const Survey& survey) {
   return paths;
 }
 
+// The silent hosts that hold up the rebuild of any forwarder in reach.
+json awaited_hosts(const Survey& survey) {
+  std::set<std::string> hosts;
+  const auto add = [&](const json& status) {
+    for (const json& host : field(status, "awaited_hosts")) hosts.insert(host.get<std::string>());
+  };
+  add(survey.view);
+  for (const SurveyedSite& site : survey.sites) {
+    for (const SurveyedForwarder& forwarder : site.forwarders) add(forwarder.status);
+  }
+  return hosts;
+}
+
 }  // namespace
 
 json fabric_report(const Survey& survey) {
@@ -97,6 +111,7 @@ json fabric_report(const Survey& survey) {
           {"hosts", field(survey.view, "hosts")},
           {"hosts_accepting", field(survey.view, "hosts_accepting")},
           {"broken_paths", broken_paths(survey)},
+          {"awaited_hosts", awaited_hosts(survey)},
           {"can_lose_a_site", is_known ? json(!objection) : json()},
           {"reason", reason ? json(*reason) : json()}};
 }

@@ -8,6 +8,7 @@
 #include "fabric/settings.h"
 #include "fabric/timing.h"
 #include "membership/claims.h"
+#include "wire/archive.h"
 
 namespace ff {
 
@@ -62,6 +63,14 @@ class Backends {
     if (closed_at < now - kDrainDeadline) return false;
     if (const auto claim = claimed_.find(port); claim != claimed_.end()) return claim->second == backend;
     return failed_at >= now - kAnswerDue;  // By then the forwarders choose it no more.
+  }
+
+  // A successor may have more backends, at the end.
+  void carry(Archive& archive) {
+    const size_t count = archive.count(spells_.size());
+    Archive::require(count <= kMaxBackendsPerHost);
+    spells_.resize(std::max(count, spells_.size()));
+    for (auto& spell : std::span(spells_).first(count)) archive(spell);
   }
 
   size_t count() const { return spells_.size(); }

@@ -23,6 +23,7 @@ class Brake {
   }
   bool is_on() const { return !cut_off_.empty(); }
   void tick();
+  void carry(Archive& archive) { archive(cut_off_, waits_); }
 
  private:
   // Since the first new bytes that the client has not answered.

@@ -23,19 +23,25 @@ void Deposits::on_deposit(Peer& from, const msg::Deposit& deposit) {
     seat.missing = {};
   }
   if (!seat.missing.has(page.first)) return;
+  if (page.first == 0) seat.arriving.cover = page.cover;
   if (entries_ + page.entries.size() > kMostEntries) {
-    drop(seat.arriving);
-    seat.missing.receive(0, UINT32_MAX);
+    give_up(seat);
   } else {
-    if (page.first == 0) seat.arriving.cover = page.cover;
     seat.arriving.entries.insert(seat.arriving.entries.end(), page.entries.begin(), page.entries.end());
     entries_ += page.entries.size();
     seat.missing.receive(page.first, page.last);
+    if (!seat.missing.empty()) return;
+    drop(seat.kept);
+    std::swap(seat.kept, seat.arriving);
   }
-  if (!seat.missing.empty()) return;
-  drop(seat.kept);
-  std::swap(seat.kept, seat.arriving);
   node_.post.send(from, msg::DepositKept{page.id, page.shard});
+}
+
+// The earlier version may stay only if the one that does not fit binds its sender for the same hosts.
+void Deposits::give_up(Seat& seat) {
+  if (!std::ranges::includes(seat.arriving.cover.hosts, seat.kept.cover.hosts)) drop(seat.kept);
+  drop(seat.arriving);
+  seat.missing.receive(0, UINT32_MAX);
 }
 
 const msg::Page* Deposits::find(SiteId site, ShardId shard) const {
@@ -48,13 +54,17 @@ void Deposits::drop(msg::Page& page) {
   page = msg::Page{};
 }
 
-// A new holder may know of no seating but its own and the one before.
+// A new holder may know of no seating but its own and the one before. An empty seat gives no votes, so a
+// deposit passes through it.
 void Deposits::on_membership(const Membership& membership) {
   for (auto& [place, seat] : seats_) {
     const Seating& seating = *membership.sites[place.first].seating;
     Revision& held_at = seat.kept.cover.held_at;
-    if (!seating.seats.empty() && seating.seats[place.second].since <= held_at)
-      held_at = std::max(held_at, seating.revision);
+    if (seating.seats.empty()) continue;
+    const auto [holder, since] = seating.seats[place.second];
+    const bool emptied =
+        holder == NodeId::kNone && seating.follows != Revision::kNone && seating.follows <= held_at;
+    if (since <= held_at || emptied) held_at = std::max(held_at, seating.revision);
   }
 }
 
@@ -67,6 +77,16 @@ void Deposits::tick() {
     if (seating.seats.empty()) continue;
     const auto now = seating.seats[shard];
     if (now.since > seat.kept.cover.held_at && has_caught_up(node_.peers, site, now)) drop(seat.kept);
+  }
+}
+
+// What was arriving is sent again.
+void Deposits::carry(Archive& archive) {
+  archive(started_at_, seats_);
+  if (!archive.loading()) return;
+  for (auto& [place, seat] : seats_) {
+    entries_ += seat.kept.entries.size();
+    seat.missing.receive(0, UINT32_MAX);
   }
 }
 

@@ -20,6 +20,8 @@ class Deposits {
   const msg::Page* find(SiteId site, ShardId shard) const;
   void on_membership(const Membership& membership);
   void tick();
+  // A home that has stopped cannot renew what it left.
+  void carry(Archive& archive);
 
  private:
   struct Seat {
@@ -27,8 +29,11 @@ class Deposits {
     MissingRanges missing;
     msg::Page arriving{};
     msg::Page kept{};
+
+    void carry(Archive& archive) { archive(latest, kept); }
   };
 
+  void give_up(Seat& seat);
   void drop(msg::Page& page);
 
   Node& node_;

@@ -17,7 +17,7 @@ class Auditor {
   void on_packet(const Key& key);
   Time tick();
 
-  void carry(Archive& archive) { archive(heard_at_); }
+  void carry(Archive& archive) { archive(retired_by_, heard_at_); }
 
  private:
   // Returns how many votes it looked at.

@@ -6,6 +6,8 @@ namespace ff {
 namespace {
 
 constexpr Duration kRenewAfter = 5s;  // An agent that restarts loses its deposits.
+constexpr Duration kLongestLeave = 2s;
+constexpr Duration kDepositingTakes = 1s;  // At most, for as many votes as a forwarder is sized for.
 constexpr uint32_t kMostDoublings = 3;
 constexpr size_t kScansPerEntry = 50;
 constexpr size_t kHostsPerEntry = 10;
@@ -19,6 +21,34 @@ bool Depositor::withholds(ShardId shard, NodeId host) const {
     return std::ranges::any_of(deposit.hosts,
                                [&](const Hosts& hosts) { return std::ranges::binary_search(*hosts, host); });
   });
+}
+
+void Depositor::leave() {
+  if (!leave_by_) leave_by_ = node_.now() + kLongestLeave;
+}
+
+// It votes on while its site's transfers end, since a round may need it.
+bool Depositor::must_deposit_all() const {
+  if (!leave_by_) return false;
+  const bool settled = transfers_.all_caught_up() && !transfers_.is_former_holder();
+  return settled || node_.now() >= *leave_by_ - kDepositingTakes;
+}
+
+bool Depositor::has_left() const {
+  if (leave_by_ && node_.now() >= *leave_by_) return true;
+  if (!deposits_all_) return false;
+  if (keepers_.empty()) return true;
+  for (size_t shard = 0; shard < deposits_.size(); ++shard) {
+    if (seats_.mine(static_cast<ShardId>(shard)) && !is_kept(static_cast<ShardId>(shard))) return false;
+  }
+  return true;
+}
+
+bool Depositor::is_kept(ShardId shard) const {
+  if (deposits_[shard].empty()) return false;
+  const Deposit& deposit = deposits_[shard].back();
+  return !deposit.hosts.empty() && deposit.hosts.back() == silent_ && deposit.unanswered == 0 &&
+         deposit.held_at == held_at(shard);
 }
 
 void Depositor::on_kept(const Peer& keeper, const msg::DepositKept& kept) {
@@ -35,7 +65,10 @@ void Depositor::on_kept(const Peer& keeper, const msg::DepositKept& kept) {
 
 Time Depositor::tick() {
   const std::pair changes{node_.peers.changes(), transfers_.changes()};
-  if (changes.first != changes_seen_.first) survey_hosts();
+  const bool begins_to_leave = !deposits_all_ && must_deposit_all();
+  deposits_all_ |= begins_to_leave;
+  const bool has_read_deposit = !node_.peers.has_view() && changes.second != changes_seen_.second;
+  if (changes.first != changes_seen_.first || begins_to_leave || has_read_deposit) survey_hosts();
   if (std::exchange(changes_seen_, changes) != changes && (has_deposits_ || !silent_->empty()))
     next_lap_ = {};
   if (next_shard_ == deposits_.size()) {
@@ -73,12 +106,14 @@ void Depositor::survey_hosts() {
     const bool keeps = keepers_.empty();
     for (const HostRecord& host : *membership.sites[(node_.self.site + step) % node_.settings.sites].hosts) {
       const NodeId id = host.node.id;
-      if (node_.peers.alive(id)) {
-        if (keeps) keepers_.push_back(id);
-        if (registered_at(id) <= node_.peers.site(host.node.site).view.covers) started_.insert(id);
-      } else if (!is_starting(id) && (node_.peers.has_quorum() || std::ranges::binary_search(*silent_, id))) {
-        silent.push_back(id);
-      }
+      const bool alive = node_.peers.alive(id);
+      if (alive && keeps) keepers_.push_back(id);
+      if (alive && registered_at(id) <= node_.peers.site(host.node.site).view.covers) started_.insert(id);
+      const bool is_silent = !alive && !is_starting(id) &&
+                             (node_.peers.has_quorum() || std::ranges::binary_search(*silent_, id));
+      // The first view takes 400 ms, and a crash before it would break the chain of deposits.
+      const bool was_silent = !node_.peers.has_view() && transfers_.was_left_for_silent(id);
+      if (is_silent || was_silent || deposits_all_) silent.push_back(id);
     }
   }
   std::ranges::sort(silent);
@@ -122,7 +157,8 @@ void Depositor::review(ShardId shard) {
   }
   for (Deposit& deposit : deposits) {
     has_deposits_ = true;
-    stuck_ = stuck_ || (node_.peers.health(deposit.keeper) == Health::kDead && covers_live_host(deposit));
+    stuck_ = stuck_ || (!deposits_all_ && node_.peers.health(deposit.keeper) == Health::kDead &&
+                        covers_live_host(deposit));
     if (!node_.peers.alive(deposit.keeper)) continue;
     const Hosts& wanted = &deposit == &deposits.back() ? silent_ : none_;
     if (deposit.hosts.empty() || deposit.hosts.back() != wanted) {

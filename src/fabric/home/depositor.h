@@ -1,6 +1,8 @@
 // Rule 9. A rebuild needs every host's tuples, and a dead host cannot list its own. So as soon as a host is
 // silent, each home leaves its votes for that host with an agent, where the seat's next holder finds them.
 // The home grants that host nothing until the agent has confirmed that the deposit no longer speaks for it.
+// A home that is about to stop does the same for every host, since any of them may die before its successor
+// has caught up.
 #pragma once
 
 #include <absl/container/flat_hash_set.h>
@@ -21,6 +23,10 @@ class Depositor {
   bool withholds(ShardId shard, NodeId host) const;
   // It withholds a live host, and the agent that would have to confirm the withdrawal is dead.
   bool is_stuck() const { return stuck_; }
+  // It will deposit all of its votes, and then grant no host of its membership.
+  void leave();
+  // The agents have its votes, or they cannot be given them in time.
+  bool has_left() const;
   void on_kept(const Peer& keeper, const msg::DepositKept& kept);
   Time tick();
   void carry(Archive& archive);
@@ -41,10 +47,12 @@ class Depositor {
   static constexpr size_t kHoles = 16384;
   static size_t hole_of(NodeId host) { return static_cast<size_t>(host) % kHoles; }
 
+  bool must_deposit_all() const;
   bool is_starting(NodeId host) const;
   void survey_hosts();
   Revision held_at(ShardId shard) const;
   bool covers_live_host(const Deposit& deposit) const;
+  bool is_kept(ShardId shard) const;
   void review(ShardId shard);
   void send(ShardId shard, Deposit& deposit);
 
@@ -53,7 +61,9 @@ class Depositor {
   const Transfers& transfers_;
   Votes& votes_;
   const Hosts none_ = std::make_shared<std::vector<NodeId>>();
-  Hosts silent_ = none_;
+  std::optional<Time> leave_by_;
+  bool deposits_all_ = false;
+  Hosts silent_ = none_;                 // While it leaves, all hosts.
   std::bitset<kHoles> may_be_silent_;    // It lets a scan pass over most votes without a search.
   std::bitset<kHoles> may_be_named_;     // By some deposit. It spares most proposals their shard's deposits.
   std::vector<NodeId> keepers_;          // The live hosts of the first site that has any, from our own on.

@@ -3,6 +3,11 @@
 #include "fabric/common/affinity.h"
 
 namespace ff {
+namespace {
+
+constexpr size_t kEntriesPerSlice = 8192;
+
+}  // namespace
 
 // An address that is on two hosts stays with the one that had it first, for as long as that accepts.
 void Residents::on_resident(const msg::Resident& resident) {
@@ -17,6 +22,7 @@ void Residents::on_resident(const msg::Resident& resident) {
   } else if (table_.size() < node_.settings.max_flows) {
     table_.add(*key, fresh);
   }
+  if (key->shard < saved_shards_) changed_.push_back(*key);
 }
 
 void Residents::on_place(Peer& from, const msg::Place& place) {
@@ -40,6 +46,39 @@ Time Residents::tick() {
     table_.sweep(shard, [&](const auto& /*address*/, const Entry& entry) { return entry.heard_at > oldest; });
     return scanned;
   });
+}
+
+bool Residents::save_slice(Archive& archive) {
+  std::vector<Carried> slice;
+  const auto add = [&](const Flow& address, const Entry& entry) {
+    slice.push_back({address, entry.host, Time{Duration{Time::rep{entry.heard_at}}}});
+  };
+  for (const Key& key : std::exchange(changed_, {})) {
+    if (const Entry* entry = table_.find(key)) add(key.flow, *entry);
+  }
+  const size_t enough = slice.size() + kEntriesPerSlice;
+  for (; saved_shards_ < node_.settings.shards && slice.size() < enough; ++saved_shards_) {
+    table_.scan(static_cast<ShardId>(saved_shards_),
+                [&](const auto& address, const Entry& entry) { add(address.unpack(), entry); });
+  }
+  archive(slice);
+  return saved_shards_ == node_.settings.shards;
+}
+
+void Residents::load_slice(Archive& archive) {
+  std::vector<Carried> slice;
+  archive(slice);
+  for (const auto& [address, host, heard_at] : slice) {
+    const Key key = node_.hasher.key(address);
+    const Entry entry{host, heard_at.time_since_epoch().count()};
+    Entry* known = table_.find(key);
+    (known != nullptr ? *known : table_.add(key, entry)) = entry;
+  }
+}
+
+void Residents::abandon_handover() {
+  saved_shards_ = 0;
+  changed_.clear();
 }
 
 }  // namespace ff

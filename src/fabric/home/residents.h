@@ -17,16 +17,29 @@ class Residents {
   Peer* home_for(const Flow& flow) const;
   Time tick();
 
+  // A handover, in the manner of VoteCopier.
+  bool save_slice(Archive& archive);
+  void load_slice(Archive& archive);
+  void abandon_handover();
+
  private:
   struct [[gnu::packed]] Entry {
     NodeId host;
     Time::rep heard_at;
   };
 
+  struct Carried {
+    Flow address;
+    NodeId host;
+    Time heard_at;
+  };
+
   Node& node_;
   Seats& seats_;
   FlowTable<Entry> table_{node_.hasher};
   Sweeper sweeper_{node_.settings.shards, 30s, 1'000'000};
+  uint32_t saved_shards_ = 0;
+  std::vector<Key> changed_;  // In those shards, since the last slice.
 };
 
 }  // namespace ff

@@ -133,6 +133,14 @@ void Seats::tick() {
 void Seats::carry(Archive& archive) {
   archive(newest_seating_);
   for (ShardConfig& config : configs_) config.carry(archive, node_.settings.sites);
+  // The successor may have read a later seating.
+  for (auto& successions : successions_) {
+    for (Succession& own : std::span(successions).first(node_.settings.sites)) {
+      Succession carried = own;
+      archive(carried);
+      if (carried.second >= own.second) own = carried;
+    }
+  }
 }
 
 }  // namespace ff

@@ -48,6 +48,7 @@ bool SoleWitness::must_grow_whole(ShardId shard) const {
 
 void SoleWitness::carry(Archive& archive) {
   for (ShardConfig& config : whole_in_) config.carry(archive, node_.settings.sites);
+  archive(sat_since_);
 }
 
 }  // namespace ff

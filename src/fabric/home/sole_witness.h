@@ -29,7 +29,6 @@ class SoleWitness {
   bool must_grow_whole(ShardId shard) const;
   bool keeps_votes(ShardId shard) const { return sat_since_[shard] != Revision::kNone; }
 
-  // A successor gets no votes of the seats that have moved.
   void carry(Archive& archive);
 
  private:

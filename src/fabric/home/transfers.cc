@@ -134,6 +134,7 @@ void Transfers::on_list(Transfer& transfer, NodeId host, const msg::Page& page) 
   if (!source.copied()) return;
   if (source.has_deposit && !source.covered.empty()) {
     transfer.covered.insert(source.covered.begin(), source.covered.end());
+    if (!node_.peers.has_view()) deposited_.insert(source.covered.begin(), source.covered.end());
     ++changes_;
     transfer.due = {};
   }
@@ -156,6 +157,7 @@ void Transfers::on_behind(Peer& from, const msg::Behind& behind) {
 Time Transfers::tick() {
   if (under_way_ == 0 && unseated_.empty()) {
     last_page_at_.clear();
+    deposited_.clear();
     return Time::max();
   }
   if (node_.now() < rest_until_) return rest_until_;
@@ -317,6 +319,17 @@ bool Transfers::has_votes_for(ShardId shard, std::span<const NodeId> hosts) cons
   return std::ranges::all_of(hosts, [&](NodeId host) { return transfers_[shard]->covered.contains(host); });
 }
 
+absl::btree_set<NodeId> Transfers::awaited_hosts() const {
+  absl::btree_set<NodeId> hosts;
+  for (const std::unique_ptr<Transfer>& transfer : transfers_) {
+    if (!transfer || !transfer->hosts) continue;
+    for (const auto& [host, source] : *transfer->hosts) {
+      if (!node_.peers.alive(host) && !transfer->covered.contains(host)) hosts.insert(host);
+    }
+  }
+  return hosts;
+}
+
 bool Transfers::awaits_homes(ShardId shard) const {
   return in_progress(shard) && !caught_up(shard) && !transfers_[shard]->hosts;
 }
@@ -384,7 +397,7 @@ void Transfers::finish_if_done(ShardId shard, Transfer& transfer) {
 }
 
 void Transfers::carry(Archive& archive) {
-  archive(last_id_, sole_witness_);
+  archive(last_id_, sole_witness_, unseated_, former_holders_);
   for (uint32_t index = 0; index < node_.settings.shards; ++index) {
     const auto shard = static_cast<ShardId>(index);
     bool complete = caught_up(shard);
@@ -394,7 +407,7 @@ void Transfers::carry(Archive& archive) {
     set_standing(shard, complete);
     end(shard);
     if (under_way) begin(shard);
-    if (!seats_.mine(shard)) votes_.table().clear(shard);
+    if (!seats_.mine(shard) && !sole_witness_.keeps_votes(shard)) votes_.table().clear(shard);
   }
 }
 

@@ -7,6 +7,7 @@
 #include "hashing/mix.h"
 #include "packet/address.h"
 #include "table/pacing.h"
+#include "wire/archive.h"
 
 namespace ff {
 
@@ -20,6 +21,17 @@ class FamiliarNetworks {
 
   void tick(Time now) {
     if (period_.due(now)) remembered_ = std::exchange(lately_, {});
+  }
+
+  // A successor's first tick begins a period.
+  void carry(Archive& archive) {
+    std::vector<uint16_t> listed;
+    for (size_t network = 0; network < remembered_.size(); ++network) {
+      if (remembered_[network]) listed.push_back(static_cast<uint16_t>(network));
+    }
+    archive(listed);
+    if (!archive.loading()) return;
+    for (const uint16_t network : listed) lately_[network] = remembered_[network] = true;
   }
 
  private:

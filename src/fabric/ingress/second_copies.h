@@ -35,6 +35,13 @@ class SecondCopies {
     return connections_.run(node_.now(), [this](Connection& connection) { send_due(connection); });
   }
 
+  void carry(Archive& archive) {
+    connections_.carry(archive, [&](Connection& connection) {
+      connection.backlog.carry(archive, budget_);
+      archive(connection.route, connection.ends, connection.segments_left);
+    });
+  }
+
  private:
   static constexpr size_t kMostConnections = 1024;
 
@@ -42,7 +49,7 @@ class SecondCopies {
     Route route;
     Backlog backlog;
     Time ends{};
-    int segments_left = 16;  // By then Linux has forgotten most of its handshake.
+    uint8_t segments_left = 16;  // By then Linux has forgotten most of its handshake.
   };
 
   void send_due(Connection& connection) {

@@ -1,0 +1,43 @@
+"""A rebuild with a host absent, as after an upgrade that restarts every forwarder."""
+
+import time
+
+from loopback_fabric import SITES, Fabric, eventually, flowfabric
+
+FORWARDERS = [f"{site}-forwarder" for site in SITES]
+ABSENT = "east-agent"
+
+
+def restart_without_the_host(fabric: Fabric) -> None:
+    fabric.kill(*FORWARDERS, ABSENT)
+    for node in FORWARDERS:
+        fabric.start(node)
+    eventually(lambda: fabric.status("west-forwarder")["awaited_hosts"] == ["east/host0"])
+
+
+def test_status_names_the_host_and_its_leave_ends_the_wait_if_it_had_no_players(fabric: Fabric) -> None:
+    restart_without_the_host(fabric)
+    assert "A rebuild waits for these silent hosts: east/host0." in fabric.run("status", status=1)
+    flowfabric("agent", "--leave", "--config", fabric.file(ABSENT))
+    assert fabric.play(10000)[0] != "east"
+
+
+def test_a_host_that_leaves_with_players_is_waited_out(fabric: Fabric) -> None:
+    fabric.player_of("east")
+    host = fabric.status(ABSENT)["self"]["id"]
+    restart_without_the_host(fabric)
+    flowfabric("agent", "--leave", "--config", fabric.file(ABSENT))
+    eventually(lambda: fabric.status("west-forwarder")["awaited_hosts"] == [f"retired node {host}"])
+    time.sleep(1)
+    assert fabric.status("west-forwarder")["seats_caught_up"] == 0
+
+
+def test_forwarders_that_stop_in_order_need_no_absent_host(fabric: Fabric) -> None:
+    for node in FORWARDERS:
+        fabric.processes[node].terminate()
+    for node in FORWARDERS:
+        assert fabric.processes.pop(node).wait(10) == 0
+    fabric.kill(ABSENT)
+    for node in FORWARDERS:
+        fabric.start(node)
+    assert fabric.play(10000)[0] != "east"

@@ -1,0 +1,61 @@
+// Nothing shows that a UDP flow has ended, so its hold and its votes stay for five minutes.
+#include <gtest/gtest.h>
+
+#include "tests/fabric/wired_fabric.h"
+#include "tests/known_issue.h"
+
+namespace ff {
+namespace {
+
+constexpr uint16_t kMaxFlows = 160;
+
+// Each is answered, and sends once more.
+void play_short_udp_flows(WiredFabric& fabric, uint16_t flows) {
+  for (uint16_t port = 1; port <= flows; ++port) {
+    const Owned datagram = udp_packet(flow_from(port, Protocol::kUdp));
+    const size_t earlier = fabric.to_servers.size();
+    fabric.from_player(1 + port % 3, datagram);
+    fabric.run_for(25ms);
+    if (fabric.to_servers.size() == earlier) continue;
+    fabric.answer_as_server(parse_packet(datagram, Direction::kToServer), 0);
+    fabric.from_player(1 + port % 3, datagram);
+  }
+  fabric.run_for(3s);
+}
+
+size_t newcomers_served(WiredFabric& fabric, Protocol protocol) {
+  fabric.to_servers.clear();
+  for (uint16_t port = 10'000; port < 10'008; ++port) {
+    const Flow flow = flow_from(port, protocol);
+    fabric.from_player(
+        1, flow.is_tcp() ? tcp_packet(flow, {.seq = port, .flags = tcp::kSyn}) : udp_packet(flow));
+  }
+  fabric.run_for(100ms);
+  return fabric.to_servers.size();
+}
+
+TEST(EndedUdpFlows, LeaveTcpItsRoomAtTheHomes) {
+  WiredFabric fabric(kMaxFlows, /*max_holds=*/50'000);
+  play_short_udp_flows(fabric, 2 * kMaxFlows);
+  ASSERT_GE(fabric.forwarder(1).status().votes, kMaxFlows);
+  EXPECT_EQ(newcomers_served(fabric, Protocol::kTcp), 8);
+}
+
+TEST(EndedUdpFlows, LeaveTcpRoomAtTheHosts) {
+  WiredFabric fabric(50'000, /*max_holds=*/kMaxFlows);
+  play_short_udp_flows(fabric, 4 * kMaxFlows);
+  ASSERT_GT(fabric.count(Counter::kRefusedTableFull), 0);
+  EXPECT_EQ(newcomers_served(fabric, Protocol::kTcp), 8);
+}
+
+TEST(KnownIssueEndedUdpFlows, LeaveRoomForNewUdpFlows) {
+  WiredFabric fabric(50'000, /*max_holds=*/kMaxFlows);
+  play_short_udp_flows(fabric, 4 * kMaxFlows);
+  fabric.run_for(30s);
+  expect_known_issue("refused for flows that have ended", [&] {
+    EXPECT_EQ(newcomers_served(fabric, Protocol::kUdp), 8) << "refused for flows that have ended";
+  });
+}
+
+}  // namespace
+}  // namespace ff
