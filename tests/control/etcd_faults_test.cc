@@ -201,6 +201,35 @@ TEST_F(RestoredTest, AKeptTableFromThisEtcdShowsIt) {
   EXPECT_TRUE(eventually([&] { return is_marked(cluster.urls()[0]); }));
 }
 
+TEST_F(RestoredTest, AForwarderThatHasHeardOfALaterRevisionDoesNotRegister) {
+  const NodeId id = Node(agent()).id();
+  cluster.crash(0);
+  Node starting(forwarder());
+  starting->note_heard(registered_at(id));
+  restore();
+  EXPECT_TRUE(starting.complains("lost its history"));
+  EXPECT_EQ(starting->view().id, NodeId::kNone);
+}
+
+TEST_F(RestoredTest, TheNodesThatRegisteredBeforeTheMarkAreDisownedAndNoOthers) {
+  Node elder(forwarder());
+  ASSERT_TRUE(elder.reaches(Node(agent()).id()));
+  // It lives through an outage of etcd, but has no evidence of its own.
+  cluster.crash(0);
+  ASSERT_TRUE(elder.complains("unavailable"));
+  cluster.start(0);
+  Node late_forwarder(forwarder(2));
+  Node late_host(agent(1));
+  late_forwarder.join();
+  late_host.join();
+  Store store(forwarder(), 60s);
+  store.record_lost_history(store.enter_fabric("unused").fabric.identity);
+  EXPECT_TRUE(eventually([&] { return late_forwarder->view().disowned && late_host->view().disowned; }));
+  EXPECT_TRUE(elder.complains("lost its history"));
+  std::this_thread::sleep_for(1s);
+  EXPECT_FALSE(elder->view().disowned);
+}
+
 // The restored member is a cluster of its own, at an address that nodes have as their second.
 TEST_F(RestoredTest, AWatchThatMovesToItNoticesAndMarksOnlyThatMember) {
   EtcdCluster restored;
@@ -239,8 +268,9 @@ TEST_F(OneMemberTest, NodesComeBackOnceAFalseMarkIsCleared) {
   Node watcher(forwarder());
   Node host(agent());
   ASSERT_TRUE(watcher.reaches(host.id()));
-  Store store(forwarder(), 60s);
-  store.record_lost_history(store.enter_fabric("unused").fabric.identity);
+  FabricRecord marked = Store(forwarder(), 60s).enter_fabric("unused").fabric;
+  marked.history_lost = true;
+  run(etcd::Txn().put("/flowfabric/fabric", encode(marked)));
   EXPECT_TRUE(watcher.complains("etcd unmark"));
   EXPECT_TRUE(host.complains("etcd unmark"));
   EXPECT_FALSE(watcher->retire(100ms));
@@ -286,7 +316,7 @@ TEST_F(EmptiedTest, NoNodeThatKnowsOfTheFabricFoundsAnother) {
   cluster.crash(0);
   Node kept(agent(), id);
   Node starting(forwarder());
-  starting->note_addressee(id);
+  starting->note_heard(registered_at(id));
   empty();
   EXPECT_TRUE(kept.complains("no longer in it"));
   EXPECT_TRUE(starting.complains("no longer in it"));

@@ -33,6 +33,8 @@ class Follower {
   void check_watch(etcd::Client& prober, bool try_nearest);
   // etcd has passed its check and the watch has not broken since. It turns true just before a snapshot.
   bool following() const { return following_; }
+  // Since begin_at(), the watch has stayed with that member, and that has never been away.
+  bool is_unbroken() const { return unbroken_; }
   size_t watched_member() const { return wanted_endpoint_; }
   // As check_watch() or run() last read it.
   FabricRecord fabric() const;
@@ -77,6 +79,7 @@ class Follower {
   std::atomic<EtcdRevision> newest_;  // No write's revision is above etcd's for it.
   std::atomic<size_t> wanted_endpoint_ = 0;
   std::atomic<bool> spoke_ = false;
+  std::atomic<bool> unbroken_ = false;
   std::atomic<bool> in_doubt_ = false;
   std::atomic<bool> following_ = false;
 };

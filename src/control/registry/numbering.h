@@ -26,6 +26,9 @@ class Numbering {
   etcd::Outcome write(absl::FunctionRef<etcd::Txn(Stamp)> build,
                       absl::FunctionRef<etcd::Outcome(const etcd::Txn&)> run);
 
+  // The fabric's revision, as of the last outcome that was noted.
+  Revision reached() const;
+
  private:
   Stamp next(bool may_skip) const;
 

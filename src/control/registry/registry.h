@@ -30,6 +30,8 @@ class Registry {
     std::string service_difference;  // Between the node's file and the fabric's record.
     // An agent began with such a difference. It serves the connections in its kept table, and takes no more.
     bool misfit = false;
+    // etcd had lost its history before it gave this id, which may be another node's. The node must end.
+    bool disowned = false;
   };
 
   // With a `kept` id it registers nothing new. `on_change` is called from its threads.
@@ -45,8 +47,8 @@ class Registry {
   void set_keys(const Keys& keys);
   // The node has heard the fabric with these keys, and been heard. etcd then refuses older keys and versions.
   void confirm_keys(const Keys& keys);
-  // Before its registration, a forwarder has had a datagram for this id, so the fabric exists.
-  void note_addressee(NodeId id) { addressee_ = id; }
+  // Before its registration, a forwarder has heard the fabric speak of this revision.
+  void note_heard(Revision revision) { heard_ = revision; }
   bool retire(Duration patience);
 
  private:
@@ -65,6 +67,7 @@ class Registry {
   Store::Entrance enter(Store& store);
   void check_welcome(Store& store, const FabricRecord& fabric);
   void stop_using_etcd(const std::string& reason);
+  void disown();
   // Leaves word at that member for the nodes that start later, which cannot tell by themselves.
   void mark(size_t endpoint, absl::FunctionRef<void(Store&)> write);
   // With the mutex held.
@@ -88,7 +91,7 @@ class Registry {
   std::optional<Follower> follower_;
   std::optional<OverrideFile> override_file_;
   std::optional<uint64_t> stored_identity_;  // Of the etcd that gave an agent its id.
-  std::atomic<NodeId> addressee_ = NodeId::kNone;
+  std::atomic<Revision> heard_ = Revision::kNone;
 
   mutable std::mutex mutex_;
   std::condition_variable_any changed_;
