@@ -9,6 +9,9 @@ Found by a model-labelled review of 0.3.0. A table held an id, but not whose it 
 
 The same tester found the opposite fault: an *emptied* etcd was not marked, so restarting nodes founded a second fabric with the same key, and UDP flows reached a second server.
 Now a process that has followed the fabric marks an etcd that has lost it, or has begun again with its key. A node with a kept id founds nothing, and neither does a starting forwarder that hears the old fabric.
-A new host can still found one in the two seconds or so before the mark, and forwarders that start just then join it.
+
+The tester then showed that forwarders which had been waiting for etcd were quicker than the mark. A starting forwarder now does not register while etcd is behind a revision that it has heard of.
+A new host hears nothing, and can still register in the second or two before the mark. A restore breaks every watch, so a node that sees the mark on its first watch has come after the loss: it ends, and discards its table.
+Making every start wait for the mark was not taken, since a forwarder's start after an election in etcd has a deadline.
 
 The cost: to begin again with the same key, every old node must really have stopped. Tests: `OneMemberTest.ATableFromAnotherEtcdMarksNothing`, `...FalseMarkIsCleared`, `...ConfirmsNoClaimOrRelease`, `RestoredTest` and `EmptiedTest`.
