@@ -8,6 +8,7 @@
 #include "control/registry/identity_file.h"
 #include "tests/control/registry_fixture.h"
 #include "tests/control/slow_link.h"
+#include "tests/known_issue.h"
 
 namespace ff::test {
 namespace {
@@ -228,6 +229,16 @@ TEST_F(RestoredTest, TheNodesThatRegisteredBeforeTheMarkAreDisownedAndNoOthers) 
   EXPECT_TRUE(elder.complains("lost its history"));
   std::this_thread::sleep_for(1s);
   EXPECT_FALSE(elder->view().disowned);
+}
+
+using KnownIssueARestoredEtcd = RestoredTest;
+
+// No node that could mark it has looked yet, and a host hears nothing before it has an id.
+TEST_F(KnownIssueARestoredEtcd, GivesANewHostNoIdThatIsTaken) {
+  const NodeId first = Node(agent()).id();
+  restore();
+  const NodeId second = Node(agent(1)).id();
+  expect_known_issue("given twice", [&] { EXPECT_NE(first, second) << "given twice"; });
 }
 
 // The restored member is a cluster of its own, at an address that nodes have as their second.

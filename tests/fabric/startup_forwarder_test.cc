@@ -6,6 +6,7 @@
 #include "fabric/common/clocks.h"
 #include "fabric/common/pages.h"
 #include "tests/fabric/wired_fabric.h"
+#include "tests/known_issue.h"
 
 namespace ff {
 namespace {
@@ -324,6 +325,17 @@ TEST_F(StartupForwarderTest, ARecordingOfAnothersDatagramsStopsItOnlyWhileThatIs
   from_player(datagram_);
   run_for(200ms);
   EXPECT_THAT(fabric_.to_servers, SizeIs(1));
+}
+
+using KnownIssueAStartupForwarder = StartupForwarderTest;
+
+TEST_F(KnownIssueAStartupForwarder, IgnoresARecordingThoughEtcdIsSilent) {
+  settle();
+  replay_all_for(3);
+  from_player(datagram_);
+  run_for(500ms);
+  expect_known_issue("the packet is lost",
+                     [&] { EXPECT_THAT(fabric_.to_servers, SizeIs(1)) << "the packet is lost"; });
 }
 
 TEST_F(StartupForwarderTest, EtcdsWordOverrulesARecording) {

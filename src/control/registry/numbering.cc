@@ -28,7 +28,9 @@ Stamp Numbering::next(bool may_skip) const {
   return {.skipped = written - last};
 }
 
-Revision Numbering::reached() const { return skips() ? decode_number(last_) : as_revision(etcd::number_of(seen_)); }
+Revision Numbering::reached() const {
+  return skips() ? decode_number(last_) : as_revision(etcd::number_of(seen_));
+}
 
 etcd::Outcome Numbering::write(absl::FunctionRef<etcd::Txn(Stamp)> build,
                                absl::FunctionRef<etcd::Outcome(const etcd::Txn&)> run) {

@@ -22,9 +22,11 @@ class Store {
     FabricRecord fabric;
     etcd::Entry entry;  // What the node's key held lately.
   };
-  // Founds the fabric if there is none, unless the node has a `kept` id or has `heard_so_far` others speak of a
-  // revision, which etcd must then have reached. Throws Refused if the fabric is another, or has lost its history.
-  Entrance enter_fabric(const std::string& key, bool kept = false, const std::atomic<Revision>& heard_so_far = {});
+  // Founds the fabric if there is none, unless the node has a `kept` id or has `heard_so_far` others speak of
+  // a revision, which etcd must then have reached. Throws Refused if the fabric is another, or has lost its
+  // history.
+  Entrance enter_fabric(const std::string& key, bool kept = false,
+                        const std::atomic<Revision>& heard_so_far = {});
   // Whether a registered host has a backend for the service at that position, or for a later one.
   bool is_served_from(size_t service);
 
