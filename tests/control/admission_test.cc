@@ -142,7 +142,7 @@ TEST_F(AdmissionTest, ANewServiceCanBeCorrectedAndLeftOutUntilAHostHasIt) {
     return Operator(parse(with_service(forwarder_file(cluster.urls()), name))).update_services();
   };
   Node(forwarder()).join();
-  EXPECT_THAT(update("caht"), ElementsAre("caht"));
+  Node(parse(with_service(forwarder_file(cluster.urls()), "caht"))).join();
   EXPECT_THAT(update("chat"), ElementsAre("caht", "chat"));
   EXPECT_THAT(Operator(agent()).update_services(), ElementsAre());
   Node(forwarder()).join();

@@ -25,6 +25,7 @@ class Store {
   // Founds the fabric if there is none, unless the node has a `kept` id or has `heard_so_far` others speak of
   // a revision, which etcd must then have reached. Throws Refused if the fabric is another, or has lost its
   // history.
+  // A forwarder records the services that it adds at the end.
   Entrance enter_fabric(const std::string& key, bool kept = false,
                         const std::atomic<Revision>& heard_so_far = {});
   // Whether a registered host has a backend for the service at that position, or for a later one.
