@@ -144,6 +144,7 @@ struct ControlPlane::Parts {
     const std::shared_ptr<const Local> local = std::exchange(applied, published);
     lock.unlock();
     Registry::View before = std::exchange(view, registry.view());
+    if (view.disowned) throw Disowned();
     const Keys& keys = applied->config->settings.keys;
     if (keys.cluster != local->config->settings.keys.cluster) {
       machine.set_cluster_keys(keys.cluster);
@@ -276,7 +277,7 @@ void ControlPlane::note(Announcement announcement, Time now) {
   parts_->registry.confirm_keys(config().settings.keys);
 }
 
-void ControlPlane::note_addressee(NodeId id) { parts_->registry.note_addressee(id); }
+void ControlPlane::note_heard(Revision revision) { parts_->registry.note_heard(revision); }
 
 const Config& ControlPlane::config() const { return *parts_->applied->config; }
 

@@ -12,6 +12,12 @@
 
 namespace ff {
 
+// update() throws it. The node's id may be another's, so nothing must be kept under it.
+class Disowned : public std::runtime_error {
+ public:
+  Disowned() : std::runtime_error("this node has registered in an etcd that had lost its history") {}
+};
+
 class ControlPlane {
  public:
   struct Joined {
@@ -53,8 +59,8 @@ class ControlPlane {
   void note(const SocketDrops& drops);
   // At each pass of a forwarder. A route that stays preferred shows that its keys are the fabric's.
   void note(Announcement announcement, Time now);
-  // Before a forwarder is registered: the id that datagrams name.
-  void note_addressee(NodeId id);
+  // Before a forwarder is registered: the newest revision that it has heard the fabric speak of.
+  void note_heard(Revision revision);
   // The configuration that the last update() applied. A reload changes only keys and backends.
   const Config& config() const;
 

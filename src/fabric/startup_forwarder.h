@@ -28,8 +28,8 @@ class StartupForwarder {
   Time tick(Time now);
 
   Announcement announcement() const;
-  // None until it has heard of the fabric.
-  NodeId id() const { return id_.get(); }
+  // The newest revision that a datagram has named. An etcd that has not reached it has lost its history.
+  Revision heard() const { return heard_; }
   // Gives it the routes, datagrams and packets that are here, before any other call to it.
   void hand_over(Forwarder& forwarder, Time now);
 
@@ -48,6 +48,7 @@ class StartupForwarder {
   Duration wall_clock_;
   Time started_at_;
   AssumedId id_;
+  Revision heard_ = Revision::kNone;
   std::unique_ptr<Speaker> speaker_;
   std::shared_ptr<const Membership> membership_;
   std::deque<Waiting> waiting_;

@@ -144,7 +144,7 @@ class StartupNode final : public PacketLoop::Interim, Ports {
 
   void on_datagrams(std::span<const Bytes> datagrams, Time now) override {
     startup_.on_datagrams(datagrams, now);
-    control_.note_addressee(startup_.id());
+    control_.note_heard(startup_.heard());
   }
 
   void on_packets(const Link::Batch& batch, Time now) override {
