@@ -46,7 +46,7 @@ local MESSAGES = {
   { "Closed", "flow:flow seq" },
   { "Brief", "flow:flow route:Route ack" },
   { "Beat", "clock:ballot sent host closed known settled reply hears hearing weightless" },
-  { "Report", "clock:ballot sent covers known settled reaches sites:number* exceptions:Exception* listing:Listing misses" },
+  { "Report", "clock:ballot sent covers known settled reaches sites:number* exceptions:Exception* listing:Listing misses misses_directly" },
   { "Echo", "sent" },
   { "View", "clock:ballot touched sites:SiteView* round_trips_us:number* exceptions:Exception* relays:NodeInfo* large_fabric listing:Listing hears_nobody" },
   { "Relay", "to:Address from:Address hops channel urgent messages:messages" },
@@ -89,7 +89,7 @@ local STRUCTS = {
   Page = "id shard first last entries:Listed* cover:Cover",
   Route = "host hold",
   Seat = "holder since",
-  SiteView = "contact doubted hears_us next_hop covers known settled deaf",
+  SiteView = "contact doubted hears_us next_hop covers known settled deaf comes_round",
   Votes = "id sure votes:Route* behind isns:Isns proposed_ms",
 }
 local NAMED_VALUES = { why = REFUSALS, contact = CONTACTS, sites = CONTACTS }

@@ -434,7 +434,8 @@ struct Report {  // From monitor to monitor.
   absl::InlinedVector<Contact, kMaxSites> sites;
   std::vector<Exception> exceptions;
   Listing listing;
-  uint16_t misses;  // A bit for each site from which no report comes; for its own, no datagram.
+  uint16_t misses;           // A bit for each site from which no report comes; for its own, no datagram.
+  uint16_t misses_directly;  // The same, with no relay.
 };
 struct Echo {  // Returns a Report's `sent`, later by the time for which it was kept.
   uint64_t sent;
@@ -447,7 +448,8 @@ struct SiteView {
   Revision covers;
   Revision known;
   Revision settled;
-  bool deaf;  // Its reports come, and say that ours do not.
+  bool deaf;         // Its reports come, and say that ours do not.
+  bool comes_round;  // They come only through a relay, so no pong can.
 
   bool operator==(const SiteView&) const = default;
 };

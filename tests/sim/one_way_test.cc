@@ -100,6 +100,17 @@ TEST_P(OneWay, NobodyHangsBetweenTheLastTwoSites) {
   EXPECT_EQ(stage.hanging(), 0);
 }
 
+// Each message has a way round, but not the way by which its answer comes.
+TEST_P(OneWay, TwoLinksThatAreCutOneWayAreGoneRound) {
+  OneWayStage stage({2, 1, 2}, GetParam());
+  stage.connect();
+  stage.world.network.link(0, 1).cuts = stage.world.network.link(1, 2).cuts = 1;
+  stage.run_for(4s);
+  EXPECT_EQ(stage.reset(), 0);
+  EXPECT_EQ(stage.hanging(), 0);
+  EXPECT_EQ(stage.newcomers_turned_away(), 0);
+}
+
 // Every path to and from the site's hosts is whole.
 TEST_P(OneWay, HostsOutliveTheLinksOfTheirSitesForwarders) {
   for (const auto& [out, in] : {std::pair(true, false), {false, true}, {true, true}}) {
@@ -120,7 +131,7 @@ TEST_P(OneWay, HostsOutliveTheLinksOfTheirSitesForwarders) {
 }
 
 TEST_P(OneWay, ADeafHostsClientsAreResetInTime) {
-  OneWayStage stage({2, 1, 1}, GetParam());
+  OneWayStage stage({4, 4, 8}, GetParam());
   stage.place_in(1);
   stage.connect();
   for (Host& host : stage.fleet.hosts) host.set_backend(0, 100, /*draining=*/false);
@@ -196,6 +207,13 @@ TEST_P(OneWay, AForwarderThatLosesItsOwnSiteBuriesNobodyAndMovesNoSeat) {
       EXPECT_EQ(stage.newcomers_turned_away(), 0);
     }
   }
+}
+
+TEST_P(OneWay, HostsThatHaveAllDiedAreRetired) {
+  OneWayStage stage({1, 1, 1}, GetParam());
+  for (Host& host : stage.fleet.hosts) host.power_off();
+  stage.run_for(kRetireAfter + 5s);
+  EXPECT_EQ(stage.world.etcd.latest().retired.size(), stage.fleet.hosts.size());
 }
 
 // It is no monitor, so no view tells it.

@@ -46,6 +46,7 @@ class Monitor {
     SiteId site = 0;
     msg::Beat beat{};
     Speaker speaker;
+    bool has_heard_us = false;
   };
   struct Colleague {
     SiteId site = 0;
@@ -63,6 +64,8 @@ class Monitor {
 
     bool operator==(const Grounds&) const = default;
   };
+
+  using Relays = absl::InlinedVector<Peer*, kMaxSites>;
 
   void start();
   Listened hear(const Peer& from, Ballot sent) const;
@@ -85,7 +88,8 @@ class Monitor {
   size_t sites_hearing_us(const ReportsBySite& reports) const;
   void name_relays();
   void send_reports();
-  void go_round_to(Peer& sibling);
+  void go_round_to(Peer& monitor, const Relays& relays);
+  Relays choose_relays() const;
   void send_views();
   void call_orphans();
   bool warm() const;

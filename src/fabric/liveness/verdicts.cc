@@ -72,7 +72,7 @@ msg::SiteView judge_heard_site(SiteId site, const ReportsBySite& reports) {
 // Walks all the reports' lists side by side.
 class Tally {
  public:
-  explicit Tally(const ReportsBySite& reports) {
+  Tally(const ReportsBySite& reports, SiteOf site_of) : reports_(reports), site_of_(site_of) {
     for (SiteId site = 0; site < kMaxSites; ++site) {
       for (const msg::Report* report : reports[site])
         lists_.push_back({site, report->covers, report->exceptions});
@@ -88,6 +88,8 @@ class Tally {
     if (!node) return std::nullopt;
     msg::Exception best{.node = *node, .contact = Contact::kUnheard};
     passed_over_by_ = {};
+    site_ = site_of_(*node);
+    const bool has_monitors = site_ && !reports_[*site_].empty();
     for (List& list : lists_) {
       if (list.rest.empty() || list.rest.front().node != *node) {
         if (registered_at(*node) <= list.covers) passed_over_by_.add(list.site);
@@ -95,6 +97,8 @@ class Tally {
       }
       const msg::Exception& said = list.rest.front();
       list.rest = list.rest.subspan(1);
+      // Another site that only believes a host to hear must not overrule the host's own.
+      if (said.deaf && has_monitors && list.site != *site_) continue;
       if (said.contact < best.contact) best = said;
       if (said.contact != best.contact) continue;
       best.closed |= said.closed;
@@ -102,8 +106,10 @@ class Tally {
     }
     return best;
   }
-  // If that node is of `site`: whether a monitor there hears it, and so has left it off its list.
-  bool passed_over_by(SiteId site) const { return passed_over_by_.has(site); }
+  // Of that node, if it is known.
+  std::optional<SiteId> site() const { return site_; }
+  // A monitor of its own site hears it, and so has left it off its list.
+  bool passed_over() const { return site_ && passed_over_by_.has(*site_); }
 
  private:
   struct List {
@@ -112,7 +118,10 @@ class Tally {
     std::span<const msg::Exception> rest;
   };
 
+  const ReportsBySite& reports_;
+  SiteOf site_of_;
   std::vector<List> lists_;
+  std::optional<SiteId> site_;
   SiteSet passed_over_by_;
 };
 
@@ -132,6 +141,7 @@ msg::View judge_sites(const Settings& settings, SiteId self, const ReportsBySite
         view.sites.emplace_back(heard[site].empty() ? judge_silent_site(settings, self, site, heard, links)
                                                     : judge_heard_site(site, heard));
     judged.deaf = heard[site].empty() && !all[site].empty();
+    judged.comes_round = site != self && contact_between(heard, self, site) == Contact::kRelayed;
     judged.next_hop = next_hop(settings, self, site, all, links.round_trips_us);
     judged.hears_us = contact_between(heard, site, self) <= Contact::kRelayed;
     view.round_trips_us.push_back(links.round_trips_us[site]);
@@ -139,13 +149,12 @@ msg::View judge_sites(const Settings& settings, SiteId self, const ReportsBySite
   return view;
 }
 
-std::vector<msg::Exception> judge_nodes(const msg::View& view, const ReportsBySite& heard,
-                                        absl::FunctionRef<std::optional<SiteId>(NodeId)> site_of) {
+std::vector<msg::Exception> judge_nodes(const msg::View& view, const ReportsBySite& heard, SiteOf site_of) {
   std::vector<msg::Exception> exceptions;
-  Tally tally(heard);
+  Tally tally(heard, site_of);
   while (const std::optional<msg::Exception> exception = tally.next()) {
-    const std::optional<SiteId> site = site_of(exception->node);
-    if (site && tally.passed_over_by(*site)) continue;
+    const std::optional<SiteId> site = tally.site();
+    if (tally.passed_over()) continue;
     // Other sites' monitors can speak for a host, but only its own site's, or a majority, against it.
     if (site && heard[*site].empty() && exception->contact != Contact::kDirect &&
         view.sites[*site].contact != Contact::kDead) {

@@ -11,6 +11,8 @@ namespace ff {
 // The fresh reports of each site's monitors, the judging monitor's own among them.
 using ReportsBySite = std::array<absl::InlinedVector<const msg::Report*, 4>, kMaxSites>;
 
+using SiteOf = absl::FunctionRef<std::optional<SiteId>(NodeId)>;
+
 // What the judging monitor has measured of each site.
 struct Links {
   std::array<uint32_t, kMaxSites> round_trips_us{};
@@ -29,7 +31,6 @@ msg::View judge_sites(const Settings& settings, SiteId self, const ReportsBySite
                       const ReportsBySite& heard, const Links& links);
 // The exceptions that go with that view, in the order of their nodes. `site_of` gives nothing for a node that
 // is unknown.
-std::vector<msg::Exception> judge_nodes(const msg::View& view, const ReportsBySite& heard,
-                                        absl::FunctionRef<std::optional<SiteId>(NodeId)> site_of);
+std::vector<msg::Exception> judge_nodes(const msg::View& view, const ReportsBySite& heard, SiteOf site_of);
 
 }  // namespace ff
