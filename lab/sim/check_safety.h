@@ -38,7 +38,8 @@ class Safety {
   void check_fencing(size_t host, const std::string& name) const;
 
   const Grounds& grounds() const { return grounds_; }
-  // Packets that reached a wrong host's gate after their client had ended the connection.
+  // Packets that reached a wrong host's gate after their client had ended the connection, or their server
+  // died.
   uint64_t stragglers() const { return stragglers_; }
 
  private:

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "lab/sim/eavesdrop.h"
+#include "wire/datagram.h"
 
 namespace ff::lab::sim {
 namespace {
@@ -66,7 +67,9 @@ void Host::on_datagram(Bytes datagram) {
   const bool is_tunnel = datagram[kChannelOffset] == static_cast<uint8_t>(Channel::kTunnel);
   const uint64_t before = is_tunnel ? strays() : 0;
   agent_->on_datagram(datagram, local_now());
-  if (is_tunnel) world_.safety.check_gate(index_, name(), tunnelled_packets(datagram), strays() > before);
+  // What was meant for the machine's last host reaches no gate.
+  if (is_tunnel && std::get<Opened>(read_unchecked(datagram)).header.to == node_.id)
+    world_.safety.check_gate(index_, name(), tunnelled_packets(datagram), strays() > before);
 }
 
 void Host::on_membership(const Snapshot& snapshot) {
