@@ -4,6 +4,8 @@ Found by a model-labelled review of 0.3.0.
 
 **How it showed.** Without `--force`, three drains withdrew the last route, and `site retire` and `backend retire` reset the players of live hosts.
 
+A model-labelled tester also retired a healthy host from a console whose key had missed a rotation, so that no node answered it.
+
 **Cause.** "Is registered" was taken for "is announced": a crashed forwarder counted as a way in, and so did the other threads of a drained one.
 "Gets no new connections" was taken for "has stopped", which is also true of a host that is drained or has the weight 0.
 

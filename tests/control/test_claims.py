@@ -1,5 +1,7 @@
 """Claims of ports, against real nodes and a real etcd."""
 
+import collections
+import contextlib
 import json
 import signal
 import subprocess
@@ -8,10 +10,11 @@ from base64 import b64encode
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from urllib.request import Request
 
 import pytest
 from etcd_link import EtcdLink, behind_a_link
-from loopback_fabric import PROGRAM, Fabric, eventually, flowfabric
+from loopback_fabric import DIRECT, PROGRAM, Fabric, endpoint, eventually, flowfabric, udp_frame
 
 EAST, WEST = "east-agent", "west-agent"
 
@@ -157,6 +160,41 @@ def test_a_crash_in_a_release_does_not_give_the_port_two_owners(files: Fabric) -
     assert files.post(WEST, "/claim?ports=7777&ttl_s=0") == 200
     start_again(files)
     assert files.post(EAST, "/claim?ports=7777&ttl_s=0") == 409
+
+
+def test_a_release_that_comes_as_the_agent_starts_is_carried_out(fabric: Fabric) -> None:
+    token = flowfabric("key", "token", "--claim", fabric.folder / "fabric.key").strip()
+    release = Request(fabric.url(EAST, "/release?ports=7777"), b"", {"Authorization": f"Bearer {token}"})
+
+    def is_released() -> bool:
+        with contextlib.suppress(OSError), DIRECT.open(release):
+            return True
+        return False
+
+    for _ in range(15):
+        assert fabric.post(EAST, "/claim?ports=7777&ttl_s=0") == 200
+        fabric.kill(EAST)
+        fabric.start(EAST)
+        assert any(is_released() for _ in range(1_000_000))
+        assert claimed(fabric) == []
+
+
+def test_a_claim_picks_its_backend_throughout_a_handover(fabric: Fabric) -> None:
+    on(fabric, EAST, "backend", "add", "match", "--weight", 0)
+    on(fabric, EAST, "claim", 7777, "--backend", "match", "--ttl", 0)
+    ports = iter(range(5000, 65000))
+    eventually(lambda: fabric.play(next(ports)) == ("east", 1))
+    ingress, backends = endpoint(fabric.config("west-forwarder")["players"]["listen"]), collections.Counter()
+    with fabric.gateway() as player:
+        for _ in range(5):
+            old = fabric.processes[EAST]
+            fabric.spawn(EAST, [PROGRAM, "agent", "--take-over", "--config", fabric.file(EAST)])
+            while old.poll() is None:
+                player.sendto(udp_frame(next(ports)), ingress)
+                time.sleep(0.0002)
+                with contextlib.suppress(BlockingIOError):
+                    backends[fabric.servers["east"].recv(2000)[3]] += 1
+    assert set(backends) == {1}
 
 
 def test_claims_leave_a_member_that_was_slow_and_has_gone_dark(files: Fabric) -> None:
