@@ -46,6 +46,11 @@ class Openings {
   // Keeps a TCP packet that follows a SYN whose host is about to answer.
   bool keep_after_syn(const Key& key, const Packet& packet, Time received);
 
+  // As a home: some ingress has left this SYN for its client to repeat.
+  void on_left(const msg::Owed& left) { left_.add(node_.hasher.key(left.flow), left.isn, node_.now()); }
+  // As a home, before the round begins.
+  void tell_if_left(Peer& ingress, const msg::Open& open);
+
   void on_proposed(Peer& from, const msg::Proposed& proposed);
   void on_chosen(Peer& from, const msg::Chosen& chosen);
   void on_refused(const msg::Refused& refused);
@@ -141,6 +146,7 @@ class Openings {
   std::array<Lines, kKinds> lines_;
   UnconfirmedShares shares_;
   FirstTries first_tries_;
+  FirstTries left_;
   Allowance real_deferrals_{1'000, 4'000};  // As many as a line takes when they come back.
   Allowance udp_refusals_{20'000, 20'000};  // Each takes a lookup in every site.
   AnswerTimer answers_;
