@@ -139,6 +139,21 @@ TEST(Handover, ADatagramWhoseFragmentsComeOnBothSidesOfItArrivesOnce) {
   }
 }
 
+TEST(OrderlyStop, NoFragmentGoesToTheForwarderThatHasGone) {
+  WiredFabric fabric;
+  fabric.forwarder(2).set_draining(true);
+  fabric.run_for(300ms);
+  fabric.frozen = {2};
+  constexpr uint16_t kDatagrams = 30;
+  for (uint16_t id = 1; id <= kDatagrams; ++id) {
+    uint32_t ingress = 3;
+    for_each_fragment(udp_packet(flow_from(id, Protocol::kUdp), 2000), id,
+                      [&](Bytes piece) { fabric.from_player(ingress ^= 2, piece); });
+  }
+  fabric.run_for(1s);
+  EXPECT_EQ(fabric.to_servers.size(), kDatagrams);
+}
+
 TEST(Handover, AnAbandonedOneBeginsAgain) {
   WiredFabric fabric;
   fabric.from_player(1, udp_packet(flow_from(1, Protocol::kUdp)));

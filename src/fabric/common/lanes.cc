@@ -36,8 +36,7 @@ void Lanes::place_nodes(const Membership& membership, SiteId site) const {
     forwarder.place.lane = {};
     if (forwarder.verdict != Health::kAlive) continue;
     if (site == self_.site) local_by_number_[record.number] = &forwarder;
-    const bool draining = forwarder.excepted && forwarder.closed != 0;
-    if (!draining) serving.push_back(&forwarder);
+    if (!forwarder.draining()) serving.push_back(&forwarder);
   }
   for (uint32_t index = 0; Peer * forwarder : serving) {
     forwarder->place.lane = {index++, static_cast<uint32_t>(serving.size())};

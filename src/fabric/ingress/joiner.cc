@@ -19,8 +19,18 @@ ShardId Joiner::shard_of(const Packet& piece) const {
   return node_.hasher.key(pieces).shard;
 }
 
+NodeId Joiner::joiner_of(ShardId shard, size_t first_site) const {
+  SiteSet draining;
+  for (SiteId site = 0; site < node_.settings.sites; ++site) {
+    const Peer* home = node_.peers.find(seats_.holder(shard, site));
+    draining.set(site, home != nullptr && home->draining());
+  }
+  const NodeId home = seats_.first_live_home(shard, first_site, draining);
+  return home != NodeId::kNone ? home : seats_.first_live_home(shard, first_site);
+}
+
 void Joiner::pass_on(const Packet& piece, Time received) {
-  const NodeId home = seats_.first_live_home(shard_of(piece), node_.self.site);
+  const NodeId home = joiner_of(shard_of(piece), node_.self.site);
   if (home == NodeId::kNone) return node_.counters.add(Counter::kDropNoRoute);
   node_.post.send(home, msg::Fragment{node_.clocks.ballot() - (node_.now() - received), piece.bytes});
 }
@@ -42,7 +52,7 @@ Time Joiner::tick() {
     const Packet packet = piece->packet();
     if (!reassembly_.unfinished(packet)) continue;
     const ShardId shard = shard_of(packet);
-    const NodeId home = seats_.first_live_home(shard, shard);
+    const NodeId home = joiner_of(shard, shard);
     if (home != node_.self.id) node_.post.send(home, msg::Fragment{piece->received, packet.bytes});
     overdue_.add(std::move(*piece));
   }

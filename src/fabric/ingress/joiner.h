@@ -39,6 +39,7 @@ class Joiner {
   };
 
   ShardId shard_of(const Packet& piece) const;
+  NodeId joiner_of(ShardId shard, size_t first_site) const;
 
   Node& node_;
   const Seats& seats_;

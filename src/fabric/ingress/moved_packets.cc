@@ -14,14 +14,15 @@ Peer* listed_near(const Node& node, const Seats& seats, ShardId shard, const Pee
   if (Peer* beside = node.lanes.forwarder_beside(host, static_cast<uint32_t>(remix(shard)))) return beside;
   const SiteId site = host.info.site;
   if (site == node.self.site) return node.peers.find(node.self.id);
-  if (seats.alive(shard, site) || !node.peers.site_alive(site))
-    return node.peers.find(seats.holder(shard, site));
+  Peer* home = node.peers.find(seats.holder(shard, site));
+  if (!node.peers.site_alive(site)) return home;
+  Peer* best = seats.alive(shard, site) ? home : nullptr;
   const std::vector<ForwarderRecord>& forwarders = *node.peers.membership()->sites[site].forwarders;
-  for (size_t step = 0; step < forwarders.size(); ++step) {
+  for (size_t step = 0; step < forwarders.size() && (best == nullptr || best->draining()); ++step) {
     Peer* forwarder = node.peers.find(forwarders[(shard + step) % forwarders.size()].node.id);
-    if (node.peers.alive(*forwarder)) return forwarder;
+    if (node.peers.alive(*forwarder) && (best == nullptr || !forwarder->draining())) best = forwarder;
   }
-  return nullptr;
+  return best;
 }
 
 }  // namespace
