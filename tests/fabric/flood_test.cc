@@ -3,6 +3,7 @@
 
 #include "fabric/ingress/familiar_networks.h"
 #include "tests/fabric/wired_fabric.h"
+#include "tests/known_issue.h"
 
 namespace ff {
 namespace {
@@ -118,6 +119,26 @@ TEST_F(Flood, ThatRepeatsItsSynsLetsInTheNeighbourOfARealClientAtItsFirstSynAndN
   const std::vector<Flow> served = serve();
   EXPECT_EQ(std::ranges::count(served, neighbour), 1);
   EXPECT_EQ(std::ranges::count(served, stranger), 0);
+}
+
+class KnownIssueFlood : public Flood {};
+
+// The players are in the flood's own network, so nothing tells their SYNs from its.
+TEST_F(KnownIssueFlood, ThatRepeatsItsSynsGetsNoPlayerRefused) {
+  std::vector<Flow> players(20, player_);
+  for (uint16_t port = 1; Flow & flow : players) flow.client = {IpAddress::v4(forged_), ++port};
+  flood(Protocol::kTcp, 1500ms, 8);
+  for (int tries = 0; tries < 2; ++tries) {
+    for (const Flow& flow : players) fabric_.from_player(1, syn(flow));
+    flood(Protocol::kTcp, 1s, 8);
+  }
+  std::erase_if(players, [&](const Flow& flow) {
+    return std::ranges::none_of(fabric_.to_players, [&](const Owned& bytes) {
+      const Packet packet = parse_packet(bytes, Direction::kToClient);
+      return packet.flow == flow && packet.has(tcp::kRst);
+    });
+  });
+  expect_known_issue("were refused", [&] { EXPECT_EQ(players.size(), 0) << "players were refused"; });
 }
 
 TEST(FamiliarNetworks, AreForgottenWhenNoClientHasComeForTwoPeriods) {

@@ -20,7 +20,7 @@ PLACES = ["client", "nat-client"]
 FAMILIES = [socket.AF_INET, socket.AF_INET6]
 
 
-def topology(gap_ms, rtt_ms, nudge):
+def topology(gap_ms, rtt_ms, nudge, site_rtt_ms=SITE_RTT_MS):
     """`rtt_ms` is what TCP sees: a packet's way between the sites is part of it."""
     return f"""
         [topology]
@@ -29,8 +29,8 @@ def topology(gap_ms, rtt_ms, nudge):
         backends_per_site = 1
         site_share = [1, 0, 0]
         displaced = "nearest"
-        site_rtt_ms = {SITE_RTT_MS}
-        client_rtt_ms = {rtt_ms - SITE_RTT_MS / 2}
+        site_rtt_ms = {site_rtt_ms}
+        client_rtt_ms = {rtt_ms - site_rtt_ms / 2}
         convergence_ms = {gap_ms}
         nudge = {str(nudge).lower()}
     """

@@ -92,3 +92,29 @@ def test_a_window_that_reopens_in_a_gap_costs_under_a_second(tmp_path: Path) -> 
             assert receive_exactly(connection, rest) == bytes(rest)
     print(f"stall: {stall_s:.3f} s")
     assert stall_s <= 1
+
+
+class LateError(Exception):
+    pass
+
+
+@pytest.mark.xfail(strict=True, raises=LateError, reason="journal/loss-probes.md")
+def test_known_issue_a_young_far_connection_is_under_a_second_late(tmp_path: Path) -> None:
+    """Its first write is lost. A second write just before its timeout makes Linux wait for another."""
+    with Lab(tmp_path, topology=topology(300, 220, True, site_rtt_ms=60)) as lab:
+        arena = Arena(lab)
+        matches = [arena.join("quiet") for _ in range(12)]
+        time.sleep(0.5)
+        lab.do("site_down", site=PLAYERS_SITE)
+        began = time.monotonic()
+        for match in matches:
+            match.client.connection.sendall(b"1")
+        for number, match in enumerate(matches):
+            time.sleep(max(began + 0.4 + 0.025 * number - time.monotonic(), 0))
+            match.client.connection.sendall(b"2")
+        for match in matches:
+            assert receive_exactly(match.server.connection, 2) == b"12"
+        added_s = time.monotonic() - began - 0.2  # Less the way to the server.
+    print(f"added delay: {added_s:.3f} s")
+    if added_s > 1:
+        raise LateError(added_s)
