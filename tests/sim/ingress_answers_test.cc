@@ -1,6 +1,7 @@
 // An ingress neither refuses, resets nor delays a client without need.
 #include <gtest/gtest.h>
 
+#include "tests/known_issue.h"
 #include "tests/sim/steered.h"
 
 namespace ff::lab::sim {

@@ -57,5 +57,16 @@ TEST(UdpTimeout, ADarkHostsTuplesWaitForItsRetirement) {
   EXPECT_EQ(stage.let_back_in(), stage.lost.size());
 }
 
+TEST(UdpTimeout, AnAgentThatIsStartedLateEndsNoFlowOfAnotherHost) {
+  FixedPorts stage;
+  stage.host.crash();
+  stage.run_for(158s);
+  ASSERT_EQ(stage.let_back_in(), stage.lost.size());
+  const ptrdiff_t reset = stage.reset();
+  stage.host.restart();
+  stage.run_for(2s);
+  EXPECT_EQ(stage.reset(), reset);
+}
+
 }  // namespace
 }  // namespace ff::lab::sim

@@ -60,6 +60,7 @@ struct Facts {
   std::optional<NewFlow> new_flow;
   std::optional<Silence> silence;
   std::optional<Presence> presence;  // Nothing if the client has sent no packet here.
+  Duration backlog{};                // How long it would take to end every case of this ingress.
   Duration since_probe = Duration::max();
 };
 

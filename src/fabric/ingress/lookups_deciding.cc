@@ -5,6 +5,8 @@
 namespace ff {
 namespace {
 
+constexpr Duration kEndingTakes = 8us;  // With its repeats, on a busy core.
+
 // A quorum's answer shows that whatever held the last round up is over. But if the votes are split, each
 // further round would only renew them.
 bool may_win_round(const Case& open_case, const Attempt& attempt) {
@@ -94,6 +96,7 @@ Facts Lookups::facts_of(const Case& open_case) const {
                       has_packet};
   }
   if (open_case.stay.begun()) facts.presence = open_case.stay.presence(now);
+  facts.backlog = kEndingTakes * static_cast<int64_t>(cases_.size());
   if (open_case.probed_at) facts.since_probe = now - *open_case.probed_at;
   return facts;
 }

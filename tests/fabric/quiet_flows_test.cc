@@ -1,0 +1,78 @@
+// A site dies with far more UDP flows that have ended than flows that live.
+#include <gtest/gtest.h>
+
+#include "packet/parse.h"
+#include "tests/fabric/wired_fabric.h"
+#include "tests/known_issue.h"
+
+namespace ff {
+namespace {
+
+constexpr uint32_t kLasting = 150;
+constexpr uint32_t kShort = 180'000;
+constexpr uint32_t kDying = 6;
+
+class SiteLossAfterChurn : public testing::Test {
+ protected:
+  // The lasting flows send every 5 s, and the short ones only once.
+  SiteLossAfterChurn() {
+    for (uint32_t round = 0; round < 2; ++round) {
+      send(0, kLasting);
+      if (round == 1) send(kLasting, kLasting + kShort);
+      fabric_.run_for(round == 0 ? 5s : 4s);
+    }
+    send(0, kLasting);
+    fabric_.run_for(2s);
+    for (uint32_t number = 0; number < kLasting + kShort; ++number) {
+      const auto votes = fabric_.forwarder(1).votes(numbered(number));
+      if (!votes.empty() && votes.front().host == NodeId{kDying}) untold_.insert(number);
+    }
+    doomed_ = untold_.size();
+
+    fabric_.to_players.clear();
+    fabric_.frozen = {3, kDying};
+    fabric_.run_for(1950ms);
+    note_errors();
+  }
+
+  static Flow numbered(uint32_t number) {
+    Flow flow = flow_from(1, Protocol::kUdp);
+    flow.client.address = IpAddress::v4(kFirstAddress + number);
+    return flow;
+  }
+  void send(uint32_t first, uint32_t end) {
+    for (uint32_t number = first; number < end; ++number) {
+      fabric_.from_player(1 + number % 2, udp_packet(numbered(number)));
+      if (number % 150 == 0) fabric_.run_for(1ms);
+      for (const WiredFabric::Sent& sent : std::exchange(fabric_.to_servers, {}))
+        fabric_.answer_as_server(parse_packet(sent.bytes, Direction::kToServer), 0);
+    }
+  }
+  void note_errors() {
+    for (const Owned& bytes : std::exchange(fabric_.to_players, {}))
+      untold_.erase(parse_packet(bytes, Direction::kToClient).flow.client.address.low32() - kFirstAddress);
+  }
+
+  static constexpr uint32_t kFirstAddress = 0x0a000001;
+  WiredFabric fabric_{1'000'000};
+  std::set<uint32_t> untold_;
+  size_t doomed_ = 0;
+};
+
+TEST_F(SiteLossAfterChurn, TheLiveFlowsDoNotWaitInLineWithAllTheEndedOnes) {
+  ASSERT_GT(doomed_, 55'000U);
+  EXPECT_LT(fabric_.count(Counter::kResetDead), 50'000U);
+  EXPECT_EQ(untold_.lower_bound(kLasting), untold_.begin()) << "a lasting flow has no error";
+  fabric_.run_for(2s);
+  note_errors();
+  EXPECT_EQ(untold_.size(), 0U);
+}
+
+// Any of them may only have paused.
+using KnownIssueQuietFlows = SiteLossAfterChurn;
+TEST_F(KnownIssueQuietFlows, AllAreResetInTimeHoweverMany) {
+  expect_known_issue("no error in time", [&] { EXPECT_EQ(untold_.size(), 0U) << "no error in time"; });
+}
+
+}  // namespace
+}  // namespace ff
