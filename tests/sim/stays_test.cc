@@ -1,31 +1,33 @@
 // What a client's own packets show of its stay across an even split, and what they do not.
 #include <gtest/gtest.h>
 
+#include "tests/known_issue.h"
 #include "tests/sim/steered.h"
 
 namespace ff::lab::sim {
 namespace {
 
-class Stays : public Seeded {
- protected:
-  // The servers are in site 0, and the clients at `site`.
-  static void connect_at(Steered& stage, SiteId site, std::optional<Duration> write_gap = std::nullopt) {
-    stage.place_in(0);
-    stage.stay_at(site, {});
-    stage.players.connect_newcomers(48, write_gap);
-    stage.run_for(2s);
-  }
-  static void everybody_writes(Steered& stage) {
-    for (Client& client : stage.players.clients()) client.begin_exchange();
-  }
-  // They would go on resending at site 2.
-  static void everybody_writes_and_leaves(Steered& stage) {
-    stage.stay_at(2, {});
-    everybody_writes(stage);
-    stage.run_for(1ms);
-    stage.stay_at(0, {});
-  }
-};
+// The servers are in site 0, and the clients at `site`.
+void connect_at(Steered& stage, SiteId site, std::optional<Duration> write_gap = std::nullopt) {
+  stage.place_in(0);
+  stage.stay_at(site, {});
+  stage.players.connect_newcomers(48, write_gap);
+  stage.run_for(2s);
+}
+
+void everybody_writes(Steered& stage) {
+  for (Client& client : stage.players.clients()) client.begin_exchange();
+}
+
+// They would go on resending at site 2.
+void everybody_writes_and_leaves(Steered& stage) {
+  stage.stay_at(2, {});
+  everybody_writes(stage);
+  stage.run_for(1ms);
+  stage.stay_at(0, {});
+}
+
+class Stays : public Seeded {};
 INSTANTIATE_TEST_SUITE_P(Seeds, Stays, ten_seeds());
 
 TEST_P(Stays, BytesThatWentElsewhereEndATcpClientsStay) {
@@ -68,21 +70,27 @@ TEST_P(Stays, AQuietNewcomerIsProbedWhenItsLongerStayIsOver) {
   EXPECT_GT(stage.reset(), 24);  // Game servers close some connections themselves.
 }
 
-// Only IPv4 numbers a socket's packets, and so shows that none went elsewhere in the first long gap.
-TEST_P(Stays, AUdpClientThatSlowsDownIsResetInTime) {
-  Steered stage(punctual_plan({1, 1, 1, 1}, 1, 50ms, Kind::kCut), GetParam());
+// Returns how many of one family's flows are not reset 2 s into the split.
+ptrdiff_t late_of_those_that_slow_down(bool v4, uint64_t seed) {
+  Steered stage(punctual_plan({1, 1, 1, 1}, 1, 50ms, Kind::kCut), seed);
   connect_at(stage, 2);
   stage.set_split(2, true);
   stage.run_for(900ms);
   for (Client& client : stage.players.clients()) client.set_write_gap(260ms);
   stage.run_for(1100ms);
-  size_t numbered = 0;
-  for (const Connection& connection : stage.world.history.connections()) {
-    if (!connection.flow.is_v4()) continue;
-    ++numbered;
-    EXPECT_TRUE(connection.reset_by_fabric) << connection.name();
-  }
-  EXPECT_GT(numbered, 0U);
+  return std::ranges::count_if(stage.world.history.connections(), [&](const Connection& connection) {
+    return connection.flow.is_v4() == v4 && !connection.reset_by_fabric;
+  });
+}
+
+// Only IPv4 numbers a socket's packets, and so shows that none went elsewhere in the first long gap.
+TEST_P(Stays, AUdpClientThatSlowsDownIsResetInTime) {
+  EXPECT_EQ(late_of_those_that_slow_down(/*v4=*/true, GetParam()), 0);
+}
+
+TEST(KnownIssueDeadlines, AnIpv6UdpClientThatSlowsDownInASplitIsResetInTime) {
+  expect_known_issue("reset late",
+                     [] { EXPECT_EQ(late_of_those_that_slow_down(/*v4=*/false, 1), 0) << "reset late"; });
 }
 
 // The router has them across for as long as a stall on their own side lowers its routes.

@@ -11,7 +11,12 @@ constexpr uint32_t kGapsThatShowThePace = 3;
 constexpr int kPaceVariesBy = 4;
 constexpr int kMarksNear = 32;
 constexpr uint32_t kOddMarksHeeded = 2;
-constexpr uint32_t kLargestWindow = 1U << 22;
+// Between two packets of a connection that is cut off. A longer step costs it only time.
+constexpr uint32_t kLongestStep = 1U << 16;
+
+bool is_far(uint32_t number, std::optional<uint32_t> last) {
+  return last && number - *last + kLongestStep > 2 * kLongestStep;
+}
 
 }  // namespace
 
@@ -37,9 +42,15 @@ void Stay::see_datagram(Time at, uint16_t mark) {
 // Bytes that never came here went elsewhere, and so did the answer to a probe. A keepalive is one byte
 // behind.
 bool Stay::see_segment(Time at, const Packet& packet) {
-  const bool is_other = ack_ && packet.ack - *ack_ + kLargestWindow > 2 * kLargestWindow;
+  // A client with much in flight alternates between its oldest number and its newest.
+  const std::optional<uint32_t> last_seq = seq_;
+  const bool leaps = is_far(packet.seq, last_seq);
+  const bool is_other =
+      is_far(packet.ack, ack_) || (leaps && (!leapt_from_ || is_far(packet.seq, leapt_from_)));
   if (is_other) *this = Stay{};
+  if (leaps) leapt_from_ = last_seq;
   ack_ = packet.ack;
+  seq_ = packet.seq;
 
   const auto beyond = [&](uint32_t seq) { return static_cast<int32_t>(seq - sent_up_to_.value_or(seq)); };
   if (has_seen_newest_ && beyond(packet.seq) > 1) begin_anew(at);

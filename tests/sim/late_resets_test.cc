@@ -1,0 +1,62 @@
+// Known issues of a dead host's clients: resets that are late when faults overlap, and their count.
+#include <gtest/gtest.h>
+
+#include "tests/known_issue.h"
+#include "tests/sim/steered.h"
+
+namespace ff::lab::sim {
+namespace {
+
+// The servers are in site 0, and the clients at site 2.
+struct Doomed : Steered {
+  explicit Doomed(Plan plan) : Steered(std::move(plan)) {
+    place_in(0);
+    stay_at(2, {});
+    players.connect_newcomers(48, std::nullopt);
+    run_for(2s);
+  }
+
+  void kill_hosts() {
+    for (Process* host : hosts_of(0)) host->power_off();
+  }
+  ptrdiff_t open() const {
+    return std::ranges::count_if(world.history.connections(),
+                                 [](const Connection& one) { return !one.ended; });
+  }
+};
+
+// The last site cannot tell this from its own isolation, in which it must leave the others' clients alone.
+TEST(KnownIssueDeadlines, SilentClientsAreResetWhenTwoOfThreeSitesDie) {
+  Doomed stage(punctual_plan({1, 1, 1}, /*udp=*/0));
+  for (const SiteId site : {0, 1}) stage.darken(site);
+  stage.run_for(2s);
+  expect_known_issue("not reset", [&] { EXPECT_EQ(stage.open(), 0) << "not reset"; });
+  for (Client& client : stage.players.clients()) client.begin_exchange();
+  stage.run_for(2s);
+  EXPECT_EQ(stage.open(), 0);
+}
+
+// The new monitors have not watched the hosts fall silent.
+TEST(KnownIssueDeadlines, AHostThatDiesJustBeforeEveryForwarderIsResetInTime) {
+  Doomed stage(punctual_plan({1, 1, 1}, /*udp=*/0));
+  stage.kill_hosts();
+  stage.run_for(700ms);
+  stage.kill_every_forwarder(200ms);
+  stage.run_for(1100ms);
+  expect_known_issue("not reset", [&] { EXPECT_EQ(stage.open(), 0) << "not reset"; });
+  stage.run_for(2s);
+  EXPECT_EQ(stage.open(), 0);
+}
+
+// A client's ingress and one of its homes may each reset it, and neither hears of the other.
+TEST(KnownIssueCounters, EachResetClientIsCountedOnce) {
+  Doomed stage(punctual_plan({2, 2, 2}, /*udp=*/1));
+  stage.kill_hosts();
+  stage.run_for(3s);
+  ASSERT_EQ(stage.reset(), 48);
+  expect_known_issue("counted twice",
+                     [&] { EXPECT_LE(stage.fleet.counters()[Counter::kResetDead], 48U) << "counted twice"; });
+}
+
+}  // namespace
+}  // namespace ff::lab::sim
