@@ -1,7 +1,6 @@
 // An ingress neither refuses, resets nor delays a client without need.
 #include <gtest/gtest.h>
 
-#include "tests/known_issue.h"
 #include "tests/sim/steered.h"
 
 namespace ff::lab::sim {
@@ -35,10 +34,10 @@ TEST_P(IngressAnswers, TheOldHostsDenialsDoNotSpeakForANewOne) {
 }
 
 // Every site takes itself for held up, and each leaves the SYN that it gets for the client to repeat.
-TEST(KnownIssueDeadlines, NoSynIsLeftForItsRepeatTwice) {
+TEST_P(IngressAnswers, NoSynIsLeftForItsRepeatTwice) {
   Plan plan = punctual_plan({1, 1, 1}, 0);
   plan.convergence = 400ms;
-  Stage stage(std::move(plan));
+  Stage stage(std::move(plan), GetParam());
   stage.run_for(3s);
   stage.lag(1, Channel::kTable, 2500ms);
   stage.world.timeline.after(700ms, [&] { stage.cut(0, 2); });
@@ -50,9 +49,7 @@ TEST(KnownIssueDeadlines, NoSynIsLeftForItsRepeatTwice) {
   const auto is_late = [&](const Connection& one) {
     return one.established.value_or(one.ended.value_or(stage.world.now())) - one.first_sent > 2s;
   };
-  expect_known_issue("answered late", [&] {
-    EXPECT_EQ(std::ranges::count_if(stage.world.history.connections(), is_late), 0) << "answered late";
-  });
+  EXPECT_EQ(std::ranges::count_if(stage.world.history.connections(), is_late), 0);
 }
 
 // Their ingress dies before it has answered, they do not try again, and no new home can be seated.
