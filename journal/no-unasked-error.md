@@ -10,7 +10,7 @@ another site, or have reached the host that had admitted it unheard. The far gat
 **Cost.** A flow whose first try comes within about 300 ms of an even split's start is often answered at its third, mostly 5 to 80 ms after the 2 s.
 Of 2,000 simulated `one-fault` runs, those with a late answer went from 7 to 42. A client that gives up after its second try gets no answer. Both are known issues.
 
-**Not kept.** Leaving the unasked error to even splits. `Stays.NoErrorFollowsASecondTryUnasked` resets live flows there too.
+**Not kept.** Deleting the gate's rule for lone packets: it still shields a next flow from an error that is on its way. And leaving the unasked error to even splits: `Stays.NoErrorFollowsASecondTryUnasked` resets live flows there too.
 
 **Tests.** That one, `ShortVisits.NoErrorLeavesUnaskedForAFlowThatOpensElsewhere`, and the model's `UNASKED`. Two scripts of `Attempts` demanded the unasked error.
 They now demand an answer to the next try, and `KnownIssueDeadlines` keeps both old demands.

@@ -204,6 +204,7 @@ TEST(EvenSplit, AHeldUpSiteTakesBackAClientThatHasOpenedElsewhere) {
   for (Duration split_after = 1s; split_after <= 1600ms; split_after += 200ms) {
     for (const bool hurries_syn : {false, true}) {
       SplitStage stage(0, 0);
+      stage.world.findings.allow(known_issue::kSparseClientInASplit);  // Some are quiet for its first second.
       stage.world.plan.traffic.hurries_syn = hurries_syn;
       stage.run_for(500ms);  // A forwarder that has just started takes any SYN for a second one.
       stage.lag(0, Channel::kTable, 5s);
