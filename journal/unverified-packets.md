@@ -17,6 +17,9 @@ Tests: `OddPackets.ResetsWithNone*`, `OddPackets.SegmentsWithNone*`, `HoldTest.A
 An agent that crashes loses what its kernel knew, so its holds must take acks up to 16 MB ahead. They did so for good, believed those acks, and claimed any packet with one, whatever its seq.
 
 Such an ack now moves nothing. The server's next bare ACK gives its true number and closes the window, and the sweep asks for one, 10,000 holds a second.
+A connection that was still unused [must not be asked](quiet-clients.md#a-keepalive-wedged-a-deferred-accept), and its client's answer to a keepalive does the same.
 Resent data would not do, since more may be in flight beyond it. One number stays in doubt, because that ACK may have been the server's own keepalive.
 
 Tests: `HoldTest.BlindAcks*`, `HoldTest.AHoldLagsOnly*`, `OddPackets.AnAgentAsksTheServer*`.
+
+A first version packed its new flags so that they shifted the stored table's older ones. No test noticed; `HoldFormat` now does.

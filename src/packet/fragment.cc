@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "packet/headers.h"
+#include "packet/readers.h"
 
 namespace ff {
 namespace {
@@ -41,6 +41,17 @@ void for_each_fragment(Bytes packet, uint32_t id, absl::FunctionRef<void(Bytes)>
     std::ranges::copy(piece, &out[header_bytes]);
     send(Bytes(out).first(header_bytes + piece.size()));
   }
+}
+
+std::optional<Packet> datagram_begun_by(const Packet& fragment, Direction direction) {
+  if (fragment.kind != PacketKind::kFragment || fragment.payload.size() < headers::kUdpBytes)
+    return std::nullopt;
+  const headers::IpLayer ip = headers::read_ip(fragment.bytes);
+  if (ip.fragment_offset != 0 || ip.protocol != headers::kUdp) return std::nullopt;
+  Packet datagram{.kind = PacketKind::kUdp, .flow = fragment.flow, .bytes = fragment.bytes};
+  datagram.flow.protocol = Protocol::kUdp;
+  headers::read_ports(fragment.payload, headers::ends_of(datagram.flow, direction));
+  return datagram;
 }
 
 }  // namespace ff
