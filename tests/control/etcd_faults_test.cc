@@ -61,6 +61,8 @@ TEST_F(ThreeMembersTest, AForwarderGetsAGlimpseFromAMemberWithNoLeader) {
   Node watcher(forwarder());
   const NodeId host = Node(agent()).id();
   ASSERT_TRUE(watcher.reaches(host));
+  // The other two may have done all that while this one was still starting.
+  etcd::Client({{cluster.urls()[0]}}, 60s).run(etcd::Txn().read("ready"));
   cluster.crash(1);
   cluster.crash(2);
   ASSERT_TRUE(eventually([&] { return !watcher->view().trouble.empty(); }));
