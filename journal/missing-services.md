@@ -8,4 +8,5 @@ Only a forwarder or `service update` adds a service now, and the latter renames 
 The first attempt refused the forwarder while any node could still add a service. A model-labelled tester showed that one stray agent then kept every forwarder from restarting.
 The second let only `service update` add one, which broke the manual's steps for no gain.
 
-An agent that restarts without etcd cannot know that its file is wrong. Tests: the last three of `AdmissionTest`.
+An agent keeps in `state_dir` the services with which etcd last accepted it. With other ones it is closed from its start, and its host keeps the old addresses too: with a mistyped
+address, its players hung. The cost: an agent whose services were rightly changed takes no new players until etcd has answered. Tests: the last four of `AdmissionTest`.

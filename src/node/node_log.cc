@@ -1,7 +1,6 @@
 #include "node/node_log.h"
 
 #include <poll.h>
-#include <spdlog/async.h>
 #include <spdlog/sinks/stdout_color_sinks.h>
 #include <spdlog/spdlog.h>
 

@@ -2,12 +2,10 @@
 // are dropped instead.
 #pragma once
 
+#include <spdlog/async.h>
+
 #include <memory>
 #include <string>
-
-namespace spdlog::details {
-class thread_pool;
-}
 
 namespace ff {
 

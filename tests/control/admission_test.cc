@@ -2,6 +2,7 @@
 #include <fmt/format.h>
 
 #include "control/config/key_file.h"
+#include "control/registry/services_file.h"
 #include "tests/control/registry_fixture.h"
 #include "wire/channel.h"
 
@@ -164,6 +165,21 @@ TEST_F(AdmissionTest, AKeptTableUnderARenamedServiceTakesNoPlayersAndFollowsEtcd
   Node again(parse(replaced(agent_file(cluster.urls()), "game", "chat")), id);
   EXPECT_TRUE(again.reaches(Node(forwarder()).id()));
   EXPECT_TRUE(again->view().misfit);
+}
+
+TEST_F(AdmissionTest, AKeptTableUnderAMistypedAddressKeepsItsOwnAndIsClosedThoughEtcdIsDown) {
+  const NodeId id = Node(agent()).id();
+  cluster.crash(0);
+  EXPECT_FALSE(Node(agent(), id)->view().misfit);
+  const Config mistyped = parse(replaced(agent_file(cluster.urls()), "198.51.100.1", "198.51.100.11"));
+  EXPECT_THAT(with_accepted_addresses(mistyped).settings.services.at(0).addresses,
+              testing::IsSupersetOf(agent().settings.services.at(0).addresses));
+  Node again(mistyped, id);
+  EXPECT_TRUE(again->view().misfit);
+
+  cluster.start(0);
+  Operator(mistyped, 60s).update_services();
+  EXPECT_TRUE(eventually([&] { return !again->view().misfit && has_accepted_services(mistyped); }));
 }
 
 }  // namespace

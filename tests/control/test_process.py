@@ -1,4 +1,4 @@
-"""What surrounds a node's process must not stop it: its log, early signals, a power cut, a stranger at its port."""
+"""What surrounds a node's process: its log, early signals, a power cut, a stranger at its port."""
 
 import contextlib
 import http.server

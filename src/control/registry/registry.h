@@ -66,7 +66,9 @@ class Registry {
   void join(Store& store);
   Store::Entrance enter(Store& store);
   void check_welcome(Store& store, const FabricRecord& fabric);
-  void stop_using_etcd(const std::string& reason);
+  // False if the refusal ends the node.
+  bool outlasts(const Refused& refusal, const etcd::Client& client);
+  void stop_using_etcd(const std::string& reason, size_t endpoint);
   void disown();
   // Leaves word at that member for the nodes that start later, which cannot tell by themselves.
   void mark(size_t endpoint, absl::FunctionRef<void(Store&)> write);
