@@ -97,10 +97,13 @@ void WiredFabric::answer_as_server(const Packet& packet, uint32_t isn) {
   const Segment syn_ack{.seq = isn, .ack = packet.seq + 1, .flags = tcp::kSyn | tcp::kAck};
   const Bytes built = packet.is_syn() ? build_tcp(room, packet.flow, Direction::kToClient, syn_ack)
                                       : build_udp(room, packet.flow, Direction::kToClient, {});
-  Owned bytes(built.begin(), built.end());
-  const MutableBytes answer = bytes;
+  from_server(packet.flow, {built.begin(), built.end()});
+}
+
+void WiredFabric::from_server(const Flow& flow, Owned packet) {
+  const MutableBytes bytes = packet;
   for (const auto& node : agents_) {
-    if (node->backend_of(packet.flow)) node->on_server_packets({&answer, 1}, now);
+    if (node->backend_of(flow)) node->on_server_packets({&bytes, 1}, now);
   }
 }
 

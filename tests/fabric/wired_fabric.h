@@ -46,6 +46,7 @@ class WiredFabric final : fuzzing::Unplugged {
   void from_player(uint32_t id, Bytes packet) { forwarder(id).on_player_packets({&packet, 1}, now, now); }
   // The server accepts a SYN, with this ISN, and answers a datagram.
   void answer_as_server(const Packet& packet, uint32_t isn);
+  void from_server(const Flow& flow, Owned packet);
   void deliver(uint32_t id, Bytes datagram);
   void run_for(Duration span);
   void set_keys(uint32_t id, const std::vector<ClusterKey>& keys);
