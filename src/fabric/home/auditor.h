@@ -22,6 +22,7 @@ class Auditor {
  private:
   // Returns how many votes it looked at.
   size_t audit(ShardId shard);
+  void drop_old_times();
   bool may_go(const Flow& flow, NodeId host);
 
   Node& node_;
