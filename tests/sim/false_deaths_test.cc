@@ -93,16 +93,18 @@ TEST_P(FalseDeaths, ADoubtDoesNotRipenOnceItsMajorityHasGone) {
 
 // The host's beats go to forwarders that are no more, and it cannot learn of the new ones from etcd.
 TEST_P(FalseDeaths, NewForwardersFindAHostThatKnowsNoneOfThem) {
-  Steered stage(punctual_plan({1, 1, 1}, 0), GetParam());
+  Steered stage(punctual_plan({1, 1, 1, 1, 1}, 0), GetParam());
   stage.place_in(0);
   stage.stay_at(1, {});
-  stage.connect();
+  stage.players.connect_newcomers(48, std::nullopt);
+  stage.run_for(1s);
   for (Process* host : stage.hosts_of(0)) host->stall_watch();
   stage.forwarder(0, 0).crash();
   stage.run_for(3s);
-  for (const SiteId site : {1, 2}) stage.forwarder(site, 0).crash();
-  stage.run_for(300ms);
-  for (const SiteId site : {1, 2}) stage.forwarder(site, 0).restart();
+  for (const SiteId site : {1, 2, 3, 4}) stage.restart(stage.forwarder(site, 0));
+  for (const SiteId site : {1, 2, 3, 4}) stage.forwarder(site, 0).crash();
+  stage.run_for(3s);
+  for (const SiteId site : {1, 2, 3, 4}) stage.forwarder(site, 0).restart();
   stage.run_for(4s);
   EXPECT_EQ(stage.reset(), 0);
 }

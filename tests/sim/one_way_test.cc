@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "fabric/timing.h"
+#include "tests/known_issue.h"
 #include "tests/sim/steered.h"
 
 namespace ff::lab::sim {
@@ -224,6 +225,17 @@ TEST_P(OneWay, AForwarderThatHearsNothingSoonLowersItsRoute) {
   stage.silence(last, 1h);
   stage.run_for(kSuspectAfter + kBeat);
   EXPECT_EQ(last.announcement(), Announcement::kLastResort);
+}
+
+// Sites 2 and 3 each have a quorum in sight, so neither is declared dead.
+TEST(KnownIssueWays, NobodyHangsWhereTheOnlyWayLeadsThroughTwoSites) {
+  OneWayStage stage({3, 2, 3, 3}, 1);
+  stage.players.connect_newcomers(200);
+  stage.run_for(1s);
+  for (const auto& [from, to] : {std::pair<SiteId, SiteId>(0, 3), {2, 1}, {2, 3}})
+    stage.world.network.link(from, to).cuts = 1;
+  stage.run_for(4s);
+  expect_known_issue("hang", [&] { EXPECT_EQ(stage.hanging(), 0); });
 }
 
 }  // namespace

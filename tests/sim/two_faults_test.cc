@@ -292,6 +292,29 @@ TEST(TwoFaults, ALaggingIngressGivesUpOnTheHomesPunctually) {
   }
 }
 
+// The quorum needs the site that lags, and a bar lapses before an answer on that channel could come.
+TEST(TwoFaults, NewUdpFlowsAreAnsweredThoughOneSiteIsDarkAndAnotherLags) {
+  for (const Duration lag : {400ms, 600ms, 900ms}) {
+    for (const Duration dark_for : {0ms, 300ms}) {
+      SCOPED_TRACE(fmt::format("{} ms of lag, {} ms dark", lag / 1ms, dark_for / 1ms));
+      Plan plan = plan_with({1, 1, 1});
+      plan.traffic.udp = 1;
+      Stage stage(plan);
+      stage.world.plan.convergence = 1h;
+      send_everybody_to(stage, 1);
+      darken(stage, 0);
+      stage.lag(1, Channel::kTable, lag);
+      stage.lag(2, Channel::kTable, lag);
+      stage.run_for(dark_for);
+      stage.players.connect_newcomers(48);
+      stage.run_for(2s);
+      EXPECT_TRUE(std::ranges::all_of(stage.world.history.connections(), [](const Connection& connection) {
+        return connection.established || connection.ended;
+      }));
+    }
+  }
+}
+
 // The second round then reaches them less than 500 ms after the first.
 TEST(TwoFaults, ClientsWhoseFirstProbeWasSlowNeedNotWaitForTheThird) {
   Stage stage(tcp_plan(std::vector<size_t>(5, 1), 60ms));
