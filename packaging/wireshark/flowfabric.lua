@@ -72,6 +72,8 @@ local MESSAGES = {
   { "ChangesRead", "of last" },
   { "Kept", "flow:flow received:ballot" },
   { "NoWayBack", "flow:flow seq" },
+  { "GetRoster", "offset" },
+  { "Roster", "revision offset last part:bytes" },
 }
 -- Numbers of these types are written against the last one of the same type.
 local SERIES = { ballot = true, proposal = true, grant = true, vouch = true }
@@ -215,10 +217,10 @@ function Reader:show_value(tree, member)
     local inner = setmetatable({ tvb = self.tvb, at = self.at, stop = self.at + length, last = {},
       last_service = "[::]:0", names = self.names, packets = self.packets }, Reader)
     inner:show_messages(tree:add(self:take(length), name))
-  elseif kind == "packet" then
+  elseif kind == "packet" or kind == "bytes" then
     local bytes = self:take(self:number():tonumber())
     tree:add(bytes, name .. ": " .. bytes:len() .. " bytes")
-    table.insert(self.packets, bytes)
+    if kind == "packet" then table.insert(self.packets, bytes) end
   else
     local value = SERIES[kind] and self:step(kind) or self[kind](self)
     local item = tree:add(fields[name], self:since(start), value)

@@ -316,6 +316,15 @@ struct Config {
   ShardId shard;
   absl::InlinedVector<Seat, kMaxSites> seats;
 };
+struct GetRoster {  // From a startup forwarder to an agent: see fabric/common/roster.h.
+  uint32_t offset;
+};
+struct Roster {
+  Revision revision;
+  uint32_t offset;
+  bool last;
+  Bytes part;
+};
 struct Who {
   NodeId node;
 };
@@ -488,12 +497,13 @@ struct Relayed {  // Their last hop.
 
 using boost::mp11::mp_list;
 // A message's place here is its number on the wire, so new ones go at the end.
-using All = mp_list<Data, Admit, Rejected, Query, Mine, Absent, NotMine, Fragment, Who, Introduce, Offer,
-                    Moved, Open, Chosen, Refused, Propose, Grant, Deny, Routed, Release, Read, Votes, Config,
-                    Copy, Page, Behind, Stamp, Proposed, Vouch, Found, Ping, Pong, Returned, Closed, Brief,
-                    Beat, Report, Echo, View, Relay, Owed, SoleCopy, Verified, Passed, Relayed, Finished,
-                    Confirmed, Deposit, DepositKept, NoPlace, Admitted, Place, Placed, Resident, Witness,
-                    Witnessed, PortsUsed, PortsHeard, Changes, ChangesRead, Kept, NoWayBack>;
+using All =
+    mp_list<Data, Admit, Rejected, Query, Mine, Absent, NotMine, Fragment, Who, Introduce, Offer, Moved, Open,
+            Chosen, Refused, Propose, Grant, Deny, Routed, Release, Read, Votes, Config, Copy, Page, Behind,
+            Stamp, Proposed, Vouch, Found, Ping, Pong, Returned, Closed, Brief, Beat, Report, Echo, View,
+            Relay, Owed, SoleCopy, Verified, Passed, Relayed, Finished, Confirmed, Deposit, DepositKept,
+            NoPlace, Admitted, Place, Placed, Resident, Witness, Witnessed, PortsUsed, PortsHeard, Changes,
+            ChangesRead, Kept, NoWayBack, GetRoster, Roster>;
 // The others are flow-table messages.
 using OnTunnel =
     mp_list<Data, Admit, Rejected, Query, Mine, Absent, NotMine, Fragment, Who, Introduce, Offer, Moved, Owed,

@@ -113,6 +113,12 @@ class Sampler {
     fill(relayed.channel);
     relayed.messages = enclosed();
   }
+  void fill(msg::Roster& roster) {
+    fill(roster.revision);
+    fill(roster.offset);
+    fill(roster.last);
+    roster.part = Bytes(packet_).first(7);
+  }
   Bytes enclosed() {
     relayed_.clear();
     append<msg::Admit>(relayed_);

@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "lab/sim/plan.h"
+#include "tests/known_issue.h"
 #include "tests/sim/stage.h"
 
 namespace ff::lab::sim {
@@ -47,6 +48,38 @@ TEST_F(Unregistered, AllForwardByTheAgentsRoutesWhileEtcdHasNoLeader) {
   stage_.progress.require_ready();
   stage_.expect_all_go_on();
   EXPECT_LT(worst_delay(), 1s);
+}
+
+TEST_F(Unregistered, AllForwardByTheAgentsRoutesWhileNoMemberOfEtcdRuns) {
+  stage_.world.etcd.stop();
+  stage_.kill_every_forwarder(0ms);
+  stage_.run_for(20s);
+  stage_.world.plan.traffic.udp = 0;
+  const std::vector<Client*> newcomers = stage_.players.connect_newcomers(48);
+  stage_.run_for(2s);
+  for (Client* client : newcomers)
+    EXPECT_EQ(client->connection().end, End::kRefused) << client->connection().name();
+  stage_.world.etcd.start();
+  stage_.progress.require_ready();
+  stage_.progress.require_open_connections_work();
+  EXPECT_EQ(stage_.reset(), 0);
+  EXPECT_LT(worst_delay(), 1s);
+}
+
+// It cannot know that it has heard every host, and one that it has not may have the flow.
+TEST(KnownIssueNoEtcd, ANewUdpFlowIsAnsweredThoughEveryForwarderIsKilled) {
+  Plan plan = plan_with({1, 1, 1});
+  plan.traffic.udp = 1;
+  Stage stage(plan);
+  stage.world.etcd.stop();
+  stage.kill_every_forwarder(0ms);
+  stage.run_for(5s);
+  const std::vector<Client*> newcomers = stage.players.connect_newcomers(16);
+  stage.run_for(2s);
+  expect_known_issue("is unanswered", [&] {
+    for (Client* client : newcomers)
+      EXPECT_TRUE(client->connection().ended) << client->connection().name() << " is unanswered";
+  });
 }
 
 struct UdpStage : Stage {

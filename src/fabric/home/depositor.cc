@@ -67,8 +67,7 @@ Time Depositor::tick() {
   const std::pair changes{node_.peers.changes(), transfers_.changes()};
   const bool begins_to_leave = !deposits_all_ && must_deposit_all();
   deposits_all_ |= begins_to_leave;
-  const bool has_read_deposit = !node_.peers.has_view() && changes.second != changes_seen_.second;
-  if (changes.first != changes_seen_.first || begins_to_leave || has_read_deposit) survey_hosts();
+  if (changes.first != changes_seen_.first || begins_to_leave) survey_hosts();
   if (std::exchange(changes_seen_, changes) != changes && (has_deposits_ || !silent_->empty()))
     next_lap_ = {};
   if (next_shard_ == deposits_.size()) {
@@ -111,9 +110,7 @@ void Depositor::survey_hosts() {
       if (alive && registered_at(id) <= node_.peers.site(host.node.site).view.covers) started_.insert(id);
       const bool is_silent = !alive && !is_starting(id) &&
                              (node_.peers.has_quorum() || std::ranges::binary_search(*silent_, id));
-      // The first view takes 400 ms, and a crash before it would break the chain of deposits.
-      const bool was_silent = !node_.peers.has_view() && transfers_.was_left_for_silent(id);
-      if (is_silent || was_silent || deposits_all_) silent.push_back(id);
+      if (is_silent || deposits_all_) silent.push_back(id);
     }
   }
   std::ranges::sort(silent);

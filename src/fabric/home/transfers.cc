@@ -134,7 +134,6 @@ void Transfers::on_list(Transfer& transfer, NodeId host, const msg::Page& page) 
   if (!source.copied()) return;
   if (source.has_deposit && !source.covered.empty()) {
     transfer.covered.insert(source.covered.begin(), source.covered.end());
-    if (!node_.peers.has_view()) deposited_.insert(source.covered.begin(), source.covered.end());
     ++changes_;
     transfer.due = {};
   }
@@ -157,7 +156,6 @@ void Transfers::on_behind(Peer& from, const msg::Behind& behind) {
 Time Transfers::tick() {
   if (under_way_ == 0 && unseated_.empty()) {
     last_page_at_.clear();
-    deposited_.clear();
     return Time::max();
   }
   if (node_.now() < rest_until_) return rest_until_;

@@ -54,10 +54,6 @@ class Transfers {
   bool all_caught_up() const { return std::ranges::count(standings_, Standing::kBehind) == 0; }
   // The silent hosts that hold up a rebuild.
   absl::btree_set<NodeId> awaited_hosts() const;
-  // A deposit of the last holder has spoken for the host, which has not listed a shard since.
-  bool was_left_for_silent(NodeId host) const {
-    return deposited_.contains(host) && !last_page_at_.contains(host);
-  }
   // A home of this site may still need the votes of a seat that has moved.
   bool is_former_holder() const { return !unseated_.empty(); }
   const SoleWitness& sole_witness() const { return sole_witness_; }
@@ -129,7 +125,6 @@ class Transfers {
   std::vector<std::unique_ptr<Transfer>> transfers_;  // By shard.
   size_t under_way_ = 0;
   absl::flat_hash_map<NodeId, Time> last_page_at_;
-  absl::flat_hash_set<NodeId> deposited_;  // What its rebuilds found covered before the first view.
   uint64_t last_id_ = 0;
   uint64_t changes_ = 0;
   Time seats_move_until_{};

@@ -30,6 +30,8 @@ class FetchedRoutes {
 
   // These two need a membership.
   Time ask_agents();
+  // There may be more hosts.
+  void ask_agents_again() { asks_again_ = true; }
   void ask_about(const Key& key);
 
  private:
@@ -60,6 +62,7 @@ class FetchedRoutes {
   Sweeper sweeper_;
   RouteWaiters waiters_{node_};
   FetchSweep sweep_;
+  bool asks_again_ = false;
   Periodic next_sweep_{3s};
 };
 

@@ -1,0 +1,15 @@
+# With every forwarder killed and no etcd, nobody was answered
+
+Found by a model-labelled review of 0.3.0. A startup forwarder served by the agents' routes only once a member of etcd had told it the hosts. With none running it withdrew its route after 4 s,
+and players hung until etcd was back. That was thought to be forced, since seats need etcd. But only new connections need seats, and the agents are still there.
+
+A startup forwarder that hears no monitor now copies the forwarders and its site's seats from an agent, and fetches routes from the hosts whose heartbeats it gets.
+Open connections go on, and new TCP ones are refused. The cost is two messages on the wire, and a copy of some tens of kilobytes.
+
+A first attempt copied the hosts too. It passed in the simulator, whose agents read all of etcd, and reset 28 live UDP flows in a drill: a real agent knows only its own host,
+so one denial passed for everybody's. A list of hosts from heartbeats may be short too, so no UDP flow is refused by it.
+
+What is left: a new UDP flow gets no answer, a startup forwarder resets nobody, and hosts stop after 90 s with no monitor.
+An agent that restarts in the same outage beats to nobody. In a site of 200, a forwarder that was no monitor may take 10 s to hear every host (computed).
+
+Tests: `Unregistered.AllForwardByTheAgentsRoutesWhileNoMemberOfEtcdRuns`, and `KnownIssueNoEtcd`.

@@ -1,0 +1,49 @@
+// What a startup forwarder can learn of the membership while no member of etcd runs. It copies the forwarders
+// and its own site's seats from an agent. No agent knows the other hosts, so those are the ones that it
+// hears.
+#pragma once
+
+#include <map>
+
+#include "fabric/common/node.h"
+#include "table/pacing.h"
+
+namespace ff {
+
+class RosterServer {
+ public:
+  explicit RosterServer(Node& node) : node_(node) {}
+
+  void on_request(Peer& from, const msg::GetRoster& request);
+
+ private:
+  Node& node_;
+  std::pair<Revision, SiteId> packed_for_{};
+  std::vector<uint8_t> packed_;
+};
+
+class RosterFetch {
+ public:
+  explicit RosterFetch(Node& node) : node_(node) {}
+
+  void on_heartbeat(Peer& host);
+  void on_piece(Peer& from, const msg::Roster& piece);
+  // Null if nothing has changed. It may lack hosts, and so has no revision; nor has it steering or claims.
+  std::shared_ptr<const Membership> take_news();
+
+ private:
+  void ask_for_more(Peer& host);
+
+  Node& node_;
+  NodeId source_ = NodeId::kNone;
+  Revision revision_ = Revision::kNone;
+  std::vector<uint8_t> packed_;
+  size_t pieces_awaited_ = 0;
+  Time give_up_at_{};
+  std::optional<Membership> copied_;
+  std::map<NodeId, NodeInfo> hosts_;
+  bool has_news_ = false;
+  Periodic news_timer_{kBeat};
+};
+
+}  // namespace ff
