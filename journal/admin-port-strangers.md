@@ -4,6 +4,6 @@ Found by a model-labelled review of 0.3.0, by reading. The commands sent their t
 
 They now send none. They fetch a challenge that is the process's own, sign the request with it and with the address, and believe only a signed answer. Until etcd shows a fabric of 0.4.0 they fall back to the token, so that they work in the upgrade.
 
-Prometheus and game servers that use `curl` still send their lesser tokens. For them the units may bind a port below 1024, which no other user can.
+Prometheus and game servers that use `curl` still send their lesser tokens. For them the cure is a port below 1024, which no other user can bind; the unit then needs `CAP_NET_BIND_SERVICE`.
 
 The cost is a second request. Test: `test_whoever_has_an_absent_nodes_admin_port_gains_nothing_and_is_not_believed`.
