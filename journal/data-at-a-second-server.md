@@ -22,7 +22,7 @@ put each ISN within the windows of its tuple's last one. With only the first fix
 
 A late packet passes if the new connection's client could have sent its very header: its seq is up to 64 MB after the new ISN, and it acknowledges a byte that the new server has sent
 (or may have sent, in the seconds after [its agent's crash](unverified-packets.md#a-window-that-stayed-wide)).
-No gate can stop that one and pass its twin. It takes a client whose new ISN is not beyond its old numbers, which TCP forbids, and then a chance of the bytes sent in 2^32.
+No gate can stop that one and pass its twin. It takes a new ISN that is not beyond the old numbers, as from a client that breaks TCP's rule or a late copy of an earlier SYN, and then a chance of the bytes sent in 2^32.
 `KnownIssueNearNumbers.NoOldPacketPassesThoughBothEndsRepeatTheirNumbers` shows it.
 
 An operator who retires a host that still runs makes two holders again, until that host stops itself 90 s into its cut. The model has that as `RETIRE_RUNNING_HOST`.
