@@ -5,7 +5,6 @@ import os
 import re
 import shutil
 import subprocess
-import time
 from pathlib import Path
 
 import pytest
@@ -95,16 +94,10 @@ def starts(program, role, config, capabilities):
     user = [] if os.geteuid() == 0 else ["--map-root-user"]
     isolate = ["unshare", "--net", *user, "sh", "-c", prepare + ' && exec "$@"', "sh"]
     command = [*isolate, "setpriv", f"--bounding-set=-all{allowed}", program, role, "--config", config]
-    with subprocess.Popen(command) as node:
+    with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as node:
         try:
-            deadline = time.monotonic() + 30
-            while node.poll() is None:
-                # The control plane's threads come after the devices.
-                if len(list(Path(f"/proc/{node.pid}/task").iterdir())) > 1:
-                    return True
-                assert time.monotonic() < deadline
-                time.sleep(0.02)
-            return False
+            # The control plane comes after the devices.
+            return any("etcd is unavailable" in line for line in node.stderr)
         finally:
             node.kill()
 
