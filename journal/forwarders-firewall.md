@@ -10,8 +10,9 @@ Found by a model-labelled review of 0.3.0.
 It does not withdraw, since the test can be wrong and all forwarders may have the same rules.
 
 **Rejected.** Writing the packets into the TUN device needs no BPF, but fails a sound rule that names the uplink. A source in a documentation range fails a filter of bogons.
+So did a neighbour of a private address, and a link-local one is never forwarded, as a model-labelled tester found; a neighbour of the anycast address now takes turns with it.
 
-**Cost.** Six to twelve small packets for each service, five times a second. A firewall that admits players only by a card without the default route draws a false alarm.
+**Cost.** Six to twelve small packets for each service, five times a second. A firewall that admits players only by a card without the default route draws a false alarm, and needs `test_firewall = false`.
 
 **Still open.** A game host's firewall goes unnoticed. A test packet there would reach the game server, and a host cannot tell a dropped datagram from one that its server does not answer.
 

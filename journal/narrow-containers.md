@@ -6,8 +6,10 @@ Found by a model-labelled tester.
 
 **Cause.** The host answered "too big", and the player fragmented. The forwarder joined the pieces, and the agent split them again only above 1,500 bytes.
 
-**Fix.** It splits an IPv6 datagram that is longer than the MTU of the host's narrowest device.
+**Fix.** The forwarder marks a joined datagram of that size with a fragment header that says it is whole. The agent splits what has that mark.
 
-**Cost.** On such a host, a long datagram that passes through user space is split even if its own way is wide enough.
+**Failed attempt.** Splitting whatever exceeded the host's narrowest MTU lost whole datagrams to a stateless firewall, beside an idle VPN device. Another tester found that.
+
+**Cost.** Eight bytes and two copies for such a datagram.
 
 **Test.** `test_long_ipv6_datagrams_reach_a_container_with_a_narrow_link` in `tests/kernel/test_neighbours.py`.

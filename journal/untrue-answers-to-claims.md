@@ -13,7 +13,7 @@ Found by a model-labelled review of 0.3.0.
 | On a full disk a release got 503, and came back after a restart. | The file could not be written. | The file is renamed, which needs no room, and a renamed file vouches for nothing. |
 
 **Failed attempts.** Storing `confirmed` alone gave a port two owners after a crash in a release, so the end of a claim is stored before etcd hears of it.
-With that alone, no claim ended while the disk was full, as a model-labelled tester found.
+With that alone, no claim ended while the disk was full, as a model-labelled tester found. Another found that a release of a range was refused after it had taken effect.
 
 **Cost.** One more write of the file for each claim and release.
 

@@ -41,7 +41,7 @@ HeldClaims ClaimFile::load() const {
     const json stored = json::parse(file);
     if (stored.at("host") != host_) return {};
     for (json row : stored.at("claims")) {
-      if (row.size() == 6) row.insert(row.end(), {false, 0});  // As version 0.3.0 wrote it.
+      if (row.size() == 6) row.insert(row.end(), {false, json::array()});  // As version 0.3.0 wrote it.
       HeldClaim& claim = claims[{row.at(0), row.at(1)}] = {.claimant = {row.at(2), row.at(3), row.at(7)},
                                                            .ttl_s = row.at(4),
                                                            .confirmed = row.at(6) && !doubted};
@@ -56,9 +56,9 @@ HeldClaims ClaimFile::load() const {
 void ClaimFile::save(const HeldClaims& claims) const {
   json rows = json::array();
   for (const auto& [port, claim] : claims) {
-    const auto& [backend, owner, process] = claim.claimant;
+    const auto& [backend, owner, processes] = claim.claimant;
     rows.push_back(
-        {port.service, port.port, backend, owner, claim.ttl_s, claim.is_live(), claim.confirmed, process});
+        {port.service, port.port, backend, owner, claim.ttl_s, claim.is_live(), claim.confirmed, processes});
   }
   replace_file(path_, json{{"host", host_}, {"claims", rows}}.dump());
   remove(doubted_path_);

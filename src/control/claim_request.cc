@@ -22,11 +22,18 @@ bool is_running(pid_t process) { return kill(process, 0) == 0 || errno == EPERM;
 
 }  // namespace
 
-// A process takes over from one that has ended, or that has its name. It never releases another's claim.
+// Processes share a claim only under an owner's name.
 bool ClaimRequest::speaks_for(const Claimant& holder) const {
   if (claimant.backend != holder.backend || claimant.owner != holder.owner) return false;
-  if (claimant.process == 0 || holder.process == 0 || claimant.process == holder.process) return true;
-  return !release && (!claimant.owner.empty() || !is_running(holder.process));
+  return !claimant.owner.empty() || others_of(holder).empty();
+}
+
+std::set<pid_t> ClaimRequest::others_of(const Claimant& holder) const {
+  std::set<pid_t> others = holder.processes;
+  std::erase_if(others, [&](pid_t process) {
+    return claimant.processes.empty() || claimant.processes.contains(process) || !is_running(process);
+  });
+  return others;
 }
 
 ClaimRequest read_claim_request(const Config& config, const AdminRequest& request) {
@@ -44,9 +51,10 @@ ClaimRequest read_claim_request(const Config& config, const AdminRequest& reques
           fmt::format("ports: {} at most in one request", kMaxPortsInAClaim));
   require(!query.contains("ttl_s") || absl::SimpleAtoi(query["ttl_s"], &read.ttl_s),
           "ttl_s: expected a number of seconds");
-  require(!query.contains("process") ||
-              (absl::SimpleAtoi(query["process"], &read.claimant.process) && read.claimant.process >= 0),
+  pid_t process = 0;
+  require(!query.contains("process") || (absl::SimpleAtoi(query["process"], &process) && process >= 0),
           "process: expected a process id");
+  if (process != 0) read.claimant.processes = {process};
   require(read.claimant.owner.empty() || is_plain_name(read.claimant.owner),
           "owner: expected letters, digits, '.', '_' or '-'");
   const auto fits = [&](const BackendConfig& backend) {

@@ -3,6 +3,8 @@
 
 #include <sys/types.h>
 
+#include <set>
+
 #include "control/admin/server.h"
 #include "control/config/config.h"
 #include "membership/claims.h"
@@ -13,7 +15,7 @@ namespace ff {
 struct Claimant {
   uint16_t backend = 0;
   std::string owner;
-  pid_t process = 0;  // That the claim lasts for, if any.
+  std::set<pid_t> processes{};  // That the claim lasts for, if any. It ends with the last.
 };
 
 struct ClaimRequest {
@@ -24,6 +26,8 @@ struct ClaimRequest {
 
   // Whether it may renew or release the claim of `holder`.
   bool speaks_for(const Claimant& holder) const;
+  // If the request names a process: the holder's others that still run.
+  std::set<pid_t> others_of(const Claimant& holder) const;
 };
 
 // Throws InputError.

@@ -26,6 +26,12 @@ IpAddress neighbour_of(IpAddress own) {
   return own;
 }
 
+// Linux forwards nothing from a link-local address, nor from one next to the unspecified one.
+bool is_routable(const IpAddress& address) {
+  if (address.is_v4()) return address.low32() >> 16 != 0xa9fe && address.low32() >> 24 != 0;
+  return address.bytes[0] != 0xfe && address.bytes[0] != 0;
+}
+
 }  // namespace
 
 FirewallTest::FirewallTest(std::vector<Service> services, Inheritance& inheritance)
@@ -41,6 +47,7 @@ std::optional<NetworkFault> FirewallTest::run(unsigned tun, Time now) {
   }
   if (!has_tc_filter(tun, TcHook::kEgress, kFilterNumber))
     attach_tc(tun, TcHook::kEgress, programs_.program("noticing"), "the TUN device", kFilterNumber);
+  ++turns_;
   for (Family& family : families_) family.way = send(family.v4);
   return fault_;
 }
@@ -56,25 +63,39 @@ std::optional<NetworkFault> FirewallTest::judge(Family& family) const {
   family.misses = passes || family.way.empty() ? 0 : family.misses + 1;
   if (family.misses < kMissesInARow) return std::nullopt;
   return NetworkFault{
-      fmt::format("its firewall keeps {} {} from the TUN device",
+      fmt::format("its firewall keeps {} that come by {} from the TUN device",
                   has_syns ? "TCP segments that follow a SYN (are they `invalid`?)" : "packets", family.way),
       false};
 }
 
-std::string FirewallTest::send(bool v4) {
+// A firewall may keep out private sources, or those of its own public network, so the two take turns.
+std::optional<FirewallTest::Way> FirewallTest::choose_way(bool v4, const IpAddress& anycast) {
   const std::optional<FoundRoute> out = netlink_.find_route(any_player(v4));
-  if (!out) return "";
-  const Endpoint source{neighbour_of(out->source), kSourcePort};
-  const std::optional<FoundRoute> back = netlink_.find_route(source.address);
+  if (!out) return std::nullopt;
+  for (const unsigned turn : {turns_, turns_ + 1}) {
+    const IpAddress source = neighbour_of(turn % 2 == 0 ? out->source : anycast);
+    if (!is_routable(source)) continue;
+    const std::optional<FoundRoute> back = netlink_.find_route(source);
+    if (back && std::ranges::count(out->devices, back->devices.front()) > 0)
+      return Way{source, back->devices.front()};
+  }
+  return std::nullopt;
+}
+
+std::string FirewallTest::send(bool v4) {
+  std::vector<Flow> flows = sample_flows(services_, v4);
+  if (flows.empty()) return "";
+  const std::optional<Way> way = choose_way(v4, flows.front().service.address);
+  if (!way) return "";
   const std::map<unsigned, Device> devices = list_devices();
-  const auto device = back ? devices.find(back->devices.front()) : devices.end();
-  if (device == devices.end() || std::ranges::count(out->devices, device->first) == 0) return "";
+  const auto device = devices.find(way->device);
+  if (device == devices.end()) return "";
+  const Endpoint source{way->source, kSourcePort};
   programs_.map<uint32_t, bpf::FirewallTrial>("trials_map")
       .put(v4 ? 1 : 0, {device->first, device->second.hardware_address, source});
 
   std::array<uint8_t, kMaxHeaderBytes> buffer{};
   const auto inject = [&](Bytes packet) { run_tc_program(programs_.program("injecting"), v4, packet); };
-  std::vector<Flow> flows = sample_flows(services_, v4);
   for (Flow& flow : flows) {
     flow.client = source;
     if (flow.is_tcp()) {
@@ -85,7 +106,7 @@ std::string FirewallTest::send(bool v4) {
       inject(build_udp(buffer, flow, Direction::kToServer, {}));
     }
   }
-  return flows.empty() ? "" : fmt::format("of {} on {}", source.address.to_string(), device->second.name);
+  return device->second.name;
 }
 
 }  // namespace ff

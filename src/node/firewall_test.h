@@ -22,12 +22,18 @@ class FirewallTest {
   struct Family {
     bool v4 = false;
     bpf::FirewallArrivals arrived{};
-    std::string way{};  // Of the last packets. Empty if none was sent.
+    std::string way{};  // The last packets' device. Empty if none was sent.
     unsigned misses = 0;
   };
 
+  struct Way {
+    IpAddress source;
+    unsigned device = 0;
+  };
+
+  std::optional<Way> choose_way(bool v4, const IpAddress& anycast);
   std::optional<NetworkFault> judge(Family& family) const;
-  // Returns their way, in words.
+  // Returns the name of their device.
   std::string send(bool v4);
 
   const std::vector<Service> services_;
@@ -36,6 +42,7 @@ class FirewallTest {
   std::array<Family, 2> families_{{{.v4 = true}, {.v4 = false}}};
   std::optional<NetworkFault> fault_;
   Time due_{};
+  unsigned turns_ = 0;
 };
 
 }  // namespace ff

@@ -8,16 +8,19 @@
 
 namespace ff {
 
+// Of one address family. With kByPlayer, the kernel is asked about each.
+enum class Routing : uint8_t { kDefault, kByPlayer, kNone };
+
 class PlayerRoutes {
  public:
   explicit PlayerRoutes(std::vector<IpAddress> anycast) : anycast_(std::move(anycast)) {}
 
   // Any thread may call this.
-  void set_has_default(bool v4, bool has) { (v4 ? has_v4_ : has_v6_) = has; }
+  void set_routing(bool v4, Routing routing) { (v4 ? v4_ : v6_) = routing; }
 
-  // Only a family with no default route costs a question to the kernel.
   bool reaches(const IpAddress& player) {
-    if (player.is_v4() ? has_v4_ : has_v6_) return true;
+    const Routing routing = player.is_v4() ? v4_ : v6_;
+    if (routing != Routing::kByPlayer) return routing == Routing::kDefault;
     const auto source = std::ranges::find(anycast_, player.is_v4(), &IpAddress::is_v4);
     return source != anycast_.end() && netlink_.find_route(player, *source).has_value();
   }
@@ -25,8 +28,8 @@ class PlayerRoutes {
  private:
   const std::vector<IpAddress> anycast_;
   Netlink netlink_;
-  std::atomic<bool> has_v4_ = true;
-  std::atomic<bool> has_v6_ = true;
+  std::atomic<Routing> v4_ = Routing::kDefault;
+  std::atomic<Routing> v6_ = Routing::kDefault;
 };
 
 }  // namespace ff

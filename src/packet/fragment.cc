@@ -10,6 +10,18 @@ namespace {
 constexpr size_t kLeastMtu = 1280;
 constexpr size_t kPieceBytes = kLeastMtu - headers::kIpv6Bytes - headers::kFragmentBytes;
 static_assert(kPieceBytes % 8 == 0);
+constexpr size_t kUsualMtu = 1500;
+constexpr size_t kNextHeaderAt = 6;
+constexpr std::array<uint8_t, headers::kFragmentBytes> kJoinedMark{headers::kUdp};
+
+bool is_ipv6_with(Bytes packet, uint8_t next_header) {
+  return packet.size() > kLeastMtu && packet[0] >> 4 == 6 && packet[kNextHeaderAt] == next_header;
+}
+
+void seal(std::vector<uint8_t>& packet, uint8_t next_header) {
+  store_be(&packet[4], static_cast<uint16_t>(packet.size() - headers::kIpv6Bytes));
+  packet[kNextHeaderAt] = next_header;
+}
 
 }  // namespace
 
@@ -52,6 +64,26 @@ std::optional<Packet> datagram_begun_by(const Packet& fragment, Direction direct
   datagram.flow.protocol = Protocol::kUdp;
   headers::read_ports(fragment.payload, headers::ends_of(datagram.flow, direction));
   return datagram;
+}
+
+Bytes marked_as_joined(Bytes packet, std::vector<uint8_t>& room) {
+  if (packet.size() > kUsualMtu || !is_ipv6_with(packet, headers::kUdp)) return packet;
+  room.assign(packet.begin(), packet.end());
+  room.insert(room.begin() + headers::kIpv6Bytes, kJoinedMark.begin(), kJoinedMark.end());
+  seal(room, headers::kFragment);
+  return room;
+}
+
+std::optional<std::vector<uint8_t>> without_joined_mark(Bytes packet) {
+  if (!is_ipv6_with(packet, headers::kFragment) ||
+      !std::ranges::equal(packet.subspan(headers::kIpv6Bytes, kJoinedMark.size()), kJoinedMark)) {
+    return std::nullopt;
+  }
+  std::vector<uint8_t> plain(packet.begin(), packet.end());
+  const auto mark = plain.begin() + headers::kIpv6Bytes;
+  plain.erase(mark, mark + kJoinedMark.size());
+  seal(plain, headers::kUdp);
+  return plain;
 }
 
 }  // namespace ff

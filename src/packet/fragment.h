@@ -5,6 +5,7 @@
 #include <absl/functional/function_ref.h>
 
 #include <optional>
+#include <vector>
 
 #include "packet/parse.h"
 
@@ -15,5 +16,11 @@ void for_each_fragment(Bytes packet, uint32_t id, absl::FunctionRef<void(Bytes)>
 
 // The UDP datagram that a fragment begins, with no payload.
 std::optional<Packet> datagram_begun_by(const Packet& fragment, Direction direction);
+
+// An IPv6 sender that has fragmented a datagram may have been told that it was too big for the server's link.
+// So a joined one that could pass for unfragmented keeps a fragment header, which says that it is whole.
+Bytes marked_as_joined(Bytes packet, std::vector<uint8_t>& room);
+// Nothing unless the packet has that mark.
+std::optional<std::vector<uint8_t>> without_joined_mark(Bytes packet);
 
 }  // namespace ff

@@ -229,6 +229,23 @@ def test_a_second_server_on_the_host_is_refused(
     assert claimed(fabric) == [7777]
 
 
+def test_a_claim_that_two_servers_share_ends_with_the_last(
+    fabric: Fabric, servers: list[subprocess.Popen[bytes]]
+) -> None:
+    old, new = (f"?ports=7777&owner=match&process={server.pid}" for server in servers)
+    for request in (f"/claim{old}", f"/claim{new}", f"/claim{old}", f"/release{old}"):
+        assert fabric.post(EAST, request) == 200
+        assert claimed(fabric) == [7777]
+    assert fabric.post(EAST, f"/release{new}") == 200
+    assert claimed(fabric) == []
+
+
+def test_a_release_that_gives_up_some_ports_is_not_refused(fabric: Fabric) -> None:
+    assert fabric.post(EAST, "/claim?ports=7777") == fabric.post(WEST, "/claim?ports=7778") == 200
+    assert fabric.post(EAST, "/release?ports=7777-7778") == 200
+    assert claimed(fabric) == [7778]
+
+
 def test_a_claim_ends_with_a_server_that_ends_while_the_agent_is_away(
     fabric: Fabric, servers: list[subprocess.Popen[bytes]]
 ) -> None:

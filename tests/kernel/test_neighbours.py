@@ -64,6 +64,21 @@ def test_a_firewall_that_passes_only_a_games_protocol_is_no_fault(lab: Lab) -> N
         assert forwarder_status(lab)["fault"] == ""
 
 
+def test_a_firewall_that_drops_the_sites_own_addresses_is_no_fault(lab: Lab) -> None:
+    with firewall(lab, FORWARDER, "forward", "ip saddr 198.18.0.0/15 drop; ip6 saddr fd00::/8 drop"):
+        time.sleep(2)
+        assert forwarder_status(lab)["fault"] == ""
+
+
+def test_a_whole_datagram_is_not_split_for_an_idle_narrow_device(lab: Lab) -> None:
+    shell(lab, HOST, "ip link add narrow up mtu 1280 type veth")
+    with firewall(lab, HOST, "input", "exthdr frag exists drop"), lab.connect(AF_INET6, SOCK_DGRAM) as udp:
+        time.sleep(0.5)
+        udp.send(data := os.urandom(1400))
+        assert udp.recv(2000) == data
+    shell(lab, HOST, "ip link delete narrow")
+
+
 @pytest.mark.xfail(strict=True, raises=TimeoutError)
 def test_known_issue_a_game_hosts_firewall_is_noticed(lab: Lab) -> None:
     with firewall(lab, HOST, "input", "tcp dport 7000 drop"), lab.open(AF_INET) as tcp:

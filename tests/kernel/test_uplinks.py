@@ -185,3 +185,23 @@ def test_a_host_with_only_a_route_to_some_players_serves_them_and_refuses_the_ot
     assert_served(lab)
     with pytest.raises(ConnectionRefusedError):
         lab.connect(AF_INET6, place="nat-client")
+
+
+def test_a_host_with_no_gateway_serves_the_players_on_its_link(lab: Lab) -> None:
+    shell(lab, "router", "sysctl -q net.ipv4.conf.sites.proxy_arp=1 net.ipv4.neigh.sites.proxy_delay=0")
+    restart_agent(
+        lab, "ip route delete default; ip -6 route delete default; ip route add 203.0.113.0/24 dev eth0"
+    )
+    assert fault(lab) == ""
+    assert_served(lab, [AF_INET])
+
+
+def test_beside_another_fault_a_route_that_is_away_briefly_resets_nobody(lab: Lab) -> None:
+    with players(lab, families=[AF_INET]) as sockets:
+        shell(lab, HOST, "ip -6 route delete default")
+        for _ in range(6):
+            time.sleep(0.7)
+            shell(lab, HOST, "ip route delete default; sleep 0.5; ip route add default via 198.18.0.1")
+        time.sleep(0.5)
+        for player in sockets:
+            exchange(player)

@@ -45,7 +45,8 @@ struct LinkConfig {
   // faster, though that was not measured. Turn it on for a VLAN, for veth, or for a driver with no XDP: see
   // journal/xdp-and-source-ports.md.
   bool generic = false;
-  bool in_kernel = true;  // kTun and kXdp: open connections skip the process.
+  bool test_firewall = true;  // A forwarder's kTun and kXdp.
+  bool in_kernel = true;      // kTun and kXdp: open connections skip the process.
 
   bool operator==(const LinkConfig&) const = default;
 };

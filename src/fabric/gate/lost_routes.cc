@@ -4,30 +4,37 @@ namespace ff {
 namespace {
 
 constexpr size_t kHoldsPerTick = 512;
-constexpr Duration kLapGap = 500ms;
+constexpr Duration kLapGap = 200ms;
 
 }  // namespace
 
 Time LostRoutes::tick(bool has_fault) {
-  if (!has_fault) return due_ = Time::max();
-  if (due_ == Time::max()) {
-    due_ = node_.now() + kOutageAllowed;
+  if (!has_fault) {
+    if (next_ != 0 || !last_lap_.empty()) last_lap_ = this_lap_ = Outages();
     next_ = 0;
-    is_first_lap_ = true;
+    return Time::max();
   }
   if (node_.now() < due_) return due_;
   const std::span<Hold> records = table_.records();
   for (const size_t last = std::min(records.size(), next_ + kHoldsPerTick); next_ < last; ++next_) {
     Hold& hold = records[next_];
-    if (hold.id == HoldId::kNone) continue;
-    const bool is_heard = to_seconds(node_.now()) <= hold.heard_at + Seconds{1};
-    const bool is_due = hold.flow.is_tcp() ? hold.open() : is_first_lap_ || is_heard;
-    if (is_due && !ports_.reaches(hold.flow.client.address)) end(hold);
+    if (hold.id != HoldId::kNone && (hold.open() || !hold.flow.is_tcp())) look_at(hold);
   }
   if (next_ < records.size()) return node_.now();
   next_ = 0;
-  is_first_lap_ = false;
+  last_lap_ = std::exchange(this_lap_, {});
   return due_ = node_.now() + kLapGap;
+}
+
+// A UDP client that has been told is told again only while it sends.
+void LostRoutes::look_at(Hold& hold) {
+  const auto known = last_lap_.find(hold.id);
+  const Time since = known != last_lap_.end() ? known->second : node_.now();
+  const bool rests = since == Time{} && to_seconds(node_.now()) > hold.heard_at + Seconds{1};
+  if (!rests && ports_.reaches(hold.flow.client.address)) return;
+  const bool is_due = node_.now() - since > kOutageAllowed;
+  this_lap_[hold.id] = is_due ? Time{} : since;
+  if (is_due && !rests) end(hold);
 }
 
 // A UDP flow keeps its hold, or a client that goes on sending would reach another server.

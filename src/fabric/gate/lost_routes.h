@@ -2,6 +2,8 @@
 // own notice could not reach them, so a forwarder sends it.
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include "fabric/gate/gate.h"
 
 namespace ff {
@@ -19,15 +21,20 @@ class LostRoutes {
   Time tick(bool has_fault);
 
  private:
+  using Outages = absl::flat_hash_map<HoldId, Time>;
+
+  void look_at(Hold& hold);
   void end(Hold& hold);
 
   Node& node_;
   AgentPorts& ports_;
   HoldTable& table_;
   Gate& gate_;
-  Time due_ = Time::max();
+  Time due_{};
   size_t next_ = 0;
-  bool is_first_lap_ = true;
+  // Since when each hold's player has had no route, or Time{} once a UDP one has been told.
+  Outages last_lap_;
+  Outages this_lap_;
 };
 
 }  // namespace ff

@@ -1,5 +1,7 @@
 #include "fabric/ingress/joiner.h"
 
+#include "packet/fragment.h"
+
 namespace ff {
 namespace {
 
@@ -43,8 +45,9 @@ std::optional<Bytes> Joiner::join(const msg::Fragment& fragment) {
   const Packet piece = parse_packet(fragment.packet, Direction::kToServer);
   if (piece.kind != PacketKind::kFragment) return std::nullopt;
   const std::optional<Bytes> whole = reassembly_.add(piece, node_.now());
-  if (!whole) waiting_.add({node_.now(), fragment.received, {piece.bytes.begin(), piece.bytes.end()}});
-  return whole;
+  if (whole) return marked_as_joined(*whole, marked_);
+  waiting_.add({node_.now(), fragment.received, {piece.bytes.begin(), piece.bytes.end()}});
+  return std::nullopt;
 }
 
 Time Joiner::tick() {

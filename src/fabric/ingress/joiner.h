@@ -44,6 +44,7 @@ class Joiner {
   Node& node_;
   const Seats& seats_;
   Reassembly reassembly_;
+  std::vector<uint8_t> marked_;
   Pieces waiting_;  // For the rest to come to this site.
   Pieces overdue_;  // Kept only for a successor.
 };
