@@ -66,8 +66,12 @@ void BusyFabric::read_packets(uint32_t id) {
 }
 
 void BusyFabric::send(uint32_t player, const Segment& segment) {
+  enqueue(player, tcp_packet(flow_of(player), segment));
+}
+
+void BusyFabric::enqueue(uint32_t player, Owned packet) {
   std::deque<Arrival>& queue = cores_.at(player % cores_.size()).packets;
-  if (queue.size() < kQueuedPackets) queue.push_back({tcp_packet(flow_of(player), segment), wired_.now});
+  if (queue.size() < kQueuedPackets) queue.push_back({std::move(packet), wired_.now});
 }
 
 void BusyFabric::connect() {
@@ -79,6 +83,13 @@ void BusyFabric::connect() {
 void BusyFabric::flood() {
   for (size_t count = 0; count < flood_per_ms_; ++count) {
     send(static_cast<uint32_t>(answered_.size()), {.flags = tcp::kSyn});
+    answered_.push_back(true);
+  }
+  for (size_t count = 0; count < udp_per_ms_; ++count) {
+    const auto player = static_cast<uint32_t>(answered_.size());
+    Flow flow = flow_of(player);
+    flow.protocol = Protocol::kUdp;
+    enqueue(player, udp_packet(flow));
     answered_.push_back(true);
   }
 }

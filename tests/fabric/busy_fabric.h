@@ -28,6 +28,8 @@ class BusyFabric {
   Outcome run_for(Duration span, size_t connects_per_ms, size_t packets_per_ms);
   // From now on, so many SYNs come each millisecond from addresses that never answer.
   void set_flood(size_t syns_per_ms) { flood_per_ms_ = syns_per_ms; }
+  // From now on, so many UDP flows begin each millisecond. Each sends one datagram.
+  void set_udp_burst(size_t flows_per_ms) { udp_per_ms_ = flows_per_ms; }
   // Whether a refused player comes back.
   void set_reconnects(bool on) { reconnecting_ = on; }
   WiredFabric& wired() { return wired_; }
@@ -47,6 +49,7 @@ class BusyFabric {
   int64_t spend(Core& core, const std::function<void()>& step);
   void read_packets(uint32_t id);
   void send(uint32_t player, const Segment& segment);
+  void enqueue(uint32_t player, Owned packet);
   void connect();
   void flood();
   void take_answers();
@@ -62,6 +65,7 @@ class BusyFabric {
   std::multiset<Time> reconnects_;
   size_t packets_sent_ = 0;
   size_t flood_per_ms_ = 0;
+  size_t udp_per_ms_ = 0;
   bool reconnecting_ = true;
   Outcome outcome_;
 };

@@ -79,6 +79,20 @@ TEST_F(OverloadTest, FarMoreThanCapacityKeepsAdmissionsUpAndEndsWithItsCause) {
   EXPECT_NEAR(calm.opened, 1000, 10);
 }
 
+TEST_F(OverloadTest, ABurstOfUdpFlowsDoesNotStopTcpFromOpening) {
+  fabric_.set_reconnects(false);
+  fabric_.run_for(500ms, 2, 20);
+  for (int second = 0; second < 6; ++second) {
+    fabric_.set_udp_burst(second < 2 ? 140 : 0);
+    SCOPED_TRACE(second);
+    const BusyFabric::Outcome outcome = fabric_.run_for(1s, 2, 20);
+    EXPECT_GT(outcome.opened, 1500);
+    EXPECT_EQ(outcome.refused + outcome.answered_late, 0);
+    EXPECT_LT(outcome.worst_delay, 100ms);
+  }
+  EXPECT_GT(fabric_.wired().count(Counter::kRefusedBusy), 10'000) << "it was no overload";
+}
+
 TEST_F(OverloadTest, AShortQueueThatNeverEmptiesStarvesNobody) { EXPECT_EQ(refused_from_window(2s), 0); }
 
 TEST_F(OverloadTest, AShortQueueIsServedInOrderAgainAfterAHoldUp) {

@@ -206,6 +206,26 @@ TEST_F(StartupForwarderTest, DoesNotKeepARouteByUsingIt) {
   EXPECT_THAT(fabric_.to_servers, IsEmpty());
 }
 
+// Packets that the forwarder dated by a new clock would seem as old as the fabric.
+TEST_F(StartupForwarderTest, HandsOverTheFabricsClock) {
+  settle();
+  run_for(3s);
+  hand_over();
+  const size_t before = fabric_.tapped.size();
+  fabric_.from_player(1, tcp_packet(flow_, {.seq = 78, .ack = 1, .flags = tcp::kAck}));
+  fabric_.run_for(10ms);
+  Sealer sealer(fabric_.settings.keys.cluster);
+  std::vector<Ballot> dates;
+  for (const WiredFabric::Sent& sent : std::span(fabric_.tapped).subspan(before)) {
+    msg::read_all(std::get<Opened>(sealer.open(sent.bytes)).body,
+                  [&]<typename Message>(const Message& message) {
+                    if constexpr (std::same_as<Message, msg::Moved>) dates.push_back(message.received);
+                  });
+  }
+  const Ballot at_start = Clocks(fabric_.now).ballot();
+  EXPECT_THAT(dates, testing::AllOf(testing::Not(IsEmpty()), testing::Each(testing::Gt(at_start + 3s))));
+}
+
 TEST_F(StartupForwarderTest, HandsPacketsOverOnceAndWithTheirAge) {
   deaf_ = true;
   from_player(datagram_);

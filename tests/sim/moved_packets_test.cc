@@ -66,6 +66,73 @@ TEST(MovedPackets, DataThatMeetsACrashOnItsWayDoesNotWaitForTheClientsNextTry) {
   EXPECT_GT(stage.count(Counter::kPassedToEverySite), 0) << "no packet met the crash";
 }
 
+// The parameter is for how long it has drained. Nobody resends a datagram.
+class RelayThatExits : public testing::TestWithParam<Duration> {};
+
+TEST_P(RelayThatExits, LosesNoDatagram) {
+  Plan plan = MoveStage::plan();
+  plan.sites[2].forwarders = 2;
+  plan.traffic.udp = 1;
+  plan.traffic.retransmit = 900ms;
+  MoveStage stage(plan);
+  stage.send_everyone_to(1);
+  const std::vector<Client*> clients = stage.players.connect_newcomers(200, std::nullopt);
+  stage.run_for(1s);
+  stage.send_everyone_to(0);
+  auto& relay = dynamic_cast<ForwarderProcess&>(stage.forwarder(2, 0));
+  const bool is_orderly = GetParam() > 0ms;
+  relay.drain();
+  stage.run_for(GetParam());
+  // In an orderly stop, each flow's first datagram would get through, and its second would not.
+  stage.world.timeline.after(is_orderly ? 2 * kOneWay - 10ms : 0ms, [&] { relay.crash(); });
+  for (int datagram = 0; datagram < (is_orderly ? 2 : 1); ++datagram) {
+    for (Client* client : clients) client->begin_exchange();
+    stage.run_for(kOneWay);
+  }
+  stage.run_for(600ms);
+  const auto has_lost = [](const Connection& connection) {
+    const Stream& stream = connection.streams[static_cast<size_t>(Direction::kToServer)];
+    return stream.delivered != stream.written.size();
+  };
+  EXPECT_EQ(std::ranges::count_if(stage.world.history.connections(), has_lost), 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(MovedPackets, RelayThatExits, testing::Values(0ms, 300ms));
+
+// They come back one by one, so their clocks jump and the seats change again and again. A young client whose
+// second segment waits 300 ms sends a loss probe, and is then late by two timeouts.
+TEST(MovedPackets, FewWaitLongAtForwardersThatAllRestart) {
+  ptrdiff_t slow = 0;
+  for (uint64_t seed = 1; seed <= 40; ++seed) {
+    Plan plan = plan_with({3, 5, 4});
+    plan.settings.shards = 64;
+    plan.convergence = 1ms + seed % 7 * 20ms;
+    plan.sites[0].delay_to = {100us, 9ms, 35ms};
+    plan.sites[1].delay_to = {9ms, 100us, 39ms};
+    plan.sites[2].delay_to = {35ms, 39ms, 100us};
+    plan.traffic = MoveStage::plan().traffic;
+    plan.traffic.retransmit = 2s;
+    Stage stage(plan, seed);
+    const std::vector<Client*> clients = stage.players.connect_newcomers(300, std::nullopt);
+    stage.run_for(2s);
+    stage.world.etcd.add_lag(2, seed * 3ms);
+    for (Process& process : stage.fleet.forwarders) {
+      process.crash();
+      stage.world.timeline.after(stage.world.random().between(100ms, 200ms), [&] { process.restart(); });
+    }
+    stage.run_for(100ms);
+    for (Client* client : clients) {
+      client->begin_exchange();
+      stage.run_for(1ms);
+    }
+    stage.run_for(600ms);
+    slow += std::ranges::count_if(stage.world.history.connections(), [](const Connection& connection) {
+      return connection.streams[static_cast<size_t>(Direction::kToServer)].worst_delay > 240ms;
+    });
+  }
+  EXPECT_LE(slow, 50) << "of 12,000";
+}
+
 // The parameter is the site whose membership lags: the new ingress's, or the host's.
 class ReplacedBesideHost : public testing::TestWithParam<SiteId> {};
 

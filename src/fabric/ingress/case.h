@@ -32,6 +32,9 @@ struct Case : Lookup {
   std::optional<Evidence> evidence;
   std::optional<Evidence> later_evidence;
   std::optional<Attempt> attempt;
+  // When `evidence` was first asked about. Each new seating makes the homes be asked again, under a new id.
+  uint64_t first_id = UINT64_MAX;
+  Time first_asked_at{};
   Unvouched unvouched;        // A successor judges afresh.
   bool follows_hints = true;  // Not once a packet has come back from a host's site.
   bool waiting = false;       // It is on the list of cases that a change in liveness may settle.
@@ -43,6 +46,7 @@ struct Case : Lookup {
   void carry(Archive& archive, BacklogBudget& budget) {
     Lookup::carry(archive);
     backlog.carry(archive, budget);
+    archive(first_id, first_asked_at);
     archive(opened_at, stay, probed_at, evidence, later_evidence, attempt, follows_hints, waiting, briefed);
   }
 };

@@ -68,18 +68,16 @@ void MovedPackets::ask(Peer& host, const msg::Moved& moved, const Packet& packet
     return node_.counters.add(Counter::kDropBacklogFull);
   node_.post.send(host, msg::Query{first_id_ + waiting_.size(), packet.flow, msg::Asker::kMovedPacket, 0,
                                    Revision::kNone, numbers_of(packet)});
-  waiting_.push_back({moved.ingress,
-                      host.info.id,
-                      moved.received,
-
-                      {moved.packet.begin(), moved.packet.end()}});
+  const Time expires = node_.now() + kMovedPacketLasts - time_between(moved.received, node_.clocks.ballot());
+  waiting_.push_back(
+      {moved.ingress, host.info.id, moved.received, expires, {moved.packet.begin(), moved.packet.end()}});
   bytes_ += moved.packet.size();
 }
 
 std::optional<MovedPackets::Waiting> MovedPackets::take(const Peer& host, uint64_t id) {
   if (id - first_id_ >= waiting_.size()) return std::nullopt;
   Waiting& waiting = waiting_[id - first_id_];
-  if (waiting.host != host.info.id || waiting.packet.empty() || is_too_old(node_, waiting.received))
+  if (waiting.host != host.info.id || waiting.packet.empty() || node_.now() >= waiting.expires)
     return std::nullopt;
   bytes_ -= waiting.packet.size();
   return std::exchange(waiting, {});
@@ -102,7 +100,7 @@ void MovedPackets::tick() {
   for (; !waiting_.empty(); waiting_.pop_front(), ++first_id_) {
     const Waiting& oldest = waiting_.front();
     if (oldest.packet.empty()) continue;
-    if (!is_too_old(node_, oldest.received)) return;
+    if (node_.now() < oldest.expires) return;
     bytes_ -= oldest.packet.size();
     node_.counters.add(Counter::kDropTooOld);
   }

@@ -39,6 +39,7 @@ class MovedPackets {
     NodeId ingress = NodeId::kNone;
     NodeId host = NodeId::kNone;
     Ballot received{};
+    Time expires{};               // A new forwarder's ballot clock may jump meanwhile.
     std::vector<uint8_t> packet;  // Empty once the host has answered.
   };
 

@@ -148,7 +148,6 @@ class Openings {
   FirstTries first_tries_;
   FirstTries left_;
   Allowance real_deferrals_{1'000, 4'000};  // As many as a line takes when they come back.
-  Allowance udp_refusals_{20'000, 20'000};  // Each takes a lookup in every site.
   AnswerTimer answers_;
   SecondCopies second_copies_{node_, budget_};
 };
