@@ -1,11 +1,17 @@
-# A datagram lost as a forwarder returns
+# Datagrams lost as a forwarder stops or starts
 
-**Not fixed.** `test_a_forwarder_that_is_told_to_stop_loses_no_datagram` failed once in a whole run of the tests, at 4f6b958. Alone it then passed 48 times.
+`test_a_forwarder_that_is_told_to_stop_loses_no_datagram` failed now and then: in 15 of 480 restarts. We first blamed only the return to the new process.
+A model-labelled review of 0.3.0 traced three causes, and a model-labelled tester found the fourth.
 
-To reproduce it, repeat that test's restart 60 times with `restart_after_ms=500`, in 14 labs at once. Ten of 14 labs lost datagrams at 4f6b958, ten at 0728500 and nine at b88c03c. So it is older than those commits.
+| Cause | Fix | Test |
+|---|---|---|
+| The first program that is attached to a device gives it a clsact qdisc. Linux drops what is routed to the device for that half millisecond. | The qdisc is added before the route. | `kernel.start` |
+| For 200 ms after a forwarder has exited, others still send moved packets by way of it. The ingress had a copy, and dropped it as passed on, uncounted. | A packet whose answer is overdue is taken back. And no relay is chosen that is draining, if its site has another. | `MovedPackets.NoDatagramIsLostWithARelay...`, `MovedPackets.NoneGoesByAForwarder...` |
+| A new forwarder dated packets by a new clock until its first heartbeat. They seemed as old as the fabric, and were dropped as `too_old`. | It takes the startup forwarder's clock. | `StartupForwarderTest.HandsOverTheFabricsClock` |
+| Fragments went on to the exited forwarder to be joined. | They skip a draining home, unless all are. | `OrderlyStop.NoFragmentGoes...` |
 
-- It always happened while the router was returning to the new process, and never while it left the old one.
-- One to ten of 80 datagrams were lost, and that forwarder's share is about ten.
-- Two seconds later no forwarder or agent had counted a drop for them.
+With the first three fixes, 0 of 480 restarts lost any.
 
-We have two guesses, and tested neither. `Lookups::resolve` drops a UDP packet that was passed on, uncounted, trusting that the copy arrives. Or the packets are lost in the kernel while the new process sets up its device and programs.
+**Cost.** A datagram that is taken back may arrive twice. A drained forwarder's share of fragments is joined in another site.
+
+**Left, by reading.** A relay that crashes, or that stops as its site's only forwarder, can still lose a datagram that follows, within a round trip, one that got through.

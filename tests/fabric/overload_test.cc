@@ -3,6 +3,7 @@
 
 #include "packet/parse.h"
 #include "tests/fabric/busy_fabric.h"
+#include "tests/known_issue.h"
 
 namespace ff {
 namespace {
@@ -91,6 +92,19 @@ TEST_F(OverloadTest, ABurstOfUdpFlowsDoesNotStopTcpFromOpening) {
     EXPECT_LT(outcome.worst_delay, 100ms);
   }
   EXPECT_GT(fabric_.wired().count(Counter::kRefusedBusy), 10'000) << "it was no overload";
+}
+
+TEST(KnownIssueOverload, EveryUdpFlowOfABurstIsOpenedOrRefused) {
+  constexpr size_t kFlowsPerMs = 200;
+  BusyFabric fabric;
+  fabric.set_udp_burst(kFlowsPerMs);
+  fabric.run_for(1s, 0, 0);
+  fabric.set_udp_burst(0);
+  fabric.run_for(2s, 0, 0);
+  const uint64_t answered =
+      fabric.wired().count(Counter::kOpened) + fabric.wired().count("refused_connections");
+  expect_known_issue("got no answer",
+                     [&] { EXPECT_GE(answered, kFlowsPerMs * 1000) << "some got no answer"; });
 }
 
 TEST_F(OverloadTest, AShortQueueThatNeverEmptiesStarvesNobody) { EXPECT_EQ(refused_from_window(2s), 0); }

@@ -66,38 +66,50 @@ TEST(MovedPackets, DataThatMeetsACrashOnItsWayDoesNotWaitForTheClientsNextTry) {
   EXPECT_GT(stage.count(Counter::kPassedToEverySite), 0) << "no packet met the crash";
 }
 
-// The parameter is for how long it has drained. Nobody resends a datagram.
-class RelayThatExits : public testing::TestWithParam<Duration> {};
-
-TEST_P(RelayThatExits, LosesNoDatagram) {
-  Plan plan = MoveStage::plan();
-  plan.sites[2].forwarders = 2;
-  plan.traffic.udp = 1;
-  plan.traffic.retransmit = 900ms;
-  MoveStage stage(plan);
-  stage.send_everyone_to(1);
-  const std::vector<Client*> clients = stage.players.connect_newcomers(200, std::nullopt);
-  stage.run_for(1s);
-  stage.send_everyone_to(0);
-  auto& relay = dynamic_cast<ForwarderProcess&>(stage.forwarder(2, 0));
-  const bool is_orderly = GetParam() > 0ms;
-  relay.drain();
-  stage.run_for(GetParam());
-  // In an orderly stop, each flow's first datagram would get through, and its second would not.
-  stage.world.timeline.after(is_orderly ? 2 * kOneWay - 10ms : 0ms, [&] { relay.crash(); });
-  for (int datagram = 0; datagram < (is_orderly ? 2 : 1); ++datagram) {
-    for (Client* client : clients) client->begin_exchange();
-    stage.run_for(kOneWay);
+// UDP flows have moved to site 0, and have yet to send there. Nobody resends a datagram.
+struct RelayStage : MoveStage {
+  RelayStage() : MoveStage(of_datagrams()) {
+    send_everyone_to(1);
+    players.connect_newcomers(200, std::nullopt);
+    run_for(1s);
+    send_everyone_to(0);
   }
-  stage.run_for(600ms);
-  const auto has_lost = [](const Connection& connection) {
-    const Stream& stream = connection.streams[static_cast<size_t>(Direction::kToServer)];
-    return stream.delivered != stream.written.size();
-  };
-  EXPECT_EQ(std::ranges::count_if(stage.world.history.connections(), has_lost), 0);
+
+  static Plan of_datagrams() {
+    Plan udp = plan();
+    udp.sites[2].forwarders = 2;
+    udp.traffic.udp = 1;
+    udp.traffic.retransmit = 900ms;
+    return udp;
+  }
+  void expect_a_datagram_of_each_to_arrive() {
+    for (Client& client : players.clients()) client.begin_exchange();
+    run_for(650ms);
+    const auto has_lost = [](const Connection& connection) {
+      const Stream& stream = connection.streams[static_cast<size_t>(Direction::kToServer)];
+      return stream.delivered != stream.written.size();
+    };
+    EXPECT_EQ(std::ranges::count_if(world.history.connections(), has_lost), 0);
+  }
+
+  ForwarderProcess& relay = dynamic_cast<ForwarderProcess&>(forwarder(2, 0));
+};
+
+TEST(MovedPackets, NoDatagramIsLostWithARelayThatHasJustGone) {
+  RelayStage stage;
+  stage.relay.crash();
+  stage.expect_a_datagram_of_each_to_arrive();
 }
 
-INSTANTIATE_TEST_SUITE_P(MovedPackets, RelayThatExits, testing::Values(0ms, 300ms));
+TEST(MovedPackets, NoneGoesByAForwarderThatIsAboutToStop) {
+  RelayStage stage;
+  stage.relay.drain();
+  stage.run_for(300ms);
+  const auto relayed = [&] { return stage.relay.forwarder()->status().counters[Counter::kTunnelled]; };
+  const uint64_t before = relayed();
+  stage.expect_a_datagram_of_each_to_arrive();
+  EXPECT_EQ(relayed(), before);
+}
 
 // They come back one by one, so their clocks jump and the seats change again and again. A young client whose
 // second segment waits 300 ms sends a loss probe, and is then late by two timeouts.

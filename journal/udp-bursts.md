@@ -1,0 +1,14 @@
+# A burst of UDP flows that stopped all opening
+
+**Found by** a model-labelled review of 0.3.0. After 110,000 new flows a second for 1.5 s, nothing opened for 1 to 3 s, TCP included. On slow nodes it was 16 s.
+
+**Cause.** To refuse a UDP flow takes two or more lookups in every site, which cost more than opening it. An ingress began 20,000 at once. Their answers came after their bars had lapsed, so they were asked again.
+A long pass also began a refresh of every shard, and while it lasted each new flow was looked up everywhere.
+
+**Fix.** Flows wait in a line to be refused. More are begun only while fewer than 64 of the earlier ones are overdue, and the forwarder is not behind. A home that is only refreshing lets a round begin.
+
+**Cost.** In an overload, a flow whose turn has not come in 1.2 s is dropped as `no_room`, and gets no answer to that try. So promise 4 is missed for it.
+
+**Failed attempts.** Refusing nobody while behind was not enough: open connections still waited 800 ms in the test. Pacing alone made that 1,200 ms, since repeated lookups take the tunnels' channel, where a queue does not count as being behind.
+
+**Tests.** `OverloadTest.ABurstOfUdpFlowsDoesNotStopTcpFromOpening`, and `KnownIssueOverload.EveryUdpFlowOfABurstIsOpenedOrRefused`.
