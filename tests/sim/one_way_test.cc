@@ -228,14 +228,35 @@ TEST_P(OneWay, AForwarderThatHearsNothingSoonLowersItsRoute) {
 }
 
 // Sites 2 and 3 each have a quorum in sight, so neither is declared dead.
-TEST(KnownIssueWays, NobodyHangsWhereTheOnlyWayLeadsThroughTwoSites) {
+ptrdiff_t hanging_behind_three_cuts(Duration after) {
   OneWayStage stage({3, 2, 3, 3}, 1);
   stage.players.connect_newcomers(200);
   stage.run_for(1s);
   for (const auto& [from, to] : {std::pair<SiteId, SiteId>(0, 3), {2, 1}, {2, 3}})
     stage.world.network.link(from, to).cuts = 1;
-  stage.run_for(4s);
-  expect_known_issue("hang", [&] { EXPECT_EQ(stage.hanging(), 0); });
+  stage.run_for(after);
+  return stage.hanging();
+}
+
+TEST(NoWayRound, ClientsAreResetThoughNoVerdictComes) { EXPECT_EQ(hanging_behind_three_cuts(6s), 0); }
+
+TEST(KnownIssueDeadlines, ClientsWithNoWayRoundAndNoVerdictAreResetInTime) {
+  expect_known_issue("hanging", [] { EXPECT_EQ(hanging_behind_three_cuts(2s), 0); });
+}
+
+// Its own site hears it, and it hears the others. Relays carry its heartbeats both ways, but not every
+// packet.
+TEST(KnownIssueWays, NobodyHangsAtANodeWhoseTwoNetworksFailInOppositeDirections) {
+  OneWayStage stage({3, 3, 3}, 1);
+  stage.players.connect_newcomers(200);
+  stage.run_for(1s);
+  const NodeInfo node = stage.forwarder(1, 2).node();
+  for (const Process* other : stage.everyone()) {
+    other->node().site == node.site ? stage.world.network.break_path(other->node(), node, 1h)
+                                    : stage.world.network.break_path(node, other->node(), 1h);
+  }
+  stage.run_for(6s);
+  expect_known_issue("hanging", [&] { EXPECT_EQ(stage.hanging(), 0); });
 }
 
 }  // namespace

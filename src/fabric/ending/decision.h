@@ -6,8 +6,12 @@
 
 #include "fabric/ending/proof.h"
 #include "fabric/ending/stay.h"
+#include "fabric/timing.h"
 
 namespace ff {
+
+// A host that has been silent for so long with a quorum in sight will have no way round and no verdict.
+constexpr Duration kVerdictOverdueAfter = 2 * kDeadAfter;
 
 // The hosts that have been named for a tuple, and have not denied it.
 enum class Candidates : uint8_t {
