@@ -5,7 +5,7 @@ Found by a model-labelled review of 0.3.0. Under one split, a client that was ac
 | Guess | What replaced it |
 |---|---|
 | A TCP client had been here since its route's last use. | Only if it resends the very bytes that were last tunnelled. |
-| It had been here between two packets up to a second apart. | Not if there is a hole in its bytes, or a probe that it was free to answer drew nothing. |
+| It had been here between two packets up to a second apart. | Not if there is a hole in its bytes, its resends have moved on, or a probe that it was free to answer drew nothing. |
 | A packet whose ack was within 4 MB was of the same connection. | Both numbers must be within 64 KB. A tuple's next connection had inherited the stay. |
 | A UDP tuple's packets were one flow's. | Linux gives each connected socket its own IPv4 ids or IPv6 flow label. A jump, or a pause that skips an id, begins the stay anew. |
 | A sparse UDP client that came during an even split would stay. | It waits 1,250 ms like any newcomer, and so for its third packet. |

@@ -54,6 +54,7 @@ bool Stay::see_segment(Time at, const Packet& packet) {
 
   const auto beyond = [&](uint32_t seq) { return static_cast<int32_t>(seq - sent_up_to_.value_or(seq)); };
   if (has_seen_newest_ && beyond(packet.seq) > 1) begin_anew(at);
+  if (!packet.payload.empty() && beyond(packet.seq) < 0) note_resend(at, packet.seq);
   has_seen_newest_ |= packet.end_seq() == packet.seq || sent_up_to_ == packet.seq;
   const int past_mark = mark_ ? static_cast<int16_t>(packet.seq - *mark_) : -1;
   has_seen_newest_ |= past_mark >= 0;
@@ -67,6 +68,15 @@ bool Stay::see_segment(Time at, const Packet& packet) {
   // A client that resends those bytes has not been served since.
   if (lost_at_ && past_mark == 0 && !packet.payload.empty()) since_ = std::min(since_, *lost_at_);
   return is_other;
+}
+
+// A client resends from its oldest byte that has not been acknowledged, so that moves on only if it is
+// served.
+void Stay::note_resend(Time at, uint32_t seq) {
+  if (resent_from_ && at - resent_at_ < kCopiesWithin) return;  // The rest of one burst.
+  if (resent_from_ && static_cast<int32_t>(seq - *resent_from_) > 0) begin_anew(at);
+  resent_from_ = seq;
+  resent_at_ = at;
 }
 
 // Had a client that is here answered another probe lately, we would have seen that.
