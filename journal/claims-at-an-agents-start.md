@@ -8,6 +8,9 @@ Both were found by model-labelled testers.
 
 **Fix.** The packet thread reads the file before it first serves. Requests wait until the book has been read.
 
+A tester also had renewals confirmed for good by a file whose claim a restored member had swallowed, and found that `agent --leave` forgot a host but not its claims.
+The book now checks its stored claims against etcd, and `--leave` releases them.
+
 **Cost.** One read of a small file in a start or a handover.
 
 **Test.** `test_a_claim_picks_its_backend_throughout_a_handover` and `test_a_release_that_comes_as_the_agent_starts_is_carried_out` in `tests/control/test_claims.py`.

@@ -44,7 +44,8 @@ HeldClaims ClaimFile::load() const {
       if (row.size() == 6) row.insert(row.end(), {false, json::array()});  // As version 0.3.0 wrote it.
       HeldClaim& claim = claims[{row.at(0), row.at(1)}] = {.claimant = {row.at(2), row.at(3), row.at(7)},
                                                            .ttl_s = row.at(4),
-                                                           .confirmed = row.at(6) && !doubted};
+                                                           .confirmed = row.at(6) && !doubted,
+                                                           .checked = false};
       if (row.at(5)) claim.renew();
     }
   } catch (const std::exception& error) {

@@ -19,6 +19,7 @@ struct HeldClaim {
   uint32_t ttl_s = 0;
   Clock::time_point ends = kEnded;
   bool confirmed = false;  // etcd has it, and no release of it has been sent.
+  bool checked = true;     // Or only an earlier process has seen it in etcd.
 
   bool is_live() const { return ends > Clock::now(); }
   void renew() { ends = ttl_s == 0 ? Clock::time_point::max() : Clock::now() + std::chrono::seconds(ttl_s); }

@@ -33,7 +33,7 @@ class AgentPorts : public Ports {
   // left it.
   virtual const HoldMemory* kernel_holds() = 0;
   // Whether the host has a route for its replies.
-  virtual bool reaches(const IpAddress& /*player*/) { return true; }
+  virtual bool reaches(const IpAddress& player) = 0;
 };
 
 }  // namespace ff

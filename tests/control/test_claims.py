@@ -129,6 +129,23 @@ def test_a_claim_that_the_file_has_lost_can_be_released(fabric: Fabric) -> None:
     assert claimed(fabric) == []
 
 
+def test_a_stored_claim_that_etcd_lacks_is_not_vouched_for(fabric: Fabric) -> None:
+    assert fabric.post(EAST, "/claim?ports=7777&ttl_s=0") == 200
+    fabric.kill(EAST)
+    subprocess.run(["etcdctl", "--endpoints", fabric.etcd, "del", "/flowfabric/claim/0/7777"], check=True)
+    assert fabric.post(WEST, "/claim?ports=7777&ttl_s=0") == 200
+    start_again(fabric)
+    time.sleep(1)
+    assert fabric.post(EAST, "/claim?ports=7777&ttl_s=0") == 409
+
+
+def test_a_host_that_leaves_takes_its_claims_along(fabric: Fabric) -> None:
+    assert fabric.post(EAST, "/claim?ports=7777&ttl_s=0") == 200
+    fabric.kill(EAST)
+    on(fabric, EAST, "agent", "--leave")
+    assert claimed(fabric) == []
+
+
 def test_the_claims_that_0_3_0_stored_are_kept(fabric: Fabric) -> None:
     assert fabric.post(EAST, "/claim?ports=7777&ttl_s=0&owner=a") == 200
     fabric.kill(EAST)

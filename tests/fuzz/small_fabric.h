@@ -45,6 +45,7 @@ class Unplugged : public ForwarderPorts, public AgentPorts {
   void send_to_player(const IpAddress& /*player*/, Bytes /*packet*/) override {}
   bool reserve_table(Bytes /*part*/) override { return true; }
   const HoldMemory* kernel_holds() override { return nullptr; }
+  bool reaches(const IpAddress& /*player*/) override { return true; }
   void send_to_server(uint16_t /*backend*/, Bytes /*packet*/) override {}
   void change_membership(const MembershipChange& /*change*/) override {}
 };

@@ -150,13 +150,17 @@ class Lab:
     @contextlib.contextmanager
     def frozen(self, node):
         processes = processes_that_mention(node["config"])
-        for process in processes:
-            os.kill(process, signal.SIGSTOP)
+
+        def signal_all(number):
+            for process in processes:
+                with contextlib.suppress(ProcessLookupError):  # A frozen keeper of routes is killed.
+                    os.kill(process, number)
+
+        signal_all(signal.SIGSTOP)
         try:
             yield
         finally:
-            for process in processes:
-                os.kill(process, signal.SIGCONT)
+            signal_all(signal.SIGCONT)
 
     @staticmethod
     def fabric_port(node, key):

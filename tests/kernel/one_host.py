@@ -62,3 +62,16 @@ def assert_served(lab: Lab, families: Sequence[int] = (AF_INET, AF_INET6), port:
         for player in sockets * 20:
             exchange(player)
             time.sleep(0.005)
+
+
+class SilenceError(Exception):
+    """A player was neither served nor refused."""
+
+
+@contextlib.contextmanager
+def served_or_refused() -> Iterator[None]:
+    try:
+        with contextlib.suppress(ConnectionRefusedError):
+            yield
+    except TimeoutError as error:
+        raise SilenceError from error

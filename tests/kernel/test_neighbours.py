@@ -15,7 +15,7 @@ from socket import AF_INET, AF_INET6, SOCK_DGRAM
 import pytest
 from containers import start_container
 from harness import PROGRAM, TUN, Lab, wait_until
-from one_host import FORWARDER, HOST, assert_served, one_host_lab, shell
+from one_host import FORWARDER, HOST, SilenceError, assert_served, one_host_lab, served_or_refused, shell
 
 both_families = pytest.mark.parametrize("family", [AF_INET, AF_INET6], ids=["v4", "v6"])
 
@@ -79,12 +79,13 @@ def test_a_whole_datagram_is_not_split_for_an_idle_narrow_device(lab: Lab) -> No
     shell(lab, HOST, "ip link delete narrow")
 
 
-@pytest.mark.xfail(strict=True, raises=TimeoutError)
+@pytest.mark.xfail(strict=True, raises=SilenceError)
 def test_known_issue_a_game_hosts_firewall_is_noticed(lab: Lab) -> None:
+    assert_served(lab)
     with firewall(lab, HOST, "input", "tcp dport 7000 drop"), lab.open(AF_INET) as tcp:
         time.sleep(2)
         tcp.settimeout(2)
-        with pytest.raises(ConnectionRefusedError):
+        with served_or_refused():
             tcp.connect((lab.vips[AF_INET], 7000))
 
 
@@ -134,6 +135,27 @@ def test_each_of_two_servers_answers_one_socket_from_its_own_port(lab: Lab, fami
                 server.sendto(b"%d" % port, server.recvfrom(10)[1])
                 data, source = player.recvfrom(10)
                 assert int(data) == source[1]
+
+
+def test_a_mapped_port_is_answered_on_a_host_that_shapes_what_comes_in(lab: Lab) -> None:
+    if subprocess.run(
+        ["unshare", "--net", "ip", "link", "add", "type", "ifb"], capture_output=True
+    ).returncode:
+        pytest.skip("this kernel has no module for `ifb`")
+    redirect = "protocol all u32 match u32 0 0 action mirred egress redirect dev ifb9"
+    script = f"""ip link add ifb9 up type ifb; tc qdisc add dev ifb9 root tbf rate 5mbit burst 1600 limit 1m
+        tc filter add dev eth0 ingress priority 60000 {redirect}
+        nft 'table ip ports {{ chain c {{ type nat hook prerouting priority dstnat;
+            udp dport 7003 dnat to :7000; }}; }}'"""
+    shell(lab, HOST, script)
+    with contextlib.ExitStack() as stack:
+        stack.callback(
+            shell, lab, HOST, "tc filter delete dev eth0 ingress priority 60000; nft delete table ports"
+        )
+        crowd = [stack.enter_context(lab.connect(AF_INET, SOCK_DGRAM, port=7003)) for _ in range(40)]
+        for player in crowd:
+            player.send(bytes(500))
+        assert [player.recv(1000) for player in crowd] == [bytes(500)] * len(crowd)
 
 
 def test_long_ipv6_datagrams_reach_a_container_with_a_narrow_link(lab: Lab) -> None:

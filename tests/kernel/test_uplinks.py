@@ -10,7 +10,16 @@ from socket import AF_INET, AF_INET6, SOCK_DGRAM
 import pytest
 from containers import start_container
 from harness import TUN, Lab, assert_echoes, read_greeting, wait_until
-from one_host import HOST, assert_served, exchange, one_host_lab, players, shell
+from one_host import (
+    HOST,
+    SilenceError,
+    assert_served,
+    exchange,
+    one_host_lab,
+    players,
+    served_or_refused,
+    shell,
+)
 
 
 @pytest.fixture
@@ -140,12 +149,12 @@ def test_an_earlier_filter_for_the_services_ports_is_a_fault(lab: Lab) -> None:
     wait_until(lambda: "another filter" in fault(lab), "the fault", patience_s=5)
 
 
-@pytest.mark.xfail(strict=True, raises=TimeoutError)
+@pytest.mark.xfail(strict=True, raises=SilenceError)
 def test_known_issue_an_earlier_filter_for_a_port_within_a_range_does_no_harm(lab: Lab) -> None:
     assert_served(lab)
     classify_first(lab, 7000)
     time.sleep(1)
-    with lab.connect(AF_INET, SOCK_DGRAM) as udp, contextlib.suppress(ConnectionRefusedError):
+    with lab.connect(AF_INET, SOCK_DGRAM) as udp, served_or_refused():
         udp.settimeout(2)
         exchange(udp)
 

@@ -27,7 +27,7 @@ class Operator {
   // The operator's word that the host has stopped for good. Its overrides go too.
   void retire_host(const std::string& site, const std::string& host);
   // For a retired host that held no tuple when it stopped, so that nothing has to be waited out.
-  void forget_host(NodeId host) { store_.carry_out(ForgetHost{host}, *read_fabric().membership); }
+  void forget_host(NodeId host);
 
   void set_forwarder_draining(const std::string& site, uint16_t number, bool draining);
   void remove_forwarder(const std::string& site, uint16_t number);
