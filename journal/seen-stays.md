@@ -15,6 +15,7 @@ A newcomer's last probe was timed for a stay of 950 ms, which spent its one answ
 
 **Cost.** In 2,000 simulated `cut` runs, those with a wrong reset went from 6 to 0, and those with a late reset from 39 to 46. A TCP stack that answers no probe, and
 resends less than twice a second, is no longer reset in a split. A stack with random ids waits two packets longer.
+A sparse UDP flow that begins in an even split, on a 5-tuple that a host beyond still holds, looks like a newcomer, and its answer can be late (`cut` seed 28: 2,267 ms).
 
 **Failed.** Dropping a route's last use altogether made resets late for clients with stock timers, as did a fixed limit of 730 ms between packets. That limit also never lets a client 220 ms away complete a stay.
 
