@@ -60,6 +60,6 @@ Per 1,000 simulated runs. 0.2.0 had 3,000 seeds of each kind; each later column 
 | `overlap` | 571 | 11 | 2 |
 
 We now wait where we guessed. In `overlap`, late resets went from 28 to 48, while late answers fell from 36 to 13. One `one-fault` run and four `cut` runs in 1,000 miss a deadline.
-[A second pass](unseen-clients.md) followed. What is still wrong is in [the guarantees](../docs/guarantees.md#known-faults).
+[A second pass](unseen-clients.md) followed. What is still wrong is in [the README](../README.md#known-issues).
 
 The change removed 1,464 lines of `src/fabric` and added 1,163.
