@@ -231,6 +231,8 @@ std::optional<ControlPlane::Joined> ControlPlane::joined() const {
   return joined;
 }
 
+bool ControlPlane::is_too_early() const { return parts_->registry.view().too_early; }
+
 std::shared_ptr<const Membership> ControlPlane::take_early_membership() {
   return parts_->registry.take_early_membership();
 }

@@ -44,6 +44,8 @@ class ControlPlane {
 
   // Nothing until the node has its id. Throws if the fabric refuses the node.
   std::optional<Joined> joined() const;
+  // A forwarder waits for the hosts to be upgraded, and must draw no players meanwhile.
+  bool is_too_early() const;
   // For a forwarder whose registration is slow: what some member of etcd last knew, once. Otherwise null.
   std::shared_ptr<const Membership> take_early_membership();
 

@@ -155,7 +155,7 @@ class StartupNode final : public PacketLoop::Interim, Ports {
   Time tick(Time now) override {
     if (auto early = control_.take_early_membership()) startup_.on_membership(std::move(early), now);
     const Time next = startup_.tick(now);
-    announcer_.announce(startup_.announcement(), now);
+    announcer_.announce(control_.is_too_early() ? Announcement::kWithdrawn : startup_.announcement(), now);
     return next;
   }
 

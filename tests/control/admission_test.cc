@@ -43,6 +43,26 @@ class AdmissionTest : public WithEtcd {
   const KeySpace keys_{forwarder()};
 };
 
+// etcd has what nodes of 0.3.0 wrote.
+class UpgradeTest : public AdmissionTest {
+ protected:
+  UpgradeTest() {
+    FabricRecord old = fabric_of(forwarder());
+    old.wire_version = 0;
+    run(etcd::Txn().put(keys_.fabric(), encode(old)));
+  }
+
+  NodeId register_old(const std::string& key) const {
+    return static_cast<NodeId>(run(etcd::Txn().put(key, encode(Registration{forwarder().node}))).revision);
+  }
+  // Once it has rewritten its registration.
+  void restart_upgraded(const std::string& name, NodeId id) const {
+    const Node host(agent(0, name), id);
+    EXPECT_TRUE(eventually(
+        [&] { return decode_registration(stored(keys_.host(0, name)), 0).wire_version == kWireVersion; }));
+  }
+};
+
 TEST_F(AdmissionTest, EachStepOfARotationAdmitsItsNeighboursAndNoOthers) {
   Node running(forwarder());
   running.join();
@@ -96,18 +116,13 @@ TEST_F(AdmissionTest, AKeyThatWasRotatedWithAllNodesStoppedTakesTheOperatorsWord
   EXPECT_THAT(Node(old).refusal(), HasSubstr("has the keys"));
 }
 
-TEST_F(AdmissionTest, EarlierReleasesAreRemovedAndBarredOnceMostHostsAreUpgraded) {
+TEST_F(UpgradeTest, EarlierReleasesAreRemovedAndBarredOnceMostHostsAreUpgraded) {
   const auto format = [&] { return nlohmann::json::parse(stored(keys_.fabric()).value)["format"]; };
-  FabricRecord old = fabric_of(forwarder());
-  old.wire_version = 0;
-  run(etcd::Txn().put(keys_.fabric(), encode(old)));
-  const auto register_old = [&](const std::string& key) {
-    return static_cast<NodeId>(run(etcd::Txn().put(key, encode(Registration{forwarder().node}))).revision);
-  };
   register_old(keys_.forwarder(1, 0));
-  const NodeId host = register_old(keys_.host(0, "h0"));
+  register_old(keys_.forwarder(2, 0));
   Node upgraded(forwarder());
   upgraded.join();
+  const NodeId host = register_old(keys_.host(0, "h0"));
   Node(agent(0, "canary")).join();
   EXPECT_FALSE(Store(forwarder(), 60s).confirm_keys(names_of(forwarder().settings.keys)));
   upgraded->confirm_keys(forwarder().settings.keys);
@@ -118,6 +133,44 @@ TEST_F(AdmissionTest, EarlierReleasesAreRemovedAndBarredOnceMostHostsAreUpgraded
   EXPECT_TRUE(upgraded.sees([](const Membership& m) { return m.sites[1].forwarders->empty(); }));
   EXPECT_GT(format(), kSkippingFormat);
   EXPECT_EQ(upgraded.now()->sites[0].forwarders->size(), 1);
+}
+
+TEST_F(UpgradeTest, AForwarderRegistersOnlyOnceMostHostsAreUpgraded) {
+  const NodeId first = register_old(keys_.host(0, "h0"));
+  const NodeId second = register_old(keys_.host(0, "h1"));
+  restart_upgraded("h0", first);
+  Node early(forwarder());
+  ASSERT_TRUE(eventually([&] { return early->view().membership || !early->view().trouble.empty(); }));
+  ASSERT_FALSE(stored(keys_.forwarder(0, 0)).exists());
+  EXPECT_THAT(early->view().trouble, HasSubstr("only 1 of 2 hosts"));
+
+  restart_upgraded("h1", second);
+  early.join();
+}
+
+TEST_F(UpgradeTest, RetiringAnAbsentHostLetsTheForwardersIn) {
+  register_old(keys_.host(0, "absent"));
+  restart_upgraded("h0", register_old(keys_.host(0, "h0")));
+  Node waiting(forwarder());
+  EXPECT_TRUE(waiting.complains("backend retire"));
+  Operator(forwarder()).retire_host(forwarder().sites[0], "absent");
+  waiting.join();
+}
+
+TEST_F(UpgradeTest, TheFirstUpgradedAgentRemovesAForwarderThatWasNotStopped) {
+  register_old(keys_.forwarder(2, 1));
+  register_old(keys_.host(0, "h1"));
+  restart_upgraded("h0", register_old(keys_.host(0, "h0")));
+  EXPECT_FALSE(stored(keys_.forwarder(2, 1)).exists());
+}
+
+TEST_F(UpgradeTest, NeitherACanaryNorANewHostRemovesAForwarder) {
+  register_old(keys_.forwarder(1, 0));
+  Node(agent(0, "new")).join();
+  register_old(keys_.forwarder(2, 0));
+  restart_upgraded("canary", register_old(keys_.host(0, "canary")));
+  EXPECT_TRUE(stored(keys_.forwarder(1, 0)).exists());
+  EXPECT_TRUE(stored(keys_.forwarder(2, 0)).exists());
 }
 
 TEST_F(AdmissionTest, AFabricOfALaterReleaseRefusesThisOne) {

@@ -32,6 +32,8 @@ class Registry {
     bool misfit = false;
     // etcd had lost its history before it gave this id, which may be another node's. The node must end.
     bool disowned = false;
+    // A forwarder has yet to register, because most hosts run an earlier release. It must draw no players.
+    bool too_early = false;
   };
 
   // With a `kept` id it registers nothing new. `on_change` is called from its threads.
@@ -66,6 +68,7 @@ class Registry {
   void join(Store& store);
   Store::Entrance enter(Store& store);
   void check_welcome(Store& store, const FabricRecord& fabric);
+  void check_release(Store& store, const FabricRecord& fabric, const etcd::Entry& own);
   // False if the refusal ends the node.
   bool outlasts(const Refused& refusal, const etcd::Client& client);
   void stop_using_etcd(const std::string& reason, size_t endpoint);

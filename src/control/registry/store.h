@@ -30,6 +30,10 @@ class Store {
                         const std::atomic<Revision>& heard_so_far = {});
   // Whether a registered host has a backend for the service at that position, or for a later one.
   bool is_served_from(size_t service);
+  // Why a forwarder of this release would take most hosts for dead. Empty if it would not.
+  std::string hosts_to_upgrade();
+  // Removes the forwarders of earlier versions, if so many have been stopped that the rest have no quorum.
+  void remove_stragglers();
 
   // Bars every node from this etcd, if it holds the fabric with this identity.
   void record_lost_history(uint64_t identity);
@@ -85,7 +89,8 @@ class Store {
   // Names a port that an unretired host other than `own` has. Empty if there is none.
   std::string rival_claim(const etcd::Outcome& stored, std::span<const ServicePort> ports, NodeId own);
   std::vector<Registration> read_hosts();
-  void remove_earlier_forwarders();
+  std::vector<etcd::Entry> read_earlier_forwarders();
+  void remove_forwarders(std::span<const etcd::Entry> forwarders);
   void check_room(const std::string& key);
   void check_vacant(const etcd::Entry& entry, const NodeInfo& node);
   bool has_ignored_claim(const etcd::Entry& entry);
