@@ -13,7 +13,7 @@ with other keys says so, and seats, retires and marks nothing.
 
 Earlier releases refuse the new format when they start. It is raised only once most hosts have registered with the new version, and the earlier forwarders are then removed, which makes them withdraw and end.
 A first attempt only stopped their writes, with a value that they could not read; they kept their routes, and refused half of the new connections.
-Until then, a forwarder of 0.3.0 that runs on through the upgrade resets its players by its own code.
+[Half-done upgrades](half-done-upgrades.md) need more than that.
 
 The cost: there is no way back to 0.3.0 on that etcd, and a key that was changed with every node stopped takes `flowfabric etcd record-key`. For 1.5 s after a rotation the old key still registers.
 Tests: `AdmissionTest`, and `test_a_rotation_bars_the_old_key`.
