@@ -17,13 +17,25 @@ namespace sim = lab::sim;
 struct Options {
   sim::Campaign campaign;
   std::string kind;
+  std::vector<std::string> allowed;
   std::vector<std::string> expected;
   bool trace = false;
 };
 
+std::pair<std::string, std::string> split_at_colon(const std::string& text) {
+  return absl::StrSplit(text, absl::MaxSplits(':', 1));
+}
+
+sim::RunsByIssue::value_type read_allowed(const std::string& text) {
+  const auto [test, number] = split_at_colon(text);
+  uint64_t runs = 0;
+  if (!test.starts_with("KnownIssue") || !absl::SimpleAtoi(number, &runs))
+    throw CLI::ValidationError("--allow", "expected a known issue's test, a colon and a number of runs");
+  return {test, runs};
+}
+
 sim::ExpectedFinding read_expected(const std::string& text) {
-  const auto [seed, name] =
-      std::pair<std::string, std::string>(absl::StrSplit(text, absl::MaxSplits(':', 1)));
+  const auto [seed, name] = split_at_colon(text);
   const auto* breach = std::ranges::find(sim::kBreachNames, name);
   sim::ExpectedFinding expected{.breach = static_cast<sim::Breach>(breach - sim::kBreachNames.begin())};
   if (breach == sim::kBreachNames.end() || !absl::SimpleAtoi(seed, &expected.seed))
@@ -32,6 +44,7 @@ sim::ExpectedFinding read_expected(const std::string& text) {
 }
 
 void simulate(Options options) {
+  for (const std::string& text : options.allowed) options.campaign.allowed.insert(read_allowed(text));
   for (const std::string& text : options.expected) options.campaign.expected.push_back(read_expected(text));
   const auto* kind = std::ranges::find(sim::kKindNames, options.kind);
   if (kind != sim::kKindNames.end())
@@ -39,7 +52,7 @@ void simulate(Options options) {
   if (options.trace) options.campaign.trace = &std::cout;
   const sim::CampaignResult result = sim::run_campaign(options.campaign);
   sim::write_report(result, std::cout);
-  if (result.failures > 0 || !result.missing.empty()) throw CLI::RuntimeError(kFailed);
+  if (!result.passed()) throw CLI::RuntimeError(kFailed);
 }
 
 }  // namespace
@@ -60,11 +73,13 @@ void add_simulate(CLI::App& app) {
   command->add_option("--kind", options->kind, "Only this kind of run (default: each seed draws its own)")
       ->check(CLI::IsMember(std::vector<std::string>(sim::kKindNames.begin(), sim::kKindNames.end())));
   command->add_flag("--stop-at-first", campaign.stop_at_first, "Stop at the first broken promise");
-  // Lets CI pass with the open bugs, and still fail for any other; there is no gain to measure. It is off
+  // Lets a search go past the open bugs, and still fail for any other; there is no gain to measure. It is off
   // since a broken promise is a failure. Use it only to look for new bugs: see
   // journal/hidden-by-the-oracle.md.
   command->add_flag("--allow-known-issues", campaign.allows_known_issues,
                     "Still report a run that only meets a known issue, but do not fail for it");
+  command->add_option("--allow", options->allowed, "Likewise for this known issue, in so many runs at most")
+      ->type_name("TEST:RUNS");
   command->add_option("--expect", options->expected, "Fail unless this seed has this finding, and not for it")
       ->type_name("SEED:FINDING");
   command->add_flag("--trace", options->trace, "Print every fault, membership change and player's packet")

@@ -4,6 +4,7 @@
 #include <atomic>
 #include <mutex>
 #include <numeric>
+#include <set>
 #include <thread>
 
 namespace ff::lab::sim {
@@ -51,12 +52,35 @@ void write_findings(const Outcome& outcome, std::ostream& out) {
 
 bool has_unexpected_failure(const Outcome& outcome, const Campaign& campaign) {
   return std::ranges::any_of(outcome.findings, [&](const Finding& finding) {
-    return outcome.fails(finding) && (finding.known_issue.empty() || !campaign.allows_known_issues) &&
-           std::ranges::count(campaign.expected, ExpectedFinding{outcome.seed, finding.breach}) == 0;
+    if (!outcome.fails(finding)) return false;
+    if (finding.known_issue.empty())
+      return std::ranges::count(campaign.expected, ExpectedFinding{outcome.seed, finding.breach}) == 0;
+    return !campaign.allows_known_issues && !campaign.allowed.contains(finding.known_issue);
   });
 }
 
 }  // namespace
+
+void CampaignResult::add(Outcome outcome, const Campaign& campaign) {
+  tally.add(outcome.tally);
+  digest += outcome.digest;
+  std::set<std::string> issues;
+  for (const Finding& finding : outcome.findings) {
+    if (finding.known_issue.empty()) {
+      std::erase(missing, ExpectedFinding{outcome.seed, finding.breach});
+    } else if (outcome.fails(finding)) {
+      issues.emplace(finding.known_issue);
+    }
+  }
+  for (const std::string& issue : issues) {
+    const uint64_t runs = ++met[issue];
+    const auto bound = campaign.allowed.find(issue);
+    if (bound != campaign.allowed.end() && runs > bound->second) exceeded.insert(*bound);
+  }
+  broken += outcome.held() ? 0 : 1;
+  failures += has_unexpected_failure(outcome, campaign) ? 1 : 0;
+  if (!outcome.findings.empty()) notable.push_back(std::move(outcome));
+}
 
 CampaignResult run_campaign(const Campaign& campaign) {
   CampaignResult result{.missing = campaign.expected};
@@ -66,15 +90,8 @@ CampaignResult run_campaign(const Campaign& campaign) {
     for (uint64_t index = started++; index < campaign.runs; index = started++) {
       Outcome outcome = run(campaign.first_seed + index, campaign.kind, campaign.trace);
       const std::lock_guard lock(mutex);
-      result.tally.add(outcome.tally);
-      result.digest += outcome.digest;
-      for (const Finding& finding : outcome.findings)
-        std::erase(result.missing, ExpectedFinding{outcome.seed, finding.breach});
-      const bool fails = has_unexpected_failure(outcome, campaign);
-      result.broken += outcome.held() ? 0 : 1;
-      result.failures += fails ? 1 : 0;
-      if (campaign.stop_at_first && fails) started = campaign.runs;
-      if (!outcome.findings.empty()) result.notable.push_back(std::move(outcome));
+      result.add(std::move(outcome), campaign);
+      if (campaign.stop_at_first && result.failures > 0) started = campaign.runs;
     }
   };
   {
@@ -108,6 +125,11 @@ void write_report(const CampaignResult& result, std::ostream& out) {
                      std::reduce(tally.runs.begin(), tally.runs.end()));
   if (result.failures < result.broken)
     out << fmt::format("{} of those met only known issues\n", result.broken - result.failures);
+  for (const auto& [issue, runs] : result.met) {
+    const auto bound = result.exceeded.find(issue);
+    out << fmt::format("{} met {}{}\n", runs, issue,
+                       bound == result.exceeded.end() ? "" : fmt::format(", but only {} may", bound->second));
+  }
   for (const auto& [seed, breach] : result.missing)
     out << fmt::format("Seed {} was expected to have a {}, and has none\n", seed, name_of(breach));
 }

@@ -52,9 +52,12 @@ TEST(KnownIssueEndedUdpFlows, LeaveRoomForNewUdpFlows) {
   WiredFabric fabric(50'000, /*max_holds=*/kMaxFlows);
   play_short_udp_flows(fabric, 4 * kMaxFlows);
   fabric.run_for(30s);
-  expect_known_issue("refused for flows that have ended", [&] {
-    EXPECT_EQ(newcomers_served(fabric, Protocol::kUdp), 8) << "refused for flows that have ended";
-  });
+  const uint64_t earlier = fabric.count(Counter::kRefusedTableFull);
+  const size_t served = newcomers_served(fabric, Protocol::kUdp);
+  EXPECT_GE(fabric.count(Counter::kRefusedTableFull) - earlier, 8 - served);
+  EXPECT_EQ(newcomers_served(fabric, Protocol::kTcp), 8);
+  expect_known_issue("refused for flows that have ended",
+                     [&] { EXPECT_EQ(served, 8) << "refused for flows that have ended"; });
 }
 
 }  // namespace

@@ -104,17 +104,23 @@ def test_known_issue_a_young_far_connection_is_under_a_second_late(tmp_path: Pat
     with Lab(tmp_path, topology=topology(300, 220, True, site_rtt_ms=60)) as lab:
         arena = Arena(lab)
         matches = [arena.join("quiet") for _ in range(12)]
+        control = arena.join("quiet")  # It writes only once.
         time.sleep(0.5)
         lab.do("site_down", site=PLAYERS_SITE)
         began = time.monotonic()
-        for match in matches:
+        for match in [control, *matches]:
             match.client.connection.sendall(b"1")
         for number, match in enumerate(matches):
             time.sleep(max(began + 0.4 + 0.025 * number - time.monotonic(), 0))
             match.client.connection.sendall(b"2")
+        due = began + 0.2  # The way to the server.
+        assert receive_exactly(control.server.connection, 1) == b"1"
+        control_s = time.monotonic() - due
         for match in matches:
             assert receive_exactly(match.server.connection, 2) == b"12"
-        added_s = time.monotonic() - began - 0.2  # Less the way to the server.
-    print(f"added delay: {added_s:.3f} s")
+        added_s = time.monotonic() - due
+    print(f"added delay: {added_s:.3f} s, and {control_s:.3f} s with one write")
+    assert 0.3 < control_s <= 1
+    assert added_s < 2.5  # A third timeout would be another bug.
     if added_s > 1:
         raise LateError(added_s)

@@ -196,6 +196,20 @@ TEST(Campaign, FailsIfAnExpectedFindingDoesNotShow) {
   EXPECT_EQ(run_campaign({.kind = Kind::kHostLoss, .expected = expected}).missing, expected);
 }
 
+TEST(Campaign, AllowsAKnownIssueOnlyByItsNameAndInSoManyRuns) {
+  const auto passes = [](std::string_view issue, int runs) {
+    const Campaign campaign{.allowed = {{"KnownIssueA.B", 2}}};
+    CampaignResult result;
+    for (int run = 0; run < runs; ++run)
+      result.add({.kind = Kind::kCut, .findings = {{Breach::kLateReset, "", issue}}}, campaign);
+    return result.passed();
+  };
+  EXPECT_TRUE(passes("KnownIssueA.B", 2));
+  EXPECT_FALSE(passes("KnownIssueA.B", 3));
+  EXPECT_FALSE(passes("KnownIssueA.C", 1));
+  EXPECT_FALSE(passes("", 1));
+}
+
 // A client's TCP whose packets all get lost, unless the test answers them.
 class Resends : public Checkers, public TcpEnd::Owner {
  protected:

@@ -280,13 +280,16 @@ TEST(Rebuild, NamesTheHostsThatItWaitsFor) {
 // A deposit counts only for the next holder, and these are seated but crash before they have read it.
 TEST(KnownIssueDeposits, OutlastCrashesInQuickSuccession) {
   DepositStage stage(3, 1);
+  const NodeId lost = stage.lost_host().node().id;
   stage.lost_host().power_off();
   stage.run_for(3s);
   for (int crash = 0; crash < 3; ++crash) stage.crash_running_forwarders(100ms);
   stage.run_for(3s);
-  expect_known_issue("refused while a rebuild waits", [&] {
-    EXPECT_EQ(stage.newcomers_turned_away(), 0U) << "refused while a rebuild waits";
-  });
+  for (const ForwarderProcess& process : stage.fleet.forwarders)
+    EXPECT_EQ(process.forwarder()->status().awaited_hosts, std::vector{lost});
+  const size_t refused = stage.newcomers_refused();
+  expect_known_issue("refused while a rebuild waits",
+                     [&] { EXPECT_EQ(refused, 0U) << "refused while a rebuild waits"; });
 }
 
 }  // namespace

@@ -20,6 +20,11 @@ struct Loss : Routed {
     for (SiteId site = 0; site < crashes; ++site) forwarder(site, 0).restart();
   }
 
+  void expect_refusals() {
+    EXPECT_FALSE(fleet.forwarders.front().forwarder()->status().awaited_hosts.empty());
+    const size_t refused = newcomers_refused();
+    expect_known_issue(kRefused, [&] { EXPECT_EQ(refused, 0U) << kRefused; });
+  }
   void expect_refusals_to_end() {
     players.close_all();
     run_for(kRetireAfter + kRetirementWait + 5s);
@@ -30,14 +35,14 @@ struct Loss : Routed {
 TEST(KnownIssueLostHomes, ASitesDeathBesideACrashTurnsNoTcpClientAwayTenSecondsLater) {
   Loss stage(/*sites=*/3, /*crashes=*/1, /*whole_site=*/true);
   stage.run_for(10s);
-  expect_known_issue(kRefused, [&] { EXPECT_EQ(stage.newcomers_turned_away(), 0U) << kRefused; });
+  stage.expect_refusals();
   stage.expect_refusals_to_end();
 }
 
 TEST(KnownIssueLostHomes, AHostsDeathBesideCrashesTurnsNoTcpClientAwayTenSecondsLater) {
   Loss stage(/*sites=*/6, /*crashes=*/6, /*whole_site=*/false);
   stage.run_for(10s);
-  expect_known_issue(kRefused, [&] { EXPECT_EQ(stage.newcomers_turned_away(), 0U) << kRefused; });
+  stage.expect_refusals();
   stage.expect_refusals_to_end();
 }
 

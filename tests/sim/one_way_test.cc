@@ -46,12 +46,14 @@ struct OneWayStage : Routed {
     for (const Process* other : everyone()) world.network.break_path(process.node(), other->node(), span);
   }
   // Those that are not reset, and whose server has waited for over a second.
+  bool hangs(const Connection& connection) const {
+    const Stream& sent = connection.streams[static_cast<size_t>(Direction::kToServer)];
+    return !connection.ended && sent.delivered < sent.written.size() &&
+           world.now() - sent.written[sent.delivered] > 1s;
+  }
   ptrdiff_t hanging() const {
-    return std::ranges::count_if(world.history.connections(), [&](const Connection& connection) {
-      const Stream& sent = connection.streams[static_cast<size_t>(Direction::kToServer)];
-      return !connection.ended && sent.delivered < sent.written.size() &&
-             world.now() - sent.written[sent.delivered] > 1s;
-    });
+    return std::ranges::count_if(world.history.connections(),
+                                 [&](const Connection& one) { return hangs(one); });
   }
   bool is_seated(const Process& process) const {
     return std::ranges::count(world.etcd.latest().sites[process.node().site].seating->forwarders,
@@ -241,7 +243,8 @@ ptrdiff_t hanging_behind_three_cuts(Duration after) {
 TEST(NoWayRound, ClientsAreResetThoughNoVerdictComes) { EXPECT_EQ(hanging_behind_three_cuts(6s), 0); }
 
 TEST(KnownIssueDeadlines, ClientsWithNoWayRoundAndNoVerdictAreResetInTime) {
-  expect_known_issue("hanging", [] { EXPECT_EQ(hanging_behind_three_cuts(2s), 0); });
+  const ptrdiff_t hanging = hanging_behind_three_cuts(2s);
+  expect_known_issue("hanging", [&] { EXPECT_EQ(hanging, 0); });
 }
 
 // Its own site hears it, and it hears the others. Relays carry its heartbeats both ways, but not every
@@ -250,12 +253,19 @@ TEST(KnownIssueWays, NobodyHangsAtANodeWhoseTwoNetworksFailInOppositeDirections)
   OneWayStage stage({3, 3, 3}, 1);
   stage.players.connect_newcomers(200);
   stage.run_for(1s);
+  ASSERT_EQ(stage.hanging(), 0);
   const NodeInfo node = stage.forwarder(1, 2).node();
   for (const Process* other : stage.everyone()) {
     other->node().site == node.site ? stage.world.network.break_path(other->node(), node, 1h)
                                     : stage.world.network.break_path(node, other->node(), 1h);
   }
   stage.run_for(6s);
+  for (const Connection& one : stage.world.history.connections()) {
+    if (!stage.hangs(one)) continue;
+    const Process* ingress = stage.router.route(one.flow, one.nearest_site);
+    EXPECT_TRUE(one.established && ingress == &stage.forwarder(1, 2) && one.server->site != node.site)
+        << one.name();
+  }
   expect_known_issue("hanging", [&] { EXPECT_EQ(stage.hanging(), 0); });
 }
 

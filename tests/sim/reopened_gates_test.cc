@@ -39,17 +39,17 @@ TEST_P(ReopenedGates, NoDataPassesAnEarlierConnectionsGateByItsSequenceNumberAlo
   EXPECT_NE(stage.world.history.connections().front().end, End::kReset);
 }
 
-// It passes today. It guards what a cure for the last one must keep.
-TEST_P(ReopenedGates, AClientIsResetAfterLateCopiesHaveReopenedItsServer) {
+// Nothing if the game server closes the connection by itself before the copies come.
+std::optional<Duration> wait_for_a_reset_after_late_copies(uint64_t seed) {
   constexpr uint32_t kIsn = 0xffffffe0;
-  Steered stage(punctual_plan({1, 1, 1}, 0), GetParam());
+  Steered stage(punctual_plan({1, 1, 1}, 0), seed);
   stage.place_in(0);
   stage.stay_at(0, {});
   Client& client = *stage.players.connect_newcomers(1, std::nullopt).front();
   stage.run_for(300ms);
   client.begin_exchange();
   stage.run_for(300ms);
-  if (client.connection().ended) GTEST_SKIP() << "Its server has closed it.";
+  if (client.connection().ended) return std::nullopt;
   const auto send = [&](const Segment& segment) {
     PacketSpace space;
     const Bytes packet = build_tcp(space, client.connection().flow, Direction::kToServer, segment);
@@ -65,11 +65,20 @@ TEST_P(ReopenedGates, AClientIsResetAfterLateCopiesHaveReopenedItsServer) {
   send({.seq = kIsn + 1, .flags = tcp::kRst});
   send({.seq = kIsn, .flags = tcp::kSyn});
   stage.stay_at(0, {});
-  ASSERT_FALSE(client.connection().ended);
+  EXPECT_FALSE(client.connection().ended);
   const Time spoke = stage.world.now();
   client.begin_exchange();
   stage.run_for(10s);
-  EXPECT_LE((client.connection().ended.value_or(stage.world.now()) - spoke) / 1ms, 2000);
+  return client.connection().ended.value_or(stage.world.now()) - spoke;
+}
+
+// It guards what the cure for the last one must keep.
+TEST_P(ReopenedGates, AClientIsResetAfterLateCopiesHaveReopenedItsServer) {
+  std::optional<Duration> waited;
+  for (uint64_t seed = GetParam(); !waited && seed <= 100; seed += 10)
+    waited = wait_for_a_reset_after_late_copies(seed);
+  ASSERT_TRUE(waited) << "Every server has closed its connection.";
+  EXPECT_LE(waited.value_or(0s) / 1ms, 2000);
 }
 
 }  // namespace

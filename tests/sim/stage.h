@@ -20,6 +20,7 @@ inline Plan plan_with(const std::vector<size_t>& forwarders, Duration one_way = 
   Service& service = plan.settings.services.front();
   service = {service.name, service.addresses, service.protocols, service.ports};
   plan.isn_steps.reset();
+  plan.traffic.marks = true;
   plan.backends_per_host = 1;
   plan.convergence = 100ms;
   plan.traffic.udp = 0.3;
@@ -65,6 +66,22 @@ struct Stage {
     run_for(2s);
     return static_cast<size_t>(
         std::ranges::count_if(clients, [](Client* client) { return !client->connection().established; }));
+  }
+  // Like the last, but one that hangs fails the test.
+  size_t newcomers_refused() {
+    const std::vector<Client*> clients = players.connect_newcomers(48);
+    run_for(2s);
+    return refused_of(clients);
+  }
+  static size_t refused_of(const std::vector<Client*>& clients) {
+    size_t refused = 0;
+    for (const Client* client : clients) {
+      const Connection& one = client->connection();
+      if (one.established) continue;
+      EXPECT_EQ(one.end, End::kRefused) << one.name() << " has no answer";
+      ++refused;
+    }
+    return refused;
   }
   void restart(Process& process) {
     process.crash();

@@ -77,9 +77,16 @@ TEST(KnownIssueNoEtcd, ANewUdpFlowIsAnsweredThoughEveryForwarderIsKilled) {
   const std::vector<Client*> newcomers = stage.players.connect_newcomers(16);
   stage.run_for(2s);
   expect_known_issue("is unanswered", [&] {
-    for (Client* client : newcomers)
-      EXPECT_TRUE(client->connection().ended) << client->connection().name() << " is unanswered";
+    for (Client* client : newcomers) {
+      const Connection& one = client->connection();
+      EXPECT_TRUE(one.established || one.ended) << one.name() << " is unanswered";
+    }
   });
+  stage.world.etcd.start();
+  stage.run_for(1s);
+  Stage::refused_of(newcomers);  // Each has its answer now. A home that is still rebuilding refuses.
+  stage.progress.require_ready();
+  EXPECT_EQ(stage.newcomers_turned_away(), 0U);
 }
 
 struct UdpStage : Stage {

@@ -19,9 +19,8 @@ TEST(KnownIssueTies, ATieOfTheLastTwoSitesRefusesNobody) {
   stage.stay_at(1, {});
   for (Client* client : clients) client->begin_exchange();
   stage.run_for(2s);
-  const auto is_refused = [](Client* client) { return !client->connection().established; };
-  expect_known_issue("refused in a tie",
-                     [&] { EXPECT_EQ(std::ranges::count_if(clients, is_refused), 0) << "refused in a tie"; });
+  const size_t refused = Stage::refused_of(clients);
+  expect_known_issue("refused in a tie", [&] { EXPECT_EQ(refused, 0U) << "refused in a tie"; });
 }
 
 }  // namespace
