@@ -3,6 +3,7 @@
 
 #include <csignal>
 
+#include "control/claim_book.h"
 #include "control/config/key_file.h"
 #include "control/operate/etcd_files.h"
 #include "control/registry/identity_file.h"
@@ -261,6 +262,50 @@ TEST_F(RestoredTest, AWatchThatMovesToItNoticesAndMarksOnlyThatMember) {
   kill(cluster.processes()[0], SIGCONT);
   EXPECT_TRUE(watcher.complains("lost its history"));
   EXPECT_FALSE(is_marked(cluster.urls()[0]));
+}
+
+// The first endpoint is a cluster of its own with a copy of the fabric, like a member that was restored
+// alone.
+class StrayMemberTest : public WithEtcd {
+ protected:
+  StrayMemberTest() : WithEtcd(2) {
+    for (const etcd::Entry& entry : run(etcd::Txn().read_under(keys_.all())).entries) {
+      const bool is_host = entry.key == self_.host_key;
+      Registration host = is_host ? decode_registration(entry, 0) : Registration{};
+      etcd::Client({stray_.urls()}, 60s)
+          .run(etcd::Txn().put(entry.key, is_host ? encode(host) : entry.value));
+    }
+    config_.etcd.endpoints.insert(config_.etcd.endpoints.begin(), stray_.urls()[0]);
+  }
+
+  bool is_stored(const std::string& key) const { return run(etcd::Txn().read(key)).find(key).exists(); }
+
+  EtcdCluster stray_;
+  Config config_ = agent();
+  const KeySpace keys_{config_};
+  const ClaimRecord self_{Node(config_).id(), keys_.host(0, "h0")};
+};
+
+TEST_F(StrayMemberTest, ACommandTakesEffectAtTheOthers) {
+  Operator(config_, 60s).set_backend_draining("s0", "h0", std::nullopt, true);
+  EXPECT_TRUE(is_stored(keys_.overrides(0, "h0")));
+}
+
+TEST_F(StrayMemberTest, ACommandFailsIfNobodyCanTellWhichIsTheStray) {
+  config_.etcd.endpoints.pop_back();
+  EXPECT_THROW(Operator(config_, 3s).set_site_draining("s0", true), etcd::Unavailable);
+}
+
+TEST_F(StrayMemberTest, AClaimTakesEffectAtTheOthers) {
+  std::atomic<unsigned> status = 0;
+  ClaimBook book(config_, self_.host, [](const PortsByBackend& /*any*/) {});
+  ASSERT_TRUE(eventually([&] {
+    status = 0;
+    book.serve(config_, {true, "/claim", {{"ports", "7000"}, {"backend", "b0"}}},
+               [&](const AdminResponse& response) { status = response.status; });
+    return eventually([&] { return status != 0; }) && status == 200;
+  }));
+  EXPECT_TRUE(is_stored(keys_.claim({0, 7000})));
 }
 
 TEST_F(OneMemberTest, ATableFromAnotherEtcdMarksNothing) {

@@ -1,9 +1,72 @@
 """What the running nodes record of themselves, in etcd and for `why`."""
 
+import http.server
 import json
+import os
 import shutil
+import subprocess
+import threading
+from collections.abc import Iterator
 
-from loopback_fabric import PLAYER, Fabric, eventually, flowfabric
+import pytest
+from loopback_fabric import PLAYER, PROGRAM, Fabric, endpoint, eventually, flowfabric
+
+
+class RenewalError(Exception):
+    pass
+
+
+@pytest.fixture
+def old_claims(fabric: Fabric) -> Iterator[list[str]]:
+    """The claims that east's agent gets. It is a stand-in for 0.3.0's, and etcd has that release's record."""
+    token = flowfabric("key", "token", "--change", fabric.folder / "fabric.key").strip()
+    claims: list[str] = []
+
+    class OldAgent(http.server.BaseHTTPRequestHandler):
+        def answer(self) -> None:
+            is_claim = self.path.startswith("/claim") and self.headers["Authorization"] == f"Bearer {token}"
+            if is_claim:
+                claims.append(self.path)
+            self.send_response(200 if is_claim else 404)
+            self.end_headers()
+
+        do_GET = do_POST = answer  # noqa: N815
+
+    fabric.kill(*fabric.nodes)
+    record = json.loads(fabric.stored("fabric")["/flowfabric/fabric"]) | {"format": 1}
+    del record["wire_version"], record["keys"]
+    subprocess.check_call(
+        ["etcdctl", "--endpoints", fabric.etcd, "put", "/flowfabric/fabric", json.dumps(record)]
+    )
+    with http.server.HTTPServer(endpoint(fabric.config("east-agent")["node"]["admin"]), OldAgent) as server:
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        yield claims
+        server.shutdown()
+
+
+def test_a_running_claim_is_renewed_at_an_old_agent_without_etcd(
+    fabric: Fabric, old_claims: list[str]
+) -> None:
+    words = ["claim", "7777", "--while", str(os.getpid()), "--ttl", "1"]
+    fabric.spawn("claim", [PROGRAM, *words, "--config", fabric.file("east-agent")])
+    eventually(lambda: old_claims)
+    fabric.kill("etcd")
+    before = len(old_claims)
+    eventually(lambda: len(old_claims) > before + 2 or fabric.log("claim"))
+    assert fabric.log("claim") == ""
+
+
+@pytest.mark.xfail(strict=True, raises=RenewalError, reason="journal/admin-port-strangers.md")
+def test_known_issue_a_new_command_reaches_an_old_agent_without_etcd(
+    fabric: Fabric, old_claims: list[str]
+) -> None:
+    command = [PROGRAM, "claim", "7777", "--config", fabric.file("east-agent")]
+    subprocess.check_call(command)
+    fabric.kill("etcd")
+    renewal = subprocess.run(command, capture_output=True, text=True)
+    if "is not the node" in renewal.stderr:
+        raise RenewalError
+    assert len(old_claims) == 2
 
 
 def test_a_rotation_bars_the_old_key(fabric: Fabric) -> None:

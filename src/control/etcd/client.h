@@ -4,7 +4,7 @@
 #include <functional>
 #include <stop_token>
 
-#include "control/etcd/gateway.h"
+#include "control/etcd/cluster_check.h"
 
 namespace ff::etcd {
 
@@ -67,6 +67,8 @@ class Client {
   size_t endpoint() const { return endpoint_; }
   void prefer(size_t endpoint) { endpoint_ = endpoint; }
   void set_patience(Duration patience) { patience_ = patience; }
+  // For a caller that cannot check a member's history: an answer then counts only if ClusterCheck accepts it.
+  void check_cluster() { cluster_.emplace(http_, config_); }
   // `complain` gets the reason as soon as a transaction has failed at every member or is overdue, while the
   // client goes on trying.
   void on_delay(std::function<void(const std::string&)> complain) { complain_ = std::move(complain); }
@@ -86,6 +88,7 @@ class Client {
   std::stop_token stop_;
   std::function<void(const std::string&)> complain_ = [](const std::string& /*reason*/) {};
   HttpClient http_;
+  std::optional<ClusterCheck> cluster_;
   size_t endpoint_ = 0;
   Duration answer_time_{};
 };

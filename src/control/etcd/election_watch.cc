@@ -6,12 +6,6 @@ namespace {
 constexpr Duration kShortestRest = 100ms;
 constexpr int kRestForEachAnswerTime = 10;  // A member that is slow is asked less.
 
-std::string term_in(const HttpClient::Request& answered) {
-  const auto answer = nlohmann::json::parse(answered.body, nullptr, /*allow_exceptions=*/false);
-  const auto term = "/header/raft_term"_json_pointer;
-  return answered.succeeded() && answer.contains(term) ? answer[term].dump() : "";
-}
-
 }  // namespace
 
 ElectionWatch::ElectionWatch(HttpClient& http, const EtcdConfig& config, size_t endpoint)
@@ -22,7 +16,7 @@ bool ElectionWatch::new_leader() {
   // An empty transaction needs no quorum.
   if (!question_ && now >= next_) question_ = post(http_, config_, endpoint_, "/v3/kv/txn", "{}");
   if (!question_ || !question_->done()) return false;
-  const std::string term = term_in(*std::exchange(question_, nullptr));
+  const std::string term = header_field(*std::exchange(question_, nullptr), "raft_term");
   next_ = now + std::max<Clock::duration>(kShortestRest, (now - next_) * kRestForEachAnswerTime);
   if (term.empty()) return false;
   const std::string before = std::exchange(term_, term);

@@ -51,6 +51,13 @@ const nlohmann::json& read_list(const nlohmann::json& object, const char* key) {
   return object.contains(key) ? object[key] : kEmpty;
 }
 
+std::string header_field(const HttpClient::Request& answered, const std::string& name) {
+  if (!answered.succeeded()) return "";
+  const auto answer = nlohmann::json::parse(answered.body, nullptr, /*allow_exceptions=*/false);
+  const auto field = "/header"_json_pointer / name;
+  return answer.contains(field) ? answer[field].dump() : "";
+}
+
 std::unique_ptr<HttpClient::Request> post(HttpClient& http, const EtcdConfig& config, size_t endpoint,
                                           std::string_view path, const std::string& content,
                                           bool needs_leader) {

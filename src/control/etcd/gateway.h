@@ -39,6 +39,8 @@ EtcdRevision read_revision(const nlohmann::json& value);
 Entry read_entry(const nlohmann::json& value);
 // The gateway leaves out empty lists.
 const nlohmann::json& read_list(const nlohmann::json& object, const char* key);
+// Empty unless the request has succeeded, and its answer's header has the field.
+std::string header_field(const HttpClient::Request& answered, const std::string& name);
 
 std::unique_ptr<HttpClient::Request> post(HttpClient& http, const EtcdConfig& config, size_t endpoint,
                                           std::string_view path, const std::string& content,
