@@ -46,9 +46,12 @@ def claimed(fabric: Fabric) -> list[int]:
 
 def claim_while(fabric: Fabric, server: subprocess.Popen[bytes], ttl: int) -> subprocess.Popen[bytes]:
     words = ["claim", "7777", "--while", str(server.pid), "--ttl", str(ttl)]
-    fabric.spawn("claim", [PROGRAM, *words, "--config", fabric.file(EAST)])
-    eventually(lambda: claimed(fabric) == [7777])
-    return fabric.processes["claim"]
+    claiming = subprocess.Popen([PROGRAM, *words, "--config", fabric.file(EAST)], stdout=subprocess.PIPE)
+    fabric.processes["claim"] = claiming
+    # etcd has the claim before the command has its answer.
+    assert claiming.stdout and claiming.stdout.readline() == b"7777 is claimed\n"
+    assert claimed(fabric) == [7777]
+    return claiming
 
 
 def book(fabric: Fabric) -> Path:
