@@ -40,6 +40,8 @@ std::array<Bytes, 2> Agent::fixed_parts(const Settings& /*settings*/, Bytes /*ta
 
 std::vector<Flow> Agent::udp_flows(const Settings& /*settings*/, Bytes /*table*/) { return {}; }
 
+bool Agent::holds_nothing(const Settings& /*settings*/, Bytes /*table*/) { return true; }
+
 std::shared_ptr<HoldIndex> Agent::preview(const Settings& /*settings*/, Bytes /*table*/) { return nullptr; }
 
 Agent::Agent(Settings settings, const NodeInfo& self, MutableBytes /*table*/, AgentPorts& ports, Time now,
@@ -90,6 +92,9 @@ Time Agent::tick(Time now) {
 
 // NOLINTNEXTLINE(readability-convert-member-functions-to-static): the product's interface.
 void Agent::carry(Archive& /*archive*/) { throw std::runtime_error("this design cannot hand over"); }
+
+// NOLINTNEXTLINE(readability-convert-member-functions-to-static): the product's interface.
+bool Agent::beat_if_late(Time /*now*/) { return false; }
 
 // NOLINTNEXTLINE(readability-convert-member-functions-to-static): the product's interface.
 bool Agent::finished() const { return false; }

@@ -98,7 +98,16 @@ Time Forwarder::tick(Time now) {
 
 void Forwarder::inherit(const Legacy& /*legacy*/) {}
 
-void Forwarder::set_draining(bool draining, SiteSet /*drained_sites*/) { parts_->draining = draining; }
+void Forwarder::set_draining(bool draining, std::optional<SiteSet> /*drained_sites*/) {
+  parts_->draining = draining;
+}
+
+void Forwarder::set_fault(std::string_view /*reason*/) {}
+
+void Forwarder::leave() {}
+
+// NOLINTNEXTLINE(readability-convert-member-functions-to-static): the product's interface.
+bool Forwarder::has_left() const { return true; }
 
 void Forwarder::set_cluster_keys(const std::vector<ClusterKey>& keys) { parts_->node.post.set_keys(keys); }
 
