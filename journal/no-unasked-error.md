@@ -14,3 +14,5 @@ Of 2,000 simulated `one-fault` runs, those with a late answer went from 7 to 42.
 
 **Tests.** That one, `ShortVisits.NoErrorLeavesUnaskedForAFlowThatOpensElsewhere`, and the model's `UNASKED`. Two scripts of `Attempts` demanded the unasked error.
 They now demand an answer to the next try, and `KnownIssueDeadlines` keeps both old demands.
+Neither has a twin, so these two late answers are the rule's price, and are not shown to be forced. In `Stays.NoErrorFollowsASecondTryUnasked` the flows begin before the split.
+A twin tried for the second, with flows that were open and are followed on their tuples beyond the split, did not look the same to the ingress.

@@ -297,13 +297,17 @@ byte error_at = NEVER;
 #define ERROR_DUE (MUTANT == AS_OLD_AS_THE_CUT -> STAY : (MUTANT == UNASKED -> LAST_MOMENT : ANSWER_DUE))
 #define MAY_BE_ENDED (flow == 1 && (healed_at == NEVER || healed_at >= opened_at + STAY))
 
-/* A next flow that begins while the error is on its way is a known issue, and is left out. */
+/* A next flow that begins while the error is on its way is a known issue. Only GAP has it. */
+#ifndef GAP
+#define GAP 0
+#endif
+
 active proctype world() {
 end:
   do
   :: d_step { !held && flow == 1 && (now <= GATE_ADMITS_FOR || MUTANT == LATE_ADMIT) -> held = true; open = true; opened_at = now }
   :: d_step { healed_at == NEVER && now > 0 -> healed_at = now }
-  :: d_step { flow == 1 && error_at == NEVER -> flow = 2; open = false }
+  :: d_step { flow == 1 && (error_at == NEVER || GAP) -> flow = 2; open = false }
   :: d_step { flow == 2 && held && !open -> open = true }
   :: d_step { now == ERROR_DUE && SILENT && error_at == NEVER && (flow == 1 || MUTANT == UNASKED) -> error_at = now + TRIP }
   :: d_step { now == error_at -> assert(!open || MAY_BE_ENDED) }

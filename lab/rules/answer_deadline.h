@@ -37,14 +37,16 @@ inline size_t try_that_counts(std::span<const Try> tries, const Division& divisi
   constexpr Duration kShortestStay = 975ms;
   constexpr Duration kLongCutKnownAfter = 1100ms;
   const Duration cut_known_within = 300ms + division.longest_trip;
+  const Duration round_takes = 50ms + 4 * division.longest_trip;  // With its Admit.
   size_t counts = 0;
   for (size_t next = 1; next < tries.size() && tries[next].at - tries[next - 1].at >= kSparse; ++next) {
     const auto [at, site] = tries[next];
     if (at < division.from || at >= division.until) continue;
     const size_t own_side = 2 * static_cast<size_t>(std::ranges::count(division.side, division.side[site]));
     const bool passes_minority = own_side < division.side.size() && at < division.from + kRouterLeavesWithin;
-    const bool passes_split =
-        own_side == division.side.size() && tries.front().at < division.from + cut_known_within;
+    const bool was_undecided = site != tries[next - 1].site || tries.front().at > division.from - round_takes;
+    const bool passes_split = own_side == division.side.size() && was_undecided &&
+                              tries.front().at < division.from + cut_known_within;
     const bool shows_no_stay = at - division.longest_trip <
                                std::max(tries.front().at + kShortestStay, division.from + kLongCutKnownAfter);
     const bool is_too_soon = own_side == division.side.size() && is_reused && shows_no_stay;

@@ -115,7 +115,7 @@ TEST(Attempts, ButNotIfTheFirstCameInTheSplit) {
   }
 }
 
-// Its twin is Stays.NoErrorFollowsASecondTryUnasked.
+// The price of sending no error unasked. The votes' age might tell this run from one that needs that rule.
 TEST(KnownIssueDeadlines, AUdpFlowWhoseSecondTryIsEarlyInASplitIsAnsweredInTime) {
   expect_known_issue("had no answer", [] {
     EXPECT_EQ(unanswered_of_those_begun_in_a_split(80ms, 2s), 0) << "flows had no answer";
@@ -305,7 +305,7 @@ TEST(Attempts, OneWhoseHostsCouldNotBeAskedIsToldFromAnOpenFlowByItsNextTries) {
   }
 }
 
-// In its twin the flow was open and has just ended, and its tuple's next flow is served beyond the split.
+// Also the price of sending no error unasked. No run is known that looks the same, and needs that rule.
 TEST(KnownIssueDeadlines, AUdpFlowWhoseLastTryIsEarlyInASplitIsAnswered) {
   AttemptStage stage(4, 6s);
   hide_hosts_by_a_split(stage, 925ms, /*opened=*/false);

@@ -64,6 +64,20 @@ TEST(KnownIssueDeadlines, ASparseClientAcrossASplitIsResetInTime) {
   stage.run_for(3s);
   check_timing(stage.world, incident, incident.at);
   expect_findings_of(known_issue::kSparseClientInASplit, stage);
+
+  // UDP clients that come across, and send every 1.1 s. Stays.ASparseUdpNewcomerIsGivenTimeToBeTakenBack is
+  // their twin.
+  Steered newcomers(punctual_plan({1, 1, 1, 1}, /*udp=*/1, 1100ms, Kind::kCut));
+  newcomers.place_in(0);
+  newcomers.stay_at(0, {});
+  newcomers.players.connect_newcomers(48);
+  newcomers.run_for(2s);
+  const Incident split = split_evenly(newcomers, 5s);
+  newcomers.run_for(1s);
+  newcomers.stay_at(2, 4s);
+  check_timing(newcomers.world, split, split.at);
+  EXPECT_EQ(newcomers.reset(), 48);
+  expect_findings_of(known_issue::kSparseClientInASplit, newcomers);
 }
 
 // They try once a second: as the split begins, and then at another site.

@@ -201,6 +201,7 @@ TEST(EvenSplit, AHeldUpSiteCallsItsPlayersBack) {
 
 // A stray packet begins a lookup, and the host denies the tuple just before it admits it.
 TEST(EvenSplit, AHeldUpSiteTakesBackAClientThatHasOpenedElsewhere) {
+  size_t late = 0;
   for (Duration split_after = 1s; split_after <= 1600ms; split_after += 200ms) {
     for (const bool hurries_syn : {false, true}) {
       SplitStage stage(0, 0);
@@ -215,8 +216,10 @@ TEST(EvenSplit, AHeldUpSiteTakesBackAClientThatHasOpenedElsewhere) {
       }
       stage.split();
       EXPECT_GT(stage.judge(), 10);
+      late += stage.world.findings.all().size();
     }
   }
+  EXPECT_LE(late, 2U);
 }
 
 TEST(BareMajority, DoesNotSendItsPlayersToTheSiteThatIsCutOff) {
@@ -281,6 +284,18 @@ TEST_F(SplitCheck, AQuietTcpClientsIsOneUntilItCanHaveShownAStay) {
   connection_.ended = Time{7450ms};
   EXPECT_EQ(miss(), known_issue::kSparseClientInASplit);
   connection_.ended = Time{7451ms};
+  EXPECT_EQ(miss(), "");
+}
+
+// Its twin is Stays.ABareAckBeforeTheSuspicionBeginsNone.
+TEST_F(SplitCheck, SoIsThatOfOneThatWasSeenOnlyBeforeTheSuspicion) {
+  connection_.arrivals = {{Time{5269ms}, 2, 2}, {Time{6000ms}, 2, 2}};
+  connection_.ended = Time{7450ms};
+  EXPECT_EQ(miss(), known_issue::kSparseClientInASplit);
+  connection_.ended = Time{7451ms};
+  EXPECT_EQ(miss(), "");
+  connection_.arrivals.front().at = Time{5270ms};
+  connection_.ended = Time{7001ms};
   EXPECT_EQ(miss(), "");
 }
 

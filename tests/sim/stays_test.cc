@@ -70,6 +70,39 @@ TEST_P(Stays, AQuietNewcomerIsProbedWhenItsLongerStayIsOver) {
   EXPECT_GT(stage.reset(), 24);  // Game servers close some connections themselves.
 }
 
+// Site 2 tunnels one bare ACK of each client before it suspects the split, and sees nothing more until they
+// write, 1 s into it. Those that are `away` meanwhile leave again before they have been cut off for a second.
+// Returns how many have been reset after `waited`.
+ptrdiff_t reset_after_an_early_ack(bool away, Duration waited, uint64_t seed) {
+  Steered stage(punctual_plan({1, 1, 1, 1}, 0, 200ms, Kind::kCut), seed);
+  connect_at(stage, 2);
+  std::vector<Buffer> echoes;
+  auto send = std::move(stage.world.send_to_player);
+  stage.world.send_to_player = [&](SiteId from, Bytes bytes) {
+    from == 0 ? echoes.push_back(copy_of(bytes)) : send(from, bytes);
+  };
+  everybody_writes(stage);
+  stage.run_for(100ms);
+  stage.set_split(2, true);
+  stage.run_for(90ms);
+  for (const Buffer& echo : echoes) send(0, echo);
+  stage.run_for(110ms);
+  stage.stay_at(away ? 0 : 2, 800ms);
+  stage.stay_at(2, {});
+  everybody_writes(stage);
+  stage.run_for(900ms);
+  stage.stay_at(away ? 0 : 2, waited - 1900ms);
+  return stage.reset();
+}
+
+// Site 2 sees the same in both runs, so it waits in both.
+TEST_P(Stays, ABareAckBeforeTheSuspicionBeginsNone) {
+  EXPECT_EQ(reset_after_an_early_ack(/*away=*/true, 4s, GetParam()), 0);
+  const ptrdiff_t in_the_end = reset_after_an_early_ack(/*away=*/false, 4s, GetParam());
+  EXPECT_GT(in_the_end, 24);  // Game servers close some connections themselves.
+  EXPECT_EQ(reset_after_an_early_ack(/*away=*/false, 2450ms, GetParam()), in_the_end);
+}
+
 // Returns how many of one family's flows are not reset 2 s into the split.
 ptrdiff_t late_of_those_that_slow_down(bool v4, uint64_t seed) {
   Steered stage(punctual_plan({1, 1, 1, 1}, 1, 50ms, Kind::kCut), seed);
