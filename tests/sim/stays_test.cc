@@ -103,6 +103,12 @@ TEST_P(Stays, ABareAckBeforeTheSuspicionBeginsNone) {
   EXPECT_EQ(reset_after_an_early_ack(/*away=*/false, 2450ms, GetParam()), in_the_end);
 }
 
+TEST(KnownIssueDeadlines, ATcpClientThatIsQuietAfterAnEarlyAckInASplitIsResetInTime) {
+  const ptrdiff_t in_time = reset_after_an_early_ack(/*away=*/false, 2s, 1);
+  const ptrdiff_t in_the_end = reset_after_an_early_ack(/*away=*/false, 4s, 1);
+  expect_known_issue("reset late", [&] { EXPECT_EQ(in_time, in_the_end) << "reset late"; });
+}
+
 // Returns how many of one family's flows are not reset 2 s into the split.
 ptrdiff_t late_of_those_that_slow_down(bool v4, uint64_t seed) {
   Steered stage(punctual_plan({1, 1, 1, 1}, 1, 50ms, Kind::kCut), seed);
