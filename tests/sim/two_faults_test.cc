@@ -64,7 +64,8 @@ void lose_a_host_and_then(SiteId site, CountFrom from) {
     stage.fleet.hosts.front().power_off();
     stage.run_for(apart);
     darken(stage, site);
-    expect_resets_in_time(stage, from);
+    // Sooner, the site's own verdict is in time. Later, the host has had its own.
+    expect_resets_in_time(stage, apart > 500ms && apart < 1200ms ? from : CountFrom::kDeath);
   }
 }
 
@@ -105,7 +106,7 @@ void lose_a_host_as_its_monitors_restart(CountFrom from) {
       stage.forwarder(0, 0).crash();
       stage.run_for(down);
       stage.forwarder(0, 0).restart();
-      expect_resets_in_time(stage, from);
+      expect_resets_in_time(stage, apart + down > 400ms ? from : CountFrom::kDeath);
     }
   }
 }
