@@ -33,7 +33,7 @@ So a third of these misses would happen behind any balancer that only steers pac
 
 ## Options
 
-None was built. The times are calculated.
+Only the second was built: see the next section. The times in this table are calculated.
 
 | Option | Why not |
 |---|---|
@@ -44,6 +44,32 @@ None was built. The times are calculated.
 | Quorums of three sites in six | From the lost site, the third grant comes only 2 to 61 ms before the fourth. |
 | The gate answers the SYN before the votes are in | That is a SYN proxy. It must shift every sequence number, and resets an open client when the round fails. |
 | A first vote in two sites only, with a leader for each shard | It would remove nearly all of the wait. But a new leader must then read all five other sites, so a second failure refuses a third of new connections for minutes. |
+
+## A failed attempt: holding the SACK back
+
+Linux believes the SACK for its probe only if that comes no sooner after the probe than its shortest round trip so far. For a connection that has not yet written, that is the handshake.
+
+The prototype's gate kept a young, moved client's first segment behind a hole from the server, so that no SACK left and nothing was forged. When the probe's copy came, it waited
+for as long as the votes had taken, corrected for the new way and plus 10 ms, and then delivered the segment. Any other segment with data ended the wait.
+
+Its first form held every such segment. With Linux, that took a client whose SACK would have beaten the probe from 637 to 1,265 ms.
+So the second form let a segment pass if its SACK would arrive within 2.75 handshakes of the old forwarder's last sign of life. The table is of that form.
+Each figure is one run, on three cores of a busy machine, so the counts vary widely.
+
+| | Without | With |
+|---|---|---|
+| Linux, `test_known_issue_a_young_far_connection_is_under_a_second_late`: added delay in ms | 1,273, 1,280, 1,296, 1,299, 1,303 | 856, 857, 867, 890, **1,651** |
+| Linux, six sites 80 ms apart, clients 140 ms away. About 100 write as their site is lost, and again 300 to 900 ms later: those over 1 s late | 7, 10, 22 | 26, 30, 36 |
+| The same, holding only for handshakes of up to 235 ms | | 4, 31, 43 |
+| The lab's TCP, [every forwarder killed](restarts-together.md), holding for handshakes of up to 260 ms: drills that failed | 5 of 16 | 2 of 16 |
+
+It works as calculated for a handshake of 221 ms: the lost byte arrived after 1.00 to 1.07 s, where it had taken 1.43 to 1.50 s. It was not kept, for three reasons.
+
+- **Four handshakes is its best.** With the far clients above a handshake takes about 260 ms by calculation, so a client that is held is late all the same. The runs show no gain there, and suggest harm.
+- **It guesses the client's timer.** The gate does not know when the lost segment left. To hold a SACK that would have been in time makes a punctual client wait for its probe.
+- **It guesses the new round trip.** In one failed drill the SACK came 137 ms after the probe, and had to take 171. In the other, the segment was not held at all. The run of 1,651 ms was not traced.
+
+It was not run beside the perfect fabric, nor through the other tests. Of the options, only those that shorten the handshake could still help the far clients without a guess.
 
 ## Choice
 

@@ -11,6 +11,20 @@ and if the second is not answered before the probe leaves, Linux waits for anoth
 **Fix.** The packet's wait is timed on the local clock. A host's answer counts as long as the question was about the same packet, and is recent.
 Of 12,000 simulated packets, those that waited over 240 ms fell from 144 to 15.
 
-**Open.** The drill still failed in 6 of 32 runs, against 7 of 32 before these two fixes, each on three busy cores. That difference is within chance. What is left seems to be the loss probe's, but no run was traced packet by packet.
+**Open.** The drill still failed in 6 of 32 runs, against 7 of 32 before these two fixes, each on three busy cores. That difference is within chance.
+
+What is left is the loss probe's. Eight late connections, of eight runs, were traced packet by packet at both ends. Each had a handshake of 209 to 249 ms, lost one write, and then closed.
+Its probe repeated the FIN, and the SACK came too soon after the probe to be believed. In two of them the first FIN was lost as well. One of the others, with times from its SYN:
+
+| ms | |
+|---|---|
+| 249 | The handshake ends. The path takes 143 ms, and the shortest round trip that the client goes on to measure is 197. |
+| 1,994 | It writes, and the segment is lost in the restart. |
+| 2,564 | It closes. The FIN arrives, and the server answers with a SACK. |
+| 2,698 | The probe repeats the FIN, and starts the timer again. |
+| 2,728, 2,859 | The SACKs for the two FINs come, both under 197 ms after the probe. |
+| 3,402 | The timeout resends the write, which arrives 1,487 ms after it was made. |
+
+[Holding the SACK back](loss-probes.md#a-failed-attempt-holding-the-sack-back) did not cure it.
 
 **Test.** `MovedPackets.FewWaitLongAtForwardersThatAllRestart`.
