@@ -17,6 +17,9 @@
 
 `KnownIssueDeadlines.ADeathThatASecondFaultHidesIsResetInTime` keeps the old demands.
 
+The last two twins are weak. Their clients wait at a crashed forwarder before their visit, so their way is out for over a second. In `NorAreAnIsolatedSites...`
+they are served all along, and 0.3.0 resets them. But most sites have then lost the host for a second, so the promise allows that reset: sparing them is a choice.
+
 **Not chosen.** To keep the rule only under a new monitor, or to let hosts with no forwarder complete a majority. The second and third twins still fail with those, by reading.
 
 **Tests.** The four twins fail on 0.3.0, on ten seeds of ten.

@@ -102,8 +102,8 @@ void Safety::check_server_reset(const Connection& connection, const Packet& rese
 }
 
 // The packet of a connection that has ended, or lost its server, may follow its tuple's new route. Nobody
-// waits for it, and the gate must stop it like any forgery, so it is only counted. Where datagrams straggle,
-// one may also outlive its own hold.
+// waits for it, and the gate must stop it like any forgery, so it is only counted, unless its client is open
+// and the gate calls it a stray. Where datagrams straggle, one may also outlive its own hold.
 void Safety::check_gate(size_t host, const std::string& name, const std::vector<Buffer>& packets,
                         bool has_counted) {
   const auto report = [&](const std::string& what) {
@@ -116,7 +116,7 @@ void Safety::check_gate(size_t host, const std::string& name, const std::vector<
     if (connection == nullptr) continue;
     // A UDP flow's first packet may come by its tuple's old route, and that server is then its own.
     if (connection->server == nullptr ? !has_counted : connection->server->host == host) continue;
-    if (connection->ended || (connection->server != nullptr && connection->server->died)) {
+    if (connection->ended || (!has_counted && connection->server->died)) {
       stragglers_ += connection->server != nullptr ? 1 : 0;
       continue;
     }

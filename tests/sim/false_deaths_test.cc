@@ -91,6 +91,25 @@ TEST_P(FalseDeaths, ADoubtDoesNotRipenOnceItsMajorityHasGone) {
   EXPECT_EQ(stage.reset(), 0);
 }
 
+// Site 0 is only isolated as other sites' forwarders crash, and serves its clients but for a visit of 500 ms.
+TEST_P(FalseDeaths, NorAreAnIsolatedSitesClientsResetForAVisit) {
+  for (const auto& [sites, crashes, after] :
+       {std::tuple<size_t, SiteId, Duration>(3, 1, 0ms), {6, 2, 400ms}}) {
+    Steered stage(punctual_plan(std::vector<size_t>(sites, 1), 0), GetParam());
+    stage.place_in(0);
+    stage.stay_at(0, {});
+    stage.connect();
+    stage.set_split(1, true);
+    stage.run_for(after);
+    for (SiteId site = 1; site <= crashes; ++site) stage.forwarder(site, 0).crash();
+    stage.run_for(1300ms - after);
+    stage.stay_at(static_cast<SiteId>(crashes + 1), 500ms);
+    stage.set_split(1, false);
+    stage.run_for(2s);
+    EXPECT_EQ(stage.reset(), 0) << sites;
+  }
+}
+
 // The host's beats go to forwarders that are no more, and it cannot learn of the new ones from etcd.
 TEST_P(FalseDeaths, NewForwardersFindAHostThatKnowsNoneOfThem) {
   Steered stage(punctual_plan({1, 1, 1, 1, 1}, 0), GetParam());
