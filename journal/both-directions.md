@@ -15,6 +15,8 @@
 - Finding ways round by the two-way contact: each end then waited for the other. They now go by what is heard directly.
 - No steward without a host in hearing: once all hosts had died, none was retired.
 
+**A regression,** found by a model-labelled tester. At first every forwarder with no seats had to hear half of the hosts. With most hosts dead, a restarted one never got its seats back, and a rolling restart ended all new connections. Now the demand falls only on one whose number has no seats and that hears no seated forwarder. If most hosts and every seated forwarder are dead, forwarders with new numbers still look shut out, and wait until those hosts are retired by hand. Tests: `OneWay.Forwarders...WhileMostHostsAreDead...` and `...RestartedSince`.
+
 **No way and no verdict.** Three or more links that are cut one way can leave two sites each with a quorum in sight, and a way between them only through two more. After 2.3 s of that, a client's stay ends it as in a split. That is late: `KnownIssueDeadlines.ClientsWithNoWayRound...`.
 
 **Left.** A node that is deaf to its own site and unheard by all others at once leaves some players hanging: `KnownIssueWays`. So did 9 of 300 random sets of one-way cuts, each of eight or more links. Those were not traced.

@@ -1,6 +1,8 @@
 // Nodes and sites that speak but cannot hear, or hear but are not heard.
 #include <gtest/gtest.h>
 
+#include <ranges>
+
 #include "fabric/timing.h"
 #include "tests/known_issue.h"
 #include "tests/sim/steered.h"
@@ -215,6 +217,56 @@ TEST_P(OneWay, AForwarderThatLosesItsOwnSiteBuriesNobodyAndMovesNoSeat) {
 TEST_P(OneWay, HostsThatHaveAllDiedAreRetired) {
   OneWayStage stage({1, 1, 1}, GetParam());
   for (Host& host : stage.fleet.hosts) host.power_off();
+  stage.run_for(kRetireAfter + 5s);
+  EXPECT_EQ(stage.world.etcd.latest().retired.size(), stage.fleet.hosts.size());
+}
+
+// A restarted forwarder has a new id, and hears as few hosts as one that is shut out.
+struct MostHostsDead : OneWayStage {
+  MostHostsDead(size_t survivors, uint64_t seed) : OneWayStage({2, 2, 2}, seed) {
+    for (Host& host : fleet.hosts | std::views::drop(survivors)) host.power_off();
+    run_for(3s);
+  }
+  void restart_one_by_one(Duration down) {
+    for (Process& process : fleet.forwarders) {
+      process.crash();
+      run_for(down);
+      process.restart();
+      run_for(3s);
+    }
+  }
+  void expect_at_work(SiteId site) {
+    for (const Process* process : fleet.forwarders_of(site)) {
+      EXPECT_TRUE(is_seated(*process)) << site;
+      EXPECT_EQ(dynamic_cast<const ForwarderProcess&>(*process).announcement(), Announcement::kPreferred);
+    }
+  }
+};
+
+TEST_P(OneWay, ForwardersThatRestartWhileMostHostsAreDeadGetTheirSeatsBack) {
+  for (const Duration down : {0ms, 200ms, 3000ms}) {
+    MostHostsDead stage(1, GetParam());
+    stage.restart_one_by_one(down);
+    for (SiteId site = 0; site < 3; ++site) stage.expect_at_work(site);
+    EXPECT_EQ(stage.newcomers_turned_away(), 0);
+  }
+}
+
+// No forwarder with seats is left to hear them.
+TEST_P(OneWay, ForwardersThatAllRestartWhileMostHostsAreDeadGetTheirSeatsBack) {
+  MostHostsDead stage(1, GetParam());
+  for (Process& process : stage.fleet.forwarders) process.crash();
+  for (const size_t number : {1U, 0U}) {
+    for (SiteId site = 0; site < 3; ++site) stage.forwarder(site, number).restart();
+    stage.run_for(3s);
+  }
+  stage.run_for(5s);
+  for (SiteId site = 0; site < 3; ++site) stage.expect_at_work(site);
+}
+
+TEST_P(OneWay, HostsThatHaveAllDiedAreRetiredByForwardersThatRestartedSince) {
+  MostHostsDead stage(0, GetParam());
+  stage.restart_one_by_one(3s);
   stage.run_for(kRetireAfter + 5s);
   EXPECT_EQ(stage.world.etcd.latest().retired.size(), stage.fleet.hosts.size());
 }
