@@ -9,8 +9,12 @@ Both were found by a model-labelled review of 0.3.0.
 Such segments are dropped now, and only the number that the server has acknowledged ends a hold. A packet that merely lies in the windows is delivered, since it may be genuine and overtaken.
 But it moves no number and sets no flag unless its seq or its ack is one that is in flight.
 
-The cost: a close that the gate has not believed is found by the first keepalive, two minutes later.
 Tests: `OddPackets.ResetsWithNone*`, `OddPackets.SegmentsWithNone*`, `HoldTest.APacketWhoseNumbersAreOnlyNearMovesNone`.
+
+This first left a common close to the keepalive, as a model-labelled tester found: a last message and a RST kept their hold for 142 s, not 21.
+The server has not acknowledged the message, so the RST is not believed, and the server takes it in silence.
+The gate now asks the server after every such RST, and a socket that has gone answers with its own. With real sockets it is 21 s again.
+The cost is two packets for each such close. Test: `OddPackets.AResetAfterALastMessage*`.
 
 ## A window that stayed wide
 

@@ -479,10 +479,10 @@ TEST(TwoFaults, TheLastHomeOfAShardResetsADarkSitesClientsInTime) {
 }
 
 // Returns how many were refused.
-size_t expect_udp_answers_as_a_quorum_is_lost(size_t sites, bool seats_can_move) {
+size_t expect_udp_answers_as_a_quorum_is_lost(size_t sites, bool seats_can_move, uint64_t seed = 1) {
   Plan plan = plan_with(std::vector<size_t>(sites, 2), 40ms);
   plan.traffic.udp = 1;
-  Stage stage(plan);
+  Stage stage(plan, seed);
   if (!seats_can_move) stage.world.etcd.stop();
   darken(stage, 0);
   stage.forwarder(1, 0).crash();
@@ -502,8 +502,12 @@ TEST(TwoFaults, AUdpFlowWhoseShardHasNoQuorumIsRefusedWithinASecond) {
   for (const size_t sites : {3, 4}) EXPECT_GT(expect_udp_answers_as_a_quorum_is_lost(sites, false), 0U);
 }
 
+// In about one run of eight, the seats move just before the dark site's verdict.
 TEST(TwoFaults, AUdpFlowWhoseShardRegainsItsQuorumIsAnsweredWithinASecond) {
-  for (const size_t sites : {3, 4}) expect_udp_answers_as_a_quorum_is_lost(sites, true);
+  for (uint64_t seed = 1; seed <= 40; ++seed) {
+    SCOPED_TRACE(seed);
+    for (const size_t sites : {3, 4}) expect_udp_answers_as_a_quorum_is_lost(sites, true, seed);
+  }
 }
 
 TEST(TwoFaults, AUdpFlowThatWasSteeredToADeadHostIsRefusedThoughItsIngressDies) {

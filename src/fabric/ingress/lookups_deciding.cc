@@ -27,6 +27,12 @@ bool is_short_of_time(const Node& node, const Case& open_case) {
   return node.now() - open_case.attempt->since + 3 * open_case.answers_take(node) >= kLatestEndingAfter;
 }
 
+// A new flow's homes have failed it, and its refusal is due. The verdict that it lacks may come any time.
+bool is_nearly_refused(const Node& node, const Case& open_case) {
+  return open_case.attempt && !open_case.has_route() &&
+         node.now() - open_case.attempt->since >= kRefuseFlowAfter && open_case.has_searched();
+}
+
 // A client is taken to be no farther away than the farthest site, silent or not.
 Duration client_answers_within(const Node& node) {
   const SiteId farthest = node.peers.sites_nearest_first().back();
@@ -133,9 +139,11 @@ void Lookups::retry(Case& open_case) {
     open_case.backlog.take_all_back();
   }
   if (!open_case.is_wide()) return open_case.has_route() ? pursue(open_case) : pursue_unvouched(open_case);
-  if (!open_case.quorum_answered(node_))
-    open_case.is_outdated(node_, seats_) ? go_wide(open_case, /*bars=*/is_short_of_time(node_, open_case))
-                                         : open_case.read_again(node_, seats_);
+  if (!open_case.quorum_answered(node_)) {
+    // To begin again forgets the hosts' answers. With a bar, the new ones are enough for a refusal.
+    const bool bars = is_short_of_time(node_, open_case) || is_nearly_refused(node_, open_case);
+    open_case.is_outdated(node_, seats_) ? go_wide(open_case, bars) : open_case.read_again(node_, seats_);
+  }
   advance(open_case);
 }
 
