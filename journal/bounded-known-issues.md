@@ -21,7 +21,7 @@ Found by a model-labelled review of the tests that had changed since 0.3.0.
 | The last flow's error | 1 | 0 |
 | An isolated site's UDP flows | 1 | 0 |
 
-Two more of the 2,600 broke a promise in a way that no check recognises: a wrong UDP reset under many overlapping faults, and an answer after 2,042 ms to a flow whose site lagged and then died.
+Two more of the 2,600 broke a promise in a way that no check recognises: a wrong UDP reset beside a cut link and a site that cannot register (`AnUnregisteredForwardersClients...` plays those faults), and an answer after 2,042 ms to a flow whose site lagged and then died.
 
 **Not kept.** 0.3.0's deadline for a TCP client that is seen once before a split is suspected. Three of 2,500 runs miss it, but it demands a wrong reset:
 0.3.0 resets every client of `Stays.ABareAckBeforeTheSuspicionBeginsNone`, which the ingress cannot tell from those that stayed.

@@ -145,8 +145,7 @@ TEST(Attempts, ACutThatEndsAtTheLastMomentCostsNoDeadline) {
 }
 
 // The router gives their second tries to the dead site too.
-TEST(Attempts, AHeldUpSiteThatDiesHasPassedItsFlowsOn) {
-  AttemptStage stage(4, 1s);
+void die_held_up(AttemptStage& stage, Duration dies_after) {
   stage.world.plan.traffic.punctual = true;
   stage.world.plan.convergence = 10s;
   stage.open_only_at(2);
@@ -154,9 +153,26 @@ TEST(Attempts, AHeldUpSiteThatDiesHasPassedItsFlowsOn) {
   stage.send_everyone_to(0);
   stage.lag(0, Channel::kTable, 5s);
   stage.players.connect_newcomers(kFlows);
-  stage.run_for(400ms);
+  stage.run_for(dies_after);
   stage.darken(0);
+}
+
+TEST(Attempts, AHeldUpSiteThatDiesHasPassedItsFlowsOn) {
+  AttemptStage stage(4, 1s);
+  die_held_up(stage, 400ms);
   stage.run_for(500ms);
+  EXPECT_EQ(stage.open(), kFlows);
+}
+
+// It dies before it knows that it is held up, so no other site has a packet to answer until the third try.
+TEST(KnownIssueDeadlines, AUdpFlowWhoseHeldUpSiteDiesAtOnceIsAnsweredInTime) {
+  AttemptStage stage(4, 1s);
+  die_held_up(stage, 180ms);
+  stage.run_for(900ms);
+  stage.send_everyone_to(1);
+  stage.run_for(920ms);
+  expect_known_issue("had no answer", [&] { EXPECT_EQ(stage.unanswered(), 0) << "flows had no answer"; });
+  stage.run_for(300ms);
   EXPECT_EQ(stage.open(), kFlows);
 }
 

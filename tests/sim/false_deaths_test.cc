@@ -1,6 +1,7 @@
 // Faults that must not make a live host dead.
 #include <gtest/gtest.h>
 
+#include "tests/known_issue.h"
 #include "tests/sim/steered.h"
 
 namespace ff::lab::sim {
@@ -147,6 +148,33 @@ TEST_P(FalseDeaths, AnOldReportCompletesNoMajority) {
   stage.stay_at(2, 300ms);
   stage.stay_at(0, 2s);
   EXPECT_EQ(stage.reset(), 0);
+}
+
+// Site 1's forwarder restarts and cannot register, so it relays nothing, and in the end passes its packets to
+// other sites. The router keeps the clients there.
+ptrdiff_t reset_at_an_unregistered_site(bool cut) {
+  Steered stage(punctual_plan({1, 1, 1}, /*udp=*/1, 100ms, Kind::kRace));
+  stage.world.findings.collect();
+  stage.place_in(2);
+  stage.stay_at(1, {});
+  stage.connect();
+  stage.world.network.link(2, 0).cuts = cut ? 1 : 0;
+  stage.run_for(2s);
+  stage.world.etcd.add_lag(1, 20s);
+  EXPECT_EQ(stage.reset(), 0);
+  stage.restart(stage.forwarder(1, 0));
+  stage.run_for(15s);
+  for (const Finding& finding : stage.world.findings.all())
+    EXPECT_EQ(finding.breach, Breach::kWrongUdpReset) << finding.detail;
+  EXPECT_EQ(std::ssize(stage.world.findings.all()), stage.reset());
+  return stage.reset();
+}
+
+// Site 0 cannot hear their hosts, and takes the packets that it is passed for a stay.
+TEST(KnownIssueResets, AnUnregisteredForwardersClientsOutliveACutLinkElsewhere) {
+  EXPECT_EQ(reset_at_an_unregistered_site(/*cut=*/false), 0);
+  const ptrdiff_t reset = reset_at_an_unregistered_site(/*cut=*/true);
+  expect_known_issue("live flows were reset", [&] { EXPECT_EQ(reset, 0) << "live flows were reset"; });
 }
 
 }  // namespace
