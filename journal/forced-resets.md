@@ -16,3 +16,16 @@ The tests are `KnownIssueResets.*`.
 The last four are forced only by the deadline for resets in a split. Giving that up would leave every cut-off UDP flow in silence until the repair or its own time-out.
 
 A sparse UDP client that the fabric's own routes send across a split was on this list. It [now waits](seen-stays.md) for its third packet.
+
+## An independent reading
+
+A model-labelled reader who wrote none of this checked the arguments.
+
+| Case | Verdict |
+|---|---|
+| An isolated site's UDP flows; a dead host's UDP tuples; the long refusals after lost votes | Forced. |
+| Clients with no marks; late copies; the error's trip; two visits | A choice. Only the deadline in a split forces them, and a wrong reset is worse than a late one. For clients with marks, the gate could tell the second and third apart. |
+| A connection that opens in a cut | The two runs are not alike as written. The gate could admit for less silence, at the price of refusals. |
+| A starved host | Not forced at 1.5 s. Resetting at the last moment would spare pauses of up to about 1.8 s. |
+
+None of these ways out has been tried yet.

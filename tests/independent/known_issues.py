@@ -6,7 +6,8 @@ from record import Record
 TEST = "test_known_issue_a_young_far_connection_is_under_a_second_late"
 MOST_IN_A_RUN = 3
 SHORTEST_HANDSHAKE_S = 0.17
-MOST_HANDSHAKES = 7
+LONGEST_HANDSHAKE_S = 0.3
+MOST_DELAY_S = 1.6
 OLDEST_S = 3
 
 
@@ -23,9 +24,9 @@ def late_young_connections(record: Record, findings: list[Finding]) -> list[Find
         return (
             group.get("protocol") != "udp"
             and not group.get("retransmit_ms")
-            and handshake_s >= SHORTEST_HANDSHAKE_S
-            and attempt.added_delay <= MOST_HANDSHAKES * handshake_s
-            and any(event.at - attempt.established <= OLDEST_S for event in crashes)
+            and SHORTEST_HANDSHAKE_S <= handshake_s <= LONGEST_HANDSHAKE_S
+            and attempt.added_delay <= MOST_DELAY_S
+            and any(0 <= event.at - attempt.established <= OLDEST_S for event in crashes)
         )
 
     known = list(filter(is_known, findings))

@@ -103,6 +103,25 @@ def test_a_forwarder_that_is_frozen_as_a_whole_loses_its_route_until_it_runs(lab
     assert_served(lab)
 
 
+def test_no_first_datagram_comes_twice_through_a_forwarder_that_has_just_woken(lab: Lab) -> None:
+    with contextlib.ExitStack() as stack:
+        server = stack.enter_context(lab.open(AF_INET, SOCK_DGRAM, place=HOST))
+        server.bind(("", 7300))
+        server.settimeout(1)
+        senders = collections.Counter()
+        for _ in range(4):
+            crowd = [stack.enter_context(lab.connect(AF_INET, SOCK_DGRAM, port=7300)) for _ in range(30)]
+            with lab.frozen(lab.info["forwarders"][0]):
+                time.sleep(1)
+            for player in crowd:
+                player.send(b"join")
+                time.sleep(0.005)
+            with contextlib.suppress(TimeoutError):
+                while True:
+                    senders[server.recvfrom(10)[1]] += 1
+    assert set(senders.values()) == {1}
+
+
 def test_a_second_agent_that_cannot_start_harms_nobody(lab: Lab) -> None:
     config = Path(lab.backend(1, 0)["config"])
     text = re.sub(r"(?m)^state_dir = .*", 'state_dir = "second"', config.read_text())

@@ -1,0 +1,11 @@
+# A first datagram came twice after a forwarder's pause
+
+Found when `kernel.kernel_path` failed by chance, in 2 of 32 runs. It came with [two-way liveness](both-directions.md).
+
+**Cause.** A forwarder that is a last resort passes each new flow's first datagram to another site, and also goes on with it. For about 60 ms after a pause the others have yet to say that they hear it, which now made it one.
+
+**Fix.** It passes a datagram at once only if it is isolated or held up, as before. Otherwise it does so when the round is overdue.
+
+**Cost.** In a site that is unheard, a new UDP flow waits that much longer for another site. A datagram that is passed on can still arrive twice.
+
+**Test.** `test_no_first_datagram_comes_twice_through_a_forwarder_that_has_just_woken` in `tests/kernel/test_neighbours.py`.
