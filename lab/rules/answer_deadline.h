@@ -52,16 +52,6 @@ inline size_t try_that_counts(std::span<const Try> tries, const Division& divisi
     const bool is_too_soon = own_side == division.side.size() && is_reused && shows_no_stay;
     if (passes_minority || passes_split || is_too_soon) counts = next;
   }
-  // On a reused 5-tuple it looks like an open flow that has just come across, and gets a newcomer's longer
-  // stay.
-  constexpr Duration kNewcomersStay = 1275ms;
-  for (size_t next = counts + 1; is_reused && next < tries.size(); ++next) {
-    const auto [at, site] = tries[next];
-    const bool is_even =
-        2 * std::ranges::count(division.side, division.side[site]) == std::ssize(division.side);
-    if (is_even && division.from <= at && at < division.until && at < tries.front().at + kNewcomersStay)
-      counts = next;
-  }
   return counts;
 }
 

@@ -126,9 +126,8 @@ TEST(TryThatCounts, OnAReusedTupleIsTheFirstUnlessTheSecondShowsNoStay) {
     return try_that_counts(tries, {kStart, kStart + 4s, {true, true, false, false}, 20ms},
                            /*is_reused=*/true);
   };
-  EXPECT_EQ(counts(500ms, 1275ms), 0U);
-  EXPECT_EQ(counts(500ms, 1274ms), 1U);
-  EXPECT_EQ(counts(500ms, 600ms), 1U);
+  EXPECT_EQ(counts(500ms, 995ms), 0U);
+  EXPECT_EQ(counts(500ms, 994ms), 1U);
 }
 
 TEST_F(FarPlayer, AResendIsLostToAFaultOnlyWhileItIsOnItsWay) {
