@@ -10,7 +10,7 @@ Found by a model-labelled review of 0.3.0.
 | A refused range ended a lasting claim within it. | `ttl_s` was changed before etcd had agreed. | It is changed afterwards. |
 
 **Failed attempts.** Making the process id the default owner broke `flowfabric release PORT`, and a restarted server could not have its port until the old claim ran out.
-Keeping one process for each claim let an old server's end release its successor's claim, as a model-labelled tester found.
+Keeping one process for each claim let an old server's end release its successor's claim, and keeping the last `ttl_s` let a shared one lapse, as model-labelled testers found.
 
 **Cost.** `claims.json` has two more columns. The files of 0.3.0 still open.
 

@@ -6,9 +6,9 @@ Found by a model-labelled tester.
 
 **Cause.** The host answered "too big", and the player fragmented. The forwarder joined the pieces, and the agent split them again only above 1,500 bytes.
 
-**Fix.** The forwarder marks a joined datagram of that size with a fragment header that says it is whole. The agent splits what has that mark.
+**Fix.** The forwarder marks a joined datagram of that size with a fragment header that says it is whole. The agent splits what has that mark, if some device of the host is too narrow for it.
 
-**Failed attempt.** Splitting whatever exceeded the host's narrowest MTU lost whole datagrams to a stateless firewall, beside an idle VPN device. Another tester found that.
+**Failed attempt.** Splitting whatever exceeded the host's narrowest MTU lost whole datagrams to a stateless firewall, beside an idle VPN device. Splitting whatever had the mark did the same to players behind a narrow link. Other testers found both.
 
 **Cost.** Eight bytes and two copies for such a datagram.
 

@@ -8,9 +8,9 @@ Found by a model-labelled review of 0.3.0.
 
 **Fix.** Without a default route the agent asks the kernel about each player. It admits nobody whom it cannot answer, and after a second has a forwarder reset those that it has (`NoWayBack`). The others go on.
 
-**Failed attempts.** Counting the second from the start of any fault reset players for a short loss of a route beside a standing one, and a host with no gateway at all had no uplink, or took a management card for it. A model-labelled tester found these.
+**Failed attempts.** Counting the second from the start of any fault reset players for a short loss of a route beside a standing one, and a host with no gateway at all had no uplink, took a management card for it, or was closed. A model-labelled tester found these.
 Only removing the guess made the upgrade reset every player of a host that has routes to its players but no default. A model-labelled tester found that.
 
 **Cost.** A new message. While a default route is lost the host takes no new connections of either family, and its packets pass through user space.
 
-**Test.** The last four tests of `tests/kernel/test_uplinks.py`. Two fail on 0.3.0, and two with the failed attempts.
+**Test.** The last five tests of `tests/kernel/test_uplinks.py`. Two fail on 0.3.0, and three with the failed attempts.

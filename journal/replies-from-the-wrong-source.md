@@ -3,7 +3,7 @@
 **The wrong port** was found by a model-labelled tester. One socket sent to two ports of a host back to back, and up to 97% of the first server's replies came from the second's port.
 To learn of a NAT of the port, the socket lookup compared its own port with that of the player's latest datagram, which had been overwritten while the first waited in a queue.
 The datagram is now noted for each processor at the uplink's ingress, after the last queue.
-That alone lost a mapped port's answers behind an ifb shaper, as another tester found. So the old note remains as a second resort, but never overrules a port that the player has just asked.
+That alone lost a mapped port's answers behind an ifb shaper, as another tester found. So the old note remains as a second resort, but never overrules a port that the player has just asked. A third tester found that this must not count a port which is itself mapped.
 
 **The wrong address** was found by a model-labelled review of 0.3.0. With 140,000 busy flows, 3% of a wildcard server's fresh answers left from the host's own address.
 A full LRU map takes a new entry for unused, and drops it first. It is now looked up once as it is made.

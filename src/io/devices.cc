@@ -3,6 +3,7 @@
 #include <ifaddrs.h>
 #include <net/if.h>
 #include <netpacket/packet.h>
+#include <sys/ioctl.h>
 
 #include <memory>
 
@@ -41,9 +42,14 @@ std::map<unsigned, Device> list_devices() {
     }
   }
   std::map<unsigned, Device> devices;
+  const Descriptor any(checked(socket(AF_UNIX, SOCK_DGRAM | SOCK_CLOEXEC, 0), "cannot open a socket"));
   for (auto& [name, device] : by_name) {
     device.name = name;
-    if (const unsigned index = if_nametoindex(device.name.c_str())) devices[index] = std::move(device);
+    ifreq request{};
+    name.copy(request.ifr_name, IFNAMSIZ - 1);
+    if (ioctl(any.get(), SIOCGIFMTU, &request) < 0) continue;
+    device.mtu = static_cast<uint32_t>(request.ifr_mtu);
+    if (ioctl(any.get(), SIOCGIFINDEX, &request) == 0) devices[request.ifr_ifindex] = std::move(device);
   }
   return devices;
 }

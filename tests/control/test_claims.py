@@ -260,6 +260,14 @@ def test_a_claim_that_two_servers_share_ends_with_the_last(
     assert claimed(fabric) == []
 
 
+def test_a_shared_claim_keeps_the_longer_time(fabric: Fabric, servers: list[subprocess.Popen[bytes]]) -> None:
+    old, new = (f"?ports=7777&owner=match&process={server.pid}" for server in servers)
+    for request in (f"/claim{new}&ttl_s=0", f"/claim{old}&ttl_s=1", f"/release{old}"):
+        assert fabric.post(EAST, request) == 200
+    time.sleep(2)
+    assert claimed(fabric) == [7777]
+
+
 def test_a_release_that_gives_up_some_ports_is_not_refused(fabric: Fabric) -> None:
     assert fabric.post(EAST, "/claim?ports=7777") == fabric.post(WEST, "/claim?ports=7778") == 200
     assert fabric.post(EAST, "/release?ports=7777-7778") == 200

@@ -70,6 +70,14 @@ def test_a_firewall_that_drops_the_sites_own_addresses_is_no_fault(lab: Lab) -> 
         assert forwarder_status(lab)["fault"] == ""
 
 
+def test_a_joined_datagram_that_fits_every_device_is_not_split(lab: Lab) -> None:
+    ipv6_mtu = 24
+    with firewall(lab, HOST, "input", "exthdr frag exists drop"), lab.connect(AF_INET6, SOCK_DGRAM) as udp:
+        udp.setsockopt(socket.IPPROTO_IPV6, ipv6_mtu, 1280)
+        udp.send(data := os.urandom(1400))
+        assert udp.recv(2000) == data
+
+
 def test_a_whole_datagram_is_not_split_for_an_idle_narrow_device(lab: Lab) -> None:
     shell(lab, HOST, "ip link add narrow up mtu 1280 type veth")
     with firewall(lab, HOST, "input", "exthdr frag exists drop"), lab.connect(AF_INET6, SOCK_DGRAM) as udp:
@@ -175,6 +183,23 @@ def test_a_mapped_port_is_answered_on_a_host_that_shapes_what_comes_in(lab: Lab)
         for player in crowd:
             player.send(bytes(500))
         assert [player.recv(1000) for player in crowd] == [bytes(500)] * len(crowd)
+
+
+def test_a_port_that_is_both_mapped_and_a_mappings_target_is_not_taken_for_the_source(lab: Lab) -> None:
+    rules = "udp dport 7401 dnat to :7400; udp dport 7400 dnat to :7000"
+    shell(
+        lab,
+        HOST,
+        f"nft 'table ip ports {{ chain c {{ type nat hook prerouting priority dstnat; {rules}; }}; }}'",
+    )
+    with lab.open(AF_INET, SOCK_DGRAM, place=HOST) as server, lab.open(AF_INET, SOCK_DGRAM) as player:
+        server.bind(("", 7400))
+        player.sendto(b"probe", (lab.vips[AF_INET], 7400))
+        assert player.recvfrom(10)[1][1] == 7400
+        player.sendto(b"join", (lab.vips[AF_INET], 7401))
+        server.sendto(*server.recvfrom(10))
+        assert player.recvfrom(10)[1][1] == 7401
+    shell(lab, HOST, "nft delete table ports")
 
 
 def test_long_ipv6_datagrams_reach_a_container_with_a_narrow_link(lab: Lab) -> None:

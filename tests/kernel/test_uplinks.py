@@ -205,6 +205,13 @@ def test_a_host_with_no_gateway_serves_the_players_on_its_link(lab: Lab) -> None
     assert_served(lab, [AF_INET])
 
 
+def test_so_does_one_that_has_a_default_route_for_the_other_family(lab: Lab) -> None:
+    shell(lab, "router", "sysctl -q net.ipv4.conf.sites.proxy_arp=1 net.ipv4.neigh.sites.proxy_delay=0")
+    restart_agent(lab, "ip route delete default; ip route add 203.0.113.0/24 dev eth0")
+    assert fault(lab) == ""
+    assert_served(lab)
+
+
 def test_beside_another_fault_a_route_that_is_away_briefly_resets_nobody(lab: Lab) -> None:
     with players(lab, families=[AF_INET]) as sockets:
         shell(lab, HOST, "ip -6 route delete default")
