@@ -71,11 +71,15 @@ def test_a_firewall_that_drops_the_sites_own_addresses_is_no_fault(lab: Lab) -> 
 
 
 def test_a_joined_datagram_that_fits_every_device_is_not_split(lab: Lab) -> None:
-    ipv6_mtu = 24
-    with firewall(lab, HOST, "input", "exthdr frag exists drop"), lab.connect(AF_INET6, SOCK_DGRAM) as udp:
-        udp.setsockopt(socket.IPPROTO_IPV6, ipv6_mtu, 1280)
-        udp.send(data := os.urandom(1400))
-        assert udp.recv(2000) == data
+    route = shell(lab, "client", "ip -6 route show default").strip()
+    with contextlib.ExitStack() as stack:
+        shell(lab, "client", f"ip -6 route change {route} mtu lock 1280")
+        stack.callback(shell, lab, "client", f"ip -6 route change {route}")
+        stack.enter_context(firewall(lab, HOST, "input", "exthdr frag exists drop"))
+        server = stack.enter_context(lab.open(AF_INET6, SOCK_DGRAM, place=HOST))
+        server.bind(("", 7500))
+        stack.enter_context(lab.connect(AF_INET6, SOCK_DGRAM, port=7500)).send(data := os.urandom(1350))
+        assert server.recv(2000) == data
 
 
 def test_a_whole_datagram_is_not_split_for_an_idle_narrow_device(lab: Lab) -> None:

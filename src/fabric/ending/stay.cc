@@ -1,6 +1,7 @@
 #include "fabric/ending/stay.h"
 
 #include <algorithm>
+#include <tuple>
 #include <utility>
 
 namespace ff {
@@ -53,8 +54,11 @@ bool Stay::see_segment(Time at, const Packet& packet) {
   seq_ = packet.seq;
 
   const auto beyond = [&](uint32_t seq) { return static_cast<int32_t>(seq - sent_up_to_.value_or(seq)); };
-  if (has_seen_newest_ && beyond(packet.seq) > 1) begin_anew(at);
-  if (!packet.payload.empty() && beyond(packet.seq) < 0) note_resend(at, packet.seq);
+  if (const int32_t skipped = beyond(packet.seq); has_seen_newest_ && skipped > 1) {
+    note_hole(at, packet.seq - skipped, skipped, /*is_in_resend=*/false);
+  } else if (!packet.payload.empty() && skipped < 0 && !fills_hole(at, packet)) {
+    note_resend(at, packet.seq);
+  }
   has_seen_newest_ |= packet.end_seq() == packet.seq || sent_up_to_ == packet.seq;
   const int past_mark = mark_ ? static_cast<int16_t>(packet.seq - *mark_) : -1;
   has_seen_newest_ |= past_mark >= 0;
@@ -70,11 +74,32 @@ bool Stay::see_segment(Time at, const Packet& packet) {
   return is_other;
 }
 
+void Stay::note_hole(Time at, uint32_t from, uint32_t size, bool is_in_resend) {
+  const bool grows = hole_.missing > 0 && at - hole_.seen_at < kCopiesWithin && !hole_.is_in_resend && !is_in_resend;
+  const Hole hole = grows ? hole_ : Hole{at, from, 0, is_in_resend, since_, resident_, lost_at_};
+  begin_anew(at);
+  hole_ = hole;
+  hole_.missing += size;
+}
+
+bool Stay::fills_hole(Time at, const Packet& packet) {
+  const auto offset = static_cast<int32_t>(packet.seq - hole_.from);
+  if (hole_.missing == 0 || at - hole_.seen_at >= kCopiesWithin || (hole_.is_in_resend ? offset > 0 : offset < 0))
+    return false;
+  hole_.missing -= std::min(hole_.missing, packet.end_seq() - packet.seq);
+  if (hole_.missing == 0) std::tie(since_, resident_, lost_at_) = std::tie(hole_.since, hole_.resident, hole_.lost_at);
+  return !hole_.is_in_resend;
+}
+
 // A client resends from its oldest byte that has not been acknowledged, so that moves on only if it is
-// served.
+// served. The segments of one burst may come in any order.
 void Stay::note_resend(Time at, uint32_t seq) {
-  if (resent_from_ && at - resent_at_ < kCopiesWithin) return;  // The rest of one burst.
-  if (resent_from_ && static_cast<int32_t>(seq - *resent_from_) > 0) begin_anew(at);
+  const int32_t moved = static_cast<int32_t>(seq - resent_from_.value_or(seq));
+  if (resent_from_ && at - resent_at_ < kCopiesWithin) {
+    if (moved < 0) resent_from_ = seq;
+    return;
+  }
+  if (moved > 0) note_hole(at, seq - moved, 1, /*is_in_resend=*/true);
   resent_from_ = seq;
   resent_at_ = at;
 }
@@ -122,6 +147,7 @@ void Stay::note_gap(Time at, Duration gap, bool may_hide_absence) {
 }
 
 void Stay::begin_anew(Time at) {
+  hole_ = {};
   if (at <= since_) return;
   since_ = at;
   resident_ = false;
