@@ -75,7 +75,8 @@ bool Stay::see_segment(Time at, const Packet& packet) {
 }
 
 void Stay::note_hole(Time at, uint32_t from, uint32_t size, bool is_in_resend) {
-  const bool grows = hole_.missing > 0 && at - hole_.seen_at < kCopiesWithin && !hole_.is_in_resend && !is_in_resend;
+  const bool grows =
+      hole_.missing > 0 && at - hole_.seen_at < kCopiesWithin && !hole_.is_in_resend && !is_in_resend;
   const Hole hole = grows ? hole_ : Hole{at, from, 0, is_in_resend, since_, resident_, lost_at_};
   begin_anew(at);
   hole_ = hole;
@@ -84,10 +85,12 @@ void Stay::note_hole(Time at, uint32_t from, uint32_t size, bool is_in_resend) {
 
 bool Stay::fills_hole(Time at, const Packet& packet) {
   const auto offset = static_cast<int32_t>(packet.seq - hole_.from);
-  if (hole_.missing == 0 || at - hole_.seen_at >= kCopiesWithin || (hole_.is_in_resend ? offset > 0 : offset < 0))
+  if (hole_.missing == 0 || at - hole_.seen_at >= kCopiesWithin ||
+      (hole_.is_in_resend ? offset > 0 : offset < 0))
     return false;
   hole_.missing -= std::min(hole_.missing, packet.end_seq() - packet.seq);
-  if (hole_.missing == 0) std::tie(since_, resident_, lost_at_) = std::tie(hole_.since, hole_.resident, hole_.lost_at);
+  if (hole_.missing == 0)
+    std::tie(since_, resident_, lost_at_) = std::tie(hole_.since, hole_.resident, hole_.lost_at);
   return !hole_.is_in_resend;
 }
 
@@ -147,7 +150,7 @@ void Stay::note_gap(Time at, Duration gap, bool may_hide_absence) {
 }
 
 void Stay::begin_anew(Time at) {
-  hole_ = {};
+  if (at > hole_.since) hole_ = {};
   if (at <= since_) return;
   since_ = at;
   resident_ = false;
