@@ -14,3 +14,6 @@ The book now checks its stored claims against etcd, and `--leave` releases them.
 **Cost.** One read of a small file in a start or a handover.
 
 **Test.** `test_a_claim_picks_its_backend_throughout_a_handover` and `test_a_release_that_comes_as_the_agent_starts_is_carried_out` in `tests/control/test_claims.py`.
+
+A later tester found that with one member of etcd in reach, the check of its cluster made a first burst of claims fail. The book now makes that check as it starts
+(`test_the_first_claims_pass_with_one_member_in_reach`).

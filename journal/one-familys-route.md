@@ -13,4 +13,6 @@ Only removing the guess made the upgrade reset every player of a host that has r
 
 **Cost.** A new message. While a default route is lost the host takes no new connections of either family, and its packets pass through user space.
 
-**Test.** The last five tests of `tests/kernel/test_uplinks.py`. Two fail on 0.3.0, and three with the failed attempts.
+**Still open.** A host that never had a default route resets nobody when it loses another.
+
+**Test.** Five tests at the end of `tests/kernel/test_uplinks.py`. Two fail on 0.3.0, and three with the failed attempts.

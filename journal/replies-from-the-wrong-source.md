@@ -8,6 +8,8 @@ That alone lost a mapped port's answers behind an ifb shaper, as another tester 
 **The wrong address** was found by a model-labelled review of 0.3.0. With 140,000 busy flows, 3% of a wildcard server's fresh answers left from the host's own address.
 A full LRU map takes a new entry for unused, and drops it first. It is now looked up once as it is made.
 
+**Still open.** Behind a shaper, one socket that asks a mapped port and another can get answers from the wrong source.
+
 **Cost.** Two more lookups of maps for each UDP packet.
 
 **Test.** `test_each_of_two_servers_answers_one_socket_from_its_own_port` and the last test of `tests/kernel/test_neighbours.py`.

@@ -230,6 +230,18 @@ def test_claims_leave_a_member_that_was_slow_and_has_gone_dark(files: Fabric) ->
     assert 200 in [files.post(EAST, "/claim?ports=7778") for _ in range(3)]
 
 
+def test_the_first_claims_pass_with_one_member_in_reach(files: Fabric) -> None:
+    dark = [EtcdLink(files) for _ in range(2)]
+    for link in dark:
+        link.answers.clear()
+    files.edit(EAST, files.etcd, '", "'.join([files.etcd, *(link.url for link in dark)]))
+    files.start_all()
+    time.sleep(2)
+    with ThreadPoolExecutor(6) as pool:
+        answers = set(pool.map(lambda port: files.post(EAST, f"/claim?ports={port}"), range(7800, 7806)))
+    assert answers == {200}
+
+
 def test_a_claim_outlives_a_key_rotation(fabric: Fabric, servers: list[subprocess.Popen[bytes]]) -> None:
     claim_while(fabric, servers[0], ttl=3)
     for step in ("add", "promote", "drop"):

@@ -168,7 +168,9 @@ def test_each_of_two_servers_answers_one_socket_from_its_own_port(lab: Lab, fami
                 assert int(data) == source[1]
 
 
-def test_a_mapped_port_is_answered_on_a_host_that_shapes_what_comes_in(lab: Lab) -> None:
+@contextlib.contextmanager
+def shaper_and_mapped_port(lab: Lab) -> Iterator[None]:
+    """What comes in is queued, and port 7003 leads to 7000."""
     if subprocess.run(
         ["unshare", "--net", "ip", "link", "add", "type", "ifb"], capture_output=True
     ).returncode:
@@ -179,10 +181,31 @@ def test_a_mapped_port_is_answered_on_a_host_that_shapes_what_comes_in(lab: Lab)
         nft 'table ip ports {{ chain c {{ type nat hook prerouting priority dstnat;
             udp dport 7003 dnat to :7000; }}; }}'"""
     shell(lab, HOST, script)
-    with contextlib.ExitStack() as stack:
-        stack.callback(
-            shell, lab, HOST, "tc filter delete dev eth0 ingress priority 60000; nft delete table ports"
-        )
+    try:
+        yield
+    finally:
+        shell(lab, HOST, "tc filter delete dev eth0 ingress priority 60000; ip link delete ifb9")
+        shell(lab, HOST, "nft delete table ports")
+
+
+class WrongSourceError(Exception):
+    pass
+
+
+@pytest.mark.xfail(strict=True, raises=WrongSourceError)
+def test_known_issue_behind_a_shaper_one_socket_hears_a_mapped_port_and_another(lab: Lab) -> None:
+    with shaper_and_mapped_port(lab), lab.open(AF_INET, SOCK_DGRAM) as player:
+        sources = []
+        for _ in range(3):
+            for port in (7003, 7003, 7003, 7003, 7003, 7600):
+                player.sendto(bytes(1000), (lab.vips[AF_INET], port))
+            sources += [player.recvfrom(2000)[1] for _ in range(5)]
+    if set(sources) != {(lab.vips[AF_INET], 7003)}:
+        raise WrongSourceError(sources)
+
+
+def test_a_mapped_port_is_answered_on_a_host_that_shapes_what_comes_in(lab: Lab) -> None:
+    with shaper_and_mapped_port(lab), contextlib.ExitStack() as stack:
         crowd = [stack.enter_context(lab.connect(AF_INET, SOCK_DGRAM, port=7003)) for _ in range(40)]
         for player in crowd:
             player.send(bytes(500))

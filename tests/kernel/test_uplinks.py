@@ -221,3 +221,14 @@ def test_beside_another_fault_a_route_that_is_away_briefly_resets_nobody(lab: La
         time.sleep(0.5)
         for player in sockets:
             exchange(player)
+
+
+@pytest.mark.xfail(strict=True, raises=SilenceError)
+def test_known_issue_a_host_that_never_had_a_default_resets_whom_it_cannot_reach(lab: Lab) -> None:
+    script = "ip route delete default; ip -6 route delete default; ip route add 203.0.113.0/24 via 198.18.0.1"
+    restart_agent(lab, script)
+    with players(lab, families=[AF_INET]) as (tcp, _):
+        shell(lab, HOST, "ip route delete 203.0.113.0/24")
+        tcp.settimeout(3)
+        with served_or_refused(), pytest.raises(ConnectionResetError):
+            exchange(tcp)

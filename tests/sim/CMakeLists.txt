@@ -27,3 +27,11 @@ set_tests_properties(sim.late_registrations PROPERTIES LABELS sim TIMEOUT 120)
 add_executable(simulate_alone EXCLUDE_FROM_ALL simulate_alone.cc ${PROJECT_SOURCE_DIR}/cli/lab/simulate.cc)
 target_include_directories(simulate_alone PRIVATE ${PROJECT_SOURCE_DIR}/cli/lab)
 target_link_libraries(simulate_alone PRIVATE ff_sim CLI11::CLI11)
+# Wrong answers that campaigns have met, and that nobody has traced: journal/untraced-runs.md.
+add_test(NAME sim.untraced_udp_refusal
+         COMMAND flowfabric simulate --seed 97007795 --kind site-loss --expect "97007795:calm refusal")
+add_test(NAME sim.untraced_tcp_refusal
+         COMMAND flowfabric simulate --seed 97005653 --kind race --expect "97005653:calm refusal")
+add_test(NAME sim.untraced_address
+         COMMAND flowfabric simulate --seed 97006476 --kind long --expect "97006476:malfunction")
+set_tests_properties(sim.untraced_udp_refusal sim.untraced_tcp_refusal sim.untraced_address PROPERTIES LABELS sim)
