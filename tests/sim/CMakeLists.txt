@@ -34,4 +34,7 @@ add_test(NAME sim.untraced_tcp_refusal
          COMMAND flowfabric simulate --seed 97005653 --kind race --expect "97005653:calm refusal")
 add_test(NAME sim.untraced_address
          COMMAND flowfabric simulate --seed 97006476 --kind long --expect "97006476:malfunction")
-set_tests_properties(sim.untraced_udp_refusal sim.untraced_tcp_refusal sim.untraced_address PROPERTIES LABELS sim)
+add_test(NAME sim.untraced_udp_reset
+         COMMAND flowfabric simulate --seed 97021091 --kind mixed --expect "97021091:wrong UDP reset")
+set_tests_properties(sim.untraced_udp_refusal sim.untraced_tcp_refusal sim.untraced_address sim.untraced_udp_reset
+                     PROPERTIES LABELS sim)
