@@ -7,6 +7,7 @@ That alone lost a mapped port's answers behind an ifb shaper, as another tester 
 
 **The wrong address** was found by a model-labelled review of 0.3.0. With 140,000 busy flows, 3% of a wildcard server's fresh answers left from the host's own address.
 A full LRU map takes a new entry for unused, and drops it first. It is now looked up once as it is made.
+With that alone the test still failed in 2 of 4 runs, since such a map may also drop an entry that has just been renewed. A reply that finds none now goes by the player's latest datagram; 6 of 6 runs passed.
 
 **Still open.** Behind a shaper, one socket that asks a mapped port and another can get answers from the wrong source.
 

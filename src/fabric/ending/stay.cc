@@ -97,7 +97,7 @@ bool Stay::fills_hole(Time at, const Packet& packet) {
 // A client resends from its oldest byte that has not been acknowledged, so that moves on only if it is
 // served. The segments of one burst may come in any order.
 void Stay::note_resend(Time at, uint32_t seq) {
-  const int32_t moved = static_cast<int32_t>(seq - resent_from_.value_or(seq));
+  const auto moved = static_cast<int32_t>(seq - resent_from_.value_or(seq));
   if (resent_from_ && at - resent_at_ < kCopiesWithin) {
     if (moved < 0) resent_from_ = seq;
     return;
