@@ -16,6 +16,8 @@ inline constexpr std::string_view kSparseClientInASplit =
     "KnownIssueDeadlines.ASparseClientAcrossASplitIsResetInTime";
 inline constexpr std::string_view kUnanswerableTry =
     "KnownIssueDeadlines.AUdpFlowThatOpensInACutIsAnsweredInTime";
+inline constexpr std::string_view kSparseFlowOnAHeldTuple =
+    "KnownIssueDeadlines.ASparseUdpFlowOnAHeldTupleInASplitIsAnsweredInTime";
 inline constexpr std::string_view kSecondTryInALag =
     "KnownIssueDeadlines.AUdpFlowWhoseFirstTryDiesWithASiteIsAnsweredInTime";
 

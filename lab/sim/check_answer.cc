@@ -1,5 +1,6 @@
 #include "lab/sim/check_answer.h"
 
+#include "fabric/timing.h"
 #include "lab/rules/split_deadline.h"
 #include "lab/sim/sending.h"
 
@@ -28,6 +29,18 @@ Time sent_at(const Plan& plan, const Connection& connection, size_t try_number) 
   return arrival.at - path_delay(plan, connection, arrival.site);
 }
 
+// On a 5-tuple that a host beyond a split still holds, only a try that ends a newcomer's stay draws the
+// error.
+bool has_no_try_after_its_stay(const Plan& plan, const Connection& connection, const Division& division,
+                               Time answered) {
+  const std::vector<Arrival>& tries = connection.arrivals;
+  if (connection.previous == nullptr || tries.empty() || tries[0].at < division.from) return false;
+  const auto due = std::ranges::find_if(
+      tries, [&](const Arrival& arrival) { return arrival.at >= tries[0].at + kNewcomersStay; });
+  return due != tries.end() && tries[0].at + kNewcomersStay < division.until &&
+         answered - due->at <= 4 * plan.longest_delay() + kBeat;
+}
+
 std::string_view known_issue_of(const Plan& plan, const Connection& connection, const Incident& incident,
                                 Time answered) {
   if (connection.flow.is_tcp()) return {};
@@ -41,7 +54,10 @@ std::string_view known_issue_of(const Plan& plan, const Connection& connection, 
   }
   const size_t counts = try_that_counts(tries, *incident.division, connection.previous != nullptr);
   const bool is_known = counts > 0 && answered - sent_at(plan, connection, counts) <= kMostAnswerTime;
-  return is_known ? known_issue::kUnanswerableTry : "";
+  if (is_known) return known_issue::kUnanswerableTry;
+  return has_no_try_after_its_stay(plan, connection, *incident.division, answered)
+             ? known_issue::kSparseFlowOnAHeldTuple
+             : "";
 }
 
 }  // namespace

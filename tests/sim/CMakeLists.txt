@@ -15,7 +15,7 @@ add_test(NAME sim.quick_seeds COMMAND flowfabric simulate --seed 1 --runs 260 --
 # One forwarder registers long before the others. It never ends if its moved packets multiply.
 add_test(NAME sim.late_registrations COMMAND flowfabric simulate --seed 41040638)
 add_test(NAME sim.cut_seeds COMMAND flowfabric simulate --seed 1 --runs 60 --kind cut ${wrong_resets}
-    --expect "28:late answer"
+    --allow KnownIssueDeadlines.ASparseUdpFlowOnAHeldTupleInASplitIsAnsweredInTime:1
     --allow KnownIssueDeadlines.ASparseClientAcrossASplitIsResetInTime:4
     --allow KnownIssueDeadlines.AUdpFlowThatOpensInACutIsAnsweredInTime:2)
 add_test(NAME sim.broken_path_seeds COMMAND flowfabric simulate --seed 1 --runs 60 --kind broken-path)
@@ -27,14 +27,3 @@ set_tests_properties(sim.late_registrations PROPERTIES LABELS sim TIMEOUT 120)
 add_executable(simulate_alone EXCLUDE_FROM_ALL simulate_alone.cc ${PROJECT_SOURCE_DIR}/cli/lab/simulate.cc)
 target_include_directories(simulate_alone PRIVATE ${PROJECT_SOURCE_DIR}/cli/lab)
 target_link_libraries(simulate_alone PRIVATE ff_sim CLI11::CLI11)
-# Wrong answers that campaigns have met, and that nobody has traced: journal/untraced-runs.md.
-add_test(NAME sim.untraced_udp_refusal
-         COMMAND flowfabric simulate --seed 97007795 --kind site-loss --expect "97007795:calm refusal")
-add_test(NAME sim.untraced_tcp_refusal
-         COMMAND flowfabric simulate --seed 97005653 --kind race --expect "97005653:calm refusal")
-add_test(NAME sim.untraced_address
-         COMMAND flowfabric simulate --seed 97006476 --kind long --expect "97006476:malfunction")
-add_test(NAME sim.untraced_udp_reset
-         COMMAND flowfabric simulate --seed 97021091 --kind mixed --expect "97021091:wrong UDP reset")
-set_tests_properties(sim.untraced_udp_refusal sim.untraced_tcp_refusal sim.untraced_address sim.untraced_udp_reset
-                     PROPERTIES LABELS sim)

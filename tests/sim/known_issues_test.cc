@@ -4,6 +4,8 @@
 
 #include <gtest/gtest.h>
 
+#include <ranges>
+
 #include "lab/sim/check_crowd.h"
 #include "lab/sim/check_timing.h"
 #include "tests/known_issue.h"
@@ -90,6 +92,28 @@ TEST(KnownIssueDeadlines, AUdpFlowThatOpensInACutIsAnsweredInTime) {
   stage.stay_at(1, 3500ms);
   check_timing(stage.world, incident, stage.world.now());
   expect_findings_of(known_issue::kUnanswerableTry, stage);
+}
+
+// The last flows have had their errors, and their hosts beyond the split still hold the tuples. The next
+// flows' third tries are just short of a newcomer's stay, and their fourth come after 2.1 s.
+TEST(KnownIssueDeadlines, ASparseUdpFlowOnAHeldTupleInASplitIsAnsweredInTime) {
+  Steered stage(punctual_plan({1, 1, 1, 1}, /*udp=*/1, 600ms, Kind::kCut));
+  stage.place_in(0);
+  stage.stay_at(2, {});
+  const std::vector<Client*> last = stage.players.connect_newcomers(16);
+  stage.run_for(2s);
+  const Incident incident = split_evenly(stage, 7s);
+  stage.run_for(2500ms);
+  ASSERT_EQ(stage.reset(), 16);
+  stage.world.plan.traffic.retransmit = 1h;
+  for (const Client* client : last) stage.players.reconnect(client->connection());
+  for (const Duration gap : {600ms, 600ms, 900ms}) {
+    stage.run_for(gap);
+    for (Client& client : stage.players.clients() | std::views::drop(last.size())) client.begin_exchange();
+  }
+  stage.run_for(2s);
+  check_timing(stage.world, incident, stage.world.now());
+  expect_findings_of(known_issue::kSparseFlowOnAHeldTuple, stage);
 }
 
 // The quorum that is left needs a site whose table messages lag. The lookup and the bar take two round trips.

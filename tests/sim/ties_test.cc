@@ -1,4 +1,4 @@
-// Two rounds for one tuple, for different hosts, while a site is dark.
+// Two rounds for one tuple, for different hosts.
 #include <gtest/gtest.h>
 
 #include "tests/known_issue.h"
@@ -20,6 +20,27 @@ TEST(KnownIssueTies, ATieOfTheLastTwoSitesRefusesNobody) {
   for (Client* client : clients) client->begin_exchange();
   stage.run_for(2s);
   const size_t refused = Stage::refused_of(clients);
+  expect_known_issue("refused in a tie", [&] { EXPECT_EQ(refused, 0U) << "refused in a tie"; });
+}
+
+// All four sites live, and each round wins its own site and the near one. Both ingresses look the flow up,
+// have the votes released, and run a second round, which ties again.
+TEST(KnownIssueTies, TwoTiesOfFourFarSitesRefuseNobody) {
+  size_t refused = 0;
+  for (const Duration moves_after : {20ms, 40ms, 60ms}) {
+    Plan plan = punctual_plan({1, 1, 1, 1}, /*udp=*/1, 50ms, Kind::kMixed);
+    plan.settings.services.front().placement = Placement::kNearest;
+    plan.sites[0].delay_to = {100us, 84ms, 41ms, 89ms};
+    plan.sites[1].delay_to = {84ms, 100us, 124ms, 16ms};
+    plan.sites[2].delay_to = {41ms, 124ms, 100us, 129ms};
+    plan.sites[3].delay_to = {89ms, 16ms, 129ms, 100us};
+    Steered stage(std::move(plan));
+    stage.stay_at(1, 1s);
+    const std::vector<Client*> clients = stage.players.connect_newcomers(32);
+    stage.run_for(moves_after);
+    stage.stay_at(0, 2s);
+    refused += Stage::refused_of(clients);
+  }
   expect_known_issue("refused in a tie", [&] { EXPECT_EQ(refused, 0U) << "refused in a tie"; });
 }
 
