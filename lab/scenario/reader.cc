@@ -143,6 +143,7 @@ TrafficGroup read_group(const TomlValue& table, double duration_ms) {
   read_distribution(table["payload_bytes"], 0, kMaxPayloadBytes, g.payload_bytes);
   g.retransmit_ms = table["retransmit_ms"].number(0, kMaxTimeMs, 0);
   g.loss_probe = table["loss_probe"].flag(g.loss_probe);
+  g.marks = table["marks"].flag(g.marks);
   g.client_addresses = table["client_addresses"].integer(0, kMaxConnections, 0);
   g.address_zipf = table["address_zipf"].number(0, kMaxShape, g.address_zipf);
   g.port_reuse = table["port_reuse"].number(0, 1, 0);

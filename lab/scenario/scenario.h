@@ -58,6 +58,7 @@ struct TrafficGroup {
   Distribution payload_bytes = Distribution::constant(88);
   double retransmit_ms = 0;
   bool loss_probe = true;
+  bool marks = true;
   uint64_t client_addresses = 0;
   double address_zipf = 1;
   double port_reuse = 0;

@@ -130,9 +130,10 @@ void Clients::open(const Arrival& arrival, Time now) {
       .syn_retry = traffic.retransmit_ms > 0 ? from_ms(traffic.retransmit_ms) : connect_timeout(1),
       .previous_ended = used.ended,
       .first_sent = now};
-  client.talker =
-      Talker(used.tuple, {conn, client.story.client_rtt, from_ms(traffic.retransmit_ms), traffic.loss_probe},
-             traffic.packets_per_s, dice_);
+  client.talker = Talker(
+      used.tuple,
+      {conn, client.story.client_rtt, from_ms(traffic.retransmit_ms), traffic.loss_probe, traffic.marks},
+      traffic.packets_per_s, dice_);
   ++progress_.connecting;
   if (arrival.kind == Arrival::Kind::kNew) ++judge_.figures()[Count::kArrivals];
   client.talker.with_end([&](auto& end) { end.connect(now, effects_); });

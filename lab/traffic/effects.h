@@ -30,6 +30,7 @@ struct EndOptions {
   Duration rtt{};
   Duration retransmit{};  // If not zero, a game's own transport that resends this often.
   bool loss_probe = true;
+  bool marks = true;
   uint16_t mss = 1444;  // What fits 1500 bytes over IPv4, beside the tag.
 };
 

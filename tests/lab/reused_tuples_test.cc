@@ -50,5 +50,23 @@ TEST(ReusedTuple, OnlyAUdpServerOutlivesTheLastFlowsLateError) {
   }
 }
 
+// The IPv4 id or the low half of the flow label, in a client's first datagram.
+uint16_t first_mark(ConnId conn, bool marks, bool is_v6) {
+  UdpEnd end({.conn = conn, .marks = marks}, 100ms);
+  Effects effects;
+  end.connect(kNow, effects);
+  Message greeting = effects.packets.at(0);
+  greeting.tuple = {.address = 0x0a000001, .port = 2, .is_udp = 1, .is_v6 = is_v6};
+  std::vector<uint8_t> buffer(kMaxPacketBytes);
+  return load_be<uint16_t>(&encode(greeting, Direction::kToServer, buffer)[is_v6 ? 2 : 4]);
+}
+
+TEST(ReusedTuple, OnlyMarksTellAUdpClientFromTheLast) {
+  for (const bool is_v6 : {false, true}) {
+    EXPECT_NE(first_mark(kLast, true, is_v6), first_mark(kNext, true, is_v6));
+    EXPECT_EQ(first_mark(kLast, false, is_v6), first_mark(kNext, false, is_v6));
+  }
+}
+
 }  // namespace
 }  // namespace ff::lab
