@@ -52,6 +52,7 @@ class Client final : private TcpEnd::Owner {
   std::optional<Time> unanswered_since_;  // For UDP.
   size_t answered_ = 0;                   // The server has answered this many of the messages.
   size_t exchange_mark_ = 0;
+  size_t segments_ = 0;
   bool leaving_ = false;
 };
 

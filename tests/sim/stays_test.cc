@@ -70,6 +70,45 @@ TEST_P(Stays, AQuietNewcomerIsProbedWhenItsLongerStayIsOver) {
   EXPECT_GT(stage.reset(), 24);  // Game servers close some connections themselves.
 }
 
+// Each sends a message on its own side just before the router takes it across, resends it there, and gets the
+// answer 200 ms late. Those that are `away` are served again just before their next message, and leave before
+// they have been cut off for another second. Returns how many of one family are open 2 s after they came.
+ptrdiff_t open_after_a_late_answer(bool v4, bool away, uint64_t seed) {
+  Steered stage(punctual_plan({1, 1, 1, 1}, 0, 50ms, Kind::kCut), seed);
+  connect_at(stage, 0);
+  stage.set_split(2, true);
+  stage.run_for(400ms);
+  std::vector<Buffer> echoes;
+  auto send = std::move(stage.world.send_to_player);
+  stage.world.send_to_player = [&](SiteId /*from*/, Bytes bytes) { echoes.push_back(copy_of(bytes)); };
+  everybody_writes(stage);
+  stage.run_for(1ms);
+  stage.stay_at(2, 200ms);
+  if (!away) std::ranges::for_each(echoes, [&](const Buffer& echo) { send(0, echo); });
+  stage.world.send_to_player = std::move(send);
+  stage.run_for(500ms);
+  stage.stay_at(away ? 0 : 2, 150ms);
+  stage.stay_at(2, {});
+  everybody_writes(stage);
+  stage.run_for(900ms);
+  stage.stay_at(away ? 0 : 2, 250ms);
+  return std::ranges::count_if(stage.world.history.connections(), [&](const Connection& connection) {
+    return connection.flow.is_v4() == v4 && !connection.ended;
+  });
+}
+
+TEST_P(Stays, AnAnswerToBytesFromBeforeTheStayDoesNotEndIt) {
+  EXPECT_EQ(open_after_a_late_answer(/*v4=*/true, /*away=*/false, GetParam()), 0);
+  for (const bool v4 : {false, true}) EXPECT_GT(open_after_a_late_answer(v4, /*away=*/true, GetParam()), 0);
+}
+
+// With no ids to count, the answer may as well have been to a resend that went elsewhere just now.
+TEST(KnownIssueDeadlines, AnIpv6TcpClientWithALateAnswerInASplitIsResetInTime) {
+  expect_known_issue("reset late", [] {
+    EXPECT_EQ(open_after_a_late_answer(/*v4=*/false, /*away=*/false, 1), 0) << "reset late";
+  });
+}
+
 // Site 2 tunnels one bare ACK of each client before it suspects the split, and sees nothing more until they
 // write, 1 s into it. Those that are `away` meanwhile leave again before they have been cut off for a second.
 // Returns how many have been reset after `waited`.

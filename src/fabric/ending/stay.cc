@@ -41,8 +41,8 @@ void Stay::see_datagram(Time at, uint16_t mark) {
 }
 
 // Bytes that never came here went elsewhere, and so did the answer to a probe. A keepalive is one byte
-// behind.
-bool Stay::see_segment(Time at, const Packet& packet) {
+// behind. Such a sign does not say when the client was away, but it was not while its IPv4 ids ran on.
+bool Stay::see_segment(Time at, const Packet& packet, std::optional<uint16_t> id) {
   // A client with much in flight alternates between its oldest number and its newest.
   const std::optional<uint32_t> last_seq = seq_;
   const bool leaps = is_far(packet.seq, last_seq);
@@ -52,6 +52,8 @@ bool Stay::see_segment(Time at, const Packet& packet) {
   if (leaps) leapt_from_ = last_seq;
   ack_ = packet.ack;
   seq_ = packet.seq;
+  if (!id || !id_ || static_cast<uint16_t>(*id - *id_) != 1) counted_from_ = at;
+  id_ = id;
 
   const auto beyond = [&](uint32_t seq) { return static_cast<int32_t>(seq - sent_up_to_.value_or(seq)); };
   if (const int32_t skipped = beyond(packet.seq); has_seen_newest_ && skipped > 1) {
@@ -65,7 +67,7 @@ bool Stay::see_segment(Time at, const Packet& packet) {
   if (beyond(packet.end_seq()) >= 0) sent_up_to_ = packet.end_seq();
 
   if (const std::optional<Time> probed_at = std::exchange(probed_at_, std::nullopt)) {
-    if (at - *probed_at > answer_takes_) begin_anew(at);
+    if (at - *probed_at > answer_takes_) begin_anew(counted_from_);
     answer_takes_ = std::max(answer_takes_, at - *probed_at + kBeat);  // It may only be far away.
   }
   see(at, /*tcp=*/true);
@@ -78,7 +80,7 @@ void Stay::note_hole(Time at, uint32_t from, uint32_t size, bool is_in_resend) {
   const bool grows =
       hole_.missing > 0 && at - hole_.seen_at < kCopiesWithin && !hole_.is_in_resend && !is_in_resend;
   const Hole hole = grows ? hole_ : Hole{at, from, 0, is_in_resend, since_, resident_, lost_at_};
-  begin_anew(at);
+  begin_anew(counted_from_);
   hole_ = hole;
   hole_.missing += size;
 }
