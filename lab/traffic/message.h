@@ -55,9 +55,10 @@ struct Message {
   uint8_t from_site = kNoSite;  // Of a packet to a player: where it left the fabric. It is not sent.
   uint16_t length = 0;
   uint16_t mss = 0;
-  uint32_t seq = 0;       // UDP: the datagram's number. ICMP: the quoted segment's, or datagram's ConnId.
-  uint32_t ack = 0;       // UDP: microseconds between its sender's writes.
-  uint32_t sack_end = 0;  // UDP: how many packets its sender has sent.
+  uint16_t count = 0;  // How many packets its sender has sent. Only a player's is sent, as the IPv4 id.
+  uint32_t seq = 0;    // UDP: the datagram's number. ICMP: the quoted segment's, or datagram's ConnId.
+  uint32_t ack = 0;    // UDP: microseconds between its sender's writes.
+  uint32_t sack_end = 0;
   Tag tag;
 
   bool has(uint8_t flag) const { return (flags & flag) != 0; }

@@ -136,6 +136,7 @@ Message& TcpEnd::emit(uint8_t flags, uint32_t seq, Time now, Effects& effects) {
   // Filled in place: copying a temporary's fresh narrow stores as wide words stalls the processor.
   Message& message = effects.packets.emplace_back();
   message.flags = flags;
+  message.count = ++sent_;
   message.seq = seq;
   message.ack = acks ? rcv_nxt_ : 0;
   message.has_sack = out_of_order_ != nullptr;

@@ -111,6 +111,7 @@ class TcpEnd {
   RoundTrips of_path_;
   CongestionWindow window_;
   uint16_t mss_ = 0;
+  uint16_t sent_ = 0;
   State state_ = State::kClosed;
   uint8_t backoff_ = 0;  // In the handshake, the number of tries.
   bool has_loss_probe_ : 1 = false;
