@@ -1,7 +1,6 @@
 // Faults that must not make a live host dead.
 #include <gtest/gtest.h>
 
-#include "tests/known_issue.h"
 #include "tests/sim/steered.h"
 
 namespace ff::lab::sim {
@@ -150,7 +149,7 @@ TEST_P(FalseDeaths, AnOldReportCompletesNoMajority) {
   EXPECT_EQ(stage.reset(), 0);
 }
 
-// Site 1's forwarder restarts and cannot register, so it relays nothing, and in the end passes its packets to
+// Site 1's forwarder restarts and cannot register, so it relays nothing, and hears only the monitors of
 // other sites. The router keeps the clients there.
 ptrdiff_t reset_at_an_unregistered_site(bool cut) {
   Steered stage(punctual_plan({1, 1, 1}, /*udp=*/1, 100ms, Kind::kRace));
@@ -170,11 +169,10 @@ ptrdiff_t reset_at_an_unregistered_site(bool cut) {
   return stage.reset();
 }
 
-// Site 0 cannot hear their hosts, and takes the packets that it is passed for a stay.
-TEST(KnownIssueResets, AnUnregisteredForwardersClientsOutliveACutLinkElsewhere) {
+// Site 0 cannot hear their hosts, and would take the packets that it is passed for a stay.
+TEST(AnUnregisteredForwarder, KeepsItsClientsThroughACutLinkElsewhere) {
   EXPECT_EQ(reset_at_an_unregistered_site(/*cut=*/false), 0);
-  const ptrdiff_t reset = reset_at_an_unregistered_site(/*cut=*/true);
-  expect_known_issue("live flows were reset", [&] { EXPECT_EQ(reset, 0) << "live flows were reset"; });
+  EXPECT_EQ(reset_at_an_unregistered_site(/*cut=*/true), 0);
 }
 
 }  // namespace

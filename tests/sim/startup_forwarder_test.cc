@@ -66,6 +66,24 @@ TEST_F(Unregistered, AllForwardByTheAgentsRoutesWhileNoMemberOfEtcdRuns) {
   EXPECT_LT(worst_delay(), 1s);
 }
 
+// A host's heartbeats give only the address that works in its own site. It falls silent before the other
+// sites have heard of it, and the network throws if one of them is told to use that address.
+TEST(NoEtcd, ADetourToAHostThatOnlyItsHeartbeatsHaveNamedUsesNoLocalAddress) {
+  for (Duration silent_after = 100ms; silent_after <= 500ms; silent_after += 100ms) {
+    Stage stage(plan_with({1, 1, 1}));
+    stage.players.connect_newcomers(48, 50ms);
+    stage.run_for(1s);
+    stage.world.etcd.stop();
+    Process& host = *stage.hosts_of(0).front();
+    for (const SiteId far : {1, 2})
+      stage.world.network.break_path(host.node(), stage.forwarder(far, 0).node(), 1h);
+    stage.kill_every_forwarder(0ms);
+    stage.run_for(silent_after);
+    host.pause();
+    EXPECT_NO_THROW(stage.run_for(3s)) << silent_after / 1ms;
+  }
+}
+
 // It cannot know that it has heard every host, and one that it has not may have the flow.
 TEST(KnownIssueNoEtcd, ANewUdpFlowIsAnsweredThoughEveryForwarderIsKilled) {
   Plan plan = plan_with({1, 1, 1});

@@ -1,5 +1,7 @@
 #include "fabric/startup/passer.h"
 
+#include <ranges>
+
 namespace ff {
 namespace {
 
@@ -9,12 +11,20 @@ constexpr Duration kOtherSitesCountAfter = 200ms;
 
 }  // namespace
 
-bool Passer::hear(const Peer& monitor, Ballot clock) {
+bool Passer::hear(const Peer& monitor, Ballot clock, size_t sites_missed) {
   node_.clocks.adopt(clock);
   // One that has just started has yet to adopt the fabric's clock. After that, our packets would seem old.
   if (clock + kDeadline / 2 < node_.clocks.ballot()) return false;
   if (monitor.info.site != node_.self.site && node_.now() - started_at_ < kOtherSitesCountAfter) return false;
-  return monitors_.insert_or_assign(monitor.info.id, Heard{monitor.info.site, clock, node_.now()}).second;
+  const bool has_quorum = sites_missed + node_.settings.quorum() <= node_.settings.sites;
+  return monitors_.insert_or_assign(monitor.info.id, Heard{monitor.info.site, clock, node_.now(), has_quorum})
+      .second;
+}
+
+bool Passer::may_strand() const {
+  const auto heard = std::views::values(monitors_);
+  return std::ranges::count(heard, node_.self.site, &Heard::site) == 0 &&
+         !std::ranges::all_of(heard, &Heard::has_quorum);
 }
 
 // The packet's time is given on the monitor's own clock, which can only make it seem older.
