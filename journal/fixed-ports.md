@@ -11,10 +11,17 @@ A home now keeps such a vote until it has not been asked about the tuple for 160
 **The cost.** A client that starts a new session from the same port sends the very same datagrams, so it too is refused until it pauses. `udp_timeout_ms` is the operator's word
 that no old session lasts so long, and lifts that. The test that demanded service within five minutes is now `KnownIssueADeadHostsUdpTuple.ServesAClientThatKeepsTryingWithinFiveMinutes`.
 
-**What is left.** If the witnesses lose their votes together once the host is forgotten, or the fabric starts anew, nothing has a record of the flow
-(`KnownIssueADeadHostsUdpTuple.StaysClosedThoughEveryHomeIsLostAtOnce`). An empty fabric could only refuse all UDP. Deposits might cover the first case; that was not tried.
+A model-labelled tester then replaced every forwarder at once. No host was left to list the tuple, and it opened. A home now goes on depositing a forgotten host's votes while any of them is asked about.
+A copy says which are in use, so that the new home starts their 160 s again. That costs the deposits' renewals for as long as one such client sends.
 
 Tests: `ADeadHostsUdpTuple`.
+
+### What no rule can stop
+
+If the homes and their deposits are lost together once the host is forgotten, or the fabric starts anew, no node has a record of the flow. Its next datagram is then byte for byte a new flow's first,
+and a fabric that refused it would refuse all UDP. `KnownIssueADeadHostsUdpTuple.StaysClosedThoughEveryNodeLosesItsMemory` runs both.
+
+Keeping the host's tombstone in etcd while such a client sends would move that limit to a lost etcd. But one stray client would then keep every later rebuild at risk of a wait of minutes, so that was not built.
 
 ## A TCP client never left a host that was no use to it
 

@@ -20,11 +20,12 @@ T& edit(std::shared_ptr<const T>& part) {
 NodeId id_at(Revision revision) { return NodeId{static_cast<uint32_t>(revision)}; }
 
 // Whether there was such a host.
-bool retire(Membership& next, absl::FunctionRef<bool(const HostRecord&)> matches) {
+bool retire(Membership& next, bool has_stopped, absl::FunctionRef<bool(const HostRecord&)> matches) {
   for (SiteMembers& site : next.sites) {
     const auto host = std::ranges::find_if(*site.hosts, matches);
     if (host == site.hosts->end()) continue;
     next.retired.push_back({host->node.id, next.revision});
+    if (!has_stopped) next.retired.back().may_run_at = host->node.wan_address;
     std::erase_if(edit(site.hosts), matches);
     return true;
   }
@@ -69,7 +70,9 @@ NodeId Etcd::register_forwarder(NodeInfo node, uint16_t number) {
 NodeId Etcd::register_host(HostRecord host) {
   Membership changed = next();
   host.node.id = id_at(changed.revision);
-  retire(changed, [&](const HostRecord& record) { return record.name == host.name; });
+  // A first fleet that had to enrol would only make every run begin later.
+  if (!changed.sites[host.node.site].seating->seats.empty()) host.nonce = fmt::underlying(changed.revision);
+  retire(changed, /*has_stopped=*/true, [&](const HostRecord& record) { return record.name == host.name; });
   edit(changed.sites[host.node.site].hosts).push_back(host);
   commit(std::move(changed));
   return host.node.id;
@@ -115,7 +118,13 @@ void Etcd::apply(const Reseat& change) {
 
 void Etcd::apply(const RetireHost& change) {
   Membership changed = next();
-  if (!retire(changed, [&](const HostRecord& record) { return record.node.id == change.host; })) return;
+  const auto retired = std::ranges::find(changed.retired, change.host, &Retirement::host);
+  if (retired != changed.retired.end() && retired->may_run_at && change.has_stopped) {
+    retired->may_run_at.reset();
+  } else if (!retire(changed, change.has_stopped,
+                     [&](const HostRecord& record) { return record.node.id == change.host; })) {
+    return;
+  }
   timeline_.trace("etcd {}: #{} is retired", fmt::underlying(changed.revision), fmt::underlying(change.host));
   commit(std::move(changed));
 }

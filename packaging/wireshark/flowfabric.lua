@@ -74,6 +74,8 @@ local MESSAGES = {
   { "NoWayBack", "flow:flow seq" },
   { "GetRoster", "offset" },
   { "Roster", "revision offset last part:bytes" },
+  { "Enrol", "nonce" },
+  { "Enrolled", "nonce" },
 }
 -- Numbers of these types are written against the last one of the same type.
 local SERIES = { ballot = true, proposal = true, grant = true, vouch = true }
@@ -83,7 +85,7 @@ local STRUCTS = {
   Cover = "held_at hosts:number*",
   Exception = "node contact closed deaf weightless",
   Isns = "known client server",
-  Listed = "flow:flow route:Route ballot:ballot has_isn isn has_server_isn server_isn finished any_isn earlier_isns:number* superseded",
+  Listed = "flow:flow route:Route ballot:ballot has_isn isn has_server_isn server_isn finished any_isn earlier_isns:number* superseded in_use",
   Listing = "first last",
   NodeInfo = "id site address:endpoint wan_address:endpoint",
   Numbers = "known seq ack",

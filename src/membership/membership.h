@@ -5,6 +5,7 @@
 #include <absl/functional/function_ref.h>
 
 #include <memory>
+#include <optional>
 #include <string>
 #include <variant>
 #include <vector>
@@ -33,6 +34,7 @@ struct HostRecord {
   NodeInfo node;
   std::string name;
   std::vector<BackendRecord> backends;
+  uint64_t nonce = 0;  // Tells two registrations with one id apart. 0 if no etcd gave the id.
 };
 
 struct Seat {
@@ -66,6 +68,8 @@ struct SiteMembers {
 struct Retirement {
   NodeId host = NodeId::kNone;
   Revision at = Revision::kNone;
+  // Its wide-area address, for as long as only an operator's word says that it has stopped.
+  std::optional<Endpoint> may_run_at{};
 };
 
 class Steering;
@@ -98,8 +102,10 @@ struct Reseat {
 
   bool operator==(const Reseat&) const = default;
 };
-struct RetireHost {  // Applies only if the host is still registered under this id.
+struct RetireHost {  // Applies only if the host is still registered under this id, or was retired with no
+                     // proof.
   NodeId host = NodeId::kNone;
+  bool has_stopped = false;  // There is proof of that.
 };
 struct ForgetHost {  // Removes the host from Membership::retired.
   NodeId host = NodeId::kNone;

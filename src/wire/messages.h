@@ -331,6 +331,12 @@ struct Who {
 struct Introduce {
   NodeInfo node;
 };
+struct Enrol {  // From a new host to a forwarder: see fabric/gate/enrolment.h.
+  uint64_t nonce;
+};
+struct Enrolled {
+  uint64_t nonce;
+};
 
 // Catch-up and rebuild. A range is of Key::position, both ends included.
 
@@ -356,6 +362,7 @@ struct Listed {
   bool any_isn;  // The host may have had any SYN of the tuple, and not only those with `isn` and these:
   std::vector<uint32_t> earlier_isns;
   bool superseded;
+  bool in_use;  // Its host is retired, and its UDP client still sends.
 };
 struct Cover {                // The entries include all the votes that a home had for `hosts`, as a deposit.
   Revision held_at;           // A seating of the home's site in which it held the seat.
@@ -503,12 +510,12 @@ using All =
             Stamp, Proposed, Vouch, Found, Ping, Pong, Returned, Closed, Brief, Beat, Report, Echo, View,
             Relay, Owed, SoleCopy, Verified, Passed, Relayed, Finished, Confirmed, Deposit, DepositKept,
             NoPlace, Admitted, Place, Placed, Resident, Witness, Witnessed, PortsUsed, PortsHeard, Changes,
-            ChangesRead, Kept, NoWayBack, GetRoster, Roster>;
+            ChangesRead, Kept, NoWayBack, GetRoster, Roster, Enrol, Enrolled>;
 // The others are flow-table messages.
 using OnTunnel =
     mp_list<Data, Admit, Rejected, Query, Mine, Absent, NotMine, Fragment, Who, Introduce, Offer, Moved, Owed,
             Returned, Verified, Confirmed, NoPlace, Admitted, Passed, PortsUsed, PortsHeard, NoWayBack>;
-using OnLiveness = mp_list<Beat, Report, Echo, View, Changes, ChangesRead>;
+using OnLiveness = mp_list<Beat, Report, Echo, View, Changes, ChangesRead, Enrol, Enrolled>;
 
 template <typename Message, typename List>
 constexpr bool kIn = boost::mp11::mp_contains<List, Message>::value;

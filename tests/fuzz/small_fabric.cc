@@ -70,7 +70,7 @@ void SmallFabric::publish() {
   next_.revision = Revision{static_cast<uint32_t>(next_.revision) + 1};
   for (SiteId site = 0; site < kSites && forwarders_[site]; ++site) {
     forwarders_[site]->on_membership(published_, now_);
-    agents_[site]->on_membership(published_, now_);
+    if (site != rebooted_) agents_[site]->on_membership(published_, now_);
   }
 }
 
@@ -79,6 +79,19 @@ void SmallFabric::restart_agent(SiteId site) {
                         now_);
   set_accepting(site, true);
   agents_[site]->on_membership(published_, now_);
+}
+
+void SmallFabric::reboot_host_with_its_id(SiteId site) {
+  Membership restored = *published_;
+  std::vector<HostRecord> hosts = *restored.sites[site].hosts;
+  ++hosts.front().nonce;
+  restored.sites[site].hosts = share(std::move(hosts));
+  rebooted_ = site;
+  agents_[site].reset();
+  tables_[site] = {};
+  const auto others = std::exchange(published_, share(std::move(restored)));
+  restart_agent(site);
+  published_ = others;
 }
 
 void SmallFabric::replace_forwarder(SiteId site) {

@@ -69,6 +69,8 @@ class SmallFabric final : Unplugged {
   void run_for(Duration span);
   void freeze_for(Duration span) { now_ += span; }
   void restart_agent(SiteId site);
+  // The new host alone reads the registration that has given it the last one's id.
+  void reboot_host_with_its_id(SiteId site);
   void replace_forwarder(SiteId site);
   void retire_host(SiteId site);
   // The host falls silent, and nobody is told.
@@ -109,6 +111,7 @@ class SmallFabric final : Unplugged {
   std::optional<MembershipChange> asked_;
   Membership next_;
   std::shared_ptr<const Membership> published_;
+  SiteId rebooted_ = kSites;
   std::array<TableMemory, kSites> tables_;
   std::array<std::optional<Forwarder>, kSites> forwarders_;
   std::array<std::optional<Agent>, kSites> agents_;

@@ -35,8 +35,9 @@ def test_a_lost_servers_tuples_open_again_after_the_stated_time_out(tmp_path: Pa
         for console in lost:
             with pytest.raises(ConnectionRefusedError):
                 console.recv(1)
+        lab.run("router", PROGRAM, "backend", "drain", f"s{LOST}", "--force", "--config", lab.info["config"])
         retiring_at = time.monotonic()
-        lab.run("router", PROGRAM, "site", "retire", f"s{LOST}", "--force", "--config", lab.info["config"])
+        lab.do("site_up", site=LOST)  # Each host's successor retires it.
         retired_at = time.monotonic()
 
         waits_s = []

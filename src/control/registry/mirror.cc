@@ -97,7 +97,8 @@ void Mirror::Site::rebuild() {
     auto records = std::make_shared<std::vector<HostRecord>>();
     for (const auto& [name, registration] : hosts) {
       records->push_back({registration.node, name,
-                          overridden(registration.backends, overrides_of(name, registration.backends))});
+                          overridden(registration.backends, overrides_of(name, registration.backends)),
+                          registration.nonce});
     }
     std::ranges::sort(*records, {}, [](const HostRecord& host) { return host.node.id; });
     shared.hosts = std::move(records);

@@ -24,8 +24,9 @@ class Operator {
   Overrides set_backend_weight(const std::string& site, const std::string& host,
                                const std::optional<std::string>& backend, std::optional<uint32_t> weight);
   void restore_overrides(const std::string& site, const std::string& host, const Overrides& replaced);
-  // The operator's word that the host has stopped for good. Its overrides go too.
-  void retire_host(const std::string& site, const std::string& host);
+  // Its overrides go too. Unless there is proof that it `has_stopped`, the forwarders wait for it to stop
+  // itself.
+  void retire_host(const std::string& site, const std::string& host, bool has_stopped = false);
   // For a retired host that held no tuple when it stopped, so that nothing has to be waited out.
   void forget_host(NodeId host);
 
@@ -66,7 +67,7 @@ class Operator {
   size_t prune_overrides(const std::string& prefix, size_t keep);
   void edit_drains(SiteId site, absl::FunctionRef<void(Drains&)> edit);
   // False if there was none.
-  bool end_registration(const std::string& key);
+  bool end_registration(const std::string& key, bool has_stopped = false);
 
   Config config_;
   KeySpace keys_;

@@ -56,8 +56,8 @@ class Store {
   void update_registration(const std::string& key, const Registration& registration);
   // A host that only fell silent may come back, and should then find its drains and weights.
   enum class Leaving : uint8_t { kForNow, kForGood };
-  // Ends the registration if it still has this id.
-  void retire(const std::string& key, NodeId id, Leaving leaving);
+  // Ends the registration if it still has this id. A host that may still run keeps its tuples.
+  void retire(const std::string& key, NodeId id, Leaving leaving, bool has_stopped = false);
 
   // All of the ports or none. Throws Refused if an unretired host has one, or the claimant is retired.
   void claim_ports(const ClaimRecord& claimant, std::span<const ServicePort> ports);
@@ -84,7 +84,7 @@ class Store {
   etcd::Outcome read(const etcd::Txn& txn);
   // Makes the writes of `build` only if `entry` is still there, and leaves a tombstone if it was a host.
   // Returns what is there afterwards.
-  etcd::Entry replace(const etcd::Entry& entry, absl::FunctionRef<etcd::Txn(Stamp)> build);
+  etcd::Entry replace(const etcd::Entry& entry, bool has_stopped, absl::FunctionRef<etcd::Txn(Stamp)> build);
   etcd::Txn reading_claims(std::span<const ServicePort> ports) const;
   // Names a port that an unretired host other than `own` has. Empty if there is none.
   std::string rival_claim(const etcd::Outcome& stored, std::span<const ServicePort> ports, NodeId own);
@@ -94,6 +94,7 @@ class Store {
   void check_room(const std::string& key);
   void check_vacant(const etcd::Entry& entry, const NodeInfo& node);
   bool has_ignored_claim(const etcd::Entry& entry);
+  void write_retirement(const RetireHost& change, const Membership& known);
   void write_seating(const Reseat& change, const Membership& known);
 
   Config config_;

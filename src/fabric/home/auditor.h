@@ -17,7 +17,13 @@ class Auditor {
   void on_packet(const Key& key);
   Time tick();
 
-  void carry(Archive& archive) { archive(retired_by_, heard_at_); }
+  msg::Listed listed(const Flow& flow, const Vote& vote) const;
+  // The retired hosts that such packets have lately come for, and when the last did.
+  const absl::flat_hash_map<NodeId, Time>& wanted_hosts() const { return wanted_hosts_; }
+  // Rises whenever those are others.
+  uint64_t changes() const { return changes_; }
+
+  void carry(Archive& archive) { archive(retired_by_, heard_at_, wanted_hosts_); }
 
  private:
   // Returns how many votes it looked at.
@@ -30,6 +36,8 @@ class Auditor {
   Sweeper sweeper_;
   absl::flat_hash_map<NodeId, Time> retired_by_;  // When it was first seen to be, on the awake clock.
   absl::flat_hash_map<Flow, Time> heard_at_;      // The UDP tuples of retired hosts that are still in use.
+  absl::flat_hash_map<NodeId, Time> wanted_hosts_;
+  uint64_t changes_ = 0;
 };
 
 }  // namespace ff

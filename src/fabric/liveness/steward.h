@@ -18,12 +18,20 @@ class Steward {
   Time tick(bool monitor);
   // Any forwarder may ask for this. The deposits of earlier tenures then count for nobody.
   void renew_tenures();
-  void carry(Archive& archive) { archive(absences_, known_retired_since_); }
+  void carry(Archive& archive) { archive(absences_, dismissals_, known_retired_since_); }
 
  private:
   struct Absence {
     Time since;
     Time last_seen_dead;
+  };
+
+  // Of a host that was retired, and may still run.
+  struct Dismissal {
+    Time untouched_since;
+    SiteSet known_in;
+
+    void carry(Archive& archive) { archive(untouched_since, known_in); }
   };
 
   bool is_heard() const;
@@ -43,6 +51,8 @@ class Steward {
   void ask_for(const Reseat& change);
   void end_absences();
   void time_absences();
+  void time_dismissals();
+  bool has_successor(const Retirement& retirement) const;
   void time_retirements();
   void retire_and_forget();
 
@@ -56,7 +66,8 @@ class Steward {
   size_t registered_ = 0;
   Time last_arrival_{};
   uint64_t changes_seen_ = 0;
-  std::map<NodeId, Absence> absences_;  // On the awake clock, like the next.
+  std::map<NodeId, Absence> absences_;  // On the awake clock, like the next two.
+  std::map<NodeId, Dismissal> dismissals_;
   std::map<NodeId, Time> known_retired_since_;
 };
 
