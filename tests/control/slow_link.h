@@ -1,6 +1,9 @@
 // A TCP relay on loopback that delivers the server's bytes late.
 #pragma once
 
+#include <absl/strings/match.h>
+
+#include <atomic>
 #include <boost/asio/co_spawn.hpp>
 #include <boost/asio/detached.hpp>
 #include <boost/asio/ip/tcp.hpp>
@@ -22,15 +25,22 @@ class SlowLink {
   ~SlowLink() { background_.stop(); }
 
   std::string url() const { return "http://" + address_.to_string(); }
+  // From now on the server is like a member of etcd whose disk hangs: it answers only what needs no quorum.
+  void stall() { is_stalled_ = true; }
 
  private:
   using Tcp = boost::asio::ip::tcp;
   using Socket = std::shared_ptr<Tcp::socket>;
 
-  static boost::asio::awaitable<void> copy(Socket from, Socket to, Duration delay) {
+  // `needs_disk` is about the connection's last request.
+  boost::asio::awaitable<void> copy(Socket from, Socket to, bool is_answer,
+                                    std::shared_ptr<bool> needs_disk) {
+    const Duration delay = is_answer ? delay_ : 0s;
     for (std::string bytes(1 << 16, '\0');;) {
       const size_t size =
           co_await from->async_read_some(boost::asio::buffer(bytes), boost::asio::use_awaitable);
+      if (!is_answer) *needs_disk = !absl::StrContains(bytes.substr(0, size), R"("serializable":true)");
+      if (is_answer && *needs_disk && is_stalled_) continue;
       const auto timer = std::make_shared<boost::asio::steady_timer>(from->get_executor(), delay);
       timer->async_wait([timer, to, late = bytes.substr(0, size)](boost::system::error_code error) {
         boost::asio::write(*to, boost::asio::buffer(late), error);
@@ -45,13 +55,15 @@ class SlowLink {
       const auto server = std::make_shared<Tcp::socket>(background_.io());
       boost::system::error_code refused;
       if (server->connect(asio_endpoint<Tcp>(server_), refused)) continue;
-      boost::asio::co_spawn(background_.io(), copy(client, server, 0s), boost::asio::detached);
-      boost::asio::co_spawn(background_.io(), copy(server, client, delay_), boost::asio::detached);
+      const auto needs_disk = std::make_shared<bool>();
+      boost::asio::co_spawn(background_.io(), copy(client, server, false, needs_disk), boost::asio::detached);
+      boost::asio::co_spawn(background_.io(), copy(server, client, true, needs_disk), boost::asio::detached);
     }
   }
 
   Endpoint server_;
   Duration delay_;
+  std::atomic<bool> is_stalled_ = false;
   Endpoint address_ = free_endpoint();
   Background background_;
   Tcp::acceptor acceptor_{background_.io(), asio_endpoint<Tcp>(address_)};

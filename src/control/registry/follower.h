@@ -27,9 +27,9 @@ class Follower {
 
   // The rest is for another thread.
 
-  // Asks `prober` for a read that needs a leader, unless the watch has spoken since the last call. If
-  // another member answers before the watched one, the watch moves there. If the answer is a refusal, the
-  // watched member is checked again.
+  // Asks `prober` for a read that only a member that keeps up with the others can answer. A watch that has
+  // spoken since the last call is spared a few times. If another member answers before the watched one, the
+  // watch moves there. If the answer is a refusal, the watched member is checked again.
   void check_watch(etcd::Client& prober, bool try_nearest);
   // etcd has passed its check and the watch has not broken since. It turns true just before a snapshot.
   bool following() const { return following_; }
@@ -72,6 +72,8 @@ class Follower {
   bool just_answered_ = false;
   Time last_change_;
   Duration gap_{};
+
+  unsigned checks_spared_ = 0;  // check_watch()'s own.
 
   mutable std::mutex mutex_;
   FabricRecord fabric_;
