@@ -114,6 +114,7 @@ local header = {
   to = ProtoField.uint32("flowfabric.header.to", "Receiver"),
   sequence = ProtoField.uint64("flowfabric.header.sequence", "Sequence number"),
   from = ProtoField.uint32("flowfabric.header.from", "Sender"),
+  destination = ProtoField.uint16("flowfabric.header.destination", "Digest of the destination"),
   counter = ProtoField.uint64("flowfabric.header.counter", "Nonce counter"),
   endpoint = ProtoField.string("flowfabric.header.endpoint", "Sender's endpoint"),
   hold = ProtoField.uint32("flowfabric.header.hold", "Hold"),
@@ -123,8 +124,8 @@ local header = {
   tag = ProtoField.bytes("flowfabric.header.tag", "Tag"),
 }
 local HEADER_LAYOUT = { { "version", 1 }, { "channel", 1 }, { "site", 1 }, { "dscp", 1 }, { "to", 4 },
-  { "sequence", 8 }, { "from", 4 }, { "counter", 8 }, { "ping", 1 }, { "pong", 1 }, { "length", 2 },
-  { "salt", 12 } }
+  { "sequence", 8 }, { "from", 4 }, { "destination", 2 }, { "counter", 6 }, { "ping", 1 }, { "pong", 1 },
+  { "length", 2 }, { "salt", 12 } }
 local TUNNEL_LAYOUT = { { "version", 1 }, { "channel", 1 }, { "site", 1 }, { "dscp", 1 }, { "from", 4 },
   { "hold", 4 }, { "token", 8 }, { "round", 2 }, { "port", 2 } }
 

@@ -5,13 +5,16 @@
 #include <algorithm>
 #include <stdexcept>
 
+#include "hashing/mix.h"
+
 namespace ff {
 namespace {
 
 constexpr size_t kToOffset = 4;
 constexpr size_t kSequenceOffset = 8;
-constexpr size_t kFromOffset = 16;  // The nonce begins here.
-constexpr size_t kCounterOffset = 20;
+constexpr size_t kFromOffset = 16;         // The nonce begins here.
+constexpr size_t kDestinationOffset = 20;  // The counter follows.
+constexpr unsigned kCounterBits = 48;
 constexpr size_t kPingOffset = 28;
 constexpr size_t kPongOffset = 29;
 constexpr size_t kLengthOffset = 30;
@@ -37,6 +40,12 @@ Bytes without_padding(Bytes datagram) {
 
 }  // namespace
 
+uint16_t digest_of(const Endpoint& destination) {
+  const uint8_t* address = destination.address.bytes.data();
+  const uint64_t mixed = remix(remix(load_be<uint64_t>(address)) + load_be<uint64_t>(address + 8));
+  return static_cast<uint16_t>((mixed % UINT16_MAX + destination.port) % UINT16_MAX + 1);
+}
+
 void begin_datagram(Writer& writer, const Endpoint& sender) {
   writer.clear();
   writer.extend(kFixedHeaderBytes);
@@ -44,8 +53,14 @@ void begin_datagram(Writer& writer, const Endpoint& sender) {
 }
 
 Sealer::Sealer(const std::vector<ClusterKey>& keys) {
-  randombytes_buf(salt_.data(), salt_.size());
   set_keys(keys);
+  draw_salt();
+}
+
+void Sealer::draw_salt() {
+  randombytes_buf(salt_.data(), salt_.size());
+  counter_ = 0;
+  own_ = std::make_unique<Gmac>(derive(keys_.front(), salt_));
 }
 
 void Sealer::set_keys(const std::vector<ClusterKey>& keys) {
@@ -57,6 +72,7 @@ void Sealer::set_keys(const std::vector<ClusterKey>& keys) {
 }
 
 Bytes Sealer::seal(Writer& writer, const Header& header) {
+  if (counter_ >> kCounterBits != 0) draw_salt();
   const Writer::Mark end = writer.mark();
   uint8_t* tag = writer.extend(kTagBytes);
   const MutableBytes datagram = writer.bytes();
@@ -69,7 +85,7 @@ Bytes Sealer::seal(Writer& writer, const Header& header) {
   store_be(&datagram[kToOffset], static_cast<uint32_t>(header.to));
   store_be(&datagram[kSequenceOffset], header.sequence);
   store_be(&datagram[kFromOffset], static_cast<uint32_t>(header.from));
-  store_be(&datagram[kCounterOffset], counter_++);
+  store_be(&datagram[kDestinationOffset], uint64_t{header.destination} << kCounterBits | counter_++);
   datagram[kPingOffset] = header.ping;
   datagram[kPongOffset] = header.pong;
   store_be(&datagram[kLengthOffset], static_cast<uint16_t>(datagram.size()));
@@ -118,7 +134,8 @@ std::variant<Opened, Unopened> read_unchecked(Bytes datagram) {
                  .from = NodeId{load_be<uint32_t>(&datagram[kFromOffset])},
                  .dscp = datagram[kDscpOffset],
                  .ping = datagram[kPingOffset],
-                 .pong = datagram[kPongOffset]}};
+                 .pong = datagram[kPongOffset],
+                 .destination = load_be<uint16_t>(&datagram[kDestinationOffset])}};
   Reader reader(datagram.first(datagram.size() - kTagBytes).subspan(kFixedHeaderBytes));
   reader.get(opened.sender);
   if (!reader.ok() || datagram[kChannelOffset] >= kChannels) return Unopened::kMalformed;

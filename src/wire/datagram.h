@@ -2,7 +2,7 @@
 //
 //   0 version   1 channel   2 sender's site   3 DSCP
 //   4 receiver (32 bits)    8 sequence number (64)
-//  16 sender (32)          20 counter (64): with the sender, the nonce
+//  16 sender (32)          20 destination (16)   22 counter (48): with the sender, the nonce
 //  28 ping   29 pong       30 length (16)   32 salt (96)
 //  44 sender's endpoint, as the receiver reaches it; then the messages; then the tag (12 bytes)
 //
@@ -31,7 +31,11 @@ struct Header {
   uint8_t dscp = 0;
   uint8_t ping = 0;  // Unless 0, the receiver is to return it as a pong.
   uint8_t pong = 0;
+  uint16_t destination = 0;  // Unless 0, the digest of the endpoint that it was sent to.
 };
+
+// Never 0.
+uint16_t digest_of(const Endpoint& destination);
 
 using Salt = std::array<uint8_t, 12>;
 
@@ -64,6 +68,7 @@ class Sealer {
   std::variant<Opened, Unopened> open(Bytes datagram);
 
  private:
+  void draw_salt();
   bool is_authentic(Bytes datagram);
 
   std::vector<ClusterKey> keys_;

@@ -6,7 +6,6 @@
 #include "fabric/common/clocks.h"
 #include "fabric/common/pages.h"
 #include "tests/fabric/wired_fabric.h"
-#include "tests/known_issue.h"
 
 namespace ff {
 namespace {
@@ -347,15 +346,22 @@ TEST_F(StartupForwarderTest, ARecordingOfAnothersDatagramsStopsItOnlyWhileThatIs
   EXPECT_THAT(fabric_.to_servers, SizeIs(1));
 }
 
-using KnownIssueAStartupForwarder = StartupForwarderTest;
-
-TEST_F(KnownIssueAStartupForwarder, IgnoresARecordingThoughEtcdIsSilent) {
+TEST_F(StartupForwarderTest, IgnoresARecordingThoughEtcdIsSilent) {
   settle();
   replay_all_for(3);
   from_player(datagram_);
   run_for(500ms);
-  expect_known_issue("the packet is lost",
-                     [&] { EXPECT_THAT(fabric_.to_servers, SizeIs(1)) << "the packet is lost"; });
+  EXPECT_THAT(fabric_.to_servers, SizeIs(1));
+}
+
+TEST_F(StartupForwarderTest, IgnoresARecordingThatComesFirstAndGoesOn) {
+  replay_all_for(3);
+  from_player(datagram_);
+  for (int step = 0; step < 50; ++step) {
+    run_for(10ms);
+    replay_all_for(3);
+  }
+  EXPECT_THAT(fabric_.to_servers, SizeIs(1));
 }
 
 TEST_F(StartupForwarderTest, EtcdsWordOverrulesARecording) {
