@@ -26,6 +26,7 @@ std::string in_words(const std::string& cause) {
        "the host that was chosen for it, or that last had its address and port, died or fell silent"},
       {"busy", "the fabric was overloaded"},
       {"timeout", "a majority of the sites, or the host, did not answer in time"},
+      {"unanswered", "its host did not answer it: a firewall there drops it, or the server accepts no more"},
       {"backstop", "the forwarder failed while it opened the connection"}};
   const auto found = kWords.find(cause);
   return found == kWords.end() ? cause : found->second;

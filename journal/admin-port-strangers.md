@@ -5,7 +5,8 @@ Found by a model-labelled review of 0.3.0, by reading. The commands sent their t
 They now send none. They fetch a challenge that is the process's own, sign the request with it and with the address, and believe only a signed answer. Until etcd shows a fabric of 0.4.0 they fall back to the token, so that they work in the upgrade.
 
 A model-labelled tester found that this made a claim's renewals at an agent of 0.3.0 depend on etcd. `claim --while` now keeps etcd's last answer until it gets another, or the agent signs one:
-`test_a_running_claim_is_renewed_at_an_old_agent_without_etcd`. A command that starts while etcd is out cannot tell a node of 0.3.0 from a stranger, and sends no token. The earlier program still works then.
+`test_a_running_claim_is_renewed_at_an_old_agent_without_etcd`. A command that starts while etcd is out sends the token only to a port of its own machine on which nobody listens but root or the owner of `state_dir`, who can read the key anyway:
+`test_a_new_command_reaches_an_old_agent_without_etcd`, `test_another_users_listener_gets_no_token_without_etcd`.
 
 Prometheus and game servers that use `curl` still send their lesser tokens. For them the cure is a port below 1024, which no other user can bind; the unit then needs `CAP_NET_BIND_SERVICE`.
 

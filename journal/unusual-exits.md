@@ -13,6 +13,7 @@ Found by a model-labelled review of 0.3.0.
 
 **Cost.** The agent lists up to about 2,000 routes of each family five times a second.
 
-**Still open.** An earlier filter for a port within a range goes unnoticed. Testing every port would close a host for a filter that matches only its SSH port, say. Linux 6.6 has a hook that runs before all such filters, but 5.17 is supported.
+**A filter for a port within a range** went unnoticed, and testing every port would close a host for a filter that matches only its SSH port. So the program also runs at the hook that Linux 6.6 has ahead of all filters.
+That copy goes with the agent's process, and leaves the test packets to the one that stays. Other traffic is now parsed twice. On earlier kernels the bug is still open.
 
 **Test.** `tests/kernel/test_uplinks.py`. Those of the first, third, fourth and fifth rows fail on 0.3.0. The macvlan's needs a module, and has not yet run on a kernel with that; the last row has no test.

@@ -52,6 +52,7 @@ namespace ff {
   X(kRefusedBusy, "refused_connections", "busy")                      \
   X(kRefusedTimeout, "refused_connections", "timeout")                \
   X(kRefusedBackstop, "refused_connections", "backstop")              \
+  X(kRefusedUnanswered, "refused_connections", "unanswered")          \
   X(kResetDead, "reset_connections", "dead")                          \
   X(kResetGone, "reset_connections", "gone")                          \
   X(kResetCut, "reset_connections", "cut")                            \

@@ -34,6 +34,8 @@ class AgentPorts : public Ports {
   virtual const HoldMemory* kernel_holds() = 0;
   // Whether the host has a route for its replies.
   virtual bool reaches(const IpAddress& player) = 0;
+  // Whether it lacks a default route, so that any player's route may go with no fault of the host's.
+  virtual bool routes_by_player() { return false; }
 };
 
 }  // namespace ff

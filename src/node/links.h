@@ -45,6 +45,7 @@ class AgentLink : public Link {
   virtual void send_to_server(uint16_t backend, Bytes packet) = 0;
   virtual const HoldMemory* kernel_holds() const { return nullptr; }
   virtual bool reaches(const IpAddress& /*player*/) { return true; }
+  virtual bool routes_by_player() const { return false; }
 };
 
 std::unique_ptr<Link> make_udp_forwarder_link(const Config& config, Inheritance& inheritance);

@@ -18,6 +18,8 @@ class PlayerRoutes {
   // Any thread may call this.
   void set_routing(bool v4, Routing routing) { (v4 ? v4_ : v6_) = routing; }
 
+  bool is_by_player() const { return v4_ == Routing::kByPlayer || v6_ == Routing::kByPlayer; }
+
   bool reaches(const IpAddress& player) {
     const Routing routing = player.is_v4() ? v4_ : v6_;
     if (routing != Routing::kByPlayer) return routing == Routing::kDefault;

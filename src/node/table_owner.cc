@@ -7,7 +7,6 @@
 
 #include "control/config/key_file.h"
 #include "control/replace_file.h"
-#include "io/devices.h"
 #include "io/udp_socket.h"
 
 namespace ff {
@@ -17,12 +16,6 @@ namespace fs = std::filesystem;
 using nlohmann::json;
 
 constexpr std::string_view kFile = "owner.json";
-
-bool is_on_this_machine(const IpAddress& address) {
-  return is_loopback(address) || std::ranges::any_of(list_devices(), [&](const auto& device) {
-           return std::ranges::count(device.second.addresses, address) > 0;
-         });
-}
 
 bool is_in_use(const Endpoint& address) {
   try {

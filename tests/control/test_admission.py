@@ -11,9 +11,7 @@ from collections.abc import Iterator
 import pytest
 from loopback_fabric import PLAYER, PROGRAM, Fabric, endpoint, eventually, flowfabric
 
-
-class RenewalError(Exception):
-    pass
+NOBODY = 65534
 
 
 @pytest.fixture
@@ -56,17 +54,39 @@ def test_a_running_claim_is_renewed_at_an_old_agent_without_etcd(
     assert fabric.log("claim") == ""
 
 
-@pytest.mark.xfail(strict=True, raises=RenewalError, reason="journal/admin-port-strangers.md")
-def test_known_issue_a_new_command_reaches_an_old_agent_without_etcd(
-    fabric: Fabric, old_claims: list[str]
-) -> None:
+def test_a_new_command_reaches_an_old_agent_without_etcd(fabric: Fabric, old_claims: list[str]) -> None:
     command = [PROGRAM, "claim", "7777", "--config", fabric.file("east-agent")]
     subprocess.check_call(command)
     fabric.kill("etcd")
-    renewal = subprocess.run(command, capture_output=True, text=True)
-    if "is not the node" in renewal.stderr:
-        raise RenewalError
+    subprocess.check_call(command)
     assert len(old_claims) == 2
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="it takes root to listen as another user")
+def test_another_users_listener_gets_no_token_without_etcd(fabric: Fabric) -> None:
+    heard: list[str | None] = []
+
+    class Stranger(http.server.BaseHTTPRequestHandler):
+        def answer(self) -> None:
+            heard.append(self.headers["Authorization"])
+            self.send_response(404)
+            self.end_headers()
+
+        do_GET = do_POST = answer  # noqa: N815
+
+    fabric.kill("east-agent", "etcd")
+    admin = endpoint(fabric.config("east-agent")["node"]["admin"])
+    os.seteuid(NOBODY)
+    try:
+        server = http.server.HTTPServer(admin, Stranger)
+    finally:
+        os.seteuid(0)
+    with server:
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        refusal = flowfabric("claim", "7777", "--config", fabric.file("east-agent"), status=1)
+        server.shutdown()
+    assert "is not the node" in refusal
+    assert set(heard) == {None}
 
 
 def test_a_rotation_bars_the_old_key(fabric: Fabric) -> None:

@@ -14,8 +14,17 @@ from socket import AF_INET, AF_INET6, SOCK_DGRAM
 
 import pytest
 from containers import start_container
-from harness import PROGRAM, TUN, Lab, wait_until
-from one_host import FORWARDER, HOST, SilenceError, assert_served, one_host_lab, served_or_refused, shell
+from harness import PROGRAM, TUN, Lab, read_greeting, wait_until
+from one_host import (
+    FORWARDER,
+    HOST,
+    SilenceError,
+    assert_served,
+    exchange,
+    one_host_lab,
+    served_or_refused,
+    shell,
+)
 
 both_families = pytest.mark.parametrize("family", [AF_INET, AF_INET6], ids=["v4", "v6"])
 
@@ -91,14 +100,46 @@ def test_a_whole_datagram_is_not_split_for_an_idle_narrow_device(lab: Lab) -> No
     shell(lab, HOST, "ip link delete narrow")
 
 
-@pytest.mark.xfail(strict=True, raises=SilenceError)
-def test_known_issue_a_game_hosts_firewall_is_noticed(lab: Lab) -> None:
+def test_a_game_hosts_firewall_is_noticed(lab: Lab) -> None:
     assert_served(lab)
     with firewall(lab, HOST, "input", "tcp dport 7000 drop"), lab.open(AF_INET) as tcp:
         time.sleep(2)
         tcp.settimeout(2)
         with served_or_refused():
             tcp.connect((lab.vips[AF_INET], 7000))
+
+
+def refused_unanswered(lab: Lab) -> int:
+    return lab.status(lab.backend(1, 0))["counters"]["refused_connections"]["unanswered"]
+
+
+@both_families
+def test_a_port_that_a_game_host_drops_costs_only_its_own_clients(lab: Lab, family: int) -> None:
+    before = refused_unanswered(lab)
+    with firewall(lab, HOST, "input", "tcp dport 7022 drop"):
+        for port in (7023, 7022):  # The host itself refuses the first, which is closed.
+            with pytest.raises(ConnectionRefusedError):
+                lab.connect(family, port=port)
+        assert_served(lab)
+    assert refused_unanswered(lab) == before + 1
+
+
+def test_a_client_whose_first_syn_a_game_host_drops_is_served(lab: Lab) -> None:
+    with lab.open(AF_INET) as tcp:
+        with firewall(lab, HOST, "input", "tcp dport 7000 drop"):
+            tcp.setblocking(False)
+            tcp.connect_ex((lab.vips[AF_INET], 7000))
+            time.sleep(0.2)
+        tcp.settimeout(3)
+        read_greeting(tcp)
+
+
+@pytest.mark.xfail(strict=True, raises=SilenceError)
+def test_known_issue_a_game_hosts_firewall_that_drops_udp_is_noticed(lab: Lab) -> None:
+    with firewall(lab, HOST, "input", "udp dport 7000 drop"), lab.connect(AF_INET, SOCK_DGRAM) as udp:
+        udp.settimeout(2)
+        with served_or_refused():
+            exchange(udp)
 
 
 @pytest.mark.parametrize("script", ["ip route flush table 7100", "ip link set ff-announce0 down"])

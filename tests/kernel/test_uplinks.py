@@ -1,6 +1,8 @@
 """A game server's host whose way to its players is not one plain card with default routes."""
 
 import contextlib
+import os
+import re
 import subprocess
 import time
 from collections.abc import Iterator
@@ -12,7 +14,6 @@ from containers import start_container
 from harness import TUN, Lab, assert_echoes, read_greeting, wait_until
 from one_host import (
     HOST,
-    SilenceError,
     assert_served,
     exchange,
     one_host_lab,
@@ -149,14 +150,16 @@ def test_an_earlier_filter_for_the_services_ports_is_a_fault(lab: Lab) -> None:
     wait_until(lambda: "another filter" in fault(lab), "the fault", patience_s=5)
 
 
-@pytest.mark.xfail(strict=True, raises=SilenceError)
-def test_known_issue_an_earlier_filter_for_a_port_within_a_range_does_no_harm(lab: Lab) -> None:
+def test_an_earlier_filter_for_a_port_within_a_range_does_no_harm(lab: Lab) -> None:
+    if tuple(map(int, re.findall(r"\d+", os.uname().release)[:2])) < (6, 6):
+        pytest.skip("this kernel has no hook ahead of the tc filters")
     assert_served(lab)
     classify_first(lab, 7000)
     time.sleep(1)
     with lab.connect(AF_INET, SOCK_DGRAM) as udp, served_or_refused():
         udp.settimeout(2)
         exchange(udp)
+    assert_served(lab)
 
 
 def test_the_hosts_own_connections_never_come_from_the_anycast_address(lab: Lab) -> None:
@@ -212,6 +215,16 @@ def test_so_does_one_that_has_a_default_route_for_the_other_family(lab: Lab) -> 
     assert_served(lab)
 
 
+@pytest.mark.parametrize("script", ["", "ip -6 route delete default"], ids=["v6-default", "no-default"])
+def test_a_host_with_a_route_for_each_player_serves_them(lab: Lab, script: str) -> None:
+    add_second_card(lab)
+    shell(lab, "router", "sysctl -q net.ipv4.conf.second.proxy_arp=1 net.ipv4.neigh.second.proxy_delay=0")
+    with lab.connect(AF_INET, SOCK_DGRAM) as known:
+        restart_agent(lab, f"ip route delete default; ip route add {known.getsockname()[0]} dev eth1; {script}")
+    assert fault(lab) == ""
+    assert_served(lab, [AF_INET])
+
+
 def test_beside_another_fault_a_route_that_is_away_briefly_resets_nobody(lab: Lab) -> None:
     with players(lab, families=[AF_INET]) as sockets:
         shell(lab, HOST, "ip -6 route delete default")
@@ -223,8 +236,7 @@ def test_beside_another_fault_a_route_that_is_away_briefly_resets_nobody(lab: La
             exchange(player)
 
 
-@pytest.mark.xfail(strict=True, raises=SilenceError)
-def test_known_issue_a_host_that_never_had_a_default_resets_whom_it_cannot_reach(lab: Lab) -> None:
+def test_a_host_that_never_had_a_default_resets_whom_it_cannot_reach(lab: Lab) -> None:
     script = "ip route delete default; ip -6 route delete default; ip route add 203.0.113.0/24 via 198.18.0.1"
     restart_agent(lab, script)
     with players(lab, families=[AF_INET]) as (tcp, _):

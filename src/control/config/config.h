@@ -144,5 +144,6 @@ std::optional<PortRange> parse_ports(const std::string& text);
 bool is_plain_name(std::string_view name);
 bool is_wildcard(const IpAddress& address);
 bool is_loopback(const IpAddress& address);
+bool is_on_this_machine(const IpAddress& address);
 
 }  // namespace ff

@@ -5,11 +5,12 @@ namespace {
 
 constexpr size_t kHoldsPerTick = 512;
 constexpr Duration kLapGap = 200ms;
+constexpr Duration kRestWithoutFault = 20ms;  // Such a host looks for as long as it runs.
 
 }  // namespace
 
 Time LostRoutes::tick(bool has_fault) {
-  if (!has_fault) {
+  if (!has_fault && !ports_.routes_by_player()) {
     if (next_ != 0 || !last_lap_.empty()) last_lap_ = this_lap_ = Outages();
     next_ = 0;
     return Time::max();
@@ -20,7 +21,7 @@ Time LostRoutes::tick(bool has_fault) {
     Hold& hold = records[next_];
     if (hold.id != HoldId::kNone && (hold.open() || !hold.flow.is_tcp())) look_at(hold);
   }
-  if (next_ < records.size()) return node_.now();
+  if (next_ < records.size()) return due_ = node_.now() + (has_fault ? 0ms : kRestWithoutFault);
   next_ = 0;
   last_lap_ = std::exchange(this_lap_, {});
   return due_ = node_.now() + kLapGap;

@@ -17,7 +17,7 @@ class LostRoutes {
   bool can_answer(const msg::Admit& admit) {
     return ports_.reaches(parse_packet(admit.packet, Direction::kToServer).flow.client.address);
   }
-  // It looks only while the host's network has a fault.
+  // It looks only while the host's network has a fault, or no default route.
   Time tick(bool has_fault);
 
  private:

@@ -1,0 +1,14 @@
+// The TCP sockets that listen in the calling thread's network namespace.
+#pragma once
+
+#include <sys/types.h>
+
+#include <cstdint>
+#include <set>
+
+namespace ff {
+
+// The users who own those on `port`, at any address. Empty if the kernel does not tell.
+std::set<uid_t> owners_of_listeners(uint16_t port);
+
+}  // namespace ff
