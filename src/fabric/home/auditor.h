@@ -15,6 +15,8 @@ class Auditor {
 
   // A packet of the tuple has come to some ingress, or may have.
   void on_packet(const Key& key);
+  // The same, for a tuple that the retired host may have had, though nothing has a record of that.
+  void presume(const Key& key, NodeId host);
   Time tick();
 
   msg::Listed listed(const Flow& flow, const Vote& vote) const;

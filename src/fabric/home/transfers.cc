@@ -340,6 +340,14 @@ bool Transfers::knows_the_living(ShardId shard) const {
   });
 }
 
+NodeId Transfers::waits_out(ShardId shard) const {
+  if (caught_up(shard) || !knows_the_living(shard)) return NodeId::kNone;
+  for (const auto& [host, source] : *transfers_[shard]->hosts) {
+    if (node_.peers.retired(host) && !transfers_[shard]->covered.contains(host)) return host;
+  }
+  return NodeId::kNone;
+}
+
 std::optional<Counter> Transfers::outcome(ShardId shard, const Transfer& transfer, size_t copied) const {
   if (copied >= copies_needed(shard))
     return caught_up(shard) ? Counter::kTransferRefresh : Counter::kTransferCatchUp;

@@ -49,6 +49,8 @@ class Transfers {
   }
   // It may not vote yet, but all that it lacks is the tuples of dead hosts, which no lookup needs.
   bool knows_the_living(ShardId shard) const;
+  // A retired host that its rebuild has no word of, if only the silent hold that up. Otherwise kNone.
+  NodeId waits_out(ShardId shard) const;
   // The shards that had turned to the agents, and have caught up since the last call.
   std::vector<ShardId> take_rebuilt() { return std::exchange(rebuilt_, {}); }
   bool all_caught_up() const { return std::ranges::count(standings_, Standing::kBehind) == 0; }
