@@ -25,10 +25,13 @@ A late packet passes if the new connection's client could have sent its very hea
 No gate can stop that one and pass its twin. It takes a new ISN that is not beyond the old numbers, as from a client that breaks TCP's rule or a late copy of an earlier SYN, and then a chance of the bytes sent in 2^32.
 `KnownIssueNearNumbers.NoOldPacketPassesThoughBothEndsRepeatTheirNumbers` shows it.
 
-An operator who retires a host that still runs makes two holders again, until that host stops itself 90 s into its cut. The model has that as `RETIRE_RUNNING_HOST`.
+No rule cures it. An old client may stay silent until every record of its connection has gone, then send once and connect again. Its tuple is by then like one that was never used,
+and the late packet like that tuple's first data. Only to hold back every connection's data for 15 s would stop it. `KnownIssueAForgottenConnection` runs both.
 
 ## Not taken
 
 - **A gate that has been away asks a quorum before it serves a hold.** That keeps the tuples open, in 210 lines. But a rebuild loses which of two holds is the newer, and 3 of 2,000 runs broke a promise.
 - **Passing the vote of a connection that has closed.** A late copy of its SYN reopens the hold, and the word of its close may come after that. Two hosts would again differ only in their numbers.
 - **A wait after the retirement.** A silent client may first speak long after any wait, and that packet be the late one.
+- **Refusing a SYN whose ISN is near the last connection's.** The homes know only where a dead host's connections began, so this misses any that has sent much. To cover the gate's window it would refuse 1 in 64 reconnections, to remove part of a chance of about 1 in a million for a packet that is already late.
+- **TCP timestamps.** A client may send none, and the kernel's path would need them too. They would lower the odds and leave the twin.

@@ -14,6 +14,11 @@ that no old session lasts so long, and lifts that. The test that demanded servic
 A model-labelled tester then replaced every forwarder at once. No host was left to list the tuple, and it opened. A home now goes on depositing a forgotten host's votes while any of them is asked about.
 A copy says which are in use, so that the new home starts their 160 s again. That costs the deposits' renewals for as long as one such client sends.
 
+If the deposits were lost too, the rebuild waited until the host was forgotten, and then opened the tuple. A home now takes any UDP tuple that it hears of in that wait for the retired host's.
+So a newcomer that was refused in the wait, and keeps its port, must also pause before it is served, unless `udp_timeout_ms` is set.
+
+**Not taken: telling a new socket by its IP ids or flow label.** An unconnected socket's ids jump, NATs rewrite them, and a session may go on from a new socket on its port. A wrong guess would be a second server.
+
 Tests: `ADeadHostsUdpTuple`.
 
 ### What no rule can stop
