@@ -9,6 +9,13 @@ That alone lost a mapped port's answers behind an ifb shaper, as another tester 
 A full LRU map takes a new entry for unused, and drops it first. It is now looked up once as it is made.
 With that alone the test still failed in 2 of 4 runs, since such a map may also drop an entry that has just been renewed. A reply that finds none now goes by the player's latest datagram; 6 of 6 runs passed.
 
+**After a restart,** found by a model-labelled tester. A server behind a mapped port sent from the host's own address until its player spoke: the holds have only the port that was asked.
+The kernel now notes each mapping, and the agent keeps a copy in `state_dir/mapped-ports`. It has one server's port for each that is asked, so a NAT that spreads one port over several is not covered.
+To open the last agent's map would take `CAP_SYS_ADMIN`. Test: `test_so_can_one_behind_a_mapped_port`.
+
+**A connected socket,** found by the same tester, was looked for only at today's source address and the port that was asked, so its player was refused. It is now looked for at each of the host's addresses, and at the mapped port.
+That costs a socket lookup for each address, for each UDP packet. Tests: the three `test_so_does_one_...` of `tests/kernel/test_host.py`.
+
 **Still open.** Behind a shaper, one socket that asks a mapped port and another can get answers from the wrong source.
 
 **Cost.** Two more lookups of maps for each UDP packet.

@@ -21,6 +21,14 @@ struct HostDevices {
   uint16_t unused = 0;
 };
 
+// Those of one family that connect() may bind a wildcard socket to, the likeliest first.
+struct OwnAddresses {
+  static constexpr uint32_t kMost = 16;
+
+  uint32_t count = 0;
+  std::array<IpAddress, kMost> addresses{};
+};
+
 // A UDP flow as its server's socket sees it.
 struct UdpPeer {
   Endpoint player;
@@ -35,6 +43,8 @@ struct UdpFlow {
 
 // Each of a player's datagrams renews its entry, so a host with more flows loses only those at rest.
 constexpr uint32_t kMostUdpFlows = 1 << 17;
+
+constexpr uint32_t kMostMappedPorts = 1 << 14;
 
 // The connections that find no slot stay in user space.
 constexpr uint32_t kHoldSlots = 1 << 17;

@@ -8,6 +8,7 @@ import select
 import socket
 import time
 import tomllib
+from collections.abc import Iterator
 from pathlib import Path
 
 import pytest
@@ -161,10 +162,65 @@ def test_a_wildcard_socket_that_connects_to_its_player_goes_on_hearing_it(lab, f
     with open_server(lab, family) as server, lab.connect(family, UDP, port=OWN_PORT) as udp:
         udp.send(b"first")
         server.connect(server.recvfrom(100)[1])
-        for sender, receiver in [(udp, server), (server, udp)] * 2:
-            for data in (b"more", os.urandom(4000)):
-                sender.send(data)
-                assert receiver.recv(5000) == data
+        assert_talk(server, udp)
+
+
+def assert_talk(server: socket.socket, player: socket.socket) -> None:
+    for sender, receiver in [(player, server), (server, player)] * 2:
+        for data in (b"more", os.urandom(4000)):
+            sender.send(data)
+            assert receiver.recv(5000) == data
+
+
+@contextlib.contextmanager
+def mapped_port(lab: Lab) -> Iterator[int]:
+    """It leads to OWN_PORT."""
+    chain = f"type nat hook prerouting priority dstnat; udp dport 7101 dnat to :{OWN_PORT};"
+    shell(lab, f"nft 'table inet own {{ chain c {{ {chain} }}; }}'")
+    try:
+        yield 7101
+    finally:
+        shell(lab, "nft delete table inet own")
+
+
+@both_families
+def test_so_does_one_behind_a_mapped_port(lab: Lab, family: int) -> None:
+    with (
+        mapped_port(lab) as port,
+        open_server(lab, family) as server,
+        lab.connect(family, UDP, port=port) as udp,
+    ):
+        udp.send(b"first")
+        server.connect(server.recvfrom(100)[1])
+        assert_talk(server, udp)
+
+
+def test_so_does_one_whose_route_has_another_source(lab: Lab) -> None:
+    shell(
+        lab,
+        "ip address add 198.18.9.4/16 dev eth0; ip route add 203.0.113.0/24 via 198.18.0.1 src 198.18.9.4",
+    )
+    try:
+        time.sleep(0.5)
+        with open_server(lab, V4) as server, lab.connect(V4, UDP, port=OWN_PORT) as udp:
+            udp.send(b"first")
+            server.connect(server.recvfrom(100)[1])
+            assert server.getsockname()[0] == "198.18.9.4"
+            assert_talk(server, udp)
+    finally:
+        shell(lab, "ip route delete 203.0.113.0/24; ip address delete 198.18.9.4/16 dev eth0")
+
+
+def test_so_does_one_whose_host_gets_a_newer_address(lab: Lab) -> None:
+    with open_server(lab, V6) as server, lab.connect(V6, UDP, port=OWN_PORT) as udp:
+        udp.send(b"first")
+        server.connect(server.recvfrom(100)[1])
+        shell(lab, "ip address add fd00::9104/64 dev eth0 nodad")
+        try:
+            time.sleep(0.5)
+            assert_talk(server, udp)
+        finally:
+            shell(lab, "ip address delete fd00::9104/64 dev eth0")
 
 
 @both_families
@@ -201,6 +257,28 @@ def test_a_wildcard_server_can_speak_first_under_a_new_agent(lab, family, action
         lab.do(action, site=0, backend=0, **({"restart_after_ms": 0} if action == "agent_restart" else {}))
         wait_until(lambda: shell(lab, f"tc filter show dev {TUN} ingress") != filter_before, "a new program")
         wait_until(lambda: server.sendto(b"news", player) and select.select([udp], [], [], 0.1)[0], "news", 2)
+        assert udp.recv(100) == b"news"
+    wait_for_hosts(lab, 1)
+
+
+@both_families
+def test_so_can_one_behind_a_mapped_port(lab: Lab, family: int) -> None:
+    with (
+        mapped_port(lab) as port,
+        open_server(lab, family) as server,
+        lab.connect(family, UDP, port=port) as udp,
+    ):
+        udp.send(b"join")
+        player = server.recvfrom(100)[1]
+        for _ in range(2):
+            time.sleep(0.5)
+            before = shell(lab, f"tc filter show dev {TUN} ingress")
+            lab.do("agent_restart", site=0, backend=0, restart_after_ms=0)
+            wait_until(
+                lambda old=before: shell(lab, f"tc filter show dev {TUN} ingress") != old, "a new program"
+            )
+        time.sleep(0.5)
+        server.sendto(b"news", player)
         assert udp.recv(100) == b"news"
     wait_for_hosts(lab, 1)
 

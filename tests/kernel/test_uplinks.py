@@ -220,7 +220,9 @@ def test_a_host_with_a_route_for_each_player_serves_them(lab: Lab, script: str) 
     add_second_card(lab)
     shell(lab, "router", "sysctl -q net.ipv4.conf.second.proxy_arp=1 net.ipv4.neigh.second.proxy_delay=0")
     with lab.connect(AF_INET, SOCK_DGRAM) as known:
-        restart_agent(lab, f"ip route delete default; ip route add {known.getsockname()[0]} dev eth1; {script}")
+        restart_agent(
+            lab, f"ip route delete default; ip route add {known.getsockname()[0]} dev eth1; {script}"
+        )
     assert fault(lab) == ""
     assert_served(lab, [AF_INET])
 

@@ -1,0 +1,49 @@
+#include "node/mapped_ports.h"
+
+#include <fmt/format.h>
+#include <spdlog/spdlog.h>
+
+#include <fstream>
+
+#include "control/replace_file.h"
+#include "kernel/host_maps.h"
+
+namespace ff {
+
+MappedPorts::MappedPorts(const BpfObject& programs, const std::filesystem::path& state_dir)
+    : ports_(programs.map<Endpoint, uint16_t>("mapped_map")),
+      changes_(programs.map<uint32_t, uint64_t>("mappings_map")),
+      file_(state_dir / "mapped-ports") {
+  std::ifstream lines(file_);
+  std::string text;
+  for (uint16_t port = 0; lines >> text >> port;) {
+    if (const std::optional<Endpoint> service = Endpoint::parse(text)) saved_[*service] = port;
+  }
+}
+
+std::optional<uint16_t> MappedPorts::recall(const Endpoint& service) {
+  const auto found = saved_.find(service);
+  if (found == saved_.end()) return std::nullopt;
+  ports_.put(service, found->second);
+  return found->second;
+}
+
+void MappedPorts::save_if_changed() {
+  const uint64_t changes = changes_.at(0);
+  if (changes == changes_saved_) return;
+  Ports ports;
+  std::string text;
+  for (const auto& [service, port] : ports_.entries(bpf::kMostMappedPorts)) {
+    ports[service] = port;
+    text += fmt::format("{} {}\n", service.to_string(), port);
+  }
+  try {
+    if (ports != saved_) replace_file(file_, text);
+    saved_ = std::move(ports);
+    changes_saved_ = changes;
+  } catch (const std::exception& error) {
+    if (!std::exchange(has_warned_, true)) spdlog::warn("cannot note the mapped ports: {}", error.what());
+  }
+}
+
+}  // namespace ff
