@@ -281,22 +281,23 @@ TEST_P(OneWay, AForwarderThatHearsNothingSoonLowersItsRoute) {
   EXPECT_EQ(last.announcement(), Announcement::kLastResort);
 }
 
-// Sites 2 and 3 each have a quorum in sight, so neither is declared dead.
-ptrdiff_t hanging_behind_three_cuts(Duration after) {
-  OneWayStage stage({3, 2, 3, 3}, 1);
-  stage.players.connect_newcomers(200);
-  stage.run_for(1s);
-  for (const auto& [from, to] : {std::pair<SiteId, SiteId>(0, 3), {2, 1}, {2, 3}})
-    stage.world.network.link(from, to).cuts = 1;
-  stage.run_for(after);
-  return stage.hanging();
-}
+struct OneWayCuts : OneWayStage {
+  OneWayCuts(const std::vector<size_t>& forwarders, const std::vector<std::pair<SiteId, SiteId>>& cuts)
+      : OneWayStage(forwarders, 1) {
+    players.connect_newcomers(200);
+    run_for(1s);
+    for (const auto& [from, to] : cuts) world.network.link(from, to).cuts = 1;
+  }
+};
 
-TEST(NoWayRound, ClientsAreResetThoughNoVerdictComes) { EXPECT_EQ(hanging_behind_three_cuts(6s), 0); }
-
-TEST(KnownIssueDeadlines, ClientsWithNoWayRoundAndNoVerdictAreResetInTime) {
-  const ptrdiff_t hanging = hanging_behind_three_cuts(2s);
-  expect_known_issue("hanging", [&] { EXPECT_EQ(hanging, 0); });
+// Sites 2 and 3 each have a quorum in sight, so neither is declared dead. The only way is by 0 and then 1.
+TEST(LongWays, NobodyHangsBehindThreeCuts) {
+  for (const Duration after : {2s, 6s}) {
+    OneWayCuts stage({3, 2, 3, 3}, {{0, 3}, {2, 1}, {2, 3}});
+    stage.run_for(after);
+    EXPECT_EQ(stage.hanging(), 0);
+    EXPECT_EQ(stage.reset(), 0);
+  }
 }
 
 // Its own site hears it, and it hears the others. Relays carry its heartbeats both ways, but not every

@@ -5,6 +5,9 @@
 
 namespace ff {
 
+// After so many, messages go straight to their receiver, whatever the path.
+constexpr uint8_t kMostRelays = 3;
+
 class Paths {
  public:
   struct Journey {

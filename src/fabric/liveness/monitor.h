@@ -3,6 +3,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "fabric/liveness/exception_feed.h"
 #include "fabric/liveness/two_way.h"
@@ -88,6 +89,7 @@ class Monitor {
   size_t sites_hearing_us(const ReportsBySite& reports) const;
   void name_relays();
   void send_reports();
+  void add_candidates(SiteId site, std::set<NodeId>& targets) const;
   void go_round_to(Peer& monitor, const Relays& relays);
   Relays choose_relays() const;
   void send_views();

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "fabric/common/paths.h"
+
 namespace ff {
 namespace {
 
@@ -10,14 +12,22 @@ bool reaches(const ReportsBySite& reports, SiteId from, SiteId to) {
                              [&](const msg::Report* report) { return (report->reaches >> to & 1) != 0; });
 }
 
+// The nearest site on a way with the fewest relays. `near` grows outward from `to`.
 SiteId next_hop(const Settings& settings, SiteId self, SiteId to, const ReportsBySite& reports,
                 const std::array<uint32_t, kMaxSites>& round_trips_us) {
   if (to == self || reaches(reports, self, to)) return to;
   SiteId best = to;
-  for (SiteId third = 0; third < settings.sites; ++third) {
-    if (third == self || third == to || !reaches(reports, self, third) || !reaches(reports, third, to))
-      continue;
-    if (best == to || round_trips_us[third] < round_trips_us[best]) best = third;
+  SiteSet near;
+  near.add(to);
+  for (size_t relays = 1; relays <= kMostRelays && best == to; ++relays) {
+    const SiteSet nearer = near;
+    for (SiteId third = 0; third < settings.sites; ++third) {
+      const auto leads_on = [&](SiteId next) { return nearer.has(next) && reaches(reports, third, next); };
+      if (third == self || nearer.has(third) || settings.count_sites(leads_on) == 0) continue;
+      near.add(third);
+      if (reaches(reports, self, third) && (best == to || round_trips_us[third] < round_trips_us[best]))
+        best = third;
+    }
   }
   return best;
 }
