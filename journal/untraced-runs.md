@@ -4,7 +4,6 @@ All were found by model-labelled testers, or in campaigns of the simulator. No f
 
 | Seen | Test |
 |---|---|
-| With eight or more links cut one way, players hang in 9 of 300 random sets of cuts. | None |
 | A host that loses 70 to 85% of what is sent to it stays alive, and a few players wait up to 11 s. | None |
 | With most hosts and every seated forwarder dead, forwarders with new numbers get no seats until the hosts are retired by hand. This was only reasoned. | None |
 | Four quiet UDP flows were reset up to 12 ms late, once, as a site came back 150 ms after losing power. | None |

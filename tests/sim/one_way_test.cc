@@ -300,6 +300,31 @@ TEST(LongWays, NobodyHangsBehindThreeCuts) {
   }
 }
 
+ptrdiff_t hanging_behind_ten_cuts(Duration after) {
+  OneWayCuts stage({2, 3, 1, 2, 2},
+                   {{1, 0}, {1, 2}, {1, 3}, {2, 1}, {2, 3}, {3, 0}, {3, 2}, {4, 0}, {4, 2}, {4, 3}});
+  stage.run_for(after);
+  return stage.hanging();
+}
+
+TEST(NoWayRound, ClientsAreResetThoughNoVerdictComes) { EXPECT_EQ(hanging_behind_ten_cuts(6s), 0); }
+
+TEST(KnownIssueDeadlines, ClientsWithNoWayRoundAndNoVerdictAreResetInTime) {
+  const ptrdiff_t hanging = hanging_behind_ten_cuts(2s);
+  expect_known_issue("hanging", [&] { EXPECT_EQ(hanging, 0); });
+}
+
+// Site 2's reports reach site 0 as copies through site 4, so each takes the other for alive. But site 4 never
+// learns that site 0 hears it, and so offers no way for packets.
+TEST(KnownIssueWays, NobodyHangsBehindElevenCuts) {
+  OneWayCuts stage({3, 1, 2, 1, 1},
+                   {{0, 4}, {1, 0}, {1, 3}, {1, 4}, {2, 0}, {3, 0}, {3, 1}, {3, 2}, {3, 4}, {4, 1}, {4, 3}});
+  stage.run_for(6s);
+  for (const Connection& one : stage.world.history.connections())
+    EXPECT_TRUE(!stage.hangs(one) || one.server->site == 0) << one.name();
+  expect_known_issue("hanging", [&] { EXPECT_EQ(stage.hanging(), 0); });
+}
+
 // Its own site hears it, and it hears the others. Relays carry its heartbeats both ways, but not every
 // packet.
 TEST(KnownIssueWays, NobodyHangsAtANodeWhoseTwoNetworksFailInOppositeDirections) {
