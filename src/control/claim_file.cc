@@ -42,10 +42,12 @@ HeldClaims ClaimFile::load() const {
     if (stored.at("host") != host_) return {};
     for (json row : stored.at("claims")) {
       if (row.size() == 6) row.insert(row.end(), {false, json::array()});  // As version 0.3.0 wrote it.
-      HeldClaim& claim = claims[{row.at(0), row.at(1)}] = {.claimant = {row.at(2), row.at(3), row.at(7)},
-                                                           .ttl_s = row.at(4),
-                                                           .confirmed = row.at(6) && !doubted,
-                                                           .checked = false};
+      if (row.size() == 8) row.push_back(false);
+      HeldClaim& claim =
+          claims[{row.at(0), row.at(1)}] = {.claimant = {row.at(2), row.at(3), row.at(7), row.at(8)},
+                                            .ttl_s = row.at(4),
+                                            .confirmed = row.at(6) && !doubted,
+                                            .checked = false};
       if (row.at(5)) claim.renew();
     }
   } catch (const std::exception& error) {
@@ -57,9 +59,9 @@ HeldClaims ClaimFile::load() const {
 void ClaimFile::save(const HeldClaims& claims) const {
   json rows = json::array();
   for (const auto& [port, claim] : claims) {
-    const auto& [backend, owner, processes] = claim.claimant;
-    rows.push_back(
-        {port.service, port.port, backend, owner, claim.ttl_s, claim.is_live(), claim.confirmed, processes});
+    const auto& [backend, owner, processes, are_visible] = claim.claimant;
+    rows.push_back({port.service, port.port, backend, owner, claim.ttl_s, claim.is_live(), claim.confirmed,
+                    processes, are_visible});
   }
   replace_file(path_, json{{"host", host_}, {"claims", rows}}.dump());
   remove(doubted_path_);

@@ -2,38 +2,53 @@
 
 #include <absl/strings/numbers.h>
 #include <fmt/format.h>
+#include <poll.h>
+#include <sys/stat.h>
+#include <sys/syscall.h>
 
 #include <algorithm>
-#include <csignal>
 
 #include "control/registry/store.h"
+#include "io/descriptor.h"
 
 namespace ff {
 namespace {
 
 constexpr uint32_t kUsualTtlSeconds = 30;
-constexpr std::array kParameters{"ports", "owner", "ttl_s", "backend", "process"};
+constexpr std::array kParameters{"ports", "owner", "ttl_s", "backend", "process", "pid_namespace"};
 
 void require(bool holds, const std::string& problem) {
   if (!holds) throw InputError(problem);
 }
 
-bool is_running(pid_t process) { return kill(process, 0) == 0 || errno == EPERM; }
+// One that waits for its parent to notice has ended.
+bool is_running(pid_t process) {
+  const Descriptor handle(static_cast<int>(syscall(SYS_pidfd_open, process, 0)));
+  if (handle.get() < 0) return errno != ESRCH;
+  pollfd ended{handle.get(), POLLIN};
+  return poll(&ended, 1, 0) <= 0;
+}
 
 }  // namespace
 
-// Processes share a claim only under an owner's name.
+bool Claimant::has_ended() const { return are_visible && std::ranges::none_of(processes, is_running); }
+
+// Processes share a claim only under an owner's name. A server may release its claim without naming itself.
 bool ClaimRequest::speaks_for(const Claimant& holder) const {
   if (claimant.backend != holder.backend || claimant.owner != holder.owner) return false;
-  return !claimant.owner.empty() || others_of(holder).empty();
+  return !claimant.owner.empty() || (release && claimant.processes.empty()) || others_of(holder).empty();
 }
 
 std::set<pid_t> ClaimRequest::others_of(const Claimant& holder) const {
   std::set<pid_t> others = holder.processes;
-  std::erase_if(others, [&](pid_t process) {
-    return claimant.processes.empty() || claimant.processes.contains(process) || !is_running(process);
-  });
+  std::erase_if(others,
+                [&](pid_t process) { return claimant.processes.contains(process) || !is_running(process); });
   return others;
+}
+
+std::string pid_namespace() {
+  struct stat facts{};
+  return stat("/proc/self/ns/pid", &facts) == 0 ? std::to_string(facts.st_ino) : "";
 }
 
 ClaimRequest read_claim_request(const Config& config, const AdminRequest& request) {
@@ -54,7 +69,12 @@ ClaimRequest read_claim_request(const Config& config, const AdminRequest& reques
   pid_t process = 0;
   require(!query.contains("process") || (absl::SimpleAtoi(query["process"], &process) && process >= 0),
           "process: expected a process id");
-  if (process != 0) read.claimant.processes = {process};
+  if (process != 0) {
+    read.claimant.processes = {process};
+    const std::string own = pid_namespace();
+    const bool is_local = !query.contains("pid_namespace") || (!own.empty() && query["pid_namespace"] == own);
+    read.claimant.are_visible = is_local && is_running(process);
+  }
   require(read.claimant.owner.empty() || is_plain_name(read.claimant.owner),
           "owner: expected letters, digits, '.', '_' or '-'");
   const auto fits = [&](const BackendConfig& backend) {

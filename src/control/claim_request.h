@@ -16,6 +16,9 @@ struct Claimant {
   uint16_t backend = 0;
   std::string owner;
   std::set<pid_t> processes{};  // That the claim lasts for, if any. It ends with the last.
+  bool are_visible = false;     // Their ids are those of the agent's namespace, so it can see them end.
+
+  bool has_ended() const;
 };
 
 struct ClaimRequest {
@@ -26,9 +29,12 @@ struct ClaimRequest {
 
   // Whether it may renew or release the claim of `holder`.
   bool speaks_for(const Claimant& holder) const;
-  // If the request names a process: the holder's others that still run.
+  // The holder's processes that still run, but for the request's own.
   std::set<pid_t> others_of(const Claimant& holder) const;
 };
+
+// This process's, as the parameter `pid_namespace` gives it. Empty if it is not known.
+std::string pid_namespace();
 
 // Throws InputError.
 ClaimRequest read_claim_request(const Config& config, const AdminRequest& request);

@@ -46,7 +46,8 @@ def claimed(fabric: Fabric) -> list[int]:
 
 def claim_while(fabric: Fabric, server: subprocess.Popen[bytes], ttl: int) -> subprocess.Popen[bytes]:
     words = ["claim", "7777", "--while", str(server.pid), "--ttl", str(ttl)]
-    claiming = subprocess.Popen([PROGRAM, *words, "--config", fabric.file(EAST)], stdout=subprocess.PIPE)
+    command = [PROGRAM, *words, "--config", fabric.file(EAST)]
+    claiming = subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT)
     fabric.processes["claim"] = claiming
     # etcd has the claim before the command has its answer.
     assert claiming.stdout and claiming.stdout.readline() == b"7777 is claimed\n"
@@ -323,3 +324,73 @@ def test_a_host_with_a_claim_is_not_drained(fabric: Fabric) -> None:
     assert "claimed ports: 1" in fabric.run(*waiting, status=1)
     assert fabric.post(EAST, "/release?ports=7777") == 200
     assert fabric.ask(*waiting[:4])["drained"]
+
+
+def test_a_claim_ends_with_its_server_though_the_command_is_killed_too(
+    fabric: Fabric, servers: list[subprocess.Popen[bytes]]
+) -> None:
+    claim_while(fabric, servers[0], ttl=0).kill()
+    fabric.restart(EAST)
+    time.sleep(1)
+    assert claimed(fabric) == [7777]
+    servers[0].kill()
+    eventually(lambda: claimed(fabric) == [])
+
+
+def test_a_process_that_the_agent_cannot_see_ends_no_claim(
+    fabric: Fabric, servers: list[subprocess.Popen[bytes]]
+) -> None:
+    """Its id is by chance that of a process of the host, or of none."""
+    claim = f"/claim?ttl_s=0&process={servers[0].pid}"
+    assert fabric.post(EAST, f"{claim}&ports=7777&pid_namespace=1") == 200
+    servers[0].kill()
+    servers[0].wait()
+    assert fabric.post(EAST, f"{claim}&ports=7778") == 200
+    time.sleep(1)
+    assert claimed(fabric) == [7777, 7778]
+
+
+def test_a_claim_just_after_the_last_servers_end_is_a_new_one(
+    fabric: Fabric, servers: list[subprocess.Popen[bytes]]
+) -> None:
+    assert fabric.post(EAST, f"/claim?ports=7777&owner=match&process={servers[0].pid}") == 200
+    servers[0].kill()
+    servers[0].wait()
+    assert fabric.post(EAST, "/claim?ports=7777&owner=match") == 200
+    time.sleep(1)
+    assert claimed(fabric) == [7777]
+
+
+def test_a_request_with_no_process_takes_nothing_from_one_that_runs(
+    fabric: Fabric, servers: list[subprocess.Popen[bytes]]
+) -> None:
+    assert fabric.post(EAST, f"/claim?ports=7777&owner=match&process={servers[0].pid}") == 200
+    assert fabric.post(EAST, "/claim?ports=7777&owner=match&ttl_s=1") == 200
+    assert fabric.post(EAST, f"/claim?ports=7778&process={servers[0].pid}") == 200
+    time.sleep(2)
+    assert claimed(fabric) == [7777, 7778]
+    assert fabric.post(EAST, "/claim?ports=7778") == 409
+    assert fabric.post(EAST, "/release?ports=7778") == 200
+
+
+def test_a_release_passes_over_the_ports_of_the_hosts_other_servers(fabric: Fabric) -> None:
+    assert (
+        fabric.post(EAST, "/claim?ports=7777&owner=a")
+        == fabric.post(EAST, "/claim?ports=7778&owner=b")
+        == 200
+    )
+    assert fabric.post(EAST, "/release?ports=7777-7778&owner=a") == 200
+    assert claimed(fabric) == [7778]
+
+
+def test_a_claim_outlives_the_reader_of_its_output(
+    fabric: Fabric, servers: list[subprocess.Popen[bytes]]
+) -> None:
+    claiming = claim_while(fabric, servers[0], ttl=2)
+    assert claiming.stdout
+    claiming.stdout.close()
+    fabric.kill(EAST)
+    time.sleep(1)
+    start_again(fabric)
+    time.sleep(3)
+    assert claimed(fabric) == [7777]

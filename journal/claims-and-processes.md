@@ -1,0 +1,14 @@
+# A claim outlived its process, or lapsed under it
+
+Found by model-labelled testers, in plain use.
+
+| How it showed | Cause | Fix | Test in `test_claims.py` |
+|---|---|---|---|
+| A start script was stopped as a whole, or `process` was given over HTTP. The claim stayed for its `ttl_s`, or for ever. | Only the command watched the process. | The agent watches it too. | `test_a_claim_ends_with_its_server_though_the_command_is_killed_too` |
+| A matchmaker's repeat with a short time ended a live server's claim. A second server with no `--while` was told that it had the port too. | The holder's processes counted only if the request named one. | They always count. A release with no process still ends the claim, as scripts of 0.3.0 expect. | `test_a_request_with_no_process_takes_nothing_from_one_that_runs` |
+| A release of a range gave up nothing if one port was another server's on the host. | It was refused like a claim. | Those ports are passed over. | `test_a_release_passes_over_the_ports_of_the_hosts_other_servers` |
+| `claim --while` died at its first failed renewal if nobody read its output. | SIGPIPE. | It is ignored, and a failure is printed once. | `test_a_claim_outlives_the_reader_of_its_output` |
+
+An id from a container means nothing to the agent, and to end a claim wrongly is worse than to keep it. So the agent watches only a process that ran when it was named, in its own namespace.
+
+The cost: three system calls for each watched process, five times a second. A container that gives `process` over HTTP must give `pid_namespace` too.
