@@ -1,5 +1,8 @@
 #include "program.h"
 
+#include <fcntl.h>
+#include <unistd.h>
+
 #include <exception>
 #include <iostream>
 
@@ -14,9 +17,17 @@ std::string explain(const CLI::App* app, const CLI::Error& error) {
   return stopped_short ? app->help() : CLI::FailureMessage::simple(app, error);
 }
 
+// Or the first file that stays open would get a closed one's number, and with it the log.
+void open_standard_streams() {
+  for (int stream = STDIN_FILENO; stream <= STDERR_FILENO; ++stream) {
+    if (fcntl(stream, F_GETFD) < 0) open("/dev/null", O_RDWR);  // NOLINT(android-cloexec-open)
+  }
+}
+
 }  // namespace
 
 int run_program(int argc, char** argv, void (*add_commands)(CLI::App&)) {
+  open_standard_streams();
   CLI::App app{"An anycast layer-4 load balancer that keeps connections through the loss of a site.",
                "flowfabric"};
   app.set_version_flag("--version", "flowfabric " FLOWFABRIC_VERSION);

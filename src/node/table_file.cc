@@ -135,7 +135,14 @@ void TableFile::pin_backends(const std::vector<BackendConfig>& backends) {
   const std::string names = names_of(backends);
   if (names == pinned_) return;
   check_backends(backends);
-  replace_file(folder_ / kBackends, names);
+  // In place, since the list only grows: that seldom needs room on the disk, and never waits for it. A power
+  // cut blanks the table anyway.
+  const fs::path path = folder_ / kBackends;
+  const std::string failure = "cannot write " + path.string();
+  const int flags = O_WRONLY | O_CREAT | O_CLOEXEC | O_NOFOLLOW | (pinned_.empty() ? O_TRUNC : 0);
+  const Descriptor file(checked(open(path.c_str(), flags, 0600), failure));
+  for (std::string_view rest = names; !rest.empty();)
+    rest.remove_prefix(checked(write(file.get(), rest.data(), rest.size()), failure));
   pinned_ = names;
 }
 

@@ -1,7 +1,9 @@
 """A table serves only the host that made it, and `--leave` ends only that host."""
 
+import json
 import shutil
 import subprocess
+import time
 
 import pytest
 from loopback_fabric import PROGRAM, Fabric, eventually, flowfabric
@@ -151,3 +153,77 @@ def test_an_agent_restarts_though_it_cannot_write_in_state_dir(fabric: Fabric) -
     assert eventually(lambda: fabric.status(AGENT))["holds"] > 0
     assert not (fabric.folder / "west-state/owner.json").exists()
     assert fabric.play(port)[0] == "west"
+
+
+@pytest.mark.parametrize("has_owner", [True, False])
+def test_a_clone_that_leaves_takes_none_of_the_originals_claims(fabric: Fabric, has_owner: bool) -> None:
+    """A clone of a machine has the original's inode numbers. A table of 0.3.0 has no owner."""
+    assert fabric.post(AGENT, "/claim?ports=7777&ttl_s=0") == 200
+    shutil.copy(fabric.file(AGENT), fabric.file("copy-agent"))
+    copy = fabric.folder / "copy-state"
+    subprocess.run(["cp", "-r", fabric.folder / "west-state", copy], check=True)
+    owner = json.loads((copy / "owner.json").read_text())
+    assert "inode" in owner
+    (copy / "owner.json").write_text(json.dumps(owner | {"inode": (copy / "table").stat().st_ino}))
+    if not has_owner:
+        (copy / "owner.json").unlink()
+    for old, new in ("west-state", "copy-state"), ('"host0"', '"host1"'), (".2:701", ".7:701"):
+        fabric.edit("copy-agent", old, new)
+    leave(fabric, "copy-agent")
+    assert len(fabric.stored("claim/")) == 1
+
+
+def test_an_agent_with_its_output_closed_keeps_its_table(fabric: Fabric) -> None:
+    port = fabric.player_of("west")
+    fabric.kill(AGENT)
+    closed = ["sh", "-c", 'exec "$@" 2>&-', "sh"]
+    fabric.spawn(AGENT, closed, [PROGRAM, "agent", "--config", fabric.file(AGENT)])
+    time.sleep(1)
+    fabric.restart(AGENT)
+    assert eventually(lambda: fabric.status(AGENT))["holds"] > 0
+    assert fabric.play(port)[0] == "west"
+
+
+def test_an_agent_restarts_after_a_backend_was_added_on_a_full_disk(files: Fabric) -> None:
+    state = files.folder / "west-state"
+    state.mkdir(exist_ok=True)
+    subprocess.run(["mount", "-t", "tmpfs", "-o", "size=64m", "none", state], check=True)
+    try:
+        files.start_all()
+        port = files.player_of("west")
+        assert subprocess.run(["cp", "/dev/zero", state / "filler"], capture_output=True).returncode == 1
+        flowfabric("backend", "add", "match", "--config", files.file(AGENT))
+        files.restart(AGENT)
+        assert eventually(lambda: files.status(AGENT))["holds"] > 0
+        assert files.play(port)[0] == "west"
+        assert (state / "backends").read_text().endswith("match\n")
+    finally:
+        files.kill(*files.processes)
+        subprocess.run(["umount", "--lazy", state], check=True)
+
+
+def test_adding_a_backend_never_waits_for_the_disk(fabric: Fabric) -> None:
+    """The list is written by the thread that carries the packets."""
+    fabric.kill(AGENT)
+    calls = fabric.folder / "calls"
+    traced = [
+        "strace",
+        "-D",
+        "-f",
+        "-qq",
+        "-y",
+        "-e",
+        "trace=fsync,fdatasync,write",
+        "--seccomp-bpf",
+        "-o",
+        calls,
+    ]
+    fabric.spawn(AGENT, traced, [PROGRAM, "agent", "--config", fabric.file(AGENT)])
+    eventually(lambda: fabric.status(AGENT)["ready"])
+    before = len(calls.read_text())
+    flowfabric("backend", "add", "match", "--config", fabric.file(AGENT))
+    eventually(lambda: "west-state/backends" in calls.read_text()[before:])
+    time.sleep(0.5)
+    assert not [
+        call for call in calls.read_text()[before:].splitlines() if "sync(" in call and "backends" in call
+    ]

@@ -27,7 +27,8 @@ class Operator {
   // Its overrides go too. Unless there is proof that it `has_stopped`, the forwarders wait for it to stop
   // itself.
   void retire_host(const std::string& site, const std::string& host, bool has_stopped = false);
-  // For a retired host that held no tuple when it stopped, so that nothing has to be waited out.
+  // For a retired host that held no tuple when it stopped, so that nothing has to be waited out. Any other
+  // is left alone.
   void forget_host(NodeId host);
 
   void set_forwarder_draining(const std::string& site, uint16_t number, bool draining);

@@ -1,0 +1,12 @@
+# Four ways to lose a host's players or claims through state_dir
+
+Found by a model-labelled tester. The tests are in `test_state_dir.py`.
+
+| How it showed | Cause | Fix | Test |
+|---|---|---|---|
+| `agent --leave` on a clone of an idle machine erased the original's claims. | The clone has the same inode, so the table passed for its own. | The owner's address must be on this machine and unused, and only a retired host is ever forgotten. | `test_a_clone_that_leaves_takes_none_of_the_originals_claims` |
+| After `backend add` on a full disk the agent could not restart. | The list of backends was replaced by a new file. | It is written in place, in the block that it has. With a kept table a failure only draws a warning. | `test_an_agent_restarts_after_a_backend_was_added_on_a_full_disk` |
+| `backend add` on a slow disk got the host declared dead. | Two `fsync`s on the packet thread. | None is needed, since a power cut blanks the table. | `test_adding_a_backend_never_waits_for_the_disk` |
+| An agent whose standard error was closed wrote its log into its table. | The table got descriptor 2. | Closed standard streams are opened on `/dev/null` first. | `test_an_agent_with_its_output_closed_keeps_its_table` |
+
+The cost: a host that leaves after its IP address has changed is waited out like any retired host.
