@@ -9,8 +9,7 @@ namespace ff::lab::known_issue {
 inline constexpr std::string_view kResetBetweenVisits =
     "KnownIssueResets.AClientThatVisitsACutOffSiteTwiceGoesOn";
 inline constexpr std::string_view kUnheardFlow = "KnownIssueResets.UdpFlowsOfAnIsolatedSiteGoOn";
-inline constexpr std::string_view kInheritedReset =
-    "KnownIssueResets.AUdpFlowOutlivesTheErrorOfItsTuplesLastFlow";
+inline constexpr std::string_view kInheritedReset = "KnownIssueResets.AUdpFlowWithNoMarksInheritsNoStay";
 
 inline constexpr std::string_view kSparseClientInASplit =
     "KnownIssueDeadlines.ASparseClientAcrossASplitIsResetInTime";

@@ -1,6 +1,7 @@
 #include "lab/sim/check_reset.h"
 
 #include <algorithm>
+#include <ranges>
 
 namespace ff::lab::sim {
 namespace {
@@ -16,6 +17,11 @@ Journey journey_of(const Plan& plan, const Outages& outages, const Connection& c
                   .is_udp = !connection.flow.is_tcp(),
                   .previous_ended = connection.previous_ended};
   std::vector<Arrival> arrivals = connection.arrivals;
+  // A packet that is still on its way to the site that the client has left does not take it back there.
+  Time next_at = Time::max();
+  for (Arrival& arrival : arrivals | std::views::reverse) {
+    if (!arrival.is_copy) arrival.at = next_at = std::min(arrival.at, next_at);
+  }
   std::ranges::stable_sort(arrivals, {}, &Arrival::at);
   std::vector<Stay>& stays = journey.stays;
   std::optional<size_t> current;

@@ -6,7 +6,7 @@ gtest_discover_tests(test_sim DISCOVERY_MODE PRE_TEST PROPERTIES LABELS sim)
 # Any change gives the seeds other runs, so each known issue has a bound: journal/bounded-known-issues.md.
 set(wrong_resets
     --allow KnownIssueResets.AClientThatVisitsACutOffSiteTwiceGoesOn:2
-    --allow KnownIssueResets.AUdpFlowOutlivesTheErrorOfItsTuplesLastFlow:1
+    --allow KnownIssueResets.AUdpFlowWithNoMarksInheritsNoStay:1
     --allow KnownIssueResets.UdpFlowsOfAnIsolatedSiteGoOn:1)
 add_test(NAME sim.quick_seeds COMMAND flowfabric simulate --seed 1 --runs 260 --jobs 2 ${wrong_resets}
     --allow KnownIssueDeadlines.ASparseClientAcrossASplitIsResetInTime:2

@@ -40,9 +40,9 @@ struct Forced : Steered {
     return std::ranges::count(world.findings.all(), known_issue, &Finding::known_issue);
   }
   // Of the flows that have followed another on their tuple.
-  ptrdiff_t next_flows_reset() const {
-    return std::ranges::count_if(world.history.connections(), [](const Connection& one) {
-      return one.previous != nullptr && one.established && one.reset_by_fabric;
+  ptrdiff_t next_flows_reset(std::optional<bool> v4 = std::nullopt) const {
+    return std::ranges::count_if(world.history.connections(), [&](const Connection& one) {
+      return one.previous != nullptr && one.established && one.reset_by_fabric && v4 != !one.flow.is_v4();
     });
   }
 };
@@ -70,9 +70,10 @@ TEST(KnownIssueResets, UdpFlowsOfAnIsolatedSiteGoOn) {
 }
 
 // The last flow ends just after the packet that draws its error, at a site that is far from the client.
-TEST(KnownIssueResets, AUdpFlowOutlivesTheErrorOfItsTuplesLastFlow) {
-  const auto play = [](Duration ends_after) {
+TEST(ReusedPorts, AUdpFlowOutlivesTheErrorOfItsTuplesLastFlow) {
+  const auto play = [](Duration ends_after, bool marks) {
     Plan plan = punctual_plan({1, 1, 1, 1}, /*udp=*/1, 100ms, Kind::kCut);
+    plan.traffic.marks = marks;
     for (SiteId site = 0; site < 4; ++site)
       plan.sites[site].delay_to[site ^ 2] = plan.sites[site].delay_to[site ^ 3] = 60ms;
     Forced stage(std::move(plan));
@@ -84,9 +85,9 @@ TEST(KnownIssueResets, AUdpFlowOutlivesTheErrorOfItsTuplesLastFlow) {
     stage.expect_no_finding_but(Breach::kWrongUdpReset, known_issue::kInheritedReset);
     return stage.next_flows_reset();
   };
-  ptrdiff_t reset = 0;
-  for (Duration ends_after = 1100ms; ends_after <= 1500ms; ends_after += 50ms) reset += play(ends_after);
-  expect_wrong_resets(reset, play(900ms));
+  for (Duration ends_after = 900ms; ends_after <= 1500ms; ends_after += 50ms) {
+    for (const bool marks : {false, true}) EXPECT_EQ(play(ends_after, marks), 0) << ends_after / 1ms;
+  }
 }
 
 // Like ReusedPorts.ATuplesNextFlowOutlivesAShortVisitToTheLastOnesSite, but every socket's packets look
@@ -111,7 +112,7 @@ TEST(KnownIssueResets, AUdpFlowWithNoMarksInheritsNoStay) {
 }
 
 // The network delivers the last flows' packets across the split, a second apart, while the next are served.
-TEST(KnownIssueResets, AUdpFlowOutlivesLateCopiesOfItsTuplesLastFlow) {
+TEST(KnownIssueResets, AnIpv6UdpFlowOutlivesLateCopiesOfItsTuplesLastFlow) {
   const auto play = [](size_t copies) {
     Forced stage(punctual_plan({1, 1, 1, 1}, /*udp=*/1, 100ms, Kind::kCut));
     const std::vector<Client*> clients = stage.connect_at(2, 1s);
@@ -131,6 +132,7 @@ TEST(KnownIssueResets, AUdpFlowOutlivesLateCopiesOfItsTuplesLastFlow) {
     }
     stage.run_for(1s * (4 - static_cast<int>(copies)));
     stage.expect_no_finding_but(Breach::kWrongUdpReset, known_issue::kInheritedReset);
+    EXPECT_EQ(stage.next_flows_reset(/*v4=*/true), 0) << "their ids show them to be copies";
     return stage.next_flows_reset();
   };
   expect_wrong_resets(play(3), play(0));

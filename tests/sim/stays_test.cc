@@ -109,6 +109,33 @@ TEST(KnownIssueDeadlines, AnIpv6TcpClientWithALateAnswerInASplitIsResetInTime) {
   });
 }
 
+// Site 3 is cut off and sends its clients away. They are back for 700 ms, as when the other
+// sites lower their routes too.
+ptrdiff_t reset_after_being_sent_away(double udp, Duration gap, Duration leave_after, uint64_t seed) {
+  Plan plan = punctual_plan({1, 1, 1, 1}, udp, gap, Kind::kCut);
+  plan.traffic.marks = false;
+  Steered stage(std::move(plan), seed);
+  stage.world.findings.collect();
+  connect_at(stage, 3, 1s);
+  stage.set_split(3, true);
+  stage.stay_at(3, leave_after);
+  everybody_writes(stage);
+  stage.run_for(1ms);
+  stage.stay_at(0, 400ms);
+  if (udp > 0) everybody_writes(stage);
+  stage.run_for(500ms);
+  stage.stay_at(3, {});
+  everybody_writes(stage);
+  stage.run_for(700ms);
+  stage.stay_at(0, 2s);
+  return stage.reset();
+}
+
+TEST_P(Stays, APauseEndsOneWhileTheRouterFollowsALoweredRoute) {
+  for (const double udp : {0, 1})
+    EXPECT_EQ(reset_after_being_sent_away(udp, udp > 0 ? 1s : 200ms, 600ms, GetParam()), 0) << udp;
+}
+
 // Site 2 tunnels one bare ACK of each client before it suspects the split, and sees nothing more until they
 // write, 1 s into it. Those that are `away` meanwhile leave again before they have been cut off for a second.
 // Returns how many have been reset after `waited`.

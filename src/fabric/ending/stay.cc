@@ -4,6 +4,8 @@
 #include <tuple>
 #include <utility>
 
+#include "fabric/ending/marks.h"
+
 namespace ff {
 namespace {
 
@@ -11,6 +13,7 @@ constexpr Duration kCopiesWithin = 20ms;
 constexpr uint32_t kGapsThatShowThePace = 3;
 constexpr int kPaceVariesBy = 4;
 constexpr int kMarksNear = 32;
+constexpr uint16_t kIdsBehind = 256;
 constexpr uint32_t kOddMarksHeeded = 2;
 // Between two packets of a connection that is cut off. A longer step costs it only time.
 constexpr uint32_t kLongestStep = 1U << 16;
@@ -34,10 +37,18 @@ void Stay::see_datagram(Time at, uint16_t mark) {
   const int step = static_cast<int16_t>(mark - mark_.value_or(mark));
   const bool paused = last_ && at - *last_ >= kSteadyGap;
   const uint32_t odd_marks = std::abs(step) > (paused ? 1 : kMarksNear) ? odd_marks_ + 1 : 0;
-  if (odd_marks > 0 && odd_marks <= kOddMarksHeeded) *this = Stay{};
+  if (odd_marks > 0 && odd_marks <= kOddMarksHeeded) {
+    const std::optional<uint16_t> tunnelled_id = tunnelled_id_;
+    *this = Stay{};
+    tunnelled_id_ = tunnelled_id;
+  }
   mark_ = mark;
   odd_marks_ = odd_marks;
-  see(at, /*tcp=*/false, /*none_missed=*/step == 1);
+  // The network may repeat the packets that were tunnelled, for long after their flow has ended.
+  const bool may_be_copy = tunnelled_id_ && static_cast<uint16_t>(*tunnelled_id_ - mark) < kIdsBehind;
+  if (may_be_copy && paused) begin_anew(at);
+  if (step != 1) doubt_pause(at);
+  see(at, /*tcp=*/false, /*none_missed=*/step == 1, /*had_cause_to_send=*/true);
 }
 
 // Bytes that never came here went elsewhere, and so did the answer to a probe. A keepalive is one byte
@@ -50,9 +61,10 @@ bool Stay::see_segment(Time at, const Packet& packet, std::optional<uint16_t> id
       is_far(packet.ack, ack_) || (leaps && (!leapt_from_ || is_far(packet.seq, leapt_from_)));
   if (is_other) *this = Stay{};
   if (leaps) leapt_from_ = last_seq;
-  ack_ = packet.ack;
+  const bool has_read_more = std::exchange(ack_, packet.ack) != packet.ack;
   seq_ = packet.seq;
-  if (!id || !id_ || static_cast<uint16_t>(*id - *id_) != 1) counted_from_ = at;
+  const bool none_missed = follows(id, id_);
+  if (!none_missed) counted_from_ = at;
   id_ = id;
 
   const auto beyond = [&](uint32_t seq) { return static_cast<int32_t>(seq - sent_up_to_.value_or(seq)); };
@@ -70,7 +82,11 @@ bool Stay::see_segment(Time at, const Packet& packet, std::optional<uint16_t> id
     if (at - *probed_at > answer_takes_) begin_anew(counted_from_);
     answer_takes_ = std::max(answer_takes_, at - *probed_at + kBeat);  // It may only be far away.
   }
-  see(at, /*tcp=*/true);
+  // It had nothing to send in a pause unless it has read more, or had bytes to resend.
+  const bool resends_first = !packet.payload.empty() && first_bytes_ == packet.seq;
+  if (!none_missed && (has_read_more || (first_bytes_ && !resends_first))) doubt_pause(at);
+  if (!packet.payload.empty() && !first_bytes_) first_bytes_ = packet.seq;
+  see(at, /*tcp=*/true, none_missed, /*had_cause_to_send=*/has_read_more);
   // A client that resends those bytes has not been served since.
   if (lost_at_ && past_mark == 0 && !packet.payload.empty()) since_ = std::min(since_, *lost_at_);
   return is_other;
@@ -125,7 +141,7 @@ Presence Stay::presence(Time now) const {
           .one_long_gap = gaps_ > 1 && usual_gap_ < kSteadyGap};
 }
 
-void Stay::see(Time at, bool tcp, bool none_missed) {
+void Stay::see(Time at, bool tcp, bool none_missed, bool had_cause_to_send) {
   if (!last_) {
     since_ = at;
   } else if (at <= *last_) {
@@ -136,9 +152,15 @@ void Stay::see(Time at, bool tcp, bool none_missed) {
     const Duration longest_pause = tcp ? kOutageAllowed : std::max(kClientRetriesWithin, pace_ + pace_ / 4);
     if (gap > longest_pause && !none_missed) begin_anew(at);
     if (gap > kBetweenProbes + kProbeAgainAfter + kBeat) pause_ended_at_ = at;
-    if (gap >= kCopiesWithin) note_gap(at, gap, !tcp && !none_missed);
+    if (gap >= kCopiesWithin) note_gap(at, gap, had_cause_to_send && !none_missed);
   }
   last_ = at;
+}
+
+// A site that lowers its route sends its clients away, and gets them back when it raises it or the others
+// lower theirs.
+void Stay::doubt_pause(Time ended_at) {
+  if (last_ && ended_at - *last_ >= kSteadyGap && *last_ < router_settles_at_) begin_anew(ended_at);
 }
 
 // A pause may prove to have been long only once the client's pace is known.

@@ -35,6 +35,9 @@ class LentHolds {
     if (slots_) lend_or_take_back(hold);
   }
 
+  // The client's last packet came no earlier.
+  Time last_heard(const Hold& hold) const;
+
   HeardPorts& heard_ports(NodeId from, uint16_t round);
 
   // The kernel passes nothing after `until`.

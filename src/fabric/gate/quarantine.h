@@ -1,0 +1,50 @@
+// In a split, an ingress beyond the cut may have sent a UDP flow its error just now. That error ends
+// whichever socket has the 5-tuple when it arrives, and must not find the tuple's next flow open. A flow that
+// was cut off has sent nothing here for a second, so the packets that end such a pause wait until an error
+// would have come.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/functional/function_ref.h>
+
+#include <deque>
+
+#include "fabric/common/node.h"
+#include "fabric/gate/hold.h"
+
+namespace ff {
+
+class Quarantine {
+ public:
+  explicit Quarantine(Node& node) : node_(node) {}
+
+  bool is_on() const { return !flows_.empty() || watches_since_; }
+  // Of a flow's UDP datagram. `idle` bounds its pause, which the kernel may have ended unseen.
+  bool keeps(const Peer& from, HoldId hold, const Packet& packet, Duration idle);
+  Time tick(absl::FunctionRef<void(HoldId, Bytes)> release);
+  void carry(Archive& archive) { archive(watches_since_, flows_, due_, bytes_); }
+
+ private:
+  // Times are on the awake clock.
+  struct Watched {
+    Time heard_at{};
+    std::optional<uint16_t> id;
+    std::vector<std::vector<uint8_t>> kept;
+
+    void carry(Archive& archive) { archive(heard_at, id, kept); }
+  };
+  struct Due {
+    Time at;
+    HoldId hold;
+  };
+
+  bool error_may_have_left() const;
+
+  Node& node_;
+  std::optional<Time> watches_since_;  // While no quorum is in sight.
+  absl::flat_hash_map<HoldId, Watched> flows_;
+  std::deque<Due> due_;
+  size_t bytes_ = 0;
+};
+
+}  // namespace ff
