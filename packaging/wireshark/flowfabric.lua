@@ -48,7 +48,7 @@ local MESSAGES = {
   { "Beat", "clock:ballot sent host closed known settled reply hears hearing weightless" },
   { "Report", "clock:ballot sent covers known settled reaches sites:number* exceptions:Exception* listing:Listing misses misses_directly" },
   { "Echo", "sent" },
-  { "View", "clock:ballot touched sites:SiteView* round_trips_us:number* exceptions:Exception* relays:NodeInfo* large_fabric listing:Listing hears_nobody" },
+  { "View", "clock:ballot touched sites:SiteView* round_trips_us:number* exceptions:Exception* relays:NodeInfo* large_fabric listing:Listing hears_nobody census:Census" },
   { "Relay", "to:Address from:Address hops channel urgent messages:messages" },
   { "Owed", "flow:flow isn within_ms settled" },
   { "SoleCopy", "copy:Copy" },
@@ -73,14 +73,17 @@ local MESSAGES = {
   { "Kept", "flow:flow received:ballot" },
   { "NoWayBack", "flow:flow seq" },
   { "GetRoster", "offset" },
-  { "Roster", "revision offset last part:bytes" },
+  { "Roster", "revision offset last part:bytes census:Census" },
   { "Enrol", "nonce" },
   { "Enrolled", "nonce" },
+  { "Bequest", "shard id cover:Cover" },
+  { "Heir", "shard id agrees" },
 }
 -- Numbers of these types are written against the last one of the same type.
 local SERIES = { ballot = true, proposal = true, grant = true, vouch = true }
 local STRUCTS = {
   Address = "id site endpoint:endpoint",
+  Census = "at digest",
   Copy = "id shard epoch first last",
   Cover = "held_at hosts:number*",
   Exception = "node contact closed deaf weightless",

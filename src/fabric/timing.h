@@ -94,6 +94,9 @@ constexpr Duration kMovedPacketLasts = 2 * kDeadline;                     // At 
 constexpr Duration kCaseLasts = kAnswerDue + 3 * kClientAnswersEvery;
 static_assert(kUnheardFlowOfManySitesEndsAfter < kCaseLasts);
 constexpr Duration kRetirementWait = kSpan + kLinger + kMargin;
+constexpr Duration kAdmitsFor = 10s;  // A host takes new tuples for so long after it was last in touch.
+// From the verdict on a host that stays dead.
+constexpr Duration kDeadHostsSynsOverAfter = kReportVouchesFor + kAdmitsFor + kRetirementWait;
 constexpr Duration kIsnKeptFor = kSpan + kMargin;  // By a home, from the last proposal with it or later.
 static_assert(kMovedPacketLasts + kDeadline < kMargin);
 // An offer lapses this long after the time that it quotes, which the collector gave out earlier.

@@ -316,6 +316,10 @@ struct Config {
   ShardId shard;
   absl::InlinedVector<Seat, kMaxSites> seats;
 };
+struct Census {  // Of the hosts that are registered: see fabric/common/roster.h.
+  Revision at;
+  uint64_t digest;
+};
 struct GetRoster {  // From a startup forwarder to an agent: see fabric/common/roster.h.
   uint32_t offset;
 };
@@ -324,6 +328,7 @@ struct Roster {
   uint32_t offset;
   bool last;
   Bytes part;
+  Census census;
 };
 struct Who {
   NodeId node;
@@ -385,6 +390,16 @@ struct DepositKept {  // It has all the pages with this id, or will keep none, a
                       // ones.
   uint64_t id;
   ShardId shard;
+};
+struct Bequest {  // From a deposit's keeper to a new process: will it withhold these hosts too?
+  ShardId shard;
+  uint64_t id;
+  Cover cover;
+};
+struct Heir {
+  ShardId shard;
+  uint64_t id;
+  bool agrees;
 };
 struct Behind {  // The home has the Copy's configuration, and has not caught up either.
   uint64_t id;
@@ -479,6 +494,7 @@ struct View {  // From a monitor to the nodes that beat to it.
   bool large_fabric;             // An agent cannot tell, since its membership has no other host.
   Listing listing;
   bool hears_nobody;  // So it would call every node dead.
+  Census census;
 };
 
 // Relaying. These travel on the channel of the messages inside.
@@ -510,7 +526,7 @@ using All =
             Stamp, Proposed, Vouch, Found, Ping, Pong, Returned, Closed, Brief, Beat, Report, Echo, View,
             Relay, Owed, SoleCopy, Verified, Passed, Relayed, Finished, Confirmed, Deposit, DepositKept,
             NoPlace, Admitted, Place, Placed, Resident, Witness, Witnessed, PortsUsed, PortsHeard, Changes,
-            ChangesRead, Kept, NoWayBack, GetRoster, Roster, Enrol, Enrolled>;
+            ChangesRead, Kept, NoWayBack, GetRoster, Roster, Enrol, Enrolled, Bequest, Heir>;
 // The others are flow-table messages.
 using OnTunnel =
     mp_list<Data, Admit, Rejected, Query, Mine, Absent, NotMine, Fragment, Who, Introduce, Offer, Moved, Owed,

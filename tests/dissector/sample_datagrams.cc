@@ -118,6 +118,7 @@ class Sampler {
     fill(roster.offset);
     fill(roster.last);
     roster.part = Bytes(packet_).first(7);
+    fill(roster.census);
   }
   Bytes enclosed() {
     relayed_.clear();

@@ -277,16 +277,52 @@ TEST(Rebuild, NamesTheHostsThatItWaitsFor) {
     EXPECT_EQ(process.forwarder()->status().awaited_hosts, std::vector{lost});
 }
 
-// A deposit counts only for the next holder, and these are seated but crash before they have read it.
-TEST(KnownIssueDeposits, OutlastCrashesInQuickSuccession) {
-  DepositStage stage(3, 1);
+// The next holders are seated, but crash before they have read the deposits.
+TEST(Deposits, OutlastCrashesInQuickSuccession) {
+  for (const size_t forwarders : {1, 3}) {
+    for (const Duration life : {50ms, 100ms, 170ms, 250ms, 400ms}) {
+      SCOPED_TRACE(fmt::format("{} {}", forwarders, life / 1ms));
+      DepositStage stage(3, forwarders);
+      stage.lost_host().power_off();
+      stage.run_for(3s);
+      for (int crash = 0; crash < 3; ++crash) stage.crash_running_forwarders(life);
+      stage.run_for(3s);
+      stage.expect_recovered();
+    }
+  }
+}
+
+// Its heirs copy from the other sites, and never read the deposits that they have taken on.
+TEST(Deposits, AreWithdrawnByTheirHeirsWhenTheHostReturns) {
+  Plan plan = DepositStage::plan(3, 1, 40ms);
+  plan.kind = Kind::kMixed;  // Its outages may be long enough to end connections.
+  DepositStage stage(plan);
+  stage.lost_host().pause();
+  stage.run_for(2s);
+  for (ForwarderProcess& process : stage.fleet.forwarders) {
+    stage.restart(process);
+    stage.run_for(2s);
+  }
+  stage.lost_host().resume();
+  for (Host& host : stage.fleet.hosts) host.set_backend(0, 100, /*draining=*/host.node().site != kLost);
+  stage.run_for(2s);
+  EXPECT_EQ(stage.newcomers_turned_away(), 0U);
+
+  // The deposits lack those connections, and must speak for the host no more.
   const NodeId lost = stage.lost_host().node().id;
   stage.lost_host().power_off();
-  stage.run_for(3s);
-  for (int crash = 0; crash < 3; ++crash) stage.crash_running_forwarders(100ms);
-  stage.run_for(3s);
+  stage.crash_running_forwarders();
   for (const ForwarderProcess& process : stage.fleet.forwarders)
     EXPECT_EQ(process.forwarder()->status().awaited_hosts, std::vector{lost});
+}
+
+// Some crash before they can answer, and etcd seats them all the same.
+TEST(KnownIssueDeposits, OutlastHoldersThatCrashAsTheyRegister) {
+  DepositStage stage(3, 3);
+  stage.lost_host().power_off();
+  stage.run_for(3s);
+  for (int crash = 0; crash < 3; ++crash) stage.crash_running_forwarders(20ms);
+  stage.run_for(3s);
   const size_t refused = stage.newcomers_refused();
   expect_known_issue("refused while a rebuild waits",
                      [&] { EXPECT_EQ(refused, 0U) << "refused while a rebuild waits"; });

@@ -46,6 +46,26 @@ TEST(KnownIssueLostHomes, AHostsDeathBesideCrashesTurnsNoTcpClientAwayTenSeconds
   stage.expect_refusals_to_end();
 }
 
+// A SYN that the dead host let in may be resent until then, and its UDP clients may send for longer.
+TEST(LostHomes, TcpOpensAfterThreeMinutesAndNoSooner) {
+  for (const bool whole_site : {true, false}) {
+    SCOPED_TRACE(whole_site);
+    Loss stage(whole_site ? 3 : 6, whole_site ? 1 : 6, whole_site);
+    stage.run_for(3s);
+    stage.players.close_all();
+    stage.run_for(170s);
+    EXPECT_EQ(stage.newcomers_refused(), 48U);
+    stage.run_for(10s);
+    EXPECT_FALSE(stage.fleet.forwarders.front().forwarder()->status().awaited_hosts.empty());
+    EXPECT_EQ(stage.newcomers_turned_away(), 0U);
+    stage.world.plan.traffic.udp = 1;
+    EXPECT_EQ(stage.newcomers_refused(), 48U);
+    stage.run_for(105s);
+    EXPECT_EQ(stage.newcomers_turned_away(), 0U);
+    stage.progress.require_open_connections_work();
+  }
+}
+
 // Only the dead site and the crashed home have voted, and the clients have not heard their servers. The
 // safety checks throw if a resent SYN reaches a second one.
 TEST(LostHomes, ASynThatOnlyTheLostHomesKnewReachesNoSecondServer) {

@@ -84,27 +84,46 @@ TEST(NoEtcd, ADetourToAHostThatOnlyItsHeartbeatsHaveNamedUsesNoLocalAddress) {
   }
 }
 
-// It cannot know that it has heard every host, and one that it has not may have the flow.
-TEST(KnownIssueNoEtcd, ANewUdpFlowIsAnsweredThoughEveryForwarderIsKilled) {
-  Plan plan = plan_with({1, 1, 1});
-  plan.traffic.udp = 1;
-  Stage stage(plan);
-  stage.world.etcd.stop();
-  stage.kill_every_forwarder(0ms);
-  stage.run_for(5s);
-  const std::vector<Client*> newcomers = stage.players.connect_newcomers(16);
-  stage.run_for(2s);
-  expect_known_issue("is unanswered", [&] {
+struct WithoutEtcd : Stage {
+  WithoutEtcd() : Stage(plan()) {}
+
+  static Plan plan() {
+    Plan plan = plan_with({1, 1, 1});
+    plan.traffic.udp = 1;
+    return plan;
+  }
+  std::vector<Client*> connect_after_killing_every_forwarder() {
+    world.etcd.stop();
+    kill_every_forwarder(0ms);
+    run_for(5s);
+    std::vector<Client*> newcomers = players.connect_newcomers(16);
+    run_for(2s);
+    return newcomers;
+  }
+  static void expect_answers(const std::vector<Client*>& newcomers) {
     for (Client* client : newcomers) {
       const Connection& one = client->connection();
       EXPECT_TRUE(one.established || one.ended) << one.name() << " is unanswered";
     }
-  });
+  }
+};
+
+TEST(NoEtcd, ANewUdpFlowIsAnsweredThoughEveryForwarderIsKilled) {
+  WithoutEtcd stage;
+  WithoutEtcd::expect_answers(stage.connect_after_killing_every_forwarder());
   stage.world.etcd.start();
   stage.run_for(1s);
-  Stage::refused_of(newcomers);  // Each has its answer now. A home that is still rebuilding refuses.
   stage.progress.require_ready();
   EXPECT_EQ(stage.newcomers_turned_away(), 0U);
+}
+
+// The host that is never heard may be cut off, and have the flow.
+TEST(KnownIssueNoEtcd, ANewUdpFlowIsAnsweredThoughAHostIsSilentToo) {
+  WithoutEtcd stage;
+  stage.fleet.hosts.back().power_off();
+  const std::vector<Client*> newcomers = stage.connect_after_killing_every_forwarder();
+  for (Client* client : newcomers) EXPECT_FALSE(client->connection().ended);
+  expect_known_issue("is unanswered", [&] { WithoutEtcd::expect_answers(newcomers); });
 }
 
 struct UdpStage : Stage {

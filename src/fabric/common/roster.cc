@@ -1,5 +1,7 @@
 #include "fabric/common/roster.h"
 
+#include "hashing/mix.h"
+
 namespace ff {
 namespace {
 
@@ -46,6 +48,14 @@ Membership unpack(Bytes packed, const Settings& settings) {
 
 }  // namespace
 
+msg::Census census_of(const Membership& membership) {
+  msg::Census census{membership.revision, 0};
+  for (const SiteMembers& site : membership.sites) {
+    for (const HostRecord& host : *site.hosts) census.digest += remix(static_cast<uint64_t>(host.node.id));
+  }
+  return census;
+}
+
 void RosterServer::on_request(Peer& from, const msg::GetRoster& request) {
   const auto& membership = node_.peers.membership();
   if (membership == nullptr) return;
@@ -55,7 +65,7 @@ void RosterServer::on_request(Peer& from, const msg::GetRoster& request) {
   for (size_t offset = request.offset; offset < end; offset += kPieceBytes) {
     const Bytes part = Bytes(packed_).subspan(offset, std::min(kPieceBytes, end - offset));
     node_.post.send(from, msg::Roster{membership->revision, static_cast<uint32_t>(offset),
-                                      offset + part.size() == packed_.size(), part});
+                                      offset + part.size() == packed_.size(), part, census_});
   }
 }
 
@@ -90,6 +100,7 @@ void RosterFetch::on_piece(Peer& from, const msg::Roster& piece) {
     return;
   }
   source_ = NodeId::kNone;
+  census_ = piece.census;
   try {
     copied_ = unpack(std::exchange(packed_, {}), node_.settings);
   } catch (const std::runtime_error&) {
@@ -104,6 +115,7 @@ std::shared_ptr<const Membership> RosterFetch::take_news() {
   for (const auto& [id, host] : hosts_) hosts[host.site].push_back({.node = host});
   for (size_t site = 0; site < hosts.size(); ++site)
     copied_->sites[site].hosts = std::make_shared<std::vector<HostRecord>>(std::move(hosts[site]));
+  complete_at_ = census_of(*copied_).digest == census_.digest ? census_.at : Revision::kNone;
   return std::make_shared<Membership>(*copied_);
 }
 

@@ -2,7 +2,7 @@
 // Losing a deposit is always safe. Keeping one after confirming a later version is not.
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
+#include <map>
 
 #include "fabric/common/pages.h"
 #include "fabric/gate/hold_table.h"
@@ -16,9 +16,10 @@ class Deposits {
   // Once the fabric's clock has been restored from the table.
   void start() { started_at_ = node_.clocks.ballot(); }
   void on_deposit(Peer& from, const msg::Deposit& deposit);
+  void on_heir(const Peer& from, const msg::Heir& heir);
   // What the shard's home in that site has left, or null.
   const msg::Page* find(SiteId site, ShardId shard) const;
-  void on_membership(const Membership& membership);
+  void on_membership();
   void tick();
   // A home that has stopped cannot renew what it left.
   void carry(Archive& archive);
@@ -29,10 +30,18 @@ class Deposits {
     MissingRanges missing;
     msg::Page arriving{};
     msg::Page kept{};
+    // The rest is about `kept`. A successor asks afresh.
+    NodeId bound = NodeId::kNone;  // The holder at the time that its cover names.
+    std::vector<NodeId> heirs;     // Those that have agreed to be bound if they are seated next.
+    NodeId asked = NodeId::kNone;
+    uint64_t question = 0;
+    uint8_t tries_left = 0;
 
-    void carry(Archive& archive) { archive(latest, kept); }
+    void carry(Archive& archive) { archive(latest, kept, bound); }
   };
 
+  void follow_seating(Seat& seat, SiteId site, ShardId shard) const;
+  void ask_for_heirs();
   void give_up(Seat& seat);
   void drop(msg::Page& page);
 
@@ -40,8 +49,10 @@ class Deposits {
   HoldTable& table_;
   // An earlier process may have confirmed a later version than any deposit that was sent by then.
   Ballot started_at_ = Ballot::kNone;
-  absl::flat_hash_map<std::pair<SiteId, ShardId>, Seat> seats_;
+  std::map<std::pair<SiteId, ShardId>, Seat> seats_;
   size_t entries_ = 0;
+  uint64_t questions_ = 0;
+  Time ask_at_ = Time::max();
   Periodic timer_{1s};
 };
 

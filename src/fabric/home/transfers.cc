@@ -156,6 +156,8 @@ void Transfers::on_behind(Peer& from, const msg::Behind& behind) {
 Time Transfers::tick() {
   if (under_way_ == 0 && unseated_.empty()) {
     last_page_at_.clear();
+    absences_.clear();
+    has_voted_early_ = false;
     return Time::max();
   }
   if (node_.now() < rest_until_) return rest_until_;
@@ -165,6 +167,8 @@ Time Transfers::tick() {
   const auto others = std::span(sites).subspan(1);
 
   const bool news = std::exchange(changes_seen_, node_.peers.changes()) != node_.peers.changes();
+  if (news) absences_.end_interrupted();
+  if (absences_timer_.due(node_.now())) time_absences();
   for (uint32_t index = 0; index < transfers_.size(); ++index) {
     const auto shard = static_cast<ShardId>(index);
     Transfer* transfer = transfers_[shard].get();
@@ -302,6 +306,19 @@ size_t Transfers::ask_hosts(ShardId shard, Transfer& transfer) {
   return asked;
 }
 
+// A UDP client may go on sending to a dead host for much longer, and nothing tells its datagrams from a new
+// flow's.
+void Transfers::time_absences() {
+  absences_.watch(awaited_hosts());
+  const auto is_over = [&](const auto& awaited) { return absences_.syns_are_over(awaited.first); };
+  for (uint32_t index = 0; index < transfers_.size(); ++index) {
+    Transfer* transfer = transfers_[index].get();
+    if (transfer == nullptr || !transfer->hosts || !std::ranges::all_of(*transfer->hosts, is_over)) continue;
+    transfer->votes_on_tcp |= !transfer->hosts->empty() && adopted(static_cast<ShardId>(index), *transfer);
+    has_voted_early_ |= transfer->votes_on_tcp;
+  }
+}
+
 // The other seats must have left the older configurations, or a quorum of those could still answer lookups.
 bool Transfers::adopted(ShardId shard, const Transfer& transfer) const {
   for (SiteId site = 0; site < node_.settings.sites; ++site) {
@@ -378,11 +395,13 @@ bool Transfers::awaits_more_copies(ShardId shard, Transfer& transfer, size_t cop
 
 // Some home has missed the release of a vote that a source lacks, unless the vote is young. A live host can
 // tell. For a silent one, a new home needs no vote that the witnesses lack, since no round has won with it.
+// But a round may yet win with a vote that this home has cast itself.
 void Transfers::dispute_missing_votes(ShardId shard, size_t copied) {
   votes_.table().sweep(shard, [&](const auto&, Vote& vote) {
     if (vote.copies >= copied) return true;
     vote.disputed = true;
-    return caught_up(shard) || vote.copies + node_.settings.witnesses() > copied || !may_be_dead(vote.host);
+    return caught_up(shard) || has_voted_early_ || vote.copies + node_.settings.witnesses() > copied ||
+           !may_be_dead(vote.host);
   });
 }
 
@@ -403,7 +422,7 @@ void Transfers::finish_if_done(ShardId shard, Transfer& transfer) {
 }
 
 void Transfers::carry(Archive& archive) {
-  archive(last_id_, sole_witness_, unseated_, former_holders_);
+  archive(last_id_, sole_witness_, unseated_, former_holders_, absences_, has_voted_early_);
   for (uint32_t index = 0; index < node_.settings.shards; ++index) {
     const auto shard = static_cast<ShardId>(index);
     bool complete = caught_up(shard);

@@ -10,6 +10,7 @@
 #include <memory>
 
 #include "fabric/common/pages.h"
+#include "fabric/home/long_absences.h"
 #include "fabric/home/sole_witness.h"
 #include "fabric/home/votes.h"
 #include "table/pacing.h"
@@ -51,6 +52,10 @@ class Transfers {
   bool knows_the_living(ShardId shard) const;
   // A retired host that its rebuild has no word of, if only the silent hold that up. Otherwise kNone.
   NodeId waits_out(ShardId shard) const;
+  // Whether it may vote on the tuple. TCP need not wait until the dead hosts are forgotten.
+  bool may_vote(ShardId shard, const Flow& flow) const {
+    return caught_up(shard) || (flow.is_tcp() && in_progress(shard) && transfers_[shard]->votes_on_tcp);
+  }
   // The shards that had turned to the agents, and have caught up since the last call.
   std::vector<ShardId> take_rebuilt() { return std::exchange(rebuilt_, {}); }
   bool all_caught_up() const { return std::ranges::count(standings_, Standing::kBehind) == 0; }
@@ -86,6 +91,7 @@ class Transfers {
     SiteSet adopters;  // They have answered, so they will never again act on an older configuration.
     SiteSet behind;
     bool asks_all = false;
+    bool votes_on_tcp = false;
     // In a rebuild: the hosts that have yet to list the shard.
     std::optional<absl::btree_map<NodeId, Source>> hosts;
     absl::flat_hash_set<NodeId> covered;  // A deposit has spoken for them.
@@ -109,6 +115,7 @@ class Transfers {
   bool can_catch_up(ShardId shard, const Transfer& transfer, Health worst) const;
   void begin_rebuild(ShardId shard, Transfer& transfer);
   size_t ask_hosts(ShardId shard, Transfer& transfer);
+  void time_absences();
   bool adopted(ShardId shard, const Transfer& transfer) const;
   std::optional<Counter> outcome(ShardId shard, const Transfer& transfer, size_t copied) const;
   bool may_be_dead(NodeId host) const { return !node_.peers.has_view() || !node_.peers.alive(host); }
@@ -120,6 +127,8 @@ class Transfers {
   Seats& seats_;
   Votes& votes_;
   SoleWitness sole_witness_;
+  LongAbsences absences_{node_};
+  bool has_voted_early_ = false;   // For some shard that is still behind, perhaps.
   std::vector<ShardId> unseated_;  // Their seats have moved, and their votes are still here.
   std::vector<ShardId> rebuilt_;
   std::vector<NodeId> former_holders_;
@@ -134,6 +143,7 @@ class Transfers {
   uint64_t changes_seen_ = 0;
   size_t lists_awaited_ = 0;
   Periodic timer_{20ms};
+  Periodic absences_timer_{1s};
 };
 
 }  // namespace ff

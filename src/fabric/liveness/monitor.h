@@ -103,6 +103,7 @@ class Monitor {
   Time started_at_{};
   std::optional<Time> reads_until_;  // On the real clock.
   Revision followed_ = Revision::kNone;
+  msg::Census census_{};
   uint32_t rounds_ = 0;
   size_t calls_ = static_cast<size_t>(node_.self.id) * 1237;  // So that monitors begin at different hosts.
   std::map<NodeId, Watched> watched_;

@@ -9,12 +9,12 @@ constexpr Duration kBetweenAsks = 100ms;
 
 }  // namespace
 
-void UdpRefusals::pursue(const Packet& packet, Time received) {
+void UdpRefusals::pursue(const Packet& packet, Time received, Revision revision) {
   const Time now = node_.now();
   if (packet.kind != PacketKind::kUdp || now - received < kRefuseFlowAfter || !questions_.open(now)) return;
   if (!node_.is_genuine(packet) || !find_service(node_.settings.services, packet.flow)) return;
   Search& search = searches_[packet.flow];
-  if (!is_barred(search)) begin(search);
+  if (!is_barred(search)) begin(search, revision);
   if (now < search.ask_at) return;
   search.ask_at = now + kBetweenAsks;
   questions_.spend(now, search.awaited.size());
@@ -23,11 +23,11 @@ void UdpRefusals::pursue(const Packet& packet, Time received) {
   for (const NodeId host : search.awaited) node_.post.send(host, query);
 }
 
-void UdpRefusals::begin(Search& search) {
+void UdpRefusals::begin(Search& search, Revision revision) {
   const Membership& membership = *node_.peers.membership();
   search.barred_until = node_.now() + kStartupBarLasts;
   search.question = dated_id(node_.now(), 1);  // FetchedRoutes asks with 0, and bars nothing.
-  search.revision = membership.revision;
+  search.revision = revision;
   search.awaited.clear();
   for (const SiteMembers& site : membership.sites) {
     for (const HostRecord& host : *site.hosts) search.awaited.push_back(host.node.id);

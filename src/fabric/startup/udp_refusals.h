@@ -14,8 +14,8 @@ class UdpRefusals {
  public:
   explicit UdpRefusals(Node& node) : node_(node) {}
 
-  // Called again and again for a packet that waits. It needs a membership.
-  void pursue(const Packet& packet, Time received);
+  // Called again and again for a packet that waits. The membership must have all the hosts of `revision`.
+  void pursue(const Packet& packet, Time received, Revision revision);
   // Returns whether it has refused the flow.
   bool on_absent(const Peer& host, const msg::Absent& absent);
   bool has_answered(const Flow& flow, Time received) const;
@@ -31,7 +31,7 @@ class UdpRefusals {
     Time refused_at = Time::min();
   };
 
-  void begin(Search& search);
+  void begin(Search& search, Revision revision);
   bool is_barred(const Search& search) const { return node_.now() < search.barred_until; }
 
   Node& node_;
