@@ -7,9 +7,10 @@ A startup forwarder that hears no monitor now copies the forwarders and its site
 Open connections go on, and new TCP ones are refused. The cost is two messages on the wire, and a copy of some tens of kilobytes.
 
 A first attempt copied the hosts too. It passed in the simulator, whose agents read all of etcd, and reset 28 live UDP flows in a drill: a real agent knows only its own host,
-so one denial passed for everybody's. A list of hosts from heartbeats may be short too, so no UDP flow is refused by it.
+so one denial passed for everybody's. A list of hosts from heartbeats may be short too.
+So each view has a census, a digest of the hosts at one revision, which the agents pass on. When the hosts that it has heard have that digest, a startup forwarder refuses UDP flows as it does with etcd. That adds about 12 bytes to a view.
 
-What is left: a new UDP flow gets no answer, a startup forwarder resets nobody, and hosts stop after 90 s with no monitor.
+What is left: a new UDP flow gets no answer while some host is silent, since that one may be cut off and have the flow. A startup forwarder resets nobody, and hosts stop after 90 s with no monitor.
 An agent that restarts in the same outage beats to nobody. In a site of 200, a forwarder that was no monitor may take 10 s to hear every host (computed).
 
-Tests: `Unregistered.AllForwardByTheAgentsRoutesWhileNoMemberOfEtcdRuns`, and `KnownIssueNoEtcd`.
+Tests: `Unregistered.AllForwardByTheAgentsRoutesWhileNoMemberOfEtcdRuns`, `NoEtcd.ANewUdpFlowIsAnsweredThoughEveryForwarderIsKilled` and `KnownIssueNoEtcd`.

@@ -1,0 +1,16 @@
+# Crashes in quick succession lost a dead host's deposits
+
+Found by a model-labelled review of 0.3.0 (bug 44). A deposit counted only for its seat's very next holder, since a later one could not know what the holders in between had granted.
+A forwarder that was seated and crashed within a quarter of a second had not deposited again, so its successor waited for the dead host, and refused everybody.
+
+The agent that keeps a deposit now asks each successor, as soon as that has registered, to withhold the same hosts. A process that has granted nothing agrees, without reading the votes.
+The deposit then passes through its tenure. Once it has caught up, it renews or withdraws the deposit like one of its own.
+
+The model has this as `HEIR=1`, and `MUTANT=HEIR_HAS_VOTED` shows why only a process that has not voted may agree. Its first run failed for a fault of the model, whose one deposit was made anew while an heir was still bound.
+
+The cost is two messages for each shard at a restart, while some host is silent. A host that returns meanwhile gets that home's votes one local round trip after the catch-up.
+
+What is left: a process that crashes before it can answer may still be seated, by its own request or a sibling's. And what a forwarder leaves as it stops in order has no heirs, since it names every host.
+To close the first, every seating would have to wait for agents that may be dead. `KnownIssueDeposits.OutlastHoldersThatCrashAsTheyRegister` shows it, with lives of 20 ms.
+
+Tests: `Deposits.OutlastCrashesInQuickSuccession` and `AreWithdrawnByTheirHeirsWhenTheHostReturns`.
