@@ -2,7 +2,7 @@
 
 Found by a model-labelled tester. The host's firewall dropped the game's port. Its agent admitted each SYN, and the client waited for minutes.
 
-**Fix.** A host answers every SYN, if only with a RST. If it has sent nothing 1.3 s after the first, which covers the client's next try, the agent refuses that client with the cause `unanswered`.
+**Fix.** A host answers every SYN, if only with a RST. If it has sent nothing 200 ms after the client's next try, the agent refuses that client with the cause `unanswered`.
 
 **Why the host stays in service.** A firewall may be meant to drop one port or one sender. If silence closed a host, a scan of such a port would close every idle one.
 

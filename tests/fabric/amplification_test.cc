@@ -82,7 +82,7 @@ TEST(Refusals, ReachEveryUdpClientBehindOneAddress) {
 
 INSTANTIATE_TEST_SUITE_P(
     Floods, Amplification,
-    testing::Combine(testing::Values(Kind{"Syn", segment<tcp::kSyn, true>, false},
+    testing::Combine(testing::Values(Kind{"Syn", segment<tcp::kSyn, true>, true},
                                      Kind{"SynAck", segment<tcp::kSyn | tcp::kAck, true>, true},
                                      Kind{"Ack", segment<tcp::kAck, true>, true},
                                      Kind{"Fin", segment<tcp::kFin | tcp::kAck, true>, true},

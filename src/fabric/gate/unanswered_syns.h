@@ -16,9 +16,12 @@ class UnansweredSyns {
 
   void on_admitted(const Hold& hold) {
     if (!is_waiting(hold) || waits_.size() >= kMostWaits) return;
-    const Wait fresh{hold.flow, hold.attempt_isn, node_.clocks.awake()};
+    const Time now = node_.clocks.awake();
+    const Wait fresh{hold.flow, hold.attempt_isn, now};
     Wait& wait = waits_.try_emplace(hold.id, fresh).first->second;
     if (wait.isn != fresh.isn) wait = fresh;
+    // An earlier copy may be the fabric's own.
+    if (now - wait.since >= kClientRetriesAfter / 2) wait.retried_at = std::min(wait.retried_at, now);
   }
 
   // Before the hold follows it. A RST or an ICMP error leaves no trace there.
@@ -32,7 +35,8 @@ class UnansweredSyns {
     looked_at_ = now;
     absl::erase_if(waits_, [&](const auto& entry) {
       const auto& [id, wait] = entry;
-      if (now - wait.since < kPatience) return false;
+      if (wait.retried_at == Time::max()) return now - wait.since >= kHandshakeOverAfter;
+      if (now - wait.retried_at < kPatience || now - wait.since < kClientRetriesAfter) return false;
       const Hold* hold = table_.find(node_.hasher.key(wait.flow));
       if (hold != nullptr && hold->id == id && is_waiting(*hold) && hold->attempt_isn == wait.isn)
         node_.notifier.refuse(wait.flow, wait.isn, Counter::kRefusedUnanswered);
@@ -41,14 +45,15 @@ class UnansweredSyns {
   }
 
  private:
-  static constexpr Duration kPatience = kClientRetriesWithin + 2 * kBeat;
-  static_assert(kPatience + 2 * kBeat + 3 * kLongestTrip <= kAnswerDue);
+  static constexpr Duration kPatience = 4 * kBeat;
+  static_assert(kClientRetriesWithin + kPatience + kBeat + 3 * kLongestTrip <= kAnswerDue);
   static constexpr size_t kMostWaits = size_t{1} << 15;
 
   struct Wait {
     Flow flow;
     uint32_t isn = 0;
-    Time since;  // On the awake clock.
+    Time since;  // Both are on the awake clock.
+    Time retried_at = Time::max();
   };
 
   static bool is_waiting(const Hold& hold) {
