@@ -23,6 +23,19 @@ TEST(Openings, ASynThatAVoteShowsToBeAResendHasOnlyTheTimeThatIsLeft) {
   EXPECT_EQ(fabric.count(Counter::kRefusedTimeout), 1U);
 }
 
+// A rebuild counts the life of a dead host's last SYN from then.
+TEST(Openings, AHostThatIsOutOfTouchAdmitsNothing) {
+  for (const Duration silence : {9s, 11s}) {
+    WiredFabric fabric;
+    fabric.frozen = {1, 2, 3};
+    fabric.run_for(silence);
+    const Owned packet = syn();
+    const msg::Admit admit{NodeId{1}, 1, Ballot{uint64_t{1} << 40}, fabric.membership()->revision, packet};
+    fabric.deliver(4, seal(fabric.settings.keys.cluster.front(), 1, 4, admit));
+    EXPECT_EQ(fabric.to_servers.size(), silence == 9s ? 1U : 0U);
+  }
+}
+
 // Damages those datagrams between forwarders for which `is_lost` holds.
 void run_losing(WiredFabric& fabric, Duration span, const std::function<bool(Bytes body)>& is_lost) {
   Sealer sealer(fabric.settings.keys.cluster);
