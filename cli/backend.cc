@@ -137,7 +137,12 @@ void weigh(Session& session, const std::string& text) {
   const auto write = [&] {
     return session.operations.set_backend_weight(target.site, target.host, target.backend, weight);
   };
-  if (weight == 0) {
+  const auto has_none_of_its_own = [&] {
+    const std::vector<BackendRecord> own =
+        session.operations.registered_backends(target.site_id, target.host, target.backend);
+    return std::ranges::count(own, 0, &BackendRecord::weight) > 0;
+  };
+  if (weight ? weight == 0 : has_none_of_its_own()) {
     close_backends(session, target, write);
   } else {
     write();

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <csignal>
+#include <set>
 
 #include "control/admin/admin.h"
 #include "control/claim_book.h"
@@ -24,6 +25,7 @@ struct Local {
   std::vector<bool> healthy;  // By backend. One that has a check is unhealthy until that first passes.
   std::string reload_refusal;
   std::optional<PortsByBackend> claimed;  // Nothing until the book is open.
+  std::set<size_t> unchecked;             // The backends whose first check since the start is under way.
 };
 
 json flow_json(const Forwarder& forwarder, const Flow& flow) {
@@ -49,7 +51,10 @@ struct ControlPlane::Parts {
         wake(std::move(on_news)),
         decided{std::make_shared<Config>(config), std::vector<bool>(config.backends.size())},
         registry(config, kept_id, wake) {
-    for (size_t i = 0; i < config.backends.size(); ++i) decided.healthy[i] = !config.backends[i].check;
+    for (size_t i = 0; i < config.backends.size(); ++i) {
+      decided.healthy[i] = !config.backends[i].check;
+      if (config.backends[i].check) decided.unchecked.insert(i);
+    }
     applied = published = std::make_shared<Local>(decided);
     if (config.admin)
       admin.emplace(
@@ -107,6 +112,7 @@ struct ControlPlane::Parts {
     if (!healthy)
       spdlog::warn("backend {} fails its check: {}", decided.config->backends[backend].name, reason);
     decided.healthy[backend] = healthy;
+    decided.unchecked.erase(backend);
     publish();
   }
 
@@ -229,6 +235,11 @@ std::optional<ControlPlane::Joined> ControlPlane::joined() const {
     throw Refused("another forwarder has just registered with this one's site and number");
   }
   return joined;
+}
+
+bool ControlPlane::has_checked_backends() const {
+  const std::lock_guard lock(parts_->mutex);
+  return parts_->published->unchecked.empty();
 }
 
 bool ControlPlane::is_too_early() const { return parts_->registry.view().too_early; }

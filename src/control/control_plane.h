@@ -44,6 +44,8 @@ class ControlPlane {
 
   // Nothing until the node has its id. Throws if the fabric refuses the node.
   std::optional<Joined> joined() const;
+  // Each backend that has a health check has had its first verdict.
+  bool has_checked_backends() const;
   // A forwarder waits for the hosts to be upgraded, and must draw no players meanwhile.
   bool is_too_early() const;
   // For a forwarder whose registration is slow: what some member of etcd last knew, once. Otherwise null.

@@ -36,7 +36,8 @@ struct ForwarderStatus {
   size_t hosts_accepting = 0;  // Alive, and taking new connections for some service.
   // With a bit for each of its services that the host takes no new connections for.
   std::vector<std::pair<NodeId, uint64_t>> closed_hosts;
-  std::vector<NodeId> suspect_nodes;  // Of the membership's forwarders and hosts.
+  std::vector<NodeId> closed_forwarders{};  // They drain, or their host drops the players' packets.
+  std::vector<NodeId> suspect_nodes;        // Of the membership's forwarders and hosts.
   std::vector<NodeId> dead_nodes;
   bool challenging = false;  // New clients must send their first packet again.
   Counters counters;

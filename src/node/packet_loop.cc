@@ -29,6 +29,7 @@ constexpr Duration kLongestGathering = 8ms;
 constexpr size_t kPaddingAtEase = 16;
 constexpr size_t kPaddingWhenBusy = 512;
 constexpr Duration kDropReportGap = 10s;
+constexpr Duration kLongestFirstCheck = 20s;  // A predecessor waits 30 s.
 
 void sleep_until(Time end) {
   if (const Time now = clock_now(); end > now) std::this_thread::sleep_for(end - now);
@@ -93,10 +94,13 @@ std::optional<ControlPlane::Joined> PacketLoop::join(ControlPlane& control,
     poller.watch(fabric_.fd(), kPackets);
     poller.watch(link_.fd(), kPackets);
   }
+  const Time checks_end = clock_now() + kLongestFirstCheck;
   while (!take_signals(control)) {
     doorbell_.clear();
     std::optional<ControlPlane::Joined> joined = control.joined();
-    if (joined && (joined->membership || !predecessor)) return joined;
+    // A backend takes nobody until its first check, which its players must not notice in a handover.
+    const bool is_checked = control.has_checked_backends() || clock_now() > checks_end;
+    if (joined && (!predecessor || (joined->membership && is_checked))) return joined;
     // This process has the node's sockets and lock too, and would keep the node from starting again.
     if (predecessor) predecessor->check_line();
     Time next = clock_now() + kLongestSleep;

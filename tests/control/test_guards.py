@@ -41,22 +41,48 @@ def test_a_crashed_forwarder_is_no_way_in(fabric: Fabric) -> None:
     assert "no other forwarder" in fabric.run("forwarder", "drain", "west/0", status=1)
 
 
-def test_the_threads_of_a_drained_one_are_no_way_in_and_say_so(files: Fabric) -> None:
-    node = "west-forwarder"
+def routes(fabric: Fabric) -> list[str]:
+    return [row["announcement"] for row in fabric.ask("forwarder", "list")]
+
+
+def start_with_two_threads(files: Fabric, node: str) -> None:
     files.edit(node, ':7001"', ':7101"')
     files.edit(node, ':7002"', ':7202"')
     files.start_all()
     files.kill(node)
     files.spawn(node, [PROGRAM, "forwarder", "--config", files.file(node), "--threads", "2"])
+    eventually(lambda: routes(files) == ["preferred"] * 4)
 
-    def routes() -> list[str]:
-        return [row["announcement"] for row in files.ask("forwarder", "list")]
 
-    eventually(lambda: routes() == ["preferred"] * 4)
+def test_a_process_with_one_drained_thread_stands_in(files: Fabric) -> None:
+    start_with_two_threads(files, "west-forwarder")
+    files.run("forwarder", "drain", "west/1")
+    files.run("site", "drain", "east")
+    eventually(lambda: routes(files) == ["withdrawn", "withdrawn", "preferred", "withdrawn"])
+    files.kill("central-forwarder")
+    eventually(lambda: files.status("west-forwarder")["announcement"] == "preferred")
+
+
+def test_a_default_weight_of_0_is_guarded_like_any(files: Fabric) -> None:
+    files.start_all()
+    for site in SITES:
+        flowfabric("backend", "add", "spare", "--weight", 0, "--config", files.file(f"{site}-agent"))
+    eventually(lambda: len(files.ask("backend", "list")) == 2 * len(SITES))
+    files.run("backend", "weight", "east/host0/spare", 100)
+    for site in SITES:
+        files.run("backend", "weight", f"{site}/host0/game0", 0, "--force")
+    assert "no other backend" in files.run("backend", "weight", "east/host0/spare", "default", status=1)
+    files.run("backend", "weight", "east/host0/game0", "default")
+    files.run("backend", "weight", "east/host0/game0", "default")
+
+
+def test_the_threads_of_a_drained_one_are_no_way_in_and_say_so(files: Fabric) -> None:
+    node = "west-forwarder"
+    start_with_two_threads(files, node)
     files.run("forwarder", "drain", "west/1")
     files.run("site", "drain", "east")
     assert "no other forwarder" in files.run("site", "drain", "central", status=1)
-    eventually(lambda: routes() == ["withdrawn", "withdrawn", "preferred", "withdrawn"])
+    eventually(lambda: routes(files) == ["withdrawn", "withdrawn", "preferred", "withdrawn"])
     assert not files.status(node)["ready"]
 
 

@@ -1,5 +1,6 @@
 """Planned restarts of real processes, as an operator and systemd would see them."""
 
+import contextlib
 import hashlib
 import os
 import shutil
@@ -7,12 +8,14 @@ import signal
 import socket
 import struct
 import subprocess
+import threading
+import time
 import tomllib
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
-from loopback_fabric import PROGRAM, Fabric, eventually, flowfabric
+from loopback_fabric import PROGRAM, Fabric, endpoint, eventually, flowfabric
 
 NODES = ["west-forwarder", "west-agent"]
 
@@ -213,3 +216,29 @@ def test_a_handover_undoes_no_reload(fabric: Fabric, node: str) -> None:
     fabric.processes["etcd"].send_signal(signal.SIGCONT)
     eventually(lambda: any(fabric.processes[one].poll() is not None for one in (node, "successor")))
     assert eventually(lambda: fabric.status(node))["keys"] == flowfabric("key", "show", key).split()
+
+
+def test_a_backend_with_a_slow_check_takes_players_throughout_a_handover(fabric: Fabric) -> None:
+    def answer_slowly(listener: socket.socket) -> None:
+        with contextlib.suppress(OSError):
+            while True:
+                with listener.accept()[0] as caller:
+                    caller.recv(1000)
+                    time.sleep(1)
+                    with contextlib.suppress(OSError):
+                        caller.sendall(b"HTTP/1.1 200 OK\r\nContent-Length: 0\r\n\r\n")
+
+    node, address = "west-agent", f"{fabric.net}.9:7040"
+    check = f'check = {{ kind = "http", address = "{address}", interval_ms = 5000, timeout_ms = 5000 }}\n'
+    fabric.file(node).write_text(fabric.file(node).read_text() + check)
+    with socket.create_server(endpoint(address)) as listener:
+        threading.Thread(target=answer_slowly, args=[listener], daemon=True).start()
+        fabric.start_all()
+        eventually(lambda: fabric.status(node)["backends"][0]["healthy"])
+        fabric.spawn("successor", [PROGRAM, "agent", "--config", fabric.file(node), "--take-over"])
+        accepting = set()
+        for _ in range(200):
+            accepting.add(fabric.status("west-forwarder")["hosts_accepting"])
+            time.sleep(0.015)
+        assert fabric.processes[node].wait(30) == 0
+        assert accepting == {3}

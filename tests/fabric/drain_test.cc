@@ -30,6 +30,14 @@ TEST_F(DrainTest, TakesPlayersOnlyWhileNoOtherSiteCan) {
   EXPECT_EQ(announcement_with_frozen({}), Announcement::kWithdrawn);
 }
 
+TEST_F(DrainTest, StandsInForForwardersWhoseHostsDropThePlayers) {
+  fabric_.forwarder(3).set_fault("a firewall");
+  EXPECT_EQ(announcement_with_frozen({}), Announcement::kPreferred);
+  EXPECT_EQ(std::ranges::count(fabric_.forwarder(2).status().closed_forwarders, NodeId{3}), 1);
+  fabric_.forwarder(3).set_fault("");
+  EXPECT_EQ(announcement_with_frozen({}), Announcement::kWithdrawn);
+}
+
 TEST_F(DrainTest, StaysWithdrawnWhileItIsCutOffItself) {
   EXPECT_EQ(announcement_with_frozen({2, 3, 5, 6}), Announcement::kWithdrawn);
 }

@@ -113,6 +113,7 @@ json status_json(const ForwarderStatus& status, const ControlStatus& control) {
                  {"hosts", status.hosts},
                  {"hosts_accepting", status.hosts_accepting},
                  {"closed_hosts", closed_hosts},
+                 {"closed_forwarders", status.closed_forwarders},
                  {"suspect_nodes", status.suspect_nodes},
                  {"dead_nodes", status.dead_nodes},
                  {"awaited_hosts", awaited_hosts(status, control)},

@@ -23,6 +23,9 @@ class Operator {
                                  const std::optional<std::string>& backend, bool draining);
   Overrides set_backend_weight(const std::string& site, const std::string& host,
                                const std::optional<std::string>& backend, std::optional<uint32_t> weight);
+  // As the host's own file has them, with no override.
+  std::vector<BackendRecord> registered_backends(SiteId site, const std::string& host,
+                                                 const std::optional<std::string>& backend);
   void restore_overrides(const std::string& site, const std::string& host, const Overrides& replaced);
   // Its overrides go too. Unless there is proof that it `has_stopped`, the forwarders wait for it to stop
   // itself.
