@@ -16,7 +16,11 @@ To open the last agent's map would take `CAP_SYS_ADMIN`. Test: `test_so_can_one_
 **A connected socket,** found by the same tester, was looked for only at today's source address and the port that was asked, so its player was refused. It is now looked for at each of the host's addresses, and at the mapped port.
 That costs a socket lookup for each address, for each UDP packet. Tests: the three `test_so_does_one_...` of `tests/kernel/test_host.py`.
 
-**Still open.** Behind a shaper, one socket that asks a mapped port and another can get answers from the wrong source.
+**Direct answers,** found by the same tester, were rewritten to the anycast address if the player's socket had asked that too. Now neither a forwarded packet nor one of a bound socket is.
+Tests: `test_a_containers_direct_answers_keep_their_source` and the one before it.
+
+**Still open.** A wildcard socket that is asked at both addresses at once answers from the one that was asked last. Its packet looks the same whether `IP_PKTINFO` or the kernel chose the source.
+Behind a shaper, one socket that asks a mapped port and another can get answers from the wrong source.
 
 **Cost.** Two more lookups of maps for each UDP packet.
 

@@ -39,6 +39,7 @@ class Host final : public Process, private AgentPorts {
   bool reserve_table(Bytes /*part*/) override { return true; }
   const HoldMemory* kernel_holds() override { return nullptr; }
   bool reaches(const IpAddress& /*player*/) override { return true; }
+  bool routes_by_player() override { return false; }
   void send_to_server(uint16_t backend, Bytes packet) override;
 
   void start_servers();

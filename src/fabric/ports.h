@@ -35,7 +35,7 @@ class AgentPorts : public Ports {
   // Whether the host has a route for its replies.
   virtual bool reaches(const IpAddress& player) = 0;
   // Whether it lacks a default route, so that any player's route may go with no fault of the host's.
-  virtual bool routes_by_player() { return false; }
+  virtual bool routes_by_player() = 0;
 };
 
 }  // namespace ff

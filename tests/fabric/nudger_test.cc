@@ -100,6 +100,7 @@ class NudgerTest : public testing::Test, AgentPorts {
   bool reserve_table(Bytes /*part*/) override { return true; }
   const HoldMemory* kernel_holds() override { return nullptr; }
   bool reaches(const IpAddress& /*player*/) override { return true; }
+  bool routes_by_player() override { return false; }
   void send_to_server(uint16_t /*backend*/, Bytes packet) override { note(packet, Direction::kToServer); }
   void note(Bytes bytes, Direction direction) {
     const Packet packet = parse_packet(bytes, direction);

@@ -8,7 +8,7 @@ import select
 import socket
 import time
 import tomllib
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from pathlib import Path
 
 import pytest
@@ -229,6 +229,50 @@ def test_a_reply_comes_from_the_address_that_was_asked(lab, family):
         for address in [own_address(lab, family), lab.vips[family]] * 2:
             asker.sendto(b"?", (address, ECHO_PORT))
             assert asker.recvfrom(10)[1][:2] == (address, ECHO_PORT)
+
+
+class WrongSourceError(Exception):
+    pass
+
+
+def ask_both_addresses(lab: Lab, family: int, port: int, answer: Callable[[], None]) -> None:
+    """From one socket. `answer` is called once both questions have left."""
+    addresses = [own_address(lab, family), lab.vips[family]]
+    with lab.open(family, UDP, place="router") as asker:
+        for _ in range(3):
+            for address in addresses:
+                asker.sendto(address.encode(), (address, port))
+                time.sleep(0.1)
+            answer()
+            answers = {data.decode(): source[0] for data, source in (asker.recvfrom(100) for _ in addresses)}
+            if answers != {address: address for address in addresses}:
+                raise WrongSourceError(answers)
+
+
+def echo(*servers: socket.socket) -> None:
+    for server in servers:
+        data, info, _, peer = server.recvmsg(100, 100)
+        server.sendmsg([data], info, 0, peer)
+
+
+@both_families
+def test_a_socket_on_the_hosts_own_address_keeps_its_source(lab: Lab, family: int) -> None:
+    with lab.open(family, UDP, place=HOST) as direct, lab.open(family, UDP, place=HOST) as anycast:
+        direct.bind((own_address(lab, family), OWN_PORT))
+        anycast.bind((lab.vips[family], OWN_PORT))
+        ask_both_addresses(lab, family, OWN_PORT, lambda: echo(direct, anycast))
+
+
+@both_families
+def test_a_containers_direct_answers_keep_their_source(lab: Lab, family: int) -> None:
+    ask_both_addresses(lab, family, PORTS["container"], lambda: None)
+
+
+@pytest.mark.xfail(strict=True, raises=WrongSourceError)
+def test_known_issue_a_wildcard_socket_answers_both_addresses_at_once(lab: Lab) -> None:
+    with open_server(lab, V6) as server:
+        server.setsockopt(socket.IPPROTO_IPV6, socket.IPV6_RECVPKTINFO, 1)
+        ask_both_addresses(lab, V6, OWN_PORT, lambda: echo(server, server))
 
 
 @both_families
