@@ -11,4 +11,18 @@
 
 **Cost.** With a lagging membership and a dead home in a live site, a reset for *gone* waits.
 
-**Left.** If the two stale forwarders hear no other forwarder at all, they still reset the connection: `KnownIssueResets.TwoStaleForwardersThatHearNoOtherResetNobody`. They are a last resort only if they have no seats in their own membership. To withhold the proof whenever a membership lags and a site is silent would cure it, but would leave clients unanswered in a site's loss.
+## Two stale forwarders that hear no other
+
+They were a quorum of the old epoch with nobody to correct them, took the third site and its hosts for dead, and reset its connections as *gone*.
+
+**Fix.** Two quorums can be apart only if some site is divided. So while the silent sites, and those with a silent forwarder that is still seated, are a quorum, the homes' "nobody has it" is not enough.
+Every host is asked, even the dead, who get one round trip to answer. Those in sight must all deny it. With etcd in reach a dead forwarder soon loses its seats, which ends that state.
+
+**Cost.** In that state a reset for *gone* takes a search of the hosts.
+
+**Failed.** To begin only at the forwarder's verdict. The dead were then first asked just as a UDP flow's refusal was due, and two tests of `TwoFaults` were late.
+Not chosen: to withhold the proof whenever a membership lags and a site is silent, which would leave clients unanswered in a site's loss.
+
+**Limit.** The site is not seen to be divided if the forwarder that took the seats is one that had none in the stale membership. This was only reasoned.
+
+**Test.** `UnawareHolder.TwoThatHearNoOtherForwarderResetNobody`.
