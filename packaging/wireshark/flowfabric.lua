@@ -59,7 +59,7 @@ local MESSAGES = {
   { "Confirmed", "flow:flow" },
   { "Deposit", "sent:ballot epoch page:Page" },
   { "DepositKept", "id shard" },
-  { "NoPlace", "id" },
+  { "NoPlace", "id has_spare" },
   { "Admitted", "id flow:flow hold" },
   { "Place", "open:Open ingress" },
   { "Placed", "open:Open ingress host" },
@@ -78,6 +78,7 @@ local MESSAGES = {
   { "Enrolled", "nonce" },
   { "Bequest", "shard id cover:Cover" },
   { "Heir", "shard id agrees" },
+  { "Reach", "is_answer" },
 }
 -- Numbers of these types are written against the last one of the same type.
 local SERIES = { ballot = true, proposal = true, grant = true, vouch = true }

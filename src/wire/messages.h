@@ -56,6 +56,7 @@ struct Admit {
 };
 struct NoPlace {  // Answers an Admit: the table has room only for those that are repeated.
   uint64_t id;
+  bool has_spare;  // Enough of that is left for a SYN that cannot wait for its repeat.
 };
 struct Admitted {
   uint64_t id;
@@ -517,6 +518,10 @@ struct Relayed {  // Their last hop.
   Channel channel;
   Bytes messages;
 };
+struct Reach {  // Asked directly on a path that has no pongs, and answered through relays: do my datagrams
+                // arrive?
+  bool is_answer;
+};
 
 using boost::mp11::mp_list;
 // A message's place here is its number on the wire, so new ones go at the end.
@@ -526,12 +531,12 @@ using All =
             Stamp, Proposed, Vouch, Found, Ping, Pong, Returned, Closed, Brief, Beat, Report, Echo, View,
             Relay, Owed, SoleCopy, Verified, Passed, Relayed, Finished, Confirmed, Deposit, DepositKept,
             NoPlace, Admitted, Place, Placed, Resident, Witness, Witnessed, PortsUsed, PortsHeard, Changes,
-            ChangesRead, Kept, NoWayBack, GetRoster, Roster, Enrol, Enrolled, Bequest, Heir>;
+            ChangesRead, Kept, NoWayBack, GetRoster, Roster, Enrol, Enrolled, Bequest, Heir, Reach>;
 // The others are flow-table messages.
 using OnTunnel =
     mp_list<Data, Admit, Rejected, Query, Mine, Absent, NotMine, Fragment, Who, Introduce, Offer, Moved, Owed,
             Returned, Verified, Confirmed, NoPlace, Admitted, Passed, PortsUsed, PortsHeard, NoWayBack>;
-using OnLiveness = mp_list<Beat, Report, Echo, View, Changes, ChangesRead, Enrol, Enrolled>;
+using OnLiveness = mp_list<Beat, Report, Echo, View, Changes, ChangesRead, Enrol, Enrolled, Reach>;
 
 template <typename Message, typename List>
 constexpr bool kIn = boost::mp11::mp_contains<List, Message>::value;

@@ -325,26 +325,28 @@ TEST(KnownIssueWays, NobodyHangsBehindElevenCuts) {
   expect_known_issue("hanging", [&] { EXPECT_EQ(stage.hanging(), 0); });
 }
 
-// Its own site hears it, and it hears the others. Relays carry its heartbeats both ways, but not every
-// packet.
-TEST(KnownIssueWays, NobodyHangsAtANodeWhoseTwoNetworksFailInOppositeDirections) {
-  OneWayStage stage({3, 3, 3}, 1);
-  stage.players.connect_newcomers(200);
-  stage.run_for(1s);
-  ASSERT_EQ(stage.hanging(), 0);
-  const NodeInfo node = stage.forwarder(1, 2).node();
-  for (const Process* other : stage.everyone()) {
-    other->node().site == node.site ? stage.world.network.break_path(other->node(), node, 1h)
-                                    : stage.world.network.break_path(node, other->node(), 1h);
+// Its own site hears it and it hears the others, or the reverse. So no pong comes to it or from it, on any
+// path. It is a monitor, another forwarder, or a host.
+TEST_P(OneWay, NobodyHangsAtANodeWhoseTwoNetworksFailInOppositeDirections) {
+  for (const auto& [forwarders, number] : {std::pair<size_t, size_t>(3, 2), {3, 0}, {5, 4}, {3, 3}}) {
+    for (const bool is_deaf_at_home : {true, false}) {
+      SCOPED_TRACE(fmt::format("node {} beside {} forwarders, {}", number, forwarders, is_deaf_at_home));
+      OneWayStage stage({3, forwarders, 3}, GetParam());
+      stage.players.connect_newcomers(200);
+      stage.run_for(1s);
+      ASSERT_EQ(stage.hanging(), 0);
+      const Process& odd = *stage.fleet.processes_of(1)[number];
+      for (const Process* other : stage.everyone()) {
+        (other->node().site == 1) == is_deaf_at_home
+            ? stage.world.network.break_path(other->node(), odd.node(), 1h)
+            : stage.world.network.break_path(odd.node(), other->node(), 1h);
+      }
+      if (number == forwarders) stage.count_as_out(odd);
+      stage.run_for(6s);
+      EXPECT_EQ(stage.hanging(), 0);
+      EXPECT_TRUE(number == forwarders || stage.reset() == 0) << stage.reset();
+    }
   }
-  stage.run_for(6s);
-  for (const Connection& one : stage.world.history.connections()) {
-    if (!stage.hangs(one)) continue;
-    const Process* ingress = stage.router.route(one.flow, one.nearest_site);
-    EXPECT_TRUE(one.established && ingress == &stage.forwarder(1, 2) && one.server->site != node.site)
-        << one.name();
-  }
-  expect_known_issue("hanging", [&] { EXPECT_EQ(stage.hanging(), 0); });
 }
 
 }  // namespace

@@ -60,6 +60,15 @@ class PathCheck {
     return silence(now) >= std::max(kSuspectAfter, patience_for(round_trip) + kBeat);
   }
 
+  // Pongs may be lost though pings arrive. So the peer of a broken path is asked, and answers by other ways.
+  bool take_turn_to_ask(Time now) {
+    if (silence(now) < kBypassedWithin || now - asked_at_ < kBetweenQuestions) return false;
+    asked_at_ = now;
+    return true;
+  }
+  void note_reached(Time now) { reached_at_ = now; }
+  bool is_reached(Time now) const { return now - reached_at_ < 4 * kBetweenQuestions; }
+
   bool watched = false;  // The post has it on its list.
 
  private:
@@ -69,9 +78,12 @@ class PathCheck {
     Time sent;
   };
   static constexpr size_t kMostUnanswered = 40;
+  static constexpr Duration kBetweenQuestions = 3 * kBeat;
 
   std::vector<Ping> unanswered_;
   Time pinged_at_{};
+  Time asked_at_{};
+  Time reached_at_{};
   Time pong_lapses_at_{};
   uint8_t last_ping_ = 0;
   uint8_t pong_ = 0;

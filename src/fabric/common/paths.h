@@ -23,13 +23,17 @@ class Paths {
   // The forwarder in a third site that takes our messages to `to`, if the link between the sites is cut.
   Peer* bypass(const Peer& to) const;
   Peer& next_hop(Peer& to, const Journey& journey) const;
-  // The peer lives, and does not answer on the direct path.
+  // A live one that is neither this node nor `other`, whatever its path.
+  Peer* any_forwarder(SiteId site, const Peer& other, size_t turn) const;
+  // The peer lives, and our datagrams do not seem to reach it directly.
   bool broken(const Peer& to) const { return !answers(to) && peers_.alive(to); }
   // Those that have been broken for too long to be only slow.
   std::vector<NodeId> broken_paths() const;
 
  private:
-  bool answers(const Peer& to) const { return !to.path.broken(clocks_.awake(), peers_.round_trip(to)); }
+  bool answers(const Peer& to) const {
+    return !to.path.broken(clocks_.awake(), peers_.round_trip(to)) || to.path.is_reached(clocks_.awake());
+  }
   bool can_relay(const Peer& peer) const;
   Peer* detour(const Peer& to, const Journey& journey) const;
 
