@@ -35,6 +35,18 @@ Most of the rest are probably strangers: at this scale a site has seen about 88%
 We first left strangers their 20,000 last chances a second, and let familiar clients overdraw that. With a quarter of the flood familiar, 13,000 to 21,000 were still refused: the strangers' rounds, nearly all forged,
 used the homes' time. Strangers now get 2,000.
 
+## A flood that repeats its SYNs from those networks
+
+This is bug 69 of a model-labelled review of 0.3.0, and it is open: `KnownIssueFlood.ThatRepeatsItsSynsGetsNoPlayerRefused`. Until a client answers something, its SYNs are the flood's, byte for byte, and each one that is let in keeps its place for 145 s.
+So a fabric that sends nothing refuses both at one rate. These were thought through, and none was built.
+
+| Option | Why not |
+|---|---|
+| Places for repeats that come after a second | It would pass that test, whose flood repeats sooner, and stop no flood that waits. |
+| A challenge, only while the repeaters' places are used up | The client's RST closes its NAT's mapping. Behind one that picks random ports, each resend then meets another forwarder and a new challenge, so it hangs where it is now refused. |
+| A challenge just before the refusal, to let the next attempt in | It keeps promise 4, but each player is still refused once, and every forwarder of the site must hear of the proof. It also doubles what is sent to forged addresses. |
+| [Cookies](syn-floods.md#the-options), only for those who would be refused | The one full cure. Both of the kernel's programs would have to shift numbers, and a client whose round then fails is reset after it has connected. |
+
 ## What is left
 
 A flood that forges only the players' networks gains back nearly all. A forwarder that restarts or hands over learns the networks again. A gate with a smaller table than its forwarders' knows nothing of them.
