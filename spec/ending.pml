@@ -27,6 +27,7 @@
 #define AS_OLD_AS_THE_CUT 15
 #define UNASKED 16
 #define PAUSE_UNCONFIRMED 17
+#define NO_QUARANTINE 18
 
 #ifndef MUTANT
 #define MUTANT 0
@@ -291,24 +292,20 @@ byte opened_at = NEVER;
 bool held;       /* The host holds the tuple, and serves any packet of it that reaches its side. */
 byte flow = 1;   /* The one that has the tuple. */
 bool open;
+byte next_began_at;  /* The gate keeps its packets from the server for as long as an error may be on its way. */
 byte error_at = NEVER;
 
 #define SILENT (healed_at == NEVER || now < healed_at + TRIP)
 #define ERROR_DUE (MUTANT == AS_OLD_AS_THE_CUT -> STAY : (MUTANT == UNASKED -> LAST_MOMENT : ANSWER_DUE))
 #define MAY_BE_ENDED (flow == 1 && (healed_at == NEVER || healed_at >= opened_at + STAY))
 
-/* A next flow that begins while the error is on its way is a known issue. Only GAP has it. */
-#ifndef GAP
-#define GAP 0
-#endif
-
 active proctype world() {
 end:
   do
   :: d_step { !held && flow == 1 && (now <= GATE_ADMITS_FOR || MUTANT == LATE_ADMIT) -> held = true; open = true; opened_at = now }
   :: d_step { healed_at == NEVER && now > 0 -> healed_at = now }
-  :: d_step { flow == 1 && (error_at == NEVER || GAP) -> flow = 2; open = false }
-  :: d_step { flow == 2 && held && !open -> open = true }
+  :: d_step { flow == 1 -> flow = 2; open = false; next_began_at = now }
+  :: d_step { flow == 2 && held && !open && (now > next_began_at + TRIP || MUTANT == NO_QUARANTINE) -> open = true }
   :: d_step { now == ERROR_DUE && SILENT && error_at == NEVER && (flow == 1 || MUTANT == UNASKED) -> error_at = now + TRIP }
   :: d_step { now == error_at -> assert(!open || MAY_BE_ENDED) }
   :: d_step { now < ANSWER_DUE + TRIP -> now++ }

@@ -17,6 +17,8 @@ inline constexpr std::string_view kUnanswerableTry =
     "KnownIssueDeadlines.AUdpFlowThatOpensInACutIsAnsweredInTime";
 inline constexpr std::string_view kSparseFlowOnAHeldTuple =
     "KnownIssueDeadlines.ASparseUdpFlowOnAHeldTupleInASplitIsAnsweredInTime";
+inline constexpr std::string_view kMovedWithinASide =
+    "KnownIssueDeadlines.AUdpFlowThatMovesWithinItsSideOfASplitIsAnsweredInTime";
 inline constexpr std::string_view kSecondTryInALag =
     "KnownIssueDeadlines.AUdpFlowWhoseFirstTryDiesWithASiteIsAnsweredInTime";
 

@@ -41,6 +41,17 @@ bool has_no_try_after_its_stay(const Plan& plan, const Connection& connection, c
          answered - due->at <= 4 * plan.longest_delay() + kBeat;
 }
 
+// On such a 5-tuple its stay begins anew at the site to which the router moves it.
+bool moves_within_its_side(const Connection& connection, const Division& division, Time answered) {
+  const std::vector<Arrival>& tries = connection.arrivals;
+  if (connection.previous == nullptr || tries.empty() || tries[0].at < division.from) return false;
+  const auto moved =
+      std::ranges::find_if(tries, [&](const Arrival& next) { return next.site != tries[0].site; });
+  return moved != tries.end() && moved->at < std::min(answered, division.until) &&
+         division.side[moved->site] == division.side[tries[0].site] &&
+         answered - moved->at <= kMostAnswerTime;
+}
+
 std::string_view known_issue_of(const Plan& plan, const Connection& connection, const Incident& incident,
                                 Time answered) {
   if (connection.flow.is_tcp()) return {};
@@ -55,6 +66,7 @@ std::string_view known_issue_of(const Plan& plan, const Connection& connection, 
   const size_t counts = try_that_counts(tries, *incident.division, connection.previous != nullptr);
   const bool is_known = counts > 0 && answered - sent_at(plan, connection, counts) <= kMostAnswerTime;
   if (is_known) return known_issue::kUnanswerableTry;
+  if (moves_within_its_side(connection, *incident.division, answered)) return known_issue::kMovedWithinASide;
   return has_no_try_after_its_stay(plan, connection, *incident.division, answered)
              ? known_issue::kSparseFlowOnAHeldTuple
              : "";

@@ -176,6 +176,25 @@ TEST(KnownIssueDeadlines, AUdpFlowWhoseHeldUpSiteDiesAtOnceIsAnsweredInTime) {
   EXPECT_EQ(stage.open(), kFlows);
 }
 
+// Their first round dies with site 3. The next, at site 0, needs the site that lags and so fails too.
+TEST(Attempts, OneWithNoTimeForAnotherRoundIsBarredByItsNextLookup) {
+  AttemptStage stage(4, 100ms, 55ms);
+  stage.world.plan.traffic.punctual = true;
+  stage.world.plan.convergence = 10s;
+  stage.open_only_at(0);
+  stage.run_for(200ms);
+  stage.send_everyone_to(3);
+  stage.lag(1, Channel::kTable, 5s);
+  stage.lag(2, Channel::kTable, 70ms);
+  stage.players.connect_newcomers(kFlows);
+  stage.run_for(100ms);
+  stage.darken(3);
+  stage.run_for(650ms);
+  stage.send_everyone_to(0);
+  stage.run_for(1250ms);
+  EXPECT_EQ(stage.unanswered(), 0);
+}
+
 // Its own rounds win too, but so late that they look queued.
 TEST(Attempts, ASiteThatKnowsItIsHeldUpPassesItsFlowsOnAtOnce) {
   AttemptStage stage(6, 1s);

@@ -116,6 +116,23 @@ TEST(KnownIssueDeadlines, ASparseUdpFlowOnAHeldTupleInASplitIsAnsweredInTime) {
   expect_findings_of(known_issue::kSparseFlowOnAHeldTuple, stage);
 }
 
+// They send steadily, on tuples that hosts beyond the split still hold. Site 3 could ask site 2 about them.
+TEST(KnownIssueDeadlines, AUdpFlowThatMovesWithinItsSideOfASplitIsAnsweredInTime) {
+  Steered stage(punctual_plan({1, 1, 1, 1}, /*udp=*/1, 100ms, Kind::kCut));
+  stage.place_in(0);
+  stage.stay_at(2, {});
+  const std::vector<Client*> last = stage.players.connect_newcomers(16);
+  stage.run_for(2s);
+  const Incident incident = split_evenly(stage, 7s);
+  stage.run_for(2500ms);
+  ASSERT_EQ(stage.reset(), 16);
+  for (const Client* client : last) stage.players.reconnect(client->connection());
+  stage.run_for(1100ms);
+  stage.stay_at(3, 2s);
+  check_timing(stage.world, incident, stage.world.now());
+  expect_findings_of(known_issue::kMovedWithinASide, stage);
+}
+
 // The quorum that is left needs a site whose table messages lag. The lookup and the bar take two round trips.
 TEST(KnownIssueDeadlines, AUdpFlowWhoseFirstTryDiesWithASiteIsAnsweredInTime) {
   Plan plan = punctual_plan({1, 1, 1}, /*udp=*/1, 1s, Kind::kSiteLoss);

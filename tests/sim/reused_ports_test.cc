@@ -36,5 +36,35 @@ TEST(ReusedPorts, ATuplesNextFlowOutlivesAShortVisitToTheLastOnesSite) {
   }
 }
 
+// On their host's side of a split. Returns the longest that any IPv4 packet has taken.
+Duration worst_delay_in_a_split(Duration gap, bool marks) {
+  Plan plan = punctual_plan({1, 1, 1, 1}, /*udp=*/1, gap, Kind::kCut);
+  plan.traffic.marks = marks;
+  Steered stage(std::move(plan));
+  stage.place_in(0);
+  stage.stay_at(0, {});
+  const std::vector<Client*> clients = stage.players.connect_newcomers(48);
+  stage.run_for(2500ms);
+  stage.set_split(2, true);
+  stage.run_for(4400ms);
+  Duration worst{};
+  for (const Client* client : clients) {
+    const Connection& one = client->connection();
+    const Stream& sent = one.streams[static_cast<size_t>(Direction::kToServer)];
+    EXPECT_GE(sent.delivered + 1, sent.written.size()) << one.name();
+    if (one.flow.is_v4()) worst = std::max(worst, sent.worst_delay);
+  }
+  return worst;
+}
+
+TEST(ReusedPorts, OnlyAFlowThatMayHaveBeenCutOffWaitsAtItsGate) {
+  const Duration usual = worst_delay_in_a_split(100ms, /*marks=*/false);
+  EXPECT_LT(usual, 100ms);
+  EXPECT_LT(worst_delay_in_a_split(1s, /*marks=*/true), usual + 20ms);
+  const Duration unmarked = worst_delay_in_a_split(1s, /*marks=*/false);
+  EXPECT_GT(unmarked, 140ms);
+  EXPECT_LT(unmarked, usual + 160ms);
+}
+
 }  // namespace
 }  // namespace ff::lab::sim
