@@ -9,11 +9,10 @@ The tests are `KnownIssueResets.*`.
 | `AConnectionThatOpensAsItsHostIsCutOffGetsItsSecond` | Its reply leaves late in a cut's first 400 ms, on long links, and the cut soon ends. | The site died just after a prompt reply. | None, for the same reason. |
 | `AStarvedHostKeepsItsClients` | The agent does not run for over 1.15 s. | The host has died. | None, for the same reason. |
 | `AUdpFlowWithNoMarksInheritsNoStay` | The tuple's next flow sends to the site where the last was cut off. | It is the same flow. | Only sending no error in a split. |
-| `AUdpFlowOutlivesLateCopiesOfItsTuplesLastFlow` | The network delivers an ended flow's packets there, a second apart. | The flow lives, and sends those very bytes. | Likewise. |
-| `AUdpFlowOutlivesTheErrorOfItsTuplesLastFlow` | The flow ends after the packet that draws its error, and the next is answered first. | It stays. | Likewise. Or the gate could hold back a new socket's packets for a trip, if a hold kept the last mark. That was not built. |
+| `AnIpv6UdpFlowOutlivesLateCopiesOfItsTuplesLastFlow` | The network delivers an ended flow's packets there, a second apart. | The flow lives, and sends those very bytes. | Likewise. |
 | `AClientThatVisitsACutOffSiteTwiceGoesOn` | It is served between its packets, which show no sign of that. | It stays. | Likewise. |
 
-The last four are forced only by the deadline for resets in a split. Giving that up would leave every cut-off UDP flow in silence until the repair or its own time-out.
+The last three are forced only by the deadline for resets in a split. Giving that up would leave every cut-off UDP flow in silence until the repair or its own time-out.
 
 A sparse UDP client that the fabric's own routes send across a split was on this list. It [now waits](seen-stays.md) for its third packet.
 
@@ -28,4 +27,16 @@ A model-labelled reader who wrote none of this checked the arguments.
 | A connection that opens in a cut | The two runs are not alike as written. The gate could admit for less silence, at the price of refusals. |
 | A starved host | Not forced at 1.5 s. Resetting at the last moment would spare pauses of up to about 1.8 s. |
 
-None of these ways out has been tried yet.
+## What was tried for the second row
+
+| Way out | Result |
+|---|---|
+| The gate holds back a tuple's next flow | [Built](errors-on-their-way.md). It cures the error's trip, with or without marks. |
+| The site knows that it has sent its clients away | [Built](sent-away.md). It cures most of the simulator's two visits. |
+| IPv4 ids show late copies | Built, for the last 256 ids that the same forwarder has tunnelled. Older copies, and IPv6's, look like a live flow. |
+| No pause of 250 ms counts toward a UDP stay, unless the ids run on | Built, and not kept. See below. |
+| A ping from the service address shows where a UDP client is routed | Not built. Many clients answer none, and the reply may reach another forwarder. |
+
+The fourth is aimed at the three scripts that are left, whose clients are sparse. But every sparse IPv6 or unmarked UDP flow across a plain split then gets no error at all:
+of 500 `cut` runs, 26 had a late reset in place of 9. And it does not cure the kind. In `overlap` seed 5000087 a client that sent every 100 ms was served for single packets, which looks like loss.
+No rule can spare that client and still reset one that sends steadily over a lossy link.

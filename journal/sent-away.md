@@ -1,0 +1,17 @@
+# A site that has sent its clients away knows that they may have left
+
+Found by the simulator: 13 of 1,200 `overlap` runs reset a live connection. They had been put down to several short cuts.
+
+**Cause.** In the traces the fabric's own routes made the two visits. A site lowered its route, and the router took a client to its host. Then the site raised its route again, or the others lowered theirs, and the client was back in under a second. The site took that for one stay.
+
+**Fix.** A pause of 250 ms that begins within 1.1 s of the lowering begins the stay anew, unless the IPv4 ids run on. A TCP client must have had something to send in it: it has read more, or had bytes to resend.
+A steady TCP client that reads on through a long pause also begins anew, whatever the route. Of those runs one is left, a UDP client that was moved for single packets.
+
+**Cost.** A sparse client with no such ids, which the router leaves at a cut-off site, is reset about a second late: `KnownIssueDeadlines.ASparseClientThatIsLeftAtAnIsolatedSiteIsResetInTime`.
+That was the demand of `CutOffFlows.ASparseOneIsAnswered...`, which keeps it for a client with ids. The late resets of 1,000 `cut` and 1,000 `one-fault` runs did not change.
+
+**Failed.** Doubting every TCP pause made silent clients late when a site died beside another fault. Doubting pauses after a route is raised made one late in a split after a lag, and doubting a new UDP flow's made its answer late.
+
+**The checker** had one false finding, in `cut` seed 5000459. A packet that was still on its way to the client's last site counted as a return there. Arrivals now keep the order in which they were sent. The runs above were judged with that change only after the fix.
+
+**Tests.** `Stays.APauseEndsOneWhileTheRouterFollowsALoweredRoute`, `Stay.AtALoweredSite...`, `Stay.OfASteadyTcpClient...`.
