@@ -1,14 +1,13 @@
 // Two rounds for one tuple, for different hosts.
 #include <gtest/gtest.h>
 
-#include "tests/known_issue.h"
 #include "tests/sim/steered.h"
 
 namespace ff::lab::sim {
 namespace {
 
 // Each of the two homes that are left has one vote, and the dark one may have made a quorum with either.
-TEST(KnownIssueTies, ATieOfTheLastTwoSitesRefusesNobody) {
+TEST(Ties, ATieOfTheLastTwoSitesRefusesNobody) {
   Plan plan = punctual_plan({1, 1, 1}, /*udp=*/1, 1s, Kind::kMixed);
   plan.settings.services.front().placement = Placement::kNearest;
   Routed stage(std::move(plan));
@@ -20,12 +19,11 @@ TEST(KnownIssueTies, ATieOfTheLastTwoSitesRefusesNobody) {
   for (Client* client : clients) client->begin_exchange();
   stage.run_for(2s);
   const size_t refused = Stage::refused_of(clients);
-  expect_known_issue("refused in a tie", [&] { EXPECT_EQ(refused, 0U) << "refused in a tie"; });
+  EXPECT_EQ(refused, 0U) << "refused in a tie";
 }
 
-// All four sites live, and each round wins its own site and the near one. Both ingresses look the flow up,
-// have the votes released, and run a second round, which ties again.
-TEST(KnownIssueTies, TwoTiesOfFourFarSitesRefuseNobody) {
+// All four sites live, and each round wins its own site and the near one.
+TEST(Ties, TwoTiesOfFourFarSitesRefuseNobody) {
   size_t refused = 0;
   for (const Duration moves_after : {20ms, 40ms, 60ms}) {
     Plan plan = punctual_plan({1, 1, 1, 1}, /*udp=*/1, 50ms, Kind::kMixed);
@@ -41,7 +39,7 @@ TEST(KnownIssueTies, TwoTiesOfFourFarSitesRefuseNobody) {
     stage.stay_at(0, 2s);
     refused += Stage::refused_of(clients);
   }
-  expect_known_issue("refused in a tie", [&] { EXPECT_EQ(refused, 0U) << "refused in a tie"; });
+  EXPECT_EQ(refused, 0U) << "refused in a tie";
 }
 
 }  // namespace
