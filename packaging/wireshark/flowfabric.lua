@@ -27,7 +27,7 @@ local MESSAGES = {
   { "Refused", "id why" },
   { "Propose", "id:proposal flow:flow host ballot:ballot isn epoch collectors overrides" },
   { "Grant", "id:grant" },
-  { "Deny", "id rival" },
+  { "Deny", "id rival of_override" },
   { "Routed", "flow:flow route:Route spread isns:Isns" },
   { "Release", "flow:flow host floor:ballot spread" },
   { "Read", "id flow:flow epoch bar_ms" },
@@ -79,6 +79,9 @@ local MESSAGES = {
   { "Bequest", "shard id cover:Cover" },
   { "Heir", "shard id agrees" },
   { "Reach", "is_answer" },
+  { "Yield", "id flow:flow" },
+  { "Yielded", "id flow:flow floor:ballot" },
+  { "Told", "flow:flow host" },
 }
 -- Numbers of these types are written against the last one of the same type.
 local SERIES = { ballot = true, proposal = true, grant = true, vouch = true }

@@ -177,6 +177,17 @@ struct Grant {
 struct Deny {
   uint64_t id;
   NodeId rival;  // kNone: the table is full.
+  bool of_override;
+};
+
+struct Yield {  // From a runner whose round is tied, to one of the two hosts: see fabric/gate/yields.h.
+  uint64_t id;
+  Flow flow;
+};
+struct Yielded {
+  uint64_t id;
+  Flow flow;
+  Ballot floor;
 };
 
 // The short way to admit: see fabric/home/collector.h.
@@ -250,6 +261,12 @@ struct Votes {
 struct Closed {  // A client of a host in trouble has sent a RST, as a closed one does when it is probed.
   Flow flow;
   uint32_t seq;
+};
+
+struct Told {  // A dead host's UDP client has been sent its error. Several nodes may do that, so one home
+               // counts.
+  Flow flow;
+  NodeId host;
 };
 
 // The clients of a dead host: see fabric/ingress/lost_clients.h.
@@ -525,13 +542,13 @@ struct Reach {  // Asked directly on a path that has no pongs, and answered thro
 
 using boost::mp11::mp_list;
 // A message's place here is its number on the wire, so new ones go at the end.
-using All =
-    mp_list<Data, Admit, Rejected, Query, Mine, Absent, NotMine, Fragment, Who, Introduce, Offer, Moved, Open,
-            Chosen, Refused, Propose, Grant, Deny, Routed, Release, Read, Votes, Config, Copy, Page, Behind,
-            Stamp, Proposed, Vouch, Found, Ping, Pong, Returned, Closed, Brief, Beat, Report, Echo, View,
-            Relay, Owed, SoleCopy, Verified, Passed, Relayed, Finished, Confirmed, Deposit, DepositKept,
-            NoPlace, Admitted, Place, Placed, Resident, Witness, Witnessed, PortsUsed, PortsHeard, Changes,
-            ChangesRead, Kept, NoWayBack, GetRoster, Roster, Enrol, Enrolled, Bequest, Heir, Reach>;
+using All = mp_list<Data, Admit, Rejected, Query, Mine, Absent, NotMine, Fragment, Who, Introduce, Offer,
+                    Moved, Open, Chosen, Refused, Propose, Grant, Deny, Routed, Release, Read, Votes, Config,
+                    Copy, Page, Behind, Stamp, Proposed, Vouch, Found, Ping, Pong, Returned, Closed, Brief,
+                    Beat, Report, Echo, View, Relay, Owed, SoleCopy, Verified, Passed, Relayed, Finished,
+                    Confirmed, Deposit, DepositKept, NoPlace, Admitted, Place, Placed, Resident, Witness,
+                    Witnessed, PortsUsed, PortsHeard, Changes, ChangesRead, Kept, NoWayBack, GetRoster,
+                    Roster, Enrol, Enrolled, Bequest, Heir, Reach, Yield, Yielded, Told>;
 // The others are flow-table messages.
 using OnTunnel =
     mp_list<Data, Admit, Rejected, Query, Mine, Absent, NotMine, Fragment, Who, Introduce, Offer, Moved, Owed,
@@ -549,7 +566,7 @@ constexpr Channel kChannelOf = kIn<Message, OnTunnel>     ? Channel::kTunnel
 // How long a message may wait for others to share a datagram with.
 template <typename Message>
 constexpr Duration kPatience =
-    kIn<Message, mp_list<Confirmed, Finished, Release>>                          ? 25ms
+    kIn<Message, mp_list<Confirmed, Finished, Release, Told>>                    ? 25ms
     : kIn<Message, mp_list<Routed, Closed, Resident, Witness, Witnessed, Brief>> ? 4ms
                                                                                  : 0ms;
 

@@ -318,12 +318,15 @@ TEST(Deposits, AreWithdrawnByTheirHeirsWhenTheHostReturns) {
 
 // Some crash before they can answer, and etcd seats them all the same.
 TEST(KnownIssueDeposits, OutlastHoldersThatCrashAsTheyRegister) {
-  DepositStage stage(3, 3);
-  stage.lost_host().power_off();
-  stage.run_for(3s);
-  for (int crash = 0; crash < 3; ++crash) stage.crash_running_forwarders(20ms);
-  stage.run_for(3s);
-  const size_t refused = stage.newcomers_refused();
+  size_t refused = 0;
+  for (const Duration life : {10ms, 15ms, 20ms, 25ms, 30ms, 40ms}) {
+    DepositStage stage(3, 3);
+    stage.lost_host().power_off();
+    stage.run_for(3s);
+    for (int crash = 0; crash < 3; ++crash) stage.crash_running_forwarders(life);
+    stage.run_for(3s);
+    refused += stage.newcomers_refused();
+  }
   expect_known_issue("refused while a rebuild waits",
                      [&] { EXPECT_EQ(refused, 0U) << "refused while a rebuild waits"; });
 }

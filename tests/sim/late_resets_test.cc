@@ -48,14 +48,25 @@ TEST(KnownIssueDeadlines, AHostThatDiesJustBeforeEveryForwarderIsResetInTime) {
   EXPECT_EQ(stage.open(), 0);
 }
 
-// A client's ingress and one of its homes may each reset it, and neither hears of the other.
-TEST(KnownIssueCounters, EachResetClientIsCountedOnce) {
+// A client's ingress and one of its homes may each reset it.
+TEST(Counters, EachResetClientIsCountedOnce) {
   Doomed stage(punctual_plan({2, 2, 2}, /*udp=*/1));
   stage.kill_hosts();
   stage.run_for(3s);
   ASSERT_EQ(stage.reset(), 48);
-  expect_known_issue("counted twice",
-                     [&] { EXPECT_LE(stage.fleet.counters()[Counter::kResetDead], 48U) << "counted twice"; });
+  EXPECT_EQ(stage.fleet.counters()[Counter::kResetDead], 48U);
+}
+
+TEST(Counters, SoIsEachTcpClient) {
+  for (const Duration gap : {20ms, 100ms, 1000ms, 60000ms}) {
+    Doomed stage(punctual_plan({2, 2, 2, 2}, /*udp=*/0, gap));
+    const ptrdiff_t open = stage.open();
+    stage.kill_hosts();
+    stage.run_for(3s);
+    ASSERT_GT(open, 30);
+    ASSERT_EQ(stage.reset(), open) << gap / 1ms;
+    EXPECT_EQ(stage.fleet.counters()[Counter::kResetDead], static_cast<uint64_t>(open)) << gap / 1ms;
+  }
 }
 
 }  // namespace

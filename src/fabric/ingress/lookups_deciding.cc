@@ -39,6 +39,14 @@ Duration client_answers_within(const Node& node) {
   return std::max(kProbeAgainAfter, node.peers.site(farthest).round_trip) + 2 * kBeat;
 }
 
+NodeId counting_home(const Node& node, const Seats& seats, ShardId shard) {
+  for (size_t step = 0; step < node.settings.sites; ++step) {
+    const auto site = static_cast<SiteId>((shard + step) % node.settings.sites);
+    if (seats.alive(shard, site)) return seats.holder(shard, site);
+  }
+  return node.self.id;
+}
+
 }  // namespace
 
 void Lookups::advance(Case& open_case) {
@@ -181,6 +189,9 @@ void Lookups::end(Case& open_case, Proof proof) {
   const NodeId host = open_case.likeliest().host;
   if (open_case.attempt && !open_case.has_route()) {
     node_.notifier.refuse(flow, 0, open_case.attempt->failure.value_or(msg::Refusal::kTimeout));
+  } else if (!flow.is_tcp() && proof == Proof::kDead) {
+    if (node_.notifier.reset_uncounted(flow, host))
+      node_.post.send(counting_home(node_, seats_, open_case.key.shard), msg::Told{flow, host});
   } else if (open_case.evidence || !flow.is_tcp()) {
     node_.notifier.reset(flow, open_case.evidence.value_or(Evidence{}).ack, proof, host);
   }

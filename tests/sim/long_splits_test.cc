@@ -1,0 +1,55 @@
+// UDP clients that ignore their errors, and send from beyond a cut for longer than a flow may be idle.
+#include <gtest/gtest.h>
+
+#include "fabric/timing.h"
+#include "tests/known_issue.h"
+#include "tests/sim/steered.h"
+
+namespace ff::lab::sim {
+namespace {
+
+// Every flow's server is in site 0.
+struct LongSplit : Steered {
+  LongSplit() : Steered(punctual_plan({1, 1, 1, 1}, /*udp=*/1, 1s, Kind::kMixed)) {
+    place_in(0);
+    stay_at(3, {});
+    connect();
+  }
+
+  // The simulator's clients give up at an error, so the hosts' holds show what would become of the others.
+  size_t holds() const {
+    size_t sum = 0;
+    for (const Host& host : fleet.hosts) sum += host.node().site == 0 ? host.agent()->status().holds : 0;
+    return sum;
+  }
+};
+
+TEST(LongSplits, AnEvenOneEndsNoUdpFlow) {
+  LongSplit stage;
+  stage.set_split(2, true);
+  stage.run_for(kUdpIdle + 30s);
+  stage.set_split(2, false);
+  stage.run_for(kUdpIdle - 10s);
+  EXPECT_EQ(stage.holds(), 48U);
+  stage.run_for(20s);
+  EXPECT_EQ(stage.holds(), 0U);
+}
+
+// The majority cannot tell the two apart. While a site is dark, flows must end, or they would fill the
+// tables.
+TEST(KnownIssueLongSplits, AUdpFlowOutlastsItsClientsStayAtAnIsolatedSite) {
+  for (const bool dark : {true, false}) {
+    LongSplit stage;
+    stage.set_split(3, true);
+    if (dark) stage.darken(3);
+    stage.run_for(kUdpIdle + 30s);
+    if (dark) {
+      EXPECT_EQ(stage.holds(), 0U);
+    } else {
+      expect_known_issue("let go", [&] { EXPECT_EQ(stage.holds(), 48U) << "let go"; });
+    }
+  }
+}
+
+}  // namespace
+}  // namespace ff::lab::sim
