@@ -8,6 +8,7 @@ import signal
 import socket
 import subprocess
 import threading
+import time
 import urllib.error
 import urllib.request
 from pathlib import Path
@@ -108,3 +109,20 @@ def test_whoever_has_an_absent_nodes_admin_port_gains_nothing_and_is_not_believe
             DIRECT.open(
                 urllib.request.Request(fabric.url(node, "/reload"), b"", {"Authorization": credential})
             )
+
+
+def test_an_agent_stops_at_once_though_a_name_server_is_dark(fabric: Fabric) -> None:
+    agent, resolver = "west-agent", fabric.folder / "resolv.conf"
+    resolver.write_text(f"nameserver {fabric.net}.9\noptions timeout:30 attempts:1\n")
+    fabric.kill(agent)
+    fabric.edit(agent, f'["{fabric.etcd}"]', f'["http://etcd.test:7030", "{fabric.etcd}"]\ninsecure = true')
+    with socket.socket(type=socket.SOCK_DGRAM) as name_server:
+        name_server.bind((f"{fabric.net}.9", 53))
+        name_server.settimeout(30)
+        script = 'mount --bind "$0" /etc/resolv.conf && exec "$@"'
+        asking_it = ["unshare", "--mount", "sh", "-c", script, resolver]
+        fabric.spawn(agent, asking_it, [PROGRAM, "agent", "--config", fabric.file(agent)])
+        assert b"etcd" in name_server.recv(1000)
+        time.sleep(2)
+        fabric.processes[agent].terminate()
+        assert fabric.processes[agent].wait(5) == 0
