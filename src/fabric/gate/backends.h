@@ -17,9 +17,10 @@ class Backends {
   void set(const std::vector<LocalBackend>& backends, Time now) {
     spells_.resize(backends.size());
     for (size_t position = 0; position < backends.size(); ++position) {
-      auto& [closed_at, failed_at] = spells_[position];
+      auto& [closed_at, failed_at, weightless_at] = spells_[position];
       closed_at = backends[position].accepting ? Time::max() : std::min(closed_at, now);
       failed_at = backends[position].failing ? std::min(failed_at, now) : Time::max();
+      weightless_at = backends[position].weight == 0 ? std::min(weightless_at, now) : Time::max();
     }
     claimed_.clear();
     for (size_t position = 0; position < backends.size(); ++position) {
@@ -59,9 +60,10 @@ class Backends {
   bool keeps_tuple(uint16_t backend, ServicePort port, Time now) const {
     constexpr Duration kDrainDeadline = 5min;
     if (backend >= count()) return true;
-    const auto [closed_at, failed_at] = spells_[backend];
+    const auto [closed_at, failed_at, weightless_at] = spells_[backend];
     if (closed_at < now - kDrainDeadline) return false;
     if (const auto claim = claimed_.find(port); claim != claimed_.end()) return claim->second == backend;
+    if (weightless_at < now - kDrainDeadline) return false;
     return failed_at >= now - kAnswerDue;  // By then the forwarders choose it no more.
   }
 
@@ -87,6 +89,7 @@ class Backends {
   struct Spell {
     Time closed_at = Time::max();
     Time failed_at = Time::max();
+    Time weightless_at = Time::max();
   };
 
   std::array<std::vector<Share>, kMaxServices> shares_;
