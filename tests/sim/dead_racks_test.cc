@@ -52,5 +52,26 @@ TEST(DeadRacks, AreGoneRoundThoughAllDieAtOnceWhileEtcdIsDown) {
   stage.expect_every_site_heard();
 }
 
+// The survivors have no view for over a second. A SYN that comes then may be the repeat of one that was lost.
+TEST(DeadRacks, TakeNoClientsSecondSynForItsFirst) {
+  for (const size_t rack : {9, 12}) {
+    Racks stage(14, rack);
+    stage.world.plan.traffic.udp = 0;
+    stage.world.plan.traffic.retransmit.reset();
+    stage.world.plan.convergence = 500ms;
+    stage.stay_at(0, 3s);
+    stage.lose_rack(0);
+    for (int step = 0; step < 50; ++step) {
+      stage.players.connect_newcomers(8);
+      stage.run_for(10ms);
+    }
+    stage.run_for(4s);
+    for (const Connection& one : stage.world.history.connections()) {
+      const Time answered = one.established.value_or(one.ended.value_or(stage.world.now()));
+      EXPECT_LE((answered - one.first_sent) / 1ms, 2000) << one.name() << " with " << rack << " dead";
+    }
+  }
+}
+
 }  // namespace
 }  // namespace ff::lab::sim

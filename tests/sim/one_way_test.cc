@@ -148,6 +148,23 @@ TEST_P(OneWay, ADeafHostsClientsAreResetInTime) {
   EXPECT_EQ(stage.newcomers_turned_away(), 0);
 }
 
+// Enough comes through for it never to be deaf for long, so it has no verdict and no path stays broken.
+TEST(KnownIssueWays, NobodyHangsAtAHostThatLosesMostOfWhatItIsSent) {
+  OneWayStage stage({2, 2, 2}, 1);
+  stage.world.plan.traffic.udp = 0;
+  stage.world.plan.traffic.retransmit.reset();
+  stage.place_in(1);
+  stage.connect();
+  const Process& host = *stage.hosts_of(1).front();
+  stage.count_as_out(host);
+  stage.world.timeline.every(1ms, [&] {
+    if (stage.world.random().chance(0.75)) stage.deafen(host, 1ms);
+  });
+  stage.run_for(6s);
+  ASSERT_EQ(stage.reset(), 0);
+  expect_known_issue("hanging", [&] { EXPECT_EQ(stage.hanging(), 0); });
+}
+
 TEST_P(OneWay, ADeafMonitorLosesItsSeatsAndMisleadsNobody) {
   OneWayStage stage({4, 1, 1}, GetParam());
   stage.connect();
@@ -262,6 +279,19 @@ TEST_P(OneWay, ForwardersThatAllRestartWhileMostHostsAreDeadGetTheirSeatsBack) {
   }
   stage.run_for(5s);
   for (SiteId site = 0; site < 3; ++site) stage.expect_at_work(site);
+}
+
+// To themselves they look like the new nodes that the old ones shut out.
+TEST(KnownIssueStrangers, GetSeatsThoughMostHostsAndEverySeatedForwarderAreDead) {
+  MostHostsDead stage(1, 1);
+  for (Process& process : stage.fleet.forwarders) process.power_off();
+  for (SiteId site = 0; site < 3; ++site) stage.fleet.add_forwarder(site);
+  const auto has_seats = [&] { return stage.is_seated(stage.fleet.forwarders.back()); };
+  const bool is_seated = stage.world.timeline.run_until(has_seats, 30s);
+  expect_known_issue("no seats", [&] { EXPECT_TRUE(is_seated) << "no seats"; });
+  for (const Host& host : stage.fleet.hosts | std::views::drop(1))
+    stage.world.etcd.apply(RetireHost{host.node().id});
+  EXPECT_TRUE(stage.world.timeline.run_until(has_seats, 5s));
 }
 
 TEST_P(OneWay, HostsThatHaveAllDiedAreRetiredByForwardersThatRestartedSince) {

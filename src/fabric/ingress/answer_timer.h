@@ -63,6 +63,7 @@ class AnswerTimer {
   Time last_failure_{};   // Of a site, or of a forwarder in this one: it may have lost SYNs.
   Time first_failure_{};  // The first such failure after a calm.
   uint64_t failures_seen_ = 0;
+  bool lacks_views_ = false;
   Time defers_from_ = Time::min();
   NodeId deferred_with_ = NodeId::kNone;
   Allowance slow_allowance_{5'000, 2'000};
