@@ -289,8 +289,12 @@ TEST(KnownIssueStrangers, GetSeatsThoughMostHostsAndEverySeatedForwarderAreDead)
   const auto has_seats = [&] { return stage.is_seated(stage.fleet.forwarders.back()); };
   const bool is_seated = stage.world.timeline.run_until(has_seats, 30s);
   expect_known_issue("no seats", [&] { EXPECT_TRUE(is_seated) << "no seats"; });
-  for (const Host& host : stage.fleet.hosts | std::views::drop(1))
-    stage.world.etcd.apply(RetireHost{host.node().id});
+  const Membership before = stage.world.etcd.latest();
+  for (const SiteMembers& site : before.sites) {
+    for (const HostRecord& host : *site.hosts) {
+      if (host.node.id != stage.fleet.hosts.front().node().id) stage.world.etcd.apply(RetireHost{host.node.id});
+    }
+  }
   EXPECT_TRUE(stage.world.timeline.run_until(has_seats, 5s));
 }
 
