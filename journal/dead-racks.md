@@ -10,3 +10,11 @@ No other list of candidates has a fixed end: a node's walk to its monitors, the 
 **Cost.** Up to seven more reports a beat to a silent site of over 12 forwarders.
 
 **Tests.** `DeadRacks.*`.
+
+## A second SYN that was taken for a first
+
+**Found by** a model-labelled tester. When a site's first 9 to 12 forwarders died together, a few clients connected only at their third SYN, after 2.1 s.
+
+**Cause.** With every monitor gone, the survivors had no view for over a second, and dated the failure from the next one. A SYN that came then seemed to have no lost forerunner, and was left for its repeat.
+
+**Fix.** 200 ms without a view count as a failure that may have lost SYNs. **Test.** `DeadRacks.TakeNoClientsSecondSynForItsFirst`.

@@ -1,12 +1,12 @@
-# Faults that were seen, and not traced
+# Faults that were seen, and what came of them
 
-All were found by model-labelled testers, or in campaigns of the simulator. No fix has been tried.
+All were found by model-labelled testers, or in campaigns of the simulator.
 
 | Seen | Test |
 |---|---|
-| A host that loses 70 to 85% of what is sent to it stays alive, and a few players wait up to 11 s. | None |
-| With most hosts and every seated forwarder dead, forwarders with new numbers get no seats until the hosts are retired by hand. This was only reasoned. | None |
-| Four quiet UDP flows were reset up to 12 ms late, once, as a site came back 150 ms after losing power. | None |
+| A host that loses 70 to 85% of what is sent to it stays alive, and a few players wait up to 11 s. Their packets are lost on its link, and TCP backs off. A verdict by the rate of loss would be a guess, and would reset the players who get through. | `KnownIssueWays.NobodyHangsAtAHostThatLosesMostOfWhatItIsSent` |
+| With most hosts and every seated forwarder dead, forwarders with new numbers get no seats until the hosts are retired by hand. They see what new nodes see that a firewall shuts out, and those must take nothing. | `KnownIssueStrangers.GetSeatsThoughMostHostsAndEverySeatedForwarderAreDead` |
+| Four quiet UDP flows were reset up to 12 ms late, once, as a site came back 150 ms after losing power. Fifty nodes shared two cores. In the simulator, which has no CPU time, 480 such runs took at most 1.85 s: 3 and 6 sites, 10 to 150 ms apart, dark for 50 to 1,500 ms. | None |
 
 ## Seeds that have been traced
 

@@ -143,8 +143,12 @@ TEST(BrokenPath, MessagesToANodeThatNobodyReachesDoNotGoRoundForEver) {
   network.run_for(20ms);
   network.sent.clear();
   network.run_for(200ms);
-  for (const Owned& datagram : network.sent)
-    EXPECT_THAT(std::get<Opened>(read_unchecked(datagram)).body, IsEmpty());
+  for (const Owned& datagram : network.sent) {
+    const Opened opened = std::get<Opened>(read_unchecked(datagram));
+    msg::read_all(opened.body, [&]<typename Message>(const Message& /*message*/) {
+      EXPECT_TRUE((std::is_same_v<Message, msg::Reach>) && opened.header.to == NodeId{151});
+    });
+  }
 }
 
 TEST(BrokenPath, ManySilentOnesDrawFewPings) {

@@ -292,7 +292,8 @@ TEST(KnownIssueStrangers, GetSeatsThoughMostHostsAndEverySeatedForwarderAreDead)
   const Membership before = stage.world.etcd.latest();
   for (const SiteMembers& site : before.sites) {
     for (const HostRecord& host : *site.hosts) {
-      if (host.node.id != stage.fleet.hosts.front().node().id) stage.world.etcd.apply(RetireHost{host.node.id});
+      if (host.node.id != stage.fleet.hosts.front().node().id)
+        stage.world.etcd.apply(RetireHost{host.node.id});
     }
   }
   EXPECT_TRUE(stage.world.timeline.run_until(has_seats, 5s));
