@@ -4,8 +4,8 @@ Found by the simulator: 13 of 1,200 `overlap` runs reset a live connection. They
 
 **Cause.** In the traces the fabric's own routes made the two visits. A site lowered its route, and the router took a client to its host. Then the site raised its route again, or the others lowered theirs, and the client was back in under a second. The site took that for one stay.
 
-**Fix.** A pause of 250 ms that begins within 1.1 s of the lowering begins the stay anew, unless the IPv4 ids run on. A TCP client must have had something to send in it: it has read more, or had bytes to resend.
-A steady TCP client that reads on through a long pause also begins anew, whatever the route. Of those runs one is left, a UDP client that was moved for single packets.
+**Fix.** A pause of 250 ms that begins within 1.1 s of the lowering begins the stay anew, unless the IPv4 ids run on. A TCP client must have had something to send in it: it has read more, or has bytes out and is not still resending the first.
+A steady TCP client that reads on through a long pause also begins anew, whatever the route. After nine gaps, a pause of 250 ms is long if it is twice the usual, where it took four times (`overlap` seed 6000583). Of the first runs one is left, a UDP client that was moved for single packets.
 
 **Cost.** A sparse client with no such ids, which the router leaves at a cut-off site, is reset about a second late: `KnownIssueDeadlines.ASparseClientThatIsLeftAtAnIsolatedSiteIsResetInTime`.
 That was the demand of `CutOffFlows.ASparseOneIsAnswered...`, which keeps it for a client with ids. The late resets of 1,000 `cut` and 1,000 `one-fault` runs did not change.

@@ -12,6 +12,8 @@ namespace {
 constexpr Duration kCopiesWithin = 20ms;
 constexpr uint32_t kGapsThatShowThePace = 3;
 constexpr int kPaceVariesBy = 4;
+constexpr uint32_t kGapsThatShowItWell = 8;
+constexpr int kWellKnownPaceVariesBy = 2;
 constexpr int kMarksNear = 32;
 constexpr uint16_t kIdsBehind = 256;
 constexpr uint32_t kOddMarksHeeded = 2;
@@ -82,10 +84,11 @@ bool Stay::see_segment(Time at, const Packet& packet, std::optional<uint16_t> id
     if (at - *probed_at > answer_takes_) begin_anew(counted_from_);
     answer_takes_ = std::max(answer_takes_, at - *probed_at + kBeat);  // It may only be far away.
   }
-  // It had nothing to send in a pause unless it has read more, or had bytes to resend.
-  const bool resends_first = !packet.payload.empty() && first_bytes_ == packet.seq;
-  if (!none_missed && (has_read_more || (first_bytes_ && !resends_first))) doubt_pause(at);
-  if (!packet.payload.empty() && !first_bytes_) first_bytes_ = packet.seq;
+  // It has not been served in a pause if it had nothing to send, or still resends its first bytes.
+  const bool has_bytes = packet.end_seq() != packet.seq;
+  const bool is_stuck = has_bytes ? first_bytes_ == packet.seq : !first_bytes_;
+  if (!none_missed && (has_read_more || !is_stuck)) doubt_pause(at);
+  if (has_bytes && !first_bytes_) first_bytes_ = packet.seq;
   see(at, /*tcp=*/true, none_missed, /*had_cause_to_send=*/has_read_more);
   // A client that resends those bytes has not been served since.
   if (lost_at_ && past_mark == 0 && !packet.payload.empty()) since_ = std::min(since_, *lost_at_);
@@ -169,8 +172,10 @@ void Stay::note_gap(Time at, Duration gap, bool may_hide_absence) {
   if (gap > longest_gap_) longest_ended_at_ = may_hide_absence ? at : Time{};
   usual_gap_ = std::max(usual_gap_, std::min(gap, longest_gap_));
   longest_gap_ = std::max(longest_gap_, gap);
-  if (++gaps_ > kGapsThatShowThePace && longest_gap_ > std::max(kPaceVariesBy * usual_gap_, kSuspectAfter))
-    begin_anew(longest_ended_at_);
+  Duration longest = std::max(kPaceVariesBy * usual_gap_, kSuspectAfter);
+  if (++gaps_ > kGapsThatShowItWell)
+    longest = std::min(longest, std::max(kWellKnownPaceVariesBy * usual_gap_, kSteadyGap));
+  if (gaps_ > kGapsThatShowThePace && longest_gap_ > longest) begin_anew(longest_ended_at_);
 }
 
 void Stay::begin_anew(Time at) {
