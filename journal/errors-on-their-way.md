@@ -2,12 +2,14 @@
 
 Listed by a model-labelled review of 0.3.0. A flow that is cut off sends the packet that draws its error, and closes. Its port's next flow is routed to the host's side, and is answered before the error arrives and ends it.
 
-**Fix.** A flow that is owed an error has sent its host nothing for about a second. So a gate with no quorum in sight keeps the datagrams that end a pause of 775 ms, for the longest round trip and 100 ms. The error then finds the next flow unanswered, and is a refusal.
+**Fix.** A flow that is owed an error has sent its host nothing for about a second. So a gate with no quorum in sight keeps the datagrams that end a pause of 1,200 ms, for the longest round trip and 100 ms. The error then finds the next flow unanswered, and is a refusal.
 This needs no marks. An IPv4 id that follows the last shows that nothing went elsewhere, and spares the wait.
 
-**Cost.** In a split, each datagram of a sparse flow without such ids is up to 450 ms late. A gate keeps 64 MB of them, and drops the rest.
+**Cost.** In a split, each datagram of so sparse a flow without such ids is up to 450 ms late. A gate keeps 64 MB of them, and drops the rest.
 
-**Left.** A gate with a quorum in sight keeps nothing, since sparse flows would then wait for as long as any site is dark. An isolated site sends errors only to clients that the router has not moved in 1.5 s, and such a client's next flow can still meet one. No script shows that.
+**Failed.** A pause of 775 ms covers every error. But the wait then made flows that had been cut off for 900 ms over a second late, and `udp-passes-a-split` failed.
+
+**Left.** The gate counts pauses only from the cut, so it misses the error that a sparse flow can draw 1.1 to 1.2 s into it. A gate with a quorum in sight keeps nothing, since sparse flows would then wait for as long as any site is dark. An isolated site sends errors only to clients that the router has not moved in 1.5 s, and such a client's next flow can still meet one. No script shows that.
 A server that writes without being asked can answer the next flow early too.
 
 **Tests.** `ReusedPorts.AUdpFlowOutlivesTheErrorOfItsTuplesLastFlow`, `ReusedPorts.OnlyAFlowThatMayHaveBeenCutOffWaitsAtItsGate`, and the model's `NO_QUARANTINE`.

@@ -44,7 +44,7 @@ Duration worst_delay_in_a_split(Duration gap, bool marks) {
   stage.place_in(0);
   stage.stay_at(0, {});
   const std::vector<Client*> clients = stage.players.connect_newcomers(48);
-  stage.run_for(2500ms);
+  stage.run_for(2100ms);  // The gate sees an id early in the split, to compare the next with.
   stage.set_split(2, true);
   stage.run_for(4400ms);
   Duration worst{};
@@ -60,8 +60,9 @@ Duration worst_delay_in_a_split(Duration gap, bool marks) {
 TEST(ReusedPorts, OnlyAFlowThatMayHaveBeenCutOffWaitsAtItsGate) {
   const Duration usual = worst_delay_in_a_split(100ms, /*marks=*/false);
   EXPECT_LT(usual, 100ms);
-  EXPECT_LT(worst_delay_in_a_split(1s, /*marks=*/true), usual + 20ms);
-  const Duration unmarked = worst_delay_in_a_split(1s, /*marks=*/false);
+  EXPECT_LT(worst_delay_in_a_split(1300ms, /*marks=*/true), usual + 20ms);
+  EXPECT_LT(worst_delay_in_a_split(1s, /*marks=*/false), usual + 20ms);
+  const Duration unmarked = worst_delay_in_a_split(1300ms, /*marks=*/false);
   EXPECT_GT(unmarked, 140ms);
   EXPECT_LT(unmarked, usual + 160ms);
 }

@@ -5,21 +5,22 @@
 namespace ff {
 namespace {
 
-constexpr Duration kShortestPause = kStay - kLongestTrip;
+// After a shorter pause no error is due, and a wait would make a flow that was out for under a second late.
+constexpr Duration kShortestPause = kNewcomersStay - kBeat;
 constexpr size_t kMostBytes = size_t{64} << 20;
 
 }  // namespace
 
 bool Quarantine::error_may_have_left() const {
   return watches_since_ && node_.settings.count_sites([&](SiteId site) {
-    return !node_.peers.site_alive(site) && node_.peers.site_trouble(site) + kSuspectAfter >= kShortestPause;
+    return !node_.peers.site_alive(site) && node_.peers.site_trouble(site) + kSuspectAfter >= kStay;
   }) > 0;
 }
 
 bool Quarantine::keeps(const Peer& from, HoldId hold, const Packet& packet, Duration idle) {
   const Time now = node_.clocks.awake();
   Watched& flow =
-      flows_.try_emplace(hold, Watched{watches_since_.value_or(now) - kFailureKnownWithin}).first->second;
+      flows_.try_emplace(hold, Watched{watches_since_.value_or(now) - kSuspectAfter - kBeat}).first->second;
   const bool paused = std::min(now - std::exchange(flow.heard_at, now), idle) >= kShortestPause;
   const bool none_missed = follows(id_of(packet), std::exchange(flow.id, id_of(packet)));
   if (flow.kept.empty()) {
