@@ -5,7 +5,18 @@ The witnesses' grants overrode only a dead rival's votes, though the model's `OV
 
 Two rounds with one ballot still tied, since neither was the later. The higher host's now is, in the model too. It costs nothing.
 
-What is left: with an odd number of sites and one dark, each round may have half of the rest. The dark home may have made a quorum with either, so neither may go on.
-A runner could take back its own home's vote, if it could show that no collector had counted it. That was not built.
+Tests: `NeedlessRefusals.ATieRefusesNobody`, `VotesTest.OfTwoTiedRoundsWithOneBallotExactlyOneGoesOn`.
 
-Tests: `NeedlessRefusals.ATieRefusesNobody`, `VotesTest.OfTwoTiedRoundsWithOneBallotExactlyOneGoesOn`, and `KnownIssueTies`.
+## Beside a dark site
+
+With an odd number of sites and one dark, each round may have half of the rest. The dark home may have made a quorum with either, so neither may override. Only the hosts know whether a round was admitted.
+
+The runners now ask the lower host to yield. If it does not hold the tuple, it raises that tuple's floor to the present and releases its votes, and both rounds go on for the other host.
+The model needs no change: its floor is one tuple's, and rises at any time. A restarted agent takes the latest such floor for every tuple's, so a round that was under way may be run again.
+
+## Four far sites
+
+Found in a campaign of the simulator. A UDP flow's first round gave up at its first denial, and the lookup that followed left no time for a second round and its override.
+A first round that the witnesses have granted now overrides at once. If the denial comes before their grants, it still gives up, since the flow is more likely one that has moved.
+
+Tests: `Ties`, `YieldsTest`.
