@@ -9,7 +9,7 @@ This needs no marks. An IPv4 id that follows the last shows that nothing went el
 
 **Failed.** A pause of 775 ms covers every error. But the wait then made flows that had been cut off for 900 ms over a second late, and `udp-passes-a-split` failed.
 
-**Left.** The gate counts pauses only from the cut, so it misses the error that a sparse flow can draw 1.1 to 1.2 s into it. A gate with a quorum in sight keeps nothing, since sparse flows would then wait for as long as any site is dark. An isolated site sends errors only to clients that the router has not moved in 1.5 s, and such a client's next flow can still meet one. No script shows that.
+**Left.** The gate counts pauses only from the cut, so it misses the error that a sparse flow can draw 1.1 to 1.2 s into it. A gate with a quorum in sight keeps nothing, since sparse flows would then wait for as long as any site is dark. An isolated site sends errors only to clients that the router has not moved in 1.5 s, and such a client's next flow can still meet one. `KnownIssueResets.AUdpFlowOutlivesAnIsolatedSitesErrorForItsTuplesLastFlow` shows that.
 A server that writes without being asked can answer the next flow early too.
 
 **Tests.** `ReusedPorts.AUdpFlowOutlivesTheErrorOfItsTuplesLastFlow`, `ReusedPorts.OnlyAFlowThatMayHaveBeenCutOffWaitsAtItsGate`, and the model's `NO_QUARANTINE`.

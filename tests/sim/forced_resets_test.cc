@@ -69,25 +69,37 @@ TEST(KnownIssueResets, UdpFlowsOfAnIsolatedSiteGoOn) {
   expect_wrong_resets(play(2s), play(900ms));
 }
 
-// The last flow ends just after the packet that draws its error, at a site that is far from the client.
+// The last flow ends just after the packet that draws its error, at a site that is far from the client. The
+// sites from `first_far` on are cut off.
+ptrdiff_t reset_by_the_last_flows_error(SiteId first_far, Duration ends_after, bool marks) {
+  Plan plan = punctual_plan({1, 1, 1, 1}, /*udp=*/1, 100ms, Kind::kCut);
+  plan.traffic.marks = marks;
+  for (SiteId site = 0; site < 4; ++site)
+    plan.sites[site].delay_to[site ^ 2] = plan.sites[site].delay_to[site ^ 3] = 60ms;
+  Forced stage(std::move(plan));
+  const std::vector<Client*> clients = stage.connect_at(first_far, 2s);
+  stage.set_split(first_far, true);
+  stage.run_for(ends_after);
+  stage.reconnect_at_first_site(clients);
+  stage.run_for(2s);
+  stage.expect_no_finding_but(Breach::kWrongUdpReset, known_issue::kInheritedReset);
+  return stage.next_flows_reset();
+}
+
 TEST(ReusedPorts, AUdpFlowOutlivesTheErrorOfItsTuplesLastFlow) {
-  const auto play = [](Duration ends_after, bool marks) {
-    Plan plan = punctual_plan({1, 1, 1, 1}, /*udp=*/1, 100ms, Kind::kCut);
-    plan.traffic.marks = marks;
-    for (SiteId site = 0; site < 4; ++site)
-      plan.sites[site].delay_to[site ^ 2] = plan.sites[site].delay_to[site ^ 3] = 60ms;
-    Forced stage(std::move(plan));
-    const std::vector<Client*> clients = stage.connect_at(2, 2s);
-    stage.set_split(2, true);
-    stage.run_for(ends_after);
-    stage.reconnect_at_first_site(clients);
-    stage.run_for(2s);
-    stage.expect_no_finding_but(Breach::kWrongUdpReset, known_issue::kInheritedReset);
-    return stage.next_flows_reset();
-  };
   for (Duration ends_after = 900ms; ends_after <= 1500ms; ends_after += 50ms) {
-    for (const bool marks : {false, true}) EXPECT_EQ(play(ends_after, marks), 0) << ends_after / 1ms;
+    for (const bool marks : {false, true})
+      EXPECT_EQ(reset_by_the_last_flows_error(2, ends_after, marks), 0) << ends_after / 1ms;
   }
+}
+
+// The router has left the last flow at an isolated site for over 1.5 s. A gate with a quorum holds nothing
+// back.
+TEST(KnownIssueResets, AUdpFlowOutlivesAnIsolatedSitesErrorForItsTuplesLastFlow) {
+  ptrdiff_t reset = 0;
+  for (Duration ends_after = 1400ms; ends_after <= 1700ms; ends_after += 50ms)
+    reset += reset_by_the_last_flows_error(3, ends_after, /*marks=*/true);
+  expect_wrong_resets(reset, reset_by_the_last_flows_error(3, 900ms, /*marks=*/true));
 }
 
 // Like ReusedPorts.ATuplesNextFlowOutlivesAShortVisitToTheLastOnesSite, but every socket's packets look
