@@ -272,5 +272,24 @@ TEST_F(FloodOfSmallHosts, LeavesRoomForBothProtocolsAlsoAfterTheAgentsRestart) {
   EXPECT_NEAR(holds(), kMaxFlows * 5 / 9.0, kMaxFlows / 30.0);  // A third, and a third of the rest.
 }
 
+// The flood has used up the hosts' places for first SYNs, and these clients cannot be left to send a second.
+TEST_F(FloodOfSmallHosts, ThatIsOverRefusesNobodyAfterAFailure) {
+  flood(Protocol::kTcp, 2s);
+  fabric_.run_for(500ms);
+  fabric_.frozen = {3, 6};
+  fabric_.run_for(500ms);
+  serve();
+  for (uint16_t port = 1; port <= 20; ++port) fabric_.from_player(1, syn(flow_from(port, Protocol::kTcp)));
+  fabric_.run_for(100ms);
+  EXPECT_EQ(serve().size(), 20);
+}
+
+TEST_F(FloodOfSmallHosts, ThroughAFailureLeavesRoomForSecondSyns) {
+  flood(Protocol::kTcp, 2s);
+  fabric_.frozen = {3, 6};
+  flood(Protocol::kTcp, 3s, 1, 2);
+  EXPECT_TRUE(connects(player_, 1s));
+}
+
 }  // namespace
 }  // namespace ff

@@ -56,7 +56,7 @@ class Openings {
   void on_refused(const msg::Refused& refused);
   void on_rejected(Peer& from, const msg::Rejected& rejected);
   void on_admitted(uint64_t id, Route route);
-  void on_no_place(uint64_t id);
+  void on_no_place(const msg::NoPlace& no_place);
   void on_confirmed(const Key& key);
   // Its client has shown that it hears its server.
   void note_real_client(const Flow& flow);
