@@ -2,7 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "packet/parse.h"
-#include "tests/fabric/wired_fabric.h"
+#include "tests/fabric/busy_fabric.h"
 #include "tests/known_issue.h"
 
 namespace ff {
@@ -49,19 +49,23 @@ class SiteLossAfterChurn : public testing::Test {
     }
   }
   void note_errors() {
-    for (const Owned& bytes : std::exchange(fabric_.to_players, {}))
-      untold_.erase(parse_packet(bytes, Direction::kToClient).flow.client.address.low32() - kFirstAddress);
+    for (const Owned& bytes : std::exchange(fabric_.to_players, {})) {
+      const uint32_t number =
+          parse_packet(bytes, Direction::kToClient).flow.client.address.low32() - kFirstAddress;
+      if (untold_.erase(number) > 0 && number < kLasting) ahead_of_lasting_ = doomed_ - untold_.size();
+    }
   }
 
   static constexpr uint32_t kFirstAddress = 0x0a000001;
   WiredFabric fabric_{1'000'000};
   std::set<uint32_t> untold_;
   size_t doomed_ = 0;
+  size_t ahead_of_lasting_ = 0;  // The flows that were told before the last of those.
 };
 
 TEST_F(SiteLossAfterChurn, TheLiveFlowsDoNotWaitInLineWithAllTheEndedOnes) {
   ASSERT_GT(doomed_, 55'000U);
-  EXPECT_LT(fabric_.count(Counter::kResetDead), 50'000U);
+  EXPECT_LT(ahead_of_lasting_, 20'000U);
   EXPECT_EQ(untold_.lower_bound(kLasting), untold_.begin()) << "a lasting flow has no error";
   fabric_.run_for(2s);
   note_errors();
@@ -69,9 +73,21 @@ TEST_F(SiteLossAfterChurn, TheLiveFlowsDoNotWaitInLineWithAllTheEndedOnes) {
 }
 
 // Any of them may only have paused.
-using KnownIssueQuietFlows = SiteLossAfterChurn;
-TEST_F(KnownIssueQuietFlows, AllAreResetInTimeHoweverMany) {
-  expect_known_issue("no error in time", [&] { EXPECT_EQ(untold_.size(), 0U) << "no error in time"; });
+TEST_F(SiteLossAfterChurn, AllAreResetInTimeHoweverMany) { EXPECT_EQ(untold_.size(), 0U); }
+
+// No error may leave before 1.5 s, and these forwarders cannot send so many in the time that is left.
+TEST(KnownIssueQuietFlows, AreResetInTimeThoughTheForwardersAreTooSlow) {
+  BusyFabric fabric;
+  fabric.set_udp_burst(25);
+  fabric.run_for(14s, 0, 0);
+  fabric.set_udp_burst(0);
+  fabric.run_for(4s, 0, 0);
+  const size_t doomed = fabric.wired().holds(kDying);
+  fabric.wired().frozen = {3, kDying};
+  EXPECT_EQ(fabric.run_for(1950ms, 0, 0).last_resorts, 0U);
+  const uint64_t told = fabric.wired().count(Counter::kResetDead);
+  EXPECT_GT(told, 70'000U);
+  expect_known_issue("no error in time", [&] { EXPECT_GE(told, doomed) << "no error in time"; });
 }
 
 }  // namespace

@@ -38,6 +38,7 @@ struct Case : Lookup {
   Unvouched unvouched;        // A successor judges afresh.
   bool follows_hints = true;  // Not once a packet has come back from a host's site.
   bool waiting = false;       // It is on the list of cases that a change in liveness may settle.
+  bool quiet = false;         // Its UDP flow has most likely ended, so it yields to all other cases.
   bool briefed = false;       // The homes have the evidence.
 
   bool has_evidence() const { return evidence || later_evidence; }
@@ -46,7 +47,7 @@ struct Case : Lookup {
   void carry(Archive& archive, BacklogBudget& budget) {
     Lookup::carry(archive);
     backlog.carry(archive, budget);
-    archive(first_id, first_asked_at);
+    archive(first_id, first_asked_at, quiet);
     archive(opened_at, stay, probed_at, evidence, later_evidence, attempt, follows_hints, waiting, briefed);
   }
 };
