@@ -15,13 +15,7 @@ namespace ff {
 class Backends {
  public:
   void set(const std::vector<LocalBackend>& backends, Time now) {
-    spells_.resize(backends.size());
-    for (size_t position = 0; position < backends.size(); ++position) {
-      auto& [closed_at, failed_at, weightless_at] = spells_[position];
-      closed_at = backends[position].accepting ? Time::max() : std::min(closed_at, now);
-      failed_at = backends[position].failing ? std::min(failed_at, now) : Time::max();
-      weightless_at = backends[position].weight == 0 ? std::min(weightless_at, now) : Time::max();
-    }
+    note_spells(backends, now);
     claimed_.clear();
     for (size_t position = 0; position < backends.size(); ++position) {
       for (const uint16_t port : backends[position].claimed_ports)
@@ -91,6 +85,16 @@ class Backends {
     Time failed_at = Time::max();
     Time weightless_at = Time::max();
   };
+
+  void note_spells(const std::vector<LocalBackend>& backends, Time now) {
+    spells_.resize(backends.size());
+    for (size_t position = 0; position < backends.size(); ++position) {
+      auto& [closed_at, failed_at, weightless_at] = spells_[position];
+      closed_at = backends[position].accepting ? Time::max() : std::min(closed_at, now);
+      failed_at = backends[position].failing ? std::min(failed_at, now) : Time::max();
+      weightless_at = backends[position].weight == 0 ? std::min(weightless_at, now) : Time::max();
+    }
+  }
 
   std::array<std::vector<Share>, kMaxServices> shares_;
   std::vector<Spell> spells_;  // By backend.
