@@ -86,7 +86,7 @@ TEST(KnownIssueQuietFlows, AreResetInTimeThoughTheForwardersAreTooSlow) {
   fabric.wired().frozen = {3, kDying};
   EXPECT_EQ(fabric.run_for(1950ms, 0, 0).last_resorts, 0U);
   const uint64_t told = fabric.wired().count(Counter::kResetDead);
-  EXPECT_GT(told, 70'000U);
+  EXPECT_GT(told, 2 * BusyFabric::kWorkPerMs * 400 / 3);  // Two forwarders, for 400 ms, with three copies.
   expect_known_issue("no error in time", [&] { EXPECT_GE(told, doomed) << "no error in time"; });
 }
 
