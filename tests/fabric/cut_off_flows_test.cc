@@ -9,13 +9,13 @@
 namespace ff {
 namespace {
 
-// Returns a flow that has opened through the first site, on a host of another.
-Flow open_far_flow(WiredFabric& fabric) {
+// Returns a flow that has opened through the first site, on a host of another or of that site.
+Flow open_flow(WiredFabric& fabric, bool far) {
   for (uint16_t port = 1;; ++port) {
     const Flow flow = flow_from(port, Protocol::kUdp);
     fabric.from_player(1, udp_packet(flow));
     fabric.run_for(100ms);
-    if (fabric.forwarder(1).votes(flow).at(0).host != NodeId{4}) return flow;
+    if ((fabric.forwarder(1).votes(flow).at(0).host != NodeId{4}) == far) return flow;
   }
 }
 
@@ -23,7 +23,7 @@ Flow open_far_flow(WiredFabric& fabric) {
 // packet from the start of the sleep that the packet ends.
 size_t errors_after(int packets, bool counts_ids) {
   WiredFabric fabric;
-  const Flow flow = open_far_flow(fabric);
+  const Flow flow = open_flow(fabric, /*far=*/true);
   fabric.frozen = {2, 3, 5, 6};
   fabric.to_players.clear();
   for (int sent = 0; sent < packets; ++sent) {
@@ -48,6 +48,20 @@ TEST(CutOffFlows, ASparseOneIsAnsweredThoughItsPacketsEndTheForwardersSleeps) {
 TEST(KnownIssueDeadlines, ASparseClientThatIsLeftAtAnIsolatedSiteIsResetInTime) {
   expect_known_issue("reset late",
                      [] { EXPECT_EQ(errors_after(4, /*counts_ids=*/false), 1) << "reset late"; });
+}
+
+TEST(CutOffFlows, DatagramsThatWaitAtTheGateOutlastItsHandover) {
+  WiredFabric fabric;
+  const Flow flow = open_flow(fabric, /*far=*/false);
+  fabric.frozen = {2, 3, 5, 6};
+  fabric.run_for(1500ms);
+  fabric.to_servers.clear();
+  for (int sent = 0; sent < 2; ++sent) fabric.from_player(1, udp_packet(flow));
+  fabric.run_for(20ms);
+  ASSERT_EQ(fabric.to_servers.size(), 0);
+  fabric.hand_over(4);
+  fabric.run_for(500ms);
+  EXPECT_EQ(fabric.to_servers.size(), 2);
 }
 
 }  // namespace
