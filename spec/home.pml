@@ -3,7 +3,14 @@
 #define P (_pid - ROUNDS - 1)
 #define ME home[P]
 #define MY_COPY copy[ME.copier - 1]
-#define SPEAKS_FOR(e) (ME.life == READY && (ME.epoch == e || BROKEN(MIXED_EPOCHS)))
+#define IS_AT(e) (ME.epoch == e || BROKEN(MIXED_EPOCHS))
+#define SPEAKS_FOR(e) (ME.life == READY && IS_AT(e))
+/* Only host 0's list is lacking. That host takes no more packets, and no SYN that it had can come again. */
+#define VOTES_EARLY \
+  (EARLY && ME.life == NEW && ME.copier > 0 && (MY_COPY.listed & BIT(1)) && \
+   (host[0].life >= RETIRED || BROKEN(EARLY_BESIDE_RUNNING_HOST)) && \
+   (owner != 0 || !syn_lives && !offers_last || BROKEN(EARLY_WHILE_SYNS_LIVE)))
+#define MAY_VOTE (ME.life == READY || VOTES_EARLY)
 #define MAY_GRANT(h) \
   (host[h].life != UNREGISTERED && !(h == 0 && (ME.knows_retired || ME.deposited && !BROKEN(DEPOSITOR_GRANTS))))
 /* A verdict may come at any time, so to pass a host that is only dead is to pass any. */
@@ -27,14 +34,14 @@ inline grant(h, ballot) {
 
 /* Any PROPOSE may arrive at any time, however old, and its answer may be lost. */
 #define STRAY_PROPOSE(h, ballot) \
-  d_step { !CALM && ballot <= BALLOTS && ME.life == READY && MAY_GRANT(h) && NO_RIVAL(h, 1) && \
+  d_step { !CALM && ballot <= BALLOTS && MAY_VOTE && MAY_GRANT(h) && NO_RIVAL(h, 1) && \
            ME.vote[h] < VOTE(ballot) && (ballot > host[h].released || STALE_VOTES) -> \
            grant(h, ballot); settle() }
 
 /* A home that answered with a conflict may grant the same PROPOSE when it is resent. */
 #define COUNTED_PROPOSE(r) \
   d_step { r < ROUNDS && round[r % ROUNDS].t > 0 && !WON(r % ROUNDS) && !(ME.granted & BIT(r)) && \
-           SPEAKS_FOR(round[r % ROUNDS].epoch) && MAY_GRANT(TARGET(r)) && \
+           MAY_VOTE && IS_AT(round[r % ROUNDS].epoch) && MAY_GRANT(TARGET(r)) && \
            (NO_RIVAL(TARGET(r), round[r % ROUNDS].other) || OVERRIDES(r % ROUNDS)) -> count_grant(r % ROUNDS); settle() }
 
 /* The tally is the ingress's or the collector's: both count the grants of one round. */
@@ -251,6 +258,16 @@ inline finish_copying() {
   fi
 }
 
+/* There is room for one deposit, so the next must wait while a maker or an heir is bound by this one. */
+inline withdraw() {
+  ME.deposited = 0;
+  for (i : 0 .. HOMES - 1) { count = count + (HEIR && home[i].deposited) };
+  if
+  :: count == 0 -> deposit.made = 0; deposit.seat = 0; deposit.until = 0
+  :: else
+  fi
+}
+
 active [HOMES] proctype homes() provided (IN_PLAY) {
 end:
   do
@@ -283,8 +300,10 @@ end:
               (HAS_READ_DEPOSIT || !deposit.made && (ME.life == READY || BROKEN(DEPOSITOR_NOT_READY) && ME.life == NEW)) ->
               ME.deposited = 1; deposit.made = 1; deposit.kept = 1; deposit.vote = ME.vote[0];
               deposit.seen = ME.seen & 1; deposit.seat = ME.seat; deposit.until = ME.until; settle() }
+  :: d_step { HEIR && (ME.life == NEW || BROKEN(HEIR_HAS_VOTED) && ME.life == READY) && !ME.deposited &&
+              DEPOSIT_IS_PREDECESSORS -> ME.deposited = 1; deposit.until = ME.until; settle() }
   /* Host 1 may lose the deposit at any time. That it has none counts only at the depositor's own epoch. */
   :: d_step { ME.deposited && !deposit.kept && (KEEPER_HEEDS || BROKEN(WITHDRAWN_AFTER_LISTING)) ->
-              ME.deposited = 0; deposit.made = 0; deposit.seat = 0; deposit.until = 0; settle() }
+              withdraw(); settle() }
   od
 }

@@ -60,6 +60,12 @@
 #ifndef DEPOSIT    /* A home may leave its vote for host 0 with host 1, for its successor's rebuild. */
 #define DEPOSIT 0
 #endif
+#ifndef HEIR       /* With DEPOSIT: a new home may take on its predecessor's deposit unread, which then outlasts it. */
+#define HEIR 0
+#endif
+#ifndef EARLY      /* With NEW_ISN: a rebuilding home grants TCP once host 0 has stopped and its SYNs are over. */
+#define EARLY 0
+#endif
 #ifndef ONE_SEAT   /* To afford more moves: they all hit one seat. */
 #define ONE_SEAT 0
 #endif
@@ -81,7 +87,8 @@ mtype = {
   WAIT_IGNORES_OFFERS, ANY_FORMER_HOLDER, FORMER_KEEPS_EPOCH, FORMER_NOT_READY, WHOLE_WITHOUT_COPY,
   WHOLE_AFTER_FILLING, MOVED_NO_LAPSE, PRUNE_ON_FEW, OVERRIDE_ON_FEW, OVERRIDE_NEWER_VOTE,
   ONE_ISN_A_VOTE, ISN_FORGOTTEN_EARLY, COPY_OMITS_ISNS, LIST_OMITS_ISNS, GATE_IGNORES_NUMBERS, DEPOSITOR_GRANTS,
-  WITHDRAWN_AFTER_LISTING, ANY_DEPOSITOR, DEPOSITOR_NOT_READY, SURVIVORS_WILL_DO, PASS_DEAD_HOST
+  WITHDRAWN_AFTER_LISTING, ANY_DEPOSITOR, DEPOSITOR_NOT_READY, SURVIVORS_WILL_DO, PASS_DEAD_HOST,
+  HEIR_HAS_VOTED, EARLY_WHILE_SYNS_LIVE, EARLY_BESIDE_RUNNING_HOST
 };
 #define BROKEN(name) (MUTANT == name)
 
