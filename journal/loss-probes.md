@@ -33,7 +33,7 @@ So a third of these misses would happen behind any balancer that only steers pac
 
 ## Options
 
-Only the second was built: see the next section. The times in this table are calculated.
+The second was built and dropped, and a form of the third is now in the product: see below. The times in this table are calculated.
 
 | Option | Why not |
 |---|---|
@@ -71,7 +71,42 @@ It works as calculated for a handshake of 221 ms: the lost byte arrived after 1.
 
 It was not run beside the perfect fabric, nor through the other tests. Of the options, only those that shorten the handshake could still help the far clients without a guess.
 
-## Choice
+## A failed attempt: no SACK
 
-The product is unchanged, and the guarantees state the limit. The lab's clients keep the probe by default, because real ones have it, and these misses count as violations.
-The large runs are given both ways, since only the runs without the probe show whether the *load* makes anybody late.
+A client that was offered no SACK sends no probe. We tried it with `net.ipv4.tcp_sack=0` on the game hosts: the first table below has the figures. It cures the quiet clients, and makes busy ones twice as late as the promise allows.
+
+## The fix: a shut window that blinks
+
+Found by a model-labelled review of 0.3.0, as a broken promise. Linux repeats no segment beyond a shut window, except the oldest. Its probe then fails without starting the timer again, and the first timeout resends what was lost.
+The objection above was the stall. So the window is opened for an instant every 50 ms, and a client that shows it has lost nothing has it back at once. [The manual](../docs/nudge.md#young-far-clients) has the rules.
+
+Linux at both ends, with a handshake of about 220 ms. Of 24 quiet clients, each writes as its site is lost and again 35 to 840 ms later. Eight busy ones write 30 times a second.
+Each figure is one run on three cores of a busy machine: the quiet ones over 1 s late, and the busy ones' worst delay in ms.
+
+| Gap | Before | No SACK | Shut window |
+|---|---|---|---|
+| 300 ms | 10, 9; 521, 522 | 0; 2,088 | 3, 4; 522, 525 |
+| 500 ms | 14; 722 | | 5; 724 |
+| 700 ms | 14, 19; 1,063, 1,160 | 5; 1,935 | 19; 1,133 |
+
+| Late connections, and the worst delay in ms | Before | After |
+|---|---|---|
+| Linux, `test_a_young_far_connection_is_under_a_second_late` | 1,273 to 1,303 | 615 |
+| The lab's TCP: sites 80 ms apart, clients 140 ms away, a router of 200 ms, about 780 moved | 13; 1,610 | 0, 1; 967, 1,087 |
+| The same on Kestrel's links | 15; 1,858 | 10; 1,056 |
+| Every forwarder killed for 100 ms, with 1,500 new connections a second | 11; 1,257 | 0, 0, 0; 825, 740, 677 |
+
+Some runs of the last columns are of a form that did not yet repeat its last packet. Without that, links that reorder left half of the windows open.
+The lab's TCP has learnt the shut window from Linux's: `AShutWindowStopsTheProbeAndItsTimeoutHeedsNoError` plays both. The simulator's ignores windows.
+
+**Cost.** In a gap, a young, far client gets four small packets every 50 ms, and its writes wait up to 50 ms. Its answers need a lookup, and in a split they show it to be cut off, as a write would.
+A timeout that finds the window shut resends one segment, so a second lost one comes a round trip later.
+
+## Still open
+
+- **A slower router, or two early writes.** A timeout with the window shut heeds no nudge, so the window must be open again by then unless the client has been heard. A probe that leaves before its answer has come is not stopped.
+  Test: `test_known_issue_a_young_far_connection_behind_a_slower_router_is_in_time`.
+- **A handshake of over about 300 ms,** as on Kestrel's longest links. One timeout is then the whole second.
+- A connection that has been silent for over 10 s since its handshake has the same long timeout, and is not followed.
+
+The lab's clients keep the probe by default, because real ones have it, and these misses count as violations.

@@ -26,8 +26,9 @@ Its probe repeated the FIN, and the SACK came too soon after the probe to be bel
 | 3,402 | The timeout resends the write, which arrives 1,487 ms after it was made. |
 
 [Holding the SACK back](loss-probes.md#a-failed-attempt-holding-the-sack-back) did not cure it.
+[Shutting the window](loss-probes.md#the-fix-a-shut-window-that-blinks) cures most of it: the drill failed in 2 of 6 runs without, and in 1 of 16 with it. That connection's segment left 190 ms after the crash, was 1.04 s late, and was not traced.
 
 **Test.** `MovedPackets.FewWaitLongAtForwardersThatAllRestart`.
 
-The drill is one of `independent.drills`, so this bug failed CI by chance. That test now passes up to three late connections that bear its marks: stock TCP, a handshake of 170 to 300 ms,
+The drill is one of `independent.drills`, so this bug failed CI by chance. That test now passes up to two late connections that bear its marks: stock TCP, a handshake of 170 to 300 ms,
 under 3 s old at a forwarder's crash, and delayed by 1.6 s at most. It says so when it does. That is looser than before, and has no twin.

@@ -164,6 +164,9 @@ bool TcpEnd::take_ack(const Packet& packet) {
 void TcpEnd::take_data(const Packet& packet) {
   if (packet.end_seq() == packet.seq) return;
   const uint32_t sent_before = sent();
+  // No end sends less than a message, so this one fails its check.
+  if (packet.seq == expected_seq_ && packet.payload.size() == 1)
+    owner_.on_message(messages_received_, packet.payload);
   if (distance(expected_seq_, packet.seq) <= 0) {
     for (size_t at = expected_seq_ - packet.seq; at + kMessageBytes <= packet.payload.size();
          at += kMessageBytes) {

@@ -14,6 +14,7 @@ constexpr Duration kHalfOpenPatience = 63s;
 constexpr Duration kLabTicks = 5ms;  // What the emulator adds to a round trip.
 constexpr uint8_t kMostBackoff = 10;
 constexpr uint16_t kOptionBytes = 16;
+constexpr uint32_t kWindowUnit = 128;  // Of Linux's usual scale.
 constexpr size_t kMostUnacked = 2048;
 constexpr size_t kMostResentAtOnce = 128;  // By a game's transport, which never backs off.
 
@@ -121,6 +122,10 @@ void TcpEnd::transmit(Time now, Effects& effects) {
     if (!piece.is_lost && piece.sent != kNever) continue;
     const bool joins = piece.is_lost && joinable_bytes > 0 && piece.length <= joinable_bytes;
     const bool is_oldest = &piece == &unacked_.front();
+    if (window_is_shut_ && !(is_oldest && piece.is_lost)) {
+      if (resend_at_ == kNever) resend_at_ = now + timeout();
+      return;
+    }
     if (!joins && room-- <= 0 && !is_oldest) return;
     joinable_bytes = (joins ? joinable_bytes : mss_) - piece.length;
     if (is_oldest) resend_at_ = now + timeout();
@@ -194,12 +199,23 @@ void TcpEnd::plan_probe(Time now) {
 void TcpEnd::probe(Time now, Effects& effects) {
   probe_at_ = kNever;
   if (unacked_.empty() || unacked_.back().sent == kNever || timed_out_) return;
+  if (is_tail_shut_out()) return;
   resend_at_ = std::max(now + timeout(), unacked_.front().sent + RoundTrips::plain_resend(2, rtt()));
   unacked_.back().was_probe = true;
   send_piece(unacked_.back(), now, effects);
 }
 
-void TcpEnd::send_ack(Time now, Effects& effects) { emit(tcp::kAck, snd_nxt_, now, effects); }
+void TcpEnd::ask_for_window(Time now, Effects& effects) {
+  resend_at_ = now + 2 * timeout();
+  emit(tcp::kAck, snd_una_ - 1, now, effects);
+}
+
+// Linux keeps a bare ACK's number within the window.
+uint32_t TcpEnd::bare_seq() const {
+  return window_is_shut_ && snd_nxt_ - snd_una_ >= kWindowUnit ? snd_una_ : snd_nxt_;
+}
+
+void TcpEnd::send_ack(Time now, Effects& effects) { emit(tcp::kAck, bare_seq(), now, effects); }
 
 bool TcpEnd::may_challenge(Time now) {
   if (now < challenged_at_ + kChallengeInterval) return false;
@@ -208,7 +224,7 @@ bool TcpEnd::may_challenge(Time now) {
 }
 
 void TcpEnd::challenge(Time now, Effects& effects) {
-  if (may_challenge(now)) emit(tcp::kAck, snd_nxt_, now, effects).tag.retry = now + kChallengeInterval;
+  if (may_challenge(now)) emit(tcp::kAck, bare_seq(), now, effects).tag.retry = now + kChallengeInterval;
 }
 
 // A piece of no length is the FIN.
@@ -238,21 +254,24 @@ void TcpEnd::time_out() {
     window_.time_out();
     const bool has_probed = std::ranges::any_of(
         unacked_, [](const Piece& piece) { return piece.was_probe && !piece.was_sacked; });
-    began_with_probe_ = has_probed || may_probe();
+    began_with_probe_ = has_probed || (may_probe() && !is_tail_shut_out());
     backoff_ = has_probed ? 1 : 0;
   }
   recovered_at_ = snd_nxt_;
+  heeds_errors_ = (timed_out_ && heeds_errors_) || !window_is_shut_;
   timed_out_ = true;
   backoff_ = std::min<uint8_t>(backoff_ + 1, kMostBackoff);
 }
 
 void TcpEnd::resend(Time now, Effects& effects) {
   if (now - progress_at_ >= kDataPatience) return abandon(effects.gave_up);
+  if (unacked_.front().sent == kNever) return ask_for_window(now, effects);
   if (is_linux()) time_out();
   resend_at_ = now + (is_linux() ? std::min(measured_.wait(back_off()), kLongestTimeout) : timeout());
   // Linux joins to the oldest segment those that it has sent since, as far as they fit.
   const auto is_joined = [&](const Piece& piece) {
-    return piece.sent != kNever && !piece.was_sacked && piece.seq + piece.length - snd_una_ <= mss_;
+    return !window_is_shut_ && piece.sent != kNever && !piece.was_sacked &&
+           piece.seq + piece.length - snd_una_ <= mss_;
   };
   const size_t count = is_linux() ? std::ranges::find_if_not(unacked_, is_joined) - unacked_.begin()
                                   : std::min(unacked_.size(), kMostResentAtOnce);
@@ -307,6 +326,7 @@ void TcpEnd::receive_icmp(const Message& message, Time now, Effects& effects) {
   if (message.seq != snd_una_) return;
   if (state_ == State::kSynSent || state_ == State::kSynReceived) return abandon(effects.reset);
   if (state_ != State::kOpen || message.kind != Message::Kind::kHostUnreachable || backoff_ == 0) return;
+  if (!heeds_errors_) return;
   --backoff_;
   resend_at_ = unacked_.front().sent + timeout();
   if (resend_at_ <= now) resend(now, effects);
@@ -365,6 +385,8 @@ void TcpEnd::receive_open(const Message& message, Time now, Effects& effects) {
   if (before(snd_nxt_, message.ack) || before(message.ack, snd_una_ - kWindowBytes)) {
     return challenge(now, effects);
   }
+  if (is_linux() && (before(snd_una_, message.ack) || !before(message.seq, rcv_nxt_)))
+    window_is_shut_ = message.shuts_window;
   if (has_data) take_data(message, now, effects);
   take_ack(message, now, effects);
   if (ack_at_ <= now) send_ack(now, effects);

@@ -67,6 +67,7 @@ class TcpEnd {
   void measure_handshake(Duration sample);
   void measure(Duration sample);
   int in_flight() const;
+  uint32_t bare_seq() const;
   void transmit(Time now, Effects& effects);
   Message& emit(uint8_t flags, uint32_t seq, Time now, Effects& effects);
   void send_syn(Time now, Effects& effects);
@@ -76,8 +77,10 @@ class TcpEnd {
   bool may_challenge(Time now);
   void queue(uint16_t length, bool is_last, Time now, Effects& effects);
   bool may_probe() const;
+  bool is_tail_shut_out() const { return window_is_shut_ && unacked_.size() > 1; }
   void plan_probe(Time now);
   void probe(Time now, Effects& effects);
+  void ask_for_window(Time now, Effects& effects);
   void time_out();
   void resend(Time now, Effects& effects);
   void resend_handshake(Time now, Effects& effects);
@@ -116,6 +119,8 @@ class TcpEnd {
   uint8_t backoff_ = 0;  // In the handshake, the number of tries.
   bool has_loss_probe_ : 1 = false;
   bool timed_out_ : 1 = false;
+  bool window_is_shut_ : 1 = false;
+  bool heeds_errors_ : 1 = false;  // It has timed out with the window open.
   bool began_with_probe_ : 1 = false;
   bool got_original_ : 1 = false;  // The last segment that came was no resend.
   bool fin_queued_ : 1 = false;

@@ -75,6 +75,7 @@ namespace ff {
   X(kProbeKeepalive, "probes", "keepalive")                           \
   X(kProbeHalfOpen, "probes", "half_open")                            \
   X(kProbeShutWindow, "probes", "shut_window")                        \
+  X(kProbeYoungClient, "probes", "young_client")                      \
   X(kProbeAddressProof, "probes", "address_proof")                    \
   X(kNudges, "nudges", "")                                            \
   X(kVoteReleased, "freed_votes", "released")                         \

@@ -27,6 +27,12 @@ struct Sent {
   uint32_t quoted_seq;
 };
 
+struct Window {
+  Time at;
+  bool is_shut;
+  bool asks;
+};
+
 class NudgerTest : public testing::Test, AgentPorts {
  protected:
   NudgerTest() {
@@ -56,7 +62,9 @@ class NudgerTest : public testing::Test, AgentPorts {
   void restart_agent(Duration down_for) {
     table_.header().fenced_at = node_.now() - kBeat + kFenceAfter;
     node_.clocks.advance(node_.now() + down_for);
-    nudger_.emplace(node_, static_cast<AgentPorts&>(*this), table_, lent_.emplace(node_, nullptr));
+    AgentPorts& ports = *this;
+    lent_.emplace(node_, nullptr);
+    nudger_.emplace(node_, ports, table_, *lent_, young_.emplace(node_, ports, *lent_));
   }
 
   Hold& connect(uint16_t port, uint32_t via, Duration quiet_for = {}) {
@@ -107,6 +115,8 @@ class NudgerTest : public testing::Test, AgentPorts {
     if (packet.flags == (tcp::kSyn | tcp::kAck)) return probes_.push_back(packet.ack);
     if (direction == Direction::kToServer && packet.flags == tcp::kAck)
       return questions_.push_back(packet.flow.client.port);
+    if (packet.flags == tcp::kAck)
+      return windows_.push_back({node_.now(), packet.window_is_shut, !packet.payload.empty()});
     ASSERT_EQ(packet.kind, PacketKind::kIcmpError);
     sent_.push_back({node_.now(), direction, packet.flow.client.port, packet.seq});
   }
@@ -122,12 +132,14 @@ class NudgerTest : public testing::Test, AgentPorts {
                    node_.settings,
                    {.owner = kHost.id}};
   std::optional<LentHolds> lent_;
+  std::optional<YoungClients> young_;
   std::optional<Nudger> nudger_;
   msg::View view_{};  // NOLINT(bugprone-throw-keyword-missing): its "exceptions" are nodes.
   bool in_touch_ = true;
   std::vector<Sent> sent_;
   std::vector<uint32_t> probes_;     // What each acknowledged.
   std::vector<uint16_t> questions_;  // To servers, by the client's port.
+  std::vector<Window> windows_;
 };
 
 TEST_F(NudgerTest, ALostSitesClientsAreNudgedLateInTheSecondAndNotForLong) {
@@ -381,6 +393,99 @@ TEST_F(NudgerTest, AStormOfAlarmsUsesUpTheReserve) {
   }
   EXPECT_GE(sent_.size(), 200'000);
   EXPECT_LE(sent_.size(), 240'000);
+}
+
+class YoungClientsTest : public NudgerTest {
+ protected:
+  Hold& open(Duration handshake) {
+    Hold& hold = connect(1, 2);
+    hold.attempt_server_isn = kServerUna - 1;
+    young_->on_admitted(hold, {.ingress = NodeId{2}, .ballot = node_.clocks.ballot()});
+    run_for(handshake);
+    young_->on_handshake(hold, bare_ack(kClientUna));
+    return hold;
+  }
+
+  // Returns about when the site fell silent.
+  Time lose_site(const Hold& hold) {
+    const Time lost = set_site(1, Contact::kSuspect);
+    run_for(1ms);
+    std::array<uint8_t, kMaxHeaderBytes> buffer{};
+    const Segment answer{.seq = kServerUna, .ack = kClientUna, .flags = tcp::kAck, .window = 500};
+    young_->on_server_packet(
+        hold, parse_packet(build_tcp(buffer, hold.flow, Direction::kToClient, answer), Direction::kToClient));
+    return lost;
+  }
+
+  void hear(Hold& hold, uint32_t seq) {
+    young_->on_client_packet(hold, bare_ack(seq));
+    hold.came_through(forwarder(3), seq);
+  }
+
+  static Packet bare_ack(uint32_t seq) { return {.kind = PacketKind::kTcp, .seq = seq, .flags = tcp::kAck}; }
+
+  bool is_shut() const { return !windows_.empty() && windows_.back().is_shut; }
+
+  Duration longest_shut() const {
+    Duration longest{};
+    for (size_t index = 1; index < windows_.size(); ++index) {
+      if (windows_[index - 1].is_shut)
+        longest = std::max(longest, windows_[index].at - windows_[index - 1].at);
+    }
+    return longest;
+  }
+};
+
+TEST_F(YoungClientsTest, ANearOneIsLeftAlone) {
+  lose_site(open(100ms));
+  run_for(3s);
+  EXPECT_TRUE(windows_.empty());
+}
+
+TEST_F(YoungClientsTest, SoIsOneThatHasTimedManyRoundTrips) {
+  Hold& hold = open(220ms);
+  for (int round = 0; round < 10; ++round) {
+    hold.client_next = ++hold.client_acked;
+    run_for(220ms);
+  }
+  lose_site(hold);
+  run_for(3s);
+  EXPECT_TRUE(windows_.empty());
+}
+
+TEST_F(YoungClientsTest, OneThatIsNotHeardHasItsWindowBackBeforeItsFirstTimeout) {
+  const Time lost = lose_site(open(220ms));
+  run_for(100ms);
+  EXPECT_TRUE(is_shut());
+  run_for(5s);
+  EXPECT_FALSE(is_shut());
+  for (const Window& window : windows_) EXPECT_LT(window.at - lost, window.is_shut ? 440ms : 1100ms);
+  EXPECT_GT(std::ranges::count_if(windows_, &Window::asks), 10);
+}
+
+TEST_F(YoungClientsTest, OneThatHasLostNothingHasItBackAtOnce) {
+  Hold& hold = open(220ms);
+  lose_site(hold);
+  run_for(100ms);
+  ASSERT_TRUE(is_shut());
+  hear(hold, kClientUna);
+  EXPECT_FALSE(is_shut());
+  windows_.clear();
+  run_for(3s);
+  EXPECT_EQ(windows_.size(), 1);  // In case the first was lost, or overtaken.
+  EXPECT_FALSE(is_shut());
+}
+
+TEST_F(YoungClientsTest, OneThatHasLostBytesCanWriteAtEveryBeatUntilItsTimeout) {
+  Hold& hold = open(220ms);
+  lose_site(hold);
+  run_for(300ms);
+  hear(hold, kClientUna + 10);
+  run_for(400ms);
+  EXPECT_TRUE(is_shut());
+  run_for(3s);
+  EXPECT_FALSE(is_shut());
+  EXPECT_LE(longest_shut(), kBeat + kBeat / 5);
 }
 
 }  // namespace

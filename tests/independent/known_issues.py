@@ -3,8 +3,8 @@
 from judge import Finding, Judge
 from record import Record
 
-TEST = "test_known_issue_a_young_far_connection_is_under_a_second_late"
-MOST_IN_A_RUN = 3
+TEST = "test_known_issue_a_young_far_connection_behind_a_slower_router_is_in_time"
+MOST_IN_A_RUN = 2
 SHORTEST_HANDSHAKE_S = 0.17
 LONGEST_HANDSHAKE_S = 0.3
 MOST_DELAY_S = 1.6

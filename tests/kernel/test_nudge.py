@@ -98,10 +98,9 @@ class LateError(Exception):
     pass
 
 
-@pytest.mark.xfail(strict=True, raises=LateError, reason="journal/loss-probes.md")
-def test_known_issue_a_young_far_connection_is_under_a_second_late(tmp_path: Path) -> None:
-    """Its first write is lost. A second write just before its timeout makes Linux wait for another."""
-    with Lab(tmp_path, topology=topology(300, 220, True, site_rtt_ms=60)) as lab:
+def delay_of_a_young_far_connection(tmp_path: Path, gap_ms: int) -> float:
+    """Its first write is lost. A second write just before its timeout can make Linux wait for another."""
+    with Lab(tmp_path, topology=topology(gap_ms, 220, True, site_rtt_ms=60)) as lab:
         arena = Arena(lab)
         matches = [arena.join("quiet") for _ in range(12)]
         control = arena.join("quiet")  # It writes only once.
@@ -122,5 +121,14 @@ def test_known_issue_a_young_far_connection_is_under_a_second_late(tmp_path: Pat
     print(f"added delay: {added_s:.3f} s, and {control_s:.3f} s with one write")
     assert 0.3 < control_s <= 1
     assert added_s < 2.5  # A third timeout would be another bug.
-    if added_s > 1:
+    return added_s
+
+
+def test_a_young_far_connection_is_under_a_second_late(tmp_path: Path) -> None:
+    assert delay_of_a_young_far_connection(tmp_path, 300) <= 1
+
+
+@pytest.mark.xfail(strict=True, raises=LateError, reason="journal/loss-probes.md")
+def test_known_issue_a_young_far_connection_behind_a_slower_router_is_in_time(tmp_path: Path) -> None:
+    if (added_s := delay_of_a_young_far_connection(tmp_path, 600)) > 1:
         raise LateError(added_s)

@@ -51,6 +51,13 @@ class Dialogue {
     client.receive(message);
   }
 
+  void shut_window(bool shuts) {
+    cue_ = client.now();
+    Message message{.tuple = tuple_, .flags = kAck, .seq = kServerIsn + 1, .ack = isn_ + 1};
+    message.shuts_window = shuts;
+    client.receive(message);
+  }
+
   void unreachable(uint32_t quoted_seq) {
     cue_ = client.now();
     client.receive({.tuple = tuple_, .kind = Message::Kind::kHostUnreachable, .seq = isn_ + quoted_seq});
@@ -244,6 +251,27 @@ TEST_P(Agreement, AfterASlowHandshakeAProbeComesBeforeTheTimeoutAndIsNoBackOff) 
         d.listen(1s);
       },
       3, false);
+}
+
+TEST_P(Agreement, AShutWindowStopsTheProbeAndItsTimeoutHeedsNoError) {
+  allow_tail_loss_probes(true);
+  expect(
+      [](Dialogue& d) {
+        d.listen(250ms);
+        d.accept();
+        d.write(10);
+        d.listen(50ms);
+        d.shut_window(true);
+        d.write(1);
+        d.listen(300ms);
+        d.shut_window(false);
+        d.listen(20ms);
+        d.shut_window(true);
+        d.listen(650ms);  // The timeout is due after 750 ms, and resends the first segment alone.
+        d.unreachable(1);
+        d.listen(900ms);
+      },
+      4, false);
 }
 
 // Two segments are lost, and the probe's SACK comes after `round_trip`.

@@ -10,13 +10,14 @@
 #include "fabric/common/node.h"
 #include "fabric/gate/hold_table.h"
 #include "fabric/gate/lent_holds.h"
+#include "fabric/gate/young_clients.h"
 #include "table/pacing.h"
 
 namespace ff {
 
 class Nudger {
  public:
-  Nudger(Node& node, AgentPorts& ports, HoldTable& table, const LentHolds& lent);
+  Nudger(Node& node, AgentPorts& ports, HoldTable& table, const LentHolds& lent, YoungClients& young);
 
   // `node.peers` can be believed only with a fresh view.
   Time tick(bool fresh_view);
@@ -69,6 +70,7 @@ class Nudger {
   AgentPorts& ports_;
   HoldTable& table_;
   const LentHolds& lent_;
+  YoungClients& young_;
 
   Time ticked_at_;
   bool fresh_view_ = false;

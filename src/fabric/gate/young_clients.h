@@ -1,0 +1,83 @@
+// Keeps a far client's loss probe from putting off its first timeout.
+//
+// Until Linux has timed a few round trips, its timeout is three handshakes. With two segments out, a loss
+// probe repeats the newer and starts that timer again, and the SACK for it counts for nothing if it is
+// quicker than the handshake was. But no probe is sent beyond a shut window, and the timeout then resends the
+// lost segment. So in a gap such a client's window is kept shut, and opened for an instant at every beat to
+// let its writes out. See docs/nudge.md.
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include "fabric/common/node.h"
+#include "fabric/gate/lent_holds.h"
+
+namespace ff {
+
+class YoungClients {
+ public:
+  YoungClients(Node& node, AgentPorts& ports, const LentHolds& lent)
+      : node_(node), ports_(ports), lent_(lent) {}
+
+  // For the first SYN of a connection.
+  void on_admitted(Hold& hold, const msg::Admit& admit);
+  void on_handshake(const Hold& hold, const Packet& last);
+  // For a hold that is now `awaited`. False if its client needs nothing.
+  bool on_gap(const Hold& hold, Time began);
+  // Before the hold has seen it come through.
+  void on_client_packet(const Hold& hold, const Packet& packet) {
+    if (hold.awaited && !guards_.empty()) follow_client(hold, packet);
+  }
+  // After it has left.
+  void on_server_packet(const Hold& hold, const Packet& packet) {
+    if (hold.awaited && !guards_.empty()) follow_server(hold, packet);
+  }
+  Time tick();
+
+ private:
+  // Its TCP's timer, as far as the host can follow it.
+  struct Client {
+    Hold* hold = nullptr;
+    Time admitted;
+    Duration way{};    // From its forwarder.
+    Duration votes{};  // The part of the handshake that no later round trip has.
+    Duration trip{};   // Zero until the handshake is over.
+    Duration smoothed{};
+    Duration margin{};
+    uint32_t acked = 0;
+
+    Duration timeout() const { return smoothed + margin; }
+  };
+
+  struct Guard {
+    const Hold* hold = nullptr;
+    Duration timeout{};
+    Time until;  // The window is open from then on, unless the client is heard.
+    Time over;
+    Time pulse_at{};
+    uint16_t window = 0;  // The server's last. Nothing is sent while it is 0.
+    bool is_heard = false;
+    bool is_shut = false;
+    // Packets may overtake each other, so the last word is said twice.
+    Time repeat_at = Time::max();
+  };
+
+  void follow_client(const Hold& hold, const Packet& packet);
+  void follow_server(const Hold& hold, const Packet& packet);
+  bool is_still_young(HoldId id, Client& client) const;
+  bool keep(HoldId id, Guard& guard);
+  void ask(const Guard& guard);
+  void shut(Guard& guard);
+  void open(Guard& guard);
+  void send(const Hold& hold, uint32_t seq, uint16_t window, Bytes payload = {});
+
+  Node& node_;
+  AgentPorts& ports_;
+  const LentHolds& lent_;
+  absl::btree_map<HoldId, Client> clients_;
+  absl::btree_map<HoldId, Guard> guards_;
+  Time looked_at_{};
+  Time guards_due_{};
+};
+
+}  // namespace ff
