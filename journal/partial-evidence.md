@@ -23,6 +23,8 @@ Every host is asked, even the dead, who get one round trip to answer. Those in s
 **Failed.** To begin only at the forwarder's verdict. The dead were then first asked just as a UDP flow's refusal was due, and two tests of `TwoFaults` were late.
 Not chosen: to withhold the proof whenever a membership lags and a site is silent, which would leave clients unanswered in a site's loss.
 
-**Limit.** The site is not seen to be divided if the forwarder that took the seats is one that had none in the stale membership. This was only reasoned.
+**Limit.** The site is not seen to be divided if the forwarder that took the seats had none in the stale membership. So the hosts are also asked while a site is silent, and a host's heartbeat shows a membership that no forwarder in sight has.
+That leaves a new forwarder beside stale hosts, or a stale ingress that is no monitor. Those were only reasoned.
+And a dead host's answer can be lost: in 2 of 6 runs that moved the clients within about a second of the paths' return, it did not come in time. `KnownIssueResets.TwoStaleForwardersResetNobodyJustAfterTheirPathsReturn` shows that.
 
 **Test.** `UnawareHolder.TwoThatHearNoOtherForwarderResetNobody`.

@@ -20,4 +20,5 @@ Any change to the protocol gives a seed another run, so each of these has a scri
 | 97013703 (`cut`): a late answer | A steady flow on such a tuple was moved after 1.1 s to another site of its side, where its stay began anew. The sites could share a stay; that was not built. | `AUdpFlowThatMovesWithinItsSideOfASplitIsAnsweredInTime` |
 | 97002798 (`one-fault`): a late answer | Its first round died with a site, and its second needed one that lagged. The lookup that followed raised no bar, and so was repeated. Fixed; a far client can still be some 10 ms late. | `OneWithNoTimeForAnotherRoundIsBarredByItsNextLookup` |
 | 97006476 (`long`): an address out of reach | [A startup forwarder gave it to a relay](startup-forwarders-ways.md). | `ADetourToAHostThatOnlyItsHeartbeatsHaveNamedUsesNoLocalAddress` |
+| 97005653 (`race`): a TCP refusal | [A flood had taken a host's places](last-chances-at-the-gate.md), and a failure forbade a deferral. | `FloodOfSmallHosts.ThatIsOverRefusesNobodyAfterAFailure` |
 | 97021091 (`mixed`): a wrong UDP reset | A client with no marks sent one packet to a cut-off site, where its tuple's last flow had stayed. The checks give that no name if the new flow is under a second old. | `AUdpFlowWithNoMarksInheritsNoStay` |
