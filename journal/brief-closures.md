@@ -8,3 +8,8 @@ A datagram that comes over 3 s after the last error, and draws none, now stops t
 **The cost.** A sparse client leaves a dead server only at its fifth datagram. If a host's kernel limits its errors to less than one for each client in 3 s, its flows last until they are idle.
 
 Tests: `PlayersTest.AUdpFlowOutlivesBriefClosuresOfItsServersPort`, `PlayersTest.ASparseUdpFlowEnds*`.
+
+## A stray with no fault
+
+Another tester saw `stray` rise by one for each flow that ended so, since its ingress still had the route. The gate now remembers those holds' ids, and counts such a packet as `no_route`.
+Test: `PlayersTest.AUdpClientThatKeepsItsPortMovesOn*`.
