@@ -15,6 +15,11 @@ class ForwarderProcess final : public Process, private ForwarderPorts {
   void leave() {
     feed([this] { forwarder_->leave(); });
   }
+  // This machine alone, and for good.
+  void lose_etcd() {
+    stall_watch();
+    has_etcd_ = false;
+  }
   void drain() { set_drains(drains_ + 1); }
   void undrain() { set_drains(drains_ - 1); }
 
@@ -34,13 +39,16 @@ class ForwarderProcess final : public Process, private ForwarderPorts {
   void knock(const Endpoint& /*to*/, Bytes /*datagram*/) override {}
   void send_datagram(const Endpoint& to, Bytes datagram) override { send(to, datagram); }
   void send_to_player(const IpAddress& player, Bytes packet) override;
-  void change_membership(const MembershipChange& change) override { world_.etcd.request(node_.site, change); }
+  void change_membership(const MembershipChange& change) override {
+    if (has_etcd_) world_.etcd.request(node_.site, change);
+  }
 
   void take_care();
   void set_drains(int drains);
 
   uint16_t number_;
   int drains_ = 0;
+  bool has_etcd_ = true;
   std::unique_ptr<StartupForwarder> startup_;
   bool has_early_membership_ = false;
   std::unique_ptr<Forwarder> forwarder_;

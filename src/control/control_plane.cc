@@ -50,7 +50,7 @@ struct ControlPlane::Parts {
         past(earlier != nullptr ? *earlier : no_past),
         wake(std::move(on_news)),
         decided{std::make_shared<Config>(config), std::vector<bool>(config.backends.size())},
-        registry(config, kept_id, wake) {
+        registry(config, kept_id, wake, past.idle_id) {
     for (size_t i = 0; i < config.backends.size(); ++i) {
       decided.healthy[i] = !config.backends[i].check;
       if (config.backends[i].check) decided.unchecked.insert(i);
@@ -246,6 +246,11 @@ bool ControlPlane::is_too_early() const { return parts_->registry.view().too_ear
 
 std::shared_ptr<const Membership> ControlPlane::take_early_membership() {
   return parts_->registry.take_early_membership();
+}
+
+std::vector<ClusterKey> ControlPlane::latest_keys() const {
+  const std::lock_guard lock(parts_->mutex);
+  return parts_->published->config->settings.keys.cluster;
 }
 
 void ControlPlane::update(Forwarder& forwarder, Announcement in_force, Time now) {

@@ -31,6 +31,7 @@ class ControlPlane {
     Counters counters;
     EndingLog resets;
     EndingLog refusals;
+    NodeId idle_id = NodeId::kNone;  // The last, if it ended with no tuple. Nobody need wait that one out.
 
     void add(const Agent& agent);
   };
@@ -50,6 +51,8 @@ class ControlPlane {
   bool is_too_early() const;
   // For a forwarder whose registration is slow: what some member of etcd last knew, once. Otherwise null.
   std::shared_ptr<const Membership> take_early_membership();
+  // As of the last reload, for a node that cannot call update() yet.
+  std::vector<ClusterKey> latest_keys() const;
 
   // Call once after making the state machine, and after every `wake`. It hands over what is new
   // (membership, drain state, cluster keys, backends) and answers the admin port's questions.

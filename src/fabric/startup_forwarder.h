@@ -20,6 +20,7 @@ class StartupForwarder {
   StartupForwarder(Settings settings, const NodeInfo& self, Ports& ports, Duration wall_clock, Time now);
   ~StartupForwarder();
 
+  void set_cluster_keys(const std::vector<ClusterKey>& keys);
   void on_player_packets(std::span<const Bytes> packets, Time received, Time now);
   void on_datagrams(std::span<const Bytes> datagrams, Time now);
   // It may be of any age.
@@ -47,6 +48,7 @@ class StartupForwarder {
 
   Duration wall_clock_;
   Time started_at_;
+  Settings settings_;
   AssumedId id_;
   Revision heard_ = Revision::kNone;
   std::unique_ptr<Speaker> speaker_;

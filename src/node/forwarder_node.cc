@@ -153,6 +153,7 @@ class StartupNode final : public PacketLoop::Interim, Ports {
   }
 
   Time tick(Time now) override {
+    startup_.set_cluster_keys(control_.latest_keys());
     if (auto early = control_.take_early_membership()) startup_.on_membership(std::move(early), now);
     const Time next = startup_.tick(now);
     announcer_.announce(control_.is_too_early() ? Announcement::kWithdrawn : startup_.announcement(), now);

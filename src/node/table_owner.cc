@@ -1,11 +1,15 @@
 #include "node/table_owner.h"
 
+#include <fcntl.h>
 #include <fmt/format.h>
+#include <spdlog/spdlog.h>
 #include <sys/stat.h>
 
 #include <nlohmann/json.hpp>
+#include <thread>
 
 #include "control/config/key_file.h"
+#include "control/registry/store.h"
 #include "control/replace_file.h"
 #include "io/udp_socket.h"
 
@@ -16,6 +20,8 @@ namespace fs = std::filesystem;
 using nlohmann::json;
 
 constexpr std::string_view kFile = "owner.json";
+constexpr Duration kEtcdPatience = 16s;
+constexpr Duration kRetryPause = 1s;
 
 bool is_in_use(const Endpoint& address) {
   try {
@@ -33,26 +39,58 @@ bool is_behind_nat(const TableOwner& owner) { return owner.wan_address.address !
 bool has_stopped_here(const Endpoint& node) { return is_on_this_machine(node.address) && !is_in_use(node); }
 
 TableOwner TableOwner::of(const Config& config, int table) {
-  struct stat facts{};
-  checked(fstat(table, &facts), "cannot read the agent's table");
-  return {
-      config.sites[config.node.site],         config.agent.name, config.node.address, config.node.wan_address,
-      seed_fingerprint(config.settings.keys), facts.st_ino};
+  struct statx facts{};
+  checked(statx(table, "", AT_EMPTY_PATH, STATX_INO | STATX_BTIME, &facts), "cannot read the agent's table");
+  const std::chrono::nanoseconds born = 1s * facts.stx_btime.tv_sec + 1ns * facts.stx_btime.tv_nsec;
+  return {config.sites[config.node.site],
+          config.agent.name,
+          config.node.address,
+          config.node.wan_address,
+          seed_fingerprint(config.settings.keys),
+          facts.stx_ino,
+          (facts.stx_mask & STATX_BTIME) != 0 ? static_cast<uint64_t>(born.count()) : 0};
 }
 
 std::optional<TableOwner> TableOwner::read(const fs::path& state_dir) {
   const fs::path path = state_dir / kFile;
-  if (!fs::exists(path)) return std::nullopt;
+  if (!fs::exists(path) || is_vouched_for(state_dir)) return std::nullopt;
   try {
     const json value = json::parse(read_small_file(path));
     const auto endpoint = [&](const char* key) {
       return Endpoint::parse(value.at(key).get<std::string>()).value_or(Endpoint{});
     };
-    return TableOwner{value.at("site"),        value.at("name"),   endpoint("address"),
-                      endpoint("wan_address"), value.at("fabric"), value.at("inode")};
+    return TableOwner{value.at("site"),
+                      value.at("name"),
+                      endpoint("address"),
+                      endpoint("wan_address"),
+                      value.at("fabric"),
+                      value.at("inode"),
+                      value.value("born", uint64_t{0})};
   } catch (const json::exception& error) {
-    throw InputError(fmt::format("{} is damaged; remove it if the table beside it is this host's own: {}",
+    throw InputError(fmt::format("{} is damaged; empty it if the table beside it is this host's own: {}",
                                  path.string(), error.what()));
+  }
+}
+
+bool TableOwner::is_vouched_for(const fs::path& state_dir) {
+  return fs::exists(state_dir / kFile) && fs::is_empty(state_dir / kFile);
+}
+
+std::optional<TableOwner> TableOwner::ask_etcd(const Config& config, NodeId id, TableOwner self) {
+  for (Store store(config, kEtcdPatience);; std::this_thread::sleep_for(kRetryPause)) {
+    try {
+      const etcd::Entry entry = store.find_host(id, store.keys().host(config.node.site, config.agent.name));
+      if (!entry.exists()) return std::nullopt;
+      const KeySpace::Meaning key = store.keys().meaning_of(entry.key);
+      const NodeInfo host = decode_registration(entry, key.site).node;
+      self.site = config.sites[key.site];
+      self.name = key.host;
+      self.address = host.address;
+      self.wan_address = host.wan_address;
+      return self;
+    } catch (const etcd::Unavailable& error) {
+      spdlog::warn("the table names no owner, so only etcd can tell that it is no copy: {}", error.what());
+    }
   }
 }
 
@@ -64,9 +102,14 @@ void TableOwner::write(const fs::path& state_dir) const {
       {"address", address.to_string()},
       {"wan_address", wan_address.to_string()},
       {"fabric", fabric},
-      {"inode", inode}}.dump();
+      {"inode", inode},
+      {"born", born}}.dump();
   const fs::path path = state_dir / kFile;
   if (!fs::exists(path) || read_small_file(path) != text) replace_file(path, text);
+}
+
+bool TableOwner::has_same_file(const TableOwner& other) const {
+  return inode == other.inode && (born == other.born || born == 0 || other.born == 0);
 }
 
 void TableOwner::check_heir(const TableOwner& next, const fs::path& state_dir) const {
@@ -81,11 +124,11 @@ void TableOwner::check_heir(const TableOwner& next, const fs::path& state_dir) c
   const bool has_another_nat =
       is_behind_nat(*this) && is_behind_nat(next) && wan_address.address != next.wan_address.address;
   const bool has_moved_within_machine =
-      address != next.address && inode == next.inode && has_stopped_here(address);
+      address != next.address && has_same_file(next) && has_stopped_here(address);
   if (has_another_nat || (address != next.address && !has_moved_within_machine)) {
     refuse(
         fmt::format("may be a copy of that of the agent at {}: if this is that same host, with a new "
-                    "address, remove {}",
+                    "address, run `truncate -s 0 {}`",
                     (has_another_nat ? wan_address : address).to_string(), (state_dir / kFile).string()));
   }
 }

@@ -13,12 +13,19 @@ struct TableOwner {
   Endpoint wan_address;
   std::string fabric;  // The fingerprint of its hash seed.
   uint64_t inode = 0;  // The table's.
+  uint64_t born = 0;   // When that file was made, since inodes are reused. 0 if it is not known.
 
   static TableOwner of(const Config& config, int table);
-  // Nothing for a table of 0.3.0 or before, which belongs to the first agent that opens it.
+  // Nothing for a table of 0.3.0 or before, or one that the operator has vouched for.
   static std::optional<TableOwner> read(const std::filesystem::path& state_dir);
+  // The operator has emptied the file, to say that the table is this host's own and latest.
+  static bool is_vouched_for(const std::filesystem::path& state_dir);
+  // What etcd says of the host with that id, and the rest as `self` has it. Nothing if there is no such host.
+  // It waits for etcd.
+  static std::optional<TableOwner> ask_etcd(const Config& config, NodeId id, TableOwner self);
   void write(const std::filesystem::path& state_dir) const;
 
+  bool has_same_file(const TableOwner& other) const;
   // Throws InputError unless `next` may go on with this owner's connections.
   void check_heir(const TableOwner& next, const std::filesystem::path& state_dir) const;
 };

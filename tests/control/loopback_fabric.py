@@ -86,7 +86,7 @@ class Fabric:
         assert old in text
         self.file(node).write_text(text.replace(old, new))
 
-    def start_all(self):
+    def start_etcd(self) -> None:
         peer = f"http://{self.net}.9:7031"
         self.spawn(
             "etcd",
@@ -100,6 +100,9 @@ class Fabric:
             [f"--listen-client-urls={self.etcd}", f"--advertise-client-urls={self.etcd}"],
             [f"--listen-peer-urls={peer}", f"--initial-advertise-peer-urls={peer}"],
         )
+
+    def start_all(self):
+        self.start_etcd()
         for node in self.nodes:
             self.start(node)
         eventually(lambda: self.ask("status")["can_lose_a_site"])

@@ -115,3 +115,14 @@ def test_why_knows_of_a_retired_hosts_players_after_it_has_registered_again(fabr
     eventually(lambda: fabric.status("east-agent")["self"]["id"] != before)
     assert fabric.status("east-agent")["counters"]["reset_connections"]["host_retired"] == 1
     assert "(host_retired)" in fabric.run("why", f"{PLAYER}:{port}")
+
+
+def test_a_forwarder_that_waits_for_etcd_follows_a_rotation(fabric: Fabric) -> None:
+    fabric.kill("etcd")
+    fabric.restart("west-forwarder")
+    fabric.play(10000)
+    for step in ("add", "promote", "drop"):
+        flowfabric("key", "rotate", step, fabric.folder / "fabric.key")
+        for node in fabric.nodes:
+            flowfabric("config", "reload", fabric.file(node))
+    fabric.play(10001)

@@ -2,6 +2,7 @@
 
 import collections
 import contextlib
+import http.client
 import json
 import signal
 import subprocess
@@ -394,3 +395,47 @@ def test_a_claim_outlives_the_reader_of_its_output(
     start_again(fabric)
     time.sleep(3)
     assert claimed(fabric) == [7777]
+
+
+def test_every_claim_of_a_burst_gets_a_true_answer(fabric: Fabric) -> None:
+    token = flowfabric("key", "token", "--claim", fabric.folder / "fabric.key").strip()
+    admin = fabric.config(EAST)["node"]["admin"]
+    callers = {port: http.client.HTTPConnection(admin, timeout=30) for port in range(7777, 7877)}
+    fabric.processes[EAST].send_signal(signal.SIGSTOP)
+    for port, caller in callers.items():
+        caller.request("POST", f"/claim?ports={port}&ttl_s=0", headers={"Authorization": f"Bearer {token}"})
+    fabric.processes[EAST].send_signal(signal.SIGCONT)
+    answers = {port: caller.getresponse().status for port, caller in callers.items()}
+    assert set(answers.values()) <= {200, 503}
+    granted = {port for port, status in answers.items() if status == 200}
+    assert granted and granted <= set(claimed(fabric))
+
+
+def test_an_owners_release_succeeds_though_a_rival_has_the_port_before_its_answer(files: Fabric) -> None:
+    link = behind_a_link(files, EAST)
+    files.start_all()
+    token = flowfabric("key", "token", "--claim", files.folder / "fabric.key").strip()
+
+    def send(node: str, path: str) -> http.client.HTTPConnection:
+        caller = http.client.HTTPConnection(files.config(node)["node"]["admin"], timeout=30)
+        caller.request("POST", path, headers={"Authorization": f"Bearer {token}"})
+        return caller
+
+    def hold_up_the_deletion(request: bytes) -> None:
+        if b"request_delete" in request:
+            link.answers.clear()
+
+    assert send(EAST, "/claim?ports=7777&ttl_s=0").getresponse().status == 200
+    link.on_request = hold_up_the_deletion
+    link.answers.clear()
+    other = send(EAST, "/claim?ports=7778")
+    time.sleep(0.1)
+    release = send(EAST, "/release?ports=7777")
+    time.sleep(0.1)
+    link.answers.set()
+    other.getresponse()
+    eventually(lambda: send(WEST, "/claim?ports=7777").getresponse().status == 200)
+    link.on_request = lambda _: None
+    link.answers.set()
+    # A slow machine may run out of time, and then the caller asks again.
+    assert release.getresponse().status in {200, 503}

@@ -1,5 +1,6 @@
 """A rebuild with a host absent, as after an upgrade that restarts every forwarder."""
 
+import struct
 import time
 
 from loopback_fabric import SITES, Fabric, eventually, flowfabric
@@ -41,3 +42,22 @@ def test_forwarders_that_stop_in_order_need_no_absent_host(fabric: Fabric) -> No
     for node in FORWARDERS:
         fabric.start(node)
     assert fabric.play(10000)[0] != "east"
+
+
+def test_a_host_that_fences_itself_with_no_players_is_not_waited_out(files: Fabric) -> None:
+    """As in a new fabric whose first site has run alone for 90 s."""
+    files.start_etcd()
+    files.start("west-forwarder")
+    files.start("west-agent")
+    first = eventually(lambda: files.status("west-agent"))["self"]["id"]
+    files.kill("west-agent")
+    with (files.folder / "west-state/table").open("r+b") as table:
+        table.seek(40)  # The time of its fence.
+        table.write(struct.pack("=q", 1))
+    files.start("west-agent")
+    eventually(lambda: files.status("west-agent")["self"]["id"] != first)
+    assert files.stored("retired/") == {}
+    for node in files.nodes:
+        if node not in files.processes:
+            files.start(node)
+    files.play(10000)

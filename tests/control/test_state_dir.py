@@ -2,8 +2,11 @@
 
 import json
 import shutil
+import signal
+import struct
 import subprocess
 import time
+from pathlib import Path
 
 import pytest
 from loopback_fabric import PROGRAM, Fabric, eventually, flowfabric
@@ -27,6 +30,7 @@ def hosts(fabric: Fabric) -> list[str]:
     return sorted(row["name"].rpartition("/")[0] for row in fabric.ask("backend", "list"))
 
 
+@pytest.mark.parametrize("has_owner", [True, False])
 @pytest.mark.parametrize(
     ("old", "new", "problem"),
     [
@@ -37,12 +41,14 @@ def hosts(fabric: Fabric) -> list[str]:
     ],
 )
 def test_a_copy_of_a_live_table_is_refused_and_leaves_alone(
-    fabric: Fabric, old: str, new: str, problem: str
+    fabric: Fabric, old: str, new: str, problem: str, has_owner: bool
 ) -> None:
     port = fabric.player_of("west")
     before = fabric.status(AGENT)["self"]
     shutil.copy(fabric.file(AGENT), fabric.file("copy-agent"))
     subprocess.run(["cp", "-r", fabric.folder / "west-state", fabric.folder / "copy-state"], check=True)
+    if not has_owner:
+        (fabric.folder / "copy-state/owner.json").unlink()
     fabric.edit("copy-agent", "west-state", "copy-state")
     fabric.edit("copy-agent", old, new)
     if "may be a copy" not in problem:
@@ -52,6 +58,79 @@ def test_a_copy_of_a_live_table_is_refused_and_leaves_alone(
     assert len(hosts(fabric)) == 3
     assert fabric.status(AGENT)["self"] == before
     assert fabric.play(port)[0] == "west"
+
+
+def save_state(fabric: Fabric) -> tuple[Path, Path]:
+    state, saved = fabric.folder / "west-state", fabric.folder / "saved"
+    subprocess.run(["cp", "-a", state, saved], check=True)
+    return state, saved
+
+
+class OldTableTakenForCurrentError(Exception):
+    pass
+
+
+def expect_a_new_id_after(fabric: Fabric, restore: str) -> None:
+    """Under its old id the host would deny its player, whose tuple would then be free for another server."""
+    save_state(fabric)
+    fabric.player_of("west")
+    before = fabric.status(AGENT)["self"]["id"]
+    fabric.kill(AGENT)
+    subprocess.run(restore, shell=True, cwd=fabric.folder, check=True)
+    fabric.start(AGENT)
+    after = eventually(lambda: fabric.status(AGENT))
+    if after["self"]["id"] == before and after["holds"] == 0:
+        raise OldTableTakenForCurrentError
+
+
+@pytest.mark.parametrize("command", ["mv", "cp -a"])
+def test_an_older_copy_that_is_put_back_starts_afresh(fabric: Fabric, command: str) -> None:
+    expect_a_new_id_after(fabric, f"rm -r west-state; {command} saved west-state")
+    eventually(lambda: fabric.status(AGENT)["ready"])
+    assert "is a copy" in fabric.log(AGENT)
+
+
+@pytest.mark.xfail(strict=True, raises=OldTableTakenForCurrentError)
+def test_known_issue_an_older_table_that_is_written_over_the_file_starts_afresh(fabric: Fabric) -> None:
+    expect_a_new_id_after(fabric, "cp saved/table west-state/table")
+
+
+def test_a_moved_table_that_the_operator_vouches_for_opens_without_etcd(fabric: Fabric) -> None:
+    fabric.player_of("west")
+    before = fabric.status(AGENT)
+    fabric.kill(AGENT, "etcd")
+    _, saved = save_state(fabric)
+    (saved / "owner.json").write_text("")
+    fabric.edit(AGENT, "west-state", "saved")
+    fabric.start(AGENT)
+    after = eventually(lambda: fabric.status(AGENT))
+    assert (after["self"], after["holds"]) == (before["self"], before["holds"])
+
+
+def test_a_table_with_no_owner_waits_for_etcd(fabric: Fabric) -> None:
+    fabric.processes["etcd"].send_signal(signal.SIGSTOP)
+    (fabric.folder / "west-state/owner.json").unlink()
+    fabric.restart(AGENT)
+    time.sleep(0.5)
+    assert "kept table" not in fabric.log(AGENT)
+    fabric.processes["etcd"].send_signal(signal.SIGCONT)
+    eventually(lambda: "kept table" in fabric.log(AGENT))
+
+
+def test_leaving_with_a_foreign_table_of_0_3_0_forgets_nobody(fabric: Fabric) -> None:
+    """Its id is that of a retired host here, whose players have yet to be waited out."""
+    fabric.player_of("east")
+    east = fabric.status("east-agent")["self"]["id"]
+    fabric.kill(AGENT, "east-agent")
+    leave(fabric, "east-agent")
+    (fabric.folder / "west-state/owner.json").unlink()
+    with (fabric.folder / "west-state/table").open("r+b") as table:
+        header = table.read(16)
+        table.write(bytes(64 * 4096))  # It holds nothing.
+        table.seek(0)
+        table.write(header[:12] + struct.pack("=II", east, 4096))
+    leave(fabric)
+    assert fabric.stored(f"retired/{east}")
 
 
 def test_a_renamed_host_keeps_its_table_until_it_leaves(fabric: Fabric) -> None:

@@ -92,5 +92,72 @@ TEST(AddressAffinity, AnAddressKeepsItsServerThroughNewWeightsRestartsAndASiteLo
   }
 }
 
+// Addresses with an open flow, most of which would now hash to another host.
+struct Residents : Stage {
+  Residents() : Stage(line_of_sites(Placement::kAnywhere, Affinity::kAddress)) {
+    while (firsts.size() < 45) {
+      const Connection& connection = players.connect_newcomers(1, 500ms).front()->connection();
+      firsts.try_emplace(connection.flow.client.address.to_string(), &connection);
+      run_for(300ms);
+    }
+    fleet.hosts.front().set_backend(0, 10'000, false);
+    run_for(1s);
+  }
+
+  void expect_the_same_servers(uint16_t port) {
+    std::vector<std::pair<const Connection*, const Connection*>> pairs;
+    for (const auto& [address, first] : firsts) {
+      if (!first->ended) pairs.emplace_back(first, &come_again(*this, *first, port));
+    }
+    run_for(1s);
+    EXPECT_EQ(std::ranges::count_if(pairs, [](auto pair) { return pair.first->server != pair.second->server; }), 0);
+    EXPECT_GT(pairs.size(), 15U);
+  }
+
+  std::map<std::string, const Connection*> firsts;
+};
+
+TEST(AddressAffinity, OutlastsAMoveOfSeats) {
+  for (const Duration later : {60ms, 100ms, 150ms, 500ms, 7000ms}) {
+    SCOPED_TRACE(later / 1ms);
+    Residents stage;
+    stage.fleet.add_forwarder(1);
+    stage.forwarder(2, 0).crash();
+    stage.forwarder(2, 0).restart();
+    stage.run_for(later);
+    stage.expect_the_same_servers(60'000);
+  }
+}
+
+TEST(AddressAffinity, OutlastsAgentsThatRestartWithoutEtcd) {
+  Residents stage;
+  for (Host& host : stage.fleet.hosts) {
+    host.stall_watch();
+    host.crash();
+    host.restart();
+  }
+  stage.run_for(190s);
+  stage.expect_the_same_servers(60'000);
+}
+
+TEST(Nudges, ComeFromAnAgentThatHasRestartedWithoutEtcd) {
+  Plan plan = plan_with({1, 1, 1});
+  plan.settings.nudge = true;
+  plan.convergence = 700ms;
+  Stage stage(plan);
+  stage.players.connect_newcomers(48, 50ms);
+  stage.run_for(1s);
+  for (Host& host : stage.fleet.hosts) {
+    host.stall_watch();
+    host.crash();
+    host.restart();
+  }
+  stage.run_for(5s);
+  const uint64_t before = stage.fleet.counters()[Counter::kNudges];
+  stage.darken(2);
+  stage.run_for(2s);
+  EXPECT_GT(stage.fleet.counters()[Counter::kNudges], before);
+}
+
 }  // namespace
 }  // namespace ff::lab::sim

@@ -29,6 +29,37 @@ TEST(Steward, ADeadHostIsRetiredAndForgottenThoughItsOnlyMonitorKeepsRestarting)
   for (const Duration slower : {0ms, 300ms}) expect_forgotten_while_the_leader_keeps_restarting(0, 0, slower);
 }
 
+// The parameters are the forwarder of the first site that has no etcd, and for how long its sibling is down.
+class WithoutEtcd : public testing::TestWithParam<std::tuple<size_t, int>> {};
+
+TEST_P(WithoutEtcd, OneForwarderDoesNotKeepItsSiteFromVoting) {
+  Plan plan = plan_with({3, 3, 3});
+  plan.settings.shards = 64;
+  Stage stage(plan);
+  stage.connect();
+  static_cast<ForwarderProcess&>(stage.forwarder(0, std::get<0>(GetParam()))).lose_etcd();
+  stage.forwarder(0, 1).crash();
+  stage.run_for(1ms * std::get<1>(GetParam()));
+  stage.forwarder(0, 1).restart();
+  stage.run_for(15s);
+  stage.darken(2);
+  stage.run_for(10s);
+  EXPECT_EQ(stage.newcomers_turned_away(), 0U);
+}
+
+INSTANTIATE_TEST_SUITE_P(Steward, WithoutEtcd,
+                         testing::Combine(testing::Values(0U, 2U), testing::Values(100, 3000, 10'000)));
+
+TEST(Steward, ASiteWithADeadForwarderInItsSeatsIsNotSaidToVote) {
+  Stage stage(plan_with({2, 2, 2}));
+  stage.world.etcd.stop();
+  stage.forwarder(1, 1).crash();
+  stage.run_for(5s);
+  const ForwarderStatus status = stage.fleet.forwarders.front().forwarder()->status();
+  EXPECT_FALSE(status.sites[1].settled);
+  EXPECT_TRUE(status.sites[2].settled);
+}
+
 // To the hosts it looks the same as a majority that is about to retire them.
 TEST(KnownIssueFence, OpenConnectionsOutliveMinutesWithNoQuorum) {
   Plan plan = plan_with({1, 1, 1});

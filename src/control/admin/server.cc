@@ -5,6 +5,7 @@
 #include <absl/strings/str_split.h>
 #include <absl/strings/strip.h>
 #include <curl/curl.h>
+#include <netinet/tcp.h>
 #include <spdlog/spdlog.h>
 
 #include <boost/asio/as_tuple.hpp>
@@ -15,6 +16,7 @@
 #include <boost/beast/core/tcp_stream.hpp>
 #include <boost/beast/http.hpp>
 #include <list>
+#include <set>
 
 #include "control/admin/signed_call.h"
 #include "control/asio_endpoint.h"
@@ -35,6 +37,8 @@ constexpr size_t kMaxClients = 64;
 constexpr size_t kMaxBodyBytes = 1024;
 constexpr Duration kClientPatience = 10s;
 constexpr Duration kAnswerPatience = 2s;
+constexpr Duration kTimeToAsk = 500ms;
+constexpr Duration kRoomPause = 5ms;
 constexpr Duration kListenPause = 100ms;
 constexpr uint64_t kFailuresBeforeWarning = 20;  // In an upgrade, the old process still has the port.
 constexpr auto kNoThrow = asio::as_tuple(asio::use_awaitable);
@@ -88,6 +92,16 @@ http::response<http::string_body> to_http(AdminResponse answer) {
   response.body() = std::move(answer.body);
   response.prepare_payload();
   return response;
+}
+
+// Since the client connected, or last got a part of its answer. Its time in the kernel's queue counts, so a
+// long queue of idle ones is soon worked off.
+Duration unanswered_for(Stream& stream) {
+  tcp_info info{};
+  socklen_t size = sizeof info;
+  if (getsockopt(stream.socket().native_handle(), IPPROTO_TCP, TCP_INFO, &info, &size) < 0)
+    return Duration::max();
+  return 1ms * info.tcpi_last_data_sent;
 }
 
 }  // namespace
@@ -169,19 +183,30 @@ struct AdminServer::Listener : std::enable_shared_from_this<Listener> {
   }
 
   static asio::awaitable<void> serve(std::shared_ptr<Listener> self, std::shared_ptr<Stream> stream) {
-    const absl::Cleanup leave = [&] { self->clients.remove(stream); };
+    const absl::Cleanup leave = [&] {
+      self->clients.remove(stream);
+      self->answering.erase(stream);
+    };
     stream->expires_after(kClientPatience);
     boost::beast::flat_buffer buffer;
     http::request_parser<http::string_body> parser;
     parser.body_limit(kMaxBodyBytes);
     co_await http::async_read(*stream, buffer, parser, asio::use_awaitable);
+    self->answering.insert(stream);
     const auto response = to_http(co_await self->answer(parser.get()));
+    self->answering.erase(stream);
     co_await http::async_write(*stream, response, asio::use_awaitable);
   }
 
   static asio::awaitable<void> accept(std::shared_ptr<Listener> self) {
     asio::steady_timer pause(self->acceptor.get_executor());
     for (;;) {
+      while (self->clients.size() >= kMaxClients) {
+        // First, so that the requests that have come are read.
+        pause.expires_after(kRoomPause);
+        co_await pause.async_wait(asio::use_awaitable);
+        self->close_idle_clients();
+      }
       if (self->acceptor.is_open() || self->try_listening()) {
         auto [error, socket] = co_await self->acceptor.async_accept(kNoThrow);
         if (!error) {
@@ -194,12 +219,16 @@ struct AdminServer::Listener : std::enable_shared_from_this<Listener> {
     }
   }
 
-  // The oldest client makes room, so idle connections cannot lock the port.
+  // So that they cannot lock the port. One whose request is being carried out must learn how that ended.
+  void close_idle_clients() {
+    clients.remove_if([&](const std::shared_ptr<Stream>& client) {
+      if (answering.contains(client) || unanswered_for(*client) < kTimeToAsk) return false;
+      client->close();
+      return true;
+    });
+  }
+
   void admit(tcp::socket socket) {
-    if (clients.size() == kMaxClients) {
-      clients.front()->close();
-      clients.pop_front();
-    }
     clients.push_back(std::make_shared<Stream>(std::move(socket)));
     asio::co_spawn(acceptor.get_executor(), serve(shared_from_this(), clients.back()), asio::detached);
   }
@@ -211,6 +240,7 @@ struct AdminServer::Listener : std::enable_shared_from_this<Listener> {
   tcp::acceptor acceptor;
   std::vector<ClusterKey> keys;
   std::list<std::shared_ptr<Stream>> clients;
+  std::set<std::shared_ptr<Stream>> answering;
   uint64_t failures = 0;
 };
 

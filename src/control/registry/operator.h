@@ -32,7 +32,7 @@ class Operator {
   void retire_host(const std::string& site, const std::string& host, bool has_stopped = false);
   // For a retired host that held no tuple when it stopped, so that nothing has to be waited out. Any other
   // is left alone.
-  void forget_host(NodeId host);
+  void forget_host(const std::string& site, const std::string& name, NodeId host);
 
   void set_forwarder_draining(const std::string& site, uint16_t number, bool draining);
   void remove_forwarder(const std::string& site, uint16_t number);

@@ -37,7 +37,9 @@ class Registry {
   };
 
   // With a `kept` id it registers nothing new. `on_change` is called from its threads.
-  Registry(Config config, std::optional<NodeId> kept, std::function<void()> on_change);
+  // The host's earlier id is forgotten at once if it is given as `idle`.
+  Registry(Config config, std::optional<NodeId> kept, std::function<void()> on_change,
+           NodeId idle = NodeId::kNone);
   ~Registry();
 
   View view() const;
@@ -90,6 +92,7 @@ class Registry {
   const Config config_;
   const std::string key_;
   const bool kept_;
+  const NodeId idle_;
   const std::function<void()> on_change_;
   std::stop_source stop_;    // Of all dealings with etcd.
   std::stop_source ending_;  // Of the object.

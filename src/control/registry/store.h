@@ -58,6 +58,10 @@ class Store {
   enum class Leaving : uint8_t { kForNow, kForGood };
   // Ends the registration if it still has this id. A host that may still run keeps its tuples.
   void retire(const std::string& key, NodeId id, Leaving leaving, bool has_stopped = false);
+  // For a host that held no tuple when it stopped. It does nothing unless that id was retired from that key.
+  void forget_idle_host(const std::string& key, NodeId id);
+  // The registration with this id, if any, as some member has it.
+  etcd::Entry find_host(NodeId id, const std::string& likely_key);
 
   // All of the ports or none. Throws Refused if an unretired host has one, or the claimant is retired.
   void claim_ports(const ClaimRecord& claimant, std::span<const ServicePort> ports);
@@ -88,6 +92,7 @@ class Store {
   etcd::Txn reading_claims(std::span<const ServicePort> ports) const;
   // Names a port that an unretired host other than `own` has. Empty if there is none.
   std::string rival_claim(const etcd::Outcome& stored, std::span<const ServicePort> ports, NodeId own);
+  std::vector<etcd::Entry> read_host_entries();
   std::vector<Registration> read_hosts();
   std::vector<etcd::Entry> read_earlier_forwarders();
   void remove_forwarders(std::span<const etcd::Entry> forwarders);
@@ -95,6 +100,7 @@ class Store {
   void check_vacant(const etcd::Entry& entry, const NodeInfo& node);
   bool has_ignored_claim(const etcd::Entry& entry);
   void write_retirement(const RetireHost& change, const Membership& known);
+  void forget(NodeId host, std::span<const ServicePort> claimed);
   void write_seating(const Reseat& change, const Membership& known);
 
   Config config_;
