@@ -110,7 +110,8 @@ struct Residents : Stage {
       if (!first->ended) pairs.emplace_back(first, &come_again(*this, *first, port));
     }
     run_for(1s);
-    EXPECT_EQ(std::ranges::count_if(pairs, [](auto pair) { return pair.first->server != pair.second->server; }), 0);
+    EXPECT_EQ(
+        std::ranges::count_if(pairs, [](auto pair) { return pair.first->server != pair.second->server; }), 0);
     EXPECT_GT(pairs.size(), 15U);
   }
 

@@ -10,11 +10,13 @@ namespace {
 using nlohmann::json;
 
 // A site that is cut off hears only itself, so the best view is the widest.
-ptrdiff_t sites_heard(const json& status) {
-  if (!status.contains("sites")) return -1;
+// The sites that it hears, and then how far it has read in etcd.
+std::pair<ptrdiff_t, uint64_t> knowledge_of(const json& status) {
+  if (!status.contains("sites")) return {-1, 0};
   const json& sites = status["sites"];
-  return std::count_if(sites.begin(), sites.end(),
-                       [](const json& site) { return site["health"] == "alive"; });
+  return {
+      std::count_if(sites.begin(), sites.end(), [](const json& site) { return site["health"] == "alive"; }),
+      status.value("revision", uint64_t{0})};
 }
 
 }  // namespace
@@ -119,7 +121,7 @@ void Surveyor::ask_near_forwarders(Survey& survey) {
 void Surveyor::take_view(Survey& survey, const std::vector<SurveyedForwarder*>& forwarders) {
   ask(forwarders);
   for (const SurveyedForwarder* forwarder : forwarders) {
-    if (sites_heard(forwarder->status) > sites_heard(survey.view)) survey.view = forwarder->status;
+    if (knowledge_of(forwarder->status) > knowledge_of(survey.view)) survey.view = forwarder->status;
   }
 }
 

@@ -7,7 +7,8 @@
 namespace ff {
 
 constexpr uint32_t kSweepsBetweenResidentNotices = 32;
-constexpr Duration kResidentLasts = 150s;  // A sweep of a full table takes 4 s.
+constexpr Duration kResidentLasts = 150s;      // A sweep of a full table takes 4 s.
+constexpr Duration kNewHomeLearnsWithin = 5s;  // The gates tell it in their next sweep.
 
 // Stands for all of the client address's flows to the service, if that has address affinity.
 inline std::optional<Key> address_key(const Node& node, const Flow& flow) {

@@ -1,11 +1,14 @@
 #include "fabric/home/residents.h"
 
 #include "fabric/common/affinity.h"
+#include "fabric/common/epochs.h"
 
 namespace ff {
 namespace {
 
 constexpr size_t kEntriesPerSlice = 8192;
+// A round trip to a further home would leave the round too little time.
+constexpr Duration kFurthestHome = kLongestTrip;
 
 }  // namespace
 
@@ -34,11 +37,25 @@ void Residents::on_place(Peer& from, const msg::Place& place) {
 
 Peer* Residents::home_for(const Flow& flow) const {
   const std::optional<Key> key = address_key(node_, flow);
-  if (!key || !seats_.alive(key->shard, node_.self.site)) return nullptr;
-  return node_.peers.find(seats_.holder(key->shard, node_.self.site));
+  if (!key) return nullptr;
+  const auto& seats = seats_.config(key->shard).seats;
+  const auto newness = [&](SiteId site) { return std::max(seats[site].since, seasoned_); };
+  std::optional<SiteId> best;
+  if (seats_.alive(key->shard, node_.self.site)) best = node_.self.site;
+  if (!best || newness(*best) > seasoned_) {
+    for (const SiteId site : node_.peers.sites_nearest_first()) {
+      const bool is_in_reach =
+          seats_.alive(key->shard, site) && node_.peers.site(site).round_trip <= kFurthestHome;
+      if (is_in_reach && (!best || newness(site) < newness(*best))) best = site;
+    }
+  }
+  return best ? node_.peers.find(seats[*best].holder) : nullptr;
 }
 
 Time Residents::tick() {
+  if (std::exchange(changes_seen_, seats_.changes()) != seats_.changes()) changed_at_ = node_.now();
+  if (node_.now() - changed_at_ >= kNewHomeLearnsWithin)
+    seasoned_ = newest_seating(*node_.peers.membership());
   if (table_.size() == 0) return Time::max();
   const Time::rep oldest = (node_.now() - kResidentLasts).time_since_epoch().count();
   return sweeper_.run(node_.now(), [&](ShardId shard) {
@@ -61,13 +78,13 @@ bool Residents::save_slice(Archive& archive) {
     table_.scan(static_cast<ShardId>(saved_shards_),
                 [&](const auto& address, const Entry& entry) { add(address.unpack(), entry); });
   }
-  archive(slice);
+  archive(slice, seasoned_);
   return saved_shards_ == node_.settings.shards;
 }
 
 void Residents::load_slice(Archive& archive) {
   std::vector<Carried> slice;
-  archive(slice);
+  archive(slice, seasoned_);
   for (const auto& [address, host, heard_at] : slice) {
     const Key key = node_.hasher.key(address);
     const Entry entry{host, heard_at.time_since_epoch().count()};

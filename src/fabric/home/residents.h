@@ -13,7 +13,8 @@ class Residents {
 
   void on_resident(const msg::Resident& resident);
   void on_place(Peer& from, const msg::Place& place);
-  // The live home of the flow's address in this site. Null if there is none, or no affinity.
+  // A live home of the flow's address: this site's, unless that is new. Null if there is none, or no
+  // affinity.
   Peer* home_for(const Flow& flow) const;
   Time tick();
 
@@ -38,6 +39,9 @@ class Residents {
   Seats& seats_;
   FlowTable<Entry> table_{node_.hasher};
   Sweeper sweeper_{node_.settings.shards, 30s, 1'000'000};
+  uint64_t changes_seen_ = 0;
+  Time changed_at_{};
+  Revision seasoned_ = Revision::kNone;  // The holders of seats up to here have heard from the gates.
   uint32_t saved_shards_ = 0;
   std::vector<Key> changed_;  // In those shards, since the last slice.
 };

@@ -360,7 +360,9 @@ bool Transfers::knows_the_living(ShardId shard) const {
 NodeId Transfers::waits_out(ShardId shard) const {
   if (caught_up(shard) || !knows_the_living(shard)) return NodeId::kNone;
   for (const auto& [host, source] : *transfers_[shard]->hosts) {
-    if (node_.peers.retired(host) && !transfers_[shard]->covered.contains(host)) return host;
+    if (node_.peers.retired(host) && !node_.peers.forgotten(host) &&
+        !transfers_[shard]->covered.contains(host))
+      return host;
   }
   return NodeId::kNone;
 }

@@ -1,6 +1,6 @@
 // Keeps etcd in step with who is alive. A site's lowest-numbered live forwarder moves that site's seats, and
-// may empty a dark site's; the lowest live site's also retires and forgets hosts, and the others' do if it is
-// late. Two stewards at once are harmless.
+// may empty a dark site's; the lowest live site's also retires and forgets hosts. Others stand in for either
+// if it is late. Two stewards at once are harmless.
 #pragma once
 
 #include <map>
@@ -47,7 +47,7 @@ class Steward {
   Duration grace_for_the_dead() const;
   std::optional<Reseat> own_reseat();
   std::optional<Reseat> dark_site_to_empty() const;
-  void move_seats();
+  void move_seats(Duration after);
   void ask_for(const Reseat& change);
   void end_absences();
   void time_absences();
@@ -61,6 +61,7 @@ class Steward {
   Time started_at_;
   Periodic seats_timer_{kBeat};
   Periodic hosts_timer_{1s};
+  std::optional<Time> wanted_since_;  // Some change of the seats.
   Reseat asked_for_;
   Time asked_at_{};
   size_t registered_ = 0;
