@@ -60,6 +60,17 @@ TEST(Steward, ASiteWithADeadForwarderInItsSeatsIsNotSaidToVote) {
   EXPECT_TRUE(status.sites[2].settled);
 }
 
+TEST(KnownIssueSteward, ADeadHostIsRetiredInTimeThoughEveryForwarderRestartsInTurn) {
+  Stage stage(plan_with({1, 1, 1}));
+  stage.fleet.hosts.front().power_off();
+  stage.run_for(90s);
+  for (Process& forwarder : stage.fleet.forwarders) stage.restart(forwarder);
+  stage.run_for(45s);
+  expect_known_issue("began again", [&] {
+    EXPECT_EQ(stage.world.etcd.latest().retired.size(), 1U) << "the wait began again";
+  });
+}
+
 // To the hosts it looks the same as a majority that is about to retire them.
 TEST(KnownIssueFence, OpenConnectionsOutliveMinutesWithNoQuorum) {
   Plan plan = plan_with({1, 1, 1});
