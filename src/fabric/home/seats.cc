@@ -120,7 +120,22 @@ void Seats::ask_for_news(ShardId shard) {
   if (better_informed_ != NodeId::kNone) node_.post.send(better_informed_, config_of(shard));
 }
 
+// With no traffic, nobody would tell a forwarder that lacks etcd of its new seats, until they are needed. One
+// that finds a new seat then asks for all the rest.
+void Seats::look_for_new_seats() {
+  constexpr size_t kShardsAtOnce = 64;
+  constexpr Duration kEvery = 1s;
+  if (better_informed_ == NodeId::kNone) look_at_ = node_.now() + kEvery;
+  if (node_.now() < look_at_) return;
+  look_at_ = node_.now() + kEvery;
+  for (size_t step = 0; step < std::min(kShardsAtOnce, configs_.size()); ++step) {
+    const auto shard = static_cast<ShardId>(looked_++ % configs_.size());
+    if (!mine(shard)) ask_for_news(shard);
+  }
+}
+
 void Seats::tick() {
+  look_for_new_seats();
   if (!new_seat_.ask_at || node_.now() < *new_seat_.ask_at) return;
   new_seat_.ask_at.reset();
   if (new_seat_.since <= node_.peers.membership()->revision) return;
