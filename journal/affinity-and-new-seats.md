@@ -1,0 +1,11 @@
+# A move of seats lost address affinity
+
+Found by a model-labelled tester, who stopped one of a site's two forwarders. The new home knew no addresses for up to 32 s, went by the hash, and then kept the host that it heard of first.
+
+Gates now tell a new home in their next sweep. For 5 s, and while a seat's holder is dead, runners ask the nearest home with an older seat. That costs a wide-area round trip,
+so a home beyond 175 ms is not asked: a late UDP flow would be refused. With no older home in reach, an address can still move in the first second.
+
+The same tester read two more faults of nodes without etcd, and tests confirmed them. An agent that had restarted knew no homes, and sent no notices; it now sends them by the flow's ingress.
+A forwarder that waited for its registration ignored a reload's keys.
+
+Tests: `AddressAffinity.OutlastsAMoveOfSeats`, `OutlastsAgentsThatRestartWithoutEtcd`, and `test_a_forwarder_that_waits_for_etcd_follows_a_rotation`.

@@ -1,0 +1,16 @@
+# A steward without etcd left its seats empty
+
+Found by a model-labelled tester. Only a site's first forwarder lost etcd, and a sibling restarted. Its seats stayed with the dead process, `status` said that a site could be lost,
+and the loss of one refused a third of new connections.
+
+- The first live forwarder led, whether or not its writes arrived. The site's other monitors now write a change that they have wanted for 1 s.
+- That was not enough: seats that went to the forwarder without etcd stayed unfilled, since with no traffic nobody told it. It now asks a better informed peer about 64 shards each second.
+- A site's view leaves out dead homes, so `status` also requires that every seat has a holder that is neither dead nor replaced. It asks the forwarder that has read furthest in etcd.
+
+The cost: while etcd is slow, up to three forwarders of a site try one conditional write. A site whose three monitors all lack etcd still moves no seats.
+Tests: `Steward/WithoutEtcd` and `Steward.ASiteWithADeadForwarderInItsSeatsIsNotSaidToVote`.
+
+## Still open
+
+The waits before a host is retired and forgotten are timed in the stewards' memory, and begin again if all of them restart (`KnownIssueSteward`). A time in etcd would have to trust wall clocks,
+and a wait that ends early gives a second server.
