@@ -40,3 +40,11 @@ A model-labelled reader who wrote none of this checked the arguments.
 The fourth is aimed at the three scripts that are left, whose clients are sparse. But every sparse IPv6 or unmarked UDP flow across a plain split then gets no error at all:
 of 500 `cut` runs, 26 had a late reset in place of 9. And it does not cure the kind. In `overlap` seed 5000087 a client that sent every 100 ms was served for single packets, which looks like loss.
 No rule can spare that client and still reset one that sends steadily over a lossy link.
+
+## The other two
+
+**A starved host.** Built, and not kept: a lone host's verdict came after 1.6 s of silence, or sooner on long links. That spared the pause of 1.5 s, and 1,000 simulated runs had no more late resets.
+But `TwoFaults.AHostThatDiesJustBeforeItsSiteIsResetWithTheSite` failed, and every host's death had up to 450 ms less margin for a loaded machine. It was not run on one. A pause of 1.6 s was still reset.
+
+**A connection that opens in a cut.** Only reasoned. A delayed `Admit` is itself a word from its ingress, so a shorter limit on silence changes nothing; the gate would have to go by its site's.
+With trips of 160 ms that is known 360 ms into the cut, so a connection can still open at 520 ms. Its second then ends after the last repair that the reset can wait for. That narrows the case, at the price of refusals, and does not end it.
