@@ -14,6 +14,7 @@ Only removing the guess made the upgrade reset every player of a host that has r
 **Cost.** A new message. While a default route is lost the host takes no new connections of either family, and its packets pass through user space.
 
 **Hosts that never had a default route,** found by a model-labelled tester. One reset nobody when it lost another route, since the agent looked only during a fault. It now always looks there, at up to 25,000 connections a second.
-One whose routes were each for a single address was closed, or its replies passed unseen: such routes were taken to lead to containers. Without a default route they now count as exits.
+One whose routes were each for a single address passed its replies unseen: such routes were taken to lead to containers. On a host with no other way out they now count as exits.
+To count them wherever a default route was missing hid that fault on hosts with routed containers, as a tester found.
 
-**Test.** Seven tests at the end of `tests/kernel/test_uplinks.py`. Two fail on 0.3.0, three with the failed attempts, and two without the last two fixes.
+**Test.** Eight tests at the end of `tests/kernel/test_uplinks.py`. Two fail on 0.3.0, three with the failed attempts, and two without the last two fixes.

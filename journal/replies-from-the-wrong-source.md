@@ -14,9 +14,11 @@ The kernel now notes each mapping, and the agent keeps a copy in `state_dir/mapp
 To open the last agent's map would take `CAP_SYS_ADMIN`. Test: `test_so_can_one_behind_a_mapped_port`.
 
 **A connected socket,** found by the same tester, was looked for only at today's source address and the port that was asked, so its player was refused. It is now looked for at each of the host's addresses, and at the mapped port.
+At first that broke flows which NAT leads to a second address, as a tester found. So the other addresses are tried only once the flow has been seen to keep its own, which a restarted agent must see again.
 That costs a socket lookup for each address, for each UDP packet. Tests: the three `test_so_does_one_...` of `tests/kernel/test_host.py`.
 
-**Direct answers,** found by the same tester, were rewritten to the anycast address if the player's socket had asked that too. Now neither a forwarded packet nor one of a bound socket is.
+**Direct answers,** found by the same tester, were rewritten to the anycast address if the player's socket had asked that too. Now a bound socket's packet is not, nor a forwarded one once its player has asked the host directly.
+To skip every forwarded packet lost a container's datagram after NAT had forgotten its flow, as a tester found.
 Tests: `test_a_containers_direct_answers_keep_their_source` and the one before it.
 
 **Still open.** A wildcard socket that is asked at both addresses at once answers from the one that was asked last. Its packet looks the same whether `IP_PKTINFO` or the kernel chose the source.

@@ -26,7 +26,7 @@ Its probe repeated the FIN, and the SACK came too soon after the probe to be bel
 | 3,402 | The timeout resends the write, which arrives 1,487 ms after it was made. |
 
 [Holding the SACK back](loss-probes.md#a-failed-attempt-holding-the-sack-back) did not cure it.
-[Shutting the window](loss-probes.md#the-fix-a-shut-window-that-blinks) cures most of it: the drill failed in 2 of 6 runs without, and in 1 of 16 with it. That connection's segment left 190 ms after the crash, was 1.04 s late, and was not traced.
+[Shutting the window](loss-probes.md#the-fix-a-shut-window-that-blinks) cures most of it: the drill failed in 2 of 6 runs without, and in 1 of 24 with it. That connection's segment left 190 ms after the crash, was 1.04 s late, and was not traced.
 
 **Test.** `MovedPackets.FewWaitLongAtForwardersThatAllRestart`.
 

@@ -37,8 +37,9 @@ struct UdpPeer {
 
 struct UdpFlow {
   uint32_t used_at_s = 0;
-  Endpoint service;  // What the player addressed.
-  uint16_t unused = 0;
+  Endpoint service;            // What the player addressed.
+  bool keeps_address = false;  // It has been seen to pass no NAT of its address.
+  bool asks_host_too = false;  // The player has sent to this port of one of the host's own addresses.
 };
 
 // Each of a player's datagrams renews its entry, so a host with more flows loses only those at rest.

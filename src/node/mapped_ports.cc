@@ -5,10 +5,23 @@
 
 #include <fstream>
 
-#include "control/replace_file.h"
 #include "kernel/host_maps.h"
 
 namespace ff {
+namespace {
+
+// A slow disk must not hold up the watch over the network, and a reboot ends every flow anyway.
+void write_unsynced(const std::filesystem::path& path, const std::string& text) {
+  const std::filesystem::path draft = path.string() + ".new";
+  std::ofstream file;
+  file.exceptions(std::ios::failbit | std::ios::badbit);
+  file.open(draft);
+  file << text;
+  file.close();
+  std::filesystem::rename(draft, path);
+}
+
+}  // namespace
 
 MappedPorts::MappedPorts(const BpfObject& programs, const std::filesystem::path& state_dir)
     : ports_(programs.map<Endpoint, uint16_t>("mapped_map")),
@@ -33,13 +46,18 @@ void MappedPorts::save_if_changed() {
   if (changes == changes_saved_) return;
   Ports ports;
   std::string text;
+  bool has_news = false;
   for (const auto& [service, port] : ports_.entries(bpf::kMostMappedPorts)) {
     ports[service] = port;
+    const auto known = saved_.find(service);
+    has_news |= known == saved_.end() || known->second != port;
     text += fmt::format("{} {}\n", service.to_string(), port);
   }
   try {
-    if (ports != saved_) replace_file(file_, text);
-    saved_ = std::move(ports);
+    if (has_news) {
+      write_unsynced(file_, text);
+      saved_ = std::move(ports);
+    }
     changes_saved_ = changes;
   } catch (const std::exception& error) {
     if (!std::exchange(has_warned_, true)) spdlog::warn("cannot note the mapped ports: {}", error.what());

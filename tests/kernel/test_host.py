@@ -223,6 +223,19 @@ def test_so_does_one_whose_host_gets_a_newer_address(lab: Lab) -> None:
             shell(lab, "ip address delete fd00::9104/64 dev eth0")
 
 
+def test_so_does_a_bound_one_that_nat_leads_to_a_second_address(lab: Lab) -> None:
+    chain = f"type nat hook prerouting priority dstnat; udp dport {OWN_PORT} dnat to 198.18.9.5;"
+    shell(lab, f"ip address add 198.18.9.5/16 dev eth0; nft 'table ip own {{ chain c {{ {chain} }}; }}'")
+    try:
+        time.sleep(0.5)
+        with open_server(lab, V4, "198.18.9.5") as server, lab.connect(V4, UDP, port=OWN_PORT) as udp:
+            udp.send(b"first")
+            server.connect(server.recvfrom(100)[1])
+            assert_talk(server, udp)
+    finally:
+        shell(lab, "nft delete table ip own; ip address delete 198.18.9.5/16 dev eth0")
+
+
 @both_families
 def test_a_reply_comes_from_the_address_that_was_asked(lab, family):
     with lab.open(family, UDP, place="router") as asker:

@@ -215,16 +215,20 @@ def test_so_does_one_that_has_a_default_route_for_the_other_family(lab: Lab) -> 
     assert_served(lab)
 
 
-@pytest.mark.parametrize("script", ["", "ip -6 route delete default"], ids=["v6-default", "no-default"])
-def test_a_host_with_a_route_for_each_player_serves_them(lab: Lab, script: str) -> None:
+def test_a_host_with_a_route_for_each_player_serves_them(lab: Lab) -> None:
     add_second_card(lab)
     shell(lab, "router", "sysctl -q net.ipv4.conf.second.proxy_arp=1 net.ipv4.neigh.second.proxy_delay=0")
     with lab.connect(AF_INET, SOCK_DGRAM) as known:
-        restart_agent(
-            lab, f"ip route delete default; ip route add {known.getsockname()[0]} dev eth1; {script}"
-        )
+        route = f"ip route add {known.getsockname()[0]} dev eth1"
+    restart_agent(lab, f"ip route delete default; ip -6 route delete default; {route}")
     assert fault(lab) == ""
     assert_served(lab, [AF_INET])
+
+
+def test_a_containers_route_hides_no_missing_default(lab: Lab) -> None:
+    add_second_card(lab)
+    restart_agent(lab, "ip -6 route delete default; ip route add fd17::2 dev eth1")
+    assert "no default route for IPv6" in fault(lab)
 
 
 def test_beside_another_fault_a_route_that_is_away_briefly_resets_nobody(lab: Lab) -> None:
