@@ -17,3 +17,6 @@ So did a neighbour of a private address, and a link-local one is never forwarded
 **Still open.** A game host's firewall goes unnoticed. A test packet there would reach the game server, and a host cannot tell a dropped datagram from one that its server does not answer.
 
 **Test.** `test_a_forwarder_whose_firewall_drops_players_is_a_last_resort` in `tests/kernel/test_neighbours.py`, which fails on 0.3.0.
+
+A model-labelled tester found that a successor announced itself as preferred for the second until its first verdict. The first turns now follow each other by 5 ms, before it announces anything:
+`test_its_successor_is_a_last_resort_from_the_start`.

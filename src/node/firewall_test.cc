@@ -14,6 +14,7 @@ namespace ff {
 namespace {
 
 constexpr Duration kGap = 150ms;
+constexpr Duration kFirstGap = 5ms;
 constexpr unsigned kMissesInARow = 4;  // An overloaded host drops some.
 constexpr uint16_t kSourcePort = 61007;
 constexpr uint16_t kFilterNumber = 0x800;  // Beyond those of the threads.
@@ -40,7 +41,18 @@ FirewallTest::FirewallTest(std::vector<Service> services, Inheritance& inheritan
 
 std::optional<NetworkFault> FirewallTest::run(unsigned tun, Time now) {
   if (now < due_) return fault_;
-  due_ = now + kGap;
+  const bool is_first = std::exchange(due_, now + kGap) == Time{};
+  take_turn(tun);
+  // The forwarder is about to announce itself, so the first verdict cannot wait.
+  for (unsigned turn = 0; is_first && turn < kMissesInARow; ++turn) {
+    std::this_thread::sleep_for(kFirstGap);
+    take_turn(tun);
+    if (std::ranges::all_of(families_, [](const Family& family) { return family.misses == 0; })) break;
+  }
+  return fault_;
+}
+
+void FirewallTest::take_turn(unsigned tun) {
   fault_.reset();
   for (Family& family : families_) {
     if (std::optional<NetworkFault> fault = judge(family)) fault_ = std::move(fault);
@@ -49,7 +61,6 @@ std::optional<NetworkFault> FirewallTest::run(unsigned tun, Time now) {
     attach_tc(tun, TcHook::kEgress, programs_.program("noticing"), "the TUN device", kFilterNumber);
   ++turns_;
   for (Family& family : families_) family.way = send(family.v4);
-  return fault_;
 }
 
 // A firewall may be meant to keep out some of a service's ports, or one protocol. But it is never meant to

@@ -31,6 +31,7 @@ class FirewallTest {
     unsigned device = 0;
   };
 
+  void take_turn(unsigned tun);
   std::optional<Way> choose_way(bool v4, const IpAddress& anycast);
   std::optional<NetworkFault> judge(Family& family) const;
   // Returns the name of their device.

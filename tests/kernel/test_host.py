@@ -236,6 +236,22 @@ def test_so_does_a_bound_one_that_nat_leads_to_a_second_address(lab: Lab) -> Non
         shell(lab, "nft delete table ip own; ip address delete 198.18.9.5/16 dev eth0")
 
 
+@pytest.mark.xfail(strict=True, raises=TimeoutError)
+def test_known_issue_a_connected_socket_behind_a_redirect_goes_on_hearing(lab: Lab) -> None:
+    chain = f"type nat hook prerouting priority dstnat; udp dport {OWN_PORT} redirect;"
+    shell(lab, f"nft 'table ip own {{ chain c {{ {chain} }}; }}'")
+    try:
+        with open_server(lab, V4) as server, lab.connect(V4, UDP, port=OWN_PORT) as udp:
+            udp.send(b"first")
+            assert select.select([server], [], [], 5)[0]
+            server.connect(server.recvfrom(100)[1])
+            server.settimeout(1)
+            udp.send(b"more")
+            assert server.recv(100) == b"more"
+    finally:
+        shell(lab, "nft delete table ip own")
+
+
 @both_families
 def test_a_reply_comes_from_the_address_that_was_asked(lab, family):
     with lab.open(family, UDP, place="router") as asker:

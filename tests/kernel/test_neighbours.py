@@ -67,6 +67,17 @@ def test_a_forwarder_whose_firewall_drops_players_is_a_last_resort(lab: Lab, rul
     assert_served(lab)
 
 
+def test_its_successor_is_a_last_resort_from_the_start(lab: Lab) -> None:
+    with firewall(lab, FORWARDER, "forward", "policy drop"):
+        wait_until(lambda: announced(lab) == {200}, "it is a last resort", patience_s=5)
+        changes = lab.start(FORWARDER, "timeout", "4", "ip", "monitor", "route")
+        before = lab.handovers()
+        lab.do("forwarder_upgrade", site=0, forwarder=0)
+        wait_until(lambda: lab.handovers() > before, "the handover")
+        assert not re.search(r"table 7100 .*metric 100", changes.stdout.read())
+    wait_until(lambda: announced(lab) == {100}, "it is preferred again")
+
+
 def test_a_firewall_that_passes_only_a_games_protocol_is_no_fault(lab: Lab) -> None:
     with firewall(lab, FORWARDER, "forward", f"policy drop; iif eth0 oif {TUN} meta l4proto udp accept"):
         time.sleep(2)
