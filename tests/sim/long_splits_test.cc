@@ -35,6 +35,21 @@ TEST(LongSplits, AnEvenOneEndsNoUdpFlow) {
   EXPECT_EQ(stage.holds(), 0U);
 }
 
+TEST(LongSplits, NorDoesItFreeTheTuplesOfAHostThatHasRebooted) {
+  LongSplit stage;
+  for (Process* host : stage.hosts_of(0)) host->power_off();
+  for (Process* host : stage.hosts_of(0)) host->power_on();
+  stage.run_for(12s);
+  stage.set_split(2, true);
+  stage.run_for(175s);
+  stage.set_split(2, false);
+  stage.run_for(kRetirementWait - 10s);
+  for (const ForwarderProcess& home : stage.fleet.forwarders)
+    EXPECT_EQ(home.forwarder()->status().votes, 48U);
+  stage.run_for(20s);
+  for (const ForwarderProcess& home : stage.fleet.forwarders) EXPECT_EQ(home.forwarder()->status().votes, 0U);
+}
+
 // The majority cannot tell the two apart. While a site is dark, flows must end, or they would fill the
 // tables.
 TEST(KnownIssueLongSplits, AUdpFlowOutlastsItsClientsStayAtAnIsolatedSite) {

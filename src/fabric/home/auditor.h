@@ -25,12 +25,13 @@ class Auditor {
   // Rises whenever those are others.
   uint64_t changes() const { return changes_; }
 
-  void carry(Archive& archive) { archive(retired_by_, heard_at_, wanted_hosts_); }
+  void carry(Archive& archive) { archive(retired_by_, heard_at_, wanted_hosts_, split_counts_until_); }
 
  private:
   // Returns how many votes it looked at.
   size_t audit(ShardId shard);
   void drop_old_times();
+  bool may_be_in_use(const Flow& flow) const;
   bool may_go(const Flow& flow, NodeId host);
 
   Node& node_;
@@ -40,6 +41,8 @@ class Auditor {
   absl::flat_hash_map<Flow, Time> heard_at_;      // The UDP tuples of retired hosts that are still in use.
   absl::flat_hash_map<NodeId, Time> wanted_hosts_;
   uint64_t changes_ = 0;
+  Time quorum_seen_at_ = node_.clocks.awake();
+  Time split_counts_until_{};  // Any client may have been sending on the other side.
 };
 
 }  // namespace ff
