@@ -5,6 +5,8 @@ Listed by a model-labelled review of 0.3.0. A flow that is cut off sends the pac
 **Fix.** A flow that is owed an error has sent its host nothing for about a second. So a gate with no quorum in sight keeps the datagrams that end a pause of 1,200 ms, for the longest round trip and 100 ms. The error then finds the next flow unanswered, and is a refusal.
 This needs no marks. An IPv4 id that follows the last shows that nothing went elsewhere, and spares the wait.
 
+The gate used to drop an unconfirmed flow's lone packet for the same reason. That made a flow which crossed for one packet two seconds late, in about one run in ten of `udp-passes-a-split`. Such a packet now waits too, and is dropped only if the next comes first (`ReusedPorts.ALonePacketOfAnUnconfirmedFlowIsOnlyDelayed`).
+
 **Cost.** In a split, each datagram of so sparse a flow without such ids is up to 450 ms late. A gate keeps 64 MB of them, and drops the rest.
 
 **Failed.** A pause of 775 ms covers every error. But the wait then made flows that had been cut off for 900 ms over a second late, and `udp-passes-a-split` failed.

@@ -8,7 +8,7 @@ Found by the simulator: 13 of 1,200 `overlap` runs reset a live connection. They
 A steady TCP client that reads on through a long pause also begins anew, whatever the route. After nine gaps, a pause of 250 ms is long if it is twice the usual, where it took four times (`overlap` seed 6000583). Of the first runs one is left, a UDP client that was moved for single packets.
 
 **Cost.** A sparse client with no such ids, which the router leaves at a cut-off site, is reset about a second late: `KnownIssueDeadlines.ASparseClientThatIsLeftAtAnIsolatedSiteIsResetInTime`.
-That was the demand of `CutOffFlows.ASparseOneIsAnswered...`, which keeps it for a client with ids. The late resets of 1,000 `cut` and 1,000 `one-fault` runs did not change.
+That was the demand of `CutOffFlows.ASparseOneIsAnswered...`, which keeps it for a client with ids. Of 1,000 `cut` runs 17 have a late reset, where 14 had, with other changes in between. Of 1,000 `one-fault` runs it is 6, as before.
 
 **Failed.** Doubting every TCP pause made silent clients late when a site died beside another fault. Doubting pauses after a route is raised made one late in a split after a lag, and doubting a new UDP flow's made its answer late.
 

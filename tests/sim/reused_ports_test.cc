@@ -36,6 +36,22 @@ TEST(ReusedPorts, ATuplesNextFlowOutlivesAShortVisitToTheLastOnesSite) {
   }
 }
 
+// The split follows each flow's first packet. A single one then comes in on its host's side.
+TEST(ReusedPorts, ALonePacketOfAnUnconfirmedFlowIsOnlyDelayed) {
+  Steered stage(punctual_plan({1, 1, 1, 1}, /*udp=*/1, 900ms, Kind::kCut));
+  stage.place_in(0);
+  stage.stay_at(2, {});
+  const std::vector<Client*> clients = stage.players.connect_newcomers(48);
+  stage.run_for(800ms);
+  stage.set_split(2, true);
+  stage.run_for(900ms);
+  stage.stay_at(0, 600ms);
+  for (const Client* client : clients) {
+    const Stream& sent = client->connection().streams[static_cast<size_t>(Direction::kToServer)];
+    EXPECT_EQ(sent.delivered, 3U) << client->connection().name();
+  }
+}
+
 // On their host's side of a split. Returns the longest that any IPv4 packet has taken.
 Duration worst_delay_in_a_split(Duration gap, bool marks) {
   Plan plan = punctual_plan({1, 1, 1, 1}, /*udp=*/1, gap, Kind::kCut);

@@ -21,6 +21,8 @@ class Quarantine {
   bool is_on() const { return !flows_.empty() || watches_since_; }
   // Of a flow's UDP datagram. `idle` bounds its pause, which the kernel may have ended unseen.
   bool keeps(const Peer& from, HoldId hold, const Packet& packet, Duration idle);
+  // It is dropped if the flow's next packet comes before its turn.
+  void keep_lone(HoldId hold, const Packet& packet);
   Time tick(absl::FunctionRef<void(HoldId, Bytes)> release);
   void carry(Archive& archive) { archive(watches_since_, flows_, due_, bytes_); }
 
@@ -30,8 +32,10 @@ class Quarantine {
     Time heard_at{};
     std::optional<uint16_t> id;
     std::vector<std::vector<uint8_t>> kept;
+    Time release_at{};
+    bool is_lone = false;
 
-    void carry(Archive& archive) { archive(heard_at, id, kept); }
+    void carry(Archive& archive) { archive(heard_at, id, kept, release_at, is_lone); }
   };
   struct Due {
     Time at;
@@ -39,6 +43,8 @@ class Quarantine {
   };
 
   bool error_may_have_left() const;
+  Watched& watch(HoldId hold);
+  void keep(HoldId hold, Watched& flow, const Packet& packet);
 
   Node& node_;
   std::optional<Time> watches_since_;  // While no quorum is in sight.
