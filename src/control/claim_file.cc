@@ -13,6 +13,13 @@ namespace ff {
 
 using nlohmann::json;
 
+void to_json(json& value, const ServerProcess& process) { value = {process.id, process.id_space}; }
+
+// Older files have the id alone.
+void from_json(const json& value, ServerProcess& process) {
+  process = value.is_array() ? ServerProcess{value.at(0), value.at(1)} : ServerProcess{value.get<pid_t>()};
+}
+
 PortsByBackend ports_by_backend(const HeldClaims& claims) {
   PortsByBackend ports;
   for (const auto& [port, claim] : claims) ports[claim.claimant.backend].push_back(port.port);

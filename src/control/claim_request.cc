@@ -7,6 +7,7 @@
 #include <sys/syscall.h>
 
 #include <algorithm>
+#include <functional>
 
 #include "control/registry/store.h"
 #include "io/descriptor.h"
@@ -29,9 +30,21 @@ bool is_running(pid_t process) {
   return poll(&ended, 1, 0) <= 0;
 }
 
+bool is_foreign(const ServerProcess& process) {
+  static const std::string own = pid_namespace();
+  return process.id_space != 0 && std::to_string(process.id_space) != own;
+}
+
+// One that the agent cannot see runs until it releases its claim, or that lapses.
+bool may_run(const ServerProcess& process) { return is_foreign(process) || is_running(process.id); }
+
+bool is_same(const ServerProcess& a, const ServerProcess& b) {
+  return a.id == b.id && (a.id_space == b.id_space || a.id_space == 0 || b.id_space == 0);
+}
+
 }  // namespace
 
-bool Claimant::has_ended() const { return are_visible && std::ranges::none_of(processes, is_running); }
+bool Claimant::has_ended() const { return are_visible && std::ranges::none_of(processes, may_run); }
 
 // Processes share a claim only under an owner's name. A server may release its claim without naming itself.
 bool ClaimRequest::speaks_for(const Claimant& holder) const {
@@ -39,10 +52,11 @@ bool ClaimRequest::speaks_for(const Claimant& holder) const {
   return !claimant.owner.empty() || (release && claimant.processes.empty()) || others_of(holder).empty();
 }
 
-std::set<pid_t> ClaimRequest::others_of(const Claimant& holder) const {
-  std::set<pid_t> others = holder.processes;
-  std::erase_if(others,
-                [&](pid_t process) { return claimant.processes.contains(process) || !is_running(process); });
+ServerProcesses ClaimRequest::others_of(const Claimant& holder) const {
+  ServerProcesses others = holder.processes;
+  std::erase_if(others, [&](const ServerProcess& process) {
+    return std::ranges::any_of(claimant.processes, std::bind_front(is_same, process)) || !may_run(process);
+  });
   return others;
 }
 
@@ -70,7 +84,11 @@ ClaimRequest read_claim_request(const Config& config, const AdminRequest& reques
   require(!query.contains("process") || (absl::SimpleAtoi(query["process"], &process) && process >= 0),
           "process: expected a process id");
   if (process != 0) {
-    read.claimant.processes = {process};
+    ServerProcess named{process};
+    require(!query.contains("pid_namespace") || query["pid_namespace"].empty() ||
+                absl::SimpleAtoi(query["pid_namespace"], &named.id_space),
+            "pid_namespace: expected a number");
+    read.claimant.processes = {named};
     const std::string own = pid_namespace();
     const bool is_local = !query.contains("pid_namespace") || (!own.empty() && query["pid_namespace"] == own);
     read.claimant.are_visible = is_local && is_running(process);

@@ -11,11 +11,19 @@
 
 namespace ff {
 
+struct ServerProcess {
+  pid_t id = 0;
+  uint64_t id_space = 0;  // Its pid namespace, if the caller has named it.
+
+  auto operator<=>(const ServerProcess&) const = default;
+};
+using ServerProcesses = std::set<ServerProcess>;
+
 // Which of a host's game servers a claim is for.
 struct Claimant {
   uint16_t backend = 0;
   std::string owner;
-  std::set<pid_t> processes{};  // That the claim lasts for, if any. It ends with the last.
+  ServerProcesses processes{};  // That the claim lasts for, if any. It ends with the last.
   bool are_visible = false;     // Their ids are those of the agent's namespace, so it can see them end.
 
   bool has_ended() const;
@@ -29,8 +37,8 @@ struct ClaimRequest {
 
   // Whether it may renew or release the claim of `holder`.
   bool speaks_for(const Claimant& holder) const;
-  // The holder's processes that still run, but for the request's own.
-  std::set<pid_t> others_of(const Claimant& holder) const;
+  // The holder's processes that may still run, but for the request's own.
+  ServerProcesses others_of(const Claimant& holder) const;
 };
 
 // This process's, as the parameter `pid_namespace` gives it. Empty if it is not known.

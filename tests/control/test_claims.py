@@ -439,3 +439,32 @@ def test_an_owners_release_succeeds_though_a_rival_has_the_port_before_its_answe
     link.answers.set()
     # A slow machine may run out of time, and then the caller asks again.
     assert release.getresponse().status in {200, 503}
+
+
+@pytest.mark.parametrize("second", [4_190_000, 4_190_001])
+def test_containers_do_not_take_each_others_claims(fabric: Fabric, second: int) -> None:
+    first = "ports=7777&ttl_s=0&process=4190000&pid_namespace=1"
+    rival = f"ports=7777&ttl_s=0&process={second}&pid_namespace=2"
+    assert fabric.post(EAST, f"/claim?{first}") == 200
+    fabric.kill(EAST)
+    start_again(fabric)
+    assert fabric.post(EAST, f"/claim?{rival}") == 409
+    assert fabric.post(EAST, f"/release?{rival}") == 409
+    assert claimed(fabric) == [7777]
+    assert fabric.post(EAST, f"/release?{first}") == 200
+    assert claimed(fabric) == []
+
+
+def test_a_book_with_bare_process_ids_keeps_its_claims(
+    fabric: Fabric, servers: list[subprocess.Popen[bytes]]
+) -> None:
+    claim = f"/claim?ports=7777&ttl_s=0&process={servers[0].pid}"
+    assert fabric.post(EAST, claim) == 200
+    fabric.kill(EAST)
+    stored = json.loads(book(fabric).read_text())
+    stored["claims"][0][7] = [servers[0].pid]
+    book(fabric).write_text(json.dumps(stored))
+    start_again(fabric)
+    assert fabric.post(EAST, f"/claim?ports=7777&process={servers[1].pid}") == 409
+    servers[0].kill()
+    eventually(lambda: claimed(fabric) == [])

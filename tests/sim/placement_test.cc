@@ -141,5 +141,24 @@ TEST(AddressAffinity, OutlastsAgentsThatRestartWithoutEtcd) {
   stage.expect_the_same_servers(60'000);
 }
 
+TEST(Nudges, ComeFromAnAgentThatHasRestartedWithoutEtcd) {
+  Plan plan = plan_with({1, 1, 1});
+  plan.settings.nudge = true;
+  plan.convergence = 700ms;
+  Stage stage(plan);
+  stage.players.connect_newcomers(48, 50ms);
+  stage.run_for(1s);
+  for (Host& host : stage.fleet.hosts) {
+    host.stall_watch();
+    host.crash();
+    host.restart();
+  }
+  stage.run_for(5s);
+  const uint64_t before = stage.fleet.counters()[Counter::kNudges];
+  stage.darken(2);
+  stage.run_for(2s);
+  EXPECT_GT(stage.fleet.counters()[Counter::kNudges], before);
+}
+
 }  // namespace
 }  // namespace ff::lab::sim

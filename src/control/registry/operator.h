@@ -33,6 +33,8 @@ class Operator {
   // For a retired host that held no tuple when it stopped, so that nothing has to be waited out. Any other
   // is left alone.
   void forget_host(const std::string& site, const std::string& name, NodeId host);
+  // The same for one that is still registered.
+  void remove_idle_host(const HostRecord& host);
 
   void set_forwarder_draining(const std::string& site, uint16_t number, bool draining);
   void remove_forwarder(const std::string& site, uint16_t number);

@@ -54,11 +54,14 @@ class Store {
   NodeId register_node(etcd::Entry entry, const Registration& registration);
   // Rewrites a registration under the id that it names, unless that id has been retired.
   void update_registration(const std::string& key, const Registration& registration);
-  // A host that only fell silent may come back, and should then find its drains and weights.
-  enum class Leaving : uint8_t { kForNow, kForGood };
+  // A host that only fell silent may come back, and should then find its drains and weights. One that leaves
+  // with no tuple gets no tombstone, since a UDP flow that is heard while there is one is taken for its own.
+  enum class Leaving : uint8_t { kForNow, kForGood, kWithNoTuple };
   // Ends the registration if it still has this id. A host that may still run keeps its tuples.
   void retire(const std::string& key, NodeId id, Leaving leaving, bool has_stopped = false);
-  // For a host that held no tuple when it stopped. It does nothing unless that id was retired from that key.
+  // Retires and forgets in one step a host that has stopped with no tuple.
+  void remove_idle_host(const std::string& key, NodeId id);
+  // The same for one that is retired already. It does nothing unless that id was retired from that key.
   void forget_idle_host(const std::string& key, NodeId id);
   // The registration with this id, if any, as some member has it.
   etcd::Entry find_host(NodeId id, const std::string& likely_key);
@@ -88,7 +91,8 @@ class Store {
   etcd::Outcome read(const etcd::Txn& txn);
   // Makes the writes of `build` only if `entry` is still there, and leaves a tombstone if it was a host.
   // Returns what is there afterwards.
-  etcd::Entry replace(const etcd::Entry& entry, bool has_stopped, absl::FunctionRef<etcd::Txn(Stamp)> build);
+  etcd::Entry replace(const etcd::Entry& entry, bool has_stopped, absl::FunctionRef<etcd::Txn(Stamp)> build,
+                      bool leaves_tombstone = true);
   etcd::Txn reading_claims(std::span<const ServicePort> ports) const;
   // Names a port that an unretired host other than `own` has. Empty if there is none.
   std::string rival_claim(const etcd::Outcome& stored, std::span<const ServicePort> ports, NodeId own);
@@ -100,6 +104,7 @@ class Store {
   void check_vacant(const etcd::Entry& entry, const NodeInfo& node);
   bool has_ignored_claim(const etcd::Entry& entry);
   void write_retirement(const RetireHost& change, const Membership& known);
+  std::vector<ServicePort> read_claims_of(NodeId host);
   void forget(NodeId host, std::span<const ServicePort> claimed);
   void write_seating(const Reseat& change, const Membership& known);
 
