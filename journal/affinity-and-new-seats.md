@@ -6,6 +6,7 @@ Gates now tell a new home in their next sweep. For 5 s, and while a seat's holde
 so a home beyond 175 ms is not asked: a late UDP flow would be refused. With no older home in reach, an address can still move in the first second.
 
 The same tester read two more faults of nodes without etcd, and tests confirmed them. An agent that had restarted knew no homes, and sent no notices; it now sends them by the flow's ingress.
+Nor did it nudge for a lost site or forwarder; it now watches those that have spoken to it (`Nudges.ComeFromAnAgentThatHasRestartedWithoutEtcd`).
 A forwarder that waited for its registration ignored a reload's keys.
 
 Tests: `AddressAffinity.OutlastsAMoveOfSeats`, `OutlastsAgentsThatRestartWithoutEtcd`, and `test_a_forwarder_that_waits_for_etcd_follows_a_rotation`.
