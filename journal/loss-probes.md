@@ -96,6 +96,7 @@ Each figure is one run on three cores of a busy machine: the quiet ones over 1 s
 | The same on Kestrel's links | 15; 1,858 | 10; 1,056 |
 | Every forwarder killed for 100 ms, with 1,500 new connections a second | 11; 1,257 | 0, 0, 0; 825, 740, 677 |
 
+The perfect stand-in, which only steers packets, has 1, 1 and 2 late connections in the second row's scenario (1,291 ms), and 15, 16 and 7 in the third's (1,783 ms).
 Some runs of the last columns are of a form that did not yet repeat its last packet. Without that, links that reorder left half of the windows open.
 The lab's TCP has learnt the shut window from Linux's: `AShutWindowStopsTheProbeAndItsTimeoutHeedsNoError` plays both. The simulator's ignores windows.
 
