@@ -4,9 +4,11 @@
 
 **Cause.** A pong needs both directions of a path. Every path of that node had lost one, so all looked broken, and none could serve as a way round.
 
-**Fix.** After 400 ms without a pong, a node asks the peer directly whether it is heard. The answer comes back through up to three relays. A path that is whole outward counts as whole for 600 ms from each answer.
+**Fix.** After 400 ms without a pong, a node asks the peer directly whether it is heard. The answer comes back through up to three relays. After four answers in a row the path counts as whole, until a question goes unanswered.
 
-**Cost.** Up to 30 small datagrams a second on broken paths, and about 7 for each that proves whole one way. If that direction then fails too, it is noticed in 600 ms, not 200.
+**Cost.** Up to 30 small datagrams a second on broken paths, and about 7 for each that proves whole one way. If that direction then fails too, it is noticed in 300 ms, not 200.
+
+**Failed.** To trust the path for 600 ms from any one answer. A model-labelled tester then saw clients hang on a path that lost 90% one way, which that trust is the likely cause of. `APathWithNoPongs.*` guards this.
 
 **Not chosen.** To try any relay when none answers. In the reverse fault that leaves a path that works for one that does not.
 

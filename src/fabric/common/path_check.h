@@ -63,11 +63,16 @@ class PathCheck {
   // Pongs may be lost though pings arrive. So the peer of a broken path is asked, and answers by other ways.
   bool take_turn_to_ask(Time now) {
     if (silence(now) < kBypassedWithin || now - asked_at_ < kBetweenQuestions) return false;
+    answers_in_a_row_ = reached_at_ >= asked_at_ && was_just_reached(now) ? answers_in_a_row_ + 1 : 0;
     asked_at_ = now;
     return true;
   }
   void note_reached(Time now) { reached_at_ = now; }
-  bool is_reached(Time now) const { return now - reached_at_ < 4 * kBetweenQuestions; }
+  bool was_just_reached(Time now) const { return now - reached_at_ < 2 * kBetweenQuestions; }
+  // A path that loses most datagrams lets a question through now and then.
+  bool is_reached(Time now) const {
+    return answers_in_a_row_ >= kAnswersThatShowAPath && was_just_reached(now);
+  }
 
   bool watched = false;  // The post has it on its list.
 
@@ -79,11 +84,13 @@ class PathCheck {
   };
   static constexpr size_t kMostUnanswered = 40;
   static constexpr Duration kBetweenQuestions = 3 * kBeat;
+  static constexpr uint32_t kAnswersThatShowAPath = 4;
 
   std::vector<Ping> unanswered_;
   Time pinged_at_{};
   Time asked_at_{};
   Time reached_at_{};
+  uint32_t answers_in_a_row_ = 0;
   Time pong_lapses_at_{};
   uint8_t last_ping_ = 0;
   uint8_t pong_ = 0;
