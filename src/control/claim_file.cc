@@ -13,10 +13,10 @@ namespace ff {
 
 using nlohmann::json;
 
-void to_json(json& value, const ServerProcess& process) { value = {process.id, process.id_space}; }
+static void to_json(json& value, const ServerProcess& process) { value = {process.id, process.id_space}; }
 
 // Older files have the id alone.
-void from_json(const json& value, ServerProcess& process) {
+static void from_json(const json& value, ServerProcess& process) {
   process = value.is_array() ? ServerProcess{value.at(0), value.at(1)} : ServerProcess{value.get<pid_t>()};
 }
 
