@@ -12,5 +12,7 @@ Tests: `Steward/WithoutEtcd` and `Steward.ASiteWithADeadForwarderInItsSeatsIsNot
 
 ## Still open
 
-The waits before a host is retired and forgotten are timed in the stewards' memory, and begin again if all of them restart (`KnownIssueSteward`). A time in etcd would have to trust wall clocks,
+`status` now errs the other way. A forwarder without etcd cannot know that it has heard of every new seat, so its site is not counted as voting, and `status` may deny a quorum that serves.
+
+The waits before a host is retired and forgotten are timed in the stewards' memory, and begin again if all of them restart. `KnownIssueSteward` shows both. A time in etcd would have to trust wall clocks,
 and a wait that ends early gives a second server.

@@ -50,6 +50,17 @@ TEST_P(WithoutEtcd, OneForwarderDoesNotKeepItsSiteFromVoting) {
 INSTANTIATE_TEST_SUITE_P(Steward, WithoutEtcd,
                          testing::Combine(testing::Values(0U, 2U), testing::Values(100, 3000, 10'000)));
 
+TEST(KnownIssueSteward, ASiteWithOneForwarderWithoutEtcdIsSaidToVote) {
+  Stage stage(plan_with({3, 3, 3}));
+  stage.fleet.forwarders.front().lose_etcd();
+  stage.restart(stage.forwarder(0, 1));
+  stage.darken(2);
+  stage.run_for(10s);
+  ASSERT_EQ(stage.newcomers_turned_away(), 0U);
+  const ForwarderStatus status = stage.fleet.forwarders[3].forwarder()->status();
+  expect_known_issue("not counted", [&] { EXPECT_TRUE(status.sites[0].settled) << "it is not counted"; });
+}
+
 TEST(Steward, ASiteWithADeadForwarderInItsSeatsIsNotSaidToVote) {
   Stage stage(plan_with({2, 2, 2}));
   stage.world.etcd.stop();
