@@ -5,12 +5,12 @@ Found by the simulator: 13 of 1,200 `overlap` runs reset a live connection. They
 **Cause.** In the traces the fabric's own routes made the two visits. A site lowered its route, and the router took a client to its host. Then the site raised its route again, or the others lowered theirs, and the client was back in under a second. The site took that for one stay.
 
 **Fix.** A pause of 250 ms that begins within 1.1 s of the lowering begins the stay anew, unless the IPv4 ids run on. A TCP client must have had something to send in it: it has read more, or has bytes out and is not still resending the first.
-A steady TCP client that reads on through a long pause also begins anew, whatever the route. After nine gaps, a pause of 250 ms is long if it is twice the usual, where it took four times (`overlap` seed 6000583). Of the first runs one is left, a UDP client that was moved for single packets.
+A steady TCP client that reads on through a long pause also begins anew, whatever the route. Of the first runs one is left, a UDP client that was moved for single packets.
 
 **Cost.** A sparse client with no such ids, which the router leaves at a cut-off site, is reset about a second late: `KnownIssueDeadlines.ASparseClientThatIsLeftAtAnIsolatedSiteIsResetInTime`.
 That was the demand of `CutOffFlows.ASparseOneIsAnswered...`, which keeps it for a client with ids. Of 1,000 `cut` runs 17 have a late reset, where 14 had, with other changes in between. Of 1,000 `one-fault` runs it is 6, as before.
 
-**Failed.** Doubting every TCP pause made silent clients late when a site died beside another fault. Doubting pauses after a route is raised made one late in a split after a lag, and doubting a new UDP flow's made its answer late.
+**Failed.** Taking a pause of twice the usual gap for an absence spared a UDP client that was away for 300 ms (`overlap` seed 6000583), but made resets late in `udp-without-marks`. Doubting every TCP pause made silent clients late when a site died beside another fault. Doubting pauses after a route is raised made one late in a split after a lag, and doubting a new UDP flow's made its answer late.
 
 **The checker** had one false finding, in `cut` seed 5000459. A packet that was still on its way to the client's last site counted as a return there. Arrivals now keep the order in which they were sent. The runs above were judged with that change only after the fix.
 

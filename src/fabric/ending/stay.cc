@@ -12,8 +12,6 @@ namespace {
 constexpr Duration kCopiesWithin = 20ms;
 constexpr uint32_t kGapsThatShowThePace = 3;
 constexpr int kPaceVariesBy = 4;
-constexpr uint32_t kGapsThatShowItWell = 8;
-constexpr int kWellKnownPaceVariesBy = 2;
 constexpr int kMarksNear = 32;
 constexpr uint16_t kIdsBehind = 256;
 constexpr uint32_t kOddMarksHeeded = 2;
@@ -37,7 +35,7 @@ void Stay::see_earlier(Time at) {
 // went elsewhere, and the very next id shows that none did. Marks that are always odd are another stack's.
 void Stay::see_datagram(Time at, uint16_t mark) {
   const int step = static_cast<int16_t>(mark - mark_.value_or(mark));
-  const bool paused = last_ && at - *last_ >= kSteadyGap;
+  const bool paused = last_ && at - *last_ >= kSteadyGap - kCopiesWithin;  // The network may shorten it.
   const uint32_t odd_marks = std::abs(step) > (paused ? 1 : kMarksNear) ? odd_marks_ + 1 : 0;
   if (odd_marks > 0 && odd_marks <= kOddMarksHeeded) {
     const std::optional<uint16_t> tunnelled_id = tunnelled_id_;
@@ -172,10 +170,8 @@ void Stay::note_gap(Time at, Duration gap, bool may_hide_absence) {
   if (gap > longest_gap_) longest_ended_at_ = may_hide_absence ? at : Time{};
   usual_gap_ = std::max(usual_gap_, std::min(gap, longest_gap_));
   longest_gap_ = std::max(longest_gap_, gap);
-  Duration longest = std::max(kPaceVariesBy * usual_gap_, kSuspectAfter);
-  if (++gaps_ > kGapsThatShowItWell)
-    longest = std::min(longest, std::max(kWellKnownPaceVariesBy * usual_gap_, kSteadyGap));
-  if (gaps_ > kGapsThatShowThePace && longest_gap_ > longest) begin_anew(longest_ended_at_);
+  if (++gaps_ > kGapsThatShowThePace && longest_gap_ > std::max(kPaceVariesBy * usual_gap_, kSuspectAfter))
+    begin_anew(longest_ended_at_);
 }
 
 void Stay::begin_anew(Time at) {

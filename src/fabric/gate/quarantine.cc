@@ -55,6 +55,7 @@ bool Quarantine::keeps(const Peer& from, HoldId hold, const Packet& packet, Dura
 void Quarantine::keep_lone(HoldId hold, const Packet& packet) {
   if (packet.kind != PacketKind::kUdp) return node_.counters.add(Counter::kDropNoRoute);
   Watched& flow = watch(hold);
+  flow.heard_at = node_.clocks.awake();
   flow.is_lone = flow.kept.empty();
   keep(hold, flow, packet);
 }
