@@ -13,12 +13,23 @@ namespace ff {
 
 using nlohmann::json;
 
-static void to_json(json& value, const ServerProcess& process) { value = {process.id, process.id_space}; }
+namespace {
 
-// Older files have the id alone.
-static void from_json(const json& value, ServerProcess& process) {
-  process = value.is_array() ? ServerProcess{value.at(0), value.at(1)} : ServerProcess{value.get<pid_t>()};
+json encode_processes(const ServerProcesses& processes) {
+  json list = json::array();
+  for (const auto& [id, id_space] : processes) list.push_back({id, id_space});
+  return list;
 }
+
+// Older files have the ids alone.
+ServerProcesses decode_processes(const json& list) {
+  ServerProcesses processes;
+  for (const json& one : list)
+    processes.insert(one.is_array() ? ServerProcess{one.at(0), one.at(1)} : ServerProcess{one.get<pid_t>()});
+  return processes;
+}
+
+}  // namespace
 
 PortsByBackend ports_by_backend(const HeldClaims& claims) {
   PortsByBackend ports;
@@ -50,11 +61,11 @@ HeldClaims ClaimFile::load() const {
     for (json row : stored.at("claims")) {
       if (row.size() == 6) row.insert(row.end(), {false, json::array()});  // As version 0.3.0 wrote it.
       if (row.size() == 8) row.push_back(false);
-      HeldClaim& claim =
-          claims[{row.at(0), row.at(1)}] = {.claimant = {row.at(2), row.at(3), row.at(7), row.at(8)},
-                                            .ttl_s = row.at(4),
-                                            .confirmed = row.at(6) && !doubted,
-                                            .checked = false};
+      HeldClaim& claim = claims[{row.at(0), row.at(1)}] = {
+          .claimant = {row.at(2), row.at(3), decode_processes(row.at(7)), row.at(8)},
+          .ttl_s = row.at(4),
+          .confirmed = row.at(6) && !doubted,
+          .checked = false};
       if (row.at(5)) claim.renew();
     }
   } catch (const std::exception& error) {
@@ -68,7 +79,7 @@ void ClaimFile::save(const HeldClaims& claims) const {
   for (const auto& [port, claim] : claims) {
     const auto& [backend, owner, processes, are_visible] = claim.claimant;
     rows.push_back({port.service, port.port, backend, owner, claim.ttl_s, claim.is_live(), claim.confirmed,
-                    processes, are_visible});
+                    encode_processes(processes), are_visible});
   }
   replace_file(path_, json{{"host", host_}, {"claims", rows}}.dump());
   remove(doubted_path_);
