@@ -52,7 +52,7 @@ struct Message {
   bool is_damaged = false;  // A checksum or a byte of the payload was wrong.
   bool has_sack = false;
   bool shuts_window = false;    // Only the fabric does.
-  bool has_marks = false;       // Of a client's datagram: Linux's IPv4 id or IPv6 flow label.
+  bool has_marks = false;       // Of a client's packet: Linux's IPv4 id, or UDP's IPv6 flow label.
   uint8_t from_site = kNoSite;  // Of a packet to a player: where it left the fabric. It is not sent.
   uint16_t length = 0;
   uint16_t mss = 0;

@@ -31,7 +31,8 @@ TcpEnd::TcpEnd(const EndOptions& options, uint32_t isn)
       recovered_at_(isn),
       round_ends_at_(isn + 1),
       mss_(options.mss),
-      has_loss_probe_(options.loss_probe && is_linux()) {}
+      has_loss_probe_(options.loss_probe && is_linux()),
+      writes_marks_(options.marks) {}
 
 void TcpEnd::connect(Time now, Effects& effects) {
   state_ = State::kSynSent;
@@ -141,6 +142,7 @@ Message& TcpEnd::emit(uint8_t flags, uint32_t seq, Time now, Effects& effects) {
   // Filled in place: copying a temporary's fresh narrow stores as wide words stalls the processor.
   Message& message = effects.packets.emplace_back();
   message.flags = flags;
+  message.has_marks = writes_marks_;
   message.count = ++sent_;
   message.seq = seq;
   message.ack = acks ? rcv_nxt_ : 0;

@@ -118,6 +118,7 @@ class TcpEnd {
   State state_ = State::kClosed;
   uint8_t backoff_ = 0;  // In the handshake, the number of tries.
   bool has_loss_probe_ : 1 = false;
+  bool writes_marks_ : 1 = false;
   bool timed_out_ : 1 = false;
   bool window_is_shut_ : 1 = false;
   bool heeds_errors_ : 1 = false;  // It has timed out with the window open.
