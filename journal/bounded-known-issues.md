@@ -5,11 +5,11 @@ Found by a model-labelled review of the tests that had changed since 0.3.0.
 | What was wrong | Now |
 |---|---|
 | CI's campaigns passed with any number of runs that met a known issue. | `--allow TEST:RUNS` names each, with a bound. Any other fails. |
-| Every simulated UDP client wrote Linux's marks, which the cure of stays needs. | Half of the seeds have clients that write none. The drills' clients still all do. |
+| Every simulated UDP client wrote Linux's marks, which the cure of stays needs. | Half of the seeds have clients that write none. So do `udp-without-marks`, and the TCP clients of two split drills. |
 | Some expected failures took a hang for a refusal, or any reset for theirs. | Each checks its cause, or has a control: the same script short of the fault. |
 | A test skipped a seed whose game server had closed the connection. | It draws another, and fails if none serves. |
 | A late answer in a split was excused however long before it the flow began. | Only if its first round can still have been on its way, or it tries at another site. |
-| The model had dropped the next flow that begins while an error is on its way. | `PROOF=OPENING GAP=1` has it, and must find the wrong reset. |
+| The model had dropped the next flow that begins while an error is on its way. | `PROOF=OPENING` has it. The gate's wait for the error makes it safe, and `MUTANT=NO_QUARANTINE` must find the wrong reset. |
 
 **The bounds.** Any change gives the seeds other runs, so pinned seeds would need new pins at each. The bounds leave room for these counts of runs:
 

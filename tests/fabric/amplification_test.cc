@@ -69,6 +69,19 @@ TEST_P(Amplification, IsAtMostOne) {
   EXPECT_LE(bytes_out, bytes_in);
 }
 
+// The servers here never answer, which looks like a firewall only once a client has tried again.
+TEST(Refusals, NoneAnswersAFloodOfSynsThatEachComeOnce) {
+  for (const bool v4 : {false, true}) {
+    WiredFabric fabric;
+    for (uint16_t port = 1; port <= 4000; ++port) {
+      fabric.from_player(1, segment<tcp::kSyn, true>(port, v4));
+      if (port % 2 == 0) fabric.run_for(1ms);
+    }
+    fabric.run_for(4s);
+    EXPECT_EQ(fabric.to_players.size(), 0U) << v4;
+  }
+}
+
 TEST(Refusals, ReachEveryUdpClientBehindOneAddress) {
   constexpr size_t kClients = 2000;
   WiredFabric fabric;

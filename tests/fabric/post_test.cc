@@ -143,12 +143,19 @@ TEST(BrokenPath, MessagesToANodeThatNobodyReachesDoNotGoRoundForEver) {
   network.run_for(20ms);
   network.sent.clear();
   network.run_for(200ms);
+  std::set<NodeId> askers;
   for (const Owned& datagram : network.sent) {
     const Opened opened = std::get<Opened>(read_unchecked(datagram));
     msg::read_all(opened.body, [&]<typename Message>(const Message& /*message*/) {
       EXPECT_TRUE((std::is_same_v<Message, msg::Reach>) && opened.header.to == NodeId{151});
+      EXPECT_TRUE(askers.insert(opened.header.from).second);
     });
   }
+  // The questions end too.
+  network.sent.clear();
+  network.run_for(2s);
+  for (const Owned& datagram : network.sent)
+    EXPECT_THAT(std::get<Opened>(read_unchecked(datagram)).body, IsEmpty());
 }
 
 TEST(BrokenPath, ManySilentOnesDrawFewPings) {

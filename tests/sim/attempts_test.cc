@@ -117,9 +117,11 @@ TEST(Attempts, ButNotIfTheFirstCameInTheSplit) {
 
 // The price of sending no error unasked. The votes' age might tell this run from one that needs that rule.
 TEST(KnownIssueDeadlines, AUdpFlowWhoseSecondTryIsEarlyInASplitIsAnsweredInTime) {
-  expect_known_issue("had no answer", [] {
-    EXPECT_EQ(unanswered_of_those_begun_in_a_split(80ms, 2s), 0) << "flows had no answer";
-  });
+  for (const Duration begun_after : {80ms, 120ms, 160ms}) {
+    SCOPED_TRACE(begun_after / 1ms);
+    const ptrdiff_t unanswered = unanswered_of_those_begun_in_a_split(begun_after, 2s);
+    expect_known_issue("had no answer", [&] { EXPECT_EQ(unanswered, 0) << "flows had no answer"; });
+  }
 }
 
 // The hosts are cut off as the flows are admitted, and may be back just before the refusals are due.
@@ -342,10 +344,13 @@ TEST(Attempts, OneWhoseHostsCouldNotBeAskedIsToldFromAnOpenFlowByItsNextTries) {
 
 // Also the price of sending no error unasked. No run is known that looks the same, and needs that rule.
 TEST(KnownIssueDeadlines, AUdpFlowWhoseLastTryIsEarlyInASplitIsAnswered) {
-  AttemptStage stage(4, 6s);
-  hide_hosts_by_a_split(stage, 925ms, /*opened=*/false);
-  stage.run_for(175ms);
-  expect_known_issue("had no answer", [&] { EXPECT_EQ(stage.unanswered(), 0) << "flows had no answer"; });
+  for (const Duration split_after : {900ms, 925ms, 950ms}) {
+    SCOPED_TRACE(split_after / 1ms);
+    AttemptStage stage(4, 6s);
+    hide_hosts_by_a_split(stage, split_after, /*opened=*/false);
+    stage.run_for(split_after + 1250ms - 2s);
+    expect_known_issue("had no answer", [&] { EXPECT_EQ(stage.unanswered(), 0) << "flows had no answer"; });
+  }
 }
 
 // Site 0's home has turned down the proposals that won just before the split, and can read no other home.

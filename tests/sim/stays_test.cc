@@ -73,8 +73,9 @@ TEST_P(Stays, AQuietNewcomerIsProbedWhenItsLongerStayIsOver) {
 // Each sends a message on its own side just before the router takes it across, resends it there, and gets the
 // answer 200 ms late. Those that are `away` are served again just before their next message, and leave before
 // they have been cut off for another second. Returns how many of one family are open 2 s after they came.
-ptrdiff_t open_after_a_late_answer(bool v4, bool away, uint64_t seed) {
+ptrdiff_t open_after_a_late_answer(bool v4, bool away, uint64_t seed, bool marks = true) {
   Steered stage(punctual_plan({1, 1, 1, 1}, 0, 50ms, Kind::kCut), seed);
+  stage.world.plan.traffic.marks = marks;
   connect_at(stage, 0);
   stage.set_split(2, true);
   stage.run_for(400ms);
@@ -107,6 +108,41 @@ TEST(KnownIssueDeadlines, AnIpv6TcpClientWithALateAnswerInASplitIsResetInTime) {
   expect_known_issue("reset late", [] {
     EXPECT_EQ(open_after_a_late_answer(/*v4=*/false, /*away=*/false, 1), 0) << "reset late";
   });
+}
+
+// The drill partition-after-lag meets this in most runs if its TCP clients write no ids.
+TEST(KnownIssueDeadlines, AnIpv4TcpClientWithNoIdsAndALateAnswerInASplitIsResetInTime) {
+  EXPECT_GT(open_after_a_late_answer(/*v4=*/true, /*away=*/true, 1, /*marks=*/false), 0) << "its twin";
+  const ptrdiff_t open = open_after_a_late_answer(/*v4=*/true, /*away=*/false, 1, /*marks=*/false);
+  expect_known_issue("reset late", [&] { EXPECT_EQ(open, 0) << "reset late"; });
+}
+
+// Site 3 is cut off, and gets so many datagrams of each client, 450 ms apart and with no marks. Those that
+// are `away` are served before each of them, and leave after the last.
+ptrdiff_t reset_after_sparse_datagrams(int datagrams, bool away, uint64_t seed) {
+  Plan plan = punctual_plan({1, 1, 1, 1}, /*udp=*/1, 1h, Kind::kCut);
+  plan.traffic.marks = false;
+  Steered stage(std::move(plan), seed);
+  stage.world.findings.collect();
+  connect_at(stage, 3, 1h);
+  stage.set_split(3, true);
+  for (int sent = 0; sent < datagrams; ++sent) {
+    stage.stay_at(away ? 0 : 3, 200ms);
+    if (away) everybody_writes(stage);
+    stage.run_for(249ms);
+    stage.stay_at(3, {});
+    everybody_writes(stage);
+    stage.run_for(1ms);
+  }
+  stage.stay_at(away ? 0 : 3, 200ms);
+  return stage.reset();
+}
+
+// Site 3 sees the same in both runs, so it waits in both. This is the twin of the run that
+// KnownIssueDeadlines.ASparseClientThatIsLeftAtAnIsolatedSiteIsResetInTime plays.
+TEST_P(Stays, FourSparseDatagramsAtAnIsolatedSiteShowNone) {
+  EXPECT_EQ(reset_after_sparse_datagrams(4, /*away=*/true, GetParam()), 0);
+  EXPECT_EQ(reset_after_sparse_datagrams(6, /*away=*/false, GetParam()), 48);
 }
 
 // Site 3 is cut off and sends its clients away. They are back for 700 ms, as when the other
