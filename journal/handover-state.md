@@ -18,3 +18,18 @@ Left out on purpose: the cache of routes, transfers under way, probes, and the g
 and a flood's first tries (8 MiB), whose clients may need one more. Also left out is the check, 500 ms long, that refuses a resent SYN whose host has just fallen silent.
 
 Tests: `Handover.AnAddressKeepsItsHost`, `AnAgentKeepsItsDeposits` and `UdpVotesStayOutOfTcpsShare`. The other rows have no test of their own.
+
+## State that later fixes added
+
+A model-labelled tester saw a handover refuse about ten connections while [TCP was open early](long-refusals.md). Every member that 0.4.0's later fixes had added was then checked.
+
+| Now carried | Without it | Test |
+|---|---|---|
+| That a rebuilding home votes on TCP | It refused for up to a second. | `LostHomes.TcpStaysOpenThroughHandovers` |
+| The monitor's and the agent's census of hosts | Until etcd next changed, a restarted agent got none, so a startup forwarder could not refuse UDP flows. | `NoEtcd.SoItIsAfterHandovers` |
+| The SYNs that a host has not answered | Their refusal waited for a third SYN. | `Handover.ASynThatTheHostIgnoresTwiceIsStillRefusedInTime` |
+| Young clients, and their guards | A window that the agent had shut stayed shut. | `YoungClientsTest.AHandoverLeavesNoWindowShut` |
+| When a gate or an auditor last saw a quorum | A short split counted as long, and kept ended UDP flows for minutes more. | `LongSplits.AHandoverDoesNotMakeAShortOneCountAsLong`, for the gate |
+| A deposit's heirs; that new homes are being told of addresses; how far the hosts have read in etcd; since when the seats should move | A deposit, an address's host or a doubt was lost, or a stand-in waited again. | None |
+
+Left out: a tie's floors, for which the table's one floor stands in; a new host's enrolment, the checks of paths and the quiet flows that were put off, which begin again; and two marks that only choose a counter.

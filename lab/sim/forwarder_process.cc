@@ -1,5 +1,7 @@
 #include "lab/sim/forwarder_process.h"
 
+#include "wire/archive.h"
+
 namespace ff::lab::sim {
 
 ForwarderProcess::ForwarderProcess(World& world, SiteId site, uint16_t number)
@@ -49,6 +51,23 @@ void ForwarderProcess::boot() {
   if (startup_) std::exchange(startup_, nullptr)->hand_over(*forwarder_, local_now());
   forwarder_->set_draining(drains_ > 0);
   take_membership(view);
+}
+
+void ForwarderProcess::hand_over() {
+  feed([this] {
+    const Snapshot& view = world_.etcd.view(node_.site);
+    ForwarderPorts& ports = *this;
+    auto successor = std::make_unique<Forwarder>(new_settings(), node_, view, ports, local_now());
+    for (bool last = false; !last;) {
+      Archive saving;
+      forwarder_->save_slice(saving, view->revision);
+      Archive loading(saving.saved());
+      last = successor->load_slice(loading);
+    }
+    forwarder_ = std::move(successor);
+    forwarder_->set_draining(drains_ > 0);
+    on_membership(view);
+  });
 }
 
 void ForwarderProcess::halt() {

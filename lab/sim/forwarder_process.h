@@ -15,6 +15,8 @@ class ForwarderProcess final : public Process, private ForwarderPorts {
   void leave() {
     feed([this] { forwarder_->leave(); });
   }
+  // A successor takes over, in no time.
+  void hand_over();
   // This machine alone, and for good.
   void lose_etcd() {
     stall_watch();

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "lab/sim/eavesdrop.h"
+#include "wire/archive.h"
 #include "wire/datagram.h"
 
 namespace ff::lab::sim {
@@ -45,11 +46,26 @@ void Host::boot() {
   const Snapshot& view = world_.etcd.view(node_.site);
   if (new_table_ && view->revision < registered_at(node_.id)) return;
   world_.timeline.trace("{} starts as #{}", name(), fmt::underlying(node_.id));
+  start_agent();
+  tell_backends(backends_);
+  if (std::exchange(new_table_, false)) take_membership(view);
+}
+
+void Host::start_agent() {
   const MutableBytes table(table_.front().bytes.data(), Agent::table_bytes(world_.plan.settings));
   AgentPorts& ports = *this;
   agent_ = std::make_unique<Agent>(new_settings(), node_, table, ports, local_now());
-  tell_backends(backends_);
-  if (std::exchange(new_table_, false)) take_membership(view);
+}
+
+void Host::hand_over() {
+  feed([this] {
+    Archive saving;
+    agent_->carry(saving);
+    start_agent();
+    Archive loading(saving.saved());
+    agent_->carry(loading);
+    on_membership(world_.etcd.view(node_.site));
+  });
 }
 
 void Host::halt() {

@@ -16,6 +16,8 @@ class Host final : public Process, private AgentPorts {
   // An operator's change, which is lost if etcd is out of reach.
   void set_backend(size_t backend, uint32_t weight, bool draining);
   void hurry_servers();
+  // A successor takes over from the agent, in no time.
+  void hand_over();
 
   // Null while no process runs.
   const Agent* agent() const { return agent_.get(); }
@@ -42,6 +44,7 @@ class Host final : public Process, private AgentPorts {
   bool routes_by_player() override { return false; }
   void send_to_server(uint16_t backend, Bytes packet) override;
 
+  void start_agent();
   void start_servers();
   void tell_backends(const std::vector<BackendRecord>& records);
 

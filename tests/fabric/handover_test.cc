@@ -122,6 +122,18 @@ TEST(Handover, ABackstopStillResetsTheClientOfAnIngressThatFails) {
   EXPECT_EQ(reset.seq, brief.ack);
 }
 
+TEST(Handover, ASynThatTheHostIgnoresTwiceIsStillRefusedInTime) {
+  WiredFabric fabric;
+  const Owned syn = tcp_packet(flow_from(1, Protocol::kTcp), {.seq = 7, .flags = tcp::kSyn});
+  fabric.from_player(1, syn);
+  fabric.run_for(500ms);
+  for (const uint32_t host : {4, 5, 6}) fabric.hand_over(host);
+  fabric.run_for(500ms);
+  fabric.from_player(1, syn);
+  fabric.run_for(900ms);
+  EXPECT_EQ(fabric.count(Counter::kRefusedUnanswered), 1);
+}
+
 TEST(Handover, ADatagramWhoseFragmentsComeOnBothSidesOfItArrivesOnce) {
   for (const Duration gap : {5ms, 20ms, 100ms}) {
     WiredFabric fabric;

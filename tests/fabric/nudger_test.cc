@@ -463,6 +463,21 @@ TEST_F(YoungClientsTest, OneThatIsNotHeardHasItsWindowBackBeforeItsFirstTimeout)
   EXPECT_GT(std::ranges::count_if(windows_, &Window::asks), 10);
 }
 
+TEST_F(YoungClientsTest, AHandoverLeavesNoWindowShut) {
+  Hold& hold = open(220ms);
+  lose_site(hold);
+  run_for(100ms);
+  ASSERT_TRUE(is_shut());
+  Archive saving;
+  young_->carry(saving, table_.records());
+  restart_agent(Duration{});
+  hold.awaited = false;  // As a new process finds it.
+  Archive loading(saving.saved());
+  young_->carry(loading, table_.records());
+  run_for(kBeat);
+  EXPECT_FALSE(is_shut());
+}
+
 TEST_F(YoungClientsTest, OneThatHasLostNothingHasItBackAtOnce) {
   Hold& hold = open(220ms);
   lose_site(hold);

@@ -50,6 +50,20 @@ TEST(LongSplits, NorDoesItFreeTheTuplesOfAHostThatHasRebooted) {
   for (const ForwarderProcess& home : stage.fleet.forwarders) EXPECT_EQ(home.forwarder()->status().votes, 0U);
 }
 
+TEST(LongSplits, AHandoverDoesNotMakeAShortOneCountAsLong) {
+  LongSplit stage;
+  stage.players.close_all();
+  stage.run_for(kUdpIdle - 30s);
+  stage.set_split(2, true);
+  stage.run_for(2s);
+  for (Host& host : stage.fleet.hosts) host.hand_over();
+  stage.run_for(2s);
+  stage.set_split(2, false);
+  ASSERT_EQ(stage.holds(), 48U);
+  stage.run_for(90s);
+  EXPECT_EQ(stage.holds(), 0U);
+}
+
 // The majority cannot tell the two apart. While a site is dark, flows must end, or they would fill the
 // tables.
 TEST(KnownIssueLongSplits, AUdpFlowOutlastsItsClientsStayAtAnIsolatedSite) {

@@ -66,6 +66,23 @@ TEST(LostHomes, TcpOpensAfterThreeMinutesAndNoSooner) {
   }
 }
 
+TEST(LostHomes, TcpStaysOpenThroughHandovers) {
+  Loss stage(/*sites=*/3, /*crashes=*/1, /*whole_site=*/true);
+  stage.run_for(3s);
+  stage.players.close_all();
+  stage.run_for(185s);
+  for (const SiteId site : {0, 1, 0}) {
+    stage.fleet.forwarders[site].hand_over();
+    std::vector<Client*> clients;
+    for (int step = 0; step < 20; ++step, stage.run_for(50ms))
+      std::ranges::copy(stage.players.connect_newcomers(2), std::back_inserter(clients));
+    stage.run_for(2s);
+    EXPECT_EQ(Stage::refused_of(clients), 0U);
+  }
+  stage.world.plan.traffic.udp = 1;
+  EXPECT_EQ(stage.newcomers_refused(), 48U);
+}
+
 // Only the dead site and the crashed home have voted, and the clients have not heard their servers. The
 // safety checks throw if a resent SYN reaches a second one.
 TEST(LostHomes, ASynThatOnlyTheLostHomesKnewReachesNoSecondServer) {

@@ -117,6 +117,17 @@ TEST(NoEtcd, ANewUdpFlowIsAnsweredThoughEveryForwarderIsKilled) {
   EXPECT_EQ(stage.newcomers_turned_away(), 0U);
 }
 
+TEST(NoEtcd, SoItIsAfterHandovers) {
+  WithoutEtcd stage;
+  for (ForwarderProcess& forwarder : stage.fleet.forwarders) forwarder.hand_over();
+  stage.run_for(1s);
+  for (Host& host : stage.fleet.hosts) host.hand_over();
+  stage.run_for(1s);
+  for (Host& host : stage.fleet.hosts) stage.restart(host);
+  for (Host& host : stage.fleet.hosts) host.hand_over();
+  WithoutEtcd::expect_answers(stage.connect_after_killing_every_forwarder());
+}
+
 // The host that is never heard may be cut off, and have the flow.
 TEST(KnownIssueNoEtcd, ANewUdpFlowIsAnsweredThoughAHostIsSilentToo) {
   WithoutEtcd stage;

@@ -20,6 +20,7 @@ class RosterServer {
     if (census.at > census_.at) census_ = census;
   }
   void on_request(Peer& from, const msg::GetRoster& request);
+  void carry(Archive& archive) { archive(census_); }
 
  private:
   Node& node_;

@@ -30,14 +30,14 @@ class Deposits {
     MissingRanges missing;
     msg::Page arriving{};
     msg::Page kept{};
-    // The rest is about `kept`. A successor asks afresh.
+    // The rest is about `kept`.
     NodeId bound = NodeId::kNone;  // The holder at the time that its cover names.
     std::vector<NodeId> heirs;     // Those that have agreed to be bound if they are seated next.
     NodeId asked = NodeId::kNone;
     uint64_t question = 0;
     uint8_t tries_left = 0;
 
-    void carry(Archive& archive) { archive(latest, kept, bound); }
+    void carry(Archive& archive) { archive(latest, kept, bound, heirs, asked, question, tries_left); }
   };
 
   void follow_seating(Seat& seat, SiteId site, ShardId shard) const;

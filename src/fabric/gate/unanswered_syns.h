@@ -17,7 +17,7 @@ class UnansweredSyns {
   void on_admitted(const Hold& hold) {
     if (!is_waiting(hold) || waits_.size() >= kMostWaits) return;
     const Time now = node_.clocks.awake();
-    const Wait fresh{hold.flow, hold.attempt_isn, now};
+    const Wait fresh{hold.flow, hold.attempt_isn, now, Time::max()};
     Wait& wait = waits_.try_emplace(hold.id, fresh).first->second;
     if (wait.isn != fresh.isn) wait = fresh;
     // An earlier copy may be the fabric's own.
@@ -44,6 +44,8 @@ class UnansweredSyns {
     });
   }
 
+  void carry(Archive& archive) { archive(waits_); }
+
  private:
   static constexpr Duration kPatience = 4 * kBeat;
   static_assert(kClientRetriesWithin + kPatience + kBeat + 3 * kLongestTrip <= kAnswerDue);
@@ -51,9 +53,9 @@ class UnansweredSyns {
 
   struct Wait {
     Flow flow;
-    uint32_t isn = 0;
+    uint32_t isn;
     Time since;  // Both are on the awake clock.
-    Time retried_at = Time::max();
+    Time retried_at;
   };
 
   static bool is_waiting(const Hold& hold) {

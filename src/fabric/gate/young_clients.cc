@@ -66,6 +66,7 @@ bool YoungClients::on_gap(const Hold& hold, Time began) {
   if (found == clients_.end() || found->second.margin == Duration{} || guards_.size() >= kMostGuards)
     return false;
   const Client& client = found->second;
+  if (const auto earlier = guards_.find(hold.id); earlier != guards_.end()) open(earlier->second);
   guards_.insert_or_assign(hold.id, Guard{.hold = &hold,
                                           .timeout = client.timeout(),
                                           .until = began + client.timeout() - (client.trip - client.way),
@@ -131,6 +132,19 @@ bool YoungClients::keep(HoldId id, Guard& guard) {
     send(hold, hold.server_next, guard.is_shut ? 0 : guard.window);
   }
   return goes_on || guard.repeat_at != Time::max();
+}
+
+void YoungClients::carry(Archive& archive, std::span<Hold> records) {
+  archive(clients_, guards_);
+  const auto carry_holds = [&](auto& entries) {
+    for (auto& [id, entry] : entries) {
+      const size_t record = archive.count(archive.loading() ? 0 : entry.hold - records.data());
+      Archive::require(record < records.size());
+      entry.hold = &records[record];
+    }
+  };
+  carry_holds(clients_);
+  carry_holds(guards_);
 }
 
 // The answer's number shows whether bytes are missing, provided that the window is open. An old byte is

@@ -14,6 +14,38 @@
 
 namespace ff {
 
+// A client's TCP timer, as far as the host can follow it.
+struct YoungClient {
+  Hold* hold = nullptr;
+  Time admitted;
+  Duration way{};    // From its forwarder.
+  Duration votes{};  // The part of the handshake that no later round trip has.
+  Duration trip{};   // Zero until the handshake is over.
+  Duration smoothed{};
+  Duration margin{};
+  uint32_t acked = 0;
+
+  Duration timeout() const { return smoothed + margin; }
+  void carry(Archive& archive) { archive(admitted, way, votes, trip, smoothed, margin, acked); }
+};
+
+struct WindowGuard {
+  const Hold* hold = nullptr;
+  Duration timeout{};
+  Time until;  // The window is open from then on, unless the client is heard.
+  Time over;
+  Time pulse_at{};
+  uint16_t window = 0;  // The server's last. Nothing is sent while it is 0.
+  bool is_heard = false;
+  bool is_shut = false;
+  // Packets may overtake each other, so the last word is said twice.
+  Time repeat_at = Time::max();
+
+  void carry(Archive& archive) {
+    archive(timeout, until, over, pulse_at, window, is_heard, is_shut, repeat_at);
+  }
+};
+
 class YoungClients {
  public:
   YoungClients(Node& node, AgentPorts& ports, const LentHolds& lent)
@@ -33,34 +65,12 @@ class YoungClients {
     if (hold.awaited && !guards_.empty()) follow_server(hold, packet);
   }
   Time tick();
+  // The nudges end with this process, so its successor opens the windows that are shut.
+  void carry(Archive& archive, std::span<Hold> records);
 
  private:
-  // Its TCP's timer, as far as the host can follow it.
-  struct Client {
-    Hold* hold = nullptr;
-    Time admitted;
-    Duration way{};    // From its forwarder.
-    Duration votes{};  // The part of the handshake that no later round trip has.
-    Duration trip{};   // Zero until the handshake is over.
-    Duration smoothed{};
-    Duration margin{};
-    uint32_t acked = 0;
-
-    Duration timeout() const { return smoothed + margin; }
-  };
-
-  struct Guard {
-    const Hold* hold = nullptr;
-    Duration timeout{};
-    Time until;  // The window is open from then on, unless the client is heard.
-    Time over;
-    Time pulse_at{};
-    uint16_t window = 0;  // The server's last. Nothing is sent while it is 0.
-    bool is_heard = false;
-    bool is_shut = false;
-    // Packets may overtake each other, so the last word is said twice.
-    Time repeat_at = Time::max();
-  };
+  using Client = YoungClient;
+  using Guard = WindowGuard;
 
   void follow_client(const Hold& hold, const Packet& packet);
   void follow_server(const Hold& hold, const Packet& packet);

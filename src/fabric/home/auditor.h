@@ -25,7 +25,9 @@ class Auditor {
   // Rises whenever those are others.
   uint64_t changes() const { return changes_; }
 
-  void carry(Archive& archive) { archive(retired_by_, heard_at_, wanted_hosts_, split_counts_until_); }
+  void carry(Archive& archive) {
+    archive(retired_by_, heard_at_, wanted_hosts_, quorum_seen_at_, split_counts_until_);
+  }
 
  private:
   // Returns how many votes it looked at.

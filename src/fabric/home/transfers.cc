@@ -429,11 +429,15 @@ void Transfers::carry(Archive& archive) {
     const auto shard = static_cast<ShardId>(index);
     bool complete = caught_up(shard);
     bool under_way = in_progress(shard);
-    archive(complete, under_way);
+    bool votes_on_tcp = under_way && transfers_[shard]->votes_on_tcp;
+    archive(complete, under_way, votes_on_tcp);
     if (!archive.loading()) continue;
     set_standing(shard, complete);
     end(shard);
-    if (under_way) begin(shard);
+    if (under_way) {
+      begin(shard);
+      transfers_[shard]->votes_on_tcp = votes_on_tcp;  // It has the same votes, in the same configuration.
+    }
     if (!seats_.mine(shard) && !sole_witness_.keeps_votes(shard)) votes_.table().clear(shard);
   }
 }

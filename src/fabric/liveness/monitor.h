@@ -28,7 +28,7 @@ class Monitor {
 
   void carry(Archive& archive) {
     archive(last_beat_at_, started_at_, followed_, watched_, colleagues_, sites_, heard_directly_at_,
-            relayed_, round_trips_us_, reported_at_, two_way_, has_been_heard_);
+            relayed_, round_trips_us_, reported_at_, two_way_, has_been_heard_, census_);
   }
 
  private:

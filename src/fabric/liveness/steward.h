@@ -18,7 +18,7 @@ class Steward {
   Time tick(bool monitor);
   // Any forwarder may ask for this. The deposits of earlier tenures then count for nobody.
   void renew_tenures();
-  void carry(Archive& archive) { archive(absences_, dismissals_, known_retired_since_); }
+  void carry(Archive& archive) { archive(wanted_since_, absences_, dismissals_, known_retired_since_); }
 
  private:
   struct Absence {
