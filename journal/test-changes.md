@@ -241,3 +241,41 @@ Nothing here was run again unless its row says so.
 - The tests of nonces and of the dissector follow the padded header. Two planted bugs have new search texts.
 - `slow-router` and `all-forwarders-killed` now run alone, with the same limits. That is kinder to their timing.
 - The tests of AF_XDP, of the unasked UDP error and of the assumed stay went with those mechanisms. Their successors have tests.
+
+## 0.4.0
+
+By two reviewers who wrote none of the fixes (model-labelled). A demand may give way only to a graver one. That takes a twin that is run,
+in which the old answer is wrong, and the old demand stays as an expected failure. Changes that are as strict, or stricter, are not listed.
+
+### Weaker, with no twin
+
+| Change | What is left of the old demand |
+|---|---|
+| `independent.drills` passes two young, far TCP connections that are up to 1.6 s late after a crash. Without that it [failed by chance](restarts-together.md). | An expected failure with a site's loss, not this fault |
+| Two `Attempts` scripts give a UDP flow that tries early in a split one more try, in three timings each. | `AUdpFlowWhoseSecondTryIsEarly...` and `...WhoseLastTryIsEarly...` fail in all six. |
+| The judges know more such late answers as `AUdpFlowThatOpensInACut...`. Two drills pass 10 of them; up to 6 were seen. `sim.quick_seeds` and `sim.cut_seeds` pass 3 and 2 runs. | That expected failure |
+| `sim.cut_seeds` passes one run with a late answer on a tuple that a host beyond the split still holds. | `ASparseUdpFlowOnAHeldTuple...` |
+| The lab's UDP clients write Linux's marks, which a fix needs. | `udp-without-marks` and half of the seeds run without. `AUdpFlowWithNoMarksInheritsNoStay` shows what the fix then misses. |
+
+### Weaker, with a twin
+
+| Change | Twin | Expected failure |
+|---|---|---|
+| A death that a second fault hides is timed from that fault. | `FalseDeaths.ThreeShortFaults...`, `ANewMonitor...`, `NorAreAnIsolatedSites...`; all fail on 0.3.0 | `ADeathThatASecondFaultHides...` |
+| A sparse client in a split is reset later. Three drills and two campaigns pass a bounded number. | `Stays.ABareAck...`, `ASparseUdpNewcomer...` | `ASparseClientAcrossASplit...`, `ATcpClientThatIsQuiet...` |
+| So is one with no ids at an isolated site: by its seventh datagram, not its fourth. | `Stays.FourSparseDatagrams...`, which fails on 0.3.0 | `ASparseClientThatIsLeft...` |
+| The lab's TCP clients write Linux's IPv4 ids, which a fix needs. Without them `partition-after-lag` failed 3 runs of 3, and with 0.3.0, 2 of 3. `partition`, `partition-fast-resend` and half of the seeds still run without. | The clients that are away in `Stays.AnAnswerToBytes...`, and in the expected failure | `AnIpv4TcpClientWithNoIds...` |
+| A dead host's TCP tuples stay closed after its verdict, and after `retire`. `test_fixed_ports.py` reboots the site that it used to retire. | `DeadHostsTuples.AreRefusedAtOnce...`, `NearNumbers.NoPacketReaches...` | Both of `KnownIssueDeadHostsTuples` |
+| A dead host's UDP tuple stays closed while its client sends. | `ADeadHostsUdpTuple.IsRefusedWhile...` | `...ServesAClientThatKeepsTrying...` |
+
+### Wrong, and replaced
+
+| Old demand | Now |
+|---|---|
+| No answer to a flood of SYNs that each come twice, at a silent server. That is how a firewall looks, whose clients must be refused. | No answer if each comes once. The limits on packets and bytes stand. |
+| No message at all to a node that nobody reaches | One question from each forwarder, and then none for 2 s |
+| No payload in a TCP packet that the fabric makes | One byte with the SYN's number. The simulator's client fails if it takes that for data. |
+| The simulator took an overtaken packet for a client's return to its last site. | Packets count in the order of their sending, which moves an outage's ends by under a trip. CI's simulator tests pass either way. |
+| A SYN that comes again after its server has closed is taken. | It could reach a second server. `ReopenedGates` demands the client's reset. |
+| Under 50,000 errors for a dead site's UDP flows, so that the live ones come first | All get theirs in time, and under 20,000 come before the last live one. |
+| A restored etcd gives no id twice. | It still does. The second holder has another nonce, and gets and frees nothing. |

@@ -215,12 +215,30 @@ def test_so_does_one_that_has_a_default_route_for_the_other_family(lab: Lab) -> 
     assert_served(lab)
 
 
-def test_a_host_with_a_route_for_each_player_serves_them(lab: Lab) -> None:
+def route_one_ipv4_player(lab: Lab, script: str = "") -> None:
     add_second_card(lab)
     shell(lab, "router", "sysctl -q net.ipv4.conf.second.proxy_arp=1 net.ipv4.neigh.second.proxy_delay=0")
     with lab.connect(AF_INET, SOCK_DGRAM) as known:
         route = f"ip route add {known.getsockname()[0]} dev eth1"
-    restart_agent(lab, f"ip route delete default; ip -6 route delete default; {route}")
+    restart_agent(lab, f"ip route delete default; {route}; {script}")
+
+
+def test_a_host_with_a_route_for_each_player_serves_them(lab: Lab) -> None:
+    route_one_ipv4_player(lab, "ip -6 route delete default")
+    assert fault(lab) == ""
+    assert_served(lab, [AF_INET])
+
+
+class ClosedHostError(Exception):
+    pass
+
+
+@pytest.mark.xfail(strict=True, raises=ClosedHostError, reason="journal/one-familys-route.md")
+def test_known_issue_a_route_for_each_player_serves_beside_the_other_familys_default(lab: Lab) -> None:
+    """Its routes look like the next test's, which lead to containers."""
+    route_one_ipv4_player(lab)
+    if "no default route for IPv4" in (fault(lab) or ""):
+        raise ClosedHostError
     assert fault(lab) == ""
     assert_served(lab, [AF_INET])
 
