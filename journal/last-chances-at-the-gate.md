@@ -6,6 +6,6 @@
 
 **Fix.** The gate says whether half of those are free. If so, a SYN that cannot be deferred is sent again as a repeat. An ingress already lent its own places in that way.
 
-**Cost.** A round trip to the host for those clients. A flood that runs through a failure can take half of the repeaters' places, and what is in flight; after that such SYNs are refused as before.
+**Cost.** A round trip to the host for those clients. A flood that runs through a failure can take half of the repeaters' places, and what is in flight; after that such SYNs are refused [until it is over](a-flood-through-a-failure.md).
 
 **Tests.** `FloodOfSmallHosts.ThatIsOverRefusesNobodyAfterAFailure`. `ThroughAFailureLeavesRoomForSecondSyns` guards the other half.

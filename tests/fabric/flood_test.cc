@@ -236,6 +236,36 @@ TEST_F(Flood, ThatIsOverRefusesNobodyAfterAFailure) {
   EXPECT_EQ(serve().size(), 20);
 }
 
+// The forged SYNs could not be deferred either, and keep what they have borrowed for minutes.
+TEST_F(Flood, ThatRanThroughAFailureRefusesNobodyAfterTheNext) {
+  flood(Protocol::kTcp, 2s, 1, 1);
+  fabric_.frozen = {3, 6};
+  flood(Protocol::kTcp, 500ms, 1, 1);
+  fabric_.frozen = {};
+  fabric_.run_for(3s);
+  flood(Protocol::kTcp, 1s);  // At the other ingresses too, so this one's shares shrink.
+  fabric_.run_for(3s);
+  fabric_.frozen = {3, 6};
+  fabric_.run_for(500ms);
+  serve();
+  for (uint16_t port = 1; port <= 20; ++port) fabric_.from_player(1, syn(flow_from(port, Protocol::kTcp)));
+  fabric_.run_for(100ms);
+  EXPECT_EQ(serve().size(), 20);
+}
+
+TEST_F(Flood, ThroughManyFailuresTakesNoMoreThanThroughOne) {
+  flood(Protocol::kTcp, 2s);
+  std::vector<size_t> taken;
+  for (int failure = 0; failure < 3; ++failure) {
+    fabric_.frozen = {3, 6};
+    flood(Protocol::kTcp, 500ms, 1, 2);
+    fabric_.frozen = {};
+    flood(Protocol::kTcp, 3s, 1, 2);
+    taken.push_back(fabric_.holds(4) + fabric_.holds(5) + fabric_.holds(6));
+  }
+  EXPECT_LT(taken.back() - taken.front(), kMaxFlows / 30);  // Some places come back with time.
+}
+
 TEST_F(Flood, AClientThatWasDeferredBeforeAHandoverIsAnsweredAtItsSecondSyn) {
   flood(Protocol::kTcp, 2s);
   fabric_.from_player(1, syn(player_));
@@ -278,6 +308,20 @@ TEST_F(FloodOfSmallHosts, ThatIsOverRefusesNobodyAfterAFailure) {
   fabric_.run_for(500ms);
   fabric_.frozen = {3, 6};
   fabric_.run_for(500ms);
+  serve();
+  for (uint16_t port = 1; port <= 20; ++port) fabric_.from_player(1, syn(flow_from(port, Protocol::kTcp)));
+  fabric_.run_for(100ms);
+  EXPECT_EQ(serve().size(), 20);
+}
+
+TEST_F(FloodOfSmallHosts, ThatRanThroughAFailureRefusesNobodyAfterTheNext) {
+  flood(Protocol::kTcp, 2s);
+  for (const bool flooded : {true, false}) {
+    fabric_.frozen = {};
+    fabric_.run_for(3s);
+    fabric_.frozen = {3, 6};
+    flooded ? flood(Protocol::kTcp, 900ms, 1, 2) : fabric_.run_for(500ms);
+  }
   serve();
   for (uint16_t port = 1; port <= 20; ++port) fabric_.from_player(1, syn(flow_from(port, Protocol::kTcp)));
   fabric_.run_for(100ms);
