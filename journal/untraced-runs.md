@@ -6,7 +6,8 @@ All were found by model-labelled testers, or in campaigns of the simulator.
 |---|---|
 | A host that loses 70 to 85% of what is sent to it stays alive, and a few players wait up to 11 s. Their packets are lost on its link, and TCP backs off. A verdict by the rate of loss would be a guess, and would reset the players who get through. | `KnownIssueWays.NobodyHangsAtAHostThatLosesMostOfWhatItIsSent` |
 | With most hosts and every seated forwarder dead, forwarders with new numbers get no seats until the hosts are retired by hand. They see what new nodes see that a firewall shuts out, and those must take nothing. | `KnownIssueStrangers.GetSeatsThoughMostHostsAndEverySeatedForwarderAreDead` |
-| Four quiet UDP flows were reset up to 12 ms late, once, as a site came back 150 ms after losing power. Fifty nodes shared two cores. In the simulator, which has no CPU time, 480 such runs took at most 1.85 s: 3 and 6 sites, 10 to 150 ms apart, dark for 50 to 1,500 ms. | None |
+| Quiet UDP flows were reset up to 90 ms late as a site came back from a power cut. [Traced since](a-verdict-undone.md). | `ASitesForwardersReturnFirst.AndQuietFlowsAreResetInTime` |
+| With one site of three dead, a forwarder restarts 0.7 or 1.5 s later. UDP flows that had been offered to the dead hosts are refused after up to 2.9 s. The verdict needs both sites that are left, and the new monitor must first listen for 1,150 ms. No cure was built. | `KnownIssueDeadlines.AUdpFlowIsAnsweredInTimeThoughAForwarderRestartsAfterASiteOfThreeDies` |
 
 ## Seeds that have been traced
 
@@ -22,3 +23,13 @@ Any change to the protocol gives a seed another run, so each of these has a scri
 | 97006476 (`long`): an address out of reach | [A startup forwarder gave it to a relay](startup-forwarders-ways.md). | `ADetourToAHostThatOnlyItsHeartbeatsHaveNamedUsesNoLocalAddress` |
 | 97005653 (`race`): a TCP refusal | [A flood had taken a host's places](last-chances-at-the-gate.md), and a failure forbade a deferral. | `FloodOfSmallHosts.ThatIsOverRefusesNobodyAfterAFailure` |
 | 97021091 (`mixed`): a wrong UDP reset | A client with no marks sent one packet to a cut-off site, where its tuple's last flow had stayed. The checks give that no name if the new flow is under a second old. | `AUdpFlowWithNoMarksInheritsNoStay` |
+
+## A seed is no measure of a change
+
+Of seeds 55000000 to 55000999, one missed a deadline under one fault at f6a7d33, and six at 295848c. They are other runs: faults and traffic draw on the same random numbers as the network,
+so one datagram more changes them. Four of the five new ones were replayed at both commits, and none had the same fault. Larger samples, from seed 56000000, show no change:
+
+| Runs that broke a promise | f6a7d33 | 295848c |
+|---|--:|--:|
+| 1,500 of `one-fault` | 44 | 41 |
+| 1,000 of `cut` | 18 | 21 |
