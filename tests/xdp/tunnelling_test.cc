@@ -121,6 +121,8 @@ class TunnellingTest : public testing::TestWithParam<std::tuple<Hook, bool, bool
     // The kernel brings a link into use a moment later, or when it is asked.
     forwarder_->run("until ip link show card | grep -q 'state UP'; do sleep 0.01; done");
     outside_->run("until ip link show outside | grep -q 'state UP'; do sleep 0.01; done");
+    // An IPv6 address can be bound before it has its local route, and until then hears nothing.
+    outside_->run("until ip -6 route show table local | grep -q '^local fd00::2 '; do sleep 0.01; done");
   }
 
   // Alone, the card's program leaves the rest to the TUN device.
