@@ -12,3 +12,6 @@ Found by model-labelled testers, in plain use.
 An id from a container means nothing to the agent, and to end a claim wrongly is worse than to keep it. So the agent watches only a process that ran when it was named, in its own namespace.
 
 The cost: three system calls for each watched process, five times a second. A container that gives `process` over HTTP must give `pid_namespace` too.
+
+A container that was killed stayed among a shared claim's processes, so with `ttl_s=0` its successor's release never ended the claim. A model-labelled tester found that.
+After such a release the claim now lapses in 30 s unless another container asks again, as the command does. Test: `test_a_killed_container_does_not_keep_the_claim_that_its_successor_releases`.

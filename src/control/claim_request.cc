@@ -15,7 +15,6 @@
 namespace ff {
 namespace {
 
-constexpr uint32_t kUsualTtlSeconds = 30;
 constexpr std::array kParameters{"ports", "owner", "ttl_s", "backend", "process", "pid_namespace"};
 
 void require(bool holds, const std::string& problem) {
@@ -45,6 +44,8 @@ bool is_same(const ServerProcess& a, const ServerProcess& b) {
 }  // namespace
 
 bool Claimant::has_ended() const { return are_visible && std::ranges::none_of(processes, may_run); }
+
+bool Claimant::are_all_unseen() const { return std::ranges::all_of(processes, is_foreign); }
 
 // Processes share a claim only under an owner's name. A server may release its claim without naming itself.
 bool ClaimRequest::speaks_for(const Claimant& holder) const {

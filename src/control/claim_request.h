@@ -11,6 +11,8 @@
 
 namespace ff {
 
+inline constexpr uint32_t kUsualTtlSeconds = 30;
+
 struct ServerProcess {
   pid_t id = 0;
   uint64_t id_space = 0;  // Its pid namespace, if the caller has named it.
@@ -27,6 +29,7 @@ struct Claimant {
   bool are_visible = false;     // Their ids are those of the agent's namespace, so it can see them end.
 
   bool has_ended() const;
+  bool are_all_unseen() const;  // They are in containers.
 };
 
 struct ClaimRequest {

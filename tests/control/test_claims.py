@@ -468,3 +468,17 @@ def test_a_book_with_bare_process_ids_keeps_its_claims(
     assert fabric.post(EAST, f"/claim?ports=7777&process={servers[1].pid}") == 409
     servers[0].kill()
     eventually(lambda: claimed(fabric) == [])
+
+
+def test_a_killed_container_does_not_keep_the_claim_that_its_successor_releases(fabric: Fabric) -> None:
+    def ask(verb: str, port: int, container: int) -> None:
+        query = f"ports={port}&owner=match&ttl_s=0&process=7&pid_namespace={container}"
+        assert fabric.post(EAST, f"/{verb}?{query}") == 200
+
+    for port in 7777, 7778:
+        ask("claim", port, 1)
+        ask("claim", port, 2)
+        ask("release", port, 2)
+    ask("claim", 7778, 1)
+    time.sleep(32)
+    assert claimed(fabric) == [7778]
