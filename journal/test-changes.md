@@ -255,6 +255,7 @@ in which the old answer is wrong, and the old demand stays as an expected failur
 | Two `Attempts` scripts give a UDP flow that tries early in a split one more try, in three timings each. | `AUdpFlowWhoseSecondTryIsEarly...` and `...WhoseLastTryIsEarly...` fail in all six. |
 | The judges know more such late answers as `AUdpFlowThatOpensInACut...`. Two drills pass 10 of them; up to 6 were seen. `sim.quick_seeds` and `sim.cut_seeds` pass 3 and 2 runs. | That expected failure |
 | `sim.cut_seeds` passes one run with a late answer on a tuple that a host beyond the split still holds. | `ASparseUdpFlowOnAHeldTuple...` |
+| A demand that no release had went with [its fix](sent-away.md): that a pause of twice the usual gap ends a UDP client's stay. It spared a wrong reset, and made others late. | `AClientThatVisitsACutOffSiteTwiceGoesOn` shows that kind of reset. |
 | The lab's UDP clients write Linux's marks, which a fix needs. | `udp-without-marks` and half of the seeds run without. `AUdpFlowWithNoMarksInheritsNoStay` shows what the fix then misses. |
 
 ### Weaker, with a twin
