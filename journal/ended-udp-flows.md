@@ -8,9 +8,11 @@ A home now counts UDP's votes apart, up to twice `max_flows`. A gate keeps a six
 | Also considered | Outcome |
 |---|---|
 | Ending a hold at `udp_timeout_ms` | Rejected. A quiet flow of a live host then reached a second server. |
+| A full gate gives up its oldest hold that has been quiet for 20 s | Built, and taken out. All 8 newcomers were served. But in the twin run, where the 450 old flows had only paused, 3 lost their host and 10 their next datagram. |
+| The same, with a filter that remembers the tuples given up | Not built. A flow that had paused would be reset, which is worse than a refusal; a rebuild cannot list a filter; and that fills too. |
 | A gate's table with a full share for each protocol | Not built. It changes the file, which must outlive an upgrade. |
 
 What is left: a flow that has ended looks like one that pauses for 299 s, so no finite table can evict it, and new UDP flows are refused at the limit.
 On a host that is that full, TCP has only its sixteenth. [The sizing](../docs/scale.md#short-udp-flows) keeps clear of both.
 
-Tests: `EndedUdpFlows`, and `KnownIssueEndedUdpFlows.LeaveRoomForNewUdpFlows`.
+Tests: `EndedUdpFlows`, of which `ThatHadOnlyPausedKeepTheirHostsThoughTheTablesAreFull` is the twin, and `KnownIssueEndedUdpFlows.LeaveRoomForNewUdpFlows`.

@@ -1,6 +1,8 @@
 // Nothing shows that a UDP flow has ended, so its hold and its votes stay for five minutes.
 #include <gtest/gtest.h>
 
+#include <map>
+
 #include "tests/fabric/wired_fabric.h"
 #include "tests/known_issue.h"
 
@@ -46,6 +48,32 @@ TEST(EndedUdpFlows, LeaveTcpRoomAtTheHosts) {
   play_short_udp_flows(fabric, 4 * kMaxFlows);
   ASSERT_GT(fabric.count(Counter::kRefusedTableFull), 0);
   EXPECT_EQ(newcomers_served(fabric, Protocol::kTcp), 8);
+}
+
+// The twin of the next test: until the newcomers have had their answers, every node sees the same.
+TEST(EndedUdpFlows, ThatHadOnlyPausedKeepTheirHostsThoughTheTablesAreFull) {
+  WiredFabric fabric(50'000, /*max_holds=*/kMaxFlows);
+  play_short_udp_flows(fabric, 4 * kMaxFlows);
+  fabric.run_for(30s);
+  std::map<uint16_t, NodeId> hosts;
+  for (uint16_t port = 1; port <= 4 * kMaxFlows; ++port) {
+    const auto votes = fabric.forwarder(1).votes(flow_from(port, Protocol::kUdp));
+    if (!votes.empty() && votes.front().routed) hosts[port] = votes.front().host;
+  }
+  ASSERT_GT(hosts.size(), 2 * kMaxFlows);
+  newcomers_served(fabric, Protocol::kUdp);
+
+  fabric.to_servers.clear();
+  size_t moved = 0;
+  for (const auto& [port, host] : hosts) {
+    const Flow flow = flow_from(port, Protocol::kUdp);
+    fabric.from_player(1, udp_packet(flow));
+    fabric.run_for(25ms);
+    const auto votes = fabric.forwarder(1).votes(flow);
+    moved += votes.empty() || votes.front().host != host ? 1 : 0;
+  }
+  EXPECT_EQ(moved, 0);
+  EXPECT_EQ(fabric.to_servers.size(), hosts.size());
 }
 
 TEST(KnownIssueEndedUdpFlows, LeaveRoomForNewUdpFlows) {

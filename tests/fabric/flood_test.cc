@@ -121,24 +121,45 @@ TEST_F(Flood, ThatRepeatsItsSynsLetsInTheNeighbourOfARealClientAtItsFirstSynAndN
   EXPECT_EQ(std::ranges::count(served, stranger), 0);
 }
 
-class KnownIssueFlood : public Flood {};
-
-// The players are in the flood's own network, so nothing tells their SYNs from its.
-TEST_F(KnownIssueFlood, ThatRepeatsItsSynsGetsNoPlayerRefused) {
-  std::vector<Flow> players(20, player_);
-  for (uint16_t port = 1; Flow & flow : players) flow.client = {IpAddress::v4(forged_), ++port};
-  flood(Protocol::kTcp, 1500ms, 8);
-  for (int tries = 0; tries < 2; ++tries) {
-    for (const Flow& flow : players) fabric_.from_player(1, syn(flow));
-    flood(Protocol::kTcp, 1s, 8);
-  }
-  std::erase_if(players, [&](const Flow& flow) {
-    return std::ranges::none_of(fabric_.to_players, [&](const Owned& bytes) {
-      const Packet packet = parse_packet(bytes, Direction::kToClient);
-      return packet.flow == flow && packet.has(tcp::kRst);
+class KnownIssueFlood : public Flood {
+ protected:
+  // The players are in the flood's own network, so nothing tells their SYNs from its.
+  void expect_refusals(const std::function<void(Duration)>& flood_for) {
+    std::vector<Flow> players(20, player_);
+    for (uint16_t port = 1; Flow & flow : players) flow.client = {IpAddress::v4(forged_), ++port};
+    flood_for(1500ms);
+    for (int tries = 0; tries < 2; ++tries) {
+      for (const Flow& flow : players) fabric_.from_player(1, syn(flow));
+      flood_for(1s);
+    }
+    std::erase_if(players, [&](const Flow& flow) {
+      return std::ranges::none_of(fabric_.to_players, [&](const Owned& bytes) {
+        const Packet packet = parse_packet(bytes, Direction::kToClient);
+        return packet.flow == flow && packet.has(tcp::kRst);
+      });
     });
+    expect_known_issue("were refused", [&] { EXPECT_EQ(players.size(), 0) << "players were refused"; });
+  }
+};
+
+TEST_F(KnownIssueFlood, ThatRepeatsItsSynsGetsNoPlayerRefused) {
+  expect_refusals([this](Duration span) { flood(Protocol::kTcp, span, 8); });
+}
+
+TEST_F(KnownIssueFlood, ThatRepeatsItsSynsAfterASecondGetsNoPlayerRefused) {
+  constexpr uint32_t kEachStep = 60;
+  const uint32_t first = forged_;
+  expect_refusals([&](Duration span) {
+    for (; span > 0ms; span -= 10ms) {
+      flood(Protocol::kTcp, 10ms);
+      const uint32_t end = forged_ - 100 * kEachStep;
+      for (uint32_t address = std::max(first, end - kEachStep) + 1; address <= end; ++address) {
+        Flow flow = flow_from(1, Protocol::kTcp);
+        flow.client.address = IpAddress::v4(address);
+        fabric_.from_player(1 + address % 3, syn(flow));
+      }
+    }
   });
-  expect_known_issue("were refused", [&] { EXPECT_EQ(players.size(), 0) << "players were refused"; });
 }
 
 TEST(FamiliarNetworks, AreForgottenWhenNoClientHasComeForTwoPeriods) {

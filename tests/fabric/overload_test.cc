@@ -94,17 +94,25 @@ TEST_F(OverloadTest, ABurstOfUdpFlowsDoesNotStopTcpFromOpening) {
   EXPECT_GT(fabric_.wired().count(Counter::kRefusedBusy), 10'000) << "it was no overload";
 }
 
-TEST(KnownIssueOverload, EveryUdpFlowOfABurstIsOpenedOrRefused) {
-  constexpr size_t kFlowsPerMs = 200;
-  BusyFabric fabric;
-  fabric.set_udp_burst(kFlowsPerMs);
+// The burst lasts a second.
+uint64_t udp_flows_answered(BusyFabric& fabric, size_t flows_per_ms) {
+  fabric.set_udp_burst(flows_per_ms);
   fabric.run_for(1s, 0, 0);
   fabric.set_udp_burst(0);
   fabric.run_for(2s, 0, 0);
-  const uint64_t answered =
-      fabric.wired().count(Counter::kOpened) + fabric.wired().count("refused_connections");
-  expect_known_issue("got no answer",
-                     [&] { EXPECT_GE(answered, kFlowsPerMs * 1000) << "some got no answer"; });
+  return fabric.wired().count(Counter::kOpened) + fabric.wired().count("refused_connections");
+}
+
+TEST_F(OverloadTest, EveryUdpFlowOfABurstIsOpenedOrRefused) {
+  EXPECT_GE(udp_flows_answered(fabric_, 200), 200'000) << "some got no answer";
+  const uint64_t refused = fabric_.wired().count(Counter::kRefusedBusy);
+  EXPECT_LT(fabric_.wired().count(Counter::kLookupWide), refused * 11 / 10) << "a refusal needs one lookup";
+}
+
+TEST(KnownIssueOverload, EveryUdpFlowOfALargerBurstIsOpenedOrRefused) {
+  BusyFabric fabric;
+  const uint64_t answered = udp_flows_answered(fabric, 300);
+  expect_known_issue("got no answer", [&] { EXPECT_GE(answered, 300'000) << "some got no answer"; });
 }
 
 TEST_F(OverloadTest, AShortQueueThatNeverEmptiesStarvesNobody) { EXPECT_EQ(refused_from_window(2s), 0); }

@@ -1,5 +1,5 @@
-// UDP flows that there was no time to open, and that wait to be refused. A refusal takes lookups in every
-// site, which cost more than the round would have. So more are begun only while the earlier ones end in time.
+// UDP flows that there was no time to open, and that wait to be refused. A refusal takes a lookup in every
+// site. So more are begun only while the earlier ones end in time.
 #pragma once
 
 #include <deque>
@@ -34,9 +34,11 @@ class RefusalLine {
       std::erase_if(overdue_, [&](const Flow& flow) { return !is_being_looked_up(flow); });
       has_time_ = overdue_.size() < kMostOverdue;
     }
+    // By then its client has tried again, or never will, and the refusal would be late.
+    const Duration longest_wait = std::max(kClientRetriesWithin, kLatestEndingAfter - usual);
     for (; !waiting_.empty(); waiting_.pop_front()) {
       Waiting& next = waiting_.front();
-      if (now - next.failure.began >= kClientRetriesWithin) {  // Its client has tried again, or never will.
+      if (now - next.failure.began >= longest_wait) {
         next.backlog.drop(node_, Counter::kDropNoRoom);
         continue;
       }
@@ -48,8 +50,8 @@ class RefusalLine {
   }
 
  private:
-  static constexpr size_t kMostWaiting = 20'000;
-  static constexpr size_t kMostOverdue = 64;  // A few may wait for a silent host.
+  static constexpr size_t kMostWaiting = 40'000;  // About as many as can have their turn in time.
+  static constexpr size_t kMostOverdue = 64;      // A few may wait for a silent host.
   static constexpr Duration kRest = 2ms;
 
   Node& node_;
@@ -58,7 +60,7 @@ class RefusalLine {
   std::vector<Flow> overdue_;
   Time counted_at_{};
   bool has_time_ = true;
-  Allowance pace_{20'000, 200};
+  Allowance pace_{25'000, 200};
 };
 
 }  // namespace ff
