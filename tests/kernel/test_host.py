@@ -195,7 +195,9 @@ def test_so_does_one_behind_a_mapped_port(lab: Lab, family: int) -> None:
         assert_talk(server, udp)
 
 
-def test_so_does_one_whose_route_has_another_source(lab: Lab) -> None:
+@contextlib.contextmanager
+def talk_from_a_second_address(lab: Lab) -> Iterator[tuple[socket.socket, socket.socket]]:
+    """A connected server and its player."""
     shell(
         lab,
         "ip address add 198.18.9.4/16 dev eth0; ip route add 203.0.113.0/24 via 198.18.0.1 src 198.18.9.4",
@@ -206,9 +208,35 @@ def test_so_does_one_whose_route_has_another_source(lab: Lab) -> None:
             udp.send(b"first")
             server.connect(server.recvfrom(100)[1])
             assert server.getsockname()[0] == "198.18.9.4"
-            assert_talk(server, udp)
+            yield server, udp
     finally:
         shell(lab, "ip route delete 203.0.113.0/24; ip address delete 198.18.9.4/16 dev eth0")
+
+
+def test_so_does_one_whose_route_has_another_source(lab: Lab) -> None:
+    with talk_from_a_second_address(lab) as (server, udp):
+        assert_talk(server, udp)
+
+
+class FirstDatagramLostError(Exception):
+    pass
+
+
+@pytest.mark.xfail(strict=True, raises=FirstDatagramLostError)
+def test_known_issue_such_a_socket_hears_all_after_its_agents_restart(lab: Lab) -> None:
+    with talk_from_a_second_address(lab) as (server, udp):
+        assert_talk(server, udp)
+        before = shell(lab, f"tc filter show dev {TUN} ingress")
+        lab.do("agent_restart", site=0, backend=0, restart_after_ms=0)
+        wait_until(lambda: shell(lab, f"tc filter show dev {TUN} ingress") != before, "a new program")
+        time.sleep(1)
+        wait_for_hosts(lab, 1)
+        udp.send(b"first")
+        time.sleep(0.5)
+        udp.getsockopt(socket.SOL_SOCKET, socket.SO_ERROR)
+        udp.send(b"second")
+        if server.recv(100) == b"second":
+            raise FirstDatagramLostError
 
 
 def test_so_does_one_whose_host_gets_a_newer_address(lab: Lab) -> None:
