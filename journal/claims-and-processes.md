@@ -15,3 +15,6 @@ The cost: three system calls for each watched process, five times a second. A co
 
 A container that was killed stayed among a shared claim's processes, so with `ttl_s=0` its successor's release never ended the claim. A model-labelled tester found that.
 After such a release the claim now lapses in 30 s unless another container asks again, as the command does. Test: `test_a_killed_container_does_not_keep_the_claim_that_its_successor_releases`.
+
+Once every claim got an answer, 200 releases that waited for a dark etcd filled the admin port, and live matches' renewals timed out. A model-labelled tester found that too.
+Requests that wait now have places of their own, and the command asks less and less often. Test: `test_renewals_pass_a_crowd_of_releases_while_etcd_is_out`.

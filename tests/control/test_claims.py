@@ -11,6 +11,7 @@ from base64 import b64encode
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from urllib.error import HTTPError
 from urllib.request import Request
 
 import pytest
@@ -482,3 +483,25 @@ def test_a_killed_container_does_not_keep_the_claim_that_its_successor_releases(
     ask("claim", 7778, 1)
     time.sleep(32)
     assert claimed(fabric) == [7778]
+
+
+def test_renewals_pass_a_crowd_of_releases_while_etcd_is_out(fabric: Fabric) -> None:
+    assert fabric.post(EAST, "/claim?ports=7777") == fabric.post(EAST, "/claim?ports=7778-7877") == 200
+    token = flowfabric("key", "token", "--claim", fabric.folder / "fabric.key").strip()
+
+    def ask(path: str) -> int:
+        try:
+            with DIRECT.open(
+                Request(fabric.url(EAST, path), b"", {"Authorization": f"Bearer {token}"})
+            ) as answer:
+                return int(answer.status)
+        except HTTPError as refusal:
+            return refusal.code
+
+    fabric.processes["etcd"].send_signal(signal.SIGSTOP)
+    with ThreadPoolExecutor(240) as pool:
+        releases = [pool.submit(ask, f"/release?ports={7778 + turn % 100}") for turn in range(240)]
+        time.sleep(0.3)
+        assert ask("/claim?ports=7777") == 200
+        assert sum(release.done() for release in releases) < 176, "it waited for its turn"
+        assert {release.result() for release in releases} == {503}

@@ -34,6 +34,8 @@ using Request = http::request<http::string_body>;
 using Stream = boost::beast::tcp_stream;
 
 constexpr size_t kMaxClients = 64;
+// Claims that wait for etcd come on top, and are fewer than this, so they keep no renewal out.
+constexpr size_t kMaxAnswering = 384;
 constexpr size_t kMaxBodyBytes = 1024;
 constexpr Duration kClientPatience = 10s;
 constexpr Duration kAnswerPatience = 2s;
@@ -201,7 +203,7 @@ struct AdminServer::Listener : std::enable_shared_from_this<Listener> {
   static asio::awaitable<void> accept(std::shared_ptr<Listener> self) {
     asio::steady_timer pause(self->acceptor.get_executor());
     for (;;) {
-      while (self->clients.size() >= kMaxClients) {
+      while (self->clients.size() >= kMaxClients + std::min(self->answering.size(), kMaxAnswering)) {
         // First, so that the requests that have come are read.
         pause.expires_after(kRoomPause);
         co_await pause.async_wait(asio::use_awaitable);
