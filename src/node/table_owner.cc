@@ -77,6 +77,7 @@ bool TableOwner::is_vouched_for(const fs::path& state_dir) {
 }
 
 std::optional<TableOwner> TableOwner::ask_etcd(const Config& config, NodeId id, TableOwner self) {
+  spdlog::info("the table names no owner, so the agent asks etcd before it serves");
   for (Store store(config, kEtcdPatience);; std::this_thread::sleep_for(kRetryPause)) {
     try {
       const etcd::Entry entry = store.find_host(id, store.keys().host(config.node.site, config.agent.name));
