@@ -244,7 +244,7 @@ Nothing here was run again unless its row says so.
 
 ## 0.4.0
 
-By two reviewers who wrote none of the fixes (model-labelled). A demand may give way only to a graver one. That takes a twin that is run,
+From model-labelled reviews, made apart from the fixes. A demand may give way only to a graver one. That takes a twin that is run,
 in which the old answer is wrong, and the old demand stays as an expected failure. Changes that are as strict, or stricter, are not listed.
 
 ### Weaker, with no twin
