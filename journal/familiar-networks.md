@@ -37,7 +37,7 @@ used the homes' time. Strangers now get 2,000.
 
 ## A flood that repeats its SYNs from those networks
 
-This is bug 69 of a model-labelled review of 0.3.0, and it is open: `KnownIssueFlood.ThatRepeatsItsSynsGetsNoPlayerRefused`. Until a client answers something, its SYNs are the flood's, byte for byte, and each one that is let in keeps its place for 145 s.
+A model-labelled review of 0.3.0 found this, and it is open: `KnownIssueFlood.ThatRepeatsItsSynsGetsNoPlayerRefused`. Until a client answers something, its SYNs are the flood's, byte for byte, and each one that is let in keeps its place for 145 s.
 So a fabric that sends nothing refuses both at one rate. Only the first of these was built.
 
 | Option | Why not |

@@ -1,6 +1,6 @@
 # Crashes in quick succession lost a dead host's deposits
 
-Found by a model-labelled review of 0.3.0 (bug 44). A deposit counted only for its seat's very next holder, since a later one could not know what the holders in between had granted.
+Found by a model-labelled review of 0.3.0. A deposit counted only for its seat's very next holder, since a later one could not know what the holders in between had granted.
 A forwarder that was seated and crashed within a quarter of a second had not deposited again, so its successor waited for the dead host, and refused everybody.
 
 The agent that keeps a deposit now asks each successor, as soon as that has registered, to withhold the same hosts. A process that has granted nothing agrees, without reading the votes.

@@ -1,7 +1,7 @@
 # Did the tests get easier?
 
 When a fault test fails, the system is fixed. A test that is itself wrong is replaced by one as strict. A miss is excused only if the
-emulator's record shows that a perfect fabric would have missed too. A reviewer who had written none of the changes held each one since
+emulator's record shows that a perfect fabric would have missed too. A model-labelled review, made apart from the changes, held each one since
 0.1.0 (e178c9a) against those rules. Tests that were only added are not listed.
 
 ## 0.2.0: looser, and repaired

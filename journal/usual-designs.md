@@ -7,7 +7,7 @@ are in common use, and put all three through the same drills and the same checke
 - **B, entries copied after forwarding**, as with IPVS sync or conntrackd. A miss is still hashed.
 
 ```sh
-experiments/compare.py usual_designs /tmp/usual --jobs 2    # 54 drills: 7 minutes on 4 cores
+experiments/compare.py usual_designs ~/usual --jobs 2    # 54 drills: 7 minutes on 4 cores
 ```
 
 ## A fair shake

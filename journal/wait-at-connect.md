@@ -29,7 +29,7 @@ its nearest neighbour. A third patch turns the collector off. A host in the ingr
 ## Measured
 
 ```sh
-experiments/compare.py wait_at_connect /tmp/wait    # 30 drills: 6 minutes
+experiments/compare.py wait_at_connect ~/wait    # 30 drills: 6 minutes
 ```
 
 3,000 new connections a second (Kestrel's lobby at scale 0.002) for 6 s, with 20 ms to the client and no fault. The *wait* is each
