@@ -103,10 +103,40 @@ The lab's TCP has learnt the shut window from Linux's: `AShutWindowStopsTheProbe
 **Cost.** In a gap, a young, far client gets four small packets every 50 ms, and its writes wait up to 50 ms. Its answers need a lookup, and in a split they show it to be cut off, as a write would.
 A timeout that finds the window shut resends one segment, so a second lost one comes a round trip later.
 
+## Shutting it only once the client is heard
+
+That first form shut the window as soon as the gap was noticed. A model-labelled tester found five kinds of connection that it made worse, all with Linux at both ends.
+Now the agent waits for the client's answer to show that its way is back and that it has lost bytes. It opens the window again before the earliest timeout that can follow a lost probe.
+The figures are added delays in ms, and those of the last column are of one run each. The causes were read from the code and the timings.
+
+| Case | Cause | No shut window | First form | Now |
+|---|---|---|---|---|
+| Two early writes, a handshake of 182 ms, a router of 750 ms | With the probe stopped, the timeout at three handshakes is lost. The next comes at six, where it came at five. | 963 to 996 | **1,075 to 1,131** | 964 to 994 |
+| The agent is killed in the gap, and an idle client writes 11 s later | Nobody opens its window. | 0 | **1,119** | 0 |
+| The handshake's last ACK is 200 ms late, RTT 50 ms | The agent reckons too long a timeout, so a real one finds the window shut. | 590 to 1,011 | **1,011 to 1,087** | 626 to 996 |
+| The same, RTT 120 ms | | 950 to 981 | **Up to 1,669** | **1,020 to 1,084** |
+| No SACK, RTT 240 ms, a router of 300 ms | There is no probe to stop, and the timeout resends only one segment. | 884 to 933 | **1,069 to 1,104** | **1,099 to 1,137** |
+| Idle clients whose site is cut off for 2 s | The ingress takes their answers for a client that keeps sending. | They go on | **Reset** | Not run: it asks as before |
+
+Tests of the first two: `YoungClientsTest.OneThatIsNotHeardIsAskedAndKeepsItsWindow` and `AnAgentsCrashLeavesNoIdleOnesWindowShut`. We found no packet that brings the second timeout forward, short of a forged SACK.
+
+To choose, 60 Linux clients connected 0.6 s before their site was lost, with sites 30 ms apart. Fifty wrote twice, first within 280 ms of the loss and again 30 to 700 ms later. Five wrote once, and five 30 times a second.
+A handshake took the RTT and up to about 50 ms more. Each figure is one run, beside up to two others on two busy cores: those over 1 s late with no shut window, with the first form, and now.
+
+| Router | RTT 110 ms | 150 ms | 190 ms | 230 ms | All 240 |
+|---|---|---|---|---|---|
+| 300 ms | 0, 0, 0 | 13, 8, 1 | 20, 0, 1 | 22, 6, 3 | 55, 14, 5 |
+| 500 ms | 0, 1, 0 | 22, 9, 8 | 37, 2, 7 | 34, 0, 3 | 93, 12, 18 |
+| 750 ms | 3, 11, 2 | 34, 21, 12 | 48, 41, 47 | 48, 40, 33 | 133, 113, 94 |
+
+That is 281, 139 and 117 of 720, so the shut window stays. **Its cost** is the last three rows of the table before. The reset is within the promises, since that client's path was out for over a second.
+
 ## Still open
 
-- **A slower router, or two early writes.** A timeout with the window shut heeds no nudge, so the window must be open again by then unless the client has been heard. A probe that leaves before its answer has come is not stopped.
+- **A slower router, or two early writes.** A probe that leaves before the client's answer has come is not stopped.
   Test: `test_known_issue_a_young_far_connection_behind_a_slower_router_is_in_time`.
+- **A client without SACK, or with a delayed ACK in its handshake,** can be late only because of the shut window. The first could be left out by its SYN's options, which was not tried.
+  Tests: `test_known_issue_a_shut_window_makes_no_client_without_sack_late` and `test_known_issue_a_shut_window_makes_no_client_with_a_delayed_ack_late`.
 - **A handshake of over about 300 ms,** as on Kestrel's longest links. One timeout is then the whole second.
 - A connection that has been silent for over 10 s since its handshake has the same long timeout, and is not followed.
 

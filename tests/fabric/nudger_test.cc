@@ -453,13 +453,11 @@ TEST_F(YoungClientsTest, SoIsOneThatHasTimedManyRoundTrips) {
   EXPECT_TRUE(windows_.empty());
 }
 
-TEST_F(YoungClientsTest, OneThatIsNotHeardHasItsWindowBackBeforeItsFirstTimeout) {
+TEST_F(YoungClientsTest, OneThatIsNotHeardIsAskedAndKeepsItsWindow) {
   const Time lost = lose_site(open(220ms));
-  run_for(100ms);
-  EXPECT_TRUE(is_shut());
   run_for(5s);
-  EXPECT_FALSE(is_shut());
-  for (const Window& window : windows_) EXPECT_LT(window.at - lost, window.is_shut ? 440ms : 1100ms);
+  EXPECT_TRUE(std::ranges::none_of(windows_, &Window::is_shut));
+  for (const Window& window : windows_) EXPECT_LT(window.at - lost, 1100ms);
   EXPECT_GT(std::ranges::count_if(windows_, &Window::asks), 10);
 }
 
@@ -467,6 +465,7 @@ TEST_F(YoungClientsTest, AHandoverLeavesNoWindowShut) {
   Hold& hold = open(220ms);
   lose_site(hold);
   run_for(100ms);
+  hear(hold, kClientUna + 10);
   ASSERT_TRUE(is_shut());
   Archive saving;
   young_->carry(saving, table_.records());
@@ -478,25 +477,42 @@ TEST_F(YoungClientsTest, AHandoverLeavesNoWindowShut) {
   EXPECT_FALSE(is_shut());
 }
 
-TEST_F(YoungClientsTest, OneThatHasLostNothingHasItBackAtOnce) {
+TEST_F(YoungClientsTest, AnAgentsCrashLeavesNoIdleOnesWindowShut) {
+  lose_site(open(240ms));
+  run_for(100ms);
+  ASSERT_FALSE(windows_.empty());
+  restart_agent(100ms);
+  run_for(3s);
+  EXPECT_FALSE(is_shut());
+}
+
+TEST_F(YoungClientsTest, OneThatHasLostNothingKeepsItAndIsAskedNoMore) {
   Hold& hold = open(220ms);
   lose_site(hold);
   run_for(100ms);
-  ASSERT_TRUE(is_shut());
-  hear(hold, kClientUna);
-  EXPECT_FALSE(is_shut());
+  ASSERT_FALSE(windows_.empty());
   windows_.clear();
+  hear(hold, kClientUna);
   run_for(3s);
-  EXPECT_EQ(windows_.size(), 1);  // In case the first was lost, or overtaken.
+  EXPECT_TRUE(windows_.empty());
+}
+
+TEST_F(YoungClientsTest, OneThatIsHeardLateHasItBackBeforeTheTimeoutThatFollowsALostProbe) {
+  Hold& hold = open(180ms);
+  const Time lost = lose_site(hold);
+  run_for(lost + 600ms - node_.now());
+  hear(hold, kClientUna + 10);
+  EXPECT_TRUE(is_shut());
+  run_for(lost + 5 * 180ms - 180ms / 2 - node_.now());
   EXPECT_FALSE(is_shut());
 }
 
 TEST_F(YoungClientsTest, OneThatHasLostBytesCanWriteAtEveryBeatUntilItsTimeout) {
   Hold& hold = open(220ms);
-  lose_site(hold);
+  const Time lost = lose_site(hold);
   run_for(300ms);
   hear(hold, kClientUna + 10);
-  run_for(400ms);
+  run_for(lost + 800ms - node_.now());
   EXPECT_TRUE(is_shut());
   run_for(3s);
   EXPECT_FALSE(is_shut());

@@ -132,3 +132,44 @@ def test_a_young_far_connection_is_under_a_second_late(tmp_path: Path) -> None:
 def test_known_issue_a_young_far_connection_behind_a_slower_router_is_in_time(tmp_path: Path) -> None:
     if (added_s := delay_of_a_young_far_connection(tmp_path, 600)) > 1:
         raise LateError(added_s)
+
+
+def delay_of_two_early_writes(lab: Lab, way_s: float, prompt_ack: bool = True) -> float:
+    arena = Arena(lab)
+    clients = [lab.open(socket.AF_INET) for _ in range(12)]
+    for client in clients:
+        client.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        client.setsockopt(socket.IPPROTO_TCP, socket.TCP_QUICKACK, prompt_ack)
+        client.setblocking(False)
+        client.connect_ex((lab.vips[socket.AF_INET], PORT))
+    servers = [select.select(arena.listeners, [], [], 10)[0][0].accept()[0] for _ in clients]
+    time.sleep(0.5)
+    lab.do("site_down", site=PLAYERS_SITE)
+    time.sleep(0.05)
+    due = time.monotonic() + way_s
+    for byte in (b"1", b"2"):
+        for client in clients:
+            client.sendall(byte)
+        time.sleep(0.03)
+    for server in servers:
+        server.settimeout(5)
+        assert receive_exactly(server, 2) == b"12"
+    added_s = time.monotonic() - due - 0.03  # Of the second write.
+    print(f"added delay: {added_s:.3f} s")
+    assert added_s < 2  # A further timeout would be another bug.
+    return added_s
+
+
+@pytest.mark.xfail(strict=True, raises=LateError, reason="journal/loss-probes.md")
+def test_known_issue_a_shut_window_makes_no_client_without_sack_late(tmp_path: Path) -> None:
+    with Lab(tmp_path, topology=topology(300, 240, True, site_rtt_ms=60)) as lab:
+        lab.run("client", "sysctl", "net.ipv4.tcp_sack=0")
+        if (added_s := delay_of_two_early_writes(lab, way_s=0.135)) > 1:
+            raise LateError(added_s)
+
+
+@pytest.mark.xfail(strict=True, raises=LateError, reason="journal/loss-probes.md")
+def test_known_issue_a_shut_window_makes_no_client_with_a_delayed_ack_late(tmp_path: Path) -> None:
+    with Lab(tmp_path, topology=topology(700, 120, True, site_rtt_ms=60)) as lab:
+        if (added_s := delay_of_two_early_writes(lab, way_s=0.075, prompt_ack=False)) > 1:
+            raise LateError(added_s)

@@ -59,18 +59,19 @@ bool YoungClients::is_still_young(HoldId id, Client& client) const {
   return hold.open() && age <= kYoungFor && client.timeout() >= kHarmlessTimeout;
 }
 
-// A timeout that finds the window shut cannot be nudged. So unless the client shows that its way is back, the
-// window is open again before its earliest.
+// A timeout that finds the window shut resends only one segment. So the window is open again before the
+// earliest that can follow a probe, which leaves two round trips after a write.
 bool YoungClients::on_gap(const Hold& hold, Time began) {
   const auto found = clients_.find(hold.id);
   if (found == clients_.end() || found->second.margin == Duration{} || guards_.size() >= kMostGuards)
     return false;
   const Client& client = found->second;
   if (const auto earlier = guards_.find(hold.id); earlier != guards_.end()) open(earlier->second);
+  const Time until = began + 2 * client.smoothed + client.timeout() - (client.trip - client.way);
   guards_.insert_or_assign(hold.id, Guard{.hold = &hold,
                                           .timeout = client.timeout(),
-                                          .until = began + client.timeout() - (client.trip - client.way),
-                                          .over = began + kHeardWithin});
+                                          .until = until,
+                                          .over = std::min(until, began + kHeardWithin)});
   // For its window.
   std::array<uint8_t, kMaxHeaderBytes> buffer;
   ports_.send_to_server(hold.backend,
@@ -85,7 +86,7 @@ void YoungClients::follow_client(const Hold& hold, const Packet& packet) {
   if (node_.now() >= guard.over) return;
   if (is_bare_ack(packet) && static_cast<int32_t>(packet.seq - hold.client_acked) > 0) {
     if (std::exchange(guard.is_heard, true)) return;
-    guard.until = guard.over = node_.now() + guard.timeout;
+    guard.over = std::min(guard.until, node_.now() + guard.timeout);
     return shut(guard);
   }
   // Either it has lost nothing, or the server's answer to this tells it what it has.
@@ -119,7 +120,9 @@ bool YoungClients::keep(HoldId id, Guard& guard) {
   if (hold.id != id || !hold.open() || hold.connecting()) return false;
   const Time now = node_.now();
   const bool goes_on = hold.awaited && now < guard.over;
-  const bool stays_shut = goes_on && now + kGuardsTick <= guard.until;
+  // While its way is cut, a probe that is stopped only brings on a timeout that is lost too, and the next is
+  // later.
+  const bool stays_shut = goes_on && guard.is_heard && now + kGuardsTick <= guard.until;
   if (!stays_shut) open(guard);
   if (goes_on && now >= guard.pulse_at && guard.window != 0) {
     guard.pulse_at = now + kBeat;

@@ -3,8 +3,8 @@
 // Until Linux has timed a few round trips, its timeout is three handshakes. With two segments out, a loss
 // probe repeats the newer and starts that timer again, and the SACK for it counts for nothing if it is
 // quicker than the handshake was. But no probe is sent beyond a shut window, and the timeout then resends the
-// lost segment. So in a gap such a client's window is kept shut, and opened for an instant at every beat to
-// let its writes out. See docs/nudge.md.
+// lost segment. So once such a client shows that its way is back and that it has lost bytes, its window is
+// kept shut, and opened for an instant at every beat to let its writes out. See docs/nudge.md.
 #pragma once
 
 #include <absl/container/btree_map.h>
@@ -32,7 +32,7 @@ struct YoungClient {
 struct WindowGuard {
   const Hold* hold = nullptr;
   Duration timeout{};
-  Time until;  // The window is open from then on, unless the client is heard.
+  Time until;  // The window is open from then on.
   Time over;
   Time pulse_at{};
   uint16_t window = 0;  // The server's last. Nothing is sent while it is 0.
