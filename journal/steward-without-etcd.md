@@ -7,10 +7,16 @@ and the loss of one refused a third of new connections.
 - That was not enough: seats that went to the forwarder without etcd stayed unfilled, since with no traffic nobody told it. It now asks a better informed peer about 64 shards each second.
 - A site's view leaves out dead homes, so `status` also requires that every seat has a holder that is neither dead nor replaced. It asks the forwarder that has read furthest in etcd.
 
-The cost: while etcd is slow, up to three forwarders of a site try one conditional write. A site whose three monitors all lack etcd still moves no seats.
+The cost: while etcd is slow, up to three forwarders of a site try one conditional write.
 Tests: `Steward/WithoutEtcd` and `Steward.ASiteWithADeadForwarderInItsSeatsIsNotSaidToVote`.
 
 ## Still open
+
+A site whose three monitors all lack etcd moves no seats: `KnownIssueSteward.ASiteWhoseMonitorsAllLackEtcdGoesOnVoting`.
+
+With address affinity, a forwarder without etcd refuses some new clients after its siblings restart in turn. A model-labelled tester saw up to 4% refused, for 30 s.
+By reading, it sends `Place` to a holder that is gone, and no answer corrects it, so it heals only as it asks about each shard in turn. In the script, nobody is refused with 256 shards or without affinity:
+`KnownIssueNoEtcd.AForwarderPlacesAddressesAfterItsSiblingsRestart`.
 
 `status` now errs the other way. A forwarder without etcd cannot know that it has heard of every new seat, so its site is not counted as voting, and `status` may deny a quorum that serves.
 

@@ -24,6 +24,22 @@ Any change to the protocol gives a seed another run, so each of these has a scri
 | 97005653 (`race`): a TCP refusal | [A flood had taken a host's places](last-chances-at-the-gate.md), and a failure forbade a deferral. | `FloodOfSmallHosts.ThatIsOverRefusesNobodyAfterAFailure` |
 | 97021091 (`mixed`): a wrong UDP reset | A client with no marks sent one packet to a cut-off site, where its tuple's last flow had stayed. The checks give that no name if the new flow is under a second old. | `AUdpFlowWithNoMarksInheritsNoStay` |
 
+These were traced later, and are all open.
+
+| Seed | Cause | Script |
+|---|---|---|
+| 6000583 (`overlap`, a build from just after 9b435b4): a wrong UDP reset | A steady flow with no marks began at a cut-off site. Two of its packets went to the majority, where it opened. Back at the first site, its pause of 300 ms passed for jitter, and its stay ran out. [A cure was taken back](sent-away.md). | `AUdpFlowThatOpensInAShortAbsenceFromACutOffSiteGoesOn` |
+| 56000230 (`cut`, 295848c): a TCP reset, 59 ms late | In the split the router moved the client to its site's other forwarder, and back. Each forwarder counts a stay for itself. | `AClientThatChangesForwarderInASplitIsResetInTime` |
+| 56000544 (`cut`, 295848c): a UDP reset, 35 ms late | The same, with one move and a sparse client. The script's clients are steady. | The same |
+| 56000265 and 56000690 (`cut`, f6a7d33): late answers | A lag kept a sparse flow's round undecided until an even split. A host beyond might have admitted it, so only a try near the end of its 2 s could draw an error, and none came then. | `ASparseUdpFlowThatALagHoldsUpUntilASplitIsAnsweredInTime` |
+| 5000241 (`one-fault`, a build from before 9b435b4): an answer after 2,006 ms | A known issue: the first try died with a site, and the second met a lag. The checks miss its label, since they ask whether a try is lost when it is sent. This one was on its way when the site died. | `AUdpFlowWhoseFirstTryDiesWithASiteIsAnsweredInTime` |
+
+The checks have no label for the others either, so a campaign reports such runs as unknown.
+
+## Seen, with no test of their own
+
+Wrong IPv6 TCP resets in `overlap` seeds 8000469 and 8000949 were not traced. The checks put them down to `AClientThatVisitsACutOffSiteTwiceGoesOn`.
+
 ## A seed is no measure of a change
 
 Of seeds 55000000 to 55000999, one missed a deadline under one fault at f6a7d33, and six at 295848c. They are other runs: faults and traffic draw on the same random numbers as the network,

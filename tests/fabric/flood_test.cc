@@ -59,6 +59,12 @@ class Flood : public testing::Test {
     return false;
   }
 
+  bool was_reset(const Flow& flow) const {
+    return std::ranges::any_of(fabric_.to_players, [&](const Owned& bytes) {
+      const Packet packet = parse_packet(bytes, Direction::kToClient);
+      return packet.flow == flow && packet.has(tcp::kRst);
+    });
+  }
   size_t votes() { return fabric_.forwarder(2).status().votes; }
   size_t sent_to(const Flow& flow) const {
     return std::ranges::count_if(fabric_.to_players, [&](const Owned& packet) {
@@ -132,12 +138,7 @@ class KnownIssueFlood : public Flood {
       for (const Flow& flow : players) fabric_.from_player(1, syn(flow));
       flood_for(1s);
     }
-    std::erase_if(players, [&](const Flow& flow) {
-      return std::ranges::none_of(fabric_.to_players, [&](const Owned& bytes) {
-        const Packet packet = parse_packet(bytes, Direction::kToClient);
-        return packet.flow == flow && packet.has(tcp::kRst);
-      });
-    });
+    std::erase_if(players, [&](const Flow& flow) { return !was_reset(flow); });
     expect_known_issue("were refused", [&] { EXPECT_EQ(players.size(), 0) << "players were refused"; });
   }
 };
@@ -303,6 +304,17 @@ class FloodOfSmallHosts : public Flood {
  protected:
   FloodOfSmallHosts() : Flood(1'000'000, kMaxFlows / 3) {}
 
+  void flood_through_a_failure_and_fail_again() {
+    flood(Protocol::kTcp, 2s);
+    for (const bool flooded : {true, false}) {
+      fabric_.frozen = {};
+      fabric_.run_for(3s);
+      fabric_.frozen = {3, 6};
+      flooded ? flood(Protocol::kTcp, 900ms, 1, 2) : fabric_.run_for(500ms);
+    }
+    serve();
+  }
+
   uint64_t holds() const {
     uint64_t holds = 0;
     for (uint32_t id = 4; id <= 6; ++id) holds += fabric_.holds(id);
@@ -336,17 +348,41 @@ TEST_F(FloodOfSmallHosts, ThatIsOverRefusesNobodyAfterAFailure) {
 }
 
 TEST_F(FloodOfSmallHosts, ThatRanThroughAFailureRefusesNobodyAfterTheNext) {
-  flood(Protocol::kTcp, 2s);
-  for (const bool flooded : {true, false}) {
-    fabric_.frozen = {};
-    fabric_.run_for(3s);
-    fabric_.frozen = {3, 6};
-    flooded ? flood(Protocol::kTcp, 900ms, 1, 2) : fabric_.run_for(500ms);
-  }
-  serve();
+  flood_through_a_failure_and_fail_again();
   for (uint16_t port = 1; port <= 20; ++port) fabric_.from_player(1, syn(flow_from(port, Protocol::kTcp)));
   fabric_.run_for(100ms);
   EXPECT_EQ(serve().size(), 20);
+}
+
+class BurstAfterAFlood : public FloodOfSmallHosts {
+ protected:
+  // Each of 60 real clients must be served or refused.
+  size_t refused(Duration apart) {
+    constexpr uint16_t kPlayers = 60;
+    flood_through_a_failure_and_fail_again();
+    size_t served = 0;
+    for (uint16_t port = 1; port <= kPlayers; ++port) {
+      fabric_.from_player(1, syn(flow_from(port, Protocol::kTcp)));
+      if (apart > 0ms) fabric_.run_for(apart);
+      served += serve().size();
+    }
+    fabric_.run_for(1s);
+    served += serve().size();
+    size_t reset = 0;
+    for (uint16_t port = 1; port <= kPlayers; ++port)
+      reset += was_reset(flow_from(port, Protocol::kTcp)) ? 1 : 0;
+    EXPECT_EQ(served + reset, kPlayers);
+    return reset;
+  }
+};
+using KnownIssueBurstAfterAFlood = BurstAfterAFlood;
+
+TEST_F(BurstAfterAFlood, IsServedIfItIsSpreadOut) { EXPECT_EQ(refused(10ms), 0); }
+
+// Until the first are confirmed, they look like the flood's return.
+TEST_F(KnownIssueBurstAfterAFlood, IsServedThoughItComesAtOnce) {
+  const size_t players = refused(0ms);
+  expect_known_issue("were refused", [&] { EXPECT_EQ(players, 0) << "players were refused"; });
 }
 
 TEST_F(FloodOfSmallHosts, ThroughAFailureLeavesRoomForSecondSyns) {

@@ -123,6 +123,26 @@ TEST(KnownIssueResets, AUdpFlowWithNoMarksInheritsNoStay) {
   expect_wrong_resets(play(false), play(true));
 }
 
+// They begin at a cut-off site, and open in a short visit to the majority. The site that they come back to
+// takes their pause for jitter, and refuses flows that have been open for a moment.
+TEST(KnownIssueResets, AUdpFlowThatOpensInAShortAbsenceFromACutOffSiteGoesOn) {
+  const auto play = [](Duration away_for) {
+    Plan plan = punctual_plan({1, 1, 1, 1, 1}, /*udp=*/1, 100ms, Kind::kCut);
+    plan.traffic.marks = false;
+    Forced stage(std::move(plan));
+    stage.set_split(2, true);
+    stage.stay_at(1, 1500ms);
+    stage.players.connect_newcomers(48, 100ms);
+    stage.run_for(1050ms);
+    stage.stay_at(4, away_for);
+    stage.stay_at(1, 500ms);
+    stage.stay_at(4, 2s);
+    stage.expect_no_finding_but(Breach::kWrongUdpReset);
+    return std::ssize(stage.world.findings.all());
+  };
+  expect_wrong_resets(play(200ms), play(500ms));
+}
+
 // The network delivers the last flows' packets across the split, a second apart, while the next are served.
 TEST(KnownIssueResets, AnIpv6UdpFlowOutlivesLateCopiesOfItsTuplesLastFlow) {
   const auto play = [](size_t copies) {

@@ -1,4 +1,5 @@
 // Where new connections go, with `nearest`, claims and address affinity.
+#include "tests/known_issue.h"
 #include "tests/sim/stage.h"
 
 namespace ff::lab::sim {
@@ -139,6 +140,29 @@ TEST(AddressAffinity, OutlastsAgentsThatRestartWithoutEtcd) {
   }
   stage.run_for(190s);
   stage.expect_the_same_servers(60'000);
+}
+
+// The siblings of the first site's first forwarder restart in turn.
+size_t refused_after_two_restarts(Affinity affinity, bool has_etcd) {
+  Plan plan = plan_with({3, 1, 1});
+  plan.settings.shards = 1024;  // More than it asks about in the time.
+  plan.settings.services.front().affinity = affinity;
+  Stage stage(plan);
+  for (const SiteId site : {1, 2}) stage.router.shift(site, 0);
+  if (!has_etcd) stage.fleet.forwarders.front().lose_etcd();
+  stage.restart(stage.forwarder(0, 1));
+  stage.run_for(5s);
+  stage.restart(stage.forwarder(0, 2));
+  const std::vector<Client*> clients = stage.players.connect_newcomers(200);
+  stage.run_for(2s);
+  return Stage::refused_of(clients);
+}
+
+TEST(KnownIssueNoEtcd, AForwarderPlacesAddressesAfterItsSiblingsRestart) {
+  EXPECT_EQ(refused_after_two_restarts(Affinity::kAddress, /*has_etcd=*/true), 0U);
+  EXPECT_EQ(refused_after_two_restarts(Affinity::kFlow, /*has_etcd=*/false), 0U);
+  const size_t refused = refused_after_two_restarts(Affinity::kAddress, /*has_etcd=*/false);
+  expect_known_issue("were refused", [&] { EXPECT_EQ(refused, 0U) << "newcomers were refused"; });
 }
 
 TEST(Nudges, ComeFromAnAgentThatHasRestartedWithoutEtcd) {

@@ -234,6 +234,58 @@ TEST(KnownIssueDeadlines, AnIpv6UdpClientThatSlowsDownInASplitIsResetInTime) {
                      [] { EXPECT_EQ(late_of_those_that_slow_down(/*v4=*/false, 1), 0) << "reset late"; });
 }
 
+// One of site 2's forwarders may be drained in the split, so that the router gives its clients to the other.
+// Returns how many connections are open 2 s into the split.
+ptrdiff_t late_at_a_site_of_two(double udp, bool drains) {
+  Routed stage(punctual_plan({1, 1, 2, 1}, udp, 100ms, Kind::kCut));
+  stage.place_in(0);
+  stage.stay_at(2, {});
+  stage.players.connect_newcomers(48, 100ms);
+  stage.run_for(2s);
+  stage.set_split(2, true);
+  stage.run_for(800ms);
+  if (drains) static_cast<ForwarderProcess&>(stage.forwarder(2, 1)).drain();
+  stage.run_for(1200ms);
+  return std::ranges::count_if(stage.world.history.connections(),
+                               [](const Connection& connection) { return !connection.ended; });
+}
+
+// Each forwarder counts a stay for itself.
+TEST(KnownIssueDeadlines, AClientThatChangesForwarderInASplitIsResetInTime) {
+  for (const double udp : {0, 1}) {
+    EXPECT_EQ(late_at_a_site_of_two(udp, /*drains=*/false), 0) << udp;
+    const ptrdiff_t late = late_at_a_site_of_two(udp, /*drains=*/true);
+    expect_known_issue("reset late", [&] { EXPECT_EQ(late, 0) << "reset late"; });
+  }
+}
+
+// Their site's table messages lag, so their rounds are undecided when the split comes. Their third tries are
+// `third_try` into it, and their next would be too late. Returns how many have no answer after 2 s.
+ptrdiff_t unanswered_after_a_lag_and_a_split(Duration third_try) {
+  Steered stage(punctual_plan({1, 1, 1, 1}, /*udp=*/1, 1h, Kind::kCut));
+  stage.place_in(0);
+  stage.stay_at(2, {});
+  stage.lag(2, Channel::kTable, 400ms);
+  stage.players.connect_newcomers(48, 1h);
+  stage.run_for(200ms);
+  stage.set_split(2, true);
+  stage.run_for(600ms);
+  stage.lag(2, Channel::kTable, 0s);
+  everybody_writes(stage);
+  stage.run_for(third_try - 600ms);
+  everybody_writes(stage);
+  stage.run_for(1800ms - third_try);
+  return std::ranges::count_if(stage.world.history.connections(),
+                               [](const Connection& one) { return !one.established && !one.ended; });
+}
+
+// A host beyond may have admitted them, so only a try at the last moment draws an error.
+TEST(KnownIssueDeadlines, ASparseUdpFlowThatALagHoldsUpUntilASplitIsAnsweredInTime) {
+  EXPECT_EQ(unanswered_after_a_lag_and_a_split(1600ms), 0);
+  const ptrdiff_t unanswered = unanswered_after_a_lag_and_a_split(1000ms);
+  expect_known_issue("had no answer", [&] { EXPECT_EQ(unanswered, 0) << "flows had no answer"; });
+}
+
 // The router has them across for as long as a stall on their own side lowers its routes.
 TEST_P(Stays, ASparseUdpNewcomerIsGivenTimeToBeTakenBack) {
   Steered stage(punctual_plan({1, 1, 1, 1}, 1, 1s, Kind::kCut), GetParam());

@@ -61,6 +61,23 @@ TEST(KnownIssueSteward, ASiteWithOneForwarderWithoutEtcdIsSaidToVote) {
   expect_known_issue("not counted", [&] { EXPECT_TRUE(status.sites[0].settled) << "it is not counted"; });
 }
 
+// Only a site's first three forwarders stand in for its steward. The fourth restarts, and needs new seats.
+TEST(KnownIssueSteward, ASiteWhoseMonitorsAllLackEtcdGoesOnVoting) {
+  const auto play = [](size_t without_etcd) {
+    Stage stage(plan_with({4, 1, 1}));
+    for (size_t number = 0; number < without_etcd; ++number)
+      static_cast<ForwarderProcess&>(stage.forwarder(0, number)).lose_etcd();
+    stage.restart(stage.forwarder(0, 3));
+    stage.run_for(15s);
+    stage.darken(2);
+    stage.run_for(10s);
+    return stage.newcomers_refused();
+  };
+  EXPECT_EQ(play(2), 0U);
+  const size_t refused = play(3);
+  expect_known_issue("were refused", [&] { EXPECT_EQ(refused, 0U) << "newcomers were refused"; });
+}
+
 TEST(Steward, ASiteWithADeadForwarderInItsSeatsIsNotSaidToVote) {
   Stage stage(plan_with({2, 2, 2}));
   stage.world.etcd.stop();
