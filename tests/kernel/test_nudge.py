@@ -128,15 +128,10 @@ def test_a_young_far_connection_is_under_a_second_late(tmp_path: Path) -> None:
     assert delay_of_a_young_far_connection(tmp_path, 300) <= 1
 
 
-@pytest.mark.xfail(strict=True, raises=LateError, reason="journal/loss-probes.md")
-def test_known_issue_a_young_far_connection_behind_a_slower_router_is_in_time(tmp_path: Path) -> None:
-    if (added_s := delay_of_a_young_far_connection(tmp_path, 600)) > 1:
-        raise LateError(added_s)
-
-
 def delay_of_two_early_writes(lab: Lab, way_s: float, prompt_ack: bool = True) -> float:
+    """The worst of many clients. Their timers count from the writes, so it matters little when those come."""
     arena = Arena(lab)
-    clients = [lab.open(socket.AF_INET) for _ in range(12)]
+    clients = [lab.open(socket.AF_INET) for _ in range(24)]
     for client in clients:
         client.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         client.setsockopt(socket.IPPROTO_TCP, socket.TCP_QUICKACK, prompt_ack)
@@ -172,4 +167,12 @@ def test_known_issue_a_shut_window_makes_no_client_without_sack_late(tmp_path: P
 def test_known_issue_a_shut_window_makes_no_client_with_a_delayed_ack_late(tmp_path: Path) -> None:
     with Lab(tmp_path, topology=topology(700, 120, True, site_rtt_ms=60)) as lab:
         if (added_s := delay_of_two_early_writes(lab, way_s=0.075, prompt_ack=False)) > 1:
+            raise LateError(added_s)
+
+
+@pytest.mark.xfail(strict=True, raises=LateError, reason="journal/loss-probes.md")
+def test_known_issue_a_young_far_connection_behind_a_slower_router_is_in_time(tmp_path: Path) -> None:
+    """The probe is lost too, and the timeout comes five handshakes after the writes."""
+    with Lab(tmp_path, topology=topology(750, 220, True, site_rtt_ms=30)) as lab:
+        if (added_s := delay_of_two_early_writes(lab, way_s=0.118)) > 1:
             raise LateError(added_s)
