@@ -256,6 +256,8 @@ in which the old answer is wrong, and the old demand stays as an expected failur
 | The judges know more such late answers as `AUdpFlowThatOpensInACut...`. Two drills pass 10 of them; up to 6 were seen. `sim.quick_seeds` and `sim.cut_seeds` pass 3 and 2 runs. | That expected failure |
 | `sim.cut_seeds` passes one run with a late answer on a tuple that a host beyond the split still holds. | `ASparseUdpFlowOnAHeldTuple...` |
 | A demand that no release had went with [its fix](sent-away.md): that a pause of twice the usual gap ends a UDP client's stay. It spared a wrong reset, and made others late. | `AClientThatVisitsACutOffSiteTwiceGoesOn` shows that kind of reset. |
+| The expected failure behind a slow router passed by chance at 600 ms. It now has 750 ms, nearer sites, and two early writes from each of 24 clients. | The same demand, in a harder run. No test has the old run, or its control: one write is in time behind a router of 600 ms. |
+| Four `YoungClientsTest` cases follow [the later shutting](loss-probes.md#shutting-it-only-once-the-client-is-heard). None demands a shut window before the client is heard, and one demands it at 800 ms, not 900. No release had the old demands. | `test_a_young_far_connection_is_under_a_second_late` is unchanged. |
 | The lab's UDP clients write Linux's marks, which a fix needs. | `udp-without-marks` and half of the seeds run without. `AUdpFlowWithNoMarksInheritsNoStay` shows what the fix then misses. |
 
 ### Weaker, with a twin
