@@ -28,3 +28,18 @@ So the leak also refused players: 64,793 refusals were for a dead host's vote, a
 - Our first test put the dead host in the restarting site, whose only forwarder restarted every 60 s. That host was never *retired*, with the fix too. Each restart
   took back the verdict and began the 120 s again, since a new monitor has heard nobody yet. The steward now keeps its count through a suspicion of up to 4.6 s,
   and ends it at any sign of life. The test has both cases.
+
+## 0.4.0
+
+One run at 8d06967, on six cores of a machine whose other cores were building and testing. Its verdict is `void`: the lab itself was up to 1.3 s late.
+
+| | |
+|---|---|
+| Connections | 1.64 million, of which 264,454 moved and survived |
+| Wrong resets, second servers, strays; holds and votes left | 0 |
+| Late deliveries | 6,098. Of those 5,868 fall in two half minutes near the end. The rest were not traced. |
+| Late resets; late answers | 1, after 2.2 s; 20 |
+| Calm refusals | 30. Those that the report shows came 2 s after a site's loss, in the worse of those half minutes. |
+| Two forwarders that lived throughout, every five minutes | 38 to 49 MiB, with no trend; two agents 32 to 33 |
+
+So it does not show that the deadlines hold, and needs a quiet machine. A run at half the load on two cores starved, and got live hosts declared dead.

@@ -40,6 +40,9 @@ The checks have no label for the others either, so a campaign reports such runs 
 
 Wrong IPv6 TCP resets in `overlap` seeds 8000469 and 8000949 were not traced. The checks put them down to `AClientThatVisitsACutOffSiteTwiceGoesOn`.
 
+Nor were three `cut` seeds of ef945ac, which no check labels and no test shows. In 99000355 and 99007234 a sparse UDP flow that began in an even split had its answer at its fourth try, after 2.0 and 2.3 s.
+In 99002160 a young IPv6 UDP flow with no marks was not reset within 2 s of a split.
+
 ## A seed is no measure of a change
 
 Of seeds 55000000 to 55000999, one missed a deadline under one fault at f6a7d33, and six at 295848c. They are other runs: faults and traffic draw on the same random numbers as the network,
