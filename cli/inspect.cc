@@ -1,9 +1,13 @@
 // `status` and `flow`: the commands that only look.
 #include <fmt/format.h>
 
+#include <thread>
+
 #include "commands.h"
 #include "control/operate/flow_search.h"
 #include "control/operate/reports.h"
+#include "control/operate/safety.h"
+#include "io/clock.h"
 #include "operator_session.h"
 #include "table.h"
 
@@ -38,8 +42,24 @@ void print_status(const json& report) {
              report["reason"].is_null() ? "" : fmt::format(" ({})", cell_text(report["reason"])));
 }
 
-void show_status(Session& session) {
+// Whenever seats move, as when a dark site's are emptied, the other sites' reports lag for a moment.
+Survey settled_survey(Session& session) {
+  const auto is_settling = [](const Survey& survey) {
+    if (survey.view.is_null() || voting_sites(survey) >= survey.quorum()) return false;
+    const auto alive = std::ranges::count_if(survey.view["sites"],
+                                             [](const json& site) { return site["health"] == "alive"; });
+    return std::cmp_greater_equal(alive, survey.quorum());
+  };
   Survey survey = session.survey_what_answers();
+  for (const Time end = clock_now() + 2s; is_settling(survey) && clock_now() < end;) {
+    std::this_thread::sleep_for(100ms);
+    survey = session.survey_what_answers();
+  }
+  return survey;
+}
+
+void show_status(Session& session) {
+  Survey survey = settled_survey(session);
   if (survey.revision != Revision::kNone) survey.etcd_alarm = session.operations.etcd_alarm();
   const json report = fabric_report(survey);
   session.options.json ? print_json(report) : print_status(report);

@@ -1,5 +1,6 @@
 """A guard refuses unless it has evidence, and `status` says what it cannot know."""
 
+import json
 import re
 import signal
 import socket
@@ -7,7 +8,7 @@ import subprocess
 import threading
 import time
 
-from etcd_link import EtcdLink
+from etcd_link import EtcdLink, behind_a_link
 from loopback_fabric import PROGRAM, SITES, Fabric, endpoint, eventually, flowfabric, udp_frame
 
 
@@ -145,3 +146,14 @@ def test_renewing_certificates_renews_the_authority(files: Fabric) -> None:
     flowfabric(*renew)
     next_year = int(time.time()) + 365 * 86400
     assert openssl("verify", "-attime", next_year, "-CAfile", authority, old, node).count("OK") == 2
+
+
+def test_status_keeps_its_quorum_while_a_dark_sites_seats_are_emptied(files: Fabric) -> None:
+    """One site hears of that late."""
+    link = behind_a_link(files, "central-forwarder")
+    files.start_all()
+    link.answers.clear()
+    files.kill("east-forwarder", "east-agent")
+    eventually(lambda: not files.status("west-forwarder")["sites"][1]["settled"])
+    threading.Timer(0.5, link.answers.set).start()
+    assert json.loads(flowfabric("status", "--json", "--config", files.file("west-forwarder")))["has_quorum"]
