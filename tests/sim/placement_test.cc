@@ -57,6 +57,39 @@ TEST(Claims, APortGoesToItsHostAloneAndIsRefusedOnceThatIsDead) {
   for (const Client* client : late) EXPECT_EQ(client->connection().end, End::kRefused);
 }
 
+// Agents follow no claims but their own, so it is the homes that must keep such a client from the last owner.
+TEST(Claims, ATcpClientThatKeepsItsPortReachesNobodyButTheNewOwner) {
+  for (const End end : {End::kClosed, End::kAborted}) {
+    Stage stage(line_of_sites(Placement::kAnywhere, Affinity::kFlow));
+    stage.world.etcd.claim({0, kGamePort}, stage.hosts_of(3).front()->node().id);
+    stage.run_for(100ms);
+    std::vector<Client*> firsts = stage.players.connect_newcomers(24);
+    std::erase_if(firsts, [](const Client* client) { return !client->connection().flow.is_tcp(); });
+    ASSERT_GT(firsts.size(), 5U);
+    stage.run_for(1s);
+    for (Client* client : firsts) client->leave(end);
+    stage.run_for(1s);
+    stage.world.etcd.claim({0, kGamePort}, stage.hosts_of(1).front()->node().id);
+    stage.run_for(1s);
+    for (int tries = 0; tries < 10 && !firsts.empty(); ++tries) {
+      std::vector<const Connection*> again;
+      for (const Client* client : firsts) {
+        stage.players.reconnect(client->connection());
+        again.push_back(&stage.world.history.connections().back());
+      }
+      stage.run_for(3s);
+      for (const Connection* connection : again) {
+        if (connection->end == End::kRefused) continue;
+        ASSERT_NE(connection->server, nullptr) << connection->name();
+        EXPECT_EQ(connection->server->site, 1) << connection->name();
+        std::erase_if(firsts,
+                      [&](const Client* first) { return first->connection().flow == connection->flow; });
+      }
+    }
+    EXPECT_TRUE(firsts.empty());
+  }
+}
+
 // The same address from another port and site, and by the other protocol.
 const Connection& come_again(Stage& stage, const Connection& first, uint16_t port) {
   Connection other{.flow = first.flow,
