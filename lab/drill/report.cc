@@ -235,7 +235,11 @@ std::string summarize(const Json& report) {
     text += fmt::format("the machine stood still for {:.0f} ms in all\n", still_ms);
   if (report.contains("void_reason")) text += report.at("void_reason").get<std::string>() + "\n";
   text += fmt::format("missed, excused or not: {}\n", pairs_of(report.at("missed")));
-  return text + fmt::format("verdict: {}\n", report.at("verdict").get<std::string>());
+  text += "verdict: " + report.at("verdict").get<std::string>();
+  const double missed = find_number(report, "missed").value_or(0);
+  if (missed > 0 && report.at("verdict") == "held")
+    text += fmt::format(", but for {:.0f} missed deadlines that are excused", missed);
+  return text + "\n";
 }
 
 }  // namespace ff::lab

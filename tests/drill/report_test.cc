@@ -4,6 +4,7 @@
 #include <gmock/gmock.h>
 
 #include "lab/scenario/reader.h"
+#include "tests/known_issue.h"
 
 namespace ff::lab {
 namespace {
@@ -18,6 +19,25 @@ nlohmann::ordered_json report_of(const std::string& expect, const Outcome& outco
 TEST(Report, AViolationBreaksIt) {
   EXPECT_EQ(report_of("", {blank_figures()})["verdict"], "held");
   EXPECT_EQ(report_of("", {blank_figures(), 1})["verdict"], "broken");
+}
+
+Outcome late_behind_a_slow_router() {
+  Outcome outcome{blank_figures()};
+  outcome.figures["missed"]["delay"] = 24;
+  outcome.figures["excused"]["router_convergence"] = 24;
+  return outcome;
+}
+
+TEST(Report, TheVerdictsLineNamesWhatWasExcused) {
+  EXPECT_THAT(summarize(report_of("", {blank_figures()})), testing::EndsWith("verdict: held\n"));
+  EXPECT_THAT(summarize(report_of("", late_behind_a_slow_router())),
+              testing::EndsWith("verdict: held, but for 24 missed deadlines that are excused\n"));
+  EXPECT_EQ(report_of("missed = { max = 0 }", late_behind_a_slow_router())["verdict"], "broken");
+}
+
+TEST(KnownIssueVerdicts, ADeadlineThatTheRouterUsedUpBreaksARun) {
+  expect_known_issue("held",
+                     [] { EXPECT_EQ(report_of("", late_behind_a_slow_router())["verdict"], "broken"); });
 }
 
 TEST(Report, AStrayBreaksIt) {
