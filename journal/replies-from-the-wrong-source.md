@@ -14,8 +14,9 @@ The kernel now notes each mapping, and the agent keeps a copy in `state_dir/mapp
 To open the last agent's map would take `CAP_SYS_ADMIN`. Test: `test_so_can_one_behind_a_mapped_port`.
 
 **A connected socket,** found by the same tester, was looked for only at today's source address and the port that was asked, so its player was refused. It is now looked for at each of the host's addresses, and at the mapped port.
-At first that broke flows which NAT leads to a second address, as a tester found. So the other addresses are tried only once the flow has been seen to keep its own, which a restarted agent must see again.
-That costs a socket lookup for each address, for each UDP packet. Tests: the three `test_so_does_one_...` of `tests/kernel/test_host.py`.
+At first that broke flows which NAT leads to a second address, as a tester found. To try the other addresses only once the flow had been seen to keep its own cost a player an error after each restart of the agent, and still broke a socket behind `redirect`: NAT took the rewritten datagram for a second flow, and changed its port.
+Now a flow is left alone exactly if NAT changes its address. The socket lookup shows that, and a restarted agent asks netfilter.
+That costs a socket lookup for each address, for each UDP packet. Tests: the three `test_so_does_one_...` of `tests/kernel/test_host.py`, `test_such_a_socket_hears_all_after_its_agents_restart` and `test_a_connected_socket_behind_a_redirect_goes_on_hearing`.
 
 **Direct answers,** found by the same tester, were rewritten to the anycast address if the player's socket had asked that too. Now a bound socket's packet is not, nor a forwarded one once its player has asked the host directly.
 To skip every forwarded packet lost a container's datagram after NAT had forgotten its flow, as a tester found.

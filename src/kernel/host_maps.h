@@ -35,10 +35,13 @@ struct UdpPeer {
   uint16_t server_port = 0;
 };
 
+// Whether the host's NAT leads a flow to another address. Only an agent that has restarted can fail to know.
+enum class AddressNat : uint8_t { kNone, kSome, kUnknown };
+
 struct UdpFlow {
   uint32_t used_at_s = 0;
-  Endpoint service;            // What the player addressed.
-  bool keeps_address = false;  // It has been seen to pass no NAT of its address.
+  Endpoint service;  // What the player addressed.
+  AddressNat nat = AddressNat::kNone;
   bool asks_host_too = false;  // The player has sent to this port of one of the host's own addresses.
 };
 

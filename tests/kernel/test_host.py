@@ -218,25 +218,19 @@ def test_so_does_one_whose_route_has_another_source(lab: Lab) -> None:
         assert_talk(server, udp)
 
 
-class FirstDatagramLostError(Exception):
-    pass
+def restart_agent(lab: Lab) -> None:
+    before = shell(lab, f"tc filter show dev {TUN} ingress")
+    lab.do("agent_restart", site=0, backend=0, restart_after_ms=0)
+    wait_until(lambda: shell(lab, f"tc filter show dev {TUN} ingress") != before, "a new program")
+    time.sleep(1)
+    wait_for_hosts(lab, 1)
 
 
-@pytest.mark.xfail(strict=True, raises=FirstDatagramLostError)
-def test_known_issue_such_a_socket_hears_all_after_its_agents_restart(lab: Lab) -> None:
+def test_such_a_socket_hears_all_after_its_agents_restart(lab: Lab) -> None:
     with talk_from_a_second_address(lab) as (server, udp):
         assert_talk(server, udp)
-        before = shell(lab, f"tc filter show dev {TUN} ingress")
-        lab.do("agent_restart", site=0, backend=0, restart_after_ms=0)
-        wait_until(lambda: shell(lab, f"tc filter show dev {TUN} ingress") != before, "a new program")
-        time.sleep(1)
-        wait_for_hosts(lab, 1)
-        udp.send(b"first")
-        time.sleep(0.5)
-        udp.getsockopt(socket.SOL_SOCKET, socket.SO_ERROR)
-        udp.send(b"second")
-        if server.recv(100) == b"second":
-            raise FirstDatagramLostError
+        restart_agent(lab)
+        assert_talk(server, udp)
 
 
 def test_so_does_one_whose_host_gets_a_newer_address(lab: Lab) -> None:
@@ -260,24 +254,26 @@ def test_so_does_a_bound_one_that_nat_leads_to_a_second_address(lab: Lab) -> Non
             udp.send(b"first")
             server.connect(server.recvfrom(100)[1])
             assert_talk(server, udp)
+            restart_agent(lab)
+            assert_talk(server, udp)
     finally:
         shell(lab, "nft delete table ip own; ip address delete 198.18.9.5/16 dev eth0")
 
 
-@pytest.mark.xfail(strict=True, raises=TimeoutError)
-def test_known_issue_a_connected_socket_behind_a_redirect_goes_on_hearing(lab: Lab) -> None:
+@both_families
+def test_a_connected_socket_behind_a_redirect_goes_on_hearing(lab: Lab, family: int) -> None:
     chain = f"type nat hook prerouting priority dstnat; udp dport {OWN_PORT} redirect;"
-    shell(lab, f"nft 'table ip own {{ chain c {{ {chain} }}; }}'")
+    shell(lab, f"nft 'table inet own {{ chain c {{ {chain} }}; }}'")
     try:
-        with open_server(lab, V4) as server, lab.connect(V4, UDP, port=OWN_PORT) as udp:
+        with open_server(lab, family) as server, lab.connect(family, UDP, port=OWN_PORT) as udp:
             udp.send(b"first")
-            assert select.select([server], [], [], 5)[0]
             server.connect(server.recvfrom(100)[1])
             server.settimeout(1)
-            udp.send(b"more")
-            assert server.recv(100) == b"more"
+            assert_talk(server, udp)
+            restart_agent(lab)
+            assert_talk(server, udp)
     finally:
-        shell(lab, "nft delete table ip own")
+        shell(lab, "nft delete table inet own")
 
 
 @both_families

@@ -1,0 +1,35 @@
+// What netfilter remembers of the UDP flows of the network namespace in which the object was made.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "packet/flow.h"
+
+struct mnl_socket;
+struct nlmsghdr;
+
+namespace ff {
+
+struct TrackedFlow {
+  Flow asked;      // As it arrives.
+  Flow delivered;  // After any NAT.
+};
+
+// A host that tracks no flow is not asked, since that would load a module. Otherwise a refusal throws.
+class Conntrack {
+ public:
+  // Netfilter keeps a flow only once a datagram has passed the firewall.
+  std::optional<TrackedFlow> find(const Flow& asked);
+  // Those whose destination NAT changes.
+  std::vector<TrackedFlow> redirected();
+
+ private:
+  void request(nlmsghdr* message, std::function<void(const TrackedFlow&)> read);
+
+  std::shared_ptr<mnl_socket> socket_;
+};
+
+}  // namespace ff
