@@ -2,13 +2,17 @@
 
 **Found by** a model-labelled tester. With the forwarders of two sites of three stopped for 100 s, every host reset every connection, though the third site was serving them all.
 
-**Cause.** A host stops for good after 90 s in which the witnesses' monitors have not heard its site. To the host, that is the same as a majority beyond a cut that is about to retire it, and then to give its tuples to other servers.
+**Cause.** A host stopped for good after 90 s in which the witnesses' monitors had not heard its site. To the host, that was the same as a majority beyond a cut that is about to retire it, and then to give its tuples to other servers.
 
-**Open.** Two ways out were thought through, and neither was built.
+**Fix.** Only etcd can retire a host, so a host that is out of touch for 30 s asks etcd. It marks its registration with a *lease*, and then stays up for 80 s from each read through the leader that still finds it registered. It admits nothing meanwhile.
+A steward retires a silent host after 120 s as before. But if that host has had a lease since its silence began, it may still run, as after an operator's word. It stops when it reads of that, or when its lease runs out.
 
-| Way | Why not |
-|---|---|
-| A fenced host keeps its holds, passes nothing, and goes on if it proves not to be retired. | Its players hang in place of being reset. And no read proves that: a retirement may be on its way to etcd, and commit just after the host has gone on. |
-| A host that reaches etcd renews its own registration, and a retirement is conditional on no renewal. | That is sound, and keeps the players served. But a host that reaches etcd and no forwarder would never be retired, and would hold up rebuilds for good. It also changes rule 10, etcd's values and the model. |
+The mark is a count. With a flag, a host that had come back and given up its lease could be counted as stopped by a steward's write that was still on its way: the model's `NO_COUNT`.
 
-**Test.** `KnownIssueFence.OpenConnectionsOutliveMinutesWithNoQuorum`.
+**Cost.** Two writes to etcd for each host and outage, and a read every 20 s. A host that dies while it has a lease keeps its tuples closed for 120 s longer. One that reaches only etcd is retired after 120 s, where it used to stop after 90.
+
+**Left.** A host that has neither a quorum of sites nor etcd's leader for 90 s still stops, as when two sites of three lose power: `KnownIssueFence.TheLastSiteKeepsItsConnectionsWithoutEtcd`.
+Its twin is `Fence.AnIsolatedSitesHostStopsBeforeItIsCounted`, in which the others give its tuples away. To serve on there risks a second server, and to hold the connections in silence leaves their players hanging.
+Where etcd and most sites' forwarders are down but all hosts hear the rest, no twin is known. Only the forwarders' word would have to stand for a lease there, and a site that is divided could give it falsely.
+
+**Tests.** `Fence.*`, of which the first failed before, `RegistryTest.SilenceIsNoProofThatAHostWithALeaseHasStopped`, and `spec/fence.pml` with seven planted bugs.

@@ -97,6 +97,10 @@ void Agent::carry(Archive& /*archive*/) { throw std::runtime_error("this design 
 bool Agent::beat_if_late(Time /*now*/) { return false; }
 
 // NOLINTNEXTLINE(readability-convert-member-functions-to-static): the product's interface.
+LeaseNeed Agent::lease_need() const { return LeaseNeed::kNoChange; }
+
+void Agent::on_lease(Time /*asked_at*/, Time /*now*/) {}
+
 bool Agent::finished() const { return false; }
 
 // NOLINTNEXTLINE(readability-convert-member-functions-to-static): the product's interface.

@@ -20,12 +20,13 @@ T& edit(std::shared_ptr<const T>& part) {
 NodeId id_at(Revision revision) { return NodeId{static_cast<uint32_t>(revision)}; }
 
 // Whether there was such a host.
-bool retire(Membership& next, bool has_stopped, absl::FunctionRef<bool(const HostRecord&)> matches) {
+bool retire(Membership& next, const RetireHost& grounds, absl::FunctionRef<bool(const HostRecord&)> matches) {
   for (SiteMembers& site : next.sites) {
     const auto host = std::ranges::find_if(*site.hosts, matches);
     if (host == site.hosts->end()) continue;
     next.retired.push_back({host->node.id, next.revision});
-    if (!has_stopped) next.retired.back().may_run_at = host->node.wan_address;
+    const bool is_fenced = grounds.silent_since && host->lease.is_unused_since(*grounds.silent_since);
+    if (!grounds.has_stopped && !is_fenced) next.retired.back().may_run_at = host->node.wan_address;
     std::erase_if(edit(site.hosts), matches);
     return true;
   }
@@ -72,7 +73,7 @@ NodeId Etcd::register_host(HostRecord host) {
   host.node.id = id_at(changed.revision);
   // A first fleet that had to enrol would only make every run begin later.
   if (!changed.sites[host.node.site].seating->seats.empty()) host.nonce = fmt::underlying(changed.revision);
-  retire(changed, /*has_stopped=*/true, [&](const HostRecord& record) { return record.name == host.name; });
+  retire(changed, {.has_stopped = true}, [&](const HostRecord& record) { return record.name == host.name; });
   edit(changed.sites[host.node.site].hosts).push_back(host);
   commit(std::move(changed));
   return host.node.id;
@@ -85,6 +86,19 @@ void Etcd::set_backends(const NodeInfo& host, std::vector<BackendRecord> backend
   if (record == hosts.end()) return;
   record->backends = std::move(backends);
   commit(std::move(changed));
+}
+
+bool Etcd::set_lease(const NodeInfo& host, bool held) {
+  const std::vector<HostRecord>& hosts = *latest_->sites[host.site].hosts;
+  const auto record = std::ranges::find(hosts, host, &HostRecord::node);
+  if (record == hosts.end()) return false;
+  if (record->lease.is_held() == held) return true;
+  Membership changed = next();
+  ++edit(changed.sites[host.site].hosts)[record - hosts.begin()].lease.turns;
+  timeline_.trace("etcd {}: #{} {} its lease", fmt::underlying(changed.revision), fmt::underlying(host.id),
+                  held ? "takes" : "gives up");
+  commit(std::move(changed));
+  return true;
 }
 
 void Etcd::claim(ServicePort port, NodeId host) {
@@ -121,7 +135,7 @@ void Etcd::apply(const RetireHost& change) {
   const auto retired = std::ranges::find(changed.retired, change.host, &Retirement::host);
   if (retired != changed.retired.end() && retired->may_run_at && change.has_stopped) {
     retired->may_run_at.reset();
-  } else if (!retire(changed, change.has_stopped,
+  } else if (!retire(changed, change,
                      [&](const HostRecord& record) { return record.node.id == change.host; })) {
     return;
   }

@@ -29,6 +29,8 @@ class Etcd {
   NodeId register_forwarder(NodeInfo node, uint16_t number);
   NodeId register_host(HostRecord host);
   void set_backends(const NodeInfo& host, std::vector<BackendRecord> backends);
+  // False if the host is retired.
+  bool set_lease(const NodeInfo& host, bool held);
   // With kNone, nobody has it.
   void claim(ServicePort port, NodeId host);
   // A forwarder's write, which takes a while and may be lost.

@@ -10,6 +10,7 @@ namespace ff::lab::sim {
 namespace {
 
 constexpr Duration kLocalDelay = 30us;
+constexpr Duration kBetweenLeases = 1s;
 
 }  // namespace
 
@@ -95,7 +96,17 @@ void Host::on_membership(const Snapshot& snapshot) {
   if (record != hosts.end()) tell_backends(record->backends);
 }
 
+void Host::tend_lease() {
+  if (world_.now() < lease_after_) return;
+  lease_after_ = world_.now() + kBetweenLeases;
+  const LeaseNeed need = agent_->lease_need();
+  if (need == LeaseNeed::kNoChange || !world_.etcd.reachable(node_.site)) return;
+  const bool held = need == LeaseNeed::kRenew;
+  if (world_.etcd.set_lease(node_, held) && held) agent_->on_lease(local_now(), local_now());
+}
+
 Time Host::tick() {
+  tend_lease();
   const Time again = agent_->tick(local_now());
   if (agent_->finished()) {
     world_.timeline.trace("{} is finished", name());

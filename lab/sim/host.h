@@ -46,12 +46,14 @@ class Host final : public Process, private AgentPorts {
 
   void start_agent();
   void start_servers();
+  void tend_lease();
   void tell_backends(const std::vector<BackendRecord>& records);
 
   size_t index_;
   std::vector<BackendRecord> backends_;
   std::vector<CacheLine> table_;
   bool new_table_ = false;
+  Time lease_after_{};
   std::unique_ptr<Agent> agent_;
   std::vector<GameServer*> servers_;
   std::deque<GameServer> every_server_;  // The dead ones too: the history points to them.

@@ -204,6 +204,7 @@ struct ControlPlane::Parts {
   std::optional<Time> keys_proven_at;  // Time::max() once the registry has been told.
   PortsByBackend first_claimed;  // As the file had them, so that no player reaches another backend meanwhile.
   SocketDrops socket_drops;
+  LeaseNeed lease_need = LeaseNeed::kNoChange;
   Announcement in_force = Announcement::kWithdrawn;
 
   Registry registry;
@@ -281,6 +282,7 @@ void ControlPlane::update(Agent& agent, Time now) {
     }
     agent.set_backends(std::move(backends));
   }
+  if (parts_->view.leased_at) agent.on_lease(*parts_->view.leased_at, now);
   parts_->answer(agent, [&](const Flow& flow) { return flow_json(agent, flow, config()); });
 }
 
@@ -293,6 +295,10 @@ void ControlPlane::note(Announcement announcement, Time now) {
   if (now < *due) return;
   due = Time::max();
   parts_->registry.confirm_keys(config().settings.keys);
+}
+
+void ControlPlane::note(LeaseNeed need) {
+  if (std::exchange(parts_->lease_need, need) != need) parts_->registry.set_lease_need(need);
 }
 
 void ControlPlane::note_heard(Revision revision) { parts_->registry.note_heard(revision); }

@@ -66,6 +66,8 @@ class ControlPlane {
   void note(const SocketDrops& drops);
   // At each pass of a forwarder. A route that stays preferred shows that its keys are the fabric's.
   void note(Announcement announcement, Time now);
+  // At each pass of an agent.
+  void note(LeaseNeed need);
   // Before a forwarder is registered: the newest revision that it has heard the fabric speak of.
   void note_heard(Revision revision);
   // The configuration that the last update() applied. A reload changes only keys and backends.

@@ -49,6 +49,9 @@ class Agent {
   void on_server_packet(MutableBytes packet, Time now) { on_server_packets({&packet, 1}, now); }
   // It reads the forwarders and seatings of all sites, and the hosts of its own site to find itself.
   void on_membership(std::shared_ptr<const Membership> membership, Time now);
+  LeaseNeed lease_need() const;
+  // At some time after `asked_at`, etcd had this host registered and its lease held.
+  void on_lease(Time asked_at, Time now);
   // Returns the time by which it must be called again.
   Time tick(Time now);
   // Between batches: a starved agent's pass may last longer than its monitors wait. Returns whether it has

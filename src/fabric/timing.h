@@ -95,6 +95,10 @@ constexpr Duration kCaseLasts = kAnswerDue + 3 * kClientAnswersEvery;
 static_assert(kUnheardFlowOfManySitesEndsAfter < kCaseLasts);
 constexpr Duration kRetirementWait = kSpan + kLinger + kMargin;
 constexpr Duration kAdmitsFor = 10s;  // A host takes new tuples for so long after it was last in touch.
+// From the asking for a lease in etcd. It counts as a touch that is too old for the gate to admit anything.
+constexpr Duration kLeaseLasts = kFenceAfter - kAdmitsFor;
+constexpr Duration kLeaseRenewedWith = 60s;  // Left until the fence.
+static_assert(kLeaseRenewedWith < kLeaseLasts && kLeaseLasts + kMargin < kRetireAfter);
 // From the verdict on a host that stays dead.
 constexpr Duration kDeadHostsSynsOverAfter = kReportVouchesFor + kAdmitsFor + kRetirementWait;
 constexpr Duration kIsnKeptFor = kSpan + kMargin;  // By a home, from the last proposal with it or later.

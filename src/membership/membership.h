@@ -13,6 +13,7 @@
 #include "membership/claims.h"
 #include "membership/ids.h"
 #include "membership/lane.h"
+#include "membership/lease.h"
 
 namespace ff {
 
@@ -35,6 +36,7 @@ struct HostRecord {
   std::string name;
   std::vector<BackendRecord> backends;
   uint64_t nonce = 0;  // Tells two registrations with one id apart. 0 if no etcd gave the id.
+  Lease lease{};
 };
 
 struct Seat {
@@ -106,6 +108,8 @@ struct RetireHost {  // Applies only if the host is still registered under this 
                      // proof.
   NodeId host = NodeId::kNone;
   bool has_stopped = false;  // There is proof of that.
+  // Or it has been silent for long, and had this lease when that began. That is proof if it is still unused.
+  std::optional<Lease> silent_since{};
 };
 struct ForgetHost {  // Removes the host from Membership::retired.
   NodeId host = NodeId::kNone;

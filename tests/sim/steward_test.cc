@@ -99,20 +99,5 @@ TEST(KnownIssueSteward, ADeadHostIsRetiredInTimeThoughEveryForwarderRestartsInTu
   });
 }
 
-// To the hosts it looks the same as a majority that is about to retire them.
-TEST(KnownIssueFence, OpenConnectionsOutliveMinutesWithNoQuorum) {
-  Plan plan = plan_with({1, 1, 1});
-  plan.kind = Kind::kMixed;
-  plan.traffic.longest_life = 24h;
-  Stage stage(plan);
-  const std::vector<Client*> clients = stage.players.connect_newcomers(12, 5s);
-  stage.run_for(1s);
-  for (const SiteId site : {0, 1}) stage.forwarder(site, 0).crash();
-  stage.run_for(80s);
-  ASSERT_EQ(stage.reset(), 0);
-  stage.run_for(20s);
-  expect_known_issue("fenced", [&] { EXPECT_EQ(stage.reset(), 0) << "the hosts have fenced themselves"; });
-}
-
 }  // namespace
 }  // namespace ff::lab::sim

@@ -34,6 +34,7 @@ class Registry {
     bool disowned = false;
     // A forwarder has yet to register, because most hosts run an earlier release. It must draw no players.
     bool too_early = false;
+    std::optional<Time> leased_at;  // When an agent's newest lease was asked for.
   };
 
   // With a `kept` id it registers nothing new. `on_change` is called from its threads.
@@ -47,6 +48,7 @@ class Registry {
   // Best effort: a change that fails, or has to wait for long, is dropped.
   void change(const MembershipChange& change);
   void set_backends(const std::vector<BackendConfig>& backends);
+  void set_lease_need(LeaseNeed need);
   // After a reload. etcd then admits nodes with these keys too.
   void set_keys(const Keys& keys);
   // The node has heard the fabric with these keys, and been heard. etcd then refuses older keys and versions.
@@ -80,11 +82,13 @@ class Registry {
   // With the mutex held.
   bool has_fabrics_keys() const;
   bool has_keys_to_write() const;
+  bool has_lease_to_write() const;
   void read_early_membership(const std::stop_token& stop);
   void watch_alarms(const std::stop_token& stop);
   void keep(Store& store);
   void write_next(Store& store, Clock::time_point until);
   void write_keys(Store& store, std::unique_lock<std::mutex>& lock);
+  void write_lease(Store& store, std::unique_lock<std::mutex>& lock);
   // True if it ends the node, which is so until the node has begun to serve.
   bool refuse(const std::string& reason);
   void publish(std::shared_ptr<const Membership> membership, const Mirror& mirror);
@@ -114,6 +118,8 @@ class Registry {
   KeyNames told_keys_;           // The last that etcd was told of.
   bool keys_confirmed_ = false;  // And etcd has yet to hear that.
   Clock::time_point confirm_after_;
+  LeaseNeed lease_need_ = LeaseNeed::kNoChange;
+  Clock::time_point lease_after_;
   std::deque<Queued> queue_;
   bool leaving_ = false;
   bool left_ = false;

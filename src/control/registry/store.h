@@ -54,11 +54,15 @@ class Store {
   NodeId register_node(etcd::Entry entry, const Registration& registration);
   // Rewrites a registration under the id that it names, unless that id has been retired.
   void update_registration(const std::string& key, const Registration& registration);
+  // Takes a host's lease or gives it up, unless that is done already. False if the id has been retired.
+  bool set_lease(const std::string& key, NodeId id, bool held);
   // A host that only fell silent may come back, and should then find its drains and weights. One that leaves
   // with no tuple gets no tombstone, since a UDP flow that is heard while there is one is taken for its own.
   enum class Leaving : uint8_t { kForNow, kForGood, kWithNoTuple };
   // Ends the registration if it still has this id. A host that may still run keeps its tuples.
-  void retire(const std::string& key, NodeId id, Leaving leaving, bool has_stopped = false);
+  // `silent_since` is as in RetireHost.
+  void retire(const std::string& key, NodeId id, Leaving leaving, bool has_stopped = false,
+              std::optional<Lease> silent_since = {});
   // Retires and forgets in one step a host that has stopped with no tuple.
   void remove_idle_host(const std::string& key, NodeId id);
   // The same for one that is retired already. It does nothing unless that id was retired from that key.

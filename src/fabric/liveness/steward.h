@@ -24,6 +24,7 @@ class Steward {
   struct Absence {
     Time since;
     Time last_seen_dead;
+    Lease lease;  // As it was at first.
   };
 
   // Of a host that was retired, and may still run.
