@@ -47,7 +47,8 @@ void Fleet::sample_outages() {
     if (forwarder.running()) staffed_[forwarder.node().site] = true;
   }
   host_states_.clear();
-  for (const Host& host : hosts) host_states_.push_back({host.node().site, host.running()});
+  for (const Host& host : hosts)
+    host_states_.push_back({host.node().site, host.running() && !host.unplugged()});
   world_.outages.sample(staffed_, host_states_);
 }
 

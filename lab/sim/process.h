@@ -23,6 +23,7 @@ class Process {
   void resume_watch();
   // Unplugged, it runs on, but no datagram passes, even within its site.
   void set_unplugged(bool unplugged) { unplugged_ = unplugged; }
+  bool unplugged() const { return unplugged_; }
 
   bool running() const { return joined() && pauses_ == 0; }
   const NodeInfo& node() const { return node_; }

@@ -16,8 +16,8 @@ Plan lasting_plan() {
 }
 
 struct FenceStage : Stage {
-  explicit FenceStage(size_t clients = 12) : Stage(lasting_plan()) {
-    players.connect_newcomers(clients, 5s);
+  FenceStage() : Stage(lasting_plan()) {
+    players.connect_newcomers(12, 5s);
     run_for(1s);
   }
 
@@ -91,7 +91,7 @@ TEST(Fence, ALeaseOutlastsAnAgentsRestartAndMostOfAMinuteWithoutEtcd) {
 }
 
 TEST(Fence, AHostThatReachesOnlyEtcdIsRetiredAsSoonAsADeadOne) {
-  FenceStage stage(/*clients=*/0);
+  FenceStage stage;
   Host& host = stage.fleet.hosts.front();
   const Time began = stage.world.now();
   host.set_unplugged(true);
@@ -100,7 +100,7 @@ TEST(Fence, AHostThatReachesOnlyEtcdIsRetiredAsSoonAsADeadOne) {
 }
 
 TEST(Fence, AHostThatMissesItsRetirementStopsBeforeItIsCounted) {
-  FenceStage stage(/*clients=*/0);
+  FenceStage stage;
   Host& host = stage.fleet.hosts.front();
   host.set_unplugged(true);
   host.stall_watch();
