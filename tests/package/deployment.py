@@ -1,13 +1,14 @@
 """Three sites built by hand from an unpacked package, as docs/deployment.md says, with no help from the lab.
 
 Each machine is a network, mount and process namespace with its own /etc/flowfabric and /run. One router
-joins them all, and has no way out.
+joins them all, and has no way out. The nodes are confined as their units say.
 """
 
 import ctypes
 import re
 import socket
 import subprocess
+import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -15,6 +16,7 @@ from pathlib import Path
 SITES = {"ams": "10.1.0", "fra": "10.2.0", "lon": "10.3.0"}
 ANYCAST = "198.51.100.1"
 CLONE_NEWNET = 0x40000000
+CONFINE = Path(__file__).with_name("confine.py").resolve()
 
 SHARED = """
 sites = ["ams", "fra", "lon"]
@@ -217,12 +219,16 @@ class Deployment:
 
     def start_node(self, site, role, host, sysctl):
         machine = self.plug_in(f"{site}-{role}", site, SITES[site], host)
+        machine.run(f"""systemd-sysusers {self.root}/usr/lib/sysusers.d/flowfabric.conf
+            install -d -m 2750 -g flowfabric /etc/flowfabric""")
         file = f"/etc/flowfabric/{role}.toml"
         machine.write(file, SHARED.format(site=site, address=f"{SITES[site]}.{host}") + ROLES[role])
         machine.run(f"""sysctl -w {sysctl}
             install -m 640 fabric.key etcd-ca.pem node.pem node-key.pem /etc/flowfabric
             flowfabric config check""")
-        machine.write("/run/start", f"echo $$ >/run/node.pid; exec flowfabric {role} --config {file}")
+        unit = f"{self.root}/usr/lib/systemd/system/flowfabric-{role}.service"
+        node = f"unshare --mount {sys.executable} -B {CONFINE} {unit} {self.root}/usr/bin/flowfabric"
+        machine.write("/run/start", f"echo $$ >/run/node.pid; exec {node}")
         machine.start("sh /run/start")
         return machine
 
