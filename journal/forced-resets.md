@@ -9,7 +9,7 @@ The tests are `KnownIssueResets.*`.
 | `AConnectionThatOpensAsItsHostIsCutOffGetsItsSecond` | Its reply leaves late in a cut's first 400 ms, on long links, and the cut soon ends. | The site died just after a prompt reply. | None, for the same reason. |
 | `AStarvedHostKeepsItsClients` | The agent does not run for over 1.15 s. | The host has died. | None, for the same reason. |
 | `AUdpFlowWithNoMarksInheritsNoStay` | The tuple's next flow sends to the site where the last was cut off. | It is the same flow. | Only sending no error in a split. |
-| `AnIpv6UdpFlowOutlivesLateCopiesOfItsTuplesLastFlow` | The network delivers an ended flow's packets there, a second apart. | The flow lives, and sends those very bytes. | Likewise. |
+| `AUdpFlowOutlivesLatePacketsOfItsTuplesLastFlowAtAnotherSite` | The network delivers an ended flow's packets, a second apart, to a forwarder that has not seen them. | The flow lives, and sends those very bytes. | Likewise. |
 | `AClientThatVisitsACutOffSiteTwiceGoesOn` | It is served between its packets, which show no sign of that. | It stays. | Likewise. |
 
 The last three are forced only by the deadline for resets in a split. Giving that up would leave every cut-off UDP flow in silence until the repair or its own time-out.
@@ -33,7 +33,7 @@ A model-labelled reader who wrote none of this checked the arguments.
 |---|---|
 | The gate holds back a tuple's next flow | [Built](errors-on-their-way.md). It cures the error's trip, with or without marks. |
 | The site knows that it has sent its clients away | [Built](sent-away.md). It cures most of the simulator's two visits. |
-| IPv4 ids show late copies | Built, for the last 256 ids that the same forwarder has tunnelled. Older copies, and IPv6's, look like a live flow. |
+| Fingerprints show late copies | [Built](late-copies.md), for those that the same forwarder has seen. |
 | No pause of 250 ms counts toward a UDP stay, unless the ids run on | Built, and not kept. See below. |
 | A ping from the service address shows where a UDP client is routed | Not built. Many clients answer none, and the reply may reach another forwarder. |
 

@@ -143,31 +143,39 @@ TEST(KnownIssueResets, AUdpFlowThatOpensInAShortAbsenceFromACutOffSiteGoesOn) {
   expect_wrong_resets(play(200ms), play(500ms));
 }
 
-// The network delivers the last flows' packets across the split, a second apart, while the next are served.
-TEST(KnownIssueResets, AnIpv6UdpFlowOutlivesLateCopiesOfItsTuplesLastFlow) {
-  const auto play = [](size_t copies) {
-    Forced stage(punctual_plan({1, 1, 1, 1}, /*udp=*/1, 100ms, Kind::kCut));
-    const std::vector<Client*> clients = stage.connect_at(2, 1s);
-    stage.reconnect_at_first_site(clients);
-    stage.run_for(1s);
-    stage.set_split(2, true);
-    for (size_t sent = 1; sent <= copies; ++sent) {
-      stage.run_for(1s);
-      for (const Client* client : clients) {
-        const Connection& last = client->connection();
-        PacketSpace space;
-        const Bytes packet =
-            build_udp(space, last.flow, Direction::kToServer, last.message(Direction::kToServer, sent - 1));
-        mark_as_linux(space, last.flow.is_v4(), last.number, sent);
-        stage.fleet.forwarders[2].receive_from_player(copy_of(packet));
-      }
+// The network delivers the last flows' packets to a site across the split, `gap` apart, while the next flows
+// are served. The last flows came through site 2.
+ptrdiff_t reset_by_late_copies(SiteId site, size_t copies, Duration gap) {
+  Forced stage(punctual_plan({1, 1, 1, 1}, /*udp=*/1, 100ms, Kind::kCut));
+  const std::vector<Client*> clients = stage.connect_at(2, 1s);
+  stage.reconnect_at_first_site(clients);
+  stage.run_for(1s);
+  stage.set_split(2, true);
+  stage.run_for(1s - gap);
+  for (size_t sent = 1; sent <= copies; ++sent) {
+    stage.run_for(gap);
+    for (const Client* client : clients) {
+      const Connection& last = client->connection();
+      PacketSpace space;
+      const Bytes packet =
+          build_udp(space, last.flow, Direction::kToServer, last.message(Direction::kToServer, sent - 1));
+      mark_as_linux(space, last.flow.is_v4(), last.number, sent);
+      stage.fleet.forwarders[site].receive_from_player(copy_of(packet));
     }
-    stage.run_for(1s * (4 - static_cast<int>(copies)));
-    stage.expect_no_finding_but(Breach::kWrongUdpReset, known_issue::kInheritedReset);
-    EXPECT_EQ(stage.next_flows_reset(/*v4=*/true), 0) << "their ids show them to be copies";
-    return stage.next_flows_reset();
-  };
-  expect_wrong_resets(play(3), play(0));
+  }
+  stage.run_for(1s);
+  stage.expect_no_finding_but(Breach::kWrongUdpReset, known_issue::kInheritedReset);
+  return stage.next_flows_reset();
+}
+
+TEST(ReusedPorts, AUdpFlowOutlivesLateCopiesOfItsTuplesLastFlow) {
+  EXPECT_EQ(reset_by_late_copies(2, 3, 1s), 0);
+  EXPECT_EQ(reset_by_late_copies(2, 9, 200ms), 0);
+}
+
+// That forwarder has never seen them, so they are as a live client's.
+TEST(KnownIssueResets, AUdpFlowOutlivesLatePacketsOfItsTuplesLastFlowAtAnotherSite) {
+  expect_wrong_resets(reset_by_late_copies(3, 3, 1s), reset_by_late_copies(3, 0, 1s));
 }
 
 // Their host's site is cut off just before it admits them, and is back when they are not yet a second old.

@@ -36,6 +36,23 @@ TEST(ReusedPorts, ATuplesNextFlowOutlivesAShortVisitToTheLastOnesSite) {
   }
 }
 
+// They try every 700 ms, in a split, on tuples that a host beyond still holds. Some draw IPv4 ids just behind
+// the last flow's.
+TEST(ReusedPorts, ASparseFlowIsRefusedWhicheverIdsItDraws) {
+  Steered stage(punctual_plan({1, 1, 1, 1}, /*udp=*/1, 700ms, Kind::kCut));
+  stage.place_in(0);
+  stage.stay_at(2, {});
+  const std::vector<Client*> clients = stage.players.connect_newcomers(48);
+  stage.run_for(3s);
+  stage.set_split(2, true);
+  stage.run_for(300ms);
+  stage.players.close_all();
+  for (const Client* client : clients) stage.players.reconnect(client->connection());
+  stage.run_for(2s);
+  for (const Connection& one : stage.world.history.connections())
+    EXPECT_TRUE(one.previous == nullptr || one.ended) << one.name();
+}
+
 // The split follows each flow's first packet. A single one then comes in on its host's side.
 TEST(ReusedPorts, ALonePacketOfAnUnconfirmedFlowIsOnlyDelayed) {
   Steered stage(punctual_plan({1, 1, 1, 1}, /*udp=*/1, 900ms, Kind::kCut));

@@ -13,7 +13,6 @@ constexpr Duration kCopiesWithin = 20ms;
 constexpr uint32_t kGapsThatShowThePace = 3;
 constexpr int kPaceVariesBy = 4;
 constexpr int kMarksNear = 32;
-constexpr uint16_t kIdsBehind = 256;
 constexpr uint32_t kOddMarksHeeded = 2;
 // Between two packets of a connection that is cut off. A longer step costs it only time.
 constexpr uint32_t kLongestStep = 1U << 16;
@@ -33,19 +32,13 @@ void Stay::see_earlier(Time at) {
 // Only a connected UDP socket hears an error. Linux gives each an IPv4 id that counts up from a random start,
 // or an IPv6 flow label. So a jump shows the tuple's next flow, a pause that skips an id shows packets that
 // went elsewhere, and the very next id shows that none did. Marks that are always odd are another stack's.
-void Stay::see_datagram(Time at, uint16_t mark) {
+void Stay::see_datagram(Time at, uint16_t mark, bool may_be_copy) {
   const int step = static_cast<int16_t>(mark - mark_.value_or(mark));
   const bool paused = last_ && at - *last_ >= kSteadyGap - kCopiesWithin;  // The network may shorten it.
   const uint32_t odd_marks = std::abs(step) > (paused ? 1 : kMarksNear) ? odd_marks_ + 1 : 0;
-  if (odd_marks > 0 && odd_marks <= kOddMarksHeeded) {
-    const std::optional<uint16_t> tunnelled_id = tunnelled_id_;
-    *this = Stay{};
-    tunnelled_id_ = tunnelled_id;
-  }
+  if (odd_marks > 0 && odd_marks <= kOddMarksHeeded) *this = Stay{};
   mark_ = mark;
   odd_marks_ = odd_marks;
-  // The network may repeat the packets that were tunnelled, for long after their flow has ended.
-  const bool may_be_copy = tunnelled_id_ && static_cast<uint16_t>(*tunnelled_id_ - mark) < kIdsBehind;
   if (may_be_copy && paused) begin_anew(at);
   if (step != 1) doubt_pause(at);
   see(at, /*tcp=*/false, /*none_missed=*/step == 1, /*had_cause_to_send=*/true);
