@@ -7,9 +7,15 @@
 namespace ff::lab::sim {
 namespace {
 
+Plan quiet_plan(size_t sites, size_t hosts) {
+  Plan plan = punctual_plan(std::vector<size_t>(sites, 2), /*udp=*/1, 20s);
+  plan.sites[0].hosts = hosts;
+  return plan;
+}
+
 // Quiet flows, whose servers are in site 0.
 struct QuietFlows : Steered {
-  explicit QuietFlows(size_t sites) : Steered(punctual_plan(std::vector<size_t>(sites, 2), /*udp=*/1, 20s)) {
+  explicit QuietFlows(size_t sites, size_t hosts = 2) : Steered(quiet_plan(sites, hosts)) {
     place_in(0);
     stay_at(1, {});
     players.connect_newcomers(48);
@@ -17,8 +23,8 @@ struct QuietFlows : Steered {
   }
 };
 
-ptrdiff_t reset_in_time(size_t sites, Duration forwarders_dark_for) {
-  QuietFlows stage(sites);
+ptrdiff_t reset_in_time(size_t sites, Duration forwarders_dark_for, size_t hosts = 2) {
+  QuietFlows stage(sites, hosts);
   stage.darken(0);
   stage.run_for(forwarders_dark_for);
   for (Process* forwarder : stage.fleet.forwarders_of(0)) forwarder->power_on();
@@ -53,10 +59,35 @@ TEST(ASitesForwardersReturnFirst, AndHostsThatFollowInTimeKeepTheirFlows) {
 }
 
 // The site has no verdict yet, and its new monitors have not watched the hosts fall silent.
-TEST(KnownIssueDeadlines, ASiteWhoseForwardersAloneAreBackInASecondIsResetInTime) {
+TEST(ASitesForwardersReturnFirst, BeforeItsVerdictAndItsFlowsAreResetInTime) {
   EXPECT_EQ(reset_in_time(3, 600ms), 48);
-  const ptrdiff_t in_time = reset_in_time(3, 1s);
-  expect_known_issue("reset late", [&] { EXPECT_EQ(in_time, 48) << "reset late"; });
+  for (const size_t sites : {3, 6}) {
+    for (Duration dark_for = 700ms; dark_for < 1200ms; dark_for += 50ms)
+      EXPECT_EQ(reset_in_time(sites, dark_for), 48) << sites << " sites, " << dark_for / 1ms << " ms";
+  }
+}
+
+// The list of its hosts is then too long to come with the monitors' first word.
+TEST(ASitesForwardersReturnFirst, AndTheFlowsOfItsManyHostsAreResetInTime) {
+  for (const Duration dark_for : {1000ms, 1500ms})
+    EXPECT_EQ(reset_in_time(3, dark_for, /*hosts=*/60), 48) << dark_for / 1ms << " ms";
+}
+
+// The cut is just too short for a verdict, and the hosts are slow to find their new monitors.
+TEST(ASitesForwardersReturnFirst, BeforeItsVerdictAndHostsThatFollowKeepTheirFlows) {
+  for (const size_t hosts : {2, 60}) {
+    QuietFlows stage(3, hosts);
+    stage.set_split(1, true);
+    stage.run_for(1s);
+    stage.set_split(1, false);
+    for (Process* forwarder : stage.fleet.forwarders_of(0)) {
+      forwarder->crash();
+      forwarder->restart();
+    }
+    stage.pause(stage.hosts_of(0), 400ms);
+    stage.run_for(3s);
+    EXPECT_EQ(stage.reset(), 0) << hosts;
+  }
 }
 
 // Flows that were offered to the dead site's hosts are refused at its verdict. That needs both other sites,
