@@ -25,6 +25,17 @@ Not chosen: to withhold the proof whenever a membership lags and a site is silen
 
 **Limit.** The site is not seen to be divided if the forwarder that took the seats had none in the stale membership. So the hosts are also asked while a site is silent, and a host's heartbeat shows a membership that no forwarder in sight has.
 That leaves a new forwarder beside stale hosts, or a stale ingress that is no monitor. Those were only reasoned.
-And a dead host's answer can be lost: in 2 of 6 runs that moved the clients within about a second of the paths' return, it did not come in time. `KnownIssueResets.TwoStaleForwardersResetNobodyJustAfterTheirPathsReturn` shows that.
 
 **Test.** `UnawareHolder.TwoThatHearNoOtherForwarderResetNobody`.
+
+### Just after their paths return
+
+In 28 of 125 runs that moved the clients within a second of the paths' return, one was still reset.
+
+**Cause.** An ingress that knew its membership to lag waited one round trip for the hosts, and then did without their answers, even those of hosts that it heard. The hosts' ways to it were still changing, and lost 70 ms of answers.
+
+**Fix.** Every live host of its membership must deny the tuple, whether that lags or not. For TCP the dead get 400 ms more, since one lost datagram was enough in 3 of 360 runs with 5% loss. None of those runs now has a reset.
+
+**Cost.** In that state a TCP reset for *gone* comes 400 ms later. A UDP flow may be new, and has no such time.
+
+**Tests.** `UnawareHolder.TwoStaleForwardersResetNobodyJustAfterTheirPathsReturn` and `NorIfADeadHostsFirstAnswerIsLost` each fail without their half.
