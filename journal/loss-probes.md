@@ -129,14 +129,23 @@ A handshake took the RTT and up to about 50 ms more. Each figure is one run, bes
 | 500 ms | 0, 1, 0 | 22, 9, 8 | 37, 2, 7 | 34, 0, 3 | 93, 12, 18 |
 | 750 ms | 3, 11, 2 | 34, 21, 12 | 48, 41, 47 | 48, 40, 33 | 133, 113, 94 |
 
-That is 281, 139 and 117 of 720, so the shut window stays. **Its cost** is the last three rows of the table before. The reset is within the promises, since that client's path was out for over a second.
+That is 281, 139 and 117 of 720, so the shut window stays.
+
+The last three rows of the table before were its cost, and have been cured since:
+
+| Case | Fix | Now | Test |
+|---|---|---|---|
+| No SACK | A SYN-ACK that leaves SACK out ends the watch. | 909 ms | `test_a_shut_window_makes_no_client_without_sack_late` |
+| A delayed ACK, RTT 120 ms | No window is shut if the timeout is reckoned at over a second. It is then either late by itself, or reckoned wrongly. | 976 ms | `test_a_shut_window_makes_no_client_with_a_delayed_ack_late` |
+| Idle in a split | An ingress with no quorum ignores an ACK that reports one duplicate byte. | They go on | `test_a_split_resets_no_idle_young_far_client` |
+
+The second has a cost: a client whose handshake really took over 333 ms is late either way, and may now wait for its second timeout. A delayed ACK after an RTT of under about 100 ms is still reckoned wrongly.
+The two delays are of one run each, and too near the second for a busy machine. So their tests demand that the agent sends those clients nothing.
 
 ## Still open
 
 - **A slower router, or two early writes.** A probe that leaves before the client's answer has come is not stopped.
   Test: `test_known_issue_a_young_far_connection_behind_a_slower_router_is_in_time`.
-- **A client without SACK, or with a delayed ACK in its handshake,** can be late only because of the shut window. The first could be left out by its SYN's options, which was not tried.
-  Tests: `test_known_issue_a_shut_window_makes_no_client_without_sack_late` and `test_known_issue_a_shut_window_makes_no_client_with_a_delayed_ack_late`.
 - **A handshake of over about 300 ms,** as on Kestrel's longest links. One timeout is then the whole second.
 - A connection that has been silent for over 10 s since its handshake has the same long timeout, and is not followed.
 

@@ -16,5 +16,8 @@ Only removing the guess made the upgrade reset every player of a host that has r
 **Hosts that never had a default route,** found by a model-labelled tester. One reset nobody when it lost another route, since the agent looked only during a fault. It now always looks there, at up to 25,000 connections a second.
 One whose routes were each for a single address passed its replies unseen: such routes were taken to lead to containers. On a host with no other way out they now count as exits.
 To count them wherever a default route was missing hid that fault on hosts with routed containers, as a tester found.
+Beside the other family's default they count if the address is public and the host does not forward, since it then has no routed containers.
 
-**Test.** Eight tests at the end of `tests/kernel/test_uplinks.py`. Two fail on 0.3.0, three with the failed attempts, and two without the last two fixes.
+**Still open.** On a host that forwards, a route to a player and one to a container look the same. To serve both would make a host that has lost its default refuse its share of the players, whom other hosts could serve.
+
+**Test.** The tests at the end of `tests/kernel/test_uplinks.py`. Two fail on 0.3.0, three with the failed attempts, and two without the last two fixes.

@@ -20,11 +20,24 @@ That costs a socket lookup for each address, for each UDP packet. Tests: the thr
 
 **Direct answers,** found by the same tester, were rewritten to the anycast address if the player's socket had asked that too. Now a bound socket's packet is not, nor a forwarded one once its player has asked the host directly.
 To skip every forwarded packet lost a container's datagram after NAT had forgotten its flow, as a tester found.
-Tests: `test_a_containers_direct_answers_keep_their_source` and the one before it.
+Tests: `test_a_containers_direct_answers_keep_their_source` and the one before it, and `test_a_containers_late_datagram_keeps_the_anycast_source_when_nat_has_forgotten_its_flow`.
 
-**Still open.** A wildcard socket that is asked at both addresses at once answers from the one that was asked last. Its packet looks the same whether `IP_PKTINFO` or the kernel chose the source.
-Behind a shaper, one socket that asks a mapped port and another can get answers from the wrong source.
+**Behind a shaper,** found by a model-labelled tester, one socket that asked a mapped port and another still got the wrong source: the queue lies between the note and the lookup.
+A mapping that is learnt within 10 s of a player's change of port is now only a guess. Its first reply goes to the agent, which asks netfilter and sends it round again. Test: `test_behind_a_shaper_one_socket_hears_a_mapped_port_and_another`.
 
 **Cost.** Two more lookups of maps for each UDP packet.
 
 **Test.** `test_each_of_two_servers_answers_one_socket_from_its_own_port` and the last test of `tests/kernel/test_neighbours.py`.
+
+## Both addresses at once
+
+A wildcard socket that was asked at the anycast address and at its host's own gave both answers from the one that was asked last. A model-labelled tester found that.
+A packet looks the same whether `IP_PKTINFO` or the kernel chose its source. So a socket that has been seen to send from the anycast address by itself is now trusted towards a player who asks both.
+Any other is taken to answer in turn: an earlier question that is unanswered, and under a second old, gets the next reply.
+
+**Cost.** If such a server ignores the earlier question, its answer to the later one has the wrong source, which it did not have before.
+
+**Still open.** Two runs in which a plain server answers in turn, and in reverse, differ only in their payloads, so no rule is right for both.
+To give one of the two flows another source port would tell them apart, but a server would then lose a player who changes from one address to the other.
+
+Tests: `test_a_wildcard_socket_answers_both_addresses_at_once` and the two after it.

@@ -8,6 +8,20 @@ Found by a model-labelled tester. The host's firewall dropped the game's port. I
 
 **Cost.** A client that meets a full accept queue twice is refused, where it might have been accepted after 2 s or more. A host that drops everybody refuses its share of the players until it is drained.
 
-**Still open.** A UDP server need not answer, so silence proves nothing there. Nor is a rule noticed that drops open connections.
+## UDP
 
-**Test.** `test_a_game_hosts_firewall_is_noticed`, and the two after it in `tests/kernel/test_neighbours.py`.
+A UDP server need not answer, so silence proves nothing. But a datagram that passes the firewall is looked up for a socket, which the agent's program sees.
+So the kernel notes five datagrams a second of each flow as they arrive, and strikes them out at that lookup, at any reply, or as they are forwarded. The agent sends an error for a flow's first datagram that stays for a second, or for five that span one.
+It first asks netfilter, since NAT may have led them where no program looks. The flow keeps its hold, so it reaches no second server, and goes on if the rule is removed.
+
+## Open TCP connections
+
+The kernel now leaves two kinds of resend to the agent: the client's oldest missing bytes, and the server's bytes that the client has acknowledged.
+After one, the agent asks the server's socket for an ACK every 100 ms. If for a second that draws nothing, and nor does a further resend, it resets the client. A rule that drops only data lets the question through, and resets nobody.
+
+**Cost of both.** Three more lookups of maps for each UDP packet, and a trip through the agent for those resends. Neither was measured.
+
+**Still open.** No program sees the lookup of a connected UDP socket, nor always a datagram after NAT, and a reply may mean that a program has taken it by another way. Such flows are left alone, since a wrong error is worse than silence.
+So is a TCP connection with no bytes yet, which looks like one that waits in a full accept queue.
+
+**Tests.** From `test_a_game_hosts_firewall_is_noticed` on, in `tests/kernel/test_neighbours.py`.

@@ -58,6 +58,7 @@ namespace ff {
   X(kResetCut, "reset_connections", "cut")                            \
   X(kResetVanishedClient, "reset_connections", "vanished_client")     \
   X(kResetHostRetired, "reset_connections", "host_retired")           \
+  X(kResetUnanswered, "reset_connections", "unanswered")              \
   X(kLookupLocal, "lookups", "local")                                 \
   X(kLookupWitnesses, "lookups", "witnesses")                         \
   X(kLookupWide, "lookups", "wide")                                   \

@@ -52,9 +52,9 @@ class Netlink {
   void add_route_if_absent(const KernelRoute& route);
   // Nothing if packets for `to` would be dropped.
   std::optional<FoundRoute> find_route(const IpAddress& to, const std::optional<IpAddress>& from = {});
-  // The devices of routes, in any table, that have a gateway or were added for a network, or if `or_address`
-  // for a single address. A full table of the Internet is only sampled.
-  static std::set<unsigned> exit_devices(bool v4, bool or_address);
+  // The devices of routes, in any table, that have a gateway or were added for a network, or for a single
+  // address that `counts`. A full table of the Internet is only sampled.
+  static std::set<unsigned> exit_devices(bool v4, bool (*counts)(const IpAddress&) = nullptr);
   // Only the policy rules that an earlier version of this program made. False if there were none.
   bool remove_rules(bool v4);
 

@@ -53,6 +53,10 @@ inline uint32_t seconds_now() {
   return static_cast<uint32_t>(call<BPF_FUNC_ktime_get_coarse_ns, uint64_t>() / 1'000'000'000);
 }
 
+inline uint32_t milliseconds_now() {
+  return static_cast<uint32_t>(call<BPF_FUNC_ktime_get_coarse_ns, uint64_t>() / 1'000'000);
+}
+
 inline SlotsControl::Counts& counts_of(SlotsControl& control) {
   return control.counts[call<BPF_FUNC_get_smp_processor_id, uint32_t>() % SlotsControl::kCounts];
 }

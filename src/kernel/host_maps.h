@@ -40,10 +40,28 @@ enum class AddressNat : uint8_t { kNone, kSome, kUnknown };
 
 struct UdpFlow {
   uint32_t used_at_s = 0;
-  Endpoint service;  // What the player addressed.
+  uint32_t asked_at_ms = 0;
+  uint32_t watched_at_ms = 0;  // When it was last checked that a datagram reaches a socket.
+  Endpoint service;            // What the player addressed.
   AddressNat nat = AddressNat::kNone;
   bool asks_host_too = false;  // The player has sent to this port of one of the host's own addresses.
+  bool is_new = true;          // No datagram has been checked.
+  bool is_unanswered = false;
+  bool is_guess = false;  // `service` may be another that the player has just asked.
+  uint8_t unused = 0;
 };
+
+// A player's datagrams in a row that have not been seen to reach a socket.
+struct Unreached {
+  uint32_t first_at_ms = 0;
+  uint32_t last_at_ms = 0;
+  uint32_t count = 0;
+  Endpoint service;
+  bool is_new = false;  // The first began its flow.
+  uint8_t unused = 0;
+};
+
+constexpr uint32_t kMostUnreached = 1 << 13;
 
 // Each of a player's datagrams renews its entry, so a host with more flows loses only those at rest.
 constexpr uint32_t kMostUdpFlows = 1 << 17;

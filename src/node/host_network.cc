@@ -11,14 +11,20 @@ namespace {
 
 constexpr uint32_t kBlackholeMetric = 4096;
 
+std::string forwarding_setting(bool v4) {
+  return v4 ? "net/ipv4/ip_forward" : "net/ipv6/conf/all/forwarding";
+}
+
 void require_forwarding(bool v4) {
-  const std::string setting = v4 ? "net/ipv4/ip_forward" : "net/ipv6/conf/all/forwarding";
-  if (read_small_file("/proc/sys/" + setting).starts_with("0")) {
-    throw std::runtime_error("a forwarder with a TUN device needs `sysctl -w " + setting + "=1`");
+  if (!forwards(v4)) {
+    throw std::runtime_error("a forwarder with a TUN device needs `sysctl -w " + forwarding_setting(v4) +
+                             "=1`");
   }
 }
 
 }  // namespace
+
+bool forwards(bool v4) { return !read_small_file("/proc/sys/" + forwarding_setting(v4)).starts_with("0"); }
 
 void route_players_to(const TunDevice& tun, const std::vector<Service>& services) {
   const unsigned device = tun.restore();

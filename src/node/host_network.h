@@ -7,6 +7,9 @@
 
 namespace ff {
 
+// Whether IP forwarding is on for a family.
+bool forwards(bool v4);
+
 // Throws if the host does not forward packets, or would still send them elsewhere.
 void route_players_to(const TunDevice& tun, const std::vector<Service>& services);
 

@@ -46,6 +46,7 @@ class AgentLink : public Link {
   virtual const HoldMemory* kernel_holds() const { return nullptr; }
   virtual bool reaches(const IpAddress& /*player*/) { return true; }
   virtual bool routes_by_player() const { return false; }
+  virtual std::vector<Flow> take_unreached_flows() { return {}; }
 };
 
 std::unique_ptr<Link> make_udp_forwarder_link(const Config& config, Inheritance& inheritance);

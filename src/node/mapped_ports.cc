@@ -41,6 +41,12 @@ std::optional<uint16_t> MappedPorts::recall(const Endpoint& service) {
   return found->second;
 }
 
+void MappedPorts::correct(uint16_t port, const Endpoint& guessed, const Endpoint& asked) const {
+  if (ports_.find(guessed) == port) ports_.erase(guessed);
+  if (asked.port != port) ports_.try_put(asked, port);
+  changes_.try_put(0, changes_.find(0).value_or(0) + 1);
+}
+
 void MappedPorts::save_if_changed() {
   const uint64_t changes = changes_.at(0);
   if (changes == changes_saved_) return;

@@ -13,6 +13,8 @@ constexpr size_t kTcpSeqAt = 4;
 constexpr size_t kTcpChecksumAt = 16;
 constexpr uint8_t kNop = 1;
 constexpr uint8_t kMss = 2;
+constexpr uint8_t kSackPermitted = 4;
+constexpr uint8_t kSack = 5;
 constexpr uint8_t kMultipath = 30;
 
 const Endpoint& source_of(const Flow& flow, Direction direction) {
@@ -80,7 +82,8 @@ size_t find_option(Bytes header, uint8_t kind) {
   return 0;
 }
 
-MutableBytes tcp_header(MutableBytes packet, const Packet& parsed) {
+template <typename Span>
+Span tcp_header(Span packet, const Packet& parsed) {
   const size_t start = headers::read_ip(packet).header_bytes;
   return packet.subspan(start, parsed.bytes.size() - parsed.payload.size() - start);
 }
@@ -153,6 +156,22 @@ void decline_multipath(MutableBytes packet) {
   const size_t start = find_option(header, kMultipath);
   if (start == 0) return;
   for (size_t at = start, end = start + header[start + 1]; at < end; ++at) rewrite(header, at, kNop);
+}
+
+bool leaves_out_sack(const Packet& syn) {
+  if (syn.kind != PacketKind::kTcp) return false;
+  const Bytes header = tcp_header(syn.bytes, syn);
+  return header.size() > headers::kTcpBytes && find_option(header, kSackPermitted) == 0;
+}
+
+bool reports_old_byte(const Packet& segment) {
+  constexpr uint8_t kWithOneBlock = 10;
+  if (segment.kind != PacketKind::kTcp) return false;
+  const Bytes header = tcp_header(segment.bytes, segment);
+  const size_t at = find_option(header, kSack);
+  if (at == 0 || header[at + 1] < kWithOneBlock) return false;
+  const auto end = load_be<uint32_t>(&header[at + 6]);
+  return end - load_be<uint32_t>(&header[at + 2]) == 1 && static_cast<int32_t>(segment.ack - end) >= 0;
 }
 
 void set_tcp_seq(MutableBytes packet, uint32_t seq) {

@@ -36,6 +36,11 @@ void clamp_mss(MutableBytes packet, size_t mtu);
 // RST ends only a subflow, and to end the whole connection takes a key that dies with the server.
 void decline_multipath(MutableBytes packet);
 
+// Whether a SYN or SYN-ACK has options, and SACK is not among them.
+bool leaves_out_sack(const Packet& syn);
+// Whether a TCP segment reports that a single byte came again (RFC 2883).
+bool reports_old_byte(const Packet& segment);
+
 // Changes a TCP segment's sequence number, and mends the checksum.
 void set_tcp_seq(MutableBytes packet, uint32_t seq);
 

@@ -22,6 +22,7 @@ HOST = "backend 0 0"  # The only one that takes players.
 PORTS = {"plain": ECHO_PORT, "container": 7001, "redirect": 7002, "new-port": 7003, "by-uplink": 7004}
 every_nat = pytest.mark.parametrize("port", PORTS.values(), ids=PORTS.keys())
 OWN_PORT = 7100  # For the tests' own servers.
+UDP_TIMEOUT = "net.netfilter.nf_conntrack_udp_timeout"
 
 STRICT_HOST = f"""
 sysctl -q net.ipv4.conf.all.rp_filter=1
@@ -288,9 +289,9 @@ class WrongSourceError(Exception):
     pass
 
 
-def ask_both_addresses(lab: Lab, family: int, port: int, answer: Callable[[], None]) -> None:
+def ask_both_addresses(lab: Lab, family: int, port: int, answer: Callable[[], None], order: int = 1) -> None:
     """From one socket. `answer` is called once both questions have left."""
-    addresses = [own_address(lab, family), lab.vips[family]]
+    addresses = [own_address(lab, family), lab.vips[family]][::order]
     with lab.open(family, UDP, place="router") as asker:
         for _ in range(3):
             for address in addresses:
@@ -321,11 +322,58 @@ def test_a_containers_direct_answers_keep_their_source(lab: Lab, family: int) ->
     ask_both_addresses(lab, family, PORTS["container"], lambda: None)
 
 
-@pytest.mark.xfail(strict=True, raises=WrongSourceError)
-def test_known_issue_a_wildcard_socket_answers_both_addresses_at_once(lab: Lab) -> None:
-    with open_server(lab, V6) as server:
-        server.setsockopt(socket.IPPROTO_IPV6, socket.IPV6_RECVPKTINFO, 1)
-        ask_both_addresses(lab, V6, OWN_PORT, lambda: echo(server, server))
+def open_server_with_packet_info(lab: Lab, family: int) -> socket.socket:
+    ip_pktinfo = 8
+    server = open_server(lab, family)
+    option = (socket.IPPROTO_IP, ip_pktinfo) if family == V4 else (socket.IPPROTO_IPV6, socket.IPV6_RECVPKTINFO)
+    server.setsockopt(*option, 1)
+    return server
+
+
+def echo_in_reverse(server: socket.socket) -> None:
+    for data, info, _, peer in reversed([server.recvmsg(100, 100) for _ in range(2)]):
+        server.sendmsg([data], info, 0, peer)
+
+
+@both_families
+@pytest.mark.parametrize("order", [1, -1], ids=["host-first", "anycast-first"])
+@pytest.mark.parametrize("opener", [open_server, open_server_with_packet_info], ids=["plain", "pktinfo"])
+def test_a_wildcard_socket_answers_both_addresses_at_once(
+    lab: Lab, family: int, order: int, opener: Callable[[Lab, int], socket.socket]
+) -> None:
+    with opener(lab, family) as server:
+        ask_both_addresses(lab, family, OWN_PORT, lambda: echo(server, server), order)
+
+
+@both_families
+@pytest.mark.parametrize("order", [1, -1], ids=["host-first", "anycast-first"])
+def test_one_that_names_its_sources_may_answer_in_any_order(lab: Lab, family: int, order: int) -> None:
+    with open_server_with_packet_info(lab, family) as server:
+        with lab.connect(family, UDP, port=OWN_PORT) as earlier:
+            earlier.send(b"?")
+            echo(server)
+        ask_both_addresses(lab, family, OWN_PORT, lambda: echo_in_reverse(server), order)
+
+
+@pytest.mark.xfail(strict=True, raises=WrongSourceError, reason="journal/replies-from-the-wrong-source.md")
+def test_known_issue_a_plain_wildcard_socket_may_answer_in_any_order(lab: Lab) -> None:
+    with open_server(lab, V4) as server:
+        ask_both_addresses(lab, V4, OWN_PORT, lambda: echo_in_reverse(server))
+
+
+def test_a_containers_late_datagram_keeps_the_anycast_source_when_nat_has_forgotten_its_flow(lab: Lab) -> None:
+    chain = f"type nat hook prerouting priority dstnat; udp dport {OWN_PORT} dnat to 172.17.0.2;"
+    shell(lab, f"nft 'table ip own {{ chain c {{ {chain} }}; }}'; sysctl -q {UDP_TIMEOUT}=1")
+    try:
+        with lab.open(V4, UDP, place="container 0 0") as server, lab.connect(V4, UDP, port=OWN_PORT) as udp:
+            server.bind(("", OWN_PORT))
+            udp.send(b"join")
+            player = server.recvfrom(100)[1]
+            time.sleep(2)
+            server.sendto(b"match found", player)
+            assert udp.recv(100) == b"match found"
+    finally:
+        shell(lab, f"nft delete table ip own; sysctl -q {UDP_TIMEOUT}=30")
 
 
 @both_families
@@ -378,6 +426,26 @@ def test_so_can_one_behind_a_mapped_port(lab: Lab, family: int) -> None:
         server.sendto(b"news", player)
         assert udp.recv(100) == b"news"
     wait_for_hosts(lab, 1)
+
+
+def test_a_starting_agent_does_not_wait_to_write_its_mapped_ports(lab: Lab) -> None:
+    """A pipe with no reader stands for a slow disk."""
+    config = Path(lab.backend(0, 0)["config"])
+    saved = config.parent / tomllib.loads(config.read_text())["agent"]["state_dir"] / "mapped-ports"
+    with mapped_port(lab) as port, open_server(lab, V4) as server, lab.connect(V4, UDP, port=port) as udp:
+        udp.send(b"join")
+        server.recv(100)
+        wait_until(lambda: saved.exists() and f"{lab.vips[V4]}:{port} " in saved.read_text(), "it is noted")
+    saved.write_text(saved.read_text() + f"{lab.vips[V4]}:7102 7103\n")  # Its flows have ended.
+    os.mkfifo(draft := saved.with_suffix(".new"))
+    try:
+        with players(lab) as old:
+            restart_agent(lab)
+            assert_go_on(old)
+    finally:
+        reader = os.open(draft, os.O_RDONLY | os.O_NONBLOCK)
+        draft.unlink()
+        os.close(reader)
 
 
 PASS_ALL = "bpf bytecode '1,6 0 0 1' classid 1:1"  # Like any filter that matches, it ends the search.

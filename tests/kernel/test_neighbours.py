@@ -145,12 +145,124 @@ def test_a_client_whose_first_syn_a_game_host_drops_is_served(lab: Lab) -> None:
         read_greeting(tcp)
 
 
-@pytest.mark.xfail(strict=True, raises=SilenceError)
-def test_known_issue_a_game_hosts_firewall_that_drops_udp_is_noticed(lab: Lab) -> None:
-    with firewall(lab, HOST, "input", "udp dport 7000 drop"), lab.connect(AF_INET, SOCK_DGRAM) as udp:
+@both_families
+def test_a_game_hosts_firewall_that_drops_udp_is_noticed(lab: Lab, family: int) -> None:
+    with firewall(lab, HOST, "input", "udp dport 7000 drop"), lab.connect(family, SOCK_DGRAM) as udp:
         udp.settimeout(2)
-        with served_or_refused():
+        with pytest.raises(ConnectionRefusedError):
             exchange(udp)
+
+
+def keep_sending(udp: socket.socket, seconds: float) -> None:
+    """It raises any error that comes."""
+    for _ in range(int(seconds * 20)):
+        udp.send(b"move")
+        time.sleep(0.05)
+
+
+@both_families
+def test_so_is_one_that_begins_to_drop_a_flow_which_goes_on_afterwards(lab: Lab, family: int) -> None:
+    with lab.connect(family, SOCK_DGRAM) as udp:
+        for _ in range(3):
+            exchange(udp)
+        with firewall(lab, HOST, "input", "udp dport 7000 drop"), pytest.raises(ConnectionRefusedError):
+            keep_sending(udp, 2)
+        time.sleep(0.5)
+        udp.getsockopt(socket.SOL_SOCKET, socket.SO_ERROR)
+        exchange(udp)
+
+
+def test_a_few_dropped_datagrams_end_no_flow(lab: Lab) -> None:
+    with lab.connect(AF_INET, SOCK_DGRAM) as udp:
+        exchange(udp)
+        time.sleep(0.3)
+        with firewall(lab, HOST, "input", "udp dport 7000 drop"):
+            for _ in range(3):
+                udp.send(b"lost")
+                time.sleep(0.6)
+        exchange(udp)
+
+
+@both_families
+def test_a_udp_server_that_never_answers_is_not_taken_for_a_firewall(lab: Lab, family: int) -> None:
+    """The address that each binds, and whether it connects. The last port is reached by NAT."""
+    vip = lab.vips[family]
+    kinds = {7510: ("", False), 7511: ("", True), 7512: (vip, True), 7513: (vip, True)}
+    chain = "type nat hook prerouting priority dstnat; udp dport 7514 dnat to :7513;"
+    with contextlib.ExitStack() as stack:
+        shell(lab, HOST, f"nft 'table inet ports {{ chain c {{ {chain} }}; }}'")
+        stack.callback(shell, lab, HOST, "nft delete table inet ports")
+        crowd = []
+        for port, (address, connects) in kinds.items():
+            server = stack.enter_context(lab.open(family, SOCK_DGRAM, place=HOST))
+            server.bind((address, port))
+            crowd.append(stack.enter_context(lab.connect(family, SOCK_DGRAM, port=port + (port == 7513))))
+            crowd[-1].send(b"join")
+            player = server.recvfrom(10)[1]
+            if connects:
+                server.connect(player)
+        for player in crowd * 25:
+            player.send(b"move")
+            time.sleep(0.025)
+
+
+@pytest.mark.xfail(strict=True, raises=SilenceError, reason="journal/unanswered-syns.md")
+def test_known_issue_a_firewall_before_a_connected_udp_socket_is_noticed(lab: Lab) -> None:
+    with lab.open(AF_INET, SOCK_DGRAM, place=HOST) as server, lab.connect(AF_INET, SOCK_DGRAM, port=7515) as udp:
+        server.bind(("", 7515))
+        udp.send(b"join")
+        server.connect(server.recvfrom(10)[1])
+        with firewall(lab, HOST, "input", "udp dport 7515 drop"), contextlib.suppress(ConnectionRefusedError):
+            keep_sending(udp, 2)
+            raise SilenceError
+
+
+@contextlib.contextmanager
+def both_ends(lab: Lab, family: int) -> Iterator[tuple[socket.socket, socket.socket]]:
+    """Of a TCP connection to port 7520 that has been used: the client's and the server's."""
+    with lab.open(family, place=HOST) as listener:
+        listener.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+        listener.bind(("", 7520))
+        listener.listen()
+        with lab.connect(family, port=7520) as client, listener.accept()[0] as server:
+            server.settimeout(10)
+            assert_both_hear(client, server)
+            time.sleep(0.3)
+            yield client, server
+
+
+def assert_both_hear(client: socket.socket, server: socket.socket) -> None:
+    for sender, receiver in [(client, server), (server, client)] * 3:
+        sender.send(b"on")
+        assert receiver.recv(2) == b"on"
+
+
+@both_families
+@pytest.mark.parametrize(
+    ("hook", "rule", "writers"),
+    [("input", "dport", [0]), ("input", "dport", [1]), ("input", "dport", [0, 1]), ("output", "sport", [0])],
+    ids=["client-writes", "server-writes", "both-write", "replies-dropped"],
+)
+def test_an_open_connection_that_the_firewall_drops_is_reset(
+    lab: Lab, family: int, hook: str, rule: str, writers: list[int]
+) -> None:
+    with both_ends(lab, family) as ends, firewall(lab, HOST, hook, f"tcp {rule} 7520 drop"):
+        for writer in writers:
+            ends[writer].send(b"x")
+        ends[0].settimeout(2)
+        if 1 in writers:
+            assert ends[0].recv(1) == b"x"
+        with pytest.raises(ConnectionResetError):
+            ends[0].recv(1)
+
+
+def test_one_whose_data_alone_is_dropped_for_a_while_goes_on(lab: Lab) -> None:
+    with both_ends(lab, AF_INET) as (client, server):
+        with firewall(lab, HOST, "input", "tcp dport 7520 meta length > 100 drop"):
+            client.send(bytes(100))
+            time.sleep(2)
+        assert server.recv(100) == bytes(100)
+        assert_both_hear(client, server)
 
 
 @pytest.mark.parametrize("script", ["ip route flush table 7100", "ip link set ff-announce0 down"])
@@ -240,20 +352,32 @@ def shaper_and_mapped_port(lab: Lab) -> Iterator[None]:
         shell(lab, HOST, "nft delete table ports")
 
 
-class WrongSourceError(Exception):
-    pass
-
-
-@pytest.mark.xfail(strict=True, raises=WrongSourceError)
-def test_known_issue_behind_a_shaper_one_socket_hears_a_mapped_port_and_another(lab: Lab) -> None:
+@pytest.mark.parametrize("size", [1000, 2000], ids=["whole", "fragments"])
+@pytest.mark.parametrize("ports", [[7003] * 5 + [7600], [7600, 7600, 7003, 7600] * 2], ids=["first", "between"])
+def test_behind_a_shaper_one_socket_hears_a_mapped_port_and_another(lab: Lab, ports: list[int], size: int) -> None:
     with shaper_and_mapped_port(lab), lab.open(AF_INET, SOCK_DGRAM) as player:
         sources = []
         for _ in range(3):
-            for port in (7003, 7003, 7003, 7003, 7003, 7600):
-                player.sendto(bytes(1000), (lab.vips[AF_INET], port))
-            sources += [player.recvfrom(2000)[1] for _ in range(5)]
-    if set(sources) != {(lab.vips[AF_INET], 7003)}:
-        raise WrongSourceError(sources)
+            for port in ports:
+                player.sendto(bytes(size), (lab.vips[AF_INET], port))
+            sources += [player.recvfrom(2000)[1] for _ in range(ports.count(7003))]
+    assert set(sources) == {(lab.vips[AF_INET], 7003)}
+
+
+def test_so_does_one_whose_other_port_has_a_server_too(lab: Lab) -> None:
+    with (
+        shaper_and_mapped_port(lab),
+        lab.open(AF_INET, SOCK_DGRAM, place=HOST) as server,
+        lab.open(AF_INET, SOCK_DGRAM) as player,
+    ):
+        server.bind(("", 7601))
+        ports = [7601, 7601, 7601, 7003, 7601, 7601]
+        for port in ports * 3:
+            player.sendto(b"%1000d" % port, (lab.vips[AF_INET], port))
+        for _ in range(3 * ports.count(7601)):
+            server.sendto(*server.recvfrom(1000))
+        for data, source in (player.recvfrom(1000) for _ in ports * 3):
+            assert source == (lab.vips[AF_INET], int(data))
 
 
 def test_a_mapped_port_is_answered_on_a_host_that_shapes_what_comes_in(lab: Lab) -> None:
@@ -297,6 +421,20 @@ def test_long_ipv6_datagrams_reach_a_container_with_a_narrow_link(lab: Lab) -> N
         wait_until(arrives, "a datagram arrives", patience_s=5)
         time.sleep(1)
         wait_until(arrives, "the next ones do too", patience_s=2)
+    shell(lab, HOST, "nft delete table inet docker")
+
+
+def test_a_silent_container_is_left_alone_and_one_behind_a_firewall_is_noticed(lab: Lab) -> None:
+    shell(lab, HOST, "ip link delete docker0 || true; ip link delete box || true")
+    container = start_container(lab, 1, 0, published=7001, port=7000)
+    with lab.open(AF_INET, SOCK_DGRAM, place=container) as server:
+        server.bind(("", 7000))
+        with lab.connect(AF_INET, SOCK_DGRAM, port=7001) as udp:
+            keep_sending(udp, 2)
+        with firewall(lab, HOST, "forward", "drop"), lab.connect(AF_INET, SOCK_DGRAM, port=7001) as udp:
+            udp.settimeout(2)
+            with pytest.raises(ConnectionRefusedError):
+                exchange(udp)
     shell(lab, HOST, "nft delete table inet docker")
 
 

@@ -128,6 +128,23 @@ def test_a_young_far_connection_is_under_a_second_late(tmp_path: Path) -> None:
     assert delay_of_a_young_far_connection(tmp_path, 300) <= 1
 
 
+def test_a_split_resets_no_idle_young_far_client(tmp_path: Path) -> None:
+    with Lab(tmp_path, topology=topology(5000, 170, True)) as lab:
+        arena = Arena(lab)
+        matches = [arena.join("quiet", place, family) for place in PLACES for family in FAMILIES]
+        time.sleep(5)
+        lab.do("site_isolate", site=PLAYERS_SITE, for_ms=2000)
+        time.sleep(4)
+        assert young_client_probes(lab) > 0
+        for match in matches:
+            assert_carries(match)
+
+
+def young_client_probes(lab: Lab) -> int:
+    hosts = [host for host in lab.info["backends"] if host["site"] != PLAYERS_SITE]
+    return sum(lab.status(host)["counters"]["probes"]["young_client"] for host in hosts)
+
+
 def delay_of_two_early_writes(lab: Lab, way_s: float, prompt_ack: bool = True) -> float:
     """The worst of many clients. Their timers count from the writes, so it matters little when those come."""
     arena = Arena(lab)
@@ -155,19 +172,19 @@ def delay_of_two_early_writes(lab: Lab, way_s: float, prompt_ack: bool = True) -
     return added_s
 
 
-@pytest.mark.xfail(strict=True, raises=LateError, reason="journal/loss-probes.md")
-def test_known_issue_a_shut_window_makes_no_client_without_sack_late(tmp_path: Path) -> None:
+# By themselves these two are within 100 ms of the second, which a busy machine can take up. So the demand is
+# that the agent leaves them by themselves.
+def test_a_shut_window_makes_no_client_without_sack_late(tmp_path: Path) -> None:
     with Lab(tmp_path, topology=topology(300, 240, True, site_rtt_ms=60)) as lab:
         lab.run("client", "sysctl", "net.ipv4.tcp_sack=0")
-        if (added_s := delay_of_two_early_writes(lab, way_s=0.135)) > 1:
-            raise LateError(added_s)
+        delay_of_two_early_writes(lab, way_s=0.135)
+        assert young_client_probes(lab) == 0
 
 
-@pytest.mark.xfail(strict=True, raises=LateError, reason="journal/loss-probes.md")
-def test_known_issue_a_shut_window_makes_no_client_with_a_delayed_ack_late(tmp_path: Path) -> None:
+def test_a_shut_window_makes_no_client_with_a_delayed_ack_late(tmp_path: Path) -> None:
     with Lab(tmp_path, topology=topology(700, 120, True, site_rtt_ms=60)) as lab:
-        if (added_s := delay_of_two_early_writes(lab, way_s=0.075, prompt_ack=False)) > 1:
-            raise LateError(added_s)
+        delay_of_two_early_writes(lab, way_s=0.075, prompt_ack=False)
+        assert young_client_probes(lab) == 0
 
 
 @pytest.mark.xfail(strict=True, raises=LateError, reason="journal/loss-probes.md")

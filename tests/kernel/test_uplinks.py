@@ -229,14 +229,20 @@ def test_a_host_with_a_route_for_each_player_serves_them(lab: Lab) -> None:
     assert_served(lab, [AF_INET])
 
 
+def test_a_route_for_each_player_serves_beside_the_other_familys_default(lab: Lab) -> None:
+    route_one_ipv4_player(lab)
+    assert fault(lab) == ""
+    assert_served(lab, [AF_INET])
+
+
 class ClosedHostError(Exception):
     pass
 
 
 @pytest.mark.xfail(strict=True, raises=ClosedHostError, reason="journal/one-familys-route.md")
-def test_known_issue_a_route_for_each_player_serves_beside_the_other_familys_default(lab: Lab) -> None:
-    """Its routes look like the next test's, which lead to containers."""
-    route_one_ipv4_player(lab)
+def test_known_issue_so_it_does_on_a_host_that_forwards(lab: Lab) -> None:
+    """Its routes then look like those that lead to containers."""
+    route_one_ipv4_player(lab, "sysctl -q net.ipv4.ip_forward=1")
     if "no default route for IPv4" in (fault(lab) or ""):
         raise ClosedHostError
     assert fault(lab) == ""

@@ -49,10 +49,10 @@ bool follow_lent_numbers(LentHold& hold, uint32_t version, const Packet& packet)
     const LentHold::Numbers before = hold.read_numbers();
     LentHold::Numbers after = before;
     if constexpr (kDirection == Direction::kToServer) {
-      if (!window::is_current(before, packet)) return false;
+      if (!window::is_current(before, packet) || window::client_resends(before, packet)) return false;
       window::follow_client(after, packet);
     } else {
-      if (!window::fits_server(before, packet)) return false;
+      if (!window::fits_server(before, packet) || window::server_resends_acked(before, packet)) return false;
       window::follow_server(after, packet);
     }
     if (after.client_next - load_once(hold.client_stored) > window::kMostLag ||

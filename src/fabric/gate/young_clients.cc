@@ -66,6 +66,8 @@ bool YoungClients::on_gap(const Hold& hold, Time began) {
   if (found == clients_.end() || found->second.margin == Duration{} || guards_.size() >= kMostGuards)
     return false;
   const Client& client = found->second;
+  // That timeout is late itself. Or the client delayed its handshake's last ACK, and has a far shorter one.
+  if (client.timeout() > kOutageAllowed) return false;
   if (const auto earlier = guards_.find(hold.id); earlier != guards_.end()) open(earlier->second);
   const Time until = began + 2 * client.smoothed + client.timeout() - (client.trip - client.way);
   guards_.insert_or_assign(hold.id, Guard{.hold = &hold,

@@ -60,8 +60,9 @@ class YoungClients {
   void on_client_packet(const Hold& hold, const Packet& packet) {
     if (hold.awaited && !guards_.empty()) follow_client(hold, packet);
   }
-  // After it has left.
+  // After it has left. A connection without SACK has no probe to stop, and its server's SYN-ACK shows that.
   void on_server_packet(const Hold& hold, const Packet& packet) {
+    if (packet.has(tcp::kSyn) && leaves_out_sack(packet)) clients_.erase(hold.id);
     if (hold.awaited && !guards_.empty()) follow_server(hold, packet);
   }
   Time tick();

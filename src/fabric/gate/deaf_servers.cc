@@ -1,0 +1,53 @@
+#include "fabric/gate/deaf_servers.h"
+
+namespace ff {
+namespace {
+
+constexpr Duration kBetweenLooks = 2 * kBeat;
+constexpr Duration kFirstQuestionAfter = 200ms;  // A server may delay its ACK.
+constexpr uint32_t kFewestQuestions = 6;
+// An end that has stopped resending has been heard, or else it starts a new wait with its next try.
+constexpr Duration kLongestWait = 5s;
+constexpr size_t kMostWaits = 4096;
+
+// A server that has yet to accept drops its client's bytes, and may answer a question with a RST.
+bool must_answer(const Hold& hold) { return hold.open() && !hold.connecting() && !hold.is_unused(); }
+
+}  // namespace
+
+void DeafServers::suspect(const Hold& hold) {
+  if (!hold.flow.is_tcp() || !must_answer(hold)) return;
+  if (const auto found = waits_.find(hold.id); found != waits_.end()) {
+    found->second.has_resent |= found->second.questions > 0;
+  } else if (waits_.size() < kMostWaits) {
+    waits_.emplace(hold.id, Wait{hold.flow, hold.client_acked, node_.clocks.awake()});
+  }
+}
+
+void DeafServers::tick(bool is_in_order, const Actions& actions) {
+  if (!is_in_order) waits_.clear();
+  if (waits_.empty() || node_.clocks.awake() < looked_at_ + kBetweenLooks) return;
+  looked_at_ = node_.clocks.awake();
+  absl::erase_if(waits_, [&](auto& entry) { return !goes_on(entry.first, entry.second, actions); });
+}
+
+// A socket answers only so many questions, so their failure counts only beside a resend's.
+bool DeafServers::goes_on(HoldId id, Wait& wait, const Actions& actions) {
+  const Duration waited = node_.clocks.awake() - wait.since;
+  if (waited < kFirstQuestionAfter) return true;
+  Hold* hold = table_.find(node_.hasher.key(wait.flow));
+  if (hold == nullptr || hold->id != id) return false;
+  actions.refresh(*hold);
+  if (!must_answer(*hold) || hold->client_acked != wait.client_acked) return false;
+  if (waited > kOutageAllowed && wait.questions >= kFewestQuestions && wait.resend_failed) {
+    node_.notifier.reset_unheard(wait.flow, hold->server_next);
+    actions.abort(*hold);
+    return false;
+  }
+  ++wait.questions;
+  actions.ask(*hold);
+  wait.resend_failed = wait.has_resent;
+  return waited < kLongestWait;
+}
+
+}  // namespace ff

@@ -1,0 +1,54 @@
+// Resets an open TCP connection whose server no longer hears its client, as when the host's firewall drops
+// it. Each end's resends raise the suspicion, and the server's socket clears it with any bare ACK.
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/functional/function_ref.h>
+
+#include "fabric/common/node.h"
+#include "fabric/gate/hold_table.h"
+#include "fabric/gate/window.h"
+
+namespace ff {
+
+class DeafServers {
+ public:
+  DeafServers(Node& node, const HoldTable& table) : node_(node), table_(table) {}
+
+  // Both before the hold follows the packet.
+  void on_client_packet(const Hold& hold, const Packet& packet) {
+    if (window::client_resends(hold, packet)) suspect(hold);
+  }
+  void on_server_packet(const Hold& hold, const Packet& packet) {
+    if (!waits_.empty() && is_bare_ack(packet)) waits_.erase(hold.id);
+    if (window::server_resends_acked(hold, packet)) suspect(hold);
+  }
+
+  struct Actions {
+    absl::FunctionRef<void(Hold&)> refresh;
+    absl::FunctionRef<void(Hold&)> ask;
+    absl::FunctionRef<void(Hold&)> abort;
+  };
+  // Silence proves nothing unless the host `is_in_order`.
+  void tick(bool is_in_order, const Actions& actions);
+
+ private:
+  struct Wait {
+    Flow flow;
+    uint32_t client_acked;
+    Time since;  // On the awake clock.
+    uint32_t questions = 0;
+    bool has_resent = false;     // After the first question.
+    bool resend_failed = false;  // And a whole look has passed since.
+  };
+
+  void suspect(const Hold& hold);
+  bool goes_on(HoldId id, Wait& wait, const Actions& actions);
+
+  Node& node_;
+  const HoldTable& table_;
+  absl::btree_map<HoldId, Wait> waits_;
+  Time looked_at_{};
+};
+
+}  // namespace ff

@@ -1,0 +1,28 @@
+// Gives the programs in the kernel what they cannot see for themselves, to send each UDP reply from the
+// address and port that its player asked.
+#pragma once
+
+#include "io/conntrack.h"
+#include "kernel/host_maps.h"
+#include "node/mapped_ports.h"
+
+namespace ff {
+
+class UdpSources {
+ public:
+  // `left` are the flows of the last agent.
+  UdpSources(const BpfObject& programs, const std::filesystem::path& state_dir, std::span<const Flow> left);
+
+  void save_if_changed() { mapped_ports_.save_if_changed(); }
+  // For the packet thread: asks netfilter about the flow of a reply whose source the kernel could only guess.
+  void settle(Bytes reply);
+
+ private:
+  void remember(std::span<const Flow> left);
+
+  BpfMap<bpf::UdpPeer, bpf::UdpFlow> flows_;
+  MappedPorts mapped_ports_;
+  Conntrack conntrack_;
+};
+
+}  // namespace ff
