@@ -67,6 +67,20 @@ TEST(ASitesForwardersReturnFirst, BeforeItsVerdictAndItsFlowsAreResetInTime) {
   }
 }
 
+// The other sites have then heard the hosts themselves, and list them.
+TEST(ASitesForwardersReturnFirst, ThoughTheyLostTheirPowerFirst) {
+  for (const Duration dark_for : {900ms, 1000ms, 1100ms}) {
+    QuietFlows stage(3);
+    for (Process* forwarder : stage.fleet.forwarders_of(0)) forwarder->power_off();
+    stage.run_for(250ms);
+    for (Process* host : stage.hosts_of(0)) host->power_off();
+    stage.run_for(dark_for);
+    for (Process* forwarder : stage.fleet.forwarders_of(0)) forwarder->power_on();
+    stage.run_for(2s - dark_for);
+    EXPECT_EQ(stage.reset(), 48) << dark_for / 1ms << " ms";
+  }
+}
+
 // The list of its hosts is then too long to come with the monitors' first word.
 TEST(ASitesForwardersReturnFirst, AndTheFlowsOfItsManyHostsAreResetInTime) {
   for (const Duration dark_for : {1000ms, 1500ms})
