@@ -42,6 +42,7 @@ class Host final : public Process, private AgentPorts {
   const HoldMemory* kernel_holds() override { return nullptr; }
   bool reaches(const IpAddress& /*player*/) override { return true; }
   bool routes_by_player() override { return false; }
+  std::vector<Flow> take_unreached_flows() override { return {}; }
   void send_to_server(uint16_t backend, Bytes packet) override;
 
   void start_agent();

@@ -37,7 +37,7 @@ class AgentPorts : public Ports {
   // Whether it lacks a default route, so that any player's route may go with no fault of the host's.
   virtual bool routes_by_player() = 0;
   // The UDP flows whose datagrams the host has been found to drop, since the last call.
-  virtual std::vector<Flow> take_unreached_flows() { return {}; }
+  virtual std::vector<Flow> take_unreached_flows() = 0;
 };
 
 }  // namespace ff

@@ -1,6 +1,8 @@
 // What netfilter remembers of the UDP flows of the network namespace in which the object was made.
 #pragma once
 
+#include <linux/netlink.h>
+
 #include <functional>
 #include <memory>
 #include <optional>
@@ -9,7 +11,6 @@
 #include "packet/flow.h"
 
 struct mnl_socket;
-struct nlmsghdr;
 
 namespace ff {
 

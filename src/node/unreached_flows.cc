@@ -27,7 +27,7 @@ void UnreachedFlows::look() {
     const Flow flow{player, lost.service, Protocol::kUdp};
     // The last datagram may be on its way to a socket just now.
     const bool is_lost =
-        lost.is_new ? span(lost.first_at_ms, now) > kOutageAllowed
+        lost.is_new ? span(lost.first_at_ms, now) > kClientRetriesWithin
                     : lost.count > kFewestLost && span(lost.first_at_ms, lost.last_at_ms) > kOutageAllowed;
     const auto earlier = told_.find(player);
     const bool is_due = is_lost && (earlier == told_.end() || earlier->second != lost.last_at_ms);

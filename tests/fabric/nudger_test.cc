@@ -109,6 +109,7 @@ class NudgerTest : public testing::Test, AgentPorts {
   const HoldMemory* kernel_holds() override { return nullptr; }
   bool reaches(const IpAddress& /*player*/) override { return true; }
   bool routes_by_player() override { return false; }
+  std::vector<Flow> take_unreached_flows() override { return {}; }
   void send_to_server(uint16_t /*backend*/, Bytes packet) override { note(packet, Direction::kToServer); }
   void note(Bytes bytes, Direction direction) {
     const Packet packet = parse_packet(bytes, direction);
@@ -459,6 +460,23 @@ TEST_F(YoungClientsTest, OneThatIsNotHeardIsAskedAndKeepsItsWindow) {
   EXPECT_TRUE(std::ranges::none_of(windows_, &Window::is_shut));
   for (const Window& window : windows_) EXPECT_LT(window.at - lost, 1100ms);
   EXPECT_GT(std::ranges::count_if(windows_, &Window::asks), 10);
+}
+
+TEST_F(YoungClientsTest, AServersOwnShutWindowIsNotRepeatedOnceItsClientHasResumed) {
+  Hold& hold = open(220ms);
+  lose_site(hold);
+  run_for(100ms);
+  hear(hold, kClientUna + 10);
+  const std::array<uint8_t, 1> byte{};
+  young_->on_client_packet(hold, {.kind = PacketKind::kTcp, .payload = byte, .seq = kClientUna + 10});
+  std::array<uint8_t, kMaxHeaderBytes> buffer{};
+  const Segment full{.seq = kServerUna, .ack = kClientUna, .flags = tcp::kAck, .window = 0};
+  young_->on_server_packet(
+      hold, parse_packet(build_tcp(buffer, hold.flow, Direction::kToClient, full), Direction::kToClient));
+  hold.came_through(forwarder(3), kClientUna);
+  windows_.clear();
+  run_for(1s);
+  EXPECT_TRUE(windows_.empty());
 }
 
 TEST_F(YoungClientsTest, AHandoverLeavesNoWindowShut) {

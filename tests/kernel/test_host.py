@@ -361,7 +361,9 @@ def test_known_issue_a_plain_wildcard_socket_may_answer_in_any_order(lab: Lab) -
         ask_both_addresses(lab, V4, OWN_PORT, lambda: echo_in_reverse(server))
 
 
-def test_a_containers_late_datagram_keeps_the_anycast_source_when_nat_has_forgotten_its_flow(lab: Lab) -> None:
+def test_a_containers_late_datagram_keeps_the_anycast_source_when_nat_has_forgotten_its_flow(
+    lab: Lab,
+) -> None:
     chain = f"type nat hook prerouting priority dstnat; udp dport {OWN_PORT} dnat to 172.17.0.2;"
     shell(lab, f"nft 'table ip own {{ chain c {{ {chain} }}; }}'; sysctl -q {UDP_TIMEOUT}=1")
     try:

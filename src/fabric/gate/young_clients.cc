@@ -134,7 +134,8 @@ bool YoungClients::keep(HoldId id, Guard& guard) {
   }
   if (now >= guard.repeat_at) {
     guard.repeat_at = Time::max();
-    send(hold, hold.server_next, guard.is_shut ? 0 : guard.window);
+    // The server may have reopened its own window since we last saw it.
+    if (guard.is_shut || guard.window != 0) send(hold, hold.server_next, guard.is_shut ? 0 : guard.window);
   }
   return goes_on || guard.repeat_at != Time::max();
 }
