@@ -325,7 +325,9 @@ def test_a_containers_direct_answers_keep_their_source(lab: Lab, family: int) ->
 def open_server_with_packet_info(lab: Lab, family: int) -> socket.socket:
     ip_pktinfo = 8
     server = open_server(lab, family)
-    option = (socket.IPPROTO_IP, ip_pktinfo) if family == V4 else (socket.IPPROTO_IPV6, socket.IPV6_RECVPKTINFO)
+    option = (
+        (socket.IPPROTO_IP, ip_pktinfo) if family == V4 else (socket.IPPROTO_IPV6, socket.IPV6_RECVPKTINFO)
+    )
     server.setsockopt(*option, 1)
     return server
 

@@ -208,7 +208,10 @@ def test_a_udp_server_that_never_answers_is_not_taken_for_a_firewall(lab: Lab, f
 
 @pytest.mark.xfail(strict=True, raises=SilenceError, reason="journal/unanswered-syns.md")
 def test_known_issue_a_firewall_before_a_connected_udp_socket_is_noticed(lab: Lab) -> None:
-    with lab.open(AF_INET, SOCK_DGRAM, place=HOST) as server, lab.connect(AF_INET, SOCK_DGRAM, port=7515) as udp:
+    with (
+        lab.open(AF_INET, SOCK_DGRAM, place=HOST) as server,
+        lab.connect(AF_INET, SOCK_DGRAM, port=7515) as udp,
+    ):
         server.bind(("", 7515))
         udp.send(b"join")
         server.connect(server.recvfrom(10)[1])
@@ -353,8 +356,12 @@ def shaper_and_mapped_port(lab: Lab) -> Iterator[None]:
 
 
 @pytest.mark.parametrize("size", [1000, 2000], ids=["whole", "fragments"])
-@pytest.mark.parametrize("ports", [[7003] * 5 + [7600], [7600, 7600, 7003, 7600] * 2], ids=["first", "between"])
-def test_behind_a_shaper_one_socket_hears_a_mapped_port_and_another(lab: Lab, ports: list[int], size: int) -> None:
+@pytest.mark.parametrize(
+    "ports", [[7003] * 5 + [7600], [7600, 7600, 7003, 7600] * 2], ids=["first", "between"]
+)
+def test_behind_a_shaper_one_socket_hears_a_mapped_port_and_another(
+    lab: Lab, ports: list[int], size: int
+) -> None:
     with shaper_and_mapped_port(lab), lab.open(AF_INET, SOCK_DGRAM) as player:
         sources = []
         for _ in range(3):
