@@ -101,7 +101,7 @@ toml::table Cluster::file_of(const Started& node) const {
     file.insert("servers", *plan.servers);
     file.insert("backend", toml::array{toml::table{{"name", "b0"}}});
   } else {
-    file.insert("forwarder", toml::table{{"number", 0}});
+    file.insert("forwarder", toml::table{{"number", 0}, {"state_dir", "disks"}});
     file.insert("routing", toml::table{{"kind", "udp"}, {"routers", toml::array{"127.0.0.1:9"}}});
   }
   return file;

@@ -90,7 +90,7 @@ toml::table node_file(const Topology& topology, const Layout& layout, const Node
     add_host_sections(node, file);
     if (!topology.nudge) file["agent"].as_table()->insert("nudge", false);
   } else {
-    file.insert("forwarder", toml::table{{"number", node.number}});
+    file.insert("forwarder", toml::table{{"number", node.number}, {"state_dir", disk_of(node).string()}});
     file.insert("routing",
                 toml::table{{"kind", "udp"}, {"routers", texts(surroundings.routers, &Endpoint::to_string)}});
   }

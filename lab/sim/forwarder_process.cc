@@ -42,7 +42,11 @@ void ForwarderProcess::take_care() {
 
 void ForwarderProcess::boot() {
   if (!world_.etcd.reachable(node_.site)) return take_care();
-  if (node_.id == NodeId::kNone) node_.id = world_.etcd.register_forwarder(node_, number_);
+  if (node_.id == NodeId::kNone) {
+    if (!ledger_ && world_.plan.ledgers)
+      ledger_ = std::make_unique<PlainLedgerMemory>(fmt::underlying(world_.etcd.latest().revision) + 1ULL);
+    node_.id = world_.etcd.register_forwarder(node_, number_, ledger_ ? ledger_->id() : 0);
+  }
   const Snapshot& view = world_.etcd.view(node_.site);
   if (view->revision < registered_at(node_.id)) return take_care();
   world_.timeline.trace("{} starts as #{}", name(), fmt::underlying(node_.id));

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "fabric/startup_forwarder.h"
+#include "lab/sim/ledger_memory.h"
 #include "lab/sim/process.h"
 
 namespace ff::lab::sim {
@@ -34,6 +35,7 @@ class ForwarderProcess final : public Process, private ForwarderPorts {
   bool joined() const override { return forwarder_ != nullptr; }
   void boot() override;
   void halt() override;
+  void lose_power() override { ledger_.reset(); }
   void on_datagram(Bytes datagram) override;
   void on_membership(const Snapshot& snapshot) override { forwarder_->on_membership(snapshot, local_now()); }
   Time tick() override;
@@ -41,6 +43,7 @@ class ForwarderProcess final : public Process, private ForwarderPorts {
   void knock(const Endpoint& /*to*/, Bytes /*datagram*/) override {}
   void send_datagram(const Endpoint& to, Bytes datagram) override { send(to, datagram); }
   void send_to_player(const IpAddress& player, Bytes packet) override;
+  LedgerMemory* ledger() override { return ledger_.get(); }
   void change_membership(const MembershipChange& change) override {
     if (has_etcd_) world_.etcd.request(node_.site, change);
   }
@@ -51,6 +54,7 @@ class ForwarderProcess final : public Process, private ForwarderPorts {
   uint16_t number_;
   int drains_ = 0;
   bool has_etcd_ = true;
+  std::unique_ptr<PlainLedgerMemory> ledger_;
   std::unique_ptr<StartupForwarder> startup_;
   bool has_early_membership_ = false;
   std::unique_ptr<Forwarder> forwarder_;

@@ -149,7 +149,7 @@ void Nemesis::aim(Duration after, Fault fault, Duration duration) {
   const bool passes_at_once = is_loss || fault == &Faults::break_path;
   dark_sites_ += fault == &Faults::power_off_site ? 1 : 0;
   if (is_loss) last_loss_ = std::max(last_loss_, at);
-  if (fault == &Faults::crash_forwarder) crashes_.push_back(at);
+  if (fault == &Faults::crash_forwarder && !world_.plan.ledgers) crashes_.push_back(at);
   const auto is_too_soon = [&](Time crash) { return crash < last_loss_ + 500ms; };
   incident_.has_lost_votes =
       dark_sites_ + std::ranges::count_if(crashes_, is_too_soon) >= world_.plan.settings.quorum();

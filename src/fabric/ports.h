@@ -17,8 +17,21 @@ class Ports {
   virtual void send_to_player(const IpAddress& player, Bytes packet) = 0;
 };
 
+// Memory that is blank, or as the last forwarder that had it left it, however that one ended.
+class LedgerMemory {
+ public:
+  virtual ~LedgerMemory() = default;
+  // It is in the forwarder's registration. No other memory has had it, and it is never 0.
+  virtual uint64_t id() const = 0;
+  virtual uint8_t* start() const = 0;
+  // So many bytes may be touched only once this has said yes.
+  virtual bool reserve(size_t bytes) = 0;
+};
+
 class ForwarderPorts : public Ports {
  public:
+  // Null if this forwarder's votes die with it.
+  virtual LedgerMemory* ledger() { return nullptr; }
   // Best effort: the forwarder asks again until it sees the change in a snapshot.
   virtual void change_membership(const MembershipChange& change) = 0;
 };

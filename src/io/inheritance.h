@@ -12,6 +12,7 @@ namespace ff {
 class Inheritance {
  public:
   void add(const std::string& name, Descriptor descriptor) { kept_[name] = std::move(descriptor); }
+  void remove(const std::string& name) { kept_.erase(name); }
 
   // A copy of the descriptor of that name. If there is none yet, `make()` opens it.
   template <typename Make>

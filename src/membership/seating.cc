@@ -38,6 +38,22 @@ std::vector<NodeId> holders_by_shard(const Seating& before, std::span<const Forw
   return holders;
 }
 
+// An empty seat gives no votes, so it breaks no line.
+std::vector<Line> lines_of(const Seating& before, const Seating& next) {
+  absl::flat_hash_map<NodeId, uint64_t> ledger_of;
+  for (const ForwarderRecord& forwarder : next.forwarders) ledger_of[forwarder.node.id] = forwarder.ledger;
+  std::vector<Line> lines = before.lines;
+  lines.resize(next.seats.size());
+  for (size_t shard = 0; shard < lines.size(); ++shard) {
+    const NodeId holder = next.seats[shard].holder;
+    if (holder == NodeId::kNone || (shard < before.seats.size() && before.seats[shard].holder == holder))
+      continue;
+    const uint64_t ledger = ledger_of[holder];
+    if (ledger != lines[shard].ledger) lines[shard] = ledger != 0 ? Line{ledger, next.revision} : Line{};
+  }
+  return lines;
+}
+
 }  // namespace
 
 Seating reseat(const Seating& before, std::vector<ForwarderRecord> forwarders, uint32_t shards,
@@ -50,6 +66,7 @@ Seating reseat(const Seating& before, std::vector<ForwarderRecord> forwarders, u
     const bool kept = !anew && shard < before.seats.size() && before.seats[shard].holder == holder;
     next.seats.push_back({.holder = holder, .since = kept ? before.seats[shard].since : revision});
   }
+  next.lines = lines_of(before, next);
   return next;
 }
 

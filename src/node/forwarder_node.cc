@@ -21,11 +21,12 @@ constexpr size_t kPacketsPerCall = 256;
 class ForwarderNode final : public PacketLoop::Node, ForwarderPorts {
  public:
   ForwarderNode(const ControlPlane::Joined& joined, ControlPlane& control, PacketLoop& loop, Link& link,
-                Announcer& announcer)
+                Announcer& announcer, LedgerMemory* ledger)
       : control_(control),
         loop_(loop),
         link_(link),
         announcer_(announcer),
+        ledger_(ledger),
         id_(joined.self.id),
         forwarder_(control.config().settings, joined.self, joined.membership, *this, clock_now()) {}
 
@@ -107,6 +108,7 @@ class ForwarderNode final : public PacketLoop::Node, ForwarderPorts {
   void send_to_player(const IpAddress& player, Bytes packet) override {
     link_.send_to_player(player, packet);
   }
+  LedgerMemory* ledger() override { return ledger_; }
   void change_membership(const MembershipChange& change) override { control_.change_membership(change); }
 
   void announce(Announcement announcement, Time now) {
@@ -122,6 +124,7 @@ class ForwarderNode final : public PacketLoop::Node, ForwarderPorts {
   PacketLoop& loop_;
   Link& link_;
   Announcer& announcer_;
+  LedgerMemory* ledger_;
   NodeId id_;
   std::vector<Bytes> packets_;
   Time last_heard_;
@@ -184,10 +187,13 @@ std::unique_ptr<Link> make_link(const Config& config, Inheritance& inheritance) 
 
 }  // namespace
 
-ForwarderWorker::ForwarderWorker(Config config, Inheritance& inheritance, Signals signals)
+ForwarderWorker::ForwarderWorker(Config config, Inheritance& inheritance, Signals signals, bool is_successor)
     : config_(std::move(config)),
       link_(make_link(config_, inheritance)),
-      loop_(config_, *link_, inheritance, std::move(signals)) {}
+      loop_(config_, *link_, inheritance, std::move(signals)),
+      ledger_(LedgerFile::open(config_, inheritance, is_successor)) {
+  if (ledger_) config_.ledger = ledger_->id();
+}
 
 void ForwarderWorker::run(Announcer& announcer, std::optional<Predecessor> predecessor) {
   ControlPlane control(config_, predecessor ? std::optional(predecessor->id()) : std::nullopt, loop_.waker());
@@ -197,7 +203,7 @@ void ForwarderWorker::run(Announcer& announcer, std::optional<Predecessor> prede
   if (!joined) return;
   spdlog::info("forwarder {} of {} runs as node {}", config_.forwarder_number,
                config_.sites[config_.node.site], static_cast<uint32_t>(joined->self.id));
-  ForwarderNode node(*joined, control, loop_, *link_, announcer);
+  ForwarderNode node(*joined, control, loop_, *link_, announcer, ledger_.get());
   if (predecessor) {
     node.take_over(*std::exchange(predecessor, std::nullopt));
     control.reload();  // The predecessor may have been told to, after this process had read the file.
@@ -212,7 +218,7 @@ void run_forwarder(const Config& config, Start start) {
   std::optional<Predecessor> predecessor;
   if (start == Start::kTakeOver) predecessor.emplace(config, inheritance);
   const std::unique_ptr<Announcer> announcer = Announcer::make(config, inheritance);
-  ForwarderWorker(config, inheritance, node_signals()).run(*announcer, std::move(predecessor));
+  ForwarderWorker(config, inheritance, node_signals(), start == Start::kTakeOver).run(*announcer, std::move(predecessor));
 }
 
 }  // namespace ff

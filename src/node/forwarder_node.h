@@ -2,6 +2,7 @@
 #pragma once
 
 #include "control/announce.h"
+#include "node/ledger_file.h"
 #include "node/packet_loop.h"
 
 namespace ff {
@@ -9,7 +10,7 @@ namespace ff {
 class ForwarderWorker {
  public:
   // Whatever can fail comes here, before the registration, which would replace a running forwarder.
-  ForwarderWorker(Config config, Inheritance& inheritance, Signals signals);
+  ForwarderWorker(Config config, Inheritance& inheritance, Signals signals, bool is_successor = false);
 
   // Returns when it has been stopped, or has handed over.
   void run(Announcer& announcer, std::optional<Predecessor> predecessor);
@@ -18,6 +19,7 @@ class ForwarderWorker {
   Config config_;
   std::unique_ptr<Link> link_;
   PacketLoop loop_;
+  std::unique_ptr<LedgerFile> ledger_;
 };
 
 }  // namespace ff

@@ -114,6 +114,8 @@ struct Config {
   std::optional<LinkConfig> players;  // Absent only for an agent whose servers are behind a TUN device.
 
   uint16_t forwarder_number = 0;
+  std::filesystem::path forwarder_state_dir;
+  uint64_t ledger = 0;  // Its id, once the forwarder has opened one there.
   RoutingConfig routing;
   uint16_t thread = 0;  // These two come from thread_config(), not from the file.
   uint16_t threads = 1;

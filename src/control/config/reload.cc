@@ -38,7 +38,9 @@ void check_reload(const Config& running, const Config& next) {
               running.settings.batch == next.settings.batch,
           "node");
   require(running.players == next.players, "players");
-  require(running.role == next.role && running.forwarder_number == next.forwarder_number, "forwarder");
+  require(running.role == next.role && running.forwarder_number == next.forwarder_number &&
+              running.forwarder_state_dir == next.forwarder_state_dir,
+          "forwarder");
   require(running.routing == next.routing, "routing");
   require(running.agent == next.agent && before.nudge == after.nudge, "agent or servers");
   require(keeps_positions(running.backends, next.backends), "backend",

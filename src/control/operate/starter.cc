@@ -69,6 +69,7 @@ name = "game0"
 constexpr std::string_view kLoopbackForwarder = R"(
 [forwarder]
 number = 0
+state_dir = "ledgers"
 
 # Packets travel in UDP here. In a real site, this is kind = "tun" and routing is kind = "bird".
 [players]

@@ -15,10 +15,11 @@ void Transfers::Source::receive(const msg::Page& page) {
   slow = false;
 }
 
-Transfers::Transfers(Node& node, Seats& seats, Votes& votes)
+Transfers::Transfers(Node& node, Seats& seats, Votes& votes, Bookkeeper& bookkeeper)
     : node_(node),
       seats_(seats),
       votes_(votes),
+      bookkeeper_(bookkeeper),
       sole_witness_(node, seats),
       former_holders_(node.settings.shards),
       standings_(node.settings.shards),
@@ -45,6 +46,7 @@ void Transfers::on_own_seat_changed(ShardId shard, Seat before) {
     sole_witness_.forget(shard);
   }
   if (before.holder != NodeId::kNone) former_holders_[shard] = before.holder;
+  bookkeeper_.on_unseated(shard);
   set_standing(shard, /*complete=*/false);
 }
 
@@ -192,6 +194,7 @@ void Transfers::pursue(ShardId shard, Transfer& transfer, std::span<const SiteId
     if (!transfer.hosts) transfer.due = {};
   }
   if (!transfer.hosts) return;
+  recall_dead_hosts(shard, transfer);
   lists_awaited_ -= transfer.lists_awaited;
   transfer.lists_awaited = ask_hosts(shard, transfer);
   lists_awaited_ += transfer.lists_awaited;
@@ -292,6 +295,24 @@ void Transfers::begin_rebuild(ShardId shard, Transfer& transfer) {
   for (const Retirement& retirement : membership.retired) await(retirement.host);
 }
 
+// A host that is only suspect may yet answer, and its own list is the better one.
+void Transfers::recall_dead_hosts(ShardId shard, Transfer& transfer) {
+  if (!bookkeeper_.can_recall(shard)) return;
+  absl::flat_hash_set<NodeId> dead;
+  for (const auto& [host, source] : *transfer.hosts) {
+    if (node_.peers.health(host) == Health::kDead && !transfer.covered.contains(host) &&
+        !node_.peers.forgotten(host))
+      dead.insert(host);
+  }
+  if (dead.empty()) return;
+  if (!bookkeeper_.recall(shard, dead)) {
+    transfer.due = {};
+    return;
+  }
+  transfer.covered.merge(dead);
+  ++changes_;
+}
+
 size_t Transfers::ask_hosts(ShardId shard, Transfer& transfer) {
   absl::erase_if(*transfer.hosts, [&](const auto& entry) {
     const NodeId host = entry.first;
@@ -316,6 +337,7 @@ void Transfers::time_absences() {
     if (transfer == nullptr || !transfer->hosts || !std::ranges::all_of(*transfer->hosts, is_over)) continue;
     transfer->votes_on_tcp |= !transfer->hosts->empty() && adopted(static_cast<ShardId>(index), *transfer);
     has_voted_early_ |= transfer->votes_on_tcp;
+    if (transfer->votes_on_tcp) bookkeeper_.on_voting_early(static_cast<ShardId>(index));
   }
 }
 
@@ -416,6 +438,7 @@ void Transfers::finish_if_done(ShardId shard, Transfer& transfer) {
   dispute_missing_votes(shard, copied);
   node_.counters.add(*how);
   if (transfer.hosts) rebuilt_.push_back(shard);
+  if (!caught_up(shard)) bookkeeper_.on_caught_up(shard);
   set_standing(shard, /*complete=*/true);
   if (copied + 1 >= node_.settings.witnesses()) sole_witness_.on_whole(shard);
   // A former holder may have slept through many routes.

@@ -10,6 +10,7 @@
 #include <memory>
 
 #include "fabric/common/pages.h"
+#include "fabric/home/bookkeeper.h"
 #include "fabric/home/long_absences.h"
 #include "fabric/home/sole_witness.h"
 #include "fabric/home/votes.h"
@@ -19,7 +20,7 @@ namespace ff {
 
 class Transfers {
  public:
-  Transfers(Node& node, Seats& seats, Votes& votes);
+  Transfers(Node& node, Seats& seats, Votes& votes, Bookkeeper& bookkeeper);
 
   void on_seats_changed(ShardId shard, Seat own_seat_before);
   void on_membership();
@@ -94,7 +95,7 @@ class Transfers {
     bool votes_on_tcp = false;
     // In a rebuild: the hosts that have yet to list the shard.
     std::optional<absl::btree_map<NodeId, Source>> hosts;
-    absl::flat_hash_set<NodeId> covered;  // A deposit has spoken for them.
+    absl::flat_hash_set<NodeId> covered;  // A deposit or the ledger has spoken for them.
   };
 
   void on_own_seat_changed(ShardId shard, Seat before);
@@ -114,6 +115,7 @@ class Transfers {
   void ask(ShardId shard, uint64_t id, NodeId from, Source& source);
   bool can_catch_up(ShardId shard, const Transfer& transfer, Health worst) const;
   void begin_rebuild(ShardId shard, Transfer& transfer);
+  void recall_dead_hosts(ShardId shard, Transfer& transfer);
   size_t ask_hosts(ShardId shard, Transfer& transfer);
   void time_absences();
   bool adopted(ShardId shard, const Transfer& transfer) const;
@@ -126,6 +128,7 @@ class Transfers {
   Node& node_;
   Seats& seats_;
   Votes& votes_;
+  Bookkeeper& bookkeeper_;
   SoleWitness sole_witness_;
   LongAbsences absences_{node_};
   bool has_voted_early_ = false;   // For some shard that is still behind, perhaps.

@@ -1,0 +1,52 @@
+// Rule 9. A host that dies together with its homes leaves them no time for a deposit. So a home that has caught
+// up writes its votes to the ledger as it gives them, and the next process on its machine reads them there in
+// place of a dead host's list. etcd tells whether anybody else has had the seat meanwhile.
+#pragma once
+
+#include <absl/container/flat_hash_set.h>
+
+#include "fabric/home/ledger.h"
+#include "fabric/home/seats.h"
+#include "fabric/home/votes.h"
+#include "table/pacing.h"
+
+namespace ff {
+
+class Bookkeeper {
+ public:
+  // `recalled` is told of each vote that comes back.
+  Bookkeeper(Node& node, const Seats& seats, Votes& votes, LedgerMemory* memory,
+             std::function<void(const Key&)> recalled);
+  Bookkeeper(const Bookkeeper&) = delete;
+  Bookkeeper& operator=(const Bookkeeper&) = delete;
+
+  void on_caught_up(ShardId shard);
+  // The chain stays, since an empty seat may come back.
+  void on_unseated(ShardId shard) { follows_votes_[shard] = 0; }
+  // It grants before it has caught up, which the chain will not show.
+  void on_voting_early(ShardId shard) { ledger_.drop(shard); }
+
+  // Whether the ledger has every vote that the seat gave before this tenure.
+  bool can_recall(ShardId shard) const;
+  // Merges those for the hosts into the votes. False if it has not: they are damaged, or must wait their turn.
+  bool recall(ShardId shard, const absl::flat_hash_set<NodeId>& hosts);
+  void tick();
+  void carry(Archive& archive);
+
+ private:
+  void on_change(const Key& key, const Vote& vote, bool is_released);
+  void rewrite(ShardId shard);
+  const Line* line(ShardId shard) const;
+
+  Node& node_;
+  const Seats& seats_;
+  Votes& votes_;
+  Ledger ledger_;
+  std::function<void(const Key&)> recalled_;
+  std::vector<uint8_t> follows_votes_;  // By shard: it has caught up.
+  Allowance allowance_;
+  Periodic timer_{kBeat};
+  size_t tended_ = 0;
+};
+
+}  // namespace ff

@@ -1,0 +1,118 @@
+#include "node/ledger_file.h"
+
+#include <fmt/format.h>
+#include <sodium.h>
+#include <spdlog/spdlog.h>
+#include <sys/file.h>
+#include <sys/statvfs.h>
+
+#include <thread>
+
+#include "control/config/key_file.h"
+#include "control/replace_file.h"
+#include "io/clock.h"
+#include "node/table_owner.h"
+#include "wire/channel.h"
+
+namespace ff {
+namespace {
+
+constexpr int kFormat = 1;
+constexpr size_t kStepBytes = size_t{1} << 18;
+constexpr size_t kMostBytes = size_t{1} << 33;
+constexpr const char* kName = "ledger";
+// A killed forwarder's lock goes at about the same time as its sockets, which this one has bound.
+constexpr Duration kLockPatience = 50ms;
+constexpr Duration kTryAgainAfter = 10s;
+
+struct Head {
+  uint64_t id;
+  std::array<char, 248> stamp;
+};
+
+// What must be the same for the ledger to be trusted.
+std::string stamp_of(const Config& config, const Descriptor& file) {
+  const TableOwner owner = TableOwner::of(config, file.get());
+  return fmt::format("{} {} {} {} {} {} {} {}", kFormat, kWireVersion, owner.fabric, config.node.site,
+                     config.forwarder_number, owner.inode, owner.born,
+                     read_small_file("/proc/sys/kernel/random/boot_id"));
+}
+
+Descriptor lock(const Config& config) {
+  std::filesystem::create_directories(config.forwarder_state_dir);
+  const std::filesystem::path path =
+      config.forwarder_state_dir /
+      fmt::format("ledger-{}-{}", config.sites[config.node.site], config.forwarder_number);
+  Descriptor file(checked(open(path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC | O_NOFOLLOW, 0600),
+                          "cannot open " + path.string()));
+  for (const Time end = clock_now() + kLockPatience; flock(file.get(), LOCK_EX | LOCK_NB) < 0;) {
+    if (clock_now() > end) throw std::runtime_error("another forwarder is using " + path.string());
+    std::this_thread::sleep_for(1ms);
+  }
+  return file;
+}
+
+}  // namespace
+
+std::unique_ptr<LedgerFile> LedgerFile::open(const Config& config, Inheritance& inheritance, bool is_successor) {
+  if (is_successor && !inheritance.all().contains(kName)) return nullptr;
+  try {
+    Descriptor file = inheritance.open(kName, [&] { return lock(config); });
+    return std::make_unique<LedgerFile>(config, std::move(file), is_successor);
+  } catch (const std::runtime_error& error) {
+    if (is_successor) throw;
+    inheritance.remove(kName);
+    spdlog::warn("forwarder.state_dir: {}; a crash beside a host's death may stop new connections for minutes",
+                 error.what());
+    return nullptr;
+  }
+}
+
+LedgerFile::LedgerFile(const Config& config, Descriptor locked, bool is_successor)
+    : file_(std::move(locked)), mapping_(Mapping::of_file(file_.get(), kMostBytes)) {
+  Head wanted{};
+  stamp_of(config, file_).copy(wanted.stamp.data(), wanted.stamp.size());
+  Head head{};
+  checked(pread(file_.get(), &head, sizeof head, 0), "cannot read the ledger");
+  size_ = static_cast<size_t>(checked(lseek(file_.get(), 0, SEEK_END), "cannot read the ledger"));
+  if (head.stamp != wanted.stamp || head.id == 0 || size_ % kStepBytes != 0 || size_ > kMostBytes) {
+    if (is_successor) throw std::runtime_error("this program cannot go on with the running one's ledger");
+    checked(ftruncate(file_.get(), 0), "cannot empty the ledger");
+    size_ = 0;
+    if (!grow(kStepBytes)) throw std::runtime_error("there is no room for the ledger");
+    head = wanted;
+    while (head.id == 0) randombytes_buf(&head.id, sizeof head.id);
+    checked(pwrite(file_.get(), &head, sizeof head, 0), "cannot write the ledger");
+  }
+  id_ = head.id;
+}
+
+uint8_t* LedgerFile::start() const { return mapping_.bytes().data() + sizeof(Head); }
+
+bool LedgerFile::reserve(size_t bytes) {
+  const size_t needed = sizeof(Head) + bytes;
+  if (needed <= size_) return true;
+  // A predecessor may have made it longer.
+  size_ = std::clamp<off_t>(lseek(file_.get(), 0, SEEK_END), 0, kMostBytes);
+  if (needed <= size_) return true;
+  if (clock_now() < is_full_until_) return false;
+  if (grow((needed + kStepBytes - 1) / kStepBytes * kStepBytes)) return true;
+  is_full_until_ = clock_now() + kTryAgainAfter;
+  spdlog::warn("forwarder.state_dir has no room for the whole ledger, so a crash may lose votes");
+  return false;
+}
+
+// Touching a page for which there is no room would raise SIGBUS. And the system needs its own part of /run.
+bool LedgerFile::grow(size_t size) {
+  constexpr size_t kMostLeftFree = size_t{1} << 30;
+  struct statvfs room{};
+  if (size > kMostBytes || fstatvfs(file_.get(), &room) != 0) return false;
+  const size_t left_free = std::min(room.f_blocks * room.f_frsize / 4, kMostLeftFree);
+  if (room.f_blocks != 0 && room.f_bavail * room.f_frsize < size - size_ + left_free) return false;
+  if (posix_fallocate(file_.get(), static_cast<off_t>(size_), static_cast<off_t>(size - size_)) != 0)
+    return false;
+  size_ = size;
+  return true;
+}
+
+}  // namespace ff

@@ -1,0 +1,35 @@
+// The file that holds a forwarder's ledger. It is good for as long as every write to it is sure to be there:
+// it outlives the process, and is blank again after a reboot, or if it is a copy.
+#pragma once
+
+#include <memory>
+
+#include "control/config/config.h"
+#include "fabric/ports.h"
+#include "io/inheritance.h"
+#include "io/mapping.h"
+
+namespace ff {
+
+class LedgerFile final : public LedgerMemory {
+ public:
+  // Null, with a warning, if it cannot be had. A successor has its predecessor's and the lock, or else none,
+  // since the registration names it. It throws if it cannot go on with it.
+  static std::unique_ptr<LedgerFile> open(const Config& config, Inheritance& inheritance, bool is_successor);
+  LedgerFile(const Config& config, Descriptor locked, bool is_successor);
+
+  uint64_t id() const override { return id_; }
+  uint8_t* start() const override;
+  bool reserve(size_t bytes) override;
+
+ private:
+  bool grow(size_t size);
+
+  Descriptor file_;
+  Mapping mapping_;
+  uint64_t id_ = 0;
+  size_t size_ = 0;
+  Time is_full_until_{};
+};
+
+}  // namespace ff
