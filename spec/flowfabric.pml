@@ -9,6 +9,9 @@ init {
   d_step {
     for (i : 0 .. SITES - 1) { home[i].life = (COLD -> NEW : READY) };
     for (i : 0 .. HOSTS - 1) { host[i].life = (LATE_HOST && i == 1 -> UNREGISTERED : RUNNING) };
+#if LEDGER
+    home[0].writes = 1; ledger.line = 1;
+#endif
     started = true;
     settle()
   };

@@ -90,6 +90,9 @@ inline adopt_next() {
   :: ME.epoch == ME.until ->
      ME.since = 0; ME.whole = 0; ME.doubts = 0; ME.granted = 0; ME.answered = 0; ME.gave = 0; ME.knows_retired = 0;
      ME.deposited = 0;
+#if LEDGER
+     ME.writes = 0; ME.recalls = 0;
+#endif
      if
      :: FORMER && (ME.life == READY || BROKEN(FORMER_NOT_READY)) -> ME.life = UNSEATED
      :: else -> ME.life = ABSENT; ME.epoch = 0; ME.until = 0; ME.seat = 0; ME.vote[0] = NO_VOTE; ME.vote[1] = NO_VOTE
@@ -103,6 +106,9 @@ inline lose_seat() {
   newest++;
   ME.until = newest;
   ME.seat = (ME.seat == 0 -> newest : ME.seat);
+#if LEDGER
+  ledger.seat = (ME.writes -> ME.seat : ledger.seat);
+#endif
   if
   :: ME.deposited && deposit.until == 0 -> deposit.seat = ME.seat; deposit.until = newest
   :: else
@@ -115,8 +121,33 @@ inline seat_empty_process(which) {
   :: else -> i++
   od;
   home[i].life = NEW; home[i].epoch = newest; home[i].seat = which;
-  home[i].since = (FORMER || VACATE || DEPOSIT -> newest : 0)
+  home[i].since = (FORMER || VACATE || DEPOSIT || LEDGER -> newest : 0)
+#if LEDGER
+  ; count = ledger.line;
+  ledger.line = (which == ledger.seat -> 0 : ledger.line)
+#endif
 }
+
+/* The process that has just been seated is on the ledger's machine, so the one that had the lock has died. */
+inline take_ledger() {
+  ledger.line = (count > 0 -> count : newest + 1);
+  home[i].recalls = ledger.tenure > 0 && (ledger.line <= ledger.tenure || BROKEN(LEDGER_IGNORES_LINE));
+  count = i;
+  for (i : 0 .. HOMES - 1) {
+    if
+    :: home[i].writes && !BROKEN(LEDGER_UNLOCKED) ->
+       home[i].life = ABSENT; home[i].epoch = 0; home[i].until = 0; home[i].seat = 0; home[i].since = 0;
+       home[i].whole = 0; home[i].granted = 0; home[i].answered = 0; home[i].gave = 0; home[i].doubts = 0;
+       home[i].knows_retired = 0; home[i].deposited = 0; home[i].recalls = 0;
+       home[i].vote[0] = NO_VOTE; home[i].vote[1] = NO_VOTE
+    :: else
+    fi;
+    home[i].writes = (i == count)
+  }
+}
+/* A copy can be given up at any time, so the death may as well come after that. */
+#define IS_IDLE(p) (!home[(p) % HOMES].writes || home[(p) % HOMES].copier == 0)
+#define MAY_TAKE_LEDGER (IS_IDLE(0) && IS_IDLE(1) && IS_IDLE(2) && IS_IDLE(3) && IS_IDLE(4) && IS_IDLE(5) && IS_IDLE(6))
 
 #define MAY_MOVE (SEATED(P) && ME.until == 0 && newest < MOVES && (!ONE_SEAT || newest == 0 || ME.seat != 0))
 #define MAY_GROW_WHOLE (VACATE && ME.life == READY && ME.whole < ME.epoch)
@@ -285,6 +316,17 @@ end:
               lose_seat(); vacancy.seat = ME.seat; vacancy.since = newest; settle() }
   :: d_step { MAY_MOVE && vacancy.since > 0 && vacancy.until == 0 ->
               newest++; vacancy.until = newest; seat_empty_process(vacancy.seat); settle() }
+#if LEDGER
+  :: d_step { MAY_MOVE && !VACATE && MAY_TAKE_LEDGER && (ME.writes || ME.seat != 0 && ME.seat == ledger.seat) ->
+              lose_seat(); seat_empty_process(ME.seat); take_ledger(); settle() }
+  :: d_step { MAY_MOVE && vacancy.since > 0 && vacancy.until == 0 && MAY_TAKE_LEDGER && vacancy.seat == ledger.seat ->
+              newest++; vacancy.until = newest; seat_empty_process(vacancy.seat); take_ledger(); settle() }
+  /* The ledger stands in for host 0's list, whether or not that host runs. */
+  :: d_step { MAY_LIST(0) && ME.recalls ->
+              add_vote(P, 0, ledger.vote); ME.seen = ME.seen | ledger.seen; MY_COPY.listed = MY_COPY.listed | BIT(0);
+              settle() }
+  :: d_step { BROKEN(LEDGER_WRITTEN_LATE) && WRITES(P) -> write_ledger(P) }
+#endif
   :: d_step { SEATED(P) && ME.epoch < newest -> adopt_next(); settle() }
   :: START_COPYING(0) :: START_COPYING(1)
   :: GIVE_VOTES(0) :: GIVE_VOTES(1) :: GIVE_SOLE_COPY(0) :: GIVE_SOLE_COPY(1)

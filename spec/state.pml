@@ -66,6 +66,9 @@
 #ifndef EARLY      /* With NEW_ISN: a rebuilding home grants TCP once host 0 has stopped and its SYNs are over. */
 #define EARLY 0
 #endif
+#ifndef LEDGER     /* One home writes its vote for host 0 where a later process on its machine can read it. */
+#define LEDGER 0
+#endif
 #ifndef ONE_SEAT   /* To afford more moves: they all hit one seat. */
 #define ONE_SEAT 0
 #endif
@@ -88,7 +91,8 @@ mtype = {
   WHOLE_AFTER_FILLING, MOVED_NO_LAPSE, PRUNE_ON_FEW, OVERRIDE_ON_FEW, OVERRIDE_NEWER_VOTE,
   ONE_ISN_A_VOTE, ISN_FORGOTTEN_EARLY, COPY_OMITS_ISNS, LIST_OMITS_ISNS, GATE_IGNORES_NUMBERS, DEPOSITOR_GRANTS,
   WITHDRAWN_AFTER_LISTING, ANY_DEPOSITOR, DEPOSITOR_NOT_READY, SURVIVORS_WILL_DO, PASS_DEAD_HOST,
-  HEIR_HAS_VOTED, EARLY_WHILE_SYNS_LIVE, EARLY_BESIDE_RUNNING_HOST
+  HEIR_HAS_VOTED, EARLY_WHILE_SYNS_LIVE, EARLY_BESIDE_RUNNING_HOST, LEDGER_WRITTEN_LATE, LEDGER_UNLOCKED,
+  LEDGER_IGNORES_LINE, LEDGER_NOT_READY
 };
 #define BROKEN(name) (MUTANT == name)
 
@@ -125,6 +129,10 @@ typedef Home {
   unsigned knows_retired : 1;
   unsigned seen : 2;       /* With NEW_ISN: the hosts whose vote has seen the watched connection's ISN. */
   unsigned deposited : 1;  /* It has made the deposit, and not heard that it is withdrawn. */
+#if LEDGER
+  unsigned writes : 1;     /* It has the ledger. */
+  unsigned recalls : 1;    /* Its seating shows that nobody without the ledger has sat since that was written. */
+#endif
   byte vote[HOSTS]
 };
 
@@ -180,6 +188,15 @@ typedef Deposit {
   unsigned seen : 1
 };
 
+/* The last two are epochs plus one. */
+typedef Ledger {
+  unsigned vote : 2;
+  unsigned seen : 1;
+  unsigned seat : 2;    /* As in its writer's Home. */
+  unsigned tenure : 3;  /* 0 until it is written. */
+  unsigned line : 3     /* Since when the seat has had no other holders than its writers. 0 while it has. */
+};
+
 typedef Vacancy {
   unsigned seat : 2;
   unsigned since : 2;  /* 0 until a seat is emptied. */
@@ -192,6 +209,9 @@ Round round[ROUNDS];
 Copy copy[COPIERS];
 Lookup lookup;
 Deposit deposit;
+#if LEDGER
+Ledger ledger;
+#endif
 Vacancy vacancy;
 byte newest;               /* The newest configuration in etcd. */
 bool started;
@@ -230,11 +250,22 @@ c_code {
   }
 }
 
+#define WRITES(p) (home[p].writes && (home[p].life == READY || BROKEN(LEDGER_NOT_READY) && home[p].life == NEW))
+#define write_ledger(p) ledger.vote = home[p].vote[0]; ledger.seen = home[p].seen & 1; ledger.tenure = home[p].since + 1
+
 /* Ends every step. */
 inline settle() {
 #if NEW_ISN
   for (i : 0 .. HOMES - 1) {
     home[i].seen = home[i].seen & ((home[i].vote[0] != NO_VOTE) | (home[i].vote[1] != NO_VOTE) << 1)
+  };
+#endif
+#if LEDGER
+  for (i : 0 .. HOMES - 1) {
+    if
+    :: WRITES(i) && !BROKEN(LEDGER_WRITTEN_LATE) -> write_ledger(i)
+    :: else
+    fi
   };
 #endif
   i = 0;
