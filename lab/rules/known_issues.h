@@ -23,6 +23,6 @@ inline constexpr std::string_view kSecondTryInALag =
     "KnownIssueDeadlines.AUdpFlowWhoseFirstTryDiesWithASiteIsAnsweredInTime";
 
 inline constexpr std::string_view kVotesLost =
-    "KnownIssueRefusals.NewcomersAreAcceptedAfterADeathBesideCrashes";
+    "KnownIssueRefusals.NewcomersAreAcceptedAfterADeathBesideLostMachines";
 
 }  // namespace ff::lab::known_issue

@@ -18,6 +18,7 @@ struct DepositStage : Stage {
   static Plan plan(size_t sites, size_t forwarders, Duration one_way) {
     Plan plan = plan_with(std::vector<size_t>(sites, forwarders), one_way);
     plan.traffic.longest_life = 1h;
+    plan.ledgers = false;
     return plan;
   }
   Process& lost_host() { return *hosts_of(kLost).front(); }
@@ -317,16 +318,27 @@ TEST(Deposits, AreWithdrawnByTheirHeirsWhenTheHostReturns) {
 }
 
 // Some crash before they can answer, and etcd seats them all the same.
-TEST(KnownIssueDeposits, OutlastHoldersThatCrashAsTheyRegister) {
+size_t refused_after_crashes_at_registration(bool ledgers) {
+  Plan plan = DepositStage::plan(3, 3, 40ms);
+  plan.ledgers = ledgers;
   size_t refused = 0;
   for (const Duration life : {10ms, 15ms, 20ms, 25ms, 30ms, 40ms}) {
-    DepositStage stage(3, 3);
+    DepositStage stage(plan);
     stage.lost_host().power_off();
     stage.run_for(3s);
     for (int crash = 0; crash < 3; ++crash) stage.crash_running_forwarders(life);
     stage.run_for(3s);
     refused += stage.newcomers_refused();
   }
+  return refused;
+}
+
+TEST(Ledgers, OutlastHoldersThatCrashAsTheyRegister) {
+  EXPECT_EQ(refused_after_crashes_at_registration(/*ledgers=*/true), 0U);
+}
+
+TEST(KnownIssueDeposits, OutlastHoldersWithNoLedgerThatCrashAsTheyRegister) {
+  const size_t refused = refused_after_crashes_at_registration(/*ledgers=*/false);
   expect_known_issue("refused while a rebuild waits",
                      [&] { EXPECT_EQ(refused, 0U) << "refused while a rebuild waits"; });
 }

@@ -151,15 +151,28 @@ TEST(KnownIssueDeadlines, AUdpFlowWhoseFirstTryDiesWithASiteIsAnsweredInTime) {
 }
 
 // Of three sites one dies, and another's only forwarder restarts. The newcomers come ten seconds later.
-TEST(KnownIssueRefusals, NewcomersAreAcceptedAfterADeathBesideCrashes) {
-  Routed stage(punctual_plan({1, 1, 1}, /*udp=*/0.5, 100ms, Kind::kOverlap));
-  stage.world.findings.collect();
+void judge_newcomers_after_a_death_beside_a_crash(Routed& stage) {
   const Time now = stage.world.now();
   stage.darken(2);
   stage.restart(stage.forwarder(0, 0));
   stage.run_for(7s);
   stage.newcomers_turned_away();
-  check_crowd(stage.world, {.at = now, .began = now, .over = now, .has_lost_votes = true}, stage.world.now());
+  check_crowd(stage.world, {.at = now, .began = now, .over = now, .has_lost_votes = !stage.world.plan.ledgers},
+              stage.world.now());
+}
+
+TEST(Ledgers, NewcomersAreAcceptedAfterADeathBesideCrashes) {
+  Routed stage(punctual_plan({1, 1, 1}, /*udp=*/0.5, 100ms, Kind::kOverlap));
+  judge_newcomers_after_a_death_beside_a_crash(stage);
+  EXPECT_EQ(stage.newcomers_turned_away(), 0U);
+}
+
+TEST(KnownIssueRefusals, NewcomersAreAcceptedAfterADeathBesideLostMachines) {
+  Plan plan = punctual_plan({1, 1, 1}, /*udp=*/0.5, 100ms, Kind::kOverlap);
+  plan.ledgers = false;
+  Routed stage(std::move(plan));
+  stage.world.findings.collect();
+  judge_newcomers_after_a_death_beside_a_crash(stage);
   expect_findings_of(known_issue::kVotesLost, stage);
 }
 

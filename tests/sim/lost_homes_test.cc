@@ -10,12 +10,15 @@ namespace {
 
 constexpr std::string_view kRefused = "refused while a rebuild waits";
 
+enum class Lost : uint8_t { kProcess, kMachine };
+
 struct Loss : Routed {
-  Loss(size_t sites, size_t crashes, bool whole_site)
-      : Routed(punctual_plan(std::vector<size_t>(sites, 1), /*udp=*/0, 100ms, Kind::kMixed)) {
+  Loss(size_t sites, size_t crashes, bool whole_site, Lost lost = Lost::kMachine, double udp = 0)
+      : Routed(punctual_plan(std::vector<size_t>(sites, 1), udp, 100ms, Kind::kMixed)) {
     connect();
     whole_site ? darken(2) : hosts_of(2).front()->power_off();
-    for (SiteId site = 0; site < crashes; ++site) forwarder(site, 0).crash();
+    for (SiteId site = 0; site < crashes; ++site)
+      lost == Lost::kProcess ? forwarder(site, 0).crash() : forwarder(site, 0).power_off();
     run_for(200ms);
     for (SiteId site = 0; site < crashes; ++site) forwarder(site, 0).restart();
   }
@@ -32,14 +35,31 @@ struct Loss : Routed {
   }
 };
 
-TEST(KnownIssueLostHomes, ASitesDeathBesideACrashTurnsNoTcpClientAwayTenSecondsLater) {
+void expect_no_refusals_after_crashes(size_t sites, size_t crashes, bool whole_site) {
+  for (const double udp : {0.0, 1.0}) {
+    Loss stage(sites, crashes, whole_site, Lost::kProcess, udp);
+    stage.run_for(10s);
+    EXPECT_EQ(stage.newcomers_turned_away(), 0U);
+    stage.expect_refusals_to_end();
+  }
+}
+
+TEST(Ledgers, ASitesDeathBesideACrashTurnsNoClientAwayTenSecondsLater) {
+  expect_no_refusals_after_crashes(/*sites=*/3, /*crashes=*/1, /*whole_site=*/true);
+}
+
+TEST(Ledgers, AHostsDeathBesideCrashesTurnsNoClientAwayTenSecondsLater) {
+  expect_no_refusals_after_crashes(/*sites=*/6, /*crashes=*/6, /*whole_site=*/false);
+}
+
+TEST(KnownIssueLostHomes, ASitesDeathBesideALostMachineTurnsNoTcpClientAwayTenSecondsLater) {
   Loss stage(/*sites=*/3, /*crashes=*/1, /*whole_site=*/true);
   stage.run_for(10s);
   stage.expect_refusals();
   stage.expect_refusals_to_end();
 }
 
-TEST(KnownIssueLostHomes, AHostsDeathBesideCrashesTurnsNoTcpClientAwayTenSecondsLater) {
+TEST(KnownIssueLostHomes, AHostsDeathBesideLostMachinesTurnsNoTcpClientAwayTenSecondsLater) {
   Loss stage(/*sites=*/6, /*crashes=*/6, /*whole_site=*/false);
   stage.run_for(10s);
   stage.expect_refusals();
@@ -83,36 +103,91 @@ TEST(LostHomes, TcpStaysOpenThroughHandovers) {
   EXPECT_EQ(stage.newcomers_refused(), 48U);
 }
 
-// Only the dead site and the crashed home have voted, and the clients have not heard their servers. The
-// safety checks throw if a resent SYN reaches a second one.
+// Only site 2 and a home of site 0 vote for these clients, and they do not hear their servers. The safety
+// checks throw if a resent SYN, or a datagram, reaches a second one.
+struct FewVoters : Routed {
+  FewVoters(size_t forwarders, double udp) : Routed(plan(forwarders, udp)), send(world.send_to_player) {
+    place_in(2);
+    stay_at(0, {});
+  }
+  static Plan plan(size_t forwarders, double udp) {
+    Plan plan = punctual_plan({forwarders, 1, 1}, udp, 100ms, Kind::kMixed);
+    plan.traffic.retransmit.reset();
+    return plan;
+  }
+
+  void lag_site_1(Duration lag) {
+    for (const SiteId from : {0, 2}) world.network.link(from, 1).lag[static_cast<size_t>(Channel::kTable)] = lag;
+  }
+  void open_and_lose_their_site() {
+    world.send_to_player = [](SiteId, Bytes) {};
+    lag_site_1(1h);
+    clients = players.connect_newcomers(48);
+    run_for(150ms);
+    for (Client* client : clients) EXPECT_NE(client->connection().server, nullptr);
+    darken(2);
+    lag_site_1(0s);
+    for (Host& host : fleet.hosts) host.set_backend(0, 100, /*draining=*/false);
+  }
+  void expect_no_second_server() {
+    run_for(10s);
+    world.send_to_player = send;
+    run_for(30s);
+    for (Client* client : clients) EXPECT_FALSE(client->connection().established);
+  }
+
+  decltype(World::send_to_player) send;
+  std::vector<Client*> clients;
+};
+
 TEST(LostHomes, ASynThatOnlyTheLostHomesKnewReachesNoSecondServer) {
+  FewVoters stage(1, /*udp=*/0);
+  stage.open_and_lose_their_site();
+  stage.forwarder(0, 0).power_off();
+  stage.run_for(200ms);
+  stage.forwarder(0, 0).power_on();
+  stage.expect_no_second_server();
+}
+
+TEST(Ledgers, KeepWhatOnlyTheLostHomesKnewFromASecondServer) {
+  for (const bool hands_over : {false, true}) {
+    FewVoters stage(1, /*udp=*/0.5);
+    if (hands_over) stage.fleet.forwarders.front().hand_over();
+    stage.open_and_lose_their_site();
+    for (const Duration life : {20ms, 300ms, 2s}) {
+      stage.forwarder(0, 0).crash();
+      stage.run_for(200ms);
+      stage.forwarder(0, 0).restart();
+      stage.run_for(life);
+    }
+    stage.expect_no_second_server();
+    EXPECT_EQ(stage.newcomers_turned_away(), 0U);
+  }
+}
+
+// Its sibling has voted in its seats meanwhile.
+TEST(Ledgers, SayNothingOfASeatThatAnotherHasHad) {
+  FewVoters stage(2, /*udp=*/0.5);
+  stage.forwarder(0, 0).crash();
+  stage.run_for(5s);
+  stage.open_and_lose_their_site();
+  stage.forwarder(0, 1).power_off();
+  stage.forwarder(0, 0).restart();
+  stage.expect_no_second_server();
+  EXPECT_EQ(stage.newcomers_refused(), 48U);
+}
+
+TEST(Ledgers, LetTheDeadHostsSilentClientsBeReset) {
   Plan plan = punctual_plan({1, 1, 1}, /*udp=*/0, 100ms, Kind::kMixed);
-  plan.traffic.retransmit.reset();
+  plan.traffic.silent = 1;
   Routed stage(std::move(plan));
   stage.place_in(2);
-  stage.stay_at(0, {});
-  auto send = std::move(stage.world.send_to_player);
-  bool deaf = true;
-  stage.world.send_to_player = [&](SiteId from, Bytes bytes) {
-    if (!deaf) send(from, bytes);
-  };
-  for (const SiteId from : {0, 2})
-    stage.world.network.link(from, 1).lag[static_cast<size_t>(Channel::kTable)] = 1h;
   const std::vector<Client*> clients = stage.players.connect_newcomers(48);
-  stage.run_for(150ms);
-  ASSERT_TRUE(
-      std::ranges::all_of(clients, [](Client* client) { return client->connection().server != nullptr; }));
-  stage.darken(2);
-  stage.forwarder(0, 0).crash();
-  for (const SiteId from : {0, 2})
-    stage.world.network.link(from, 1).lag[static_cast<size_t>(Channel::kTable)] = 0s;
-  stage.run_for(200ms);
-  stage.forwarder(0, 0).restart();
-  for (Host& host : stage.fleet.hosts) host.set_backend(0, 100, /*draining=*/false);
-  stage.run_for(10s);
-  deaf = false;
-  stage.run_for(30s);
-  for (Client* client : clients) EXPECT_FALSE(client->connection().established);
+  stage.run_for(1s);
+  stage.hosts_of(2).front()->power_off();
+  stage.kill_every_forwarder(200ms);
+  stage.run_for(3s);
+  for (Client* client : clients) EXPECT_TRUE(client->connection().ended);
 }
 
 }  // namespace

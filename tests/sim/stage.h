@@ -20,6 +20,7 @@ inline Plan plan_with(const std::vector<size_t>& forwarders, Duration one_way = 
   Service& service = plan.settings.services.front();
   service = {service.name, service.addresses, service.protocols, service.ports};
   plan.isn_steps.reset();
+  plan.ledgers = true;
   plan.traffic.marks = true;
   plan.backends_per_host = 1;
   plan.convergence = 100ms;
