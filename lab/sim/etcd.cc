@@ -57,12 +57,12 @@ bool Etcd::reachable(SiteId site) const {
   return outages_ == 0 && elections_ == 0 && members >= plan_.settings.quorum();
 }
 
-NodeId Etcd::register_forwarder(NodeInfo node, uint16_t number) {
+NodeId Etcd::register_forwarder(NodeInfo node, uint16_t number, uint64_t ledger) {
   Membership changed = next();
   node.id = id_at(changed.revision);
   auto& forwarders = edit(changed.sites[node.site].forwarders);
   std::erase_if(forwarders, [&](const ForwarderRecord& record) { return record.number == number; });
-  forwarders.push_back({node, number});
+  forwarders.push_back({node, number, ledger});
   std::ranges::sort(forwarders, {}, &ForwarderRecord::number);
   commit(std::move(changed));
   return node.id;

@@ -26,7 +26,7 @@ class Etcd {
 
   // Each takes the place of the earlier registration with that number or name. The caller checks that etcd
   // is reachable.
-  NodeId register_forwarder(NodeInfo node, uint16_t number);
+  NodeId register_forwarder(NodeInfo node, uint16_t number, uint64_t ledger = 0);
   NodeId register_host(HostRecord host);
   void set_backends(const NodeInfo& host, std::vector<BackendRecord> backends);
   // False if the host is retired.

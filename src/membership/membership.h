@@ -20,8 +20,9 @@ namespace ff {
 struct ForwarderRecord {
   NodeInfo node;
   uint16_t number = 0;  // Unique in its site. A restart keeps the number and gets a new id.
+  uint64_t ledger = 0;  // The id of the one that it writes its votes to, if any. A stored seating leaves it out.
 
-  bool operator==(const ForwarderRecord&) const = default;
+  bool operator==(const ForwarderRecord& other) const { return node == other.node && number == other.number; }
 };
 
 struct BackendRecord {
@@ -46,6 +47,14 @@ struct Seat {
   bool operator==(const Seat&) const = default;
 };
 
+// A seat's latest holders, back to the first that had the same ledger as the last. Zeros if that had none.
+struct Line {
+  uint64_t ledger = 0;
+  Revision since = Revision::kNone;
+
+  bool operator==(const Line&) const = default;
+};
+
 // Who sits in one site's seats.
 struct Seating {
   Revision revision = Revision::kNone;
@@ -53,6 +62,7 @@ struct Seating {
   std::vector<ForwarderRecord> forwarders;  // By number. A record outlives its registration here.
   std::vector<Seat> seats;                  // By shard; empty until the site is first seated.
   EtcdRevision stored_at = EtcdRevision::kNone;
+  std::vector<Line> lines;  // By shard, if there are any.
 };
 
 // The seating that follows `before` when exactly `forwarders` are seated at `revision`. With none, the
