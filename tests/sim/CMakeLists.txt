@@ -11,7 +11,7 @@ set(wrong_resets
 add_test(NAME sim.quick_seeds COMMAND flowfabric simulate --seed 1 --runs 260 --jobs 2 ${wrong_resets}
     --allow KnownIssueDeadlines.ASparseClientAcrossASplitIsResetInTime:2
     --allow KnownIssueDeadlines.AUdpFlowThatOpensInACutIsAnsweredInTime:3
-    --allow KnownIssueRefusals.NewcomersAreAcceptedAfterADeathBesideCrashes:1)
+    --allow KnownIssueRefusals.NewcomersAreAcceptedAfterADeathBesideLostMachines:1)
 # One forwarder registers long before the others. It never ends if its moved packets multiply.
 add_test(NAME sim.late_registrations COMMAND flowfabric simulate --seed 41040638)
 add_test(NAME sim.cut_seeds COMMAND flowfabric simulate --seed 1 --runs 60 --kind cut ${wrong_resets}

@@ -106,7 +106,7 @@ TEST(LostHomes, TcpStaysOpenThroughHandovers) {
 // Only site 2 and a home of site 0 vote for these clients, and they do not hear their servers. The safety
 // checks throw if a resent SYN, or a datagram, reaches a second one.
 struct FewVoters : Routed {
-  FewVoters(size_t forwarders, double udp) : Routed(plan(forwarders, udp)), send(world.send_to_player) {
+  FewVoters(size_t forwarders, double udp) : Routed(plan(forwarders, udp)) {
     place_in(2);
     stay_at(0, {});
   }
@@ -120,7 +120,7 @@ struct FewVoters : Routed {
     for (const SiteId from : {0, 2}) world.network.link(from, 1).lag[static_cast<size_t>(Channel::kTable)] = lag;
   }
   void open_and_lose_their_site() {
-    world.send_to_player = [](SiteId, Bytes) {};
+    send = std::exchange(world.send_to_player, [](SiteId, Bytes) {});
     lag_site_1(1h);
     clients = players.connect_newcomers(48);
     run_for(150ms);
@@ -131,7 +131,7 @@ struct FewVoters : Routed {
   }
   void expect_no_second_server() {
     run_for(10s);
-    world.send_to_player = send;
+    world.send_to_player = std::move(send);
     run_for(30s);
     for (Client* client : clients) EXPECT_FALSE(client->connection().established);
   }
@@ -154,7 +154,7 @@ TEST(Ledgers, KeepWhatOnlyTheLostHomesKnewFromASecondServer) {
     FewVoters stage(1, /*udp=*/0.5);
     if (hands_over) stage.fleet.forwarders.front().hand_over();
     stage.open_and_lose_their_site();
-    for (const Duration life : {20ms, 300ms, 2s}) {
+    for (const Duration life : {20ms, 300ms, 2000ms}) {
       stage.forwarder(0, 0).crash();
       stage.run_for(200ms);
       stage.forwarder(0, 0).restart();
