@@ -11,6 +11,6 @@ The model has this as `HEIR=1`, and `MUTANT=HEIR_HAS_VOTED` shows why only a pro
 The cost is two messages for each shard at a restart, while some host is silent. A host that returns meanwhile gets that home's votes one local round trip after the catch-up.
 
 What is left: a process that crashes before it can answer may still be seated, by its own request or a sibling's. And what a forwarder leaves as it stops in order has no heirs, since it names every host.
-To close the first, every seating would have to wait for agents that may be dead. `KnownIssueDeposits.OutlastHoldersThatCrashAsTheyRegister` shows it, with lives of 20 ms.
+To close the first, every seating would have to wait for agents that may be dead. [The ledger](ledger.md) cures it, and `KnownIssueDeposits` shows it where there is none, with lives of 20 ms.
 
 Tests: `Deposits.OutlastCrashesInQuickSuccession` and `AreWithdrawnByTheirHeirsWhenTheHostReturns`.

@@ -26,9 +26,9 @@ The model has this as `EARLY=1`, with a mutant for each row. Tests: `LostHomes.T
 
 ## What is left
 
-- **Crashes within half a second of the death** (`KnownIssueLostHomes`). Nothing that runs knows which tuples the host had: `MUTANT=SURVIVORS_WILL_DO`.
-  That is forced only while votes are written to forwarders' memory alone.
-- **Crashes as a forwarder registers** (`KnownIssueDeposits`). [Heirs](heirs.md) cure the later ones.
+- **Forwarders that lose their machines within half a second of the death** (`KnownIssueLostHomes`). Nothing that runs knows which tuples the host had: `MUTANT=SURVIVORS_WILL_DO`.
+  A crash of the process is cured by [the ledger](ledger.md).
+- **Crashes as a forwarder registers, with no ledger** (`KnownIssueDeposits`). [Heirs](heirs.md) cure the later ones.
 - **An upgrade that restarts the agents too,** as the one from 0.3.0 does, while a host is absent or was retired in the last 160 s. Deposits live in the agents' memory, and 0.3.0 leaves none as it stops.
   Only the absent host's own table can end the wait early.
 
@@ -40,4 +40,3 @@ The model has this as `EARLY=1`, with a mutant for each row. Tests: `LostHomes.T
 | A new holder deposits again before its first view | No gain in the simulator, with lives of 50 to 700 ms, or in four drills. Removed. |
 | The returning host gives way (on paper) | It does not cure the resent SYN, which alone takes 160 s. And a host that is cut off hears of nothing, so it would have to stop by itself, after seconds in place of 90. That resets live players to spare refusals. |
 | Notes that last as long as the hold, for UDP too (on paper) | It is safe, if no round wins before an agent outside the host's site has the note. But then nothing opens while no such agent runs, unless etcd records that the notes are incomplete. It is a further copy of the table, on every opening's path, and does not help the upgrade from 0.3.0. |
-| Votes in a file that outlives the forwarder (on paper) | It covers a crashed process, and not a lost machine, which is the fault that the tests make. |

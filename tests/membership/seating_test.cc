@@ -55,6 +55,25 @@ TEST(Reseat, ARestartMovesNoOtherSeatEvenWhileANumberIsMissing) {
   EXPECT_EQ(taken(before, after), (Counts{{35, 1365}}));
 }
 
+TEST(Seating, ALineOutlastsRestartsAndAnEmptySeatButNoOtherLedger) {
+  Seating seating;
+  const auto seat = [&](std::vector<ForwarderRecord> forwarders, uint32_t revision) {
+    seating = reseat(seating, std::move(forwarders), 1, Revision{revision});
+    return seating.lines.at(0);
+  };
+  const auto with = [](uint64_t ledger, uint32_t id) { return ForwarderRecord{{.id = NodeId{id}}, 0, ledger}; };
+  const Line first{7, Revision{11}};
+  EXPECT_EQ(seat({with(7, 10)}, 11), first);
+  EXPECT_EQ(seat({with(0, 10)}, 12), first);  // As a stored seating has it.
+  EXPECT_EQ(seat({with(7, 13)}, 14), first);
+  EXPECT_EQ(seat({}, 15), first);
+  EXPECT_EQ(seat({with(7, 16)}, 17), first);
+  EXPECT_EQ(seat({with(0, 18)}, 19), Line{});
+  EXPECT_EQ(seat({with(7, 20)}, 21), (Line{7, Revision{21}}));
+  EXPECT_EQ(seat({with(8, 22)}, 23), (Line{8, Revision{23}}));
+  EXPECT_EQ(seat({with(7, 24)}, 25), (Line{7, Revision{25}}));
+}
+
 TEST(Reseat, DatesASeatAnewWhenItComesBackToItsOldHolder) {
   const Seating alone = reseat({}, {forwarder(0, 10)}, 4, Revision{20});
   const Seating joined = reseat(alone, {forwarder(0, 10), forwarder(1, 25)}, 4, Revision{30});

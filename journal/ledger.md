@@ -1,0 +1,47 @@
+# A ledger that outlives the forwarder
+
+Found by a model-labelled review of 0.3.0. When a host died and most of a shard's homes crashed before they could deposit, nothing knew that host's tuples.
+The rebuild waited, and [refused everybody for minutes](long-refusals.md). So it did after crashes that came too fast for [heirs](heirs.md).
+
+## Which evidence will do
+
+A SYN does not show whether it is a resend, and the last SYN that the host let in is the likeliest to be resent. So the record must be written before the host sees the packet, and somewhere that survives.
+
+| Evidence | Why not |
+|---|---|
+| The surviving homes and ingresses | A round wins without them, and the host may die before they hear of it: `MUTANT=SURVIVORS_WILL_DO`. |
+| A round waits for all homes | Every opening waits for the farthest site, and stalls with any. It does nothing when all forwarders crash. |
+| A round waits for an agent's note | It survives a lost machine. But every agent's stall or death then holds up openings, and each restart leaves a gap that must be tracked. Not built. |
+
+## The fix
+
+A home that has caught up writes each change of a vote to a mapped file, before it sends anything. The next process on its machine reads the file only in a rebuild, and only for hosts that are dead.
+It is a deposit that is always complete, so only the tuples that the seat had voted to those hosts stay closed, and their silent clients are reset.
+
+| Danger | Guard | Mutant |
+|---|---|---|
+| A grant leaves before its record | The record is a store to shared memory, in the call that makes the vote. | `LEDGER_WRITTEN_LATE` |
+| The last writer still runs | A lock, which a handover passes on. | `LEDGER_UNLOCKED` |
+| Another machine has had the seat since | The ledger's random id is in the registration. Each seating says since when a seat's holders have all had one ledger. | `LEDGER_IGNORES_LINE` |
+| A process that is behind overwrites it | It writes nothing until it has caught up, so it may crash any number of times. | `LEDGER_NOT_READY` |
+| A reboot, a copy, another fabric | The file names its boot, its inode and its fabric, and is otherwise blank, with a new id. | |
+| No room | The shard's chain is dropped, and written again when there is room. | |
+
+The votes' own table was not put in the file, since it moves entries and is resized, and a crash in between would lose some. The ledger only appends, and replaces a shard's chain by one store.
+
+## Cost
+
+A record is about 45 bytes for IPv4 and 70 for IPv6, and a chain is rewritten when it has doubled. So the file takes two to three times the memory of the table, and never shrinks. It leaves a quarter of its file system free, or 1 GB.
+A connection writes four records in its life. Open connections' packets write none.
+
+## Results
+
+`scenarios/death-beside-crashes.toml`, one run each: 552 refusals in the calm and 18 clients that hung, and now none. In 1,000 simulated runs, refusals fell from 21,194 to 17,992, and the same two runs broke a promise.
+Three simulated runs in ten have no ledgers, so that deposits are still tested.
+
+Tests: `Ledgers`, `Ledger`, `LedgerFileTest` and `Seating.ALine*`. The expected failures that they replace now lose the forwarders' machines.
+
+## What is left
+
+- Forwarders that lose their machines, or their files, within half a second of the death (`KnownIssueLostHomes`). The same holds for a seat that has moved to a sibling, which has another ledger.
+- An older copy that is written into the same file, while no forwarder runs, cannot be told from the latest.
