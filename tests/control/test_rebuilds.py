@@ -1,9 +1,10 @@
 """A rebuild with a host absent, as after an upgrade that restarts every forwarder."""
 
+import shutil
 import struct
 import time
 
-from loopback_fabric import SITES, Fabric, eventually, flowfabric
+from loopback_fabric import PROGRAM, SITES, Fabric, eventually, flowfabric
 
 FORWARDERS = [f"{site}-forwarder" for site in SITES]
 ABSENT = "east-agent"
@@ -11,6 +12,7 @@ ABSENT = "east-agent"
 
 def restart_without_the_host(fabric: Fabric) -> None:
     fabric.kill(*FORWARDERS, ABSENT)
+    shutil.rmtree(fabric.folder / "ledgers")
     for node in FORWARDERS:
         fabric.start(node)
     eventually(lambda: fabric.status("west-forwarder")["awaited_hosts"] == ["east/host0"])
@@ -33,12 +35,26 @@ def test_a_host_that_leaves_with_players_is_waited_out(fabric: Fabric) -> None:
     assert fabric.status("west-forwarder")["seats_caught_up"] == 0
 
 
+def test_ledgers_speak_for_the_host_through_a_handover_and_a_crash(fabric: Fabric) -> None:
+    for node in FORWARDERS:
+        predecessor = fabric.processes[node]
+        fabric.spawn(node, [PROGRAM, "forwarder", "--config", fabric.file(node), "--take-over"])
+        assert predecessor.wait(30) == 0
+    assert fabric.player_of("east")
+    fabric.kill(*FORWARDERS, ABSENT)
+    for node in FORWARDERS:
+        fabric.start(node)
+    assert fabric.play(20000)[0] != "east"
+    assert fabric.status("west-forwarder")["awaited_hosts"] == []
+
+
 def test_forwarders_that_stop_in_order_need_no_absent_host(fabric: Fabric) -> None:
     for node in FORWARDERS:
         fabric.processes[node].terminate()
     for node in FORWARDERS:
         assert fabric.processes.pop(node).wait(10) == 0
     fabric.kill(ABSENT)
+    shutil.rmtree(fabric.folder / "ledgers")
     for node in FORWARDERS:
         fabric.start(node)
     assert fabric.play(10000)[0] != "east"
