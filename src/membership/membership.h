@@ -20,7 +20,8 @@ namespace ff {
 struct ForwarderRecord {
   NodeInfo node;
   uint16_t number = 0;  // Unique in its site. A restart keeps the number and gets a new id.
-  uint64_t ledger = 0;  // The id of the one that it writes its votes to, if any. A stored seating leaves it out.
+  uint64_t ledger =
+      0;  // The id of the one that it writes its votes to, if any. A stored seating leaves it out.
 
   bool operator==(const ForwarderRecord& other) const { return node == other.node && number == other.number; }
 };

@@ -218,7 +218,8 @@ void run_forwarder(const Config& config, Start start) {
   std::optional<Predecessor> predecessor;
   if (start == Start::kTakeOver) predecessor.emplace(config, inheritance);
   const std::unique_ptr<Announcer> announcer = Announcer::make(config, inheritance);
-  ForwarderWorker(config, inheritance, node_signals(), start == Start::kTakeOver).run(*announcer, std::move(predecessor));
+  ForwarderWorker(config, inheritance, node_signals(), start == Start::kTakeOver)
+      .run(*announcer, std::move(predecessor));
 }
 
 }  // namespace ff

@@ -54,7 +54,8 @@ Descriptor lock(const Config& config) {
 
 }  // namespace
 
-std::unique_ptr<LedgerFile> LedgerFile::open(const Config& config, Inheritance& inheritance, bool is_successor) {
+std::unique_ptr<LedgerFile> LedgerFile::open(const Config& config, Inheritance& inheritance,
+                                             bool is_successor) {
   if (is_successor && !inheritance.all().contains(kName)) return nullptr;
   try {
     Descriptor file = inheritance.open(kName, [&] { return lock(config); });
@@ -62,8 +63,9 @@ std::unique_ptr<LedgerFile> LedgerFile::open(const Config& config, Inheritance& 
   } catch (const std::runtime_error& error) {
     if (is_successor) throw;
     inheritance.remove(kName);
-    spdlog::warn("forwarder.state_dir: {}; a crash beside a host's death may stop new connections for minutes",
-                 error.what());
+    spdlog::warn(
+        "forwarder.state_dir: {}; a crash beside a host's death may stop new connections for minutes",
+        error.what());
     return nullptr;
   }
 }

@@ -61,7 +61,9 @@ TEST(Seating, ALineOutlastsRestartsAndAnEmptySeatButNoOtherLedger) {
     seating = reseat(seating, std::move(forwarders), 1, Revision{revision});
     return seating.lines.at(0);
   };
-  const auto with = [](uint64_t ledger, uint32_t id) { return ForwarderRecord{{.id = NodeId{id}}, 0, ledger}; };
+  const auto with = [](uint64_t ledger, uint32_t id) {
+    return ForwarderRecord{{.id = NodeId{id}}, 0, ledger};
+  };
   const Line first{7, Revision{11}};
   EXPECT_EQ(seat({with(7, 10)}, 11), first);
   EXPECT_EQ(seat({with(0, 10)}, 12), first);  // As a stored seating has it.

@@ -157,7 +157,8 @@ void judge_newcomers_after_a_death_beside_a_crash(Routed& stage) {
   stage.restart(stage.forwarder(0, 0));
   stage.run_for(7s);
   stage.newcomers_turned_away();
-  check_crowd(stage.world, {.at = now, .began = now, .over = now, .has_lost_votes = !stage.world.plan.ledgers},
+  check_crowd(stage.world,
+              {.at = now, .began = now, .over = now, .has_lost_votes = !stage.world.plan.ledgers},
               stage.world.now());
 }
 

@@ -117,7 +117,8 @@ struct FewVoters : Routed {
   }
 
   void lag_site_1(Duration lag) {
-    for (const SiteId from : {0, 2}) world.network.link(from, 1).lag[static_cast<size_t>(Channel::kTable)] = lag;
+    for (const SiteId from : {0, 2})
+      world.network.link(from, 1).lag[static_cast<size_t>(Channel::kTable)] = lag;
   }
   void open_and_lose_their_site() {
     send = std::exchange(world.send_to_player, [](SiteId, Bytes) {});

@@ -90,7 +90,8 @@ void Mirror::Site::rebuild() {
   if (!shared.forwarders) {
     auto records = std::make_shared<std::vector<ForwarderRecord>>();
     records->reserve(forwarders.size());
-    for (const auto& [number, registration] : forwarders) records->push_back({registration.node, number, registration.ledger});
+    for (const auto& [number, registration] : forwarders)
+      records->push_back({registration.node, number, registration.ledger});
     shared.forwarders = std::move(records);
   }
   if (!shared.hosts) {

@@ -84,7 +84,8 @@ void Bookkeeper::tick() {
     const bool is_kept = ledger_.tenure(shard) != Revision::kNone;
     if (follows_votes_[shard] != 0) {
       if (!is_kept) rewrite(shard);
-    } else if (const Line* known = line(shard); is_kept && known != nullptr && known->ledger != ledger_.id()) {
+    } else if (const Line* known = line(shard);
+               is_kept && known != nullptr && known->ledger != ledger_.id()) {
       ledger_.drop(shard);
     }
   }

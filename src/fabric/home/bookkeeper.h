@@ -1,6 +1,6 @@
-// Rule 9. A host that dies together with its homes leaves them no time for a deposit. So a home that has caught
-// up writes its votes to the ledger as it gives them, and the next process on its machine reads them there in
-// place of a dead host's list. etcd tells whether anybody else has had the seat meanwhile.
+// Rule 9. A host that dies together with its homes leaves them no time for a deposit. So a home that has
+// caught up writes its votes to the ledger as it gives them, and the next process on its machine reads them
+// there in place of a dead host's list. etcd tells whether anybody else has had the seat meanwhile.
 #pragma once
 
 #include <absl/container/flat_hash_set.h>
@@ -28,7 +28,8 @@ class Bookkeeper {
 
   // Whether the ledger has every vote that the seat gave before this tenure.
   bool can_recall(ShardId shard) const;
-  // Merges those for the hosts into the votes. False if it has not: they are damaged, or must wait their turn.
+  // Merges those for the hosts into the votes. False if it has not: they are damaged, or must wait their
+  // turn.
   bool recall(ShardId shard, const absl::flat_hash_set<NodeId>& hosts);
   void tick();
   void carry(Archive& archive);
