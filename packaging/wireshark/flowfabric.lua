@@ -11,7 +11,7 @@ local CONTACTS = { [0] = "direct", "relayed", "suspect", "dead", "unheard" }
 -- `name:type`; `name:type*` is a list.
 local MESSAGES = {
   { "Data", "hold packet:packet" },
-  { "Admit", "ingress id ballot:ballot epoch packet:packet repeated" },
+  { "Admit", "ingress id ballot:ballot epoch packet:packet repeated proven" },
   { "Rejected", "flow:flow floor:ballot" },
   { "Query", "id flow:flow asker bar_ms relies_on numbers:Numbers" },
   { "Mine", "id flow:flow hold asker isns:Isns" },
@@ -20,7 +20,7 @@ local MESSAGES = {
   { "Fragment", "received:ballot packet:packet" },
   { "Who", "node" },
   { "Introduce", "node:NodeInfo" },
-  { "Offer", "id runner round host ballot:ballot epoch stamp packet:packet repeated" },
+  { "Offer", "id runner round host ballot:ballot epoch stamp packet:packet repeated proven" },
   { "Moved", "ingress received:ballot host packet:packet" },
   { "Open", "id flow:flow isn persist" },
   { "Chosen", "id host ballot:ballot epoch" },
@@ -59,7 +59,7 @@ local MESSAGES = {
   { "Confirmed", "flow:flow" },
   { "Deposit", "sent:ballot epoch page:Page" },
   { "DepositKept", "id shard" },
-  { "NoPlace", "id has_spare" },
+  { "NoPlace", "id has_spare needs_proof" },
   { "Admitted", "id flow:flow hold" },
   { "Place", "open:Open ingress" },
   { "Placed", "open:Open ingress host" },
@@ -82,6 +82,7 @@ local MESSAGES = {
   { "Yield", "id flow:flow" },
   { "Yielded", "id flow:flow floor:ballot" },
   { "Told", "flow:flow host" },
+  { "Proven", "flow:flow" },
 }
 -- Numbers of these types are written against the last one of the same type.
 local SERIES = { ballot = true, proposal = true, grant = true, vouch = true }

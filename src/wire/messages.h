@@ -53,10 +53,12 @@ struct Admit {
   Revision epoch;
   Bytes packet;
   bool repeated;  // The client has sent its first packet before.
+  bool proven;    // Its address has answered a challenge.
 };
 struct NoPlace {  // Answers an Admit: the table has room only for those that are repeated.
   uint64_t id;
   bool has_spare;  // Enough of that is left for a SYN that cannot wait for its repeat.
+  bool needs_proof;  // None is: the table has room only for those that are proven.
 };
 struct Admitted {
   uint64_t id;
@@ -124,6 +126,10 @@ struct Owed {  // A SYN's answer is due: see fabric/gate/backstop.h.
   uint32_t isn;
   uint16_t within_ms;
   bool settled;  // It has been given after all.
+};
+
+struct Proven {  // To the site's forwarders: see fabric/ingress/address_proofs.h.
+  Flow flow;
 };
 
 // Rounds.
@@ -216,6 +222,7 @@ struct Offer {
   uint64_t stamp;
   Bytes packet;
   bool repeated;
+  bool proven;
 };
 struct Vouch {  // A copy of a Grant.
   NodeId runner;
@@ -548,11 +555,11 @@ using All = mp_list<Data, Admit, Rejected, Query, Mine, Absent, NotMine, Fragmen
                     Beat, Report, Echo, View, Relay, Owed, SoleCopy, Verified, Passed, Relayed, Finished,
                     Confirmed, Deposit, DepositKept, NoPlace, Admitted, Place, Placed, Resident, Witness,
                     Witnessed, PortsUsed, PortsHeard, Changes, ChangesRead, Kept, NoWayBack, GetRoster,
-                    Roster, Enrol, Enrolled, Bequest, Heir, Reach, Yield, Yielded, Told>;
+                    Roster, Enrol, Enrolled, Bequest, Heir, Reach, Yield, Yielded, Told, Proven>;
 // The others are flow-table messages.
 using OnTunnel =
     mp_list<Data, Admit, Rejected, Query, Mine, Absent, NotMine, Fragment, Who, Introduce, Offer, Moved, Owed,
-            Returned, Verified, Confirmed, NoPlace, Admitted, Passed, PortsUsed, PortsHeard, NoWayBack>;
+            Returned, Verified, Confirmed, NoPlace, Admitted, Passed, PortsUsed, PortsHeard, NoWayBack, Proven>;
 using OnLiveness = mp_list<Beat, Report, Echo, View, Changes, ChangesRead, Enrol, Enrolled, Reach>;
 
 template <typename Message, typename List>
@@ -570,11 +577,12 @@ constexpr Duration kPatience =
     : kIn<Message, mp_list<Routed, Closed, Resident, Witness, Witnessed, Brief>> ? 4ms
                                                                                  : 0ms;
 
-// A moved connection's first packet crosses several nodes, and waits for none of their rests.
+// A moved connection's first packet crosses several nodes, and waits for none of their rests. Nor does
+// a proof, which races its client's next SYN.
 template <typename Message>
 constexpr bool is_urgent(const Message& message) {
   if constexpr (kIn<Message, mp_list<Query, Mine>>) return message.asker == Asker::kMovedPacket;
-  return kIn<Message, mp_list<Moved, Returned>>;
+  return kIn<Message, mp_list<Moved, Returned, Proven>>;
 }
 
 template <typename Message>

@@ -127,41 +127,130 @@ TEST_F(Flood, ThatRepeatsItsSynsLetsInTheNeighbourOfARealClientAtItsFirstSynAndN
   EXPECT_EQ(std::ranges::count(served, stranger), 0);
 }
 
-class KnownIssueFlood : public Flood {
+// The players are in the flood's own network, so nothing tells their SYNs from its.
+class RepeatingFlood : public Flood {
  protected:
-  // The players are in the flood's own network, so nothing tells their SYNs from its.
-  void expect_refusals(const std::function<void(Duration)>& flood_for) {
-    std::vector<Flow> players(20, player_);
-    for (uint16_t port = 1; Flow & flow : players) flow.client = {IpAddress::v4(forged_), ++port};
-    flood_for(1500ms);
-    for (int tries = 0; tries < 2; ++tries) {
-      for (const Flow& flow : players) fabric_.from_player(1, syn(flow));
-      flood_for(1s);
+  static constexpr size_t kPlayers = 20;
+  enum class Client { kPlain, kBehindARandomNat, kBehindAFirewallThatDropsChallenges };
+  struct Outcome {
+    size_t served = 0;
+    size_t refused = 0;
+  };
+
+  explicit RepeatingFlood(size_t max_flows = kMaxFlows, size_t max_holds = kMaxFlows)
+      : Flood(max_flows, max_holds) {}
+
+  void repeat_at_once() { flood(Protocol::kTcp, 10ms, 8); }
+  void repeat_after_a_second() {
+    constexpr uint32_t kEachStep = 60;
+    flood(Protocol::kTcp, 10ms);
+    const uint32_t end = forged_ - 100 * kEachStep;
+    for (uint32_t address = std::max(first_forged_, end - kEachStep) + 1; address <= end; ++address) {
+      Flow flow = flow_from(1, Protocol::kTcp);
+      flow.client.address = IpAddress::v4(address);
+      fabric_.from_player(1 + address % 3, syn(flow));
     }
-    std::erase_if(players, [&](const Flow& flow) { return !was_reset(flow); });
-    expect_known_issue("were refused", [&] { EXPECT_EQ(players.size(), 0) << "players were refused"; });
   }
-};
 
-TEST_F(KnownIssueFlood, ThatRepeatsItsSynsGetsNoPlayerRefused) {
-  expect_refusals([this](Duration span) { flood(Protocol::kTcp, span, 8); });
-}
+  static constexpr auto kAtOnce = &RepeatingFlood::repeat_at_once;
+  static constexpr auto kAfterASecond = &RepeatingFlood::repeat_after_a_second;
 
-TEST_F(KnownIssueFlood, ThatRepeatsItsSynsAfterASecondGetsNoPlayerRefused) {
-  constexpr uint32_t kEachStep = 60;
-  const uint32_t first = forged_;
-  expect_refusals([&](Duration span) {
-    for (; span > 0ms; span -= 10ms) {
-      flood(Protocol::kTcp, 10ms);
-      const uint32_t end = forged_ - 100 * kEachStep;
-      for (uint32_t address = std::max(first, end - kEachStep) + 1; address <= end; ++address) {
-        Flow flow = flow_from(1, Protocol::kTcp);
-        flow.client.address = IpAddress::v4(address);
-        fabric_.from_player(1 + address % 3, syn(flow));
+  // Each sends its SYN twice, a second apart. `step` floods for 10 ms.
+  Outcome play(void (RepeatingFlood::*step)(), Client client = Client::kPlain, Duration after = 1500ms) {
+    for (; after > 0ms; after -= 10ms) (this->*step)();
+    std::vector<Player> players;
+    for (uint16_t index = 0; index < kPlayers; ++index)
+      players.emplace_back(player_).flow.client = {IpAddress::v4(forged_ - index), 2};
+    for (int steps = 0; steps < 200; ++steps) {
+      for (const Player& player : players) {
+        if (steps % 100 == 0 && !player.answered)
+          fabric_.from_player(1, syn(player.flow, player.isn));
+      }
+      fabric_.to_players.clear();
+      (this->*step)();
+      for (const Owned& bytes : std::vector(fabric_.to_players)) {
+        const Packet packet = parse_packet(bytes, Direction::kToClient);
+        const auto player = std::ranges::find(players, packet.flow, &Player::flow);
+        if (player != players.end() && !player->answered) receive(*player, client, packet);
       }
     }
-  });
+    return outcome_;
+  }
+
+ private:
+  struct Player {
+    Flow flow;
+    uint32_t isn = 1;
+    bool answered = false;
+  };
+
+  // As TCP does while it connects (RFC 9293, 3.10.7.3).
+  void receive(Player& player, Client client, const Packet& packet) {
+    if (packet.ack == player.isn + 1) {
+      player.answered = true;
+      ++(packet.has(tcp::kRst) ? outcome_.refused : outcome_.served);
+    } else if (!packet.has(tcp::kRst) && client != Client::kBehindAFirewallThatDropsChallenges) {
+      fabric_.from_player(1, tcp_packet(player.flow, {.seq = packet.ack, .flags = tcp::kRst}));
+      if (client != Client::kBehindARandomNat) return;
+      ++player.flow.client.port;
+      player.isn += 1'000'000;
+    }
+  }
+
+  uint32_t first_forged_ = forged_;
+  Outcome outcome_;
+};
+using KnownIssueFlood = RepeatingFlood;
+
+TEST_F(RepeatingFlood, GetsNoPlayerRefused) { EXPECT_EQ(play(kAtOnce).served, kPlayers); }
+
+TEST_F(RepeatingFlood, ThatWaitsASecondGetsNoPlayerRefused) { EXPECT_EQ(play(kAfterASecond).served, kPlayers); }
+
+TEST_F(RepeatingFlood, ServesPlayersWhoseNatGivesTheirNextSynAnotherPortAndIsn) {
+  EXPECT_EQ(play(kAfterASecond, Client::kBehindARandomNat).served, kPlayers);
 }
+
+// Such a player is the flood's twin.
+TEST_F(RepeatingFlood, AnswersInTimeAPlayerThatNoChallengeReaches) {
+  const Outcome outcome = play(kAfterASecond, Client::kBehindAFirewallThatDropsChallenges);
+  EXPECT_EQ(outcome.served + outcome.refused, kPlayers);
+}
+
+TEST_F(KnownIssueFlood, ThatRepeatsItsSynsRefusesNoPlayerThatNoChallengeReaches) {
+  const size_t refused = play(kAtOnce, Client::kBehindAFirewallThatDropsChallenges).refused;
+  expect_known_issue("were refused", [&] { EXPECT_EQ(refused, 0) << "players were refused"; });
+}
+
+TEST_F(KnownIssueFlood, RefusesNoPlayerThatWasDeferredJustBeforeItsRepeatsBegan) {
+  const size_t refused = play(kAfterASecond, Client::kPlain, /*after=*/600ms).refused;
+  expect_known_issue("were refused", [&] { EXPECT_EQ(refused, 0) << "players were refused"; });
+}
+
+TEST_F(RepeatingFlood, DrawsNoMoreThanItSendsAndProvesNothingByGuessing) {
+  play(kAtOnce);
+  const Flow flow = flow_from(7, Protocol::kTcp);
+  fabric_.from_player(1, syn(flow));
+  flood(Protocol::kTcp, 500ms, 8);
+  ASSERT_EQ(sent_to(flow), 1);
+  for (const uint32_t seq : {0U, 1U, 2U})
+    fabric_.from_player(1, tcp_packet(flow, {.seq = seq, .flags = tcp::kRst}));
+  fabric_.from_player(1, syn(flow));
+  flood(Protocol::kTcp, 500ms, 8);
+  EXPECT_TRUE(was_reset(flow));
+  EXPECT_EQ(sent_to(flow), 2);
+  for (const Owned& packet : fabric_.to_players) {
+    if (parse_packet(packet, Direction::kToClient).flow == flow) {
+      EXPECT_LE(packet.size(), syn(flow).size());
+    }
+  }
+}
+
+class RepeatingFloodOfSmallHosts : public RepeatingFlood {
+ protected:
+  RepeatingFloodOfSmallHosts() : RepeatingFlood(1'000'000, kMaxFlows / 3) {}
+};
+
+TEST_F(RepeatingFloodOfSmallHosts, GetsNoPlayerRefused) { EXPECT_EQ(play(kAfterASecond).served, kPlayers); }
 
 TEST(FamiliarNetworks, AreForgottenWhenNoClientHasComeForTwoPeriods) {
   const IpAddress client = *IpAddress::parse("2001:db8:1::1");
@@ -375,15 +464,11 @@ class BurstAfterAFlood : public FloodOfSmallHosts {
     return reset;
   }
 };
-using KnownIssueBurstAfterAFlood = BurstAfterAFlood;
 
 TEST_F(BurstAfterAFlood, IsServedIfItIsSpreadOut) { EXPECT_EQ(refused(10ms), 0); }
 
 // Until the first are confirmed, they look like the flood's return.
-TEST_F(KnownIssueBurstAfterAFlood, IsServedThoughItComesAtOnce) {
-  const size_t players = refused(0ms);
-  expect_known_issue("were refused", [&] { EXPECT_EQ(players, 0) << "players were refused"; });
-}
+TEST_F(BurstAfterAFlood, IsServedThoughItComesAtOnce) { EXPECT_EQ(refused(0ms), 0); }
 
 TEST_F(FloodOfSmallHosts, ThroughAFailureLeavesRoomForSecondSyns) {
   flood(Protocol::kTcp, 2s);

@@ -3,7 +3,7 @@
 //
 // It starts when the forwarder has time for it and the tables have a place. If not, as in a flood or an
 // overload, familiar networks have their own turns, and repeats go first. A first SYN that gets no turn is
-// deferred: it draws no answer, since any but the server's own would mislead a NAT or firewall on the way.
+// deferred: it draws no answer, unless the flood repeats its SYNs too (address_proofs.h).
 // That would only double a lasting overload of real clients, who are refused like all the others.
 #pragma once
 
@@ -11,6 +11,7 @@
 
 #include "fabric/home/collector.h"
 #include "fabric/home/home.h"
+#include "fabric/ingress/address_proofs.h"
 #include "fabric/ingress/answer_timer.h"
 #include "fabric/ingress/familiar_networks.h"
 #include "fabric/ingress/first_tries.h"
@@ -46,6 +47,10 @@ class Openings {
   // Keeps a TCP packet that follows a SYN whose host is about to answer.
   bool keep_after_syn(const Key& key, const Packet& packet, Time received);
 
+  // Whether this RST answers a challenge.
+  bool take_proof(const Key& key, const Packet& reset);
+  void on_proven(const msg::Proven& proven) { proofs_.add(proven.flow.client.address); }
+
   // As a home: some ingress has left this SYN for its client to repeat.
   void on_left(const msg::Owed& left) { left_.add(node_.hasher.key(left.flow), left.isn, node_.now()); }
   // As a home, before the round begins.
@@ -74,6 +79,7 @@ class Openings {
     bool waiting = false;       // Its round has yet to be asked for.
     bool resent = false;        // A home has seen its SYN before.
     bool no_place = false;      // At its host.
+    bool may_borrow = false;    // Its host has a repeater's place for it, should the SYNs prove real.
     bool last_round = false;    // The ingress will not run another itself.
     bool copy_waiting = false;  // It came after the offer, and is admitted when the round ends.
     bool asked_twice = false;   // Its host.
@@ -94,15 +100,17 @@ class Openings {
   struct Lines {
     WaitingLine first;
     WaitingLine repeated;
+    WaitingLine proven;
 
-    bool empty() const { return first.empty() && repeated.empty(); }
-    void carry(Archive& archive) { archive(first, repeated); }
+    bool empty() const { return first.empty() && repeated.empty() && proven.empty(); }
+    void carry(Archive& archive) { archive(first, repeated, proven); }
   };
 
+  void note_repeated_syn();
   void on_copy(Opening& opening);
   Kind kind_of(const Flow& flow) const;
-  WaitingLine& line_for(const Flow& flow, bool repeated);
-  bool has_room(const Key& key, bool repeated);
+  WaitingLine& line_for(const Flow& flow, bool repeated, bool proven = false);
+  bool has_room(const Key& key, bool repeated, bool proven = false);
   bool defer(const Key& key, const Answer& answer);
   bool is_better_repeated(const Opening& opening) const;
   bool leave_for_repeat(Opening& opening);
@@ -123,6 +131,7 @@ class Openings {
   void pursue(Opening& opening);
   void pass_to_another_site(Opening& opening);
   void retry(Opening& opening);
+  void borrow_or_wait(Opening& opening, bool has_spare);
   void end(Opening& opening);
   void fail(Opening& opening, msg::Refusal why);
 
@@ -147,6 +156,7 @@ class Openings {
   UnconfirmedShares shares_;
   FirstTries first_tries_;
   FirstTries left_;
+  AddressProofs proofs_{node_};
   Allowance real_deferrals_{1'000, 4'000};  // As many as a line takes when they come back.
   AnswerTimer answers_;
   SecondCopies second_copies_{node_, budget_};
