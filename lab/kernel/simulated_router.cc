@@ -55,9 +55,13 @@ void SimulatedRouter::pour(Flood& flood, Time now) {
     const Bytes packet = build_tcp(buffer, flow, Direction::kToServer, segment);
     if (event.kind == FloodKind::kGarbage) store_be(&buffer.at(bits % packet.size()), dice_.bits());
     if (const std::optional<uint32_t> forwarder = routes_.choose_in(event.site, address, bits, now)) {
-      writer_.send(routes_.forwarder(*forwarder).players, 0, packet);
+      const Endpoint& to = routes_.forwarder(*forwarder).players;
+      writer_.send(to, 0, packet);
+      if (event.twice) flood.repeats.push_back({now + 1s, to, {packet.begin(), packet.end()}});
     }
   }
+  for (; !flood.repeats.empty() && flood.repeats.front().at <= now; flood.repeats.pop_front())
+    writer_.send(flood.repeats.front().to, 0, flood.repeats.front().packet);
 }
 
 void SimulatedRouter::begin(const Happening& happening) {

@@ -2,6 +2,7 @@
 // with them over their UDP links.
 #pragma once
 
+#include <deque>
 #include <list>
 
 #include "io/frames.h"
@@ -27,9 +28,15 @@ class SimulatedRouter {
   void end(const Happening& happening);
 
  private:
+  struct Repeat {
+    Time at;
+    Endpoint to;
+    std::vector<uint8_t> packet;
+  };
   struct Flood {
     Happening happening;
     uint64_t sent = 0;
+    std::deque<Repeat> repeats;
   };
 
   void pour(Flood& flood, Time now);

@@ -6,6 +6,7 @@ import socket
 import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import pytest
 from harness import Lab, assert_echoes, read_greeting, wait_until
@@ -31,16 +32,24 @@ OWN_FIREWALL = "table inet wall { chain in { type filter hook input priority 0; 
 def flooded_lab(tmp_path_factory: pytest.TempPathFactory, request: pytest.FixtureRequest) -> Iterator[Lab]:
     """Each NAT has a fabric of its own, since only strangers wait for their second SYN."""
     with Lab(tmp_path_factory.mktemp("flood"), topology=TOPOLOGY) as lab:
-        lab.serve_echo([(site, 0) for site in range(3)])
-        lab.run("client", "nft", OWN_FIREWALL)
-        set_nat(lab, request.param)
-        for place, family in KINDS:
-            with lab.connect(family, socket.SOCK_DGRAM, place=place) as flow:
-                flow.send(b"is the way open?")
-                flow.recv(1000)
+        prepare(lab, request.param)
         lab.do("flood", site="all", kind="syn", per_s=2000, for_ms=60000)
         wait_until(lambda: all(status["challenging"] for status in statuses(lab)), "the flood is noticed")
         yield lab
+
+
+def prepare(lab: Lab, lenient: int) -> None:
+    lab.serve_echo([(site, 0) for site in range(3)])
+    lab.run("client", "nft", OWN_FIREWALL)
+    set_nat(lab, lenient)
+    for place, family in KINDS:
+        with lab.connect(family, socket.SOCK_DGRAM, place=place) as flow:
+            flow.send(b"is the way open?")
+            flow.recv(1000)
+
+
+def syn_acks_through_the_nat(lab: Lab) -> int:
+    return int(re.findall(r"packets (\d+)", lab.run("nat-router", "nft", "list table inet count"))[0])
 
 
 def statuses(lab: Lab) -> list[dict]:
@@ -77,6 +86,27 @@ def test_players_connect_in_time_and_their_mappings_last(lab: Lab) -> None:
     assert all(status["votes"] < MAX_FLOWS / 2 for status in statuses(lab))
 
 
+@pytest.mark.parametrize("lenient", [0, 1], ids=["strict", "lenient"])
+def test_players_connect_in_time_though_the_flood_repeats_its_syns(tmp_path: Path, lenient: int) -> None:
+    with Lab(tmp_path, topology=TOPOLOGY) as lab:
+        prepare(lab, lenient)
+        lab.do("flood", site="all", kind="syn", per_s=2000, for_ms=60000, twice="true")
+        wait_until(
+            lambda: all(status["counters"]["refused_connections"]["busy"] > 0 for status in statuses(lab)),
+            "the flood has used up the repeaters' places",
+        )
+        lab.run("nat-router", "nft", COUNT_SYN_ACKS)
+        # An address needs only one proof, so more players would test no more.
+        with ThreadPoolExecutor(len(KINDS)) as pool:
+            players = list(pool.map(lambda kind: join(lab, *kind), KINDS))
+        assert syn_acks_through_the_nat(lab) >= 4, "its two players were not both challenged"
+        assert max(waited_s for _, waited_s in players) < 2
+        time.sleep(1.5)
+        for connection, _ in players:
+            with connection:
+                assert_echoes(connection, 300_000)
+
+
 def test_players_that_move_in_an_ack_flood_answer_its_probes_unharmed(lab: Lab) -> None:
     # A twelfth of them move to a forwarder whose local home is down.
     with ThreadPoolExecutor(120) as pool:
@@ -87,8 +117,7 @@ def test_players_that_move_in_an_ack_flood_answer_its_probes_unharmed(lab: Lab) 
         lab.do("forwarder_crash", site=0, forwarder=0)
         time.sleep(0.5)
         list(pool.map(lambda connection: assert_echoes(connection, 10), players))
-        probes = int(re.findall(r"packets (\d+)", lab.run("nat-router", "nft", "list table inet count"))[0])
-        assert probes > 0, "no player was probed"
+        assert syn_acks_through_the_nat(lab) > 0, "no player was probed"
         time.sleep(2)
         list(pool.map(lambda connection: assert_echoes(connection, 10), players))
     for connection in players:

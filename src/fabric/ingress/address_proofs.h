@@ -16,7 +16,7 @@ class AddressProofs {
  public:
   explicit AddressProofs(Node& node) : node_(node) {}
 
-  // A repeated SYN has found its places all but gone.
+  // The places for repeated SYNs are running out.
   void note_shortage() { challenges_until_ = node_.now() + kChallengesFor; }
   // For a SYN that has just been deferred.
   void challenge_if_short(const Key& key, uint32_t isn);
