@@ -245,6 +245,23 @@ TEST_F(RepeatingFlood, DrawsNoMoreThanItSendsAndProvesNothingByGuessing) {
   }
 }
 
+TEST_F(RepeatingFlood, ServesASynThatHasOvertakenItsProof) {
+  play(kAtOnce);
+  fabric_.from_player(1, syn(player_));
+  flood(Protocol::kTcp, 500ms, 8);
+  ASSERT_EQ(sent_to(player_), 1);
+  const auto challenge = std::ranges::find(fabric_.to_players, player_, [](const Owned& bytes) {
+    return parse_packet(bytes, Direction::kToClient).flow;
+  });
+  const uint32_t ack = parse_packet(*challenge, Direction::kToClient).ack;
+  const Flow next = flow_from(3, Protocol::kTcp);
+  fabric_.from_player(1, syn(next));
+  repeat_at_once();
+  fabric_.from_player(1, tcp_packet(player_, {.seq = ack, .flags = tcp::kRst}));
+  fabric_.run_for(600ms);
+  EXPECT_EQ(std::ranges::count(serve(), next), 1);
+}
+
 class RepeatingFloodOfSmallHosts : public RepeatingFlood {
  protected:
   RepeatingFloodOfSmallHosts() : RepeatingFlood(1'000'000, kMaxFlows / 3) {}

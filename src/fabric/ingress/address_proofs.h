@@ -6,6 +6,8 @@
 // another port and ISN, and come to another forwarder of the site.
 #pragma once
 
+#include <deque>
+
 #include "fabric/common/node.h"
 #include "fabric/ingress/first_tries.h"
 #include "table/pacing.h"
@@ -18,8 +20,8 @@ class AddressProofs {
 
   // The places for repeated SYNs are running out.
   void note_shortage() { challenges_until_ = node_.now() + kChallengesFor; }
-  // For a SYN that has just been deferred.
-  void challenge_if_short(const Key& key, uint32_t isn);
+  // It is kept for a moment, since it may have overtaken its proof. Linux resends so quickly only once.
+  void on_deferred(Bytes syn, Time received);
   // Of the SYN whose challenge a RST with this number would answer.
   static uint32_t challenged_isn(const Key& key, uint32_t seq) { return seq + distance(key); }
   // Tells the site's other forwarders too.
@@ -29,16 +31,25 @@ class AddressProofs {
     return proven_.in_use(node_.now()) && proven_.has(key_of(client), 0, node_.now());
   }
 
-  void tick() { proven_.tick(node_.now()); }
+  // A deferred SYN that has been proved meanwhile is handed to `open`, and the others are challenged.
+  Time tick(absl::FunctionRef<bool(const Key&)> has_gone_in,
+            absl::FunctionRef<void(const Key&, const Packet&, Time received)> open);
   void carry(Archive& archive) { archive(challenges_until_); }
 
  private:
   static constexpr Duration kChallengesFor = 2 * kClientRetriesAfter;
 
+  struct Deferred {
+    Time due;
+    Time received;
+    std::vector<uint8_t> syn;
+  };
+
   static uint32_t distance(const Key& key);
   Key key_of(const IpAddress& client) const { return node_.hasher.key({.client = {client}}); }
 
   Node& node_;
+  std::deque<Deferred> deferred_;
   FirstTries proven_;
   Time challenges_until_{};
   Allowance notices_{500'000, 50'000};

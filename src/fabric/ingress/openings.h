@@ -114,7 +114,7 @@ class Openings {
   bool defer(const Key& key, const Answer& answer);
   bool is_better_repeated(const Opening& opening) const;
   bool leave_for_repeat(Opening& opening);
-  void turn_away_syn(const Key& key, const Answer& answer);
+  void turn_away_syn(const Key& key, const Answer& answer, Bytes syn);
   void turn_away_udp(const Key& key, Backlog backlog, const Failure& failure);
   Opening& begin(const Key& key, Backlog backlog, const Answer& answer, bool persist);
   void note_repeat(Opening& opening);
@@ -123,6 +123,7 @@ class Openings {
   bool start_next(WaitingLine& line);
   Time start_some();
   Time check_last_tries();
+  Time challenge_some();
   void on_timer(Opening& opening);
   void ask_for_round(Opening& opening, NodeId runner);
   void admit(Opening& opening);
