@@ -83,6 +83,7 @@ local MESSAGES = {
   { "Yielded", "id flow:flow floor:ballot" },
   { "Told", "flow:flow host" },
   { "Proven", "flow:flow" },
+  { "IsProven", "flow:flow" },
 }
 -- Numbers of these types are written against the last one of the same type.
 local SERIES = { ballot = true, proposal = true, grant = true, vouch = true }

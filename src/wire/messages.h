@@ -128,7 +128,10 @@ struct Owed {  // A SYN's answer is due: see fabric/gate/backstop.h.
   bool settled;  // It has been given after all.
 };
 
-struct Proven {  // To the site's forwarders: see fabric/ingress/address_proofs.h.
+struct Proven {  // Its client's address has answered a challenge: see fabric/ingress/address_proofs.h.
+  Flow flow;
+};
+struct IsProven {  // To that address's local home, which answers only if so.
   Flow flow;
 };
 
@@ -555,11 +558,11 @@ using All = mp_list<Data, Admit, Rejected, Query, Mine, Absent, NotMine, Fragmen
                     Beat, Report, Echo, View, Relay, Owed, SoleCopy, Verified, Passed, Relayed, Finished,
                     Confirmed, Deposit, DepositKept, NoPlace, Admitted, Place, Placed, Resident, Witness,
                     Witnessed, PortsUsed, PortsHeard, Changes, ChangesRead, Kept, NoWayBack, GetRoster,
-                    Roster, Enrol, Enrolled, Bequest, Heir, Reach, Yield, Yielded, Told, Proven>;
+                    Roster, Enrol, Enrolled, Bequest, Heir, Reach, Yield, Yielded, Told, Proven, IsProven>;
 // The others are flow-table messages.
 using OnTunnel =
     mp_list<Data, Admit, Rejected, Query, Mine, Absent, NotMine, Fragment, Who, Introduce, Offer, Moved, Owed,
-            Returned, Verified, Confirmed, NoPlace, Admitted, Passed, PortsUsed, PortsHeard, NoWayBack, Proven>;
+            Returned, Verified, Confirmed, NoPlace, Admitted, Passed, PortsUsed, PortsHeard, NoWayBack, Proven, IsProven>;
 using OnLiveness = mp_list<Beat, Report, Echo, View, Changes, ChangesRead, Enrol, Enrolled, Reach>;
 
 template <typename Message, typename List>
@@ -577,12 +580,11 @@ constexpr Duration kPatience =
     : kIn<Message, mp_list<Routed, Closed, Resident, Witness, Witnessed, Brief>> ? 4ms
                                                                                  : 0ms;
 
-// A moved connection's first packet crosses several nodes, and waits for none of their rests. Nor does
-// a proof, which races its client's next SYN.
+// A moved connection's first packet crosses several nodes, and waits for none of their rests.
 template <typename Message>
 constexpr bool is_urgent(const Message& message) {
   if constexpr (kIn<Message, mp_list<Query, Mine>>) return message.asker == Asker::kMovedPacket;
-  return kIn<Message, mp_list<Moved, Returned, Proven>>;
+  return kIn<Message, mp_list<Moved, Returned>>;
 }
 
 template <typename Message>

@@ -164,7 +164,7 @@ class RepeatingFlood : public Flood {
     for (int steps = 0; steps < 200; ++steps) {
       for (const Player& player : players) {
         if (steps % 100 == 0 && !player.answered)
-          fabric_.from_player(1, syn(player.flow, player.isn));
+          fabric_.from_player(player.ingress, syn(player.flow, player.isn));
       }
       fabric_.to_players.clear();
       (this->*step)();
@@ -181,6 +181,7 @@ class RepeatingFlood : public Flood {
   struct Player {
     Flow flow;
     uint32_t isn = 1;
+    uint32_t ingress = 1;
     bool answered = false;
   };
 
@@ -190,10 +191,11 @@ class RepeatingFlood : public Flood {
       player.answered = true;
       ++(packet.has(tcp::kRst) ? outcome_.refused : outcome_.served);
     } else if (!packet.has(tcp::kRst) && client != Client::kBehindAFirewallThatDropsChallenges) {
-      fabric_.from_player(1, tcp_packet(player.flow, {.seq = packet.ack, .flags = tcp::kRst}));
+      fabric_.from_player(player.ingress, tcp_packet(player.flow, {.seq = packet.ack, .flags = tcp::kRst}));
       if (client != Client::kBehindARandomNat) return;
       ++player.flow.client.port;
       player.isn += 1'000'000;
+      player.ingress = player.ingress % 3 + 1;
     }
   }
 
@@ -206,7 +208,7 @@ TEST_F(RepeatingFlood, GetsNoPlayerRefused) { EXPECT_EQ(play(kAtOnce).served, kP
 
 TEST_F(RepeatingFlood, ThatWaitsASecondGetsNoPlayerRefused) { EXPECT_EQ(play(kAfterASecond).served, kPlayers); }
 
-TEST_F(RepeatingFlood, ServesPlayersWhoseNatGivesTheirNextSynAnotherPortAndIsn) {
+TEST_F(RepeatingFlood, ServesPlayersWhoseNatGivesTheirNextSynAnotherPortIsnAndSite) {
   EXPECT_EQ(play(kAfterASecond, Client::kBehindARandomNat).served, kPlayers);
 }
 
@@ -255,8 +257,8 @@ TEST_F(RepeatingFlood, ServesASynThatHasOvertakenItsProof) {
   });
   const uint32_t ack = parse_packet(*challenge, Direction::kToClient).ack;
   const Flow next = flow_from(3, Protocol::kTcp);
-  fabric_.from_player(1, syn(next));
-  repeat_at_once();
+  fabric_.from_player(2, syn(next));
+  flood(Protocol::kTcp, 100ms, 8);
   fabric_.from_player(1, tcp_packet(player_, {.seq = ack, .flags = tcp::kRst}));
   fabric_.run_for(600ms);
   EXPECT_EQ(std::ranges::count(serve(), next), 1);

@@ -3,9 +3,9 @@
 namespace ff {
 namespace {
 
-constexpr size_t kMostDeferred = 32768;
-constexpr size_t kLargestSyn = 1500;
-constexpr size_t kChallengesPerTick = 256;
+constexpr size_t kMostDeferred = 65536;
+constexpr size_t kLargestSyn = 256;  // Room for any options, and a little data.
+constexpr size_t kStepsPerTick = 256;
 // A later challenge could cross the client's next SYN, and close the mapping that this has used.
 constexpr Duration kChallengeWithin = kClientRetriesAfter - 2 * kLongestTrip - kBeat;
 
@@ -17,41 +17,49 @@ uint32_t AddressProofs::distance(const Key& key) {
   return 1 + remix(key.hash) % kDistances;
 }
 
-void AddressProofs::on_deferred(Bytes syn, Time received) {
-  // A client whose proof stayed here might be challenged at one forwarder after another.
-  if (node_.now() >= challenges_until_ || !notices_.open(node_.now())) return;
-  if (deferred_.size() < kMostDeferred && syn.size() <= kLargestSyn)
-    deferred_.push_back({node_.now() + kBeat, received, {syn.begin(), syn.end()}});
+void AddressProofs::on_deferred(const Flow& flow, Bytes syn, Time received) {
+  if (!challenges() || unasked_.size() + asked_.size() >= kMostDeferred || syn.size() > kLargestSyn) return;
+  Deferred deferred{flow, {syn.begin(), syn.end()}, received, received + kLongestTrip};
+  deferred.due > node_.now() ? unasked_.push_back(std::move(deferred)) : ask_home(std::move(deferred));
+}
+
+void AddressProofs::ask_home(Deferred deferred) {
+  const NodeId home = seats_.holder(address_of(deferred.flow).shard, node_.self.site);
+  if (home != node_.self.id) node_.post.send(home, msg::IsProven{deferred.flow});
+  deferred.due = node_.now() + kBeat;
+  asked_.push_back(std::move(deferred));
+}
+
+void AddressProofs::on_question(Peer& from, const msg::IsProven& question) {
+  if (has(question.flow)) node_.post.send(from, msg::Proven{question.flow});
+}
+
+void AddressProofs::on_answer(const Flow& flow) {
+  if (has(flow)) return;
+  on_proven({flow});
+  seats_.send(address_of(flow).shard, msg::Proven{flow});
 }
 
 Time AddressProofs::tick(absl::FunctionRef<bool(const Key&)> has_gone_in,
                          absl::FunctionRef<void(const Key&, const Packet&, Time)> open) {
   proven_.tick(node_.now());
-  for (size_t done = 0; !deferred_.empty(); ++done) {
-    if (deferred_.front().due > node_.now() || done == kChallengesPerTick) return deferred_.front().due;
-    const Deferred next = std::move(deferred_.front());
-    deferred_.pop_front();
-    const Packet syn = parse_packet(next.syn, Direction::kToServer);
-    const Key key = node_.hasher.key(syn.flow);
+  const auto due = [](const std::deque<Deferred>& line) { return line.empty() ? Time::max() : line.front().due; };
+  for (size_t done = 0; done < kStepsPerTick && due(unasked_) <= node_.now(); ++done, unasked_.pop_front())
+    ask_home(std::move(unasked_.front()));
+  for (size_t done = 0; done < kStepsPerTick && due(asked_) <= node_.now(); ++done) {
+    const Deferred next = std::move(asked_.front());
+    asked_.pop_front();
+    const Key key = node_.hasher.key(next.flow);
     if (node_.now() - next.received >= kChallengeWithin || has_gone_in(key)) continue;
-    if (has(key.flow.client.address)) {
+    const Packet syn = parse_packet(next.syn, Direction::kToServer);
+    if (has(key.flow)) {
       open(key, syn, next.received);
     } else {
       // A refusal's number is 0, which a firewall then expects next.
       node_.notifier.probe(key.flow, {true, syn.seq - distance(key), UINT32_MAX}, Counter::kProbeAddressProof);
     }
   }
-  return Time::max();
-}
-
-void AddressProofs::on_answer(const Flow& flow) {
-  if (has(flow.client.address)) return;
-  add(flow.client.address);
-  for (const ForwarderRecord& other : *node_.peers.membership()->sites[node_.self.site].forwarders) {
-    if (other.node.id == node_.self.id) continue;
-    notices_.spend(node_.now(), 1);
-    node_.post.send(other.node.id, msg::Proven{flow});
-  }
+  return std::min(due(unasked_), due(asked_));
 }
 
 }  // namespace ff

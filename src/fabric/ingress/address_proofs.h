@@ -3,32 +3,32 @@
 // (RFC 9293, 3.10.7.3). The client goes on connecting, and its next SYN has a proven address.
 //
 // The RST ends a NAT's mapping, and the next SYN makes a new one. So only that SYN is let in, and it may have
-// another port and ISN, and come to another forwarder of the site.
+// another port and ISN, and come to any forwarder. The address's homes keep the proof for that one.
 #pragma once
 
 #include <deque>
 
-#include "fabric/common/node.h"
+#include "fabric/home/seats.h"
 #include "fabric/ingress/first_tries.h"
-#include "table/pacing.h"
 
 namespace ff {
 
 class AddressProofs {
  public:
-  explicit AddressProofs(Node& node) : node_(node) {}
+  AddressProofs(Node& node, Seats& seats) : node_(node), seats_(seats) {}
 
   // The places for repeated SYNs are running out.
   void note_shortage() { challenges_until_ = node_.now() + kChallengesFor; }
-  // It is kept for a moment, since it may have overtaken its proof. Linux resends so quickly only once.
-  void on_deferred(Bytes syn, Time received);
+  bool challenges() const { return node_.now() < challenges_until_; }
+  // It is kept until a proof that it has overtaken would be here. Linux resends so quickly only once.
+  void on_deferred(const Flow& flow, Bytes syn, Time received);
   // Of the SYN whose challenge a RST with this number would answer.
   static uint32_t challenged_isn(const Key& key, uint32_t seq) { return seq + distance(key); }
-  // Tells the site's other forwarders too.
   void on_answer(const Flow& flow);
-  void add(const IpAddress& client) { proven_.add(key_of(client), 0, node_.now()); }
-  bool has(const IpAddress& client) {
-    return proven_.in_use(node_.now()) && proven_.has(key_of(client), 0, node_.now());
+  void on_proven(const msg::Proven& proven) { proven_.add(address_of(proven.flow), 0, node_.now()); }
+  void on_question(Peer& from, const msg::IsProven& question);
+  bool has(const Flow& flow) {
+    return proven_.in_use(node_.now()) && proven_.has(address_of(flow), 0, node_.now());
   }
 
   // A deferred SYN that has been proved meanwhile is handed to `open`, and the others are challenged.
@@ -40,19 +40,22 @@ class AddressProofs {
   static constexpr Duration kChallengesFor = 2 * kClientRetriesAfter;
 
   struct Deferred {
-    Time due;
-    Time received;
+    Flow flow;
     std::vector<uint8_t> syn;
+    Time received;
+    Time due;
   };
 
   static uint32_t distance(const Key& key);
-  Key key_of(const IpAddress& client) const { return node_.hasher.key({.client = {client}}); }
+  Key address_of(const Flow& flow) const { return node_.hasher.key({.client = {flow.client.address}}); }
+  void ask_home(Deferred deferred);
 
   Node& node_;
-  std::deque<Deferred> deferred_;
+  Seats& seats_;
+  std::deque<Deferred> unasked_;
+  std::deque<Deferred> asked_;
   FirstTries proven_;
   Time challenges_until_{};
-  Allowance notices_{500'000, 50'000};
 };
 
 }  // namespace ff

@@ -49,7 +49,7 @@ class Openings {
 
   // Whether this RST answers a challenge.
   bool take_proof(const Key& key, const Packet& reset);
-  void on_proven(const msg::Proven& proven) { proofs_.add(proven.flow.client.address); }
+  AddressProofs& proofs() { return proofs_; }
 
   // As a home: some ingress has left this SYN for its client to repeat.
   void on_left(const msg::Owed& left) { left_.add(node_.hasher.key(left.flow), left.isn, node_.now()); }
@@ -157,7 +157,7 @@ class Openings {
   UnconfirmedShares shares_;
   FirstTries first_tries_;
   FirstTries left_;
-  AddressProofs proofs_{node_};
+  AddressProofs proofs_{node_, seats_};
   Allowance real_deferrals_{1'000, 4'000};  // As many as a line takes when they come back.
   AnswerTimer answers_;
   SecondCopies second_copies_{node_, budget_};
