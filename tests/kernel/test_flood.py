@@ -25,6 +25,8 @@ max_flows_per_forwarder = {MAX_FLOWS}
 KINDS = list(itertools.product(["client", "nat-client"], [socket.AF_INET, socket.AF_INET6]))
 COUNT_SYN_ACKS = """table inet count { chain through { type filter hook forward priority 10;
     iif outer tcp flags & syn == syn counter; }; }"""
+COUNT_RESETS = """table inet count { chain through { type filter hook forward priority 10;
+    iif inner tcp flags rst counter; }; }"""
 OWN_FIREWALL = "table inet wall { chain in { type filter hook input priority 0; ct state invalid drop; }; }"
 
 
@@ -48,7 +50,7 @@ def prepare(lab: Lab, lenient: int) -> None:
             flow.recv(1000)
 
 
-def syn_acks_through_the_nat(lab: Lab) -> int:
+def counted_at_the_nat(lab: Lab) -> int:
     return int(re.findall(r"packets (\d+)", lab.run("nat-router", "nft", "list table inet count"))[0])
 
 
@@ -95,11 +97,11 @@ def test_players_connect_in_time_though_the_flood_repeats_its_syns(tmp_path: Pat
             lambda: all(status["counters"]["refused_connections"]["busy"] > 0 for status in statuses(lab)),
             "the flood has used up the repeaters' places",
         )
-        lab.run("nat-router", "nft", COUNT_SYN_ACKS)
+        lab.run("nat-router", "nft", COUNT_RESETS)
         # An address needs only one proof, so more players would test no more.
         with ThreadPoolExecutor(len(KINDS)) as pool:
             players = list(pool.map(lambda kind: join(lab, *kind), KINDS))
-        assert syn_acks_through_the_nat(lab) >= 4, "its two players were not both challenged"
+        assert counted_at_the_nat(lab) >= 2, "its two players did not both answer a challenge"
         assert max(waited_s for _, waited_s in players) < 2
         time.sleep(1.5)
         for connection, _ in players:
@@ -117,7 +119,7 @@ def test_players_that_move_in_an_ack_flood_answer_its_probes_unharmed(lab: Lab) 
         lab.do("forwarder_crash", site=0, forwarder=0)
         time.sleep(0.5)
         list(pool.map(lambda connection: assert_echoes(connection, 10), players))
-        assert syn_acks_through_the_nat(lab) > 0, "no player was probed"
+        assert counted_at_the_nat(lab) > 0, "no player was probed"
         time.sleep(2)
         list(pool.map(lambda connection: assert_echoes(connection, 10), players))
     for connection in players:

@@ -55,8 +55,9 @@ Time AddressProofs::tick(absl::FunctionRef<bool(const Key&)> has_gone_in,
     if (has(key.flow)) {
       open(key, syn, next.received);
     } else {
-      // A refusal's number is 0, which a firewall then expects next.
-      node_.notifier.probe(key.flow, {true, syn.seq - distance(key), UINT32_MAX}, Counter::kProbeAddressProof);
+      // The SYN may be a late copy, and a SYN-ACK would harm an open connection. conntrack passes the RST
+      // only if the ACK's seq is 0.
+      node_.notifier.probe(key.flow, {.client = syn.seq - distance(key)}, Counter::kProbeAddressProof);
     }
   }
   return std::min(due(unasked_), due(asked_));

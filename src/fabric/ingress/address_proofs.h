@@ -1,5 +1,5 @@
 // A flood that repeats its SYNs can be told from players only by something that a client answers. So while
-// such a flood runs, a deferred SYN draws a SYN-ACK with a wrong ack, and TCP's RST echoes that number
+// such a flood runs, a deferred SYN draws an ACK with a wrong number, and TCP's RST echoes that
 // (RFC 9293, 3.10.7.3). The client goes on connecting, and its next SYN has a proven address.
 //
 // The RST ends a NAT's mapping, and the next SYN makes a new one. So only that SYN is let in, and it may have
