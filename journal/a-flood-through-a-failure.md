@@ -10,7 +10,7 @@ Five seconds later a real client came just after another cut. It could neither b
 
 **Cost.** A flood too small to be noticed, of 128 SYNs a second or a quarter of the real ones, can borrow beyond the half during a failure.
 
-**Left.** More than 32 real clients in one burst look like a flood until the first are confirmed. If half of the places are still taken then, they can be refused as before: all 60 in `KnownIssueBurstAfterAFlood.IsServedThoughItComesAtOnce`, and none if they come 10 ms apart.
+**A burst.** More than 32 real clients at once look like a flood, and all 60 of `BurstAfterAFlood.IsServedThoughItComesAtOnce` were still refused. A SYN that its host has no place for now waits up to 425 ms for the count to fall. A flood's refusals come that much later.
 
 **Tests.** `Flood.ThatRanThroughAFailureRefusesNobodyAfterTheNext`, and the same in `FloodOfSmallHosts`. Without the fix, 6 and 20 of their 20 clients get no place.
 `Flood.ThroughManyFailuresTakesNoMoreThanThroughOne` guards the other half. The seed passes with the fix, but its run has changed by then.

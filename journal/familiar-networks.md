@@ -37,12 +37,12 @@ used the homes' time. Strangers now get 2,000.
 
 ## A flood that repeats its SYNs from those networks
 
-A model-labelled review of 0.3.0 found this, and it is open: `KnownIssueFlood.ThatRepeatsItsSynsGetsNoPlayerRefused`. Until a client answers something, its SYNs are the flood's, byte for byte, and each one that is let in keeps its place for 145 s.
-So a fabric that sends nothing refuses both at one rate. Only the first of these was built.
+A model-labelled review of 0.3.0 found this, and [a challenge](repeated-syns.md) has since cured most of it. Until a client answers something, its SYNs are the flood's, byte for byte, and each one that is let in keeps its place for 145 s.
+So a fabric that sends nothing refuses both at one rate. These were weighed first.
 
 | Option | Why not |
 |---|---|
-| Places for repeats that come after a second | Built, and taken out. It ignored a copy that came within half a second of the deferral. That test then refused no player, but `ThatRepeatsItsSynsAfterASecondGetsNoPlayerRefused` still did. And a real client whose first SYN was held up on its way would lose its second, and hang until its third (reasoned, not run). |
+| Places for repeats that come after a second | Built, and taken out. It ignored a copy that came within half a second of the deferral. That test then refused no player, but a flood that waits a second still did. And a real client whose first SYN was held up on its way would lose its second, and hang until its third (reasoned, not run). |
 | A challenge, only while the repeaters' places are used up | The client's RST closes its NAT's mapping. Behind one that picks random ports, each resend then meets another forwarder and a new challenge, so it hangs where it is now refused. |
 | A challenge just before the refusal, to let the next attempt in | It keeps promise 4, but each player is still refused once, and every forwarder of the site must hear of the proof. It also doubles what is sent to forged addresses. |
 | [Cookies](syn-floods.md#the-options), only for those who would be refused | The one full cure. Both of the kernel's programs would have to shift numbers, and a client whose round then fails is reset after it has connected. |

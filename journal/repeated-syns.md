@@ -29,6 +29,7 @@ So the address's homes keep it, and a SYN waits for a trip before its challenge.
 - A client that no challenge reaches is the flood's twin: `KnownIssueFlood.ThatRepeatsItsSynsRefusesNoPlayerThatNoChallengeReaches`. So is one that cannot be deferred, for 1.75 s after a failure.
 - Those that were deferred just before the repeats began have had no challenge: `RefusesNoPlayerThatWasDeferredJustBeforeItsRepeatsBegan`. The cure would be to answer every flood.
 - A forged address whose owner answers with RSTs is proven too, so a flood of only those gains back all (reasoned, not run). Only [cookies](syn-floods.md#the-options) would stop it.
+- If the network copies a SYN to two ingresses, one may admit it as the other challenges it. A NAT's mapping may then close under the new connection (reasoned, not run).
 - A NAT that gives each SYN another *address* gets a challenge for each, and its client waits where it was refused (reasoned, not run).
 
 **Tests.** `RepeatingFlood`, `RepeatingFloodOfSmallHosts`, and `test_players_connect_in_time_though_the_flood_repeats_its_syns` with Linux's TCP behind a strict and a lenient NAT.
