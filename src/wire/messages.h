@@ -57,7 +57,7 @@ struct Admit {
 };
 struct NoPlace {  // Answers an Admit: the table has room only for those that are repeated.
   uint64_t id;
-  bool has_spare;  // Enough of that is left for a SYN that cannot wait for its repeat.
+  bool has_spare;    // Enough of that is left for a SYN that cannot wait for its repeat.
   bool needs_proof;  // None is: the table has room only for those that are proven.
 };
 struct Admitted {
@@ -560,9 +560,9 @@ using All = mp_list<Data, Admit, Rejected, Query, Mine, Absent, NotMine, Fragmen
                     Witnessed, PortsUsed, PortsHeard, Changes, ChangesRead, Kept, NoWayBack, GetRoster,
                     Roster, Enrol, Enrolled, Bequest, Heir, Reach, Yield, Yielded, Told, Proven, IsProven>;
 // The others are flow-table messages.
-using OnTunnel =
-    mp_list<Data, Admit, Rejected, Query, Mine, Absent, NotMine, Fragment, Who, Introduce, Offer, Moved, Owed,
-            Returned, Verified, Confirmed, NoPlace, Admitted, Passed, PortsUsed, PortsHeard, NoWayBack, Proven, IsProven>;
+using OnTunnel = mp_list<Data, Admit, Rejected, Query, Mine, Absent, NotMine, Fragment, Who, Introduce, Offer,
+                         Moved, Owed, Returned, Verified, Confirmed, NoPlace, Admitted, Passed, PortsUsed,
+                         PortsHeard, NoWayBack, Proven, IsProven>;
 using OnLiveness = mp_list<Beat, Report, Echo, View, Changes, ChangesRead, Enrol, Enrolled, Reach>;
 
 template <typename Message, typename List>

@@ -206,7 +206,9 @@ using KnownIssueFlood = RepeatingFlood;
 
 TEST_F(RepeatingFlood, GetsNoPlayerRefused) { EXPECT_EQ(play(kAtOnce).served, kPlayers); }
 
-TEST_F(RepeatingFlood, ThatWaitsASecondGetsNoPlayerRefused) { EXPECT_EQ(play(kAfterASecond).served, kPlayers); }
+TEST_F(RepeatingFlood, ThatWaitsASecondGetsNoPlayerRefused) {
+  EXPECT_EQ(play(kAfterASecond).served, kPlayers);
+}
 
 TEST_F(RepeatingFlood, ServesPlayersWhoseNatGivesTheirNextSynAnotherPortIsnAndSite) {
   EXPECT_EQ(play(kAfterASecond, Client::kBehindARandomNat).served, kPlayers);

@@ -7,6 +7,6 @@ namespace ff {
 constexpr double kCommonShare = 1.0 / 3;
 constexpr double kRepeatersShare = 1.0 / 6;  // More, for clients that have sent their first packet again.
 constexpr double kProvenShare = kRepeatersShare;  // More again, for addresses that have answered a challenge.
-constexpr double kFewestPlaces = 16;         // In each, so that real clients can fill a table to its end.
+constexpr double kFewestPlaces = 16;  // In each, so that real clients can fill a table to its end.
 
 }  // namespace ff

@@ -43,7 +43,9 @@ void AddressProofs::on_answer(const Flow& flow) {
 Time AddressProofs::tick(absl::FunctionRef<bool(const Key&)> has_gone_in,
                          absl::FunctionRef<void(const Key&, const Packet&, Time)> open) {
   proven_.tick(node_.now());
-  const auto due = [](const std::deque<Deferred>& line) { return line.empty() ? Time::max() : line.front().due; };
+  const auto due = [](const std::deque<Deferred>& line) {
+    return line.empty() ? Time::max() : line.front().due;
+  };
   for (size_t done = 0; done < kStepsPerTick && due(unasked_) <= node_.now(); ++done, unasked_.pop_front())
     ask_home(std::move(unasked_.front()));
   for (size_t done = 0; done < kStepsPerTick && due(asked_) <= node_.now(); ++done) {

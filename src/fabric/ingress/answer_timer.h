@@ -16,7 +16,7 @@ struct Answer {
   Time due{};
   bool repeated = false;            // The client is known to have sent its first packet before.
   NodeId backstop = NodeId::kNone;  // The agent that refuses the client if this forwarder fails.
-  bool proven = false;  // Its address has answered a challenge. It then counts as repeated too.
+  bool proven = false;              // Its address has answered a challenge. It then counts as repeated too.
 
   void carry(Archive& archive) { archive(isn, received, due, repeated, backstop, proven); }
 };
