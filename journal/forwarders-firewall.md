@@ -14,7 +14,7 @@ So did a neighbour of a private address, and a link-local one is never forwarded
 
 **Cost.** Six to twelve small packets for each service, five times a second. A firewall that admits players only by a card without the default route draws a false alarm, and needs `test_firewall = false`.
 
-**Still open.** A game host's firewall goes unnoticed. A test packet there would reach the game server, and a host cannot tell a dropped datagram from one that its server does not answer.
+A test packet on a game host would reach the game server, so its firewall is noticed [in other ways](unanswered-syns.md).
 
 **Test.** `test_a_forwarder_whose_firewall_drops_players_is_a_last_resort` in `tests/kernel/test_neighbours.py`, which fails on 0.3.0.
 

@@ -1,4 +1,4 @@
-# Four ways to lose a host's players or claims through state_dir
+# Ways to lose a host's players or claims through state_dir
 
 Found by a model-labelled tester. The tests are in `test_state_dir.py`.
 
@@ -10,3 +10,12 @@ Found by a model-labelled tester. The tests are in `test_state_dir.py`.
 | An agent whose standard error was closed wrote its log into its table. | The table got descriptor 2. | Closed standard streams are opened on `/dev/null` first. | `test_an_agent_with_its_output_closed_keeps_its_table` |
 
 The cost: a host that leaves after its IP address has changed is waited out like any retired host.
+
+## A full XFS or btrfs
+
+Also found by a model-labelled tester. Both reset all of the host's players.
+
+- **XFS** refuses `fallocate` even for a range that has its blocks, so a restarted agent exited. The range is now accepted if its pages can be faulted in for writing. Test: `TableFileTest.OpensOnAFullDiskThatHasItsBlocks`.
+- **Btrfs** needs new room for each change of a page, so the agent died of SIGBUS. A new table is now marked to be written in place. Test: `test_a_full_btrfs_ends_no_connection`, which is skipped without `mkfs.btrfs`.
+
+That was run on Linux 7.3 only. While btrfs was being filled, one run's packets were up to 3.7 s late, which was not traced. A table that an earlier release made has no mark, and a snapshot undoes it.

@@ -1,7 +1,7 @@
 // Devices, addresses and routes of the network namespace in which the object was made.
 #pragma once
 
-#include <linux/netlink.h>
+#include <linux/rtnetlink.h>
 
 #include <functional>
 #include <memory>
@@ -35,6 +35,9 @@ struct KernelRoute {
 struct FoundRoute {
   std::vector<unsigned> devices;  // One for each next hop.
   IpAddress source;               // For sockets that have not chosen one.
+  std::vector<unsigned> dark;     // Those that have no carrier. Linux goes on using them.
+
+  bool is_dark() const { return dark.size() == devices.size(); }
 };
 
 // Adding what is there, or removing what is not, succeeds. Any other refusal throws.
@@ -59,7 +62,7 @@ class Netlink {
   bool remove_rules(bool v4);
 
  private:
-  using Reader = std::function<void(const nlattr&)>;
+  using Reader = std::function<void(const rtmsg&, const nlattr&)>;
 
   // False if the kernel answered with one of the `harmless` errors. `read` gets the attributes of a route.
   bool request(nlmsghdr* message, std::initializer_list<int> harmless, std::string_view what,

@@ -4,7 +4,7 @@
 #include <set>
 
 #include "control/config/toml_reader.h"
-#include "io/netlink.h"
+#include "io/devices.h"
 
 namespace ff {
 namespace {
@@ -23,6 +23,31 @@ void require_forwarding(bool v4) {
 }
 
 }  // namespace
+
+std::string missing_default_fault(Netlink& netlink, bool v4, bool had_default,
+                                  const std::set<unsigned>& exits) {
+  if (!had_default && (!exits.empty() || !netlink.find_route(any_player(!v4)))) return "";
+  return std::string("there is no default route for ") + (v4 ? "IPv4" : "IPv6");
+}
+
+std::string carrier_fault(const FoundRoute& route) {
+  if (route.dark.empty()) return "";
+  return "the default route's device " + list_devices()[route.dark.front()].name + " has no carrier";
+}
+
+std::optional<NetworkFault> WayBack::check() {
+  std::optional<NetworkFault> fault;
+  for (const bool v4 : {false, true}) {
+    if (std::ranges::count(anycast_, v4, &IpAddress::is_v4) == 0) continue;
+    const std::optional<FoundRoute> route = netlink_.find_route(any_player(v4));
+    if (route) had_default_.insert(v4);
+    const std::string reason =
+        route ? carrier_fault(*route)
+              : missing_default_fault(netlink_, v4, had_default_.contains(v4), Netlink::exit_devices(v4));
+    if (!reason.empty()) fault = NetworkFault{reason, false};
+  }
+  return fault;
+}
 
 bool forwards(bool v4) { return !read_small_file("/proc/sys/" + forwarding_setting(v4)).starts_with("0"); }
 

@@ -2,10 +2,32 @@
 // changes nothing, so a restart disturbs no packet.
 #pragma once
 
+#include "io/netlink.h"
+#include "io/network_watch.h"
 #include "io/tun.h"
 #include "membership/service.h"
 
 namespace ff {
+
+// Why a host that has no default route for a family cannot answer players, or nothing. One that has never had
+// it is taken to use other routes, unless it has a default for the other family and no `exits` for this one.
+std::string missing_default_fault(Netlink& netlink, bool v4, bool had_default,
+                                  const std::set<unsigned>& exits);
+// The same for one that has it.
+std::string carrier_fault(const FoundRoute& route);
+
+// A forwarder's way to its players, which its resets take and a reverse-path filter asks for.
+class WayBack {
+ public:
+  explicit WayBack(const std::vector<Service>& services) : anycast_(addresses_of(services)) {}
+
+  std::optional<NetworkFault> check();
+
+ private:
+  const std::vector<IpAddress> anycast_;
+  Netlink netlink_;
+  std::set<bool> had_default_;  // By whether the family is IPv4.
+};
 
 // Whether IP forwarding is on for a family.
 bool forwards(bool v4);

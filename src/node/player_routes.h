@@ -24,7 +24,9 @@ class PlayerRoutes {
     const Routing routing = player.is_v4() ? v4_ : v6_;
     if (routing != Routing::kByPlayer) return routing == Routing::kDefault;
     const auto source = std::ranges::find(anycast_, player.is_v4(), &IpAddress::is_v4);
-    return source != anycast_.end() && netlink_.find_route(player, *source).has_value();
+    const std::optional<FoundRoute> route =
+        source != anycast_.end() ? netlink_.find_route(player, *source) : std::nullopt;
+    return route && !route->is_dark();
   }
 
  private:

@@ -5,6 +5,7 @@ import itertools
 import json
 import os
 import select
+import shutil
 import socket
 import time
 import tomllib
@@ -546,11 +547,41 @@ def test_an_upgrade_removes_the_rules_and_routes_of_version_0_2_0(lab):
     assert "table 7000" not in shell(lab, "ip route show table all")
 
 
+def stop_agent(lab: Lab) -> None:
+    def has_gone() -> bool:
+        return "NO-CARRIER" in shell(lab, f"ip link show {TUN}")
+
+    if not has_gone():
+        lab.do("agent_restart", site=0, backend=0, restart_after_ms=600_000)
+    wait_until(has_gone, "the agent has gone")
+
+
+@pytest.mark.skipif(not shutil.which("mkfs.btrfs"), reason="it takes btrfs-progs")
+def test_a_full_btrfs_ends_no_connection(lab: Lab, tmp_path: Path) -> None:
+    config = lab.backend(0, 0)["config"]
+    folder = Path(config).parent / tomllib.loads(Path(config).read_text())["agent"]["state_dir"]
+    stop_agent(lab)
+    script = f"""truncate -s 200M {tmp_path}/image; mkfs.btrfs -q {tmp_path}/image >&2
+        mount -o loop {tmp_path}/image {folder}; exec {PROGRAM} agent --config {config} 2>&1"""
+    agent = lab.start(HOST, "unshare", "--mount", "sh", "-ec", script)
+    assert any("with a blank table" in line for line in agent.stdout)
+    wait_for_hosts(lab, 1)
+    inside = f"/proc/{agent.pid}/root{folder}"
+    with players(lab) as old:
+        last_blocks = f"dd if=/dev/zero of={inside}/filler bs=4k oflag=append,direct conv=notrunc"
+        shell(lab, f"cat /dev/zero >{inside}/filler || sync -f {inside}")
+        shell(lab, f"for _ in $(seq 300); do {last_blocks} 2>/dev/null || true; done; sync -f {inside}")
+        time.sleep(3)
+        assert agent.poll() is None
+        assert_go_on(old)
+    agent.kill()
+    agent.wait()
+
+
 def test_a_full_state_folder_is_a_refusal(lab):
     config = lab.backend(0, 0)["config"]
     folder = Path(config).parent / tomllib.loads(Path(config).read_text())["agent"]["state_dir"]
-    lab.do("agent_restart", site=0, backend=0, restart_after_ms=600_000)
-    wait_until(lambda: "NO-CARRIER" in shell(lab, f"ip link show {TUN}"), "the agent has gone")
+    stop_agent(lab)
 
     def start_with_room(size):
         script = f"mount -t tmpfs -o size={size} none {folder}; exec {PROGRAM} agent --config {config} 2>&1"

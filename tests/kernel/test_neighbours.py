@@ -67,6 +67,21 @@ def test_a_forwarder_whose_firewall_drops_players_is_a_last_resort(lab: Lab, rul
     assert_served(lab)
 
 
+@pytest.mark.parametrize("flag", ["-4", "-6"])
+def test_so_is_one_that_has_lost_its_default_route(lab: Lab, flag: str) -> None:
+    route = shell(lab, FORWARDER, f"ip {flag} route show default").strip()
+    shell(lab, FORWARDER, f"ip {flag} route delete default")
+    try:
+        wait_until(lambda: announced(lab) == {200}, "it is a last resort", patience_s=2)
+        status = forwarder_status(lab)
+        assert not status["ready"]
+        assert "no default route" in status["fault"]
+    finally:
+        shell(lab, FORWARDER, f"ip {flag} route add {route}")
+    wait_until(lambda: announced(lab) == {100}, "it is preferred again")
+    assert_served(lab)
+
+
 def test_its_successor_is_a_last_resort_from_the_start(lab: Lab) -> None:
     with firewall(lab, FORWARDER, "forward", "policy drop"):
         wait_until(lambda: announced(lab) == {200}, "it is a last resort", patience_s=5)

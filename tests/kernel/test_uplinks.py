@@ -189,6 +189,27 @@ def test_losing_the_ipv6_route_ends_only_the_ipv6_players(lab: Lab) -> None:
             lab.connect(AF_INET6)
 
 
+def test_a_host_whose_players_card_loses_carrier_closes_and_resets_them(lab: Lab) -> None:
+    add_second_card(lab)
+    shell(lab, "router", "ip address add fd09::1/64 dev second nodad")
+    script = """ip address add 198.19.9.2/24 dev eth1; ip address add fd09::2/64 dev eth1 nodad
+        ip route replace default via 198.19.9.1; ip route replace default via fd09::1"""
+    shell(lab, HOST, script)
+    wait_for_filter(lab, "eth1")
+    with players(lab) as sockets:
+        shell(lab, "router", "ip link set second down")
+        lost_at = time.monotonic()
+        for player in sockets:
+            player.settimeout(3)
+            with pytest.raises((ConnectionResetError, ConnectionRefusedError)):
+                player.recv(1)
+        assert time.monotonic() - lost_at <= 2
+    assert "eth1 has no carrier" in fault(lab)
+    shell(lab, "router", "ip link set second up")
+    wait_until(lambda: fault(lab) == "", "the fault ends")
+    assert_served(lab, [AF_INET])
+
+
 def test_a_host_with_only_a_route_to_some_players_serves_them_and_refuses_the_others(lab: Lab) -> None:
     with lab.connect(AF_INET6, SOCK_DGRAM) as known:
         route = f"ip route add {known.getsockname()[0]} via fd00::1"

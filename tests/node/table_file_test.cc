@@ -2,8 +2,13 @@
 #include "node/table_file.h"
 
 #include <gtest/gtest.h>
+#include <linux/filter.h>
+#include <linux/seccomp.h>
+#include <sys/prctl.h>
+#include <sys/syscall.h>
 
 #include <fstream>
+#include <thread>
 
 #include "control/config/key_file.h"
 #include "fabric/agent.h"
@@ -50,6 +55,25 @@ TEST_F(TableFileTest, IsBlankAfterARebootAndTakesAnyShape) {
   TableFile table = open();
   EXPECT_EQ(Agent::table_owner(table.bytes()), std::nullopt);
   EXPECT_NO_THROW(table.pin_backends({{"b"}}));
+}
+
+// As a full XFS does, whether or not the range has its blocks.
+void refuse_every_fallocate() {
+  std::array<sock_filter, 4> steps{{BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(seccomp_data, nr)),
+                                    BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_fallocate, 0, 1),
+                                    BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ERRNO | ENOSPC),
+                                    BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW)}};
+  const sock_fprog filter{steps.size(), steps.data()};
+  ASSERT_EQ(prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0), 0);
+  ASSERT_EQ(prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &filter), 0);
+}
+
+TEST_F(TableFileTest, OpensOnAFullDiskThatHasItsBlocks) {
+  std::thread([this] {  // The filter ends with its thread.
+    refuse_every_fallocate();
+    EXPECT_NO_THROW(EXPECT_EQ(Agent::table_owner(open().bytes()), kOwner));
+  })
+      .join();
 }
 
 TEST_F(TableFileTest, IsBlankAfterAWipe) {

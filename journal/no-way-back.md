@@ -1,0 +1,15 @@
+# Nodes that could not answer players stayed ready
+
+Both were found by a model-labelled tester.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| A forwarder lost its default route. A reverse-path filter then dropped its players, and its resets could not leave. | With no default route the firewall's test sent nothing, and that counted as a pass. | It is a fault, so the forwarder is a last resort. |
+| A game host's card for players lost its carrier, and its players hung. | Linux keeps such a route, and goes on using it. | The route's flag is read. The host closes, and its players are reset after a second. |
+
+**Cost.** A forwarder whose default route is removed on purpose is a last resort until it restarts.
+
+**What is left.** A router that has no better forwarder still uses that one, whose resets cannot leave. One that starts after the loss cannot tell it from a host that never needed a default, if it has another gateway.
+With several next hops, of which only some are dark, the host closes but resets nobody: it cannot know which hop a connection's ports lead to.
+
+**Tests.** `test_so_is_one_that_has_lost_its_default_route` and `test_a_host_whose_players_card_loses_carrier_closes_and_resets_them`.
