@@ -75,10 +75,13 @@ bool Stay::see_segment(Time at, const Packet& packet, std::optional<uint16_t> id
     if (at - *probed_at > answer_takes_) begin_anew(counted_from_);
     answer_takes_ = std::max(answer_takes_, at - *probed_at + kBeat);  // It may only be far away.
   }
-  // It has not been served in a pause if it had nothing to send, or still resends its first bytes.
+  // It has not been served in a pause if it had nothing to send, or still resends its first bytes. But a
+  // probe may have made it send, even one that it was free to ignore.
   const bool has_bytes = packet.end_seq() != packet.seq;
+  const std::optional<Time> answer_due = std::exchange(first_answer_due_, std::nullopt);
+  const bool owes_answer = answer_due && (has_bytes || at > *answer_due);
   const bool is_stuck = has_bytes ? first_bytes_ == packet.seq : !first_bytes_;
-  if (!none_missed && (has_read_more || !is_stuck)) doubt_pause(at);
+  if (!none_missed && (has_read_more || !is_stuck || owes_answer)) doubt_pause(at);
   if (has_bytes && !first_bytes_) first_bytes_ = packet.seq;
   see(at, /*tcp=*/true, none_missed, /*had_cause_to_send=*/has_read_more);
   // A client that resends those bytes has not been served since.
@@ -121,6 +124,8 @@ void Stay::note_resend(Time at, uint32_t seq) {
 
 // Had a client that is here answered another probe lately, we would have seen that.
 void Stay::note_probe(Time at, Duration answer_takes) {
+  if (!first_answer_due_ && at < router_settles_at_)
+    first_answer_due_ = at + std::max(answer_takes_, answer_takes);
   if (!last_ || probed_at_ || at - *last_ < kClientAnswersEvery) return;
   probed_at_ = at;
   answer_takes_ = std::max(answer_takes_, answer_takes);

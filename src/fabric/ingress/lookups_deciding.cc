@@ -75,6 +75,7 @@ void Lookups::advance(Case& open_case) {
       break;
     case Action::kProbe:
       open_case.probed_at = node_.now();
+      open_case.stay.note_unsettled_router(router_settles_at_);
       open_case.stay.note_probe(node_.now(), client_answers_within(node_));
       node_.notifier.probe(open_case.key.flow, open_case.isns(), Counter::kProbeStranded);
       break;
