@@ -66,10 +66,6 @@ def save_state(fabric: Fabric) -> tuple[Path, Path]:
     return state, saved
 
 
-class OldTableTakenForCurrentError(Exception):
-    pass
-
-
 def expect_a_new_id_after(fabric: Fabric, restore: str) -> None:
     """Under its old id the host would deny its player, whose tuple would then be free for another server."""
     save_state(fabric)
@@ -79,8 +75,7 @@ def expect_a_new_id_after(fabric: Fabric, restore: str) -> None:
     subprocess.run(restore, shell=True, cwd=fabric.folder, check=True)
     fabric.start(AGENT)
     after = eventually(lambda: fabric.status(AGENT))
-    if after["self"]["id"] == before and after["holds"] == 0:
-        raise OldTableTakenForCurrentError
+    assert after["self"]["id"] != before
 
 
 @pytest.mark.parametrize("command", ["mv", "cp -a"])
@@ -90,9 +85,36 @@ def test_an_older_copy_that_is_put_back_starts_afresh(fabric: Fabric, command: s
     assert "is a copy" in fabric.log(AGENT)
 
 
-@pytest.mark.xfail(strict=True, raises=OldTableTakenForCurrentError)
-def test_known_issue_an_older_table_that_is_written_over_the_file_starts_afresh(fabric: Fabric) -> None:
-    expect_a_new_id_after(fabric, "cp saved/table west-state/table")
+@pytest.mark.parametrize("names", ["table", "{table,owner.json}"])
+def test_an_older_table_that_is_written_over_the_file_starts_afresh(fabric: Fabric, names: str) -> None:
+    expect_a_new_id_after(fabric, f"bash -c 'cp saved/{names} west-state/'")
+
+
+def test_a_table_whose_witness_has_gone_starts_afresh(fabric: Fabric) -> None:
+    witness = json.loads((fabric.folder / "west-state/owner.json").read_text())["witness"]
+    expect_a_new_id_after(fabric, f"cp saved/table west-state/; rm /dev/shm/{witness}")
+    assert "may be an older copy" in fabric.log(AGENT)
+
+
+def test_an_agent_ends_if_an_older_table_is_written_over_its_own(fabric: Fabric) -> None:
+    state, saved = save_state(fabric)
+    fabric.player_of("west")
+    before = fabric.status(AGENT)["self"]["id"]
+    subprocess.run(["dd", f"if={saved}/table", f"of={state}/table", "bs=1M", "conv=notrunc"], check=True)
+    assert fabric.processes[AGENT].wait(timeout=20) == 1
+    fabric.start(AGENT)
+    assert eventually(lambda: fabric.status(AGENT))["self"]["id"] != before
+
+
+def test_the_latest_table_is_kept_though_its_file_has_another_number(fabric: Fabric) -> None:
+    """As on a file system that numbers its files anew at each mount."""
+    fabric.player_of("west")
+    before = fabric.status(AGENT)
+    fabric.kill(AGENT)
+    subprocess.run("cp table next; mv next table", shell=True, cwd=fabric.folder / "west-state", check=True)
+    fabric.start(AGENT)
+    after = eventually(lambda: fabric.status(AGENT))
+    assert (after["self"], after["holds"]) == (before["self"], before["holds"])
 
 
 def test_a_moved_table_that_the_operator_vouches_for_opens_without_etcd(fabric: Fabric) -> None:
