@@ -68,6 +68,12 @@ NodeId Etcd::register_forwarder(NodeInfo node, uint16_t number, uint64_t ledger)
   return node.id;
 }
 
+void Etcd::remove_forwarders(SiteId site) {
+  Membership changed = next();
+  edit(changed.sites[site].forwarders).clear();
+  commit(std::move(changed));
+}
+
 NodeId Etcd::register_host(HostRecord host) {
   Membership changed = next();
   host.node.id = id_at(changed.revision);

@@ -28,6 +28,8 @@ class Etcd {
   // is reachable.
   NodeId register_forwarder(NodeInfo node, uint16_t number, uint64_t ledger = 0);
   NodeId register_host(HostRecord host);
+  // As `site retire` does.
+  void remove_forwarders(SiteId site);
   void set_backends(const NodeInfo& host, std::vector<BackendRecord> backends);
   // False if the host is retired.
   bool set_lease(const NodeInfo& host, bool held);

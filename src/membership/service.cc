@@ -30,6 +30,11 @@ std::optional<ServiceId> find_service(const std::vector<Service>& services, cons
   return std::nullopt;
 }
 
+std::optional<Duration> udp_timeout_of(const std::vector<Service>& services, const Flow& flow) {
+  const std::optional<ServiceId> service = find_service(services, flow);
+  return service ? services[*service].udp_timeout : std::nullopt;
+}
+
 bool is_service_address(const std::vector<Service>& services, const IpAddress& address) {
   return std::ranges::any_of(services,
                              [&](const Service& service) { return contains(service.addresses, address); });

@@ -93,13 +93,12 @@ TEST(ReusedPorts, AUdpFlowOutlivesTheErrorOfItsTuplesLastFlow) {
   }
 }
 
-// The router has left the last flow at an isolated site for over 1.5 s. A gate with a quorum holds nothing
-// back.
-TEST(KnownIssueResets, AUdpFlowOutlivesAnIsolatedSitesErrorForItsTuplesLastFlow) {
-  ptrdiff_t reset = 0;
-  for (Duration ends_after = 1400ms; ends_after <= 1700ms; ends_after += 50ms)
-    reset += reset_by_the_last_flows_error(3, ends_after, /*marks=*/true);
-  expect_wrong_resets(reset, reset_by_the_last_flows_error(3, 900ms, /*marks=*/true));
+// The router has left the last flow at an isolated site for over 1.5 s.
+TEST(ReusedPorts, AUdpFlowOutlivesAnIsolatedSitesErrorForItsTuplesLastFlow) {
+  for (Duration ends_after = 900ms; ends_after <= 1700ms; ends_after += 50ms) {
+    for (const bool marks : {false, true})
+      EXPECT_EQ(reset_by_the_last_flows_error(3, ends_after, marks), 0) << ends_after / 1ms;
+  }
 }
 
 // Like ReusedPorts.ATuplesNextFlowOutlivesAShortVisitToTheLastOnesSite, but every socket's packets look

@@ -64,20 +64,38 @@ TEST(LongSplits, AHandoverDoesNotMakeAShortOneCountAsLong) {
   EXPECT_EQ(stage.holds(), 0U);
 }
 
-// The majority cannot tell the two apart. While a site is dark, flows must end, or they would fill the
-// tables.
-TEST(KnownIssueLongSplits, AUdpFlowOutlastsItsClientsStayAtAnIsolatedSite) {
+// The majority cannot tell an isolated site from a dark one.
+TEST(LongSplits, AUdpFlowOutlastsItsClientsStayAtAnIsolatedSite) {
   for (const bool dark : {true, false}) {
     LongSplit stage;
     stage.set_split(3, true);
     if (dark) stage.darken(3);
     stage.run_for(kUdpIdle + 30s);
-    if (dark) {
-      EXPECT_EQ(stage.holds(), 0U);
-    } else {
-      expect_known_issue("let go", [&] { EXPECT_EQ(stage.holds(), 48U) << "let go"; });
-    }
+    EXPECT_EQ(stage.holds(), 48U);
+    stage.players.close_all();
+    dark ? stage.world.etcd.remove_forwarders(3) : stage.set_split(3, false);
+    stage.run_for(kUdpIdle + 30s);
+    EXPECT_EQ(stage.holds(), 0U) << dark;
   }
+}
+
+// Other flows must end while a site is dark, or they would fill the tables.
+TEST(LongSplits, ADarkSiteKeepsNoFlowThatHasLeftIt) {
+  LongSplit stage;
+  stage.darken(3);
+  stage.stay_at(1, 3s);
+  stage.players.close_all();
+  stage.run_for(kUdpIdle + 30s);
+  EXPECT_EQ(stage.holds(), 0U);
+}
+
+// That is the twin of these, whose clients are sent to the isolated site.
+TEST(KnownIssueLongSplits, AUdpFlowOutlastsItsClientsMoveToAnIsolatedSite) {
+  LongSplit stage;
+  stage.stay_at(1, 3s);
+  stage.set_split(3, true);
+  stage.stay_at(3, kUdpIdle + 30s);
+  expect_known_issue("let go", [&] { EXPECT_EQ(stage.holds(), 48U) << "let go"; });
 }
 
 }  // namespace

@@ -50,7 +50,7 @@ void LentHolds::fetch(Hold& hold, bool takes_back) const {
 }
 
 Time LentHolds::last_heard(const Hold& hold) const {
-  const Time known{hold.heard_at - 1s};
+  const Time known = hold.heard_since();
   const LentHold* lent = hold.lent && slots_ ? slots_.find(SlotKey::of(hold.flow)) : nullptr;
   return lent != nullptr ? std::max(known, SlotTime::time_of(load_once(lent->head.heard_at), node_.now()))
                          : known;

@@ -11,51 +11,60 @@ constexpr size_t kMostBytes = size_t{64} << 20;
 
 }  // namespace
 
-bool Quarantine::error_may_have_left() const {
-  return watches_since_ && node_.settings.count_sites([&](SiteId site) {
-    return !node_.peers.site_alive(site) && node_.peers.site_trouble(site) + kSuspectAfter >= kStay;
+// A client is taken to be no farther from a site than the farthest site is from us.
+Duration Quarantine::farthest_round_trip() const {
+  return std::min(node_.peers.site(node_.peers.sites_nearest_first().back()).round_trip, 2 * kLongestTrip);
+}
+
+// An isolated site sends errors only once the router should have taken its clients away, and gets no others
+// after that. So while a site is dark, a flow waits once at most.
+bool Quarantine::error_may_have_left(Duration pause) const {
+  return node_.settings.count_sites([&](SiteId site) {
+    if (node_.peers.site_alive(site)) return false;
+    const Duration silence = node_.peers.site_trouble(site) + kSuspectAfter;
+    if (!node_.peers.has_quorum()) return silence >= kStay;
+    return silence + farthest_round_trip() + kBeat >= kRouterLeavesWithin &&
+           silence - pause <= kRouterLeavesWithin;
   }) > 0;
 }
 
-Quarantine::Watched& Quarantine::watch(HoldId hold) {
-  const Time cut_at = watches_since_.value_or(node_.clocks.awake()) - kSuspectAfter - kBeat;
-  Watched& flow = flows_.try_emplace(hold, Watched{cut_at}).first->second;
-  if (std::exchange(flow.is_lone, false) && !flow.kept.empty()) {
-    node_.counters.add(Counter::kDropNoRoute);
-    bytes_ -= flow.kept.front().size();
-    flow.kept.clear();
-  }
-  return flow;
+void Quarantine::drop_lone(Watched& flow) {
+  if (!std::exchange(flow.is_lone, false) || flow.kept.empty()) return;
+  node_.counters.add(Counter::kDropNoRoute);
+  bytes_ -= flow.kept.front().size();
+  flow.kept.clear();
 }
 
 void Quarantine::keep(HoldId hold, Watched& flow, const Packet& packet) {
   if (bytes_ >= kMostBytes) return node_.counters.add(Counter::kDropBacklogFull);
   if (flow.kept.empty()) {
-    // A client is taken to be no farther from a site than the farthest site is from us.
-    const Duration round_trip = node_.peers.site(node_.peers.sites_nearest_first().back()).round_trip;
-    flow.release_at = node_.clocks.awake() + std::min(round_trip, 2 * kLongestTrip) + 2 * kBeat;
+    flow.release_at = node_.clocks.awake() + farthest_round_trip() + 2 * kBeat;
     due_.push_back({flow.release_at, hold});
   }
   bytes_ += packet.bytes.size();
   flow.kept.emplace_back(packet.bytes.begin(), packet.bytes.end());
 }
 
-bool Quarantine::keeps(const Peer& from, HoldId hold, const Packet& packet, Duration idle) {
-  const Time now = node_.clocks.awake();
-  Watched& flow = watch(hold);
-  const bool paused = std::min(now - std::exchange(flow.heard_at, now), idle) >= kShortestPause;
-  const bool none_missed = follows(id_of(packet), std::exchange(flow.id, id_of(packet)));
+bool Quarantine::keeps(const Peer& from, const Hold& hold, const Packet& packet, Duration idle) {
+  bool has_kept = false;
+  if (const auto known = flows_.find(hold.id); known != flows_.end()) {
+    Watched& flow = known->second;
+    drop_lone(flow);
+    has_kept = !flow.kept.empty();
+    if (flow.lone_at) idle = std::min(idle, node_.clocks.awake() - *flow.lone_at);
+  }
   // A packet from beyond shows that the cut is over, and came after any error from there.
-  const bool waits = !flow.kept.empty() || (paused && !none_missed &&
-                                            node_.peers.site_alive(from.info.site) && error_may_have_left());
-  if (waits) keep(hold, flow, packet);
+  const bool waits = has_kept || (idle >= kShortestPause && !follows(id_of(packet), hold.last_ip_id()) &&
+                                  node_.peers.site_alive(from.info.site) && error_may_have_left(idle));
+  if (waits) keep(hold.id, flows_[hold.id], packet);
   return waits;
 }
 
 void Quarantine::keep_lone(HoldId hold, const Packet& packet) {
   if (packet.kind != PacketKind::kUdp) return node_.counters.add(Counter::kDropNoRoute);
-  Watched& flow = watch(hold);
-  flow.heard_at = node_.clocks.awake();
+  Watched& flow = flows_[hold];
+  drop_lone(flow);
+  flow.lone_at = node_.clocks.awake();
   flow.is_lone = flow.kept.empty();
   keep(hold, flow, packet);
 }
@@ -70,9 +79,9 @@ Time Quarantine::tick(absl::FunctionRef<void(HoldId, Bytes)> release) {
       release(due_.front().hold, kept);
     }
   }
-  watches_since_ = node_.peers.has_quorum() ? std::nullopt : std::optional(watches_since_.value_or(now));
+  has_silent_site_ = node_.peers.sites_alive() < node_.settings.sites;
   if (!due_.empty()) return node_.now() + (due_.front().at - now);
-  if (!watches_since_ && !flows_.empty()) flows_ = {};
+  if (node_.peers.has_quorum() && !flows_.empty()) flows_ = {};
   return Time::max();
 }
 

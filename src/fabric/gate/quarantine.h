@@ -18,36 +18,36 @@ class Quarantine {
  public:
   explicit Quarantine(Node& node) : node_(node) {}
 
-  bool is_on() const { return !flows_.empty() || watches_since_; }
+  bool is_on() const { return !flows_.empty() || has_silent_site_; }
   // Of a flow's UDP datagram. `idle` bounds its pause, which the kernel may have ended unseen.
-  bool keeps(const Peer& from, HoldId hold, const Packet& packet, Duration idle);
+  bool keeps(const Peer& from, const Hold& hold, const Packet& packet, Duration idle);
   // It is dropped if the flow's next packet comes before its turn.
   void keep_lone(HoldId hold, const Packet& packet);
   Time tick(absl::FunctionRef<void(HoldId, Bytes)> release);
-  void carry(Archive& archive) { archive(watches_since_, flows_, due_, bytes_); }
+  void carry(Archive& archive) { archive(has_silent_site_, flows_, due_, bytes_); }
 
  private:
   // Times are on the awake clock.
   struct Watched {
-    Time heard_at{};
-    std::optional<uint16_t> id;
+    std::optional<Time> lone_at;  // The hold has no record of a lone packet.
     std::vector<std::vector<uint8_t>> kept;
     Time release_at{};
     bool is_lone = false;
 
-    void carry(Archive& archive) { archive(heard_at, id, kept, release_at, is_lone); }
+    void carry(Archive& archive) { archive(lone_at, kept, release_at, is_lone); }
   };
   struct Due {
     Time at;
     HoldId hold;
   };
 
-  bool error_may_have_left() const;
-  Watched& watch(HoldId hold);
+  Duration farthest_round_trip() const;
+  bool error_may_have_left(Duration pause) const;
+  void drop_lone(Watched& flow);
   void keep(HoldId hold, Watched& flow, const Packet& packet);
 
   Node& node_;
-  std::optional<Time> watches_since_;  // While no quorum is in sight.
+  bool has_silent_site_ = false;
   absl::flat_hash_map<HoldId, Watched> flows_;
   std::deque<Due> due_;
   size_t bytes_ = 0;
