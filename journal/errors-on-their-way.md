@@ -11,7 +11,9 @@ The gate used to drop an unconfirmed flow's lone packet for the same reason. Tha
 
 **Failed.** A pause of 775 ms covers every error. But the wait then made flows that had been cut off for 900 ms over a second late, and `udp-passes-a-split` failed.
 
-**Left.** The gate counts pauses only from the cut, so it misses the error that a sparse flow can draw 1.1 to 1.2 s into it. A gate with a quorum in sight keeps nothing, since sparse flows would then wait for as long as any site is dark. An isolated site sends errors only to clients that the router has not moved in 1.5 s, and such a client's next flow can still meet one. `KnownIssueResets.AUdpFlowOutlivesAnIsolatedSitesErrorForItsTuplesLastFlow` shows that.
-A server that writes without being asked can answer the next flow early too.
+**An isolated site** sends errors to the clients that the router has not moved in 1.5 s. So a gate with a quorum in sight also keeps the datagram that ends such a pause, if that began before the router's time was up. While a site is dark a flow thus waits once at most.
+Each hold has the millisecond and the id of its last datagram, so a pause that began before the cut counts in full.
 
-**Tests.** `ReusedPorts.AUdpFlowOutlivesTheErrorOfItsTuplesLastFlow`, `ReusedPorts.OnlyAFlowThatMayHaveBeenCutOffWaitsAtItsGate`, and the model's `NO_QUARANTINE`.
+**Left.** A client that the router sends to an isolated site after those 1.5 s; no test shows it. A server that writes without being asked can answer the next flow early too.
+
+**Tests.** `ReusedPorts.AUdpFlowOutlivesTheErrorOfItsTuplesLastFlow`, `ReusedPorts.AUdpFlowOutlivesAnIsolatedSitesErrorForItsTuplesLastFlow`, `ReusedPorts.OnlyAFlowThatMayHaveBeenCutOffWaitsAtItsGate`, and the model's `NO_QUARANTINE`.

@@ -10,7 +10,7 @@ That also covers IPv6, steady copies, and older ones. A client with no IPv4 ids 
 **Cost.** 8 MiB, and one more access to memory for each UDP packet in user space; the time was not measured. A client with no ids that repeats old bytes may be reset one packet later.
 Beyond about a million datagrams in 15 s fingerprints are lost. The ids then decide as before, for the datagrams whose fingerprints may have been among them.
 
-**Why no test saw it.** No drill has sparse clients on reused ports in a split, since such a drill meets known issues. The simulator has few, and one in 256 of those was hit. A third of its reused IPv4 sockets now begin just behind their predecessors.
+**Why no test saw it.** No drill has sparse clients on reused ports in a split, since such a drill meets known issues. The simulator has few, and one in 256 of those was hit: one run in 8,000 showed it, and had not been traced. A third of its reused IPv4 sockets now begin just behind their predecessors.
 
 **Left.** Late packets that this forwarder has never seen, or that its kernel tunnelled, [look like a live flow's](forced-resets.md).
 

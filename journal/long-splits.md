@@ -9,7 +9,13 @@ After such a split a home now takes every lost UDP tuple to have been heard at t
 
 **The cost.** Ended flows stay for up to five minutes after such a split. No flow opens during it, so the tables do not grow.
 
-**What is left.** A client that the router leaves for 300 s (160 s if its host has died) at a site which is cut off from the majority. The majority cannot tell that from a dark site, and if flows did not end while one is dark, they would fill the tables.
-`KnownIssueLongSplits.AUdpFlowOutlastsItsClientsStayAtAnIsolatedSite` runs both.
+## A site that is cut off alone
+
+The majority cannot tell it from a dark one, and it keeps the clients that have no other route. So a gate also keeps each UDP flow whose last packet came through a silent site, until 300 s after that site's return or `site retire`, unless the service has a `udp_timeout_ms`.
+
+**The cost.** While a site is dark, such flows stay in the tables, and `drain --wait` waits for them. They are only those that it had when it fell silent. The test's demand that a dark site's flows end after 300 s had that twin, and now follows `site retire`.
+
+**What is left.** A client that the router *moves* to such a site and leaves there for 300 s, though the site has lowered its route; `KnownIssueLongSplits.AUdpFlowOutlastsItsClientsMoveToAnIsolatedSite`. And one that is there for 160 s after its host's death.
+Both could be traded for refusals, and were not. To end no flow while a site is dark would fill the tables, so that any long outage of one site stopped all new UDP. To keep a dead host's tuples closed would shut out every fixed port of a dead site until its return.
 
 Tests: `LongSplits`.

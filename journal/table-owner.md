@@ -23,5 +23,15 @@ A model-labelled tester found two, and each gave UDP flows a second server.
 - **An older copy, put back on its own machine.** The inode was compared only at a new address. It always is now, with the file's time of birth, since inodes are reused.
   The copy is discarded, not refused, so that a supervisor's restart heals the host. A copy that was up to date is discarded too, unless the operator vouches for it.
 
-A copy that is written into the same file still passes. Its change time would show it, but so would a `chown` of a container's volume, and reset the players.
-The monitors know of later heartbeats, but the agent may answer a query before it hears them.
+## A copy in the same file
+
+A model-labelled tester wrote an older table over the file, as a file system's rollback does too. Nothing in `state_dir` can show that, so the agent keeps a *witness* in `/dev/shm`: the table's last hold, and when it was last in touch.
+`owner.json` names it. The agent updates it before any packet reaches a server, discards a table that is behind it, and ends if its own falls behind. A table whose witness has gone is discarded too.
+
+The witness also replaces the inode, which some file systems number anew at each mount; there, each restart used to reset the players. Only a table that has had no witness still goes by its inode.
+
+**Cost.** An agent needs a `/dev/shm` that outlives it, or each restart resets its players. A table of an earlier build gets its witness at the agent's next start, and not in a handover.
+
+**Not taken.** The file's change time also moves with a `chown`, and is rolled back with a snapshot. The monitors know of later heartbeats, but the agent may answer a query before it hears them.
+
+Tests: `test_an_older_table_that_is_written_over_the_file_starts_afresh`, and the three that follow it.

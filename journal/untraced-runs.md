@@ -36,12 +36,14 @@ These were traced later, and are all open.
 
 The checks have no label for the others either, so a campaign reports such runs as unknown.
 
-## Seen, with no test of their own
+These are runs of commit ef945ac.
 
-Wrong IPv6 TCP resets in `overlap` seeds 8000469 and 8000949 were not traced. The checks put them down to `AClientThatVisitsACutOffSiteTwiceGoesOn`.
-
-Nor were three `cut` seeds of ef945ac, which no check labels and no test shows. In 99000355 and 99007234 a sparse UDP flow that began in an even split had its answer at its fourth try, after 2.0 and 2.3 s.
-In 99002160 a young IPv6 UDP flow with no marks was not reset within 2 s of a split.
+| Seed | Cause | Script |
+|---|---|---|
+| 8000469 (`overlap`): a wrong TCP reset | The client answered a probe at its host. [Fixed](sent-away.md). Seed 8000949 no longer breaks at that commit, and was not traced. | `Stay.AtALoweredSiteEndsWithAnyProbeThatIsNotAnswered` |
+| 99007234 (`cut`): a late answer | Its IPv4 ids began 234 behind its tuple's last flow's, and passed for [late copies](late-copies.md). Fixed. | `ASparseFlowIsRefusedWhicheverIdsItDraws` |
+| 99000355 (`cut`): a late answer | A sparse flow began 34 ms into an even split, too early to be sure that no host beyond had admitted it. None of its tries came near the end of its 2 s. | `ASparseUdpFlowThatALagHoldsUpUntilASplitIsAnsweredInTime` |
+| 99002160 (`cut`): a UDP reset, 18 ms late | The router moved the client between its site's forwarders. | `AClientThatChangesForwarderInASplitIsResetInTime` |
 
 ## A seed is no measure of a change
 
