@@ -16,4 +16,16 @@ A command has no history to compare. But a member that is restored alone has ano
 If the endpoints that answer disagree and neither side has most of them, the request fails.
 
 The cost: each command, and an agent's first claim, waits for a second endpoint, and for a second if most are silent. A restored member is still believed if it is the only one that answers the first request.
-Nodes do not use this check: their watches must come by to mark the member, and a start must not wait. Tests: `StrayMemberTest`.
+Tests: `StrayMemberTest`.
+
+## Nodes that registered there
+
+A model-labelled tester found that a node still registered at such a member, or followed it for good if the snapshot was fresh. Claimed ports then went to wrong servers.
+When the operator removed the member, the node found its own writes missing at the healthy ones, and marked those. Every node with an unbroken watch then ended, and all players were reset.
+
+Nodes now use the check too, and their watches repeat it after each break. So that a start does not wait for another site, a member that lists three members or more, and one for each endpoint, is believed at once.
+Clusters are compared by their members as well, since `--force-new-cluster` keeps the id. A node that had believed a lone member, and then finds that most endpoints are another cluster, marks nobody. It ends if it had registered there.
+
+The cost: one request more to the nearest member, at each start and reconnection. Running nodes do not follow a cluster that was forced down to one member; they must be restarted.
+Refusing a lone member while the others are silent was not taken: a one-member cluster may be listed with addresses that are not in use yet. So a node that is cut off with a stray can still register there.
+Tests: `StrayMemberTest.ANodeRegistersAtTheOthers...` and `...ANodeThatHeardOnlyIt...`.

@@ -92,7 +92,9 @@ ClaimRequest read_claim_request(const Config& config, const AdminRequest& reques
     read.claimant.processes = {named};
     const std::string own = pid_namespace();
     const bool is_local = !query.contains("pid_namespace") || (!own.empty() && query["pid_namespace"] == own);
-    read.claimant.are_visible = is_local && is_running(process);
+    require(read.release || !is_local || is_running(process),
+            fmt::format("process: {} has ended; if it is in a container, give pid_namespace", process));
+    read.claimant.are_visible = is_local;
   }
   require(read.claimant.owner.empty() || is_plain_name(read.claimant.owner),
           "owner: expected letters, digits, '.', '_' or '-'");

@@ -151,6 +151,7 @@ struct ControlPlane::Parts {
     lock.unlock();
     Registry::View before = std::exchange(view, registry.view());
     if (view.disowned) throw Disowned();
+    if (!started) registry.begin_serving();
     const Keys& keys = applied->config->settings.keys;
     if (keys.cluster != local->config->settings.keys.cluster) {
       machine.set_cluster_keys(keys.cluster);
@@ -160,8 +161,8 @@ struct ControlPlane::Parts {
     if (new_membership) machine.on_membership(view.membership, now);
     // Freeing an old snapshot is not work for the packet thread.
     if (new_membership) background.post([old = std::move(before.membership)] {});
-    return new_membership || local != applied || view.misfit != before.misfit ||
-           !std::exchange(started, true);
+    return !std::exchange(started, true) || new_membership || local != applied ||
+           view.misfit != before.misfit;
   }
 
   template <typename Machine>

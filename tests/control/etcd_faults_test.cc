@@ -300,6 +300,30 @@ TEST_F(StrayMemberTest, ACommandFailsIfNobodyCanTellWhichIsTheStray) {
   EXPECT_THROW(Operator(config_, 3s).set_site_draining("s0", true), etcd::Unavailable);
 }
 
+TEST_F(StrayMemberTest, ANodeRegistersAtTheOthersAndMarksNobodyWhenItIsRemoved) {
+  Config config = agent(1, "h1");
+  config.etcd = config_.etcd;
+  Node elder(forwarder());
+  Node host(config);
+  ASSERT_TRUE(elder.reaches(host.id()));
+  EXPECT_TRUE(is_stored(keys_.host(1, "h1")));
+  stray_.crash(0);
+  EXPECT_TRUE(host.reaches(Node(forwarder(2)).id()));
+  EXPECT_FALSE(is_marked(cluster.urls()[0]));
+}
+
+TEST_F(StrayMemberTest, ANodeThatHeardOnlyItEndsAndMarksNobody) {
+  Config config = agent(1, "h1");
+  config.etcd = config_.etcd;
+  for (const size_t member : {0, 1}) cluster.crash(member);
+  Node host(config);
+  host.join();
+  for (const size_t member : {0, 1}) cluster.start(member);
+  stray_.crash(0);
+  EXPECT_TRUE(eventually([&] { return host->view().disowned; }));
+  EXPECT_FALSE(is_marked(cluster.urls()[0]));
+}
+
 TEST_F(StrayMemberTest, AClaimTakesEffectAtTheOthers) {
   std::atomic<unsigned> status = 0;
   ClaimBook book(config_, self_.host, [](const PortsByBackend& /*any*/) {});

@@ -18,6 +18,7 @@ class Node {
       const std::lock_guard inner(mutex_);
       if (auto membership = running_->view().membership) history_.push_back(std::move(membership));
     });
+    running_->begin_serving();
   }
 
   Registry* operator->() { return &*registry_; }

@@ -363,6 +363,16 @@ def test_a_claim_just_after_the_last_servers_end_is_a_new_one(
     assert claimed(fabric) == [7777]
 
 
+def test_a_process_that_has_ended_gets_no_claim(fabric: Fabric, servers: list[subprocess.Popen[bytes]]) -> None:
+    claim = f"/claim?ports=7777&ttl_s=0&process={servers[0].pid}"
+    assert fabric.post(EAST, claim) == 200
+    servers[0].kill()
+    servers[0].wait()
+    for named in ["", f"&pid_namespace={Path('/proc/self/ns/pid').stat().st_ino}"]:
+        assert fabric.post(EAST, claim + named) == 400
+    eventually(lambda: claimed(fabric) == [])
+
+
 def test_a_request_with_no_process_takes_nothing_from_one_that_runs(
     fabric: Fabric, servers: list[subprocess.Popen[bytes]]
 ) -> None:

@@ -188,6 +188,22 @@ def test_a_successor_that_fails_changes_nothing_in_state_dir(fabric: Fabric) -> 
     assert fabric.play(port)[0] == "west"
 
 
+def test_a_successor_that_never_takes_over_registers_no_backend(fabric: Fabric) -> None:
+    fabric.start_all()
+    before = [row["name"] for row in fabric.ask("backend", "list")]
+    file, address = fabric.file("west-agent"), f"{fabric.net}.9:7040"
+    check = f'check = {{ kind = "http", address = "{address}", interval_ms = 9000, timeout_ms = 9000 }}\n'
+    file.write_text(file.read_text() + '[[backend]]\nname = "never"\n' + check)
+    with socket.create_server(endpoint(address)) as listener:
+        listener.settimeout(30)
+        fabric.spawn("successor", [PROGRAM, "agent", "--config", file, "--take-over"])
+        with listener.accept()[0]:
+            time.sleep(2)
+            fabric.kill("successor")
+    assert fabric.processes["west-agent"].poll() is None
+    assert [row["name"] for row in fabric.ask("backend", "list")] == before
+
+
 def test_a_successor_that_waits_for_etcd_lets_the_agent_restart(fabric: Fabric) -> None:
     fabric.start_all()
     port = fabric.player_of("west")

@@ -67,8 +67,9 @@ class Client {
   size_t endpoint() const { return endpoint_; }
   void prefer(size_t endpoint) { endpoint_ = endpoint; }
   void set_patience(Duration patience) { patience_ = patience; }
-  // For a caller that cannot check a member's history: an answer then counts only if ClusterCheck accepts it.
-  void check_cluster() { cluster_.emplace(http_, config_); }
+  // From now on an answer counts only if ClusterCheck accepts it. Another call has it check the next anew.
+  void check_cluster() { cluster_ ? cluster_->doubt() : void(cluster_.emplace(http_, config_)); }
+  bool was_misled() const { return cluster_ && cluster_->was_misled(); }
   // `complain` gets the reason as soon as a transaction has failed at every member or is overdue, while the
   // client goes on trying.
   void on_delay(std::function<void(const std::string&)> complain) { complain_ = std::move(complain); }

@@ -6,34 +6,64 @@ namespace ff::etcd {
 namespace {
 
 constexpr Duration kPatience = 1s;
+constexpr size_t kFewestOfAWholeCluster = 3;  // A smaller one cannot lose a member.
 
 }  // namespace
 
-bool ClusterCheck::accepts(size_t endpoint, const HttpClient::Request& answered) {
-  const size_t members = config_.endpoints.size();
-  if (members == 1) return true;
-  const std::string cluster = header_field(answered, "cluster_id");
-  if (cluster == accepted_) return true;
+ClusterCheck::Cluster ClusterCheck::cluster_in(const HttpClient::Request& answered) {
+  Cluster cluster{header_field(answered, "cluster_id")};
+  if (cluster.id.empty()) return cluster;
+  const auto answer = nlohmann::json::parse(answered.body);
+  for (const nlohmann::json& member : read_list(answer, "members"))
+    cluster.members.insert(member.value("ID", ""));
+  return cluster;
+}
+
+std::unique_ptr<HttpClient::Request> ClusterCheck::ask(size_t endpoint) {
+  return post(http_, config_, endpoint, "/v3/cluster/member/list", "{}", /*needs_leader=*/false);
+}
+
+// It also fills in the members of `cluster`.
+ClusterCheck::Poll ClusterCheck::poll(size_t endpoint, Cluster& cluster) {
+  const size_t endpoints = config_.endpoints.size();
+  const auto own = ask(endpoint);
+  for (Time now = clock_now(), end = now + kPatience; !own->done() && now < end; now = clock_now())
+    http_.run(end - now);
+  cluster.members = cluster_in(*own).members;
+  if (cluster.members.size() >= std::max(endpoints, kFewestOfAWholeCluster)) return Poll::kMostAgree;
+
   std::vector<std::unique_ptr<HttpClient::Request>> questions;
-  for (size_t other = 0; other < members; ++other) {
-    if (other != endpoint)
-      questions.push_back(post(http_, config_, other, "/v3/kv/txn", "{}", /*needs_leader=*/false));
+  for (size_t other = 0; other < endpoints; ++other) {
+    if (other != endpoint) questions.push_back(ask(other));
   }
   size_t agree = 1;
   size_t differ = 0;
-  const auto is_most = [&](size_t count) { return 2 * count > members; };
+  const auto is_most = [&](size_t count) { return 2 * count > endpoints; };
   for (Time now = clock_now(), end = now + kPatience; !questions.empty() && now < end; now = clock_now()) {
     http_.run(end - now);
     for (const auto& question : questions) {
-      const std::string theirs = header_field(*question, "cluster_id");
-      if (!theirs.empty()) ++(theirs == cluster ? agree : differ);
+      if (const Cluster theirs = cluster_in(*question); !theirs.id.empty())
+        ++(theirs.may_be(cluster) ? agree : differ);
     }
     std::erase_if(questions, [](const auto& question) { return question->done(); });
     if (is_most(agree) || is_most(differ)) break;
   }
+  if (is_most(agree)) return Poll::kMostAgree;
+  return differ > 0 ? Poll::kSomeDiffer : Poll::kTooFewAnswer;
+}
+
+bool ClusterCheck::accepts(size_t endpoint, const HttpClient::Request& answered) {
+  if (config_.endpoints.size() == 1) return true;
+  Cluster cluster{header_field(answered, "cluster_id")};
+  if (!trusted_id_.empty() && cluster.id == trusted_id_) return true;
+  const Poll found = poll(endpoint, cluster);
+  const bool is_another = accepted_ && !accepted_->may_be(cluster);
   // A firewall may leave only one endpoint in reach.
-  if (!is_most(agree) && (differ > 0 || !accepted_.empty())) return false;
-  accepted_ = cluster;
+  if (found == Poll::kSomeDiffer || (found == Poll::kTooFewAnswer && is_another)) return false;
+  was_misled_ |= is_another && !is_proven_;
+  is_proven_ |= found == Poll::kMostAgree;
+  trusted_id_ = cluster.id;
+  if (is_another || !accepted_ || !cluster.members.empty()) accepted_ = std::move(cluster);
   return true;
 }
 

@@ -2,6 +2,8 @@
 // restored from a snapshot does. That one confirms writes which nobody follows.
 #pragma once
 
+#include <set>
+
 #include "control/etcd/gateway.h"
 
 namespace ff::etcd {
@@ -11,13 +13,35 @@ class ClusterCheck {
   ClusterCheck(HttpClient& http, const EtcdConfig& config) : http_(http), config_(config) {}
 
   // Whether this answer is from the cluster that most endpoints are in. If the last accepted one was from
-  // another, or there was none, it asks the other endpoints, which may take a second.
+  // another, or there was none, it asks that member. Unless its cluster is too large to be a stray, it
+  // asks the others too, which may take a second.
   bool accepts(size_t endpoint, const HttpClient::Request& answered);
+  // The next answer is checked whatever its cluster's id, which a member may keep when it leaves the others.
+  void doubt() { trusted_id_.clear(); }
+  // It had believed a cluster while most endpoints were silent, and they have turned out to be another.
+  bool was_misled() const { return was_misled_; }
 
  private:
+  struct Cluster {
+    std::string id;
+    std::set<std::string> members;  // Empty if it has not said.
+
+    bool may_be(const Cluster& other) const {
+      return id == other.id && (members.empty() || other.members.empty() || members == other.members);
+    }
+  };
+  enum class Poll : uint8_t { kMostAgree, kSomeDiffer, kTooFewAnswer };
+
+  static Cluster cluster_in(const HttpClient::Request& answered);
+  std::unique_ptr<HttpClient::Request> ask(size_t endpoint);
+  Poll poll(size_t endpoint, Cluster& cluster);
+
   HttpClient& http_;
   const EtcdConfig& config_;
-  std::string accepted_;
+  std::string trusted_id_;
+  std::optional<Cluster> accepted_;
+  bool is_proven_ = false;
+  bool was_misled_ = false;
 };
 
 }  // namespace ff::etcd

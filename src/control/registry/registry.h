@@ -47,6 +47,8 @@ class Registry {
   std::shared_ptr<const Membership> take_early_membership();
   // Best effort: a change that fails, or has to wait for long, is dropped.
   void change(const MembershipChange& change);
+  // A kept registration is left as it is until then, since a handover may yet be called off.
+  void begin_serving();
   void set_backends(const std::vector<BackendConfig>& backends);
   void set_lease_need(LeaseNeed need);
   // After a reload. etcd then admits nodes with these keys too.
@@ -75,10 +77,10 @@ class Registry {
   void check_release(Store& store, const FabricRecord& fabric, const etcd::Entry& own);
   // False if the refusal ends the node.
   bool outlasts(const Refused& refusal, const etcd::Client& client);
-  void stop_using_etcd(const std::string& reason, size_t endpoint);
+  void stop_using_etcd(const std::string& reason, const etcd::Client& client);
   void disown();
-  // Leaves word at that member for the nodes that start later, which cannot tell by themselves.
-  void mark(size_t endpoint, absl::FunctionRef<void(Store&)> write);
+  // Leaves word at its last member for the nodes that start later, which cannot tell by themselves.
+  void mark(const etcd::Client& witness, absl::FunctionRef<void(Store&)> write);
   // With the mutex held.
   bool has_fabrics_keys() const;
   bool has_keys_to_write() const;
