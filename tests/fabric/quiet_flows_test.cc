@@ -14,14 +14,18 @@ constexpr uint32_t kDying = 6;
 
 class SiteLossAfterChurn : public testing::Test {
  protected:
-  // The lasting flows send every 5 s, and the short ones only once.
-  SiteLossAfterChurn() {
+  // The lasting flows send every 5 s, or only listen after their first datagram. The short ones send once.
+  explicit SiteLossAfterChurn(bool listening = false) {
+    const auto keep_up = [&] {
+ if (!listening) return send(0, kLasting);
+ for (uint32_t number = 0; number < kLasting; ++number) fabric_.answer_as_server({.flow = numbered(number)}, 0);
+};
     for (uint32_t round = 0; round < 2; ++round) {
-      send(0, kLasting);
+      round == 0 ? send(0, kLasting) : keep_up();
       if (round == 1) send(kLasting, kLasting + kShort);
       fabric_.run_for(round == 0 ? 5s : 4s);
     }
-    send(0, kLasting);
+    keep_up();
     fabric_.run_for(2s);
     for (uint32_t number = 0; number < kLasting + kShort; ++number) {
       const auto votes = fabric_.forwarder(1).votes(numbered(number));
@@ -70,6 +74,17 @@ TEST_F(SiteLossAfterChurn, TheLiveFlowsDoNotWaitInLineWithAllTheEndedOnes) {
   fabric_.run_for(2s);
   note_errors();
   EXPECT_EQ(untold_.size(), 0U);
+}
+
+class SiteLossWithListeners : public SiteLossAfterChurn {
+ protected:
+  SiteLossWithListeners() : SiteLossAfterChurn(/*listening=*/true) {}
+};
+
+TEST_F(SiteLossWithListeners, TheyDoNotWaitInLineWithTheEndedFlows) {
+  ASSERT_GT(doomed_, 55'000U);
+  EXPECT_LT(ahead_of_lasting_, 20'000U);
+  EXPECT_EQ(untold_.lower_bound(kLasting), untold_.begin()) << "a listener has no error";
 }
 
 // Any of them may only have paused.
