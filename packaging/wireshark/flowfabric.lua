@@ -14,7 +14,7 @@ local MESSAGES = {
   { "Admit", "ingress id ballot:ballot epoch packet:packet repeated proven" },
   { "Rejected", "flow:flow floor:ballot" },
   { "Query", "id flow:flow asker bar_ms relies_on numbers:Numbers" },
-  { "Mine", "id flow:flow hold asker isns:Isns" },
+  { "Mine", "id flow:flow hold asker isns:Isns quiet" },
   { "Absent", "id flow:flow floor:ballot asker" },
   { "NotMine", "flow:flow hold numbers:Numbers" },
   { "Fragment", "received:ballot packet:packet" },

@@ -63,6 +63,7 @@ struct AgentStatus {
 struct VoteStatus {
   NodeId host = NodeId::kNone;
   bool routed = false;  // The host has confirmed that it holds the tuple.
+  bool finished = false;  // Its client has closed or, for UDP, has long been quiet.
 };
 
 }  // namespace ff

@@ -89,6 +89,7 @@ struct Mine {
   HoldId hold;
   Asker asker;
   Isns isns;
+  bool quiet;  // It is a UDP flow that has most likely ended.
 };
 struct Absent {  // Answers a Query. With a floor, the host does not hold the tuple, and releases it.
   uint64_t id;

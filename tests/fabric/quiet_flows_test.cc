@@ -90,6 +90,21 @@ TEST_F(SiteLossWithListeners, TheyDoNotWaitInLineWithTheEndedFlows) {
 // Any of them may only have paused.
 TEST_F(SiteLossAfterChurn, AllAreResetInTimeHoweverMany) { EXPECT_EQ(untold_.size(), 0U); }
 
+TEST(QuietFlows, StaySoThroughAnAudit) {
+  WiredFabric fabric;
+  const Flow flow = flow_from(1, Protocol::kUdp);
+  const auto is_quiet = [&] { return fabric.forwarder(2).votes(flow).at(0).finished; };
+  fabric.from_player(1, udp_packet(flow));
+  fabric.run_for(10s);
+  ASSERT_TRUE(is_quiet());
+  fabric.run_for(160s);
+  ASSERT_GE(fabric.count(Counter::kAudits), 3U);
+  EXPECT_TRUE(is_quiet());
+  fabric.from_player(1, udp_packet(flow));
+  fabric.run_for(1500ms);
+  EXPECT_FALSE(is_quiet());
+}
+
 // No error may leave before 1.5 s, and these forwarders cannot send so many in the time that is left.
 TEST(KnownIssueQuietFlows, AreResetInTimeThoughTheForwardersAreTooSlow) {
   BusyFabric fabric;
