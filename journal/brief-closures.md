@@ -5,9 +5,18 @@ The first error began the 20 s of a closed port, and only a reply stopped them.
 
 A datagram that comes over 3 s after the last error, and draws none, now stops them too. And it takes five errors in a row, since a sparse client's two datagrams may each meet a restart.
 
-**The cost.** A sparse client leaves a dead server only at its fifth datagram. If a host's kernel limits its errors to less than one for each client in 3 s, its flows last until they are idle.
+**The cost.** A sparse client leaves a dead server only at its fifth datagram.
 
 Tests: `PlayersTest.AUdpFlowOutlivesBriefClosuresOfItsServersPort`, `PlayersTest.ASparseUdpFlowEnds*`.
+
+## Players who share an address
+
+A model-labelled tester had eight consoles behind one address try a closed port. In 150 s at most one reached the port's next owner. Linux sends an address one error a second, and a datagram that drew none was taken to show an open port.
+
+One error of its own now ends a flow, if the port goes on sending errors to anybody for 20 s, at most 3 s apart, and the flow's server sends it nothing. Six of the eight then moved after 24 s, and the others after 46 and 65 s.
+Those had drawn no error until the first had gone. Such a flow looks like one whose server only listens on a connected socket, so it stays: `KnownIssueClosedPorts.EndAFlowThatIsSentNoneOfTheirErrors`.
+
+Test: `PlayersTest.UdpFlowsThatShareTheErrorsOfAClosedPortEndToo`.
 
 ## A stray with no fault
 

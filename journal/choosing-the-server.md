@@ -31,7 +31,7 @@ had room, so it closes at seven eighths of its table.
 | A made-up flow for each address, with a hold and votes | It would be copied and audited for free, but every prober, counter and drain would have to skip it. |
 | **The hash, and a hint at the address's homes** | Chosen. Gates repeat the hint, so it needs no catch-up or release. A lost one costs affinity, never safety. |
 
-It costs a hop inside the site for each new connection, and a message to each site for each flow every 32 s. A gate gives the hint only
+It costs a hop inside the site for each new connection, and a message to each site for each flow every 32 s. For TCP a gate gives the hint only
 once the client has answered, so forged SYNs fill no table. Lanes are ignored for such a service, since two ingresses must agree.
 Through a NAT's rebinding, 30 of 30 sessions now keep their server.
 
