@@ -62,7 +62,7 @@ struct AgentStatus {
 // A home's record of a tuple.
 struct VoteStatus {
   NodeId host = NodeId::kNone;
-  bool routed = false;  // The host has confirmed that it holds the tuple.
+  bool routed = false;    // The host has confirmed that it holds the tuple.
   bool finished = false;  // Its client has closed or, for UDP, has long been quiet.
 };
 

@@ -17,9 +17,10 @@ class SiteLossAfterChurn : public testing::Test {
   // The lasting flows send every 5 s, or only listen after their first datagram. The short ones send once.
   explicit SiteLossAfterChurn(bool listening = false) {
     const auto keep_up = [&] {
- if (!listening) return send(0, kLasting);
- for (uint32_t number = 0; number < kLasting; ++number) fabric_.answer_as_server({.flow = numbered(number)}, 0);
-};
+      if (!listening) return send(0, kLasting);
+      for (uint32_t number = 0; number < kLasting; ++number)
+        fabric_.answer_as_server({.flow = numbered(number)}, 0);
+    };
     for (uint32_t round = 0; round < 2; ++round) {
       round == 0 ? send(0, kLasting) : keep_up();
       if (round == 1) send(kLasting, kLasting + kShort);
