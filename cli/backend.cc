@@ -43,21 +43,18 @@ struct Target {
   std::optional<std::string> backend;
 };
 
-// It asks few nodes, so that a fleet manager's many calls stay cheap. Returns the fabric after `write`.
-Survey close_backends(Session& session, const Target& target, const std::function<Overrides()>& write) {
-  Survey before = session.surveyor.read(session.operations);
-  session.surveyor.ask_near_forwarders(before);
-  const SurveyedHost& host =
-      target.backend ? target.ask(session, before) : before.sites[target.site_id].host(target.host);
-  session.heed(against_closing_backends(before, {&host, 1}, target.backend));
-  const Overrides replaced = write();
-
-  Survey after = session.surveyor.read(session.operations);
-  after.view = before.view;
-  if (target.backend) target.ask(session, after);
-  session.heed_late(against_closing_backends(after, {&host, 1}, target.backend),
-                    [&] { session.operations.restore_overrides(target.site, target.host, replaced); });
-  return after;
+// It asks few nodes, so that a fleet manager's many calls stay cheap.
+Survey close_backends(Session& session, const Target& target,
+                      const std::function<bool(const Premise&)>& write) {
+  Survey survey = session.surveyor.read(session.operations);
+  session.surveyor.ask_near_forwarders(survey);
+  session.change(survey, [&] {
+    const SurveyedHost& host =
+        target.backend ? target.ask(session, survey) : survey.sites[target.site_id].host(target.host);
+    session.heed(against_closing_backends(survey, {&host, 1}, target.backend));
+    return write(premise_of_closing(survey, {&host, 1}, target.backend));
+  });
+  return survey;
 }
 
 DrainProgress connections_left(const json& status, const std::optional<std::string>& only) {
@@ -91,23 +88,21 @@ DrainProgress connections_left_in(SiteId site, Session& session) {
 void drain_site(Session& session) {
   const std::string& name = session.options.target;
   const SiteId site = session.operations.site_named(name);
-  Survey before = session.surveyor.read(session.operations);
-  session.surveyor.ask_near_forwarders(before);
-  const std::vector<SurveyedHost>& hosts = before.sites[site].hosts;
-  session.heed(against_closing_backends(before, hosts, {}));
-  session.operations.set_servers_draining(name, true);
-  Survey after = session.surveyor.read(session.operations);
-  after.view = before.view;
-  session.heed_late(against_closing_backends(after, hosts, {}),
-                    [&] { session.operations.set_servers_draining(name, false); });
+  Survey survey = session.surveyor.read(session.operations);
+  session.surveyor.ask_near_forwarders(survey);
+  session.change(survey, [&] {
+    const std::vector<SurveyedHost>& hosts = survey.sites[site].hosts;
+    session.heed(against_closing_backends(survey, hosts, {}));
+    return session.operations.set_servers_draining(name, true, premise_of_closing(survey, hosts, {}));
+  });
   follow_drain(session, "connections", [&] { return connections_left_in(site, session); });
 }
 
 void drain(Session& session) {
   if (names_a_site(session)) return drain_site(session);
   const Target target(session);
-  Survey survey = close_backends(session, target, [&] {
-    return session.operations.set_backend_draining(target.site, target.host, target.backend, true);
+  Survey survey = close_backends(session, target, [&](const Premise& premise) {
+    return session.operations.set_backend_draining(target.site, target.host, target.backend, true, premise);
   });
   follow_drain(session, "connections",
                [&] { return connections_left(target.ask(session, survey).status, target.backend); });
@@ -134,8 +129,8 @@ void weigh(Session& session, const std::string& text) {
     throw InputError(
         fmt::format("expected a weight from 0 to {}, or \"default\", found {:?}", kMaxWeight, text));
   }
-  const auto write = [&] {
-    return session.operations.set_backend_weight(target.site, target.host, target.backend, weight);
+  const auto write = [&](const Premise& premise) {
+    return session.operations.set_backend_weight(target.site, target.host, target.backend, weight, premise);
   };
   const auto has_none_of_its_own = [&] {
     const std::vector<BackendRecord> own =
@@ -145,7 +140,7 @@ void weigh(Session& session, const std::string& text) {
   if (weight ? weight == 0 : has_none_of_its_own()) {
     close_backends(session, target, write);
   } else {
-    write();
+    write({});
   }
   session.report(
       fmt::format("{} has {}", session.options.target, weight ? "weight " + text : "the weight in its file"),

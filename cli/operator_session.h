@@ -29,9 +29,8 @@ struct Session {
   void heed(const Objection& objection) const;
   // The same, once a node that has only just stopped has had the time to be declared dead.
   void heed_patiently(const std::function<Objection()>& look) const;
-  // For a change that has just been written: another, begun at the same moment, may have made it unsafe. Of
-  // two such, at least the later sees the other, and is undone.
-  void heed_late(const Objection& objection, const std::function<void()>& undo) const;
+  // Calls `attempt` until it has written its change, each time with etcd's record read anew.
+  void change(Survey& survey, const std::function<bool()>& attempt);
   // Says what was done: `text`, or `facts` as JSON.
   void report(const std::string& text, nlohmann::json facts = nlohmann::json::object()) const;
 

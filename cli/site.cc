@@ -34,9 +34,10 @@ Target forwarder_target(const Session& session) {
   return {parts[0], session.operations.site_named(parts[0]), number};
 }
 
-void set_draining(Session& session, const Target& target, bool draining) {
-  target.forwarder ? session.operations.set_forwarder_draining(target.name, *target.forwarder, draining)
-                   : session.operations.set_site_draining(target.name, draining);
+bool set_draining(Session& session, const Target& target, bool draining, const Premise& premise = {}) {
+  return target.forwarder
+             ? session.operations.set_forwarder_draining(target.name, *target.forwarder, draining, premise)
+             : session.operations.set_site_draining(target.name, draining, premise);
 }
 
 // `left` is the count of players' packets since the forwarders started.
@@ -65,16 +66,11 @@ DrainProgress packet_rate(Session& session, Survey& survey, const Target& target
 
 void drain(Session& session, const Target& target) {
   Survey survey = session.survey();
-  const SurveyedSite& site = survey.sites[target.site];
-  const bool was_draining = target.forwarder ? site.forwarder(*target.forwarder).draining : site.draining;
-  session.heed(against_draining(survey, target.site, target.forwarder));
-  set_draining(session, target, true);
-  Survey after = session.surveyor.read(session.operations);
-  after.recall(survey);
-  if (!was_draining) {
-    session.heed_late(against_draining(after, target.site, target.forwarder),
-                      [&] { set_draining(session, target, false); });
-  }
+  session.change(survey, [&] {
+    if (target.forwarder) survey.sites[target.site].forwarder(*target.forwarder);  // Throws if there is none.
+    session.heed(against_draining(survey, target.site, target.forwarder));
+    return set_draining(session, target, true, {survey.read_at});
+  });
   follow_drain(session, "packets a second", [&] { return packet_rate(session, survey, target); });
 }
 

@@ -15,3 +15,8 @@ announced, or that the others hear and have seated. Each thread reports its proc
 **Cost.** With no forwarder's admin port in reach, these commands need `--force`. `retire` and `remove` wait a moment for the verdict before they refuse.
 
 **Test.** The first four tests of `tests/control/test_guards.py`, which fail on 0.3.0, and `tests/control/safety_test.cc`.
+
+## A site with no forwarder
+
+A model-labelled tester drained a service's last backend while its site's forwarder was stopped. The guard took every backend of a dead site for closed already, though the others still sent it players.
+It now goes by the host's own verdict. Test: `SafetyTest.TheLastBackendIsNotClosedThoughItsSiteHasNoForwarder`.

@@ -239,6 +239,11 @@ std::optional<ControlPlane::Joined> ControlPlane::joined() const {
   return joined;
 }
 
+void ControlPlane::require_fit() const {
+  if (const Registry::View view = parts_->registry.view(); view.misfit && !view.service_difference.empty())
+    throw Misfit(view.service_difference);
+}
+
 bool ControlPlane::has_checked_backends() const {
   const std::lock_guard lock(parts_->mutex);
   return parts_->published->unchecked.empty();

@@ -45,6 +45,9 @@ class ControlPlane {
 
   // Nothing until the node has its id. Throws if the fabric refuses the node.
   std::optional<Joined> joined() const;
+  // Throws if a service in the file differs from the fabric's. A restarted agent goes on all the same, for
+  // its open connections; a successor leaves them to its predecessor.
+  void require_fit() const;
   // Each backend that has a health check has had its first verdict.
   bool has_checked_backends() const;
   // A forwarder waits for the hosts to be upgraded, and must draw no players meanwhile.

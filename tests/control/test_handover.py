@@ -113,6 +113,17 @@ def test_a_failed_handover_leaves_the_running_node_as_it_was(fabric):
     assert fabric.play(5000) == owner
 
 
+@pytest.mark.parametrize("node", NODES)
+def test_a_successor_with_a_changed_service_takes_nothing_over(fabric: Fabric, node: str) -> None:
+    fabric.start_all()
+    fabric.edit(node, "[[service]]\n", '[[service]]\naffinity = "address"\n')
+    fabric.spawn("successor", [PROGRAM, node.split("-")[1], "--config", fabric.file(node), "--take-over"])
+    eventually(lambda: any(fabric.processes[one].poll() is not None for one in (node, "successor")))
+    assert "affinity" in fabric.log("successor")
+    assert fabric.processes[node].poll() is None
+    assert fabric.status(node)["ready"]
+
+
 def send_parcel(line, content):
     with os.fdopen(os.memfd_create("parcel"), "wb", buffering=0) as file:
         file.write(content)

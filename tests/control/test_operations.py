@@ -162,6 +162,21 @@ def test_drains_begun_together_leave_one(fabric, noun, part):
             fabric.run(noun, "undrain", site + part)
 
 
+@pytest.mark.parametrize("parts", [["/host0"] * 3, ["", "/host0"]])
+def test_drains_of_one_host_that_overlap_leave_one_and_undo_none(fabric, parts):
+    fabric.run("backend", "drain", "east/host0")
+    targets = [site + part for site in ("west", "central") for part in parts]
+    for _ in range(15):
+        command = [PROGRAM, "backend", "drain", "--config", fabric.file("west-forwarder")]
+        drains = [subprocess.Popen([*command, target]) for target in targets]
+        accepted = {t.split("/")[0] for t, drain in zip(targets, drains, strict=True) if drain.wait() == 0}
+        drained = {row["name"].split("/")[0] for row in fabric.ask("backend", "list") if row["draining"]}
+        assert len(accepted) == 1
+        assert drained == {"east", *accepted}
+        for target in set(targets):
+            fabric.run("backend", "undrain", target)
+
+
 def test_the_last_site_is_not_drained(fabric):
     assert fabric.ask("site", "drain", "east", "--wait")["drained"]
     assert fabric.ask("forwarder", "drain", "central/0", "--wait")["drained"]

@@ -13,6 +13,8 @@ class Txn {
  public:
   // EtcdRevision::kNone: only if the key does not exist.
   Txn& if_modified_at(const std::string& key, EtcdRevision revision);
+  // Only if no key with this prefix has been written after that revision. A deletion does not count.
+  Txn& if_unwritten_since(const std::string& prefix, EtcdRevision revision);
   Txn& put(const std::string& key, const std::string& value);
   Txn& erase(const std::string& key);
   Txn& read(const std::string& key);

@@ -23,6 +23,9 @@ Objection against_retiring_site(const Survey& survey, SiteId site);
 // To a drain, or a weight of 0. With no `backend`, it is for all of the host's.
 Objection against_closing_backends(const Survey& survey, std::span<const SurveyedHost> hosts,
                                    const std::optional<std::string>& backend);
+// What must still be so when it is written.
+Premise premise_of_closing(const Survey& survey, std::span<const SurveyedHost> hosts,
+                           const std::optional<std::string>& backend);
 Objection against_retiring_host(const SurveyedHost& host);
 // An admin port is also silent behind a firewall, or to an outdated key, so the forwarders must also have
 // declared the node dead.

@@ -51,7 +51,7 @@ Survey Surveyor::read(Operator& operations) const {
       admin = reachable_admin(*admin, node.site == config_.node.site ? node.address : node.wan_address);
     return admin;
   };
-  Survey survey{.revision = membership->revision};
+  Survey survey{.revision = membership->revision, .read_at = mirror.etcd_revision()};
   for (const SiteMembers& members : membership->sites) {
     const auto id = static_cast<SiteId>(survey.sites.size());
     const Drains& drains = mirror.drains(id);

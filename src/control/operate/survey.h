@@ -34,7 +34,8 @@ struct SurveyedSite {
 struct Survey {
   std::vector<SurveyedSite> sites;
   Revision revision = Revision::kNone;  // kNone if etcd did not answer; the sites are then empty.
-  std::string etcd_alarm;               // Why etcd takes no writes, if it was asked and does not.
+  EtcdRevision read_at = EtcdRevision::kNone;
+  std::string etcd_alarm;  // Why etcd takes no writes, if it was asked and does not.
   // The status of the forwarder that hears the most sites, or null. It says which are alive and caught up.
   nlohmann::json view;
 

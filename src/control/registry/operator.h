@@ -3,6 +3,7 @@
 
 #include <memory>
 #include <optional>
+#include <set>
 #include <string>
 
 #include "control/registry/mirror.h"
@@ -10,23 +11,31 @@
 
 namespace ff {
 
+// What a change was found safe by: the sites' drains and these hosts' overrides, as they were at a revision.
+struct Premise {
+  EtcdRevision read_at = EtcdRevision::kNone;  // kNone if it needs nothing.
+  std::set<std::pair<SiteId, std::string>> hosts{};
+};
+
 // Every call blocks, for `patience` at most, and throws if etcd does not answer or a name is unknown.
 // These are the bare writes; operate/safety.h says whether one is safe. Use an object from one thread.
+// One that has a premise returns false if the fabric has changed since, and must be decided again.
 class Operator {
  public:
   // `config` is any node's. Only its sites, key and etcd matter.
   explicit Operator(const Config& config, Duration patience = 10s);
 
   // With no `backend`, all of the host's. With no `weight`, the one in its file. Both settings outlive the
-  // host's restart and its silence. They return the overrides that they replaced.
-  Overrides set_backend_draining(const std::string& site, const std::string& host,
-                                 const std::optional<std::string>& backend, bool draining);
-  Overrides set_backend_weight(const std::string& site, const std::string& host,
-                               const std::optional<std::string>& backend, std::optional<uint32_t> weight);
+  // host's restart and its silence.
+  bool set_backend_draining(const std::string& site, const std::string& host,
+                            const std::optional<std::string>& backend, bool draining,
+                            const Premise& premise = {});
+  bool set_backend_weight(const std::string& site, const std::string& host,
+                          const std::optional<std::string>& backend, std::optional<uint32_t> weight,
+                          const Premise& premise = {});
   // As the host's own file has them, with no override.
   std::vector<BackendRecord> registered_backends(SiteId site, const std::string& host,
                                                  const std::optional<std::string>& backend);
-  void restore_overrides(const std::string& site, const std::string& host, const Overrides& replaced);
   // Its overrides go too. Unless there is proof that it `has_stopped`, the forwarders wait for it to stop
   // itself.
   void retire_host(const std::string& site, const std::string& host, bool has_stopped = false);
@@ -36,12 +45,13 @@ class Operator {
   // The same for one that is still registered.
   void remove_idle_host(const HostRecord& host);
 
-  void set_forwarder_draining(const std::string& site, uint16_t number, bool draining);
+  bool set_forwarder_draining(const std::string& site, uint16_t number, bool draining,
+                              const Premise& premise = {});
   void remove_forwarder(const std::string& site, uint16_t number);
 
-  void set_site_draining(const std::string& site, bool draining);
+  bool set_site_draining(const std::string& site, bool draining, const Premise& premise = {});
   // Of all the site's backends, those that register later too. Their own drains are left as they are.
-  void set_servers_draining(const std::string& site, bool draining);
+  bool set_servers_draining(const std::string& site, bool draining, const Premise& premise = {});
 
   // The operator's word that all of the site's hosts and forwarders have stopped.
   void retire_site(const std::string& site);
@@ -65,13 +75,15 @@ class Operator {
 
  private:
   etcd::Outcome read(etcd::Txn txn);
-  Overrides edit_overrides(const std::string& site, const std::string& host,
-                           const std::optional<std::string>& backend,
-                           absl::FunctionRef<void(Override&)> edit);
+  bool write(etcd::Txn txn, const Premise& premise);
+  bool edit_overrides(const std::string& site, const std::string& host,
+                      const std::optional<std::string>& backend, const Premise& premise,
+                      absl::FunctionRef<void(Override&)> edit);
   // Erases the overrides of the unregistered hosts under `prefix`, but for the `keep` that were written last.
   // Returns how many it found.
   size_t prune_overrides(const std::string& prefix, size_t keep);
-  void edit_drains(SiteId site, absl::FunctionRef<void(Drains&)> edit);
+  bool edit_drains(SiteId site, const Premise& premise, absl::FunctionRef<void(Drains&)> edit,
+                   const etcd::Txn& more = {});
   // False if there was none.
   bool end_registration(const std::string& key, bool has_stopped = false);
 
