@@ -84,6 +84,8 @@ local MESSAGES = {
   { "Told", "flow:flow host" },
   { "Proven", "flow:flow" },
   { "IsProven", "flow:flow" },
+  { "GetWaits", "sent" },
+  { "Waits", "asked waits:Wait*" },
 }
 -- Numbers of these types are written against the last one of the same type.
 local SERIES = { ballot = true, proposal = true, grant = true, vouch = true }
@@ -103,6 +105,7 @@ local STRUCTS = {
   Route = "host hold",
   Seat = "holder since",
   SiteView = "contact doubted hears_us next_hop covers known settled deaf comes_round",
+  Wait = "host end waited_ms lease_turns",
   Votes = "id sure votes:Route* behind isns:Isns proposed_ms",
 }
 local NAMED_VALUES = { why = REFUSALS, contact = CONTACTS, sites = CONTACTS }

@@ -526,6 +526,22 @@ struct View {  // From a monitor to the nodes that beat to it.
   Census census;
 };
 
+// How long a steward has waited to retire or forget hosts: see fabric/liveness/steward.h.
+struct GetWaits {
+  uint64_t sent;
+};
+enum class WaitFor : uint8_t { kSilence, kFence, kLastPackets };
+struct Wait {
+  NodeId host;
+  WaitFor end;
+  uint32_t waited_ms;
+  uint32_t lease_turns;  // As its silence began.
+};
+struct Waits {
+  uint64_t asked;  // The question's `sent`.
+  std::vector<Wait> waits;
+};
+
 // Relaying. These travel on the channel of the messages inside.
 
 struct Address {
@@ -559,7 +575,7 @@ using All = mp_list<Data, Admit, Rejected, Query, Mine, Absent, NotMine, Fragmen
                     Beat, Report, Echo, View, Relay, Owed, SoleCopy, Verified, Passed, Relayed, Finished,
                     Confirmed, Deposit, DepositKept, NoPlace, Admitted, Place, Placed, Resident, Witness,
                     Witnessed, PortsUsed, PortsHeard, Changes, ChangesRead, Kept, NoWayBack, GetRoster,
-                    Roster, Enrol, Enrolled, Bequest, Heir, Reach, Yield, Yielded, Told, Proven, IsProven>;
+                    Roster, Enrol, Enrolled, Bequest, Heir, Reach, Yield, Yielded, Told, Proven, IsProven, GetWaits, Waits>;
 // The others are flow-table messages.
 using OnTunnel = mp_list<Data, Admit, Rejected, Query, Mine, Absent, NotMine, Fragment, Who, Introduce, Offer,
                          Moved, Owed, Returned, Verified, Confirmed, NoPlace, Admitted, Passed, PortsUsed,

@@ -1,5 +1,4 @@
 // Where new connections go, with `nearest`, claims and address affinity.
-#include "tests/known_issue.h"
 #include "tests/sim/stage.h"
 
 namespace ff::lab::sim {
@@ -191,11 +190,10 @@ size_t refused_after_two_restarts(Affinity affinity, bool has_etcd) {
   return Stage::refused_of(clients);
 }
 
-TEST(KnownIssueNoEtcd, AForwarderPlacesAddressesAfterItsSiblingsRestart) {
+TEST(NoEtcd, AForwarderPlacesAddressesAfterItsSiblingsRestart) {
   EXPECT_EQ(refused_after_two_restarts(Affinity::kAddress, /*has_etcd=*/true), 0U);
   EXPECT_EQ(refused_after_two_restarts(Affinity::kFlow, /*has_etcd=*/false), 0U);
-  const size_t refused = refused_after_two_restarts(Affinity::kAddress, /*has_etcd=*/false);
-  expect_known_issue("were refused", [&] { EXPECT_EQ(refused, 0U) << "newcomers were refused"; });
+  EXPECT_EQ(refused_after_two_restarts(Affinity::kAddress, /*has_etcd=*/false), 0U);
 }
 
 TEST(Nudges, ComeFromAnAgentThatHasRestartedWithoutEtcd) {

@@ -2,7 +2,6 @@
 #include <gtest/gtest.h>
 
 #include "lab/sim/plan.h"
-#include "tests/known_issue.h"
 #include "tests/sim/stage.h"
 
 namespace ff::lab::sim {
@@ -128,13 +127,40 @@ TEST(NoEtcd, SoItIsAfterHandovers) {
   WithoutEtcd::expect_answers(stage.connect_after_killing_every_forwarder());
 }
 
-// The host that is never heard may be cut off, and have the flow.
-TEST(KnownIssueNoEtcd, ANewUdpFlowIsAnsweredThoughAHostIsSilentToo) {
+// The host that is never heard may have the flow, but the client is cut off from it then.
+TEST(NoEtcd, ANewUdpFlowIsAnsweredThoughAHostIsSilentToo) {
   WithoutEtcd stage;
   stage.fleet.hosts.back().power_off();
-  const std::vector<Client*> newcomers = stage.connect_after_killing_every_forwarder();
-  for (Client* client : newcomers) EXPECT_FALSE(client->connection().ended);
-  expect_known_issue("is unanswered", [&] { WithoutEtcd::expect_answers(newcomers); });
+  WithoutEtcd::expect_answers(stage.connect_after_killing_every_forwarder());
+}
+
+TEST(NoEtcd, OnlyTheSilentHostsUdpFlowsEnd) {
+  Plan plan = WithoutEtcd::plan();
+  plan.traffic.longest_life = 1h;
+  plan.traffic.retransmit = 100ms;
+  plan.traffic.punctual = true;
+  Stage stage(plan);
+  const std::vector<Client*> clients = stage.players.connect_newcomers(48, 100ms);
+  stage.run_for(1s);
+  stage.world.etcd.stop();
+  stage.hosts_of(2).front()->power_off();
+  stage.kill_every_forwarder(0ms);
+  stage.run_for(6s);
+  stage.pause({stage.hosts_of(1).front()}, 900ms);
+  stage.run_for(2s);
+  for (Client* client : clients)
+    EXPECT_EQ(client->connection().ended.has_value(), client->connection().server->site == 2);
+}
+
+TEST(NoEtcd, ASynIsRefusedInTimeForTheWayBackToAFarClient) {
+  Stage stage(plan_with({1, 1, 1}));
+  stage.world.plan.traffic.udp = 0;
+  stage.world.etcd.stop();
+  stage.kill_every_forwarder(0ms);
+  stage.run_for(1s);
+  const std::vector<Client*> clients = stage.players.connect_newcomers(16);
+  stage.run_for(kDeadline - kBeat);
+  EXPECT_EQ(Stage::refused_of(clients), clients.size());
 }
 
 struct UdpStage : Stage {

@@ -61,8 +61,8 @@ TEST(KnownIssueSteward, ASiteWithOneForwarderWithoutEtcdIsSaidToVote) {
   expect_known_issue("not counted", [&] { EXPECT_TRUE(status.sites[0].settled) << "it is not counted"; });
 }
 
-// Only a site's first three forwarders stand in for its steward. The fourth restarts, and needs new seats.
-TEST(KnownIssueSteward, ASiteWhoseMonitorsAllLackEtcdGoesOnVoting) {
+// The fourth restarts, and needs new seats.
+TEST(Steward, ASiteWhoseMonitorsAllLackEtcdGoesOnVoting) {
   const auto play = [](size_t without_etcd) {
     Stage stage(plan_with({4, 1, 1}));
     for (size_t number = 0; number < without_etcd; ++number)
@@ -74,8 +74,7 @@ TEST(KnownIssueSteward, ASiteWhoseMonitorsAllLackEtcdGoesOnVoting) {
     return stage.newcomers_refused();
   };
   EXPECT_EQ(play(2), 0U);
-  const size_t refused = play(3);
-  expect_known_issue("were refused", [&] { EXPECT_EQ(refused, 0U) << "newcomers were refused"; });
+  EXPECT_EQ(play(3), 0U);
 }
 
 TEST(Steward, ASiteWithADeadForwarderInItsSeatsIsNotSaidToVote) {
@@ -88,12 +87,59 @@ TEST(Steward, ASiteWithADeadForwarderInItsSeatsIsNotSaidToVote) {
   EXPECT_TRUE(status.sites[2].settled);
 }
 
-TEST(KnownIssueSteward, ADeadHostIsRetiredInTimeThoughEveryForwarderRestartsInTurn) {
+TEST(Steward, ADeadHostIsRetiredInTimeThoughEveryForwarderRestartsInTurn) {
   Stage stage(plan_with({1, 1, 1}));
   stage.fleet.hosts.front().power_off();
   stage.run_for(90s);
   for (Process& forwarder : stage.fleet.forwarders) stage.restart(forwarder);
-  stage.run_for(45s);
+  stage.run_for(21s);
+  EXPECT_TRUE(stage.world.etcd.latest().retired.empty());
+  stage.run_for(24s);
+  EXPECT_EQ(stage.world.etcd.latest().retired.size(), 1U);
+}
+
+TEST(Steward, AHostThatAnOperatorRetiredIsForgottenInTimeThoughEveryForwarderKeepsRestartingInTurn) {
+  Stage stage(plan_with({1, 1, 1}));
+  const NodeId host = stage.fleet.hosts.front().node().id;
+  stage.fleet.hosts.front().power_off();
+  stage.world.etcd.apply(RetireHost{host});
+  for (int round = 0; round < 4; ++round) {
+    stage.run_for(60s);
+    for (Process& forwarder : stage.fleet.forwarders) stage.restart(forwarder);
+  }
+  stage.run_for(3s);
+  EXPECT_EQ(stage.world.etcd.latest().retired.size(), 1U);
+  stage.run_for(10s);
+  EXPECT_TRUE(stage.world.etcd.latest().retired.empty());
+}
+
+// The answers tell of a silence that has ended, and come in the next one.
+TEST(Steward, ALateAnswerAddsNoEarlierSilenceToAHosts) {
+  Stage stage(plan_with({1, 1, 1}));
+  Process& host = *stage.hosts_of(1).front();
+  const auto lag = [&](Duration by) {
+    for (const SiteId from : {1, 2})
+      stage.world.network.link(from, 0).lag[static_cast<size_t>(Channel::kTable)] = by;
+  };
+  host.pause();
+  stage.run_for(20s);
+  lag(15s);
+  stage.restart(stage.forwarder(0, 0));
+  lag(0s);
+  host.resume();
+  stage.run_for(3s);
+  host.power_off();
+  stage.run_for(kRetireAfter - 1s);
+  EXPECT_TRUE(stage.world.etcd.latest().retired.empty());
+}
+
+// Nobody that runs knows whether the host has been heard meanwhile.
+TEST(KnownIssueSteward, ADeadHostIsRetiredInTimeThoughEveryForwarderRestartsAtOnce) {
+  Stage stage(plan_with({1, 1, 1}));
+  stage.fleet.hosts.front().power_off();
+  stage.run_for(90s);
+  stage.kill_every_forwarder(0ms);
+  stage.run_for(54s);
   expect_known_issue("began again", [&] {
     EXPECT_EQ(stage.world.etcd.latest().retired.size(), 1U) << "the wait began again";
   });

@@ -19,7 +19,8 @@ Seats::Seats(Node& node, std::function<void(ShardId, Seat)> changed)
     : node_(node),
       changed_(std::move(changed)),
       configs_(node.settings.shards),
-      successions_(node.settings.shards) {}
+      successions_(node.settings.shards),
+      places_addresses_(std::ranges::count(node.settings.services, Affinity::kAddress, &Service::affinity) > 0) {}
 
 void Seats::on_membership(const Membership& membership) {
   better_informed_ = NodeId::kNone;
@@ -52,8 +53,10 @@ void Seats::on_config(Peer& from, const msg::Config& config) {
   if (config.shard >= configs_.size() || config.seats.size() != node_.settings.sites) return;
   adopt(config.shard, config.seats);
   const Seat& own = config.seats[node_.self.site];
-  if (own.holder == node_.self.id && own.since > new_seat_.since)
-    new_seat_ = {from.info.id, own.since, node_.now() + kEtcdTellsWithin};
+  const Revision news = places_addresses_              ? epoch_of(config.seats)
+                        : own.holder == node_.self.id ? own.since
+                                                      : Revision::kNone;
+  if (news > new_seat_.since) new_seat_ = {from.info.id, news, node_.now() + kEtcdTellsWithin};
   if (!agree(from, config.shard, epoch_of(config.seats))) return;
   for (const Seat& seat : config.seats) node_.ask_about(seat.holder, from);
 }
@@ -140,7 +143,7 @@ void Seats::tick() {
   new_seat_.ask_at.reset();
   if (new_seat_.since <= node_.peers.membership()->revision) return;
   for (uint32_t shard = 0; shard < configs_.size(); ++shard) {
-    if (!mine(static_cast<ShardId>(shard)))
+    if (places_addresses_ || !mine(static_cast<ShardId>(shard)))
       node_.post.send(new_seat_.from, config_of(static_cast<ShardId>(shard)));
   }
 }

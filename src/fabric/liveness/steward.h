@@ -1,6 +1,6 @@
 // Keeps etcd in step with who is alive. A site's lowest-numbered live forwarder moves that site's seats, and
 // may empty a dark site's; the lowest live site's also retires and forgets hosts. Others stand in for either
-// if it is late. Two stewards at once are harmless.
+// if it is late. Two stewards at once are harmless. A new one goes on with the waits that the others have begun.
 #pragma once
 
 #include <map>
@@ -14,8 +14,10 @@ class Steward {
  public:
   Steward(Node& node, ForwarderPorts& ports) : node_(node), ports_(ports), started_at_(node.now()) {}
 
-  // Only monitors take part, which spares the rest of a large fleet the work.
+  // The rest of a large fleet is spared the monitors' work. It only looks at its seats now and then.
   Time tick(bool monitor);
+  void on_get_waits(Peer& from, const msg::GetWaits& question);
+  void on_waits(const msg::Waits& answer);
   // Any forwarder may ask for this. The deposits of earlier tenures then count for nobody.
   void renew_tenures();
   void carry(Archive& archive) { archive(wanted_since_, absences_, dismissals_, known_retired_since_); }
@@ -55,6 +57,7 @@ class Steward {
   void time_dismissals();
   bool has_successor(const Retirement& retirement) const;
   void time_retirements();
+  void ask_for_waits();
   void retire_and_forget();
 
   Node& node_;
@@ -62,7 +65,9 @@ class Steward {
   Time started_at_;
   Periodic seats_timer_{kBeat};
   Periodic hosts_timer_{1s};
+  Periodic stand_in_timer_{1s};
   std::optional<Time> wanted_since_;  // Some change of the seats.
+  std::optional<Time> timing_since_;
   Reseat asked_for_;
   Time asked_at_{};
   size_t registered_ = 0;
