@@ -455,6 +455,7 @@ struct Beat {
   uint16_t hears;    // From a host with no monitor in its site: a bit for each site whose views reach it.
   Hearing hearing;
   bool weightless;  // A service is closed only for its weights of 0, and serves the ports that are claimed.
+  uint32_t tenures;  // The sum of digest_of_tenure() for the seats in which a forwarder has caught up.
 };
 struct Exception {  // A node that is not simply alive and open.
   NodeId node;
@@ -496,6 +497,7 @@ struct Report {  // From monitor to monitor.
   Listing listing;
   uint16_t misses;           // A bit for each site from which no report comes; for its own, no datagram.
   uint16_t misses_directly;  // The same, with no relay.
+  Revision voting;           // Its site's seating, if those sums show that every seat has caught up.
 };
 struct Echo {  // Returns a Report's `sent`, later by the time for which it was kept.
   uint64_t sent;
@@ -510,6 +512,7 @@ struct SiteView {
   Revision settled;
   bool deaf;         // Its reports come, and say that ours do not.
   bool comes_round;  // They come only through a relay, so no pong can.
+  Revision voting;   // Unlike `settled`, it does not wait for a forwarder that lacks etcd.
 
   bool operator==(const SiteView&) const = default;
 };

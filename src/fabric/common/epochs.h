@@ -5,6 +5,7 @@
 
 #include <algorithm>
 
+#include "hashing/mix.h"
 #include "membership/membership.h"
 
 namespace ff {
@@ -44,6 +45,10 @@ inline NodeId successor_of(const SiteMembers& site, NodeId seated) {
   if (holder == holders.end()) return NodeId::kNone;
   const auto successor = std::ranges::find(*site.forwarders, holder->number, &ForwarderRecord::number);
   return successor != site.forwarders->end() && *successor != *holder ? successor->node.id : NodeId::kNone;
+}
+
+inline uint32_t digest_of_tenure(ShardId shard, Seat seat) {
+  return static_cast<uint32_t>(remix(uint64_t{shard} << 32 | static_cast<uint32_t>(seat.since)));
 }
 
 }  // namespace ff
