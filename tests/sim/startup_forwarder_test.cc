@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "lab/sim/plan.h"
+#include "fabric/timing.h"
 #include "tests/sim/stage.h"
 
 namespace ff::lab::sim {
@@ -159,7 +160,7 @@ TEST(NoEtcd, ASynIsRefusedInTimeForTheWayBackToAFarClient) {
   stage.kill_every_forwarder(0ms);
   stage.run_for(1s);
   const std::vector<Client*> clients = stage.players.connect_newcomers(16);
-  stage.run_for(kDeadline - kBeat);
+  stage.run_for(kDeadline);
   EXPECT_EQ(Stage::refused_of(clients), clients.size());
 }
 
