@@ -9,4 +9,7 @@ The same tester read two more faults of nodes without etcd, and tests confirmed 
 Nor did it nudge for a lost site or forwarder; it now watches those that have spoken to it (`Nudges.ComeFromAnAgentThatHasRestartedWithoutEtcd`).
 A forwarder that waited for its registration ignored a reload's keys.
 
-Tests: `AddressAffinity.OutlastsAMoveOfSeats`, `OutlastsAgentsThatRestartWithoutEtcd`, and `test_a_forwarder_that_waits_for_etcd_follows_a_rotation`.
+Another model-labelled tester found that a site that had been cut off for 1.3 s, and had kept its seats, lacked the addresses that had come meanwhile, for up to 32 s.
+The gates now repeat their notices when any forwarder returns, and the site asks another for 5 s. So each such return costs two notices for every flow. A notice that is simply lost still waits for the next.
+
+Tests: `AddressAffinity.OutlastsAMoveOfSeats`, `IsKnownAtASiteThatWasCutOffWhenTheAddressCame`, `OutlastsAgentsThatRestartWithoutEtcd`, and `test_a_forwarder_that_waits_for_etcd_follows_a_rotation`.

@@ -10,7 +10,12 @@ A first attempt copied the hosts too. It passed in the simulator, whose agents r
 so one denial passed for everybody's. A list of hosts from heartbeats may be short too.
 So each view has a census, a digest of the hosts at one revision, which the agents pass on. When the hosts that it has heard have that digest, a startup forwarder refuses UDP flows as it does with etcd. That adds about 12 bytes to a view.
 
-What is left: a new UDP flow gets no answer while some host is silent, since that one may be cut off and have the flow. A startup forwarder resets nobody, and hosts stop after 90 s with no monitor.
+One silent host still left every new UDP flow unanswered, since it might have the flow. But a client that has waited here for a second is then cut off from that host, and any forwarder would end it.
+So a startup forwarder now does, if it has listened for 4 s, hears a majority of the sites, has asked twice, and every host that speaks has denied the flow. The cost: a live host's UDP flows end here if only this path to it is broken.
+
+In drills, SYNs of clients 150 ms away were refused a few milliseconds after their 2 s. A startup forwarder now refuses 100 ms sooner, when no round could win any more.
+
+What is left: for its first 4 s, one silent host leaves new UDP flows unanswered. It resets no TCP client, and hosts stop after 90 s with no monitor.
 An agent that restarts in the same outage beats to nobody. In a site of 200, a forwarder that was no monitor may take 10 s to hear every host (computed).
 
-Tests: `Unregistered.AllForwardByTheAgentsRoutesWhileNoMemberOfEtcdRuns`, `NoEtcd.ANewUdpFlowIsAnsweredThoughEveryForwarderIsKilled` and `KnownIssueNoEtcd`.
+Tests: `Unregistered.AllForwardByTheAgentsRoutesWhileNoMemberOfEtcdRuns`, `NoEtcd.ANewUdpFlowIsAnsweredThoughEveryForwarderIsKilled` and the rest of `NoEtcd`.

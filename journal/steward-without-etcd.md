@@ -10,15 +10,12 @@ and the loss of one refused a third of new connections.
 The cost: while etcd is slow, up to three forwarders of a site try one conditional write.
 Tests: `Steward/WithoutEtcd` and `Steward.ASiteWithADeadForwarderInItsSeatsIsNotSaidToVote`.
 
-## Still open
+## Three more of the kind
 
-A site whose three monitors all lack etcd moves no seats: `KnownIssueSteward.ASiteWhoseMonitorsAllLackEtcdGoesOnVoting`.
+| How it showed | Cause | Fix, and its cost | Test |
+|---|---|---|---|
+| A site whose three monitors all lacked etcd moved no seats. | Only monitors stood in. | Every forwarder does, after 2 s more. While etcd is slow they all try one conditional write. | `Steward.ASiteWhoseMonitorsAllLackEtcdGoesOnVoting` |
+| With address affinity, a forwarder without etcd refused up to 4% of new clients for 30 s after its siblings restarted. | It sent `Place` to a holder that was gone, and nothing corrected that. | With such a service, any news of a seat that etcd has not confirmed in 250 ms makes it ask about all shards: 4,096 messages. | `NoEtcd.AForwarderPlacesAddressesAfterItsSiblingsRestart` |
+| `status` did not count such a site as voting. | The forwarder cannot know that it has heard of every new seat. | Its heartbeat has a digest of the seats in which it has caught up, and a monitor with etcd checks that. Only `status` reads the result. | `Steward.ASiteWithOneForwarderWithoutEtcdIsSaidToVote` |
 
-With address affinity, a forwarder without etcd refuses some new clients after its siblings restart in turn. A model-labelled tester saw up to 4% refused, for 30 s.
-By reading, it sends `Place` to a holder that is gone, and no answer corrects it, so it heals only as it asks about each shard in turn. In the script, nobody is refused with 256 shards or without affinity:
-`KnownIssueNoEtcd.AForwarderPlacesAddressesAfterItsSiblingsRestart`.
-
-`status` now errs the other way. A forwarder without etcd cannot know that it has heard of every new seat, so its site is not counted as voting, and `status` may deny a quorum that serves.
-
-The waits before a host is retired and forgotten are timed in the stewards' memory, and begin again if all of them restart. `KnownIssueSteward` shows both. A time in etcd would have to trust wall clocks,
-and a wait that ends early gives a second server.
+A site whose monitors all lack etcd is still not counted.

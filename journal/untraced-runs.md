@@ -5,7 +5,7 @@ All were found by model-labelled testers, or in campaigns of the simulator.
 | Seen | Test |
 |---|---|
 | A host that loses 70 to 85% of what is sent to it stays alive, and a few players wait up to 11 s. Their packets are lost on its link, and TCP backs off. A verdict by the rate of loss would be a guess, and would reset the players who get through. | `KnownIssueWays.NobodyHangsAtAHostThatLosesMostOfWhatItIsSent` |
-| With most hosts and every seated forwarder dead, forwarders with new numbers get no seats until the hosts are retired by hand. They see what new nodes see that a firewall shuts out, and those must take nothing. | `KnownIssueStrangers.GetSeatsThoughMostHostsAndEverySeatedForwarderAreDead` |
+| With most hosts and every seated forwarder dead, forwarders with new numbers get no seats until the hosts are retired by hand. They see what new nodes see that a firewall shuts out, and those must take nothing. A challenge through etcd would not tell the two apart, since the old nodes may have lost etcd by the same cut: `Strangers.TakeNothing*` is that twin. | `KnownIssueStrangers.GetSeatsThoughMostHostsAndEverySeatedForwarderAreDead` |
 | Quiet UDP flows were reset up to 90 ms late as a site came back from a power cut. [Traced since](a-verdict-undone.md). | `ASitesForwardersReturnFirst.AndQuietFlowsAreResetInTime` |
 | With one site of three dead, a forwarder restarts 0.7 or 1.5 s later. UDP flows that had been offered to the dead hosts are refused after up to 2.9 s. The verdict needs both sites that are left, and the new monitor must first listen for 1,150 ms. No cure was built. | `KnownIssueDeadlines.AUdpFlowIsAnsweredInTimeThoughAForwarderRestartsAfterASiteOfThreeDies` |
 

@@ -454,7 +454,7 @@ struct Beat {
   bool reply;        // It only answers a view, and does not ask the receiver to be a monitor.
   uint16_t hears;    // From a host with no monitor in its site: a bit for each site whose views reach it.
   Hearing hearing;
-  bool weightless;  // A service is closed only for its weights of 0, and serves the ports that are claimed.
+  bool weightless;   // A service is closed only for its weights of 0, and serves the ports that are claimed.
   uint32_t tenures;  // The sum of digest_of_tenure() for the seats in which a forwarder has caught up.
 };
 struct Exception {  // A node that is not simply alive and open.
@@ -572,13 +572,14 @@ struct Reach {  // Asked directly on a path that has no pongs, and answered thro
 
 using boost::mp11::mp_list;
 // A message's place here is its number on the wire, so new ones go at the end.
-using All = mp_list<Data, Admit, Rejected, Query, Mine, Absent, NotMine, Fragment, Who, Introduce, Offer,
-                    Moved, Open, Chosen, Refused, Propose, Grant, Deny, Routed, Release, Read, Votes, Config,
-                    Copy, Page, Behind, Stamp, Proposed, Vouch, Found, Ping, Pong, Returned, Closed, Brief,
-                    Beat, Report, Echo, View, Relay, Owed, SoleCopy, Verified, Passed, Relayed, Finished,
-                    Confirmed, Deposit, DepositKept, NoPlace, Admitted, Place, Placed, Resident, Witness,
-                    Witnessed, PortsUsed, PortsHeard, Changes, ChangesRead, Kept, NoWayBack, GetRoster,
-                    Roster, Enrol, Enrolled, Bequest, Heir, Reach, Yield, Yielded, Told, Proven, IsProven, GetWaits, Waits>;
+using All =
+    mp_list<Data, Admit, Rejected, Query, Mine, Absent, NotMine, Fragment, Who, Introduce, Offer, Moved, Open,
+            Chosen, Refused, Propose, Grant, Deny, Routed, Release, Read, Votes, Config, Copy, Page, Behind,
+            Stamp, Proposed, Vouch, Found, Ping, Pong, Returned, Closed, Brief, Beat, Report, Echo, View,
+            Relay, Owed, SoleCopy, Verified, Passed, Relayed, Finished, Confirmed, Deposit, DepositKept,
+            NoPlace, Admitted, Place, Placed, Resident, Witness, Witnessed, PortsUsed, PortsHeard, Changes,
+            ChangesRead, Kept, NoWayBack, GetRoster, Roster, Enrol, Enrolled, Bequest, Heir, Reach, Yield,
+            Yielded, Told, Proven, IsProven, GetWaits, Waits>;
 // The others are flow-table messages.
 using OnTunnel = mp_list<Data, Admit, Rejected, Query, Mine, Absent, NotMine, Fragment, Who, Introduce, Offer,
                          Moved, Owed, Returned, Verified, Confirmed, NoPlace, Admitted, Passed, PortsUsed,

@@ -163,6 +163,38 @@ TEST(AddressAffinity, OutlastsAMoveOfSeats) {
   }
 }
 
+// The cut is too short to move any seat. The first site then takes all the players, whatever their addresses.
+TEST(AddressAffinity, IsKnownAtASiteThatWasCutOffWhenTheAddressCame) {
+  for (const Duration later : {1500ms, 6000ms}) {
+    SCOPED_TRACE(later / 1ms);
+    Stage stage(line_of_sites(Placement::kAnywhere, Affinity::kAddress));
+    const auto set_cut = [&](int cuts) {
+      for (SiteId far = 1; far < 5; ++far)
+        stage.world.network.link(0, far).cuts = stage.world.network.link(far, 0).cuts = cuts;
+    };
+    set_cut(1);
+    stage.run_for(700ms);
+    std::map<std::string, const Connection*> firsts;
+    for (int tries = 0; tries < 45; ++tries) {
+      const Connection& connection = stage.players.connect_newcomers(1, 500ms).front()->connection();
+      firsts.try_emplace(connection.flow.client.address.to_string(), &connection);
+    }
+    stage.run_for(600ms);
+    set_cut(0);
+    stage.fleet.hosts.front().set_backend(0, 10'000, false);
+    for (SiteId site = 1; site < 5; ++site) stage.router.shift(site, 0);
+    stage.run_for(later);
+    std::vector<std::pair<const Connection*, const Connection*>> pairs;
+    for (const auto& [address, first] : firsts) {
+      if (first->established && !first->ended) pairs.emplace_back(first, &come_again(stage, *first, 60'000));
+    }
+    stage.run_for(1s);
+    EXPECT_EQ(
+        std::ranges::count_if(pairs, [](auto pair) { return pair.first->server != pair.second->server; }), 0);
+    EXPECT_GT(pairs.size(), 15U);
+  }
+}
+
 TEST(AddressAffinity, OutlastsAgentsThatRestartWithoutEtcd) {
   Residents stage;
   for (Host& host : stage.fleet.hosts) {

@@ -1,8 +1,8 @@
 // Forwarders restart while etcd can register none of them.
 #include <gtest/gtest.h>
 
-#include "lab/sim/plan.h"
 #include "fabric/timing.h"
+#include "lab/sim/plan.h"
 #include "tests/sim/stage.h"
 
 namespace ff::lab::sim {

@@ -51,7 +51,7 @@ TEST_P(WithoutEtcd, OneForwarderDoesNotKeepItsSiteFromVoting) {
 INSTANTIATE_TEST_SUITE_P(Steward, WithoutEtcd,
                          testing::Combine(testing::Values(0U, 2U), testing::Values(100, 3000, 10'000)));
 
-TEST(KnownIssueSteward, ASiteWithOneForwarderWithoutEtcdIsSaidToVote) {
+TEST(Steward, ASiteWithOneForwarderWithoutEtcdIsSaidToVote) {
   Stage stage(plan_with({3, 3, 3}));
   stage.fleet.forwarders.front().lose_etcd();
   stage.restart(stage.forwarder(0, 1));
@@ -59,7 +59,22 @@ TEST(KnownIssueSteward, ASiteWithOneForwarderWithoutEtcdIsSaidToVote) {
   stage.run_for(10s);
   ASSERT_EQ(stage.newcomers_turned_away(), 0U);
   const ForwarderStatus status = stage.fleet.forwarders[3].forwarder()->status();
-  expect_known_issue("not counted", [&] { EXPECT_TRUE(status.sites[0].settled) << "it is not counted"; });
+  EXPECT_TRUE(status.sites[0].settled);
+}
+
+TEST(Steward, ASiteIsSaidToVoteOnceItsForwarderWithoutEtcdHasFilledItsNewSeatsAndNoSooner) {
+  Stage stage(plan_with({3, 1, 1}));
+  ForwarderProcess& lagging = stage.fleet.forwarders[0];
+  lagging.lose_etcd();
+  stage.fleet.forwarders[1].crash();
+  stage.run_for(kDeadAfter + 3 * kBeat);
+  const auto is_said_to_vote = [&] {
+    return stage.fleet.forwarders[3].forwarder()->status().sites[0].settled;
+  };
+  ASSERT_TRUE(stage.world.timeline.run_until(is_said_to_vote, 10s));
+  const Seating& seating = *stage.world.etcd.latest().sites[0].seating;
+  EXPECT_EQ(lagging.forwarder()->status().seats_caught_up,
+            std::ranges::count(seating.seats, lagging.node().id, &Seat::holder));
 }
 
 // The fourth restarts, and needs new seats.

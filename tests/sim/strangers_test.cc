@@ -1,5 +1,5 @@
-// The twin of KnownIssueStrangers. The new forwarders see the same there: one old host, and no sign of any other
-// old node, not even in etcd.
+// The twin of KnownIssueStrangers. The new forwarders see the same there: one old host, and no sign of any
+// other old node, not even in etcd.
 #include <gtest/gtest.h>
 
 #include "fabric/timing.h"
@@ -40,7 +40,8 @@ TEST(Strangers, TakeNothingFromAFabricThatRunsOnBeyondACutWithoutEtcd) {
   for (Client* client : clients) EXPECT_TRUE(client->connection().established);
   EXPECT_EQ(stage.reset(), 0);
   EXPECT_TRUE(stage.world.etcd.latest().retired.empty());
-  for (const SiteMembers& site : stage.world.etcd.latest().sites) EXPECT_EQ(site.seating->forwarders.size(), 2U);
+  for (const SiteMembers& site : stage.world.etcd.latest().sites)
+    EXPECT_EQ(site.seating->forwarders.size(), 2U);
 }
 
 }  // namespace

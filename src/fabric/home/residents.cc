@@ -39,7 +39,10 @@ Peer* Residents::home_for(const Flow& flow) const {
   const std::optional<Key> key = address_key(node_, flow);
   if (!key) return nullptr;
   const auto& seats = seats_.config(key->shard).seats;
-  const auto newness = [&](SiteId site) { return std::max(seats[site].since, seasoned_); };
+  const auto newness = [&](SiteId site) {
+    const bool lacks_news = site == node_.self.site && node_.now() < lacks_news_until_;
+    return lacks_news ? Revision{UINT32_MAX} : std::max(seats[site].since, seasoned_);
+  };
   std::optional<SiteId> best;
   if (seats_.alive(key->shard, node_.self.site)) best = node_.self.site;
   if (!best || newness(*best) > seasoned_) {
@@ -56,6 +59,7 @@ Time Residents::tick() {
   if (std::exchange(changes_seen_, seats_.changes()) != seats_.changes()) changed_at_ = node_.now();
   if (node_.now() - changed_at_ >= kNewHomeLearnsWithin)
     seasoned_ = newest_seating(*node_.peers.membership());
+  if (node_.peers.out_of_touch()) lacks_news_until_ = node_.now() + kNewHomeLearnsWithin;
   if (table_.size() == 0) return Time::max();
   const Time::rep oldest = (node_.now() - kResidentLasts).time_since_epoch().count();
   return sweeper_.run(node_.now(), [&](ShardId shard) {

@@ -13,8 +13,8 @@ class Residents {
 
   void on_resident(const msg::Resident& resident);
   void on_place(Peer& from, const msg::Place& place);
-  // A live home of the flow's address: this site's, unless that is new. Null if there is none, or no
-  // affinity.
+  // A live home of the flow's address: this site's, unless that is new or was cut off. Null if there is none,
+  // or no affinity.
   Peer* home_for(const Flow& flow) const;
   Time tick();
 
@@ -41,6 +41,7 @@ class Residents {
   Sweeper sweeper_{node_.settings.shards, 30s, 1'000'000};
   uint64_t changes_seen_ = 0;
   Time changed_at_{};
+  Time lacks_news_until_{};
   Revision seasoned_ = Revision::kNone;  // The holders of seats up to here have heard from the gates.
   uint32_t saved_shards_ = 0;
   std::vector<Key> changed_;  // In those shards, since the last slice.

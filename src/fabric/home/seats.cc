@@ -1,5 +1,6 @@
 #include "fabric/home/seats.h"
 
+#include "fabric/common/affinity.h"
 #include "fabric/common/epochs.h"
 #include "fabric/invariant.h"
 
@@ -20,7 +21,7 @@ Seats::Seats(Node& node, std::function<void(ShardId, Seat)> changed)
       changed_(std::move(changed)),
       configs_(node.settings.shards),
       successions_(node.settings.shards),
-      places_addresses_(std::ranges::count(node.settings.services, Affinity::kAddress, &Service::affinity) > 0) {}
+      places_addresses_(has_affinity(node.settings)) {}
 
 void Seats::on_membership(const Membership& membership) {
   better_informed_ = NodeId::kNone;
@@ -53,7 +54,7 @@ void Seats::on_config(Peer& from, const msg::Config& config) {
   if (config.shard >= configs_.size() || config.seats.size() != node_.settings.sites) return;
   adopt(config.shard, config.seats);
   const Seat& own = config.seats[node_.self.site];
-  const Revision news = places_addresses_              ? epoch_of(config.seats)
+  const Revision news = places_addresses_             ? epoch_of(config.seats)
                         : own.holder == node_.self.id ? own.since
                                                       : Revision::kNone;
   if (news > new_seat_.since) new_seat_ = {from.info.id, news, node_.now() + kEtcdTellsWithin};

@@ -95,6 +95,7 @@ class Monitor {
   void send_views();
   void call_orphans();
   bool warm() const;
+  bool all_seats_vote() const;
 
   Node& node_;
   Periodic check_{10ms};
@@ -104,6 +105,8 @@ class Monitor {
   std::optional<Time> reads_until_;  // On the real clock.
   Revision followed_ = Revision::kNone;
   msg::Census census_{};
+  std::shared_ptr<const Seating> seating_;
+  std::map<NodeId, uint32_t> tenures_;  // What each of its holders says in a Beat once it has caught up.
   uint32_t rounds_ = 0;
   size_t calls_ = static_cast<size_t>(node_.self.id) * 1237;  // So that monitors begin at different hosts.
   std::map<NodeId, Watched> watched_;

@@ -1,6 +1,7 @@
 // Keeps etcd in step with who is alive. A site's lowest-numbered live forwarder moves that site's seats, and
 // may empty a dark site's; the lowest live site's also retires and forgets hosts. Others stand in for either
-// if it is late. Two stewards at once are harmless. A new one goes on with the waits that the others have begun.
+// if it is late. Two stewards at once are harmless. A new one goes on with the waits that the others have
+// begun.
 #pragma once
 
 #include <map>

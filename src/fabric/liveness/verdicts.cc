@@ -74,6 +74,7 @@ msg::SiteView judge_heard_site(SiteId site, const ReportsBySite& reports) {
   for (const msg::Report* report : reports[site]) {
     view.covers = std::max(view.covers, report->covers);
     view.known = std::min(view.known, report->known);
+    view.voting = std::max(view.voting, report->voting);
     view.settled = std::min(view.settled, report->settled);
   }
   return view;

@@ -24,7 +24,8 @@ void UdpRefusals::pursue(const Packet& packet, Time received, Revision revision,
     search.asks = 0;
   }
   search.last_at = std::max(search.last_at, received);
-  const bool is_cut_off = has_listened && received - search.first_at >= kStay && search.asks >= kAsksOfTheSilent && hears_a_quorum();
+  const bool is_cut_off = has_listened && received - search.first_at >= kStay &&
+                          search.asks >= kAsksOfTheSilent && hears_a_quorum();
   if (!is_overdue && !is_cut_off) return;
   if (!is_barred(search) || (is_cut_off && !search.spares_the_silent)) begin(search, revision, is_cut_off);
   if (now < search.ask_at) return;
