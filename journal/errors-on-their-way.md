@@ -12,7 +12,7 @@ The gate used to drop an unconfirmed flow's lone packet for the same reason. Tha
 **Failed.** A pause of 775 ms covers every error. But the wait then made flows that had been cut off for 900 ms over a second late, and `udp-passes-a-split` failed.
 
 **An isolated site** sends errors to the clients that the router has not moved in 1.5 s. So a gate with a quorum in sight also keeps the datagram that ends such a pause, if that began before the router's time was up. While a site is dark a flow thus waits once at most.
-Each hold has the millisecond and the id of its last datagram, so a pause that began before the cut counts in full.
+Each hold has the millisecond and the id of its last datagram, so a pause that began before the cut counts in full (`ReusedPorts.AUdpFlowOutlivesAnEarlyErrorForASparseLastFlow`).
 
 **Left.** A client that the router sends to an isolated site after those 1.5 s; no test shows it. A server that writes without being asked can answer the next flow early too.
 

@@ -15,6 +15,8 @@ That was the demand of `CutOffFlows.ASparseOneIsAnswered...`, which keeps it for
 **A probe makes a client send too.** In `overlap` seeds 8000189 and 8000469 a TCP client with nothing new to send answered the site's probe at its host. The site had not counted that probe, since a client may ignore one that closely follows its last packet.
 In that 1.1 s a pause now ends the stay if it has any probe that no timely bare ACK answers. Of 1,000 `cut` runs the same 18 have a late reset as before. Doing so with no pause, or for earlier probes too, made other resets late.
 
+In seed 8002438 a client was served between two packets with bytes, and at no lowered site. A probe went uncounted for 500 ms after any packet, but only a bare ACK can have been the answer to another probe. Now only that spares it (`Stay.EndsWithAnUnansweredProbeThatCloselyFollowsBytes`).
+
 **The checker** had one false finding, in `cut` seed 5000459. A packet that was still on its way to the client's last site counted as a return there. Arrivals now keep the order in which they were sent. The runs above were judged with that change only after the fix.
 
 **Tests.** `Stays.APauseEndsOneWhileTheRouterFollowsALoweredRoute`, `Stay.AtALoweredSite...`, `Stay.OfASteadyTcpClient...`.

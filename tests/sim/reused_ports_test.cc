@@ -36,6 +36,29 @@ TEST(ReusedPorts, ATuplesNextFlowOutlivesAShortVisitToTheLastOnesSite) {
   }
 }
 
+// The last flow's packets come to the far side of a split just after it has begun, and a second later. It
+// ends as the second draws its error.
+TEST(ReusedPorts, AUdpFlowOutlivesAnEarlyErrorForASparseLastFlow) {
+  for (Duration ends_after = 1100ms; ends_after <= 1250ms; ends_after += 10ms) {
+    Plan plan = punctual_plan({1, 1, 1, 1}, /*udp=*/1, 1050ms, Kind::kCut);
+    for (SiteId site = 0; site < 4; ++site)
+      plan.sites[site].delay_to[site ^ 2] = plan.sites[site].delay_to[site ^ 3] = 60ms;
+    Steered stage(std::move(plan));
+    stage.world.findings.collect();
+    stage.place_in(0);
+    stage.stay_at(2, {});
+    const std::vector<Client*> clients = stage.players.connect_newcomers(48);
+    stage.run_for(2050ms);
+    stage.set_split(2, true);
+    stage.run_for(ends_after);
+    stage.players.close_all();
+    stage.stay_at(0, {});
+    for (const Client* client : clients) stage.players.reconnect(client->connection());
+    stage.run_for(1s);
+    EXPECT_EQ(next_flows_reset(stage), 0) << ends_after / 1ms;
+  }
+}
+
 // They try every 700 ms, in a split, on tuples that a host beyond still holds. Some draw IPv4 ids just behind
 // the last flow's.
 TEST(ReusedPorts, ASparseFlowIsRefusedWhicheverIdsItDraws) {

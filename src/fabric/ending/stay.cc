@@ -78,6 +78,7 @@ bool Stay::see_segment(Time at, const Packet& packet, std::optional<uint16_t> id
   // It has not been served in a pause if it had nothing to send, or still resends its first bytes. But a
   // probe may have made it send, even one that it was free to ignore.
   const bool has_bytes = packet.end_seq() != packet.seq;
+  if (!has_bytes) may_have_answered_at_ = at;
   const std::optional<Time> answer_due = std::exchange(first_answer_due_, std::nullopt);
   const bool owes_answer = answer_due && (has_bytes || at > *answer_due);
   const bool is_stuck = has_bytes ? first_bytes_ == packet.seq : !first_bytes_;
@@ -126,7 +127,7 @@ void Stay::note_resend(Time at, uint32_t seq) {
 void Stay::note_probe(Time at, Duration answer_takes) {
   if (!first_answer_due_ && at < router_settles_at_)
     first_answer_due_ = at + std::max(answer_takes_, answer_takes);
-  if (!last_ || probed_at_ || at - *last_ < kClientAnswersEvery) return;
+  if (!last_ || probed_at_ || at - may_have_answered_at_ < kClientAnswersEvery) return;
   probed_at_ = at;
   answer_takes_ = std::max(answer_takes_, answer_takes);
 }
