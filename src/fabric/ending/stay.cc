@@ -75,19 +75,23 @@ bool Stay::see_segment(Time at, const Packet& packet, std::optional<uint16_t> id
     if (at - *probed_at > answer_takes_) begin_anew(counted_from_);
     answer_takes_ = std::max(answer_takes_, at - *probed_at + kBeat);  // It may only be far away.
   }
-  // It has not been served in a pause if it had nothing to send, or still resends its first bytes. But a
-  // probe may have made it send, even one that it was free to ignore.
-  const bool has_bytes = packet.end_seq() != packet.seq;
-  if (!has_bytes) may_have_answered_at_ = at;
-  const std::optional<Time> answer_due = std::exchange(first_answer_due_, std::nullopt);
-  const bool owes_answer = answer_due && (has_bytes || at > *answer_due);
-  const bool is_stuck = has_bytes ? first_bytes_ == packet.seq : !first_bytes_;
-  if (!none_missed && (has_read_more || !is_stuck || owes_answer)) doubt_pause(at);
-  if (has_bytes && !first_bytes_) first_bytes_ = packet.seq;
+  const bool may_have_sent = note_pause_ended(at, packet);
+  if (!none_missed && (has_read_more || may_have_sent)) doubt_pause(at);
   see(at, /*tcp=*/true, none_missed, /*had_cause_to_send=*/has_read_more);
   // A client that resends those bytes has not been served since.
   if (lost_at_ && past_mark == 0 && !packet.payload.empty()) since_ = std::min(since_, *lost_at_);
   return is_other;
+}
+
+// It has sent nothing in a pause if it had nothing to send, and nothing new if it still resends its first
+// bytes. But a probe may have made it send, even one that it was free to ignore.
+bool Stay::note_pause_ended(Time at, const Packet& packet) {
+  const bool has_bytes = packet.end_seq() != packet.seq;
+  const bool is_stuck = has_bytes ? first_bytes_ == packet.seq : !first_bytes_;
+  if (has_bytes && !first_bytes_) first_bytes_ = packet.seq;
+  if (!has_bytes) may_have_answered_at_ = at;
+  const std::optional<Time> answer_due = std::exchange(first_answer_due_, std::nullopt);
+  return !is_stuck || (answer_due && (has_bytes || at > *answer_due));
 }
 
 void Stay::note_hole(Time at, uint32_t from, uint32_t size, bool is_in_resend) {

@@ -31,7 +31,7 @@ void RecentDatagrams::note(const Key& key, const Packet& packet, Time received) 
     if (entry.times < 3) ++entry.times;
     return;
   }
-  std::shift_right(bucket.begin(), bucket.end(), 1);
+  std::ranges::rotate(bucket, bucket.end() - 1);
   bucket.front() = {print, 1, stamp_of(received)};
 }
 
