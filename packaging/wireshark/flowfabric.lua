@@ -104,7 +104,7 @@ local STRUCTS = {
   Page = "id shard first last entries:Listed* cover:Cover",
   Route = "host hold",
   Seat = "holder since",
-  SiteView = "contact doubted hears_us next_hop covers known settled deaf comes_round voting",
+  SiteView = "contact doubted hears_us next_hop covers known settled deaf comes_round voting reaches",
   Wait = "host end waited_ms lease_turns",
   Votes = "id sure votes:Route* behind isns:Isns proposed_ms",
 }

@@ -19,6 +19,7 @@ struct SiteStatus {
   SiteId next_hop = 0;  // The site itself, unless the link to it is bypassed.
   Duration round_trip{};
   bool settled = false;  // It hears this site, and its homes have all caught up with the newest seating.
+  uint16_t reaches = 0;  // A bit for each site that hears it with no relay.
 };
 
 struct ForwarderStatus {

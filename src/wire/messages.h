@@ -513,6 +513,7 @@ struct SiteView {
   bool deaf;         // Its reports come, and say that ours do not.
   bool comes_round;  // They come only through a relay, so no pong can.
   Revision voting;   // Unlike `settled`, it does not wait for a forwarder that lacks etcd.
+  uint16_t reaches;  // As its own reports say.
 
   bool operator==(const SiteView&) const = default;
 };

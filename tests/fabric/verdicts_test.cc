@@ -67,6 +67,12 @@ TEST_F(VerdictsTest, ACutLinkIsBypassedByTheNearestSiteThatReachesBothEnds) {
   EXPECT_EQ(view().sites[1].next_hop, 5);
 }
 
+TEST_F(VerdictsTest, TheViewSaysWhomEachSiteReaches) {
+  lose_contact(2, 4, Contact::kSuspect);
+  EXPECT_EQ(view().sites[2].reaches, 0b101111);
+  EXPECT_EQ(view().sites[4].reaches, 0b111111);
+}
+
 TEST_F(VerdictsTest, ASiteThatIsHeardButHearsNothingIsAliveAndDeaf) {
   lose_contact(2, 0, Contact::kDead);
   EXPECT_EQ(view().sites[2].contact, Contact::kDirect);

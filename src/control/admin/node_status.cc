@@ -55,6 +55,7 @@ json sites_json(const ForwarderStatus& status, const ControlStatus& control) {
     sites.push_back({{"name", control.config->sites[sites.size()]},
                      {"health", kHealthNames.at(static_cast<size_t>(site.health))},
                      {"next_hop", site.next_hop},
+                     {"reaches", site.reaches},
                      {"round_trip_us", site.round_trip.count()},
                      {"settled", site.settled},
                      {"forwarders", members.forwarders->size()},

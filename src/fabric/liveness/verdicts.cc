@@ -153,6 +153,7 @@ msg::View judge_sites(const Settings& settings, SiteId self, const ReportsBySite
                                                     : judge_heard_site(site, heard));
     judged.deaf = heard[site].empty() && !all[site].empty();
     judged.comes_round = site != self && contact_between(heard, self, site) == Contact::kRelayed;
+    for (const msg::Report* report : all[site]) judged.reaches |= report->reaches;
     judged.next_hop = next_hop(settings, self, site, all, links.round_trips_us);
     judged.hears_us = contact_between(heard, site, self) <= Contact::kRelayed;
     view.round_trips_us.push_back(links.round_trips_us[site]);
