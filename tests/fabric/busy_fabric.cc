@@ -70,7 +70,7 @@ void BusyFabric::send(uint32_t player, const Segment& segment) {
 }
 
 void BusyFabric::enqueue(uint32_t player, Owned packet) {
-  std::deque<Arrival>& queue = cores_.at(player % cores_.size()).packets;
+  std::deque<Arrival>& queue = cores_.at(player % ingresses_).packets;
   if (queue.size() < kQueuedPackets) queue.push_back({std::move(packet), wired_.now});
 }
 

@@ -32,6 +32,11 @@ class BusyFabric {
   void set_udp_burst(size_t flows_per_ms) { udp_per_ms_ = flows_per_ms; }
   // Whether a refused player comes back.
   void set_reconnects(bool on) { reconnecting_ = on; }
+  // The last site, whose players go to the others.
+  void lose_last_site() {
+    wired_.frozen = {fuzzing::kSites, WiredFabric::kNodes};
+    --ingresses_;
+  }
   WiredFabric& wired() { return wired_; }
 
  private:
@@ -63,6 +68,7 @@ class BusyFabric {
   std::multimap<Time, uint32_t> resends_;
   std::multimap<Time, uint32_t> handshakes_;
   std::multiset<Time> reconnects_;
+  size_t ingresses_ = fuzzing::kSites;
   size_t packets_sent_ = 0;
   size_t flood_per_ms_ = 0;
   size_t udp_per_ms_ = 0;

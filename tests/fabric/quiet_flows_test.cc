@@ -106,6 +106,28 @@ TEST(QuietFlows, StaySoThroughAnAudit) {
   EXPECT_FALSE(is_quiet());
 }
 
+TEST(QuietFlows, WhoseErrorsAreLateAnywayKeepNoNewPlayerOut) {
+  BusyFabric fabric;
+  fabric.set_reconnects(false);
+  fabric.wired().frozen = {4, 5};  // So that the dying host has all.
+  fabric.run_for(500ms, 0, 0);
+  fabric.set_udp_burst(25);
+  fabric.run_for(14s, 0, 0);
+  fabric.set_udp_burst(0);
+  fabric.wired().frozen = {};
+  fabric.run_for(4s, 0, 0);
+  const size_t doomed = fabric.wired().holds(kDying);
+  fabric.lose_last_site();
+  fabric.run_for(2s, 0, 0);
+  ASSERT_LT(fabric.wired().count(Counter::kResetDead), doomed / 2);
+  for (int second = 2; second < 12; ++second) {
+    const BusyFabric::Outcome calm = fabric.run_for(1s, 1, 0);
+    EXPECT_EQ(calm.refused + calm.answered_late, 0U) << second;
+    EXPECT_GT(calm.opened, 900U) << second;
+  }
+  EXPECT_GE(fabric.wired().count(Counter::kResetDead), doomed);
+}
+
 // No error may leave before 1.5 s, and these forwarders cannot send so many in the time that is left.
 TEST(KnownIssueQuietFlows, AreResetInTimeThoughTheForwardersAreTooSlow) {
   BusyFabric fabric;
