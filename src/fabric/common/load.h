@@ -28,6 +28,9 @@ class Load {
     if (inbox_behind_) slow_until_ = clocks_.awake() + kSlowFor;
   }
 
+  void note_lookups(size_t open) { open_lookups_ = open; }
+  size_t open_lookups() const { return open_lookups_; }
+
   // A round has won, this much later than the links alone would make it.
   void note_answer(Duration late) {
     answers_late_ = std::max(late, Duration{});
@@ -78,6 +81,7 @@ class Load {
   Time slow_until_{};
   Time answered_at_{};
   Duration answers_late_{};
+  size_t open_lookups_ = 0;
   bool packets_far_behind_ = false;
   bool inbox_behind_ = false;
   Periodic starved_repairs_{1s};
