@@ -15,7 +15,8 @@ It was also too many for a slow one, which fell so far behind that it lowered it
 
 **Left.** A flow that has ended looks like one that pauses, and no error may leave before 1.5 s. Beyond what the forwarders can send in the rest of the 2 s, a pausing flow's error is late: `KnownIssueQuietFlows.AreResetInTimeThoughTheForwardersAreTooSlow`.
 
-New connections can be refused as `busy` while the ended flows are worked off, if the forwarders are short of cores. That is older than the allowance's removal: beside other work, the drill had 73 and 267 such refusals before it.
-With three cores to itself it had none, in two runs before and two after. One more run after it had 10, whose cause was not recorded.
+**New players.** A model-labelled tester saw 2.5 million ended flows keep new players out until 7.5 s after the loss. Once the deadline had passed, the homes looked them all up at once, and each other's inboxes fell behind.
+Those late flows are now taken up only while the forwarder has under 1,024 lookups open and is not behind. The cost: their errors come later still over long links, about 1,000 each round trip, and wait while a flood keeps that many lookups open.
+A client that sends is told at once, as before. Test: `QuietFlows.WhoseErrorsAreLateAnywayKeepNoNewPlayerOut`.
 
 **Tests.** `SiteLossAfterChurn.TheLiveFlowsDoNotWaitInLineWithAllTheEndedOnes`, `AllAreResetInTimeHoweverMany`, `Decision.ADeadSitesSilentFlowsBeginToEndEarlierIfTheyAreMany`.
