@@ -21,4 +21,5 @@ A model-labelled tester saw 24 real clients refused in a drill's flood, before a
 With 8 forwarders, 10 agents, etcd and 48,000 forged SYNs a second on three cores, it came in 1 of 7 runs before the fix and in 3 of 7 after it, and also with 18,000 a second.
 Each of those runs had its lab at least 39 ms late. In a run that was measured the cores were about 95% busy, and the forwarders began 211,000 rounds, nearly all for forged SYNs.
 `KnownIssueStarvedFlood.GetsNoPlayerRefused` has the same symptom. Only real clients are refused there, and two in the drills were refused 1.5 and 1.8 s after their first SYN.
-So it is most likely the second SYN, which cannot be deferred again, that gets no turn while the forwarder is behind. No cure was built: those turns would come from open connections.
+In that test all 213 are second SYNs, which cannot be deferred again, and got no turn while the forwarder's inbox was behind.
+Letting those start all the same was built, and taken out: 164 were still refused.
