@@ -48,7 +48,9 @@ void Network::send(const NodeInfo& sender, const Endpoint& to, Bytes datagram) {
 void Network::cross(SiteId from, const Address& to, Bytes datagram) {
   Random& random = timeline_.random();
   const Link& way = link(from, to.site);
-  if (way.cuts > 0 || random.chance(weather_.loss + way.loss_percent / 100.0)) return;
+  if (way.cuts > 0 || datagram.size() > way.largest ||
+      random.chance(weather_.loss + way.loss_percent / 100.0))
+    return;
 
   const uint8_t channel = datagram[kChannelOffset];
   Duration delay =

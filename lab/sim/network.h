@@ -12,6 +12,7 @@ namespace ff::lab::sim {
 struct Link {
   int cuts = 0;
   int loss_percent = 0;
+  size_t largest = SIZE_MAX;  // Longer datagrams are lost.
   Duration delay{};
   std::array<Duration, kChannels> lag{};
 };

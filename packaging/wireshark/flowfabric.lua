@@ -46,7 +46,7 @@ local MESSAGES = {
   { "Closed", "flow:flow seq" },
   { "Brief", "flow:flow route:Route ack" },
   { "Beat", "clock:ballot sent host closed known settled reply hears hearing weightless tenures" },
-  { "Report", "clock:ballot sent covers known settled reaches sites:number* exceptions:Exception* listing:Listing misses misses_directly voting" },
+  { "Report", "clock:ballot sent covers known settled reaches sites:number* exceptions:Exception* listing:Listing misses misses_directly voting misses_large" },
   { "Echo", "sent" },
   { "View", "clock:ballot touched sites:SiteView* round_trips_us:number* exceptions:Exception* relays:NodeInfo* large_fabric listing:Listing hears_nobody census:Census" },
   { "Relay", "to:Address from:Address hops channel urgent messages:messages" },

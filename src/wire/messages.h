@@ -498,6 +498,7 @@ struct Report {  // From monitor to monitor.
   uint16_t misses;           // A bit for each site from which no report comes; for its own, no datagram.
   uint16_t misses_directly;  // The same, with no relay.
   Revision voting;           // Its site's seating, if those sums show that every seat has caught up.
+  uint16_t misses_large;     // Its reports come directly, and its full-size datagrams do not.
 };
 struct Echo {  // Returns a Report's `sent`, later by the time for which it was kept.
   uint64_t sent;

@@ -165,6 +165,44 @@ TEST(KnownIssueWays, NobodyHangsAtAHostThatLosesMostOfWhatItIsSent) {
   expect_known_issue("hanging", [&] { EXPECT_EQ(stage.hanging(), 0); });
 }
 
+// The simulated players' packets are short, so this is just more than a report takes.
+constexpr size_t kNarrow = 132;
+
+TEST_P(OneWay, ALinkThatLosesOnlyLargeDatagramsIsGoneRoundUntilItIsRepaired) {
+  for (const size_t forwarders : {1, 3}) {
+    OneWayStage stage({forwarders, forwarders, 1, 1}, GetParam());
+    stage.place_in(1);
+    stage.stay_at(0, {});
+    stage.connect();
+    const auto next_hop = [&] {
+      return stage.fleet.forwarders.front().forwarder()->status().sites[1].next_hop;
+    };
+    stage.world.network.link(0, 1).largest = kNarrow;
+    for (int step = 0; step < 30; ++step) {
+      stage.run_for(100ms);
+      ASSERT_EQ(stage.hanging(), 0) << forwarders;
+    }
+    EXPECT_NE(next_hop(), 1);
+    stage.world.network.link(0, 1).largest = SIZE_MAX;
+    stage.run_for(500ms);
+    EXPECT_EQ(next_hop(), 1);
+    EXPECT_EQ(stage.reset(), 0);
+  }
+}
+
+// As when `max_datagram` is too high for the whole network, and the game's packets are small.
+TEST_P(OneWay, ACutLinkIsGoneRoundThoughEveryLinkLosesLargeDatagrams) {
+  OneWayStage stage({1, 1, 1}, GetParam());
+  for (SiteId from = 0; from < 3; ++from) {
+    for (SiteId to = 0; to < 3; ++to) stage.world.network.link(from, to).largest = 1400;
+  }
+  stage.connect();
+  stage.cut(0, 1);
+  stage.run_for(3s);
+  EXPECT_EQ(stage.hanging(), 0);
+  EXPECT_EQ(stage.reset(), 0);
+}
+
 TEST_P(OneWay, ADeafMonitorLosesItsSeatsAndMisleadsNobody) {
   OneWayStage stage({4, 1, 1}, GetParam());
   stage.connect();

@@ -29,6 +29,8 @@ class Member {
   Time next_beat() const { return timer_.next(); }
   // Sends the next beat at once, since it has news.
   void hurry() { timer_ = Periodic{kBeat}; }
+  // A bit for each site whose views come.
+  uint16_t sites_heard() const;
   bool has_fresh_view() const { return node_.clocks.awake() - view_at_ < kSuspectAfter; }
 
   void carry(Archive& archive) { archive(monitors_, tried_, source_, view_at_, local_view_at_); }
@@ -39,7 +41,6 @@ class Member {
   bool lacks_local_views() const;
   bool orphaned() const { return host_ && (lacks_local_views() || node_.peers.out_of_touch()); }
   msg::Hearing hearing_of(SiteId site) const;
-  uint16_t sites_heard() const;
   bool answers(NodeId monitor) const;
   void choose_monitors(const std::vector<ForwarderRecord>& forwarders, Chosen& chosen);
   void choose_unlisted(Chosen& chosen) const;

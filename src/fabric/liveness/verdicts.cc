@@ -12,24 +12,43 @@ bool reaches(const ReportsBySite& reports, SiteId from, SiteId to) {
                              [&](const msg::Report* report) { return (report->reaches >> to & 1) != 0; });
 }
 
+bool carries_every_size(const ReportsBySite& reports, SiteId from, SiteId to) {
+  const auto misses_large = [&](const msg::Report* report) {
+    return (report->misses_large >> from & 1) != 0;
+  };
+  return reaches(reports, from, to) &&
+         (reports[to].empty() || !std::ranges::all_of(reports[to], misses_large));
+}
+
+using LinkTest = bool (*)(const ReportsBySite&, SiteId from, SiteId to);
+
 // The nearest site on a way with the fewest relays. `near` grows outward from `to`.
-SiteId next_hop(const Settings& settings, SiteId self, SiteId to, const ReportsBySite& reports,
-                const std::array<uint32_t, kMaxSites>& round_trips_us) {
-  if (to == self || reaches(reports, self, to)) return to;
-  SiteId best = to;
+std::optional<SiteId> first_hop(const Settings& settings, SiteId self, SiteId to,
+                                const ReportsBySite& reports, const Links& links, LinkTest works) {
+  if (to == self || works(reports, self, to)) return to;
+  std::optional<SiteId> best;
   SiteSet near;
   near.add(to);
-  for (size_t relays = 1; relays <= kMostRelays && best == to; ++relays) {
+  for (size_t relays = 1; relays <= kMostRelays && !best; ++relays) {
     const SiteSet nearer = near;
     for (SiteId third = 0; third < settings.sites; ++third) {
-      const auto leads_on = [&](SiteId next) { return nearer.has(next) && reaches(reports, third, next); };
+      const auto leads_on = [&](SiteId next) { return nearer.has(next) && works(reports, third, next); };
       if (third == self || nearer.has(third) || settings.count_sites(leads_on) == 0) continue;
       near.add(third);
-      if (reaches(reports, self, third) && (best == to || round_trips_us[third] < round_trips_us[best]))
+      if (works(reports, self, third) && (!best || links.round_trips_us[third] < links.round_trips_us[*best]))
         best = third;
     }
   }
   return best;
+}
+
+// A way that loses only large datagrams is better than none.
+SiteId next_hop(const Settings& settings, SiteId self, SiteId to, const ReportsBySite& reports,
+                const Links& links) {
+  for (const LinkTest works : {carries_every_size, reaches}) {
+    if (const std::optional<SiteId> hop = first_hop(settings, self, to, reports, links, works)) return *hop;
+  }
+  return to;
 }
 
 // How many sites fell silent at the same moment as this one, itself included. One whose hosts still answer
@@ -154,7 +173,7 @@ msg::View judge_sites(const Settings& settings, SiteId self, const ReportsBySite
     judged.deaf = heard[site].empty() && !all[site].empty();
     judged.comes_round = site != self && contact_between(heard, self, site) == Contact::kRelayed;
     for (const msg::Report* report : all[site]) judged.reaches |= report->reaches;
-    judged.next_hop = next_hop(settings, self, site, all, links.round_trips_us);
+    judged.next_hop = next_hop(settings, self, site, all, links);
     judged.hears_us = contact_between(heard, site, self) <= Contact::kRelayed;
     view.round_trips_us.push_back(links.round_trips_us[site]);
   }
