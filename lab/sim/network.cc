@@ -5,6 +5,11 @@
 #include "wire/datagram.h"
 
 namespace ff::lab::sim {
+namespace {
+
+Bytes body_of(Bytes datagram) { return std::get<Opened>(read_unchecked(datagram)).body; }
+
+}  // namespace
 
 NodeInfo Network::attach(SiteId site, Receiver receiver) {
   constexpr uint16_t kPort = 7000;
@@ -28,7 +33,7 @@ void Network::send(const NodeInfo& sender, const Endpoint& to, Bytes datagram) {
   const SiteId from = sender.site;
   // The salt and the tag are random.
   timeline_.absorb(datagram.first(kFixedHeaderBytes - sizeof(Salt)));
-  timeline_.absorb(datagram.first(datagram.size() - kTagBytes).subspan(kFixedHeaderBytes));
+  timeline_.absorb(body_of(datagram));
   const auto found = addresses_.find(to);
   if (found == addresses_.end() || (found->second.site != from && !found->second.wide_area)) {
     throw Violation(Breach::kMalfunction, fmt::format("s{} cannot reach {}", from, to.to_string()));
@@ -46,7 +51,9 @@ void Network::send(const NodeInfo& sender, const Endpoint& to, Bytes datagram) {
 }
 
 void Network::cross(SiteId from, const Address& to, Bytes datagram) {
-  Random& random = timeline_.random();
+  // The monitors' soundings draw from a stream of their own, so their number changes no other choice.
+  const bool is_sounding = datagram[kChannelOffset] == static_cast<uint8_t>(Channel::kLiveness) && body_of(datagram).empty();
+  Random& random = is_sounding ? random_for_soundings_ : timeline_.random();
   const Link& way = link(from, to.site);
   if (way.cuts > 0 || datagram.size() > way.largest ||
       random.chance(weather_.loss + way.loss_percent / 100.0))

@@ -19,7 +19,7 @@ class Bars {
     if (until_.size() >= kMostBars) return false;
     // A reply from here may gain a trip on the asker's error.
     const Duration length =
-        std::min<Duration>(bar_ms * 1ms, kLongestBar) + patience_for(node_.peers.round_trip(from) / 2);
+        std::min<Duration>(bar_ms * 1ms, kCaseLasts) + patience_for(node_.peers.round_trip(from) / 2);
     Time& until = until_[flow];
     until = std::max(until, node_.now() + length);
     return true;

@@ -5,6 +5,16 @@ namespace {
 
 constexpr Duration kPingFor = 2s;
 
+// The usual time follows a link that stays slow. But if no other site can vote before a new flow's answer is due,
+// the slow link is ours.
+bool is_far_from_all(const Node& node) {
+  const Peers& peers = node.peers;
+  if (peers.quorum_round_trip() < kRefuseFlowAfter || node.clocks.starved() || node.load.inbox_behind()) return false;
+  return node.settings.count_sites([&](SiteId site) {
+    return peers.site_alive(site) && peers.site(site).round_trip < kRefuseFlowAfter;
+  }) <= 1;
+}
+
 }  // namespace
 
 void TableDelay::on_slow_round(ShardId shard) {
@@ -23,6 +33,7 @@ void TableDelay::on_pong(Peer& from, const msg::Pong& pong) {
 Time TableDelay::tick() {
   const Time now = node_.clocks.awake();
   if (node_.clocks.starved()) ping_until_ = {};  // The delay is in this machine, not on the way.
+  if (is_far_from_all(node_)) node_.held_up_until = now + kRouterTakes;
   if (now >= ping_until_) return Time::max();
   if (!timer_.due(node_.now())) return timer_.next();
   seats_.send(shard_, msg::Ping{to_wire(now)});
