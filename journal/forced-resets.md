@@ -6,7 +6,7 @@ The tests are `KnownIssueResets.*`.
 | Test | The run that is reset wrongly | Its twin, which is owed the reset | Way out |
 |---|---|---|---|
 | `UdpFlowsOfAnIsolatedSiteGoOn` | A site is cut off, and goes on serving its UDP flows. | It has died, and they send nothing more. | None: a dead site's clients are owed their error in 2 s. |
-| `AConnectionThatOpensAsItsHostIsCutOffGetsItsSecond` | Its reply leaves late in a cut's first 400 ms, on long links, and the cut soon ends. | The site died just after a prompt reply. | None, for the same reason. |
+| `AUdpFlowThatOpensAsItsHostIsCutOffGetsItsSecond` | Its `Admit` is held up into a cut's first 400 ms, and the cut soon ends. | The site died before the `Admit` came. | Only a late refusal of every flow that is offered to a dying site. |
 | `AStarvedHostKeepsItsClients` | The agent does not run for over 1.15 s. | The host has died. | None, for the same reason. |
 | `AUdpFlowWithNoMarksInheritsNoStay` | The tuple's next flow sends to the site where the last was cut off. | It is the same flow. | Only sending no error in a split. |
 | `AUdpFlowOutlivesLatePacketsOfItsTuplesLastFlowAtAnotherSite` | The network delivers an ended flow's packets, a second apart, to a forwarder that has not seen them. | The flow lives, and sends those very bytes. | Likewise. |
@@ -46,5 +46,10 @@ No rule can spare that client and still reset one that sends steadily over a los
 **A starved host.** Built, and not kept: a lone host's verdict came after 1.6 s of silence, or sooner on long links. That spared the pause of 1.5 s, and 1,000 simulated runs had no more late resets.
 But `TwoFaults.AHostThatDiesJustBeforeItsSiteIsResetWithTheSite` failed, and every host's death had up to 450 ms less margin for a loaded machine. It was not run on one. A pause of 1.6 s was still reset.
 
-**A connection that opens in a cut.** Only reasoned. A delayed `Admit` is itself a word from its ingress, so a shorter limit on silence changes nothing; the gate would have to go by its site's.
+A word from the host's kernel was not built. It could show that the agent exists, but not that it will run again, and an agent that hangs for good passes no packet: its clients are owed their reset within the same 2 s.
+
+**A connection that opens in a cut.** Cured for TCP. A delayed `Admit` is itself a word from its ingress, so the gate now goes by the silence of the ingress's site too.
+With no quorum in sight, it admits nothing once that leaves no second before the other side's reset. In a sweep of links of 40 to 160 ms, lags of up to 600 ms and cuts of 1.1 to 1.8 s, 163 connections were reset too young before, and none after.
+The cost is a refusal or a second SYN for those. To stop at the first suspicion, whatever the link, turned clients away that `UnseenClients` and `OneWay.HostsOutlive...` require to be served.
+`ALateAdmit.OpensNoTcpConnectionThatIsResetWithinItsSecond` failed before. A UDP flow's answer is due sooner, since it counts from its first packet, so that case is only narrower.
 With trips of 160 ms that is known 360 ms into the cut, so a connection can still open at 520 ms. Its second then ends after the last repair that the reset can wait for. That narrows the case, at the price of refusals, and does not end it.

@@ -5,6 +5,7 @@ Listed by a model-labelled review of 0.3.0. Each has a test that is expected to 
 | Case | Why it stays |
 |---|---|
 | Two of three sites die, and their silent clients hear nothing until they send. | The last site cannot tell that from its own isolation. It could probe TCP clients all the same, but every isolation would then send the other sites a probe's answer for each connection of the fabric, and a short cut between all sites would reset the silent ones. A UDP error needs a packet to answer. |
+| One of three sites dies when another has no forwarder. A model-labelled tester's drill had resets, and refusals of new UDP flows, after up to 3.2 s. | No majority is left for a verdict. The hosts of the site with no forwarder could complete one. But a site that is only cut off keeps its players then, and its UDP flows would be ended: `Twins.OfASitesDeathBesideOneWithNoForwarder`. That was not built. |
 | A host dies, and every forwarder restarts before its verdict. | The new monitors must watch its silence for themselves. |
 | An IPv6 UDP client slows fourfold in a split. | Its packets have no ids, so the pause looks like [an absence](seen-stays.md). |
 

@@ -23,9 +23,9 @@ NodeInfo Network::attach(SiteId site, Receiver receiver) {
   return node;
 }
 
-void Network::break_path(const NodeInfo& from, const NodeInfo& to, Duration duration) {
+void Network::break_path(const NodeInfo& from, const NodeInfo& to, Duration duration, size_t largest) {
   std::erase_if(broken_paths_, [this](const BrokenPath& path) { return path.until <= timeline_.now(); });
-  broken_paths_.push_back({machine_of(from), machine_of(to), timeline_.now() + duration});
+  broken_paths_.push_back({machine_of(from), machine_of(to), timeline_.now() + duration, largest});
 }
 
 void Network::send(const NodeInfo& sender, const Endpoint& to, Bytes datagram) {
@@ -40,7 +40,7 @@ void Network::send(const NodeInfo& sender, const Endpoint& to, Bytes datagram) {
   }
   const auto loses_it = [&](const BrokenPath& path) {
     return path.to == found->second.receiver && timeline_.now() < path.until &&
-           path.from == machine_of(sender);
+           path.from == machine_of(sender) && datagram.size() > path.largest;
   };
   if (std::ranges::any_of(broken_paths_, loses_it)) return;
   if (found->second.site == from) {
@@ -52,7 +52,8 @@ void Network::send(const NodeInfo& sender, const Endpoint& to, Bytes datagram) {
 
 void Network::cross(SiteId from, const Address& to, Bytes datagram) {
   // The monitors' soundings draw from a stream of their own, so their number changes no other choice.
-  const bool is_sounding = datagram[kChannelOffset] == static_cast<uint8_t>(Channel::kLiveness) && body_of(datagram).empty();
+  const bool is_sounding =
+      datagram[kChannelOffset] == static_cast<uint8_t>(Channel::kLiveness) && body_of(datagram).empty();
   Random& random = is_sounding ? random_for_soundings_ : timeline_.random();
   const Link& way = link(from, to.site);
   if (way.cuts > 0 || datagram.size() > way.largest ||

@@ -26,8 +26,9 @@ class Network {
   // Returns the new machine's addresses.
   NodeInfo attach(SiteId site, Receiver receiver);
   void send(const NodeInfo& sender, const Endpoint& to, Bytes datagram);
-  // Datagrams from one machine to another are lost for this long, while all else works.
-  void break_path(const NodeInfo& from, const NodeInfo& to, Duration duration);
+  // Datagrams from one machine to another are lost for this long, while all else works. Those of up to
+  // `largest` bytes still pass.
+  void break_path(const NodeInfo& from, const NodeInfo& to, Duration duration, size_t largest = 0);
 
   Link& link(SiteId from, SiteId to) { return links_[from][to]; }
   // Whether the direct link works both ways.
@@ -40,6 +41,7 @@ class Network {
     size_t from = 0;
     size_t to = 0;
     Time until;
+    size_t largest = 0;
   };
 
   struct Address {

@@ -178,31 +178,40 @@ TEST(KnownIssueResets, AUdpFlowOutlivesLatePacketsOfItsTuplesLastFlowAtAnotherSi
 }
 
 // Their host's site is cut off just before it admits them, and is back when they are not yet a second old.
-TEST(KnownIssueResets, AConnectionThatOpensAsItsHostIsCutOffGetsItsSecond) {
-  const auto play = [](Duration cut_after, Duration cut_for = 1600ms) {
-    Plan plan = punctual_plan({1, 1, 1}, /*udp=*/0, 100ms, Kind::kCut);
-    for (const SiteId site : {1, 2}) plan.sites[0].delay_to[site] = plan.sites[site].delay_to[0] = 160ms;
-    Forced stage(std::move(plan));
-    stage.place_in(0);
-    stage.stay_at(1, 1s);
-    stage.lag(1, Channel::kTunnel, 350ms);
-    const std::vector<Client*> clients = stage.players.connect_newcomers(48);
-    stage.run_for(cut_after - 350ms);
-    stage.lag(1, Channel::kTunnel, {});
-    stage.set_split(1, true);
-    stage.run_for(cut_for);
-    stage.set_split(1, false);
-    const Time repaired = stage.world.now();
-    stage.run_for(2s);
-    stage.expect_no_finding_but(Breach::kWrongTcpReset);
-    return std::ranges::count_if(clients, [&](const Client* client) {
-      const Connection& one = client->connection();
-      return one.reset_by_fabric && repaired - *one.established < 1s;
-    });
-  };
+ptrdiff_t reset_under_a_second_old(double udp, Duration cut_after, Duration cut_for) {
+  Plan plan = punctual_plan({1, 1, 1}, udp, 100ms, Kind::kCut);
+  for (const SiteId site : {1, 2}) plan.sites[0].delay_to[site] = plan.sites[site].delay_to[0] = 160ms;
+  Forced stage(std::move(plan));
+  stage.place_in(0);
+  stage.stay_at(1, 1s);
+  stage.lag(1, Channel::kTunnel, 350ms);
+  const std::vector<Client*> clients = stage.players.connect_newcomers(48);
+  stage.run_for(cut_after - 350ms);
+  stage.lag(1, Channel::kTunnel, {});
+  stage.set_split(1, true);
+  stage.run_for(cut_for);
+  stage.set_split(1, false);
+  const Time repaired = stage.world.now();
+  stage.run_for(2s);
+  if (udp == 0) stage.expect_no_finding_but(Breach::kWrongTcpReset);
+  return std::ranges::count_if(clients, [&](const Client* client) {
+    const Connection& one = client->connection();
+    return one.reset_by_fabric && one.established && repaired - *one.established < 1s;
+  });
+}
+
+TEST(ALateAdmit, OpensNoTcpConnectionThatIsResetWithinItsSecond) {
+  EXPECT_EQ(reset_under_a_second_old(/*udp=*/0, 450ms, 900ms), 0);
+  for (Duration cut_after = 400ms; cut_after <= 900ms; cut_after += 50ms)
+    EXPECT_EQ(reset_under_a_second_old(/*udp=*/0, cut_after, 1600ms), 0) << cut_after / 1ms;
+}
+
+// Its ingress has not heard that it opened, and owes it a refusal within 2 s of its first packet.
+TEST(KnownIssueResets, AUdpFlowThatOpensAsItsHostIsCutOffGetsItsSecond) {
   ptrdiff_t reset = 0;
-  for (Duration cut_after = 400ms; cut_after <= 900ms; cut_after += 50ms) reset += play(cut_after);
-  expect_wrong_resets(reset, play(450ms, 900ms));
+  for (Duration cut_after = 400ms; cut_after <= 900ms; cut_after += 50ms)
+    reset += reset_under_a_second_old(/*udp=*/1, cut_after, 1200ms);
+  expect_wrong_resets(reset, reset_under_a_second_old(/*udp=*/1, 450ms, 900ms));
 }
 
 // Its machine is so starved that the agent does not run for 1.5 s. The game server lives.

@@ -36,6 +36,21 @@ TEST(KnownIssueDeadlines, SilentClientsAreResetWhenTwoOfThreeSitesDie) {
   EXPECT_EQ(stage.open(), 0);
 }
 
+// The last site with a forwarder has no majority for a verdict. Twins.OfASitesDeathBesideOneWithNoForwarder.
+TEST(KnownIssueDeadlines, QuietFlowsAreResetWhenASiteDiesBesideOneWithNoForwarder) {
+  const auto open_when_due = [](bool has_forwarder) {
+    Doomed stage(punctual_plan({1, 1, 1}, /*udp=*/1, 20s));
+    if (!has_forwarder) stage.forwarder(1, 0).crash();
+    stage.run_for(3s);
+    stage.darken(0);
+    stage.run_for(2s);
+    return stage.open();
+  };
+  EXPECT_EQ(open_when_due(true), 0);
+  const ptrdiff_t open = open_when_due(false);
+  expect_known_issue("not reset", [&] { EXPECT_EQ(open, 0) << "not reset"; });
+}
+
 // The new monitors have not watched the hosts fall silent.
 TEST(KnownIssueDeadlines, AHostThatDiesJustBeforeEveryForwarderIsResetInTime) {
   Doomed stage(punctual_plan({1, 1, 1}, /*udp=*/0));

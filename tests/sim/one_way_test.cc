@@ -190,6 +190,20 @@ TEST_P(OneWay, ALinkThatLosesOnlyLargeDatagramsIsGoneRoundUntilItIsRepaired) {
   }
 }
 
+// The monitors' own paths carry every size, and a small ping's pong makes up for a large one's.
+TEST(KnownIssueWays, NobodyHangsOnOneNarrowPath) {
+  OneWayStage stage({1, 1, 1}, 1);
+  stage.place_in(1);
+  stage.stay_at(0, {});
+  stage.connect();
+  ASSERT_EQ(stage.hanging(), 0);
+  stage.world.network.break_path(stage.forwarder(0, 0).node(), stage.hosts_of(1).front()->node(), 1h,
+                                 kNarrow);
+  stage.run_for(4s);
+  ASSERT_EQ(stage.reset(), 0);
+  expect_known_issue("hanging", [&] { EXPECT_EQ(stage.hanging(), 0); });
+}
+
 // As when `max_datagram` is too high for the whole network, and the game's packets are small.
 TEST_P(OneWay, ACutLinkIsGoneRoundThoughEveryLinkLosesLargeDatagrams) {
   OneWayStage stage({1, 1, 1}, GetParam());

@@ -8,11 +8,13 @@ namespace {
 
 template <typename Base>
 struct SlowSite : Base {
-  explicit SlowSite(size_t sites) : Base(punctual_plan(std::vector<size_t>(sites, 1), /*udp=*/0.5, 500ms, Kind::kMixed)) {}
+  explicit SlowSite(size_t sites)
+      : Base(punctual_plan(std::vector<size_t>(sites, 1), /*udp=*/0.5, 500ms, Kind::kMixed)) {}
 
   void set_delay(SiteId site, Duration delay) {
     for (SiteId other = 0; other < this->world.plan.sites.size(); ++other) {
-      if (other != site) this->world.network.link(site, other).delay = this->world.network.link(other, site).delay = delay;
+      if (other != site)
+        this->world.network.link(site, other).delay = this->world.network.link(other, site).delay = delay;
     }
   }
   Announcement announcement(SiteId site) const { return this->fleet.forwarders[site].announcement(); }

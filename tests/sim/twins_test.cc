@@ -12,7 +12,8 @@ enum class Hosts : uint8_t { kDie, kLive };
 
 // The servers are in site 0. The first fault follows at once.
 struct Twin : Steered {
-  Twin(const std::vector<size_t>& forwarders, SiteId clients_at) : Steered(punctual_plan(forwarders, 0)) {
+  Twin(const std::vector<size_t>& forwarders, SiteId clients_at, double udp = 0)
+      : Steered(punctual_plan(forwarders, udp)) {
     place_in(0);
     stay_at(clients_at, {});
     players.connect_newcomers(48, std::nullopt);
@@ -82,6 +83,28 @@ TEST(Twins, OfTwoSitesDeathOutOfThree) {
     stage.run_for(1s);
     for (Client& client : stage.players.clients()) client.begin_exchange();
     stage.expect_outcome(hosts);
+    return seen;
+  };
+  EXPECT_EQ(play(Hosts::kDie), play(Hosts::kLive));
+}
+
+// A site dies when another has long had no forwarder. Or it is cut off, and goes on serving its UDP flows: no
+// site has a quorum, so the router has no reason to move them.
+TEST(Twins, OfASitesDeathBesideOneWithNoForwarder) {
+  const auto play = [](Hosts hosts) {
+    Twin stage({1, 1, 1}, 0, /*udp=*/1);
+    stage.forwarder(1, 0).crash();
+    stage.run_for(3s);
+    stage.due = stage.world.now() + kAnswerDue;
+    if (hosts == Hosts::kDie) stage.darken(0);
+    stage.set_split(1, true);
+    std::string seen = stage.watch_from(2);
+    stage.run_for(2s);
+    EXPECT_EQ(stage.reset(), 0);
+    if (hosts == Hosts::kLive) {
+      stage.set_split(1, false);
+      stage.expect_outcome(hosts);
+    }
     return seen;
   };
   EXPECT_EQ(play(Hosts::kDie), play(Hosts::kLive));

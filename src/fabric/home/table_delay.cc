@@ -5,11 +5,12 @@ namespace {
 
 constexpr Duration kPingFor = 2s;
 
-// The usual time follows a link that stays slow. But if no other site can vote before a new flow's answer is due,
-// the slow link is ours.
+// The usual time follows a link that stays slow. But if no other site can vote before a new flow's answer is
+// due, the slow link is ours.
 bool is_far_from_all(const Node& node) {
   const Peers& peers = node.peers;
-  if (peers.quorum_round_trip() < kRefuseFlowAfter || node.clocks.starved() || node.load.inbox_behind()) return false;
+  if (peers.quorum_round_trip() < kRefuseFlowAfter || node.clocks.starved() || node.load.inbox_behind())
+    return false;
   return node.settings.count_sites([&](SiteId site) {
     return peers.site_alive(site) && peers.site(site).round_trip < kRefuseFlowAfter;
   }) <= 1;
