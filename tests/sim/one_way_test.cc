@@ -165,6 +165,27 @@ TEST(KnownIssueWays, NobodyHangsAtAHostThatLosesMostOfWhatItIsSent) {
   expect_known_issue("hanging", [&] { EXPECT_EQ(stage.hanging(), 0); });
 }
 
+TEST_P(OneWay, AWayRoundACutLinkOutlastsAnotherSitesDeath) {
+  for (const bool both_ways : {false, true}) {
+    OneWayStage stage({1, 2, 1, 2}, GetParam());
+    stage.place_in(3);
+    stage.stay_at(0, {});
+    stage.connect();
+    stage.world.network.link(3, 0).cuts = 1;
+    stage.world.network.link(0, 3).cuts = both_ways ? 1 : 0;
+    stage.run_for(1s);
+    stage.darken(2);
+    stage.run_for(1s);
+    for (int step = 0; step < 20; ++step) {
+      stage.run_for(100ms);
+      ASSERT_EQ(stage.fleet.forwarders.front().forwarder()->status().sites[3].health, Health::kAlive)
+          << both_ways;
+    }
+    EXPECT_EQ(stage.hanging(), 0);
+    EXPECT_EQ(stage.reset(), 0);
+  }
+}
+
 // The simulated players' packets are short, so this is just more than a report takes.
 constexpr size_t kNarrow = 132;
 
