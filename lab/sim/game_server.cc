@@ -25,8 +25,10 @@ class GameServer::Session final : public TcpEnd::Owner {
     if (streamed > 0 && world_.random().chance(streamed)) stream(world_.random().between(10ms, 100ms));
     if (!world_.random().chance(0.3)) return;
     const bool rude = world_.random().chance(world_.plan.traffic.rude);
-    world_.timeline.after(world_.random().any_scale(10ms, world_.plan.traffic.longest_life),
-                          [this, rude] { rude ? tcp_.drop(End::kAborted) : tcp_.close(); });
+    world_.timeline.after(world_.random().any_scale(10ms, world_.plan.traffic.longest_life), [this, rude] {
+      connection_.server_closed = true;
+      rude ? tcp_.drop(End::kAborted) : tcp_.close();
+    });
   }
 
   void on_message(size_t index, Bytes message) override {

@@ -422,14 +422,17 @@ TEST(KnownIssueDeadlines, ClientsWithNoWayRoundAndNoVerdictAreResetInTime) {
   expect_known_issue("hanging", [&] { EXPECT_EQ(hanging, 0); });
 }
 
-// Site 2's reports reach site 0 as copies through site 4, so each takes the other for alive. But site 4 never
-// learns that site 0 hears it, and so offers no way for packets.
-TEST(KnownIssueWays, NobodyHangsBehindElevenCuts) {
+TEST(LongWays, NobodyHangsBehindElevenCuts) {
   OneWayCuts stage({3, 1, 2, 1, 1},
                    {{0, 4}, {1, 0}, {1, 3}, {1, 4}, {2, 0}, {3, 0}, {3, 1}, {3, 2}, {3, 4}, {4, 1}, {4, 3}});
   stage.run_for(6s);
-  for (const Connection& one : stage.world.history.connections())
-    EXPECT_TRUE(!stage.hangs(one) || one.server->site == 0) << one.name();
+  EXPECT_EQ(stage.hanging(), 0);
+}
+
+// Six of the twelve directions. It is the smallest of 400 random sets in which somebody hangs.
+TEST(KnownIssueWays, NobodyHangsBehindSixCutsAmongFourSites) {
+  OneWayCuts stage({1, 3, 2, 2}, {{0, 1}, {0, 3}, {1, 0}, {1, 2}, {2, 3}, {3, 2}});
+  stage.run_for(6s);
   expect_known_issue("hanging", [&] { EXPECT_EQ(stage.hanging(), 0); });
 }
 

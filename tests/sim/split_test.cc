@@ -173,7 +173,7 @@ TEST(EvenSplit, AClientThatMovesToAHeldUpSiteIsResetInTime) {
 // Its packet comes between the end of the split and the first heartbeat.
 TEST(EvenSplit, ASilentClientThatSendsJustAfterTheSplitGoesOn) {
   Stage stage(four_sites(0, 0));
-  const std::vector<Client*> clients = stage.players.connect_newcomers(48, std::nullopt);
+  std::vector<Client*> clients = stage.players.connect_newcomers(48, std::nullopt);
   stage.run_for(2s);
   for (const int cuts : {1, 0}) {
     for (const SiteId near : {0, 1}) {
@@ -182,9 +182,12 @@ TEST(EvenSplit, ASilentClientThatSendsJustAfterTheSplitGoesOn) {
     }
     stage.run_for(cuts * 3500ms);
   }
+  // A client that has had its server's FIN has not been silent.
+  std::erase_if(clients, [](const Client* client) { return client->connection().server_closed; });
+  ASSERT_GT(clients.size(), 30U);
   for (Client* client : clients) client->begin_exchange();
   stage.run_for(1s);
-  EXPECT_EQ(std::ranges::count_if(stage.world.history.connections(), &Connection::reset_by_fabric), 0);
+  for (const Client* client : clients) EXPECT_FALSE(client->connection().reset_by_fabric);
 }
 
 TEST(EvenSplit, AHeldUpSiteCallsItsPlayersBack) {
