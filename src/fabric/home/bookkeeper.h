@@ -1,6 +1,6 @@
 // Rule 9. A host that dies together with its homes leaves them no time for a deposit. So a home that has
 // caught up writes its votes to the ledger as it gives them, and the next process on its machine reads them
-// there in place of a dead host's list. etcd tells whether anybody else has had the seat meanwhile.
+// there in place of a dead or slow host's list. etcd tells whether anybody else has had the seat meanwhile.
 #pragma once
 
 #include <absl/container/flat_hash_set.h>

@@ -6,6 +6,7 @@ namespace ff {
 namespace {
 
 constexpr Duration kSlack = 80ms;
+constexpr Duration kListsTake = 1s;  // Unless a host has a large table, which it must list for every site.
 constexpr size_t kMaxListsAwaited = 32768;
 
 }  // namespace
@@ -194,7 +195,7 @@ void Transfers::pursue(ShardId shard, Transfer& transfer, std::span<const SiteId
     if (!transfer.hosts) transfer.due = {};
   }
   if (!transfer.hosts) return;
-  recall_dead_hosts(shard, transfer);
+  recall_hosts(shard, transfer);
   lists_awaited_ -= transfer.lists_awaited;
   transfer.lists_awaited = ask_hosts(shard, transfer);
   lists_awaited_ += transfer.lists_awaited;
@@ -286,6 +287,7 @@ void Transfers::begin_rebuild(ShardId shard, Transfer& transfer) {
   const Revision epoch = seats_.epoch(shard);
   if (membership.revision < epoch) return;
   transfer.hosts.emplace();
+  transfer.lists_due = node_.now() + kListsTake;
   const auto await = [&](NodeId host) {
     if (registered_at(host) <= epoch) transfer.hosts->try_emplace(host);
   };
@@ -295,21 +297,25 @@ void Transfers::begin_rebuild(ShardId shard, Transfer& transfer) {
   for (const Retirement& retirement : membership.retired) await(retirement.host);
 }
 
-// A host that is only suspect may yet answer, and its own list is the better one.
-void Transfers::recall_dead_hosts(ShardId shard, Transfer& transfer) {
+// A host's own list is the better one, since it has the routes that this seat has missed.
+void Transfers::recall_hosts(ShardId shard, Transfer& transfer) {
   if (!bookkeeper_.can_recall(shard)) return;
-  absl::flat_hash_set<NodeId> dead;
+  absl::flat_hash_set<NodeId> late;
   for (const auto& [host, source] : *transfer.hosts) {
-    if (node_.peers.health(host) == Health::kDead && !transfer.covered.contains(host) &&
-        !node_.peers.forgotten(host))
-      dead.insert(host);
+    const bool is_late = node_.now() >= transfer.lists_due || node_.peers.health(host) == Health::kDead;
+    const bool is_spoken_for = transfer.covered.contains(host) && !node_.peers.alive(host);
+    if (is_late && !is_spoken_for && !node_.peers.forgotten(host)) late.insert(host);
   }
-  if (dead.empty()) return;
-  if (!bookkeeper_.recall(shard, dead)) {
+  if (late.empty()) return;
+  if (!bookkeeper_.recall(shard, late)) {
     transfer.due = {};
     return;
   }
-  transfer.covered.merge(dead);
+  for (const NodeId host : late) {
+    transfer.hosts->erase(host);
+    transfer.recalled_the_living |= node_.peers.alive(host);
+  }
+  transfer.covered.merge(late);
   ++changes_;
 }
 
@@ -441,8 +447,8 @@ void Transfers::finish_if_done(ShardId shard, Transfer& transfer) {
   if (!caught_up(shard)) bookkeeper_.on_caught_up(shard);
   set_standing(shard, /*complete=*/true);
   if (copied + 1 >= node_.settings.witnesses()) sole_witness_.on_whole(shard);
-  // A former holder may have slept through many routes.
-  const bool lacks_routes = copied == 0 && how == Counter::kTransferCatchUp;
+  // A former holder may have slept through many routes, and so may the ledger's writer.
+  const bool lacks_routes = (copied == 0 && how == Counter::kTransferCatchUp) || transfer.recalled_the_living;
   lacks_routes || sole_witness_.must_grow_whole(shard) ? begin(shard) : end(shard);
 }
 

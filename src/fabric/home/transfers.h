@@ -95,6 +95,8 @@ class Transfers {
     bool votes_on_tcp = false;
     // In a rebuild: the hosts that have yet to list the shard.
     std::optional<absl::btree_map<NodeId, Source>> hosts;
+    Time lists_due{};
+    bool recalled_the_living = false;
     absl::flat_hash_set<NodeId> covered;  // A deposit or the ledger has spoken for them.
   };
 
@@ -115,7 +117,7 @@ class Transfers {
   void ask(ShardId shard, uint64_t id, NodeId from, Source& source);
   bool can_catch_up(ShardId shard, const Transfer& transfer, Health worst) const;
   void begin_rebuild(ShardId shard, Transfer& transfer);
-  void recall_dead_hosts(ShardId shard, Transfer& transfer);
+  void recall_hosts(ShardId shard, Transfer& transfer);
   size_t ask_hosts(ShardId shard, Transfer& transfer);
   void time_absences();
   bool adopted(ShardId shard, const Transfer& transfer) const;
