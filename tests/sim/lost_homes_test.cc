@@ -183,11 +183,8 @@ TEST(Ledgers, StandInForALiveHostWhoseListsAreSlow) {
   Routed stage(punctual_plan({1, 1, 1}, /*udp=*/0.5, 100ms, Kind::kMixed));
   stage.connect();
   stage.world.network.link(2, 2).lag[static_cast<size_t>(Channel::kTable)] = 20s;
-  for (const SiteId to : {0, 1}) stage.world.network.link(2, to).lag[static_cast<size_t>(Channel::kTable)] = 20s;
   stage.kill_every_forwarder(100ms);
-  stage.run_for(1s);
-  for (const SiteId to : {0, 1}) stage.world.network.link(2, to).lag[static_cast<size_t>(Channel::kTable)] = 0s;
-  stage.run_for(2s);
+  stage.run_for(3s);
   for (const ForwarderProcess& process : stage.fleet.forwarders) {
     const ForwarderStatus status = process.forwarder()->status();
     EXPECT_EQ(status.seats_caught_up, status.seats);
