@@ -41,6 +41,7 @@ class MemoryFabric : private ForwarderPorts {
   void knock(const Endpoint& /*to*/, Bytes /*datagram*/) override {}
   void send_datagram(const Endpoint& to, Bytes datagram) override;
   void send_to_player(const IpAddress& /*player*/, Bytes /*packet*/) override { ++tally_.wrong; }
+  LedgerMemory* ledger() override { return nullptr; }
   void change_membership(const MembershipChange& /*change*/) override {}
 
   NodeInfo register_node(SiteId site);

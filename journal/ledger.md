@@ -15,7 +15,7 @@ A SYN does not show whether it is a resend, and the last SYN that the host let i
 
 ## The fix
 
-A home that has caught up writes each change of a vote to a mapped file, before it sends anything. The next process on its machine reads the file only in a rebuild, and only for hosts that are dead.
+A home that has caught up writes each change of a vote to a mapped file, before it sends anything. The next process on its machine reads the file only in a rebuild, and only for hosts that are dead or slow.
 It is a deposit that is always complete, so only the tuples that the seat had voted to those hosts stay closed, and their silent clients are reset.
 
 | Danger | Guard | Mutant |
@@ -28,6 +28,12 @@ It is a deposit that is always complete, so only the tuples that the seat had vo
 | No room | The shard's chain is dropped, and written again when there is room. | |
 
 The votes' own table was not put in the file, since it moves entries and is resized, and a crash in between would lose some. The ledger only appends, and replaces a shard's chain by one store.
+
+## Slow lists
+
+A model-labelled tester found that a restart of every forwarder refused everybody for 8 s for each million holds on the fullest host, which lists them for every site.
+The ledger now stands in for any host that has not listed a shard in 1 s. With one forwarder a site, refusals end 2.4 s after the kill for a million holds, and 5.6 s for 2.5 million, where they took 8.2 and 22 s.
+What remains is the reading of the ledger, at 2 million records a second for each forwarder.
 
 ## Cost
 

@@ -13,7 +13,7 @@ So each view has a census, a digest of the hosts at one revision, which the agen
 One silent host still left every new UDP flow unanswered, since it might have the flow. But a client that has waited here for a second is then cut off from that host, and any forwarder would end it.
 So a startup forwarder now does, if it has listened for 4 s, hears a majority of the sites, has asked twice, and every host that speaks has denied the flow. The cost: a live host's UDP flows end here if only this path to it is broken.
 
-In drills, SYNs of clients 150 ms away were refused a few milliseconds after their 2 s. A startup forwarder now refuses 100 ms sooner, when no round could win any more.
+In drills, SYNs of clients 150 ms away were refused a few milliseconds after their 2 s. To refuse 100 ms sooner was tried, and taken out: most of the late ones had been handed over to the registered forwarder, and a SYN is owed its whole deadline.
 
 What is left: for its first 4 s, one silent host leaves new UDP flows unanswered. It resets no TCP client, and hosts stop after 90 s with no monitor.
 An agent that restarts in the same outage beats to nobody. In a site of 200, a forwarder that was no monitor may take 10 s to hear every host (computed).

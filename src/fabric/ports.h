@@ -31,7 +31,7 @@ class LedgerMemory {
 class ForwarderPorts : public Ports {
  public:
   // Null if this forwarder's votes die with it.
-  virtual LedgerMemory* ledger() { return nullptr; }
+  virtual LedgerMemory* ledger() = 0;
   // Best effort: the forwarder asks again until it sees the change in a snapshot.
   virtual void change_membership(const MembershipChange& change) = 0;
 };

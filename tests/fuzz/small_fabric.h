@@ -49,6 +49,7 @@ class Unplugged : public ForwarderPorts, public AgentPorts {
   bool routes_by_player() override { return false; }
   std::vector<Flow> take_unreached_flows() override { return {}; }
   void send_to_server(uint16_t /*backend*/, Bytes /*packet*/) override {}
+  LedgerMemory* ledger() override { return nullptr; }
   void change_membership(const MembershipChange& /*change*/) override {}
 };
 

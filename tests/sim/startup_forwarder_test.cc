@@ -1,7 +1,6 @@
 // Forwarders restart while etcd can register none of them.
 #include <gtest/gtest.h>
 
-#include "fabric/timing.h"
 #include "lab/sim/plan.h"
 #include "tests/sim/stage.h"
 
@@ -151,17 +150,6 @@ TEST(NoEtcd, OnlyTheSilentHostsUdpFlowsEnd) {
   stage.run_for(2s);
   for (Client* client : clients)
     EXPECT_EQ(client->connection().ended.has_value(), client->connection().server->site == 2);
-}
-
-TEST(NoEtcd, ASynIsRefusedInTimeForTheWayBackToAFarClient) {
-  Stage stage(plan_with({1, 1, 1}));
-  stage.world.plan.traffic.udp = 0;
-  stage.world.etcd.stop();
-  stage.kill_every_forwarder(0ms);
-  stage.run_for(1s);
-  const std::vector<Client*> clients = stage.players.connect_newcomers(16);
-  stage.run_for(kDeadline);
-  EXPECT_EQ(Stage::refused_of(clients), clients.size());
 }
 
 struct UdpStage : Stage {
