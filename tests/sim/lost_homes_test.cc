@@ -178,18 +178,26 @@ TEST(Ledgers, SayNothingOfASeatThatAnotherHasHad) {
   EXPECT_EQ(stage.newcomers_refused(), 48U);
 }
 
-// As those of a host with millions of holds are.
-TEST(Ledgers, StandInForALiveHostWhoseListsAreSlow) {
-  Routed stage(punctual_plan({1, 1, 1}, /*udp=*/0.5, 100ms, Kind::kMixed));
+// A live host's lists take long, as those of one with millions of holds do. Its site has no forwarder, so that
+// nothing else is late.
+size_t refused_behind_slow_lists(bool ledgers) {
+  Plan plan = punctual_plan({1, 1, 1}, /*udp=*/0.5, 100ms, Kind::kMixed);
+  plan.ledgers = ledgers;
+  Routed stage(std::move(plan));
   stage.connect();
-  stage.world.network.link(2, 2).lag[static_cast<size_t>(Channel::kTable)] = 20s;
+  stage.forwarder(2, 0).power_off();
+  for (const SiteId to : {0, 1}) stage.world.network.link(2, to).lag[static_cast<size_t>(Channel::kTable)] = 20s;
   stage.kill_every_forwarder(100ms);
-  stage.run_for(3s);
-  for (const ForwarderProcess& process : stage.fleet.forwarders) {
-    const ForwarderStatus status = process.forwarder()->status();
-    EXPECT_EQ(status.seats_caught_up, status.seats);
-  }
-  stage.progress.require_open_connections_work();
+  stage.run_for(5s);
+  EXPECT_TRUE(stage.fleet.forwarders.front().forwarder()->status().awaited_hosts.empty());
+  return stage.newcomers_refused();
+}
+
+TEST(Ledgers, StandInForALiveHostWhoseListsAreSlow) { EXPECT_EQ(refused_behind_slow_lists(/*ledgers=*/true), 0U); }
+
+TEST(KnownIssueLostHomes, SlowListsTurnNobodyAwayThoughNoForwarderHasALedger) {
+  const size_t refused = refused_behind_slow_lists(/*ledgers=*/false);
+  expect_known_issue(kRefused, [&] { EXPECT_EQ(refused, 0U) << kRefused; });
 }
 
 TEST(Ledgers, LetTheDeadHostsSilentClientsBeReset) {
