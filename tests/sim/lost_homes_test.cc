@@ -178,22 +178,25 @@ TEST(Ledgers, SayNothingOfASeatThatAnotherHasHad) {
   EXPECT_EQ(stage.newcomers_refused(), 48U);
 }
 
-// A live host's lists take long, as those of one with millions of holds do. Its site has no forwarder, so that
-// nothing else is late.
+// A live host's lists take long, as those of one with millions of holds do. Its site has no forwarder, so
+// that nothing else is late.
 size_t refused_behind_slow_lists(bool ledgers) {
   Plan plan = punctual_plan({1, 1, 1}, /*udp=*/0.5, 100ms, Kind::kMixed);
   plan.ledgers = ledgers;
   Routed stage(std::move(plan));
   stage.connect();
   stage.forwarder(2, 0).power_off();
-  for (const SiteId to : {0, 1}) stage.world.network.link(2, to).lag[static_cast<size_t>(Channel::kTable)] = 20s;
+  for (const SiteId to : {0, 1})
+    stage.world.network.link(2, to).lag[static_cast<size_t>(Channel::kTable)] = 20s;
   stage.kill_every_forwarder(100ms);
   stage.run_for(5s);
   EXPECT_TRUE(stage.fleet.forwarders.front().forwarder()->status().awaited_hosts.empty());
   return stage.newcomers_refused();
 }
 
-TEST(Ledgers, StandInForALiveHostWhoseListsAreSlow) { EXPECT_EQ(refused_behind_slow_lists(/*ledgers=*/true), 0U); }
+TEST(Ledgers, StandInForALiveHostWhoseListsAreSlow) {
+  EXPECT_EQ(refused_behind_slow_lists(/*ledgers=*/true), 0U);
+}
 
 TEST(KnownIssueLostHomes, SlowListsTurnNobodyAwayThoughNoForwarderHasALedger) {
   const size_t refused = refused_behind_slow_lists(/*ledgers=*/false);
