@@ -38,7 +38,9 @@ std::optional<NodeId> Agent::table_owner(Bytes /*table*/) { return std::nullopt;
 
 std::array<Bytes, 2> Agent::fixed_parts(const Settings& /*settings*/, Bytes /*table*/) { return {}; }
 
-std::vector<Flow> Agent::udp_flows(const Settings& /*settings*/, Bytes /*table*/) { return {}; }
+std::vector<Flow> Agent::udp_flows(const Settings& /*settings*/, Bytes /*table*/, size_t /*most*/) {
+  return {};
+}
 
 bool Agent::holds_nothing(const Settings& /*settings*/, Bytes /*table*/) { return true; }
 
@@ -100,6 +102,8 @@ bool Agent::beat_if_late(Time /*now*/) { return false; }
 LeaseNeed Agent::lease_need() const { return LeaseNeed::kNoChange; }
 
 void Agent::on_lease(Time /*asked_at*/, Time /*now*/) {}
+
+bool Agent::is_starting() const { return false; }
 
 bool Agent::finished() const { return false; }
 

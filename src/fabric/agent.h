@@ -24,7 +24,8 @@ class Agent {
 
   // What an agent may touch without asking AgentPorts::reserve_table().
   static std::array<Bytes, 2> fixed_parts(const Settings& settings, Bytes table);
-  static std::vector<Flow> udp_flows(const Settings& settings, Bytes table);
+  // The `most` that were in use last.
+  static std::vector<Flow> udp_flows(const Settings& settings, Bytes table, size_t most);
   static bool holds_nothing(const Settings& settings, Bytes table);
 
   // Most of the work of taking up a table, done while the agent that has it still runs.
@@ -32,7 +33,7 @@ class Agent {
 
   // `table` (aligned to 64 bytes) is blank, or was left by this host's last agent, however that one ended.
   // With a blank table the gate stays shut until a membership that holds this host's registration comes.
-  // With a kept table it works at once, with no membership. It uses up `preview`.
+  // With a kept table it needs no membership. It uses up `preview`.
   Agent(Settings settings, const NodeInfo& self, MutableBytes table, AgentPorts& ports, Time now,
         HoldIndex* preview = nullptr);
   ~Agent();
@@ -62,6 +63,8 @@ class Agent {
   // this and stopped, and loads it before any other call.
   void carry(Archive& archive);
 
+  // It has yet to index a large kept table. It keeps its host alive, drops packets, and has no true status.
+  bool is_starting() const;
   // The host was retired, or out of touch for so long that it may have been, and has reset its
   // connections. To serve again it needs a blank table and a new registration.
   bool finished() const;

@@ -60,6 +60,8 @@ class WiredFabric final : fuzzing::Unplugged {
 
   const std::shared_ptr<const Membership>& membership() const { return membership_; }
   Forwarder& forwarder(uint32_t id) { return *forwarders_.at(id - 1); }
+  std::unique_ptr<Agent>& agent(uint32_t id) { return agents_.at(id - 1 - fuzzing::kSites); }
+  MutableBytes table(uint32_t id);
   size_t holds(uint32_t id) const { return agents_.at(id - 1 - fuzzing::kSites)->status().holds; }
   // Over all nodes.
   uint64_t count(Counter counter) const;
@@ -82,10 +84,8 @@ class WiredFabric final : fuzzing::Unplugged {
 
   std::unique_ptr<Forwarder> make_forwarder(uint32_t id);
   Settings agent_settings() const;
-  MutableBytes table(uint32_t id);
   std::unique_ptr<Agent> make_agent(uint32_t id, HoldIndex* preview = nullptr);
   void brief(Agent& agent) const;
-  std::unique_ptr<Agent>& agent(uint32_t id) { return agents_.at(id - 1 - fuzzing::kSites); }
 
   size_t max_holds_;
   std::shared_ptr<const Membership> membership_;

@@ -1,0 +1,67 @@
+// An agent that restarts with a table which takes longer to index than its monitors would wait.
+#include <gtest/gtest.h>
+
+#include "fabric/gate/hold_table.h"
+#include "tests/fabric/wired_fabric.h"
+
+namespace ff {
+namespace {
+
+constexpr size_t kEnded = 500'000;
+
+class LargeRestartTest : public testing::Test {
+ protected:
+  LargeRestartTest() {
+    const Hasher hasher(fabric_.settings.keys.hash_seed, fabric_.settings.shards);
+    for (const uint32_t host : {4, 5, 6}) {
+      HoldTable table(fabric_.table(host), fabric_.settings, {.owner = NodeId{host}});
+      for (uint32_t ended = 0; ended < kEnded; ++ended) {
+        Flow flow = flow_from(1, Protocol::kUdp);
+        flow.client.address = IpAddress::v4(0x0b000000 + host * kEnded + ended);
+        table.add(hasher.key(flow), 0, to_seconds(fabric_.now + 100s));
+      }
+      fabric_.crash_agent(host);
+    }
+    fabric_.run_for(200ms);
+    fabric_.from_player(1, udp_packet(live_));
+    fabric_.run_for(100ms);
+    host_ = static_cast<uint32_t>(fabric_.forwarder(1).votes(live_).at(0).host);
+  }
+
+  WiredFabric fabric_{4 * kEnded};
+  const Flow live_ = flow_from(2, Protocol::kUdp);
+  uint32_t host_ = 0;
+};
+
+TEST_F(LargeRestartTest, ItsHostStaysAliveAndDeniesNoFlow) {
+  fabric_.crash_agent(host_);
+  Agent& agent = *fabric_.agent(host_);
+  fabric_.frozen = {host_};
+  const Time began = fabric_.now;
+  for (size_t seen = fabric_.tapped.size(); agent.is_starting(); agent.tick(fabric_.now)) {
+    for (const uint32_t ingress : {1, 2, 3}) fabric_.from_player(ingress, udp_packet(live_));
+    fabric_.run_for(200ms);
+    for (; seen < fabric_.tapped.size(); ++seen) {
+      if (fabric_.tapped[seen].to == host_) agent.on_datagram(Owned(fabric_.tapped[seen].bytes), fabric_.now);
+    }
+  }
+  EXPECT_GT(fabric_.now - began, kDeadAfter);
+  fabric_.frozen.clear();
+  fabric_.run_for(100ms);
+  fabric_.to_servers.clear();
+  fabric_.from_player(2, udp_packet(live_));
+  fabric_.run_for(2s);
+  EXPECT_EQ(fabric_.to_servers.size(), 1U);
+  EXPECT_TRUE(fabric_.to_players.empty());
+  EXPECT_EQ(fabric_.holds(host_), kEnded + 1);
+  EXPECT_EQ(fabric_.holds(4) + fabric_.holds(5) + fabric_.holds(6), 3 * kEnded + 1);
+}
+
+TEST_F(LargeRestartTest, TheKernelIsToldOfTheFlowsThatWereInUseLast) {
+  const std::vector<Flow> flows = Agent::udp_flows(fabric_.settings, fabric_.table(host_), 10);
+  EXPECT_EQ(flows.size(), 10U);
+  EXPECT_EQ(std::ranges::count(flows, live_), 1);
+}
+
+}  // namespace
+}  // namespace ff
