@@ -9,3 +9,6 @@ Found when `kernel.kernel_path` failed by chance, in 2 of 32 runs. It came with 
 **Cost.** In a site that is unheard, a new UDP flow waits that much longer for another site. A datagram that is passed on can still arrive twice.
 
 **Test.** `test_no_first_datagram_comes_twice_through_a_forwarder_that_has_just_woken` in `tests/kernel/test_neighbours.py`.
+
+**Open flows too.** On a starved machine with 140,000 UDP flows, a server got up to 266 of 490,000 datagrams twice. The likely cause, which was not traced, is a forwarder that has lost the route, and sends its kept copy when the answer is late.
+The test of that many flows counted datagrams, so it then fell out of step for good and ran out of time, in most runs on a busy machine. It now reads until it has heard every sender. Its limits are unchanged.

@@ -282,3 +282,5 @@ in which the old answer is wrong, and the old demand stays as an expected failur
 | A SYN that comes again after its server has closed is taken. | It could reach a second server. `ReopenedGates` demands the client's reset. |
 | Under 50,000 errors for a dead site's UDP flows, so that the live ones come first | All get theirs in time, and under 20,000 come before the last live one. |
 | A restored etcd gives no id twice. | It still does. The second holder has another nonce, and gets and frees nothing. |
+| Expected failures: a young client without SACK, or with a delayed ACK, is under 1 s late. | The same runs demand that the agent leaves it alone. By itself it is 909 or 976 ms late, too near the limit for a busy machine. |
+| With 140,000 UDP flows, the server answers 250 datagrams a round. | It answers until it has heard the round's 250 senders, since [one may come twice](first-datagram-twice.md). |

@@ -460,6 +460,17 @@ def test_a_silent_container_is_left_alone_and_one_behind_a_firewall_is_noticed(l
     shell(lab, HOST, "nft delete table inet docker")
 
 
+def receive_round(server: socket.socket, port: int, senders: int) -> list[tuple[bytes, tuple[str, int]]]:
+    """Until so many addresses have been heard from `port`. A busy fabric may deliver a datagram twice."""
+    received, heard = [], set()
+    while len(heard) < senders:
+        data, peer = server.recvfrom(100)
+        received.append((data, peer))
+        if peer[1] == port:
+            heard.add(peer)
+    return received
+
+
 def test_with_more_udp_flows_than_the_kernel_remembers_a_fresh_answer_has_the_right_source(lab: Lab) -> None:
     buffer_force, packet_info = 33, 8
     from_each = [
@@ -480,7 +491,7 @@ def test_with_more_udp_flows_than_the_kernel_remembers_a_fresh_answer_has_the_ri
                 player.sendmsg([b"move"], source, 0, service)
             assert time.monotonic() < deadline
             with contextlib.suppress(TimeoutError):
-                for data, peer in [server.recvfrom(100) for _ in from_each]:
+                for data, peer in receive_round(server, player.getsockname()[1], len(from_each)):
                     server.sendto(data, peer)
                 sources.update(player.recvfrom(10)[1][0] for _ in from_each)
     assert set(sources) == {service[0]}
