@@ -106,13 +106,14 @@ TEST(LostHomes, TcpStaysOpenThroughHandovers) {
 // Only site 2 and a home of site 0 vote for these clients, and they do not hear their servers. The safety
 // checks throw if a resent SYN, or a datagram, reaches a second one.
 struct FewVoters : Routed {
-  FewVoters(size_t forwarders, double udp) : Routed(plan(forwarders, udp)) {
+  FewVoters(size_t forwarders, double udp, uint32_t shards = 8) : Routed(plan(forwarders, udp, shards)) {
     place_in(2);
     stay_at(0, {});
   }
-  static Plan plan(size_t forwarders, double udp) {
+  static Plan plan(size_t forwarders, double udp, uint32_t shards) {
     Plan plan = punctual_plan({forwarders, 1, 1}, udp, 100ms, Kind::kMixed);
     plan.traffic.retransmit.reset();
+    plan.settings.shards = shards;
     return plan;
   }
 
@@ -166,9 +167,10 @@ TEST(Ledgers, KeepWhatOnlyTheLostHomesKnewFromASecondServer) {
   }
 }
 
-// Its sibling has voted in its seats meanwhile.
+// Its sibling has voted in its seats meanwhile. With few shards it would free their chains before it is
+// seated.
 TEST(Ledgers, SayNothingOfASeatThatAnotherHasHad) {
-  FewVoters stage(2, /*udp=*/0.5);
+  FewVoters stage(2, /*udp=*/0.5, /*shards=*/1024);
   stage.forwarder(0, 0).crash();
   stage.run_for(5s);
   stage.open_and_lose_their_site();
