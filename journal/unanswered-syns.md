@@ -19,6 +19,9 @@ It first asks netfilter, since NAT may have led them where no program looks. The
 The kernel now leaves two kinds of resend to the agent: the client's oldest missing bytes, and the server's bytes that the client has acknowledged.
 After one, the agent asks the server's socket for an ACK every 100 ms. If for a second that draws nothing, and nor does a further resend, it resets the client. A rule that drops only data lets the question through, and resets nobody.
 
+At first the next packet lent the hold to the kernel again, so a delayed answer passed unseen, and spectators behind a shaper were reset. A model-labelled tester found that.
+The hold now stays with the agent during the wait, and new bytes from the server end it too. So the reset of a stream comes only once its window has run out, which can be after 2 s. Test: `test_a_spectator_behind_a_shapers_queue_is_not_reset`.
+
 **Cost of both.** Three more lookups of maps for each UDP packet, and a trip through the agent for those resends. Neither was measured.
 
 **Still open.** No program sees the lookup of a connected UDP socket, nor always a datagram after NAT, and a reply may mean that a program has taken it by another way. Such flows are left alone, since a wrong error is worse than silence.

@@ -274,6 +274,19 @@ def test_an_open_connection_that_the_firewall_drops_is_reset(
             ends[0].recv(1)
 
 
+def test_so_is_one_whose_server_streams(lab: Lab) -> None:
+    with both_ends(lab, AF_INET) as (client, server), firewall(lab, HOST, "input", "tcp dport 7520 drop"):
+        server.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        client.send(b"x")
+        for _ in range(40):
+            server.send(b"news")
+            time.sleep(0.01)
+        client.settimeout(5)
+        with pytest.raises(ConnectionResetError):
+            while client.recv(1000):
+                pass
+
+
 def test_one_whose_data_alone_is_dropped_for_a_while_goes_on(lab: Lab) -> None:
     with both_ends(lab, AF_INET) as (client, server):
         with firewall(lab, HOST, "input", "tcp dport 7520 meta length > 100 drop"):
@@ -351,13 +364,13 @@ def test_each_of_two_servers_answers_one_socket_from_its_own_port(lab: Lab, fami
 
 
 @contextlib.contextmanager
-def shaper_and_mapped_port(lab: Lab) -> Iterator[None]:
+def shaper_and_mapped_port(lab: Lab, match: str = "u32 0 0") -> Iterator[None]:
     """What comes in is queued, and port 7003 leads to 7000."""
     if subprocess.run(
         ["unshare", "--net", "ip", "link", "add", "type", "ifb"], capture_output=True
     ).returncode:
         pytest.skip("this kernel has no module for `ifb`")
-    redirect = "protocol all u32 match u32 0 0 action mirred egress redirect dev ifb9"
+    redirect = f"protocol all u32 match {match} action mirred egress redirect dev ifb9"
     script = f"""ip link add ifb9 up type ifb; tc qdisc add dev ifb9 root tbf rate 5mbit burst 1600 limit 1m
         tc filter add dev eth0 ingress priority 60000 {redirect}
         nft 'table ip ports {{ chain c {{ type nat hook prerouting priority dstnat;
@@ -400,6 +413,32 @@ def test_so_does_one_whose_other_port_has_a_server_too(lab: Lab) -> None:
             server.sendto(*server.recvfrom(1000))
         for data, source in (player.recvfrom(1000) for _ in ports * 3):
             assert source == (lab.vips[AF_INET], int(data))
+
+
+def test_a_spectator_behind_a_shapers_queue_is_not_reset(lab: Lab) -> None:
+    """Each burst delays its ACKs, so the server resends. The queue then delays the agent's questions."""
+    with (
+        shaper_and_mapped_port(lab, f"ip dst {lab.vips[AF_INET]}"),
+        both_ends(lab, AF_INET) as (client, server),
+        lab.open(AF_INET, SOCK_DGRAM, place=HOST) as sink,
+        lab.connect(AF_INET, SOCK_DGRAM, port=7602) as uploader,
+    ):
+        server.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        sink.bind(("", 7602))
+        uploader.send(b"join")
+        sink.recv(10)
+        for _ in range(10):
+            ends = time.monotonic() + 1.2
+            while time.monotonic() < ends:
+                server.send(bytes(200))
+                time.sleep(0.01)
+                with contextlib.suppress(BlockingIOError):
+                    os.read(client.fileno(), 1 << 16)
+            for _ in range(400):
+                uploader.send(bytes(1200))
+        server.send(b"end")
+        while not client.recv(1 << 16).endswith(b"end"):
+            pass
 
 
 def test_a_mapped_port_is_answered_on_a_host_that_shapes_what_comes_in(lab: Lab) -> None:

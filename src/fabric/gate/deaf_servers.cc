@@ -20,7 +20,7 @@ void DeafServers::suspect(const Hold& hold) {
   if (const auto found = waits_.find(hold.id); found != waits_.end()) {
     found->second.has_resent |= found->second.questions > 0;
   } else if (waits_.size() < kMostWaits) {
-    waits_.emplace(hold.id, Wait{hold.flow, hold.client_acked, node_.clocks.awake()});
+    waits_.emplace(hold.id, Wait{hold.flow, hold.client_acked, hold.server_next, node_.clocks.awake()});
   }
 }
 
@@ -38,7 +38,9 @@ bool DeafServers::goes_on(HoldId id, Wait& wait, const Actions& actions) {
   Hold* hold = table_.find(node_.hasher.key(wait.flow));
   if (hold == nullptr || hold->id != id) return false;
   actions.refresh(*hold);
-  if (!must_answer(*hold) || hold->client_acked != wait.client_acked) return false;
+  // A server that hears nothing soon runs out of window.
+  if (!must_answer(*hold) || hold->client_acked != wait.client_acked || hold->server_next != wait.server_next)
+    return false;
   if (waited > kOutageAllowed && wait.questions >= kFewestQuestions && wait.resend_failed) {
     node_.notifier.reset_unheard(wait.flow, hold->server_next);
     actions.abort(*hold);

@@ -7,13 +7,17 @@
 
 #include "fabric/common/node.h"
 #include "fabric/gate/hold_table.h"
+#include "fabric/gate/lent_holds.h"
 #include "fabric/gate/window.h"
 
 namespace ff {
 
 class DeafServers {
  public:
-  DeafServers(Node& node, const HoldTable& table) : node_(node), table_(table) {}
+  // The kernel must not have a hold during its wait, or the server's answer would pass unseen.
+  DeafServers(Node& node, const HoldTable& table, LentHolds& lent) : node_(node), table_(table) {
+    lent.withhold_if([this](HoldId id) { return waits_.contains(id); });
+  }
 
   // Both before the hold follows the packet.
   void on_client_packet(const Hold& hold, const Packet& packet) {
@@ -36,6 +40,7 @@ class DeafServers {
   struct Wait {
     Flow flow;
     uint32_t client_acked;
+    uint32_t server_next;
     Time since;  // On the awake clock.
     uint32_t questions = 0;
     bool has_resent = false;     // After the first question.

@@ -68,7 +68,7 @@ void LentHolds::adopt(Hold& hold, const LentHold& lent) const {
 }
 
 void LentHolds::lend_or_take_back(Hold& hold) const {
-  if (!is_merely_open(hold)) return take_back(hold);
+  if (!is_merely_open(hold) || is_wanted_(hold.id)) return take_back(hold);
   const SlotKey key = SlotKey::of(hold.flow);
   const uint64_t token = node_.post.tokens().make(hold.flow, hold.via, node_.self.id, hold.id);
   const uint32_t takes_replies = hold.attempt == Hold::Attempt::kNone ? 1 : 0;

@@ -1,6 +1,8 @@
 // Lends the kernel those holds that are merely open, and takes them back. Without memory it lends nothing.
 #pragma once
 
+#include <functional>
+
 #include "fabric/common/node.h"
 #include "fabric/gate/heard_ports.h"
 #include "fabric/gate/hold.h"
@@ -35,6 +37,8 @@ class LentHolds {
     if (slots_) lend_or_take_back(hold);
   }
 
+  void withhold_if(std::function<bool(HoldId)> is_wanted) { is_wanted_ = std::move(is_wanted); }
+
   // The client's last packet came no earlier.
   Time last_heard(const Hold& hold) const;
 
@@ -52,6 +56,7 @@ class LentHolds {
   SharedSlots<LentHold> slots_;
   std::span<HeardPorts> heard_;
   std::vector<HeardPorts> own_heard_;
+  std::function<bool(HoldId)> is_wanted_ = [](HoldId /*id*/) { return false; };
   Time count_at_{};
 };
 
