@@ -26,12 +26,17 @@ A model-labelled tester found two, and each gave UDP flows a second server.
 ## A copy in the same file
 
 A model-labelled tester wrote an older table over the file, as a file system's rollback does too. Nothing in `state_dir` can show that, so the agent keeps a *witness* in `/dev/shm`: the table's last hold, and when it was last in touch.
-`owner.json` names it. The agent updates it before any packet reaches a server, discards a table that is behind it, and ends if its own falls behind. A table whose witness has gone is discarded too.
+The agent updates it before any packet reaches a server, discards a table that is behind it, and ends if its own falls behind. `--leave` forgets no host on the word of such a table.
 
-The witness also replaces the inode, which some file systems number anew at each mount; there, each restart used to reset the players. Only a table that has had no witness still goes by its inode.
+Where it has followed the table, the witness also replaces the inode, which some file systems number anew at each mount. Otherwise the table goes by its inode.
 
-**Cost.** An agent needs a `/dev/shm` that outlives it, or each restart resets its players. A table of an earlier build gets its witness at the agent's next start, and not in a handover.
+Two first choices were wrong.
+
+- **A table whose witness had gone was discarded,** and an agent that could keep none did not start. A container has its own `/dev/shm`, and logind's `RemoveIPC` clears one, so every restart there reset all players. A missing witness is no evidence.
+- **`owner.json` named the witness.** A model-labelled tester restored a backup of 0.3.0, which has no such file. The name is now a hash of the fabric, the host's name and the folder's path.
+
+**What is left.** With no witness, a copy in the same file or one of 0.3.0 is taken up. If it is empty and over 90 s old, the agent has etcd forget its host too soon. Sharing the machine's `/dev/shm` cures both.
 
 **Not taken.** The file's change time also moves with a `chown`, and is rolled back with a snapshot. The monitors know of later heartbeats, but the agent may answer a query before it hears them.
 
-Tests: `test_an_older_table_that_is_written_over_the_file_starts_afresh`, and the three that follow it.
+Tests: `test_an_older_table_that_is_written_over_the_file_starts_afresh`, and those that follow it.

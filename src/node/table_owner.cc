@@ -48,8 +48,7 @@ TableOwner TableOwner::of(const Config& config, int table) {
           config.node.wan_address,
           seed_fingerprint(config.settings.keys),
           facts.stx_ino,
-          (facts.stx_mask & STATX_BTIME) != 0 ? static_cast<uint64_t>(born.count()) : 0,
-          {}};
+          (facts.stx_mask & STATX_BTIME) != 0 ? static_cast<uint64_t>(born.count()) : 0};
 }
 
 std::optional<TableOwner> TableOwner::read(const fs::path& state_dir) {
@@ -66,8 +65,7 @@ std::optional<TableOwner> TableOwner::read(const fs::path& state_dir) {
                       endpoint("wan_address"),
                       value.at("fabric"),
                       value.at("inode"),
-                      value.value("born", uint64_t{0}),
-                      value.value("witness", "")};
+                      value.value("born", uint64_t{0})};
   } catch (const json::exception& error) {
     throw InputError(fmt::format("{} is damaged; empty it if the table beside it is this host's own: {}",
                                  path.string(), error.what()));
@@ -106,8 +104,7 @@ void TableOwner::write(const fs::path& state_dir) const {
       {"wan_address", wan_address.to_string()},
       {"fabric", fabric},
       {"inode", inode},
-      {"born", born},
-      {"witness", witness}}.dump();
+      {"born", born}}.dump();
   const fs::path path = state_dir / kFile;
   if (!fs::exists(path) || read_small_file(path) != text) replace_file(path, text);
 }

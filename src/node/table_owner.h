@@ -11,10 +11,9 @@ struct TableOwner {
   std::string name;
   Endpoint address;
   Endpoint wan_address;
-  std::string fabric;   // The fingerprint of its hash seed.
-  uint64_t inode = 0;   // The table's.
-  uint64_t born = 0;    // When that file was made, since inodes are reused. 0 if it is not known.
-  std::string witness;  // The name of its TableWitness. Empty if it has had none.
+  std::string fabric;  // The fingerprint of its hash seed.
+  uint64_t inode = 0;  // The table's.
+  uint64_t born = 0;   // When that file was made, since inodes are reused. 0 if it is not known.
 
   static TableOwner of(const Config& config, int table);
   // Nothing for a table of 0.3.0 or before, or one that the operator has vouched for.

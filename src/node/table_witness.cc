@@ -2,12 +2,14 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 #include <sodium.h>
+#include <spdlog/spdlog.h>
 #include <sys/file.h>
 #include <sys/stat.h>
 
+#include <array>
 #include <atomic>
-#include <filesystem>
 
 #include "fabric/gate/hold_table.h"
 #include "io/clock.h"
@@ -32,60 +34,78 @@ namespace fs = std::filesystem;
 constexpr std::string_view kFolder = "/dev/shm";
 constexpr std::string_view kPrefix = "flowfabric-witness-";
 constexpr int kFlags = O_RDWR | O_CLOEXEC | O_NOFOLLOW | O_NONBLOCK;
+// Long after its host has stopped, an old and empty table could still have etcd forget that host too soon.
+constexpr Duration kKeptFor = 1h;
 
 const HoldTable::Header& header_of(Bytes table) {
   return *reinterpret_cast<const HoldTable::Header*>(table.data());
 }
 
+// Nothing in state_dir may name it, since that is restored with the table.
+fs::path path_for(const TableOwner& owner, const fs::path& state_dir) {
+  const std::string text =
+      fmt::format("{}/{}/{}/{}", owner.fabric, owner.site, owner.name, fs::canonical(state_dir).string());
+  std::array<uint8_t, crypto_generichash_BYTES_MIN> hash{};
+  crypto_generichash(hash.data(), hash.size(), reinterpret_cast<const uint8_t*>(text.data()), text.size(),
+                     nullptr, 0);
+  return fs::path(kFolder) / fmt::format("{}{:02x}", kPrefix, fmt::join(hash, ""));
+}
+
 }  // namespace
 
-TableWitness::TableWitness(std::string name, Descriptor file)
-    : name_(std::move(name)),
-      file_(std::move(file)),
-      mapping_(Mapping::of_file(file_.get(), sizeof(Progress))) {}
+TableWitness::TableWitness(Descriptor file)
+    : file_(std::move(file)), mapping_(Mapping::of_file(file_.get(), sizeof(Progress))) {}
 
 TableWitness::Progress& TableWitness::seen() const {
   return *reinterpret_cast<Progress*>(mapping_.bytes().data());
 }
 
-TableWitness TableWitness::create() {
-  remove_needless();
-  uint64_t number = 0;
-  randombytes_buf(&number, sizeof(number));
-  std::string name = fmt::format("{}{:016x}", kPrefix, number);
-  const std::string failure = fmt::format("cannot keep the table's witness in {}", kFolder);
-  Descriptor file(
-      checked(open((fs::path(kFolder) / name).c_str(), kFlags | O_CREAT | O_EXCL, 0600), failure));
-  checked(flock(file.get(), LOCK_SH), failure);
-  const Progress none{};
-  checked(write(file.get(), &none, sizeof(none)), failure);
-  return {std::move(name), std::move(file)};
+std::optional<TableWitness> TableWitness::keep(const TableOwner& owner, const fs::path& state_dir) {
+  std::optional<TableWitness> witness = find(owner, state_dir);
+  remove_unused();
+  if (witness) return witness;
+  const fs::path path = path_for(owner, state_dir);
+  if (const int made = open(path.c_str(), kFlags | O_CREAT | O_EXCL, 0600); made >= 0) {
+    const Descriptor file(made);
+    const Progress none{};
+    if (flock(made, LOCK_SH) == 0 && write(made, &none, sizeof(none)) > 0) witness = open_at(path, geteuid());
+    if (!witness) unlink(path.c_str());
+  }
+  if (!witness) spdlog::warn("cannot keep {}, so an older copy of the table may go unnoticed", path.string());
+  return witness;
 }
 
-std::optional<TableWitness> TableWitness::find(const std::string& name) {
-  if (!name.starts_with(kPrefix) || name.find('/') != std::string::npos) return std::nullopt;
-  const int opened = open((fs::path(kFolder) / name).c_str(), kFlags);
+std::optional<TableWitness> TableWitness::find(const TableOwner& owner, const fs::path& state_dir) {
+  struct stat facts{};
+  checked(stat(state_dir.c_str(), &facts), "cannot read " + state_dir.string());
+  return open_at(path_for(owner, state_dir), facts.st_uid);
+}
+
+// Only this process's or `user`'s: anybody else could lie in it, or shrink it while it is mapped.
+std::optional<TableWitness> TableWitness::open_at(const fs::path& path, uid_t user) {
+  const int opened = open(path.c_str(), kFlags);
   if (opened < 0) return std::nullopt;
   Descriptor file(opened);
   struct stat facts{};
   if (fstat(opened, &facts) < 0 || facts.st_size != sizeof(Progress)) return std::nullopt;
+  if (facts.st_uid != geteuid() && facts.st_uid != user) return std::nullopt;
   flock(opened, LOCK_SH | LOCK_NB);  // It fails only for one that is being removed.
-  return TableWitness(name, std::move(file));
+  return TableWitness(std::move(file));
 }
 
-// Another user could shrink a file of theirs while it is mapped.
-void TableWitness::remove_needless() {
+void TableWitness::remove_unused() {
   std::error_code ignored;
   for (const fs::directory_entry& entry : fs::directory_iterator(kFolder, ignored)) {
-    struct stat facts{};
-    if (lstat(entry.path().c_str(), &facts) < 0 || facts.st_uid != geteuid()) continue;
-    const std::optional<TableWitness> other = find(entry.path().filename());
-    if (other && other->seen().fenced_at < clock_now() && flock(other->file_.get(), LOCK_EX | LOCK_NB) == 0)
+    if (!entry.path().filename().string().starts_with(kPrefix)) continue;
+    const std::optional<TableWitness> other = open_at(entry.path(), geteuid());
+    if (other && other->seen().fenced_at < clock_now() - kKeptFor &&
+        flock(other->file_.get(), LOCK_EX | LOCK_NB) == 0) {
       fs::remove(entry.path(), ignored);
+    }
   }
 }
 
-bool TableWitness::is_needless_for(Bytes table) { return header_of(table).fenced_at <= clock_now(); }
+bool TableWitness::has_followed(Bytes table) const { return seen().holds.owner == header_of(table).owner; }
 
 bool TableWitness::has_seen_later_than(Bytes table) const {
   const HoldTable::Header& header = header_of(table);
@@ -102,6 +122,6 @@ void TableWitness::follow(Bytes table) {
   std::atomic_ref(seen().holds).store({header.owner, header.last_hold_id}, std::memory_order_relaxed);
 }
 
-void TableWitness::forget_holds() { seen().holds.owner = NodeId::kNone; }
+void TableWitness::forget() { seen() = {}; }
 
 }  // namespace ff

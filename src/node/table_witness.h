@@ -3,37 +3,36 @@
 // other hosts.
 #pragma once
 
+#include <filesystem>
 #include <optional>
-#include <string>
 
 #include "io/descriptor.h"
 #include "io/mapping.h"
+#include "node/table_owner.h"
 
 namespace ff {
 
 class TableWitness {
  public:
-  // Throws std::system_error. It also removes the witnesses that no table needs any more.
-  static TableWitness create();
-  static std::optional<TableWitness> find(const std::string& name);
-  // Its host has stopped for good, and will deny nothing, however old it is.
-  static bool is_needless_for(Bytes table);
+  // A blank one if there was none, and nothing if none can be kept. It also removes those long out of use.
+  static std::optional<TableWitness> keep(const TableOwner& owner, const std::filesystem::path& state_dir);
+  static std::optional<TableWitness> find(const TableOwner& owner, const std::filesystem::path& state_dir);
 
-  const std::string& name() const { return name_; }
+  bool has_followed(Bytes table) const;
   bool has_seen_later_than(Bytes table) const;
   // Throws if an older table has been written over this one.
   void follow(Bytes table);
   // The table has been wiped, and may get the same id again from an etcd that was restored.
-  void forget_holds();
+  void forget();
 
  private:
   struct Progress;
 
-  TableWitness(std::string name, Descriptor file);
-  static void remove_needless();
+  explicit TableWitness(Descriptor file);
+  static std::optional<TableWitness> open_at(const std::filesystem::path& path, uid_t user);
+  static void remove_unused();
   Progress& seen() const;
 
-  std::string name_;
   Descriptor file_;  // Its shared lock shows that it is in use.
   Mapping mapping_;
 };

@@ -66,16 +66,30 @@ def save_state(fabric: Fabric) -> tuple[Path, Path]:
     return state, saved
 
 
-def expect_a_new_id_after(fabric: Fabric, restore: str) -> None:
+class OldTableTakenForCurrentError(AssertionError):
+    pass
+
+
+def start_in_a_container(fabric: Fabric, options: str = "rw") -> None:
+    """It has a /dev/shm of its own, which goes with it."""
+    script = f'mount -t tmpfs -o {options} none /dev/shm && exec "$@"'
+    contained = ["unshare", "--mount", "sh", "-c", script, "sh"]
+    fabric.spawn(AGENT, contained, [PROGRAM, "agent", "--config", fabric.file(AGENT)])
+
+
+def expect_a_new_id_after(fabric: Fabric, restore: str, is_contained: bool = False) -> None:
     """Under its old id the host would deny its player, whose tuple would then be free for another server."""
     save_state(fabric)
     fabric.player_of("west")
     before = fabric.status(AGENT)["self"]["id"]
     fabric.kill(AGENT)
     subprocess.run(restore, shell=True, cwd=fabric.folder, check=True)
-    fabric.start(AGENT)
-    after = eventually(lambda: fabric.status(AGENT))
-    assert after["self"]["id"] != before
+    if is_contained:
+        start_in_a_container(fabric)
+    else:
+        fabric.start(AGENT)
+    if eventually(lambda: fabric.status(AGENT))["self"]["id"] == before:
+        raise OldTableTakenForCurrentError
 
 
 @pytest.mark.parametrize("command", ["mv", "cp -a"])
@@ -90,10 +104,44 @@ def test_an_older_table_that_is_written_over_the_file_starts_afresh(fabric: Fabr
     expect_a_new_id_after(fabric, f"bash -c 'cp saved/{names} west-state/'")
 
 
-def test_a_table_whose_witness_has_gone_starts_afresh(fabric: Fabric) -> None:
-    witness = json.loads((fabric.folder / "west-state/owner.json").read_text())["witness"]
-    expect_a_new_id_after(fabric, f"cp saved/table west-state/; rm /dev/shm/{witness}")
-    assert "may be an older copy" in fabric.log(AGENT)
+def test_an_older_copy_with_no_owner_as_of_0_3_0_starts_afresh(fabric: Fabric) -> None:
+    expect_a_new_id_after(fabric, "rm -r west-state saved/owner.json saved/identity; cp -a saved west-state")
+
+
+@pytest.mark.parametrize("options", ["rw", "ro", "nr_inodes=1"])
+def test_an_agent_in_a_container_keeps_its_players(fabric: Fabric, options: str) -> None:
+    fabric.kill(AGENT)
+    leave(fabric)
+    start_in_a_container(fabric, options)
+    eventually(lambda: fabric.status(AGENT)["ready"])
+    port = eventually(lambda: fabric.player_of("west"))
+    before = fabric.status(AGENT)["self"]
+    for _ in range(2):
+        fabric.kill(AGENT)
+        start_in_a_container(fabric, options)
+        after = eventually(lambda: fabric.status(AGENT))
+        assert after["self"] == before
+        assert after["holds"] > 0
+        assert fabric.play(port)[0] == "west"
+
+
+def test_an_older_copy_in_another_file_starts_afresh_in_a_container(fabric: Fabric) -> None:
+    expect_a_new_id_after(fabric, "rm -r west-state; mv saved west-state", is_contained=True)
+
+
+@pytest.mark.xfail(strict=True, raises=OldTableTakenForCurrentError)
+def test_known_issue_an_older_table_in_the_same_file_starts_afresh_in_a_container(fabric: Fabric) -> None:
+    expect_a_new_id_after(fabric, "cp saved/table west-state/", is_contained=True)
+
+
+def test_leaving_with_an_older_and_empty_table_forgets_nobody(fabric: Fabric) -> None:
+    state, saved = save_state(fabric)
+    fabric.player_of("west")
+    west = fabric.status(AGENT)["self"]["id"]
+    fabric.kill(AGENT)
+    subprocess.run(["cp", saved / "table", state], check=True)
+    leave(fabric)
+    assert fabric.stored(f"retired/{west}")
 
 
 def test_an_agent_ends_if_an_older_table_is_written_over_its_own(fabric: Fabric) -> None:
