@@ -153,7 +153,8 @@ def test_status_keeps_its_quorum_while_a_dark_sites_seats_are_emptied(files: Fab
     link = behind_a_link(files, "central-forwarder")
     files.start_all()
     link.answers.clear()
+    before = files.status("west-forwarder")["revision"]
     files.kill("east-forwarder", "east-agent")
-    eventually(lambda: not files.status("west-forwarder")["sites"][1]["settled"])
+    eventually(lambda: files.status("west-forwarder")["revision"] > before)
     threading.Timer(0.5, link.answers.set).start()
     assert json.loads(flowfabric("status", "--json", "--config", files.file("west-forwarder")))["has_quorum"]
