@@ -26,6 +26,9 @@ When the operator removed the member, the node found its own writes missing at t
 Nodes now use the check too, and their watches repeat it after each break. So that a start does not wait for another site, a member that lists three members or more, and one for each endpoint, is believed at once.
 Clusters are compared by their members as well, since `--force-new-cluster` keeps the id. A node that had believed a lone member, and then finds that most endpoints are another cluster, marks nobody. It ends if it had registered there.
 
-The cost: one request more to the nearest member, at each start and reconnection. Running nodes do not follow a cluster that was forced down to one member; they must be restarted.
+The first version refused a cluster whose members had changed while most endpoints were silent, and remembered for good that it had once seen another. A model-labelled tester showed both wrong: nodes never followed
+a cluster that was forced down to one member, and all ended at the loss of one that had grown from one. A cluster that is believed for want of answers is now only a guess. It is checked again every 5 s, and the doubt ends once its history has passed at a proven one.
+
+The cost: one request more to the nearest member, at each start and reconnection. While a cluster is a guess, a request waits up to a second every 5 s.
 Refusing a lone member while the others are silent was not taken: a one-member cluster may be listed with addresses that are not in use yet. So a node that is cut off with a stray can still register there.
-Tests: `StrayMemberTest.ANodeRegistersAtTheOthers...` and `...ANodeThatHeardOnlyIt...`.
+Tests: `StrayMemberTest.ANodeRegistersAtTheOthers...`, `...ANodeThatHeardOnlyIt...` and `ResizedTest`.

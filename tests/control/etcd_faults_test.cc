@@ -336,6 +336,34 @@ TEST_F(StrayMemberTest, AClaimTakesEffectAtTheOthers) {
   EXPECT_TRUE(is_stored(keys_.claim({0, 7000})));
 }
 
+class ResizedTest : public WithEtcd {
+ protected:
+  ResizedTest() : WithEtcd(3) {}
+};
+
+TEST_F(ResizedTest, ANodeFollowsAClusterThatWasForcedDownToOneMember) {
+  Node watcher(forwarder());
+  watcher.join();
+  cluster.force_down_to_the_first();
+  EXPECT_TRUE(watcher.reaches(Node(agent()).id()));
+}
+
+TEST_F(ResizedTest, ANodeThatJoinedOneMemberOutlivesTheLossOfTheGrownCluster) {
+  cluster.force_down_to_the_first();
+  Node host(agent());
+  host.join();
+  cluster.add_the_second();
+  run(etcd::Txn().put("/another/user", ""));
+  cluster.crash(0);
+  cluster.start(0);
+  ASSERT_TRUE(host.reaches(Node(forwarder()).id()));
+  for (const size_t member : {0, 1}) cluster.crash(member);
+  for (const size_t member : {0, 1, 2}) cluster.wipe(member);
+  for (const size_t member : {0, 1, 2}) cluster.start(member);
+  EXPECT_TRUE(eventually([&] { return is_marked(cluster.urls()[0]); }));
+  EXPECT_FALSE(host->view().disowned);
+}
+
 TEST_F(OneMemberTest, ATableFromAnotherEtcdMarksNothing) {
   constexpr NodeId kForeign{5000};
   Node watcher(forwarder());

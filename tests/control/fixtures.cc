@@ -16,6 +16,7 @@
 #include "control/asio_endpoint.h"
 #include "control/background.h"
 #include "control/config/key_file.h"
+#include "control/etcd/client.h"
 
 namespace ff::test {
 namespace {
@@ -145,7 +146,28 @@ std::vector<pid_t> EtcdCluster::processes() const {
   return result;
 }
 
-void EtcdCluster::start(size_t member) {
+// It keeps only the writes that its disk shows to be committed, so it learns of them all and stops in order.
+void EtcdCluster::force_down_to_the_first() {
+  etcd::Client({{urls()[0]}}, 60s).run(etcd::Txn().read("all that is committed"));
+  kill(members_[0].process, SIGTERM);
+  waitpid(std::exchange(members_[0].process, 0), nullptr, 0);
+  for (size_t member = 0; member < members_.size(); ++member) crash(member);
+  start(0, {"--force-new-cluster"});
+}
+
+void EtcdCluster::add_the_second() {
+  const auto peer = [&](size_t member) { return "http://" + members_[member].peer.to_string(); };
+  HttpClient http;
+  const auto request = etcd::post(http, {urls()}, 0, "/v3/cluster/member/add",
+                                  fmt::format(R"({{"peerURLs": ["{}"]}})", peer(1)));
+  while (!request->done()) http.run(1s);
+  if (!request->succeeded()) throw std::runtime_error(request->failure());
+  wipe(1);
+  start(1,
+        {fmt::format("--initial-cluster=m0={},m1={}", peer(0), peer(1)), "--initial-cluster-state=existing"});
+}
+
+void EtcdCluster::start(size_t member, const std::vector<std::string>& more_flags) {
   std::vector<std::string> peers;
   for (const Member& one : members_)
     peers.push_back(fmt::format("m{}=http://{}", peers.size(), one.peer.to_string()));
@@ -163,6 +185,7 @@ void EtcdCluster::start(size_t member) {
                                  "--election-timeout=500",
                                  "--unsafe-no-fsync"};
   std::ranges::copy(flags_, std::back_inserter(words));
+  std::ranges::copy(more_flags, std::back_inserter(words));
   members_[member].process = spawn(words, folder_ / (name + ".log"));
 }
 

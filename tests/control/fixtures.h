@@ -41,7 +41,10 @@ class EtcdCluster {
   std::vector<std::string> urls() const;
   Endpoint address(size_t member) const { return members_[member].client; }
   std::vector<pid_t> processes() const;
-  void start(size_t member);
+  void start(size_t member, const std::vector<std::string>& more_flags = {});
+  // etcd's own recovery when the others are lost for good.
+  void force_down_to_the_first();
+  void add_the_second();
   void crash(size_t member);
   void freeze(size_t member) const;
   void wipe(size_t member) const;

@@ -71,7 +71,8 @@ class Client {
   void set_patience(Duration patience) { patience_ = patience; }
   // From now on an answer counts only if ClusterCheck accepts it. Another call has it check the next anew.
   void check_cluster() { cluster_ ? cluster_->doubt() : void(cluster_.emplace(http_, config_)); }
-  bool was_misled() const { return cluster_ && cluster_->was_misled(); }
+  // Only after check_cluster().
+  const ClusterCheck& checked() const { return *cluster_; }
   // `complain` gets the reason as soon as a transaction has failed at every member or is overdue, while the
   // client goes on trying.
   void on_delay(std::function<void(const std::string&)> complain) { complain_ = std::move(complain); }

@@ -6,11 +6,12 @@ namespace ff::etcd {
 namespace {
 
 constexpr Duration kPatience = 1s;
+constexpr Duration kGuessLasts = 5s;
 constexpr size_t kFewestOfAWholeCluster = 3;  // A smaller one cannot lose a member.
 
 }  // namespace
 
-ClusterCheck::Cluster ClusterCheck::cluster_in(const HttpClient::Request& answered) {
+Cluster ClusterCheck::cluster_in(const HttpClient::Request& answered) {
   Cluster cluster{header_field(answered, "cluster_id")};
   if (cluster.id.empty()) return cluster;
   const auto answer = nlohmann::json::parse(answered.body);
@@ -55,15 +56,16 @@ ClusterCheck::Poll ClusterCheck::poll(size_t endpoint, Cluster& cluster) {
 bool ClusterCheck::accepts(size_t endpoint, const HttpClient::Request& answered) {
   if (config_.endpoints.size() == 1) return true;
   Cluster cluster{header_field(answered, "cluster_id")};
-  if (!trusted_id_.empty() && cluster.id == trusted_id_) return true;
+  if (cluster.id == accepted_.id && clock_now() < trusted_until_) return true;
   const Poll found = poll(endpoint, cluster);
-  const bool is_another = accepted_ && !accepted_->may_be(cluster);
-  // A firewall may leave only one endpoint in reach.
-  if (found == Poll::kSomeDiffer || (found == Poll::kTooFewAnswer && is_another)) return false;
-  was_misled_ |= is_another && !is_proven_;
-  is_proven_ |= found == Poll::kMostAgree;
-  trusted_id_ = cluster.id;
-  if (is_another || !accepted_ || !cluster.members.empty()) accepted_ = std::move(cluster);
+  if (found == Poll::kSomeDiffer) return false;
+  // A firewall may leave only one endpoint in reach, and a cluster may have lost members for good.
+  const bool is_first = accepted_.id.empty();
+  if (found == Poll::kTooFewAnswer && !is_first && cluster.id != accepted_.id) return false;
+  const bool is_same = cluster.may_be(accepted_);
+  is_a_guess_ = found == Poll::kTooFewAnswer && (is_a_guess_ || !is_same);
+  trusted_until_ = is_a_guess_ ? clock_now() + kGuessLasts : Time::max();
+  if (!is_same || !cluster.members.empty()) accepted_ = std::move(cluster);
   return true;
 }
 

@@ -8,6 +8,15 @@
 
 namespace ff::etcd {
 
+struct Cluster {
+  std::string id;
+  std::set<std::string> members{};  // Empty if it has not said.
+
+  bool may_be(const Cluster& other) const {
+    return id == other.id && (members.empty() || other.members.empty() || members == other.members);
+  }
+};
+
 class ClusterCheck {
  public:
   ClusterCheck(HttpClient& http, const EtcdConfig& config) : http_(http), config_(config) {}
@@ -17,19 +26,13 @@ class ClusterCheck {
   // asks the others too, which may take a second.
   bool accepts(size_t endpoint, const HttpClient::Request& answered);
   // The next answer is checked whatever its cluster's id, which a member may keep when it leaves the others.
-  void doubt() { trusted_id_.clear(); }
-  // It had believed a cluster while most endpoints were silent, and they have turned out to be another.
-  bool was_misled() const { return was_misled_; }
+  void doubt() { trusted_until_ = {}; }
+  // Of the last answer that was accepted.
+  const Cluster& cluster() const { return accepted_; }
+  // It was believed only because most endpoints were silent, and so is checked again now and then.
+  bool is_a_guess() const { return is_a_guess_; }
 
  private:
-  struct Cluster {
-    std::string id;
-    std::set<std::string> members;  // Empty if it has not said.
-
-    bool may_be(const Cluster& other) const {
-      return id == other.id && (members.empty() || other.members.empty() || members == other.members);
-    }
-  };
   enum class Poll : uint8_t { kMostAgree, kSomeDiffer, kTooFewAnswer };
 
   static Cluster cluster_in(const HttpClient::Request& answered);
@@ -38,10 +41,9 @@ class ClusterCheck {
 
   HttpClient& http_;
   const EtcdConfig& config_;
-  std::string trusted_id_;
-  std::optional<Cluster> accepted_;
-  bool is_proven_ = false;
-  bool was_misled_ = false;
+  Cluster accepted_;
+  bool is_a_guess_ = false;
+  Time trusted_until_{};
 };
 
 }  // namespace ff::etcd

@@ -36,6 +36,8 @@ class Follower {
   // Since begin_at(), the watch has stayed with that member, and that has never been away.
   bool is_unbroken() const { return unbroken_; }
   size_t watched_member() const { return wanted_endpoint_; }
+  // It has followed a cluster that was only a guess, and `witness` has found most endpoints to be another.
+  bool was_misled(const etcd::Client& witness) const;
   // As check_watch() or run() last read it.
   FabricRecord fabric() const;
 
@@ -77,6 +79,7 @@ class Follower {
 
   mutable std::mutex mutex_;
   FabricRecord fabric_;
+  std::optional<etcd::Cluster> guess_;  // If it is one, the cluster whose history was last checked.
   EtcdRevision fabric_modified_ = EtcdRevision::kNone;
   std::atomic<EtcdRevision> newest_;  // No write's revision is above etcd's for it.
   std::atomic<size_t> wanted_endpoint_ = 0;

@@ -105,6 +105,7 @@ class Registry {
   std::optional<Follower> follower_;
   std::optional<OverrideFile> override_file_;
   std::optional<uint64_t> stored_identity_;  // Of the etcd that gave an agent its id.
+  bool has_id_from_a_guess_ = false;
   std::atomic<Revision> heard_ = Revision::kNone;
 
   mutable std::mutex mutex_;
