@@ -13,10 +13,13 @@ Tests: `PlayersTest.AUdpFlowOutlivesBriefClosuresOfItsServersPort`, `PlayersTest
 
 A model-labelled tester had eight consoles behind one address try a closed port. In 150 s at most one reached the port's next owner. Linux sends an address one error a second, and a datagram that drew none was taken to show an open port.
 
-One error of its own now ends a flow, if the port goes on sending errors to anybody for 20 s, at most 3 s apart, and the flow's server sends it nothing. Six of the eight then moved after 24 s, and the others after 46 and 65 s.
-Those had drawn no error until the first had gone. Such a flow looks like one whose server only listens on a connected socket, so it stays: `KnownIssueClosedPorts.EndAFlowThatIsSentNoneOfTheirErrors`.
+**Open.** Such a flow looks like one whose server only listens, and has restarted. Tests: `KnownIssueClosedPorts.*`.
 
-Test: `PlayersTest.UdpFlowsThatShareTheErrorsOfAClosedPortEndToo`.
+**A failed attempt.** One error of its own ended a flow, if the port went on sending errors to anybody for 20 s and the flow's server sent it nothing. Six of the eight then moved after 24 s.
+But errors to others prove nothing: another model-labelled tester had a firewall reject one banned player, and a restart of 0.2 s then sent ten live one-way flows to a second server. So it was taken out.
+A cure needs evidence about the flow itself, such as the kernel's word that none of its datagrams reached a socket.
+
+Test: `PlayersTest.AUdpFlowOutlivesABriefClosureThoughOthersGoOnDrawingErrors`.
 
 ## A stray with no fault
 

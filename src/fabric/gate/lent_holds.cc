@@ -3,9 +3,6 @@
 namespace ff {
 namespace {
 
-// What stands for the server's last datagram, until the kernel has seen one: see closed_ports.h.
-constexpr Duration kBeforeAnyError = 2 * kAfterLastPacket;
-
 // A UDP flow's first reply, and the client's answer to it, confirm it and so must pass the gate.
 bool is_merely_open(const Hold& hold) {
   if (!hold.flow.is_tcp())
@@ -82,7 +79,7 @@ void LentHolds::lend_or_take_back(Hold& hold) const {
   order_stores();
   hold.lent = slots_.add({.head = {.heard_at = heard_at, .key = key},
                           .token = token,
-                          .replied_at = SlotTime::of(std::max(Time{hold.heard_at} - kBeforeAnyError, Time{})),
+                          .replied_at = heard_at,
                           .takes_replies = takes_replies,
                           .numbers = numbers_of(hold),
                           .client_stored = hold.client_next,
