@@ -3,6 +3,7 @@
 import shutil
 import struct
 import time
+from pathlib import Path
 
 from loopback_fabric import PROGRAM, SITES, Fabric, eventually, flowfabric
 
@@ -66,10 +67,13 @@ def test_a_host_that_fences_itself_with_no_players_is_not_waited_out(files: Fabr
     files.start("west-forwarder")
     files.start("west-agent")
     first = eventually(lambda: files.status("west-agent"))["self"]["id"]
+    mapped = Path(f"/proc/{files.processes['west-agent'].pid}/maps").read_text().split()
+    witness = next(Path(word) for word in mapped if "flowfabric-witness-" in word)
     files.kill("west-agent")
-    with (files.folder / "west-state/table").open("r+b") as table:
-        table.seek(40)  # The time of its fence.
-        table.write(struct.pack("=q", 1))
+    for path, offset in (files.folder / "west-state/table", 40), (witness, 0):
+        with path.open("r+b") as file:
+            file.seek(offset)  # The time of its fence.
+            file.write(struct.pack("=q", 1))
     files.start("west-agent")
     eventually(lambda: files.status("west-agent")["self"]["id"] != first)
     assert files.stored("retired/") == {}
