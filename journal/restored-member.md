@@ -23,7 +23,7 @@ Tests: `StrayMemberTest`.
 A model-labelled tester found that a node still registered at such a member, or followed it for good if the snapshot was fresh. Claimed ports then went to wrong servers.
 When the operator removed the member, the node found its own writes missing at the healthy ones, and marked those. Every node with an unbroken watch then ended, and all players were reset.
 
-Nodes now use the check too, and their watches repeat it after each break. So that a start does not wait for another site, a member that lists three members or more, and one for each endpoint, is believed at once.
+Nodes now use the check too, and repeat it after each break of a watch, and for each claim and lease, which a tester saw confirmed by a member that had been forced apart. So that a start does not wait for another site, a member that lists three members or more, and one for each endpoint, is believed at once.
 Clusters are compared by their members as well, since `--force-new-cluster` keeps the id. A node that had believed a lone member, and then finds that most endpoints are another cluster, marks nobody. It ends if it had registered there.
 
 The first version refused a cluster whose members had changed while most endpoints were silent, and remembered for good that it had once seen another. A model-labelled tester showed both wrong: nodes never followed

@@ -324,15 +324,19 @@ TEST_F(StrayMemberTest, ANodeThatHeardOnlyItEndsAndMarksNobody) {
   EXPECT_FALSE(is_marked(cluster.urls()[0]));
 }
 
-TEST_F(StrayMemberTest, AClaimTakesEffectAtTheOthers) {
+bool gets_claim(ClaimBook& book, const Config& config, const std::string& port) {
   std::atomic<unsigned> status = 0;
-  ClaimBook book(config_, self_.host, [](const PortsByBackend& /*any*/) {});
-  ASSERT_TRUE(eventually([&] {
+  return eventually([&] {
     status = 0;
-    book.serve(config_, {true, "/claim", {{"ports", "7000"}, {"backend", "b0"}}},
+    book.serve(config, {true, "/claim", {{"ports", port}, {"backend", "b0"}}},
                [&](const AdminResponse& response) { status = response.status; });
     return eventually([&] { return status != 0; }) && status == 200;
-  }));
+  });
+}
+
+TEST_F(StrayMemberTest, AClaimTakesEffectAtTheOthers) {
+  ClaimBook book(config_, self_.host, [](const PortsByBackend& /*any*/) {});
+  ASSERT_TRUE(gets_claim(book, config_, "7000"));
   EXPECT_TRUE(is_stored(keys_.claim({0, 7000})));
 }
 
@@ -346,6 +350,17 @@ TEST_F(ResizedTest, ANodeFollowsAClusterThatWasForcedDownToOneMember) {
   watcher.join();
   cluster.force_down_to_the_first();
   EXPECT_TRUE(watcher.reaches(Node(agent()).id()));
+}
+
+TEST_F(ResizedTest, AClaimPassesByAMemberThatWasForcedApartSinceTheLast) {
+  const Config config = agent();
+  ClaimBook book(config, Node(config).id(), [](const PortsByBackend& /*any*/) {});
+  ASSERT_TRUE(gets_claim(book, config, "7000"));
+  cluster.force_the_first_apart();
+  etcd::Client({{cluster.urls()[0]}}, 60s).run(etcd::Txn().read("ready"));
+  ASSERT_TRUE(gets_claim(book, config, "7001"));
+  const std::string key = KeySpace(config).claim({0, 7001});
+  EXPECT_TRUE(etcd::Client({{cluster.urls()[1]}}, 60s).run(etcd::Txn().read(key)).find(key).exists());
 }
 
 TEST_F(ResizedTest, ANodeThatJoinedOneMemberOutlivesTheLossOfTheGrownCluster) {

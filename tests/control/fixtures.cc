@@ -146,12 +146,24 @@ std::vector<pid_t> EtcdCluster::processes() const {
   return result;
 }
 
-// It keeps only the writes that its disk shows to be committed, so it learns of them all and stops in order.
-void EtcdCluster::force_down_to_the_first() {
+// A forced member keeps only the writes that its disk shows to be committed, so it learns of them all and
+// stops in order.
+void EtcdCluster::stop_the_first() {
   etcd::Client({{urls()[0]}}, 60s).run(etcd::Txn().read("all that is committed"));
   kill(members_[0].process, SIGTERM);
   waitpid(std::exchange(members_[0].process, 0), nullptr, 0);
-  for (size_t member = 0; member < members_.size(); ++member) crash(member);
+}
+
+void EtcdCluster::force_the_first_apart() {
+  stop_the_first();
+  // The others would find it at its old peer address.
+  members_[0].peer = free_endpoint();
+  start(0, {"--force-new-cluster"});
+}
+
+void EtcdCluster::force_down_to_the_first() {
+  stop_the_first();
+  for (size_t member = 1; member < members_.size(); ++member) crash(member);
   start(0, {"--force-new-cluster"});
 }
 

@@ -42,7 +42,8 @@ class EtcdCluster {
   Endpoint address(size_t member) const { return members_[member].client; }
   std::vector<pid_t> processes() const;
   void start(size_t member, const std::vector<std::string>& more_flags = {});
-  // etcd's own recovery when the others are lost for good.
+  // etcd's own recovery for when the others are lost for good. It keeps the cluster's id.
+  void force_the_first_apart();
   void force_down_to_the_first();
   void add_the_second();
   void crash(size_t member);
@@ -56,6 +57,8 @@ class EtcdCluster {
     Endpoint peer = free_endpoint();
     pid_t process = 0;
   };
+
+  void stop_the_first();
 
   Scratch folder_;
   std::vector<std::string> flags_;

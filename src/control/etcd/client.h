@@ -73,6 +73,10 @@ class Client {
   void check_cluster() { cluster_ ? cluster_->doubt() : void(cluster_.emplace(http_, config_)); }
   // Only after check_cluster().
   const ClusterCheck& checked() const { return *cluster_; }
+  // Before a write that somebody will rely on. A guess is slow to check, and has its own turn.
+  void recheck_cluster() {
+    if (!cluster_->is_a_guess()) cluster_->doubt();
+  }
   // `complain` gets the reason as soon as a transaction has failed at every member or is overdue, while the
   // client goes on trying.
   void on_delay(std::function<void(const std::string&)> complain) { complain_ = std::move(complain); }
