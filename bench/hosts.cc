@@ -22,7 +22,8 @@ HostChoices choices_of_lane(const std::vector<NodeInfo>& hosts, uint32_t lanes, 
   HostChoices choices;
   for (uint32_t index = 0; index < kChoices; ++index) {
     const Lane lane{index < off_lane * kChoices ? 1 + index % (lanes - 1) : 0, lanes};
-    const NodeId host = membership.pick_host(0, remix(index), [](NodeId) { return true; }, lane);
+    const NodeId host = membership.pick_host(
+        0, remix(index), [](NodeId) { return true; }, lane);
     choices.push_back(static_cast<uint32_t>(std::ranges::find(hosts, host, &NodeInfo::id) - hosts.begin()));
   }
   return choices;
@@ -124,7 +125,7 @@ void Hosts::check(Bytes datagram, Tally& tally, Send send) {
       }
     } else if constexpr (std::is_same_v<Message, msg::Deposit>) {
       if (message.page.last == UINT32_MAX) receipts_.push_back({message.page.id, message.page.shard});
-    } else if constexpr (std::is_same_v<Message, msg::Data>) {
+    } else if constexpr (std::is_same_v<Message, msg::Data> || std::is_same_v<Message, msg::NamedData>) {
       check_packet(parse_packet(message.packet, Direction::kToServer), {opened->header.to, message.hold},
                    tally);
     } else if constexpr (std::is_same_v<Message, msg::PortsUsed>) {

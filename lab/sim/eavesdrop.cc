@@ -78,7 +78,7 @@ std::vector<std::string> eavesdrop(Bytes datagram) {
 std::vector<std::vector<uint8_t>> tunnelled_packets(Bytes datagram) {
   std::vector<std::vector<uint8_t>> packets;
   read_messages(datagram, [&]<typename Message>(NodeId /*from*/, const Message& message) {
-    if constexpr (std::same_as<Message, msg::Data>)
+    if constexpr (std::same_as<Message, msg::Data> || std::same_as<Message, msg::NamedData>)
       packets.emplace_back(message.packet.begin(), message.packet.end());
   });
   return packets;

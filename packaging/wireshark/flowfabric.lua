@@ -86,6 +86,7 @@ local MESSAGES = {
   { "IsProven", "flow:flow" },
   { "GetWaits", "sent" },
   { "Waits", "asked waits:Wait*" },
+  { "NamedData", "hold ingress received:ballot is_resent packet:packet" },
 }
 -- Numbers of these types are written against the last one of the same type.
 local SERIES = { ballot = true, proposal = true, grant = true, vouch = true }

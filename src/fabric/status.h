@@ -58,6 +58,7 @@ struct AgentStatus {
   std::vector<NodeId> broken_paths;  // Live nodes that it reaches only through a relay, if at all.
   std::string fault;                 // Why its host cannot take players, if it cannot.
   bool in_kernel = false;            // Open connections' packets do not pass through this process.
+  bool gate_is_shut = false;         // It is new, and a quorum of sites has yet to know it.
 };
 
 // A home's record of a tuple.

@@ -313,6 +313,13 @@ struct Returned {
   Votes hint;
   Bytes packet;
 };
+struct NamedData {  // As Data, for a moved UDP packet that may reach its gate by two ways.
+  HoldId hold;
+  NodeId ingress;
+  Ballot received;
+  bool is_resent;  // By its ingress, which has had no word of it.
+  Bytes packet;
+};
 struct Verified {  // The host has given this route since the packet came.
   Flow flow;
   Route route;
@@ -581,11 +588,11 @@ using All =
             Relay, Owed, SoleCopy, Verified, Passed, Relayed, Finished, Confirmed, Deposit, DepositKept,
             NoPlace, Admitted, Place, Placed, Resident, Witness, Witnessed, PortsUsed, PortsHeard, Changes,
             ChangesRead, Kept, NoWayBack, GetRoster, Roster, Enrol, Enrolled, Bequest, Heir, Reach, Yield,
-            Yielded, Told, Proven, IsProven, GetWaits, Waits>;
+            Yielded, Told, Proven, IsProven, GetWaits, Waits, NamedData>;
 // The others are flow-table messages.
 using OnTunnel = mp_list<Data, Admit, Rejected, Query, Mine, Absent, NotMine, Fragment, Who, Introduce, Offer,
                          Moved, Owed, Returned, Verified, Confirmed, NoPlace, Admitted, Passed, PortsUsed,
-                         PortsHeard, NoWayBack, Proven, IsProven>;
+                         PortsHeard, NoWayBack, Proven, IsProven, NamedData>;
 using OnLiveness = mp_list<Beat, Report, Echo, View, Changes, ChangesRead, Enrol, Enrolled, Reach>;
 
 template <typename Message, typename List>

@@ -86,7 +86,13 @@ std::optional<MovedPackets::Waiting> MovedPackets::take(const Peer& host, uint64
 void MovedPackets::on_mine(Peer& host, const msg::Mine& mine) {
   const std::optional<Waiting> waiting = take(host, mine.id);
   if (!waiting) return;
-  node_.post.send(host, msg::Data{mine.hold, waiting->packet}, /*urgent=*/true);
+  if (mine.flow.is_tcp()) {
+    node_.post.send(host, msg::Data{mine.hold, waiting->packet}, /*urgent=*/true);
+  } else {
+    node_.post.send(host,
+                    msg::NamedData{mine.hold, waiting->ingress, waiting->received, false, waiting->packet},
+                    /*urgent=*/true);
+  }
   node_.counters.add(Counter::kTunnelled);
   node_.post.send(waiting->ingress, msg::Verified{mine.flow, {host.info.id, mine.hold}, waiting->received});
 }
