@@ -1,4 +1,4 @@
-// The TCP sockets that listen in the calling thread's network namespace.
+// The TCP sockets in the calling thread's network namespace.
 #pragma once
 
 #include <sys/types.h>
@@ -8,7 +8,10 @@
 
 namespace ff {
 
-// The users who own those on `port`, at any address. Empty if the kernel does not tell.
+// The users who own those that listen on `port`, at any address. Empty if the kernel does not tell.
 std::set<uid_t> owners_of_listeners(uint16_t port);
+
+// Whether an established connection has `port` at either end. This may take some milliseconds.
+bool has_connection(uint16_t port);
 
 }  // namespace ff

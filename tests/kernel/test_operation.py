@@ -79,6 +79,33 @@ def test_a_drained_site_withdraws(lab):
     assert_leaves_and_returns(lab, forwarders(lab, 1))
 
 
+def test_a_site_with_no_bgp_session_takes_no_players(lab: Lab) -> None:
+    def set_sessions(verb: str) -> None:
+        lab.run("router", "birdc", "-s", lab.info["bird"], verb, '"s0-*"')
+
+    def site(*words: str) -> str:
+        command = lab.command("exec", "router", "--", PROGRAM, "site", *words, "-c", lab.info["config"])
+        done = subprocess.run(command, capture_output=True, text=True, check=False)
+        return done.stderr if done.returncode else ""
+
+    others = sorted({f"s{node['site']}" for node in lab.info["forwarders"]} - {"s0"})
+    try:
+        set_sessions("disable")
+        wait_until(lambda: all("BGP" in one["fault"] for one in lab.forwarder_statuses(0)), "it is noticed")
+        for name in others[:-1]:
+            assert site("drain", name) == ""
+        assert "no other forwarder" in site("drain", others[-1])
+        assert site("drain", others[-1], "--force") == ""
+        wait_until(lambda: next_hops(lab) == forwarders(lab) - forwarders(lab, 0), "the drained stand in")
+        set_sessions("enable")
+        wait_until(lambda: next_hops(lab) == forwarders(lab, 0), "they stand down")
+    finally:
+        set_sessions("enable")
+        for name in others:
+            site("undrain", name)
+    wait_until(lambda: next_hops(lab) == forwarders(lab), "all take players")
+
+
 def test_an_isolated_site_stays_as_a_last_resort(lab):
     def assert_last_resorts():
         query = ["show", "route", "where", "(65535, 0) ~ bgp_community"]
