@@ -48,7 +48,8 @@ struct UdpFlow {
   bool is_new = true;          // No datagram has been checked.
   bool is_unanswered = false;
   bool is_guess = false;  // `service` may be another that the player has just asked.
-  uint8_t unused = 0;
+  // NAT had forgotten it, and has since given its container's datagram the host's own address.
+  bool is_masqueraded = false;
 };
 
 // A player's datagrams in a row that have not been seen to reach a socket.

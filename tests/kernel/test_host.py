@@ -7,6 +7,7 @@ import os
 import select
 import shutil
 import socket
+import struct
 import time
 import tomllib
 from collections.abc import Callable, Iterator
@@ -381,6 +382,61 @@ def test_a_containers_late_datagram_keeps_the_anycast_source_when_nat_has_forgot
         shell(lab, f"nft delete table ip own; sysctl -q {UDP_TIMEOUT}=30")
 
 
+@contextlib.contextmanager
+def own_container_port(lab: Lab, family: int, kind: socket.SocketKind) -> Iterator[socket.socket]:
+    chain = "type nat hook prerouting priority dstnat;"
+    for target in ("ip to 172.17.0.2", "ip6 to fd17::2"):
+        chain += f" fib daddr type local meta l4proto {{ tcp, udp }} th dport {OWN_PORT} dnat {target};"
+    shell(lab, f"nft 'table inet own {{ chain c {{ {chain} }}; }}'")
+    try:
+        with lab.open(family, kind, place="container 0 0") as server:
+            server.bind(("", OWN_PORT))
+            yield server
+    finally:
+        shell(lab, "nft delete table inet own")
+
+
+def flush_conntrack(lab: Lab) -> None:
+    netfilter, delete_all, with_answer = 12, 1 << 8 | 2, 5
+    with lab.open(socket.AF_NETLINK, socket.SOCK_RAW, netfilter, place=HOST) as netlink:
+        netlink.send(struct.pack("IHHIII", 20, delete_all, with_answer, 1, 0, 0))
+        assert struct.unpack_from("i", netlink.recv(99), 16) == (0,)
+
+
+@both_families
+def test_a_containers_udp_players_keep_their_ports_through_flushes_of_nat(lab: Lab, family: int) -> None:
+    with own_container_port(lab, family, UDP) as server, lab.connect(family, UDP, port=OWN_PORT) as udp:
+        udp.send(b"join")
+        player = server.recvfrom(100)[1]
+        for server_is_first in (True, False, True):
+            flush_conntrack(lab)
+            for turn in range(10):
+                if server_is_first or turn > 0:
+                    server.sendto(b"state", player)
+                    assert udp.recv(100) == b"state"
+                udp.send(data := os.urandom(3000 if turn == 5 else 50))
+                assert server.recvfrom(4000) == (data, player)
+
+
+class UnheardServerError(Exception):
+    """A client did not get what its server sent."""
+
+
+@pytest.mark.xfail(strict=True, raises=UnheardServerError, reason="journal/flushed-nat.md")
+def test_known_issue_a_containers_tcp_server_can_speak_first_after_a_flush_of_nat(lab: Lab) -> None:
+    with own_container_port(lab, V4, TCP) as listener:
+        listener.listen()
+        with lab.connect(V4, port=OWN_PORT) as tcp, listener.accept()[0] as server:
+            server.send(b"hello")
+            assert tcp.recv(100) == b"hello"
+            time.sleep(0.5)
+            flush_conntrack(lab)
+            server.send(b"state")
+            if not select.select([tcp], [], [], 1)[0]:
+                raise UnheardServerError
+            assert tcp.recv(100) == b"state"
+
+
 @both_families
 def test_what_the_host_sends_of_its_own_from_a_services_port_is_left_alone(lab, family):
     with (
@@ -484,6 +540,17 @@ def test_a_forwarder_restores_its_device_and_routes(lab, script):
         for site in range(3):
             shell(lab, script, f"forwarder {site} 0")
         assert_go_on(old)
+
+
+def test_containers_networks_that_come_and_go_are_no_fault(lab: Lab) -> None:
+    def count_faults() -> int:
+        return sum(log.read_text().count("cannot carry players") for log in lab.folder.rglob("*.log"))
+
+    before = count_faults()
+    life = "ip link add br$i up type bridge; ip address add 172.20.$i.1/24 dev br$i; sleep 0.02"
+    death = "ip link set br$i down; ip link delete br$i"
+    shell(lab, f"for i in $(seq 8); do for _ in $(seq 50); do {life}; {death}; done & done; wait")
+    assert count_faults() == before
 
 
 def test_replies_keep_to_a_second_uplink_that_appears_later(lab):
