@@ -50,6 +50,8 @@ bool Claimant::are_all_unseen() const { return std::ranges::all_of(processes, is
 // Processes share a claim only under an owner's name. A server may release its claim without naming itself.
 bool ClaimRequest::speaks_for(const Claimant& holder) const {
   if (claimant.backend != holder.backend || claimant.owner != holder.owner) return false;
+  // A process's release may come after its claim has ended, and another has been made.
+  if (release && !claimant.processes.empty() && holder.processes.empty()) return false;
   return !claimant.owner.empty() || (release && claimant.processes.empty()) || others_of(holder).empty();
 }
 
@@ -62,7 +64,7 @@ ServerProcesses ClaimRequest::others_of(const Claimant& holder) const {
 }
 
 std::string pid_namespace() {
-  struct stat facts{};
+  struct stat facts {};
   return stat("/proc/self/ns/pid", &facts) == 0 ? std::to_string(facts.st_ino) : "";
 }
 

@@ -126,3 +126,16 @@ def test_a_forwarder_that_waits_for_etcd_follows_a_rotation(fabric: Fabric) -> N
         for node in fabric.nodes:
             flowfabric("config", "reload", fabric.file(node))
     fabric.play(10001)
+
+
+def test_a_new_agent_is_not_ready_until_its_gate_opens(files: Fabric) -> None:
+    files.start_etcd()
+    for node in ("west-agent", "east-forwarder", "west-forwarder"):
+        files.start(node)
+    eventually(lambda: files.status("west-agent")["ready"])
+    files.kill("west-forwarder")
+    files.start("east-agent")
+    eventually(lambda: files.status("east-agent")["in_touch"])
+    assert not files.status("east-agent")["ready"]
+    files.start("west-forwarder")
+    eventually(lambda: files.status("east-agent")["ready"])

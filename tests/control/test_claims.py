@@ -202,6 +202,21 @@ def test_a_release_that_comes_as_the_agent_starts_is_carried_out(fabric: Fabric)
         assert claimed(fabric) == []
 
 
+@pytest.mark.parametrize("owner", ["", "match"])
+def test_a_processs_late_release_spares_a_claim_that_names_none(
+    fabric: Fabric, servers: list[subprocess.Popen[bytes]], owner: str
+) -> None:
+    port = f"ports=7777&owner={owner}"
+    assert fabric.post(EAST, f"/claim?{port}&process={servers[0].pid}") == 200
+    servers[0].kill()
+    servers[0].wait()
+    eventually(lambda: claimed(fabric) == [])
+    assert fabric.post(EAST, f"/claim?{port}") == 200
+    assert fabric.post(EAST, f"/release?{port}&process={servers[0].pid}") == 409
+    assert claimed(fabric) == [7777]
+    assert fabric.post(EAST, f"/release?{port}") == 200
+
+
 def test_a_claim_picks_its_backend_throughout_a_handover(fabric: Fabric) -> None:
     on(fabric, EAST, "backend", "add", "match", "--weight", 0)
     on(fabric, EAST, "claim", 7777, "--backend", "match", "--ttl", 0)

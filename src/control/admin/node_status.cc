@@ -143,7 +143,8 @@ json status_json(const AgentStatus& status, const ControlStatus& control) {
     all_draining &= backend.draining;
   }
   json result = common_json(status.self, status.counters, control);
-  result.update({{"ready", status.in_touch && !control.registry.misfit && status.fault.empty()},
+  const bool is_fit = !status.gate_is_shut && !control.registry.misfit && status.fault.empty();
+  result.update({{"ready", status.in_touch && is_fit},
                  {"fault", status.fault},
                  {"draining", all_draining},
                  {"in_touch", status.in_touch},

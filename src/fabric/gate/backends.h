@@ -26,19 +26,20 @@ class Backends {
     for (ServiceId service = 0; service < kMaxServices; ++service) {
       std::vector<Share>& shares = shares_[service];
       shares.clear();
-      std::optional<uint16_t> any;
+      std::optional<uint16_t> last_open;
       for (size_t position = 0; position < backends.size(); ++position) {
         const LocalBackend& backend = backends[position];
         if (backend.service != service) continue;
-        any = static_cast<uint16_t>(position);
+        const auto index = static_cast<uint16_t>(position);
+        if (!last_open || spells_[index].open_until() >= spells_[*last_open].open_until()) last_open = index;
         takes_claims_ |= backend.accepting && backend.weight == 0;
         if (!backend.accepting || backend.weight == 0) continue;
-        shares.push_back({(shares.empty() ? 0 : shares.back().end) + backend.weight, *any});
+        shares.push_back({(shares.empty() ? 0 : shares.back().end) + backend.weight, index});
       }
       // Until the forwarders hear that the service is closed here, what they have voted for is still served.
-      if (!shares.empty() || !any) continue;
+      if (!shares.empty() || !last_open) continue;
       closed_ |= uint64_t{1} << service;
-      shares.push_back({1, *any});
+      shares.push_back({1, *last_open});
     }
   }
 
@@ -84,6 +85,8 @@ class Backends {
     Time closed_at = Time::max();
     Time failed_at = Time::max();
     Time weightless_at = Time::max();
+
+    Time open_until() const { return std::min(closed_at, weightless_at); }
   };
 
   void note_spells(const std::vector<LocalBackend>& backends, Time now) {
