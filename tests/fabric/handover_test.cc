@@ -151,6 +151,70 @@ TEST(Handover, ADatagramWhoseFragmentsComeOnBothSidesOfItArrivesOnce) {
   }
 }
 
+// Each TCP client answers the homes' probes through every site, so that all of them reset it.
+TEST(Handover, ADeadHostsClientsAreCountedOnceAndRemembered) {
+  WiredFabric fabric;
+  for (uint16_t port = 1; port <= 30; ++port) {
+    fabric.from_player(1, tcp_packet(flow_from(port, Protocol::kTcp), {.seq = 10, .flags = tcp::kSyn}));
+    fabric.from_player(1, udp_packet(flow_from(port, Protocol::kUdp)));
+  }
+  fabric.run_for(100ms);
+  for (const WiredFabric::Sent& sent : std::exchange(fabric.to_servers, {}))
+    fabric.answer_as_server(parse_packet(sent.bytes, Direction::kToServer), 70);
+  const auto acknowledge_for = [&](Duration span) {
+    for (const Time end = fabric.now + span; fabric.now < end; fabric.run_for(100ms)) {
+      for (uint16_t port = 1; port <= 30; ++port) {
+        for (uint32_t id = 1; id <= fuzzing::kSites; ++id)
+          fabric.from_player(
+              id, tcp_packet(flow_from(port, Protocol::kTcp), {.seq = 11, .ack = 71, .flags = tcp::kAck}));
+      }
+    }
+  };
+  acknowledge_for(500ms);
+  const size_t lost = fabric.holds(4);
+  ASSERT_GT(lost, 5);
+  fabric.frozen = {4};
+  acknowledge_for(2s);
+  fabric.run_for(6s);
+  EXPECT_EQ(fabric.count("reset_connections"), lost);
+
+  for (uint32_t id = 1; id <= fuzzing::kSites; ++id) {
+    const size_t remembered = fabric.forwarder(id).resets().entries().size();
+    Archive abandoned;
+    fabric.forwarder(id).save_slice(abandoned, Revision::kNone);
+    fabric.forwarder(id).abandon_handover();
+    fabric.hand_over(id);
+    EXPECT_GT(remembered, 0);
+    EXPECT_EQ(fabric.forwarder(id).resets().entries().size(), remembered);
+  }
+  fabric.run_for(4s);
+  EXPECT_EQ(fabric.count("reset_connections"), lost);
+}
+
+// No connection is in the kernel here.
+TEST(Handover, OnlyAnAgentThatWasAwayAsksWhetherItsServersStillHaveTheirSockets) {
+  WiredFabric fabric;
+  const Flow flow = flow_from(1, Protocol::kTcp);
+  const Owned request(5);
+  fabric.from_player(1, tcp_packet(flow, {.seq = 10, .flags = tcp::kSyn}));
+  fabric.run_for(100ms);
+  fabric.answer_as_server(parse_packet(fabric.to_servers.at(0).bytes, Direction::kToServer), 70);
+  fabric.from_player(1, tcp_packet(flow, {.seq = 11, .ack = 71, .flags = tcp::kAck, .payload = request}));
+  fabric.run_for(100ms);
+  std::array<uint8_t, kMaxHeaderBytes> room{};
+  const Bytes ack = build_tcp(room, flow, Direction::kToClient, {.seq = 71, .ack = 16, .flags = tcp::kAck});
+  fabric.from_server(flow, {ack.begin(), ack.end()});
+  fabric.to_servers.clear();
+
+  for (const uint32_t id : {4, 5, 6}) fabric.hand_over(id);
+  fabric.run_for(2s);
+  EXPECT_TRUE(fabric.to_servers.empty());
+  for (const uint32_t id : {4, 5, 6}) fabric.crash_agent(id);
+  fabric.run_for(500ms);
+  ASSERT_EQ(fabric.to_servers.size(), 1);
+  EXPECT_EQ(fabric.to_servers[0].bytes, tcp_packet(flow, {.seq = 15, .ack = 71, .flags = tcp::kAck}));
+}
+
 TEST(OrderlyStop, NoFragmentGoesToTheForwarderThatHasGone) {
   WiredFabric fabric;
   fabric.forwarder(2).set_draining(true);

@@ -9,7 +9,7 @@ import time
 from pathlib import Path
 
 import pytest
-from harness import TUN, assert_echoes, read_greeting, wait_until
+from harness import TUN, Lab, assert_echoes, read_greeting, wait_until
 from one_host import FORWARDER, HOST, exchange, one_host_lab, players
 
 V4, V6, TCP, UDP = socket.AF_INET, socket.AF_INET6, socket.SOCK_STREAM, socket.SOCK_DGRAM
@@ -112,6 +112,33 @@ def test_a_killed_agents_successor_knows_its_busy_connections(lab):
         )
         for player in sockets:
             wait_for_answer(player)
+
+
+def test_a_servers_reset_outlasts_its_agents_restart(lab: Lab) -> None:
+    with contextlib.ExitStack() as stack:
+        listener = stack.enter_context(lab.open(V6, place=HOST))
+        listener.bind(("::", 7101))
+        listener.listen()
+        wait_until(lambda: lab.status(lab.info["forwarders"][0])["hosts_accepting"] == 1, "the host is open")
+        pairs = []
+        for family in (V4, V6):
+            client = stack.enter_context(lab.connect(family, port=7101))
+            server = listener.accept()[0]
+            for sender, receiver in [(client, server), (server, client)] * 3:
+                sender.send(b"x")
+                receiver.recv(1)
+            client.send(b"unread")  # So that the close is a RST.
+            pairs.append((client, server))
+        time.sleep(1.5)
+        lab.do("agent_restart", site=1, backend=0, restart_after_ms=500)
+        wait_until(lambda: "NO-CARRIER" in lab.run(HOST, "ip", "link", "show", TUN), "the agent is away")
+        for _, server in pairs:
+            server.send(b"kicked")  # The kernel passes this, unknown to the table.
+            server.close()
+        for client, _ in pairs:
+            closing = select.poll()
+            closing.register(client, select.POLLRDHUP)
+            assert closing.poll(5000)
 
 
 @contextlib.contextmanager

@@ -9,6 +9,7 @@
 #include "membership/ids.h"
 #include "packet/flow.h"
 #include "packet/time.h"
+#include "wire/archive.h"
 
 namespace ff {
 
@@ -29,8 +30,7 @@ class EndingLog {
 
   // False if the client is only being told again.
   bool add(const Ending& ending) {
-    const auto [place, fresh] = newest_.try_emplace(absl::HashOf(ending.flow), 0);
-    if (!fresh) {
+    if (const auto place = newest_.find(absl::HashOf(ending.flow)); place != newest_.end()) {
       Ending& last = entries_[place->second - dropped_];
       if (last.flow == ending.flow && last.isn == ending.isn &&
           ending.at - last.last_told_at < kSameClientWithin) {
@@ -38,18 +38,41 @@ class EndingLog {
         return false;
       }
     }
-    place->second = dropped_ + entries_.size();
-    entries_.push_back(ending);
+    append(ending);
     entries_.back().last_told_at = ending.at;
-    if (entries_.size() > kCapacity) drop_oldest();
     return true;
   }
 
   // The oldest first.
   const std::deque<Ending>& entries() const { return entries_; }
 
+  // Carries up to `most` entries that the successor lacks. When saving, true if it then has all.
+  bool carry_some(Archive& archive, size_t most) {
+    std::vector<Ending> some;
+    if (!archive.loading()) {
+      for (carried_ = std::max(carried_, dropped_); carried_ < end() && some.size() < most; ++carried_)
+        some.push_back(entries_[carried_ - dropped_]);
+    }
+    archive(some);
+    if (!archive.loading()) return carried_ == end();
+    for (const Ending& ending : some) {
+      Archive::require(static_cast<size_t>(ending.cause) < kCounterNames.size());
+      append(ending);
+    }
+    return false;
+  }
+  void forget_successor() { carried_ = 0; }
+
  private:
   static constexpr Duration kSameClientWithin = 5s;
+
+  uint64_t end() const { return dropped_ + entries_.size(); }
+
+  void append(const Ending& ending) {
+    newest_[absl::HashOf(ending.flow)] = end();
+    entries_.push_back(ending);
+    if (entries_.size() > kCapacity) drop_oldest();
+  }
 
   void drop_oldest() {
     const auto place = newest_.find(absl::HashOf(entries_.front().flow));
@@ -62,6 +85,7 @@ class EndingLog {
   // Each tuple's last entry, numbered from the first ever. By hash, so that it is small and grows quickly.
   absl::flat_hash_map<size_t, uint64_t> newest_;
   uint64_t dropped_ = 0;
+  uint64_t carried_ = 0;
 };
 
 }  // namespace ff

@@ -24,8 +24,8 @@ class Notifier {
 
   // Ends an open connection. `seq` must be exactly what a TCP client expects next.
   void reset(const Flow& flow, uint32_t seq, Proof proof, NodeId host);
-  // The same for a dead host's UDP flow, which the caller must have counted if this returns true.
-  bool reset_uncounted(const Flow& flow, NodeId host);
+  // The same for a dead host's client, which the caller must have counted if this returns true.
+  bool reset_uncounted(const Flow& flow, uint32_t seq, Proof proof, NodeId host);
   // The same for a TCP connection of this host whose server no longer hears it.
   void reset_unheard(const Flow& flow, uint32_t seq);
   // Ends an attempt to connect. A UDP flow's needs a proof too, since its ICMP error names only the tuple.
@@ -51,6 +51,12 @@ class Notifier {
   // Refusals are kept apart, so that a flood of them leaves the resets.
   const EndingLog& resets() const { return resets_; }
   const EndingLog& refusals() const { return refusals_; }
+
+  // The logs may be long, so a forwarder's go ahead in slices. When saving, true once they have caught up.
+  bool carry_slice(Archive& archive);
+  // What no slice has carried.
+  void carry(Archive& archive);
+  void abandon_handover();
 
  private:
   struct Notice {

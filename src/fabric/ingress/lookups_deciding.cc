@@ -1,4 +1,5 @@
 // The part of Lookups that gathers a wide case's facts, and carries out what ending/decision.h makes of them.
+#include "fabric/ingress/counted_resets.h"
 #include "fabric/ingress/lookups.h"
 #include "fabric/invariant.h"
 
@@ -37,14 +38,6 @@ bool is_nearly_refused(const Node& node, const Case& open_case) {
 Duration client_answers_within(const Node& node) {
   const SiteId farthest = node.peers.sites_nearest_first().back();
   return std::max(kProbeAgainAfter, node.peers.site(farthest).round_trip) + 2 * kBeat;
-}
-
-NodeId counting_home(const Node& node, const Seats& seats, ShardId shard) {
-  for (size_t step = 0; step < node.settings.sites; ++step) {
-    const auto site = static_cast<SiteId>((shard + step) % node.settings.sites);
-    if (seats.alive(shard, site)) return seats.holder(shard, site);
-  }
-  return node.self.id;
 }
 
 }  // namespace
@@ -190,11 +183,11 @@ void Lookups::end(Case& open_case, Proof proof) {
   const NodeId host = open_case.likeliest().host;
   if (open_case.attempt && !open_case.has_route()) {
     node_.notifier.refuse(flow, 0, open_case.attempt->failure.value_or(msg::Refusal::kTimeout));
-  } else if (!flow.is_tcp() && proof == Proof::kDead) {
-    if (node_.notifier.reset_uncounted(flow, host))
-      node_.post.send(counting_home(node_, seats_, open_case.key.shard), msg::Told{flow, host});
   } else if (open_case.evidence || !flow.is_tcp()) {
-    node_.notifier.reset(flow, open_case.evidence.value_or(Evidence{}).ack, proof, host);
+    const uint32_t seq = open_case.evidence.value_or(Evidence{}).ack;
+    const bool is_dead = proof == Proof::kDead || open_case.candidates(node_) == Candidates::kDead;
+    is_dead ? reset_for_dead_host(node_, seats_, open_case.key, seq, proof, host)
+            : node_.notifier.reset(flow, seq, proof, host);
   }
   if (!flow.is_tcp() || !open_case.later_evidence) return close(open_case, Counter::kDropNoRoute);
   go_wide(open_case);
