@@ -22,8 +22,7 @@ HostChoices choices_of_lane(const std::vector<NodeInfo>& hosts, uint32_t lanes, 
   HostChoices choices;
   for (uint32_t index = 0; index < kChoices; ++index) {
     const Lane lane{index < off_lane * kChoices ? 1 + index % (lanes - 1) : 0, lanes};
-    const NodeId host = membership.pick_host(
-        0, remix(index), [](NodeId) { return true; }, lane);
+    const NodeId host = membership.pick_host(0, remix(index), [](NodeId) { return true; }, lane);
     choices.push_back(static_cast<uint32_t>(std::ranges::find(hosts, host, &NodeInfo::id) - hosts.begin()));
   }
   return choices;

@@ -64,7 +64,7 @@ ServerProcesses ClaimRequest::others_of(const Claimant& holder) const {
 }
 
 std::string pid_namespace() {
-  struct stat facts {};
+  struct stat facts{};
   return stat("/proc/self/ns/pid", &facts) == 0 ? std::to_string(facts.st_ino) : "";
 }
 
