@@ -378,7 +378,9 @@ def test_a_claim_just_after_the_last_servers_end_is_a_new_one(
     assert claimed(fabric) == [7777]
 
 
-def test_a_process_that_has_ended_gets_no_claim(fabric: Fabric, servers: list[subprocess.Popen[bytes]]) -> None:
+def test_a_process_that_has_ended_gets_no_claim(
+    fabric: Fabric, servers: list[subprocess.Popen[bytes]]
+) -> None:
     claim = f"/claim?ports=7777&ttl_s=0&process={servers[0].pid}"
     assert fabric.post(EAST, claim) == 200
     servers[0].kill()
