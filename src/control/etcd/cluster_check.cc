@@ -24,13 +24,8 @@ std::unique_ptr<HttpClient::Request> ClusterCheck::ask(size_t endpoint) {
   return post(http_, config_, endpoint, "/v3/cluster/member/list", "{}", /*needs_leader=*/false);
 }
 
-// It also fills in the members of `cluster`.
-ClusterCheck::Poll ClusterCheck::poll(size_t endpoint, Cluster& cluster) {
+ClusterCheck::Poll ClusterCheck::poll(size_t endpoint, const Cluster& cluster) {
   const size_t endpoints = config_.endpoints.size();
-  const auto own = ask(endpoint);
-  for (Time now = clock_now(), end = now + kPatience; !own->done() && now < end; now = clock_now())
-    http_.run(end - now);
-  cluster.members = cluster_in(*own).members;
   if (cluster.members.size() >= std::max(endpoints, kFewestOfAWholeCluster)) return Poll::kMostAgree;
 
   std::vector<std::unique_ptr<HttpClient::Request>> questions;
@@ -53,10 +48,15 @@ ClusterCheck::Poll ClusterCheck::poll(size_t endpoint, Cluster& cluster) {
   return differ > 0 ? Poll::kSomeDiffer : Poll::kTooFewAnswer;
 }
 
-bool ClusterCheck::accepts(size_t endpoint, const HttpClient::Request& answered) {
+bool ClusterCheck::accepts(size_t endpoint, const HttpClient::Request& answered, Duration answer_time) {
   if (config_.endpoints.size() == 1) return true;
   Cluster cluster{header_field(answered, "cluster_id")};
   if (cluster.id == accepted_.id && clock_now() < trusted_until_) return true;
+  const auto own = ask(endpoint);
+  const Time end = clock_now() + kPatience + 2 * answer_time;
+  for (Time now = clock_now(); !own->done() && now < end; now = clock_now()) http_.run(end - now);
+  if (!own->done()) return false;
+  cluster.members = cluster_in(*own).members;
   const Poll found = poll(endpoint, cluster);
   if (found == Poll::kSomeDiffer) return false;
   // A firewall may leave only one endpoint in reach, and a cluster may have lost members for good.

@@ -24,7 +24,7 @@ class ClusterCheck {
   // Whether this answer is from the cluster that most endpoints are in. If the last accepted one was from
   // another, or there was none, it asks that member. Unless its cluster is too large to be a stray, it
   // asks the others too, which may take a second.
-  bool accepts(size_t endpoint, const HttpClient::Request& answered);
+  bool accepts(size_t endpoint, const HttpClient::Request& answered, Duration answer_time);
   // The next answer is checked whatever its cluster's id, which a member may keep when it leaves the others.
   void doubt() { trusted_until_ = {}; }
   // Of the last answer that was accepted.
@@ -37,7 +37,7 @@ class ClusterCheck {
 
   static Cluster cluster_in(const HttpClient::Request& answered);
   std::unique_ptr<HttpClient::Request> ask(size_t endpoint);
-  Poll poll(size_t endpoint, Cluster& cluster);
+  Poll poll(size_t endpoint, const Cluster& cluster);
 
   HttpClient& http_;
   const EtcdConfig& config_;
