@@ -103,8 +103,10 @@ LeaseNeed Agent::lease_need() const { return LeaseNeed::kNoChange; }
 
 void Agent::on_lease(Time /*asked_at*/, Time /*now*/) {}
 
+// NOLINTNEXTLINE(readability-convert-member-functions-to-static): the product's interface.
 bool Agent::is_starting() const { return false; }
 
+// NOLINTNEXTLINE(readability-convert-member-functions-to-static): the product's interface.
 bool Agent::finished() const { return false; }
 
 // NOLINTNEXTLINE(readability-convert-member-functions-to-static): the product's interface.
