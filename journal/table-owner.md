@@ -34,6 +34,7 @@ Two first choices were wrong.
 
 - **A table whose witness had gone was discarded,** and an agent that could keep none did not start. A container has its own `/dev/shm`, and logind's `RemoveIPC` clears one, so every restart there reset all players. A missing witness is no evidence.
 - **`owner.json` named the witness.** A model-labelled tester restored a backup of 0.3.0, which has no such file. The name is now a hash of the fabric, the host's name and the folder's path.
+  Another moved `state_dir` and went back, where the old witness vouched for the old table. So an agent also reads its host's witnesses of other folders.
 
 **What is left.** With no witness, a copy in the same file or one of 0.3.0 is taken up. If it is empty and over 90 s old, the agent has etcd forget its host too soon. Sharing the machine's `/dev/shm` cures both.
 

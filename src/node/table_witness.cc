@@ -10,6 +10,7 @@
 
 #include <array>
 #include <atomic>
+#include <vector>
 
 #include "fabric/gate/hold_table.h"
 #include "io/clock.h"
@@ -41,14 +42,30 @@ const HoldTable::Header& header_of(Bytes table) {
   return *reinterpret_cast<const HoldTable::Header*>(table.data());
 }
 
-// Nothing in state_dir may name it, since that is restored with the table.
-fs::path path_for(const TableOwner& owner, const fs::path& state_dir) {
-  const std::string text =
-      fmt::format("{}/{}/{}/{}", owner.fabric, owner.site, owner.name, fs::canonical(state_dir).string());
+std::string hash_of(const std::string& text) {
   std::array<uint8_t, crypto_generichash_BYTES_MIN> hash{};
   crypto_generichash(hash.data(), hash.size(), reinterpret_cast<const uint8_t*>(text.data()), text.size(),
                      nullptr, 0);
-  return fs::path(kFolder) / fmt::format("{}{:02x}", kPrefix, fmt::join(hash, ""));
+  return fmt::format("{:02x}", fmt::join(hash, ""));
+}
+
+std::string prefix_for(const TableOwner& owner) {
+  return fmt::format("{}{}-", kPrefix,
+                     hash_of(fmt::format("{}/{}/{}", owner.fabric, owner.site, owner.name)));
+}
+
+// Nothing in state_dir may name it, since that is restored with the table.
+fs::path path_for(const TableOwner& owner, const fs::path& state_dir) {
+  return fs::path(kFolder) / (prefix_for(owner) + hash_of(fs::canonical(state_dir)));
+}
+
+std::vector<fs::path> paths_with(std::string_view prefix) {
+  std::vector<fs::path> paths;
+  std::error_code ignored;
+  for (const fs::directory_entry& entry : fs::directory_iterator(kFolder, ignored)) {
+    if (entry.path().filename().string().starts_with(prefix)) paths.push_back(entry.path());
+  }
+  return paths;
 }
 
 }  // namespace
@@ -76,7 +93,7 @@ std::optional<TableWitness> TableWitness::keep(const TableOwner& owner, const fs
 }
 
 std::optional<TableWitness> TableWitness::find(const TableOwner& owner, const fs::path& state_dir) {
-  struct stat facts{};
+  struct stat facts {};
   checked(stat(state_dir.c_str(), &facts), "cannot read " + state_dir.string());
   return open_at(path_for(owner, state_dir), facts.st_uid);
 }
@@ -86,7 +103,7 @@ std::optional<TableWitness> TableWitness::open_at(const fs::path& path, uid_t us
   const int opened = open(path.c_str(), kFlags);
   if (opened < 0) return std::nullopt;
   Descriptor file(opened);
-  struct stat facts{};
+  struct stat facts {};
   if (fstat(opened, &facts) < 0 || facts.st_size != sizeof(Progress)) return std::nullopt;
   if (facts.st_uid != geteuid() && facts.st_uid != user) return std::nullopt;
   flock(opened, LOCK_SH | LOCK_NB);  // It fails only for one that is being removed.
@@ -95,14 +112,24 @@ std::optional<TableWitness> TableWitness::open_at(const fs::path& path, uid_t us
 
 void TableWitness::remove_unused() {
   std::error_code ignored;
-  for (const fs::directory_entry& entry : fs::directory_iterator(kFolder, ignored)) {
-    if (!entry.path().filename().string().starts_with(kPrefix)) continue;
-    const std::optional<TableWitness> other = open_at(entry.path(), geteuid());
+  for (const fs::path& path : paths_with(kPrefix)) {
+    const std::optional<TableWitness> other = open_at(path, geteuid());
     if (other && other->seen().fenced_at < clock_now() - kKeptFor &&
         flock(other->file_.get(), LOCK_EX | LOCK_NB) == 0) {
-      fs::remove(entry.path(), ignored);
+      fs::remove(path, ignored);
     }
   }
+}
+
+// One that is in use is not this host's, whose address is ours by now, but that of a fabric with the same
+// key.
+bool TableWitness::is_overtaken(const TableOwner& owner, Bytes table) {
+  return std::ranges::any_of(paths_with(prefix_for(owner)), [&](const fs::path& path) {
+    const std::optional<TableWitness> other = open_at(path, geteuid());
+    return other && other->has_followed(table) && other->has_seen_later_than(table) &&
+           header_of(table).fenced_at <= other->seen().fenced_at &&  // A restored etcd gives an id again.
+           flock(other->file_.get(), LOCK_EX | LOCK_NB) == 0;
+  });
 }
 
 bool TableWitness::has_followed(Bytes table) const { return seen().holds.owner == header_of(table).owner; }

@@ -177,6 +177,21 @@ def test_a_moved_table_that_the_operator_vouches_for_opens_without_etcd(fabric: 
     assert (after["self"], after["holds"]) == (before["self"], before["holds"])
 
 
+def test_a_move_that_is_rolled_back_starts_afresh(fabric: Fabric) -> None:
+    before = fabric.status(AGENT)["self"]["id"]
+    fabric.kill(AGENT)
+    _, saved = save_state(fabric)
+    (saved / "owner.json").write_text("")
+    fabric.edit(AGENT, '"west-state"', '"saved"')
+    fabric.start(AGENT)
+    eventually(lambda: fabric.status(AGENT)["ready"])
+    fabric.player_of("west")
+    assert fabric.status(AGENT)["self"]["id"] == before
+    fabric.edit(AGENT, '"saved"', '"west-state"')
+    fabric.restart(AGENT)
+    assert eventually(lambda: fabric.status(AGENT))["self"]["id"] != before
+
+
 def test_a_table_with_no_owner_waits_for_etcd(fabric: Fabric) -> None:
     fabric.processes["etcd"].send_signal(signal.SIGSTOP)
     (fabric.folder / "west-state/owner.json").unlink()
