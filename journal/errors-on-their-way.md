@@ -14,6 +14,7 @@ The gate used to drop an unconfirmed flow's lone packet for the same reason. Tha
 **An isolated site** sends errors to the clients that the router has not moved in 1.5 s. So a gate with a quorum in sight also keeps the datagram that ends such a pause, if that began before the router's time was up. While a site is dark a flow thus waits once at most.
 Each hold has the millisecond and the id of its last datagram, so a pause that began before the cut counts in full (`ReusedPorts.AUdpFlowOutlivesAnEarlyErrorForASparseLastFlow`).
 
-**Left.** A client that the router sends to an isolated site after those 1.5 s; no test shows it. A server that writes without being asked can answer the next flow early too.
+**Left.** A client that the router sends to an isolated site after those 1.5 s: `KnownIssueResets.AUdpFlowOutlivesTheErrorOfALastFlowThatMovedToAnIsolatedSite`. To keep every datagram that ends a pause would delay sparse flows for as long as any site is dark.
+Keeping only those whose mark shows a new socket would do, but the kernel passes such a flow's datagrams and records no marks. That was not built. A server that writes without being asked can answer the next flow early too.
 
 **Tests.** `ReusedPorts.AUdpFlowOutlivesTheErrorOfItsTuplesLastFlow`, `ReusedPorts.AUdpFlowOutlivesAnIsolatedSitesErrorForItsTuplesLastFlow`, `ReusedPorts.OnlyAFlowThatMayHaveBeenCutOffWaitsAtItsGate`, and the model's `NO_QUARANTINE`.

@@ -8,10 +8,13 @@ Found by a model-labelled tester, as a regression. In an even split, about 4 in 
 That also covers IPv6, steady copies, and older ones. A client with no IPv4 ids may send the same bytes again, so its datagram is a copy only the second time that it comes, and if the first was before the outage.
 
 **Cost.** 8 MiB, and one more access to memory for each UDP packet in user space; the time was not measured. A client with no ids that repeats old bytes may be reset one packet later.
-Beyond about a million datagrams in 15 s fingerprints are lost. The ids then decide as before, for the datagrams whose fingerprints may have been among them.
+Beyond about a million datagrams in 15 s fingerprints are lost. A copy of such a datagram then counts as a live one. Falling back on the ids brought the hang back under load, for flows that had met no copy at all.
+
+**A regression.** A model-labelled tester's IPv6 clients differed only by an 8-bit counter. Its second cycle passed for copies, and their resets took 8.6 s. A repeat with no id now counts if the tuple's last packet came here within a client's retry, into the outage.
+One that comes back to a forwarder in a split still waits out its cycle. The twin is a flow that ends as the split begins, and whose copies follow on from it: those count, as they did before the fingerprints.
 
 **Why no test saw it.** No drill has sparse clients on reused ports in a split, since such a drill meets known issues. The simulator has few, and one in 256 of those was hit: one run in 8,000 showed it, and had not been traced. A third of its reused IPv4 sockets now begin just behind their predecessors.
 
-**Left.** Late packets that this forwarder has never seen, or that its kernel tunnelled, [look like a live flow's](forced-resets.md).
+**Left.** Late packets that this forwarder has never seen, has forgotten, or that its kernel tunnelled, [look like a live flow's](forced-resets.md).
 
-**Tests.** `ReusedPorts.ASparseFlowIsRefusedWhicheverIdsItDraws`, `ReusedPorts.AUdpFlowOutlivesLateCopiesOfItsTuplesLastFlow`.
+**Tests.** `ReusedPorts.ASparseFlowIsRefusedWhicheverIdsItDraws` and `...AtABusyForwarder`, `ReusedPorts.AnIpv6FlowThatRepeatsItsDatagramsIsResetInTime`, `ReusedPorts.AUdpFlowOutlivesLateCopiesOfItsTuplesLastFlow`.

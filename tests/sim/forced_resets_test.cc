@@ -29,6 +29,24 @@ struct Forced : Steered {
     stay_at(0, {});
     for (const Client* client : clients) players.reconnect(client->connection());
   }
+  void deliver_datagram(SiteId site, const Connection& one, size_t index) {
+    PacketSpace space;
+    const Bytes packet =
+        build_udp(space, one.flow, Direction::kToServer, one.message(Direction::kToServer, index));
+    mark_as_linux(space, one.flow.is_v4(), one.number, index + 1);
+    fleet.forwarders[site].receive_from_player(copy_of(packet));
+  }
+  // More than the site's forwarder keeps fingerprints of. They are for no service, and go no further.
+  void flood_with_datagrams(SiteId site, Flow flow) {
+    flow.service.port = 9;
+    for (uint32_t number = 0; number < 1'200'000; ++number) {
+      flow.client.port = static_cast<uint16_t>(1024 + number % 60'000);
+      PacketSpace space;
+      const Bytes packet = build_udp(space, flow, Direction::kToServer, {});
+      mark_as_linux(space, flow.is_v4(), 0, number / 60'000);
+      fleet.forwarders[site].receive_from_player(copy_of(packet));
+    }
+  }
   // The checks have no name for some of these resets, and excuse others.
   void expect_no_finding_but(Breach breach, std::string_view known_issue = {}) const {
     for (const Finding& finding : world.findings.all()) {
@@ -46,6 +64,12 @@ struct Forced : Steered {
     });
   }
 };
+
+Flow v4_flow_of(const std::vector<Client*>& clients) {
+  return (*std::ranges::find_if(clients, [](const Client* one) { return one->connection().flow.is_v4(); }))
+      ->connection()
+      .flow;
+}
 
 void expect_wrong_resets(ptrdiff_t resets, ptrdiff_t in_the_control) {
   EXPECT_EQ(in_the_control, 0);
@@ -70,15 +94,20 @@ TEST(KnownIssueResets, UdpFlowsOfAnIsolatedSiteGoOn) {
 }
 
 // The last flow ends just after the packet that draws its error, at a site that is far from the client. The
-// sites from `first_far` on are cut off.
-ptrdiff_t reset_by_the_last_flows_error(SiteId first_far, Duration ends_after, bool marks) {
+// sites from `first_far` on are cut off. With `moves_after`, it comes there only that long after the cut.
+ptrdiff_t reset_by_the_last_flows_error(SiteId first_far, Duration ends_after, bool marks,
+                                        std::optional<Duration> moves_after = std::nullopt) {
   Plan plan = punctual_plan({1, 1, 1, 1}, /*udp=*/1, 100ms, Kind::kCut);
   plan.traffic.marks = marks;
   for (SiteId site = 0; site < 4; ++site)
     plan.sites[site].delay_to[site ^ 2] = plan.sites[site].delay_to[site ^ 3] = 60ms;
   Forced stage(std::move(plan));
-  const std::vector<Client*> clients = stage.connect_at(first_far, 2s);
+  const std::vector<Client*> clients = stage.connect_at(moves_after ? 0 : first_far, 2s);
   stage.set_split(first_far, true);
+  if (moves_after) {
+    stage.run_for(*moves_after);
+    stage.stay_at(first_far, {});
+  }
   stage.run_for(ends_after);
   stage.reconnect_at_first_site(clients);
   stage.run_for(2s);
@@ -99,6 +128,16 @@ TEST(ReusedPorts, AUdpFlowOutlivesAnIsolatedSitesErrorForItsTuplesLastFlow) {
     for (const bool marks : {false, true})
       EXPECT_EQ(reset_by_the_last_flows_error(3, ends_after, marks), 0) << ends_after / 1ms;
   }
+}
+
+// Its gate cannot tell it from a flow that pauses beside a dark site, which must not wait after each pause.
+TEST(KnownIssueResets, AUdpFlowOutlivesTheErrorOfALastFlowThatMovedToAnIsolatedSite) {
+  const auto play = [](Duration ends_after) {
+    return reset_by_the_last_flows_error(3, ends_after, /*marks=*/true, /*moves_after=*/5s);
+  };
+  ptrdiff_t reset = 0;
+  for (Duration ends_after = 900ms; ends_after <= 1700ms; ends_after += 50ms) reset += play(ends_after);
+  expect_wrong_resets(reset, play(500ms));
 }
 
 // Like ReusedPorts.ATuplesNextFlowOutlivesAShortVisitToTheLastOnesSite, but every socket's packets look
@@ -142,25 +181,21 @@ TEST(KnownIssueResets, AUdpFlowThatOpensInAShortAbsenceFromACutOffSiteGoesOn) {
   expect_wrong_resets(play(200ms), play(500ms));
 }
 
+enum class Copies : uint8_t { kLater, kAfterAFlood, kAtOnce };
+
 // The network delivers the last flows' packets to a site across the split, `gap` apart, while the next flows
 // are served. The last flows came through site 2.
-ptrdiff_t reset_by_late_copies(SiteId site, size_t copies, Duration gap) {
+ptrdiff_t reset_by_late_copies(SiteId site, size_t copies, Duration gap, Copies when = Copies::kLater) {
   Forced stage(punctual_plan({1, 1, 1, 1}, /*udp=*/1, 100ms, Kind::kCut));
   const std::vector<Client*> clients = stage.connect_at(2, 1s);
   stage.reconnect_at_first_site(clients);
-  stage.run_for(1s);
+  if (when != Copies::kAtOnce) stage.run_for(1s);
+  if (when == Copies::kAfterAFlood) stage.flood_with_datagrams(site, v4_flow_of(clients));
   stage.set_split(2, true);
-  stage.run_for(1s - gap);
+  stage.run_for((when == Copies::kAtOnce ? 800ms : 1s) - gap);
   for (size_t sent = 1; sent <= copies; ++sent) {
     stage.run_for(gap);
-    for (const Client* client : clients) {
-      const Connection& last = client->connection();
-      PacketSpace space;
-      const Bytes packet =
-          build_udp(space, last.flow, Direction::kToServer, last.message(Direction::kToServer, sent - 1));
-      mark_as_linux(space, last.flow.is_v4(), last.number, sent);
-      stage.fleet.forwarders[site].receive_from_player(copy_of(packet));
-    }
+    for (const Client* client : clients) stage.deliver_datagram(site, client->connection(), sent - 1);
   }
   stage.run_for(1s);
   stage.expect_no_finding_but(Breach::kWrongUdpReset, known_issue::kInheritedReset);
@@ -175,6 +210,54 @@ TEST(ReusedPorts, AUdpFlowOutlivesLateCopiesOfItsTuplesLastFlow) {
 // That forwarder has never seen them, so they are as a live client's.
 TEST(KnownIssueResets, AUdpFlowOutlivesLatePacketsOfItsTuplesLastFlowAtAnotherSite) {
   expect_wrong_resets(reset_by_late_copies(3, 3, 1s), reset_by_late_copies(3, 0, 1s));
+}
+
+// Nor has one that has forgotten them. To go by their ids instead would leave the flows of the next test
+// hanging.
+TEST(KnownIssueResets, AUdpFlowOutlivesLateCopiesThatABusyForwarderHasForgotten) {
+  expect_wrong_resets(reset_by_late_copies(2, 3, 1s, Copies::kAfterAFlood), reset_by_late_copies(2, 3, 1s));
+}
+
+// Like ReusedPorts.ASparseFlowIsRefusedWhicheverIdsItDraws.
+TEST(ReusedPorts, ASparseFlowIsRefusedWhicheverIdsItDrawsAtABusyForwarder) {
+  Forced stage(punctual_plan({1, 1, 1, 1}, /*udp=*/1, 700ms, Kind::kCut));
+  const std::vector<Client*> clients = stage.connect_at(2, 3s);
+  stage.flood_with_datagrams(2, v4_flow_of(clients));
+  stage.set_split(2, true);
+  stage.run_for(300ms);
+  stage.players.close_all();
+  for (const Client* client : clients) stage.players.reconnect(client->connection());
+  stage.run_for(2s);
+  for (const Connection& one : stage.world.history.connections())
+    EXPECT_TRUE(one.previous == nullptr || one.ended) << one.name();
+  EXPECT_TRUE(stage.world.findings.all().empty());
+}
+
+// Each datagram has come here before, as when only a short counter tells them apart.
+TEST(ReusedPorts, AnIpv6FlowThatRepeatsItsDatagramsIsResetInTime) {
+  for (const Duration gap : {50ms, 500ms}) {
+    Forced stage(punctual_plan({1, 1, 1, 1}, /*udp=*/1, gap, Kind::kCut));
+    std::vector<Client*> clients = stage.connect_at(2, 1s);
+    std::erase_if(clients, [](const Client* one) { return one->connection().flow.is_v4(); });
+    ASSERT_FALSE(clients.empty());
+    stage.set_split(2, true);  // So that no server gets them early.
+    for (const Client* client : clients) {
+      for (size_t index = 0; index < 200; ++index) {
+        if (index * gap > 2s) stage.deliver_datagram(2, client->connection(), index);
+      }
+    }
+    stage.run_for(10ms);
+    stage.set_split(2, false);
+    stage.run_for(2s);
+    stage.set_split(2, true);
+    stage.run_for(2s);
+    for (const Client* client : clients) EXPECT_TRUE(client->connection().reset_by_fabric) << gap / 1ms;
+  }
+}
+
+// The twin of that one: with no ids, copies that follow on from their flow are as its own repeats.
+TEST(KnownIssueResets, AnIpv6FlowOutlivesCopiesThatFollowOnFromItsTuplesLastFlow) {
+  expect_wrong_resets(reset_by_late_copies(2, 8, 200ms, Copies::kAtOnce), reset_by_late_copies(2, 8, 200ms));
 }
 
 // Their host's site is cut off just before it admits them, and is back when they are not yet a second old.

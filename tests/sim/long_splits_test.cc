@@ -79,6 +79,15 @@ TEST(LongSplits, AUdpFlowOutlastsItsClientsStayAtAnIsolatedSite) {
   }
 }
 
+// The twin is the isolated site of the last test.
+TEST(KnownIssueLongSplits, ADarkSitesUdpFlowsEndAsIdle) {
+  LongSplit stage;
+  stage.set_split(3, true);
+  stage.darken(3);
+  stage.run_for(kUdpIdle + 30s);
+  expect_known_issue("still held", [&] { EXPECT_EQ(stage.holds(), 0U) << "still held"; });
+}
+
 // Other flows must end while a site is dark, or they would fill the tables.
 TEST(LongSplits, ADarkSiteKeepsNoFlowThatHasLeftIt) {
   LongSplit stage;
@@ -96,6 +105,21 @@ TEST(KnownIssueLongSplits, AUdpFlowOutlastsItsClientsMoveToAnIsolatedSite) {
   stage.set_split(3, true);
   stage.stay_at(3, kUdpIdle + 30s);
   expect_known_issue("let go", [&] { EXPECT_EQ(stage.holds(), 48U) << "let go"; });
+}
+
+// Like NorDoesItFreeTheTuplesOfAHostThatHasRebooted. Had the site been dark, the tuples would be owed to new
+// flows.
+TEST(KnownIssueLongSplits, ARebootedHostsTuplesStayClosedWhileTheirClientsAreAtAnIsolatedSite) {
+  LongSplit stage;
+  const auto votes = [&] { return stage.fleet.forwarders[1].forwarder()->status().votes; };
+  for (Process* host : stage.hosts_of(0)) host->power_off();
+  for (Process* host : stage.hosts_of(0)) host->power_on();
+  stage.run_for(12s);
+  stage.set_split(3, true);
+  stage.run_for(100s);
+  ASSERT_EQ(votes(), 48U);
+  stage.run_for(75s);
+  expect_known_issue("let go", [&] { EXPECT_EQ(votes(), 48U) << "let go"; });
 }
 
 }  // namespace

@@ -32,14 +32,13 @@ void Stay::see_earlier(Time at) {
 // Only a connected UDP socket hears an error. Linux gives each an IPv4 id that counts up from a random start,
 // or an IPv6 flow label. So a jump shows the tuple's next flow, a pause that skips an id shows packets that
 // went elsewhere, and the very next id shows that none did. Marks that are always odd are another stack's.
-void Stay::see_datagram(Time at, uint16_t mark, bool may_be_copy) {
+void Stay::see_datagram(Time at, uint16_t mark) {
   const int step = static_cast<int16_t>(mark - mark_.value_or(mark));
   const bool paused = last_ && at - *last_ >= kSteadyGap - kCopiesWithin;  // The network may shorten it.
   const uint32_t odd_marks = std::abs(step) > (paused ? 1 : kMarksNear) ? odd_marks_ + 1 : 0;
   if (odd_marks > 0 && odd_marks <= kOddMarksHeeded) *this = Stay{};
   mark_ = mark;
   odd_marks_ = odd_marks;
-  if (may_be_copy && paused) begin_anew(at);
   if (step != 1) doubt_pause(at);
   see(at, /*tcp=*/false, /*none_missed=*/step == 1, /*had_cause_to_send=*/true);
 }

@@ -41,7 +41,7 @@ RecentDatagrams::Record RecentDatagrams::recall(const Key& key, const Packet& pa
     if (entry.print == print && entry.times > 1 && entry.is_recent(received))
       return {.came_before = entry.age(received), .keeps_coming = entry.times > 2};
   }
-  return {.may_be_forgotten = bucket.back().is_recent(received)};
+  return {};
 }
 
 }  // namespace ff

@@ -16,7 +16,6 @@ class RecentDatagrams {
   struct Record {
     std::optional<Duration> came_before;  // How long before this time it first came.
     bool keeps_coming = false;            // This is at least its third time.
-    bool may_be_forgotten = false;        // So many others have come.
   };
 
   void note(const Key& key, const Packet& packet, Time received);
