@@ -72,7 +72,7 @@ class OldTableTakenForCurrentError(AssertionError):
 
 def start_in_a_container(fabric: Fabric, options: str = "rw") -> None:
     """It has a /dev/shm of its own, which goes with it."""
-    script = f'mount -t tmpfs -o {options} none /dev/shm && exec "$@"'
+    script = f'mount -t tmpfs -o {options} none /dev/shm && (echo >/dev/shm/other || true) && exec "$@"'
     contained = ["unshare", "--mount", "sh", "-c", script, "sh"]
     fabric.spawn(AGENT, contained, [PROGRAM, "agent", "--config", fabric.file(AGENT)])
 
@@ -108,7 +108,7 @@ def test_an_older_copy_with_no_owner_as_of_0_3_0_starts_afresh(fabric: Fabric) -
     expect_a_new_id_after(fabric, "rm -r west-state saved/owner.json saved/identity; cp -a saved west-state")
 
 
-@pytest.mark.parametrize("options", ["rw", "ro", "nr_inodes=1"])
+@pytest.mark.parametrize("options", ["rw", "ro", "nr_inodes=1", "size=1"])
 def test_an_agent_in_a_container_keeps_its_players(fabric: Fabric, options: str) -> None:
     fabric.kill(AGENT)
     leave(fabric)
