@@ -269,6 +269,7 @@ in which the old answer is wrong, and the old demand stays as an expected failur
 | So is one with no ids at an isolated site: by its seventh datagram, not its fourth. | `Stays.FourSparseDatagrams...`, which fails on 0.3.0 | `ASparseClientThatIsLeft...` |
 | The lab's TCP clients write Linux's IPv4 ids, which a fix needs. Without them `partition-after-lag` failed 3 runs of 3, and with 0.3.0, 2 of 3. `partition`, `partition-fast-resend` and half of the seeds still run without. | The clients that are away in `Stays.AnAnswerToBytes...`, and in the expected failure | `AnIpv4TcpClientWithNoIds...` |
 | A dead host's TCP tuples stay closed after its verdict, and after `retire`. `test_fixed_ports.py` reboots the site that it used to retire. | `DeadHostsTuples.AreRefusedAtOnce...`, `NearNumbers.NoPacketReaches...` | Both of `KnownIssueDeadHostsTuples` |
+| A dark site's UDP flows stay until `site retire`, and not for 300 s (5f1be7f2). Its author dropped the old demand, which was put back later. No second reader has checked the twin. | The isolated site in `LongSplits.AUdpFlowOutlastsItsClientsStay...` | `ADarkSitesUdpFlowsEndAsIdle` |
 | A dead host's UDP tuple stays closed while its client sends. | `ADeadHostsUdpTuple.IsRefusedWhile...` | `...ServesAClientThatKeepsTrying...` |
 
 ### Wrong, and replaced

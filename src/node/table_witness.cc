@@ -93,7 +93,7 @@ std::optional<TableWitness> TableWitness::keep(const TableOwner& owner, const fs
 }
 
 std::optional<TableWitness> TableWitness::find(const TableOwner& owner, const fs::path& state_dir) {
-  struct stat facts {};
+  struct stat facts{};
   checked(stat(state_dir.c_str(), &facts), "cannot read " + state_dir.string());
   return open_at(path_for(owner, state_dir), facts.st_uid);
 }
@@ -103,7 +103,7 @@ std::optional<TableWitness> TableWitness::open_at(const fs::path& path, uid_t us
   const int opened = open(path.c_str(), kFlags);
   if (opened < 0) return std::nullopt;
   Descriptor file(opened);
-  struct stat facts {};
+  struct stat facts{};
   if (fstat(opened, &facts) < 0 || facts.st_size != sizeof(Progress)) return std::nullopt;
   if (facts.st_uid != geteuid() && facts.st_uid != user) return std::nullopt;
   flock(opened, LOCK_SH | LOCK_NB);  // It fails only for one that is being removed.
