@@ -16,11 +16,18 @@ namespace ff {
 namespace {
 
 constexpr std::string_view kFailure = "cannot ask netfilter about a flow";
+// Each takes the kernel up to about 50 ms.
+constexpr uint64_t kMostSearched = 1 << 17;
+constexpr size_t kLongestAnswer = size_t{3} << 20;
 
-bool tracks_any() {
+[[noreturn]] void refuse_list() {
+  throw std::system_error(EOVERFLOW, std::generic_category(), "netfilter tracks too many flows to list");
+}
+
+uint64_t count_tracked() {
   uint64_t count = 0;
   std::ifstream("/proc/sys/net/netfilter/nf_conntrack_count") >> count;
-  return count > 0;
+  return count;
 }
 
 struct Question {
@@ -105,6 +112,23 @@ std::optional<TrackedFlow> Conntrack::find(const Flow& asked) {
   return found;
 }
 
+std::vector<TrackedFlow> Conntrack::all(bool v4) {
+  constexpr uint32_t kByProtocol = 1 << 3;  // The kernel's headers for user space lack it.
+  Question question(NLM_F_DUMP, v4 ? AF_INET : AF_INET6);
+  nlmsghdr* message = question.message;
+  nlattr* tuple = mnl_attr_nest_start(message, CTA_TUPLE_ORIG);
+  nlattr* transport = mnl_attr_nest_start(message, CTA_TUPLE_PROTO);
+  mnl_attr_put_u8(message, CTA_PROTO_NUM, IPPROTO_UDP);
+  mnl_attr_nest_end(message, transport);
+  mnl_attr_nest_end(message, tuple);
+  nlattr* filter = mnl_attr_nest_start(message, CTA_FILTER);
+  mnl_attr_put_u32(message, CTA_FILTER_ORIG_FLAGS, kByProtocol);
+  mnl_attr_nest_end(message, filter);
+  std::vector<TrackedFlow> found;
+  request(message, [&](const TrackedFlow& flow) { found.push_back(flow); });
+  return found;
+}
+
 std::vector<TrackedFlow> Conntrack::redirected() {
   Question question(NLM_F_DUMP, AF_UNSPEC);
   mnl_attr_put_u32(question.message, CTA_STATUS, htonl(IPS_DST_NAT));
@@ -114,7 +138,9 @@ std::vector<TrackedFlow> Conntrack::redirected() {
 }
 
 void Conntrack::request(nlmsghdr* message, std::function<void(const TrackedFlow&)> read) {
-  if (!tracks_any()) return;
+  const uint64_t tracked = count_tracked();
+  if (tracked == 0) return;
+  if ((message->nlmsg_flags & NLM_F_DUMP) != 0 && tracked > kMostSearched) refuse_list();
   // A request that fails may leave answers behind, so its socket is not used again.
   std::shared_ptr<mnl_socket> socket = std::move(socket_);
   if (!socket) {
@@ -125,8 +151,11 @@ void Conntrack::request(nlmsghdr* message, std::function<void(const TrackedFlow&
   checked(mnl_socket_sendto(socket.get(), message, message->nlmsg_len), kFailure);
   alignas(nlmsghdr) std::array<uint8_t, 32768> answer;
   int result = MNL_CB_OK;
+  size_t bytes = 0;
   while (result == MNL_CB_OK) {
+    if (bytes > kLongestAnswer) refuse_list();
     const ssize_t size = checked(mnl_socket_recvfrom(socket.get(), answer.data(), answer.size()), kFailure);
+    bytes += static_cast<size_t>(size);
     result = mnl_cb_run(answer.data(), static_cast<size_t>(size), 0, 0, read_flow, &read);
   }
   if (result < 0 && errno != ENOENT) checked(result, kFailure);

@@ -19,11 +19,14 @@ struct TrackedFlow {
   Flow delivered;  // After any NAT.
 };
 
-// A host that tracks no flow is not asked, since that would load a module. Otherwise a refusal throws.
+// A host that tracks no flow is not asked, since that would load a module. Otherwise a refusal throws, and
+// so does a list that would take too long: of over about 16,000 flows, or out of over 131,072.
 class Conntrack {
  public:
-  // Netfilter keeps a flow only once a datagram has passed the firewall.
+  // In zone 0.
   std::optional<TrackedFlow> find(const Flow& asked);
+  // In every zone. Netfilter keeps a flow only once a datagram has passed the firewall.
+  std::vector<TrackedFlow> all(bool v4);
   // Those whose destination NAT changes.
   std::vector<TrackedFlow> redirected();
 

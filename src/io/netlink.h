@@ -53,8 +53,9 @@ class Netlink {
   void remove_route(const KernelRoute& route);
   // Unlike add_route(), it leaves one with the same prefix and metric, and so announces no change.
   void add_route_if_absent(const KernelRoute& route);
-  // Nothing if packets for `to` would be dropped.
-  std::optional<FoundRoute> find_route(const IpAddress& to, const std::optional<IpAddress>& from = {});
+  // Nothing if packets for `to` would be dropped. They are the host's own, unless a device is named.
+  std::optional<FoundRoute> find_route(const IpAddress& to, const std::optional<IpAddress>& from = {},
+                                       unsigned forwarded_from = 0);
   // The devices of routes, in any table, that have a gateway or were added for a network, or for a single
   // address that `counts`. A full table of the Internet is only sampled.
   static std::set<unsigned> exit_devices(bool v4, bool (*counts)(const IpAddress&) = nullptr);

@@ -35,11 +35,14 @@ std::string carrier_fault(const FoundRoute& route) {
   return "the default route's device " + list_devices()[route.dark.front()].name + " has no carrier";
 }
 
-std::optional<NetworkFault> WayBack::check() {
+std::optional<NetworkFault> WayBack::check(unsigned tun) {
   std::optional<NetworkFault> fault;
   for (const bool v4 : {false, true}) {
-    if (std::ranges::count(anycast_, v4, &IpAddress::is_v4) == 0) continue;
-    const std::optional<FoundRoute> route = netlink_.find_route(any_player(v4));
+    const auto anycast = std::ranges::find(anycast_, v4, &IpAddress::is_v4);
+    if (anycast == anycast_.end()) continue;
+    // A rule may give the anycast address routes of its own.
+    std::optional<FoundRoute> route = netlink_.find_route(any_player(v4), *anycast, tun);
+    if (!route) route = netlink_.find_route(any_player(v4));
     if (route) had_default_.insert(v4);
     const std::string reason =
         route ? carrier_fault(*route)

@@ -21,7 +21,7 @@ class WayBack {
  public:
   explicit WayBack(const std::vector<Service>& services) : anycast_(addresses_of(services)) {}
 
-  std::optional<NetworkFault> check();
+  std::optional<NetworkFault> check(unsigned tun);
 
  private:
   const std::vector<IpAddress> anycast_;

@@ -1,6 +1,9 @@
 #include "node/unreached_flows.h"
 
+#include <algorithm>
+
 #include "fabric/timing.h"
+#include "io/udp_sockets.h"
 
 namespace ff {
 namespace {
@@ -19,24 +22,27 @@ Duration span(uint32_t from_ms, uint32_t to_ms) { return 1ms * static_cast<int32
 
 }  // namespace
 
-void UnreachedFlows::look() {
+void UnreachedFlows::look(absl::FunctionRef<bool(bool)> has_unseen_exit) {
   const uint32_t now = milliseconds_now();
   absl::flat_hash_map<Endpoint, uint32_t> told;
-  std::vector<Flow> found;
+  Suspects due;
   for (const auto& [player, lost] : unreached_.entries(bpf::kMostUnreached)) {
-    const Flow flow{player, lost.service, Protocol::kUdp};
     // The last datagram may be on its way to a socket just now.
     const bool is_lost =
         lost.is_new ? span(lost.first_at_ms, now) > kClientRetriesWithin
                     : lost.count > kFewestLost && span(lost.first_at_ms, lost.last_at_ms) > kOutageAllowed;
-    const auto earlier = told_.find(player);
-    const bool is_due = is_lost && (earlier == told_.end() || earlier->second != lost.last_at_ms);
-    if (span(lost.last_at_ms, now) > kForgottenAfter || (is_due && has_gone_elsewhere(flow, lost.is_new))) {
+    if (span(lost.last_at_ms, now) > kForgottenAfter) {
       unreached_.erase(player);
     } else if (is_lost) {
       told[player] = lost.last_at_ms;
-      if (is_due && unreached_.find(player)) found.push_back(flow);
+      const auto earlier = told_.find(player);
+      if (earlier == told_.end() || earlier->second != lost.last_at_ms) due.emplace(player, lost);
     }
+  }
+  clear_those_gone_elsewhere(due, has_unseen_exit);
+  std::vector<Flow> found;
+  for (const auto& [player, lost] : due) {
+    if (unreached_.find(player)) found.push_back({player, lost.service, Protocol::kUdp});
   }
   told_ = std::move(told);
   const std::scoped_lock lock(mutex_);
@@ -51,13 +57,32 @@ std::vector<Flow> UnreachedFlows::take() {
   return std::exchange(found_, {});
 }
 
-// NAT may lead it to a container, or to a connected socket, where the kernel's programs do not see it arrive.
-bool UnreachedFlows::has_gone_elsewhere(const Flow& flow, bool is_new) {
-  try {
-    const std::optional<TrackedFlow> tracked = conntrack_.find(flow);
-    return tracked && (is_new || tracked->delivered != tracked->asked);
-  } catch (const std::system_error&) {
-    return true;
+// NAT may lead a flow to a container, or to a connected socket, where the kernel's programs do not see it
+// arrive. NAT need not be tracked, so only the player's address is compared. A doubt clears everybody.
+void UnreachedFlows::clear_those_gone_elsewhere(Suspects& suspects,
+                                                absl::FunctionRef<bool(bool)> has_unseen_exit) {
+  const auto clear = [&](const Endpoint& player) {
+    if (suspects.erase(player) != 0) unreached_.erase(player);
+  };
+  for (const bool v4 : {true, false}) {
+    std::vector<Endpoint> players;
+    for (const auto& [player, lost] : suspects) {
+      if (player.address.is_v4() == v4) players.push_back(player);
+    }
+    if (players.empty()) continue;
+    try {
+      if (has_unseen_exit(v4)) {
+        std::ranges::for_each(players, clear);
+        continue;
+      }
+      std::ranges::for_each(connected_udp_peers(), clear);
+      for (const auto& [asked, delivered] : conntrack_.all(v4)) {
+        const auto lost = suspects.find(asked.client);
+        if (lost != suspects.end() && (lost->second.is_new || delivered != asked)) clear(asked.client);
+      }
+    } catch (const std::runtime_error&) {
+      std::ranges::for_each(players, clear);
+    }
   }
 }
 

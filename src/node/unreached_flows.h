@@ -1,8 +1,9 @@
-// Finds the UDP flows whose datagrams the host drops, as its firewall may. A server need not answer, but a
-// datagram that gets through is looked up for a socket or tracked by netfilter.
+// Finds the UDP flows whose datagrams the host drops, as its firewall may. A server need not answer, so it
+// takes those that the kernel's programs have not seen arrive, and rules out the ways that they cannot see.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/functional/function_ref.h>
 
 #include <mutex>
 
@@ -17,12 +18,15 @@ class UnreachedFlows {
   explicit UnreachedFlows(const BpfObject& programs)
       : unreached_(programs.map<Endpoint, bpf::Unreached>("unreached_map")) {}
 
-  void look();
+  // `has_unseen_exit(v4)`: a route leads by a device that has none of our programs.
+  void look(absl::FunctionRef<bool(bool)> has_unseen_exit);
   // For another thread: those that the last look found. Each comes again only if its player has sent again.
   std::vector<Flow> take();
 
  private:
-  bool has_gone_elsewhere(const Flow& flow, bool is_new);
+  using Suspects = absl::flat_hash_map<Endpoint, bpf::Unreached>;  // By player.
+
+  void clear_those_gone_elsewhere(Suspects& suspects, absl::FunctionRef<bool(bool)> has_unseen_exit);
 
   BpfMap<Endpoint, bpf::Unreached> unreached_;
   Conntrack conntrack_;

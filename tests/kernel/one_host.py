@@ -6,7 +6,7 @@ import os
 import time
 from collections.abc import Iterator, Sequence
 from pathlib import Path
-from socket import AF_INET, AF_INET6, SOCK_DGRAM, SOCK_STREAM, socket
+from socket import AF_INET, AF_INET6, SO_REUSEADDR, SOCK_DGRAM, SOCK_STREAM, SOL_SOCKET, socket
 
 from harness import ECHO_PORT, SMALLEST_TOPOLOGY, Lab, read_greeting, wait_until
 
@@ -75,3 +75,34 @@ def served_or_refused() -> Iterator[None]:
             yield
     except TimeoutError as error:
         raise SilenceError from error
+
+
+@contextlib.contextmanager
+def firewall(lab: Lab, place: str, hook: str, rules: str) -> Iterator[None]:
+    shell(
+        lab, place, f"nft 'table inet wall {{ chain c {{ type filter hook {hook} priority 0; {rules}; }}; }}'"
+    )
+    try:
+        yield
+    finally:
+        shell(lab, place, "nft delete table inet wall")
+
+
+@contextlib.contextmanager
+def both_ends(lab: Lab, family: int) -> Iterator[tuple[socket, socket]]:
+    """Of a TCP connection to port 7520 that has been used: the client's and the server's."""
+    with lab.open(family, place=HOST) as listener:
+        listener.setsockopt(SOL_SOCKET, SO_REUSEADDR, 1)
+        listener.bind(("", 7520))
+        listener.listen()
+        with lab.connect(family, port=7520) as client, listener.accept()[0] as server:
+            server.settimeout(10)
+            assert_both_hear(client, server)
+            time.sleep(0.3)
+            yield client, server
+
+
+def assert_both_hear(client: socket, server: socket) -> None:
+    for sender, receiver in [(client, server), (server, client)] * 3:
+        sender.send(b"on")
+        assert receiver.recv(2) == b"on"

@@ -1,11 +1,9 @@
-"""A game server's host as operators keep it: with NAT, a firewall, a full disk, and programs that tidy up."""
+"""A game server's host as operators keep it: with NAT, containers and a firewall."""
 
 import contextlib
-import itertools
 import json
 import os
 import select
-import shutil
 import socket
 import struct
 import time
@@ -14,102 +12,35 @@ from collections.abc import Callable, Iterator
 from pathlib import Path
 
 import pytest
-from containers import start_container
-from harness import ECHO_PORT, PROGRAM, SMALLEST_TOPOLOGY, TUN, Lab, assert_echoes, read_greeting, wait_until
-
-V4, V6, TCP, UDP = socket.AF_INET, socket.AF_INET6, socket.SOCK_STREAM, socket.SOCK_DGRAM
-both_families = pytest.mark.parametrize("family", [V4, V6], ids=["v4", "v6"])
-
-HOST = "backend 0 0"  # The only one that takes players.
-PORTS = {"plain": ECHO_PORT, "container": 7001, "redirect": 7002, "new-port": 7003, "by-uplink": 7004}
-every_nat = pytest.mark.parametrize("port", PORTS.values(), ids=PORTS.keys())
-OWN_PORT = 7100  # For the tests' own servers.
-UDP_TIMEOUT = "net.netfilter.nf_conntrack_udp_timeout"
-
-STRICT_HOST = f"""
-sysctl -q net.ipv4.conf.all.rp_filter=1
-nft 'table inet host {{
-    chain nat {{
-        type nat hook prerouting priority dstnat;
-        meta l4proto {{ tcp, udp }} th dport {PORTS["redirect"]} redirect to {ECHO_PORT}
-        meta l4proto {{ tcp, udp }} th dport {PORTS["new-port"]} dnat to :{ECHO_PORT}
-        iifname eth0 meta l4proto {{ tcp, udp }} th dport {PORTS["by-uplink"]} redirect to {ECHO_PORT}
-    }}
-    chain reverse_path {{
-        type filter hook prerouting priority raw; meta l4proto {{ tcp, udp }} fib saddr . iif oif missing drop
-    }}
-    chain in {{ type filter hook input priority filter; meta l4proto tcp ct state invalid drop; }}
-}}'
-"""
+from harness import ECHO_PORT, TUN, Lab, assert_echoes, read_greeting, wait_until
+from strict_host import (
+    HOST,
+    OWN_PORT,
+    PORTS,
+    TCP,
+    UDP,
+    UDP_TIMEOUT,
+    V4,
+    V6,
+    agent_status,
+    assert_go_on,
+    both_families,
+    every_nat,
+    exchange,
+    open_server,
+    own_address,
+    players,
+    restart_agent,
+    shell,
+    strict_host_lab,
+    wait_for_hosts,
+)
 
 
 @pytest.fixture(scope="module")
-def lab(tmp_path_factory):
-    with Lab(tmp_path_factory.mktemp("host"), "--bgp", topology=SMALLEST_TOPOLOGY) as running:
-        for site in (1, 2):
-            running.do("backend_drain", site=site, backend=0)
-        running.serve_echo([(0, 0)])
-        running.serve_echo_in(start_container(running, 0, 0, published=PORTS["container"], port=ECHO_PORT))
-        shell(running, STRICT_HOST)
-        wait_for_hosts(running, 1)
+def lab(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Lab]:
+    with strict_host_lab(tmp_path_factory.mktemp("host")) as running:
         yield running
-
-
-def shell(lab, script, place=HOST):
-    return lab.run(place, "sh", "-ec", script)
-
-
-def agent_status(lab):
-    return lab.status(lab.backend(0, 0))
-
-
-def wait_for_hosts(lab, count):
-    def counts():
-        return {lab.status(node)["hosts_accepting"] for node in lab.info["forwarders"]}
-
-    wait_until(lambda: counts() == {count}, f"{count} hosts take new connections")
-
-
-def own_address(lab, family):
-    devices = json.loads(shell(lab, f"ip -json -{4 if family == V4 else 6} address show eth0 scope global"))
-    return devices[0]["addr_info"][0]["local"]
-
-
-def open_server(lab, family, address=""):
-    server = lab.open(family, UDP, place=HOST)
-    server.bind((address, OWN_PORT))
-    return server
-
-
-def exchange(udp, data):
-    udp.send(data)
-    return udp.recv(65536)
-
-
-def is_answered(udp):
-    udp.send(data := os.urandom(8))
-    while select.select([udp], [], [], 0.05)[0]:
-        if udp.recv(100) == data:
-            return True
-    return False
-
-
-@contextlib.contextmanager
-def players(lab, ports=(ECHO_PORT, PORTS["container"])):
-    with contextlib.ExitStack() as stack:
-        kinds = itertools.product([V4, V6], [TCP, UDP], ports)
-        sockets = [stack.enter_context(lab.connect(family, kind, port=port)) for family, kind, port in kinds]
-        for player in sockets:
-            read_greeting(player) if player.type == TCP else assert_go_on([player])
-        yield sockets
-
-
-def assert_go_on(sockets):
-    for player in sockets:
-        if player.type == TCP:
-            assert_echoes(player, 20_000)
-        else:
-            wait_until(lambda player=player: is_answered(player), "a datagram is answered", patience_s=2)
 
 
 @both_families
@@ -219,14 +150,6 @@ def talk_from_a_second_address(lab: Lab) -> Iterator[tuple[socket.socket, socket
 def test_so_does_one_whose_route_has_another_source(lab: Lab) -> None:
     with talk_from_a_second_address(lab) as (server, udp):
         assert_talk(server, udp)
-
-
-def restart_agent(lab: Lab) -> None:
-    before = shell(lab, f"tc filter show dev {TUN} ingress")
-    lab.do("agent_restart", site=0, backend=0, restart_after_ms=0)
-    wait_until(lambda: shell(lab, f"tc filter show dev {TUN} ingress") != before, "a new program")
-    time.sleep(1)
-    wait_for_hosts(lab, 1)
 
 
 def test_such_a_socket_hears_all_after_its_agents_restart(lab: Lab) -> None:
@@ -382,6 +305,24 @@ def test_a_containers_late_datagram_keeps_the_anycast_source_when_nat_has_forgot
         shell(lab, f"nft delete table ip own; sysctl -q {UDP_TIMEOUT}=30")
 
 
+@pytest.mark.xfail(strict=True, raises=WrongSourceError, reason="journal/replies-from-the-wrong-source.md")
+def test_known_issue_so_does_one_whose_player_once_asked_the_host_itself(lab: Lab) -> None:
+    chain = f"type nat hook prerouting priority dstnat; udp dport {OWN_PORT} dnat to 172.17.0.2;"
+    shell(lab, f"nft 'table ip own {{ chain c {{ {chain} }}; }}'; sysctl -q {UDP_TIMEOUT}=1")
+    try:
+        with lab.open(V4, UDP, place="container 0 0") as server, lab.open(V4, UDP, place="router") as udp:
+            server.bind(("", OWN_PORT))
+            for address in (lab.vips[V4], own_address(lab, V4), lab.vips[V4]):
+                udp.sendto(b"join", (address, OWN_PORT))
+                player = server.recvfrom(100)[1]
+                time.sleep(1.5)
+            server.sendto(b"match found", player)
+            if (source := udp.recvfrom(100)[1][0]) != lab.vips[V4]:
+                raise WrongSourceError(source)
+    finally:
+        shell(lab, f"nft delete table ip own; sysctl -q {UDP_TIMEOUT}=30")
+
+
 @contextlib.contextmanager
 def own_container_port(lab: Lab, family: int, kind: socket.SocketKind) -> Iterator[socket.socket]:
     chain = "type nat hook prerouting priority dstnat;"
@@ -507,176 +448,3 @@ def test_a_starting_agent_does_not_wait_to_write_its_mapped_ports(lab: Lab) -> N
         reader = os.open(draft, os.O_RDONLY | os.O_NONBLOCK)
         draft.unlink()
         os.close(reader)
-
-
-PASS_ALL = "bpf bytecode '1,6 0 0 1' classid 1:1"  # Like any filter that matches, it ends the search.
-MEDDLING = {
-    "rules-flushed": "ip rule flush; ip rule add priority 32766 table main",
-    "qdisc-deleted": "tc qdisc delete dev eth0 clsact",
-    "filters-deleted": f"tc filter delete dev eth0 egress; tc filter delete dev {TUN} ingress",
-    "filter-ahead": f"tc filter add dev eth0 egress priority 1 handle 1 {PASS_ALL}",
-    "priority-taken": "tc filter delete dev eth0 egress; "
-    "until tc filter add dev eth0 egress priority 1 protocol ip u32 match ip dport 9 0xffff classid 1:1; "
-    "do tc filter delete dev eth0 egress; done",
-    "addresses-flushed": f"ip address flush dev {TUN}",
-    "device-down": f"ip link set {TUN} down",
-    "device-deleted": f"ip link delete {TUN}",
-}
-
-
-@pytest.mark.parametrize("script", MEDDLING.values(), ids=MEDDLING.keys())
-def test_the_agent_restores_what_another_program_undoes(lab, script):
-    with players(lab) as old:
-        shell(lab, script)
-        assert_go_on(old)
-        with players(lab) as new:
-            assert_go_on(new)
-    assert agent_status(lab)["ready"]
-
-
-@pytest.mark.parametrize("script", [f"ip link delete {TUN}", f"ip route flush dev {TUN}"])
-def test_a_forwarder_restores_its_device_and_routes(lab, script):
-    with players(lab) as old:
-        for site in range(3):
-            shell(lab, script, f"forwarder {site} 0")
-        assert_go_on(old)
-
-
-def test_containers_networks_that_come_and_go_are_no_fault(lab: Lab) -> None:
-    def count_faults() -> int:
-        return sum(log.read_text().count("cannot carry players") for log in lab.folder.rglob("*.log"))
-
-    before = count_faults()
-    life = "ip link add br$i up type bridge; ip address add 172.20.$i.1/24 dev br$i; sleep 0.02"
-    death = "ip link set br$i down; ip link delete br$i"
-    shell(lab, f"for i in $(seq 8); do for _ in $(seq 50); do {life}; {death}; done & done; wait")
-    assert count_faults() == before
-
-
-def test_replies_keep_to_a_second_uplink_that_appears_later(lab):
-    pid = lab.start(HOST, "sh", "-c", "echo; exec sleep 60")
-    pid.stdout.readline()
-    shell(lab, f"ip link add second up type veth peer name eth1 netns {pid.pid}", "router")
-    shell(lab, "ip address add 198.19.9.1/24 dev second", "router")
-    shell(lab, "ip link set eth1 up; ip address add 198.19.9.2/24 dev eth1")
-    shell(lab, f"ip route add default via 198.19.9.1 table 9; ip rule add from {lab.vips[V4]} table 9")
-    with lab.connect(V4) as tcp:
-        read_greeting(tcp)
-        assert_echoes(tcp, 1 << 20)
-    assert json.loads(shell(lab, "ip -json -stats link show eth1"))[0]["stats64"]["tx"]["bytes"] > 1 << 20
-    shell(lab, "ip link delete eth1; ip rule delete table 9")
-    with players(lab) as new:
-        assert_go_on(new)
-
-
-BEYOND_REPAIR = {
-    "ingress-qdisc": (
-        "until tc qdisc add dev eth0 ingress; do tc qdisc delete dev eth0 clsact; done",
-        "tc qdisc delete dev eth0 ingress",
-        "eth0",
-    ),
-    "no-route": ("ip -6 route delete default", "ip route add default via fd00::1", "default route"),
-}
-
-
-@pytest.mark.parametrize(("harm", "cure", "reason"), BEYOND_REPAIR.values(), ids=BEYOND_REPAIR.keys())
-def test_a_host_that_cannot_be_put_right_closes_and_its_players_are_reset(lab, harm, cure, reason):
-    with lab.connect(V6) as tcp:
-        read_greeting(tcp)
-        shell(lab, harm)
-        harmed_at = time.monotonic()
-        with pytest.raises(ConnectionResetError):
-            tcp.recv(1)
-        assert time.monotonic() - harmed_at <= 2
-    status = agent_status(lab)
-    assert not status["ready"]
-    assert reason in status["fault"]
-    wait_for_hosts(lab, 0)
-    shell(lab, cure)
-    wait_for_hosts(lab, 1)
-    with players(lab) as new:
-        assert_go_on(new)
-
-
-def test_an_upgrade_removes_the_rules_and_routes_of_version_0_2_0(lab):
-    before = shell(lab, "ip -4 rule; ip -6 rule")
-    script = ""
-    for flag, vip in (("-4", lab.vips[V4]), ("-6", lab.vips[V6])):
-        script += f"""
-            ip {flag} route add default dev {TUN} table 7000 scope global metric 1 protocol 70
-            ip {flag} rule add priority 7000 from {vip} iif lo table 7000 protocol 70
-            ip {flag} rule add priority 7003 iif lo nop protocol 70"""
-    with players(lab) as old:
-        lab.do("agent_restart", site=0, backend=0, restart_after_ms=400)
-        shell(lab, script)
-        wait_until(lambda: shell(lab, "ip -4 rule; ip -6 rule") == before, "the rules go")
-        assert_go_on(old)
-    assert "table 7000" not in shell(lab, "ip route show table all")
-
-
-def stop_agent(lab: Lab) -> None:
-    def has_gone() -> bool:
-        return "NO-CARRIER" in shell(lab, f"ip link show {TUN}")
-
-    if not has_gone():
-        lab.do("agent_restart", site=0, backend=0, restart_after_ms=600_000)
-    wait_until(has_gone, "the agent has gone")
-
-
-@pytest.mark.skipif(not shutil.which("mkfs.btrfs"), reason="it takes btrfs-progs")
-def test_a_full_btrfs_ends_no_connection(lab: Lab, tmp_path: Path) -> None:
-    config = lab.backend(0, 0)["config"]
-    folder = Path(config).parent / tomllib.loads(Path(config).read_text())["agent"]["state_dir"]
-    stop_agent(lab)
-    script = f"""truncate -s 200M {tmp_path}/image; mkfs.btrfs -q {tmp_path}/image >&2
-        mount -o loop {tmp_path}/image {folder}; exec {PROGRAM} agent --config {config} 2>&1"""
-    agent = lab.start(HOST, "unshare", "--mount", "sh", "-ec", script)
-    assert any("with a blank table" in line for line in agent.stdout)
-    wait_for_hosts(lab, 1)
-    inside = f"/proc/{agent.pid}/root{folder}"
-    with players(lab) as old:
-        last_blocks = f"dd if=/dev/zero of={inside}/filler bs=4k oflag=append,direct conv=notrunc"
-        shell(lab, f"cat /dev/zero >{inside}/filler || sync -f {inside}")
-        shell(lab, f"for _ in $(seq 300); do {last_blocks} 2>/dev/null || true; done; sync -f {inside}")
-        time.sleep(3)
-        assert agent.poll() is None
-        assert_go_on(old)
-    agent.kill()
-    agent.wait()
-
-
-def test_a_full_state_folder_is_a_refusal(lab):
-    config = lab.backend(0, 0)["config"]
-    folder = Path(config).parent / tomllib.loads(Path(config).read_text())["agent"]["state_dir"]
-    stop_agent(lab)
-
-    def start_with_room(size):
-        script = f"mount -t tmpfs -o size={size} none {folder}; exec {PROGRAM} agent --config {config} 2>&1"
-        return lab.start(HOST, "unshare", "--mount", "sh", "-ec", script)
-
-    cramped = start_with_room("128k")
-    assert cramped.wait(10) == 1
-    assert "no room for the agent's table" in cramped.stdout.read()
-
-    agent = start_with_room("4m")
-    assert any("with a blank table" in line for line in agent.stdout)
-    wait_for_hosts(lab, 1)
-    filler = f"/proc/{agent.pid}/root{folder}/filler"
-    with players(lab) as old, lab.open(V4, UDP) as crowd:
-        shell(lab, f"! cat /dev/zero >{filler}")
-        ports = iter(range(10_000, 60_000))
-
-        def is_full():
-            for port in itertools.islice(ports, 200):
-                crowd.sendto(b"join", (lab.vips[V4], port))
-            return "full" in agent_status(lab)["fault"]
-
-        wait_until(is_full, "the table can grow no more")
-        wait_for_hosts(lab, 0)
-        with pytest.raises(ConnectionRefusedError):
-            lab.connect(V4)
-        assert_go_on(old)
-    shell(lab, f"rm {filler}")
-    wait_for_hosts(lab, 1)
-    with players(lab) as new:
-        assert_go_on(new)

@@ -1,0 +1,273 @@
+"""A game host's firewall drops players, who must be told; those whom it passes must not be."""
+
+import contextlib
+import select
+import socket
+import time
+from collections.abc import Iterator
+from socket import AF_INET, AF_INET6, SOCK_DGRAM
+
+import pytest
+from containers import start_container
+from harness import Lab, read_greeting
+from one_host import (
+    HOST,
+    SilenceError,
+    assert_both_hear,
+    assert_served,
+    both_ends,
+    exchange,
+    firewall,
+    one_host_lab,
+    served_or_refused,
+    shell,
+)
+
+both_families = pytest.mark.parametrize("family", [AF_INET, AF_INET6], ids=["v4", "v6"])
+
+
+@pytest.fixture(scope="module")
+def lab(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Lab]:
+    with one_host_lab(tmp_path_factory.mktemp("host_firewall")) as running:
+        yield running
+
+
+def test_a_game_hosts_firewall_is_noticed(lab: Lab) -> None:
+    assert_served(lab)
+    with firewall(lab, HOST, "input", "tcp dport 7000 drop"), lab.open(AF_INET) as tcp:
+        time.sleep(2)
+        tcp.settimeout(2)
+        with served_or_refused():
+            tcp.connect((lab.vips[AF_INET], 7000))
+
+
+def refused_unanswered(lab: Lab) -> int:
+    return lab.status(lab.backend(1, 0))["counters"]["refused_connections"]["unanswered"]
+
+
+@both_families
+def test_a_port_that_a_game_host_drops_costs_only_its_own_clients(lab: Lab, family: int) -> None:
+    before = refused_unanswered(lab)
+    with firewall(lab, HOST, "input", "tcp dport 7022 drop"):
+        for port in (7023, 7022):  # The host itself refuses the first, which is closed.
+            with pytest.raises(ConnectionRefusedError):
+                lab.connect(family, port=port)
+        assert_served(lab)
+    assert refused_unanswered(lab) == before + 1
+
+
+def test_a_client_whose_first_syn_a_game_host_drops_is_served(lab: Lab) -> None:
+    with lab.open(AF_INET) as tcp:
+        with firewall(lab, HOST, "input", "tcp dport 7000 drop"):
+            tcp.setblocking(False)
+            tcp.connect_ex((lab.vips[AF_INET], 7000))
+            time.sleep(0.2)
+        tcp.settimeout(3)
+        read_greeting(tcp)
+
+
+@both_families
+def test_a_game_hosts_firewall_that_drops_udp_is_noticed(lab: Lab, family: int) -> None:
+    with firewall(lab, HOST, "input", "udp dport 7000 drop"), lab.connect(family, SOCK_DGRAM) as udp:
+        udp.settimeout(2)
+        with pytest.raises(ConnectionRefusedError):
+            exchange(udp)
+
+
+def keep_sending(udp: socket.socket, seconds: float) -> None:
+    """It raises any error that comes."""
+    for _ in range(int(seconds * 20)):
+        udp.send(b"move")
+        time.sleep(0.05)
+
+
+@both_families
+def test_so_is_one_that_begins_to_drop_a_flow_which_goes_on_afterwards(lab: Lab, family: int) -> None:
+    with lab.connect(family, SOCK_DGRAM) as udp:
+        for _ in range(3):
+            exchange(udp)
+        with firewall(lab, HOST, "input", "udp dport 7000 drop"), pytest.raises(ConnectionRefusedError):
+            keep_sending(udp, 2)
+        time.sleep(0.5)
+        udp.getsockopt(socket.SOL_SOCKET, socket.SO_ERROR)
+        exchange(udp)
+
+
+def test_a_few_dropped_datagrams_end_no_flow(lab: Lab) -> None:
+    with lab.connect(AF_INET, SOCK_DGRAM) as udp:
+        exchange(udp)
+        time.sleep(0.3)
+        with firewall(lab, HOST, "input", "udp dport 7000 drop"):
+            for _ in range(3):
+                udp.send(b"lost")
+                time.sleep(0.6)
+        exchange(udp)
+
+
+@both_families
+def test_a_udp_server_that_never_answers_is_not_taken_for_a_firewall(lab: Lab, family: int) -> None:
+    """The address that each binds, and whether it connects. The last port is reached by NAT."""
+    vip = lab.vips[family]
+    kinds = {7510: ("", False), 7511: ("", True), 7512: (vip, True), 7513: (vip, True)}
+    chain = "type nat hook prerouting priority dstnat; udp dport 7514 dnat to :7513;"
+    with contextlib.ExitStack() as stack:
+        shell(lab, HOST, f"nft 'table inet ports {{ chain c {{ {chain} }}; }}'")
+        stack.callback(shell, lab, HOST, "nft delete table inet ports")
+        crowd = []
+        for port, (address, connects) in kinds.items():
+            server = stack.enter_context(lab.open(family, SOCK_DGRAM, place=HOST))
+            server.bind((address, port))
+            crowd.append(stack.enter_context(lab.connect(family, SOCK_DGRAM, port=port + (port == 7513))))
+            crowd[-1].send(b"join")
+            player = server.recvfrom(10)[1]
+            if connects:
+                server.connect(player)
+        for player in crowd * 25:
+            player.send(b"move")
+            time.sleep(0.025)
+
+
+@pytest.mark.xfail(strict=True, raises=SilenceError, reason="journal/unanswered-syns.md")
+def test_known_issue_a_firewall_before_a_connected_udp_socket_is_noticed(lab: Lab) -> None:
+    with (
+        lab.open(AF_INET, SOCK_DGRAM, place=HOST) as server,
+        lab.connect(AF_INET, SOCK_DGRAM, port=7515) as udp,
+    ):
+        server.bind(("", 7515))
+        udp.send(b"join")
+        server.connect(server.recvfrom(10)[1])
+        with firewall(lab, HOST, "input", "udp dport 7515 drop"), contextlib.suppress(ConnectionRefusedError):
+            keep_sending(udp, 2)
+            raise SilenceError
+
+
+@both_families
+@pytest.mark.parametrize(
+    ("hook", "rule", "writers"),
+    [("input", "dport", [0]), ("input", "dport", [1]), ("input", "dport", [0, 1]), ("output", "sport", [0])],
+    ids=["client-writes", "server-writes", "both-write", "replies-dropped"],
+)
+def test_an_open_connection_that_the_firewall_drops_is_reset(
+    lab: Lab, family: int, hook: str, rule: str, writers: list[int]
+) -> None:
+    with both_ends(lab, family) as ends, firewall(lab, HOST, hook, f"tcp {rule} 7520 drop"):
+        for writer in writers:
+            ends[writer].send(b"x")
+        ends[0].settimeout(2)
+        if 1 in writers:
+            assert ends[0].recv(1) == b"x"
+        with pytest.raises(ConnectionResetError):
+            ends[0].recv(1)
+
+
+def test_so_is_one_whose_server_streams(lab: Lab) -> None:
+    with both_ends(lab, AF_INET) as (client, server), firewall(lab, HOST, "input", "tcp dport 7520 drop"):
+        server.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        client.send(b"x")
+        for _ in range(40):
+            server.send(b"news")
+            time.sleep(0.01)
+        client.settimeout(5)
+        with pytest.raises(ConnectionResetError):
+            while client.recv(1000):
+                pass
+
+
+def test_one_whose_data_alone_is_dropped_for_a_while_goes_on(lab: Lab) -> None:
+    with both_ends(lab, AF_INET) as (client, server):
+        with firewall(lab, HOST, "input", "tcp dport 7520 meta length > 100 drop"):
+            client.send(bytes(100))
+            time.sleep(2)
+        assert server.recv(100) == bytes(100)
+        assert_both_hear(client, server)
+
+
+@pytest.mark.xfail(strict=True, raises=SilenceError, reason="journal/unanswered-syns.md")
+def test_known_issue_a_firewall_before_a_tcp_connections_first_bytes_is_noticed(lab: Lab) -> None:
+    with lab.open(AF_INET, place=HOST) as listener:
+        listener.bind(("", 7521))
+        listener.listen()
+        with (
+            lab.connect(AF_INET, port=7521) as client,
+            listener.accept()[0],
+            firewall(lab, HOST, "input", "tcp dport 7521 drop"),
+        ):
+            client.send(b"x")
+            if not select.select([client], [], [], 3)[0]:
+                raise SilenceError
+
+
+@contextlib.contextmanager
+def prerouting(lab: Lab, kind: str, priority: str, rules: str) -> Iterator[None]:
+    chain = f"type {kind} hook prerouting priority {priority}; {rules};"
+    shell(lab, HOST, f"nft 'table inet {priority}_ {{ chain c {{ {chain} }}; }}'")
+    try:
+        yield
+    finally:
+        shell(lab, HOST, f"nft delete table inet {priority}_")
+
+
+def assert_all_arrive_and_draw_no_error(server: socket.socket, player: socket.socket) -> None:
+    for _ in range(50):
+        player.send(b"move")
+        server.connect(server.recvfrom(10)[1])
+        time.sleep(0.05)
+
+
+@both_families
+@pytest.mark.parametrize("rule", ["udp dport set 7517 notrack", "ct zone set 5"], ids=["stateless", "zone"])
+def test_a_silent_connected_socket_behind_any_nat_is_left_alone(lab: Lab, family: int, rule: str) -> None:
+    with (
+        prerouting(lab, "filter", "raw", f"udp dport 7516 {rule}"),
+        prerouting(lab, "nat", "dstnat", "udp dport 7516 dnat to :7517"),
+        lab.open(family, SOCK_DGRAM, place=HOST) as server,
+        lab.connect(family, SOCK_DGRAM, port=7516) as udp,
+    ):
+        server.bind((lab.vips[family], 7517))
+        assert_all_arrive_and_draw_no_error(server, udp)
+
+
+def test_a_silent_container_is_left_alone_and_one_behind_a_firewall_is_noticed(lab: Lab) -> None:
+    shell(lab, HOST, "ip link delete docker0 || true; ip link delete box || true")
+    container = start_container(lab, 1, 0, published=7001, port=7000)
+    with lab.open(AF_INET, SOCK_DGRAM, place=container) as server:
+        server.bind(("", 7000))
+        with lab.connect(AF_INET, SOCK_DGRAM, port=7001) as udp:
+            keep_sending(udp, 2)
+        with firewall(lab, HOST, "forward", "drop"), lab.connect(AF_INET, SOCK_DGRAM, port=7001) as udp:
+            udp.settimeout(2)
+            with pytest.raises(ConnectionRefusedError):
+                exchange(udp)
+    shell(lab, HOST, "nft delete table inet docker")
+
+
+def fresh_container(lab: Lab) -> str:
+    for command in ("ip link delete docker0", "ip link delete box", "nft delete table inet docker"):
+        shell(lab, HOST, f"{command} 2>/dev/null || true")
+    return start_container(lab, 1, 0, published=7001, port=7000)
+
+
+def test_so_is_a_silent_container_in_another_zone_that_sees_its_player_masqueraded(lab: Lab) -> None:
+    container = fresh_container(lab)
+    shell(lab, HOST, "nft add rule inet docker out udp dport 7000 masquerade")
+    with (
+        prerouting(lab, "filter", "raw", "udp dport 7001 ct zone set 5"),
+        lab.open(AF_INET, SOCK_DGRAM, place=container) as server,
+        lab.connect(AF_INET, SOCK_DGRAM, port=7001) as udp,
+    ):
+        server.bind(("", 7000))
+        assert_all_arrive_and_draw_no_error(server, udp)
+
+
+def test_so_is_one_that_stateless_nat_reaches_by_a_device_with_no_address(lab: Lab) -> None:
+    container = fresh_container(lab)
+    script = "nft delete table inet docker; ip link delete docker0; ip route add 172.17.0.2 dev box"
+    shell(lab, HOST, script)
+    with (
+        prerouting(lab, "filter", "raw", "udp dport 7518 ip daddr set 172.17.0.2 notrack"),
+        lab.open(AF_INET, SOCK_DGRAM, place=container) as server,
+        lab.connect(AF_INET, SOCK_DGRAM, port=7518) as udp,
+    ):
+        server.bind(("", 7518))
+        assert_all_arrive_and_draw_no_error(server, udp)
+    shell(lab, HOST, "ip link delete box")

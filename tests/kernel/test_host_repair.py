@@ -1,0 +1,203 @@
+"""A game server's host with programs that tidy up, or with a full disk."""
+
+import itertools
+import json
+import shutil
+import time
+import tomllib
+from collections.abc import Iterator
+from pathlib import Path
+
+import pytest
+from harness import PROGRAM, TUN, Lab, assert_echoes, read_greeting, wait_until
+from strict_host import (
+    HOST,
+    UDP,
+    V4,
+    V6,
+    agent_status,
+    assert_go_on,
+    players,
+    shell,
+    strict_host_lab,
+    wait_for_hosts,
+)
+
+
+@pytest.fixture(scope="module")
+def lab(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Lab]:
+    with strict_host_lab(tmp_path_factory.mktemp("host_repair")) as running:
+        yield running
+
+
+PASS_ALL = "bpf bytecode '1,6 0 0 1' classid 1:1"  # Like any filter that matches, it ends the search.
+MEDDLING = {
+    "rules-flushed": "ip rule flush; ip rule add priority 32766 table main",
+    "qdisc-deleted": "tc qdisc delete dev eth0 clsact",
+    "filters-deleted": f"tc filter delete dev eth0 egress; tc filter delete dev {TUN} ingress",
+    "filter-ahead": f"tc filter add dev eth0 egress priority 1 handle 1 {PASS_ALL}",
+    "priority-taken": "tc filter delete dev eth0 egress; "
+    "until tc filter add dev eth0 egress priority 1 protocol ip u32 match ip dport 9 0xffff classid 1:1; "
+    "do tc filter delete dev eth0 egress; done",
+    "addresses-flushed": f"ip address flush dev {TUN}",
+    "device-down": f"ip link set {TUN} down",
+    "device-deleted": f"ip link delete {TUN}",
+}
+
+
+@pytest.mark.parametrize("script", MEDDLING.values(), ids=MEDDLING.keys())
+def test_the_agent_restores_what_another_program_undoes(lab, script):
+    with players(lab) as old:
+        shell(lab, script)
+        assert_go_on(old)
+        with players(lab) as new:
+            assert_go_on(new)
+    assert agent_status(lab)["ready"]
+
+
+@pytest.mark.parametrize("script", [f"ip link delete {TUN}", f"ip route flush dev {TUN}"])
+def test_a_forwarder_restores_its_device_and_routes(lab, script):
+    with players(lab) as old:
+        for site in range(3):
+            shell(lab, script, f"forwarder {site} 0")
+        assert_go_on(old)
+
+
+def test_containers_networks_that_come_and_go_are_no_fault(lab: Lab) -> None:
+    def count_faults() -> int:
+        return sum(log.read_text().count("cannot carry players") for log in lab.folder.rglob("*.log"))
+
+    before = count_faults()
+    life = "ip link add br$i up type bridge; ip address add 172.20.$i.1/24 dev br$i; sleep 0.02"
+    death = "ip link set br$i down; ip link delete br$i"
+    shell(lab, f"for i in $(seq 8); do for _ in $(seq 50); do {life}; {death}; done & done; wait")
+    assert count_faults() == before
+
+
+def test_replies_keep_to_a_second_uplink_that_appears_later(lab):
+    pid = lab.start(HOST, "sh", "-c", "echo; exec sleep 60")
+    pid.stdout.readline()
+    shell(lab, f"ip link add second up type veth peer name eth1 netns {pid.pid}", "router")
+    shell(lab, "ip address add 198.19.9.1/24 dev second", "router")
+    shell(lab, "ip link set eth1 up; ip address add 198.19.9.2/24 dev eth1")
+    shell(lab, f"ip route add default via 198.19.9.1 table 9; ip rule add from {lab.vips[V4]} table 9")
+    with lab.connect(V4) as tcp:
+        read_greeting(tcp)
+        assert_echoes(tcp, 1 << 20)
+    assert json.loads(shell(lab, "ip -json -stats link show eth1"))[0]["stats64"]["tx"]["bytes"] > 1 << 20
+    shell(lab, "ip link delete eth1; ip rule delete table 9")
+    with players(lab) as new:
+        assert_go_on(new)
+
+
+BEYOND_REPAIR = {
+    "ingress-qdisc": (
+        "until tc qdisc add dev eth0 ingress; do tc qdisc delete dev eth0 clsact; done",
+        "tc qdisc delete dev eth0 ingress",
+        "eth0",
+    ),
+    "no-route": ("ip -6 route delete default", "ip route add default via fd00::1", "default route"),
+}
+
+
+@pytest.mark.parametrize(("harm", "cure", "reason"), BEYOND_REPAIR.values(), ids=BEYOND_REPAIR.keys())
+def test_a_host_that_cannot_be_put_right_closes_and_its_players_are_reset(lab, harm, cure, reason):
+    with lab.connect(V6) as tcp:
+        read_greeting(tcp)
+        shell(lab, harm)
+        harmed_at = time.monotonic()
+        with pytest.raises(ConnectionResetError):
+            tcp.recv(1)
+        assert time.monotonic() - harmed_at <= 2
+    status = agent_status(lab)
+    assert not status["ready"]
+    assert reason in status["fault"]
+    wait_for_hosts(lab, 0)
+    shell(lab, cure)
+    wait_for_hosts(lab, 1)
+    with players(lab) as new:
+        assert_go_on(new)
+
+
+def test_an_upgrade_removes_the_rules_and_routes_of_version_0_2_0(lab):
+    before = shell(lab, "ip -4 rule; ip -6 rule")
+    script = ""
+    for flag, vip in (("-4", lab.vips[V4]), ("-6", lab.vips[V6])):
+        script += f"""
+            ip {flag} route add default dev {TUN} table 7000 scope global metric 1 protocol 70
+            ip {flag} rule add priority 7000 from {vip} iif lo table 7000 protocol 70
+            ip {flag} rule add priority 7003 iif lo nop protocol 70"""
+    with players(lab) as old:
+        lab.do("agent_restart", site=0, backend=0, restart_after_ms=400)
+        shell(lab, script)
+        wait_until(lambda: shell(lab, "ip -4 rule; ip -6 rule") == before, "the rules go")
+        assert_go_on(old)
+    assert "table 7000" not in shell(lab, "ip route show table all")
+
+
+def stop_agent(lab: Lab) -> None:
+    def has_gone() -> bool:
+        return "NO-CARRIER" in shell(lab, f"ip link show {TUN}")
+
+    if not has_gone():
+        lab.do("agent_restart", site=0, backend=0, restart_after_ms=600_000)
+    wait_until(has_gone, "the agent has gone")
+
+
+@pytest.mark.skipif(not shutil.which("mkfs.btrfs"), reason="it takes btrfs-progs")
+def test_a_full_btrfs_ends_no_connection(lab: Lab, tmp_path: Path) -> None:
+    config = lab.backend(0, 0)["config"]
+    folder = Path(config).parent / tomllib.loads(Path(config).read_text())["agent"]["state_dir"]
+    stop_agent(lab)
+    script = f"""truncate -s 200M {tmp_path}/image; mkfs.btrfs -q {tmp_path}/image >&2
+        mount -o loop {tmp_path}/image {folder}; exec {PROGRAM} agent --config {config} 2>&1"""
+    agent = lab.start(HOST, "unshare", "--mount", "sh", "-ec", script)
+    assert any("with a blank table" in line for line in agent.stdout)
+    wait_for_hosts(lab, 1)
+    inside = f"/proc/{agent.pid}/root{folder}"
+    with players(lab) as old:
+        last_blocks = f"dd if=/dev/zero of={inside}/filler bs=4k oflag=append,direct conv=notrunc"
+        shell(lab, f"cat /dev/zero >{inside}/filler || sync -f {inside}")
+        shell(lab, f"for _ in $(seq 300); do {last_blocks} 2>/dev/null || true; done; sync -f {inside}")
+        time.sleep(3)
+        assert agent.poll() is None
+        assert_go_on(old)
+    agent.kill()
+    agent.wait()
+
+
+def test_a_full_state_folder_is_a_refusal(lab):
+    config = lab.backend(0, 0)["config"]
+    folder = Path(config).parent / tomllib.loads(Path(config).read_text())["agent"]["state_dir"]
+    stop_agent(lab)
+
+    def start_with_room(size):
+        script = f"mount -t tmpfs -o size={size} none {folder}; exec {PROGRAM} agent --config {config} 2>&1"
+        return lab.start(HOST, "unshare", "--mount", "sh", "-ec", script)
+
+    cramped = start_with_room("128k")
+    assert cramped.wait(10) == 1
+    assert "no room for the agent's table" in cramped.stdout.read()
+
+    agent = start_with_room("4m")
+    assert any("with a blank table" in line for line in agent.stdout)
+    wait_for_hosts(lab, 1)
+    filler = f"/proc/{agent.pid}/root{folder}/filler"
+    with players(lab) as old, lab.open(V4, UDP) as crowd:
+        shell(lab, f"! cat /dev/zero >{filler}")
+        ports = iter(range(10_000, 60_000))
+
+        def is_full():
+            for port in itertools.islice(ports, 200):
+                crowd.sendto(b"join", (lab.vips[V4], port))
+            return "full" in agent_status(lab)["fault"]
+
+        wait_until(is_full, "the table can grow no more")
+        wait_for_hosts(lab, 0)
+        with pytest.raises(ConnectionRefusedError):
+            lab.connect(V4)
+        assert_go_on(old)
+    shell(lab, f"rm {filler}")
+    wait_for_hosts(lab, 1)
+    with players(lab) as new:
+        assert_go_on(new)

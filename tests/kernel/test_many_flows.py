@@ -1,0 +1,73 @@
+"""More UDP flows than the kernel's maps hold, or than an agent can list."""
+
+import collections
+import contextlib
+import socket
+import struct
+import time
+from collections.abc import Iterator
+from socket import AF_INET, SOCK_DGRAM
+
+import pytest
+from harness import Lab, wait_until
+from one_host import HOST, exchange, one_host_lab, shell
+
+
+@pytest.fixture(scope="module")
+def lab(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Lab]:
+    with one_host_lab(tmp_path_factory.mktemp("many_flows")) as running:
+        yield running
+
+
+def receive_round(server: socket.socket, port: int, senders: int) -> list[tuple[bytes, tuple[str, int]]]:
+    """Until so many addresses have been heard from `port`. A busy fabric may deliver a datagram twice."""
+    received, heard = [], set()
+    while len(heard) < senders:
+        data, peer = server.recvfrom(100)
+        received.append((data, peer))
+        if peer[1] == port:
+            heard.add(peer)
+    return received
+
+
+def test_with_more_udp_flows_than_the_kernel_remembers_a_fresh_answer_has_the_right_source(lab: Lab) -> None:
+    buffer_force, packet_info = 33, 8
+    from_each = [
+        [(socket.IPPROTO_IP, packet_info, struct.pack("i4s4s", 0, bytes([203, 0, 113, host]), bytes(4)))]
+        for host in range(3, 253)
+    ]
+    service, sources = (lab.vips[AF_INET], 7200), collections.Counter()
+    deadline = time.monotonic() + 150
+    with contextlib.ExitStack() as stack:
+        server = stack.enter_context(lab.open(AF_INET, SOCK_DGRAM, place=HOST))
+        crowd = lab.inside("client", lambda: [socket.socket(AF_INET, SOCK_DGRAM) for _ in range(560)])
+        for each in (server, *map(stack.enter_context, crowd)):
+            each.setsockopt(socket.SOL_SOCKET, buffer_force, 1 << 22)
+            each.bind(("", service[1] if each is server else 0))
+            each.settimeout(1)
+        for player in [player for player in crowd for _ in range(3)] + crowd * 3:
+            for source in from_each:
+                player.sendmsg([b"move"], source, 0, service)
+            assert time.monotonic() < deadline
+            with contextlib.suppress(TimeoutError):
+                for data, peer in receive_round(server, player.getsockname()[1], len(from_each)):
+                    server.sendto(data, peer)
+                sources.update(player.recvfrom(10)[1][0] for _ in from_each)
+    assert set(sources) == {service[0]}
+    assert sources.total() > 500_000
+
+
+def test_a_starting_agent_does_not_list_a_busy_hosts_nat(lab: Lab) -> None:
+    """That would take most of the second that a restart has."""
+    chain = "type nat hook output priority -100; ip daddr 127.9.0.0/16 dnat to 127.0.0.1;"
+    shell(lab, HOST, f"nft 'table ip busy {{ chain c {{ {chain} }}; }}'")
+    with lab.connect(AF_INET, SOCK_DGRAM) as udp, lab.open(AF_INET, SOCK_DGRAM, place=HOST) as crowd:
+        exchange(udp)
+        for port in range(10_000, 50_000):
+            crowd.sendto(b"", ("127.9.0.1", port))
+        lab.do("agent_restart", site=1, backend=0, restart_after_ms=0)
+        wait_until(
+            lambda: any("too many flows to list" in log.read_text() for log in lab.folder.rglob("*.log")),
+            "the agent does without the list",
+        )
+    shell(lab, HOST, "nft delete table ip busy")
