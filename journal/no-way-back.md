@@ -7,6 +7,8 @@ Both were found by a model-labelled tester.
 | A forwarder lost its default route. A reverse-path filter then dropped its players, and its resets could not leave. | With no default route the firewall's test sent nothing, and that counted as a pass. | It is a fault, so the forwarder is a last resort. |
 | A game host's card for players lost its carrier, and its players hung. | Linux keeps such a route, and goes on using it. | The route's flag is read. The host closes, and its players are reset after a second. |
 
+At first a forwarder looked up its own default route, and left service for a dark card that a rule kept its players off, as a model-labelled tester found. It now asks for the route of a packet from the anycast address: `test_a_dark_card_is_no_fault_if_a_rule_keeps_players_off_it`.
+
 **Cost.** A forwarder whose default route is removed on purpose is a last resort until it restarts.
 
 **What is left.** A router that has no better forwarder still uses that one, whose resets cannot leave. One that starts after the loss cannot tell it from a host that never needed a default, if it has another gateway.

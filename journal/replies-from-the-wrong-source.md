@@ -18,8 +18,12 @@ At first that broke flows which NAT leads to a second address, as a tester found
 Now a flow is left alone exactly if NAT changes its address. The socket lookup shows that, and a restarted agent asks netfilter.
 That costs a socket lookup for each address, for each UDP packet. Tests: the three `test_so_does_one_...` of `tests/kernel/test_host.py`, `test_such_a_socket_hears_all_after_its_agents_restart` and `test_a_connected_socket_behind_a_redirect_goes_on_hearing`.
 
+**That question reset everybody** on a host with 250,000 flows under NAT, as a model-labelled tester found: the list took most of a restart's second. The agent now gives up after about 16,000, and does not begin above 131,072.
+It then looks for a connected socket only at the default route's address, as it does without the module. Test: `test_a_starting_agent_does_not_list_a_busy_hosts_nat`.
+
 **Direct answers,** found by the same tester, were rewritten to the anycast address if the player's socket had asked that too. Now a bound socket's packet is not, nor a forwarded one once its player has asked the host directly.
 To skip every forwarded packet lost a container's datagram after NAT had forgotten its flow, as a tester found.
+It still does for a player that has ever asked the host directly. The mark stays, since nothing shows when the container has stopped sending to that side: `test_known_issue_so_does_one_whose_player_once_asked_the_host_itself`.
 Tests: `test_a_containers_direct_answers_keep_their_source` and the one before it, and `test_a_containers_late_datagram_keeps_the_anycast_source_when_nat_has_forgotten_its_flow`.
 
 **Behind a shaper,** found by a model-labelled tester, one socket that asked a mapped port and another still got the wrong source: the queue lies between the note and the lookup.
@@ -27,7 +31,7 @@ A mapping that is learnt within 10 s of a player's change of port is now only a 
 
 **Cost.** Two more lookups of maps for each UDP packet.
 
-**Test.** `test_each_of_two_servers_answers_one_socket_from_its_own_port` and the last test of `tests/kernel/test_neighbours.py`.
+**Test.** `test_each_of_two_servers_answers_one_socket_from_its_own_port` and the first test of `tests/kernel/test_many_flows.py`.
 
 ## Both addresses at once
 

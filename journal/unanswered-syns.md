@@ -14,6 +14,10 @@ A UDP server need not answer, so silence proves nothing. But a datagram that pas
 So the kernel notes five datagrams a second of each flow as they arrive, and strikes them out at that lookup, at any reply, or as they are forwarded. The agent sends an error for a flow's first datagram that stays for a second, or for five that span one.
 It first asks netfilter, since NAT may have led them where no program looks. The flow keeps its hold, so it reaches no second server, and goes on if the rule is removed.
 
+**Wrong errors,** found by a model-labelled tester. Silent servers behind stateless NAT, or NAT in another zone, got every datagram, and their players got errors: "not seen, and not tracked in zone 0" had been taken for "dropped".
+The agent now rules out each unseen way, by the player's address alone: any socket that is connected to it, its entries in every zone, and any route by a device that has no filter of the agent's. If it cannot list those, it sends nothing.
+So on such hosts a firewall goes unnoticed again. A program that takes datagrams early, or rewrites their source untracked, still draws the error; only the kernel's own report of each drop would settle that.
+
 ## Open TCP connections
 
 The kernel now leaves two kinds of resend to the agent: the client's oldest missing bytes, and the server's bytes that the client has acknowledged.
@@ -27,4 +31,4 @@ The hold now stays with the agent during the wait, and new bytes from the server
 **Still open.** No program sees the lookup of a connected UDP socket, nor always a datagram after NAT, and a reply may mean that a program has taken it by another way. Such flows are left alone, since a wrong error is worse than silence.
 So is a TCP connection with no bytes yet, which looks like one that waits in a full accept queue.
 
-**Tests.** From `test_a_game_hosts_firewall_is_noticed` on, in `tests/kernel/test_neighbours.py`.
+**Tests.** `tests/kernel/test_host_firewall.py`.
