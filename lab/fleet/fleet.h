@@ -89,6 +89,7 @@ class Fleet {
 
   // fleet_events.cc
   void renew_boot_id(size_t node) const;
+  void lose_ledger(size_t node) const;
   void switch_off(size_t node);
   void switch_on(size_t node);
   void freeze(size_t node, bool frozen);

@@ -61,6 +61,9 @@ void Fleet::begin(const Event& event) {
     case Action::kSiteDrain:
       return drain_site(event.site, 1);
     case Action::kForwarderCrash:
+      switch_off(targets.at(0));
+      if (event.disk == Disk::kEmpty) lose_ledger(targets.at(0));
+      return;
     case Action::kBackendCrash:
       return switch_off(targets.at(0));
     case Action::kForwarderRestart:
@@ -129,6 +132,11 @@ void Fleet::renew_boot_id(size_t node) const {
   write_text(options_.folder / boot_id_file_of(layout_.nodes[node]), boost::uuids::random_generator()());
 }
 
+void Fleet::lose_ledger(size_t node) const {
+  if (layout_.nodes[node].role == Role::kForwarder && is_here(node))
+    remove_all(options_.folder / disk_of(layout_.nodes[node]));
+}
+
 void Fleet::switch_off(size_t node) {
   const Processes::Id process = nodes_[node].process;
   processes_.hold(process);
@@ -176,6 +184,7 @@ void Fleet::power_down(const Event& event) {
 void Fleet::power_up(const Event& event) {
   std::vector<Processes::Id> held;  // Until their disks are ready.
   for (const size_t node : layout_.targets(event)) {
+    lose_ledger(node);
     if (layout_.nodes[node].role == Role::kAgent) processes_.hold(held.emplace_back(nodes_[node].process));
     switch_on(node);
   }

@@ -119,6 +119,9 @@ void read_details(const TomlValue& table, int sites, Event& event) {
     case Action::kSiteUp:
       event.disk = static_cast<Disk>(table["disk"].choice({"kept", "old", "empty"}, 0));
       break;
+    case Action::kForwarderCrash:
+      event.disk = table["disk"].choice({"kept", "empty"}, 0) == 0 ? Disk::kKept : Disk::kEmpty;
+      break;
     case Action::kLinkCut:
       event.peer = read_peer(table["peer"], event, sites);
       event.one_way = table["one_way"].flag(false);

@@ -260,8 +260,7 @@ std::string describe(const Event& event) {
     if (number >= 0) text += fmt::format(" {}={}", key, number);
   }
   if (!event.sites.empty()) text += fmt::format(" sites={}", fmt::join(event.sites, ","));
-  if (event.action == Action::kSiteUp && event.disk != Disk::kKept)
-    text += event.disk == Disk::kOld ? " disk=old" : " disk=empty";
+  if (event.disk != Disk::kKept) text += event.disk == Disk::kOld ? " disk=old" : " disk=empty";
   if (event.for_ms) text += fmt::format(" for {} ms", *event.for_ms);
   return text;
 }
