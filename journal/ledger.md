@@ -35,6 +35,12 @@ A model-labelled tester found that a restart of every forwarder refused everybod
 The ledger now stands in for any host that has not listed a shard in 1 s. With one forwarder a site, refusals end 2.4 s after the kill for a million holds, and 5.6 s for 2.5 million, where they took 8.2 and 22 s.
 What remains is the reading of the ledger, at 2 million records a second for each forwarder.
 
+## Lapsed votes came back
+
+A model-labelled tester found that a crash of every forwarder closed a rebooted host's UDP tuples again, for 30 s. The audit dropped their votes without telling the ledger.
+Nor was it told when a tuple's other votes lost their route or their numbers, or were passed. It now is, and a recall takes only each vote's last record.
+Tests: `UdpTimeout.TuplesThatHaveOpenedStayOpenThoughEveryForwarderCrashes`, `VotesTest.TheObserverHearsOfEveryChangeToEveryVote`.
+
 ## Cost
 
 A record is about 45 bytes for IPv4 and 70 for IPv6, and a chain is rewritten when it has doubled. So the file takes two to three times the memory of the table, and never shrinks. It leaves a quarter of its file system free, or 1 GB.

@@ -26,6 +26,8 @@ class LedgerMemory {
   virtual uint8_t* start() const = 0;
   // So many bytes may be touched only once this has said yes.
   virtual bool reserve(size_t bytes) = 0;
+  // Follows each change, before any message tells of it. No copy from before may be used again.
+  virtual void on_written() {}
 };
 
 class ForwarderPorts : public Ports {

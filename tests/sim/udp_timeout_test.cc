@@ -47,6 +47,17 @@ TEST(UdpTimeout, ARebootedHostsTuplesOpenOnceNoPacketOfTheOldFlowsCanCome) {
   }
 }
 
+TEST(UdpTimeout, TuplesThatHaveOpenedStayOpenThoughEveryForwarderCrashes) {
+  FixedPorts stage;
+  ASSERT_GT(stage.lost.size(), 3U);
+  stage.host.power_off();
+  stage.host.power_on();
+  stage.run_for(kUdpClientTimeout + kClientLinger + 12s);
+  stage.kill_every_forwarder(100ms);
+  stage.run_for(5s);
+  EXPECT_EQ(stage.let_back_in(), stage.lost.size());
+}
+
 // Until it is retired, it may only be cut off.
 TEST(UdpTimeout, ADarkHostsTuplesWaitForItsRetirement) {
   FixedPorts stage;

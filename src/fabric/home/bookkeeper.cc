@@ -1,5 +1,7 @@
 #include "fabric/home/bookkeeper.h"
 
+#include <absl/container/flat_hash_map.h>
+
 namespace ff {
 namespace {
 
@@ -59,21 +61,28 @@ bool Bookkeeper::can_recall(ShardId shard) const {
 bool Bookkeeper::recall(ShardId shard, const absl::flat_hash_set<NodeId>& hosts) {
   if (!allowance_.open(node_.now())) return false;
   size_t records = 1;
+  // Only a vote's last record counts, since a merge never takes back what an earlier one has said.
+  std::vector<std::optional<msg::Listed>> found;
+  absl::flat_hash_map<std::pair<Flow, NodeId>, size_t> places;
   const bool is_whole = ledger_.read(shard, [&](const msg::Listed& vote, bool is_released) {
     ++records;
     if (!hosts.contains(vote.route.host)) return;
-    const Key key = node_.hasher.key(vote.flow);
-    if (is_released) {
-      // A vote that only a route brought has no ballot.
-      votes_.release(key, vote.route.host, std::max(vote.ballot, Ballot{1}));
-    } else {
-      votes_.merge(key, vote);
-      recalled_(key);
-    }
+    const auto [place, is_new] = places.try_emplace({vote.flow, vote.route.host}, found.size());
+    if (is_new) found.emplace_back();
+    found[place->second] = is_released ? std::nullopt : std::optional(vote);
   });
   allowance_.spend(node_.now(), node_.load.weigh(records));
-  if (!is_whole) ledger_.drop(shard);
-  return is_whole;
+  if (!is_whole) {
+    ledger_.drop(shard);
+    return false;
+  }
+  for (const std::optional<msg::Listed>& vote : found) {
+    if (!vote) continue;
+    const Key key = node_.hasher.key(vote->flow);
+    votes_.merge(key, *vote);
+    recalled_(key);
+  }
+  return true;
 }
 
 // Writes again the chains for which there was no room, and frees those of seats that others have had.

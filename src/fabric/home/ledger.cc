@@ -97,10 +97,12 @@ void Ledger::rewrite(ShardId shard, Revision tenure, absl::FunctionRef<void(Add)
   kept.blocks = fresh.blocks;
   kept.most_blocks = 2 * fresh.blocks + kSpareBlocks;
   free_blocks(old.newest, old.blocks);
+  memory_->on_written();
 }
 
 void Ledger::append(ShardId shard, const msg::Listed& vote, bool is_released) {
-  if (tenure(shard) != Revision::kNone && !extend(chain(shard), vote, is_released)) drop(shard);
+  if (tenure(shard) == Revision::kNone) return;
+  extend(chain(shard), vote, is_released) ? memory_->on_written() : drop(shard);
 }
 
 void Ledger::drop(ShardId shard) {
@@ -111,10 +113,11 @@ void Ledger::drop(ShardId shard) {
   const uint32_t newest = std::exchange(kept.newest, 0);
   order_stores();
   free_blocks(newest, std::exchange(kept.blocks, 0));
+  memory_->on_written();
 }
 
 bool Ledger::read(ShardId shard, Visit visit) const {
-  if (tenure(shard) == Revision::kNone) return false;
+  if (tenure(shard) == Revision::kNone || !memory_->reserve(bytes_for(0))) return false;
   std::vector<const Block*> blocks;
   for (uint32_t number = chain(shard).newest; number != 0; number = blocks.back()->older) {
     blocks.push_back(find(number));

@@ -427,7 +427,7 @@ bool Transfers::awaits_more_copies(ShardId shard, Transfer& transfer, size_t cop
 // tell. For a silent one, a new home needs no vote that the witnesses lack, since no round has won with it.
 // But a round may yet win with a vote that this home has cast itself.
 void Transfers::dispute_missing_votes(ShardId shard, size_t copied) {
-  votes_.table().sweep(shard, [&](const auto&, Vote& vote) {
+  votes_.sweep(shard, [&](const auto&, Vote& vote) {
     if (vote.copies >= copied) return true;
     vote.disputed = true;
     return caught_up(shard) || has_voted_early_ || vote.copies + node_.settings.witnesses() > copied ||
