@@ -6,6 +6,7 @@
 #include <sys/file.h>
 #include <sys/statvfs.h>
 
+#include <atomic>
 #include <thread>
 
 #include "control/config/key_file.h"
@@ -17,7 +18,7 @@
 namespace ff {
 namespace {
 
-constexpr int kFormat = 1;
+constexpr int kFormat = 2;
 constexpr size_t kStepBytes = size_t{1} << 18;
 constexpr size_t kMostBytes = size_t{1} << 33;
 constexpr const char* kName = "ledger";
@@ -27,7 +28,8 @@ constexpr Duration kTryAgainAfter = 10s;
 
 struct Head {
   uint64_t id;
-  std::array<char, 248> stamp;
+  Time written_at;
+  std::array<char, 240> stamp;
 };
 
 // What must be the same for the ledger to be trusted.
@@ -36,6 +38,16 @@ std::string stamp_of(const Config& config, const Descriptor& file) {
   return fmt::format("{} {} {} {} {} {} {} {}", kFormat, kWireVersion, owner.fabric, config.node.site,
                      config.forwarder_number, owner.inode, owner.born,
                      read_small_file("/proc/sys/kernel/random/boot_id"));
+}
+
+// It goes by the file and not by its folder, which a successor's configuration may name otherwise.
+TableWitness witness_of(const Config& config, const Descriptor& file) {
+  TableOwner owner = TableOwner::of(config, file.get());
+  owner.name = fmt::format("ledger/{}/{}/{}", config.forwarder_number, owner.inode, owner.born);
+  std::optional<TableWitness> witness = TableWitness::find(owner, "/");
+  if (!witness) witness = TableWitness::keep(owner, "/");
+  if (!witness) throw std::runtime_error("a ledger needs a small file in /dev/shm too");
+  return std::move(*witness);
 }
 
 Descriptor lock(const Config& config) {
@@ -71,18 +83,25 @@ std::unique_ptr<LedgerFile> LedgerFile::open(const Config& config, Inheritance& 
 }
 
 LedgerFile::LedgerFile(const Config& config, Descriptor locked, bool is_successor)
-    : file_(std::move(locked)), mapping_(Mapping::of_file(file_.get(), kMostBytes)) {
+    : file_(std::move(locked)),
+      mapping_(Mapping::of_file(file_.get(), kMostBytes)),
+      witness_(witness_of(config, file_)) {
+  const Time witnessed = witness_.written_at();  // First, since a predecessor may be writing.
   Head wanted{};
   stamp_of(config, file_).copy(wanted.stamp.data(), wanted.stamp.size());
   Head head{};
   checked(pread(file_.get(), &head, sizeof head, 0), "cannot read the ledger");
   size_ = static_cast<size_t>(checked(lseek(file_.get(), 0, SEEK_END), "cannot read the ledger"));
-  if (head.stamp != wanted.stamp || head.id == 0 || size_ % kStepBytes != 0 || size_ > kMostBytes) {
+  const bool may_be_old = witnessed == Time{} ? !is_successor : head.written_at < witnessed;
+  if (head.stamp != wanted.stamp || head.id == 0 || size_ % kStepBytes != 0 || size_ > kMostBytes ||
+      may_be_old) {
     if (is_successor) throw std::runtime_error("this program cannot go on with the running one's ledger");
     checked(ftruncate(file_.get(), 0), "cannot empty the ledger");
     size_ = 0;
     if (!grow(kStepBytes)) throw std::runtime_error("there is no room for the ledger");
     head = wanted;
+    head.written_at = std::max(clock_now(), witnessed + 1us);
+    witness_.set_written_at(head.written_at);
     while (head.id == 0) randombytes_buf(&head.id, sizeof head.id);
     checked(pwrite(file_.get(), &head, sizeof head, 0), "cannot write the ledger");
   }
@@ -91,7 +110,26 @@ LedgerFile::LedgerFile(const Config& config, Descriptor locked, bool is_successo
 
 uint8_t* LedgerFile::start() const { return mapping_.bytes().data() + sizeof(Head); }
 
+Time& LedgerFile::written_at() const { return reinterpret_cast<Head*>(mapping_.bytes().data())->written_at; }
+
+// The witness then stays ahead, so the next process finds the file old too.
+bool LedgerFile::is_latest() {
+  const Time witnessed = witness_.written_at();
+  if (!is_outdated_ && std::atomic_ref(written_at()).load(std::memory_order_acquire) < witnessed) {
+    is_outdated_ = true;
+    spdlog::warn("an older copy has been written over the ledger, so this forwarder goes on without one");
+  }
+  return !is_outdated_;
+}
+
+void LedgerFile::on_written() {
+  const Time next = std::max(clock_now(), witness_.written_at() + 1us);
+  if (is_latest()) std::atomic_ref(written_at()).store(next, std::memory_order_release);
+  witness_.set_written_at(next);
+}
+
 bool LedgerFile::reserve(size_t bytes) {
+  if (!is_latest()) return false;
   const size_t needed = sizeof(Head) + bytes;
   if (needed <= size_) return true;
   // A predecessor may have made it longer.

@@ -1,5 +1,6 @@
 // The file that holds a forwarder's ledger. It is good for as long as every write to it is sure to be there:
-// it outlives the process, and is blank again after a reboot, or if it is a copy.
+// it outlives the process, and is blank again after a reboot, or if it is a copy. A witness tells an older
+// copy in the same file, so it is blank too if that has gone.
 #pragma once
 
 #include <memory>
@@ -8,6 +9,7 @@
 #include "fabric/ports.h"
 #include "io/inheritance.h"
 #include "io/mapping.h"
+#include "node/table_witness.h"
 
 namespace ff {
 
@@ -21,12 +23,17 @@ class LedgerFile final : public LedgerMemory {
   uint64_t id() const override { return id_; }
   uint8_t* start() const override;
   bool reserve(size_t bytes) override;
+  void on_written() override;
 
  private:
+  Time& written_at() const;
+  bool is_latest();
   bool grow(size_t size);
 
   Descriptor file_;
   Mapping mapping_;
+  TableWitness witness_;
+  bool is_outdated_ = false;
   uint64_t id_ = 0;
   size_t size_ = 0;
   Time is_full_until_{};

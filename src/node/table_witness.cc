@@ -151,4 +151,12 @@ void TableWitness::follow(Bytes table) {
 
 void TableWitness::forget() { seen() = {}; }
 
+Time TableWitness::written_at() const {
+  return std::atomic_ref(seen().fenced_at).load(std::memory_order_acquire);
+}
+
+void TableWitness::set_written_at(Time time) {
+  std::atomic_ref(seen().fenced_at).store(time, std::memory_order_release);
+}
+
 }  // namespace ff

@@ -1,6 +1,6 @@
 // How far an agent's table has got, kept in the machine's shared memory, where no backup or snapshot of
 // state_dir reaches. An older table would deny the flows that have opened since, and they would be given to
-// other hosts.
+// other hosts. So would an older copy of a forwarder's ledger.
 #pragma once
 
 #include <filesystem>
@@ -26,6 +26,10 @@ class TableWitness {
   void follow(Bytes table);
   // The table has been wiped, and may get the same id again from an etcd that was restored.
   void forget();
+
+  // For a ledger, which has no more than the time of its last write. Time{} if it is blank.
+  Time written_at() const;
+  void set_written_at(Time time);
 
  private:
   struct Progress;

@@ -120,7 +120,7 @@ def lose_a_site_early(plan, author):
 
 def every_forwarder_killed(plan, _author):
     """They are back just in time for a second SYN."""
-    plan.add(LOSS_AT_MS, "forwarder_crash", site="all", forwarder="all", restart_after_ms=300)
+    plan.add(LOSS_AT_MS, "forwarder_crash", site="all", forwarder="all", restart_after_ms=300, disk="empty")
     overlap(plan)
 
 
@@ -131,14 +131,14 @@ def every_forwarder_killed_beside_a_dark_site(plan, author):
 
 def restart_in_a_bare_majority(plan, author):
     site = lose_a_site_early(plan, author)
-    plan.add(LOSS_AT_MS, "forwarder_crash", site=site, forwarder=0, restart_after_ms=500)
+    plan.add(LOSS_AT_MS, "forwarder_crash", site=site, forwarder=0, restart_after_ms=500, disk="empty")
 
 
 def quorum_over_the_longest_link(plan, author):
     """With one site dark and another catching up, each of the other four must vote."""
     plan.topology["site_rtt_ms"] = KESTREL_RTT_MS
     site = lose_a_site_early(plan, author)
-    plan.add(LOSS_AT_MS, "forwarder_crash", site=site, forwarder="all", restart_after_ms=3000)
+    plan.add(LOSS_AT_MS, "forwarder_crash", site=site, forwarder="all", restart_after_ms=3000, disk="empty")
 
 
 def loss_in_an_even_split(plan, author):

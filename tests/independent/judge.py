@@ -3,7 +3,7 @@
 import collections
 import math
 
-from record import Visit
+from record import Attempt, Event, Visit
 
 MOST_ADDED_S = 1
 MOST_ANSWER_S = 2
@@ -20,6 +20,8 @@ SHORTEST_OUTAGE_S = 0.9
 DYING_S = 0.01
 # Where faults overlap, the history cannot tell whose fault a missed deadline is. Nothing may hang, though.
 OVERLAP_GRACE_S = 15
+BRIEF_CRASH_S = 0.3  # Siblings that are all back by then take their own seats.
+REBUILD_S = 4  # A dark site may have had etcd's leader.
 
 DEATHS = {"site_down", "backend_crash"}
 CUTS = {"site_isolate", "partition"}
@@ -31,6 +33,7 @@ UPGRADES = {"forwarder_upgrade", "agent_upgrade"}
 HARMLESS = ORDERLY | UPGRADES | {"clock_step", "flood", "route_shift"}
 # Nor of these, though they can hold an operator's change up.
 SLOW_NEWS = {"control_crash", "membership_lag", "forwarder_restart"}
+KEEPS_SEATS = HARMLESS - {"site_up", "forwarder_add", "flood"}
 
 Finding = collections.namedtuple("Finding", "promise why attempt")
 
@@ -238,9 +241,29 @@ class Judge:
         if has_died and self.groups[attempt.group].get("port_reuse"):  # Its tuple may be a dead server's.
             return None
         has_lost_votes = any(event.do == "forwarder_crash" for event in self.record.events)
-        if has_died and has_lost_votes and not self.record.plan.exact:  # A rebuild waits for dead hosts.
+        may_rebuild = has_died and has_lost_votes and not self.record.plan.exact
+        if may_rebuild and not self.ledgers_have_spoken(attempt):  # A rebuild waits for dead hosts.
             return None
         return "refused, though no fault was in force or under 2 s old"
+
+    def ledgers_have_spoken(self, attempt: Attempt) -> bool:
+        """Whether each crashed forwarder has long been back with its ledger, in seats that no other has had."""
+        faults = [e for e in self.record.events if e.do not in KEEPS_SEATS and e.at < attempt.ended]
+        counts = self.topology.get("forwarders_per_site", 2)
+        counts = counts if isinstance(counts, list) else [counts] * self.topology["sites"]
+
+        def keeps_its_seats(event: Event) -> bool:
+            if event.do != "forwarder_crash" or event.keys.get("disk") == "empty":
+                return False
+            site = event.keys["site"]
+            is_alone = (max(counts) if site == "all" else counts[site]) == 1
+            is_brief = event.keys["forwarder"] == "all" and event.planned_s <= BRIEF_CRASH_S
+            return "restart_after_ms" in event.keys and (is_alone or is_brief)
+
+        return all(
+            (event.do in DEATHS or keeps_its_seats(event)) and event.until + REBUILD_S < attempt.first_sent
+            for event in faults
+        )
 
     def has_overfilled(self, attempt):
         return "storm" in self.groups and attempt.ended >= self.groups["storm"]["start_ms"] / 1000

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <fstream>
+
 #include "control/config/key_file.h"
 
 namespace ff {
@@ -23,6 +25,9 @@ class LedgerFileTest : public testing::Test {
   std::unique_ptr<LedgerFile> open() const {
     Inheritance inheritance;
     return LedgerFile::open(config, inheritance, /*is_successor=*/false);
+  }
+  void restore() const {
+    std::ofstream(file, std::ios::in | std::ios::binary) << std::ifstream(folder / "copy").rdbuf();
   }
   void expect_blank() const {
     const std::unique_ptr<LedgerFile> ledger = open();
@@ -47,6 +52,36 @@ TEST_F(LedgerFileTest, OutlivesItsForwarder) {
 TEST_F(LedgerFileTest, IsBlankIfItIsACopy) {
   fs::copy_file(file, folder / "copy");
   fs::rename(folder / "copy", file);
+  expect_blank();
+}
+
+TEST_F(LedgerFileTest, IsBlankIfAnOlderCopyWasWrittenIntoIt) {
+  fs::copy_file(file, folder / "copy");
+  open()->on_written();
+  EXPECT_EQ(open()->id(), id);
+  restore();
+  expect_blank();
+}
+
+TEST_F(LedgerFileTest, IsGivenUpIfAnOlderCopyIsWrittenIntoItWhileItIsInUse) {
+  fs::copy_file(file, folder / "copy");
+  std::unique_ptr<LedgerFile> ledger = open();
+  ledger->on_written();
+  restore();
+  ledger->on_written();
+  EXPECT_FALSE(ledger->reserve(1));
+  ledger.reset();
+  expect_blank();
+}
+
+TEST_F(LedgerFileTest, IsBlankIfItsWitnessHasGone) {
+  {
+    const std::unique_ptr<LedgerFile> ledger = open();
+    std::ifstream maps("/proc/self/maps");
+    for (std::string word; maps >> word;) {
+      if (word.starts_with("/dev/shm/flowfabric-witness-")) fs::remove(word);
+    }
+  }
   expect_blank();
 }
 

@@ -180,6 +180,26 @@ TEST(Ledgers, SayNothingOfASeatThatAnotherHasHad) {
   EXPECT_EQ(stage.newcomers_refused(), 48U);
 }
 
+size_t refused_after_a_crash_beside_a_sibling(Duration down_for) {
+  Routed stage(punctual_plan({2, 2, 2}, /*udp=*/0, 100ms, Kind::kMixed));
+  stage.connect();
+  stage.darken(2);
+  stage.forwarder(0, 0).crash();
+  stage.run_for(down_for);
+  stage.forwarder(0, 0).restart();
+  stage.run_for(10s);
+  return stage.newcomers_refused();
+}
+
+TEST(Ledgers, SpeakIfTheirForwarderIsBackBeforeASiblingTakesItsSeats) {
+  EXPECT_EQ(refused_after_a_crash_beside_a_sibling(200ms), 0U);
+}
+
+TEST(KnownIssueLostHomes, ALedgerSpeaksThoughASiblingHasTakenItsSeats) {
+  const size_t refused = refused_after_a_crash_beside_a_sibling(2s);
+  expect_known_issue(kRefused, [&] { EXPECT_EQ(refused, 0U) << kRefused; });
+}
+
 // A live host's lists take long, as those of one with millions of holds do. Its site has no forwarder, so
 // that nothing else is late.
 size_t refused_behind_slow_lists(bool ledgers) {

@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "lab/sim/plan.h"
+#include "tests/known_issue.h"
 #include "tests/sim/stage.h"
 
 namespace ff::lab::sim {
@@ -114,6 +115,48 @@ TEST(NoEtcd, ANewUdpFlowIsAnsweredThoughEveryForwarderIsKilled) {
   stage.run_for(1s);
   stage.progress.require_ready();
   EXPECT_EQ(stage.newcomers_turned_away(), 0U);
+}
+
+// Its members are back, but they must choose a leader before any forwarder can register.
+TEST(KnownIssueNoEtcd, NobodyIsRefusedTwoSecondsAfterItsMembersAreBack) {
+  WithoutEtcd stage;
+  stage.world.plan.traffic.udp = 0.5;
+  stage.world.etcd.stop();
+  stage.kill_every_forwarder(200ms);
+  stage.run_for(800ms);
+  stage.world.etcd.start();
+  stage.world.etcd.lose_leader();
+  stage.world.timeline.after(3s, [&] { stage.world.etcd.elect(); });
+  stage.run_for(2100ms);
+  const size_t refused = stage.newcomers_refused();
+  expect_known_issue("refused in a calm", [&] { EXPECT_EQ(refused, 0U) << "refused in a calm"; });
+  EXPECT_EQ(stage.newcomers_turned_away(), 0U);
+}
+
+void expect_late_answers(WithoutEtcd& stage) {
+  stage.world.etcd.stop();
+  stage.kill_every_forwarder(200ms);
+  const std::vector<Client*> newcomers = stage.players.connect_newcomers(16);
+  stage.run_for(2s);
+  expect_known_issue("is unanswered", [&] { WithoutEtcd::expect_answers(newcomers); });
+  stage.run_for(4s);
+  WithoutEtcd::expect_answers(newcomers);
+}
+
+TEST(KnownIssueNoEtcd, AFarClientsSynIsRefusedInTime) {
+  WithoutEtcd stage;
+  stage.world.plan.traffic.udp = 0;
+  auto send = std::move(stage.world.send_to_player);
+  stage.world.send_to_player = [&](SiteId site, Bytes packet) {
+    stage.world.timeline.after(150ms, [&send, site, copy = copy_of(packet)] { send(site, copy); });
+  };
+  expect_late_answers(stage);
+}
+
+TEST(KnownIssueNoEtcd, AUdpFlowIsAnsweredInTimeBeforeEveryHostIsHeard) {
+  WithoutEtcd stage;
+  stage.fleet.hosts.back().pause();
+  expect_late_answers(stage);
 }
 
 TEST(NoEtcd, SoItIsAfterHandovers) {
