@@ -41,9 +41,15 @@ A model-labelled tester found that a crash of every forwarder closed a rebooted 
 Nor was it told when a tuple's other votes lost their route or their numbers, or were passed. It now is, and a recall takes only each vote's last record.
 Tests: `UdpTimeout.TuplesThatHaveOpenedStayOpenThoughEveryForwarderCrashes`, `VotesTest.TheObserverHearsOfEveryChangeToEveryVote`.
 
+## An older copy
+
+A copy that was written back into the same file passed for the latest, and lacked the newer votes, so their clients could reach a second server. We found it by reading.
+Each write now puts its time in the file and in a witness in `/dev/shm`, like an agent's. A ledger that is behind its witness, or has none, is blank. That costs refusals at worst, and a look at the clock for each record.
+Other nodes could not tell: the missing vote may be one that only dead nodes knew of.
+
 ## Cost
 
-A record is about 45 bytes for IPv4 and 70 for IPv6, and a chain is rewritten when it has doubled. So the file takes two to three times the memory of the table, and never shrinks. It leaves a quarter of its file system free, or 1 GB.
+A record is about 45 bytes for IPv4 and 70 for IPv6, and a chain is rewritten when it has doubled. So the file takes two to three times the memory of the table, and never shrinks. It leaves half of its file system free, or 1 GB.
 A connection writes four records in its life. Open connections' packets write none.
 
 ## Results
@@ -55,5 +61,6 @@ Tests: `Ledgers`, `Ledger`, `LedgerFileTest` and `Seating.ALine*`. The expected 
 
 ## What is left
 
-- Forwarders that lose their machines, or their files, within half a second of the death (`KnownIssueLostHomes`). The same holds for a seat that has moved to a sibling, which has another ledger.
-- An older copy that is written into the same file, while no forwarder runs, cannot be told from the latest.
+- Forwarders that lose their machines, or their files, within half a second of the death (`KnownIssueLostHomes`).
+- A seat that has moved to a sibling, as a model-labelled tester showed: with two forwarders a site, one that takes 2 s to return leaves half of all new players refused.
+  The sibling never votes, so the ledger is still whole, but nothing shows that and the sibling cannot read it. To hold the seats for longer would leave a bare majority without a quorum. No cure was tried.

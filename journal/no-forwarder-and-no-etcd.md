@@ -18,4 +18,4 @@ In drills, SYNs of clients 150 ms away were refused a few milliseconds after the
 What is left: for its first 4 s, one silent host leaves new UDP flows unanswered. It resets no TCP client, and hosts stop after 90 s with no monitor.
 An agent that restarts in the same outage beats to nobody. In a site of 200, a forwarder that was no monitor may take 10 s to hear every host (computed).
 
-Tests: `Unregistered.AllForwardByTheAgentsRoutesWhileNoMemberOfEtcdRuns`, `NoEtcd.ANewUdpFlowIsAnsweredThoughEveryForwarderIsKilled` and the rest of `NoEtcd`.
+Tests: `Unregistered.AllForwardByTheAgentsRoutesWhileNoMemberOfEtcdRuns`, `NoEtcd.ANewUdpFlowIsAnsweredThoughEveryForwarderIsKilled` and the rest of `NoEtcd`. `KnownIssueNoEtcd` has the late answers, and the refusals until etcd has a leader again.

@@ -142,12 +142,13 @@ bool LedgerFile::reserve(size_t bytes) {
   return false;
 }
 
-// Touching a page for which there is no room would raise SIGBUS. And the system needs its own part of /run.
+// Touching a page for which there is no room would raise SIGBUS. And the system needs its own part of /run,
+// as does an agent's table, which grows when it must.
 bool LedgerFile::grow(size_t size) {
   constexpr size_t kMostLeftFree = size_t{1} << 30;
   struct statvfs room{};
   if (size > kMostBytes || fstatvfs(file_.get(), &room) != 0) return false;
-  const size_t left_free = std::min(room.f_blocks * room.f_frsize / 4, kMostLeftFree);
+  const size_t left_free = std::min(room.f_blocks * room.f_frsize / 2, kMostLeftFree);
   if (room.f_blocks != 0 && room.f_bavail * room.f_frsize < size - size_ + left_free) return false;
   if (posix_fallocate(file_.get(), static_cast<off_t>(size_), static_cast<off_t>(size - size_)) != 0)
     return false;
