@@ -19,7 +19,7 @@ Now a flow is left alone exactly if NAT changes its address. The socket lookup s
 That costs a socket lookup for each address, for each UDP packet. Tests: the three `test_so_does_one_...` of `tests/kernel/test_host.py`, `test_such_a_socket_hears_all_after_its_agents_restart` and `test_a_connected_socket_behind_a_redirect_goes_on_hearing`.
 
 **That question reset everybody** on a host with 250,000 flows under NAT, as a model-labelled tester found: the list took most of a restart's second. The agent now gives up after about 16,000, and does not begin above 131,072.
-It then looks for a connected socket only at the default route's address, as it does without the module. Test: `test_a_starting_agent_does_not_list_a_busy_hosts_nat`.
+It then asks about 2,048 of its flows singly. For any others it looks for a connected socket only at the default route's address, as it does without the module, which breaks one behind `redirect`. Test: `test_a_starting_agent_does_not_list_a_busy_hosts_nat`.
 
 **Direct answers,** found by the same tester, were rewritten to the anycast address if the player's socket had asked that too. Now a bound socket's packet is not, nor a forwarded one once its player has asked the host directly.
 To skip every forwarded packet lost a container's datagram after NAT had forgotten its flow, as a tester found.

@@ -1,6 +1,6 @@
 #include "node/udp_sources.h"
 
-#include <absl/container/flat_hash_set.h>
+#include <absl/container/flat_hash_map.h>
 #include <spdlog/spdlog.h>
 
 #include "packet/fragment.h"
@@ -8,18 +8,39 @@
 namespace ff {
 namespace {
 
-// Nothing if netfilter will not say.
-std::optional<absl::flat_hash_set<Flow>> flows_led_to_other_addresses(Conntrack& conntrack) {
+struct AddressNats {
+  void note(const TrackedFlow& flow) {
+    const bool is_led = flow.asked.service.address != flow.delivered.service.address;
+    known[flow.asked] = is_led ? bpf::AddressNat::kSome : bpf::AddressNat::kNone;
+  }
+  bpf::AddressNat of(const Flow& flow) const {
+    const auto found = known.find(flow);
+    return found != known.end() ? found->second : others;
+  }
+
+  absl::flat_hash_map<Flow, bpf::AddressNat> known;
+  bpf::AddressNat others = bpf::AddressNat::kUnknown;
+};
+
+// The agent is not heard meanwhile, so what netfilter does not say quickly stays unknown.
+AddressNats ask_for_nats(Conntrack& conntrack, std::span<const Flow> flows) {
+  constexpr size_t kMostQuestions = 2048;
+  AddressNats nats;
   try {
-    absl::flat_hash_set<Flow> flows;
-    for (const auto& [asked, delivered] : conntrack.redirected()) {
-      if (asked.service.address != delivered.service.address) flows.insert(asked);
-    }
-    return flows;
+    for (const TrackedFlow& flow : conntrack.redirected()) nats.note(flow);
+    nats.others = bpf::AddressNat::kNone;
+    return nats;
   } catch (const std::system_error& error) {
     spdlog::warn("{}", error.what());
-    return std::nullopt;
   }
+  try {
+    for (const Flow& flow : flows.first(std::min(flows.size(), kMostQuestions))) {
+      if (const std::optional<TrackedFlow> tracked = conntrack.find(flow)) nats.note(*tracked);
+    }
+  } catch (const std::system_error& error) {
+    spdlog::debug("{}", error.what());
+  }
+  return nats;
 }
 
 std::optional<Endpoint> service_asked_by(Conntrack& conntrack, const Endpoint& player,
@@ -42,18 +63,16 @@ UdpSources::UdpSources(const BpfObject& programs, const std::filesystem::path& s
 }
 
 void UdpSources::remember(std::span<const Flow> left) {
-  const std::optional<absl::flat_hash_set<Flow>> led = flows_led_to_other_addresses(conntrack_);
+  const AddressNats nats = ask_for_nats(conntrack_, left);
   timespec now{};
   clock_gettime(CLOCK_MONOTONIC_COARSE, &now);
   std::vector<bpf::UdpPeer> peers;
   std::vector<bpf::UdpFlow> flows;
   const auto add = [&](const Flow& flow, uint16_t server_port) {
-    bpf::AddressNat nat = bpf::AddressNat::kUnknown;
-    if (led) nat = led->contains(flow) ? bpf::AddressNat::kSome : bpf::AddressNat::kNone;
     peers.push_back({flow.client, server_port});
     flows.push_back({.used_at_s = static_cast<uint32_t>(now.tv_sec),
                      .service = flow.service,
-                     .nat = nat,
+                     .nat = nats.of(flow),
                      .is_new = false});
   };
   for (const Flow& flow : left) add(flow, flow.service.port);

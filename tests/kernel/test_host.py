@@ -448,3 +448,24 @@ def test_a_starting_agent_does_not_wait_to_write_its_mapped_ports(lab: Lab) -> N
         reader = os.open(draft, os.O_RDONLY | os.O_NONBLOCK)
         draft.unlink()
         os.close(reader)
+
+
+def test_a_starting_agent_does_not_list_a_busy_hosts_nat(lab: Lab) -> None:
+    """That would take most of the second that a restart has. It still learns of its own players' NAT."""
+    chains = f"""chain c {{ type nat hook prerouting priority dstnat; udp dport {OWN_PORT} redirect; }}
+        chain busy {{ type nat hook output priority -100; ip daddr 127.9.0.0/16 dnat to 127.0.0.1; }}"""
+    shell(lab, f"nft 'table ip own {{ {chains}; }}'")
+    try:
+        with lab.open(V4, UDP, place=HOST) as crowd:
+            for port in range(10_000, 50_000):
+                crowd.sendto(b"", ("127.9.0.1", port))
+        with open_server(lab, V4) as server, lab.connect(V4, UDP, port=OWN_PORT) as udp:
+            udp.send(b"first")
+            server.connect(server.recvfrom(100)[1])
+            assert_talk(server, udp)
+            restart_agent(lab)
+            assert any("too many flows to list" in log.read_text() for log in lab.folder.rglob("*.log"))
+            assert_talk(server, udp)
+    finally:
+        shell(lab, "nft delete table ip own")
+        flush_conntrack(lab)

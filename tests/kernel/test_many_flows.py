@@ -1,4 +1,4 @@
-"""More UDP flows than the kernel's maps hold, or than an agent can list."""
+"""More UDP flows than the kernel's maps hold."""
 
 import collections
 import contextlib
@@ -9,8 +9,8 @@ from collections.abc import Iterator
 from socket import AF_INET, SOCK_DGRAM
 
 import pytest
-from harness import Lab, wait_until
-from one_host import HOST, exchange, one_host_lab, shell
+from harness import Lab
+from one_host import HOST, one_host_lab
 
 
 @pytest.fixture(scope="module")
@@ -55,19 +55,3 @@ def test_with_more_udp_flows_than_the_kernel_remembers_a_fresh_answer_has_the_ri
                 sources.update(player.recvfrom(10)[1][0] for _ in from_each)
     assert set(sources) == {service[0]}
     assert sources.total() > 500_000
-
-
-def test_a_starting_agent_does_not_list_a_busy_hosts_nat(lab: Lab) -> None:
-    """That would take most of the second that a restart has."""
-    chain = "type nat hook output priority -100; ip daddr 127.9.0.0/16 dnat to 127.0.0.1;"
-    shell(lab, HOST, f"nft 'table ip busy {{ chain c {{ {chain} }}; }}'")
-    with lab.connect(AF_INET, SOCK_DGRAM) as udp, lab.open(AF_INET, SOCK_DGRAM, place=HOST) as crowd:
-        exchange(udp)
-        for port in range(10_000, 50_000):
-            crowd.sendto(b"", ("127.9.0.1", port))
-        lab.do("agent_restart", site=1, backend=0, restart_after_ms=0)
-        wait_until(
-            lambda: any("too many flows to list" in log.read_text() for log in lab.folder.rglob("*.log")),
-            "the agent does without the list",
-        )
-    shell(lab, HOST, "nft delete table ip busy")
