@@ -2,15 +2,20 @@
 #include <gtest/gtest.h>
 
 #include "tests/fabric/wired_fabric.h"
+#include "tests/known_issue.h"
 
 namespace ff {
 namespace {
 
 // The node reads nothing for a while, as in its handover, and then all that has come.
-void pause(WiredFabric& fabric, uint32_t id, Duration length) {
+void pause(WiredFabric& fabric, uint32_t id, Duration length, bool agents_restart) {
   const size_t first = fabric.tapped.size();
   fabric.frozen = {id};
   fabric.run_for(length);
+  if (agents_restart) {
+    for (const uint32_t agent : {4, 5, 6}) fabric.crash_agent(agent);
+    fabric.run_for(20ms);
+  }
   fabric.frozen = {};
   for (size_t index = first; index < fabric.tapped.size(); ++index) {
     const WiredFabric::Sent sent = fabric.tapped[index];
@@ -18,25 +23,36 @@ void pause(WiredFabric& fabric, uint32_t id, Duration length) {
   }
 }
 
-// Each is sent twice, as some games do, and both must arrive.
-TEST(FirstDatagrams, AtAnotherIngressArriveOnceThoughANodeOnTheirWayPauses) {
-  constexpr uint16_t kFlows = 12;
-  for (const uint32_t paused : {3, 6}) {
-    for (const Duration length : {20ms, 40ms, 80ms}) {
-      WiredFabric fabric;
-      for (uint16_t port = 1; port <= kFlows; ++port)
-        fabric.from_player(1, udp_packet(flow_from(port, Protocol::kUdp)));
-      fabric.run_for(200ms);
-      ASSERT_GT(fabric.holds(6), 0);
-      for (uint16_t port = 1; port <= kFlows; ++port) {
-        for (int copies = 0; copies < 2; ++copies)
-          fabric.from_player(2, udp_packet(flow_from(port, Protocol::kUdp), 9));
-      }
-      pause(fabric, paused, length);
-      fabric.run_for(2s);
-      EXPECT_EQ(fabric.to_servers.size(), 3 * kFlows) << "node " << paused << ", " << length / 1ms << " ms";
-    }
+constexpr uint16_t kFlows = 12;
+
+// Each flow sends three. The last two are alike, as in some games, and both must arrive.
+size_t arrivals(uint32_t paused, Duration length, bool agents_restart = false) {
+  WiredFabric fabric;
+  for (uint16_t port = 1; port <= kFlows; ++port)
+    fabric.from_player(1, udp_packet(flow_from(port, Protocol::kUdp)));
+  fabric.run_for(200ms);
+  EXPECT_GT(fabric.holds(6), 0);
+  for (uint16_t port = 1; port <= kFlows; ++port) {
+    for (int copies = 0; copies < 2; ++copies)
+      fabric.from_player(2, udp_packet(flow_from(port, Protocol::kUdp), 9));
   }
+  pause(fabric, paused, length, agents_restart);
+  fabric.run_for(2s);
+  return fabric.to_servers.size();
+}
+
+TEST(FirstDatagrams, AtAnotherIngressArriveOnceThoughANodeOnTheirWayPauses) {
+  for (const uint32_t paused : {3, 6}) {
+    for (const Duration length : {20ms, 40ms, 80ms})
+      EXPECT_EQ(arrivals(paused, length), 3 * kFlows) << "node " << paused << ", " << length / 1ms << " ms";
+  }
+}
+
+// The new agent does not know that the resend has come.
+TEST(KnownIssueFirstDatagrams, ArriveOnceThoughTheirAgentRestartsToo) {
+  const size_t arrived = arrivals(/*paused=*/3, 80ms, /*agents_restart=*/true);
+  ASSERT_GE(arrived, 3 * kFlows);
+  expect_known_issue("came twice", [&] { EXPECT_EQ(arrived, 3 * kFlows) << "some came twice"; });
 }
 
 }  // namespace

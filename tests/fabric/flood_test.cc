@@ -225,6 +225,11 @@ TEST_F(KnownIssueFlood, ThatRepeatsItsSynsRefusesNoPlayerThatNoChallengeReaches)
   expect_known_issue("were refused", [&] { EXPECT_EQ(refused, 0) << "players were refused"; });
 }
 
+TEST_F(KnownIssueFlood, ThatWaitsASecondRefusesNoPlayerThatNoChallengeReaches) {
+  const size_t refused = play(kAfterASecond, Client::kBehindAFirewallThatDropsChallenges).refused;
+  expect_known_issue("were refused", [&] { EXPECT_EQ(refused, 0) << "players were refused"; });
+}
+
 TEST_F(KnownIssueFlood, RefusesNoPlayerThatWasDeferredJustBeforeItsRepeatsBegan) {
   const size_t refused = play(kAfterASecond, Client::kPlain, /*after=*/600ms).refused;
   expect_known_issue("were refused", [&] { EXPECT_EQ(refused, 0) << "players were refused"; });
