@@ -140,7 +140,7 @@ The last three rows of the table before were its cost, and have been cured since
 | Idle in a split | An ingress with no quorum ignores an ACK that reports one duplicate byte. | They go on | `test_a_split_resets_no_idle_young_far_client` |
 
 The second has a cost: a client whose handshake really took over 333 ms is late either way, and may now wait for its second timeout. A delayed ACK after an RTT of under about 100 ms is still reckoned wrongly.
-The two delays are of one run each, and too near the second for a busy machine. So their tests demand that the agent sends those clients nothing.
+The two delays are of one run each, and too near the second for a busy machine. So their tests demand that the agent sends those clients nothing. In six more runs the worst were 993 and 1,024 ms.
 
 ## Still open
 

@@ -7,6 +7,6 @@ A pause of that forwarder or of the agent was enough for both to arrive. Any UDP
 
 **Fix.** Both go as `NamedData`, with their ingress and time, and the gate lets an original and a resend cancel each other. To wait longer instead would have made a dead forwarder cost more.
 
-**Cost.** About 10 bytes for each moved datagram, and up to 1 MB at an agent. Both still arrive if the agent is replaced between them, or if the ingress has to ask every site.
+**Cost.** About 10 bytes for each moved datagram, and up to 1 MB at an agent. Both still arrive if the agent is replaced between them (`KnownIssueFirstDatagrams`), or if the ingress has to ask every site.
 
 **Test.** `FirstDatagrams.AtAnotherIngressArriveOnceThoughANodeOnTheirWayPauses`.

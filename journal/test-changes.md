@@ -259,6 +259,8 @@ in which the old answer is wrong, and the old demand stays as an expected failur
 | The expected failure behind a slow router passed by chance at 600 ms. It now has 750 ms, nearer sites, and two early writes from each of 24 clients. | The same demand, in a harder run. No test has the old run, or its control: one write is in time behind a router of 600 ms. |
 | Four `YoungClientsTest` cases follow [the later shutting](loss-probes.md#shutting-it-only-once-the-client-is-heard). None demands a shut window before the client is heard, and one demands it at 800 ms, not 900. No release had the old demands. | `test_a_young_far_connection_is_under_a_second_late` is unchanged. |
 | The lab's UDP clients write Linux's marks, which a fix needs. | `udp-without-marks` and half of the seeds run without. `AUdpFlowWithNoMarksInheritsNoStay` shows what the fix then misses. |
+| Two expected failures demanded that a young client without SACK, or with a delayed ACK, is at most 1 s late. As ordinary tests they demand that the agent sends it nothing, and a delay under 2 s. In six runs on a busy machine the first was 898 to 993 ms late, and the second 960 to 1,024 ms. | Nothing. The old demand would pass or fail by chance, so it can be neither kind of test. |
+| With 140,000 UDP flows, the server read 250 datagrams a round. It now reads until it has heard the round's 250 senders, so [datagrams that come twice](first-datagram-twice.md) no longer fail the test. Its limits and its demand on sources stand. | `KnownIssueFirstDatagrams` shows one way to such a copy. That it is this one was not shown. |
 
 ### Weaker, with a twin
 
@@ -269,7 +271,8 @@ in which the old answer is wrong, and the old demand stays as an expected failur
 | So is one with no ids at an isolated site: by its seventh datagram, not its fourth. | `Stays.FourSparseDatagrams...`, which fails on 0.3.0 | `ASparseClientThatIsLeft...` |
 | The lab's TCP clients write Linux's IPv4 ids, which a fix needs. Without them `partition-after-lag` failed 3 runs of 3, and with 0.3.0, 2 of 3. `partition`, `partition-fast-resend` and half of the seeds still run without. | The clients that are away in `Stays.AnAnswerToBytes...`, and in the expected failure | `AnIpv4TcpClientWithNoIds...` |
 | A dead host's TCP tuples stay closed after its verdict, and after `retire`. `test_fixed_ports.py` reboots the site that it used to retire. | `DeadHostsTuples.AreRefusedAtOnce...`, `NearNumbers.NoPacketReaches...` | Both of `KnownIssueDeadHostsTuples` |
-| A dark site's UDP flows stay until `site retire`, and not for 300 s (5f1be7f2). Its author dropped the old demand, which was put back later. No second reader has checked the twin. | The isolated site in `LongSplits.AUdpFlowOutlastsItsClientsStay...` | `ADarkSitesUdpFlowsEndAsIdle` |
+| A dark site's UDP flows stay until `site retire`, and not for 300 s (5f1be7f2). Its author dropped the old demand, which was put back later. | The isolated site in `LongSplits.AUdpFlowOutlastsItsClientsStay...` | `ADarkSitesUdpFlowsEndAsIdle` |
+| In a flood that repeats its SYNs, only players who answer a challenge must be served. The old tests' players answered nothing, and shared one address. | `RepeatingFlood.AnswersInTimeAPlayerThatNoChallengeReaches` | Both `...RefusesNoPlayerThatNoChallengeReaches`, in which all 20 are refused |
 | A dead host's UDP tuple stays closed while its client sends. | `ADeadHostsUdpTuple.IsRefusedWhile...` | `...ServesAClientThatKeepsTrying...` |
 
 ### Wrong, and replaced
@@ -283,5 +286,10 @@ in which the old answer is wrong, and the old demand stays as an expected failur
 | A SYN that comes again after its server has closed is taken. | It could reach a second server. `ReopenedGates` demands the client's reset. |
 | Under 50,000 errors for a dead site's UDP flows, so that the live ones come first | All get theirs in time, and under 20,000 come before the last live one. |
 | A restored etcd gives no id twice. | It still does. The second holder has another nonce, and gets and frees nothing. |
-| Expected failures: a young client without SACK, or with a delayed ACK, is under 1 s late. | The same runs demand that the agent leaves it alone. By itself it is 909 or 976 ms late, too near the limit for a busy machine. |
-| With 140,000 UDP flows, the server answers 250 datagrams a round. | It answers until it has heard the round's 250 senders, since [one may come twice](first-datagram-twice.md). |
+| In `EvenSplit.ASilentClientThatSendsJustAfter...` nobody is reset. It failed once the run had shifted: a server closed 2.2 s before the repair, so its client sent across the split. | The 8 of 48 whose servers close are left out. No other is reset. |
+| `test_status_keeps_its_quorum...` waited until `status` did not count the dark site, which was the bug. | It waits for the new revision, and demands the same. |
+
+### Emulations that kept old tests as they were
+
+- Forwarders now have [ledgers](ledger.md), which would hide a fault in the deposits. So the tests of deposits, and four drills, run without them. With ledgers off, every simulator script still passes but four of `Ledgers`.
+- The simulator draws the monitors' soundings from a random stream of their own. With the shared one, `Unvouched.AConnectionThatMovesInAFlood...` and `Twins.OfADeathThatItsSitesDeathHides` had failed, and the second was not traced. At 7403397a both pass either way, so they depend on their seed.

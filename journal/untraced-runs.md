@@ -45,6 +45,15 @@ These are runs of commit ef945ac.
 | 99000355 (`cut`): a late answer | A sparse flow began 34 ms into an even split, too early to be sure that no host beyond had admitted it. None of its tries came near the end of its 2 s. | `ASparseUdpFlowThatALagHoldsUpUntilASplitIsAnsweredInTime` |
 | 99002160 (`cut`): a UDP reset, 18 ms late | The router moved the client between its site's forwarders. | `AClientThatChangesForwarderInASplitIsResetInTime` |
 
+## Not traced
+
+No check has a name for these, and no test shows them. Both still happen at 9d36da52.
+
+| Seed | Seen |
+|---|---|
+| 73000140 (`one-fault`, c535bf53) | In an even split, a TCP client with no marks that resends its FIN was reset 50 ms late. |
+| 77000278 (`overlap`) | Three answers were late, the first an IPv6 UDP flow's after 2,010 ms. |
+
 ## A seed is no measure of a change
 
 Of seeds 55000000 to 55000999, one missed a deadline under one fault at f6a7d33, and six at 295848c. They are other runs: faults and traffic draw on the same random numbers as the network,
