@@ -13,6 +13,13 @@ Beyond about a million datagrams in 15 s fingerprints are lost. A copy of such a
 **A regression.** A model-labelled tester's IPv6 clients differed only by an 8-bit counter. Its second cycle passed for copies, and their resets took 8.6 s. A repeat with no id now counts if the tuple's last packet came here within a client's retry, into the outage.
 One that comes back to a forwarder in a split still waits out its cycle. The twin is a flow that ends as the split begins, and whose copies follow on from it: those count, as they did before the fingerprints.
 
+**Measured,** as the longest `setup_ms` with seeds 1 to 3, in drills of four sites with 1,000 new sparse flows a second on reused ports. Each run still has 425 to 561 answers after 2 s, before and after.
+
+| An even split | 458836c | 47546d55 |
+|---|---|---|
+| of 6 s | 5,398; 5,643; 5,059 | 2,016; 2,053; 2,032 |
+| of 4 s, with two visits across | 3,415; 3,497; 3,380 | 2,200; 2,241; 2,234 |
+
 **Why no test saw it.** No drill has sparse clients on reused ports in a split, since such a drill meets known issues. The simulator has few, and one in 256 of those was hit: one run in 8,000 showed it, and had not been traced. A third of its reused IPv4 sockets now begin just behind their predecessors.
 
 **Left.** Late packets that this forwarder has never seen, has forgotten, or that its kernel tunnelled, [look like a live flow's](forced-resets.md).
