@@ -2,9 +2,11 @@
 
 import shutil
 import struct
+import subprocess
 import time
 from pathlib import Path
 
+import pytest
 from loopback_fabric import PROGRAM, SITES, Fabric, eventually, flowfabric
 
 FORWARDERS = [f"{site}-forwarder" for site in SITES]
@@ -81,3 +83,31 @@ def test_a_host_that_fences_itself_with_no_players_is_not_waited_out(files: Fabr
         if node not in files.processes:
             files.start(node)
     files.play(10000)
+
+
+@pytest.mark.parametrize(
+    ("folder", "options"),
+    [("ledgers", "ro"), ("ledgers", "size=4k"), ("/dev/shm", "ro"), ("ledgers", "size=1m")],
+)
+def test_a_forwarder_needs_no_room_for_its_ledger(files: Fabric, folder: str, options: str) -> None:
+    """The last has room at first, and is then filled. It also hands over."""
+    (files.folder / "ledgers").mkdir(exist_ok=True)
+    files.start_etcd()
+    script = f'mount -t tmpfs -o {options} none {files.folder / folder} && exec "$@"'
+    contained = ["unshare", "--mount", "sh", "-c", script, "sh"]
+    for node in files.nodes:
+        if node in FORWARDERS:
+            files.spawn(node, contained, [PROGRAM, "forwarder", "--config", files.file(node)])
+        else:
+            files.start(node)
+    site = files.play(10000)[0]
+    for node in FORWARDERS:
+        inside = ["nsenter", "--mount", f"--target={files.processes[node].pid}"]
+        filler = f"of={files.folder / folder}/filler"
+        assert subprocess.run([*inside, "dd", "if=/dev/zero", filler, "count=4096"], check=False).returncode
+        predecessor = files.processes[node]
+        files.spawn(node, inside, [PROGRAM, "forwarder", "--config", files.file(node), "--take-over"])
+        assert predecessor.wait(30) == 0
+    assert files.play(10000)[0] == site
+    for port in range(10001, 10020):
+        files.play(port)
