@@ -93,7 +93,7 @@ def test_replies_keep_to_a_second_uplink_that_appears_later(lab):
 BEYOND_REPAIR = {
     "ingress-qdisc": (
         "until tc qdisc add dev eth0 ingress; do tc qdisc delete dev eth0 clsact; done",
-        "tc qdisc delete dev eth0 ingress",
+        "until tc qdisc delete dev eth0 ingress; do :; done",  # It is busy whenever the agent tries it.
         "eth0",
     ),
     "no-route": ("ip -6 route delete default", "ip route add default via fd00::1", "default route"),
