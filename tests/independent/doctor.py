@@ -64,6 +64,12 @@ def forged_histories(record):
         ("site_drain", [site_drain], {}),
         ("site_drain", [site_drain, *more_drains, later_cut], {"ended": later_cut.at + 1}),
     ]
+    if not Judge(record).groups[victim.group].get("port_reuse"):
+        long_ago = victim.first_sent - 5
+        crash = {"do": "forwarder_crash", "site": "all", "forwarder": "all", "restart_after_ms": 100}
+        both = [Event(death.keys, long_ago, long_ago), Event(crash, long_ago, long_ago + 0.1)]
+        refused = {"established": math.inf, "end": "refused", "ended": victim.established}
+        forgeries.append(("refusal", both, refused))
     for promise, events, changes in forgeries:
         forged = dataclasses.replace(victim, **changes)
         yield promise, changes, dataclasses.replace(calm, events=events, attempts=[forged]), victim.conn

@@ -247,7 +247,7 @@ class Judge:
         return "refused, though no fault was in force or under 2 s old"
 
     def ledgers_have_spoken(self, attempt: Attempt) -> bool:
-        """Whether each crashed forwarder has long been back with its ledger, in seats that no other has had."""
+        """Whether each crashed forwarder has long been back with its ledger, and has kept its seats."""
         faults = [e for e in self.record.events if e.do not in KEEPS_SEATS and e.at < attempt.ended]
         counts = self.topology.get("forwarders_per_site", 2)
         counts = counts if isinstance(counts, list) else [counts] * self.topology["sites"]
