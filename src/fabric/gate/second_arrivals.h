@@ -3,7 +3,7 @@
 #pragma once
 
 #include "hashing/mix.h"
-#include "table/zeroed_array.h"
+#include "table/recent_names.h"
 #include "wire/messages.h"
 
 namespace ff {
@@ -16,20 +16,15 @@ class SecondArrivals {
     name = remix(name ^ static_cast<uint64_t>(data.received));
     for (const uint8_t byte : data.packet.first(std::min(data.packet.size(), kBytesInName)))
       name = remix(name + byte);
-    Entry& entry = entries_[name];
-    if (entry.name != name) entry = {name, 0};
+    int64_t& balance = balances_[name];
     const int64_t step = data.is_resent ? -1 : 1;
-    return std::exchange(entry.balance, entry.balance + step) * step < 0;
+    return std::exchange(balance, balance + step) * step < 0;
   }
 
  private:
   static constexpr size_t kBytesInName = 64;  // They have UDP's checksum.
 
-  struct Entry {
-    uint64_t name;
-    int64_t balance;  // Originals less resends.
-  };
-  ZeroedArray<Entry, size_t{1} << 16> entries_;
+  RecentNames<int64_t> balances_;  // Originals less resends.
 };
 
 }  // namespace ff
