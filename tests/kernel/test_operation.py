@@ -126,7 +126,9 @@ def test_a_server_sees_no_error_while_its_agent_is_away(lab, family):
         with lab.open(family, socket.SOCK_DGRAM, place=place) as sender:
             sender.bind((lab.vips[family], 0))
             sender.connect((tcp.getsockname()[0], 9999))
-            for site, backend in {(server["site"], server["number"]), tuple(json.loads(before).values())[:2]}:
+            # The TCP server's goes last: it is the one that must be seen away, and whose return is awaited.
+            last = (server["site"], server["number"])
+            for site, backend in [*({tuple(json.loads(before).values())[:2]} - {last}), last]:
                 lab.do("agent_restart", site=site, backend=backend, restart_after_ms=500)
             wait_until(lambda: "NO-CARRIER" in lab.run(place, "ip", "link", "show", TUN), "the agent is away")
             for _ in range(10):
