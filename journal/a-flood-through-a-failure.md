@@ -23,3 +23,9 @@ Each of those runs had its lab at least 39 ms late. In a run that was measured t
 `KnownIssueStarvedFlood.GetsNoPlayerRefused` has the same symptom. Only real clients are refused there, and two in the drills were refused 1.5 and 1.8 s after their first SYN.
 In that test all 213 are second SYNs, which cannot be deferred again, and got no turn while the forwarder's inbox was behind.
 Letting those start all the same was built, and taken out: 164 were still refused.
+
+## The ledger on starved cores
+
+Six sites on three cores lost one of them in a flood of 24,000 SYNs a second. Before the ledger 6 to 16 real clients were refused in a run, and with it 8 to 48. With no flood it was 4 to 14, and 2 to 11.
+The nodes use about a tenth more processor time in that flood than they did, and the ledger's writes and page faults are the largest new entries in a profile.
+With the ledger switched off, 8 to 37 were refused in four runs, and three of them held. Of four with it, none did. So it is suspected, but not shown to be the cause.

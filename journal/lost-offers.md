@@ -8,8 +8,11 @@
 
 **Fix, in part.** On links that are known to be lossy, a SYN is admitted at `Chosen`. Slow handshakes in a run fell from 7 to 3. The server may get that SYN twice.
 
-**Open.** Until a forwarder has seen a loss, it still waits. The whole cure is to admit every SYN twice, and have the gate deliver one. That was not built: the gate would have to tell this copy from a client's resend,
-and the ingress could no longer leave a held-up SYN for its repeat, since the collector may have admitted it.
+**Open.** Until a forwarder has seen a loss, it still waits.
+
+**An attempt that was not kept.** The ingress also admitted every SYN whose round had been on time. Both `Admit`s bore a flag, and the gate heeded the first. It needed an exact table, carried through a handover, to deliver each SYN once.
+That cured the test, and 8 of 1,000 seeds broke a promise against 10 without it. But `Answers.ASynThatAFailureHoldsUpIsLeftForItsRepeat` then had a handshake of 359 ms, where 350 are allowed.
+That SYN had no second `Admit`: its collector admitted it when a restarted forwarder's vote came, 248 ms after the offer. So a collector must first learn to leave such a SYN for its repeat.
 
 **Tests.** `Openings.ALostOfferCostsNoTime...`, and `KnownIssueOpenings.ALinksFirstLossCostsAHandshakeNoTime`.
 

@@ -14,5 +14,6 @@ Of the test's 200,000 flows in a second, 129,000 were answered before; the one l
 
 **Failed attempts.** Refusing nobody while behind was not enough: open connections still waited 800 ms in the test. Pacing alone made that 1,200 ms, since repeated lookups take the tunnels' channel, where a queue does not count as being behind.
 With the pace all but lifted, lookups were repeated again, and only 168,000 were answered. So the limit has moved, but there is one.
+Paces of 35,000, 50,000 and 80,000 a second, with lines to match, did not answer the larger burst either, nor did letting 2,000 be overdue. Each opened too few TCP connections, and from 50,000 on the smaller burst was no longer answered.
 
 **Tests.** `OverloadTest.ABurstOfUdpFlowsDoesNotStopTcpFromOpening`, `EveryUdpFlowOfABurstIsOpenedOrRefused`, and `KnownIssueOverload.EveryUdpFlowOfALargerBurstIsOpenedOrRefused`.
