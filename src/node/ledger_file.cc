@@ -44,8 +44,7 @@ std::string stamp_of(const Config& config, const Descriptor& file) {
 TableWitness witness_of(const Config& config, const Descriptor& file) {
   TableOwner owner = TableOwner::of(config, file.get());
   owner.name = fmt::format("ledger/{}/{}/{}", config.forwarder_number, owner.inode, owner.born);
-  std::optional<TableWitness> witness = TableWitness::find(owner, "/");
-  if (!witness) witness = TableWitness::keep(owner, "/");
+  std::optional<TableWitness> witness = TableWitness::find_or_make(owner, "/");
   if (!witness) throw std::runtime_error("a ledger needs a small file in /dev/shm too");
   return std::move(*witness);
 }

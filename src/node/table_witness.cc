@@ -24,7 +24,7 @@ struct TableWitness::Progress {
     uint32_t last_id;
   };
 
-  Time fenced_at;
+  Time fenced_at;  // is_recent() reads it here.
   Holds holds;
 };
 
@@ -59,6 +59,15 @@ fs::path path_for(const TableOwner& owner, const fs::path& state_dir) {
   return fs::path(kFolder) / (prefix_for(owner) + hash_of(fs::canonical(state_dir)));
 }
 
+// Quicker than to map it. A machine that runs drills has thousands, and a restart waits for this.
+bool is_recent(const fs::path& path) {
+  const int opened = open(path.c_str(), kFlags);
+  if (opened < 0) return false;
+  const Descriptor file(opened);
+  Time last_used{};
+  return read(opened, &last_used, sizeof last_used) > 0 && last_used >= clock_now() - kKeptFor;
+}
+
 std::vector<fs::path> paths_with(std::string_view prefix) {
   std::vector<fs::path> paths;
   std::error_code ignored;
@@ -78,8 +87,17 @@ TableWitness::Progress& TableWitness::seen() const {
 }
 
 std::optional<TableWitness> TableWitness::keep(const TableOwner& owner, const fs::path& state_dir) {
-  std::optional<TableWitness> witness = find(owner, state_dir);
+  std::optional<TableWitness> witness = find_or_make(owner, state_dir);
   remove_unused();
+  if (!witness) {
+    spdlog::warn("cannot keep {}, so an older copy of the table may go unnoticed",
+                 path_for(owner, state_dir).string());
+  }
+  return witness;
+}
+
+std::optional<TableWitness> TableWitness::find_or_make(const TableOwner& owner, const fs::path& state_dir) {
+  std::optional<TableWitness> witness = find(owner, state_dir);
   if (witness) return witness;
   const fs::path path = path_for(owner, state_dir);
   if (const int made = open(path.c_str(), kFlags | O_CREAT | O_EXCL, 0600); made >= 0) {
@@ -88,7 +106,6 @@ std::optional<TableWitness> TableWitness::keep(const TableOwner& owner, const fs
     if (flock(made, LOCK_SH) == 0 && write(made, &none, sizeof(none)) > 0) witness = open_at(path, geteuid());
     if (!witness) unlink(path.c_str());
   }
-  if (!witness) spdlog::warn("cannot keep {}, so an older copy of the table may go unnoticed", path.string());
   return witness;
 }
 
@@ -113,6 +130,7 @@ std::optional<TableWitness> TableWitness::open_at(const fs::path& path, uid_t us
 void TableWitness::remove_unused() {
   std::error_code ignored;
   for (const fs::path& path : paths_with(kPrefix)) {
+    if (is_recent(path)) continue;
     const std::optional<TableWitness> other = open_at(path, geteuid());
     if (other && other->seen().fenced_at < clock_now() - kKeptFor &&
         flock(other->file_.get(), LOCK_EX | LOCK_NB) == 0) {

@@ -16,6 +16,8 @@ class TableWitness {
  public:
   // A blank one if there was none, and nothing if none can be kept. It also removes those long out of use.
   static std::optional<TableWitness> keep(const TableOwner& owner, const std::filesystem::path& state_dir);
+  static std::optional<TableWitness> find_or_make(const TableOwner& owner,
+                                                  const std::filesystem::path& state_dir);
   static std::optional<TableWitness> find(const TableOwner& owner, const std::filesystem::path& state_dir);
   // Whether its host has since run on with a copy of it, in any folder.
   static bool is_overtaken(const TableOwner& owner, Bytes table);
