@@ -9,4 +9,13 @@
 | `bystander_delay_ms.p999` | 15.6, 9.7, 10.9 | 10.6, 10.9, 10.8 |
 | `reset_ms.max` | 1,790, 1,788, 1,789 | 1,782, 1,782, 1,784 |
 
-No difference in cost shows. This drill does not use the kernel path, whose cost was not measured again.
+No difference in cost shows there. The later fixes, with the ledger, were timed in the same way, and those six runs held too.
+
+| | 458836c | 35b03fc |
+|---|---|---|
+| `cost.product_cpu_s` | 207, 205, 213 | 217, 234, 218 |
+| `fabric_delay_ms.p999` | 17.7, 15.8, 19.7 | 16.2, 30.5, 18.6 |
+| `bystander_delay_ms.p999` | 13.8, 10.6, 11.3 | 10.3, 16.8, 11.1 |
+| `reset_ms.max` | 1,783, 1,787, 1,794 | 1,780, 1,773, 1,740 |
+
+They cost 5% more CPU at the median. In the second run of 35b03fc the machine's cores waited 22 s for their host, against 1 or 2 s in the others. This drill does not use the kernel path, whose cost was not measured again.

@@ -4,13 +4,14 @@
 
 **Cause.** A forwarder knew only what it wanted announced.
 
-**Fix.** With `kind = "bird"` it looks once a second for an established connection on TCP port 179. If there is none, though its host listens there or has had one, that is a fault.
+**Fix.** With `kind = "bird"` it looks once a second for an established connection on TCP port 179. If there is none, though it has seen one, that is a fault.
 So it is not ready, the drains' guard passes it over, and drained sites stand in. Its route stays as a last resort, for the session's return.
 
 Players' packets are no evidence: a healthy site that no router prefers gets none either.
 
 **Cost.** Each look reads the kernel's list of TCP sockets. A session that returns announces a last resort for up to 200 ms.
 
-**Not seen.** A daemon that has not run since the forwarder started, another port or protocol, and a filter that drops the route.
+**Not seen.** A session that has been down since the forwarder started or took over, another port or protocol, and a filter that drops the route.
+A listener on that port first counted as a sign of BGP too. A model-labelled tester showed that BIRD listens there whatever its routers' port is, which took every forwarder out of service. The two look alike: `BgpSessions` and `KnownIssueBgpSessions`.
 
 **Test.** `test_a_site_with_no_bgp_session_takes_no_players`.

@@ -94,9 +94,10 @@ ClaimRequest read_claim_request(const Config& config, const AdminRequest& reques
     read.claimant.processes = {named};
     const std::string own = pid_namespace();
     const bool is_local = !query.contains("pid_namespace") || (!own.empty() && query["pid_namespace"] == own);
-    require(read.release || !is_local || is_running(process),
-            fmt::format("process: {} has ended; if it is in a container, give pid_namespace", process));
-    read.claimant.are_visible = is_local;
+    read.claimant.are_visible = is_local && is_running(process);
+    // With no namespace named, it may be a container's.
+    require(read.release || read.claimant.are_visible || !is_local || !query.contains("pid_namespace"),
+            fmt::format("process: {} has ended", process));
   }
   require(read.claimant.owner.empty() || is_plain_name(read.claimant.owner),
           "owner: expected letters, digits, '.', '_' or '-'");
