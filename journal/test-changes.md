@@ -260,7 +260,7 @@ in which the old answer is wrong, and the old demand stays as an expected failur
 | Four `YoungClientsTest` cases follow [the later shutting](loss-probes.md#shutting-it-only-once-the-client-is-heard). None demands a shut window before the client is heard, and one demands it at 800 ms, not 900. No release had the old demands. | `test_a_young_far_connection_is_under_a_second_late` is unchanged. |
 | The lab's UDP clients write Linux's marks, which a fix needs. | `udp-without-marks` and half of the seeds run without. `AUdpFlowWithNoMarksInheritsNoStay` shows what the fix then misses. |
 | Two expected failures demanded that a young client without SACK, or with a delayed ACK, is at most 1 s late. As ordinary tests they demand that the agent sends it nothing, and a delay under 2 s. In six runs on a busy machine the first was 898 to 993 ms late, and the second 960 to 1,024 ms. | Nothing. The old demand would pass or fail by chance, so it can be neither kind of test. |
-| With 140,000 UDP flows, the server read 250 datagrams a round. It now reads until it has heard the round's 250 senders, so [datagrams that come twice](first-datagram-twice.md) no longer fail the test. Its limits and its demand on sources stand. | `KnownIssueFirstDatagrams` shows one way to such a copy. That it is this one was not shown. |
+| With 140,000 UDP flows, the server read 250 datagrams a round. It now reads until it has heard the round's 250 senders, so [datagrams that come twice](first-datagram-twice.md) no longer fail the test. Its limits and its demand on sources stand. | `CrowdedDatagrams` covers the cause that was traced later, and `KnownIssueFirstDatagrams` one that is left. The test also has a lab of its own now. |
 
 ### Weaker, with a twin
 
@@ -273,6 +273,7 @@ in which the old answer is wrong, and the old demand stays as an expected failur
 | A dead host's TCP tuples stay closed after its verdict, and after `retire`. `test_fixed_ports.py` reboots the site that it used to retire. | `DeadHostsTuples.AreRefusedAtOnce...`, `NearNumbers.NoPacketReaches...` | Both of `KnownIssueDeadHostsTuples` |
 | A dark site's UDP flows stay until `site retire`, and not for 300 s (5f1be7f2). Its author dropped the old demand, which was put back later. | The isolated site in `LongSplits.AUdpFlowOutlastsItsClientsStay...` | `ADarkSitesUdpFlowsEndAsIdle` |
 | In a flood that repeats its SYNs, only players who answer a challenge must be served. The old tests' players answered nothing, and shared one address. | `RepeatingFlood.AnswersInTimeAPlayerThatNoChallengeReaches` | Both `...RefusesNoPlayerThatNoChallengeReaches`, in which all 20 are refused |
+| A claim for an ended process is refused only if it names its `pid_namespace`. No release had the old demand. | `test_a_process_that_the_agent_cannot_see_ends_no_claim` | `test_known_issue_nor_does_one_that_names_no_namespace` |
 | A dead host's UDP tuple stays closed while its client sends. | `ADeadHostsUdpTuple.IsRefusedWhile...` | `...ServesAClientThatKeepsTrying...` |
 
 ### Wrong, and replaced
@@ -288,6 +289,8 @@ in which the old answer is wrong, and the old demand stays as an expected failur
 | A restored etcd gives no id twice. | It still does. The second holder has another nonce, and gets and frees nothing. |
 | In `EvenSplit.ASilentClientThatSendsJustAfter...` nobody is reset. It failed once the run had shifted: a server closed 2.2 s before the repair, so its client sent across the split. | The 8 of 48 whose servers close are left out. No other is reset. |
 | `test_status_keeps_its_quorum...` waited until `status` did not count the dark site, which was the bug. | It waits for the new revision, and demands the same. |
+| `LentHoldsTest.OnlyThatForwardersToken...` sent the same bytes again after a change of key. A resend now goes to the gate whatever its token. | It sends new bytes, so the token alone decides. |
+| `test_a_server_sees_no_error_while_its_agent_is_away` restarted two agents in any order, and awaited one. It failed now and then on busy cores. | The awaited one goes last. The demands and waits are the same. |
 
 ### Emulations that kept old tests as they were
 
