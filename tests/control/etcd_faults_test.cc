@@ -7,8 +7,10 @@
 #include "control/config/key_file.h"
 #include "control/operate/etcd_files.h"
 #include "control/registry/identity_file.h"
+#include "io/clock.h"
 #include "tests/control/registry_fixture.h"
 #include "tests/control/slow_link.h"
+#include "tests/known_issue.h"
 
 namespace ff::test {
 namespace {
@@ -322,6 +324,19 @@ TEST_F(StrayMemberTest, ANodeThatHeardOnlyItEndsAndMarksNobody) {
   stray_.crash(0);
   EXPECT_TRUE(eventually([&] { return host->view().disowned; }));
   EXPECT_FALSE(is_marked(cluster.urls()[0]));
+}
+
+using KnownIssueStrayMember = StrayMemberTest;
+
+// It looks like a cluster of one, whose other addresses are not in use yet.
+TEST_F(KnownIssueStrayMember, RegistersNoNodeThatHearsNoOther) {
+  Config config = agent(1, "h1");
+  config.etcd = config_.etcd;
+  for (const size_t member : {0, 1}) cluster.crash(member);
+  const Time began = clock_now();
+  Node host(config);
+  ASSERT_TRUE(eventually([&] { return host->view().membership || clock_now() > began + 30s; }));
+  expect_known_issue("membership", [&] { EXPECT_EQ(host->view().membership, nullptr); });
 }
 
 bool gets_claim(ClaimBook& book, const Config& config, const std::string& port) {
