@@ -16,10 +16,13 @@ With the first three fixes, 0 of 480 restarts lost any.
 
 **Left, by reading.** A relay that crashes, or that stops as its site's only forwarder, can still lose a datagram that follows, within a round trip, one that got through.
 
-## Still lost at a start
+## Lost at a start
 
 `kernel.start` failed once in a whole run of the tests. With eight labs at once it failed 2 of 12 runs, and 1 of 12 at 458836c. With fourteen, 10 of 28 runs lost datagrams.
 In eight of those ten the loss was one block of 27 to 93 in a row, some 20 to 60 ms after the first had got through, and the starting forwarder counted no drop of its own. The other two were scattered.
 
-The likely cause of the blocks, by reading: it still passes packets under its predecessor's id, after its monitors have read of the new seating and drop that id's datagrams as `retired_sender`. Their counters were not looked at.
-No cure was built. Taking such a datagram for the successor's would let its high sequence number outdate the successor's own.
+It still passed packets under its predecessor's id after its monitors had read of the new seating, and they dropped that id's datagrams as `retired_sender`.
+A monitor now takes such a datagram if it has a startup forwarder's number, comes from a registered forwarder's address, and holds nothing but passed packets.
+It is not checked against a replay window, since its number would outdate the successor's own. Its packets are dated, so a replay can double them for 850 ms at most. Test: `PassedOnTest`.
+
+With fourteen labs no run then lost a block. One of the fourteen lost scattered datagrams, which was not traced.
