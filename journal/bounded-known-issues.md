@@ -25,3 +25,5 @@ Two more of the 2,600 broke a promise in a way that no check recognises: a wrong
 
 **Not kept.** 0.3.0's deadline for a TCP client that is seen once before a split is suspected. Three of 2,500 runs miss it, but it demands a wrong reset:
 0.3.0 resets every client of `Stays.ABareAckBeforeTheSuspicionBeginsNone`, which the ingress cannot tell from those that stayed.
+
+**Cost.** None in the product. A change of the protocol can make a campaign pass its bound by chance, and that run must then be traced.

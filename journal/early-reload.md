@@ -6,3 +6,5 @@ Blocking them first left 15 ms, in which the libraries load. So the units are `T
 reloads back until then. They also have `Restart=always`. Whoever sends the signal by hand in those 15 ms still kills the process.
 
 Test: `test_systemd_sends_no_reload_that_could_kill_the_node`. It stands in for systemd.
+
+**Cost.** `systemctl start` waits until the node has said that it runs, and a node that exits cleanly is restarted unless systemd stopped it.

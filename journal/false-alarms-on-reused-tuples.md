@@ -12,3 +12,5 @@ The error now names the flow that it answers, as a real one's quote does, and a 
 **Not taken.** A server that ignores every error in a session's first half second would also hide a wrong one of the fabric's.
 
 **Tests.** `ReusedTuple.*`.
+
+**Cost.** None in the product: only the lab changed.

@@ -33,3 +33,5 @@ A model-labelled tester saw a handover refuse about ten connections while [TCP w
 | A deposit's heirs; that new homes are being told of addresses; how far the hosts have read in etcd; since when the seats should move | A deposit, an address's host or a doubt was lost, or a stand-in waited again. | None |
 
 Left out: a tie's floors, for which the table's one floor stands in; a new host's enrolment, the checks of paths and the quiet flows that were put off, which begin again; and two marks that only choose a counter.
+
+**Cost.** A handover carries more, above all an entry for each address with an affinity, and its format changed. The time that this adds was not measured.

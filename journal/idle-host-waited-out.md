@@ -9,3 +9,5 @@ That was not enough for `--leave`, whose test failed each time on a busy machine
 A fenced agent still takes two steps, and a flow that a waiting rebuild hears between them is caught.
 
 Tests: `tests/control/test_rebuilds.py`.
+
+**Cost.** A few more requests to etcd when an agent with an empty table registers anew.

@@ -10,3 +10,5 @@ When it resent its next message, 700 ms later, the ingress saw resends that had 
 **Left.** IPv6 has no such count, nor has a stack whose sockets share one. Its reset is still late by the time between the two messages. Dating the sign by the client's resend timer was not built: that timer can only be guessed.
 
 **Tests.** `Stays.AnAnswerToBytesFromBeforeTheStayDoesNotEndIt`, `KnownIssueDeadlines.AnIpv6TcpClientWithALateAnswerInASplitIsResetInTime`, `KnownIssueDeadlines.AnIpv4TcpClientWithNoIdsAndALateAnswerInASplitIsResetInTime`.
+
+**Cost.** A little more state for each client that stays in a split. It was not measured.

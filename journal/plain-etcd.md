@@ -7,3 +7,5 @@ The host is read by libcurl's parser, since `http://127.example` passed for loop
 An `https://` etcd with no client certificate is accepted with a warning, since a proxy or a tunnel may vouch for the node.
 
 Test: `ConfigTest.RefusesAnOpenEtcdUnlessTheFileAllowsIt`.
+
+**Cost.** A file of 0.3.0 that names such an etcd needs TLS or that setting, as the changelog's upgrade step says.

@@ -16,3 +16,5 @@ and the server turned down every segment that echoed it.
 
 While neither end has got past the handshake, the first three keepalives are now the SYN-ACK probe, which the server does not see. A client that ignores those gets the usual ones.
 Test: `PlayersTest.AServerThatHasOnlyAnsweredTheSyn*`.
+
+**Cost.** The gate reads the first piece of each fragmented reply. A vanished client that never got past its handshake ignores three probes before it gets the usual keepalives. Neither was measured.

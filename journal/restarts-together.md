@@ -32,3 +32,5 @@ Its probe repeated the FIN, and the SACK came too soon after the probe to be bel
 
 The drill is one of `independent.drills`, so this bug failed CI by chance. That test now passes up to two late connections that bear its marks: stock TCP, a handshake of 170 to 300 ms,
 under 3 s old at a forwarder's crash, and delayed by 1.6 s at most. It says so when it does. That is looser than before, and has no twin.
+
+**Cost.** The two fixes here send nothing more. The shut window's cost is in [its own entry](loss-probes.md).

@@ -8,3 +8,5 @@ With no word from etcd, a recorded *stream* still misled it while it was played.
 The digest took 16 of the counter's bits, and a sender draws a new salt when the other 48 run out. One other node in 65,535 has the same digest, and the earlier rules remain for that. A new id takes two datagrams.
 
 Tests: `StartupForwarderTest.ADatagramThatIsReplayed...`, `ARecordingOf...`, `IgnoresARecording...` and `EtcdsWordOverrulesARecording`.
+
+**Cost.** The wire's header changed, and a starting forwarder needs two datagrams to learn its id.

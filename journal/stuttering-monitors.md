@@ -10,3 +10,5 @@
 **Left.** An agent that takes over 1,150 ms for one batch is still declared dead. Its players' packets wait as long, so that is an outage like any other.
 
 **Tests.** `Starvation.StutteringMonitorsFenceNoHost` fails on 0.3.0. `ManyHosts.AnAgentThatOnlyGetsThroughOneBatchAtATimeLives` covers the agent, but not the packet loop's call. `test_a_node_runs_ahead_of_the_game_servers` covers the units.
+
+**Cost.** A starved monitor may report before it has read its whole backlog, and the nodes take CPU ahead of game servers when both want it.

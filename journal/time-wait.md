@@ -11,3 +11,5 @@ The number comes from this server's own socket. A server that never had the old 
 To pass any RST during an attempt would have allowed that. To keep every closed hold for 60 s would have trebled their room, and relied on one kernel's timer.
 
 Test: `OddPackets.OnlyTheResetThatItsAckDraws*`.
+
+**Cost.** A hold remembers one more number while its attempt is unanswered. Such a client's handshake takes one more round trip, as it does with no balancer.
