@@ -47,6 +47,20 @@ A copy that was written back into the same file passed for the latest, and lacke
 Each write now puts its time in the file and in a witness in `/dev/shm`, like an agent's. A ledger that is behind its witness, or has none, is blank. That costs refusals at worst, and a look at the clock for each record.
 Other nodes could not tell: the missing vote may be one that only dead nodes knew of.
 
+## A sibling has the seats
+
+A model-labelled tester found that half of all new players were refused for minutes if a site died, and one of another's two forwarders was away for 2 s.
+Its sibling took its seats, and waited for the dead hosts. The ledger was whole, but on the wrong machine, and the seating no longer named it.
+
+Now a seating names the line that ended with each tenure's start, and the new holder asks whoever has that ledger, as it would ask the former holder (rule 8).
+No seat moves, and nothing new is assumed of the sibling, which keeps any votes of its own. The chain has every vote that the seat gave before that tenure:
+
+- Its writer had caught up, and every later holder of the line wrote there or dropped the chain.
+- The lender has the lock and the borrower's epoch, so nobody still votes in that line (`MUTANT=LENDER_KEEPS_EPOCH`).
+- The line ended with this very tenure, so nobody has sat in between (`MUTANT=ANY_LENDER`).
+
+Tests: `Ledgers.SpeakThough*` and `Ledgers.Lend*`. The tester's script had 28 to 34 of 60 refused, and now has none.
+
 ## Cost
 
 A record is about 45 bytes for IPv4 and 70 for IPv6, and a chain is rewritten when it has doubled. So the file takes two to three times the memory of the table, and never shrinks. It leaves half of its file system free, or 1 GB.
@@ -62,5 +76,4 @@ Tests: `Ledgers`, `Ledger`, `LedgerFileTest` and `Seating.ALine*`. The expected 
 ## What is left
 
 - Forwarders that lose their machines, or their files, within half a second of the death (`KnownIssueLostHomes`).
-- A seat that has moved to a sibling, as a model-labelled tester showed: with two forwarders a site, one that takes 2 s to return leaves half of all new players refused.
-  The sibling never votes, so the ledger is still whole, but nothing shows that and the sibling cannot read it. To hold the seats for longer would leave a bare majority without a quorum. No cure was tried.
+- A seat that passes to a sibling which has crashed too, and then to a third.

@@ -69,6 +69,9 @@
 #ifndef LEDGER     /* One home writes its vote for host 0 where a later process on its machine can read it. */
 #define LEDGER 0
 #endif
+#ifndef LEND       /* With LEDGER: it has the votes for both hosts, and they may be lent to the seat's next holder. */
+#define LEND 0
+#endif
 #ifndef ONE_SEAT   /* To afford more moves: they all hit one seat. */
 #define ONE_SEAT 0
 #endif
@@ -92,7 +95,7 @@ mtype = {
   ONE_ISN_A_VOTE, ISN_FORGOTTEN_EARLY, COPY_OMITS_ISNS, LIST_OMITS_ISNS, GATE_IGNORES_NUMBERS, DEPOSITOR_GRANTS,
   WITHDRAWN_AFTER_LISTING, ANY_DEPOSITOR, DEPOSITOR_NOT_READY, SURVIVORS_WILL_DO, PASS_DEAD_HOST,
   HEIR_HAS_VOTED, EARLY_WHILE_SYNS_LIVE, EARLY_BESIDE_RUNNING_HOST, LEDGER_WRITTEN_LATE, LEDGER_UNLOCKED,
-  LEDGER_IGNORES_LINE, LEDGER_NOT_READY
+  LEDGER_IGNORES_LINE, LEDGER_NOT_READY, LENDER_KEEPS_EPOCH, ANY_LENDER
 };
 #define BROKEN(name) (MUTANT == name)
 
@@ -132,6 +135,9 @@ typedef Home {
 #if LEDGER
   unsigned writes : 1;     /* It has the ledger. */
   unsigned recalls : 1;    /* Its seating shows that nobody without the ledger has sat since that was written. */
+#endif
+#if LEND
+  unsigned ended : 3;      /* The ledger's line, if that ended when it took the seat. */
 #endif
   byte vote[HOSTS]
 };
@@ -191,7 +197,8 @@ typedef Deposit {
 /* The last two are epochs plus one. */
 typedef Ledger {
   unsigned vote : 2;
-  unsigned seen : 1;
+  unsigned other : 2;   /* With LEND: the vote for host 1. */
+  unsigned seen : 2;
   unsigned seat : 2;    /* As in its writer's Home. */
   unsigned tenure : 3;  /* 0 until it is written. */
   unsigned line : 3     /* Since when the seat has had no other holders than its writers. 0 while it has. */
@@ -251,7 +258,9 @@ c_code {
 }
 
 #define WRITES(p) (home[p].writes && (home[p].life == READY || BROKEN(LEDGER_NOT_READY) && home[p].life == NEW))
-#define write_ledger(p) ledger.vote = home[p].vote[0]; ledger.seen = home[p].seen & 1; ledger.tenure = home[p].since + 1
+#define write_ledger(p) \
+  ledger.vote = home[p].vote[0]; ledger.other = (LEND -> home[p].vote[1] : NO_VOTE); \
+  ledger.seen = home[p].seen & (LEND -> 3 : 1); ledger.tenure = home[p].since + 1
 
 /* Ends every step. */
 inline settle() {

@@ -64,6 +64,8 @@ struct Seating {
   std::vector<Seat> seats;                  // By shard; empty until the site is first seated.
   EtcdRevision stored_at = EtcdRevision::kNone;
   std::vector<Line> lines;  // By shard, if there are any.
+  // Likewise: the line that ended when the present holder took the seat. Zeros if none did.
+  std::vector<Line> ended_lines;
 };
 
 // The seating that follows `before` when exactly `forwarders` are seated at `revision`. With none, the

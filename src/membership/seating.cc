@@ -54,6 +54,18 @@ std::vector<Line> lines_of(const Seating& before, const Seating& next) {
   return lines;
 }
 
+// A line is of use to the very next tenure only, since that may give votes which its ledger lacks.
+std::vector<Line> ended_lines_of(const Seating& before, const Seating& next) {
+  std::vector<Line> ended = before.ended_lines;
+  ended.resize(next.seats.size());
+  for (size_t shard = 0; shard < std::min(ended.size(), before.seats.size()); ++shard) {
+    if (next.seats[shard] == before.seats[shard]) continue;
+    const bool ends = shard < before.lines.size() && before.lines[shard] != next.lines[shard];
+    ended[shard] = ends ? before.lines[shard] : Line{};
+  }
+  return ended;
+}
+
 }  // namespace
 
 Seating reseat(const Seating& before, std::vector<ForwarderRecord> forwarders, uint32_t shards,
@@ -67,6 +79,7 @@ Seating reseat(const Seating& before, std::vector<ForwarderRecord> forwarders, u
     next.seats.push_back({.holder = holder, .since = kept ? before.seats[shard].since : revision});
   }
   next.lines = lines_of(before, next);
+  next.ended_lines = ended_lines_of(before, next);
   return next;
 }
 

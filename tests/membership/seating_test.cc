@@ -76,6 +76,25 @@ TEST(Seating, ALineOutlastsRestartsAndAnEmptySeatButNoOtherLedger) {
   EXPECT_EQ(seat({with(7, 24)}, 25), (Line{7, Revision{25}}));
 }
 
+TEST(Seating, ALineThatHasEndedIsNamedForTheNextTenureOnly) {
+  Seating seating;
+  const auto seat = [&](uint32_t id, uint64_t ledger, uint32_t revision, bool anew = false) {
+    std::vector<ForwarderRecord> forwarders;
+    if (id != 0) forwarders.push_back({{.id = NodeId{id}}, 0, ledger});
+    seating = reseat(seating, std::move(forwarders), 1, Revision{revision}, anew);
+    return seating.ended_lines.at(0);
+  };
+  EXPECT_EQ(seat(10, 7, 11), Line{});
+  EXPECT_EQ(seat(12, 8, 13), (Line{7, Revision{11}}));
+  EXPECT_EQ(seat(12, 8, 14), (Line{7, Revision{11}}));
+  EXPECT_EQ(seat(15, 8, 16), Line{});
+  EXPECT_EQ(seat(0, 0, 17), Line{});
+  EXPECT_EQ(seat(18, 0, 19), (Line{8, Revision{13}}));
+  EXPECT_EQ(seat(20, 9, 21), Line{});
+  EXPECT_EQ(seat(22, 7, 23), (Line{9, Revision{21}}));
+  EXPECT_EQ(seat(22, 7, 24, /*anew=*/true), Line{});
+}
+
 TEST(Reseat, DatesASeatAnewWhenItComesBackToItsOldHolder) {
   const Seating alone = reseat({}, {forwarder(0, 10)}, 4, Revision{20});
   const Seating joined = reseat(alone, {forwarder(0, 10), forwarder(1, 25)}, 4, Revision{30});

@@ -195,8 +195,65 @@ TEST(Ledgers, SpeakIfTheirForwarderIsBackBeforeASiblingTakesItsSeats) {
   EXPECT_EQ(refused_after_a_crash_beside_a_sibling(200ms), 0U);
 }
 
-TEST(KnownIssueLostHomes, ALedgerSpeaksThoughASiblingHasTakenItsSeats) {
-  const size_t refused = refused_after_a_crash_beside_a_sibling(2s);
+TEST(Ledgers, SpeakThoughASiblingHasTakenTheirSeats) {
+  for (const Duration down_for : {1000ms, 1200ms, 1400ms, 2000ms, 30000ms})
+    EXPECT_EQ(refused_after_a_crash_beside_a_sibling(down_for), 0U) << down_for / 1ms;
+}
+
+TEST(Ledgers, SpeakThoughEveryForwarderCrashesAndSomeAreBackLate) {
+  Routed stage(punctual_plan({3, 3, 3}, /*udp=*/0.5, 100ms, Kind::kMixed));
+  stage.connect();
+  stage.hosts_of(2).front()->power_off();
+  for (Process& process : stage.fleet.forwarders) process.crash();
+  for (const size_t number : {1, 0, 2}) {
+    stage.run_for(number == 1 ? 200ms : 2300ms);
+    for (SiteId site = 0; site < 3; ++site) stage.forwarder(site, number).restart();
+  }
+  stage.run_for(2s);
+  EXPECT_EQ(stage.newcomers_turned_away(), 0U);
+}
+
+TEST(Ledgers, LendASiblingWhatOnlyTheLostHomesKnew) {
+  FewVoters stage(2, /*udp=*/0.5);
+  stage.open_and_lose_their_site();
+  for (const Duration life : {20ms, 2000ms}) {
+    stage.forwarder(0, 0).crash();
+    stage.run_for(2s);
+    stage.forwarder(0, 0).restart();
+    stage.run_for(life);
+  }
+  stage.expect_no_second_server();
+  EXPECT_EQ(stage.newcomers_turned_away(), 0U);
+}
+
+// The second has voted in the first's seats, and the third has them from the second.
+TEST(Ledgers, LendNothingForASeatThatAnotherHasHadInBetween) {
+  FewVoters stage(3, /*udp=*/0.5, /*shards=*/1024);
+  stage.forwarder(0, 0).crash();
+  stage.run_for(5s);
+  stage.open_and_lose_their_site();
+  stage.forwarder(0, 1).power_off();
+  stage.run_for(2s);
+  stage.forwarder(0, 0).restart();
+  stage.expect_no_second_server();
+}
+
+size_t refused_after_two_siblings_crash(Duration apart) {
+  Routed stage(punctual_plan({3, 1, 1}, /*udp=*/0, 100ms, Kind::kMixed));
+  stage.connect();
+  stage.darken(2);
+  stage.forwarder(0, 0).crash();
+  stage.run_for(apart);
+  stage.forwarder(0, 1).crash();
+  stage.run_for(3s);
+  stage.forwarder(0, 0).restart();
+  stage.forwarder(0, 1).restart();
+  stage.run_for(10s);
+  return stage.newcomers_refused();
+}
+
+TEST(KnownIssueLostHomes, LedgersSpeakThoughTwoSiblingsCrashInTurn) {
+  const size_t refused = refused_after_two_siblings_crash(1100ms);
   expect_known_issue(kRefused, [&] { EXPECT_EQ(refused, 0U) << kRefused; });
 }
 

@@ -2,6 +2,8 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include "fabric/common/pages.h"
+
 namespace ff {
 namespace {
 
@@ -43,30 +45,46 @@ void Bookkeeper::rewrite(ShardId shard) {
 }
 
 // Null unless the membership has the seat's present tenure, of which a peer may have told us first.
-const Line* Bookkeeper::line(ShardId shard) const {
+const Line* Bookkeeper::line(ShardId shard, std::vector<Line> Seating::* which) const {
   const Seating& seating = *node_.peers.membership()->sites[node_.self.site].seating;
+  const std::vector<Line>& lines = seating.*which;
   const bool is_known =
-      shard < seating.lines.size() && seating.seats[shard] == seats_.config(shard).seats[node_.self.site];
-  return is_known ? &seating.lines[shard] : nullptr;
+      shard < lines.size() && seating.seats[shard] == seats_.config(shard).seats[node_.self.site];
+  return is_known ? &lines[shard] : nullptr;
 }
 
 // Each process that has this ledger either writes its votes there or drops the chain.
-bool Bookkeeper::can_recall(ShardId shard) const {
+bool Bookkeeper::is_whole_by(ShardId shard, const Line* line) const {
   const Revision tenure = ledger_.tenure(shard);
-  const Line* known = tenure != Revision::kNone ? line(shard) : nullptr;
-  return known != nullptr && known->ledger == ledger_.id() && known->since <= tenure &&
-         tenure < seats_.config(shard).seats[node_.self.site].since;
+  return tenure != Revision::kNone && line != nullptr && line->ledger == ledger_.id() &&
+         line->since <= tenure && tenure < seats_.config(shard).seats[node_.self.site].since;
 }
 
-bool Bookkeeper::recall(ShardId shard, const absl::flat_hash_set<NodeId>& hosts) {
-  if (!allowance_.open(node_.now())) return false;
+bool Bookkeeper::can_recall(ShardId shard) const { return is_whole_by(shard, line(shard)); }
+
+bool Bookkeeper::can_lend(ShardId shard) const {
+  return is_whole_by(shard, line(shard, &Seating::ended_lines));
+}
+
+const Peer* Bookkeeper::lender(ShardId shard) const {
+  const Line* ended = line(shard, &Seating::ended_lines);
+  if (ended == nullptr || ended->ledger == 0) return nullptr;
+  for (const ForwarderRecord& forwarder : *node_.peers.membership()->sites[node_.self.site].forwarders) {
+    if (forwarder.ledger == ended->ledger && node_.peers.alive(forwarder.node.id))
+      return node_.peers.find(forwarder.node.id);
+  }
+  return nullptr;
+}
+
+// Only a vote's last record counts, since a merge never takes back what an earlier one has said.
+bool Bookkeeper::read(ShardId shard, absl::FunctionRef<bool(NodeId)> wanted,
+                      std::vector<msg::Listed>& votes) {
   size_t records = 1;
-  // Only a vote's last record counts, since a merge never takes back what an earlier one has said.
   std::vector<std::optional<msg::Listed>> found;
   absl::flat_hash_map<std::pair<Flow, NodeId>, size_t> places;
   const bool is_whole = ledger_.read(shard, [&](const msg::Listed& vote, bool is_released) {
     ++records;
-    if (!hosts.contains(vote.route.host)) return;
+    if (!wanted(vote.route.host)) return;
     const auto [place, is_new] = places.try_emplace({vote.flow, vote.route.host}, found.size());
     if (is_new) found.emplace_back();
     found[place->second] = is_released ? std::nullopt : std::optional(vote);
@@ -76,16 +94,40 @@ bool Bookkeeper::recall(ShardId shard, const absl::flat_hash_set<NodeId>& hosts)
     ledger_.drop(shard);
     return false;
   }
-  for (const std::optional<msg::Listed>& vote : found) {
-    if (!vote) continue;
-    const Key key = node_.hasher.key(vote->flow);
-    votes_.merge(key, *vote);
+  for (std::optional<msg::Listed>& vote : found) {
+    if (vote) votes.push_back(std::move(*vote));
+  }
+  return true;
+}
+
+bool Bookkeeper::recall(ShardId shard, const absl::flat_hash_set<NodeId>& hosts) {
+  std::vector<msg::Listed> found;
+  if (!allowance_.open(node_.now()) || !read(shard, [&](NodeId host) { return hosts.contains(host); }, found))
+    return false;
+  for (const msg::Listed& vote : found) {
+    const Key key = node_.hasher.key(vote.flow);
+    votes_.merge(key, vote);
     recalled_(key);
   }
   return true;
 }
 
-// Writes again the chains for which there was no room, and frees those of seats that others have had.
+// It does not say which of a retired host's UDP clients still send, so all of them may.
+bool Bookkeeper::lend(ShardId shard, std::vector<msg::Listed>& votes) {
+  if (!can_lend(shard) || !read(shard, [](NodeId) { return true; }, votes)) return false;
+  for (msg::Listed& vote : votes) vote.in_use = !vote.flow.is_tcp() && node_.peers.retired(vote.route.host);
+  return true;
+}
+
+// Others have had the seat, and none of them will ask for the chain.
+bool Bookkeeper::is_of_no_use(ShardId shard) const {
+  const Line* known = line(shard);
+  if (known == nullptr || known->ledger == ledger_.id()) return false;
+  const SiteId site = node_.self.site;
+  return !can_lend(shard) || has_caught_up(node_.peers, site, seats_.config(shard).seats[site]);
+}
+
+// Writes again the chains for which there was no room, and frees those that are of no use.
 void Bookkeeper::tick() {
   if (ledger_.id() == 0 || !timer_.due(node_.now())) return;
   for (size_t step = 0; step < kShardsTendedAtOnce; ++step) {
@@ -93,8 +135,7 @@ void Bookkeeper::tick() {
     const bool is_kept = ledger_.tenure(shard) != Revision::kNone;
     if (follows_votes_[shard] != 0) {
       if (!is_kept) rewrite(shard);
-    } else if (const Line* known = line(shard);
-               is_kept && known != nullptr && known->ledger != ledger_.id()) {
+    } else if (is_kept && is_of_no_use(shard)) {
       ledger_.drop(shard);
     }
   }

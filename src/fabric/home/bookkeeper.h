@@ -1,6 +1,7 @@
 // Rule 9. A host that dies together with its homes leaves them no time for a deposit. So a home that has
 // caught up writes its votes to the ledger as it gives them, and the next process on its machine reads them
 // there in place of a dead or slow host's list. etcd tells whether anybody else has had the seat meanwhile.
+// If that is only the present holder, the ledger's votes are lent to it, like a former holder's (rule 8).
 #pragma once
 
 #include <absl/container/flat_hash_set.h>
@@ -31,13 +32,22 @@ class Bookkeeper {
   // Merges those for the hosts into the votes. False if it has not: they are damaged, or must wait their
   // turn.
   bool recall(ShardId shard, const absl::flat_hash_set<NodeId>& hosts);
+  // The live forwarder whose ledger may have every vote that the seat gave before its present tenure.
+  const Peer* lender(ShardId shard) const;
+  // Whether this ledger has them, for a seat that another holds.
+  bool can_lend(ShardId shard) const;
+  // False if it cannot, or they are damaged.
+  bool lend(ShardId shard, std::vector<msg::Listed>& votes);
   void tick();
   void carry(Archive& archive);
 
  private:
   void on_change(const Key& key, const Vote& vote, bool is_released);
   void rewrite(ShardId shard);
-  const Line* line(ShardId shard) const;
+  const Line* line(ShardId shard, std::vector<Line> Seating::* which = &Seating::lines) const;
+  bool is_whole_by(ShardId shard, const Line* line) const;
+  bool read(ShardId shard, absl::FunctionRef<bool(NodeId)> wanted, std::vector<msg::Listed>& votes);
+  bool is_of_no_use(ShardId shard) const;
 
   Node& node_;
   const Seats& seats_;

@@ -247,6 +247,7 @@ void Transfers::ask_sole_witnesses(ShardId shard, Transfer& transfer) {
   for (SiteId site = 0; site < node_.settings.sites; ++site) {
     const Peer* peer =
         node_.peers.find(site == node_.self.site ? former_holders_[shard] : seats_.holder(shard, site));
+    if (const Peer* lender = site == node_.self.site ? bookkeeper_.lender(shard) : nullptr) peer = lender;
     if (peer != nullptr && node_.peers.alive(*peer) && !transfer.behind.has(site))
       ask<msg::SoleCopy>(shard, transfer.sole_id, peer->info.id, transfer.sole_witnesses[site]);
   }
