@@ -378,6 +378,24 @@ TEST_F(ResizedTest, AClaimPassesByAMemberThatWasForcedApartSinceTheLast) {
   EXPECT_TRUE(etcd::Client({{cluster.urls()[1]}}, 60s).run(etcd::Txn().read(key)).find(key).exists());
 }
 
+// It keeps the cluster's id, so only its list shows that it is alone. It is the first to answer.
+TEST_F(ResizedTest, ACommandPassesByAMemberThatWasForcedApartAndDoesNotListItsPeers) {
+  Config config = agent();
+  Node(config).join();
+  cluster.force_the_first_apart();
+  for (const std::string& url : cluster.urls()) etcd::Client({{url}}, 60s).run(etcd::Txn().read("ready"));
+  const std::string key = KeySpace(config).overrides(0, "h0");
+  for (const bool closes : {false, true}) {
+    SlowLink link(cluster.address(0), 0s);
+    link.lose_member_lists(closes);
+    config.etcd.endpoints[0] = link.url();
+    Operator(config, 60s).set_backend_draining("s0", "h0", std::nullopt, true);
+    etcd::Client others({{cluster.urls()[1]}}, 60s);
+    EXPECT_TRUE(others.run(etcd::Txn().read(key)).find(key).exists()) << closes;
+    others.run(etcd::Txn().erase(key));
+  }
+}
+
 TEST_F(ResizedTest, ANodeThatJoinedOneMemberOutlivesTheLossOfTheGrownCluster) {
   cluster.force_down_to_the_first();
   Node host(agent());

@@ -27,10 +27,13 @@ class SlowLink {
   std::string url() const { return "http://" + address_.to_string(); }
   // From now on the server is like a member of etcd whose disk hangs: it answers only what needs no quorum.
   void stall() { is_stalled_ = true; }
+  // From now on a request for the list of members gets no answer, or its connection is closed.
+  void lose_member_lists(bool closes) { lists_ = closes ? Lists::kClosed : Lists::kLost; }
 
  private:
   using Tcp = boost::asio::ip::tcp;
   using Socket = std::shared_ptr<Tcp::socket>;
+  enum class Lists : uint8_t { kPassed, kLost, kClosed };
 
   // `needs_disk` is about the connection's last request.
   boost::asio::awaitable<void> copy(Socket from, Socket to, bool is_answer,
@@ -39,6 +42,10 @@ class SlowLink {
     for (std::string bytes(1 << 16, '\0');;) {
       const size_t size =
           co_await from->async_read_some(boost::asio::buffer(bytes), boost::asio::use_awaitable);
+      if (lists_ != Lists::kPassed && absl::StrContains(bytes.substr(0, size), "/member/list")) {
+        if (lists_ == Lists::kClosed) from->close();
+        co_return;
+      }
       if (!is_answer) *needs_disk = !absl::StrContains(bytes.substr(0, size), R"("serializable":true)");
       if (is_answer && *needs_disk && is_stalled_) continue;
       const auto timer = std::make_shared<boost::asio::steady_timer>(from->get_executor(), delay);
@@ -64,6 +71,7 @@ class SlowLink {
   Endpoint server_;
   Duration delay_;
   std::atomic<bool> is_stalled_ = false;
+  std::atomic<Lists> lists_ = Lists::kPassed;
   Endpoint address_ = free_endpoint();
   Background background_;
   Tcp::acceptor acceptor_{background_.io(), asio_endpoint<Tcp>(address_)};

@@ -55,7 +55,8 @@ bool ClusterCheck::accepts(size_t endpoint, const HttpClient::Request& answered,
   const auto own = ask(endpoint);
   const Time end = clock_now() + kPatience + 2 * answer_time;
   for (Time now = clock_now(); !own->done() && now < end; now = clock_now()) http_.run(end - now);
-  if (!own->done()) return false;
+  // Without its list, a member that was forced apart would pass for one of the others.
+  if (!own->succeeded() && !own->was_refused()) return false;
   cluster.members = cluster_in(*own).members;
   const Poll found = poll(endpoint, cluster);
   if (found == Poll::kSomeDiffer) return false;
