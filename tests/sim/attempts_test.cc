@@ -124,6 +124,24 @@ TEST(KnownIssueDeadlines, AUdpFlowWhoseSecondTryIsEarlyInASplitIsAnsweredInTime)
   }
 }
 
+// They stay at one site. From afar, a repair just before their second tries would not have been heard yet.
+TEST(KnownIssueDeadlines, AUdpFlowThatBeginsAsFarSitesSplitIsAnsweredInTime) {
+  const auto unanswered = [](Duration one_way, Duration due) {
+    AttemptStage stage(4, 1s, one_way);
+    stage.world.plan.traffic.punctual = true;
+    stage.send_everyone_to(0);
+    stage.split();
+    stage.run_for(210ms);
+    stage.players.connect_newcomers(kFlows);
+    stage.run_for(due);
+    return stage.unanswered();
+  };
+  EXPECT_EQ(unanswered(20ms, 1500ms), 0);
+  EXPECT_EQ(unanswered(80ms, 2250ms), 0);
+  const ptrdiff_t late = unanswered(80ms, 2s);
+  expect_known_issue("had no answer", [&] { EXPECT_EQ(late, 0) << "flows had no answer"; });
+}
+
 // The hosts are cut off as the flows are admitted, and may be back just before the refusals are due.
 TEST(Attempts, ACutThatEndsAtTheLastMomentCostsNoDeadline) {
   for (Duration length = 1300ms; length <= 1700ms; length += 50ms) {

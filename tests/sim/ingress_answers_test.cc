@@ -103,5 +103,28 @@ TEST(NeedlessRefusals, ATieRefusesNobody) {
   EXPECT_EQ(refused, 0);
 }
 
+// Their first SYNs die with a site. Other rounds keep winning late where their second ones come, so theirs
+// seem only to be queued.
+TEST(LaggingSites, AFarClientsSecondSynIsRefusedInTimeInALag) {
+  for (const Duration lag : {300ms, 450ms, 620ms, 800ms}) {
+    Plan plan = punctual_plan({1, 1, 1, 1}, /*udp=*/0, 1s, Kind::kSiteLoss);
+    plan.sites = plan_with({1, 1, 1, 1}, 80ms).sites;
+    Steered stage(std::move(plan));
+    stage.stay_at(2, 1s);
+    stage.darken(1);
+    stage.stay_at(1, {});
+    const std::vector<Client*> clients = stage.players.connect_newcomers(48);
+    stage.run_for(100ms);
+    stage.lag(2, Channel::kTable, lag);
+    for (int step = 0; step < 19; ++step) {
+      stage.stay_at(2, {});
+      stage.players.connect_newcomers(2);
+      stage.run_for(100ms);
+    }
+    for (const Client* client : clients)
+      EXPECT_TRUE(client->connection().established || client->connection().ended) << lag / 1ms;
+  }
+}
+
 }  // namespace
 }  // namespace ff::lab::sim

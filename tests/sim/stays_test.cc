@@ -211,6 +211,67 @@ TEST(KnownIssueDeadlines, ATcpClientThatIsQuietAfterAnEarlyAckInASplitIsResetInT
   expect_known_issue("reset late", [&] { EXPECT_EQ(in_time, in_the_end) << "reset late"; });
 }
 
+struct Tally {
+  ptrdiff_t reset = 0;
+  ptrdiff_t open = 0;
+};
+
+// They are quiet at site 2, and acknowledge their servers' bytes 340 ms into the split. They get more at
+// 780 ms, and write from then on. Those that are `away` get them earlier, at their hosts, and leave again
+// before they have been cut off for a second. Counts, after `waited`, those over IPv4 whose servers have not
+// closed.
+Tally after_reading_in_a_pause(bool away, bool marks, Duration waited, uint64_t seed = 1) {
+  Plan plan = punctual_plan({1, 1, 1, 1}, 0, 1h, Kind::kCut);
+  plan.traffic.marks = marks;
+  Steered stage(std::move(plan), seed);
+  stage.world.findings.collect();
+  connect_at(stage, 2);
+  std::array<std::vector<Buffer>, 2> echoes;
+  auto send = std::move(stage.world.send_to_player);
+  for (std::vector<Buffer>& kept : echoes) {
+    stage.world.send_to_player = [&](SiteId /*from*/, Bytes bytes) { kept.push_back(copy_of(bytes)); };
+    everybody_writes(stage);
+    stage.run_for(100ms);
+  }
+  stage.world.send_to_player = [&](SiteId from, Bytes bytes) { send(from, bytes); };
+  stage.set_split(2, true);
+  stage.run_for(340ms);
+  for (const Buffer& echo : echoes[0]) send(0, echo);
+  stage.run_for(100ms);
+  stage.stay_at(away ? 0 : 2, away ? 200ms : 340ms);
+  for (const Buffer& echo : echoes[1]) send(0, echo);
+  if (away) stage.run_for(140ms);
+  for (Duration at = 780ms; at < waited; at += 100ms) {
+    stage.stay_at(away && at > 1600ms ? 0 : 2, {});
+    everybody_writes(stage);
+    stage.run_for(std::min<Duration>(100ms, waited - at));
+  }
+  Tally tally;
+  for (const Connection& one : stage.world.history.connections()) {
+    if (one.flow.is_v4() && !one.server_closed) ++(one.ended ? tally.reset : tally.open);
+  }
+  return tally;
+}
+
+TEST_P(Stays, APauseThatSkipsAnIdEndsThatOfATcpClientThatHasReadMore) {
+  EXPECT_EQ(after_reading_in_a_pause(/*away=*/true, /*marks=*/true, 4s, GetParam()).reset, 0);
+  const Tally stayed = after_reading_in_a_pause(/*away=*/false, /*marks=*/true, 2s, GetParam());
+  EXPECT_EQ(stayed.open, 0);
+  EXPECT_GT(stayed.reset, 12);
+}
+
+// With no ids the two runs look the same, and the length of the pause decides. So each has its victims.
+TEST(KnownIssueResets, ATcpClientWithNoIdsThatIsServedInAShortPauseGoesOn) {
+  const ptrdiff_t reset = after_reading_in_a_pause(/*away=*/true, /*marks=*/false, 4s).reset;
+  expect_known_issue("were reset", [&] { EXPECT_EQ(reset, 0) << "live connections were reset"; });
+}
+
+TEST(KnownIssueDeadlines, AQuietTcpClientWithNoIdsWhoseServerSpeaksInASplitIsResetInTime) {
+  EXPECT_EQ(after_reading_in_a_pause(/*away=*/false, /*marks=*/false, 2300ms).open, 0);
+  const ptrdiff_t open = after_reading_in_a_pause(/*away=*/false, /*marks=*/false, 2s).open;
+  expect_known_issue("reset late", [&] { EXPECT_EQ(open, 0) << "reset late"; });
+}
+
 // Returns how many of one family's flows are not reset 2 s into the split.
 ptrdiff_t late_of_those_that_slow_down(bool v4, uint64_t seed) {
   Steered stage(punctual_plan({1, 1, 1, 1}, 1, 50ms, Kind::kCut), seed);

@@ -23,6 +23,9 @@ bool is_far(uint32_t number, std::optional<uint32_t> last) {
 
 }  // namespace
 
+// The network may have shortened it.
+bool Stay::ends_pause(Time at) const { return last_ && at - *last_ >= kSteadyGap - kCopiesWithin; }
+
 void Stay::see_earlier(Time at) {
   if (!last_ || gaps_ > 0) return;
   const Time latest = *std::exchange(last_, std::nullopt);
@@ -34,8 +37,7 @@ void Stay::see_earlier(Time at) {
 // went elsewhere, and the very next id shows that none did. Marks that are always odd are another stack's.
 void Stay::see_datagram(Time at, uint16_t mark) {
   const int step = static_cast<int16_t>(mark - mark_.value_or(mark));
-  const bool paused = last_ && at - *last_ >= kSteadyGap - kCopiesWithin;  // The network may shorten it.
-  const uint32_t odd_marks = std::abs(step) > (paused ? 1 : kMarksNear) ? odd_marks_ + 1 : 0;
+  const uint32_t odd_marks = std::abs(step) > (ends_pause(at) ? 1 : kMarksNear) ? odd_marks_ + 1 : 0;
   if (odd_marks > 0 && odd_marks <= kOddMarksHeeded) *this = Stay{};
   mark_ = mark;
   odd_marks_ = odd_marks;
@@ -57,6 +59,9 @@ bool Stay::see_segment(Time at, const Packet& packet, std::optional<uint16_t> id
   seq_ = packet.seq;
   const bool none_missed = follows(id, id_);
   if (!none_missed) counted_from_ = at;
+  // The ids that its pause skips were those of its ACKs for what it has read, which went elsewhere.
+  const int step = id && id_ ? static_cast<int16_t>(*id - *id_) : 0;
+  if (has_read_more && step > 1 && step <= kMarksNear && ends_pause(at)) begin_anew(at);
   id_ = id;
 
   const auto beyond = [&](uint32_t seq) { return static_cast<int32_t>(seq - sent_up_to_.value_or(seq)); };
