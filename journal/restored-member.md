@@ -32,3 +32,11 @@ a cluster that was forced down to one member, and all ended at the loss of one t
 The cost: one request more to the nearest member, at each start and reconnection. While a cluster is a guess, a request waits up to a second every 5 s.
 Refusing a lone member while the others are silent was not taken: a one-member cluster may be listed with addresses that are not in use yet. So a node that is cut off with a stray can still register there.
 Tests: `StrayMemberTest.ANodeRegistersAtTheOthers...`, `...ANodeThatHeardOnlyIt...` and `ResizedTest`.
+
+## A member that did not list its peers
+
+Found in a review of the check. A member that is forced apart keeps the cluster's id, and only its list of members shows it. If that list took over a second, the others were compared by id alone, and the member was believed.
+A first fix waited longer, and refused a member that stayed silent. Its test then showed the same for a connection that is closed instead: a drain was confirmed and had no effect.
+
+Now only a list counts, or the member's own refusal to give one. The cost: a member whose list is lost is passed over, after a second and two of its answer times.
+Test: `ResizedTest.ACommandPassesByAMemberThatWasForcedApartAndDoesNotListItsPeers`, which fails without either fix.

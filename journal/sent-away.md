@@ -17,6 +17,10 @@ In that 1.1 s a pause now ends the stay if it has any probe that no timely bare 
 
 In seed 8002438 a client was served between two packets with bytes, and at no lowered site. A probe went uncounted for 500 ms after any packet, but only a bare ACK can have been the answer to another probe. Now only that spares it (`Stay.EndsWithAnUnansweredProbeThatCloselyFollowsBytes`).
 
+**A skipped id.** A script for another seed showed live TCP clients reset in one even split. They had been served in a pause of 400 ms, which was under four of their usual gaps.
+A pause of 250 ms now ends the stay if the client has read more and its IPv4 id has skipped a few (`Stays.APauseThatSkipsAnId...`). Of 1,000 `cut` runs the same number, 11, have a late reset.
+The cost: a lost ACK in such a pause, or ids that are shared with other sockets, make the reset late. With no ids the bug is left: `KnownIssueResets.ATcpClientWithNoIdsThatIsServedInAShortPauseGoesOn`.
+
 **The checker** had one false finding, in `cut` seed 5000459. A packet that was still on its way to the client's last site counted as a return there. Arrivals now keep the order in which they were sent. The runs above were judged with that change only after the fix.
 
 **Tests.** `Stays.APauseEndsOneWhileTheRouterFollowsALoweredRoute`, `Stay.AtALoweredSite...`, `Stay.OfASteadyTcpClient...`.

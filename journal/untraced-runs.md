@@ -45,14 +45,17 @@ These are runs of commit ef945ac.
 | 99000355 (`cut`): a late answer | A sparse flow began 34 ms into an even split, too early to be sure that no host beyond had admitted it. None of its tries came near the end of its 2 s. | `ASparseUdpFlowThatALagHoldsUpUntilASplitIsAnsweredInTime` |
 | 99002160 (`cut`): a UDP reset, 18 ms late | The router moved the client between its site's forwarders. | `AClientThatChangesForwarderInASplitIsResetInTime` |
 
-## Not traced
+These are runs of commit 44b07a5e. From seed 140000000, 23 of 4,000 broke a promise. All of those with a wrong answer, or with no label, are here.
 
-No check has a name for these, and no test shows them. Both still happen at 9d36da52.
-
-| Seed | Seen |
-|---|---|
-| 73000140 (`one-fault`, c535bf53) | In an even split, a TCP client with no marks that resends its FIN was reset 50 ms late. |
-| 77000278 (`overlap`) | Three answers were late, the first an IPv6 UDP flow's after 2,010 ms. |
+| Seed | Cause | Script |
+|---|---|---|
+| 73000140 (`one-fault`): a TCP reset, 50 ms late | A quiet client with no marks read its server's FIN in a split. It might have acknowledged that elsewhere, so its stay began anew. | `AQuietTcpClientWithNoIdsWhoseServerSpeaksInASplitIsResetInTime` |
+| 77000278 (`overlap`): three late answers | Sparse flows began as a split did, or in a stall just before. A repair that came just before their second tries would not have crossed the long links yet, so the third drew the error. | `AUdpFlowThatBeginsAsFarSitesSplitIsAnsweredInTime` |
+| 140000180 and 140001008 (`long`): wrong UDP resets | The network took copies of a live flow's datagrams across a split, where they looked like a sparse client. | `AUdpFlowOutlivesCopiesOfItsOwnDatagramsAcrossASplit` |
+| 140003346 (`long`): a wrong TCP reset | A client with no marks was served between two visits. The probe that it missed came too soon after a bare ACK to count. | `AClientThatVisitsACutOffSiteTwiceGoesOn` |
+| 140000357 (`one-fault`): a late TCP refusal | [Fixed](second-syn-in-a-lag.md). | `AFarClientsSecondSynIsRefusedInTimeInALag` |
+| 140001363 (`cut`): a late UDP reset | The router moved the client between its site's forwarders. | `AClientThatChangesForwarderInASplitIsResetInTime` |
+| 140003508 (`one-fault`): an answer after 2,004 ms | Its first try's round died with a site, and its second met a lag. | `AUdpFlowWhoseFirstTryDiesWithASiteIsAnsweredInTime` |
 
 ## A seed is no measure of a change
 

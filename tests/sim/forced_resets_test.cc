@@ -212,7 +212,23 @@ TEST(KnownIssueResets, AUdpFlowOutlivesLatePacketsOfItsTuplesLastFlowAtAnotherSi
   expect_wrong_resets(reset_by_late_copies(3, 3, 1s), reset_by_late_copies(3, 0, 1s));
 }
 
-// Nor has one that has forgotten them. To go by their ids instead would leave the flows of the next test
+// So are copies of a live flow's own datagrams, at a site across the split that it has never come to.
+TEST(KnownIssueResets, AUdpFlowOutlivesCopiesOfItsOwnDatagramsAcrossASplit) {
+  const auto play = [](size_t copies) {
+    Forced stage(punctual_plan({1, 1, 1, 1}, /*udp=*/1, 100ms, Kind::kCut));
+    const std::vector<Client*> clients = stage.connect_at(0, 1s);
+    stage.set_split(2, true);
+    for (size_t index = 0; index < copies; ++index) {
+      stage.run_for(1s);
+      for (const Client* client : clients) stage.deliver_datagram(3, client->connection(), index);
+    }
+    stage.run_for(1s);
+    return stage.reset();
+  };
+  expect_wrong_resets(play(3), play(1));
+}
+
+// One that has forgotten them is no wiser. To go by their ids instead would leave the flows of the next test
 // hanging.
 TEST(KnownIssueResets, AUdpFlowOutlivesLateCopiesThatABusyForwarderHasForgotten) {
   expect_wrong_resets(reset_by_late_copies(2, 3, 1s, Copies::kAfterAFlood), reset_by_late_copies(2, 3, 1s));
