@@ -11,5 +11,14 @@ The player's next datagram was then a second flow to NAT, whose reply tuple was 
 
 **Test.** `test_a_containers_udp_players_keep_their_ports_through_flushes_of_nat`.
 
-**Open: TCP.** The server's segment leaves from the host's own address, and the connection is lost. The kernel's programs translate no TCP, and would need a record of every connection to do so. It was not attempted.
-Test: `test_known_issue_a_containers_tcp_server_can_speak_first_after_a_flush_of_nat`.
+## TCP
+
+If the server spoke first, its segment left from the host's own address, and the client's next one got another port. So it was behind `redirect` too.
+
+**Fix.** The kernel notes the numbers of each segment that NAT has given an anycast source. One for the same player, with near numbers and another source, shows that NAT has forgotten the connection.
+Both ends' segments are then dropped until the agent, at its next look, has replaced netfilter's mistaken entry with the right one. TCP resends them.
+To translate such a connection in the kernel, as for UDP, would not outlast a second flush or the agent's restart.
+
+**Cost.** A lookup of a map for each TCP packet, and a map of about 8 MB.
+
+**Tests.** `test_a_containers_tcp_server_can_speak_first_after_a_flush_of_nat` and the one after it.

@@ -19,7 +19,7 @@ Now a flow is left alone exactly if NAT changes its address. The socket lookup s
 That costs a socket lookup for each address, for each UDP packet. Tests: the three `test_so_does_one_...` of `tests/kernel/test_host.py`, `test_such_a_socket_hears_all_after_its_agents_restart` and `test_a_connected_socket_behind_a_redirect_goes_on_hearing`.
 
 **That question reset everybody** on a host with 250,000 flows under NAT, as a model-labelled tester found: the list took most of a restart's second. The agent now gives up after about 16,000, and does not begin above 131,072.
-It then asks about 2,048 of its flows singly. For any others it looks for a connected socket only at the default route's address, as it does without the module, which breaks one behind `redirect`. Test: `test_a_starting_agent_does_not_list_a_busy_hosts_nat`.
+To ask about 2,048 flows singly then still broke the others' connected sockets behind `redirect`. Now the kernel hands the agent the first datagram that has such a socket, and the agent asks about that flow. Test: `test_a_starting_agent_does_not_list_a_busy_hosts_nat`.
 
 **Direct answers,** found by the same tester, were rewritten to the anycast address if the player's socket had asked that too. Now a bound socket's packet is not, nor a forwarded one once its player has asked the host directly.
 To skip every forwarded packet lost a container's datagram after NAT had forgotten its flow, as a tester found.
@@ -39,7 +39,7 @@ A wildcard socket that was asked at the anycast address and at its host's own ga
 A packet looks the same whether `IP_PKTINFO` or the kernel chose its source. So a socket that has been seen to send from the anycast address by itself is now trusted towards a player who asks both.
 Any other is taken to answer in turn: an earlier question that is unanswered, and under a second old, gets the next reply.
 
-**Cost.** If such a server ignores the earlier question, its answer to the later one has the wrong source, which it did not have before.
+**Cost.** If such a server ignores the earlier question, its answer to the later one has the wrong source, which it did not have before. A server that answers the earlier one and ignores the later sends the same packet, so no rule is right for both: `test_known_issue_a_plain_wildcard_socket_may_ignore_a_question`.
 
 **Still open.** Two runs in which a plain server answers in turn, and in reverse, differ only in their payloads, so no rule is right for both.
 To give one of the two flows another source port would tell them apart, but a server would then lose a player who changes from one address to the other.

@@ -10,13 +10,16 @@ Found by a model-labelled tester. The host's firewall dropped the game's port. I
 
 ## UDP
 
-A UDP server need not answer, so silence proves nothing. But a datagram that passes the firewall is looked up for a socket, which the agent's program sees.
-So the kernel notes five datagrams a second of each flow as they arrive, and strikes them out at that lookup, at any reply, or as they are forwarded. The agent sends an error for a flow's first datagram that stays for a second, or for five that span one.
-It first asks netfilter, since NAT may have led them where no program looks. The flow keeps its hold, so it reaches no second server, and goes on if the rule is removed.
+A UDP server need not answer, so silence proves nothing. The kernel's tracepoint `kfree_skb` says why a packet was dropped, so each processor notes the buffer of the player's packet that it has in hand.
+The agent sends an error for a flow's first datagram that netfilter has dropped and that has no successor for a second, or for five in a row that span one. The flow keeps its hold, so it reaches no second server, and goes on if the rule is removed.
 
-**Wrong errors,** found by a model-labelled tester. Silent servers behind stateless NAT, or NAT in another zone, got every datagram, and their players got errors: "not seen, and not tracked in zone 0" had been taken for "dropped".
-The agent now rules out each unseen way, by the player's address alone: any socket that is connected to it, its entries in every zone, and any route by a device that has no filter of the agent's. If it cannot list those, it sends nothing.
-So on such hosts a firewall goes unnoticed again. A program that takes datagrams early, or rewrites their source untracked, still draws the error; only the kernel's own report of each drop would settle that.
+**Failed attempts,** found by model-labelled testers. "Not seen at a socket's lookup" was first taken for "dropped". That gave errors to the players of silent servers behind stateless NAT, other zones and transparent proxies.
+To rule out each unseen way left connected sockets, containers and busy hosts with no error at all, and still missed some ways.
+
+**Still open.**
+
+- A server that reads from a packet socket, ahead of a rule that drops, looks like tcpdump beside a firewall. Only its replies show it.
+- A buffer is used again as soon as a server has read it, and not every release has a tracepoint. So the note lasts only for the processor's turn at receiving, and a drop behind an `ifb` device's queue is missed.
 
 ## Open TCP connections
 
@@ -26,9 +29,8 @@ After one, the agent asks the server's socket for an ACK every 100 ms. If for a 
 At first the next packet lent the hold to the kernel again, so a delayed answer passed unseen, and spectators behind a shaper were reset. A model-labelled tester found that.
 The hold now stays with the agent during the wait, and new bytes from the server end it too. So the reset of a stream comes only once its window has run out, which can be after 2 s. Test: `test_a_spectator_behind_a_shapers_queue_is_not_reset`.
 
-**Cost of both.** Three more lookups of maps for each UDP packet, and a trip through the agent for those resends. Neither was measured.
+A connection with no bytes yet looks like one that waits in a full accept queue, and must not be asked. It is reset once the kernel has reported the drop of its resends for a second.
 
-**Still open.** No program sees the lookup of a connected UDP socket, nor always a datagram after NAT, and a reply may mean that a program has taken it by another way. Such flows are left alone, since a wrong error is worse than silence.
-So is a TCP connection with no bytes yet, which looks like one that waits in a full accept queue.
+**Cost of both.** A few more lookups of maps for each UDP packet, a short program at each of the machine's drops and polls, and a trip through the agent for those resends. None was measured.
 
 **Tests.** `tests/kernel/test_host_firewall.py`.

@@ -51,7 +51,7 @@ class AgentPorts : public Ports {
   virtual bool reaches(const IpAddress& player) = 0;
   // Whether it lacks a default route, so that any player's route may go with no fault of the host's.
   virtual bool routes_by_player() = 0;
-  // The UDP flows whose datagrams the host has been found to drop, since the last call.
+  // The flows whose packets the host has been found to drop, since the last call.
   virtual std::vector<Flow> take_unreached_flows() = 0;
 };
 

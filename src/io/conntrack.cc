@@ -4,6 +4,7 @@
 #include <netinet/in.h>
 // These need the one above first.
 #include <linux/netfilter/nf_conntrack_common.h>
+#include <linux/netfilter/nf_conntrack_tcp.h>
 #include <linux/netfilter/nfnetlink.h>
 #include <linux/netfilter/nfnetlink_conntrack.h>
 
@@ -31,19 +32,57 @@ uint64_t count_tracked() {
 }
 
 struct Question {
-  Question(uint16_t flags, uint8_t family) {
-    message->nlmsg_type = NFNL_SUBSYS_CTNETLINK << 8 | IPCTNL_MSG_CT_GET;
+  Question(uint16_t flags, uint8_t family, uint8_t type = IPCTNL_MSG_CT_GET) {
+    message->nlmsg_type = NFNL_SUBSYS_CTNETLINK << 8 | type;
     message->nlmsg_flags = NLM_F_REQUEST | flags;
     static_cast<nfgenmsg*>(mnl_nlmsg_put_extra_header(message, sizeof(nfgenmsg)))->nfgen_family = family;
   }
 
-  alignas(nlmsghdr) std::array<uint8_t, 256> bytes{};
+  alignas(nlmsghdr) std::array<uint8_t, 512> bytes{};
   nlmsghdr* message = mnl_nlmsg_put_header(bytes.data());
 };
 
 void put_address(nlmsghdr* message, const IpAddress& address, uint16_t v4_type, uint16_t v6_type) {
   const Bytes bytes = Bytes(address.bytes).last(address.is_v4() ? 4 : 16);
   mnl_attr_put(message, address.is_v4() ? v4_type : v6_type, bytes.size(), bytes.data());
+}
+
+uint8_t family_of(const Flow& flow) { return flow.is_v4() ? AF_INET : AF_INET6; }
+
+// Its sender is the `client`.
+void put_tuple(nlmsghdr* message, uint16_t type, const Flow& flow) {
+  nlattr* tuple = mnl_attr_nest_start(message, type);
+  nlattr* ip = mnl_attr_nest_start(message, CTA_TUPLE_IP);
+  put_address(message, flow.client.address, CTA_IP_V4_SRC, CTA_IP_V6_SRC);
+  put_address(message, flow.service.address, CTA_IP_V4_DST, CTA_IP_V6_DST);
+  mnl_attr_nest_end(message, ip);
+  nlattr* transport = mnl_attr_nest_start(message, CTA_TUPLE_PROTO);
+  mnl_attr_put_u8(message, CTA_PROTO_NUM, static_cast<uint8_t>(flow.protocol));
+  mnl_attr_put_u16(message, CTA_PROTO_SRC_PORT, htons(flow.client.port));
+  mnl_attr_put_u16(message, CTA_PROTO_DST_PORT, htons(flow.service.port));
+  mnl_attr_nest_end(message, transport);
+  mnl_attr_nest_end(message, tuple);
+}
+
+void put_redirection(nlmsghdr* message, const Endpoint& server) {
+  nlattr* nat = mnl_attr_nest_start(message, CTA_NAT_DST);
+  put_address(message, server.address, CTA_NAT_V4_MINIP, CTA_NAT_V6_MINIP);
+  nlattr* ports = mnl_attr_nest_start(message, CTA_NAT_PROTO);
+  mnl_attr_put_u16(message, CTA_PROTONAT_PORT_MIN, htons(server.port));
+  mnl_attr_nest_end(message, ports);
+  mnl_attr_nest_end(message, nat);
+}
+
+// Netfilter has missed the handshake, and so cannot know the windows.
+void put_open_state(nlmsghdr* message) {
+  constexpr nf_ct_tcp_flags kAnyWindow{IP_CT_TCP_FLAG_BE_LIBERAL, IP_CT_TCP_FLAG_BE_LIBERAL};
+  nlattr* state = mnl_attr_nest_start(message, CTA_PROTOINFO);
+  nlattr* tcp = mnl_attr_nest_start(message, CTA_PROTOINFO_TCP);
+  mnl_attr_put_u8(message, CTA_PROTOINFO_TCP_STATE, TCP_CONNTRACK_ESTABLISHED);
+  for (const uint16_t side : {CTA_PROTOINFO_TCP_FLAGS_ORIGINAL, CTA_PROTOINFO_TCP_FLAGS_REPLY})
+    mnl_attr_put(message, side, sizeof(kAnyWindow), &kAnyWindow);
+  mnl_attr_nest_end(message, tcp);
+  mnl_attr_nest_end(message, state);
 }
 
 Bytes payload_of(const nlattr* attribute) {
@@ -60,12 +99,12 @@ Bytes attribute_in(Bytes list, uint16_t type) {
   return {};
 }
 
-// Its sender is the `client`. Nothing unless it is UDP's.
+// Its sender is the `client`. Nothing unless it is UDP's or TCP's.
 std::optional<Flow> read_tuple(Bytes tuple) {
   const Bytes ip = attribute_in(tuple, CTA_TUPLE_IP);
   const Bytes transport = attribute_in(tuple, CTA_TUPLE_PROTO);
   const Bytes protocol = attribute_in(transport, CTA_PROTO_NUM);
-  if (protocol.empty() || protocol[0] != IPPROTO_UDP) return std::nullopt;
+  if (protocol.empty() || (protocol[0] != IPPROTO_UDP && protocol[0] != IPPROTO_TCP)) return std::nullopt;
   const auto read_end = [&](uint16_t v4_type, uint16_t v6_type, uint16_t port_type) {
     Endpoint end{IpAddress::v4(0)};
     for (const uint16_t type : {v4_type, v6_type})
@@ -75,7 +114,7 @@ std::optional<Flow> read_tuple(Bytes tuple) {
     return end;
   };
   return Flow{read_end(CTA_IP_V4_SRC, CTA_IP_V6_SRC, CTA_PROTO_SRC_PORT),
-              read_end(CTA_IP_V4_DST, CTA_IP_V6_DST, CTA_PROTO_DST_PORT), Protocol::kUdp};
+              read_end(CTA_IP_V4_DST, CTA_IP_V6_DST, CTA_PROTO_DST_PORT), Protocol{protocol[0]}};
 }
 
 // Gives it to the std::function at `reader`.
@@ -86,7 +125,7 @@ int read_flow(const nlmsghdr* message, void* reader) {
   const std::optional<Flow> reply = asked ? read_tuple(attribute_in(list, CTA_TUPLE_REPLY)) : std::nullopt;
   if (asked && reply) {
     (*static_cast<std::function<void(const TrackedFlow&)>*>(reader))(
-        {*asked, {reply->service, reply->client, Protocol::kUdp}});
+        {*asked, {reply->service, reply->client, reply->protocol}});
   }
   return MNL_CB_OK;
 }
@@ -94,53 +133,46 @@ int read_flow(const nlmsghdr* message, void* reader) {
 }  // namespace
 
 std::optional<TrackedFlow> Conntrack::find(const Flow& asked) {
-  Question question(NLM_F_ACK, asked.is_v4() ? AF_INET : AF_INET6);
-  nlmsghdr* message = question.message;
-  nlattr* tuple = mnl_attr_nest_start(message, CTA_TUPLE_ORIG);
-  nlattr* ip = mnl_attr_nest_start(message, CTA_TUPLE_IP);
-  put_address(message, asked.client.address, CTA_IP_V4_SRC, CTA_IP_V6_SRC);
-  put_address(message, asked.service.address, CTA_IP_V4_DST, CTA_IP_V6_DST);
-  mnl_attr_nest_end(message, ip);
-  nlattr* transport = mnl_attr_nest_start(message, CTA_TUPLE_PROTO);
-  mnl_attr_put_u8(message, CTA_PROTO_NUM, IPPROTO_UDP);
-  mnl_attr_put_u16(message, CTA_PROTO_SRC_PORT, htons(asked.client.port));
-  mnl_attr_put_u16(message, CTA_PROTO_DST_PORT, htons(asked.service.port));
-  mnl_attr_nest_end(message, transport);
-  mnl_attr_nest_end(message, tuple);
+  Question question(NLM_F_ACK, family_of(asked));
+  put_tuple(question.message, CTA_TUPLE_ORIG, asked);
   std::optional<TrackedFlow> found;
-  request(message, [&](const TrackedFlow& flow) { found = flow; });
+  request(question.message, [&](const TrackedFlow& flow) { found = flow; });
   return found;
 }
 
-std::vector<TrackedFlow> Conntrack::all(bool v4) {
-  constexpr uint32_t kByProtocol = 1 << 3;  // The kernel's headers for user space lack it.
-  Question question(NLM_F_DUMP, v4 ? AF_INET : AF_INET6);
+void Conntrack::remove(const Flow& asked) {
+  Question question(NLM_F_ACK, family_of(asked), IPCTNL_MSG_CT_DELETE);
+  put_tuple(question.message, CTA_TUPLE_ORIG, asked);
+  request(question.message);
+}
+
+void Conntrack::add_redirected(const Flow& asked, const Endpoint& server) {
+  constexpr uint32_t kUntilNextPacketS = 300;
+  Question question(NLM_F_ACK | NLM_F_CREATE | NLM_F_EXCL, family_of(asked), IPCTNL_MSG_CT_NEW);
   nlmsghdr* message = question.message;
-  nlattr* tuple = mnl_attr_nest_start(message, CTA_TUPLE_ORIG);
-  nlattr* transport = mnl_attr_nest_start(message, CTA_TUPLE_PROTO);
-  mnl_attr_put_u8(message, CTA_PROTO_NUM, IPPROTO_UDP);
-  mnl_attr_nest_end(message, transport);
-  mnl_attr_nest_end(message, tuple);
-  nlattr* filter = mnl_attr_nest_start(message, CTA_FILTER);
-  mnl_attr_put_u32(message, CTA_FILTER_ORIG_FLAGS, kByProtocol);
-  mnl_attr_nest_end(message, filter);
-  std::vector<TrackedFlow> found;
-  request(message, [&](const TrackedFlow& flow) { found.push_back(flow); });
-  return found;
+  put_tuple(message, CTA_TUPLE_ORIG, asked);
+  put_tuple(message, CTA_TUPLE_REPLY, {asked.service, asked.client, asked.protocol});
+  put_redirection(message, server);
+  put_open_state(message);
+  mnl_attr_put_u32(message, CTA_STATUS, htonl(IPS_CONFIRMED | IPS_SEEN_REPLY | IPS_ASSURED));
+  mnl_attr_put_u32(message, CTA_TIMEOUT, htonl(kUntilNextPacketS));
+  request(message);
 }
 
 std::vector<TrackedFlow> Conntrack::redirected() {
   Question question(NLM_F_DUMP, AF_UNSPEC);
   mnl_attr_put_u32(question.message, CTA_STATUS, htonl(IPS_DST_NAT));
   std::vector<TrackedFlow> found;
-  request(question.message, [&](const TrackedFlow& flow) { found.push_back(flow); });
+  request(question.message, [&](const TrackedFlow& flow) {
+    if (!flow.asked.is_tcp()) found.push_back(flow);
+  });
   return found;
 }
 
 void Conntrack::request(nlmsghdr* message, std::function<void(const TrackedFlow&)> read) {
   const uint64_t tracked = count_tracked();
-  if (tracked == 0) return;
-  if ((message->nlmsg_flags & NLM_F_DUMP) != 0 && tracked > kMostSearched) refuse_list();
+  if (tracked == 0 && read) return;
+  if (read && (message->nlmsg_flags & NLM_F_DUMP) != 0 && tracked > kMostSearched) refuse_list();
   // A request that fails may leave answers behind, so its socket is not used again.
   std::shared_ptr<mnl_socket> socket = std::move(socket_);
   if (!socket) {

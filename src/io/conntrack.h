@@ -1,4 +1,4 @@
-// What netfilter remembers of the UDP flows of the network namespace in which the object was made.
+// What netfilter remembers of the flows of the network namespace in which the object was made.
 #pragma once
 
 #include <linux/netlink.h>
@@ -23,15 +23,16 @@ struct TrackedFlow {
 // so does a list that would take too long: of over about 16,000 flows, or out of over 131,072.
 class Conntrack {
  public:
-  // In zone 0.
+  // In zone 0. It may also be the way back of the flow that is found.
   std::optional<TrackedFlow> find(const Flow& asked);
-  // In every zone. Netfilter keeps a flow only once a datagram has passed the firewall.
-  std::vector<TrackedFlow> all(bool v4);
-  // Those whose destination NAT changes.
+  void remove(const Flow& asked);
+  // An open TCP connection that NAT leads to `server`.
+  void add_redirected(const Flow& asked, const Endpoint& server);
+  // The UDP flows whose destination NAT changes, in every zone.
   std::vector<TrackedFlow> redirected();
 
  private:
-  void request(nlmsghdr* message, std::function<void(const TrackedFlow&)> read);
+  void request(nlmsghdr* message, std::function<void(const TrackedFlow&)> read = {});
 
   std::shared_ptr<mnl_socket> socket_;
 };

@@ -36,33 +36,56 @@ struct UdpPeer {
 };
 
 // Whether the host's NAT leads a flow to another address. Only an agent that has restarted can fail to know.
-enum class AddressNat : uint8_t { kNone, kSome, kUnknown };
+// It may have had no time to ask netfilter, or have had no answer.
+enum class AddressNat : uint8_t { kNone, kSome, kUnknown, kUnasked };
 
 struct UdpFlow {
   uint32_t used_at_s = 0;
   uint32_t asked_at_ms = 0;
-  uint32_t watched_at_ms = 0;  // When it was last checked that a datagram reaches a socket.
-  Endpoint service;            // What the player addressed.
+  bool has_met_socket = false;
+  std::array<uint8_t, 3> unused{};
+  Endpoint service;  // What the player addressed.
   AddressNat nat = AddressNat::kNone;
   bool asks_host_too = false;  // The player has sent to this port of one of the host's own addresses.
-  bool is_new = true;          // No datagram has been checked.
+  bool is_new = true;          // No datagram has been watched.
   bool is_unanswered = false;
   bool is_guess = false;  // `service` may be another that the player has just asked.
   // NAT had forgotten it, and has since given its container's datagram the host's own address.
   bool is_masqueraded = false;
 };
 
-// A player's datagrams in a row that have not been seen to reach a socket.
-struct Unreached {
+struct WatchedFlow {
+  Endpoint player;
+  Endpoint service;
+  uint16_t is_tcp = 0;
+};
+
+// A flow's packets in a row that the host has dropped.
+struct Drops {
   uint32_t first_at_ms = 0;
   uint32_t last_at_ms = 0;
   uint32_t count = 0;
+  bool began_flow = false;
+  bool has_later_packet = false;  // It has passed, or is on its way.
+  uint16_t unused = 0;
+};
+
+struct DropReasons {
+  uint32_t firewall = 0;
+  uint32_t reverse_path = 0;
+};
+
+// A TCP connection whose server's segment has left from `source`, since NAT no longer knew it.
+struct ForgottenConnection {
   Endpoint service;
-  bool is_new = false;  // The first began its flow.
+  Endpoint source;
+  bool is_forwarded = false;
   uint8_t unused = 0;
 };
 
-constexpr uint32_t kMostUnreached = 1 << 13;
+constexpr uint32_t kMostDroppedFlows = 1 << 13;
+constexpr uint32_t kMostNatConnections = 1 << 16;
+constexpr uint32_t kMostForgotten = 1 << 14;
 
 // Each of a player's datagrams renews its entry, so a host with more flows loses only those at rest.
 constexpr uint32_t kMostUdpFlows = 1 << 17;

@@ -17,6 +17,8 @@ class MappedPorts {
 
   // The server's port that the last agent knew for `service`. The kernel has it again afterwards.
   std::optional<uint16_t> recall(const Endpoint& service);
+  // The same as the kernel has it now. Any thread may call this.
+  std::optional<uint16_t> find(const Endpoint& service) const { return ports_.find(service); }
   void save_if_changed();
   // The kernel has guessed wrongly which service is led to `port`. Any thread may call this.
   void correct(uint16_t port, const Endpoint& guessed, const Endpoint& asked) const;

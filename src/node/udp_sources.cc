@@ -8,39 +8,41 @@
 namespace ff {
 namespace {
 
+bpf::AddressNat nat_of(const TrackedFlow& flow) {
+  const bool is_led = flow.asked.service.address != flow.delivered.service.address;
+  return is_led ? bpf::AddressNat::kSome : bpf::AddressNat::kNone;
+}
+
 struct AddressNats {
-  void note(const TrackedFlow& flow) {
-    const bool is_led = flow.asked.service.address != flow.delivered.service.address;
-    known[flow.asked] = is_led ? bpf::AddressNat::kSome : bpf::AddressNat::kNone;
-  }
   bpf::AddressNat of(const Flow& flow) const {
     const auto found = known.find(flow);
     return found != known.end() ? found->second : others;
   }
 
   absl::flat_hash_map<Flow, bpf::AddressNat> known;
-  bpf::AddressNat others = bpf::AddressNat::kUnknown;
+  bpf::AddressNat others = bpf::AddressNat::kUnasked;
 };
 
-// The agent is not heard meanwhile, so what netfilter does not say quickly stays unknown.
-AddressNats ask_for_nats(Conntrack& conntrack, std::span<const Flow> flows) {
-  constexpr size_t kMostQuestions = 2048;
+// The agent is not heard meanwhile, so what netfilter does not say quickly is left until it matters.
+AddressNats list_nats(Conntrack& conntrack) {
   AddressNats nats;
   try {
-    for (const TrackedFlow& flow : conntrack.redirected()) nats.note(flow);
+    for (const TrackedFlow& flow : conntrack.redirected()) nats.known[flow.asked] = nat_of(flow);
     nats.others = bpf::AddressNat::kNone;
-    return nats;
   } catch (const std::system_error& error) {
     spdlog::warn("{}", error.what());
   }
+  return nats;
+}
+
+bpf::AddressNat find_nat(Conntrack& conntrack, const Flow& flow) {
   try {
-    for (const Flow& flow : flows.first(std::min(flows.size(), kMostQuestions))) {
-      if (const std::optional<TrackedFlow> tracked = conntrack.find(flow)) nats.note(*tracked);
-    }
+    const std::optional<TrackedFlow> tracked = conntrack.find(flow);
+    return tracked && tracked->asked == flow ? nat_of(*tracked) : bpf::AddressNat::kNone;
   } catch (const std::system_error& error) {
     spdlog::debug("{}", error.what());
+    return bpf::AddressNat::kUnknown;
   }
-  return nats;
 }
 
 std::optional<Endpoint> service_asked_by(Conntrack& conntrack, const Endpoint& player,
@@ -63,7 +65,8 @@ UdpSources::UdpSources(const BpfObject& programs, const std::filesystem::path& s
 }
 
 void UdpSources::remember(std::span<const Flow> left) {
-  const AddressNats nats = ask_for_nats(conntrack_, left);
+  const AddressNats nats = list_nats(conntrack_);
+  may_have_unasked_ = nats.others == bpf::AddressNat::kUnasked;
   timespec now{};
   clock_gettime(CLOCK_MONOTONIC_COARSE, &now);
   std::vector<bpf::UdpPeer> peers;
@@ -81,6 +84,19 @@ void UdpSources::remember(std::span<const Flow> left) {
     if (const std::optional<uint16_t> port = mapped_ports_.recall(flow.service)) add(flow, *port);
   }
   flows_.put_all(peers, flows);
+}
+
+bool UdpSources::ask_for_nat(Bytes datagram) {
+  const Packet packet = parse_packet(datagram, Direction::kToServer);
+  if (!may_have_unasked_ || packet.kind != PacketKind::kUdp) return false;
+  const Flow& asked = packet.flow;
+  for (const uint16_t port : {asked.service.port, mapped_ports_.find(asked.service).value_or(0)}) {
+    std::optional<bpf::UdpFlow> flow = flows_.find({asked.client, port});
+    if (!flow || flow->nat != bpf::AddressNat::kUnasked) continue;
+    flow->nat = find_nat(conntrack_, asked);
+    if (!flows_.try_put({asked.client, port}, *flow)) return false;
+  }
+  return true;
 }
 
 void UdpSources::settle(Bytes reply) {

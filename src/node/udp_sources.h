@@ -16,6 +16,9 @@ class UdpSources {
   void save_if_changed() { mapped_ports_.save_if_changed(); }
   // For the packet thread: asks netfilter about the flow of a reply whose source the kernel could only guess.
   void settle(Bytes reply);
+  // Likewise about a player's datagram, if the start left no time for that. False if the kernel cannot be
+  // told.
+  bool ask_for_nat(Bytes datagram);
 
  private:
   void remember(std::span<const Flow> left);
@@ -23,6 +26,7 @@ class UdpSources {
   BpfMap<bpf::UdpPeer, bpf::UdpFlow> flows_;
   MappedPorts mapped_ports_;
   Conntrack conntrack_;
+  bool may_have_unasked_ = true;  // A predecessor may have left some.
 };
 
 }  // namespace ff

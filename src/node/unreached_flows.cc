@@ -1,9 +1,10 @@
 #include "node/unreached_flows.h"
 
-#include <algorithm>
+#include <spdlog/spdlog.h>
 
 #include "fabric/timing.h"
-#include "io/udp_sockets.h"
+
+extern "C" const uint8_t ff_bpf_drops[], ff_bpf_drops_end[];
 
 namespace ff {
 namespace {
@@ -20,29 +21,51 @@ uint32_t milliseconds_now() {
 
 Duration span(uint32_t from_ms, uint32_t to_ms) { return 1ms * static_cast<int32_t>(to_ms - from_ms); }
 
+// The last packet may be on its way to a socket just now.
+bool is_lost(const Flow& flow, const bpf::Drops& drops, uint32_t now_ms) {
+  if (drops.has_later_packet) return false;
+  if (drops.began_flow) return span(drops.first_at_ms, now_ms) > kClientRetriesWithin;
+  return (flow.is_tcp() || drops.count > kFewestLost) &&
+         span(drops.first_at_ms, drops.last_at_ms) > kOutageAllowed;
+}
+
 }  // namespace
 
-void UnreachedFlows::look(absl::FunctionRef<bool(bool)> has_unseen_exit) {
-  const uint32_t now = milliseconds_now();
-  absl::flat_hash_map<Endpoint, uint32_t> told;
-  Suspects due;
-  for (const auto& [player, lost] : unreached_.entries(bpf::kMostUnreached)) {
-    // The last datagram may be on its way to a socket just now.
-    const bool is_lost =
-        lost.is_new ? span(lost.first_at_ms, now) > kClientRetriesWithin
-                    : lost.count > kFewestLost && span(lost.first_at_ms, lost.last_at_ms) > kOutageAllowed;
-    if (span(lost.last_at_ms, now) > kForgottenAfter) {
-      unreached_.erase(player);
-    } else if (is_lost) {
-      told[player] = lost.last_at_ms;
-      const auto earlier = told_.find(player);
-      if (earlier == told_.end() || earlier->second != lost.last_at_ms) due.emplace(player, lost);
-    }
+UnreachedFlows::UnreachedFlows(const BpfObject& programs)
+    : dropped_(programs.map<bpf::WatchedFlow, bpf::Drops>("dropped_map")) {
+  for (const char* name : {"dropped_map", "watched_map"}) programs.pass_on(name, shared_maps_);
+}
+
+void UnreachedFlows::trace_drops() {
+  try {
+    const BpfObject programs({ff_bpf_drops, ff_bpf_drops_end}, {}, shared_maps_);
+    const std::map<std::string, uint32_t> reasons = read_kernel_enum("skb_drop_reason");
+    const auto firewall = reasons.find("SKB_DROP_REASON_NETFILTER_DROP");
+    const auto reverse_path = reasons.find("SKB_DROP_REASON_IP_RPFILTER");
+    if (firewall == reasons.end() || reverse_path == reasons.end())
+      throw std::runtime_error("it takes Linux 5.18 with BTF");
+    programs.map<uint32_t, bpf::DropReasons>("reasons_map").put(0, {firewall->second, reverse_path->second});
+    traces_.push_back(attach_tracepoint("napi_poll", programs.program("received")));
+    traces_.push_back(attach_tracepoint("kfree_skb", programs.program("dropping")));
+  } catch (const std::runtime_error& error) {
+    spdlog::warn("UDP players will not be told if this host's firewall drops them: {}", error.what());
   }
-  clear_those_gone_elsewhere(due, has_unseen_exit);
+}
+
+void UnreachedFlows::look() {
+  if (++looks_ == 2) trace_drops();  // A starting agent's players wait for the first.
+  const uint32_t now = milliseconds_now();
+  absl::flat_hash_map<Flow, uint32_t> told;
   std::vector<Flow> found;
-  for (const auto& [player, lost] : due) {
-    if (unreached_.find(player)) found.push_back({player, lost.service, Protocol::kUdp});
+  for (const auto& [watched, drops] : dropped_.entries(bpf::kMostDroppedFlows)) {
+    const Flow flow{watched.player, watched.service, watched.is_tcp != 0 ? Protocol::kTcp : Protocol::kUdp};
+    if (span(drops.last_at_ms, now) > kForgottenAfter) {
+      dropped_.erase(watched);
+    } else if (is_lost(flow, drops, now)) {
+      told[flow] = drops.last_at_ms;
+      const auto earlier = told_.find(flow);
+      if (earlier == told_.end() || earlier->second != drops.last_at_ms) found.push_back(flow);
+    }
   }
   told_ = std::move(told);
   const std::scoped_lock lock(mutex_);
@@ -55,35 +78,6 @@ std::vector<Flow> UnreachedFlows::take() {
   const std::scoped_lock lock(mutex_);
   has_found_ = false;
   return std::exchange(found_, {});
-}
-
-// NAT may lead a flow to a container, or to a connected socket, where the kernel's programs do not see it
-// arrive. NAT need not be tracked, so only the player's address is compared. A doubt clears everybody.
-void UnreachedFlows::clear_those_gone_elsewhere(Suspects& suspects,
-                                                absl::FunctionRef<bool(bool)> has_unseen_exit) {
-  const auto clear = [&](const Endpoint& player) {
-    if (suspects.erase(player) != 0) unreached_.erase(player);
-  };
-  for (const bool v4 : {true, false}) {
-    std::vector<Endpoint> players;
-    for (const auto& [player, lost] : suspects) {
-      if (player.address.is_v4() == v4) players.push_back(player);
-    }
-    if (players.empty()) continue;
-    try {
-      if (has_unseen_exit(v4)) {
-        std::ranges::for_each(players, clear);
-        continue;
-      }
-      std::ranges::for_each(connected_udp_peers(), clear);
-      for (const auto& [asked, delivered] : conntrack_.all(v4)) {
-        const auto lost = suspects.find(asked.client);
-        if (lost != suspects.end() && (lost->second.is_new || delivered != asked)) clear(asked.client);
-      }
-    } catch (const std::runtime_error&) {
-      std::ranges::for_each(players, clear);
-    }
-  }
 }
 
 }  // namespace ff

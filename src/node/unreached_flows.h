@@ -1,36 +1,34 @@
-// Finds the UDP flows whose datagrams the host drops, as its firewall may. A server need not answer, so it
-// takes those that the kernel's programs have not seen arrive, and rules out the ways that they cannot see.
+// Finds the flows whose packets the host's firewall drops. A server need not answer, and a program may take
+// its packets anywhere on their way, so only the kernel's own report of each drop counts.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
-#include <absl/functional/function_ref.h>
 
 #include <mutex>
 
 #include "io/bpf_object.h"
-#include "io/conntrack.h"
 #include "kernel/host_maps.h"
+#include "packet/flow.h"
 
 namespace ff {
 
 class UnreachedFlows {
  public:
-  explicit UnreachedFlows(const BpfObject& programs)
-      : unreached_(programs.map<Endpoint, bpf::Unreached>("unreached_map")) {}
+  // `programs` are those of kernel/host.cc.
+  explicit UnreachedFlows(const BpfObject& programs);
 
-  // `has_unseen_exit(v4)`: a route leads by a device that has none of our programs.
-  void look(absl::FunctionRef<bool(bool)> has_unseen_exit);
+  void look();
   // For another thread: those that the last look found. Each comes again only if its player has sent again.
   std::vector<Flow> take();
 
  private:
-  using Suspects = absl::flat_hash_map<Endpoint, bpf::Unreached>;  // By player.
+  void trace_drops();
 
-  void clear_those_gone_elsewhere(Suspects& suspects, absl::FunctionRef<bool(bool)> has_unseen_exit);
-
-  BpfMap<Endpoint, bpf::Unreached> unreached_;
-  Conntrack conntrack_;
-  absl::flat_hash_map<Endpoint, uint32_t> told_;  // By player: the time of its last datagram then.
+  BpfMap<bpf::WatchedFlow, bpf::Drops> dropped_;
+  Inheritance shared_maps_;
+  uint64_t looks_ = 0;
+  std::vector<Descriptor> traces_;
+  absl::flat_hash_map<Flow, uint32_t> told_;  // The time of its last drop then.
   std::mutex mutex_;
   std::vector<Flow> found_;
   std::atomic<bool> has_found_ = false;

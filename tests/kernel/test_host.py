@@ -288,6 +288,17 @@ def test_known_issue_a_plain_wildcard_socket_may_answer_in_any_order(lab: Lab) -
         ask_both_addresses(lab, V4, OWN_PORT, lambda: echo_in_reverse(server))
 
 
+@pytest.mark.xfail(strict=True, raises=WrongSourceError, reason="journal/replies-from-the-wrong-source.md")
+def test_known_issue_a_plain_wildcard_socket_may_ignore_a_question(lab: Lab) -> None:
+    with open_server(lab, V4) as server, lab.open(V4, UDP, place="router") as asker:
+        for address in (own_address(lab, V4), lab.vips[V4]):
+            asker.sendto(b"?", (address, OWN_PORT))
+            player = server.recvfrom(10)[1]
+        server.sendto(b"for the second", player)
+        if (source := asker.recvfrom(100)[1][0]) != lab.vips[V4]:
+            raise WrongSourceError(source)
+
+
 def test_a_containers_late_datagram_keeps_the_anycast_source_when_nat_has_forgotten_its_flow(
     lab: Lab,
 ) -> None:
@@ -363,8 +374,7 @@ class UnheardServerError(Exception):
     """A client did not get what its server sent."""
 
 
-@pytest.mark.xfail(strict=True, raises=UnheardServerError, reason="journal/flushed-nat.md")
-def test_known_issue_a_containers_tcp_server_can_speak_first_after_a_flush_of_nat(lab: Lab) -> None:
+def test_a_containers_tcp_server_can_speak_first_after_a_flush_of_nat(lab: Lab) -> None:
     with own_container_port(lab, V4, TCP) as listener:
         listener.listen()
         with lab.connect(V4, port=OWN_PORT) as tcp, listener.accept()[0] as server:
@@ -376,6 +386,32 @@ def test_known_issue_a_containers_tcp_server_can_speak_first_after_a_flush_of_na
             if not select.select([tcp], [], [], 1)[0]:
                 raise UnheardServerError
             assert tcp.recv(100) == b"state"
+
+
+@both_families
+@pytest.mark.parametrize("nat", ["container", "redirect", "new-port"])
+def test_busy_tcp_connections_go_on_through_flushes_of_nat(lab: Lab, family: int, nat: str) -> None:
+    """The server speaks first, and the client just behind it."""
+    target = {"container": "dnat ip to 172.17.0.2:7105", "redirect": "redirect to 7105"}.get(nat, "dnat to :7105")
+    if family == V6:
+        target = target.replace("ip to 172.17.0.2", "ip6 to [fd17::2]")
+    chain = f"type nat hook prerouting priority dstnat; tcp dport 7104 {target};"
+    shell(lab, f"nft 'table inet own {{ chain c {{ {chain} }}; }}'")
+    try:
+        with lab.open(family, TCP, place="container 0 0" if nat == "container" else HOST) as listener:
+            listener.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+            listener.bind(("", 7105))
+            listener.listen()
+            with lab.connect(family, port=7104) as tcp, listener.accept()[0] as server:
+                server.settimeout(5)
+                for _ in range(2):
+                    flush_conntrack(lab)
+                    server.send(b"state")
+                    tcp.send(b"move")
+                    assert (tcp.recv(100), server.recv(100)) == (b"state", b"move")
+                    time.sleep(0.3)
+    finally:
+        shell(lab, "nft delete table inet own")
 
 
 @both_families
@@ -459,6 +495,10 @@ def test_a_starting_agent_does_not_list_a_busy_hosts_nat(lab: Lab) -> None:
         with lab.open(V4, UDP, place=HOST) as crowd:
             for port in range(10_000, 50_000):
                 crowd.sendto(b"", ("127.9.0.1", port))
+        with lab.open(V4, UDP) as earlier:  # Too many to ask about singly at a start.
+            for port in range(20_000, 23_000):
+                earlier.sendto(b"join", (lab.vips[V4], port))
+                time.sleep(0.0003)
         with open_server(lab, V4) as server, lab.connect(V4, UDP, port=OWN_PORT) as udp:
             udp.send(b"first")
             server.connect(server.recvfrom(100)[1])

@@ -127,8 +127,7 @@ def test_a_udp_server_that_never_answers_is_not_taken_for_a_firewall(lab: Lab, f
             time.sleep(0.025)
 
 
-@pytest.mark.xfail(strict=True, raises=SilenceError, reason="journal/unanswered-syns.md")
-def test_known_issue_a_firewall_before_a_connected_udp_socket_is_noticed(lab: Lab) -> None:
+def test_a_firewall_before_a_connected_udp_socket_is_noticed(lab: Lab) -> None:
     with (
         lab.open(AF_INET, SOCK_DGRAM, place=HOST) as server,
         lab.connect(AF_INET, SOCK_DGRAM, port=7515) as udp,
@@ -182,8 +181,7 @@ def test_one_whose_data_alone_is_dropped_for_a_while_goes_on(lab: Lab) -> None:
         assert_both_hear(client, server)
 
 
-@pytest.mark.xfail(strict=True, raises=SilenceError, reason="journal/unanswered-syns.md")
-def test_known_issue_a_firewall_before_a_tcp_connections_first_bytes_is_noticed(lab: Lab) -> None:
+def test_a_firewall_before_a_tcp_connections_first_bytes_is_noticed(lab: Lab) -> None:
     with lab.open(AF_INET, place=HOST) as listener:
         listener.bind(("", 7521))
         listener.listen()
@@ -225,6 +223,89 @@ def test_a_silent_connected_socket_behind_any_nat_is_left_alone(lab: Lab, family
     ):
         server.bind((lab.vips[family], 7517))
         assert_all_arrive_and_draw_no_error(server, udp)
+
+
+@both_families
+@pytest.mark.parametrize("port", [7530, 7531], ids=["plain", "mapped"])
+def test_a_firewall_is_noticed_though_the_server_goes_on_sending(lab: Lab, family: int, port: int) -> None:
+    with (
+        prerouting(lab, "nat", "dstnat", "udp dport 7531 dnat to :7530"),
+        lab.open(family, SOCK_DGRAM, place=HOST) as server,
+        lab.connect(family, SOCK_DGRAM, port=port) as udp,
+    ):
+        server.bind(("", 7530))
+        udp.send(b"join")
+        player = server.recvfrom(10)[1]
+        with firewall(lab, HOST, "input", "udp dport 7530 drop"), pytest.raises(ConnectionRefusedError):
+            for _ in range(40):
+                udp.send(bytes(3000))
+                server.sendto(b"state", player)
+                time.sleep(0.05)
+
+
+def test_a_silent_server_that_takes_its_datagrams_early_is_left_alone(lab: Lab) -> None:
+    """By a transparent proxy's rule, and by a change of their source that netfilter does not track."""
+    ip_transparent = 19
+    rules = "udp dport 7532 tproxy ip to :7534 notrack; udp dport 7533 udp sport set 9 notrack"
+    with (
+        prerouting(lab, "filter", "raw", rules),
+        lab.open(AF_INET, SOCK_DGRAM, place=HOST) as proxy,
+        lab.open(AF_INET, SOCK_DGRAM, place=HOST) as server,
+        lab.connect(AF_INET, SOCK_DGRAM, port=7532) as first,
+        lab.connect(AF_INET, SOCK_DGRAM, port=7533) as second,
+    ):
+        proxy.setsockopt(socket.IPPROTO_IP, ip_transparent, 1)
+        proxy.bind(("", 7534))
+        server.bind(("", 7533))
+        for player, taker in [(first, proxy), (second, server)] * 40:
+            player.send(b"move")
+            assert taker.recv(10) == b"move"
+            time.sleep(0.025)
+
+
+def test_so_is_a_connected_one_whose_other_datagrams_are_dropped(lab: Lab) -> None:
+    """Each may have the buffer that the player's has just left."""
+    with (
+        firewall(lab, HOST, "output", "udp dport 9 drop"),
+        lab.open(AF_INET, SOCK_DGRAM, place=HOST) as server,
+        lab.open(AF_INET, SOCK_DGRAM, place=HOST) as other,
+        lab.connect(AF_INET, SOCK_DGRAM, port=7535) as udp,
+    ):
+        server.bind(("", 7535))
+        for _ in range(40):
+            udp.send(b"move")
+            server.connect(player := server.recvfrom(10)[1])
+            with pytest.raises(PermissionError):
+                other.sendto(b"log", (player[0], 9))
+            time.sleep(0.05)
+
+
+def sniff_behind_a_drop_rule(lab: Lab, port: int, answers: bool) -> None:
+    with (
+        firewall(lab, HOST, "input", f"udp dport {port} drop"),
+        lab.open(socket.AF_PACKET, SOCK_DGRAM, place=HOST) as tap,
+        lab.open(AF_INET, SOCK_DGRAM, place=HOST) as server,
+        lab.connect(AF_INET, SOCK_DGRAM, port=port) as udp,
+    ):
+        tap.bind(("eth0", 3))  # Every protocol.
+        server.bind(("", port))
+        for _ in range(40):
+            udp.send(b"move")
+            while tap.recv(100)[28:] != b"move":
+                pass
+            if answers:
+                server.sendto(b"state", udp.getsockname())
+            time.sleep(0.05)
+
+
+def test_so_is_one_that_reads_ahead_of_a_drop_rule_and_answers(lab: Lab) -> None:
+    sniff_behind_a_drop_rule(lab, 7536, answers=True)
+
+
+@pytest.mark.xfail(strict=True, raises=ConnectionRefusedError, reason="journal/unanswered-syns.md")
+def test_known_issue_so_is_one_that_reads_ahead_of_a_drop_rule_in_silence(lab: Lab) -> None:
+    """It looks like tcpdump beside a firewall."""
+    sniff_behind_a_drop_rule(lab, 7537, answers=False)
 
 
 def test_a_silent_container_is_left_alone_and_one_behind_a_firewall_is_noticed(lab: Lab) -> None:
@@ -270,4 +351,6 @@ def test_so_is_one_that_stateless_nat_reaches_by_a_device_with_no_address(lab: L
     ):
         server.bind(("", 7518))
         assert_all_arrive_and_draw_no_error(server, udp)
+        with firewall(lab, HOST, "forward", "drop"), pytest.raises(ConnectionRefusedError):
+            keep_sending(udp, 2)
     shell(lab, HOST, "ip link delete box")

@@ -13,8 +13,12 @@ import pytest
 from harness import Lab
 from one_host import (
     HOST,
+    SilenceError,
     both_ends,
+    exchange,
+    firewall,
     one_host_lab,
+    served_or_refused,
     shell,
 )
 
@@ -151,3 +155,15 @@ def test_a_port_that_is_both_mapped_and_a_mappings_target_is_not_taken_for_the_s
         server.sendto(*server.recvfrom(10))
         assert player.recvfrom(10)[1][1] == 7401
     shell(lab, HOST, "nft delete table ports")
+
+
+@pytest.mark.xfail(strict=True, raises=SilenceError, reason="journal/unanswered-syns.md")
+def test_known_issue_a_firewall_behind_a_shaper_is_noticed(lab: Lab) -> None:
+    with (
+        shaper_and_mapped_port(lab),
+        firewall(lab, HOST, "input", "udp dport 7000 drop"),
+        lab.connect(AF_INET, SOCK_DGRAM) as udp,
+    ):
+        udp.settimeout(2)
+        with served_or_refused():
+            exchange(udp)

@@ -24,6 +24,17 @@ void DeafServers::suspect(const Hold& hold) {
   }
 }
 
+void DeafServers::on_dropped(Hold& hold, const Actions& actions) {
+  actions.refresh(hold);
+  if (hold.open() && !hold.connecting() && hold.is_unused() && hold.client_next != hold.client_acked)
+    reset(hold, actions);
+}
+
+void DeafServers::reset(Hold& hold, const Actions& actions) {
+  node_.notifier.reset_unheard(hold.flow, hold.server_next);
+  actions.abort(hold);
+}
+
 void DeafServers::tick(bool is_in_order, const Actions& actions) {
   if (!is_in_order) waits_.clear();
   if (waits_.empty() || node_.clocks.awake() < looked_at_ + kBetweenLooks) return;
@@ -42,8 +53,7 @@ bool DeafServers::goes_on(HoldId id, Wait& wait, const Actions& actions) {
   if (!must_answer(*hold) || hold->client_acked != wait.client_acked || hold->server_next != wait.server_next)
     return false;
   if (waited > kOutageAllowed && wait.questions >= kFewestQuestions && wait.resend_failed) {
-    node_.notifier.reset_unheard(wait.flow, hold->server_next);
-    actions.abort(*hold);
+    reset(*hold, actions);
     return false;
   }
   ++wait.questions;

@@ -33,6 +33,8 @@ class DeafServers {
     absl::FunctionRef<void(Hold&)> ask;
     absl::FunctionRef<void(Hold&)> abort;
   };
+  // The host has reported that it drops the client's resends. That settles it for one that must not be asked.
+  void on_dropped(Hold& hold, const Actions& actions);
   // Silence proves nothing unless the host `is_in_order`.
   void tick(bool is_in_order, const Actions& actions);
 
@@ -48,6 +50,7 @@ class DeafServers {
   };
 
   void suspect(const Hold& hold);
+  void reset(Hold& hold, const Actions& actions);
   bool goes_on(HoldId id, Wait& wait, const Actions& actions);
 
   Node& node_;

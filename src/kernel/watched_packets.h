@@ -1,0 +1,41 @@
+// Finds out which of the players' packets the host drops. The programs of host.cc note the packet that each
+// processor is about to take through netfilter, and those of drops.cc hear of its fate.
+#pragma once
+
+#include "kernel/helpers.h"
+#include "kernel/host_maps.h"
+
+namespace ff::bpf {
+
+struct WatchedPacket {
+  uint64_t buffer = 0;  // Its address in the kernel, or 0 once that may be another packet's.
+  WatchedFlow flow;
+  bool is_first = false;  // Of a UDP flow.
+  uint8_t unused = 0;
+  uint32_t fragment_id = 0;
+};
+
+}  // namespace ff::bpf
+
+BPF_MAP(watched, uint32_t, ff::bpf::WatchedPacket, BPF_MAP_TYPE_PERCPU_ARRAY, 1);
+// The agent ends those that stay.
+BPF_MAP(dropped, ff::bpf::WatchedFlow, ff::bpf::Drops, BPF_MAP_TYPE_LRU_HASH, ff::bpf::kMostDroppedFlows);
+
+namespace ff::bpf {
+
+inline void watch(const __sk_buff* skb, const WatchedFlow& flow, bool is_first = false,
+                  uint32_t fragment_id = 0) {
+  if (Drops* drops = dropped.find(flow))
+    drops->has_later_packet ? dropped.erase(flow) : void(drops->has_later_packet = true);
+  if (WatchedPacket* packet = watched.find(0))
+    *packet = {reinterpret_cast<uint64_t>(skb), flow, is_first, 0, fragment_id};
+}
+
+// A datagram is put together in the buffer of its last fragment.
+inline void watch_later_fragment(const __sk_buff* skb, const IpAddress& player, uint32_t fragment_id) {
+  WatchedPacket* packet = watched.find(0);
+  if (packet != nullptr && packet->fragment_id == fragment_id && packet->flow.player.address == player)
+    packet->buffer = reinterpret_cast<uint64_t>(skb);
+}
+
+}  // namespace ff::bpf

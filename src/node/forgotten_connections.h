@@ -1,0 +1,27 @@
+// Tells the host's NAT again of the TCP connections that it has forgotten: see kernel/nat_connections.h.
+#pragma once
+
+#include "io/bpf_object.h"
+#include "io/conntrack.h"
+#include "io/devices.h"
+#include "kernel/host_maps.h"
+
+namespace ff {
+
+class ForgottenConnections {
+ public:
+  explicit ForgottenConnections(const BpfObject& programs)
+      : forgotten_(programs.map<Endpoint, bpf::ForgottenConnection>("forgotten_map")) {}
+
+  void restore(const std::map<unsigned, Device>& devices);
+
+ private:
+  void restore(const Endpoint& player, const bpf::ForgottenConnection& connection,
+               const std::map<unsigned, Device>& devices);
+
+  BpfMap<Endpoint, bpf::ForgottenConnection> forgotten_;
+  Conntrack conntrack_;
+  bool has_warned_ = false;
+};
+
+}  // namespace ff
