@@ -59,7 +59,7 @@ fs::path path_for(const TableOwner& owner, const fs::path& state_dir) {
   return fs::path(kFolder) / (prefix_for(owner) + hash_of(fs::canonical(state_dir)));
 }
 
-// Quicker than to map it. A machine that runs drills has thousands, and a restart waits for this.
+// Quicker than to map it. A machine that runs drills has thousands.
 bool is_recent(const fs::path& path) {
   const int opened = open(path.c_str(), kFlags);
   if (opened < 0) return false;
@@ -87,7 +87,9 @@ TableWitness::Progress& TableWitness::seen() const {
 }
 
 std::optional<TableWitness> TableWitness::keep(const TableOwner& owner, const fs::path& state_dir) {
-  std::optional<TableWitness> witness = find_or_make(owner, state_dir);
+  std::optional<TableWitness> witness = find(owner, state_dir);
+  if (witness) return witness;  // A restart: players wait, and there are no more files than before.
+  witness = find_or_make(owner, state_dir);
   remove_unused();
   if (!witness) {
     spdlog::warn("cannot keep {}, so an older copy of the table may go unnoticed",

@@ -14,7 +14,7 @@ namespace ff {
 
 class TableWitness {
  public:
-  // A blank one if there was none, and nothing if none can be kept. It also removes those long out of use.
+  // A blank one if there was none, and nothing if none can be kept. Making one removes those long unused.
   static std::optional<TableWitness> keep(const TableOwner& owner, const std::filesystem::path& state_dir);
   static std::optional<TableWitness> find_or_make(const TableOwner& owner,
                                                   const std::filesystem::path& state_dir);
