@@ -41,6 +41,13 @@ A model-labelled tester found that a crash of every forwarder closed a rebooted 
 Nor was it told when a tuple's other votes lost their route or their numbers, or were passed. It now is, and a recall takes only each vote's last record.
 Tests: `UdpTimeout.TuplesThatHaveOpenedStayOpenThoughEveryForwarderCrashes`, `VotesTest.TheObserverHearsOfEveryChangeToEveryVote`.
 
+## A forgotten host's votes were left out
+
+A model-labelled tester found that a restart of every forwarder, with 150,000 holds a host, gave a rebooted host's UDP clients to another server: 60 of 60 at 250,000.
+A forgotten host's votes came only inside their keeper's list, and the ledger, standing in for that slow keeper, was read only for the hosts that the rebuild awaited.
+Every rebuild now takes the UDP votes for forgotten hosts from the ledger, so they also outlast a restart of all agents and forwarders at once.
+A rebuild whose lists are all in time now reads its ledger too, at 2 million records a second. Test: `Ledgers.KeepAForgottenHostsTuplesClosedWhileTheirClientsSend`.
+
 ## An older copy
 
 A copy that was written back into the same file passed for the latest, and lacked the newer votes, so their clients could reach a second server. We found it by reading.

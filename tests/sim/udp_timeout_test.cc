@@ -58,6 +58,37 @@ TEST(UdpTimeout, TuplesThatHaveOpenedStayOpenThoughEveryForwarderCrashes) {
   EXPECT_EQ(stage.let_back_in(), stage.lost.size());
 }
 
+// A try on such a tuple may be the old flow's. The host is forgotten, so no rebuild waits for it, and the
+// deposits that have its votes come late, or are gone.
+TEST(Ledgers, KeepAForgottenHostsTuplesClosedWhileTheirClientsSend) {
+  for (const bool agents_restart : {false, true}) {
+    SCOPED_TRACE(agents_restart);
+    FixedPorts stage(std::nullopt);
+    ASSERT_GT(stage.lost.size(), 3U);
+    stage.host.power_off();
+    stage.host.power_on();
+    for (int tries = 0; tries < 4; ++tries) {
+      stage.run_for(45s);
+      ASSERT_EQ(stage.let_back_in(), 0U);
+    }
+    ASSERT_TRUE(stage.world.etcd.latest().retired.empty());
+    for (Process& host : stage.fleet.hosts) {
+      agents_restart ? host.crash() : host.pause();
+      if (agents_restart) host.restart();
+    }
+    stage.kill_every_forwarder(100ms);
+    stage.run_for(3s);
+    for (Process& host : stage.fleet.hosts) {
+      if (!agents_restart) host.resume();
+    }
+    stage.run_for(5s);
+    EXPECT_EQ(stage.let_back_in(), 0U) << "a second server";
+    EXPECT_EQ(stage.newcomers_turned_away(), 0U);
+    stage.run_for(170s);
+    EXPECT_EQ(stage.let_back_in(), stage.lost.size());
+  }
+}
+
 // Until it is retired, it may only be cut off.
 TEST(UdpTimeout, ADarkHostsTuplesWaitForItsRetirement) {
   FixedPorts stage;

@@ -77,14 +77,14 @@ const Peer* Bookkeeper::lender(ShardId shard) const {
 }
 
 // Only a vote's last record counts, since a merge never takes back what an earlier one has said.
-bool Bookkeeper::read(ShardId shard, absl::FunctionRef<bool(NodeId)> wanted,
+bool Bookkeeper::read(ShardId shard, absl::FunctionRef<bool(const msg::Listed&)> wanted,
                       std::vector<msg::Listed>& votes) {
   size_t records = 1;
   std::vector<std::optional<msg::Listed>> found;
   absl::flat_hash_map<std::pair<Flow, NodeId>, size_t> places;
   const bool is_whole = ledger_.read(shard, [&](const msg::Listed& vote, bool is_released) {
     ++records;
-    if (!wanted(vote.route.host)) return;
+    if (!wanted(vote)) return;
     const auto [place, is_new] = places.try_emplace({vote.flow, vote.route.host}, found.size());
     if (is_new) found.emplace_back();
     found[place->second] = is_released ? std::nullopt : std::optional(vote);
@@ -102,8 +102,10 @@ bool Bookkeeper::read(ShardId shard, absl::FunctionRef<bool(NodeId)> wanted,
 
 bool Bookkeeper::recall(ShardId shard, const absl::flat_hash_set<NodeId>& hosts) {
   std::vector<msg::Listed> found;
-  if (!allowance_.open(node_.now()) || !read(shard, [&](NodeId host) { return hosts.contains(host); }, found))
-    return false;
+  const auto is_wanted = [&](const msg::Listed& vote) {
+    return hosts.contains(vote.route.host) || (!vote.flow.is_tcp() && node_.peers.forgotten(vote.route.host));
+  };
+  if (!allowance_.open(node_.now()) || !read(shard, is_wanted, found)) return false;
   for (const msg::Listed& vote : found) {
     const Key key = node_.hasher.key(vote.flow);
     votes_.merge(key, vote);
@@ -114,7 +116,7 @@ bool Bookkeeper::recall(ShardId shard, const absl::flat_hash_set<NodeId>& hosts)
 
 // It does not say which of a retired host's UDP clients still send, so all of them may.
 bool Bookkeeper::lend(ShardId shard, std::vector<msg::Listed>& votes) {
-  if (!can_lend(shard) || !read(shard, [](NodeId) { return true; }, votes)) return false;
+  if (!can_lend(shard) || !read(shard, [](const msg::Listed&) { return true; }, votes)) return false;
   for (msg::Listed& vote : votes) vote.in_use = !vote.flow.is_tcp() && node_.peers.retired(vote.route.host);
   return true;
 }

@@ -29,8 +29,8 @@ class Bookkeeper {
 
   // Whether the ledger has every vote that the seat gave before this tenure.
   bool can_recall(ShardId shard) const;
-  // Merges those for the hosts into the votes. False if it has not: they are damaged, or must wait their
-  // turn.
+  // Merges those for the hosts into the votes, and the UDP votes for forgotten ones, whose clients may still
+  // send. False if it has not: they are damaged, or must wait their turn.
   bool recall(ShardId shard, const absl::flat_hash_set<NodeId>& hosts);
   // The live forwarder whose ledger may have every vote that the seat gave before its present tenure.
   const Peer* lender(ShardId shard) const;
@@ -46,7 +46,8 @@ class Bookkeeper {
   void rewrite(ShardId shard);
   const Line* line(ShardId shard, std::vector<Line> Seating::* which = &Seating::lines) const;
   bool is_whole_by(ShardId shard, const Line* line) const;
-  bool read(ShardId shard, absl::FunctionRef<bool(NodeId)> wanted, std::vector<msg::Listed>& votes);
+  bool read(ShardId shard, absl::FunctionRef<bool(const msg::Listed&)> wanted,
+            std::vector<msg::Listed>& votes);
   bool is_of_no_use(ShardId shard) const;
 
   Node& node_;

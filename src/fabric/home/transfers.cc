@@ -312,6 +312,7 @@ void Transfers::recall_hosts(ShardId shard, Transfer& transfer) {
     transfer.due = {};
     return;
   }
+  transfer.has_recalled = true;
   for (const NodeId host : late) {
     transfer.hosts->erase(host);
     transfer.recalled_the_living |= node_.peers.alive(host);
@@ -442,6 +443,12 @@ void Transfers::finish_if_done(ShardId shard, Transfer& transfer) {
   if (!how) return;
   if (!caught_up(shard) && copied >= copies_needed(shard) && awaits_more_copies(shard, transfer, copied))
     return;
+  // No host lists a forgotten one's votes but from a deposit, which it loses when it restarts.
+  if (how == Counter::kTransferRebuild && !transfer.has_recalled && bookkeeper_.can_recall(shard) &&
+      !bookkeeper_.recall(shard, {})) {
+    transfer.due = {};
+    return;
+  }
   dispute_missing_votes(shard, copied);
   node_.counters.add(*how);
   if (transfer.hosts) rebuilt_.push_back(shard);

@@ -96,6 +96,7 @@ class Transfers {
     // In a rebuild: the hosts that have yet to list the shard.
     std::optional<absl::btree_map<NodeId, Source>> hosts;
     Time lists_due{};
+    bool has_recalled = false;
     bool recalled_the_living = false;
     absl::flat_hash_set<NodeId> covered;  // A deposit or the ledger has spoken for them.
   };
