@@ -53,6 +53,7 @@ These are runs of commit 44b07a5e. From seed 140000000, 23 of 4,000 broke a prom
 | 77000278 (`overlap`): three late answers | Sparse flows began as a split did, or in a stall just before. A repair that came just before their second tries would not have crossed the long links yet, so the third drew the error. | `AUdpFlowThatBeginsAsFarSitesSplitIsAnsweredInTime` |
 | 140000180 and 140001008 (`long`): wrong UDP resets | The network took copies of a live flow's datagrams across a split, where they looked like a sparse client. | `AUdpFlowOutlivesCopiesOfItsOwnDatagramsAcrossASplit` |
 | 140003346 (`long`): a wrong TCP reset | A client with no marks was served between two visits. The probe that it missed came too soon after a bare ACK to count. | `AClientThatVisitsACutOffSiteTwiceGoesOn` |
+| 140002651 (`site-loss`): a UDP refusal in a calm | Two rounds tied beside a dark site. [Fixed](ties.md#far-sites-beside-a-dark-one). | `Ties.OfFarSitesBesideADarkOneRefuseNobody` |
 | 140000357 (`one-fault`): a late TCP refusal | [Fixed](second-syn-in-a-lag.md). | `AFarClientsSecondSynIsRefusedInTimeInALag` |
 | 140001363 (`cut`): a late UDP reset | The router moved the client between its site's forwarders. | `AClientThatChangesForwarderInASplitIsResetInTime` |
 | 140003508 (`one-fault`): an answer after 2,004 ms | Its first try's round died with a site, and its second met a lag. | `AUdpFlowWhoseFirstTryDiesWithASiteIsAnsweredInTime` |

@@ -27,7 +27,7 @@ local MESSAGES = {
   { "Refused", "id why" },
   { "Propose", "id:proposal flow:flow host ballot:ballot isn epoch collectors overrides" },
   { "Grant", "id:grant" },
-  { "Deny", "id rival of_override" },
+  { "Deny", "id rival of_override is_racing" },
   { "Routed", "flow:flow route:Route spread isns:Isns" },
   { "Release", "flow:flow host floor:ballot spread" },
   { "Read", "id flow:flow epoch bar_ms" },

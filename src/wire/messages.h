@@ -188,6 +188,7 @@ struct Deny {
   uint64_t id;
   NodeId rival;  // kNone: the table is full.
   bool of_override;
+  bool is_racing;  // The rival's vote has no route, and its round may still be running.
 };
 
 struct Yield {  // From a runner whose round is tied, to one of the two hosts: see fabric/gate/yields.h.

@@ -42,5 +42,30 @@ TEST(Ties, TwoTiesOfFourFarSitesRefuseNobody) {
   EXPECT_EQ(refused, 0U) << "refused in a tie";
 }
 
+// The last site is dark. The clients move from the first to the second, which are 206 ms apart and back. Any
+// other site is near one of the two.
+TEST(Ties, OfFarSitesBesideADarkOneRefuseNobody) {
+  for (const size_t sites : {3, 4, 5}) {
+    for (const Duration moves_after : {10ms, 50ms, 90ms}) {
+      Plan plan = punctual_plan(std::vector<size_t>(sites, 1), /*udp=*/1, 50ms, Kind::kMixed);
+      plan.settings.services.front().placement = Placement::kNearest;
+      for (size_t from = 0; from < sites; ++from) {
+        for (size_t to = 0; to < sites; ++to) {
+          if (to != from) plan.sites[from].delay_to[to] = (from + to) % 2 == 0 ? 10ms : 103ms;
+        }
+      }
+      Steered stage(std::move(plan));
+      stage.darken(static_cast<SiteId>(sites - 1));
+      stage.stay_at(0, 5s);
+      const std::vector<Client*> clients = stage.players.connect_newcomers(32);
+      stage.run_for(moves_after);
+      stage.stay_at(1, {});
+      for (Client* client : clients) client->begin_exchange();
+      stage.run_for(2s);
+      EXPECT_EQ(Stage::refused_of(clients), 0U) << sites << " sites, " << moves_after / 1ms << " ms";
+    }
+  }
+}
+
 }  // namespace
 }  // namespace ff::lab::sim
