@@ -10,9 +10,12 @@ namespace {
 
 constexpr uint8_t kHopLimit = 64;
 constexpr size_t kTcpSeqAt = 4;
+constexpr size_t kTcpFlagsAt = 13;
+constexpr size_t kTcpWindowAt = 14;
 constexpr size_t kTcpChecksumAt = 16;
 constexpr uint8_t kNop = 1;
 constexpr uint8_t kMss = 2;
+constexpr uint8_t kWindowScale = 3;
 constexpr uint8_t kSackPermitted = 4;
 constexpr uint8_t kSack = 5;
 constexpr uint8_t kMultipath = 30;
@@ -110,6 +113,15 @@ Bytes build_tcp(MutableBytes out, const Flow& flow, Direction direction, const S
   return wrap(out, flow, direction, headers::kTcp, message.size());
 }
 
+Bytes build_bare_ack(MutableBytes out, const Packet& segment, uint32_t seq) {
+  const MutableBytes message = place_message(out, segment.flow, 0, tcp_header(segment.bytes, segment));
+  store_be(&message[kTcpSeqAt], seq);
+  message[kTcpFlagsAt] = tcp::kAck;
+  store_be<uint32_t>(&message[kTcpChecksumAt], 0);  // And the urgent pointer.
+  store_be(&message[kTcpChecksumAt], headers::sum_transport(segment.flow, headers::kTcp, message).value());
+  return wrap(out, segment.flow, Direction::kToServer, headers::kTcp, message.size());
+}
+
 Bytes build_udp(MutableBytes out, const Flow& flow, Direction direction, Bytes payload) {
   const MutableBytes message = place_message(out, flow, headers::kUdpBytes, payload);
   store_be(message.data(), ports_word(flow, direction) | uint64_t{message.size()} << 16);
@@ -162,6 +174,15 @@ bool leaves_out_sack(const Packet& syn) {
   if (syn.kind != PacketKind::kTcp) return false;
   const Bytes header = tcp_header(syn.bytes, syn);
   return header.size() > headers::kTcpBytes && find_option(header, kSackPermitted) == 0;
+}
+
+uint16_t scaled_window(const Packet& syn) {
+  constexpr uint8_t kLargestScale = 14;
+  if (syn.kind != PacketKind::kTcp) return 0;
+  const Bytes header = tcp_header(syn.bytes, syn);
+  const size_t at = find_option(header, kWindowScale);
+  const uint8_t scale = at != 0 && header[at + 1] == 3 ? std::min(header[at + 2], kLargestScale) : 0;
+  return static_cast<uint16_t>(load_be<uint16_t>(&header[kTcpWindowAt]) >> scale);
 }
 
 bool reports_old_byte(const Packet& segment) {

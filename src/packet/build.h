@@ -18,6 +18,9 @@ struct Segment {
 };
 
 Bytes build_tcp(MutableBytes out, const Flow& flow, Direction direction, const Segment& segment);
+// A client's segment with its options and no data, at another number. `out` needs kMaxBareAckBytes.
+constexpr size_t kMaxBareAckBytes = 100;
+Bytes build_bare_ack(MutableBytes out, const Packet& segment, uint32_t seq);
 Bytes build_udp(MutableBytes out, const Flow& flow, Direction direction, Bytes payload);
 
 enum class Unreachable : uint8_t { kHost, kPort };
@@ -38,6 +41,8 @@ void decline_multipath(MutableBytes packet);
 
 // Whether a SYN or SYN-ACK has options, and SACK is not among them.
 bool leaves_out_sack(const Packet& syn);
+// A SYN-ACK's window, as that end's later segments would give it: they are scaled, and it is not.
+uint16_t scaled_window(const Packet& syn);
 // Whether a TCP segment reports that a single byte came again (RFC 2883).
 bool reports_old_byte(const Packet& segment);
 

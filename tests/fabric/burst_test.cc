@@ -31,12 +31,18 @@ TEST(Burst, ThatFillsTheRouteCacheAsItGoesReachesTheRightServersInOrder) {
     fabric.answer_as_server(parse_packet(syn.bytes, Direction::kToServer), UINT32_MAX);
   const Arrivals opened = take_arrivals(fabric);
   ASSERT_EQ(opened.size(), kFlows);
+  for (uint16_t port = 1; port <= kFlows; ++port)
+    fabric.from_player(1, tcp_packet(flow_from(port, Protocol::kTcp), {.seq = 1, .flags = tcp::kAck}));
+  fabric.run_for(50ms);
+  ASSERT_EQ(take_arrivals(fabric).size(), kFlows);
 
+  const Owned byte(1);
   std::vector<Owned> burst;
   Arrivals expected;
   const auto add = [&](uint16_t port) {
     const auto seq = static_cast<uint32_t>(burst.size() + 1);
-    burst.push_back(tcp_packet(flow_from(port, Protocol::kTcp), {.seq = seq, .flags = tcp::kAck}));
+    burst.push_back(
+        tcp_packet(flow_from(port, Protocol::kTcp), {.seq = seq, .flags = tcp::kAck, .payload = byte}));
     expected[port].emplace_back(opened.at(port).front().first, seq);
   };
   for (uint16_t port = 1; port <= kFlows; ++port) {

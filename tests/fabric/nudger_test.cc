@@ -462,6 +462,25 @@ TEST_F(YoungClientsTest, OneThatIsNotHeardIsAskedAndKeepsItsWindow) {
   EXPECT_GT(std::ranges::count_if(windows_, &Window::asks), 10);
 }
 
+// It may keep only a SYN cookie, and would answer with a RST.
+TEST_F(YoungClientsTest, AServerThatHasSentOnlyItsSynAckIsNotAskedForItsWindow) {
+  Hold& hold = open(220ms);
+  hold.isn = kClientUna - 1;
+  hold.client_is_young = hold.server_is_young = true;
+  std::array<uint8_t, kMaxHeaderBytes> buffer{};
+  const Segment answer{
+      .seq = kServerUna - 1, .ack = kClientUna, .flags = tcp::kSyn | tcp::kAck, .window = 500};
+  young_->on_server_packet(
+      hold, parse_packet(build_tcp(buffer, hold.flow, Direction::kToClient, answer), Direction::kToClient));
+  set_site(1, Contact::kSuspect);
+  run_for(100ms);
+  hear(hold, kClientUna + 10);
+  EXPECT_THAT(questions_, IsEmpty());
+  EXPECT_TRUE(is_shut());
+  run_for(3s);
+  EXPECT_FALSE(is_shut());
+}
+
 TEST_F(YoungClientsTest, AServersOwnShutWindowIsNotRepeatedOnceItsClientHasResumed) {
   Hold& hold = open(220ms);
   lose_site(hold);

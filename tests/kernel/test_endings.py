@@ -6,6 +6,7 @@ import socket
 import subprocess
 import time
 import types
+from errno import ECONNRESET
 from pathlib import Path
 
 import pytest
@@ -113,3 +114,36 @@ def test_why_names_the_time_the_proof_and_the_server(seen: types.SimpleNamespace
     assert first["host"].startswith(f"s{LOST}/")
     assert 0.9 < datetime.datetime.fromisoformat(first["time"]).timestamp() - seen.lost_at < 2
     assert f"its server was on s{LOST}/" in seen.why_in_words
+
+
+def test_an_agents_pause_resets_no_client_that_waits_on_a_syn_cookie(tmp_path: Path) -> None:
+    """They are so far away that all have their SYN-ACKs before the first fills its server's backlog."""
+    place, port = "backend 0 0", 7002
+    topology = "[topology]\nsites = 3\nforwarders_per_site = 1\nbackends_per_site = 1\nclient_rtt_ms = 250\n"
+    with Lab(tmp_path, topology=topology) as lab:
+        for site in (1, 2):
+            operate(lab, "backend", "drain", f"s{site}")
+        wait_until(
+            lambda: all(lab.forwarder_statuses(site)[0]["hosts_accepting"] == 1 for site in range(3)),
+            "one host accepts",
+        )
+        lab.run(place, "sysctl", "-w", "net.ipv4.tcp_syncookies=2")
+        listener = lab.open(socket.AF_INET, place=place)
+        listener.bind(("", port))
+        listener.listen(0)
+        clients = [lab.open(socket.AF_INET) for _ in range(12)]
+        for client in clients:
+            client.setblocking(False)
+            client.connect_ex((lab.info["vip"], port))
+        for client in clients:
+            client.settimeout(10)
+            client.sendall(b"hello, I am a player")
+        time.sleep(0.3)
+        with lab.frozen(lab.backend(0, 0)):
+            time.sleep(0.7)
+        time.sleep(1)
+        assert [client.getsockopt(socket.SOL_SOCKET, socket.SO_ERROR) for client in clients].count(ECONNRESET) == 0
+        listener.listen(len(clients))
+        for _ in clients:
+            with listener.accept()[0] as player:
+                assert player.recv(99) == b"hello, I am a player"

@@ -115,6 +115,26 @@ TEST(ClampMss, DoesNotMakeADamagedSegmentLookIntact) {
   EXPECT_FALSE(checksums_hold(parse_packet(clamped(v4().ip(6, damaged), 1400), Direction::kToServer)));
 }
 
+TEST(Build, KeepsASegmentsOptionsInABareAck) {
+  const Data options = join({{1, 1, 8, 10}, counting(8), Data(28, 1)});
+  for (const Path& path : {v4(), v6()}) {
+    const Data segment = path.ip(6, path.tcp(9, 7, tcp::kAck | tcp::kFin, counting(5), options));
+    Data out(kMaxBareAckBytes, 0xa5);
+    const Bytes built = build_bare_ack(out, parse_packet(segment, Direction::kToServer), 3);
+    EXPECT_EQ(Data(built.begin(), built.end()), path.ip(6, path.tcp(3, 7, tcp::kAck, {}, options)));
+  }
+}
+
+TEST(ScaledWindow, IsASynAcksWindowInTheUnitOfItsScale) {
+  const auto window = [](const Data& options) {
+    const Data packet = v4().ip(6, with(v4().tcp(1, 1, tcp::kSyn | tcp::kAck, {}, options), 14, u16(65160)));
+    return scaled_window(parse_packet(packet, Direction::kToClient));
+  };
+  EXPECT_EQ(window(mss(1460)), 65160);
+  EXPECT_EQ(window({1, 3, 3, 7}), 509);
+  EXPECT_EQ(window({1, 3, 3, 200}), 3);
+}
+
 TEST(DeclineMultipath, BlanksTheOptionOfASynAckAndMendsTheChecksum) {
   const Data capable = join({{30, 12, 1, 1}, counting(8)});
   for (const Path& path : {v4(), v6()}) {

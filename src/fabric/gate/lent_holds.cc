@@ -7,8 +7,9 @@ namespace {
 bool is_merely_open(const Hold& hold) {
   if (!hold.flow.is_tcp())
     return hold.state == Hold::State::kNone && hold.attempt != Hold::Attempt::kAnswered;
+  // Until a TCP server has shown that it has a socket, the order and numbers of its packets need the gate.
   return hold.open() && hold.attempt == Hold::Attempt::kNone && !hold.client_fin && !hold.server_fin &&
-         !hold.awaited && hold.keepalives == 0;
+         !hold.awaited && hold.keepalives == 0 && !hold.is_unused();
 }
 
 LentHold::Numbers numbers_of(const Hold& hold) {

@@ -73,8 +73,10 @@ bool YoungClients::on_gap(const Hold& hold, Time began) {
   guards_.insert_or_assign(hold.id, Guard{.hold = &hold,
                                           .timeout = client.timeout(),
                                           .until = until,
-                                          .over = std::min(until, began + kHeardWithin)});
-  // For its window.
+                                          .over = std::min(until, began + kHeardWithin),
+                                          .window = hold.is_unused() ? client.first_window : uint16_t{0}});
+  // A server that keeps no socket yet, but a SYN cookie, would answer a question for its window with a RST.
+  if (hold.is_unused()) return true;
   std::array<uint8_t, kMaxHeaderBytes> buffer;
   ports_.send_to_server(hold.backend,
                         build_tcp(buffer, hold.flow, Direction::kToServer, hold.question_for_server()));
@@ -95,6 +97,13 @@ void YoungClients::follow_client(const Hold& hold, const Packet& packet) {
   guard.over = node_.now();
   if (is_bare_ack(packet)) return open(guard);
   if (std::exchange(guard.is_shut, false)) guard.repeat_at = node_.now() + kBeat;
+}
+
+void YoungClients::follow_syn_ack(const Hold& hold, const Packet& packet) {
+  const auto found = clients_.find(hold.id);
+  if (found == clients_.end()) return;
+  found->second.first_window = scaled_window(packet);
+  if (leaves_out_sack(packet)) clients_.erase(found);  // It has no probe to stop.
 }
 
 void YoungClients::follow_server(const Hold& hold, const Packet& packet) {

@@ -24,9 +24,10 @@ struct YoungClient {
   Duration smoothed{};
   Duration margin{};
   uint32_t acked = 0;
+  uint16_t first_window = 0;  // The server's.
 
   Duration timeout() const { return smoothed + margin; }
-  void carry(Archive& archive) { archive(admitted, way, votes, trip, smoothed, margin, acked); }
+  void carry(Archive& archive) { archive(admitted, way, votes, trip, smoothed, margin, acked, first_window); }
 };
 
 struct WindowGuard {
@@ -60,9 +61,9 @@ class YoungClients {
   void on_client_packet(const Hold& hold, const Packet& packet) {
     if (hold.awaited && !guards_.empty()) follow_client(hold, packet);
   }
-  // After it has left. A connection without SACK has no probe to stop, and its server's SYN-ACK shows that.
+  // After it has left.
   void on_server_packet(const Hold& hold, const Packet& packet) {
-    if (packet.has(tcp::kSyn) && leaves_out_sack(packet)) clients_.erase(hold.id);
+    if (packet.has(tcp::kSyn)) follow_syn_ack(hold, packet);
     if (hold.awaited && !guards_.empty()) follow_server(hold, packet);
   }
   Time tick();
@@ -74,6 +75,7 @@ class YoungClients {
   using Guard = WindowGuard;
 
   void follow_client(const Hold& hold, const Packet& packet);
+  void follow_syn_ack(const Hold& hold, const Packet& packet);
   void follow_server(const Hold& hold, const Packet& packet);
   bool is_still_young(HoldId id, Client& client) const;
   bool keep(HoldId id, Guard& guard);
