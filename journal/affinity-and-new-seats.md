@@ -12,4 +12,7 @@ A forwarder that waited for its registration ignored a reload's keys.
 Another model-labelled tester found that a site that had been cut off for 1.3 s, and had kept its seats, lacked the addresses that had come meanwhile, for up to 32 s.
 The gates now repeat their notices when any forwarder returns, and the site asks another for 5 s. So each such return costs two notices for every flow. A notice that is simply lost still waits for the next.
 
-Tests: `AddressAffinity.OutlastsAMoveOfSeats`, `IsKnownAtASiteThatWasCutOffWhenTheAddressCame`, `OutlastsAgentsThatRestartWithoutEtcd`, and `test_a_forwarder_that_waits_for_etcd_follows_a_rotation`.
+A check with Linux sockets once found 31 of 40 addresses elsewhere, 2 s after it had restarted all twelve agents. When it was repeated, most were refusals: the agents had not started yet, since each takes 0.3 s of a processor and they shared two.
+A host takes no new flows while its agent is away, so the promise does not cover that. Once they ran, all 40 followed.
+
+Tests: `AddressAffinity.OutlastsARestartOfEveryAgent`, `OutlastsAMoveOfSeats`, `IsKnownAtASiteThatWasCutOffWhenTheAddressCame`, `OutlastsAgentsThatRestartWithoutEtcd`, and `test_a_forwarder_that_waits_for_etcd_follows_a_rotation`.

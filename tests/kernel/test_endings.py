@@ -142,7 +142,8 @@ def test_an_agents_pause_resets_no_client_that_waits_on_a_syn_cookie(tmp_path: P
         with lab.frozen(lab.backend(0, 0)):
             time.sleep(0.7)
         time.sleep(1)
-        assert [client.getsockopt(socket.SOL_SOCKET, socket.SO_ERROR) for client in clients].count(ECONNRESET) == 0
+        errors = [client.getsockopt(socket.SOL_SOCKET, socket.SO_ERROR) for client in clients]
+        assert ECONNRESET not in errors
         listener.listen(len(clients))
         for _ in clients:
             with listener.accept()[0] as player:

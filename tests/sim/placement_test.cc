@@ -195,6 +195,23 @@ TEST(AddressAffinity, IsKnownAtASiteThatWasCutOffWhenTheAddressCame) {
   }
 }
 
+// The longer absence has them taken for dead, and their flows reset.
+TEST(AddressAffinity, OutlastsARestartOfEveryAgent) {
+  for (const Duration away : {0ms, 500ms, 3000ms}) {
+    SCOPED_TRACE(away / 1ms);
+    Residents stage;
+    for (Host& host : stage.fleet.hosts) host.crash();
+    stage.run_for(away);
+    for (Host& host : stage.fleet.hosts) host.restart();
+    stage.run_for(1s);
+    std::vector<std::pair<const Connection*, const Connection*>> pairs;
+    for (const auto& [address, first] : stage.firsts)
+      pairs.emplace_back(first, &come_again(stage, *first, 60'000));
+    stage.run_for(1s);
+    for (const auto& [first, second] : pairs) EXPECT_EQ(second->server, first->server) << first->name();
+  }
+}
+
 TEST(AddressAffinity, OutlastsAgentsThatRestartWithoutEtcd) {
   Residents stage;
   for (Host& host : stage.fleet.hosts) {
