@@ -11,7 +11,9 @@ Players' packets are no evidence: a healthy site that no router prefers gets non
 
 **Cost.** Each look reads the kernel's list of TCP sockets. A session that returns announces a last resort for up to 200 ms.
 
-**Not seen.** A session that has been down since the forwarder started or took over, another port or protocol, and a filter that drops the route.
+**Not seen.** A session that has been down since the forwarder started, another port or protocol, and a filter that drops the route.
 A listener on that port first counted as a sign of BGP too. A model-labelled tester showed that BIRD listens there whatever its routers' port is, which took every forwarder out of service. The two look alike: `BgpSessions` and `KnownIssueBgpSessions`.
 
-**Test.** `test_a_site_with_no_bgp_session_takes_no_players`.
+**A handover forgot the session.** A model-labelled tester found that the successor was ready again, so the guard let every route go. That a session or a default route has been seen now travels in the handover, and so does the fault itself, which changes its format.
+
+**Test.** `test_a_site_with_no_bgp_session_takes_no_players`, which hands over too. No test covers the default route's part.

@@ -9,6 +9,7 @@
 #include <thread>
 
 #include "io/poller.h"
+#include "wire/archive.h"
 
 namespace ff {
 
@@ -30,6 +31,8 @@ class NetworkWatch {
 
   // It takes a lock only while there is a fault.
   std::optional<NetworkFault> fault() const;
+  // A predecessor's partial fault stands until the next check.
+  void carry(Archive& archive);
 
  private:
   void check();

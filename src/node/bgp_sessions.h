@@ -4,6 +4,7 @@
 
 #include "io/listeners.h"
 #include "io/network_watch.h"
+#include "node/ever_seen.h"
 #include "packet/time.h"
 
 namespace ff {
@@ -13,20 +14,25 @@ class BgpSessions {
   explicit BgpSessions(uint16_t port = 179) : port_(port) {}
 
   std::optional<NetworkFault> check(Time now) {
-    if (now < sound_until_) return std::nullopt;
-    const bool has_session = has_connection(port_);
-    speaks_bgp_ |= has_session;
-    if (speaks_bgp_ && !has_session) return NetworkFault{"it has no BGP session with a router", false};
-    sound_until_ = now + kBetweenLooks;
+    if (now < next_look_ && !is_lost()) return std::nullopt;
+    has_session_ = has_connection(port_);
+    speaks_bgp_.note(has_session_);
+    next_look_ = now + kBetweenLooks;
+    if (is_lost()) return NetworkFault{"it has no BGP session with a router", false};
     return std::nullopt;
   }
+
+  void carry(Archive& archive) { archive(speaks_bgp_); }
 
  private:
   static constexpr Duration kBetweenLooks = 1s;
 
+  bool is_lost() const { return speaks_bgp_ && !has_session_; }
+
   uint16_t port_;
-  bool speaks_bgp_ = false;
-  Time sound_until_{};
+  EverSeen speaks_bgp_;
+  bool has_session_ = false;
+  Time next_look_{};
 };
 
 }  // namespace ff

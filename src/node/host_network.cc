@@ -43,10 +43,11 @@ std::optional<NetworkFault> WayBack::check(unsigned tun) {
     // A rule may give the anycast address routes of its own.
     std::optional<FoundRoute> route = netlink_.find_route(any_player(v4), *anycast, tun);
     if (!route) route = netlink_.find_route(any_player(v4));
-    if (route) had_default_.insert(v4);
+    EverSeen& had_default = had_default_.at(v4 ? 1 : 0);
+    had_default.note(route.has_value());
     const std::string reason =
         route ? carrier_fault(*route)
-              : missing_default_fault(netlink_, v4, had_default_.contains(v4), Netlink::exit_devices(v4));
+              : missing_default_fault(netlink_, v4, bool{had_default}, Netlink::exit_devices(v4));
     if (!reason.empty()) fault = NetworkFault{reason, false};
   }
   return fault;

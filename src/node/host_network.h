@@ -6,6 +6,7 @@
 #include "io/network_watch.h"
 #include "io/tun.h"
 #include "membership/service.h"
+#include "node/ever_seen.h"
 
 namespace ff {
 
@@ -22,11 +23,12 @@ class WayBack {
   explicit WayBack(const std::vector<Service>& services) : anycast_(addresses_of(services)) {}
 
   std::optional<NetworkFault> check(unsigned tun);
+  void carry(Archive& archive) { archive(had_default_); }
 
  private:
   const std::vector<IpAddress> anycast_;
   Netlink netlink_;
-  std::set<bool> had_default_;  // By whether the family is IPv4.
+  std::array<EverSeen, 2> had_default_;  // By whether the family is IPv4.
 };
 
 // Whether IP forwarding is on for a family.

@@ -92,6 +92,12 @@ def test_a_site_with_no_bgp_session_takes_no_players(lab: Lab) -> None:
     try:
         set_sessions("disable")
         wait_until(lambda: all("BGP" in one["fault"] for one in lab.forwarder_statuses(0)), "it is noticed")
+        before = lab.handovers()
+        for number in range(2):
+            lab.do("forwarder_upgrade", site=0, forwarder=number)
+        wait_until(lambda: lab.handovers() == before + 2, "the handovers")
+        time.sleep(0.5)
+        assert all("BGP" in one["fault"] for one in lab.forwarder_statuses(0))
         for name in others[:-1]:
             assert site("drain", name) == ""
         assert "no other forwarder" in site("drain", others[-1])
