@@ -59,14 +59,17 @@ Other nodes could not tell: the missing vote may be one that only dead nodes kne
 A model-labelled tester found that half of all new players were refused for minutes if a site died, and one of another's two forwarders was away for 2 s.
 Its sibling took its seats, and waited for the dead hosts. The ledger was whole, but on the wrong machine, and the seating no longer named it.
 
-Now a seating names the line that ended with each tenure's start, and the new holder asks whoever has that ledger, as it would ask the former holder (rule 8).
-No seat moves, and nothing new is assumed of the sibling, which keeps any votes of its own. The chain has every vote that the seat gave before that tenure:
+Now a seating names the seat's earlier lines, and the new holder asks whoever has their ledgers, as it would ask the former holder (rule 8).
+No seat moves, and the holder keeps any votes of its own. The chain that it is lent has every vote that the seat gave before its tenure:
 
-- Its writer had caught up, and every later holder of the line wrote there or dropped the chain.
+- Its writer had caught up, and every later holder of that line wrote there or dropped the chain.
 - The lender has the lock and the borrower's epoch, so nobody still votes in that line (`MUTANT=LENDER_KEEPS_EPOCH`).
-- The line ended with this very tenure, so nobody has sat in between (`MUTANT=ANY_LENDER`).
+- The lines have no gap, and each later one's ledger says that it gave no vote (`MUTANT=ANY_LENDER`), also at that epoch (`MUTANT=PASSED_KEEPS_EPOCH`). A ledger notes each tenure before its first grant, and keeps that if the chain is dropped.
 
-Tests: `Ledgers.SpeakThough*` and `Ledgers.Lend*`. The tester's script had 28 to 34 of 60 refused, and now has none.
+A first version named only the last line. That failed when two siblings crashed even at one instant: their verdicts came apart, and the first one's seats went to the second.
+
+The cost is up to eight lines for each seat that has moved, in a seating that every node reads, until the site next adds a forwarder.
+Tests: `Ledgers.SpeakThough*`, `Ledgers.Lend*`, `Seating.*Lines*`. The tester's script had 28 to 34 of 60 refused, and now has none.
 
 ## Cost
 
@@ -83,4 +86,4 @@ Tests: `Ledgers`, `Ledger`, `LedgerFileTest` and `Seating.ALine*`. The expected 
 ## What is left
 
 - Forwarders that lose their machines, or their files, within half a second of the death (`KnownIssueLostHomes`).
-- A seat that passes to a sibling which has crashed too, and then to a third.
+- The same holds for any sibling that has had the seat in between, and for a seat that has passed through more than eight.

@@ -93,9 +93,6 @@ inline adopt_next() {
 #if LEDGER
      ME.writes = 0; ME.recalls = 0;
 #endif
-#if LEND
-     ME.ended = 0;
-#endif
      if
      :: FORMER && (ME.life == READY || BROKEN(FORMER_NOT_READY)) -> ME.life = UNSEATED
      :: else -> ME.life = ABSENT; ME.epoch = 0; ME.until = 0; ME.seat = 0; ME.vote[0] = NO_VOTE; ME.vote[1] = NO_VOTE
@@ -125,9 +122,6 @@ inline seat_empty_process(which) {
   od;
   home[i].life = NEW; home[i].epoch = newest; home[i].seat = which;
   home[i].since = (FORMER || VACATE || DEPOSIT || LEDGER -> newest : 0)
-#if LEND
-  ; home[i].ended = (which == ledger.seat -> (BROKEN(ANY_LENDER) -> 1 : ledger.line) : 0)
-#endif
 #if LEDGER
   ; count = ledger.line;
   ledger.line = (which == ledger.seat -> 0 : ledger.line)
@@ -145,9 +139,6 @@ inline take_ledger() {
        home[i].life = ABSENT; home[i].epoch = 0; home[i].until = 0; home[i].seat = 0; home[i].since = 0;
        home[i].whole = 0; home[i].granted = 0; home[i].answered = 0; home[i].gave = 0; home[i].doubts = 0;
        home[i].knows_retired = 0; home[i].deposited = 0; home[i].recalls = 0;
-#if LEND
-       home[i].ended = 0;
-#endif
        home[i].vote[0] = NO_VOTE; home[i].vote[1] = NO_VOTE
     :: else
     fi;
@@ -157,11 +148,15 @@ inline take_ledger() {
 /* A copy can be given up at any time, so the death may as well come after that. */
 #define IS_IDLE(p) (!home[(p) % HOMES].writes || home[(p) % HOMES].copier == 0)
 #define MAY_TAKE_LEDGER (IS_IDLE(0) && IS_IDLE(1) && IS_IDLE(2) && IS_IDLE(3) && IS_IDLE(4) && IS_IDLE(5) && IS_IDLE(6))
-/* The process that has the ledger, seated or not, is at the borrower's epoch, so no earlier holder writes to it. */
-#define WROTE_BEFORE(p) (home[(p) % HOMES].writes && home[(p) % HOMES].epoch < ME.since)
-#define LENDER_AGREES \
-  (!(WROTE_BEFORE(0) || WROTE_BEFORE(1) || WROTE_BEFORE(2) || WROTE_BEFORE(3) || WROTE_BEFORE(4) || WROTE_BEFORE(5) || \
-     WROTE_BEFORE(6)) || BROKEN(LENDER_KEEPS_EPOCH))
+/* Whoever has the ledger, or that of a holder in between, is at the borrower's epoch. So those vote no more. */
+#define MAY_STILL_VOTE(p) \
+  (SEATED(p) && home[p].seat == ME.seat && home[p].epoch < ME.since && home[p].since + 1 >= ledger.tenure && \
+   !(home[p].writes -> BROKEN(LENDER_KEEPS_EPOCH) : BROKEN(PASSED_KEEPS_EPOCH)))
+#define IS_DONE(p) !MAY_STILL_VOTE((p) % HOMES)
+#define MAY_BORROW \
+  (ME.seat > 0 && ME.seat == ledger.seat && ledger.tenure > 0 && ledger.tenure <= ME.since && \
+   (ledger.others < ledger.tenure || BROKEN(ANY_LENDER)) && \
+   IS_DONE(0) && IS_DONE(1) && IS_DONE(2) && IS_DONE(3) && IS_DONE(4) && IS_DONE(5) && IS_DONE(6))
 
 #define MAY_MOVE (SEATED(P) && ME.until == 0 && newest < MOVES && (!ONE_SEAT || newest == 0 || ME.seat != 0))
 #define MAY_GROW_WHOLE (VACATE && ME.life == READY && ME.whole < ME.epoch)
@@ -343,8 +338,7 @@ end:
 #endif
 #if LEND
   /* Rule 8: it is witness enough, like the former holder that wrote it. */
-  :: d_step { ME.life == NEW && ME.copier > 0 && !MY_COPY.sole && MY_COPY.listed == 0 && LENDER_AGREES &&
-              ME.ended > 0 && ME.ended <= ledger.tenure && ledger.tenure <= ME.since ->
+  :: d_step { ME.life == NEW && ME.copier > 0 && !MY_COPY.sole && MY_COPY.listed == 0 && MAY_BORROW ->
               add_vote(P, 0, ledger.vote); add_vote(P, 1, ledger.other); ME.seen = ME.seen | ledger.seen;
               MY_COPY.sole = 1; settle() }
 #endif

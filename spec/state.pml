@@ -69,7 +69,7 @@
 #ifndef LEDGER     /* One home writes its vote for host 0 where a later process on its machine can read it. */
 #define LEDGER 0
 #endif
-#ifndef LEND       /* With LEDGER: it has the votes for both hosts, and they may be lent to the seat's next holder. */
+#ifndef LEND       /* With LEDGER: it has the votes for both hosts, and they may be lent to a later holder. */
 #define LEND 0
 #endif
 #ifndef ONE_SEAT   /* To afford more moves: they all hit one seat. */
@@ -95,7 +95,7 @@ mtype = {
   ONE_ISN_A_VOTE, ISN_FORGOTTEN_EARLY, COPY_OMITS_ISNS, LIST_OMITS_ISNS, GATE_IGNORES_NUMBERS, DEPOSITOR_GRANTS,
   WITHDRAWN_AFTER_LISTING, ANY_DEPOSITOR, DEPOSITOR_NOT_READY, SURVIVORS_WILL_DO, PASS_DEAD_HOST,
   HEIR_HAS_VOTED, EARLY_WHILE_SYNS_LIVE, EARLY_BESIDE_RUNNING_HOST, LEDGER_WRITTEN_LATE, LEDGER_UNLOCKED,
-  LEDGER_IGNORES_LINE, LEDGER_NOT_READY, LENDER_KEEPS_EPOCH, ANY_LENDER
+  LEDGER_IGNORES_LINE, LEDGER_NOT_READY, LENDER_KEEPS_EPOCH, ANY_LENDER, PASSED_KEEPS_EPOCH
 };
 #define BROKEN(name) (MUTANT == name)
 
@@ -135,9 +135,6 @@ typedef Home {
 #if LEDGER
   unsigned writes : 1;     /* It has the ledger. */
   unsigned recalls : 1;    /* Its seating shows that nobody without the ledger has sat since that was written. */
-#endif
-#if LEND
-  unsigned ended : 3;      /* The ledger's line, if that ended when it took the seat. */
 #endif
   byte vote[HOSTS]
 };
@@ -194,12 +191,13 @@ typedef Deposit {
   unsigned seen : 1
 };
 
-/* The last two are epochs plus one. */
+/* The last three are epochs plus one. */
 typedef Ledger {
   unsigned vote : 2;
   unsigned other : 2;   /* With LEND: the vote for host 1. */
   unsigned seen : 2;
   unsigned seat : 2;    /* As in its writer's Home. */
+  unsigned others : 3;  /* With LEND: the seat's latest tenure in which others voted, as their own ledgers say. */
   unsigned tenure : 3;  /* 0 until it is written. */
   unsigned line : 3     /* Since when the seat has had no other holders than its writers. 0 while it has. */
 };
@@ -273,6 +271,8 @@ inline settle() {
   for (i : 0 .. HOMES - 1) {
     if
     :: WRITES(i) && !BROKEN(LEDGER_WRITTEN_LATE) -> write_ledger(i)
+    :: LEND && !home[i].writes && home[i].life == READY && home[i].seat > 0 && home[i].seat == ledger.seat &&
+       home[i].since >= ledger.others -> ledger.others = home[i].since + 1
     :: else
     fi
   };

@@ -51,7 +51,7 @@ local MESSAGES = {
   { "View", "clock:ballot touched sites:SiteView* round_trips_us:number* exceptions:Exception* relays:NodeInfo* large_fabric listing:Listing hears_nobody census:Census" },
   { "Relay", "to:Address from:Address hops channel urgent messages:messages" },
   { "Owed", "flow:flow isn within_ms settled" },
-  { "SoleCopy", "copy:Copy" },
+  { "SoleCopy", "copy:Copy line" },
   { "Verified", "flow:flow route:Route received:ballot" },
   { "Passed", "received:ballot packet:packet" },
   { "Relayed", "from:Address channel messages:messages" },

@@ -56,6 +56,8 @@ struct Line {
   bool operator==(const Line&) const = default;
 };
 
+constexpr size_t kMostEarlierLines = 8;
+
 // Who sits in one site's seats.
 struct Seating {
   Revision revision = Revision::kNone;
@@ -64,8 +66,8 @@ struct Seating {
   std::vector<Seat> seats;                  // By shard; empty until the site is first seated.
   EtcdRevision stored_at = EtcdRevision::kNone;
   std::vector<Line> lines;  // By shard, if there are any.
-  // Likewise: the line that ended when the present holder took the seat. Zeros if none did.
-  std::vector<Line> ended_lines;
+  // Likewise: the lines just before that one, newest first and with no gap.
+  std::vector<std::vector<Line>> earlier_lines;
 };
 
 // The seating that follows `before` when exactly `forwarders` are seated at `revision`. With none, the

@@ -54,16 +54,27 @@ std::vector<Line> lines_of(const Seating& before, const Seating& next) {
   return lines;
 }
 
-// A line is of use to the very next tenure only, since that may give votes which its ledger lacks.
-std::vector<Line> ended_lines_of(const Seating& before, const Seating& next) {
-  std::vector<Line> ended = before.ended_lines;
-  ended.resize(next.seats.size());
-  for (size_t shard = 0; shard < std::min(ended.size(), before.seats.size()); ++shard) {
+// Every node reads every seating, so it keeps few. Forwarders are added only once all homes have caught up,
+// and then none needs the older ones. A holder with no ledger leaves a gap, behind which none is of use.
+std::vector<std::vector<Line>> earlier_lines_of(const Seating& before, const Seating& next) {
+  const auto stays = [&](const ForwarderRecord& one) { return std::ranges::count(next.forwarders, one) > 0; };
+  const bool only_adds = !before.forwarders.empty() && next.forwarders.size() > before.forwarders.size() &&
+                         std::ranges::all_of(before.forwarders, stays);
+  std::vector<std::vector<Line>> all;
+  if (!only_adds) all = before.earlier_lines;
+  all.resize(next.seats.size());
+  for (size_t shard = 0; shard < std::min(all.size(), before.seats.size()); ++shard) {
     if (next.seats[shard] == before.seats[shard]) continue;
-    const bool ends = shard < before.lines.size() && before.lines[shard] != next.lines[shard];
-    ended[shard] = ends ? before.lines[shard] : Line{};
+    std::vector<Line>& earlier = all[shard];
+    const Line last = shard < before.lines.size() ? before.lines[shard] : Line{};
+    if (last.ledger == 0) {
+      earlier.clear();
+    } else if (last != next.lines[shard]) {
+      earlier.insert(earlier.begin(), last);
+      earlier.resize(std::min(earlier.size(), kMostEarlierLines));
+    }
   }
-  return ended;
+  return all;
 }
 
 }  // namespace
@@ -79,7 +90,7 @@ Seating reseat(const Seating& before, std::vector<ForwarderRecord> forwarders, u
     next.seats.push_back({.holder = holder, .since = kept ? before.seats[shard].since : revision});
   }
   next.lines = lines_of(before, next);
-  next.ended_lines = ended_lines_of(before, next);
+  next.earlier_lines = earlier_lines_of(before, next);
   return next;
 }
 

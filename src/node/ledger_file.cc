@@ -18,7 +18,7 @@
 namespace ff {
 namespace {
 
-constexpr int kFormat = 2;
+constexpr int kFormat = 3;
 constexpr size_t kStepBytes = size_t{1} << 18;
 constexpr size_t kMostBytes = size_t{1} << 33;
 constexpr const char* kName = "ledger";

@@ -391,6 +391,8 @@ struct Copy {
 };
 struct SoleCopy {  // To be answered only by a forwarder that is witness enough by itself.
   Copy copy;
+  Revision line =
+      Revision::kNone;  // Asks for its ledger's votes since then. A Behind says that it gave none.
 };
 struct Listed {
   Flow flow;

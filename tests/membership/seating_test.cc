@@ -76,23 +76,37 @@ TEST(Seating, ALineOutlastsRestartsAndAnEmptySeatButNoOtherLedger) {
   EXPECT_EQ(seat({with(7, 24)}, 25), (Line{7, Revision{25}}));
 }
 
-TEST(Seating, ALineThatHasEndedIsNamedForTheNextTenureOnly) {
+TEST(Seating, EarlierLinesGoBackToAHolderWithNoLedger) {
   Seating seating;
-  const auto seat = [&](uint32_t id, uint64_t ledger, uint32_t revision, bool anew = false) {
+  const auto seat = [&](uint32_t id, uint64_t ledger, uint32_t revision) {
     std::vector<ForwarderRecord> forwarders;
     if (id != 0) forwarders.push_back({{.id = NodeId{id}}, 0, ledger});
-    seating = reseat(seating, std::move(forwarders), 1, Revision{revision}, anew);
-    return seating.ended_lines.at(0);
+    seating = reseat(seating, std::move(forwarders), 1, Revision{revision});
+    return seating.earlier_lines.at(0);
   };
-  EXPECT_EQ(seat(10, 7, 11), Line{});
-  EXPECT_EQ(seat(12, 8, 13), (Line{7, Revision{11}}));
-  EXPECT_EQ(seat(12, 8, 14), (Line{7, Revision{11}}));
-  EXPECT_EQ(seat(15, 8, 16), Line{});
-  EXPECT_EQ(seat(0, 0, 17), Line{});
-  EXPECT_EQ(seat(18, 0, 19), (Line{8, Revision{13}}));
-  EXPECT_EQ(seat(20, 9, 21), Line{});
-  EXPECT_EQ(seat(22, 7, 23), (Line{9, Revision{21}}));
-  EXPECT_EQ(seat(22, 7, 24, /*anew=*/true), Line{});
+  using Lines = std::vector<Line>;
+  const Line first{7, Revision{11}};
+  const Line second{8, Revision{13}};
+  EXPECT_EQ(seat(10, 7, 11), Lines{});
+  EXPECT_EQ(seat(12, 8, 13), Lines{first});
+  EXPECT_EQ(seat(15, 8, 16), Lines{first});
+  EXPECT_EQ(seat(0, 0, 17), Lines{first});
+  EXPECT_EQ(seat(18, 0, 19), (Lines{second, first}));
+  EXPECT_EQ(seat(18, 0, 20), (Lines{second, first}));
+  EXPECT_EQ(seat(21, 0, 22), Lines{});
+  EXPECT_EQ(seat(23, 9, 24), Lines{});
+  for (uint32_t id = 30; id < 70; id += 2) seat(id, id, id + 1);
+  EXPECT_EQ(seating.earlier_lines.at(0).size(), kMostEarlierLines);
+  EXPECT_EQ(seating.earlier_lines.at(0).front(), (Line{66, Revision{67}}));
+}
+
+TEST(Seating, AnAddedForwarderLeavesOnlyTheLinesThatItEnds) {
+  const ForwarderRecord first{{.id = NodeId{10}}, 0, 7};
+  const ForwarderRecord second{{.id = NodeId{12}}, 0, 8};
+  const ForwarderRecord added{{.id = NodeId{14}}, 1, 9};
+  const Seating before = reseat(reseat({}, {first}, 2, Revision{11}), {second}, 2, Revision{13});
+  EXPECT_EQ(reseat(before, {second, added}, 2, Revision{15}).earlier_lines,
+            (std::vector<std::vector<Line>>{{}, {{8, Revision{13}}}}));
 }
 
 TEST(Reseat, DatesASeatAnewWhenItComesBackToItsOldHolder) {

@@ -226,35 +226,100 @@ TEST(Ledgers, LendASiblingWhatOnlyTheLostHomesKnew) {
   EXPECT_EQ(stage.newcomers_turned_away(), 0U);
 }
 
-// The second has voted in the first's seats, and the third has them from the second.
-TEST(Ledgers, LendNothingForASeatThatAnotherHasHadInBetween) {
-  FewVoters stage(3, /*udp=*/0.5, /*shards=*/1024);
-  stage.forwarder(0, 0).crash();
-  stage.run_for(5s);
-  stage.open_and_lose_their_site();
-  stage.forwarder(0, 1).power_off();
-  stage.run_for(2s);
-  stage.forwarder(0, 0).restart();
-  stage.expect_no_second_server();
+// The second has voted in the first's seats, and the third has them from the second. With few shards the
+// first would free its chains at once.
+TEST(Ledgers, LendNothingForASeatInWhichAnotherHasVotedSince) {
+  for (const Lost lost : {Lost::kProcess, Lost::kMachine}) {
+    FewVoters stage(3, /*udp=*/0.5, /*shards=*/1024);
+    stage.forwarder(0, 0).crash();
+    stage.run_for(5s);
+    stage.open_and_lose_their_site();
+    lost == Lost::kProcess ? stage.forwarder(0, 1).crash() : stage.forwarder(0, 1).power_off();
+    stage.run_for(2s);
+    stage.forwarder(0, 0).restart();
+    stage.run_for(2s);
+    stage.forwarder(0, 1).restart();
+    stage.expect_no_second_server();
+    EXPECT_EQ(stage.newcomers_refused() == 0, lost == Lost::kProcess);
+  }
 }
 
-size_t refused_after_two_siblings_crash(Duration apart) {
-  Routed stage(punctual_plan({3, 1, 1}, /*udp=*/0, 100ms, Kind::kMixed));
+TEST(Ledgers, SpeakThoughSiblingsCrashInTurn) {
+  for (const Duration apart : {0ms, 100ms, 600ms, 1100ms, 2000ms}) {
+    for (const size_t crashes : {2, 4}) {
+      SCOPED_TRACE(testing::Message() << crashes << " crashes, ms apart: " << apart / 1ms);
+      FewVoters stage(4, /*udp=*/0.5, /*shards=*/64);
+      stage.open_and_lose_their_site();
+      for (size_t number = 0; number < crashes; ++number, stage.run_for(apart))
+        stage.forwarder(0, number).crash();
+      stage.run_for(3s);
+      for (size_t number = 0; number < crashes; ++number, stage.run_for(apart))
+        stage.forwarder(0, number).restart();
+      stage.expect_no_second_server();
+      EXPECT_EQ(stage.newcomers_turned_away(), 0U);
+    }
+  }
+}
+
+// The dead site had etcd's leader, and the forwarder's successor cannot register until there is another.
+size_t refused_two_seconds_after_a_crash_beside_a_dead_leader(Duration election) {
+  Routed stage(punctual_plan({1, 3, 1}, /*udp=*/0.5, 100ms, Kind::kMixed));
   stage.connect();
   stage.darken(2);
+  stage.world.etcd.lose_leader();
+  stage.world.timeline.after(election, [&] { stage.world.etcd.elect(); });
+  stage.run_for(100ms);
   stage.forwarder(0, 0).crash();
-  stage.run_for(apart);
-  stage.forwarder(0, 1).crash();
-  stage.run_for(3s);
   stage.forwarder(0, 0).restart();
-  stage.forwarder(0, 1).restart();
-  stage.run_for(10s);
+  stage.run_for(2s);
   return stage.newcomers_refused();
 }
 
-TEST(KnownIssueLostHomes, LedgersSpeakThoughTwoSiblingsCrashInTurn) {
-  const size_t refused = refused_after_two_siblings_crash(1100ms);
-  expect_known_issue(kRefused, [&] { EXPECT_EQ(refused, 0U) << kRefused; });
+TEST(Ledgers, SpeakBeforeADarkSiteHasItsVerdict) {
+  EXPECT_EQ(refused_two_seconds_after_a_crash_beside_a_dead_leader(1900ms), 0U);
+}
+
+TEST(Ledgers, KeepWhatOnlyTheLostHomesKnewWhileTheDarkSiteIsOnlySuspect) {
+  FewVoters stage(1, /*udp=*/0.5);
+  stage.open_and_lose_their_site();
+  for (int life = 0; life < 8; ++life, stage.run_for(900ms)) {
+    stage.forwarder(0, 0).crash();
+    stage.forwarder(0, 0).restart();
+  }
+  stage.expect_no_second_server();
+}
+
+TEST(KnownIssueNoEtcd, NobodyIsRefusedInAnElectionBesideADarkSiteAndACrash) {
+  const size_t refused = refused_two_seconds_after_a_crash_beside_a_dead_leader(3s);
+  expect_known_issue("refused in a calm", [&] { EXPECT_EQ(refused, 0U) << "refused in a calm"; });
+}
+
+// With one of three sites dark, every round needs both of the other homes.
+size_t refused_in_an_orderly_restart(bool beside_a_dark_site, bool hands_over) {
+  Routed stage(punctual_plan({1, 1, 1}, /*udp=*/0.5, 100ms, Kind::kMixed));
+  stage.connect();
+  if (beside_a_dark_site) stage.darken(2);
+  stage.run_for(3s);
+  stage.stay_at(1, 200ms);
+  ForwarderProcess& process = stage.fleet.forwarders.front();
+  if (hands_over) {
+    process.hand_over();
+  } else {
+    process.leave();
+    EXPECT_TRUE(stage.world.timeline.run_until([&] { return process.forwarder()->has_left(); }, 2s));
+    process.crash();
+    stage.world.timeline.after(700ms, [&] { process.restart(); });
+  }
+  const size_t refused = stage.newcomers_refused();
+  EXPECT_EQ(stage.newcomers_turned_away(), 0U);
+  return refused;
+}
+
+TEST(KnownIssueBareMajority, AnOrderlyRestartBesideADarkSiteTurnsNobodyAway) {
+  EXPECT_EQ(refused_in_an_orderly_restart(/*beside_a_dark_site=*/false, /*hands_over=*/false), 0U);
+  EXPECT_EQ(refused_in_an_orderly_restart(/*beside_a_dark_site=*/true, /*hands_over=*/true), 0U);
+  const size_t refused = refused_in_an_orderly_restart(/*beside_a_dark_site=*/true, /*hands_over=*/false);
+  expect_known_issue("refused in a calm", [&] { EXPECT_EQ(refused, 0U) << "refused in a calm"; });
 }
 
 // A live host's lists take long, as those of one with millions of holds do. Its site has no forwarder, so

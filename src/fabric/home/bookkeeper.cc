@@ -27,7 +27,13 @@ Bookkeeper::Bookkeeper(Node& node, const Seats& seats, Votes& votes, LedgerMemor
 
 void Bookkeeper::on_caught_up(ShardId shard) {
   follows_votes_[shard] = 1;
+  ledger_.note_voting(shard, tenure(shard));
   rewrite(shard);
+}
+
+void Bookkeeper::on_voting_early(ShardId shard) {
+  ledger_.note_voting(shard, tenure(shard));
+  ledger_.drop(shard);
 }
 
 void Bookkeeper::on_change(const Key& key, const Vote& vote, bool is_released) {
@@ -37,7 +43,7 @@ void Bookkeeper::on_change(const Key& key, const Vote& vote, bool is_released) {
 }
 
 void Bookkeeper::rewrite(ShardId shard) {
-  ledger_.rewrite(shard, seats_.config(shard).seats[node_.self.site].since, [&](Ledger::Add add) {
+  ledger_.rewrite(shard, tenure(shard), [&](Ledger::Add add) {
     votes_.table().select(
         shard, [](const Vote&) { return true; },
         [&](const auto& flow, const Vote& vote) { add(votes_.listed(flow.unpack(), vote)); });
@@ -45,35 +51,36 @@ void Bookkeeper::rewrite(ShardId shard) {
 }
 
 // Null unless the membership has the seat's present tenure, of which a peer may have told us first.
-const Line* Bookkeeper::line(ShardId shard, std::vector<Line> Seating::* which) const {
+const Seating* Bookkeeper::seating(ShardId shard) const {
   const Seating& seating = *node_.peers.membership()->sites[node_.self.site].seating;
-  const std::vector<Line>& lines = seating.*which;
-  const bool is_known =
-      shard < lines.size() && seating.seats[shard] == seats_.config(shard).seats[node_.self.site];
-  return is_known ? &lines[shard] : nullptr;
+  const bool is_known = shard < std::min(seating.lines.size(), seating.earlier_lines.size()) &&
+                        seating.seats[shard] == seats_.config(shard).seats[node_.self.site];
+  return is_known ? &seating : nullptr;
 }
 
 // Each process that has this ledger either writes its votes there or drops the chain.
-bool Bookkeeper::is_whole_by(ShardId shard, const Line* line) const {
-  const Revision tenure = ledger_.tenure(shard);
-  return tenure != Revision::kNone && line != nullptr && line->ledger == ledger_.id() &&
-         line->since <= tenure && tenure < seats_.config(shard).seats[node_.self.site].since;
+bool Bookkeeper::can_recall(ShardId shard) const {
+  const Revision written_in = ledger_.tenure(shard);
+  const Seating* known = written_in != Revision::kNone ? seating(shard) : nullptr;
+  return known != nullptr && known->lines[shard].ledger == ledger_.id() &&
+         known->lines[shard].since <= written_in && written_in < tenure(shard);
 }
 
-bool Bookkeeper::can_recall(ShardId shard) const { return is_whole_by(shard, line(shard)); }
-
-bool Bookkeeper::can_lend(ShardId shard) const {
-  return is_whole_by(shard, line(shard, &Seating::ended_lines));
+std::span<const Line> Bookkeeper::lines_to_ask(ShardId shard) const {
+  const Seating* known = seating(shard);
+  if (known == nullptr) return {};
+  const Line& own = known->lines[shard];
+  if (can_recall(shard)) return {&own, 1};
+  const bool is_first = own.ledger == 0 || own.since == tenure(shard);
+  if (!is_first && !(own.ledger == ledger_.id() && gave_none(shard, own.since))) return {};
+  return known->earlier_lines[shard];
 }
 
-const Peer* Bookkeeper::lender(ShardId shard) const {
-  const Line* ended = line(shard, &Seating::ended_lines);
-  if (ended == nullptr || ended->ledger == 0) return nullptr;
+NodeId Bookkeeper::keeper_of(const Line& line) const {
   for (const ForwarderRecord& forwarder : *node_.peers.membership()->sites[node_.self.site].forwarders) {
-    if (forwarder.ledger == ended->ledger && node_.peers.alive(forwarder.node.id))
-      return node_.peers.find(forwarder.node.id);
+    if (forwarder.ledger == line.ledger && node_.peers.alive(forwarder.node.id)) return forwarder.node.id;
   }
-  return nullptr;
+  return NodeId::kNone;
 }
 
 // Only a vote's last record counts, since a merge never takes back what an earlier one has said.
@@ -116,17 +123,17 @@ bool Bookkeeper::recall(ShardId shard, const absl::flat_hash_set<NodeId>& hosts)
 
 // It does not say which of a retired host's UDP clients still send, so all of them may.
 bool Bookkeeper::lend(ShardId shard, std::vector<msg::Listed>& votes) {
-  if (!can_lend(shard) || !read(shard, [](const msg::Listed&) { return true; }, votes)) return false;
+  if (!read(shard, [](const msg::Listed&) { return true; }, votes)) return false;
   for (msg::Listed& vote : votes) vote.in_use = !vote.flow.is_tcp() && node_.peers.retired(vote.route.host);
   return true;
 }
 
 // Others have had the seat, and none of them will ask for the chain.
 bool Bookkeeper::is_of_no_use(ShardId shard) const {
-  const Line* known = line(shard);
-  if (known == nullptr || known->ledger == ledger_.id()) return false;
-  const SiteId site = node_.self.site;
-  return !can_lend(shard) || has_caught_up(node_.peers, site, seats_.config(shard).seats[site]);
+  const Seating* known = seating(shard);
+  if (known == nullptr || known->lines[shard].ledger == ledger_.id()) return false;
+  return std::ranges::count(known->earlier_lines[shard], ledger_.id(), &Line::ledger) == 0 ||
+         has_caught_up(node_.peers, node_.self.site, known->seats[shard]);
 }
 
 // Writes again the chains for which there was no room, and frees those that are of no use.

@@ -78,6 +78,16 @@ bool Ledger::extend(Chain& chain, const msg::Listed& vote, bool is_released) {
   return true;
 }
 
+void Ledger::note_voting(ShardId shard, Revision tenure) {
+  if (memory_ == nullptr || tenure <= chain(shard).voted_in) return;
+  chain(shard).voted_in = tenure;
+  memory_->on_written();
+}
+
+bool Ledger::has_no_votes_since(ShardId shard, Revision since) const {
+  return memory_ != nullptr && chain(shard).voted_in < since && memory_->reserve(bytes_for(0));
+}
+
 void Ledger::rewrite(ShardId shard, Revision tenure, absl::FunctionRef<void(Add)> list) {
   if (memory_ == nullptr) return;
   Chain fresh{};

@@ -22,6 +22,10 @@ class Ledger {
   // The chain has all the votes that the seat had in this tenure, and all that it has been told of since.
   // kNone if it has lost any.
   Revision tenure(ShardId shard) const { return memory_ != nullptr ? chain(shard).tenure : Revision::kNone; }
+  // Before the seat's first grant in this tenure. That is kept whatever becomes of the chain.
+  void note_voting(ShardId shard, Revision tenure);
+  // No process with this ledger has granted for the shard in a tenure that began then or later.
+  bool has_no_votes_since(ShardId shard, Revision since) const;
   // Replaces the chain with the votes that `list` adds.
   void rewrite(ShardId shard, Revision tenure, absl::FunctionRef<void(Add)> list);
   // With no room for it, the chain is dropped.
@@ -43,6 +47,7 @@ class Ledger {
     uint32_t newest;
     uint32_t blocks;
     uint32_t most_blocks;
+    Revision voted_in;
   };
   struct Block {
     uint32_t older;

@@ -103,6 +103,8 @@ void Transfers::on_page(Peer& from, const msg::Page& page) {
   const SiteId site = from.info.site;
   if (page.id == transfer.sole_id) {
     transfer.sole_witnesses[site].receive(page);
+  } else if (page.id == transfer.line_id && page.id != 0) {
+    transfer.lender.receive(page);
   } else if (page.id != transfer.id) {
     return;
   } else if (from.info.id == seats_.holder(page.shard, site)) {
@@ -149,6 +151,12 @@ void Transfers::on_list(Transfer& transfer, NodeId host, const msg::Page& page) 
 void Transfers::on_behind(Peer& from, const msg::Behind& behind) {
   if (!in_progress(behind.shard)) return;
   Transfer& transfer = *transfers_[behind.shard];
+  if (behind.id == transfer.line_id && behind.id != 0) {
+    ++transfer.lines_passed;
+    transfer.line_id = 0;
+    transfer.lender = {};
+    transfer.due = {};
+  }
   if (behind.id != transfer.id) return;
   if (!transfer.behind.has(from.info.site)) transfer.due = {};
   transfer.adopters.add(from.info.site);
@@ -188,7 +196,10 @@ void Transfers::pursue(ShardId shard, Transfer& transfer, std::span<const SiteId
   if (seats_move && node_.peers.has_view()) note_unsettled(shard, transfer);
   ask_homes(shard, transfer, nearest_first);
   if (caught_up(shard)) return;
-  if (!can_catch_up(shard, transfer, Health::kAlive)) ask_sole_witnesses(shard, transfer);
+  if (!can_catch_up(shard, transfer, Health::kAlive)) {
+    ask_sole_witnesses(shard, transfer);
+    ask_lender(shard, transfer);
+  }
   if (!transfer.hosts && !can_catch_up(shard, transfer, Health::kSuspect)) {
     if (seats_move && !all_seats_filled(shard, transfer)) return;
     if (lists_awaited_ < kMaxListsAwaited) begin_rebuild(shard, transfer);
@@ -247,15 +258,28 @@ void Transfers::ask_sole_witnesses(ShardId shard, Transfer& transfer) {
   for (SiteId site = 0; site < node_.settings.sites; ++site) {
     const Peer* peer =
         node_.peers.find(site == node_.self.site ? former_holders_[shard] : seats_.holder(shard, site));
-    if (const Peer* lender = site == node_.self.site ? bookkeeper_.lender(shard) : nullptr) peer = lender;
     if (peer != nullptr && node_.peers.alive(*peer) && !transfer.behind.has(site))
       ask<msg::SoleCopy>(shard, transfer.sole_id, peer->info.id, transfer.sole_witnesses[site]);
   }
 }
 
+// A line is known by its place among the earlier ones, which a tenure may lose, but which never change in it.
+void Transfers::ask_lender(ShardId shard, Transfer& transfer) {
+  // A rebuild brings the routes that our own ledger has missed, but must wait for a suspect home's verdict.
+  const auto is_suspect = [&](SiteId site) { return seats_.health(shard, site) == Health::kSuspect; };
+  if (bookkeeper_.can_recall(shard) && node_.settings.count_sites(is_suspect) == 0) return;
+  const std::span<const Line> lines = bookkeeper_.lines_to_ask(shard);
+  if (transfer.lines_passed >= lines.size()) return;
+  const Line& line = lines[transfer.lines_passed];
+  const NodeId keeper = bookkeeper_.keeper_of(line);
+  if (keeper == NodeId::kNone) return;
+  if (transfer.line_id == 0) transfer.line_id = kOfALedger | ++last_id_;
+  ask<msg::SoleCopy>(shard, transfer.line_id, keeper, transfer.lender, line.since);
+}
+
 // A source works through a queue, so silence about one shard means loss only once all its pages have stopped.
-template <typename Request>
-void Transfers::ask(ShardId shard, uint64_t id, NodeId from, Source& source) {
+template <typename Request, typename... Fields>
+void Transfers::ask(ShardId shard, uint64_t id, NodeId from, Source& source, Fields... more) {
   if (source.asked_at) {
     const Peer* peer = node_.peers.find(from);
     const Duration round_trip = peer != nullptr ? node_.peers.round_trip(*peer) : Duration{};
@@ -267,7 +291,7 @@ void Transfers::ask(ShardId shard, uint64_t id, NodeId from, Source& source) {
   }
   source.asked_at = node_.now();
   for (const auto& [first, last] : source.missing.ranges()) {
-    node_.post.send(from, Request{msg::Copy{id, shard, seats_.epoch(shard), first, last}});
+    node_.post.send(from, Request{msg::Copy{id, shard, seats_.epoch(shard), first, last}, more...});
   }
 }
 
@@ -400,7 +424,8 @@ NodeId Transfers::waits_out(ShardId shard) const {
 std::optional<Counter> Transfers::outcome(ShardId shard, const Transfer& transfer, size_t copied) const {
   if (copied >= copies_needed(shard))
     return caught_up(shard) ? Counter::kTransferRefresh : Counter::kTransferCatchUp;
-  if (std::ranges::any_of(transfer.sole_witnesses, &Source::copied)) return Counter::kTransferCatchUp;
+  if (std::ranges::any_of(transfer.sole_witnesses, &Source::copied) || transfer.lender.copied())
+    return Counter::kTransferCatchUp;
   if (transfer.hosts && transfer.hosts->empty() && adopted(shard, transfer)) return Counter::kTransferRebuild;
   return std::nullopt;
 }

@@ -18,6 +18,8 @@
 
 namespace ff {
 
+constexpr uint64_t kOfALedger = uint64_t{1} << 62;  // In a copy's id.
+
 class Transfers {
  public:
   Transfers(Node& node, Seats& seats, Votes& votes, Bookkeeper& bookkeeper);
@@ -89,6 +91,10 @@ class Transfers {
     size_t lists_awaited = 0;
     std::array<Source, kMaxSites> homes;
     std::array<Source, kMaxSites> sole_witnesses;  // In our own site, the seat's former holder.
+    // The seat's earlier lines are asked in turn, each under a new id, until one has voted.
+    size_t lines_passed = 0;
+    uint64_t line_id = 0;
+    Source lender;
     SiteSet adopters;  // They have answered, so they will never again act on an older configuration.
     SiteSet behind;
     bool asks_all = false;
@@ -114,8 +120,9 @@ class Transfers {
   void ask_homes(ShardId shard, Transfer& transfer, std::span<const SiteId> nearest_first);
   size_t copies_needed(ShardId shard) const;
   void ask_sole_witnesses(ShardId shard, Transfer& transfer);
-  template <typename Request>
-  void ask(ShardId shard, uint64_t id, NodeId from, Source& source);
+  void ask_lender(ShardId shard, Transfer& transfer);
+  template <typename Request, typename... Fields>
+  void ask(ShardId shard, uint64_t id, NodeId from, Source& source, Fields... more);
   bool can_catch_up(ShardId shard, const Transfer& transfer, Health worst) const;
   void begin_rebuild(ShardId shard, Transfer& transfer);
   void recall_hosts(ShardId shard, Transfer& transfer);
