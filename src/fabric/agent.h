@@ -42,6 +42,8 @@ class Agent {
   void set_backends(std::vector<LocalBackend> backends);
   // While there is a reason, the host takes no new connections and is not ready.
   void set_fault(std::string_view reason);
+  // Some of the servers' RSTs have been dropped on their way here.
+  void on_lost_resets();
   void set_cluster_keys(const std::vector<ClusterKey>& keys);
 
   void on_datagrams(std::span<const Bytes> datagrams, Time now);

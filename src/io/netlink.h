@@ -36,9 +36,12 @@ struct FoundRoute {
   std::vector<unsigned> devices;  // One for each next hop.
   IpAddress source;               // For sockets that have not chosen one.
   std::vector<unsigned> dark;     // Those that have no carrier. Linux goes on using them.
+  std::optional<IpAddress> gateway;
 
   bool is_dark() const { return dark.size() == devices.size(); }
 };
+
+enum class Neighbour : uint8_t { kKnown, kUnknown, kFailed };
 
 // Adding what is there, or removing what is not, succeeds. Any other refusal throws.
 class Netlink {
@@ -56,6 +59,9 @@ class Netlink {
   // Nothing if packets for `to` would be dropped. They are the host's own, unless a device is named.
   std::optional<FoundRoute> find_route(const IpAddress& to, const std::optional<IpAddress>& from = {},
                                        unsigned forwarded_from = 0);
+  Neighbour find_neighbour(unsigned device, const IpAddress& address);
+  // The kernel asks for its hardware address, as if it had a packet for it.
+  void seek_neighbour(unsigned device, const IpAddress& address);
   // The devices of routes, in any table, that have a gateway or were added for a network, or for a single
   // address that `counts`. A full table of the Internet is only sampled.
   static std::set<unsigned> exit_devices(bool v4, bool (*counts)(const IpAddress&) = nullptr);

@@ -43,7 +43,9 @@ struct UdpFlow {
   uint32_t used_at_s = 0;
   uint32_t asked_at_ms = 0;
   bool has_met_socket = false;
-  std::array<uint8_t, 3> unused{};
+  bool asked_host_last = false;
+  bool is_doubted = false;  // A container's datagram has gone to the agent, and may be for either address.
+  uint8_t unused = 0;
   Endpoint service;  // What the player addressed.
   AddressNat nat = AddressNat::kNone;
   bool asks_host_too = false;  // The player has sent to this port of one of the host's own addresses.

@@ -47,6 +47,8 @@ class AgentLink : public Link {
   virtual bool reaches(const IpAddress& /*player*/) { return true; }
   virtual bool routes_by_player() const { return false; }
   virtual std::vector<Flow> take_unreached_flows() { return {}; }
+  // True once whenever some of the servers' RSTs have not reached the agent.
+  virtual bool has_lost_resets(Time /*now*/) { return false; }
 };
 
 std::unique_ptr<Link> make_udp_forwarder_link(const Config& config, Inheritance& inheritance);

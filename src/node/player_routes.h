@@ -3,6 +3,7 @@
 
 #include <algorithm>
 #include <atomic>
+#include <mutex>
 
 #include "io/netlink.h"
 
@@ -15,7 +16,11 @@ class PlayerRoutes {
  public:
   explicit PlayerRoutes(std::vector<IpAddress> anycast) : anycast_(std::move(anycast)) {}
 
-  // Any thread may call this.
+  // Any thread may call these two.
+  void set_silent_gateway(bool v4, const std::optional<IpAddress>& gateway) {
+    const std::scoped_lock lock(mutex_);
+    (v4 ? silent_v4_ : silent_v6_) = gateway;
+  }
   void set_routing(bool v4, Routing routing) { (v4 ? v4_ : v6_) = routing; }
 
   bool is_by_player() const { return v4_ == Routing::kByPlayer || v6_ == Routing::kByPlayer; }
@@ -26,12 +31,18 @@ class PlayerRoutes {
     const auto source = std::ranges::find(anycast_, player.is_v4(), &IpAddress::is_v4);
     const std::optional<FoundRoute> route =
         source != anycast_.end() ? netlink_.find_route(player, *source) : std::nullopt;
-    return route && !route->is_dark();
+    if (!route || route->is_dark()) return false;
+    const std::scoped_lock lock(mutex_);
+    return !route->gateway || route->devices.size() > 1 ||
+           route->gateway != (player.is_v4() ? silent_v4_ : silent_v6_);
   }
 
  private:
   const std::vector<IpAddress> anycast_;
   Netlink netlink_;
+  std::mutex mutex_;
+  std::optional<IpAddress> silent_v4_;
+  std::optional<IpAddress> silent_v6_;
   std::atomic<Routing> v4_ = Routing::kDefault;
   std::atomic<Routing> v6_ = Routing::kDefault;
 };

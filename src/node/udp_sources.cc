@@ -60,7 +60,9 @@ std::optional<Endpoint> service_asked_by(Conntrack& conntrack, const Endpoint& p
 
 UdpSources::UdpSources(const BpfObject& programs, const std::filesystem::path& state_dir,
                        std::span<const Flow> left)
-    : flows_(programs.map<bpf::UdpPeer, bpf::UdpFlow>("udp_flows_map")), mapped_ports_(programs, state_dir) {
+    : flows_(programs.map<bpf::UdpPeer, bpf::UdpFlow>("udp_flows_map")),
+      own_(programs.map<uint32_t, bpf::OwnAddresses>("own_map")),
+      mapped_ports_(programs, state_dir) {
   if (!left.empty()) remember(left.first(std::min<size_t>(left.size(), bpf::kMostUdpFlows)));
 }
 
@@ -99,11 +101,30 @@ bool UdpSources::ask_for_nat(Bytes datagram) {
   return true;
 }
 
+// If netfilter has made a new flow of the container's datagram, it has forgotten both of the player's.
+void UdpSources::settle_doubt(const Flow& reply, bpf::UdpFlow flow) {
+  std::optional<TrackedFlow> tracked;
+  try {
+    tracked = conntrack_.find(reply);
+  } catch (const std::system_error& error) {
+    spdlog::debug("{}", error.what());
+  }
+  if (tracked && tracked->asked.client != reply.client) {
+    const std::optional<bpf::OwnAddresses> own = own_.find(reply.is_v4() ? 1 : 0);
+    flow.asks_host_too = flow.is_doubted = false;
+    flow.is_masqueraded = own && own->addresses[0] == reply.service.address;
+  } else {
+    flow.nat = bpf::AddressNat::kSome;
+  }
+  flows_.try_put({reply.client, reply.service.port}, flow);
+}
+
 void UdpSources::settle(Bytes reply) {
   const Packet packet = parse_packet(reply, Direction::kToClient);
   const Packet datagram = datagram_begun_by(packet, Direction::kToClient).value_or(packet);
   const bpf::UdpPeer peer{datagram.flow.client, datagram.flow.service.port};
   std::optional<bpf::UdpFlow> flow = datagram.kind == PacketKind::kUdp ? flows_.find(peer) : std::nullopt;
+  if (flow && flow->is_doubted) return settle_doubt(datagram.flow, *flow);
   if (!flow || !flow->is_guess) return;
   const Endpoint asked = service_asked_by(conntrack_, peer.player, {flow->service.address, peer.server_port})
                              .value_or(flow->service);

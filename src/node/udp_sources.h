@@ -22,8 +22,10 @@ class UdpSources {
 
  private:
   void remember(std::span<const Flow> left);
+  void settle_doubt(const Flow& reply, bpf::UdpFlow flow);
 
   BpfMap<bpf::UdpPeer, bpf::UdpFlow> flows_;
+  BpfMap<uint32_t, bpf::OwnAddresses> own_;
   MappedPorts mapped_ports_;
   Conntrack conntrack_;
   bool may_have_unasked_ = true;  // A predecessor may have left some.

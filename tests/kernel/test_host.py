@@ -316,8 +316,7 @@ def test_a_containers_late_datagram_keeps_the_anycast_source_when_nat_has_forgot
         shell(lab, f"nft delete table ip own; sysctl -q {UDP_TIMEOUT}=30")
 
 
-@pytest.mark.xfail(strict=True, raises=WrongSourceError, reason="journal/replies-from-the-wrong-source.md")
-def test_known_issue_so_does_one_whose_player_once_asked_the_host_itself(lab: Lab) -> None:
+def test_so_does_one_whose_player_once_asked_the_host_itself(lab: Lab) -> None:
     chain = f"type nat hook prerouting priority dstnat; udp dport {OWN_PORT} dnat to 172.17.0.2;"
     shell(lab, f"nft 'table ip own {{ chain c {{ {chain} }}; }}'; sysctl -q {UDP_TIMEOUT}=1")
     try:
@@ -332,6 +331,21 @@ def test_known_issue_so_does_one_whose_player_once_asked_the_host_itself(lab: La
                 raise WrongSourceError(source)
     finally:
         shell(lab, f"nft delete table ip own; sysctl -q {UDP_TIMEOUT}=30")
+
+
+@both_families
+def test_a_container_goes_on_sending_from_the_hosts_address_to_a_player_that_asks_both(
+    lab: Lab, family: int
+) -> None:
+    with own_container_port(lab, family, UDP) as server, lab.open(family, UDP, place="router") as udp:
+        sides = {}
+        for address in (own_address(lab, family), lab.vips[family]) * 2:
+            udp.sendto(b"join", (address, OWN_PORT))
+            sides[address] = server.recvfrom(100)[1]
+        for address, player in [*sides.items()] * 3:
+            server.sendto(data := os.urandom(3000), player)
+            received, source = udp.recvfrom(4000)
+            assert (received, source[0]) == (data, address)
 
 
 @contextlib.contextmanager

@@ -10,7 +10,7 @@ from pathlib import Path
 
 import pytest
 from harness import TUN, Lab, assert_echoes, read_greeting, wait_until
-from one_host import FORWARDER, HOST, exchange, one_host_lab, players
+from one_host import FORWARDER, HOST, both_ends, exchange, one_host_lab, players
 
 V4, V6, TCP, UDP = socket.AF_INET, socket.AF_INET6, socket.SOCK_STREAM, socket.SOCK_DGRAM
 
@@ -139,6 +139,42 @@ def test_a_servers_reset_outlasts_its_agents_restart(lab: Lab) -> None:
             closing = select.poll()
             closing.register(client, select.POLLRDHUP)
             assert closing.poll(5000)
+
+
+def test_so_does_that_of_a_connection_which_the_table_takes_for_unused(lab: Lab) -> None:
+    """Only the kernel has seen its server's packets, unless a sweep has just come by."""
+    with contextlib.ExitStack() as stack:
+        listener = stack.enter_context(lab.open(V4, place=HOST))
+        listener.bind(("", 7102))
+        listener.listen()
+        wait_until(lambda: lab.status(lab.info["forwarders"][0])["hosts_accepting"] == 1, "the host is open")
+        clients, servers = [stack.enter_context(lab.open(V4)) for _ in range(20)], []
+        for client in clients:
+            client.connect((lab.vips[V4], 7102))
+            client.send(b"login")
+            servers.append(listener.accept()[0])
+            servers[-1].recv(1)  # Not all, so that the close is a RST.
+        lab.do("agent_restart", site=1, backend=0, restart_after_ms=500)
+        wait_until(lambda: "NO-CARRIER" in lab.run(HOST, "ip", "link", "show", TUN), "the agent is away")
+        for server in servers:
+            server.close()
+        for client in clients:
+            with pytest.raises(ConnectionResetError):
+                client.recv(1)
+
+
+def test_so_does_one_that_the_agents_queue_has_no_room_for(lab: Lab) -> None:
+    wait_until(lambda: lab.status(lab.info["forwarders"][0])["hosts_accepting"] == 1, "the host is open")
+    with both_ends(lab, V4) as (client, server):
+        client.send(b"unread")
+        server.recv(1)
+        time.sleep(0.3)
+        lab.run(HOST, "tc", "qdisc", "add", "dev", TUN, "root", "pfifo", "limit", 0)
+        server.close()
+        lab.run(HOST, "tc", "qdisc", "delete", "dev", TUN, "root")
+        client.settimeout(2)
+        with pytest.raises(ConnectionResetError):
+            client.recv(1)
 
 
 @contextlib.contextmanager

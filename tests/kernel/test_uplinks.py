@@ -14,6 +14,7 @@ from containers import start_container
 from harness import TUN, Lab, assert_echoes, read_greeting, wait_until
 from one_host import (
     HOST,
+    SilenceError,
     assert_served,
     exchange,
     one_host_lab,
@@ -189,13 +190,52 @@ def test_losing_the_ipv6_route_ends_only_the_ipv6_players(lab: Lab) -> None:
             lab.connect(AF_INET6)
 
 
-def test_a_host_whose_players_card_loses_carrier_closes_and_resets_them(lab: Lab) -> None:
+def route_players_by_a_second_card(lab: Lab) -> None:
     add_second_card(lab)
     shell(lab, "router", "ip address add fd09::1/64 dev second nodad")
     script = """ip address add 198.19.9.2/24 dev eth1; ip address add fd09::2/64 dev eth1 nodad
         ip route replace default via 198.19.9.1; ip route replace default via fd09::1"""
     shell(lab, HOST, script)
     wait_for_filter(lab, "eth1")
+
+
+SILENT_GATEWAY = "ip link set second address 02:00:00:00:09:09 arp off; ip address flush dev second"
+
+
+def test_a_host_whose_gateway_fails_closes_and_resets_its_players(lab: Lab) -> None:
+    """Linux's own wait for a neighbour is shortened."""
+    route_players_by_a_second_card(lab)
+    for family in ("ipv4", "ipv6"):
+        timers = "base_reachable_time_ms=300 delay_first_probe_time=0 retrans_time_ms=200".split()
+        shell(lab, HOST, "sysctl -q " + " ".join(f"net.{family}.neigh.eth1.{timer}" for timer in timers))
+    shell(lab, HOST, "ip neighbour flush dev eth1")
+    with players(lab) as sockets:
+        shell(lab, "router", SILENT_GATEWAY)
+        for player in sockets:
+            with pytest.raises((ConnectionResetError, ConnectionRefusedError)):
+                for _ in range(80):
+                    player.send(b"move")
+                    time.sleep(0.1)
+    assert "does not answer" in fault(lab)
+    script = """ip link set second arp on
+        ip address add 198.19.9.1/24 dev second; ip address add fd09::1/64 dev second nodad"""
+    shell(lab, "router", script)
+    wait_until(lambda: fault(lab) == "", "the fault ends")
+    assert_served(lab, [AF_INET])
+
+
+@pytest.mark.xfail(strict=True, raises=SilenceError, reason="journal/no-way-back.md")
+def test_known_issue_it_does_so_in_time(lab: Lab) -> None:
+    route_players_by_a_second_card(lab)
+    with players(lab, families=[AF_INET]) as (tcp, _):
+        shell(lab, "router", SILENT_GATEWAY)
+        tcp.settimeout(2)
+        with served_or_refused(), pytest.raises(ConnectionResetError):
+            exchange(tcp)
+
+
+def test_a_host_whose_players_card_loses_carrier_closes_and_resets_them(lab: Lab) -> None:
+    route_players_by_a_second_card(lab)
     with players(lab) as sockets:
         shell(lab, "router", "ip link set second down")
         lost_at = time.monotonic()
