@@ -15,3 +15,10 @@ At first a forwarder looked up its own default route, and left service for a dar
 With several next hops, of which only some are dark, the host closes but resets nobody: it cannot know which hop a connection's ports lead to.
 
 **Tests.** `test_so_is_one_that_has_lost_its_default_route` and `test_a_host_whose_players_card_loses_carrier_closes_and_resets_them`.
+
+## A silent gateway
+
+Found by a model-labelled tester: a game host's gateway stopped answering while the carrier stayed, and its players hung for good.
+The agent now reads the gateway's neighbour entry. From when that has failed until it answers, the host is as one with no carrier: `test_a_host_whose_gateway_fails_closes_and_resets_its_players`.
+
+**Still open.** With its defaults, Linux takes 8 to 55 s to give up: `test_known_issue_it_does_so_in_time`. Routers limit their answers to ARP, so quicker probes of our own could reset the players of a sound host.

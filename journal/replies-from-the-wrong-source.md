@@ -23,7 +23,7 @@ To ask about 2,048 flows singly then still broke the others' connected sockets b
 
 **Direct answers,** found by the same tester, were rewritten to the anycast address if the player's socket had asked that too. Now a bound socket's packet is not, nor a forwarded one once its player has asked the host directly.
 To skip every forwarded packet lost a container's datagram after NAT had forgotten its flow, as a tester found.
-It still does for a player that has ever asked the host directly. The mark stays, since nothing shows when the container has stopped sending to that side: `test_known_issue_so_does_one_whose_player_once_asked_the_host_itself`.
+So it did for a player that had ever asked the host directly. If such a player asked the anycast address last, the agent now asks netfilter about each datagram that has the host's source: `test_so_does_one_whose_player_once_asked_the_host_itself`.
 Tests: `test_a_containers_direct_answers_keep_their_source` and the one before it, and `test_a_containers_late_datagram_keeps_the_anycast_source_when_nat_has_forgotten_its_flow`.
 
 **Behind a shaper,** found by a model-labelled tester, one socket that asked a mapped port and another still got the wrong source: the queue lies between the note and the lookup.

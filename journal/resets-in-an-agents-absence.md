@@ -8,6 +8,15 @@ Its question had the table's old number, so the host's RST had that too. The cli
 **Fix.** An agent that starts without a handover asks the server of every open connection, or probes the client of one that has carried no byte.
 If such a question draws a RST whose number may be old, it probes the client, whose answer draws an exact one.
 
-**Cost.** One more bare ACK each way for each connection after a restart, at 10,000 a second. The probe is sent once.
+**Cost.** One more bare ACK each way for each connection after a restart, at 10,000 a second.
 
 **Tests.** `test_a_servers_reset_outlasts_its_agents_restart`, `Handover.OnlyAnAgentThatWasAwayAsksWhetherItsServersStillHaveTheirSockets`.
+
+## Two more ways
+
+Both were found by a model-labelled tester.
+
+- **Young connections.** One whose first bytes were unacknowledged was left to its resends, though the kernel had passed the acknowledgement. Such a hold is now probed too. Every such probe is sent twice, since a client ignores one that closely follows a home's.
+  Test: `test_so_does_that_of_a_connection_which_the_table_takes_for_unused`.
+- **A full queue.** When a server with 19,000 players was killed, a thousand or more of its RSTs found no room at the TUN device. The kernel now counts the RSTs that it hands over. If the agent has read fewer, it asks every server, as after a restart.
+  That costs a second parse of each reply in user space. Test: `test_so_does_one_that_the_agents_queue_has_no_room_for`.
