@@ -1,8 +1,10 @@
 """A game server's host with programs that tidy up, or with a full disk."""
 
+import contextlib
 import itertools
 import json
 import shutil
+import subprocess
 import time
 import tomllib
 from collections.abc import Iterator
@@ -144,26 +146,49 @@ def stop_agent(lab: Lab) -> None:
     wait_until(has_gone, "the agent has gone")
 
 
-@pytest.mark.skipif(not shutil.which("mkfs.btrfs"), reason="it takes btrfs-progs")
-def test_a_full_btrfs_ends_no_connection(lab: Lab, tmp_path: Path) -> None:
+needs_btrfs = pytest.mark.skipif(not shutil.which("mkfs.btrfs"), reason="it takes btrfs-progs")
+
+
+@contextlib.contextmanager
+def agent_on_btrfs(lab: Lab, tmp_path: Path) -> Iterator[tuple[subprocess.Popen[str], str]]:
+    """The agent, and its state_dir as others see it."""
     config = lab.backend(0, 0)["config"]
     folder = Path(config).parent / tomllib.loads(Path(config).read_text())["agent"]["state_dir"]
     stop_agent(lab)
     script = f"""truncate -s 200M {tmp_path}/image; mkfs.btrfs -q {tmp_path}/image >&2
         mount -o loop {tmp_path}/image {folder}; exec {PROGRAM} agent --config {config} 2>&1"""
     agent = lab.start(HOST, "unshare", "--mount", "sh", "-ec", script)
-    assert any("with a blank table" in line for line in agent.stdout)
-    wait_for_hosts(lab, 1)
-    inside = f"/proc/{agent.pid}/root{folder}"
-    with players(lab) as old:
+    try:
+        assert any("with a blank table" in line for line in agent.stdout)
+        wait_for_hosts(lab, 1)
+        yield agent, f"/proc/{agent.pid}/root{folder}"
+    finally:
+        agent.kill()
+        agent.wait()
+
+
+@needs_btrfs
+@pytest.mark.xfail(strict=True, raises=ConnectionResetError, reason="journal/state-dir-faults.md")
+def test_known_issue_a_file_system_that_holds_up_writes_ends_no_connection(lab: Lab, tmp_path: Path) -> None:
+    with agent_on_btrfs(lab, tmp_path) as (agent, inside), lab.connect(V4) as tcp:
+        read_greeting(tcp)
+        assert_echoes(tcp, 100)
+        assert Path(inside).stat().st_dev != Path(inside).parent.stat().st_dev
+        shell(lab, f"fsfreeze --freeze {inside}; sleep 2.5; fsfreeze --unfreeze {inside}")
+        assert agent.poll() is None
+        tcp.send(b"x")
+        assert tcp.recv(1) == b"x"
+
+
+@needs_btrfs
+def test_a_full_btrfs_ends_no_connection(lab: Lab, tmp_path: Path) -> None:
+    with agent_on_btrfs(lab, tmp_path) as (agent, inside), players(lab) as old:
         last_blocks = f"dd if=/dev/zero of={inside}/filler bs=4k oflag=append,direct conv=notrunc"
         shell(lab, f"cat /dev/zero >{inside}/filler || sync -f {inside}")
         shell(lab, f"for _ in $(seq 300); do {last_blocks} 2>/dev/null || true; done; sync -f {inside}")
         time.sleep(3)
         assert agent.poll() is None
         assert_go_on(old)
-    agent.kill()
-    agent.wait()
 
 
 def test_a_full_state_folder_is_a_refusal(lab):
