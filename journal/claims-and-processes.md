@@ -18,3 +18,6 @@ After such a release the claim now lapses in 30 s unless another container asks 
 
 Once every claim got an answer, 200 releases that waited for a dark etcd filled the admin port, and live matches' renewals timed out. A model-labelled tester found that too.
 Requests that wait now have places of their own, and the command asks less and less often. Test: `test_renewals_pass_a_crowd_of_releases_while_etcd_is_out`.
+
+A claim that a container had shared and released outlived the host's own process, for good with `ttl_s=0`. A model-labelled tester found that. The container's joining had stopped the watch on all processes.
+A process that names another namespace now stops none, at no cost: it counts as running until it leaves. Test: `test_a_claim_that_a_container_has_left_ends_with_the_hosts_process`.

@@ -94,7 +94,7 @@ ClaimRequest read_claim_request(const Config& config, const AdminRequest& reques
     read.claimant.processes = {named};
     const std::string own = pid_namespace();
     const bool is_local = !query.contains("pid_namespace") || (!own.empty() && query["pid_namespace"] == own);
-    read.claimant.are_visible = is_local && is_running(process);
+    read.claimant.are_visible = is_foreign(named) || (is_local && is_running(process));
     // With no namespace named, it may be a container's.
     require(read.release || read.claimant.are_visible || !is_local || !query.contains("pid_namespace"),
             fmt::format("process: {} has ended", process));

@@ -26,7 +26,7 @@ struct Claimant {
   uint16_t backend = 0;
   std::string owner;
   ServerProcesses processes{};  // That the claim lasts for, if any. It ends with the last.
-  bool are_visible = false;     // Their ids are those of the agent's namespace, so it can see them end.
+  bool are_visible = false;     // The agent can see each end, or knows that it is in a container.
 
   bool has_ended() const;
   bool are_all_unseen() const;  // They are in containers.

@@ -108,11 +108,19 @@ struct ControlPlane::Parts {
     }
   }
 
+  // etcd could outrun the heartbeat which says that an added backend's service is closed here.
+  void register_backends() {
+    std::vector<BackendConfig> backends = decided.config->backends;
+    for (const size_t added : unproven) backends[added].weight = 0;
+    registry.set_backends(backends);
+  }
+
   void on_verdict(size_t backend, bool healthy, const std::string& reason) {
     if (!healthy)
       spdlog::warn("backend {} fails its check: {}", decided.config->backends[backend].name, reason);
     decided.healthy[backend] = healthy;
     decided.unchecked.erase(backend);
+    if (healthy && unproven.erase(backend) > 0) register_backends();
     publish();
   }
 
@@ -125,7 +133,9 @@ struct ControlPlane::Parts {
       decided.config = next;
       decided.reload_refusal.clear();
       start_checks(before->backends);
-      if (next->backends != before->backends) registry.set_backends(next->backends);
+      for (size_t i = before->backends.size(); i < next->backends.size(); ++i) unproven.insert(i);
+      std::erase_if(unproven, [this](size_t backend) { return decided.healthy[backend]; });
+      if (next->backends != before->backends) register_backends();
       registry.set_keys(next->settings.keys);
       if (admin) admin->set_keys(next->settings.keys.cluster);
       spdlog::info("reloaded {}", next->path.string());
@@ -194,6 +204,7 @@ struct ControlPlane::Parts {
   // The background thread's.
   Local decided;
   std::vector<std::unique_ptr<HealthCheck>> checks;
+  std::set<size_t> unproven;  // The added backends whose checks have never passed.
 
   std::mutex mutex;
   std::shared_ptr<const Local> published;

@@ -290,6 +290,20 @@ def test_a_claim_that_two_servers_share_ends_with_the_last(
     assert claimed(fabric) == []
 
 
+@pytest.mark.parametrize("order", [1, -1], ids=["host-first", "container-first"])
+def test_a_claim_that_a_container_has_left_ends_with_the_hosts_process(
+    fabric: Fabric, servers: list[subprocess.Popen[bytes]], order: int
+) -> None:
+    query, container = "?ports=7777&owner=match&ttl_s=0", "&process=7&pid_namespace=1"
+    for process in (f"&process={servers[0].pid}", container)[::order]:
+        assert fabric.post(EAST, f"/claim{query}{process}") == 200
+    assert fabric.post(EAST, f"/release{query}{container}") == 200
+    assert claimed(fabric) == [7777]
+    servers[0].kill()
+    servers[0].wait()
+    eventually(lambda: claimed(fabric) == [])
+
+
 def test_a_shared_claim_keeps_the_longer_time(fabric: Fabric, servers: list[subprocess.Popen[bytes]]) -> None:
     old, new = (f"?ports=7777&owner=match&process={server.pid}" for server in servers)
     for request in (f"/claim{new}&ttl_s=0", f"/claim{old}&ttl_s=1", f"/release{old}"):

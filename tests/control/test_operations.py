@@ -8,7 +8,7 @@ import subprocess
 from pathlib import Path
 
 import pytest
-from loopback_fabric import PLAYER, PROGRAM, SITES, endpoint, eventually, flowfabric
+from loopback_fabric import PLAYER, PROGRAM, SITES, Fabric, endpoint, eventually, flowfabric
 
 ROOT = Path(__file__).parents[2]
 
@@ -109,6 +109,19 @@ def test_an_added_backend_serves_and_a_bad_change_is_refused_whole(fabric):
     fabric.hang_up("east-agent")
     assert "service: changes only" in eventually(lambda: fabric.status("east-agent")["reload_refusal"])
     assert [row["name"] for row in fabric.status("east-agent")["backends"]] == ["game0", "game1"]
+
+
+def test_an_added_backend_draws_no_players_to_its_host_before_its_check_passes(fabric: Fabric) -> None:
+    def weights() -> list[int]:
+        return [row["weight"] for row in fabric.ask("backend", "list") if row["name"] == "east/host0/game1"]
+
+    with socket.create_server((f"{fabric.net}.9", 0)) as unused:
+        address = unused.getsockname()
+    options = ["--weight", 7, "--check", f"{address[0]}:{address[1]}", "--config", fabric.file("east-agent")]
+    flowfabric("backend", "add", "game1", *options)
+    assert eventually(weights) == [0]
+    with socket.create_server(address):
+        eventually(lambda: weights() == [7])
 
 
 def test_an_agent_with_a_mistyped_port_gets_no_new_players(fabric):
