@@ -3,6 +3,7 @@
 
 #include "fabric/gate/hold_table.h"
 #include "tests/fabric/wired_fabric.h"
+#include "tests/known_issue.h"
 
 namespace ff {
 namespace {
@@ -55,6 +56,25 @@ TEST_F(LargeRestartTest, ItsHostStaysAliveAndDeniesNoFlow) {
   EXPECT_TRUE(fabric_.to_players.empty());
   EXPECT_EQ(fabric_.holds(host_), kEnded + 1);
   EXPECT_EQ(fabric_.holds(4) + fabric_.holds(5) + fabric_.holds(6), 3 * kEnded + 1);
+}
+
+using KnownIssueLargeRestart = LargeRestartTest;
+
+// Each step of the index is given 200 ms, as for a table that is several times as large.
+TEST_F(KnownIssueLargeRestart, APacketPassesWithinASecondOfTheAgentsStart) {
+  fabric_.crash_agent(host_);
+  Agent& agent = *fabric_.agent(host_);
+  fabric_.frozen = {host_};
+  fabric_.to_servers.clear();
+  size_t seen = fabric_.tapped.size();
+  for (const Time due = fabric_.now + kOutageAllowed; fabric_.now < due; agent.tick(fabric_.now)) {
+    fabric_.from_player(1, udp_packet(live_));
+    fabric_.run_for(200ms);
+    for (; seen < fabric_.tapped.size(); ++seen) {
+      if (fabric_.tapped[seen].to == host_) agent.on_datagram(Owned(fabric_.tapped[seen].bytes), fabric_.now);
+    }
+  }
+  expect_known_issue("none passed", [&] { EXPECT_FALSE(fabric_.to_servers.empty()) << "none passed"; });
 }
 
 TEST_F(LargeRestartTest, TheKernelIsToldOfTheFlowsThatWereInUseLast) {

@@ -129,6 +129,20 @@ def test_so_does_one_behind_a_mapped_port(lab: Lab, family: int) -> None:
         assert_talk(server, udp)
 
 
+@both_families
+@pytest.mark.parametrize("is_mapped", [False, True], ids=["plain", "mapped"])
+def test_such_a_socket_hears_that_its_player_has_gone(lab: Lab, family: int, is_mapped: bool) -> None:
+    with mapped_port(lab) as port, open_server(lab, family) as server:
+        with lab.connect(family, UDP, port=port if is_mapped else OWN_PORT) as udp:
+            udp.send(b"first")
+            server.connect(server.recvfrom(100)[1])
+            assert_talk(server, udp)
+        server.settimeout(2)
+        server.send(b"state")
+        with pytest.raises(ConnectionRefusedError):
+            server.recv(100)
+
+
 @contextlib.contextmanager
 def talk_from_a_second_address(lab: Lab) -> Iterator[tuple[socket.socket, socket.socket]]:
     """A connected server and its player."""

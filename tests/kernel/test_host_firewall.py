@@ -172,6 +172,22 @@ def test_so_is_one_whose_server_streams(lab: Lab) -> None:
                 pass
 
 
+def test_and_in_time_though_its_client_is_far(lab: Lab) -> None:
+    """The server's timer is that of a round trip of 200 ms."""
+    shell(lab, HOST, "ip route add 203.0.113.0/24 via 198.18.0.1 rto_min 400ms")
+    try:
+        with both_ends(lab, AF_INET) as (client, server), firewall(lab, HOST, "input", "tcp dport 7520 drop"):
+            server.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+            with pytest.raises(ConnectionResetError):
+                for _ in range(20):
+                    server.send(b"news")
+                    time.sleep(0.1)
+                    while select.select([client], [], [], 0)[0]:
+                        client.recv(1000)
+    finally:
+        shell(lab, HOST, "ip route delete 203.0.113.0/24")
+
+
 def test_one_whose_data_alone_is_dropped_for_a_while_goes_on(lab: Lab) -> None:
     with both_ends(lab, AF_INET) as (client, server):
         with firewall(lab, HOST, "input", "tcp dport 7520 meta length > 100 drop"):

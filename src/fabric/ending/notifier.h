@@ -27,7 +27,7 @@ class Notifier {
   // The same for a dead host's client, which the caller must have counted if this returns true.
   bool reset_uncounted(const Flow& flow, uint32_t seq, Proof proof, NodeId host);
   // The same for a TCP connection of this host whose server no longer hears it.
-  void reset_unheard(const Flow& flow, uint32_t seq);
+  void reset_unheard(const Flow& flow, uint32_t seq, Counter why = Counter::kResetUnanswered);
   // Ends an attempt to connect. A UDP flow's needs a proof too, since its ICMP error names only the tuple.
   void refuse(const Flow& flow, uint32_t isn, Counter why);
   // The same after a round. Most TCP clients are told twice, since their next SYN may be too late.

@@ -20,11 +20,13 @@ void DeafServers::suspect(const Hold& hold) {
   if (const auto found = waits_.find(hold.id); found != waits_.end()) {
     found->second.has_resent |= found->second.questions > 0;
   } else if (waits_.size() < kMostWaits) {
-    waits_.emplace(hold.id, Wait{hold.flow, hold.client_acked, hold.server_next, node_.clocks.awake()});
+    const Time now = node_.clocks.awake();
+    waits_.emplace(hold.id, Wait{hold.flow, hold.client_acked, hold.server_next, now, now});
   }
 }
 
 void DeafServers::on_dropped(Hold& hold, const Actions& actions) {
+  if (const auto found = waits_.find(hold.id); found != waits_.end()) found->second.has_resent = true;
   actions.refresh(hold);
   if (hold.open() && !hold.connecting() && hold.is_unused() && hold.client_next != hold.client_acked)
     reset(hold, actions);
@@ -49,10 +51,12 @@ bool DeafServers::goes_on(HoldId id, Wait& wait, const Actions& actions) {
   Hold* hold = table_.find(node_.hasher.key(wait.flow));
   if (hold == nullptr || hold->id != id) return false;
   actions.refresh(*hold);
-  // A server that hears nothing soon runs out of window.
-  if (!must_answer(*hold) || hold->client_acked != wait.client_acked || hold->server_next != wait.server_next)
-    return false;
-  if (waited > kOutageAllowed && wait.questions >= kFewestQuestions && wait.resend_failed) {
+  if (!must_answer(*hold) || hold->client_acked != wait.client_acked) return false;
+  // A server that hears nothing soon runs out of window. By then its resends are too rare to begin anew with.
+  if (std::exchange(wait.server_next, hold->server_next) != hold->server_next)
+    wait.still_since = node_.clocks.awake();
+  const bool is_still = node_.clocks.awake() - wait.still_since > kOutageAllowed;
+  if (is_still && wait.questions >= kFewestQuestions && wait.resend_failed) {
     reset(*hold, actions);
     return false;
   }

@@ -33,7 +33,8 @@ class DeafServers {
     absl::FunctionRef<void(Hold&)> ask;
     absl::FunctionRef<void(Hold&)> abort;
   };
-  // The host has reported that it drops the client's resends. That settles it for one that must not be asked.
+  // The host has dropped the client's resends, or our questions, for a second. That counts as a resend, and
+  // settles it for a server that must not be asked.
   void on_dropped(Hold& hold, const Actions& actions);
   // Silence proves nothing unless the host `is_in_order`.
   void tick(bool is_in_order, const Actions& actions);
@@ -43,7 +44,8 @@ class DeafServers {
     Flow flow;
     uint32_t client_acked;
     uint32_t server_next;
-    Time since;  // On the awake clock.
+    Time since;  // Both are on the awake clock.
+    Time still_since;
     uint32_t questions = 0;
     bool has_resent = false;     // After the first question.
     bool resend_failed = false;  // And a whole look has passed since.
