@@ -87,6 +87,7 @@ local MESSAGES = {
   { "GetWaits", "sent" },
   { "Waits", "asked waits:Wait*" },
   { "NamedData", "hold ingress received:ballot is_resent packet:packet" },
+  { "ForPlayer", "flow:flow packet:packet" },
 }
 -- Numbers of these types are written against the last one of the same type.
 local SERIES = { ballot = true, proposal = true, grant = true, vouch = true }

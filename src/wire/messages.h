@@ -109,6 +109,10 @@ struct NoWayBack {  // The host has no route to this client, which is to be rese
   Flow flow;
   uint32_t seq;
 };
+struct ForPlayer {  // A notice or a probe, from a forwarder whose own may not get out.
+  Flow flow;
+  Bytes packet;
+};
 struct PortsUsed {  // By the kernel's tunnels: see wire/tunnel.h.
   uint16_t round;
   uint16_t ports;
@@ -591,11 +595,11 @@ using All =
             Relay, Owed, SoleCopy, Verified, Passed, Relayed, Finished, Confirmed, Deposit, DepositKept,
             NoPlace, Admitted, Place, Placed, Resident, Witness, Witnessed, PortsUsed, PortsHeard, Changes,
             ChangesRead, Kept, NoWayBack, GetRoster, Roster, Enrol, Enrolled, Bequest, Heir, Reach, Yield,
-            Yielded, Told, Proven, IsProven, GetWaits, Waits, NamedData>;
+            Yielded, Told, Proven, IsProven, GetWaits, Waits, NamedData, ForPlayer>;
 // The others are flow-table messages.
 using OnTunnel = mp_list<Data, Admit, Rejected, Query, Mine, Absent, NotMine, Fragment, Who, Introduce, Offer,
                          Moved, Owed, Returned, Verified, Confirmed, NoPlace, Admitted, Passed, PortsUsed,
-                         PortsHeard, NoWayBack, Proven, IsProven, NamedData>;
+                         PortsHeard, NoWayBack, Proven, IsProven, NamedData, ForPlayer>;
 using OnLiveness = mp_list<Beat, Report, Echo, View, Changes, ChangesRead, Enrol, Enrolled, Reach>;
 
 template <typename Message, typename List>

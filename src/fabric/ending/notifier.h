@@ -5,6 +5,7 @@
 #include <absl/functional/function_ref.h>
 
 #include <deque>
+#include <functional>
 
 #include "fabric/ending/ending_log.h"
 #include "fabric/ending/proof.h"
@@ -45,6 +46,9 @@ class Notifier {
   // An ICMP host-unreachable, which ends nothing: see gate/nudger.h.
   void nudge(const Flow& flow, uint32_t quoted_seq);
 
+  // If set, it gets a copy of each notice and probe that does no harm by coming late.
+  void copy_to(std::function<void(const Flow&, Bytes)> messenger) { messenger_ = std::move(messenger); }
+
   // Sends the repeats of ICMP errors that are due. Only a forwarder has any.
   Time tick(absl::FunctionRef<bool(NodeId)> is_dead);
 
@@ -71,12 +75,14 @@ class Notifier {
   void record(EndingLog& log, const Ending& ending);
   void refuse(const Flow& flow, uint32_t isn, Counter why, uint32_t repeats);
   void send(Notice notice);
-  void say_goodbye(const Flow& flow);
+  void emit(const Notice& notice, Bytes packet);
+  void say_goodbye(const Notice& notice);
 
   const std::vector<Service>& services_;
   Ports& ports_;
   Counters& counters_;
   const Time& now_;
+  std::function<void(const Flow&, Bytes)> messenger_;
   EndingLog resets_;
   EndingLog refusals_;
   std::deque<Notice> repeats_;
