@@ -7,4 +7,4 @@ The index is sized from the first step, which spares most of the time.
 
 The kernel's list of UDP flows was also filled from the table's first records, and so with ended flows. It now gets those that were in use last.
 
-The cost: packets wait for the index, so a very large table still adds to a restart's delay. Tests: `LargeRestartTest`.
+The cost: packets wait for the index, so a very large table still adds to a restart's delay: `KnownIssueLargeRestart`. A handover has no such wait. Tests: `LargeRestartTest`.

@@ -11,10 +11,16 @@ At first a forwarder looked up its own default route, and left service for a dar
 
 **Cost.** A forwarder whose default route is removed on purpose is a last resort until it restarts.
 
-**What is left.** A router that has no better forwarder still uses that one, whose resets cannot leave. One that starts after the loss cannot tell it from a host that never needed a default, if it has another gateway.
+**What is left.** A router that has no better forwarder still uses that one, whose refusals of UDP flows cannot leave. One that starts after the loss cannot tell it from a host that never needed a default, if it has another gateway.
 With several next hops, of which only some are dark, the host closes but resets nobody: it cannot know which hop a connection's ports lead to.
 
 **Tests.** `test_so_is_one_that_has_lost_its_default_route` and `test_a_host_whose_players_card_loses_carrier_closes_and_resets_them`.
+
+## A home with no way back
+
+Found by a model-labelled tester. Such a forwarder keeps its seats, so the resets of a dead host's clients were still its job, and 9 of 20 were never told.
+While it has any fault, it now sends a copy of each probe and notice to a sound forwarder, in its own site if there is one (`ForPlayer`). Not copied are refusals in bulk, and ICMP errors for a tuple that may open again.
+The cost is a new message, and such clients may get each twice. Test: `test_a_home_with_no_way_back_has_its_clients_reset_by_another_forwarder`.
 
 ## A silent gateway
 

@@ -21,6 +21,8 @@ That costs a socket lookup for each address, for each UDP packet. Tests: the thr
 **That question reset everybody** on a host with 250,000 flows under NAT, as a model-labelled tester found: the list took most of a restart's second. The agent now gives up after about 16,000, and does not begin above 131,072.
 To ask about 2,048 flows singly then still broke the others' connected sockets behind `redirect`. Now the kernel hands the agent the first datagram that has such a socket, and the agent asks about that flow. Test: `test_a_starting_agent_does_not_list_a_busy_hosts_nat`.
 
+**ICMP errors** never reached such a socket, as a model-labelled tester found: they quote the anycast address. Their quote is now turned as the datagrams are. Test: `test_such_a_socket_hears_that_its_player_has_gone`.
+
 **Direct answers,** found by the same tester, were rewritten to the anycast address if the player's socket had asked that too. Now a bound socket's packet is not, nor a forwarded one once its player has asked the host directly.
 To skip every forwarded packet lost a container's datagram after NAT had forgotten its flow, as a tester found.
 So it did for a player that had ever asked the host directly. If such a player asked the anycast address last, the agent now asks netfilter about each datagram that has the host's source: `test_so_does_one_whose_player_once_asked_the_host_itself`.

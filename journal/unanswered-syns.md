@@ -27,10 +27,18 @@ The kernel now leaves two kinds of resend to the agent: the client's oldest miss
 After one, the agent asks the server's socket for an ACK every 100 ms. If for a second that draws nothing, and nor does a further resend, it resets the client. A rule that drops only data lets the question through, and resets nobody.
 
 At first the next packet lent the hold to the kernel again, so a delayed answer passed unseen, and spectators behind a shaper were reset. A model-labelled tester found that.
-The hold now stays with the agent during the wait, and new bytes from the server end it too. So the reset of a stream comes only once its window has run out, which can be after 2 s. Test: `test_a_spectator_behind_a_shapers_queue_is_not_reset`.
+The hold now stays with the agent during the wait, and new bytes from the server begin its second anew. Test: `test_a_spectator_behind_a_shapers_queue_is_not_reset`.
+When they ended the wait instead, a far client's reset took 3.1 s, since the server's next resends were far apart. The kernel's report that it drops the questions now counts as a resend too: `test_and_in_time_though_its_client_is_far`.
 
 A connection with no bytes yet looks like one that waits in a full accept queue, and must not be asked. It is reset once the kernel has reported the drop of its resends for a second.
 
 **Cost of both.** A few more lookups of maps for each UDP packet, a short program at each of the machine's drops and polls, and a trip through the agent for those resends. None was measured.
 
 **Tests.** `tests/kernel/test_host_firewall.py`.
+
+## A server that has vanished
+
+Found by a model-labelled tester: a container lost its link, and its players that only listened were never told. A client's keepalive is a copy of its server's answer, so none was sent, and the gate reset only the server.
+It now resets both ends, at the cost of three RSTs to a client that may have gone. Test: `PlayersTest.AClientIsToldWhenItsSilentServerIsGivenUp`.
+
+That takes 300 s, since nothing else shows it: `KnownIssueSilentServers`. To ask every idle server once a second would cost a host more than its players do.

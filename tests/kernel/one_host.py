@@ -15,8 +15,8 @@ HOST = "backend 1 0"
 
 
 @contextlib.contextmanager
-def one_host_lab(folder: Path) -> Iterator[Lab]:
-    with Lab(folder, "--bgp", topology=SMALLEST_TOPOLOGY) as lab:
+def one_host_lab(folder: Path, topology: str = SMALLEST_TOPOLOGY) -> Iterator[Lab]:
+    with Lab(folder, "--bgp", topology=topology) as lab:
         for site in (0, 2):
             lab.do("backend_drain", site=site, backend=0)
         lab.serve_echo([(1, 0)])

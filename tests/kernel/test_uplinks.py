@@ -11,7 +11,7 @@ from socket import AF_INET, AF_INET6, SOCK_DGRAM
 
 import pytest
 from containers import start_container
-from harness import TUN, Lab, assert_echoes, read_greeting, wait_until
+from harness import SMALLEST_TOPOLOGY, TUN, Lab, assert_echoes, read_greeting, wait_until
 from one_host import (
     HOST,
     SilenceError,
@@ -335,3 +335,20 @@ def test_a_host_that_never_had_a_default_resets_whom_it_cannot_reach(lab: Lab) -
         tcp.settimeout(3)
         with served_or_refused(), pytest.raises(ConnectionResetError):
             exchange(tcp)
+
+
+def test_a_home_with_no_way_back_has_its_clients_reset_by_another_forwarder(tmp_path: Path) -> None:
+    topology = SMALLEST_TOPOLOGY.replace("forwarders_per_site = 1", "forwarders_per_site = 2")
+    with one_host_lab(tmp_path, topology) as lab, contextlib.ExitStack() as stack:
+        shell(lab, "forwarder 0 1", "ip -6 route delete default")
+        wait_until(lambda: lab.status(lab.info["forwarders"][1])["fault"], "it has a fault")
+        crowd = [stack.enter_context(lab.connect(AF_INET6)) for _ in range(20)]
+        for player in crowd:
+            read_greeting(player)
+        lab.do("backend_crash", site=1, backend=0)
+        for player in crowd[::2]:
+            player.send(b"move")
+        for player in crowd:
+            player.settimeout(2)
+            with pytest.raises(ConnectionResetError):
+                player.recv(1)
