@@ -139,6 +139,31 @@ TEST_F(OneMemberTest, ANodeTakesNothingFromAnEtcdThatBeganAgain) {
   EXPECT_TRUE(run(etcd::Txn().read_under("/flowfabric/common/seating/")).entries.empty());
 }
 
+// It reads once, and is then cut off from etcd until it is asked to check.
+class AbsentNode {
+ public:
+  explicit AbsentNode(Config config)
+      : config_(std::move(config)),
+        follower_(config_, Store(config_, 60s).enter_fabric("unused").fabric, Revision::kNone,
+                  [this](const std::shared_ptr<const Membership>& membership, const Mirror& /*mirror*/) {
+                    seen_ = membership->revision;
+                    throw etcd::Unavailable("cut off");
+                  },
+                  {}) {
+    follower_.client().set_patience(60s);
+    EXPECT_THROW(come_back(), etcd::Unavailable);
+  }
+
+  // Throws etcd::Unavailable if it has followed etcd again.
+  void come_back() { follower_.run(); }
+  Revision seen() const { return seen_; }
+
+ private:
+  Config config_;
+  Revision seen_ = Revision::kNone;
+  Follower follower_;
+};
+
 class RestoredTest : public WithEtcd {
  protected:
   RestoredTest() {
@@ -151,8 +176,12 @@ class RestoredTest : public WithEtcd {
   void restore() {
     cluster.crash(0);
     cluster.wipe(0);
-    std::filesystem::rename(folder / "snapshot", cluster.disk(0));
+    std::filesystem::copy(folder / "snapshot", cluster.disk(0), std::filesystem::copy_options::recursive);
     cluster.start(0);
+  }
+  void pass_and_compact(Revision revision) {
+    pass(revision);
+    compact(forwarder().etcd, run(etcd::Txn().put("/another/user", "")).revision);
   }
   void pass(Revision revision) {
     while (run(etcd::Txn().put("/another/user", "")).revision <= static_cast<EtcdRevision>(revision)) {
@@ -175,27 +204,66 @@ TEST_F(RestoredTest, NoNodeUsesItEvenOnceItsRevisionHasCaughtUp) {
 }
 
 TEST_F(RestoredTest, ANodeNoticesThoughTheRevisionCaughtUpBeforeItLooked) {
-  const Config config = forwarder();
-  Store store(config, 60s);
-  Revision seen = Revision::kNone;
   Node(agent()).join();
-  Follower follower(config, store.enter_fabric("unused").fabric, Revision::kNone,
-                    [&](const std::shared_ptr<const Membership>& membership, const Mirror& /*mirror*/) {
-                      seen = membership->revision;
-                      throw etcd::Unavailable("cut off");
-                    },
-                    {});
-  follower.client().set_patience(60s);
-  EXPECT_THROW(follower.run(), etcd::Unavailable);
+  AbsentNode watcher(forwarder());
   restore();
-  pass(seen);
-  EXPECT_THROW(follower.run(), HistoryLost);
+  pass(watcher.seen());
+  EXPECT_THROW(watcher.come_back(), HistoryLost);
 }
 
 bool is_marked(const std::string& url) {
   const etcd::Entry entry =
       etcd::Client({{url}}, 60s).run(etcd::Txn().read("/flowfabric/fabric")).find("/flowfabric/fabric");
   return entry.exists() && decode_fabric(entry).history_lost;
+}
+
+TEST_F(RestoredTest, NodesMissAHostThoughTheRevisionWasRaisedAndCompacted) {
+  Node(agent()).join();
+  AbsentNode watcher(forwarder());
+  AbsentNode host(agent());
+  restore();
+  pass_and_compact(watcher.seen());
+  EXPECT_THROW(watcher.come_back(), WentBack);
+  EXPECT_THROW(host.come_back(), WentBack);
+}
+
+TEST_F(RestoredTest, NodesNoticeAnOlderValueThoughTheRevisionWasRaisedAndCompacted) {
+  Node(forwarder(1)).join();
+  AbsentNode watcher(forwarder());
+  AbsentNode host(agent());
+  restore();
+  pass_and_compact(watcher.seen());
+  EXPECT_THROW(watcher.come_back(), WentBack);
+  EXPECT_THROW(host.come_back(), WentBack);
+}
+
+// The twin of those two. Release 0.3.0 writes no fence.
+TEST_F(OneMemberTest, AHostThatEndedInACompactedPastIsNoSignOfARestore) {
+  Store store(agent(), 60s);
+  const std::string key = store.keys().host(0, "h0");
+  for (const bool has_fence : {false, true}) {
+    const NodeId id = Node(agent()).id();
+    AbsentNode watcher(forwarder());
+    AbsentNode host(agent());
+    store.retire(key, id, Store::Leaving::kForGood);
+    run(etcd::Txn().erase(has_fence ? store.keys().retired(id) : store.keys().fence_of_registration(key)));
+    compact(forwarder().etcd, run(etcd::Txn().put("/another/user", "")).revision);
+    EXPECT_THROW(watcher.come_back(), etcd::Unavailable) << has_fence;
+    EXPECT_THROW(host.come_back(), etcd::Unavailable) << has_fence;
+  }
+}
+
+TEST_F(RestoredTest, ASecondRestoreIsMarkedTooButAnOperatorsWordStands) {
+  Node watcher(forwarder());
+  ASSERT_TRUE(watcher.reaches(Node(agent()).id()));
+  for (int restores = 1; restores <= 2; ++restores) {
+    restore();
+    ASSERT_TRUE(eventually([&] { return is_marked(cluster.urls()[0]); })) << restores;
+  }
+  std::this_thread::sleep_for(3s);
+  EXPECT_TRUE(Operator(forwarder()).clear_mark());
+  std::this_thread::sleep_for(3s);
+  EXPECT_FALSE(is_marked(cluster.urls()[0]));
 }
 
 TEST_F(RestoredTest, AKeptTableFromThisEtcdShowsIt) {
@@ -365,6 +433,25 @@ TEST_F(ResizedTest, ANodeFollowsAClusterThatWasForcedDownToOneMember) {
   watcher.join();
   cluster.force_down_to_the_first();
   EXPECT_TRUE(watcher.reaches(Node(agent()).id()));
+}
+
+// A node's restart waits for this, and its players are reset after a second. The check would take one more.
+TEST_F(OneMemberTest, ARequestStopsAtOnceWhileItsClusterIsBeingChecked) {
+  run(etcd::Txn().read("ready"));
+  const SlowLink dark(cluster.address(0), 1h);
+  for (const bool lists_members : {false, true}) {
+    SlowLink near(cluster.address(0), 0s);
+    if (!lists_members) near.lose_member_lists(/*closes=*/false);
+    std::stop_source stop;
+    etcd::Client client({{near.url(), dark.url(), dark.url()}}, 60s, stop.get_token());
+    client.check_cluster();
+    std::jthread asking([&] { EXPECT_THROW(client.run(etcd::Txn().read("any")), etcd::Unavailable); });
+    std::this_thread::sleep_for(200ms);
+    stop.request_stop();
+    const Time stopped = clock_now();
+    asking.join();
+    EXPECT_LT(clock_now() - stopped, 600ms) << lists_members;
+  }
 }
 
 TEST_F(ResizedTest, AClaimPassesByAMemberThatWasForcedApartSinceTheLast) {

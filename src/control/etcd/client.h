@@ -70,7 +70,7 @@ class Client {
   void prefer(size_t endpoint) { endpoint_ = endpoint; }
   void set_patience(Duration patience) { patience_ = patience; }
   // From now on an answer counts only if ClusterCheck accepts it. Another call has it check the next anew.
-  void check_cluster() { cluster_ ? cluster_->doubt() : void(cluster_.emplace(http_, config_)); }
+  void check_cluster() { cluster_ ? cluster_->doubt() : void(cluster_.emplace(http_, config_, stop_)); }
   // Only after check_cluster().
   const ClusterCheck& checked() const { return *cluster_; }
   // Before a write that somebody will rely on. A guess is slow to check, and has its own turn.

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <set>
+#include <stop_token>
 
 #include "control/etcd/gateway.h"
 
@@ -19,7 +20,9 @@ struct Cluster {
 
 class ClusterCheck {
  public:
-  ClusterCheck(HttpClient& http, const EtcdConfig& config) : http_(http), config_(config) {}
+  // Whoever asks `stop` must interrupt `http`.
+  ClusterCheck(HttpClient& http, const EtcdConfig& config, std::stop_token stop)
+      : http_(http), config_(config), stop_(std::move(stop)) {}
 
   // Whether this answer is from the cluster that most endpoints are in. If the last accepted one was from
   // another, or there was none, it asks that member. Unless its cluster is too large to be a stray, it
@@ -41,6 +44,7 @@ class ClusterCheck {
 
   HttpClient& http_;
   const EtcdConfig& config_;
+  std::stop_token stop_;
   Cluster accepted_;
   bool is_a_guess_ = false;
   Time trusted_until_{};

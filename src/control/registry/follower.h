@@ -7,6 +7,7 @@
 
 #include "control/etcd/client.h"
 #include "control/etcd/watch.h"
+#include "control/registry/known_writes.h"
 #include "control/registry/mirror.h"
 
 namespace ff {
@@ -23,6 +24,8 @@ class Follower {
   void begin_at(size_t endpoint);
   // Returns when stopped, and throws when the watch is lost. The next call goes on where this one ended.
   void run();
+  // Throws unless the etcd that answers `client` has all that this node has seen.
+  void check_history(etcd::Client& client);
   etcd::Client& client() { return client_; }
 
   // The rest is for another thread.
@@ -50,7 +53,6 @@ class Follower {
 
   etcd::Outcome read_checked(etcd::Client& client, etcd::Txn txn);
   void take_fabric(const etcd::Entry& entry);
-  void check_history();
   void apply(Mirror& mirror, const etcd::Entry& change);
   void read_everything(etcd::Txn txn);
   void catch_up();
@@ -70,6 +72,7 @@ class Follower {
   std::vector<Stream> streams_;
   std::optional<Mirror> mirror_;  // Empty when everything must be read afresh.
   etcd::Entry last_write_;        // The newest that the mirror has taken, deletions apart.
+  KnownWrites known_writes_{config_};
   size_t watched_endpoint_ = 0;
   bool just_answered_ = false;
   Time last_change_;

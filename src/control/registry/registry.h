@@ -77,10 +77,13 @@ class Registry {
   void check_release(Store& store, const FabricRecord& fabric, const etcd::Entry& own);
   // False if the refusal ends the node.
   bool outlasts(const Refused& refusal, const etcd::Client& client);
-  void stop_using_etcd(const std::string& reason, const etcd::Client& client);
+  void stop_using_etcd(const WentBack& loss, const etcd::Client& client);
+  void keep_marked();
   void disown();
   // Leaves word at its last member for the nodes that start later, which cannot tell by themselves.
   void mark(const etcd::Client& witness, absl::FunctionRef<void(Store&)> write);
+  void mark_loss(const etcd::Client& witness, const WentBack& loss);
+  void mark_gone(const etcd::Client& witness);
   // With the mutex held.
   bool has_fabrics_keys() const;
   bool has_keys_to_write() const;

@@ -36,7 +36,7 @@ class Store {
   void remove_stragglers();
 
   // Bars every node from this etcd, if it holds the fabric with this identity.
-  void record_lost_history(uint64_t identity);
+  void record_lost_history(uint64_t identity, bool has_proof = true);
   // The same if it holds no fabric, or has begun another with this one's key.
   void record_lost_fabric(const FabricRecord& lost);
   // Admits nodes with the keys `after` too, if those `before` are admitted.
