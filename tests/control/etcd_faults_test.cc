@@ -303,6 +303,28 @@ TEST_F(RestoredTest, TheNodesThatRegisteredBeforeTheMarkAreDisownedAndNoOthers) 
   EXPECT_FALSE(elder->view().disowned);
 }
 
+TEST_F(OneMemberTest, AFalseMarkEndsNoNodeThatHasRunForAWhile) {
+  Node host(agent());
+  host.join();
+  std::this_thread::sleep_for(21s);
+  Store store(forwarder(), 60s);
+  store.record_lost_history(store.enter_fabric("unused").fabric.identity);
+  EXPECT_TRUE(host.complains("lost its history"));
+  std::this_thread::sleep_for(1s);
+  EXPECT_FALSE(host->view().disowned);
+}
+
+TEST_F(OneMemberTest, ATablesMarkEndsNoNode) {
+  constexpr NodeId kAhead{5000};
+  Node watcher(forwarder());
+  watcher.join();
+  store_identity(agent().agent, kAhead, {Store(forwarder(), 60s).enter_fabric("unused").fabric.identity});
+  const Node kept(agent(), kAhead);
+  EXPECT_TRUE(watcher.complains("lost its history"));
+  std::this_thread::sleep_for(1s);
+  EXPECT_FALSE(watcher->view().disowned);
+}
+
 // No node that could mark it has looked yet, so it gives an id twice. The nonce is what a host must show.
 TEST_F(RestoredTest, GivesANewHostNoIdAndNonceThatAreTaken) {
   const auto identity = [](const Config& config) {
@@ -391,6 +413,20 @@ TEST_F(StrayMemberTest, ANodeThatHeardOnlyItEndsAndMarksNobody) {
   for (const size_t member : {0, 1}) cluster.start(member);
   stray_.crash(0);
   EXPECT_TRUE(eventually([&] { return host->view().disowned; }));
+  EXPECT_FALSE(is_marked(cluster.urls()[0]));
+}
+
+TEST_F(StrayMemberTest, AnAgentThatKeepsAnIdFromItEndsAndMarksNobody) {
+  Config config = agent(1, "h1");
+  config.etcd = config_.etcd;
+  for (int write = 0; write < 20; ++write)
+    etcd::Client({stray_.urls()}, 60s).run(etcd::Txn().put("/other", ""));
+  for (const size_t member : {0, 1}) cluster.crash(member);
+  const NodeId id = Node(config).id();
+  stray_.crash(0);
+  for (const size_t member : {0, 1}) cluster.start(member);
+  Node again(config, id);
+  EXPECT_TRUE(eventually([&] { return again->view().disowned || is_marked(cluster.urls()[0]); }));
   EXPECT_FALSE(is_marked(cluster.urls()[0]));
 }
 
@@ -504,7 +540,7 @@ TEST_F(OneMemberTest, ATableFromAnotherEtcdMarksNothing) {
   Node watcher(forwarder());
   watcher.join();
   for (const bool names_its_etcd : {false, true}) {
-    if (names_its_etcd) store_identity(agent().agent, kForeign, 1);
+    if (names_its_etcd) store_identity(agent().agent, kForeign, {1});
     Node stranger(agent(), kForeign);
     EXPECT_TRUE(stranger.complains("lost its history"));
     EXPECT_FALSE(stranger->retire(1s));

@@ -35,7 +35,8 @@ ClusterCheck::Poll ClusterCheck::poll(size_t endpoint, const Cluster& cluster) {
   size_t agree = 1;
   size_t differ = 0;
   const auto is_most = [&](size_t count) { return 2 * count > endpoints; };
-  for (Time now = clock_now(), end = now + kPatience; !questions.empty() && now < end && !stop_.stop_requested(); now = clock_now()) {
+  for (Time now = clock_now(), end = now + kPatience;
+       !questions.empty() && now < end && !stop_.stop_requested(); now = clock_now()) {
     http_.run(end - now);
     for (const auto& question : questions) {
       if (const Cluster theirs = cluster_in(*question); !theirs.id.empty())
@@ -54,7 +55,8 @@ bool ClusterCheck::accepts(size_t endpoint, const HttpClient::Request& answered,
   if (cluster.id == accepted_.id && clock_now() < trusted_until_) return true;
   const auto own = ask(endpoint);
   const Time end = clock_now() + kPatience + 2 * answer_time;
-  for (Time now = clock_now(); !own->done() && now < end && !stop_.stop_requested(); now = clock_now()) http_.run(end - now);
+  for (Time now = clock_now(); !own->done() && now < end && !stop_.stop_requested(); now = clock_now())
+    http_.run(end - now);
   // Without its list, a member that was forced apart would pass for one of the others.
   if (!own->succeeded() && !own->was_refused()) return false;
   cluster.members = cluster_in(*own).members;

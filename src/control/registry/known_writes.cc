@@ -36,11 +36,14 @@ void KnownWrites::check(etcd::Client& client, const std::vector<std::string>& pr
   if (missing_hosts.empty()) return;
 
   // Whoever ends a registration writes its fence. Release 0.3.0 leaves only a tombstone.
-  const etcd::Outcome traces = client.run(
-      etcd::Txn().read_names_under(keys_.registration_fences()).read_names_under(keys_.retirements()).large());
+  const etcd::Outcome traces = client.run(etcd::Txn()
+                                              .read_names_under(keys_.registration_fences())
+                                              .read_names_under(keys_.retirements())
+                                              .large());
   EtcdRevision last_retirement = EtcdRevision::kNone;
   for (const etcd::Entry& entry : traces.entries) {
-    if (entry.key.starts_with(keys_.retirements())) last_retirement = std::max(last_retirement, entry.modified);
+    if (entry.key.starts_with(keys_.retirements()))
+      last_retirement = std::max(last_retirement, entry.modified);
   }
   for (const std::string& key : missing_hosts) {
     const EtcdRevision revision = written_.at(key);

@@ -9,6 +9,7 @@
 #include <thread>
 
 #include "control/registry/follower.h"
+#include "control/registry/identity_file.h"
 #include "control/registry/override_file.h"
 #include "control/registry/store.h"
 #include "fabric/common/site_set.h"
@@ -107,8 +108,9 @@ class Registry {
   std::stop_source ending_;  // Of the object.
   std::optional<Follower> follower_;
   std::optional<OverrideFile> override_file_;
-  std::optional<uint64_t> stored_identity_;  // Of the etcd that gave an agent its id.
+  std::optional<Identity> stored_identity_;  // Of the etcd that gave an agent its id.
   bool has_id_from_a_guess_ = false;
+  Clock::time_point joined_at_;
   std::atomic<Revision> heard_ = Revision::kNone;
 
   mutable std::mutex mutex_;
