@@ -430,6 +430,27 @@ TEST_F(StrayMemberTest, AnAgentThatKeepsAnIdFromItEndsAndMarksNobody) {
   EXPECT_FALSE(is_marked(cluster.urls()[0]));
 }
 
+// The node's only endpoint is a member that is restored alone, and later joins the others again.
+TEST_F(StrayMemberTest, ANodeThatListsOnlyThatMemberMarksNobodyWhenItIsReplaced) {
+  etcd::Client stray({stray_.urls()}, 60s);
+  const EtcdRevision revision = run(etcd::Txn().read("any")).revision;
+  while (stray.run(etcd::Txn().put("/other", "")).revision <= revision) {
+  }
+  compact({stray_.urls()}, stray.run(etcd::Txn().put("/other", "")).revision);
+  SlowLink link(cluster.address(0), 0s);
+  Config config = config_;
+  config.etcd.endpoints = {link.url()};
+  Node host(config, self_.host);
+  host.join();
+  link.lead_to(stray_.address(0));
+  stray.run(etcd::Txn().put(keys_.drained_servers(0), encode_mark()));
+  ASSERT_TRUE(eventually([&] { return !host->view().overrides.empty(); }));
+  link.lead_to(cluster.address(0));
+  ASSERT_TRUE(host.complains("lost its history"));
+  std::this_thread::sleep_for(2s);
+  EXPECT_FALSE(is_marked(cluster.urls()[0]));
+}
+
 using KnownIssueStrayMember = StrayMemberTest;
 
 // It looks like a cluster of one, whose other addresses are not in use yet.

@@ -29,6 +29,15 @@ class SlowLink {
   void stall() { is_stalled_ = true; }
   // From now on a request for the list of members gets no answer, or its connection is closed.
   void lose_member_lists(bool closes) { lists_ = closes ? Lists::kClosed : Lists::kLost; }
+  // Another server has the address from now on, and the old connections end.
+  void lead_to(const Endpoint& server) {
+    background_.post([this, server] {
+      server_ = server;
+      for (const auto& client : std::exchange(clients_, {})) {
+        if (const Socket open = client.lock()) open->close();
+      }
+    });
+  }
 
  private:
   using Tcp = boost::asio::ip::tcp;
@@ -62,6 +71,7 @@ class SlowLink {
       const auto server = std::make_shared<Tcp::socket>(background_.io());
       boost::system::error_code refused;
       if (server->connect(asio_endpoint<Tcp>(server_), refused)) continue;
+      clients_.push_back(client);
       const auto needs_disk = std::make_shared<bool>();
       boost::asio::co_spawn(background_.io(), copy(client, server, false, needs_disk), boost::asio::detached);
       boost::asio::co_spawn(background_.io(), copy(server, client, true, needs_disk), boost::asio::detached);
@@ -75,6 +85,7 @@ class SlowLink {
   Endpoint address_ = free_endpoint();
   Background background_;
   Tcp::acceptor acceptor_{background_.io(), asio_endpoint<Tcp>(address_)};
+  std::vector<std::weak_ptr<Tcp::socket>> clients_;
 };
 
 }  // namespace ff::test

@@ -50,8 +50,13 @@ ClusterCheck::Poll ClusterCheck::poll(size_t endpoint, const Cluster& cluster) {
 }
 
 bool ClusterCheck::accepts(size_t endpoint, const HttpClient::Request& answered, Duration answer_time) {
-  if (config_.endpoints.size() == 1) return true;
   Cluster cluster{header_field(answered, "cluster_id")};
+  if (config_.endpoints.size() == 1) {
+    if (first_id_.empty()) first_id_ = cluster.id;
+    is_a_guess_ = cluster.id != first_id_;
+    accepted_ = std::move(cluster);
+    return true;
+  }
   if (cluster.id == accepted_.id && clock_now() < trusted_until_) return true;
   const auto own = ask(endpoint);
   const Time end = clock_now() + kPatience + 2 * answer_time;

@@ -46,6 +46,7 @@ class ClusterCheck {
   const EtcdConfig& config_;
   std::stop_token stop_;
   Cluster accepted_;
+  std::string first_id_;  // Of a lone endpoint. Any other cluster that answers there is a guess.
   bool is_a_guess_ = false;
   Time trusted_until_{};
 };
