@@ -15,3 +15,16 @@ A new host hears nothing, and can still register in the second or two before the
 Making every start wait for the mark was not taken, since a forwarder's start after an election in etcd has a deadline.
 
 The cost: to begin again with the same key, every old node must really have stopped. Tests: `OneMemberTest.ATableFromAnotherEtcdMarksNothing`, `...FalseMarkIsCleared`, `...ConfirmsNoClaimOrRelease`, `RestoredTest` and `EmptiedTest`.
+
+## One node's false mark ended the whole fabric
+
+A model-labelled tester found two ways. An agent kept an id from a member that was restored alone, and restarted. Or its file listed only that member, which was then replaced.
+Either took the healthy etcd for the restored one, and marked it. Every node whose watch had never broken then ended, and the agents discarded their tables.
+
+- `state_dir/identity` now says if the id is from [a guess](restored-member.md). Such an agent marks nothing, and ends if a proven cluster lacks its id.
+- Another cluster id behind a lone endpoint is a guess too.
+- A mark ends only the nodes that registered in the last 20 s, and none if it rests on a table alone. Any other false mark now costs only etcd's use, until `etcd unmark`.
+
+The cost: if every node that could mark a restored etcd is cut off from it for 20 s, those that have joined it go on. A node with a lone endpoint can still mark falsely,
+if it started while that member was the stray, or the member was forced apart and kept its id.
+Tests: `StrayMemberTest.AnAgentThatKeepsAnId...`, `...ANodeThatListsOnlyThatMember...`, `OneMemberTest.AFalseMarkEndsNoNode...` and `...ATablesMarkEndsNoNode`.

@@ -16,5 +16,20 @@ not have known.
 An etcd that holds *no* record of the fabric is not shunned for good. That check cannot lapse, and a single member that was
 started with an empty disk and the wrong flags would otherwise cut its nodes off until they restart.
 
-What is left: if no node looks before etcd has both passed the old revision and compacted it away, or if no node outlives the
-restore, nobody notices. In the second case no old id is in use in a forwarder, but an agent's kept table may hold one.
+## A second restore
+
+Found by a model-labelled tester. Each node marked etcd once, and then left it. A second restore took the mark away, restarted forwarders joined, and UDP flows reached a second server.
+Such a node now looks once a second, and marks again if etcd lacks its history. A record that was written after the mark is an operator's `unmark`, and stands. The cost is two requests a second from each of those nodes.
+Test: `RestoredTest.ASecondRestoreIsMarkedTooButAnOperatorsWordStands`.
+
+## A raised and compacted revision
+
+Found by the same tester. Newer releases of etcd can do both as they restore. The last write could then not be read, no node noticed, and a newer host's players were reset.
+If it is compacted, a node now compares the revisions of the membership's keys with those that it has seen. A key that is older proves a restore. So does a host that has gone with no later fence or tombstone;
+but somebody may have deleted that key by hand, so such a mark ends no node. The cost is a list of those keys at each reconnection to a quiet, compacted etcd.
+Tests: `RestoredTest.*ThoughTheRevisionWasRaisedAndCompacted`, and their twin `OneMemberTest.AHostThatEndedInACompactedPast...`. The real flags were not run: puts and a compaction stand in.
+
+## What is left
+
+After a compaction, a restore that has lost only claims, new drains and weights, or deletions, is not noticed. Neither is any if no node outlives the
+restore. No old id is then in use in a forwarder, but an agent's kept table may hold one.

@@ -40,3 +40,8 @@ A first fix waited longer, and refused a member that stayed silent. Its test the
 
 Now only a list counts, or the member's own refusal to give one. The cost: a member whose list is lost is passed over, after a second and two of its answer times.
 Test: `ResizedTest.ACommandPassesByAMemberThatWasForcedApartAndDoesNotListItsPeers`, which fails without either fix.
+
+## A stop that waited for the check
+
+Found by a model-labelled tester. While a cluster was a guess, the check ran for up to a second and ignored a stop. A plain restart of an agent then took long enough to reset its players. It now ends at once.
+Test: `OneMemberTest.ARequestStopsAtOnceWhileItsClusterIsBeingChecked`.

@@ -237,7 +237,18 @@ TEST_F(RestoredTest, NodesNoticeAnOlderValueThoughTheRevisionWasRaisedAndCompact
   EXPECT_THROW(host.come_back(), WentBack);
 }
 
-// The twin of those two. Release 0.3.0 writes no fence.
+using KnownIssueRestored = RestoredTest;
+
+// It looks like a drain that was undone.
+TEST_F(KnownIssueRestored, ALostDrainIsNoticedThoughTheRevisionWasRaisedAndCompacted) {
+  Operator(forwarder(), 60s).set_site_draining("s1", true);
+  AbsentNode watcher(forwarder());
+  restore();
+  pass_and_compact(watcher.seen());
+  expect_known_issue("cut off", [&] { EXPECT_THROW(watcher.come_back(), WentBack); });
+}
+
+// The twin of those that notice. Release 0.3.0 writes no fence.
 TEST_F(OneMemberTest, AHostThatEndedInACompactedPastIsNoSignOfARestore) {
   Store store(agent(), 60s);
   const std::string key = store.keys().host(0, "h0");
@@ -462,6 +473,22 @@ TEST_F(KnownIssueStrayMember, RegistersNoNodeThatHearsNoOther) {
   Node host(config);
   ASSERT_TRUE(eventually([&] { return host->view().membership || clock_now() > began + 30s; }));
   expect_known_issue("membership", [&] { EXPECT_EQ(host->view().membership, nullptr); });
+}
+
+// It looks like a restore of the only cluster that the node has known.
+TEST_F(KnownIssueStrayMember, MakesNoNodeThatHasKnownNoOtherMarkItsReplacement) {
+  etcd::Client stray({stray_.urls()}, 60s);
+  for (int write = 0; write < 20; ++write) stray.run(etcd::Txn().put("/other", ""));
+  SlowLink link(stray_.address(0), 0s);
+  Config config = agent(1, "h1");
+  config.etcd.endpoints = {link.url()};
+  Node host(config);
+  host.join();
+  link.lead_to(cluster.address(0));
+  ASSERT_TRUE(host.complains("lost its history"));
+  const Time began = clock_now();
+  ASSERT_TRUE(eventually([&] { return is_marked(cluster.urls()[0]) || clock_now() > began + 30s; }));
+  expect_known_issue("is_marked", [&] { EXPECT_FALSE(is_marked(cluster.urls()[0])); });
 }
 
 bool gets_claim(ClaimBook& book, const Config& config, const std::string& port) {
