@@ -370,6 +370,7 @@ def own_container_port(lab: Lab, family: int, kind: socket.SocketKind) -> Iterat
     shell(lab, f"nft 'table inet own {{ chain c {{ {chain} }}; }}'")
     try:
         with lab.open(family, kind, place="container 0 0") as server:
+            server.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
             server.bind(("", OWN_PORT))
             yield server
     finally:
@@ -420,7 +421,9 @@ def test_a_containers_tcp_server_can_speak_first_after_a_flush_of_nat(lab: Lab) 
 @pytest.mark.parametrize("nat", ["container", "redirect", "new-port"])
 def test_busy_tcp_connections_go_on_through_flushes_of_nat(lab: Lab, family: int, nat: str) -> None:
     """The server speaks first, and the client just behind it."""
-    target = {"container": "dnat ip to 172.17.0.2:7105", "redirect": "redirect to 7105"}.get(nat, "dnat to :7105")
+    target = {"container": "dnat ip to 172.17.0.2:7105", "redirect": "redirect to 7105"}.get(
+        nat, "dnat to :7105"
+    )
     if family == V6:
         target = target.replace("ip to 172.17.0.2", "ip6 to [fd17::2]")
     chain = f"type nat hook prerouting priority dstnat; tcp dport 7104 {target};"
@@ -440,6 +443,33 @@ def test_busy_tcp_connections_go_on_through_flushes_of_nat(lab: Lab, family: int
                     time.sleep(0.3)
     finally:
         shell(lab, "nft delete table inet own")
+
+
+def close_after_a_flush(lab: Lab) -> None:
+    with own_container_port(lab, V4, TCP) as listener:
+        listener.listen()
+        with lab.connect(V4, port=OWN_PORT) as tcp, listener.accept()[0] as server:
+            server.send(b"hello")
+            assert tcp.recv(100) == b"hello"
+            time.sleep(0.3)
+            flush_conntrack(lab)
+            server.close()
+            if not select.select([tcp], [], [], 2)[0]:
+                raise UnheardServerError
+            assert tcp.recv(100) == b""
+
+
+def test_a_containers_tcp_server_can_close_after_a_flush_of_nat(lab: Lab) -> None:
+    rule = shell(lab, "nft --echo --handle insert rule inet docker through iifname docker0 accept")
+    try:
+        close_after_a_flush(lab)
+    finally:
+        shell(lab, f"nft delete rule inet docker through handle {rule.splitlines()[0].split()[-1]}")
+
+
+@pytest.mark.xfail(strict=True, raises=UnheardServerError, reason="journal/flushed-nat.md")
+def test_known_issue_so_it_can_if_the_firewall_drops_invalid_packets(lab: Lab) -> None:
+    close_after_a_flush(lab)
 
 
 @both_families

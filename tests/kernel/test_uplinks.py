@@ -206,7 +206,7 @@ def test_a_host_whose_gateway_fails_closes_and_resets_its_players(lab: Lab) -> N
     """Linux's own wait for a neighbour is shortened."""
     route_players_by_a_second_card(lab)
     for family in ("ipv4", "ipv6"):
-        timers = "base_reachable_time_ms=300 delay_first_probe_time=0 retrans_time_ms=200".split()
+        timers = ["base_reachable_time_ms=300", "delay_first_probe_time=0", "retrans_time_ms=200"]
         shell(lab, HOST, "sysctl -q " + " ".join(f"net.{family}.neigh.eth1.{timer}" for timer in timers))
     shell(lab, HOST, "ip neighbour flush dev eth1")
     with players(lab) as sockets:
