@@ -77,6 +77,15 @@ struct DropReasons {
   uint32_t reverse_path = 0;
 };
 
+// The last segment that a server behind NAT has sent to a player.
+struct NatConnection {
+  uint32_t seq = 0;
+  uint32_t ack = 0;
+  Endpoint service;
+  bool is_left_alone = false;  // The agent has found nothing to put right.
+  uint8_t unused = 0;
+};
+
 // A TCP connection whose server's segment has left from `source`, since NAT no longer knew it.
 struct ForgottenConnection {
   Endpoint service;

@@ -6,18 +6,6 @@
 #include "kernel/skb.h"
 #include "packet/parse.h"
 
-namespace ff::bpf {
-
-// The last segment that a server behind NAT has sent to a player.
-struct NatConnection {
-  uint32_t seq = 0;
-  uint32_t ack = 0;
-  Endpoint service;
-  uint16_t unused = 0;
-};
-
-}  // namespace ff::bpf
-
 // Both by player.
 BPF_MAP(behind_nat, ff::Endpoint, ff::bpf::NatConnection, BPF_MAP_TYPE_LRU_HASH,
         ff::bpf::kMostNatConnections);
@@ -49,7 +37,7 @@ inline bool follow_nat(const __sk_buff* skb, const Skb& packet, const TcpHead& h
   }
   if (known != nullptr && (head.flags & tcp::kSyn) != 0) {
     behind_nat.erase(packet.destination);
-  } else if (known != nullptr && head.seq - known->seq + kNear < 2 * kNear &&
+  } else if (known != nullptr && !known->is_left_alone && head.seq - known->seq + kNear < 2 * kNear &&
              (head.ack - known->ack + kNear < 2 * kNear)) {
     forgotten.put(packet.destination, {known->service, packet.source, skb->ingress_ifindex != 0});
     return false;

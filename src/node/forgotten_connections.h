@@ -11,15 +11,18 @@ namespace ff {
 class ForgottenConnections {
  public:
   explicit ForgottenConnections(const BpfObject& programs)
-      : forgotten_(programs.map<Endpoint, bpf::ForgottenConnection>("forgotten_map")) {}
+      : forgotten_(programs.map<Endpoint, bpf::ForgottenConnection>("forgotten_map")),
+        behind_nat_(programs.map<Endpoint, bpf::NatConnection>("behind_nat_map")) {}
 
   void restore(const std::map<unsigned, Device>& devices);
 
  private:
-  void restore(const Endpoint& player, const bpf::ForgottenConnection& connection,
+  // False if it has changed nothing.
+  bool restore(const Endpoint& player, const bpf::ForgottenConnection& connection,
                const std::map<unsigned, Device>& devices);
 
   BpfMap<Endpoint, bpf::ForgottenConnection> forgotten_;
+  BpfMap<Endpoint, bpf::NatConnection> behind_nat_;
   Conntrack conntrack_;
   bool has_warned_ = false;
 };
