@@ -52,7 +52,10 @@ Survey close_backends(Session& session, const Target& target,
     const SurveyedHost& host =
         target.backend ? target.ask(session, survey) : survey.sites[target.site_id].host(target.host);
     session.heed(against_closing_backends(survey, {&host, 1}, target.backend));
-    return write(premise_of_closing(survey, {&host, 1}, target.backend));
+    Premise premise = premise_of_closing(survey, {&host, 1}, target.backend);
+    premise.backends.emplace();
+    for (const BackendRecord& backend : host.record.backends) premise.backends->insert(backend.name);
+    return write(premise);
   });
   return survey;
 }
@@ -152,19 +155,23 @@ void retire(Session& session) {
   if (target.backend)
     throw InputError("a host is retired whole, as SITE/HOST; to take one backend out, drain it");
   Survey survey = session.surveyor.read(session.operations);
+  NodeId checked = NodeId::kNone;
   // A host that fell silent is no longer registered, but may have left its drains.
   if (std::ranges::count(survey.sites[target.site_id].hosts, target.host,
                          [](const SurveyedHost& one) { return one.record.name; }) > 0) {
     const SurveyedHost& host = target.ask(session, survey);
+    checked = host.record.node.id;
     session.heed(against_retiring_host(host));
     session.heed_patiently([&] {
       survey.view = nullptr;
       session.surveyor.ask_near_forwarders(survey);
       if (survey.view.is_null()) session.surveyor.ask_forwarders(survey);
+      session.surveyor.renew_view(survey);
       return against_taking_for_stopped(survey, host.record.node, host.record.name);
     });
   }
-  session.operations.retire_host(target.site, target.host);
+  session.operations.retire_host(target.site, target.host,
+                                 session.options.force ? std::nullopt : std::optional(checked));
   session.report(session.options.target + " is retired", {{"retired", true}});
 }
 

@@ -6,6 +6,7 @@
 
 #include "commands.h"
 #include "control/operate/reports.h"
+#include "io/clock.h"
 #include "operator_session.h"
 #include "table.h"
 
@@ -13,6 +14,7 @@ namespace ff::cli {
 namespace {
 
 constexpr Duration kRateWindow = 1s;
+constexpr Duration kViewLasts = 100ms;
 
 // A site, or one of its forwarders.
 struct Target {
@@ -85,8 +87,14 @@ void undrain(Session& session, const Target& target) {
 void remove_forwarder(Session& session) {
   const Target target = forwarder_target(session);
   const uint16_t number = target.forwarder.value_or(0);
-  session.heed_patiently([&] { return against_removing_forwarder(session.survey(), target.site, number); });
-  session.operations.remove_forwarder(target.name, number);
+  std::optional<NodeId> checked;
+  session.heed_patiently([&] {
+    Survey survey = session.survey();
+    session.surveyor.renew_view(survey);
+    checked = survey.sites[target.site].forwarder(number).record.node.id;
+    return against_removing_forwarder(survey, target.site, number);
+  });
+  session.operations.remove_forwarder(target.name, number, checked);
   session.report(session.options.target + " is removed", {{"removed", true}});
 }
 
@@ -97,14 +105,41 @@ void list_forwarders(Session& session) {
                                             "seats", "seats_caught_up", "votes", "version", "keys"});
 }
 
+// A site of many hosts takes long, and may come back meanwhile.
+void retire_surveyed(Session& session, Survey& survey, SiteId site) {
+  Time viewed_at = clock_now();
+  const auto check_again = [&](const NodeInfo& node, const std::string& name) {
+    if (session.options.force) return;
+    if (clock_now() - viewed_at >= kViewLasts) {
+      session.surveyor.renew_view(survey);
+      viewed_at = clock_now();
+    }
+    if (const Objection objection = against_taking_for_stopped(survey, node, name))
+      session.heed(fmt::format("{}; only the nodes before it are retired", *objection));
+  };
+  for (const SurveyedHost& host : survey.sites[site].hosts) {
+    check_again(host.record.node, host.record.name);
+    session.operations.retire(host.record);
+  }
+  for (const SurveyedForwarder& forwarder : survey.sites[site].forwarders) {
+    check_again(forwarder.record.node, fmt::format("forwarder {}", forwarder.record.number));
+    session.operations.retire(forwarder.record);
+  }
+  session.operations.forget_overrides(site);
+}
+
 void retire_site(Session& session) {
   const Target target = site_target(session);
+  Survey survey = session.options.force ? session.surveyor.read(session.operations) : Survey();
   session.heed_patiently([&] {
-    Survey survey = session.survey();
+    survey = session.survey();
     session.surveyor.ask_hosts(survey, [&](const HostRecord& host) { return host.node.site == target.site; });
-    return against_retiring_site(survey, target.site);
+    const Survey later = session.surveyor.read(session.operations);
+    session.surveyor.renew_view(survey);
+    const Objection objection = against_retiring_site(survey, target.site);
+    return objection ? objection : against_newcomers(survey.sites[target.site], later.sites[target.site]);
   });
-  session.operations.retire_site(target.name);
+  retire_surveyed(session, survey, target.site);
   session.report(fmt::format("the hosts and forwarders of {} are retired", target.name), {{"retired", true}});
 }
 

@@ -11,6 +11,7 @@
 #include "control/config/key_file.h"
 #include "control/registry/store.h"
 #include "control/replace_file.h"
+#include "io/clock.h"
 #include "io/udp_socket.h"
 
 namespace ff {
@@ -22,6 +23,7 @@ using nlohmann::json;
 constexpr std::string_view kFile = "owner.json";
 constexpr Duration kEtcdPatience = 16s;
 constexpr Duration kRetryPause = 1s;
+constexpr Duration kPatienceBeforeMove = 400ms;
 
 bool is_in_use(const Endpoint& address) {
   try {
@@ -132,6 +134,26 @@ void TableOwner::check_heir(const TableOwner& next, const fs::path& state_dir) c
                     "address, run `truncate -s 0 {}`",
                     (has_another_nat ? wan_address : address).to_string(), (state_dir / kFile).string()));
   }
+}
+
+void TableOwner::put_off_move_without_etcd(Config& config) const {
+  if (config.node.address == address) return;
+  std::string trouble;
+  try {
+    const Time end = clock_now() + kPatienceBeforeMove;
+    etcd::Client client(config.etcd, kPatienceBeforeMove);
+    client.run(etcd::Txn().read(KeySpace(config).fabric()));
+    client.set_patience(std::max<Duration>(end - clock_now(), kPatienceBeforeMove / 2));
+    trouble = client.alarm();
+  } catch (const etcd::Unavailable& error) {
+    trouble = error.what();
+  }
+  if (trouble.empty()) return;
+  spdlog::warn(
+      "this agent stays at {}, since only etcd can tell the others of {}; restart it when etcd works: {}",
+      address.to_string(), config.node.address.to_string(), trouble);
+  config.node.address = address;
+  config.node.wan_address = wan_address;
 }
 
 }  // namespace ff

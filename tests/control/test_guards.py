@@ -2,12 +2,14 @@
 
 import json
 import re
+import shutil
 import signal
 import socket
 import subprocess
 import threading
 import time
 
+import pytest
 from etcd_link import EtcdLink, behind_a_link
 from loopback_fabric import PROGRAM, SITES, Fabric, endpoint, eventually, flowfabric, udp_frame
 
@@ -18,6 +20,33 @@ def test_a_site_whose_hosts_live_is_not_retired(fabric: Fabric) -> None:
     fabric.kill("east-forwarder")
     eventually(lambda: fabric.ask("status")["sites"][2]["health"] == "dead")
     assert "host0 is still running" in fabric.run("site", "retire", "east", status=1)
+
+
+@pytest.mark.parametrize(
+    ("command", "node", "has_table"),
+    [
+        ("site retire east", "east-agent", False),
+        ("site retire east", "east-agent", True),
+        ("site retire east", "east-forwarder", False),
+        ("forwarder remove east/0", "east-forwarder", False),
+    ],
+)
+def test_a_node_that_returns_while_a_guard_waits_for_it_stays(
+    fabric: Fabric, command: str, node: str, has_table: bool
+) -> None:
+    admin = fabric.config(node)["node"]["admin"]
+    fabric.kill("east-forwarder", "east-agent")
+    eventually(lambda: len(fabric.status("west-forwarder")["dead_nodes"]) == 2)
+    if not has_table:
+        shutil.rmtree(fabric.folder / "east-state")
+    fabric.edit(node, admin, f"{endpoint(admin)[0]}:7400")
+    words = [PROGRAM, *command.split(), "--config", fabric.file("west-forwarder")]
+    with socket.create_server(endpoint(admin)) as dark, subprocess.Popen(words) as guarded:
+        with dark.accept()[0]:
+            fabric.start(node)
+            before = eventually(lambda: fabric.status(node))["self"]["id"]
+            assert guarded.wait() == 1
+    assert fabric.status(node)["self"]["id"] == before
 
 
 def test_a_drained_host_with_a_silent_admin_port_is_not_retired(files: Fabric) -> None:

@@ -241,6 +241,22 @@ def test_a_host_keeps_its_players_at_a_new_address(fabric: Fabric) -> None:
     assert fabric.play(port)[0] == "west"
 
 
+def test_a_host_keeps_its_address_and_its_players_until_etcd_can_record_a_move(fabric: Fabric) -> None:
+    port = fabric.player_of("west")
+    fabric.kill("etcd")
+    fabric.edit(AGENT, ".2:7010", ".7:7110")
+    fabric.restart(AGENT)
+    time.sleep(3)
+    assert fabric.status("west-forwarder")["dead_nodes"] == []
+    assert fabric.play(port)[0] == "west"
+    assert "restart it when etcd works" in fabric.log(AGENT)
+    fabric.start_etcd()
+    eventually(lambda: hosts(fabric))
+    fabric.restart(AGENT)
+    eventually(lambda: b".7:7110" in b"".join(fabric.stored().values()))
+    assert fabric.play(port)[0] == "west"
+
+
 def test_a_table_with_no_owner_as_of_0_3_0_opens_whole_and_gets_one(fabric: Fabric) -> None:
     port = fabric.player_of("west")
     before = fabric.status(AGENT)

@@ -19,6 +19,8 @@ Objection against_losing_a_site(const Survey& survey);
 Objection against_draining(const Survey& survey, SiteId site, std::optional<uint16_t> forwarder);
 Objection against_removing_forwarder(const Survey& survey, SiteId site, uint16_t forwarder);
 Objection against_retiring_site(const Survey& survey, SiteId site);
+// A node that has only just registered in a dead site still passes for dead.
+Objection against_newcomers(const SurveyedSite& surveyed, const SurveyedSite& later);
 
 // To a drain, or a weight of 0. With no `backend`, it is for all of the host's.
 Objection against_closing_backends(const Survey& survey, std::span<const SurveyedHost> hosts,

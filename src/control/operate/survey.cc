@@ -118,6 +118,17 @@ void Surveyor::ask_near_forwarders(Survey& survey) {
   take_view(survey, forwarders);
 }
 
+void Surveyor::renew_view(Survey& survey) {
+  std::vector<SurveyedForwarder*> forwarders;
+  for (SurveyedSite& site : survey.sites) {
+    for (SurveyedForwarder& forwarder : site.forwarders) {
+      if (!forwarder.status.is_null()) forwarders.push_back(&forwarder);
+    }
+  }
+  survey.view = nullptr;
+  take_view(survey, forwarders);
+}
+
 void Surveyor::take_view(Survey& survey, const std::vector<SurveyedForwarder*>& forwarders) {
   ask(forwarders);
   for (const SurveyedForwarder* forwarder : forwarders) {

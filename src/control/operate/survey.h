@@ -57,6 +57,8 @@ class Surveyor {
   void ask_forwarders(Survey& survey, std::optional<SiteId> site = {});
   // Enough for a view: a few of the configuration's own site, and its own node.
   void ask_near_forwarders(Survey& survey);
+  // Asks again only those that have answered, which is quick. A wait for silent nodes outdates a view.
+  void renew_view(Survey& survey);
   void ask_hosts(Survey& survey, absl::FunctionRef<bool(const HostRecord&)> wanted);
 
   AdminClient& admins() { return admins_; }

@@ -15,6 +15,7 @@ namespace ff {
 struct Premise {
   EtcdRevision read_at = EtcdRevision::kNone;  // kNone if it needs nothing.
   std::set<std::pair<SiteId, std::string>> hosts{};
+  std::optional<std::set<std::string>> backends{};  // Those of the changed host that were looked at.
 };
 
 // Every call blocks, for `patience` at most, and throws if etcd does not answer or a name is unknown.
@@ -37,8 +38,9 @@ class Operator {
   std::vector<BackendRecord> registered_backends(SiteId site, const std::string& host,
                                                  const std::optional<std::string>& backend);
   // Its overrides go too. Unless there is proof that it `has_stopped`, the forwarders wait for it to stop
-  // itself.
-  void retire_host(const std::string& site, const std::string& host, bool has_stopped = false);
+  // itself. It refuses if the name is registered with another id than the one that was `checked`.
+  void retire_host(const std::string& site, const std::string& host, std::optional<NodeId> checked = {},
+                   bool has_stopped = false);
   // For a retired host that held no tuple when it stopped, so that nothing has to be waited out. Any other
   // is left alone.
   void forget_host(const std::string& site, const std::string& name, NodeId host);
@@ -47,14 +49,17 @@ class Operator {
 
   bool set_forwarder_draining(const std::string& site, uint16_t number, bool draining,
                               const Premise& premise = {});
-  void remove_forwarder(const std::string& site, uint16_t number);
+  void remove_forwarder(const std::string& site, uint16_t number, std::optional<NodeId> checked = {});
 
   bool set_site_draining(const std::string& site, bool draining, const Premise& premise = {});
   // Of all the site's backends, those that register later too. Their own drains are left as they are.
   bool set_servers_draining(const std::string& site, bool draining, const Premise& premise = {});
 
-  // The operator's word that all of the site's hosts and forwarders have stopped.
-  void retire_site(const std::string& site);
+  // For the nodes of a site that is retired. Nothing happens if that one is no longer registered.
+  void retire(const HostRecord& host);
+  void retire(const ForwarderRecord& forwarder);
+  // Of the site's hosts that are not registered.
+  void forget_overrides(SiteId site) { prune_overrides(keys_.hosts_of(site), 0); }
 
   // Makes the configuration's services the fabric's. Returns the names of those that changed.
   std::set<std::string> update_services();
@@ -85,7 +90,7 @@ class Operator {
   bool edit_drains(SiteId site, const Premise& premise, absl::FunctionRef<void(Drains&)> edit,
                    const etcd::Txn& more = {});
   // False if there was none.
-  bool end_registration(const std::string& key, bool has_stopped = false);
+  bool end_registration(const std::string& key, std::optional<NodeId> checked, bool has_stopped = false);
 
   Config config_;
   KeySpace keys_;
