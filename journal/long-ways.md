@@ -11,12 +11,23 @@
 | Somebody hangs after 2 s | 75 | 14 |
 | Somebody hangs after 6 s | 30 | 8 |
 
-**Left.** Those have six cuts or more. Since the fix below, somebody hangs after 6 s in 3 of another 400 sets, which have not been traced:
-`KnownIssueWays.NobodyHangsBehindSixCutsAmongFourSites`. Where no way is found and no verdict comes, the reset waits 2.3 s, since a way may yet be found: `KnownIssueDeadlines.ClientsWithNoWayRoundAndNoVerdictAreResetInTime`.
+**Left.** Those have six cuts or more. Where no way is found and no verdict comes, the reset waits 2.3 s, since a way may yet be found: `KnownIssueDeadlines.ClientsWithNoWayRoundAndNoVerdictAreResetInTime`.
 
 **Failed.** To believe a link whole on its receiver's word alone. It cured the run of that test, and left 11 sets hanging for 8.
 
 **Test.** `LongWays.NobodyHangsBehindThreeCuts`.
+
+## Two sites that heard each other, and knew no way
+
+**Found by** random sets of cuts, in 3 of 400. Of the 218 ways to cut links among four sites, one had this result.
+
+**Cause.** Reports went round through one relay, so two sites took each other for alive and reset nobody. But a link counted only once its sender had heard that it was whole, and one sender heard nothing of its receiver. Packets went into the cut.
+
+**Fix.** Such a pair, and no other, takes a link on its receiver's word. It costs nothing.
+
+**Failed.** To let relays send reports on by links that might be whole. Sites that had been cut off were then heard, and three more sets hung.
+
+**Test.** `LongWays.NobodyHangsBehindSixCutsAmongFourSites`, which was an expected failure.
 
 ## A way round that a silent site broke
 

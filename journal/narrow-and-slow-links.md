@@ -15,9 +15,26 @@ If no way carries every size, the usual ways are kept, so a fabric whose whole n
 
 **Not chosen.** To pad the reports themselves: a network that is narrow everywhere would have lost every site.
 
-**Left.** One path between two nodes that is narrow while their sites' link is not, or a narrow link within a site: `KnownIssueWays.NobodyHangsOnOneNarrowPath`.
-
 **Tests.** `OneWay.ALinkThatLosesOnlyLargeDatagramsIsGoneRoundUntilItIsRepaired`, and `ACutLinkIsGoneRoundThoughEveryLinkLosesLargeDatagrams` for the other half.
+
+## One path that does
+
+The same hang, where the fault is between two nodes only. Found by reading the fix above.
+
+**Cause.** A large datagram's ping was lost, but the next small one's pong excused it.
+
+**Fix.** Each path in use is [sounded](../docs/liveness.md#broken-paths) at the size that it is asked to carry, and gone round if only short questions are answered. A relay with a narrow path is taken only for a path that is wholly broken.
+
+**Cost.** Up to 100 padded datagrams a second from a node, and as many short answers. If the whole network is narrower than `max_datagram`, which the manual forbids, connections now leave the kernel and take a relay.
+
+**Left, by reading.** The kernel's tunnels have source ports of their own, so one narrow member of an ECMP group may carry them and no sounding.
+
+**Test.** `OneWay.NobodyHangsOnOneNarrowPath`, which was an expected failure.
+
+## What `status` said of the way round
+
+It said that any site could be lost, though one was the only way round a narrow link. A model-labelled tester found that.
+The view listed every link that carried reports. It now leaves out those that their sender goes round, at no cost. Test: `VerdictsTest.TheViewLeavesOutANarrowLinkThatIsGoneRound`.
 
 ## A site whose links add 500 ms
 

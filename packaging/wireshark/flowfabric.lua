@@ -46,7 +46,7 @@ local MESSAGES = {
   { "Closed", "flow:flow seq" },
   { "Brief", "flow:flow route:Route ack" },
   { "Beat", "clock:ballot sent host closed known settled reply hears hearing weightless tenures" },
-  { "Report", "clock:ballot sent covers known settled reaches sites:number* exceptions:Exception* listing:Listing misses misses_directly voting misses_large" },
+  { "Report", "clock:ballot sent covers known settled reaches sites:number* exceptions:Exception* listing:Listing misses misses_directly voting misses_large tenures" },
   { "Echo", "sent" },
   { "View", "clock:ballot touched sites:SiteView* round_trips_us:number* exceptions:Exception* relays:NodeInfo* large_fabric listing:Listing hears_nobody census:Census" },
   { "Relay", "to:Address from:Address hops channel urgent messages:messages" },
@@ -88,6 +88,7 @@ local MESSAGES = {
   { "Waits", "asked waits:Wait*" },
   { "NamedData", "hold ingress received:ballot is_resent packet:packet" },
   { "ForPlayer", "flow:flow packet:packet" },
+  { "Sounding", "is_long is_answer" },
 }
 -- Numbers of these types are written against the last one of the same type.
 local SERIES = { ballot = true, proposal = true, grant = true, vouch = true }
@@ -106,7 +107,7 @@ local STRUCTS = {
   Page = "id shard first last entries:Listed* cover:Cover",
   Route = "host hold",
   Seat = "holder since",
-  SiteView = "contact doubted hears_us next_hop covers known settled deaf comes_round voting reaches",
+  SiteView = "contact doubted hears_us next_hop covers known settled deaf comes_round voting reaches tenures",
   Wait = "host end waited_ms lease_turns",
   Votes = "id sure votes:Route* behind isns:Isns proposed_ms",
 }

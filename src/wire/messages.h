@@ -513,6 +513,7 @@ struct Report {  // From monitor to monitor.
   uint16_t misses_directly;  // The same, with no relay.
   Revision voting;           // Its site's seating, if those sums show that every seat has caught up.
   uint16_t misses_large;     // Its reports come directly, and its full-size datagrams do not.
+  uint32_t tenures;          // The total of those sums, if one of its forwarders has read further in etcd.
 };
 struct Echo {  // Returns a Report's `sent`, later by the time for which it was kept.
   uint64_t sent;
@@ -528,7 +529,8 @@ struct SiteView {
   bool deaf;         // Its reports come, and say that ours do not.
   bool comes_round;  // They come only through a relay, so no pong can.
   Revision voting;   // Unlike `settled`, it does not wait for a forwarder that lacks etcd.
-  uint16_t reaches;  // As its own reports say.
+  uint16_t reaches;  // As its own reports say, but for the narrow links that it goes round.
+  uint32_t tenures;
 
   bool operator==(const SiteView&) const = default;
 };
@@ -585,6 +587,10 @@ struct Reach {  // Asked directly on a path that has no pongs, and answered thro
                 // arrive?
   bool is_answer;
 };
+struct Sounding {  // Alone in its datagram, and never relayed: see fabric/common/size_check.h.
+  bool is_long;
+  bool is_answer;
+};
 
 using boost::mp11::mp_list;
 // A message's place here is its number on the wire, so new ones go at the end.
@@ -595,12 +601,12 @@ using All =
             Relay, Owed, SoleCopy, Verified, Passed, Relayed, Finished, Confirmed, Deposit, DepositKept,
             NoPlace, Admitted, Place, Placed, Resident, Witness, Witnessed, PortsUsed, PortsHeard, Changes,
             ChangesRead, Kept, NoWayBack, GetRoster, Roster, Enrol, Enrolled, Bequest, Heir, Reach, Yield,
-            Yielded, Told, Proven, IsProven, GetWaits, Waits, NamedData, ForPlayer>;
+            Yielded, Told, Proven, IsProven, GetWaits, Waits, NamedData, ForPlayer, Sounding>;
 // The others are flow-table messages.
 using OnTunnel = mp_list<Data, Admit, Rejected, Query, Mine, Absent, NotMine, Fragment, Who, Introduce, Offer,
                          Moved, Owed, Returned, Verified, Confirmed, NoPlace, Admitted, Passed, PortsUsed,
                          PortsHeard, NoWayBack, Proven, IsProven, NamedData, ForPlayer>;
-using OnLiveness = mp_list<Beat, Report, Echo, View, Changes, ChangesRead, Enrol, Enrolled, Reach>;
+using OnLiveness = mp_list<Beat, Report, Echo, View, Changes, ChangesRead, Enrol, Enrolled, Reach, Sounding>;
 
 template <typename Message, typename List>
 constexpr bool kIn = boost::mp11::mp_contains<List, Message>::value;
@@ -627,6 +633,11 @@ constexpr bool is_urgent(const Message& message) {
 template <typename Message>
 void write(Writer& writer, const Message& message) {
   writer.put(uint8_t{boost::mp11::mp_find<All, Message>::value}, message);
+}
+
+template <typename Message>
+bool begins_with(Bytes body) {
+  return !body.empty() && body.front() == boost::mp11::mp_find<All, Message>::value;
 }
 
 // Hands each message of `body` to `handle`. False if it stopped at a malformed one.

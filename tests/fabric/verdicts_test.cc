@@ -73,6 +73,14 @@ TEST_F(VerdictsTest, TheViewSaysWhomEachSiteReaches) {
   EXPECT_EQ(view().sites[4].reaches, 0b111111);
 }
 
+// Otherwise `status` would not see that the relay is needed.
+TEST_F(VerdictsTest, TheViewLeavesOutANarrowLinkThatIsGoneRound) {
+  for (msg::Report& report : reports_[4]) report.misses_large = 1U << 2;
+  EXPECT_EQ(view().sites[2].reaches, 0b101111);
+  for (msg::Report& report : reports_[4]) report.misses_large = 0b101111;
+  EXPECT_EQ(view().sites[2].reaches, 0b111111);
+}
+
 TEST_F(VerdictsTest, ASiteThatIsHeardButHearsNothingIsAliveAndDeaf) {
   lose_contact(2, 0, Contact::kDead);
   EXPECT_EQ(view().sites[2].contact, Contact::kDirect);

@@ -12,6 +12,7 @@ import sys
 import threading
 
 SITE, NUMBER, PORT = map(int, sys.argv[1:])
+SO_RCVBUFFORCE = 33
 
 
 def describe(peer, **more):
@@ -40,6 +41,8 @@ def serve_udp(server):
 
 def open_udp(family):
     server = socket.socket(family, socket.SOCK_DGRAM)
+    # The usual buffer holds 256 datagrams, and what overflows it would pass for the fabric's loss.
+    server.setsockopt(socket.SOL_SOCKET, SO_RCVBUFFORCE, 16 << 20)
     if family == socket.AF_INET:
         server.setsockopt(socket.IPPROTO_IP, socket.IP_RECVTOS, 1)
     else:

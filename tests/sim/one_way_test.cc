@@ -212,17 +212,21 @@ TEST_P(OneWay, ALinkThatLosesOnlyLargeDatagramsIsGoneRoundUntilItIsRepaired) {
 }
 
 // The monitors' own paths carry every size, and a small ping's pong makes up for a large one's.
-TEST(KnownIssueWays, NobodyHangsOnOneNarrowPath) {
-  OneWayStage stage({1, 1, 1}, 1);
+TEST_P(OneWay, NobodyHangsOnOneNarrowPath) {
+  OneWayStage stage({1, 1, 1}, GetParam());
   stage.place_in(1);
   stage.stay_at(0, {});
   stage.connect();
   ASSERT_EQ(stage.hanging(), 0);
-  stage.world.network.break_path(stage.forwarder(0, 0).node(), stage.hosts_of(1).front()->node(), 1h,
-                                 kNarrow);
+  const NodeInfo host = stage.hosts_of(1).front()->node();
+  stage.world.network.break_path(stage.forwarder(0, 0).node(), host, 5s, kNarrow);
   stage.run_for(4s);
-  ASSERT_EQ(stage.reset(), 0);
-  expect_known_issue("hanging", [&] { EXPECT_EQ(stage.hanging(), 0); });
+  EXPECT_EQ(stage.reset(), 0);
+  EXPECT_EQ(stage.hanging(), 0);
+  const Forwarder& ingress = *stage.fleet.forwarders.front().forwarder();
+  EXPECT_EQ(ingress.status().broken_paths, std::vector{host.id});
+  stage.run_for(2s);
+  EXPECT_TRUE(ingress.status().broken_paths.empty());
 }
 
 // As when `max_datagram` is too high for the whole network, and the game's packets are small.
@@ -429,11 +433,11 @@ TEST(LongWays, NobodyHangsBehindElevenCuts) {
   EXPECT_EQ(stage.hanging(), 0);
 }
 
-// Six of the twelve directions. It is the smallest of 400 random sets in which somebody hangs.
-TEST(KnownIssueWays, NobodyHangsBehindSixCutsAmongFourSites) {
+// The sites form one ring of whole links, two of which are whole in both directions.
+TEST(LongWays, NobodyHangsBehindSixCutsAmongFourSites) {
   OneWayCuts stage({1, 3, 2, 2}, {{0, 1}, {0, 3}, {1, 0}, {1, 2}, {2, 3}, {3, 2}});
   stage.run_for(6s);
-  expect_known_issue("hanging", [&] { EXPECT_EQ(stage.hanging(), 0); });
+  EXPECT_EQ(stage.hanging(), 0);
 }
 
 // Its own site hears it and it hears the others, or the reverse. So no pong comes to it or from it, on any

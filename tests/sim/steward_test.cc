@@ -93,6 +93,22 @@ TEST(Steward, ASiteWhoseMonitorsAllLackEtcdGoesOnVoting) {
   EXPECT_EQ(play(3), 0U);
 }
 
+TEST(Steward, ASiteWhoseMonitorsAllLackEtcdIsSaidToVoteOnceItsSeatsAreFilled) {
+  Stage stage(plan_with({4, 1, 1}));
+  for (size_t number = 0; number < 3; ++number) stage.fleet.forwarders[number].lose_etcd();
+  stage.forwarder(0, 3).crash();
+  stage.forwarder(0, 3).restart();
+  const auto is_said_to_vote = [&] {
+    return stage.fleet.forwarders[4].forwarder()->status().sites[0].settled;
+  };
+  ASSERT_TRUE(stage.world.timeline.run_until([&] { return !is_said_to_vote(); }, 2s));
+  ASSERT_TRUE(stage.world.timeline.run_until(is_said_to_vote, 15s));
+  size_t filled = 0;
+  for (size_t number = 0; number < 4; ++number)
+    filled += stage.fleet.forwarders[number].forwarder()->status().seats_caught_up;
+  EXPECT_EQ(filled, stage.world.plan.settings.shards);
+}
+
 TEST(Steward, ASiteWithADeadForwarderInItsSeatsIsNotSaidToVote) {
   Stage stage(plan_with({2, 2, 2}));
   stage.world.etcd.stop();

@@ -51,4 +51,10 @@ inline uint32_t digest_of_tenure(ShardId shard, Seat seat) {
   return static_cast<uint32_t>(remix(uint64_t{shard} << 32 | static_cast<uint32_t>(seat.since)));
 }
 
+inline uint32_t digest_of_tenures(const Seating& seating) {
+  uint32_t sum = 0;
+  for (ShardId shard = 0; const Seat seat : seating.seats) sum += digest_of_tenure(shard++, seat);
+  return sum;
+}
+
 }  // namespace ff

@@ -24,9 +24,13 @@ class PathCheck {
     unanswered_.push_back({last_ping_, prompt, now});
     return last_ping_;
   }
-  void on_pong(uint8_t pong) {
+  // Returns whether an earlier ping has had none.
+  bool on_pong(uint8_t pong) {
     const auto answered = std::ranges::find(unanswered_, pong, &Ping::number);
-    if (answered != unanswered_.end()) unanswered_.erase(unanswered_.begin(), answered + 1);
+    if (answered == unanswered_.end()) return false;
+    const bool skips = answered != unanswered_.begin();
+    unanswered_.erase(unanswered_.begin(), answered + 1);
+    return skips;
   }
 
   // An `urgent` pong goes in a datagram of its own if no other takes it along.

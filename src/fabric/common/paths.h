@@ -27,15 +27,16 @@ class Paths {
   Peer* any_forwarder(SiteId site, const Peer& other, size_t turn) const;
   // The peer lives, and our datagrams do not seem to reach it directly.
   bool broken(const Peer& to) const { return !answers(to) && peers_.alive(to); }
-  // Those that have been broken for too long to be only slow.
+  // Those that have been broken for too long to be only slow, or that lose large datagrams.
   std::vector<NodeId> broken_paths() const;
 
  private:
   bool answers(const Peer& to) const {
     return !to.path.broken(clocks_.awake(), peers_.round_trip(to)) || to.path.is_reached(clocks_.awake());
   }
-  bool can_relay(const Peer& peer) const;
-  Peer* detour(const Peer& to, const Journey& journey) const;
+  enum class Width : uint8_t { kFull, kAny };
+  bool can_relay(const Peer& peer, Width width) const;
+  Peer* detour(const Peer& to, const Journey& journey, Width width) const;
 
   NodeInfo self_;
   const Clocks& clocks_;

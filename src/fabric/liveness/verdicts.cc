@@ -51,6 +51,22 @@ SiteId next_hop(const Settings& settings, SiteId self, SiteId to, const ReportsB
   return to;
 }
 
+// The sender knows of a whole link only once its receiver has a way back.
+bool arrives(const ReportsBySite& reports, SiteId from, SiteId to) {
+  return reaches(reports, from, to) || std::ranges::any_of(reports[to], [&](const msg::Report* report) {
+           return (report->misses_directly >> from & 1) == 0;
+         });
+}
+
+uint16_t links_in_use(const Settings& settings, SiteId from, const ReportsBySite& reports,
+                      const Links& links) {
+  uint16_t used = 0;
+  for (SiteId to = 0; to < settings.sites; ++to) {
+    if (reaches(reports, from, to) && next_hop(settings, from, to, reports, links) == to) used |= 1U << to;
+  }
+  return used;
+}
+
 // How many sites fell silent at the same moment as this one, itself included. One whose hosts still answer
 // has only lost its forwarders, and one behind a cut link may only have lost its relay.
 size_t lost_with(const Settings& settings, SiteId site, const ReportsBySite& reports, const Links& links) {
@@ -96,6 +112,10 @@ msg::SiteView judge_heard_site(SiteId site, const ReportsBySite& reports) {
     view.voting = std::max(view.voting, report->voting);
     view.settled = std::min(view.settled, report->settled);
   }
+  // A monitor that misses a forwarder has too small a total.
+  view.tenures = std::ranges::min(reports[site], {}, [](const msg::Report* one) {
+                   return one->exceptions.size();
+                 })->tenures;
   return view;
 }
 
@@ -172,9 +192,12 @@ msg::View judge_sites(const Settings& settings, SiteId self, const ReportsBySite
                                                     : judge_heard_site(site, heard));
     judged.deaf = heard[site].empty() && !all[site].empty();
     judged.comes_round = site != self && contact_between(heard, self, site) == Contact::kRelayed;
-    for (const msg::Report* report : all[site]) judged.reaches |= report->reaches;
+    judged.reaches = links_in_use(settings, site, all, links);
     judged.next_hop = next_hop(settings, self, site, all, links);
     judged.hears_us = contact_between(heard, site, self) <= Contact::kRelayed;
+    // Two sites that hear each other reset nobody, so they need whatever way their reports have taken.
+    if (!heard[site].empty() && judged.hears_us && judged.next_hop == site && !reaches(all, self, site))
+      judged.next_hop = first_hop(settings, self, site, all, links, arrives).value_or(site);
     view.round_trips_us.push_back(links.round_trips_us[site]);
   }
   return view;
