@@ -112,7 +112,7 @@ TEST(QuietFlows, WhoseErrorsAreLateAnywayKeepNoNewPlayerOut) {
   fabric.wired().frozen = {4, 5};  // So that the dying host has all.
   fabric.run_for(500ms, 0, 0);
   fabric.set_udp_burst(25);
-  fabric.run_for(14s, 0, 0);
+  EXPECT_EQ(fabric.run_for(14s, 0, 0).last_resorts, 0U) << "the news of quiet flows came in bursts";
   fabric.set_udp_burst(0);
   fabric.wired().frozen = {};
   fabric.run_for(4s, 0, 0);
