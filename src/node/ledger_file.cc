@@ -96,6 +96,7 @@ LedgerFile::LedgerFile(const Config& config, Descriptor locked, bool is_successo
       may_be_old) {
     if (is_successor) throw std::runtime_error("this program cannot go on with the running one's ledger");
     checked(ftruncate(file_.get(), 0), "cannot empty the ledger");
+    write_in_place(file_.get());
     size_ = 0;
     if (!grow(kStepBytes)) throw std::runtime_error("there is no room for the ledger");
     head = wanted;

@@ -191,6 +191,28 @@ def test_a_full_btrfs_ends_no_connection(lab: Lab, tmp_path: Path) -> None:
         assert_go_on(old)
 
 
+def test_an_agent_has_few_links_to_close_however_many_networks_its_host_has(lab: Lab) -> None:
+    """The kernel waits for each as the process ends, and the next agent for all of them."""
+    config = lab.backend(0, 0)["config"]
+    stop_agent(lab)
+    agent = lab.start(HOST, "sh", "-c", f"echo $$; exec {PROGRAM} agent --config {config} 2>/dev/null")
+    descriptors = Path(f"/proc/{int(agent.stdout.readline())}/fd")
+
+    def links() -> int:
+        return shell(lab, f"ls -l {descriptors} 2>/dev/null || true").replace("-", "_").count("bpf_link")
+
+    wait_for_hosts(lab, 1)
+    wait_until(links, "it has attached its programs")
+    add = """ip link add br$n up type bridge; ip address add 172.20.$n.1/24 dev br$n
+        [ $n -gt 15 ] || ip route add 172.21.$n.0/24 via 172.20.$n.2"""
+    shell(lab, f"for n in $(seq 30); do {add}; done")
+    wait_until(lambda: "bpf" in shell(lab, "tc filter show dev br30 egress"), "the last is hooked")
+    assert links() < 10
+    agent.kill()
+    agent.wait()
+    shell(lab, "for n in $(seq 30); do ip link set br$n group 7; done; ip link delete group 7")
+
+
 def test_a_full_state_folder_is_a_refusal(lab):
     config = lab.backend(0, 0)["config"]
     folder = Path(config).parent / tomllib.loads(Path(config).read_text())["agent"]["state_dir"]
