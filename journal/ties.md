@@ -24,6 +24,6 @@ A first round that the witnesses have granted now overrides at once. If the deni
 Found by the simulator, in seed 140002651. The yield came only in a second round, after a lookup. With 206 ms between the two ingresses, the first had refused the flow by then: up to 26 of 32 in a script.
 A denial now says whether the rival's vote is young and has no route. Beside a dead seat, a first round that meets such a vote goes on, and so breaks its tie at once. The rules of voting are the same, so the model is too.
 
-Asking for the yield only once an override had been denied was tried first, and saved few. Between still farther sites the steps can outlast the 850 ms: at 258 ms, 16 of 896 flows were refused.
+Asking for the yield only once an override had been denied was tried first, and saved few. Between still farther sites the steps can outlast the 850 ms: at 258 ms, 16 of 896 flows were refused (`KnownIssueTies`).
 
 Tests: `Ties`, `YieldsTest`.
