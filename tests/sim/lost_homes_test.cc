@@ -1,6 +1,8 @@
 // A host or a site dies while homes lose their votes.
 #include <gtest/gtest.h>
 
+#include <bitset>
+
 #include "fabric/timing.h"
 #include "tests/known_issue.h"
 #include "tests/sim/steered.h"
@@ -259,6 +261,74 @@ TEST(Ledgers, SpeakThoughSiblingsCrashInTurn) {
       EXPECT_EQ(stage.newcomers_turned_away(), 0U);
     }
   }
+}
+
+using LedgersOfSiblings = Seeded;
+
+// The seats go round before the site dies too, so that some ledgers have older chains.
+TEST_P(LedgersOfSiblings, HaveEveryVoteWhicheverOfThemCrash) {
+  Random random(GetParam());
+  FewVoters stage(4, /*udp=*/0.5, /*shards=*/256);
+  std::bitset<4> down;
+  const auto toggle = [&](size_t number) {
+    down.flip(number)[number] ? stage.forwarder(0, number).crash() : stage.forwarder(0, number).restart();
+  };
+  const auto come_and_go = [&](int times) {
+    for (int time = 0; time < times; ++time, stage.run_for(random.any_scale(100ms, 3200ms)))
+      toggle(random.below(down.size()));
+  };
+  come_and_go(6);
+  if (down.all()) toggle(0);
+  stage.run_for(6s);
+  stage.stay_at(0, {});
+  stage.open_and_lose_their_site();
+  come_and_go(12);
+  for (size_t number = 0; number < down.size(); ++number) {
+    if (down[number]) toggle(number);
+  }
+  stage.expect_no_second_server();
+  EXPECT_EQ(stage.newcomers_turned_away(), 0U);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, LedgersOfSiblings, testing::Values(1, 2, 3, 4, 45, 84, 104, 133, 198, 253));
+
+// Each is given the seats of the one before, too late to deposit them.
+size_t refused_after_orderly_stops_in_turn(bool ledgers) {
+  size_t refused = 0;
+  for (const Duration apart : {30ms, 60ms, 100ms}) {
+    Plan plan = punctual_plan({3, 3, 3}, /*udp=*/0, 100ms, Kind::kMixed);
+    plan.ledgers = ledgers;
+    Routed stage(std::move(plan));
+    stage.connect();
+    stage.hosts_of(2).front()->power_off();
+    stage.run_for(4s);
+    for (ForwarderProcess& process : stage.fleet.forwarders) process.leave();
+    stage.run_for(500ms);
+    for (size_t number = 0; number < 3; ++number, stage.run_for(apart)) {
+      for (SiteId site = 0; site < 3; ++site) {
+        stage.forwarder(site, number).crash();
+        // As the steward does once that one has left etcd.
+        const SiteMembers& members = stage.world.etcd.latest().sites[site];
+        const std::vector rest(members.forwarders->begin() + static_cast<ptrdiff_t>(number) + 1,
+                               members.forwarders->end());
+        if (!rest.empty()) stage.world.etcd.request(site, Reseat{site, rest, members.seating->revision, true});
+      }
+    }
+    stage.run_for(1500ms);
+    for (Process& process : stage.fleet.forwarders) process.restart();
+    stage.run_for(6s);
+    refused += stage.newcomers_refused();
+  }
+  return refused;
+}
+
+TEST(Ledgers, OutlastSiblingsThatStopInTurn) {
+  EXPECT_EQ(refused_after_orderly_stops_in_turn(/*ledgers=*/true), 0U);
+}
+
+TEST(KnownIssueDeposits, OutlastSiblingsWithNoLedgerThatStopInTurn) {
+  const size_t refused = refused_after_orderly_stops_in_turn(/*ledgers=*/false);
+  expect_known_issue(kRefused, [&] { EXPECT_EQ(refused, 0U) << kRefused; });
 }
 
 // The dead site had etcd's leader, and the forwarder's successor cannot register until there is another.

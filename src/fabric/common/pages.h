@@ -28,7 +28,7 @@ inline msg::Copy route_fetch_of(ShardId shard, Time asked_at = {}) {
 // Whether the seat's holder is known to have caught up. A site's view leaves out the homes that it misses.
 inline bool has_caught_up(const Peers& peers, SiteId site, Seat seat) {
   const Peer* holder = peers.find(seat.holder);
-  return holder != nullptr && holder->verdict == Health::kAlive &&
+  return holder != nullptr && !holder->replaced && holder->verdict == Health::kAlive &&
          peers.site(site).view.settled >= seat.since;
 }
 
