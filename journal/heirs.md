@@ -14,3 +14,9 @@ What is left: a process that crashes before it can answer may still be seated, b
 To close the first, every seating would have to wait for agents that may be dead. [The ledger](ledger.md) cures it, and `KnownIssueDeposits` shows it where there is none, with lives of 20 ms.
 
 Tests: `Deposits.OutlastCrashesInQuickSuccession` and `AreWithdrawnByTheirHeirsWhenTheHostReturns`.
+
+## Siblings that stop in turn
+
+A model-labelled tester stopped all forwarders in order, 200 ms apart, while a host was dead, and 40% of new players were refused for minutes. Each was given the last one's seats as it exited, so no deposit counted.
+[Lent ledgers](ledger.md#a-sibling-has-the-seats) cure that (`Ledgers.OutlastSiblingsThatStopInTurn`), but not if the machines reboot (`KnownIssueDeposits.OutlastSiblingsWithNoLedgerThatStopInTurn`).
+The steward could hold the seats back while a sibling is stopping. That was not built: in a long rolling restart they would stay empty, and beside a dark site that refuses players too.

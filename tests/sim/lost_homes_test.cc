@@ -394,12 +394,13 @@ TEST(KnownIssueBareMajority, AnOrderlyRestartBesideADarkSiteTurnsNobodyAway) {
 
 // A live host's lists take long, as those of one with millions of holds do. Its site has no forwarder, so
 // that nothing else is late.
-size_t refused_behind_slow_lists(bool ledgers) {
+size_t refused_behind_slow_lists(bool ledgers, Duration unseated_for = 0s) {
   Plan plan = punctual_plan({1, 1, 1}, /*udp=*/0.5, 100ms, Kind::kMixed);
   plan.ledgers = ledgers;
   Routed stage(std::move(plan));
   stage.connect();
   stage.forwarder(2, 0).power_off();
+  stage.run_for(unseated_for);
   for (const SiteId to : {0, 1})
     stage.world.network.link(2, to).lag[static_cast<size_t>(Channel::kTable)] = 20s;
   stage.kill_every_forwarder(100ms);
@@ -410,6 +411,8 @@ size_t refused_behind_slow_lists(bool ledgers) {
 
 TEST(Ledgers, StandInForALiveHostWhoseListsAreSlow) {
   EXPECT_EQ(refused_behind_slow_lists(/*ledgers=*/true), 0U);
+  // By then that seat is empty, so no home is suspect, and the rebuild begins.
+  EXPECT_EQ(refused_behind_slow_lists(/*ledgers=*/true, 3s), 0U);
 }
 
 TEST(KnownIssueLostHomes, SlowListsTurnNobodyAwayThoughNoForwarderHasALedger) {
