@@ -9,6 +9,7 @@ Its rebuild then waited for the dead site's verdict, which needs that new monito
 
 The wait was needless for a home with a ledger, which [is witness enough](ledger.md#a-sibling-has-the-seats). It now reads its own if another home is suspect, and votes about 750 ms sooner.
 That costs a second copy, for the routes that it has missed. Test: `Ledgers.SpeakBeforeADarkSiteHasItsVerdict`.
+In three drills each, 536 to 830 players were refused before, up to 103 of them in the calm; now 246 to 309, and none in the calm.
 
 The election remains (`KnownIssueNoEtcd.NobodyIsRefusedInAnElectionBesideADarkSiteAndACrash`). So do the late resets, which do need the verdict (`KnownIssueDeadlines.ADeathThatASecondFaultHidesIsResetInTime`).
 

@@ -311,7 +311,8 @@ size_t refused_after_orderly_stops_in_turn(bool ledgers) {
         const SiteMembers& members = stage.world.etcd.latest().sites[site];
         const std::vector rest(members.forwarders->begin() + static_cast<ptrdiff_t>(number) + 1,
                                members.forwarders->end());
-        if (!rest.empty()) stage.world.etcd.request(site, Reseat{site, rest, members.seating->revision, true});
+        if (!rest.empty())
+          stage.world.etcd.request(site, Reseat{site, rest, members.seating->revision, true});
       }
     }
     stage.run_for(1500ms);
@@ -431,6 +432,21 @@ TEST(Ledgers, LetTheDeadHostsSilentClientsBeReset) {
   stage.kill_every_forwarder(200ms);
   stage.run_for(3s);
   for (Client* client : clients) EXPECT_TRUE(client->connection().ended);
+}
+
+TEST(Ledgers, LetADarkSitesSilentClientsBeReset) {
+  for (const Duration down_for : {0ms, 200ms, 3000ms}) {
+    Plan plan = punctual_plan({1, 1, 1}, /*udp=*/0, 100ms, Kind::kMixed);
+    plan.traffic.silent = 1;
+    Routed stage(std::move(plan));
+    stage.place_in(2);
+    const std::vector<Client*> clients = stage.players.connect_newcomers(48);
+    stage.run_for(1s);
+    stage.darken(2);
+    stage.kill_every_forwarder(down_for);
+    stage.run_for(3s);
+    for (Client* client : clients) EXPECT_TRUE(client->connection().ended) << down_for / 1ms;
+  }
 }
 
 }  // namespace
