@@ -24,8 +24,26 @@ Each of those runs had its lab at least 39 ms late. In a run that was measured t
 In that test all 213 are second SYNs, which cannot be deferred again, and got no turn while the forwarder's inbox was behind.
 Letting those start all the same was built, and taken out: 164 were still refused.
 
-## The ledger on starved cores
+## The flood yields
 
-Six sites on three cores lost one of them in a flood of 24,000 SYNs a second. Before the ledger 6 to 16 real clients were refused in a run, and with it 8 to 48. With no flood it was 4 to 14, and 2 to 11.
-The nodes use about a tenth more processor time in that flood than they did, and the ledger's writes and page faults are the largest new entries in a profile.
-With the ledger switched off, 8 to 37 were refused in four runs, and three of them held. Of four with it, none did. So it is suspected, but not shown to be the cause.
+A model-labelled tester's drill refused 183 before its fault, and answered UDP flows after 5 s, though its lab was on time. The lab outranks the nodes, and all 24 processes had two cores, which were 97% busy.
+A forwarder started rounds whenever it had just caught up, nearly all for the flood, so it and the homes never stayed so. Second SYNs and UDP flows waited behind those.
+
+Now a forwarder that has been behind in the last 250 ms defers a flood's first SYNs at once, and starts up to 1,000 second SYNs and UDP flows a second even while it is behind.
+Familiar clients are deferred only if the flood comes from such networks too. The cost is a second for some who would have waited 425 ms.
+
+| That drill on two cores, two runs each | Before | After |
+|---|---|---|
+| Refused before the fault | 66, 137 | 4, 0 |
+| No answer within 2 s | 58, 72 | 1, 1 |
+| Refused in all | 761, 1,024 | 542, 483 |
+| Reset late | 19, 109 | 17, 32 |
+
+Test: `StarvedFlood.CostsNoPlayerAtAForwarderWithAThirdOfACore`, which had 158 refused. Either half alone did little, and some settings of that test are worse than before.
+Ageing the inbox in real time, so that a starved home sheds proposals sooner, helped the test and harmed the drill.
+
+**What is left** is in `KnownIssueStarvedFlood`. After a failure nothing is deferred, so a forged SYN from a familiar network cannot be told from a player's.
+
+**The ledger** was suspected, since such drills seemed to refuse more with it. In a profile of one it has 4% of the nodes' time, so it brings the shortage that much nearer, and is no cause of its own.
+
+**With no flood,** 2,500 new flows a second and their fabric took 96% of two cores, and nobody was refused. The tester's run, which refused 1,123, got 84% of them. That is an overload.

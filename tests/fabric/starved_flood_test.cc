@@ -7,25 +7,82 @@
 namespace ff {
 namespace {
 
-// One forwarder runs for 6 ms in every 50.
+// The forwarders with these ids run for only a part of every 50 ms. Returns how many players are refused.
+size_t run_starved(BusyFabric& fabric, const std::set<uint32_t>& ids, Duration part, int slices) {
+  const std::set<uint32_t> dead = fabric.wired().frozen;
+  size_t refused = 0;
+  for (int slice = 0; slice < slices; ++slice) {
+    fabric.wired().frozen.insert(ids.begin(), ids.end());
+    refused += fabric.run_for(50ms - part, 1, 0).refused;
+    fabric.wired().frozen = dead;
+    refused += fabric.run_for(part, 1, 0).refused;
+  }
+  return refused;
+}
+
 size_t players_refused(size_t forged_per_ms) {
   BusyFabric fabric;
   fabric.run_for(2s, 1, 0);
   fabric.set_flood(forged_per_ms);
-  size_t refused = 0;
-  for (int slice = 0; slice < 40; ++slice) {
-    fabric.wired().frozen = {1};
-    refused += fabric.run_for(44ms, 1, 0).refused;
-    fabric.wired().frozen = {};
-    refused += fabric.run_for(6ms, 1, 0).refused;
-  }
+  const size_t refused = run_starved(fabric, {1}, 6ms, 40);
   fabric.set_flood(0);
   return refused + fabric.run_for(1500ms, 0, 0).refused;
+}
+
+struct Losses {
+  size_t tcp_refused = 0;
+  int64_t udp_not_opened = 0;
+};
+
+// A TCP client and a UDP flow come each millisecond, for 3 s.
+Losses losses_with(Duration part, size_t forged_per_ms) {
+  constexpr int64_t kEach = 3000;
+  BusyFabric fabric;
+  fabric.set_reconnects(false);
+  fabric.run_for(2s, 1, 0);
+  fabric.set_flood(forged_per_ms);
+  fabric.set_udp_burst(1);
+  size_t refused = run_starved(fabric, {1}, part, 60);
+  fabric.set_flood(0);
+  fabric.set_udp_burst(0);
+  refused += fabric.run_for(2500ms, 0, 0).refused;
+  const auto opened = static_cast<int64_t>(fabric.wired().count(Counter::kOpened) + refused);
+  return {refused, 2000 + 2 * kEach - opened};
+}
+
+TEST(StarvedFlood, CostsNoPlayerAtAForwarderWithAThirdOfACore) {
+  const Losses losses = losses_with(15ms, 30);
+  EXPECT_EQ(losses.tcp_refused, 0U);
+  EXPECT_EQ(losses.udp_not_opened, 0);
 }
 
 TEST(KnownIssueStarvedFlood, GetsNoPlayerRefused) {
   EXPECT_EQ(players_refused(0), 0U);
   const size_t refused = players_refused(30);
+  expect_known_issue("players were refused", [&] { EXPECT_EQ(refused, 0U) << "players were refused"; });
+}
+
+TEST(KnownIssueStarvedFlood, KeepsNoUdpFlowFromOpening) {
+  EXPECT_EQ(losses_with(6ms, 0).udp_not_opened, 0);
+  const Losses losses = losses_with(6ms, 30);
+  expect_known_issue("did not open", [&] { EXPECT_EQ(losses.udp_not_opened, 0) << "some did not open"; });
+}
+
+// For 1.75 s after a failure no SYN is deferred, so each needs a round or a refusal.
+size_t refused_after_a_sites_loss(size_t forged_per_ms) {
+  BusyFabric fabric;
+  fabric.set_reconnects(false);
+  fabric.run_for(2s, 1, 0);
+  fabric.set_flood(forged_per_ms);
+  EXPECT_EQ(run_starved(fabric, {1, 2, 3}, 15ms, 20), 0U);
+  fabric.lose_last_site();
+  fabric.run_for(1s, 0, 0);  // Those that were on their way to it are refused.
+  return run_starved(fabric, {1, 2}, 15ms, 20);
+}
+
+TEST(KnownIssueStarvedFlood, ThroughASitesLossGetsNoPlayerRefused) {
+  EXPECT_EQ(refused_after_a_sites_loss(0), 0U);
+  const size_t refused = refused_after_a_sites_loss(60);
   expect_known_issue("players were refused", [&] { EXPECT_EQ(refused, 0U) << "players were refused"; });
 }
 

@@ -119,6 +119,7 @@ class Openings {
   Opening& begin(const Key& key, Backlog backlog, const Answer& answer, bool persist);
   void note_repeat(Opening& opening);
   bool has_time() const;
+  bool may_pass_flood(const Opening& opening);
   bool start(Opening& opening);
   bool start_next(WaitingLine& line);
   Time start_some();
@@ -159,6 +160,7 @@ class Openings {
   FirstTries left_;
   AddressProofs proofs_{node_, seats_};
   Allowance real_deferrals_{1'000, 4'000};  // As many as a line takes when they come back.
+  Allowance beside_flood_{1'000, 200};
   AnswerTimer answers_;
   SecondCopies second_copies_{node_, budget_};
 };
