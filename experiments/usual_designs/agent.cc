@@ -107,6 +107,11 @@ void Agent::on_lease(Time /*asked_at*/, Time /*now*/) {}
 // NOLINTNEXTLINE(readability-convert-member-functions-to-static): the product's interface.
 bool Agent::is_starting() const { return false; }
 
+void Agent::doubt_table() {}
+
+// NOLINTNEXTLINE(readability-convert-member-functions-to-static): the product's interface.
+bool Agent::trusts_table() const { return true; }
+
 // NOLINTNEXTLINE(readability-convert-member-functions-to-static): the product's interface.
 bool Agent::finished() const { return false; }
 

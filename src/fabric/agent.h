@@ -65,7 +65,13 @@ class Agent {
   // this and stopped, and loads it before any other call.
   void carry(Archive& archive);
 
-  // It has yet to index a large kept table. It keeps its host alive, drops packets, and has no true status.
+  // Before any other call: the kept table may be an older copy. It then finishes if its monitors show that.
+  void doubt_table();
+  // It is not in doubt, or they have had their say.
+  bool trusts_table() const;
+
+  // It has yet to index a large kept table, or to hear of a doubted one. It keeps its host alive, drops
+  // packets, and has no true status.
   bool is_starting() const;
   // The host was retired, or out of touch for so long that it may have been, and has reset its
   // connections. To serve again it needs a blank table and a new registration.

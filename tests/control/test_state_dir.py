@@ -82,6 +82,8 @@ def expect_a_new_id_after(fabric: Fabric, restore: str, is_contained: bool = Fal
     save_state(fabric)
     fabric.player_of("west")
     before = fabric.status(AGENT)["self"]["id"]
+    if is_contained:
+        time.sleep(0.3)  # Only a later heartbeat can show that the copy is old.
     fabric.kill(AGENT)
     subprocess.run(restore, shell=True, cwd=fabric.folder, check=True)
     if is_contained:
@@ -129,9 +131,10 @@ def test_an_older_copy_in_another_file_starts_afresh_in_a_container(fabric: Fabr
     expect_a_new_id_after(fabric, "rm -r west-state; mv saved west-state", is_contained=True)
 
 
-@pytest.mark.xfail(strict=True, raises=OldTableTakenForCurrentError)
-def test_known_issue_an_older_table_in_the_same_file_starts_afresh_in_a_container(fabric: Fabric) -> None:
+def test_an_older_table_in_the_same_file_starts_afresh_in_a_container(fabric: Fabric) -> None:
+    west = fabric.status(AGENT)["self"]["id"]
     expect_a_new_id_after(fabric, "cp saved/table west-state/", is_contained=True)
+    assert fabric.stored(f"retired/{west}"), "it was forgotten on the word of an empty table"
 
 
 def test_leaving_with_an_older_and_empty_table_forgets_nobody(fabric: Fabric) -> None:

@@ -24,7 +24,7 @@ class Member {
   bool needed_as_monitor(Revision known) const;
 
   bool beat_due();
-  // Fills in the beat's times and membership, and sends it.
+  // Fills in the beat's membership and the times that it lacks, and sends it.
   void beat(msg::Beat beat);
   Time next_beat() const { return timer_.next(); }
   // Sends the next beat at once, since it has news.
