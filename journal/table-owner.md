@@ -36,8 +36,15 @@ Two first choices were wrong.
 - **`owner.json` named the witness.** A model-labelled tester restored a backup of 0.3.0, which has no such file. The name is now a hash of the fabric, the host's name and the folder's path.
   Another moved `state_dir` and went back, where the old witness vouched for the old table. So an agent also reads its host's witnesses of other folders.
 
-**What is left.** With no witness, a copy in the same file or one of 0.3.0 is taken up. If it is empty and over 90 s old, the agent has etcd forget its host too soon. Sharing the machine's `/dev/shm` cures both.
+## With no witness
 
-**Not taken.** The file's change time also moves with a `chown`, and is rolled back with a snapshot. The monitors know of later heartbeats, but the agent may answer a query before it hears them.
+The monitors remember an agent's last heartbeat, and their views repeat its time. The table now records it too. An agent with no witness hears only views until one has that time, or for 200 ms,
+and meanwhile dates its own heartbeats back, so that they replace nothing. If the monitors know of a later one, it starts afresh, and has etcd forget nobody.
+A table of an earlier release is judged by its last answered heartbeat, with 10 s to spare. The cost is that such a restart drops up to 50 ms more of the packets.
 
-Tests: `test_an_older_table_that_is_written_over_the_file_starts_afresh`, and those that follow it.
+**What is left.** A copy passes if it was made after the agent's last heartbeat (for an earlier release, in its last 10 s), or if no monitor that heard that answers in time. Nothing outside the machine then knows more than the copy.
+Waiting for a monitor for good would keep a sound host's players waiting whenever its site's forwarders are down. `--leave` asks no monitor, so it believes an older and empty copy. Sharing the machine's `/dev/shm` cures all this.
+
+**Not taken.** The file's change time also moves with a `chown`, and is rolled back with a snapshot.
+
+Tests: `test_an_older_table_that_is_written_over_the_file_starts_afresh`, those that follow it, `OlderTable.*` and `KnownIssueOlderTable`.

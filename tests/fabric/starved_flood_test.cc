@@ -74,9 +74,9 @@ size_t refused_after_a_sites_loss(size_t forged_per_ms) {
   fabric.set_reconnects(false);
   fabric.run_for(2s, 1, 0);
   fabric.set_flood(forged_per_ms);
-  EXPECT_EQ(run_starved(fabric, {1, 2, 3}, 15ms, 20), 0U);
+  EXPECT_EQ(run_starved(fabric, {1, 2, 3}, 15ms, 20) + fabric.run_for(1500ms, 0, 0).refused, 0U);
   fabric.lose_last_site();
-  fabric.run_for(1s, 0, 0);  // Those that were on their way to it are refused.
+  fabric.run_for(600ms, 0, 0);
   return run_starved(fabric, {1, 2}, 15ms, 20);
 }
 
