@@ -25,6 +25,7 @@ The cost is a new message, and such clients may get each twice. Test: `test_a_ho
 ## A silent gateway
 
 Found by a model-labelled tester: a game host's gateway stopped answering while the carrier stayed, and its players hung for good.
-The agent now reads the gateway's neighbour entry. From when that has failed until it answers, the host is as one with no carrier: `test_a_host_whose_gateway_fails_closes_and_resets_its_players`.
+The agent now reads the gateway's neighbour entry. From when that has failed, or has been sought for 1.5 s, until it answers, the host is as one with no carrier: `test_a_host_whose_gateway_fails_closes_and_resets_its_players`.
+To look for the failure alone missed it in most runs, since the next packet begins another search.
 
 **Still open.** With its defaults, Linux takes 8 to 55 s to give up: `test_known_issue_it_does_so_in_time`. Routers limit their answers to ARP, so quicker probes of our own could reset the players of a sound host.

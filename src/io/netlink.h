@@ -41,7 +41,7 @@ struct FoundRoute {
   bool is_dark() const { return dark.size() == devices.size(); }
 };
 
-enum class Neighbour : uint8_t { kKnown, kUnknown, kFailed };
+enum class Neighbour : uint8_t { kKnown, kUnknown, kSought, kFailed };
 
 // Adding what is there, or removing what is not, succeeds. Any other refusal throws.
 class Netlink {
