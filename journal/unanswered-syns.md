@@ -16,10 +16,11 @@ The agent sends an error for a flow's first datagram that netfilter has dropped 
 **Failed attempts,** found by model-labelled testers. "Not seen at a socket's lookup" was first taken for "dropped". That gave errors to the players of silent servers behind stateless NAT, other zones and transparent proxies.
 To rule out each unseen way left connected sockets, containers and busy hosts with no error at all, and still missed some ways.
 
-**Still open.**
+A buffer is used again as soon as a server has read it, and not every release has a tracepoint. So the note lasts only for the processor's turn at receiving.
+On a host that seems to have an `ifb` device, three more tracepoints carry it through that device's queue: `test_a_firewall_behind_a_shaper_is_noticed`.
 
-- A server that reads from a packet socket, ahead of a rule that drops, looks like tcpdump beside a firewall. Only its replies show it.
-- A buffer is used again as soon as a server has read it, and not every release has a tracepoint. So the note lasts only for the processor's turn at receiving, and a drop behind an `ifb` device's queue is missed.
+**Still open.** A server that reads from a packet socket, ahead of a rule that drops, looks like tcpdump beside a firewall. Only its replies show it.
+A kernel before 5.18, or one without BTF, gives no reasons, so no error is sent: `test_known_issue_a_firewall_is_noticed_without_the_kernels_btf`.
 
 ## Open TCP connections
 

@@ -33,6 +33,7 @@ std::map<unsigned, Device> list_devices() {
     Device& device = by_name[label.substr(0, label.find(':'))];
     device.is_up = (entry->ifa_flags & IFF_UP) != 0;
     device.is_loopback = (entry->ifa_flags & IFF_LOOPBACK) != 0;
+    device.has_arp = (entry->ifa_flags & IFF_NOARP) == 0;
     if (entry->ifa_addr == nullptr) continue;
     if (entry->ifa_addr->sa_family == AF_PACKET) {
       device.hardware_address =

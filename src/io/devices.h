@@ -12,6 +12,7 @@ struct Device {
   std::string name;
   bool is_up = false;
   bool is_loopback = false;
+  bool has_arp = true;
   uint32_t mtu = 0;
   std::array<uint8_t, 8> hardware_address{};
   std::vector<IpAddress> addresses;  // Without IPv6's link-local ones, which every device has.

@@ -31,6 +31,10 @@ inline void watch(const __sk_buff* skb, const WatchedFlow& flow, bool is_first =
     *packet = {reinterpret_cast<uint64_t>(skb), flow, is_first, 0, fragment_id};
 }
 
+inline void end_watch() {
+  if (WatchedPacket* packet = watched.find(0)) packet->buffer = 0;
+}
+
 // A datagram is put together in the buffer of its last fragment.
 inline void watch_later_fragment(const __sk_buff* skb, const IpAddress& player, uint32_t fragment_id) {
   WatchedPacket* packet = watched.find(0);

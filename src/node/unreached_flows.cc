@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
+
 #include "fabric/timing.h"
 
 extern "C" const uint8_t ff_bpf_drops[], ff_bpf_drops_end[];
@@ -36,24 +38,42 @@ UnreachedFlows::UnreachedFlows(const BpfObject& programs)
   for (const char* name : {"dropped_map", "watched_map"}) programs.pass_on(name, shared_maps_);
 }
 
-void UnreachedFlows::trace_drops() {
+void UnreachedFlows::trace(const std::map<unsigned, Device>& devices) {
+  // So looks an `ifb` device. Other hosts are spared a program for each packet that they send.
+  const auto may_shape = [](const auto& one) {
+    return one.second.is_up && !one.second.has_arp && one.second.addresses.empty();
+  };
   try {
-    const BpfObject programs({ff_bpf_drops, ff_bpf_drops_end}, {}, shared_maps_);
-    const std::map<std::string, uint32_t> reasons = read_kernel_enum("skb_drop_reason");
-    const auto firewall = reasons.find("SKB_DROP_REASON_NETFILTER_DROP");
-    const auto reverse_path = reasons.find("SKB_DROP_REASON_IP_RPFILTER");
-    if (firewall == reasons.end() || reverse_path == reasons.end())
-      throw std::runtime_error("it takes Linux 5.18 with BTF");
-    programs.map<uint32_t, bpf::DropReasons>("reasons_map").put(0, {firewall->second, reverse_path->second});
-    traces_.push_back(attach_tracepoint("napi_poll", programs.program("received")));
-    traces_.push_back(attach_tracepoint("kfree_skb", programs.program("dropping")));
+    if (++looks_ == 2) trace_drops();  // A starting agent's players wait for the first.
+    if (!traces_.empty() && std::ranges::any_of(devices, may_shape) && !std::exchange(traces_queues_, true))
+      trace_queues();
   } catch (const std::runtime_error& error) {
-    spdlog::warn("UDP players will not be told if this host's firewall drops them: {}", error.what());
+    spdlog::warn("UDP players may not be told if this host's firewall drops them: {}", error.what());
   }
 }
 
-void UnreachedFlows::look() {
-  if (++looks_ == 2) trace_drops();  // A starting agent's players wait for the first.
+void UnreachedFlows::trace_drops() {
+  const BpfObject& programs =
+      tracers_.emplace(Bytes{ff_bpf_drops, ff_bpf_drops_end}, std::map<std::string, size_t>{}, shared_maps_);
+  const std::map<std::string, uint32_t> reasons = read_kernel_enum("skb_drop_reason");
+  const auto firewall = reasons.find("SKB_DROP_REASON_NETFILTER_DROP");
+  const auto reverse_path = reasons.find("SKB_DROP_REASON_IP_RPFILTER");
+  if (firewall == reasons.end() || reverse_path == reasons.end())
+    throw std::runtime_error("it takes Linux 5.18 with BTF");
+  programs.map<uint32_t, bpf::DropReasons>("reasons_map").put(0, {firewall->second, reverse_path->second});
+  traces_.push_back(attach_tracepoint("napi_poll", programs.program("received")));
+  traces_.push_back(attach_tracepoint("kfree_skb", programs.program("dropping")));
+}
+
+// In this order, so that no note outlasts its packet if one fails.
+void UnreachedFlows::trace_queues() {
+  traces_.push_back(attach_tracepoint("netif_receive_skb_exit", tracers_->program("received")));
+  traces_.push_back(attach_tracepoint("net_dev_queue", tracers_->program("queueing")));
+  traces_.push_back(attach_tracepoint("netif_receive_skb", tracers_->program("resuming")));
+}
+
+void UnreachedFlows::look(const std::map<unsigned, Device>& devices) {
+  trace(devices);
   const uint32_t now = milliseconds_now();
   absl::flat_hash_map<Flow, uint32_t> told;
   std::vector<Flow> found;

@@ -7,6 +7,7 @@
 #include <mutex>
 
 #include "io/bpf_object.h"
+#include "io/devices.h"
 #include "kernel/host_maps.h"
 #include "packet/flow.h"
 
@@ -17,16 +18,20 @@ class UnreachedFlows {
   // `programs` are those of kernel/host.cc.
   explicit UnreachedFlows(const BpfObject& programs);
 
-  void look();
+  void look(const std::map<unsigned, Device>& devices);
   // For another thread: those that the last look found. Each comes again only if its player has sent again.
   std::vector<Flow> take();
 
  private:
+  void trace(const std::map<unsigned, Device>& devices);
   void trace_drops();
+  void trace_queues();
 
   BpfMap<bpf::WatchedFlow, bpf::Drops> dropped_;
   Inheritance shared_maps_;
   uint64_t looks_ = 0;
+  std::optional<BpfObject> tracers_;
+  bool traces_queues_ = false;
   std::vector<Descriptor> traces_;
   absl::flat_hash_map<Flow, uint32_t> told_;  // The time of its last drop then.
   std::mutex mutex_;

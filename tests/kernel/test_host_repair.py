@@ -12,6 +12,7 @@ from pathlib import Path
 
 import pytest
 from harness import PROGRAM, TUN, Lab, assert_echoes, read_greeting, wait_until
+from one_host import SilenceError, exchange, firewall, served_or_refused
 from strict_host import (
     HOST,
     UDP,
@@ -144,6 +145,28 @@ def stop_agent(lab: Lab) -> None:
     if not has_gone():
         lab.do("agent_restart", site=0, backend=0, restart_after_ms=600_000)
     wait_until(has_gone, "the agent has gone")
+
+
+@pytest.mark.xfail(strict=True, raises=SilenceError, reason="journal/unanswered-syns.md")
+def test_known_issue_a_firewall_is_noticed_without_the_kernels_btf(lab: Lab) -> None:
+    """The agent does start there."""
+    stop_agent(lab)
+    config = lab.backend(0, 0)["config"]
+    script = f"""mount -t tmpfs none /sys/kernel/btf; [ ! -d /boot ] || mount -t tmpfs none /boot
+        exec {PROGRAM} agent --config {config} 2>&1"""
+    agent = lab.start(HOST, "unshare", "--mount", "sh", "-ec", script)
+    try:
+        assert any("with BTF" in line for line in agent.stdout)
+        wait_for_hosts(lab, 1)
+        with players(lab) as served:
+            assert_go_on(served)
+        with firewall(lab, HOST, "input", "udp dport 7000 drop"), lab.connect(V4, UDP) as udp:
+            udp.settimeout(2)
+            with served_or_refused():
+                exchange(udp)
+    finally:
+        agent.kill()
+        agent.wait()
 
 
 needs_btrfs = pytest.mark.skipif(not shutil.which("mkfs.btrfs"), reason="it takes btrfs-progs")

@@ -13,12 +13,10 @@ import pytest
 from harness import Lab
 from one_host import (
     HOST,
-    SilenceError,
     both_ends,
     exchange,
     firewall,
     one_host_lab,
-    served_or_refused,
     shell,
 )
 
@@ -157,13 +155,29 @@ def test_a_port_that_is_both_mapped_and_a_mappings_target_is_not_taken_for_the_s
     shell(lab, HOST, "nft delete table ports")
 
 
-@pytest.mark.xfail(strict=True, raises=SilenceError, reason="journal/unanswered-syns.md")
-def test_known_issue_a_firewall_behind_a_shaper_is_noticed(lab: Lab) -> None:
+def test_a_firewall_behind_a_shaper_is_noticed(lab: Lab) -> None:
     with (
         shaper_and_mapped_port(lab),
         firewall(lab, HOST, "input", "udp dport 7000 drop"),
         lab.connect(AF_INET, SOCK_DGRAM) as udp,
     ):
+        time.sleep(0.5)  # The agent has yet to find the shaper.
         udp.settimeout(2)
-        with served_or_refused():
+        with pytest.raises(ConnectionRefusedError):
             exchange(udp)
+
+
+def test_a_silent_server_behind_a_shaper_draws_no_error_from_other_drops(lab: Lab) -> None:
+    with (
+        shaper_and_mapped_port(lab),
+        firewall(lab, HOST, "input", "udp dport 9 drop"),
+        lab.open(AF_INET, SOCK_DGRAM, place=HOST) as server,
+        lab.open(AF_INET, SOCK_DGRAM, place="router") as stranger,
+        lab.connect(AF_INET, SOCK_DGRAM, port=7601) as udp,
+    ):
+        server.bind(("", 7601))
+        for _ in range(40):
+            udp.send(b"move")
+            server.connect(server.recvfrom(10)[1])
+            stranger.sendto(b"?", (server.getsockname()[0], 9))
+            time.sleep(0.05)
