@@ -77,13 +77,12 @@ def start_in_a_container(fabric: Fabric, options: str = "rw") -> None:
     fabric.spawn(AGENT, contained, [PROGRAM, "agent", "--config", fabric.file(AGENT)])
 
 
-def expect_a_new_id_after(fabric: Fabric, restore: str, is_contained: bool = False) -> None:
+def expect_a_new_id_after(fabric: Fabric, restore: str, is_contained: bool = False, age_s: float = 0) -> None:
     """Under its old id the host would deny its player, whose tuple would then be free for another server."""
     save_state(fabric)
     fabric.player_of("west")
     before = fabric.status(AGENT)["self"]["id"]
-    if is_contained:
-        time.sleep(0.3)  # Only a later heartbeat can show that the copy is old.
+    time.sleep(age_s)
     fabric.kill(AGENT)
     subprocess.run(restore, shell=True, cwd=fabric.folder, check=True)
     if is_contained:
@@ -132,8 +131,9 @@ def test_an_older_copy_in_another_file_starts_afresh_in_a_container(fabric: Fabr
 
 
 def test_an_older_table_in_the_same_file_starts_afresh_in_a_container(fabric: Fabric) -> None:
+    """Only a later heartbeat can show that the copy is old."""
     west = fabric.status(AGENT)["self"]["id"]
-    expect_a_new_id_after(fabric, "cp saved/table west-state/", is_contained=True)
+    expect_a_new_id_after(fabric, "cp saved/table west-state/", is_contained=True, age_s=0.3)
     assert fabric.stored(f"retired/{west}"), "it was forgotten on the word of an empty table"
 
 
