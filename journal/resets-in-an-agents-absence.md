@@ -20,3 +20,13 @@ Both were found by a model-labelled tester.
   Test: `test_so_does_that_of_a_connection_which_the_table_takes_for_unused`.
 - **A full queue.** When a server with 19,000 players was killed, a thousand or more of its RSTs found no room at the TUN device. The kernel now counts the RSTs that it hands over. If the agent has read fewer, it asks every server, as after a restart.
   That costs a second parse of each reply in user space. Test: `test_so_does_one_that_the_agents_queue_has_no_room_for`.
+
+## Open: late on a busy host
+
+A model-labelled tester suspected it. With 19,000 connections and an agent that was away for 0.5 s, the last resets came after 2.3 to 3.2 s, whether 100 sockets had closed or all.
+
+*Failed attempt:* ask the first 50,000 at 50,000 a second. On two shared cores the last resets then came after 2.3 to 3.7 s. The agent spent 1.6 s in the kernel, which carries each question and each answer within its write.
+In one of 18 runs live connections were reset too, probably since the starved host was taken for dead; that was not traced. So the pace stays.
+A cure would ask only about the RSTs that were lost, which the kernel's hook would have to record.
+
+Test: `KnownIssueLateQuestions.TheServersOfABusyHostAreAskedInTimeAfterItsAgentsRestart`.

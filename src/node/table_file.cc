@@ -54,8 +54,8 @@ Mapping map_table(const Descriptor& file, const AgentConfig& config, size_t byte
   const size_t kept_bytes = fs::file_size(config.state_dir / kTable);
   if (kept_bytes != 0 && kept_bytes != bytes) {
     throw InputError(
-        fmt::format("the table in {} was made with another max_flows, or is damaged: put that back; or "
-                    "drain the host and run `flowfabric agent --leave` first",
+        fmt::format("the table in {} was made with another max_flows or number of sites, or is damaged: "
+                    "put that back; or drain the host and run `flowfabric agent --leave` first",
                     config.state_dir.string()));
   }
   if (kept_bytes == 0) write_in_place(file.get());

@@ -3,6 +3,7 @@
 
 #include "packet/fragment.h"
 #include "tests/fabric/wired_fabric.h"
+#include "tests/known_issue.h"
 #include "wire/archive.h"
 
 namespace ff {
@@ -213,6 +214,31 @@ TEST(Handover, OnlyAnAgentThatWasAwayAsksWhetherItsServersStillHaveTheirSockets)
   fabric.run_for(500ms);
   ASSERT_EQ(fabric.to_servers.size(), 1);
   EXPECT_EQ(fabric.to_servers[0].bytes, tcp_packet(flow, {.seq = 15, .ack = 71, .flags = tcp::kAck}));
+}
+
+TEST(KnownIssueRemovedAddress, ItsClientsAreReset) {
+  WiredFabric fabric;
+  const Flow flow = flow_from(1, Protocol::kTcp);
+  const Owned request(5);
+  const Owned data = tcp_packet(flow, {.seq = 11, .ack = 71, .flags = tcp::kAck, .payload = request});
+  fabric.from_player(1, tcp_packet(flow, {.seq = 10, .flags = tcp::kSyn}));
+  fabric.run_for(100ms);
+  fabric.answer_as_server(parse_packet(fabric.to_servers.at(0).bytes, Direction::kToServer), 70);
+  fabric.from_player(1, data);
+  fabric.run_for(100ms);
+  ASSERT_EQ(fabric.to_servers.size(), 2);
+
+  for (Service& service : fabric.settings.services)
+    service.addresses = {flow_from(1, Protocol::kTcp, /*v4=*/false).service.address};
+  fabric.restart_forwarders({1, 2, 3});
+  for (const uint32_t id : {4, 5, 6}) fabric.crash_agent(id);
+  fabric.from_player(1, data);
+  fabric.run_for(2s);
+  const auto is_reset = [](const Owned& sent) {
+    return parse_packet(sent, Direction::kToClient).has(tcp::kRst);
+  };
+  expect_known_issue("no reset",
+                     [&] { EXPECT_TRUE(std::ranges::any_of(fabric.to_players, is_reset)) << "no reset"; });
 }
 
 TEST(OrderlyStop, NoFragmentGoesToTheForwarderThatHasGone) {

@@ -83,5 +83,45 @@ TEST_F(LargeRestartTest, TheKernelIsToldOfTheFlowsThatWereInUseLast) {
   EXPECT_EQ(std::ranges::count(flows, live_), 1);
 }
 
+// How many of a host's TCP connections are asked about in what is left of their deadline after the longest
+// absence of its agent that the host outlives.
+size_t asked_in_time(uint32_t connections) {
+  constexpr uint32_t kHost = 4;
+  WiredFabric fabric(4 * size_t{connections});
+  {
+    const Hasher hasher(fabric.settings.keys.hash_seed, fabric.settings.shards);
+    const Seconds now = to_seconds(fabric.now);
+    HoldTable table(fabric.table(kHost), fabric.settings, {.owner = NodeId{kHost}});
+    const Owned request(5);
+    std::array<uint8_t, kMaxHeaderBytes> room{};
+    for (uint32_t number = 0; number < connections; ++number) {
+      Flow flow = flow_from(1, Protocol::kTcp);
+      flow.client.address = IpAddress::v4(0x0b000000 + number);
+      Hold& hold = *table.add(hasher.key(flow), 0, to_seconds(fabric.now + 100s));
+      const auto from_client = [&](const Segment& segment) {
+        hold.on_client_packet(parse_packet(tcp_packet(flow, segment), Direction::kToServer), now);
+      };
+      const auto from_server = [&](const Segment& segment) {
+        const Bytes packet = build_tcp(room, flow, Direction::kToClient, segment);
+        hold.on_server_packet(parse_packet(packet, Direction::kToClient), now);
+      };
+      from_client({.seq = 10, .flags = tcp::kSyn});
+      from_server({.seq = 70, .ack = 11, .flags = tcp::kSyn | tcp::kAck});
+      from_client({.seq = 11, .ack = 71, .flags = tcp::kAck, .payload = request});
+      from_server({.seq = 71, .ack = 16, .flags = tcp::kAck});
+    }
+  }
+  fabric.crash_agent(kHost);
+  fabric.run_for(850ms);
+  return fabric.to_servers.size();
+}
+
+TEST(KnownIssueLateQuestions, TheServersOfABusyHostAreAskedInTimeAfterItsAgentsRestart) {
+  EXPECT_EQ(asked_in_time(8'000), 8'000U);
+  const size_t asked = asked_in_time(19'000);
+  EXPECT_GE(asked, 8'000U);
+  expect_known_issue("late", [&] { EXPECT_EQ(asked, 19'000U) << "the others' resets would be late"; });
+}
+
 }  // namespace
 }  // namespace ff
