@@ -90,3 +90,7 @@ Tests: `Ledgers`, `Ledger`, `LedgerFileTest` and `Seating.ALine*`. The expected 
 
 - Forwarders that lose their machines, or their files, within half a second of the death (`KnownIssueLostHomes`).
 - The same holds for any sibling that has had the seat in between, and for a seat that has passed through more than eight.
+- Recalling a forgotten host's votes has a price, which a model-labelled tester found. A ledger that is minutes old brings back votes that the other homes had let lapse, and beside a dark site one is enough to close its tuple again (`KnownIssueOldLedgers`).
+  The ledger cannot tell whether the client has gone on sending, and the only other homes that knew may be dark, so it keeps the refusal. To drop a vote that a whole home lacks was not tried.
+- If the agents restart too, a sibling that has taken the seats rebuilds at once without a forgotten host's votes, and its UDP clients reach a second server (`KnownIssueLateLedgers`, from the same tester).
+  To wait for the ledger would refuse everybody whenever a machine is lost for good.

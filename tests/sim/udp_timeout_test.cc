@@ -1,4 +1,5 @@
 // When a dead host's UDP tuples open again, if the service states its clients' time-out.
+#include "tests/known_issue.h"
 #include "tests/sim/stage.h"
 
 namespace ff::lab::sim {
@@ -6,18 +7,22 @@ namespace {
 
 // Every client has a flow to a host in the first site.
 struct FixedPorts : Stage {
-  static Plan plan_of(std::optional<Duration> timeout) {
-    Plan plan = plan_with({1, 1, 1});
+  static Plan plan_of(std::optional<Duration> timeout, size_t forwarders) {
+    Plan plan = plan_with({forwarders, forwarders, forwarders});
     plan.traffic.udp = 1;
     plan.settings.services.front().udp_timeout = timeout;
     return plan;
   }
 
-  explicit FixedPorts(std::optional<Duration> timeout = kUdpClientTimeout) : Stage(plan_of(timeout)) {
+  explicit FixedPorts(std::optional<Duration> timeout = kUdpClientTimeout, size_t forwarders = 1)
+      : Stage(plan_of(timeout, forwarders)) {
     connect();
     for (const Connection& connection : world.history.connections()) {
-      if (fleet.forwarders[0].forwarder()->votes(connection.flow).at(0).host == host.node().id)
-        lost.push_back(&connection);
+      const auto names_host = [&](const ForwarderProcess& process) {
+        const std::vector<VoteStatus> votes = process.forwarder()->votes(connection.flow);
+        return !votes.empty() && votes.front().host == host.node().id;
+      };
+      if (std::ranges::any_of(fleet.forwarders, names_host)) lost.push_back(&connection);
     }
   }
 
@@ -87,6 +92,47 @@ TEST(Ledgers, KeepAForgottenHostsTuplesClosedWhileTheirClientsSend) {
     stage.run_for(170s);
     EXPECT_EQ(stage.let_back_in(), stage.lost.size());
   }
+}
+
+// The siblings' rebuilds have every live host's list, and nothing tells them to wait for the ledgers.
+TEST(KnownIssueLateLedgers, KeepAForgottenHostsTuplesClosedThoughAgentsRestartToo) {
+  FixedPorts stage(std::nullopt, /*forwarders=*/2);
+  stage.host.power_off();
+  stage.host.power_on();
+  for (int tries = 0; tries < 4; ++tries) {
+    stage.run_for(45s);
+    ASSERT_EQ(stage.let_back_in(), 0U);
+  }
+  for (Process& process : stage.fleet.hosts) process.crash();
+  for (Process& process : stage.fleet.forwarders) process.crash();
+  for (Process& process : stage.fleet.hosts) process.restart();
+  for (const size_t number : {0, 1}) {
+    for (SiteId site = 0; site < 3; ++site) stage.forwarder(site, number).restart();
+    stage.run_for(3s);
+  }
+  const size_t served = stage.let_back_in();
+  expect_known_issue("a second server", [&] { EXPECT_EQ(served, 0U) << "a second server"; });
+}
+
+// The ledger does not show whether their clients have gone on sending meanwhile.
+TEST(KnownIssueOldLedgers, CloseNoTupleThatHadLapsed) {
+  const auto served = [](bool keeps_ledger) {
+    FixedPorts stage(std::nullopt);
+    keeps_ledger ? stage.forwarder(1, 0).crash() : stage.forwarder(1, 0).power_off();
+    stage.run_for(5s);
+    stage.host.power_off();
+    stage.host.power_on();
+    stage.run_for(180s);
+    stage.forwarder(1, 0).restart();
+    stage.darken(2);
+    stage.run_for(10s);
+    EXPECT_EQ(stage.newcomers_turned_away(), 0U);
+    return stage.let_back_in();
+  };
+  const size_t all = served(/*keeps_ledger=*/false);
+  ASSERT_GT(all, 3U);
+  const size_t with_ledger = served(/*keeps_ledger=*/true);
+  expect_known_issue("refused", [&] { EXPECT_EQ(with_ledger, all) << "refused"; });
 }
 
 // Until it is retired, it may only be cut off.
