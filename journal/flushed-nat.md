@@ -24,3 +24,4 @@ To translate such a connection in the kernel, as for UDP, would not outlast a se
 **Tests.** `test_a_containers_tcp_server_can_speak_first_after_a_flush_of_nat` and the one after it.
 
 **Still open.** Netfilter begins no flow at a FIN or a RST, so a rule that drops invalid packets takes those before any program sees them. The client then waits until it sends, or for the keepalive after 120 s: `test_known_issue_so_it_can_if_the_firewall_drops_invalid_packets`.
+The agent asks only about netfilter's zone 0, since a packet does not show its zone: `test_known_issue_a_tcp_server_in_another_zone_can_speak_first_after_a_flush`.

@@ -32,6 +32,7 @@ The hold now stays with the agent during the wait, and new bytes from the server
 When they ended the wait instead, a far client's reset took 3.1 s, since the server's next resends were far apart. The kernel's report that it drops the questions now counts as a resend too: `test_and_in_time_though_its_client_is_far`.
 
 A connection with no bytes yet looks like one that waits in a full accept queue, and must not be asked. It is reset once the kernel has reported the drop of its resends for a second.
+That is late if no resend falls into the next second: `test_known_issue_it_is_noticed_in_time_though_the_client_resends_seldom`.
 
 **Cost of both.** A few more lookups of maps for each UDP packet, a short program at each of the machine's drops and polls, and a trip through the agent for those resends. None was measured.
 

@@ -445,6 +445,18 @@ def test_busy_tcp_connections_go_on_through_flushes_of_nat(lab: Lab, family: int
         shell(lab, "nft delete table inet own")
 
 
+@pytest.mark.xfail(strict=True, raises=UnheardServerError, reason="journal/flushed-nat.md")
+def test_known_issue_a_tcp_server_in_another_zone_can_speak_first_after_a_flush(lab: Lab) -> None:
+    zones = f"tcp dport {OWN_PORT} ct zone set 5; tcp sport {OWN_PORT} ct zone set 5"
+    shell(
+        lab, f"nft 'table ip zones {{ chain c {{ type filter hook prerouting priority raw; {zones}; }}; }}'"
+    )
+    try:
+        test_a_containers_tcp_server_can_speak_first_after_a_flush_of_nat(lab)
+    finally:
+        shell(lab, "nft delete table ip zones")
+
+
 def close_after_a_flush(lab: Lab) -> None:
     with own_container_port(lab, V4, TCP) as listener:
         listener.listen()

@@ -211,6 +211,26 @@ def test_a_firewall_before_a_tcp_connections_first_bytes_is_noticed(lab: Lab) ->
                 raise SilenceError
 
 
+@pytest.mark.xfail(strict=True, raises=SilenceError, reason="journal/unanswered-syns.md")
+def test_known_issue_it_is_noticed_in_time_though_the_client_resends_seldom(lab: Lab) -> None:
+    """After 0.8 s, and after 2.4 s."""
+    route = shell(lab, "client", "ip route show default").strip().replace("default", lab.vips[AF_INET])
+    shell(lab, "client", f"ip route add {route} rto_min 800ms; sysctl -q net.ipv4.tcp_early_retrans=0")
+    try:
+        with lab.open(AF_INET, place=HOST) as listener:
+            listener.bind(("", 7522))
+            listener.listen()
+            with (
+                lab.connect(AF_INET, port=7522) as client,
+                firewall(lab, HOST, "input", "tcp dport 7522 drop"),
+            ):
+                client.send(b"x")
+                if not select.select([client], [], [], 2)[0]:
+                    raise SilenceError
+    finally:
+        shell(lab, "client", f"ip route delete {route}; sysctl -q net.ipv4.tcp_early_retrans=3")
+
+
 @contextlib.contextmanager
 def prerouting(lab: Lab, kind: str, priority: str, rules: str) -> Iterator[None]:
     chain = f"type {kind} hook prerouting priority {priority}; {rules};"
