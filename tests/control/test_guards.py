@@ -41,12 +41,35 @@ def test_a_node_that_returns_while_a_guard_waits_for_it_stays(
         shutil.rmtree(fabric.folder / "east-state")
     fabric.edit(node, admin, f"{endpoint(admin)[0]}:7400")
     words = [PROGRAM, *command.split(), "--config", fabric.file("west-forwarder")]
-    with socket.create_server(endpoint(admin)) as dark, subprocess.Popen(words) as guarded:
-        with dark.accept()[0]:
+    with socket.create_server(endpoint(admin)) as dark, subprocess.Popen(words) as guarded, dark.accept()[0]:
+        time.sleep(0.1)  # The live nodes answer meanwhile.
+        guarded.send_signal(signal.SIGSTOP)  # So that a slow start is still within its wait.
+        try:
             fabric.start(node)
             before = eventually(lambda: fabric.status(node))["self"]["id"]
-            assert guarded.wait() == 1
+            if has_table:
+                eventually(lambda: before not in fabric.status("west-forwarder")["dead_nodes"])
+                eventually(lambda: before not in fabric.status("central-forwarder")["dead_nodes"])
+        finally:
+            guarded.send_signal(signal.SIGCONT)
+        assert guarded.wait() == 1
     assert fabric.status(node)["self"]["id"] == before
+
+
+def test_a_dark_site_of_several_hosts_and_forwarders_is_retired_whole(fabric: Fabric) -> None:
+    nodes = ["east-forwarder", "east-agent"]
+    for number in (1, 2):
+        for role in ("forwarder", "agent"):
+            text = fabric.file(f"east-{role}").read_text().replace("number = 0", f"number = {number}")
+            text = text.replace("host0", f"host{number}").replace("east-state", f"east{number}-state")
+            nodes.append(f"east{number}-{role}")
+            fabric.file(nodes[-1]).write_text(re.sub(r':70([01]\d)"', rf':7{number}\1"', text))
+            fabric.start(nodes[-1])
+            eventually(lambda: fabric.status(nodes[-1])["ready"])
+    fabric.kill(*nodes)
+    eventually(lambda: len(fabric.status("west-forwarder")["dead_nodes"]) == len(nodes))
+    fabric.run("site", "retire", "east")
+    assert len(fabric.ask("backend", "list")) == len(fabric.ask("forwarder", "list")) == 2
 
 
 def test_a_drained_host_with_a_silent_admin_port_is_not_retired(files: Fabric) -> None:
