@@ -165,6 +165,26 @@ TEST(KnownIssueWays, NobodyHangsAtAHostThatLosesMostOfWhatItIsSent) {
   expect_known_issue("hanging", [&] { EXPECT_EQ(stage.hanging(), 0); });
 }
 
+TEST_P(OneWay, AHostThatLosesMostOfWhatItIsSentSaysSoAndGetsNoNewPlayers) {
+  for (const size_t monitors : {1, 3}) {
+    OneWayStage stage({2, monitors, 2}, GetParam());
+    const auto& host = dynamic_cast<const Host&>(*stage.hosts_of(1).front());
+    double loss = 0.2;
+    stage.world.timeline.every(1ms, [&] {
+      if (stage.world.random().chance(loss)) stage.deafen(host, 1ms);
+    });
+    stage.run_for(6s);
+    EXPECT_EQ(host.agent()->status().fault, "");
+    loss = 0.75;
+    stage.run_for(6s);
+    EXPECT_NE(host.agent()->status().fault, "");
+    EXPECT_EQ(stage.newcomers_turned_away(), 0);
+    loss = 0;
+    stage.run_for(8s);
+    EXPECT_EQ(host.agent()->status().fault, "");
+  }
+}
+
 TEST_P(OneWay, AWayRoundACutLinkOutlastsAnotherSitesDeath) {
   for (const bool both_ways : {false, true}) {
     OneWayStage stage({1, 2, 1, 2}, GetParam());

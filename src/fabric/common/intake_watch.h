@@ -1,0 +1,39 @@
+// Tells from gaps in the numbers of its own site's heartbeats and views whether a node loses most of what it
+// is sent. It is then never silent for long, so nothing else would notice.
+#pragma once
+
+#include "fabric/timing.h"
+
+namespace ff {
+
+class IntakeWatch {
+ public:
+  // For each of those datagrams, once. `next` is the number after its link's highest so far.
+  void note(uint64_t sequence, uint64_t& next, Time now) {
+    if (sequence < next) return;
+    // A longer gap is a cut, a restart or a pause.
+    if (sequence - next <= kLongestGap) missing_ += sequence - next;
+    next = sequence + 1;
+    if (++received_ + missing_ < kSample || now - began_at_ < kShortestSample) return;
+    const bool is_bad = missing_ > received_;
+    if (is_bad && was_bad_) lossy_until_ = now + kRememberedFor;
+    was_bad_ = is_bad;
+    received_ = missing_ = 0;
+    began_at_ = now;
+  }
+  bool loses_most(Time now) const { return now < lossy_until_; }
+
+ private:
+  static constexpr uint64_t kLongestGap = 15;
+  static constexpr uint64_t kSample = 32;
+  static constexpr Duration kShortestSample = 500ms;
+  static constexpr Duration kRememberedFor = 5s;
+
+  uint64_t received_ = 0;
+  uint64_t missing_ = 0;
+  bool was_bad_ = false;
+  Time began_at_{};
+  Time lossy_until_{};
+};
+
+}  // namespace ff
