@@ -23,9 +23,12 @@ The same hang, where the fault is between two nodes only. Found by reading the f
 
 **Cause.** A large datagram's ping was lost, but the next small one's pong excused it.
 
-**Fix.** Each path in use is [sounded](../docs/liveness.md#broken-paths) at the size that it is asked to carry, and gone round if only short questions are answered. A relay with a narrow path is taken only for a path that is wholly broken.
+**Fix.** Each path in use is [sounded](../docs/liveness.md#broken-paths) at the size that it is asked to carry. If only short questions are answered, it is gone round by a relay that has passed on a question of the full size.
 
-**Cost.** Up to 100 padded datagrams a second from a node, and as many short answers. If the whole network is narrower than `max_datagram`, which the manual forbids, connections now leave the kernel and take a relay.
+**Cost.** Up to 100 padded datagrams a second from a node, and more beside a narrow path, with as many short answers.
+
+**Failed.** To take any relay. A model-labelled tester gave a host a narrow link of its own, where small packets had done well. They left the kernel, went round in circles, and were lost in the relays' bundles.
+Test: `NarrowPath.IsKeptIfNoWayIsWider`.
 
 **Left, by reading.** The kernel's tunnels have source ports of their own, so one narrow member of an ECMP group may carry them and no sounding.
 

@@ -88,7 +88,7 @@ local MESSAGES = {
   { "Waits", "asked waits:Wait*" },
   { "NamedData", "hold ingress received:ballot is_resent packet:packet" },
   { "ForPlayer", "flow:flow packet:packet" },
-  { "Sounding", "is_long is_answer" },
+  { "Sounding", "is_long is_answer onward third" },
 }
 -- Numbers of these types are written against the last one of the same type.
 local SERIES = { ballot = true, proposal = true, grant = true, vouch = true }

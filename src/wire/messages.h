@@ -590,6 +590,8 @@ struct Reach {  // Asked directly on a path that has no pongs, and answered thro
 struct Sounding {  // Alone in its datagram, and never relayed: see fabric/common/size_check.h.
   bool is_long;
   bool is_answer;
+  NodeId onward;  // The receiver is to ask this node in turn.
+  NodeId third;   // A question's first asker, who gets the answer; in that, the node that passed it on.
 };
 
 using boost::mp11::mp_list;

@@ -75,10 +75,13 @@ class Network final : Ports {
 
   std::map<uint32_t, std::unique_ptr<Node>> nodes;
   std::set<std::pair<uint32_t, uint32_t>> broken;
+  std::set<std::pair<uint32_t, uint32_t>> narrow;
   std::vector<Arrival> arrivals;
   std::vector<Owned> sent;
 
  private:
+  static constexpr size_t kNarrowest = 600;
+
   // An agent's has no host but its own.
   static std::shared_ptr<Membership> as_seen_by(const NodeInfo& node, Membership membership) {
     if (fmt::underlying(node.id) % 100 <= 50) return std::make_shared<Membership>(membership);
@@ -100,7 +103,8 @@ class Network final : Ports {
   void send_datagram(const Endpoint& /*to*/, Bytes datagram) override {
     const Header header = std::get<Opened>(read_unchecked(datagram)).header;
     sent.emplace_back(datagram.begin(), datagram.end());
-    if (!broken.contains({fmt::underlying(header.from), fmt::underlying(header.to)}))
+    const std::pair path(fmt::underlying(header.from), fmt::underlying(header.to));
+    if (!broken.contains(path) && (datagram.size() <= kNarrowest || !narrow.contains(path)))
       in_flight_.push_back(sent.back());
   }
   void send_to_player(const IpAddress& /*player*/, Bytes /*packet*/) override {}
@@ -156,6 +160,33 @@ TEST(BrokenPath, MessagesToANodeThatNobodyReachesDoNotGoRoundForEver) {
   network.run_for(2s);
   for (const Owned& datagram : network.sent)
     EXPECT_THAT(std::get<Opened>(read_unchecked(datagram)).body, IsEmpty());
+}
+
+// Returns how many of the last second's large packets were lost.
+size_t send_large(Network& network, Duration span) {
+  for (Duration past{}; past < span; past += 100ms) {
+    if (past == span - 1s) network.arrivals.clear();
+    network.send(1, 151, udp_packet(flow_from(1, Protocol::kUdp), 800));
+    network.run_for(50ms);
+    network.send(1, 151, udp_packet(flow_from(1, Protocol::kUdp)));
+    network.run_for(50ms);
+  }
+  return 20 - network.arrivals.size();
+}
+
+TEST(NarrowPath, IsLeftForTheOnlyRelayThatIsWider) {
+  Network network(1, 1);
+  network.narrow = {{1, 151}, {101, 151}};
+  EXPECT_EQ(send_large(network, 6s), 0);
+}
+
+TEST(NarrowPath, IsKeptIfNoWayIsWider) {
+  Network network(2, 1);
+  for (const auto& [id, node] : network.nodes) network.narrow.emplace(id, 151);
+  EXPECT_EQ(send_large(network, 6s), 10);
+  const Node& sender = *network.nodes.at(1);
+  EXPECT_THAT(sender.post.paths().broken_paths(), ElementsAre(NodeId{151}));
+  EXPECT_EQ(sender.post.paths().next_hop(*sender.peers.find(NodeId{151}), {}).info.id, NodeId{151});
 }
 
 TEST(BrokenPath, ManySilentOnesDrawFewPings) {

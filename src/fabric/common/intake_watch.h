@@ -15,7 +15,7 @@ class IntakeWatch {
     if (sequence - next <= kLongestGap) missing_ += sequence - next;
     next = sequence + 1;
     if (++received_ + missing_ < kSample || now - began_at_ < kShortestSample) return;
-    const bool is_bad = missing_ > received_;
+    const bool is_bad = 2 * missing_ > 3 * received_;  // A narrow path loses up to half of its soundings.
     if (is_bad && was_bad_) lossy_until_ = now + kRememberedFor;
     was_bad_ = is_bad;
     received_ = missing_ = 0;

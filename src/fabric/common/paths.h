@@ -34,9 +34,9 @@ class Paths {
   bool answers(const Peer& to) const {
     return !to.path.broken(clocks_.awake(), peers_.round_trip(to)) || to.path.is_reached(clocks_.awake());
   }
-  enum class Width : uint8_t { kFull, kAny };
-  bool can_relay(const Peer& peer, Width width) const;
-  Peer* detour(const Peer& to, const Journey& journey, Width width) const;
+  bool can_relay(const Peer& peer) const;
+  Peer* wider_way(const Peer& to, const Journey& journey) const;
+  Peer* detour(const Peer& to, const Journey& journey) const;
 
   NodeInfo self_;
   const Clocks& clocks_;

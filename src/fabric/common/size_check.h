@@ -1,9 +1,11 @@
 // Whether the path to one peer carries datagrams as large as those that it is given. Now and then a padded
 // question of that size is sent. If no answer comes it is repeated beside a short one, since silence alone
-// may be any other fault.
+// may be any other fault. A narrow path is left only for a relay that has carried a question of the full
+// size.
 #pragma once
 
 #include "fabric/common/clocks.h"
+#include "membership/ids.h"
 
 namespace ff {
 
@@ -46,12 +48,22 @@ class SizeCheck {
   void close() { size_ = repeats_ = misses_ = 0; }
   bool is_narrow() const { return misses_ >= kMissesThatShowIt; }
 
+  // Of two that work, the first stays.
+  void on_answer_by(NodeId relay, Time now) {
+    if (way(now) != NodeId::kNone && way_ != relay) return;
+    way_ = relay;
+    way_lapses_at_ = now + kWayLasts;
+  }
+  NodeId way(Time now) const { return is_narrow() && now < way_lapses_at_ ? way_ : NodeId::kNone; }
+  size_t take_turn() { return turns_++; }
+
   bool listed = false;  // The post has it on its list.
 
  private:
   static constexpr Duration kGapIfUnproven = 1s;
   static constexpr Duration kGapIfProven = 10s;
-  static constexpr Duration kGapWhileNarrow = 500ms;
+  static constexpr Duration kGapWhileNarrow = 250ms;
+  static constexpr Duration kWayLasts = 2s;
   static constexpr size_t kMissesThatShowIt = 8;
   static constexpr size_t kMostUnansweredRepeats = 20;
 
@@ -60,7 +72,10 @@ class SizeCheck {
   size_t size_ = 0;
   size_t repeats_ = 0;
   size_t misses_ = 0;
+  size_t turns_ = 0;
   Time asked_at_{};
+  NodeId way_ = NodeId::kNone;
+  Time way_lapses_at_{};
 };
 
 }  // namespace ff
