@@ -25,4 +25,15 @@ It still passed packets under its predecessor's id after its monitors had read o
 A monitor now takes such a datagram if it has a startup forwarder's number, comes from a registered forwarder's address, and holds nothing but passed packets.
 It is not checked against a replay window, since its number would outdate the successor's own. Its packets are dated, so a replay can double them for 850 ms at most. Test: `PassedOnTest`.
 
-With fourteen labs no run then lost a block. One of the fourteen lost scattered datagrams, which was not traced.
+With fourteen labs no run then lost a block. One of the fourteen lost scattered datagrams.
+
+## Scattered losses
+
+With three labs on three cores, 14 of 24 runs lost datagrams. With the two changes below, 0 of 24 did.
+
+| Cause | Runs | Change |
+|---|--:|---|
+| The test's echo server overflowed its socket, which held 256 datagrams. A forwarder that starts delivers its backlog at once. Where no node counted a drop, the loss equalled the hosts' `UdpRcvbufErrors`. | 14 | The server asks for a larger buffer. The test's demand is the same. |
+| The device's first packets count as old as the device, which was made before a slow load of a BPF program. They ran out of time on their way, as `too_old`. | 1 | The program is loaded first, at no cost. No test shows this alone. |
+
+**Left.** A TUN device does not say how long its queue is, so its packets count as old as the last time that it was empty. With five labs on three cores a forwarder took 1.1 s to empty it, and dropped the last 250 ms of that as too old. No cure was built.
