@@ -19,7 +19,7 @@ If the server spoke first, its segment left from the host's own address, and the
 Both ends' segments are then dropped until the agent, at its next look, has replaced netfilter's mistaken entry with the right one. TCP resends them.
 To translate such a connection in the kernel, as for UDP, would not outlast a second flush or the agent's restart.
 
-**Cost.** A lookup of a map for each TCP packet, and a map of about 8 MB.
+**Cost.** A lookup of a map for each TCP packet, and a map of about 8 MB. With the watch for drops and the turning of ICMP errors, the programs take about 107 ms to load in place of 90 ms, on a busy machine.
 
 **Tests.** `test_a_containers_tcp_server_can_speak_first_after_a_flush_of_nat` and the one after it.
 
