@@ -30,7 +30,9 @@ The first version refused a cluster whose members had changed while most endpoin
 a cluster that was forced down to one member, and all ended at the loss of one that had grown from one. A cluster that is believed for want of answers is now only a guess. It is checked again every 5 s, and the doubt ends once its history has passed at a proven one.
 
 The cost: one request more to the nearest member, at each start and reconnection. While a cluster is a guess, a request waits up to a second every 5 s.
-Refusing a lone member while the others are silent was not taken: a one-member cluster may be listed with addresses that are not in use yet. So a node that is cut off with a stray can still register there.
+Refusing a lone member while the others are silent was not taken: a one-member cluster may be listed with addresses that are not in use yet. So a node that was cut off with a stray could still register there.
+A node that finds most endpoints to be one cluster now records its id before it registers, and none registers at a guess with another id (`StrayMemberTest.RegistersNoNode...`). That costs one write, once.
+What is left is a member that was forced apart, which keeps the id (`KnownIssueForcedApart`), or a snapshot from before that write.
 Tests: `StrayMemberTest.ANodeRegistersAtTheOthers...`, `...ANodeThatHeardOnlyIt...` and `ResizedTest`.
 
 ## A member that did not list its peers

@@ -385,6 +385,8 @@ class StrayMemberTest : public WithEtcd {
     config_.etcd.endpoints.insert(config_.etcd.endpoints.begin(), stray_.urls()[0]);
   }
 
+  // As if its snapshot were from before the cluster's id was recorded.
+  void disguise_stray() { etcd::Client({stray_.urls()}, 60s).run(etcd::Txn().erase(keys_.cluster())); }
   bool is_stored(const std::string& key) const { return run(etcd::Txn().read(key)).find(key).exists(); }
 
   EtcdCluster stray_;
@@ -416,6 +418,7 @@ TEST_F(StrayMemberTest, ANodeRegistersAtTheOthersAndMarksNobodyWhenItIsRemoved) 
 }
 
 TEST_F(StrayMemberTest, ANodeThatHeardOnlyItEndsAndMarksNobody) {
+  disguise_stray();
   Config config = agent(1, "h1");
   config.etcd = config_.etcd;
   for (const size_t member : {0, 1}) cluster.crash(member);
@@ -428,6 +431,7 @@ TEST_F(StrayMemberTest, ANodeThatHeardOnlyItEndsAndMarksNobody) {
 }
 
 TEST_F(StrayMemberTest, AnAgentThatKeepsAnIdFromItEndsAndMarksNobody) {
+  disguise_stray();
   Config config = agent(1, "h1");
   config.etcd = config_.etcd;
   for (int write = 0; write < 20; ++write)
@@ -462,18 +466,20 @@ TEST_F(StrayMemberTest, ANodeThatListsOnlyThatMemberMarksNobodyWhenItIsReplaced)
   EXPECT_FALSE(is_marked(cluster.urls()[0]));
 }
 
-using KnownIssueStrayMember = StrayMemberTest;
-
-// It looks like a cluster of one, whose other addresses are not in use yet.
-TEST_F(KnownIssueStrayMember, RegistersNoNodeThatHearsNoOther) {
+TEST_F(StrayMemberTest, RegistersNoNodeThatHearsNoOther) {
   Config config = agent(1, "h1");
   config.etcd = config_.etcd;
   for (const size_t member : {0, 1}) cluster.crash(member);
   const Time began = clock_now();
   Node host(config);
   ASSERT_TRUE(eventually([&] { return host->view().membership || clock_now() > began + 30s; }));
-  expect_known_issue("membership", [&] { EXPECT_EQ(host->view().membership, nullptr); });
+  EXPECT_EQ(host->view().membership, nullptr);
+  for (const size_t member : {0, 1}) cluster.start(member);
+  host.join();
+  EXPECT_TRUE(is_stored(keys_.host(1, "h1")));
 }
+
+using KnownIssueStrayMember = StrayMemberTest;
 
 // It looks like a restore of the only cluster that the node has known.
 TEST_F(KnownIssueStrayMember, MakesNoNodeThatHasKnownNoOtherMarkItsReplacement) {
@@ -547,6 +553,19 @@ TEST_F(ResizedTest, AClaimPassesByAMemberThatWasForcedApartSinceTheLast) {
   ASSERT_TRUE(gets_claim(book, config, "7001"));
   const std::string key = KeySpace(config).claim({0, 7001});
   EXPECT_TRUE(etcd::Client({{cluster.urls()[1]}}, 60s).run(etcd::Txn().read(key)).find(key).exists());
+}
+
+using KnownIssueForcedApart = ResizedTest;
+
+// It keeps the cluster's id, and so looks like a cluster that was forced down to one member.
+TEST_F(KnownIssueForcedApart, AMemberRegistersNoNodeThatHearsNoOther) {
+  Node(forwarder()).join();
+  cluster.force_the_first_apart();
+  for (const size_t member : {1, 2}) cluster.freeze(member);
+  const Time began = clock_now();
+  Node host(agent());
+  ASSERT_TRUE(eventually([&] { return host->view().membership || clock_now() > began + 30s; }));
+  expect_known_issue("membership", [&] { EXPECT_EQ(host->view().membership, nullptr); });
 }
 
 // It keeps the cluster's id, so only its list shows that it is alone. It is the first to answer.
