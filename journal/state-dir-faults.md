@@ -20,4 +20,5 @@ Also found by a model-labelled tester. Both reset all of the host's players.
 
 That was run on Linux 7.3 only. While btrfs was being filled, one run's packets were up to 3.7 s late, which was not traced. The packet thread writes to the table's pages, and so waits whenever the file system makes such a write wait. A frozen one shows that every time: `test_known_issue_a_file_system_that_holds_up_writes_ends_no_connection`. A table that an earlier release made has no mark, and a snapshot undoes it.
 
-A forwarder's ledger on a full btrfs killed it likewise, and each restart too, as a model-labelled tester found. A new ledger now has the same mark, which costs it btrfs's checksums. Test: `test_a_forwarder_outlives_a_full_btrfs_under_its_ledger`.
+A forwarder's ledger on a full btrfs killed it likewise, and each restart too, as a model-labelled tester found. The same mark was tried first: the forwarder then lived, but in 2 of 6 runs it stalled, once for a minute.
+So on btrfs or ZFS it warns and keeps no ledger, which costs it what [a ledger](ledger.md) gains. ZFS was not run. Test: `test_a_forwarder_outlives_a_full_btrfs_as_its_state_dir`.

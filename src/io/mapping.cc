@@ -1,7 +1,5 @@
 #include "io/mapping.h"
 
-#include <linux/fs.h>
-#include <sys/ioctl.h>
 #include <sys/mman.h>
 
 #include "io/descriptor.h"
@@ -24,12 +22,5 @@ Mapping Mapping::anonymous(size_t bytes) {
 Mapping Mapping::of_file(int fd, size_t bytes) { return {fd, MAP_SHARED, bytes}; }
 
 void Mapping::Unmap::operator()(uint8_t* start) const { munmap(start, bytes); }
-
-void write_in_place(int fd) {
-  int flags = 0;
-  if (ioctl(fd, FS_IOC_GETFLAGS, &flags) < 0) return;
-  flags = (flags & ~FS_COMPR_FL) | FS_NOCOW_FL;
-  ioctl(fd, FS_IOC_SETFLAGS, &flags);
-}
 
 }  // namespace ff

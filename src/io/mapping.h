@@ -26,8 +26,4 @@ class Mapping {
   std::unique_ptr<uint8_t, Unmap> start_;
 };
 
-// For a file that will be mapped. Btrfs would need new room for every change of a page, and raise SIGBUS if
-// there were none. It takes the flag only for an empty file, and other file systems refuse it.
-void write_in_place(int fd);
-
 }  // namespace ff

@@ -1,9 +1,11 @@
 #include "node/ledger_file.h"
 
 #include <fmt/format.h>
+#include <linux/magic.h>
 #include <sodium.h>
 #include <spdlog/spdlog.h>
 #include <sys/file.h>
+#include <sys/statfs.h>
 #include <sys/statvfs.h>
 
 #include <atomic>
@@ -49,8 +51,19 @@ TableWitness witness_of(const Config& config, const Descriptor& file) {
   return std::move(*witness);
 }
 
+// Those need room for each change of a page. With none, the packet thread waits for seconds, or gets SIGBUS.
+bool copies_on_write(const std::filesystem::path& folder) {
+  constexpr uint32_t kZfs = 0x2fc12fc1;
+  struct statfs facts{};
+  checked(statfs(folder.c_str(), &facts), "cannot read " + folder.string());
+  const auto kind = static_cast<uint32_t>(facts.f_type);
+  return kind == BTRFS_SUPER_MAGIC || kind == kZfs;
+}
+
 Descriptor lock(const Config& config) {
   std::filesystem::create_directories(config.forwarder_state_dir);
+  if (copies_on_write(config.forwarder_state_dir))
+    throw std::runtime_error("no ledger is kept on btrfs or ZFS, which could stall this forwarder");
   const std::filesystem::path path =
       config.forwarder_state_dir /
       fmt::format("ledger-{}-{}", config.sites[config.node.site], config.forwarder_number);
@@ -96,7 +109,6 @@ LedgerFile::LedgerFile(const Config& config, Descriptor locked, bool is_successo
       may_be_old) {
     if (is_successor) throw std::runtime_error("this program cannot go on with the running one's ledger");
     checked(ftruncate(file_.get(), 0), "cannot empty the ledger");
-    write_in_place(file_.get());
     size_ = 0;
     if (!grow(kStepBytes)) throw std::runtime_error("there is no room for the ledger");
     head = wanted;

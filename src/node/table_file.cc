@@ -2,8 +2,10 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <linux/fs.h>
 #include <spdlog/spdlog.h>
 #include <sys/file.h>
+#include <sys/ioctl.h>
 #include <sys/mman.h>
 
 #include <thread>
@@ -35,6 +37,15 @@ std::string names_of(const std::vector<BackendConfig>& backends) {
   return names;
 }
 
+// Btrfs would need new room for every change of a page. It takes the flag only for an empty file, and other
+// file systems refuse it.
+void write_in_place(const Descriptor& file) {
+  int flags = 0;
+  if (ioctl(file.get(), FS_IOC_GETFLAGS, &flags) < 0) return;
+  flags = (flags & ~FS_COMPR_FL) | FS_NOCOW_FL;
+  ioctl(file.get(), FS_IOC_SETFLAGS, &flags);
+}
+
 void resize(const Descriptor& file, size_t bytes) {
   checked(ftruncate(file.get(), static_cast<off_t>(bytes)), "cannot size the agent's table");
 }
@@ -58,7 +69,7 @@ Mapping map_table(const Descriptor& file, const AgentConfig& config, size_t byte
                     "put that back; or drain the host and run `flowfabric agent --leave` first",
                     config.state_dir.string()));
   }
-  if (kept_bytes == 0) write_in_place(file.get());
+  if (kept_bytes == 0) write_in_place(file);
   resize(file, bytes);
   return Mapping::of_file(file.get(), bytes);
 }
@@ -112,7 +123,7 @@ void TableFile::wipe() {
   discard(file_);
   reserved_.clear();
   pinned_.clear();
-  write_in_place(file_.get());
+  write_in_place(file_);
   resize(file_, bytes().size());
   require(bytes().first(1));
 }

@@ -113,7 +113,7 @@ def test_a_forwarder_needs_no_room_for_its_ledger(files: Fabric, folder: str, op
         files.play(port)
 
 
-def test_a_forwarder_outlives_a_full_btrfs_under_its_ledger(files: Fabric) -> None:
+def test_a_forwarder_outlives_a_full_btrfs_as_its_state_dir(files: Fabric) -> None:
     node, ledgers, image = FORWARDERS[0], files.folder / "ledgers", files.folder / "image"
     ledgers.mkdir(exist_ok=True)
     files.start_all()
@@ -124,10 +124,11 @@ def test_a_forwarder_outlives_a_full_btrfs_under_its_ledger(files: Fabric) -> No
     eventually(lambda: files.status(node))
     files.play(10000)
     inside = Path(f"/proc/{files.processes[node].pid}/root{ledgers}")
-    assert [path.stat().st_size > 0 for path in inside.iterdir()] == [True]
+    assert inside.stat().st_dev != files.folder.stat().st_dev
     last_block = f"dd if=/dev/zero of={inside}/filler bs=4k oflag=append,direct conv=notrunc"
     fill = f"cat /dev/zero >{inside}/filler; sync -f {inside}; for _ in $(seq 300); do {last_block}; done"
     subprocess.run(["sh", "-c", f"{fill}; sync -f {inside}"], capture_output=True, check=False)
     for port in range(10001, 10020):
         files.play(port)
     assert files.processes[node].poll() is None
+    assert list(inside.glob("ledger*")) == []
