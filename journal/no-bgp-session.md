@@ -16,4 +16,4 @@ A listener on that port first counted as a sign of BGP too. A model-labelled tes
 
 **A handover forgot the session.** A model-labelled tester found that the successor was ready again, so the guard let every route go. That a session or a default route has been seen now travels in the handover, and so does the fault itself, which changes its format.
 
-**Test.** `test_a_site_with_no_bgp_session_takes_no_players`, which hands over too. No test covers the default route's part.
+**Test.** `test_a_site_with_no_bgp_session_takes_no_players`, which hands over too. For the default route: `test_so_is_its_successor_though_it_has_another_gateway`.

@@ -67,6 +67,24 @@ def test_so_is_one_that_has_lost_its_default_route(lab: Lab, flag: str) -> None:
     assert_served(lab)
 
 
+def test_so_is_its_successor_though_it_has_another_gateway(lab: Lab) -> None:
+    """By itself it could not tell this host from one that never had a default."""
+    route = shell(lab, FORWARDER, "ip route show default").strip()
+    shell(lab, FORWARDER, "ip route add 10.99.0.0/16 via 198.18.0.1; ip route delete default")
+    try:
+        wait_until(lambda: announced(lab) == {200}, "it is a last resort")
+        before = lab.handovers()
+        lab.do("forwarder_upgrade", site=0, forwarder=0)
+        wait_until(lambda: lab.handovers() > before, "the handover")
+        time.sleep(1.5)  # It has looked for itself by then.
+        assert "no default route" in forwarder_status(lab)["fault"]
+        assert announced(lab) == {200}
+    finally:
+        shell(lab, FORWARDER, f"ip route add {route}; ip route delete 10.99.0.0/16")
+    wait_until(lambda: announced(lab) == {100}, "it is preferred again")
+    assert_served(lab)
+
+
 def test_its_successor_is_a_last_resort_from_the_start(lab: Lab) -> None:
     with firewall(lab, FORWARDER, "forward", "policy drop"):
         wait_until(lambda: announced(lab) == {200}, "it is a last resort", patience_s=5)
