@@ -261,6 +261,8 @@ in which the old answer is wrong, and the old demand stays as an expected failur
 | The lab's UDP clients write Linux's marks, which a fix needs. | `udp-without-marks` and half of the seeds run without. `AUdpFlowWithNoMarksInheritsNoStay` shows what the fix then misses. |
 | Two expected failures demanded that a young client without SACK, or with a delayed ACK, is at most 1 s late. As ordinary tests they demand that the agent sends it nothing, and a delay under 2 s. In six runs on a busy machine the first was 898 to 993 ms late, and the second 960 to 1,024 ms. | Nothing. The old demand would pass or fail by chance, so it can be neither kind of test. |
 | With 140,000 UDP flows, the server read 250 datagrams a round. It now reads until it has heard the round's 250 senders, so [datagrams that come twice](first-datagram-twice.md) no longer fail the test. Its limits and its demand on sources stand. | `CrowdedDatagrams` covers the cause that was traced later, and `KnownIssueFirstDatagrams` one that is left. The test also has a lab of its own now. |
+| `test_a_firewall_behind_a_shaper_is_noticed` waits 0.5 s for the agent to find the shaper. As an expected failure it did not wait. | Nothing. No test has a firewall in a shaper's first moments. |
+| The test of a forwarder on a full btrfs demanded that it had a ledger there. It now demands that it has none, since [one stalled it](state-dir-faults.md). No release had the old demand. | It must still live and serve. The new form fails on the code that kept the ledger. |
 
 ### Weaker, with a twin
 
@@ -275,6 +277,7 @@ in which the old answer is wrong, and the old demand stays as an expected failur
 | In a flood that repeats its SYNs, only players who answer a challenge must be served. The old tests' players answered nothing, and shared one address. | `RepeatingFlood.AnswersInTimeAPlayerThatNoChallengeReaches` | Both `...RefusesNoPlayerThatNoChallengeReaches`, in which all 20 are refused |
 | A claim for an ended process is refused only if it names its `pid_namespace`. No release had the old demand. | `test_a_process_that_the_agent_cannot_see_ends_no_claim` | `test_known_issue_nor_does_one_that_names_no_namespace` |
 | A dead host's UDP tuple stays closed while its client sends. | `ADeadHostsUdpTuple.IsRefusedWhile...` | `...ServesAClientThatKeepsTrying...` |
+| An older table in the same file, with no witness, is given up only if it is a heartbeat older. Its test now waits 0.3 s. That wait had reached the test of another file too, and was taken out there. | `OlderTable.TheLatestIsKept...` | `KnownIssueOlderTable.IsGivenUpThoughItHasTheLastBeat` |
 
 ### Wrong, and replaced
 
@@ -291,8 +294,34 @@ in which the old answer is wrong, and the old demand stays as an expected failur
 | `test_status_keeps_its_quorum...` waited until `status` did not count the dark site, which was the bug. | It waits for the new revision, and demands the same. |
 | `LentHoldsTest.OnlyThatForwardersToken...` sent the same bytes again after a change of key. A resend now goes to the gate whatever its token. | It sends new bytes, so the token alone decides. |
 | `test_a_server_sees_no_error_while_its_agent_is_away` restarted two agents in any order, and awaited one. It failed now and then on busy cores. | The awaited one goes last. The demands and waits are the same. |
+| The answer to a probe must not reach a server that may have only a SYN cookie. | It must arrive with the one number that the cookie takes. A test with Linux shows that nobody is reset. |
+| `Burst.ThatFillsTheRouteCache...` told bare ACKs apart by their numbers, which the gate now sets before a server has spoken. | Each carries a byte. The demand on servers and order is the same. |
+| The kernel tests' echo server had the usual buffer, and [its own drops](lost-datagram-at-return.md#scattered-losses) counted as the fabric's. | It has 16 MB, and still no datagram may be lost. So no test shows that a forwarder's backlog can overflow a server with the usual buffer. |
+| `test_a_node_that_returns_while_a_guard_waits...` needed a node to start within the guard's 2.5 s. | The command is stopped meanwhile. All four cases still fail on 44b07a5e. |
+| The expected failure of a client that resends seldom would have passed after a handshake of 200 ms. | It resends 100 ms sooner. The limit of 2 s is the same. |
 
 ### Emulations that kept old tests as they were
 
 - Forwarders now have [ledgers](ledger.md), which would hide a fault in the deposits. So the tests of deposits, and four drills, run without them. With ledgers off, every simulator script still passes but four of `Ledgers`.
 - The simulator draws the monitors' soundings from a random stream of their own. With the shared one, `Unvouched.AConnectionThatMovesInAFlood...` and `Twins.OfADeathThatItsSitesDeathHides` had failed, and the second was not traced. At 7403397a both pass either way, so they depend on their seed.
+- Two `StrayMemberTest` cases erase the cluster's id from their stray, since a node now refuses one that has it. They keep their demands for a snapshot that is older than that record.
+
+### Tests that were written after their fixes
+
+Each fix was undone by itself at 856002ac, and each time its test failed.
+
+| Tests | Undone |
+|---|---|
+| `LargeRestartTest` | Indexing in steps; the heartbeats meanwhile; hearing only liveness; the limit on the kernel's flows; their order |
+| Three of `ResizedTest` | Following a cluster that has shrunk; the end of a guess once it is proven; the check before each claim |
+| Three of `StrayMemberTest` | The check of the cluster; marking nothing after being misled |
+| `SafetyTest.ASiteCannotBeLostIfItAlone...`, `...TheLastBackendIsNotClosed...` | The only relay; a backend in a site with no forwarder |
+| `Backends.WhatWasVotedFor...` | The choice of the last that was open |
+| `Handover.ADeadHostsClients...` | One count for a TCP client; carrying the counts; carrying the logs; an abandoned handover |
+| `Handover.OnlyAnAgentThatWasAway...` | The questions after a restart; none after a handover |
+| `TableFileTest.OpensOnAFullDisk...` | The second try when XFS refuses |
+
+### Kernel tests need their cores
+
+With three or four labs on two cores, 15 kernel tests failed. Most restart an agent, which then took so long that its players were reset; 44b07a5e did that in 16 restarts of 16.
+In one a first datagram came twice, and in one a guard refused a drain. Those two were not traced. With one lab on those cores a restart cost at most 0.22 s.

@@ -213,9 +213,9 @@ def test_a_firewall_before_a_tcp_connections_first_bytes_is_noticed(lab: Lab) ->
 
 @pytest.mark.xfail(strict=True, raises=SilenceError, reason="journal/unanswered-syns.md")
 def test_known_issue_it_is_noticed_in_time_though_the_client_resends_seldom(lab: Lab) -> None:
-    """After 0.8 s, and after 2.4 s."""
+    """After 0.7 s, and after 2.1 s. A slow handshake adds to both, and the first must stay under 1 s."""
     route = shell(lab, "client", "ip route show default").strip().replace("default", lab.vips[AF_INET])
-    shell(lab, "client", f"ip route add {route} rto_min 800ms; sysctl -q net.ipv4.tcp_early_retrans=0")
+    shell(lab, "client", f"ip route add {route} rto_min 700ms; sysctl -q net.ipv4.tcp_early_retrans=0")
     try:
         with lab.open(AF_INET, place=HOST) as listener:
             listener.bind(("", 7522))
@@ -224,8 +224,9 @@ def test_known_issue_it_is_noticed_in_time_though_the_client_resends_seldom(lab:
                 lab.connect(AF_INET, port=7522) as client,
                 firewall(lab, HOST, "input", "tcp dport 7522 drop"),
             ):
+                due = time.monotonic() + 2
                 client.send(b"x")
-                if not select.select([client], [], [], 2)[0]:
+                if not select.select([client], [], [], 2)[0] or time.monotonic() > due:
                     raise SilenceError
     finally:
         shell(lab, "client", f"ip route delete {route}; sysctl -q net.ipv4.tcp_early_retrans=3")
