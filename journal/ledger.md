@@ -69,7 +69,10 @@ No seat moves, and the holder keeps any votes of its own. The chain that it is l
 A first version named only the last line. That failed when two siblings crashed even at one instant: their verdicts came apart, and the first one's seats went to the second.
 
 Random crashes of four siblings then still ended in refusals in 7 of 399 runs, and now in none (`LedgersOfSiblings`). A holder that had just fallen silent or been replaced is left out of its site's reports,
-so the site looked caught up. The steward then added a forwarder, which drops the older lines, or a lender freed its chain. Both now ask that the reports include the holder.
+so the site looked caught up. The steward then added a forwarder, which drops the older lines, or a lender freed its chain. Both now ask that the reports include the holder, and so wait a little longer.
+
+A home that has caught up from a ledger alone also probes for a dead host's clients, as after a rebuild, which may cost them more probes. That came from reading, and **no test fails without it**:
+`Ledgers.LetADarkSitesSilentClientsBeReset` passes either way, and 990 scripted runs with crashes beside a dead host or site had the same resets with and without.
 
 The cost is up to eight lines for each seat that has moved, in a seating that every node reads, until the site next adds a forwarder.
 Tests: `Ledgers.SpeakThough*`, `Ledgers.Lend*`, `Seating.*Lines*`. The tester's script had 28 to 34 of 60 refused, and now has none.
