@@ -166,7 +166,7 @@ TEST(KnownIssueWays, NobodyHangsAtAHostThatLosesMostOfWhatItIsSent) {
 }
 
 TEST_P(OneWay, AHostThatLosesMostOfWhatItIsSentSaysSoAndGetsNoNewPlayers) {
-  for (const size_t monitors : {1, 3}) {
+  for (const size_t monitors : {2, 3}) {
     OneWayStage stage({2, monitors, 2}, GetParam());
     const auto& host = dynamic_cast<const Host&>(*stage.hosts_of(1).front());
     double loss = 0.2;
@@ -182,6 +182,19 @@ TEST_P(OneWay, AHostThatLosesMostOfWhatItIsSentSaysSoAndGetsNoNewPlayers) {
     loss = 0;
     stage.run_for(8s);
     EXPECT_EQ(host.agent()->status().fault, "");
+  }
+}
+
+TEST_P(OneWay, OneLossyPathClosesNoHost) {
+  for (const size_t monitors : {1, 2}) {
+    OneWayStage stage({2, monitors, 2}, GetParam());
+    const auto& host = dynamic_cast<const Host&>(*stage.hosts_of(1).front());
+    stage.world.timeline.every(1ms, [&] {
+      if (stage.world.random().chance(0.75))
+        stage.world.network.break_path(stage.forwarder(1, 0).node(), host.node(), 1ms);
+    });
+    stage.run_for(6s);
+    EXPECT_EQ(host.agent()->status().fault, "") << monitors;
   }
 }
 

@@ -2,20 +2,25 @@
 // is sent. It is then never silent for long, so nothing else would notice.
 #pragma once
 
+#include <utility>
+
 #include "fabric/timing.h"
+#include "membership/ids.h"
 
 namespace ff {
 
 class IntakeWatch {
  public:
   // For each of those datagrams, once. `next` is the number after its link's highest so far.
-  void note(uint64_t sequence, uint64_t& next, Time now) {
+  void note(NodeId sender, uint64_t sequence, uint64_t& next, Time now) {
     if (sequence < next) return;
     // A longer gap is a cut, a restart or a pause.
     if (sequence - next <= kLongestGap) missing_ += sequence - next;
     next = sequence + 1;
+    if (std::exchange(last_sender_, sender) != sender && received_ > 0) has_two_senders_ = true;
     if (++received_ + missing_ < kSample || now - began_at_ < kShortestSample) return;
-    const bool is_bad = 2 * missing_ > 3 * received_;  // A narrow path loses up to half of its soundings.
+    // With one sender, the fault may be that one's or its path's.
+    const bool is_bad = std::exchange(has_two_senders_, false) && 2 * missing_ > 3 * received_;
     if (is_bad && was_bad_) lossy_until_ = now + kRememberedFor;
     was_bad_ = is_bad;
     received_ = missing_ = 0;
@@ -31,6 +36,8 @@ class IntakeWatch {
 
   uint64_t received_ = 0;
   uint64_t missing_ = 0;
+  NodeId last_sender_ = NodeId::kNone;
+  bool has_two_senders_ = false;
   bool was_bad_ = false;
   Time began_at_{};
   Time lossy_until_{};
