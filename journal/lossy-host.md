@@ -8,7 +8,7 @@
 
 **Cost.** A fabric whose every site loses over 60% of its own datagrams refuses everybody.
 
-**Failed.** To believe a site's only monitor. A model-labelled tester made that one path lossy, and the host closed though all its others were sound. It now takes two senders, so a site with one forwarder gets no such report.
+**Failed.** To believe a site's only monitor. A model-labelled tester made that one path lossy, and the host closed though all its others were sound. It now takes two senders, so a site with one forwarder gets no such report (`KnownIssueWays.ALossyHostSaysSo...`).
 Test: `OneWay.OneLossyPathClosesNoHost`. Soundings within a site use another channel, so that a narrow host's lost ones do not count.
 
 **Left.** The connections that it already has: `KnownIssueWays.NobodyHangsAtAHostThatLosesMostOfWhatItIsSent`. No cure was built.

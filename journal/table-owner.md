@@ -45,6 +45,8 @@ A table of an earlier release is judged by its last answered heartbeat, with 10 
 **What is left.** A copy passes if it was made after the agent's last heartbeat (for an earlier release, in its last 10 s), or if no monitor that heard that answers in time. Nothing outside the machine then knows more than the copy.
 Waiting for a monitor for good would keep a sound host's players waiting whenever its site's forwarders are down. `--leave` asks no monitor, so it believes an older and empty copy. Sharing the machine's `/dev/shm` cures all this.
 
+An agent also writes its witness before it first answers `status`, which can come before its first tick. That has no test of its own.
+
 **Not taken.** The file's change time also moves with a `chown`, and is rolled back with a snapshot.
 
 Tests: `test_an_older_table_that_is_written_over_the_file_starts_afresh`, those that follow it, `OlderTable.*` and `KnownIssueOlderTable`.

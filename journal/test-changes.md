@@ -277,6 +277,7 @@ in which the old answer is wrong, and the old demand stays as an expected failur
 | In a flood that repeats its SYNs, only players who answer a challenge must be served. The old tests' players answered nothing, and shared one address. | `RepeatingFlood.AnswersInTimeAPlayerThatNoChallengeReaches` | Both `...RefusesNoPlayerThatNoChallengeReaches`, in which all 20 are refused |
 | A claim for an ended process is refused only if it names its `pid_namespace`. No release had the old demand. | `test_a_process_that_the_agent_cannot_see_ends_no_claim` | `test_known_issue_nor_does_one_that_names_no_namespace` |
 | A dead host's UDP tuple stays closed while its client sends. | `ADeadHostsUdpTuple.IsRefusedWhile...` | `...ServesAClientThatKeepsTrying...` |
+| A lossy host must say so only if its site has two forwarders. The old demand had been dropped, and was put back. | `OneWay.OneLossyPathClosesNoHost` | `KnownIssueWays.ALossyHostSaysSoThoughItsSiteHasOneForwarder` |
 | An older table in the same file, with no witness, is given up only if it is a heartbeat older. Its test now waits 0.3 s. That wait had reached the test of another file too, and was taken out there. | `OlderTable.TheLatestIsKept...` | `KnownIssueOlderTable.IsGivenUpThoughItHasTheLastBeat` |
 
 ### Wrong, and replaced

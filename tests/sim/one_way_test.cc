@@ -185,6 +185,17 @@ TEST_P(OneWay, AHostThatLosesMostOfWhatItIsSentSaysSoAndGetsNoNewPlayers) {
   }
 }
 
+// By that one's datagrams alone it cannot be told from the next test's.
+TEST(KnownIssueWays, ALossyHostSaysSoThoughItsSiteHasOneForwarder) {
+  OneWayStage stage({2, 1, 2}, 1);
+  const auto& host = dynamic_cast<const Host&>(*stage.hosts_of(1).front());
+  stage.world.timeline.every(1ms, [&] {
+    if (stage.world.random().chance(0.75)) stage.deafen(host, 1ms);
+  });
+  stage.run_for(6s);
+  expect_known_issue("no fault", [&] { EXPECT_NE(host.agent()->status().fault, "") << "no fault"; });
+}
+
 TEST_P(OneWay, OneLossyPathClosesNoHost) {
   for (const size_t monitors : {1, 2}) {
     OneWayStage stage({2, monitors, 2}, GetParam());
