@@ -42,6 +42,10 @@ Familiar clients are deferred only if the flood comes from such networks too. Th
 Test: `StarvedFlood.CostsNoPlayerAtAForwarderWithAThirdOfACore`, which had 158 refused. Either half alone did little, and some settings of that test are worse than before.
 Ageing the inbox in real time, so that a starved home sheds proposals sooner, helped the test and harmed the drill.
 
+**It took a rush of real clients for a flood,** as a model-labelled developer found: until their first handshakes end, none is confirmed. So `lossy-network` failed by chance, with first SYNs deferred in its ramp.
+A flood must now have lasted for 600 ms, or have 2,000 unconfirmed SYNs a second. The wait alone, or with 4,000 or 8,000 a second, had the test above refuse 160 to 207, so that test is near an edge.
+A larger real rush at a forwarder that is behind still waits for its second SYNs. Test: `StarvedFlood.IsNotSuspectedOfTheFirstPlayersAtAForwarderThatHasStalled`.
+
 **What is left** is in `KnownIssueStarvedFlood`. After a failure nothing is deferred, so a forged SYN from a familiar network cannot be told from a player's.
 
 **The ledger** was suspected, since such drills seemed to refuse more with it. In a profile of one it has 4% of the nodes' time, so it brings the shortage that much nearer, and is no cause of its own.

@@ -56,6 +56,18 @@ TEST(StarvedFlood, CostsNoPlayerAtAForwarderWithAThirdOfACore) {
   EXPECT_EQ(losses.udp_not_opened, 0);
 }
 
+// Until the first handshakes have ended, they look like a flood.
+TEST(StarvedFlood, IsNotSuspectedOfTheFirstPlayersAtAForwarderThatHasStalled) {
+  BusyFabric fabric;
+  fabric.run_for(2s, 0, 0);
+  fabric.wired().frozen = {1};
+  fabric.run_for(60ms, 6, 0);
+  fabric.wired().frozen = {};
+  fabric.run_for(500ms, 6, 0);
+  EXPECT_GT(fabric.wired().count(Counter::kOpened), 2000U);
+  EXPECT_EQ(fabric.wired().count(Counter::kDeferredSyns), 0U);
+}
+
 TEST(KnownIssueStarvedFlood, GetsNoPlayerRefused) {
   EXPECT_EQ(players_refused(0), 0U);
   const size_t refused = players_refused(30);
