@@ -23,5 +23,19 @@ To translate such a connection in the kernel, as for UDP, would not outlast a se
 
 **Tests.** `test_a_containers_tcp_server_can_speak_first_after_a_flush_of_nat` and the one after it.
 
-**Still open.** Netfilter begins no flow at a FIN or a RST, so a rule that drops invalid packets takes those before any program sees them. The client then waits until it sends, or for the keepalive after 120 s: `test_known_issue_so_it_can_if_the_firewall_drops_invalid_packets`.
+### Two gaps in that fix
+
+Both were found by a model-labelled tester.
+
+- **A RST first.** It was dropped like any segment, but TCP never resends one. It now counts as [a lost RST](resets-in-an-agents-absence.md#two-more-ways), so the agent asks all its servers, and again if that question is dropped too. Test: `test_it_can_also_abort`.
+- **One look in vain.** The agent left a connection alone for good once it had found nothing to put right, which also happens if the flush is still running. That now takes two such looks in a row.
+  Cost: where segments pass one hooked device before another kind of NAT and one after it, a connection's one pause lasts a resend longer. Test: `test_a_flush_that_takes_netfilters_mistaken_entry_too_ends_no_connection`.
+  Of 120 busy connections, 20 flushes had broken 6 in a container and 2 behind `redirect`. In one run of each they now broke 2 and none.
+
+### Still open
+
+If the client's segment reaches netfilter just after the server's, before the program has seen that one, it gets another port and draws a RST: `test_known_issue_both_ends_first_segments_may_cross_after_a_flush`.
+That is the likely cause of those last 2, which were not traced. No cure was tried: the programs run outside netfilter, so neither sees the mistaken entry being made.
+
+Netfilter begins no flow at a FIN or a RST, so a rule that drops invalid packets takes those before any program sees them. The client then waits until it sends, or for the keepalive after 120 s: `test_known_issue_so_it_can_if_the_firewall_drops_invalid_packets`.
 The agent asks only about netfilter's zone 0, since a packet does not show its zone: `test_known_issue_a_tcp_server_in_another_zone_can_speak_first_after_a_flush`.

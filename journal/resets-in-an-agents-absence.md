@@ -21,6 +21,18 @@ Both were found by a model-labelled tester.
 - **A full queue.** When a server with 19,000 players was killed, a thousand or more of its RSTs found no room at the TUN device. The kernel now counts the RSTs that it hands over. If the agent has read fewer, it asks every server, as after a restart.
   That costs a second parse of each reply in user space. Test: `test_so_does_one_that_the_agents_queue_has_no_room_for`.
 
+## A probe that the client ignored
+
+**Found by** the first test above, which failed by chance. With an absence of 750 ms, 14 of 50 clients were not told.
+
+**Cause.** Linux answers one probe in 500 ms. The homes probe the clients of an absent agent, and no agent hears the answers. If the next agent's only probe came just behind one of theirs, it was ignored.
+
+**Fix.** That probe is sent again after 510 ms, unless the tuple has a new connection by then. Then all of 140 were told, within 1.7 s of the agent's stop.
+
+**Cost.** One more packet to a client whose server's RST may have had an old number.
+
+**Test.** `Handover.AClientThatMayIgnoreItsServersResetIsProbedTwice`.
+
 ## Open: late on a busy host
 
 A model-labelled tester suspected it. With 19,000 connections and an agent that was away for 0.5 s, the last resets came after 2.3 to 3.2 s, whether 100 sockets had closed or all.

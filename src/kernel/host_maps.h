@@ -82,8 +82,8 @@ struct NatConnection {
   uint32_t seq = 0;
   uint32_t ack = 0;
   Endpoint service;
-  bool is_left_alone = false;  // The agent has found nothing to put right.
-  uint8_t unused = 0;
+  bool is_left_alone = false;  // The agent has found nothing to put right, twice in a row.
+  bool was_in_vain = false;    // Its last look found nothing.
 };
 
 // A TCP connection whose server's segment has left from `source`, since NAT no longer knew it.
@@ -91,7 +91,7 @@ struct ForgottenConnection {
   Endpoint service;
   Endpoint source;
   bool is_forwarded = false;
-  uint8_t unused = 0;
+  bool has_reset = false;  // That segment was a RST, which TCP never resends.
 };
 
 constexpr uint32_t kMostDroppedFlows = 1 << 13;

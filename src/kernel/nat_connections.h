@@ -39,7 +39,8 @@ inline bool follow_nat(const __sk_buff* skb, const Skb& packet, const TcpHead& h
     behind_nat.erase(packet.destination);
   } else if (known != nullptr && !known->is_left_alone && head.seq - known->seq + kNear < 2 * kNear &&
              (head.ack - known->ack + kNear < 2 * kNear)) {
-    forgotten.put(packet.destination, {known->service, packet.source, skb->ingress_ifindex != 0});
+    forgotten.put(packet.destination,
+                  {known->service, packet.source, skb->ingress_ifindex != 0, (head.flags & tcp::kRst) != 0});
     return false;
   }
   if (is_from_anycast && has_passed_nat(skb, packet))
@@ -48,9 +49,9 @@ inline bool follow_nat(const __sk_buff* skb, const Skb& packet, const TcpHead& h
 }
 
 // NAT would take the player's segment for a second flow and change its port, which draws a RST.
-inline bool is_forgotten(const Skb& packet) {
+inline const ForgottenConnection* find_forgotten(const Skb& packet) {
   const ForgottenConnection* connection = forgotten.find(packet.source);
-  return connection != nullptr && connection->service == packet.destination;
+  return connection != nullptr && connection->service == packet.destination ? connection : nullptr;
 }
 
 }  // namespace ff::bpf

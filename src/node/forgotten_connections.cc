@@ -16,9 +16,11 @@ void ForgottenConnections::restore(const std::map<unsigned, Device>& devices) {
       if (!std::exchange(has_warned_, true))
         spdlog::warn("this host's NAT has forgotten a connection: {}", error.what());
     }
-    // Its segments may pass one device before some other kind of NAT, and another after it.
-    if (std::optional<bpf::NatConnection> known = is_restored ? std::nullopt : behind_nat_.find(player)) {
-      known->is_left_alone = true;
+    // Its segments may pass one device before some other kind of NAT, and another after it. But one look
+    // proves nothing: a flush that is still running may have removed the mistaken entry too.
+    if (std::optional<bpf::NatConnection> known = behind_nat_.find(player)) {
+      known->is_left_alone = !is_restored && known->was_in_vain;
+      known->was_in_vain = !is_restored;
       behind_nat_.try_put(player, *known);
     }
     forgotten_.erase(player);

@@ -216,6 +216,36 @@ TEST(Handover, OnlyAnAgentThatWasAwayAsksWhetherItsServersStillHaveTheirSockets)
   EXPECT_EQ(fabric.to_servers[0].bytes, tcp_packet(flow, {.seq = 15, .ack = 71, .flags = tcp::kAck}));
 }
 
+// A client answers only one probe in half a second, and no agent may have heard its last answer.
+TEST(Handover, AClientThatMayIgnoreItsServersResetIsProbedTwice) {
+  WiredFabric fabric;
+  const Flow flow = flow_from(1, Protocol::kTcp);
+  fabric.from_player(1, tcp_packet(flow, {.seq = 10, .flags = tcp::kSyn}));
+  fabric.run_for(100ms);
+  fabric.answer_as_server(parse_packet(fabric.to_servers.at(0).bytes, Direction::kToServer), 70);
+  fabric.from_player(1, tcp_packet(flow, {.seq = 11, .ack = 71, .flags = tcp::kAck}));
+  fabric.run_for(100ms);
+  const auto from_server = [&](const Segment& segment) {
+    std::array<uint8_t, kMaxHeaderBytes + 5> room{};
+    const Bytes packet = build_tcp(room, flow, Direction::kToClient, segment);
+    fabric.from_server(flow, {packet.begin(), packet.end()});
+  };
+  const auto probes = [&] {
+    return std::ranges::count_if(fabric.to_players, [](const Owned& sent) {
+      return parse_packet(sent, Direction::kToClient).has(tcp::kSyn);
+    });
+  };
+  const Owned reply(5);
+  from_server({.seq = 71, .ack = 11, .flags = tcp::kAck, .payload = reply});
+  fabric.to_players.clear();
+
+  from_server({.seq = 71, .flags = tcp::kRst});
+  fabric.run_for(500ms);
+  EXPECT_EQ(probes(), 1);
+  fabric.run_for(2s);
+  EXPECT_EQ(probes(), 2);
+}
+
 TEST(KnownIssueRemovedAddress, ItsClientsAreReset) {
   WiredFabric fabric;
   const Flow flow = flow_from(1, Protocol::kTcp);

@@ -457,7 +457,9 @@ def test_known_issue_a_tcp_server_in_another_zone_can_speak_first_after_a_flush(
         shell(lab, "nft delete table ip zones")
 
 
-def close_after_a_flush(lab: Lab) -> None:
+@contextlib.contextmanager
+def flushed_connection(lab: Lab) -> Iterator[tuple[socket.socket, socket.socket]]:
+    """The client's end, and that of its server in a container."""
     with own_container_port(lab, V4, TCP) as listener:
         listener.listen()
         with lab.connect(V4, port=OWN_PORT) as tcp, listener.accept()[0] as server:
@@ -465,18 +467,62 @@ def close_after_a_flush(lab: Lab) -> None:
             assert tcp.recv(100) == b"hello"
             time.sleep(0.3)
             flush_conntrack(lab)
-            server.close()
-            if not select.select([tcp], [], [], 2)[0]:
-                raise UnheardServerError
-            assert tcp.recv(100) == b""
+            yield tcp, server
+
+
+def test_a_flush_that_takes_netfilters_mistaken_entry_too_ends_no_connection(lab: Lab) -> None:
+    with flushed_connection(lab) as (tcp, server):
+        with lab.frozen(lab.backend(0, 0)):
+            server.send(b"state")
+            flush_conntrack(lab)
+        assert tcp.recv(100) == b"state"
+
+
+@pytest.mark.xfail(strict=True, raises=ConnectionResetError, reason="journal/flushed-nat.md")
+def test_known_issue_both_ends_first_segments_may_cross_after_a_flush(lab: Lab) -> None:
+    """The rule stands for the moment in which the server's has passed netfilter, but not yet the program."""
+    chain = f"type filter hook egress device eth0 priority 0; ip saddr != {lab.vips[V4]} tcp flags psh drop;"
+    with flushed_connection(lab) as (tcp, server):
+        shell(lab, f"nft 'table netdev late {{ chain c {{ {chain} }}; }}'")
+        try:
+            flush_conntrack(lab)  # In case a stray segment has brought the entry back meanwhile.
+            server.send(b"state")
+            tcp.send(b"move")
+            time.sleep(0.5)
+        finally:
+            shell(lab, "nft delete table netdev late")
+        assert tcp.recv(100) == b"state"
+
+
+def close_after_a_flush(lab: Lab) -> None:
+    with flushed_connection(lab) as (tcp, server):
+        server.close()
+        if not select.select([tcp], [], [], 2)[0]:
+            raise UnheardServerError
+        assert tcp.recv(100) == b""
+
+
+@contextlib.contextmanager
+def invalid_packets_pass(lab: Lab) -> Iterator[None]:
+    rule = shell(lab, "nft --echo --handle insert rule inet docker through iifname docker0 accept")
+    try:
+        yield
+    finally:
+        shell(lab, f"nft delete rule inet docker through handle {rule.splitlines()[0].split()[-1]}")
 
 
 def test_a_containers_tcp_server_can_close_after_a_flush_of_nat(lab: Lab) -> None:
-    rule = shell(lab, "nft --echo --handle insert rule inet docker through iifname docker0 accept")
-    try:
+    with invalid_packets_pass(lab):
         close_after_a_flush(lab)
-    finally:
-        shell(lab, f"nft delete rule inet docker through handle {rule.splitlines()[0].split()[-1]}")
+
+
+def test_it_can_also_abort(lab: Lab) -> None:
+    with invalid_packets_pass(lab), flushed_connection(lab) as (tcp, server):
+        server.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+        server.close()
+        tcp.settimeout(2)
+        with pytest.raises(ConnectionResetError):
+            tcp.recv(100)
 
 
 @pytest.mark.xfail(strict=True, raises=UnheardServerError, reason="journal/flushed-nat.md")
