@@ -75,7 +75,20 @@ A home that has caught up from a ledger alone also probes for a dead host's clie
 `Ledgers.LetADarkSitesSilentClientsBeReset` passes either way, and 990 scripted runs with crashes beside a dead host or site had the same resets with and without.
 
 The cost is up to eight lines for each seat that has moved, in a seating that every node reads, until the site next adds a forwarder.
+At the limits, with 1,024 forwarders and no two seats alike, a seating is 683 kB, and etcd accepts 1.5 MB (`RegistryTest.TheLargestSeating*`).
 Tests: `Ledgers.SpeakThough*`, `Ledgers.Lend*`, `Seating.*Lines*`. The tester's script had 28 to 34 of 60 refused, and now has none.
+
+## The ledger came after the rebuild
+
+A model-labelled tester killed every agent and forwarder while a forgotten host's UDP clients still sent, and brought each site's second forwarder back 2 s after the first. 25 of 59 clients reached a second server.
+The deposits had gone with the agents, and the sibling that took the seats rebuilt at once, since nobody waits for a forgotten host.
+
+For 30 s after a restart, an agent's lists now say that it may have lost a deposit. A rebuild that hears this, finds no deposit and lacks the seat's last ledger waits up to 10 s for its lender, and votes on TCP meanwhile.
+If the machine is gone, that costs 10 s of refused UDP flows on its shards. Nothing waits if every UDP service has `udp_timeout_ms`.
+A first version passed in the simulator and failed the tester's script, because an agent answers for an empty shard by a shorter way.
+As with any early vote, the sibling's ledger is of no use if it crashes in that time.
+
+Tests: `Ledgers.KeepAForgottenHostsTuplesClosedThoughAgentsRestartAndSiblingsComeFirst`, `.ThatNeverComeBack*`, `.Are*Awaited*`. In 1,000 simulated runs, the refusals and broken promises were the same as before.
 
 ## Cost
 
@@ -94,6 +107,9 @@ Tests: `Ledgers`, `Ledger`, `LedgerFileTest` and `Seating.ALine*`. The expected 
 - Forwarders that lose their machines, or their files, within half a second of the death (`KnownIssueLostHomes`).
 - The same holds for any sibling that has had the seat in between, and for a seat that has passed through more than eight.
 - Recalling a forgotten host's votes has a price, which a model-labelled tester found. A ledger that is minutes old brings back votes that the other homes had let lapse, and beside a dark site one is enough to close its tuple again (`KnownIssueOldLedgers`).
-  The ledger cannot tell whether the client has gone on sending, and the only other homes that knew may be dark, so it keeps the refusal. To drop a vote that a whole home lacks was not tried.
-- If the agents restart too, a sibling that has taken the seats rebuilds at once without a forgotten host's votes, and its UDP clients reach a second server (`KnownIssueLateLedgers`, from the same tester).
-  To wait for the ledger would refuse everybody whenever a machine is lost for good.
+  The ledger cannot tell whether the client has gone on sending, and the only other homes that knew may be dark, so it keeps the refusal.
+  We tried dropping a forgotten host's vote when a refresh finds that the other home lacks it. That cured the test, and was taken back: a home also lacks the votes of rounds that it missed in a cut of 100 ms.
+  In such a run the rule dropped the last record of clients that still sent. They reached no second server only because the other home was copying it at that moment.
+  Not tried: preferring a sole witness to the ledger. It would not help when the other forwarders have restarted too.
+- If the agents restart too, and the ledger comes more than 10 s after a sibling began to rebuild, a forgotten host's UDP clients still reach a second server (`KnownIssueLateLedgers`). So they do if the rebuild begins over 30 s after the agents' restart.
+  To wait until the ledger comes would refuse every UDP flow whenever a machine is lost for good.

@@ -94,22 +94,76 @@ TEST(Ledgers, KeepAForgottenHostsTuplesClosedWhileTheirClientsSend) {
   }
 }
 
-// The siblings' rebuilds have every live host's list, and nothing tells them to wait for the ledgers.
+// A host is forgotten while its clients send. Then every agent and forwarder crashes, and each site's second
+// forwarder stays away, so its sibling has its seats with neither a deposit nor its ledger.
+struct LateLedgers : FixedPorts {
+  explicit LateLedgers(bool agents_restart = true) : FixedPorts(std::nullopt, /*forwarders=*/2) {
+    EXPECT_GT(lost.size(), 3U);
+    host.power_off();
+    host.power_on();
+    for (int tries = 0; tries < 4; ++tries) {
+      run_for(45s);
+      EXPECT_EQ(let_back_in(), 0U);
+    }
+    for (Process& process : fleet.forwarders) process.crash();
+    for (Process& process : fleet.hosts) {
+      if (agents_restart) process.crash();
+      if (agents_restart) process.restart();
+    }
+    bring_back(0);
+  }
+
+  void bring_back(size_t number) {
+    for (SiteId site = 0; site < 3; ++site) forwarder(site, number).restart();
+    run_for(3s);
+  }
+};
+
+TEST(Ledgers, KeepAForgottenHostsTuplesClosedThoughAgentsRestartAndSiblingsComeFirst) {
+  LateLedgers stage;
+  EXPECT_EQ(stage.let_back_in(), 0U) << "a second server";
+  stage.bring_back(1);
+  EXPECT_EQ(stage.newcomers_turned_away(), 0U);
+  stage.run_for(15s);
+  EXPECT_EQ(stage.let_back_in(), 0U) << "a second server";
+  stage.run_for(170s);
+  EXPECT_EQ(stage.let_back_in(), stage.lost.size());
+}
+
+TEST(Ledgers, ThatNeverComeBackHoldUpOnlyUdpAndForSeconds) {
+  LateLedgers stage;
+  stage.world.plan.traffic.udp = 0;
+  EXPECT_EQ(stage.newcomers_turned_away(), 0U);
+  stage.world.plan.traffic.udp = 1;
+  EXPECT_GT(stage.newcomers_refused(), 0U);
+  stage.run_for(6s);
+  EXPECT_EQ(stage.newcomers_turned_away(), 0U);
+}
+
+// An agent answers for an empty shard by a shorter way.
+TEST(Ledgers, AreAwaitedThoughTheRestartedAgentsHoldNothing) {
+  Stage stage(FixedPorts::plan_of(std::nullopt, /*forwarders=*/2));
+  for (Process& process : stage.fleet.hosts) stage.restart(process);
+  for (SiteId site = 0; site < 3; ++site) stage.forwarder(site, 1).crash();
+  stage.run_for(3s);
+  EXPECT_GT(stage.newcomers_refused(), 0U);
+  stage.run_for(8s);
+  EXPECT_EQ(stage.newcomers_turned_away(), 0U);
+}
+
+TEST(Ledgers, AreNotAwaitedUnlessAnAgentHasRestarted) {
+  EXPECT_EQ(LateLedgers(/*agents_restart=*/false).newcomers_turned_away(), 0U);
+  FixedPorts with_no_deposits(std::nullopt, /*forwarders=*/2);
+  for (SiteId site = 0; site < 3; ++site) with_no_deposits.forwarder(site, 1).power_off();
+  with_no_deposits.run_for(3s);
+  EXPECT_EQ(with_no_deposits.newcomers_turned_away(), 0U);
+}
+
+// Nothing tells a late machine from one that is lost for good.
 TEST(KnownIssueLateLedgers, KeepAForgottenHostsTuplesClosedThoughAgentsRestartToo) {
-  FixedPorts stage(std::nullopt, /*forwarders=*/2);
-  stage.host.power_off();
-  stage.host.power_on();
-  for (int tries = 0; tries < 4; ++tries) {
-    stage.run_for(45s);
-    ASSERT_EQ(stage.let_back_in(), 0U);
-  }
-  for (Process& process : stage.fleet.hosts) process.crash();
-  for (Process& process : stage.fleet.forwarders) process.crash();
-  for (Process& process : stage.fleet.hosts) process.restart();
-  for (const size_t number : {0, 1}) {
-    for (SiteId site = 0; site < 3; ++site) stage.forwarder(site, number).restart();
-    stage.run_for(3s);
-  }
+  LateLedgers stage;
+  stage.run_for(12s);
+  stage.bring_back(1);
   const size_t served = stage.let_back_in();
   expect_known_issue("a second server", [&] { EXPECT_EQ(served, 0U) << "a second server"; });
 }

@@ -1,5 +1,6 @@
 #include "fabric/home/transfers.h"
 
+#include "fabric/common/epochs.h"
 #include "fabric/invariant.h"
 
 namespace ff {
@@ -7,6 +8,7 @@ namespace {
 
 constexpr Duration kSlack = 80ms;
 constexpr Duration kListsTake = 1s;  // Unless a host has a large table, which it must list for every site.
+constexpr Duration kLenderReturnsWithin = 10s;
 constexpr size_t kMaxListsAwaited = 32768;
 
 }  // namespace
@@ -134,6 +136,10 @@ void Transfers::on_list(Transfer& transfer, NodeId host, const msg::Page& page) 
   // An agent that restarts between two pages loses its deposit, so each page must show that it had it.
   const bool is_own = page.cover.held_at >= seats_.config(page.shard).seats[node_.self.site].since;
   source.has_deposit &= is_own || seats_.follows(page.shard, node_.self.site, page.cover.held_at);
+  if (page.cover.held_at == kDepositMayBeLost) {
+    source.has_deposit = false;
+    transfer.may_lack_deposit = true;
+  }
   if (page.first == 0) source.covered = page.cover.hosts;
   source.receive(page);
   if (!source.copied()) return;
@@ -313,6 +319,7 @@ void Transfers::begin_rebuild(ShardId shard, Transfer& transfer) {
   if (membership.revision < epoch) return;
   transfer.hosts.emplace();
   transfer.lists_due = node_.now() + kListsTake;
+  transfer.lender_due = node_.now() + kLenderReturnsWithin;
   const auto await = [&](NodeId host) {
     if (registered_at(host) <= epoch) transfer.hosts->try_emplace(host);
   };
@@ -367,10 +374,15 @@ void Transfers::time_absences() {
   for (uint32_t index = 0; index < transfers_.size(); ++index) {
     Transfer* transfer = transfers_[index].get();
     if (transfer == nullptr || !transfer->hosts || !std::ranges::all_of(*transfer->hosts, is_over)) continue;
-    transfer->votes_on_tcp |= !transfer->hosts->empty() && adopted(static_cast<ShardId>(index), *transfer);
-    has_voted_early_ |= transfer->votes_on_tcp;
-    if (transfer->votes_on_tcp) bookkeeper_.on_voting_early(static_cast<ShardId>(index));
+    const auto shard = static_cast<ShardId>(index);
+    if (transfer->votes_on_tcp || (!transfer->hosts->empty() && adopted(shard, *transfer)))
+      vote_on_tcp(shard, *transfer);
   }
+}
+
+void Transfers::vote_on_tcp(ShardId shard, Transfer& transfer) {
+  transfer.votes_on_tcp = has_voted_early_ = true;
+  bookkeeper_.on_voting_early(shard);
 }
 
 // The other seats must have left the older configurations, or a quorum of those could still answer lookups.
@@ -462,12 +474,27 @@ void Transfers::dispute_missing_votes(ShardId shard, size_t copied) {
   });
 }
 
+// With the deposit gone, only a sibling's ledger may still have the UDP votes for forgotten hosts. Its
+// machine may be lost for good, so the wait is short.
+bool Transfers::awaits_lender(ShardId shard, const Transfer& transfer) const {
+  const auto keeps_tuples_closed = [](const Service& service) {
+    return !service.udp_timeout && std::ranges::count(service.protocols, Protocol::kUdp) > 0;
+  };
+  return transfer.may_lack_deposit && transfer.covered.empty() && node_.now() < transfer.lender_due &&
+         !bookkeeper_.can_recall(shard) && transfer.lines_passed < bookkeeper_.lines_to_ask(shard).size() &&
+         std::ranges::any_of(node_.settings.services, keeps_tuples_closed);
+}
+
 void Transfers::finish_if_done(ShardId shard, Transfer& transfer) {
   const auto copied = static_cast<size_t>(std::ranges::count_if(transfer.homes, &Source::copied));
   const std::optional<Counter> how = outcome(shard, transfer, copied);
   if (!how) return;
   if (!caught_up(shard) && copied >= copies_needed(shard) && awaits_more_copies(shard, transfer, copied))
     return;
+  if (how == Counter::kTransferRebuild && awaits_lender(shard, transfer)) {
+    if (!transfer.votes_on_tcp) vote_on_tcp(shard, transfer);
+    return;
+  }
   // No host lists a forgotten one's votes but from a deposit, which it loses when it restarts.
   if (how == Counter::kTransferRebuild && !transfer.has_recalled && bookkeeper_.can_recall(shard) &&
       !bookkeeper_.recall(shard, {})) {

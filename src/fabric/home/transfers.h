@@ -102,6 +102,8 @@ class Transfers {
     // In a rebuild: the hosts that have yet to list the shard.
     std::optional<absl::btree_map<NodeId, Source>> hosts;
     Time lists_due{};
+    Time lender_due{};
+    bool may_lack_deposit = false;
     bool has_recalled = false;
     bool recalled_the_living = false;
     absl::flat_hash_set<NodeId> covered;  // A deposit or the ledger has spoken for them.
@@ -133,6 +135,8 @@ class Transfers {
   bool may_be_dead(NodeId host) const { return !node_.peers.has_view() || !node_.peers.alive(host); }
   bool awaits_more_copies(ShardId shard, Transfer& transfer, size_t copied);
   void dispute_missing_votes(ShardId shard, size_t copied);
+  bool awaits_lender(ShardId shard, const Transfer& transfer) const;
+  void vote_on_tcp(ShardId shard, Transfer& transfer);
   void finish_if_done(ShardId shard, Transfer& transfer);
 
   Node& node_;
