@@ -10,3 +10,6 @@
 An etcd that fails just after its answer, or a move that was vouched for because the old address has gone, still costs the players.
 
 **Test.** `test_a_host_keeps_its_address_and_its_players_until_etcd_can_record_a_move`.
+
+**A dark first member.** The same tester found that the question only ever reached the first endpoint, so the move was put off at every start. All members are now asked at once, and the registry begins at the quickest.
+If none gives a quorum read within 0.4 s, the agent still stays, and only its log says so. Test: `test_a_host_moves_with_its_players_though_the_first_member_of_etcd_is_dark`.

@@ -25,6 +25,21 @@ Either took the healthy etcd for the restored one, and marked it. Every node who
 - Another cluster id behind a lone endpoint is a guess too.
 - A mark ends only the nodes that registered in the last 20 s, and none if it rests on a table alone. Any other false mark now costs only etcd's use, until `etcd unmark`.
 
-The cost: if every node that could mark a restored etcd is cut off from it for 20 s, those that have joined it go on. A node with a lone endpoint can still mark falsely,
+A node with a lone endpoint can still mark falsely,
 if it started while that member was the stray, or the member was forced apart and kept its id.
-Tests: `StrayMemberTest.AnAgentThatKeepsAnId...`, `...ANodeThatListsOnlyThatMember...`, `OneMemberTest.AFalseMarkEndsNoNode...` and `...ATablesMarkEndsNoNode`.
+Tests: `StrayMemberTest.AnAgentThatKeepsAnId...`, `LoneEndpointTest`, `OneMemberTest.AFalseMarkEndsNoNode...` and `...ATablesMarkEndsNoNode`.
+
+## Nodes that joined behind a cut
+
+A model-labelled tester found that those 20 s also ran while every node that could mark was cut off. A site that had joined a restored etcd then went on with other nodes' ids, and reset their players.
+They now begin when a node has met a quorum of sites: when an agent's gate opens, or a forwarder's route has stayed preferred.
+
+The cost: a false mark ends a forwarder whose route has never been preferred, as one that has been drained since its start. Tests: `test_a_late_mark_ends_...`, which judge both sides.
+
+**Still open.** Such a forwarder serves from the links' return until the mark, with a membership that lacks the newer hosts. Up to 4 of 48 players were reset in that moment, in 3 runs of 5; before the 20 s existed, in 3 of 4.
+No cure was tried. `KnownIssueRestored.NoForwarderServes...` shows that membership, not the resets.
+
+## A member that was restored twice
+
+The same tester made a node with a lone endpoint mark the healthy etcd. The client that looks for a second restore was new, and took the stray for the cluster that it had begun with. It now inherits that cluster's id.
+Test: `LoneEndpointTest.NorIfItWasRestoredAgainBeforeThat`.

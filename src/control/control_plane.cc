@@ -50,7 +50,7 @@ struct ControlPlane::Parts {
         past(earlier != nullptr ? *earlier : no_past),
         wake(std::move(on_news)),
         decided{std::make_shared<Config>(config), std::vector<bool>(config.backends.size())},
-        registry(config, kept_id, wake, past.idle_id) {
+        registry(config, kept_id, wake, past.idle_id, past.etcd_member) {
     for (size_t i = 0; i < config.backends.size(); ++i) {
       decided.healthy[i] = !config.backends[i].check;
       if (config.backends[i].check) decided.unchecked.insert(i);
@@ -213,6 +213,7 @@ struct ControlPlane::Parts {
   std::shared_ptr<const Local> applied;
   Registry::View view;
   bool started = false;
+  bool has_met_the_others = false;
   std::optional<Time> keys_proven_at;  // Time::max() once the registry has been told.
   PortsByBackend first_claimed;  // As the file had them, so that no player reaches another backend meanwhile.
   SocketDrops socket_drops;
@@ -309,15 +310,19 @@ void ControlPlane::note(const SocketDrops& drops) { parts_->socket_drops = drops
 void ControlPlane::note(Announcement announcement, Time now) {
   std::optional<Time>& due = parts_->keys_proven_at;
   if (due == Time::max()) return;
+  if (!parts_->has_met_the_others) note_new();
   if (!due || announcement != Announcement::kPreferred) due = now + kKeysProvenAfter;
   if (now < *due) return;
   due = Time::max();
+  parts_->has_met_the_others = true;
   parts_->registry.confirm_keys(config().settings.keys);
 }
 
 void ControlPlane::note(LeaseNeed need) {
   if (std::exchange(parts_->lease_need, need) != need) parts_->registry.set_lease_need(need);
 }
+
+void ControlPlane::note_new() { parts_->registry.note_new(); }
 
 void ControlPlane::note_heard(Revision revision) { parts_->registry.note_heard(revision); }
 

@@ -32,6 +32,7 @@ class ControlPlane {
     EndingLog resets;
     EndingLog refusals;
     NodeId idle_id = NodeId::kNone;  // The last, if it ended with no tuple. Nobody need wait that one out.
+    size_t etcd_member = 0;          // It has answered this process, and is asked first.
 
     void add(const Agent& agent);
   };
@@ -71,6 +72,8 @@ class ControlPlane {
   void note(Announcement announcement, Time now);
   // At each pass of an agent.
   void note(LeaseNeed need);
+  // At each pass of an agent that a quorum of sites has yet to know.
+  void note_new();
   // Before a forwarder is registered: the newest revision that it has heard the fabric speak of.
   void note_heard(Revision revision);
   // The configuration that the last update() applied. A reload changes only keys and backends.

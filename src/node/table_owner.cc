@@ -5,6 +5,7 @@
 #include <spdlog/spdlog.h>
 #include <sys/stat.h>
 
+#include <future>
 #include <nlohmann/json.hpp>
 #include <thread>
 
@@ -35,6 +36,18 @@ bool is_in_use(const Endpoint& address) {
 }
 
 bool is_behind_nat(const TableOwner& owner) { return owner.wan_address.address != owner.address.address; }
+
+// Why etcd cannot record a move at once, if it cannot. `client` ends at the member that has answered.
+std::string trouble_with_move(etcd::Client& client, const Config& config) {
+  try {
+    const Time end = clock_now() + kPatienceBeforeMove;
+    client.run(etcd::Txn().read(KeySpace(config).fabric()));
+    client.set_patience(std::max<Duration>(end - clock_now(), kPatienceBeforeMove / 2));
+    return client.alarm();
+  } catch (const etcd::Unavailable& error) {
+    return error.what();
+  }
+}
 
 }  // namespace
 
@@ -136,24 +149,30 @@ void TableOwner::check_heir(const TableOwner& next, const fs::path& state_dir) c
   }
 }
 
-void TableOwner::put_off_move_without_etcd(Config& config) const {
-  if (config.node.address == address) return;
-  std::string trouble;
-  try {
-    const Time end = clock_now() + kPatienceBeforeMove;
-    etcd::Client client(config.etcd, kPatienceBeforeMove);
-    client.run(etcd::Txn().read(KeySpace(config).fabric()));
-    client.set_patience(std::max<Duration>(end - clock_now(), kPatienceBeforeMove / 2));
-    trouble = client.alarm();
-  } catch (const etcd::Unavailable& error) {
-    trouble = error.what();
+size_t TableOwner::put_off_move_without_etcd(Config& config) const {
+  if (config.node.address == address) return 0;
+  // All members at once: one client would spend the whole patience on a silent one.
+  std::stop_source answered;
+  size_t quickest = 0;
+  std::vector<std::future<std::string>> troubles;
+  troubles.reserve(config.etcd.endpoints.size());
+  for (size_t member = 0; member < config.etcd.endpoints.size(); ++member) {
+    troubles.push_back(std::async(std::launch::async, [&, member] {
+      etcd::Client client(config.etcd, kPatienceBeforeMove, answered.get_token());
+      client.prefer(member);
+      std::string trouble = trouble_with_move(client, config);
+      if (trouble.empty() && answered.request_stop()) quickest = client.endpoint();
+      return trouble;
+    }));
   }
-  if (trouble.empty()) return;
+  for (const auto& trouble : troubles) trouble.wait();
+  if (answered.stop_requested()) return quickest;
   spdlog::warn(
       "this agent stays at {}, since only etcd can tell the others of {}; restart it when etcd works: {}",
-      address.to_string(), config.node.address.to_string(), trouble);
+      address.to_string(), config.node.address.to_string(), troubles.front().get());
   config.node.address = address;
   config.node.wan_address = wan_address;
+  return 0;
 }
 
 }  // namespace ff

@@ -4,6 +4,7 @@
 #include "control/config/key_file.h"
 #include "control/registry/services_file.h"
 #include "tests/control/registry_fixture.h"
+#include "tests/known_issue.h"
 #include "wire/channel.h"
 
 namespace ff::test {
@@ -211,6 +212,18 @@ TEST_F(AdmissionTest, ANewServiceCanBeCorrectedAndLeftOutUntilAHostHasIt) {
   EXPECT_THROW(update("talk"), Refused);
   EXPECT_THROW(Operator(forwarder()).update_services(), Refused);
   EXPECT_THAT(record().services, ElementsAre("game", "chat"));
+}
+
+using KnownIssueRemovedService = AdmissionTest;
+
+// It looks like a forwarder that brings a new one.
+TEST_F(KnownIssueRemovedService, IsNotAddedBackByAForwarderWithAnOldFile) {
+  const Config old = parse(with_service(forwarder_file(cluster.urls()), "chat"));
+  Node(old).join();
+  ASSERT_THAT(Operator(forwarder()).update_services(), ElementsAre("chat"));
+  Node again(old);
+  ASSERT_TRUE(eventually([&] { return again->view().membership || !again->view().refusal.empty(); }));
+  expect_known_issue("chat", [&] { EXPECT_THAT(record().services, ElementsAre("game")); });
 }
 
 TEST_F(AdmissionTest, AKeptTableUnderARenamedServiceTakesNoPlayersAndFollowsEtcd) {

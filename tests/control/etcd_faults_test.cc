@@ -248,6 +248,21 @@ TEST_F(KnownIssueRestored, ALostDrainIsNoticedThoughTheRevisionWasRaisedAndCompa
   expect_known_issue("cut off", [&] { EXPECT_THROW(watcher.come_back(), WentBack); });
 }
 
+// No node that could mark it is in reach. The forwarder takes the host for retired, and resets its players.
+TEST_F(KnownIssueRestored, NoForwarderServesWithAMembershipThatLacksALiveHost) {
+  const NodeId host = Node(agent()).id();
+  restore();
+  pass(registered_at(host));
+  Node late(forwarder());
+  const Time began = clock_now();
+  ASSERT_TRUE(eventually([&] { return late->view().membership || clock_now() > began + 30s; }));
+  const std::shared_ptr<const Membership> membership = late->view().membership;
+  expect_known_issue("lacks_host", [&] {
+    const bool lacks_host = membership && hosts_of(*membership).empty();
+    EXPECT_FALSE(lacks_host);
+  });
+}
+
 // The twin of those that notice. Release 0.3.0 writes no fence.
 TEST_F(OneMemberTest, AHostThatEndedInACompactedPastIsNoSignOfARestore) {
   Store store(agent(), 60s);
@@ -446,23 +461,47 @@ TEST_F(StrayMemberTest, AnAgentThatKeepsAnIdFromItEndsAndMarksNobody) {
 }
 
 // The node's only endpoint is a member that is restored alone, and later joins the others again.
-TEST_F(StrayMemberTest, ANodeThatListsOnlyThatMemberMarksNobodyWhenItIsReplaced) {
-  etcd::Client stray({stray_.urls()}, 60s);
-  const EtcdRevision revision = run(etcd::Txn().read("any")).revision;
-  while (stray.run(etcd::Txn().put("/other", "")).revision <= revision) {
+// A host's one endpoint has led to the healthy cluster, and now leads to the stray, which passes its checks.
+class LoneEndpointTest : public StrayMemberTest {
+ protected:
+  void SetUp() override {
+    etcd::Client stray({stray_.urls()}, 60s);
+    const EtcdRevision revision = run(etcd::Txn().read("any")).revision;
+    while (stray.run(etcd::Txn().put("/other", "")).revision <= revision) {
+    }
+    compact({stray_.urls()}, stray.run(etcd::Txn().put("/other", "")).revision);
+    Config config = config_;
+    config.etcd.endpoints = {link_.url()};
+    Node& host = *(host_ = std::make_unique<Node>(config, self_.host));
+    host.join();
+    link_.lead_to(stray_.address(0));
+    stray.run(etcd::Txn().put(keys_.drained_servers(0), encode_mark()));
+    ASSERT_TRUE(eventually([&] { return !host->view().overrides.empty(); }));
   }
-  compact({stray_.urls()}, stray.run(etcd::Txn().put("/other", "")).revision);
-  SlowLink link(cluster.address(0), 0s);
-  Config config = config_;
-  config.etcd.endpoints = {link.url()};
-  Node host(config, self_.host);
-  host.join();
-  link.lead_to(stray_.address(0));
-  stray.run(etcd::Txn().put(keys_.drained_servers(0), encode_mark()));
-  ASSERT_TRUE(eventually([&] { return !host->view().overrides.empty(); }));
-  link.lead_to(cluster.address(0));
-  ASSERT_TRUE(host.complains("lost its history"));
+
+  SlowLink link_{cluster.address(0), 0s};
+  std::unique_ptr<Node> host_;
+};
+
+TEST_F(LoneEndpointTest, ANodeMarksNobodyWhenItsMemberIsReplaced) {
+  link_.lead_to(cluster.address(0));
+  ASSERT_TRUE(host_->complains("lost its history"));
   std::this_thread::sleep_for(2s);
+  EXPECT_FALSE(is_marked(cluster.urls()[0]));
+}
+
+TEST_F(LoneEndpointTest, NorIfItWasRestoredAgainBeforeThat) {
+  const etcd::Entry fabric = run(etcd::Txn().read(keys_.fabric())).find(keys_.fabric());
+  link_.lead_to(free_endpoint());
+  stray_.crash(0);
+  stray_.wipe(0);
+  stray_.start(0);
+  etcd::Client({stray_.urls()}, 60s).run(etcd::Txn().put(fabric.key, fabric.value));
+  link_.lead_to(stray_.address(0));
+  ASSERT_TRUE(eventually([&] { return is_marked(stray_.urls()[0]); }));
+  std::this_thread::sleep_for(2s);
+  link_.lead_to(cluster.address(0));
+  std::this_thread::sleep_for(4s);
   EXPECT_FALSE(is_marked(cluster.urls()[0]));
 }
 

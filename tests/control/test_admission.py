@@ -6,6 +6,7 @@ import os
 import shutil
 import subprocess
 import threading
+import time
 from collections.abc import Iterator
 
 import pytest
@@ -139,3 +140,31 @@ def test_a_new_agent_is_not_ready_until_its_gate_opens(files: Fabric) -> None:
     assert not files.status("east-agent")["ready"]
     files.start("west-forwarder")
     eventually(lambda: files.status("east-agent")["ready"])
+
+
+def mark_etcd_late(fabric: Fabric) -> None:
+    time.sleep(25)
+    record = json.loads(fabric.stored("fabric")["/flowfabric/fabric"])
+    record |= {"history_lost": True, "loss_was_seen": True}
+    subprocess.check_call(
+        ["etcdctl", "--endpoints", fabric.etcd, "put", "/flowfabric/fabric", json.dumps(record)]
+    )
+    for node in fabric.processes.keys() - {"etcd"}:
+        eventually(lambda node=node: "lost its history" in fabric.log(node))
+
+
+def test_a_late_mark_ends_the_nodes_that_have_not_met_the_other_sites(files: Fabric) -> None:
+    files.start_etcd()
+    nodes = ["west-forwarder", "west-agent"]
+    for node in nodes:
+        files.start(node)
+    eventually(lambda: files.stored("host/west/"))
+    mark_etcd_late(files)
+    for node in nodes:
+        assert files.processes[node].wait(10) != 0
+
+
+def test_a_late_mark_ends_no_node_that_has(fabric: Fabric) -> None:
+    mark_etcd_late(fabric)
+    time.sleep(2)
+    assert [node for node in fabric.nodes if fabric.processes[node].poll() is not None] == []

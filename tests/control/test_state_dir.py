@@ -3,6 +3,7 @@
 import json
 import shutil
 import signal
+import socket
 import struct
 import subprocess
 import time
@@ -258,6 +259,20 @@ def test_a_host_keeps_its_address_and_its_players_until_etcd_can_record_a_move(f
     fabric.restart(AGENT)
     eventually(lambda: b".7:7110" in b"".join(fabric.stored().values()))
     assert fabric.play(port)[0] == "west"
+
+
+def test_a_host_moves_with_its_players_though_the_first_member_of_etcd_is_dark(fabric: Fabric) -> None:
+    port = fabric.player_of("west")
+    with socket.create_server((f"{fabric.net}.9", 7032)):  # It never answers.
+        fabric.edit(
+            AGENT, f'"{fabric.etcd}"', f'"http://{fabric.net}.9:7032", "{fabric.etcd}", "{fabric.etcd}/"'
+        )
+        fabric.edit(AGENT, ".2:7010", ".7:7110")
+        fabric.restart(AGENT)
+        time.sleep(3)
+        assert b".7:7110" in b"".join(fabric.stored().values())
+        assert fabric.status("west-forwarder")["dead_nodes"] == []
+        assert fabric.play(port)[0] == "west"
 
 
 def test_a_table_with_no_owner_as_of_0_3_0_opens_whole_and_gets_one(fabric: Fabric) -> None:

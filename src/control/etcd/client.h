@@ -71,6 +71,10 @@ class Client {
   void set_patience(Duration patience) { patience_ = patience; }
   // From now on an answer counts only if ClusterCheck accepts it. Another call has it check the next anew.
   void check_cluster() { cluster_ ? cluster_->doubt() : void(cluster_.emplace(http_, config_, stop_)); }
+  // Likewise, for a client that goes on where `earlier` has stopped.
+  void check_cluster_after(const Client& earlier) {
+    cluster_.emplace(http_, config_, stop_).expect_as(earlier.checked());
+  }
   // Only after check_cluster().
   const ClusterCheck& checked() const { return *cluster_; }
   // Before a write that somebody will rely on. A guess is slow to check, and has its own turn.

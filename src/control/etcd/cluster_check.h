@@ -30,6 +30,8 @@ class ClusterCheck {
   bool accepts(size_t endpoint, const HttpClient::Request& answered, Duration answer_time);
   // The next answer is checked whatever its cluster's id, which a member may keep when it leaves the others.
   void doubt() { trusted_until_ = {}; }
+  // For a lone endpoint, whose first answer to this check may come from a stray.
+  void expect_as(const ClusterCheck& earlier) { first_id_ = earlier.first_id_; }
   // Of the last answer that was accepted.
   const Cluster& cluster() const { return accepted_; }
   // It was believed only because most endpoints were silent, and so is checked again now and then.

@@ -22,6 +22,7 @@ class Follower {
 
   // This member has just answered, and has reached `oldest`. The first read from it needs no quorum.
   void begin_at(size_t endpoint);
+  void prefer(size_t endpoint) { wanted_endpoint_ = endpoint; }
   // Returns when stopped, and throws when the watch is lost. The next call goes on where this one ended.
   void run();
   // Throws unless the etcd that answers `client` has all that this node has seen.

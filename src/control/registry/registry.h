@@ -39,9 +39,9 @@ class Registry {
   };
 
   // With a `kept` id it registers nothing new. `on_change` is called from its threads.
-  // The host's earlier id is forgotten at once if it is given as `idle`.
+  // The host's earlier id is forgotten at once if it is given as `idle`. etcd's `member` is asked first.
   Registry(Config config, std::optional<NodeId> kept, std::function<void()> on_change,
-           NodeId idle = NodeId::kNone);
+           NodeId idle = NodeId::kNone, size_t member = 0);
   ~Registry();
 
   View view() const;
@@ -58,6 +58,8 @@ class Registry {
   void confirm_keys(const Keys& keys);
   // Before its registration, a forwarder has heard the fabric speak of this revision.
   void note_heard(Revision revision) { heard_ = revision; }
+  // The node has yet to meet a quorum of sites, so those that would mark a restored etcd may be cut off.
+  void note_new() { new_at_ = Clock::now(); }
   bool retire(Duration patience);
 
  private:
@@ -79,7 +81,7 @@ class Registry {
   // False if the refusal ends the node.
   bool outlasts(const Refused& refusal, const etcd::Client& client);
   void stop_using_etcd(const WentBack& loss, const etcd::Client& client);
-  void keep_marked();
+  void keep_marked(const etcd::Client& witness);
   void disown();
   // Leaves word at its last member for the nodes that start later, which cannot tell by themselves.
   void mark(const etcd::Client& witness, absl::FunctionRef<void(Store&)> write);
@@ -110,7 +112,7 @@ class Registry {
   std::optional<OverrideFile> override_file_;
   std::optional<Identity> stored_identity_;  // Of the etcd that gave an agent its id.
   bool has_id_from_a_guess_ = false;
-  Clock::time_point joined_at_;
+  std::atomic<Clock::time_point> new_at_;
   std::atomic<Revision> heard_ = Revision::kNone;
 
   mutable std::mutex mutex_;
