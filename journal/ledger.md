@@ -113,3 +113,8 @@ Tests: `Ledgers`, `Ledger`, `LedgerFileTest` and `Seating.ALine*`. The expected 
   Not tried: preferring a sole witness to the ledger. It would not help when the other forwarders have restarted too.
 - If the agents restart too, and the ledger comes more than 10 s after a sibling began to rebuild, a forgotten host's UDP clients still reach a second server (`KnownIssueLateLedgers`). So they do if the rebuild begins over 30 s after the agents' restart.
   To wait until the ledger comes would refuse every UDP flow whenever a machine is lost for good.
+
+## The wait can outlast the ledger's return
+
+A model-labelled tester found that the wait for a late ledger refuses UDP for up to 8 s after every forwarder is back, if the seats move twice. A holder that waits votes on TCP, and drops its chain; asked by the next holder, it stays silent, so the right ledger is never asked.
+The wait stays, since without it clients reached a second server. To stop waiting once a live keeper has been silent for a second was not built. Test: `KnownIssueAwaitedLedgers`.

@@ -43,7 +43,9 @@ and meanwhile dates its own heartbeats back, so that they replace nothing. If th
 A table of an earlier release is judged by its last answered heartbeat, with 10 s to spare. The cost is that such a restart drops up to 50 ms more of the packets.
 
 **What is left.** A copy passes if it was made after the agent's last heartbeat (for an earlier release, in its last 10 s), or if no monitor that heard that answers in time. Nothing outside the machine then knows more than the copy.
-Waiting for a monitor for good would keep a sound host's players waiting whenever its site's forwarders are down. `--leave` asks no monitor, so it believes an older and empty copy. Sharing the machine's `/dev/shm` cures all this.
+Waiting for a monitor for good would keep a sound host's players waiting whenever its site's forwarders are down. Sharing the machine's `/dev/shm` cures this.
+
+`--leave` asks no monitor, and believed an older and empty copy, as a model-labelled developer found. With no witness it now has etcd forget nobody, which costs a rebuild the usual wait for that host. Test: `test_leaving_with_an_empty_table_and_no_witness_forgets_nobody`.
 
 An agent also writes its witness before it first answers `status`, which can come before its first tick. That has no test of its own.
 

@@ -327,3 +327,7 @@ Each fix was undone by itself at 856002ac, and each time its test failed.
 With three or four labs on two cores, 15 kernel tests failed. Most restart an agent, which then took so long that its players were reset; 44b07a5e did that in 16 restarts of 16.
 In one a first datagram came twice, and in one a guard refused a drain. Those two were not traced. With one lab on those cores a restart cost at most 0.22 s.
 The lab of twelve nodes takes half of two cores while idle. There `test_a_server_sees_no_error_while_its_agent_is_away`, whose agents are away for 0.5 s and then start, failed 4 of 8 cases even alone, and 5 of 8 on 44b07a5e.
+
+### The last changes
+
+Read by a model-labelled tester who had written none of them, from b7d8a69 to d1815ad. All are as strict. `KnownIssueLateLedgers` now brings its ledgers back after 15 s, and its old 3 s are an ordinary test.

@@ -138,6 +138,17 @@ def test_an_older_table_in_the_same_file_starts_afresh_in_a_container(fabric: Fa
     assert fabric.stored(f"retired/{west}"), "it was forgotten on the word of an empty table"
 
 
+def test_leaving_with_an_empty_table_and_no_witness_forgets_nobody(fabric: Fabric) -> None:
+    state, saved = save_state(fabric)
+    fabric.player_of("west")
+    west = fabric.status(AGENT)["self"]["id"]
+    fabric.kill(AGENT)
+    subprocess.run(["cp", saved / "table", state], check=True)
+    script = f"mount -t tmpfs none /dev/shm; {PROGRAM} agent --leave --config {fabric.file(AGENT)}"
+    subprocess.run(["unshare", "--mount", "sh", "-ec", script], check=True)
+    assert fabric.stored(f"retired/{west}")
+
+
 def test_leaving_with_an_older_and_empty_table_forgets_nobody(fabric: Fabric) -> None:
     state, saved = save_state(fabric)
     fabric.player_of("west")

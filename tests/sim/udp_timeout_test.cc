@@ -140,6 +140,29 @@ TEST(Ledgers, ThatNeverComeBackHoldUpOnlyUdpAndForSeconds) {
   EXPECT_EQ(stage.newcomers_turned_away(), 0U);
 }
 
+// A holder that waits votes on TCP, and then has nothing to lend to the next, which asks it first.
+TEST(KnownIssueAwaitedLedgers, HoldUpNobodyOnceTheyAreAllBack) {
+  Stage stage(FixedPorts::plan_of(std::nullopt, /*forwarders=*/2));
+  stage.world.plan.traffic.udp = 1;
+  const auto start = [&](size_t number) {
+    for (SiteId site = 0; site < 3; ++site) stage.forwarder(site, number).restart();
+    stage.run_for(3s);
+  };
+  for (Process& process : stage.fleet.forwarders) process.crash();
+  for (Process& process : stage.fleet.hosts) {
+    process.crash();
+    process.restart();
+  }
+  start(0);
+  for (SiteId site = 0; site < 3; ++site) stage.forwarder(site, 0).crash();
+  start(1);
+  start(0);
+  const size_t refused = stage.newcomers_refused();
+  stage.run_for(10s);
+  EXPECT_EQ(stage.newcomers_turned_away(), 0U);
+  expect_known_issue("were refused", [&] { EXPECT_EQ(refused, 0U) << "newcomers were refused"; });
+}
+
 // An agent answers for an empty shard by a shorter way.
 TEST(Ledgers, AreAwaitedThoughTheRestartedAgentsHoldNothing) {
   Stage stage(FixedPorts::plan_of(std::nullopt, /*forwarders=*/2));
