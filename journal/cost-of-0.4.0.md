@@ -19,3 +19,13 @@ No difference in cost shows there. The later fixes, with the ledger, were timed 
 | `reset_ms.max` | 1,783, 1,787, 1,794 | 1,780, 1,773, 1,740 |
 
 They cost 5% more CPU at the median. In the second run of 35b03fc the machine's cores waited 22 s for their host, against 1 or 2 s in the others. This drill does not use the kernel path, whose cost was not measured again.
+
+All of the fixes up to 68673a8 were then timed against 0.3.0. All six runs held.
+
+| | 0.3.0 (c47b0ba) | 68673a8 |
+|---|---|---|
+| `cost.product_cpu_s` | 205, 203, 208 | 226, 221, 230 |
+| `fabric_delay_ms.p999` | 15.1, 20.6, 13.6 | 19.8, 22.0, 17.4 |
+| `reset_ms.max` | 1,783, 1,792, 1,784 | 1,777, 1,786, 1,785 |
+
+That is 10% more CPU at the median.

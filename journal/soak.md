@@ -43,3 +43,6 @@ One run at 8d06967, on six cores of a machine whose other cores were building an
 | Two forwarders that lived throughout, every five minutes | 38 to 49 MiB, with no trend; two agents 32 to 33 |
 
 So it does not show that the deadlines hold, and needs a quiet machine. A run at half the load on two cores starved, and got live hosts declared dead.
+
+A run at b7d8a69 (seed 440002) had eight cores of a machine that was as busy. Its verdict is `broken`. Of 1.63 million connections none was wrongly reset, misrouted or refused in a calm,
+no vote or hold was left, and memory was flat. But 13,352 deliveries and 415 resets were late, the latter by up to 0.53 s, and 2,017 attempts had no answer. The lab itself was up to 2.5 s late. These were not traced.
