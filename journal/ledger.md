@@ -86,9 +86,23 @@ The deposits had gone with the agents, and the sibling that took the seats rebui
 For 30 s after a restart, an agent's lists now say that it may have lost a deposit. A rebuild that hears this, finds no deposit and lacks the seat's last ledger waits up to 10 s for its lender, and votes on TCP meanwhile.
 If the machine is gone, that costs 10 s of refused UDP flows on its shards. Nothing waits if every UDP service has `udp_timeout_ms`.
 A first version passed in the simulator and failed the tester's script, because an agent answers for an empty shard by a shorter way.
-As with any early vote, the sibling's ledger is of no use if it crashes in that time.
 
 Tests: `Ledgers.KeepAForgottenHostsTuplesClosedThoughAgentsRestartAndSiblingsComeFirst`, `.ThatNeverComeBack*`, `.Are*Awaited*`. In 1,000 simulated runs, the refusals and broken promises were the same as before.
+
+## An early vote hid the record
+
+A model-labelled tester found that this wait refused UDP for up to 8 s after every forwarder was back, if the seats moved twice, and suspected worse. A script then showed a second server for 8 of the dead host's clients, in two ways.
+A holder that waits votes on TCP. It dropped its chain for that, though the seat might have come back to the only ledger with the forgotten host's votes.
+And a line that has voted early can neither lend nor be passed, so nobody asked the lines before it, not even the waiting holder's own next process.
+
+The wait had borrowed the rule for lending, which must prove a chain complete. It needs no such proof, since one more vote only makes a home stricter.
+So an early vote now sets the chain aside: it loses its tenure, as a dropped one does, and keeps its records. A rebuild that lacks the deposit asks all earlier lines at once, and itself, for their *leftovers*: the UDP votes for hosts that are not alive, without routes.
+Each answers, with none if it has none. The wait ends with the last answer, or after 10 s.
+
+The model is unchanged: leftovers count toward no catch-up, and its `ROUTE` step already adds any vote at any time. The file's format is the same, and an older program takes such a chain for a dropped one.
+The cost is that a line whose machine is gone holds UDP up for those 10 s even if a later line that voted early has answered.
+
+Tests: `Ledgers.KeepAForgottenHostsTuplesClosedThoughTheirOwnHolderVotesEarly`, `.*AWaitingSiblingRestarts`, `.HoldUpNobodyOnceTheyAreAllBack`.
 
 ## Cost
 
@@ -113,8 +127,3 @@ Tests: `Ledgers`, `Ledger`, `LedgerFileTest` and `Seating.ALine*`. The expected 
   Not tried: preferring a sole witness to the ledger. It would not help when the other forwarders have restarted too.
 - If the agents restart too, and the ledger comes more than 10 s after a sibling began to rebuild, a forgotten host's UDP clients still reach a second server (`KnownIssueLateLedgers`). So they do if the rebuild begins over 30 s after the agents' restart.
   To wait until the ledger comes would refuse every UDP flow whenever a machine is lost for good.
-
-## The wait can outlast the ledger's return
-
-A model-labelled tester found that the wait for a late ledger refuses UDP for up to 8 s after every forwarder is back, if the seats move twice. A holder that waits votes on TCP, and drops its chain; asked by the next holder, it stays silent, so the right ledger is never asked.
-The wait stays, since without it clients reached a second server. To stop waiting once a live keeper has been silent for a second was not built. Test: `KnownIssueAwaitedLedgers`.

@@ -117,6 +117,16 @@ struct LateLedgers : FixedPorts {
     for (SiteId site = 0; site < 3; ++site) forwarder(site, number).restart();
     run_for(3s);
   }
+  void crash(size_t number) {
+    for (SiteId site = 0; site < 3; ++site) forwarder(site, number).crash();
+  }
+  void expect_only_the_lost_to_be_refused() {
+    EXPECT_EQ(newcomers_turned_away(), 0U);
+    run_for(15s);
+    EXPECT_EQ(let_back_in(), 0U) << "a second server";
+    run_for(170s);
+    EXPECT_EQ(let_back_in(), lost.size());
+  }
 };
 
 TEST(Ledgers, KeepAForgottenHostsTuplesClosedThoughAgentsRestartAndSiblingsComeFirst) {
@@ -130,6 +140,23 @@ TEST(Ledgers, KeepAForgottenHostsTuplesClosedThoughAgentsRestartAndSiblingsComeF
   EXPECT_EQ(stage.let_back_in(), stage.lost.size());
 }
 
+// The seats come back to the ledger that has the only record. Its holder must wait for the one in between.
+TEST(Ledgers, KeepAForgottenHostsTuplesClosedThoughTheirOwnHolderVotesEarly) {
+  LateLedgers stage;
+  stage.crash(0);
+  stage.bring_back(1);
+  stage.bring_back(0);
+  stage.expect_only_the_lost_to_be_refused();
+}
+
+TEST(Ledgers, KeepAForgottenHostsTuplesClosedThoughAWaitingSiblingRestarts) {
+  LateLedgers stage;
+  stage.crash(0);
+  stage.bring_back(0);
+  stage.bring_back(1);
+  stage.expect_only_the_lost_to_be_refused();
+}
+
 TEST(Ledgers, ThatNeverComeBackHoldUpOnlyUdpAndForSeconds) {
   LateLedgers stage;
   stage.world.plan.traffic.udp = 0;
@@ -140,8 +167,8 @@ TEST(Ledgers, ThatNeverComeBackHoldUpOnlyUdpAndForSeconds) {
   EXPECT_EQ(stage.newcomers_turned_away(), 0U);
 }
 
-// A holder that waits votes on TCP, and then has nothing to lend to the next, which asks it first.
-TEST(KnownIssueAwaitedLedgers, HoldUpNobodyOnceTheyAreAllBack) {
+// A holder that waits votes on TCP, so its ledger cannot stand in for the seat.
+TEST(Ledgers, HoldUpNobodyOnceTheyAreAllBack) {
   Stage stage(FixedPorts::plan_of(std::nullopt, /*forwarders=*/2));
   stage.world.plan.traffic.udp = 1;
   const auto start = [&](size_t number) {
@@ -160,7 +187,7 @@ TEST(KnownIssueAwaitedLedgers, HoldUpNobodyOnceTheyAreAllBack) {
   const size_t refused = stage.newcomers_refused();
   stage.run_for(10s);
   EXPECT_EQ(stage.newcomers_turned_away(), 0U);
-  expect_known_issue("were refused", [&] { EXPECT_EQ(refused, 0U) << "newcomers were refused"; });
+  EXPECT_EQ(refused, 0U) << "newcomers were refused";
 }
 
 // An agent answers for an empty shard by a shorter way.

@@ -33,7 +33,7 @@ void Bookkeeper::on_caught_up(ShardId shard) {
 
 void Bookkeeper::on_voting_early(ShardId shard) {
   ledger_.note_voting(shard, tenure(shard));
-  ledger_.drop(shard);
+  ledger_.set_aside(shard);
 }
 
 void Bookkeeper::on_change(const Key& key, const Vote& vote, bool is_released) {
@@ -58,7 +58,7 @@ const Seating* Bookkeeper::seating(ShardId shard) const {
   return is_known ? &seating : nullptr;
 }
 
-// Each process that has this ledger either writes its votes there or drops the chain.
+// Each process that has this ledger either writes its votes there, or sets the chain aside or drops it.
 bool Bookkeeper::can_recall(ShardId shard) const {
   const Revision written_in = ledger_.tenure(shard);
   const Seating* known = written_in != Revision::kNone ? seating(shard) : nullptr;
@@ -74,6 +74,11 @@ std::span<const Line> Bookkeeper::lines_to_ask(ShardId shard) const {
   const bool is_first = own.ledger == 0 || own.since == tenure(shard);
   if (!is_first && !(own.ledger == ledger_.id() && gave_none(shard, own.since))) return {};
   return known->earlier_lines[shard];
+}
+
+std::span<const Line> Bookkeeper::earlier_lines(ShardId shard) const {
+  const Seating* known = seating(shard);
+  return known != nullptr ? known->earlier_lines[shard] : std::span<const Line>();
 }
 
 NodeId Bookkeeper::keeper_of(const Line& line) const {
@@ -123,9 +128,23 @@ bool Bookkeeper::recall(ShardId shard, const absl::flat_hash_set<NodeId>& hosts)
 
 // It does not say which of a retired host's UDP clients still send, so all of them may.
 bool Bookkeeper::lend(ShardId shard, std::vector<msg::Listed>& votes) {
+  if (ledger_.tenure(shard) == Revision::kNone) return false;
   if (!read(shard, [](const msg::Listed&) { return true; }, votes)) return false;
   for (msg::Listed& vote : votes) vote.in_use = !vote.flow.is_tcp() && node_.peers.retired(vote.route.host);
   return true;
+}
+
+std::vector<msg::Listed> Bookkeeper::leftovers(ShardId shard) {
+  std::vector<msg::Listed> votes;
+  const auto is_wanted = [&](const msg::Listed& vote) {
+    return !vote.flow.is_tcp() && !node_.peers.alive(vote.route.host);
+  };
+  if (ledger_.has_records(shard)) read(shard, is_wanted, votes);
+  for (msg::Listed& vote : votes) {
+    vote.route.hold = HoldId::kNone;  // The tuple may have a live one by now.
+    vote.in_use = true;
+  }
+  return votes;
 }
 
 // Others have had the seat, and none of them will ask for the chain.
@@ -144,7 +163,7 @@ void Bookkeeper::tick() {
     const bool is_kept = ledger_.tenure(shard) != Revision::kNone;
     if (follows_votes_[shard] != 0) {
       if (!is_kept) rewrite(shard);
-    } else if (is_kept && is_of_no_use(shard)) {
+    } else if ((is_kept || ledger_.has_records(shard)) && is_of_no_use(shard)) {
       ledger_.drop(shard);
     }
   }

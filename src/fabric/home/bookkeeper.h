@@ -25,7 +25,7 @@ class Bookkeeper {
   void on_caught_up(ShardId shard);
   // The chain stays, since an empty seat may come back.
   void on_unseated(ShardId shard) { follows_votes_[shard] = 0; }
-  // It grants before it has caught up, which the chain will not show.
+  // It grants before it has caught up, which the chain will not show. So that is set aside.
   void on_voting_early(ShardId shard);
 
   // Whether the ledger has every vote that the seat gave before this tenure.
@@ -42,6 +42,11 @@ class Bookkeeper {
   bool can_lend(ShardId shard, Revision since) const { return ledger_.tenure(shard) >= since; }
   // False if the chain is gone or damaged.
   bool lend(ShardId shard, std::vector<msg::Listed>& votes);
+  // The lines before ours, whether or not they have voted.
+  std::span<const Line> earlier_lines(ShardId shard) const;
+  // The chain's UDP votes for hosts that are not alive, even if it has been set aside. They show nothing to
+  // be complete, and can only make a home stricter.
+  std::vector<msg::Listed> leftovers(ShardId shard);
   void tick();
   void carry(Archive& archive);
 

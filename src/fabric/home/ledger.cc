@@ -115,6 +115,12 @@ void Ledger::append(ShardId shard, const msg::Listed& vote, bool is_released) {
   extend(chain(shard), vote, is_released) ? memory_->on_written() : drop(shard);
 }
 
+void Ledger::set_aside(ShardId shard) {
+  if (memory_ == nullptr) return;
+  chain(shard).tenure = Revision::kNone;
+  memory_->on_written();
+}
+
 void Ledger::drop(ShardId shard) {
   if (memory_ == nullptr) return;
   Chain& kept = chain(shard);
@@ -127,7 +133,8 @@ void Ledger::drop(ShardId shard) {
 }
 
 bool Ledger::read(ShardId shard, Visit visit) const {
-  if (tenure(shard) == Revision::kNone || !memory_->reserve(bytes_for(0))) return false;
+  if (tenure(shard) == Revision::kNone && !has_records(shard)) return false;
+  if (!memory_->reserve(bytes_for(0))) return false;
   std::vector<const Block*> blocks;
   for (uint32_t number = chain(shard).newest; number != 0; number = blocks.back()->older) {
     blocks.push_back(find(number));

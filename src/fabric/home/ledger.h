@@ -32,8 +32,11 @@ class Ledger {
   void append(ShardId shard, const msg::Listed& vote, bool is_released);
   // It is time to rewrite it.
   bool is_long(ShardId shard) const { return chain(shard).blocks > chain(shard).most_blocks; }
+  // It lacks votes from now on, but what it has can still be read.
+  void set_aside(ShardId shard);
   void drop(ShardId shard);
-  // Oldest first. False if the chain is damaged.
+  bool has_records(ShardId shard) const { return memory_ != nullptr && chain(shard).newest != 0; }
+  // Oldest first. False if the chain is gone or damaged.
   bool read(ShardId shard, Visit visit) const;
 
  private:

@@ -107,6 +107,8 @@ void Transfers::on_page(Peer& from, const msg::Page& page) {
     transfer.sole_witnesses[site].receive(page);
   } else if (page.id == transfer.line_id && page.id != 0) {
     transfer.lender.receive(page);
+  } else if (page.id == (kOfLeftovers | transfer.id)) {
+    transfer.leftovers[from.info.id].receive(page);
   } else if (page.id != transfer.id) {
     return;
   } else if (from.info.id == seats_.holder(page.shard, site)) {
@@ -216,6 +218,7 @@ void Transfers::pursue(ShardId shard, Transfer& transfer, std::span<const SiteId
   lists_awaited_ -= transfer.lists_awaited;
   transfer.lists_awaited = ask_hosts(shard, transfer);
   lists_awaited_ += transfer.lists_awaited;
+  ask_for_leftovers(shard, transfer);
 }
 
 // Their own word that they are behind would take a round trip, and the next homes' another.
@@ -319,7 +322,6 @@ void Transfers::begin_rebuild(ShardId shard, Transfer& transfer) {
   if (membership.revision < epoch) return;
   transfer.hosts.emplace();
   transfer.lists_due = node_.now() + kListsTake;
-  transfer.lender_due = node_.now() + kLenderReturnsWithin;
   const auto await = [&](NodeId host) {
     if (registered_at(host) <= epoch) transfer.hosts->try_emplace(host);
   };
@@ -474,15 +476,38 @@ void Transfers::dispute_missing_votes(ShardId shard, size_t copied) {
   });
 }
 
-// With the deposit gone, only a sibling's ledger may still have the UDP votes for forgotten hosts. Its
-// machine may be lost for good, so the wait is short.
-bool Transfers::awaits_lender(ShardId shard, const Transfer& transfer) const {
+// With the deposit gone, only an earlier line's ledger may still have the UDP votes for forgotten hosts.
+bool Transfers::needs_leftovers(ShardId shard, const Transfer& transfer) const {
   const auto keeps_tuples_closed = [](const Service& service) {
     return !service.udp_timeout && std::ranges::count(service.protocols, Protocol::kUdp) > 0;
   };
-  return transfer.may_lack_deposit && transfer.covered.empty() && node_.now() < transfer.lender_due &&
-         !bookkeeper_.can_recall(shard) && transfer.lines_passed < bookkeeper_.lines_to_ask(shard).size() &&
+  return transfer.may_lack_deposit && transfer.covered.empty() && !bookkeeper_.can_recall(shard) &&
+         !bookkeeper_.earlier_lines(shard).empty() &&
          std::ranges::any_of(node_.settings.services, keeps_tuples_closed);
+}
+
+// A line that voted early can neither lend nor be passed, and one that is away hides those before it. So all
+// are asked at once, when no live host is left that might have the deposit.
+void Transfers::ask_for_leftovers(ShardId shard, Transfer& transfer) {
+  if (!needs_leftovers(shard, transfer) || !knows_the_living(shard)) return;
+  if (!transfer.leftovers_due) transfer.leftovers_due = node_.now() + kLenderReturnsWithin;
+  const auto ask_keeper = [&](NodeId keeper) {
+    if (keeper != NodeId::kNone)
+      ask<msg::SoleCopy>(shard, kOfLeftovers | transfer.id, keeper, transfer.leftovers[keeper]);
+  };
+  ask_keeper(node_.self.id);
+  for (const Line& line : bookkeeper_.earlier_lines(shard)) ask_keeper(bookkeeper_.keeper_of(line));
+}
+
+// A ledger's machine may be lost for good, so the wait is short.
+bool Transfers::awaits_leftovers(ShardId shard, const Transfer& transfer) const {
+  const auto has_answered = [&](NodeId keeper) {
+    const auto source = transfer.leftovers.find(keeper);
+    return source != transfer.leftovers.end() && source->second.copied();
+  };
+  const auto is_heard = [&](const Line& line) { return has_answered(bookkeeper_.keeper_of(line)); };
+  return needs_leftovers(shard, transfer) && node_.now() < transfer.leftovers_due.value_or(Time::max()) &&
+         !(has_answered(node_.self.id) && std::ranges::all_of(bookkeeper_.earlier_lines(shard), is_heard));
 }
 
 void Transfers::finish_if_done(ShardId shard, Transfer& transfer) {
@@ -491,7 +516,8 @@ void Transfers::finish_if_done(ShardId shard, Transfer& transfer) {
   if (!how) return;
   if (!caught_up(shard) && copied >= copies_needed(shard) && awaits_more_copies(shard, transfer, copied))
     return;
-  if (how == Counter::kTransferRebuild && awaits_lender(shard, transfer)) {
+  if (how == Counter::kTransferRebuild && awaits_leftovers(shard, transfer)) {
+    ask_for_leftovers(shard, transfer);
     if (!transfer.votes_on_tcp) vote_on_tcp(shard, transfer);
     return;
   }

@@ -18,7 +18,9 @@
 
 namespace ff {
 
-constexpr uint64_t kOfALedger = uint64_t{1} << 62;  // In a copy's id.
+// In a copy's id.
+constexpr uint64_t kOfALedger = uint64_t{1} << 62;
+constexpr uint64_t kOfLeftovers = uint64_t{1} << 61;
 
 class Transfers {
  public:
@@ -95,6 +97,7 @@ class Transfers {
     size_t lines_passed = 0;
     uint64_t line_id = 0;
     Source lender;
+    absl::btree_map<NodeId, Source> leftovers;  // By the forwarder that has the ledger.
     SiteSet adopters;  // They have answered, so they will never again act on an older configuration.
     SiteSet behind;
     bool asks_all = false;
@@ -102,7 +105,7 @@ class Transfers {
     // In a rebuild: the hosts that have yet to list the shard.
     std::optional<absl::btree_map<NodeId, Source>> hosts;
     Time lists_due{};
-    Time lender_due{};
+    std::optional<Time> leftovers_due;
     bool may_lack_deposit = false;
     bool has_recalled = false;
     bool recalled_the_living = false;
@@ -135,7 +138,9 @@ class Transfers {
   bool may_be_dead(NodeId host) const { return !node_.peers.has_view() || !node_.peers.alive(host); }
   bool awaits_more_copies(ShardId shard, Transfer& transfer, size_t copied);
   void dispute_missing_votes(ShardId shard, size_t copied);
-  bool awaits_lender(ShardId shard, const Transfer& transfer) const;
+  bool needs_leftovers(ShardId shard, const Transfer& transfer) const;
+  void ask_for_leftovers(ShardId shard, Transfer& transfer);
+  bool awaits_leftovers(ShardId shard, const Transfer& transfer) const;
   void vote_on_tcp(ShardId shard, Transfer& transfer);
   void finish_if_done(ShardId shard, Transfer& transfer);
 
