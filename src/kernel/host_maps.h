@@ -42,7 +42,7 @@ enum class AddressNat : uint8_t { kNone, kSome, kUnknown, kUnasked };
 struct UdpFlow {
   uint32_t used_at_s = 0;
   uint32_t asked_at_ms = 0;
-  bool has_met_socket = false;
+  uint8_t spare = 0;
   bool asked_host_last = false;
   bool is_doubted = false;  // A container's datagram has gone to the agent, and may be for either address.
   uint8_t unused = 0;

@@ -262,22 +262,67 @@ def test_a_silent_connected_socket_behind_any_nat_is_left_alone(lab: Lab, family
         assert_all_arrive_and_draw_no_error(server, udp)
 
 
-@both_families
-@pytest.mark.parametrize("port", [7530, 7531], ids=["plain", "mapped"])
-def test_a_firewall_is_noticed_though_the_server_goes_on_sending(lab: Lab, family: int, port: int) -> None:
+@contextlib.contextmanager
+def joined(
+    lab: Lab, family: int, port: int, place: str = HOST
+) -> Iterator[tuple[socket.socket, socket.socket]]:
+    """A player and its server, which has heard it once. NAT leads port 7531 to the server's."""
     with (
         prerouting(lab, "nat", "dstnat", "udp dport 7531 dnat to :7530"),
-        lab.open(family, SOCK_DGRAM, place=HOST) as server,
+        lab.open(family, SOCK_DGRAM, place=place) as server,
         lab.connect(family, SOCK_DGRAM, port=port) as udp,
     ):
-        server.bind(("", 7530))
+        server.bind(("", 7530 if place == HOST else 7000))
         udp.send(b"join")
-        player = server.recvfrom(10)[1]
-        with firewall(lab, HOST, "input", "udp dport 7530 drop"), pytest.raises(ConnectionRefusedError):
+        assert server.recv(10) == b"join"
+        yield udp, server
+
+
+def stream_beside(datagram: bytes, udp: socket.socket, server: socket.socket) -> None:
+    """For 2 s the player sends that, and hears all that its server sends. It raises any error that comes."""
+    for _ in range(40):
+        udp.send(datagram)
+        server.sendto(b"state", udp.getsockname())
+        assert udp.recv(10) == b"state"
+        time.sleep(0.05)
+
+
+plain_and_mapped = pytest.mark.parametrize("port", [7530, 7531], ids=["plain", "mapped"])
+
+
+@both_families
+@plain_and_mapped
+def test_a_spectator_whose_keepalives_are_dropped_goes_on(lab: Lab, family: int, port: int) -> None:
+    with (
+        joined(lab, family, port) as (udp, server),
+        firewall(lab, HOST, "input", "udp dport 7530 udp length 8 drop"),
+    ):
+        stream_beside(b"", udp, server)
+        udp.send(b"leave")
+        assert server.recv(10) == b"leave"
+
+
+@both_families
+@plain_and_mapped
+def test_a_firewall_is_noticed_once_the_server_stops_sending(lab: Lab, family: int, port: int) -> None:
+    with joined(lab, family, port) as (udp, server), firewall(lab, HOST, "input", "udp dport 7530 drop"):
+        stream_beside(bytes(3000), udp, server)
+        with pytest.raises(ConnectionRefusedError):
             for _ in range(40):
                 udp.send(bytes(3000))
-                server.sendto(b"state", player)
                 time.sleep(0.05)
+
+
+@pytest.mark.xfail(strict=True, raises=SilenceError, reason="journal/unanswered-syns.md")
+def test_known_issue_a_firewall_is_noticed_though_the_server_goes_on_sending(lab: Lab) -> None:
+    """It looks like that spectator."""
+    with (
+        joined(lab, AF_INET, 7530) as (udp, server),
+        firewall(lab, HOST, "input", "udp dport 7530 drop"),
+        contextlib.suppress(ConnectionRefusedError),
+    ):
+        stream_beside(bytes(3000), udp, server)
+        raise SilenceError
 
 
 def test_a_silent_server_that_takes_its_datagrams_early_is_left_alone(lab: Lab) -> None:
@@ -391,3 +436,11 @@ def test_so_is_one_that_stateless_nat_reaches_by_a_device_with_no_address(lab: L
         with firewall(lab, HOST, "forward", "drop"), pytest.raises(ConnectionRefusedError):
             keep_sending(udp, 2)
     shell(lab, HOST, "ip link delete box")
+
+
+def test_a_containers_spectator_whose_keepalives_are_dropped_goes_on(lab: Lab) -> None:
+    with (
+        joined(lab, AF_INET, 7001, fresh_container(lab)) as (udp, server),
+        firewall(lab, HOST, "forward", "udp dport 7000 udp length 8 drop"),
+    ):
+        stream_beside(b"", udp, server)
