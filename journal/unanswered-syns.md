@@ -20,7 +20,23 @@ A buffer is used again as soon as a server has read it, and not every release ha
 On a host that seems to have an `ifb` device, three more tracepoints carry it through that device's queue: `test_a_firewall_behind_a_shaper_is_noticed`.
 
 **Still open.** A server that reads from a packet socket, ahead of a rule that drops, looks like tcpdump beside a firewall. Only its replies show it.
-A kernel before 5.18, or one without BTF, gives no reasons, so no error is sent: `test_known_issue_a_firewall_is_noticed_without_the_kernels_btf`.
+
+### A spectator was reset
+
+Suspected by a model-labelled tester, and shown with real sockets: a rule dropped only a spectator's empty keepalives, and after a second it got an error, though its server was streaming to it.
+A reply had cleared the count of drops only if the flow had never met a socket. Now any reply does. Tests: `test_a_spectator_whose_keepalives_are_dropped_goes_on`, and the same for a container.
+
+**Cost.** A player whose every datagram is dropped looks the same: one passed, the rest did not, and the server sends. It gets its error only once the server has been silent for a second: `test_a_firewall_is_noticed_once_the_server_stops_sending`.
+The earlier demand stays as `test_known_issue_a_firewall_is_noticed_though_the_server_goes_on_sending`. A wrong reset is worse than a late one.
+
+### A kernel with no BTF
+
+The numbers of the reasons differ between kernels, and were read from BTF. Without it, or before Linux 5.18, no drop was reported, which the design before this one had not needed.
+The tracepoint also gives its caller's address. The program now has the kernel name that function, once for each address, and knows those of netfilter, of routing and of UDP's lookup.
+
+**Cost.** The programs at the tracepoints must name a licence that the GPL admits. A kernel that renames those functions, or has no symbols either, reports no drop. Only Linux 7.3 was run, with its BTF hidden.
+
+Test: `test_a_firewall_is_noticed_without_the_kernels_btf`.
 
 ## Open TCP connections
 

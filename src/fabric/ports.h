@@ -53,6 +53,8 @@ class AgentPorts : public Ports {
   virtual bool routes_by_player() = 0;
   // The flows whose packets the host has been found to drop, since the last call.
   virtual std::vector<Flow> take_unreached_flows() = 0;
+  // Whether this UDP flow's last datagram has met a closed port. Each is told of once.
+  virtual bool take_no_socket(const Flow& /*flow*/) { return false; }
 };
 
 }  // namespace ff

@@ -1,15 +1,65 @@
 // The programs at the kernel's tracepoints that tell a watched packet's fate. They read no packet, and only
 // compare its buffer's address.
+#include <string_view>
 #include <utility>
 
 #include "kernel/watched_packets.h"
 
 using namespace ff::bpf;
 
-// The kernel's numbers for the reasons that count, which differ between its versions.
+// The kernel lends bpf_snprintf only to programs that may be used under the GPL, as MIT-licensed ones may.
+extern "C" {
+[[gnu::section("license")]] char licence[] = "Dual MIT/GPL";
+}
+
+namespace {
+
+enum class Cause : uint8_t { kOther, kFirewall, kClosedPort };
+
+}  // namespace
+
+// The kernel's numbers for the reasons that count, which differ between its versions. Zeros if unknown.
 BPF_MAP(reasons, uint32_t, DropReasons, BPF_MAP_TYPE_ARRAY, 1);
+// By address: the kernel's functions that have dropped a watched packet.
+BPF_MAP(callers, uint64_t, Cause, BPF_MAP_TYPE_HASH, 256);
 // By buffer: the watched packets that have been sent to a device, which may be a shaper's.
 BPF_MAP(queued, uint64_t, WatchedPacket, BPF_MAP_TYPE_LRU_HASH, 4096);
+
+namespace {
+
+using Name = std::array<char, 24>;
+
+// The compiler gives some functions a suffix.
+[[gnu::always_inline]] inline bool begins(const Name& name, std::string_view prefix) {
+  bool is_alike = true;
+#pragma unroll
+  for (size_t at = 0; at < prefix.size(); ++at) is_alike &= name[at] == prefix[at];
+  return is_alike;
+}
+
+// A kernel that does not describe its reasons still knows its own functions' names.
+Cause cause_by_caller(uint64_t caller) {
+  if (const Cause* known = callers.find(caller)) return *known;
+  static constexpr std::array<char, 4> kAsSymbol{"%ps"};
+  Name name{};
+  call<BPF_FUNC_snprintf>(name.data(), name.size(), kAsSymbol.data(), &caller, sizeof(caller));
+  Cause cause = Cause::kOther;
+  if (begins(name, "nf_hook_slow") || begins(name, "nft_do_chain") || begins(name, "ip_rcv_finish_core")) {
+    cause = Cause::kFirewall;
+  } else if (begins(name, "__udp4_lib_rcv") || begins(name, "__udp6_lib_rcv") || begins(name, "udp_rcv") ||
+             begins(name, "udpv6_rcv")) {
+    cause = Cause::kClosedPort;
+  }
+  callers.put(caller, cause);
+  return cause;
+}
+
+Cause cause_by_reason(uint32_t reason, const DropReasons& known) {
+  if (reason == known.firewall || reason == known.reverse_path) return Cause::kFirewall;
+  return reason == known.no_socket ? Cause::kClosedPort : Cause::kOther;
+}
+
+}  // namespace
 
 // At `kfree_skb`, whose arguments are the buffer, the caller and the reason.
 BPF_PROGRAM("raw_tp") int dropping(const uint64_t* arguments) {
@@ -17,8 +67,10 @@ BPF_PROGRAM("raw_tp") int dropping(const uint64_t* arguments) {
   const DropReasons* known = reasons.find(0);
   if (packet == nullptr || known == nullptr || packet->buffer != arguments[0]) return 0;
   packet->buffer = 0;
-  const auto reason = static_cast<uint32_t>(arguments[2]);
-  if (reason != known->firewall && reason != known->reverse_path) return 0;
+  const Cause cause = known->firewall != 0 ? cause_by_reason(static_cast<uint32_t>(arguments[2]), *known)
+                                           : cause_by_caller(arguments[1]);
+  if (cause == Cause::kClosedPort && packet->flow.is_tcp == 0) no_socket.put(packet->flow, true);
+  if (cause != Cause::kFirewall) return 0;
   // A tracepoint has no coarse clock.
   const auto now = static_cast<uint32_t>(call<BPF_FUNC_ktime_get_ns, uint64_t>() / 1'000'000);
   if (Drops* drops = dropped.find(packet->flow)) {

@@ -75,6 +75,7 @@ struct Drops {
 struct DropReasons {
   uint32_t firewall = 0;
   uint32_t reverse_path = 0;
+  uint32_t no_socket = 0;
 };
 
 // The last segment that a server behind NAT has sent to a player.

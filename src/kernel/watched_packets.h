@@ -20,6 +20,8 @@ struct WatchedPacket {
 BPF_MAP(watched, uint32_t, ff::bpf::WatchedPacket, BPF_MAP_TYPE_PERCPU_ARRAY, 1);
 // The agent ends those that stay.
 BPF_MAP(dropped, ff::bpf::WatchedFlow, ff::bpf::Drops, BPF_MAP_TYPE_LRU_HASH, ff::bpf::kMostDroppedFlows);
+// The UDP flows whose last datagram has met a closed port.
+BPF_MAP(no_socket, ff::bpf::WatchedFlow, bool, BPF_MAP_TYPE_LRU_HASH, ff::bpf::kMostDroppedFlows);
 
 namespace ff::bpf {
 
@@ -27,6 +29,7 @@ inline void watch(const __sk_buff* skb, const WatchedFlow& flow, bool is_first =
                   uint32_t fragment_id = 0) {
   if (Drops* drops = dropped.find(flow))
     drops->has_later_packet ? dropped.erase(flow) : void(drops->has_later_packet = true);
+  no_socket.erase(flow);
   if (WatchedPacket* packet = watched.find(0))
     *packet = {reinterpret_cast<uint64_t>(skb), flow, is_first, 0, fragment_id};
 }

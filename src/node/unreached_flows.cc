@@ -31,11 +31,22 @@ bool is_lost(const Flow& flow, const bpf::Drops& drops, uint32_t now_ms) {
          span(drops.first_at_ms, drops.last_at_ms) > kOutageAllowed;
 }
 
+bpf::DropReasons read_reasons() {
+  std::map<std::string, uint32_t> known = read_kernel_enum("skb_drop_reason");
+  const bpf::DropReasons reasons{known["SKB_DROP_REASON_NETFILTER_DROP"],
+                                 known["SKB_DROP_REASON_IP_RPFILTER"], known["SKB_DROP_REASON_NO_SOCKET"]};
+  if (reasons.firewall != 0 && reasons.reverse_path != 0 && reasons.no_socket != 0) return reasons;
+  spdlog::info("drops are told apart by the kernel's symbols, since their reasons take Linux 5.18 with BTF");
+  return {};
+}
+
 }  // namespace
 
 UnreachedFlows::UnreachedFlows(const BpfObject& programs)
-    : dropped_(programs.map<bpf::WatchedFlow, bpf::Drops>("dropped_map")) {
-  for (const char* name : {"dropped_map", "watched_map"}) programs.pass_on(name, shared_maps_);
+    : dropped_(programs.map<bpf::WatchedFlow, bpf::Drops>("dropped_map")),
+      no_socket_(programs.map<bpf::WatchedFlow, bool>("no_socket_map")) {
+  for (const char* name : {"dropped_map", "no_socket_map", "watched_map"})
+    programs.pass_on(name, shared_maps_);
 }
 
 void UnreachedFlows::trace(const std::map<unsigned, Device>& devices) {
@@ -55,12 +66,7 @@ void UnreachedFlows::trace(const std::map<unsigned, Device>& devices) {
 void UnreachedFlows::trace_drops() {
   const BpfObject& programs =
       tracers_.emplace(Bytes{ff_bpf_drops, ff_bpf_drops_end}, std::map<std::string, size_t>{}, shared_maps_);
-  const std::map<std::string, uint32_t> reasons = read_kernel_enum("skb_drop_reason");
-  const auto firewall = reasons.find("SKB_DROP_REASON_NETFILTER_DROP");
-  const auto reverse_path = reasons.find("SKB_DROP_REASON_IP_RPFILTER");
-  if (firewall == reasons.end() || reverse_path == reasons.end())
-    throw std::runtime_error("it takes Linux 5.18 with BTF");
-  programs.map<uint32_t, bpf::DropReasons>("reasons_map").put(0, {firewall->second, reverse_path->second});
+  programs.map<uint32_t, bpf::DropReasons>("reasons_map").put(0, read_reasons());
   traces_.push_back(attach_tracepoint("napi_poll", programs.program("received")));
   traces_.push_back(attach_tracepoint("kfree_skb", programs.program("dropping")));
 }
@@ -98,6 +104,13 @@ std::vector<Flow> UnreachedFlows::take() {
   const std::scoped_lock lock(mutex_);
   has_found_ = false;
   return std::exchange(found_, {});
+}
+
+bool UnreachedFlows::take_no_socket(const Flow& flow) const {
+  const bpf::WatchedFlow watched{flow.client, flow.service};
+  if (!no_socket_.find(watched)) return false;
+  no_socket_.erase(watched);
+  return true;
 }
 
 }  // namespace ff

@@ -1,5 +1,5 @@
-// Finds the flows whose packets the host's firewall drops. A server need not answer, and a program may take
-// its packets anywhere on their way, so only the kernel's own report of each drop counts.
+// Finds the flows whose packets the host drops, at its firewall or at a closed port. A server need not
+// answer, and a program may take its packets anywhere on their way, so only the kernel's own report counts.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -21,6 +21,8 @@ class UnreachedFlows {
   void look(const std::map<unsigned, Device>& devices);
   // For another thread: those that the last look found. Each comes again only if its player has sent again.
   std::vector<Flow> take();
+  // For that thread too: see AgentPorts.
+  bool take_no_socket(const Flow& flow) const;
 
  private:
   void trace(const std::map<unsigned, Device>& devices);
@@ -28,6 +30,7 @@ class UnreachedFlows {
   void trace_queues();
 
   BpfMap<bpf::WatchedFlow, bpf::Drops> dropped_;
+  BpfMap<bpf::WatchedFlow, bool> no_socket_;
   Inheritance shared_maps_;
   uint64_t looks_ = 0;
   std::optional<BpfObject> tracers_;

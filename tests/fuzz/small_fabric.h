@@ -92,12 +92,14 @@ class SmallFabric final : Unplugged {
 
   std::function<void(Bytes)> on_player_packet = [](Bytes) {};
   std::function<void(uint16_t, Bytes)> on_server_packet = [](uint16_t, Bytes) {};
+  std::function<bool(const Flow&)> has_met_closed_port = [](const Flow&) { return false; };
 
  private:
   void knock(const Endpoint& /*to*/, Bytes /*datagram*/) override {}
   void send_datagram(const Endpoint& to, Bytes datagram) override;
   void send_to_player(const IpAddress& player, Bytes packet) override;
   void send_to_server(uint16_t backend, Bytes packet) override;
+  bool take_no_socket(const Flow& flow) override { return has_met_closed_port(flow); }
   void change_membership(const MembershipChange& change) override;
 
   void seat(const NodeInfo& forwarder);

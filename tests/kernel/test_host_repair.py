@@ -4,6 +4,7 @@ import contextlib
 import itertools
 import json
 import shutil
+import socket
 import subprocess
 import time
 import tomllib
@@ -12,7 +13,7 @@ from pathlib import Path
 
 import pytest
 from harness import PROGRAM, TUN, Lab, assert_echoes, read_greeting, wait_until
-from one_host import SilenceError, exchange, firewall, served_or_refused
+from one_host import exchange, firewall
 from strict_host import (
     HOST,
     UDP,
@@ -147,9 +148,11 @@ def stop_agent(lab: Lab) -> None:
     wait_until(has_gone, "the agent has gone")
 
 
-@pytest.mark.xfail(strict=True, raises=SilenceError, reason="journal/unanswered-syns.md")
-def test_known_issue_a_firewall_is_noticed_without_the_kernels_btf(lab: Lab) -> None:
-    """The agent does start there."""
+DROP_BY_POLICY = "policy drop; meta l4proto != udp accept; udp dport != 7000 accept"
+
+
+def test_a_firewall_is_noticed_without_the_kernels_btf(lab: Lab) -> None:
+    """A server that only lets its socket overflow is not taken for one."""
     stop_agent(lab)
     config = lab.backend(0, 0)["config"]
     script = f"""mount -t tmpfs none /sys/kernel/btf; [ ! -d /boot ] || mount -t tmpfs none /boot
@@ -160,10 +163,18 @@ def test_known_issue_a_firewall_is_noticed_without_the_kernels_btf(lab: Lab) -> 
         wait_for_hosts(lab, 1)
         with players(lab) as served:
             assert_go_on(served)
-        with firewall(lab, HOST, "input", "udp dport 7000 drop"), lab.connect(V4, UDP) as udp:
-            udp.settimeout(2)
-            with served_or_refused():
-                exchange(udp)
+        # The second drops by its chain's policy, which Linux does in another function.
+        for family, rule in itertools.product([V4, V6], ["udp dport 7000 drop", DROP_BY_POLICY]):
+            with firewall(lab, HOST, "input", rule), lab.connect(family, UDP) as udp:
+                udp.settimeout(2)
+                with pytest.raises(ConnectionRefusedError):
+                    exchange(udp)
+        with lab.open(V4, UDP, place=HOST) as server, lab.connect(V4, UDP, port=7540) as udp:
+            server.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 1)
+            server.bind(("", 7540))
+            for _ in range(40):
+                udp.send(bytes(1000))
+                time.sleep(0.05)
     finally:
         agent.kill()
         agent.wait()

@@ -1,0 +1,30 @@
+"""UDP players behind one address try a closed port. Linux sends them all one error a second."""
+
+import contextlib
+import time
+from pathlib import Path
+from socket import AF_INET, AF_INET6, SOCK_DGRAM
+
+from one_host import HOST, one_host_lab
+
+PORT = 7550
+CONSOLES = 8  # Of each family.
+CLOSED_FOR_S = 30  # A hold ends after about 22 s, and so only once.
+
+
+def test_their_flows_end_and_one_that_a_silent_socket_hears_does_not(tmp_path: Path) -> None:
+    """Each flow that ends is opened again by its next datagram, and could then reach another host."""
+    with one_host_lab(tmp_path) as lab, lab.open(AF_INET, SOCK_DGRAM, place=HOST) as server:
+        server.bind(("", PORT))
+        heard = lab.connect(AF_INET, SOCK_DGRAM, port=PORT)
+        heard.send(b"join")
+        server.connect(server.recvfrom(10)[1])
+        consoles = [lab.connect(family, SOCK_DGRAM, port=PORT) for family in [AF_INET, AF_INET6] * CONSOLES]
+        for _ in range(4 * CLOSED_FOR_S):
+            for console in consoles:
+                with contextlib.suppress(ConnectionRefusedError):
+                    console.send(b"join")
+            heard.send(b"move")
+            assert server.recv(10) == b"move"
+            time.sleep(0.25)
+        assert lab.status(lab.backend(1, 0))["counters"]["opened_connections"] == 1 + 2 * len(consoles)
