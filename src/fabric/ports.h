@@ -54,7 +54,7 @@ class AgentPorts : public Ports {
   // The flows whose packets the host has been found to drop, since the last call.
   virtual std::vector<Flow> take_unreached_flows() = 0;
   // Whether this UDP flow's last datagram has met a closed port. Each is told of once.
-  virtual bool take_no_socket(const Flow& /*flow*/) { return false; }
+  virtual bool take_no_socket(const Flow& flow) = 0;
 };
 
 }  // namespace ff

@@ -48,6 +48,7 @@ class Unplugged : public ForwarderPorts, public AgentPorts {
   bool reaches(const IpAddress& /*player*/) override { return true; }
   bool routes_by_player() override { return false; }
   std::vector<Flow> take_unreached_flows() override { return {}; }
+  bool take_no_socket(const Flow& /*flow*/) override { return false; }
   void send_to_server(uint16_t /*backend*/, Bytes /*packet*/) override {}
   LedgerMemory* ledger() override { return nullptr; }
   void change_membership(const MembershipChange& /*change*/) override {}
