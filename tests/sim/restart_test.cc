@@ -1,6 +1,7 @@
 // Every forwarder is killed and starts again.
 #include <gtest/gtest.h>
 
+#include "tests/known_issue.h"
 #include "tests/sim/stage.h"
 
 namespace ff::lab::sim {
@@ -64,6 +65,35 @@ TEST_F(Restart, ForwardersThatStartAlmostTogetherAreSeatedByOneWrite) {
   const SiteMembers& site = stage_.world.etcd.latest().sites[0];
   EXPECT_EQ(site.seating->forwarders, *site.forwarders);
   EXPECT_EQ(site.seating->follows, seated);
+}
+
+// The changelog's upgrade: no forwarder runs for `gap`, the agents restart meanwhile, and there is no ledger.
+// A TCP client comes every 20 ms. Returns how many wait over 2 s for their answer.
+ptrdiff_t answered_late_in_an_upgrade(Duration gap) {
+  Plan plan = plan_with({2, 2, 2});
+  plan.ledgers = false;
+  plan.traffic.udp = 0;
+  Stage stage(std::move(plan));
+  stage.connect();
+  for (Duration after = 0ms; after < gap + 1s; after += 20ms)
+    stage.world.timeline.after(after, [&] { stage.players.connect_newcomers(1); });
+  for (Host& host : stage.fleet.hosts) {
+    stage.world.timeline.after(100ms, [&] { host.crash(); });
+    stage.world.timeline.after(400ms, [&] { host.restart(); });
+  }
+  stage.kill_every_forwarder(gap);
+  stage.run_for(4s);
+  stage.expect_all_go_on();
+  return std::ranges::count_if(stage.world.history.connections(), [](const Connection& one) {
+    return one.established && *one.established - one.first_sent > 2s;
+  });
+}
+
+// A client's first two SYNs reach nobody, and its third leaves after 2 s.
+TEST(KnownIssueUpgrade, ASynIsAnsweredInTimeThoughNoForwarderRunsForOverASecond) {
+  EXPECT_EQ(answered_late_in_an_upgrade(700ms), 0);
+  const ptrdiff_t late = answered_late_in_an_upgrade(1500ms);
+  expect_known_issue("were answered late", [&] { EXPECT_EQ(late, 0) << "clients were answered late"; });
 }
 
 }  // namespace

@@ -2,7 +2,8 @@
 #include <gtest/gtest.h>
 
 #include "fabric/timing.h"
-#include "tests/sim/stage.h"
+#include "tests/known_issue.h"
+#include "tests/sim/steered.h"
 
 namespace ff::lab::sim {
 namespace {
@@ -39,6 +40,32 @@ TEST(Starvation, ResetsNobodyThoughSomeNodesWaitMuchLongerThanOthers) {
   stage.run_for(10s);
   EXPECT_EQ(stage.reset(), 0);
   EXPECT_EQ(stage.newcomers_turned_away(), 0);
+}
+
+// Site 0 has the servers, and dies. The other forwarders wait for their cores, for `wait` each time. Returns
+// how long it takes to reset every client.
+Duration resets_take(Duration wait) {
+  Steered stage(punctual_plan({1, 1, 1}, /*udp=*/0));
+  stage.place_in(0);
+  stage.stay_at(2, {});
+  stage.players.connect_newcomers(48, std::nullopt);
+  stage.run_for(1s);
+  for (const SiteId site : {1, 2}) starve(stage, stage.forwarder(site, 0), wait, stage.world.now() + 30s);
+  stage.run_for(2s);
+  const Time died = stage.world.now();
+  const auto is_open = [](const Connection& one) { return !one.ended; };
+  const ptrdiff_t open = std::ranges::count_if(stage.world.history.connections(), is_open);
+  EXPECT_GT(open, 40);
+  stage.darken(0);
+  EXPECT_TRUE(stage.world.timeline.run_until([&] { return stage.reset() == open; }, 20s));
+  return stage.world.now() - died;
+}
+
+// Their silence clocks crawl, which is what spares the clients in the test above.
+TEST(KnownIssueStarvedMonitors, ResetADeadSitesClientsInTime) {
+  EXPECT_LE(resets_take(15ms), kAnswerDue);
+  const Duration took = resets_take(45ms);
+  expect_known_issue("reset late", [&] { EXPECT_LE(took, kAnswerDue) << "clients were reset late"; });
 }
 
 TEST(Starvation, StutteringMonitorsFenceNoHost) {

@@ -1,6 +1,8 @@
 // What a client's own packets show of its stay across an even split, and what they do not.
 #include <gtest/gtest.h>
 
+#include <ranges>
+
 #include "tests/known_issue.h"
 #include "tests/sim/steered.h"
 
@@ -344,6 +346,39 @@ ptrdiff_t unanswered_after_a_lag_and_a_split(Duration third_try) {
 TEST(KnownIssueDeadlines, ASparseUdpFlowThatALagHoldsUpUntilASplitIsAnsweredInTime) {
   EXPECT_EQ(unanswered_after_a_lag_and_a_split(1600ms), 0);
   const ptrdiff_t unanswered = unanswered_after_a_lag_and_a_split(1000ms);
+  expect_known_issue("had no answer", [&] { EXPECT_EQ(unanswered, 0) << "flows had no answer"; });
+}
+
+// Hosts beyond the split still hold their tuples. They try after 600, 1,350 and 1,800 ms, and their next
+// would be too late. Just before, their side's other site stalls for `stall`. Returns how many have no answer
+// in 2 s.
+ptrdiff_t unanswered_on_held_tuples_after(Duration stall) {
+  Steered stage(punctual_plan({1, 1, 1, 1}, /*udp=*/1, 600ms, Kind::kCut));
+  stage.place_in(0);
+  stage.stay_at(2, {});
+  const std::vector<Client*> last = stage.players.connect_newcomers(16);
+  stage.run_for(2s);
+  stage.set_split(2, true);
+  stage.run_for(2500ms);
+  EXPECT_EQ(stage.reset(), 16);
+  stage.pause({&stage.forwarder(3, 0)}, stall);
+  stage.run_for(300ms);
+  stage.world.plan.traffic.retransmit = 1h;
+  for (const Client* client : last) stage.players.reconnect(client->connection());
+  for (const Duration gap : {600ms, 750ms, 450ms}) {
+    stage.run_for(gap);
+    for (Client& client : stage.players.clients() | std::views::drop(last.size())) client.begin_exchange();
+  }
+  stage.run_for(200ms);
+  return std::ranges::count_if(stage.world.history.connections(),
+                               [](const Connection& one) { return !one.ended; });
+}
+
+// The stall lowers their site's route. An IPv6 client's first pause may then hide a move, so its stay begins
+// with its second try.
+TEST(KnownIssueDeadlines, ASparseUdpFlowOnAHeldTupleIsAnsweredInTimeAfterItsSiteLoweredItsRoute) {
+  EXPECT_EQ(unanswered_on_held_tuples_after(0ms), 0);
+  const ptrdiff_t unanswered = unanswered_on_held_tuples_after(400ms);
   expect_known_issue("had no answer", [&] { EXPECT_EQ(unanswered, 0) << "flows had no answer"; });
 }
 
