@@ -189,6 +189,19 @@ TEST(NarrowPath, IsKeptIfNoWayIsWider) {
   EXPECT_EQ(sender.post.paths().next_hop(*sender.peers.find(NodeId{151}), {}).info.id, NodeId{151});
 }
 
+// It loses two soundings of each forwarder's three, and none of them is its monitor.
+TEST(NarrowPath, LostSoundingsDoNotMakeAHostSeemLossy) {
+  Network network(8, 1);
+  for (const auto& [id, node] : network.nodes) network.narrow.emplace(id, 51);
+  for (Duration past{}; past < 6s; past += 50ms) {
+    for (uint32_t from = 1; from <= 8; ++from)
+      network.send(from, 51, udp_packet(flow_from(1, Protocol::kUdp), past % 100ms == 0ms ? 800 : 8));
+    network.run_for(50ms);
+    ASSERT_FALSE(network.nodes.at(51)->post.loses_most()) << past / 1ms;
+  }
+  EXPECT_THAT(network.nodes.at(1)->post.paths().broken_paths(), ElementsAre(NodeId{51}));
+}
+
 TEST(BrokenPath, ManySilentOnesDrawFewPings) {
   Network network(40, 1);
   for (uint32_t to = 2; to <= 40; ++to) {
