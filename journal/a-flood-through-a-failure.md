@@ -51,3 +51,23 @@ A larger real rush at a forwarder that is behind still waits for its second SYNs
 **The ledger** was suspected, since such drills seemed to refuse more with it. In a profile of one it has 4% of the nodes' time, so it brings the shortage that much nearer, and is no cause of its own.
 
 **With no flood,** 2,500 new flows a second and their fabric took 96% of two cores, and nobody was refused. The tester's run, which refused 1,123, got 84% of them. That is an overload.
+
+## Late resets
+
+**Seen** by a model-labelled tester, in a flood through a site's loss on starved cores. Its median count of late resets rose from 23 to 44 when the flood began to yield.
+
+**Cause.** The verdict is late. A forwarder whose timers run 20 ms late [counts silence eight times more slowly](starvation.md#the-rules), and a flood on too few cores makes them that late.
+These are drills of 24 nodes on two cores, with 18,000 or 24,000 forged SYNs a second. Each resets about 400 clients. They are not the tester's own drill.
+
+| Code | Runs | From suspicion to verdict | Reset late |
+|---|--:|---|---|
+| As it is | 6 | 1.1 to 3.3 s | 0, 77, 77, 356, 388, 418 |
+| The flood does not yield | 6 | 1.0 to 4.3 s | 0, 367, 371, 391, 391, 415 |
+| No node takes itself for starved | 3 | 1.0 to 1.2 s | 0, 0, 0 |
+
+No reset was late where the verdict took under 1.2 s. The runs differ far more among themselves than by the yielding, and do not show that it made this worse.
+
+**Failed.** The last row is no fix: `Starvation.ResetsNobodyThoughSomeNodesWaitMuchLongerThanOthers` then resets 16 live connections, which is worse than a late reset.
+Counting only a whole site's silence at full speed was not built. A starved monitor may be behind on its own socket, and a wrong verdict would reset a site's players.
+
+**Test.** `KnownIssueStarvedMonitors.ResetADeadSitesClientsInTime`. If the forwarders wait 15 ms at a time for their cores the resets are in time, and with 45 ms they take several seconds.

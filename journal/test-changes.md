@@ -322,6 +322,19 @@ Each fix was undone by itself at 856002ac, and each time its test failed.
 | `Handover.OnlyAnAgentThatWasAway...` | The questions after a restart; none after a handover |
 | `TableFileTest.OpensOnAFullDisk...` | The second try when XFS refuses |
 
+These were undone one at a time at 68673a80.
+
+| Undone | Tests that failed |
+|---|---|
+| Leaving a narrow path | `NarrowPath.IsLeftForTheOnlyRelayThatIsWider`, `OneWay.NobodyHangsOnOneNarrowPath` |
+| Leaving it only for a relay that is known to be wider | `NarrowPath.IsKeptIfNoWayIsWider` |
+| Two senders before a host calls itself lossy | `OneWay.OneLossyPathClosesNoHost` |
+| Soundings on another channel | None. `NarrowPath.LostSoundingsDoNotMakeAHostSeemLossy` was written for it, and fails. |
+| A narrow link left out of the view | `VerdictsTest.TheViewLeavesOutANarrowLinkThatIsGoneRound` |
+| The way round a ring of cuts | `LongWays.NobodyHangsBehindSixCutsAmongFourSites` |
+| A site that votes without etcd, in `status` | `Steward.ASiteWhoseMonitorsAllLackEtcdIsSaidToVoteOnceItsSeatsAreFilled` |
+| A flood that yields | `StarvedFlood.CostsNoPlayerAtAForwarderWithAThirdOfACore` |
+
 ### Kernel tests need their cores
 
 With three or four labs on two cores, 15 kernel tests failed. Most restart an agent, which then took so long that its players were reset; 44b07a5e did that in 16 restarts of 16.

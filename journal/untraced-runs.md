@@ -58,6 +58,15 @@ These are runs of commit 44b07a5e. From seed 140000000, 23 of 4,000 broke a prom
 | 140001363 (`cut`): a late UDP reset | The router moved the client between its site's forwarders. | `AClientThatChangesForwarderInASplitIsResetInTime` |
 | 140003508 (`one-fault`): an answer after 2,004 ms | Its first try's round died with a site, and its second met a lag. | `AUdpFlowWhoseFirstTryDiesWithASiteIsAnsweredInTime` |
 
+## A lowered route in a split
+
+Seed 150005052 (`cut`, d1815ad) had a UDP flow refused after 2,560 ms. It began in an even split, on a tuple that a host beyond still held, and tried again after 0.59, 1.35, 1.83 and 2.54 s.
+Its site's route had been lowered until 0.2 s before. The flow was IPv6, so nothing showed that it had sent nothing elsewhere in its first pause, and its stay began anew with its second try.
+The fourth then came 14 ms short of a newcomer's stay.
+
+No cure was built: without that doubt, a client that the router had [sent away and served](sent-away.md) would be reset.
+Script: `ASparseUdpFlowOnAHeldTupleIsAnsweredInTimeAfterItsSiteLoweredItsRoute`. Its IPv6 flows are late and its IPv4 flows are not, and none is if the route stays up. The checks have no label for it.
+
 ## A seed is no measure of a change
 
 Of seeds 55000000 to 55000999, one missed a deadline under one fault at f6a7d33, and six at 295848c. They are other runs: faults and traffic draw on the same random numbers as the network,
