@@ -25,19 +25,25 @@ Either took the healthy etcd for the restored one, and marked it. Every node who
 - Another cluster id behind a lone endpoint is a guess too.
 - A mark ends only the nodes that registered in the last 20 s, and none if it rests on a table alone. Any other false mark now costs only etcd's use, until `etcd unmark`.
 
-A node with a lone endpoint can still mark falsely,
-if it started while that member was the stray, or the member was forced apart and kept its id.
-Tests: `StrayMemberTest.AnAgentThatKeepsAnId...`, `LoneEndpointTest`, `OneMemberTest.AFalseMarkEndsNoNode...` and `...ATablesMarkEndsNoNode`.
+A node with a lone endpoint that started at the stray still marked its replacement. It now expects the cluster that the stray's own record names, so the stray is a guess, and the node ends instead.
+It can still mark falsely if the member [was forced apart](restored-member.md#a-member-that-was-forced-apart), or its snapshot has no such record, as when no node's file lists two endpoints.
+Tests: `StrayMemberTest.AnAgentThatKeepsAnId...` and `...MakesNoNodeThatHasKnownNoOther...`, `LoneEndpointTest`, `OneMemberTest.AFalseMarkEndsNoNode...` and `...ATablesMarkEndsNoNode`.
 
 ## Nodes that joined behind a cut
 
 A model-labelled tester found that those 20 s also ran while every node that could mark was cut off. A site that had joined a restored etcd then went on with other nodes' ids, and reset their players.
-They now begin when a node has met a quorum of sites: when an agent's gate opens, or a forwarder's route has stayed preferred.
+They now begin when a quorum of sites knows the node: when an agent's gate opens, or their reports show that they have read a forwarder's registration.
+The first version waited for the forwarder's route to stay preferred, so a false mark ended one that had been drained since its start. Tests: `test_a_late_mark_ends_...`.
 
-The cost: a false mark ends a forwarder whose route has never been preferred, as one that has been drained since its start. Tests: `test_a_late_mark_ends_...`, which judge both sides.
+From the links' return until the mark, such a forwarder still reset up to 4 of 48 players. The other sites' votes named a host whose id its revision had passed, and which it did not list: so it took the host for retired and forgotten.
+A host's absence is now proof of its death only once a quorum of sites has read the forwarder's registration. Until then, "every host has denied it" counts for nothing either, while a site in sight has not.
+Verdicts and tombstones count as before.
 
-**Still open.** Such a forwarder serves from the links' return until the mark, with a membership that lacks the newer hosts. Up to 4 of 48 players were reset in that moment, in 3 runs of 5; before the 20 s existed, in 3 of 4.
-No cure was tried. `KnownIssueRestored.NoForwarderServes...` shows that membership, not the resets.
+The cost: a forwarder that starts while most sites cannot read etcd leaves a forgotten host's clients waiting. In the restored case the newer hosts' players wait at that forwarder until the mark ends it.
+Its route was not lowered, since every start beside a lagging etcd looks the same. An expected failure had demanded that it get no such membership at all, but a fabric that never had the host looks the same to it.
+Tests: `RestoredEtcd`, with both runs.
+
+**Still open** if the forwarders of most sites have joined it before any mark (`KnownIssueRestored`). To them it looks like a host that was retired while one site could not read etcd.
 
 ## A member that was restored twice
 

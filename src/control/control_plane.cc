@@ -213,7 +213,6 @@ struct ControlPlane::Parts {
   std::shared_ptr<const Local> applied;
   Registry::View view;
   bool started = false;
-  bool has_met_the_others = false;
   std::optional<Time> keys_proven_at;  // Time::max() once the registry has been told.
   PortsByBackend first_claimed;  // As the file had them, so that no player reaches another backend meanwhile.
   SocketDrops socket_drops;
@@ -310,11 +309,9 @@ void ControlPlane::note(const SocketDrops& drops) { parts_->socket_drops = drops
 void ControlPlane::note(Announcement announcement, Time now) {
   std::optional<Time>& due = parts_->keys_proven_at;
   if (due == Time::max()) return;
-  if (!parts_->has_met_the_others) note_new();
   if (!due || announcement != Announcement::kPreferred) due = now + kKeysProvenAfter;
   if (now < *due) return;
   due = Time::max();
-  parts_->has_met_the_others = true;
   parts_->registry.confirm_keys(config().settings.keys);
 }
 

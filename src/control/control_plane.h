@@ -72,7 +72,7 @@ class ControlPlane {
   void note(Announcement announcement, Time now);
   // At each pass of an agent.
   void note(LeaseNeed need);
-  // At each pass of an agent that a quorum of sites has yet to know.
+  // At each pass of a node that a quorum of sites has yet to know.
   void note_new();
   // Before a forwarder is registered: the newest revision that it has heard the fabric speak of.
   void note_heard(Revision revision);

@@ -68,6 +68,7 @@ class ForwarderNode final : public PacketLoop::Node, ForwarderPorts {
     forwarder_.set_fault(link_.fault().value_or(NetworkFault{}).reason);
     if (players_have_left_) forwarder_.leave();
     const Time next = forwarder_.tick(now);
+    if (!forwarder_.is_known_to_a_quorum()) control_.note_new();
     if (LentRoutes* lent = forwarder_.lent_routes()) {
       link_.offer_kernel(*lent, now);
       last_heard_ = std::max(last_heard_, lent->busy_at());

@@ -164,6 +164,14 @@ def test_a_late_mark_ends_the_nodes_that_have_not_met_the_other_sites(files: Fab
         assert files.processes[node].wait(10) != 0
 
 
+def test_a_late_mark_ends_no_forwarder_that_has_been_drained_since_its_start(fabric: Fabric) -> None:
+    fabric.run("site", "drain", "east")
+    fabric.restart("east-forwarder")
+    mark_etcd_late(fabric)
+    time.sleep(2)
+    assert fabric.processes["east-forwarder"].poll() is None
+
+
 def test_a_late_mark_ends_no_node_that_has(fabric: Fabric) -> None:
     mark_etcd_late(fabric)
     time.sleep(2)

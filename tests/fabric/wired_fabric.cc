@@ -148,6 +148,12 @@ void WiredFabric::restart_forwarders(const std::vector<uint32_t>& ids) {
   for (const auto& node : agents_) brief(*node);
 }
 
+void WiredFabric::restart_forwarder_apart(uint32_t id, std::shared_ptr<const Membership> its_own) {
+  membership_.swap(its_own);
+  forwarders_.at(id - 1) = make_forwarder(id);
+  membership_.swap(its_own);
+}
+
 size_t WiredFabric::hand_over(uint32_t id, const std::function<void()>& between_slices) {
   if (id > kSites) {
     const std::shared_ptr<HoldIndex> preview = Agent::preview(agent_settings(), table(id));

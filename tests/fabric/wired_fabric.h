@@ -52,6 +52,8 @@ class WiredFabric final : fuzzing::Unplugged {
   void set_keys(uint32_t id, const std::vector<ClusterKey>& keys);
   // New processes register with these forwarders' numbers and addresses. No seat moves.
   void restart_forwarders(const std::vector<uint32_t>& ids);
+  // Likewise, but in an etcd of which the other nodes hear nothing.
+  void restart_forwarder_apart(uint32_t id, std::shared_ptr<const Membership> its_own);
   // A new agent takes up the table, and nothing else.
   void crash_agent(uint32_t id);
   // Replaces the node by a successor. It calls `between_slices` after each slice but the last.
