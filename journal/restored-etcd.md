@@ -29,7 +29,17 @@ If it is compacted, a node now compares the revisions of the membership's keys w
 but somebody may have deleted that key by hand, so such a mark ends no node. The cost is a list of those keys at each reconnection to a quiet, compacted etcd.
 Tests: `RestoredTest.*ThoughTheRevisionWasRaisedAndCompacted`, and their twin `OneMemberTest.AHostThatEndedInACompactedPast...`. The real flags were not run: puts and a compaction stand in.
 
+## Lost drains, weights, claims and deletions
+
+That comparison passed over keys that had gone, and over the claims. But the fabric erases no drain, seating or fence of a registration, and erases a weight or a claim only after a write of a fence.
+So a node now misses those too. Of the claims it keeps only the last, since a restore that has lost any has lost that one. Release 0.3.0 erases empty records, so this begins once the fabric's record bars it.
+
+The cost: up to five more reads at such a reconnection. Whoever deletes one of those keys by hand, while a node is away and etcd compacts, causes a mark that ends no node.
+Tests: `RestoredTest.ALostDrain...` and `LostWriteTest`, which has the twins.
+
 ## What is left
 
-After a compaction, a restore that has lost only claims, new drains and weights, or deletions, is not noticed. Neither is any if no node outlives the
-restore. No old id is then in use in a forwarder, but an agent's kept table may hold one.
+After a compaction, a restore that has lost only forwarders' first registrations is not noticed (`KnownIssueLostWrite`). Missing those too was tried, and taken back: a key that was deleted by hand leaves etcd in the same state,
+and `OneMemberTest.ADeletionThatWasCompactedAwayIsNotMissed` demands that nodes follow it. Such a forwarder ends, and registers anew.
+No restore is noticed if no node outlives
+it. No old id is then in use in a forwarder, but an agent's kept table may hold one.

@@ -35,6 +35,12 @@ A node that finds most endpoints to be one cluster now records its id before it 
 What is left is a member that was forced apart, which keeps the id (`KnownIssueForcedApart`), or a snapshot from before that write.
 Tests: `StrayMemberTest.ANodeRegistersAtTheOthers...`, `...ANodeThatHeardOnlyIt...` and `ResizedTest`.
 
+## A member that was forced apart
+
+**Open,** and no node can tell. Take three members, and run `--force-new-cluster` on the first. In one run the other two live behind a cut. In the other they have burnt, and this is etcd's own recovery.
+A starting node gets the same answers from the first, and silence from the rest. It must register in the second run (`ResizedTest.ANodeFollowsAClusterThatWasForcedDownToOneMember`), and must not in the first (`KnownIssueForcedApart`).
+A record of the members would not help, since it is outdated in both. Only a new step for the operator would, and a fabric that was recovered by etcd's manual would then admit no forwarder. The node ends once it hears the others.
+
 ## A member that did not list its peers
 
 Found in a review of the check. A member that is forced apart keeps the cluster's id, and only its list of members shows it. If that list took over a second, the others were compared by id alone, and the member was believed.

@@ -4,7 +4,6 @@
 #include "control/config/key_file.h"
 #include "control/registry/services_file.h"
 #include "tests/control/registry_fixture.h"
-#include "tests/known_issue.h"
 #include "wire/channel.h"
 
 namespace ff::test {
@@ -214,16 +213,23 @@ TEST_F(AdmissionTest, ANewServiceCanBeCorrectedAndLeftOutUntilAHostHasIt) {
   EXPECT_THAT(record().services, ElementsAre("game", "chat"));
 }
 
-using KnownIssueRemovedService = AdmissionTest;
-
-// It looks like a forwarder that brings a new one.
-TEST_F(KnownIssueRemovedService, IsNotAddedBackByAForwarderWithAnOldFile) {
+TEST_F(AdmissionTest, ARemovedServiceIsNotAddedBackByAForwarderWithAnOldFile) {
   const Config old = parse(with_service(forwarder_file(cluster.urls()), "chat"));
   Node(old).join();
   ASSERT_THAT(Operator(forwarder()).update_services(), ElementsAre("chat"));
-  Node again(old);
-  ASSERT_TRUE(eventually([&] { return again->view().membership || !again->view().refusal.empty(); }));
-  expect_known_issue("chat", [&] { EXPECT_THAT(record().services, ElementsAre("game")); });
+  EXPECT_THAT(Node(old).refusal(), HasSubstr("service update"));
+  EXPECT_THAT(record().services, ElementsAre("game"));
+
+  EXPECT_THAT(Operator(old).update_services(), ElementsAre("chat"));
+  Node(old).join();
+  EXPECT_THAT(record().removed_services, ElementsAre());
+}
+
+TEST_F(AdmissionTest, AForwarderStillAddsAnotherServiceAfterARemoval) {
+  Node(parse(with_service(forwarder_file(cluster.urls()), "chat"))).join();
+  Operator(forwarder()).update_services();
+  Node(parse(with_service(forwarder_file(cluster.urls()), "talk"))).join();
+  EXPECT_THAT(record().services, ElementsAre("game", "talk"));
 }
 
 TEST_F(AdmissionTest, AKeptTableUnderARenamedServiceTakesNoPlayersAndFollowsEtcd) {

@@ -168,7 +168,12 @@ class RestoredTest : public WithEtcd {
  protected:
   RestoredTest() {
     Node(forwarder(1)).join();
+    take_snapshot();
+  }
+
+  void take_snapshot() {
     cluster.crash(0);
+    std::filesystem::remove_all(folder / "snapshot");
     std::filesystem::copy(cluster.disk(0), folder / "snapshot", std::filesystem::copy_options::recursive);
     cluster.start(0);
   }
@@ -237,30 +242,99 @@ TEST_F(RestoredTest, NodesNoticeAnOlderValueThoughTheRevisionWasRaisedAndCompact
   EXPECT_THROW(host.come_back(), WentBack);
 }
 
-using KnownIssueRestored = RestoredTest;
+// Each is the only write that the snapshot lacks, or follows a claim that it has.
+class LostWriteTest : public RestoredTest {
+ protected:
+  static constexpr std::array<ServicePort, 1> kPorts{{{0, 7000}}};
 
-// It looks like a drain that was undone.
-TEST_F(KnownIssueRestored, ALostDrainIsNoticedThoughTheRevisionWasRaisedAndCompacted) {
+  LostWriteTest() { take_snapshot(); }
+
+  void expect_noticed() {
+    const Revision lost = as_revision(etcd::number_of(run(etcd::Txn().read("any")).revision));
+    AbsentNode watcher(forwarder());
+    restore();
+    pass_and_compact(lost);
+    EXPECT_THROW(watcher.come_back(), WentBack);
+  }
+
+  Store store_{agent(), 60s};
+  const ClaimRecord host_{Node(agent()).id(), store_.keys().host(0, "h0")};
+};
+
+TEST_F(RestoredTest, ALostDrainIsNoticedThoughTheRevisionWasRaisedAndCompacted) {
   Operator(forwarder(), 60s).set_site_draining("s1", true);
   AbsentNode watcher(forwarder());
   restore();
   pass_and_compact(watcher.seen());
-  expect_known_issue("cut off", [&] { EXPECT_THROW(watcher.come_back(), WentBack); });
+  EXPECT_THROW(watcher.come_back(), WentBack);
 }
 
-// No node that could mark it is in reach. The forwarder takes the host for retired, and resets its players.
-TEST_F(KnownIssueRestored, NoForwarderServesWithAMembershipThatLacksALiveHost) {
-  const NodeId host = Node(agent()).id();
-  restore();
-  pass(registered_at(host));
-  Node late(forwarder());
-  const Time began = clock_now();
-  ASSERT_TRUE(eventually([&] { return late->view().membership || clock_now() > began + 30s; }));
-  const std::shared_ptr<const Membership> membership = late->view().membership;
-  expect_known_issue("lacks_host", [&] {
-    const bool lacks_host = membership && hosts_of(*membership).empty();
-    EXPECT_FALSE(lacks_host);
-  });
+TEST_F(LostWriteTest, AWeightIsNoticed) {
+  Operator(forwarder(), 60s).set_backend_weight("s0", "h0", std::nullopt, 5);
+  expect_noticed();
+}
+
+using KnownIssueLostWrite = LostWriteTest;
+
+// It looks like a key that was deleted by hand: see ADeletionThatWasCompactedAwayIsNotMissed.
+TEST_F(KnownIssueLostWrite, AForwardersFirstRegistrationIsNoticed) {
+  Node(forwarder(2)).join();
+  expect_known_issue("cut off", [&] { expect_noticed(); });
+}
+
+TEST_F(LostWriteTest, AForwardersRemovalIsNoticed) {
+  Operator(forwarder(), 60s).remove_forwarder("s1", 0);
+  expect_noticed();
+}
+
+TEST_F(LostWriteTest, AClaimIsNoticed) {
+  store_.claim_ports(host_, std::array<ServicePort, 1>{{{0, 7001}}});
+  take_snapshot();
+  store_.claim_ports(host_, kPorts);
+  expect_noticed();
+}
+
+TEST_F(LostWriteTest, AReleaseIsNoticed) {
+  store_.claim_ports(host_, kPorts);
+  take_snapshot();
+  store_.release_ports(host_, kPorts);
+  expect_noticed();
+}
+
+// Their twin: the same keys go by the fabric's own doing, while the node is away.
+TEST_F(LostWriteTest, NoneIsSuspectedOfWhatEndedInACompactedPast) {
+  Operator operations(forwarder(), 60s);
+  const auto expect_no_sign = [&](const char* what, const std::function<void()>& change) {
+    AbsentNode watcher(forwarder());
+    AbsentNode host(agent());
+    change();
+    pass_and_compact(Revision::kNone);
+    EXPECT_THROW(watcher.come_back(), etcd::Unavailable) << what;
+    EXPECT_THROW(host.come_back(), etcd::Unavailable) << what;
+  };
+  operations.set_site_draining("s1", true);
+  operations.set_servers_draining("s1", true);
+  operations.set_backend_weight("s0", "h0", std::nullopt, 5);
+  store_.claim_ports(host_, kPorts);
+  expect_no_sign("undrain", [&] { operations.set_site_draining("s1", false); });
+  expect_no_sign("undrain of servers", [&] { operations.set_servers_draining("s1", false); });
+  expect_no_sign("removal", [&] { operations.remove_forwarder("s1", 0); });
+  expect_no_sign("release", [&] { store_.release_ports(host_, kPorts); });
+  store_.claim_ports(host_, kPorts);
+  expect_no_sign("retirement", [&] { operations.retire_host("s0", "h0"); });
+  expect_no_sign("oblivion", [&] { operations.forget_host("s0", "h0", host_.host); });
+}
+
+// Its commands erase an empty record, and write no fence.
+TEST_F(LostWriteTest, NorOfWhatRelease030MayHaveErased) {
+  Operator(forwarder(), 60s).set_site_draining("s1", true);
+  FabricRecord earlier = store_.enter_fabric("unused").fabric;
+  earlier.wire_version = 0;
+  run(etcd::Txn().put(store_.keys().fabric(), encode(earlier)));
+  AbsentNode watcher(forwarder());
+  run(etcd::Txn().erase(store_.keys().drain(1)).erase(store_.keys().forwarder(1, 0)));
+  pass_and_compact(Revision::kNone);
+  EXPECT_THROW(watcher.come_back(), etcd::Unavailable);
 }
 
 // The twin of those that notice. Release 0.3.0 writes no fence.
@@ -518,10 +592,7 @@ TEST_F(StrayMemberTest, RegistersNoNodeThatHearsNoOther) {
   EXPECT_TRUE(is_stored(keys_.host(1, "h1")));
 }
 
-using KnownIssueStrayMember = StrayMemberTest;
-
-// It looks like a restore of the only cluster that the node has known.
-TEST_F(KnownIssueStrayMember, MakesNoNodeThatHasKnownNoOtherMarkItsReplacement) {
+TEST_F(StrayMemberTest, MakesNoNodeThatHasKnownNoOtherMarkItsReplacement) {
   etcd::Client stray({stray_.urls()}, 60s);
   for (int write = 0; write < 20; ++write) stray.run(etcd::Txn().put("/other", ""));
   SlowLink link(stray_.address(0), 0s);
@@ -531,9 +602,9 @@ TEST_F(KnownIssueStrayMember, MakesNoNodeThatHasKnownNoOtherMarkItsReplacement) 
   host.join();
   link.lead_to(cluster.address(0));
   ASSERT_TRUE(host.complains("lost its history"));
-  const Time began = clock_now();
-  ASSERT_TRUE(eventually([&] { return is_marked(cluster.urls()[0]) || clock_now() > began + 30s; }));
-  expect_known_issue("is_marked", [&] { EXPECT_FALSE(is_marked(cluster.urls()[0])); });
+  ASSERT_TRUE(eventually([&] { return is_marked(cluster.urls()[0]) || host->view().disowned; }));
+  std::this_thread::sleep_for(2s);
+  EXPECT_FALSE(is_marked(cluster.urls()[0]));
 }
 
 bool gets_claim(ClaimBook& book, const Config& config, const std::string& port) {

@@ -49,6 +49,7 @@ struct Outcome {
   bool applied = false;
   EtcdRevision revision = EtcdRevision::kNone;
   std::vector<Entry> entries;
+  std::string cluster_id{};  // As in Cluster.
 
   Entry find(const std::string& key) const;
 };
@@ -77,6 +78,7 @@ class Client {
   }
   // Only after check_cluster().
   const ClusterCheck& checked() const { return *cluster_; }
+  void expect_cluster(const std::string& id) { cluster_->expect(id); }
   // Before a write that somebody will rely on. A guess is slow to check, and has its own turn.
   void recheck_cluster() {
     if (!cluster_->is_a_guess()) cluster_->doubt();

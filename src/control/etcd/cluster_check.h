@@ -32,6 +32,11 @@ class ClusterCheck {
   void doubt() { trusted_until_ = {}; }
   // For a lone endpoint, whose first answer to this check may come from a stray.
   void expect_as(const ClusterCheck& earlier) { first_id_ = earlier.first_id_; }
+  // Likewise, if the fabric's own record names its cluster.
+  void expect(const std::string& id) {
+    first_id_ = id;
+    if (config_.endpoints.size() == 1) is_a_guess_ = accepted_.id != id;
+  }
   // Of the last answer that was accepted.
   const Cluster& cluster() const { return accepted_; }
   // It was believed only because most endpoints were silent, and so is checked again now and then.

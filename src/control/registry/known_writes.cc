@@ -5,13 +5,25 @@
 #include <algorithm>
 
 namespace ff {
+namespace {
+
+std::string lack(const std::string& key, EtcdRevision revision) {
+  return fmt::format("it lacks the write of {} at revision {}", key, etcd::number_of(revision));
+}
+
+}  // namespace
 
 void KnownWrites::note(const etcd::Entry& change) {
-  if (change.key.starts_with(keys_.claims())) return;  // They may be very many.
-  if (change.exists()) {
+  if (!change.exists()) {
+    last_deletion_ = change;
+    return forget(change.key);
+  }
+  if (change.key == keys_.fabric()) bars_earlier_releases_ = decode_fabric(change).wire_version != 0;
+  if (!change.key.starts_with(keys_.claims())) {
     written_[change.key] = change.modified;
-  } else {
-    forget(change.key);
+  } else if (change.modified > last_claim_.modified &&
+             keys_.meaning_of(change.key).kind == KeySpace::Kind::kClaim) {
+    last_claim_ = change;
   }
 }
 
@@ -22,20 +34,45 @@ void KnownWrites::check(etcd::Client& client, const std::vector<std::string>& pr
   std::map<std::string, EtcdRevision> stored;
   for (const etcd::Entry& entry : outcome.entries) stored[entry.key] = entry.modified;
 
-  const auto lack = [](const std::string& key, EtcdRevision revision) {
-    return fmt::format("it lacks the write of {} at revision {}", key, etcd::number_of(revision));
-  };
-  std::vector<std::string> missing_hosts;
+  std::vector<std::string> missing;
+  std::set<std::string> missing_fences;  // Of claims.
   for (const auto& [key, revision] : written_) {
     if (const auto found = stored.find(key); found == stored.end()) {
-      if (keys_.meaning_of(key).kind == KeySpace::Kind::kHost) missing_hosts.push_back(key);
+      if (leaves_a_trace(key)) {
+        missing.push_back(key);
+      } else if (key.starts_with(keys_.claim_fences()) && bars_earlier_releases_) {
+        missing_fences.insert(key);
+      }
     } else if (found->second < revision) {
       throw WentBack(lack(key, revision));
     }
   }
-  if (missing_hosts.empty()) return;
+  check_last_changes(client);
+  if (!missing.empty()) check_missing(client, missing);
+  if (!missing_fences.empty()) check_claim_fences(client, missing_fences);
+}
 
-  // Whoever ends a registration writes its fence. Release 0.3.0 leaves only a tombstone.
+// One goes only once its host has been retired.
+void KnownWrites::check_claim_fences(etcd::Client& client, const std::set<std::string>& missing) const {
+  for (const etcd::Entry& entry : client.run(etcd::Txn().read_under(keys_.hosts()).large()).entries) {
+    if (keys_.meaning_of(entry.key).kind != KeySpace::Kind::kHost) continue;
+    const std::string fence = keys_.fence_of_claims(decode_registration(entry, 0).node.id);
+    if (missing.contains(fence)) throw WentBack(lack(fence, written_.at(fence)), /*is_proof=*/false);
+  }
+}
+
+// Whoever ends a registration writes its fence, and a host's overrides go no sooner. The others stay for
+// good.
+bool KnownWrites::leaves_a_trace(const std::string& key) const {
+  using enum KeySpace::Kind;
+  const KeySpace::Meaning meaning = keys_.meaning_of(key);
+  if (meaning.kind == kHost) return true;
+  if (!bars_earlier_releases_) return false;
+  if (meaning.kind == kOverrides) return written_.contains(keys_.host(meaning.site, meaning.host));
+  return meaning.kind == kDrain || meaning.kind == kSeating || key.starts_with(keys_.registration_fences());
+}
+
+void KnownWrites::check_missing(etcd::Client& client, const std::vector<std::string>& missing) const {
   const etcd::Outcome traces = client.run(etcd::Txn()
                                               .read_names_under(keys_.registration_fences())
                                               .read_names_under(keys_.retirements())
@@ -45,12 +82,35 @@ void KnownWrites::check(etcd::Client& client, const std::vector<std::string>& pr
     if (entry.key.starts_with(keys_.retirements()))
       last_retirement = std::max(last_retirement, entry.modified);
   }
-  for (const std::string& key : missing_hosts) {
-    const EtcdRevision revision = written_.at(key);
+  const auto ended_at = [&](const std::string& key) {
+    return traces.find(keys_.fence_of_registration(key)).modified;
+  };
+  for (const std::string& key : missing) {
+    const KeySpace::Meaning meaning = keys_.meaning_of(key);
+    EtcdRevision trace = EtcdRevision::kNone;
+    // Release 0.3.0 leaves only a tombstone.
+    if (meaning.kind == KeySpace::Kind::kHost) trace = std::max(ended_at(key), last_retirement);
+    if (meaning.kind == KeySpace::Kind::kOverrides) trace = ended_at(keys_.host(meaning.site, meaning.host));
     // Somebody may have deleted it by hand, so no node must end on this evidence.
-    if (std::max(traces.find(keys_.fence_of_registration(key)).modified, last_retirement) < revision)
-      throw WentBack(lack(key, revision), /*is_proof=*/false);
+    if (trace < written_.at(key)) throw WentBack(lack(key, written_.at(key)), /*is_proof=*/false);
   }
+}
+
+void KnownWrites::check_last_changes(etcd::Client& client) const {
+  for (const etcd::Entry* change : {&last_deletion_, &last_claim_}) {
+    if (change->key.empty()) continue;
+    const etcd::Entry now = client.run(etcd::Txn().read(change->key)).find(change->key);
+    if (now.exists() && now.modified < change->modified) throw WentBack(lack(now.key, change->modified));
+  }
+  if (!last_claim_.exists() || !bars_earlier_releases_) return;
+  // While its host is registered, a claim goes only with a write of that host's fence.
+  const ClaimRecord claim = decode_claim(last_claim_);
+  const std::string fence = keys_.fence_of_claims(claim.host);
+  const etcd::Outcome stored = client.run(etcd::Txn().read(last_claim_.key).read(fence).read(claim.host_key));
+  const etcd::Entry life = stored.find(claim.host_key);
+  if (!stored.find(last_claim_.key).exists() && stored.find(fence).modified < last_claim_.modified &&
+      life.exists() && decode_registration(life, 0).node.id == claim.host)
+    throw WentBack(lack(last_claim_.key, last_claim_.modified), /*is_proof=*/false);
 }
 
 }  // namespace ff

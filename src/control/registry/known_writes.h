@@ -13,14 +13,26 @@ class KnownWrites {
 
   void note(const etcd::Entry& change);
   void forget(const std::string& key) { written_.erase(key); }
-  void clear() { written_.clear(); }
+  void clear() {
+    written_.clear();
+    last_claim_ = last_deletion_ = {};
+  }
 
   // Throws WentBack if etcd lacks one of them. It reads all that is under `prefixes`.
   void check(etcd::Client& client, const std::vector<std::string>& prefixes) const;
 
  private:
+  bool leaves_a_trace(const std::string& key) const;
+  void check_missing(etcd::Client& client, const std::vector<std::string>& missing) const;
+  void check_claim_fences(etcd::Client& client, const std::set<std::string>& missing) const;
+  void check_last_changes(etcd::Client& client) const;
+
   KeySpace keys_;
   std::map<std::string, EtcdRevision> written_;
+  // Claims may be very many. But a restore that has lost any has lost the last, and so with deletions.
+  etcd::Entry last_claim_;
+  etcd::Entry last_deletion_;
+  bool bars_earlier_releases_ = false;  // Those erase empty records, and write no fences.
 };
 
 }  // namespace ff
