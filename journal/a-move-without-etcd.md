@@ -13,3 +13,10 @@ An etcd that fails just after its answer, or a move that was vouched for because
 
 **A dark first member.** The same tester found that the question only ever reached the first endpoint, so the move was put off at every start. All members are now asked at once, and the registry begins at the quickest.
 If none gives a quorum read within 0.4 s, the agent still stays, and only its log says so. Test: `test_a_host_moves_with_its_players_though_the_first_member_of_etcd_is_dark`.
+
+**A far etcd.** Another model-labelled tester moved a host that was 60 ms from every member. The question was answered in time, but the registration takes some twenty round trips more, and all the host's players were reset.
+The others take its datagrams from any address, and only send to the old one. So the agent now reads there too, until nothing has come for 5 s. The kernel's tunnels are not taken there.
+Test: `test_a_host_moves_with_its_players_however_long_etcd_takes_to_record_it`.
+
+**An etcd that nobody follows.** Found by reading. A member that was restored alone, or a marked etcd, answered the question, and the host died unheard. The same read now fetches the cluster's recorded id and the mark.
+Test: `test_nor_does_it_move_on_the_word_of_an_etcd_that_the_others_do_not_follow`.

@@ -63,6 +63,7 @@ PacketLoop::PacketLoop(const Config& config, Link& link, Inheritance& inheritanc
     : signals_(std::move(signals)),
       fabric_(inheritance.open("fabric", [&] { return UdpSocket::bind(config.node.address); })),
       knocks_(inheritance.open("knocks", [&] { return Knocks::bind_beside(fabric_, kKnockBytes); })),
+      former_(config.former_address),
       link_(link),
       inheritance_(inheritance),
       batch_(config.settings.batch),
@@ -124,6 +125,7 @@ PacketLoop::End PacketLoop::run(Node& node, ControlPlane& control) {
   }
   pollers.idle.watch(fabric_.fd(), kPackets);
   pollers.idle.watch(link_.fd(), kPackets);
+  former_.wake(pollers.idle, kPackets);
   pollers.resting.watch(knocks_.fd(), kKnock);
   node.on_control(clock_now());
   while (true) {
@@ -208,13 +210,15 @@ bool PacketLoop::read_inputs(Reader& reader) {
   turn_ = take_turn(std::max(turn_, gathering), [&](Time began) {
     if (reader.beat_if_late(began)) fabric_.flush();
     datagrams_.clear();
-    for (const Datagram& datagram : fabric_.receive()) {
-      // A network card may have joined a knock to the datagram before it.
-      if (datagram.bytes.size() != kKnockBytes) datagrams_.emplace_back(datagram.bytes);
+    for (const std::span<const Datagram> batch : {fabric_.receive(), former_.receive(began)}) {
+      for (const Datagram& datagram : batch) {
+        // A network card may have joined a knock to the datagram before it.
+        if (datagram.bytes.size() != kKnockBytes) datagrams_.emplace_back(datagram.bytes);
+      }
     }
     inputs_ += datagrams_.size();
     if (!datagrams_.empty()) reader.on_datagrams(datagrams_, clock_now());
-    return fabric_.drained();
+    return fabric_.drained() && former_.drained();
   });
   if (busy_ && batch_ == 0us) {
     reader.send_urgent();
@@ -227,7 +231,7 @@ bool PacketLoop::read_inputs(Reader& reader) {
     if (!batch.packets.empty()) reader.on_packets(batch, clock_now());
     return link_drained = batch.drained;
   });
-  return link_drained && fabric_.drained();
+  return link_drained && fabric_.drained() && former_.drained();
 }
 
 ControlPlane::SocketDrops PacketLoop::drops() const {

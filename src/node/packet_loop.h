@@ -10,6 +10,7 @@
 #include "io/poller.h"
 #include "io/signals.h"
 #include "io/udp_socket.h"
+#include "node/former_address.h"
 #include "node/handover.h"
 #include "node/links.h"
 #include "wire/channel.h"
@@ -97,6 +98,7 @@ class PacketLoop {
   Doorbell doorbell_;
   UdpSocket fabric_;
   Knocks knocks_;
+  FormerAddress former_;
   absl::flat_hash_set<Endpoint> knocked_;  // In this pass.
   bool has_urgent_ = false;                // Among the datagrams that are queued.
   std::vector<Bytes> datagrams_;

@@ -41,11 +41,19 @@ bool is_behind_nat(const TableOwner& owner) { return owner.wan_address.address !
 std::string trouble_with_move(etcd::Client& client, const Config& config) {
   try {
     const Time end = clock_now() + kPatienceBeforeMove;
-    client.run(etcd::Txn().read(KeySpace(config).fabric()));
+    const KeySpace keys(config);
+    const etcd::Outcome stored = client.run(etcd::Txn().read(keys.fabric()).read(keys.cluster()));
+    const etcd::Entry cluster = stored.find(keys.cluster());
+    if (cluster.exists() && cluster.value != stored.cluster_id)
+      return "the member that answers was restored apart from the fabric's cluster";
+    if (!stored.find(keys.fabric()).exists()) throw FabricGone();
+    check_fits(config, decode_fabric(stored.find(keys.fabric())));
     client.set_patience(std::max<Duration>(end - clock_now(), kPatienceBeforeMove / 2));
     return client.alarm();
   } catch (const etcd::Unavailable& error) {
     return error.what();
+  } catch (const Refused& refusal) {
+    return refusal.what();
   }
 }
 
@@ -166,7 +174,10 @@ size_t TableOwner::put_off_move_without_etcd(Config& config) const {
     }));
   }
   for (const auto& trouble : troubles) trouble.wait();
-  if (answered.stop_requested()) return quickest;
+  if (answered.stop_requested()) {
+    config.former_address = address;
+    return quickest;
+  }
   spdlog::warn(
       "this agent stays at {}, since only etcd can tell the others of {}; restart it when etcd works: {}",
       address.to_string(), config.node.address.to_string(), troubles.front().get());

@@ -30,7 +30,7 @@ struct TableOwner {
   void check_heir(const TableOwner& next, const std::filesystem::path& state_dir) const;
   // The others learn a host's address only from etcd, so without it a move would cost the table's players.
   // If so, `config` gets this owner's addresses. It waits for etcd only briefly, since they are waiting too.
-  // Returns the member of etcd that must be asked first, for the move to be in time.
+  // If not, it gets the former address. Returns the member of etcd that should be asked first.
   size_t put_off_move_without_etcd(Config& config) const;
 };
 

@@ -6,11 +6,13 @@ import signal
 import socket
 import struct
 import subprocess
+import threading
 import time
 from pathlib import Path
 
 import pytest
-from loopback_fabric import PROGRAM, Fabric, eventually, flowfabric
+from etcd_link import behind_a_link
+from loopback_fabric import PROGRAM, Fabric, endpoint, eventually, flowfabric
 
 AGENT = "west-agent"
 
@@ -269,6 +271,56 @@ def test_a_host_keeps_its_address_and_its_players_until_etcd_can_record_a_move(f
     eventually(lambda: hosts(fabric))
     fabric.restart(AGENT)
     eventually(lambda: b".7:7110" in b"".join(fabric.stored().values()))
+    assert fabric.play(port)[0] == "west"
+
+
+@pytest.mark.parametrize("trouble", ["stray", "marked"])
+def test_nor_does_it_move_on_the_word_of_an_etcd_that_the_others_do_not_follow(
+    fabric: Fabric, tmp_path_factory: pytest.TempPathFactory, trouble: str
+) -> None:
+    port = fabric.player_of("west")
+    record = fabric.stored("fabric")["/flowfabric/fabric"].decode()
+    other = Fabric(tmp_path_factory.mktemp("other"))
+    try:
+        other.start_etcd()
+        eventually(lambda: subprocess.call(["etcdctl", "--endpoints", other.etcd, "get", "any"]) == 0)
+        put = ["etcdctl", "--endpoints", other.etcd, "put"]
+        if trouble == "stray":
+            subprocess.check_call([*put, "/flowfabric/cluster", '"1"'])
+        else:
+            record = json.dumps(json.loads(record) | {"history_lost": True})
+        subprocess.check_call([*put, "/flowfabric/fabric", record])
+        fabric.edit(AGENT, fabric.etcd, other.etcd)
+        fabric.edit(AGENT, ".2:7010", ".7:7110")
+        fabric.restart(AGENT)
+        time.sleep(3)
+        assert fabric.status("west-forwarder")["dead_nodes"] == []
+        assert fabric.play(port)[0] == "west"
+        assert "restart it when etcd works" in fabric.log(AGENT)
+    finally:
+        other.close()
+
+
+def test_a_host_moves_with_its_players_however_long_etcd_takes_to_record_it(fabric: Fabric) -> None:
+    port = fabric.player_of("west")
+    former = endpoint(fabric.config(AGENT)["node"]["address"])
+    may_write = threading.Event()
+
+    def hold_up_writes(request: bytes) -> None:
+        if b"request_put" in request:
+            may_write.wait()
+
+    behind_a_link(fabric, AGENT).on_request = hold_up_writes
+    fabric.edit(AGENT, ".2:7010", ".7:7110")
+    fabric.restart(AGENT)
+    time.sleep(3)
+    assert fabric.status("west-forwarder")["dead_nodes"] == []
+    assert fabric.play(port)[0] == "west"
+    may_write.set()
+    eventually(lambda: b".7:7110" in b"".join(fabric.stored().values()))
+    with socket.socket(type=socket.SOCK_DGRAM) as next_user:
+        eventually(lambda: next_user.bind(former) is None)
+    assert fabric.status("west-forwarder")["dead_nodes"] == []
     assert fabric.play(port)[0] == "west"
 
 
