@@ -409,11 +409,22 @@ def test_a_process_that_has_ended_gets_no_claim(
     eventually(lambda: claimed(fabric) == [])
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like a container's process")
-def test_known_issue_nor_does_one_that_names_no_namespace(
+def test_nor_does_one_that_names_no_namespace_if_the_agent_has_seen_it_run(
     fabric: Fabric, servers: list[subprocess.Popen[bytes]]
 ) -> None:
     assert repeat_after_its_end(fabric, servers[0], "") == 400
+    eventually(lambda: claimed(fabric) == [])
+    assert fabric.post(EAST, f"/claim?ports=7777&ttl_s=0&process={servers[0].pid}") == 400
+    assert fabric.post(EAST, f"/claim?ports=7777&ttl_s=0&process={servers[0].pid}&pid_namespace=1") == 200
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like a container's process")
+def test_known_issue_nor_does_one_that_ended_before_its_first_claim(
+    fabric: Fabric, servers: list[subprocess.Popen[bytes]]
+) -> None:
+    servers[0].kill()
+    servers[0].wait()
+    assert fabric.post(EAST, f"/claim?ports=7777&ttl_s=0&process={servers[0].pid}") == 400
 
 
 def test_a_request_with_no_process_takes_nothing_from_one_that_runs(
