@@ -11,8 +11,11 @@ Players' packets are no evidence: a healthy site that no router prefers gets non
 
 **Cost.** Each look reads the kernel's list of TCP sockets. A session that returns announces a last resort for up to 200 ms.
 
-**Not seen.** A session that has been down since the forwarder started, another port or protocol, and a filter that drops the route.
-A listener on that port first counted as a sign of BGP too. A model-labelled tester showed that BIRD listens there whatever its routers' port is, which took every forwarder out of service. The two look alike: `BgpSessions` and `KnownIssueBgpSessions`.
+**A session that was never up.** A listener on that port first counted as a sign of BGP too. A model-labelled tester showed that BIRD listens there whatever its routers' port is, which took every forwarder out of service.
+But a daemon that speaks at another port has a connection there. So it is now a fault if the listener's user has no established connection at all. Debian runs BIRD as `bird`. Root is not judged, since a daemon may listen before it changes its user.
+The cost: a daemon that announces by OSPF, and has only a dead BGP neighbour, makes its forwarder a last resort. Tests: `BgpSessions`.
+
+**Not seen.** Such a session if the daemon does not listen, or runs as root or as a user with other connections (`KnownIssueBgpSessions`); and a filter that drops the route. The sockets are then those of a sound host.
 
 **A handover forgot the session.** A model-labelled tester found that the successor was ready again, so the guard let every route go. That a session or a default route has been seen now travels in the handover, and so does the fault itself, which changes its format.
 

@@ -63,4 +63,15 @@ bool has_connection(uint16_t port) {
   return found;
 }
 
+bool listens_with_no_connection(uint16_t port) {
+  std::set<uid_t> idle = owners_of_listeners(port);
+  idle.erase(0);
+  const size_t owners = idle.size();
+  return owners > 0 && read_rows([&](const Row& row) {
+           if (row.state == kEstablished) idle.erase(row.owner);
+           return idle.size() == owners;
+         }) &&
+         idle.size() == owners;
+}
+
 }  // namespace ff

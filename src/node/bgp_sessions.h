@@ -1,5 +1,6 @@
 // Whether a forwarder's routing daemon has a router to announce it to. A host that has had no session may
-// use another port or protocol, and is not judged.
+// use another port or protocol, so it is judged only if a daemon listens for BGP and has no connection at
+// all.
 #pragma once
 
 #include "io/listeners.h"
@@ -17,6 +18,7 @@ class BgpSessions {
     if (now < next_look_ && !is_lost()) return std::nullopt;
     has_session_ = has_connection(port_);
     speaks_bgp_.note(has_session_);
+    is_idle_ = !speaks_bgp_ && listens_with_no_connection(port_);
     next_look_ = now + kBetweenLooks;
     if (is_lost()) return NetworkFault{"it has no BGP session with a router", false};
     return std::nullopt;
@@ -27,11 +29,12 @@ class BgpSessions {
  private:
   static constexpr Duration kBetweenLooks = 1s;
 
-  bool is_lost() const { return speaks_bgp_ && !has_session_; }
+  bool is_lost() const { return is_idle_ || (speaks_bgp_ && !has_session_); }
 
   uint16_t port_;
   EverSeen speaks_bgp_;
   bool has_session_ = false;
+  bool is_idle_ = false;
   Time next_look_{};
 };
 
