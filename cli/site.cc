@@ -47,8 +47,10 @@ DrainProgress count_packets(Session& session, Survey& survey, const Target& targ
   session.surveyor.ask_forwarders(survey, target.site);
   uint64_t packets = 0;
   bool withdrawn = true;
-  for (const SurveyedForwarder& forwarder : survey.sites[target.site].forwarders) {
-    if (target.forwarder && forwarder.record.number != target.forwarder) continue;
+  const SurveyedSite& site = survey.sites[target.site];
+  for (const SurveyedForwarder& forwarder : site.forwarders) {
+    if (target.forwarder && !site.forwarder(*target.forwarder).shares_route_with(forwarder.record.number))
+      continue;
     if (forwarder.status.is_null()) return {};
     packets += forwarder.status["counters"]["player_packets"].get<uint64_t>();
     withdrawn = withdrawn && forwarder.status["announcement"] == "withdrawn";
@@ -78,10 +80,18 @@ void drain(Session& session, const Target& target) {
 
 void undrain(Session& session, const Target& target) {
   set_draining(session, target, false);
-  const bool with_site = session.surveyor.read(session.operations).sites[target.site].draining;
+  Survey survey = session.surveyor.read(session.operations);
+  const SurveyedSite& site = survey.sites[target.site];
+  std::string with = site.draining ? "its site" : "";
+  if (target.forwarder && with.empty() &&
+      std::ranges::any_of(site.forwarders, &SurveyedForwarder::draining)) {
+    session.surveyor.ask_forwarders(survey, target.site);
+    if (const SurveyedForwarder* drained = site.drained_thread_of(*target.forwarder))
+      with = fmt::format("{}/{} of its process", site.name, drained->record.number);
+  }
   session.report(
-      session.options.target + (with_site ? " is still draining, with its site" : " is no longer draining"),
-      {{"draining", with_site}});
+      session.options.target + (with.empty() ? " is no longer draining" : " is still draining, with " + with),
+      {{"draining", !with.empty()}});
 }
 
 void remove_forwarder(Session& session) {

@@ -4,6 +4,7 @@ import json
 import re
 import signal
 import socket
+import threading
 import urllib.request
 
 import pytest
@@ -27,12 +28,16 @@ def statuses(fabric):
     return [json.load(opener.open(f"http://{host}:{ADMIN_PORT + n}/status")) for n in range(THREADS)]
 
 
-def test_every_thread_serves_and_reloads_behind_one_route(fabric):
-    fabric.start_all()
-    owners = [fabric.play(port) for port in range(5000, 5060)]
+def make_room_for_threads(fabric: Fabric) -> None:
     fabric.kill(NODE)
     text = re.sub(r'(?m)^(address = ".*):\d+', r"\1:7100", fabric.file(NODE).read_text())
     fabric.file(NODE).write_text(re.sub(r'(?m)^(admin = ".*):\d+', rf"\1:{ADMIN_PORT}", text))
+
+
+def test_every_thread_serves_and_reloads_behind_one_route(fabric):
+    fabric.start_all()
+    owners = [fabric.play(port) for port in range(5000, 5060)]
+    make_room_for_threads(fabric)
     with socket.socket(type=socket.SOCK_DGRAM) as router:
         router.bind(endpoint(fabric.config(NODE)["routing"]["routers"][0]))
         router.settimeout(30)
@@ -56,6 +61,35 @@ def test_every_thread_serves_and_reloads_behind_one_route(fabric):
         fabric.processes[NODE].terminate()
         eventually(lambda: next_word_of_the_site() == b"withdrawn")
         assert fabric.processes[NODE].wait(30) == 0
+
+
+def test_a_drain_and_its_wait_are_those_of_the_whole_process(fabric: Fabric) -> None:
+    fabric.start_all()
+    make_room_for_threads(fabric)
+    fabric.spawn(NODE, [PROGRAM, "forwarder", "--config", fabric.file(NODE), "--threads", str(THREADS)])
+    eventually(lambda: all(each["ready"] for each in statuses(fabric)))
+    ingress = endpoint(fabric.config(NODE)["players"]["listen"])
+    has_left = threading.Event()
+
+    def play() -> None:
+        with fabric.gateway() as router:
+            while not has_left.wait(0.05):
+                router.sendto(udp_frame(5000), ingress)
+
+    threading.Thread(target=play, daemon=True).start()
+    try:
+        eventually(lambda: any(each["counters"]["player_packets"] for each in statuses(fabric)))
+        idle = [each["counters"]["player_packets"] for each in statuses(fabric)].index(0)
+        said = fabric.run("forwarder", "drain", f"west/{idle}", "--wait", "--timeout", "6", status=1)
+        assert "is drained" not in said
+    finally:
+        has_left.set()
+    assert "is drained" in fabric.run("forwarder", "drain", f"west/{idle}", "--wait")
+
+    other = f"west/{(idle + 1) % THREADS}"
+    assert f"still draining, with west/{idle}" in fabric.run("forwarder", "undrain", other)
+    assert sum(row["draining"] for row in fabric.ask("forwarder", "list")) == THREADS
+    assert "no longer draining" in fabric.run("forwarder", "undrain", f"west/{idle}")
 
 
 def test_too_many_threads_for_the_numbers_are_refused(fabric):

@@ -102,6 +102,8 @@ json status_json(const ForwarderStatus& status, const ControlStatus& control) {
   result.update({{"ready", announcement == Announcement::kPreferred},
                  {"draining", control.registry.draining},
                  {"announcement", announcement_name(announcement)},
+                 {"first_thread", control.config->forwarder_number - control.config->thread},
+                 {"threads", control.config->threads},
                  {"revision", status.revision},
                  {"quorum", control.config->settings.quorum()},
                  {"sites", sites_json(status, control)},

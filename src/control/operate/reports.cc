@@ -122,7 +122,7 @@ json forwarder_report(const Survey& survey) {
     for (const auto& [record, draining, admin, status] : site.forwarders) {
       json row{{"name", fmt::format("{}/{}", site.name, record.number)},
                {"address", record.node.address.to_string()},
-               {"draining", draining},
+               {"draining", draining || site.drained_thread_of(record.number) != nullptr},
                {"seats", std::ranges::count(site.seating->seats, record.node.id, &Seat::holder)}};
       for (const char* name : {"announcement", "packet_path", "seats_caught_up", "votes", "version", "keys"})
         row[name] = field(status, name);

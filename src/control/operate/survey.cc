@@ -21,10 +21,23 @@ std::pair<ptrdiff_t, uint64_t> knowledge_of(const json& status) {
 
 }  // namespace
 
+bool SurveyedForwarder::shares_route_with(uint16_t number) const {
+  if (!status.contains("threads")) return number == record.number;
+  const int first = status["first_thread"];
+  return number >= first && number < first + status["threads"].get<int>();
+}
+
 const SurveyedForwarder& SurveyedSite::forwarder(uint16_t number) const {
   const auto found = std::ranges::find(forwarders, number, [](const auto& one) { return one.record.number; });
   if (found == forwarders.end()) throw InputError(fmt::format("site {} has no forwarder {}", name, number));
   return *found;
+}
+
+const SurveyedForwarder* SurveyedSite::drained_thread_of(uint16_t number) const {
+  const auto found = std::ranges::find_if(forwarders, [&](const SurveyedForwarder& one) {
+    return one.draining && one.shares_route_with(number);
+  });
+  return found != forwarders.end() ? &*found : nullptr;
 }
 
 const SurveyedHost& SurveyedSite::host(const std::string& host_name) const {

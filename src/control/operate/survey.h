@@ -11,6 +11,9 @@ struct SurveyedForwarder {
   bool draining = false;
   std::optional<Endpoint> admin;
   nlohmann::json status;  // Null if it was not asked or did not answer.
+
+  // The forwarder of its site with that number is this one, or by its status a thread of the same process.
+  bool shares_route_with(uint16_t number) const;
 };
 
 struct SurveyedHost {
@@ -29,6 +32,8 @@ struct SurveyedSite {
 
   const SurveyedForwarder& forwarder(uint16_t number) const;  // Both throw InputError if there is none.
   const SurveyedHost& host(const std::string& host_name) const;
+  // One whose drain withdraws the route of the forwarder with that number, or null.
+  const SurveyedForwarder* drained_thread_of(uint16_t number) const;
 };
 
 struct Survey {
