@@ -15,6 +15,11 @@ So a startup forwarder now does, if it has listened for 4 s, hears a majority of
 
 In drills, SYNs of clients 150 ms away were refused a few milliseconds after their 2 s. To refuse 100 ms sooner was tried, and taken out: most of the late ones had been handed over to the registered forwarder, and a SYN is owed its whole deadline.
 
+Only a second try is late, whose first came while no forwarder ran. So it waits in the new process's first two seconds, when its registration is likeliest to come. Two runs look alike until the last 150 ms:
+a far client and no etcd, where it must be refused then; and a near one whose forwarder registers just after, where that refusal is needless, which is the worse fault.
+
+Nor can new connections open before etcd has a leader. A forwarder that took its seats without it could not tell an election from a cut, behind which etcd has given them to another.
+
 What is left: for its first 4 s, one silent host leaves new UDP flows unanswered. It resets no TCP client, and hosts stop after 90 s with no monitor.
 An agent that restarts in the same outage beats to nobody. In a site of 200, a forwarder that was no monitor may take 10 s to hear every host (computed).
 

@@ -43,6 +43,8 @@ and meanwhile dates its own heartbeats back, so that they replace nothing. If th
 A table of an earlier release is judged by its last answered heartbeat, with 10 s to spare. The cost is that such a restart drops up to 50 ms more of the packets.
 
 **What is left.** A copy passes if it was made after the agent's last heartbeat (for an earlier release, in its last 10 s), or if no monitor that heard that answers in time. Nothing outside the machine then knows more than the copy.
+Two runs look alike to every node. In one the agent dies just before a new flow's first datagram. In the other it delivers that, dies before it has told anybody, and its table is rolled back.
+The homes have the same vote in both, and the table has no hold. To deny no such flow would close the tuples of all who come during any container's restart.
 Waiting for a monitor for good would keep a sound host's players waiting whenever its site's forwarders are down. Sharing the machine's `/dev/shm` cures this.
 
 `--leave` asks no monitor, and believed an older and empty copy, as a model-labelled developer found. With no witness it now has etcd forget nobody, which costs a rebuild the usual wait for that host. Test: `test_leaving_with_an_empty_table_and_no_witness_forgets_nobody`.
