@@ -139,11 +139,10 @@ def test_replies_by_a_device_with_no_address_are_seen(lab: Lab) -> None:
         assert_echoes(tcp, 3 << 20)
 
 
-def classify_first(lab: Lab, port: int) -> None:
-    taking = (
-        f"tc filter add dev eth0 egress priority 1 protocol ip u32 match ip sport {port} 0xffff classid 1:1"
-    )
-    shell(lab, HOST, f"until tc filter delete dev eth0 egress; {taking}; do :; done")
+def classify_first(lab: Lab, port: int, device: str = "eth0") -> None:
+    match = f"protocol ip u32 match ip sport {port} 0xffff classid 1:1"
+    taking = f"tc filter add dev {device} egress priority 1 {match}"
+    shell(lab, HOST, f"until tc filter delete dev {device} egress; {taking}; do :; done")
 
 
 def test_an_earlier_filter_for_the_services_ports_is_a_fault(lab: Lab) -> None:
@@ -161,6 +160,21 @@ def test_an_earlier_filter_for_a_port_within_a_range_does_no_harm(lab: Lab) -> N
         udp.settimeout(2)
         exchange(udp)
     assert_served(lab)
+
+
+@pytest.mark.xfail(strict=True, raises=SilenceError, reason="journal/links-at-an-exit.md")
+def test_known_issue_nor_does_one_on_a_fifth_way_out(lab: Lab) -> None:
+    add = """ip link add br$n up type bridge; ip address add 172.20.$n.1/24 dev br$n
+        ip route add 172.21.$n.0/24 via 172.20.$n.2"""
+    shell(lab, HOST, f"for n in 1 2 3; do {add}; done")
+    add_second_card(lab)
+    shell(lab, HOST, "ip address add 198.19.9.2/24 dev eth1; ip route add 203.0.113.0/24 via 198.19.9.1")
+    wait_for_filter(lab, "eth1")
+    assert_served(lab, [AF_INET])
+    classify_first(lab, 7000, "eth1")
+    time.sleep(1)
+    with served_or_refused():
+        assert_served(lab, [AF_INET])
 
 
 def test_the_hosts_own_connections_never_come_from_the_anycast_address(lab: Lab) -> None:
