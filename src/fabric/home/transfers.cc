@@ -529,7 +529,7 @@ void Transfers::finish_if_done(ShardId shard, Transfer& transfer) {
   }
   dispute_missing_votes(shard, copied);
   node_.counters.add(*how);
-  if (transfer.hosts || transfer.lender.copied()) rebuilt_.push_back(shard);
+  if (!caught_up(shard)) rebuilt_.push_back(shard);
   if (!caught_up(shard)) bookkeeper_.on_caught_up(shard);
   set_standing(shard, /*complete=*/true);
   if (copied + 1 >= node_.settings.witnesses()) sole_witness_.on_whole(shard);
