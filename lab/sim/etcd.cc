@@ -158,6 +158,15 @@ void Etcd::apply(const ForgetHost& change) {
   commit(std::move(changed));
 }
 
+void Etcd::apply(const EditClosedTuples& change) {
+  Membership changed = next();
+  std::vector<ClosedTuple>& tuples = edit(changed.closed).tuples;
+  tuples = edited(tuples, change);
+  if (tuples == latest_->closed->tuples) return;
+  timeline_.trace("etcd {}: {} tuples are closed", fmt::underlying(changed.revision), tuples.size());
+  commit(std::move(changed));
+}
+
 Membership Etcd::next() const {
   Membership changed = *latest_;
   changed.revision = Revision{static_cast<uint32_t>(changed.revision) + 1};

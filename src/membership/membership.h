@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "membership/claims.h"
+#include "membership/closed_tuples.h"
 #include "membership/ids.h"
 #include "membership/lane.h"
 #include "membership/lease.h"
@@ -98,6 +99,7 @@ struct Membership {
   std::vector<Retirement> retired;
   std::shared_ptr<const Steering> steering;
   Claims claims;  // A retired host keeps its own until it is forgotten.
+  std::shared_ptr<const ClosedTuples> closed = std::make_shared<ClosedTuples>();
 
   // Weighted Maglev hashing in two levels: a site, then one of its hosts in the lane. Hosts that are not
   // `usable` are passed over. kNone only if no usable host has weight for the service.
@@ -129,6 +131,6 @@ struct RetireHost {  // Applies only if the host is still registered under this 
 struct ForgetHost {  // Removes the host from Membership::retired.
   NodeId host = NodeId::kNone;
 };
-using MembershipChange = std::variant<Reseat, RetireHost, ForgetHost>;
+using MembershipChange = std::variant<Reseat, RetireHost, ForgetHost, EditClosedTuples>;
 
 }  // namespace ff

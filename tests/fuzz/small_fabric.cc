@@ -111,8 +111,10 @@ void SmallFabric::retire_host(SiteId site) {
   publish();
 }
 
+// Its etcd lists no closed tuples, as when the list is full, so that the nodes' own records are tested.
 void SmallFabric::change_membership(const MembershipChange& change) {
-  if (!std::holds_alternative<Reseat>(change)) asked_ = change;
+  if (std::holds_alternative<RetireHost>(change) || std::holds_alternative<ForgetHost>(change))
+    asked_ = change;
 }
 
 void SmallFabric::apply_retirements() {

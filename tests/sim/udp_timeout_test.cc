@@ -35,6 +35,44 @@ struct FixedPorts : Stage {
                          [](const Connection& one) { return one.established.has_value(); });
   }
 
+  // The host reboots and is forgotten, while its clients go on trying. If other clients have `filled` etcd's
+  // list of closed tuples, only the nodes have a record of these.
+  void forget_host(bool filled) {
+    EXPECT_GT(lost.size(), 3U);
+    host.power_off();
+    host.power_on();
+    for (int tries = 0; tries < 4; ++tries) {
+      run_for(45s);
+      EXPECT_EQ(let_back_in(), 0U);
+    }
+    EXPECT_TRUE(world.etcd.latest().retired.empty());
+    if (filled) crowd_out();
+    EXPECT_EQ(listed(), filled ? 0U : lost.size());
+  }
+  void crowd_out() {
+    EditClosedTuples edit;
+    for (const Connection* connection : lost) edit.removed.push_back(connection->flow);
+    ClosedTuple other = world.etcd.latest().closed->tuples.at(0);
+    other.flow.service.port = 1;
+    for (; edit.added.size() < kMostClosedTuples; ++other.flow.client.port) edit.added.push_back(other);
+    world.etcd.request(0, edit);
+    run_for(100ms);
+  }
+  size_t listed() {
+    return std::ranges::count_if(lost, [&](const Connection* connection) {
+      return std::ranges::count(world.etcd.latest().closed->tuples, connection->flow, &ClosedTuple::flow) > 0;
+    });
+  }
+  void lose_all_memory() {
+    for (Process& process : fleet.forwarders) process.power_off();
+    for (Process& process : fleet.hosts) {
+      process.crash();
+      process.restart();
+    }
+    for (Process& process : fleet.forwarders) process.power_on();
+    run_for(13s);
+  }
+
   Process& host = *hosts_of(0).front();
   std::vector<const Connection*> lost;
 };
@@ -69,14 +107,7 @@ TEST(Ledgers, KeepAForgottenHostsTuplesClosedWhileTheirClientsSend) {
   for (const bool agents_restart : {false, true}) {
     SCOPED_TRACE(agents_restart);
     FixedPorts stage(std::nullopt);
-    ASSERT_GT(stage.lost.size(), 3U);
-    stage.host.power_off();
-    stage.host.power_on();
-    for (int tries = 0; tries < 4; ++tries) {
-      stage.run_for(45s);
-      ASSERT_EQ(stage.let_back_in(), 0U);
-    }
-    ASSERT_TRUE(stage.world.etcd.latest().retired.empty());
+    stage.forget_host(/*filled=*/true);
     for (Process& host : stage.fleet.hosts) {
       agents_restart ? host.crash() : host.pause();
       if (agents_restart) host.restart();
@@ -97,14 +128,9 @@ TEST(Ledgers, KeepAForgottenHostsTuplesClosedWhileTheirClientsSend) {
 // A host is forgotten while its clients send. Then every agent and forwarder crashes, and each site's second
 // forwarder stays away, so its sibling has its seats with neither a deposit nor its ledger.
 struct LateLedgers : FixedPorts {
-  explicit LateLedgers(bool agents_restart = true) : FixedPorts(std::nullopt, /*forwarders=*/2) {
-    EXPECT_GT(lost.size(), 3U);
-    host.power_off();
-    host.power_on();
-    for (int tries = 0; tries < 4; ++tries) {
-      run_for(45s);
-      EXPECT_EQ(let_back_in(), 0U);
-    }
+  explicit LateLedgers(bool agents_restart = true, bool list_is_full = true)
+      : FixedPorts(std::nullopt, /*forwarders=*/2) {
+    forget_host(list_is_full);
     for (Process& process : fleet.forwarders) process.crash();
     for (Process& process : fleet.hosts) {
       if (agents_restart) process.crash();
@@ -209,8 +235,52 @@ TEST(Ledgers, AreNotAwaitedUnlessAnAgentHasRestarted) {
   EXPECT_EQ(with_no_deposits.newcomers_turned_away(), 0U);
 }
 
+TEST(ListedTuples, StayClosedThoughAgentsRestartAndLedgersAreLate) {
+  LateLedgers stage(/*agents_restart=*/true, /*list_is_full=*/false);
+  stage.run_for(12s);
+  stage.bring_back(1);
+  EXPECT_EQ(stage.let_back_in(), 0U) << "a second server";
+}
+
+TEST(ListedTuples, StayClosedThoughEveryNodeLosesItsMemoryAndOpenAfterAPause) {
+  FixedPorts stage(std::nullopt);
+  stage.forget_host(/*filled=*/false);
+  for (int loss = 0; loss < 2; ++loss) {
+    stage.lose_all_memory();
+    EXPECT_EQ(stage.newcomers_turned_away(), 0U);
+    stage.run_for(130s);
+    EXPECT_EQ(stage.let_back_in(), 0U) << "a second server";
+  }
+  stage.run_for(170s);
+  EXPECT_EQ(stage.listed(), 0U);
+  stage.lose_all_memory();
+  EXPECT_EQ(stage.let_back_in(), stage.lost.size());
+}
+
+TEST(ListedTuples, AreWrittenOnlyWhenTheyChange) {
+  FixedPorts stage(std::nullopt);
+  stage.forget_host(/*filled=*/false);
+  const Revision before = stage.world.etcd.latest().revision;
+  for (int tries = 0; tries < 3; ++tries) {
+    stage.run_for(100s);
+    EXPECT_EQ(stage.let_back_in(), 0U);
+  }
+  EXPECT_EQ(stage.world.etcd.latest().revision, before);
+}
+
+TEST(ListedTuples, TakeTheRoomThatOthersLeave) {
+  FixedPorts stage(std::nullopt);
+  stage.forget_host(/*filled=*/true);
+  stage.run_for(100s);
+  EXPECT_EQ(stage.let_back_in(), 0U);
+  EXPECT_EQ(stage.listed(), 0U);
+  stage.run_for(75s);
+  EXPECT_EQ(stage.listed(), stage.lost.size());
+  EXPECT_EQ(stage.world.etcd.latest().closed->tuples.size(), stage.lost.size());
+}
+
 // Nothing tells a late machine from one that is lost for good.
-TEST(KnownIssueLateLedgers, KeepAForgottenHostsTuplesClosedThoughAgentsRestartToo) {
+TEST(KnownIssueLateLedgers, KeepATupleClosedThatEtcdsListHasNoRoomFor) {
   LateLedgers stage;
   stage.run_for(12s);
   stage.bring_back(1);

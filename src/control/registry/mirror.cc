@@ -62,6 +62,9 @@ void Mirror::apply(const etcd::Entry& change) {
     case KeySpace::Kind::kClaim:
       claims_.set(key.claimed, decode_claim(change).host);
       break;
+    case KeySpace::Kind::kClosedTuples:
+      closed_ = std::make_shared<ClosedTuples>(decode_closed_tuples(change));
+      break;
     case KeySpace::Kind::kLastNumber:
       skips_revisions_ = true;
       if (change.exists()) note(decode_number(change));
@@ -110,6 +113,7 @@ std::shared_ptr<const Membership> Mirror::snapshot() {
   auto next = std::make_shared<Membership>();
   next->revision = revision_;
   next->claims = claims_;
+  next->closed = closed_;
   for (Site& site : sites_) {
     site.rebuild();
     next->sites.push_back(site.shared);

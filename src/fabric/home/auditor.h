@@ -20,6 +20,8 @@ class Auditor {
   Time tick();
 
   msg::Listed listed(const Flow& flow, const Vote& vote) const;
+  bool may_be_in_use(const Flow& flow) const;
+  const absl::flat_hash_map<Flow, Time>& heard_at() const { return heard_at_; }
   // The retired hosts that such packets have lately come for, and when the last did.
   const absl::flat_hash_map<NodeId, Time>& wanted_hosts() const { return wanted_hosts_; }
   // Rises whenever those are others.
@@ -33,7 +35,6 @@ class Auditor {
   // Returns how many votes it looked at.
   size_t audit(ShardId shard);
   void drop_old_times();
-  bool may_be_in_use(const Flow& flow) const;
   bool may_go(const Flow& flow, NodeId host);
 
   Node& node_;

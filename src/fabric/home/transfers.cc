@@ -18,11 +18,13 @@ void Transfers::Source::receive(const msg::Page& page) {
   slow = false;
 }
 
-Transfers::Transfers(Node& node, Seats& seats, Votes& votes, Bookkeeper& bookkeeper)
+Transfers::Transfers(Node& node, Seats& seats, Votes& votes, Bookkeeper& bookkeeper,
+                     std::function<void(ShardId)> has_all_lists)
     : node_(node),
       seats_(seats),
       votes_(votes),
       bookkeeper_(bookkeeper),
+      has_all_lists_(std::move(has_all_lists)),
       sole_witness_(node, seats),
       former_holders_(node.settings.shards),
       standings_(node.settings.shards),
@@ -528,6 +530,7 @@ void Transfers::finish_if_done(ShardId shard, Transfer& transfer) {
     return;
   }
   dispute_missing_votes(shard, copied);
+  if (how == Counter::kTransferRebuild) has_all_lists_(shard);
   node_.counters.add(*how);
   if (!caught_up(shard)) rebuilt_.push_back(shard);
   if (!caught_up(shard)) bookkeeper_.on_caught_up(shard);

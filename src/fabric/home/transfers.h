@@ -24,7 +24,9 @@ constexpr uint64_t kOfLeftovers = uint64_t{1} << 61;
 
 class Transfers {
  public:
-  Transfers(Node& node, Seats& seats, Votes& votes, Bookkeeper& bookkeeper);
+  // `has_all_lists` is told of each rebuild just before it ends, and may add votes.
+  Transfers(Node& node, Seats& seats, Votes& votes, Bookkeeper& bookkeeper,
+            std::function<void(ShardId)> has_all_lists);
 
   void on_seats_changed(ShardId shard, Seat own_seat_before);
   void on_membership();
@@ -148,6 +150,7 @@ class Transfers {
   Seats& seats_;
   Votes& votes_;
   Bookkeeper& bookkeeper_;
+  std::function<void(ShardId)> has_all_lists_;
   SoleWitness sole_witness_;
   LongAbsences absences_{node_};
   bool has_voted_early_ = false;   // For some shard that is still behind, perhaps.
