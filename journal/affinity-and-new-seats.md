@@ -15,4 +15,7 @@ The gates now repeat their notices when any forwarder returns, and the site asks
 A check with Linux sockets once found 31 of 40 addresses elsewhere, 2 s after it had restarted all twelve agents. When it was repeated, most were refusals: the agents had not started yet, since each takes 0.3 s of a processor and they shared two.
 A host takes no new flows while its agent is away, so the promise does not cover that. Once they ran, all 40 followed.
 
+A third found that for 300 ms after a forwarder's crash, an address that opened a TCP and a UDP flow together could get two hosts. A runner steered TCP, and only TCP, away from a site whose answers were overdue there.
+It no longer does for a service with affinity. The cost is that more of that service's TCP connections are given to a site that has just died, and refused. Test: `AddressAffinity.FlowsThatOpenTogether*`.
+
 Tests: `AddressAffinity.OutlastsARestartOfEveryAgent`, `OutlastsAMoveOfSeats`, `IsKnownAtASiteThatWasCutOffWhenTheAddressCame`, `OutlastsAgentsThatRestartWithoutEtcd`, and `test_a_forwarder_that_waits_for_etcd_follows_a_rotation`.

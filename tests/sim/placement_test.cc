@@ -100,6 +100,30 @@ const Connection& come_again(Stage& stage, const Connection& first, uint16_t por
   return stage.world.history.connections().back();
 }
 
+// The site's answers are overdue, but its host goes on taking new flows.
+TEST(AddressAffinity, FlowsThatOpenTogetherShareAHostThoughAForwarderHasJustCrashed) {
+  Stage stage(line_of_sites(Placement::kAnywhere, Affinity::kAddress));
+  stage.connect();
+  Connection player = stage.world.history.connections().front();
+  stage.run_for(6s);
+  std::vector<std::pair<const Connection*, const Connection*>> pairs;
+  for (uint32_t index = 0; index < 130; ++index) {
+    if (index == 50) stage.forwarder(1, 1).crash();
+    player.flow.client.address.bytes[14] = 200;
+    player.flow.client.address.bytes[15] = static_cast<uint8_t>(index);
+    player.nearest_site = 2;
+    stage.players.reconnect(player);
+    const Connection* first = &stage.world.history.connections().back();
+    pairs.emplace_back(first, &come_again(stage, *first, 1));
+    stage.run_for(3ms);
+  }
+  stage.run_for(2s);
+  for (const auto& [one, other] : pairs) {
+    ASSERT_TRUE(one->server != nullptr && other->server != nullptr) << one->name();
+    EXPECT_EQ(one->server, other->server) << one->name();
+  }
+}
+
 TEST(AddressAffinity, AnAddressKeepsItsServerThroughNewWeightsRestartsAndASiteLoss) {
   for (const Placement placement : {Placement::kAnywhere, Placement::kNearest}) {
     Stage stage(line_of_sites(placement, Affinity::kAddress));
