@@ -104,6 +104,15 @@ The cost is that a line whose machine is gone holds UDP up for those 10 s even i
 
 Tests: `Ledgers.KeepAForgottenHostsTuplesClosedThoughTheirOwnHolderVotesEarly`, `.*AWaitingSiblingRestarts`, `.HoldUpNobodyOnceTheyAreAllBack`.
 
+## An old ledger closed tuples again
+
+A model-labelled tester found the price of recalling a forgotten host's votes. A ledger that is minutes old brings back votes that the other homes had let lapse, and beside a dark site one is enough to close its tuple again.
+
+We first dropped such a vote when a refresh found that the other home lacked it. That was taken back: a home also lacks the votes of rounds that it missed in a cut of 100 ms, and in such a run the rule dropped the last record of clients that still sent.
+
+A sole witness has missed none, and a new home with no ledger goes by its copy alone. So if a ledger has lent such a vote, the holder now gives the sole witnesses their round trip to answer. If one does, it drops those that only the ledger had.
+The cost is that wait, of a round trip and up to 160 ms, in the shards that have such a vote. Tests: `Ledgers.CloseNoTupleThatHadLapsed`, `.ThatAreOldOpenNoTupleWhoseClientStillSends`.
+
 ## Cost
 
 A record is about 45 bytes for IPv4 and 70 for IPv6, and a chain is rewritten when it has doubled. So the file takes two to three times the memory of the table, and never shrinks. It leaves half of its file system free, or 1 GB.
@@ -120,10 +129,7 @@ Tests: `Ledgers`, `Ledger`, `LedgerFileTest` and `Seating.ALine*`. The expected 
 
 - Forwarders that lose their machines, or their files, within half a second of the death (`KnownIssueLostHomes`).
 - The same holds for any sibling that has had the seat in between, and for a seat that has passed through more than eight.
-- Recalling a forgotten host's votes has a price, which a model-labelled tester found. A ledger that is minutes old brings back votes that the other homes had let lapse, and beside a dark site one is enough to close its tuple again (`KnownIssueOldLedgers`).
-  The ledger cannot tell whether the client has gone on sending, and the only other homes that knew may be dark, so it keeps the refusal.
-  We tried dropping a forgotten host's vote when a refresh finds that the other home lacks it. That cured the test, and was taken back: a home also lacks the votes of rounds that it missed in a cut of 100 ms.
-  In such a run the rule dropped the last record of clients that still sent. They reached no second server only because the other home was copying it at that moment.
-  Not tried: preferring a sole witness to the ledger. It would not help when the other forwarders have restarted too.
-- If the agents restart too, and the ledger comes more than 10 s after a sibling began to rebuild, a forgotten host's UDP clients still reach a second server (`KnownIssueLateLedgers`). So they do if the rebuild begins over 30 s after the agents' restart.
-  To wait until the ledger comes would refuse every UDP flow whenever a machine is lost for good.
+- An old ledger still closes a lapsed tuple again if no other home is witness enough, as when they have restarted too (`KnownIssueOldLedgers`).
+  To trust [etcd's list](closed-tuples.md) over the ledger would cure that. It was not done: the list may have been full, or the one home that heard the client may have lacked etcd, and a wrong guess is a second server.
+- If the agents restart too, and the ledger comes more than 10 s after a sibling began to wait, only [etcd's list](closed-tuples.md) keeps a forgotten host's UDP clients from a second server. So it is if the rebuild begins over 30 s after the agents' restart.
+  `KnownIssueLateLedgers` shows it with the list full. To wait until the ledger comes would refuse every UDP flow whenever a machine is lost for good.

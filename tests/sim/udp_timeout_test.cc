@@ -288,25 +288,53 @@ TEST(KnownIssueLateLedgers, KeepATupleClosedThatEtcdsListHasNoRoomFor) {
   expect_known_issue("a second server", [&] { EXPECT_EQ(served, 0U) << "a second server"; });
 }
 
-// The ledger does not show whether their clients have gone on sending meanwhile.
-TEST(KnownIssueOldLedgers, CloseNoTupleThatHadLapsed) {
-  const auto served = [](bool keeps_ledger) {
-    FixedPorts stage(std::nullopt);
-    keeps_ledger ? stage.forwarder(1, 0).crash() : stage.forwarder(1, 0).power_off();
-    stage.run_for(5s);
-    stage.host.power_off();
-    stage.host.power_on();
+// One forwarder is away from before a host's death until that is forgotten, and comes back beside a dark
+// site.
+struct OldLedger : FixedPorts {
+  explicit OldLedger(bool is_kept) : FixedPorts(std::nullopt) {
+    EXPECT_GT(lost.size(), 3U);
+    is_kept ? forwarder(1, 0).crash() : forwarder(1, 0).power_off();
+    run_for(5s);
+    host.power_off();
+    host.power_on();
+  }
+
+  size_t served_after_its_return() {
+    forwarder(1, 0).restart();
+    darken(2);
+    run_for(10s);
+    EXPECT_EQ(newcomers_turned_away(), 0U);
+    return let_back_in();
+  }
+};
+
+TEST(Ledgers, CloseNoTupleThatHadLapsed) {
+  for (const bool is_kept : {false, true}) {
+    OldLedger stage(is_kept);
     stage.run_for(180s);
-    stage.forwarder(1, 0).restart();
-    stage.darken(2);
-    stage.run_for(10s);
-    EXPECT_EQ(stage.newcomers_turned_away(), 0U);
-    return stage.let_back_in();
-  };
-  const size_t all = served(/*keeps_ledger=*/false);
-  ASSERT_GT(all, 3U);
-  const size_t with_ledger = served(/*keeps_ledger=*/true);
-  expect_known_issue("refused", [&] { EXPECT_EQ(with_ledger, all) << "refused"; });
+    EXPECT_EQ(stage.served_after_its_return(), stage.lost.size()) << is_kept;
+  }
+}
+
+TEST(Ledgers, ThatAreOldOpenNoTupleWhoseClientStillSends) {
+  OldLedger stage(/*is_kept=*/true);
+  for (int tries = 0; tries < 4; ++tries) {
+    stage.run_for(45s);
+    EXPECT_EQ(stage.let_back_in(), 0U);
+  }
+  EXPECT_EQ(stage.served_after_its_return(), 0U) << "a second server";
+  stage.restart(stage.forwarder(0, 0));
+  EXPECT_EQ(stage.let_back_in(), 0U) << "a second server";
+}
+
+// The ledger does not show whether their clients have gone on sending, and no home that runs was there.
+TEST(KnownIssueOldLedgers, CloseNoTupleThatHadLapsedThoughTheOtherHomeRestartsToo) {
+  OldLedger stage(/*is_kept=*/true);
+  stage.run_for(180s);
+  stage.forwarder(0, 0).crash();
+  stage.forwarder(0, 0).restart();
+  const size_t served = stage.served_after_its_return();
+  expect_known_issue("refused", [&] { EXPECT_EQ(served, stage.lost.size()) << "refused"; });
 }
 
 // Until it is retired, it may only be cut off.

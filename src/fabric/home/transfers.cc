@@ -105,6 +105,7 @@ void Transfers::on_page(Peer& from, const msg::Page& page) {
   last_page_at_[from.info.id] = node_.now();
   Transfer& transfer = *transfers_[page.shard];
   const SiteId site = from.info.site;
+  if (!caught_up(page.shard)) note_forgotten(transfer, page);
   if (page.id == transfer.sole_id) {
     transfer.sole_witnesses[site].receive(page);
   } else if (page.id == transfer.line_id && page.id != 0) {
@@ -478,6 +479,34 @@ void Transfers::dispute_missing_votes(ShardId shard, size_t copied) {
   });
 }
 
+void Transfers::note_forgotten(Transfer& transfer, const msg::Page& page) const {
+  const bool is_lent = (page.id & kOfALedger) != 0;
+  for (const msg::Listed& listed : page.entries) {
+    if (!listed.flow.is_tcp() && node_.peers.forgotten(listed.route.host))
+      transfer.only_lent.try_emplace(listed.flow, true).first->second &= is_lent;
+  }
+}
+
+// A ledger may be minutes old, and cannot tell which of a forgotten host's clients have paused since. A sole
+// witness can, so it gets the time to answer.
+bool Transfers::awaits_sole_witness(const Transfer& transfer) const {
+  const auto is_due = [&](const Source& source) {
+    return source.asked_at && !source.slow && node_.now() < *source.asked_at + kDeadline;
+  };
+  return std::ranges::any_of(transfer.only_lent, [](const auto& one) { return one.second; }) &&
+         std::ranges::none_of(transfer.sole_witnesses, &Source::copied) &&
+         std::ranges::any_of(transfer.sole_witnesses, is_due);
+}
+
+// With a sole witness's copy, the ledger was not needed.
+void Transfers::drop_lapsed_votes(ShardId shard, const Transfer& transfer) {
+  if (transfer.only_lent.empty() || std::ranges::none_of(transfer.sole_witnesses, &Source::copied)) return;
+  votes_.sweep(shard, [&](const auto& flow, const Vote& vote) {
+    const auto found = transfer.only_lent.find(flow.unpack());
+    return found == transfer.only_lent.end() || !found->second || !node_.peers.forgotten(vote.host);
+  });
+}
+
 // With the deposit gone, only an earlier line's ledger may still have the UDP votes for forgotten hosts.
 bool Transfers::needs_leftovers(ShardId shard, const Transfer& transfer) const {
   const auto keeps_tuples_closed = [](const Service& service) {
@@ -518,6 +547,7 @@ void Transfers::finish_if_done(ShardId shard, Transfer& transfer) {
   if (!how) return;
   if (!caught_up(shard) && copied >= copies_needed(shard) && awaits_more_copies(shard, transfer, copied))
     return;
+  if (awaits_sole_witness(transfer)) return;
   if (how == Counter::kTransferRebuild && awaits_leftovers(shard, transfer)) {
     ask_for_leftovers(shard, transfer);
     if (!transfer.votes_on_tcp) vote_on_tcp(shard, transfer);
@@ -529,6 +559,7 @@ void Transfers::finish_if_done(ShardId shard, Transfer& transfer) {
     transfer.due = {};
     return;
   }
+  drop_lapsed_votes(shard, transfer);
   dispute_missing_votes(shard, copied);
   if (how == Counter::kTransferRebuild) has_all_lists_(shard);
   node_.counters.add(*how);

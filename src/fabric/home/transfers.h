@@ -99,6 +99,8 @@ class Transfers {
     size_t lines_passed = 0;
     uint64_t line_id = 0;
     Source lender;
+    // The UDP tuples of forgotten hosts: true if only the lender has listed one.
+    absl::flat_hash_map<Flow, bool> only_lent;
     absl::btree_map<NodeId, Source> leftovers;  // By the forwarder that has the ledger.
     SiteSet adopters;  // They have answered, so they will never again act on an older configuration.
     SiteSet behind;
@@ -140,6 +142,9 @@ class Transfers {
   bool may_be_dead(NodeId host) const { return !node_.peers.has_view() || !node_.peers.alive(host); }
   bool awaits_more_copies(ShardId shard, Transfer& transfer, size_t copied);
   void dispute_missing_votes(ShardId shard, size_t copied);
+  void note_forgotten(Transfer& transfer, const msg::Page& page) const;
+  bool awaits_sole_witness(const Transfer& transfer) const;
+  void drop_lapsed_votes(ShardId shard, const Transfer& transfer);
   bool needs_leftovers(ShardId shard, const Transfer& transfer) const;
   void ask_for_leftovers(ShardId shard, Transfer& transfer);
   bool awaits_leftovers(ShardId shard, const Transfer& transfer) const;
