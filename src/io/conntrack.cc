@@ -153,7 +153,7 @@ void Conntrack::add_redirected(const Flow& asked, const Endpoint& server) {
   put_tuple(message, CTA_TUPLE_ORIG, asked);
   put_tuple(message, CTA_TUPLE_REPLY, {asked.service, asked.client, asked.protocol});
   put_redirection(message, server);
-  put_open_state(message);
+  if (asked.is_tcp()) put_open_state(message);
   mnl_attr_put_u32(message, CTA_STATUS, htonl(IPS_CONFIRMED | IPS_SEEN_REPLY | IPS_ASSURED));
   mnl_attr_put_u32(message, CTA_TIMEOUT, htonl(kUntilNextPacketS));
   request(message);

@@ -26,7 +26,7 @@ class Conntrack {
   // In zone 0. It may also be the way back of the flow that is found.
   std::optional<TrackedFlow> find(const Flow& asked);
   void remove(const Flow& asked);
-  // An open TCP connection that NAT leads to `server`.
+  // A UDP flow or an open TCP connection that NAT leads to `server`.
   void add_redirected(const Flow& asked, const Endpoint& server);
   // The UDP flows whose destination NAT changes, in every zone.
   std::vector<TrackedFlow> redirected();

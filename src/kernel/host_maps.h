@@ -42,7 +42,7 @@ enum class AddressNat : uint8_t { kNone, kSome, kUnknown, kUnasked };
 struct UdpFlow {
   uint32_t used_at_s = 0;
   uint32_t asked_at_ms = 0;
-  uint8_t spare = 0;
+  bool is_reported = false;  // The agent has been told to ask netfilter where it leads.
   bool asked_host_last = false;
   bool is_doubted = false;  // A container's datagram has gone to the agent, and may be for either address.
   uint8_t unused = 0;
@@ -54,6 +54,25 @@ struct UdpFlow {
   bool is_guess = false;  // `service` may be another that the player has just asked.
   // NAT had forgotten it, and has since given its container's datagram the host's own address.
   bool is_masqueraded = false;
+};
+
+// A UDP flow that NAT leads to another address.
+struct LedFlow {
+  Endpoint service;
+  Endpoint server;
+};
+
+struct NatPlayer {
+  uint32_t used_at_s = 0;
+  std::array<LedFlow, 4> flows{};  // The newest first.
+};
+
+// A datagram to such a player that has left with no anycast source.
+struct Stray {
+  Endpoint service;  // Its right source, if the agent has found it to be of one of those flows.
+  Endpoint usual;    // Otherwise this is, if it has a port.
+  bool is_unrelated = false;
+  uint8_t unused = 0;
 };
 
 struct WatchedFlow {
@@ -98,6 +117,8 @@ struct ForgottenConnection {
 constexpr uint32_t kMostDroppedFlows = 1 << 13;
 constexpr uint32_t kMostNatConnections = 1 << 16;
 constexpr uint32_t kMostForgotten = 1 << 14;
+constexpr uint32_t kMostNatPlayers = 1 << 15;
+constexpr uint32_t kMostNewFlows = 1 << 13;
 
 // Each of a player's datagrams renews its entry, so a host with more flows loses only those at rest.
 constexpr uint32_t kMostUdpFlows = 1 << 17;

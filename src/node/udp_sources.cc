@@ -16,10 +16,10 @@ bpf::AddressNat nat_of(const TrackedFlow& flow) {
 struct AddressNats {
   bpf::AddressNat of(const Flow& flow) const {
     const auto found = known.find(flow);
-    return found != known.end() ? found->second : others;
+    return found != known.end() ? nat_of(found->second) : others;
   }
 
-  absl::flat_hash_map<Flow, bpf::AddressNat> known;
+  absl::flat_hash_map<Flow, TrackedFlow> known;
   bpf::AddressNat others = bpf::AddressNat::kUnasked;
 };
 
@@ -27,7 +27,7 @@ struct AddressNats {
 AddressNats list_nats(Conntrack& conntrack) {
   AddressNats nats;
   try {
-    for (const TrackedFlow& flow : conntrack.redirected()) nats.known[flow.asked] = nat_of(flow);
+    for (const TrackedFlow& flow : conntrack.redirected()) nats.known[flow.asked] = flow;
     nats.others = bpf::AddressNat::kNone;
   } catch (const std::system_error& error) {
     spdlog::warn("{}", error.what());
@@ -62,7 +62,8 @@ UdpSources::UdpSources(const BpfObject& programs, const std::filesystem::path& s
                        std::span<const Flow> left)
     : flows_(programs.map<bpf::UdpPeer, bpf::UdpFlow>("udp_flows_map")),
       own_(programs.map<uint32_t, bpf::OwnAddresses>("own_map")),
-      mapped_ports_(programs, state_dir) {
+      mapped_ports_(programs, state_dir),
+      nat_(programs) {
   if (!left.empty()) remember(left.first(std::min<size_t>(left.size(), bpf::kMostUdpFlows)));
 }
 
@@ -86,10 +87,14 @@ void UdpSources::remember(std::span<const Flow> left) {
     if (const std::optional<uint16_t> port = mapped_ports_.recall(flow.service)) add(flow, *port);
   }
   flows_.put_all(peers, flows);
+  for (const Flow& flow : left) {
+    if (const auto found = nats.known.find(flow); found != nats.known.end()) nat_.note_later(found->second);
+  }
 }
 
 bool UdpSources::ask_for_nat(Bytes datagram) {
   const Packet packet = parse_packet(datagram, Direction::kToServer);
+  if (packet.kind == PacketKind::kUdp) nat_.release(packet.flow.client);
   if (!may_have_unasked_ || packet.kind != PacketKind::kUdp) return false;
   const Flow& asked = packet.flow;
   for (const uint16_t port : {asked.service.port, mapped_ports_.find(asked.service).value_or(0)}) {
@@ -122,6 +127,7 @@ void UdpSources::settle_doubt(const Flow& reply, bpf::UdpFlow flow) {
 void UdpSources::settle(Bytes reply) {
   const Packet packet = parse_packet(reply, Direction::kToClient);
   const Packet datagram = datagram_begun_by(packet, Direction::kToClient).value_or(packet);
+  if (datagram.kind == PacketKind::kUdp && nat_.settle(datagram.flow)) return;
   const bpf::UdpPeer peer{datagram.flow.client, datagram.flow.service.port};
   std::optional<bpf::UdpFlow> flow = datagram.kind == PacketKind::kUdp ? flows_.find(peer) : std::nullopt;
   if (flow && flow->is_doubted) return settle_doubt(datagram.flow, *flow);

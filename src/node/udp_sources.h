@@ -5,6 +5,7 @@
 #include "io/conntrack.h"
 #include "kernel/host_maps.h"
 #include "node/mapped_ports.h"
+#include "node/udp_nat.h"
 
 namespace ff {
 
@@ -13,7 +14,10 @@ class UdpSources {
   // `left` are the flows of the last agent.
   UdpSources(const BpfObject& programs, const std::filesystem::path& state_dir, std::span<const Flow> left);
 
-  void save_if_changed() { mapped_ports_.save_if_changed(); }
+  void look() {
+    mapped_ports_.save_if_changed();
+    nat_.ask_about_new_flows();
+  }
   // For the packet thread: asks netfilter about the flow of a reply whose source the kernel could only guess.
   void settle(Bytes reply);
   // Likewise about a player's datagram, if the start left no time for that. False if the kernel cannot be
@@ -27,6 +31,7 @@ class UdpSources {
   BpfMap<bpf::UdpPeer, bpf::UdpFlow> flows_;
   BpfMap<uint32_t, bpf::OwnAddresses> own_;
   MappedPorts mapped_ports_;
+  UdpNat nat_;
   Conntrack conntrack_;
   bool may_have_unasked_ = true;  // A predecessor may have left some.
 };

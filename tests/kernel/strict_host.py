@@ -6,6 +6,7 @@ import json
 import os
 import select
 import socket
+import struct
 import time
 from collections.abc import Iterator
 from pathlib import Path
@@ -65,6 +66,13 @@ def wait_for_hosts(lab, count):
         return {lab.status(node)["hosts_accepting"] for node in lab.info["forwarders"]}
 
     wait_until(lambda: counts() == {count}, f"{count} hosts take new connections")
+
+
+def flush_conntrack(lab: Lab) -> None:
+    netfilter, delete_all, with_answer = 12, 1 << 8 | 2, 5
+    with lab.open(socket.AF_NETLINK, socket.SOCK_RAW, netfilter, place=HOST) as netlink:
+        netlink.send(struct.pack("IHHIII", 20, delete_all, with_answer, 1, 0, 0))
+        assert struct.unpack_from("i", netlink.recv(99), 16) == (0,)
 
 
 def own_address(lab, family):

@@ -27,6 +27,7 @@ from strict_host import (
     both_families,
     every_nat,
     exchange,
+    flush_conntrack,
     open_server,
     own_address,
     players,
@@ -375,13 +376,6 @@ def own_container_port(lab: Lab, family: int, kind: socket.SocketKind) -> Iterat
             yield server
     finally:
         shell(lab, "nft delete table inet own")
-
-
-def flush_conntrack(lab: Lab) -> None:
-    netfilter, delete_all, with_answer = 12, 1 << 8 | 2, 5
-    with lab.open(socket.AF_NETLINK, socket.SOCK_RAW, netfilter, place=HOST) as netlink:
-        netlink.send(struct.pack("IHHIII", 20, delete_all, with_answer, 1, 0, 0))
-        assert struct.unpack_from("i", netlink.recv(99), 16) == (0,)
 
 
 @both_families

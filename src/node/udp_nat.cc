@@ -1,0 +1,106 @@
+#include "node/udp_nat.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+namespace ff {
+namespace {
+
+// About 10 ms of questions.
+constexpr size_t kMostAskedInALook = 512;
+
+}  // namespace
+
+UdpNat::UdpNat(const BpfObject& programs)
+    : new_flows_(programs.map<bpf::WatchedFlow, bool>("new_flows_map")),
+      players_(programs.map<Endpoint, bpf::NatPlayer>("nat_players_map")),
+      strays_(programs.map<bpf::UdpPeer, bpf::Stray>("strays_map")),
+      waiting_(programs.map<Endpoint, bool>("waiting_map")),
+      flows_(programs.map<bpf::UdpPeer, bpf::UdpFlow>("udp_flows_map")) {}
+
+void UdpNat::note(const TrackedFlow& flow) const {
+  const auto& [asked, delivered] = flow;
+  const bool is_led = delivered.service.address != asked.service.address && delivered.client == asked.client;
+  const std::optional<bpf::NatPlayer> known = players_.find(asked.client);
+  if (!is_led && !known) return;
+  timespec now{};
+  clock_gettime(CLOCK_MONOTONIC_COARSE, &now);
+  bpf::NatPlayer player{.used_at_s = static_cast<uint32_t>(now.tv_sec)};
+  size_t count = 0;
+  if (is_led) player.flows[count++] = {asked.service, delivered.service};
+  for (const bpf::LedFlow& other : known.value_or(bpf::NatPlayer{}).flows) {
+    if (count < player.flows.size() && other.service != asked.service) player.flows[count++] = other;
+  }
+  if (known) strays_.erase({asked.client, delivered.service.port});
+  players_.try_put(asked.client, player);
+}
+
+void UdpNat::ask_about_new_flows() {
+  if (!std::exchange(has_looked_, true)) return;  // A starting agent's players wait for the first look.
+  for (const TrackedFlow& flow : std::exchange(listed_, {})) note(flow);
+  const std::vector<Flow> earlier = std::exchange(unknown_, {});
+  const auto learn = [&](const Flow& flow) {
+    const std::optional<TrackedFlow> tracked = asked_.find(flow);
+    if (tracked && tracked->asked == flow) note(*tracked);
+    return tracked.has_value();
+  };
+  try {
+    for (const Flow& flow : earlier) learn(flow);
+    for (const auto& [watched, unused] : new_flows_.entries(kMostAskedInALook)) {
+      new_flows_.erase(watched);
+      if (const Flow flow{watched.player, watched.service, Protocol::kUdp}; !learn(flow))
+        unknown_.push_back(flow);
+    }
+  } catch (const std::system_error& error) {
+    spdlog::debug("{}", error.what());
+  }
+}
+
+bool UdpNat::settle(const Flow& reply) {
+  const bpf::UdpPeer peer{reply.client, reply.service.port};
+  std::optional<bpf::Stray> stray = strays_.find(peer);
+  if (!stray) return false;
+  std::optional<Endpoint> service;
+  try {
+    service = restore(reply, stray->service);
+  } catch (const std::system_error& error) {
+    if (!std::exchange(has_warned_, true))
+      spdlog::warn("this host's NAT may have forgotten a UDP flow: {}", error.what());
+  }
+  stray->service = service.value_or(Endpoint{});
+  stray->is_unrelated = !service;
+  strays_.try_put(peer, *stray);
+  release(reply.client);
+  return true;
+}
+
+std::optional<Endpoint> UdpNat::restore(const Flow& reply, const Endpoint& earlier) {
+  const Endpoint& player = reply.client;
+  const std::optional<TrackedFlow> mistaken = told_.find(reply);
+  // The server has sent this one before its last was settled.
+  if (earlier.port != 0 && (!mistaken || mistaken->asked == Flow{player, earlier, Protocol::kUdp}))
+    return earlier;
+  const std::optional<bpf::NatPlayer> known = players_.find(player);
+  if (!known || !mistaken || mistaken->asked.service != player) return std::nullopt;
+  const auto led = std::ranges::find(known->flows, mistaken->asked.client, &bpf::LedFlow::server);
+  if (led == known->flows.end()) return std::nullopt;
+  const std::optional<bpf::UdpFlow> flow = flows_.find({player, led->service.port});
+  if (flow && flow->asked_host_last) return std::nullopt;
+
+  // If the player has sent meanwhile, NAT has given it another port. It may also have chosen another server.
+  const Flow asked{player, led->service, Protocol::kUdp};
+  if (const std::optional<TrackedFlow> second = told_.find(asked)) {
+    if (second->delivered.service != led->server) return std::nullopt;
+    told_.remove(asked);
+  }
+  told_.remove(reply);
+  try {
+    told_.add_redirected(asked, led->server);
+  } catch (const std::system_error& error) {
+    if (error.code() != std::errc::file_exists) throw;  // Otherwise its server's next one is on its way here.
+  }
+  return led->service;
+}
+
+}  // namespace ff
