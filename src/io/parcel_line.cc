@@ -13,7 +13,7 @@
 namespace ff {
 namespace {
 
-constexpr size_t kMostDescriptors = 32;
+constexpr size_t kMostDescriptors = 64;
 
 // The name is abstract: it needs no file, and goes with its socket.
 template <typename Call>

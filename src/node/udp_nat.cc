@@ -19,11 +19,12 @@ UdpNat::UdpNat(const BpfObject& programs)
       waiting_(programs.map<Endpoint, bool>("waiting_map")),
       flows_(programs.map<bpf::UdpPeer, bpf::UdpFlow>("udp_flows_map")) {}
 
-void UdpNat::note(const TrackedFlow& flow) const {
+void UdpNat::note(const TrackedFlow& flow) {
   const auto& [asked, delivered] = flow;
   const bool is_led = delivered.service.address != asked.service.address && delivered.client == asked.client;
   const std::optional<bpf::NatPlayer> known = players_.find(asked.client);
   if (!is_led && !known) return;
+  if (is_led) servers_.push_back(delivered.service.address);
   timespec now{};
   clock_gettime(CLOCK_MONOTONIC_COARSE, &now);
   bpf::NatPlayer player{.used_at_s = static_cast<uint32_t>(now.tv_sec)};
@@ -36,8 +37,13 @@ void UdpNat::note(const TrackedFlow& flow) const {
   players_.try_put(asked.client, player);
 }
 
-void UdpNat::ask_about_new_flows() {
-  if (!std::exchange(has_looked_, true)) return;  // A starting agent's players wait for the first look.
+std::vector<IpAddress> UdpNat::ask_about_new_flows() {
+  if (++looks_ == 1) return {};  // A starting agent's players wait for the first.
+  for (const auto& [player, inherited] : players_.entries(looks_ == 2 ? bpf::kMostNatPlayers : 0)) {
+    for (const bpf::LedFlow& flow : inherited.flows) {
+      if (flow.server.port != 0) servers_.push_back(flow.server.address);
+    }
+  }
   for (const TrackedFlow& flow : std::exchange(listed_, {})) note(flow);
   const std::vector<Flow> earlier = std::exchange(unknown_, {});
   const auto learn = [&](const Flow& flow) {
@@ -55,6 +61,7 @@ void UdpNat::ask_about_new_flows() {
   } catch (const std::system_error& error) {
     spdlog::debug("{}", error.what());
   }
+  return std::exchange(servers_, {});
 }
 
 bool UdpNat::settle(const Flow& reply) {

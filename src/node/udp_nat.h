@@ -14,15 +14,15 @@ class UdpNat {
 
   // For a starting agent, whose players are waiting.
   void note_later(const TrackedFlow& flow) { listed_.push_back(flow); }
-  // For the thread that watches the network.
-  void ask_about_new_flows();
+  // For the thread that watches the network. Returns the addresses to which they are led.
+  std::vector<IpAddress> ask_about_new_flows();
 
   // These two are for the packet thread. False unless the kernel has taken `reply` for a stray.
   bool settle(const Flow& reply);
   void release(const Endpoint& player) const { waiting_.erase(player); }
 
  private:
-  void note(const TrackedFlow& flow) const;
+  void note(const TrackedFlow& flow);
   // The service that `reply` is from, if it is one behind NAT. `earlier` is the last such answer.
   std::optional<Endpoint> restore(const Flow& reply, const Endpoint& earlier);
 
@@ -35,7 +35,8 @@ class UdpNat {
   Conntrack told_;
   std::vector<TrackedFlow> listed_;
   std::vector<Flow> unknown_;  // Their first datagrams may not have reached netfilter by the last look.
-  bool has_looked_ = false;
+  std::vector<IpAddress> servers_;
+  uint64_t looks_ = 0;
   bool has_warned_ = false;
 };
 

@@ -14,10 +14,8 @@ class UdpSources {
   // `left` are the flows of the last agent.
   UdpSources(const BpfObject& programs, const std::filesystem::path& state_dir, std::span<const Flow> left);
 
-  void look() {
-    mapped_ports_.save_if_changed();
-    nat_.ask_about_new_flows();
-  }
+  void save_if_changed() { mapped_ports_.save_if_changed(); }
+  std::vector<IpAddress> ask_about_new_flows() { return nat_.ask_about_new_flows(); }
   // For the packet thread: asks netfilter about the flow of a reply whose source the kernel could only guess.
   void settle(Bytes reply);
   // Likewise about a player's datagram, if the start left no time for that. False if the kernel cannot be

@@ -78,11 +78,10 @@ void UnreachedFlows::trace_queues() {
   traces_.push_back(attach_tracepoint("netif_receive_skb", tracers_->program("resuming")));
 }
 
-void UnreachedFlows::look(const std::map<unsigned, Device>& devices) {
+void UnreachedFlows::look(const std::map<unsigned, Device>& devices, std::vector<Flow> found) {
   trace(devices);
   const uint32_t now = milliseconds_now();
   absl::flat_hash_map<Flow, uint32_t> told;
-  std::vector<Flow> found;
   for (const auto& [watched, drops] : dropped_.entries(bpf::kMostDroppedFlows)) {
     const Flow flow{watched.player, watched.service, watched.is_tcp != 0 ? Protocol::kTcp : Protocol::kUdp};
     if (span(drops.last_at_ms, now) > kForgottenAfter) {

@@ -18,7 +18,8 @@ class UnreachedFlows {
   // `programs` are those of kernel/host.cc.
   explicit UnreachedFlows(const BpfObject& programs);
 
-  void look(const std::map<unsigned, Device>& devices);
+  // `found` are those that are known to be lost in another way.
+  void look(const std::map<unsigned, Device>& devices, std::vector<Flow> found);
   // For another thread: those that the last look found. Each comes again only if its player has sent again.
   std::vector<Flow> take();
   // For that thread too: see AgentPorts.

@@ -184,3 +184,43 @@ def test_another_sender_to_the_same_player_is_not_taken_for_its_server(
             assert udp.recvfrom(100)[1][:2] == source
         udp.sendto(b"move", sources[server])
         assert server.recvfrom(100) == (b"move", player)
+
+
+class UnheardServerError(Exception):
+    """Its player has not got what it sent."""
+
+
+def expect_datagrams(one: Session) -> None:
+    one.udp.settimeout(1)
+    try:
+        one.talk()
+    except TimeoutError as error:
+        raise UnheardServerError from error
+
+
+@pytest.mark.xfail(strict=True, raises=UnheardServerError, reason="journal/flushed-nat.md")
+def test_known_issue_a_new_agent_knows_the_servers_of_flows_that_nat_has_forgotten(lab: Lab) -> None:
+    with session(lab, V4, "container-mapped") as one:
+        time.sleep(NOTICED_WITHIN_S)
+        flush_conntrack(lab)
+        restart_agent(lab)
+        expect_datagrams(one)
+
+
+@pytest.mark.xfail(strict=True, raises=UnheardServerError, reason="journal/wildcard-and-firewall.md")
+def test_known_issue_a_wildcard_servers_replies_count_as_established(lab: Lab) -> None:
+    chain = "type filter hook output priority 0; ct state established accept; udp sport 7131 drop;"
+    shell(lab, f"nft 'table inet replies {{ chain c {{ {chain} }}; }}'")
+    try:
+        for address in (lab.vips[V4], ""):
+            with lab.open(V4, UDP, place=HOST) as server, lab.connect(V4, UDP, port=7131) as udp:
+                server.bind((address, 7131))
+                udp.send(b"join")
+                one = Session(server, udp, server.recvfrom(100)[1])
+                try:
+                    one.talk()
+                except PermissionError as error:
+                    assert address == ""
+                    raise UnheardServerError from error
+    finally:
+        shell(lab, "nft delete table inet replies")
