@@ -39,3 +39,24 @@ That is the likely cause of those last 2, which were not traced. No cure was tri
 
 Netfilter begins no flow at a FIN or a RST, so a rule that drops invalid packets takes those before any program sees them. The client then waits until it sends, or for the keepalive after 120 s: `test_known_issue_so_it_can_if_the_firewall_drops_invalid_packets`.
 The agent asks only about netfilter's zone 0, since a packet does not show its zone: `test_known_issue_a_tcp_server_in_another_zone_can_speak_first_after_a_flush`.
+
+## UDP behind any NAT
+
+**Found by** a model-labelled tester, with no fault: after 33 s of rest a server behind `redirect to 7000`, or in a container with a mapped port, spoke first. Its player heard none of 40 datagrams, and the server saw it at another port.
+So it was after a flush, with random masquerading or none, and after a later restart of the agent.
+
+**Cause.** The first fix knew a reply only by its port, and kept netfilter's mistaken entry, which the server's stream then kept alive.
+
+**Fix.** At its next look the agent asks netfilter where each new flow leads. A datagram to such a player with no anycast source goes to the agent, and the player's own wait behind it.
+If netfilter has made a new flow of it, from the very address and port to which the player was led, the agent replaces that entry with the right one. The datagram then leaves from the service, so none is lost.
+Any other sender's goes on as before, and only its first one takes the detour. The first fix still covers a flow that the agent has not asked about.
+
+**Cost.** A lookup of a map for each UDP datagram, about 10 MB of maps, and one or two netlink questions for each new flow on a host that tracks any, 512 flows a look at most.
+The four new maps did not fit a handover's 32 descriptors, which the tests of handovers showed. It now has room for 64.
+
+**Tests.** `tests/kernel/test_udp_nat.py`. Of its 21 plain cases, 17 failed before the fix.
+
+**Not chosen.** To renew netfilter's time-outs: that would not help after a flush, and would keep a flood's entries ten times as long.
+
+**Still open.** The agent knows no server for a flow that NAT had forgotten before the agent started, or before it asked: `test_known_issue_a_new_agent_knows_the_servers_of_flows_that_nat_has_forgotten`.
+By reading, nor does it for one in another zone, one whose player NAT masquerades too, or beyond 32,768 players or four flows from one socket.
