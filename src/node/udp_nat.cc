@@ -90,7 +90,7 @@ std::optional<Endpoint> UdpNat::restore(const Flow& reply, const Endpoint& earli
     return earlier;
   const std::optional<bpf::NatPlayer> known = players_.find(player);
   if (!known || !mistaken || mistaken->asked.service != player) return std::nullopt;
-  const auto led = std::ranges::find(known->flows, mistaken->asked.client, &bpf::LedFlow::server);
+  const auto* const led = std::ranges::find(known->flows, mistaken->asked.client, &bpf::LedFlow::server);
   if (led == known->flows.end()) return std::nullopt;
   const std::optional<bpf::UdpFlow> flow = flows_.find({player, led->service.port});
   if (flow && flow->asked_host_last) return std::nullopt;
