@@ -37,11 +37,14 @@ every_way = pytest.mark.parametrize("way", WAYS)
 NOTICED_WITHIN_S = 1  # The agent asks netfilter about a new flow at its next look.
 
 RULES = """nft 'table inet ways {
+    map ports {
+        type inet_service : inet_service; elements = { 7112: 7112, 7113: 7123, 7114: 7124, 7115: 7125 }
+    }
     chain in {
         type nat hook prerouting priority dstnat;
         udp dport 7110 redirect; udp dport 7111 redirect to 7121
-        meta l4proto udp dnat ip to 172.17.0.2 : udp dport map { 7112: 7112, 7113: 7123, 7114: 7124, 7115: 7125 }
-        meta l4proto udp dnat ip6 to [fd17::2] : udp dport map { 7112: 7112, 7113: 7123, 7114: 7124, 7115: 7125 }
+        meta l4proto udp dnat ip to 172.17.0.2 : udp dport map @ports
+        meta l4proto udp dnat ip6 to [fd17::2] : udp dport map @ports
     }
     chain out {
         type nat hook postrouting priority 90;
