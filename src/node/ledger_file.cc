@@ -9,18 +9,20 @@
 #include <sys/statvfs.h>
 
 #include <atomic>
+#include <cstring>
 #include <thread>
 
 #include "control/config/key_file.h"
 #include "control/replace_file.h"
 #include "io/clock.h"
 #include "node/table_owner.h"
-#include "wire/channel.h"
 
 namespace ff {
 namespace {
 
-constexpr int kFormat = 3;
+// The layout of a Ledger, and the wire's version in which msg::Listed last changed.
+constexpr std::string_view kFormat = "3 3";
+constexpr std::string_view kNarrowFormat = "2 3";  // Its chains lack their last four bytes, `voted_in`.
 constexpr size_t kStepBytes = size_t{1} << 18;
 constexpr size_t kMostBytes = size_t{1} << 33;
 constexpr const char* kName = "ledger";
@@ -28,18 +30,22 @@ constexpr const char* kName = "ledger";
 constexpr Duration kLockPatience = 50ms;
 constexpr Duration kTryAgainAfter = 10s;
 
+using Stamp = std::array<char, 240>;
+
 struct Head {
   uint64_t id;
   Time written_at;
-  std::array<char, 240> stamp;
+  Stamp stamp;
 };
 
 // What must be the same for the ledger to be trusted.
-std::string stamp_of(const Config& config, const Descriptor& file) {
+Stamp stamp_of(std::string_view format, const Config& config, const Descriptor& file) {
   const TableOwner owner = TableOwner::of(config, file.get());
-  return fmt::format("{} {} {} {} {} {} {} {}", kFormat, kWireVersion, owner.fabric, config.node.site,
-                     config.forwarder_number, owner.inode, owner.born,
-                     read_small_file("/proc/sys/kernel/random/boot_id"));
+  Stamp stamp{};
+  fmt::format_to_n(stamp.data(), stamp.size(), "{} {} {} {} {} {} {}", format, owner.fabric, config.node.site,
+                   config.forwarder_number, owner.inode, owner.born,
+                   read_small_file("/proc/sys/kernel/random/boot_id"));
+  return stamp;
 }
 
 // It goes by the file and not by its folder, which a successor's configuration may name otherwise.
@@ -99,14 +105,18 @@ LedgerFile::LedgerFile(const Config& config, Descriptor locked, bool is_successo
       mapping_(Mapping::of_file(file_.get(), kMostBytes)),
       witness_(witness_of(config, file_)) {
   const Time witnessed = witness_.written_at();  // First, since a predecessor may be writing.
-  Head wanted{};
-  stamp_of(config, file_).copy(wanted.stamp.data(), wanted.stamp.size());
+  const Head wanted{.stamp = stamp_of(kFormat, config, file_)};
   Head head{};
   checked(pread(file_.get(), &head, sizeof head, 0), "cannot read the ledger");
   size_ = static_cast<size_t>(checked(lseek(file_.get(), 0, SEEK_END), "cannot read the ledger"));
   const bool may_be_old = witnessed == Time{} ? !is_successor : head.written_at < witnessed;
-  if (head.stamp != wanted.stamp || head.id == 0 || size_ % kStepBytes != 0 || size_ > kMostBytes ||
-      may_be_old) {
+  const bool is_sound = head.id != 0 && size_ % kStepBytes == 0 && size_ <= kMostBytes && !may_be_old;
+  if (is_sound && !is_successor && head.stamp == stamp_of(kNarrowFormat, config, file_) &&
+      widen_chains(config.settings.shards)) {
+    head.stamp = wanted.stamp;
+    checked(pwrite(file_.get(), &head, sizeof head, 0), "cannot write the ledger");
+  }
+  if (!is_sound || head.stamp != wanted.stamp) {
     if (is_successor) throw std::runtime_error("this program cannot go on with the running one's ledger");
     checked(ftruncate(file_.get(), 0), "cannot empty the ledger");
     size_ = 0;
@@ -118,6 +128,27 @@ LedgerFile::LedgerFile(const Config& config, Descriptor locked, bool is_successo
     checked(pwrite(file_.get(), &head, sizeof head, 0), "cannot write the ledger");
   }
   id_ = head.id;
+}
+
+// The file has no stamp meanwhile, so a crash leaves it blank and not wrong.
+bool LedgerFile::widen_chains(size_t shards) {
+  constexpr size_t kPoolBytes = 8;
+  using Narrow = std::array<uint32_t, 4>;  // The first is its tenure.
+  using Wide = std::array<uint32_t, 5>;
+  const size_t blocks_at = kPoolBytes + shards * sizeof(Narrow);
+  const size_t bytes = size_ - sizeof(Head);
+  const size_t added = shards * (sizeof(Wide) - sizeof(Narrow));
+  if (bytes < blocks_at || !reserve(bytes + added)) return false;
+  const Stamp none{};
+  checked(pwrite(file_.get(), &none, sizeof none, offsetof(Head, stamp)), "cannot write the ledger");
+  std::memmove(start() + blocks_at + added, start() + blocks_at, bytes - blocks_at);
+  for (size_t shard = shards; shard-- > 0;) {
+    Wide chain{};
+    std::memcpy(&chain, start() + kPoolBytes + shard * sizeof(Narrow), sizeof(Narrow));
+    chain.back() = chain.front();  // No seating of that time names an earlier line, so this will do.
+    std::memcpy(start() + kPoolBytes + shard * sizeof(Wide), &chain, sizeof chain);
+  }
+  return true;
 }
 
 uint8_t* LedgerFile::start() const { return mapping_.bytes().data() + sizeof(Head); }

@@ -11,7 +11,7 @@
 
 namespace ff {
 
-constexpr uint32_t kHandoverVersion = 4;
+constexpr uint32_t kHandoverVersion = 5;
 
 class Archive {
  public:

@@ -3,8 +3,10 @@
 #include <gtest/gtest.h>
 
 #include <fstream>
+#include <numeric>
 
 #include "control/config/key_file.h"
+#include "fabric/home/ledger.h"
 
 namespace ff {
 namespace {
@@ -47,6 +49,34 @@ TEST_F(LedgerFileTest, OutlivesItsForwarder) {
   const std::unique_ptr<LedgerFile> ledger = open();
   EXPECT_EQ(ledger->id(), id);
   EXPECT_EQ(ledger->start()[kFar], 1);
+}
+
+// A build with that format wrote the fixture: ISNs 1 to 40 in shard 1, and 100 in shard 3.
+TEST_F(LedgerFileTest, OpensWholeInFormat2) {
+  constexpr std::streamoff kStampAt = 16;
+  constexpr std::streamoff kHeadBytes = 256;
+  config.settings.shards = 4;
+  {
+    std::ofstream out(file, std::ios::in | std::ios::binary);
+    out.seekp(kStampAt) << '2';
+    out.seekp(kHeadBytes) << std::ifstream(SOURCE_DIR "/tests/node/ledger-format-2/four-shards").rdbuf();
+  }
+  for (int start = 0; start < 2; ++start) {
+    const std::unique_ptr<LedgerFile> memory = open();
+    EXPECT_EQ(memory->id(), id);
+    const Ledger ledger(memory.get(), config.settings.shards);
+    std::vector<uint32_t> isns;
+    for (const ShardId shard : {ShardId{1}, ShardId{3}})
+      EXPECT_TRUE(ledger.read(shard, [&](const msg::Listed& vote, bool) { isns.push_back(vote.isn); }));
+    std::vector<uint32_t> written(40);
+    std::iota(written.begin(), written.end(), 1);
+    written.push_back(100);
+    EXPECT_EQ(isns, written);
+    EXPECT_EQ(ledger.tenure(ShardId{0}), Revision::kNone);
+    EXPECT_EQ(ledger.tenure(ShardId{1}), Revision{7});
+    EXPECT_EQ(ledger.tenure(ShardId{3}), Revision{9});
+    EXPECT_FALSE(ledger.has_no_votes_since(ShardId{3}, Revision{9}));
+  }
 }
 
 TEST_F(LedgerFileTest, IsBlankIfItIsACopy) {
