@@ -71,8 +71,7 @@ A first version named only the last line. That failed when two siblings crashed 
 Random crashes of four siblings then still ended in refusals in 7 of 399 runs, and now in none (`LedgersOfSiblings`). A holder that had just fallen silent or been replaced is left out of its site's reports,
 so the site looked caught up. The steward then added a forwarder, which drops the older lines, or a lender freed its chain. Both now ask that the reports include the holder, and so wait a little longer.
 
-A home that has caught up from a ledger alone also probes for a dead host's clients, as after a rebuild, which may cost them more probes. That came from reading, and **no test fails without it**:
-`Ledgers.LetADarkSitesSilentClientsBeReset` passes either way, and 990 scripted runs with crashes beside a dead host or site had the same resets with and without.
+A home that has caught up from a ledger alone also probes for a dead host's clients, as [every seat that catches up](silent-clients-through-restarts.md) now does. Test: `SilentClients.AreResetThoughTheirVotesComeFromALedger`.
 
 The cost is up to eight lines for each seat that has moved, in a seating that every node reads, until the site next adds a forwarder.
 At the limits, with 1,024 forwarders and no two seats alike, a seating is 683 kB, and etcd accepts 1.5 MB (`RegistryTest.TheLargestSeating*`).

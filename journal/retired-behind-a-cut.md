@@ -16,4 +16,7 @@ The model needs no new state: until the mark is cleared the host is one that is 
 
 **Not taken.** A command that waits: `--force` is needed whenever admin ports are on loopback, and would have had to skip the wait or lose its use.
 
+Nor does the steward carry on the silence that it had timed before the retirement. A site that has not read of it yet may hear the host, and keep it in touch for 90 s more,
+and the other monitors already report that host as dead whatever they hear. So the two waits do not overlap, and one that ends early gives a second server. That is from reading; it was not built.
+
 Tests: `NearNumbers.NoPacketReachesAHostThatWasRetiredBehindACut`, `DeadHostsTuples.OpenAgainOnce*`, `RegistryTest.AHostThatAnOperatorRetires*`.

@@ -63,7 +63,7 @@ class Transfers {
   bool may_vote(ShardId shard, const Flow& flow) const {
     return caught_up(shard) || (flow.is_tcp() && in_progress(shard) && transfers_[shard]->votes_on_tcp);
   }
-  // The shards that had turned to the agents or a ledger, and have caught up since the last call.
+  // The shards that have caught up since the last call.
   std::vector<ShardId> take_rebuilt() { return std::exchange(rebuilt_, {}); }
   bool all_caught_up() const { return std::ranges::count(standings_, Standing::kBehind) == 0; }
   // The silent hosts that hold up a rebuild.
