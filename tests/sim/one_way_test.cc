@@ -166,7 +166,7 @@ TEST(KnownIssueWays, NobodyHangsAtAHostThatLosesMostOfWhatItIsSent) {
 }
 
 TEST_P(OneWay, AHostThatLosesMostOfWhatItIsSentSaysSoAndGetsNoNewPlayers) {
-  for (const size_t monitors : {2, 3}) {
+  for (const size_t monitors : {1, 2, 3}) {
     OneWayStage stage({2, monitors, 2}, GetParam());
     const auto& host = dynamic_cast<const Host&>(*stage.hosts_of(1).front());
     double loss = 0.2;
@@ -186,14 +186,14 @@ TEST_P(OneWay, AHostThatLosesMostOfWhatItIsSentSaysSoAndGetsNoNewPlayers) {
 }
 
 // By that one's datagrams alone it cannot be told from the next test's.
-TEST(KnownIssueWays, ALossyHostSaysSoThoughItsSiteHasOneForwarder) {
+TEST(Ways, ALossyHostSaysSoThoughItsSiteHasOneForwarder) {
   OneWayStage stage({2, 1, 2}, 1);
   const auto& host = dynamic_cast<const Host&>(*stage.hosts_of(1).front());
   stage.world.timeline.every(1ms, [&] {
     if (stage.world.random().chance(0.75)) stage.deafen(host, 1ms);
   });
   stage.run_for(6s);
-  expect_known_issue("no fault", [&] { EXPECT_NE(host.agent()->status().fault, "") << "no fault"; });
+  EXPECT_NE(host.agent()->status().fault, "");
 }
 
 TEST_P(OneWay, OneLossyPathClosesNoHost) {
@@ -207,6 +207,19 @@ TEST_P(OneWay, OneLossyPathClosesNoHost) {
     stage.run_for(6s);
     EXPECT_EQ(host.agent()->status().fault, "") << monitors;
   }
+}
+
+TEST_P(OneWay, NorDoLossyPathsFromEveryOtherSite) {
+  OneWayStage stage({2, 1, 2}, GetParam());
+  const auto& host = dynamic_cast<const Host&>(*stage.hosts_of(1).front());
+  stage.world.timeline.every(1ms, [&] {
+    if (!stage.world.random().chance(0.75)) return;
+    for (const Process* far : stage.everyone()) {
+      if (far->node().site != 1) stage.world.network.break_path(far->node(), host.node(), 1ms);
+    }
+  });
+  stage.run_for(6s);
+  EXPECT_EQ(host.agent()->status().fault, "");
 }
 
 TEST_P(OneWay, AWayRoundACutLinkOutlastsAnotherSitesDeath) {
