@@ -1,9 +1,12 @@
-# The players of a removed address get no reset
+# The players of a removed address got no reset
 
-**Found by** a model-labelled tester. Open.
+**Found by** a model-labelled tester.
 
-**Cause.** A forwarder answers only from its services' addresses, and the router soon brings it nothing for another. An agent keeps the holds that no service covers, since its file may only be mistyped.
+**Cause.** A forwarder answers only from its services' addresses, and the router soon brings it nothing for another. An agent kept the holds that no service covers, since its file may only be mistyped.
 
-No fix was tried. The agents would have to end those holds once etcd's record has lost the address, and before the forwarders restart. Its own file is no evidence: a slip there would reset every player.
+**Fix.** An agent ends the connections on an address that both its own file and etcd's record lack. Either alone is no evidence: one slip, in a file or in `service update`, would reset every player.
+A UDP flow keeps its hold, and gets an error each second for as long as it is heard.
 
-**Test.** `KnownIssueRemovedAddress.ItsClientsAreReset`.
+**Cost.** Players are told 1 to 3 s after the later of the two changes. If the forwarders are restarted first, which the manual no longer advises, they wait in silence until their agent's restart.
+
+**Tests.** `ARemovedAddress.*`, and `tests/kernel/test_removed_address.py`, which failed before.

@@ -299,6 +299,7 @@ void ControlPlane::update(Agent& agent, Time now) {
     }
     agent.set_backends(std::move(backends));
   }
+  agent.set_recorded_addresses(parts_->view.recorded_addresses);
   if (parts_->view.leased_at) agent.on_lease(*parts_->view.leased_at, now);
   if (agent.is_starting()) return;
   parts_->answer(agent, [&](const Flow& flow) { return flow_json(agent, flow, config()); });

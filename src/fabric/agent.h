@@ -40,6 +40,8 @@ class Agent {
 
   // A backend keeps its position for as long as the table lives.
   void set_backends(std::vector<LocalBackend> backends);
+  // The anycast addresses in etcd's record. Connections end on one that the settings lack too.
+  void set_recorded_addresses(const std::vector<IpAddress>& addresses);
   // While there is a reason, the host takes no new connections and is not ready.
   void set_fault(std::string_view reason);
   // Some of the servers' RSTs have been dropped on their way here.

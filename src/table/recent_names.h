@@ -5,8 +5,10 @@
 #include <algorithm>
 #include <array>
 #include <cstdint>
+#include <vector>
 
 #include "table/zeroed_array.h"
+#include "wire/archive.h"
 
 namespace ff {
 
@@ -23,6 +25,18 @@ class RecentNames {
     return bucket.front().value;
   }
 
+  void carry(Archive& archive) {
+    std::vector<Entry> entries;
+    for (uint64_t place = 0; place < kBuckets && !archive.loading(); ++place) {
+      const Bucket& bucket = buckets_[place];
+      std::copy_if(bucket.rbegin(), bucket.rend(), std::back_inserter(entries),
+                   [](const Entry& entry) { return entry.value != Value{}; });
+    }
+    archive(entries);
+    if (!archive.loading()) return;
+    for (const auto& [name, value] : entries) (*this)[name] = value;
+  }
+
  private:
   struct Entry {
     uint64_t name;
@@ -30,7 +44,9 @@ class RecentNames {
   };
   using Bucket = std::array<Entry, 8>;  // The newest is first.
 
-  ZeroedArray<Bucket, size_t{1} << 13> buckets_;
+  static constexpr size_t kBuckets = size_t{1} << 13;
+
+  ZeroedArray<Bucket, kBuckets> buckets_;
 };
 
 }  // namespace ff

@@ -2,18 +2,20 @@
 #include <gtest/gtest.h>
 
 #include "tests/fabric/wired_fabric.h"
-#include "tests/known_issue.h"
 
 namespace ff {
 namespace {
 
+enum class Agents : uint8_t { kRun, kCrash, kHandOver };
+
 // The node reads nothing for a while, as in its handover, and then all that has come.
-void pause(WiredFabric& fabric, uint32_t id, Duration length, bool agents_restart) {
+void pause(WiredFabric& fabric, uint32_t id, Duration length, Agents agents) {
   const size_t first = fabric.tapped.size();
   fabric.frozen = {id};
   fabric.run_for(length);
-  if (agents_restart) {
-    for (const uint32_t agent : {4, 5, 6}) fabric.crash_agent(agent);
+  if (agents != Agents::kRun) {
+    for (const uint32_t agent : {4, 5, 6})
+      agents == Agents::kCrash ? fabric.crash_agent(agent) : void(fabric.hand_over(agent));
     fabric.run_for(20ms);
   }
   fabric.frozen = {};
@@ -26,7 +28,7 @@ void pause(WiredFabric& fabric, uint32_t id, Duration length, bool agents_restar
 constexpr uint16_t kFlows = 12;
 
 // Each flow sends three. The last two are alike, as in some games, and both must arrive.
-size_t arrivals(uint32_t paused, Duration length, bool agents_restart = false) {
+size_t arrivals(uint32_t paused, Duration length, Agents agents = Agents::kRun) {
   WiredFabric fabric;
   for (uint16_t port = 1; port <= kFlows; ++port)
     fabric.from_player(1, udp_packet(flow_from(port, Protocol::kUdp)));
@@ -36,7 +38,7 @@ size_t arrivals(uint32_t paused, Duration length, bool agents_restart = false) {
     for (int copies = 0; copies < 2; ++copies)
       fabric.from_player(2, udp_packet(flow_from(port, Protocol::kUdp), 9));
   }
-  pause(fabric, paused, length, agents_restart);
+  pause(fabric, paused, length, agents);
   fabric.run_for(2s);
   return fabric.to_servers.size();
 }
@@ -48,11 +50,17 @@ TEST(FirstDatagrams, AtAnotherIngressArriveOnceThoughANodeOnTheirWayPauses) {
   }
 }
 
-// The new agent does not know that the resend has come.
-TEST(KnownIssueFirstDatagrams, ArriveOnceThoughTheirAgentRestartsToo) {
-  const size_t arrived = arrivals(/*paused=*/3, 80ms, /*agents_restart=*/true);
-  ASSERT_GE(arrived, 3 * kFlows);
-  expect_known_issue("came twice", [&] { EXPECT_EQ(arrived, 3 * kFlows) << "some came twice"; });
+TEST(FirstDatagrams, ArriveOnceThoughTheirAgentRestartsToo) {
+  EXPECT_EQ(arrivals(/*paused=*/3, 80ms, Agents::kCrash), 3 * kFlows);
+}
+
+// Both copies wait for the successor.
+TEST(FirstDatagrams, ArriveOnceThoughTheyWaitThroughAHandover) {
+  EXPECT_EQ(arrivals(/*paused=*/6, 80ms, Agents::kHandOver), 3 * kFlows);
+}
+
+TEST(FirstDatagrams, ArriveOnceThoughTheirAgentHandsOverBetweenThem) {
+  EXPECT_EQ(arrivals(/*paused=*/3, 80ms, Agents::kHandOver), 3 * kFlows);
 }
 
 }  // namespace

@@ -3,7 +3,6 @@
 
 #include "packet/fragment.h"
 #include "tests/fabric/wired_fabric.h"
-#include "tests/known_issue.h"
 #include "wire/archive.h"
 
 namespace ff {
@@ -246,7 +245,8 @@ TEST(Handover, AClientThatMayIgnoreItsServersResetIsProbedTwice) {
   EXPECT_EQ(probes(), 2);
 }
 
-TEST(KnownIssueRemovedAddress, ItsClientsAreReset) {
+// A TCP and a UDP player are on the IPv4 address. Returns the protocols of those that are told within 2 s.
+std::set<Protocol> told_of_removal(bool from_files, bool from_etcd) {
   WiredFabric fabric;
   const Flow flow = flow_from(1, Protocol::kTcp);
   const Owned request(5);
@@ -255,20 +255,36 @@ TEST(KnownIssueRemovedAddress, ItsClientsAreReset) {
   fabric.run_for(100ms);
   fabric.answer_as_server(parse_packet(fabric.to_servers.at(0).bytes, Direction::kToServer), 70);
   fabric.from_player(1, data);
+  fabric.from_player(1, udp_packet(flow_from(1, Protocol::kUdp)));
   fabric.run_for(100ms);
-  ASSERT_EQ(fabric.to_servers.size(), 2);
+  EXPECT_EQ(fabric.to_servers.size(), 3);
 
-  for (Service& service : fabric.settings.services)
-    service.addresses = {flow_from(1, Protocol::kTcp, /*v4=*/false).service.address};
+  const std::vector<IpAddress> all = addresses_of(fabric.settings.services);
+  const std::vector<IpAddress> rest{flow_from(1, Protocol::kTcp, /*v4=*/false).service.address};
+  for (Service& service : fabric.settings.services) service.addresses = from_files ? rest : service.addresses;
   fabric.restart_forwarders({1, 2, 3});
-  for (const uint32_t id : {4, 5, 6}) fabric.crash_agent(id);
+  for (const uint32_t id : {4, 5, 6}) {
+    fabric.crash_agent(id);
+    fabric.agent(id)->set_recorded_addresses(from_etcd ? rest : all);
+  }
   fabric.from_player(1, data);
   fabric.run_for(2s);
-  const auto is_reset = [](const Owned& sent) {
-    return parse_packet(sent, Direction::kToClient).has(tcp::kRst);
-  };
-  expect_known_issue("no reset",
-                     [&] { EXPECT_TRUE(std::ranges::any_of(fabric.to_players, is_reset)) << "no reset"; });
+  std::set<Protocol> told;
+  for (const Owned& sent : fabric.to_players) {
+    const Packet packet = parse_packet(sent, Direction::kToClient);
+    if ((packet.has(tcp::kRst) && packet.seq == 71) || packet.is_port_unreachable())
+      told.insert(packet.flow.protocol);
+  }
+  return told;
+}
+
+TEST(ARemovedAddress, HasItsClientsReset) {
+  EXPECT_EQ(told_of_removal(true, true), (std::set{Protocol::kTcp, Protocol::kUdp}));
+}
+
+TEST(ARemovedAddress, ResetsNobodyWhileTheFilesOrEtcdStillHaveIt) {
+  EXPECT_TRUE(told_of_removal(true, false).empty());
+  EXPECT_TRUE(told_of_removal(false, true).empty());
 }
 
 TEST(OrderlyStop, NoFragmentGoesToTheForwarderThatHasGone) {

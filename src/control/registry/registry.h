@@ -25,10 +25,11 @@ class Registry {
     EtcdRevision etcd_revision = EtcdRevision::kNone;  // How far a forwarder has read.
     bool draining = false;                             // The operator has drained this forwarder or its site.
     SiteSet drained_sites;
-    Overrides overrides;             // An agent's own.
-    std::string refusal;             // Why the node can never join.
-    std::string trouble;             // Why the membership may be out of date.
-    std::string service_difference;  // Between the node's file and the fabric's record.
+    Overrides overrides;                        // An agent's own.
+    std::string refusal;                        // Why the node can never join.
+    std::string trouble;                        // Why the membership may be out of date.
+    std::string service_difference;             // Between the node's file and the fabric's record.
+    std::vector<IpAddress> recorded_addresses;  // That record's anycast addresses, if they are known.
     // An agent began with such a difference. It serves the connections in its kept table, and takes no more.
     bool misfit = false;
     // etcd had lost its history before it gave this id, which may be another node's. The node must end.
@@ -73,6 +74,7 @@ class Registry {
   bool persist(etcd::Client& client, absl::FunctionRef<void()> step);
   void note_trouble(const std::string& trouble);
   void note_services(const FabricRecord& fabric);
+  void note_addresses(const std::vector<IpAddress>& recorded);
   void note_keys(const FabricRecord& fabric);
   void join(Store& store);
   Store::Entrance enter(Store& store);

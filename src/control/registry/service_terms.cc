@@ -1,5 +1,6 @@
 #include "control/registry/service_terms.h"
 
+#include <absl/strings/str_split.h>
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -56,6 +57,19 @@ std::string difference(const ServiceTerms& own, const ServiceTerms& recorded) {
         fmt::format("{}: {} here, but {} in etcd", key, value_of(own, key), value_of(recorded, key)));
   }
   return fmt::to_string(fmt::join(parts, "; "));
+}
+
+std::vector<IpAddress> addresses_in(const std::vector<ServiceTerms>& recorded, size_t services) {
+  std::vector<IpAddress> addresses;
+  for (const ServiceTerms& terms : recorded) {
+    const std::vector<std::string> words = absl::StrSplit(value_of(terms, "addresses"), ", ");
+    for (const std::string& word : words) {
+      const std::optional<IpAddress> address = IpAddress::parse(word);
+      if (!address) return {};
+      addresses.push_back(*address);
+    }
+  }
+  return recorded.size() < services ? std::vector<IpAddress>{} : addresses;
 }
 
 }  // namespace ff

@@ -14,5 +14,7 @@ using ServiceTerms = std::map<std::string, std::string>;
 ServiceTerms terms_of(const Service& service);
 // Such as `ports: 7000 here, but 7001 in etcd`. Empty if there is none.
 std::string difference(const ServiceTerms& own, const ServiceTerms& recorded);
+// None if any of the `services` has no terms, as in an earlier release's record.
+std::vector<IpAddress> addresses_in(const std::vector<ServiceTerms>& recorded, size_t services);
 
 }  // namespace ff

@@ -18,6 +18,7 @@ class LastBeat {
   bool waits() const { return waits_; }
   bool is_trusted() const { return !waits_ && !is_outdated_; }
   bool is_outdated() const { return is_outdated_; }
+  Time known() const { return known_; }
 
   // The time for the next beat. A later one than the table's would replace the monitors' own.
   Time stamp(Time now) {
