@@ -20,6 +20,11 @@ The list can only add votes, which the model's `ROUTE` step already does at any 
 The players' addresses are in etcd while they are listed. Every forwarder reads the whole list at each change, so it holds 2,048 tuples, about 100 kB for IPv4. A fabric with no such client writes nothing.
 In 1,000 simulated runs, the same promises were broken as before, and 18,189 attempts were refused where 18,200 had been.
 
+## Results
+
+With Linux sockets and a real etcd, a host rebooted and its clients tried for 175 s. Then every agent restarted, and every forwarder lost its ledger. In one run each, 15 of 15 reached a second server before, and 0 of 14 now.
+Newcomers were served, and so were all 14 after a pause and another such loss.
+
 ## What is left
 
 A tuple that finds the list full, or whose homes cannot reach etcd, has only the nodes' records (`KnownIssueLateLedgers`). A fabric that starts anew has none (`KnownIssueADeadHostsUdpTuple`).
