@@ -26,6 +26,7 @@ struct Local {
   std::string reload_refusal;
   std::optional<PortsByBackend> claimed;  // Nothing until the book is open.
   std::set<size_t> unchecked;             // The backends whose first check since the start is under way.
+  std::set<size_t> only_failed;           // Those that failed it, and have not passed since.
 };
 
 json flow_json(const Forwarder& forwarder, const Flow& flow) {
@@ -104,7 +105,9 @@ struct ControlPlane::Parts {
       checks[i] = check ? std::make_unique<HealthCheck>(background, *check,
                                                         std::bind_front(&Parts::on_verdict, this, i))
                         : nullptr;
-      if (!check) decided.healthy[i] = true;
+      if (check) continue;
+      decided.healthy[i] = true;
+      decided.only_failed.erase(i);
     }
   }
 
@@ -119,7 +122,8 @@ struct ControlPlane::Parts {
     if (!healthy)
       spdlog::warn("backend {} fails its check: {}", decided.config->backends[backend].name, reason);
     decided.healthy[backend] = healthy;
-    decided.unchecked.erase(backend);
+    if (decided.unchecked.erase(backend) > 0 && !healthy) decided.only_failed.insert(backend);
+    if (healthy) decided.only_failed.erase(backend);
     if (healthy && unproven.erase(backend) > 0) register_backends();
     publish();
   }
@@ -292,7 +296,8 @@ void ControlPlane::update(Agent& agent, Time now) {
       backends.push_back({.service = backend.service,
                           .weight = backend.weight,
                           .accepting = !backend.draining && !failing && !parts_->view.misfit,
-                          .failing = failing});
+                          .failing = failing,
+                          .has_only_failed = parts_->applied->only_failed.contains(backends.size())});
     }
     for (const auto& [backend, ports] : parts_->claimed()) {
       if (backend < backends.size()) backends[backend].claimed_ports = ports;
