@@ -43,3 +43,6 @@ After a compaction, a restore that has lost only forwarders' first registrations
 and `OneMemberTest.ADeletionThatWasCompactedAwayIsNotMissed` demands that nodes follow it. Such a forwarder ends, and registers anew.
 No restore is noticed if no node outlives
 it. No old id is then in use in a forwarder, but an agent's kept table may hold one.
+
+An agent that restarts before the mark, with an id that the snapshot has, takes the snapshot's drains and weights for its own. The forwarders keep the newer ones, so that matters among the backends of one host.
+A model-labelled tester suspected it, and `KnownIssueLostWrite` shows it. No fix was tried; `state_dir` would have to record the last write that the agent has seen.

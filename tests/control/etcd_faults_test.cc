@@ -301,6 +301,16 @@ TEST_F(LostWriteTest, AReleaseIsNoticed) {
   expect_noticed();
 }
 
+// Its file does not say when the drain was written.
+TEST_F(KnownIssueLostWrite, AnAgentThatRestartsBeforeTheMarkKeepsItsDrain) {
+  Operator(forwarder(), 60s).set_backend_draining("s0", "h0", "b0", true);
+  ASSERT_FALSE(Node(agent(), host_.host).join()->view().overrides.empty());
+  restore();
+  Node again(agent(), host_.host);
+  ASSERT_TRUE(eventually([&] { return again->view().membership || is_marked(cluster.urls()[0]); }));
+  expect_known_issue("overrides", [&] { EXPECT_FALSE(again->view().overrides.empty()); });
+}
+
 // Their twin: the same keys go by the fabric's own doing, while the node is away.
 TEST_F(LostWriteTest, NoneIsSuspectedOfWhatEndedInACompactedPast) {
   Operator operations(forwarder(), 60s);

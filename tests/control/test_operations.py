@@ -111,6 +111,24 @@ def test_an_added_backend_serves_and_a_bad_change_is_refused_whole(fabric):
     assert [row["name"] for row in fabric.status("east-agent")["backends"]] == ["game0", "game1"]
 
 
+@pytest.mark.parametrize(
+    "line",
+    ["backend = []", 'backend = [{ name = "game0" }]', 'backend = [  # é ]\n  { name = "game0" },  # }\n]'],
+)
+def test_a_backend_is_added_to_an_inline_list_too(files: Fabric, line: str) -> None:
+    files.edit("east-agent", '[[backend]]\nname = "game0"', "")
+    file = files.file("east-agent")
+    file.write_text(f"{line}\n{file.read_text()}")
+    before = files.config("east-agent")["backend"]
+    options = ["--weight", 7, "--check", "127.0.0.1:9", "--config", file]
+    assert "serves once the agent" in flowfabric("backend", "add", "game1", *options, status=1)
+    check = {"kind": "tcp", "address": "127.0.0.1:9"}
+    assert files.config("east-agent")["backend"] == [
+        *before,
+        {"name": "game1", "weight": 7, "check": check},
+    ]
+
+
 def test_an_added_backend_draws_no_players_to_its_host_before_its_check_passes(fabric: Fabric) -> None:
     def weights() -> list[int]:
         return [row["weight"] for row in fabric.ask("backend", "list") if row["name"] == "east/host0/game1"]

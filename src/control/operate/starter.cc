@@ -3,6 +3,7 @@
 #include <absl/cleanup/cleanup.h>
 #include <fmt/format.h>
 #include <fmt/ranges.h>
+#include <toml++/toml.h>
 
 #include <algorithm>
 #include <fstream>
@@ -140,6 +141,28 @@ std::vector<std::pair<std::string, std::string>> node_files(const Starter& start
   return files;
 }
 
+size_t offset_of(const std::string& text, toml::source_position position) {
+  size_t at = 0;
+  for (size_t line = 1; line < position.line; ++line) at = text.find('\n', at) + 1;
+  // Columns count the characters of UTF-8.
+  for (size_t column = 1; column < position.column && at < text.size(); ++column) {
+    for (++at; at < text.size() && (text[at] & 0xc0) == 0x80;) ++at;
+  }
+  return at;
+}
+
+// TOML lets no [[backend]] add to `backend = [...]`.
+std::string with_backend_table(std::string text, const std::vector<std::string>& settings) {
+  const toml::table root = toml::parse(text);
+  const toml::array* list = root["backend"].as_array();
+  const std::string table = fmt::format("{{ {} }}", fmt::join(settings, ", "));
+  if (list != nullptr && list->empty()) return text.insert(offset_of(text, list->source().begin) + 1, table);
+  const toml::table* last = list != nullptr ? list->back().as_table() : nullptr;
+  if (last != nullptr && last->is_inline())
+    return text.insert(offset_of(text, last->source().end), ", " + table);
+  return fmt::format("{}\n[[backend]]\n{}\n", text, fmt::join(settings, "\n"));
+}
+
 }  // namespace
 
 std::vector<std::string> Starter::etcd_urls() const {
@@ -192,11 +215,12 @@ std::vector<fs::path> write_starter(const fs::path& folder, const Starter& start
 std::string with_backend(const std::string& text, const fs::path& path, const NewBackend& backend) {
   if (parse_config(text, path).role != Role::kAgent)
     throw InputError(path.string() + " is not an agent's file");
-  std::string result = fmt::format("{}\n[[backend]]\nname = {:?}\n", text, backend.name);
-  if (backend.service) result += fmt::format("service = {:?}\n", *backend.service);
-  if (backend.weight) result += fmt::format("weight = {}\n", *backend.weight);
+  std::vector<std::string> settings{fmt::format("name = {:?}", backend.name)};
+  if (backend.service) settings.push_back(fmt::format("service = {:?}", *backend.service));
+  if (backend.weight) settings.push_back(fmt::format("weight = {}", *backend.weight));
   if (backend.tcp_check)
-    result += fmt::format("check = {{ kind = \"tcp\", address = {:?} }}\n", *backend.tcp_check);
+    settings.push_back(fmt::format("check = {{ kind = \"tcp\", address = {:?} }}", *backend.tcp_check));
+  std::string result = with_backend_table(text, settings);
   parse_config(result, path);
   return result;
 }
