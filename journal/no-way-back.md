@@ -28,4 +28,7 @@ Found by a model-labelled tester: a game host's gateway stopped answering while 
 The agent now reads the gateway's neighbour entry. From when that has failed, or has been sought for 1.5 s, until it answers, the host is as one with no carrier: `test_a_host_whose_gateway_fails_closes_and_resets_its_players`.
 To look for the failure alone missed it in most runs, since the next packet begins another search.
 
+Another tester found that an IPv6 next hop for IPv4 went unwatched, since Linux names it in another attribute. It is now read too, at no cost, and is that test's second case.
+One silent gateway of several still goes unnoticed, and the UDP flows that it carries hang unless `fib_multipath_use_neigh` is set: `test_known_issue_a_silent_gateway_is_noticed_beside_a_sound_one`. No cure was tried, as the host cannot know which flows those are.
+
 **Still open.** With its defaults, Linux takes 8 to 55 s to give up: `test_known_issue_it_does_so_in_time`. Routers limit their answers to ARP, so quicker probes of our own could reset the players of a sound host.

@@ -451,6 +451,30 @@ def test_known_issue_a_tcp_server_in_another_zone_can_speak_first_after_a_flush(
         shell(lab, "nft delete table ip zones")
 
 
+def expect_state_after_a_flush(lab: Lab, tcp: socket.socket, server: socket.socket) -> None:
+    flush_conntrack(lab)
+    server.send(b"state")
+    if not select.select([tcp], [], [], 2)[0]:
+        raise UnheardServerError
+
+
+@pytest.mark.xfail(strict=True, raises=UnheardServerError, reason="journal/flushed-nat.md")
+def test_known_issue_so_can_one_whose_client_has_a_second_connection_from_its_port(lab: Lab) -> None:
+    with own_container_port(lab, V4, TCP) as listener, lab.open(V4) as tcp, lab.open(V4) as second:
+        listener.listen()
+        for client in (tcp, second):
+            client.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+            client.bind(("", 19_000))
+        tcp.connect((lab.vips[V4], OWN_PORT))
+        with listener.accept()[0] as server:
+            server.send(b"hello")
+            assert tcp.recv(100) == b"hello"
+            time.sleep(0.5)
+            second.connect((lab.vips[V4], PORTS["container"]))
+            read_greeting(second)
+            expect_state_after_a_flush(lab, tcp, server)
+
+
 @contextlib.contextmanager
 def flushed_connection(lab: Lab) -> Iterator[tuple[socket.socket, socket.socket]]:
     """The client's end, and that of its server in a container."""

@@ -3,6 +3,7 @@
 import contextlib
 import os
 import re
+import select
 import subprocess
 import time
 from collections.abc import Iterator
@@ -216,13 +217,18 @@ def route_players_by_a_second_card(lab: Lab) -> None:
 SILENT_GATEWAY = "ip link set second address 02:00:00:00:09:09 arp off; ip address flush dev second"
 
 
-def test_a_host_whose_gateway_fails_closes_and_resets_its_players(lab: Lab) -> None:
-    """Linux's own wait for a neighbour is shortened."""
-    route_players_by_a_second_card(lab)
+def shorten_waits_for_neighbours(lab: Lab) -> None:
     for family in ("ipv4", "ipv6"):
         timers = ["base_reachable_time_ms=300", "delay_first_probe_time=0", "retrans_time_ms=200"]
         shell(lab, HOST, "sysctl -q " + " ".join(f"net.{family}.neigh.eth1.{timer}" for timer in timers))
     shell(lab, HOST, "ip neighbour flush dev eth1")
+
+
+@pytest.mark.parametrize("gateway", ["198.19.9.1", "inet6 fd09::1"], ids=["plain", "ipv6-next-hop"])
+def test_a_host_whose_gateway_fails_closes_and_resets_its_players(lab: Lab, gateway: str) -> None:
+    route_players_by_a_second_card(lab)
+    shell(lab, HOST, f"ip -4 route replace default via {gateway}")
+    shorten_waits_for_neighbours(lab)
     with players(lab) as sockets:
         shell(lab, "router", SILENT_GATEWAY)
         for player in sockets:
@@ -236,6 +242,29 @@ def test_a_host_whose_gateway_fails_closes_and_resets_its_players(lab: Lab) -> N
     shell(lab, "router", script)
     wait_until(lambda: fault(lab) == "", "the fault ends")
     assert_served(lab, [AF_INET])
+
+
+@pytest.mark.xfail(strict=True, raises=SilenceError, reason="journal/no-way-back.md")
+def test_known_issue_a_silent_gateway_is_noticed_beside_a_sound_one(lab: Lab) -> None:
+    """Each of 24 flows has an even chance of either."""
+    route_players_by_a_second_card(lab)
+    script = """sysctl -q net.ipv4.fib_multipath_hash_policy=1 net.ipv4.fib_multipath_use_neigh=0
+        ip route replace default nexthop via 198.19.9.1 nexthop via 198.18.0.1"""
+    shell(lab, HOST, script)
+    shorten_waits_for_neighbours(lab)
+    with contextlib.ExitStack() as stack:
+        flows = [stack.enter_context(players(lab, families=[AF_INET]))[1] for _ in range(24)]
+        shell(lab, "router", SILENT_GATEWAY)
+        for udp in flows * 4:
+            with contextlib.suppress(ConnectionRefusedError):
+                udp.send(b"move")
+            time.sleep(0.03)
+        for udp in flows:
+            udp.settimeout(2)
+            with served_or_refused():
+                while select.select([udp], [], [], 0.1)[0]:
+                    udp.recv(100)
+                exchange(udp)
 
 
 @pytest.mark.xfail(strict=True, raises=SilenceError, reason="journal/no-way-back.md")
