@@ -38,6 +38,8 @@ If the client's segment reaches netfilter just after the server's, before the pr
 That is the likely cause of those last 2, which were not traced. No cure was tried: the programs run outside netfilter, so neither sees the mistaken entry being made.
 
 Netfilter begins no flow at a FIN or a RST, so a rule that drops invalid packets takes those before any program sees them. The client then waits until it sends, or for the keepalive after 120 s: `test_known_issue_so_it_can_if_the_firewall_drops_invalid_packets`.
+The kernel notes one connection for each of a client's ports, so of two from one port only the one whose server spoke last is put right: `test_known_issue_so_can_one_whose_client_has_a_second_connection_from_its_port`.
+A restarted agent learns of a connection from its server's next segment, and so not of one that has carried no byte: `test_known_issue_so_can_one_that_has_been_silent_since_before_its_agent_started`. A model-labelled tester found both, and no cure was tried.
 The agent asks only about netfilter's zone 0, since a packet does not show its zone: `test_known_issue_a_tcp_server_in_another_zone_can_speak_first_after_a_flush`.
 
 ## UDP behind any NAT
@@ -58,5 +60,5 @@ The four new maps did not fit a handover's 32 descriptors, which the tests of ha
 
 **Not chosen.** To renew netfilter's time-outs: that would not help after a flush, and would keep a flood's entries ten times as long.
 
-**Still open.** The agent knows no server for a flow that NAT had forgotten before the agent started, or before it asked: `test_known_issue_a_new_agent_knows_the_servers_of_flows_that_nat_has_forgotten`.
+**Still open.** The agent knows no server for a flow that NAT had forgotten before the agent started, or before it asked, within 200 ms of the flow's start: `test_known_issue_a_new_agent_knows_the_servers_of_flows_that_nat_has_forgotten`.
 By reading, nor does it for one in another zone, one whose player NAT masquerades too, or beyond 32,768 players or four flows from one socket.

@@ -34,6 +34,18 @@ Test: `NarrowPath.IsKeptIfNoWayIsWider`.
 
 **Test.** `OneWay.NobodyHangsOnOneNarrowPath`, which was an expected failure.
 
+## A handover or a relay's restart forgot it
+
+**Found by** a model-labelled tester: beside a path that had long been gone round, the sender's handover lost 1.3 to 2.4 s of datagrams, and its relay's orderly restart 1.9 s.
+
+**Cause.** The soundings' state was not handed over, and it ended when the peer was suspected. Only one relay was known, and no other was tried until its answer had lapsed.
+
+**Fix.** The state is handed over, and outlasts a few seconds of its peer's silence. A second relay is sounded too. It is used once the first drains or is missed.
+
+**Cost.** Four more padded datagrams a second for each narrow path, and a longer handover.
+
+**Tests.** `NarrowPath.IsStillGoneRoundAfterAHandover` and the one after it.
+
 ## What `status` said of the way round
 
 It said that any site could be lost, though one was the only way round a narrow link. A model-labelled tester found that.

@@ -31,7 +31,23 @@ Both were found by a model-labelled tester.
 
 **Cost.** One more packet to a client whose server's RST may have had an old number.
 
-**Test.** `Handover.AClientThatMayIgnoreItsServersResetIsProbedTwice`.
+**Test.** `OldReset.AfterARestartItsClientIsProbedTwiceAndOnlyThenGetsIt`.
+
+### That probe hung the client's next connection
+
+A regression of that fix, **found by** a model-labelled tester. Of 300 players behind a Linux NAT who came back from the same port, up to 21 hung for 14 to 18 s.
+
+**Cause.** The second probe went to clients that had long been reset. One whose next SYN was on its way answered it with a RST, after which its NAT passed no more of the new connection.
+
+**Fix.** No probe follows a RST by more than a moment. The RST that answers a question after an absence is kept until the client answers either probe, or for 510 ms after the second. Any other passes at once, with one probe.
+
+**Failed.** To send that RST just behind the second probe: up to 63 of 300 hung. Presumably the client answered the probe before it closed, and the RST which that drew met its next SYN.
+
+**Not chosen.** Only to leave out the second probe for a client that has answered. The hang showed as well when the first RST had the right number, and such a client has closed before the first probe comes.
+
+**Cost.** After an absence, such a RST is later by a round trip, or by up to 1,020 ms for a client that answers no probe.
+
+**Tests.** `OldReset.*`.
 
 ## Open: late on a busy host
 

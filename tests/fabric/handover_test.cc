@@ -215,34 +215,84 @@ TEST(Handover, OnlyAnAgentThatWasAwayAsksWhetherItsServersStillHaveTheirSockets)
   EXPECT_EQ(fabric.to_servers[0].bytes, tcp_packet(flow, {.seq = 15, .ack = 71, .flags = tcp::kAck}));
 }
 
-// A client answers only one probe in half a second, and no agent may have heard its last answer.
-TEST(Handover, AClientThatMayIgnoreItsServersResetIsProbedTwice) {
-  WiredFabric fabric;
-  const Flow flow = flow_from(1, Protocol::kTcp);
-  fabric.from_player(1, tcp_packet(flow, {.seq = 10, .flags = tcp::kSyn}));
-  fabric.run_for(100ms);
-  fabric.answer_as_server(parse_packet(fabric.to_servers.at(0).bytes, Direction::kToServer), 70);
-  fabric.from_player(1, tcp_packet(flow, {.seq = 11, .ack = 71, .flags = tcp::kAck}));
-  fabric.run_for(100ms);
-  const auto from_server = [&](const Segment& segment) {
+// Its server has sent five bytes, which the client has not acknowledged.
+class OldReset : public testing::Test {
+ protected:
+  OldReset() {
+    fabric.from_player(1, tcp_packet(flow, {.seq = 10, .flags = tcp::kSyn}));
+    fabric.run_for(100ms);
+    fabric.answer_as_server(parse_packet(fabric.to_servers.at(0).bytes, Direction::kToServer), 70);
+    const Owned bytes(5);
+    fabric.from_player(1, tcp_packet(flow, {.seq = 11, .ack = 71, .flags = tcp::kAck, .payload = bytes}));
+    fabric.run_for(100ms);
+    from_server({.seq = 71, .ack = 16, .flags = tcp::kAck, .payload = bytes});
+  }
+
+  void from_server(const Segment& segment) {
     std::array<uint8_t, kMaxHeaderBytes + 5> room{};
     const Bytes packet = build_tcp(room, flow, Direction::kToClient, segment);
     fabric.from_server(flow, {packet.begin(), packet.end()});
-  };
-  const auto probes = [&] {
-    return std::ranges::count_if(fabric.to_players, [](const Owned& sent) {
-      return parse_packet(sent, Direction::kToClient).has(tcp::kSyn);
-    });
-  };
-  const Owned reply(5);
-  from_server({.seq = 71, .ack = 11, .flags = tcp::kAck, .payload = reply});
-  fabric.to_players.clear();
+  }
+  void restart_and_answer_with_reset() {
+    fabric.to_servers.clear();
+    for (const uint32_t id : {4, 5, 6}) fabric.crash_agent(id);
+    for (int step = 0; step < 100 && fabric.to_servers.empty(); ++step) fabric.run_for(10ms);
+    fabric.to_players.clear();
+    const Packet question = parse_packet(fabric.to_servers.at(0).bytes, Direction::kToServer);
+    from_server({.seq = question.ack, .flags = tcp::kRst});
+  }
+  // P for each probe, and R for each RST.
+  std::string sent() const {
+    std::string letters;
+    for (const Owned& bytes : fabric.to_players) {
+      const Packet packet = parse_packet(bytes, Direction::kToClient);
+      letters += packet.has(tcp::kSyn) ? 'P' : packet.has(tcp::kRst) ? 'R' : '?';
+    }
+    return letters;
+  }
 
-  from_server({.seq = 71, .flags = tcp::kRst});
+  WiredFabric fabric;
+  const Flow flow = flow_from(1, Protocol::kTcp);
+};
+
+// A client answers only one probe in half a second, and no agent may have heard its last answer.
+TEST_F(OldReset, AfterARestartItsClientIsProbedTwiceAndOnlyThenGetsIt) {
+  restart_and_answer_with_reset();
   fabric.run_for(500ms);
-  EXPECT_EQ(probes(), 1);
+  EXPECT_EQ(sent(), "P");
+  fabric.run_for(500ms);
+  EXPECT_EQ(sent(), "PP");
   fabric.run_for(2s);
-  EXPECT_EQ(probes(), 2);
+  EXPECT_EQ(sent(), "PPR");
+}
+
+TEST_F(OldReset, AClientThatAnswersGetsItAtOnceAndNoSecondProbe) {
+  restart_and_answer_with_reset();
+  fabric.from_player(1, tcp_packet(flow, {.seq = 16, .ack = 76, .flags = tcp::kAck}));
+  fabric.run_for(100ms);
+  EXPECT_EQ(sent(), "PR");
+  EXPECT_EQ(parse_packet(fabric.to_servers.back().bytes, Direction::kToServer).ack, 76);
+  fabric.run_for(2s);
+  EXPECT_EQ(sent(), "PR");
+}
+
+TEST_F(OldReset, ACopyWaitsTooButAnotherNumberPassesAndEndsTheProbes) {
+  restart_and_answer_with_reset();
+  from_server({.seq = 71, .flags = tcp::kRst});
+  fabric.run_for(10ms);
+  EXPECT_EQ(sent(), "P");
+  from_server({.seq = 76, .flags = tcp::kRst});
+  fabric.run_for(2s);
+  EXPECT_EQ(sent(), "PR");
+}
+
+TEST_F(OldReset, WithNoAbsenceItPassesAtOnceWithOneProbe) {
+  fabric.to_players.clear();
+  from_server({.seq = 71, .flags = tcp::kRst});
+  fabric.run_for(10ms);
+  EXPECT_EQ(sent(), "RP");
+  fabric.run_for(2s);
+  EXPECT_EQ(sent(), "RP");
 }
 
 // A TCP and a UDP player are on the IPv4 address. Returns the protocols of those that are told within 2 s.

@@ -8,6 +8,7 @@
 
 #include "fabric/common/node.h"
 #include "tests/fabric/wired_fabric.h"
+#include "tests/known_issue.h"
 
 namespace ff {
 namespace {
@@ -55,6 +56,15 @@ class Network final : Ports {
       }
       for (auto& [id, node] : nodes) node->post.flush();
     }
+  }
+  void hand_over(uint32_t id) {
+    const std::unique_ptr<Node> old = std::move(nodes.at(id));
+    Archive saving;
+    old->carry(saving);
+    add(id);
+    nodes.at(id)->peers.on_membership(std::make_shared<Membership>(*old->peers.membership()));
+    Archive loading(saving.saved());
+    nodes.at(id)->carry(loading);
   }
   // One packet in each 10 ms. Returns how many did not arrive.
   size_t lost_of_stream(uint32_t from, uint32_t to, Duration span) {
@@ -180,6 +190,25 @@ TEST(NarrowPath, IsLeftForTheOnlyRelayThatIsWider) {
   EXPECT_EQ(send_large(network, 6s), 0);
 }
 
+TEST(NarrowPath, IsStillGoneRoundAfterAHandover) {
+  Network network(1, 1);
+  network.narrow = {{1, 151}};
+  ASSERT_EQ(send_large(network, 6s), 0);
+  network.hand_over(1);
+  EXPECT_EQ(send_large(network, 1s), 0);
+}
+
+TEST(NarrowPath, IsGoneRoundAnotherWayAsSoonAsItsRelayIsMissed) {
+  Network network(1, 1);
+  network.narrow = {{1, 151}};
+  ASSERT_EQ(send_large(network, 6s), 0);
+  const Node& sender = *network.nodes.at(1);
+  const NodeId relay = sender.post.paths().next_hop(*sender.peers.find(NodeId{151}), {}).info.id;
+  for (const auto& [id, node] : network.nodes) network.broken.emplace(id, fmt::underlying(relay));
+  send_large(network, 300ms);
+  EXPECT_EQ(send_large(network, 1s), 0);
+}
+
 TEST(NarrowPath, IsKeptIfNoWayIsWider) {
   Network network(2, 1);
   for (const auto& [id, node] : network.nodes) network.narrow.emplace(id, 151);
@@ -200,6 +229,19 @@ TEST(NarrowPath, LostSoundingsDoNotMakeAHostSeemLossy) {
     ASSERT_FALSE(network.nodes.at(51)->post.loses_most()) << past / 1ms;
   }
   EXPECT_THAT(network.nodes.at(1)->post.paths().broken_paths(), ElementsAre(NodeId{51}));
+}
+
+TEST(KnownIssueLossyPath, IsGoneRound) {
+  Network network(2, 1);
+  size_t lost = 0;
+  for (int turn = 0; turn < 100; ++turn) {
+    if (turn == 50) lost = 0;
+    network.broken = {{1, 51}};
+    lost += network.lost_of_stream(1, 51, 70ms);
+    network.broken.clear();
+    lost += network.lost_of_stream(1, 51, 60ms);
+  }
+  expect_known_issue("are still lost", [&] { EXPECT_LT(lost, 65) << "of 650 are still lost"; });
 }
 
 TEST(BrokenPath, ManySilentOnesDrawFewPings) {

@@ -475,6 +475,17 @@ def test_known_issue_so_can_one_whose_client_has_a_second_connection_from_its_po
             expect_state_after_a_flush(lab, tcp, server)
 
 
+@pytest.mark.xfail(strict=True, raises=UnheardServerError, reason="journal/flushed-nat.md")
+def test_known_issue_so_can_one_that_has_been_silent_since_before_its_agent_started(lab: Lab) -> None:
+    with own_container_port(lab, V4, TCP) as listener:
+        listener.listen()
+        with lab.connect(V4, port=OWN_PORT) as tcp, listener.accept()[0] as server:
+            time.sleep(0.7)
+            restart_agent(lab)
+            time.sleep(3)
+            expect_state_after_a_flush(lab, tcp, server)
+
+
 @contextlib.contextmanager
 def flushed_connection(lab: Lab) -> Iterator[tuple[socket.socket, socket.socket]]:
     """The client's end, and that of its server in a container."""

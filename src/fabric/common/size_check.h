@@ -6,6 +6,7 @@
 
 #include "fabric/common/clocks.h"
 #include "membership/ids.h"
+#include "wire/archive.h"
 
 namespace ff {
 
@@ -48,18 +49,33 @@ class SizeCheck {
   void close() { size_ = repeats_ = misses_ = 0; }
   bool is_narrow() const { return misses_ >= kMissesThatShowIt; }
 
-  // Of two that work, the first stays.
+  // The first that works stays, and a second stands by.
   void on_answer_by(NodeId relay, Time now) {
-    if (way(now) != NodeId::kNone && way_ != relay) return;
-    way_ = relay;
-    way_lapses_at_ = now + kWayLasts;
+    auto* place = std::ranges::find(ways_, relay, &Way::relay);
+    if (place == ways_.end())
+      place = std::ranges::find_if(ways_, [&](const Way& way) { return now >= way.lapses_at; });
+    if (place != ways_.end()) *place = {relay, now + kWayLasts};
   }
-  NodeId way(Time now) const { return is_narrow() && now < way_lapses_at_ ? way_ : NodeId::kNone; }
+  std::array<NodeId, 2> ways(Time now) const {
+    const auto live = [&](const Way& way) {
+      return is_narrow() && now < way.lapses_at ? way.relay : NodeId::kNone;
+    };
+    return {live(ways_[0]), live(ways_[1])};
+  }
   size_t take_turn() { return turns_++; }
+
+  void carry(Archive& archive) {
+    archive(listed, largest_, proven_, size_, repeats_, misses_, turns_, asked_at_, ways_);
+  }
 
   bool listed = false;  // The post has it on its list.
 
  private:
+  struct Way {
+    NodeId relay = NodeId::kNone;
+    Time lapses_at{};
+  };
+
   static constexpr Duration kGapIfUnproven = 1s;
   static constexpr Duration kGapIfProven = 10s;
   static constexpr Duration kGapWhileNarrow = 250ms;
@@ -74,8 +90,7 @@ class SizeCheck {
   size_t misses_ = 0;
   size_t turns_ = 0;
   Time asked_at_{};
-  NodeId way_ = NodeId::kNone;
-  Time way_lapses_at_{};
+  std::array<Way, 2> ways_{};
 };
 
 }  // namespace ff
