@@ -7,7 +7,7 @@
 #include "kernel/host_maps.h"
 
 // The agent asks netfilter where each of these leads.
-BPF_MAP(new_flows, ff::bpf::WatchedFlow, bool, BPF_MAP_TYPE_LRU_HASH, ff::bpf::kMostNewFlows);
+BPF_MAP(new_flows, ff::bpf::WatchedFlow, bool, BPF_MAP_TYPE_HASH, ff::bpf::kMostNewFlows);
 BPF_MAP(nat_players, ff::Endpoint, ff::bpf::NatPlayer, BPF_MAP_TYPE_LRU_HASH, ff::bpf::kMostNatPlayers);
 BPF_MAP(strays, ff::bpf::UdpPeer, ff::bpf::Stray, BPF_MAP_TYPE_LRU_HASH, ff::bpf::kMostForgotten);
 // The players whose stray datagram is on its way to the agent. Their own follow it there, since NAT would
@@ -17,6 +17,12 @@ BPF_MAP(waiting, ff::Endpoint, bool, BPF_MAP_TYPE_LRU_HASH, ff::bpf::kMostNewFlo
 namespace ff::bpf {
 
 constexpr auto kUdpFlowLifeS = static_cast<uint32_t>((kUdpIdle + kMargin) / 1s);
+
+// False if the agent has too many to ask about just now.
+inline bool report_flow(const WatchedFlow& flow) {
+  new_flows.put(flow, true);
+  return new_flows.find(flow) != nullptr;
+}
 
 // For a datagram between a player and an anycast address. False unless NAT leads one of its flows elsewhere.
 inline bool renew_nat_player(const Endpoint& player) {
