@@ -14,11 +14,13 @@ Tests: `PlayersTest.AUdpFlowOutlivesBriefClosuresOfItsServersPort`, `PlayersTest
 A model-labelled tester had eight consoles behind one address try a closed port. In 150 s at most one reached the port's next owner. Linux sends an address one error a second, and a datagram that drew none was taken to show an open port.
 
 **Fix.** The kernel's tracepoint for drops notes each flow whose last datagram found no socket. Once a second the gate counts that as the error which Linux held back, unless the datagram did draw one.
-It does so only while that port sends errors to somebody. A port that sends none may have a server on a packet socket, behind a rule that keeps the errors in.
+From the second in a row on, the agent sends that error itself. It does all this only while that port sends errors to somebody. A port that sends none may have a server on a packet socket, behind a rule that keeps the errors in.
 
-**Cost.** One more lookup of a map for each UDP datagram, and two system calls a second for each busy flow at a closed port. The players get no more errors than Linux sends them.
+**Cost.** One more lookup of a map for each UDP datagram, and two system calls a second for each busy flow at a closed port.
 
 Tests: `AClosedPort.*`, and `tests/kernel/test_closed_ports.py`, in which 7 of 16 flows ended before, and all do now.
+
+At first the agent only counted those errors. A model-labelled tester then saw 21 of 96 players reach a second server with no error at all. The test with real sockets now demands an error for each.
 
 **A failed attempt.** One error of its own ended a flow, if the port went on sending errors to anybody for 20 s and the flow's server sent it nothing. Six of the eight then moved after 24 s.
 But errors to others prove nothing: another model-labelled tester had a firewall reject one banned player, and a restart of 0.2 s then sent ten live one-way flows to a second server. So it was taken out.

@@ -1,6 +1,5 @@
 """UDP players behind one address try a closed port. Linux sends them all one error a second."""
 
-import contextlib
 import time
 from pathlib import Path
 from socket import AF_INET, AF_INET6, SOCK_DGRAM
@@ -10,6 +9,7 @@ from one_host import HOST, one_host_lab
 PORT = 7550
 CONSOLES = 8  # Of each family.
 CLOSED_FOR_S = 30  # A hold ends after about 22 s, and so only once.
+TOLD_WITHIN_S = 10
 
 
 def test_their_flows_end_and_one_that_a_silent_socket_hears_does_not(tmp_path: Path) -> None:
@@ -20,10 +20,14 @@ def test_their_flows_end_and_one_that_a_silent_socket_hears_does_not(tmp_path: P
         heard.send(b"join")
         server.connect(server.recvfrom(10)[1])
         consoles = [lab.connect(family, SOCK_DGRAM, port=PORT) for family in [AF_INET, AF_INET6] * CONSOLES]
-        for _ in range(4 * CLOSED_FOR_S):
+        untold = set(consoles)
+        for turn in range(4 * CLOSED_FOR_S):
+            assert turn < 4 * TOLD_WITHIN_S or not untold
             for console in consoles:
-                with contextlib.suppress(ConnectionRefusedError):
+                try:
                     console.send(b"join")
+                except ConnectionRefusedError:
+                    untold.discard(console)
             heard.send(b"move")
             assert server.recv(10) == b"move"
             time.sleep(0.25)
