@@ -58,6 +58,9 @@ The four new maps did not fit a handover's 32 descriptors, which the tests of ha
 
 **Tests.** `tests/kernel/test_udp_nat.py`. Of its 21 plain cases, 17 failed before the fix.
 
+**Two gaps in that fix,** found by a model-labelled tester whose container came back at another address. A steady player's flow was never asked about again, so the agent now goes round all active ones, 128 a look.
+And a datagram from a server that it did not know no longer got the first fix, which was a regression. Tests: `test_a_server_that_has_come_back_at_another_address_can_speak_first` and the one after it.
+
 **Not chosen.** To renew netfilter's time-outs: that would not help after a flush, and would keep a flood's entries ten times as long.
 
 **Still open.** The agent knows no server for a flow that NAT had forgotten before the agent started, or before it asked, within 200 ms of the flow's start: `test_known_issue_a_new_agent_knows_the_servers_of_flows_that_nat_has_forgotten`.

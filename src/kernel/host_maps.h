@@ -72,7 +72,7 @@ struct Stray {
   Endpoint service;  // Its right source, if the agent has found it to be of one of those flows.
   Endpoint usual;    // Otherwise this is, if it has a port.
   bool is_unrelated = false;
-  uint8_t unused = 0;
+  bool is_masqueraded = false;  // What its flow is, if netfilter's entry stays.
 };
 
 struct WatchedFlow {

@@ -4,11 +4,22 @@
 
 #include <algorithm>
 
+#include "io/clock.h"
+
 namespace ff {
 namespace {
 
 // About 10 ms of questions.
 constexpr size_t kMostAskedInALook = 512;
+constexpr size_t kMostAskedAgainInALook = 128;
+constexpr Duration kLapForEachPlayer = 100us;  // To list one takes about a hundredth of that.
+constexpr uint32_t kActiveWithinS = 30;
+
+uint32_t seconds_now() {
+  timespec now{};
+  clock_gettime(CLOCK_MONOTONIC_COARSE, &now);
+  return static_cast<uint32_t>(now.tv_sec);
+}
 
 }  // namespace
 
@@ -25,9 +36,7 @@ void UdpNat::note(const TrackedFlow& flow) {
   const std::optional<bpf::NatPlayer> known = players_.find(asked.client);
   if (!is_led && !known) return;
   if (is_led) servers_.push_back(delivered.service.address);
-  timespec now{};
-  clock_gettime(CLOCK_MONOTONIC_COARSE, &now);
-  bpf::NatPlayer player{.used_at_s = static_cast<uint32_t>(now.tv_sec)};
+  bpf::NatPlayer player{.used_at_s = seconds_now()};
   size_t count = 0;
   if (is_led) player.flows[count++] = {asked.service, delivered.service};
   for (const bpf::LedFlow& other : known.value_or(bpf::NatPlayer{}).flows) {
@@ -38,12 +47,7 @@ void UdpNat::note(const TrackedFlow& flow) {
 }
 
 std::vector<IpAddress> UdpNat::ask_about_new_flows() {
-  if (++looks_ == 1) return {};  // A starting agent's players wait for the first.
-  for (const auto& [player, inherited] : players_.entries(looks_ == 2 ? bpf::kMostNatPlayers : 0)) {
-    for (const bpf::LedFlow& flow : inherited.flows) {
-      if (flow.server.port != 0) servers_.push_back(flow.server.address);
-    }
-  }
+  if (!std::exchange(has_looked_, true)) return {};  // A starting agent's players wait for the first.
   for (const TrackedFlow& flow : std::exchange(listed_, {})) note(flow);
   const std::vector<Flow> earlier = std::exchange(unknown_, {});
   const auto learn = [&](const Flow& flow) {
@@ -58,10 +62,35 @@ std::vector<IpAddress> UdpNat::ask_about_new_flows() {
       if (const Flow flow{watched.player, watched.service, Protocol::kUdp}; !learn(flow))
         unknown_.push_back(flow);
     }
+    ask_again();
   } catch (const std::system_error& error) {
     spdlog::debug("{}", error.what());
   }
   return std::exchange(servers_, {});
+}
+
+void UdpNat::begin_lap() {
+  const auto players = players_.entries(bpf::kMostNatPlayers);
+  next_lap_at_ = clock_now() + kLapForEachPlayer * std::ssize(players);
+  const uint32_t now = seconds_now();
+  for (const auto& [player, known] : players) {
+    for (const bpf::LedFlow& flow : known.flows) {
+      if (flow.server.port != 0 && now <= known.used_at_s + kActiveWithinS) lap_.emplace_back(player, flow);
+    }
+  }
+}
+
+// After a flush NAT may have chosen another server, as when a container has come back at a new address.
+void UdpNat::ask_again() {
+  if (lap_.empty() && clock_now() >= next_lap_at_) begin_lap();
+  for (size_t count = 0; count < kMostAskedAgainInALook && !lap_.empty(); ++count) {
+    const auto [player, known] = lap_.back();
+    lap_.pop_back();
+    const Flow flow{player, known.service, Protocol::kUdp};
+    const std::optional<TrackedFlow> tracked = asked_.find(flow);
+    if (!tracked || tracked->asked != flow || tracked->delivered.client != player) continue;
+    tracked->delivered.service == known.server ? servers_.push_back(known.server.address) : note(*tracked);
+  }
 }
 
 bool UdpNat::settle(const Flow& reply) {
@@ -78,6 +107,11 @@ bool UdpNat::settle(const Flow& reply) {
   stray->service = service.value_or(Endpoint{});
   stray->is_unrelated = !service;
   strays_.try_put(peer, *stray);
+  if (std::optional<bpf::UdpFlow> flow =
+          !service && stray->is_masqueraded ? flows_.find(peer) : std::nullopt) {
+    flow->is_masqueraded = true;
+    flows_.try_put(peer, *flow);
+  }
   release(reply.client);
   return true;
 }

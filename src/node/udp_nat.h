@@ -5,6 +5,7 @@
 #include "io/bpf_object.h"
 #include "io/conntrack.h"
 #include "kernel/host_maps.h"
+#include "packet/time.h"
 
 namespace ff {
 
@@ -23,6 +24,8 @@ class UdpNat {
 
  private:
   void note(const TrackedFlow& flow);
+  void begin_lap();
+  void ask_again();
   // The service that `reply` is from, if it is one behind NAT. `earlier` is the last such answer.
   std::optional<Endpoint> restore(const Flow& reply, const Endpoint& earlier);
 
@@ -36,7 +39,9 @@ class UdpNat {
   std::vector<TrackedFlow> listed_;
   std::vector<Flow> unknown_;  // Their first datagrams may not have reached netfilter by the last look.
   std::vector<IpAddress> servers_;
-  uint64_t looks_ = 0;
+  std::vector<std::pair<Endpoint, bpf::LedFlow>> lap_;  // By player: those to ask about again.
+  Time next_lap_at_{};
+  bool has_looked_ = false;
   bool has_warned_ = false;
 };
 

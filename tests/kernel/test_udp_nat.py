@@ -3,6 +3,7 @@
 import contextlib
 import os
 import socket
+import subprocess
 import time
 from collections.abc import Iterator
 from dataclasses import dataclass
@@ -187,6 +188,43 @@ def test_another_sender_to_the_same_player_is_not_taken_for_its_server(
             assert udp.recvfrom(100)[1][:2] == source
         udp.sendto(b"move", sources[server])
         assert server.recvfrom(100) == (b"move", player)
+
+
+def change_second_address(lab: Lab, verb: str) -> None:
+    command = ["ip", "address", verb, "172.17.0.3/24", "dev", "eth0"]
+    lab.inside(BOX, lambda: subprocess.run(command, check=True))
+
+
+@contextlib.contextmanager
+def moved_server(lab: Lab, way: str) -> Iterator[Session]:
+    """As at a container's restart, it has a new address and NAT a new rule. Its player has gone on."""
+    published, _, port = WAYS[way]
+    with session(lab, V4, way) as one, lab.open(V4, UDP, place=BOX) as server:
+        time.sleep(NOTICED_WITHIN_S)
+        one.server.close()
+        change_second_address(lab, "add")
+        chain = f"type nat hook prerouting priority -110; udp dport {published} dnat to 172.17.0.3:{port};"
+        shell(lab, f"nft 'table ip moved {{ chain c {{ {chain} }}; }}'")
+        try:
+            server.bind(("172.17.0.3", port))
+            flush_conntrack(lab)
+            yield Session(server, one.udp, one.player)
+        finally:
+            shell(lab, "nft delete table ip moved")
+            change_second_address(lab, "delete")
+
+
+def test_a_server_that_has_come_back_at_another_address_can_speak_first(lab: Lab) -> None:
+    with moved_server(lab, "container-mapped") as one:
+        one.player_speaks()
+        time.sleep(NOTICED_WITHIN_S)
+        flush_conntrack(lab)
+        one.talk()
+
+
+def test_with_the_published_port_it_can_before_the_agent_knows_of_it(lab: Lab) -> None:
+    with moved_server(lab, "container") as one:
+        one.talk()
 
 
 class UnheardServerError(Exception):
