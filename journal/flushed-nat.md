@@ -61,7 +61,11 @@ The four new maps did not fit a handover's 32 descriptors, which the tests of ha
 **Two gaps in that fix,** found by a model-labelled tester whose container came back at another address. A steady player's flow was never asked about again, so the agent now goes round all active ones, 128 a look.
 And a datagram from a server that it did not know no longer got the first fix, which was a regression. Tests: `test_a_server_that_has_come_back_at_another_address_can_speak_first` and the one after it.
 
+That tester also saw one flush leave 8 of 600 busy flows behind `redirect` at another port. It was not traced. One way to it is that the flush removes the mistaken entry before the agent asks, so a sender is now left alone only after two such looks: `test_a_flush_that_takes_the_mistaken_entry_too_changes_no_port`.
+
 **Not chosen.** To renew netfilter's time-outs: that would not help after a flush, and would keep a flood's entries ten times as long.
 
 **Still open.** The agent knows no server for a flow that NAT had forgotten before the agent started, or before it asked, within 200 ms of the flow's start: `test_known_issue_a_new_agent_knows_the_servers_of_flows_that_nat_has_forgotten`.
-By reading, nor does it for one in another zone, one whose player NAT masquerades too, or beyond 32,768 players or four flows from one socket.
+With the published port such a flow falls to the first fix, which forgets it at the agent's restart or after 30 s of rest, while NAT does not. Its player then has another port: `test_known_issue_a_flow_whose_server_was_unknown_keeps_its_port_through_a_restart`.
+A container's masqueraded datagram looks like that of the host's own server on the same port. If one socket uses both, it can leave as the other's: `test_known_issue_a_container_and_the_host_may_use_one_port_for_one_player`.
+By reading, the agent also knows no server for a flow in another zone, one whose player NAT masquerades too, or beyond 32,768 players or four flows from one socket.

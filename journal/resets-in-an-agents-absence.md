@@ -47,6 +47,8 @@ A regression of that fix, **found by** a model-labelled tester. Of 300 players b
 
 **Cost.** After an absence, such a RST is later by a round trip, or by up to 1,020 ms for a client that answers no probe.
 
+**Left, by reading.** A kept RST does not outlast a second restart or a handover within that second. A client that has ignored the first probe is then told only when it sends.
+
 **Tests.** `OldReset.*`.
 
 ## Open: late on a busy host

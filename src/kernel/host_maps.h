@@ -73,6 +73,8 @@ struct Stray {
   Endpoint usual;    // Otherwise this is, if it has a port.
   bool is_unrelated = false;
   bool is_masqueraded = false;  // What its flow is, if netfilter's entry stays.
+  bool was_in_vain = false;     // Netfilter had no entry for the last one.
+  uint8_t unused = 0;
 };
 
 struct WatchedFlow {

@@ -98,17 +98,21 @@ bool UdpNat::settle(const Flow& reply) {
   std::optional<bpf::Stray> stray = strays_.find(peer);
   if (!stray) return false;
   std::optional<Endpoint> service;
+  std::optional<TrackedFlow> tracked;
   try {
-    service = restore(reply, stray->service);
+    tracked = told_.find(reply);
+    service = restore(reply, tracked, stray->service);
   } catch (const std::system_error& error) {
     if (!std::exchange(has_warned_, true))
       spdlog::warn("this host's NAT may have forgotten a UDP flow: {}", error.what());
   }
   stray->service = service.value_or(Endpoint{});
-  stray->is_unrelated = !service;
+  // One look proves nothing: a flush that is still running may have removed the mistaken entry too.
+  stray->is_unrelated = !service && (tracked || stray->was_in_vain);
+  stray->was_in_vain = !service && !tracked;
   strays_.try_put(peer, *stray);
   if (std::optional<bpf::UdpFlow> flow =
-          !service && stray->is_masqueraded ? flows_.find(peer) : std::nullopt) {
+          stray->is_unrelated && stray->is_masqueraded ? flows_.find(peer) : std::nullopt) {
     flow->is_masqueraded = true;
     flows_.try_put(peer, *flow);
   }
@@ -116,9 +120,9 @@ bool UdpNat::settle(const Flow& reply) {
   return true;
 }
 
-std::optional<Endpoint> UdpNat::restore(const Flow& reply, const Endpoint& earlier) {
+std::optional<Endpoint> UdpNat::restore(const Flow& reply, const std::optional<TrackedFlow>& mistaken,
+                                        const Endpoint& earlier) {
   const Endpoint& player = reply.client;
-  const std::optional<TrackedFlow> mistaken = told_.find(reply);
   // The server has sent this one before its last was settled.
   if (earlier.port != 0 && (!mistaken || mistaken->asked == Flow{player, earlier, Protocol::kUdp}))
     return earlier;

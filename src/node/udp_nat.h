@@ -27,7 +27,8 @@ class UdpNat {
   void begin_lap();
   void ask_again();
   // The service that `reply` is from, if it is one behind NAT. `earlier` is the last such answer.
-  std::optional<Endpoint> restore(const Flow& reply, const Endpoint& earlier);
+  std::optional<Endpoint> restore(const Flow& reply, const std::optional<TrackedFlow>& mistaken,
+                                  const Endpoint& earlier);
 
   BpfMap<bpf::WatchedFlow, bool> new_flows_;
   BpfMap<Endpoint, bpf::NatPlayer> players_;

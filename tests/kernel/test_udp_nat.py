@@ -146,6 +146,17 @@ def test_a_player_that_sends_just_behind_its_server_keeps_its_port(lab: Lab) -> 
             assert one.udp.recv(100) == b"state"
 
 
+def test_a_flush_that_takes_the_mistaken_entry_too_changes_no_port(lab: Lab) -> None:
+    with session(lab, V4, "redirect") as one:
+        time.sleep(NOTICED_WITHIN_S)
+        flush_conntrack(lab)
+        with lab.frozen(lab.backend(0, 0)):
+            one.server.sendto(b"state", one.player)
+            flush_conntrack(lab)
+        assert one.udp.recv(100) == b"state"
+        one.talk()
+
+
 def test_an_agents_restart_before_or_after_a_flush_changes_no_port(lab: Lab) -> None:
     with every_session(lab) as sessions:
         restart_agent(lab)
@@ -246,6 +257,43 @@ def test_known_issue_a_new_agent_knows_the_servers_of_flows_that_nat_has_forgott
         flush_conntrack(lab)
         restart_agent(lab)
         expect_datagrams(one)
+
+
+class WrongPortError(Exception):
+    """A datagram has not come from its session's port."""
+
+
+@pytest.mark.xfail(strict=True, raises=WrongPortError, reason="journal/flushed-nat.md")
+def test_known_issue_a_flow_whose_server_was_unknown_keeps_its_port_through_a_restart(lab: Lab) -> None:
+    with moved_server(lab, "container") as one:
+        one.talk()
+        restart_agent(lab)
+        one.udp.send(b"move")
+        if one.server.recvfrom(100)[1] != one.player:
+            raise WrongPortError
+
+
+@pytest.mark.xfail(strict=True, raises=WrongPortError, reason="journal/flushed-nat.md")
+def test_known_issue_a_container_and_the_host_may_use_one_port_for_one_player(lab: Lab) -> None:
+    published, _, port = WAYS["container-mapped"]
+    with (
+        open_server(lab, V4, BOX, port) as contained,
+        open_server(lab, V4, HOST, port) as plain,
+        lab.open(V4, UDP) as udp,
+    ):
+        servers = {published: contained, port: plain}
+        for asked, server in servers.items():
+            udp.sendto(b"join", (lab.vips[V4], asked))
+            player = server.recvfrom(100)[1]
+        time.sleep(NOTICED_WITHIN_S)
+        flush_conntrack(lab)
+        for asked in (published, port, published):
+            servers[asked].sendto(b"state", player)
+            assert udp.recvfrom(100)[1][1] == asked
+        flush_conntrack(lab)
+        contained.sendto(b"state", player)
+        if udp.recvfrom(100)[1][1] != published:
+            raise WrongPortError
 
 
 @pytest.mark.xfail(strict=True, raises=UnheardServerError, reason="journal/wildcard-and-firewall.md")
