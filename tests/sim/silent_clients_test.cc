@@ -1,6 +1,7 @@
 // A dead host's silent clients are found by probes, though forwarders crash while those are due.
 #include <gtest/gtest.h>
 
+#include "tests/known_issue.h"
 #include "tests/sim/steered.h"
 
 namespace ff::lab::sim {
@@ -58,6 +59,19 @@ TEST(SilentClients, AreResetThoughTheIngressOfTheirAnswersCrashes) {
     stage.crash(2, 1, after, 500ms);
     EXPECT_EQ(stage.left_hanging(), 0) << after / 1ms;
   }
+}
+
+// No record of them is left, so there is nobody to probe.
+TEST(KnownIssueSilentClients, AreResetThoughEveryHomeLosesItsMachine) {
+  Silent stage({1, 1, 1});
+  for (Process& forwarder : stage.fleet.forwarders) {
+    stage.world.timeline.after(300ms, [&] { forwarder.power_off(); });
+    stage.world.timeline.after(500ms, [&] { forwarder.power_on(); });
+  }
+  const ptrdiff_t hanging = stage.left_hanging();
+  expect_known_issue("were left hanging", [&] { EXPECT_EQ(hanging, 0) << "clients were left hanging"; });
+  for (Client& client : stage.players.clients()) client.begin_exchange();
+  EXPECT_EQ(stage.left_hanging(), 0);
 }
 
 }  // namespace

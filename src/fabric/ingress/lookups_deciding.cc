@@ -166,6 +166,7 @@ bool Lookups::drop_unanswerable(Case& open_case) {
 // A new flow may have no time to learn that the homes lag.
 bool Lookups::needs_hosts(const Case& open_case) const {
   return open_case.homes_fail(node_, seats_) || open_case.checks_homes(node_) ||
+         open_case.lacks_a_live_hosts_denial(node_) ||
          (node_.peers.has_quorum() && !open_case.quorum_answered(node_) &&
           is_short_of_time(node_, open_case));
 }
