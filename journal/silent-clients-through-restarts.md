@@ -13,3 +13,4 @@ Each test fails with only the other fix. `AreResetThoughTheirVotesComeFromALedge
 **Cost.** While a dead host's votes last, a seat that moves may probe its clients again. In `site-return-kept` and `site-return-empty` that was about a fifth more probes, in one run each. It was not measured at a large scale.
 
 **Left.** Of 7,000 such scripts, those that still leave clients hanging all have forwarders that never return. Nearly all leave too few sites for a verdict (`KnownIssueDeadlines.SilentClientsAreResetWhenTwoOfThreeSitesDie`).
+If the homes lose their ledgers as the host dies, no node has a record of its clients, so there is nobody to probe: `KnownIssueSilentClients.AreResetThoughEveryHomeLosesItsMachine`.
