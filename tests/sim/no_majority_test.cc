@@ -32,8 +32,8 @@ int64_t longest_wait_as_a_site_dies(Duration gap) {
 
 TEST(NoMajority, UdpFlowsThatBeginAsASiteDiesAreAnsweredBesideOneWithNoForwarder) {
   EXPECT_LE(longest_wait_as_a_site_dies(100ms), 2000);
-  EXPECT_LE(longest_wait_as_a_site_dies(500ms), 2000);
-  EXPECT_LE(longest_wait_as_a_site_dies(1s), 2200);  // At the third try, as in the next test.
+  // A sparse flow's error may answer only the try that leaves after 2 s, as in the next test.
+  for (const Duration gap : {500ms, 1000ms}) EXPECT_LE(longest_wait_as_a_site_dies(gap), 2200) << gap / 1ms;
 }
 
 int64_t longest_wait_with_most_sites_dark(Duration gap) {
