@@ -344,3 +344,21 @@ The lab of twelve nodes takes half of two cores while idle. There `test_a_server
 ### The last changes
 
 Read by a model-labelled tester who had written none of them, from b7d8a69 to d1815ad. All are as strict. `KnownIssueLateLedgers` now brings its ledgers back after 15 s, and its old 3 s are an ordinary test.
+
+From d1815ad to 70022b4, a model-labelled developer read every change that others had made to an existing test. It ran only the dissector's.
+
+| Change | Verdict |
+|---|---|
+| A firewall that drops a UDP player's datagrams need not be noticed while its server goes on sending. | **Weaker,** with a twin: `test_a_spectator_whose_keepalives_are_dropped_goes_on`. The old demand is an expected failure, for one of its four cases. |
+| A client that may ignore its server's RST is probed twice only after its agent's restart. With no absence the RST passes with one probe (`OldReset`). | **Weaker** with no absence, where the old test demanded two. Stricter after a restart. |
+| `KnownIssueRestored.NoForwarderServesWithAMembershipThatLacksALiveHost` is gone. | `RestoredEtcd` demands that nobody is reset, which was its purpose, but with no real etcd. |
+| The two tests of flows that share a closed port's errors are ordinary, and are told of each datagram that finds no socket. | As strict, if the kernel tells. `AClosedPort.ThatSendsNobodyAnErrorEndsNoFlow` is their twin. |
+| The tests of late ledgers fill etcd's list of closed tuples, and the small fabric has no list. | As strict: the list would hide a fault in the ledgers. The old expected failure is `ListedTuples.StayClosedThoughAgentsRestartAndLedgersAreLate`. |
+| The stray member's test waits until its node is disowned and 2 s more, not 30 s. | It would miss a mark that came later than that. |
+| The dissector's tunnel was to show site 4, when its version had become 4. | **Wrong,** and it failed. Its input has the new version now. |
+| Expected failures that became ordinary: a removed service or address, a lost drain, a claim with no namespace, a BGP session that was never up, datagrams that came twice, no BTF, a lossy host, an old ledger | As strict or stricter. What is left of the drain, the claim, the session and the ledger has new expected failures. |
+
+### Drills on three cores
+
+`agent-restart` and `lossy-network` held in 4 runs of 4. `slow-router` failed 4 of 9, and 3 of 5 on 68673a8; `all-forwarders-killed` failed 4 of 9, and 0 of 5 on 68673a8. The machine's load average was about 35.
+The failures that were read were deadlines missed by up to about 100 ms, and once four refusals in a calm. Both drills run alone in CI, and need more than three cores. Their failures were not traced further.
