@@ -20,3 +20,7 @@ Test: `test_a_host_moves_with_its_players_however_long_etcd_takes_to_record_it`.
 
 **An etcd that nobody follows.** Found by reading. A member that was restored alone, or a marked etcd, answered the question, and the host died unheard. The same read now fetches the cluster's recorded id and the mark.
 Test: `test_nor_does_it_move_on_the_word_of_an_etcd_that_the_others_do_not_follow`.
+
+**Open: a second restart.** A model-labelled tester restarted the agent again before etcd had the move. `owner.json` then has only the new address, so it does not read at the old one, and its players are reset.
+No fix was tried; that file would have to keep both until the membership shows the new one. The move itself lost about 50 datagrams of 7 players, in a gap of under a second.
+Test: `test_known_issue_a_moved_agent_may_restart_before_etcd_has_its_address`.

@@ -17,6 +17,10 @@ from loopback_fabric import PROGRAM, Fabric, endpoint, eventually, flowfabric
 AGENT = "west-agent"
 
 
+class TakenForDeadError(Exception):
+    pass
+
+
 def refusal(fabric: Fabric, node: str) -> str:
     done = subprocess.run(
         [PROGRAM, "agent", "--config", fabric.file(node)], capture_output=True, text=True, timeout=20
@@ -322,6 +326,23 @@ def test_a_host_moves_with_its_players_however_long_etcd_takes_to_record_it(fabr
         eventually(lambda: next_user.bind(former) is None)
     assert fabric.status("west-forwarder")["dead_nodes"] == []
     assert fabric.play(port)[0] == "west"
+
+
+@pytest.mark.xfail(strict=True, raises=TakenForDeadError, reason="owner.json has only the new address")
+def test_known_issue_a_moved_agent_may_restart_before_etcd_has_its_address(fabric: Fabric) -> None:
+    def hold_up_writes(request: bytes) -> None:
+        if b"request_put" in request:
+            threading.Event().wait()
+
+    behind_a_link(fabric, AGENT).on_request = hold_up_writes
+    fabric.edit(AGENT, ".2:7010", ".7:7110")
+    fabric.restart(AGENT)
+    time.sleep(3)
+    assert fabric.status("west-forwarder")["dead_nodes"] == []
+    fabric.restart(AGENT)
+    time.sleep(3)
+    if fabric.status("west-forwarder")["dead_nodes"]:
+        raise TakenForDeadError
 
 
 def test_a_host_moves_with_its_players_though_the_first_member_of_etcd_is_dark(fabric: Fabric) -> None:
