@@ -53,5 +53,19 @@ TEST(KnownIssueNoMajority, AUdpFlowThatTriesOnceASecondIsRefusedInTime) {
   expect_known_issue("refused late", [&] { EXPECT_LE(wait_ms, 2000) << "flows were refused late"; });
 }
 
+// The two sites that are left lower their routes, and count no stay until the router may have followed.
+TEST(KnownIssueNoMajority, ASteadyUdpFlowIsRefusedInTimeAsTheMajorityIsLost) {
+  Routed stage(punctual_plan({1, 1, 1, 1, 1}, /*udp=*/1, 100ms, Kind::kMixed));
+  for (const SiteId site : {3, 4}) stage.darken(site);
+  stage.run_for(4s);
+  stage.darken(2);
+  stage.run_for(300ms);
+  stage.players.connect_newcomers(48);
+  stage.run_for(6s);
+  const int64_t wait_ms = longest_wait_ms(stage);
+  EXPECT_LE(wait_ms, 3000);
+  expect_known_issue("refused late", [&] { EXPECT_LE(wait_ms, 2000) << "flows were refused late"; });
+}
+
 }  // namespace
 }  // namespace ff::lab::sim
