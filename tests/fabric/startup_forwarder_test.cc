@@ -386,5 +386,41 @@ TEST_F(StartupForwarderTest, AForwarderWhoseOwnIdItUsedIsStillHeard) {
   EXPECT_EQ(fabric_.count(Counter::kDatagramReplayed), 0);
 }
 
+// As behind a cut, where only the nodes that have not read of its registration still send to it.
+TEST_F(StartupForwarderTest, SoIsOneWhoseIdItUsedBeforeItWentBackToAnEarlierOne) {
+  const auto header_of = [&](Bytes datagram) {
+    return std::get<Opened>(Sealer(fabric_.settings.keys.cluster).open(datagram)).header;
+  };
+  const auto speak = [&] {
+    from_player(datagram_);
+    startup_->tick(fabric_.now);
+    return header_of(fabric_.tapped.back().bytes);
+  };
+  const auto for_its_predecessor = fabric_.tapped;
+  fabric_.restart_forwarders({1});
+  read_ = fabric_.tapped.size();
+  run_for(400ms);
+  const Header under_own_id = speak();
+  ASSERT_EQ(under_own_id.from, fabric_.forwarder(1).status().self.id);
+  deaf_ = true;
+  run_for(3s);
+  for (const auto& datagram : for_its_predecessor) {
+    if (datagram.to == 1) receive(datagram.bytes);
+  }
+  ASSERT_LT(speak().from, under_own_id.from);
+  fabric_.frozen.clear();
+  const size_t before = fabric_.tapped.size();
+  startup_->hand_over(fabric_.forwarder(1), fabric_.now);
+  fabric_.run_for(200ms);
+  size_t sent = 0;
+  for (const auto& datagram : std::span(fabric_.tapped).subspan(before)) {
+    const Header header = header_of(datagram.bytes);
+    if (header.from != under_own_id.from) continue;
+    ASSERT_GT(header.sequence, under_own_id.sequence) << "it would be dropped as replayed";
+    ++sent;
+  }
+  EXPECT_GT(sent, 0U);
+}
+
 }  // namespace
 }  // namespace ff
