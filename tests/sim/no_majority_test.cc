@@ -32,8 +32,13 @@ int64_t longest_wait_as_a_site_dies(Duration gap) {
 
 TEST(NoMajority, UdpFlowsThatBeginAsASiteDiesAreAnsweredBesideOneWithNoForwarder) {
   EXPECT_LE(longest_wait_as_a_site_dies(100ms), 2000);
-  // A sparse flow's error may answer only the try that leaves after 2 s, as in the next test.
+  // A sparse flow's error may answer only the try that leaves after 2 s, as in the known issues below.
   for (const Duration gap : {500ms, 1000ms}) EXPECT_LE(longest_wait_as_a_site_dies(gap), 2200) << gap / 1ms;
+}
+
+TEST(KnownIssueNoMajority, AUdpFlowThatTriesTwiceASecondAsASiteDiesIsAnsweredInTime) {
+  const int64_t wait_ms = longest_wait_as_a_site_dies(500ms);
+  expect_known_issue("answered late", [&] { EXPECT_LE(wait_ms, 2000) << "flows were answered late"; });
 }
 
 int64_t longest_wait_with_most_sites_dark(Duration gap) {
