@@ -47,7 +47,10 @@ A regression of that fix, **found by** a model-labelled tester. Of 300 players b
 
 **Cost.** After an absence, such a RST is later by a round trip, or by up to 1,020 ms for a client that answers no probe.
 
-**Left, by reading.** A kept RST does not outlast a second restart or a handover within that second. A client that has ignored the first probe is then told only when it sends.
+**A regression of this fix,** found by another model-labelled tester: a kept RST was lost in a handover or a second restart, and none of 40 silent players was reset.
+The hold now says that one is owed, in a bit that was unused, and the next agent begins its probes again. After such a handover it also asks all its servers again.
+
+**Open.** After an absence of 950 ms, a client whose firewall drops the probes was reset at 2.26 s, in place of 1.15 s: `KnownIssueOldReset.AClientThatAnswersNoProbeGetsItAtOnce`.
 
 **Tests.** `OldReset.*`.
 

@@ -3,6 +3,7 @@
 
 #include "packet/fragment.h"
 #include "tests/fabric/wired_fabric.h"
+#include "tests/known_issue.h"
 #include "wire/archive.h"
 
 namespace ff {
@@ -284,6 +285,27 @@ TEST_F(OldReset, ACopyWaitsTooButAnotherNumberPassesAndEndsTheProbes) {
   from_server({.seq = 76, .flags = tcp::kRst});
   fabric.run_for(2s);
   EXPECT_EQ(sent(), "PR");
+}
+
+TEST_F(OldReset, ItOutlastsAHandoverAndACrashAndIsSentOnce) {
+  restart_and_answer_with_reset();
+  for (const uint32_t id : {4, 5, 6}) fabric.hand_over(id);
+  fabric.run_for(300ms);
+  EXPECT_EQ(sent(), "PP");
+  for (const uint32_t id : {4, 5, 6}) fabric.crash_agent(id);
+  fabric.run_for(2s);
+  EXPECT_EQ(sent(), "PPPPR");
+  for (const uint32_t id : {4, 5, 6}) fabric.crash_agent(id);
+  fabric.run_for(2s);
+  EXPECT_EQ(sent(), "PPPPR");
+}
+
+using KnownIssueOldReset = OldReset;
+
+TEST_F(KnownIssueOldReset, AClientThatAnswersNoProbeGetsItAtOnce) {
+  restart_and_answer_with_reset();
+  fabric.run_for(500ms);
+  expect_known_issue("has no RST yet", [&] { EXPECT_TRUE(sent().ends_with('R')) << "it has no RST yet"; });
 }
 
 TEST_F(OldReset, WithNoAbsenceItPassesAtOnceWithOneProbe) {
