@@ -29,3 +29,10 @@ All of the fixes up to 68673a8 were then timed against 0.3.0. All six runs held.
 | `reset_ms.max` | 1,783, 1,792, 1,784 | 1,777, 1,786, 1,785 |
 
 That is 10% more CPU at the median.
+With the fixes up to a9a0bf1 it is 13%, and again all six held.
+
+| | 0.3.0 (c47b0ba) | a9a0bf1 |
+|---|---|---|
+| `cost.product_cpu_s` | 200, 189, 190 | 215, 217, 214 |
+| `fabric_delay_ms.p999` | 27.1, 11.8, 13.3 | 19.6, 18.6, 15.1 |
+| `reset_ms.max` | 1,780, 1,791, 1,777 | 1,776, 1,773, 1,770 |

@@ -6,4 +6,6 @@
 
 **Fix.** It inserts an inline table after the last one, and leaves the rest of the text as it is.
 
+**Cost.** None.
+
 **Test.** `test_a_backend_is_added_to_an_inline_list_too`.
