@@ -34,6 +34,8 @@ Tests: `RestoredTest.*ThoughTheRevisionWasRaisedAndCompacted`, and their twin `O
 That comparison passed over keys that had gone, and over the claims. But the fabric erases no drain, seating or fence of a registration, and erases a weight or a claim only after a write of a fence.
 So a node now misses those too. Of the claims it keeps only the last, since a restore that has lost any has lost that one. Release 0.3.0 erases empty records, so this begins once the fabric's record bars it.
 
+A model-labelled tester found a false mark in the first version: it still missed the last claim after seeing an agent of 0.3.0 release it, with no fence. A claim now counts only if its host ran a later release when it made it.
+
 The cost: up to five more reads at such a reconnection. Whoever deletes one of those keys by hand, while a node is away and etcd compacts, causes a mark that ends no node.
 Tests: `RestoredTest.ALostDrain...` and `LostWriteTest`, which has the twins.
 

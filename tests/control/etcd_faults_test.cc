@@ -335,6 +335,34 @@ TEST_F(LostWriteTest, NoneIsSuspectedOfWhatEndedInACompactedPast) {
   expect_no_sign("oblivion", [&] { operations.forget_host("s0", "h0", host_.host); });
 }
 
+// An agent of 0.3.0 that has yet to be upgraded writes no fence.
+TEST_F(LostWriteTest, NorOfAClaimWhoseReleaseTheNodeHasSeen) {
+  store_.claim_ports(host_, kPorts);
+  const std::string claim = store_.keys().claim(kPorts[0]);
+  KnownWrites known(forwarder());
+  for (const etcd::Entry& entry : run(etcd::Txn().read(store_.keys().fabric()).read(claim)).entries)
+    known.note(entry);
+  known.note({.key = claim, .modified = run(etcd::Txn().erase(claim)).revision, .deleted = true});
+  EXPECT_NO_THROW(known.check(store_.client(), store_.keys().members()));
+}
+
+TEST_F(LostWriteTest, NorOfOneThatSuchAnAgentReleasedWhileTheNodeWasAway) {
+  const auto register_with = [&](int wire_version) {
+    Registration host = decode_registration(run(etcd::Txn().read(host_.host_key)).find(host_.host_key), 0);
+    host.wire_version = wire_version;
+    run(etcd::Txn().put(host_.host_key, encode(host)));
+  };
+  for (const bool is_upgraded_since : {false, true}) {
+    register_with(0);
+    store_.claim_ports(host_, kPorts);
+    AbsentNode watcher(forwarder());
+    run(etcd::Txn().erase(store_.keys().claim(kPorts[0])));
+    if (is_upgraded_since) register_with(1);
+    pass_and_compact(Revision::kNone);
+    EXPECT_THROW(watcher.come_back(), etcd::Unavailable) << is_upgraded_since;
+  }
+}
+
 // Its commands erase an empty record, and write no fence.
 TEST_F(LostWriteTest, NorOfWhatRelease030MayHaveErased) {
   Operator(forwarder(), 60s).set_site_draining("s1", true);

@@ -16,6 +16,7 @@ std::string lack(const std::string& key, EtcdRevision revision) {
 void KnownWrites::note(const etcd::Entry& change) {
   if (!change.exists()) {
     last_deletion_ = change;
+    if (change.key == last_claim_.key) last_claim_ = {};
     return forget(change.key);
   }
   if (change.key == keys_.fabric()) bars_earlier_releases_ = decode_fabric(change).wire_version != 0;
@@ -108,8 +109,11 @@ void KnownWrites::check_last_changes(etcd::Client& client) const {
   const std::string fence = keys_.fence_of_claims(claim.host);
   const etcd::Outcome stored = client.run(etcd::Txn().read(last_claim_.key).read(fence).read(claim.host_key));
   const etcd::Entry life = stored.find(claim.host_key);
-  if (!stored.find(last_claim_.key).exists() && stored.find(fence).modified < last_claim_.modified &&
-      life.exists() && decode_registration(life, 0).node.id == claim.host)
+  if (stored.find(last_claim_.key).exists() || !life.exists()) return;
+  // An agent of 0.3.0 writes none, and its upgrade rewrites its registration.
+  const Registration host = decode_registration(life, 0);
+  if (host.wire_version == 0 || life.modified > last_claim_.modified) return;
+  if (host.node.id == claim.host && stored.find(fence).modified < last_claim_.modified)
     throw WentBack(lack(last_claim_.key, last_claim_.modified), /*is_proof=*/false);
 }
 
