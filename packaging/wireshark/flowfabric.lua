@@ -2,7 +2,7 @@
 -- Copy it to ~/.local/lib/wireshark/plugins, or run `tshark -X lua_script:flowfabric.lua`. It takes UDP port
 -- 7000, and any other whose datagrams parse. It does not check tags, so it needs no key.
 
-local VERSION, LENGTH_OFFSET, HEADER_BYTES, TAG_BYTES = 4, 30, 44, 12
+local VERSION, LENGTH_OFFSET, HEADER_BYTES, TAG_BYTES = 5, 30, 44, 12
 local CHANNELS = { [0] = "tunnel", "table", "liveness" }
 local REFUSALS = { [0] = "no backend", "table full", "conflict", "dead host", "busy", "timeout" }
 local CONTACTS = { [0] = "direct", "relayed", "suspect", "dead", "unheard" }

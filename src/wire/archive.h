@@ -11,7 +11,7 @@
 
 namespace ff {
 
-constexpr uint32_t kHandoverVersion = 5;
+constexpr uint32_t kHandoverVersion = 6;
 
 class Archive {
  public:

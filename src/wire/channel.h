@@ -6,7 +6,7 @@
 
 namespace ff {
 
-constexpr uint8_t kWireVersion = 4;
+constexpr uint8_t kWireVersion = 5;
 
 enum class Channel : uint8_t {
   kTunnel,    // Players' packets, and the gate's answers.
