@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.25)
-project(flowfabric VERSION 0.4.0 LANGUAGES CXX)
+project(flowfabric VERSION 0.5.0 LANGUAGES CXX)
 
 set(CMAKE_CXX_STANDARD 20)
 set(CMAKE_CXX_STANDARD_REQUIRED ON)
@@ -8,6 +8,8 @@ set(CMAKE_EXPORT_COMPILE_COMMANDS ON)
 add_compile_options(-Wall -Wextra -Wshadow -Wno-missing-field-initializers -Werror -g1)
 # Clang blames the caller of std::stable_sort for what libstdc++ 12 uses inside it.
 add_compile_options($<$<CXX_COMPILER_ID:Clang>:-Wno-deprecated-declarations>)
+# GCC takes a source file in a unit for a header, whose private types must not be members.
+add_compile_options($<$<CXX_COMPILER_ID:GNU>:-Wno-subobject-linkage>)
 
 find_package(absl REQUIRED)
 find_package(Boost 1.81 REQUIRED)
@@ -26,6 +28,8 @@ pkg_check_modules(prometheus REQUIRED IMPORTED_TARGET prometheus-cpp-core)
 pkg_check_modules(sodium REQUIRED IMPORTED_TARGET libsodium)
 pkg_check_modules(systemd REQUIRED IMPORTED_TARGET libsystemd)
 
+option(FLOWFABRIC_UNITS "Compile each folder as one unit" ON)
+
 include(cmake/bpf.cmake)
 include(cmake/layer.cmake)
 
@@ -34,6 +38,10 @@ add_layer(ff_core FOLDERS src/packet src/hashing src/membership src/wire src/tab
           USES absl::btree absl::flat_hash_map absl::flat_hash_set absl::inlined_vector Boost::headers fmt::fmt
                OpenSSL::Crypto PkgConfig::sodium)
 target_include_directories(ff_core PUBLIC src)
+target_precompile_headers(ff_core PRIVATE ${common_headers})
+# The experiments link their own versions in place of these.
+set_source_files_properties(src/fabric/agent.cc src/fabric/forwarder.cc src/fabric/home/rounds.cc
+                            PROPERTIES SKIP_UNITY_BUILD_INCLUSION ON)
 
 add_layer(ff_io FOLDERS src/io
           USES ff_core PkgConfig::bpf PkgConfig::mnl spdlog::spdlog Threads::Threads)
@@ -41,6 +49,7 @@ add_layer(ff_io FOLDERS src/io
 add_layer(ff_control FOLDERS src/control
           USES ff_io absl::strings CURL::libcurl nlohmann_json::nlohmann_json PkgConfig::prometheus
                tomlplusplus::tomlplusplus)
+target_precompile_headers(ff_control PRIVATE ${common_headers} <nlohmann/json.hpp> <spdlog/spdlog.h>)
 target_compile_definitions(ff_control PRIVATE FLOWFABRIC_VERSION="${PROJECT_VERSION}")
 
 add_layer(ff_node FOLDERS src/node
@@ -64,16 +73,18 @@ include(lab/kernel/bird_files.cmake)
 
 file(GLOB cli_sources CONFIGURE_DEPENDS cli/*.cc)
 add_executable(flowfabric ${cli_sources})
+set_target_properties(flowfabric PROPERTIES UNITY_BUILD ${FLOWFABRIC_UNITS} UNITY_BUILD_BATCH_SIZE 0)
 target_link_libraries(flowfabric PRIVATE ff_node absl::time CLI11::CLI11)
 set_source_files_properties(cli/program.cc PROPERTIES COMPILE_DEFINITIONS FLOWFABRIC_VERSION="${PROJECT_VERSION}")
 
-file(GLOB lab_cli_sources CONFIGURE_DEPENDS cli/lab/*.cc)
-add_executable(flowfabric-lab ${lab_cli_sources} cli/program.cc)
+# `flowfabric drill`, `lab` and `simulate` run this.
+add_executable(flowfabric-lab cli/program.cc)
+add_folders(flowfabric-lab cli/lab)
 target_link_libraries(flowfabric-lab PRIVATE ff_lab ff_sim CLI11::CLI11)
-add_dependencies(flowfabric flowfabric-lab)  # `flowfabric drill` runs it.
 
 file(GLOB bench_sources CONFIGURE_DEPENDS bench/*.cc)
 add_executable(flowfabric-bench ${bench_sources})
+target_precompile_headers(flowfabric-bench PRIVATE ${common_headers} <nlohmann/json.hpp>)
 target_link_libraries(flowfabric-bench PRIVATE ff_node ff_lab CLI11::CLI11)
 add_bpf_object(flowfabric-bench bench/bpf/xdp_relay.cc)
 

@@ -17,17 +17,17 @@ constexpr Duration kRateWindow = 1s;
 constexpr Duration kViewLasts = 100ms;
 
 // A site, or one of its forwarders.
-struct Target {
+struct SiteTarget {
   std::string name;
   SiteId site = 0;
   std::optional<uint16_t> forwarder;
 };
 
-Target site_target(const Session& session) {
+SiteTarget site_target(const Session& session) {
   return {session.options.target, session.operations.site_named(session.options.target)};
 }
 
-Target forwarder_target(const Session& session) {
+SiteTarget forwarder_target(const Session& session) {
   const std::vector<std::string> parts = session.target_parts("SITE/NUMBER", 2, 2);
   uint32_t number = 0;
   if (!absl::SimpleAtoi(parts[1], &number) || number >= kMaxForwardersPerSite) {
@@ -36,14 +36,14 @@ Target forwarder_target(const Session& session) {
   return {parts[0], session.operations.site_named(parts[0]), number};
 }
 
-bool set_draining(Session& session, const Target& target, bool draining, const Premise& premise = {}) {
+bool set_draining(Session& session, const SiteTarget& target, bool draining, const Premise& premise = {}) {
   return target.forwarder
              ? session.operations.set_forwarder_draining(target.name, *target.forwarder, draining, premise)
              : session.operations.set_site_draining(target.name, draining, premise);
 }
 
 // `left` is the count of players' packets since the forwarders started.
-DrainProgress count_packets(Session& session, Survey& survey, const Target& target) {
+DrainProgress count_packets(Session& session, Survey& survey, const SiteTarget& target) {
   session.surveyor.ask_forwarders(survey, target.site);
   uint64_t packets = 0;
   bool withdrawn = true;
@@ -59,7 +59,7 @@ DrainProgress count_packets(Session& session, Survey& survey, const Target& targ
 }
 
 // A drain has ended when the routers send no more players.
-DrainProgress packet_rate(Session& session, Survey& survey, const Target& target) {
+DrainProgress packet_rate(Session& session, Survey& survey, const SiteTarget& target) {
   const DrainProgress before = count_packets(session, survey, target);
   if (!before.left) return {};
   std::this_thread::sleep_for(kRateWindow);
@@ -68,7 +68,7 @@ DrainProgress packet_rate(Session& session, Survey& survey, const Target& target
   return {*after.left - *before.left, after.heard};
 }
 
-void drain(Session& session, const Target& target) {
+void drain(Session& session, const SiteTarget& target) {
   Survey survey = session.survey();
   session.change(survey, [&] {
     if (target.forwarder) survey.sites[target.site].forwarder(*target.forwarder);  // Throws if there is none.
@@ -78,7 +78,7 @@ void drain(Session& session, const Target& target) {
   follow_drain(session, "packets a second", [&] { return packet_rate(session, survey, target); });
 }
 
-void undrain(Session& session, const Target& target) {
+void undrain(Session& session, const SiteTarget& target) {
   set_draining(session, target, false);
   Survey survey = session.surveyor.read(session.operations);
   const SurveyedSite& site = survey.sites[target.site];
@@ -95,7 +95,7 @@ void undrain(Session& session, const Target& target) {
 }
 
 void remove_forwarder(Session& session) {
-  const Target target = forwarder_target(session);
+  const SiteTarget target = forwarder_target(session);
   const uint16_t number = target.forwarder.value_or(0);
   std::optional<NodeId> checked;
   session.heed_patiently([&] {
@@ -139,7 +139,7 @@ void retire_surveyed(Session& session, Survey& survey, SiteId site) {
 }
 
 void retire_site(Session& session) {
-  const Target target = site_target(session);
+  const SiteTarget target = site_target(session);
   Survey survey = session.options.force ? session.surveyor.read(session.operations) : Survey();
   session.heed_patiently([&] {
     survey = session.survey();
@@ -153,7 +153,7 @@ void retire_site(Session& session) {
   session.report(fmt::format("the hosts and forwarders of {} are retired", target.name), {{"retired", true}});
 }
 
-void add_drains(CLI::App& group, const std::string& form, Target (*target_of)(const Session&)) {
+void add_drains(CLI::App& group, const std::string& form, SiteTarget (*target_of)(const Session&)) {
   add_operator_command(group, "drain", "Withdraw the route, so that players move; voting goes on",
                        [target_of](Session& session) { drain(session, target_of(session)); })
       .target(form)

@@ -167,7 +167,7 @@ def main() -> None:
     parser.add_argument("--jobs", type=int, default=1, help="drills at once; each takes 1 to 2 cores")
     args = parser.parse_args()
     study = STUDIES[args.study]
-    subprocess.run(["cmake", "--build", BUILD, "--target", *study.designs], check=True, stdout=2)
+    subprocess.run(["cmake", "--build", BUILD, "--target", "flowfabric-lab", *study.designs], check=True, stdout=2)
 
     scenarios = sorted((HERE / args.study / "drills").glob("*.toml"))
     runs = defaultdict(list)

@@ -12,8 +12,8 @@ namespace {
 
 // A trunk that talks to all the others sends, and gets, about one bundle in this time.
 constexpr Duration kBundleGap = 60us;
-constexpr Duration kPass = 500us;
-constexpr Duration kIdleWait = 20ms;
+constexpr Duration kTrunkPass = 500us;
+constexpr Duration kTrunkIdleWait = 20ms;
 
 struct BundleHeader {
   uint64_t sent_before;
@@ -61,7 +61,7 @@ RelayFigures Trunk::figures() const {
 // Datagrams wait in their sockets between two passes, so a pass counts their time from the last.
 void Trunk::run_outward(const std::stop_token& stop) {
   pthread_setname_np(pthread_self(), "trunk-out");
-  const Duration period = std::max(kPass, std::ssize(ends_) * kBundleGap);
+  const Duration period = std::max(kTrunkPass, std::ssize(ends_) * kBundleGap);
   for (Time last_pass = lab_now(); !stop.stop_requested();) {
     const Time began = lab_now();
     for (size_t read = 0; read < inlets_.size();) {
@@ -102,14 +102,14 @@ void Trunk::run_inward(const std::stop_token& stop) {
   Poller poller;
   poller.watch(from_machines_.fd(), 0);
   while (!stop.stop_requested()) {
-    poller.wait_until(clock_now() + kIdleWait);
+    poller.wait_until(clock_now() + kTrunkIdleWait);
     const Time began = lab_now();
     {
       const std::scoped_lock lock(mutex_);
       for (const Datagram& bundle : from_machines_.receive()) unpack(bundle, began);
       to_nodes_.flush();
     }
-    if (from_machines_.drained()) std::this_thread::sleep_for(began + kPass - lab_now());
+    if (from_machines_.drained()) std::this_thread::sleep_for(began + kTrunkPass - lab_now());
   }
 }
 

@@ -7,7 +7,7 @@
 namespace ff::lab::sim {
 namespace {
 
-constexpr Duration kAddedDelay = 1s;
+constexpr Duration kCrowdsDelay = 1s;
 constexpr Duration kDeadline = 2s;
 constexpr Duration kQuickRouter = 500ms;
 constexpr Duration kCalmAfter = 3s;
@@ -18,10 +18,10 @@ void check_delay(const World& world, const Connection& connection) {
   if (!world.plan.traffic.retransmit || connection.server->died || connection.reset_by_fabric) return;
   const Duration worst = std::max(connection.streams[0].worst_delay, connection.streams[1].worst_delay);
   const Duration added = worst - path_delay(world.plan, connection, connection.server->site);
-  if (added <= kAddedDelay) return;
+  if (added <= kCrowdsDelay) return;
   const Duration excused = time_without_path(world.plan, world.outages, connection, world.now()) +
                            std::max(Duration{}, world.plan.convergence - kQuickRouter);
-  if (added > kAddedDelay + excused) {
+  if (added > kCrowdsDelay + excused) {
     throw Violation(Breach::kLateDelivery, fmt::format("{} was {} ms late, of which {} are excused",
                                                        connection.name(), added / 1ms, excused / 1ms));
   }

@@ -8,7 +8,7 @@ namespace ff::lab::sim {
 namespace {
 
 constexpr Duration kListenPeriod = Outages::kSamplePeriod;
-constexpr Duration kLongOutage = 1s;
+constexpr Duration kLongGap = 1s;
 constexpr Duration kReturnSeenWithin = 300ms;
 
 }  // namespace
@@ -63,7 +63,7 @@ void Router::note_staffing() {
     const Time since = staffing.none_since.value_or(world_.now());
     const bool is_staffed = std::ranges::any_of(fleet_.forwarders_of(site), &Process::running);
     staffing.none_since = is_staffed ? std::nullopt : std::optional(since);
-    if (world_.now() - since > kLongOutage)
+    if (world_.now() - since > kLongGap)
       staffing.missed_until = world_.now() + kReturnSeenWithin + world_.plan.convergence;
   }
 }

@@ -8,7 +8,7 @@ namespace ff::lab::sim {
 namespace {
 
 // The verdicts and answers that the last faults set off are still under way for this long.
-constexpr Duration kAftermath = 1500ms;
+constexpr Duration kStillUnderWay = 1500ms;
 
 void add_breaches(Breaches& total, const Breaches& more) {
   for (size_t breach = 0; breach < total.size(); ++breach) {
@@ -86,7 +86,7 @@ class Run {
     world_.network.set_weather({});
     players_.settle();
     faults_.restore_backends();
-    world_.timeline.run_for(kAftermath);
+    world_.timeline.run_for(kStillUnderWay);
     progress_.require_ready();
     world_.timeline.trace("PHASE of exams");
     progress_.require_open_connections_work();

@@ -10,7 +10,7 @@ namespace ff::lab {
 namespace {
 
 namespace asio = boost::asio;
-using asio::ip::tcp;
+using Tcp = asio::ip::tcp;
 using boost::system::error_code;
 
 // A round writes to each machine once. After a site's loss that is nearly all of them.
@@ -19,7 +19,7 @@ constexpr Duration kRoundPerMachine = 500us;
 
 static_assert(std::is_trivially_copyable_v<Observation>);
 
-tcp::endpoint to_asio(const IpAddress& address, uint16_t port) {
+Tcp::endpoint to_asio(const IpAddress& address, uint16_t port) {
   return {asio::ip::make_address(address.to_string()), port};
 }
 
@@ -27,7 +27,7 @@ tcp::endpoint to_asio(const IpAddress& address, uint16_t port) {
 // posted.
 class Intake : public std::enable_shared_from_this<Intake> {
  public:
-  Intake(tcp::socket socket, std::deque<Mailbox>& mailboxes)
+  Intake(Tcp::socket socket, std::deque<Mailbox>& mailboxes)
       : socket_(std::move(socket)), mailboxes_(mailboxes) {}
 
   void read() {
@@ -56,7 +56,7 @@ class Intake : public std::enable_shared_from_this<Intake> {
     if (filled_bytes_ > 0) std::memmove(letters_.data(), &letters_[whole], filled_bytes_);
   }
 
-  tcp::socket socket_;
+  Tcp::socket socket_;
   std::deque<Mailbox>& mailboxes_;
   std::array<Observation, 4096> letters_;
   size_t filled_bytes_ = 0;
@@ -75,7 +75,7 @@ class Courier::Receiver {
 
  private:
   void accept() {
-    acceptor_.async_accept([this](error_code error, tcp::socket socket) {
+    acceptor_.async_accept([this](error_code error, Tcp::socket socket) {
       if (!error) std::make_shared<Intake>(std::move(socket), mailboxes_)->read();
       accept();
     });
@@ -83,7 +83,7 @@ class Courier::Receiver {
 
   std::deque<Mailbox>& mailboxes_;
   asio::io_context context_{1};
-  tcp::acceptor acceptor_;
+  Tcp::acceptor acceptor_;
   std::jthread thread_;
 };
 
@@ -92,8 +92,8 @@ class Courier::Sender {
   Sender(const Endpoint& own, const std::vector<Endpoint>& gateways, std::deque<Mailbox>& mailboxes) {
     for (size_t worker = 0; worker < gateways.size(); ++worker) {
       if (gateways[worker].address == own.address) continue;
-      const tcp::endpoint machine = to_asio(gateways[worker].address, own.port);
-      routes_.try_emplace(machine, tcp::socket(context_))
+      const Tcp::endpoint machine = to_asio(gateways[worker].address, own.port);
+      routes_.try_emplace(machine, Tcp::socket(context_))
           .first->second.mailboxes.push_back(&mailboxes[worker]);
     }
   }
@@ -105,7 +105,7 @@ class Courier::Sender {
   void start() {
     for (auto& [machine, route] : routes_) {
       route.socket.connect(machine);
-      route.socket.set_option(tcp::no_delay(true));
+      route.socket.set_option(Tcp::no_delay(true));
       route.socket.non_blocking(true);
     }
     done_ = std::async(std::launch::async, [this] { run(); });
@@ -118,7 +118,7 @@ class Courier::Sender {
 
  private:
   struct Route {
-    tcp::socket socket;
+    Tcp::socket socket;
     std::vector<Mailbox*> mailboxes;
     std::vector<uint8_t> unsent;
   };
@@ -134,8 +134,8 @@ class Courier::Sender {
       route.socket.non_blocking(false);
       send(route);
     }
-    for (auto& [machine, route] : routes_) route.socket.shutdown(tcp::socket::shutdown_send);
-    for (auto& [machine, route] : routes_) route.socket.wait(tcp::socket::wait_read);
+    for (auto& [machine, route] : routes_) route.socket.shutdown(Tcp::socket::shutdown_send);
+    for (auto& [machine, route] : routes_) route.socket.wait(Tcp::socket::wait_read);
   }
 
   // A machine that takes nothing does not hold up the others.
@@ -153,7 +153,7 @@ class Courier::Sender {
   }
 
   asio::io_context context_;
-  std::map<tcp::endpoint, Route> routes_;
+  std::map<Tcp::endpoint, Route> routes_;
   std::vector<Observation> taken_;
   std::atomic<bool> finishes_ = false;
   std::future<void> done_;

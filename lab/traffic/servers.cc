@@ -5,7 +5,7 @@ namespace {
 
 using Kind = Observation::Kind;
 
-constexpr size_t kBatch = 16;
+constexpr size_t kServersBatch = 16;
 constexpr size_t kMostStrangers = 1 << 16;  // Past this a SYN is answered and forgotten, as with SYN cookies.
 constexpr Duration kThawPoll = 2ms;
 
@@ -34,7 +34,7 @@ void Servers::receive(int host, uint16_t channel, Bytes packet, Time now) {
   const std::optional<Message> message = decode(packet, Direction::kToServer, now);
   if (!message || message->tuple.group >= plan_.groups.size()) return;
   index_.prefetch(waiting_.emplace_back(Handed{key_of(message->tuple, servers[channel]), *message}).key);
-  if (waiting_.size() == kBatch) handle_waiting(now);
+  if (waiting_.size() == kServersBatch) handle_waiting(now);
 }
 
 void Servers::advance(Time now) {
@@ -49,7 +49,7 @@ bool Servers::finish(uint32_t most) {
 
 // In batches, so that the cache misses of several look-ups overlap.
 void Servers::handle_waiting(Time now) {
-  std::array<uint32_t, kBatch> slots{};
+  std::array<uint32_t, kServersBatch> slots{};
   size_t known = 0;
   for (const Handed& handed : waiting_) {
     if (const auto found = index_.find(handed.key); found != index_.end()) {

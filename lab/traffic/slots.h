@@ -66,7 +66,8 @@ class Slots {
   }
 
   void give_back(uint32_t slot) {
-    (*this)[slot] = T{};
+    std::destroy_at(&(*this)[slot]);
+    std::construct_at(&(*this)[slot]);
     free_.push_back(slot);
   }
 

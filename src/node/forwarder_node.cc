@@ -14,7 +14,7 @@ namespace {
 // After a withdrawal, the players have left when none has been heard for kQuiet.
 constexpr Duration kQuiet = 300ms;
 constexpr Duration kLongestGoodbye = 5s;
-constexpr Duration kLastWordPatience = 1s;
+constexpr Duration kRetirePatience = 1s;
 // Few enough that their table entries are still in the cache when their turn comes.
 constexpr size_t kPacketsPerCall = 256;
 
@@ -211,7 +211,7 @@ void ForwarderWorker::run(Announcer& announcer, std::optional<Predecessor> prede
   }
   if (startup) std::exchange(startup, nullptr)->hand_over(node.forwarder());
   if (loop_.run(node, control) == PacketLoop::End::kHandedOver) return;
-  if (!control.retire(kLastWordPatience)) spdlog::warn("etcd did not hear that this forwarder has stopped");
+  if (!control.retire(kRetirePatience)) spdlog::warn("etcd did not hear that this forwarder has stopped");
 }
 
 void run_forwarder(const Config& config, Start start) {

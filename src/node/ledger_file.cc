@@ -23,25 +23,25 @@ namespace {
 // The layout of a Ledger, and the wire's version in which msg::Listed last changed.
 constexpr std::string_view kFormat = "3 3";
 constexpr std::string_view kNarrowFormat = "2 3";  // Its chains lack their last four bytes, `voted_in`.
-constexpr size_t kStepBytes = size_t{1} << 18;
+constexpr size_t kLedgerStepBytes = size_t{1} << 18;
 constexpr size_t kMostBytes = size_t{1} << 33;
 constexpr const char* kName = "ledger";
 // A killed forwarder's lock goes at about the same time as its sockets, which this one has bound.
-constexpr Duration kLockPatience = 50ms;
+constexpr Duration kLedgerLockPatience = 50ms;
 constexpr Duration kTryAgainAfter = 10s;
 
-using Stamp = std::array<char, 240>;
+using LedgerStamp = std::array<char, 240>;
 
 struct Head {
   uint64_t id;
   Time written_at;
-  Stamp stamp;
+  LedgerStamp stamp;
 };
 
 // What must be the same for the ledger to be trusted.
-Stamp stamp_of(std::string_view format, const Config& config, const Descriptor& file) {
+LedgerStamp stamp_of(std::string_view format, const Config& config, const Descriptor& file) {
   const TableOwner owner = TableOwner::of(config, file.get());
-  Stamp stamp{};
+  LedgerStamp stamp{};
   fmt::format_to_n(stamp.data(), stamp.size(), "{} {} {} {} {} {} {}", format, owner.fabric, config.node.site,
                    config.forwarder_number, owner.inode, owner.born,
                    read_small_file("/proc/sys/kernel/random/boot_id"));
@@ -75,7 +75,7 @@ Descriptor lock(const Config& config) {
       fmt::format("ledger-{}-{}", config.sites[config.node.site], config.forwarder_number);
   Descriptor file(checked(open(path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC | O_NOFOLLOW, 0600),
                           "cannot open " + path.string()));
-  for (const Time end = clock_now() + kLockPatience; flock(file.get(), LOCK_EX | LOCK_NB) < 0;) {
+  for (const Time end = clock_now() + kLedgerLockPatience; flock(file.get(), LOCK_EX | LOCK_NB) < 0;) {
     if (clock_now() > end) throw std::runtime_error("another forwarder is using " + path.string());
     std::this_thread::sleep_for(1ms);
   }
@@ -110,7 +110,7 @@ LedgerFile::LedgerFile(const Config& config, Descriptor locked, bool is_successo
   checked(pread(file_.get(), &head, sizeof head, 0), "cannot read the ledger");
   size_ = static_cast<size_t>(checked(lseek(file_.get(), 0, SEEK_END), "cannot read the ledger"));
   const bool may_be_old = witnessed == Time{} ? !is_successor : head.written_at < witnessed;
-  const bool is_sound = head.id != 0 && size_ % kStepBytes == 0 && size_ <= kMostBytes && !may_be_old;
+  const bool is_sound = head.id != 0 && size_ % kLedgerStepBytes == 0 && size_ <= kMostBytes && !may_be_old;
   if (is_sound && !is_successor && head.stamp == stamp_of(kNarrowFormat, config, file_) &&
       widen_chains(config.settings.shards)) {
     head.stamp = wanted.stamp;
@@ -120,7 +120,7 @@ LedgerFile::LedgerFile(const Config& config, Descriptor locked, bool is_successo
     if (is_successor) throw std::runtime_error("this program cannot go on with the running one's ledger");
     checked(ftruncate(file_.get(), 0), "cannot empty the ledger");
     size_ = 0;
-    if (!grow(kStepBytes)) throw std::runtime_error("there is no room for the ledger");
+    if (!grow(kLedgerStepBytes)) throw std::runtime_error("there is no room for the ledger");
     head = wanted;
     head.written_at = std::max(clock_now(), witnessed + 1us);
     witness_.set_written_at(head.written_at);
@@ -139,7 +139,7 @@ bool LedgerFile::widen_chains(size_t shards) {
   const size_t bytes = size_ - sizeof(Head);
   const size_t added = shards * (sizeof(Wide) - sizeof(Narrow));
   if (bytes < blocks_at || !reserve(bytes + added)) return false;
-  const Stamp none{};
+  const LedgerStamp none{};
   checked(pwrite(file_.get(), &none, sizeof none, offsetof(Head, stamp)), "cannot write the ledger");
   std::memmove(start() + blocks_at + added, start() + blocks_at, bytes - blocks_at);
   for (size_t shard = shards; shard-- > 0;) {
@@ -179,7 +179,7 @@ bool LedgerFile::reserve(size_t bytes) {
   size_ = std::clamp<off_t>(lseek(file_.get(), 0, SEEK_END), 0, kMostBytes);
   if (needed <= size_) return true;
   if (clock_now() < is_full_until_) return false;
-  if (grow((needed + kStepBytes - 1) / kStepBytes * kStepBytes)) return true;
+  if (grow((needed + kLedgerStepBytes - 1) / kLedgerStepBytes * kLedgerStepBytes)) return true;
   is_full_until_ = clock_now() + kTryAgainAfter;
   spdlog::warn("forwarder.state_dir has no room for the whole ledger, so a crash may lose votes");
   return false;

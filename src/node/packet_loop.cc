@@ -13,7 +13,7 @@
 namespace ff {
 namespace {
 
-enum Source : uint8_t { kPackets, kKnock, kDoorbell, kSignals, kSuccessor };
+enum LoopSource : uint8_t { kPackets, kKnock, kDoorbell, kSignals, kSuccessor };
 
 // A packet that ends a sleep may, for all we know, have arrived at its start.
 constexpr Duration kLongestSleep = 25ms;

@@ -13,7 +13,7 @@ constexpr size_t kMostServers = 1024;
 constexpr Duration kUnansweredFor = kOutageAllowed + 1200ms;
 constexpr uint32_t kSentLatelyMs = 1000;
 
-uint32_t milliseconds_now() {
+uint32_t coarse_milliseconds() {
   timespec now{};
   clock_gettime(CLOCK_MONOTONIC_COARSE, &now);
   return static_cast<uint32_t>(now.tv_sec * 1000 + now.tv_nsec / 1'000'000);
@@ -65,7 +65,7 @@ std::vector<Flow> VanishedServers::find_lost(Time read_at) {
     if (!flow || flow->service != asked.service) continue;
     const auto known = earlier.find(asked);
     const bool is_told = known != earlier.end() && known->second.told_of_ms == flow->asked_at_ms;
-    if ((known == earlier.end() || is_told) && milliseconds_now() - flow->asked_at_ms > kSentLatelyMs)
+    if ((known == earlier.end() || is_told) && coarse_milliseconds() - flow->asked_at_ms > kSentLatelyMs)
       continue;
     Sender& sender = senders_[asked] = known != earlier.end() ? known->second : Sender{clock_now()};
     if (is_told || read_at - sender.since < kUnansweredFor) continue;

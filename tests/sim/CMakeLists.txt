@@ -1,6 +1,7 @@
 file(GLOB sim_tests CONFIGURE_DEPENDS *_test.cc)
 add_executable(test_sim ${sim_tests})
 target_link_libraries(test_sim PRIVATE ff_sim GTest::gtest_main)
+target_precompile_headers(test_sim PRIVATE stage.h)
 gtest_discover_tests(test_sim DISCOVERY_MODE PRE_TEST PROPERTIES LABELS sim)
 
 # Any change gives the seeds other runs, so each known issue has a bound: journal/bounded-known-issues.md.

@@ -11,7 +11,7 @@ constexpr Duration kLeastMargin = 200ms;  // Linux's.
 constexpr Duration kHarmlessTimeout = 460ms;
 constexpr Duration kLongestRoundTrip = kClientRetriesAfter / 2;  // A longer one may be that of a resend.
 constexpr Duration kYoungFor = 10s;
-constexpr Duration kBetweenLooks = 2 * kBeat;
+constexpr Duration kBetweenScans = 2 * kBeat;
 constexpr Duration kGuardsTick = kBeat / 5;
 constexpr Duration kHeardWithin = kOutageAllowed;  // Of the gap's beginning. Later, nothing is left to gain.
 constexpr size_t kMostClients = size_t{1} << 14;
@@ -116,7 +116,7 @@ void YoungClients::follow_server(const Hold& hold, const Packet& packet) {
 
 Time YoungClients::tick() {
   const Time now = node_.now();
-  if (now >= looked_at_ + kBetweenLooks) {
+  if (now >= looked_at_ + kBetweenScans) {
     looked_at_ = now;
     absl::erase_if(clients_, [&](auto& entry) { return !is_still_young(entry.first, entry.second); });
   }
