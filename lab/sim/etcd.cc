@@ -116,7 +116,7 @@ void Etcd::claim(ServicePort port, NodeId host) {
 }
 
 void Etcd::request(SiteId from, const MembershipChange& change) {
-  timeline_.after(timeline_.random().between(1ms, kSlowestWrite), [this, from, change] {
+  timeline_.after(timeline_.random(Chance::kEtcd).between(1ms, kSlowestWrite), [this, from, change] {
     if (reachable(from)) std::visit([this](const auto& write) { apply(write); }, change);
   });
 }
@@ -187,7 +187,8 @@ void Etcd::publish(SiteId site_id) {
     if (snapshot->revision <= site.view->revision) return;
     site.view = snapshot;
     for (Watcher& watcher : site.watchers) {
-      timeline_.after(timeline_.random().up_to(kSlowestWatch), [&watcher, snapshot] { watcher(snapshot); });
+      timeline_.after(timeline_.random(Chance::kEtcd).up_to(kSlowestWatch),
+                      [&watcher, snapshot] { watcher(snapshot); });
     }
   });
 }

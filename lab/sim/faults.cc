@@ -10,22 +10,24 @@ constexpr uint32_t kUsualWeight = 100;
 }  // namespace
 
 void Faults::crash_forwarder(Duration duration) {
-  hold("crashes", {&world_.random().pick(fleet_.forwarders)}, &Process::crash, &Process::restart, duration);
+  hold("crashes", {&world_.random(Chance::kFaults).pick(fleet_.forwarders)}, &Process::crash,
+       &Process::restart, duration);
 }
 
 void Faults::pause_forwarder(Duration duration) {
-  hold("pauses", {&world_.random().pick(fleet_.forwarders)}, &Process::pause, &Process::resume, duration);
+  hold("pauses", {&world_.random(Chance::kFaults).pick(fleet_.forwarders)}, &Process::pause, &Process::resume,
+       duration);
 }
 
 void Faults::unseat_forwarder_unawares(Duration duration) {
   constexpr Duration kUntilUnseated = 3500ms;
-  const Processes victim{&world_.random().pick(fleet_.forwarders)};
+  const Processes victim{&world_.random(Chance::kFaults).pick(fleet_.forwarders)};
   hold("hears nothing from etcd", victim, &Process::stall_watch, &Process::resume_watch, duration);
   hold("pauses", victim, &Process::pause, &Process::resume, std::min(duration, kUntilUnseated));
 }
 
 void Faults::crash_many_forwarders(Duration duration) {
-  Random& random = world_.random();
+  Random& random = world_.random(Chance::kFaults);
   const double share = random.one_of({0.6, 1.0});
   const Duration spread = random.chance(0.5) ? Duration{} : duration / 2;
   for (SiteId site = 0; site < world_.plan.sites.size(); ++site) {
@@ -37,7 +39,7 @@ void Faults::crash_many_forwarders(Duration duration) {
 }
 
 void Faults::crash_all_forwarders_but_one(Duration duration) {
-  const Process* survivor = &world_.random().pick(fleet_.forwarders);
+  const Process* survivor = &world_.random(Chance::kFaults).pick(fleet_.forwarders);
   Processes victims;
   for (Process& forwarder : fleet_.forwarders) {
     if (&forwarder != survivor) victims.push_back(&forwarder);
@@ -51,21 +53,22 @@ void Faults::add_forwarder(Duration /*duration*/) {
 }
 
 void Faults::crash_agent(Duration duration) {
-  hold("loses its agent", {&world_.random().pick(fleet_.hosts)}, &Process::crash, &Process::restart,
-       duration);
+  hold("loses its agent", {&world_.random(Chance::kFaults).pick(fleet_.hosts)}, &Process::crash,
+       &Process::restart, duration);
 }
 
 void Faults::pause_agent(Duration duration) {
-  hold("pauses", {&world_.random().pick(fleet_.hosts)}, &Process::pause, &Process::resume, duration);
-}
-
-void Faults::crash_host(Duration duration) {
-  hold("loses power", {&world_.random().pick(fleet_.hosts)}, &Process::power_off, &Process::power_on,
+  hold("pauses", {&world_.random(Chance::kFaults).pick(fleet_.hosts)}, &Process::pause, &Process::resume,
        duration);
 }
 
+void Faults::crash_host(Duration duration) {
+  hold("loses power", {&world_.random(Chance::kFaults).pick(fleet_.hosts)}, &Process::power_off,
+       &Process::power_on, duration);
+}
+
 void Faults::retire_host(Duration duration) {
-  Host& host = world_.random().pick(fleet_.hosts);
+  Host& host = world_.random(Chance::kFaults).pick(fleet_.hosts);
   const NodeInfo node = host.node();
   hold("loses power", {&host}, &Process::power_off, &Process::power_on, duration);
   world_.etcd.request(node.site, RetireHost{node.id});
@@ -76,20 +79,20 @@ void Faults::add_host(Duration /*duration*/) {
 }
 
 void Faults::drain_backend(Duration duration) {
-  Host& host = world_.random().pick(fleet_.hosts);
-  const size_t backend = world_.random().below(world_.plan.backends_per_host);
-  const bool by_weight = world_.random().chance(0.3);
+  Host& host = world_.random(Chance::kFaults).pick(fleet_.hosts);
+  const size_t backend = world_.random(Chance::kFaults).below(world_.plan.backends_per_host);
+  const bool by_weight = world_.random(Chance::kFaults).chance(0.3);
   host.set_backend(backend, by_weight ? 0 : kUsualWeight, !by_weight);
   world_.timeline.after(duration, [&host, backend] { host.set_backend(backend, kUsualWeight, false); });
 }
 
 void Faults::swing_weights(Duration /*duration*/) {
-  const Host& favourite = world_.random().pick(fleet_.hosts);
+  const Host& favourite = world_.random(Chance::kFaults).pick(fleet_.hosts);
   if (world_.plan.claims) {
     world_.etcd.claim({0, kGamePort}, favourite.node().id);
     world_.timeline.after(1s, [this] { world_.etcd.claim({0, kGamePort}, NodeId::kNone); });
   }
-  const size_t heavy = world_.random().below(world_.plan.backends_per_host);
+  const size_t heavy = world_.random(Chance::kFaults).below(world_.plan.backends_per_host);
   for (Host& host : fleet_.hosts) {
     for (size_t backend = 0; backend < world_.plan.backends_per_host; ++backend) {
       host.set_backend(backend, &host == &favourite && backend == heavy ? kUsualWeight : 1, false);
@@ -142,14 +145,14 @@ void Faults::partition(Duration duration) {
 void Faults::cut_link(Duration duration) {
   const SiteId site = any_site();
   const SiteId peer = other_site(site);
-  const bool one_way = world_.random().chance(0.5);
+  const bool one_way = world_.random(Chance::kFaults).chance(0.5);
   note(fmt::format("s{} {} s{} is cut", site, one_way ? "->" : "<->", peer), duration);
   cut(site, peer, duration);
   if (!one_way) cut(peer, site, duration);
 }
 
 void Faults::break_path(Duration duration) {
-  Random& random = world_.random();
+  Random& random = world_.random(Chance::kFaults);
   const SiteId site = any_site();
   const SiteId peer_site = other_site(site);
   Processes near = fleet_.processes_of(site);
@@ -175,8 +178,8 @@ void Faults::break_path(Duration duration) {
 void Faults::degrade_link(Duration duration) {
   const SiteId site = any_site();
   const SiteId peer = other_site(site);
-  const auto loss_percent = static_cast<int>(world_.random().below(25));
-  const Duration delay = world_.random().up_to(200ms);
+  const auto loss_percent = static_cast<int>(world_.random(Chance::kFaults).below(25));
+  const Duration delay = world_.random(Chance::kFaults).up_to(200ms);
   note(fmt::format("s{} -> s{} loses {}% and is {} ms slower", site, peer, loss_percent, delay / 1ms),
        duration);
   Link& link = world_.network.link(site, peer);
@@ -190,7 +193,7 @@ void Faults::degrade_link(Duration duration) {
 
 void Faults::lag_table(Duration duration) {
   const SiteId site = any_site();
-  const Duration lag = world_.random().any_scale(100ms, 3s);
+  const Duration lag = world_.random(Chance::kFaults).any_scale(100ms, 3s);
   note(fmt::format("table messages leave s{} {} ms late", site, lag / 1ms), duration);
   for (SiteId peer = 0; peer < world_.plan.sites.size(); ++peer) {
     slow_down(world_.network.link(site, peer), Channel::kTable, lag, duration);
@@ -198,7 +201,7 @@ void Faults::lag_table(Duration duration) {
 }
 
 void Faults::hold_back_tunnels(Duration duration) {
-  const Duration window = std::min(duration, world_.random().between(100ms, 1200ms));
+  const Duration window = std::min(duration, world_.random(Chance::kFaults).between(100ms, 1200ms));
   note(fmt::format("tunnelled packets come {} ms late", duration / 1ms), window);
   for (SiteId site = 0; site < world_.plan.sites.size(); ++site) {
     for (SiteId peer = 0; peer < world_.plan.sites.size(); ++peer) {
@@ -209,7 +212,7 @@ void Faults::hold_back_tunnels(Duration duration) {
 
 void Faults::stop_etcd(Duration duration) {
   note("etcd is down", duration);
-  const bool is_election = world_.random().chance(0.5);
+  const bool is_election = world_.random(Chance::kFaults).chance(0.5);
   is_election ? world_.etcd.lose_leader() : world_.etcd.stop();
   world_.timeline.after(duration,
                         [this, is_election] { is_election ? world_.etcd.elect() : world_.etcd.start(); });
@@ -217,7 +220,7 @@ void Faults::stop_etcd(Duration duration) {
 
 void Faults::lag_membership(Duration duration) {
   const SiteId site = any_site();
-  const Duration lag = world_.random().up_to(duration);
+  const Duration lag = world_.random(Chance::kFaults).up_to(duration);
   note(fmt::format("membership reaches s{} {} ms late", site, lag / 1ms), duration);
   world_.etcd.add_lag(site, lag);
   // What is sent last has arrived too when the fault ends.
@@ -228,7 +231,7 @@ void Faults::stall_watches(Duration duration) {
   Processes victims;
   for (SiteId site = 0; site < world_.plan.sites.size(); ++site) {
     for (Process* process : fleet_.processes_of(site)) {
-      if (world_.random().chance(0.3)) victims.push_back(process);
+      if (world_.random(Chance::kFaults).chance(0.3)) victims.push_back(process);
     }
   }
   hold("hears nothing from etcd", victims, &Process::stall_watch, &Process::resume_watch, duration);
@@ -237,11 +240,11 @@ void Faults::stall_watches(Duration duration) {
 void Faults::flood(Duration duration) {
   constexpr size_t kPackets = 200;
   const SiteId site = any_site();
-  const uint8_t flags = world_.random().one_of({tcp::kSyn, tcp::kAck});
+  const uint8_t flags = world_.random(Chance::kFaults).one_of({tcp::kSyn, tcp::kAck});
   const Duration length = std::min<Duration>(duration, 500ms);
   note(fmt::format("s{} is flooded with {}", site, flags == tcp::kSyn ? "SYNs" : "ACKs"), length);
   for (size_t count = 0; count < kPackets; ++count) {
-    world_.timeline.after(world_.random().up_to(length),
+    world_.timeline.after(world_.random(Chance::kFaults).up_to(length),
                           [this, site, flags] { players_.send_forged(site, flags); });
   }
 }
@@ -290,11 +293,13 @@ void Faults::note(const std::string& what, Duration duration) {
   world_.timeline.trace("FAULT {} for {:.3f} s", what, in_seconds(duration));
 }
 
-SiteId Faults::any_site() { return static_cast<SiteId>(world_.random().below(world_.plan.sites.size())); }
+SiteId Faults::any_site() {
+  return static_cast<SiteId>(world_.random(Chance::kFaults).below(world_.plan.sites.size()));
+}
 
 SiteId Faults::other_site(SiteId site) {
   const size_t sites = world_.plan.sites.size();
-  return static_cast<SiteId>((site + world_.random().between(1, sites - 1)) % sites);
+  return static_cast<SiteId>((site + world_.random(Chance::kFaults).between(1, sites - 1)) % sites);
 }
 
 }  // namespace ff::lab::sim

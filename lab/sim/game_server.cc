@@ -22,13 +22,15 @@ class GameServer::Session final : public TcpEnd::Owner {
   // Now and then it is the server that ends a connection.
   void on_open() override {
     const double streamed = world_.plan.traffic.streamed;
-    if (streamed > 0 && world_.random().chance(streamed)) stream(world_.random().between(10ms, 100ms));
-    if (!world_.random().chance(0.3)) return;
-    const bool rude = world_.random().chance(world_.plan.traffic.rude);
-    world_.timeline.after(world_.random().any_scale(10ms, world_.plan.traffic.longest_life), [this, rude] {
-      connection_.server_closed = true;
-      rude ? tcp_.drop(End::kAborted) : tcp_.close();
-    });
+    if (streamed > 0 && world_.random(Chance::kServers).chance(streamed))
+      stream(world_.random(Chance::kServers).between(10ms, 100ms));
+    if (!world_.random(Chance::kServers).chance(0.3)) return;
+    const bool rude = world_.random(Chance::kServers).chance(world_.plan.traffic.rude);
+    world_.timeline.after(world_.random(Chance::kServers).any_scale(10ms, world_.plan.traffic.longest_life),
+                          [this, rude] {
+                            connection_.server_closed = true;
+                            rude ? tcp_.drop(End::kAborted) : tcp_.close();
+                          });
   }
 
   void on_message(size_t index, Bytes message) override {

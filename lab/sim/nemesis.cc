@@ -16,7 +16,7 @@ void Nemesis::start() {
   if (world_.plan.has_crowd()) {
     gather_crowd();
     if (world_.plan.kind == Kind::kBrokenPath)
-      return aim({}, &Faults::break_path, world_.random().between(300ms, 7s));
+      return aim({}, &Faults::break_path, world_.random(Chance::kFaults).between(300ms, 7s));
     return world_.plan.has_one_fault() ? plan_one_fault() : plan_overlap();
   }
   if (world_.plan.kind != Kind::kMixed && world_.plan.kind != Kind::kStorm) keep_hashes_apart();
@@ -27,7 +27,7 @@ void Nemesis::start() {
 
 // The promises hold whatever membership does meanwhile, so a timed run has that in the background.
 void Nemesis::plan_incident() {
-  Random& random = world_.random();
+  Random& random = world_.random(Chance::kFaults);
   const Duration delay = random.between(1200ms, 1800ms);
   const Duration to_the_end = world_.plan.fault_phase;
   incident_.at = world_.now() + delay;
@@ -55,7 +55,7 @@ void Nemesis::plan_incident() {
 
 // Meanwhile routes move, by themselves or because a site's table messages are held up.
 void Nemesis::plan_cut() {
-  Random& random = world_.random();
+  Random& random = world_.random(Chance::kFaults);
   const Duration delay = random.between(1200ms, 1800ms);
   const size_t sites = world_.plan.sites.size();
   const bool splits = sites % 2 == 0 && random.chance(0.8);
@@ -92,12 +92,12 @@ void Nemesis::gather_crowd() {
   players_.connect_newcomers(kStanding, std::nullopt);
   for (Duration at = kCrowdGathers - 500ms; at < world_.plan.fault_phase - 1s;) {
     world_.timeline.after(at, [this] { players_.connect_newcomers(1); });
-    at += world_.random().between(5ms, at < kCrowdGathers + 3500ms ? 55ms : 250ms);
+    at += world_.random(Chance::kFaults).between(5ms, at < kCrowdGathers + 3500ms ? 55ms : 250ms);
   }
 }
 
 void Nemesis::plan_one_fault() {
-  Random& random = world_.random();
+  Random& random = world_.random(Chance::kFaults);
   const Fault fault =
       random.one_of({&Faults::power_off_site, &Faults::power_off_site, &Faults::crash_host,
                      &Faults::pause_site, &Faults::crash_agent, &Faults::isolate_site, &Faults::isolate_site,
@@ -122,7 +122,7 @@ void Nemesis::plan_one_fault() {
 }
 
 void Nemesis::plan_overlap() {
-  Random& random = world_.random();
+  Random& random = world_.random(Chance::kFaults);
   const auto aim_within = [&](Duration spread, Fault fault, Duration duration) {
     aim(random.up_to(spread), fault, duration);
   };
@@ -160,7 +160,7 @@ void Nemesis::aim(Duration after, Fault fault, Duration duration) {
 }
 
 Duration Nemesis::short_or_long() {
-  Random& random = world_.random();
+  Random& random = world_.random(Chance::kFaults);
   return random.chance(0.5) ? random.between(400ms, kLongestStall) : random.between(1100ms, 3500ms);
 }
 
@@ -182,12 +182,13 @@ void Nemesis::choose_repertoire() {
                                 &Faults::flood};
   const auto take = [this](const std::vector<Fault>& faults, double share) {
     for (const Fault fault : faults) {
-      if (world_.random().chance(share)) repertoire_.push_back(fault);
+      if (world_.random(Chance::kFaults).chance(share)) repertoire_.push_back(fault);
     }
   };
   const bool race = world_.plan.kind == Kind::kRace;
   if (world_.plan.kind == Kind::kStorm) {
-    repertoire_ = {&Faults::cut_link, world_.random().one_of({&Faults::partition, &Faults::isolate_site})};
+    repertoire_ = {&Faults::cut_link,
+                   world_.random(Chance::kFaults).one_of({&Faults::partition, &Faults::isolate_site})};
     take(seats, 0.25);
     take(views, 0.3);
     take(rest, 0.15);
@@ -201,9 +202,9 @@ void Nemesis::choose_repertoire() {
 
 // Half of the bursts wait for a connection to begin, and so hit its round.
 void Nemesis::plan_burst() {
-  world_.timeline.after(world_.random().up_to(world_.plan.longest_calm), [this] {
+  world_.timeline.after(world_.random(Chance::kFaults).up_to(world_.plan.longest_calm), [this] {
     if (world_.now() >= end_) return;
-    if (world_.random().chance(0.5)) {
+    if (world_.random(Chance::kFaults).chance(0.5)) {
       players_.on_next_connection([this] { strike_burst(); });
     } else {
       strike_burst();
@@ -213,7 +214,7 @@ void Nemesis::plan_burst() {
 }
 
 void Nemesis::strike_burst() {
-  Random& random = world_.random();
+  Random& random = world_.random(Chance::kFaults);
   const Duration spread = random.any_scale(10ms, 1s);
   for (size_t count = random.between(1, 3); count > 0; --count) {
     const Duration delay = random.up_to(spread);
@@ -226,22 +227,22 @@ void Nemesis::strike_burst() {
 
 // Coincidences that chance alone would seldom bring about.
 void Nemesis::plan_ambush() {
-  const auto ambush =
-      world_.random().one_of({&Nemesis::wake_a_sleeper, &Nemesis::admit_late, &Nemesis::forget_mid_round,
-                              &Nemesis::move_seats_unseen, &Nemesis::die_after_a_stall});
+  const auto ambush = world_.random(Chance::kFaults)
+                          .one_of({&Nemesis::wake_a_sleeper, &Nemesis::admit_late, &Nemesis::forget_mid_round,
+                                   &Nemesis::move_seats_unseen, &Nemesis::die_after_a_stall});
   (this->*ambush)();
 }
 
 // Forwarders sleep on the packets of connections that open, close and are released meanwhile.
 void Nemesis::wake_a_sleeper() {
   for (int count = 0; count < 2; ++count) {
-    strike_after(world_.random().up_to(1s), &Faults::pause_forwarder, world_.plan.fault_phase);
+    strike_after(world_.random(Chance::kFaults).up_to(1s), &Faults::pause_forwarder, world_.plan.fault_phase);
   }
 }
 
 // An ADMIT arrives after its votes have been audited away.
 void Nemesis::admit_late() {
-  Random& random = world_.random();
+  Random& random = world_.random(Chance::kFaults);
   for (Duration at = random.up_to(1s); at < world_.plan.fault_phase; at += random.between(2s, 8s)) {
     strike_after(at, &Faults::hold_back_tunnels, random.between(1s, 15s));
   }
@@ -249,7 +250,7 @@ void Nemesis::admit_late() {
 
 // An ADMIT is under way, and still above the floor, while its votes are lost and the shard is rebuilt.
 void Nemesis::forget_mid_round() {
-  Random& random = world_.random();
+  Random& random = world_.random(Chance::kFaults);
   for (Duration at = random.up_to(1s); at < world_.plan.fault_phase; at += random.between(2s, 3s)) {
     strike_after(at, &Faults::hold_back_tunnels, random.between(1200ms, 1900ms));
     const Duration crash = at + random.between(100ms, 500ms);
@@ -260,7 +261,7 @@ void Nemesis::forget_mid_round() {
 
 // Seats move away from homes that go on voting, because they have not heard of it.
 void Nemesis::move_seats_unseen() {
-  Random& random = world_.random();
+  Random& random = world_.random(Chance::kFaults);
   strike_after(random.up_to(1s), &Faults::add_forwarder, {});
   for (int count = 0; count < 3; ++count) {
     strike_after(random.between(1s, 10s), &Faults::unseat_forwarder_unawares, world_.plan.fault_phase);
@@ -269,7 +270,7 @@ void Nemesis::move_seats_unseen() {
 
 // A host that has been deposited for takes new connections, and then dies together with the homes.
 void Nemesis::die_after_a_stall() {
-  Random& random = world_.random();
+  Random& random = world_.random(Chance::kFaults);
   for (Duration at = random.up_to(1s); at < world_.plan.fault_phase; at += random.between(8s, 12s)) {
     strike_after(at, &Faults::pause_site, random.between(400ms, kLongestStall));
     const Duration crash = at + random.between(2s, 5s);
@@ -287,7 +288,7 @@ void Nemesis::strike_after(Duration delay, Fault fault, Duration duration) {
 
 // A broken rule shows only if the hash would now send a connection somewhere else.
 void Nemesis::keep_hashes_apart() {
-  Random& random = world_.random();
+  Random& random = world_.random(Chance::kFaults);
   const Duration longest_gap = world_.plan.fault_phase / 8;
   for (Duration at{}; at < world_.plan.fault_phase; at += random.between(longest_gap / 8, longest_gap)) {
     strike_after(at, &Faults::swing_weights, {});

@@ -52,10 +52,9 @@ void Network::send(const NodeInfo& sender, const Endpoint& to, Bytes datagram) {
 }
 
 void Network::cross(SiteId from, const Address& to, Bytes datagram) {
-  // Soundings draw from a stream of their own, so their number changes no other choice.
   const bool is_sounding = datagram[kChannelOffset] == static_cast<uint8_t>(Channel::kLiveness) &&
                            (body_of(datagram).empty() || msg::begins_with<msg::Sounding>(body_of(datagram)));
-  Random& random = is_sounding ? random_for_soundings_ : timeline_.random();
+  Random& random = timeline_.random(is_sounding ? Chance::kSoundings : Chance::kLinks);
   const Link& way = link(from, to.site);
   if (way.cuts > 0 || datagram.size() > way.largest ||
       random.chance(weather_.loss + way.loss_percent / 100.0))

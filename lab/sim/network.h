@@ -57,7 +57,6 @@ class Network {
   Timeline& timeline_;
   const Plan& plan_;
   Weather weather_;
-  Random random_for_soundings_{1};
   size_t datagrams_sent_ = 0;
   std::vector<BrokenPath> broken_paths_;
   std::array<std::array<Link, kMaxSites>, kMaxSites> links_{};

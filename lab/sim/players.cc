@@ -29,7 +29,7 @@ Players::Players(World& world, Router& router)
 void Players::start() {
   for (size_t index = 0; index < traffic_.players; ++index) {
     players_.push_back(new_player());
-    world_.timeline.after(world_.random().up_to(1s), [this, index] { play(index); });
+    world_.timeline.after(world_.random(Chance::kPlayers).up_to(1s), [this, index] { play(index); });
   }
 }
 
@@ -60,9 +60,9 @@ void Players::reconnect(const Connection& ended) {
 }
 
 void Players::send_forged(SiteId site, uint8_t flags) {
-  Flow flow = new_flow(IpAddress::v4(0xc0000200 | world_.random().below(256)));
+  Flow flow = new_flow(IpAddress::v4(0xc0000200 | world_.random(Chance::kPlayers).below(256)));
   flow.protocol = Protocol::kTcp;
-  const auto number = static_cast<uint32_t>(world_.random().bits());
+  const auto number = static_cast<uint32_t>(world_.random(Chance::kPlayers).bits());
   PacketSpace space;
   const Bytes packet =
       build_tcp(space, flow, Direction::kToServer, {.seq = number, .ack = ~number, .flags = flags});
@@ -72,7 +72,7 @@ void Players::send_forged(SiteId site, uint8_t flags) {
 }
 
 Players::Player Players::new_player() {
-  Random& random = world_.random();
+  Random& random = world_.random(Chance::kPlayers);
   return {.flow = new_flow(random_address(random)),
           .site = static_cast<SiteId>(random.below(world_.plan.sites.size())),
           .access_delay = random.between(2ms, 25ms)};
@@ -82,16 +82,16 @@ Flow Players::new_flow(const IpAddress& client) {
   const std::vector<IpAddress>& service = world_.plan.settings.services.front().addresses;
   return {.client = {client, ++last_port_},
           .service = {service[client.is_v4() ? 0 : 1], kGamePort},
-          .protocol = world_.random().chance(traffic_.udp) ? Protocol::kUdp : Protocol::kTcp};
+          .protocol = world_.random(Chance::kPlayers).chance(traffic_.udp) ? Protocol::kUdp : Protocol::kTcp};
 }
 
 void Players::play(size_t index) {
   if (settled_) return;
-  Random& random = world_.random();
+  Random& random = world_.random(Chance::kPlayers);
   Player& player = players_[index];
   if (!random.chance(traffic_.reuse)) player.flow = new_flow(player.flow.client.address);
   Client& client = connect(player, [this, index] {
-    world_.timeline.after(world_.random().any_scale(20ms, traffic_.longest_rest),
+    world_.timeline.after(world_.random(Chance::kPlayers).any_scale(20ms, traffic_.longest_rest),
                           [this, index] { play(index); });
   });
   if (random.chance(traffic_.deaf)) {
@@ -126,7 +126,7 @@ Client& Players::connect(const Player& player, Action ended) {
 }
 
 void Players::send(const Connection& connection, Bytes packet) {
-  Random& random = world_.random();
+  Random& random = world_.random(Chance::kPlayers);
   if (settled_) return carry(connection, packet, connection.nearest_site);
   if (!random.chance(traffic_.loss)) carry(connection, packet, connection.nearest_site);
   while (random.chance(connection.established ? traffic_.copy : traffic_.syn_copy)) {
@@ -164,7 +164,7 @@ void Players::send_back(SiteId from, Bytes packet) {
     world_.timeline.trace("s{} sends {}", from, describe(parsed, world_.history));
   world_.safety.check_packet(parsed);
   const auto port = ports_.find(parsed.flow);
-  if (port == ports_.end() || (!settled_ && world_.random().chance(traffic_.loss))) return;
+  if (port == ports_.end() || (!settled_ && world_.random(Chance::kPlayers).chance(traffic_.loss))) return;
   world_.timeline.after(path_delay(world_.plan, port->second.client->connection(), from),
                         [this, bytes = copy_of(packet)] { receive(bytes); });
 }

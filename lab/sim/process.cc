@@ -16,9 +16,10 @@ constexpr int64_t kMillion = 1'000'000;
 Process::Process(World& world, SiteId site, std::string name)
     : world_(world),
       name_(std::move(name)),
-      clock_offset_(world.random().any_scale(1s, 1000h)),
-      clock_error_ppm_(static_cast<int64_t>(world.random().below(2 * world.plan.clock_error_ppm + 1)) -
-                       world.plan.clock_error_ppm) {
+      clock_offset_(world.random(Chance::kProcesses).any_scale(1s, 1000h)),
+      clock_error_ppm_(
+          static_cast<int64_t>(world.random(Chance::kProcesses).below(2 * world.plan.clock_error_ppm + 1)) -
+          world.plan.clock_error_ppm) {
   node_ = world.network.attach(site, [this](Buffer datagram) {
     if (unplugged_) return;
     if (awake()) {
@@ -64,10 +65,10 @@ void Process::exit() {
 // A process that wakes may see its timer before its sockets, or the other way round.
 void Process::resume() {
   if (--pauses_ > 0) return;
-  const double tick_chance = world_.random().one_of({0.0, 0.1, 1.0});
+  const double tick_chance = world_.random(Chance::kProcesses).one_of({0.0, 0.1, 1.0});
   const NodeId id = node_.id;
   for (Action& input : std::exchange(backlog_, {})) {
-    if (world_.random().chance(tick_chance)) run_tick();
+    if (world_.random(Chance::kProcesses).chance(tick_chance)) run_tick();
     if (!alive() || node_.id != id) return;
     input();
   }
@@ -105,13 +106,13 @@ Time Process::local_now() const {
 
 Settings Process::new_settings() {
   Settings settings = world_.plan.settings;
-  settings.random_seed = world_.random().bits();
+  settings.random_seed = world_.random(Chance::kProcesses).bits();
   return settings;
 }
 
 // After the start it goes on until the process has read etcd, which an agent does not wait for.
 void Process::keep_booting() {
-  world_.timeline.after(world_.random().between(1ms, kBootStep), [this] {
+  world_.timeline.after(world_.random(Chance::kProcesses).between(1ms, kBootStep), [this] {
     if (crashes_ > 0) return;
     if (!joined() && pauses_ == 0) {
       boot();

@@ -8,6 +8,13 @@ uint64_t hash_of(Bytes bytes) {
   return std::hash<std::string_view>{}({reinterpret_cast<const char*>(bytes.data()), bytes.size()});
 }
 
+Timeline::Timeline(uint64_t seed, std::ostream* trace) : trace_(trace) {
+  constexpr int kStreamShift = 56;
+  for (uint64_t stream = 0; stream < static_cast<uint64_t>(Chance::kCount); ++stream) {
+    streams_.emplace_back(seed ^ (stream << kStreamShift));
+  }
+}
+
 void Timeline::after(Duration delay, Action action) {
   if (free_slots_.empty()) {
     free_slots_.push_back(static_cast<uint32_t>(actions_.size()));

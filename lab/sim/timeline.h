@@ -23,13 +23,27 @@ uint64_t hash_of(Bytes bytes);
 using ff::in_seconds;
 inline double in_seconds(Time time) { return in_seconds(time.time_since_epoch()); }
 
+// Each part of a run draws from a stream of its own. So a change that sends one more datagram leaves a seed's
+// faults and players as they were.
+enum class Chance : uint8_t {
+  kPlan,
+  kFaults,
+  kPlayers,
+  kServers,
+  kProcesses,
+  kEtcd,
+  kLinks,
+  kSoundings,
+  kCount
+};
+
 class Timeline {
  public:
   // `trace` may be null.
-  Timeline(uint64_t seed, std::ostream* trace) : random_(seed), trace_(trace) {}
+  Timeline(uint64_t seed, std::ostream* trace);
 
   Time now() const { return now_; }
-  Random& random() { return random_; }
+  Random& random(Chance part) { return streams_[static_cast<size_t>(part)]; }
 
   // Actions that are due at the same moment run in the order in which they were added.
   void after(Duration delay, Action action);
@@ -61,7 +75,7 @@ class Timeline {
 
   void write_trace(const std::string& line);
 
-  Random random_;
+  std::vector<Random> streams_;
   std::ostream* trace_;
   Time now_{};
   uint32_t added_ = 0;

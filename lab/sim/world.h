@@ -10,13 +10,14 @@ namespace ff::lab::sim {
 
 struct World {
   World(uint64_t seed, std::optional<Kind> kind, std::ostream* trace)
-      : timeline(seed, trace), plan(draw_plan(timeline.random(), kind)) {}
+      : timeline(seed, trace), plan(draw_plan(timeline.random(Chance::kPlan), kind)) {}
 
   World(uint64_t seed, Plan fixed, std::ostream* trace = nullptr)
       : timeline(seed, trace), plan(std::move(fixed)) {}
 
   Time now() const { return timeline.now(); }
-  Random& random() { return timeline.random(); }
+  // A script has no plan to draw, and uses that stream for its own choices.
+  Random& random(Chance part = Chance::kPlan) { return timeline.random(part); }
 
   Timeline timeline;
   Plan plan;
