@@ -18,13 +18,13 @@ int64_t longest_wait_ms(const Stage& stage) {
 
 // Site 1 has no forwarder, but its host lives. Some flows have been given to site 2's host when that site
 // dies. They try every `gap`.
-int64_t longest_wait_as_a_site_dies(Duration gap) {
+int64_t longest_wait_as_a_site_dies(Duration gap, Duration dies_after = 300ms) {
   Routed stage(punctual_plan({1, 1, 1, 1}, /*udp=*/1, gap, Kind::kMixed));
   stage.forwarder(1, 0).crash();
   stage.run_for(4s);
   for (Duration after = 0ms; after < 600ms; after += 5ms)
     stage.world.timeline.after(after, [&] { stage.players.connect_newcomers(1); });
-  stage.run_for(300ms);
+  stage.run_for(dies_after);
   stage.darken(2);
   stage.run_for(6s);
   return longest_wait_ms(stage);
@@ -37,7 +37,10 @@ TEST(NoMajority, UdpFlowsThatBeginAsASiteDiesAreAnsweredBesideOneWithNoForwarder
 }
 
 TEST(KnownIssueNoMajority, AUdpFlowThatTriesTwiceASecondAsASiteDiesIsAnsweredInTime) {
-  const int64_t wait_ms = longest_wait_as_a_site_dies(500ms);
+  int64_t wait_ms = 0;
+  for (Duration after = 300ms; after < 400ms; after += 10ms) {
+    wait_ms = std::max(wait_ms, longest_wait_as_a_site_dies(500ms, after));
+  }
   expect_known_issue("answered late", [&] { EXPECT_LE(wait_ms, 2000) << "flows were answered late"; });
 }
 
