@@ -47,6 +47,8 @@ class AgentPorts : public Ports {
   // Memory that programs in the kernel use, if there are any. It is blank, or this table's last agent has
   // left it.
   virtual const HoldMemory* kernel_holds() = 0;
+  // Whether the way to the servers has a queue that the agent cannot see, such as another process's socket.
+  virtual bool loses_packets_unseen() { return false; }
   // Whether the host has a route for its replies.
   virtual bool reaches(const IpAddress& player) = 0;
   // Whether it lacks a default route, so that any player's route may go with no fault of the host's.

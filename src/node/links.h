@@ -48,6 +48,7 @@ class AgentLink : public Link {
   virtual bool routes_by_player() const { return false; }
   virtual std::vector<Flow> take_unreached_flows() { return {}; }
   virtual bool take_no_socket(const Flow& /*flow*/) { return false; }
+  virtual bool loses_packets_unseen() const { return false; }
   // True once whenever some of the servers' RSTs have not reached the agent.
   virtual bool has_lost_resets(Time /*now*/) { return false; }
 };

@@ -133,6 +133,7 @@ PacketLoop::End PacketLoop::run(Node& node, ControlPlane& control) {
     const Time began = clock_now();
     const bool drained = read_inputs(node);
     const Time now = clock_now();
+    if (queues_.is_overloaded(fabric_, drained, now)) node.on_overload();
     const std::optional<Time> next = node.tick(now);
     flush();
     if (!next) return End::kByItself;

@@ -13,6 +13,7 @@
 #include "node/former_address.h"
 #include "node/handover.h"
 #include "node/links.h"
+#include "node/queue_watch.h"
 #include "wire/channel.h"
 
 namespace ff {
@@ -47,6 +48,8 @@ class PacketLoop {
     virtual void on_control(Time now) = 0;
     // SIGTERM or SIGINT.
     virtual void on_stop(Time now) = 0;
+    // Packets for it may have been dropped, or have waited long.
+    virtual void on_overload() {}
     // Returns when to be called again, or nothing to end the loop.
     virtual std::optional<Time> tick(Time now) = 0;
     virtual bool in_large_fabric() const = 0;
@@ -112,6 +115,7 @@ class PacketLoop {
   bool busy_ = false;  // The last pass left no time to rest.
   size_t inputs_ = 0;  // The last pass's datagrams and packets.
   HeapTrimmer trimmer_;
+  QueueWatch queues_;
 
   Duration turn_{};           // How long one input may be read while the other waits.
   int64_t destinations_ = 0;  // Of the last pass's fabric datagrams.

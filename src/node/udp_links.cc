@@ -94,6 +94,7 @@ class UdpAgentLink final : public AgentLink {
     players_.flush();
   }
   uint64_t drops() const override { return players_.drops() + servers_.drops(); }
+  bool loses_packets_unseen() const override { return true; }
   void carry(Archive& archive) override { archive(servers_); }
 
  private:

@@ -72,6 +72,7 @@ class WiredFabric final : fuzzing::Unplugged {
   Settings settings = fuzzing::small_settings();
   Time now = fuzzing::kStart;
   std::set<uint32_t> frozen;  // These nodes neither run nor receive.
+  bool has_lossy_links = false;  // Between the agents and their servers.
   // If set, it takes the place of a forwarder's tick, and reads the datagrams that have come for it.
   std::function<void(uint32_t id, std::deque<Owned>& datagrams)> packet_loop;
   std::vector<Sent> tapped;
@@ -83,6 +84,7 @@ class WiredFabric final : fuzzing::Unplugged {
   void send_datagram(const Endpoint& to, Bytes datagram) override;
   void send_to_player(const IpAddress& player, Bytes packet) override;
   void send_to_server(uint16_t backend, Bytes packet) override;
+  bool loses_packets_unseen() override { return has_lossy_links; }
 
   std::unique_ptr<Forwarder> make_forwarder(uint32_t id);
   Settings agent_settings() const;

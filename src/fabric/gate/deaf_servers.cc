@@ -38,7 +38,7 @@ void DeafServers::reset(Hold& hold, const Actions& actions) {
 }
 
 void DeafServers::tick(bool is_in_order, const Actions& actions) {
-  if (!is_in_order) waits_.clear();
+  if (!is_in_order) forget_all();
   if (waits_.empty() || node_.clocks.awake() < looked_at_ + kBetweenLooks) return;
   looked_at_ = node_.clocks.awake();
   absl::erase_if(waits_, [&](auto& entry) { return !goes_on(entry.first, entry.second, actions); });

@@ -38,6 +38,8 @@ class DeafServers {
   void on_dropped(Hold& hold, const Actions& actions);
   // Silence proves nothing unless the host `is_in_order`.
   void tick(bool is_in_order, const Actions& actions);
+  // An answer may have been missed. The next resend raises the suspicion anew.
+  void forget_all() { waits_.clear(); }
 
  private:
   struct Wait {
