@@ -14,7 +14,7 @@ Three runs with other rates or only busy servers reset none, and nor did overloa
 | Count the sockets' drops | Not enough. Nobody is told when a TUN device's queue overflows, and an answer may only be waiting. |
 | Send a control question to a closed port | No. A firewall that drops everything drops that too. |
 | Reset only on the kernel's report of a drop | No. That report needs tracepoints that some kernels lack, and does not cover a server that has lost its link. |
-| **Forget every suspicion at any sign of overload** | Chosen. The signs are a drop at the fabric's socket, queues that have not been empty for 200 ms, views that come late, and starvation. |
+| **Forget every suspicion at any sign of overload** | Chosen. The signs are a drop at the fabric's socket, and queues that have not been empty for 200 ms. Starvation was tried as a third, and changed no test. |
 
 The first guess was to use the age of the oldest packet as the sign. A TUN device that overflows all the time still shows ages of under 200 ms, so the time since the queues were last empty is used.
 

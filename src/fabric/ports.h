@@ -48,7 +48,7 @@ class AgentPorts : public Ports {
   // left it.
   virtual const HoldMemory* kernel_holds() = 0;
   // Whether the way to the servers has a queue that the agent cannot see, such as another process's socket.
-  virtual bool loses_packets_unseen() { return false; }
+  virtual bool loses_packets_unseen() = 0;
   // Whether the host has a route for its replies.
   virtual bool reaches(const IpAddress& player) = 0;
   // Whether it lacks a default route, so that any player's route may go with no fault of the host's.

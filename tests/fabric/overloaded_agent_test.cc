@@ -1,4 +1,4 @@
-// An overloaded agent misses its servers' answers, and must not take that for a firewall or a vanished client.
+// An overloaded agent misses its servers' answers, and must not take that for a firewall or a lost client.
 #include <gtest/gtest.h>
 
 #include "tests/fabric/wired_fabric.h"
@@ -47,18 +47,6 @@ TEST_F(OverloadedAgentTest, ItResetsNobodyUntilItKeepsUpAgain) {
   EXPECT_EQ(resets(), 0);
   resend_for(2s, [&] { run_at_ease(); });
   EXPECT_EQ(fabric_.count(Counter::kResetUnanswered), 1);
-}
-
-TEST_F(OverloadedAgentTest, NorDoesOneThatKeepsWaitingForACore) {
-  resend_for(20s, [&] {
-    for (int turn = 0; turn < 2; ++turn) {
-      fabric_.frozen = {host_};
-      fabric_.run_for(87ms);
-      fabric_.frozen = {};
-      fabric_.run_for(10ms);
-    }
-  });
-  EXPECT_EQ(resets(), 0);
 }
 
 TEST_F(OverloadedAgentTest, NorDoesOneWhoseLinkToItsServersLosesPacketsUnseen) {

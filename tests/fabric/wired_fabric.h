@@ -58,7 +58,8 @@ class WiredFabric final : fuzzing::Unplugged {
   void crash_agent(uint32_t id);
   // Replaces the node by a successor. It calls `between_slices` after each slice but the last.
   // Returns how many slices that took.
-  size_t hand_over(uint32_t id, const std::function<void()>& between_slices = [] {});
+  size_t hand_over(
+      uint32_t id, const std::function<void()>& between_slices = [] {});
 
   const std::shared_ptr<const Membership>& membership() const { return membership_; }
   Forwarder& forwarder(uint32_t id) { return *forwarders_.at(id - 1); }
@@ -71,7 +72,7 @@ class WiredFabric final : fuzzing::Unplugged {
 
   Settings settings = fuzzing::small_settings();
   Time now = fuzzing::kStart;
-  std::set<uint32_t> frozen;  // These nodes neither run nor receive.
+  std::set<uint32_t> frozen;     // These nodes neither run nor receive.
   bool has_lossy_links = false;  // Between the agents and their servers.
   // If set, it takes the place of a forwarder's tick, and reads the datagrams that have come for it.
   std::function<void(uint32_t id, std::deque<Owned>& datagrams)> packet_loop;
