@@ -60,7 +60,8 @@ TrafficOptions traffic_options(const Stage& stage) {
                    .router = router == routers.end() ? Endpoint{stage.address} : *router,
                    .courier = {stage.address, kClaimPort},
                    .game_servers = own_share(stage, Role::kAgent),
-                   .hosts = own_count(stage, Role::kAgent)};
+                   .hosts = own_count(stage, Role::kAgent),
+                   .layout = stage.hosts->layout};
   return traffic;
 }
 

@@ -29,11 +29,17 @@ IpAddress read_address(const TomlValue& value) {
   return {};
 }
 
-Machine read_machine(const TomlValue& table, int sites) {
+Machine read_machine(const TomlValue& table, int sites, MachineLayout layout) {
   Machine machine{read_address(table["address"]),
                   static_cast<int>(table["client_threads"].integer(0, kMostThreads, 0))};
   for (const TomlValue& site : table["sites"].list()) {
     machine.sites.push_back(static_cast<int>(site.integer(0, sites - 1)));
+  }
+  if (layout == MachineLayout::kSites) return machine;
+  for (int site = 0; site < sites; ++site) {
+    if (machine.serves(site)) continue;
+    if (table["sites"].present()) table["sites"].fail("a column has a part of every site, so leave this out");
+    machine.sites.push_back(site);
   }
   return machine;
 }
@@ -81,13 +87,17 @@ Hosts read_hosts(const std::filesystem::path& path, const Scenario& scenario) {
   const TomlFile file(path);
   const TomlValue root = file.root();
   Hosts hosts{
+      .layout = static_cast<MachineLayout>(root["layout"].choice({"sites", "columns"}, 0)),
       .outside = root["outside"].flag(false),
       .trunk = root["trunk"].flag(false),
       .max_datagram = static_cast<int>(root["max_datagram"].integer(512, 65'000, kJumboDatagramBytes)),
       .batch = from_ms(root["batch_ms"].number(0, kLongestBatchMs, 0))};
   const std::string key_file = root["key_file"].text();
   for (const TomlValue& table : root["machine"].list(1, kMostMachines)) {
-    hosts.machines.push_back(read_machine(table, scenario.topology.sites));
+    hosts.machines.push_back(read_machine(table, scenario.topology.sites, hosts.layout));
+  }
+  if (hosts.outside && hosts.layout == MachineLayout::kColumns) {
+    root["layout"].fail("with `outside`, each machine has one site, so it cannot be a column");
   }
   file.stop_on_mistakes();
   check_machines(hosts, root["machine"], scenario.topology.sites);

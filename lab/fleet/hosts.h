@@ -6,6 +6,7 @@
 #include <filesystem>
 
 #include "lab/scenario/scenario.h"
+#include "lab/traffic/bands.h"
 #include "packet/address.h"
 #include "packet/time.h"
 #include "wire/keys.h"
@@ -25,6 +26,7 @@ struct Machine {
 struct Hosts {
   std::vector<Machine> machines;
   Keys keys;
+  MachineLayout layout = MachineLayout::kSites;
   // Whether the links between sites are real: their delays, cuts and losses of power then come from outside.
   bool outside = false;
   bool trunk = false;  // Whether the lab bundles the nodes' datagrams for each machine.

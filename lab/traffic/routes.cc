@@ -30,7 +30,7 @@ std::vector<uint32_t> resilient_buckets(const std::vector<uint32_t>& members) {
 
 }  // namespace
 
-Routes::Routes(const Topology& topology, uint64_t seed, uint32_t bands)
+Routes::Routes(const Topology& topology, uint64_t seed, Bands bands)
     : topology_(std::make_shared<Topology>(topology)),
       convergence_ms_(std::make_shared<Quantiles>(topology.convergence_ms)),
       seed_(scramble(seed)),
@@ -158,19 +158,28 @@ bool Routes::sees_all_stopped(uint32_t address, Time now) const {
 
 // Among all players, from 0 to 1. The sites' shares lie side by side on this line.
 double Routes::place_of(uint32_t address) const {
-  return (address % bands_ + share_of(hash_of(seed_, address >> kPrefixShift))) / bands_;
+  const double drawn = share_of(hash_of(seed_, address >> kPrefixShift));
+  return bands_.layout == MachineLayout::kColumns ? drawn : (address % bands_.count + drawn) / bands_.count;
+}
+
+// Among the site's own players, from 0 to 1. A displaced player has none.
+std::optional<double> Routes::place_within(int site, uint32_t address, uint64_t flow_hash) const {
+  const std::vector<double>& shares = topology_->site_share;
+  const double within =
+      (place_of(address) - std::reduce(shares.begin(), shares.begin() + site)) / shares[site];
+  const bool is_at_home = within >= 0 && within < 1;
+  if (!is_at_home) return std::nullopt;
+  if (bands_.layout == MachineLayout::kSites) return within;
+  return (address % bands_.count + share_of(scramble(flow_hash))) / bands_.count;
 }
 
 uint32_t Routes::pick(const SiteRoutes& routes, int site, uint32_t address, uint64_t flow_hash) const {
   const bool is_resilient = topology_->ecmp == Topology::Ecmp::kResilient;
-  if (bands_ == 1 || (!routes.has_first_members && !is_resilient)) return routes.pick(flow_hash);
-  const std::vector<double>& shares = topology_->site_share;
-  const double within =
-      (place_of(address) - std::reduce(shares.begin(), shares.begin() + site)) / shares[site];
+  if (bands_.count == 1 || (!routes.has_first_members && !is_resilient)) return routes.pick(flow_hash);
+  const std::optional<double> within = place_within(site, address, flow_hash);
   const std::vector<uint32_t>& first = tables_.front()->sites[site]->members;
-  const bool is_at_home = within >= 0 && within < 1;
-  if (!is_at_home || first.empty()) return routes.pick(flow_hash);
-  const uint32_t beside = first[static_cast<size_t>(within * static_cast<double>(first.size()))];
+  if (!within || first.empty()) return routes.pick(flow_hash);
+  const uint32_t beside = first[static_cast<size_t>(*within * static_cast<double>(first.size()))];
   if (routes.has_first_members) return beside;
   // Only the flows of a forwarder that has left move, and a new forwarder's share.
   const uint32_t hashed = routes.pick(flow_hash);

@@ -7,6 +7,7 @@
 
 #include "fabric/status.h"
 #include "lab/check/record.h"
+#include "lab/traffic/bands.h"
 #include "lab/traffic/draws.h"
 #include "packet/address.h"
 
@@ -34,9 +35,7 @@ class Routes {
     bool is_silent() const { return !is_heard || pauses > 0; }
   };
 
-  // With several `bands`, the players whose addresses leave one remainder live near each other. At home, and
-  // while its forwarders are the first ones, the nth part of a site's players goes to the nth part of them.
-  Routes(const Topology& topology, uint64_t seed, uint32_t bands = 1);
+  Routes(const Topology& topology, uint64_t seed, Bands bands = {});
 
   void add_forwarder(int site, int number, const Endpoint& players);
   bool is_news(int site, int number, Announcement announced) const;
@@ -89,6 +88,7 @@ class Routes {
   // Null until settle().
   const Table* table_for(uint32_t address, Time now) const;
   double place_of(uint32_t address) const;
+  std::optional<double> place_within(int site, uint32_t address, uint64_t flow_hash) const;
   uint32_t pick(const SiteRoutes& routes, int site, uint32_t address, uint64_t flow_hash) const;
   int site_by_share(double left) const;
   int displace(int home, uint64_t prefix_hash, uint16_t usable) const;
@@ -97,7 +97,7 @@ class Routes {
   std::shared_ptr<const Topology> topology_;
   std::shared_ptr<const Quantiles> convergence_ms_;
   uint64_t seed_;
-  uint32_t bands_;
+  Bands bands_;
   std::vector<Forwarder> forwarders_;
   std::vector<std::shared_ptr<const Table>> tables_;
   std::vector<Shift> shifts_;

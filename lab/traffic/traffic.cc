@@ -91,7 +91,8 @@ struct Traffic::Engine {
             TrafficShare{.gateways = std::vector(plan.client_workers, Endpoint{address}),
                          .router = {address},
                          .game_servers = 1})),
-        bulletin(scenario, options.share ? plan.client_workers : 1),
+        bulletin(scenario,
+                 options.share ? Bands{static_cast<uint32_t>(plan.client_workers), share.layout} : Bands{}),
         mailboxes(plan.client_workers),
         listener(share.router, bulletin) {
     const size_t bundle_bytes = scenario.topology.bundle ? options.bundle_bytes : 0;

@@ -7,6 +7,7 @@
 #include <nlohmann/json.hpp>
 
 #include "lab/scenario/scenario.h"
+#include "lab/traffic/bands.h"
 #include "lab/traffic/breakdown.h"
 #include "lab/traffic/lab_clock.h"
 #include "lab/traffic/message.h"
@@ -22,6 +23,7 @@ struct TrafficShare {
   Endpoint courier;
   double game_servers = 0;  // This machine's share of them.
   size_t hosts = 0;         // On this machine.
+  MachineLayout layout = MachineLayout::kSites;
 };
 
 struct TrafficOptions {

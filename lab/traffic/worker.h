@@ -16,7 +16,7 @@ namespace ff::lab {
 // Holds the latest World. Readers keep their copy for as long as they like.
 class Bulletin {
  public:
-  Bulletin(const Scenario& scenario, uint32_t bands) : world_(std::make_shared<World>(scenario, bands)) {}
+  Bulletin(const Scenario& scenario, Bands bands) : world_(std::make_shared<World>(scenario, bands)) {}
 
   std::shared_ptr<const World> read() const {
     const std::scoped_lock lock(reading_);

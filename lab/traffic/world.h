@@ -40,7 +40,7 @@ struct Plan {
 };
 
 struct World {
-  explicit World(const Scenario& scenario, uint32_t bands = 1)
+  explicit World(const Scenario& scenario, Bands bands = {})
       : record(scenario.topology), routes(scenario.topology, scenario.seed, bands) {}
 
   void add_forwarder(int site, int number, const Endpoint& players);

@@ -26,12 +26,12 @@ def flowfabric(folder, *arguments):
     return subprocess.run([PROGRAM, *arguments], cwd=folder, capture_output=True, text=True, check=False)
 
 
-def start(folder, machines, outside=False):
+def start(folder, machines, outside=False, layout="sites"):
     """Returns each machine's process."""
     network = f"127.{random.randint(1, 254)}.{random.randint(0, 255)}"
     tables = [f'[[machine]]\naddress = "{network}.{i + 1}"\n{keys}\n' for i, keys in enumerate(machines)]
     (folder / "hosts.toml").write_text(
-        f'key_file = "key"\noutside = {str(outside).lower()}\n' + "".join(tables)
+        f'key_file = "key"\noutside = {str(outside).lower()}\nlayout = "{layout}"\n' + "".join(tables)
     )
     (folder / "scenario.toml").write_text(SCENARIO.format(rtt_ms=1 if outside else 40))
     assert flowfabric(folder, "key", "new", "key").returncode == 0
@@ -86,6 +86,24 @@ def test_three_machines_judge_one_drill(tmp_path):
         refused = merge(tmp_path, machines)
         assert refused.returncode == 2
         assert message in refused.stderr
+
+
+def test_two_columns_judge_one_drill(tmp_path):
+    finish(start(tmp_path, ["client_threads = 1"] * 2, layout="columns"))
+    report = expect_a_site_loss_that_held(tmp_path, merge(tmp_path, [0, 1]))
+    assert report["machines"]["count"] == 2
+    assert report["lab"]["crosslink"]["packets"] > 0
+
+
+@pytest.mark.parametrize(
+    ("keys", "outside", "message"),
+    [("sites = [0]", False, "a column has a part of every site"), ("", True, "cannot be a column")],
+)
+def test_a_column_without_every_site_is_refused(tmp_path, keys, outside, message):
+    (drill,) = start(tmp_path, [f"client_threads = 1\n{keys}"], outside, layout="columns")
+    output, _ = drill.communicate(timeout=30)
+    assert drill.returncode == 2
+    assert message in output
 
 
 def test_a_loss_of_power_from_outside_is_seen_and_judged(tmp_path):

@@ -13,7 +13,7 @@ constexpr Time kFault{1h};
 
 class Router : public testing::Test {
  protected:
-  void start(uint32_t bands = 1) {
+  void start(Bands bands = {}) {
     routes.emplace(topology, 1, bands);
     for (int site = 0; site < 3; ++site) {
       for (int number = 0; number < 4; ++number) routes->add_forwarder(site, number, {});
@@ -126,7 +126,7 @@ TEST_F(Router, ShiftsAShareAndBack) {
 TEST_F(Router, ABandHasOneForwarderAtHomeAndAllOfThemElsewhere) {
   constexpr uint32_t kBands = 12;
   topology.site_share = {1.0 / 3, 1.0 / 3, 1.0 / 3};
-  start(kBands);
+  start({kBands});
   announce(0, Announcement::kWithdrawn, kFault);
   routes->announce(1, 3, Announcement::kWithdrawn, kFault + 10s);
   const auto forwarders_of = [&](uint32_t band, Duration after) {
@@ -144,6 +144,30 @@ TEST_F(Router, ABandHasOneForwarderAtHomeAndAllOfThemElsewhere) {
   }
   EXPECT_EQ(at_home.size(), kBands);
   EXPECT_EQ(forwarders_of(4, 11s), 3) << "a rehash moves the site's own players too";
+}
+
+TEST_F(Router, AColumnHasPlayersOfEverySiteAndKeepsThemUntilTheyAreDisplaced) {
+  constexpr uint32_t kColumns = 4;
+  start({kColumns, MachineLayout::kColumns});
+  announce(0, Announcement::kWithdrawn, kFault);
+  for (uint32_t column = 0; column < kColumns; ++column) {
+    std::array<double, 3> shares{};
+    std::set<uint32_t> reached_by_displaced;
+    for (uint32_t prefix = 0; prefix < kPrefixes; ++prefix) {
+      const uint32_t address = (prefix << 8) + column;
+      const RouteChoice before = routes->choose(address, prefix, kFault - 1s).value();
+      const RouteChoice after = routes->choose(address, prefix, kFault + 1s).value();
+      ASSERT_EQ(routes->forwarder(before.forwarder).number, column);
+      shares.at(before.site) += 1.0 / kPrefixes;
+      if (before.site == 0) {
+        reached_by_displaced.insert(after.forwarder);
+      } else {
+        ASSERT_EQ(after.forwarder, before.forwarder);
+      }
+    }
+    for (int site = 0; site < 3; ++site) EXPECT_NEAR(shares.at(site), topology.site_share[site], 0.02);
+    EXPECT_EQ(reached_by_displaced.size(), 8);
+  }
 }
 
 }  // namespace
