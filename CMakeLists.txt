@@ -8,8 +8,6 @@ set(CMAKE_EXPORT_COMPILE_COMMANDS ON)
 add_compile_options(-Wall -Wextra -Wshadow -Wno-missing-field-initializers -Werror -g1)
 # Clang blames the caller of std::stable_sort for what libstdc++ 12 uses inside it.
 add_compile_options($<$<CXX_COMPILER_ID:Clang>:-Wno-deprecated-declarations>)
-# GCC takes a source file in a unit for a header, whose private types must not be members.
-add_compile_options($<$<CXX_COMPILER_ID:GNU>:-Wno-subobject-linkage>)
 
 find_package(absl REQUIRED)
 find_package(Boost 1.81 REQUIRED)
@@ -29,6 +27,10 @@ pkg_check_modules(sodium REQUIRED IMPORTED_TARGET libsodium)
 pkg_check_modules(systemd REQUIRED IMPORTED_TARGET libsystemd)
 
 option(FLOWFABRIC_UNITS "Compile each folder as one unit" ON)
+if(FLOWFABRIC_UNITS)
+  # GCC takes a source file in a unit for a header, whose private types must not be members.
+  add_compile_options($<$<CXX_COMPILER_ID:GNU>:-Wno-subobject-linkage>)
+endif()
 
 include(cmake/bpf.cmake)
 include(cmake/layer.cmake)
