@@ -96,6 +96,11 @@ add_executable(flow_load bench/kernel/flow_load.cc)
 target_link_libraries(flow_load PRIVATE ff_io CLI11::CLI11 nlohmann_json::nlohmann_json)
 target_include_directories(flow_load PRIVATE .)
 
+add_executable(panels_model spec/panels/main.cc)
+target_link_libraries(panels_model PRIVATE CLI11::CLI11 fmt::fmt)
+# Its states are bit fields, which C++ promotes to either sign.
+target_compile_options(panels_model PRIVATE -Wno-sign-compare)
+
 include(cmake/package.cmake)
 add_executable(load_generator experiments/load_generator.cc)
 target_link_libraries(load_generator PRIVATE ff_lab)
