@@ -4,12 +4,14 @@
 #include <linux/rtnetlink.h>
 
 #include <functional>
+#include <map>
 #include <memory>
 #include <optional>
 #include <set>
 #include <string>
 
 #include "membership/service.h"
+#include "packet/time.h"
 
 struct mnl_socket;
 
@@ -32,16 +34,36 @@ struct KernelRoute {
   uint32_t metric = 1;
 };
 
-struct FoundRoute {
-  std::vector<unsigned> devices;  // One for each next hop.
-  IpAddress source;               // For sockets that have not chosen one.
-  std::vector<unsigned> dark;     // Those that have no carrier. Linux goes on using them.
-  std::optional<IpAddress> gateway;
+struct NextHop {
+  unsigned device = 0;
+  std::optional<IpAddress> gateway{};
 
-  bool is_dark() const { return dark.size() == devices.size(); }
+  bool operator==(const NextHop&) const = default;
 };
 
-enum class Neighbour : uint8_t { kKnown, kUnknown, kSought, kFailed };
+// An entry of a routing table.
+struct RouteEntry {
+  Prefix to;
+  std::vector<NextHop> hops;
+  std::vector<NextHop> dark;  // Those that have no carrier. Linux goes on using them.
+  uint32_t object = 0;        // The id of the next-hop object that has the hops, if one does.
+  bool was_added = false;     // It does not merely follow from an address.
+
+  std::set<unsigned> devices() const;
+};
+
+struct FoundRoute : RouteEntry {
+  NextHop taken;     // By a packet with no ports.
+  IpAddress source;  // For sockets that have not chosen one.
+};
+
+// Linux goes on sending to a neighbour that it probes, and sends nothing to one that it seeks.
+enum class Neighbour : uint8_t { kKnown, kUnknown, kProbed, kSought, kFailed };
+
+struct TcFilter {
+  uint16_t priority = 0;
+  uint32_t handle = 0;
+};
 
 // Adding what is there, or removing what is not, succeeds. Any other refusal throws.
 class Netlink {
@@ -62,20 +84,40 @@ class Netlink {
   Neighbour find_neighbour(unsigned device, const IpAddress& address);
   // The kernel asks for its hardware address, as if it had a packet for it.
   void seek_neighbour(unsigned device, const IpAddress& address);
-  // The devices of routes, in any table, that have a gateway or were added for a network, or for a single
-  // address that `counts`. A full table of the Internet is only sampled.
-  static std::set<unsigned> exit_devices(bool v4, bool (*counts)(const IpAddress&) = nullptr);
+  // The kernel asks a known neighbour again, unless an answer or TCP has confirmed it within `lately`.
+  void probe_neighbour(unsigned device, const IpAddress& address, Duration lately);
+  // Those that IP packets meet, in their order.
+  std::vector<TcFilter> list_egress_filters(unsigned device);
   // Only the policy rules that an earlier version of this program made. False if there were none.
   bool remove_rules(bool v4);
 
  private:
-  using Reader = std::function<void(const rtmsg&, const nlattr&)>;
+  friend class RouteList;
+  using Reader = std::function<void(const nlmsghdr&)>;
 
-  // False if the kernel answered with one of the `harmless` errors. `read` gets the attributes of a route.
+  // False if the kernel answered with one of the `harmless` errors. `read` gets each message of the answer.
   bool request(nlmsghdr* message, std::initializer_list<int> harmless, std::string_view what,
                Reader read = {});
+  // Reads one datagram of an answer, and returns libmnl's verdict.
+  int receive(std::string_view what, Reader& read);
+  void add_hops_of_object(uint32_t id, RouteEntry& route);
 
   std::unique_ptr<mnl_socket, int (*)(mnl_socket*)> socket_;
+};
+
+// The unicast routes of one family, in all tables. A host may have a million, so they are read in parts.
+class RouteList {
+ public:
+  explicit RouteList(bool v4) : v4_(v4) {}
+
+  // Visits up to a few hundred routes. It returns true after the last, and the next call begins again.
+  bool read_on(const std::function<void(const RouteEntry&)>& visit);
+
+ private:
+  bool v4_;
+  std::optional<Netlink> listing_;  // A socket answers nothing else while it lists.
+  Netlink netlink_;
+  std::map<uint32_t, std::vector<NextHop>> objects_;
 };
 
 }  // namespace ff

@@ -81,14 +81,13 @@ std::optional<NetworkFault> FirewallTest::judge(Family& family) const {
 
 // A firewall may keep out private sources, or those of its own public network, so the two take turns.
 std::optional<FirewallTest::Way> FirewallTest::choose_way(bool v4, const IpAddress& anycast) {
-  const std::optional<FoundRoute> out = netlink_.find_route(any_player(v4));
+  const std::optional<UsualRoute> out = find_usual_route(netlink_, v4);
   if (!out) return std::nullopt;
   for (const unsigned turn : {turns_, turns_ + 1}) {
     const IpAddress source = neighbour_of(turn % 2 == 0 ? out->source : anycast);
     if (!is_routable(source)) continue;
     const std::optional<FoundRoute> back = netlink_.find_route(source);
-    if (back && std::ranges::count(out->devices, back->devices.front()) > 0)
-      return Way{source, back->devices.front()};
+    if (back && out->devices().contains(back->taken.device)) return Way{source, back->taken.device};
   }
   return std::nullopt;
 }

@@ -1,8 +1,10 @@
-// Whether the kernel has given up on a route's one gateway, and so drops what is sent that way.
+// A gateway can stop answering while its link keeps the carrier. Left alone, Linux takes up to 55 s to
+// notice, so it is made to ask sooner. The verdict stays Linux's own, which then drops what is sent that way.
 #pragma once
 
 #include <algorithm>
 
+#include "fabric/timing.h"
 #include "io/clock.h"
 #include "io/netlink.h"
 
@@ -10,28 +12,48 @@ namespace ff {
 
 class GatewayWatch {
  public:
-  // The gateway, from when it has failed until it answers.
-  std::optional<IpAddress> find_silent(Netlink& netlink, const FoundRoute& route) {
-    if (!route.gateway || route.devices.size() != 1) {
-      sought_since_ = Time::max();
-      return silent_ = std::nullopt;
+  // Those of `hops` whose gateway has failed, and has not answered since.
+  //
+  // A router may limit its answers while it goes on forwarding, and three unanswered probes would then cut
+  // the host off. So an only gateway is probed just when replies seem to be lost.
+  std::vector<NextHop> find_silent(Netlink& netlink, const std::vector<NextHop>& hops,
+                                   bool replies_are_lost) {
+    std::vector<Gateway> watched;
+    std::vector<NextHop> silent;
+    for (const NextHop& hop : hops) {
+      if (!hop.gateway) continue;
+      const auto known = std::ranges::find(gateways_, hop, &Gateway::hop);
+      Gateway& gateway = watched.emplace_back(known != gateways_.end() ? *known : Gateway{hop});
+      gateway.note(netlink.find_neighbour(hop.device, *hop.gateway), clock_now());
+      if (gateway.is_silent) {
+        silent.push_back(hop);
+        netlink.seek_neighbour(hop.device, *hop.gateway);  // The host may send it nothing else.
+      } else if (replies_are_lost || hops.size() > 1) {
+        netlink.probe_neighbour(hop.device, *hop.gateway, kOutageAllowed);
+      }
     }
-    const unsigned device = route.devices.front();
-    const Neighbour state = netlink.find_neighbour(device, *route.gateway);
-    const Time now = clock_now();
-    sought_since_ = state == Neighbour::kSought ? std::min(sought_since_, now) : Time::max();
-    // The next packet has the kernel seek it again, so on a busy host a failure is over before it is seen.
-    if (state == Neighbour::kFailed || sought_since_ < now - kLongestSearch) silent_ = route.gateway;
-    if (state == Neighbour::kKnown || silent_ != route.gateway) silent_.reset();
-    if (silent_) netlink.seek_neighbour(device, *silent_);  // A host that has closed may send it nothing.
-    return silent_;
+    gateways_ = std::move(watched);
+    return silent;
   }
 
  private:
-  static constexpr Duration kLongestSearch = 1500ms;  // Linux asks once a second, and sends it nothing else.
+  struct Gateway {
+    // The next packet has the kernel seek it again, so on a busy host a failure is over before it is seen.
+    void note(Neighbour state, Time now) {
+      constexpr Duration kLongestSearch = 1500ms;  // Linux asks once a second.
+      const bool is_asked = state == Neighbour::kProbed || state == Neighbour::kSought;
+      asked_since = is_asked ? std::min(asked_since, now) : Time::max();
+      is_silent |=
+          state == Neighbour::kFailed || (state == Neighbour::kSought && asked_since < now - kLongestSearch);
+      if (state == Neighbour::kKnown || state == Neighbour::kProbed) is_silent = false;
+    }
 
-  Time sought_since_ = Time::max();
-  std::optional<IpAddress> silent_;
+    NextHop hop;
+    Time asked_since = Time::max();
+    bool is_silent = false;
+  };
+
+  std::vector<Gateway> gateways_;
 };
 
 }  // namespace ff

@@ -26,13 +26,13 @@ void require_forwarding(bool v4) {
 
 std::string missing_default_fault(Netlink& netlink, bool v4, bool had_default,
                                   const std::set<unsigned>& exits) {
-  if (!had_default && (!exits.empty() || !netlink.find_route(any_player(!v4)))) return "";
+  if (!had_default && (!exits.empty() || !find_usual_route(netlink, !v4))) return "";
   return std::string("there is no default route for ") + (v4 ? "IPv4" : "IPv6");
 }
 
 std::string carrier_fault(const FoundRoute& route) {
   if (route.dark.empty()) return "";
-  return "the default route's device " + list_devices()[route.dark.front()].name + " has no carrier";
+  return "the default route's device " + list_devices()[route.dark.front().device].name + " has no carrier";
 }
 
 std::optional<NetworkFault> WayBack::check(unsigned tun) {
@@ -41,13 +41,15 @@ std::optional<NetworkFault> WayBack::check(unsigned tun) {
     const auto anycast = std::ranges::find(anycast_, v4, &IpAddress::is_v4);
     if (anycast == anycast_.end()) continue;
     // A rule may give the anycast address routes of its own.
-    std::optional<FoundRoute> route = netlink_.find_route(any_player(v4), *anycast, tun);
-    if (!route) route = netlink_.find_route(any_player(v4));
+    std::optional<UsualRoute> route = find_usual_route(netlink_, v4, *anycast, tun);
+    if (!route) route = find_usual_route(netlink_, v4);
     EverSeen& had_default = had_default_.at(v4 ? 1 : 0);
-    had_default.note(route.has_value());
+    had_default.note(route && route->reaches_nearly_all);
+    Exits& exits = exits_.at(v4 ? 1 : 0);
+    if (!route) exits.read_on();
     const std::string reason =
         route ? carrier_fault(*route)
-              : missing_default_fault(netlink_, v4, bool{had_default}, Netlink::exit_devices(v4));
+              : missing_default_fault(netlink_, v4, bool{had_default}, exits.devices(Exits::kToANetwork));
     if (!reason.empty()) fault = NetworkFault{reason, false};
   }
   return fault;
@@ -62,7 +64,7 @@ void route_players_to(const TunDevice& tun, const std::vector<Service>& services
     require_forwarding(address.is_v4());
     const auto is_routed = [&] {
       const std::optional<FoundRoute> route = netlink.find_route(address);
-      return route && route->devices == std::vector{device};
+      return route && route->devices() == std::set{device};
     };
     if (is_routed()) continue;
     netlink.add_route({.to = Prefix::host(address), .device = device});

@@ -7,6 +7,8 @@
 #include "io/tun.h"
 #include "membership/service.h"
 #include "node/ever_seen.h"
+#include "node/exits.h"
+#include "node/usual_route.h"
 
 namespace ff {
 
@@ -28,7 +30,9 @@ class WayBack {
  private:
   const std::vector<IpAddress> anycast_;
   Netlink netlink_;
-  std::array<EverSeen, 2> had_default_;  // By whether the family is IPv4.
+  // By whether the family is IPv4.
+  std::array<EverSeen, 2> had_default_;
+  std::array<Exits, 2> exits_{Exits(false), Exits(true)};
 };
 
 // Whether IP forwarding is on for a family.
@@ -36,9 +40,6 @@ bool forwards(bool v4);
 
 // Throws if the host does not forward packets, or would still send them elsewhere.
 void route_players_to(const TunDevice& tun, const std::vector<Service>& services);
-
-// An address that stands for the Internet when the kernel is asked for a route. Nothing is sent to it.
-inline IpAddress any_player(bool v4) { return v4 ? IpAddress::v4(0x01000000) : IpAddress{{0x20}}; }
 
 // For test packets: both ends of each service's ports, with each of its protocols. They have no client.
 std::vector<Flow> sample_flows(const std::vector<Service>& services, bool v4);

@@ -45,7 +45,7 @@ class AgentLink : public Link {
   virtual void send_to_server(uint16_t backend, Bytes packet) = 0;
   virtual const HoldMemory* kernel_holds() const { return nullptr; }
   virtual bool reaches(const IpAddress& /*player*/) { return true; }
-  virtual bool routes_by_player() const { return false; }
+  virtual bool routes_by_player() { return false; }
   virtual std::vector<Flow> take_unreached_flows() { return {}; }
   virtual bool take_no_socket(const Flow& /*flow*/) { return false; }
   virtual bool loses_packets_unseen() const { return false; }

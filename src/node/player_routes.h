@@ -1,4 +1,5 @@
-// Whether a game server's host has a route for its replies to a player.
+// Whether a game server's host has a route for its replies to a player. The thread that watches the network
+// writes here, and the packet thread asks.
 #pragma once
 
 #include <algorithm>
@@ -16,12 +17,12 @@ class PlayerRoutes {
  public:
   explicit PlayerRoutes(std::vector<IpAddress> anycast) : anycast_(std::move(anycast)) {}
 
-  // Any thread may call these two.
-  void set_silent_gateway(bool v4, const std::optional<IpAddress>& gateway) {
+  // `silent` are the next hops whose gateways have failed.
+  void set(bool v4, Routing routing, std::vector<NextHop> silent = {}) {
     const std::scoped_lock lock(mutex_);
-    (v4 ? silent_v4_ : silent_v6_) = gateway;
+    (v4 ? silent_v4_ : silent_v6_) = std::move(silent);
+    (v4 ? v4_ : v6_) = routing;
   }
-  void set_routing(bool v4, Routing routing) { (v4 ? v4_ : v6_) = routing; }
 
   bool is_by_player() const { return v4_ == Routing::kByPlayer || v6_ == Routing::kByPlayer; }
 
@@ -31,18 +32,22 @@ class PlayerRoutes {
     const auto source = std::ranges::find(anycast_, player.is_v4(), &IpAddress::is_v4);
     const std::optional<FoundRoute> route =
         source != anycast_.end() ? netlink_.find_route(player, *source) : std::nullopt;
-    if (!route || route->is_dark()) return false;
     const std::scoped_lock lock(mutex_);
-    return !route->gateway || route->devices.size() > 1 ||
-           route->gateway != (player.is_v4() ? silent_v4_ : silent_v6_);
+    return route && has_sound_hop(*route, player.is_v4() ? silent_v4_ : silent_v6_);
+  }
+
+  static bool has_sound_hop(const RouteEntry& route, const std::vector<NextHop>& silent) {
+    return std::ranges::any_of(route.hops, [&](const NextHop& hop) {
+      return std::ranges::count(route.dark, hop) + std::ranges::count(silent, hop) == 0;
+    });
   }
 
  private:
   const std::vector<IpAddress> anycast_;
   Netlink netlink_;
   std::mutex mutex_;
-  std::optional<IpAddress> silent_v4_;
-  std::optional<IpAddress> silent_v6_;
+  std::vector<NextHop> silent_v4_;
+  std::vector<NextHop> silent_v6_;
   std::atomic<Routing> v4_ = Routing::kDefault;
   std::atomic<Routing> v6_ = Routing::kDefault;
 };

@@ -21,8 +21,8 @@ uint32_t coarse_milliseconds() {
 
 Neighbour find_state(Netlink& netlink, const IpAddress& address) {
   const std::optional<FoundRoute> route = netlink.find_route(address);
-  if (!route || route->gateway || route->devices.size() != 1) return Neighbour::kUnknown;
-  return netlink.find_neighbour(route->devices.front(), address);
+  if (!route || route->taken.gateway || route->hops.size() != 1) return Neighbour::kUnknown;
+  return netlink.find_neighbour(route->taken.device, address);
 }
 
 }  // namespace

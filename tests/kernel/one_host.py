@@ -3,12 +3,14 @@
 import contextlib
 import itertools
 import os
+import subprocess
 import time
 from collections.abc import Iterator, Sequence
 from pathlib import Path
 from socket import AF_INET, AF_INET6, SO_REUSEADDR, SOCK_DGRAM, SOCK_STREAM, SOL_SOCKET, socket
 
-from harness import ECHO_PORT, SMALLEST_TOPOLOGY, Lab, read_greeting, wait_until
+import pytest
+from harness import ECHO_PORT, SMALLEST_TOPOLOGY, TUN, Lab, read_greeting, wait_until
 
 FORWARDER = "forwarder 0 0"
 HOST = "backend 1 0"
@@ -31,6 +33,43 @@ def one_host_lab(folder: Path, topology: str = SMALLEST_TOPOLOGY) -> Iterator[La
 
 def shell(lab: Lab, place: str, script: str) -> str:
     return lab.run(place, "sh", "-ec", script)
+
+
+def fault(lab: Lab) -> str | None:
+    """None while the agent is away."""
+    with contextlib.suppress(subprocess.CalledProcessError):
+        return lab.status(lab.backend(1, 0))["fault"]
+    return None
+
+
+def restart_agent(lab: Lab, script: str = "") -> None:
+    """The script is run while it is away."""
+    before = shell(lab, HOST, f"tc filter show dev {TUN} ingress")
+    lab.do("agent_restart", site=1, backend=0, restart_after_ms=2000 if script else 0)
+    if script:
+        wait_until(lambda: fault(lab) is None, "the agent has gone")
+        shell(lab, HOST, script)
+    wait_until(lambda: shell(lab, HOST, f"tc filter show dev {TUN} ingress") != before, "a new agent")
+    wait_until(lambda: fault(lab) is not None, "it answers")
+
+
+def add_second_card(lab: Lab) -> None:
+    visitor = lab.start(HOST, "sh", "-c", "echo; exec sleep 60")
+    visitor.stdout.readline()
+    script = f"""ip link add second up type veth peer name eth1 netns {visitor.pid}
+        ip address add 198.19.9.1/24 dev second; ip address add fe80::1/64 dev second nodad"""
+    shell(lab, "router", script)
+    shell(lab, HOST, "ip link set eth1 up")
+
+
+def wait_for_filter(lab: Lab, device: str) -> None:
+    wait_until(lambda: shell(lab, HOST, f"tc filter show dev {device} egress"), "the agent's filter")
+
+
+def add_setting(lab: Lab, line: str) -> None:
+    """Under `[servers]`, for the next agent."""
+    config = Path(lab.backend(1, 0)["config"])
+    config.write_text(config.read_text().replace("[servers]\n", f"[servers]\n{line}\n"))
 
 
 def exchange(player: socket) -> None:
@@ -62,6 +101,12 @@ def assert_served(lab: Lab, families: Sequence[int] = (AF_INET, AF_INET6), port:
         for player in sockets * 20:
             exchange(player)
             time.sleep(0.005)
+
+
+def assert_refused(lab: Lab) -> None:
+    wait_until(lambda: lab.status(lab.info["forwarders"][0])["hosts_accepting"] == 0, "the host closes")
+    with pytest.raises(ConnectionRefusedError):
+        lab.connect(AF_INET)
 
 
 class SilenceError(Exception):

@@ -3,7 +3,6 @@
 import contextlib
 import os
 import re
-import select
 import subprocess
 import time
 from collections.abc import Iterator
@@ -12,16 +11,22 @@ from socket import AF_INET, AF_INET6, SOCK_DGRAM
 
 import pytest
 from containers import start_container
-from harness import SMALLEST_TOPOLOGY, TUN, Lab, assert_echoes, read_greeting, wait_until
+from harness import SMALLEST_TOPOLOGY, Lab, assert_echoes, read_greeting, wait_until
 from one_host import (
     HOST,
     SilenceError,
+    add_second_card,
+    add_setting,
+    assert_refused,
     assert_served,
     exchange,
+    fault,
     one_host_lab,
     players,
+    restart_agent,
     served_or_refused,
     shell,
+    wait_for_filter,
 )
 
 
@@ -29,24 +34,6 @@ from one_host import (
 def lab(tmp_path: Path) -> Iterator[Lab]:
     with one_host_lab(tmp_path) as running:
         yield running
-
-
-def fault(lab: Lab) -> str | None:
-    """None while the agent is away."""
-    with contextlib.suppress(subprocess.CalledProcessError):
-        return lab.status(lab.backend(1, 0))["fault"]
-    return None
-
-
-def restart_agent(lab: Lab, script: str = "") -> None:
-    """The script is run while it is away."""
-    before = shell(lab, HOST, f"tc filter show dev {TUN} ingress")
-    lab.do("agent_restart", site=1, backend=0, restart_after_ms=2000 if script else 0)
-    if script:
-        wait_until(lambda: fault(lab) is None, "the agent has gone")
-        shell(lab, HOST, script)
-    wait_until(lambda: shell(lab, HOST, f"tc filter show dev {TUN} ingress") != before, "a new agent")
-    wait_until(lambda: fault(lab) is not None, "it answers")
 
 
 def move_uplink(lab: Lab, script: str) -> None:
@@ -60,19 +47,6 @@ def move_uplink(lab: Lab, script: str) -> None:
         ip route add default via 198.18.0.1; ip route replace default via fd00::1""",
     )
     shell(lab, "router", "ip neighbour flush dev sites")
-
-
-def add_second_card(lab: Lab) -> None:
-    visitor = lab.start(HOST, "sh", "-c", "echo; exec sleep 60")
-    visitor.stdout.readline()
-    script = f"""ip link add second up type veth peer name eth1 netns {visitor.pid}
-        ip address add 198.19.9.1/24 dev second; ip address add fe80::1/64 dev second nodad"""
-    shell(lab, "router", script)
-    shell(lab, HOST, "ip link set eth1 up")
-
-
-def wait_for_filter(lab: Lab, device: str) -> None:
-    wait_until(lambda: shell(lab, HOST, f"tc filter show dev {device} egress"), "the agent's filter")
 
 
 def require_device_type(kind: str) -> None:
@@ -151,9 +125,13 @@ def test_an_earlier_filter_for_the_services_ports_is_a_fault(lab: Lab) -> None:
     wait_until(lambda: "another filter" in fault(lab), "the fault", patience_s=5)
 
 
-def test_an_earlier_filter_for_a_port_within_a_range_does_no_harm(lab: Lab) -> None:
+def require_links() -> None:
     if tuple(map(int, re.findall(r"\d+", os.uname().release)[:2])) < (6, 6):
         pytest.skip("this kernel has no hook ahead of the tc filters")
+
+
+def test_an_earlier_filter_for_a_port_within_a_range_does_no_harm(lab: Lab) -> None:
+    require_links()
     assert_served(lab)
     classify_first(lab, 7000)
     time.sleep(1)
@@ -163,8 +141,8 @@ def test_an_earlier_filter_for_a_port_within_a_range_does_no_harm(lab: Lab) -> N
     assert_served(lab)
 
 
-@pytest.mark.xfail(strict=True, raises=SilenceError, reason="journal/links-at-an-exit.md")
-def test_known_issue_nor_does_one_on_a_fifth_way_out(lab: Lab) -> None:
+def add_five_ways_out(lab: Lab) -> None:
+    require_links()
     add = """ip link add br$n up type bridge; ip address add 172.20.$n.1/24 dev br$n
         ip route add 172.21.$n.0/24 via 172.20.$n.2"""
     shell(lab, HOST, f"for n in 1 2 3; do {add}; done")
@@ -172,10 +150,24 @@ def test_known_issue_nor_does_one_on_a_fifth_way_out(lab: Lab) -> None:
     shell(lab, HOST, "ip address add 198.19.9.2/24 dev eth1; ip route add 203.0.113.0/24 via 198.19.9.1")
     wait_for_filter(lab, "eth1")
     assert_served(lab, [AF_INET])
+
+
+def test_nor_does_one_on_a_fifth_way_out(lab: Lab) -> None:
+    add_five_ways_out(lab)
     classify_first(lab, 7000, "eth1")
     time.sleep(1)
-    with served_or_refused():
-        assert_served(lab, [AF_INET])
+    assert_served(lab, [AF_INET])
+
+
+def test_an_earlier_filter_that_no_link_is_left_for_is_a_fault(lab: Lab) -> None:
+    add_five_ways_out(lab)
+    for device in ("eth0", "br1", "br2", "br3", "eth1"):
+        classify_first(lab, 7000, device)
+    wait_until(lambda: "filter on eth1 runs before the agent's" in fault(lab), "the fault", patience_s=5)
+    assert_refused(lab)
+    shell(lab, HOST, "tc filter delete dev eth1 egress priority 1")
+    wait_until(lambda: fault(lab) == "", "the fault ends")
+    assert_served(lab, [AF_INET])
 
 
 def test_the_hosts_own_connections_never_come_from_the_anycast_address(lab: Lab) -> None:
@@ -244,27 +236,27 @@ def test_a_host_whose_gateway_fails_closes_and_resets_its_players(lab: Lab, gate
     assert_served(lab, [AF_INET])
 
 
-@pytest.mark.xfail(strict=True, raises=SilenceError, reason="journal/no-way-back.md")
-def test_known_issue_a_silent_gateway_is_noticed_beside_a_sound_one(lab: Lab) -> None:
-    """Each of 24 flows has an even chance of either."""
+def route_by_two_gateways(lab: Lab, script: str = "") -> None:
     route_players_by_a_second_card(lab)
-    script = """sysctl -q net.ipv4.fib_multipath_hash_policy=1 net.ipv4.fib_multipath_use_neigh=0
+    script += """
+        sysctl -q net.ipv4.fib_multipath_hash_policy=1 net.ipv4.fib_multipath_use_neigh=0
         ip route replace default nexthop via 198.19.9.1 nexthop via 198.18.0.1"""
     shell(lab, HOST, script)
-    shorten_waits_for_neighbours(lab)
+
+
+def test_a_silent_gateway_is_gone_round_beside_a_sound_one(lab: Lab) -> None:
+    """Each of 24 flows of either protocol has an even chance of either gateway."""
+    route_by_two_gateways(lab)
     with contextlib.ExitStack() as stack:
-        flows = [stack.enter_context(players(lab, families=[AF_INET]))[1] for _ in range(24)]
+        pairs = [stack.enter_context(players(lab, families=[AF_INET])) for _ in range(24)]
         shell(lab, "router", SILENT_GATEWAY)
-        for udp in flows * 4:
-            with contextlib.suppress(ConnectionRefusedError):
-                udp.send(b"move")
-            time.sleep(0.03)
-        for udp in flows:
-            udp.settimeout(2)
-            with served_or_refused():
-                while select.select([udp], [], [], 0.1)[0]:
-                    udp.recv(100)
-                exchange(udp)
+        failed = "ip neighbour show 198.19.9.1 nud failed nud incomplete"
+        wait_until(lambda: shell(lab, HOST, failed), "Linux gives that gateway up", patience_s=6)
+        time.sleep(0.5)
+        for tcp, udp in pairs:
+            exchange(tcp)
+            exchange(udp)
+    assert fault(lab) == ""
 
 
 @pytest.mark.xfail(strict=True, raises=SilenceError, reason="journal/no-way-back.md")
@@ -339,18 +331,19 @@ def test_a_route_for_each_player_serves_beside_the_other_familys_default(lab: La
     assert_served(lab, [AF_INET])
 
 
-class ClosedHostError(Exception):
-    pass
-
-
-@pytest.mark.xfail(strict=True, raises=ClosedHostError, reason="journal/one-familys-route.md")
-def test_known_issue_so_it_does_on_a_host_that_forwards(lab: Lab) -> None:
-    """Its routes then look like those that lead to containers."""
+def test_so_it_does_on_a_host_that_forwards_if_its_uplink_is_named(lab: Lab) -> None:
+    """Its routes otherwise look like those that lead to containers."""
+    add_setting(lab, 'uplink = "eth1"')
     route_one_ipv4_player(lab, "sysctl -q net.ipv4.ip_forward=1")
-    if "no default route for IPv4" in (fault(lab) or ""):
-        raise ClosedHostError
     assert fault(lab) == ""
     assert_served(lab, [AF_INET])
+
+
+def test_an_uplink_that_is_named_but_missing_is_a_fault(lab: Lab) -> None:
+    add_setting(lab, 'uplink = "eth7"')
+    restart_agent(lab)
+    assert "`servers.uplink` is eth7" in fault(lab)
+    assert_refused(lab)
 
 
 def test_a_containers_route_hides_no_missing_default(lab: Lab) -> None:

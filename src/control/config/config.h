@@ -41,6 +41,7 @@ struct LinkConfig {
   Endpoint listen;              // kUdp.
   std::vector<Endpoint> peers;  // kUdp: the players' `gateways`, or the servers' one `link`.
   std::string interface;        // kTun: the device. kXdp: the card.
+  std::string uplink{};         // An agent's kTun: the card that leads to players, or empty to find it.
   // kXdp: not in the driver. It lets XDP run on any device. It is off since the driver's own should be
   // faster, though that was not measured. Turn it on for a VLAN, for veth, or for a driver with no XDP: see
   // journal/xdp-and-source-ports.md.
