@@ -1,4 +1,4 @@
-// Marks a test as expected to fail. Each such test is named under "Known issues" in the README.
+// Marks a test as expected to fail. Each such test is named in docs/known-issues/, or in docs/guarantees.md.
 #pragma once
 
 #include <gtest/gtest-spi.h>

@@ -1,5 +1,5 @@
-// The open bugs that a judge can recognise, each by the name of the test that shows it. The README describes
-// them under "Known issues". A run that meets one is broken all the same.
+// The open bugs that a judge can recognise, each by the name of the test that shows it. The known issues and the
+// guarantees describe them. A run that meets one is broken all the same.
 #pragma once
 
 #include <string_view>

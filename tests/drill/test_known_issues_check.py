@@ -6,10 +6,13 @@ from pathlib import Path
 import pytest
 
 SCRIPT = Path(__file__).parents[2] / "scripts" / "check-known-issues"
+WRITER = SCRIPT.with_name("write-known-issues")
 XFAIL = "@pytest.mark.xfail(\n    strict=True, raises=TimeoutError\n)\n"
 ISSUE = '[[known_issue]]\ntest = "KnownIssueA.B"\nmax = 9\n'
+BUG = 'title = "T"\nkind = "late"\ntrigger = "A"\neffect = "B"\nway_round = "C"\n'
 SOUND = {
-    "README.md": "\n## Known issues\n`KnownIssueA.B`, `test_known_issue_c`, `drill.d`, `sim.e`\n\n## Next\n",
+    "docs/known-issues/a.toml": BUG + 'tests = ["KnownIssueA.B", "test_known_issue_c"]',
+    "docs/guarantees.md": "`drill.d`, `sim.e`",
     "tests/a.cc": 'TEST(KnownIssueA, B) {\n  expect_known_issue("x", f);\n}\nTEST(Plain, One) {\n}\n',
     "tests/test_c.py": XFAIL + "def test_known_issue_c(): ...\ndef test_plain(): ...\n",
     "tests/CMakeLists.txt": 'add_test(NAME sim.e COMMAND simulate --expect "1:hang")\n',
@@ -22,6 +25,8 @@ def check(root: Path, changes: dict[str, str]) -> tuple[int, str]:
     for name, text in (SOUND | changes).items():
         (root / name).parent.mkdir(parents=True, exist_ok=True)
         (root / name).write_text(text)
+    if "docs/known-issues.md" not in changes:
+        (root / "docs/known-issues.md").write_bytes(subprocess.check_output([WRITER, root]))
     done = subprocess.run([SCRIPT, root], capture_output=True, text=True, check=False)
     return done.returncode, done.stdout + done.stderr
 
@@ -33,12 +38,13 @@ def test_a_sound_project_passes(tmp_path: Path) -> None:
 @pytest.mark.parametrize(
     ("name", "text", "complaint"),
     [
-        ("README.md", "", "has no section"),
-        ("README.md", "\n## Known issues\n\n## Next\n`KnownIssueA.B`", "KnownIssueA.B is not under"),
-        ("README.md", "\n## Known issues\n", "test_known_issue_c is not under"),
-        ("README.md", "\n## Known issues\n", "drill.d is not under"),
-        ("README.md", "\n## Known issues\n", "sim.e is not under"),
-        ("tests/a.cc", "", "README.md names KnownIssueA.B, which does not exist"),
+        ("docs/known-issues.md", "`KnownIssueA.B`, `test_known_issue_c`", "is out of date"),
+        ("docs/known-issues/a.toml", BUG + "tests = []", "KnownIssueA.B is in neither"),
+        ("docs/known-issues/a.toml", BUG + "tests = []", "test_known_issue_c is in neither"),
+        ("docs/guarantees.md", "", "drill.d is in neither"),
+        ("docs/guarantees.md", "", "sim.e is in neither"),
+        ("docs/guarantees.md", "`sim.gone`", "guarantees.md names sim.gone, which does not exist"),
+        ("tests/a.cc", "", "known-issues.md names KnownIssueA.B, which does not exist"),
         ("tests/a.cc", "TEST(KnownIssueA, B) {\n}\n", "is not strictly expected to fail"),
         ("tests/b.cc", 'TEST(Quiet, One) {\n  expect_known_issue("x", f);\n}\n', "Quiet.One is expected"),
         ("tests/test_c.py", "@pytest.mark.xfail\ndef test_known_issue_c(): ...\n", "is not strictly"),
@@ -52,3 +58,11 @@ def test_a_mismatch_is_named(tmp_path: Path, name: str, text: str, complaint: st
     status, output = check(tmp_path, {name: text})
     assert status == 1
     assert complaint in output
+
+
+def test_an_entry_with_no_way_round_is_refused(tmp_path: Path) -> None:
+    (tmp_path / "docs/known-issues").mkdir(parents=True)
+    (tmp_path / "docs/known-issues/a.toml").write_text(BUG.replace("way_round", "other") + "tests = []")
+    done = subprocess.run([WRITER, tmp_path], capture_output=True, text=True, check=False)
+    assert done.returncode == 1
+    assert "a.toml: 'way_round'" in done.stderr

@@ -74,5 +74,18 @@ TEST(KnownIssueSilentClients, AreResetThoughEveryHomeLosesItsMachine) {
   EXPECT_EQ(stage.left_hanging(), 0);
 }
 
+// A RST counts only with the number that the client expects, and only its answer to a probe shows that.
+TEST(KnownIssueSilentClients, AreResetThoughTheirFilterDropsProbes) {
+  Silent stage({1, 1, 1});
+  stage.world.send_to_player = [send = std::move(stage.world.send_to_player)](SiteId from,
+                                                                              Bytes bytes) mutable {
+    if ((parse_packet(bytes, Direction::kToClient).flags & tcp::kSyn) == 0) send(from, bytes);
+  };
+  const ptrdiff_t hanging = stage.left_hanging();
+  expect_known_issue("were left hanging", [&] { EXPECT_EQ(hanging, 0) << "clients were left hanging"; });
+  for (Client& client : stage.players.clients()) client.begin_exchange();
+  EXPECT_EQ(stage.left_hanging(), 0);
+}
+
 }  // namespace
 }  // namespace ff::lab::sim
