@@ -20,6 +20,7 @@ ECHO_PORT = 7000
 TUN = "flowfabric0"
 
 SITES = 4
+CONVERGENCE_MS = 300
 BACKENDS = [(site, number) for site in range(SITES) for number in range(2)]
 SMALLEST_TOPOLOGY = """
 [topology]
@@ -36,7 +37,7 @@ forwarders_per_site = 2
 backends_per_site = 2
 site_rtt_ms = 20
 client_rtt_ms = 10
-convergence_ms = 300
+convergence_ms = {CONVERGENCE_MS}
 """
 
 

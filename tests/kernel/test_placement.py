@@ -8,7 +8,7 @@ import time
 from pathlib import Path
 
 import pytest
-from harness import HERE, PROGRAM, TOPOLOGY, Lab, assert_echoes, read_greeting, wait_until
+from harness import CONVERGENCE_MS, HERE, PROGRAM, TOPOLOGY, Lab, assert_echoes, read_greeting, wait_until
 
 LINE = """
 [topology]
@@ -100,6 +100,7 @@ def test_an_address_keeps_its_server_while_others_come_and_go(tmp_path: Path) ->
         assert len(set(first.values())) > 4
         lab.do("backend_weight", site=1, backend=0, weight=5000)
         lab.do("site_down", site=3)
+        time.sleep(CONVERGENCE_MS / 1000)  # Until then the router sends some datagrams to the dark site.
         accepting(lab, 0, 6)
         kept = {address: server for address, server in first.items() if server[0] != 3}
         assert {address: server_of(address, socket.SOCK_DGRAM) for address in kept} == kept
