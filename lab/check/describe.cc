@@ -63,4 +63,9 @@ std::string describe_misrouted(const Observation& seen, ServerId first, const Re
                      seen.site);
 }
 
+std::string describe_doubled(const Observation& seen, const Record& record, Time zero) {
+  return fmt::format("doubled: {} was handed a datagram of conn {} again at {}, through site {}",
+                     describe_server(seen.server, record, zero), seen.conn, when(seen.at, zero), seen.site);
+}
+
 }  // namespace ff::lab

@@ -10,5 +10,6 @@ namespace ff::lab {
 // Times are milliseconds from `zero`, which is kNever while the clock has not started.
 std::string describe(const Story& story, const TrafficGroup& group, const Record& record, Time zero);
 std::string describe_misrouted(const Observation& seen, ServerId first, const Record& record, Time zero);
+std::string describe_doubled(const Observation& seen, const Record& record, Time zero);
 
 }  // namespace ff::lab

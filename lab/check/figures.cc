@@ -54,7 +54,7 @@ Json load(const Figures& figures, Duration timed_part) {
 }  // namespace
 
 std::string_view name_of_violation(Count count) {
-  constexpr std::array kNames{"broken", "late", "misrouted", "blackholed", "unanswered"};
+  constexpr std::array kNames{"broken", "late", "misrouted", "blackholed", "unanswered", "doubled"};
   return kNames.at(static_cast<size_t>(count));
 }
 
@@ -81,8 +81,8 @@ uint64_t Figures::violations() const {
 }
 
 std::string Figures::void_reason() const {
-  // No slowness of the lab can hand a packet to a second server.
-  if ((*this)[Count::kMisrouted] > 0) return "";
+  // No slowness of the lab can hand a packet to a second server, or to one twice.
+  if ((*this)[Count::kMisrouted] > 0 || (*this)[Count::kDoubled] > 0) return "";
   const uint64_t drops = (*this)[Count::kLabDrops];
   if (lab_lateness.quantile(kSustainedShare) > kSustainedLateness) {
     return fmt::format("the load tools ran over {:.0f} ms behind for more than {:.0f}% of the time",

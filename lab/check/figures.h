@@ -18,6 +18,7 @@ enum class Count : uint8_t {
   kMisrouted,
   kBlackholed,
   kUnanswered,
+  kDoubled,
 
   // Every missed deadline, excused or not.
   kMissedDelay,
@@ -44,7 +45,7 @@ enum class Count : uint8_t {
 
   kLabDrops,  // Datagrams that the lab's own sockets had no room for.
 };
-inline constexpr size_t kViolations = 5;
+inline constexpr size_t kViolations = 6;
 inline constexpr size_t kCounts = static_cast<size_t>(Count::kLabDrops) + 1;
 inline constexpr size_t kExamplesOfEach = 4;
 inline constexpr Duration kCensusInterval = 100ms;

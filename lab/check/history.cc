@@ -35,17 +35,19 @@ void write_clients(fmt::ostream file, const History& history, const Scenario& sc
 }
 
 void write_servers(fmt::ostream file, const History& history, const Record& record, Time zero) {
-  file.print("conn,site,backend,incarnation,first_us,last_us,packets\n");
+  file.print("conn,site,backend,incarnation,first_us,last_us,packets,doubled\n");
   for (auto visit = history.visits.begin(); visit != history.visits.end();) {
     const History::Visit& first = *visit;
     uint64_t packets = 0;
+    uint64_t doubled = 0;
     for (; visit != history.visits.end() && visit->conn == first.conn && visit->server == first.server;
          ++visit) {
       packets += visit->packets;
+      doubled += visit->is_doubled ? 1 : 0;
     }
     const Server& server = record.server(first.server);
-    file.print("{},{},{},{},{},{},{}\n", first.conn, server.site, server.backend, server.incarnation,
-               cell(first.at, zero), cell(std::prev(visit)->at, zero), packets);
+    file.print("{},{},{},{},{},{},{},{}\n", first.conn, server.site, server.backend, server.incarnation,
+               cell(first.at, zero), cell(std::prev(visit)->at, zero), packets, doubled);
   }
   file.close();
 }

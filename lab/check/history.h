@@ -29,6 +29,7 @@ struct History {
     ServerId server = kNoServer;
     uint32_t packets = 0;
     Time at;
+    bool is_doubled = false;
   };
 
   std::vector<Attempt> attempts;

@@ -132,6 +132,7 @@ void add_to_story(Story& story, const Observation& seen, const Record& record) {
     return story.note_loss({seen.written, seen.at, seen.at + seen.span, seen.reason});
   if (seen.kind == Kind::kStall) return story.note_delivery({seen.written, seen.at, seen.span, true});
   if (story.server == kNoServer) story.server = seen.server;
+  if (seen.kind == Kind::kDoubled) return;
   story.stream_errors += seen.stream_errors;
   if (seen.kind == Kind::kOpened) ++story.open_visits;
   if (seen.kind == Kind::kClosed) {
@@ -145,12 +146,20 @@ void add_to_story(Story& story, const Observation& seen, const Record& record) {
 }
 
 void Judge::check_server(const Observation& seen, ServerId first, const Record& record) {
+  if (seen.kind == Observation::Kind::kDoubled) return note_doubled(seen, record);
   if (seen.packets == 0) return;
   if (keep_history_) history_.visits.push_back({seen.conn, seen.server, seen.packets, seen.at});
   if (seen.server == first) return;
   figures_[Count::kMisrouted] += seen.packets;
   auto& examples = figures_.examples[static_cast<size_t>(Count::kMisrouted)];
   if (examples.size() < kExamplesOfEach) examples.push_back(describe_misrouted(seen, first, record, zero_));
+}
+
+void Judge::note_doubled(const Observation& seen, const Record& record) {
+  if (keep_history_) history_.visits.push_back({seen.conn, seen.server, 0, seen.at, /*is_doubled=*/true});
+  ++figures_[Count::kDoubled];
+  auto& examples = figures_.examples[static_cast<size_t>(Count::kDoubled)];
+  if (examples.size() < kExamplesOfEach) examples.push_back(describe_doubled(seen, record, zero_));
 }
 
 void Judge::sentence(const Story& story, const Record& record) {

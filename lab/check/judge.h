@@ -32,6 +32,7 @@ class Judge {
     std::string_view known_issue;  // If the checker recognises it.
   };
 
+  void note_doubled(const Observation& seen, const Record& record);
   void judge_setup(const Story& story, const Record& record);
   void judge_refusal(const Story& story, const Record& record);
   bool judge_fate(const Story& story, const Record& record);

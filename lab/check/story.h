@@ -132,6 +132,7 @@ struct Observation {
     kClosed,   // The sum of that record's packets after the first.
     kPassing,  // One packet, of which the server keeps no record.
     kArrived,  // The first packet through another site.
+    kDoubled,  // A datagram that its server has had before, though the network has not copied it.
     kStall,
     kLost,
   };

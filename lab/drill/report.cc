@@ -191,8 +191,9 @@ Json make_report(const Scenario& scenario, const Outcome& outcome, const Measure
   const Json expectations = judge_expectations(scenario, figures);
   const bool as_expected =
       std::ranges::all_of(expectations, [](const Json& result) { return result.at("held") == true; });
-  // No lateness of the lab's can explain a packet at the wrong server.
-  const bool misrouted = figures.at("violations").at("misrouted") != 0 || figures.at("stray_packets") != 0;
+  // No lateness of the lab's can explain a packet at the wrong server, or a datagram that came twice.
+  const bool misrouted = figures.at("violations").at("misrouted") != 0 || figures.at("stray_packets") != 0 ||
+                         figures.at("violations").at("doubled") != 0;
   const bool is_right = outcome.violations == 0 && !misrouted && figures.at("wrong_refusals") == 0;
   const std::string why_void = misrouted ? "" : void_reason(outcome, measurements);
 

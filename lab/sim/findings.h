@@ -13,6 +13,7 @@ namespace ff::lab::sim {
 enum class Breach : uint8_t {
   kSecondBackend,
   kWrongBytes,
+  kDoubled,
   kWrongTcpReset,
   kWrongUdpReset,
   kStray,
@@ -25,9 +26,10 @@ enum class Breach : uint8_t {
   kLateReset,
   kLateAnswer,
 };
-inline constexpr std::array<std::string_view, 12> kBreachNames{
-    "second backend", "wrong bytes", "wrong TCP reset", "wrong UDP reset", "stray",      "calm refusal",
-    "hang",           "no recovery", "malfunction",     "late delivery",   "late reset", "late answer"};
+inline constexpr std::array<std::string_view, 13> kBreachNames{
+    "second backend", "wrong bytes", "doubled datagram", "wrong TCP reset", "wrong UDP reset", "stray",
+    "calm refusal",   "hang",        "no recovery",      "malfunction",     "late delivery",   "late reset",
+    "late answer"};
 
 constexpr bool is_wrong_answer(Breach breach) { return breach < Breach::kLateDelivery; }
 constexpr std::string_view name_of(Breach breach) { return kBreachNames[static_cast<size_t>(breach)]; }

@@ -8,6 +8,8 @@ ForwarderProcess::ForwarderProcess(World& world, SiteId site, uint16_t number)
     : Process(world, site, fmt::format("s{}/f{}", site, number)), number_(number) {}
 
 void ForwarderProcess::receive_from_player(Buffer packet) {
+  if (parse_packet(packet, Direction::kToServer).kind == PacketKind::kUdp)
+    world_.history.note_brought(packet);
   feed([this, bytes = std::move(packet), received = local_now()] {
     const std::array<Bytes, 1> packets{bytes};
     forwarder_ ? forwarder_->on_player_packets(packets, received, local_now())

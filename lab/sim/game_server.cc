@@ -101,6 +101,10 @@ void GameServer::receive_udp(const Packet& packet) {
   Connection* connection = world_.history.connection_of(packet.bytes);
   if (connection == nullptr) return;
   const size_t index = message_index(packet.payload);
+  if (!world_.history.take_brought(packet.bytes)) {
+    world_.findings.report(Breach::kDoubled, fmt::format("{} was handed datagram {} of {} twice", life_.name,
+                                                         index, connection->name()));
+  }
   connection->note_delivery(Direction::kToServer, index, world_.now());
   PacketSpace space;
   send(build_udp(space, packet.flow, Direction::kToClient, connection->message(Direction::kToClient, index)),

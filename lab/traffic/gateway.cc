@@ -1,5 +1,6 @@
 #include "lab/traffic/gateway.h"
 
+#include "lab/traffic/doubles.h"
 #include "lab/traffic/flood.h"
 #include "lab/traffic/tuples.h"
 
@@ -58,7 +59,9 @@ void Gateway::cross(const Message& message, Time arrival, Time now, Arrive&& arr
     const Loss own{now, now, now + plan_.client_rtt(message.tuple), Reason::kPlayerLinkLoss};
     return players_.note_loss(message, message.tag.conn == kNoConn ? own : message.tag.lost(own.reason));
   }
-  for (int copies = dice_.chance(topology.duplicate) ? 2 : 1; copies > 0; --copies) {
+  const bool is_datagram = message.tuple.is_udp && message.tag.conn != kNoConn;
+  const bool twice = is_datagram ? is_copied(message, plan_.scenario) : dice_.chance(topology.duplicate);
+  for (int copies = twice ? 2 : 1; copies > 0; --copies) {
     arrive(topology.jitter_ms > 0 ? arrival + from_ms(dice_.share() * topology.jitter_ms) : arrival);
   }
 }

@@ -71,6 +71,8 @@ void Servers::handle(const Handed& handed, Time now) {
     }
   }
   const auto found = index_.find(handed.key);
+  if (message.tuple.is_udp)
+    check_once(handed, found == index_.end() ? nullptr : &sessions_[found->second], now);
   if (found == index_.end()) return handle_unknown(handed, now);
   const uint32_t slot = found->second;
   Session& session = sessions_[slot];
@@ -93,6 +95,15 @@ void Servers::handle(const Handed& handed, Time now) {
       outlet_.report(lost(message.tag.conn, message.tag.lost(Reason::kTupleInUse)));
   }
   apply(slot, now);
+}
+
+void Servers::check_once(const Handed& handed, Session* session, Time now) {
+  const Message& message = handed.message;
+  if (message.kind != Message::Kind::kData || message.tag.conn == kNoConn) return;
+  const bool has_session = session != nullptr && session->conn == message.tag.conn;
+  if (doubles_.is_again(message, has_session ? &session->next_datagram : nullptr, now) &&
+      !is_copied(message, plan_.scenario))
+    report_packet(Kind::kDoubled, handed, now);
 }
 
 void Servers::handle_unknown(const Handed& handed, Time now) {
@@ -252,6 +263,7 @@ void Servers::close(uint32_t slot) {
   const Session& session = sessions_[slot];
   report_closed(session);
   if (session.conn == kNoConn) --strangers_;
+  if (session.tuple.is_udp) doubles_.on_session_end(session.conn, session.next_datagram);
   index_.erase(key_of(session.tuple, session.server));
   sessions_.give_back(slot);
 }

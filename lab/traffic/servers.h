@@ -2,6 +2,7 @@
 #pragma once
 
 #include "lab/check/figures.h"
+#include "lab/traffic/doubles.h"
 #include "lab/traffic/progress.h"
 #include "lab/traffic/slots.h"
 #include "lab/traffic/talker.h"
@@ -48,7 +49,8 @@ class Servers {
     ServerId server = kNoServer;
     uint32_t later_packets = 0;
     uint16_t stream_errors = 0;
-    uint8_t site = kNoSite;  // Where its last packet came in.
+    uint8_t site = kNoSite;      // Where its last packet came in.
+    uint32_t next_datagram = 0;  // See Doubles.
     Time last_packet;
     Duration worst_delay{};
     Talker talker;
@@ -62,6 +64,7 @@ class Servers {
   static Key key_of(Tuple tuple, ServerId server);
   void handle_waiting(Time now);
   void handle(const Handed& handed, Time now);
+  void check_once(const Handed& handed, Session* session, Time now);
   void handle_unknown(const Handed& handed, Time now);
   void accept(const Handed& handed, Time now);
   void count_accepted(ServerId server, Time now);
@@ -85,6 +88,7 @@ class Servers {
   std::vector<Handed> waiting_;
   size_t strangers_ = 0;  // Half-open sessions of floods.
   uint32_t finished_ = 0;
+  Doubles doubles_;
   Effects effects_;
   Progress progress_;
   Figures figures_;

@@ -5,10 +5,8 @@
 #include <algorithm>
 #include <array>
 #include <cstdint>
-#include <vector>
 
 #include "table/zeroed_array.h"
-#include "wire/archive.h"
 
 namespace ff {
 
@@ -23,18 +21,6 @@ class RecentNames {
     std::shift_right(bucket.begin(), bucket.end(), 1);
     bucket.front() = {name, {}};
     return bucket.front().value;
-  }
-
-  void carry(Archive& archive) {
-    std::vector<Entry> entries;
-    for (uint64_t place = 0; place < kBuckets && !archive.loading(); ++place) {
-      const Bucket& bucket = buckets_[place];
-      std::copy_if(bucket.rbegin(), bucket.rend(), std::back_inserter(entries),
-                   [](const Entry& entry) { return entry.value != Value{}; });
-    }
-    archive(entries);
-    if (!archive.loading()) return;
-    for (const auto& [name, value] : entries) (*this)[name] = value;
   }
 
  private:

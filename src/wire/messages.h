@@ -29,6 +29,16 @@ struct Isns {
   bool operator==(const Isns&) const = default;
 };
 
+// The fabric may send a player's UDP datagram by several ways. All copies have one name, which no other
+// datagram has, whatever its bytes: see fabric/gate/delivered_names.h.
+struct DatagramName {
+  uint64_t id = 0;     // 0 for a TCP packet, and for a datagram of which there is no copy.
+  uint64_t at_ms = 0;  // On the fabric's clock. No copy left earlier.
+
+  explicit operator bool() const { return id != 0; }
+  bool operator==(const DatagramName&) const = default;
+};
+
 // How lately a monitor heard from a site or a node. Of several opinions the lowest counts.
 enum class Contact : uint8_t {
   kDirect,
@@ -54,6 +64,7 @@ struct Admit {
   Bytes packet;
   bool repeated;  // The client has sent its first packet before.
   bool proven;    // Its address has answered a challenge.
+  DatagramName name;
 };
 struct NoPlace {  // Answers an Admit: the table has room only for those that are repeated.
   uint64_t id;
@@ -232,6 +243,7 @@ struct Offer {
   Bytes packet;
   bool repeated;
   bool proven;
+  DatagramName name;
 };
 struct Vouch {  // A copy of a Grant.
   NodeId runner;
@@ -311,19 +323,19 @@ struct Moved {
   Ballot received;
   NodeId host;  // kNone: the receiver's vote is to say.
   Bytes packet;
+  DatagramName name;
 };
 struct Returned {
   Ballot received;
   NodeId host;  // It was on its way to this one. If kNone, the local home gives its hint.
   Votes hint;
   Bytes packet;
+  DatagramName name;
 };
-struct NamedData {  // As Data, for a moved UDP packet that may reach its gate by two ways.
+struct NamedData {  // As Data, for a datagram that may reach its gate by several ways.
   HoldId hold;
-  NodeId ingress;
-  Ballot received;
-  bool is_resent;  // By its ingress, which has had no word of it.
   Bytes packet;
+  DatagramName name;
 };
 struct Verified {  // The host has given this route since the packet came.
   Flow flow;
@@ -334,6 +346,7 @@ struct Verified {  // The host has given this route since the packet came.
 struct Passed {     // A player's packet, from a forwarder that is not registered or whose round is overdue.
   Ballot received;  // On the receiver's clock, or earlier.
   Bytes packet;
+  DatagramName name;
 };
 struct Kept {  // Answers a Moved: its host is in trouble, and the local home looks after its client.
   Flow flow;

@@ -54,6 +54,21 @@ TEST(FirstDatagrams, ArriveOnceThoughTheirAgentRestartsToo) {
   EXPECT_EQ(arrivals(/*paused=*/3, 80ms, Agents::kCrash), 3 * kFlows);
 }
 
+// The first Admit is delivered, its answer is lost, and a new agent gets the second.
+TEST(FirstDatagrams, OfNewFlowsArriveOnceThoughTheirAgentCrashesBeforeItsAnswerIsHeard) {
+  WiredFabric fabric;
+  for (uint16_t port = 1; port <= kFlows; ++port) {
+    fabric.from_player(1, udp_packet(flow_from(port, Protocol::kUdp)));
+    while (fabric.to_servers.size() < port) fabric.run_for(1ms);
+    fabric.frozen = {1};
+    fabric.run_for(5ms);
+    for (const uint32_t agent : {4, 5, 6}) fabric.crash_agent(agent);
+    fabric.frozen = {};
+    fabric.run_for(2s);
+    ASSERT_EQ(fabric.to_servers.size(), port);
+  }
+}
+
 // Both copies wait for the successor.
 TEST(FirstDatagrams, ArriveOnceThoughTheyWaitThroughAHandover) {
   EXPECT_EQ(arrivals(/*paused=*/6, 80ms, Agents::kHandOver), 3 * kFlows);

@@ -54,6 +54,7 @@ def forged_histories(record):
         ("survival", [], {"stream_errors": 1}),
         ("delay", [], {"added_delay": 1 + over_s}),
         ("one_backend", [], {"visits": [server, reborn]}),
+        ("once", [], {"visits": [dataclasses.replace(server, doubled=1)]}),
         ("reset", [death], {"end": "reset", "ended": death.at + 2 + over_s}),
         ("reset", [death], {"end": "hung", "ended": math.inf}),
         ("answer", [], {"established": victim.first_sent + 2 + over_s}),
@@ -140,6 +141,10 @@ def forged_logs(plan, events, client, servers):
     yield "delay", "a late echo", at_client(victim, "got", later), victim.conn
     stray = Line(victim.ended, "packet", ["::1", str(victim.conn)])
     yield "one_backend", "a packet elsewhere", at_server(other, [*servers[other], stray]), victim.conn
+    if voice := pick(record, lambda _, a: a.group == "voice" and a.end == "closed"):
+        its_server = dataclasses.astuple(voice.visits[0])[:3]
+        twice = edit(servers[its_server], voice.conn, "got", lambda line: [line, line])
+        yield "once", "a datagram twice", at_server(its_server, twice), voice.conn
     yield "answer", "a late handshake", at_client(victim, "established", later), victim.conn
     if doomed:
         yield "reset", "a late reset", at_client(doomed, "ended", later), doomed.conn

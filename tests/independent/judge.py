@@ -52,6 +52,7 @@ class Judge:
     def findings(self):
         checks = (
             self.one_backend,
+            self.once,
             self.survival,
             self.delay,
             self.reset,
@@ -191,6 +192,10 @@ class Judge:
         if attempt.established < math.inf and not attempt.visits:
             return "it was accepted, but by no game server"
         return None
+
+    def once(self, attempt: Attempt) -> str | None:
+        doubled = sum(visit.doubled for visit in attempt.visits)
+        return f"its game server was handed {doubled} datagrams twice" if doubled else None
 
     def survival(self, attempt):
         if attempt.stream_errors:
@@ -345,6 +350,7 @@ def disagreements(record, report):
         ("connections", "refused"): len(refused),
         ("connections", "reset"): sum(attempt.end == "reset" for attempt in attempts),
         ("connections", "survived"): len(lived),
+        ("violations", "doubled"): sum(visit.doubled for attempt in attempts for visit in attempt.visits),
         ("setup_ms", "max"): 1000 * max(answers_s),
     }
     resets_s = [a.ended - judge.death(a) for a in opened if a.end == "reset" and judge.is_doomed(a)]

@@ -54,6 +54,11 @@ def stream_errors(sent, got, is_udp):
     return sum(a[1:] != b[1:] for a, b in zip(sent, got, strict=False)) + max(len(got) - len(sent), 0)
 
 
+def doubled(got: list[Message]) -> int:
+    """Every datagram has a number of its own, and the kernel's labs copy none."""
+    return len(got) - len({message.number for message in got})
+
+
 def added_delay(sent, got):
     """A lost datagram waits for the next that arrives."""
     delays = []
@@ -96,6 +101,8 @@ def make_record(plan, events, client, servers):
     for conn, attempt in attempts.items():
         attempt.visits.sort(key=lambda visit: visit.first)
         is_udp = attempt.group == "voice"
+        if is_udp and attempt.visits:
+            attempt.visits[0].doubled = doubled(served[conn])
         # A greeting that was sent again belongs to the opening, which has a promise of its own.
         talk = [message for message in sent[conn] if message.at >= attempt.established]
         attempt.stream_errors = stream_errors(sent[conn], served[conn], is_udp)

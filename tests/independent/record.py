@@ -15,6 +15,7 @@ class Visit:
     backend: int
     incarnation: int
     first: float
+    doubled: int = 0  # Datagrams that it was handed again, though the network had not copied them.
 
 
 @dataclasses.dataclass
@@ -96,5 +97,5 @@ def read_history(plan, folder):
         )
     for row in sorted(rows(folder / "servers.csv"), key=lambda row: int(row["first_us"])):
         server = (int(row[key]) for key in ("site", "backend", "incarnation"))
-        attempts[row["conn"]].visits.append(Visit(*server, seconds(row["first_us"])))
+        attempts[row["conn"]].visits.append(Visit(*server, seconds(row["first_us"]), int(row["doubled"])))
     return Record(plan, list(attempts.values()), read_events(plan, rows(folder / "events.csv")))

@@ -15,9 +15,10 @@ using testing::Gt;
 using testing::HasSubstr;
 using Passage = StandIn::Passage;
 
-// Broken, late, misrouted, blackholed, unanswered.
+// Broken, late, misrouted, blackholed, unanswered. No datagram may have been doubled.
 std::vector<uint64_t> violations(const Figures& figures) {
-  return {figures.counts.begin(), figures.counts.begin() + kViolations};
+  EXPECT_EQ(figures[Count::kDoubled], 0);
+  return {figures.counts.begin(), figures.counts.begin() + static_cast<ptrdiff_t>(Count::kDoubled)};
 }
 
 std::string examples(const Figures& figures) { return testing::PrintToString(figures.examples); }
@@ -276,6 +277,39 @@ TEST(Checker, CatchesOneMisroutedPacket) {
     if (!std::exchange(is_done, true)) passage.host = (passage.host + 1) % 3;
   });
   EXPECT_THAT(violations(figures), ElementsAre(0, 0, 1, 0, 0));
+}
+
+TEST(Checker, CountsEveryDatagramThatComesTwiceBeItAGreetingOrAGoodbye) {
+  for (const Duration gap : {0ms, 300ms, 3000ms}) {
+    StandIn fabric(over_udp(small_scenario()));
+    uint64_t doubled = 0;
+    std::set<std::pair<bool, bool>> kinds;
+    fabric.spoil = [&](Passage& passage) {
+      const Message& message = passage.message;
+      if (message.tag.conn % 8 != 0 || message.kind != Message::Kind::kData || fabric.time() > 2s) return;
+      passage.again_after = gap;
+      kinds.emplace(message.is_opening(), message.tag.is_last);
+      ++doubled;
+    };
+    const Figures figures = fabric.run();
+    EXPECT_EQ(kinds.size(), 3);
+    EXPECT_EQ(figures[Count::kDoubled], doubled) << gap / 1ms << " ms";
+    EXPECT_THAT(examples(figures), HasSubstr("doubled"));
+  }
+}
+
+TEST(Checker, NoDatagramCountsAsDoubledForBeingOvertakenResentOrCopiedByTheNetwork) {
+  Scenario scenario = over_udp(small_scenario());
+  scenario.topology.duplicate = scenario.topology.loss = 0.1;
+  StandIn fabric(scenario);
+  std::set<std::tuple<ConnId, uint32_t, Time>> sent;
+  size_t passages = 0;
+  fabric.spoil = [&](Passage& passage) {
+    sent.emplace(passage.message.tag.conn, passage.message.seq, passage.message.tag.sent);
+    passage.delay = ++passages % 7 * 150ms;
+  };
+  EXPECT_EQ(fabric.run()[Count::kDoubled], 0);
+  EXPECT_GT(passages, sent.size() + sent.size() / 20);
 }
 
 // A client that is connecting on a reused tuple sends one, in answer to the old server's segment.

@@ -135,8 +135,10 @@ void StandIn::forward(int site, const Message& message) {
   const Bytes encoded = encode(passage.message, Direction::kToServer, buffer_);
   std::vector<uint8_t> packet(encoded.begin(), encoded.end());
   if (passage.is_changed) change_payload(packet);
-  agenda_.emplace(now_ + record.one_way(site, passage.host) + passage.delay,
-                  [this, packet, host = passage.host] { servers_.receive(host, 0, packet, now_); });
+  const auto arrive = [this, packet, host = passage.host] { servers_.receive(host, 0, packet, now_); };
+  const Time due = now_ + record.one_way(site, passage.host) + passage.delay;
+  agenda_.emplace(due, arrive);
+  if (passage.again_after) agenda_.emplace(due + *passage.again_after, arrive);
 }
 
 // Probes, and resets whoever answers.

@@ -18,6 +18,7 @@ class StandIn : private Outlet {
     Message message;
     int host = 0;
     Duration delay{};
+    std::optional<Duration> again_after;
     bool is_dropped = false;
     bool is_changed = false;  // The last byte, with the checksum mended.
   };

@@ -19,7 +19,8 @@ void Collector::on_offer(Peer& from, const msg::Offer& offer) {
   if (open == nullptr || open->host != NodeId::kNone) return;
   open->host = offer.host;
   open->lapses_at = std::min(from_wire(offer.stamp) + kOfferLasts, node_.now() + kOfferWaits);
-  open->admit = {from.info.id, offer.id, offer.ballot, offer.epoch, {}, offer.repeated, offer.proven};
+  open->admit = {from.info.id, offer.id,       offer.ballot, offer.epoch,
+                 {},           offer.repeated, offer.proven, offer.name};
   open->packet.assign(offer.packet.begin(), offer.packet.end());
   admit_if_granted(*open);
 }

@@ -14,6 +14,7 @@ class Ingress {
   Ingress(Node& node, Home& home);
 
   void on_packets(std::span<const Bytes> packets, Time received);
+  void on_passed(const msg::Passed& passed);
   void on_fragment(const msg::Fragment& fragment);
   void on_returned(Peer& from, const msg::Returned& returned);
   Time tick();
@@ -41,10 +42,11 @@ class Ingress {
   Group stage(std::span<const Bytes> packets, Group room);
   void find_routes(Group group);
   void steer_group(Group group, Time received);
-  void steer(const Staged& staged, Time received);
-  void steer_unrouted(const Packet& packet, const Key& key, Time received);
+  void steer(const Staged& staged, Time received, DatagramName name = {});
+  void steer_unrouted(const Packet& packet, const Key& key, Time received, DatagramName name);
   // False if the host is in trouble, and the packet has gone to a lookup instead.
-  bool tunnel(const Packet& packet, const Key& key, Time received, Route route, Peer* host);
+  bool tunnel(const Packet& packet, const Key& key, Time received, Route route, Peer* host,
+              DatagramName name);
   void handle_other(const Packet& packet, Time received);
   void refuse_unserved(const Packet& packet);
 

@@ -36,7 +36,7 @@ bool Lookups::follow_cached_route(Case& open_case) {
   }
   if (is_better_kept(node_, open_case, *host)) return false;
   open_case.backlog.pass_on(node_, [&](const Backlog::Kept& kept) {
-    node_.post.send(route.host, msg::Data{route.hold, kept.bytes});
+    node_.tunnel(route, kept.bytes, kept.name);
     node_.counters.add(Counter::kTunnelled);
   });
   return false;
@@ -50,7 +50,8 @@ bool Lookups::follow_hint(Case& open_case) {
   Peer* next = forwarder_near(node_, seats_, open_case.key.shard, *host);
   if (next == nullptr || (node_.peers.alive(*host) && !node_.peers.alive(*next))) return false;
   open_case.backlog.pass_on(node_, [&](const Backlog::Kept& kept) {
-    node_.post.send(*next, msg::Moved{node_.self.id, kept.passed_as, route->host, kept.bytes});
+    node_.post.send(*next, msg::Moved{node_.self.id, on_fabrics_clock(node_, kept.received), route->host,
+                                      kept.bytes, kept.name});
     node_.counters.add(Counter::kPassedToHostsSite);
   });
   return node_.peers.alive(*host);
@@ -62,7 +63,9 @@ void Lookups::pass_to_every_site(Case& open_case) {
   own.add(node_.self.site);
   open_case.backlog.pass_on(node_, [&](const Backlog::Kept& kept) {
     node_.counters.add(Counter::kPassedToEverySite);
-    seats_.send(open_case.key.shard, msg::Moved{node_.self.id, kept.passed_as, NodeId::kNone, kept.bytes},
+    seats_.send(open_case.key.shard,
+                msg::Moved{node_.self.id, on_fabrics_clock(node_, kept.received), NodeId::kNone, kept.bytes,
+                           kept.name},
                 own);
   });
 }

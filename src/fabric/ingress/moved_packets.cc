@@ -43,7 +43,8 @@ void MovedPackets::on_moved(Peer& from, msg::Moved moved) {
   const bool fresh = !is_too_old(node_, moved.received);
   if (moved.host != NodeId::kNone || !fresh) {
     if (Peer* host = fresh ? node_.peers.find(moved.host) : nullptr) return ask(*host, moved, packet);
-    if (!is_copy) node_.post.send(moved.ingress, msg::Returned{moved.received, moved.host, {}, moved.packet});
+    if (!is_copy)
+      node_.post.send(moved.ingress, msg::Returned{moved.received, moved.host, {}, moved.packet, moved.name});
     return;
   }
 
@@ -56,8 +57,8 @@ void MovedPackets::on_moved(Peer& from, msg::Moved moved) {
       (next->info.id == node_.self.id || (host->info.site == node_.self.site && !node_.peers.alive(*next))))
     return ask(*host, moved, packet);
   if (next == nullptr || !node_.peers.alive(*next))
-    return node_.post.send(from,
-                           msg::Returned{moved.received, NodeId::kNone, home_.hint(from, key), moved.packet});
+    return node_.post.send(
+        from, msg::Returned{moved.received, NodeId::kNone, home_.hint(from, key), moved.packet, moved.name});
   moved.host = host->info.id;
   node_.counters.add(Counter::kPassedToHostsSite);
   node_.post.send(*next, moved);
@@ -69,8 +70,12 @@ void MovedPackets::ask(Peer& host, const msg::Moved& moved, const Packet& packet
   node_.post.send(host, msg::Query{first_id_ + waiting_.size(), packet.flow, msg::Asker::kMovedPacket, 0,
                                    Revision::kNone, numbers_of(packet)});
   const Time expires = node_.now() + kMovedPacketLasts - time_between(moved.received, node_.clocks.ballot());
-  waiting_.push_back(
-      {moved.ingress, host.info.id, moved.received, expires, {moved.packet.begin(), moved.packet.end()}});
+  waiting_.push_back({moved.ingress,
+                      host.info.id,
+                      moved.received,
+                      expires,
+                      {moved.packet.begin(), moved.packet.end()},
+                      moved.name});
   bytes_ += moved.packet.size();
 }
 
@@ -86,20 +91,15 @@ std::optional<MovedPackets::Waiting> MovedPackets::take(const Peer& host, uint64
 void MovedPackets::on_mine(Peer& host, const msg::Mine& mine) {
   const std::optional<Waiting> waiting = take(host, mine.id);
   if (!waiting) return;
-  if (mine.flow.is_tcp()) {
-    node_.post.send(host, msg::Data{mine.hold, waiting->packet}, /*urgent=*/true);
-  } else {
-    node_.post.send(host,
-                    msg::NamedData{mine.hold, waiting->ingress, waiting->received, false, waiting->packet},
-                    /*urgent=*/true);
-  }
+  node_.tunnel({host.info.id, mine.hold}, waiting->packet, waiting->name, /*urgent=*/true);
   node_.counters.add(Counter::kTunnelled);
   node_.post.send(waiting->ingress, msg::Verified{mine.flow, {host.info.id, mine.hold}, waiting->received});
 }
 
 void MovedPackets::on_absent(const Peer& host, const msg::Absent& absent) {
   if (const std::optional<Waiting> waiting = take(host, absent.id))
-    node_.post.send(waiting->ingress, msg::Returned{waiting->received, host.info.id, {}, waiting->packet});
+    node_.post.send(waiting->ingress,
+                    msg::Returned{waiting->received, host.info.id, {}, waiting->packet, waiting->name});
 }
 
 void MovedPackets::tick() {

@@ -41,6 +41,7 @@ class MovedPackets {
     Ballot received{};
     Time expires{};               // A new forwarder's ballot clock may jump meanwhile.
     std::vector<uint8_t> packet;  // Empty once the host has answered.
+    DatagramName name;
   };
 
   void ask(Peer& host, const msg::Moved& moved, const Packet& packet);

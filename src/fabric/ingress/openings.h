@@ -43,7 +43,7 @@ class Openings {
   void open_udp(const Key& key, Backlog backlog, bool looked_up, Time since);
   bool has(const Flow& flow) const { return openings_.find(flow) != nullptr; }
   // Keeps a UDP packet if its flow is being opened.
-  bool keep(const Key& key, Bytes packet, Time received);
+  bool keep(const Key& key, Bytes packet, Time received, DatagramName name);
   // Keeps a TCP packet that follows a SYN whose host is about to answer.
   bool keep_after_syn(const Key& key, const Packet& packet, Time received);
 
@@ -127,6 +127,7 @@ class Openings {
   Time challenge_some();
   void on_timer(Opening& opening);
   void ask_for_round(Opening& opening, NodeId runner);
+  DatagramName name_first(Opening& opening);
   void admit(Opening& opening);
   void await_host(Opening& opening, const Peer& host);
   void await_round(Opening& opening, Time at_latest);

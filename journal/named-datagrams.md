@@ -1,0 +1,22 @@
+# A datagram arrives once, by its name
+
+**Problem.** The README blamed starved machines for doubled datagrams, but nothing counted them. With a check in the simulator, 22 of 200 `one-fault` runs (seeds from 9100000) doubled 91 datagrams.
+The gate had two memories: one of `Admit`s, by their round, and one in which a moved datagram and its resend cancelled. A copy that changed its kind of message, its round or its ingress escaped both.
+So did a second `Admit` after an agent's crash, and any copy whose place in the 65,536 entries had been taken.
+
+| Option | For | Against |
+|---|---|---|
+| Send no copies | Simple | A dead relay or a held-up site then loses datagrams. |
+| A copied datagram travels only in an `Admit`, which the gate knows by its bytes; a moved one is resent once (a prototype) | It removed the doubles of 1,050 runs. | It has a rule for each way. A copy is dropped when its flow turns out to be open. Two datagrams with the same bytes count as one. |
+| **Each copied datagram has one name, in every message** | One rule and one memory, whatever the way. The same bytes may come twice. | About 11 bytes for a named datagram, and 2 for a SYN or a moved TCP packet. |
+
+**Forgetting.** The first idea was that a gate which has evicted a young name drops resends for 1.7 s. But an original can come after its resend, and would then pass.
+So a name has its time, and the gate drops any unknown name that is no later than the latest that it has forgotten. That needs no timer, and an agent's crash is the same case.
+The fixed table would have made this a cause of loss: by calculation, 5% of datagrams that 32,000 others overtake. Two hash sets, which take turns every 5 s or 400,000 names, cost memory only under such load.
+
+**The first datagram of a hold** is exempt, since a hold is in the mapped table before anything is delivered. So a crash refuses no new flow.
+
+**Counting.** The simulator allows a datagram as many deliveries as the network brought copies, in rough runs too. The drill keeps only the gaps in each session's numbers, since a hash set would cost a cache miss a packet.
+Its player links now choose the datagrams that they copy by a hash, so that the server can tell those.
+
+**Result.** The same 200 runs double nothing. Runs with a late reset stayed at 3, and those with a late answer went from 3 to 4, all known issues.
