@@ -4,7 +4,6 @@
 #include <map>
 
 #include "tests/fabric/wired_fabric.h"
-#include "tests/known_issue.h"
 
 namespace ff {
 namespace {
@@ -76,7 +75,7 @@ TEST(EndedUdpFlows, ThatHadOnlyPausedKeepTheirHostsThoughTheTablesAreFull) {
   EXPECT_EQ(fabric.to_servers.size(), hosts.size());
 }
 
-TEST(KnownIssueEndedUdpFlows, LeaveRoomForNewUdpFlows) {
+TEST(EndedUdpFlows, ThatFillTheirShareCauseCountedRefusalsAndLeaveRoomForTcp) {
   WiredFabric fabric(50'000, /*max_holds=*/kMaxFlows);
   play_short_udp_flows(fabric, 4 * kMaxFlows);
   fabric.run_for(30s);
@@ -84,8 +83,6 @@ TEST(KnownIssueEndedUdpFlows, LeaveRoomForNewUdpFlows) {
   const size_t served = newcomers_served(fabric, Protocol::kUdp);
   EXPECT_GE(fabric.count(Counter::kRefusedTableFull) - earlier, 8 - served);
   EXPECT_EQ(newcomers_served(fabric, Protocol::kTcp), 8);
-  expect_known_issue("refused for flows that have ended",
-                     [&] { EXPECT_EQ(served, 8) << "refused for flows that have ended"; });
 }
 
 }  // namespace

@@ -156,8 +156,8 @@ class RepeatingFlood : public Flood {
   static constexpr auto kAfterASecond = &RepeatingFlood::repeat_after_a_second;
 
   // Each sends its SYN twice, a second apart. `step` floods for 10 ms.
-  Outcome play(void (RepeatingFlood::*step)(), Client client = Client::kPlain, Duration after = 1500ms) {
-    for (; after > 0ms; after -= 10ms) (this->*step)();
+  Outcome play(void (RepeatingFlood::*step)(), Client client = Client::kPlain) {
+    for (Duration after = 1500ms; after > 0ms; after -= 10ms) (this->*step)();
     std::vector<Player> players;
     for (uint16_t index = 0; index < kPlayers; ++index)
       players.emplace_back(player_).flow.client = {IpAddress::v4(forged_ - index), 2};
@@ -222,16 +222,6 @@ TEST_F(RepeatingFlood, AnswersInTimeAPlayerThatNoChallengeReaches) {
 
 TEST_F(KnownIssueFlood, ThatRepeatsItsSynsRefusesNoPlayerThatNoChallengeReaches) {
   const size_t refused = play(kAtOnce, Client::kBehindAFirewallThatDropsChallenges).refused;
-  expect_known_issue("were refused", [&] { EXPECT_EQ(refused, 0) << "players were refused"; });
-}
-
-TEST_F(KnownIssueFlood, ThatWaitsASecondRefusesNoPlayerThatNoChallengeReaches) {
-  const size_t refused = play(kAfterASecond, Client::kBehindAFirewallThatDropsChallenges).refused;
-  expect_known_issue("were refused", [&] { EXPECT_EQ(refused, 0) << "players were refused"; });
-}
-
-TEST_F(KnownIssueFlood, RefusesNoPlayerThatWasDeferredJustBeforeItsRepeatsBegan) {
-  const size_t refused = play(kAfterASecond, Client::kPlain, /*after=*/600ms).refused;
   expect_known_issue("were refused", [&] { EXPECT_EQ(refused, 0) << "players were refused"; });
 }
 

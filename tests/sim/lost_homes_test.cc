@@ -365,6 +365,23 @@ TEST(KnownIssueNoEtcd, NobodyIsRefusedInAnElectionBesideADarkSiteAndACrash) {
   expect_known_issue("refused in a calm", [&] { EXPECT_EQ(refused, 0U) << "refused in a calm"; });
 }
 
+// Its sibling lives, but only a write to etcd can give that one its seats.
+TEST(KnownIssueNoEtcd, NobodyIsRefusedAfterAForwardersDeathBesideADarkSite) {
+  Routed stage(punctual_plan({2, 2, 2}, /*udp=*/0, 100ms, Kind::kMixed));
+  stage.connect();
+  stage.world.etcd.stop();
+  stage.darken(0);
+  stage.run_for(5s);
+  EXPECT_EQ(stage.newcomers_refused(), 0U);
+  stage.forwarder(1, 0).crash();
+  stage.run_for(5s);
+  const size_t refused = stage.newcomers_refused();
+  expect_known_issue("refused in a calm", [&] { EXPECT_EQ(refused, 0U) << "refused in a calm"; });
+  stage.world.etcd.start();
+  stage.run_for(5s);
+  EXPECT_EQ(stage.newcomers_refused(), 0U);
+}
+
 // With one of three sites dark, every round needs both of the other homes.
 size_t refused_in_an_orderly_restart(bool beside_a_dark_site, bool hands_over) {
   Routed stage(punctual_plan({1, 1, 1}, /*udp=*/0.5, 100ms, Kind::kMixed));
