@@ -13,7 +13,7 @@ namespace ff {
 
 struct Forwarder::Parts {
   Parts(Settings settings, const NodeInfo& self, ForwarderPorts& ports, Time now)
-      : node(std::move(settings), self, 0, ports, now), steward(node, ports) {}
+      : node(std::move(settings), self, 0, ports, now), steward(node, monitor, ports) {}
 
   void on(Peer& from, const msg::Routed& copy) { steerer.on_copy(from, copy); }
   void on(Peer& /*from*/, const msg::Release& release) { steerer.on_close(release); }
@@ -89,8 +89,8 @@ Time Forwarder::tick(Time now) {
     const Membership& membership = *parts.node.peers.membership();
     parts.member.beat({.known = membership.revision, .settled = newest_seating(membership)});
   }
-  Time due = std::min({parts.member.next_beat(), parts.monitor.tick(),
-                       parts.steward.tick(parts.monitor.active()), parts.steerer.tick()});
+  Time due =
+      std::min({parts.member.next_beat(), parts.monitor.tick(), parts.steward.tick(), parts.steerer.tick()});
   for (; const std::optional<Letter> letter = parts.node.post.take_own(); due = now)
     parts.node.read(*letter, parts);
   return std::min(due, parts.node.post.flush());

@@ -151,19 +151,12 @@ void Etcd::apply(const RetireHost& change) {
 
 void Etcd::apply(const ForgetHost& change) {
   Membership changed = next();
-  if (std::erase_if(changed.retired, [&](const Retirement& one) { return one.host == change.host; }) == 0)
+  const auto retired = std::ranges::find(changed.retired, change.host, &Retirement::host);
+  if (retired == changed.retired.end() || (change.only_lapses && std::exchange(retired->has_lapsed, true)))
     return;
-  timeline_.trace("etcd {}: #{} is forgotten", fmt::underlying(changed.revision),
-                  fmt::underlying(change.host));
-  commit(std::move(changed));
-}
-
-void Etcd::apply(const EditClosedTuples& change) {
-  Membership changed = next();
-  std::vector<ClosedTuple>& tuples = edit(changed.closed).tuples;
-  tuples = edited(tuples, change);
-  if (tuples == latest_->closed->tuples) return;
-  timeline_.trace("etcd {}: {} tuples are closed", fmt::underlying(changed.revision), tuples.size());
+  if (!change.only_lapses) changed.retired.erase(retired);
+  timeline_.trace("etcd {}: #{} {}", fmt::underlying(changed.revision), fmt::underlying(change.host),
+                  change.only_lapses ? "has lapsed" : "is forgotten");
   commit(std::move(changed));
 }
 

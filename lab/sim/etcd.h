@@ -56,7 +56,6 @@ class Etcd {
 
   void apply(const Reseat& change);
   void apply(const ForgetHost& change);
-  void apply(const EditClosedTuples& change);
   Membership next() const;
   void commit(Membership next);
   void publish(SiteId site);

@@ -11,7 +11,6 @@
 #include <vector>
 
 #include "membership/claims.h"
-#include "membership/closed_tuples.h"
 #include "membership/ids.h"
 #include "membership/lane.h"
 #include "membership/lease.h"
@@ -88,6 +87,8 @@ struct Retirement {
   Revision at = Revision::kNone;
   // Its wide-area address, for as long as only an operator's word says that it has stopped.
   std::optional<Endpoint> may_run_at{};
+  // It stopped so long ago that only UDP clients which have gone on sending can still have a flow with it.
+  bool has_lapsed = false;
 };
 
 class Steering;
@@ -98,8 +99,7 @@ struct Membership {
   // Retired hosts whose votes must still be kept. One that is in neither list is forgotten.
   std::vector<Retirement> retired;
   std::shared_ptr<const Steering> steering;
-  Claims claims;  // A retired host keeps its own until it is forgotten.
-  std::shared_ptr<const ClosedTuples> closed = std::make_shared<ClosedTuples>();
+  Claims claims;  // A retired host keeps its own until it has lapsed.
 
   // Weighted Maglev hashing in two levels: a site, then one of its hosts in the lane. Hosts that are not
   // `usable` are passed over. kNone only if no usable host has weight for the service.
@@ -128,9 +128,10 @@ struct RetireHost {  // Applies only if the host is still registered under this 
   // Or it has been silent for long, and had this lease when that began. That is proof if it is still unused.
   std::optional<Lease> silent_since{};
 };
-struct ForgetHost {  // Removes the host from Membership::retired.
+struct ForgetHost {  // Frees the host's claims, and removes it from Membership::retired.
   NodeId host = NodeId::kNone;
+  bool only_lapses = false;  // It stays there, since it may still have UDP clients.
 };
-using MembershipChange = std::variant<Reseat, RetireHost, ForgetHost, EditClosedTuples>;
+using MembershipChange = std::variant<Reseat, RetireHost, ForgetHost>;
 
 }  // namespace ff

@@ -52,6 +52,8 @@ struct Service {
 bool has_port(const Service& service, uint16_t port);
 std::optional<ServiceId> find_service(const std::vector<Service>& services, const Flow& flow);
 std::optional<Duration> udp_timeout_of(const std::vector<Service>& services, const Flow& flow);
+// Some service has UDP and no `udp_timeout`, so its flows may outlast their host for any time.
+bool has_endless_flows(const std::vector<Service>& services);
 bool is_service_address(const std::vector<Service>& services, const IpAddress& address);
 // Each once.
 std::vector<IpAddress> addresses_of(const std::vector<Service>& services);

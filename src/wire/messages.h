@@ -411,7 +411,7 @@ struct SoleCopy {  // To be answered only by a forwarder that is witness enough 
   Revision line =
       Revision::kNone;  // Asks for its ledger's votes since then. A Behind says that it gave none.
 };
-struct Listed {
+struct Listed {  // It is a record of the ledger too, so its fields are part of that format.
   Flow flow;
   Route route;
   Ballot ballot;
@@ -483,6 +483,7 @@ struct Beat {
   Hearing hearing;
   bool weightless;   // A service is closed only for its weights of 0, and serves the ports that are claimed.
   uint32_t tenures;  // The sum of digest_of_tenure() for the seats in which a forwarder has caught up.
+  uint64_t sought;   // The retired hosts whose UDP clients it hears: see fabric/common/host_filter.h.
 };
 struct Exception {  // A node that is not simply alive and open.
   NodeId node;
@@ -527,6 +528,8 @@ struct Report {  // From monitor to monitor.
   Revision voting;           // Its site's seating, if those sums show that every seat has caught up.
   uint16_t misses_large;     // Its reports come directly, and its full-size datagrams do not.
   uint32_t tenures;          // The total of those sums, if one of its forwarders has read further in etcd.
+  uint64_t sought;           // As in the beats of its site's forwarders, all together.
+  bool speaks_for_all;       // Those include one from every seat's holder, which has caught up.
 };
 struct Echo {  // Returns a Report's `sent`, later by the time for which it was kept.
   uint64_t sent;

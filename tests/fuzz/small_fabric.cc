@@ -111,7 +111,6 @@ void SmallFabric::retire_host(SiteId site) {
   publish();
 }
 
-// Its etcd lists no closed tuples, as when the list is full, so that the nodes' own records are tested.
 void SmallFabric::change_membership(const MembershipChange& change) {
   if (std::holds_alternative<RetireHost>(change) || std::holds_alternative<ForgetHost>(change))
     asked_ = change;
@@ -122,8 +121,11 @@ void SmallFabric::apply_retirements() {
   if (!change) return;
   if (const auto* retire = std::get_if<RetireHost>(&*change))
     return retire_host(node_info(static_cast<uint32_t>(retire->host)).site);
-  const NodeId host = std::get<ForgetHost>(*change).host;
-  std::erase_if(next_.retired, [&](const Retirement& retired) { return retired.host == host; });
+  const auto [host, only_lapses] = std::get<ForgetHost>(*change);
+  const auto retired = std::ranges::find(next_.retired, host, &Retirement::host);
+  if (retired == next_.retired.end()) return;
+  retired->has_lapsed = true;
+  if (!only_lapses) next_.retired.erase(retired);
   publish();
 }
 

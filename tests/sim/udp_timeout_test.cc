@@ -1,5 +1,4 @@
-// When a dead host's UDP tuples open again, if the service states its clients' time-out.
-#include "tests/known_issue.h"
+// When a dead host's UDP tuples open again: after the service's time-out, or once their clients have paused.
 #include "tests/sim/stage.h"
 
 namespace ff::lab::sim {
@@ -15,7 +14,8 @@ struct FixedPorts : Stage {
   }
 
   explicit FixedPorts(std::optional<Duration> timeout = kUdpClientTimeout, size_t forwarders = 1)
-      : Stage(plan_of(timeout, forwarders)) {
+      : FixedPorts(plan_of(timeout, forwarders)) {}
+  explicit FixedPorts(Plan plan) : Stage(std::move(plan)) {
     connect();
     for (const Connection& connection : world.history.connections()) {
       const auto names_host = [&](const ForwarderProcess& process) {
@@ -35,9 +35,8 @@ struct FixedPorts : Stage {
                          [](const Connection& one) { return one.established.has_value(); });
   }
 
-  // The host reboots and is forgotten, while its clients go on trying. If other clients have `filled` etcd's
-  // list of closed tuples, only the nodes have a record of these.
-  void forget_host(bool filled) {
+  // The host reboots and lapses, while its clients go on trying.
+  void outlast_host() {
     EXPECT_GT(lost.size(), 3U);
     host.power_off();
     host.power_on();
@@ -45,23 +44,30 @@ struct FixedPorts : Stage {
       run_for(45s);
       EXPECT_EQ(let_back_in(), 0U);
     }
+    EXPECT_TRUE(has_only_lapsed());
+  }
+  bool has_only_lapsed() const {
+    const std::vector<Retirement>& retired = world.etcd.latest().retired;
+    return retired.size() == 1 && retired.front().has_lapsed;
+  }
+  size_t tcp_newcomers_turned_away() {
+    world.plan.traffic.udp = 0;
+    const size_t turned_away = newcomers_turned_away();
+    world.plan.traffic.udp = 1;
+    return turned_away;
+  }
+  // The rebuild began at most 13 s ago.
+  void expect_a_vigil() {
+    EXPECT_EQ(tcp_newcomers_turned_away(), 0U);
+    EXPECT_GT(newcomers_refused(), 0U);
+    run_for(130s);
+    EXPECT_EQ(let_back_in(), 0U) << "a second server";
+    run_for(26s);
+    EXPECT_EQ(newcomers_turned_away(), 0U);
+    EXPECT_EQ(let_back_in(), 0U) << "a second server";
+    run_for(170s);
     EXPECT_TRUE(world.etcd.latest().retired.empty());
-    if (filled) crowd_out();
-    EXPECT_EQ(listed(), filled ? 0U : lost.size());
-  }
-  void crowd_out() {
-    EditClosedTuples edit;
-    for (const Connection* connection : lost) edit.removed.push_back(connection->flow);
-    ClosedTuple other = world.etcd.latest().closed->tuples.at(0);
-    other.flow.service.port = 1;
-    for (; edit.added.size() < kMostClosedTuples; ++other.flow.client.port) edit.added.push_back(other);
-    world.etcd.request(0, edit);
-    run_for(100ms);
-  }
-  size_t listed() {
-    return std::ranges::count_if(lost, [&](const Connection* connection) {
-      return std::ranges::count(world.etcd.latest().closed->tuples, connection->flow, &ClosedTuple::flow) > 0;
-    });
+    EXPECT_EQ(let_back_in(), lost.size());
   }
   void lose_all_memory() {
     for (Process& process : fleet.forwarders) process.power_off();
@@ -101,13 +107,13 @@ TEST(UdpTimeout, TuplesThatHaveOpenedStayOpenThoughEveryForwarderCrashes) {
   EXPECT_EQ(stage.let_back_in(), stage.lost.size());
 }
 
-// A try on such a tuple may be the old flow's. The host is forgotten, so no rebuild waits for it, and the
-// deposits that have its votes come late, or are gone.
-TEST(Ledgers, KeepAForgottenHostsTuplesClosedWhileTheirClientsSend) {
+// A try on such a tuple may be the old flow's. The deposits that have the host's votes come late, or
+// are gone.
+TEST(Ledgers, KeepALapsedHostsTuplesClosedWhileTheirClientsSend) {
   for (const bool agents_restart : {false, true}) {
     SCOPED_TRACE(agents_restart);
     FixedPorts stage(std::nullopt);
-    stage.forget_host(/*filled=*/true);
+    stage.outlast_host();
     for (Process& host : stage.fleet.hosts) {
       agents_restart ? host.crash() : host.pause();
       if (agents_restart) host.restart();
@@ -125,12 +131,11 @@ TEST(Ledgers, KeepAForgottenHostsTuplesClosedWhileTheirClientsSend) {
   }
 }
 
-// A host is forgotten while its clients send. Then every agent and forwarder crashes, and each site's second
+// A host lapses while its clients send. Then every agent and forwarder crashes, and each site's second
 // forwarder stays away, so its sibling has its seats with neither a deposit nor its ledger.
 struct LateLedgers : FixedPorts {
-  explicit LateLedgers(bool agents_restart = true, bool list_is_full = true)
-      : FixedPorts(std::nullopt, /*forwarders=*/2) {
-    forget_host(list_is_full);
+  explicit LateLedgers(bool agents_restart = true) : FixedPorts(std::nullopt, /*forwarders=*/2) {
+    outlast_host();
     for (Process& process : fleet.forwarders) process.crash();
     for (Process& process : fleet.hosts) {
       if (agents_restart) process.crash();
@@ -146,16 +151,9 @@ struct LateLedgers : FixedPorts {
   void crash(size_t number) {
     for (SiteId site = 0; site < 3; ++site) forwarder(site, number).crash();
   }
-  void expect_only_the_lost_to_be_refused() {
-    EXPECT_EQ(newcomers_turned_away(), 0U);
-    run_for(15s);
-    EXPECT_EQ(let_back_in(), 0U) << "a second server";
-    run_for(170s);
-    EXPECT_EQ(let_back_in(), lost.size());
-  }
 };
 
-TEST(Ledgers, KeepAForgottenHostsTuplesClosedThoughAgentsRestartAndSiblingsComeFirst) {
+TEST(Ledgers, KeepALapsedHostsTuplesClosedThoughAgentsRestartAndSiblingsComeFirst) {
   LateLedgers stage;
   EXPECT_EQ(stage.let_back_in(), 0U) << "a second server";
   stage.bring_back(1);
@@ -166,34 +164,19 @@ TEST(Ledgers, KeepAForgottenHostsTuplesClosedThoughAgentsRestartAndSiblingsComeF
   EXPECT_EQ(stage.let_back_in(), stage.lost.size());
 }
 
-// The seats come back to the ledger that has the only record. Its holder must wait for the one in between.
-TEST(Ledgers, KeepAForgottenHostsTuplesClosedThoughTheirOwnHolderVotesEarly) {
-  LateLedgers stage;
-  stage.crash(0);
-  stage.bring_back(1);
-  stage.bring_back(0);
-  stage.expect_only_the_lost_to_be_refused();
+// A holder in between has voted on TCP, and has set its own ledger aside. So no ledger speaks for the seat.
+TEST(Ledgers, ThatAnEarlyVoterHasOutdatedLeaveTheTuplesClosed) {
+  for (const size_t first_back : {0, 1}) {
+    LateLedgers stage;
+    stage.crash(0);
+    stage.bring_back(first_back);
+    stage.bring_back(1 - first_back);
+    stage.expect_a_vigil();
+  }
 }
 
-TEST(Ledgers, KeepAForgottenHostsTuplesClosedThoughAWaitingSiblingRestarts) {
-  LateLedgers stage;
-  stage.crash(0);
-  stage.bring_back(0);
-  stage.bring_back(1);
-  stage.expect_only_the_lost_to_be_refused();
-}
+TEST(Ledgers, ThatNeverComeBackHoldUpOnlyUdpAndOnlyForAVigil) { LateLedgers().expect_a_vigil(); }
 
-TEST(Ledgers, ThatNeverComeBackHoldUpOnlyUdpAndForSeconds) {
-  LateLedgers stage;
-  stage.world.plan.traffic.udp = 0;
-  EXPECT_EQ(stage.newcomers_turned_away(), 0U);
-  stage.world.plan.traffic.udp = 1;
-  EXPECT_GT(stage.newcomers_refused(), 0U);
-  stage.run_for(6s);
-  EXPECT_EQ(stage.newcomers_turned_away(), 0U);
-}
-
-// A holder that waits votes on TCP, so its ledger cannot stand in for the seat.
 TEST(Ledgers, HoldUpNobodyOnceTheyAreAllBack) {
   Stage stage(FixedPorts::plan_of(std::nullopt, /*forwarders=*/2));
   stage.world.plan.traffic.udp = 1;
@@ -216,14 +199,11 @@ TEST(Ledgers, HoldUpNobodyOnceTheyAreAllBack) {
   EXPECT_EQ(refused, 0U) << "newcomers were refused";
 }
 
-// An agent answers for an empty shard by a shorter way.
-TEST(Ledgers, AreAwaitedThoughTheRestartedAgentsHoldNothing) {
+TEST(Ledgers, AreNotAwaitedWithoutADeadHost) {
   Stage stage(FixedPorts::plan_of(std::nullopt, /*forwarders=*/2));
   for (Process& process : stage.fleet.hosts) stage.restart(process);
   for (SiteId site = 0; site < 3; ++site) stage.forwarder(site, 1).crash();
   stage.run_for(3s);
-  EXPECT_GT(stage.newcomers_refused(), 0U);
-  stage.run_for(8s);
   EXPECT_EQ(stage.newcomers_turned_away(), 0U);
 }
 
@@ -235,57 +215,129 @@ TEST(Ledgers, AreNotAwaitedUnlessAnAgentHasRestarted) {
   EXPECT_EQ(with_no_deposits.newcomers_turned_away(), 0U);
 }
 
-TEST(ListedTuples, StayClosedThoughAgentsRestartAndLedgersAreLate) {
-  LateLedgers stage(/*agents_restart=*/true, /*list_is_full=*/false);
+TEST(ALapsedHost, KeepsItsTuplesClosedThoughAgentsRestartAndLedgersAreLate) {
+  LateLedgers stage;
   stage.run_for(12s);
   stage.bring_back(1);
   EXPECT_EQ(stage.let_back_in(), 0U) << "a second server";
+  EXPECT_EQ(stage.newcomers_turned_away(), 0U);
 }
 
-TEST(ListedTuples, StayClosedThoughEveryNodeLosesItsMemoryAndOpenAfterAPause) {
+TEST(ALapsedHost, KeepsItsTuplesClosedThoughEveryNodeLosesItsMemoryAndOpensThemAfterAPause) {
   FixedPorts stage(std::nullopt);
-  stage.forget_host(/*filled=*/false);
-  for (int loss = 0; loss < 2; ++loss) {
-    stage.lose_all_memory();
-    EXPECT_EQ(stage.newcomers_turned_away(), 0U);
-    stage.run_for(130s);
-    EXPECT_EQ(stage.let_back_in(), 0U) << "a second server";
-  }
-  stage.run_for(170s);
-  EXPECT_EQ(stage.listed(), 0U);
+  stage.outlast_host();
   stage.lose_all_memory();
-  EXPECT_EQ(stage.let_back_in(), stage.lost.size());
+  stage.run_for(130s);
+  EXPECT_EQ(stage.let_back_in(), 0U) << "a second server";
+  stage.lose_all_memory();
+  stage.expect_a_vigil();
+  stage.lose_all_memory();
+  EXPECT_EQ(stage.newcomers_turned_away(), 0U);
 }
 
-TEST(ListedTuples, AreWrittenOnlyWhenTheyChange) {
+// The stewards run on, and their wait ends while the clients pause.
+TEST(ALapsedHost, IsNotForgottenWhileARebuildListens) {
+  Plan plan = FixedPorts::plan_of(std::nullopt, /*forwarders=*/1);
+  plan.ledgers = false;
+  FixedPorts stage(plan);
+  stage.host.power_off();
+  stage.host.power_on();
+  stage.run_for(120s);
+  EXPECT_EQ(stage.let_back_in(), 0U);
+  for (Process& process : stage.fleet.hosts) process.crash();
+  for (const SiteId site : {1, 2}) stage.forwarder(site, 0).crash();
+  for (Process& process : stage.fleet.hosts) process.restart();
+  for (const SiteId site : {1, 2}) stage.forwarder(site, 0).restart();
+  stage.run_for(25s);
+  stage.restart(stage.forwarder(0, 0));
+  stage.run_for(100s);
+  EXPECT_TRUE(stage.has_only_lapsed());
+  EXPECT_EQ(stage.let_back_in(), 0U) << "a second server";
+}
+
+TEST(ALapsedHost, HasAVigilThatOutlastsTheOtherHomesRestarts) {
   FixedPorts stage(std::nullopt);
-  stage.forget_host(/*filled=*/false);
+  stage.outlast_host();
+  stage.lose_all_memory();
+  for (int restarts = 0; restarts < 3; ++restarts) {
+    stage.run_for(40s);
+    EXPECT_EQ(stage.let_back_in(), 0U) << "a second server";
+    stage.restart(stage.forwarder(2, 0));
+  }
+  stage.run_for(16s);
+  EXPECT_EQ(stage.newcomers_turned_away(), 0U);
+  EXPECT_EQ(stage.let_back_in(), 0U) << "a second server";
+}
+
+TEST(ALapsedHost, HoldsUpNoRebuildForAServiceWithATimeout) {
+  Plan plan = FixedPorts::plan_of(kUdpClientTimeout, /*forwarders=*/1);
+  Service endless = plan.settings.services.front();
+  endless.name = "endless";
+  endless.ports = {{1, 1}};
+  endless.udp_timeout.reset();
+  plan.settings.services.push_back(endless);
+  FixedPorts stage(plan);
+  stage.host.power_off();
+  stage.host.power_on();
+  stage.run_for(5s);
+  stage.lose_all_memory();
+  stage.run_for(100s);
+  stage.restart(stage.forwarder(1, 0));
+  stage.restart(stage.forwarder(2, 0));
+  stage.run_for(60s);
+  ASSERT_TRUE(stage.has_only_lapsed());
+  EXPECT_EQ(stage.newcomers_turned_away(), 0U);
+}
+
+TEST(ALapsedHost, OpensEachTupleWhoseClientHasPausedAndCostsNoWrite) {
+  FixedPorts stage(std::nullopt);
+  stage.outlast_host();
   const Revision before = stage.world.etcd.latest().revision;
+  const std::vector paused(stage.lost.begin() + 1, stage.lost.end());
+  stage.lost.resize(1);
   for (int tries = 0; tries < 3; ++tries) {
     stage.run_for(100s);
     EXPECT_EQ(stage.let_back_in(), 0U);
   }
   EXPECT_EQ(stage.world.etcd.latest().revision, before);
+  stage.lost = paused;
+  EXPECT_EQ(stage.let_back_in(), paused.size());
 }
 
-TEST(ListedTuples, TakeTheRoomThatOthersLeave) {
+TEST(ALapsedHost, KeepsNoOtherHostFromBeingForgotten) {
   FixedPorts stage(std::nullopt);
-  stage.forget_host(/*filled=*/true);
-  stage.run_for(100s);
-  EXPECT_EQ(stage.let_back_in(), 0U);
-  EXPECT_EQ(stage.listed(), 0U);
-  stage.run_for(75s);
-  EXPECT_EQ(stage.listed(), stage.lost.size());
-  EXPECT_EQ(stage.world.etcd.latest().closed->tuples.size(), stage.lost.size());
+  stage.outlast_host();
+  stage.players.close_all();
+  stage.hosts_of(1).front()->power_off();
+  stage.hosts_of(1).front()->power_on();
+  for (int tries = 0; tries < 4; ++tries) {
+    stage.run_for(45s);
+    EXPECT_EQ(stage.let_back_in(), 0U);
+  }
+  EXPECT_TRUE(stage.has_only_lapsed());
 }
 
-// Nothing tells a late machine from one that is lost for good.
-TEST(KnownIssueLateLedgers, KeepATupleClosedThatEtcdsListHasNoRoomFor) {
-  LateLedgers stage;
-  stage.run_for(12s);
-  stage.bring_back(1);
-  const size_t served = stage.let_back_in();
-  expect_known_issue("a second server", [&] { EXPECT_EQ(served, 0U) << "a second server"; });
+// The ledgers of 0.4.0 may have the tuples of a host that its etcd had no room to name.
+TEST(ALapsedHost, AnswersForTheLedgersVotesOfAHostThatWasForgottenTooSoon) {
+  FixedPorts stage(std::nullopt);
+  Process& named = *stage.hosts_of(1).front();
+  const std::array ids{stage.host.node().id, named.node().id};
+  named.power_off();
+  named.power_on();
+  stage.host.power_off();
+  stage.host.power_on();
+  stage.run_for(5s);
+  for (Process& process : stage.fleet.forwarders) process.crash();
+  for (Process& process : stage.fleet.hosts) stage.restart(process);
+  stage.world.etcd.request(0, ForgetHost{ids[0]});
+  stage.world.etcd.request(0, ForgetHost{ids[1], /*only_lapses=*/true});
+  stage.run_for(1s);
+  for (Process& process : stage.fleet.forwarders) process.restart();
+  for (int tries = 0; tries < 3; ++tries) {
+    stage.run_for(100s);
+    EXPECT_EQ(stage.let_back_in(), 0U) << "a second server";
+  }
+  EXPECT_EQ(stage.newcomers_turned_away(), 0U);
 }
 
 // One forwarder is away from before a host's death until that is forgotten, and comes back beside a dark
@@ -327,14 +379,13 @@ TEST(Ledgers, ThatAreOldOpenNoTupleWhoseClientStillSends) {
   EXPECT_EQ(stage.let_back_in(), 0U) << "a second server";
 }
 
-// The ledger does not show whether their clients have gone on sending, and no home that runs was there.
-TEST(KnownIssueOldLedgers, CloseNoTupleThatHadLapsedThoughTheOtherHomeRestartsToo) {
+// The ledger does not show whether their clients have gone on sending, but the host has been forgotten.
+TEST(Ledgers, CloseNoTupleThatHadLapsedThoughTheOtherHomeRestartsToo) {
   OldLedger stage(/*is_kept=*/true);
   stage.run_for(180s);
   stage.forwarder(0, 0).crash();
   stage.forwarder(0, 0).restart();
-  const size_t served = stage.served_after_its_return();
-  expect_known_issue("refused", [&] { EXPECT_EQ(served, stage.lost.size()) << "refused"; });
+  EXPECT_EQ(stage.served_after_its_return(), stage.lost.size());
 }
 
 // Until it is retired, it may only be cut off.

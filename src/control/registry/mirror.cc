@@ -63,7 +63,7 @@ void Mirror::apply(const etcd::Entry& change) {
       claims_.set(key.claimed, decode_claim(change).host);
       break;
     case KeySpace::Kind::kClosedTuples:
-      closed_ = std::make_shared<ClosedTuples>(decode_closed_tuples(change));
+      with_closed_tuples_ = decode_hosts_of_closed_tuples(change);
       break;
     case KeySpace::Kind::kLastNumber:
       skips_revisions_ = true;
@@ -113,12 +113,15 @@ std::shared_ptr<const Membership> Mirror::snapshot() {
   auto next = std::make_shared<Membership>();
   next->revision = revision_;
   next->claims = claims_;
-  next->closed = closed_;
   for (Site& site : sites_) {
     site.rebuild();
     next->sites.push_back(site.shared);
   }
   for (const auto& [host, retirement] : retired_) next->retired.push_back(retirement);
+  for (const NodeId host : with_closed_tuples_) {
+    if (!retired_.contains(host))
+      next->retired.push_back({host, registered_at(host), {}, /*has_lapsed=*/true});
+  }
   build_steering(*next, last_.get());
   last_ = std::move(next);
   return last_;

@@ -54,7 +54,7 @@ class Mirror {
   std::vector<Site> sites_;
   std::map<NodeId, Retirement> retired_;
   Claims claims_;
-  std::shared_ptr<const ClosedTuples> closed_ = std::make_shared<ClosedTuples>();
+  std::set<NodeId> with_closed_tuples_;
   std::shared_ptr<const Membership> last_;
 };
 

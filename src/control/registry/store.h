@@ -111,7 +111,7 @@ class Store {
   void check_room(const std::string& key);
   void check_vacant(const etcd::Entry& entry, const NodeInfo& node);
   bool has_ignored_claim(const etcd::Entry& entry);
-  void write_closed_tuples(const EditClosedTuples& change, const ClosedTuples& known);
+  void write_forgetting(const ForgetHost& change, const Membership& known);
   void write_retirement(const RetireHost& change, const Membership& known);
   std::vector<ServicePort> read_claims_of(NodeId host);
   void forget(NodeId host, std::span<const ServicePort> claimed);

@@ -10,10 +10,6 @@
 
 namespace ff {
 
-// In the cover of a list with no deposit: the agent has just restarted, and may have lost one. No seat is
-// held at this revision, since its holder must register first.
-constexpr Revision kDepositMayBeLost{1};
-
 inline absl::InlinedVector<Seat, kMaxSites> seats_of(const Membership& membership, ShardId shard) {
   absl::InlinedVector<Seat, kMaxSites> seats;
   for (const SiteMembers& site : membership.sites) {

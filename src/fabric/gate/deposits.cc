@@ -7,7 +7,6 @@ namespace {
 
 constexpr size_t kMostEntries = 2'000'000;
 constexpr uint8_t kTriesForAnHeir = 8;
-constexpr Duration kLossMattersFor = 30s;
 
 }  // namespace
 
@@ -54,12 +53,6 @@ void Deposits::give_up(Seat& seat) {
 const msg::Page* Deposits::find(SiteId site, ShardId shard) const {
   const auto seat = seats_.find({site, shard});
   return seat != seats_.end() && !seat->second.kept.cover.hosts.empty() ? &seat->second.kept : nullptr;
-}
-
-msg::Cover Deposits::cover_of_none() const {
-  const bool has_restarted =
-      table_.header().lives > 1 && node_.clocks.ballot() < started_at_ + kLossMattersFor;
-  return {.held_at = has_restarted ? kDepositMayBeLost : Revision::kNone};
 }
 
 void Deposits::drop(msg::Page& page) {

@@ -19,8 +19,6 @@ class Deposits {
   void on_heir(const Peer& from, const msg::Heir& heir);
   // What the shard's home in that site has left, or null.
   const msg::Page* find(SiteId site, ShardId shard) const;
-  // For a list with no deposit. Soon after a restart, a home may have died before it could renew one.
-  msg::Cover cover_of_none() const;
   void on_membership();
   void tick();
   // A home that has stopped cannot renew what it left.

@@ -1,6 +1,6 @@
 // Rule 6: asks the hosts about old or disputed votes, in case a release was lost. The answer is a route or a
-// release. It also drops the votes of forgotten hosts, and those of a retired host whose clients
-// have timed out. A UDP client that goes on sending keeps its vote.
+// release. It also drops a retired host's votes once its clients must have gone. A UDP client that goes on
+// sending keeps its vote, and keeps the host from being forgotten.
 #pragma once
 
 #include "fabric/common/node.h"
@@ -20,21 +20,18 @@ class Auditor {
   Time tick();
 
   msg::Listed listed(const Flow& flow, const Vote& vote) const;
-  bool may_be_in_use(const Flow& flow) const;
-  const absl::flat_hash_map<Flow, Time>& heard_at() const { return heard_at_; }
-  // The retired hosts that such packets have lately come for, and when the last did.
-  const absl::flat_hash_map<NodeId, Time>& wanted_hosts() const { return wanted_hosts_; }
-  // Rises whenever those are others.
-  uint64_t changes() const { return changes_; }
+  // The retired hosts with a vote that may be in use: see fabric/common/host_filter.h.
+  uint64_t sought_hosts() const { return sought_ | sought_last_lap_; }
 
   void carry(Archive& archive) {
-    archive(retired_by_, heard_at_, wanted_hosts_, quorum_seen_at_, split_counts_until_);
+    archive(retired_by_, heard_at_, sought_, sought_last_lap_, quorum_seen_at_, split_counts_until_);
   }
 
  private:
   // Returns how many votes it looked at.
   size_t audit(ShardId shard);
-  void drop_old_times();
+  void begin_lap();
+  bool may_be_in_use(const Flow& flow) const;
   bool may_go(const Flow& flow, NodeId host);
 
   Node& node_;
@@ -42,8 +39,8 @@ class Auditor {
   Sweeper sweeper_;
   absl::flat_hash_map<NodeId, Time> retired_by_;  // When it was first seen to be, on the awake clock.
   absl::flat_hash_map<Flow, Time> heard_at_;      // The UDP tuples of retired hosts that are still in use.
-  absl::flat_hash_map<NodeId, Time> wanted_hosts_;
-  uint64_t changes_ = 0;
+  uint64_t sought_ = 0;                           // In this lap of the audit.
+  uint64_t sought_last_lap_ = 0;
   Time quorum_seen_at_ = node_.clocks.awake();
   Time split_counts_until_{};  // Any client may have been sending on the other side.
 };

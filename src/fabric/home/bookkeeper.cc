@@ -76,11 +76,6 @@ std::span<const Line> Bookkeeper::lines_to_ask(ShardId shard) const {
   return known->earlier_lines[shard];
 }
 
-std::span<const Line> Bookkeeper::earlier_lines(ShardId shard) const {
-  const Seating* known = seating(shard);
-  return known != nullptr ? known->earlier_lines[shard] : std::span<const Line>();
-}
-
 NodeId Bookkeeper::keeper_of(const Line& line) const {
   for (const ForwarderRecord& forwarder : *node_.peers.membership()->sites[node_.self.site].forwarders) {
     if (forwarder.ledger == line.ledger && node_.peers.alive(forwarder.node.id)) return forwarder.node.id;
@@ -107,9 +102,18 @@ bool Bookkeeper::read(ShardId shard, absl::FunctionRef<bool(const msg::Listed&)>
     return false;
   }
   for (std::optional<msg::Listed>& vote : found) {
-    if (vote) votes.push_back(std::move(*vote));
+    if (vote) give_to_a_lapsed_host(votes.emplace_back(std::move(*vote)));
   }
   return true;
+}
+
+// 0.4.0 forgot hosts whose clients still sent, and etcd may have had no room to name them all. While it names
+// any, that one answers for the others' UDP votes.
+void Bookkeeper::give_to_a_lapsed_host(msg::Listed& vote) const {
+  if (vote.flow.is_tcp() || !node_.peers.forgotten(vote.route.host)) return;
+  const std::vector<Retirement>& retired = node_.peers.membership()->retired;
+  const auto lapsed = std::ranges::find_if(retired, &Retirement::has_lapsed);
+  if (lapsed != retired.end()) vote.route = {lapsed->host};
 }
 
 bool Bookkeeper::recall(ShardId shard, const absl::flat_hash_set<NodeId>& hosts) {
@@ -126,25 +130,9 @@ bool Bookkeeper::recall(ShardId shard, const absl::flat_hash_set<NodeId>& hosts)
   return true;
 }
 
-// It does not say which of a retired host's UDP clients still send, so all of them may.
 bool Bookkeeper::lend(ShardId shard, std::vector<msg::Listed>& votes) {
-  if (ledger_.tenure(shard) == Revision::kNone) return false;
-  if (!read(shard, [](const msg::Listed&) { return true; }, votes)) return false;
-  for (msg::Listed& vote : votes) vote.in_use = !vote.flow.is_tcp() && node_.peers.retired(vote.route.host);
-  return true;
-}
-
-std::vector<msg::Listed> Bookkeeper::leftovers(ShardId shard) {
-  std::vector<msg::Listed> votes;
-  const auto is_wanted = [&](const msg::Listed& vote) {
-    return !vote.flow.is_tcp() && !node_.peers.alive(vote.route.host);
-  };
-  if (ledger_.has_records(shard)) read(shard, is_wanted, votes);
-  for (msg::Listed& vote : votes) {
-    vote.route.hold = HoldId::kNone;  // The tuple may have a live one by now.
-    vote.in_use = true;
-  }
-  return votes;
+  return ledger_.tenure(shard) != Revision::kNone &&
+         read(shard, [](const msg::Listed&) { return true; }, votes);
 }
 
 // Others have had the seat, and none of them will ask for the chain.

@@ -30,8 +30,8 @@ class Bookkeeper {
 
   // Whether the ledger has every vote that the seat gave before this tenure.
   bool can_recall(ShardId shard) const;
-  // Merges those for the hosts into the votes, and the UDP votes for forgotten ones, whose clients may still
-  // send. False if it has not: they are damaged, or must wait their turn.
+  // Merges those for the hosts into the votes. False if it has not: they are damaged, or must wait their
+  // turn.
   bool recall(ShardId shard, const absl::flat_hash_set<NodeId>& hosts);
   // The lines in which the seat may last have voted before our tenure, newest first.
   std::span<const Line> lines_to_ask(ShardId shard) const;
@@ -42,11 +42,6 @@ class Bookkeeper {
   bool can_lend(ShardId shard, Revision since) const { return ledger_.tenure(shard) >= since; }
   // False if the chain is gone or damaged.
   bool lend(ShardId shard, std::vector<msg::Listed>& votes);
-  // The lines before ours, whether or not they have voted.
-  std::span<const Line> earlier_lines(ShardId shard) const;
-  // The chain's UDP votes for hosts that are not alive, even if it has been set aside. They show nothing to
-  // be complete, and can only make a home stricter.
-  std::vector<msg::Listed> leftovers(ShardId shard);
   void tick();
   void carry(Archive& archive);
 
@@ -57,6 +52,7 @@ class Bookkeeper {
   const Seating* seating(ShardId shard) const;
   bool read(ShardId shard, absl::FunctionRef<bool(const msg::Listed&)> wanted,
             std::vector<msg::Listed>& votes);
+  void give_to_a_lapsed_host(msg::Listed& vote) const;
   bool is_of_no_use(ShardId shard) const;
 
   Node& node_;

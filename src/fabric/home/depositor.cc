@@ -102,7 +102,7 @@ void Depositor::take_on_inherited(ShardId shard) {
 }
 
 Time Depositor::tick() {
-  const std::pair changes{node_.peers.changes() + auditor_.changes(), transfers_.changes()};
+  const std::pair changes{node_.peers.changes(), transfers_.changes()};
   const bool begins_to_leave = !deposits_all_ && must_deposit_all();
   deposits_all_ |= begins_to_leave;
   if (changes.first != changes_seen_.first || begins_to_leave) survey_hosts();
@@ -138,10 +138,6 @@ void Depositor::survey_hosts() {
   const Membership& membership = *node_.peers.membership();
   std::vector<NodeId> silent;
   for (const Retirement& retirement : membership.retired) silent.push_back(retirement.host);
-  // No rebuild waits for a forgotten host, but nothing else knows which of its UDP clients still send.
-  for (const auto& [host, heard_at] : auditor_.wanted_hosts()) {
-    if (node_.peers.forgotten(host)) silent.push_back(host);
-  }
   keepers_.clear();
   absl::erase_if(started_, [&](NodeId host) { return node_.peers.retired(host); });
   for (size_t step = 0; step < node_.settings.sites; ++step) {
@@ -232,7 +228,7 @@ void Depositor::send(ShardId shard, Deposit& deposit) {
   size_t work = 1 + hosts.size() / kHostsPerEntry;
   const auto add = [&](const auto& flow, const Vote& vote) {
     if (!std::ranges::binary_search(hosts, NodeId{vote.host})) return;
-    msg::Listed listed = auditor_.listed(flow.unpack(), vote);
+    msg::Listed listed = votes_.listed(flow.unpack(), vote);
     const size_t size = sizeof(flow) + kListedBytes + listed.earlier_isns.size() * (sizeof(uint32_t) + 1);
     if (bytes + size + kPageOverheadBytes > node_.settings.max_datagram) {
       node_.post.send(keeper, message);

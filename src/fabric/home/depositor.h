@@ -11,20 +11,14 @@
 #include <bitset>
 
 #include "fabric/common/pages.h"
-#include "fabric/home/auditor.h"
 #include "fabric/home/transfers.h"
 
 namespace ff {
 
 class Depositor {
  public:
-  Depositor(Node& node, const Seats& seats, const Transfers& transfers, const Auditor& auditor, Votes& votes)
-      : node_(node),
-        seats_(seats),
-        transfers_(transfers),
-        auditor_(auditor),
-        votes_(votes),
-        deposits_(node.settings.shards) {}
+  Depositor(Node& node, const Seats& seats, const Transfers& transfers, Votes& votes)
+      : node_(node), seats_(seats), transfers_(transfers), votes_(votes), deposits_(node.settings.shards) {}
 
   // Some agent may have a deposit that claims to have all of this shard's votes for the host.
   bool withholds(ShardId shard, NodeId host) const;
@@ -78,7 +72,6 @@ class Depositor {
   Node& node_;
   const Seats& seats_;
   const Transfers& transfers_;
-  const Auditor& auditor_;
   Votes& votes_;
   const Hosts none_ = std::make_shared<std::vector<NodeId>>();
   std::optional<Time> leave_by_;

@@ -8,7 +8,6 @@ namespace {
 
 constexpr Duration kSlack = 80ms;
 constexpr Duration kListsTake = 1s;  // Unless a host has a large table, which it must list for every site.
-constexpr Duration kLenderReturnsWithin = 10s;
 constexpr size_t kMaxListsAwaited = 32768;
 
 }  // namespace
@@ -18,13 +17,11 @@ void Transfers::Source::receive(const msg::Page& page) {
   slow = false;
 }
 
-Transfers::Transfers(Node& node, Seats& seats, Votes& votes, Bookkeeper& bookkeeper,
-                     std::function<void(ShardId)> has_all_lists)
+Transfers::Transfers(Node& node, Seats& seats, Votes& votes, Bookkeeper& bookkeeper)
     : node_(node),
       seats_(seats),
       votes_(votes),
       bookkeeper_(bookkeeper),
-      has_all_lists_(std::move(has_all_lists)),
       sole_witness_(node, seats),
       former_holders_(node.settings.shards),
       standings_(node.settings.shards),
@@ -52,6 +49,7 @@ void Transfers::on_own_seat_changed(ShardId shard, Seat before) {
   }
   if (before.holder != NodeId::kNone) former_holders_[shard] = before.holder;
   bookkeeper_.on_unseated(shard);
+  vigils_.abandon(shard);
   set_standing(shard, /*complete=*/false);
 }
 
@@ -105,13 +103,10 @@ void Transfers::on_page(Peer& from, const msg::Page& page) {
   last_page_at_[from.info.id] = node_.now();
   Transfer& transfer = *transfers_[page.shard];
   const SiteId site = from.info.site;
-  if (!caught_up(page.shard)) note_forgotten(transfer, page);
   if (page.id == transfer.sole_id) {
     transfer.sole_witnesses[site].receive(page);
   } else if (page.id == transfer.line_id && page.id != 0) {
     transfer.lender.receive(page);
-  } else if (page.id == (kOfLeftovers | transfer.id)) {
-    transfer.leftovers[from.info.id].receive(page);
   } else if (page.id != transfer.id) {
     return;
   } else if (from.info.id == seats_.holder(page.shard, site)) {
@@ -141,10 +136,6 @@ void Transfers::on_list(Transfer& transfer, NodeId host, const msg::Page& page) 
   // An agent that restarts between two pages loses its deposit, so each page must show that it had it.
   const bool is_own = page.cover.held_at >= seats_.config(page.shard).seats[node_.self.site].since;
   source.has_deposit &= is_own || seats_.follows(page.shard, node_.self.site, page.cover.held_at);
-  if (page.cover.held_at == kDepositMayBeLost) {
-    source.has_deposit = false;
-    transfer.may_lack_deposit = true;
-  }
   if (page.first == 0) source.covered = page.cover.hosts;
   source.receive(page);
   if (!source.copied()) return;
@@ -221,7 +212,7 @@ void Transfers::pursue(ShardId shard, Transfer& transfer, std::span<const SiteId
   lists_awaited_ -= transfer.lists_awaited;
   transfer.lists_awaited = ask_hosts(shard, transfer);
   lists_awaited_ += transfer.lists_awaited;
-  ask_for_leftovers(shard, transfer);
+  vote_early_if_safe(shard, transfer);
 }
 
 // Their own word that they are behind would take a round trip, and the next homes' another.
@@ -318,7 +309,7 @@ bool Transfers::can_catch_up(ShardId shard, const Transfer& transfer, Health wor
 }
 
 // A host that registered after the epoch took it as its minimum from the start, so it need not be asked.
-// A retired one cannot answer, which holds the rebuild up until a deposit speaks for it or it is forgotten.
+// A retired one cannot answer, so the rebuild needs a deposit or the ledger, or else has to wait it out.
 void Transfers::begin_rebuild(ShardId shard, Transfer& transfer) {
   const Membership& membership = *node_.peers.membership();
   const Revision epoch = seats_.epoch(shard);
@@ -348,7 +339,6 @@ void Transfers::recall_hosts(ShardId shard, Transfer& transfer) {
     transfer.due = {};
     return;
   }
-  transfer.has_recalled = true;
   for (const NodeId host : late) {
     transfer.hosts->erase(host);
     transfer.recalled_the_living |= node_.peers.alive(host);
@@ -358,9 +348,11 @@ void Transfers::recall_hosts(ShardId shard, Transfer& transfer) {
 }
 
 size_t Transfers::ask_hosts(ShardId shard, Transfer& transfer) {
+  const bool knows_senders = vigils_.is_over(shard) || !has_endless_flows(node_.settings.services);
   absl::erase_if(*transfer.hosts, [&](const auto& entry) {
     const NodeId host = entry.first;
-    return node_.peers.forgotten(host) || (transfer.covered.contains(host) && !node_.peers.alive(host));
+    return (knows_senders ? node_.peers.lapsed(host) : node_.peers.forgotten(host)) ||
+           (transfer.covered.contains(host) && !node_.peers.alive(host));
   });
   size_t asked = 0;
   for (auto& [host, source] : *transfer.hosts) {
@@ -371,23 +363,33 @@ size_t Transfers::ask_hosts(ShardId shard, Transfer& transfer) {
   return asked;
 }
 
-// A UDP client may go on sending to a dead host for much longer, and nothing tells its datagrams from a new
-// flow's.
 void Transfers::time_absences() {
   absences_.watch(awaited_hosts());
-  const auto is_over = [&](const auto& awaited) { return absences_.syns_are_over(awaited.first); };
   for (uint32_t index = 0; index < transfers_.size(); ++index) {
-    Transfer* transfer = transfers_[index].get();
-    if (transfer == nullptr || !transfer->hosts || !std::ranges::all_of(*transfer->hosts, is_over)) continue;
     const auto shard = static_cast<ShardId>(index);
-    if (transfer->votes_on_tcp || (!transfer->hosts->empty() && adopted(shard, *transfer)))
-      vote_on_tcp(shard, *transfer);
+    if (waits_out(shard) != NodeId::kNone) vigils_.keep(shard);
   }
 }
 
-void Transfers::vote_on_tcp(ShardId shard, Transfer& transfer) {
-  transfer.votes_on_tcp = has_voted_early_ = true;
-  bookkeeper_.on_voting_early(shard);
+// That sets the ledger aside, so it must have been read.
+void Transfers::vote_early_if_safe(ShardId shard, Transfer& transfer) {
+  const auto has_lapsed = [&](const auto& awaited) { return node_.peers.lapsed(awaited.first); };
+  const auto is_over = [&](const auto& awaited) {
+    return has_lapsed(awaited) || absences_.syns_are_over(awaited.first);
+  };
+  if (transfer.hosts->empty() || bookkeeper_.can_recall(shard) ||
+      !std::ranges::all_of(*transfer.hosts, is_over) || !adopted(shard, transfer))
+    return;
+  if (transfer.votes_on == Early::kNothing) bookkeeper_.on_voting_early(shard);
+  transfer.votes_on =
+      std::ranges::all_of(*transfer.hosts, has_lapsed) ? Early::kAllButEndlessFlows : Early::kTcp;
+  has_voted_early_ = true;
+}
+
+bool Transfers::may_vote_early(ShardId shard, const Flow& flow) const {
+  const Early early = in_progress(shard) ? transfers_[shard]->votes_on : Early::kNothing;
+  if (flow.is_tcp()) return early != Early::kNothing;
+  return early == Early::kAllButEndlessFlows && udp_timeout_of(node_.settings.services, flow);
 }
 
 // The other seats must have left the older configurations, or a quorum of those could still answer lookups.
@@ -479,93 +481,18 @@ void Transfers::dispute_missing_votes(ShardId shard, size_t copied) {
   });
 }
 
-void Transfers::note_forgotten(Transfer& transfer, const msg::Page& page) const {
-  const bool is_lent = (page.id & kOfALedger) != 0;
-  for (const msg::Listed& listed : page.entries) {
-    if (!listed.flow.is_tcp() && node_.peers.forgotten(listed.route.host))
-      transfer.only_lent.try_emplace(listed.flow, true).first->second &= is_lent;
-  }
-}
-
-// A ledger may be minutes old, and cannot tell which of a forgotten host's clients have paused since. A sole
-// witness can, so it gets the time to answer.
-bool Transfers::awaits_sole_witness(const Transfer& transfer) const {
-  const auto is_due = [&](const Source& source) {
-    return source.asked_at && !source.slow && node_.now() < *source.asked_at + kDeadline;
-  };
-  return std::ranges::any_of(transfer.only_lent, [](const auto& one) { return one.second; }) &&
-         std::ranges::none_of(transfer.sole_witnesses, &Source::copied) &&
-         std::ranges::any_of(transfer.sole_witnesses, is_due);
-}
-
-// With a sole witness's copy, the ledger was not needed.
-void Transfers::drop_lapsed_votes(ShardId shard, const Transfer& transfer) {
-  if (transfer.only_lent.empty() || std::ranges::none_of(transfer.sole_witnesses, &Source::copied)) return;
-  votes_.sweep(shard, [&](const auto& flow, const Vote& vote) {
-    const auto found = transfer.only_lent.find(flow.unpack());
-    return found == transfer.only_lent.end() || !found->second || !node_.peers.forgotten(vote.host);
-  });
-}
-
-// With the deposit gone, only an earlier line's ledger may still have the UDP votes for forgotten hosts.
-bool Transfers::needs_leftovers(ShardId shard, const Transfer& transfer) const {
-  const auto keeps_tuples_closed = [](const Service& service) {
-    return !service.udp_timeout && std::ranges::count(service.protocols, Protocol::kUdp) > 0;
-  };
-  return transfer.may_lack_deposit && transfer.covered.empty() && !bookkeeper_.can_recall(shard) &&
-         !bookkeeper_.earlier_lines(shard).empty() &&
-         std::ranges::any_of(node_.settings.services, keeps_tuples_closed);
-}
-
-// A line that voted early can neither lend nor be passed, and one that is away hides those before it. So all
-// are asked at once, when no live host is left that might have the deposit.
-void Transfers::ask_for_leftovers(ShardId shard, Transfer& transfer) {
-  if (!needs_leftovers(shard, transfer) || !knows_the_living(shard)) return;
-  if (!transfer.leftovers_due) transfer.leftovers_due = node_.now() + kLenderReturnsWithin;
-  const auto ask_keeper = [&](NodeId keeper) {
-    if (keeper != NodeId::kNone)
-      ask<msg::SoleCopy>(shard, kOfLeftovers | transfer.id, keeper, transfer.leftovers[keeper]);
-  };
-  ask_keeper(node_.self.id);
-  for (const Line& line : bookkeeper_.earlier_lines(shard)) ask_keeper(bookkeeper_.keeper_of(line));
-}
-
-// A ledger's machine may be lost for good, so the wait is short.
-bool Transfers::awaits_leftovers(ShardId shard, const Transfer& transfer) const {
-  const auto has_answered = [&](NodeId keeper) {
-    const auto source = transfer.leftovers.find(keeper);
-    return source != transfer.leftovers.end() && source->second.copied();
-  };
-  const auto is_heard = [&](const Line& line) { return has_answered(bookkeeper_.keeper_of(line)); };
-  return needs_leftovers(shard, transfer) && node_.now() < transfer.leftovers_due.value_or(Time::max()) &&
-         !(has_answered(node_.self.id) && std::ranges::all_of(bookkeeper_.earlier_lines(shard), is_heard));
-}
-
 void Transfers::finish_if_done(ShardId shard, Transfer& transfer) {
   const auto copied = static_cast<size_t>(std::ranges::count_if(transfer.homes, &Source::copied));
   const std::optional<Counter> how = outcome(shard, transfer, copied);
   if (!how) return;
   if (!caught_up(shard) && copied >= copies_needed(shard) && awaits_more_copies(shard, transfer, copied))
     return;
-  if (awaits_sole_witness(transfer)) return;
-  if (how == Counter::kTransferRebuild && awaits_leftovers(shard, transfer)) {
-    ask_for_leftovers(shard, transfer);
-    if (!transfer.votes_on_tcp) vote_on_tcp(shard, transfer);
-    return;
-  }
-  // No host lists a forgotten one's votes but from a deposit, which it loses when it restarts.
-  if (how == Counter::kTransferRebuild && !transfer.has_recalled && bookkeeper_.can_recall(shard) &&
-      !bookkeeper_.recall(shard, {})) {
-    transfer.due = {};
-    return;
-  }
-  drop_lapsed_votes(shard, transfer);
   dispute_missing_votes(shard, copied);
-  if (how == Counter::kTransferRebuild) has_all_lists_(shard);
   node_.counters.add(*how);
   if (!caught_up(shard)) rebuilt_.push_back(shard);
   if (!caught_up(shard)) bookkeeper_.on_caught_up(shard);
   set_standing(shard, /*complete=*/true);
+  vigils_.abandon(shard);
   if (copied + 1 >= node_.settings.witnesses()) sole_witness_.on_whole(shard);
   // A former holder may have slept through many routes, and so may the ledger's writer.
   const bool lacks_routes = (copied == 0 && how == Counter::kTransferCatchUp) || transfer.recalled_the_living;
@@ -573,19 +500,19 @@ void Transfers::finish_if_done(ShardId shard, Transfer& transfer) {
 }
 
 void Transfers::carry(Archive& archive) {
-  archive(last_id_, sole_witness_, unseated_, former_holders_, absences_, has_voted_early_);
+  archive(last_id_, sole_witness_, unseated_, former_holders_, absences_, vigils_, has_voted_early_);
   for (uint32_t index = 0; index < node_.settings.shards; ++index) {
     const auto shard = static_cast<ShardId>(index);
     bool complete = caught_up(shard);
     bool under_way = in_progress(shard);
-    bool votes_on_tcp = under_way && transfers_[shard]->votes_on_tcp;
-    archive(complete, under_way, votes_on_tcp);
+    Early votes_on = under_way ? transfers_[shard]->votes_on : Early::kNothing;
+    archive(complete, under_way, votes_on);
     if (!archive.loading()) continue;
     set_standing(shard, complete);
     end(shard);
     if (under_way) {
       begin(shard);
-      transfers_[shard]->votes_on_tcp = votes_on_tcp;  // It has the same votes, in the same configuration.
+      transfers_[shard]->votes_on = votes_on;  // It has the same votes, in the same configuration.
     }
     if (!seats_.mine(shard) && !sole_witness_.keeps_votes(shard)) votes_.table().clear(shard);
   }

@@ -13,20 +13,17 @@
 #include "fabric/home/bookkeeper.h"
 #include "fabric/home/long_absences.h"
 #include "fabric/home/sole_witness.h"
+#include "fabric/home/vigils.h"
 #include "fabric/home/votes.h"
 #include "table/pacing.h"
 
 namespace ff {
 
-// In a copy's id.
-constexpr uint64_t kOfALedger = uint64_t{1} << 62;
-constexpr uint64_t kOfLeftovers = uint64_t{1} << 61;
+constexpr uint64_t kOfALedger = uint64_t{1} << 62;  // In a copy's id.
 
 class Transfers {
  public:
-  // `has_all_lists` is told of each rebuild just before it ends, and may add votes.
-  Transfers(Node& node, Seats& seats, Votes& votes, Bookkeeper& bookkeeper,
-            std::function<void(ShardId)> has_all_lists);
+  Transfers(Node& node, Seats& seats, Votes& votes, Bookkeeper& bookkeeper);
 
   void on_seats_changed(ShardId shard, Seat own_seat_before);
   void on_membership();
@@ -59,9 +56,10 @@ class Transfers {
   bool knows_the_living(ShardId shard) const;
   // A retired host that its rebuild has no word of, if only the silent hold that up. Otherwise kNone.
   NodeId waits_out(ShardId shard) const;
-  // Whether it may vote on the tuple. TCP need not wait until the dead hosts are forgotten.
+  // Whether it may vote on the tuple. Only the UDP flows that may go on for ever need a rebuild to have
+  // ended.
   bool may_vote(ShardId shard, const Flow& flow) const {
-    return caught_up(shard) || (flow.is_tcp() && in_progress(shard) && transfers_[shard]->votes_on_tcp);
+    return caught_up(shard) || may_vote_early(shard, flow);
   }
   // The shards that have caught up since the last call.
   std::vector<ShardId> take_rebuilt() { return std::exchange(rebuilt_, {}); }
@@ -77,6 +75,7 @@ class Transfers {
 
  private:
   enum class Standing : uint8_t { kUnseated, kBehind, kCaughtUp };
+  enum class Early : uint8_t { kNothing, kTcp, kAllButEndlessFlows };
 
   struct Source {
     MissingRanges missing;
@@ -99,19 +98,13 @@ class Transfers {
     size_t lines_passed = 0;
     uint64_t line_id = 0;
     Source lender;
-    // The UDP tuples of forgotten hosts: true if only the lender has listed one.
-    absl::flat_hash_map<Flow, bool> only_lent;
-    absl::btree_map<NodeId, Source> leftovers;  // By the forwarder that has the ledger.
     SiteSet adopters;  // They have answered, so they will never again act on an older configuration.
     SiteSet behind;
     bool asks_all = false;
-    bool votes_on_tcp = false;
+    Early votes_on = Early::kNothing;
     // In a rebuild: the hosts that have yet to list the shard.
     std::optional<absl::btree_map<NodeId, Source>> hosts;
     Time lists_due{};
-    std::optional<Time> leftovers_due;
-    bool may_lack_deposit = false;
-    bool has_recalled = false;
     bool recalled_the_living = false;
     absl::flat_hash_set<NodeId> covered;  // A deposit or the ledger has spoken for them.
   };
@@ -142,22 +135,17 @@ class Transfers {
   bool may_be_dead(NodeId host) const { return !node_.peers.has_view() || !node_.peers.alive(host); }
   bool awaits_more_copies(ShardId shard, Transfer& transfer, size_t copied);
   void dispute_missing_votes(ShardId shard, size_t copied);
-  void note_forgotten(Transfer& transfer, const msg::Page& page) const;
-  bool awaits_sole_witness(const Transfer& transfer) const;
-  void drop_lapsed_votes(ShardId shard, const Transfer& transfer);
-  bool needs_leftovers(ShardId shard, const Transfer& transfer) const;
-  void ask_for_leftovers(ShardId shard, Transfer& transfer);
-  bool awaits_leftovers(ShardId shard, const Transfer& transfer) const;
-  void vote_on_tcp(ShardId shard, Transfer& transfer);
+  void vote_early_if_safe(ShardId shard, Transfer& transfer);
+  bool may_vote_early(ShardId shard, const Flow& flow) const;
   void finish_if_done(ShardId shard, Transfer& transfer);
 
   Node& node_;
   Seats& seats_;
   Votes& votes_;
   Bookkeeper& bookkeeper_;
-  std::function<void(ShardId)> has_all_lists_;
   SoleWitness sole_witness_;
   LongAbsences absences_{node_};
+  Vigils vigils_{node_};
   bool has_voted_early_ = false;   // For some shard that is still behind, perhaps.
   std::vector<ShardId> unseated_;  // Their seats have moved, and their votes are still here.
   std::vector<ShardId> rebuilt_;

@@ -25,6 +25,8 @@ class Monitor {
   Time tick();
 
   bool active() const { return node_.clocks.awake() - last_beat_at_ < kDeadAfter; }
+  // Rule 10: every home of a quorum of sites knows the host's tuples, and no home has lately heard one.
+  bool is_abandoned(const Retirement& retirement) const;
 
   void carry(Archive& archive) {
     archive(last_beat_at_, started_at_, followed_, watched_, colleagues_, sites_, heard_directly_at_,

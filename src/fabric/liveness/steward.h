@@ -6,17 +6,18 @@
 
 #include <map>
 
-#include "fabric/common/node.h"
+#include "fabric/liveness/monitor.h"
 #include "table/pacing.h"
 
 namespace ff {
 
 class Steward {
  public:
-  Steward(Node& node, ForwarderPorts& ports) : node_(node), ports_(ports), started_at_(node.now()) {}
+  Steward(Node& node, const Monitor& monitor, ForwarderPorts& ports)
+      : node_(node), monitor_(monitor), ports_(ports), started_at_(node.now()) {}
 
   // The rest of a large fleet is spared the monitors' work. It only looks at its seats now and then.
-  Time tick(bool monitor);
+  Time tick();
   void on_get_waits(Peer& from, const msg::GetWaits& question);
   void on_waits(const msg::Waits& answer);
   // Any forwarder may ask for this. The deposits of earlier tenures then count for nobody.
@@ -60,8 +61,10 @@ class Steward {
   void time_retirements();
   void ask_for_waits();
   void retire_and_forget();
+  bool may_forget(const Retirement& retirement) const;
 
   Node& node_;
+  const Monitor& monitor_;
   ForwarderPorts& ports_;
   Time started_at_;
   Periodic seats_timer_{kBeat};
