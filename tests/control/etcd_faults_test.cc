@@ -895,6 +895,22 @@ TEST(EtcdTlsTest, OnlyANodeWithACertificateGetsIn) {
               testing::ThrowsMessage<etcd::Unavailable>(HasSubstr("certificate")));
 }
 
+TEST(EtcdTlsTest, ARunningClientTakesANewAuthority) {
+  const Scratch folder;
+  EtcdCluster cluster = secure_cluster(folder);
+  etcd::Client client({.endpoints = cluster.urls(),
+                       .ca_file = folder / "etcd-ca.pem",
+                       .cert_file = folder / "node.pem",
+                       .key_file = folder / "node-key.pem"},
+                      20s);
+  client.run(etcd::Txn().read("ready"));
+  cluster.crash(0);
+  for (const char* file : {"etcd-ca.pem", "etcd-ca-key.pem"}) ASSERT_TRUE(remove(folder / file));
+  write_files(etcd_files(folder / "", cluster.urls()));
+  cluster.start(0);
+  EXPECT_NO_THROW(client.run(etcd::Txn().read("any")));
+}
+
 // etcd sends each change in a TLS record of its own, and the follower rests after each snapshot.
 TEST(EtcdTlsTest, ChangesThatHavePiledUpMakeFewSnapshots) {
   constexpr size_t kChanges = 1000;

@@ -29,6 +29,11 @@ class SlowLink {
   void stall() { is_stalled_ = true; }
   // From now on a request for the list of members gets no answer, or its connection is closed.
   void lose_member_lists(bool closes) { lists_ = closes ? Lists::kClosed : Lists::kLost; }
+  // The open connections pass nothing more, like those of a proxy whose server has lost power.
+  void silence() { ++silences_; }
+  // From now on no new watch gets an answer, as through a proxy that waits for the end of each.
+  void hold_back_watches() { holds_back_watches_ = true; }
+  size_t watches() const { return watches_; }
   // Another server has the address from now on, and the old connections end.
   void lead_to(const Endpoint& server) {
     background_.post([this, server] {
@@ -48,6 +53,7 @@ class SlowLink {
   boost::asio::awaitable<void> copy(Socket from, Socket to, bool is_answer,
                                     std::shared_ptr<bool> needs_disk) {
     const Duration delay = is_answer ? delay_ : 0s;
+    const unsigned silences = silences_;
     for (std::string bytes(1 << 16, '\0');;) {
       const size_t size =
           co_await from->async_read_some(boost::asio::buffer(bytes), boost::asio::use_awaitable);
@@ -55,6 +61,9 @@ class SlowLink {
         if (lists_ == Lists::kClosed) from->close();
         co_return;
       }
+      const bool is_watch = absl::StrContains(bytes.substr(0, size), "/v3/watch");
+      if (is_watch) ++watches_;
+      if (silences != silences_ || (is_watch && holds_back_watches_)) continue;
       if (!is_answer) *needs_disk = !absl::StrContains(bytes.substr(0, size), R"("serializable":true)");
       if (is_answer && *needs_disk && is_stalled_) continue;
       const auto timer = std::make_shared<boost::asio::steady_timer>(from->get_executor(), delay);
@@ -81,6 +90,9 @@ class SlowLink {
   Endpoint server_;
   Duration delay_;
   std::atomic<bool> is_stalled_ = false;
+  std::atomic<unsigned> silences_ = 0;
+  std::atomic<bool> holds_back_watches_ = false;
+  std::atomic<size_t> watches_ = 0;
   std::atomic<Lists> lists_ = Lists::kPassed;
   Endpoint address_ = free_endpoint();
   Background background_;

@@ -23,6 +23,8 @@ class Txn {
   Txn& read_under(const std::string& prefix);
   Txn& read_under_each(const std::vector<std::string>& prefixes);
   Txn& read_names_under(const std::string& prefix);
+  // One at most.
+  Txn& read_a_name_written_since(const std::string& prefix, EtcdRevision revision);
 
   // Marks a read of many keys, which even a healthy member takes a while over.
   Txn& large();
@@ -31,6 +33,7 @@ class Txn {
   // They need only a member that runs, and may be far out of date.
   Txn& without_leader();
 
+  size_t reads() const { return reads_.size(); }
   bool needs_quorum() const { return needs_quorum_; }
   bool needs_leader() const { return needs_leader_; }
   bool is_large() const { return large_; }
@@ -49,7 +52,8 @@ struct Outcome {
   bool applied = false;
   EtcdRevision revision = EtcdRevision::kNone;
   std::vector<Entry> entries;
-  std::string cluster_id{};  // As in Cluster.
+  std::string cluster_id{};      // As in Cluster.
+  std::vector<size_t> counts{};  // For each read, the keys in its range, whether or not they were returned.
 
   Entry find(const std::string& key) const;
 };

@@ -35,11 +35,11 @@ nlohmann::json keys_under(const std::string& prefix) {
   return {{"key", absl::Base64Escape(prefix)}, {"range_end", absl::Base64Escape(end)}};
 }
 
-EtcdRevision read_revision(const nlohmann::json& value) {
-  uint64_t revision = 0;
-  if (!absl::SimpleAtoi(value.get_ref<const std::string&>(), &revision))
-    throw Unavailable(fmt::format("etcd sent {} for a revision", value.dump()));
-  return EtcdRevision{revision};
+uint64_t read_number(const nlohmann::json& value) {
+  uint64_t number = 0;
+  if (!absl::SimpleAtoi(value.get_ref<const std::string&>(), &number))
+    throw Unavailable(fmt::format("etcd sent {} for a number", value.dump()));
+  return number;
 }
 
 Entry read_entry(const nlohmann::json& value) {
@@ -69,6 +69,7 @@ std::unique_ptr<HttpClient::Request> post(HttpClient& http, const EtcdConfig& co
   request->set(CURLOPT_TCP_KEEPIDLE, 1L);
   request->set(CURLOPT_TCP_KEEPINTVL, 1L);
   request->set(CURLOPT_SOCKOPTFUNCTION, give_up_on_silence);
+  request->set(CURLOPT_CA_CACHE_TIMEOUT, 0L);  // Or libcurl would ignore a new authority for a day.
   if (!config.ca_file.empty()) {
     request->set(CURLOPT_CAINFO, config.ca_file.c_str());
     request->set(CURLOPT_CAPATH, nullptr);

@@ -27,6 +27,7 @@ struct Entry {
   std::string value;
   EtcdRevision modified = EtcdRevision::kNone;
   bool deleted = false;  // Only in a watch.
+  bool created = false;  // Likewise.
 
   bool exists() const { return modified != EtcdRevision::kNone && !deleted; }
 };
@@ -35,7 +36,8 @@ inline uint64_t number_of(EtcdRevision revision) { return static_cast<uint64_t>(
 
 nlohmann::json one_key(const std::string& key);
 nlohmann::json keys_under(const std::string& prefix);
-EtcdRevision read_revision(const nlohmann::json& value);
+uint64_t read_number(const nlohmann::json& value);
+inline EtcdRevision read_revision(const nlohmann::json& value) { return EtcdRevision{read_number(value)}; }
 Entry read_entry(const nlohmann::json& value);
 // The gateway leaves out empty lists.
 const nlohmann::json& read_list(const nlohmann::json& object, const char* key);

@@ -40,6 +40,7 @@ void Watch::read_message(std::string_view line, std::vector<Entry>& changes) con
   for (const auto& event : read_list(*result, "events")) {
     Entry change = read_entry(event.at("kv"));
     change.deleted = event.value("type", "PUT") == "DELETE";
+    change.created = event["kv"].value("version", "") == "1";
     if (change.modified > after_) changes.push_back(std::move(change));
   }
 }

@@ -7,6 +7,7 @@
 
 #include "control/etcd/client.h"
 #include "control/etcd/watch.h"
+#include "control/etcd/watch_check.h"
 #include "control/registry/known_writes.h"
 #include "control/registry/mirror.h"
 
@@ -33,7 +34,8 @@ class Follower {
 
   // Asks `prober` for a read that only a member that keeps up with the others can answer. A watch that has
   // spoken since the last call is spared a few times. If another member answers before the watched one, the
-  // watch moves there. If the answer is a refusal, the watched member is checked again.
+  // watch moves there. If the answer is a refusal, the watched member is checked again. If the watch has
+  // missed a change, it counts as lost.
   void check_watch(etcd::Client& prober, bool try_nearest);
   // etcd has passed its check and the watch has not broken since. It turns true just before a snapshot.
   bool following() const { return following_; }
@@ -48,8 +50,11 @@ class Follower {
  private:
   struct Stream {
     std::string prefix;
-    EtcdRevision seen = EtcdRevision::kNone;
     std::optional<etcd::Watch> watch;
+    etcd::WatchCheck check;                       // check_watch()'s own.
+    etcd::WatchPosition position;                 // Changed with the mutex held.
+    std::optional<etcd::WatchPosition> stuck_at;  // check_watch()'s finding, likewise.
+    std::optional<etcd::WatchPosition> reopened_at;
   };
 
   etcd::Outcome read_checked(etcd::Client& client, etcd::Txn txn);
@@ -59,6 +64,8 @@ class Follower {
   void catch_up();
   void open_watches();
   void take_changes();
+  void require_speaking_watches();
+  etcd::Outcome probe(etcd::Client& prober);
   void publish();
   void rest(Duration added);
 
