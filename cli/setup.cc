@@ -106,6 +106,14 @@ void clear_mark(Session& session) {
                  {{"cleared", cleared}});
 }
 
+void accept_etcd(Session& session) {
+  const EtcdMembers members = session.operations.accept_etcd();
+  session.report(
+      fmt::format("accepted this etcd, which has {} member{}; nodes that were waiting now register",
+                  members.ids.size(), members.ids.size() == 1 ? "" : "s"),
+      {{"members", members.ids}});
+}
+
 void record_keys(Session& session) {
   session.operations.record_keys();
   const KeyNames names = names_of(session.config.settings.keys);
@@ -115,6 +123,8 @@ void record_keys(Session& session) {
 void add_etcd(CLI::App& app) {
   CLI::App* group = app.add_subcommand("etcd", "Correct what etcd says of the fabric")->require_subcommand(1);
   add_operator_command(*group, "unmark", "Clear a false mark that etcd has lost its history", clear_mark);
+  add_operator_command(*group, "accept", "Let nodes register at an etcd that has lost most of its members",
+                       accept_etcd);
   add_operator_command(*group, "record-key", "Make a node's key file the one that every node must have",
                        record_keys);
 }

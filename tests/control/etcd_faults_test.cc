@@ -10,7 +10,6 @@
 #include "io/clock.h"
 #include "tests/control/registry_fixture.h"
 #include "tests/control/slow_link.h"
-#include "tests/known_issue.h"
 
 namespace ff::test {
 namespace {
@@ -109,7 +108,10 @@ TEST_F(OneMemberTest, ADeletionThatWasCompactedAwayIsNotMissed) {
       config, store.enter_fabric("unused").fabric, Revision::kNone,
       [&](std::shared_ptr<const Membership> membership, const Mirror& /*mirror*/) {
         // Between the first read and the watch that follows it.
-        if (!seen) compact(config.etcd, run(etcd::Txn().erase(store.keys().forwarder(1, 0))).revision);
+        if (!seen) {
+          Operator(config, 60s).remove_forwarder("s1", 0);
+          compact(config.etcd, run(etcd::Txn().read("any")).revision);
+        }
         seen = std::move(membership);
         if (seen->sites[1].forwarders->empty()) stop.request_stop();
       },
@@ -274,12 +276,9 @@ TEST_F(LostWriteTest, AWeightIsNoticed) {
   expect_noticed();
 }
 
-using KnownIssueLostWrite = LostWriteTest;
-
-// It looks like a key that was deleted by hand: see ADeletionThatWasCompactedAwayIsNotMissed.
-TEST_F(KnownIssueLostWrite, AForwardersFirstRegistrationIsNoticed) {
+TEST_F(LostWriteTest, AForwardersFirstRegistrationIsNoticed) {
   Node(forwarder(2)).join();
-  expect_known_issue("cut off", [&] { expect_noticed(); });
+  expect_noticed();
 }
 
 TEST_F(LostWriteTest, AForwardersRemovalIsNoticed) {
@@ -301,14 +300,65 @@ TEST_F(LostWriteTest, AReleaseIsNoticed) {
   expect_noticed();
 }
 
-// Its file does not say when the drain was written.
-TEST_F(KnownIssueLostWrite, AnAgentThatRestartsBeforeTheMarkKeepsItsDrain) {
-  Operator(forwarder(), 60s).set_backend_draining("s0", "h0", "b0", true);
-  ASSERT_FALSE(Node(agent(), host_.host).join()->view().overrides.empty());
-  restore();
-  Node again(agent(), host_.host);
-  ASSERT_TRUE(eventually([&] { return again->view().membership || is_marked(cluster.urls()[0]); }));
-  expect_known_issue("overrides", [&] { EXPECT_FALSE(again->view().overrides.empty()); });
+// No node that has outlived the restore can mark etcd.
+class RestartedAgentTest : public LostWriteTest {
+ protected:
+  enum class Since : uint8_t { kNothing, kOtherWrites, kCompaction };
+
+  Overrides run_agent() { return Node(agent(), host_.host).join()->view().overrides; }
+
+  void expect_kept(const std::function<void()>& change) {
+    for (const Since since : {Since::kNothing, Since::kOtherWrites, Since::kCompaction}) {
+      SCOPED_TRACE(static_cast<int>(since));
+      const Overrides before = run_agent();
+      change();
+      const Overrides after = run_agent();
+      ASSERT_NE(before, after);
+      const Revision lost = as_revision(etcd::number_of(run(etcd::Txn().read("any")).revision));
+      restore();
+      if (since == Since::kOtherWrites) pass(lost);
+      if (since == Since::kCompaction) pass_and_compact(lost);
+      expect_marked_and_kept(after);
+      restore();
+    }
+  }
+
+  void expect_marked_and_kept(const Overrides& overrides) {
+    Node again(agent(), host_.host);
+    ASSERT_TRUE(eventually([&] { return again->view().membership || is_marked(cluster.urls()[0]); }));
+    EXPECT_EQ(again->view().overrides, overrides);
+    ASSERT_EQ(again->view().membership, nullptr);
+    // So that a restart leaves an operator's `etcd unmark` standing.
+    EXPECT_TRUE(eventually([&] { return OverrideFile(agent().agent).writes_in(identity_).empty(); }));
+  }
+
+  const uint64_t identity_ = store_.enter_fabric("unused").fabric.identity;
+};
+
+TEST_F(RestartedAgentTest, KeepsADrainThatTheSnapshotLacks) {
+  expect_kept([&] { Operator(forwarder(), 60s).set_backend_draining("s0", "h0", "b0", true); });
+}
+
+TEST_F(RestartedAgentTest, KeepsTheDrainOfItsSitesServers) {
+  expect_kept([&] { Operator(forwarder(), 60s).set_servers_draining("s0", true); });
+}
+
+TEST_F(RestartedAgentTest, KeepsTheEndOfThatDrain) {
+  Operator(forwarder(), 60s).set_servers_draining("s0", true);
+  take_snapshot();
+  expect_kept([&] { Operator(forwarder(), 60s).set_servers_draining("s0", false); });
+}
+
+// Their twin: etcd was not restored, and the drains ended while the agent was away.
+TEST_F(RestartedAgentTest, TakesWhatHasChangedInACompactedPast) {
+  Operator operations(forwarder(), 60s);
+  for (const bool draining : {true, false, true}) {
+    operations.set_backend_draining("s0", "h0", "b0", draining);
+    operations.set_servers_draining("s0", draining);
+    pass_and_compact(Revision::kNone);
+    EXPECT_EQ(run_agent().empty(), !draining);
+  }
+  EXPECT_FALSE(is_marked(cluster.urls()[0]));
 }
 
 // Their twin: the same keys go by the fabric's own doing, while the node is away.
@@ -335,60 +385,17 @@ TEST_F(LostWriteTest, NoneIsSuspectedOfWhatEndedInACompactedPast) {
   expect_no_sign("oblivion", [&] { operations.forget_host("s0", "h0", host_.host); });
 }
 
-// An agent of 0.3.0 that has yet to be upgraded writes no fence.
-TEST_F(LostWriteTest, NorOfAClaimWhoseReleaseTheNodeHasSeen) {
-  store_.claim_ports(host_, kPorts);
-  const std::string claim = store_.keys().claim(kPorts[0]);
-  KnownWrites known(forwarder());
-  for (const etcd::Entry& entry : run(etcd::Txn().read(store_.keys().fabric()).read(claim)).entries)
-    known.note(entry);
-  known.note({.key = claim, .modified = run(etcd::Txn().erase(claim)).revision, .deleted = true});
-  EXPECT_NO_THROW(known.check(store_.client(), store_.keys().members()));
-}
-
-TEST_F(LostWriteTest, NorOfOneThatSuchAnAgentReleasedWhileTheNodeWasAway) {
-  const auto register_with = [&](int wire_version) {
-    Registration host = decode_registration(run(etcd::Txn().read(host_.host_key)).find(host_.host_key), 0);
-    host.wire_version = wire_version;
-    run(etcd::Txn().put(host_.host_key, encode(host)));
-  };
-  for (const bool is_upgraded_since : {false, true}) {
-    register_with(0);
-    store_.claim_ports(host_, kPorts);
-    AbsentNode watcher(forwarder());
-    run(etcd::Txn().erase(store_.keys().claim(kPorts[0])));
-    if (is_upgraded_since) register_with(1);
-    pass_and_compact(Revision::kNone);
-    EXPECT_THROW(watcher.come_back(), etcd::Unavailable) << is_upgraded_since;
-  }
-}
-
-// Its commands erase an empty record, and write no fence.
-TEST_F(LostWriteTest, NorOfWhatRelease030MayHaveErased) {
-  Operator(forwarder(), 60s).set_site_draining("s1", true);
-  FabricRecord earlier = store_.enter_fabric("unused").fabric;
-  earlier.wire_version = 0;
-  run(etcd::Txn().put(store_.keys().fabric(), encode(earlier)));
-  AbsentNode watcher(forwarder());
-  run(etcd::Txn().erase(store_.keys().drain(1)).erase(store_.keys().forwarder(1, 0)));
-  pass_and_compact(Revision::kNone);
-  EXPECT_THROW(watcher.come_back(), etcd::Unavailable);
-}
-
-// The twin of those that notice. Release 0.3.0 writes no fence.
+// The twin of those that notice.
 TEST_F(OneMemberTest, AHostThatEndedInACompactedPastIsNoSignOfARestore) {
   Store store(agent(), 60s);
-  const std::string key = store.keys().host(0, "h0");
-  for (const bool has_fence : {false, true}) {
-    const NodeId id = Node(agent()).id();
-    AbsentNode watcher(forwarder());
-    AbsentNode host(agent());
-    store.retire(key, id, Store::Leaving::kForGood);
-    run(etcd::Txn().erase(has_fence ? store.keys().retired(id) : store.keys().fence_of_registration(key)));
-    compact(forwarder().etcd, run(etcd::Txn().put("/another/user", "")).revision);
-    EXPECT_THROW(watcher.come_back(), etcd::Unavailable) << has_fence;
-    EXPECT_THROW(host.come_back(), etcd::Unavailable) << has_fence;
-  }
+  const NodeId id = Node(agent()).id();
+  AbsentNode watcher(forwarder());
+  AbsentNode host(agent());
+  store.retire(store.keys().host(0, "h0"), id, Store::Leaving::kForGood);
+  run(etcd::Txn().erase(store.keys().retired(id)));
+  compact(forwarder().etcd, run(etcd::Txn().put("/another/user", "")).revision);
+  EXPECT_THROW(watcher.come_back(), etcd::Unavailable);
+  EXPECT_THROW(host.come_back(), etcd::Unavailable);
 }
 
 TEST_F(RestoredTest, ASecondRestoreIsMarkedTooButAnOperatorsWordStands) {
@@ -512,8 +519,10 @@ class StrayMemberTest : public WithEtcd {
     config_.etcd.endpoints.insert(config_.etcd.endpoints.begin(), stray_.urls()[0]);
   }
 
-  // As if its snapshot were from before the cluster's id was recorded.
-  void disguise_stray() { etcd::Client({stray_.urls()}, 60s).run(etcd::Txn().erase(keys_.cluster())); }
+  // As if its snapshot were from before the cluster was recorded.
+  void disguise_stray() {
+    etcd::Client({stray_.urls()}, 60s).run(etcd::Txn().erase(keys_.cluster()).erase(keys_.etcd_members()));
+  }
   bool is_stored(const std::string& key) const { return run(etcd::Txn().read(key)).find(key).exists(); }
 
   EtcdCluster stray_;
@@ -632,6 +641,7 @@ TEST_F(StrayMemberTest, RegistersNoNodeThatHearsNoOther) {
 
 TEST_F(StrayMemberTest, MakesNoNodeThatHasKnownNoOtherMarkItsReplacement) {
   etcd::Client stray({stray_.urls()}, 60s);
+  stray.run(etcd::Txn().erase(keys_.etcd_members()));  // Or the node would not register there.
   for (int write = 0; write < 20; ++write) stray.run(etcd::Txn().put("/other", ""));
   SlowLink link(stray_.address(0), 0s);
   Config config = agent(1, "h1");
@@ -670,7 +680,11 @@ TEST_F(ResizedTest, ANodeFollowsAClusterThatWasForcedDownToOneMember) {
   Node watcher(forwarder());
   watcher.join();
   cluster.force_down_to_the_first();
-  EXPECT_TRUE(watcher.reaches(Node(agent()).id()));
+  Node host(agent());
+  ASSERT_TRUE(host.complains("flowfabric etcd accept"));
+  EXPECT_EQ(host->view().id, NodeId::kNone);
+  EXPECT_EQ(Operator(forwarder(), 60s).accept_etcd().ids.size(), 1);
+  EXPECT_TRUE(watcher.reaches(host.id()));
 }
 
 // A node's restart waits for this, and its players are reset after a second. The check would take one more.
@@ -703,17 +717,33 @@ TEST_F(ResizedTest, AClaimPassesByAMemberThatWasForcedApartSinceTheLast) {
   EXPECT_TRUE(etcd::Client({{cluster.urls()[1]}}, 60s).run(etcd::Txn().read(key)).find(key).exists());
 }
 
-using KnownIssueForcedApart = ResizedTest;
-
 // It keeps the cluster's id, and so looks like a cluster that was forced down to one member.
-TEST_F(KnownIssueForcedApart, AMemberRegistersNoNodeThatHearsNoOther) {
+TEST_F(ResizedTest, AMemberThatWasForcedApartRegistersNoNodeThatHearsNoOther) {
   Node(forwarder()).join();
   cluster.force_the_first_apart();
   for (const size_t member : {1, 2}) cluster.freeze(member);
-  const Time began = clock_now();
   Node host(agent());
-  ASSERT_TRUE(eventually([&] { return host->view().membership || clock_now() > began + 30s; }));
-  expect_known_issue("membership", [&] { EXPECT_EQ(host->view().membership, nullptr); });
+  Node with_one_endpoint(parse(forwarder_file({cluster.urls()[0]}, 1)));
+  for (Node* node : {&host, &with_one_endpoint}) {
+    EXPECT_TRUE(node->complains("flowfabric etcd accept"));
+    EXPECT_EQ((*node)->view().id, NodeId::kNone);
+  }
+  for (const size_t member : {1, 2}) kill(cluster.processes()[member], SIGCONT);
+  host.join();
+  const std::string key = KeySpace(agent()).host(0, "h0");
+  EXPECT_TRUE(etcd::Client({{cluster.urls()[1]}}, 60s).run(etcd::Txn().read(key)).find(key).exists());
+}
+
+TEST_F(ResizedTest, MembersThatLeaveOneAtATimeNeedNoAcceptance) {
+  Node watcher(forwarder());
+  watcher.join();
+  const std::string key = KeySpace(agent()).etcd_members();
+  for (const size_t member : {2, 1}) {
+    cluster.remove(member);
+    ASSERT_TRUE(eventually(
+        [&] { return decode_etcd_members(run(etcd::Txn().read(key)).find(key)).ids.size() == member; }));
+  }
+  EXPECT_TRUE(watcher.reaches(Node(agent()).id()));
 }
 
 // It keeps the cluster's id, so only its list shows that it is alone. It is the first to answer.

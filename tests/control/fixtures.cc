@@ -179,6 +179,23 @@ void EtcdCluster::add_the_second() {
         {fmt::format("--initial-cluster=m0={},m1={}", peer(0), peer(1)), "--initial-cluster-state=existing"});
 }
 
+void EtcdCluster::remove(size_t member) {
+  HttpClient http;
+  const auto ask = [&](size_t endpoint, const char* path, const std::string& content) {
+    auto request = etcd::post(http, {urls()}, endpoint, path, content);
+    while (!request->done()) http.run(1s);
+    return request;
+  };
+  // etcd refuses until its members have been in touch for some seconds.
+  const bool is_removed = eventually([&] {
+    const std::string id = etcd::header_field(*ask(member, "/v3/maintenance/status", "{}"), "member_id");
+    return !id.empty() &&
+           ask(0, "/v3/cluster/member/remove", fmt::format(R"({{"ID": {}}})", id))->succeeded();
+  });
+  if (!is_removed) throw std::runtime_error("etcd has kept the member");
+  crash(member);
+}
+
 void EtcdCluster::start(size_t member, const std::vector<std::string>& more_flags) {
   std::vector<std::string> peers;
   for (const Member& one : members_)

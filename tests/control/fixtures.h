@@ -46,6 +46,8 @@ class EtcdCluster {
   void force_the_first_apart();
   void force_down_to_the_first();
   void add_the_second();
+  // By way of the first, as `etcdctl member remove` does.
+  void remove(size_t member);
   void crash(size_t member);
   void freeze(size_t member) const;
   void wipe(size_t member) const;

@@ -69,9 +69,12 @@ class Client {
   Outcome run(const Txn& txn, Duration patience);
   // Why etcd refuses writes though it answers reads. Empty if it does not. Throws likewise.
   std::string alarm();
+  // As one member knows it, which needs no leader for that. Throws likewise.
+  Cluster cluster();
 
   // The member that answered last, which the next transaction asks first.
   size_t endpoint() const { return endpoint_; }
+  bool has_one_endpoint() const { return config_.endpoints.size() == 1; }
   void prefer(size_t endpoint) { endpoint_ = endpoint; }
   void set_patience(Duration patience) { patience_ = patience; }
   // From now on an answer counts only if ClusterCheck accepts it. Another call has it check the next anew.

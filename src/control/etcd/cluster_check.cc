@@ -11,13 +11,18 @@ constexpr size_t kFewestOfAWholeCluster = 3;  // A smaller one cannot lose a mem
 
 }  // namespace
 
-Cluster ClusterCheck::cluster_in(const HttpClient::Request& answered) {
-  Cluster cluster{header_field(answered, "cluster_id")};
-  if (cluster.id.empty()) return cluster;
-  const auto answer = nlohmann::json::parse(answered.body);
+Cluster Cluster::listed_in(const std::string& body) {
+  const auto answer = nlohmann::json::parse(body, nullptr, /*allow_exceptions=*/false);
+  const auto id = "/header/cluster_id"_json_pointer;
+  if (!answer.contains(id)) return {};
+  Cluster cluster{answer[id].dump()};
   for (const nlohmann::json& member : read_list(answer, "members"))
     cluster.members.insert(member.value("ID", ""));
   return cluster;
+}
+
+Cluster ClusterCheck::cluster_in(const HttpClient::Request& answered) {
+  return answered.succeeded() ? Cluster::listed_in(answered.body) : Cluster{};
 }
 
 std::unique_ptr<HttpClient::Request> ClusterCheck::ask(size_t endpoint) {

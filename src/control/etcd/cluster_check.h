@@ -13,6 +13,9 @@ struct Cluster {
   std::string id;
   std::set<std::string> members{};  // Empty if it has not said.
 
+  // With no id, if that is not etcd's list of members.
+  static Cluster listed_in(const std::string& body);
+
   bool may_be(const Cluster& other) const {
     return id == other.id && (members.empty() || other.members.empty() || members == other.members);
   }

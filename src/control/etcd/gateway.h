@@ -30,6 +30,7 @@ struct Entry {
   bool created = false;  // Likewise.
 
   bool exists() const { return modified != EtcdRevision::kNone && !deleted; }
+  bool operator==(const Entry&) const = default;
 };
 
 inline uint64_t number_of(EtcdRevision revision) { return static_cast<uint64_t>(revision); }

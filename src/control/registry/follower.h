@@ -24,6 +24,10 @@ class Follower {
   // This member has just answered, and has reached `oldest`. The first read from it needs no quorum.
   void begin_at(size_t endpoint);
   void prefer(size_t endpoint) { wanted_endpoint_ = endpoint; }
+  // For an agent: the last change to each of the keys that its overrides come from.
+  const std::vector<etcd::Entry>& override_writes() const { return override_writes_; }
+  // Its predecessor saw these, so etcd must have them. Call it before run().
+  void inherit(const std::vector<etcd::Entry>& override_writes);
   // Returns when stopped, and throws when the watch is lost. The next call goes on where this one ended.
   void run();
   // Throws unless the etcd that answers `client` has all that this node has seen.
@@ -59,6 +63,9 @@ class Follower {
 
   etcd::Outcome read_checked(etcd::Client& client, etcd::Txn txn);
   void take_fabric(const etcd::Entry& entry);
+  // False if etcd has compacted that revision.
+  bool check_last_write(etcd::Client& client) const;
+  void remember(const etcd::Entry& change);
   void apply(Mirror& mirror, const etcd::Entry& change);
   void read_everything(etcd::Txn txn);
   void catch_up();
@@ -81,6 +88,8 @@ class Follower {
   std::optional<Mirror> mirror_;  // Empty when everything must be read afresh.
   etcd::Entry last_write_;        // The newest that the mirror has taken, deletions apart.
   KnownWrites known_writes_{config_};
+  std::vector<etcd::Entry> override_writes_;
+  bool has_only_inherited_ = false;
   size_t watched_endpoint_ = 0;
   bool just_answered_ = false;
   Time last_change_;

@@ -19,7 +19,6 @@ void KnownWrites::note(const etcd::Entry& change) {
     if (change.key == last_claim_.key) last_claim_ = {};
     return forget(change.key);
   }
-  if (change.key == keys_.fabric()) bars_earlier_releases_ = decode_fabric(change).wire_version != 0;
   if (!change.key.starts_with(keys_.claims())) {
     written_[change.key] = change.modified;
   } else if (change.modified > last_claim_.modified &&
@@ -39,9 +38,9 @@ void KnownWrites::check(etcd::Client& client, const std::vector<std::string>& pr
   std::set<std::string> missing_fences;  // Of claims.
   for (const auto& [key, revision] : written_) {
     if (const auto found = stored.find(key); found == stored.end()) {
-      if (leaves_a_trace(key)) {
+      if (trace_of(key)) {
         missing.push_back(key);
-      } else if (key.starts_with(keys_.claim_fences()) && bars_earlier_releases_) {
+      } else if (key.starts_with(keys_.claim_fences())) {
         missing_fences.insert(key);
       }
     } else if (found->second < revision) {
@@ -62,38 +61,28 @@ void KnownWrites::check_claim_fences(etcd::Client& client, const std::set<std::s
   }
 }
 
-// Whoever ends a registration writes its fence, and a host's overrides go no sooner. The others stay for
-// good.
-bool KnownWrites::leaves_a_trace(const std::string& key) const {
+// Whoever ends a registration writes its fence, and a host's overrides go no sooner. Whoever ends the drain
+// of a site's servers writes its other drains. The rest stay for good, and have no trace but themselves.
+std::optional<std::string> KnownWrites::trace_of(const std::string& key) const {
   using enum KeySpace::Kind;
   const KeySpace::Meaning meaning = keys_.meaning_of(key);
-  if (meaning.kind == kHost) return true;
-  if (!bars_earlier_releases_) return false;
-  if (meaning.kind == kOverrides) return written_.contains(keys_.host(meaning.site, meaning.host));
-  return meaning.kind == kDrain || meaning.kind == kSeating || key.starts_with(keys_.registration_fences());
+  if (meaning.kind == kHost || meaning.kind == kForwarder) return keys_.fence_of_registration(key);
+  if (meaning.kind == kDrainedServers) return keys_.drain(meaning.site);
+  if (meaning.kind == kDrain || meaning.kind == kSeating || key.starts_with(keys_.registration_fences()))
+    return key;
+  if (meaning.kind != kOverrides) return std::nullopt;
+  const std::string host = keys_.host(meaning.site, meaning.host);
+  if (is_agent_ || written_.contains(host)) return keys_.fence_of_registration(host);
+  return std::nullopt;
 }
 
 void KnownWrites::check_missing(etcd::Client& client, const std::vector<std::string>& missing) const {
-  const etcd::Outcome traces = client.run(etcd::Txn()
-                                              .read_names_under(keys_.registration_fences())
-                                              .read_names_under(keys_.retirements())
-                                              .large());
-  EtcdRevision last_retirement = EtcdRevision::kNone;
-  for (const etcd::Entry& entry : traces.entries) {
-    if (entry.key.starts_with(keys_.retirements()))
-      last_retirement = std::max(last_retirement, entry.modified);
-  }
-  const auto ended_at = [&](const std::string& key) {
-    return traces.find(keys_.fence_of_registration(key)).modified;
-  };
+  const etcd::Outcome traces = client.run(
+      etcd::Txn().read_names_under(keys_.registration_fences()).read_names_under(keys_.drains()).large());
   for (const std::string& key : missing) {
-    const KeySpace::Meaning meaning = keys_.meaning_of(key);
-    EtcdRevision trace = EtcdRevision::kNone;
-    // Release 0.3.0 leaves only a tombstone.
-    if (meaning.kind == KeySpace::Kind::kHost) trace = std::max(ended_at(key), last_retirement);
-    if (meaning.kind == KeySpace::Kind::kOverrides) trace = ended_at(keys_.host(meaning.site, meaning.host));
     // Somebody may have deleted it by hand, so no node must end on this evidence.
-    if (trace < written_.at(key)) throw WentBack(lack(key, written_.at(key)), /*is_proof=*/false);
+    if (traces.find(trace_of(key).value()).modified < written_.at(key))
+      throw WentBack(lack(key, written_.at(key)), /*is_proof=*/false);
   }
 }
 
@@ -103,17 +92,15 @@ void KnownWrites::check_last_changes(etcd::Client& client) const {
     const etcd::Entry now = client.run(etcd::Txn().read(change->key)).find(change->key);
     if (now.exists() && now.modified < change->modified) throw WentBack(lack(now.key, change->modified));
   }
-  if (!last_claim_.exists() || !bars_earlier_releases_) return;
+  if (!last_claim_.exists()) return;
   // While its host is registered, a claim goes only with a write of that host's fence.
   const ClaimRecord claim = decode_claim(last_claim_);
   const std::string fence = keys_.fence_of_claims(claim.host);
   const etcd::Outcome stored = client.run(etcd::Txn().read(last_claim_.key).read(fence).read(claim.host_key));
   const etcd::Entry life = stored.find(claim.host_key);
   if (stored.find(last_claim_.key).exists() || !life.exists()) return;
-  // An agent of 0.3.0 writes none, and its upgrade rewrites its registration.
-  const Registration host = decode_registration(life, 0);
-  if (host.wire_version == 0 || life.modified > last_claim_.modified) return;
-  if (host.node.id == claim.host && stored.find(fence).modified < last_claim_.modified)
+  if (decode_registration(life, 0).node.id == claim.host &&
+      stored.find(fence).modified < last_claim_.modified)
     throw WentBack(lack(last_claim_.key, last_claim_.modified), /*is_proof=*/false);
 }
 

@@ -9,7 +9,7 @@ namespace ff {
 
 class KnownWrites {
  public:
-  explicit KnownWrites(const Config& config) : keys_(config) {}
+  explicit KnownWrites(const Config& config) : keys_(config), is_agent_(config.role == Role::kAgent) {}
 
   void note(const etcd::Entry& change);
   void forget(const std::string& key) { written_.erase(key); }
@@ -22,17 +22,18 @@ class KnownWrites {
   void check(etcd::Client& client, const std::vector<std::string>& prefixes) const;
 
  private:
-  bool leaves_a_trace(const std::string& key) const;
+  // The key that is written when this one is rightly erased. Nothing if it may go without a trace.
+  std::optional<std::string> trace_of(const std::string& key) const;
   void check_missing(etcd::Client& client, const std::vector<std::string>& missing) const;
   void check_claim_fences(etcd::Client& client, const std::set<std::string>& missing) const;
   void check_last_changes(etcd::Client& client) const;
 
   KeySpace keys_;
+  bool is_agent_;
   std::map<std::string, EtcdRevision> written_;
   // Claims may be very many. But a restore that has lost any has lost the last, and so with deletions.
   etcd::Entry last_claim_;
   etcd::Entry last_deletion_;
-  bool bars_earlier_releases_ = false;  // Those erase empty records, and write no fences.
 };
 
 }  // namespace ff

@@ -72,6 +72,8 @@ class Operator {
   Fabric read_fabric();
   // Lets nodes use an etcd again that one has marked as lost. False if there was no mark.
   bool clear_mark();
+  // Lets nodes register at an etcd that has lost most of its members.
+  EtcdMembers accept_etcd();
   // The operator's word that all nodes have this configuration's keys.
   void record_keys();
   // Why etcd takes no writes. Empty if it does.

@@ -1,5 +1,6 @@
-// An agent's copy of the operator's overrides, kept beside its table. With it, a drained backend stays
-// drained when the agent restarts while etcd is out of reach.
+// An agent's copy of the operator's overrides, kept in its state_dir. With it, a drained backend stays
+// drained when the agent restarts while etcd is out of reach. The copy also says which writes made the
+// overrides, so an agent that restarts at a restored etcd notices that they are gone.
 #pragma once
 
 #include "control/registry/schema.h"
@@ -12,11 +13,16 @@ class OverrideFile {
   explicit OverrideFile(const AgentConfig& config);
 
   const Overrides& overrides() const { return overrides_; }
-  void store(const Overrides& overrides);
+  // Empty unless they were made in the fabric with this identity.
+  std::vector<etcd::Entry> writes_in(uint64_t fabric) const;
+  void store(const Overrides& overrides, uint64_t fabric, const std::vector<etcd::Entry>& writes);
+  void forget_writes() { store(overrides_, fabric_, {}); }
 
  private:
   std::filesystem::path path_;
   Overrides overrides_;
+  uint64_t fabric_ = 0;
+  std::vector<etcd::Entry> writes_;
 };
 
 }  // namespace ff

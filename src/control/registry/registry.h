@@ -94,7 +94,7 @@ class Registry {
   bool has_keys_to_write() const;
   bool has_lease_to_write() const;
   void read_early_membership(const std::stop_token& stop);
-  void watch_alarms(const std::stop_token& stop);
+  void watch_etcd(const std::stop_token& stop);
   void keep(Store& store);
   void write_next(Store& store, Clock::time_point until);
   void write_keys(Store& store, std::unique_lock<std::mutex>& lock);

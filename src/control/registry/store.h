@@ -22,6 +22,7 @@ class Store {
     FabricRecord fabric;
     etcd::Entry entry;  // What the node's key held lately.
     etcd::Entry cluster;
+    etcd::Entry etcd_members;
   };
   // Founds the fabric if there is none, unless the node has a `kept` id or has `heard_so_far` others speak of
   // a revision, which etcd must then have reached. Throws Refused if the fabric is another, or has lost its
@@ -29,9 +30,6 @@ class Store {
   // A forwarder records the services that it adds at the end.
   Entrance enter_fabric(const std::string& key, bool kept = false,
                         const std::atomic<Revision>& heard_so_far = {});
-  // Before a registration, by a client that checks its cluster. Throws etcd::Unavailable if that is only a
-  // guess, and not the one that is `recorded`. Records one that is no guess.
-  void vet_cluster(const etcd::Entry& recorded);
   // Whether a registered host has a backend for the service at that position, or for a later one.
   bool is_served_from(size_t service);
   // Why a forwarder of this release would take most hosts for dead. Empty if it would not.
