@@ -1,6 +1,7 @@
 // Takes the place of the product's Agent: the same heartbeats, and no gate. It delivers whatever it gets.
 #include "fabric/agent.h"
 
+#include "fabric/common/claims_read.h"
 #include "fabric/gate/backends.h"
 #include "fabric/liveness/member.h"
 #include "packet/parse.h"
@@ -103,6 +104,10 @@ bool Agent::beat_if_late(Time /*now*/) { return false; }
 
 // NOLINTNEXTLINE(readability-convert-member-functions-to-static): the product's interface.
 LeaseNeed Agent::lease_need() const { return LeaseNeed::kNoChange; }
+
+ClaimsRead Agent::claims_read() const { return ff::claims_read(parts_->node); }
+
+void Agent::end_udp_flows(uint16_t /*backend*/, std::span<const uint16_t> /*sorted_ports*/) {}
 
 void Agent::on_lease(Time /*asked_at*/, Time /*now*/) {}
 

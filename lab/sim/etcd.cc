@@ -110,6 +110,7 @@ bool Etcd::set_lease(const NodeInfo& host, bool held) {
 void Etcd::claim(ServicePort port, NodeId host) {
   Membership changed = next();
   changed.claims.set(port, host);
+  changed.claims.reach(EtcdRevision{fmt::underlying(changed.revision)});
   timeline_.trace("etcd {}: port {} is #{}'s", fmt::underlying(changed.revision), port.port,
                   fmt::underlying(host));
   commit(std::move(changed));

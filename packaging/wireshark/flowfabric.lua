@@ -25,7 +25,7 @@ local MESSAGES = {
   { "Open", "id flow:flow isn persist" },
   { "Chosen", "id host ballot:ballot epoch" },
   { "Refused", "id why" },
-  { "Propose", "id:proposal flow:flow host ballot:ballot isn epoch collectors overrides" },
+  { "Propose", "id:proposal flow:flow host ballot:ballot isn epoch collectors overrides claims" },
   { "Grant", "id:grant" },
   { "Deny", "id rival of_override is_racing" },
   { "Routed", "flow:flow route:Route spread isns:Isns" },
@@ -45,8 +45,8 @@ local MESSAGES = {
   { "Returned", "received:ballot host hint:Votes packet:packet name:DatagramName" },
   { "Closed", "flow:flow seq" },
   { "Brief", "flow:flow route:Route ack" },
-  { "Beat", "clock:ballot sent host closed known settled reply hears hearing weightless tenures sought" },
-  { "Report", "clock:ballot sent covers known settled reaches sites:number* exceptions:Exception* listing:Listing misses misses_directly voting misses_large tenures sought speaks_for_all" },
+  { "Beat", "clock:ballot sent host closed known settled reply hears hearing weightless tenures sought claims" },
+  { "Report", "clock:ballot sent covers known settled reaches sites:number* exceptions:Exception* listing:Listing misses misses_directly voting misses_large tenures sought speaks_for_all claims" },
   { "Echo", "sent" },
   { "View", "clock:ballot touched sites:SiteView* round_trips_us:number* exceptions:Exception* relays:NodeInfo* large_fabric listing:Listing hears_nobody census:Census" },
   { "Relay", "to:Address from:Address hops channel urgent messages:messages" },
@@ -89,6 +89,7 @@ local MESSAGES = {
   { "NamedData", "hold packet:packet name:DatagramName" },
   { "ForPlayer", "flow:flow packet:packet" },
   { "Sounding", "is_long is_answer onward third" },
+  { "Claimed", "id owner claims" },
 }
 -- Numbers of these types are written against the last one of the same type.
 local SERIES = { ballot = true, proposal = true, grant = true, vouch = true }
@@ -108,7 +109,7 @@ local STRUCTS = {
   Page = "id shard first last entries:Listed* cover:Cover",
   Route = "host hold",
   Seat = "holder since",
-  SiteView = "contact doubted hears_us next_hop covers known settled deaf comes_round voting reaches tenures",
+  SiteView = "contact doubted hears_us next_hop covers known settled deaf comes_round voting reaches tenures claims",
   Wait = "host end waited_ms lease_turns",
   Votes = "id sure votes:Route* behind isns:Isns proposed_ms",
 }

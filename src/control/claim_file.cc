@@ -31,9 +31,12 @@ ServerProcesses decode_processes(const json& list) {
 
 }  // namespace
 
-PortsByBackend ports_by_backend(const HeldClaims& claims) {
-  PortsByBackend ports;
-  for (const auto& [port, claim] : claims) ports[claim.claimant.backend].push_back(port.port);
+ClaimedPorts ports_of(const HeldClaims& claims) {
+  ClaimedPorts ports;
+  for (const auto& [port, claim] : claims) {
+    ports.all[claim.claimant.backend].push_back(port.port);
+    if (claim.confirmed && !claim.is_live()) ports.ended[claim.claimant.backend].push_back(port.port);
+  }
   return ports;
 }
 
@@ -61,12 +64,14 @@ HeldClaims ClaimFile::load() const {
     for (json row : stored.at("claims")) {
       if (row.size() == 6) row.insert(row.end(), {false, json::array()});  // As version 0.3.0 wrote it.
       if (row.size() == 8) row.push_back(false);
+      if (row.size() == 9) row.push_back(EtcdRevision::kNone);
       HeldClaim& claim = claims[{row.at(0), row.at(1)}] = {
           .claimant = {row.at(2), row.at(3), decode_processes(row.at(7)), row.at(8)},
           .ttl_s = row.at(4),
           .confirmed = row.at(6) && !doubted,
-          .checked = false};
-      if (row.at(5)) claim.renew();
+          .checked = false,
+          .unread = row.at(9)};
+      if (row.at(5) && !claim.claimant.has_ended()) claim.renew();
     }
   } catch (const std::exception& error) {
     spdlog::warn("{}: {}", path_.string(), error.what());
@@ -79,7 +84,7 @@ void ClaimFile::save(const HeldClaims& claims) const {
   for (const auto& [port, claim] : claims) {
     const auto& [backend, owner, processes, are_visible] = claim.claimant;
     rows.push_back({port.service, port.port, backend, owner, claim.ttl_s, claim.is_live(), claim.confirmed,
-                    encode_processes(processes), are_visible});
+                    encode_processes(processes), are_visible, claim.unread});
   }
   replace_file(path_, json{{"host", host_}, {"claims", rows}}.dump());
   remove(doubted_path_);

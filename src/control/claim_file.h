@@ -18,8 +18,9 @@ struct HeldClaim {
   Claimant claimant;
   uint32_t ttl_s = 0;
   Clock::time_point ends = kEnded;
-  bool confirmed = false;  // etcd has it, and no release of it has been sent.
-  bool checked = true;     // Or only an earlier process has seen it in etcd.
+  bool confirmed = false;                     // etcd has it, and no release of it has been sent.
+  bool checked = true;                        // Or only an earlier process has seen it in etcd.
+  EtcdRevision unread = EtcdRevision::kNone;  // Its write, until the forwarders are known to have read that.
 
   bool is_live() const { return ends > Clock::now(); }
   void renew() { ends = ttl_s == 0 ? Clock::time_point::max() : Clock::now() + std::chrono::seconds(ttl_s); }
@@ -27,7 +28,13 @@ struct HeldClaim {
 using HeldClaims = std::map<ServicePort, HeldClaim>;
 
 using PortsByBackend = std::map<uint16_t, std::vector<uint16_t>>;
-PortsByBackend ports_by_backend(const HeldClaims& claims);
+// What the gate needs to know of the claims.
+struct ClaimedPorts {
+  PortsByBackend all;
+  PortsByBackend ended;  // Those whose servers had them, and have no more.
+  uint64_t version = 0;
+};
+ClaimedPorts ports_of(const HeldClaims& claims);
 
 class ClaimFile {
  public:

@@ -98,6 +98,10 @@ ClaimRequest read_claim_request(const Config& config, const AdminRequest& reques
     // With no namespace named, it may be a container's.
     require(read.release || read.claimant.are_visible || !is_local || !query.contains("pid_namespace"),
             fmt::format("process: {} has ended", process));
+    require(read.release || read.ttl_s != 0 || (read.claimant.are_visible && !is_foreign(named)),
+            fmt::format("process: {} has ended or is in a container, so nothing would end its claim; give a "
+                        "ttl_s above 0 and repeat the request",
+                        process));
   }
   require(read.claimant.owner.empty() || is_plain_name(read.claimant.owner),
           "owner: expected letters, digits, '.', '_' or '-'");

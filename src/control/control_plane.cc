@@ -24,9 +24,9 @@ struct Local {
   std::shared_ptr<const Config> config;
   std::vector<bool> healthy;  // By backend. One that has a check is unhealthy until that first passes.
   std::string reload_refusal;
-  std::optional<PortsByBackend> claimed;  // Nothing until the book is open.
-  std::set<size_t> unchecked;             // The backends whose first check since the start is under way.
-  std::set<size_t> only_failed;           // Those that failed it, and have not passed since.
+  std::optional<ClaimedPorts> claimed;  // Nothing until the book is open.
+  std::set<size_t> unchecked;           // The backends whose first check since the start is under way.
+  std::set<size_t> only_failed;         // Those that failed it, and have not passed since.
 };
 
 json flow_json(const Forwarder& forwarder, const Flow& flow) {
@@ -69,7 +69,7 @@ struct ControlPlane::Parts {
 
   void open_claims(NodeId host) {
     if (claims) return;
-    claims.emplace(*decided.config, host, [this](PortsByBackend ports) {
+    claims.emplace(*decided.config, host, [this](ClaimedPorts ports) {
       background.post([this, changed = std::move(ports)] {
         decided.claimed = changed;
         publish();
@@ -77,7 +77,16 @@ struct ControlPlane::Parts {
     });
   }
 
-  const PortsByBackend& claimed() const { return applied->claimed ? *applied->claimed : first_claimed; }
+  const ClaimedPorts& claimed() const { return applied->claimed ? *applied->claimed : first_claimed; }
+
+  void end_flows_of_ended_claims(Agent& agent) {
+    for (const auto& [backend, ports] : claimed().ended) {
+      std::vector<uint16_t> fresh;
+      std::ranges::set_difference(ports, ended_claims[backend], std::back_inserter(fresh));
+      agent.end_udp_flows(backend, fresh);
+    }
+    ended_claims = claimed().ended;
+  }
 
   void serve_claim(const AdminRequest& request, const AdminServer::Reply& reply) {
     if (!claims) return reply({503, "this host has not joined the fabric yet\n"});
@@ -192,8 +201,8 @@ struct ControlPlane::Parts {
                        },
                    .control =
                        [this] {
-                         return ControlStatus{applied->config,  view,      applied->reload_refusal,
-                                              applied->healthy, claimed(), in_force};
+                         return ControlStatus{applied->config,  view,          applied->reload_refusal,
+                                              applied->healthy, claimed().all, in_force};
                        },
                    .flow = flow,
                    .endings = {&machine.resets(), &machine.refusals(), &past.resets, &past.refusals}});
@@ -218,7 +227,9 @@ struct ControlPlane::Parts {
   Registry::View view;
   bool started = false;
   std::optional<Time> keys_proven_at;  // Time::max() once the registry has been told.
-  PortsByBackend first_claimed;  // As the file had them, so that no player reaches another backend meanwhile.
+  ClaimedPorts first_claimed;  // As the file had them, so that no player reaches another backend meanwhile.
+  PortsByBackend ended_claims;
+  ClaimBook::Progress claims_progress;
   SocketDrops socket_drops;
   LeaseNeed lease_need = LeaseNeed::kNoChange;
   Announcement in_force = Announcement::kWithdrawn;
@@ -285,7 +296,7 @@ void ControlPlane::update(Forwarder& forwarder, Announcement in_force, Time now)
 void ControlPlane::update(Agent& agent, Time now) {
   if (!parts_->started) {
     const NodeId id = parts_->registry.view().id;
-    parts_->first_claimed = ports_by_backend(ClaimFile(config().agent.state_dir, id).load());
+    parts_->first_claimed = ports_of(ClaimFile(config().agent.state_dir, id).load());
     parts_->background.post([parts = parts_.get(), id] { parts->open_claims(id); });
   }
   if (parts_->pass_news(agent, now)) {
@@ -299,11 +310,13 @@ void ControlPlane::update(Agent& agent, Time now) {
                           .failing = failing,
                           .has_only_failed = parts_->applied->only_failed.contains(backends.size())});
     }
-    for (const auto& [backend, ports] : parts_->claimed()) {
+    for (const auto& [backend, ports] : parts_->claimed().all) {
       if (backend < backends.size()) backends[backend].claimed_ports = ports;
     }
     agent.set_backends(std::move(backends));
+    parts_->end_flows_of_ended_claims(agent);
   }
+  note_claims_read(agent);
   agent.set_recorded_addresses(parts_->view.recorded_addresses);
   if (parts_->view.leased_at) agent.on_lease(*parts_->view.leased_at, now);
   if (agent.is_starting()) return;
@@ -323,6 +336,12 @@ void ControlPlane::note(Announcement announcement, Time now) {
 
 void ControlPlane::note(LeaseNeed need) {
   if (std::exchange(parts_->lease_need, need) != need) parts_->registry.set_lease_need(need);
+}
+
+void ControlPlane::note_claims_read(const Agent& agent) {
+  const ClaimBook::Progress progress{parts_->claimed().version, agent.claims_read()};
+  if (std::exchange(parts_->claims_progress, progress) != progress)
+    parts_->background.post([parts = parts_.get(), progress] { parts->claims->note(progress); });
 }
 
 void ControlPlane::note_new() { parts_->registry.note_new(); }

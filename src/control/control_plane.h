@@ -72,6 +72,7 @@ class ControlPlane {
   void note(Announcement announcement, Time now);
   // At each pass of an agent.
   void note(LeaseNeed need);
+  void note_claims_read(const Agent& agent);
   // At each pass of a node that a quorum of sites has yet to know.
   void note_new();
   // Before a forwarder is registered: the newest revision that it has heard the fabric speak of.

@@ -40,6 +40,8 @@ class Agent {
 
   // A backend keeps its position for as long as the table lives.
   void set_backends(std::vector<LocalBackend> backends);
+  // The backend's server on these ports has gone. Its UDP clients are told, and reach no later server.
+  void end_udp_flows(uint16_t backend, std::span<const uint16_t> sorted_ports);
   // The anycast addresses in etcd's record. Connections end on one that the settings lack too.
   void set_recorded_addresses(const std::vector<IpAddress>& addresses);
   // While there is a reason, the host takes no new connections and is not ready.
@@ -57,6 +59,7 @@ class Agent {
   // It reads the forwarders and seatings of all sites, and the hosts of its own site to find itself.
   void on_membership(std::shared_ptr<const Membership> membership, Time now);
   LeaseNeed lease_need() const;
+  ClaimsRead claims_read() const;
   // At some time after `asked_at`, etcd had this host registered and its lease held.
   void on_lease(Time asked_at, Time now);
   // Returns the time by which it must be called again.

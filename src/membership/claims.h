@@ -18,6 +18,14 @@ struct ServicePort {
   auto operator<=>(const ServicePort&) const = default;
 };
 
+// How far the sites' forwarders have read the claims.
+struct ClaimsRead {
+  EtcdRevision by_quorum = EtcdRevision::kNone;  // No round can then be won against a claim.
+  EtcdRevision by_all = EtcdRevision::kNone;     // By a quorum, and by every site that is heard.
+
+  bool operator==(const ClaimsRead&) const = default;
+};
+
 class Claims {
  public:
   // kNone if nobody has claimed it.
@@ -25,11 +33,16 @@ class Claims {
   void set(ServicePort port, NodeId host);
   std::vector<ServicePort> ports_of(NodeId host) const;
 
+  // They are complete up to here. kNone in a fabric that has never had a claim.
+  EtcdRevision read_to() const { return read_to_; }
+  void reach(EtcdRevision revision) { read_to_ = revision; }
+
  private:
   static constexpr size_t kBlockPorts = 1024;
   using Block = std::array<NodeId, kBlockPorts>;
 
   std::vector<std::shared_ptr<const Block>> blocks_;  // Null where there never was a claim.
+  EtcdRevision read_to_ = EtcdRevision::kNone;
 };
 
 }  // namespace ff

@@ -25,6 +25,7 @@ enum class Revision : uint32_t { kNone = 0 };
 
 // A position in etcd's history, which claims make far longer.
 enum class EtcdRevision : uint64_t { kNone = 0 };
+constexpr EtcdRevision kEveryEtcdRevision{UINT64_MAX};
 
 // One run of a forwarder, or one life of a host's table. It is the revision of the registration, so it is
 // never reused, and a node that is absent from a later revision has been retired.

@@ -195,6 +195,7 @@ struct Propose {
   Revision epoch;
   uint16_t collectors;  // A bit for the site whose home is to be sent a Vouch, if any.
   bool overrides;       // The witnesses have granted it.
+  EtcdRevision claims;  // The host was chosen by the claims up to here.
 };
 struct Grant {
   Serial<Series::kGrants> id;
@@ -204,6 +205,12 @@ struct Deny {
   NodeId rival;  // kNone: the table is full.
   bool of_override;
   bool is_racing;  // The rival's vote has no route, and its round may still be running.
+};
+
+struct Claimed {  // Answers a Propose: by newer claims than its own, the port is another host's.
+  uint64_t id;
+  NodeId owner;
+  EtcdRevision claims;
 };
 
 struct Yield {  // From a runner whose round is tied, to one of the two hosts: see fabric/gate/yields.h.
@@ -484,6 +491,7 @@ struct Beat {
   bool weightless;   // A service is closed only for its weights of 0, and serves the ports that are claimed.
   uint32_t tenures;  // The sum of digest_of_tenure() for the seats in which a forwarder has caught up.
   uint64_t sought;   // The retired hosts whose UDP clients it hears: see fabric/common/host_filter.h.
+  EtcdRevision claims;  // How far a forwarder has read them.
 };
 struct Exception {  // A node that is not simply alive and open.
   NodeId node;
@@ -530,6 +538,7 @@ struct Report {  // From monitor to monitor.
   uint32_t tenures;          // The total of those sums, if one of its forwarders has read further in etcd.
   uint64_t sought;           // As in the beats of its site's forwarders, all together.
   bool speaks_for_all;       // Those include one from every seat's holder, which has caught up.
+  EtcdRevision claims;       // The lowest among its site's forwarders.
 };
 struct Echo {  // Returns a Report's `sent`, later by the time for which it was kept.
   uint64_t sent;
@@ -547,6 +556,7 @@ struct SiteView {
   Revision voting;   // Unlike `settled`, it does not wait for a forwarder that lacks etcd.
   uint16_t reaches;  // As its own reports say, but for the narrow links that it goes round.
   uint32_t tenures;
+  EtcdRevision claims;
 
   bool operator==(const SiteView&) const = default;
 };
@@ -619,7 +629,7 @@ using All =
             Relay, Owed, SoleCopy, Verified, Passed, Relayed, Finished, Confirmed, Deposit, DepositKept,
             NoPlace, Admitted, Place, Placed, Resident, Witness, Witnessed, PortsUsed, PortsHeard, Changes,
             ChangesRead, Kept, NoWayBack, GetRoster, Roster, Enrol, Enrolled, Bequest, Heir, Reach, Yield,
-            Yielded, Told, Proven, IsProven, GetWaits, Waits, NamedData, ForPlayer, Sounding>;
+            Yielded, Told, Proven, IsProven, GetWaits, Waits, NamedData, ForPlayer, Sounding, Claimed>;
 // The others are flow-table messages.
 using OnTunnel = mp_list<Data, Admit, Rejected, Query, Mine, Absent, NotMine, Fragment, Who, Introduce, Offer,
                          Moved, Owed, Returned, Verified, Confirmed, NoPlace, Admitted, Passed, PortsUsed,

@@ -655,6 +655,19 @@ TEST_F(StrayMemberTest, MakesNoNodeThatHasKnownNoOtherMarkItsReplacement) {
   EXPECT_FALSE(is_marked(cluster.urls()[0]));
 }
 
+// Its gate and the forwarders take every change at once.
+struct PromptBook {
+  PromptBook(const Config& config, NodeId host)
+      : book(config, host, [this](const ClaimedPorts& ports) { at_gate = ports.version; }) {}
+
+  std::atomic<uint64_t> at_gate = 0;
+  ClaimBook book;
+  std::jthread noting{[this](const std::stop_token& stop) {
+    for (; !stop.stop_requested(); std::this_thread::sleep_for(1ms))
+      book.note({at_gate, {kEveryEtcdRevision, kEveryEtcdRevision}});
+  }};
+};
+
 bool gets_claim(ClaimBook& book, const Config& config, const std::string& port) {
   std::atomic<unsigned> status = 0;
   return eventually([&] {
@@ -666,8 +679,8 @@ bool gets_claim(ClaimBook& book, const Config& config, const std::string& port) 
 }
 
 TEST_F(StrayMemberTest, AClaimTakesEffectAtTheOthers) {
-  ClaimBook book(config_, self_.host, [](const PortsByBackend& /*any*/) {});
-  ASSERT_TRUE(gets_claim(book, config_, "7000"));
+  PromptBook prompt(config_, self_.host);
+  ASSERT_TRUE(gets_claim(prompt.book, config_, "7000"));
   EXPECT_TRUE(is_stored(keys_.claim({0, 7000})));
 }
 
@@ -708,11 +721,11 @@ TEST_F(OneMemberTest, ARequestStopsAtOnceWhileItsClusterIsBeingChecked) {
 
 TEST_F(ResizedTest, AClaimPassesByAMemberThatWasForcedApartSinceTheLast) {
   const Config config = agent();
-  ClaimBook book(config, Node(config).id(), [](const PortsByBackend& /*any*/) {});
-  ASSERT_TRUE(gets_claim(book, config, "7000"));
+  PromptBook prompt(config, Node(config).id());
+  ASSERT_TRUE(gets_claim(prompt.book, config, "7000"));
   cluster.force_the_first_apart();
   etcd::Client({{cluster.urls()[0]}}, 60s).run(etcd::Txn().read("ready"));
-  ASSERT_TRUE(gets_claim(book, config, "7001"));
+  ASSERT_TRUE(gets_claim(prompt.book, config, "7001"));
   const std::string key = KeySpace(config).claim({0, 7001});
   EXPECT_TRUE(etcd::Client({{cluster.urls()[1]}}, 60s).run(etcd::Txn().read(key)).find(key).exists());
 }

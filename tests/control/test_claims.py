@@ -294,8 +294,8 @@ def test_a_claim_that_two_servers_share_ends_with_the_last(
 def test_a_claim_that_a_container_has_left_ends_with_the_hosts_process(
     fabric: Fabric, servers: list[subprocess.Popen[bytes]], order: int
 ) -> None:
-    query, container = "?ports=7777&owner=match&ttl_s=0", "&process=7&pid_namespace=1"
-    for process in (f"&process={servers[0].pid}", container)[::order]:
+    query, container = "?ports=7777&owner=match", "&process=7&pid_namespace=1&ttl_s=3600"
+    for process in (f"&process={servers[0].pid}&ttl_s=0", container)[::order]:
         assert fabric.post(EAST, f"/claim{query}{process}") == 200
     assert fabric.post(EAST, f"/release{query}{container}") == 200
     assert claimed(fabric) == [7777]
@@ -372,7 +372,7 @@ def test_a_process_that_the_agent_cannot_see_ends_no_claim(
     fabric: Fabric, servers: list[subprocess.Popen[bytes]]
 ) -> None:
     """Its id is by chance that of a process of the host, or of none."""
-    claim = f"/claim?ttl_s=0&process={servers[0].pid}"
+    claim = f"/claim?ttl_s=3600&process={servers[0].pid}"
     assert fabric.post(EAST, f"{claim}&ports=7777&pid_namespace=1") == 200
     servers[0].kill()
     servers[0].wait()
@@ -409,17 +409,21 @@ def test_a_process_that_has_ended_gets_no_claim(
     eventually(lambda: claimed(fabric) == [])
 
 
-def test_nor_does_one_that_names_no_namespace_if_the_agent_has_seen_it_run(
-    fabric: Fabric, servers: list[subprocess.Popen[bytes]]
-) -> None:
+def test_nor_does_one_that_names_no_namespace(fabric: Fabric, servers: list[subprocess.Popen[bytes]]) -> None:
     assert repeat_after_its_end(fabric, servers[0], "") == 400
     eventually(lambda: claimed(fabric) == [])
     assert fabric.post(EAST, f"/claim?ports=7777&ttl_s=0&process={servers[0].pid}") == 400
-    assert fabric.post(EAST, f"/claim?ports=7777&ttl_s=0&process={servers[0].pid}&pid_namespace=1") == 200
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like a container's process")
-def test_known_issue_nor_does_one_that_ended_before_its_first_claim(
+def test_a_containers_process_gets_only_a_claim_that_lapses(fabric: Fabric) -> None:
+    claim = "/claim?ports=7777&process=7&pid_namespace=1"
+    assert fabric.post(EAST, f"{claim}&ttl_s=0") == 400
+    assert claimed(fabric) == []
+    assert fabric.post(EAST, f"{claim}&ttl_s=1") == 200
+    eventually(lambda: claimed(fabric) == [])
+
+
+def test_nor_does_one_that_ended_before_its_first_claim(
     fabric: Fabric, servers: list[subprocess.Popen[bytes]]
 ) -> None:
     servers[0].kill()
@@ -508,8 +512,8 @@ def test_an_owners_release_succeeds_though_a_rival_has_the_port_before_its_answe
 
 @pytest.mark.parametrize("second", [4_190_000, 4_190_001])
 def test_containers_do_not_take_each_others_claims(fabric: Fabric, second: int) -> None:
-    first = "ports=7777&ttl_s=0&process=4190000&pid_namespace=1"
-    rival = f"ports=7777&ttl_s=0&process={second}&pid_namespace=2"
+    first = "ports=7777&ttl_s=3600&process=4190000&pid_namespace=1"
+    rival = f"ports=7777&ttl_s=3600&process={second}&pid_namespace=2"
     assert fabric.post(EAST, f"/claim?{first}") == 200
     fabric.kill(EAST)
     start_again(fabric)
@@ -535,16 +539,19 @@ def test_a_book_with_bare_process_ids_keeps_its_claims(
     eventually(lambda: claimed(fabric) == [])
 
 
-def test_a_killed_container_does_not_keep_the_claim_that_its_successor_releases(fabric: Fabric) -> None:
-    def ask(verb: str, port: int, container: int) -> None:
-        query = f"ports={port}&owner=match&ttl_s=0&process=7&pid_namespace={container}"
-        assert fabric.post(EAST, f"/{verb}?{query}") == 200
+def test_a_killed_container_does_not_keep_the_claim_that_its_successor_releases(
+    fabric: Fabric, servers: list[subprocess.Popen[bytes]]
+) -> None:
+    container, successor = "process=7&pid_namespace=1&ttl_s=3600", f"process={servers[0].pid}&ttl_s=0"
+
+    def ask(verb: str, port: int, process: str) -> None:
+        assert fabric.post(EAST, f"/{verb}?ports={port}&owner=match&{process}") == 200
 
     for port in 7777, 7778:
-        ask("claim", port, 1)
-        ask("claim", port, 2)
-        ask("release", port, 2)
-    ask("claim", 7778, 1)
+        ask("claim", port, container)
+        ask("claim", port, successor)
+        ask("release", port, successor)
+    ask("claim", 7778, container)
     time.sleep(32)
     assert claimed(fabric) == [7778]
 

@@ -90,6 +90,7 @@ class SmallFabric final : Unplugged {
 
   Bytes table(SiteId site) const { return tables_[site].bytes; }
   const Agent& agent(SiteId site) const { return *agents_[site]; }
+  Agent& agent(SiteId site) { return *agents_[site]; }
   const Forwarder& forwarder(SiteId site) const { return *forwarders_[site]; }
 
   std::function<void(Bytes)> on_player_packet = [](Bytes) {};

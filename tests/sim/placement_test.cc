@@ -56,6 +56,40 @@ TEST(Claims, APortGoesToItsHostAloneAndIsRefusedOnceThatIsDead) {
   for (const Client* client : late) EXPECT_EQ(client->connection().end, End::kRefused);
 }
 
+// Such a claim has been confirmed. The second run has no other host that takes players.
+TEST(Claims, ASiteThatHasNotReadAClaimSendsItsPlayersToTheClaimantAllTheSame) {
+  for (const uint32_t weight : {100, 0}) {
+    for (const size_t sites : {3, 5}) {
+      Stage stage(plan_with(std::vector<size_t>(sites, 2)));
+      for (Host& host : stage.fleet.hosts) host.set_backend(0, weight, /*draining=*/false);
+      stage.run_for(1s);
+      for (SiteId site = 0; site < sites / 2; ++site) stage.world.etcd.add_lag(site, 1h);
+      for (const SiteId site : {2, 0, 1}) {
+        stage.world.etcd.claim({0, kGamePort}, stage.hosts_of(site).front()->node().id);
+        stage.run_for(300ms);
+        const std::vector<Client*> clients = stage.players.connect_newcomers(48);
+        stage.run_for(900ms);
+        for (const Client* client : clients) {
+          const Connection& one = client->connection();
+          ASSERT_TRUE(one.established) << one.name() << " with weight " << weight << " of " << sites;
+          EXPECT_EQ(one.server->site, site) << one.name();
+        }
+      }
+    }
+  }
+}
+
+TEST(Claims, OpenConnectionsThatMoveToASiteThatHasNotReadAClaimStayWithTheirServers) {
+  Stage stage(plan_with({2, 2, 2, 2, 2}));
+  stage.connect();
+  stage.world.etcd.add_lag(0, 1h);
+  stage.world.etcd.claim({0, kGamePort}, stage.hosts_of(2).front()->node().id);
+  stage.run_for(300ms);
+  for (SiteId from = 1; from < 5; ++from) stage.router.shift(from, 0);
+  stage.run_for(2s);
+  stage.expect_all_go_on();
+}
+
 // Agents follow no claims but their own, so it is the homes that must keep such a client from the last owner.
 TEST(Claims, ATcpClientThatKeepsItsPortReachesNobodyButTheNewOwner) {
   for (const End end : {End::kClosed, End::kAborted}) {

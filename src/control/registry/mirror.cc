@@ -76,7 +76,7 @@ void Mirror::apply(const etcd::Entry& change) {
 
 void Mirror::reach(EtcdRevision revision) {
   etcd_revision_ = revision;
-  if (!skips_revisions_) note(as_revision(etcd::number_of(revision)));
+  skips_revisions_ ? claims_.reach(revision) : note(as_revision(etcd::number_of(revision)));
 }
 
 Overrides Mirror::Site::overrides_of(const std::string& host,

@@ -73,7 +73,8 @@ class Store {
   etcd::Entry find_host(NodeId id, const std::string& likely_key);
 
   // All of the ports or none. Throws Refused if an unretired host has one, or the claimant is retired.
-  void claim_ports(const ClaimRecord& claimant, std::span<const ServicePort> ports);
+  // Returns the revision of the write.
+  EtcdRevision claim_ports(const ClaimRecord& claimant, std::span<const ServicePort> ports);
   // Those that are still the host's. No claim that it has sent before takes effect afterwards.
   void release_ports(const ClaimRecord& claimant, std::span<const ServicePort> ports);
   // These take kMaxPortsInAClaim ports at most. The second throws Refused if an unretired host has one.

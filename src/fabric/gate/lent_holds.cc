@@ -6,7 +6,8 @@ namespace {
 // A UDP flow's first reply, and the client's answer to it, confirm it and so must pass the gate.
 bool is_merely_open(const Hold& hold) {
   if (!hold.flow.is_tcp())
-    return hold.state == Hold::State::kNone && hold.attempt != Hold::Attempt::kAnswered;
+    return hold.state == Hold::State::kNone && hold.attempt != Hold::Attempt::kAnswered &&
+           !hold.has_lost_server();
   // Until a TCP server has shown that it has a socket, the order and numbers of its packets need the gate.
   return hold.open() && hold.attempt == Hold::Attempt::kNone && !hold.client_fin && !hold.server_fin &&
          !hold.awaited && hold.keepalives == 0 && !hold.is_unused();

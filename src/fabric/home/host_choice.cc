@@ -18,6 +18,11 @@ NodeId pick_nearest(const Node& node, ServiceId service, uint64_t hash, Usable u
 
 }  // namespace
 
+NodeId claimant_of(const Node& node, const Flow& flow) {
+  const std::optional<ServiceId> service = find_service(node.settings.services, flow);
+  return service ? node.peers.membership()->claims.owner({*service, flow.service.port}) : NodeId::kNone;
+}
+
 NodeId choose_host(const Node& node, const Key& key, NodeId ingress, NodeId known, Usable doubtful) {
   const std::optional<ServiceId> service = find_service(node.settings.services, key.flow);
   if (!service) return NodeId::kNone;

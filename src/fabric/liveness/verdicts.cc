@@ -106,11 +106,13 @@ msg::SiteView judge_heard_site(SiteId site, const ReportsBySite& reports) {
   msg::SiteView view{};
   view.known = reports[site].front()->known;
   view.settled = reports[site].front()->settled;
+  view.claims = reports[site].front()->claims;
   for (const msg::Report* report : reports[site]) {
     view.covers = std::max(view.covers, report->covers);
     view.known = std::min(view.known, report->known);
     view.voting = std::max(view.voting, report->voting);
     view.settled = std::min(view.settled, report->settled);
+    view.claims = std::min(view.claims, report->claims);
   }
   // A monitor that misses a forwarder has too small a total.
   view.tenures = std::ranges::min(reports[site], {}, [](const msg::Report* one) {

@@ -1,0 +1,117 @@
+"""Where players go just after a claim has begun or ended, against real nodes and a real etcd."""
+
+import re
+import signal
+import subprocess
+import time
+from collections.abc import Iterator
+
+import pytest
+from etcd_link import behind_a_link
+from loopback_fabric import Fabric, endpoint, eventually, udp_frame
+
+EAST = "east-agent"
+CLAIM, RELEASE = "/claim?ports=7777", "/release?ports=7777"
+
+
+@pytest.fixture
+def server() -> Iterator[subprocess.Popen[bytes]]:
+    with subprocess.Popen(["sleep", "600"]) as process:
+        yield process
+        process.kill()
+
+
+def reaches_a_server(fabric: Fabric, port: int) -> bool:
+    time.sleep(0.2)
+    for _ in range(3):  # Copies of its earlier datagrams may wait at the servers.
+        while fabric.received(port):
+            pass
+    with fabric.gateway() as player:
+        player.sendto(udp_frame(port), endpoint(fabric.config("west-forwarder")["players"]["listen"]))
+    time.sleep(0.5)
+    return fabric.received(port) is not None
+
+
+@pytest.mark.parametrize("weight", [100, 0])
+def test_the_players_of_a_site_that_lacks_etcd_reach_the_claimant(files: Fabric, weight: int) -> None:
+    link = behind_a_link(files, "west-forwarder")
+    files.start_all()
+    for site in ("west", "central", "east"):
+        files.run("backend", "weight", f"{site}/host0", weight, "--force")
+    time.sleep(1)
+    link.answers.clear()
+    assert files.post(EAST, CLAIM) == 200
+    assert {files.play(port)[0] for port in range(5000, 5020)} == {"east"}
+
+
+def test_a_claim_is_not_confirmed_until_most_sites_have_read_it(files: Fabric) -> None:
+    link = behind_a_link(files, "west-forwarder", "central-forwarder")
+    files.start_all()
+    link.answers.clear()
+    assert files.post(EAST, CLAIM) == 503
+    files.restart(EAST)
+    eventually(lambda: files.post(EAST, "/claim?ports=1") == 400)
+    assert files.post(EAST, CLAIM) == 503
+    link.answers.set()
+    eventually(lambda: files.post(EAST, CLAIM) == 200)
+    assert {files.play(port)[0] for port in range(5000, 5020)} == {"east"}
+
+
+def test_a_claim_is_confirmed_beside_a_dark_site(fabric: Fabric) -> None:
+    fabric.kill("central-forwarder", "central-agent")
+    assert fabric.post(EAST, CLAIM) == 200
+
+
+@pytest.mark.parametrize(
+    "end", ["release", "release without etcd", "lapse", "exit", "exit unseen", "successor"]
+)
+def test_the_udp_players_of_an_ended_claim_reach_no_later_server(
+    fabric: Fabric, server: subprocess.Popen[bytes], end: str
+) -> None:
+    claim = f"{CLAIM}&process={server.pid}"
+    assert fabric.post(EAST, claim) == 200
+    assert fabric.play(5000)[0] == "east"
+    if end == "release":
+        assert fabric.post(EAST, RELEASE) == 200
+    elif end == "release without etcd":
+        fabric.processes["etcd"].send_signal(signal.SIGSTOP)
+        assert fabric.post(EAST, RELEASE) == 503
+    elif end == "lapse":
+        assert fabric.post(EAST, f"{claim}&ttl_s=1") == 200
+        eventually(lambda: not fabric.stored("claim/"))
+    else:
+        if end == "exit unseen":
+            fabric.kill(EAST)
+        server.kill()
+        server.wait()
+        if end == "exit unseen":
+            fabric.start(EAST)
+        if end == "successor":
+            assert fabric.post(EAST, CLAIM) == 200
+        else:
+            eventually(lambda: not fabric.stored("claim/"))
+    assert not reaches_a_server(fabric, 5000)
+    assert re.search(r'reset_connections\w*\{[^}]*"gone"[^}]*\} 1\n', fabric.get(EAST, "/metrics"))
+
+    fabric.processes["etcd"].send_signal(signal.SIGCONT)
+    fabric.restart(EAST)
+    eventually(lambda: fabric.post(EAST, CLAIM) == 200)
+    assert fabric.play(5001)[0] == "east"
+    assert not reaches_a_server(fabric, 5000)
+
+
+def test_udp_players_outlive_whatever_leaves_their_server_its_port(
+    fabric: Fabric, server: subprocess.Popen[bytes]
+) -> None:
+    player = fabric.player_of("east")
+    assert fabric.post(EAST, RELEASE) == 200  # Of a port that nobody has claimed.
+    assert fabric.post("west-agent", CLAIM) == 200
+    assert fabric.post(EAST, CLAIM) == 409
+    assert fabric.post("west-agent", RELEASE) == 200
+    assert fabric.post(EAST, f"{CLAIM}&owner=a&process={server.pid}") == 200
+    assert fabric.post(EAST, f"{RELEASE}&owner=b") == 409
+    assert fabric.post(EAST, f"{CLAIM}&owner=a&process=7&pid_namespace=1") == 200
+    assert fabric.post(EAST, f"{RELEASE}&owner=a&process=7&pid_namespace=1") == 200
+    fabric.restart(EAST)
+    eventually(lambda: fabric.post(EAST, f"{CLAIM}&owner=a&process={server.pid}") == 200)
+    assert reaches_a_server(fabric, player)
