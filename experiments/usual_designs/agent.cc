@@ -62,6 +62,7 @@ void Agent::set_fault(std::string_view /*reason*/) {}
 void Agent::set_recorded_addresses(const std::vector<IpAddress>& /*addresses*/) {}
 void Agent::on_lost_resets() {}
 void Agent::on_overload() {}
+bool Agent::has_gone_deaf() const { return false; }
 
 void Agent::set_cluster_keys(const std::vector<ClusterKey>& keys) { parts_->node.post.set_keys(keys); }
 

@@ -36,6 +36,24 @@ void check_reset(const Connection& connection, const Incident& incident, Time no
   }
 }
 
+// A stalled agent may have admitted a UDP flow that came as its stall began, or hold its tuple still. Such a
+// flow is one of its clients, whose answer is due 7 s into the stall if the agent is not back before.
+Time owed_after_stalls(const Outages& outages, const Connection& connection) {
+  constexpr Duration kOpensWithin = 850ms;
+  constexpr Duration kAvoidedWithin = 500ms;
+  Time owed = connection.first_sent;
+  for (size_t host = 0; host < outages.hosts() && !connection.flow.is_tcp(); ++host) {
+    const std::optional<Span> stall = outages.last_stall(host);
+    if (!stall) continue;
+    const Connection* previous = connection.previous;
+    const bool is_held = previous != nullptr && previous->server != nullptr && previous->server->host == host;
+    if (connection.first_sent > stall->from - kOpensWithin &&
+        (is_held || connection.first_sent < stall->from + kAvoidedWithin))
+      owed = std::max(owed, std::min(stall->to, stall->from + Outages::kLongestBorneStall));
+  }
+  return owed;
+}
+
 void check_calm(const Connection& connection, const Incident& incident) {
   if (!connection.ended || connection.end != End::kRefused) return;
   if (*connection.ended < incident.began || connection.first_sent > incident.over + kCalmAfter) {
@@ -52,7 +70,7 @@ void check_calm(const Connection& connection, const Incident& incident) {
 void check_crowd(World& world, const Incident& incident, Time until) {
   for (const Connection& connection : world.history.connections()) {
     if (connection.first_sent >= until) break;
-    Time owed = connection.first_sent;
+    Time owed = owed_after_stalls(world.outages, connection);
     if (!world.plan.has_one_fault()) owed = std::max(owed, incident.at);
     world.findings.check([&] { check_answer(world, connection, incident, owed); });
     world.findings.check([&] { check_calm(connection, incident); });

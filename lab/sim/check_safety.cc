@@ -60,6 +60,11 @@ void Safety::check_reset(const Connection& connection, const Packet& reset) {
   const ServerLife& server = *connection.server;
   if (server.died || connection.server_gave_up) return;
   const Time now = timeline_.now();
+  if (outages_.has_only_stalled(server.host)) {
+    return findings_.report(wrong_reset(connection),
+                            fmt::format("{} was reset at {:.3f} s, though the agent of {} had only stalled",
+                                        connection.name(), in_seconds(now), server.name));
+  }
   const std::optional<Ground> ground = ground_for_reset(plan_, outages_, connection, now, now);
   if (ground && allows_reset(ground)) return allow(static_cast<size_t>(*ground));
   const bool has_long_outages = !plan_.timed() || plan_.kind == Kind::kCut;

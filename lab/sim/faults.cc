@@ -105,7 +105,7 @@ void Faults::power_off_site(Duration duration) {
 }
 
 void Faults::pause_site(Duration duration) {
-  hold("pauses", fleet_.processes_of(any_site()), &Process::pause, &Process::resume, duration);
+  hold("freezes", fleet_.processes_of(any_site()), &Process::freeze, &Process::thaw, duration);
 }
 
 void Faults::drain_site(Duration duration) {

@@ -48,7 +48,9 @@ void Fleet::sample_outages() {
   }
   host_states_.clear();
   for (const Host& host : hosts)
-    host_states_.push_back({host.node().site, host.running() && !host.unplugged()});
+    host_states_.push_back({host.node().site, host.running() && !host.unplugged(), host.kernel_answers()});
+  const auto works = [](const Process& process) { return process.running() && !process.unplugged(); };
+  if (!std::ranges::all_of(forwarders, works)) world_.outages.note_other_fault();
   world_.outages.sample(staffed_, host_states_);
 }
 

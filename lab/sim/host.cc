@@ -5,6 +5,7 @@
 #include "lab/sim/eavesdrop.h"
 #include "wire/archive.h"
 #include "wire/datagram.h"
+#include "wire/kernel_echo.h"
 
 namespace ff::lab::sim {
 namespace {
@@ -76,7 +77,16 @@ void Host::halt() {
 
 void Host::lose_power() {
   for (GameServer* server : std::exchange(servers_, {})) server->die();
-  node_.id = NodeId::kNone;
+  node_.id = echoed_ = NodeId::kNone;
+}
+
+bool Host::takes_in_kernel(const Endpoint& from, MutableBytes datagram) {
+  if (!KernelEcho::is(datagram)) return false;
+  if (kernel_answers() && KernelEcho::read(datagram.data()).host == echoed_) {
+    KernelEcho::make_answer(datagram.data());
+    send(from, datagram);
+  }
+  return true;
 }
 
 void Host::on_datagram(Bytes datagram) {
@@ -108,6 +118,7 @@ void Host::tend_lease() {
 Time Host::tick() {
   tend_lease();
   const Time again = agent_->tick(local_now());
+  echoed_ = agent_->has_gone_deaf() ? NodeId::kNone : node_.id;
   if (agent_->finished()) {
     world_.timeline.trace("{} is finished", name());
     world_.safety.check_fencing(index_, name());

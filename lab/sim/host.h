@@ -19,6 +19,8 @@ class Host final : public Process, private AgentPorts {
   // A successor takes over from the agent, in no time.
   void hand_over();
 
+  // An agent has left its programs in the kernel since the machine booted, and that kernel runs.
+  bool kernel_answers() const { return echoed_ != NodeId::kNone && !frozen() && !unplugged(); }
   // Null while no process runs.
   const Agent* agent() const { return agent_.get(); }
 
@@ -31,6 +33,7 @@ class Host final : public Process, private AgentPorts {
   void boot() override;
   void halt() override;
   void lose_power() override;
+  bool takes_in_kernel(const Endpoint& from, MutableBytes datagram) override;
   void on_datagram(Bytes datagram) override;
   void on_membership(const Snapshot& snapshot) override;
   Time tick() override;
@@ -56,6 +59,7 @@ class Host final : public Process, private AgentPorts {
   std::vector<BackendRecord> backends_;
   std::vector<CacheLine> table_;
   bool new_table_ = false;
+  NodeId echoed_ = NodeId::kNone;
   Time lease_after_{};
   std::unique_ptr<Agent> agent_;
   std::vector<GameServer*> servers_;

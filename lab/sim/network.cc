@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "wire/datagram.h"
+#include "wire/kernel_echo.h"
 #include "wire/messages.h"
 
 namespace ff::lab::sim {
@@ -33,8 +34,10 @@ void Network::send(const NodeInfo& sender, const Endpoint& to, Bytes datagram) {
   ++datagrams_sent_;
   const SiteId from = sender.site;
   // The salt and the tag are random.
-  timeline_.absorb(datagram.first(kFixedHeaderBytes - sizeof(Salt)));
-  timeline_.absorb(body_of(datagram));
+  if (!KernelEcho::is(datagram)) {
+    timeline_.absorb(datagram.first(kFixedHeaderBytes - sizeof(Salt)));
+    timeline_.absorb(body_of(datagram));
+  }
   const auto found = addresses_.find(to);
   if (found == addresses_.end() || (found->second.site != from && !found->second.wide_area)) {
     throw Violation(Breach::kMalfunction, fmt::format("s{} cannot reach {}", from, to.to_string()));
@@ -45,13 +48,14 @@ void Network::send(const NodeInfo& sender, const Endpoint& to, Bytes datagram) {
   };
   if (std::ranges::any_of(broken_paths_, loses_it)) return;
   if (found->second.site == from) {
-    deliver(found->second, datagram, plan_.delay(from, from));
+    deliver(sender.address, found->second, datagram, plan_.delay(from, from));
   } else {
-    cross(from, found->second, datagram);
+    cross(sender, found->second, datagram);
   }
 }
 
-void Network::cross(SiteId from, const Address& to, Bytes datagram) {
+void Network::cross(const NodeInfo& sender, const Address& to, Bytes datagram) {
+  const SiteId from = sender.site;
   const bool is_sounding = datagram[kChannelOffset] == static_cast<uint8_t>(Channel::kLiveness) &&
                            (body_of(datagram).empty() || msg::begins_with<msg::Sounding>(body_of(datagram)));
   Random& random = timeline_.random(is_sounding ? Chance::kSoundings : Chance::kLinks);
@@ -65,14 +69,16 @@ void Network::cross(SiteId from, const Address& to, Bytes datagram) {
       plan_.delay(from, to.site) + way.delay + way.lag.at(channel) + random.up_to(weather_.jitter);
   const auto very_late = [&] { return delay + random.any_scale(100ms, weather_.longest_straggle); };
 
-  deliver(to, datagram, random.chance(weather_.straggle.at(channel)) ? very_late() : delay);
-  if (random.chance(weather_.duplicate)) deliver(to, datagram, delay + random.up_to(weather_.jitter));
-  if (random.chance(weather_.replay)) deliver(to, datagram, very_late());
+  deliver(sender.wan_address, to, datagram,
+          random.chance(weather_.straggle.at(channel)) ? very_late() : delay);
+  if (random.chance(weather_.duplicate))
+    deliver(sender.wan_address, to, datagram, delay + random.up_to(weather_.jitter));
+  if (random.chance(weather_.replay)) deliver(sender.wan_address, to, datagram, very_late());
 }
 
-void Network::deliver(const Address& to, Bytes datagram, Duration delay) {
-  timeline_.after(delay, [this, receiver = to.receiver, bytes = copy_of(datagram)]() mutable {
-    receivers_[receiver](std::move(bytes));
+void Network::deliver(const Endpoint& from, const Address& to, Bytes datagram, Duration delay) {
+  timeline_.after(delay, [this, from, receiver = to.receiver, bytes = copy_of(datagram)]() mutable {
+    receivers_[receiver](from, std::move(bytes));
   });
 }
 

@@ -19,7 +19,7 @@ struct Link {
 
 class Network {
  public:
-  using Receiver = absl::AnyInvocable<void(Buffer)>;
+  using Receiver = absl::AnyInvocable<void(const Endpoint& from, Buffer)>;
 
   Network(Timeline& timeline, const Plan& plan) : timeline_(timeline), plan_(plan) {}
 
@@ -51,8 +51,8 @@ class Network {
   };
 
   size_t machine_of(const NodeInfo& node) const { return addresses_.at(node.address).receiver; }
-  void cross(SiteId from, const Address& to, Bytes datagram);
-  void deliver(const Address& to, Bytes datagram, Duration delay);
+  void cross(const NodeInfo& sender, const Address& to, Bytes datagram);
+  void deliver(const Endpoint& from, const Address& to, Bytes datagram, Duration delay);
 
   Timeline& timeline_;
   const Plan& plan_;

@@ -1,15 +1,27 @@
 #include "lab/sim/outages.h"
 
 namespace ff::lab::sim {
+namespace {
+
+constexpr Duration kShortestRun = 100ms;  // An agent that runs for less may not have been heard.
+constexpr Duration kResetFollowsWithin = 2s;
+
+}  // namespace
 
 void Outages::sample(const std::vector<bool>& staffed, const std::vector<HostState>& hosts) {
   const auto unstaffed = static_cast<size_t>(std::ranges::count(staffed, false));
   const bool majority_is_silent = unstaffed > staffed.size() / 2;
   hosts_.resize(hosts.size());
+  for (SiteId from = 0; from < staffed.size(); ++from) {
+    for (SiteId to = 0; to < from; ++to) {
+      if (!network_.joined(from, to)) note_other_fault();
+    }
+  }
   for (size_t index = 0; index < hosts.size(); ++index) {
     const HostState& host = hosts[index];
     Reach& reach = hosts_[index];
     reach.without_path.resize(staffed.size());
+    follow_stall(host, reach);
     bool out = !staffed[host.site];
     for (SiteId from = 0; from < staffed.size(); ++from) {
       if (host.running && has_way(from, host.site, staffed)) continue;
@@ -20,6 +32,24 @@ void Outages::sample(const std::vector<bool>& staffed, const std::vector<HostSta
 
     if (out || majority_is_silent) extend(reach.out_of_touch);
   }
+}
+
+void Outages::follow_stall(const HostState& host, Reach& reach) const {
+  const Time now = timeline_.now();
+  if (!host.kernel_answers) reach.kernel_silent_at = now;
+  if (host.running) return;
+  if (!reach.stall || now - reach.stall->to > kShortestRun) {
+    reach.stall = {now, now};
+    reach.began_with_kernel = host.kernel_answers;
+  }
+  reach.stall->to = now + kSamplePeriod;
+}
+
+bool Outages::has_only_stalled(size_t host) const {
+  const Reach& reach = hosts_.at(host);
+  return reach.stall && reach.stall->length() <= kLongestBorneStall &&
+         timeline_.now() <= reach.stall->to + kResetFollowsWithin &&
+         std::max(other_fault_at_, reach.kernel_silent_at) + kResetFollowsWithin < reach.stall->from;
 }
 
 void Outages::extend(Spans& spans) const {

@@ -10,10 +10,12 @@ namespace ff::lab::sim {
 class Outages {
  public:
   static constexpr Duration kSamplePeriod = 10ms;
+  static constexpr Duration kLongestBorneStall = 5s;
 
   struct HostState {
     SiteId site = 0;
     bool running = false;
+    bool kernel_answers = false;
   };
 
   Outages(const Timeline& timeline, const Network& network) : timeline_(timeline), network_(network) {}
@@ -28,6 +30,16 @@ class Outages {
     return recent(hosts_.at(host).out_of_touch, window);
   }
 
+  // Whether the host's only trouble of late is that its agent has stalled, for too short a time to allow a
+  // reset, while its kernel answered.
+  bool has_only_stalled(size_t host) const;
+  // The last time that its agent did not run, if its kernel answered as that began.
+  std::optional<Span> last_stall(size_t host) const {
+    return hosts_.at(host).began_with_kernel ? hosts_.at(host).stall : std::nullopt;
+  }
+  size_t hosts() const { return hosts_.size(); }
+  void note_other_fault() { other_fault_at_ = timeline_.now(); }
+
   // Called for each sample period in which the routers know no way into the fabric.
   void note_no_route() { extend(no_route_); }
   Duration without_route(Duration window) const { return recent(no_route_, window); }
@@ -37,8 +49,12 @@ class Outages {
     std::vector<Spans> without_path;
 
     Spans out_of_touch;
+    std::optional<Span> stall;  // The last.
+    bool began_with_kernel = false;
+    Time kernel_silent_at{};
   };
 
+  void follow_stall(const HostState& host, Reach& reach) const;
   bool has_way(SiteId from, SiteId to, const std::vector<bool>& staffed) const;
   void extend(Spans& spans) const;
   Duration recent(const Spans& spans, Duration window) const;
@@ -47,6 +63,7 @@ class Outages {
   const Network& network_;
   std::vector<Reach> hosts_;
   Spans no_route_;
+  Time other_fault_at_{};
 };
 
 }  // namespace ff::lab::sim

@@ -1,6 +1,7 @@
 #include "lab/sim/process.h"
 
 #include "lab/sim/eavesdrop.h"
+#include "wire/kernel_echo.h"
 
 namespace ff::lab::sim {
 namespace {
@@ -20,8 +21,8 @@ Process::Process(World& world, SiteId site, std::string name)
       clock_error_ppm_(
           static_cast<int64_t>(world.random(Chance::kProcesses).below(2 * world.plan.clock_error_ppm + 1)) -
           world.plan.clock_error_ppm) {
-  node_ = world.network.attach(site, [this](Buffer datagram) {
-    if (unplugged_) return;
+  node_ = world.network.attach(site, [this](const Endpoint& from, Buffer datagram) {
+    if (unplugged_ || takes_in_kernel(from, datagram)) return;
     if (awake()) {
       read(datagram);
       run_tick();
@@ -34,7 +35,7 @@ Process::Process(World& world, SiteId site, std::string name)
 }
 
 void Process::read(Bytes datagram) {
-  if (world_.timeline.tracing()) {
+  if (world_.timeline.tracing() && !KernelEcho::is(datagram)) {
     for (const std::string& line : eavesdrop(datagram)) world_.timeline.trace("{} reads {}", name_, line);
   }
   on_datagram(datagram);

@@ -19,6 +19,15 @@ class Process {
   void power_on() { restart(); }
   void pause() { ++pauses_; }
   void resume();
+  // The whole machine pauses, with its kernel.
+  void freeze() {
+    ++freezes_;
+    pause();
+  }
+  void thaw() {
+    --freezes_;
+    resume();
+  }
   void stall_watch() { ++watch_stalls_; }
   void resume_watch();
   // Unplugged, it runs on, but no datagram passes, even within its site.
@@ -31,6 +40,7 @@ class Process {
 
  protected:
   bool awake() const { return alive() && pauses_ == 0; }
+  bool frozen() const { return freezes_ > 0; }
   virtual bool alive() const = 0;
   // It has its id.
   virtual bool joined() const { return alive(); }
@@ -38,6 +48,8 @@ class Process {
   virtual void boot() = 0;
   virtual void halt() = 0;
   virtual void lose_power() {}
+  // Whether the process runs or not.
+  virtual bool takes_in_kernel(const Endpoint& /*from*/, MutableBytes /*datagram*/) { return false; }
   virtual void on_datagram(Bytes datagram) = 0;
   virtual void on_membership(const Snapshot& snapshot) = 0;
   virtual Time tick() = 0;
@@ -67,6 +79,7 @@ class Process {
   int64_t clock_error_ppm_;
   int crashes_ = 0;
   int pauses_ = 0;
+  int freezes_ = 0;
   int watch_stalls_ = 0;
   bool unplugged_ = false;
   Revision revision_ = Revision::kNone;

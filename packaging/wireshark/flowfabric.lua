@@ -5,7 +5,7 @@
 local VERSION, LENGTH_OFFSET, HEADER_BYTES, TAG_BYTES = 5, 30, 44, 12
 local CHANNELS = { [0] = "tunnel", "table", "liveness" }
 local REFUSALS = { [0] = "no backend", "table full", "conflict", "dead host", "busy", "timeout" }
-local CONTACTS = { [0] = "direct", "relayed", "suspect", "dead", "unheard" }
+local CONTACTS = { [0] = "direct", "relayed", "stalled", "suspect", "dead", "unheard" }
 
 -- The structs of src/wire/messages.h, in the order of their type numbers. A field is `name` for a number or
 -- `name:type`; `name:type*` is a list.
@@ -143,6 +143,7 @@ local header = {
 local HEADER_LAYOUT = { { "version", 1 }, { "channel", 1 }, { "site", 1 }, { "dscp", 1 }, { "to", 4 },
   { "sequence", 8 }, { "from", 4 }, { "destination", 2 }, { "counter", 6 }, { "ping", 1 }, { "pong", 1 },
   { "length", 2 }, { "salt", 12 } }
+local ECHO_LAYOUT = { { "version", 1 }, { "channel", 1 }, { "site", 1 }, { "dscp", 1 }, { "to", 4 }, { "token", 8 } }
 local TUNNEL_LAYOUT = { { "version", 1 }, { "channel", 1 }, { "site", 1 }, { "dscp", 1 }, { "from", 4 },
   { "hold", 4 }, { "token", 8 }, { "round", 2 }, { "port", 2 } }
 
@@ -272,7 +273,15 @@ function Reader:show_tunnelled(tree)
   if self.at < self.stop then table.insert(self.packets, self:take(self.stop - self.at)) end
 end
 
+-- A monitor's question to a host's kernel, or the answer: see src/wire/kernel_echo.h.
+function Reader:show_kernel_echo(tree)
+  self.stop = self.tvb:len()
+  for _, part in ipairs(ECHO_LAYOUT) do tree:add(header[part[1]], self:take(part[2])) end
+  table.insert(self.names, self.tvb(16, 2):uint() == 1 and "Kernel echo request" or "Kernel echo reply")
+end
+
 function Reader:show_datagram(tree)
+  if self.tvb(0, 1):uint() == 0xc0 + VERSION then return self:show_kernel_echo(tree) end
   if self.tvb(0, 1):uint() == 0x80 + VERSION then return self:show_tunnelled(tree) end
   if self.tvb(0, 1):uint() ~= VERSION then error("unknown version " .. self.tvb(0, 1):uint(), 0) end
   for _, part in ipairs(HEADER_LAYOUT) do tree:add(header[part[1]], self:take(part[2])) end

@@ -83,6 +83,8 @@ class Agent {
   // The host was retired, or out of touch for so long that it may have been, and has reset its
   // connections. To serve again it needs a blank table and a new registration.
   bool finished() const;
+  // It has heard other nodes, and hears none now though it runs.
+  bool has_gone_deaf() const;
   bool in_large_fabric() const;
   AgentStatus status() const;
   std::optional<uint16_t> backend_of(const Flow& flow) const;

@@ -11,6 +11,8 @@ namespace ff {
 // The promises.
 constexpr Duration kOutageAllowed = 1s;  // A connection outlives any outage up to this long.
 constexpr Duration kAnswerDue = 2s;      // From a fault to the reset, and from a first packet to its answer.
+constexpr Duration kStallAllowed = 5s;   // Or this long, if only the agent is silent and its machine answers.
+constexpr Duration kStalledResetDue = 7s;  // From the start of such a silence to the reset.
 
 // Assumptions about clients, routers and links.
 constexpr Duration kLinger = 15s;                // A packet reaches an ingress within this.
@@ -38,6 +40,10 @@ constexpr Duration kFailureKnownWithin = kSuspectAfter + kLongestTrip + 5 * kBea
 constexpr Duration kDeadAfter = kOutageAllowed + 3 * kBeat;
 // The silence reaches the monitors, their reports reach each other, and the reset reaches the client.
 static_assert(kDeadAfter + 3 * kLongestTrip + 2 * kBeat <= kAnswerDue);
+// For an agent whose host's kernel still answers. Its clients are probed afresh then, and may ignore one
+// probe.
+constexpr Duration kStalledIsDeadAfter = kStallAllowed + 3 * kBeat;
+static_assert(kStalledIsDeadAfter + kClientAnswersEvery + 6 * kLongestTrip + 2 * kBeat <= kStalledResetDue);
 // A node's own word overrules a verdict for so long. The monitors count from its last beat, which left up to
 // a beat before that word.
 constexpr Duration kOverrulesVerdictFor = kDeadAfter - 2 * kBeat;

@@ -43,6 +43,7 @@ struct DatagramName {
 enum class Contact : uint8_t {
   kDirect,
   kRelayed,
+  kStalled,  // A host whose agent is silent, and whose kernel answers.
   kSuspect,
   kDead,
   kUnheard,  // The monitor has not listened for long enough to say.

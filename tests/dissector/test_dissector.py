@@ -70,6 +70,13 @@ def test_a_kernels_tunnel_shows_its_header_and_packet():
     assert not shown(empty, r"flowfabric\.malformed")
 
 
+def test_a_kernels_echo_shows_its_host(samples: list[dict]) -> None:
+    start = bytes([0xC0 | bytes.fromhex(samples[0]["hex"])[0], 0, 2, 48, 0, 0, 0, 9]) + bytes(8)
+    for packet in dissect([start + bytes([0, 1, 0, 0]), start + bytes([0, 0, 0, 1])]):
+        assert shown(packet, r"flowfabric\.header\.(site|to)") == ["2", "9"]
+        assert not shown(packet, r"flowfabric\.malformed")
+
+
 def test_padding_is_not_read(samples):
     (packet,) = dissect([bytes.fromhex(samples[0]["hex"]) + bytes(40)])
     assert shown(packet, r"flowfabric\.message") == samples[0]["messages"]

@@ -1,6 +1,7 @@
 #include "tests/fabric/busy_fabric.h"
 
 #include "packet/parse.h"
+#include "wire/kernel_echo.h"
 
 namespace ff {
 namespace {
@@ -47,6 +48,7 @@ int64_t BusyFabric::spend(Core& core, const std::function<void()>& step) {
   step();
   auto work = static_cast<int64_t>(wired_.to_players.size() - packets);
   for (const WiredFabric::Sent& sent : std::span(wired_.tapped).subspan(datagrams)) {
+    if (KernelEcho::is(sent.bytes)) continue;
     msg::read_all(std::get<Opened>(sealer_.open(sent.bytes)).body, [&](const auto& message) {
       ++work;
       if constexpr (requires { message.entries; }) work += std::ssize(message.entries);

@@ -298,13 +298,13 @@ TEST(Deposits, AreWithdrawnByTheirHeirsWhenTheHostReturns) {
   Plan plan = DepositStage::plan(3, 1, 40ms);
   plan.kind = Kind::kMixed;  // Its outages may be long enough to end connections.
   DepositStage stage(plan);
-  stage.lost_host().pause();
+  stage.lost_host().freeze();
   stage.run_for(2s);
   for (ForwarderProcess& process : stage.fleet.forwarders) {
     stage.restart(process);
     stage.run_for(2s);
   }
-  stage.lost_host().resume();
+  stage.lost_host().thaw();
   for (Host& host : stage.fleet.hosts) host.set_backend(0, 100, /*draining=*/host.node().site != kLost);
   stage.run_for(2s);
   EXPECT_EQ(stage.newcomers_turned_away(), 0U);

@@ -36,13 +36,19 @@ TEST_P(FalseDeaths, ThreeShortFaultsDoNotAddUpToADeath) {
   stage.run_for(1s);
   stage.set_split(1, true);
   stage.run_for(600ms);
-  for (Process* host : stage.hosts_of(0)) host->crash();
+  for (Process* host : stage.hosts_of(0)) {
+    host->freeze();
+    host->crash();
+  }
   stage.run_for(220ms);
   stage.set_split(1, false);
   stage.run_for(300ms);
   stage.set_split(1, true);
   stage.run_for(430ms);
-  for (Process* host : stage.hosts_of(0)) host->restart();
+  for (Process* host : stage.hosts_of(0)) {
+    host->thaw();
+    host->restart();
+  }
   stage.run_for(300ms);
   stage.set_split(1, false);
   stage.run_for(2s);
@@ -55,17 +61,23 @@ TEST_P(FalseDeaths, ANewMonitorDoesNotInheritADoubt) {
   stage.place_in(0);
   stage.stay_at(0, {});
   stage.connect();
-  for (Process* host : stage.hosts_of(0)) host->crash();
+  for (Process* host : stage.hosts_of(0)) {
+    host->freeze();
+    host->crash();
+  }
   stage.run_for(400ms);
   stage.set_split(1, true);
-  for (Process* host : stage.hosts_of(0)) host->restart();
+  for (Process* host : stage.hosts_of(0)) {
+    host->thaw();
+    host->restart();
+  }
   stage.run_for(850ms);
-  for (Process* host : stage.hosts_of(0)) host->pause();
+  for (Process* host : stage.hosts_of(0)) host->freeze();
   stage.forwarder(0, 0).crash();
   stage.forwarder(0, 0).restart();
   stage.set_split(1, false);
   stage.stay_at(1, 850ms);
-  for (Process* host : stage.hosts_of(0)) host->resume();
+  for (Process* host : stage.hosts_of(0)) host->thaw();
   stage.run_for(2s);
   EXPECT_EQ(stage.reset(), 0);
 }

@@ -313,17 +313,22 @@ TEST(KnownIssueResets, AUdpFlowThatOpensAsItsHostIsCutOffGetsItsSecond) {
   expect_wrong_resets(reset, reset_under_a_second_old(/*udp=*/1, 450ms, 900ms));
 }
 
-// Its machine is so starved that the agent does not run for 1.5 s. The game server lives.
-TEST(KnownIssueResets, AStarvedHostKeepsItsClients) {
-  const auto play = [](Duration starved_for) {
+// The game server lives. But a machine that is paused with its kernel looks like one that has lost power, and
+// an agent that has not run for 5 s like one that is gone for good.
+TEST(KnownIssueResets, APausedMachineOrALongStalledAgentKeepsItsClients) {
+  const auto play = [](void (Process::*begin)(), void (Process::*end)(), Duration length) {
     Forced stage(punctual_plan({1, 1, 1}, /*udp=*/0));
     stage.connect_at(1, 1s);
-    stage.pause(stage.hosts_of(0), starved_for);
+    for (Process* host : stage.hosts_of(0)) (host->*begin)();
+    stage.run_for(length);
+    for (Process* host : stage.hosts_of(0)) (host->*end)();
     stage.run_for(1s);
     stage.expect_no_finding_but(Breach::kWrongTcpReset);
     return stage.reset();
   };
-  expect_wrong_resets(play(1500ms), play(900ms));
+  const auto freeze = std::bind_front(play, &Process::freeze, &Process::thaw);
+  const auto stall = std::bind_front(play, &Process::pause, &Process::resume);
+  expect_wrong_resets(std::min(freeze(1500ms), stall(6s)), freeze(900ms) + stall(4900ms));
 }
 
 }  // namespace

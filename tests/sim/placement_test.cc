@@ -253,9 +253,9 @@ TEST(AddressAffinity, IsKnownAtASiteThatWasCutOffWhenTheAddressCame) {
   }
 }
 
-// The longer absence has them taken for dead, and their flows reset.
+// The longest absence has them taken for dead, and their flows reset.
 TEST(AddressAffinity, OutlastsARestartOfEveryAgent) {
-  for (const Duration away : {0ms, 500ms, 3000ms}) {
+  for (const Duration away : {0ms, 500ms, 3000ms, 7000ms}) {
     SCOPED_TRACE(away / 1ms);
     Residents stage;
     for (Host& host : stage.fleet.hosts) host.crash();

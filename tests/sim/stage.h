@@ -94,10 +94,11 @@ struct Stage {
     run_for(down_for);
     for (Process& process : fleet.forwarders) process.restart();
   }
+  // With their kernels, so that a host is as silent as a dead one.
   void pause(const std::vector<Process*>& processes, Duration duration) {
-    for (Process* process : processes) process->pause();
+    for (Process* process : processes) process->freeze();
     run_for(duration);
-    for (Process* process : processes) process->resume();
+    for (Process* process : processes) process->thaw();
   }
   void cut(SiteId a, SiteId b) { world.network.link(a, b).cuts = world.network.link(b, a).cuts = 1; }
   void lag(SiteId from, Channel channel, Duration extra) {

@@ -53,13 +53,13 @@ struct Twin : Steered {
 TEST(Twins, OfADeathThatItsSitesDeathHides) {
   const auto play = [](Hosts hosts) {
     Twin stage({1, 1, 1, 1, 1}, 0);
-    for (Process* host : stage.hosts_of(0)) hosts == Hosts::kDie ? host->power_off() : host->pause();
+    for (Process* host : stage.hosts_of(0)) hosts == Hosts::kDie ? host->power_off() : host->freeze();
     stage.run_for(900ms);
     stage.set_split(1, true);
     if (hosts == Hosts::kDie) {
       stage.darken(0);
     } else {
-      for (Process* host : stage.hosts_of(0)) host->resume();
+      for (Process* host : stage.hosts_of(0)) host->thaw();
     }
     stage.world.timeline.after(500ms, [&] { stage.stay_at(1, {}); });
     std::string seen = stage.watch_from(1);

@@ -146,12 +146,12 @@ TEST(TwoFaults, AHostsShortStallIsNotLengthenedByAMonitorsPause) {
   stage.connect();
   stage.forwarder(0, 0).pause();
   stage.run_for(1s);
-  stage.fleet.hosts.front().pause();
+  stage.fleet.hosts.front().freeze();
   stage.run_for(350ms);
   stage.forwarder(0, 0).resume();
   stage.forwarder(0, 1).pause();
   stage.run_for(600ms);
-  stage.fleet.hosts.front().resume();
+  stage.fleet.hosts.front().thaw();
   stage.forwarder(0, 1).resume();
   stage.run_for(2s);
   stage.expect_all_go_on();

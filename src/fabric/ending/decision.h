@@ -53,9 +53,10 @@ struct Facts {
   // number from a packet that came before that.
   Duration since_asked{};
   Candidates candidates = Candidates::kNone;
-  bool routed = false;             // A candidate is known to have admitted the tuple.
-  size_t sites_lost = 0;           // If that candidate's whole site is silent: how many fell silent together.
-  bool tied = false;               // A candidate has votes at enough homes to meet every quorum.
+  bool routed = false;    // A candidate is known to have admitted the tuple.
+  size_t sites_lost = 0;  // If that candidate's whole site is silent: how many fell silent together.
+  bool stalled = false;   // That candidate's kernel answers, so its verdict will come late or not at all.
+  bool tied = false;      // A candidate has votes at enough homes to meet every quorum.
   bool homes_answered = false;     // A quorum or, with none in sight, all in sight if they meet every quorum.
   bool hosts_answered = false;     // Every host of a current membership has denied the tuple, or is dead.
   bool sight_answered = false;     // Those homes have, or else every host in sight.

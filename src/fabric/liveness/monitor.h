@@ -6,6 +6,7 @@
 #include <set>
 
 #include "fabric/liveness/exception_feed.h"
+#include "fabric/liveness/stall.h"
 #include "fabric/liveness/two_way.h"
 #include "fabric/liveness/verdicts.h"
 #include "table/pacing.h"
@@ -20,6 +21,7 @@ class Monitor {
   void on_beat(Peer& from, const msg::Beat& beat, bool serves);
   void on_report(Peer& from, bool relayed, const msg::Report& report);
   void on_echo(Peer& from, const msg::Echo& echo);
+  void on_kernel_echo(const KernelEcho& echo);
   void on_changes(const Peer& from, const msg::Changes& changes) { lists_.on_changes(from, changes); }
   void on_read(const Peer& from, const msg::ChangesRead& read);
   Time tick();
@@ -50,6 +52,9 @@ class Monitor {
     msg::Beat beat{};
     Speaker speaker;
     bool has_heard_us = false;
+    Stall stall;
+
+    Contact contact(const Clocks& clocks) const;
   };
   struct Colleague {
     SiteId site = 0;
@@ -96,6 +101,7 @@ class Monitor {
   void go_round_to(Peer& monitor, const Relays& relays);
   Relays choose_relays() const;
   void send_views();
+  void ask_kernels();
   void call_orphans();
   bool warm() const;
   bool all_seats_vote() const;

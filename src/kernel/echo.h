@@ -1,0 +1,39 @@
+// An agent that is paused, starved or restarting cannot say that its host lives. The host's kernel says it
+// instead, from a program that outlives the agent: see wire/kernel_echo.h.
+#pragma once
+
+#include "kernel/skb.h"
+#include "wire/kernel_echo.h"
+
+// The only host to answer for. A new map has kNone and answers for any, since its agent has yet to start.
+BPF_MAP(echoed, uint32_t, ff::NodeId, BPF_MAP_TYPE_ARRAY, 1);
+
+namespace ff::bpf {
+
+// At a device's ingress, with the agent's address. It returns TC_ACT_UNSPEC for any other packet.
+[[gnu::noinline]] static int echoing(__sk_buff* skb, const Endpoint& agent) {
+  constexpr size_t kLongest = ETH_HLEN + headers::kIpv6Bytes + headers::kUdpBytes + KernelEcho::kBytes;
+  Skb packet(skb);
+  alignas(4) KernelEcho::Datagram datagram{};
+  if (skb->len > kLongest || skb->vlan_present || !packet.read_ip() || packet.is_fragment ||
+      !packet.read_udp_ports() || packet.destination != agent ||
+      !packet.load_whole(packet.udp_payload_at(), datagram) || !KernelEcho::is(datagram))
+    return TC_ACT_UNSPEC;
+  const KernelEcho echo = KernelEcho::read(datagram.data());
+  const NodeId* host = echoed.find(0);
+  if (!echo.is_question || host == nullptr || (*host != NodeId::kNone && *host != echo.host))
+    return TC_ACT_UNSPEC;
+
+  KernelEcho::make_answer(datagram.data());
+  call<BPF_FUNC_skb_store_bytes>(skb, skb->len - sizeof(datagram), datagram.data(), sizeof(datagram),
+                                 uint64_t{0});
+  packet.set_source(packet.destination);
+  packet.set_destination(packet.source);
+  if (std::array<uint16_t, ETH_ALEN> link{}; packet.read_hardware_addresses(link.data())) {
+    const std::array<uint16_t, ETH_ALEN> back{link[3], link[4], link[5], link[0], link[1], link[2]};
+    packet.write_hardware_addresses(back.data());
+  }
+  return static_cast<int>(call<BPF_FUNC_redirect>(skb->ifindex, uint64_t{0}));
+}
+
+}  // namespace ff::bpf
