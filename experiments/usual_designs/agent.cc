@@ -124,6 +124,10 @@ bool Agent::trusts_table() const { return true; }
 bool Agent::finished() const { return false; }
 
 // NOLINTNEXTLINE(readability-convert-member-functions-to-static): the product's interface.
+std::string_view Agent::reply_fault() const { return {}; }
+// NOLINTNEXTLINE(readability-convert-member-functions-to-static): the product's interface.
+bool Agent::replies_seem_lost() const { return false; }
+// NOLINTNEXTLINE(readability-convert-member-functions-to-static): the product's interface.
 bool Agent::in_large_fabric() const { return false; }
 
 AgentStatus Agent::status() const {

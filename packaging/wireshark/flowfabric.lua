@@ -90,6 +90,7 @@ local MESSAGES = {
   { "ForPlayer", "flow:flow packet:packet" },
   { "Sounding", "is_long is_answer onward third" },
   { "Claimed", "id owner claims" },
+  { "ProbeHeard", "nonce sender:endpoint" },
 }
 -- Numbers of these types are written against the last one of the same type.
 local SERIES = { ballot = true, proposal = true, grant = true, vouch = true }
@@ -280,8 +281,16 @@ function Reader:show_kernel_echo(tree)
   table.insert(self.names, self.tvb(16, 2):uint() == 1 and "Kernel echo request" or "Kernel echo reply")
 end
 
+-- A host's test of its replies: see src/wire/reply_probe.h.
+function Reader:show_probe(tree)
+  self.stop = self.tvb:len()
+  for at = 1, 5 do tree:add(header[TUNNEL_LAYOUT[at][1]], self:take(TUNNEL_LAYOUT[at][2])) end
+  table.insert(self.names, "ReplyProbe")
+end
+
 function Reader:show_datagram(tree)
   if self.tvb(0, 1):uint() == 0xc0 + VERSION then return self:show_kernel_echo(tree) end
+  if self.tvb(0, 1):uint() == 0x40 + VERSION then return self:show_probe(tree) end
   if self.tvb(0, 1):uint() == 0x80 + VERSION then return self:show_tunnelled(tree) end
   if self.tvb(0, 1):uint() ~= VERSION then error("unknown version " .. self.tvb(0, 1):uint(), 0) end
   for _, part in ipairs(HEADER_LAYOUT) do tree:add(header[part[1]], self:take(part[2])) end

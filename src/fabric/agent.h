@@ -85,6 +85,10 @@ class Agent {
   bool finished() const;
   // It has heard other nodes, and hears none now though it runs.
   bool has_gone_deaf() const;
+  // Empty unless the network drops the replies from some anycast address.
+  std::string_view reply_fault() const;
+  // For a second nothing has shown that packets get out, though something should have.
+  bool replies_seem_lost() const;
   bool in_large_fabric() const;
   AgentStatus status() const;
   std::optional<uint16_t> backend_of(const Flow& flow) const;

@@ -17,7 +17,7 @@ class GatewayWatch {
   // A router may limit its answers while it goes on forwarding, and three unanswered probes would then cut
   // the host off. So an only gateway is probed just when replies seem to be lost.
   std::vector<NextHop> find_silent(Netlink& netlink, const std::vector<NextHop>& hops,
-                                   bool replies_are_lost) {
+                                   bool replies_seem_lost) {
     std::vector<Gateway> watched;
     std::vector<NextHop> silent;
     for (const NextHop& hop : hops) {
@@ -28,7 +28,7 @@ class GatewayWatch {
       if (gateway.is_silent) {
         silent.push_back(hop);
         netlink.seek_neighbour(hop.device, *hop.gateway);  // The host may send it nothing else.
-      } else if (replies_are_lost || hops.size() > 1) {
+      } else if (replies_seem_lost || hops.size() > 1) {
         netlink.probe_neighbour(hop.device, *hop.gateway, kOutageAllowed);
       }
     }

@@ -46,6 +46,8 @@ class AgentLink : public Link {
   virtual const HoldMemory* kernel_holds() const { return nullptr; }
   virtual bool reaches(const IpAddress& /*player*/) { return true; }
   virtual bool routes_by_player() { return false; }
+  // While they do, the link has Linux check the gateway.
+  virtual void set_replies_seem_lost(bool /*seem_lost*/) {}
   virtual std::vector<Flow> take_unreached_flows() { return {}; }
   virtual bool take_no_socket(const Flow& /*flow*/) { return false; }
   virtual bool loses_packets_unseen() const { return false; }

@@ -9,6 +9,7 @@
 #include "io/clock.h"
 #include "io/huge_pages.h"
 #include "node/node.h"
+#include "wire/reply_probe.h"
 
 namespace ff {
 namespace {
@@ -213,6 +214,7 @@ bool PacketLoop::read_inputs(Reader& reader) {
     datagrams_.clear();
     for (const std::span<const Datagram> batch : {fabric_.receive(), former_.receive(began)}) {
       for (const Datagram& datagram : batch) {
+        ReplyProbe::note_sender(datagram.bytes, datagram.from.address);
         // A network card may have joined a knock to the datagram before it.
         if (datagram.bytes.size() != kKnockBytes) datagrams_.emplace_back(datagram.bytes);
       }

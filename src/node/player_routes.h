@@ -24,6 +24,10 @@ class PlayerRoutes {
     (v4 ? v4_ : v6_) = routing;
   }
 
+  // This one goes the other way.
+  void set_replies_seem_lost(bool seem_lost) { seem_lost_.store(seem_lost, std::memory_order_relaxed); }
+  bool replies_seem_lost() const { return seem_lost_; }
+
   bool is_by_player() const { return v4_ == Routing::kByPlayer || v6_ == Routing::kByPlayer; }
 
   bool reaches(const IpAddress& player) {
@@ -36,10 +40,11 @@ class PlayerRoutes {
     return route && has_sound_hop(*route, player.is_v4() ? silent_v4_ : silent_v6_);
   }
 
+  static bool is_sound(const NextHop& hop, const RouteEntry& route, const std::vector<NextHop>& silent) {
+    return std::ranges::count(route.dark, hop) + std::ranges::count(silent, hop) == 0;
+  }
   static bool has_sound_hop(const RouteEntry& route, const std::vector<NextHop>& silent) {
-    return std::ranges::any_of(route.hops, [&](const NextHop& hop) {
-      return std::ranges::count(route.dark, hop) + std::ranges::count(silent, hop) == 0;
-    });
+    return std::ranges::any_of(route.hops, [&](const NextHop& hop) { return is_sound(hop, route, silent); });
   }
 
  private:
@@ -48,6 +53,7 @@ class PlayerRoutes {
   std::mutex mutex_;
   std::vector<NextHop> silent_v4_;
   std::vector<NextHop> silent_v6_;
+  std::atomic<bool> seem_lost_ = false;
   std::atomic<Routing> v4_ = Routing::kDefault;
   std::atomic<Routing> v6_ = Routing::kDefault;
 };

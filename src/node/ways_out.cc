@@ -88,7 +88,10 @@ WayOut WaysOut::follow_routes(Family& family, const IpAddress& anycast, unsigned
   if (replies) {
     family.had_default |= replies->reaches_nearly_all;
     way.fault = check_hops(family, *replies, anycast);
-    const unsigned index = replies->hops.front().device;
+    const auto sound = std::ranges::find_if(replies->hops, [&](const NextHop& hop) {
+      return PlayerRoutes::is_sound(hop, *replies, family.silent);
+    });
+    const unsigned index = (sound != replies->hops.end() ? *sound : replies->hops.front()).device;
     way.uplink = family.last = {index, own ? own->source : anycast, devices.at(index).hardware_address};
     return way;
   }
@@ -102,7 +105,8 @@ WayOut WaysOut::follow_routes(Family& family, const IpAddress& anycast, unsigned
 
 // A failed gateway is no fault while Linux goes round it. Returns a fault, or nothing.
 std::string WaysOut::check_hops(Family& family, const UsualRoute& route, const IpAddress& anycast) {
-  const std::vector<NextHop> silent = family.gateways.find_silent(netlink_, route.hops, replies_are_lost_);
+  const std::vector<NextHop> silent =
+      family.gateways.find_silent(netlink_, route.hops, routes_.replies_seem_lost());
   const bool is_sound = route.has_default && PlayerRoutes::has_sound_hop(route, silent);
   routes_.set(family.v4, is_sound ? Routing::kDefault : Routing::kByPlayer, silent);
   const bool is_news = std::exchange(family.silent, silent) != silent;

@@ -29,8 +29,6 @@ class WaysOut {
   // Gives the TUN device the anycast addresses, which replies are routed from. Returns IPv4's way and IPv6's.
   std::pair<WayOut, WayOut> look(unsigned tun, const std::map<unsigned, Device>& devices);
   PlayerRoutes& routes() { return routes_; }
-  // For any thread: the servers resend, and no player has acknowledged anything for a while.
-  void set_replies_are_lost(bool are_lost) { replies_are_lost_ = are_lost; }
 
  private:
   struct Family {
@@ -55,7 +53,6 @@ class WaysOut {
   PlayerRoutes routes_{anycast_};
   Family v4_{true};
   Family v6_{false};
-  std::atomic<bool> replies_are_lost_ = false;
 };
 
 }  // namespace ff

@@ -121,9 +121,13 @@ struct NoWayBack {  // The host has no route to this client, which is to be rese
   Flow flow;
   uint32_t seq;
 };
-struct ForPlayer {  // A notice or a probe, from a forwarder whose own may not get out.
+struct ForPlayer {  // A notice or a probe, from a node whose own may not get out.
   Flow flow;
   Bytes packet;
+};
+struct ProbeHeard {  // Answers a host's probe: see wire/reply_probe.h.
+  uint64_t nonce;
+  Endpoint sender;  // As the forwarder saw it, with no port.
 };
 struct PortsUsed {  // By the kernel's tunnels: see wire/tunnel.h.
   uint16_t round;
@@ -623,18 +627,18 @@ struct Sounding {  // Alone in its datagram, and never relayed: see fabric/commo
 
 using boost::mp11::mp_list;
 // A message's place here is its number on the wire, so new ones go at the end.
-using All =
-    mp_list<Data, Admit, Rejected, Query, Mine, Absent, NotMine, Fragment, Who, Introduce, Offer, Moved, Open,
-            Chosen, Refused, Propose, Grant, Deny, Routed, Release, Read, Votes, Config, Copy, Page, Behind,
-            Stamp, Proposed, Vouch, Found, Ping, Pong, Returned, Closed, Brief, Beat, Report, Echo, View,
-            Relay, Owed, SoleCopy, Verified, Passed, Relayed, Finished, Confirmed, Deposit, DepositKept,
-            NoPlace, Admitted, Place, Placed, Resident, Witness, Witnessed, PortsUsed, PortsHeard, Changes,
-            ChangesRead, Kept, NoWayBack, GetRoster, Roster, Enrol, Enrolled, Bequest, Heir, Reach, Yield,
-            Yielded, Told, Proven, IsProven, GetWaits, Waits, NamedData, ForPlayer, Sounding, Claimed>;
+using All = mp_list<Data, Admit, Rejected, Query, Mine, Absent, NotMine, Fragment, Who, Introduce, Offer,
+                    Moved, Open, Chosen, Refused, Propose, Grant, Deny, Routed, Release, Read, Votes, Config,
+                    Copy, Page, Behind, Stamp, Proposed, Vouch, Found, Ping, Pong, Returned, Closed, Brief,
+                    Beat, Report, Echo, View, Relay, Owed, SoleCopy, Verified, Passed, Relayed, Finished,
+                    Confirmed, Deposit, DepositKept, NoPlace, Admitted, Place, Placed, Resident, Witness,
+                    Witnessed, PortsUsed, PortsHeard, Changes, ChangesRead, Kept, NoWayBack, GetRoster,
+                    Roster, Enrol, Enrolled, Bequest, Heir, Reach, Yield, Yielded, Told, Proven, IsProven,
+                    GetWaits, Waits, NamedData, ForPlayer, Sounding, Claimed, ProbeHeard>;
 // The others are flow-table messages.
 using OnTunnel = mp_list<Data, Admit, Rejected, Query, Mine, Absent, NotMine, Fragment, Who, Introduce, Offer,
                          Moved, Owed, Returned, Verified, Confirmed, NoPlace, Admitted, Passed, PortsUsed,
-                         PortsHeard, NoWayBack, Proven, IsProven, NamedData, ForPlayer>;
+                         PortsHeard, NoWayBack, Proven, IsProven, NamedData, ForPlayer, ProbeHeard>;
 using OnLiveness = mp_list<Beat, Report, Echo, View, Changes, ChangesRead, Enrol, Enrolled, Reach, Sounding>;
 
 template <typename Message, typename List>

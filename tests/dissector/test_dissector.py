@@ -77,6 +77,13 @@ def test_a_kernels_echo_shows_its_host(samples: list[dict]) -> None:
         assert not shown(packet, r"flowfabric\.malformed")
 
 
+def test_a_hosts_probe_shows_its_sender(samples: list[dict]) -> None:
+    marker = 0x40 | bytes.fromhex(samples[0]["hex"])[0]
+    (packet,) = dissect([bytes([marker]) + bytes.fromhex("00 03 00  00000005 0102030405060708") + bytes(16)])
+    assert shown(packet, r"flowfabric\.header\.(site|from)") == ["3", "5"]
+    assert not shown(packet, r"flowfabric\.malformed")
+
+
 def test_padding_is_not_read(samples):
     (packet,) = dissect([bytes.fromhex(samples[0]["hex"]) + bytes(40)])
     assert shown(packet, r"flowfabric\.message") == samples[0]["messages"]

@@ -109,7 +109,9 @@ void WiredFabric::from_server(const Flow& flow, Owned packet) {
 
 void WiredFabric::deliver(uint32_t id, Bytes datagram) {
   if (frozen.contains(id)) return;
+  running_ = id;
   id <= kSites ? forwarder(id).on_datagram(datagram, now) : agent(id)->on_datagram(datagram, now);
+  running_ = 0;
 }
 
 void WiredFabric::run_for(Duration span) {
@@ -121,12 +123,14 @@ void WiredFabric::run_for(Duration span) {
     }
     for (uint32_t id = 1; id <= kNodes; ++id) {
       if (frozen.contains(id)) continue;
+      running_ = id;
       if (packet_loop && id <= kSites) {
         packet_loop(id, unread_.at(id - 1));
       } else {
         id <= kSites ? forwarder(id).tick(now) : agent(id)->tick(now);
       }
     }
+    running_ = 0;
   }
 }
 
@@ -202,6 +206,7 @@ void WiredFabric::send_datagram(const Endpoint& to, Bytes datagram) {
 }
 
 void WiredFabric::send_to_player(const IpAddress& /*player*/, Bytes packet) {
+  if (way_out) return way_out(running_, packet);
   to_players.emplace_back(packet.begin(), packet.end());
 }
 

@@ -58,8 +58,7 @@ class WiredFabric final : fuzzing::Unplugged {
   void crash_agent(uint32_t id);
   // Replaces the node by a successor. It calls `between_slices` after each slice but the last.
   // Returns how many slices that took.
-  size_t hand_over(
-      uint32_t id, const std::function<void()>& between_slices = [] {});
+  size_t hand_over(uint32_t id, const std::function<void()>& between_slices = [] {});
 
   const std::shared_ptr<const Membership>& membership() const { return membership_; }
   Forwarder& forwarder(uint32_t id) { return *forwarders_.at(id - 1); }
@@ -76,6 +75,9 @@ class WiredFabric final : fuzzing::Unplugged {
   bool has_lossy_links = false;  // Between the agents and their servers.
   // If set, it takes the place of a forwarder's tick, and reads the datagrams that have come for it.
   std::function<void(uint32_t id, std::deque<Owned>& datagrams)> packet_loop;
+  // If set, it takes the packets for players. `sender` is the node that is running, or 0 in a call of the
+  // test's.
+  std::function<void(uint32_t sender, Bytes packet)> way_out;
   std::vector<Sent> tapped;
   std::vector<Owned> to_players;
   std::vector<Sent> to_servers;
@@ -93,6 +95,7 @@ class WiredFabric final : fuzzing::Unplugged {
   void brief(Agent& agent) const;
 
   size_t max_holds_;
+  uint32_t running_ = 0;
   std::shared_ptr<const Membership> membership_;
   std::array<std::deque<Owned>, fuzzing::kSites> unread_;
   size_t delivered_ = 0;  // Of `tapped`.

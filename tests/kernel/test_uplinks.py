@@ -259,6 +259,29 @@ def test_a_silent_gateway_is_gone_round_beside_a_sound_one(lab: Lab) -> None:
     assert fault(lab) == ""
 
 
+def test_a_client_that_resends_has_a_silent_gateway_found_in_seconds(lab: Lab) -> None:
+    """With its usual timers, Linux alone would not ask that gateway for 20 s."""
+    route_players_by_a_second_card(lab)
+    with players(lab, families=[AF_INET]) as (tcp, udp):
+        shell(lab, "router", SILENT_GATEWAY)
+        tcp.settimeout(8)
+        with pytest.raises(ConnectionResetError):
+            exchange(tcp)
+        with pytest.raises(ConnectionRefusedError):
+            udp.recv(1)
+    assert "does not answer" in fault(lab)
+
+
+def test_a_gateway_that_only_stops_answering_arp_keeps_its_players(lab: Lab) -> None:
+    route_players_by_a_second_card(lab)
+    with players(lab, families=[AF_INET]) as (_, udp):
+        shell(lab, "router", "sysctl -q net.ipv4.conf.second.arp_ignore=8")
+        for _ in range(60):
+            exchange(udp)
+            time.sleep(0.1)
+    assert fault(lab) == ""
+
+
 @pytest.mark.xfail(strict=True, raises=SilenceError, reason="journal/no-way-back.md")
 def test_known_issue_it_does_so_in_time(lab: Lab) -> None:
     route_players_by_a_second_card(lab)

@@ -42,7 +42,9 @@ void check_reload(const Config& running, const Config& next) {
               running.forwarder_state_dir == next.forwarder_state_dir,
           "forwarder");
   require(running.routing == next.routing, "routing");
-  require(running.agent == next.agent && before.nudge == after.nudge, "agent or servers");
+  require(running.agent == next.agent && before.nudge == after.nudge &&
+              before.tests_replies == after.tests_replies,
+          "agent or servers");
   require(keeps_positions(running.backends, next.backends), "backend",
           "backends keep their order, names and services; add new ones at the end, and drain unwanted ones");
   if (!problems.empty()) throw InputError(fmt::to_string(fmt::join(problems, "\n")));

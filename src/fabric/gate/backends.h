@@ -70,6 +70,7 @@ class Backends {
     for (auto& spell : std::span(spells_).first(count)) archive(spell);
   }
 
+  bool has(ServiceId service) const { return !shares_[service].empty(); }
   size_t count() const { return spells_.size(); }
   // A bit for each service whose backends here all take no new connections.
   uint64_t closed() const { return closed_; }

@@ -32,7 +32,7 @@ void LostRoutes::look_at(Hold& hold) {
   const auto known = last_lap_.find(hold.id);
   const Time since = known != last_lap_.end() ? known->second : node_.now();
   const bool rests = since == Time{} && to_seconds(node_.now()) > hold.heard_at + Seconds{1};
-  if (!rests && ports_.reaches(hold.flow.client.address)) return;
+  if (!rests && ports_.reaches(hold.flow.client.address) && !replies_.has_lost_replies_of(hold)) return;
   const bool is_due = node_.now() - since > kOutageAllowed;
   this_lap_[hold.id] = is_due ? Time{} : since;
   if (is_due && !rests) end(hold);

@@ -1,0 +1,78 @@
+"""Networks that drop packets from the anycast address: a host's replies, or only its probes."""
+
+import contextlib
+import time
+from collections.abc import Iterator
+from pathlib import Path
+from socket import AF_INET, SOCK_DGRAM
+
+import pytest
+from harness import Lab, wait_until
+from one_host import (
+    add_setting,
+    assert_refused,
+    assert_served,
+    exchange,
+    fault,
+    firewall,
+    one_host_lab,
+    players,
+    restart_agent,
+    shell,
+)
+
+
+@pytest.fixture
+def lab(tmp_path: Path) -> Iterator[Lab]:
+    with one_host_lab(tmp_path) as running:
+        yield running
+
+
+@contextlib.contextmanager
+def source_check(lab: Lab, also: str = "") -> Iterator[None]:
+    """At the host's port of the switch."""
+    high, low = map(int, lab.backend(1, 0)["address"].split(".")[2:])
+    rule = f"ether saddr 02:00:00:00:{high:02x}:{low:02x} ip saddr {lab.vips[AF_INET]} {also} drop"
+    cable = shell(lab, "backend 1 0", "ip -oneline link show eth0").split("@if")[1].split(":")[0]
+    port = shell(lab, "router", f"ip -oneline link | grep ^{cable}:").split()[1].split("@")[0]
+    chain = f'type filter hook ingress device "{port}" priority 0; {rule};'
+    shell(lab, "router", f"nft 'table netdev cloud {{ chain c {{ {chain} }}; }}'")
+    yield
+    shell(lab, "router", "nft delete table netdev cloud")
+
+
+def test_a_host_behind_a_source_check_refuses_its_players_until_that_ends(lab: Lab) -> None:
+    with source_check(lab), lab.connect(AF_INET, SOCK_DGRAM) as early:
+        early.send(b"move")
+        early.settimeout(6)
+        with pytest.raises(ConnectionRefusedError):
+            early.recv(1)
+        assert f"packets from {lab.vips[AF_INET]} do not get out" in fault(lab)
+        assert_refused(lab)
+    wait_until(lambda: fault(lab) == "", "the fault ends", patience_s=3)
+    assert_served(lab)
+
+
+def test_a_filter_on_the_way_to_the_forwarders_closes_no_host(lab: Lab) -> None:
+    rule = f"ip saddr {lab.vips[AF_INET]} ip daddr 198.18.0.0/16 drop"
+    with firewall(lab, "router", "prerouting", rule):
+        time.sleep(3.5)
+        assert fault(lab) == ""
+        assert_served(lab)
+
+
+def test_players_that_hear_the_host_keep_it_open_though_its_probes_are_filtered(lab: Lab) -> None:
+    with players(lab, families=[AF_INET]) as sockets, source_check(lab, "ip daddr 198.18.0.0/16"):
+        for _ in range(35):
+            for player in sockets:
+                exchange(player)
+            assert fault(lab) == ""
+            time.sleep(0.1)
+
+
+def test_the_test_can_be_turned_off(lab: Lab) -> None:
+    add_setting(lab, "test_replies = false")
+    restart_agent(lab)
+    with source_check(lab, "ip daddr 198.18.0.0/16"):
+        time.sleep(3.5)
+        assert fault(lab) == ""
