@@ -100,7 +100,7 @@ void Lab::adapt(const NodePlace& node, toml::table& file, Command& command) {
     file.insert_or_assign("servers", tun);
   } else {
     file.insert_or_assign("players", tun);
-    file.insert_or_assign("routing", toml::table{{"kind", "bird"}});
+    file.insert_or_assign("routing", toml::table{{"kind", "bird"}, {"socket", node.label() + ".bird.sock"}});
     machines_.switch_on(node);
     bgp_.value().add(node, space);
   }

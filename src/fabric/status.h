@@ -37,7 +37,7 @@ struct ForwarderStatus {
   size_t hosts_accepting = 0;  // Alive, and taking new connections for some service.
   // With a bit for each of its services that the host takes no new connections for.
   std::vector<std::pair<NodeId, uint64_t>> closed_hosts;
-  std::vector<NodeId> closed_forwarders{};  // They drain, or their host drops the players' packets.
+  std::vector<NodeId> closed_forwarders{};  // They drain, or have a fault or a route in doubt.
   std::vector<NodeId> suspect_nodes;        // Of the membership's forwarders and hosts.
   std::vector<NodeId> dead_nodes;
   bool challenging = false;  // New clients must send their first packet again.
@@ -46,6 +46,7 @@ struct ForwarderStatus {
   bool in_kernel = false;                 // Open connections' packets do not pass through this process.
   std::vector<NodeId> unheard_tunnels{};  // Hosts whose packets do, since they miss the kernel's tunnels.
   std::string fault{};
+  std::string route_doubt{};
   std::vector<NodeId> awaited_hosts{};  // Silent or retired ones, which hold up a rebuild.
 };
 

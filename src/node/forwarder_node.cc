@@ -6,6 +6,7 @@
 #include "fabric/ingress/lent_routes.h"
 #include "fabric/startup_forwarder.h"
 #include "io/clock.h"
+#include "node/export_watch.h"
 #include "node/node.h"
 
 namespace ff {
@@ -28,7 +29,9 @@ class ForwarderNode final : public PacketLoop::Node, ForwarderPorts {
         announcer_(announcer),
         ledger_(ledger),
         id_(joined.self.id),
-        forwarder_(control.config().settings, joined.self, joined.membership, *this, clock_now()) {}
+        forwarder_(control.config().settings, joined.self, joined.membership, *this, clock_now()) {
+    if (control.config().routing.kind == RoutingKind::kBird) exports_.emplace(control.config());
+  }
 
   void on_datagrams(std::span<const Bytes> datagrams, Time now) override {
     forwarder_.on_datagrams(datagrams, now);
@@ -65,7 +68,7 @@ class ForwarderNode final : public PacketLoop::Node, ForwarderPorts {
       throw std::runtime_error(
           "this forwarder was removed, or another process has registered with its number");
     }
-    forwarder_.set_fault(link_.fault().value_or(NetworkFault{}).reason);
+    note_faults();
     if (players_have_left_) forwarder_.leave();
     const Time next = forwarder_.tick(now);
     if (!forwarder_.is_known_to_a_quorum()) control_.note_new();
@@ -85,7 +88,7 @@ class ForwarderNode final : public PacketLoop::Node, ForwarderPorts {
   bool save_slice(Archive& archive, Revision known) override {
     if (leave_by_) throw std::runtime_error("this forwarder has been told to stop");
     const bool last = forwarder_.save_slice(archive, known);
-    if (last) archive(link_);
+    if (last) carry(archive);
     loop_.flush();
     return last;
   }
@@ -98,7 +101,7 @@ class ForwarderNode final : public PacketLoop::Node, ForwarderPorts {
     predecessor.take_over([this] { return control_.joined().value().membership->revision; },
                           [this](Archive& archive) {
                             const bool last = forwarder_.load_slice(archive);
-                            if (last) archive(link_);
+                            if (last) carry(archive);
                             return last;
                           });
   }
@@ -111,6 +114,18 @@ class ForwarderNode final : public PacketLoop::Node, ForwarderPorts {
   }
   LedgerMemory* ledger() override { return ledger_; }
   void change_membership(const MembershipChange& change) override { control_.change_membership(change); }
+
+  void note_faults() {
+    const std::optional<NetworkFault> fault = link_.fault();
+    const std::string_view of_bird = exports_ ? exports_->fault() : "";
+    forwarder_.set_fault(fault ? fault->reason : of_bird);
+    if (exports_) forwarder_.set_route_doubt(exports_->doubt());
+  }
+
+  void carry(Archive& archive) {
+    archive(link_);
+    if (exports_) archive(*exports_);
+  }
 
   void announce(Announcement announcement, Time now) {
     announcer_.announce(announcement, now);
@@ -127,6 +142,7 @@ class ForwarderNode final : public PacketLoop::Node, ForwarderPorts {
   Announcer& announcer_;
   LedgerMemory* ledger_;
   NodeId id_;
+  std::optional<ExportWatch> exports_;
   std::vector<Bytes> packets_;
   Time last_heard_;
   std::optional<Time> leave_by_;

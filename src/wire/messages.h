@@ -482,12 +482,14 @@ enum class Hearing : uint8_t {
   kNothing,
   kCutOff,  // Nothing, and its own site's monitors have lost the other sites too.
 };
+constexpr uint64_t kTakesNoPlayers = 1;  // A forwarder drains, or has a fault.
+constexpr uint64_t kRouteInDoubt = 2;    // It does not know that a router has its route.
+
 struct Beat {
   Ballot clock;
   uint64_t sent;
   bool host;
-  uint64_t
-      closed;  // A bit for each service that a host takes no new connections for; 1 if a forwarder drains.
+  uint64_t closed;   // A bit for each service that a host takes no new connections for, or a forwarder's two.
   Revision known;    // The sender's membership.
   Revision settled;  // The newest seating that a forwarder knows, if all its homes have caught up.
   bool reply;        // It only answers a view, and does not ask the receiver to be a monitor.

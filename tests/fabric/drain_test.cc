@@ -38,6 +38,14 @@ TEST_F(DrainTest, StandsInForForwardersWhoseHostsDropThePlayers) {
   EXPECT_EQ(announcement_with_frozen({}), Announcement::kWithdrawn);
 }
 
+// Or no forced drain would take effect in a fabric whose routing daemons cannot be asked.
+TEST_F(DrainTest, DoesNotStandInForARouteInDoubtThoughTheOthersHearOfIt) {
+  fabric_.forwarder(3).set_route_doubt("BIRD cannot be asked");
+  EXPECT_EQ(announcement_with_frozen({}), Announcement::kWithdrawn);
+  EXPECT_EQ(fabric_.forwarder(3).announcement(), Announcement::kPreferred);
+  EXPECT_EQ(std::ranges::count(fabric_.forwarder(2).status().closed_forwarders, NodeId{3}), 1);
+}
+
 TEST_F(DrainTest, StaysWithdrawnWhileItIsCutOffItself) {
   EXPECT_EQ(announcement_with_frozen({2, 3, 5, 6}), Announcement::kWithdrawn);
 }

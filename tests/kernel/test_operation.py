@@ -1,10 +1,12 @@
 """BIRD's routes, restarts, and the lab's own housekeeping."""
 
+import functools
 import json
 import socket
 import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import pytest
 from harness import (
@@ -79,15 +81,42 @@ def test_a_drained_site_withdraws(lab):
     assert_leaves_and_returns(lab, forwarders(lab, 1))
 
 
+def site_command(lab: Lab, *words: str) -> str:
+    """Returns the refusal, if there is one."""
+    command = lab.command("exec", "router", "--", PROGRAM, "site", *words, "-c", lab.info["config"])
+    done = subprocess.run(command, capture_output=True, text=True, check=False)
+    return done.stderr if done.returncode else ""
+
+
+def test_no_drain_counts_on_a_site_whose_filter_drops_its_route(lab: Lab) -> None:
+    def replace_in_filters(old: str, new: str) -> None:
+        for file in Path(lab.info["bird"]).parent.glob("s0-*.bird.conf"):
+            file.write_text(file.read_text().replace(old, new))
+            lab.run("router", "birdc", "-s", str(file.with_suffix(".sock")), "configure", "soft")
+            lab.run("router", "birdc", "-s", str(file.with_suffix(".sock")), "reload", "out", "uplink")
+
+    others = sorted({f"s{node['site']}" for node in lab.info["forwarders"]} - {"s0"})
+    try:
+        replace_in_filters("accept;", "reject;")
+        wait_until(lambda: next_hops(lab) == forwarders(lab) - forwarders(lab, 0), "the routes have gone")
+        time.sleep(1)
+        for name in others[:-1]:
+            assert site_command(lab, "drain", name) == ""
+        assert "BIRD exports no route" in site_command(lab, "drain", others[-1])
+        replace_in_filters("reject;", "accept;")
+        wait_until(lambda: site_command(lab, "drain", others[-1]) == "", "the drain is safe")
+    finally:
+        replace_in_filters("reject;", "accept;")
+        for name in others:
+            site_command(lab, "undrain", name)
+    wait_until(lambda: next_hops(lab) == forwarders(lab), "all take players")
+
+
 def test_a_site_with_no_bgp_session_takes_no_players(lab: Lab) -> None:
     def set_sessions(verb: str) -> None:
         lab.run("router", "birdc", "-s", lab.info["bird"], verb, '"s0-*"')
 
-    def site(*words: str) -> str:
-        command = lab.command("exec", "router", "--", PROGRAM, "site", *words, "-c", lab.info["config"])
-        done = subprocess.run(command, capture_output=True, text=True, check=False)
-        return done.stderr if done.returncode else ""
-
+    site = functools.partial(site_command, lab)
     others = sorted({f"s{node['site']}" for node in lab.info["forwarders"]} - {"s0"})
     try:
         set_sessions("disable")

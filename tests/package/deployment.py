@@ -215,7 +215,7 @@ class Deployment:
 
     def start_bird(self, machine, text):
         machine.write("/run/bird.conf", text)
-        machine.start("bird -f -c /run/bird.conf -s /run/bird.ctl")
+        machine.start("bird -f -g bird -c /run/bird.conf -s /run/bird.ctl")
 
     def start_node(self, site, role, host, sysctl):
         machine = self.plug_in(f"{site}-{role}", site, SITES[site], host)

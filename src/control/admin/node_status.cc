@@ -124,6 +124,7 @@ json status_json(const ForwarderStatus& status, const ControlStatus& control) {
                  {"packet_path", status.in_kernel ? "kernel" : "user_space"},
                  {"unheard_tunnels", node_names(status.unheard_tunnels, control)},
                  {"fault", status.fault},
+                 {"route_doubt", status.route_doubt},
                  {"challenging", status.challenging}});
   return result;
 }

@@ -56,7 +56,8 @@ enum class RoutingKind : uint8_t { kUdp, kBird };
 
 struct RoutingConfig {
   RoutingKind kind = RoutingKind::kUdp;
-  std::vector<Endpoint> routers;  // kUdp.
+  std::vector<Endpoint> routers;   // kUdp.
+  std::filesystem::path socket{};  // kBird: its control socket. If empty, it is looked for.
 
   bool operator==(const RoutingConfig&) const = default;
 };

@@ -1,0 +1,122 @@
+#include "io/bird.h"
+
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
+#include <fmt/format.h>
+#include <sys/socket.h>
+#include <sys/un.h>
+
+#include <algorithm>
+#include <fstream>
+#include <set>
+
+#include "io/descriptor.h"
+
+namespace ff {
+namespace {
+
+std::vector<std::string> words_of(const std::string& line) {
+  return absl::StrSplit(line, ' ', absl::SkipEmpty());
+}
+
+// Each line of a reply begins with a space, or with a code of four digits. A space after the code ends the
+// reply.
+class BirdConnection {
+ public:
+  explicit BirdConnection(const std::filesystem::path& path)
+      : socket_(checked(socket(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0), "cannot open a socket")) {
+    const timeval patience{.tv_sec = 1};
+    for (const int option : {SO_RCVTIMEO, SO_SNDTIMEO})
+      checked(setsockopt(socket_.get(), SOL_SOCKET, option, &patience, sizeof patience),
+              "cannot set a timeout");
+    sockaddr_un address{.sun_family = AF_UNIX};
+    path.native().copy(address.sun_path, sizeof address.sun_path - 1);
+    checked(connect(socket_.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address),
+            path.native());
+    read_reply();  // Its greeting.
+  }
+
+  // The words of each line.
+  std::vector<std::vector<std::string>> ask(const std::string& command) {
+    const std::string line = command + '\n';
+    checked(send(socket_.get(), line.data(), line.size(), MSG_NOSIGNAL), "cannot send");
+    return read_reply();
+  }
+
+ private:
+  static constexpr size_t kCodeBytes = 5;
+
+  std::vector<std::vector<std::string>> read_reply() {
+    std::vector<std::vector<std::string>> lines;
+    for (;;) {
+      const std::string line = read_line();
+      const bool has_code = line.size() >= kCodeBytes && line.front() != ' ';
+      lines.push_back(words_of(line.substr(has_code ? kCodeBytes : 0)));
+      if (has_code && line[kCodeBytes - 1] == ' ') return lines;
+    }
+  }
+
+  std::string read_line() {
+    while (unread_.find('\n') == std::string::npos) {
+      std::array<char, 4096> bytes{};
+      const ssize_t size = TEMP_FAILURE_RETRY(recv(socket_.get(), bytes.data(), bytes.size(), 0));
+      if (size <= 0) throw std::runtime_error("no answer");
+      unread_.append(bytes.data(), static_cast<size_t>(size));
+    }
+    std::string line = unread_.substr(0, unread_.find('\n'));
+    unread_.erase(0, line.size() + 1);
+    return line;
+  }
+
+  Descriptor socket_;
+  std::string unread_;
+};
+
+bool prefix_covers(const std::string& prefix, const IpAddress& address) {
+  const std::pair<std::string, std::string> parts = absl::StrSplit(prefix, '/');
+  const std::optional<IpAddress> first = IpAddress::parse(parts.first);
+  size_t bits = 0;
+  if (!first || first->is_v4() != address.is_v4() || !absl::SimpleAtoi(parts.second, &bits)) return false;
+  bits = std::min<size_t>(bits + (address.is_v4() ? 96 : 0), 128);
+  for (size_t bit = 0; bit < bits; ++bit) {
+    if (((first->bytes[bit / 8] ^ address.bytes[bit / 8]) & (0x80 >> bit % 8)) != 0) return false;
+  }
+  return true;
+}
+
+}  // namespace
+
+BirdExports ask_bird(const std::filesystem::path& socket, const std::vector<IpAddress>& addresses) {
+  BirdConnection bird(socket);
+  BirdExports exports{.missing = addresses};
+  for (const std::vector<std::string>& protocol : bird.ask("show protocols")) {
+    if (protocol.size() < 2 || protocol[1] != "BGP") continue;
+    ++exports.sessions;
+    if (std::ranges::count(protocol, "Established") == 0) continue;
+    ++exports.established;
+    if (exports.missing.empty()) continue;
+    for (const std::vector<std::string>& route :
+         bird.ask(fmt::format("show route exported '{}'", protocol[0]))) {
+      std::erase_if(exports.missing, [&](const IpAddress& address) {
+        return !route.empty() && prefix_covers(route[0], address);
+      });
+    }
+  }
+  return exports;
+}
+
+std::filesystem::path find_bird_socket() {
+  constexpr size_t kColumnsWithAPath = 8;
+  std::set<std::filesystem::path> found;
+  std::ifstream sockets("/proc/thread-self/net/unix");
+  for (std::string line; std::getline(sockets, line);) {
+    const std::vector<std::string> row = words_of(line);
+    if (row.size() == kColumnsWithAPath && std::filesystem::path(row.back()).filename() == "bird.ctl")
+      found.insert(row.back());
+  }
+  if (found.size() == 1) return *found.begin();
+  throw std::runtime_error(fmt::format("{} named bird.ctl; start BIRD, or set routing.socket",
+                                       found.empty() ? "no socket is" : "several sockets are"));
+}
+
+}  // namespace ff

@@ -1,0 +1,51 @@
+// A drain is safe only if another forwarder's route reaches a router. A thread of its own asks BIRD about
+// this forwarder's, several times a second.
+#pragma once
+
+#include <mutex>
+#include <thread>
+
+#include "control/config/config.h"
+#include "node/ever_seen.h"
+
+namespace ff {
+
+class ExportWatch {
+ public:
+  explicit ExportWatch(const Config& config);
+
+  // These are for one thread, and take a lock only after a change.
+
+  // Why the routes may reach no router. Empty if BIRD exports one for each of the services' addresses.
+  const std::string& doubt() { return latest().doubt; }
+  // Not empty if BIRD's sessions are all down, or it has stopped answering. A filter is no fault: one that
+  // drops only last resorts would keep the forwarder a last resort for good.
+  std::string_view fault();
+
+  void carry(Archive& archive) { archive(has_answered_); }
+
+ private:
+  enum class Bird : uint8_t { kUnknown, kSilent, kNoSession };
+  struct Finding {
+    std::string doubt = "BIRD has not been asked yet";
+    Bird bird = Bird::kUnknown;
+
+    bool operator==(const Finding&) const = default;
+  };
+
+  const Finding& latest();
+  Finding ask();
+  void run(const std::stop_token& stop);
+
+  const std::filesystem::path configured_socket_;
+  std::filesystem::path socket_;  // Empty until it is found.
+  std::vector<IpAddress> addresses_;
+  EverSeen has_answered_;
+  Finding taken_;
+  std::mutex mutex_;
+  Finding found_;
+  std::atomic<bool> has_changed_ = false;
+  std::jthread thread_;
+};
+
+}  // namespace ff
