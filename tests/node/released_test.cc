@@ -1,13 +1,22 @@
 // What earlier versions wrote must still open whole. Their own processes made the files in released-*/: a
-// host's table, and etcd's values, each named KEY@REVISION. Never write them anew.
+// host's table, and etcd's values, each named KEY@REVISION. From 0.4.0 there are also the nodes' files, a
+// ledger, and the rest of the host's state_dir. Never write them anew.
 #include <absl/strings/str_split.h>
 #include <gmock/gmock.h>
 
 #include <fstream>
 
+#include "control/claim_file.h"
 #include "control/config/key_file.h"
+#include "control/operate/etcd_files.h"
+#include "control/registry/identity_file.h"
 #include "control/registry/mirror.h"
+#include "control/registry/override_file.h"
+#include "control/registry/services_file.h"
 #include "fabric/gate/hold_table.h"
+#include "fabric/home/ledger.h"
+#include "node/ledger_file.h"
+#include "node/table_owner.h"
 
 namespace ff {
 namespace {
@@ -17,6 +26,7 @@ using testing::ElementsAre;
 
 const fs::path kFolder = SOURCE_DIR "/tests/node/released-0.1.0";
 const fs::path kSecondFolder = SOURCE_DIR "/tests/node/released-0.2.0";
+const fs::path kFourthFolder = SOURCE_DIR "/tests/node/released-0.4.0";
 
 std::string content_of(const fs::path& path) {
   std::ifstream file(path, std::ios::binary);
@@ -171,6 +181,189 @@ TEST(SecondReleasedValues, GiveARetiredSiteWithEmptySeats) {
   EXPECT_EQ(membership->sites[0].hosts->at(0).backends.at(0).weight, 7);
   EXPECT_TRUE(membership->sites[2].hosts->at(0).backends.at(0).draining);
   EXPECT_TRUE(mirror.drains(2).covers(0));
+}
+
+class FourthReleasedTable : public ReleasedTable {
+ protected:
+  FourthReleasedTable() : ReleasedTable(kFourthFolder, NodeId{8}) {}
+};
+
+TEST_F(FourthReleasedTable, KeepsItsConnections) {
+  const HoldTable table = open();
+  EXPECT_EQ(table.size(), 7);
+  for (const uint16_t port : {5005, 5006, 5007, 5008, 5011}) {
+    const Hold* flow = table.find(key(port, Protocol::kUdp));
+    ASSERT_NE(flow, nullptr) << port;
+    EXPECT_FALSE(flow->server_fin) << port;
+  }
+  for (const uint16_t port : {6003, 6006}) {
+    const Hold* established = table.find(key(port, Protocol::kTcp));
+    ASSERT_NE(established, nullptr) << port;
+    EXPECT_TRUE(established->open());
+    EXPECT_EQ(established->via, NodeId{4});
+    EXPECT_THAT((std::array{established->isn, established->client_next, established->server_next}),
+                ElementsAre(1000, 1007, 9003));
+  }
+}
+
+TEST(FourthReleasedValues, NameTheFabric) {
+  const FabricRecord fabric =
+      decode_fabric({"fabric", content_of(kFourthFolder / "etcd/fabric@12"), EtcdRevision{12}});
+  EXPECT_EQ(fabric.identity, 10138233464505037055U);
+  EXPECT_EQ(fabric.wire_version, 4);
+  EXPECT_TRUE(fabric.skips_revisions);
+  EXPECT_THAT(fabric.keys, ElementsAre(ElementsAre("f30d7017")));
+}
+
+TEST(FourthReleasedValues, GiveNodesSeatsClaimsAndDrains) {
+  Mirror mirror = released_fabric(kFourthFolder);
+  const std::shared_ptr<const Membership> membership = mirror.snapshot();
+  EXPECT_EQ(membership->revision, Revision{18});
+  const SiteMembers& west = membership->sites[0];
+  EXPECT_EQ(west.forwarders->at(0).ledger, 1404050255266117555U);
+  EXPECT_EQ(std::ranges::count(west.seating->seats, NodeId{4}, &Seat::holder), kShards);
+  EXPECT_EQ(west.seating->lines.at(0).ledger, west.forwarders->at(0).ledger);
+  EXPECT_EQ(west.hosts->at(0).backends.at(0).weight, 7);
+  EXPECT_EQ(membership->claims.ports_of(NodeId{8}).size(), 2);
+  EXPECT_EQ(membership->claims.owner({0, 7781}), NodeId{8});
+  EXPECT_TRUE(mirror.drains(2).covers(0));
+  EXPECT_TRUE(membership->sites[2].hosts->at(0).backends.at(0).draining);
+}
+
+// The host has both a tombstone and closed tuples.
+TEST(FourthReleasedValues, KeepAHostThatMayStillRun) {
+  const std::shared_ptr<const Membership> membership = released_fabric(kFourthFolder).snapshot();
+  ASSERT_EQ(membership->retired.size(), 1);
+  const Retirement& retired = membership->retired[0];
+  EXPECT_EQ(retired.host, NodeId{6});
+  EXPECT_EQ(retired.at, Revision{18});
+  EXPECT_EQ(retired.may_run_at, Endpoint::parse("127.18.36.3:7010"));
+  EXPECT_FALSE(retired.has_lapsed);
+}
+
+// A node refuses a key that every user may read, as git leaves it.
+class FourthReleasedFiles : public testing::Test {
+ protected:
+  FourthReleasedFiles() {
+    fs::copy(kFourthFolder / "config", folder_);
+    fs::copy(kFourthFolder / "state_dir", folder_ / "west-state");
+    fs::permissions(folder_ / "fabric.key", fs::perms::owner_read);
+    write_files(etcd_files(folder_, {}));
+  }
+  ~FourthReleasedFiles() override { fs::remove_all(folder_); }
+
+  Config read(const std::string& name) const { return read_config(folder_ / (name + ".toml")); }
+
+  const fs::path folder_ = testing::TempDir() + "flowfabric-released-" + std::to_string(getpid());
+};
+
+TEST_F(FourthReleasedFiles, ThatInitWroteAreValid) {
+  const Config forwarder = read("init-forwarder");
+  EXPECT_EQ(forwarder.routing.kind, RoutingKind::kBird);
+  EXPECT_EQ(forwarder.etcd.ca_file, folder_ / "etcd-ca.pem");
+  EXPECT_EQ(read("init-agent").agent.servers.kind, LinkKind::kTun);
+}
+
+TEST_F(FourthReleasedFiles, FitTheFabricInEtcd) {
+  const FabricRecord fabric =
+      decode_fabric({"fabric", content_of(kFourthFolder / "etcd/fabric@12"), EtcdRevision{12}});
+  for (const Config& config : {read("loopback-forwarder"), read("loopback-agent")}) {
+    EXPECT_NO_THROW(check_fits(config, fabric));
+    EXPECT_EQ(key_difference(config, names_of(config.settings.keys), fabric), "");
+    EXPECT_EQ(service_difference(config, fabric), "");
+  }
+}
+
+TEST_F(FourthReleasedFiles, KeepEveryKeyOfAForwarder) {
+  const Config config = read("every-key-forwarder");
+  EXPECT_EQ(config.etcd.prefix, "/games/");
+  const std::vector<Service>& services = config.settings.services;
+  EXPECT_EQ(services.at(0).placement, Placement::kNearest);
+  EXPECT_EQ(services.at(0).udp_timeout, 10s);
+  EXPECT_THAT(services.at(0).udp_goodbye, ElementsAre('b', 'y', 'e'));
+  EXPECT_EQ(services.at(1).affinity, Affinity::kAddress);
+  EXPECT_EQ(config.node.wan_address.to_string(), "203.0.113.2:7000");
+  EXPECT_EQ(config.settings.max_flows, 5000);
+  EXPECT_EQ(config.settings.max_datagram, 1400);
+  EXPECT_EQ(config.settings.batch, 50us);
+  EXPECT_FALSE(config.settings.bundle);
+  EXPECT_EQ(config.forwarder_number, 3);
+  EXPECT_EQ(config.forwarder_state_dir, folder_ / "ledgers");
+  const LinkConfig players = config.players.value();
+  EXPECT_TRUE(players.generic);
+  EXPECT_FALSE(players.test_firewall);
+}
+
+TEST_F(FourthReleasedFiles, KeepEveryKeyOfAnAgent) {
+  const Config config = read("every-key-agent");
+  EXPECT_EQ(config.agent.state_dir, folder_ / "state");
+  EXPECT_EQ(config.agent.boot_id_file, folder_ / "boot");
+  EXPECT_FALSE(config.settings.nudge);
+  EXPECT_FALSE(config.agent.servers.in_kernel);
+  EXPECT_EQ(config.backends.at(0).weight, 30);
+  EXPECT_EQ(config.backends.at(0).check,
+            (CheckConfig{CheckKind::kUdp, Endpoint::parse("127.0.0.1:7777").value(), "/", "ping", "pong",
+                         300ms, 200ms, 4, 5}));
+  EXPECT_EQ(config.backends.at(1).service, 1);
+  EXPECT_EQ(config.backends.at(1).check.value().path, "/healthz");
+}
+
+TEST_F(FourthReleasedFiles, KeepWhatAnAgentHadBesideItsTable) {
+  constexpr NodeId kHost{8};
+  Config config = read("loopback-agent");
+  EXPECT_EQ(load_identity(config.agent, kHost), Identity{10138233464505037055U});
+  EXPECT_EQ(OverrideFile(config.agent).overrides(), (Overrides{{"game0", {.weight = 7}}}));
+  const TableOwner owner = TableOwner::read(config.agent.state_dir).value();
+  EXPECT_EQ(owner.address, config.node.address);
+  EXPECT_EQ(owner.fabric, seed_fingerprint(config.settings.keys));
+
+  const HeldClaims claims = ClaimFile(config.agent.state_dir, kHost).load();
+  ASSERT_EQ(claims.size(), 2);
+  const HeldClaim& claim = claims.at({0, 7781});
+  EXPECT_EQ(claim.claimant.owner, "match1");
+  EXPECT_TRUE(claim.confirmed);
+  EXPECT_TRUE(claim.is_live());
+
+  EXPECT_TRUE(has_accepted_services(config));
+  config.settings.services[0].ports.clear();
+  EXPECT_FALSE(has_accepted_services(config));
+}
+
+// A ledger's stamp ends with its file and its machine's boot, so only those are this run's.
+TEST_F(FourthReleasedFiles, KeepAForwardersVotes) {
+  constexpr size_t kWrittenAt = 8;
+  constexpr size_t kStampAt = 16;
+  constexpr size_t kHeadBytes = 256;
+  const std::string_view kept = "3 3 0fca400d 0 0 ";
+  const Config config = read("loopback-forwarder");
+  const auto open = [&] {
+    Inheritance inheritance;
+    return LedgerFile::open(config, inheritance, /*is_successor=*/false);
+  };
+  open();
+  const fs::path file = config.forwarder_state_dir / "ledger-west-0";
+  const std::string blank = content_of(file);
+  std::string released = content_of(kFourthFolder / "ledger");
+  ASSERT_EQ(released.substr(kStampAt, kept.size()), kept);
+  const size_t own = kStampAt + kept.size();
+  released.replace(own, kHeadBytes - own, blank, own, kHeadBytes - own);
+  released.replace(kWrittenAt, sizeof(Time), blank, kWrittenAt, sizeof(Time));
+  std::ofstream(file, std::ios::in | std::ios::binary) << released;
+
+  const std::unique_ptr<LedgerFile> memory = open();
+  EXPECT_EQ(memory->id(), 1404050255266117555U);
+  const Ledger ledger(memory.get(), kShards);
+  std::map<uint16_t, NodeId> hosts;
+  for (uint32_t shard = 0; shard < kShards; ++shard) {
+    ASSERT_EQ(ledger.tenure(static_cast<ShardId>(shard)), Revision{10});
+    EXPECT_TRUE(ledger.read(static_cast<ShardId>(shard), [&](const msg::Listed& vote, bool /*is_released*/) {
+      hosts[vote.flow.client.port] = vote.route.host;
+      EXPECT_TRUE(vote.flow.protocol == Protocol::kUdp || vote.isn == 1000);
+    }));
+  }
+  EXPECT_EQ(hosts.size(), 22);
+  EXPECT_THAT((std::array{hosts[5001], hosts[5003], hosts[5005], hosts[6008], hosts[6001], hosts[6003]}),
+              ElementsAre(NodeId{6}, NodeId{7}, NodeId{8}, NodeId{6}, NodeId{7}, NodeId{8}));
 }
 
 }  // namespace
