@@ -173,6 +173,18 @@ TEST_F(UpgradeTest, NeitherACanaryNorANewHostRemovesAForwarder) {
   EXPECT_TRUE(stored(keys_.forwarder(2, 0)).exists());
 }
 
+// Without one, it would reset its players if the forwarders took over 90 s to start.
+TEST_F(AdmissionTest, AnUpgradedHostGetsItsLeaseBeforeAnyForwarderIsUpgraded) {
+  Store store(agent(), 60s);
+  const NodeId host = Node(agent()).id();
+  FabricRecord earlier = store.enter_fabric("unused").fabric;
+  for (const int version : {0, 4}) {
+    earlier.wire_version = version;
+    run(etcd::Txn().put(keys_.fabric(), encode(earlier)));
+    EXPECT_EQ(store.set_lease(keys_.host(0, "h0"), host, /*held=*/true), version == 4);
+  }
+}
+
 TEST_F(AdmissionTest, AFabricOfALaterReleaseRefusesThisOne) {
   FabricRecord later = fabric_of(forwarder());
   later.wire_version = kWireVersion + 1;
