@@ -2,13 +2,11 @@
  * How an ingress ends a connection: the decision of src/fabric/ending/decision.cc.
  *
  * PROOF=ANSWERS checks GONE and DEAD, which rest on what homes and hosts say while connections open and close.
- * PROOF=CUT checks CUT, which rests on time, and PROOF=OPENING checks it for a UDP flow whose Admit is on its way
- * as a split begins. The error is to end a connection that could have gone on.
+ * PROOF=CUT checks CUT, which rests on time and ends only TCP. The error is to end a connection that could have gone on.
  */
 
 #define ANSWERS 1
 #define CUT 2
-#define OPENING 3
 
 #define FEW_HOMES 1
 #define LATER_PACKET 2
@@ -23,11 +21,7 @@
 #define NOT_IN_ANSWER 11
 #define OWN_PAUSE_COUNTS 12
 #define VOTES_BEFORE_DEATH 13
-#define LATE_ADMIT 14
-#define AS_OLD_AS_THE_CUT 15
-#define UNASKED 16
-#define PAUSE_UNCONFIRMED 17
-#define NO_QUARANTINE 18
+#define PAUSE_UNCONFIRMED 14
 
 #ifndef MUTANT
 #define MUTANT 0
@@ -174,7 +168,7 @@ end:
   od
 }
 
-#elif PROOF == CUT
+#else
 
 /* In ticks. Heartbeats take TRIP, and an outage of STAY allows a reset. */
 #define STAY 4
@@ -270,45 +264,6 @@ active proctype world() {
        if :: here = false; packet = false :: here = true; packet = false :: here = true; packet = true fi;
        d_step { observe(); decide() }
      }
-  od
-}
-
-#else
-
-/*
- * In ticks of 250 ms from the split, which begins as the flow's first try comes. The ingress never hears whether
- * the host has admitted it. Its error answers the third try, though that is late.
- */
-#define STAY 4
-#define TRIP 1
-#define GATE_ADMITS_FOR 2
-#define LAST_MOMENT 7
-#define ANSWER_DUE 8
-#define NEVER 255
-
-byte now;
-byte healed_at = NEVER;
-byte opened_at = NEVER;
-bool held;       /* The host holds the tuple, and serves any packet of it that reaches its side. */
-byte flow = 1;   /* The one that has the tuple. */
-bool open;
-byte next_began_at;  /* The gate keeps its packets from the server for as long as an error may be on its way. */
-byte error_at = NEVER;
-
-#define SILENT (healed_at == NEVER || now < healed_at + TRIP)
-#define ERROR_DUE (MUTANT == AS_OLD_AS_THE_CUT -> STAY : (MUTANT == UNASKED -> LAST_MOMENT : ANSWER_DUE))
-#define MAY_BE_ENDED (flow == 1 && (healed_at == NEVER || healed_at >= opened_at + STAY))
-
-active proctype world() {
-end:
-  do
-  :: d_step { !held && flow == 1 && (now <= GATE_ADMITS_FOR || MUTANT == LATE_ADMIT) -> held = true; open = true; opened_at = now }
-  :: d_step { healed_at == NEVER && now > 0 -> healed_at = now }
-  :: d_step { flow == 1 -> flow = 2; open = false; next_began_at = now }
-  :: d_step { flow == 2 && held && !open && (now > next_began_at + TRIP || MUTANT == NO_QUARANTINE) -> open = true }
-  :: d_step { now == ERROR_DUE && SILENT && error_at == NEVER && (flow == 1 || MUTANT == UNASKED) -> error_at = now + TRIP }
-  :: d_step { now == error_at -> assert(!open || MAY_BE_ENDED) }
-  :: d_step { now < ANSWER_DUE + TRIP -> now++ }
   od
 }
 

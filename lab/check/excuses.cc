@@ -137,22 +137,6 @@ std::vector<Loss> setup_losses(const Story& story, const Record& record) {
   return losses;
 }
 
-// Until then a refusal could have ended a flow that had opened beyond a cut.
-Time first_refusable_try(const Story& story, const Record& record) {
-  Time sent = story.first_sent;
-  for (const Happening& fault : record.faults()) {
-    const Action action = fault.event.action;
-    if (!story.trouble || (action != Action::kPartition && action != Action::kSiteIsolate)) continue;
-    Division division{fault.at, fault.end, {}, record.longest_one_way()};
-    for (int site = 0; site < record.sites(); ++site) division.side.push_back(fault.cuts(0, site));
-    if (const size_t counts =
-            try_that_counts(story.trouble->tries, division, story.previous_server != kNoServer);
-        counts > 0)
-      sent = std::max(sent, story.trouble->tries[counts].at - story.client_rtt / 2);
-  }
-  return sent;
-}
-
 // When a perfect fabric would have been done, on links that were not degraded.
 struct Perfect {
   Time soonest;  // With no jitter...
@@ -205,9 +189,20 @@ std::optional<Reason> excuse_stall(const Story& story, const Delivery& stall, co
   return weigh(chance, perfect, crossings * degraded, deadline, stall.delivered, kMostAddedDelay);
 }
 
-bool waited_for_a_refusable_try(const Story& story, Time answered, const Record& record) {
-  const Time owed = first_refusable_try(story, record);
-  return owed > story.first_sent && answered <= owed + kMostAnswerTime;
+Time answer_owed_from(const Story& story, const Record& record) {
+  Time owed = story.first_sent;
+  if (!story.is_udp) return owed;
+  std::vector<Try> tries{{story.first_sent + story.client_rtt / 2, story.last_site}};
+  if (story.trouble && !story.trouble->tries.empty()) tries = story.trouble->tries;
+  for (const Happening& fault : record.faults()) {
+    if (fault.event.action != Action::kPartition && fault.event.action != Action::kSiteIsolate) continue;
+    Division division{fault.at, fault.end, {}, record.longest_one_way()};
+    for (int site = 0; site < record.sites(); ++site) division.side.push_back(fault.cuts(0, site));
+    const size_t counts = try_that_counts(tries, division, story.previous_server != kNoServer);
+    if (counts > 0)
+      owed = std::max(owed, counts < tries.size() ? tries[counts].at - story.client_rtt / 2 : fault.end);
+  }
+  return owed;
 }
 
 std::optional<Reason> excuse_setup(const Story& story, Time answered, const Record& record) {

@@ -14,7 +14,7 @@ std::optional<Reason> excuse_stall(const Story& story, const Delivery& stall, co
 std::optional<Reason> excuse_setup(const Story& story, Time answered, const Record& record);
 std::optional<Reason> excuse_reset(const Story& story, Time fault, const Record& record);
 
-// Whether a late answer is the known issue of lab/rules/answer_deadline.h. That is no excuse.
-bool waited_for_a_refusable_try(const Story& story, Time answered, const Record& record);
+// Its first packet, unless it is a UDP flow that waited in a split: see lab/rules/answer_deadline.h.
+Time answer_owed_from(const Story& story, const Record& record);
 
 }  // namespace ff::lab

@@ -185,11 +185,9 @@ void Judge::judge_setup(const Story& story, const Record& record) {
   const Time answered = std::min(story.established, story.ended);
   const bool has_answer = story.established != kNever || story.ending == Ending::kRefused;
   if (has_answer) figures_.setup.add(answered - story.first_sent);
-  if (!has_answer || answered - story.first_sent > kMostAnswerTime) {
-    const bool is_known = waited_for_a_refusable_try(story, answered, record);
-    charge(Count::kUnanswered, excuse_setup(story, answered, record), story, record,
-           {Symptom::kUnanswered, is_known ? known_issue::kUnanswerableTry : ""});
-  }
+  const Time owed = answer_owed_from(story, record);
+  if ((!has_answer && owed == story.first_sent) || answered - owed > kMostAnswerTime)
+    charge(Count::kUnanswered, excuse_setup(story, answered, record), story, record, {Symptom::kUnanswered});
   if (story.ending == Ending::kRefused) judge_refusal(story, record);
 }
 
@@ -259,7 +257,8 @@ void Judge::judge_hung(const Story& story, const Record& record) {
   const bool was_cut_off = std::ranges::any_of(record.faults(), [&](const Happening& fault) {
     return fault.is_long() && separates(fault, story, record);
   });
-  if (was_cut_off) return charge(Count::kBlackholed, std::nullopt, story, record, {Symptom::kBlackholed});
+  if (was_cut_off && !story.is_udp)
+    return charge(Count::kBlackholed, std::nullopt, story, record, {Symptom::kBlackholed});
   // Only the byte that was stuck at the end can explain a hang.
   const bool is_stuck =
       story.trouble &&

@@ -243,6 +243,14 @@ bool Record::has_way(int from, ServerId server, Time now) const {
          (!is_cut(from, to, now) || detour(from, to, now) == Detour::kOpen);
 }
 
+bool Record::is_lost_to_most(ServerId server, int site, Time now) const {
+  int agree = 0;
+  for (int other = 0; other < sites_; ++other) {
+    if (!is_dark(other, now) && !is_cut(other, site, now) && !has_way(other, server, now)) ++agree;
+  }
+  return 2 * agree > sites_;
+}
+
 std::optional<Time> Record::no_way_since(int site, ServerId server, Time now) const {
   std::optional<Time> since;
   for (Time at = now; !has_way(site, server, at); at = *since - 1us) {
@@ -280,10 +288,12 @@ std::optional<Obstacle> Record::obstacle(Path path, ServerId server, Duration co
   const int ingress = path.ingress;
   const int site = servers_[server].site;
   const Duration way = one_way(ingress, site);
-  if (const Happening* fault = outage(server, now + way)) {
-    return Obstacle{Reason::kServerOutage, fault->holds_until()};
-  }
   std::optional<Obstacle> held;
+  if (const Happening* fault = outage(server, now + way)) {
+    // A frozen server gets the packet when it wakes, unless a cut has taken it first.
+    held = Obstacle{Reason::kServerOutage, fault->holds_until()};
+    if (held->until == kNever) return held;
+  }
   for (const Happening& fault : faults_) {
     if (!fault.in_force(now) || !fault.cuts(ingress, site)) continue;
     // Once it suspects the cut, a perfect fabric goes round it, or leaves an isolated site to the router.

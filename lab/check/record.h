@@ -91,6 +91,8 @@ class Record {
   std::vector<Spans> without_path(ServerId server, Time since) const;
   // Since when no packet from the site can reach the server, not even through a third site, if none can now.
   std::optional<Time> no_way_since(int site, ServerId server, Time now) const;
+  // Whether `site` is among a majority of running sites that have no way to the server.
+  bool is_lost_to_most(ServerId server, int site, Time now) const;
   // Whether this many connections all but fill the tables of the site that has the fewest forwarders left.
   bool fills_a_table(uint64_t connections, Time now) const;
   // Whether the last game server to claim the port has died.

@@ -17,9 +17,7 @@ constexpr Duration kLookBack = 20s;  // Bounds the work in a long drill.
 Journey journey_of(const Story& story, const Record& record) {
   Journey journey{.without_path = record.without_path(story.server, story.ended - kLookBack),
                   .longest_trip = record.longest_one_way(),
-                  .is_udp = story.is_udp,
-                  .previous_ended = story.previous_server == kNoServer ? Time::min() : story.previous_ended,
-                  .has_earlier_ones_host = story.previous_server == story.server};
+                  .is_udp = story.is_udp};
   Time since = story.established;
   for (const Departure& departure : story.trouble ? story.trouble->departures : std::vector<Departure>{}) {
     journey.stays.push_back({departure.site, {std::exchange(since, departure.at), departure.at}});

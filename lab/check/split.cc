@@ -42,7 +42,8 @@ bool waits_at(Time due, const Crossing& crossing, const Story& story, const Reco
 
 }  // namespace
 
-void note_path(Story& story, Path path, const Record& record, Time now) {
+void note_path(Story& story, Path path, const Record& record, Time now,
+               std::optional<uint32_t> unmarked_ack) {
   if (story.server == kNoServer || now > story.ended) return;
   const std::optional<Time> outage = outage_on(path, story.server, record, now);
   const std::span<Crossing> earlier = crossings_of(story);
@@ -64,7 +65,9 @@ void note_path(Story& story, Path path, const Record& record, Time now) {
   if (story.established == kNever) return;
   crossing.since = std::max(crossing.since, story.established);
   const Time noticeable = *outage + record.one_way(record.server(story.server).site, path.ingress);
-  crossing.due.note_packet(noticeable, crossing.since, now, story.is_udp);
+  if (!story.is_udp) return crossing.due.note_segment(noticeable, crossing.since, now, unmarked_ack);
+  if (record.is_lost_to_most(story.server, path.ingress, now))
+    crossing.due.note_datagram(noticeable, crossing.since, now);
 }
 
 std::optional<Overstay> overstay_of(const Story& story, const Record& record) {

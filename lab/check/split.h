@@ -1,12 +1,14 @@
-// A connection that is cut off from its living server, and keeps sending, must be reset in time.
+// A TCP connection that is cut off from its living server, and keeps sending, must be reset in time. So must
+// a UDP flow if most sites have lost its host.
 #pragma once
 
 #include "lab/check/record.h"
 
 namespace ff::lab {
 
-// For each packet of the client.
-void note_path(Story& story, Path path, const Record& record, Time now);
+// For each packet of the client, with its ACK number if it has no IPv4 id that counts up.
+void note_path(Story& story, Path path, const Record& record, Time now,
+               std::optional<uint32_t> unmarked_ack = std::nullopt);
 
 struct Overstay {
   Time since;  // When its 2 s began.

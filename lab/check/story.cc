@@ -5,7 +5,7 @@
 namespace ff::lab {
 namespace {
 
-constexpr size_t kMostTries = 4;
+constexpr size_t kMostTries = 1024;
 
 Trouble& trouble_of(Story& story) {
   if (!story.trouble) story.trouble = std::make_unique<Trouble>();

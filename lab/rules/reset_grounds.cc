@@ -13,8 +13,6 @@ constexpr Duration kResetDeadline = 2s;
 
 // A forced reset is right only when the deadline leaves no more time to wait.
 constexpr Duration kLastMoment = 1500ms;
-// Two UDP flows on one 5-tuple look like one only if the second comes this soon after the first.
-constexpr Duration kLongestHandover = 2s;
 
 std::optional<Span> overlap(const Span& a, const Span& b) {
   const Span both{std::max(a.from, b.from), std::min(a.to, b.to)};
@@ -99,34 +97,13 @@ bool is_last_moment(const Span& outage, Time reset_at) {
   return allows(outage, reset_at) && reset_at >= outage.from + kLastMoment;
 }
 
-bool was_unheard(const Journey& journey, const OutageRule& rule, Time reset_at) {
+// The other sites time the outage from its start, since they cannot know that the flow has opened in it.
+bool was_unheard(const Journey& journey, OutageRule rule, Time reset_at) {
+  rule.counts_from = Time::min();
   const auto is_due = [&](const Span& lost) { return is_last_moment(lost, reset_at); };
-  const int all_others = static_cast<int>(journey.without_path.size()) - 1;
-  return journey.is_udp && std::ranges::any_of(long_ones(lost_to(journey, all_others), rule), is_due);
-}
-
-// An ICMP error that is due to the tuple's earlier flow, or to a late copy of its packets, ends this one.
-bool has_inherited(const Journey& journey, const OutageRule& rule, Time reset_at) {
-  if (!journey.is_udp || journey.previous_ended == Time::min()) return false;
-  Journey of_tuple = journey;
-  of_tuple.stays.insert(of_tuple.stays.end(), journey.earlier_copies.begin(), journey.earlier_copies.end());
-  const OutageRule from_the_start{Time::min(), rule.shortest, rule.longest_lull};
-  if (journey.has_earlier_ones_host &&
-      (met_lost_host(of_tuple, from_the_start, reset_at) || was_unheard(of_tuple, from_the_start, reset_at)))
-    return true;
-  Journey of_copies = of_tuple;
-  std::erase_if(of_copies.stays, [](const Stay& stay) { return !stay.is_copy; });
-  if (met_long_cut(of_copies, from_the_start, reset_at)) return true;
-  for (const Stay& stay : journey.stays) {
-    for (const Span& outage : joined(journey.without_path[stay.site], rule.longest_lull)) {
-      const std::optional<Span> met = overlap(stay.span, outage);
-      if (!met || outage.from > journey.previous_ended || long_ones({outage}, rule).empty()) continue;
-      const bool looks_like_one_stay =
-          met->from <= journey.previous_ended + kLongestHandover && reset_at >= outage.from + kShortestStay;
-      if (looks_like_one_stay && allows(*met, reset_at)) return true;
-    }
-  }
-  return false;
+  const int sites = static_cast<int>(journey.without_path.size());
+  const int lost_by = met_lost_host(journey, rule, reset_at) ? sites / 2 + 1 : sites - 1;
+  return std::ranges::any_of(long_ones(lost_to(journey, lost_by), rule), is_due);
 }
 
 }  // namespace
@@ -143,14 +120,16 @@ Spans own_outages(const Journey& journey) {
 }
 
 std::optional<Ground> ground_for_reset(const Journey& journey, const OutageRule& rule, Time reset_at) {
+  // A UDP flow that is only cut off must wait, and go on.
+  if (journey.is_udp) {
+    if (met_lost_host(journey, rule, reset_at)) return Ground::kHostLost;
+    return was_unheard(journey, rule, reset_at) ? std::optional(Ground::kUnheard) : std::nullopt;
+  }
   for (const Span& outage : long_ones(own_outages(journey), rule)) {
     if (allows(outage, reset_at)) return Ground::kPathOut;
   }
   if (met_lost_host(journey, rule, reset_at)) return Ground::kHostLost;
-  if (met_long_cut(journey, rule, reset_at)) return Ground::kMetLongCut;
-  if (was_unheard(journey, rule, reset_at)) return Ground::kUnheard;
-  if (has_inherited(journey, rule, reset_at)) return Ground::kInherited;
-  return std::nullopt;
+  return met_long_cut(journey, rule, reset_at) ? std::optional(Ground::kMetLongCut) : std::nullopt;
 }
 
 }  // namespace ff::lab

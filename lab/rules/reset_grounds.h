@@ -11,12 +11,11 @@
 namespace ff::lab {
 
 enum class Ground : uint8_t {
-  kPathOut,   // Wherever the router took it, it had no way to its server for a second on end.
+  kPathOut,   // TCP: wherever the router took it, it had no way to its server for a second on end.
   kHostLost,  // It came to a site in such an outage, which most sites shared.
   // The rest break the promise. The fabric cannot tell them from a connection that it must reset within 2 s.
-  kMetLongCut,  // It was at one site early and late in such an outage. That site cannot see the rest.
-  kUnheard,     // A UDP flow whose host every other site had lost, like a silent one of a dead site.
-  kInherited,   // A UDP flow that looks like its 5-tuple's last, which would have one of these grounds.
+  kMetLongCut,  // TCP: it was at one site early and late in such an outage. That site cannot see the rest.
+  kUnheard,     // A UDP flow that was served by a host which the other sites had lost, as if by its death.
 };
 
 constexpr bool allows_reset(std::optional<Ground> ground) {
@@ -26,8 +25,7 @@ constexpr bool allows_reset(std::optional<Ground> ground) {
 // Of a wrong reset. It is empty if nothing explains it.
 constexpr std::string_view known_issue_of(std::optional<Ground> ground) {
   if (ground == Ground::kMetLongCut) return known_issue::kResetBetweenVisits;
-  if (ground == Ground::kUnheard) return known_issue::kUnheardFlow;
-  return ground == Ground::kInherited ? known_issue::kInheritedReset : "";
+  return ground == Ground::kUnheard ? known_issue::kUnheardFlow : "";
 }
 
 struct Span {
@@ -51,9 +49,6 @@ struct Journey {
   std::vector<Stay> stays;
   Duration longest_trip{};  // One way between two sites.
   bool is_udp = false;
-  Time previous_ended = Time::min();  // The last connection on its 5-tuple.
-  std::vector<Stay> earlier_copies;   // Of the packets of earlier ones.
-  bool has_earlier_ones_host = false;
 };
 
 struct OutageRule {

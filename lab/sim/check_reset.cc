@@ -14,8 +14,7 @@ constexpr Duration kHeartbeats = 100ms;
 Journey journey_of(const Plan& plan, const Outages& outages, const Connection& connection, Time now) {
   Journey journey{.without_path = outages.without_path(connection.server->host),
                   .longest_trip = plan.longest_delay(),
-                  .is_udp = !connection.flow.is_tcp(),
-                  .previous_ended = connection.previous_ended};
+                  .is_udp = !connection.flow.is_tcp()};
   std::vector<Arrival> arrivals = connection.arrivals;
   // A packet that is still on its way to the site that the client has left does not take it back there.
   Time next_at = Time::max();
@@ -35,14 +34,6 @@ Journey journey_of(const Plan& plan, const Outages& outages, const Connection& c
       if (current) stays[*current].span.to = arrival.at;
       current = stays.size();
       stays.push_back({arrival.site, {arrival.at, now}});
-    }
-  }
-  for (const Connection* earlier = connection.previous; earlier != nullptr; earlier = earlier->previous) {
-    journey.has_earlier_ones_host |=
-        earlier->server != nullptr && earlier->server->host == connection.server->host;
-    for (const Arrival& arrival : earlier->arrivals) {
-      if (arrival.is_copy && arrival.at <= now)
-        journey.earlier_copies.push_back({arrival.site, {arrival.at, arrival.at}, true});
     }
   }
   return journey;

@@ -1,10 +1,12 @@
 #include "lab/sim/check_split.h"
 
 #include "lab/rules/split_deadline.h"
+#include "lab/sim/sending.h"
 
 namespace ff::lab::sim {
 namespace {
 
+constexpr Duration kGoesOnWithin = 1s;
 constexpr Duration kRepairSeen = 250ms;  // By then a heartbeat has crossed the longest link.
 
 bool crosses(const Connection& connection, const Incident& incident, const Arrival& arrival) {
@@ -48,19 +50,39 @@ void check_reset_in_time(const Plan& plan, const Connection& connection, const I
     if (!is_across) continue;
     if (since == Time::max())
       since = std::max(cut_off_since(incident.at, arrival.at, moved), *connection.established);
-    due.note_packet(noticeable, since, arrival.at, !connection.flow.is_tcp());
+    due.note_segment(noticeable, since, arrival.at, arrival.unmarked_ack);
   }
   judge(now);
   if (known) throw Violation(*known);
+}
+
+// A UDP flow gets no error, which check_safety.h sees to, and the split's end lets its next datagram through.
+void check_goes_on(const Plan& plan, const Connection& connection, const Incident& incident, Time now) {
+  const Time over = incident.at + incident.cut;
+  const Stream& stream = connection.streams[static_cast<size_t>(Direction::kToServer)];
+  const auto next = std::ranges::lower_bound(stream.written, over);
+  if (next == stream.written.end() || connection.server->died) return;
+  const Time due = *next + path_delay(plan, connection, connection.server->site) + kGoesOnWithin;
+  const bool has_passed = std::cmp_greater(stream.delivered, next - stream.written.begin());
+  if (has_passed ? stream.worst_delay > due - incident.at + kRepairSeen
+                 : due < connection.ended.value_or(now)) {
+    throw Violation(Breach::kLateDelivery, fmt::format("{} did not go on by {:.3f} s, after the split",
+                                                       connection.name(), in_seconds(due)));
+  }
 }
 
 }  // namespace
 
 bool check_split(const Plan& plan, const Connection& connection, const Incident& incident, Time now) {
   if (!connection.established || connection.server == nullptr) return true;
-  check_reset_in_time(plan, connection, incident, now);
-  return std::ranges::none_of(connection.arrivals,
-                              [&](const Arrival& arrival) { return crosses(connection, incident, arrival); });
+  const bool is_whole = std::ranges::none_of(
+      connection.arrivals, [&](const Arrival& arrival) { return crosses(connection, incident, arrival); });
+  if (connection.flow.is_tcp()) {
+    check_reset_in_time(plan, connection, incident, now);
+  } else if (!is_whole) {
+    check_goes_on(plan, connection, incident, now);
+  }
+  return is_whole;
 }
 
 }  // namespace ff::lab::sim

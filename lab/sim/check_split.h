@@ -1,5 +1,5 @@
-// An active connection across an even split is reset in time. A path is judged by where the router would send
-// it if no site lowered its route.
+// An active TCP connection across an even split is reset in time, and a UDP flow goes on once the split ends.
+// A path is judged by where the router would send it if no site lowered its route.
 #pragma once
 
 #include "lab/sim/nemesis.h"

@@ -116,7 +116,6 @@ Client& Players::connect(const Player& player, Action ended) {
                                                .first_sent = world_.now()});
   if (const auto port = ports_.find(player.flow); port != ports_.end()) {
     connection.previous = &port->second.client->connection();
-    connection.previous_ended = connection.previous->ended.value_or(world_.now());
   }
   Client::Hooks hooks{.send = [this, &connection](Bytes packet) { send(connection, packet); },
                       .ended = std::move(ended)};
@@ -144,9 +143,13 @@ void Players::carry(const Connection& connection, Bytes packet, SiteId site, Dur
     if (forwarder == nullptr) return;
     const Duration delay = path_delay(world_.plan, connection, forwarder->node().site);
     Connection* sender = world_.history.connection_of(bytes);
-    if (sender != nullptr)
-      sender->arrivals.emplace_back(router_.arrival(site, *forwarder, world_.now() + delay)).is_copy =
-          is_copy;
+    if (sender != nullptr) {
+      Arrival& arrival =
+          sender->arrivals.emplace_back(router_.arrival(site, *forwarder, world_.now() + delay));
+      arrival.is_copy = is_copy;
+      if (connection.flow.is_tcp() && !(world_.plan.traffic.marks && connection.flow.is_v4()))
+        arrival.unmarked_ack = parse_packet(bytes, Direction::kToServer).ack;
+    }
     world_.timeline.after(delay, [this, forwarder, arrived = std::move(bytes)]() mutable {
       if (world_.timeline.tracing()) {
         world_.timeline.trace("{} gets {}", forwarder->name(),

@@ -180,7 +180,10 @@ void Clients::note_route(const Message& message, uint8_t site, Time now) {
   Story& story = client.story;
   const bool may_be_blocked = story.server != kNoServer && world_->record.has_obstacles(now);
   const Path path{site, may_be_blocked ? world_->routes.meant_site(client.tuple.address) : site};
-  if (may_be_blocked) note_path(story, path, world_->record, now);
+  if (may_be_blocked) {
+    const bool has_ids = message.has_marks && !client.tuple.is_v6;
+    note_path(story, path, world_->record, now, has_ids ? std::nullopt : std::optional(message.ack));
+  }
   if (now <= story.ended) note_move(story, path, world_->record, now);
   story.note_site(site, now);
   update_rtt(client);

@@ -130,12 +130,11 @@ constexpr Duration kFirstProbesWithin = kClientAnswersEvery;
 constexpr Duration kProbesYieldFor = 2 * kLongestTrip;  // At a forwarder that is behind.
 static_assert(kSuspectAfter + kBeat + kFirstProbesWithin + kProbesYieldFor + 5 * kLongestTrip <= kAnswerDue);
 
-// The proof that a client is cut off.
+// The proof that a TCP client is cut off.
 constexpr Duration kStay = kOutageAllowed - kBeat;  // A retry may come a little early.
 constexpr Duration kBetweenProbes = kClientAnswersEvery + 10ms;
 constexpr Duration kProbeAgainAfter = kBetweenProbes / 3;  // Another node's probe may have had the answer.
 constexpr Duration kSteadyGap = 5 * kBeat;                 // A client with longer ones is sparse.
-constexpr Duration kErrorFollowsWithin = 5ms;  // Of its packet, so as to come before any next flow's reply.
 constexpr Duration kPacketShowsFor = kClientAnswersEvery;
 // For a client that the router has taken across the cut since it was last heard.
 constexpr Duration kBrakeAfterUnanswered = 500ms;

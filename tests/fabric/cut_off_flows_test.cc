@@ -1,10 +1,7 @@
-// When a UDP flow that is cut off from its host gets its error.
+// A UDP flow beside a split is neither told of it nor held up by it.
 #include <gtest/gtest.h>
 
-#include "lab/rules/socket_marks.h"
-#include "packet/parse.h"
 #include "tests/fabric/wired_fabric.h"
-#include "tests/known_issue.h"
 
 namespace ff {
 namespace {
@@ -19,38 +16,26 @@ Flow open_flow(WiredFabric& fabric, bool far) {
   }
 }
 
-// The site is cut off, and the router leaves the client there. It sends every 450 ms. A real loop dates a
-// packet from the start of the sleep that the packet ends.
-size_t errors_after(int packets, bool counts_ids) {
+TEST(CutOffFlows, OneThatIsLeftAtAnIsolatedSiteGetsNoErrorAndGoesOn) {
   WiredFabric fabric;
   const Flow flow = open_flow(fabric, /*far=*/true);
   fabric.frozen = {2, 3, 5, 6};
   fabric.to_players.clear();
-  for (int sent = 0; sent < packets; ++sent) {
-    Owned owned = udp_packet(flow);
-    if (counts_ids) lab::mark_as_linux(owned, flow.is_v4(), /*socket=*/1, sent);
-    const Bytes packet = owned;
+  for (int sent = 0; sent < 10; ++sent) {
     fabric.run_for(450ms);
-    fabric.forwarder(1).on_player_packets({&packet, 1}, fabric.now - 20ms, fabric.now);
+    fabric.from_player(1, udp_packet(flow));
   }
-  for (const Bytes answer : fabric.to_players)
-    EXPECT_TRUE(parse_packet(answer, Direction::kToClient).is_port_unreachable());
-  return fabric.to_players.size();
+  fabric.run_for(1s);
+  fabric.frozen = {};
+  fabric.run_for(100ms);
+  fabric.to_servers.clear();
+  fabric.from_player(1, udp_packet(flow));
+  fabric.run_for(900ms);
+  EXPECT_EQ(fabric.to_players.size(), 0);
+  EXPECT_EQ(fabric.to_servers.size(), 1);
 }
 
-// With no ids it may have been served in each pause, until the router has followed the site's lowered route:
-// Stays.APauseEndsOneWhileTheRouterFollowsALoweredRoute.
-TEST(CutOffFlows, ASparseOneIsAnsweredThoughItsPacketsEndTheForwardersSleeps) {
-  EXPECT_EQ(errors_after(4, /*counts_ids=*/true), 1);
-  EXPECT_EQ(errors_after(7, /*counts_ids=*/false), 1);
-}
-
-TEST(KnownIssueDeadlines, ASparseClientThatIsLeftAtAnIsolatedSiteIsResetInTime) {
-  expect_known_issue("reset late",
-                     [] { EXPECT_EQ(errors_after(4, /*counts_ids=*/false), 1) << "reset late"; });
-}
-
-TEST(CutOffFlows, DatagramsThatWaitAtTheGateOutlastItsHandover) {
+TEST(CutOffFlows, OneThatReachesItsHostAfterAPauseIsServedAtOnce) {
   WiredFabric fabric;
   const Flow flow = open_flow(fabric, /*far=*/false);
   fabric.frozen = {2, 3, 5, 6};
@@ -58,9 +43,6 @@ TEST(CutOffFlows, DatagramsThatWaitAtTheGateOutlastItsHandover) {
   fabric.to_servers.clear();
   for (int sent = 0; sent < 2; ++sent) fabric.from_player(1, udp_packet(flow));
   fabric.run_for(20ms);
-  ASSERT_EQ(fabric.to_servers.size(), 0);
-  fabric.hand_over(4);
-  fabric.run_for(500ms);
   EXPECT_EQ(fabric.to_servers.size(), 2);
 }
 

@@ -93,6 +93,14 @@ def forged_histories(record):
             dataclasses.replace(calm, events=[split], attempts=[stayer]),
             victim.conn,
         )
+        if "voice" in (group["name"] for group in record.plan.traffic):
+            waiter = dataclasses.replace(forged, group="voice", end="reset")
+            yield (
+                "survival",
+                "a UDP flow is reset across a split",
+                dataclasses.replace(calm, events=[split], attempts=[waiter]),
+                victim.conn,
+            )
     if record.plan.exact:  # The real faults must not excuse a bystander either.
         yield (
             "survival",

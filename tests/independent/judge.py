@@ -9,6 +9,7 @@ MOST_ADDED_S = 1
 MOST_ANSWER_S = 2
 LONG_OUTAGE_S = 1
 SUSPICION_S = 0.25
+KNOWN_S = 0.4  # Of a split, to every site.
 LONGEST_FIRST_RESEND_S = 0.4
 RESEND_AND_PATH_S = 0.13
 DRAIN_S = 2
@@ -156,9 +157,29 @@ class Judge:
         )
         return not may_have_moved and (site in side) == (attempt.visits[0].site in side)
 
+    def is_udp(self, attempt: Attempt) -> bool:
+        return self.groups[attempt.group].get("protocol") == "udp"
+
+    def is_even(self, event: Event) -> bool:
+        return 2 * len(event.keys.get("sites", [])) == self.topology["sites"]
+
+    def must_wait(self, attempt: Attempt, recent: list[Event]) -> bool:
+        """Whether it is a UDP flow, and the only cut leaves neither side the majority to call a host dead."""
+        cuts = [event for event in recent if event.do in CUTS or event.do == "link_cut"]
+        return self.is_udp(attempt) and len(cuts) == 1 and self.is_even(cuts[0])
+
+    def answer_owed_from(self, attempt: Attempt) -> float:
+        """A new UDP flow waits out an even split on a used tuple, or if its round may have won unheard."""
+        owed = attempt.first_sent
+        for split in filter(self.is_even, self.during(attempt) if self.is_udp(attempt) else []):
+            last = split.until if self.groups[attempt.group].get("port_reuse") else split.at + KNOWN_S
+            if split.at - MOST_ADDED_S < attempt.first_sent < last:
+                owed = max(owed, split.until)
+        return owed
+
     def may_be_reset(self, attempt):
         recent = [event for event in self.during(attempt) if attempt.ended <= event.until + MOST_ANSWER_S]
-        if self.kept_to_its_half(attempt, recent):
+        if self.kept_to_its_half(attempt, recent) or self.must_wait(attempt, recent):
             recent = [event for event in recent if event.do != "partition"]
         outages = [event for event in recent if self.separates(event, attempt)]
         if not self.record.plan.exact:  # With another fault, a cut may leave no way round.
@@ -221,19 +242,19 @@ class Judge:
         return None
 
     def partition(self, attempt):
-        """When the sites split evenly, an active connection that crosses the split is reset."""
-        if not self.record.plan.exact or not attempt.sites or attempt.group not in ("match", "voice"):
+        """When the sites split evenly, an active TCP connection that crosses the split is reset."""
+        if not self.record.plan.exact or not attempt.sites or attempt.group != "match":
             return None
         for event in self.during(attempt):
-            is_even = 2 * len(event.keys.get("sites", [])) == self.topology["sites"]
             due = event.at + MOST_ANSWER_S
             spans = attempt.established < event.at and due < min(attempt.ended, event.until)
-            if is_even and spans and self.stayed_put(attempt) and self.separates(event, attempt):
+            if self.is_even(event) and spans and self.stayed_put(attempt) and self.separates(event, attempt):
                 return f"it was cut off at {event.at:.3f} s, and not reset within 2 s"
         return None
 
     def answer(self, attempt):
-        if answer_s(attempt) > MOST_ANSWER_S + self.grace_s:
+        waited_out_s = self.answer_owed_from(attempt) - attempt.first_sent
+        if answer_s(attempt) - waited_out_s > MOST_ANSWER_S + self.grace_s:
             return f"neither accepted nor refused for {answer_s(attempt):.3f} s"
         return None
 

@@ -90,44 +90,47 @@ class FarPlayer : public testing::Test {
                .established = kStart};
 };
 
-TEST_F(FarPlayer, AUdpFlowsUnansweredSecondTryAtAnIsolatedSiteIsAKnownIssueAndNoExcuse) {
+TEST_F(FarPlayer, AUdpFlowAtAnIsolatedSiteIsOwedItsAnswerFromItsFirstTryElsewhere) {
   happen({.action = Action::kSiteIsolate, .site = 1, .for_ms = 3000}, 10ms);
   story_ = {.is_udp = true, .client_rtt = 40ms, .syn_retry = 1s, .first_sent = kStart};
-  story_.note_site(1, kStart + 20ms);
-  EXPECT_FALSE(waited_for_a_refusable_try(story_, kStart + 2100ms, record_));
-  story_.note_site(1, kStart + 1020ms);
-  EXPECT_FALSE(excuses_answer(2100ms));
-  EXPECT_TRUE(waited_for_a_refusable_try(story_, kStart + 3000ms, record_));
-  EXPECT_FALSE(waited_for_a_refusable_try(story_, kStart + 3001ms, record_));
+  for (const Duration at : {20ms, 1020ms}) story_.note_site(1, kStart + at);
+  story_.note_site(0, kStart + 2020ms);
+  EXPECT_EQ(answer_owed_from(story_, record_), kStart + 2s);
+  story_.is_udp = false;
+  EXPECT_EQ(answer_owed_from(story_, record_), kStart);
 }
 
-TEST(TryThatCounts, IsTheFirstUnlessALaterOneCouldBeAnOpenFlows) {
-  const auto counts = [](const std::vector<bool>& side, Duration first, size_t site, size_t next_site,
-                         Duration gap = 1s) {
-    const std::vector<Try> tries{{kStart + first, site}, {kStart + first + gap, next_site}};
-    return try_that_counts(tries, {kStart, kStart + 4s, side, 20ms});
-  };
+// The split lasts 4 s. A flow tries at its first site, and from `moves_at` on at site 1.
+size_t counts(const std::vector<bool>& side, Duration first, Duration moves_at, bool is_reused = false) {
+  std::vector<Try> tries;
+  for (Duration at = first; at < first + 5s; at += 1s)
+    tries.push_back({kStart + at, at < moves_at ? 0U : 1U});
+  return try_that_counts(tries, {kStart, kStart + 4s, side, 20ms}, is_reused);
+}
+
+TEST(TryThatCounts, InAnEvenSplitIsTheFirstUnlessAHostBeyondMayHaveTheFlow) {
   const std::vector<bool> even{true, true, false, false};
-  EXPECT_EQ(counts(even, 319ms, 0, 1), 1U);
-  EXPECT_EQ(counts(even, 320ms, 0, 1), 0U);
-  EXPECT_EQ(counts(even, 0ms, 0, 0), 1U);
-  EXPECT_EQ(counts(even, 0ms, 0, 1, 100ms), 0U);
-  EXPECT_EQ(counts(even, -1001ms, 0, 1), 0U);
-  const std::vector<bool> uneven{true, false, false};
-  EXPECT_EQ(counts(uneven, 499ms, 0, 0), 1U);
-  EXPECT_EQ(counts(uneven, 500ms, 0, 0), 0U);
-  EXPECT_EQ(counts(uneven, 0ms, 0, 1), 0U);
+  EXPECT_EQ(counts(even, 319ms, 1s), 4U);
+  EXPECT_EQ(counts(even, 320ms, 1s), 0U);
+  EXPECT_EQ(counts(even, 320ms, 1s, /*is_reused=*/true), 4U);
+  EXPECT_EQ(counts(even, 3100ms, 1h, /*is_reused=*/true), 0U) << "the split ends in time";
+  EXPECT_EQ(counts(even, -1000ms, 1h), 5U) << "it is still waiting";
+  EXPECT_EQ(counts(even, -2100ms, 1h), 0U) << "its answer was overdue before the split";
 }
 
-// An error that answers no packet could end the tuple's next flow beyond the split.
-TEST(TryThatCounts, OnAReusedTupleIsTheFirstUnlessTheSecondShowsNoStay) {
-  const auto counts = [](Duration first, Duration gap) {
-    const std::vector<Try> tries{{kStart + first, 0}, {kStart + first + gap, 0}};
-    return try_that_counts(tries, {kStart, kStart + 4s, {true, true, false, false}, 20ms},
-                           /*is_reused=*/true);
-  };
-  EXPECT_EQ(counts(500ms, 995ms), 0U);
-  EXPECT_EQ(counts(500ms, 994ms), 1U);
+TEST(TryThatCounts, InAnUnevenSplitIsTheFirstUnlessTheFlowIsLeftAtTheMinority) {
+  const std::vector<bool> uneven{true, false, false};
+  EXPECT_EQ(counts(uneven, 0ms, 0s), 0U);
+  EXPECT_EQ(counts(uneven, 0ms, 1s), 0U);
+  EXPECT_EQ(counts(uneven, 0ms, 2s), 2U);
+  EXPECT_EQ(counts(uneven, 0ms, 1h), 4U);
+}
+
+TEST_F(FarPlayer, APacketThatASplitTakesDoesNotWaitForItsFrozenServer) {
+  happen({.action = Action::kSitePause, .site = 0, .for_ms = 600}, 0ms);
+  EXPECT_EQ(record_.obstacle({1, 1}, story_.server, {}, kStart + 100ms).value().until, kStart + 600ms);
+  happen({.action = Action::kPartition, .sites = {0}, .for_ms = 3000}, 200ms);
+  EXPECT_EQ(record_.obstacle({1, 1}, story_.server, {}, kStart + 300ms).value().until, kNever);
 }
 
 TEST_F(FarPlayer, AResendIsLostToAFaultOnlyWhileItIsOnItsWay) {

@@ -59,33 +59,17 @@ TEST_F(Resets, AnOutageCountsFromTheOpening) {
   EXPECT_FALSE(may_be_reset(1400ms));
 }
 
-TEST_F(Resets, AUdpFlowThatInheritsTheOutageOfItsTuplesLastFlowIsWronglyReset) {
-  move(-1s, 1);
-  strike(0s, {.action = Action::kPartition, .sites = {0, 1, 2}, .for_ms = 3000});
+TEST_F(Resets, AUdpFlowThatIsOnlyCutOffMustWait) {
   story_.is_udp = true;
-  story_.established = kZero + 1500ms;
-  move(2500ms, 3);
-  EXPECT_EQ(ground_at(2520ms), std::nullopt);
-  story_.previous_server = 0;
-  story_.previous_ended = kZero + 1400ms;
-  EXPECT_FALSE(may_be_reset(2520ms));
-  EXPECT_EQ(ground_at(2520ms), Ground::kInherited);
-  story_.is_udp = false;
-  EXPECT_EQ(ground_at(2520ms), std::nullopt);
+  strike(0s, {.action = Action::kPartition, .sites = {0, 1, 2}, .for_ms = 5000});
+  EXPECT_EQ(ground_at(1500ms), std::nullopt);
+  EXPECT_EQ(ground_at(4s), std::nullopt);
 }
 
-TEST_F(Resets, NoneIsInheritedEarlyInTheOutageNorLongAfterThatFlow) {
-  move(-1s, 1);
-  strike(0s, {.action = Action::kPartition, .sites = {0, 1, 2}, .for_ms = 5000});
+TEST_F(Resets, OneWhoseHostMostSitesHaveLostNeedNot) {
   story_.is_udp = true;
-  story_.previous_server = 0;
-  story_.previous_ended = kZero + 100ms;
-  story_.established = kZero + 200ms;
-  move(300ms, 3);
-  move(350ms, 1);
-  EXPECT_EQ(ground_at(400ms), std::nullopt);
-  move(4200ms, 4);
-  EXPECT_EQ(ground_at(4220ms), std::nullopt);
+  strike(0s, {.action = Action::kPartition, .sites = {0, 1}, .for_ms = 5000});
+  EXPECT_EQ(ground_at(1500ms), Ground::kHostLost);
 }
 
 TEST_F(Resets, TwoShortVisitsToACutOffSiteAllowNone) {

@@ -40,15 +40,36 @@ Figures run_resetting_after(Scenario scenario, Duration after) {
   return fabric.run();
 }
 
-TEST(Split, ACrossingConnectionMustBeResetWithinTwoSeconds) {
-  for (const auto protocol : {TrafficGroup::Protocol::kTcp, TrafficGroup::Protocol::kUdp}) {
-    const Figures in_time = run_resetting_after(split(protocol), 1800ms);
-    EXPECT_EQ(in_time.violations(), 0) << testing::PrintToString(in_time.examples);
-    EXPECT_GT(in_time[Count::kReset], 100);
-    for (const Duration after : {Duration{2050ms}, Duration{1h}}) {
-      EXPECT_EQ(run_resetting_after(split(protocol), after)[Count::kBlackholed], in_time[Count::kReset]);
-    }
-  }
+TEST(Split, ACrossingTcpConnectionMustBeResetWithinTwoSeconds) {
+  const Figures in_time = run_resetting_after(split(), 1800ms);
+  EXPECT_EQ(in_time.violations(), 0) << testing::PrintToString(in_time.examples);
+  EXPECT_GT(in_time[Count::kReset], 100);
+  for (const Duration after : {Duration{2050ms}, Duration{1h}})
+    EXPECT_EQ(run_resetting_after(split(), after)[Count::kBlackholed], in_time[Count::kReset]);
+}
+
+TEST(Split, ACrossingUdpFlowMustGetNoErrorAndGoOn) {
+  const Scenario scenario = split(TrafficGroup::Protocol::kUdp);
+  const Figures waited = run_resetting_after(scenario, 1h);
+  EXPECT_EQ(waited.violations(), 0) << testing::PrintToString(waited.examples);
+  const Figures ended = run_resetting_after(scenario, 1800ms);
+  EXPECT_GT(ended[Count::kReset], 100);
+  EXPECT_EQ(ended[Count::kBroken], ended[Count::kReset]);
+
+  Scenario longer = scenario;
+  longer.duration_ms = 8000;
+  StandIn slow(longer);
+  slow.spoil = [&](StandIn::Passage& passage) {
+    if (slow.time() >= kSplitAt + 4s && slow.time() < kSplitAt + 5200ms) passage.is_dropped = true;
+  };
+  EXPECT_GE(slow.run()[Count::kLate], ended[Count::kReset]);
+}
+
+TEST(Split, AUdpFlowIsOwedItsErrorOnceMostSitesHaveLostItsHost) {
+  Scenario scenario = split(TrafficGroup::Protocol::kUdp);
+  scenario.events = {{.action = Action::kSiteIsolate, .at_ms = 1000, .site = 0, .for_ms = 4000}};
+  EXPECT_GT(run_resetting_after(scenario, 1h)[Count::kBlackholed], 30);
+  EXPECT_EQ(run_resetting_after(scenario, 1800ms)[Count::kBlackholed], 0);
 }
 
 TEST(Split, SoMustOneBehindAnyOtherLastingOutage) {

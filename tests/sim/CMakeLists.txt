@@ -7,18 +7,14 @@ gtest_discover_tests(test_sim DISCOVERY_MODE PRE_TEST PROPERTIES LABELS sim)
 # Any change gives the seeds other runs, so each known issue has a bound: journal/bounded-known-issues.md.
 set(wrong_resets
     --allow KnownIssueResets.AClientThatVisitsACutOffSiteTwiceGoesOn:2
-    --allow KnownIssueResets.AUdpFlowWithNoMarksInheritsNoStay:1
     --allow KnownIssueResets.UdpFlowsOfAnIsolatedSiteGoOn:1)
 add_test(NAME sim.quick_seeds COMMAND flowfabric simulate --seed 1 --runs 260 --jobs 2 ${wrong_resets}
     --allow KnownIssueDeadlines.ASparseClientAcrossASplitIsResetInTime:2
-    --allow KnownIssueDeadlines.AUdpFlowThatOpensInACutIsAnsweredInTime:3
     --allow KnownIssueRefusals.NewcomersAreAcceptedAfterADeathBesideLostMachines:1)
 # One forwarder registers long before the others. It never ends if its moved packets multiply.
 add_test(NAME sim.late_registrations COMMAND flowfabric simulate --seed 41040638)
 add_test(NAME sim.cut_seeds COMMAND flowfabric simulate --seed 1 --runs 60 --kind cut ${wrong_resets}
-    --allow KnownIssueDeadlines.ASparseUdpFlowOnAHeldTupleInASplitIsAnsweredInTime:1
-    --allow KnownIssueDeadlines.ASparseClientAcrossASplitIsResetInTime:4
-    --allow KnownIssueDeadlines.AUdpFlowThatOpensInACutIsAnsweredInTime:2)
+    --allow KnownIssueDeadlines.ASparseClientAcrossASplitIsResetInTime:4)
 add_test(NAME sim.broken_path_seeds COMMAND flowfabric simulate --seed 1 --runs 60 --kind broken-path)
 add_test(NAME sim.mutants_apply COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/find_mutants.py --check)
 set_tests_properties(sim.quick_seeds sim.cut_seeds sim.broken_path_seeds sim.mutants_apply PROPERTIES LABELS sim)

@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "tests/known_issue.h"
+#include "tests/sim/mending.h"
 #include "tests/sim/stage.h"
 
 namespace ff::lab::sim {
@@ -65,7 +66,7 @@ struct AttemptStage : Stage {
 
 // The split takes the first round's answers, and leaves votes for hosts beyond it. Site 1 then sees one
 // packet of each flow, whether that is a second try or a packet of a flow that opened at the last moment.
-TEST(Attempts, ASecondTryAtAnotherSiteIsToldFromAnOpenFlowByItsThird) {
+TEST(Attempts, ASecondTryAtAnotherSiteWaitsLikeAnOpenFlow) {
   for (const bool opened : {false, true}) {
     AttemptStage stage(4, 1s);
     stage.world.plan.traffic.punctual = true;
@@ -87,59 +88,30 @@ TEST(Attempts, ASecondTryAtAnotherSiteIsToldFromAnOpenFlowByItsThird) {
     if (opened) stage.pass_through(2, clients);
     stage.run_for(1s);
     EXPECT_EQ(stage.reset(), 0);
-    EXPECT_TRUE(opened ? stage.open() > std::ssize(clients) / 2 : stage.unanswered() == 0) << opened;
+    EXPECT_GT(opened ? stage.open() : stage.unanswered(), opened ? std::ssize(clients) / 2 : 0) << opened;
+    udp_flows_that_go_on(stage);
   }
 }
 
-// The first try comes before the split is suspected, so its round leaves the same votes. But their age shows
-// that it cannot have won.
-// Returns how many flows have no answer by `due`.
-ptrdiff_t unanswered_of_those_begun_in_a_split(Duration begun_after, Duration due) {
-  AttemptStage stage(4, 1s);
-  stage.world.plan.traffic.punctual = true;
-  stage.send_everyone_to(0);
-  stage.split();
-  stage.run_for(begun_after);
-  stage.players.connect_newcomers(kFlows);
-  stage.run_for(500ms);
-  stage.send_everyone_to(1);
-  stage.run_for(due - 500ms);
-  return stage.unanswered();
-}
-
-// A second try that comes before the split has outlasted any stall draws no error, so the third must.
-TEST(Attempts, ButNotIfTheFirstCameInTheSplit) {
-  for (Duration begun_after = 80ms; begun_after <= 200ms; begun_after += 40ms) {
-    const Duration due = begun_after < 200ms ? 2150ms : 1500ms;
-    EXPECT_EQ(unanswered_of_those_begun_in_a_split(begun_after, due), 0) << begun_after / 1ms;
+// The first try comes before the split is suspected, so its round leaves the same votes. They may stay at one
+// site, near or far from the others.
+TEST(Attempts, SoDoesOneWhoseFirstCameEarlyInTheSplit) {
+  for (const auto& [one_way, next_site] : {std::pair<Duration, SiteId>(20ms, 1), {20ms, 0}, {80ms, 0}}) {
+    for (const Duration begun_after : {80ms, 120ms, 160ms, 210ms}) {
+      AttemptStage stage(4, 1s, one_way);
+      stage.world.plan.traffic.punctual = true;
+      stage.send_everyone_to(0);
+      stage.split();
+      stage.run_for(begun_after);
+      stage.players.connect_newcomers(kFlows);
+      stage.run_for(500ms);
+      stage.send_everyone_to(next_site);
+      stage.run_for(2s);
+      const ptrdiff_t waiting = stage.unanswered();
+      EXPECT_EQ(udp_flows_that_go_on(stage), waiting);
+      EXPECT_LT(waiting, kFlows) << "those with votes for hosts in sight are refused";
+    }
   }
-}
-
-// The price of sending no error unasked. The votes' age might tell this run from one that needs that rule.
-TEST(KnownIssueDeadlines, AUdpFlowWhoseSecondTryIsEarlyInASplitIsAnsweredInTime) {
-  for (const Duration begun_after : {80ms, 120ms, 160ms}) {
-    SCOPED_TRACE(begun_after / 1ms);
-    const ptrdiff_t unanswered = unanswered_of_those_begun_in_a_split(begun_after, 2s);
-    expect_known_issue("had no answer", [&] { EXPECT_EQ(unanswered, 0) << "flows had no answer"; });
-  }
-}
-
-// They stay at one site. From afar, a repair just before their second tries would not have been heard yet.
-TEST(KnownIssueDeadlines, AUdpFlowThatBeginsAsFarSitesSplitIsAnsweredInTime) {
-  const auto unanswered = [](Duration one_way, Duration due) {
-    AttemptStage stage(4, 1s, one_way);
-    stage.world.plan.traffic.punctual = true;
-    stage.send_everyone_to(0);
-    stage.split();
-    stage.run_for(210ms);
-    stage.players.connect_newcomers(kFlows);
-    stage.run_for(due);
-    return stage.unanswered();
-  };
-  EXPECT_EQ(unanswered(20ms, 1500ms), 0);
-  EXPECT_EQ(unanswered(80ms, 2250ms), 0);
-  const ptrdiff_t late = unanswered(80ms, 2s);
-  expect_known_issue("had no answer", [&] { EXPECT_EQ(late, 0) << "flows had no answer"; });
 }
 
 // The hosts are cut off as the flows are admitted, and may be back just before the refusals are due.
@@ -345,29 +317,19 @@ std::vector<Client*> hide_hosts_by_a_split(AttemptStage& stage, Duration split_a
   return clients;
 }
 
-// Only the client's next packets tell, and one must come once the split has outlasted any stall.
-TEST(Attempts, OneWhoseHostsCouldNotBeAskedIsToldFromAnOpenFlowByItsNextTries) {
+TEST(Attempts, OneWhoseHostsCouldNotBeAskedWaitsLikeAnOpenFlow) {
   for (Duration split_after = 850ms; split_after < 975ms; split_after += 25ms) {
     for (const bool opened : {false, true}) {
       AttemptStage stage(4, 6s);
       const std::vector<Client*> clients = hide_hosts_by_a_split(stage, split_after, opened);
       stage.run_for(split_after + 1150ms - 2s);
-      if (split_after >= 900ms) stage.pass_through(opened ? 2 : 0, clients);
+      stage.pass_through(opened ? 2 : 0, clients);
       stage.run_for(100ms);
       EXPECT_EQ(stage.reset(), 0) << split_after / 1ms;
-      EXPECT_EQ(stage.unanswered(), 0) << split_after / 1ms;
+      stage.send_everyone_to(2);  // Site 0's table messages are still held up.
+      const ptrdiff_t go_on = udp_flows_that_go_on(stage);
+      EXPECT_TRUE(opened ? go_on == kFlows : stage.unanswered() == 0) << split_after / 1ms;
     }
-  }
-}
-
-// Also the price of sending no error unasked. No run is known that looks the same, and needs that rule.
-TEST(KnownIssueDeadlines, AUdpFlowWhoseLastTryIsEarlyInASplitIsAnswered) {
-  for (const Duration split_after : {900ms, 925ms, 950ms}) {
-    SCOPED_TRACE(split_after / 1ms);
-    AttemptStage stage(4, 6s);
-    hide_hosts_by_a_split(stage, split_after, /*opened=*/false);
-    stage.run_for(split_after + 1250ms - 2s);
-    expect_known_issue("had no answer", [&] { EXPECT_EQ(stage.unanswered(), 0) << "flows had no answer"; });
   }
 }
 
@@ -408,18 +370,20 @@ TEST(Attempts, ASecondTryEarlyInASplitIsRefusedWithoutAThird) {
   EXPECT_EQ(stage.unanswered(), 0);
 }
 
-// No sooner, or it would end UnseenClients.AnEarlierTryOpensAFlowLateWhileItIsAtALongIsolatedSite.
-TEST(Attempts, ASiteThatHasLongBeenIsolatedRefusesAClientThatStays) {
+// A refusal would end UnseenClients.AnEarlierTryOpensAFlowLateWhileItIsAtALongIsolatedSite.
+TEST(Attempts, ASiteThatHasLongBeenIsolatedOpensAClientThatStaysOnceItIsBack) {
   for (const Duration gap : {1000ms, 50ms}) {
-    AttemptStage stage(3, gap);
-    stage.world.plan.traffic.punctual = true;
-    stage.world.plan.convergence = 10s;
-    stage.send_everyone_to(0);
-    for (const SiteId peer : {1, 2}) stage.cut(0, peer);
-    stage.run_for(1500ms);
-    stage.players.connect_newcomers(kFlows);
-    stage.run_for(1900ms);
-    EXPECT_EQ(stage.unanswered(), 0);
+    for (Duration waits = 2s; waits < 3s; waits += 250ms) {
+      AttemptStage stage(3, gap);
+      stage.world.plan.traffic.punctual = true;
+      stage.world.plan.convergence = 10s;
+      stage.send_everyone_to(0);
+      for (const SiteId peer : {1, 2}) stage.cut(0, peer);
+      stage.run_for(1500ms);
+      stage.players.connect_newcomers(kFlows);
+      stage.run_for(waits + 100ms);
+      EXPECT_EQ(udp_flows_that_go_on(stage), kFlows) << gap / 1ms << " " << waits / 1ms;
+    }
   }
 }
 
@@ -697,9 +661,9 @@ TEST(Attempts, AHostSendsNoRefusalThatHasStraggled) {
   EXPECT_EQ(stage.open(), kFlows);
 }
 
-// Site 0's rounds fail, the flows open through site 2, and site 0 resets them when they come back across a
-// split. Its lookups end only with the split, when each tuple has a new flow.
-TEST(CutOff, AFailedRoundIsNotRefusedOnceItsClientHasBeenReset) {
+// Site 0's rounds fail, the flows open through site 2, and they come back to site 0 across a split.
+// Its lookups end only with the split, when each tuple has a new flow.
+TEST(CutOff, AFailedRoundIsNotRefusedOnceItsClientHasLeft) {
   AttemptStage stage(4, 100ms);
   stage.world.plan.convergence = 10s;
   for (Host& host : stage.fleet.hosts) host.set_backend(0, 100, /*draining=*/host.node().site != 2);
@@ -715,8 +679,9 @@ TEST(CutOff, AFailedRoundIsNotRefusedOnceItsClientHasBeenReset) {
   stage.lag(0, Channel::kTable, 0s);
   stage.send_everyone_to(0);
   stage.run_for(1500ms);
-  ASSERT_EQ(stage.reset(), kFlows);
+  ASSERT_EQ(stage.open(), kFlows);
 
+  stage.players.close_all();
   stage.send_everyone_to(2);
   for (const Client* client : clients) stage.players.reconnect(client->connection());
   stage.run_for(500ms);

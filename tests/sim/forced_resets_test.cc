@@ -5,6 +5,7 @@
 #include "lab/rules/known_issues.h"
 #include "lab/rules/socket_marks.h"
 #include "tests/known_issue.h"
+#include "tests/sim/mending.h"
 #include "tests/sim/steered.h"
 
 namespace ff::lab::sim {
@@ -36,17 +37,6 @@ struct Forced : Steered {
     mark_as_linux(space, one.flow.is_v4(), one.number, index + 1);
     fleet.forwarders[site].receive_from_player(copy_of(packet));
   }
-  // More than the site's forwarder keeps fingerprints of. They are for no service, and go no further.
-  void flood_with_datagrams(SiteId site, Flow flow) {
-    flow.service.port = 9;
-    for (uint32_t number = 0; number < 1'200'000; ++number) {
-      flow.client.port = static_cast<uint16_t>(1024 + number % 60'000);
-      PacketSpace space;
-      const Bytes packet = build_udp(space, flow, Direction::kToServer, {});
-      mark_as_linux(space, flow.is_v4(), 0, number / 60'000);
-      fleet.forwarders[site].receive_from_player(copy_of(packet));
-    }
-  }
   // The checks have no name for some of these resets, and excuse others.
   void expect_no_finding_but(Breach breach, std::string_view known_issue = {}) const {
     for (const Finding& finding : world.findings.all()) {
@@ -57,19 +47,13 @@ struct Forced : Steered {
   ptrdiff_t findings_of(std::string_view known_issue) const {
     return std::ranges::count(world.findings.all(), known_issue, &Finding::known_issue);
   }
-  // Of the flows that have followed another on their tuple.
-  ptrdiff_t next_flows_reset(std::optional<bool> v4 = std::nullopt) const {
-    return std::ranges::count_if(world.history.connections(), [&](const Connection& one) {
-      return one.previous != nullptr && one.established && one.reset_by_fabric && v4 != !one.flow.is_v4();
-    });
+  // The split has ended no flow, and those that have not closed go on after it.
+  void expect_all_to_go_on() {
+    EXPECT_EQ(udp_flows_that_go_on(*this), 48);
+    EXPECT_EQ(reset(), 0);
+    EXPECT_TRUE(world.findings.all().empty());
   }
 };
-
-Flow v4_flow_of(const std::vector<Client*>& clients) {
-  return (*std::ranges::find_if(clients, [](const Client* one) { return one->connection().flow.is_v4(); }))
-      ->connection()
-      .flow;
-}
 
 void expect_wrong_resets(ptrdiff_t resets, ptrdiff_t in_the_control) {
   EXPECT_EQ(in_the_control, 0);
@@ -77,7 +61,30 @@ void expect_wrong_resets(ptrdiff_t resets, ptrdiff_t in_the_control) {
                      [&] { EXPECT_EQ(resets, 0) << "live connections were reset"; });
 }
 
-// The isolated site serves them all along, and the cut ends before the router has moved anybody.
+// Site 0 is cut off, and goes on serving its flows. Some begin there 900 ms into the cut, on the ports of
+// flows that have just ended, and the router then takes everybody away. Returns how many of those are reset.
+ptrdiff_t reset_on_reused_ports_in_an_isolation(Duration cut_for) {
+  Forced stage(punctual_plan({1, 1, 1}, /*udp=*/1, 100ms, Kind::kCut));
+  const std::vector<Client*> clients = stage.connect_at(0, 1s);
+  stage.set_split(1, true);
+  stage.run_for(900ms);
+  stage.reconnect_at_first_site(clients);
+  stage.run_for(100ms);
+  stage.stay_at(1, cut_for - 1s);
+  stage.set_split(1, false);
+  stage.run_for(2s);
+  stage.expect_no_finding_but(Breach::kWrongUdpReset, known_issue::kUnheardFlow);
+  EXPECT_EQ(stage.findings_of(known_issue::kUnheardFlow), stage.reset());
+  return stage.reset();
+}
+
+TEST(ReusedPorts, AUdpFlowThatBeginsInAnIsolationOutlivesTheSitesVerdict) {
+  for (Duration cut_for = 1100ms; cut_for <= 1450ms; cut_for += 50ms)
+    EXPECT_EQ(reset_on_reused_ports_in_an_isolation(cut_for), 0) << cut_for / 1ms;
+}
+
+// The isolated site serves them all along, and the cut ends before the router has moved anybody. To the
+// others it looks dead, and so it does for the flows that have opened there in the cut.
 TEST(KnownIssueResets, UdpFlowsOfAnIsolatedSiteGoOn) {
   const auto play = [](Duration cut_for) {
     Forced stage(punctual_plan({1, 1, 1}, /*udp=*/1, 100ms, Kind::kCut));
@@ -91,80 +98,60 @@ TEST(KnownIssueResets, UdpFlowsOfAnIsolatedSiteGoOn) {
     return stage.reset();
   };
   expect_wrong_resets(play(2s), play(900ms));
+  expect_wrong_resets(reset_on_reused_ports_in_an_isolation(1800ms), 0);
 }
 
-// The last flow ends just after the packet that draws its error, at a site that is far from the client. The
-// sites from `first_far` on are cut off. With `moves_after`, it comes there only that long after the cut.
-ptrdiff_t reset_by_the_last_flows_error(SiteId first_far, Duration ends_after, bool marks,
-                                        std::optional<Duration> moves_after = std::nullopt) {
-  Plan plan = punctual_plan({1, 1, 1, 1}, /*udp=*/1, 100ms, Kind::kCut);
-  plan.traffic.marks = marks;
-  for (SiteId site = 0; site < 4; ++site)
-    plan.sites[site].delay_to[site ^ 2] = plan.sites[site].delay_to[site ^ 3] = 60ms;
-  Forced stage(std::move(plan));
-  const std::vector<Client*> clients = stage.connect_at(moves_after ? 0 : first_far, 2s);
-  stage.set_split(first_far, true);
-  if (moves_after) {
-    stage.run_for(*moves_after);
-    stage.stay_at(first_far, {});
-  }
-  stage.run_for(ends_after);
-  stage.reconnect_at_first_site(clients);
-  stage.run_for(2s);
-  stage.expect_no_finding_but(Breach::kWrongUdpReset, known_issue::kInheritedReset);
-  return stage.next_flows_reset();
-}
-
-TEST(ReusedPorts, AUdpFlowOutlivesTheErrorOfItsTuplesLastFlow) {
-  for (Duration ends_after = 900ms; ends_after <= 1500ms; ends_after += 50ms) {
-    for (const bool marks : {false, true})
-      EXPECT_EQ(reset_by_the_last_flows_error(2, ends_after, marks), 0) << ends_after / 1ms;
-  }
-}
-
-// The router has left the last flow at an isolated site for over 1.5 s.
-TEST(ReusedPorts, AUdpFlowOutlivesAnIsolatedSitesErrorForItsTuplesLastFlow) {
+// The last flow is at a site that is far from the client, and ends about when a stay would be over. The sites
+// from `first_far` on are cut off. With `moves_after`, it comes there only that long after the cut.
+void expect_the_next_flow_to_go_on(SiteId first_far, std::optional<Duration> moves_after = std::nullopt) {
   for (Duration ends_after = 900ms; ends_after <= 1700ms; ends_after += 50ms) {
-    for (const bool marks : {false, true})
-      EXPECT_EQ(reset_by_the_last_flows_error(3, ends_after, marks), 0) << ends_after / 1ms;
+    for (const bool marks : {false, true}) {
+      SCOPED_TRACE(fmt::format("{} ms, {}", ends_after / 1ms, marks));
+      Plan plan = punctual_plan({1, 1, 1, 1}, /*udp=*/1, 100ms, Kind::kCut);
+      plan.traffic.marks = marks;
+      for (SiteId site = 0; site < 4; ++site)
+        plan.sites[site].delay_to[site ^ 2] = plan.sites[site].delay_to[site ^ 3] = 60ms;
+      Forced stage(std::move(plan));
+      const std::vector<Client*> clients = stage.connect_at(moves_after ? 0 : first_far, 2s);
+      stage.set_split(first_far, true);
+      if (moves_after) {
+        stage.run_for(*moves_after);
+        stage.stay_at(first_far, {});
+      }
+      stage.run_for(ends_after);
+      stage.reconnect_at_first_site(clients);
+      stage.run_for(2s);
+      stage.expect_all_to_go_on();
+    }
   }
 }
 
-// Its gate cannot tell it from a flow that pauses beside a dark site, which must not wait after each pause.
-TEST(KnownIssueResets, AUdpFlowOutlivesTheErrorOfALastFlowThatMovedToAnIsolatedSite) {
-  const auto play = [](Duration ends_after) {
-    return reset_by_the_last_flows_error(3, ends_after, /*marks=*/true, /*moves_after=*/5s);
-  };
-  ptrdiff_t reset = 0;
-  for (Duration ends_after = 900ms; ends_after <= 1700ms; ends_after += 50ms) reset += play(ends_after);
-  expect_wrong_resets(reset, play(500ms));
+TEST(ReusedPorts, AUdpFlowOutlivesALastFlowThatWasAcrossASplit) { expect_the_next_flow_to_go_on(2); }
+
+TEST(ReusedPorts, AUdpFlowOutlivesALastFlowThatWasLeftAtAnIsolatedSite) { expect_the_next_flow_to_go_on(3); }
+
+TEST(ReusedPorts, AUdpFlowOutlivesALastFlowThatMovedToAnIsolatedSite) {
+  expect_the_next_flow_to_go_on(3, 5s);
 }
 
 // Like ReusedPorts.ATuplesNextFlowOutlivesAShortVisitToTheLastOnesSite, but every socket's packets look
 // alike.
-TEST(KnownIssueResets, AUdpFlowWithNoMarksInheritsNoStay) {
-  const auto play = [](bool marks) {
-    Plan plan = punctual_plan({1, 1, 1, 1}, /*udp=*/1, 300ms, Kind::kCut);
-    plan.traffic.marks = marks;
-    Forced stage(std::move(plan));
-    const std::vector<Client*> clients = stage.connect_at(2, 1600ms);
-    stage.set_split(2, true);
-    stage.run_for(700ms);
-    stage.reconnect_at_first_site(clients);
-    stage.run_for(200ms);
-    stage.stay_at(2, 700ms);
-    stage.set_split(2, false);
-    stage.run_for(2s);
-    stage.expect_no_finding_but(Breach::kWrongUdpReset, known_issue::kInheritedReset);
-    return stage.next_flows_reset();
-  };
-  expect_wrong_resets(play(false), play(true));
+TEST(ReusedPorts, AUdpFlowWithNoMarksInheritsNoStay) {
+  Plan plan = punctual_plan({1, 1, 1, 1}, /*udp=*/1, 300ms, Kind::kCut);
+  plan.traffic.marks = false;
+  Forced stage(std::move(plan));
+  const std::vector<Client*> clients = stage.connect_at(2, 1600ms);
+  stage.set_split(2, true);
+  stage.run_for(700ms);
+  stage.reconnect_at_first_site(clients);
+  stage.run_for(200ms);
+  stage.stay_at(2, 700ms);
+  stage.expect_all_to_go_on();
 }
 
-// They begin at a cut-off site, and open in a short visit to the majority. The site that they come back to
-// takes their pause for jitter, and refuses flows that have been open for a moment.
-TEST(KnownIssueResets, AUdpFlowThatOpensInAShortAbsenceFromACutOffSiteGoesOn) {
-  const auto play = [](Duration away_for) {
+// They begin at a cut-off site, open in a short visit to the majority, and come back for a while.
+TEST(WaitingFlows, AUdpFlowThatOpensInAShortAbsenceFromACutOffSiteGoesOn) {
+  for (const Duration away_for : {200ms, 500ms}) {
     Plan plan = punctual_plan({1, 1, 1, 1, 1}, /*udp=*/1, 100ms, Kind::kCut);
     plan.traffic.marks = false;
     Forced stage(std::move(plan));
@@ -175,110 +162,50 @@ TEST(KnownIssueResets, AUdpFlowThatOpensInAShortAbsenceFromACutOffSiteGoesOn) {
     stage.stay_at(4, away_for);
     stage.stay_at(1, 500ms);
     stage.stay_at(4, 2s);
-    stage.expect_no_finding_but(Breach::kWrongUdpReset);
-    return std::ssize(stage.world.findings.all());
-  };
-  expect_wrong_resets(play(200ms), play(500ms));
-}
-
-enum class Copies : uint8_t { kLater, kAfterAFlood, kAtOnce };
-
-// The network delivers the last flows' packets to a site across the split, `gap` apart, while the next flows
-// are served. The last flows came through site 2.
-ptrdiff_t reset_by_late_copies(SiteId site, size_t copies, Duration gap, Copies when = Copies::kLater) {
-  Forced stage(punctual_plan({1, 1, 1, 1}, /*udp=*/1, 100ms, Kind::kCut));
-  const std::vector<Client*> clients = stage.connect_at(2, 1s);
-  stage.reconnect_at_first_site(clients);
-  if (when != Copies::kAtOnce) stage.run_for(1s);
-  if (when == Copies::kAfterAFlood) stage.flood_with_datagrams(site, v4_flow_of(clients));
-  stage.set_split(2, true);
-  stage.run_for((when == Copies::kAtOnce ? 800ms : 1s) - gap);
-  for (size_t sent = 1; sent <= copies; ++sent) {
-    stage.run_for(gap);
-    for (const Client* client : clients) stage.deliver_datagram(site, client->connection(), sent - 1);
+    stage.expect_all_to_go_on();
   }
-  stage.run_for(1s);
-  stage.expect_no_finding_but(Breach::kWrongUdpReset, known_issue::kInheritedReset);
-  return stage.next_flows_reset();
 }
 
+// The network delivers the last flows' packets to a site across the split, while the next flows are served.
+// The last flows came through site 2, and may have ended just before the split.
 TEST(ReusedPorts, AUdpFlowOutlivesLateCopiesOfItsTuplesLastFlow) {
-  EXPECT_EQ(reset_by_late_copies(2, 3, 1s), 0);
-  EXPECT_EQ(reset_by_late_copies(2, 9, 200ms), 0);
-}
-
-// That forwarder has never seen them, so they are as a live client's.
-TEST(KnownIssueResets, AUdpFlowOutlivesLatePacketsOfItsTuplesLastFlowAtAnotherSite) {
-  expect_wrong_resets(reset_by_late_copies(3, 3, 1s), reset_by_late_copies(3, 0, 1s));
-}
-
-// So are copies of a live flow's own datagrams, at a site across the split that it has never come to.
-TEST(KnownIssueResets, AUdpFlowOutlivesCopiesOfItsOwnDatagramsAcrossASplit) {
-  const auto play = [](size_t copies) {
-    Forced stage(punctual_plan({1, 1, 1, 1}, /*udp=*/1, 100ms, Kind::kCut));
-    const std::vector<Client*> clients = stage.connect_at(0, 1s);
-    stage.set_split(2, true);
-    for (size_t index = 0; index < copies; ++index) {
-      stage.run_for(1s);
-      for (const Client* client : clients) stage.deliver_datagram(3, client->connection(), index);
-    }
-    stage.run_for(1s);
-    return stage.reset();
-  };
-  expect_wrong_resets(play(3), play(1));
-}
-
-// One that has forgotten them is no wiser. To go by their ids instead would leave the flows of the next test
-// hanging.
-TEST(KnownIssueResets, AUdpFlowOutlivesLateCopiesThatABusyForwarderHasForgotten) {
-  expect_wrong_resets(reset_by_late_copies(2, 3, 1s, Copies::kAfterAFlood), reset_by_late_copies(2, 3, 1s));
-}
-
-// Like ReusedPorts.ASparseFlowIsRefusedWhicheverIdsItDraws.
-TEST(ReusedPorts, ASparseFlowIsRefusedWhicheverIdsItDrawsAtABusyForwarder) {
-  Forced stage(punctual_plan({1, 1, 1, 1}, /*udp=*/1, 700ms, Kind::kCut));
-  const std::vector<Client*> clients = stage.connect_at(2, 3s);
-  stage.flood_with_datagrams(2, v4_flow_of(clients));
-  stage.set_split(2, true);
-  stage.run_for(300ms);
-  stage.players.close_all();
-  for (const Client* client : clients) stage.players.reconnect(client->connection());
-  stage.run_for(2s);
-  for (const Connection& one : stage.world.history.connections())
-    EXPECT_TRUE(one.previous == nullptr || one.ended) << one.name();
-  EXPECT_TRUE(stage.world.findings.all().empty());
-}
-
-// Each datagram has come here before, as when only a short counter tells them apart.
-TEST(ReusedPorts, AnIpv6FlowThatRepeatsItsDatagramsIsResetInTime) {
-  for (const Duration gap : {50ms, 500ms}) {
-    Forced stage(punctual_plan({1, 1, 1, 1}, /*udp=*/1, gap, Kind::kCut));
-    std::vector<Client*> clients = stage.connect_at(2, 1s);
-    std::erase_if(clients, [](const Client* one) { return one->connection().flow.is_v4(); });
-    ASSERT_FALSE(clients.empty());
-    stage.set_split(2, true);  // So that no server gets them early.
-    for (const Client* client : clients) {
-      for (size_t index = 0; index < 200; ++index) {
-        if (index * gap > 2s) stage.deliver_datagram(2, client->connection(), index);
+  for (const SiteId site : {2, 3}) {
+    for (const auto& [copies, gap] : {std::pair<size_t, Duration>(3, 1s), {9, 200ms}}) {
+      for (const bool at_once : {false, true}) {
+        SCOPED_TRACE(fmt::format("{} {} {}", site, copies, at_once));
+        Forced stage(punctual_plan({1, 1, 1, 1}, /*udp=*/1, 100ms, Kind::kCut));
+        const std::vector<Client*> clients = stage.connect_at(2, 1s);
+        stage.reconnect_at_first_site(clients);
+        if (!at_once) stage.run_for(1s);
+        stage.set_split(2, true);
+        stage.run_for(at_once ? 800ms : 1s);
+        for (size_t index = 0; index < copies; ++index) {
+          for (const Client* client : clients) stage.deliver_datagram(site, client->connection(), index);
+          stage.run_for(gap);
+        }
+        stage.run_for(1s);
+        stage.expect_all_to_go_on();
       }
     }
-    stage.run_for(10ms);
-    stage.set_split(2, false);
-    stage.run_for(2s);
-    stage.set_split(2, true);
-    stage.run_for(2s);
-    for (const Client* client : clients) EXPECT_TRUE(client->connection().reset_by_fabric) << gap / 1ms;
   }
 }
 
-// The twin of that one: with no ids, copies that follow on from their flow are as its own repeats.
-TEST(KnownIssueResets, AnIpv6FlowOutlivesCopiesThatFollowOnFromItsTuplesLastFlow) {
-  expect_wrong_resets(reset_by_late_copies(2, 8, 200ms, Copies::kAtOnce), reset_by_late_copies(2, 8, 200ms));
+// Site 3 has never had these flows, so the copies are as a live client's packets.
+TEST(WaitingFlows, AUdpFlowOutlivesCopiesOfItsOwnDatagramsAcrossASplit) {
+  Forced stage(punctual_plan({1, 1, 1, 1}, /*udp=*/1, 100ms, Kind::kCut));
+  const std::vector<Client*> clients = stage.connect_at(0, 1s);
+  stage.set_split(2, true);
+  for (size_t index = 0; index < 3; ++index) {
+    stage.run_for(1s);
+    for (const Client* client : clients) stage.deliver_datagram(3, client->connection(), index);
+  }
+  stage.run_for(1s);
+  stage.expect_all_to_go_on();
 }
 
 // Their host's site is cut off just before it admits them, and is back when they are not yet a second old.
-ptrdiff_t reset_under_a_second_old(double udp, Duration cut_after, Duration cut_for) {
-  Plan plan = punctual_plan({1, 1, 1}, udp, 100ms, Kind::kCut);
+ptrdiff_t reset_under_a_second_old(Duration cut_after, Duration cut_for) {
+  Plan plan = punctual_plan({1, 1, 1}, /*udp=*/0, 100ms, Kind::kCut);
   for (const SiteId site : {1, 2}) plan.sites[0].delay_to[site] = plan.sites[site].delay_to[0] = 160ms;
   Forced stage(std::move(plan));
   stage.place_in(0);
@@ -292,7 +219,7 @@ ptrdiff_t reset_under_a_second_old(double udp, Duration cut_after, Duration cut_
   stage.set_split(1, false);
   const Time repaired = stage.world.now();
   stage.run_for(2s);
-  if (udp == 0) stage.expect_no_finding_but(Breach::kWrongTcpReset);
+  stage.expect_no_finding_but(Breach::kWrongTcpReset);
   return std::ranges::count_if(clients, [&](const Client* client) {
     const Connection& one = client->connection();
     return one.reset_by_fabric && one.established && repaired - *one.established < 1s;
@@ -300,17 +227,9 @@ ptrdiff_t reset_under_a_second_old(double udp, Duration cut_after, Duration cut_
 }
 
 TEST(ALateAdmit, OpensNoTcpConnectionThatIsResetWithinItsSecond) {
-  EXPECT_EQ(reset_under_a_second_old(/*udp=*/0, 450ms, 900ms), 0);
+  EXPECT_EQ(reset_under_a_second_old(450ms, 900ms), 0);
   for (Duration cut_after = 400ms; cut_after <= 900ms; cut_after += 50ms)
-    EXPECT_EQ(reset_under_a_second_old(/*udp=*/0, cut_after, 1600ms), 0) << cut_after / 1ms;
-}
-
-// Its ingress has not heard that it opened, and owes it a refusal within 2 s of its first packet.
-TEST(KnownIssueResets, AUdpFlowThatOpensAsItsHostIsCutOffGetsItsSecond) {
-  ptrdiff_t reset = 0;
-  for (Duration cut_after = 400ms; cut_after <= 900ms; cut_after += 50ms)
-    reset += reset_under_a_second_old(/*udp=*/1, cut_after, 1200ms);
-  expect_wrong_resets(reset, reset_under_a_second_old(/*udp=*/1, 450ms, 900ms));
+    EXPECT_EQ(reset_under_a_second_old(cut_after, 1600ms), 0) << cut_after / 1ms;
 }
 
 // The game server lives. But a machine that is paused with its kernel looks like one that has lost power, and

@@ -4,8 +4,6 @@
 
 #include <gtest/gtest.h>
 
-#include <ranges>
-
 #include "lab/sim/check_crowd.h"
 #include "lab/sim/check_timing.h"
 #include "tests/known_issue.h"
@@ -35,21 +33,32 @@ Incident split_evenly(Routed& stage, Duration length) {
           .division = Division{now, now + length, side, stage.world.plan.longest_delay()}};
 }
 
-// They send once a second. The router takes them across the split for single packets.
+// Between two of their packets they are on their hosts' side, where they acknowledge bytes that they had read
+// before. So site 2 sees what it would see of clients that stay, which are owed their resets in 2 s.
 TEST(KnownIssueResets, AClientThatVisitsACutOffSiteTwiceGoesOn) {
-  Steered stage(punctual_plan({1, 1, 1, 1}, /*udp=*/1, 1s, Kind::kCut));
+  Steered stage(punctual_plan({1, 1, 1, 1}, /*udp=*/0, 1h, Kind::kCut));
   stage.place_in(0);
-  stage.stay_at(0, {});
-  stage.players.connect_newcomers(48);
-  stage.run_for(1500ms);
-  split_evenly(stage, 5s);
-  for (int visit = 0; visit < 3; ++visit) {
-    stage.stay_at(0, visit == 0 ? 1400ms : 700ms);
-    stage.stay_at(2, 300ms);
-    stage.stay_at(0, {});
-    for (Client& client : stage.players.clients()) client.begin_exchange();
-  }
+  stage.stay_at(2, {});
+  stage.players.connect_newcomers(48, std::nullopt);
   stage.run_for(2s);
+  std::vector<Buffer> echoes;
+  auto send = std::move(stage.world.send_to_player);
+  stage.world.send_to_player = [&](SiteId from, Bytes bytes) {
+    echoes.push_back(copy_of(bytes));
+    send(from, bytes);
+  };
+  for (Client& client : stage.players.clients()) client.begin_exchange();
+  stage.run_for(500ms);
+  stage.world.send_to_player = [&](SiteId from, Bytes bytes) { send(from, bytes); };
+  split_evenly(stage, 5s);
+  stage.run_for(300ms);
+  for (Client& client : stage.players.clients()) client.begin_exchange();
+  stage.run_for(100ms);
+  stage.stay_at(0, {});
+  for (const Buffer& echo : echoes) send(0, echo);
+  stage.run_for(300ms);
+  stage.stay_at(2, 800ms);
+  stage.stay_at(0, 2s);
   expect_findings_of(known_issue::kResetBetweenVisits, stage);
 }
 
@@ -66,71 +75,6 @@ TEST(KnownIssueDeadlines, ASparseClientAcrossASplitIsResetInTime) {
   stage.run_for(3s);
   check_timing(stage.world, incident, incident.at);
   expect_findings_of(known_issue::kSparseClientInASplit, stage);
-
-  // UDP clients that come across, and send every 1.1 s. Stays.ASparseUdpNewcomerIsGivenTimeToBeTakenBack is
-  // their twin.
-  Steered newcomers(punctual_plan({1, 1, 1, 1}, /*udp=*/1, 1100ms, Kind::kCut));
-  newcomers.place_in(0);
-  newcomers.stay_at(0, {});
-  newcomers.players.connect_newcomers(48);
-  newcomers.run_for(2s);
-  const Incident split = split_evenly(newcomers, 5s);
-  newcomers.run_for(1s);
-  newcomers.stay_at(2, 4s);
-  check_timing(newcomers.world, split, split.at);
-  EXPECT_EQ(newcomers.reset(), 48);
-  expect_findings_of(known_issue::kSparseClientInASplit, newcomers);
-}
-
-// They try once a second: as the split begins, and then at another site.
-TEST(KnownIssueDeadlines, AUdpFlowThatOpensInACutIsAnsweredInTime) {
-  Steered stage(punctual_plan({1, 1, 1, 1}, /*udp=*/1, 1s, Kind::kCut));
-  stage.stay_at(0, {});
-  stage.players.connect_newcomers(96);
-  const Incident incident = split_evenly(stage, 4s);
-  stage.run_for(500ms);
-  stage.stay_at(1, 3500ms);
-  check_timing(stage.world, incident, stage.world.now());
-  expect_findings_of(known_issue::kUnanswerableTry, stage);
-}
-
-// The last flows have had their errors, and their hosts beyond the split still hold the tuples. The next
-// flows' third tries are just short of a newcomer's stay, and their fourth come after 2.1 s.
-TEST(KnownIssueDeadlines, ASparseUdpFlowOnAHeldTupleInASplitIsAnsweredInTime) {
-  Steered stage(punctual_plan({1, 1, 1, 1}, /*udp=*/1, 600ms, Kind::kCut));
-  stage.place_in(0);
-  stage.stay_at(2, {});
-  const std::vector<Client*> last = stage.players.connect_newcomers(16);
-  stage.run_for(2s);
-  const Incident incident = split_evenly(stage, 7s);
-  stage.run_for(2500ms);
-  ASSERT_EQ(stage.reset(), 16);
-  stage.world.plan.traffic.retransmit = 1h;
-  for (const Client* client : last) stage.players.reconnect(client->connection());
-  for (const Duration gap : {600ms, 600ms, 900ms}) {
-    stage.run_for(gap);
-    for (Client& client : stage.players.clients() | std::views::drop(last.size())) client.begin_exchange();
-  }
-  stage.run_for(2s);
-  check_timing(stage.world, incident, stage.world.now());
-  expect_findings_of(known_issue::kSparseFlowOnAHeldTuple, stage);
-}
-
-// They send steadily, on tuples that hosts beyond the split still hold. Site 3 could ask site 2 about them.
-TEST(KnownIssueDeadlines, AUdpFlowThatMovesWithinItsSideOfASplitIsAnsweredInTime) {
-  Steered stage(punctual_plan({1, 1, 1, 1}, /*udp=*/1, 100ms, Kind::kCut));
-  stage.place_in(0);
-  stage.stay_at(2, {});
-  const std::vector<Client*> last = stage.players.connect_newcomers(16);
-  stage.run_for(2s);
-  const Incident incident = split_evenly(stage, 7s);
-  stage.run_for(2500ms);
-  ASSERT_EQ(stage.reset(), 16);
-  for (const Client* client : last) stage.players.reconnect(client->connection());
-  stage.run_for(1100ms);
-  stage.stay_at(3, 2s);
-  check_timing(stage.world, incident, stage.world.now());
-  expect_findings_of(known_issue::kMovedWithinASide, stage);
 }
 
 // The quorum that is left needs a site whose table messages lag. The lookup and the bar take two round trips.

@@ -5,6 +5,7 @@
 
 #include "fabric/timing.h"
 #include "tests/known_issue.h"
+#include "tests/sim/mending.h"
 #include "tests/sim/steered.h"
 
 namespace ff::lab::sim {
@@ -57,6 +58,12 @@ struct OneWayStage : Routed {
     return std::ranges::count_if(world.history.connections(),
                                  [&](const Connection& one) { return hangs(one); });
   }
+  // Where no verdict comes, TCP clients are reset. UDP flows wait, and go on when the cuts end.
+  void expect_only_udp_to_wait() {
+    for (const Connection& one : world.history.connections())
+      EXPECT_FALSE(one.flow.is_tcp() && hangs(one)) << one.name();
+    EXPECT_GT(udp_flows_that_go_on(*this), 0);
+  }
   bool is_seated(const Process& process) const {
     return std::ranges::count(world.etcd.latest().sites[process.node().site].seating->forwarders,
                               process.node().id,
@@ -95,14 +102,14 @@ TEST_P(OneWay, AShortCutResetsNobody) {
   }
 }
 
-TEST_P(OneWay, NobodyHangsBetweenTheLastTwoSites) {
+TEST_P(OneWay, NoTcpClientHangsBetweenTheLastTwoSites) {
   OneWayStage stage({1, 1, 1}, GetParam());
   stage.connect();
   stage.darken(2);
   stage.run_for(3500ms);
   stage.world.network.link(0, 1).cuts = 1;
   stage.run_for(3s);
-  EXPECT_EQ(stage.hanging(), 0);
+  stage.expect_only_udp_to_wait();
 }
 
 // Each message has a way round, but not the way by which its answer comes.
@@ -469,17 +476,24 @@ TEST(LongWays, NobodyHangsBehindThreeCuts) {
   }
 }
 
-ptrdiff_t hanging_behind_ten_cuts(Duration after) {
-  OneWayCuts stage({2, 3, 1, 2, 2},
-                   {{1, 0}, {1, 2}, {1, 3}, {2, 1}, {2, 3}, {3, 0}, {3, 2}, {4, 0}, {4, 2}, {4, 3}});
-  stage.run_for(after);
-  return stage.hanging();
+struct TenCuts : OneWayCuts {
+  TenCuts()
+      : OneWayCuts({2, 3, 1, 2, 2},
+                   {{1, 0}, {1, 2}, {1, 3}, {2, 1}, {2, 3}, {3, 0}, {3, 2}, {4, 0}, {4, 2}, {4, 3}}) {}
+};
+
+TEST(NoWayRound, TcpClientsAreResetThoughNoVerdictComes) {
+  TenCuts stage;
+  stage.run_for(6s);
+  stage.expect_only_udp_to_wait();
 }
 
-TEST(NoWayRound, ClientsAreResetThoughNoVerdictComes) { EXPECT_EQ(hanging_behind_ten_cuts(6s), 0); }
-
 TEST(KnownIssueDeadlines, ClientsWithNoWayRoundAndNoVerdictAreResetInTime) {
-  const ptrdiff_t hanging = hanging_behind_ten_cuts(2s);
+  TenCuts stage;
+  stage.run_for(2s);
+  const ptrdiff_t hanging =
+      std::ranges::count_if(stage.world.history.connections(),
+                            [&](const Connection& one) { return one.flow.is_tcp() && stage.hangs(one); });
   expect_known_issue("hanging", [&] { EXPECT_EQ(hanging, 0); });
 }
 
@@ -491,10 +505,10 @@ TEST(LongWays, NobodyHangsBehindElevenCuts) {
 }
 
 // The sites form one ring of whole links, two of which are whole in both directions.
-TEST(LongWays, NobodyHangsBehindSixCutsAmongFourSites) {
+TEST(LongWays, NoTcpClientHangsBehindSixCutsAmongFourSites) {
   OneWayCuts stage({1, 3, 2, 2}, {{0, 1}, {0, 3}, {1, 0}, {1, 2}, {2, 3}, {3, 2}});
   stage.run_for(6s);
-  EXPECT_EQ(stage.hanging(), 0);
+  stage.expect_only_udp_to_wait();
 }
 
 // Its own site hears it and it hears the others, or the reverse. So no pong comes to it or from it, on any

@@ -105,36 +105,29 @@ TEST_F(ResetGrounds, AUdpFlowOfAnIsolatedSiteMayBeResetOnlyAtTheLastMoment) {
 }
 
 // A flow that had only paused would send the same packets, and a dead site's is owed this error.
-TEST_F(ResetGrounds, AYoungUdpFlowInheritsItsHostsLossOnlyFromAnEarlierOne) {
+TEST_F(ResetGrounds, SoMayOneThatHasOpenedThereInTheCut) {
   connection_.flow.protocol = Protocol::kUdp;
   split(1);
   EXPECT_EQ(ground_after(1200ms), std::nullopt);
   connection_.first_sent = *(connection_.established = world_.now());
   packet_at(0);
   packet_at(3);
-  EXPECT_EQ(ground_after(50ms), std::nullopt);
-  Connection earlier;
-  connection_.previous = &earlier;
-  connection_.previous_ended = Time{500ms};
-  EXPECT_EQ(ground_after(0s), std::nullopt);
-  earlier.server = &server_;
-  EXPECT_EQ(ground_after(0s), Ground::kInherited);
+  EXPECT_EQ(ground_after(250ms), std::nullopt);
+  EXPECT_EQ(ground_after(100ms), Ground::kUnheard);
   connection_.flow.protocol = Protocol::kTcp;
   EXPECT_EQ(ground_after(0s), std::nullopt);
 }
 
-// A flow that is cut off would send the same packets.
-TEST_F(ResetGrounds, OrTheStayOfAnEarlierOnesLateCopiesButNotOfItsOwnPackets) {
+TEST_F(ResetGrounds, AUdpFlowThatIsOnlyCutOffHasNone) {
   connection_.flow.protocol = Protocol::kUdp;
-  Connection earlier = connection_;
-  connection_.previous = &earlier;
-  connection_.previous_ended = world_.now();
-  packet_at(1);
-  split(2);
-  earlier.arrivals = {{.at = Time{1100ms}, .site = 2}, {.at = Time{2100ms}, .site = 2}};
-  EXPECT_EQ(ground_after(1200ms), std::nullopt);
-  for (Arrival& arrival : earlier.arrivals) arrival.is_copy = true;
-  EXPECT_EQ(ground_after(0s), Ground::kInherited);
+  packet_at(3);
+  for (const SiteId first_far : {2, 3}) {
+    split(first_far);
+    EXPECT_EQ(ground_after(3s), std::nullopt);
+    split(first_far, 0);
+  }
+  split(1);
+  EXPECT_EQ(ground_after(1100ms), Ground::kHostLost);
 }
 
 TEST_F(ResetGrounds, ASiteWithNoForwarderStillHasItsHosts) {

@@ -1,6 +1,7 @@
 // What ends a UDP flow must not end its tuple's next one.
 #include <gtest/gtest.h>
 
+#include "tests/sim/mending.h"
 #include "tests/sim/steered.h"
 
 namespace ff::lab::sim {
@@ -37,8 +38,8 @@ TEST(ReusedPorts, ATuplesNextFlowOutlivesAShortVisitToTheLastOnesSite) {
 }
 
 // The last flow's packets come to the far side of a split just after it has begun, and a second later. It
-// ends as the second draws its error.
-TEST(ReusedPorts, AUdpFlowOutlivesAnEarlyErrorForASparseLastFlow) {
+// ends at about the second.
+TEST(ReusedPorts, AUdpFlowOutlivesASparseLastFlowThatWasAcrossASplit) {
   for (Duration ends_after = 1100ms; ends_after <= 1250ms; ends_after += 10ms) {
     Plan plan = punctual_plan({1, 1, 1, 1}, /*udp=*/1, 1050ms, Kind::kCut);
     for (SiteId site = 0; site < 4; ++site)
@@ -61,7 +62,7 @@ TEST(ReusedPorts, AUdpFlowOutlivesAnEarlyErrorForASparseLastFlow) {
 
 // They try every 700 ms, in a split, on tuples that a host beyond still holds. Some draw IPv4 ids just behind
 // the last flow's.
-TEST(ReusedPorts, ASparseFlowIsRefusedWhicheverIdsItDraws) {
+TEST(ReusedPorts, ASparseFlowGoesOnWhicheverIdsItDraws) {
   Steered stage(punctual_plan({1, 1, 1, 1}, /*udp=*/1, 700ms, Kind::kCut));
   stage.place_in(0);
   stage.stay_at(2, {});
@@ -72,12 +73,11 @@ TEST(ReusedPorts, ASparseFlowIsRefusedWhicheverIdsItDraws) {
   stage.players.close_all();
   for (const Client* client : clients) stage.players.reconnect(client->connection());
   stage.run_for(2s);
-  for (const Connection& one : stage.world.history.connections())
-    EXPECT_TRUE(one.previous == nullptr || one.ended) << one.name();
+  EXPECT_EQ(udp_flows_that_go_on(stage), 48);
 }
 
 // The split follows each flow's first packet. A single one then comes in on its host's side.
-TEST(ReusedPorts, ALonePacketOfAnUnconfirmedFlowIsOnlyDelayed) {
+TEST(ReusedPorts, ALonePacketOfAnUnconfirmedFlowIsDelivered) {
   Steered stage(punctual_plan({1, 1, 1, 1}, /*udp=*/1, 900ms, Kind::kCut));
   stage.place_in(0);
   stage.stay_at(2, {});
@@ -100,7 +100,7 @@ Duration worst_delay_in_a_split(Duration gap, bool marks) {
   stage.place_in(0);
   stage.stay_at(0, {});
   const std::vector<Client*> clients = stage.players.connect_newcomers(48);
-  stage.run_for(2100ms);  // The gate sees an id early in the split, to compare the next with.
+  stage.run_for(2100ms);
   stage.set_split(2, true);
   stage.run_for(4400ms);
   Duration worst{};
@@ -113,14 +113,12 @@ Duration worst_delay_in_a_split(Duration gap, bool marks) {
   return worst;
 }
 
-TEST(ReusedPorts, OnlyAFlowThatMayHaveBeenCutOffWaitsAtItsGate) {
+TEST(ReusedPorts, NoFlowWaitsAtItsGateInASplit) {
   const Duration usual = worst_delay_in_a_split(100ms, /*marks=*/false);
   EXPECT_LT(usual, 100ms);
-  EXPECT_LT(worst_delay_in_a_split(1300ms, /*marks=*/true), usual + 20ms);
-  EXPECT_LT(worst_delay_in_a_split(1s, /*marks=*/false), usual + 20ms);
-  const Duration unmarked = worst_delay_in_a_split(1300ms, /*marks=*/false);
-  EXPECT_GT(unmarked, 140ms);
-  EXPECT_LT(unmarked, usual + 160ms);
+  for (const Duration gap : {1000ms, 1300ms}) {
+    for (const bool marks : {false, true}) EXPECT_LT(worst_delay_in_a_split(gap, marks), usual + 20ms);
+  }
 }
 
 }  // namespace

@@ -1,9 +1,11 @@
-// Sites 0 and 1 lose sites 2 and 3. Whole paths go on, and the other connections are reset in time.
+// Sites 0 and 1 lose sites 2 and 3. Whole paths go on, other TCP connections are reset in time, and other UDP
+// flows wait.
 #include <gtest/gtest.h>
 
 #include "lab/rules/known_issues.h"
 #include "lab/sim/check_split.h"
 #include "lab/sim/check_timing.h"
+#include "tests/sim/mending.h"
 #include "tests/sim/stage.h"
 
 namespace ff::lab::sim {
@@ -34,6 +36,14 @@ struct SplitStage : Stage {
     run_for(incident.at + kLength - world.now());
     check_timing(world, incident, incident.at);
     return reset();
+  }
+  void expect_tcp_reset_or_udp_to_go_on() {
+    const ptrdiff_t resets = judge();
+    if (world.plan.traffic.udp == 0) {
+      EXPECT_GT(resets, 10);
+    } else {
+      EXPECT_EQ(udp_flows_that_go_on(*this), 48);
+    }
   }
   Announcement announcement(SiteId site) { return fleet.forwarders[site].announcement(); }
 
@@ -97,11 +107,9 @@ TEST(EvenSplit, ASiteThatStalledJustBeforeKeepsItsOwnSidesClients) {
 // Until it wakes its side is a minority, whose players the router takes across and then back.
 TEST(EvenSplit, NorDoesItLoseThoseWhoWereAcrossMeanwhile) {
   for (const double udp : {0, 1}) {
-    for (const Duration split_after : {300ms, 600ms})
+    for (const Duration split_after : {100ms, 300ms, 600ms})
       EXPECT_EQ(resets_at_a_stalled_site(split_after, udp), 0) << udp << " " << split_after / 1ms;
   }
-  // The stall and the split then look like one. UDP flows cannot be probed, and some are lost.
-  EXPECT_EQ(resets_at_a_stalled_site(100ms, 0), 0);
 }
 
 // It hears its near neighbour first, which looks like an even split, and its players come straight back.
@@ -153,7 +161,7 @@ TEST(EvenSplit, AClientThatWasBrieflyAcrossGoesOn) {
     stage.router.shift(0, 2);
     stage.run_for(700ms);
     stage.router.shift(0, 0);
-    EXPECT_GT(stage.judge(), 10);
+    stage.expect_tcp_reset_or_udp_to_go_on();
   }
 }
 
@@ -165,7 +173,7 @@ TEST(EvenSplit, AClientThatMovesToAHeldUpSiteIsResetInTime) {
       stage.lag(1, Channel::kTable, 3s);
       stage.run_for(moved_after);
       stage.router.shift(0, 1);
-      EXPECT_GT(stage.judge(), 10);
+      stage.expect_tcp_reset_or_udp_to_go_on();
     }
   }
 }
@@ -270,12 +278,16 @@ TEST_F(SplitCheck, AnActiveConnectionAcrossMustBeResetInTwoSeconds) {
   EXPECT_FALSE(judge());
 }
 
-// A flow that ends after its second packet would send the same, and its tuple's next one be reset.
-TEST_F(SplitCheck, AUdpFlowsLateResetIsAKnownIssueUntilItsOwnPacketsShowAStay) {
+TEST_F(SplitCheck, AUdpFlowIsOwedNoErrorButMustGoOnAfterTheSplit) {
   connection_.flow.protocol = Protocol::kUdp;
-  connection_.arrivals = {{Time{5500ms}, 2, 2}, {Time{6200ms}, 2, 2}};
-  EXPECT_EQ(miss(), known_issue::kSparseClientInASplit);
-  connection_.arrivals.push_back({Time{6500ms}, 2, 2});
+  connection_.arrivals = {{Time{5500ms}, 2, 2}, {Time{6500ms}, 2, 2}, {Time{9100ms}, 2, 2}};
+  connection_.stream(Direction::kToServer).written = {Time{5500ms}, Time{6500ms}, Time{9100ms}};
+  EXPECT_EQ(miss(), "");
+  Connection waiting = connection_;
+  connection_.note_delivery(Direction::kToServer, 2, Time{10100ms});
+  EXPECT_EQ(miss(), std::nullopt);
+  waiting.note_delivery(Direction::kToServer, 2, Time{11s});
+  connection_ = waiting;
   EXPECT_EQ(miss(), "");
 }
 
@@ -298,6 +310,19 @@ TEST_F(SplitCheck, SoIsThatOfOneThatWasSeenOnlyBeforeTheSuspicion) {
   connection_.ended = Time{7451ms};
   EXPECT_EQ(miss(), "");
   connection_.arrivals.front().at = Time{5270ms};
+  connection_.ended = Time{7001ms};
+  EXPECT_EQ(miss(), "");
+}
+
+// Its twin is Stays.ATcpClientWithNoIdsThatIsServedInAShortPauseGoesOn.
+TEST_F(SplitCheck, AndThatOfOneWithNoIdsThatReadsMoreInAPause) {
+  connection_.arrivals = {{.at = Time{5300ms}, .site = 2, .meant_for = 2, .unmarked_ack = 1},
+                          {.at = Time{6000ms}, .site = 2, .meant_for = 2, .unmarked_ack = 9}};
+  connection_.ended = Time{7450ms};
+  EXPECT_EQ(miss(), known_issue::kSparseClientInASplit);
+  connection_.ended = Time{7451ms};
+  EXPECT_EQ(miss(), "");
+  connection_.arrivals.back().unmarked_ack = 1;
   connection_.ended = Time{7001ms};
   EXPECT_EQ(miss(), "");
 }

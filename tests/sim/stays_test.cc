@@ -1,7 +1,5 @@
-// What a client's own packets show of its stay across an even split, and what they do not.
+// What a TCP client's own packets show of its stay across an even split, and what they do not.
 #include <gtest/gtest.h>
-
-#include <ranges>
 
 #include "tests/known_issue.h"
 #include "tests/sim/steered.h"
@@ -119,34 +117,6 @@ TEST(KnownIssueDeadlines, AnIpv4TcpClientWithNoIdsAndALateAnswerInASplitIsResetI
   expect_known_issue("reset late", [&] { EXPECT_EQ(open, 0) << "reset late"; });
 }
 
-// Site 3 is cut off, and gets so many datagrams of each client, 450 ms apart and with no marks. Those that
-// are `away` are served before each of them, and leave after the last.
-ptrdiff_t reset_after_sparse_datagrams(int datagrams, bool away, uint64_t seed) {
-  Plan plan = punctual_plan({1, 1, 1, 1}, /*udp=*/1, 1h, Kind::kCut);
-  plan.traffic.marks = false;
-  Steered stage(std::move(plan), seed);
-  stage.world.findings.collect();
-  connect_at(stage, 3, 1h);
-  stage.set_split(3, true);
-  for (int sent = 0; sent < datagrams; ++sent) {
-    stage.stay_at(away ? 0 : 3, 200ms);
-    if (away) everybody_writes(stage);
-    stage.run_for(249ms);
-    stage.stay_at(3, {});
-    everybody_writes(stage);
-    stage.run_for(1ms);
-  }
-  stage.stay_at(away ? 0 : 3, 200ms);
-  return stage.reset();
-}
-
-// Site 3 sees the same in both runs, so it waits in both. This is the twin of the run that
-// KnownIssueDeadlines.ASparseClientThatIsLeftAtAnIsolatedSiteIsResetInTime plays.
-TEST_P(Stays, FourSparseDatagramsAtAnIsolatedSiteShowNone) {
-  EXPECT_EQ(reset_after_sparse_datagrams(4, /*away=*/true, GetParam()), 0);
-  EXPECT_EQ(reset_after_sparse_datagrams(6, /*away=*/false, GetParam()), 48);
-}
-
 // Site 3 is cut off and sends its clients away. They are back for 700 ms, as when the other
 // sites lower their routes too.
 ptrdiff_t reset_after_being_sent_away(double udp, Duration gap, Duration leave_after, uint64_t seed) {
@@ -262,10 +232,9 @@ TEST_P(Stays, APauseThatSkipsAnIdEndsThatOfATcpClientThatHasReadMore) {
   EXPECT_GT(stayed.reset, 12);
 }
 
-// With no ids the two runs look the same, and the length of the pause decides. So each has its victims.
-TEST(KnownIssueResets, ATcpClientWithNoIdsThatIsServedInAShortPauseGoesOn) {
-  const ptrdiff_t reset = after_reading_in_a_pause(/*away=*/true, /*marks=*/false, 4s).reset;
-  expect_known_issue("were reset", [&] { EXPECT_EQ(reset, 0) << "live connections were reset"; });
+// With no ids the two runs look the same, so the stay begins anew in both.
+TEST_P(Stays, ATcpClientWithNoIdsThatIsServedInAShortPauseGoesOn) {
+  EXPECT_EQ(after_reading_in_a_pause(/*away=*/true, /*marks=*/false, 4s, GetParam()).reset, 0);
 }
 
 TEST(KnownIssueDeadlines, AQuietTcpClientWithNoIdsWhoseServerSpeaksInASplitIsResetInTime) {
@@ -274,33 +243,39 @@ TEST(KnownIssueDeadlines, AQuietTcpClientWithNoIdsWhoseServerSpeaksInASplitIsRes
   expect_known_issue("reset late", [&] { EXPECT_EQ(open, 0) << "reset late"; });
 }
 
-// Returns how many of one family's flows are not reset 2 s into the split.
-ptrdiff_t late_of_those_that_slow_down(bool v4, uint64_t seed) {
-  Steered stage(punctual_plan({1, 1, 1, 1}, 1, 50ms, Kind::kCut), seed);
+// They have no ids, and were at site 2 before the split. They acknowledge their servers' bytes 300 ms into
+// it, and more from 700 ms on. That pause begins their stays anew, but does not show that their 2 s began
+// later.
+TEST_P(Stays, AClientThatHasOnlyPausedIsNoNewcomer) {
+  Plan plan = punctual_plan({1, 1, 1, 1}, 0, 1h, Kind::kCut);
+  plan.traffic.marks = false;
+  Steered stage(std::move(plan), GetParam());
   connect_at(stage, 2);
+  std::array<std::vector<Buffer>, 5> echoes;
+  auto send = std::move(stage.world.send_to_player);
+  for (std::vector<Buffer>& kept : echoes) {
+    stage.world.send_to_player = [&](SiteId /*from*/, Bytes bytes) { kept.push_back(copy_of(bytes)); };
+    everybody_writes(stage);
+    stage.run_for(100ms);
+  }
+  stage.world.send_to_player = [&](SiteId from, Bytes bytes) { send(from, bytes); };
   stage.set_split(2, true);
-  stage.run_for(900ms);
-  for (Client& client : stage.players.clients()) client.set_write_gap(260ms);
-  stage.run_for(1100ms);
-  return std::ranges::count_if(stage.world.history.connections(), [&](const Connection& connection) {
-    return connection.flow.is_v4() == v4 && !connection.reset_by_fabric;
-  });
-}
-
-// Only IPv4 numbers a socket's packets, and so shows that none went elsewhere in the first long gap.
-TEST_P(Stays, AUdpClientThatSlowsDownIsResetInTime) {
-  EXPECT_EQ(late_of_those_that_slow_down(/*v4=*/true, GetParam()), 0);
-}
-
-TEST(KnownIssueDeadlines, AnIpv6UdpClientThatSlowsDownInASplitIsResetInTime) {
-  expect_known_issue("reset late",
-                     [] { EXPECT_EQ(late_of_those_that_slow_down(/*v4=*/false, 1), 0) << "reset late"; });
+  const Time due = stage.world.now() + 2s;
+  stage.run_for(300ms);
+  for (const std::vector<Buffer>& kept : echoes) {
+    for (const Buffer& echo : kept) send(0, echo);
+    stage.run_for(&kept == &echoes.front() ? 400ms : 60ms);
+  }
+  stage.run_for(due - stage.world.now());
+  for (const Connection& one : stage.world.history.connections())
+    EXPECT_TRUE(one.ended || one.server_closed) << one.name();
+  EXPECT_GT(stage.reset(), 24);
 }
 
 // One of site 2's forwarders may be drained in the split, so that the router gives its clients to the other.
 // Returns how many connections are open 2 s into the split.
-ptrdiff_t late_at_a_site_of_two(double udp, bool drains) {
-  Routed stage(punctual_plan({1, 1, 2, 1}, udp, 100ms, Kind::kCut));
+ptrdiff_t late_at_a_site_of_two(bool drains) {
+  Routed stage(punctual_plan({1, 1, 2, 1}, /*udp=*/0, 100ms, Kind::kCut));
   stage.place_in(0);
   stage.stay_at(2, {});
   stage.players.connect_newcomers(48, 100ms);
@@ -315,71 +290,28 @@ ptrdiff_t late_at_a_site_of_two(double udp, bool drains) {
 
 // Each forwarder counts a stay for itself.
 TEST(KnownIssueDeadlines, AClientThatChangesForwarderInASplitIsResetInTime) {
-  for (const double udp : {0, 1}) {
-    EXPECT_EQ(late_at_a_site_of_two(udp, /*drains=*/false), 0) << udp;
-    const ptrdiff_t late = late_at_a_site_of_two(udp, /*drains=*/true);
-    expect_known_issue("reset late", [&] { EXPECT_EQ(late, 0) << "reset late"; });
-  }
+  EXPECT_EQ(late_at_a_site_of_two(/*drains=*/false), 0);
+  const ptrdiff_t late = late_at_a_site_of_two(/*drains=*/true);
+  expect_known_issue("reset late", [&] { EXPECT_EQ(late, 0) << "reset late"; });
 }
 
-// Their site's table messages lag, so their rounds are undecided when the split comes. Their third tries are
-// `third_try` into it, and their next would be too late. Returns how many have no answer after 2 s.
-ptrdiff_t unanswered_after_a_lag_and_a_split(Duration third_try) {
-  Steered stage(punctual_plan({1, 1, 1, 1}, /*udp=*/1, 1h, Kind::kCut));
-  stage.place_in(0);
-  stage.stay_at(2, {});
-  stage.lag(2, Channel::kTable, 400ms);
-  stage.players.connect_newcomers(48, 1h);
-  stage.run_for(200ms);
+// No probe reaches them, and their resends back off.
+TEST_P(Stays, AClientThatAnswersNoProbeIsResetByItsResends) {
+  Plan plan = punctual_plan({1, 1, 1, 1}, 0, 100ms, Kind::kCut);
+  plan.traffic.retransmit.reset();
+  Steered stage(std::move(plan), GetParam());
+  connect_at(stage, 2);
+  auto send = std::move(stage.world.send_to_player);
+  stage.world.send_to_player = [&](SiteId from, Bytes bytes) {
+    if (parse_packet(bytes, Direction::kToClient).has(tcp::kRst)) send(from, bytes);
+  };
   stage.set_split(2, true);
-  stage.run_for(600ms);
-  stage.lag(2, Channel::kTable, 0s);
-  everybody_writes(stage);
-  stage.run_for(third_try - 600ms);
-  everybody_writes(stage);
-  stage.run_for(1800ms - third_try);
-  return std::ranges::count_if(stage.world.history.connections(),
-                               [](const Connection& one) { return !one.established && !one.ended; });
-}
-
-// A host beyond may have admitted them, so only a try at the last moment draws an error.
-TEST(KnownIssueDeadlines, ASparseUdpFlowThatALagHoldsUpUntilASplitIsAnsweredInTime) {
-  EXPECT_EQ(unanswered_after_a_lag_and_a_split(1600ms), 0);
-  const ptrdiff_t unanswered = unanswered_after_a_lag_and_a_split(1000ms);
-  expect_known_issue("had no answer", [&] { EXPECT_EQ(unanswered, 0) << "flows had no answer"; });
-}
-
-// Hosts beyond the split still hold their tuples. They try after 600, 1,350 and 1,800 ms, and their next
-// would be too late. Just before, their side's other site stalls for `stall`. Returns how many have no answer
-// in 2 s.
-ptrdiff_t unanswered_on_held_tuples_after(Duration stall) {
-  Steered stage(punctual_plan({1, 1, 1, 1}, /*udp=*/1, 600ms, Kind::kCut));
-  stage.place_in(0);
-  stage.stay_at(2, {});
-  const std::vector<Client*> last = stage.players.connect_newcomers(16);
-  stage.run_for(2s);
-  stage.set_split(2, true);
-  stage.run_for(2500ms);
-  EXPECT_EQ(stage.reset(), 16);
-  stage.pause({&stage.forwarder(3, 0)}, stall);
   stage.run_for(300ms);
-  stage.world.plan.traffic.retransmit = 1h;
-  for (const Client* client : last) stage.players.reconnect(client->connection());
-  for (const Duration gap : {600ms, 750ms, 450ms}) {
-    stage.run_for(gap);
-    for (Client& client : stage.players.clients() | std::views::drop(last.size())) client.begin_exchange();
-  }
-  stage.run_for(200ms);
-  return std::ranges::count_if(stage.world.history.connections(),
-                               [](const Connection& one) { return !one.ended; });
-}
-
-// The stall lowers their site's route. An IPv6 client's first pause may then hide a move, so its stay begins
-// with its second try.
-TEST(KnownIssueDeadlines, ASparseUdpFlowOnAHeldTupleIsAnsweredInTimeAfterItsSiteLoweredItsRoute) {
-  EXPECT_EQ(unanswered_on_held_tuples_after(0ms), 0);
-  const ptrdiff_t unanswered = unanswered_on_held_tuples_after(400ms);
-  expect_known_issue("had no answer", [&] { EXPECT_EQ(unanswered, 0) << "flows had no answer"; });
+  everybody_writes(stage);
+  stage.run_for(5s);
+  for (const Connection& connection : stage.world.history.connections())
+    EXPECT_TRUE(connection.ended) << connection.name();
+  EXPECT_GT(stage.reset(), 24);
 }
 
 // The router has them across for as long as a stall on their own side lowers its routes.

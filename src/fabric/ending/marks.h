@@ -1,5 +1,5 @@
-// What shows whether a client's packet follows on from its last. Linux gives each connected socket IPv4 ids
-// that count up from a random start, and a UDP one an IPv6 flow label.
+// What shows whether a TCP client's segment follows on from its last. Linux gives each connected socket IPv4
+// ids that count up from a random start.
 #pragma once
 
 #include <optional>
@@ -15,13 +15,16 @@ inline std::optional<uint16_t> id_of(const Packet& packet) {
 inline bool follows(std::optional<uint16_t> id, std::optional<uint16_t> last) {
   return id && last && static_cast<uint16_t>(*id - *last) == 1;
 }
+// It has sent a few. Another stack's ids stand still, or jump.
+inline bool skips(std::optional<uint16_t> id, std::optional<uint16_t> last) {
+  constexpr uint16_t kMostSkipped = 32;
+  const auto step = static_cast<uint16_t>(id && last ? *id - *last : 0);
+  return step > 1 && step <= kMostSkipped;
+}
 
 inline bool has_mark(const Packet& packet) {
-  return packet.kind == PacketKind::kUdp || !packet.payload.empty();
+  return packet.kind == PacketKind::kTcp && !packet.payload.empty();
 }
-inline uint16_t mark_of(const Packet& packet) {
-  if (packet.flow.is_tcp()) return static_cast<uint16_t>(packet.seq);
-  return id_of(packet).value_or(load_be<uint16_t>(&packet.bytes[2]));
-}
+inline uint16_t mark_of(const Packet& packet) { return static_cast<uint16_t>(packet.seq); }
 
 }  // namespace ff

@@ -8,7 +8,7 @@ namespace ff {
 enum class Proof : uint8_t {
   kGone,     // No host has the connection.
   kDead,     // The host that has it is dead.
-  kCut,      // Its client has had no way to that host for a second.
+  kCut,      // Its TCP client has had no way to that host for a second.
   kRetired,  // The host's own word: it has stopped for good.
 };
 

@@ -10,10 +10,6 @@ namespace ff {
 namespace {
 
 constexpr Duration kCopiesWithin = 20ms;
-constexpr uint32_t kGapsThatShowThePace = 3;
-constexpr int kPaceVariesBy = 4;
-constexpr int kMarksNear = 32;
-constexpr uint32_t kOddMarksHeeded = 2;
 // Between two packets of a connection that is cut off. A longer step costs it only time.
 constexpr uint32_t kLongestStep = 1U << 16;
 
@@ -26,24 +22,7 @@ bool is_far(uint32_t number, std::optional<uint32_t> last) {
 // The network may have shortened it.
 bool Stay::ends_pause(Time at) const { return last_ && at - *last_ >= kSteadyGap - kCopiesWithin; }
 
-void Stay::see_earlier(Time at) {
-  if (!last_ || gaps_ > 0) return;
-  const Time latest = *std::exchange(last_, std::nullopt);
-  for (const Time seen : {at, latest}) see(seen, /*tcp=*/false);
-}
-
-// Only a connected UDP socket hears an error. Linux gives each an IPv4 id that counts up from a random start,
-// or an IPv6 flow label. So a jump shows the tuple's next flow, a pause that skips an id shows packets that
-// went elsewhere, and the very next id shows that none did. Marks that are always odd are another stack's.
-void Stay::see_datagram(Time at, uint16_t mark) {
-  const int step = static_cast<int16_t>(mark - mark_.value_or(mark));
-  const uint32_t odd_marks = std::abs(step) > (ends_pause(at) ? 1 : kMarksNear) ? odd_marks_ + 1 : 0;
-  if (odd_marks > 0 && odd_marks <= kOddMarksHeeded) *this = Stay{};
-  mark_ = mark;
-  odd_marks_ = odd_marks;
-  if (step != 1) doubt_pause(at);
-  see(at, /*tcp=*/false, /*none_missed=*/step == 1, /*had_cause_to_send=*/true);
-}
+void Stay::see_datagram(Time at) { last_ = since_ = std::max(at, last_.value_or(at)); }
 
 // Bytes that never came here went elsewhere, and so did the answer to a probe. A keepalive is one byte
 // behind. Such a sign does not say when the client was away, but it was not while its IPv4 ids ran on.
@@ -59,9 +38,13 @@ bool Stay::see_segment(Time at, const Packet& packet, std::optional<uint16_t> id
   seq_ = packet.seq;
   const bool none_missed = follows(id, id_);
   if (!none_missed) counted_from_ = at;
-  // The ids that its pause skips were those of its ACKs for what it has read, which went elsewhere.
-  const int step = id && id_ ? static_cast<int16_t>(*id - *id_) : 0;
-  if (has_read_more && step > 1 && step <= kMarksNear && ends_pause(at)) begin_anew(at);
+  // Its ACKs for what it has read in a pause may have gone elsewhere. Only skipped ids show that they did,
+  // and so that it is a newcomer whose 2 s have just begun.
+  if (has_read_more && !none_missed && ends_pause(at)) {
+    const bool stays_resident = resident_ && !skips(id, id_);
+    begin_anew(at);
+    resident_ = stays_resident;
+  }
   id_ = id;
 
   const auto beyond = [&](uint32_t seq) { return static_cast<int32_t>(seq - sent_up_to_.value_or(seq)); };
@@ -75,16 +58,25 @@ bool Stay::see_segment(Time at, const Packet& packet, std::optional<uint16_t> id
   has_seen_newest_ |= past_mark >= 0;
   if (beyond(packet.end_seq()) >= 0) sent_up_to_ = packet.end_seq();
 
-  if (const std::optional<Time> probed_at = std::exchange(probed_at_, std::nullopt)) {
+  const bool is_stuck = note_burst(at, packet);
+  if (const std::optional<Time> probed_at = std::exchange(probed_at_, std::nullopt); probed_at && !is_stuck) {
     if (at - *probed_at > answer_takes_) begin_anew(counted_from_);
     answer_takes_ = std::max(answer_takes_, at - *probed_at + kBeat);  // It may only be far away.
   }
   const bool may_have_sent = note_pause_ended(at, packet);
-  if (!none_missed && (has_read_more || may_have_sent)) doubt_pause(at);
-  see(at, /*tcp=*/true, none_missed, /*had_cause_to_send=*/has_read_more);
+  if (!none_missed && !is_stuck && may_have_sent) doubt_pause(at);
+  see(at, /*pause_hides_nothing=*/none_missed || is_stuck);
   // A client that resends those bytes has not been served since.
   if (lost_at_ && past_mark == 0 && !packet.payload.empty()) since_ = std::min(since_, *lost_at_);
   return is_other;
+}
+
+// A stack that answers no probe shows only its resends, which come ever more seldom.
+bool Stay::note_burst(Time at, const Packet& packet) {
+  if (last_ && at - *last_ < kCopiesWithin) return false;
+  const std::optional<uint32_t> from =
+      packet.end_seq() != packet.seq ? std::optional(packet.seq) : std::nullopt;
+  return std::exchange(burst_from_, from) == packet.seq && from && at - *last_ >= kStay;
 }
 
 // It has sent nothing in a pause if it had nothing to send, and nothing new if it still resends its first
@@ -145,22 +137,19 @@ Presence Stay::presence(Time now) const {
           .since_packet = now - last_.value_or(now),
           .gap = longest_gap_,
           .resident = resident_,
-          .since_pause = pause_ended_at_ ? now - *pause_ended_at_ : Duration::max(),
-          .one_long_gap = gaps_ > 1 && usual_gap_ < kSteadyGap};
+          .since_pause = pause_ended_at_ ? now - *pause_ended_at_ : Duration::max()};
 }
 
-void Stay::see(Time at, bool tcp, bool none_missed, bool had_cause_to_send) {
+void Stay::see(Time at, bool pause_hides_nothing) {
   if (!last_) {
     since_ = at;
   } else if (at <= *last_) {
     return;
   } else {
     const Duration gap = at - *last_;
-    // TCP is being probed.
-    const Duration longest_pause = tcp ? kOutageAllowed : std::max(kClientRetriesWithin, pace_ + pace_ / 4);
-    if (gap > longest_pause && !none_missed) begin_anew(at);
+    if (gap > kOutageAllowed && !pause_hides_nothing) begin_anew(at);  // It was being probed.
     if (gap > kBetweenProbes + kProbeAgainAfter + kBeat) pause_ended_at_ = at;
-    if (gap >= kCopiesWithin) note_gap(at, gap, had_cause_to_send && !none_missed);
+    if (gap >= kCopiesWithin) longest_gap_ = std::max(longest_gap_, gap);
   }
   last_ = at;
 }
@@ -169,16 +158,6 @@ void Stay::see(Time at, bool tcp, bool none_missed, bool had_cause_to_send) {
 // lower theirs.
 void Stay::doubt_pause(Time ended_at) {
   if (last_ && ended_at - *last_ >= kSteadyGap && *last_ < router_settles_at_) begin_anew(ended_at);
-}
-
-// A pause may prove to have been long only once the client's pace is known.
-void Stay::note_gap(Time at, Duration gap, bool may_hide_absence) {
-  pace_ = std::min(gap, std::exchange(last_gap_, gap));
-  if (gap > longest_gap_) longest_ended_at_ = may_hide_absence ? at : Time{};
-  usual_gap_ = std::max(usual_gap_, std::min(gap, longest_gap_));
-  longest_gap_ = std::max(longest_gap_, gap);
-  if (++gaps_ > kGapsThatShowThePace && longest_gap_ > std::max(kPaceVariesBy * usual_gap_, kSuspectAfter))
-    begin_anew(longest_ended_at_);
 }
 
 void Stay::begin_anew(Time at) {

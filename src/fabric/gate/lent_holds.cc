@@ -51,13 +51,6 @@ void LentHolds::fetch(Hold& hold, bool takes_back) const {
   hold.lent = lent != nullptr && !takes_back;
 }
 
-Time LentHolds::last_heard(const Hold& hold) const {
-  const Time known = hold.heard_since();
-  const LentHold* lent = hold.lent && slots_ ? slots_.find(SlotKey::of(hold.flow)) : nullptr;
-  return lent != nullptr ? std::max(known, SlotTime::time_of(load_once(lent->head.heard_at), node_.now()))
-                         : known;
-}
-
 void LentHolds::adopt(Hold& hold, const LentHold& lent) const {
   const auto seconds_of = [&](const uint32_t& ticks) {
     return to_seconds(SlotTime::time_of(load_once(ticks), node_.now()));

@@ -39,9 +39,6 @@ class LentHolds {
 
   void withhold_if(std::function<bool(HoldId)> is_wanted) { is_wanted_ = std::move(is_wanted); }
 
-  // The client's last packet came no earlier.
-  Time last_heard(const Hold& hold) const;
-
   HeardPorts& heard_ports(NodeId from, uint16_t round);
 
   // The kernel passes nothing after `until`.

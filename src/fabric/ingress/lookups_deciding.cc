@@ -40,14 +40,31 @@ Duration client_answers_within(const Node& node) {
   return std::max(kProbeAgainAfter, node.peers.site(farthest).round_trip) + 2 * kBeat;
 }
 
+// A round that another ingress began a second ago was for this client's last try, and its 2 s run from then.
+void count_earlier_try(Case& open_case) {
+  const std::optional<Time> tried_at = open_case.proposed_at();
+  if (!tried_at || !open_case.attempt || open_case.has_route()) return;
+  Time& since = open_case.attempt->since;
+  if (since - *tried_at < kRefuseFlowAfter || since - *tried_at > kClientRetriesWithin) return;
+  since = *tried_at;
+}
+
 }  // namespace
 
 void Lookups::advance(Case& open_case) {
   // This process has slept through the case's end, and its verdicts and answers are as old.
   if (node_.now() - open_case.opened_at >= kCaseLasts + kDeadline)
     return close(open_case, Counter::kDropNoRoute);
-  if (open_case.observe(node_, seats_) && is_short_of_time(node_, open_case))
-    go_wide(open_case, /*bars=*/true);
+  if (open_case.observe(node_, seats_) && is_short_of_time(node_, open_case)) {
+    // A new flow that has waited out a split can have no answer in time, and is better opened than refused.
+    const bool begins_anew = node_.now() - open_case.attempt->since >= kAnswerDue;
+    if (begins_anew) {
+      open_case.backlog.drop_expired(node_, kRefuseFlowAfter);
+      if (open_case.backlog.empty()) return close(open_case, Counter::kDropNoRoute);
+      open_case.attempt = {open_case.backlog.front().received};
+    }
+    go_wide(open_case, /*bars=*/!begins_anew);
+  }
   if (follow_cached_route(open_case) || drop_unanswerable(open_case)) return;
   if (!open_case.has_evidence()) return wait(open_case, Duration::max());
   count_earlier_try(open_case);
@@ -76,20 +93,6 @@ void Lookups::advance(Case& open_case) {
       break;
   }
   wait(open_case, decision.again_in);
-}
-
-// A round that another ingress began a second ago was for this client's last try, and its 2 s run from then.
-// If the cut had begun, that round cannot have opened the flow, and the client has been on our side since.
-void Lookups::count_earlier_try(Case& open_case) const {
-  const std::optional<Time> tried_at = open_case.proposed_at();
-  if (!tried_at || !open_case.attempt || open_case.has_route()) return;
-  Time& since = open_case.attempt->since;
-  if (since - *tried_at < kRefuseFlowAfter || since - *tried_at > kClientRetriesWithin) return;
-  since = *tried_at;
-  const std::optional<Silence> silence = open_case.silence(node_);
-  // The other site's clock may be a trip ahead of ours.
-  if (silence && node_.now() - since + silence->one_way <= silence->outage())
-    open_case.stay.see_earlier(since);
 }
 
 Facts Lookups::facts_of(const Case& open_case) const {
@@ -195,16 +198,11 @@ void Lookups::end(Case& open_case, Proof proof) {
   wait(open_case, Duration::max());
 }
 
-// The server's bytes may overtake a RST, so the case stays to answer the next packet at once. A UDP tuple's
-// next flow needs a proof of its own.
+// The server's bytes may overtake a RST, so the case stays to answer the next packet at once.
 void Lookups::end_cut(Case& open_case) {
-  const Key key = open_case.key;
-  const Route route = open_case.likeliest();
-  node_.notifier.reset(key.flow, open_case.latest_evidence().ack, Proof::kCut, route.host);
-  if (!key.flow.is_tcp()) {
-    cache_.erase(key, route);
-    return close(open_case, Counter::kDropNoRoute);
-  }
+  invariant(open_case.key.flow.is_tcp(), "no UDP flow is ended for being cut off");
+  node_.notifier.reset(open_case.key.flow, open_case.latest_evidence().ack, Proof::kCut,
+                       open_case.likeliest().host);
   open_case.evidence = open_case.later_evidence = std::nullopt;
   open_case.backlog.drop(node_, Counter::kDropNoRoute);
   wait(open_case, Duration::max());

@@ -1,7 +1,7 @@
 // Refuses the UDP flows that a startup forwarder can neither open nor pass on. An ICMP error would also end a
 // live flow, so it leaves only while every host has denied the tuple and bars it (common/bars.h). A host that
-// has long been silent is left out if the client has stayed here meanwhile: it is then cut off from that
-// host.
+// has been silent for as long as a verdict takes, with a quorum of sites in sight, is taken for dead if the
+// client has stayed here meanwhile.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>

@@ -1,0 +1,79 @@
+// No datagram shows that its flow is not being served beyond a split, so a UDP flow that is cut off gets no
+// error. It waits, and goes on when the split ends.
+#include <gtest/gtest.h>
+
+#include "tests/sim/mending.h"
+#include "tests/sim/steered.h"
+
+namespace ff::lab::sim {
+namespace {
+
+// The servers are in site 0. The last site, where the clients are, is cut off alone or with a second.
+TEST(WaitingFlows, AUdpFlowThatIsCutOffGetsNoErrorAndGoesOnWhenTheSplitEnds) {
+  for (const SiteId first_far : {2, 3}) {
+    for (const Duration gap : {50ms, 450ms, 1100ms}) {
+      for (const bool marks : {false, true}) {
+        for (const SiteId opens_at : {0, 3}) {
+          SCOPED_TRACE(fmt::format("{} {} {} {}", first_far, gap / 1ms, marks, opens_at));
+          Plan plan = punctual_plan({1, 1, 1, 1}, /*udp=*/1, gap, Kind::kCut);
+          plan.traffic.marks = marks;
+          Steered stage(std::move(plan));
+          stage.place_in(0);
+          stage.stay_at(opens_at, {});
+          stage.players.connect_newcomers(24);
+          stage.run_for(2s);
+          stage.set_split(first_far, true);
+          stage.stay_at(3, 6s);
+          EXPECT_EQ(udp_flows_that_go_on(stage), 24);
+        }
+      }
+    }
+  }
+}
+
+// They send once a second. The router takes them across the split for single packets.
+TEST(WaitingFlows, OneThatVisitsACutOffSiteTwiceGoesOn) {
+  Steered stage(punctual_plan({1, 1, 1, 1}, /*udp=*/1, 1s, Kind::kCut));
+  stage.place_in(0);
+  stage.stay_at(0, {});
+  stage.players.connect_newcomers(48);
+  stage.run_for(1500ms);
+  stage.set_split(2, true);
+  for (int visit = 0; visit < 3; ++visit) {
+    stage.stay_at(0, visit == 0 ? 1400ms : 700ms);
+    stage.stay_at(2, 300ms);
+    stage.stay_at(0, {});
+    for (Client& client : stage.players.clients()) client.begin_exchange();
+  }
+  stage.run_for(2s);
+  EXPECT_EQ(udp_flows_that_go_on(stage), 48);
+}
+
+// Hosts beyond the split still hold their tuples, and the router moves them within their side.
+TEST(WaitingFlows, ANewOneOnAHeldTupleOpensWhenTheSplitEnds) {
+  for (const Duration gap : {100ms, 600ms}) {
+    Steered stage(punctual_plan({1, 1, 1, 1}, /*udp=*/1, gap, Kind::kCut));
+    stage.place_in(0);
+    stage.stay_at(2, {});
+    const std::vector<Client*> last = stage.players.connect_newcomers(16);
+    stage.run_for(2s);
+    stage.set_split(2, true);
+    stage.run_for(2500ms);
+    stage.players.close_all();
+    for (const Client* client : last) stage.players.reconnect(client->connection());
+    stage.run_for(1100ms);
+    stage.stay_at(3, 2s);
+    EXPECT_EQ(udp_flows_that_go_on(stage), 16) << gap / 1ms;
+  }
+}
+
+// A half of the sites meets every majority, so it knows that no host beyond has a fresh tuple.
+TEST(WaitingFlows, ANewOneThatNoHostCanHaveIsStillRefusedInTime) {
+  Steered stage(punctual_plan({1, 1, 1, 1}, /*udp=*/1, 1s, Kind::kCut));
+  stage.set_split(2, true);
+  stage.run_for(400ms);
+  EXPECT_EQ(stage.newcomers_refused(), 48U);
+}
+
+}  // namespace
+}  // namespace ff::lab::sim
