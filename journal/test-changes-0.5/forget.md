@@ -14,3 +14,5 @@
 | `ListedTuples.TakeTheRoomThatOthersLeave` | None | There is no list to fill. |
 | `ADeadHostsUdpTuple.StaysClosedThoughHomesAreReplacedInThatWait` | The same | It looks twice for a second server. The new homes catch up 100 s later, since they listen themselves. |
 | `RegistryTest.ClosedTuplesOutlastEveryForwarderAndGoWithTheirKey` | `RegistryTest.TheHostsOfAnEarlierReleasesClosedTuples...` | Nothing writes the key. It is read as 0.4.0 wrote it, and must go. |
+| `KnownIssueOlderTable.IsGivenUpThoughItHasTheLastBeat` | `OlderTable.ThatHasTheLastBeatGivesNoFlowAway` | It demanded that the table be given up, which nothing can know. The same copy must now lose no flow, at once or after 290 s. |
+| `KnownIssueRestored.ResetsNobodyThoughMostSitesHaveJoinedIt` | The same in `RestoredEtcd` | It passes, for 20 s in place of 2, in eight variants in place of one, and no other host may get a flow. |

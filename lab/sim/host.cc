@@ -54,9 +54,11 @@ void Host::boot() {
 }
 
 void Host::start_agent() {
+  if (is_rolled_back_) table_ = table_copy_;
   const MutableBytes table(table_.front().bytes.data(), Agent::table_bytes(world_.plan.settings));
   AgentPorts& ports = *this;
   agent_ = std::make_unique<Agent>(new_settings(), node_, table, ports, local_now());
+  if (std::exchange(is_rolled_back_, false)) agent_->doubt_table();
 }
 
 void Host::hand_over() {

@@ -18,6 +18,9 @@ class Host final : public Process, private AgentPorts {
   void hurry_servers();
   // A successor takes over from the agent, in no time.
   void hand_over();
+  // The next agent finds the table as it was at the copy, and has no witness.
+  void copy_table() { table_copy_ = table_; }
+  void roll_table_back() { is_rolled_back_ = true; }
 
   // An agent has left its programs in the kernel since the machine booted, and that kernel runs.
   bool kernel_answers() const { return echoed_ != NodeId::kNone && !frozen() && !unplugged(); }
@@ -58,6 +61,8 @@ class Host final : public Process, private AgentPorts {
   size_t index_;
   std::vector<BackendRecord> backends_;
   std::vector<CacheLine> table_;
+  std::vector<CacheLine> table_copy_;
+  bool is_rolled_back_ = false;
   bool new_table_ = false;
   NodeId echoed_ = NodeId::kNone;
   Time lease_after_{};

@@ -401,6 +401,7 @@ struct Who {
 };
 struct Introduce {
   NodeInfo node;
+  bool lives;  // As far as a forwarder knows: see fabric/common/missing_hosts.h.
 };
 struct Enrol {  // From a new host to a forwarder: see fabric/gate/enrolment.h.
   uint64_t nonce;
@@ -439,7 +440,8 @@ struct Listed {  // It is a record of the ledger too, so its fields are part of 
 };
 struct Cover {                // The entries include all the votes that a home had for `hosts`, as a deposit.
   Revision held_at;           // A seating of the home's site in which it held the seat.
-  std::vector<NodeId> hosts;  // Only in the page that begins at 0.
+  std::vector<NodeId> hosts;  // Only in the page that begins at 0, like the next.
+  bool is_doubted;            // The agent's own table may lack flows: see fabric/gate/kept_votes.h.
 };
 struct Page {
   uint64_t id;
@@ -506,6 +508,7 @@ struct Exception {  // A node that is not simply alive and open.
   uint64_t closed;
   bool deaf;  // It speaks, and says that it hears nothing.
   bool weightless;
+  bool retired;  // It will never be alive again, though later lists may leave it out.
 
   bool operator==(const Exception&) const = default;
 };

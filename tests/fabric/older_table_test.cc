@@ -3,7 +3,6 @@
 
 #include "fabric/gate/hold_table.h"
 #include "tests/fabric/wired_fabric.h"
-#include "tests/known_issue.h"
 
 namespace ff {
 namespace {
@@ -96,13 +95,64 @@ TEST(OlderTable, OfAnEarlierReleaseIsKnownByItsLastAnswer) {
   }
 }
 
-TEST(KnownIssueOlderTable, IsGivenUpThoughItHasTheLastBeat) {
+// It has the last beat, so no monitor can tell that it lacks the flows which opened just after that.
+struct UnexposedTable : DoubtedTable {
+  UnexposedTable() {
+    for (const uint32_t beat = header().beat_ms; header().beat_ms == beat;) fabric.run_for(1ms);
+    const Owned older = save();
+    open_flows(30ms);
+    held = fabric.holds(kHost);
+    elsewhere = fabric.holds(5) + fabric.holds(6);
+    EXPECT_GT(held, 0U);
+    EXPECT_TRUE(takes_up(older));
+  }
+
+  // The host takes no new flows, so one whose votes were freed is given to another.
+  void send_again() {
+    fabric.agent(kHost)->set_fault("closed");
+    fabric.run_for(200ms);
+    for (int tries = 0; tries < 3; ++tries) open_flows(1s);
+  }
+
+  size_t held = 0;
+  size_t elsewhere = 0;
+};
+
+TEST(OlderTable, ThatHasTheLastBeatGivesNoFlowAway) {
+  for (const Duration rest : {0s, 290s}) {
+    UnexposedTable host;
+    host.fabric.run_for(rest);
+    host.send_again();
+    EXPECT_EQ(host.fabric.holds(5) + host.fabric.holds(6), host.elsewhere) << "a second server";
+    EXPECT_EQ(host.fabric.holds(DoubtedTable::kHost), host.held);
+  }
+}
+
+TEST(OlderTable, NorDoesTheNextAgentThoughItHasAWitness) {
+  UnexposedTable host;
+  host.fabric.crash_agent(DoubtedTable::kHost);
+  host.fabric.run_for(1s);
+  host.fabric.hand_over(DoubtedTable::kHost);
+  host.fabric.run_for(60s);
+  EXPECT_FALSE(Agent::holds_nothing(host.fabric.settings, host.fabric.table(DoubtedTable::kHost)));
+  host.send_again();
+  EXPECT_EQ(host.fabric.holds(5) + host.fabric.holds(6), host.elsewhere) << "a second server";
+}
+
+TEST(OlderTable, FreesTheVotesOnceItsFlowsMustHaveEnded) {
+  UnexposedTable host;
+  host.fabric.run_for(kUdpIdle + 40s);
+  for (const uint32_t id : {1, 2, 3}) EXPECT_EQ(host.fabric.forwarder(id).status().votes, 0U);
+  EXPECT_TRUE(Agent::holds_nothing(host.fabric.settings, host.fabric.table(DoubtedTable::kHost)));
+}
+
+// Earlier releases wrote the number of shards in four bytes, where it now shares them with the time.
+TEST(OlderTable, OfAnEarlierReleaseKeepsNoVoteIfItHasAWitness) {
   DoubtedTable host;
-  for (const uint32_t beat = host.header().beat_ms; host.header().beat_ms == beat;) host.fabric.run_for(1ms);
-  const Owned older = host.save();
-  host.open_flows(30ms);
-  ASSERT_GT(host.fabric.holds(DoubtedTable::kHost), 0U);
-  expect_known_issue("takes_up", [&] { EXPECT_FALSE(host.takes_up(older)); });
+  std::memcpy(&host.fabric.table(DoubtedTable::kHost)[16], &host.fabric.settings.shards, sizeof(uint32_t));
+  host.fabric.crash_agent(DoubtedTable::kHost);
+  EXPECT_EQ(host.header().shards, host.fabric.settings.shards);
+  EXPECT_EQ(host.header().keeps_udp_votes_s, 0);
 }
 
 }  // namespace

@@ -3,7 +3,6 @@
 
 #include "fabric/common/clocks.h"
 #include "tests/fabric/wired_fabric.h"
-#include "tests/known_issue.h"
 
 namespace ff {
 namespace {
@@ -40,14 +39,15 @@ class RestoredEtcd : public testing::TestWithParam<std::tuple<Protocol, bool, bo
   }
 
   // It lacks the newer host, and has no tombstone of it.
-  std::shared_ptr<const Membership> without_the_host() const {
+  std::shared_ptr<const Membership> without_the_host(const std::vector<uint32_t>& joiners = {kJoiner}) const {
     Membership next = *fabric_.membership();
     next.revision = Revision{21};
-    NodeInfo joiner = fuzzing::node_info(kJoiner);
-    joiner.id = NodeId{20};
-    SiteMembers& site = next.sites[joiner.site];
-    site.forwarders = std::make_shared<std::vector<ForwarderRecord>>(1, ForwarderRecord{joiner, 0});
-    if (is_seated()) {
+    for (const uint32_t number : joiners) {
+      NodeInfo joiner = fuzzing::node_info(number);
+      joiner.id = NodeId{21 - number};
+      SiteMembers& site = next.sites[joiner.site];
+      site.forwarders = std::make_shared<std::vector<ForwarderRecord>>(1, ForwarderRecord{joiner, 0});
+      if (!is_seated()) continue;
       site.seating = std::make_shared<Seating>(
           reseat(*site.seating, *site.forwarders, fabric_.settings.shards, next.revision));
     }
@@ -56,9 +56,9 @@ class RestoredEtcd : public testing::TestWithParam<std::tuple<Protocol, bool, bo
     return std::make_shared<Membership>(std::move(next));
   }
 
-  void start_joiner(std::shared_ptr<const Membership> membership) {
-    fabric_.restart_forwarder_apart(kJoiner, std::move(membership));
-    if (has_the_clock()) fabric_.forwarder(kJoiner).inherit({.clock = Clocks(fabric_.now).ballot() + 10s});
+  void start_joiner(std::shared_ptr<const Membership> membership, uint32_t id = kJoiner) {
+    fabric_.restart_forwarder_apart(id, std::move(membership));
+    if (has_the_clock()) fabric_.forwarder(id).inherit({.clock = Clocks(fabric_.now).ballot() + 10s});
   }
 
   // Returns how many of the flows any forwarder has reset or refused.
@@ -98,22 +98,32 @@ TEST_P(RestoredEtcd, ItResetsThemOnceMostSitesHaveReadItsRegistration) {
   EXPECT_EQ(play_through_the_joiner(1900ms), flows_.size());
 }
 
-INSTANTIATE_TEST_SUITE_P(, RestoredEtcd,
-                         testing::Combine(testing::Values(Protocol::kTcp, Protocol::kUdp), testing::Bool(),
-                                          testing::Bool()));
-
-using KnownIssueRestored = RestoredEtcd;
-
-// To those two forwarders it looks like the twin.
-TEST_P(KnownIssueRestored, ResetsNobodyThoughMostSitesHaveJoinedIt) {
+// To those two forwarders it looks like the twin, but the third still hears the host.
+TEST_P(RestoredEtcd, ResetsNobodyThoughMostSitesHaveJoinedIt) {
   const std::shared_ptr<const Membership> membership = without_the_host();
   start_joiner(membership);
   fabric_.forwarder(2).on_membership(membership, fabric_.now);
-  const size_t reset = play_through_the_joiner(2s);
-  expect_known_issue("live players", [&] { EXPECT_EQ(reset, 0U) << "live players were reset"; });
+  EXPECT_EQ(play_through_the_joiner(20s), 0U);
+  for (const Flow& flow : flows_) {
+    for (const uint32_t other : {4, 5}) EXPECT_FALSE(fabric_.agent(other)->backend_of(flow));
+  }
 }
 
-INSTANTIATE_TEST_SUITE_P(, KnownIssueRestored, testing::Values(std::tuple(Protocol::kTcp, true, true)));
+// Both are new processes, so no home that counts for them has ever had the host's votes.
+TEST_P(RestoredEtcd, NorIfTheyRebuildWithoutTheHost) {
+  const std::shared_ptr<const Membership> membership = without_the_host({kJoiner, 2});
+  start_joiner(membership);
+  start_joiner(membership, 2);
+  fabric_.run_for(500ms);
+  EXPECT_EQ(play_through_the_joiner(20s), 0U);
+  for (const Flow& flow : flows_) {
+    for (const uint32_t other : {4, 5}) EXPECT_FALSE(fabric_.agent(other)->backend_of(flow));
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(, RestoredEtcd,
+                         testing::Combine(testing::Values(Protocol::kTcp, Protocol::kUdp), testing::Bool(),
+                                          testing::Bool()));
 
 }  // namespace
 }  // namespace ff

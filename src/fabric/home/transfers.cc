@@ -137,12 +137,17 @@ void Transfers::on_list(Transfer& transfer, NodeId host, const msg::Page& page) 
   const bool is_own = page.cover.held_at >= seats_.config(page.shard).seats[node_.self.site].since;
   source.has_deposit &= is_own || seats_.follows(page.shard, node_.self.site, page.cover.held_at);
   if (page.first == 0) source.covered = page.cover.hosts;
+  source.is_doubted |= page.cover.is_doubted;
   source.receive(page);
   if (!source.copied()) return;
   if (source.has_deposit && !source.covered.empty()) {
     transfer.covered.insert(source.covered.begin(), source.covered.end());
     ++changes_;
     transfer.due = {};
+  }
+  if (source.is_doubted && bookkeeper_.can_recall(page.shard)) {
+    transfer.due = {};
+    return;
   }
   transfer.hosts->erase(awaited);
   if (transfer.lists_awaited == 0) return;
@@ -330,7 +335,8 @@ void Transfers::recall_hosts(ShardId shard, Transfer& transfer) {
   if (!bookkeeper_.can_recall(shard)) return;
   absl::flat_hash_set<NodeId> late;
   for (const auto& [host, source] : *transfer.hosts) {
-    const bool is_late = node_.now() >= transfer.lists_due || node_.peers.health(host) == Health::kDead;
+    const bool is_late =
+        source.copied() || node_.now() >= transfer.lists_due || node_.peers.health(host) == Health::kDead;
     const bool is_spoken_for = transfer.covered.contains(host) && !node_.peers.alive(host);
     if (is_late && !is_spoken_for && !node_.peers.forgotten(host)) late.insert(host);
   }
@@ -352,7 +358,8 @@ size_t Transfers::ask_hosts(ShardId shard, Transfer& transfer) {
   absl::erase_if(*transfer.hosts, [&](const auto& entry) {
     const NodeId host = entry.first;
     return (knows_senders ? node_.peers.lapsed(host) : node_.peers.forgotten(host)) ||
-           (transfer.covered.contains(host) && !node_.peers.alive(host));
+           (transfer.covered.contains(host) && !node_.peers.alive(host)) ||
+           (entry.second.copied() && !bookkeeper_.can_recall(shard));
   });
   size_t asked = 0;
   for (auto& [host, source] : *transfer.hosts) {

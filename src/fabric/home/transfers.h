@@ -83,6 +83,7 @@ class Transfers {
     bool slow = false;
     bool has_deposit = true;      // A host's list includes the deposit of this seat's last holder...
     std::vector<NodeId> covered;  // ...for these hosts.
+    bool is_doubted = false;      // The list may lack flows, so the ledger is read too if there is one.
 
     void receive(const msg::Page& page);
     bool copied() const { return missing.empty(); }

@@ -142,6 +142,7 @@ class Tally {
     passed_over_by_ = {};
     site_ = site_of_(*node);
     const bool has_monitors = site_ && !reports_[*site_].empty();
+    bool is_retired = false;
     for (List& list : lists_) {
       if (list.rest.empty() || list.rest.front().node != *node) {
         if (registered_at(*node) <= list.covers) passed_over_by_.add(list.site);
@@ -149,6 +150,8 @@ class Tally {
       }
       const msg::Exception& said = list.rest.front();
       list.rest = list.rest.subspan(1);
+      // Only the host's own site is believed, since that is final and another may follow a restored etcd.
+      is_retired |= said.retired && (!site_ || list.site == *site_);
       // Another site that only believes a host to hear must not overrule the host's own.
       if (said.deaf && has_monitors && list.site != *site_) continue;
       if (said.contact < best.contact) best = said;
@@ -156,6 +159,7 @@ class Tally {
       best.closed |= said.closed;
       best.deaf |= said.deaf;
     }
+    best.retired = is_retired;
     return best;
   }
   // Of that node, if it is known.
@@ -210,7 +214,7 @@ std::vector<msg::Exception> judge_nodes(const msg::View& view, const ReportsBySi
   Tally tally(heard, site_of);
   while (const std::optional<msg::Exception> exception = tally.next()) {
     const std::optional<SiteId> site = tally.site();
-    if (tally.passed_over()) continue;
+    if (tally.passed_over() && !exception->retired) continue;
     // Other sites' monitors can speak for a host, but only its own site's, or a majority, against it.
     if (site && heard[*site].empty() && exception->contact != Contact::kDirect &&
         view.sites[*site].contact != Contact::kDead) {
