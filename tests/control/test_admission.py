@@ -107,6 +107,7 @@ def test_a_rotation_bars_the_old_key(fabric: Fabric) -> None:
     assert fabric.stored("common/forwarder/") == before
     assert fabric.ask("etcd", "record-key")["keys"] == names
     assert not fabric.ask("etcd", "unmark")["cleared"]
+    assert len(fabric.ask("etcd", "accept")["members"]) == 1
 
 
 def test_why_knows_of_a_retired_hosts_players_after_it_has_registered_again(fabric: Fabric) -> None:
