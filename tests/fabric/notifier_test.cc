@@ -14,11 +14,16 @@ class NotifierTest : public testing::Test, Ports {
 
   static Flow numbered(uint32_t number) {
     Flow flow = flow_from(1, Protocol::kTcp);
-    flow.client.address = IpAddress::v4(number);
+    flow.client.address = IpAddress::v4(0x0a00'0000 + number);
     return flow;
   }
   void send_repeats() {
     for (Time due = now_; due != Time::max(); due = notifier_.tick([](NodeId) { return true; }))
+      now_ = std::max(now_, due);
+  }
+  void repeat_resets(bool tuples_are_closed) {
+    for (Time due = now_; due != Time::max();
+         due = notifier_.repeat_resets([&](NodeId) { return tuples_are_closed; }))
       now_ = std::max(now_, due);
   }
   void knock(const Endpoint& /*to*/, Bytes /*datagram*/) override {}
@@ -26,6 +31,7 @@ class NotifierTest : public testing::Test, Ports {
   void send_to_player(const IpAddress& /*player*/, Bytes bytes) override {
     ++sent_;
     const Packet packet = parse_packet(bytes, Direction::kToClient);
+    if (packet.has(tcp::kRst)) resets_at_[packet.flow].push_back(now_);
     if (packet.kind == PacketKind::kUdp && checksums_hold(packet))
       datagrams_.append(packet.payload.begin(), packet.payload.end());
   }
@@ -36,6 +42,7 @@ class NotifierTest : public testing::Test, Ports {
   Notifier notifier_{services_, *this, counters_, now_};
   size_t sent_ = 0;
   std::string datagrams_;
+  absl::flat_hash_map<Flow, std::vector<Time>> resets_at_;
 };
 
 TEST_F(NotifierTest, AFlowThatIgnoresItsErrorsIsCountedOnce) {
@@ -86,7 +93,7 @@ TEST_F(NotifierTest, OnlyADeadHostsFlowGetsItsIcmpErrorAgain) {
 }
 
 // A client may connect again from the same port at once, and a later RST would close its NAT's new mapping.
-TEST_F(NotifierTest, NoCopyOfARstWaits) {
+TEST_F(NotifierTest, NoCopyOfARstWaitsIfItsTupleMayOpenAgain) {
   notifier_.reset(numbered(1), 0, Proof::kDead, kHost);
   notifier_.refuse(numbered(2), 0, msg::Refusal::kTimeout);
   EXPECT_EQ(sent_, 5);
@@ -94,7 +101,32 @@ TEST_F(NotifierTest, NoCopyOfARstWaits) {
     notifier_.reset(numbered(client), 0, Proof::kCut, kHost);
   sent_ = 0;
   send_repeats();
+  repeat_resets(/*tuples_are_closed=*/false);
   EXPECT_EQ(sent_, 0);
+}
+
+TEST_F(NotifierTest, OnlyADeadHostsRstIsRepeatedLater) {
+  const Time first = now_;
+  for (const Proof proof : {Proof::kGone, Proof::kCut, Proof::kRetired, Proof::kDead})
+    notifier_.reset(numbered(static_cast<uint32_t>(proof)), 0, proof, kHost);
+  notifier_.refuse(numbered(9), 0, msg::Refusal::kDeadHost);
+  resets_at_.clear();
+  repeat_resets(/*tuples_are_closed=*/true);
+  EXPECT_EQ(resets_at_.size(), 1);
+  EXPECT_EQ(resets_at_[numbered(static_cast<uint32_t>(Proof::kDead))],
+            (std::vector{first + 50ms, first + 450ms}));
+}
+
+TEST_F(NotifierTest, EachRstOfAStormIsRepeatedTwiceAndApart) {
+  constexpr uint32_t kClients = 400'000;
+  for (uint32_t client = 1; client <= kClients; ++client)
+    notifier_.reset(numbered(client), 0, Proof::kDead, kHost);
+  resets_at_.clear();
+  repeat_resets(/*tuples_are_closed=*/true);
+  const auto is_repeated = [](const auto& one) {
+    return one.second.size() == 2 && one.second[1] - one.second[0] >= 400ms;
+  };
+  EXPECT_EQ(std::ranges::count_if(resets_at_, is_repeated), kClients);
 }
 
 TEST_F(NotifierTest, AStormLeavesTheNewestRecordsAndABoundedQueue) {

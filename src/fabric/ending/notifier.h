@@ -8,6 +8,7 @@
 #include <functional>
 
 #include "fabric/ending/ending_log.h"
+#include "fabric/ending/later_resets.h"
 #include "fabric/ending/proof.h"
 #include "fabric/ports.h"
 #include "membership/service.h"
@@ -51,6 +52,8 @@ class Notifier {
 
   // Sends the repeats of ICMP errors that are due. Only a forwarder has any.
   Time tick(absl::FunctionRef<bool(NodeId)> is_dead);
+  // The same for the RSTs of dead hosts' clients.
+  Time repeat_resets(absl::FunctionRef<bool(NodeId)> keeps_tuples_closed);
 
   // Refusals are kept apart, so that a flood of them leaves the resets.
   const EndingLog& resets() const { return resets_; }
@@ -86,6 +89,7 @@ class Notifier {
   EndingLog resets_;
   EndingLog refusals_;
   std::deque<Notice> repeats_;
+  LaterResets later_resets_;
   Allowance logged_as_busy_{1'000, 1'000};  // The log costs an overloaded node more than the RST.
   // After a site loss, the first notices matter more than the repeats. A RST's copies cannot wait.
   Allowance allowance_{150'000, 1'500};

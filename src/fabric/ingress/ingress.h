@@ -30,6 +30,7 @@ class Ingress {
   bool challenging() const { return openings_.wants_repeats(); }
 
  private:
+  Time repeat_resets();
   static constexpr size_t kGroupPackets = 16;
   struct Staged {
     Packet packet;
