@@ -27,6 +27,7 @@ OPENING_S = 10  # Twice the rate of new connections, while none closes yet.
 SIZES = [1000 * size for size in (10, 25, 50, 75, 100, 150, 200, 250, 300, 500, 750, 1000)]
 MODES = {"bundled": "bundle = true", "single": "bundle = false"}
 BAD_INPUT = 2
+PASSED = {"held", "excused"}  # No load on a forwarder is ever an excuse.
 
 
 @dataclass
@@ -88,7 +89,7 @@ class Rig:
         trial = self.drill(mode, size, seed=random.randrange(1_000_000))
         print(trial, flush=True)
         self.trials.append(trial)
-        return trial.verdict == "held"
+        return trial.verdict in PASSED
 
     def drill(self, mode: str, size: int, seed: int) -> Trial:
         text = SCENARIO.read_text()
@@ -117,7 +118,7 @@ def search(sizes: list[int], repeats: int, holds: Callable[[int], bool]) -> int:
 
 def summary_of(mode: str, capacity: int, trials: list[Trial]) -> dict[str, Any]:
     """Only a broken drill bounds the capacity from above. In a void one it was the lab that gave out."""
-    failed = [trial for trial in trials if trial.mode == mode and trial.verdict != "held"]
+    failed = [trial for trial in trials if trial.mode == mode and trial.verdict not in PASSED]
     nearest = min(failed, key=lambda trial: trial.size, default=None)
     return {
         f"connections_per_core_{mode}": capacity,

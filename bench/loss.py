@@ -30,7 +30,7 @@ def drill(program: Path, scenario: str, options: list[str]) -> dict[str, Any]:
     with tempfile.TemporaryDirectory() as folder:
         path, report = Path(folder, "scenario.toml"), Path(folder, "report.json")
         path.write_text(scenario)
-        command = [str(program), "drill", str(path), f"--report={report}", *options]
+        command = [str(program), "drill", str(path), f"--report={report}", "--allow-excused", *options]
         done = subprocess.run(command, capture_output=True, text=True, check=False)
         if done.returncode != 0:
             sys.exit(f"the drill did not hold:\n{done.stdout}{done.stderr}")

@@ -10,6 +10,8 @@ namespace ff::cli {
 constexpr int kFailed = 1;
 constexpr int kBadInput = 2;
 constexpr int kVoid = 3;  // A drill could not offer its load.
+constexpr int kExcused =
+    4;  // It missed deadlines, but only those that a perfect fabric would have missed too.
 
 struct LabCommand {
   const char* name;

@@ -19,7 +19,7 @@ from typing import Any
 HERE = Path(__file__).resolve().parent
 BUILD = HERE.parent / "build"
 PRODUCT = "flowfabric"
-DRILL_RAN = (0, 1, 3)  # Held, broken or void.
+DRILL_RAN = (0, 1, 3, 4)  # Held, broken, void or excused.
 
 Figures = dict[str, float]
 
@@ -167,7 +167,9 @@ def main() -> None:
     parser.add_argument("--jobs", type=int, default=1, help="drills at once; each takes 1 to 2 cores")
     args = parser.parse_args()
     study = STUDIES[args.study]
-    subprocess.run(["cmake", "--build", BUILD, "--target", "flowfabric-lab", *study.designs], check=True, stdout=2)
+    subprocess.run(
+        ["cmake", "--build", BUILD, "--target", "flowfabric-lab", *study.designs], check=True, stdout=2
+    )
 
     scenarios = sorted((HERE / args.study / "drills").glob("*.toml"))
     runs = defaultdict(list)

@@ -51,7 +51,7 @@ add_subdirectory(package)
 file(GLOB scenarios CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/scenarios/*.toml)
 foreach(scenario ${scenarios})
   cmake_path(GET scenario STEM name)
-  add_test(NAME drill.${name} COMMAND flowfabric drill ${scenario} --allow-known-issues)
+  add_test(NAME drill.${name} COMMAND flowfabric drill ${scenario} --allow-known-issues --allow-excused)
   set_tests_properties(drill.${name} PROPERTIES LABELS drill PROCESSORS ${fabric_cores} TIMEOUT 180)
 endforeach()
 # These judge a delay of 50 ms, have 50 ms to spare, and start twelve processes at once.

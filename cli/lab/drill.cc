@@ -22,6 +22,7 @@ struct Arguments {
   double scale = 1;
   bool plan = false;
   bool allows_known_issues = false;
+  bool allows_excused = false;
   std::filesystem::path report;
   lab::DrillOptions options;
   // On several machines.
@@ -56,8 +57,10 @@ int publish(const nlohmann::ordered_json& report, const Arguments& arguments) {
   std::cout << lab::summarize(report) << std::flush;
   if (!arguments.report.empty()) lab::write_text(arguments.report, report.dump(2));
   if (report.at("verdict") == "void") return kVoid;
-  if (arguments.allows_known_issues) return report.at("only_known_issues") == true ? 0 : kFailed;
-  return report.at("verdict") == "held" ? 0 : kFailed;
+  if (arguments.allows_known_issues ? report.at("only_known_issues") != true
+                                    : report.at("verdict") == "broken")
+    return kFailed;
+  return lab::count_excused(report) > 0 && !arguments.allows_excused ? kExcused : 0;
 }
 
 int take_part(const lab::Scenario& scenario, const Arguments& arguments) {
@@ -106,7 +109,8 @@ int exit_status_of(const Arguments& arguments) {
 
 void add_common(CLI::App& command, const std::shared_ptr<Arguments>& arguments) {
   command.footer(
-      "Exit status: 0 held, 1 broken, 2 bad input, 3 void (the stated load could not be offered).");
+      "Exit status: 0 held, 1 broken, 2 bad input, 3 void (the stated load could not be offered),\n"
+      "4 excused (deadlines were missed, but a perfect fabric would have missed them too).");
   command.add_option("scenario", arguments->scenario, "A scenario file")
       ->required()
       ->type_name("SCENARIO.toml");
@@ -119,6 +123,10 @@ void add_common(CLI::App& command, const std::shared_ptr<Arguments>& arguments) 
   // journal/hidden-by-the-oracle.md.
   command.add_flag("--allow-known-issues", arguments->allows_known_issues,
                    "Exit with 0 if only the scenario's known issues broke it, and each as often as it says");
+  // Lets a scenario whose router or links use up a deadline pass; there is no gain to measure. It is off
+  // since the players were late all the same. Use it to judge the fabric alone: see
+  // journal/excused-is-not-held.md.
+  command.add_flag("--allow-excused", arguments->allows_excused, "Exit with 0 in place of 4");
   command.callback([arguments] {
     if (const int status = exit_status_of(*arguments); status != 0) throw CLI::RuntimeError(status);
   });

@@ -21,7 +21,7 @@ constexpr double kHeight = 64;
 constexpr std::string_view kStyle = R"(
 body { font: 14px/1.45 system-ui, sans-serif; color: #1f2933; background: #fff; max-width: 1280px; margin: 24px auto; padding: 0 16px }
 h1 { font-size: 22px; margin: 0 0 4px } h2 { font-size: 16px; margin: 20px 0 6px } p { margin: 0 0 14px; color: #52606d }
-.held { color: #18794e } .broken { color: #c62828 } .void { color: #a15c00 }
+.held { color: #18794e } .broken { color: #c62828 } .void, .excused { color: #a15c00 }
 .plots { width: 100%; border-collapse: collapse } .plots th { font-weight: 600; white-space: nowrap }
 svg { display: block; width: 100% } svg text { font-size: 10px; fill: #52606d }
 .axis { stroke: #cbd2d9; fill: none } .event { stroke: #1f2933; stroke-dasharray: 2 3; opacity: .25 } .event.major { opacity: .9 }

@@ -27,6 +27,7 @@ struct Promise {
   std::string_view unit;
   std::vector<Row> faults;  // Any of these breaks it.
   std::string remark;
+  double missed = 0;  // Deadlines, excused or not.
 };
 
 double number(const Json& report, const std::string& path) { return report.at(Json::json_pointer(path)); }
@@ -50,7 +51,8 @@ std::array<Promise, 4> promises_of(const Json& report) {
             to_ms(kMostAddedDelay),
             " ms",
             {{"broken", at("/violations/broken")}, {"late", at("/violations/late")}},
-            remark("/connections/moved_survived", "changed site and went on", "delay")},
+            remark("/connections/moved_survived", "changed site and went on", "delay"),
+            at("/missed/delay")},
            {"2. One backend each",
             {{"misrouted", at("/violations/misrouted")},
              {"stray", at("/stray_packets")},
@@ -66,13 +68,15 @@ std::array<Promise, 4> promises_of(const Json& report) {
             to_ms(kMostAnswerTime),
             " ms",
             {{"blackholed", at("/violations/blackholed")}},
-            remark("/connections/reset", "were reset", "reset")},
+            remark("/connections/reset", "were reset", "reset"),
+            at("/missed/reset")},
            {"4. New ones are answered",
             spread_of(report, "/setup_ms"),
             to_ms(kMostAnswerTime),
             " ms",
             {{"unanswered", at("/violations/unanswered")}, {"wrongly refused", at("/wrong_refusals")}},
-            remark("/connections/refused", "were refused", "answer")}}};
+            remark("/connections/refused", "were refused", "answer"),
+            at("/missed/answer")}}};
 }
 
 std::string bars(const Promise& promise) {
@@ -98,9 +102,10 @@ std::string card(const Promise& promise) {
   for (const Row& fault : promise.faults) {
     if (fault.value > 0) faults.push_back(fmt::format("{:.0f} {}", fault.value, fault.label));
   }
+  const std::string otherwise = promise.missed > 0 ? "excused" : "held";
   return fmt::format(R"(<section><h2>{}</h2><strong class="{}">{}</strong>{}<p>{}</p></section>)",
-                     promise.title, faults.empty() ? "held" : "broken",
-                     faults.empty() ? "held" : fmt::to_string(fmt::join(faults, ", ")), bars(promise),
+                     promise.title, faults.empty() ? otherwise : "broken",
+                     faults.empty() ? otherwise : fmt::to_string(fmt::join(faults, ", ")), bars(promise),
                      promise.remark);
 }
 

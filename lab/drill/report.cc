@@ -186,6 +186,10 @@ void check_expectation_keys(const Scenario& scenario) {
   judge_expectations(scenario, figures_of(blank_figures(), {}, {}));
 }
 
+uint64_t count_excused(const Json& report) {
+  return static_cast<uint64_t>(find_number(report, "excused").value_or(0));
+}
+
 Json make_report(const Scenario& scenario, const Outcome& outcome, const Measurements& measurements) {
   const Json figures = figures_of(outcome.figures, outcome.series, measurements);
   const Json expectations = judge_expectations(scenario, figures);
@@ -198,7 +202,8 @@ Json make_report(const Scenario& scenario, const Outcome& outcome, const Measure
   const std::string why_void = misrouted ? "" : void_reason(outcome, measurements);
 
   Json report{{"name", scenario.name}, {"seed", scenario.seed}, {"duration_ms", scenario.duration_ms}};
-  report["verdict"] = is_right && as_expected ? "held" : "broken";
+  report["verdict"] = count_excused(figures) > 0 ? "excused" : "held";
+  if (!is_right || !as_expected) report["verdict"] = "broken";
   if (!why_void.empty()) report.update({{"verdict", "void"}, {"void_reason", why_void}});
   report.update(figures);
   report["expectations"] = expectations;
@@ -237,9 +242,8 @@ std::string summarize(const Json& report) {
   if (report.contains("void_reason")) text += report.at("void_reason").get<std::string>() + "\n";
   text += fmt::format("missed, excused or not: {}\n", pairs_of(report.at("missed")));
   text += "verdict: " + report.at("verdict").get<std::string>();
-  const double missed = find_number(report, "missed").value_or(0);
-  if (missed > 0 && report.at("verdict") == "held")
-    text += fmt::format(", but for {:.0f} missed deadlines that are excused", missed);
+  if (report.at("verdict") == "excused")
+    text += fmt::format("; a perfect fabric would have missed these {} deadlines too", count_excused(report));
   return text + "\n";
 }
 

@@ -57,6 +57,9 @@ std::string void_reason(const Outcome& outcome, const Measurements& measurements
 nlohmann::ordered_json make_report(const Scenario& scenario, const Outcome& outcome,
                                    const Measurements& measurements);
 
+// The missed deadlines that a perfect fabric would have missed too.
+uint64_t count_excused(const nlohmann::ordered_json& report);
+
 // A few lines for a person, ending with the verdict.
 std::string summarize(const nlohmann::ordered_json& report);
 

@@ -4,7 +4,6 @@
 #include <gmock/gmock.h>
 
 #include "lab/scenario/reader.h"
-#include "tests/known_issue.h"
 
 namespace ff::lab {
 namespace {
@@ -30,14 +29,19 @@ Outcome late_behind_a_slow_router() {
 
 TEST(Report, TheVerdictsLineNamesWhatWasExcused) {
   EXPECT_THAT(summarize(report_of("", {blank_figures()})), testing::EndsWith("verdict: held\n"));
-  EXPECT_THAT(summarize(report_of("", late_behind_a_slow_router())),
-              testing::EndsWith("verdict: held, but for 24 missed deadlines that are excused\n"));
+  EXPECT_THAT(
+      summarize(report_of("", late_behind_a_slow_router())),
+      testing::EndsWith("verdict: excused; a perfect fabric would have missed these 24 deadlines too\n"));
   EXPECT_EQ(report_of("missed = { max = 0 }", late_behind_a_slow_router())["verdict"], "broken");
 }
 
-TEST(KnownIssueVerdicts, ADeadlineThatTheRouterUsedUpBreaksARun) {
-  expect_known_issue("held",
-                     [] { EXPECT_EQ(report_of("", late_behind_a_slow_router())["verdict"], "broken"); });
+TEST(Report, ARunWithAnExcusedMissIsNotHeld) {
+  Outcome outcome = late_behind_a_slow_router();
+  EXPECT_EQ(report_of("", outcome)["verdict"], "excused");
+  EXPECT_EQ(report_of("excused = { min = 1 }", outcome)["verdict"], "excused");
+  EXPECT_EQ(report_of("excused = { min = 1 }", {blank_figures()})["verdict"], "broken");
+  outcome.violations = 1;
+  EXPECT_EQ(report_of("", outcome)["verdict"], "broken");
 }
 
 TEST(Report, AStrayBreaksIt) {

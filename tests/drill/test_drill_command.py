@@ -141,3 +141,20 @@ def test_shares_follow_weights(scratch, tmp_path):
     in_site_1 = [int(row["first_us"]) for row in rows if row["site"] == "1"]
     assert max(in_site_1) < 4_500_000
     assert len(rows_of(tmp_path / "history" / "events.csv")) == 5
+
+
+@pytest.mark.parametrize(
+    ("options", "expected"), [([], 4), (["--allow-known-issues"], 4), (["--allow-excused"], 0)]
+)
+def test_a_run_whose_router_uses_up_the_deadline_is_not_held(
+    scratch: Path, options: list[str], expected: int
+) -> None:
+    text = """
+    duration_ms = 4000
+    topology = { sites = 3, forwarders_per_site = 1, backends_per_site = 1, convergence_ms = 1200 }
+    traffic = [{ connections = 60, packets_per_s = 10, retransmit_ms = 50 }]
+    event = [{ at_ms = 1000, do = "site_down", site = 0 }]
+    """
+    status, output = run(scratch, text, *options)
+    assert status == expected, output
+    assert "verdict: excused" in output

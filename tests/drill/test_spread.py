@@ -56,7 +56,9 @@ def finish(drills):
 
 def merge(folder, machines):
     parts = [f"{i}.part" for i in machines]
-    return flowfabric(folder, "drill-merge", "scenario.toml", *parts, "--report", "report.json")
+    return flowfabric(
+        folder, "drill-merge", "scenario.toml", *parts, "--allow-excused", "--report", "report.json"
+    )
 
 
 def expect_a_site_loss_that_held(folder, merged):
