@@ -134,6 +134,7 @@ void check_files(const std::vector<std::string>& paths) {
   for (const std::string& path : paths) {
     try {
       const Config config = read_config(path);
+      require_own_ports(config);
       fmt::print("{}: valid, for {} in {}\n", path,
                  config.role == Role::kAgent ? "host " + config.agent.name
                                              : fmt::format("forwarder {}", config.forwarder_number),

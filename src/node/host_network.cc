@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <set>
 
+#include "control/config/config.h"
 #include "control/config/toml_reader.h"
 #include "io/devices.h"
 
@@ -69,6 +70,12 @@ void route_players_to(const TunDevice& tun, const std::vector<Service>& services
     if (is_routed()) continue;
     netlink.add_route({.to = Prefix::host(address), .device = device});
     if (!is_routed()) {
+      if (is_on_this_machine(address)) {
+        throw std::runtime_error(
+            "the address " + address.to_string() +
+            " is this machine's own, as an agent makes it; a forwarder and an agent cannot "
+            "share a machine");
+      }
       throw std::runtime_error("another route, rule or address keeps " + address.to_string() +
                                " from the forwarder's TUN device");
     }

@@ -79,8 +79,8 @@ TEST_F(ConfigTest, NamesTheLineAndKeyOfEachMistake) {
   const std::string text = absl::StrReplaceAll(
       agent, {{"7000-7009", "9-1"}, {"site = \"s0\"", "site = \"s9\""}, {"weight = 50", "wieght = 50"}});
   EXPECT_THAT(mistakes(text), AllOf(HasSubstr("n.toml:8: service[0].ports[0]: expected a port"),
-                                    HasSubstr(R"(n.toml:14: node.site: expected one of "s0", "s1", "s2")"),
-                                    HasSubstr("n.toml:27: backend[1].wieght: unknown key")));
+                                    HasSubstr(R"(n.toml:15: node.site: expected one of "s0", "s1", "s2")"),
+                                    HasSubstr("n.toml:28: backend[1].wieght: unknown key")));
 }
 
 TEST_F(ConfigTest, RefusesWhatCannotWork) {
@@ -148,6 +148,38 @@ TEST_F(ConfigTest, WarnsOfAnEtcdThatAsksForNoCertificate) {
   EXPECT_THAT(warnings_about(read_config(write_starter(folder / "new", starter).at(1))), testing::IsEmpty());
   EXPECT_THAT(warnings_about(parse(agent_file(starter.etcd))),
               ElementsAre(HasSubstr("no client certificate")));
+}
+
+TEST_F(ConfigTest, WarnsOfAUdpServiceWithNoTimeOutWhichInitWrites) {
+  const std::string file = read_small_file(write_starter(folder / "new", {}).at(1));
+  EXPECT_THAT(warnings_about(parse(file)), testing::IsEmpty());
+  const std::string without = replaced(file, "udp_timeout_ms = 60000", "");
+  EXPECT_THAT(warnings_about(parse(without)), ElementsAre(HasSubstr("\"game\" has no udp_timeout_ms")));
+  EXPECT_THAT(warnings_about(parse(replaced(without, R"("tcp", "udp")", R"("tcp")"))), testing::IsEmpty());
+}
+
+TEST_F(ConfigTest, RefusesAServiceWithOneOfItsAgentsPorts) {
+  Starter starter{.etcd = {"http://127.0.0.1:2379"}};
+  for (const char* name : {"a", "b", "c"})
+    starter.sites.push_back({name, IpAddress::v4(1), IpAddress::v4(2)});
+  const std::vector<fs::path> files = write_starter(folder / "new", starter);
+  const auto clash = [&](const fs::path& file, const std::string& protocols, const std::string& ports) {
+    const std::string text = replaced(read_small_file(file), R"(["tcp", "udp"])", protocols);
+    return complaint([&] { require_own_ports(parse(replaced(text, R"(["7777"])", ports))); });
+  };
+  EXPECT_THAT(clash(files.at(2), R"(["udp"])", R"([443, "7000-7099"])"),
+              HasSubstr("node.address: port 7010"));
+  EXPECT_THAT(clash(files.at(2), R"(["tcp"])", R"([443, "7000-7099"])"), HasSubstr("node.admin: port 7011"));
+  EXPECT_EQ(clash(files.at(2), R"(["tcp"])", "[7010]"), "accepted");
+  EXPECT_EQ(clash(files.at(2), R"(["udp"])", "[7011]"), "accepted");
+  EXPECT_EQ(clash(files.at(1), R"(["tcp", "udp"])", R"(["7000-7099"])"), "accepted") << "a forwarder's";
+  EXPECT_EQ(clash(files.at(2), R"(["udp"])", R"(["1-65535"])"), "accepted");
+  EXPECT_THAT(warnings_about(parse(replaced(read_small_file(files.at(2)), R"(["7777"])", R"(["1-65535"])"))),
+              ElementsAre(HasSubstr("port 7010"), HasSubstr("port 7011")));
+
+  starter.sites.back().agent = starter.sites.back().forwarder;
+  EXPECT_THAT(complaint([&] { write_starter(folder / "other", starter); }),
+              HasSubstr("cannot share a machine"));
 }
 
 TEST_F(ConfigTest, RefusesKeysThatAreOpenToEveryUser) {

@@ -30,6 +30,7 @@ name = "game"
 addresses = ["198.51.100.1", "2001:db8::1"]
 protocols = ["tcp", "udp"]
 ports = ["7000-7009", 443]
+udp_timeout_ms = 60000
 [players]
 kind = "udp"
 listen = "127.0.0.1:7003"

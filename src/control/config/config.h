@@ -132,7 +132,16 @@ Config read_config(const std::filesystem::path& path);
 // The same for `text`, as if it were saved at `path`.
 Config parse_config(std::string_view text, const std::filesystem::path& path);
 
-// A line for each thing that leaves the fabric open to others.
+// A service has one of the agent's ports.
+struct PortClash {
+  std::string problem;
+  bool is_avoidable = true;  // Not if the service has every port.
+};
+std::vector<PortClash> port_clashes(const Config& config);
+// Throws InputError for one that is avoidable.
+void require_own_ports(const Config& config);
+
+// A line for each thing that leaves the fabric open to others, or can shut players out.
 std::vector<std::string> warnings_about(const Config& config);
 // Without TLS, and beyond loopback.
 bool is_open_to_the_network(const std::string& etcd_url);

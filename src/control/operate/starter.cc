@@ -28,6 +28,8 @@ name = "game"
 addresses = {addresses}
 protocols = ["tcp", "udp"]
 ports = ["7777"]
+# A UDP client that has heard nothing for this long has given up its session. Raise it if yours wait longer.
+udp_timeout_ms = 60000
 
 # This node.
 [node]
@@ -129,6 +131,8 @@ std::vector<std::pair<std::string, std::string>> node_files(const Starter& start
   for (const auto& [name, forwarder, agent] : sites) {
     if (!is_plain_name(name))
       throw InputError(fmt::format("{:?} cannot name a site; use letters, digits and '-'", name));
+    if (!loopback && forwarder == agent)
+      throw InputError(fmt::format("site {}: a forwarder and an agent cannot share a machine", name));
     files.emplace_back(
         name + "-forwarder.toml",
         head(name, forwarder, 7000) + (loopback ? fmt::format(kLoopbackForwarder, forwarder.to_string())
