@@ -138,7 +138,8 @@ local header = {
   hold = ProtoField.uint32("flowfabric.header.hold", "Hold"),
   token = ProtoField.bytes("flowfabric.header.token", "Token"),
   round = ProtoField.uint16("flowfabric.header.round", "Round"),
-  port = ProtoField.uint16("flowfabric.header.port", "Source port's number"),
+  port = ProtoField.uint16("flowfabric.header.port", "Source port's number", base.DEC, nil, 0x7fff),
+  follows_sealed = ProtoField.bool("flowfabric.header.follows_sealed", "Follows a sealed datagram", 16, nil, 0x8000),
   tag = ProtoField.bytes("flowfabric.header.tag", "Tag"),
 }
 local HEADER_LAYOUT = { { "version", 1 }, { "channel", 1 }, { "site", 1 }, { "dscp", 1 }, { "to", 4 },
@@ -270,6 +271,7 @@ end
 function Reader:show_tunnelled(tree)
   self.stop = self.tvb:len()
   for _, part in ipairs(TUNNEL_LAYOUT) do tree:add(header[part[1]], self:take(part[2])) end
+  tree:add(header.follows_sealed, self.tvb(self.at - 2, 2))
   table.insert(self.names, "Tunnelled")
   if self.at < self.stop then table.insert(self.packets, self:take(self.stop - self.at)) end
 end

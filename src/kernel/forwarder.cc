@@ -64,6 +64,9 @@ struct Plan {
     tunnel.note_use(now_ns);
     __sync_fetch_and_add(&counts_of(*slots).to_server, 1);
   }
+  void note_left() const {
+    if (is_udp && tunnel.route != nullptr) tunnel.route->head.key.left_at.set(slots->handling, now_ns);
+  }
 
   SlotsControl* slots;
   const TunnelSource* from;
@@ -71,31 +74,54 @@ struct Plan {
   uint64_t now_ns;
   uint32_t size;
   uint8_t dscp;
+  bool is_udp;
 };
+
+template <typename Load>
+[[gnu::noinline]] void note_if_odd_datagram(Load load) {
+  SlotsControl* slots = control.find(0);
+  SlotKey key;
+  uint32_t version = 0;
+  if (slots == nullptr || !find_odd_datagram(load, Direction::kToServer, key)) return;
+  if (LentRoute* route = find_slot(*slots, key, [](uint32_t index) { return routes.find(index); }, version))
+    route->head.key.left_at.set(slots->handling, call<BPF_FUNC_ktime_get_boot_ns, uint64_t>(),
+                                /*is_fragment=*/true);
+}
+
+enum class Way : uint8_t { kTunnel, kUserSpace, kNotPlain };
 
 // This and the tunnelling are not inlined, so that they share the 512 bytes of stack. The packet has `size`
 // bytes, with any padding.
 template <typename Load>
-[[gnu::noinline]] bool make_plan(Load load, uint32_t size, bool is_joined, Plan& plan) {
+[[gnu::noinline]] Way make_plan(Load load, uint32_t size, bool is_joined, Plan& plan) {
   Packet packet;
   alignas(4) std::array<uint8_t, 4> start{};
   plan.slots = control.find(0);
   plan.from = source.find(0);
-  if (plan.slots == nullptr || plan.from == nullptr || !load(0, start.data(), start.size())) return false;
+  if (plan.slots == nullptr || plan.from == nullptr || !load(0, start.data(), start.size()))
+    return Way::kUserSpace;
   if (start[0] == headers::kPlainIpv4 && size == ETH_ZLEN - ETH_HLEN)
     size = std::min<uint32_t>(size, load_be<uint16_t>(&start[2]));
-  if (!parse_plain(load, size, Direction::kToServer, packet)) return false;
+  if (!parse_plain(load, size, Direction::kToServer, packet)) return Way::kNotPlain;
   plan.size = size;
   plan.dscp = dscp_of(start);
   plan.now_ns = call<BPF_FUNC_ktime_get_boot_ns, uint64_t>();
-  if (!find_tunnel(
-          *plan.slots, [](uint32_t index) { return routes.find(index); },
-          [](uint32_t place) { return hosts.find(place); }, packet, plan.now_ns, plan.tunnel)) {
-    return false;
-  }
-  if (is_joined) store_once(plan.tunnel.route->host_tag, LentRoute::kGivenBack);
+  plan.is_udp = !packet.flow.is_tcp();
+  const bool is_found = find_tunnel(
+      *plan.slots, [](uint32_t index) { return routes.find(index); },
+      [](uint32_t place) { return hosts.find(place); }, packet, plan.now_ns, plan.tunnel);
+  if (is_found && is_joined && !plan.is_udp) store_once(plan.tunnel.route->host_tag, LentRoute::kGivenBack);
   plan.tunnel.header.from = plan.from->id;
-  return !is_joined && size <= plan.from->largest_packet;
+  if (is_found && !is_joined && size <= plan.from->largest_packet) return Way::kTunnel;
+  plan.note_left();
+  return Way::kUserSpace;
+}
+
+template <typename Load>
+bool may_tunnel(Load load, uint32_t size, bool is_joined, Plan& plan) {
+  const Way way = make_plan(load, size, is_joined, plan);
+  if (way == Way::kNotPlain) note_if_odd_datagram(load);
+  return way == Way::kTunnel;
 }
 
 // It fails if the next hop's address is not known yet. The forwarder's own datagram then has it looked up.
@@ -134,6 +160,7 @@ template <bool kV4>
   __builtin_memset(&hop, 0, sizeof(hop));
   if (!find_next_hop<kV4>(skb, skb->ifindex, plan, hop) ||
       call<BPF_FUNC_skb_adjust_room>(skb, Wrapping<kV4>::kBytes, BPF_ADJ_ROOM_MAC, kFlags) != 0) {
+    plan.note_left();
     return TC_ACT_UNSPEC;
   }
   Wrapping<kV4> wrapping;
@@ -222,7 +249,7 @@ BPF_PROGRAM("xdp") int tunnelling_at_card(xdp_md* frame) {
     return XDP_PASS;
   const uint32_t size = load_once(frame->data_end) - load_once(frame->data) - ETH_HLEN;
   Plan plan;
-  if (!make_plan(load, size, false, plan) || load_once(plan.tunnel.host->skips_card)) return XDP_PASS;
+  if (!may_tunnel(load, size, false, plan) || load_once(plan.tunnel.host->skips_card)) return XDP_PASS;
   return plan.tunnel.to.address.is_v4() ? tunnel_frame<true>(frame, plan, size - plan.size)
                                         : tunnel_frame<false>(frame, plan, size - plan.size);
 }
@@ -233,7 +260,7 @@ BPF_PROGRAM("tc") int tunnelling(__sk_buff* skb) {
     return call<BPF_FUNC_skb_load_bytes>(skb, at, to, size) == 0;
   };
   Plan plan;
-  if (!make_plan(load, skb->len, skb->gso_size != 0, plan)) return TC_ACT_UNSPEC;
+  if (!may_tunnel(load, skb->len, skb->gso_size != 0, plan)) return TC_ACT_UNSPEC;
   return plan.tunnel.to.address.is_v4() ? tunnel_skb<true>(skb, plan) : tunnel_skb<false>(skb, plan);
 }
 

@@ -55,6 +55,8 @@ void KernelTunnels::serve(LentRoutes& routes, Time now) {
   });
 }
 
+SlotsControl* KernelTunnels::control() const { return current_ ? current_->memory.routes.control : nullptr; }
+
 void KernelTunnels::finish_work(LentRoutes& routes, Time now) {
   if (work_.wait_for(0s) != std::future_status::ready) return;
   try {

@@ -21,6 +21,8 @@ class KernelTunnels {
 
   // Call it at every tick. While the kernel refuses the programs, all packets pass through user space.
   void serve(LentRoutes& routes, Time now);
+  // Null while they are not loaded.
+  SlotsControl* control() const;
   // If the programs have been removed. Any thread may call it.
   void attach_again() { must_attach_ = true; }
 

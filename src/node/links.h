@@ -13,6 +13,7 @@
 namespace ff {
 
 class LentRoutes;
+struct SlotsControl;
 
 // Its packets come from the players if it is a forwarder's, and from the game servers if an agent's.
 class Link {
@@ -34,6 +35,8 @@ class Link {
   virtual uint64_t drops() const = 0;
   // A forwarder calls this at every tick. A link that has programs in the kernel gives it their memory.
   virtual void offer_kernel(LentRoutes& /*routes*/, Time /*now*/) {}
+  // Null while no program in the kernel carries packets.
+  virtual SlotsControl* kernel_control() { return nullptr; }
   // What keeps players' packets from passing this host.
   virtual std::optional<NetworkFault> fault() const { return std::nullopt; }
   // For a successor: what it must know about the packets that are waiting.

@@ -138,13 +138,14 @@ PacketLoop::End PacketLoop::run(Node& node, ControlPlane& control) {
     const std::optional<Time> next = node.tick(now);
     flush();
     if (!next) return End::kByItself;
+    const Time wake_at = std::min({*next, now + kLongestSleep, keep_order(began, drained, now)});
     report_drops(now);
     succession.tick(now);
     if (drained) trimmer_.tick(now);
     note_pass(began, drained);
 
     const Rest rest = drained && *next > now ? plan_rest(began) : Rest{};
-    for (const uint32_t source : wait(pollers, rest, std::min(*next, now + kLongestSleep))) {
+    for (const uint32_t source : wait(pollers, rest, wake_at)) {
       if (source == kSignals && take_signals(control)) node.on_stop(clock_now());
       if (source == kSuccessor && succession.serve(control.config(), clock_now())) return End::kHandedOver;
       if (source == kDoorbell) {
@@ -154,6 +155,11 @@ PacketLoop::End PacketLoop::run(Node& node, ControlPlane& control) {
       }
     }
   }
+}
+
+Time PacketLoop::keep_order(Time began, bool drained, Time now) {
+  SlotsControl* kernel = link_.kernel_control();
+  return kernel != nullptr ? order_.on_pass(kernel->handling, began, drained, now) : Time::max();
 }
 
 void PacketLoop::note_pass(Time began, bool drained) {

@@ -13,6 +13,7 @@
 #include "node/former_address.h"
 #include "node/handover.h"
 #include "node/links.h"
+#include "node/path_order.h"
 #include "node/queue_watch.h"
 #include "wire/channel.h"
 
@@ -89,6 +90,8 @@ class PacketLoop {
   bool take_signals(ControlPlane& control) const;
   // Returns whether it left both empty.
   bool read_inputs(Reader& reader);
+  // Returns when it needs another pass.
+  Time keep_order(Time began, bool drained, Time now);
   void note_pass(Time began, bool drained);
   Rest plan_rest(Time began);
   // Until the next pass. Returns the sources that are ready.
@@ -109,6 +112,7 @@ class PacketLoop {
   Inheritance& inheritance_;
   Duration batch_;
   Pacer pacer_;
+  PathOrder order_{batch_};
   // In a large fabric a node has many peers, and little for each. It rests for longer, unless one knocks.
   bool rests_long_ = false;
   Pacer long_pacer_{Pacer::kLongGap, 2};

@@ -6,6 +6,7 @@
 
 #include "packet/flow.h"
 #include "packet/time.h"
+#include "table/left_at.h"
 
 namespace ff {
 
@@ -24,31 +25,6 @@ struct SlotTime {
   }
 };
 
-template <typename T>
-T load_once(const T& shared) {
-  return *static_cast<const volatile T*>(&shared);
-}
-
-template <typename T>
-void store_once(T& shared, T value) {
-  *static_cast<volatile T*>(&shared) = value;
-}
-
-// What was stored before this is in memory before anything stored after it, should the process be killed.
-inline void order_stores() { __atomic_signal_fence(__ATOMIC_SEQ_CST); }
-
-// No load passes it. BPF has no fence but an atomic operation.
-inline void order_loads() {
-#ifdef __x86_64__
-  asm volatile("" ::: "memory");
-#elif defined(__bpf__)
-  uint64_t word = 0;
-  asm volatile("" ::"r"(__sync_fetch_and_add(&word, 1)) : "memory");
-#else
-  __atomic_thread_fence(__ATOMIC_ACQUIRE);
-#endif
-}
-
 // Programs outlive their process, so they work only until a time that it keeps moving on.
 struct SlotsControl {
   struct alignas(64) Counts {
@@ -63,6 +39,7 @@ struct SlotsControl {
   uint64_t seed;
   uint32_t mask;                       // The number of slots, less one.
   std::array<Counts, kCounts> counts;  // Of packets, by the low bits of the core's number.
+  Handling handling;
 };
 
 struct SlotKey {
@@ -70,27 +47,34 @@ struct SlotKey {
     SlotKey key;
     __builtin_memcpy(key.words.data(), &flow.client.address, sizeof(IpAddress));
     __builtin_memcpy(&key.words[2], &flow.service.address, sizeof(IpAddress));
-    key.words[4] = flow.client.port | uint64_t{flow.service.port} << 16 |
-                   uint64_t{static_cast<uint8_t>(flow.protocol)} << 32;
+    key.ports = flow.client.port | uint32_t{flow.service.port} << 16;
+    key.protocol = static_cast<uint8_t>(flow.protocol);
+    key.left_at = {};
     return key;
   }
 
   // Tuples that collide only stay in user space, so this need not be strong.
   uint32_t hash(uint64_t seed) const {
-    for (const uint64_t word : words) {
+    const auto mix = [&](uint64_t word) {
       seed = (seed ^ word) * 0x9e3779b97f4a7c15;
       seed ^= seed >> 32;
-    }
+    };
+    for (const uint64_t word : words) mix(word);
+    mix(ports | uint64_t{protocol} << 32);
     return static_cast<uint32_t>(seed);
   }
 
   bool matches(const SlotKey& shared) const {
-    return words[4] == load_once(shared.words[4]) && words[1] == load_once(shared.words[1]) &&
-           words[3] == load_once(shared.words[3]) && words[0] == load_once(shared.words[0]) &&
-           words[2] == load_once(shared.words[2]);
+    return ports == load_once(shared.ports) && protocol == load_once(shared.protocol) &&
+           words[1] == load_once(shared.words[1]) && words[3] == load_once(shared.words[3]) &&
+           words[0] == load_once(shared.words[0]) && words[2] == load_once(shared.words[2]);
   }
 
-  std::array<uint64_t, 5> words;
+  std::array<uint64_t, 4> words;  // The addresses.
+  uint32_t ports;
+  uint16_t protocol;
+  LeftAt left_at;  // Of the client's packets. It is no part of the key, and lies here so that a route fits 64
+                   // bytes.
 };
 
 struct SlotHead {

@@ -7,6 +7,8 @@
 #include <net/if.h>
 #include <netpacket/packet.h>
 
+#include <thread>
+
 #include "fabric/ingress/lent_route.h"
 #include "io/bpf_object.h"
 #include "io/clock.h"
@@ -16,6 +18,7 @@
 #include "io/udp_socket.h"
 #include "lab/kernel/net_namespace.h"
 #include "packet/build.h"
+#include "packet/fragment.h"
 
 extern "C" const uint8_t ff_bpf_forwarder[], ff_bpf_forwarder_end[];
 
@@ -57,7 +60,7 @@ constexpr std::array kRows{
     Row{.name = "too long", .is_tunnelled = false, .protocol = Protocol::kUdp, .bytes = kLargestPacket},
     Row{.name = "another flow",
         .is_tunnelled = false,
-        .change = [](State lent) { lent.route.head.key.words[4] ^= 1; }},
+        .change = [](State lent) { lent.route.head.key.ports ^= 1; }},
     Row{.name = "a route that was taken back",
         .is_tunnelled = false,
         .change = [](State lent) { SharedSlots<LentRoute>::remove(lent.route); }},
@@ -175,7 +178,8 @@ class TunnellingTest : public testing::TestWithParam<std::tuple<Hook, bool, bool
     while (!poller.wait_until(clock_now() + 10s).empty()) {
       if (const auto datagrams = agent_->receive(); !datagrams.empty()) return datagrams.front();
       for (const MutableBytes read : tun_->receive()) {
-        if (parse_packet(read, Direction::kToServer).flow == flow_) return {read};
+        if (parse_packet(read, Direction::kToServer).flow.client.address == flow_.client.address)
+          return {read};
       }
     }
     throw std::runtime_error("nothing came");
@@ -185,7 +189,7 @@ class TunnellingTest : public testing::TestWithParam<std::tuple<Hook, bool, bool
     const uint16_t port = hosts_[1].heard_ports != 1 ? 7 : 0;
     EXPECT_EQ(datagram.from, (Endpoint{from_.address, port != 0 ? kOwnPort : from_.port}));
     EXPECT_THAT(TunnelHeader::read(datagram.bytes.data()),
-                testing::FieldsAre(NodeId{5}, HoldId{7}, kToken, 3, port));
+                testing::FieldsAre(NodeId{5}, HoldId{7}, kToken, 3, port, false));
     EXPECT_EQ(load_once(hosts_[1].used_ports), 1U << (kTunnelPorts + port));
   }
 
@@ -226,6 +230,26 @@ TEST_P(TunnellingTest, EachPacketReachesTheAgentWrappedOrTheForwarderWhole) {
   }
 }
 
+TEST_P(TunnellingTest, NoDatagramOvertakesALongOneOrAFragmentAndTheNextTunnelSaysSo) {
+  const Owned whole = lend_and_build({.protocol = Protocol::kUdp, .bytes = 1400});
+  std::vector<Owned> pieces;
+  for_each_fragment(whole, 1, [&](Bytes piece) { pieces.emplace_back(piece.begin(), piece.end()); });
+  for (const Owned& left : {whole, pieces.front()}) {
+    const Owned next = lend_and_build({.protocol = Protocol::kUdp});
+    uint64_t& sent_until_ns = routes_.control->handling.sent_until_ns;
+    sent_until_ns = SlotTime::ns_of(clock_now());
+    ASSERT_FALSE(TunnelHeader::begins(send(left).bytes));
+    EXPECT_FALSE(TunnelHeader::begins(send(next).bytes));
+    std::this_thread::sleep_for(35ms);
+    sent_until_ns = SlotTime::ns_of(clock_now());
+    for (const bool follows_sealed : {true, false}) {
+      const Datagram came = send(next);
+      ASSERT_TRUE(TunnelHeader::begins(came.bytes));
+      EXPECT_EQ(TunnelHeader::read(came.bytes.data()).follows_sealed, follows_sealed);
+    }
+  }
+}
+
 TEST_P(TunnellingTest, AProbeIsATunnelWithNoPacket) {
   forwarder_->inside([&] {
     const TunnelProbe probe{{NodeId{5}, HoldId::kNone, kToken, 3, 7}, to_, tun_->restore()};
@@ -236,7 +260,7 @@ TEST_P(TunnellingTest, AProbeIsATunnelWithNoPacket) {
   EXPECT_EQ(came.from, (Endpoint{from_.address, kOwnPort}));
   ASSERT_EQ(came.bytes.size(), TunnelHeader::kBytes);
   EXPECT_THAT(TunnelHeader::read(came.bytes.data()),
-              testing::FieldsAre(NodeId{5}, HoldId::kNone, kToken, 3, 7));
+              testing::FieldsAre(NodeId{5}, HoldId::kNone, kToken, 3, 7, false));
 }
 
 TEST_P(TunnellingTest, ACardThatRestsLeavesItsHostToTheTunDevice) {

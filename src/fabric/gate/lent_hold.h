@@ -4,6 +4,7 @@
 
 #include "fabric/gate/window.h"
 #include "table/shared_slots.h"
+#include "wire/tunnel.h"
 
 namespace ff {
 
@@ -31,10 +32,15 @@ struct LentHold {
            move(numbers.client_acked, from.client_acked, to.client_acked);
   }
 
+  LeftAt& left_at(Direction direction) {
+    return direction == Direction::kToServer ? head.key.left_at : reply_left_at;
+  }
+
   SlotHead head;
   uint64_t token;       // That of the forwarder which sent the client's last packet.
   uint32_t replied_at;  // The server's last datagram, in SlotTime.
-  uint32_t takes_replies;
+  uint16_t takes_replies;
+  LeftAt reply_left_at;
   Numbers numbers;
   uint32_t client_stored;  // The two `next` numbers in the agent's table.
   uint32_t server_stored;
@@ -65,17 +71,27 @@ bool follow_lent_numbers(LentHold& hold, uint32_t version, const Packet& packet)
   return false;
 }
 
-// Whether a TCP or UDP packet may pass without the agent. `token` is a tunnelled one's.
+// Whether a TCP or UDP packet may pass without the agent. `tunnel` is a client's packet's.
 template <Direction kDirection, typename SlotAt>
-bool passes_lent_hold(const SlotsControl& control, SlotAt slot_at, const Packet& packet, uint64_t token,
+bool passes_lent_hold(SlotsControl& control, SlotAt slot_at, const Packet& packet, const TunnelHeader& tunnel,
                       uint64_t now_ns) {
   constexpr bool kFromClient = kDirection == Direction::kToServer;
-  if (!control.is_leased(now_ns)) return false;
   uint32_t version = 0;
   LentHold* hold = find_slot(control, SlotKey::of(packet.flow), slot_at, version);
   if (hold == nullptr) return false;
-  if (kFromClient ? load_once(hold->token) != token : load_once(hold->takes_replies) == 0) return false;
-  if (packet.flow.is_tcp() && !follow_lent_numbers<kDirection>(*hold, version, packet)) return false;
+  if (kFromClient ? load_once(hold->token) != tunnel.token : load_once(hold->takes_replies) == 0)
+    return false;
+  if (packet.flow.is_tcp()) {
+    if (!control.is_leased(now_ns) || !follow_lent_numbers<kDirection>(*hold, version, packet)) return false;
+  } else {
+    LeftAt& left_at = hold->left_at(kDirection);
+    if (!control.is_leased(now_ns) || left_at.is_pending(control.handling, now_ns) ||
+        (tunnel.follows_sealed && control.handling.keeps_order())) {
+      left_at.set(control.handling, now_ns);
+      return false;
+    }
+    left_at.clear();
+  }
 
   uint32_t& seen_at = kFromClient ? hold->head.heard_at : hold->replied_at;
   const uint32_t before = load_once(seen_at);

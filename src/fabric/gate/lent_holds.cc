@@ -61,21 +61,24 @@ void LentHolds::adopt(Hold& hold, const LentHold& lent) const {
 
 void LentHolds::lend_or_take_back(Hold& hold) const {
   if (!is_merely_open(hold) || is_wanted_(hold.id)) return take_back(hold);
-  const SlotKey key = SlotKey::of(hold.flow);
+  SlotKey key = SlotKey::of(hold.flow);
   const uint64_t token = node_.post.tokens().make(hold.flow, hold.via, node_.self.id, hold.id);
-  const uint32_t takes_replies = hold.attempt == Hold::Attempt::kNone ? 1 : 0;
+  const uint16_t takes_replies = hold.attempt == Hold::Attempt::kNone ? 1 : 0;
   LentHold* lent = hold.lent ? slots_.find(key) : nullptr;
   if (lent != nullptr && lent->token == token && lent->takes_replies == takes_replies)
     return share_numbers(hold, *lent);
 
   take_back(hold);
   const uint32_t heard_at = SlotTime::of(Time{hold.heard_at - 1s});
+  // Some of its packets may be waiting for us, in either direction.
+  if (!hold.flow.is_tcp()) key.left_at.set(slots_.control->handling, SlotTime::ns_of(node_.now()));
   hold.lent = true;  // First, in case this process is killed.
   order_stores();
   hold.lent = slots_.add({.head = {.heard_at = heard_at, .key = key},
                           .token = token,
                           .replied_at = heard_at,
                           .takes_replies = takes_replies,
+                          .reply_left_at = key.left_at,
                           .numbers = numbers_of(hold),
                           .client_stored = hold.client_next,
                           .server_stored = hold.server_next},

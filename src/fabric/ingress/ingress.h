@@ -48,6 +48,7 @@ class Ingress {
   // False if the host is in trouble, and the packet has gone to a lookup instead.
   bool tunnel(const Packet& packet, const Key& key, Time received, Route route, Peer* host,
               DatagramName name);
+  void steer_joined(std::optional<Bytes> whole, Time received);
   void handle_other(const Packet& packet, Time received);
   void refuse_unserved(const Packet& packet);
 

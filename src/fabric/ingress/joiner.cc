@@ -6,13 +6,14 @@ namespace ff {
 namespace {
 
 constexpr size_t kReassemblyBytes = size_t{16} << 20;
+constexpr size_t kOwnBytes = size_t{4} << 20;
 constexpr size_t kMostWaitingBytes = size_t{1} << 20;  // This also bounds what a flood sends between sites.
 constexpr Duration kLocalPatience = 30ms;
 
 }  // namespace
 
 Joiner::Joiner(Node& node, const Seats& seats)
-    : node_(node), seats_(seats), reassembly_(kReassemblyBytes, kDeadline) {}
+    : node_(node), seats_(seats), own_(kOwnBytes, kDeadline), reassembly_(kReassemblyBytes, kDeadline) {}
 
 ShardId Joiner::shard_of(const Packet& piece) const {
   Flow pieces = piece.flow;
@@ -31,10 +32,25 @@ NodeId Joiner::joiner_of(ShardId shard, size_t first_site) const {
   return home != NodeId::kNone ? home : seats_.first_live_home(shard, first_site);
 }
 
-void Joiner::pass_on(const Packet& piece, Time received) {
+std::optional<Bytes> Joiner::take(const Packet& piece, Time received) {
+  if (const std::optional<Bytes> whole = own_.add(piece, node_.now()))
+    return marked_as_joined(*whole, marked_);
+  const Ballot dated = node_.clocks.ballot() - (node_.now() - received);
+  fresh_.add({node_.now(), dated, {piece.bytes.begin(), piece.bytes.end()}});
+  if (fresh_.bytes >= kMostWaitingBytes) pass_on_fresh();
+  return std::nullopt;
+}
+
+void Joiner::pass_on_fresh() {
+  while (const std::optional<Piece> piece = fresh_.take_if_came_by(node_.now())) {
+    if (const Packet packet = piece->packet(); own_.unfinished(packet)) pass_on(packet, piece->received);
+  }
+}
+
+void Joiner::pass_on(const Packet& piece, Ballot received) {
   const NodeId home = joiner_of(shard_of(piece), node_.self.site);
   if (home == NodeId::kNone) return node_.counters.add(Counter::kDropNoRoute);
-  node_.post.send(home, msg::Fragment{node_.clocks.ballot() - (node_.now() - received), piece.bytes});
+  node_.post.send(home, msg::Fragment{received, piece.bytes});
 }
 
 std::optional<Bytes> Joiner::join(const msg::Fragment& fragment) {
@@ -51,6 +67,7 @@ std::optional<Bytes> Joiner::join(const msg::Fragment& fragment) {
 }
 
 Time Joiner::tick() {
+  pass_on_fresh();
   while (std::optional<Piece> piece = waiting_.take_if_came_by(node_.now() - kLocalPatience)) {
     const Packet packet = piece->packet();
     if (!reassembly_.unfinished(packet)) continue;
@@ -66,6 +83,11 @@ Time Joiner::tick() {
 
 // A successor joins the unfinished packets' pieces anew.
 void Joiner::carry(Archive& archive) {
+  archive(fresh_.pieces, fresh_.bytes);
+  for (const Piece& piece : fresh_.pieces) {
+    Archive::require(piece.packet().kind == PacketKind::kFragment);
+    if (archive.loading()) own_.add(piece.packet(), piece.came);
+  }
   for (Pieces* kept : {&overdue_, &waiting_}) {
     std::vector<Piece> unfinished;
     std::ranges::copy_if(kept->pieces, std::back_inserter(unfinished),

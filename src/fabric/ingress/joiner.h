@@ -1,6 +1,7 @@
-// Brings one packet's fragments together. Only the first has ports, so routers may spread them over several
-// forwarders, and even sites. They meet at a home chosen by their addresses and id: first in the site where
-// they came, and if that leaves the packet unfinished, in one site that all agree on.
+// Brings one packet's fragments together. If they all come to one ingress, it joins them at once, and the
+// packet keeps its place in its flow. But only the first has ports, so routers may spread them over several
+// forwarders, and even sites. So they also meet at a home chosen by their addresses and id: first in the site
+// where they came, and if that leaves the packet unfinished, in one site that all agree on.
 #pragma once
 
 #include <deque>
@@ -14,9 +15,9 @@ class Joiner {
  public:
   Joiner(Node& node, const Seats& seats);
 
-  // Takes a fragment from the router.
-  void pass_on(const Packet& piece, Time received);
-  // Takes one that was passed on to this forwarder. The whole packet is valid until the next call.
+  // These take a fragment from the router, and one that was passed on to this forwarder. The whole packet is
+  // valid until the next call.
+  std::optional<Bytes> take(const Packet& piece, Time received);
   std::optional<Bytes> join(const msg::Fragment& fragment);
   Time tick();
   void carry(Archive& archive);
@@ -38,11 +39,16 @@ class Joiner {
     std::optional<Piece> take_if_came_by(Time time);
   };
 
+  void pass_on_fresh();
+  void pass_on(const Packet& piece, Ballot received);
   ShardId shard_of(const Packet& piece) const;
   NodeId joiner_of(ShardId shard, size_t first_site) const;
 
   Node& node_;
   const Seats& seats_;
+  // Of the router's pieces alone. The piece that completes a packet is never passed on, so it is joined once.
+  Reassembly own_;
+  Pieces fresh_;  // Until the next tick.
   Reassembly reassembly_;
   std::vector<uint8_t> marked_;
   Pieces waiting_;  // For the rest to come to this site.

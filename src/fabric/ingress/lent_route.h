@@ -71,18 +71,21 @@ struct Tunnel {
   void note_use(uint64_t now_ns) const {
     if (const uint32_t now = SlotTime::of_ns(now_ns); load_once(route->head.heard_at) != now)
       store_once(route->head.heard_at, now);
+    route->head.key.left_at.clear();
     host->note_port(header);
   }
 };
 
-// For a TCP or UDP packet. It fills in all but the header's sender.
+// For a TCP or UDP packet. It fills in all but the header's sender, and `route` even if it fails.
 template <typename SlotAt, typename HostAt>
 bool find_tunnel(const SlotsControl& control, SlotAt slot_at, HostAt host_at, const Packet& packet,
                  uint64_t now_ns, Tunnel& tunnel) {
-  if (packet.has(tcp::kSyn | tcp::kRst) || !control.is_leased(now_ns)) return false;
   uint32_t version = 0;
-  LentRoute* route = find_slot(control, SlotKey::of(packet.flow), slot_at, version);
-  if (route == nullptr || route->has_expired(SlotTime::of_ns(now_ns))) return false;
+  LentRoute* route = tunnel.route = find_slot(control, SlotKey::of(packet.flow), slot_at, version);
+  if (route == nullptr || packet.has(tcp::kSyn | tcp::kRst) || !control.is_leased(now_ns)) return false;
+  const LeftAt& left_at = route->head.key.left_at;
+  if (route->has_expired(SlotTime::of_ns(now_ns)) || left_at.is_pending(control.handling, now_ns))
+    return false;
   const uint32_t tag = load_once(route->host_tag);
   LentHost* host = host_at(LentHost::place_of(tag));
   if (host == nullptr || load_once(host->tag) != tag) return false;
@@ -93,7 +96,11 @@ bool find_tunnel(const SlotsControl& control, SlotAt slot_at, HostAt host_at, co
   const uint16_t port = (heard >> own & 1) != 0 ? own : 0;
   if ((heard >> port & 1) == 0) return false;
   tunnel = {host->endpoint,
-            {.hold = hold, .token = load_once(route->token), .round = load_once(host->round), .port = port},
+            {.hold = hold,
+             .token = load_once(route->token),
+             .round = load_once(host->round),
+             .port = port,
+             .follows_sealed = left_at.is_set()},
             route,
             host};
   return route->head.is_still(version) && load_once(host->tag) == tag;

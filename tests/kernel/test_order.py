@@ -1,0 +1,97 @@
+"""A UDP flow's datagrams keep their order, though some take the kernel and others the processes."""
+
+import contextlib
+import socket
+import time
+from collections.abc import Iterator
+
+import pytest
+from harness import Lab, wait_until
+from one_host import HOST, one_host_lab
+
+SO_RCVBUFFORCE = 33
+SHORT, LONG, FRAGMENTED = 100, 1400, 4000
+Ends = tuple[socket.socket, socket.socket]
+
+
+@pytest.fixture(scope="module")
+def lab(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Lab]:
+    with one_host_lab(tmp_path_factory.mktemp("order")) as running:
+        yield running
+
+
+def kernel_packets(lab: Lab) -> list[int]:
+    time.sleep(0.1)  # The nodes collect their programs' counts now and then.
+    nodes = (lab.info["forwarders"][0], lab.backend(1, 0))
+    return [lab.status(node)["counters"]["kernel_packets"] for node in nodes]
+
+
+def is_in_kernel(lab: Lab, client: socket.socket, server: socket.socket) -> bool:
+    before = kernel_packets(lab)
+    for sender, receiver in [(client, server), (server, client)] * 5:
+        sender.send(b"on")
+        assert receiver.recv(9) == b"on"
+    forwarder, host = (b - a for a, b in zip(before, kernel_packets(lab), strict=True))
+    return forwarder == 5 and host == 10
+
+
+@contextlib.contextmanager
+def flow_in_kernel(lab: Lab, family: int) -> Iterator[Ends]:
+    with (
+        lab.open(family, socket.SOCK_DGRAM, place=HOST) as server,
+        lab.connect(family, socket.SOCK_DGRAM, port=7100) as client,
+    ):
+        wait_until(lambda: lab.status(lab.info["forwarders"][0])["hosts_accepting"] == 1, "the host is open")
+        for end in (client, server):
+            end.setsockopt(socket.SOL_SOCKET, SO_RCVBUFFORCE, 16 << 20)
+        server.bind((lab.vips[family], 7100))
+        client.send(b"join")
+        server.connect(server.recvfrom(9)[1])
+        wait_until(lambda: is_in_kernel(lab, client, server), "the kernel carries the flow")
+        yield client, server
+
+
+def send(sender: socket.socket, sizes: list[int]) -> None:
+    for number, size in enumerate(sizes):
+        sender.send(bytes([number]) * size)
+
+
+def assert_in_order(receiver: socket.socket, sizes: list[int]) -> None:
+    came = [receiver.recv(9999) for _ in sizes]
+    assert [(datagram[0], len(datagram)) for datagram in came] == list(enumerate(sizes))
+
+
+# The process that has the first datagram is paused, so the others would be sure to overtake it.
+@pytest.mark.parametrize("family", [socket.AF_INET, socket.AF_INET6], ids=["v4", "v6"])
+@pytest.mark.parametrize(
+    ("paused", "is_reply", "size"),
+    [
+        ("forwarder", False, LONG),
+        ("forwarder", False, FRAGMENTED),
+        ("agent", False, LONG),
+        ("agent", False, FRAGMENTED),
+        ("agent", True, FRAGMENTED),
+    ],
+)
+def test_short_datagrams_wait_for_a_long_one_and_then_return_to_the_kernel(
+    lab: Lab, family: int, paused: str, is_reply: bool, size: int
+) -> None:
+    with flow_in_kernel(lab, family) as (client, server):
+        sender, receiver = (server, client) if is_reply else (client, server)
+        sizes = [size, SHORT, SHORT, SHORT]
+        with lab.frozen(lab.backend(1, 0) if paused == "agent" else lab.info["forwarders"][0]):
+            for number, each in enumerate(sizes):
+                sender.send(bytes([number]) * each)
+                time.sleep(0.02)  # A forwarder that runs has the flow back in its kernel by the last.
+        assert_in_order(receiver, sizes)
+        wait_until(lambda: is_in_kernel(lab, client, server), "the kernel carries the flow again")
+
+
+@pytest.mark.parametrize("family", [socket.AF_INET, socket.AF_INET6], ids=["v4", "v6"])
+def test_bursts_of_all_sizes_keep_their_order_both_ways(lab: Lab, family: int) -> None:
+    sizes = [SHORT, LONG, LONG, SHORT, FRAGMENTED, SHORT, SHORT]
+    with flow_in_kernel(lab, family) as (client, server):
+        for sender, receiver in [(client, server), (server, client)] * 10:
+            send(sender, sizes)
+            assert_in_order(receiver, sizes)
+            time.sleep(0.04)
