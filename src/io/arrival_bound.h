@@ -23,10 +23,13 @@ class ArrivalBound {
     taken_since_mark_ += taken;
     if (!drained && taken_since_mark_ < capacity_) return;
     // A queue that never empties has still been through all that it held at the mark.
-    earliest_ = drained ? began : mark_;
+    earliest_ = std::max(earliest_, drained ? began : mark_);
     mark_ = began;
     taken_since_mark_ = 0;
   }
+
+  // Something that joined the queue at `date` or later has been read.
+  void note_marker(Time date) { earliest_ = std::max(earliest_, date); }
 
   // The queue holds at most `left` now. Unless it is told this, a short queue that never quite empties seems
   // as slow as a full one.

@@ -38,6 +38,7 @@ class TunDevice {
   // it drops packets, and their senders see no error.
   void keep() const;
 
+  const std::string& name() const { return options_.name; }
   int fd() const { return fd_.get(); }
 
   // One batch, perhaps empty. The bytes are valid until the next call.

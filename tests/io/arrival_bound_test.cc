@@ -6,8 +6,6 @@
 #include <deque>
 #include <random>
 
-#include "tests/known_issue.h"
-
 namespace ff {
 namespace {
 
@@ -48,15 +46,6 @@ TEST(ArrivalBoundTest, KeepsUpWithAQueueThatNeverEmpties) { EXPECT_LE(run_queue(
 
 TEST(ArrivalBoundTest, StaysEarlyEnoughWhenToldWhatIsLeft) {
   for (const int most_arrivals : {3, 8, 30}) EXPECT_LE(run_queue(most_arrivals, 10us, true), 500us);
-}
-
-// A starved forwarder reads a batch in each 50 ms, which is all that came since its last read.
-TEST(KnownIssueArrivals, AShortQueueThatIsNeverFoundEmptySeemsYoung) {
-  constexpr size_t kOfATunDevice = 24576;
-  Time now;
-  ArrivalBound bound(kOfATunDevice, now);
-  for (; now < Time{} + 1s; now += 50ms) bound.after_read(now, 64, /*drained=*/false);
-  expect_known_issue("too old", [&] { EXPECT_TRUE(now - bound.earliest() < 850ms) << "too old"; });
 }
 
 }  // namespace

@@ -8,6 +8,7 @@
 
 #include "io/netlink.h"
 #include "io/socket_address.h"
+#include "io/tun_arrivals.h"
 #include "lab/kernel/net_namespace.h"
 
 namespace ff {
@@ -40,6 +41,32 @@ class Tun : public testing::Test {
   size_t packets_ = 0;
   size_t dequeued_ = 0;
 };
+
+// A starved forwarder reads a batch in each 50 ms, which is all that came since its last read.
+TEST_F(Tun, AShortQueueThatIsNeverFoundEmptySeemsYoungButNoYoungerThanItIs) {
+  const Descriptor player(socket(AF_INET, SOCK_DGRAM, 0));
+  Time now{1h};
+  TunArrivals arrivals(*tun_, 1, now);
+  const auto arrive = [&](int count) {
+    for (; count > 0; --count)
+      ASSERT_GT(sendto(player.get(), &now, sizeof(now), 0, &far_.any, far_.size()), 0);
+  };
+  arrive(10);
+  for (const Time end = now + 2s; now < end; now += 50ms) {
+    arrive(64);
+    const auto [packets, received] = arrivals.receive(now);
+    ASSERT_FALSE(tun_->drained());
+    EXPECT_LE(now - received, 200ms);
+    for (const MutableBytes bytes : packets) {
+      const Packet packet = parse_packet(bytes, Direction::kToServer);
+      if (!packet.flow.is_v4()) continue;  // Linux's own, for a new device.
+      ASSERT_EQ(packet.kind, PacketKind::kUdp);
+      Time sent;
+      std::memcpy(&sent, packet.payload.data(), sizeof(sent));
+      EXPECT_LE(received, sent);
+    }
+  }
+}
 
 // A packet's age is bounded by how much of the queue has been read, so that must not be overstated.
 TEST_F(Tun, OnePlaceInTheQueueHoldsManySegments) {
