@@ -19,4 +19,10 @@ The fixed table would have made this a cause of loss: by calculation, 5% of data
 **Counting.** The simulator allows a datagram as many deliveries as the network brought copies, in rough runs too. The drill keeps only the gaps in each session's numbers, since a hash set would cost a cache miss a packet.
 Its player links now choose the datagrams that they copy by a hash, so that the server can tell those.
 
+**A relay that starts.** 1,200 fresh seeds of all kinds then had three doubles, all at a relay that had restarted. In two the network had replayed a datagram, which a new process cannot know, and the simulator now allows that.
+The third was a bug: a startup forwarder relayed a packet, and kept the datagram for its forwarder, which relayed it again. It now keeps no datagram whose packets it has relayed. Other messages in that datagram are lost, and their senders repeat them.
+
+**A queue that never empties.** A starved forwarder dropped young packets as too old, since it dated all by the last time that its TUN device was empty. After 50 ms of that it now sends itself a dated marker through the queue.
+A packet socket would need a capability that forwarders lack, and a marker to the anycast address could be forged, so it is link-local multicast. To empty the queue into memory would only have moved it. In the test, ages are overstated by 200 ms at most, where they had no bound below a full queue's.
+
 **Result.** The same 200 runs double nothing. Runs with a late reset stayed at 3, and those with a late answer went from 3 to 4, all known issues.

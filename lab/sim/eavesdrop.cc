@@ -85,4 +85,16 @@ std::vector<std::vector<uint8_t>> tunnelled_packets(Bytes datagram) {
   return packets;
 }
 
+std::vector<std::vector<uint8_t>> packets_to_relay(Bytes datagram) {
+  std::vector<std::vector<uint8_t>> packets;
+  const auto note = [&]<typename Message>([[maybe_unused]] const Message& message) {
+    if constexpr (std::same_as<Message, msg::Data>)
+      packets.emplace_back(message.packet.begin(), message.packet.end());
+  };
+  read_messages(datagram, [&]<typename Message>(NodeId /*from*/, [[maybe_unused]] const Message& message) {
+    if constexpr (std::same_as<Message, msg::Relay>) msg::read_all(message.messages, note);
+  });
+  return packets;
+}
+
 }  // namespace ff::lab::sim

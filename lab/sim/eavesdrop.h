@@ -13,5 +13,7 @@ namespace ff::lab::sim {
 std::vector<std::string> eavesdrop(Bytes datagram);
 // The players' packets that it carries to a gate.
 std::vector<std::vector<uint8_t>> tunnelled_packets(Bytes datagram);
+// Those that it asks a relay to carry there.
+std::vector<std::vector<uint8_t>> packets_to_relay(Bytes datagram);
 
 }  // namespace ff::lab::sim

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "lab/sim/eavesdrop.h"
 #include "wire/datagram.h"
 #include "wire/kernel_echo.h"
 #include "wire/messages.h"
@@ -73,7 +74,11 @@ void Network::cross(const NodeInfo& sender, const Address& to, Bytes datagram) {
           random.chance(weather_.straggle.at(channel)) ? very_late() : delay);
   if (random.chance(weather_.duplicate))
     deliver(sender.wan_address, to, datagram, delay + random.up_to(weather_.jitter));
-  if (random.chance(weather_.replay)) deliver(sender.wan_address, to, datagram, very_late());
+  if (random.chance(weather_.replay)) {
+    deliver(sender.wan_address, to, datagram, very_late());
+    // A relay that has restarted meanwhile cannot know this for a copy. All other receivers must.
+    for (const std::vector<uint8_t>& packet : packets_to_relay(datagram)) history_.note_brought(packet);
+  }
 }
 
 void Network::deliver(const Endpoint& from, const Address& to, Bytes datagram, Duration delay) {

@@ -3,6 +3,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include "lab/sim/history.h"
 #include "lab/sim/plan.h"
 #include "lab/sim/timeline.h"
 
@@ -21,7 +22,8 @@ class Network {
  public:
   using Receiver = absl::AnyInvocable<void(const Endpoint& from, Buffer)>;
 
-  Network(Timeline& timeline, const Plan& plan) : timeline_(timeline), plan_(plan) {}
+  Network(Timeline& timeline, const Plan& plan, History& history)
+      : timeline_(timeline), plan_(plan), history_(history) {}
 
   // Returns the new machine's addresses.
   NodeInfo attach(SiteId site, Receiver receiver);
@@ -56,6 +58,7 @@ class Network {
 
   Timeline& timeline_;
   const Plan& plan_;
+  History& history_;
   Weather weather_;
   size_t datagrams_sent_ = 0;
   std::vector<BrokenPath> broken_paths_;

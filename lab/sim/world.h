@@ -21,9 +21,9 @@ struct World {
 
   Timeline timeline;
   Plan plan;
-  Network network{timeline, plan};
-  Etcd etcd{timeline, plan, network};
   History history;
+  Network network{timeline, plan, history};
+  Etcd etcd{timeline, plan, network};
   IsnChooser isns{plan};
   Outages outages{timeline, network};
   Findings findings;

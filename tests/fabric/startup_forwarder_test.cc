@@ -97,6 +97,31 @@ TEST_F(StartupForwarderTest, PassesPacketsOnWithNoWordFromEtcd) {
   EXPECT_THAT(plug_.to_players, IsEmpty());
 }
 
+// It has registered, so its datagrams are addressed to the forwarder that is about to start, too.
+TEST_F(StartupForwarderTest, WhatItHasRelayedIsNotRelayedAgainByItsForwarder) {
+  fabric_.restart_forwarders({1});
+  run_for(300ms);
+  const NodeId own = fabric_.forwarder(1).status().self.id;
+  const auto address_of = [](uint32_t id) {
+    const NodeInfo node = fuzzing::node_info(id);
+    return msg::Address{node.id, node.site, node.wan_address};
+  };
+  Writer inner;
+  msg::write(inner, msg::Data{HoldId{1}, datagram_});
+  const msg::Relay relay{address_of(4), address_of(2), 0, Channel::kTunnel, false, inner.bytes()};
+  const auto first = static_cast<ptrdiff_t>(fabric_.tapped.size());
+  receive(seal(fabric_.settings.keys.cluster.front(), 2, static_cast<uint32_t>(own), relay));
+  fabric_.frozen.erase(1);
+  startup_->hand_over(fabric_.forwarder(1), fabric_.now);
+  fabric_.run_for(10ms);
+  size_t relayed = 0;
+  for (const WiredFabric::Sent& sent : fabric_.tapped | std::views::drop(first)) {
+    for (Bytes rest = sent.bytes; !std::ranges::search(rest, datagram_).empty(); ++relayed)
+      rest = {std::ranges::search(rest, datagram_).end(), rest.end()};
+  }
+  EXPECT_EQ(relayed, 1);
+}
+
 TEST_F(StartupForwarderTest, APacketThatIsPassedOnKeepsItsDeadline) {
   run_for(300ms);
   plug_.delay = 100ms;
