@@ -98,6 +98,8 @@ Time Forwarder::tick(Time now) {
 
 void Forwarder::inherit(const Legacy& /*legacy*/) {}
 
+void Forwarder::set_route_doubt(std::string_view /*reason*/) {}
+
 void Forwarder::set_draining(bool draining, std::optional<SiteSet> /*drained_sites*/) {
   parts_->draining = draining;
 }
