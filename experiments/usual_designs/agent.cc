@@ -62,7 +62,6 @@ void Agent::set_fault(std::string_view /*reason*/) {}
 void Agent::set_recorded_addresses(const std::vector<IpAddress>& /*addresses*/) {}
 void Agent::on_lost_resets() {}
 void Agent::on_overload() {}
-bool Agent::has_gone_deaf() const { return false; }
 
 void Agent::set_cluster_keys(const std::vector<ClusterKey>& keys) { parts_->node.post.set_keys(keys); }
 
@@ -114,6 +113,9 @@ void Agent::on_lease(Time /*asked_at*/, Time /*now*/) {}
 
 // NOLINTNEXTLINE(readability-convert-member-functions-to-static): the product's interface.
 bool Agent::is_starting() const { return false; }
+
+// NOLINTNEXTLINE(readability-convert-member-functions-to-static): the product's interface.
+bool Agent::has_gone_deaf() const { return false; }
 
 void Agent::doubt_table() {}
 

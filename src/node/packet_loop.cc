@@ -64,7 +64,7 @@ PacketLoop::PacketLoop(const Config& config, Link& link, Inheritance& inheritanc
     : signals_(std::move(signals)),
       fabric_(inheritance.open("fabric", [&] { return UdpSocket::bind(config.node.address); })),
       knocks_(inheritance.open("knocks", [&] { return Knocks::bind_beside(fabric_, kKnockBytes); })),
-      former_(config.former_address),
+      former_(config, inheritance),
       link_(link),
       inheritance_(inheritance),
       batch_(config.settings.batch),

@@ -7,12 +7,14 @@
 #include <sys/file.h>
 #include <sys/ioctl.h>
 #include <sys/mman.h>
+#include <sys/stat.h>
 
 #include <thread>
 
 #include "control/replace_file.h"
 #include "fabric/agent.h"
 #include "io/clock.h"
+#include "node/table_in_memory.h"
 
 namespace ff {
 namespace {
@@ -79,13 +81,17 @@ Mapping map_table(const Descriptor& file, const AgentConfig& config, size_t byte
 Descriptor TableFile::lock(const fs::path& folder) {
   fs::create_directories(folder);
   const fs::path path = folder / kTable;
-  const std::string failure = "cannot open " + path.string();
-  Descriptor file(checked(open(path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC | O_NOFOLLOW, 0600), failure));
-  for (const Time end = clock_now() + kLockPatience; flock(file.get(), LOCK_EX | LOCK_NB) < 0;) {
+  for (const Time end = clock_now() + kLockPatience;; std::this_thread::sleep_for(1ms)) {
+    Descriptor file = open_table_at(path);
+    struct stat facts{};  // The agent that had it may have moved it since.
+    if (flock(file.get(), LOCK_EX | LOCK_NB) == 0 && fstat(file.get(), &facts) == 0 && facts.st_nlink > 0)
+      return file;
     if (clock_now() > end) throw std::runtime_error("another agent is using " + folder.string());
-    std::this_thread::sleep_for(1ms);
   }
-  return file;
+}
+
+std::optional<Descriptor> TableFile::move_to_memory(const fs::path& folder, const Descriptor& locked) {
+  return move_table_to_memory(folder / kTable, locked);
 }
 
 TableFile::TableFile(const AgentConfig& config, size_t bytes, Descriptor locked, State state)

@@ -1,4 +1,4 @@
-// An agent's table on disk. It is good for as long as the game servers' connections are: it outlives the
+// An agent's table, in a file. It is good for as long as the game servers' connections are: it outlives the
 // agent, and is blank again after a reboot.
 #pragma once
 
@@ -19,6 +19,9 @@ class TableFile {
   enum class State : uint8_t { kIdle, kInUse };
   static Descriptor lock(const std::filesystem::path& folder);
   TableFile(const AgentConfig& config, size_t bytes, Descriptor locked, State state = State::kIdle);
+  // Between the two: see node/table_in_memory.h.
+  static std::optional<Descriptor> move_to_memory(const std::filesystem::path& folder,
+                                                  const Descriptor& locked);
   // Leaves an empty file, which any later max_flows fits.
   static void discard(const Descriptor& locked);
   // The kept table, if it is of this boot and size.

@@ -132,6 +132,18 @@ void TableOwner::write(const fs::path& state_dir) const {
   if (!fs::exists(path) || read_small_file(path) != text) replace_file(path, text);
 }
 
+void TableOwner::follow_move(const fs::path& state_dir, const TableOwner& from, const TableOwner& to) {
+  try {
+    std::optional<TableOwner> owner = read(state_dir);
+    if (!owner || !owner->has_same_file(from)) return;
+    owner->inode = to.inode;
+    owner->born = to.born;
+    owner->write(state_dir);
+  } catch (const std::exception& error) {
+    spdlog::warn("{}", error.what());  // The table may be blank, or its witness vouch for it.
+  }
+}
+
 bool TableOwner::has_same_file(const TableOwner& other) const {
   return inode == other.inode && (born == other.born || born == 0 || other.born == 0);
 }
@@ -159,6 +171,16 @@ void TableOwner::check_heir(const TableOwner& next, const fs::path& state_dir) c
 
 size_t TableOwner::put_off_move_without_etcd(Config& config) const {
   if (config.node.address == address) return 0;
+  const auto stay = [&](const std::string& why) {
+    spdlog::warn(
+        "this agent stays at {}, since only etcd can tell the others of {}; restart it when etcd works: {}",
+        address.to_string(), config.node.address.to_string(), why);
+    config.node.address = address;
+    config.node.wan_address = wan_address;
+    return size_t{0};
+  };
+  if (config.former_address && config.former_address != config.node.address)
+    return stay("they may not know of its last move yet");
   // All members at once: one client would spend the whole patience on a silent one.
   std::stop_source answered;
   size_t quickest = 0;
@@ -178,12 +200,7 @@ size_t TableOwner::put_off_move_without_etcd(Config& config) const {
     config.former_address = address;
     return quickest;
   }
-  spdlog::warn(
-      "this agent stays at {}, since only etcd can tell the others of {}; restart it when etcd works: {}",
-      address.to_string(), config.node.address.to_string(), troubles.front().get());
-  config.node.address = address;
-  config.node.wan_address = wan_address;
-  return 0;
+  return stay(troubles.front().get());
 }
 
 }  // namespace ff

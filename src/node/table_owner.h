@@ -24,13 +24,17 @@ struct TableOwner {
   // It waits for etcd.
   static std::optional<TableOwner> ask_etcd(const Config& config, NodeId id, TableOwner self);
   void write(const std::filesystem::path& state_dir) const;
+  // The table has been moved from one file to another. If the first was its owner's, so is the second.
+  static void follow_move(const std::filesystem::path& state_dir, const TableOwner& from,
+                          const TableOwner& to);
 
   bool has_same_file(const TableOwner& other) const;
   // Throws InputError unless `next` may go on with this owner's connections.
   void check_heir(const TableOwner& next, const std::filesystem::path& state_dir) const;
   // The others learn a host's address only from etcd, so without it a move would cost the table's players.
   // If so, `config` gets this owner's addresses. It waits for etcd only briefly, since they are waiting too.
-  // If not, it gets the former address. Returns the member of etcd that should be asked first.
+  // So it does while they may not know of the last move. If not, it gets the former address. Returns the
+  // member of etcd that should be asked first.
   size_t put_off_move_without_etcd(Config& config) const;
 };
 

@@ -8,6 +8,7 @@ import struct
 import subprocess
 import threading
 import time
+from collections.abc import Iterator
 from pathlib import Path
 
 import pytest
@@ -17,8 +18,12 @@ from loopback_fabric import PROGRAM, Fabric, endpoint, eventually, flowfabric
 AGENT = "west-agent"
 
 
-class TakenForDeadError(Exception):
-    pass
+@pytest.fixture
+def tmp_path(tmp_path: Path) -> Iterator[Path]:
+    """In memory, like the package's state_dir. On a disk, a copy would hold only a link to the table."""
+    subprocess.run(["mount", "-t", "tmpfs", "none", tmp_path], check=True)
+    yield tmp_path
+    subprocess.run(["umount", "--lazy", tmp_path], check=True)
 
 
 def refusal(fabric: Fabric, node: str) -> str:
@@ -328,21 +333,28 @@ def test_a_host_moves_with_its_players_however_long_etcd_takes_to_record_it(fabr
     assert fabric.play(port)[0] == "west"
 
 
-@pytest.mark.xfail(strict=True, raises=TakenForDeadError, reason="owner.json has only the new address")
-def test_known_issue_a_moved_agent_may_restart_before_etcd_has_its_address(fabric: Fabric) -> None:
+def test_a_moved_agent_may_restart_or_move_on_before_etcd_has_its_address(fabric: Fabric) -> None:
+    port = fabric.player_of("west")
+    may_write = threading.Event()
+
     def hold_up_writes(request: bytes) -> None:
         if b"request_put" in request:
-            threading.Event().wait()
+            may_write.wait()
 
     behind_a_link(fabric, AGENT).on_request = hold_up_writes
     fabric.edit(AGENT, ".2:7010", ".7:7110")
     fabric.restart(AGENT)
     time.sleep(3)
     assert fabric.status("west-forwarder")["dead_nodes"] == []
-    fabric.restart(AGENT)
-    time.sleep(3)
-    if fabric.status("west-forwarder")["dead_nodes"]:
-        raise TakenForDeadError
+    for address in (".7:7110", ".7:7120"):
+        fabric.edit(AGENT, ".7:7110", address)
+        fabric.restart(AGENT)
+        time.sleep(2)
+        assert fabric.status("west-forwarder")["dead_nodes"] == []
+        assert fabric.play(port)[0] == "west"
+    may_write.set()
+    eventually(lambda: not (fabric.folder / "west-state/former_address").exists())
+    assert fabric.status("west-forwarder")["dead_nodes"] == []
 
 
 def test_a_host_moves_with_its_players_though_the_first_member_of_etcd_is_dark(fabric: Fabric) -> None:

@@ -202,13 +202,18 @@ def agent_on_btrfs(lab: Lab, tmp_path: Path) -> Iterator[tuple[subprocess.Popen[
 
 
 @needs_btrfs
-@pytest.mark.xfail(strict=True, raises=ConnectionResetError, reason="journal/state-dir-faults.md")
-def test_known_issue_a_file_system_that_holds_up_writes_ends_no_connection(lab: Lab, tmp_path: Path) -> None:
+def test_a_file_system_that_holds_up_writes_ends_no_connection(lab: Lab, tmp_path: Path) -> None:
     with agent_on_btrfs(lab, tmp_path) as (agent, inside), lab.connect(V4) as tcp:
         read_greeting(tcp)
         assert_echoes(tcp, 100)
         assert Path(inside).stat().st_dev != Path(inside).parent.stat().st_dev
-        shell(lab, f"fsfreeze --freeze {inside}; sleep 2.5; fsfreeze --unfreeze {inside}")
+        shell(lab, f"fsfreeze --freeze {inside}")
+        try:
+            for _ in range(25):
+                time.sleep(0.1)
+                assert_echoes(tcp, 100)
+        finally:
+            shell(lab, f"fsfreeze --unfreeze {inside}")
         assert agent.poll() is None
         tcp.send(b"x")
         assert tcp.recv(1) == b"x"

@@ -118,7 +118,7 @@ struct Config {
   uint16_t forwarder_number = 0;
   std::filesystem::path forwarder_state_dir;
   uint64_t ledger = 0;                     // Its id, once the forwarder has opened one there.
-  std::optional<Endpoint> former_address;  // An agent's, if it has moved with this start.
+  std::optional<Endpoint> former_address;  // An agent's, while the others may still send there.
   RoutingConfig routing;
   uint16_t thread = 0;  // These two come from thread_config(), not from the file.
   uint16_t threads = 1;

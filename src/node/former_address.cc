@@ -1,0 +1,45 @@
+#include "node/former_address.h"
+
+#include <spdlog/spdlog.h>
+
+#include "control/config/key_file.h"
+#include "control/replace_file.h"
+
+namespace ff {
+namespace {
+
+constexpr const char* kFormerAddress = "former_address";  // The file, and the socket that is handed over.
+
+}  // namespace
+
+std::optional<Endpoint> FormerAddress::read(const std::filesystem::path& state_dir) {
+  const std::filesystem::path path = state_dir / kFormerAddress;
+  return exists(path) ? Endpoint::parse(read_small_file(path)) : std::nullopt;
+}
+
+void FormerAddress::record(const Config& config) {
+  const std::filesystem::path path = config.agent.state_dir / kFormerAddress;
+  if (read(config.agent.state_dir) == config.former_address) return;
+  config.former_address ? replace_file(path, config.former_address->to_string()) : void(remove(path));
+}
+
+FormerAddress::FormerAddress(const Config& config, Inheritance& inheritance)
+    : state_dir_(config.agent.state_dir), inheritance_(inheritance) {
+  if (!config.former_address) return;
+  try {
+    socket_.emplace(
+        inheritance.open(kFormerAddress, [&] { return UdpSocket::bind(*config.former_address); }));
+  } catch (const std::system_error& error) {
+    spdlog::warn("this agent no longer reads at its former address: {}", error.what());
+    give_up();
+  }
+}
+
+void FormerAddress::give_up() {
+  socket_.reset();
+  inheritance_.remove(kFormerAddress);
+  std::error_code ignored;  // The next agent would only read there for a while.
+  remove(state_dir_ / kFormerAddress, ignored);
+}
+
+}  // namespace ff

@@ -1,0 +1,20 @@
+// The packet thread writes to its table's pages, so it waits whenever their file system makes a write wait,
+// as a frozen or a full one does. A reboot blanks the table anyway. So a table that lies on a disk moves to
+// the machine's shared memory, and state_dir keeps a link to it.
+#pragma once
+
+#include <filesystem>
+#include <optional>
+
+#include "io/descriptor.h"
+
+namespace ff {
+
+// Opens the table at `path`, or the one that it links to. It makes an empty one if there is neither.
+Descriptor open_table_at(const std::filesystem::path& path);
+
+// Returns the new file, locked. Nothing if the table is in memory already, or has to stay: a container's own
+// /dev/shm would not outlive the agent.
+std::optional<Descriptor> move_table_to_memory(const std::filesystem::path& path, const Descriptor& locked);
+
+}  // namespace ff

@@ -1,0 +1,117 @@
+"""A table whose state_dir is on a disk moves to the machine's memory, unless its agent is in a container."""
+
+import os
+import shutil
+import subprocess
+import time
+from collections.abc import Iterator
+from pathlib import Path
+
+import pytest
+from loopback_fabric import PROGRAM, Fabric, eventually, flowfabric
+
+AGENT = "west-agent"
+# It has a /dev/shm of its own, which goes with it.
+CONTAINER = ["unshare", "--mount", "sh", "-c", 'mount -t tmpfs none /dev/shm && exec "$@"', "sh"]
+
+pytestmark = pytest.mark.skipif(
+    Path("/proc/self/ns/pid").readlink().name != "pid:[4026531836]",
+    reason="no table moves within a container",
+)
+
+
+@pytest.fixture
+def table(files: Fabric) -> Iterator[Path]:
+    image, state = files.folder / "image", files.folder / "west-state"
+    state.mkdir(exist_ok=True)
+    script = f"truncate -s 200M {image}; mkfs.ext4 -q {image}; mount -o loop {image} {state}"
+    subprocess.run(["sh", "-ec", script], check=True)
+    files.start_all()
+    yield state / "table"
+    files.kill(*files.processes)
+    subprocess.run(["umount", "--lazy", state], check=True)
+
+
+def start_in_a_container(fabric: Fabric) -> None:
+    fabric.spawn(AGENT, CONTAINER, [PROGRAM, "agent", "--config", fabric.file(AGENT)])
+
+
+def restart_blank_in_a_container(fabric: Fabric) -> None:
+    fabric.kill(AGENT)
+    flowfabric("agent", "--leave", "--config", fabric.file(AGENT))
+    start_in_a_container(fabric)
+    eventually(lambda: fabric.status(AGENT)["ready"])
+
+
+def assert_keeps(fabric: Fabric, before: dict, port: int) -> None:
+    after = eventually(lambda: fabric.status(AGENT))
+    assert (after["self"], after["holds"]) == (before["self"], before["holds"])
+    assert fabric.play(port)[0] == "west"
+
+
+def test_a_container_keeps_it_on_the_disk_and_the_machine_moves_it_whole(files: Fabric, table: Path) -> None:
+    """The table of an earlier release lies there too. No witness has followed this one."""
+    restart_blank_in_a_container(files)
+    port = eventually(lambda: files.player_of("west"))
+    before = files.status(AGENT)
+    files.kill(AGENT)
+    start_in_a_container(files)
+    assert_keeps(files, before, port)
+    assert not table.is_symlink()
+    for _ in range(2):
+        files.restart(AGENT)
+        assert_keeps(files, before, port)
+        assert table.readlink().parent == Path("/dev/shm")
+
+
+class TakenForDeadError(Exception):
+    pass
+
+
+def test_a_frozen_disk_holds_nobody_up(files: Fabric, table: Path) -> None:
+    play_while_frozen(files, table)
+
+
+@pytest.mark.xfail(strict=True, raises=TakenForDeadError, reason="journal/table-in-memory.md")
+def test_known_issue_a_frozen_disk_holds_up_no_container(files: Fabric, table: Path) -> None:
+    restart_blank_in_a_container(files)
+    play_while_frozen(files, table)
+
+
+def play_while_frozen(files: Fabric, table: Path) -> None:
+    port = eventually(lambda: files.player_of("west"))
+    subprocess.run(["fsfreeze", "--freeze", table.parent], check=True)
+    try:
+        time.sleep(2)
+        if files.status("west-forwarder")["dead_nodes"]:
+            raise TakenForDeadError
+        assert files.play(port)[0] == "west"
+    finally:
+        subprocess.run(["fsfreeze", "--unfreeze", table.parent], check=True)
+
+
+def test_a_copy_of_the_folder_starts_no_second_agent_on_it(files: Fabric, table: Path) -> None:
+    port = files.player_of("west")
+    shutil.copy(files.file(AGENT), files.file("copy-agent"))
+    subprocess.run(["cp", "-a", table.parent, files.folder / "copy-state"], check=True)
+    files.edit("copy-agent", "west-state", "copy-state")
+    files.edit("copy-agent", ".2:701", ".7:701")
+    for words in ([], ["--leave"]):
+        said = flowfabric("agent", *words, "--config", files.file("copy-agent"), status=1)
+        assert "another agent is using" in said
+    assert files.play(port)[0] == "west"
+
+
+@pytest.mark.parametrize("is_taken", [False, True])
+def test_after_a_reboot_its_link_is_replaced(files: Fabric, table: Path, is_taken: bool) -> None:
+    """Another user may have made a file of that name."""
+    before = files.status(AGENT)["self"]["id"]
+    files.kill(AGENT)
+    old = table.readlink()
+    if is_taken:
+        os.chown(old, 65534, 65534)
+    else:
+        old.unlink()
+    files.start(AGENT)
+    assert eventually(lambda: files.status(AGENT))["self"]["id"] != before
+    assert table.readlink() != old
