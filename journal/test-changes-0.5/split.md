@@ -43,3 +43,5 @@ The rule is in [no-guess-in-a-split.md](../no-guess-in-a-split.md). `udp_flows_t
 - `AUdpFlowThatOpensAsItsHostIsCutOffGetsItsSecond` is deleted, as a second test of an isolated site that looks dead. `UdpFlowsOfAnIsolatedSiteGoOn` stays, and also plays a flow that opens in the cut.
 - Thirteen late answers and resets of UDP flows in a split, or with no majority, are the accepted limit. Their scripts are cases of `WaitingFlows`, `NoMajority` and `Attempts`, or are deleted where those already play them.
   The UDP halves of `ASparseClientAcrossASplitIsResetInTime`, `AClientThatChangesForwarderInASplitIsResetInTime` and `ClientsWithNoWayRoundAndNoVerdictAreResetInTime` went likewise.
+- `KnownIssueTies.OfFartherSitesBesideADarkOneRefuseNobody` is an ordinary test. It now also plays clients that send once a second, and counts its 2 s from their first datagrams.
+- `Scripts.AUdpFlowWhoseVotesAreSplitIsAnsweredInTime` took refusals as its sign that votes were split. It now demands that every flow opens, and that some round has gone over to the other host.

@@ -258,7 +258,7 @@ TEST(Scripts, AnIngressAsksTheRivalBeforeItRefusesAUdpFlow) {
 }
 
 // Two of the three sites that are left propose different hosts for the same flows.
-// Returns how many were refused.
+// Returns how many rounds went over to the other host.
 size_t expect_answers_though_votes_are_split(uint64_t seed) {
   Stage stage(udp_plan(4), seed);
   stage.forwarder(3, 0).crash();
@@ -270,18 +270,15 @@ size_t expect_answers_though_votes_are_split(uint64_t seed) {
   stage.run_for(30ms);
   stage.router.shift(0, 1);
   stage.run_for(1970ms);
-  size_t refused = 0;
-  for (const Connection& connection : stage.world.history.connections()) {
-    EXPECT_TRUE(connection.established || connection.ended) << connection.name();
-    refused += connection.end == End::kRefused ? 1 : 0;
-  }
-  return refused;
+  for (const Connection& connection : stage.world.history.connections())
+    EXPECT_TRUE(connection.established) << connection.name();
+  return stage.fleet.counters()[Counter::kRoundSwitched];
 }
 
 TEST(Scripts, AUdpFlowWhoseVotesAreSplitIsAnsweredInTime) {
-  size_t refused = 0;
-  for (uint64_t seed = 1; seed <= 8; ++seed) refused += expect_answers_though_votes_are_split(seed);
-  EXPECT_GT(refused, 0U) << "no vote was split";
+  size_t switched = 0;
+  for (uint64_t seed = 1; seed <= 8; ++seed) switched += expect_answers_though_votes_are_split(seed);
+  EXPECT_GT(switched, 0U) << "no vote was split";
 }
 
 }  // namespace

@@ -1,7 +1,6 @@
 // Two rounds for one tuple, for different hosts.
 #include <gtest/gtest.h>
 
-#include "tests/known_issue.h"
 #include "tests/sim/steered.h"
 
 namespace ff::lab::sim {
@@ -68,27 +67,28 @@ TEST(Ties, OfFarSitesBesideADarkOneRefuseNobody) {
   }
 }
 
-// A denial, a yield and the next round can each take 258 ms, and the flow has 850 to open.
-TEST(KnownIssueTies, OfFartherSitesBesideADarkOneRefuseNobody) {
-  size_t refused = 0;
-  for (Duration moves_after = 10ms; moves_after <= 160ms; moves_after += 25ms) {
-    Plan plan = punctual_plan({1, 1, 1, 1}, /*udp=*/1, 50ms, Kind::kMixed);
-    plan.settings.services.front().placement = Placement::kNearest;
-    plan.sites[0].delay_to = {100us, 40ms, 71ms, 59ms};
-    plan.sites[1].delay_to = {40ms, 100us, 96ms, 46ms};
-    plan.sites[2].delay_to = {71ms, 96ms, 100us, 129ms};
-    plan.sites[3].delay_to = {59ms, 46ms, 129ms, 100us};
-    Steered stage(std::move(plan));
-    stage.darken(1);
-    stage.stay_at(2, 5s);
-    const std::vector<Client*> clients = stage.players.connect_newcomers(32);
-    stage.run_for(moves_after);
-    stage.stay_at(3, {});
-    for (Client* client : clients) client->begin_exchange();
-    stage.run_for(2s);
-    refused += Stage::refused_of(clients);
+// Each step can take 258 ms, so a yield by the host whose round has two of the three votes would cost the
+// flow its time. The clients send steadily, or not again for a second.
+TEST(Ties, OfFartherSitesBesideADarkOneRefuseNobody) {
+  for (const Duration gap : {50ms, 1000ms}) {
+    for (Duration moves_after = 10ms; moves_after <= 160ms; moves_after += 25ms) {
+      Plan plan = punctual_plan({1, 1, 1, 1}, /*udp=*/1, gap, Kind::kMixed);
+      plan.settings.services.front().placement = Placement::kNearest;
+      plan.sites[0].delay_to = {100us, 40ms, 71ms, 59ms};
+      plan.sites[1].delay_to = {40ms, 100us, 96ms, 46ms};
+      plan.sites[2].delay_to = {71ms, 96ms, 100us, 129ms};
+      plan.sites[3].delay_to = {59ms, 46ms, 129ms, 100us};
+      Steered stage(std::move(plan));
+      stage.darken(1);
+      stage.stay_at(2, 5s);
+      const std::vector<Client*> clients = stage.players.connect_newcomers(32);
+      stage.run_for(moves_after);
+      stage.stay_at(3, {});
+      for (Client* client : clients) client->begin_exchange();
+      stage.run_for(2s - moves_after);
+      EXPECT_EQ(Stage::refused_of(clients), 0U) << gap / 1ms << " " << moves_after / 1ms;
+    }
   }
-  expect_known_issue("refused in a tie", [&] { EXPECT_EQ(refused, 0U) << "refused in a tie"; });
 }
 
 }  // namespace
