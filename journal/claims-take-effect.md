@@ -35,6 +35,9 @@ Erasing the holds would be simpler, but the player's next datagram would then op
 The book waits for the gate before it answers a release or replaces a claim. The marking is one pass over the table. A mark for each port that packets are checked against would need no pass, but would miss the holds that are lent to the kernel.
 A claim that was refused, or that etcd has lost, ends no flow, since no server has left. A backend cannot be removed while its host's table lives, so that case does not arise.
 
+We first let a lapse end the flows too. A model-labelled review killed the command that renews a claim, and 8 of 8 UDP players of a running server were reset. A lapse proves nothing about the server, and a claim that is made once and left to lapse is a documented use.
+So a lapsed claim is now remembered, and its flows end only when its process ends, it is released, or another server claims the port. Ending them if the server has been silent would be a guess again. The review also stalled an agent past a claim's time, which now renews every claim, as a restart does.
+
 The price: a server that releases its port in mid-match loses its UDP players, and a socket that is used for the next match on the same port waits 20 s.
 
 ## A process that the agent cannot watch

@@ -34,8 +34,10 @@ ServerProcesses decode_processes(const json& list) {
 ClaimedPorts ports_of(const HeldClaims& claims) {
   ClaimedPorts ports;
   for (const auto& [port, claim] : claims) {
+    if (claim.confirmed && claim.ends == HeldClaim::kEnded)
+      ports.ended[claim.claimant.backend].push_back(port.port);
+    if (claim.is_dormant) continue;
     ports.all[claim.claimant.backend].push_back(port.port);
-    if (claim.confirmed && !claim.is_live()) ports.ended[claim.claimant.backend].push_back(port.port);
   }
   return ports;
 }
@@ -73,6 +75,10 @@ HeldClaims ClaimFile::load() const {
           .unread = row.at(9)};
       if (row.at(5) && !claim.claimant.has_ended()) claim.renew();
     }
+    for (const json& port : stored.value("lapsed", json::array())) {
+      HeldClaim& claim = claims.at({port.at(0), port.at(1)});
+      if (!claim.claimant.has_ended()) claim.ends = HeldClaim::kLapsed;
+    }
   } catch (const std::exception& error) {
     spdlog::warn("{}: {}", path_.string(), error.what());
   }
@@ -81,12 +87,14 @@ HeldClaims ClaimFile::load() const {
 
 void ClaimFile::save(const HeldClaims& claims) const {
   json rows = json::array();
+  json lapsed = json::array();
   for (const auto& [port, claim] : claims) {
     const auto& [backend, owner, processes, are_visible] = claim.claimant;
     rows.push_back({port.service, port.port, backend, owner, claim.ttl_s, claim.is_live(), claim.confirmed,
                     encode_processes(processes), are_visible, claim.unread});
+    if (claim.has_lapsed()) lapsed.push_back({port.service, port.port});
   }
-  replace_file(path_, json{{"host", host_}, {"claims", rows}}.dump());
+  replace_file(path_, json{{"host", host_}, {"claims", rows}, {"lapsed", lapsed}}.dump());
   remove(doubted_path_);
 }
 

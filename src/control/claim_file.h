@@ -13,16 +13,20 @@ namespace ff {
 
 struct HeldClaim {
   using Clock = std::chrono::steady_clock;
-  static constexpr Clock::time_point kEnded{};
+  static constexpr Clock::time_point kEnded{};  // Its server has left.
+  static constexpr Clock::time_point kLapsed = kEnded + Clock::duration{1};
 
   Claimant claimant;
   uint32_t ttl_s = 0;
   Clock::time_point ends = kEnded;
-  bool confirmed = false;                     // etcd has it, and no release of it has been sent.
-  bool checked = true;                        // Or only an earlier process has seen it in etcd.
+  bool confirmed = false;   // etcd has it, and no release of it has been sent.
+  bool checked = true;      // Or only an earlier process has seen it in etcd.
+  bool is_dormant = false;  // It has lapsed and left etcd, and is kept only to notice its server's end.
   EtcdRevision unread = EtcdRevision::kNone;  // Its write, until the forwarders are known to have read that.
 
   bool is_live() const { return ends > Clock::now(); }
+  // Its server may still run, and have players.
+  bool has_lapsed() const { return ends != kEnded && !is_live(); }
   void renew() { ends = ttl_s == 0 ? Clock::time_point::max() : Clock::now() + std::chrono::seconds(ttl_s); }
 };
 using HeldClaims = std::map<ServicePort, HeldClaim>;
@@ -31,7 +35,7 @@ using PortsByBackend = std::map<uint16_t, std::vector<uint16_t>>;
 // What the gate needs to know of the claims.
 struct ClaimedPorts {
   PortsByBackend all;
-  PortsByBackend ended;  // Those whose servers had them, and have no more.
+  PortsByBackend ended;  // Those whose servers have left.
   uint64_t version = 0;
 };
 ClaimedPorts ports_of(const HeldClaims& claims);

@@ -62,9 +62,7 @@ def test_a_claim_is_confirmed_beside_a_dark_site(fabric: Fabric) -> None:
     assert fabric.post(EAST, CLAIM) == 200
 
 
-@pytest.mark.parametrize(
-    "end", ["release", "release without etcd", "lapse", "exit", "exit unseen", "successor"]
-)
+@pytest.mark.parametrize("end", ["release", "release without etcd", "exit", "exit unseen", "successor"])
 def test_the_udp_players_of_an_ended_claim_reach_no_later_server(
     fabric: Fabric, server: subprocess.Popen[bytes], end: str
 ) -> None:
@@ -76,9 +74,6 @@ def test_the_udp_players_of_an_ended_claim_reach_no_later_server(
     elif end == "release without etcd":
         fabric.processes["etcd"].send_signal(signal.SIGSTOP)
         assert fabric.post(EAST, RELEASE) == 503
-    elif end == "lapse":
-        assert fabric.post(EAST, f"{claim}&ttl_s=1") == 200
-        eventually(lambda: not fabric.stored("claim/"))
     else:
         if end == "exit unseen":
             fabric.kill(EAST)
@@ -98,6 +93,42 @@ def test_the_udp_players_of_an_ended_claim_reach_no_later_server(
     eventually(lambda: fabric.post(EAST, CLAIM) == 200)
     assert fabric.play(5001)[0] == "east"
     assert not reaches_a_server(fabric, 5000)
+
+
+@pytest.mark.parametrize(
+    ("claimant", "end"),
+    [("process={}", "exit"), ("owner=a", f"{CLAIM}&owner=b"), ("owner=a", f"{RELEASE}&owner=a"), ("", CLAIM)],
+)
+def test_the_udp_players_of_a_lapsed_claim_go_on_until_its_server_has_left(
+    fabric: Fabric, server: subprocess.Popen[bytes], claimant: str, end: str
+) -> None:
+    def let_lapse() -> None:
+        assert fabric.post(EAST, f"{CLAIM}&ttl_s=1&{claimant.format(server.pid)}") == 200
+        assert fabric.play(5000)[0] == "east"
+        eventually(lambda: not fabric.stored("claim/"))
+
+    let_lapse()
+    if claimant:
+        let_lapse()  # The same server has claimed it again.
+    assert fabric.post(EAST, f"{RELEASE}&owner=stranger") == 200
+    fabric.restart(EAST)
+    eventually(lambda: fabric.post(EAST, "/claim?ports=1") == 400)
+    assert reaches_a_server(fabric, 5000)
+    assert not fabric.stored("claim/")
+    if end == "exit":
+        server.kill()
+        time.sleep(1)
+    else:
+        assert fabric.post(EAST, end) == 200
+    assert not reaches_a_server(fabric, 5000)
+
+
+def test_a_claim_does_not_lapse_while_its_agent_stands_still(fabric: Fabric) -> None:
+    assert fabric.post(EAST, "/claim?ports=7777&ttl_s=1") == 200
+    fabric.processes[EAST].send_signal(signal.SIGSTOP)
+    time.sleep(1.1)
+    fabric.processes[EAST].send_signal(signal.SIGCONT)
+    assert fabric.post(EAST, f"{CLAIM}&owner=rival") == 409
 
 
 def test_udp_players_outlive_whatever_leaves_their_server_its_port(
