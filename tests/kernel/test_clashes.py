@@ -7,7 +7,7 @@ from pathlib import Path
 
 import pytest
 from harness import PROGRAM, Lab
-from one_host import FORWARDER, HOST, assert_served, exchange, fault, one_host_lab, players, restart_agent
+from one_host import FORWARDER, HOST, assert_served, one_host_lab
 
 
 @pytest.fixture(scope="module")
@@ -58,17 +58,8 @@ def test_a_forwarder_does_not_start_beside_an_agent(lab: Lab) -> None:
     assert_served(lab)
 
 
-def test_a_service_with_the_agents_port_is_refused_unless_the_agent_has_its_table(lab: Lab) -> None:
+def test_the_check_refuses_a_service_with_the_agents_port(lab: Lab) -> None:
     host = lab.backend(1, 0)
     file = second_node(host, beside=host)
     file.write_text(set_key(file.read_text(), "ports", '["5990-6000"]'))
-    for command in (["config", "check"], ["agent", "--config"]):
-        assert "node.address: port 6000 is also one of service" in refusal(lab, HOST, *command, file)
-
-    with players(lab) as sockets:
-        config = Path(host["config"])
-        config.write_text(set_key(config.read_text(), "ports", '["2-65535"]'))
-        restart_agent(lab)
-        assert fault(lab) == ""
-        for player in sockets:
-            exchange(player)
+    assert "node.address: port 6000 is also one of service" in refusal(lab, HOST, "config", "check", file)

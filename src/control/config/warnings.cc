@@ -44,9 +44,7 @@ std::vector<std::string> warnings_about(const Config& config) {
         "refused for as long as it keeps trying",
         service.name));
   }
-  for (const PortClash& clash : port_clashes(config)) {
-    if (!clash.is_avoidable) warnings.push_back(clash.problem);
-  }
+  for (const PortClash& clash : port_clashes(config)) warnings.push_back(clash.problem);
   return warnings;
 }
 
