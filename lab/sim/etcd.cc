@@ -54,7 +54,7 @@ void Etcd::watch(SiteId site, Watcher watcher) { sites_[site].watchers.push_back
 bool Etcd::reachable(SiteId site) const {
   size_t members = 0;
   for (SiteId peer = 0; peer < sites_.size(); ++peer) members += network_.joined(site, peer) ? 1 : 0;
-  return outages_ == 0 && elections_ == 0 && members >= plan_.settings.quorum();
+  return outages_ == 0 && elections_ == 0 && members >= plan_.settings.roll().majority();
 }
 
 NodeId Etcd::register_forwarder(NodeInfo node, uint16_t number, uint64_t ledger) {

@@ -152,7 +152,7 @@ void Nemesis::aim(Duration after, Fault fault, Duration duration) {
   if (fault == &Faults::crash_forwarder && !world_.plan.ledgers) crashes_.push_back(at);
   const auto is_too_soon = [&](Time crash) { return crash < last_loss_ + 500ms; };
   incident_.has_lost_votes =
-      dark_sites_ + std::ranges::count_if(crashes_, is_too_soon) >= world_.plan.settings.quorum();
+      dark_sites_ + std::ranges::count_if(crashes_, is_too_soon) >= world_.plan.settings.roll().majority();
   const bool most_live = 2 * dark_sites_ < world_.plan.sites.size();
   incident_.at = std::max(incident_.at, at);
   incident_.began = std::min(incident_.began, at);

@@ -51,7 +51,7 @@ TEST_F(ConfigTest, ReadsAForwarder) {
   EXPECT_EQ(config.node.wan_address, config.node.address);
   EXPECT_EQ(config.admin, std::nullopt);
   EXPECT_THAT(config.etcd.endpoints, ElementsAre("http://127.0.0.1:1"));
-  EXPECT_EQ(config.settings.quorum(), 2);
+  EXPECT_EQ(config.settings.roll().majority(), 2);
   EXPECT_EQ(config.settings.services[0].ports[0].last, 7009);
   EXPECT_EQ(config.settings.services[0].ports[1].first, 443);
   EXPECT_EQ(config.settings.keys.cluster, read_key_file(key).cluster);

@@ -46,7 +46,7 @@ struct DepositStage : Stage {
       const auto homes = std::ranges::count_if(fleet.forwarders, [&](const ForwarderProcess& process) {
         return process.running() && !process.forwarder()->votes(connection.flow).empty();
       });
-      EXPECT_GE(homes, world.plan.settings.quorum()) << connection.name();
+      EXPECT_GE(homes, world.plan.settings.roll().majority()) << connection.name();
     }
     EXPECT_GT(lost, 0U);
   }

@@ -183,7 +183,7 @@ TEST_P(SiteLossWithNoMajorityLeft, ResetsSilentClientsInTime) {
     SCOPED_TRACE(apart / 1ms);
     Stage stage(tcp_plan(std::vector<size_t>(GetParam(), 2)));
     connect_silent_clients(stage);
-    for (SiteId site = 1; site < GetParam() - stage.world.plan.settings.quorum() + 1; ++site)
+    for (SiteId site = 1; site < GetParam() - stage.world.plan.settings.roll().majority() + 1; ++site)
       darken(stage, site);
     stage.run_for(apart);
     darken(stage, 0);

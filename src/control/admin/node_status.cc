@@ -105,7 +105,7 @@ json status_json(const ForwarderStatus& status, const ControlStatus& control) {
                  {"first_thread", control.config->forwarder_number - control.config->thread},
                  {"threads", control.config->threads},
                  {"revision", status.revision},
-                 {"quorum", control.config->settings.quorum()},
+                 {"quorum", control.config->settings.roll().majority()},
                  {"sites", sites_json(status, control)},
                  {"seats", status.seats},
                  {"seats_caught_up", status.seats_caught_up},

@@ -20,7 +20,7 @@ inline ClaimsRead claims_read(const Node& node) {
     if (node.peers.site_alive(site)) by_all = std::min(by_all, read[site]);
   }
   std::ranges::sort(read, std::greater());
-  const EtcdRevision by_quorum = read[node.settings.quorum() - 1];
+  const EtcdRevision by_quorum = read[node.settings.roll().majority() - 1];
   return {by_quorum, std::min(by_all, by_quorum)};
 }
 

@@ -18,7 +18,8 @@ class FarSites {
   Duration silence(SiteId site) const { return node_.clocks.awake() - answered_at_[site]; }
   bool answers(SiteId site) const { return silence(site) < kSuspectAfter; }
   bool are_a_quorum() const {
-    return node_.settings.count_sites([&](SiteId site) { return answers(site); }) >= node_.settings.quorum();
+    return node_.settings.count_sites([&](SiteId site) { return answers(site); }) >=
+           node_.settings.roll().majority();
   }
 
  private:

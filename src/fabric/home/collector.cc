@@ -39,8 +39,9 @@ void Collector::on_vouch(Peer& from, const msg::Vouch& vouch) {
     collections_.erase({vouch.runner, vouch.round});
 }
 
+// Every panel is the whole roll, so an offer need not say how many grants it needs.
 void Collector::admit_if_granted(Collection& collection) {
-  if (collection.packet.empty() || collection.granted.size() < node_.settings.quorum()) return;
+  if (collection.packet.empty() || collection.granted.size() < node_.settings.roll().majority()) return;
   const std::vector<uint8_t> packet = std::exchange(collection.packet, {});
   if (node_.now() >= collection.lapses_at) return;
   msg::Admit admit = collection.admit;

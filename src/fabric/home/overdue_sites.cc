@@ -30,7 +30,8 @@ bool OverdueSites::overdue(SiteId site) const {
 
 bool OverdueSites::missing(SiteId site) const {
   if (!overdue(site) || node_.clocks.awake() - answered_at_[site] > kSuspectedWithin) return false;
-  return node_.settings.count_sites([&](SiteId other) { return !overdue(other); }) >= node_.settings.quorum();
+  return node_.settings.count_sites([&](SiteId other) { return !overdue(other); }) >=
+         node_.settings.roll().majority();
 }
 
 }  // namespace ff

@@ -12,14 +12,14 @@ constexpr Duration kEtcdTellsWithin = 250ms;
 }  // namespace
 
 void ShardConfig::carry(Archive& archive, size_t sites) {
-  archive(epoch);
+  archive(epoch, panel);
   for (Seat& seat : std::span(seats).first(sites)) archive(seat);
 }
 
 Seats::Seats(Node& node, std::function<void(ShardId, Seat)> changed)
     : node_(node),
       changed_(std::move(changed)),
-      configs_(node.settings.shards),
+      configs_(node.settings.shards, {.panel = node.settings.roll()}),
       successions_(node.settings.shards),
       places_addresses_(has_affinity(node.settings)) {}
 

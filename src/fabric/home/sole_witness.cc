@@ -22,9 +22,9 @@ bool SoleWitness::suffices(ShardId shard, SiteId site) const {
   return keeps_votes(shard) && seats_.follows(shard, site, sat_since_[shard]);
 }
 
-bool SoleWitness::bare(const ShardConfig& config) const {
+bool SoleWitness::bare(const ShardConfig& config) {
   const auto filled = [](const Seat& seat) { return seat.holder != NodeId::kNone; };
-  return std::cmp_less_equal(std::ranges::count_if(config.seats, filled), node_.settings.quorum());
+  return std::cmp_less_equal(std::ranges::count_if(config.seats, filled), config.panel.majority());
 }
 
 // No round wins without this home while the empty seats of a bare configuration stay empty.

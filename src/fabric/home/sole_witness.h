@@ -33,7 +33,7 @@ class SoleWitness {
 
  private:
   bool whole_before(ShardId shard, Revision epoch) const;
-  bool bare(const ShardConfig& config) const;
+  static bool bare(const ShardConfig& config);
 
   Node& node_;
   const Seats& seats_;

@@ -9,7 +9,7 @@ constexpr Duration kPingFor = 2s;
 // due, the slow link is ours.
 bool is_far_from_all(const Node& node) {
   const Peers& peers = node.peers;
-  if (peers.quorum_round_trip() < kRefuseFlowAfter || node.clocks.starved() || node.load.inbox_behind())
+  if (peers.roll_round_trip() < kRefuseFlowAfter || node.clocks.starved() || node.load.inbox_behind())
     return false;
   return node.settings.count_sites([&](SiteId site) {
     return peers.site_alive(site) && peers.site(site).round_trip < kRefuseFlowAfter;
@@ -39,7 +39,7 @@ Time TableDelay::tick() {
   if (!timer_.due(node_.now())) return timer_.next();
   seats_.send(shard_, msg::Ping{to_wire(now)});
 
-  const bool may_lower_route = seats_.homes_alive(shard_) > node_.settings.quorum();
+  const bool may_lower_route = seats_.homes_alive(shard_) > seats_.panel(shard_).majority();
   size_t alive = 0;
   size_t prompt = 0;
   for (SiteId site = 0; site < node_.settings.sites; ++site) {
@@ -56,7 +56,7 @@ Time TableDelay::tick() {
     prompt += now - answered_[site] <= node_.peers.site(site).round_trip + kLongestVoteDelay ? 1 : 0;
   }
   // If only our own site answers in time, the delay is ours.
-  if (alive > node_.settings.quorum() && prompt <= 1) {
+  if (alive > seats_.panel(shard_).majority() && prompt <= 1) {
     node_.held_up_until = now + kRouterTakes;
     ping_until_ = now + kPingFor;
   }

@@ -242,8 +242,8 @@ bool Transfers::all_seats_filled(ShardId shard, const Transfer& transfer) const 
 }
 
 size_t Transfers::copies_needed(ShardId shard) const {
-  if (!caught_up(shard)) return node_.settings.witnesses();
-  return sole_witness_.must_grow_whole(shard) ? node_.settings.witnesses() - 1 : 1;
+  if (!caught_up(shard)) return seats_.panel(shard).witnesses();
+  return sole_witness_.must_grow_whole(shard) ? seats_.panel(shard).witnesses() - 1 : 1;
 }
 
 // Asks as few homes as will do, and one more for each that is behind or slow.
@@ -310,7 +310,7 @@ bool Transfers::can_catch_up(ShardId shard, const Transfer& transfer, Health wor
     const bool may_serve = !transfer.behind.has(site) && seats_.health(shard, site) <= worst;
     return may_serve || transfer.homes[site].copied();
   });
-  return hopeful >= node_.settings.witnesses();
+  return hopeful >= seats_.panel(shard).witnesses();
 }
 
 // A host that registered after the epoch took it as its minimum from the start, so it need not be asked.
@@ -406,7 +406,7 @@ bool Transfers::adopted(ShardId shard, const Transfer& transfer) const {
         site == node_.self.site || transfer.adopters.has(site) || seats_.health(shard, site) == Health::kDead;
     if (!accounted_for) return false;
   }
-  return transfer.adopters.size() + 1 >= node_.settings.quorum();
+  return transfer.adopters.size() + 1 >= seats_.panel(shard).majority();
 }
 
 bool Transfers::has_votes_for(ShardId shard, std::span<const NodeId> hosts) const {
@@ -465,7 +465,7 @@ bool Transfers::awaits_more_copies(ShardId shard, Transfer& transfer, size_t cop
            seats_.alive(shard, site);
   });
   if (more == 0 || transfer.asks_all) return more > 0;
-  const size_t witnesses = node_.settings.witnesses();
+  const size_t witnesses = seats_.panel(shard).witnesses();
   votes_.table().select(
       shard,
       [&](const Vote& vote) {
@@ -483,7 +483,7 @@ void Transfers::dispute_missing_votes(ShardId shard, size_t copied) {
   votes_.sweep(shard, [&](const auto&, Vote& vote) {
     if (vote.copies >= copied) return true;
     vote.disputed = true;
-    return caught_up(shard) || has_voted_early_ || vote.copies + node_.settings.witnesses() > copied ||
+    return caught_up(shard) || has_voted_early_ || vote.copies + seats_.panel(shard).witnesses() > copied ||
            !may_be_dead(vote.host);
   });
 }
@@ -500,7 +500,7 @@ void Transfers::finish_if_done(ShardId shard, Transfer& transfer) {
   if (!caught_up(shard)) bookkeeper_.on_caught_up(shard);
   set_standing(shard, /*complete=*/true);
   vigils_.abandon(shard);
-  if (copied + 1 >= node_.settings.witnesses()) sole_witness_.on_whole(shard);
+  if (copied + 1 >= seats_.panel(shard).witnesses()) sole_witness_.on_whole(shard);
   // A former holder may have slept through many routes, and so may the ledger's writer.
   const bool lacks_routes = (copied == 0 && how == Counter::kTransferCatchUp) || transfer.recalled_the_living;
   lacks_routes || sole_witness_.must_grow_whole(shard) ? begin(shard) : end(shard);

@@ -50,7 +50,7 @@ class Transfers {
   bool awaits_homes(ShardId shard) const;
   // No rule rests on what it copies: it has caught up, and will not be whole by this transfer.
   bool only_refreshes(ShardId shard) const {
-    return caught_up(shard) && copies_needed(shard) + 1 < node_.settings.witnesses();
+    return caught_up(shard) && copies_needed(shard) + 1 < seats_.panel(shard).witnesses();
   }
   // It may not vote yet, but all that it lacks is the tuples of dead hosts, which no lookup needs.
   bool knows_the_living(ShardId shard) const;

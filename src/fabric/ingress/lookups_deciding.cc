@@ -18,9 +18,7 @@ bool may_win_round(const Case& open_case, const Attempt& attempt) {
 }
 
 // An older packet's round would most likely end in a refusal.
-Duration oldest_for_round(const Node& node) {
-  return kDeadline - patience_for(node.peers.quorum_round_trip());
-}
+Duration oldest_for_round(const Node& node) { return kDeadline - patience_for(node.peers.roll_round_trip()); }
 
 // A new flow's answer is due before it could be looked up, and then be opened or looked up again with a bar.
 bool is_short_of_time(const Node& node, const Case& open_case) {

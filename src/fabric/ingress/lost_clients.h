@@ -32,7 +32,8 @@ class LostClients {
  private:
   struct Note {
     SiteSet answered;
-    SiteSet voted;      // Of those, the homes that have a vote for the host.
+    SiteSet voted;  // Of those, the homes that have a vote for the host.
+    Quorum panel;
     bool open = false;  // Not if it is settled, or only keeps the packet of a client that has another note.
     Flow flow;
     uint32_t ack = 0;
@@ -41,7 +42,9 @@ class LostClients {
     Ballot received{};
     std::vector<uint8_t> packet;
 
-    void carry(Archive& archive) { archive(flow, ack, at, open, answered, voted, ingress, received, packet); }
+    void carry(Archive& archive) {
+      archive(flow, ack, at, open, answered, voted, panel, ingress, received, packet);
+    }
   };
   struct Copy {  // Of what `owner` will reset a client with.
     Flow flow;

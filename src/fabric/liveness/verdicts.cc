@@ -97,9 +97,9 @@ msg::SiteView judge_silent_site(const Settings& settings, SiteId self, SiteId si
   const bool its_own_fault = !heard && doubters > 0 && (lost == 1 || lost < doubters);
   // If this site heard it for longer than the others, so did its players.
   const bool is_dead =
-      accusers >= settings.quorum() && contact_between(reports, self, site) != Contact::kSuspect;
+      accusers >= settings.roll().majority() && contact_between(reports, self, site) != Contact::kSuspect;
   return {.contact = is_dead ? Contact::kDead : Contact::kSuspect,
-          .doubted = doubters >= settings.quorum() || its_own_fault};
+          .doubted = doubters >= settings.roll().majority() || its_own_fault};
 }
 
 msg::SiteView judge_heard_site(SiteId site, const ReportsBySite& reports) {

@@ -45,7 +45,7 @@ bool UdpRefusals::is_silent(NodeId host) const {
 // Otherwise the trouble is our own, and the router may be about to take the client elsewhere.
 bool UdpRefusals::hears_a_quorum() const {
   return node_.settings.count_sites([&](SiteId site) { return node_.peers.hears_site(site); }) >=
-         node_.settings.quorum();
+         node_.settings.roll().majority();
 }
 
 void UdpRefusals::begin(Search& search, Revision revision, bool spares_the_silent) {
