@@ -23,7 +23,8 @@ It has its own DSCP, because a sender joins datagrams to one peer into a run, an
 - *A later verdict is enough.* No: an ingress resets the clients of a host that has had no verdict for 2.3 s, as behind one-way cuts. So views say that a host has *stalled*, and that rule waits.
 - *The latest view says whether a host has stalled.* A pause of the site's only monitor took the word away, and 46 of 96 clients were reset. Each node now remembers it for as long as that trouble lasts.
 - *Every monitor that watches a host may ask.* A host beats to other sites while it has no monitor of its own, and then stops. Those sites took a healthy host for stalled, which broke three old scripts. They now ask only while the host's site is silent.
-- A monitor that has never heard an agent does not call it stalled, or each restart of a monitor would undo an old verdict for 5 s. So if all of a site's monitors are new during a stall, its clients may be reset after 2.3 s.
+- A monitor that has never heard an agent does not call it stalled, or each restart of a monitor would undo an old verdict for 5 s. At first it said nothing of the echo either, and a model-labelled review reset a stalled host's clients by restarting its site's only forwarder. Its report now has a flag for the echo, which puts off a verdict and undoes none.
+- *The membership says which nodes are hosts.* A monitor that had not read of a new host asked nothing, as a simulated run showed. The agent's own heartbeats now count too.
 - An agent that runs and hears nobody, as behind a firewall, turns the echo off. So does one with no way to its players. Their clients keep their 2 s.
 
 ## Measured

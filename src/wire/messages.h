@@ -509,6 +509,7 @@ struct Exception {  // A node that is not simply alive and open.
   bool deaf;  // It speaks, and says that it hears nothing.
   bool weightless;
   bool retired;  // It will never be alive again, though later lists may leave it out.
+  bool echoes;   // Its kernel answers a monitor, which may never have heard its agent.
 
   bool operator==(const Exception&) const = default;
 };

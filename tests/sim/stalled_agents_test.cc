@@ -122,6 +122,39 @@ TEST(StalledAgent, ANewMonitorDoesNotUndoItsVerdict) {
   EXPECT_FALSE(stage.world.timeline.run_until(is_back, 8s));
 }
 
+TEST(StalledAgent, ItKeepsItsClientsThoughItsOnlyMonitorRestarts) {
+  for (const Duration after : {0ms, 500ms, 2000ms}) {
+    for (const Duration away : {0ms, 500ms}) {
+      Stalling stage({1, 1, 1});
+      stage.each_host(&Process::crash);
+      stage.run_for(after);
+      stage.forwarder(0, 0).crash();
+      stage.run_for(away);
+      stage.forwarder(0, 0).restart();
+      stage.run_for(4s - after - away);
+      stage.each_host(&Process::restart);
+      stage.run_for(2s);
+      EXPECT_EQ(stage.reset(), 0) << after / 1ms << " " << away / 1ms;
+    }
+  }
+}
+
+TEST(StalledAgent, AndThoughItsMonitorHasNotReadOfIt) {
+  Stalling stage({1, 1, 1});
+  stage.forwarder(0, 0).stall_watch();
+  stage.fleet.add_host(0);
+  stage.run_for(2s);
+  const std::vector<Client*> clients = stage.players.connect_newcomers(48);
+  stage.run_for(1s);
+  const auto is_its = [&](Client* one) {
+    return one->connection().server->host + 1 == stage.fleet.hosts.size();
+  };
+  ASSERT_TRUE(std::ranges::any_of(clients, is_its));
+  stage.fleet.hosts.back().pause();
+  stage.run_for(4s);
+  EXPECT_EQ(stage.reset(), 0);
+}
+
 TEST(StalledAgent, ItKeepsItsClientsThoughAMonitorPausesToo) {
   Stalling stage({1, 1, 1});
   stage.each_host(&Process::pause);

@@ -158,6 +158,7 @@ class Tally {
       if (said.contact != best.contact) continue;
       best.closed |= said.closed;
       best.deaf |= said.deaf;
+      best.echoes |= said.echoes;
     }
     best.retired = is_retired;
     return best;
