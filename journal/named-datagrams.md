@@ -22,6 +22,10 @@ Its player links now choose the datagrams that they copy by a hash, so that the 
 **A relay that starts.** 1,200 fresh seeds of all kinds then had three doubles, all at a relay that had restarted. In two the network had replayed a datagram, which a new process cannot know, and the simulator now allows that.
 The third was a bug: a startup forwarder relayed a packet, and kept the datagram for its forwarder, which relayed it again. It now keeps no datagram whose packets it has relayed. Other messages in that datagram are lost, and their senders repeat them.
 
+**Busy flows.** A script whose clients send every 20 ms found one more, in 1 of 1,050 runs: a startup forwarder returned a moved datagram without its name. I had searched the ingress's folder for senders, and missed that one.
+Campaigns have too few datagrams on their way to meet it, so a test now plays brief faults among busy flows. Its 20 seeds do not meet this bug either, which has a unit test. After the fix, 900 such runs doubled nothing. Nor had 3,000 fresh seeds of all kinds, just before it.
+A drill with a short isolation, a pause and a site's loss doubled 3 datagrams before the names, and none after.
+
 **A queue that never empties.** A starved forwarder dropped young packets as too old, since it dated all by the last time that its TUN device was empty. After 50 ms of that it now sends itself a dated marker through the queue.
 A packet socket would need a capability that forwarders lack, and a marker to the anycast address could be forged, so it is link-local multicast. To empty the queue into memory would only have moved it. In the test, ages are overstated by 200 ms at most, where they had no bound below a full queue's.
 

@@ -250,6 +250,24 @@ TEST_F(StartupForwarderTest, HandsOverTheFabricsClock) {
   EXPECT_THAT(dates, testing::AllOf(testing::Not(IsEmpty()), testing::Each(testing::Gt(at_start + 3s))));
 }
 
+// Its ingress has a copy, and would take one with no name for another datagram.
+TEST_F(StartupForwarderTest, ReturnsAMovedDatagramWithItsName) {
+  run_for(300ms);
+  const size_t before = fabric_.tapped.size();
+  const DatagramName name{7, 8};
+  receive(seal(fabric_.settings.keys.cluster.front(), 2, 1,
+               msg::Moved{NodeId{2}, {}, NodeId{4}, datagram_, name}));
+  startup_->tick(fabric_.now);
+  std::vector<DatagramName> returned;
+  for (const WiredFabric::Sent& sent : std::span(fabric_.tapped).subspan(before)) {
+    msg::read_all(std::get<Opened>(read_unchecked(sent.bytes)).body,
+                  [&]<typename Message>(const Message& message) {
+                    if constexpr (std::same_as<Message, msg::Returned>) returned.push_back(message.name);
+                  });
+  }
+  EXPECT_THAT(returned, testing::ElementsAre(name));
+}
+
 TEST_F(StartupForwarderTest, HandsPacketsOverOnceAndWithTheirAge) {
   deaf_ = true;
   from_player(datagram_);

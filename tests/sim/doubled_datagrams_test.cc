@@ -1,4 +1,6 @@
 // A fault makes ingresses send datagrams by several ways. The game servers throw if one comes twice.
+#include <set>
+
 #include "tests/sim/stage.h"
 
 namespace ff::lab::sim {
@@ -48,6 +50,51 @@ TEST(DoubledDatagrams, NoneThatIsSentToASuspectHost) {
     stage.pause(stage.hosts_of(0), length);
     stage.run_for(1s);
     stage.expect_all_go_on();
+  }
+}
+
+// A campaign's clients send too seldom to have a datagram on its way at most faults.
+struct BusyStage : Stage {
+  using Stage::Stage;
+
+  void strike(Process& process, bool crashes, Duration length) {
+    if (!away.insert(&process).second) return;
+    crashes ? process.crash() : process.pause();
+    world.timeline.after(length, [this, &process, crashes] {
+      crashes ? process.restart() : process.resume();
+      away.erase(&process);
+    });
+  }
+  void play_fault() {
+    Random& random = world.random();
+    const auto site = static_cast<SiteId>(random.below(5));
+    const auto other = static_cast<SiteId>((site + 1 + random.below(4)) % 5);
+    const Duration length = random.any_scale(5ms, 700ms);
+    router.shift(site, other);
+    if (random.chance(0.4)) return strike(forwarder(site, 0), random.chance(0.7), length);
+    if (random.chance(0.3)) return strike(*hosts_of(site).front(), random.chance(0.7), length);
+    Link& link = world.network.link(site, other);
+    random.chance(0.5) ? void(link.cuts = 1) : link.lag.fill(length);
+    world.timeline.after(2 * length, [&link] { link = {}; });
+  }
+
+  std::set<Process*> away;
+};
+
+TEST(DoubledDatagrams, NoneOfBusyFlowsThatMoveAmongBriefFaults) {
+  for (uint64_t seed = 1; seed <= 20; ++seed) {
+    Plan plan = plan_of_datagrams();
+    plan.traffic.retransmit = 15ms;
+    BusyStage stage(std::move(plan), seed);
+    stage.world.findings.collect();  // So many faults may end flows.
+    for (int fault = 0; fault < 25; ++fault) {
+      stage.players.connect_newcomers(2, 15ms);
+      stage.play_fault();
+      stage.run_for(stage.world.random().between(10ms, 200ms));
+    }
+    stage.run_for(2s);
+    for (const Finding& finding : stage.world.findings.all())
+      ASSERT_NE(finding.breach, Breach::kDoubled) << "seed " << seed << ": " << finding.detail;
   }
 }
 
