@@ -14,7 +14,10 @@ The quarantine also made sparse flows late after one site's loss, which is the f
 | Send no error on the proof *cut* | Chosen. All nine scripts pass. A flow that is cut off waits, where it used to hear an error within 2 s. Most UDP game stacks ignore that error anyway. |
 | Do the same for TCP | Rejected. A RST names one connection, and a TCP client that is not told hangs for minutes. |
 
-Errors for *dead* and *gone* stay. A startup forwarder still refuses a new flow beside a host that has been silent for as long as a verdict takes, if it hears a quorum of sites. That is its stand-in for *dead*, and without it one dead host would make every new flow hang while etcd is down.
+Errors for *dead* and *gone* stay.
+
+A startup forwarder had a stay of its own: with a quorum of sites in sight, it left a long-silent host out of the denials that a refusal needs. I kept that at first, as its stand-in for *dead*.
+Two `long` runs of the simulator then showed it ending the flows of a live host behind a cut, so it is gone too. While no forwarder is registered, one silent host now makes every new UDP flow wait for etcd.
 
 A flow that had waited for over 2 s was at first refused at the split's end, since its round had no time left. It now begins anew from its latest datagram.
 

@@ -45,3 +45,5 @@ The rule is in [no-guess-in-a-split.md](../no-guess-in-a-split.md). `udp_flows_t
   The UDP halves of `ASparseClientAcrossASplitIsResetInTime`, `AClientThatChangesForwarderInASplitIsResetInTime` and `ClientsWithNoWayRoundAndNoVerdictAreResetInTime` went likewise.
 - `KnownIssueTies.OfFartherSitesBesideADarkOneRefuseNobody` is an ordinary test. It now also plays clients that send once a second, and counts its 2 s from their first datagrams.
 - `Scripts.AUdpFlowWhoseVotesAreSplitIsAnsweredInTime` took refusals as its sign that votes were split. It now demands that every flow opens, and that some round has gone over to the other host.
+- `KnownIssueNoEtcd.AUdpFlowIsAnsweredInTimeBeforeEveryHostIsHeard` is part of the same limit. `NoEtcd.ANewUdpFlowIsAnsweredThoughAHostIsSilentToo` and `OnlyTheSilentHostsUdpFlowsEnd` demanded a startup forwarder's error beside a silent host.
+  They now demand none until etcd is back, and the same answers within 4 s of that.

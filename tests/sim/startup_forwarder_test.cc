@@ -3,7 +3,8 @@
 
 #include "lab/sim/plan.h"
 #include "tests/known_issue.h"
-#include "tests/sim/stage.h"
+#include "tests/sim/mending.h"
+#include "tests/sim/steered.h"
 
 namespace ff::lab::sim {
 namespace {
@@ -153,12 +154,6 @@ TEST(KnownIssueNoEtcd, AFarClientsSynIsRefusedInTime) {
   expect_late_answers(stage);
 }
 
-TEST(KnownIssueNoEtcd, AUdpFlowIsAnsweredInTimeBeforeEveryHostIsHeard) {
-  WithoutEtcd stage;
-  stage.fleet.hosts.back().pause();
-  expect_late_answers(stage);
-}
-
 TEST(NoEtcd, SoItIsAfterHandovers) {
   WithoutEtcd stage;
   for (ForwarderProcess& forwarder : stage.fleet.forwarders) forwarder.hand_over();
@@ -170,14 +165,31 @@ TEST(NoEtcd, SoItIsAfterHandovers) {
   WithoutEtcd::expect_answers(stage.connect_after_killing_every_forwarder());
 }
 
-// The host that is never heard may have the flow, but the client is cut off from it then.
-TEST(NoEtcd, ANewUdpFlowIsAnsweredThoughAHostIsSilentToo) {
+// The host that is never heard may have the flow, and no forwarder can give it a verdict.
+TEST(NoEtcd, ANewUdpFlowWaitsBesideASilentHostUntilEtcdIsBack) {
   WithoutEtcd stage;
   stage.fleet.hosts.back().power_off();
-  WithoutEtcd::expect_answers(stage.connect_after_killing_every_forwarder());
+  const std::vector<Client*> newcomers = stage.connect_after_killing_every_forwarder();
+  for (const Client* client : newcomers) EXPECT_FALSE(client->connection().ended);
+  stage.world.etcd.start();
+  stage.run_for(4s);
+  WithoutEtcd::expect_answers(newcomers);
 }
 
-TEST(NoEtcd, OnlyTheSilentHostsUdpFlowsEnd) {
+// The other sites reach the host, but a startup forwarder knows no way round.
+TEST(NoEtcd, AUdpFlowBehindACutLinkGetsNoErrorAndGoesOn) {
+  Steered stage(punctual_plan({1, 1, 1}, /*udp=*/1, 100ms, Kind::kMixed));
+  stage.place_in(0);
+  stage.stay_at(2, {});
+  stage.connect();
+  stage.world.etcd.stop();
+  stage.cut(0, 2);
+  stage.kill_every_forwarder(0ms);
+  stage.run_for(6s);
+  EXPECT_EQ(udp_flows_that_go_on(stage), 48);
+}
+
+TEST(NoEtcd, OnlyTheSilentHostsUdpFlowsEndOnceEtcdIsBack) {
   Plan plan = WithoutEtcd::plan();
   plan.traffic.longest_life = 1h;
   plan.traffic.retransmit = 100ms;
@@ -188,11 +200,13 @@ TEST(NoEtcd, OnlyTheSilentHostsUdpFlowsEnd) {
   stage.world.etcd.stop();
   stage.hosts_of(2).front()->power_off();
   stage.kill_every_forwarder(0ms);
-  stage.run_for(6s);
+  stage.run_for(3s);
   stage.pause({stage.hosts_of(1).front()}, 900ms);
-  stage.run_for(2s);
+  EXPECT_EQ(stage.reset(), 0);
+  stage.world.etcd.start();
+  stage.run_for(4s);
   for (Client* client : clients)
-    EXPECT_EQ(client->connection().ended.has_value(), client->connection().server->site == 2);
+    EXPECT_EQ(client->connection().reset_by_fabric, client->connection().server->site == 2);
 }
 
 struct UdpStage : Stage {

@@ -1,7 +1,6 @@
 // Refuses the UDP flows that a startup forwarder can neither open nor pass on. An ICMP error would also end a
-// live flow, so it leaves only while every host has denied the tuple and bars it (common/bars.h). A host that
-// has been silent for as long as a verdict takes, with a quorum of sites in sight, is taken for dead if the
-// client has stayed here meanwhile.
+// live flow, so it leaves only while every host has denied the tuple and bars it (common/bars.h). A silent
+// host may only be cut off from here, so beside one the flow waits.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -16,8 +15,8 @@ class UdpRefusals {
   explicit UdpRefusals(Node& node) : node_(node) {}
 
   // Called again and again for a packet that waits. The membership has all the hosts of `revision`, unless
-  // that is kNone. With `has_listened`, any host that has not been heard is silent.
-  void pursue(const Packet& packet, Time received, Revision revision, bool has_listened);
+  // that is kNone.
+  void pursue(const Packet& packet, Time received, Revision revision);
   // Returns whether it has refused the flow.
   bool on_absent(const Peer& host, const msg::Absent& absent);
   bool has_answered(const Flow& flow, Time received) const;
@@ -30,16 +29,11 @@ class UdpRefusals {
     Revision revision{};
     Time ask_at{};
     std::vector<NodeId> awaited;
-    bool spares_the_silent = false;
     Time refused_at = Time::min();
-    Time first_at = Time::min();  // Of a run of datagrams that have all had to wait.
     Time last_at = Time::min();
-    uint32_t asks = 0;
   };
 
-  bool hears_a_quorum() const;
-  bool is_silent(NodeId host) const;
-  void begin(Search& search, Revision revision, bool spares_the_silent);
+  void begin(Search& search, Revision revision);
   bool is_barred(const Search& search) const { return node_.now() < search.barred_until; }
 
   Node& node_;
