@@ -22,6 +22,9 @@ Its player links now choose the datagrams that they copy by a hash, so that the 
 **A relay that starts.** 1,200 fresh seeds of all kinds then had three doubles, all at a relay that had restarted. In two the network had replayed a datagram, which a new process cannot know, and the simulator now allows that.
 The third was a bug: a startup forwarder relayed a packet, and kept the datagram for its forwarder, which relayed it again. It now keeps no datagram whose packets it has relayed. Other messages in that datagram are lost, and their senders repeat them.
 
+Another campaign had three more in 1,750 seeds, all with links that hold datagrams up for seconds. In two, one copy reached a relay before its restart and one after. In the third a copy came 62 s late, from a forwarder that was gone, to an agent that had restarted without etcd.
+To stop those, every datagram would need a name. They are copies in the network, so they are stated as a limit, and the simulator allows them in its rough weather.
+
 **Busy flows.** A script whose clients send every 20 ms found one more, in 1 of 1,050 runs: a startup forwarder returned a moved datagram without its name. I had searched the ingress's folder for senders, and missed that one.
 Campaigns have too few datagrams on their way to meet it, so a test now plays brief faults among busy flows. Its 20 seeds do not meet this bug either, which has a unit test. After the fix, 900 such runs doubled nothing. Nor had 3,000 fresh seeds of all kinds, just before it.
 A drill with a short isolation, a pause and a site's loss doubled 3 datagrams before the names, and none after.

@@ -54,6 +54,7 @@ class Network {
 
   size_t machine_of(const NodeInfo& node) const { return addresses_.at(node.address).receiver; }
   void cross(const NodeInfo& sender, const Address& to, Bytes datagram);
+  void allow_second_delivery(Bytes datagram, Duration held_up);
   void deliver(const Endpoint& from, const Address& to, Bytes datagram, Duration delay);
 
   Timeline& timeline_;
