@@ -15,6 +15,7 @@ from loopback_fabric import SITES, Fabric, endpoint, eventually, flowfabric, udp
 
 STANDING = 100_000
 CHANGES_PER_S = 250
+CALLERS = 90  # Each waits for its claim to reach the forwarders.
 LENGTH_S = 10
 
 
@@ -39,13 +40,13 @@ def revision(fabric: Fabric) -> int:
 
 def churn(fabric: Fabric, number: int) -> int:
     token = flowfabric("key", "token", "--claim", fabric.folder / "fabric.key").strip()
-    agent = fabric.url(f"{SITES[number]}-agent", "")
+    agent = fabric.url(f"{SITES[number % len(SITES)]}-agent", "")
     began, done = time.monotonic(), 0
     while time.monotonic() < began + LENGTH_S or done % 2:
-        port = 10000 * (number + 1) + done // 2
+        port = 10000 + 100 * number + done // 2
         post(f"{agent}/{('claim', 'release')[done % 2]}?ports={port}", token=token)
         done += 1
-        time.sleep(max(0, began + done * len(SITES) / CHANGES_PER_S - time.monotonic()))
+        time.sleep(max(0, began + done * CALLERS / CHANGES_PER_S - time.monotonic()))
     return done
 
 
@@ -87,8 +88,8 @@ def measure(fabric: Fabric) -> None:
     # In a process of its own, so that it does not wait for the threads below.
     player = multiprocessing.Process(target=lambda: print("a packet, in the churn:", trips_ms(fabric)))
     player.start()
-    with ThreadPoolExecutor(4) as threads:
-        changes = [threads.submit(churn, fabric, number) for number in range(len(SITES))]
+    with ThreadPoolExecutor(CALLERS + 1) as threads:
+        changes = [threads.submit(churn, fabric, number) for number in range(CALLERS)]
         lags = threads.submit(lags_ms, fabric)
     player.join()
     print(f"{sum(one.result() for one in changes) / LENGTH_S:.0f} changes a second")
