@@ -24,7 +24,7 @@ A home that declines to vote is a lost message to the model, so the model is unc
 The revision is kept in `claims.json`, or an agent that restarts would confirm a repeated request at once.
 
 With real sockets, BIRD and etcd on three cores, 60 players came 50 ms after their claims while five callers made other claims, one after another. Before, 25 of them needed 21 to 22 s. Now each needs under half a second.
-The price is the wait: those five callers made 122 claims a second before, and 42 now. Waiting requests do not hold up others.
+The price is the wait: those five callers made 122 claims a second before, and 42 now. Waiting requests do not hold up others: 90 callers made 252 changes a second beside 100,000 claims.
 
 ## An ended claim's UDP players reached the next server
 

@@ -119,6 +119,8 @@ ClaimRequest read_claim_request(const Config& config, const AdminRequest& reques
             fmt::format("the backend's service has no port {}", port));
     read.ports.push_back({backend->service, static_cast<uint16_t>(port)});
   }
+  for (const PortClash& clash : port_clashes(config))
+    require(read.release || std::ranges::count(read.ports, clash.port) == 0, clash.problem);
   return read;
 }
 

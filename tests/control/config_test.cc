@@ -5,6 +5,7 @@
 #include <fmt/format.h>
 #include <gmock/gmock.h>
 
+#include "control/claim_request.h"
 #include "control/config/key_file.h"
 #include "control/operate/starter.h"
 #include "tests/control/fixtures.h"
@@ -176,6 +177,13 @@ TEST_F(ConfigTest, RefusesAServiceWithOneOfItsAgentsPorts) {
   EXPECT_EQ(clash(files.at(2), R"(["udp"])", R"(["1-65535"])"), "accepted");
   EXPECT_THAT(warnings_about(parse(replaced(read_small_file(files.at(2)), R"(["7777"])", R"(["1-65535"])"))),
               ElementsAre(HasSubstr("port 7010"), HasSubstr("port 7011")));
+
+  const Config clashing = parse(replaced(read_small_file(files.at(2)), R"(["7777"])", R"(["7000-7099"])"));
+  const auto claim = [&](const std::string& ports) {
+    return complaint([&] { read_claim_request(clashing, {true, "/claim", {{"ports", ports}}}); });
+  };
+  EXPECT_THAT(claim("7005-7010"), HasSubstr("node.address: port 7010"));
+  EXPECT_EQ(claim("7005-7009"), "accepted");
 
   starter.sites.back().agent = starter.sites.back().forwarder;
   EXPECT_THAT(complaint([&] { write_starter(folder / "other", starter); }),

@@ -8,6 +8,7 @@
 
 #include "control/config/toml_reader.h"
 #include "fabric/settings.h"
+#include "membership/claims.h"
 #include "packet/time.h"
 
 namespace ff {
@@ -134,6 +135,7 @@ Config parse_config(std::string_view text, const std::filesystem::path& path);
 
 // A service has one of the agent's ports.
 struct PortClash {
+  ServicePort port;
   std::string problem;
   bool is_avoidable = true;  // Not if the service has every port.
 };

@@ -12,10 +12,12 @@ std::vector<PortClash> port_clashes(const Config& config) {
   std::vector<PortClash> clashes;
   if (config.role != Role::kAgent || config.agent.servers.kind != LinkKind::kTun) return clashes;
   const auto check = [&](std::string_view key, Protocol protocol, uint16_t port) {
-    for (const Service& service : config.settings.services) {
+    for (size_t id = 0; id < config.settings.services.size(); ++id) {
+      const Service& service = config.settings.services[id];
       if (std::ranges::count(service.protocols, protocol) == 0 || !has_port(service, port)) continue;
       clashes.push_back(
-          {fmt::format("{}: port {} is also one of service \"{}\", and a game server that used it "
+          {{static_cast<ServiceId>(id), port},
+           fmt::format("{}: port {} is also one of service \"{}\", and a game server that used it "
                        "would compete with the agent",
                        key, port, service.name),
            std::ranges::count(service.ports, PortRange{1, UINT16_MAX}) == 0});
