@@ -49,6 +49,11 @@ That was not forced: the repair came before the error was due. An error for a fl
 
 The last would put every UDP error of a lost site close to its deadline, for 250 ms more of a window that cannot be closed. Beyond it the site looks dead, which is the forced case. If the cases are too many to end in time from 1,525 ms, they begin earlier.
 
+## The end of a split in three
+
+A model-labelled review found flows that had waited out such a split, and got an error 76 ms after its repair, in 16 of about 550 runs. The first two sides to hear each other were a majority against the third.
+Holding back the verdict itself would also delay every TCP reset after a quorum's return, and those resets are allowed. So only a UDP error waits, until the quorum has stood for 600 ms. The review's 1,200 scripts then had no reset.
+
 ## Results
 
 In 1,500 simulated runs each of `cut`, `one-fault` and `overlap`, no reset was wrong. Of 1,200 `cut` runs, 14 had a late reset, where 0.4.0 had 21.

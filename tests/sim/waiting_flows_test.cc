@@ -31,6 +31,27 @@ TEST(WaitingFlows, AUdpFlowThatIsCutOffGetsNoErrorAndGoesOnWhenTheSplitEnds) {
   }
 }
 
+// Each site is alone, and takes the others for dead. The clients' site hears its near neighbour first, and
+// the two are a majority against the hosts' site until that is heard too.
+TEST(WaitingFlows, OneGoesOnThoughTheSitesOfAThreeWaySplitAreHeardOneByOne) {
+  for (const Duration far : {60ms, 100ms, 170ms}) {
+    for (Duration length = 3s; length < 3050ms; length += 10ms) {
+      Plan plan = punctual_plan({1, 1, 1}, /*udp=*/1, 20ms, Kind::kCut);
+      plan.sites = plan_with({1, 1, 1}, far).sites;
+      plan.sites[1].delay_to[2] = plan.sites[2].delay_to[1] = 5ms;
+      Steered stage(std::move(plan));
+      stage.place_in(0);
+      stage.stay_at(2, {});
+      stage.players.connect_newcomers(24);
+      stage.run_for(2s);
+      stage.set_split(1, true);
+      stage.cut(1, 2);
+      stage.run_for(length);
+      EXPECT_EQ(udp_flows_that_go_on(stage), 24) << far / 1ms << " " << length / 1ms;
+    }
+  }
+}
+
 // They send once a second. The router takes them across the split for single packets.
 TEST(WaitingFlows, OneThatVisitsACutOffSiteTwiceGoesOn) {
   Steered stage(punctual_plan({1, 1, 1, 1}, /*udp=*/1, 1s, Kind::kCut));
