@@ -11,6 +11,7 @@
 
 #include "control/config/key_file.h"
 #include "io/clock.h"
+#include "node/node.h"
 
 namespace ff {
 namespace {
@@ -256,16 +257,24 @@ void Succession::hang_up(std::string_view why) {
   estate_.abandon_handover();
 }
 
+// systemd waits only for a main process that is its own child when it is named. It kills any other at a stop.
+void leave_parent() {
+  if (checked(fork(), "cannot leave the running node") != 0) _exit(0);
+}
+
 void start_successor(const Config& config) {
   // That is how the kernel names a program whose file has been replaced.
   const std::string own = std::filesystem::read_symlink("/proc/self/exe");
   std::vector<std::string> words{std::string(absl::StripSuffix(own, " (deleted)")),
-                                 config.role == Role::kAgent ? "agent" : "forwarder", "--config", config.path,
-                                 "--take-over"};
+                                 config.role == Role::kAgent ? "agent" : "forwarder",
+                                 "--config",
+                                 config.path,
+                                 "--take-over",
+                                 "--leave-parent"};
   std::vector<char*> arguments(words.size() + 1);
   std::ranges::transform(words, arguments.begin(), [](std::string& word) { return word.data(); });
 
-  std::signal(SIGCHLD, SIG_IGN);  // One that fails leaves no zombie.
+  std::signal(SIGCHLD, SIG_IGN);  // It leaves no zombie.
   posix_spawn_file_actions_t actions;
   posix_spawn_file_actions_init(&actions);
   posix_spawn_file_actions_addclosefrom_np(&actions, STDERR_FILENO + 1);

@@ -8,9 +8,11 @@ namespace ff {
 // With kTakeOver a process takes the place of the running one, which then returns. SIGUSR2 starts one.
 enum class Start : uint8_t { kAfresh, kTakeOver };
 
-// From now on a reload or a handover waits for the node, and does not kill the process. It tells systemd,
-// which holds reloads back until then.
-void defer_signals(Start start);
+// From now on a reload or a handover waits for the node, and does not kill the process.
+void defer_signals();
+
+// The process goes on as a child of the supervisor. Call it before any thread is started.
+void leave_parent();
 
 // On SIGTERM it withdraws its route, and returns when its players have moved.
 void run_forwarder(const Config& config, Start start);

@@ -53,10 +53,7 @@ Duration take_turn(Duration turn, ReadBatch read_batch) {
 
 }  // namespace
 
-void defer_signals(Start start) {
-  const Signals stay_blocked({SIGHUP, SIGUSR2, SIGPIPE});
-  if (start == Start::kAfresh) sd_notify(0, "READY=1");
-}
+void defer_signals() { const Signals stay_blocked({SIGHUP, SIGUSR2, SIGPIPE}); }
 
 Signals node_signals() { return Signals({SIGTERM, SIGINT, SIGHUP, SIGUSR2, SIGPIPE}); }
 
@@ -96,6 +93,9 @@ std::optional<ControlPlane::Joined> PacketLoop::join(ControlPlane& control,
     poller.watch(fabric_.fd(), kPackets);
     poller.watch(link_.fd(), kPackets);
   }
+  // Its devices and the fabric's port are open. It does not wait for etcd, without which a node may serve for
+  // long.
+  if (!predecessor) sd_notify(0, "READY=1");
   const Time checks_end = clock_now() + kLongestFirstCheck;
   while (!take_signals(control)) {
     doorbell_.clear();

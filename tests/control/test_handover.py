@@ -92,6 +92,25 @@ def test_a_signal_starts_the_newly_installed_program_and_systemd_is_told(fabric,
         os.kill(successor, signal.SIGKILL)
 
 
+def test_the_successor_is_no_child_of_the_node_that_names_it_to_systemd(fabric) -> None:
+    """systemd would kill such a one at the next stop. A frozen etcd holds the handover open."""
+    fabric.start_all()
+    node = NODES[-1]
+    fabric.processes["etcd"].send_signal(signal.SIGSTOP)
+    running = fabric.processes[node]
+    running.send_signal(signal.SIGUSR2)
+
+    def successors_parents() -> list[int]:
+        lines = subprocess.check_output(["ps", "-ww", "-eo", "ppid,args"], text=True).splitlines()
+        return [int(line.split()[0]) for line in lines if f"{fabric.file(node)} --take-over" in line]
+
+    try:
+        eventually(lambda: (parents := successors_parents()) and running.pid not in parents)
+        assert running.poll() is None
+    finally:
+        fabric.kill(node)
+
+
 def test_a_failed_handover_leaves_the_running_node_as_it_was(fabric):
     fabric.start_all()
     owner = fabric.play(5000)

@@ -4,6 +4,7 @@ import contextlib
 import http.server
 import os
 import re
+import select
 import signal
 import socket
 import subprocess
@@ -61,6 +62,21 @@ def test_systemd_sends_no_reload_that_could_kill_the_node(files: Fabric, role: s
     files.processes[node].send_signal(signal.SIGHUP)
     eventually(lambda: "reloaded" in files.log(node))
     assert files.processes[node].poll() is None
+
+
+@pytest.mark.parametrize("role", ["forwarder", "agent"])
+def test_a_node_that_cannot_open_its_port_tells_systemd_of_no_start(files: Fabric, role: str) -> None:
+    node = f"west-{role}"
+    with (
+        socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM) as systemd,
+        socket.socket(type=socket.SOCK_DGRAM) as squatter,
+    ):
+        systemd.bind(f"\0{files.net}-notify")
+        squatter.bind(endpoint(files.config(node)["node"]["address"]))
+        notified = ["env", f"NOTIFY_SOCKET=@{files.net}-notify"]
+        files.spawn(node, notified, [PROGRAM, role, "--config", files.file(node)])
+        assert files.processes[node].wait(30) == 1
+        assert not select.select([systemd], [], [], 0)[0]
 
 
 def test_a_rotated_key_is_on_the_disk_with_its_name(files: Fabric) -> None:
