@@ -61,6 +61,7 @@ void Agent::set_backends(std::vector<LocalBackend> backends) {
 void Agent::set_fault(std::string_view /*reason*/) {}
 void Agent::set_recorded_addresses(const std::vector<IpAddress>& /*addresses*/) {}
 void Agent::on_lost_resets() {}
+void Agent::on_vanished_server(const Flow& /*flow*/) {}
 void Agent::on_overload() {}
 
 void Agent::set_cluster_keys(const std::vector<ClusterKey>& keys) { parts_->node.post.set_keys(keys); }

@@ -23,6 +23,7 @@ struct HeldClaim {
   bool checked = true;      // Or only an earlier process has seen it in etcd.
   bool is_dormant = false;  // It has lapsed and left etcd, and is kept only to notice its server's end.
   EtcdRevision unread = EtcdRevision::kNone;  // Its write, until the forwarders are known to have read that.
+  Targets targets{};
 
   bool is_live() const { return ends > Clock::now(); }
   // Its server may still run, and have players.
@@ -36,6 +37,7 @@ using PortsByBackend = std::map<uint16_t, std::vector<uint16_t>>;
 struct ClaimedPorts {
   PortsByBackend all;
   PortsByBackend ended;  // Those whose servers have left.
+  ClaimedTargets targets;
   uint64_t version = 0;
 };
 ClaimedPorts ports_of(const HeldClaims& claims);

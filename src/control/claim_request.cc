@@ -1,6 +1,7 @@
 #include "control/claim_request.h"
 
 #include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
 #include <fmt/format.h>
 #include <poll.h>
 #include <sys/stat.h>
@@ -15,7 +16,7 @@
 namespace ff {
 namespace {
 
-constexpr std::array kParameters{"ports", "owner", "ttl_s", "backend", "process", "pid_namespace"};
+constexpr std::array kParameters{"ports", "owner", "ttl_s", "backend", "process", "pid_namespace", "target"};
 
 void require(bool holds, const std::string& problem) {
   if (!holds) throw InputError(problem);
@@ -61,6 +62,12 @@ ServerProcesses ClaimRequest::others_of(const Claimant& holder) const {
     return std::ranges::any_of(claimant.processes, std::bind_front(is_same, process)) || !may_run(process);
   });
   return others;
+}
+
+Targets ClaimRequest::targets_of(ServicePort port) const {
+  Targets shifted = targets;
+  for (Endpoint& target : shifted) target.port += port.port - ports.front().port;
+  return shifted;
 }
 
 std::string pid_namespace() {
@@ -121,6 +128,14 @@ ClaimRequest read_claim_request(const Config& config, const AdminRequest& reques
   }
   for (const PortClash& clash : port_clashes(config))
     require(read.release || std::ranges::count(read.ports, clash.port) == 0, clash.problem);
+  for (const auto text : absl::StrSplit(query["target"], ',', absl::SkipEmpty())) {
+    require(config.agent.servers.kind == LinkKind::kTun, R"(target: needs servers.kind = "tun")");
+    const std::string problem =
+        add_target(read.targets, std::string(text), config.settings.services[backend->service]);
+    require(problem.empty(), "target: " + problem);
+    require(read.targets.back().port + read.ports.size() <= UINT16_MAX + 1U,
+            "target: the range would pass port 65535");
+  }
   return read;
 }
 

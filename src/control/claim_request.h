@@ -37,7 +37,10 @@ struct ClaimRequest {
   std::vector<ServicePort> ports;
   Claimant claimant;
   uint32_t ttl_s = 0;  // 0: for as long as the host lives.
+  Targets targets{};   // Of the first port.
 
+  // The ports of a range lead to consecutive ones. Nothing if the request names no target.
+  Targets targets_of(ServicePort port) const;
   // Whether it may renew or release the claim of `holder`.
   bool speaks_for(const Claimant& holder) const;
   // The holder's processes that may still run, but for the request's own.

@@ -231,6 +231,7 @@ struct ControlPlane::Parts {
   PortsByBackend ended_claims;
   ClaimBook::Progress claims_progress;
   SocketDrops socket_drops;
+  std::optional<NamedTargets> targets;
   LeaseNeed lease_need = LeaseNeed::kNoChange;
   Announcement in_force = Announcement::kWithdrawn;
 
@@ -315,6 +316,10 @@ void ControlPlane::update(Agent& agent, Time now) {
     }
     agent.set_backends(std::move(backends));
     parts_->end_flows_of_ended_claims(agent);
+    NamedTargets& named = parts_->targets.emplace(NamedTargets{{}, parts_->claimed().targets});
+    for (const BackendConfig& backend : config().backends) {
+      if (!backend.targets.empty()) named.of_backends[backend.service] = backend.targets;
+    }
   }
   note_claims_read(agent);
   agent.set_recorded_addresses(parts_->view.recorded_addresses);
@@ -342,6 +347,10 @@ void ControlPlane::note_claims_read(const Agent& agent) {
   const ClaimBook::Progress progress{parts_->claimed().version, agent.claims_read()};
   if (std::exchange(parts_->claims_progress, progress) != progress)
     parts_->background.post([parts = parts_.get(), progress] { parts->claims->note(progress); });
+}
+
+std::optional<NamedTargets> ControlPlane::take_targets() {
+  return std::exchange(parts_->targets, std::nullopt);
 }
 
 void ControlPlane::note_new() { parts_->registry.note_new(); }

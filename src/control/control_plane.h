@@ -79,6 +79,8 @@ class ControlPlane {
   void note_heard(Revision revision);
   // The configuration that the last update() applied. A reload changes only keys and backends.
   const Config& config() const;
+  // After an agent's update(), if they may have changed.
+  std::optional<NamedTargets> take_targets();
 
   void change_membership(const MembershipChange& change);
   // Reads the node's file again, in the background. A bad change is logged and refused whole.

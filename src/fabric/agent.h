@@ -48,6 +48,8 @@ class Agent {
   void set_fault(std::string_view reason);
   // Some of the servers' RSTs have been dropped on their way here.
   void on_lost_resets();
+  // The host can no longer reach this TCP connection's server.
+  void on_vanished_server(const Flow& flow);
   // Its own queues have dropped packets, or have not been empty for long.
   void on_overload();
   void set_cluster_keys(const std::vector<ClusterKey>& keys);

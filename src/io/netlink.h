@@ -53,8 +53,18 @@ struct RouteEntry {
 };
 
 struct FoundRoute : RouteEntry {
-  NextHop taken;     // By a packet with no ports.
-  IpAddress source;  // For sockets that have not chosen one.
+  NextHop taken;                 // By a packet with no ports.
+  IpAddress source;              // For sockets that have not chosen one.
+  std::vector<uint8_t> message;  // The entry as the kernel has described it.
+};
+
+// A policy rule for the UDP datagrams of the host's own sockets.
+struct UdpRule {
+  uint32_t priority = 0;
+  Prefix from;
+  uint32_t table = kMainTable;
+  std::optional<PortRange> source_ports{};
+  bool skips_default = false;  // The table's default route does not count.
 };
 
 // Linux goes on sending to a neighbour that it probes, and sends nothing to one that it seeks.
@@ -88,8 +98,14 @@ class Netlink {
   void probe_neighbour(unsigned device, const IpAddress& address, Duration lately);
   // Those that IP packets meet, in their order.
   std::vector<TcFilter> list_egress_filters(unsigned device);
-  // Only the policy rules that an earlier version of this program made. False if there were none.
-  bool remove_rules(bool v4);
+  void add_rule(const UdpRule& rule);
+  // Only the policy rules that this program has made.
+  void remove_rules(bool v4);
+  // Makes a FoundRoute's `message` the default route of `table`, with that source and TTL. False if it is
+  // empty, or the kernel refuses it.
+  bool copy_route(Bytes message, uint32_t table, const IpAddress& source, uint32_t ttl, bool replaces);
+  // Of such a route.
+  void empty_table(bool v4, uint32_t table);
 
  private:
   friend class RouteList;

@@ -67,6 +67,7 @@ BPF_PROGRAM("raw_tp") int dropping(const uint64_t* arguments) {
   const DropReasons* known = reasons.find(0);
   if (packet == nullptr || known == nullptr || packet->buffer != arguments[0]) return 0;
   packet->buffer = 0;
+  if (packet->kind > Watch::kTurned) return 0;
   const Cause cause = known->firewall != 0 ? cause_by_reason(static_cast<uint32_t>(arguments[2]), *known)
                                            : cause_by_caller(arguments[1]);
   if (cause == Cause::kClosedPort && packet->flow.is_tcp == 0) no_socket.put(packet->flow, true);

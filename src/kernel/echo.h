@@ -27,8 +27,8 @@ namespace ff::bpf {
   KernelEcho::make_answer(datagram.data());
   call<BPF_FUNC_skb_store_bytes>(skb, skb->len - sizeof(datagram), datagram.data(), sizeof(datagram),
                                  uint64_t{0});
-  packet.set_source(packet.destination);
-  packet.set_destination(packet.source);
+  packet.set_end(packet.destination, /*is_source=*/true);
+  packet.set_end(packet.source, /*is_source=*/false);
   if (std::array<uint16_t, ETH_ALEN> link{}; packet.read_hardware_addresses(link.data())) {
     const std::array<uint16_t, ETH_ALEN> back{link[3], link[4], link[5], link[0], link[1], link[2]};
     packet.write_hardware_addresses(back.data());

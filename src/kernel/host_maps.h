@@ -29,59 +29,96 @@ struct OwnAddresses {
   std::array<IpAddress, kMost> addresses{};
 };
 
-// A UDP flow as its server's socket sees it.
-struct UdpPeer {
-  Endpoint player;
-  uint16_t server_port = 0;
+// A client and the other end of its flow: what the client has asked, or the server that has got it.
+struct alignas(4) FlowKey {
+  Endpoint client;
+  Endpoint end;
+  uint16_t is_tcp = 0;
+  uint16_t unused = 0;
 };
 
-// Whether the host's NAT leads a flow to another address. Only an agent that has restarted can fail to know.
-// It may have had no time to ask netfilter, or have had no answer.
-enum class AddressNat : uint8_t { kNone, kSome, kUnknown, kUnasked };
-
-struct UdpFlow {
-  uint32_t used_at_s = 0;
-  uint32_t asked_at_ms = 0;
-  bool is_reported = false;  // The agent has been told to ask netfilter where it leads.
-  bool asked_host_last = false;
-  bool is_doubted = false;  // A container's datagram has gone to the agent, and may be for either address.
-  uint8_t unused = 0;
-  Endpoint service;  // What the player addressed.
-  AddressNat nat = AddressNat::kNone;
-  bool asks_host_too = false;  // The player has sent to this port of one of the host's own addresses.
-  bool is_new = true;          // No datagram has been watched.
-  bool is_unanswered = false;
-  bool is_guess = false;  // `service` may be another that the player has just asked.
-  // NAT had forgotten it, and has since given its container's datagram the host's own address.
-  bool is_masqueraded = false;
-};
-
-// A UDP flow that NAT leads to another address.
-struct LedFlow {
-  Endpoint service;
-  Endpoint server;
-};
-
-struct NatPlayer {
-  uint32_t used_at_s = 0;
-  std::array<LedFlow, 4> flows{};  // The newest first.
-};
-
-// A datagram to such a player that has left with no anycast source.
-struct Stray {
-  Endpoint service;  // Its right source, if the agent has found it to be of one of those flows.
-  Endpoint usual;    // Otherwise this is, if it has a port.
-  bool is_unrelated = false;
-  bool is_masqueraded = false;  // What its flow is, if netfilter's entry stays.
-  bool was_in_vain = false;     // Netfilter had no entry for the last one.
-  uint8_t unused = 0;
-};
-
-struct WatchedFlow {
-  Endpoint player;
-  Endpoint service;
+struct alignas(4) PortKey {
+  Endpoint end;
   uint16_t is_tcp = 0;
 };
+
+// One of the host's own UDP sockets may send from any of its addresses, so its port alone names it.
+inline PortKey server_key(Endpoint server, bool is_tcp, bool is_local) {
+  if (is_local && !is_tcp) server.address = {};
+  return {server, is_tcp};
+}
+
+// Who has named a target. With kNone there is no target, and the packets keep their destination.
+enum class Origin : uint8_t { kNone, kLearnt, kSetting, kClaim };
+
+// Where a service's port leads.
+struct Target {
+  bool operator==(const Target&) const = default;
+
+  uint32_t device = 0;  // That leads to a learnt one which is not local.
+  Endpoint server;
+  Origin origin = Origin::kNone;
+  bool is_local = false;  // The address is one of the host's own.
+};
+
+// A port's target for new flows. The host's NAT spreads the port over several if it keeps coming back to one.
+struct PortTarget {
+  Target target;
+  Endpoint anchor;
+  uint16_t returns = 0;
+  uint32_t anchored_at_s = 0;
+};
+
+// A flow keeps its target when its port gets another.
+struct FlowTarget {
+  Target target;
+  uint32_t used_at_s = 0;
+  uint32_t is_mapped = 0;  // Or the host's own NAT still leads the client's packets there.
+};
+
+// What a client has last asked, and so where its server's replies must come from.
+struct Question {
+  uint32_t asked_at_ms = 0;
+  uint32_t used_at_s = 0;
+  uint32_t shown_at_s = 0;  // When netfilter last saw a copy of a reply.
+  // The source of the server's replies, if they get the host's own instead. The client's datagrams go there.
+  IpAddress turns_to;
+  Endpoint asked;
+  Endpoint owed;  // An earlier question to another address that is still unanswered, if it has a port.
+  bool is_unanswered = false;
+  bool is_translated = false;  // The server has not seen what was asked.
+  bool asks_several = false;
+  bool is_open = false;  // A TCP connection has the server's tuple.
+  bool is_new = false;   // None of its packets has been watched.
+  std::array<uint8_t, 3> unused{};
+};
+
+// A UDP flow's datagrams to a target that has vanished.
+struct Stranded {
+  uint32_t first_at_ms = 0;
+  uint32_t last_at_ms = 0;
+};
+
+// A port whose target cannot be learnt from the host's NAT.
+struct UnclearPort {
+  uint32_t seen_at_s = 0;
+  PortKey port;
+  uint32_t is_spread = 0;  // Or NAT hides the player behind one of the host's addresses.
+};
+
+// Both the agent and the kernel read and write this in place.
+struct HostState {
+  uint32_t has_targets = 0;
+  uint32_t learnt = 0;      // How often a port's target has been learnt.
+  uint32_t agent_at_s = 0;  // When the agent last looked at the network.
+};
+
+// The TTL of a datagram whose source the agent's routing rule has chosen.
+constexpr uint8_t kRuleTtl = 71;
+// The TTL of a packet that goes to the agent because the kernel does not know its client. No other has it.
+constexpr uint8_t kUnsureTtl = 0;
+// The mark of a packet that netfilter must not track.
+constexpr uint32_t kUntrackedMark = 0x7000'0001;
 
 // A flow's packets in a row that the host has dropped.
 struct Drops {
@@ -99,33 +136,12 @@ struct DropReasons {
   uint32_t no_socket = 0;
 };
 
-// The last segment that a server behind NAT has sent to a player.
-struct NatConnection {
-  uint32_t seq = 0;
-  uint32_t ack = 0;
-  Endpoint service;
-  bool is_left_alone = false;  // The agent has found nothing to put right, twice in a row.
-  bool was_in_vain = false;    // Its last look found nothing.
-};
-
-// A TCP connection whose server's segment has left from `source`, since NAT no longer knew it.
-struct ForgottenConnection {
-  Endpoint service;
-  Endpoint source;
-  bool is_forwarded = false;
-  bool has_reset = false;  // That segment was a RST, which TCP never resends.
-};
-
 constexpr uint32_t kMostDroppedFlows = 1 << 13;
-constexpr uint32_t kMostNatConnections = 1 << 16;
-constexpr uint32_t kMostForgotten = 1 << 14;
-constexpr uint32_t kMostNatPlayers = 1 << 15;
-constexpr uint32_t kMostNewFlows = 1 << 13;
+constexpr uint32_t kMostTargets = 1 << 18;
 
-// Each of a player's datagrams renews its entry, so a host with more flows loses only those at rest.
-constexpr uint32_t kMostUdpFlows = 1 << 17;
-
-constexpr uint32_t kMostMappedPorts = 1 << 14;
+// Each packet renews its flow's entries, so a host with more flows loses only those at rest. The agent then
+// finds them again among its holds.
+constexpr uint32_t kMostKnownFlows = 1 << 17;
 
 // The connections that find no slot stay in user space.
 constexpr uint32_t kHoldSlots = 1 << 17;

@@ -2,6 +2,8 @@
 // whichever kind is configured.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <memory>
 
 #include "control/config/config.h"
@@ -52,6 +54,15 @@ class AgentLink : public Link {
   // While they do, the link has Linux check the gateway.
   virtual void set_replies_seem_lost(bool /*seem_lost*/) {}
   virtual std::vector<Flow> take_unreached_flows() { return {}; }
+  using IsHeld = absl::FunctionRef<bool(const Flow&)>;
+  // A batch without the packets that may be for the host's other clients. Those for players come again.
+  virtual std::span<const MutableBytes> sure_replies(std::span<const MutableBytes> packets,
+                                                     IsHeld /*is_held*/) {
+    return packets;
+  }
+  virtual void name_targets(const NamedTargets& /*named*/) {}
+  // The TCP connections whose server has vanished since the last call.
+  virtual std::vector<Flow> take_lost_connections() { return {}; }
   virtual bool take_no_socket(const Flow& /*flow*/) { return false; }
   virtual bool loses_packets_unseen() const { return false; }
   // From now on, also with no agent, the kernel answers the monitors for this host alone, or for none.

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "io/bpf_object.h"
+#include "node/host_keys.h"
 #include "packet/parse.h"
 #include "packet/time.h"
 
@@ -14,7 +15,7 @@ class LostResets {
 
   void on_read(std::span<const MutableBytes> packets, bool is_drained) {
     for (const Bytes packet : packets)
-      read_ += parse_packet(packet, Direction::kToClient).has(tcp::kRst) ? 1 : 0;
+      read_ += parse_packet(packet, Direction::kToClient).has(tcp::kRst) && !bpf::is_unsure(packet) ? 1 : 0;
     has_drained_ |= is_drained;
   }
 

@@ -43,8 +43,8 @@ bpf::DropReasons read_reasons() {
 }  // namespace
 
 UnreachedFlows::UnreachedFlows(const BpfObject& programs)
-    : dropped_(programs.map<bpf::WatchedFlow, bpf::Drops>("dropped_map")),
-      no_socket_(programs.map<bpf::WatchedFlow, bool>("no_socket_map")) {
+    : dropped_(programs.map<bpf::FlowKey, bpf::Drops>("dropped_map")),
+      no_socket_(programs.map<bpf::FlowKey, bool>("no_socket_map")) {
   for (const char* name : {"dropped_map", "no_socket_map", "watched_map"})
     programs.pass_on(name, shared_maps_);
 }
@@ -83,7 +83,7 @@ void UnreachedFlows::look(const std::map<unsigned, Device>& devices, std::vector
   const uint32_t now = milliseconds_now();
   absl::flat_hash_map<Flow, uint32_t> told;
   for (const auto& [watched, drops] : dropped_.entries(bpf::kMostDroppedFlows)) {
-    const Flow flow{watched.player, watched.service, watched.is_tcp != 0 ? Protocol::kTcp : Protocol::kUdp};
+    const Flow flow{watched.client, watched.end, watched.is_tcp != 0 ? Protocol::kTcp : Protocol::kUdp};
     if (span(drops.last_at_ms, now) > kForgottenAfter) {
       dropped_.erase(watched);
     } else if (is_lost(flow, drops, now)) {
@@ -106,7 +106,7 @@ std::vector<Flow> UnreachedFlows::take() {
 }
 
 bool UnreachedFlows::take_no_socket(const Flow& flow) const {
-  const bpf::WatchedFlow watched{flow.client, flow.service};
+  const bpf::FlowKey watched{flow.client, flow.service};
   if (!no_socket_.find(watched)) return false;
   no_socket_.erase(watched);
   return true;

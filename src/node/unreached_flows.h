@@ -30,8 +30,8 @@ class UnreachedFlows {
   void trace_drops();
   void trace_queues();
 
-  BpfMap<bpf::WatchedFlow, bpf::Drops> dropped_;
-  BpfMap<bpf::WatchedFlow, bool> no_socket_;
+  BpfMap<bpf::FlowKey, bpf::Drops> dropped_;
+  BpfMap<bpf::FlowKey, bool> no_socket_;
   Inheritance shared_maps_;
   uint64_t looks_ = 0;
   std::optional<BpfObject> tracers_;

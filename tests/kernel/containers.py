@@ -2,6 +2,8 @@
 
 import os
 
+from harness import Lab
+
 # As Docker's: masquerading on the way out, and nothing forwarded in but the published port.
 WIRING = """
 sysctl -q net.ipv4.ip_forward=1 net.ipv6.conf.all.forwarding=1
@@ -41,3 +43,17 @@ def start_container(lab, site, number, published, port):
     lab.run(host, "sh", "-ec", WIRING.format(pid=keeper.pid, published=published, port=port))
     keeper.kill()
     return place
+
+
+def add_container(lab: Lab, host: str, place: str, number: int) -> None:
+    """Another on the first one's bridge, behind the device box{number}. Its addresses end in that number."""
+    keeper = lab.start(host, "unshare", "--net", "sh", "-c", "echo; exec sleep 600")
+    keeper.stdout.readline()
+    lab.namespaces[place] = os.open(f"/proc/{keeper.pid}/ns/net", os.O_RDONLY)
+    wiring = WIRING[WIRING.index("ip link add box") : WIRING.index("nft ")].format(pid=keeper.pid)
+    for first in ("box", "172.17.0.2", "fd17::2"):
+        wiring = wiring.replace(first, f"{first.removesuffix('2')}{number}")
+    # Or the bridge's hardware address would change with its ports.
+    fixed = "ip link set docker0 address $(ip -brief link show docker0 | awk '{print $3}')"
+    lab.run(host, "sh", "-ec", f"{fixed}\n{wiring}")
+    keeper.kill()

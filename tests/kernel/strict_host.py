@@ -75,6 +75,16 @@ def flush_conntrack(lab: Lab) -> None:
         assert struct.unpack_from("i", netlink.recv(99), 16) == (0,)
 
 
+@contextlib.contextmanager
+def nat_rules(lab: Lab, rules: str) -> Iterator[None]:
+    chain = f"type nat hook prerouting priority dstnat; {rules};"
+    shell(lab, f"nft 'table inet published {{ chain c {{ {chain} }}; }}'")
+    try:
+        yield
+    finally:
+        shell(lab, "nft delete table inet published")
+
+
 def own_address(lab, family):
     devices = json.loads(shell(lab, f"ip -json -{4 if family == V4 else 6} address show eth0 scope global"))
     return devices[0]["addr_info"][0]["local"]

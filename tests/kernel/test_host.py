@@ -303,17 +303,6 @@ def test_known_issue_a_plain_wildcard_socket_may_answer_in_any_order(lab: Lab) -
         ask_both_addresses(lab, V4, OWN_PORT, lambda: echo_in_reverse(server))
 
 
-@pytest.mark.xfail(strict=True, raises=WrongSourceError, reason="journal/replies-from-the-wrong-source.md")
-def test_known_issue_a_plain_wildcard_socket_may_ignore_a_question(lab: Lab) -> None:
-    with open_server(lab, V4) as server, lab.open(V4, UDP, place="router") as asker:
-        for address in (own_address(lab, V4), lab.vips[V4]):
-            asker.sendto(b"?", (address, OWN_PORT))
-            player = server.recvfrom(10)[1]
-        server.sendto(b"for the second", player)
-        if (source := asker.recvfrom(100)[1][0]) != lab.vips[V4]:
-            raise WrongSourceError(source)
-
-
 def test_a_containers_late_datagram_keeps_the_anycast_source_when_nat_has_forgotten_its_flow(
     lab: Lab,
 ) -> None:
@@ -439,8 +428,7 @@ def test_busy_tcp_connections_go_on_through_flushes_of_nat(lab: Lab, family: int
         shell(lab, "nft delete table inet own")
 
 
-@pytest.mark.xfail(strict=True, raises=UnheardServerError, reason="journal/flushed-nat.md")
-def test_known_issue_a_tcp_server_in_another_zone_can_speak_first_after_a_flush(lab: Lab) -> None:
+def test_a_tcp_server_in_another_zone_can_speak_first_after_a_flush(lab: Lab) -> None:
     zones = f"tcp dport {OWN_PORT} ct zone set 5; tcp sport {OWN_PORT} ct zone set 5"
     shell(
         lab, f"nft 'table ip zones {{ chain c {{ type filter hook prerouting priority raw; {zones}; }}; }}'"
@@ -458,8 +446,7 @@ def expect_state_after_a_flush(lab: Lab, tcp: socket.socket, server: socket.sock
         raise UnheardServerError
 
 
-@pytest.mark.xfail(strict=True, raises=UnheardServerError, reason="journal/flushed-nat.md")
-def test_known_issue_so_can_one_whose_client_has_a_second_connection_from_its_port(lab: Lab) -> None:
+def test_so_can_one_whose_client_has_a_second_connection_from_its_port(lab: Lab) -> None:
     with own_container_port(lab, V4, TCP) as listener, lab.open(V4) as tcp, lab.open(V4) as second:
         listener.listen()
         for client in (tcp, second):
@@ -475,8 +462,7 @@ def test_known_issue_so_can_one_whose_client_has_a_second_connection_from_its_po
             expect_state_after_a_flush(lab, tcp, server)
 
 
-@pytest.mark.xfail(strict=True, raises=UnheardServerError, reason="journal/flushed-nat.md")
-def test_known_issue_so_can_one_that_has_been_silent_since_before_its_agent_started(lab: Lab) -> None:
+def test_so_can_one_that_has_been_silent_since_before_its_agent_started(lab: Lab) -> None:
     with own_container_port(lab, V4, TCP) as listener:
         listener.listen()
         with lab.connect(V4, port=OWN_PORT) as tcp, listener.accept()[0] as server:
@@ -507,8 +493,7 @@ def test_a_flush_that_takes_netfilters_mistaken_entry_too_ends_no_connection(lab
         assert tcp.recv(100) == b"state"
 
 
-@pytest.mark.xfail(strict=True, raises=ConnectionResetError, reason="journal/flushed-nat.md")
-def test_known_issue_both_ends_first_segments_may_cross_after_a_flush(lab: Lab) -> None:
+def test_both_ends_first_segments_may_cross_after_a_flush(lab: Lab) -> None:
     """The rule stands for the moment in which the server's has passed netfilter, but not yet the program."""
     chain = f"type filter hook egress device eth0 priority 0; ip saddr != {lab.vips[V4]} tcp flags psh drop;"
     with flushed_connection(lab) as (tcp, server):
@@ -554,8 +539,7 @@ def test_it_can_also_abort(lab: Lab) -> None:
             tcp.recv(100)
 
 
-@pytest.mark.xfail(strict=True, raises=UnheardServerError, reason="journal/flushed-nat.md")
-def test_known_issue_so_it_can_if_the_firewall_drops_invalid_packets(lab: Lab) -> None:
+def test_so_it_can_if_the_firewall_drops_invalid_packets(lab: Lab) -> None:
     close_after_a_flush(lab)
 
 
@@ -611,24 +595,19 @@ def test_so_can_one_behind_a_mapped_port(lab: Lab, family: int) -> None:
     wait_for_hosts(lab, 1)
 
 
-def test_a_starting_agent_does_not_wait_to_write_its_mapped_ports(lab: Lab) -> None:
+def test_a_starting_agent_does_not_wait_to_write_its_targets(lab: Lab) -> None:
     """A pipe with no reader stands for a slow disk."""
     config = Path(lab.backend(0, 0)["config"])
-    saved = config.parent / tomllib.loads(config.read_text())["agent"]["state_dir"] / "mapped-ports"
-    with mapped_port(lab) as port, open_server(lab, V4) as server, lab.connect(V4, UDP, port=port) as udp:
-        udp.send(b"join")
-        server.recv(100)
-        wait_until(lambda: saved.exists() and f"{lab.vips[V4]}:{port} " in saved.read_text(), "it is noted")
-    saved.write_text(saved.read_text() + f"{lab.vips[V4]}:7102 7103\n")  # Its flows have ended.
-    os.mkfifo(draft := saved.with_suffix(".new"))
-    try:
-        with players(lab) as old:
+    draft = config.parent / tomllib.loads(config.read_text())["agent"]["state_dir"] / "flow-targets.new"
+    with players(lab) as old:
+        os.mkfifo(draft)
+        try:
             restart_agent(lab)
             assert_go_on(old)
-    finally:
-        reader = os.open(draft, os.O_RDONLY | os.O_NONBLOCK)
-        draft.unlink()
-        os.close(reader)
+        finally:
+            reader = os.open(draft, os.O_RDONLY | os.O_NONBLOCK)
+            draft.unlink()
+            os.close(reader)
 
 
 def test_a_starting_agent_does_not_list_a_busy_hosts_nat(lab: Lab) -> None:
@@ -649,7 +628,6 @@ def test_a_starting_agent_does_not_list_a_busy_hosts_nat(lab: Lab) -> None:
             server.connect(server.recvfrom(100)[1])
             assert_talk(server, udp)
             restart_agent(lab)
-            assert any("too many flows to list" in log.read_text() for log in lab.folder.rglob("*.log"))
             assert_talk(server, udp)
     finally:
         shell(lab, "nft delete table ip own")

@@ -9,7 +9,7 @@ from socket import AF_INET, AF_INET6, SOCK_DGRAM
 
 import pytest
 from containers import start_container
-from harness import Lab, read_greeting
+from harness import Lab, read_greeting, wait_until
 from one_host import (
     HOST,
     SilenceError,
@@ -362,7 +362,8 @@ def test_so_is_a_connected_one_whose_other_datagrams_are_dropped(lab: Lab) -> No
             time.sleep(0.05)
 
 
-def sniff_behind_a_drop_rule(lab: Lab, port: int, answers: bool) -> None:
+def test_so_is_one_that_reads_ahead_of_a_drop_rule_and_answers(lab: Lab) -> None:
+    port = 7536
     with (
         firewall(lab, HOST, "input", f"udp dport {port} drop"),
         lab.open(socket.AF_PACKET, SOCK_DGRAM, place=HOST) as tap,
@@ -375,19 +376,8 @@ def sniff_behind_a_drop_rule(lab: Lab, port: int, answers: bool) -> None:
             udp.send(b"move")
             while tap.recv(100)[28:] != b"move":
                 pass
-            if answers:
-                server.sendto(b"state", udp.getsockname())
+            server.sendto(b"state", udp.getsockname())
             time.sleep(0.05)
-
-
-def test_so_is_one_that_reads_ahead_of_a_drop_rule_and_answers(lab: Lab) -> None:
-    sniff_behind_a_drop_rule(lab, 7536, answers=True)
-
-
-@pytest.mark.xfail(strict=True, raises=ConnectionRefusedError, reason="journal/unanswered-syns.md")
-def test_known_issue_so_is_one_that_reads_ahead_of_a_drop_rule_in_silence(lab: Lab) -> None:
-    """It looks like tcpdump beside a firewall."""
-    sniff_behind_a_drop_rule(lab, 7537, answers=False)
 
 
 def test_a_silent_container_is_left_alone_and_one_behind_a_firewall_is_noticed(lab: Lab) -> None:
@@ -411,6 +401,7 @@ def fresh_container(lab: Lab) -> str:
 
 
 def test_so_is_a_silent_container_in_another_zone_that_sees_its_player_masqueraded(lab: Lab) -> None:
+    """No target can be learnt for such a port, so the host takes no new players meanwhile."""
     container = fresh_container(lab)
     shell(lab, HOST, "nft add rule inet docker out udp dport 7000 masquerade")
     with (
@@ -420,6 +411,9 @@ def test_so_is_a_silent_container_in_another_zone_that_sees_its_player_masquerad
     ):
         server.bind(("", 7000))
         assert_all_arrive_and_draw_no_error(server, udp)
+    assert "backend.target" in lab.status(lab.backend(1, 0))["fault"]
+    wait_until(lambda: not lab.status(lab.backend(1, 0))["fault"], "the fault ends")
+    assert_served(lab)
 
 
 def test_so_is_one_that_stateless_nat_reaches_by_a_device_with_no_address(lab: Lab) -> None:

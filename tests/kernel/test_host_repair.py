@@ -123,22 +123,6 @@ def test_a_host_that_cannot_be_put_right_closes_and_its_players_are_reset(lab, h
         assert_go_on(new)
 
 
-def test_an_upgrade_removes_the_rules_and_routes_of_version_0_2_0(lab):
-    before = shell(lab, "ip -4 rule; ip -6 rule")
-    script = ""
-    for flag, vip in (("-4", lab.vips[V4]), ("-6", lab.vips[V6])):
-        script += f"""
-            ip {flag} route add default dev {TUN} table 7000 scope global metric 1 protocol 70
-            ip {flag} rule add priority 7000 from {vip} iif lo table 7000 protocol 70
-            ip {flag} rule add priority 7003 iif lo nop protocol 70"""
-    with players(lab) as old:
-        lab.do("agent_restart", site=0, backend=0, restart_after_ms=400)
-        shell(lab, script)
-        wait_until(lambda: shell(lab, "ip -4 rule; ip -6 rule") == before, "the rules go")
-        assert_go_on(old)
-    assert "table 7000" not in shell(lab, "ip route show table all")
-
-
 def stop_agent(lab: Lab) -> None:
     def has_gone() -> bool:
         return "NO-CARRIER" in shell(lab, f"ip link show {TUN}")

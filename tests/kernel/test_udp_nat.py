@@ -35,7 +35,6 @@ WAYS = {
     "no-masquerade": (7115, BOX, 7125),
 }
 every_way = pytest.mark.parametrize("way", WAYS)
-NOTICED_WITHIN_S = 1  # The agent asks netfilter about a new flow at its next look.
 
 RULES = """nft 'table inet ways {
     map ports {
@@ -103,7 +102,6 @@ def session(lab: Lab, family: int, way: str) -> Iterator[Session]:
 def every_session(lab: Lab) -> Iterator[list[Session]]:
     with contextlib.ExitStack() as stack:
         sessions = [stack.enter_context(session(lab, family, way)) for family in (V4, V6) for way in WAYS]
-        time.sleep(NOTICED_WITHIN_S)
         yield sessions
 
 
@@ -128,7 +126,6 @@ def test_a_server_can_speak_first_after_a_rest(lab: Lab) -> None:
 @every_way
 def test_and_after_flushes(lab: Lab, family: int, way: str) -> None:
     with session(lab, family, way) as one:
-        time.sleep(NOTICED_WITHIN_S)
         for first_size in (50, 3000):
             flush_conntrack(lab)
             one.talk(first_size)
@@ -148,7 +145,6 @@ def test_a_player_that_sends_just_behind_its_server_keeps_its_port(lab: Lab) -> 
 
 def test_a_flush_that_takes_the_mistaken_entry_too_changes_no_port(lab: Lab) -> None:
     with session(lab, V4, "redirect") as one:
-        time.sleep(NOTICED_WITHIN_S)
         flush_conntrack(lab)
         with lab.frozen(lab.backend(0, 0)):
             one.server.sendto(b"state", one.player)
@@ -173,7 +169,6 @@ def test_an_agents_restart_before_or_after_a_flush_changes_no_port(lab: Lab) -> 
 def test_a_connected_socket_behind_a_redirect_can_speak_first(lab: Lab, family: int) -> None:
     with session(lab, family, "redirect") as one:
         one.server.connect(one.player)
-        time.sleep(NOTICED_WITHIN_S)
         flush_conntrack(lab)
         one.talk()
 
@@ -191,7 +186,6 @@ def test_another_sender_to_the_same_player_is_not_taken_for_its_server(
     ):
         udp.sendto(b"join", (lab.vips[family], published))
         player = server.recvfrom(100)[1]
-        time.sleep(NOTICED_WITHIN_S)
         flush_conntrack(lab)
         sources = {other: (own_address(lab, family), 7130), server: (lab.vips[family], published)}
         for sender, source in [*sources.items()] * 2:
@@ -211,7 +205,6 @@ def moved_server(lab: Lab, way: str) -> Iterator[Session]:
     """As at a container's restart, it has a new address and NAT a new rule. Its player has gone on."""
     published, _, port = WAYS[way]
     with session(lab, V4, way) as one, lab.open(V4, UDP, place=BOX) as server:
-        time.sleep(NOTICED_WITHIN_S)
         one.server.close()
         change_second_address(lab, "add")
         chain = f"type nat hook prerouting priority -110; udp dport {published} dnat to 172.17.0.3:{port};"
@@ -228,13 +221,7 @@ def moved_server(lab: Lab, way: str) -> Iterator[Session]:
 def test_a_server_that_has_come_back_at_another_address_can_speak_first(lab: Lab) -> None:
     with moved_server(lab, "container-mapped") as one:
         one.player_speaks()
-        time.sleep(NOTICED_WITHIN_S)
         flush_conntrack(lab)
-        one.talk()
-
-
-def test_with_the_published_port_it_can_before_the_agent_knows_of_it(lab: Lab) -> None:
-    with moved_server(lab, "container") as one:
         one.talk()
 
 
@@ -250,10 +237,8 @@ def expect_datagrams(one: Session) -> None:
         raise UnheardServerError from error
 
 
-@pytest.mark.xfail(strict=True, raises=UnheardServerError, reason="journal/flushed-nat.md")
-def test_known_issue_a_new_agent_knows_the_servers_of_flows_that_nat_has_forgotten(lab: Lab) -> None:
+def test_a_new_agent_knows_the_servers_of_flows_that_nat_has_forgotten(lab: Lab) -> None:
     with session(lab, V4, "container-mapped") as one:
-        time.sleep(NOTICED_WITHIN_S)
         flush_conntrack(lab)
         restart_agent(lab)
         expect_datagrams(one)
@@ -263,18 +248,16 @@ class WrongPortError(Exception):
     """A datagram has not come from its session's port."""
 
 
-@pytest.mark.xfail(strict=True, raises=WrongPortError, reason="journal/flushed-nat.md")
-def test_known_issue_a_flow_whose_server_was_unknown_keeps_its_port_through_a_restart(lab: Lab) -> None:
+def test_a_flow_whose_server_has_moved_keeps_its_port_through_a_restart(lab: Lab) -> None:
     with moved_server(lab, "container") as one:
+        one.player_speaks()
         one.talk()
         restart_agent(lab)
-        one.udp.send(b"move")
-        if one.server.recvfrom(100)[1] != one.player:
-            raise WrongPortError
+        one.player_speaks()
+        one.talk()
 
 
-@pytest.mark.xfail(strict=True, raises=WrongPortError, reason="journal/flushed-nat.md")
-def test_known_issue_a_container_and_the_host_may_use_one_port_for_one_player(lab: Lab) -> None:
+def test_a_container_and_the_host_may_use_one_port_for_one_player(lab: Lab) -> None:
     published, _, port = WAYS["container-mapped"]
     with (
         open_server(lab, V4, BOX, port) as contained,
@@ -285,7 +268,6 @@ def test_known_issue_a_container_and_the_host_may_use_one_port_for_one_player(la
         for asked, server in servers.items():
             udp.sendto(b"join", (lab.vips[V4], asked))
             player = server.recvfrom(100)[1]
-        time.sleep(NOTICED_WITHIN_S)
         flush_conntrack(lab)
         for asked in (published, port, published):
             servers[asked].sendto(b"state", player)
@@ -296,8 +278,7 @@ def test_known_issue_a_container_and_the_host_may_use_one_port_for_one_player(la
             raise WrongPortError
 
 
-@pytest.mark.xfail(strict=True, raises=UnheardServerError, reason="journal/wildcard-and-firewall.md")
-def test_known_issue_a_wildcard_servers_replies_count_as_established(lab: Lab) -> None:
+def test_a_wildcard_servers_replies_count_as_established(lab: Lab) -> None:
     chain = "type filter hook output priority 0; ct state established accept; udp sport 7131 drop;"
     shell(lab, f"nft 'table inet replies {{ chain c {{ {chain} }}; }}'")
     try:

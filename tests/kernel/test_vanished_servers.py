@@ -1,4 +1,4 @@
-"""UDP players of a container that loses its link, while its port stays published."""
+"""The players of a container that loses its link, while its port stays published."""
 
 import contextlib
 import select
@@ -7,8 +7,21 @@ import time
 from collections.abc import Iterator
 
 import pytest
-from harness import Lab, wait_until
-from strict_host import PORTS, UDP, V4, V6, assert_go_on, is_answered, shell, strict_host_lab
+from containers import add_container
+from harness import Lab, read_greeting, wait_until
+from strict_host import (
+    HOST,
+    PORTS,
+    UDP,
+    V4,
+    V6,
+    assert_go_on,
+    flush_conntrack,
+    is_answered,
+    nat_rules,
+    shell,
+    strict_host_lab,
+)
 
 
 @pytest.fixture(scope="module")
@@ -60,13 +73,14 @@ def wait_for_container(lab: Lab) -> None:
 
 
 def test_a_link_that_is_away_for_a_second_ends_no_flow(lab: Lab) -> None:
-    with open_players(lab) as players:
+    with open_players(lab) as players, lab.connect(V4, port=PORTS["container"]) as tcp:
+        read_greeting(tcp)
         assert_go_on(players)
         for _ in range(2):
             with link_away(lab):
                 assert count_told(players, 0.9) == 0
             assert count_told(players, 3) == 0
-        assert_go_on(players)
+        assert_go_on([*players, tcp])
 
 
 def test_those_who_send_to_a_vanished_container_are_told_and_those_at_rest_go_on(lab: Lab) -> None:
@@ -85,8 +99,7 @@ class UntoldPlayerError(Exception):
     """It has sent for seconds, and has had no error."""
 
 
-@pytest.mark.xfail(strict=True, raises=UntoldPlayerError, reason="journal/vanished-containers.md")
-def test_known_issue_they_are_told_in_time_beside_another_container(lab: Lab) -> None:
+def test_they_are_told_in_time_beside_another_container(lab: Lab) -> None:
     shell(lab, "ip link add next master docker0 up type veth peer name other; ip link set other up")
     try:
         wait_for_container(lab)
@@ -94,7 +107,46 @@ def test_known_issue_they_are_told_in_time_beside_another_container(lab: Lab) ->
             assert_go_on(players)
             shell(lab, "ip neighbour change 172.17.0.2 dev docker0 nud reachable")  # For 15 s at least.
             with link_away(lab, is_noticed=False):
-                if count_told(players, 4) < len(players):
+                if count_told(players, 2.5) < len(players):
                     raise UntoldPlayerError
     finally:
         shell(lab, "ip link delete next")
+
+
+def test_a_tcp_client_that_only_listens_is_reset_in_time(lab: Lab) -> None:
+    wait_for_container(lab)
+    with lab.connect(V4, port=PORTS["container"]) as v4, lab.connect(V6, port=PORTS["container"]) as v6:
+        for tcp in (v4, v6):
+            read_greeting(tcp)
+        time.sleep(1)
+        with link_away(lab, is_noticed=False):
+            for tcp in (v4, v6):
+                tcp.settimeout(2.5 if tcp is v4 else 0.5)
+                with pytest.raises(ConnectionResetError):
+                    tcp.recv(10)
+
+
+def test_a_deleted_containers_quiet_players_do_not_reach_the_next_one_on_its_port(lab: Lab) -> None:
+    wait_for_container(lab)
+    add_container(lab, HOST, "container 0 3", 3)
+    with (
+        lab.open(V4, UDP, place="container 0 3") as deleted,
+        lab.open(V4, UDP, place="container 0 0") as following,
+        lab.connect(V4, UDP, port=7320) as quiet,
+        lab.connect(V4, UDP, port=7320) as new,
+    ):
+        for server in (deleted, following):
+            server.bind(("", 7320))
+        with nat_rules(lab, "udp dport 7320 dnat ip to 172.17.0.3"):
+            quiet.send(b"join")
+            deleted.sendto(*deleted.recvfrom(10))
+            assert quiet.recv(10) == b"join"
+            time.sleep(0.5)
+            shell(lab, "ip link delete box3")
+        flush_conntrack(lab)
+        with nat_rules(lab, "udp dport 7320 dnat ip to 172.17.0.2"):
+            time.sleep(1)
+            new.send(b"new")
+            assert count_told([quiet], 2) == 1
+            assert following.recv(10) == b"new"
+            assert not select.select([following], [], [], 0)[0]

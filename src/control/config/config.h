@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "control/config/toml_reader.h"
+#include "control/named_targets.h"
 #include "fabric/settings.h"
 #include "membership/claims.h"
 #include "packet/time.h"
@@ -87,6 +88,7 @@ struct BackendConfig {
   // knows what to ask the server. Set it whenever there is something to ask. No journal entry weighs it, and
   // journal/fixed-ports.md has what it does to a client that keeps its port.
   std::optional<CheckConfig> check;
+  Targets targets{};
 
   bool operator==(const BackendConfig&) const = default;
 };

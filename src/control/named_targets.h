@@ -1,0 +1,25 @@
+// A game server in a container listens at another address and port than its players ask. The operator names
+// that target for a whole backend, and a server may name its own with a claim.
+#pragma once
+
+#include <map>
+#include <string>
+
+#include "membership/claims.h"
+#include "membership/service.h"
+
+namespace ff {
+
+// At most one for each address family.
+using Targets = std::vector<Endpoint>;
+using ClaimedTargets = std::map<ServicePort, Targets>;
+
+struct NamedTargets {
+  std::map<ServiceId, Targets> of_backends;
+  ClaimedTargets of_claims;
+};
+
+// Adds the target that `text` names. Returns what is wrong with it, or an empty string.
+std::string add_target(Targets& targets, std::string_view text, const Service& service);
+
+}  // namespace ff

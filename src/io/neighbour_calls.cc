@@ -1,0 +1,84 @@
+#include "io/neighbour_calls.h"
+
+#include <netinet/icmp6.h>
+#include <netinet/if_ether.h>
+#include <netpacket/packet.h>
+
+#include <algorithm>
+
+#include "io/socket_buffer.h"
+
+namespace ff {
+namespace {
+
+constexpr int kAnswersBytes = 4 << 20;  // For thousands of containers.
+constexpr size_t kMostAnswers = 1 << 14;
+
+struct Solicitation {
+  nd_neighbor_solicit message;
+  nd_opt_hdr option;
+  HardwareAddress sender;
+};
+
+}  // namespace
+
+// A host without IPv6 has no second socket, and no target that would need one.
+NeighbourCalls::NeighbourCalls()
+    : arp_(checked(socket(AF_PACKET, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, htons(ETH_P_ARP)),
+                   "cannot open a packet socket (it takes CAP_NET_RAW)")),
+      discovery_(socket(AF_INET6, SOCK_RAW | SOCK_NONBLOCK | SOCK_CLOEXEC, IPPROTO_ICMPV6)) {
+  icmp6_filter filter{};
+  ICMP6_FILTER_SETBLOCKALL(&filter);
+  ICMP6_FILTER_SETPASS(ND_NEIGHBOR_ADVERT, &filter);
+  setsockopt(discovery_.get(), IPPROTO_ICMPV6, ICMP6_FILTER, &filter, sizeof(filter));
+  for (const int hops : {IPV6_UNICAST_HOPS, IPV6_MULTICAST_HOPS})
+    set_socket_option(discovery_.get(), IPPROTO_IPV6, hops, 255);
+  set_socket_option(discovery_.get(), IPPROTO_IPV6, IPV6_MULTICAST_LOOP, 0);
+  for (const Descriptor* one : {&arp_, &discovery_}) {
+    for (const int buffer : {SO_RCVBUFFORCE, SO_SNDBUFFORCE})
+      set_socket_option(one->get(), SOL_SOCKET, buffer, kAnswersBytes);
+  }
+}
+
+void NeighbourCalls::call(const IpAddress& address, const std::optional<HardwareAddress>& at, unsigned index,
+                          const Device& device) const {
+  if (address.is_v4()) {
+    // With no sender's address it is a probe (RFC 5227), which changes nobody's table.
+    ether_arp question{.ea_hdr = {htons(ARPHRD_ETHER), htons(ETH_P_IP), ETH_ALEN, 4, htons(ARPOP_REQUEST)}};
+    std::copy_n(device.hardware_address.begin(), ETH_ALEN, question.arp_sha);
+    std::copy_n(&address.bytes[12], 4, question.arp_tpa);
+    sockaddr_ll to{.sll_family = AF_PACKET,
+                   .sll_protocol = htons(ETH_P_ARP),
+                   .sll_ifindex = static_cast<int>(index),
+                   .sll_halen = ETH_ALEN};
+    std::ranges::copy(at.value_or(HardwareAddress{0xff, 0xff, 0xff, 0xff, 0xff, 0xff}), to.sll_addr);
+    sendto(arp_.get(), &question, sizeof(question), 0, reinterpret_cast<const sockaddr*>(&to), sizeof(to));
+    return;
+  }
+  Solicitation question{.option = {ND_OPT_SOURCE_LINKADDR, 1}};
+  question.message.nd_ns_type = ND_NEIGHBOR_SOLICIT;
+  std::ranges::copy(address.bytes, question.message.nd_ns_target.s6_addr);
+  std::copy_n(device.hardware_address.begin(), ETH_ALEN, question.sender.begin());
+  sockaddr_in6 to{
+      .sin6_family = AF_INET6, .sin6_addr = question.message.nd_ns_target, .sin6_scope_id = index};
+  constexpr std::array<uint8_t, 13> kSolicitedNode{0xff, 2, 0, 0, 0, 0, 0, 0, 0, 0, 0, 1, 0xff};
+  if (!at) std::ranges::copy(kSolicitedNode, to.sin6_addr.s6_addr);
+  sendto(discovery_.get(), &question, sizeof(question), 0, reinterpret_cast<const sockaddr*>(&to),
+         sizeof(to));
+}
+
+// An IPv6 answer needs no hardware address, since Linux finds that for the next question.
+void NeighbourCalls::read_answers(
+    absl::FunctionRef<void(const IpAddress&, const HardwareAddress&)> on_answer) const {
+  ether_arp arp{};
+  for (size_t count = 0; count < kMostAnswers && recv(arp_.get(), &arp, sizeof(arp), 0) >= 0; ++count) {
+    if (arp.arp_op == htons(ARPOP_REPLY))
+      on_answer(IpAddress::v4(load_be<uint32_t>(arp.arp_spa)), std::to_array(arp.arp_sha));
+  }
+  nd_neighbor_advert advert{};
+  for (size_t count = 0; count < kMostAnswers && recv(discovery_.get(), &advert, sizeof(advert), 0) >= 0;
+       ++count)
+    on_answer({std::to_array(advert.nd_na_target.s6_addr)}, {});
+}
+
+}  // namespace ff

@@ -1,0 +1,32 @@
+// Asks whether an address on one of the host's links is there, by ARP or neighbour discovery. A container's
+// kernel answers those whatever its firewall and its server do. Linux's own table of neighbours is left
+// alone.
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <optional>
+
+#include "io/descriptor.h"
+#include "io/devices.h"
+
+namespace ff {
+
+using HardwareAddress = std::array<uint8_t, 6>;
+
+class NeighbourCalls {
+ public:
+  NeighbourCalls();
+
+  // Without a hardware address, all on the link get the question.
+  void call(const IpAddress& address, const std::optional<HardwareAddress>& at, unsigned index,
+            const Device& device) const;
+  // Also for the answers to other questions than ours.
+  void read_answers(absl::FunctionRef<void(const IpAddress&, const HardwareAddress&)> on_answer) const;
+
+ private:
+  Descriptor arp_;
+  Descriptor discovery_;
+};
+
+}  // namespace ff

@@ -1,0 +1,33 @@
+// The parts of host.cc share these maps, and the notes that its programs leave on a packet for each other.
+#pragma once
+
+#include "kernel/helpers.h"
+#include "kernel/host_maps.h"
+
+BPF_MAP(devices, uint32_t, ff::bpf::HostDevices, BPF_MAP_TYPE_ARRAY, 1);
+BPF_SHARED_ARRAY(state, ff::bpf::HostState, 1);
+BPF_MAP(anycast, ff::IpAddress, uint8_t, BPF_MAP_TYPE_HASH, 1);
+
+namespace ff::bpf {
+
+// In `tc_index`. A packet meets the same filter again on the card beneath a VLAN, a macvlan or a bridge.
+constexpr uint32_t kSeen = 0x7000;
+// A player's packet to which we have given another destination, a local one or a container's.
+constexpr uint32_t kTurnedLocally = 0x7001;
+constexpr uint32_t kTurnedAway = 0x7002;
+// A copy of a reply, which netfilter may track but must not forward.
+constexpr uint32_t kShown = 0x7003;
+// A player's packet that keeps its destination. The other bits are those of the port that it has asked.
+constexpr uint32_t kAsIs = 0x8000;
+
+constexpr uint32_t kRecent = 4096;
+
+inline bool is_anycast(const IpAddress& address) { return anycast.find(address) != nullptr; }
+
+// A host on which no port has ever had a target is spared their lookups.
+inline bool has_targets() {
+  const HostState* host = state.find(0);
+  return host != nullptr && load_once(host->has_targets) != 0;
+}
+
+}  // namespace ff::bpf

@@ -1,0 +1,57 @@
+// The kernel's maps go with the agent, and the next one must lead each open flow to the same server. So the
+// targets are kept in state_dir too, as files of plain records. Nothing is synced, since a reboot ends every
+// flow anyway, and a failure is only logged, since it costs nothing until the agent restarts.
+#pragma once
+
+#include <fcntl.h>
+#include <spdlog/spdlog.h>
+#include <unistd.h>
+
+#include <filesystem>
+#include <span>
+#include <vector>
+
+#include "io/descriptor.h"
+
+namespace ff {
+
+template <typename Record>
+class RecordFile {
+ public:
+  explicit RecordFile(std::filesystem::path path) : path_(std::move(path)) {}
+
+  std::vector<Record> read() const {
+    const Descriptor file(open(path_.c_str(), O_RDONLY | O_CLOEXEC));
+    std::vector<Record> records(std::max<off_t>(lseek(file.get(), 0, SEEK_END), 0) / sizeof(Record));
+    const ssize_t size = pread(file.get(), records.data(), records.size() * sizeof(Record), 0);
+    records.resize(std::max<ssize_t>(size, 0) / sizeof(Record));
+    return records;
+  }
+
+  // It takes no longer for a long file.
+  void put(size_t position, const Record& record) { note(write(path_, 0, position, {&record, 1})); }
+
+  void replace(std::span<const Record> records) {
+    const std::filesystem::path draft = path_.string() + ".new";
+    note(write(draft, O_TRUNC, 0, records) && ::rename(draft.c_str(), path_.c_str()) == 0);
+  }
+
+ private:
+  static bool write(const std::filesystem::path& path, int flags, size_t position,
+                    std::span<const Record> records) {
+    const Descriptor file(open(path.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC | flags, 0600));
+    return pwrite(file.get(), records.data(), records.size_bytes(),
+                  static_cast<off_t>(position * sizeof(Record))) ==
+           static_cast<ssize_t>(records.size_bytes());
+  }
+
+  void note(bool is_written) {
+    if (!std::exchange(has_failed_, !is_written) && !is_written)
+      spdlog::warn("cannot write {}, so a restart of the agent may end connections", path_.string());
+  }
+
+  std::filesystem::path path_;
+  bool has_failed_ = false;
+};
+
+}  // namespace ff

@@ -1,0 +1,35 @@
+// A UDP socket on the wildcard address sends from the source of its route, which is the host's own address.
+// Netfilter would take such a reply for a second flow, and connect() would bind the socket where no player
+// sends. So on the services' ports, a copy of the default route gives such sockets the anycast address:
+//
+//   32764: from 0.0.0.0 iif lo ipproto udp lookup main suppress_prefixlength 0
+//   32765: from 0.0.0.0 iif lo ipproto udp sport 7000-7099 lookup 7200
+//
+// The programs in the kernel correct the source of whatever these rules do not cover, or cover wrongly.
+#pragma once
+
+#include "io/netlink.h"
+
+namespace ff {
+
+class SourceRules {
+ public:
+  // A successor has its predecessor's services, and so leaves its rules in place.
+  SourceRules(std::vector<Service> services, bool is_successor)
+      : services_(std::move(services)), may_have_others_(!is_successor) {}
+
+  // Puts right whatever is missing.
+  void restore(bool v4);
+  // Those that the rules give to sockets.
+  std::vector<IpAddress> sources(bool v4) const;
+
+  static void remove();
+
+ private:
+  const std::vector<Service> services_;
+  bool may_have_others_;
+  Netlink netlink_;
+  std::map<bool, std::vector<uint8_t>> copied_;  // By whether it is IPv4's.
+};
+
+}  // namespace ff
