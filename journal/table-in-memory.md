@@ -14,6 +14,8 @@
 `state_dir/table` becomes a link, so an emptied folder still means a blank table, a moved folder keeps its own, and a copy meets the original's lock. The link's target has a random name, and counts only if the right user owns it.
 A table that no link leads to any more is removed an hour after its host has stopped, when the next one moves.
 
+A model-labelled review found that systemd removes a login user's files in `/dev/shm` at a logout. So only root and system users move their tables, and a link that leads nowhere is logged.
+
 **What is left.** In a container whose `state_dir` is a disk the table stays there, with the code for a full XFS or btrfs. Other files of `state_dir` are written only when the configuration, a claim or the address changes.
 
 ## The former address

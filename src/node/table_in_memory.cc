@@ -24,6 +24,7 @@ namespace fs = std::filesystem;
 constexpr const char* kSharedMemory = "/dev/shm";
 constexpr std::string_view kMovedTables = "/dev/shm/flowfabric-table-";
 constexpr int kTableFlags = O_RDWR | O_CLOEXEC | O_NOFOLLOW;
+constexpr uid_t kLastSystemUser = 999;    // At any other's logout, systemd removes its files in /dev/shm.
 constexpr Duration kAbandonedAfter = 1h;  // Its host has long stopped for good.
 
 bool names_a_moved_table(const fs::path& path) {
@@ -90,13 +91,15 @@ Descriptor open_table_at(const fs::path& path) {
           (table.st_uid == geteuid() || table.st_uid == folder.st_uid))
         return file;
     }
+    spdlog::warn("{} has gone, as after a reboot, so this host starts afresh", target.string());
     fs::remove(path);
   }
   return Descriptor(checked(open(path.c_str(), kTableFlags | O_CREAT, 0600), failure));
 }
 
 std::optional<Descriptor> move_table_to_memory(const fs::path& path, const Descriptor& locked) {
-  if (lies_in_memory(locked) || !shared_memory_is_the_machines()) return std::nullopt;
+  if (lies_in_memory(locked) || geteuid() > kLastSystemUser || !shared_memory_is_the_machines())
+    return std::nullopt;
   remove_abandoned_tables();
   try {
     std::string target = std::string(kMovedTables) + "XXXXXX";

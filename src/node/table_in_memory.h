@@ -14,7 +14,7 @@ namespace ff {
 Descriptor open_table_at(const std::filesystem::path& path);
 
 // Returns the new file, locked. Nothing if the table is in memory already, or has to stay: a container's own
-// /dev/shm would not outlive the agent.
+// /dev/shm would not outlive the agent, and nor might a login user's file.
 std::optional<Descriptor> move_table_to_memory(const std::filesystem::path& path, const Descriptor& locked);
 
 }  // namespace ff

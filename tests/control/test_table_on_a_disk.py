@@ -115,3 +115,16 @@ def test_after_a_reboot_its_link_is_replaced(files: Fabric, table: Path, is_take
     files.start(AGENT)
     assert eventually(lambda: files.status(AGENT))["self"]["id"] != before
     assert table.readlink() != old
+    assert f"{old} has gone" in files.log(AGENT)
+
+
+def test_a_login_users_table_stays_on_the_disk(files: Fabric, table: Path) -> None:
+    """systemd removes such a user's files in /dev/shm at a logout."""
+    files.kill(AGENT)
+    table.unlink()
+    rights = "+dac_override,+chown,+fowner"
+    user = ["setpriv", "--reuid=1234", f"--inh-caps={rights}", f"--ambient-caps={rights}"]
+    files.spawn(AGENT, user, [PROGRAM, "agent", "--config", files.file(AGENT)])
+    eventually(lambda: files.status(AGENT))
+    assert table.stat().st_uid == 1234
+    assert not table.is_symlink()
