@@ -11,7 +11,8 @@ and its forwarder said that etcd was reachable. The proxy answered TCP's keepali
 | **Ask whether the watched keys have changed** | Chosen. The check's own transaction asks for one name that is newer than the last change, and for the count of keys, which shows a deletion. |
 
 The question is asked only if the watch has been quiet for a whole check while the revision moved, so a forwarder at an etcd of its own seldom asks it. etcd goes through all of the prefix's keys to answer.
-A node therefore skips one check for each hundred keys, and 30 at most. The load at full scale was not measured.
+An agent therefore skips one check for each hundred keys, a forwarder one for each thousand, and neither more than 30. The load at full scale was not measured.
+Forwarders first had the agents' rate. A model-labelled review then showed a drain that took 31.5 s beside 4,000 claims, just after another program's write. It now takes 5.7 s.
 
 A change that is owed for one more check ends the watch, as a broken connection would. If the next watch sticks at the same place, the node reads everything: a proxy that buffers whole answers passes no watch at all.
 Reading everything at once was not taken, since an overloaded etcd has late watches too.

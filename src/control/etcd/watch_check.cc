@@ -5,8 +5,6 @@
 namespace ff::etcd {
 namespace {
 
-// etcd goes through all of the prefix's keys to answer, so a node with many asks seldom.
-constexpr size_t kKeysForEachRead = 100;
 constexpr size_t kMostReadsSkipped = 30;
 
 }  // namespace
@@ -25,7 +23,7 @@ bool WatchCheck::is_silent(const std::string& prefix, WatchPosition position, Tx
   return is_silent;
 }
 
-void WatchCheck::note(const std::string& prefix, const Outcome& outcome) {
+void WatchCheck::note(const std::string& prefix, const Outcome& outcome, size_t keys_per_read) {
   reached_ = outcome.revision;
   is_owed_a_change_ = reached_ < position_.seen;  // A restored etcd has taken the member's place.
   if (!question_) return;
@@ -35,7 +33,7 @@ void WatchCheck::note(const std::string& prefix, const Outcome& outcome) {
         return entry.key.starts_with(prefix) && entry.modified > position_.seen;
       });
   if (!is_owed_a_change_) unchanged_until_ = reached_;
-  reads_to_skip_ = std::min(keys / kKeysForEachRead, kMostReadsSkipped);
+  reads_to_skip_ = std::min(keys / keys_per_read, kMostReadsSkipped);
 }
 
 }  // namespace ff::etcd

@@ -20,7 +20,8 @@ class WatchCheck {
   // Call it before each such read, with where the watch is. True if the last read found a change that the
   // watch has still not brought. It may add to `txn`.
   bool is_silent(const std::string& prefix, WatchPosition position, Txn& txn);
-  void note(const std::string& prefix, const Outcome& outcome);
+  // etcd goes through all of the prefix's keys to answer. On average it is asked for `keys_per_read` at most.
+  void note(const std::string& prefix, const Outcome& outcome, size_t keys_per_read);
 
  private:
   WatchPosition position_;
