@@ -28,6 +28,8 @@ A throwaway sender of bursts and streams, with mixed sizes and gaps of 0 to 4 ms
 
 **Sixteen bits.** A route fills a cache line, and only the key's padding was free. The time comes round in 4.3 s. An old one seems new for under 1% of a sparse flow's packets, which then only take user space.
 
+**A copied fragment.** A model-labelled review saw that the network's copy of a last fragment would be passed on, and complete the datagram again at its home. An ingress now passes on no piece of a packet that it has just joined.
+
 **TCP** is left as it was. It delivers in order anyway, and a download would seldom pause for long enough to return.
 
 **Costs.** A flow's packets take user space for longer after each one that must, and one more passes the agent. A flow that never pauses for half a millisecond stays there. Fragments that come in different passes are also sent to their joiner, in vain.

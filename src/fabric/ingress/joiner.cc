@@ -15,11 +15,11 @@ constexpr Duration kLocalPatience = 30ms;
 Joiner::Joiner(Node& node, const Seats& seats)
     : node_(node), seats_(seats), own_(kOwnBytes, kDeadline), reassembly_(kReassemblyBytes, kDeadline) {}
 
-ShardId Joiner::shard_of(const Packet& piece) const {
+Key Joiner::key_of(const Packet& piece) const {
   Flow pieces = piece.flow;
   pieces.client.port = static_cast<uint16_t>(piece.fragment_id);
   pieces.service.port = static_cast<uint16_t>(piece.fragment_id >> 16);
-  return node_.hasher.key(pieces).shard;
+  return node_.hasher.key(pieces);
 }
 
 NodeId Joiner::joiner_of(ShardId shard, size_t first_site) const {
@@ -33,8 +33,12 @@ NodeId Joiner::joiner_of(ShardId shard, size_t first_site) const {
 }
 
 std::optional<Bytes> Joiner::take(const Packet& piece, Time received) {
-  if (const std::optional<Bytes> whole = own_.add(piece, node_.now()))
+  Time& joined_until = joined_until_[key_of(piece).hash];
+  if (const std::optional<Bytes> whole = own_.add(piece, node_.now())) {
+    joined_until = node_.now() + kDeadline;
     return marked_as_joined(*whole, marked_);
+  }
+  if (node_.now() < joined_until) return std::nullopt;
   const Ballot dated = node_.clocks.ballot() - (node_.now() - received);
   fresh_.add({node_.now(), dated, {piece.bytes.begin(), piece.bytes.end()}});
   if (fresh_.bytes >= kMostWaitingBytes) pass_on_fresh();
@@ -48,7 +52,7 @@ void Joiner::pass_on_fresh() {
 }
 
 void Joiner::pass_on(const Packet& piece, Ballot received) {
-  const NodeId home = joiner_of(shard_of(piece), node_.self.site);
+  const NodeId home = joiner_of(key_of(piece).shard, node_.self.site);
   if (home == NodeId::kNone) return node_.counters.add(Counter::kDropNoRoute);
   node_.post.send(home, msg::Fragment{received, piece.bytes});
 }
@@ -71,7 +75,7 @@ Time Joiner::tick() {
   while (std::optional<Piece> piece = waiting_.take_if_came_by(node_.now() - kLocalPatience)) {
     const Packet packet = piece->packet();
     if (!reassembly_.unfinished(packet)) continue;
-    const ShardId shard = shard_of(packet);
+    const ShardId shard = key_of(packet).shard;
     const NodeId home = joiner_of(shard, shard);
     if (home != node_.self.id) node_.post.send(home, msg::Fragment{piece->received, packet.bytes});
     overdue_.add(std::move(*piece));

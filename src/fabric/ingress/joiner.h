@@ -8,6 +8,7 @@
 
 #include "fabric/home/seats.h"
 #include "packet/reassembly.h"
+#include "table/recent_names.h"
 
 namespace ff {
 
@@ -41,14 +42,15 @@ class Joiner {
 
   void pass_on_fresh();
   void pass_on(const Packet& piece, Ballot received);
-  ShardId shard_of(const Packet& piece) const;
+  Key key_of(const Packet& piece) const;
   NodeId joiner_of(ShardId shard, size_t first_site) const;
 
   Node& node_;
   const Seats& seats_;
   // Of the router's pieces alone. The piece that completes a packet is never passed on, so it is joined once.
   Reassembly own_;
-  Pieces fresh_;  // Until the next tick.
+  RecentNames<Time> joined_until_;  // Nor is a copy of it, while the home may have the others.
+  Pieces fresh_;                    // Until the next tick.
   Reassembly reassembly_;
   std::vector<uint8_t> marked_;
   Pieces waiting_;  // For the rest to come to this site.
