@@ -22,13 +22,17 @@ A host whose routes reach most addresses with no `/0` now looks up each player, 
 With `nexthop_compat_mode` 0 a route names only a next-hop object, so the agent knew just the hop that one lookup had taken. It now reads the object and its group.
 
 The list of routes stopped after 16 reads, about 2,000 routes. Reading a million routes at each check is too slow, and notices of changes overflow when BGP converges.
-So the list is read round and round, for 10 ms at each check and 100 ms at the first. A device counts from when it is seen until a whole lap has missed it.
+So the list is read round and round, for 10 ms at each check and 100 ms at the first. A million routes take 0.67 s to read, and so 14 s a lap. A device counts from when it is seen until a whole lap has missed it.
 
 ## Several gateways
 
 The plan was to call several next hops without `fib_multipath_use_neigh` a fault. That closes every host of a fleet with two uplinks and Linux's defaults, at an upgrade, though nothing has failed.
 The agent sets it instead, and has the fault only if it may not. It also has Linux probe each gateway that nothing has confirmed for a second, and changes a route when one fails, since connected sockets keep their hop until then.
 A failed gateway is a fault only if lookups still choose it: all hosts of a rack share their gateways, and would otherwise close together.
+
+My first test had a card for each gateway, and hid a second cause. With both on one card, the replies that pass through the agent left by the first gateway whatever its state, since the kernel's redirect takes a device and chooses the hop itself. The agent now names a sound gateway while another is silent.
+
+**Still open.** IPv6 has no such setting. Linux avoids a failed gateway only on a host that does not forward, and only until it asks that gateway again: `test_known_issue_so_is_one_of_ipv6`. Replacing the operator's route would cure it, and would fight any routing daemon.
 
 ## Filters ahead of the agent's
 

@@ -11,6 +11,12 @@ struct Uplink {
   uint32_t device = 0;
   IpAddress source;  // What the host sends from, unless a socket chooses.
   std::array<uint8_t, 8> hardware_address{};
+  // A redirect takes the first of the device's gateways, whatever its state. So while one is silent, the
+  // agent names another. The family is AF_INET, AF_INET6, or 0 for none.
+  struct Gateway {
+    uint32_t family = 0;
+    std::array<uint8_t, 16> address{};
+  } gateway{};
 };
 
 struct HostDevices {

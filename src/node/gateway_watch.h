@@ -24,11 +24,14 @@ class GatewayWatch {
       if (!hop.gateway) continue;
       const auto known = std::ranges::find(gateways_, hop, &Gateway::hop);
       Gateway& gateway = watched.emplace_back(known != gateways_.end() ? *known : Gateway{hop});
-      gateway.note(netlink.find_neighbour(hop.device, *hop.gateway), clock_now());
-      if (gateway.is_silent) {
-        silent.push_back(hop);
-        netlink.seek_neighbour(hop.device, *hop.gateway);  // The host may send it nothing else.
-      } else if (replies_seem_lost || hops.size() > 1) {
+      const Neighbour state = netlink.find_neighbour(hop.device, *hop.gateway);
+      gateway.note(state, clock_now());
+      if (gateway.is_silent) silent.push_back(hop);
+      const bool is_doubted = replies_seem_lost || hops.size() > 1;
+      // The host may send it nothing, and Linux soon forgets an entry that has failed.
+      if (gateway.is_silent || (state == Neighbour::kUnknown && is_doubted)) {
+        netlink.seek_neighbour(hop.device, *hop.gateway);
+      } else if (is_doubted) {
         netlink.probe_neighbour(hop.device, *hop.gateway, kOutageAllowed);
       }
     }

@@ -1,6 +1,7 @@
 #include "node/ways_out.h"
 
 #include <spdlog/spdlog.h>
+#include <sys/socket.h>
 
 #include <fstream>
 
@@ -18,6 +19,21 @@ bpf::Uplink uplink_at(unsigned index, const IpAddress& anycast, const std::map<u
   const Device& device = found->second;
   const auto source = std::ranges::find(device.addresses, anycast.is_v4(), &IpAddress::is_v4);
   return {index, source != device.addresses.end() ? *source : anycast, device.hardware_address};
+}
+
+NextHop choose_hop(const RouteEntry& route, const std::vector<NextHop>& silent) {
+  for (const NextHop& hop : route.hops) {
+    if (PlayerRoutes::is_sound(hop, route, silent)) return hop;
+  }
+  return route.hops.front();
+}
+
+bpf::Uplink::Gateway gateway_of(const NextHop& hop) {
+  if (!hop.gateway) return {};
+  const bool v4 = hop.gateway->is_v4();
+  bpf::Uplink::Gateway gateway{.family = static_cast<uint32_t>(v4 ? AF_INET : AF_INET6)};
+  std::ranges::copy(Bytes(hop.gateway->bytes).last(v4 ? 4 : 16), gateway.address.begin());
+  return gateway;
 }
 
 // 0 if the name is empty.
@@ -88,11 +104,10 @@ WayOut WaysOut::follow_routes(Family& family, const IpAddress& anycast, unsigned
   if (replies) {
     family.had_default |= replies->reaches_nearly_all;
     way.fault = check_hops(family, *replies, anycast);
-    const auto sound = std::ranges::find_if(replies->hops, [&](const NextHop& hop) {
-      return PlayerRoutes::is_sound(hop, *replies, family.silent);
-    });
-    const unsigned index = (sound != replies->hops.end() ? *sound : replies->hops.front()).device;
-    way.uplink = family.last = {index, own ? own->source : anycast, devices.at(index).hardware_address};
+    const NextHop hop = choose_hop(*replies, family.silent);
+    way.uplink =
+        family.last = {hop.device, own ? own->source : anycast, devices.at(hop.device).hardware_address};
+    if (!family.silent.empty() && replies->hops.size() > 1) way.uplink.gateway = gateway_of(hop);
     return way;
   }
   way.fault = missing_default_fault(netlink_, v4, family.had_default, way.exits);

@@ -50,7 +50,7 @@ def move_uplink(lab: Lab, script: str) -> None:
 
 
 def require_device_type(kind: str) -> None:
-    script = f"ip link add a type veth; ip link add link a name b type {kind}"
+    script = f"ip link add name a0 type veth; ip link add link a0 name b0 type {kind}"
     if subprocess.run(["unshare", "--net", "sh", "-ec", script], capture_output=True).returncode != 0:
         pytest.skip(f"this kernel has no module for `{kind}`")
 
@@ -170,6 +170,17 @@ def test_an_earlier_filter_that_no_link_is_left_for_is_a_fault(lab: Lab) -> None
     assert_served(lab, [AF_INET])
 
 
+def test_one_of_the_agents_own_priority_is_overtaken(lab: Lab) -> None:
+    add_five_ways_out(lab)
+    for device in ("eth0", "br1", "br2", "br3"):
+        classify_first(lab, 7000, device)
+    source_port_is_7000 = "4,40 0 0 34,21 0 1 7000,6 0 0 1,6 0 0 0"
+    shell(lab, HOST, f"tc filter add dev eth1 egress priority 1 bpf bytecode '{source_port_is_7000}'")
+    time.sleep(1)
+    assert fault(lab) == ""
+    assert_served(lab, [AF_INET])
+
+
 def test_the_hosts_own_connections_never_come_from_the_anycast_address(lab: Lab) -> None:
     gateway = shell(lab, "router", "ip -6 -brief address show sites scope link").split()[2].split("/")[0]
     script = f"""ip -6 address flush dev eth0 scope global; ip address add 2001:db8:200::5/128 dev lo
@@ -236,17 +247,24 @@ def test_a_host_whose_gateway_fails_closes_and_resets_its_players(lab: Lab, gate
     assert_served(lab, [AF_INET])
 
 
-def route_by_two_gateways(lab: Lab, script: str = "") -> None:
-    route_players_by_a_second_card(lab)
-    script += """
-        sysctl -q net.ipv4.fib_multipath_hash_policy=1 net.ipv4.fib_multipath_use_neigh=0
-        ip route replace default nexthop via 198.19.9.1 nexthop via 198.18.0.1"""
-    shell(lab, HOST, script)
+SECOND_GATEWAY = {
+    "two-cards": "ip route replace default nexthop via 198.19.9.1 nexthop via 198.18.0.1",
+    "one-card": "ip route replace default nexthop via 198.19.9.1 nexthop via 198.19.9.3",
+    "objects": """ip nexthop add id 1 via 198.19.9.1 dev eth1; ip nexthop add id 2 via 198.18.0.1 dev eth0
+        ip nexthop add id 3 group 1/2; ip route replace default nhid 3""",
+}
 
 
-def test_a_silent_gateway_is_gone_round_beside_a_sound_one(lab: Lab) -> None:
+@pytest.mark.parametrize("way", SECOND_GATEWAY)
+def test_a_silent_gateway_is_gone_round_beside_a_sound_one(lab: Lab, way: str) -> None:
     """Each of 24 flows of either protocol has an even chance of either gateway."""
-    route_by_two_gateways(lab)
+    require_device_type("macvlan")
+    route_players_by_a_second_card(lab)
+    spare = "ip link add link second spare up type macvlan; ip address add 198.19.9.3/32 dev spare"
+    shell(lab, "router", f"sysctl -q net.ipv4.conf.all.arp_ignore=1; {spare}")
+    script = f"""sysctl -q net.ipv4.fib_multipath_hash_policy=1 net.ipv4.fib_multipath_use_neigh=0
+        ip -6 route replace default via fd00::1; {SECOND_GATEWAY[way]}"""
+    shell(lab, HOST, script)
     with contextlib.ExitStack() as stack:
         pairs = [stack.enter_context(players(lab, families=[AF_INET])) for _ in range(24)]
         shell(lab, "router", SILENT_GATEWAY)
@@ -257,6 +275,24 @@ def test_a_silent_gateway_is_gone_round_beside_a_sound_one(lab: Lab) -> None:
             exchange(tcp)
             exchange(udp)
     assert fault(lab) == ""
+    assert_served(lab, [AF_INET])
+
+
+@pytest.mark.xfail(strict=True, raises=SilenceError, reason="journal/the-usual-route.md")
+def test_known_issue_so_is_one_of_ipv6(lab: Lab) -> None:
+    route_players_by_a_second_card(lab)
+    script = """sysctl -q net.ipv6.fib_multipath_hash_policy=1 net.ipv6.conf.all.forwarding=1
+        ip route replace default via 198.18.0.1
+        ip -6 route replace default nexthop via fd09::1 nexthop via fd00::1"""
+    shell(lab, HOST, script)
+    with contextlib.ExitStack() as stack:
+        flows = [stack.enter_context(players(lab, families=[AF_INET6]))[1] for _ in range(24)]
+        shell(lab, "router", SILENT_GATEWAY)
+        wait_until(lambda: "fd09::1 does not answer" in fault(lab), "the host closes", patience_s=10)
+        for udp in flows:
+            udp.settimeout(2)
+            with served_or_refused():
+                exchange(udp)
 
 
 def test_a_client_that_resends_has_a_silent_gateway_found_in_seconds(lab: Lab) -> None:
