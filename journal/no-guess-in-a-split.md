@@ -57,3 +57,6 @@ Holding back the verdict itself would also delay every TCP reset after a quorum'
 ## Results
 
 In 1,500 simulated runs each of `cut`, `one-fault` and `overlap`, no reset was wrong. Of 1,200 `cut` runs, 14 had a late reset, where 0.4.0 had 21.
+
+The independent check then met steady TCP clients that were reset late in a split, on links with 0.2% loss and 2% repeats. Either of the two does it alone. It is older than this change: that drill had 15 violations in each of two runs of 0.4.0, and has 6 to 9 now.
+A lost segment looks like one that went to the other side, so it is listed as a known issue.

@@ -272,6 +272,26 @@ TEST_P(Stays, AClientThatHasOnlyPausedIsNoNewcomer) {
   EXPECT_GT(stage.reset(), 24);
 }
 
+// They write steadily at site 2. One message of each may go astray 900 ms into the split, and never reach a
+// host. Returns how many connections are open 2 s into it.
+ptrdiff_t late_of_steady_clients(bool loses_a_message) {
+  Steered stage(punctual_plan({1, 1, 1, 1}, 0, 100ms, Kind::kCut));
+  connect_at(stage, 2, 100ms);
+  stage.set_split(2, true);
+  stage.run_for(900ms);
+  stage.stay_at(loses_a_message ? 3 : 2, 100ms);
+  stage.stay_at(2, 1s);
+  return std::ranges::count_if(stage.world.history.connections(),
+                               [](const Connection& connection) { return !connection.ended; });
+}
+
+// Bytes that were lost on the client's way look like bytes that went to the other side.
+TEST(KnownIssueDeadlines, ATcpClientThatLosesASegmentInASplitIsResetInTime) {
+  EXPECT_EQ(late_of_steady_clients(/*loses_a_message=*/false), 0);
+  const ptrdiff_t late = late_of_steady_clients(/*loses_a_message=*/true);
+  expect_known_issue("reset late", [&] { EXPECT_EQ(late, 0) << "reset late"; });
+}
+
 // One of site 2's forwarders may be drained in the split, so that the router gives its clients to the other.
 // Returns how many connections are open 2 s into the split.
 ptrdiff_t late_at_a_site_of_two(bool drains) {
