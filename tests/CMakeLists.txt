@@ -4,6 +4,8 @@ set(pytest /usr/bin/python3 -B -m pytest -q)  # Debian's, which has python3-pyte
 # The job slots of a test that runs a whole fabric and judges deadlines. On fewer cores it runs alone. With their
 # bursts, eight at once are too many for 32 virtual cores.
 set(fabric_cores 12)
+# A fabric in network namespaces has a few dozen players, and keeps one or two cores busy.
+set(namespace_cores 10)
 
 add_custom_target(unit_tests)
 
@@ -40,7 +42,7 @@ file(GLOB kernel_tests CONFIGURE_DEPENDS kernel/test_*.py)
 foreach(file ${kernel_tests})
   string(REGEX REPLACE ".*/test_(.*)\\.py" "kernel.\\1" name ${file})
   add_test(NAME ${name} COMMAND ${pytest} -p no:cacheprovider ${file})
-  set_tests_properties(${name} PROPERTIES LABELS kernel PROCESSORS ${fabric_cores} TIMEOUT 300
+  set_tests_properties(${name} PROPERTIES LABELS kernel PROCESSORS ${namespace_cores} TIMEOUT 300
                        ENVIRONMENT FLOWFABRIC=$<TARGET_FILE:flowfabric>)
 endforeach()
 add_subdirectory(control)
@@ -73,3 +75,4 @@ set_tests_properties(kernel.nudge kernel.site_loss kernel.kernel_path kernel.flo
 
 # The longest start first, so that none is left to run on by itself.
 set_tests_properties(drill.spread drill.command kernel.nudge kernel.fixed_ports kernel.site_loss PROPERTIES COST 30)
+set_tests_properties(kernel.uplinks kernel.host_firewall PROPERTIES COST 120)
