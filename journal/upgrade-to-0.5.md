@@ -7,6 +7,7 @@ The wire's version changed, so the whole fabric restarts once. The changelog's s
 | `tests/upgrade/run OLD NEW`: 24 nodes under load | 3,413 connections survived and none was reset. 470 new ones were refused while the forwarders rebuilt, and it exits with 1 for [the late answers in its gap](upgrade-steps.md#late-answers-in-the-gap). |
 | Real sockets, BIRD and tc programs: six forwarders, three hosts, 96 sessions of TCP and UDP, half of them quiet | All went on, with a worst delay of 1.3 s. A weight and a claim were kept. |
 | The same with the forwarders killed, with one left running, and with `state_dir` on a disk | All went on. |
+| The same with published ports behind a firewall like Docker's, with `redirect`, with a service that lists the agent's port, and with `udp_timeout_ms` added | All went on. |
 | The same with the forwarders stopped for 100 s | **All 96 were reset.** |
 
 ## The 90 s
