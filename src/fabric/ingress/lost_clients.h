@@ -84,7 +84,7 @@ class LostClients {
   Time end_all_proved(NodeId id, Host& host);
   Time give_back_overdue(NodeId id, Host& host, Duration patience);
   Time next_turn() const { return pace_.opens_at() + 1ms; }
-  bool is_proved(const Note& note) const;
+  static bool is_proved(const Note& note);
   bool end_if_proved(NodeId host, Note& note);
   void probe_afresh(const Flow& flow, NodeId host);
   void give_back(NodeId host, Note& note);
