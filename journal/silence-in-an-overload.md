@@ -20,6 +20,8 @@ The first guess was to use the age of the oldest packet as the sign. A TUN devic
 
 A link of the kind `udp` ends in another process's socket, whose drops the agent can never see. On such a link the rule is now off. Its servers have no firewall of the host's in front of them anyway.
 
+**Afterwards** the same drill reset nobody in two runs. Both were void, since the machine was shared. In the busier one 92 connections were still stalled at its end, most likely in TCP's back-off, which was not traced.
+
 **Cost.** Behind a firewall, an overloaded agent's clients wait until it keeps up again and either end resends.
 
 ## The other rules that act on silence

@@ -13,4 +13,4 @@ They were found by a model-labelled tester, and repeated on six containers that 
 
 **With no wait,** an agent that cannot start would take a whole core. So the unit sleeps for 200 ms after an exit with a status, which made 6 tries in 2 s. An agent that dies of a signal at each start has no such brake.
 
-A CPU limit no longer turns a restart into resets: see [the kernel's echo](kernel-echo.md).
+A CPU limit no longer turns a restart into resets: see [the kernel's echo](kernel-echo.md). It still makes it slow. With 100 millicores, four restarts on a busy machine took 1.7 to 3.2 s, and ended none of 32 connections. A handover delayed them by 218 ms.
