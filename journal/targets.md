@@ -60,8 +60,14 @@ Instructions that Debian 12's Linux 6.1.197 verified for `host.cc`, in an emulat
 The verifier keeps account of the stack but not of a map, so paths that leave their results in a map meet again. With the packet parsed on each step's stack, 7.3 had passed 40,000 in `arriving` alone.
 `bpf_loop` and global functions are verified once, but need type information, which the kernel refuses for C++.
 
+## Under load
+
+240 connections, half TCP and half UDP, each sent 50 messages a second to a named target, to a published port, and through `redirect`. None of them ended in 60 flushes, 16 reloads of the firewall, a crash of the agent and a handover, in one run of each.
+The first 20 flushes delayed no message by more than 35 ms, and lost 38 datagrams of the published port and none of the others. A reload that flushed the rule set lost about 600 datagrams of the named target.
+
 ## Wrong guesses
 
+- That three returns to one target in a minute show a spread port. Short matches on reused addresses do that too, and closed the host. The span is now four seconds.
 - That `BPF_FIB_LOOKUP_OUTPUT` ignores the device. For IPv4 it finds only routes through it, and every IPv4 container test failed.
 - That a bridge's own device is early enough for replies. With `br_netfilter` it gets fragments already joined, so the agent hooks the bridge's ports too, and splits what is still too long.
 - That a container's replies should be routed by their anycast source. The review showed hosts whose rules go by the container's. Marks from netfilter cannot be honoured.

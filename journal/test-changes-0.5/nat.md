@@ -12,5 +12,6 @@ These expected failures are now ordinary tests, with their bodies and their fire
 | `test_a_starting_agent_does_not_wait_to_write_its_mapped_ports` | `test_a_starting_agent_does_not_wait_to_write_its_targets` | The same pipe, in place of the file that is now written. |
 | `test_a_starting_agent_does_not_list_a_busy_hosts_nat` looked for a line in the log. | It does not. | The agent lists nothing now. The load and the exchanges are the same. |
 | `test_so_is_a_silent_container_in_another_zone_that_sees_its_player_masqueraded` | It also demands the fault, and its end. | It demands more. |
+| `kernel.many_flows` | A player that has rested throughout must also hear its server from the right source. | It demands more. |
 | `test_an_upgrade_removes_the_rules_and_routes_of_version_0_2_0` | Deleted with its code | An upgrade from 0.2.0 goes by 0.4.0, which removes them. |
 | `test_known_issue_a_plain_wildcard_socket_may_ignore_a_question`, `test_known_issue_so_is_one_that_reads_ahead_of_a_drop_rule_in_silence` | Deleted | Each was the second test of a limit. The guarantees name the one that stays. |

@@ -30,4 +30,11 @@ inline bool has_targets() {
   return host != nullptr && load_once(host->has_targets) != 0;
 }
 
+// While no agent runs, nobody is a player, and the host's other clients must not wait for one.
+inline bool has_agent() {
+  constexpr uint32_t kGoneAfterS = 7;
+  const HostState* host = state.find(0);
+  return host != nullptr && seconds_now() <= load_once(host->agent_at_s) + kGoneAfterS;
+}
+
 }  // namespace ff::bpf

@@ -44,9 +44,9 @@ inline void note_unclear(const PortKey& port, bool is_spread) {
   if (UnclearPort* last = unclear.find(0)) *last = {seconds_now(), port, is_spread};
 }
 
-// A container that restarts may get its old address back, but not three times in a minute.
+// A container that restarts may get its old address back, but not three times in a few seconds.
 inline void count_return(const PortKey& key, PortTarget& port, const Target& next) {
-  constexpr uint32_t kWithinS = 60;
+  constexpr uint32_t kWithinS = 4;
   constexpr uint16_t kMostReturns = 2;
   if (port.target.origin != Origin::kLearnt || next.origin != Origin::kLearnt) return;
   if (seconds_now() > port.anchored_at_s + kWithinS) {

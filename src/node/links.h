@@ -60,6 +60,8 @@ class AgentLink : public Link {
                                                      IsHeld /*is_held*/) {
     return packets;
   }
+  // Those that the kernel has learnt. A successor must not call this before it has taken over.
+  virtual void save_targets() {}
   virtual void name_targets(const NamedTargets& /*named*/) {}
   // The TCP connections whose server has vanished since the last call.
   virtual std::vector<Flow> take_lost_connections() { return {}; }

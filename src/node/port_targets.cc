@@ -23,7 +23,7 @@ void PortTargets::load() {
     index(port, target);
     ports_[port] = {target, records_++};
   }
-  ++changes_;
+  changes_ = 1;
 }
 
 void PortTargets::resume(std::span<const Flow> udp_flows, std::span<const KeptFlow> kept) {
@@ -189,7 +189,6 @@ void PortTargets::save(const bpf::PortKey& port, const bpf::Target& target) {
   }
   index(port, target);
   file_.put(entry->second.position, {port, target});
-  replacements_ += before.origin != Origin::kNone ? 1 : 0;
   ++changes_;
 }
 

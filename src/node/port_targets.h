@@ -45,8 +45,8 @@ class PortTargets {
   // These are for the thread that watches the network.
   void set_devices(const std::map<unsigned, Device>& devices);
   bool is_named(const bpf::PortKey& port) const { return named_for(port).has_value(); }
-  // How often a port has got a target, and how many of those have replaced another.
-  std::pair<uint64_t, uint64_t> changes() const { return {changes_, replacements_}; }
+  // It grows when a port gets a target. It is 1 once the file has been read, and 0 before that.
+  uint64_t changes() const { return changes_; }
 
  private:
   struct Record {
@@ -84,7 +84,6 @@ class PortTargets {
   size_t records_ = 0;
   absl::flat_hash_map<bpf::PortKey, absl::flat_hash_set<bpf::PortKey>> ports_by_server_;
   std::atomic<uint64_t> changes_ = 0;
-  std::atomic<uint64_t> replacements_ = 0;
   mutable std::mutex mutex_;  // For these addresses, and for changes to `named_`.
   absl::flat_hash_set<IpAddress> own_addresses_;
 };

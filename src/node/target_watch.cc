@@ -17,15 +17,14 @@ constexpr uint32_t kUnclearForS = 10;
 constexpr uint32_t kStrandedForMs = 100;
 constexpr auto kStrandedLifeMs = static_cast<uint32_t>(kLinger / 1ms);
 
-bool is_in_use(const bpf::FlowTarget& flow) {
-  return bpf::coarse_s() <= flow.used_at_s + (kUdpIdle + kMargin) / 1s;
-}
+bool is_in_use(uint32_t used_at_s) { return bpf::coarse_s() <= used_at_s + (kUdpIdle + kMargin) / 1s; }
 
 }  // namespace
 
 TargetWatch::TargetWatch(const Config& config, const BpfObject& programs)
     : port_targets_(programs.map<bpf::PortKey, bpf::PortTarget>("port_targets_map")),
       flow_targets_(programs.map<bpf::FlowKey, bpf::FlowTarget>("flow_targets_map")),
+      questions_(programs.map<bpf::FlowKey, bpf::Question>("questions_map")),
       doubted_(programs.map<IpAddress, bool>("vanished_map")),
       stranded_(programs.map<bpf::FlowKey, bpf::Stranded>("stranded_map")),
       unclear_(programs.map<uint32_t, bpf::UnclearPort>("unclear_map")),
@@ -56,21 +55,15 @@ std::vector<Flow> TargetWatch::look(const PortTargets& ports, const std::map<uns
 
 // A successor sees no change until it has taken over, and so writes nothing before that.
 void TargetWatch::list_servers(const PortTargets& ports, Time now) {
-  const std::pair<uint64_t, uint64_t> changes = ports.changes();
-  const bool lists_kept =
-      changes.second != changes_seen_.second ||
-      (changes.first != 0 && !kept_.empty() && now - kept_listed_at_ > kBetweenListsOfKept);
+  const uint64_t changes = ports.changes();
+  const bool lists_kept = changes > std::max<uint64_t>(changes_seen_, 1) ||
+                          (changes != 0 && !kept_.empty() && now - kept_listed_at_ > kBetweenListsOfKept);
   if (std::exchange(changes_seen_, changes) == changes && !lists_kept) return;
   absl::flat_hash_map<bpf::PortKey, bpf::Target> usual;
   for (const auto& [port, known] : port_targets_.all()) usual[port] = known.target;
   if (lists_kept) {
     kept_listed_at_ = now;
-    kept_.clear();
-    for (const auto& [flow, known] : flow_targets_.all()) {
-      if (is_in_use(known) && known.target != usual[{flow.end, flow.is_tcp}])
-        kept_.push_back({flow, known.target});
-    }
-    file_.replace(kept_);
+    list_kept(usual);
   }
   absl::flat_hash_map<IpAddress, Server> before = std::exchange(servers_, {});
   const auto add = [&](const bpf::Target& target) {
@@ -81,6 +74,22 @@ void TargetWatch::list_servers(const PortTargets& ports, Time now) {
   for (const auto& [port, target] : usual) add(target);
   for (const KeptFlow& flow : kept_) add(flow.target);
   for (const auto& [address, server] : before) doubted_.erase(address);
+}
+
+void TargetWatch::list_kept(const absl::flat_hash_map<bpf::PortKey, bpf::Target>& usual) {
+  std::vector<KeptFlow> kept;
+  const auto add_if_other = [&](const bpf::FlowKey& flow, const bpf::Target& target, uint32_t used_at_s) {
+    const auto port = usual.find({flow.end, flow.is_tcp});
+    if (port != usual.end() && port->second != target && is_in_use(used_at_s)) kept.push_back({flow, target});
+  };
+  // The UDP flows that had begun at the host's own server have no other record.
+  for (const auto& [peer, question] : questions_.all()) {
+    if (peer.is_tcp == 0 && !question.is_translated && peer.end.address == IpAddress{})
+      add_if_other({peer.client, question.asked}, {}, question.used_at_s);
+  }
+  for (const auto& [flow, known] : flow_targets_.all()) add_if_other(flow, known.target, known.used_at_s);
+  if (!kept.empty() || !kept_.empty()) file_.replace(kept);
+  kept_ = std::move(kept);
 }
 
 // One that has never answered may be unable to, so its silence counts only if Linux cannot find it either.
@@ -122,7 +131,8 @@ bool TargetWatch::has_vanished(const bpf::Target& target) const {
 void TargetWatch::find_lost_connections() {
   std::vector<Flow> lost;
   for (const auto& [flow, known] : flow_targets_.all()) {
-    if (flow.is_tcp != 0 && is_in_use(known) && has_vanished(known.target)) lost.push_back(flow_of(flow));
+    if (flow.is_tcp != 0 && is_in_use(known.used_at_s) && has_vanished(known.target))
+      lost.push_back(flow_of(flow));
   }
   const std::scoped_lock lock(mutex_);
   lost_.insert(lost_.end(), lost.begin(), lost.end());

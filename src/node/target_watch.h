@@ -37,6 +37,7 @@ class TargetWatch {
   };
 
   void list_servers(const PortTargets& ports, Time now);
+  void list_kept(const absl::flat_hash_map<bpf::PortKey, bpf::Target>& usual);
   void judge(const IpAddress& address, Server& server);
   void ask(const IpAddress& address, Server& server, const std::map<unsigned, Device>& devices, Time now);
   bool has_vanished(const bpf::Target& target) const;
@@ -45,13 +46,14 @@ class TargetWatch {
 
   BpfMap<bpf::PortKey, bpf::PortTarget> port_targets_;
   BpfMap<bpf::FlowKey, bpf::FlowTarget> flow_targets_;
+  BpfMap<bpf::FlowKey, bpf::Question> questions_;
   BpfMap<IpAddress, bool> doubted_;
   BpfMap<bpf::FlowKey, bpf::Stranded> stranded_;
   BpfMap<uint32_t, bpf::UnclearPort> unclear_;
   RecordFile<KeptFlow> file_;
   Netlink netlink_;
   std::optional<NeighbourCalls> calls_;
-  std::pair<uint64_t, uint64_t> changes_seen_{};
+  uint64_t changes_seen_ = 0;
   std::vector<KeptFlow> kept_ = file_.read();
   Time kept_listed_at_ = clock_now();  // A starting agent's players do not wait for the disk.
   absl::flat_hash_map<IpAddress, Server> servers_;

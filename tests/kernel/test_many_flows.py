@@ -45,6 +45,9 @@ def test_with_more_udp_flows_than_the_kernel_remembers_a_fresh_answer_has_the_ri
             each.setsockopt(socket.SOL_SOCKET, buffer_force, 1 << 22)
             each.bind(("", service[1] if each is server else 0))
             each.settimeout(1)
+        resting = stack.enter_context(lab.open(AF_INET, SOCK_DGRAM))
+        resting.sendto(b"join", service)
+        resting_at = server.recvfrom(10)[1]
         for player in [player for player in crowd for _ in range(3)] + crowd * 3:
             for source in from_each:
                 player.sendmsg([b"move"], source, 0, service)
@@ -53,5 +56,7 @@ def test_with_more_udp_flows_than_the_kernel_remembers_a_fresh_answer_has_the_ri
                 for data, peer in receive_round(server, player.getsockname()[1], len(from_each)):
                     server.sendto(data, peer)
                 sources.update(player.recvfrom(10)[1][0] for _ in from_each)
+        server.sendto(b"match found", resting_at)
+        assert resting.recvfrom(100) == (b"match found", service)
     assert set(sources) == {service[0]}
     assert sources.total() > 500_000

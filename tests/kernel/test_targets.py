@@ -265,6 +265,15 @@ def test_open_connections_stay_when_their_port_gets_another_target(lab: Lab) -> 
         talk_through_trouble(lab, sessions)
 
 
+def test_so_do_those_of_the_hosts_own_server_when_its_port_gets_one(lab: Lab) -> None:
+    with contextlib.ExitStack() as stack:
+        sessions = every_kind(stack, lab, 7317, HOST, 7317)
+        claim(lab, 7317, at(2))
+        sessions += every_kind(stack, lab, 7317)
+        time.sleep(0.5)
+        talk_through_trouble(lab, sessions)
+
+
 def test_a_udp_flow_follows_its_server_to_a_new_target_and_keeps_its_port(lab: Lab) -> None:
     claim(lab, 7308, at(2))
     with joined(lab, V4, UDP, 7308) as (player, first), listen(lab, V4, UDP, OTHER_BOX) as moved:
@@ -332,6 +341,31 @@ def test_a_published_ports_udp_flows_count_as_established(lab: Lab) -> None:
         talk(*ends)
         entries = shell(lab, "grep dport=7314 /proc/net/nf_conntrack")
         assert "UNREPLIED" not in entries
+
+
+def test_the_hosts_own_client_reaches_a_published_port_at_the_anycast_address(lab: Lab) -> None:
+    own = "type nat hook output priority -100; udp dport 7001 dnat to 172.17.0.2:7000;"
+    shell(lab, f"nft 'table ip hairpin {{ chain c {{ {own} }}; }}'")
+    try:
+        for place in ("client", HOST):
+            with lab.connect(V4, UDP, place=place, port=7001) as udp:
+                assert exchange(udp, b"hello") == b"hello"
+    finally:
+        shell(lab, "nft delete table ip hairpin")
+
+
+@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="journal/targets.md")
+def test_known_issue_a_containers_replies_follow_a_route_that_a_mark_has_chosen(lab: Lab) -> None:
+    marking = "type filter hook prerouting priority mangle; iifname docker0 meta mark set 9;"
+    script = f"""ip route add default via 198.18.0.1 table 9; ip rule add fwmark 9 table 9
+        ip route add 203.0.113.2 via 198.18.9.99; nft 'table ip marks {{ chain c {{ {marking} }}; }}'"""
+    shell(lab, script)
+    try:
+        with lab.connect(V4, UDP, port=7001) as udp:
+            udp.settimeout(1)
+            exchange(udp, b"hello")
+    finally:
+        shell(lab, "nft delete table ip marks; ip route delete 203.0.113.2; ip rule delete table 9")
 
 
 @both_kinds

@@ -1,0 +1,105 @@
+// Only a packet's delivery shows where the host's NAT has led it: at a container's device, or at the lookup
+// of a local socket. These steps learn the target there, and note what the client has asked.
+#pragma once
+
+#include <bit>
+
+#include "kernel/to_server.h"
+
+namespace ff::bpf {
+
+// For a packet that the host forwards, which its NAT may have led here. False if it must be dropped. Its
+// ticket lasts while it waits for a neighbour's address, but another filter may have overwritten that.
+[[gnu::noinline]] static inline bool delivering_away(__sk_buff* skb, Hand& hand) {
+  const SkbHeaders& packet = hand.packet;
+  const WatchedPacket* watch = watched.find(0);
+  if (watch == nullptr || (skb->ingress_ifindex == 0 && !has_targets()) || is_anycast(hand.sender) ||
+      !hand.has_ends || packet.is_error || (packet.is_tcp() && !is_syn(packet)) ||
+      is_anycast(packet.destination.address))
+    return true;
+  const Ticket* ticket = find_ticket(skb, hand, packet.source, packet.is_tcp());
+  const bool is_watched = watch->buffer != 0 && watch->kind < Watch::kDirect;
+  const bool is_in_hand = is_watched && watch->flow.client == packet.source;
+  if (is_in_hand && (watch->kind == Watch::kTurned || watch->kind == Watch::kTurnedSyn)) return true;
+  if (ticket == nullptr && is_watched && (kAsIs | watch->flow.end.port) == skb->tc_index &&
+      watch->flow.client.address != packet.source.address)
+    note_unclear({watch->flow.end, watch->flow.is_tcp}, false);
+  hand.peer.end = packet.destination;
+  const bool is_players = ticket != nullptr || is_in_hand;
+  if (!is_players && !is_known_server(hand.peer)) return true;
+  skb->tc_index = kSeen;
+  hand.flow = {packet.source, packet.destination, packet.is_tcp()};
+  if (is_players) hand.flow.end = ticket != nullptr ? ticket->asked : watch->flow.end;
+  if (note_question(hand.peer, hand.flow.end, is_players) == Noted::kTaken) return false;
+  if (is_players) learn(hand.flow, {skb->ifindex, packet.destination, Origin::kLearnt, false}, true);
+  return true;
+}
+
+// The host answers a packet that we have kept from a socket as if its port were closed.
+[[gnu::noinline]] static inline bool refuses_misled(const SkbHeaders& packet) {
+  WatchedPacket* in_hand = watched.find(0);
+  if (in_hand == nullptr || in_hand->kind != Watch::kMisled) return false;
+  in_hand->kind = Watch::kDirect;
+  return packet.destination.address == in_hand->flow.client.address &&
+         (packet.is_error || (packet.flags & tcp::kRst) != 0);
+}
+
+inline IpAddress address_of(const bpf_sk_lookup& lookup, const uint32_t& v4, const uint32_t (&v6)[4]) {
+  constexpr uint32_t kInet = 2;
+  const auto once = [](const uint32_t& word) { return *static_cast<const volatile uint32_t*>(&word); };
+  if (lookup.family == kInet) return IpAddress::v4(__builtin_bswap32(once(v4)));
+  return std::bit_cast<IpAddress>(std::array{once(v6[0]), once(v6[1]), once(v6[2]), once(v6[3])});
+}
+
+// The host's NAT has forgotten a flow whose target is local. If it has since seen the server's packet, it
+// gives the player's another port, and if it cannot take up the flow again, it leaves the destination.
+inline bool is_misled(const FlowKey& flow, const Endpoint& client, const Endpoint& server, bool is_first) {
+  FlowTarget* known = has_targets() ? find_flow_target(flow) : nullptr;
+  if (known == nullptr || known->target.origin != Origin::kLearnt || !known->target.is_local) return false;
+  if (server == known->target.server ? client == flow.client : is_first) return false;
+  known->is_mapped = 1;
+  return true;
+}
+
+// Returns the verdict on the socket lookup.
+inline int delivering_locally(bpf_sk_lookup* lookup) {
+  Hand* hand = hands.find(0);
+  WatchedPacket* packet = watched.find(0);
+  if (hand == nullptr || hand->is_asking || packet == nullptr) return SK_PASS;
+  const bool is_tcp = lookup->protocol == headers::kTcp;
+  const Endpoint client{address_of(*lookup, lookup->remote_ip4, lookup->remote_ip6),
+                        __builtin_bswap16(lookup->remote_port)};
+  const Target target{
+      .server = {address_of(*lookup, lookup->local_ip4, lookup->local_ip6),
+                 static_cast<uint16_t>(*static_cast<volatile uint32_t*>(&lookup->local_port))},
+      .origin = Origin::kLearnt,
+      .is_local = true};
+  const FlowKey& flow = packet->flow;
+  const bool is_in_hand =
+      packet->buffer != 0 && flow.client.address == client.address && flow.is_tcp == is_tcp;
+  hand->peer = peer_of(client, target.server, is_tcp, true);
+  if (!is_in_hand) {
+    // An ICMP error is looked up like the datagram that it quotes, so this overrules no note.
+    if ((!is_tcp || is_known_server(hand->peer)) && find_question(hand->peer) == nullptr)
+      note_question(hand->peer, target.server, false);
+    return SK_PASS;
+  }
+  if (packet->kind == Watch::kTurned || packet->kind == Watch::kTurnedSyn) return SK_PASS;
+  const bool is_first = !is_tcp || packet->kind == Watch::kSyn;
+  if (packet->kind != Watch::kDirect && is_misled(flow, client, target.server, is_first)) {
+    packet->kind = Watch::kMisled;
+    return SK_DROP;
+  }
+  if (!is_first) return SK_PASS;
+  const bool is_translated = target.server != flow.end;
+  Noted noted = Noted::kNew;
+  hand->peer.client = flow.client;
+  if (!is_tcp || is_translated || is_known_server(hand->peer))
+    noted = note_question(hand->peer, flow.end, is_translated);
+  static constexpr Target kOwn;
+  if (packet->kind != Watch::kDirect && client == flow.client && noted != Noted::kTaken)
+    learn(flow, is_translated ? target : kOwn, noted == Noted::kNew);
+  return SK_PASS;
+}
+
+}  // namespace ff::bpf

@@ -1,0 +1,197 @@
+// A client's packet may have to reach its server at another address or port than it has asked: a target's, or
+// that of a connected socket. These steps give it that destination, and note what it has asked.
+#pragma once
+
+#include "kernel/own_sockets.h"
+#include "kernel/targets.h"
+#include "kernel/watched_packets.h"
+
+namespace ff::bpf {
+
+// What a packet has asked, for when NAT has changed it.
+struct Ticket {
+  Endpoint asked;
+  uint16_t is_new;  // None of its flow's packets has been watched.
+};
+
+// By player and `tc_index`.
+BPF_MAP(tickets, FlowKey, Ticket, BPF_MAP_TYPE_LRU_HASH, 8 * kRecent);
+
+// A flow that had begun at the host's own server before its port got a target stays there.
+inline bool has_own_server(__sk_buff* skb, Hand& hand) {
+  const FlowKey& flow = hand.flow;
+  const int found = socket_state(skb, hand, flow.end);
+  if (flow.is_tcp != 0) return found != kNoSocket && found != BPF_TCP_LISTEN && found != BPF_TCP_TIME_WAIT;
+  hand.peer = peer_of(flow.client, flow.end, false, true);
+  const Question* question = find_question(hand.peer);
+  return found != kNoSocket && question != nullptr && !question->is_translated;
+}
+
+// Null if the host's NAT is to choose, which it does for a flow's first packet unless the agent has named a
+// target.
+inline FlowTarget* choose_target(__sk_buff* skb, Hand& hand, const Target& usual, bool is_syn) {
+  const FlowKey& flow = hand.flow;
+  const bool is_named = usual.origin > Origin::kLearnt;
+  FlowTarget* known = find_flow_target(flow);
+  // A claim's UDP flows have ended with it, so this is another.
+  if (known != nullptr && flow.is_tcp == 0 && known->target.origin == Origin::kClaim &&
+      usual.origin != Origin::kClaim) {
+    flow_targets.erase(flow);
+    known = nullptr;
+  }
+  if (known == nullptr) {
+    if (!is_named && flow.is_tcp == 0) return nullptr;
+    static constexpr Target kOwn;
+    const bool stays = is_syn ? !is_named : has_own_server(skb, hand);
+    if (stays && flow.is_tcp == 0) return nullptr;
+    return stays ? set_flow_target(flow, kOwn, false) : set_flow_target(flow, usual, true);
+  }
+  if (is_syn && !is_named) return nullptr;
+  if (!is_named || known->target.server == usual.server) return known;
+  // A UDP flow follows its server to a new address. A stray SYN moves no open connection.
+  if (flow.is_tcp == 0)
+    return known->target.origin == usual.origin ? set_flow_target(flow, usual, true) : known;
+  hand.peer = {flow.client, known->target.server, 1};
+  const Question* question = find_question(hand.peer);
+  return is_syn && (question == nullptr || !question->is_open) ? set_flow_target(flow, usual, true) : known;
+}
+
+// For a player's packet, whose ends are in `hand.flow`.
+[[gnu::noinline]] static inline void find_target(__sk_buff* skb, Hand& hand, bool is_syn, bool is_error) {
+  const FlowKey& flow = hand.flow;
+  const PortTarget* port = has_targets() ? port_targets.find({flow.end, flow.is_tcp}) : nullptr;
+  if (port == nullptr) return;
+  FlowTarget* known = choose_target(skb, hand, port->target, is_syn);
+  const Target& target = known != nullptr ? known->target : port->target;
+  const bool has_vanished = flow.is_tcp == 0 && vanished.find(target.server.address) != nullptr;
+  if (has_vanished && has_given_up(flow)) return flow_targets.erase(flow);
+  if (known == nullptr) return;
+  known->used_at_s = seconds_now();
+  if (target.origin == Origin::kNone) return;
+  // The host's NAT would lead it to the port's next server, and the target's address may be that one's too.
+  if (has_vanished && target.origin == Origin::kLearnt) return void(hand.turn.step = Step::kDrop);
+  hand.turn = {target.device, target.server, Step::kNone, target.is_local};
+  hand.has_target = true;
+  if (known->is_mapped == 0 && !(is_error && !target.is_local)) return;
+  // Netfilter would track one direction alone, or still has the flow as its own NAT has made it.
+  const bool is_learnt = target.origin == Origin::kLearnt;
+  hand.turn.step = is_learnt == target.is_local ? Step::kUntracked
+                   : is_learnt                  ? Step::kAround
+                                                : Step::kTracked;
+}
+
+[[gnu::noinline]] static inline void follow_connected_socket(__sk_buff* skb, Hand& hand) {
+  Turn& turn = hand.turn;
+  if (hand.flow.is_tcp != 0 || !turn.is_local || turn.step == Step::kDrop) return;
+  if (find_connected_socket(skb, hand) && turn.step == Step::kNone)
+    turn.step = hand.has_target ? Step::kUntracked : Step::kTracked;
+}
+
+inline Ticket* find_ticket(const __sk_buff* skb, Hand& hand, const Endpoint& player, uint16_t is_tcp) {
+  hand.peer = {player, {.port = static_cast<uint16_t>(skb->tc_index)}, is_tcp};
+  return tickets.find(hand.peer);
+}
+
+// Notes what a packet that we have turned has asked. Any other gets a ticket.
+[[gnu::noinline]] static inline void note_turn(__sk_buff* skb, Hand& hand, bool is_reset) {
+  const FlowKey& flow = hand.flow;
+  Turn& turn = hand.turn;
+  if (turn.step == Step::kDrop) return;
+  if (turn.step == Step::kNone) {
+    if (const Ticket* known = find_ticket(skb, hand, flow.client, flow.is_tcp);
+        !known || known->asked != flow.end)
+      tickets.put(hand.peer, {flow.end, true});
+    return;
+  }
+  hand.peer = peer_of(flow.client, turn.to, flow.is_tcp != 0, turn.is_local);
+  if (note_question(hand.peer, flow.end, hand.has_target) == Noted::kTaken)
+    return void(turn.step = Step::kDrop);
+  if (Question* question = is_reset ? questions.find(hand.peer) : nullptr) question->is_open = false;
+}
+
+// Gives a player's packet its server's address and port, if they are not those that it has asked.
+[[gnu::noinline]] static inline void turning(__sk_buff* skb, Hand& hand) {
+  const SkbHeaders& packet = hand.packet;
+  hand.turn = {.is_local = true};
+  hand.has_target = false;
+  if (hand.has_ends) {
+    hand.flow = {packet.source, packet.destination, packet.is_tcp()};
+    hand.turn.to = packet.destination;
+    skb->tc_index = kAsIs | packet.destination.port;
+    find_target(skb, hand, is_syn(packet), packet.is_error);
+    follow_connected_socket(skb, hand);
+    if (!packet.is_error && (!packet.is_tcp() || is_syn(packet) || hand.turn.step != Step::kNone))
+      note_turn(skb, hand, (packet.flags & tcp::kRst) != 0);
+  }
+  if (packet.is_fragment) share_turn(hand);
+  if (hand.turn.step == Step::kNone) return;
+  skb->tc_index = hand.turn.is_local ? kTurnedLocally : kTurnedAway;
+  apply_turn(skb, hand, false);
+}
+
+// A player's packet, at some device's ingress, goes on at the uplink's.
+[[gnu::noinline]] static inline int entering(__sk_buff* skb, const Hand& hand) {
+  const HostDevices* host = devices.find(0);
+  Skb packet(skb, hand.packet);
+  if (host == nullptr || hand.turn.step == Step::kDrop) return TC_ACT_SHOT;
+  const Uplink& uplink = packet.v4 ? host->v4 : host->v6;
+  if (!packet.address_to(uplink.hardware_address)) return TC_ACT_SHOT;
+  if (hand.turn.step == Step::kAround) return redirect_to_neighbour(hand.turn.device);
+  // Also from the uplink itself: only a redirect makes the packet forget what netfilter has made of its
+  // tunnel, as it does on a bridge.
+  skb->mark = hand.turn.step == Step::kUntracked ? kUntrackedMark : skb->mark;
+  return redirect(uplink.device, BPF_F_INGRESS);
+}
+
+inline bool is_players_packet(const __sk_buff* skb) {
+  return skb->tc_index >= kAsIs || skb->tc_index == kTurnedLocally || skb->tc_index == kTurnedAway;
+}
+
+// For a player's packet at the uplink's ingress.
+[[gnu::noinline]] static inline void watching(__sk_buff* skb, Hand& hand) {
+  const SkbHeaders& packet = hand.packet;
+  if (packet.is_later_fragment) return watch_later_fragment(skb, packet.source.address, packet.fragment_id);
+  if (!hand.has_ends || packet.is_error) return;
+  const bool is_turned = skb->tc_index < kAsIs;
+  hand.flow = {packet.source, packet.destination, packet.is_tcp()};
+  hand.peer = peer_of(packet.source, packet.destination, packet.is_tcp(), skb->tc_index != kTurnedAway);
+  Question* question = is_turned || !packet.is_tcp() ? find_question(hand.peer) : nullptr;
+  if (is_turned && question == nullptr) return;
+  if (is_turned) hand.flow.end = question->asked;
+  bool is_first = question != nullptr && std::exchange(question->is_new, false) && is_turned;
+  if (Ticket* ticket =
+          question == nullptr && !packet.is_tcp() ? find_ticket(skb, hand, packet.source, 0) : nullptr)
+    is_first = std::exchange(ticket->is_new, 0) != 0 && find_flow_target(hand.flow) == nullptr;
+  const Watch usual = is_turned ? Watch::kTurned : Watch::kAsIs;
+  const Watch kind = !is_syn(packet) ? usual : is_turned ? Watch::kTurnedSyn : Watch::kSyn;
+  watch(skb, hand.flow, kind, is_first && !packet.is_tcp(), packet.fragment_id);
+}
+
+// For a datagram to one of the host's own addresses. The server's socket may have got an anycast address from
+// the routing rule, and netfilter knows the flow by that.
+[[gnu::noinline]] static inline void following(__sk_buff* skb, Hand& hand) {
+  const SkbHeaders& packet = hand.packet;
+  hand.turn = {.is_local = true};
+  if (packet.protocol != headers::kUdp || packet.is_error) return;
+  if (hand.has_ends) {
+    hand.flow = {packet.source, packet.destination};
+    hand.peer = peer_of(packet.source, packet.destination, false, true);
+    watch(skb, hand.flow, Watch::kDirect, false, packet.fragment_id);
+    const Question* question = find_question(hand.peer);
+    if (question != nullptr && question->asked == packet.destination) {
+      hand.turn.to = {question->turns_to, packet.destination.port};
+      if ((has_agent() && !question->asks_several && question->turns_to != IpAddress{} &&
+           socket_state(skb, hand, hand.turn.to) != kNoSocket) ||
+          (find_connected_socket(skb, hand) && is_anycast(hand.turn.to.address)))
+        hand.turn.step = Step::kTracked;
+    }
+  } else {
+    watch_later_fragment(skb, packet.source.address, packet.fragment_id);
+  }
+  if (packet.is_fragment) share_turn(hand);
+  if (hand.turn.step == Step::kNone) return;
+  skb->tc_index = kSeen;
+  apply_turn(skb, hand, false);
+}
+
+}  // namespace ff::bpf
