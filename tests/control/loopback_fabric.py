@@ -141,6 +141,9 @@ class Fabric:
         self.kill(*self.processes)
         for server in self.servers.values():
             server.close()
+        for table in self.folder.glob("*-state/table"):
+            if table.is_symlink():  # Its agent has moved it to /dev/shm.
+                table.readlink().unlink(missing_ok=True)
 
     def run(self, *words, status=0):
         return flowfabric(*words, "--config", self.file("west-forwarder"), status=status)
