@@ -11,12 +11,13 @@ After 160 s the tombstone went, and a site with no news from etcd sent players t
 |---|---|
 | Keep the tombstone until every live site has read it | It cures only the first drill. A host that leaves with an empty table has no tombstone, and a site that is cut off is not live. |
 | Let a dead host return only on a positive word | A lagging site would never get one for a host that has really returned, and would reset its players. |
-| Have a lagging forwarder ask about each of its hosts | It is exact, but takes 150 datagrams a sweep for 30,000 hosts, and leaves the host alive until the answer. |
+| Only have a lagging forwarder ask about its hosts | It is exact, but takes 4 s for a site of 5,000, and leaves the host alive until the answer. |
 
-Chosen: an exception says `retired`, and its reader keeps that for good. Each forwarder remembers the last 4,096 hosts that have left its site, with or without a tombstone, for a site that comes into sight later.
+Chosen: an exception says `retired`, and its reader keeps the host dead until a monitor hears it. Each forwarder remembers the last 4,096 hosts that have left its site, with or without a tombstone, for a site that comes into sight later.
 Only the host's own site is believed, since a monitor elsewhere may follow a restored etcd. A lagging home also notes the UDP clients of such a host, as it does for one that it knows to be retired.
 
-**What is left.** A site must be cut off from before the retirement until the tombstone has gone, come back without etcd, and find all monitors of the host's site restarted. It then refuses the players that it sends to that host.
+That alone was thought to leave only a case of three faults. A model-labelled review found one of two: a site is dark until its hosts are forgotten, and comes back with processes that never knew them. The stale site then turned away 6 of 48 newcomers for good.
+So a lagging forwarder asks as well. The lists keep a host dead without a gap, and the questions catch whatever no monitor remembers.
 
 ## A host with no registration and no tombstone was dead
 
@@ -34,6 +35,7 @@ It declines for 300 s, counted like a flow's idle time. The header was full, so 
 A rebuild prefers a live host's list to the ledger, and lost those votes again: the very case in which no monitor can expose the copy. Such a host's list now says that it is doubted, and the home reads its ledger too.
 
 **What is left.** With the ledgers lost as well, nothing has a record of the flows (`KnownIssueARolledBackTable`). To refuse every unknown flow instead would close a fabric of containers for minutes at each full restart.
+The review also found that a vote names only the host, so a flow that comes back may reach another of its backends after a drain. To refuse those flows would refuse, after any restart in a container, every client that reuses a port.
 
 ## Tests
 

@@ -28,6 +28,14 @@ A home's listening survives the restarts of the shard's other homes, which begin
 Each host that `closed-tuples` names counts as a lapsed tombstone, and forgetting it takes its rows out of the key. The ledgers have the tuples, and without them the rebuild listens.
 A full list may have had no room for some host at all, so a ledger's UDP votes for a forgotten host go to a lapsed one while there is any.
 
+Measured with real sockets and etcd, in one run: 0.4.0 had forgotten a rebooted host and listed its 12 clients, which went on sending.
+
+| Then | Second servers | New TCP served | New UDP served |
+|---|--:|--:|--:|
+| 10 s after the upgrade | 0 | 8 of 8 | 8 of 8 |
+| 10 s after every agent restarted and every ledger was deleted | 0 | 8 of 8 | 0 of 8 |
+| 167 s after that loss | 0 | 8 of 8 | 8 of 8 |
+
 ## Cost
 
 A shard that loses most homes, their ledgers and their deposits beside a retired host refuses new UDP flows for 160 s. [The earlier entry](closed-tuples.md) rejected that, but a second server is worse than a refusal.

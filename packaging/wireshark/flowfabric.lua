@@ -91,6 +91,7 @@ local MESSAGES = {
   { "Sounding", "is_long is_answer onward third" },
   { "Claimed", "id owner claims" },
   { "ProbeHeard", "nonce sender:endpoint" },
+  { "Departed", "is_answer hosts:number*" },
 }
 -- Numbers of these types are written against the last one of the same type.
 local SERIES = { ballot = true, proposal = true, grant = true, vouch = true }

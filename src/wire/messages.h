@@ -403,6 +403,10 @@ struct Introduce {
   NodeInfo node;
   bool lives;  // As far as a forwarder knows: see fabric/common/missing_hosts.h.
 };
+struct Departed {  // Which of these hosts of yours have left? See fabric/home/stale_hosts.h.
+  bool is_answer;
+  std::vector<NodeId> hosts;
+};
 struct Enrol {  // From a new host to a forwarder: see fabric/gate/enrolment.h.
   uint64_t nonce;
 };
@@ -508,7 +512,7 @@ struct Exception {  // A node that is not simply alive and open.
   uint64_t closed;
   bool deaf;  // It speaks, and says that it hears nothing.
   bool weightless;
-  bool retired;  // It will never be alive again, though later lists may leave it out.
+  bool retired;  // It stays dead, though later lists may leave it out.
   bool echoes;   // Its kernel answers a monitor, which may never have heard its agent.
 
   bool operator==(const Exception&) const = default;
@@ -640,7 +644,7 @@ using All = mp_list<Data, Admit, Rejected, Query, Mine, Absent, NotMine, Fragmen
                     Confirmed, Deposit, DepositKept, NoPlace, Admitted, Place, Placed, Resident, Witness,
                     Witnessed, PortsUsed, PortsHeard, Changes, ChangesRead, Kept, NoWayBack, GetRoster,
                     Roster, Enrol, Enrolled, Bequest, Heir, Reach, Yield, Yielded, Told, Proven, IsProven,
-                    GetWaits, Waits, NamedData, ForPlayer, Sounding, Claimed, ProbeHeard>;
+                    GetWaits, Waits, NamedData, ForPlayer, Sounding, Claimed, ProbeHeard, Departed>;
 // The others are flow-table messages.
 using OnTunnel = mp_list<Data, Admit, Rejected, Query, Mine, Absent, NotMine, Fragment, Who, Introduce, Offer,
                          Moved, Owed, Returned, Verified, Confirmed, NoPlace, Admitted, Passed, PortsUsed,

@@ -8,7 +8,8 @@ namespace ff::lab::sim {
 namespace {
 
 struct StaleSite : Stage {
-  explicit StaleSite(size_t stale_sites = 1) : Stage(plan_with({1, 1, 1})) {
+  explicit StaleSite(size_t stale_sites = 1, size_t sites = 3)
+      : Stage(plan_with(std::vector<size_t>(sites, 1))) {
     for (SiteId site = 0; site < stale_sites; ++site) world.etcd.add_lag(site, 1h);
   }
 
@@ -78,6 +79,17 @@ TEST(DepartedHosts, AreDeadToASiteThatWasCutOffUntilTheyWereForgotten) {
   stage.run_for(1s);
   set_cuts(0);
   stage.run_for(2s);
+  stage.expect_it_to_stay_dead(3s);
+}
+
+// No process of that site has ever known them.
+TEST(DepartedHosts, StayDeadWhenTheirDarkSiteComesBack) {
+  StaleSite stage(/*stale_sites=*/1, /*sites=*/5);
+  stage.darken(2);
+  stage.run_for(kRetireAfter + kRetirementWait + 20s);
+  ASSERT_TRUE(stage.world.etcd.latest().retired.empty());
+  for (Process* process : stage.fleet.processes_of(2)) process->power_on();
+  stage.run_for(3s);
   stage.expect_it_to_stay_dead(3s);
 }
 

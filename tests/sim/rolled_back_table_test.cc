@@ -31,7 +31,28 @@ TEST(ARolledBackTable, LosesNoUdpFlowToARebuild) { EXPECT_EQ(flows_kept(/*with_l
 
 // No node has a record of those flows. In the twin the table is the latest, and they are new.
 TEST(KnownIssueARolledBackTable, LosesNoUdpFlowThoughTheLedgersAreLostToo) {
-  expect_known_issue("throws", [] { EXPECT_NO_THROW(flows_kept(/*with_ledgers=*/false)); });
+  expect_known_issue("belongs to", [] { EXPECT_NO_THROW(flows_kept(/*with_ledgers=*/false)); });
+}
+
+// Only the table knew which of the host's servers had each flow.
+TEST(KnownIssueARolledBackTable, KeepsEachFlowsBackendThoughOneHasBeenDrained) {
+  const auto play = [](bool drains) {
+    Plan plan = punctual_plan({1, 1, 1}, /*udp=*/1);
+    plan.backends_per_host = 2;
+    Steered stage(plan);
+    Host& host = stage.fleet.hosts.back();
+    host.copy_table();
+    stage.connect();
+    host.set_backend(0, 100, drains);
+    stage.run_for(500ms);
+    host.crash();
+    host.roll_table_back();
+    stage.kill_every_forwarder(0ms);
+    host.restart();
+    stage.run_for(5s);
+  };
+  play(/*drains=*/false);
+  expect_known_issue("belongs to", [&] { EXPECT_NO_THROW(play(/*drains=*/true)); });
 }
 
 }  // namespace
