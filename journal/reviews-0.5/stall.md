@@ -23,7 +23,7 @@ A model-labelled review, by a model that wrote none of this code.
 | An agent that runs for 1 ms in 120, with a TUN queue of 20 and 400 connections | None ended. With 0.4.0, 398 did. 13 TCP connections were still backing off 20 s later. |
 | A restart under limits of 100 and 50 millicores | None of 32 ended, but they waited 1.8 and 4.4 s. A handover took 0.3 s. |
 
-By reading: a `state_dir` on a disk used to outlast a cleared `/dev/shm`, as by logind's `RemoveIPC`. With the table moved there, the next restart loses the host's players. This was reported to the author.
+By reading: a `state_dir` on a disk used to outlast a cleared `/dev/shm`, as by logind's `RemoveIPC`. With the table moved there, the next restart loses the host's players. The author now leaves a login user's table on its disk; that was not run again.
 
 **Stays open,** and the manual says so: a stalled agent's clients are reset if its site also loses every forwarder for over a second.
 
