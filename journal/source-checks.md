@@ -27,10 +27,12 @@ The controls use `ForPlayer`, which existed, so a forwarder only answers probes 
 
 **Result.** In the same case nobody hangs: the 21 players who came in the first moments were refused after 3 s, and all later ones were served by the other hosts. A sound host sends one probe a second.
 
+**Still open.** A forwarder has an address of one family, so the other goes untested: `test_known_issue_a_check_of_the_other_family_is_found`. A check of TCP alone passes the probes too.
+
 ## A silent gateway
 
 Linux asks a gateway again only 20 to 50 s after its last confirmation. The agent could have it ask every second, but a router that limits ARP, or restarts its control plane while it forwards, would then lose its neighbour entry on every host within 4 s, and all UDP players with it.
 So an only gateway is probed just when replies seem lost, by the same two kinds of evidence: a client that resends acknowledged bytes, or probes that are no longer heard from either address.
 The verdict stays Linux's, after three probes a second apart. Resets therefore take 5 to 7 s, not 2: `test_known_issue_it_does_so_in_time` stays.
 
-**Tests.** `tests/fabric/reply_test_test.cc`, `tests/kernel/test_source_check.py`, and two on gateways in `tests/kernel/test_uplinks.py`.
+**Tests.** `tests/fabric/reply_test_test.cc`, `tests/kernel/test_source_check.py`, and two on gateways in `tests/kernel/test_gateways.py`.

@@ -12,6 +12,8 @@ A peering for that prefix moved the uplink to the peering's card, and a strict r
 | Try addresses until one matches a `/0` | My first design. On a host with a full table on one card and a default on another, one withdrawn prefix would still move the uplink. |
 | **A majority of eleven addresses** | No prefix up to a /8 moves more than one vote. It takes 88 netlink requests a check, in place of 8. |
 
+A model-labelled review then blocked or peered more than half of the addresses, and so closed a host or moved its uplink. A default route now wins if three addresses take it, and counts as present if one does.
+
 A host counts as having had a default route once nine addresses had routes, and as having lost it below six, so that one prefix cannot do both.
 A host whose routes reach most addresses with no `/0` now looks up each player, where before it hung those whose prefix was withdrawn.
 
@@ -32,10 +34,10 @@ A failed gateway is a fault only if lookups still choose it: all hosts of a rack
 
 My first test had a card for each gateway, and hid a second cause. With both on one card, the replies that pass through the agent left by the first gateway whatever its state, since the kernel's redirect takes a device and chooses the hop itself. The agent now names a sound gateway while another is silent.
 
-**Still open.** IPv6 has no such setting. Linux avoids a failed gateway only on a host that does not forward, and only until it asks that gateway again: `test_known_issue_so_is_one_of_ipv6`. Replacing the operator's route would cure it, and would fight any routing daemon.
+**Still open.** IPv6 has no such setting. Linux avoids a failed gateway only on a host that does not forward, and only until it asks that gateway again: `test_known_issue_so_is_one_of_ipv6`. Nor does a resilient group of next hops avoid one. Replacing the operator's route would cure it, and would fight any routing daemon.
 
 ## Filters ahead of the agent's
 
 The agent lists each way out's filters. The four links ahead of all filters go first to devices that have an earlier one. Where no link is to be had, the agent overtakes a filter of its own priority, and calls any other a fault.
 
-**Tests.** All six of `tests/kernel/test_routes.py` fail on 0.4.0. The rest are in `tests/kernel/test_uplinks.py`.
+**Tests.** All six of `tests/kernel/test_routes.py` fail on 0.4.0. The rest are in `test_uplinks.py` and `test_gateways.py` beside it.

@@ -1,6 +1,6 @@
 # Tests of a game host's routes and filters
 
-All are in `tests/kernel/test_uplinks.py`.
+All were in `tests/kernel/test_uplinks.py`. Those of gateways have moved to `test_gateways.py`, to keep each file well within its time limit.
 
 | Old test | New test | Why it is as strict |
 |---|---|---|

@@ -14,6 +14,8 @@ constexpr Samples kSamplesV6{0x20018003, 0x200300c0, 0x24004050, 0x24094040, 0x2
                              0x2804014c, 0x28061000, 0x2a01cb00, 0x2a028100, 0x2c0ff4c0};
 // A few such routes may stand for a default one: 2000::/3, or a VPN's two halves of IPv4.
 constexpr uint8_t kLongestDefault = 3;
+// A full table leaves fewer to a default route beside it, even with a prefix or two withdrawn.
+constexpr int kSamplesOfADefaultInUse = 3;
 
 IpAddress sample_address(bool v4, uint32_t bits) {
   if (v4) return IpAddress::v4(bits);
@@ -33,20 +35,23 @@ std::optional<UsualRoute> find_usual_route(Netlink& netlink, bool v4, const std:
     if (std::optional<FoundRoute> route = netlink.find_route(sample_address(v4, bits), from, forwarded_from))
       routes.push_back(std::move(*route));
   }
-  if (2 * routes.size() < samples.size()) return std::nullopt;
+  const auto is_default = [](const FoundRoute& route) { return route.to.bits == 0; };
+  const auto by_default = std::ranges::count_if(routes, is_default);
+  if (2 * routes.size() < samples.size() && by_default == 0) return std::nullopt;
   // Linux lists the hops of an IPv6 route from the one that it has chosen.
   const auto votes = [&](const FoundRoute& route) {
     return std::ranges::count_if(
         routes, [&](const FoundRoute& other) { return std::ranges::is_permutation(other.hops, route.hops); });
   };
-  UsualRoute usual{*std::ranges::max_element(routes, {}, votes)};
+  UsualRoute usual{by_default >= kSamplesOfADefaultInUse ? *std::ranges::find_if(routes, is_default)
+                                                         : *std::ranges::max_element(routes, {}, votes)};
   size_t wide = 0;
   for (const FoundRoute& route : routes) {
     wide += route.to.bits <= kLongestDefault ? 1 : 0;
     usual.has_default |= route.to.bits == 0;
     usual.hops_in_use.push_back(route.taken);
   }
-  usual.reaches_nearly_all = 4 * routes.size() > 3 * samples.size();
+  usual.reaches_nearly_all = by_default > 0 || 4 * routes.size() > 3 * samples.size();
   usual.has_default |= 4 * wide > 3 * samples.size();
   return usual;
 }

@@ -15,7 +15,8 @@ struct UsualRoute : FoundRoute {
   std::vector<NextHop> hops_in_use{};  // Those that Linux has chosen for some address.
 };
 
-// Nothing if most of the Internet has no route. The last two arguments are those of Netlink::find_route().
+// Nothing if most of the Internet has no route, and no default route is in sight. The last two arguments are
+// those of Netlink::find_route().
 std::optional<UsualRoute> find_usual_route(Netlink& netlink, bool v4,
                                            const std::optional<IpAddress>& from = {},
                                            unsigned forwarded_from = 0);

@@ -66,6 +66,12 @@ def wait_for_filter(lab: Lab, device: str) -> None:
     wait_until(lambda: shell(lab, HOST, f"tc filter show dev {device} egress"), "the agent's filter")
 
 
+def require_device_type(kind: str) -> None:
+    script = f"ip link add name a0 type veth; ip link add link a0 name b0 type {kind}"
+    if subprocess.run(["unshare", "--net", "sh", "-ec", script], capture_output=True).returncode != 0:
+        pytest.skip(f"this kernel has no module for `{kind}`")
+
+
 def add_setting(lab: Lab, line: str) -> None:
     """Under `[servers]`, for the next agent."""
     config = Path(lab.backend(1, 0)["config"])

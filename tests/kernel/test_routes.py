@@ -23,8 +23,8 @@ from one_host import (
     wait_for_filter,
 )
 
-# Each has an address that a node may look up, and no player.
-UNRELATED = ["0.0.0.0/5", "14.0.0.0/8", "2000::/16", "2001:8000::/19"]
+# They have no player, but most of the IPv4 addresses that a node looks up.
+UNRELATED = ["0.0.0.0/1", "153.0.0.0/8", "2000::/16", "2001:8000::/19"]
 
 
 @pytest.fixture

@@ -4,11 +4,12 @@ import contextlib
 import time
 from collections.abc import Iterator
 from pathlib import Path
-from socket import AF_INET, SOCK_DGRAM
+from socket import AF_INET, AF_INET6, SOCK_DGRAM
 
 import pytest
 from harness import Lab, wait_until
 from one_host import (
+    SilenceError,
     add_setting,
     assert_refused,
     assert_served,
@@ -18,6 +19,7 @@ from one_host import (
     one_host_lab,
     players,
     restart_agent,
+    served_or_refused,
     shell,
 )
 
@@ -68,6 +70,15 @@ def test_players_that_hear_the_host_keep_it_open_though_its_probes_are_filtered(
                 exchange(player)
             assert fault(lab) == ""
             time.sleep(0.1)
+
+
+@pytest.mark.xfail(strict=True, raises=SilenceError, reason="journal/source-checks.md")
+def test_known_issue_a_check_of_the_other_family_is_found(lab: Lab) -> None:
+    with firewall(lab, "router", "prerouting", f"ip6 saddr {lab.vips[AF_INET6]} drop"):
+        time.sleep(3)
+        with lab.connect(AF_INET6, SOCK_DGRAM) as udp, served_or_refused():
+            udp.settimeout(2)
+            exchange(udp)
 
 
 def test_the_test_can_be_turned_off(lab: Lab) -> None:

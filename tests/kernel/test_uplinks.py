@@ -3,7 +3,6 @@
 import contextlib
 import os
 import re
-import subprocess
 import time
 from collections.abc import Iterator
 from pathlib import Path
@@ -14,7 +13,6 @@ from containers import start_container
 from harness import SMALLEST_TOPOLOGY, Lab, assert_echoes, read_greeting, wait_until
 from one_host import (
     HOST,
-    SilenceError,
     add_second_card,
     add_setting,
     assert_refused,
@@ -23,6 +21,7 @@ from one_host import (
     fault,
     one_host_lab,
     players,
+    require_device_type,
     restart_agent,
     served_or_refused,
     shell,
@@ -47,12 +46,6 @@ def move_uplink(lab: Lab, script: str) -> None:
         ip route add default via 198.18.0.1; ip route replace default via fd00::1""",
     )
     shell(lab, "router", "ip neighbour flush dev sites")
-
-
-def require_device_type(kind: str) -> None:
-    script = f"ip link add name a0 type veth; ip link add link a0 name b0 type {kind}"
-    if subprocess.run(["unshare", "--net", "sh", "-ec", script], capture_output=True).returncode != 0:
-        pytest.skip(f"this kernel has no module for `{kind}`")
 
 
 def test_players_packets_pass_the_nat_of_a_host_on_a_bridge(lab: Lab) -> None:
@@ -206,142 +199,6 @@ def test_losing_the_ipv6_route_ends_only_the_ipv6_players(lab: Lab) -> None:
         exchange(udp4)
         with pytest.raises(ConnectionRefusedError):
             lab.connect(AF_INET6)
-
-
-def route_players_by_a_second_card(lab: Lab) -> None:
-    add_second_card(lab)
-    shell(lab, "router", "ip address add fd09::1/64 dev second nodad")
-    script = """ip address add 198.19.9.2/24 dev eth1; ip address add fd09::2/64 dev eth1 nodad
-        ip route replace default via 198.19.9.1; ip route replace default via fd09::1"""
-    shell(lab, HOST, script)
-    wait_for_filter(lab, "eth1")
-
-
-SILENT_GATEWAY = "ip link set second address 02:00:00:00:09:09 arp off; ip address flush dev second"
-
-
-def shorten_waits_for_neighbours(lab: Lab) -> None:
-    for family in ("ipv4", "ipv6"):
-        timers = ["base_reachable_time_ms=300", "delay_first_probe_time=0", "retrans_time_ms=200"]
-        shell(lab, HOST, "sysctl -q " + " ".join(f"net.{family}.neigh.eth1.{timer}" for timer in timers))
-    shell(lab, HOST, "ip neighbour flush dev eth1")
-
-
-@pytest.mark.parametrize("gateway", ["198.19.9.1", "inet6 fd09::1"], ids=["plain", "ipv6-next-hop"])
-def test_a_host_whose_gateway_fails_closes_and_resets_its_players(lab: Lab, gateway: str) -> None:
-    route_players_by_a_second_card(lab)
-    shell(lab, HOST, f"ip -4 route replace default via {gateway}")
-    shorten_waits_for_neighbours(lab)
-    with players(lab) as sockets:
-        shell(lab, "router", SILENT_GATEWAY)
-        for player in sockets:
-            with pytest.raises((ConnectionResetError, ConnectionRefusedError)):
-                for _ in range(80):
-                    player.send(b"move")
-                    time.sleep(0.1)
-    assert "does not answer" in fault(lab)
-    script = """ip link set second arp on
-        ip address add 198.19.9.1/24 dev second; ip address add fd09::1/64 dev second nodad"""
-    shell(lab, "router", script)
-    wait_until(lambda: fault(lab) == "", "the fault ends")
-    assert_served(lab, [AF_INET])
-
-
-SECOND_GATEWAY = {
-    "two-cards": "ip route replace default nexthop via 198.19.9.1 nexthop via 198.18.0.1",
-    "one-card": "ip route replace default nexthop via 198.19.9.1 nexthop via 198.19.9.3",
-    "objects": """ip nexthop add id 1 via 198.19.9.1 dev eth1; ip nexthop add id 2 via 198.18.0.1 dev eth0
-        ip nexthop add id 3 group 1/2; ip route replace default nhid 3""",
-}
-
-
-@pytest.mark.parametrize("way", SECOND_GATEWAY)
-def test_a_silent_gateway_is_gone_round_beside_a_sound_one(lab: Lab, way: str) -> None:
-    """Each of 24 flows of either protocol has an even chance of either gateway."""
-    require_device_type("macvlan")
-    route_players_by_a_second_card(lab)
-    spare = "ip link add link second spare up type macvlan; ip address add 198.19.9.3/32 dev spare"
-    shell(lab, "router", f"sysctl -q net.ipv4.conf.all.arp_ignore=1; {spare}")
-    script = f"""sysctl -q net.ipv4.fib_multipath_hash_policy=1 net.ipv4.fib_multipath_use_neigh=0
-        ip -6 route replace default via fd00::1; {SECOND_GATEWAY[way]}"""
-    shell(lab, HOST, script)
-    with contextlib.ExitStack() as stack:
-        pairs = [stack.enter_context(players(lab, families=[AF_INET])) for _ in range(24)]
-        shell(lab, "router", SILENT_GATEWAY)
-        failed = "ip neighbour show 198.19.9.1 nud failed nud incomplete"
-        wait_until(lambda: shell(lab, HOST, failed), "Linux gives that gateway up", patience_s=6)
-        time.sleep(0.5)
-        for tcp, udp in pairs:
-            exchange(tcp)
-            exchange(udp)
-    assert fault(lab) == ""
-    assert_served(lab, [AF_INET])
-
-
-@pytest.mark.xfail(strict=True, raises=SilenceError, reason="journal/the-usual-route.md")
-def test_known_issue_so_is_one_of_ipv6(lab: Lab) -> None:
-    route_players_by_a_second_card(lab)
-    script = """sysctl -q net.ipv6.fib_multipath_hash_policy=1 net.ipv6.conf.all.forwarding=1
-        ip route replace default via 198.18.0.1
-        ip -6 route replace default nexthop via fd09::1 nexthop via fd00::1"""
-    shell(lab, HOST, script)
-    with contextlib.ExitStack() as stack:
-        flows = [stack.enter_context(players(lab, families=[AF_INET6]))[1] for _ in range(24)]
-        shell(lab, "router", SILENT_GATEWAY)
-        wait_until(lambda: "fd09::1 does not answer" in fault(lab), "the host closes", patience_s=10)
-        for udp in flows:
-            udp.settimeout(2)
-            with served_or_refused():
-                exchange(udp)
-
-
-def test_a_client_that_resends_has_a_silent_gateway_found_in_seconds(lab: Lab) -> None:
-    """With its usual timers, Linux alone would not ask that gateway for 20 s."""
-    route_players_by_a_second_card(lab)
-    with players(lab, families=[AF_INET]) as (tcp, udp):
-        shell(lab, "router", SILENT_GATEWAY)
-        tcp.settimeout(8)
-        with pytest.raises(ConnectionResetError):
-            exchange(tcp)
-        with pytest.raises(ConnectionRefusedError):
-            udp.recv(1)
-    assert "does not answer" in fault(lab)
-
-
-def test_a_gateway_that_only_stops_answering_arp_keeps_its_players(lab: Lab) -> None:
-    route_players_by_a_second_card(lab)
-    with players(lab, families=[AF_INET]) as (_, udp):
-        shell(lab, "router", "sysctl -q net.ipv4.conf.second.arp_ignore=8")
-        for _ in range(60):
-            exchange(udp)
-            time.sleep(0.1)
-    assert fault(lab) == ""
-
-
-@pytest.mark.xfail(strict=True, raises=SilenceError, reason="journal/no-way-back.md")
-def test_known_issue_it_does_so_in_time(lab: Lab) -> None:
-    route_players_by_a_second_card(lab)
-    with players(lab, families=[AF_INET]) as (tcp, _):
-        shell(lab, "router", SILENT_GATEWAY)
-        tcp.settimeout(2)
-        with served_or_refused(), pytest.raises(ConnectionResetError):
-            exchange(tcp)
-
-
-def test_a_host_whose_players_card_loses_carrier_closes_and_resets_them(lab: Lab) -> None:
-    route_players_by_a_second_card(lab)
-    with players(lab) as sockets:
-        shell(lab, "router", "ip link set second down")
-        lost_at = time.monotonic()
-        for player in sockets:
-            player.settimeout(3)
-            with pytest.raises((ConnectionResetError, ConnectionRefusedError)):
-                player.recv(1)
-        assert time.monotonic() - lost_at <= 2
-    assert "eth1 has no carrier" in fault(lab)
-    shell(lab, "router", "ip link set second up")
-    wait_until(lambda: fault(lab) == "", "the fault ends")
-    assert_served(lab, [AF_INET])
 
 
 def test_a_host_with_only_a_route_to_some_players_serves_them_and_refuses_the_others(lab: Lab) -> None:
