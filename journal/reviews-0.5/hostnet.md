@@ -22,4 +22,4 @@ The host that forwards demands the same only once `servers.uplink` is set, as th
 | Blackholes over half of IPv4, beside a default route that reaches the players | **Refuses:** the host closed until its agent restarted. Open connections went on. |
 | Routes by a second card for seven of the eleven sampled networks, with a strict reverse-path filter | **Resets** all 16 IPv4 players, with no fault. The uplink moved to that card. |
 
-The finds went to the author. Filters ahead of the agent's were only read, and not tried.
+The author mended the last two finds, with a test for each, and listed the hangs as known issues. Filters ahead of the agent's were only read, and not tried.

@@ -8,11 +8,11 @@ I read the programs, the agent's side and every changed test. I then ran cases o
 |---|---|---|
 | A container goes, and within a second another gets its address and inner port under another published port. | **Wrong server:** all 6 of the first one's UDP players reached the second. | Mended. It holds with gaps of 50 and 600 ms. |
 | A routing rule for the containers' addresses chooses their way out. | Every player hung, with no fault. | Mended. |
-| A netfilter mark chooses it. | Every player hung, with no fault. | Open. The manual and the changelog say so. |
+| A netfilter mark chooses it. | Every player hung, with no fault. | Open, as a known issue. |
 | The agent is stopped, and a wildcard server writes to a new peer that is no player. | Lost for 7 s, and for good once the TUN device was deleted. | The second part is mended. |
 | A drop rule is added to the `forward` chain. | It stops a container's UDP players, but no open TCP connection. | Open. The manual says so. |
-| A connected UDP client on the host asks the anycast address at a published port. | No answer. | Reported. |
-| A port is published seven times in a minute, in turn to two containers. | It counts as spread, and the whole host closes for 10 s. | Reported. |
+| A connected UDP client on the host asks the anycast address at a published port. | No answer. | Mended. |
+| A port is published seven times in a minute, in turn to two containers. | It counts as spread, and the whole host closes for 10 s. | Mended: it now takes three returns in four seconds. A change every 1.5 s holds. |
 
 ## What held
 
@@ -25,8 +25,8 @@ I read the programs, the agent's side and every changed test. I then ran cases o
 
 ## The changed tests
 
-They are as strict, with three exceptions. A server at a new address is no longer heard before its player sends, as the list of changes says. NAT that masquerades players now closes the host.
-By reading, `test_a_starting_agent_does_not_wait_to_write_its_targets` never makes the agent open its pipe.
+They are as strict, with two exceptions. A server at a new address is no longer heard before its player sends, as the list of changes says. NAT that masquerades players now closes the host.
+I doubted `test_a_starting_agent_does_not_wait_to_write_its_targets`, since no start now opens its pipe. Its author saw it fail on a version that did.
 
 ## Not run
 
