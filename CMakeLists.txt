@@ -42,7 +42,7 @@ add_layer(ff_core FOLDERS src/packet src/hashing src/membership src/wire src/tab
 target_include_directories(ff_core PUBLIC src)
 target_precompile_headers(ff_core PRIVATE ${common_headers})
 # The experiments link their own versions in place of these.
-set_source_files_properties(src/fabric/agent.cc src/fabric/forwarder.cc src/fabric/home/rounds.cc
+set_source_files_properties(src/fabric/agent.cc src/fabric/forwarder.cc src/fabric/connection/rounds.cc
                             PROPERTIES SKIP_UNITY_BUILD_INCLUSION ON)
 
 add_layer(ff_io FOLDERS src/io
@@ -54,7 +54,7 @@ add_layer(ff_control FOLDERS src/control
 target_precompile_headers(ff_control PRIVATE ${common_headers} <nlohmann/json.hpp> <spdlog/spdlog.h>)
 target_compile_definitions(ff_control PRIVATE FLOWFABRIC_VERSION="${PROJECT_VERSION}")
 
-add_layer(ff_node FOLDERS src/node
+add_layer(ff_node FOLDERS src/state src/host src/node
           USES ff_control PkgConfig::systemd)
 add_bpf_object(ff_node src/kernel/drops.cc)
 add_bpf_object(ff_node src/kernel/firewall_test.cc)

@@ -3,7 +3,7 @@
 #include "bench/callers.h"
 #include "bench/cluster.h"
 #include "bench/measure.h"
-#include "fabric/timing.h"
+#include "fabric/base/timing.h"
 #include "io/clock.h"
 #include "lab/fleet/machine.h"
 #include "wire/channel.h"

@@ -1,6 +1,6 @@
 #include "bench/callers.h"
 
-#include "fabric/settings.h"
+#include "fabric/base/settings.h"
 #include "io/clock.h"
 
 namespace ff::bench {

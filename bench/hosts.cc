@@ -1,6 +1,6 @@
 #include "bench/hosts.h"
 
-#include "fabric/common/clocks.h"
+#include "fabric/base/clocks.h"
 
 namespace ff::bench {
 namespace {

@@ -2,7 +2,7 @@
 
 #include "bench/measure.h"
 #include "control/config/key_file.h"
-#include "fabric/timing.h"
+#include "fabric/base/timing.h"
 
 namespace ff::bench {
 namespace {

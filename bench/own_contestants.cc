@@ -2,7 +2,7 @@
 #include "bench/contestants.h"
 #include "bench/measure.h"
 #include "bench/trials.h"
-#include "fabric/timing.h"
+#include "fabric/base/timing.h"
 #include "io/clock.h"
 
 namespace ff::bench {

@@ -2,7 +2,7 @@
 
 #include "bench/measure.h"
 #include "bench/rig.h"
-#include "fabric/timing.h"
+#include "fabric/base/timing.h"
 #include "io/clock.h"
 #include "io/frames.h"
 

@@ -13,7 +13,7 @@ endforeach()
 
 # add_round(NAME PATCH...): the product, with patches from wait_at_connect/ applied to a copy of rounds.cc.
 function(add_round name)
-  set(original ${PROJECT_SOURCE_DIR}/src/fabric/home/rounds.cc)
+  set(original ${PROJECT_SOURCE_DIR}/src/fabric/connection/rounds.cc)
   list(TRANSFORM ARGN REPLACE ".+" "${CMAKE_CURRENT_SOURCE_DIR}/wait_at_connect/\\0.patch")
   add_custom_command(OUTPUT ${name}.cc DEPENDS ${original} ${ARGN}
                      COMMAND cp ${original} ${name}.cc

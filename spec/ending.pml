@@ -1,5 +1,5 @@
 /*
- * How an ingress ends a connection: the decision of src/fabric/ending/decision.cc.
+ * How an ingress ends a connection: the decision of src/fabric/lookup/decision.cc.
  *
  * PROOF=ANSWERS checks GONE and DEAD, which rest on what homes and hosts say while connections open and close.
  * PROOF=CUT checks CUT, which rests on time and ends only TCP. The error is to end a connection that could have gone on.

@@ -1,4 +1,4 @@
-/* One slot of the table that an agent shares with the kernel (src/fabric/gate/lent_hold.h). A forwarder's routes
+/* One slot of the table that an agent shares with the kernel (src/fabric/offload/lent_hold.h). A forwarder's routes
  * use the same slots, with no number.
  *
  * Programs on LENDING cores take packets of hold 1, each step on its own. The agent lends that hold, takes it

@@ -1,4 +1,4 @@
-/* A route that a forwarder lends to the kernel (src/fabric/ingress/lent_route.h), and its host's place.
+/* A route that a forwarder lends to the kernel (src/fabric/offload/lent_route.h), and its host's place.
  *
  * A program takes packets of the route's flow, each step on its own. The forwarder takes turns,
  * takes the route back, and gives the place to host 2; or it stops at any step, and time goes on. Host 1 may fall

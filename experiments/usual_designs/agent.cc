@@ -1,9 +1,9 @@
 // Takes the place of the product's Agent: the same heartbeats, and no gate. It delivers whatever it gets.
 #include "fabric/agent.h"
 
-#include "fabric/common/claims_read.h"
-#include "fabric/gate/backends.h"
-#include "fabric/liveness/member.h"
+#include "fabric/cluster/member.h"
+#include "fabric/placement/backends.h"
+#include "fabric/placement/claims_read.h"
 #include "packet/parse.h"
 
 namespace ff {
@@ -64,12 +64,12 @@ void Agent::on_lost_resets() {}
 void Agent::on_vanished_server(const Flow& /*flow*/) {}
 void Agent::on_overload() {}
 
-void Agent::set_cluster_keys(const std::vector<ClusterKey>& keys) { parts_->node.post.set_keys(keys); }
+void Agent::set_cluster_keys(const std::vector<ClusterKey>& keys) { parts_->node.transport.set_keys(keys); }
 
 void Agent::on_datagrams(std::span<const Bytes> datagrams, Time now) {
   parts_->node.clocks.advance(now);
   for (const Bytes datagram : datagrams) {
-    if (const std::optional<Letter> letter = parts_->node.post.open(datagram))
+    if (const std::optional<Letter> letter = parts_->node.transport.open(datagram))
       parts_->node.read(*letter, *parts_);
   }
 }
@@ -87,18 +87,18 @@ void Agent::on_membership(std::shared_ptr<const Membership> membership, Time now
   Node& node = parts_->node;
   node.clocks.advance(now);
   if (membership->revision < registered_at(node.self.id)) return;
-  node.post.flush_all();
+  node.transport.flush_all();
   node.peers.on_membership(std::move(membership));
 }
 
 Time Agent::tick(Time now) {
   parts_->node.clocks.advance(now);
   if (parts_->member.beat_due()) parts_->member.beat({.closed = parts_->backends.closed()});
-  return std::min(parts_->member.next_beat(), parts_->node.post.flush());
+  return std::min(parts_->member.next_beat(), parts_->node.transport.flush());
 }
 
 // NOLINTNEXTLINE(readability-convert-member-functions-to-static): the product's interface.
-void Agent::carry(Archive& /*archive*/) { throw std::runtime_error("this design cannot hand over"); }
+void Agent::serialize(Archive& /*archive*/) { throw std::runtime_error("this design cannot hand over"); }
 
 // NOLINTNEXTLINE(readability-convert-member-functions-to-static): the product's interface.
 bool Agent::beat_if_late(Time /*now*/) { return false; }

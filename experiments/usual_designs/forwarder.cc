@@ -4,10 +4,10 @@
 #include <absl/container/flat_hash_set.h>
 
 #include "experiments/usual_designs/steerer.h"
-#include "fabric/common/epochs.h"
-#include "fabric/liveness/member.h"
-#include "fabric/liveness/monitor.h"
-#include "fabric/liveness/steward.h"
+#include "fabric/cluster/member.h"
+#include "fabric/cluster/monitor.h"
+#include "fabric/cluster/steward.h"
+#include "fabric/peers/epochs.h"
 
 namespace ff {
 
@@ -26,7 +26,7 @@ struct Forwarder::Parts {
   void on(Peer& /*from*/, const msg::Introduce& introduce) { node.peers.learn(introduce.node, true); }
   void on(Peer& from, const msg::Who& who) {
     const Peer* known = node.peers.find(who.node);
-    if (known != nullptr && known->introduced) node.post.send(from, msg::Introduce{known->info});
+    if (known != nullptr && known->introduced) node.transport.send(from, msg::Introduce{known->info});
   }
 
   const std::vector<ForwarderRecord>& neighbours() const {
@@ -65,7 +65,7 @@ void Forwarder::send_urgent() {}
 void Forwarder::on_datagrams(std::span<const Bytes> datagrams, Time now) {
   parts_->node.clocks.advance(now);
   for (const Bytes datagram : datagrams) {
-    if (const std::optional<Letter> letter = parts_->node.post.open(datagram))
+    if (const std::optional<Letter> letter = parts_->node.transport.open(datagram))
       parts_->node.read(*letter, *parts_);
   }
 }
@@ -73,7 +73,7 @@ void Forwarder::on_datagrams(std::span<const Bytes> datagrams, Time now) {
 void Forwarder::on_membership(std::shared_ptr<const Membership> membership, Time now) {
   Node& node = parts_->node;
   node.clocks.advance(now);
-  node.post.flush_all();
+  node.transport.flush_all();
   node.peers.on_membership(std::move(membership));
   parts_->seats.on_membership(*node.peers.membership());
   for (const ForwarderRecord& neighbour : parts_->neighbours()) {
@@ -91,9 +91,9 @@ Time Forwarder::tick(Time now) {
   }
   Time due =
       std::min({parts.member.next_beat(), parts.monitor.tick(), parts.steward.tick(), parts.steerer.tick()});
-  for (; const std::optional<Letter> letter = parts.node.post.take_own(); due = now)
+  for (; const std::optional<Letter> letter = parts.node.transport.take_own(); due = now)
     parts.node.read(*letter, parts);
-  return std::min(due, parts.node.post.flush());
+  return std::min(due, parts.node.transport.flush());
 }
 
 void Forwarder::inherit(const Legacy& /*legacy*/) {}
@@ -111,7 +111,9 @@ void Forwarder::leave() {}
 // NOLINTNEXTLINE(readability-convert-member-functions-to-static): the product's interface.
 bool Forwarder::has_left() const { return true; }
 
-void Forwarder::set_cluster_keys(const std::vector<ClusterKey>& keys) { parts_->node.post.set_keys(keys); }
+void Forwarder::set_cluster_keys(const std::vector<ClusterKey>& keys) {
+  parts_->node.transport.set_keys(keys);
+}
 
 // NOLINTNEXTLINE(readability-convert-member-functions-to-static): the product's interface.
 bool Forwarder::save_slice(Archive& /*archive*/, Revision /*known*/) {

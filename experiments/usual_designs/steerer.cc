@@ -17,7 +17,7 @@ template <typename Message>
 void Steerer::copy_within_site(Message message) {
   if (!std::exchange(message.spread, false)) return;
   for (const ForwarderRecord& forwarder : *node_.peers.membership()->sites[node_.self.site].forwarders) {
-    if (forwarder.node.id != node_.self.id) node_.post.send(forwarder.node.id, message);
+    if (forwarder.node.id != node_.self.id) node_.transport.send(forwarder.node.id, message);
   }
 }
 
@@ -48,7 +48,7 @@ void Steerer::on_packet(Bytes bytes) {
   if (entry == nullptr) return;
 
   const NodeId host = entry->host;
-  node_.post.send(host, msg::Data{HoldId::kNone, packet.bytes});
+  node_.transport.send(host, msg::Data{HoldId::kNone, packet.bytes});
   node_.counters.add(Counter::kTunnelled);
   // An entry that was guessed in mid-connection is not copied, so it never spoils a right one.
   if (packet.is_syn()) {
@@ -97,8 +97,8 @@ void Steerer::on_new_neighbour(NodeId neighbour) {
   if (!kCopiesEntries) return;
   for (uint32_t shard = 0; shard < node_.settings.shards; ++shard) {
     table_.scan(static_cast<ShardId>(shard), [&](const auto& flow, const Entry& entry) {
-      node_.post.send(neighbour, msg::Routed{flow.unpack(), {entry.host}});
-      if (entry.expires_s != 0) node_.post.send(neighbour, msg::Release{flow.unpack(), entry.host});
+      node_.transport.send(neighbour, msg::Routed{flow.unpack(), {entry.host}});
+      if (entry.expires_s != 0) node_.transport.send(neighbour, msg::Release{flow.unpack(), entry.host});
     });
   }
 }

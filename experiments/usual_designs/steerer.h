@@ -1,7 +1,7 @@
 // The usual way to steer: follow the forwarder's own table, and hash on a miss.
 #pragma once
 
-#include "fabric/home/seats.h"
+#include "fabric/cluster/seats.h"
 #include "packet/parse.h"
 #include "table/flow_table.h"
 #include "table/pacing.h"

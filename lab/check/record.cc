@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "fabric/settings.h"
+#include "fabric/base/settings.h"
 
 namespace ff::lab {
 namespace {

@@ -5,7 +5,7 @@
 
 #include <numeric>
 
-#include "fabric/counters.h"
+#include "fabric/base/counters.h"
 
 namespace ff::lab {
 namespace {

@@ -1,7 +1,7 @@
 // A machine that runs the product's Forwarder.
 #pragma once
 
-#include "fabric/startup_forwarder.h"
+#include "fabric/startup/startup_forwarder.h"
 #include "lab/sim/ledger_memory.h"
 #include "lab/sim/process.h"
 

@@ -64,10 +64,10 @@ void Host::start_agent() {
 void Host::hand_over() {
   feed([this] {
     Archive saving;
-    agent_->carry(saving);
+    agent_->serialize(saving);
     start_agent();
     Archive loading(saving.saved());
-    agent_->carry(loading);
+    agent_->serialize(loading);
     on_membership(world_.etcd.view(node_.site));
   });
 }

@@ -4,7 +4,7 @@
 #include <cstdlib>
 #include <memory>
 
-#include "fabric/ports.h"
+#include "fabric/base/ports.h"
 
 namespace ff::lab::sim {
 

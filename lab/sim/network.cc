@@ -57,9 +57,9 @@ void Network::send(const NodeInfo& sender, const Endpoint& to, Bytes datagram) {
 
 void Network::cross(const NodeInfo& sender, const Address& to, Bytes datagram) {
   const SiteId from = sender.site;
-  const bool is_sounding = datagram[kChannelOffset] == static_cast<uint8_t>(Channel::kLiveness) &&
-                           (body_of(datagram).empty() || msg::begins_with<msg::Sounding>(body_of(datagram)));
-  Random& random = timeline_.random(is_sounding ? Chance::kSoundings : Chance::kLinks);
+  const bool is_mtu_probe = datagram[kChannelOffset] == static_cast<uint8_t>(Channel::kLiveness) &&
+                            (body_of(datagram).empty() || msg::begins_with<msg::MtuProbe>(body_of(datagram)));
+  Random& random = timeline_.random(is_mtu_probe ? Chance::kMtuProbes : Chance::kLinks);
   const Link& way = link(from, to.site);
   if (way.cuts > 0 || datagram.size() > way.largest ||
       random.chance(weather_.loss + way.loss_percent / 100.0))

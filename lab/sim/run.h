@@ -4,7 +4,7 @@
 #include <algorithm>
 #include <ostream>
 
-#include "fabric/counters.h"
+#include "fabric/base/counters.h"
 #include "lab/sim/check_safety.h"
 
 namespace ff::lab::sim {

@@ -1,7 +1,7 @@
 // What all the actors of one run share.
 #pragma once
 
-#include "fabric/counters.h"
+#include "fabric/base/counters.h"
 #include "lab/sim/check_safety.h"
 #include "lab/sim/etcd.h"
 #include "lab/sim/isns.h"

@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <memory>
 
-#include "fabric/status.h"
+#include "fabric/base/status.h"
 #include "lab/check/record.h"
 #include "lab/traffic/bands.h"
 #include "lab/traffic/draws.h"

@@ -88,7 +88,7 @@ local MESSAGES = {
   { "Waits", "asked waits:Wait*" },
   { "NamedData", "hold packet:packet name:DatagramName" },
   { "ForPlayer", "flow:flow packet:packet" },
-  { "Sounding", "is_long is_answer onward third" },
+  { "MtuProbe", "is_long is_answer onward third" },
   { "Claimed", "id owner claims" },
   { "ProbeHeard", "nonce sender:endpoint" },
   { "Departed", "is_answer hosts:number*" },

@@ -4,7 +4,7 @@
 #include <memory>
 
 #include "control/config/config.h"
-#include "fabric/status.h"
+#include "fabric/base/status.h"
 #include "io/inheritance.h"
 
 namespace ff {

@@ -9,7 +9,7 @@
 #include "control/claim_book.h"
 #include "control/health_check.h"
 #include "control/registry/registry.h"
-#include "fabric/timing.h"
+#include "fabric/base/timing.h"
 
 namespace ff {
 namespace {

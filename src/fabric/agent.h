@@ -5,10 +5,10 @@
 #include <memory>
 #include <optional>
 
-#include "fabric/ending/ending_log.h"
-#include "fabric/ports.h"
-#include "fabric/settings.h"
-#include "fabric/status.h"
+#include "fabric/base/ending_log.h"
+#include "fabric/base/ports.h"
+#include "fabric/base/settings.h"
+#include "fabric/base/status.h"
 
 namespace ff {
 
@@ -72,7 +72,7 @@ class Agent {
 
   // A planned restart: what the table does not keep. The successor is made after the running agent has saved
   // this and stopped, and loads it before any other call.
-  void carry(Archive& archive);
+  void serialize(Archive& archive);
 
   // Before any other call: the kept table may be an older copy. It then finishes if its monitors show that.
   void doubt_table();

@@ -37,7 +37,7 @@ class ArrivalBound {
     taken_since_mark_ = std::max(taken_since_mark_, capacity_ - std::min(left, capacity_));
   }
 
-  void carry(Archive& archive) { archive(earliest_, mark_, taken_since_mark_); }
+  void serialize(Archive& archive) { archive(earliest_, mark_, taken_since_mark_); }
 
  private:
   size_t capacity_;

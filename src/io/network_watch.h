@@ -32,7 +32,7 @@ class NetworkWatch {
   // It takes a lock only while there is a fault.
   std::optional<NetworkFault> fault() const;
   // A predecessor's partial fault stands until the next check.
-  void carry(Archive& archive);
+  void serialize(Archive& archive);
 
  private:
   void check();

@@ -19,7 +19,7 @@ class TunArrivals {
   TunArrivals(TunDevice& tun, size_t queues, Time created);
 
   Batch receive(Time now);
-  void carry(Archive& archive) { archive(bound_); }
+  void serialize(Archive& archive) { archive(bound_); }
 
  private:
   void send_markers(Time now);

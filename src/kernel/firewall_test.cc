@@ -1,4 +1,4 @@
-// The programs with which a forwarder tries its host's firewall: see node/firewall_test.h.
+// The programs with which a forwarder tries its host's firewall: see host/firewall_test.h.
 #include "kernel/firewall_maps.h"
 #include "kernel/skb.h"
 #include "packet/parse.h"

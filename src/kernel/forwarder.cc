@@ -2,7 +2,7 @@
 // them.
 #include <linux/if_ether.h>
 
-#include "fabric/ingress/lent_route.h"
+#include "fabric/offload/lent_route.h"
 #include "kernel/helpers.h"
 #include "kernel/plain_packet.h"
 #include "packet/dscp.h"

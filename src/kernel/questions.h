@@ -5,7 +5,7 @@
 
 #include <utility>
 
-#include "fabric/timing.h"
+#include "fabric/base/timing.h"
 #include "kernel/host_state.h"
 
 // By client and server_key().

@@ -14,7 +14,7 @@ struct Quorum {
   // The fewest sites that meet every majority.
   size_t witnesses() const { return size - majority() + 1; }
 
-  void carry(auto& archive) { archive(size); }
+  void serialize(auto& archive) { archive(size); }
 };
 
 }  // namespace ff

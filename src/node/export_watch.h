@@ -6,7 +6,7 @@
 #include <thread>
 
 #include "control/config/config.h"
-#include "node/ever_seen.h"
+#include "host/ever_seen.h"
 
 namespace ff {
 
@@ -22,7 +22,7 @@ class ExportWatch {
   // drops only last resorts would keep the forwarder a last resort for good.
   std::string_view fault();
 
-  void carry(Archive& archive) { archive(has_answered_); }
+  void serialize(Archive& archive) { archive(has_answered_); }
 
  private:
   enum class Bird : uint8_t { kUnknown, kSilent, kNoSession };

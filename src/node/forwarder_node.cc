@@ -3,8 +3,8 @@
 
 #include <spdlog/spdlog.h>
 
-#include "fabric/ingress/lent_routes.h"
-#include "fabric/startup_forwarder.h"
+#include "fabric/offload/lent_routes.h"
+#include "fabric/startup/startup_forwarder.h"
 #include "io/clock.h"
 #include "node/export_watch.h"
 #include "node/node.h"
@@ -88,7 +88,7 @@ class ForwarderNode final : public PacketLoop::Node, ForwarderPorts {
   bool save_slice(Archive& archive, Revision known) override {
     if (leave_by_) throw std::runtime_error("this forwarder has been told to stop");
     const bool last = forwarder_.save_slice(archive, known);
-    if (last) carry(archive);
+    if (last) serialize(archive);
     loop_.flush();
     return last;
   }
@@ -101,7 +101,7 @@ class ForwarderNode final : public PacketLoop::Node, ForwarderPorts {
     predecessor.take_over([this] { return control_.joined().value().membership->revision; },
                           [this](Archive& archive) {
                             const bool last = forwarder_.load_slice(archive);
-                            if (last) carry(archive);
+                            if (last) serialize(archive);
                             return last;
                           });
   }
@@ -122,7 +122,7 @@ class ForwarderNode final : public PacketLoop::Node, ForwarderPorts {
     if (exports_) forwarder_.set_route_doubt(exports_->doubt());
   }
 
-  void carry(Archive& archive) {
+  void serialize(Archive& archive) {
     archive(link_);
     if (exports_) archive(*exports_);
   }

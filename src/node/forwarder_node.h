@@ -2,8 +2,8 @@
 #pragma once
 
 #include "control/announce.h"
-#include "node/ledger_file.h"
 #include "node/packet_loop.h"
+#include "state/ledger_file.h"
 
 namespace ff {
 

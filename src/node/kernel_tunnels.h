@@ -5,7 +5,7 @@
 #include <future>
 
 #include "control/config/config.h"
-#include "fabric/ingress/lent_routes.h"
+#include "fabric/offload/lent_routes.h"
 #include "io/bpf_object.h"
 #include "node/tunnel_ports.h"
 

@@ -7,7 +7,7 @@
 #include <memory>
 
 #include "control/config/config.h"
-#include "fabric/ports.h"
+#include "fabric/base/ports.h"
 #include "io/inheritance.h"
 #include "io/network_watch.h"
 #include "wire/archive.h"
@@ -42,7 +42,7 @@ class Link {
   // What keeps players' packets from passing this host.
   virtual std::optional<NetworkFault> fault() const { return std::nullopt; }
   // For a successor: what it must know about the packets that are waiting.
-  virtual void carry(Archive& archive) = 0;
+  virtual void serialize(Archive& archive) = 0;
 };
 
 class AgentLink : public Link {

@@ -3,7 +3,7 @@
 // not been empty for long. The second sign stands for a TUN device too, whose drops nobody is told of.
 #pragma once
 
-#include "fabric/timing.h"
+#include "fabric/base/timing.h"
 #include "io/udp_socket.h"
 
 namespace ff {

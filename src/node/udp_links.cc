@@ -42,7 +42,7 @@ class FramedSocket {
   }
   void flush() { writer_.flush(); }
   uint64_t drops() const { return refused_ + socket_.receive_drops() + socket_.send_drops(); }
-  void carry(Archive& archive) { archive(arrivals_); }
+  void serialize(Archive& archive) { archive(arrivals_); }
 
  private:
   // By address alone, since a gateway may send from several sockets.
@@ -71,7 +71,7 @@ class UdpForwarderLink final : public Link {
   }
   void flush() override { players_.flush(); }
   uint64_t drops() const override { return players_.drops(); }
-  void carry(Archive& archive) override { archive(players_); }
+  void serialize(Archive& archive) override { archive(players_); }
 
  private:
   FramedSocket players_;
@@ -95,7 +95,7 @@ class UdpAgentLink final : public AgentLink {
   }
   uint64_t drops() const override { return players_.drops() + servers_.drops(); }
   bool loses_packets_unseen() const override { return true; }
-  void carry(Archive& archive) override { archive(servers_); }
+  void serialize(Archive& archive) override { archive(servers_); }
 
  private:
   FramedSocket players_;

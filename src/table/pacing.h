@@ -26,9 +26,9 @@ class Periodic {
 };
 
 // Allows `per_s` units of work a second, and `burst` at once. One piece of work may overdraw it.
-class Allowance {
+class TokenBucket {
  public:
-  Allowance(int64_t per_s, int64_t burst)
+  TokenBucket(int64_t per_s, int64_t burst)
       : unit_(std::chrono::nanoseconds(1s) / per_s), burst_(unit_ * burst) {}
 
   bool open(Time now) const { return now >= opens_at(); }
@@ -77,7 +77,7 @@ class Sweeper {
 
   uint32_t shards_;
   Duration step_;
-  Allowance allowance_;
+  TokenBucket allowance_;
   Time next_{};
   uint32_t shard_ = 0;
   uint32_t laps_ = 0;

@@ -99,7 +99,7 @@ class Pending {
 
   // `carry_item` carries what `Item` adds to PendingItem. Loading is for an empty one.
   template <typename CarryItem>
-  void carry(Archive& archive, CarryItem&& carry_item) {
+  void serialize(Archive& archive, CarryItem&& carry_item) {
     archive(first_id_);
     for (size_t index = 0, count = archive.count(by_id_.size()); index < count; ++index) {
       Pointer& item = archive.loading() ? by_id_.emplace_back() : by_id_[index];

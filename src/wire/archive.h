@@ -26,11 +26,11 @@ class Archive {
   // Loading throws if the bytes run out or do not fit a field.
   template <typename... Fields>
   void operator()(Fields&... fields) {
-    (carry(fields), ...);
+    (serialize(fields), ...);
   }
   // How many elements follow: `size` when saving.
   size_t count(size_t size) {
-    carry(size);
+    serialize(size);
     return size;
   }
   void expect_end() const { require(reader_ && reader_->empty()); }
@@ -40,9 +40,9 @@ class Archive {
 
  private:
   template <typename T>
-  void carry(T& value) {
-    if constexpr (requires { value.carry(*this); }) {
-      value.carry(*this);
+  void serialize(T& value) {
+    if constexpr (requires { value.serialize(*this); }) {
+      value.serialize(*this);
     } else if constexpr (codec::Number<T> || std::is_same_v<T, Flow> || std::is_same_v<T, Endpoint> ||
                          std::is_same_v<T, Bytes>) {
       reader_ ? reader_->get(value) : writer_.put(value);
@@ -52,35 +52,35 @@ class Archive {
     } else if constexpr (std::ranges::range<T>) {
       carry_sequence(value);
     } else {
-      boost::pfr::for_each_field(value, [this](auto& field) { this->carry(field); });
+      boost::pfr::for_each_field(value, [this](auto& field) { this->serialize(field); });
     }
   }
 
-  void carry(char& letter) { carry_as<uint8_t>(letter); }
-  void carry(Duration& duration) {
+  void serialize(char& letter) { carry_as<uint8_t>(letter); }
+  void serialize(Duration& duration) {
     Duration::rep ticks = duration.count();
     carry_as<uint64_t>(ticks);
     duration = Duration{ticks};
   }
-  void carry(Time& time) {
+  void serialize(Time& time) {
     Duration since = time.time_since_epoch();
-    carry(since);
+    serialize(since);
     time = Time{since};
   }
   template <typename T>
-  void carry(std::optional<T>& maybe) {
+  void serialize(std::optional<T>& maybe) {
     if (count(maybe ? 1 : 0) == 0) return maybe.reset();
-    carry(maybe ? *maybe : maybe.emplace(T{}));
+    serialize(maybe ? *maybe : maybe.emplace(T{}));
   }
   template <typename First, typename Second>
-  void carry(std::pair<First, Second>& pair) {
+  void serialize(std::pair<First, Second>& pair) {
     (*this)(pair.first, pair.second);
   }
 
   template <typename Unsigned, typename T>
   void carry_as(T& value) {
     auto bits = static_cast<Unsigned>(value);
-    carry(bits);
+    serialize(bits);
     value = static_cast<T>(bits);
   }
 
@@ -91,7 +91,7 @@ class Archive {
       require(!reader_ || size <= reader_->rest().size());
       elements.resize(size);
     }
-    for (auto& element : elements) carry(element);
+    for (auto& element : elements) serialize(element);
   }
 
   template <typename T>

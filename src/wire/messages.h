@@ -30,7 +30,7 @@ struct Isns {
 };
 
 // The fabric may send a player's UDP datagram by several ways. All copies have one name, which no other
-// datagram has, whatever its bytes: see fabric/gate/delivered_names.h.
+// datagram has, whatever its bytes: see fabric/connection/delivered_names.h.
 struct DatagramName {
   uint64_t id = 0;     // 0 for a TCP packet, and for a datagram of which there is no copy.
   uint64_t at_ms = 0;  // On the fabric's clock. No copy left earlier.
@@ -91,7 +91,7 @@ struct Query {
   uint64_t id;
   Flow flow;
   Asker asker;
-  uint16_t bar_ms;     // See fabric/common/bars.h.
+  uint16_t bar_ms;     // See fabric/tables/bars.h.
   Revision relies_on;  // A host that knows a newer membership than this, if it is given, denies nothing.
   Numbers numbers;     // If they are known, it asks only about that packet's connection.
 };
@@ -114,7 +114,7 @@ struct NotMine {  // Answers Data.
   HoldId hold;
   Numbers numbers;
 };
-struct Confirmed {  // The client has replied to its server: see fabric/ingress/unconfirmed_shares.h.
+struct Confirmed {  // The client has replied to its server: see fabric/tables/unconfirmed_shares.h.
   Flow flow;
 };
 struct NoWayBack {  // The host has no route to this client, which is to be reset at `seq`.
@@ -142,14 +142,14 @@ struct Fragment {  // To the forwarder that joins this packet's pieces.
   Bytes packet;
 };
 
-struct Owed {  // A SYN's answer is due: see fabric/gate/backstop.h.
+struct Owed {  // A SYN's answer is due: see fabric/admission/backstop.h.
   Flow flow;
   uint32_t isn;
   uint16_t within_ms;
   bool settled;  // It has been given after all.
 };
 
-struct Proven {  // Its client's address has answered a challenge: see fabric/ingress/address_proofs.h.
+struct Proven {  // Its client's address has answered a challenge: see fabric/admission/address_proofs.h.
   Flow flow;
 };
 struct IsProven {  // To that address's local home, which answers only if so.
@@ -218,7 +218,7 @@ struct Claimed {  // Answers a Propose: by newer claims than its own, the port i
   EtcdRevision claims;
 };
 
-struct Yield {  // From a runner whose round is tied, to one of the two hosts: see fabric/gate/yields.h.
+struct Yield {  // From a runner whose round is tied, to one of the two hosts: see fabric/connection/yields.h.
   uint64_t id;
   Flow flow;
 };
@@ -228,7 +228,7 @@ struct Yielded {
   Ballot floor;
 };
 
-// The short way to admit: see fabric/home/collector.h.
+// The short way to admit: see fabric/connection/collector.h.
 
 struct Stamp {  // A home's own time, for offers to quote.
   uint64_t sent;
@@ -309,7 +309,7 @@ struct Told {  // A dead host's UDP client has been sent its error. Several node
   NodeId host;
 };
 
-// The clients of a dead host: see fabric/ingress/lost_clients.h.
+// The clients of a dead host: see fabric/reset/lost_clients.h.
 struct Witness {
   uint64_t id;
   Flow flow;
@@ -329,7 +329,7 @@ struct Brief {  // What it takes to reset a client of a host in trouble, should 
   uint32_t ack;
 };
 
-// A packet whose ingress has no route: see fabric/ingress/moved_packets.h.
+// A packet whose ingress has no route: see fabric/connection/moved_packets.h.
 struct Moved {
   NodeId ingress;
   Ballot received;
@@ -382,11 +382,11 @@ struct Config {
   ShardId shard;
   absl::InlinedVector<Seat, kMaxSites> seats;
 };
-struct Census {  // Of the hosts that are registered: see fabric/common/roster.h.
+struct Census {  // Of the hosts that are registered: see fabric/cluster/roster.h.
   Revision at;
   uint64_t digest;
 };
-struct GetRoster {  // From a startup forwarder to an agent: see fabric/common/roster.h.
+struct GetRoster {  // From a startup forwarder to an agent: see fabric/cluster/roster.h.
   uint32_t offset;
 };
 struct Roster {
@@ -401,13 +401,13 @@ struct Who {
 };
 struct Introduce {
   NodeInfo node;
-  bool lives;  // As far as a forwarder knows: see fabric/common/missing_hosts.h.
+  bool lives;  // As far as a forwarder knows: see fabric/peers/missing_hosts.h.
 };
-struct Departed {  // Which of these hosts of yours have left? See fabric/home/stale_hosts.h.
+struct Departed {  // Which of these hosts of yours have left? See fabric/cluster/stale_hosts.h.
   bool is_answer;
   std::vector<NodeId> hosts;
 };
-struct Enrol {  // From a new host to a forwarder: see fabric/gate/enrolment.h.
+struct Enrol {  // From a new host to a forwarder: see fabric/cluster/enrolment.h.
   uint64_t nonce;
 };
 struct Enrolled {
@@ -445,7 +445,7 @@ struct Listed {  // It is a record of the ledger too, so its fields are part of 
 struct Cover {                // The entries include all the votes that a home had for `hosts`, as a deposit.
   Revision held_at;           // A seating of the home's site in which it held the seat.
   std::vector<NodeId> hosts;  // Only in the page that begins at 0, like the next.
-  bool is_doubted;            // The agent's own table may lack flows: see fabric/gate/kept_votes.h.
+  bool is_doubted;            // The agent's own table may lack flows: see fabric/recovery/kept_votes.h.
 };
 struct Page {
   uint64_t id;
@@ -455,7 +455,7 @@ struct Page {
   std::vector<Listed> entries;
   Cover cover;
 };
-struct Deposit {  // From a home to an agent: see fabric/home/depositor.h.
+struct Deposit {  // From a home to an agent: see fabric/recovery/depositor.h.
   Ballot sent;
   Revision epoch;
   Page page;  // Its range counts pages. The last one's runs to the end.
@@ -503,7 +503,7 @@ struct Beat {
   Hearing hearing;
   bool weightless;   // A service is closed only for its weights of 0, and serves the ports that are claimed.
   uint32_t tenures;  // The sum of digest_of_tenure() for the seats in which a forwarder has caught up.
-  uint64_t sought;   // The retired hosts whose UDP clients it hears: see fabric/common/host_filter.h.
+  uint64_t sought;   // The retired hosts whose UDP clients it hears: see fabric/cluster/host_filter.h.
   EtcdRevision claims;  // How far a forwarder has read them.
 };
 struct Exception {  // A node that is not simply alive and open.
@@ -517,7 +517,7 @@ struct Exception {  // A node that is not simply alive and open.
 
   bool operator==(const Exception&) const = default;
 };
-// Long lists of exceptions: see fabric/liveness/exception_feed.h.
+// Long lists of exceptions: see fabric/cluster/exception_feed.h.
 enum class ListOf : uint8_t { kReport, kView };
 struct Listing {  // The numbers of a list's changes: after `first`, up to `last`. Zeros for a short list.
   uint64_t first;
@@ -588,7 +588,7 @@ struct View {  // From a monitor to the nodes that beat to it.
   Census census;
 };
 
-// How long a steward has waited to retire or forget hosts: see fabric/liveness/steward.h.
+// How long a steward has waited to retire or forget hosts: see fabric/cluster/steward.h.
 struct GetWaits {
   uint64_t sent;
 };
@@ -628,7 +628,7 @@ struct Reach {  // Asked directly on a path that has no pongs, and answered thro
                 // arrive?
   bool is_answer;
 };
-struct Sounding {  // Alone in its datagram, and never relayed: see fabric/common/size_check.h.
+struct MtuProbe {  // Alone in its datagram, and never relayed: see fabric/peers/size_check.h.
   bool is_long;
   bool is_answer;
   NodeId onward;  // The receiver is to ask this node in turn.
@@ -644,12 +644,12 @@ using All = mp_list<Data, Admit, Rejected, Query, Mine, Absent, NotMine, Fragmen
                     Confirmed, Deposit, DepositKept, NoPlace, Admitted, Place, Placed, Resident, Witness,
                     Witnessed, PortsUsed, PortsHeard, Changes, ChangesRead, Kept, NoWayBack, GetRoster,
                     Roster, Enrol, Enrolled, Bequest, Heir, Reach, Yield, Yielded, Told, Proven, IsProven,
-                    GetWaits, Waits, NamedData, ForPlayer, Sounding, Claimed, ProbeHeard, Departed>;
+                    GetWaits, Waits, NamedData, ForPlayer, MtuProbe, Claimed, ProbeHeard, Departed>;
 // The others are flow-table messages.
 using OnTunnel = mp_list<Data, Admit, Rejected, Query, Mine, Absent, NotMine, Fragment, Who, Introduce, Offer,
                          Moved, Owed, Returned, Verified, Confirmed, NoPlace, Admitted, Passed, PortsUsed,
                          PortsHeard, NoWayBack, Proven, IsProven, NamedData, ForPlayer, ProbeHeard>;
-using OnLiveness = mp_list<Beat, Report, Echo, View, Changes, ChangesRead, Enrol, Enrolled, Reach, Sounding>;
+using OnLiveness = mp_list<Beat, Report, Echo, View, Changes, ChangesRead, Enrol, Enrolled, Reach, MtuProbe>;
 
 template <typename Message, typename List>
 constexpr bool kIn = boost::mp11::mp_contains<List, Message>::value;

@@ -34,7 +34,7 @@ class ReplayWindow {
   }
 
   // Only the newest numbers are carried; all before them count as seen.
-  void carry(Archive& archive) {
+  void serialize(Archive& archive) {
     if (archive.loading()) seen_.fill(~uint64_t{0});
     archive(newest_word_);
     for (uint64_t age = 0; age < kWordsCarried; ++age) archive(seen_[(newest_word_ - age) % kWords]);

@@ -1,5 +1,5 @@
 // What a host sends to a forwarder to learn whether packets from some source address get there: see
-// fabric/gate/reply_test.h. It is not sealed, since its loss must leave no gap in a link's numbers. The
+// fabric/tcp/reply_test.h. It is not sealed, since its loss must leave no gap in a link's numbers. The
 // answer, a ProbeHeard, is sealed, and counts only with a nonce that the host has just used.
 //
 //   0 kProbeMarker   1 channel   2 host's site   3 DSCP (these three only for those who watch the network)

@@ -1,4 +1,4 @@
-#include "fabric/gate/backends.h"
+#include "fabric/placement/backends.h"
 
 #include <gtest/gtest.h>
 

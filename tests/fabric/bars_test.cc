@@ -1,5 +1,5 @@
 // A bar stands for as long as its sender relies on it.
-#include "fabric/common/bars.h"
+#include "fabric/tables/bars.h"
 
 #include <gmock/gmock.h>
 
@@ -43,10 +43,10 @@ TEST_F(BarsTest, ASuccessorKeepsThem) {
   raise();
   run_for(10ms, bars_);
   Archive saving;
-  bars_.carry(saving);
+  bars_.serialize(saving);
   Bars successor(node_);
   Archive loading(saving.saved());
-  successor.carry(loading);
+  successor.serialize(loading);
   run_for(10ms, successor);
   EXPECT_TRUE(successor.has(flow_));
 }

@@ -1,4 +1,4 @@
-#include "fabric/counters.h"
+#include "fabric/base/counters.h"
 
 #include <fmt/format.h>
 #include <gtest/gtest.h>

@@ -1,7 +1,7 @@
 // A home's deposits, when its keeper's health and receipts come at awkward moments.
 #include <gtest/gtest.h>
 
-#include "fabric/home/home.h"
+#include "fabric/connection/home.h"
 #include "tests/fabric/wired_fabric.h"
 
 namespace ff {

@@ -1,7 +1,7 @@
 // Forged first packets get only a share of the tables, and real clients still connect within 2 s.
 #include <gtest/gtest.h>
 
-#include "fabric/ingress/familiar_networks.h"
+#include "fabric/admission/familiar_networks.h"
 #include "tests/fabric/wired_fabric.h"
 #include "tests/known_issue.h"
 

@@ -1,5 +1,5 @@
 // A table that is taken up from a preview is the one that the last agent left, whatever changed in between.
-#include "fabric/gate/hold_table.h"
+#include "fabric/tables/hold_table.h"
 
 #include <gtest/gtest.h>
 

@@ -4,7 +4,7 @@
 
 #include <gtest/gtest.h>
 
-#include "fabric/timing.h"
+#include "fabric/base/timing.h"
 #include "tests/fabric/wired_fabric.h"
 
 namespace ff {

@@ -1,7 +1,7 @@
 // An agent that restarts with a table which takes longer to index than its monitors would wait.
 #include <gtest/gtest.h>
 
-#include "fabric/gate/hold_table.h"
+#include "fabric/tables/hold_table.h"
 #include "tests/fabric/wired_fabric.h"
 #include "tests/known_issue.h"
 

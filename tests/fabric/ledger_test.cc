@@ -1,5 +1,5 @@
 // Whenever its process dies, a ledger must have every vote that was written, or say that it has not.
-#include "fabric/home/ledger.h"
+#include "fabric/tables/ledger.h"
 
 #include <gtest/gtest.h>
 

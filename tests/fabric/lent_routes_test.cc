@@ -1,6 +1,6 @@
 // A forwarder with routes in the kernel. The program's own logic runs here, on plain memory and simulated
 // time.
-#include "fabric/ingress/lent_routes.h"
+#include "fabric/offload/lent_routes.h"
 
 #include <gtest/gtest.h>
 

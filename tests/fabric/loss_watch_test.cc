@@ -1,5 +1,5 @@
 // Datagrams go twice only after a loss, and never so many that they could fill a link.
-#include "fabric/common/loss_watch.h"
+#include "fabric/transport/loss_watch.h"
 
 #include <gtest/gtest.h>
 

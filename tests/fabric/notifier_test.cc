@@ -1,5 +1,5 @@
 // Connections are counted and recorded once, and what waits to be repeated is bounded.
-#include "fabric/ending/notifier.h"
+#include "fabric/base/notifier.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "fabric/gate/nudger.h"
+#include "fabric/tcp/nudger.h"
 
 #include <gmock/gmock.h>
 
@@ -507,11 +507,11 @@ TEST_F(YoungClientsTest, AHandoverLeavesNoWindowShut) {
   hear(hold, kClientUna + 10);
   ASSERT_TRUE(is_shut());
   Archive saving;
-  young_->carry(saving, table_.records());
+  young_->serialize(saving, table_.records());
   restart_agent(Duration{});
   hold.awaited = false;  // As a new process finds it.
   Archive loading(saving.saved());
-  young_->carry(loading, table_.records());
+  young_->serialize(loading, table_.records());
   run_for(kBeat);
   EXPECT_FALSE(is_shut());
 }

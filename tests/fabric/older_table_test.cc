@@ -1,7 +1,7 @@
 // An agent that restarts with nothing on its machine to show whether its table is the latest.
 #include <gtest/gtest.h>
 
-#include "fabric/gate/hold_table.h"
+#include "fabric/tables/hold_table.h"
 #include "tests/fabric/wired_fabric.h"
 
 namespace ff {

@@ -1,7 +1,7 @@
 // Packets that a startup forwarder passes on under an id which its monitor has just seen replaced.
 #include <gtest/gtest.h>
 
-#include "fabric/common/post.h"
+#include "fabric/transport/transport.h"
 #include "membership/membership.h"
 #include "tests/fabric/wired_fabric.h"
 
@@ -42,11 +42,11 @@ class PassedOnTest : public testing::Test {
 
 TEST_F(PassedOnTest, TheyAreTakenAndNothingElseOfThatId) {
   const uint64_t before = fabric_.count(Counter::kPlayerPackets);
-  deliver(msg::Passed{{}, packet_}, Post::sequence_at(1s));
+  deliver(msg::Passed{{}, packet_}, Transport::sequence_at(1s));
   EXPECT_EQ(dropped(), 0U);
   EXPECT_EQ(fabric_.count(Counter::kPlayerPackets), before + 1);
   deliver(msg::Passed{{}, packet_}, 1000);
-  deliver(msg::Who{NodeId{2}}, Post::sequence_at(2s));
+  deliver(msg::Who{NodeId{2}}, Transport::sequence_at(2s));
   EXPECT_EQ(dropped(), 2U);
 }
 

@@ -1,5 +1,5 @@
 // A path that has no pongs is used again only if it loses nothing outward.
-#include "fabric/common/path_check.h"
+#include "fabric/peers/path_check.h"
 
 #include <gtest/gtest.h>
 

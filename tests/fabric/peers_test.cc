@@ -1,5 +1,5 @@
 // What a node makes of its monitor's views, together with what it has heard for itself.
-#include "fabric/common/peers.h"
+#include "fabric/peers/peers.h"
 
 #include <gtest/gtest.h>
 

@@ -1,7 +1,7 @@
 // A forwarder that has registered in a restored etcd, beside nodes that follow the history which that lost.
 #include <gtest/gtest.h>
 
-#include "fabric/common/clocks.h"
+#include "fabric/base/clocks.h"
 #include "tests/fabric/wired_fabric.h"
 
 namespace ff {

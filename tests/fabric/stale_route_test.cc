@@ -1,8 +1,8 @@
 // A home that missed a release must not send the tuple's next connection by the old route.
 #include <gtest/gtest.h>
 
-#include "fabric/common/clocks.h"
-#include "fabric/home/votes.h"
+#include "fabric/base/clocks.h"
+#include "fabric/tables/votes.h"
 
 namespace ff {
 namespace {

@@ -1,10 +1,10 @@
 // A forwarder that etcd has yet to register.
-#include "fabric/startup_forwarder.h"
+#include "fabric/startup/startup_forwarder.h"
 
 #include <gmock/gmock.h>
 
-#include "fabric/common/clocks.h"
-#include "fabric/common/pages.h"
+#include "fabric/base/clocks.h"
+#include "fabric/tables/pages.h"
 #include "tests/fabric/wired_fabric.h"
 
 namespace ff {

@@ -1,4 +1,4 @@
-#include "fabric/liveness/verdicts.h"
+#include "fabric/cluster/verdicts.h"
 
 #include <gtest/gtest.h>
 

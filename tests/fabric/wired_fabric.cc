@@ -162,10 +162,10 @@ size_t WiredFabric::hand_over(uint32_t id, const std::function<void()>& between_
   if (id > kSites) {
     const std::shared_ptr<HoldIndex> preview = Agent::preview(agent_settings(), table(id));
     Archive saving;
-    agent(id)->carry(saving);
+    agent(id)->serialize(saving);
     agent(id) = make_agent(id, preview.get());
     Archive loading(saving.saved());
-    agent(id)->carry(loading);
+    agent(id)->serialize(loading);
     loading.expect_end();
     brief(*agent(id));
     return 1;

@@ -1,7 +1,7 @@
 // A host that has yielded a tuple has released its votes, so no round that they granted may open it.
 #include <gtest/gtest.h>
 
-#include "fabric/common/clocks.h"
+#include "fabric/base/clocks.h"
 #include "packet/build.h"
 #include "tests/fuzz/small_fabric.h"
 

@@ -1,6 +1,6 @@
 // An agent that starts on a damaged table refuses it, or runs. The input is laid over a good table with XOR.
-#include "fabric/gate/hold_table.h"
-#include "fabric/timing.h"
+#include "fabric/base/timing.h"
+#include "fabric/tables/hold_table.h"
 #include "tests/fuzz/fuzz.h"
 #include "tests/fuzz/small_fabric.h"
 

@@ -1,4 +1,4 @@
-#include "node/ledger_file.h"
+#include "state/ledger_file.h"
 
 #include <gtest/gtest.h>
 
@@ -6,7 +6,7 @@
 #include <numeric>
 
 #include "control/config/key_file.h"
-#include "fabric/home/ledger.h"
+#include "fabric/tables/ledger.h"
 
 namespace ff {
 namespace {

@@ -13,10 +13,10 @@
 #include "control/registry/mirror.h"
 #include "control/registry/override_file.h"
 #include "control/registry/services_file.h"
-#include "fabric/gate/hold_table.h"
-#include "fabric/home/ledger.h"
-#include "node/ledger_file.h"
-#include "node/table_owner.h"
+#include "fabric/tables/hold_table.h"
+#include "fabric/tables/ledger.h"
+#include "state/ledger_file.h"
+#include "state/table_owner.h"
 
 namespace ff {
 namespace {

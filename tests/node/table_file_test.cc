@@ -1,5 +1,5 @@
 // When an agent's table is kept, when it is blank, and when the agent refuses to start.
-#include "node/table_file.h"
+#include "state/table_file.h"
 
 #include <gtest/gtest.h>
 #include <linux/filter.h>

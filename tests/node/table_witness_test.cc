@@ -1,4 +1,4 @@
-#include "node/table_witness.h"
+#include "state/table_witness.h"
 
 #include <gtest/gtest.h>
 #include <unistd.h>

@@ -1,7 +1,7 @@
 // A site that has no news from etcd still has a retired host in its membership, and nobody watches that host.
 #include <gtest/gtest.h>
 
-#include "fabric/timing.h"
+#include "fabric/base/timing.h"
 #include "tests/sim/stage.h"
 
 namespace ff::lab::sim {

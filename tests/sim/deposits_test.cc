@@ -1,7 +1,7 @@
 // A rebuild must neither wait for a dead host nor give its tuples to another.
 #include <gtest/gtest.h>
 
-#include "fabric/timing.h"
+#include "fabric/base/timing.h"
 #include "tests/known_issue.h"
 #include "tests/sim/stage.h"
 

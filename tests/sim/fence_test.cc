@@ -1,7 +1,7 @@
 // Rule 10: a host stops before anybody counts it as stopped, and no sooner than it must.
 #include <gtest/gtest.h>
 
-#include "fabric/timing.h"
+#include "fabric/base/timing.h"
 #include "tests/known_issue.h"
 #include "tests/sim/stage.h"
 

@@ -1,7 +1,7 @@
 // UDP clients that ignore their errors, and send from beyond a cut for longer than a flow may be idle.
 #include <gtest/gtest.h>
 
-#include "fabric/timing.h"
+#include "fabric/base/timing.h"
 #include "tests/known_issue.h"
 #include "tests/sim/steered.h"
 

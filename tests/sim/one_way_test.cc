@@ -3,7 +3,7 @@
 
 #include <ranges>
 
-#include "fabric/timing.h"
+#include "fabric/base/timing.h"
 #include "tests/known_issue.h"
 #include "tests/sim/mending.h"
 #include "tests/sim/steered.h"

@@ -1,7 +1,7 @@
 // Coincidences that long campaigns came upon, each played from a script on a calm network.
 #include <gtest/gtest.h>
 
-#include "fabric/timing.h"
+#include "fabric/base/timing.h"
 #include "tests/sim/stage.h"
 
 namespace ff::lab::sim {

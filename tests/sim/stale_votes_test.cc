@@ -1,7 +1,7 @@
 // A vote whose release was lost must not turn the tuple's later connections away.
 #include <gtest/gtest.h>
 
-#include "fabric/timing.h"
+#include "fabric/base/timing.h"
 #include "tests/sim/stage.h"
 
 namespace ff::lab::sim {

@@ -2,7 +2,7 @@
 // reset.
 #include <gtest/gtest.h>
 
-#include "fabric/timing.h"
+#include "fabric/base/timing.h"
 #include "tests/sim/steered.h"
 
 namespace ff::lab::sim {

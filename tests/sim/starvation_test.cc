@@ -1,7 +1,7 @@
 // Nodes that seldom get a core must not take each other's lateness for faults, or make more work of it.
 #include <gtest/gtest.h>
 
-#include "fabric/timing.h"
+#include "fabric/base/timing.h"
 #include "tests/known_issue.h"
 #include "tests/sim/steered.h"
 

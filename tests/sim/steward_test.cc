@@ -1,7 +1,7 @@
 // The tidying of etcd must not depend on any one forwarder's living long.
 #include <gtest/gtest.h>
 
-#include "fabric/timing.h"
+#include "fabric/base/timing.h"
 #include "tests/known_issue.h"
 #include "tests/sim/stage.h"
 

@@ -2,7 +2,7 @@
 // other old node, not even in etcd.
 #include <gtest/gtest.h>
 
-#include "fabric/timing.h"
+#include "fabric/base/timing.h"
 #include "tests/sim/stage.h"
 
 namespace ff::lab::sim {

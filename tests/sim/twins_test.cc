@@ -2,7 +2,7 @@
 // is due, and in which it would end live connections. See journal/late-resets-left.md.
 #include <gtest/gtest.h>
 
-#include "fabric/timing.h"
+#include "fabric/base/timing.h"
 #include "tests/sim/steered.h"
 
 namespace ff::lab::sim {

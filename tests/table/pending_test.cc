@@ -64,8 +64,8 @@ TEST(Pending, OnlyTheLastTimerFires) {
   EXPECT_EQ(fired, 1);
 }
 
-TEST(Allowance, AllowsTheBurstAndThenTheRate) {
-  Allowance allowance(1000, 10);
+TEST(TokenBucket, AllowsTheBurstAndThenTheRate) {
+  TokenBucket allowance(1000, 10);
   const auto taken_at = [&](Time now) {
     int taken = 0;
     while (allowance.take(now)) ++taken;

@@ -9,7 +9,7 @@
 
 #include <thread>
 
-#include "fabric/ingress/lent_route.h"
+#include "fabric/offload/lent_route.h"
 #include "io/bpf_object.h"
 #include "io/clock.h"
 #include "io/poller.h"

@@ -4,7 +4,7 @@
 #include <deque>
 #include <nlohmann/json.hpp>
 
-#include "fabric/ending/ending_log.h"
+#include "fabric/base/ending_log.h"
 #include "membership/membership.h"
 
 namespace ff {

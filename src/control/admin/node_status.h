@@ -5,7 +5,7 @@
 
 #include "control/claim_file.h"
 #include "control/registry/registry.h"
-#include "fabric/status.h"
+#include "fabric/base/status.h"
 
 namespace ff {
 

@@ -8,7 +8,7 @@
 
 #include "control/config/toml_reader.h"
 #include "control/named_targets.h"
-#include "fabric/settings.h"
+#include "fabric/base/settings.h"
 #include "membership/claims.h"
 #include "packet/time.h"
 

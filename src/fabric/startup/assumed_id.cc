@@ -1,6 +1,6 @@
 #include "fabric/startup/assumed_id.h"
 
-#include "fabric/timing.h"
+#include "fabric/base/timing.h"
 
 namespace ff {
 

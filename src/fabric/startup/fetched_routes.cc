@@ -1,7 +1,7 @@
 #include "fabric/startup/fetched_routes.h"
 
-#include "fabric/common/epochs.h"
-#include "fabric/common/pages.h"
+#include "fabric/peers/epochs.h"
+#include "fabric/tables/pages.h"
 
 namespace ff {
 namespace {
@@ -81,7 +81,7 @@ void FetchedRoutes::tick() {
 bool FetchedRoutes::tunnel(const Packet& packet, const Key& key) {
   const Entry* entry = find(key);
   if (entry == nullptr || !entry->given) return false;
-  node_.post.send(entry->host, msg::Data{entry->hold, packet.bytes});
+  node_.transport.send(entry->host, msg::Data{entry->hold, packet.bytes});
   node_.counters.add(Counter::kTunnelled);
   if (node_.now() - entry->at() > kAskAgainAfter) ask_host(key.flow, entry->host);
   return true;
@@ -89,7 +89,7 @@ bool FetchedRoutes::tunnel(const Packet& packet, const Key& key) {
 
 bool FetchedRoutes::tell(Peer& asker, const Flow& flow) {
   const Entry* entry = find(node_.hasher.key(flow));
-  if (entry != nullptr) node_.post.send(asker, msg::Found{flow, entry->route()});
+  if (entry != nullptr) node_.transport.send(asker, msg::Found{flow, entry->route()});
   return entry != nullptr;
 }
 
@@ -102,12 +102,13 @@ Time FetchedRoutes::ask_agents() {
 }
 
 void FetchedRoutes::ask_host(const Flow& flow, NodeId host) {
-  node_.post.send(host, msg::Query{dated_id(node_.now(), 0), flow, msg::Asker::kSearch});
+  node_.transport.send(host, msg::Query{dated_id(node_.now(), 0), flow, msg::Asker::kSearch});
 }
 
 void FetchedRoutes::ask_about(const Key& key) {
   if (const Entry* hint = find(key)) ask_host(key.flow, hint->host);
-  if (!fetches(key.shard)) node_.post.send(fetcher_of(key.shard), msg::Read{0, key.flow, Revision::kNone});
+  if (!fetches(key.shard))
+    node_.transport.send(fetcher_of(key.shard), msg::Read{0, key.flow, Revision::kNone});
 }
 
 // The process that was last registered with the number of the shard's local home.

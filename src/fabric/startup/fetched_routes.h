@@ -3,8 +3,8 @@
 // only the host's recent answer does.
 #pragma once
 
-#include "fabric/home/route_fetch.h"
-#include "fabric/home/route_waiters.h"
+#include "fabric/connection/route_waiters.h"
+#include "fabric/recovery/route_fetch.h"
 #include "packet/parse.h"
 #include "table/flow_table.h"
 

@@ -38,10 +38,10 @@ bool Passer::pass_on(Bytes packet, const Key& key, Time received) {
   const Heard& heard = monitors_.at(monitor);
   const Ballot on_its_clock =
       heard.clock + std::chrono::floor<std::chrono::milliseconds>(received - heard.at);
-  // The monitor has no replay window for this, and the post sends twice on a lossy link.
+  // The monitor has no replay window for this, and the transport sends twice on a lossy link.
   const bool is_datagram = parse_packet(packet, Direction::kToServer).kind == PacketKind::kUdp;
-  node_.post.send(monitor,
-                  msg::Passed{on_its_clock, packet, is_datagram ? node_.name_datagram() : DatagramName{}});
+  node_.transport.send(
+      monitor, msg::Passed{on_its_clock, packet, is_datagram ? node_.name_datagram() : DatagramName{}});
   node_.counters.add(Counter::kPassedBeforeRegistering);
   return true;
 }

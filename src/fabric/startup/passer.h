@@ -4,7 +4,7 @@
 
 #include <map>
 
-#include "fabric/common/node.h"
+#include "fabric/node.h"
 
 namespace ff {
 

@@ -1,11 +1,11 @@
 #include "fabric/startup/udp_refusals.h"
 
-#include "fabric/common/pages.h"
+#include "fabric/tables/pages.h"
 
 namespace ff {
 namespace {
 
-constexpr Duration kBetweenAsks = 100ms;
+constexpr Duration kBetweenBarAsks = 100ms;
 constexpr size_t kMostSearches = 262'144;
 
 }  // namespace
@@ -20,11 +20,11 @@ void UdpRefusals::pursue(const Packet& packet, Time received, Revision revision)
   search.last_at = std::max(search.last_at, received);
   if (!is_barred(search)) begin(search, revision);
   if (now < search.ask_at) return;
-  search.ask_at = now + kBetweenAsks;
+  search.ask_at = now + kBetweenBarAsks;
   questions_.spend(now, search.awaited.size());
   const msg::Query query{search.question, packet.flow, msg::Asker::kSearch,
                          static_cast<uint16_t>(to_ms(search.barred_until - now) + 1), search.revision};
-  for (const NodeId host : search.awaited) node_.post.send(host, query);
+  for (const NodeId host : search.awaited) node_.transport.send(host, query);
 }
 
 void UdpRefusals::begin(Search& search, Revision revision) {

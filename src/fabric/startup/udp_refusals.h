@@ -1,11 +1,11 @@
 // Refuses the UDP flows that a startup forwarder can neither open nor pass on. An ICMP error would also end a
-// live flow, so it leaves only while every host has denied the tuple and bars it (common/bars.h). A silent
+// live flow, so it leaves only while every host has denied the tuple and bars it (tables/bars.h). A silent
 // host may only be cut off from here, so beside one the flow waits.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
 
-#include "fabric/common/node.h"
+#include "fabric/node.h"
 #include "table/pacing.h"
 
 namespace ff {
@@ -38,7 +38,7 @@ class UdpRefusals {
 
   Node& node_;
   absl::flat_hash_map<Flow, Search> searches_;
-  Allowance questions_{50'000, 10'000};
+  TokenBucket questions_{50'000, 10'000};
   Periodic sweep_{kLongestBar};
 };
 

@@ -1,0 +1,68 @@
+#include "fabric/admission/address_proofs.h"
+
+namespace ff {
+namespace {
+
+constexpr size_t kMostDeferred = 65536;
+constexpr size_t kLargestSyn = 256;  // Room for any options, and a little data.
+constexpr size_t kStepsPerTick = 256;
+// A later challenge could cross the client's next SYN, and close the mapping that this has used.
+constexpr Duration kChallengeWithin = kClientRetriesAfter - 2 * kLongestTrip - kBeat;
+
+}  // namespace
+
+// How far the challenge's ack lies behind the ISN. A firewall passes only what is within a window of it.
+uint32_t AddressProofs::distance(const Key& key) {
+  constexpr uint32_t kDistances = 60'000;
+  return 1 + remix(key.hash) % kDistances;
+}
+
+void AddressProofs::on_deferred(const Flow& flow, Bytes syn, Time received) {
+  if (!challenges() || unasked_.size() + asked_.size() >= kMostDeferred || syn.size() > kLargestSyn) return;
+  Deferred deferred{flow, {syn.begin(), syn.end()}, received, received + kLongestTrip};
+  deferred.due > node_.now() ? unasked_.push_back(std::move(deferred)) : ask_home(std::move(deferred));
+}
+
+void AddressProofs::ask_home(Deferred deferred) {
+  const NodeId home = seats_.holder(address_of(deferred.flow).shard, node_.self.site);
+  if (home != node_.self.id) node_.transport.send(home, msg::IsProven{deferred.flow});
+  deferred.due = node_.now() + kBeat;
+  asked_.push_back(std::move(deferred));
+}
+
+void AddressProofs::on_question(Peer& from, const msg::IsProven& question) {
+  if (has(question.flow)) node_.transport.send(from, msg::Proven{question.flow});
+}
+
+void AddressProofs::on_answer(const Flow& flow) {
+  if (has(flow)) return;
+  on_proven({flow});
+  seats_.send(address_of(flow).shard, msg::Proven{flow});
+}
+
+Time AddressProofs::tick(absl::FunctionRef<bool(const Key&)> has_gone_in,
+                         absl::FunctionRef<void(const Key&, const Packet&, Time)> open) {
+  proven_.tick(node_.now());
+  const auto due = [](const std::deque<Deferred>& line) {
+    return line.empty() ? Time::max() : line.front().due;
+  };
+  for (size_t done = 0; done < kStepsPerTick && due(unasked_) <= node_.now(); ++done, unasked_.pop_front())
+    ask_home(std::move(unasked_.front()));
+  for (size_t done = 0; done < kStepsPerTick && due(asked_) <= node_.now(); ++done) {
+    const Deferred next = std::move(asked_.front());
+    asked_.pop_front();
+    const Key key = node_.hasher.key(next.flow);
+    if (node_.now() - next.received >= kChallengeWithin || has_gone_in(key)) continue;
+    const Packet syn = parse_packet(next.syn, Direction::kToServer);
+    if (has(key.flow)) {
+      open(key, syn, next.received);
+    } else {
+      // The SYN may be a late copy, and a SYN-ACK would harm an open connection. conntrack passes the RST
+      // only if the ACK's seq is 0.
+      node_.notifier.probe(key.flow, {.client = syn.seq - distance(key)}, Counter::kProbeAddressProof);
+    }
+  }
+  return std::min(due(unasked_), due(asked_));
+}
+
+}  // namespace ff

@@ -1,0 +1,61 @@
+// A flood that repeats its SYNs can be told from players only by something that a client answers. So while
+// such a flood runs, a deferred SYN draws an ACK with a wrong number, and TCP's RST echoes that
+// (RFC 9293, 3.10.7.3). The client goes on connecting, and its next SYN has a proven address.
+//
+// The RST ends a NAT's mapping, and the next SYN makes a new one. So only that SYN is let in, and it may have
+// another port and ISN, and come to any forwarder. The address's homes keep the proof for that one.
+#pragma once
+
+#include <deque>
+
+#include "fabric/admission/first_tries.h"
+#include "fabric/cluster/seats.h"
+
+namespace ff {
+
+class AddressProofs {
+ public:
+  AddressProofs(Node& node, Seats& seats) : node_(node), seats_(seats) {}
+
+  // The places for repeated SYNs are running out.
+  void note_shortage() { challenges_until_ = node_.now() + kChallengesFor; }
+  bool challenges() const { return node_.now() < challenges_until_; }
+  // It is kept until a proof that it has overtaken would be here. Linux resends so quickly only once.
+  void on_deferred(const Flow& flow, Bytes syn, Time received);
+  // Of the SYN whose challenge a RST with this number would answer.
+  static uint32_t challenged_isn(const Key& key, uint32_t seq) { return seq + distance(key); }
+  void on_answer(const Flow& flow);
+  void on_proven(const msg::Proven& proven) { proven_.add(address_of(proven.flow), 0, node_.now()); }
+  void on_question(Peer& from, const msg::IsProven& question);
+  bool has(const Flow& flow) {
+    return proven_.in_use(node_.now()) && proven_.has(address_of(flow), 0, node_.now());
+  }
+
+  // A deferred SYN that has been proved meanwhile is handed to `open`, and the others are challenged.
+  Time tick(absl::FunctionRef<bool(const Key&)> has_gone_in,
+            absl::FunctionRef<void(const Key&, const Packet&, Time received)> open);
+  void serialize(Archive& archive) { archive(challenges_until_); }
+
+ private:
+  static constexpr Duration kChallengesFor = 2 * kClientRetriesAfter;
+
+  struct Deferred {
+    Flow flow;
+    std::vector<uint8_t> syn;
+    Time received;
+    Time due;
+  };
+
+  static uint32_t distance(const Key& key);
+  Key address_of(const Flow& flow) const { return node_.hasher.key({.client = {flow.client.address}}); }
+  void ask_home(Deferred deferred);
+
+  Node& node_;
+  Seats& seats_;
+  std::deque<Deferred> unasked_;
+  std::deque<Deferred> asked_;
+  FirstTries proven_;
+  Time challenges_until_{};
+};
+
+}  // namespace ff

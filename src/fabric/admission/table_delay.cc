@@ -1,0 +1,66 @@
+#include "fabric/admission/table_delay.h"
+
+namespace ff {
+namespace {
+
+constexpr Duration kPingFor = 2s;
+
+// The usual time follows a link that stays slow. But if no other site can vote before a new flow's answer is
+// due, the slow link is ours.
+bool is_far_from_all(const Node& node) {
+  const Peers& peers = node.peers;
+  if (peers.roll_round_trip() < kRefuseFlowAfter || node.clocks.starved() || node.load.inbox_behind())
+    return false;
+  return node.settings.count_sites([&](SiteId site) {
+    return peers.site_alive(site) && peers.site(site).round_trip < kRefuseFlowAfter;
+  }) <= 1;
+}
+
+}  // namespace
+
+void TableDelay::on_slow_round(ShardId shard) {
+  const Time now = node_.clocks.awake();
+  if (now >= ping_until_) {
+    shard_ = shard;
+    answered_.fill(now);
+  }
+  ping_until_ = now + kPingFor;
+}
+
+void TableDelay::on_pong(Peer& from, const msg::Pong& pong) {
+  answered_[from.info.site] = std::max(answered_[from.info.site], from_wire(pong.sent));
+}
+
+Time TableDelay::tick() {
+  const Time now = node_.clocks.awake();
+  if (node_.clocks.starved()) ping_until_ = {};  // The delay is in this machine, not on the way.
+  if (is_far_from_all(node_)) node_.held_up_until = now + kRouterTakes;
+  if (now >= ping_until_) return Time::max();
+  if (!timer_.due(node_.now())) return timer_.next();
+  seats_.send(shard_, msg::Ping{to_wire(now)});
+
+  const bool may_lower_route = seats_.homes_alive(shard_) > seats_.panel(shard_).majority();
+  size_t alive = 0;
+  size_t prompt = 0;
+  for (SiteId site = 0; site < node_.settings.sites; ++site) {
+    Peer* home = seats_.alive(shard_, site) ? node_.peers.find(seats_.holder(shard_, site)) : nullptr;
+    if (home != nullptr && site != node_.self.site && may_lower_route) node_.transport.ping(*home);
+    // An answer may be in our own inbox, or one end be slow on every channel. A busy forwarder that sent its
+    // players away would overload the next.
+    if (home == nullptr || node_.load.inbox_behind() ||
+        home->path.silence(now) > node_.peers.round_trip(*home) + kBeat) {
+      answered_[site] = now;
+      continue;
+    }
+    ++alive;
+    prompt += now - answered_[site] <= node_.peers.site(site).round_trip + kLongestVoteDelay ? 1 : 0;
+  }
+  // If only our own site answers in time, the delay is ours.
+  if (alive > seats_.panel(shard_).majority() && prompt <= 1) {
+    node_.held_up_until = now + kRouterTakes;
+    ping_until_ = now + kPingFor;
+  }
+  return timer_.next();
+}
+
+}  // namespace ff

@@ -1,0 +1,28 @@
+// Tells whether this forwarder's flow-table messages are held up although the other sites are alive. Its new
+// players are then better served elsewhere. It pings from a slow round on, until all is well.
+#pragma once
+
+#include "fabric/cluster/seats.h"
+#include "table/pacing.h"
+
+namespace ff {
+
+class TableDelay {
+ public:
+  TableDelay(Node& node, Seats& seats) : node_(node), seats_(seats) {}
+
+  void on_slow_round(ShardId shard);
+  void on_pong(Peer& from, const msg::Pong& pong);
+  Time tick();
+
+ private:
+  Node& node_;
+  Seats& seats_;
+  ShardId shard_ = 0;
+  Periodic timer_{100ms};
+  Time ping_until_{};  // These times are on the awake clock.
+
+  std::array<Time, kMaxSites> answered_{};  // When the last ping that each site answered was sent.
+};
+
+}  // namespace ff

@@ -1,0 +1,91 @@
+// The connections that a node has lately ended or refused, and why.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <deque>
+
+#include "fabric/base/counters.h"
+#include "membership/ids.h"
+#include "packet/flow.h"
+#include "packet/time.h"
+#include "wire/archive.h"
+
+namespace ff {
+
+struct Ending {
+  Flow flow;
+  Counter cause{};              // See name_of(): a reset's proof, or a refusal's reason.
+  NodeId host = NodeId::kNone;  // The one that had the connection, if that is known.
+  uint32_t isn = 0;             // Of a refused SYN.
+  Time at{};                    // On the node's own clock.
+  Time last_told_at{};
+};
+
+inline CounterName name_of(const Ending& ending) { return kCounterNames[static_cast<size_t>(ending.cause)]; }
+
+class EndingLog {
+ public:
+  static constexpr size_t kCapacity = 65536;
+
+  // False if the client is only being told again.
+  bool add(const Ending& ending) {
+    if (const auto place = newest_.find(absl::HashOf(ending.flow)); place != newest_.end()) {
+      Ending& last = entries_[place->second - dropped_];
+      if (last.flow == ending.flow && last.isn == ending.isn &&
+          ending.at - last.last_told_at < kSameClientWithin) {
+        last.last_told_at = ending.at;
+        return false;
+      }
+    }
+    append(ending);
+    entries_.back().last_told_at = ending.at;
+    return true;
+  }
+
+  // The oldest first.
+  const std::deque<Ending>& entries() const { return entries_; }
+
+  // Carries up to `most` entries that the successor lacks. When saving, true if it then has all.
+  bool carry_some(Archive& archive, size_t most) {
+    std::vector<Ending> some;
+    if (!archive.loading()) {
+      for (carried_ = std::max(carried_, dropped_); carried_ < end() && some.size() < most; ++carried_)
+        some.push_back(entries_[carried_ - dropped_]);
+    }
+    archive(some);
+    if (!archive.loading()) return carried_ == end();
+    for (const Ending& ending : some) {
+      Archive::require(static_cast<size_t>(ending.cause) < kCounterNames.size());
+      append(ending);
+    }
+    return false;
+  }
+  void forget_successor() { carried_ = 0; }
+
+ private:
+  static constexpr Duration kSameClientWithin = 5s;
+
+  uint64_t end() const { return dropped_ + entries_.size(); }
+
+  void append(const Ending& ending) {
+    newest_[absl::HashOf(ending.flow)] = end();
+    entries_.push_back(ending);
+    if (entries_.size() > kCapacity) drop_oldest();
+  }
+
+  void drop_oldest() {
+    const auto place = newest_.find(absl::HashOf(entries_.front().flow));
+    if (place->second == dropped_) newest_.erase(place);
+    entries_.pop_front();
+    ++dropped_;
+  }
+
+  std::deque<Ending> entries_;
+  // Each tuple's last entry, numbered from the first ever. By hash, so that it is small and grows quickly.
+  absl::flat_hash_map<size_t, uint64_t> newest_;
+  uint64_t dropped_ = 0;
+  uint64_t carried_ = 0;
+};
+
+}  // namespace ff

@@ -1,0 +1,153 @@
+#include "fabric/base/notifier.h"
+
+#include "fabric/base/timing.h"
+
+namespace ff {
+namespace {
+
+constexpr uint32_t kResetRepeats = 2;
+constexpr size_t kMostRepeatsWaiting = 131072;  // About a second's worth.
+constexpr size_t kRepeatsPerTick = 256;
+
+constexpr std::array kResetCounters{Counter::kResetGone, Counter::kResetDead, Counter::kResetCut,
+                                    Counter::kResetHostRetired};
+constexpr std::array kRefusalCounters{Counter::kRefusedNoBackend, Counter::kRefusedTableFull,
+                                      Counter::kRefusedConflict,  Counter::kRefusedDeadHost,
+                                      Counter::kRefusedBusy,      Counter::kRefusedTimeout};
+
+}  // namespace
+
+// A tuple that is gone may be forged, and its owner gets no more packets than were sent in its name. An ICMP
+// error is repeated only if a dead host's votes keep the tuple's next flow from opening.
+void Notifier::reset(const Flow& flow, uint32_t seq, Proof proof, NodeId host) {
+  record(resets_, {flow, kResetCounters[static_cast<size_t>(proof)], host, 0, now_});
+  const bool repeated = proof == Proof::kDead || (proof == Proof::kCut && flow.is_tcp());
+  send({flow, {.seq = seq, .flags = tcp::kRst}, repeated ? kResetRepeats : 0, false, host});
+  if (proof == Proof::kDead && flow.is_tcp()) later_resets_.add(flow, seq, host, now_);
+}
+
+bool Notifier::reset_uncounted(const Flow& flow, uint32_t seq, Proof proof, NodeId host) {
+  const bool is_first = resets_.add({flow, Counter::kResetDead, host, 0, now_});
+  reset(flow, seq, proof, host);
+  return is_first;
+}
+
+void Notifier::reset_unheard(const Flow& flow, uint32_t seq, Counter why) {
+  record(resets_, {flow, why, NodeId::kNone, 0, now_});
+  send({flow, {.seq = seq, .flags = tcp::kRst}, kResetRepeats});
+}
+
+void Notifier::refuse(const Flow& flow, uint32_t isn, Counter why) { refuse(flow, isn, why, 0); }
+
+// Two kinds come in bulk, and to addresses that may be forged.
+void Notifier::refuse(const Flow& flow, uint32_t isn, msg::Refusal why) {
+  const bool in_bulk = why == msg::Refusal::kBusy || why == msg::Refusal::kNoBackend;
+  refuse(flow, isn, kRefusalCounters[std::min(static_cast<size_t>(why), kRefusalCounters.size() - 1)],
+         flow.is_tcp() && !in_bulk ? 1 : 0);
+}
+
+void Notifier::refuse(const Flow& flow, uint32_t isn, Counter why, uint32_t repeats) {
+  if (why == Counter::kRefusedBusy && flow.is_tcp() && !logged_as_busy_.take(now_)) {
+    counters_.add(why);
+  } else {
+    record(refusals_, {flow, why, NodeId::kNone, flow.is_tcp() ? isn : 0, now_});
+  }
+  send({flow, {.ack = isn + 1, .flags = tcp::kRst | tcp::kAck}, repeats, why == Counter::kRefusedBusy});
+}
+
+void Notifier::turn_away(const Packet& packet) {
+  if (!packet.has(tcp::kAck)) return refuse(packet.flow, packet.end_seq() - 1, Counter::kRefusedNoService);
+  record(refusals_, {packet.flow, Counter::kRefusedNoService, NodeId::kNone, 0, now_});
+  send({packet.flow, {.seq = packet.ack, .flags = tcp::kRst}});
+}
+
+// A BSD client may take the window from a bare ACK, so it is not zero.
+void Notifier::probe(const Flow& flow, Isns isns, Counter why) {
+  counters_.add(why);
+  const uint8_t flags = isns.known ? tcp::kSyn | tcp::kAck : tcp::kAck;
+  send({flow, {.seq = isns.server, .ack = isns.client, .flags = flags, .window = UINT16_MAX}});
+}
+
+void Notifier::probe_sender(const Flow& flow, uint32_t seq, uint32_t ack, Counter why) {
+  constexpr uint32_t kBeyondAnyWindow = 3U << 29;  // A window is under 2^30, and 2^31 would be behind.
+  probe(flow, {true, seq - 1, ack + kBeyondAnyWindow}, why);
+}
+
+void Notifier::nudge(const Flow& flow, uint32_t quoted_seq) {
+  std::array<uint8_t, kMaxHeaderBytes> buffer;
+  ports_.send_to_player(flow.client.address, build_unreachable(buffer, flow, Direction::kToClient,
+                                                               Unreachable::kHost, quoted_seq));
+}
+
+void Notifier::record(EndingLog& log, const Ending& ending) {
+  if (log.add(ending)) counters_.add(ending.cause);
+}
+
+// A moved flow that is refused cannot be told from a new one, so both get it.
+void Notifier::say_goodbye(const Notice& notice) {
+  const Flow& flow = notice.flow;
+  const std::optional<ServiceId> service = find_service(services_, flow);
+  if (!service || services_[*service].udp_goodbye.empty()) return;
+  std::array<uint8_t, kMaxHeaderBytes + kMaxGoodbyeBytes> buffer;
+  emit(notice, build_udp(buffer, flow, Direction::kToClient, services_[*service].udp_goodbye));
+}
+
+// Of the ICMP errors, those that may be repeated may also come late.
+void Notifier::emit(const Notice& notice, Bytes packet) {
+  ports_.send_to_player(notice.flow.client.address, packet);
+  if (messenger_ && !notice.in_bulk && (notice.flow.is_tcp() || notice.repeats > 0))
+    messenger_(notice.flow, packet);
+}
+
+void Notifier::send(Notice notice) {
+  std::array<uint8_t, kMaxHeaderBytes> buffer;
+  const Flow& flow = notice.flow;
+  if (flow.is_tcp()) {
+    const Bytes packet = build_tcp(buffer, flow, Direction::kToClient, notice.segment);
+    // A copy that waited could follow the client's next SYN, and make a NAT drop that connection's packets.
+    do {
+      emit(notice, packet);
+    } while (notice.repeats-- > 0 && copies_.take(now_));
+    return;
+  }
+  if (!notice.in_bulk) say_goodbye(notice);
+  emit(notice, build_unreachable(buffer, flow, Direction::kToClient, Unreachable::kPort));
+  if (notice.repeats == 0 || repeats_.size() >= kMostRepeatsWaiting) return;
+  --notice.repeats;
+  notice.due = now_ + kBeat;
+  repeats_.push_back(notice);
+}
+
+Time Notifier::tick(absl::FunctionRef<bool(NodeId)> is_dead) {
+  for (size_t sent = 0; sent < kRepeatsPerTick && !repeats_.empty() && repeats_.front().due <= now_; ++sent) {
+    if (!allowance_.take(now_)) break;
+    const Notice notice = repeats_.front();
+    repeats_.pop_front();
+    // After a pause of this process, or the host's return, an ICMP error might end the tuple's next flow.
+    if (now_ - notice.due < kSuspectAfter && is_dead(notice.host)) send(notice);
+  }
+  return repeats_.empty() ? Time::max() : std::max(repeats_.front().due, allowance_.opens_at());
+}
+
+Time Notifier::repeat_resets(absl::FunctionRef<bool(NodeId)> keeps_tuples_closed) {
+  return later_resets_.tick(now_, allowance_, keeps_tuples_closed, [this](const Flow& flow, uint32_t seq) {
+    send({flow, {.seq = seq, .flags = tcp::kRst}});
+  });
+}
+
+bool Notifier::carry_slice(Archive& archive) {
+  constexpr size_t kEndingsPerSlice = 4096;
+  const bool has_resets = resets_.carry_some(archive, kEndingsPerSlice);
+  return refusals_.carry_some(archive, kEndingsPerSlice) && has_resets;
+}
+
+void Notifier::serialize(Archive& archive) {
+  for (EndingLog* log : {&resets_, &refusals_}) log->carry_some(archive, EndingLog::kCapacity);
+  abandon_handover();  // If this process goes on, its next successor will have none of them.
+}
+
+void Notifier::abandon_handover() {
+  for (EndingLog* log : {&resets_, &refusals_}) log->forget_successor();
+}
+
+}  // namespace ff

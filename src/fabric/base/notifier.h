@@ -1,0 +1,99 @@
+// Sends every RST, ICMP error and probe that the fabric makes up for a client. It counts each connection
+// that it ends or refuses once, however often the client has to be told.
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <deque>
+#include <functional>
+
+#include "fabric/base/ending_log.h"
+#include "fabric/base/later_resets.h"
+#include "fabric/base/ports.h"
+#include "fabric/base/proof.h"
+#include "membership/service.h"
+#include "packet/build.h"
+#include "table/pacing.h"
+#include "wire/messages.h"
+
+namespace ff {
+
+class Notifier {
+ public:
+  // `now` follows the node's clock.
+  Notifier(const std::vector<Service>& services, Ports& ports, Counters& counters, const Time& now)
+      : services_(services), ports_(ports), counters_(counters), now_(now) {}
+
+  // Ends an open connection. `seq` must be exactly what a TCP client expects next.
+  void reset(const Flow& flow, uint32_t seq, Proof proof, NodeId host);
+  // The same for a dead host's client, which the caller must have counted if this returns true.
+  bool reset_uncounted(const Flow& flow, uint32_t seq, Proof proof, NodeId host);
+  // The same for a TCP connection of this host whose server no longer hears it.
+  void reset_unheard(const Flow& flow, uint32_t seq, Counter why = Counter::kResetUnanswered);
+  // Ends an attempt to connect. A UDP flow's needs a proof too, since its ICMP error names only the tuple.
+  void refuse(const Flow& flow, uint32_t isn, Counter why);
+  // The same after a round. Most TCP clients are told twice, since their next SYN may be too late.
+  void refuse(const Flow& flow, uint32_t isn, msg::Refusal why);
+  // Answers a packet, other than a RST, for a port of no service.
+  void turn_away(const Packet& packet);
+
+  // An open client answers a probe with an ACK, and a connecting or closed one with a RST whose sequence
+  // number is the probe's ack. Only a SYN-ACK is sure to pass a NAT, but one with the wrong numbers harms
+  // some TCPs: see "Probes" in docs/protocol.md. So the form depends on what is known. A SYN-ACK with the
+  // server's own ISN, or a bare ACK if that is unknown. Neither acknowledges anything.
+  void probe(const Flow& flow, Isns isns, Counter why);
+  // A SYN-ACK beyond any window, for a client that has just sent these numbers.
+  void probe_sender(const Flow& flow, uint32_t seq, uint32_t ack, Counter why);
+  // An ICMP host-unreachable, which ends nothing: see tcp/nudger.h.
+  void nudge(const Flow& flow, uint32_t quoted_seq);
+
+  // If set, it gets a copy of each notice and probe that does no harm by coming late.
+  void copy_to(std::function<void(const Flow&, Bytes)> messenger) { messenger_ = std::move(messenger); }
+
+  // Sends the repeats of ICMP errors that are due. Only a forwarder has any.
+  Time tick(absl::FunctionRef<bool(NodeId)> is_dead);
+  // The same for the RSTs of dead hosts' clients.
+  Time repeat_resets(absl::FunctionRef<bool(NodeId)> keeps_tuples_closed);
+
+  // Refusals are kept apart, so that a flood of them leaves the resets.
+  const EndingLog& resets() const { return resets_; }
+  const EndingLog& refusals() const { return refusals_; }
+
+  // The logs may be long, so a forwarder's go ahead in slices. When saving, true once they have caught up.
+  bool carry_slice(Archive& archive);
+  // What no slice has carried.
+  void serialize(Archive& archive);
+  void abandon_handover();
+
+ private:
+  struct Notice {
+    Flow flow;
+    Segment segment;  // Unless the flow is UDP.
+    uint32_t repeats = 0;
+    bool in_bulk = false;  // As in a flood, which a goodbye would amplify.
+    NodeId host = NodeId::kNone;
+    Time due{};
+  };
+
+  void record(EndingLog& log, const Ending& ending);
+  void refuse(const Flow& flow, uint32_t isn, Counter why, uint32_t repeats);
+  void send(Notice notice);
+  void emit(const Notice& notice, Bytes packet);
+  void say_goodbye(const Notice& notice);
+
+  const std::vector<Service>& services_;
+  Ports& ports_;
+  Counters& counters_;
+  const Time& now_;
+  std::function<void(const Flow&, Bytes)> messenger_;
+  EndingLog resets_;
+  EndingLog refusals_;
+  std::deque<Notice> repeats_;
+  LaterResets later_resets_;
+  TokenBucket logged_as_busy_{1'000, 1'000};  // The log costs an overloaded node more than the RST.
+  // After a site loss, the first notices matter more than the repeats. A RST's copies cannot wait.
+  TokenBucket allowance_{150'000, 1'500};
+  TokenBucket copies_{150'000, 20'000};
+};
+
+}  // namespace ff

@@ -1,0 +1,566 @@
+#include "fabric/cluster/monitor.h"
+
+#include "fabric/cluster/host_filter.h"
+#include "fabric/cluster/member.h"
+#include "fabric/cluster/roster.h"
+#include "fabric/peers/epochs.h"
+
+namespace ff {
+namespace {
+
+constexpr Duration kReadsBacklogWithin = 10ms;  // After a pause. Until then it would vouch for everybody.
+constexpr Duration kLongestRoundTrip = 2s;
+// A site's first forwarders may be gone, and the monitors in their place not know us. So while a site has too
+// few, reports try this many in turn.
+constexpr size_t kCandidates = 12;
+constexpr size_t kFurtherTriedAtOnce = 4;  // In a silent site that has more.
+
+constexpr size_t kOrphansCalledInASite = 128;  // With each beat.
+
+}  // namespace
+
+Contact Monitor::Listened::contact(const Clocks& clocks) const {
+  const Duration silence = clocks.silence_since(silent_since());
+  // Newer beats may not have fitted the socket, so the wait counts only once the node has had time to speak.
+  if (silence >= kTimeToBeHeard && silence + waited >= kDeadAfter) return Contact::kDead;
+  if (!heard_at) return Contact::kUnheard;
+  return silence >= kSuspectAfter ? Contact::kSuspect : Contact::kDirect;
+}
+
+// A monitor that has never heard the agent does not overrule another's verdict, which may be old.
+Contact Monitor::Watched::contact(const Clocks& clocks) const {
+  const Contact of_agent = listened.contact(clocks);
+  if (of_agent == Contact::kDirect || !stall.goes_on(listened.silent_since(), clocks)) return of_agent;
+  const Duration silence = clocks.silence_since(listened.silent_since()) + listened.waited;
+  if (of_agent == Contact::kDead && silence >= kStalledIsDeadAfter) return Contact::kDead;
+  return beat.host ? Contact::kStalled : Contact::kUnheard;
+}
+
+void Monitor::start() {
+  started_at_ = node_.clocks.awake();
+  followed_ = Revision::kNone;
+  watched_.clear();
+  sites_.fill({started_at_});
+}
+
+void Monitor::on_beat(Peer& from, const msg::Beat& beat, bool serves) {
+  node_.clocks.adopt(beat.clock);
+  if (beat.host) node_.peers.note_read_by_host(beat.known);
+  if (serves) {
+    if (!active()) start();
+    last_beat_at_ = node_.clocks.awake();
+  }
+  const Time now = node_.clocks.awake();
+  Watched& watched = watched_.try_emplace(from.info.id, Watched{{now}, from.info.site}).first->second;
+  if (beat.sent < watched.beat.sent) return;
+  watched.beat = beat;
+  watched.speaker.note(now);
+  const bool deaf = beat.hearing == msg::Hearing::kCutOff ||
+                    (beat.hearing == msg::Hearing::kNothing && from.info.id != node_.self.id &&
+                     two_way_.has_had_time(watched.speaker, round_trip(from.info.site)));
+  // Its first beats may tell of what it heard before it went deaf.
+  watched.has_heard_us = now - watched.speaker.resumed_at >= kSuspectAfter &&
+                         (watched.has_heard_us || beat.hearing == msg::Hearing::kHears);
+  note_hearing(from, beat.hearing != msg::Hearing::kHears && from.info.id != node_.self.id);
+  if (!deaf) watched.listened = hear(from, beat.clock);
+}
+
+// A deaf node's datagrams must not overrule the verdict that is to come.
+void Monitor::note_hearing(Peer& from, bool deaf) const {
+  const Time now = node_.clocks.awake();
+  from.deaf_until = deaf ? now + kSuspectAfter : Time{};
+  if (!deaf) from.heard_at = now;
+}
+
+// One monitor's word clears a node or a site, so what has waited through a pause must not pass for new.
+Monitor::Listened Monitor::hear(const Peer& from, Ballot sent) const {
+  const Time now = node_.clocks.awake();
+  if (node_.clocks.since_pause() >= kSuspectAfter || is_recent(from, sent)) return {.heard_at = now};
+  const Duration age = time_between(sent, node_.clocks.ballot());
+  return {.since = now, .waited = age - round_trip(from.info.site) / 2};
+}
+
+bool Monitor::is_recent(const Peer& from, Ballot sent) const {
+  return sent + kSuspectAfter + round_trip(from.info.site) > node_.clocks.ballot();
+}
+
+void Monitor::on_report(Peer& from, bool relayed, const msg::Report& report) {
+  if (report.sites.size() != node_.settings.sites || !active()) return;
+  node_.clocks.adopt(report.clock);
+  const SiteId site = from.info.site;
+  // It may tell of an earlier outage. What has waited through our own pause is aged by hear().
+  if (time_between(report.clock, node_.clocks.ballot()) > kDeadAfter + round_trip(site) &&
+      node_.clocks.since_pause() >= kSuspectAfter)
+    return;
+  reported_at_[site] = node_.clocks.awake();
+  // A report that waited while this process was paused does not show that the link is still whole.
+  if (!relayed && is_recent(from, report.clock)) note_direct_report(from);
+  relayed_.set(site, relayed && node_.now() - heard_directly_at_[site] >= kSuspectAfter);
+  Colleague& colleague = colleagues_[from.info.id];
+  if (report.sent > colleague.report.sent) keep(from, colleague, report);
+  note_hearing(from, colleague.deaf);
+  if (colleague.deaf) return;
+  // The site's monitors report side by side, and the newest word counts.
+  Listened& listened = sites_[site];
+  const Listened heard = hear(from, report.clock);
+  if (heard.last_word_at() > listened.last_word_at() ||
+      !node_.clocks.may_have_waited(listened.silent_since()))
+    listened = heard;
+}
+
+// A link that has just come back is taken to carry every size.
+void Monitor::note_direct_report(const Peer& from) {
+  const SiteId site = from.info.site;
+  const bool is_back = node_.now() - std::exchange(heard_directly_at_[site], node_.now()) >= kSuspectAfter;
+  sounded_at_[site] = std::max(sounded_at_[site], is_back ? node_.now() : from.sounded_at);
+}
+
+void Monitor::keep(Peer& from, Colleague& colleague, const msg::Report& report) {
+  colleague.site = from.info.site;
+  colleague.arrived = node_.now();
+  colleague.speaker.note(node_.clocks.awake());
+  colleague.deaf = (report.misses >> node_.self.site & 1) != 0 &&
+                   two_way_.has_had_time(colleague.speaker, round_trip(from.info.site));
+  msg::Report before = std::exchange(colleague.report, report);
+  const Exceptions* list = lists_.list_of(from, report);
+  if (list != nullptr && *list == before.exceptions) {
+    colleague.report.exceptions = std::move(before.exceptions);
+    return;
+  }
+  colleague.report.exceptions = list != nullptr ? *list : without_verdicts(before.exceptions);
+  if (list == nullptr) colleague.report.covers = before.covers;
+  if (colleague.report.exceptions != before.exceptions) ++colleague.list_version;
+}
+
+void Monitor::on_read(const Peer& from, const msg::ChangesRead& read) {
+  for (ExceptionFeed* feed : {&to_monitors_, &to_forwarders_, &to_hosts_}) feed->on_read(from, read);
+}
+
+void Monitor::on_echo(Peer& from, const msg::Echo& echo) {
+  const Duration sample = node_.now() - from_wire(echo.sent);
+  if (sample <= Duration{} || sample > kLongestRoundTrip) return;
+  if (node_.clocks.may_have_waited(node_.clocks.awake())) return;
+  uint32_t& smoothed = round_trips_us_[from.info.site];
+  const auto sample_us = static_cast<uint32_t>(sample.count());
+  // One late sample may at most double it.
+  smoothed = smoothed == 0 ? sample_us : (7 * smoothed + std::min(sample_us, 9 * smoothed)) / 8;
+  // A relay's pause ends with a burst of them, and the first prompt sample must undo it.
+  smoothed = std::min(smoothed, sample_us + sample_us / 2);
+}
+
+void Monitor::on_kernel_echo(const KernelEcho& echo) {
+  const auto watched = watched_.find(echo.host);
+  if (watched != watched_.end() && watched->second.contact(node_.clocks) != Contact::kDead)
+    watched->second.stall.on_answer(echo, node_.clocks);
+}
+
+// An agent that speaks and cannot hear has not stalled. Nor has one that has gone back to its own site's
+// monitors.
+void Monitor::ask_kernels() {
+  const Time now = node_.clocks.awake();
+  for (auto& [id, watched] : watched_) {
+    if (watched.speaker.speaks(now) || now - watched.listened.silent_since() < kSuspectAfter) continue;
+    if (watched.site != node_.self.site && view_.sites[watched.site].contact <= Contact::kRelayed) continue;
+    const Peer* peer = node_.peers.find(id);
+    if (peer != nullptr && (peer->is_host || watched.beat.host) &&
+        watched.contact(node_.clocks) != Contact::kDead)
+      watched.stall.ask(node_, peer->info);
+  }
+}
+
+// The wait is in real time, and the next pause does not renew it: a monitor that runs must be heard.
+bool Monitor::reads_backlog() {
+  if (node_.clocks.since_pause() >= kReadsBacklogWithin) {
+    reads_until_.reset();
+  } else if (!reads_until_) {
+    reads_until_ = node_.now() + kReadsBacklogWithin;
+  }
+  return reads_until_ && node_.now() < *reads_until_;
+}
+
+Time Monitor::tick() {
+  if (!active()) return Time::max();
+  if (reads_backlog()) return *reads_until_;
+  if (!check_.due(node_.now())) return check_.next();
+  follow_membership();
+  const Time now = node_.clocks.awake();
+  std::erase_if(colleagues_,
+                [&](const auto& entry) { return now - entry.second.speaker.spoke_at > 2 * kDeadAfter; });
+  lists_.forget_the_silent();
+
+  ReportsBySite all;
+  ReportsBySite heard;
+  for (const auto& [id, colleague] : colleagues_) {
+    if (is_fresh(colleague)) all[colleague.site].push_back(&colleague.report);
+    if (is_heard(colleague)) heard[colleague.site].push_back(&colleague.report);
+  }
+  judge_self();
+  const bool report_changed = renew_report(all);
+  for (ReportsBySite* reports : {&all, &heard}) (*reports)[node_.self.site].push_back(&report_);
+  const bool view_changed = renew_view(all, heard);
+  in_touch_ = sites_hearing_us(heard) >= node_.settings.roll().witnesses();
+
+  const bool due = send_.due(node_.now());
+  if (due || report_changed) send_reports();
+  if ((due || view_changed) && warm()) send_views();
+  if (due && warm()) call_orphans();
+  if (due) ask_kernels();
+  return check_.next();
+}
+
+// These three return whether there is news.
+bool Monitor::renew_report(const ReportsBySite& reports) {
+  const msg::Report before = std::exchange(report_, own_report(reports));
+  return to_monitors_.set(report_.exceptions) || report_.sites != before.sites ||
+         report_.reaches != before.reaches || report_.misses != before.misses ||
+         report_.misses_directly != before.misses_directly;
+}
+
+bool Monitor::renew_view(const ReportsBySite& all, const ReportsBySite& heard) {
+  Links links{.round_trips_us = round_trips_us_, .relayed = relayed_, .reaches = report_.reaches};
+  std::ranges::transform(sites_, links.heard_at.begin(), &Listened::silent_since);
+  for (const auto& [id, watched] : watched_) {
+    if (watched.beat.hears != 0 && watched.listened.contact(node_.clocks) == Contact::kDirect)
+      links.heard_by_hosts |= watched.beat.hears;
+  }
+  const msg::View before =
+      std::exchange(view_, judge_sites(node_.settings, node_.self.site, all, heard, links));
+  name_relays();
+  return renew_exceptions(heard) ||
+         !std::ranges::equal(view_.sites, before.sites, [](const auto& a, const auto& b) {
+           return a.contact == b.contact && a.doubted == b.doubted && a.next_hop == b.next_hop;
+         });
+}
+
+bool Monitor::renew_exceptions(const ReportsBySite& heard) {
+  Grounds grounds{.lists = {{node_.self.id, followed_, to_monitors_.version()}},
+                  .peers = node_.peers.count()};
+  for (const auto& [id, colleague] : colleagues_) {
+    if (is_heard(colleague)) grounds.lists.emplace_back(id, colleague.report.covers, colleague.list_version);
+  }
+  for (SiteId site = 0; site < node_.settings.sites; ++site)
+    grounds.dead_sites |= view_.sites[site].contact == Contact::kDead ? 1U << site : 0;
+  if (std::exchange(grounds_, grounds) == grounds) return false;
+
+  const auto site_of = [&](NodeId id) {
+    const Peer* peer = node_.peers.find(id);
+    return peer != nullptr ? std::optional(peer->info.site) : std::nullopt;
+  };
+  if (!to_forwarders_.set(judge_nodes(view_, heard, site_of))) return false;
+  Exceptions of_forwarders = to_forwarders_.list();
+  std::erase_if(of_forwarders, [&](const msg::Exception& exception) {
+    const Peer* peer = node_.peers.find(exception.node);
+    return peer != nullptr && peer->is_host;
+  });
+  to_hosts_.set(std::move(of_forwarders));
+  return true;
+}
+
+// Rule 10. A report that has straggled must not put off the fencing of hosts that are being retired.
+size_t Monitor::sites_hearing_us(const ReportsBySite& reports) const {
+  const auto hears_us = [&](const msg::Report* report) {
+    return report->sites[node_.self.site] <= Contact::kRelayed &&
+           report->clock + kReportVouchesFor > node_.clocks.ballot();
+  };
+  return static_cast<size_t>(
+      std::ranges::count_if(reports, [&](const auto& site) { return std::ranges::any_of(site, hears_us); }));
+}
+
+bool Monitor::is_abandoned(const Retirement& retirement) const {
+  SiteSet silent;
+  const auto count = [&](SiteId site, const msg::Report& report) {
+    const Revision seating = node_.peers.membership()->sites[site].seating->revision;
+    if (report.speaks_for_all && report.voting >= seating && report.known >= retirement.at) silent.add(site);
+    return may_hold(report.sought, retirement.host);
+  };
+  const bool is_sought =
+      count(node_.self.site, report_) || std::ranges::any_of(colleagues_, [&](const auto& one) {
+        return is_fresh(one.second) && count(one.second.site, one.second.report);
+      });
+  return !is_sought && silent.size() >= node_.settings.roll().majority();
+}
+
+void Monitor::follow_membership() {
+  const Time now = node_.clocks.awake();
+  const Membership& membership = *node_.peers.membership();
+  if (std::exchange(followed_, membership.revision) != membership.revision) {
+    census_ = census_of(membership);
+    each_node(membership.sites[node_.self.site],
+              [&](const NodeInfo& node) { watched_.try_emplace(node.id, Watched{{now}, node.site}); });
+    std::erase_if(watched_, [&](const auto& entry) { return node_.peers.retired(entry.first); });
+    for (ExceptionFeed* feed : {&to_monitors_, &to_forwarders_, &to_hosts_}) feed->forget_the_retired();
+  }
+  if (seating_ != membership.sites[node_.self.site].seating) {
+    seating_ = membership.sites[node_.self.site].seating;
+    tenures_.clear();
+    for (ShardId shard = 0; const Seat seat : seating_->seats)
+      tenures_[seat.holder] += digest_of_tenure(shard++, seat);
+  }
+  std::erase_if(watched_, [&](const auto& entry) {
+    return entry.second.site != node_.self.site && !entry.second.speaker.speaks(now) &&
+           entry.second.contact(node_.clocks) == Contact::kDead;
+  });
+}
+
+bool Monitor::all_seats_vote() const {
+  return !tenures_.empty() && std::ranges::all_of(tenures_, [&](const auto& holder) {
+    const auto watched = watched_.find(holder.first);
+    return watched != watched_.end() && watched->second.beat.tenures == holder.second;
+  });
+}
+
+msg::Report Monitor::own_report(const ReportsBySite& reports) const {
+  const SiteId self = node_.self.site;
+  msg::Report report{
+      .clock = node_.clocks.ballot(), .covers = followed_, .known = followed_, .settled = followed_};
+  for (SiteId site = 0; site < node_.settings.sites; ++site) {
+    Contact contact = site == self ? Contact::kDirect : sites_[site].contact(node_.clocks);
+    if (site != self && contact == Contact::kDirect &&
+        node_.now() - heard_directly_at_[site] >= kSuspectAfter) {
+      contact = Contact::kRelayed;
+    }
+    report.sites.push_back(contact);
+    if (reaches(reports, site)) report.reaches |= 1U << site;
+    const bool hears = site == self ? node_.peers.hears_site(self)
+                                    : node_.clocks.awake() - reported_at_[site] < kSuspectAfter;
+    if (!hears) report.misses |= 1U << site;
+    if (node_.now() - heard_directly_at_[site] >= kSuspectAfter) report.misses_directly |= 1U << site;
+    if (site != self && heard_directly_at_[site] - sounded_at_[site] >= kSuspectAfter + kBeat)
+      report.misses_large |= 1U << site;
+  }
+  report.speaks_for_all = all_seats_vote();
+  if (report.speaks_for_all) report.voting = seating_->revision;
+  report.claims = node_.peers.membership()->claims.read_to();
+  list_watched(report);
+  list_retired(reports, report);
+  return report;
+}
+
+void Monitor::list_watched(msg::Report& report) const {
+  uint32_t tenures = 0;
+  bool lags = false;
+  for (const auto& [id, watched] : watched_) {
+    const bool is_local = watched.site == node_.self.site;
+    const Contact contact =
+        std::max(watched.contact(node_.clocks), id == node_.self.id ? own_contact_ : Contact::kDirect);
+    // Of another site's host we can only say that it lives, or lately did.
+    if (!is_local && contact >= Contact::kDead) continue;
+    const bool lives = contact == Contact::kDirect;
+    const msg::Beat& beat = watched.beat;
+    // A forwarder that is only believed to hear gets no seats, and such a host of another site is not
+    // cleared.
+    const bool says_deaf =
+        beat.hearing != msg::Hearing::kHears && watched.speaker.speaks(node_.clocks.awake());
+    const bool deaf = is_local ? says_deaf && !(lives && beat.host) : !watched.has_heard_us;
+    if (!lives || deaf || beat.closed != 0 || !is_local || registered_at(id) > followed_)
+      report.exceptions.push_back({id, contact, lives ? beat.closed : 0, deaf, lives && beat.weightless,
+                                   false,
+                                   !lives && contact != Contact::kDead &&
+                                       watched.stall.goes_on(watched.listened.silent_since(), node_.clocks)});
+    if (!lives && tenures_.contains(id)) report.speaks_for_all = false;
+    if (lives && !beat.host) {
+      report.sought |= beat.sought;
+      report.known = std::min(report.known, beat.known);
+      report.claims = std::min(report.claims, beat.claims);
+      report.settled = std::min(report.settled, beat.settled);
+      tenures += beat.tenures;
+      lags |= beat.known > followed_;
+    }
+  }
+  if (lags) report.tenures = tenures;
+}
+
+// A monitor always hears itself, which shows nothing. It takes its elders' word until they have first heard
+// it, and for a verdict. A mere suspicion would only make its route flap.
+void Monitor::judge_self() {
+  const NodeId self = node_.self.id;
+  std::optional<Contact> best;
+  for (const auto& [id, colleague] : colleagues_) {
+    if (colleague.site != node_.self.site || !is_heard(colleague)) continue;
+    const Exceptions& list = colleague.report.exceptions;
+    const auto listed = std::ranges::lower_bound(list, self, {}, &msg::Exception::node);
+    const Contact unlisted =
+        registered_at(self) <= colleague.report.covers ? Contact::kDirect : Contact::kUnheard;
+    const Contact contact = listed != list.end() && listed->node == self ? listed->contact : unlisted;
+    if (id < self || contact != Contact::kUnheard) best = std::min(best.value_or(contact), contact);
+  }
+  has_been_heard_ |= best == Contact::kDirect || best == Contact::kSuspect;
+  const bool is_dead = best == Contact::kDead && two_way_.has_had_time({});
+  own_contact_ = is_dead ? Contact::kDead : best && !has_been_heard_ ? Contact::kUnheard : Contact::kDirect;
+}
+
+// Whether the site hears us directly. If it has no monitor left to say so, its hosts' beats do.
+bool Monitor::reaches(const ReportsBySite& reports, SiteId site) const {
+  if (site == node_.self.site) return true;
+  if (!reports[site].empty()) {
+    return std::ranges::any_of(reports[site], [&](const msg::Report* report) {
+      return (report->misses_directly >> node_.self.site & 1) == 0;
+    });
+  }
+  return std::ranges::any_of(watched_, [&](const auto& entry) {
+    const Peer* host =
+        entry.second.site == site && entry.second.beat.reply ? node_.peers.find(entry.first) : nullptr;
+    return host != nullptr && node_.peers.hears_directly(*host);
+  });
+}
+
+// A site whose membership lags would otherwise take a retired host for alive, since nobody watches it now.
+// A host that leaves with no connection has no tombstone, and any other loses it in the end.
+void Monitor::list_retired(const ReportsBySite& reports, msg::Report& report) const {
+  Revision known_to_all = report.known;
+  for (const auto& site : reports) {
+    for (const msg::Report* other : site) known_to_all = std::min(known_to_all, other->known);
+  }
+  std::set<NodeId> unread;
+  for (const Retirement& retirement : node_.peers.membership()->retired) {
+    if (retirement.at > known_to_all) unread.insert(retirement.host);
+  }
+  const auto& departures = node_.peers.departures();
+  for (auto one = departures.rbegin(); one != departures.rend() && one->second > known_to_all; ++one)
+    unread.insert(one->first);
+  for (const NodeId host : unread)
+    report.exceptions.push_back({.node = host, .contact = Contact::kDead, .retired = true});
+  if (!unread.empty()) std::ranges::sort(report.exceptions, {}, &msg::Exception::node);
+}
+
+// A node whose membership lags may know none of the forwarders that now run in the site of a bypass.
+void Monitor::name_relays() {
+  SiteSet hops;
+  for (SiteId site = 0; site < node_.settings.sites; ++site) {
+    if (view_.sites[site].next_hop != site) hops.add(view_.sites[site].next_hop);
+  }
+  for (const auto& [id, colleague] : colleagues_) {
+    if (!hops.has(colleague.site) || !is_fresh(colleague)) continue;
+    if (const Peer* peer = node_.peers.find(id)) view_.relays.push_back(peer->info);
+  }
+}
+
+void Monitor::send_reports() {
+  ++rounds_;
+  report_.clock = node_.clocks.ballot();
+  report_.sent = to_wire(node_.now());
+  std::set<NodeId> targets;
+  for (SiteId site = 0; site < node_.settings.sites; ++site) {
+    const std::vector<ForwarderRecord>& forwarders = *node_.peers.membership()->sites[site].forwarders;
+    for (size_t rank = 0; rank < std::min(kMonitors, forwarders.size()); ++rank) {
+      targets.insert(forwarders[rank].node.id);
+    }
+    const auto heard = static_cast<size_t>(std::ranges::count_if(
+        colleagues_, [&](const auto& entry) { return entry.second.site == site && is_fresh(entry.second); }));
+    if (heard + (site == node_.self.site ? 1 : 0) < std::min(kMonitors, forwarders.size()))
+      add_candidates(site, targets);
+  }
+  for (const auto& [id, colleague] : colleagues_) {
+    targets.insert(id);
+    if (colleague.site == node_.self.site) continue;
+    node_.transport.send(
+        id, msg::Echo{to_wire(from_wire(colleague.report.sent) + (node_.now() - colleague.arrived))});
+  }
+  targets.erase(node_.self.id);
+  const Relays relays = choose_relays();
+  Exceptions list = std::exchange(report_.exceptions, {});
+  for (const NodeId id : targets) {
+    Peer* peer = node_.peers.find(id);
+    if (peer == nullptr) continue;
+    to_monitors_.send(*peer, report_);
+    go_round_to(*peer, relays);
+  }
+  report_.exceptions = std::move(list);
+  for (Peer* monitor : relays) node_.transport.sound(*monitor);
+}
+
+// Dead forwarders stay registered, so a site's monitors may be anywhere in its list. While it is heard they
+// are the first that live. Otherwise they are likely the first that are seated, but etcd may be down.
+void Monitor::add_candidates(SiteId site, std::set<NodeId>& targets) const {
+  const SiteMembers& members = node_.peers.membership()->sites[site];
+  const std::vector<ForwarderRecord>& forwarders = *members.forwarders;
+  targets.insert(forwarders[rounds_ % std::min(kCandidates, forwarders.size())].node.id);
+  if (forwarders.size() <= kCandidates) return;
+  const bool is_heard = node_.peers.site_alive(site);
+  size_t found = 0;
+  for (const ForwarderRecord& forwarder : is_heard ? forwarders : members.seating->forwarders) {
+    if (is_heard && !node_.peers.alive(forwarder.node.id)) continue;
+    targets.insert(forwarder.node.id);
+    if (++found == kMonitors) break;
+  }
+  for (size_t step = 0; !is_heard && step < kFurtherTriedAtOnce; ++step) {
+    const size_t turn = rounds_ * kFurtherTriedAtOnce + step;
+    targets.insert(forwarders[kCandidates + turn % (forwarders.size() - kCandidates)].node.id);
+  }
+}
+
+// One monitor of each other site that reports, in turn.
+Monitor::Relays Monitor::choose_relays() const {
+  std::array<absl::InlinedVector<Peer*, kMonitors>, kMaxSites> by_site;
+  for (const auto& [id, colleague] : colleagues_) {
+    Peer* peer = colleague.site != node_.self.site && is_fresh(colleague) ? node_.peers.find(id) : nullptr;
+    if (peer != nullptr) by_site[colleague.site].push_back(peer);
+  }
+  Relays relays;
+  for (const auto& monitors : by_site) {
+    if (!monitors.empty()) relays.push_back(monitors[rounds_ % monitors.size()]);
+  }
+  return relays;
+}
+
+// Ways round are found by reports, so these cannot wait for one. A monitor that had lost its siblings would
+// bury the site's hosts on its word alone, and a link that is cut one way may hide which others are whole.
+void Monitor::go_round_to(Peer& monitor, const Relays& relays) {
+  const SiteId site = monitor.info.site;
+  const bool is_sibling = site == node_.self.site;
+  if (!is_sibling && ((report_.reaches >> site & 1) != 0 || view_.sites[site].next_hop != site)) return;
+  for (size_t step = 0; step < relays.size(); ++step) {
+    Peer& relay = *relays[(rounds_ + step) % relays.size()];
+    if (relay.info.site == site || (is_sibling && (report_.reaches >> relay.info.site & 1) == 0)) continue;
+    // A copy goes straight to its relay, and would take the relay's own report along into the cut link.
+    if (view_.sites[relay.info.site].next_hop != relay.info.site) continue;
+    node_.transport.copy_through(relay, monitor);
+    if (is_sibling) return;
+  }
+}
+
+// Silent nodes get views too: an agent that restarts finds its monitors by them.
+void Monitor::send_views() {
+  view_.clock = node_.clocks.ballot();
+  view_.census = census_;
+  view_.large_fabric = node_.lanes.in_use();
+  view_.hears_nobody = !node_.peers.hears_anybody();
+  two_way_.note_sent();
+  for (const auto& [id, watched] : watched_) {
+    Peer* peer = node_.peers.find(id);
+    if (peer == nullptr) continue;
+    view_.touched = in_touch_ ? watched.beat.sent : 0;
+    if (watched.site != node_.self.site) {
+      node_.transport.send(*peer, view_);
+    } else {
+      (peer->is_host || watched.beat.host ? to_hosts_ : to_forwarders_).send(*peer, view_);
+    }
+  }
+}
+
+// The hosts of a silent site may know none of the forwarders that now run, or not of a bypass. Their beats
+// cannot reach us until they do.
+void Monitor::call_orphans() {
+  view_.touched = 0;
+  for (SiteId site = 0; site < node_.settings.sites; ++site) {
+    if (view_.sites[site].contact == Contact::kDirect) continue;
+    const std::vector<HostRecord>& hosts = *node_.peers.membership()->sites[site].hosts;
+    const bool is_bypassed = view_.sites[site].next_hop != site;
+    const size_t calls = is_bypassed ? hosts.size() : std::min(hosts.size(), kOrphansCalledInASite);
+    for (size_t call = 0; call < calls; ++call) {
+      const NodeId id = hosts[(calls_ + call) % hosts.size()].node.id;
+      if (!watched_.contains(id)) node_.transport.send(id, view_);
+    }
+  }
+  calls_ += kOrphansCalledInASite;
+}
+
+// A monitor that has only just begun would make the far sites look suspect.
+bool Monitor::warm() const {
+  const Duration age = node_.clocks.awake() - started_at_;
+  return age >= kMonitorWarmUp || (age > kBeat && std::ranges::all_of(report_.sites, [](Contact contact) {
+                                     return contact <= Contact::kRelayed;
+                                   }));
+}
+
+}  // namespace ff

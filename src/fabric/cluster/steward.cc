@@ -1,0 +1,368 @@
+#include "fabric/cluster/steward.h"
+
+#include "fabric/cluster/member.h"
+#include "fabric/peers/epochs.h"
+
+namespace ff {
+namespace {
+
+constexpr Duration kAskAgainAfter = 500ms;
+constexpr Duration kSiblingsRegisterWithin = 150ms;
+constexpr Duration kGatheringForEach = 10ms;
+// A monitor that restarts takes its verdicts with it, and its successor must listen before it repeats them.
+constexpr Duration kVerdictReturnsWithin = 4 * kDeadAfter;
+// Any sooner, a new epoch would hold up the resets of a dark site's clients.
+constexpr Duration kEmptyAfter = kDoubtIsDeathAfter;
+constexpr Duration kStandInForEachSite = 5s;
+// The site's leader may be the only one that cannot reach etcd.
+constexpr Duration kStandInForSiblingAfter = 1s;
+// So may all of its monitors.
+constexpr Duration kStandInForMonitorsAfter = 2 * kStandInForSiblingAfter;
+constexpr Duration kAsksForWaitsFor = 3 * kVerdictReturnsWithin;
+constexpr size_t kWaitsInAMessage = 24;  // They fit the smallest datagram.
+constexpr size_t kWritesPerSecond = 256;
+
+bool has_hosts(const Membership& membership) {
+  return !membership.retired.empty() ||
+         std::ranges::any_of(membership.sites, [](const SiteMembers& site) { return !site.hosts->empty(); });
+}
+
+// Only one of them can be written. The second would cost a round trip to etcd, and hold up the one after it.
+bool is_rival(const Reseat& a, const Reseat& b) {
+  return a == b || (a.urgent && b.urgent && a.based_on == b.based_on);
+}
+
+}  // namespace
+
+Time Steward::tick() {
+  // A restarted forwarder need not wait to hear who is alive before it takes its own seats back.
+  if (!node_.peers.has_view() && !awaits_siblings() && seats_timer_.due(node_.now()) && succeeds_seated())
+    move_seats({});
+  // If every host has died, the forwarders must still make room for their replacements.
+  const bool is_fit =
+      node_.peers.has_view() && is_heard() && (!node_.peers.is_outsider() || node_.peers.belongs());
+  if (!monitor_.active() || !is_fit) {
+    absences_.clear();
+    dismissals_.clear();
+    timing_since_.reset();
+    if (!is_fit || node_.peers.is_outsider()) {
+      wanted_since_.reset();
+    } else if (stand_in_timer_.due(node_.now())) {
+      move_seats(kStandInForMonitorsAfter);
+    }
+    return Time::max();
+  }
+  if (seats_timer_.due(node_.now()) && !node_.peers.is_outsider())
+    move_seats(leads_site() ? Duration{} : kStandInForSiblingAfter);
+  if (std::exchange(changes_seen_, node_.peers.changes()) != node_.peers.changes()) {
+    end_absences();
+    time_dismissals();
+  }
+  if (hosts_timer_.due(node_.now())) {
+    time_absences();
+    time_dismissals();
+    time_retirements();
+    ask_for_waits();
+    if (leads_site()) retire_and_forget();
+  }
+  return std::min(seats_timer_.next(), hosts_timer_.next());
+}
+
+bool Steward::is_heard() const { return node_.peers.find(node_.self.id)->verdict == Health::kAlive; }
+
+bool Steward::succeeds_seated() const {
+  return seated_predecessor(*node_.peers.membership(), node_.self) != NodeId::kNone;
+}
+
+// If they have restarted too, one write can seat them all. A second would have to wait for the first.
+bool Steward::awaits_siblings() const {
+  const Seating& seating = *node_.peers.membership()->sites[node_.self.site].seating;
+  return node_.now() - started_at_ < kSiblingsRegisterWithin &&
+         !std::ranges::all_of(
+             seating.forwarders,
+             [&](const ForwarderRecord& seated) { return node_.peers.find(seated.node.id)->replaced; });
+}
+
+bool Steward::leads_site() const {
+  for (const ForwarderRecord& forwarder : *node_.peers.membership()->sites[node_.self.site].forwarders) {
+    if (forwarder.node.id == node_.self.id) return true;
+    if (node_.peers.alive(forwarder.node.id)) return false;
+  }
+  return false;
+}
+
+bool Steward::leads_fabric() const {
+  for (SiteId site = 0; site < node_.self.site; ++site) {
+    if (node_.peers.site_alive(site)) return false;
+  }
+  return true;
+}
+
+bool Steward::intact(SiteId site) const {
+  const std::vector<ForwarderRecord>& seated = node_.peers.membership()->sites[site].seating->forwarders;
+  return std::ranges::all_of(seated, [&](const ForwarderRecord& forwarder) {
+    const Peer& home = *node_.peers.find(forwarder.node.id);
+    return !home.replaced && node_.peers.alive(home);
+  });
+}
+
+// A silent or replaced home reports nothing, and its shards are about to lose it.
+bool Steward::all_settled() const {
+  const Revision newest = newest_seating(*node_.peers.membership());
+  for (SiteId site = 0; site < node_.settings.sites; ++site) {
+    if (node_.peers.site_health(site) == Health::kDead) continue;
+    // The reports leave a home out at its suspicion, though its own last word still keeps it alive here.
+    const auto is_reported = [&](const ForwarderRecord& seated) {
+      return node_.peers.find(seated.node.id)->verdict == Health::kAlive;
+    };
+    if (node_.peers.site(site).view.settled < newest || !intact(site) ||
+        !std::ranges::all_of(node_.peers.membership()->sites[site].seating->forwarders, is_reported))
+      return false;
+  }
+  return true;
+}
+
+bool Steward::heard_by_quorum() const {
+  const size_t hearers =
+      node_.settings.count_sites([&](SiteId site) { return node_.peers.site(site).view.hears_us; });
+  return hearers >= node_.settings.roll().majority();
+}
+
+// Every node reads every seating, so while a new fabric starts, a site waits for a lull among its arrivals.
+bool Steward::is_gathering(size_t registered) {
+  if (std::exchange(registered_, registered) != registered) last_arrival_ = node_.now();
+  return node_.now() < last_arrival_ + kGatheringForEach * static_cast<int64_t>(registered);
+}
+
+// A forwarder that comes back soon saves two moves. That is worth a wait if its shards can spare a home.
+Duration Steward::grace_for_the_dead() const {
+  const size_t others = node_.settings.count_sites(
+      [&](SiteId site) { return site != node_.self.site && node_.peers.site_alive(site) && intact(site); });
+  return others > node_.settings.roll().majority() ? kUnseatAfter : Duration{};
+}
+
+// The monitors hear it, and it says that it hears them.
+bool Steward::has_proved_itself(const Peer& forwarder) const {
+  const Peers& peers = node_.peers;
+  if (!peers.has_view()) return false;
+  if (forwarder.info.id == node_.self.id) return is_heard();
+  if (forwarder.excepted) return forwarder.verdict == Health::kAlive && !forwarder.deaf;
+  return registered_at(forwarder.info.id) <= peers.site(node_.self.site).view.covers;
+}
+
+// Replacing a dead forwarder loses nothing, so it is done at once. Seating a new one takes shards from homes
+// that have caught up, so it waits until the whole fabric has settled, and sites take turns.
+std::optional<Reseat> Steward::own_reseat() {
+  const Membership& membership = *node_.peers.membership();
+  const SiteMembers& site = membership.sites[node_.self.site];
+  const std::vector<ForwarderRecord>& seated = site.seating->forwarders;
+  const bool emptied = seated.empty() && site.seating->revision != Revision::kNone;
+  if (emptied && !heard_by_quorum()) return std::nullopt;  // The others would only empty them again.
+  std::vector<ForwarderRecord> staying;
+  std::vector<ForwarderRecord> wanted;
+  for (const ForwarderRecord& forwarder : *site.forwarders) {
+    const Peer& peer = *node_.peers.find(forwarder.node.id);
+    const Health health = node_.peers.health(peer);
+    // Two forwarders that a quorum hears also hear of each other, so they do not take each other's seats.
+    if (health == Health::kDead && heard_by_quorum() && node_.peers.trouble(peer) >= grace_for_the_dead())
+      continue;
+    const bool has_seats = std::ranges::binary_search(seated, forwarder.number, {}, &ForwarderRecord::number);
+    if (has_seats) staying.push_back(forwarder);
+    if (has_seats || has_proved_itself(peer)) wanted.push_back(forwarder);
+  }
+  if (wanted.empty() || (!has_hosts(membership) && is_gathering(site.forwarders->size())))
+    return std::nullopt;
+  if (staying.empty() || !has_hosts(membership)) staying = wanted;
+
+  const bool urgent = staying != seated;
+  if (!urgent && (wanted == seated || !all_settled())) return std::nullopt;
+  if (urgent) return Reseat{node_.self.site, staying, site.seating->revision, true};
+  return Reseat{node_.self.site, wanted, newest_seating(membership), false};
+}
+
+// With so few sites left, a new home would find too few witnesses, and a rebuild would wait minutes for the
+// dark sites' hosts. Once their seats are empty, every other home grows whole. A home that is behind may
+// still need them.
+std::optional<Reseat> Steward::dark_site_to_empty() const {
+  const Peers& peers = node_.peers;
+  if (peers.sites_alive() > node_.settings.roll().witnesses() || !all_settled()) return std::nullopt;
+  for (SiteId site = 0; site < node_.settings.sites; ++site) {
+    const bool dark = peers.site_health(site) == Health::kDead && peers.site_trouble(site) >= kEmptyAfter;
+    if (dark && !peers.membership()->sites[site].seating->forwarders.empty())
+      return Reseat{.site = site, .based_on = newest_seating(*peers.membership())};
+  }
+  return std::nullopt;
+}
+
+void Steward::move_seats(Duration after) {
+  std::optional<Reseat> change = own_reseat();
+  if (!change) change = dark_site_to_empty();
+  if (!change) return wanted_since_.reset();
+  if (!wanted_since_) wanted_since_ = node_.clocks.awake();
+  if (node_.clocks.awake() - *wanted_since_ >= after) ask_for(*change);
+}
+
+// Not while a home of the site may still need its predecessor's deposit.
+void Steward::renew_tenures() {
+  const SiteId site = node_.self.site;
+  const Seating& seating = *node_.peers.membership()->sites[site].seating;
+  if (intact(site) && node_.peers.site(site).view.settled >= seating.revision)
+    ask_for({site, seating.forwarders, seating.revision, /*urgent=*/true, /*anew=*/true});
+}
+
+void Steward::ask_for(const Reseat& change) {
+  if (is_rival(change, asked_for_) && node_.now() - asked_at_ < kAskAgainAfter) return;
+  asked_for_ = change;
+  asked_at_ = node_.now();
+  ports_.change_membership(change);
+}
+
+// Without a majority, we may be the ones who are cut off.
+void Steward::end_absences() {
+  if (!node_.peers.has_quorum()) absences_.clear();
+  std::erase_if(absences_, [&](const auto& entry) {
+    return node_.peers.retired(entry.first) || node_.peers.alive(entry.first) ||
+           node_.clocks.awake() - entry.second.last_seen_dead > kVerdictReturnsWithin;
+  });
+}
+
+void Steward::time_absences() {
+  const Time now = node_.clocks.awake();
+  for (const SiteMembers& site : node_.peers.membership()->sites) {
+    for (const HostRecord& host : *site.hosts) {
+      if (node_.peers.health(host.node.id) == Health::kDead)
+        absences_.try_emplace(host.node.id, Absence{now, now, host.lease}).first->second.last_seen_dead = now;
+    }
+  }
+  end_absences();
+}
+
+// Such a host stops itself once nobody keeps it in touch. A site may do so until it has read of the
+// retirement.
+void Steward::time_dismissals() {
+  const Peers& peers = node_.peers;
+  const Time now = node_.clocks.awake();
+  const std::map<NodeId, Dismissal> before = std::exchange(dismissals_, {});
+  for (const Retirement& retirement : peers.membership()->retired) {
+    if (!retirement.may_run_at) continue;
+    const auto known = before.find(retirement.host);
+    Dismissal& dismissal = dismissals_[retirement.host] =
+        known != before.end() ? known->second : Dismissal{now, {}};
+    for (SiteId site = 0; site < node_.settings.sites; ++site) {
+      const bool is_out = peers.has_quorum() && peers.site_health(site) == Health::kDead;
+      if (!is_out && !dismissal.known_in.has(site)) dismissal.untouched_since = now;
+      if (peers.site(site).view.known >= retirement.at) dismissal.known_in.add(site);
+    }
+  }
+}
+
+bool Steward::has_successor(const Retirement& retirement) const {
+  return std::ranges::any_of(node_.peers.membership()->sites, [&](const SiteMembers& site) {
+    return std::ranges::any_of(*site.hosts, [&](const HostRecord& host) {
+      return host.node.id > retirement.host && host.node.wan_address == retirement.may_run_at;
+    });
+  });
+}
+
+void Steward::time_retirements() {
+  const Membership& membership = *node_.peers.membership();
+  const Time now = node_.clocks.awake();
+  std::map<NodeId, Time> known;
+  for (const Retirement& retirement : membership.retired) {
+    if (retirement.may_run_at || retirement.has_lapsed) continue;
+    const size_t sites_that_know = node_.settings.count_sites(
+        [&](SiteId site) { return node_.peers.site(site).view.known >= retirement.at; });
+    if (sites_that_know >= node_.settings.roll().majority() ||
+        known_retired_since_.contains(retirement.host)) {
+      known[retirement.host] = known_retired_since_.try_emplace(retirement.host, now).first->second;
+    }
+  }
+  known_retired_since_ = std::move(known);
+}
+
+void Steward::ask_for_waits() {
+  const Time now = node_.clocks.awake();
+  if (!timing_since_) timing_since_ = now;
+  const bool waits = !absences_.empty() || !dismissals_.empty() || !known_retired_since_.empty();
+  if (!waits || now - *timing_since_ > kAsksForWaitsFor) return;
+  for (const SiteMembers& site : node_.peers.membership()->sites) {
+    size_t asked = 0;
+    for (const ForwarderRecord& forwarder : *site.forwarders) {
+      if (forwarder.node.id == node_.self.id || !node_.peers.alive(forwarder.node.id)) continue;
+      node_.transport.send(forwarder.node.id, msg::GetWaits{to_wire(now)});
+      if (++asked == kMonitors) break;
+    }
+  }
+}
+
+void Steward::on_get_waits(Peer& from, const msg::GetWaits& question) {
+  end_absences();
+  if (timing_since_) time_dismissals();
+  msg::Waits answer{.asked = question.sent};
+  const auto add = [&](NodeId host, msg::WaitFor end, Time since, Lease lease = {}) {
+    const Duration waited = std::min(node_.clocks.awake() - since, kRetireAfter + kRetirementWait);
+    answer.waits.push_back({host, end, static_cast<uint32_t>(waited / 1ms), lease.turns});
+    if (answer.waits.size() < kWaitsInAMessage) return;
+    node_.transport.send(from, answer);
+    answer.waits.clear();
+  };
+  for (const auto& [host, absence] : absences_)
+    add(host, msg::WaitFor::kSilence, absence.since, absence.lease);
+  for (const auto& [host, dismissal] : dismissals_)
+    add(host, msg::WaitFor::kFence, dismissal.untouched_since);
+  for (const auto& [host, since] : known_retired_since_) add(host, msg::WaitFor::kLastPackets, since);
+  if (!answer.waits.empty()) node_.transport.send(from, answer);
+}
+
+// A wait of ours that had begun when we asked overlaps the other's, so nothing can have happened in between.
+// The time of the answer's way is lost.
+void Steward::on_waits(const msg::Waits& answer) {
+  for (const msg::Wait& wait : answer.waits) {
+    const Time theirs = node_.clocks.awake() - 1ms * wait.waited_ms;
+    const auto extend = [&](Time& since) {
+      const bool joins = theirs < since && since <= from_wire(answer.asked);
+      if (joins) since = theirs;
+      return joins;
+    };
+    if (wait.end == msg::WaitFor::kSilence) {
+      const auto own = absences_.find(wait.host);
+      if (own != absences_.end() && extend(own->second.since)) own->second.lease = {wait.lease_turns};
+    } else if (wait.end == msg::WaitFor::kFence) {
+      if (const auto own = dismissals_.find(wait.host); own != dismissals_.end())
+        extend(own->second.untouched_since);
+    } else if (const auto own = known_retired_since_.find(wait.host); own != known_retired_since_.end()) {
+      extend(own->second);
+    }
+  }
+}
+
+// A leader that keeps restarting never sees a wait end, so the other sites stand in for it in turn.
+void Steward::retire_and_forget() {
+  const Time now = node_.clocks.awake() - kStandInForEachSite * (leads_fabric() ? 0 : node_.self.site);
+
+  size_t writes = 0;
+  for (const auto& [host, absence] : absences_) {
+    if (now - absence.since >= kRetireAfter && node_.peers.health(host) == Health::kDead &&
+        writes++ < kWritesPerSecond)
+      ports_.change_membership(RetireHost{.host = host, .silent_since = absence.lease});
+  }
+  for (const Retirement& retirement : node_.peers.membership()->retired) {
+    if (!retirement.may_run_at) continue;
+    const bool is_fenced = now - dismissals_.at(retirement.host).untouched_since >= kRetireAfter;
+    if ((is_fenced || has_successor(retirement)) && writes++ < kWritesPerSecond)
+      ports_.change_membership(RetireHost{retirement.host, /*has_stopped=*/true});
+  }
+  for (const Retirement& retirement : node_.peers.membership()->retired) {
+    const auto known = known_retired_since_.find(retirement.host);
+    const bool lapses = known != known_retired_since_.end() && now - known->second >= kRetirementWait;
+    if ((lapses || (retirement.has_lapsed && may_forget(retirement))) && writes++ < kWritesPerSecond)
+      ports_.change_membership(ForgetHost{retirement.host, /*only_lapses=*/!may_forget(retirement)});
+  }
+}
+
+// No wait outlasts a UDP client that ignores its errors. Only the homes can say that none is left.
+bool Steward::may_forget(const Retirement& retirement) const {
+  return !has_endless_flows(node_.settings.services) || monitor_.is_abandoned(retirement);
+}
+
+}  // namespace ff

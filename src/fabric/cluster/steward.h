@@ -1,0 +1,85 @@
+// Keeps etcd in step with who is alive. A site's lowest-numbered live forwarder moves that site's seats, and
+// may empty a dark site's; the lowest live site's also retires and forgets hosts. Others stand in for either
+// if it is late. Two stewards at once are harmless. A new one goes on with the waits that the others have
+// begun.
+#pragma once
+
+#include <map>
+
+#include "fabric/cluster/monitor.h"
+#include "table/pacing.h"
+
+namespace ff {
+
+class Steward {
+ public:
+  Steward(Node& node, const Monitor& monitor, ForwarderPorts& ports)
+      : node_(node), monitor_(monitor), ports_(ports), started_at_(node.now()) {}
+
+  // The rest of a large fleet is spared the monitors' work. It only looks at its seats now and then.
+  Time tick();
+  void on_get_waits(Peer& from, const msg::GetWaits& question);
+  void on_waits(const msg::Waits& answer);
+  // Any forwarder may ask for this. The deposits of earlier tenures then count for nobody.
+  void renew_tenures();
+  void serialize(Archive& archive) { archive(wanted_since_, absences_, dismissals_, known_retired_since_); }
+
+ private:
+  struct Absence {
+    Time since;
+    Time last_seen_dead;
+    Lease lease;  // As it was at first.
+  };
+
+  // Of a host that was retired, and may still run.
+  struct Dismissal {
+    Time untouched_since;
+    SiteSet known_in;
+
+    void serialize(Archive& archive) { archive(untouched_since, known_in); }
+  };
+
+  bool is_heard() const;
+  bool succeeds_seated() const;
+  bool awaits_siblings() const;
+  bool leads_site() const;
+  bool leads_fabric() const;
+  bool intact(SiteId site) const;
+  bool all_settled() const;
+  bool heard_by_quorum() const;
+  bool is_gathering(size_t registered);
+  bool has_proved_itself(const Peer& forwarder) const;
+  Duration grace_for_the_dead() const;
+  std::optional<Reseat> own_reseat();
+  std::optional<Reseat> dark_site_to_empty() const;
+  void move_seats(Duration after);
+  void ask_for(const Reseat& change);
+  void end_absences();
+  void time_absences();
+  void time_dismissals();
+  bool has_successor(const Retirement& retirement) const;
+  void time_retirements();
+  void ask_for_waits();
+  void retire_and_forget();
+  bool may_forget(const Retirement& retirement) const;
+
+  Node& node_;
+  const Monitor& monitor_;
+  ForwarderPorts& ports_;
+  Time started_at_;
+  Periodic seats_timer_{kBeat};
+  Periodic hosts_timer_{1s};
+  Periodic stand_in_timer_{1s};
+  std::optional<Time> wanted_since_;  // Some change of the seats.
+  std::optional<Time> timing_since_;
+  Reseat asked_for_;
+  Time asked_at_{};
+  size_t registered_ = 0;
+  Time last_arrival_{};
+  uint64_t changes_seen_ = 0;
+  std::map<NodeId, Absence> absences_;  // On the awake clock, like the next two.
+  std::map<NodeId, Dismissal> dismissals_;
+  std::map<NodeId, Time> known_retired_since_;
+};
+
+}  // namespace ff

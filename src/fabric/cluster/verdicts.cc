@@ -1,0 +1,229 @@
+#include "fabric/cluster/verdicts.h"
+
+#include <algorithm>
+
+#include "fabric/transport/paths.h"
+
+namespace ff {
+namespace {
+
+bool reaches(const ReportsBySite& reports, SiteId from, SiteId to) {
+  return std::ranges::any_of(reports[from],
+                             [&](const msg::Report* report) { return (report->reaches >> to & 1) != 0; });
+}
+
+bool carries_every_size(const ReportsBySite& reports, SiteId from, SiteId to) {
+  const auto misses_large = [&](const msg::Report* report) {
+    return (report->misses_large >> from & 1) != 0;
+  };
+  return reaches(reports, from, to) &&
+         (reports[to].empty() || !std::ranges::all_of(reports[to], misses_large));
+}
+
+using LinkTest = bool (*)(const ReportsBySite&, SiteId from, SiteId to);
+
+// The nearest site on a way with the fewest relays. `near` grows outward from `to`.
+std::optional<SiteId> first_hop(const Settings& settings, SiteId self, SiteId to,
+                                const ReportsBySite& reports, const Links& links, LinkTest works) {
+  if (to == self || works(reports, self, to)) return to;
+  std::optional<SiteId> best;
+  SiteSet near;
+  near.add(to);
+  for (size_t relays = 1; relays <= kMostRelays && !best; ++relays) {
+    const SiteSet nearer = near;
+    for (SiteId third = 0; third < settings.sites; ++third) {
+      const auto leads_on = [&](SiteId next) { return nearer.has(next) && works(reports, third, next); };
+      if (third == self || nearer.has(third) || settings.count_sites(leads_on) == 0) continue;
+      near.add(third);
+      if (works(reports, self, third) && (!best || links.round_trips_us[third] < links.round_trips_us[*best]))
+        best = third;
+    }
+  }
+  return best;
+}
+
+// A way that loses only large datagrams is better than none.
+SiteId next_hop(const Settings& settings, SiteId self, SiteId to, const ReportsBySite& reports,
+                const Links& links) {
+  for (const LinkTest works : {carries_every_size, reaches}) {
+    if (const std::optional<SiteId> hop = first_hop(settings, self, to, reports, links, works)) return *hop;
+  }
+  return to;
+}
+
+// The sender knows of a whole link only once its receiver has a way back.
+bool arrives(const ReportsBySite& reports, SiteId from, SiteId to) {
+  return reaches(reports, from, to) || std::ranges::any_of(reports[to], [&](const msg::Report* report) {
+           return (report->misses_directly >> from & 1) == 0;
+         });
+}
+
+uint16_t links_in_use(const Settings& settings, SiteId from, const ReportsBySite& reports,
+                      const Links& links) {
+  uint16_t used = 0;
+  for (SiteId to = 0; to < settings.sites; ++to) {
+    if (reaches(reports, from, to) && next_hop(settings, from, to, reports, links) == to) used |= 1U << to;
+  }
+  return used;
+}
+
+// How many sites fell silent at the same moment as this one, itself included. One whose hosts still answer
+// has only lost its forwarders, and one behind a cut link may only have lost its relay.
+size_t lost_with(const Settings& settings, SiteId site, const ReportsBySite& reports, const Links& links) {
+  const Duration together = Duration{std::ranges::max(links.round_trips_us)} / 2 + 3 * kBeat;
+  size_t lost = 0;
+  for (SiteId other = 0; other < settings.sites; ++other) {
+    if (other != site && links.relayed.has(other)) continue;
+    const Duration apart = std::chrono::abs(links.heard_at[other] - links.heard_at[site]);
+    lost += reports[other].empty() && (links.reaches >> other & 1) == 0 && apart < together ? 1 : 0;
+  }
+  return lost;
+}
+
+// A verdict takes a majority of all sites. A doubt only starts probes, and must come with no majority left
+// too, unless the cut is our own: an isolated site, or half of an even split, loses many sites at once.
+msg::SiteView judge_silent_site(const Settings& settings, SiteId self, SiteId site,
+                                const ReportsBySite& reports, const Links& links) {
+  size_t doubters = 0;
+  size_t accusers = 0;
+  bool heard = (links.heard_by_hosts >> site & 1) != 0;
+  for (SiteId listener = 0; listener < settings.sites; ++listener) {
+    const Contact contact = contact_between(reports, listener, site);
+    doubters += contact == Contact::kSuspect || contact == Contact::kDead ? 1 : 0;
+    accusers += contact == Contact::kDead ? 1 : 0;
+    heard |= contact <= Contact::kRelayed;
+  }
+  const size_t lost = lost_with(settings, site, reports, links);
+  const bool its_own_fault = !heard && doubters > 0 && (lost == 1 || lost < doubters);
+  // If this site heard it for longer than the others, so did its players.
+  const bool is_dead =
+      accusers >= settings.roll().majority() && contact_between(reports, self, site) != Contact::kSuspect;
+  return {.contact = is_dead ? Contact::kDead : Contact::kSuspect,
+          .doubted = doubters >= settings.roll().majority() || its_own_fault};
+}
+
+msg::SiteView judge_heard_site(SiteId site, const ReportsBySite& reports) {
+  msg::SiteView view{};
+  view.known = reports[site].front()->known;
+  view.settled = reports[site].front()->settled;
+  view.claims = reports[site].front()->claims;
+  for (const msg::Report* report : reports[site]) {
+    view.covers = std::max(view.covers, report->covers);
+    view.known = std::min(view.known, report->known);
+    view.voting = std::max(view.voting, report->voting);
+    view.settled = std::min(view.settled, report->settled);
+    view.claims = std::min(view.claims, report->claims);
+  }
+  // A monitor that misses a forwarder has too small a total.
+  view.tenures = std::ranges::min(reports[site], {}, [](const msg::Report* one) {
+                   return one->exceptions.size();
+                 })->tenures;
+  return view;
+}
+
+// Walks all the reports' lists side by side.
+class Tally {
+ public:
+  Tally(const ReportsBySite& reports, SiteOf site_of) : reports_(reports), site_of_(site_of) {
+    for (SiteId site = 0; site < kMaxSites; ++site) {
+      for (const msg::Report* report : reports[site])
+        lists_.push_back({site, report->covers, report->exceptions});
+    }
+  }
+
+  // The best that is said of the next node that anybody lists.
+  std::optional<msg::Exception> next() {
+    std::optional<NodeId> node;
+    for (const List& list : lists_) {
+      if (!list.rest.empty()) node = std::min(node.value_or(list.rest.front().node), list.rest.front().node);
+    }
+    if (!node) return std::nullopt;
+    msg::Exception best{.node = *node, .contact = Contact::kUnheard};
+    passed_over_by_ = {};
+    site_ = site_of_(*node);
+    const bool has_monitors = site_ && !reports_[*site_].empty();
+    bool is_retired = false;
+    for (List& list : lists_) {
+      if (list.rest.empty() || list.rest.front().node != *node) {
+        if (registered_at(*node) <= list.covers) passed_over_by_.add(list.site);
+        continue;
+      }
+      const msg::Exception& said = list.rest.front();
+      list.rest = list.rest.subspan(1);
+      // Only the host's own site is believed, since that is final and another may follow a restored etcd.
+      is_retired |= said.retired && (!site_ || list.site == *site_);
+      // Another site that only believes a host to hear must not overrule the host's own.
+      if (said.deaf && has_monitors && list.site != *site_) continue;
+      if (said.contact < best.contact) best = said;
+      if (said.contact != best.contact) continue;
+      best.closed |= said.closed;
+      best.deaf |= said.deaf;
+      best.echoes |= said.echoes;
+    }
+    best.retired = is_retired;
+    return best;
+  }
+  // Of that node, if it is known.
+  std::optional<SiteId> site() const { return site_; }
+  // A monitor of its own site hears it, and so has left it off its list.
+  bool passed_over() const { return site_ && passed_over_by_.has(*site_); }
+
+ private:
+  struct List {
+    SiteId site;
+    Revision covers;
+    std::span<const msg::Exception> rest;
+  };
+
+  const ReportsBySite& reports_;
+  SiteOf site_of_;
+  std::vector<List> lists_;
+  std::optional<SiteId> site_;
+  SiteSet passed_over_by_;
+};
+
+}  // namespace
+
+Contact contact_between(const ReportsBySite& reports, SiteId listener, SiteId site) {
+  Contact contact = Contact::kUnheard;
+  for (const msg::Report* report : reports[listener]) contact = std::min(contact, report->sites[site]);
+  return contact;
+}
+
+msg::View judge_sites(const Settings& settings, SiteId self, const ReportsBySite& all,
+                      const ReportsBySite& heard, const Links& links) {
+  msg::View view{};
+  for (SiteId site = 0; site < settings.sites; ++site) {
+    msg::SiteView& judged =
+        view.sites.emplace_back(heard[site].empty() ? judge_silent_site(settings, self, site, heard, links)
+                                                    : judge_heard_site(site, heard));
+    judged.deaf = heard[site].empty() && !all[site].empty();
+    judged.comes_round = site != self && contact_between(heard, self, site) == Contact::kRelayed;
+    judged.reaches = links_in_use(settings, site, all, links);
+    judged.next_hop = next_hop(settings, self, site, all, links);
+    judged.hears_us = contact_between(heard, site, self) <= Contact::kRelayed;
+    // Two sites that hear each other reset nobody, so they need whatever way their reports have taken.
+    if (!heard[site].empty() && judged.hears_us && judged.next_hop == site && !reaches(all, self, site))
+      judged.next_hop = first_hop(settings, self, site, all, links, arrives).value_or(site);
+    view.round_trips_us.push_back(links.round_trips_us[site]);
+  }
+  return view;
+}
+
+std::vector<msg::Exception> judge_nodes(const msg::View& view, const ReportsBySite& heard, SiteOf site_of) {
+  std::vector<msg::Exception> exceptions;
+  Tally tally(heard, site_of);
+  while (const std::optional<msg::Exception> exception = tally.next()) {
+    const std::optional<SiteId> site = tally.site();
+    if (tally.passed_over() && !exception->retired) continue;
+    // Other sites' monitors can speak for a host, but only its own site's, or a majority, against it.
+    if (site && heard[*site].empty() && exception->contact != Contact::kDirect &&
+        view.sites[*site].contact != Contact::kDead) {
+      continue;
+    }
+    exceptions.push_back(*exception);
+  }
+  return exceptions;
+}
+
+}  // namespace ff

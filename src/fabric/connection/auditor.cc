@@ -1,0 +1,118 @@
+#include "fabric/connection/auditor.h"
+
+#include "fabric/cluster/host_filter.h"
+
+namespace ff {
+namespace {
+
+constexpr Duration kAuditLap = 2s;
+constexpr int64_t kAuditScansPerSecond = 2'000'000;
+constexpr Duration kAuditUnroutedAfter = 3s;
+constexpr Duration kAuditRoutedAfter = 2min;  // Most connections have been released by then.
+// Each lap audits one in so many old routes. A small table can afford more.
+constexpr uint32_t kLapsPerSlowAudit = 64;
+constexpr uint32_t kLapsPerSlowAuditIfSmall = 16;
+constexpr size_t kSmallTable = 1024;
+
+bool is_due(const Vote& vote, Ballot now, bool slow_turn) {
+  if (vote.disputed) return true;
+  return vote.hold != HoldId::kNone ? slow_turn && vote.ballot() + kAuditRoutedAfter < now
+                                    : vote.ballot() + kAuditUnroutedAfter < now;
+}
+
+}  // namespace
+
+Auditor::Auditor(Node& node, Votes& votes)
+    : node_(node), votes_(votes), sweeper_(node.settings.shards, kAuditLap, kAuditScansPerSecond) {}
+
+// No datagram shows whether it is of the old flow or a new one. Only the operator can say when the old are
+// over.
+void Auditor::on_packet(const Key& key) {
+  if (key.flow.is_tcp()) return;
+  votes_.table().each(key, [&](const Vote& vote) {
+    if (!node_.peers.has_departed(vote.host) || udp_timeout_of(node_.settings.services, key.flow)) return;
+    heard_at_[key.flow] = node_.now();
+    sought_ |= filter_of(vote.host);
+  });
+}
+
+void Auditor::presume(const Key& key, NodeId host) {
+  if (host == NodeId::kNone || votes_.best(key).hold != HoldId::kNone ||
+      udp_timeout_of(node_.settings.services, key.flow))
+    return;
+  if (heard_at_.size() < votes_.limit(Protocol::kUdp))
+    votes_.merge(key, {.flow = key.flow, .route = {host}, .ballot = node_.clocks.ballot()});
+  on_packet(key);
+}
+
+msg::Listed Auditor::listed(const Flow& flow, const Vote& vote) const {
+  msg::Listed listed = votes_.listed(flow, vote);
+  listed.in_use = may_be_in_use(flow) && node_.peers.has_departed(vote.host);
+  return listed;
+}
+
+bool Auditor::may_be_in_use(const Flow& flow) const {
+  if (flow.is_tcp()) return false;
+  return heard_at_.contains(flow) ||
+         (node_.now() < split_counts_until_ && !udp_timeout_of(node_.settings.services, flow));
+}
+
+// A host that is not known to have stopped may be cut off, and still be answering.
+bool Auditor::may_go(const Flow& flow, NodeId host) {
+  if (node_.peers.forgotten(host)) return !node_.peers.may_be_missing(host);
+  if (node_.peers.lapsed(host)) return !may_be_in_use(flow);
+  if (flow.is_tcp() || !node_.peers.stopped(host)) return false;
+  const std::optional<Duration> timeout = udp_timeout_of(node_.settings.services, flow);
+  const Time now = node_.clocks.awake();
+  return timeout && now - retired_by_.try_emplace(host, now).first->second > *timeout + kLinger + kMargin;
+}
+
+Time Auditor::tick() {
+  // A short split is no worse than a lost packet.
+  if (node_.peers.has_quorum()) quorum_seen_at_ = node_.clocks.awake();
+  if (node_.clocks.awake() - quorum_seen_at_ >= kLinger) split_counts_until_ = node_.now() + kRetirementWait;
+  return sweeper_.run(node_.now(), [this](ShardId shard) { return node_.load.weigh(audit(shard)); });
+}
+
+void Auditor::begin_lap() {
+  absl::erase_if(retired_by_, [&](const auto& one) { return node_.peers.lapsed(one.first); });
+  absl::erase_if(heard_at_, [&](const auto& one) { return node_.now() - one.second > kRetirementWait; });
+  sought_last_lap_ = std::exchange(sought_, 0);
+}
+
+size_t Auditor::audit(ShardId shard) {
+  if (shard == 0) begin_lap();
+  const size_t scanned = votes_.table().size(shard);
+  const Ballot now = node_.clocks.ballot();
+  // Each process begins at another turn, or homes that keep restarting would copy the same stale votes from
+  // each other for ever.
+  const uint32_t turn = sweeper_.laps() + shard + static_cast<uint32_t>(node_.settings.random_seed);
+  const uint32_t laps = votes_.table().size() <= kSmallTable ? kLapsPerSlowAuditIfSmall : kLapsPerSlowAudit;
+  size_t inactive = 0;
+  size_t udp = 0;
+  const auto keep = [&](const auto& flow, Vote& vote) {
+    Peer* host = node_.peers.find(vote.host);
+    if (host == nullptr && may_go(flow.unpack(), vote.host)) {
+      node_.counters.add(Counter::kVoteForgotten);
+      return false;
+    }
+    const bool silent = host != nullptr ? !node_.peers.alive(*host) : node_.peers.retired(vote.host);
+    if (silent && may_be_in_use(flow.unpack())) sought_ |= filter_of(vote.host);
+    inactive += silent || (vote.finished && flow.protocol == Protocol::kTcp) ? 1 : 0;
+    udp += !silent && flow.protocol != Protocol::kTcp ? 1 : 0;
+    if (silent || host == nullptr) return true;
+    if (vote.heard) vote.heard = false;
+    const bool slow_turn = ((turn + flow.client_port) & (laps - 1)) == 0;
+    if (is_due(vote, now, slow_turn)) {
+      vote.disputed = false;
+      node_.counters.add(Counter::kAudits);
+      node_.transport.send(*host, msg::Query{0, flow.unpack()});
+    }
+    return true;
+  };
+  if (scanned > 0) votes_.sweep(shard, keep);
+  votes_.on_audited(shard, inactive, udp);
+  return scanned;
+}
+
+}  // namespace ff

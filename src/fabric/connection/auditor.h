@@ -1,0 +1,48 @@
+// Rule 6: asks the hosts about old or disputed votes, in case a release was lost. The answer is a route or a
+// release. It also drops a retired host's votes once its clients must have gone. A UDP client that goes on
+// sending keeps its vote, and keeps the host from being forgotten.
+#pragma once
+
+#include "fabric/node.h"
+#include "fabric/tables/votes.h"
+#include "table/pacing.h"
+
+namespace ff {
+
+class Auditor {
+ public:
+  Auditor(Node& node, Votes& votes);
+
+  // A packet of the tuple has come to some ingress, or may have.
+  void on_packet(const Key& key);
+  // The same, for a tuple that the retired host may have had, though nothing has a record of that.
+  void presume(const Key& key, NodeId host);
+  Time tick();
+
+  msg::Listed listed(const Flow& flow, const Vote& vote) const;
+  // The retired hosts with a vote that may be in use: see fabric/cluster/host_filter.h.
+  uint64_t sought_hosts() const { return sought_ | sought_last_lap_; }
+
+  void serialize(Archive& archive) {
+    archive(retired_by_, heard_at_, sought_, sought_last_lap_, quorum_seen_at_, split_counts_until_);
+  }
+
+ private:
+  // Returns how many votes it looked at.
+  size_t audit(ShardId shard);
+  void begin_lap();
+  bool may_be_in_use(const Flow& flow) const;
+  bool may_go(const Flow& flow, NodeId host);
+
+  Node& node_;
+  Votes& votes_;
+  Sweeper sweeper_;
+  absl::flat_hash_map<NodeId, Time> retired_by_;  // When it was first seen to be, on the awake clock.
+  absl::flat_hash_map<Flow, Time> heard_at_;      // The UDP tuples of retired hosts that are still in use.
+  uint64_t sought_ = 0;                           // In this lap of the audit.
+  uint64_t sought_last_lap_ = 0;
+  Time quorum_seen_at_ = node_.clocks.awake();
+  Time split_counts_until_{};  // Any client may have been sending on the other side.
+};
+
+}  // namespace ff

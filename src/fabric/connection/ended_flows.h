@@ -1,0 +1,54 @@
+// UDP has no close, so the clients of a server that has given up its port would reach the next server on that
+// port. Their flows keep their holds, and the gate answers each datagram as a closed port would. A hold then
+// ends as it does at such a port.
+#pragma once
+
+#include <algorithm>
+
+#include "fabric/offload/lent_holds.h"
+#include "fabric/tables/hold_table.h"
+
+namespace ff {
+
+class EndedFlows {
+ public:
+  EndedFlows(Node& node, HoldTable& table, const LentHolds& lent) : node_(node), table_(table), lent_(lent) {}
+
+  // It only marks the holds, since the table may still be in doubt.
+  void end(uint16_t backend, std::span<const uint16_t> sorted_ports) {
+    if (sorted_ports.empty()) return;
+    for (Hold& hold : table_.records()) {
+      if (hold.id == HoldId::kNone || hold.flow.is_tcp() || hold.backend != backend ||
+          hold.has_lost_server() || !std::ranges::binary_search(sorted_ports, hold.flow.service.port))
+        continue;
+      lent_.take_back(hold);
+      hold.server_fin = hold.attempt_server_fin = true;
+    }
+  }
+
+  // A quiet client is told once. The hold outlasts that error, which must not meet the tuple's next flow.
+  void tell_if_owed(Hold& hold) {
+    if (!hold.has_lost_server() || !hold.attempt_server_fin) return;
+    hold.on_lookup(to_seconds(node_.now()));
+    tell(hold);
+  }
+
+  void turn_away(Hold& hold, const Packet& packet) {
+    node_.counters.add(Counter::kDropNoRoute);
+    if (packet.kind != PacketKind::kUdp) return;
+    hold.count_error(to_seconds(node_.now()));
+    tell(hold);
+  }
+
+ private:
+  void tell(Hold& hold) {
+    hold.attempt_server_fin = false;
+    node_.notifier.reset(hold.flow, 0, Proof::kGone, node_.self.id);
+  }
+
+  Node& node_;
+  HoldTable& table_;
+  const LentHolds& lent_;
+};
+
+}  // namespace ff

@@ -1,0 +1,305 @@
+#include "fabric/connection/home.h"
+
+#include "fabric/base/invariant.h"
+#include "fabric/placement/host_choice.h"
+
+namespace ff {
+namespace {
+
+constexpr Duration kBetweenStamps = 250ms;
+constexpr size_t kMostReserved = 16384;
+constexpr size_t kMostEarly = 4096;
+
+}  // namespace
+
+Home::Home(Node& node, LedgerMemory* ledger)
+    : node_(node),
+      seats_(node, [this](ShardId shard, Seat before) { transfers_.on_seats_changed(shard, before); }),
+      votes_(node.hasher, node.clocks, node.settings.max_flows, node.settings.max_udp_flows),
+      vote_log_(node, seats_, votes_, ledger, [this](const Key& key) { auditor_.on_packet(key); }),
+      transfers_(node, seats_, votes_, vote_log_),
+      route_fetch_(node, seats_, transfers_),
+      pages_(node),
+      auditor_(node, votes_) {}
+
+// The vote is kept even when it may not be counted, so that the home can probe this client later.
+void Home::on_propose(Peer& from, const msg::Propose& propose) {
+  const Key key = node_.hasher.key(propose.flow);
+  const bool agreed = seats_.agree(from, key.shard, propose.epoch);
+  if (!seats_.mine(key.shard)) return;
+  if (!key.flow.is_tcp()) auditor_.presume(key, transfers_.waits_out(key.shard));
+  if (node_.peers.find(propose.host) == nullptr) {
+    if (node_.peers.retired(propose.host)) return;
+    node_.ask_about(propose.host, from);
+  }
+  if (objects_for_claim(from, key, propose)) return;
+  const Votes::Outcome outcome =
+      votes_.vote(key, propose, [this](NodeId rival) { return node_.peers.stopped(rival); });
+  overflowed_ |= !outcome.granted && outcome.rival == NodeId::kNone;
+  if (outcome.rival != NodeId::kNone) {
+    auditor_.on_packet(key);
+    // A rival is one at any epoch. If its release was lost, that comes again now, and the next try wins.
+    const Vote& rival = *votes_.find(key, outcome.rival);
+    const bool is_racing = rival.hold == HoldId::kNone && node_.clocks.ballot() < rival.ballot() + kDeadline;
+    node_.transport.send(from, msg::Deny{propose.id, outcome.rival, propose.overrides, is_racing});
+    return node_.transport.send(outcome.rival, msg::Query{0, key.flow});
+  }
+  if (!agreed) return;
+  if (!transfers_.may_vote(key.shard, key.flow)) {
+    if (early_.size() == kMostEarly) early_.pop_front();
+    return early_.push_back({key.shard, from.info.id, propose});
+  }
+  if (!outcome.granted) return node_.transport.send(from, msg::Deny{propose.id, NodeId::kNone});
+  if (!bars_.has(key.flow) && !depositor_.withholds(key.shard, propose.host)) grant(from, key.shard, propose);
+}
+
+// A claim is confirmed once a quorum of sites has read it, so a runner that has not must meet such a home.
+bool Home::objects_for_claim(Peer& runner, const Key& key, const msg::Propose& propose) {
+  const Membership* membership = node_.peers.membership();
+  if (membership == nullptr || membership->claims.read_to() <= propose.claims) return false;
+  const NodeId owner = claimant_of(node_, key.flow);
+  if (owner == NodeId::kNone || owner == propose.host || votes_.find(key, propose.host) != nullptr)
+    return false;
+  node_.transport.send(runner, msg::Claimed{propose.id, owner, membership->claims.read_to()});
+  return true;
+}
+
+// With no home to spare their rounds wait for this one, and their next try may be far off.
+void Home::answer_early_proposals() {
+  if (std::exchange(standings_seen_, transfers_.changes()) == transfers_.changes()) return;
+  std::erase_if(early_, [&](const Early& early) {
+    Peer* runner = transfers_.caught_up(early.shard) ? node_.peers.find(early.runner) : nullptr;
+    if (runner != nullptr && node_.clocks.ballot() < early.propose.ballot + kDeadline)
+      on_propose(*runner, early.propose);
+    return !transfers_.in_progress(early.shard) || runner != nullptr;
+  });
+}
+
+void Home::grant(Peer& runner, ShardId shard, const msg::Propose& propose) {
+  const bool may_vote = transfers_.may_vote(shard, propose.flow);
+  invariant(seats_.mine(shard) && may_vote && propose.epoch == seats_.epoch(shard),
+            "a grant is a well informed holder's, at its own epoch");
+  depositor_.note_grant();
+  node_.transport.send(runner, msg::Grant{propose.id});
+  if (propose.collectors != 0) {
+    const auto site = static_cast<SiteId>(std::countr_zero(propose.collectors));
+    if (site < node_.settings.sites)
+      node_.transport.send(seats_.holder(shard, site), msg::Vouch{runner.info.id, propose.id});
+  }
+  if (node_.clocks.awake() - runner.stamped_at >= kBetweenStamps) stamp(runner, propose.ballot);
+}
+
+void Home::stamp(Peer& forwarder, Ballot ballot) {
+  forwarder.stamped_at = node_.clocks.awake();
+  node_.transport.send(forwarder, msg::Stamp{to_wire(node_.now()), ballot});
+}
+
+template <typename Message>
+void Home::spread(ShardId shard, Message message) {
+  if (!std::exchange(message.spread, false)) return;
+  SiteSet done;
+  if (seats_.mine(shard)) done.add(node_.self.site);
+  seats_.send(shard, message, done);
+}
+
+void Home::on_routed(Peer& from, const msg::Routed& routed) {
+  const Key key = node_.hasher.key(routed.flow);
+  spread(key.shard, routed);
+  if (!seats_.mine(key.shard)) return;
+  overflowed_ |= !votes_.set_route(key, routed.route, routed.isns);
+  node_.ask_about(routed.route.host, from);
+  waiters_.tell(key.flow, routed.route);
+}
+
+void Home::on_finished(const msg::Finished& finished) {
+  const Key key = node_.hasher.key(finished.flow);
+  spread(key.shard, finished);
+  votes_.finish(key, finished.host, finished.isn);
+}
+
+// Pages come in the table's own order, so in a small table they would all crowd into its first slots. The
+// first page's share of the range tells how many entries will follow.
+void Home::make_room_for_shard(const msg::Page& page) {
+  if (page.first != 0 || page.entries.empty()) return;
+  const size_t expected = std::min((page.entries.size() << 32) / (size_t{page.last} + 1), kMostReserved);
+  if (votes_.table().size(page.shard) < expected / 2)
+    votes_.table().reserve(node_.hasher.key(page.entries.front().flow), expected);
+}
+
+// A fetched page, or one for a transfer that has begun again, does not count, but its routes are wanted now.
+void Home::on_page(Peer& from, const msg::Page& page) {
+  if (!transfers_.in_progress(page.shard) && !route_fetch_.inherits(page.shard)) return;
+  make_room_for_shard(page);
+  const bool wants_only_routes = transfers_.only_refreshes(page.shard);
+  for (const msg::Listed& listed : page.entries) {
+    // It may be stale, and its host cannot release it. At enough homes it would block the tuple.
+    const NodeId host = listed.route.host;
+    const bool would_block = !listed.flow.is_tcp() || !node_.peers.stopped(host);
+    if (wants_only_routes && would_block && node_.peers.health(host) == Health::kDead) continue;
+    const Key key = node_.hasher.key(listed.flow);
+    const bool is_news = votes_.merge(key, listed);
+    // A deposit or a ledger does not say which clients still send, so all of them may.
+    if (listed.in_use || from.is_host || (page.id & kOfALedger) != 0) auditor_.on_packet(key);
+    if (!is_news) continue;
+    node_.ask_about(listed.route.host, from);
+    if (listed.route.hold != HoldId::kNone) waiters_.tell(listed.flow, listed.route);
+  }
+  transfers_.on_page(from, page);
+}
+
+void Home::on_membership(const Membership& membership) {
+  seats_.on_membership(membership);
+  transfers_.on_membership();
+  route_fetch_.on_membership(membership);
+}
+
+void Home::on_release(const msg::Release& release) {
+  const Key key = node_.hasher.key(release.flow);
+  spread(key.shard, release);
+  if (votes_.release(key, release.host, release.floor)) node_.counters.add(Counter::kVoteReleased);
+}
+
+// Other homes may have missed the release too, and new ones would copy the vote back from them. A lookup
+// tells them itself.
+void Home::on_absent(const Peer& host, const msg::Absent& absent) {
+  const Key key = node_.hasher.key(absent.flow);
+  if (!votes_.release(key, host.info.id, absent.floor)) return;
+  node_.counters.add(Counter::kVoteReleased);
+  if (absent.asker == msg::Asker::kHome)
+    spread(key.shard, msg::Release{absent.flow, host.info.id, absent.floor, true});
+}
+
+void Home::on_read(Peer& from, const msg::Read& read, Channel channel) {
+  const Key key = node_.hasher.key(read.flow);
+  if (!key.flow.is_tcp()) auditor_.presume(key, transfers_.waits_out(key.shard));
+  auditor_.on_packet(key);
+  if (!bars_.heed(from, key.flow, read.bar_ms)) return;
+  const bool wide = read.epoch != Revision::kNone;
+  if (wide && route_fetch_.inherits(key.shard)) return pass_on_fetched(from, key);
+  msg::Votes answer = hint(from, key);
+  answer.id = read.id;
+  if (wide) answer.sure = seats_.agree(from, key.shard, read.epoch) && is_witness(key.shard);
+  channel == Channel::kTunnel ? node_.transport.send_on(channel, from, answer)
+                              : node_.transport.send(from, answer);
+}
+
+bool Home::is_witness(ShardId shard) const {
+  return !woke_at_ && (transfers_.caught_up(shard) || transfers_.knows_the_living(shard));
+}
+
+msg::Votes Home::hint(const Peer& ingress, const Key& key) {
+  msg::Votes answer{.sure = complete(key.shard), .behind = !transfers_.caught_up(key.shard)};
+  votes_.table().each(key, [&](const Vote& vote) {
+    answer.votes.push_back(vote.route());
+    if (vote.hold != HoldId::kNone && !node_.peers.alive(vote.host)) answer.isns = vote.isns();
+    if (vote.hold != HoldId::kNone || key.flow.is_tcp()) return;
+    const Duration age = vote.udp_age(node_.clocks.ballot());
+    if (age < kAnswerDue)
+      answer.proposed_ms = std::max(answer.proposed_ms, static_cast<uint16_t>(to_ms(age) + 1));
+  });
+  if (answer.votes.empty() && answer.behind) waiters_.add(ingress, key.flow);
+  return answer;
+}
+
+// It is not the shard's home yet, so its silence about a tuple must not count as a reply.
+void Home::pass_on_fetched(Peer& ingress, const Key& key) {
+  const Route route = votes_.best(key);
+  if (route.hold == HoldId::kNone) return waiters_.add(ingress, key.flow);
+  node_.transport.send(ingress, msg::Found{key.flow, route});
+}
+
+// A client that is still connecting answers with the same RST, and may yet open.
+void Home::on_closed(const msg::Closed& closed) {
+  const Vote* vote = votes_.table().find(node_.hasher.key(closed.flow), [&](const Vote& kept) {
+    const Health health = node_.peers.health(kept.host);
+    const bool may_open =
+        health != Health::kDead && kept.ballot() + kHandshakeOverAfter > node_.clocks.ballot();
+    return health != Health::kAlive && !kept.finished && !may_open && closed.seq == kept.isn;
+  });
+  if (vote != nullptr) on_finished({closed.flow, vote->host, vote->isn, true});
+}
+
+void Home::on_told(const msg::Told& told) {
+  Vote* vote = votes_.find(node_.hasher.key(told.flow), told.host);
+  if (vote == nullptr || !vote->counted) node_.counters.add(Counter::kResetDead);
+  if (vote != nullptr) vote->counted = true;
+}
+
+bool Home::complete(ShardId shard) const {
+  return transfers_.caught_up(shard) && !transfers_.in_progress(shard) && !overflowed_;
+}
+
+void Home::on_copy(Peer& from, const msg::Copy& copy) {
+  if (copy.shard >= node_.settings.shards || !seats_.agree(from, copy.shard, copy.epoch)) return;
+  if (transfers_.caught_up(copy.shard)) {
+    pages_.request(from, copy);
+  } else {
+    node_.transport.send(from, msg::Behind{copy.id, copy.shard});
+  }
+}
+
+void Home::on_sole_copy(Peer& from, const msg::Copy& copy, Revision line) {
+  if (copy.shard >= node_.settings.shards || !seats_.agree(from, copy.shard, copy.epoch)) return;
+  if ((copy.id & kOfALedger) == 0) {
+    if (transfers_.sole_witness().suffices(copy.shard, from.info.site)) pages_.request(from, copy);
+  } else if (vote_log_.can_lend(copy.shard, line)) {
+    pages_.request(from, copy);
+  } else if (vote_log_.gave_none(copy.shard, line)) {
+    node_.transport.send(from, msg::Behind{copy.id, copy.shard});
+  }
+}
+
+bool Home::list(const msg::Copy& copy, msg::Page& whole) {
+  if (seats_.epoch(copy.shard) != copy.epoch) return false;
+  if ((copy.id & kOfALedger) != 0) return vote_log_.lend(copy.shard, whole.entries);
+  if (!transfers_.caught_up(copy.shard) && !transfers_.sole_witness().keeps_votes(copy.shard)) return false;
+  votes_.table().scan(copy.shard, [&](const auto& flow, const Vote& vote) {
+    whole.entries.push_back(auditor_.listed(flow.unpack(), vote));
+  });
+  return true;
+}
+
+void Home::tick() {
+  waiters_.tick();
+  bars_.tick();
+  notice_absence();
+}
+
+// Any shard's homes will do, and another's are asked each time.
+void Home::ask_about_missing_hosts() {
+  const auto shard = static_cast<ShardId>(node_.now().time_since_epoch() / kBeat % node_.settings.shards);
+  node_.peers.missing_hosts().ask_again([&](NodeId host) { seats_.send(shard, msg::Who{host}); });
+}
+
+Time Home::repair() {
+  seats_.tick();
+  vote_log_.tick();
+  answer_early_proposals();
+  return std::min(
+      {transfers_.tick(), route_fetch_.tick(),
+       pages_.run([this](SiteId, const msg::Copy& copy, msg::Page& whole) { return list(copy, whole); }),
+       auditor_.tick(), depositor_.tick()});
+}
+
+void Home::notice_absence() {
+  const Duration gap = node_.clocks.take_longest_gap();
+  const bool cut_off = node_.peers.isolated();  // Nothing opens in an even split.
+  const bool rejoined = std::exchange(cut_off_, cut_off) && !cut_off;
+  const bool has_room_again = overflowed_ && !votes_.nearly_full();
+  if (gap > kSuspectAfter || rejoined || has_room_again) {
+    overflowed_ = overflowed_ && !has_room_again;
+    transfers_.refresh_all();
+  }
+
+  if (gap > kDeadAfter || node_.peers.alone()) woke_at_ = node_.clocks.awake();
+  if (!woke_at_) return;
+  if (node_.clocks.awake() - *woke_at_ < kFailureKnownWithin) {
+    for (SiteId site = 0; site < node_.settings.sites; ++site) {
+      must_reach_ = std::max(must_reach_, node_.peers.site(site).view.covers);
+    }
+  } else if (node_.peers.membership()->revision >= must_reach_) {
+    woke_at_.reset();
+  }
+}
+
+}  // namespace ff

@@ -1,0 +1,99 @@
+// A forwarder as the home of its shards: it votes, keeps routes, and answers lookups and copies.
+#pragma once
+
+#include "fabric/connection/auditor.h"
+#include "fabric/connection/route_waiters.h"
+#include "fabric/recovery/depositor.h"
+#include "fabric/recovery/route_fetch.h"
+#include "fabric/tables/bars.h"
+#include "fabric/tables/pages.h"
+
+namespace ff {
+
+class Home {
+ public:
+  explicit Home(Node& node, LedgerMemory* ledger = nullptr);
+
+  // The second reads what the first loads.
+  void prefetch_shard(Spot spot) const { votes_.prefetch_shard(spot); }
+  void prefetch(Spot spot) const {
+    seats_.prefetch(spot.shard);
+    votes_.table().prefetch(spot, 6);
+  }
+  void on_propose(Peer& from, const msg::Propose& propose);
+  void on_routed(Peer& from, const msg::Routed& routed);
+  void on_finished(const msg::Finished& finished);
+  void on_release(const msg::Release& release);
+  void on_absent(const Peer& host, const msg::Absent& absent);
+  void on_read(Peer& from, const msg::Read& read, Channel channel);
+  void on_closed(const msg::Closed& closed);
+  void on_told(const msg::Told& told);
+  void on_copy(Peer& from, const msg::Copy& copy);
+  void on_sole_copy(Peer& from, const msg::Copy& copy, Revision line);
+  void on_page(Peer& from, const msg::Page& page);
+  void on_membership(const Membership& membership);
+  void tick();
+  void ask_about_missing_hosts();
+  // Copies, audits and deposits.
+  Time repair();
+
+  // Its votes for the tuple. If it is still copying the shard, the ingress is told of a route that comes.
+  msg::Votes hint(const Peer& ingress, const Key& key);
+
+  // Whether its votes for the shard count toward a quorum's answer.
+  bool is_witness(ShardId shard) const;
+  uint64_t sought_hosts() const { return auditor_.sought_hosts(); }
+
+  Seats& seats() { return seats_; }
+  Votes& votes() { return votes_; }
+  Transfers& transfers() { return transfers_; }
+  Depositor& depositor() { return depositor_; }
+  const RouteFetch& route_fetch() const { return route_fetch_; }
+
+  // All but the votes' table, which a VoteCopier has carried before.
+  void serialize(Archive& archive) {
+    archive(votes_, seats_, vote_log_, transfers_, depositor_, auditor_, waiters_, bars_, overflowed_,
+            cut_off_, woke_at_, must_reach_);
+  }
+
+ private:
+  struct Early {  // A proposal that came while its shard was catching up.
+    ShardId shard;
+    NodeId runner;
+    msg::Propose propose;
+  };
+
+  void answer_early_proposals();
+  bool objects_for_claim(Peer& runner, const Key& key, const msg::Propose& propose);
+  void grant(Peer& runner, ShardId shard, const msg::Propose& propose);
+  void stamp(Peer& forwarder, Ballot ballot);
+  void pass_on_fetched(Peer& ingress, const Key& key);
+  void make_room_for_shard(const msg::Page& page);
+  void notice_absence();
+  bool complete(ShardId shard) const;
+  bool list(const msg::Copy& copy, msg::Page& whole);
+  template <typename Message>
+  void spread(ShardId shard, Message message);
+
+  Node& node_;
+  Seats seats_;
+  Votes votes_;
+  VoteLog vote_log_;
+  Transfers transfers_;
+  RouteFetch route_fetch_;
+  PageServer pages_;
+  Auditor auditor_;
+  Depositor depositor_{node_, seats_, transfers_, votes_};
+  RouteWaiters waiters_{node_};
+  Bars bars_{node_};
+  std::deque<Early> early_;
+  uint64_t standings_seen_ = 0;
+  bool overflowed_ = false;  // It has had no room for a vote that other homes may have.
+  bool cut_off_ = false;
+  // After a long pause, or a time alone, its seats may have moved. So its answers count for no quorum until
+  // it has had time to hear the other sites, and has then read as far in etcd as any of them.
+  std::optional<Time> woke_at_;
+  Revision must_reach_ = Revision::kNone;
+};
+
+}  // namespace ff

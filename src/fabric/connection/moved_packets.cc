@@ -1,0 +1,118 @@
+#include "fabric/connection/moved_packets.h"
+
+#include "fabric/base/invariant.h"
+#include "fabric/base/numbers.h"
+#include "hashing/mix.h"
+
+namespace ff {
+namespace {
+
+constexpr size_t kMostWaiting = size_t{1} << 20;
+constexpr size_t kMostBytes = size_t{64} << 20;
+
+Peer* listed_near(const Node& node, const Seats& seats, ShardId shard, const Peer& host) {
+  if (Peer* beside = node.lanes.forwarder_beside(host, static_cast<uint32_t>(remix(shard)))) return beside;
+  const SiteId site = host.info.site;
+  if (site == node.self.site) return node.peers.find(node.self.id);
+  Peer* home = node.peers.find(seats.holder(shard, site));
+  if (!node.peers.site_alive(site)) return home;
+  Peer* best = seats.alive(shard, site) ? home : nullptr;
+  const std::vector<ForwarderRecord>& forwarders = *node.peers.membership()->sites[site].forwarders;
+  for (size_t step = 0; step < forwarders.size() && (best == nullptr || best->draining()); ++step) {
+    Peer* forwarder = node.peers.find(forwarders[(shard + step) % forwarders.size()].node.id);
+    if (node.peers.alive(*forwarder) && (best == nullptr || !forwarder->draining())) best = forwarder;
+  }
+  return best;
+}
+
+}  // namespace
+
+// Nothing comes back from a forwarder that is not there, and asking from here costs only a round trip.
+Peer* forwarder_near(const Node& node, const Seats& seats, ShardId shard, const Peer& host) {
+  Peer* near = listed_near(node, seats, shard, host);
+  const bool may_be_gone = near != nullptr && node.peers.alive(*near) && !node.peers.is_watched(*near);
+  return may_be_gone ? node.peers.find(node.self.id) : near;
+}
+
+void MovedPackets::on_moved(Peer& from, msg::Moved moved) {
+  const Packet packet = parse_packet(moved.packet, Direction::kToServer);
+  if (!packet.has_tuple()) return node_.counters.add(Counter::kDropMalformed);
+  node_.ask_about(moved.ingress, from);
+  const bool is_copy = went_to_every_site(node_, from, moved);
+  // An ingress that has just started may have yet to hear the fabric's clock, so it has the last word on age.
+  const bool fresh = !is_too_old(node_, moved.received);
+  if (moved.host != NodeId::kNone || !fresh) {
+    if (Peer* host = fresh ? node_.peers.find(moved.host) : nullptr) return ask(*host, moved, packet);
+    if (!is_copy)
+      node_.transport.send(moved.ingress,
+                           msg::Returned{moved.received, moved.host, {}, moved.packet, moved.name});
+    return;
+  }
+
+  const Key key = node_.hasher.key(packet.flow);
+  Peer* host = node_.peers.find(home_.votes().best(key).host);
+  const bool host_lives = host != nullptr && node_.peers.alive(*host);
+  if (is_copy && !(host_lives && host->info.site == node_.self.site)) return;
+  Peer* next = host_lives ? forwarder_near(node_, home_.seats(), key.shard, *host) : nullptr;
+  if (next != nullptr &&
+      (next->info.id == node_.self.id || (host->info.site == node_.self.site && !node_.peers.alive(*next))))
+    return ask(*host, moved, packet);
+  if (next == nullptr || !node_.peers.alive(*next))
+    return node_.transport.send(
+        from, msg::Returned{moved.received, NodeId::kNone, home_.hint(from, key), moved.packet, moved.name});
+  moved.host = host->info.id;
+  node_.counters.add(Counter::kPassedToHostsSite);
+  node_.transport.send(*next, moved);
+}
+
+void MovedPackets::ask(Peer& host, const msg::Moved& moved, const Packet& packet) {
+  if (waiting_.size() >= kMostWaiting || bytes_ + moved.packet.size() > kMostBytes)
+    return node_.counters.add(Counter::kDropBacklogFull);
+  node_.transport.send(host, msg::Query{first_id_ + waiting_.size(), packet.flow, msg::Asker::kMovedPacket, 0,
+                                        Revision::kNone, numbers_of(packet)});
+  const Time expires = node_.now() + kMovedPacketLasts - time_between(moved.received, node_.clocks.ballot());
+  waiting_.push_back({moved.ingress,
+                      host.info.id,
+                      moved.received,
+                      expires,
+                      {moved.packet.begin(), moved.packet.end()},
+                      moved.name});
+  bytes_ += moved.packet.size();
+}
+
+std::optional<MovedPackets::Waiting> MovedPackets::take(const Peer& host, uint64_t id) {
+  if (id - first_id_ >= waiting_.size()) return std::nullopt;
+  Waiting& waiting = waiting_[id - first_id_];
+  if (waiting.host != host.info.id || waiting.packet.empty() || node_.now() >= waiting.expires)
+    return std::nullopt;
+  bytes_ -= waiting.packet.size();
+  return std::exchange(waiting, {});
+}
+
+void MovedPackets::on_mine(Peer& host, const msg::Mine& mine) {
+  const std::optional<Waiting> waiting = take(host, mine.id);
+  if (!waiting) return;
+  node_.tunnel({host.info.id, mine.hold}, waiting->packet, waiting->name, /*urgent=*/true);
+  node_.counters.add(Counter::kTunnelled);
+  node_.transport.send(waiting->ingress,
+                       msg::Verified{mine.flow, {host.info.id, mine.hold}, waiting->received});
+}
+
+void MovedPackets::on_absent(const Peer& host, const msg::Absent& absent) {
+  if (const std::optional<Waiting> waiting = take(host, absent.id))
+    node_.transport.send(waiting->ingress,
+                         msg::Returned{waiting->received, host.info.id, {}, waiting->packet, waiting->name});
+}
+
+void MovedPackets::tick() {
+  for (; !waiting_.empty(); waiting_.pop_front(), ++first_id_) {
+    const Waiting& oldest = waiting_.front();
+    if (oldest.packet.empty()) continue;
+    if (node_.now() < oldest.expires) return;
+    bytes_ -= oldest.packet.size();
+    node_.counters.add(Counter::kDropTooOld);
+  }
+  invariant(bytes_ == 0, "no packet waits, so none is counted");
+}
+
+}  // namespace ff

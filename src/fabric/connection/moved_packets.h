@@ -1,0 +1,57 @@
+// Takes a packet that its ingress has no route for toward its host, with no wait for a wide-area round trip.
+// It goes to the local home, and by that home's vote to a forwarder in the host's site. A vote may be stale,
+// so that forwarder asks the host next door before it tunnels the packet, and sends the ingress the route.
+// A packet that cannot go on returns to its ingress, which looks the tuple up.
+#pragma once
+
+#include <deque>
+
+#include "fabric/connection/home.h"
+
+namespace ff {
+
+// Rule 2 on a packet's way through other forwarders, whose clocks are up to a trip apart.
+inline bool is_too_old(const Node& node, Ballot received) {
+  return received + kMovedPacketLasts <= node.clocks.ballot();
+}
+inline bool went_to_every_site(const Node& node, const Peer& from, const msg::Moved& moved) {
+  return moved.host == NodeId::kNone && from.info.site != node.self.site;
+}
+inline Ballot on_fabrics_clock(const Node& node, Time time) {
+  return node.clocks.ballot() - (node.now() - time);
+}
+
+// The forwarder that asks `host` about the shard's packets. Null if its site has none that is heard.
+Peer* forwarder_near(const Node& node, const Seats& seats, ShardId shard, const Peer& host);
+
+class MovedPackets {
+ public:
+  MovedPackets(Node& node, Home& home) : node_(node), home_(home) {}
+
+  void on_moved(Peer& from, msg::Moved moved);
+  void on_mine(Peer& host, const msg::Mine& mine);
+  void on_absent(const Peer& host, const msg::Absent& absent);
+  void tick();
+  void serialize(Archive& archive) { archive(waiting_, first_id_, bytes_); }
+
+ private:
+  struct Waiting {
+    NodeId ingress = NodeId::kNone;
+    NodeId host = NodeId::kNone;
+    Ballot received{};
+    Time expires{};               // A new forwarder's ballot clock may jump meanwhile.
+    std::vector<uint8_t> packet;  // Empty once the host has answered.
+    DatagramName name;
+  };
+
+  void ask(Peer& host, const msg::Moved& moved, const Packet& packet);
+  std::optional<Waiting> take(const Peer& host, uint64_t id);
+
+  Node& node_;
+  Home& home_;
+  std::deque<Waiting> waiting_;  // By the id of the question.
+  uint64_t first_id_ = 1;
+  size_t bytes_ = 0;
+};
+
+}  // namespace ff

@@ -1,0 +1,530 @@
+#include "fabric/connection/openings.h"
+
+#include "fabric/connection/collector.h"
+#include "fabric/connection/moved_packets.h"
+
+namespace ff {
+namespace {
+
+constexpr size_t kMaxOpenings = 262144;
+constexpr Duration kAddressWait = 2ms;
+constexpr size_t kStartsPerTick = 32;
+constexpr size_t kLineRoom = 4096;
+// A UDP client that is turned away has no second try, so it is kept until it may have sent its next packet.
+constexpr size_t kFirstUdpLineRoom = 65536;
+// The window: rounds may run this far ahead of their answers, and this many may always run.
+constexpr Duration kMostQueueing = 100ms;
+constexpr size_t kLeastWindow = 1024;
+
+}  // namespace
+
+Openings::Openings(const IngressParts& parts, Home& home, HandBack hand_back)
+    : node_(parts.node),
+      seats_(parts.seats),
+      cache_(parts.cache),
+      votes_(home.votes()),
+      budget_(parts.budget),
+      hand_back_(std::move(hand_back)),
+      lines_{Lines{WaitingLine(kLineRoom), WaitingLine(kLineRoom), WaitingLine(kLineRoom)},
+             Lines{WaitingLine(kLineRoom), WaitingLine(kLineRoom), WaitingLine(kLineRoom)},
+             Lines{WaitingLine(kFirstUdpLineRoom), WaitingLine(kLineRoom), WaitingLine(0)}},
+      shares_(parts.node),
+      answers_(parts.node, home.route_fetch()) {}
+
+Openings::Kind Openings::kind_of(const Flow& flow) const {
+  if (!flow.is_tcp()) return kUdp;
+  return familiar_.has(flow.client.address) ? kFamiliarTcp : kOtherTcp;
+}
+
+// A UDP flow's reply can be forged blindly.
+void Openings::note_real_client(const Flow& flow) {
+  if (flow.is_tcp()) familiar_.add(flow.client.address);
+}
+
+WaitingLine& Openings::line_for(const Flow& flow, bool repeated, bool proven) {
+  Lines& lines = lines_[kind_of(flow)];
+  if (proven) return lines.proven;
+  return repeated ? lines.repeated : lines.first;
+}
+
+bool Openings::has_room(const Key& key, bool repeated, bool proven) {
+  const WaitingLine& line = line_for(key.flow, repeated, proven);
+  // In a flood the wait would be mostly in vain, and a client takes its timeout from its handshake's length.
+  const Kind kind = kind_of(key.flow);
+  if (kind != kUdp && !repeated && !line.empty() &&
+      (shares_.out_of_credit(kind == kFamiliarTcp) || (proofs_.challenges() && shares_.syns_look_forged())))
+    return false;
+  return openings_.size() < kMaxOpenings && line.has_room();
+}
+
+void Openings::on_syn(const Key& key, const Packet& syn, Time received) {
+  if (Opening* earlier = openings_.find(key.flow)) {
+    // The first copy has gone to its host, and may go no more. If the server turns it down, it needs this
+    // one.
+    const bool spent = node_.now() >= earlier->deadline() && node_.now() < earlier->answer.due;
+    if (earlier->answer.isn == syn.seq && !spent) return on_copy(*earlier);
+    end(*earlier);
+  }
+  Answer answer{syn.seq, received, received + kDeadline, first_tries_.has(key, syn.seq, node_.now())};
+  answer.proven = proofs_.has(key.flow);
+  answer.repeated |= answer.proven;
+  const bool familiar = kind_of(key.flow) == kFamiliarTcp;
+  answer.repeated ? answers_.resume(answer) : shares_.note_first_syn(familiar);
+  if (answer.repeated) note_repeated_syn();
+  // A flood's rounds would take every moment that we win back, and keep all the homes behind too.
+  const bool yields =
+      node_.load.lately_behind() && shares_.is_flooded(familiar) && answers_.may_defer(answer);
+  Backlog backlog;
+  if (!yields && has_room(key, answer.repeated, answer.proven) &&
+      backlog.keep(node_, budget_, syn.bytes, received)) {
+    begin(key, std::move(backlog), answer, true);
+  } else {
+    turn_away_syn(key, answer, syn.bytes);
+  }
+}
+
+void Openings::note_repeated_syn() {
+  shares_.note_repeated_syn();
+  if (shares_.repeats_look_forged()) proofs_.note_shortage();
+}
+
+bool Openings::take_proof(const Key& key, const Packet& reset) {
+  if (!first_tries_.has(key, AddressProofs::challenged_isn(key, reset.seq), node_.now())) return false;
+  proofs_.on_answer(key.flow);
+  return true;
+}
+
+// Once the first copy has gone, the server may have turned it away, and this is the client's answer.
+void Openings::on_copy(Opening& opening) {
+  if (node_.now() >= opening.deadline()) return;
+  if (opening.waiting) return note_repeat(opening);
+  if (opening.chosen) return pursue(opening);
+  opening.copy_waiting = opening.offered_to != NodeId::kNone;
+}
+
+void Openings::turn_away_syn(const Key& key, const Answer& answer, Bytes syn) {
+  const bool may_help = shares_.syns_look_forged() || real_deferrals_.take(node_.now());
+  if (!may_help || !answers_.may_defer(answer) || !defer(key, answer))
+    return node_.notifier.refuse(key.flow, answer.isn, msg::Refusal::kBusy);
+  proofs_.on_deferred(key.flow, syn, answer.received);
+}
+
+Time Openings::challenge_some() {
+  // A server that has had another copy must not find the NAT's mapping closed.
+  return proofs_.tick([this](const Key& key) { return cache_.find(key) != nullptr || has(key.flow); },
+                      std::bind_front(&Openings::on_syn, this));
+}
+
+bool Openings::defer(const Key& key, const Answer& answer) {
+  if (!first_tries_.add(key, answer.isn, node_.now())) return false;
+  node_.counters.add(Counter::kDeferredSyns);
+  answers_.defer(key, answer);
+  return true;
+}
+
+bool Openings::is_better_repeated(const Opening& opening) const {
+  return opening.key.flow.is_tcp() && !opening.resent && answers_.is_better_repeated(opening.answer);
+}
+
+bool Openings::leave_for_repeat(Opening& opening) {
+  answers_.release(opening.key, opening.answer);
+  if (!defer(opening.key, opening.answer)) return false;
+  // The repeat may come to any site, and must not be left again. The round's votes may be what is held up.
+  seats_.send(opening.key.shard, msg::Owed{opening.key.flow, opening.answer.isn, 0, false}, {},
+              /*overdue=*/true);
+  end(opening);
+  return true;
+}
+
+void Openings::tell_if_left(Peer& ingress, const msg::Open& open) {
+  if (left_.in_use(node_.now()) && left_.has(node_.hasher.key(open.flow), open.isn, node_.now()))
+    node_.transport.send(ingress, msg::Proposed{.id = open.id, .resent = true});
+}
+
+void Openings::open_udp(const Key& key, Backlog backlog, bool looked_up, Time since) {
+  if (openings_.find(key.flow) != nullptr) return backlog.drop(node_, Counter::kDropNoRoute);
+  backlog.drop_expired(node_);
+  Failure failure{msg::Refusal::kTimeout, NodeId::kNone, looked_up, node_.now(), since};
+  if (backlog.empty()) return hand_back_(key, {}, failure);
+  const Time received = backlog.front().received;
+  const bool repeated = backlog.packets().size() > 1 || first_tries_.has(key, 0, node_.now());
+  if (has_room(key, repeated)) {
+    begin(key, std::move(backlog), {0, received, received + kDeadline, repeated}, looked_up).since = since;
+  } else {
+    failure.why = msg::Refusal::kBusy;
+    turn_away_udp(key, std::move(backlog), failure);
+  }
+}
+
+void Openings::turn_away_udp(const Key& key, Backlog backlog, const Failure& failure) {
+  first_tries_.add(key, 0, node_.now());
+  hand_back_(key, std::move(backlog), failure);
+}
+
+// The server answers the client directly, so in an overload the client's next packets overtake the host's
+// word to us. Looking each of them up would add to the overload.
+bool Openings::keep_after_syn(const Key& key, const Packet& packet, Time received) {
+  constexpr uint32_t kFirstFlight = 1U << 16;
+  Opening* opening = node_.load.behind() ? openings_.find(key.flow) : nullptr;
+  if (opening == nullptr || packet.seq - opening->answer.isn - 1 >= kFirstFlight) return false;
+  const bool sent = opening->admitted_to != NodeId::kNone || opening->offered_to != NodeId::kNone;
+  return sent && opening->backlog.keep(node_, budget_, packet.bytes, received);
+}
+
+bool Openings::keep(const Key& key, Bytes packet, Time received, DatagramName name) {
+  Opening* opening = openings_.find(key.flow);
+  if (opening == nullptr) return false;
+  opening->backlog.keep(node_, budget_, packet, received, name);
+  note_repeat(*opening);
+  return true;
+}
+
+Openings::Opening& Openings::begin(const Key& key, Backlog backlog, const Answer& answer, bool persist) {
+  Opening& opening = openings_.add(key);
+  opening.answer = answer;
+  opening.backlog = std::move(backlog);
+  opening.persist = persist;
+  WaitingLine& line = line_for(key.flow, answer.repeated, answer.proven);
+  if (line.empty() && start(opening)) return opening;
+  opening.waiting = true;
+  line.join(opening.id);
+  openings_.schedule(opening, std::min(node_.now() + WaitingLine::kLongestWait, opening.deadline()));
+  return opening;
+}
+
+void Openings::note_repeat(Opening& opening) {
+  WaitingLine& line = line_for(opening.key.flow, true);
+  if (opening.key.flow.is_tcp()) note_repeated_syn();
+  if (opening.answer.repeated || (opening.waiting && !line.has_room())) return;
+  opening.answer.repeated = true;
+  if (opening.waiting) line.join(opening.id);
+}
+
+// New connections get the time that open ones leave, here and at the homes.
+bool Openings::has_time() const {
+  const Duration ahead = node_.now() - answered_up_to_ - patience_for(node_.peers.roll_round_trip());
+  return !node_.load.behind() && (running_ < kLeastWindow || ahead < kMostQueueing);
+}
+
+// Those that are no part of a SYN flood have no further try to wait for, and cost little beside it.
+bool Openings::may_pass_flood(const Opening& opening) {
+  return (opening.answer.repeated || !opening.key.flow.is_tcp()) && shares_.is_flooded(/*familiar=*/false) &&
+         beside_flood_.open(node_.now());
+}
+
+bool Openings::start(Opening& opening) {
+  const Key& key = opening.key;
+  const bool goes_first = !has_time();
+  if (goes_first && !may_pass_flood(opening)) return false;
+  opening.share = shares_.take(key.flow.protocol, {.repeated = opening.answer.repeated,
+                                                   .last_chance = !answers_.may_defer(opening.answer),
+                                                   .familiar = kind_of(key.flow) == kFamiliarTcp,
+                                                   .proven = opening.answer.proven});
+  if (opening.share == Share::kNone) return false;
+  if (goes_first) beside_flood_.spend(node_.now(), 1);
+  opening.waiting = false;
+  opening.started = node_.now();
+  // An older packet may have been passed to us.
+  const bool fresh = node_.now() - opening.answer.received < kLongestVoteDelay;
+  // A SYN goes at once or never, since TCP takes its timeout from its handshake's length.
+  if (fresh && (!key.flow.is_tcp() || node_.last_resort()))
+    opening.pass_at = node_.now() + seats_.panel_round_trip(opening.key.shard) + kLongestVoteDelay;
+  // A datagram waits if the others only have yet to say that they hear us, as after any pause.
+  if (key.flow.is_tcp() ? node_.last_resort() : node_.peers.isolated() || node_.is_held_up())
+    pass_to_another_site(opening);
+  if (running_++ == 0) answered_up_to_ = node_.now();
+  line_for(key.flow, opening.answer.repeated, opening.answer.proven).count_served();
+  const bool home_lives = seats_.alive(key.shard, node_.self.site);
+  ask_for_round(opening, home_lives ? seats_.holder(key.shard, node_.self.site) : node_.self.id);
+  return true;
+}
+
+bool Openings::start_next(WaitingLine& line) {
+  for (; !line.empty(); line.pop()) {
+    Opening* opening = openings_.find(line.front());
+    if (opening != nullptr && opening->waiting && node_.now() < opening->deadline()) return start(*opening);
+  }
+  return false;
+}
+
+Time Openings::start_some() {
+  for (size_t started = 0; started < kStartsPerTick;) {
+    const size_t before = started;
+    for (Lines& lines : lines_)
+      started += start_next(lines.proven) || start_next(lines.repeated) || start_next(lines.first) ? 1 : 0;
+    if (started > before) continue;
+    return std::ranges::all_of(lines_, &Lines::empty) ? Time::max() : node_.now() + 1ms;
+  }
+  return node_.now();
+}
+
+void Openings::ask_for_round(Opening& opening, NodeId runner) {
+  opening.last_round = runner == node_.self.id;
+  if (opening.last_round && !seats_.mine(opening.key.shard)) node_.counters.add(Counter::kRoundDirect);
+  node_.transport.send(runner, msg::Open{opening.id, opening.key.flow, opening.answer.isn, opening.persist});
+  await_round(opening, opening.answer.due);
+}
+
+void Openings::await_round(Opening& opening, Time at_latest) {
+  const Duration wait = patience_for(patience_for(seats_.panel_round_trip(opening.key.shard)));
+  openings_.schedule(opening, std::min({node_.now() + wait, at_latest, opening.pass_at}));
+}
+
+DatagramName Openings::name_first(Opening& opening) {
+  return opening.key.flow.is_tcp() ? DatagramName{} : opening.backlog.name_front(node_);
+}
+
+void Openings::on_proposed(Peer& from, const msg::Proposed& proposed) {
+  Opening* opening = openings_.find(proposed.id);
+  if (opening == nullptr || opening->chosen) return;
+  opening->resent |= proposed.resent;
+  if (proposed.resent) return;
+  // A second round, knowing no vote, might renew the other side of a tie, and then neither would be released.
+  if (proposed.host == NodeId::kNone) {
+    opening->last_round = true;
+    return;
+  }
+  if (node_.now() + kOfferWaits >= opening->deadline() || is_better_repeated(*opening)) return;
+  opening->offered_to = proposed.host;
+  opening->offered_at = proposed.ballot;
+  node_.transport.send(proposed.collector,
+                       msg::Offer{opening->id, from.info.id, proposed.round, proposed.host, proposed.ballot,
+                                  proposed.epoch, proposed.stamp, opening->backlog.front().bytes,
+                                  opening->answer.repeated, opening->answer.proven, name_first(*opening)});
+}
+
+void Openings::on_chosen(Peer& from, const msg::Chosen& chosen) {
+  Opening* opening = openings_.find(chosen.id);
+  if (opening == nullptr || opening->chosen) return;
+  opening->chosen = chosen;
+  answered_up_to_ = std::max(answered_up_to_, opening->started);
+  node_.load.note_answer(node_.now() - opening->started - seats_.panel_round_trip(opening->key.shard));
+  node_.ask_about(chosen.host, from);
+  const Peer* host = node_.peers.find(chosen.host);
+  // A round that began again may have won with no collector.
+  const bool offered = opening->offered_to == chosen.host && opening->offered_at == chosen.ballot;
+  const bool lapsed = node_.now() - opening->answer.received >= kOfferWaits || node_.last_resort();
+  // To wait for an offer that was lost would treble the client's timeout.
+  const bool may_be_lost = opening->key.flow.is_tcp() && node_.transport.links_are_lossy();
+  if (host == nullptr || !offered || lapsed || opening->copy_waiting || may_be_lost) return retry(*opening);
+  await_host(*opening, *host);  // The collector has most likely admitted it already.
+}
+
+void Openings::admit(Opening& opening) {
+  const msg::Chosen& chosen = *opening.chosen;
+  Peer* host = node_.peers.find(chosen.host);
+  if (host == nullptr) return openings_.schedule(opening, node_.now() + kAddressWait);
+  if (is_better_repeated(opening)) {
+    if (!node_.peers.alive(*host))
+      return openings_.schedule(opening, std::min(node_.now() + kBeat, opening.answer.due));
+    if (leave_for_repeat(opening)) return;
+  }
+  // The other sites would take a connection that opened behind a cut to be as old as the cut.
+  if (node_.peers.isolated()) return openings_.schedule(opening, node_.now() + kBeat);
+  // A SYN's refusal would cross the host's answer, and leave the server with a socket in the next SYN's way.
+  if (opening.key.flow.is_tcp() && !answers_.make_time_for(*host, opening.key, opening.answer) &&
+      opening.admitted_to == NodeId::kNone)
+    return openings_.schedule(opening, opening.answer.due);
+  node_.transport.send(
+      *host, msg::Admit{node_.self.id, opening.id, chosen.ballot, chosen.epoch, opening.backlog.front().bytes,
+                        opening.answer.repeated, opening.answer.proven, name_first(opening)});
+  await_host(opening, *host);
+}
+
+void Openings::await_host(Opening& opening, const Peer& host) {
+  node_.counters.add(Counter::kTunnelled);
+  opening.asked_twice = std::exchange(opening.admitted_to, host.info.id) != NodeId::kNone;
+  const Duration wait = patience_for(node_.peers.round_trip(host)) + kBeat;
+  openings_.schedule(opening, std::min(node_.now() + wait, opening.answer.due));
+}
+
+// To ask again what is only queued would lengthen the queue.
+void Openings::on_timer(Opening& opening) {
+  if (opening.waiting) return fail(opening, msg::Refusal::kBusy);
+  if (opening.may_borrow) return borrow_or_wait(opening, /*has_spare=*/false);
+  if (node_.last_resort()) {
+    pass_to_another_site(opening);
+    if (!opening.chosen && is_better_repeated(opening) && leave_for_repeat(opening)) return;
+  }
+  if (opening.key.flow.is_tcp() && !opening.chosen) answers_.hurry_if_diverted(opening.answer);
+  const Peer* host = opening.chosen ? node_.peers.find(opening.chosen->host) : nullptr;
+  const Duration usual =
+      seats_.panel_round_trip(opening.key.shard) + (host != nullptr ? node_.peers.round_trip(*host) : 0ms);
+  const bool asked = !opening.chosen || opening.admitted_to != NodeId::kNone;
+  if (asked && node_.now() < opening.answer.due &&
+      node_.load.may_be_queued(node_.now() - opening.started - usual))
+    return openings_.schedule(opening, std::min(node_.now() + kBeat, opening.answer.due));
+  pursue(opening);
+}
+
+void Openings::pursue(Opening& opening) {
+  if (opening.key.flow.is_tcp() && node_.now() < opening.deadline()) {
+    answers_.leave_with_backstop(opening.key, opening.answer, opening.admitted_to);
+    if (!opening.chosen && opening.last_round && node_.now() < opening.answer.due)
+      return await_round(opening, opening.answer.due);
+  }
+  if (node_.now() >= opening.pass_at) pass_to_another_site(opening);
+  retry(opening);
+}
+
+// The trouble may be this site's own. Another can then open the flow, or refuse it, even if this one fails.
+void Openings::pass_to_another_site(Opening& opening) {
+  if (std::exchange(opening.pass_at, Time::max()) == Time::max()) return;
+  if (opening.chosen || !node_.peers.has_quorum() || !node_.load.may_resend()) return;
+  Peer* nearest = nullptr;
+  for (SiteId site = 0; site < node_.settings.sites; ++site) {
+    if (site == node_.self.site || !seats_.alive(opening.key.shard, site)) continue;
+    Peer* home = node_.peers.find(seats_.holder(opening.key.shard, site));
+    if (home != nullptr &&
+        (nearest == nullptr || node_.peers.round_trip(*home) < node_.peers.round_trip(*nearest)))
+      nearest = home;
+  }
+  if (nearest == nullptr) return;
+  node_.counters.add(Counter::kPassedOverdue);
+  node_.transport.send(*nearest, msg::Passed{on_fabrics_clock(node_, opening.answer.received),
+                                             opening.backlog.front().bytes, name_first(opening)});
+}
+
+void Openings::retry(Opening& opening) {
+  if (node_.now() >= opening.answer.due) return fail(opening, msg::Refusal::kTimeout);
+  if (node_.now() >= opening.deadline() || (!opening.chosen && opening.last_round))
+    return openings_.schedule(opening, std::min(opening.answer.due, opening.pass_at));
+  if (!opening.chosen) return ask_for_round(opening, node_.self.id);
+  if (node_.peers.health(opening.chosen->host) == Health::kDead)
+    return fail(opening, msg::Refusal::kDeadHost);
+  admit(opening);
+}
+
+void Openings::end(Opening& opening) {
+  answers_.release(opening.key, opening.answer);
+  if (!opening.waiting) --running_;
+  shares_.give_back(opening.key.flow.protocol, opening.share, false);
+  openings_.erase(opening);
+}
+
+void Openings::on_refused(const msg::Refused& refused) {
+  Opening* opening = openings_.find(refused.id);
+  if (opening != nullptr && !opening->chosen) fail(*opening, refused.why);
+}
+
+void Openings::on_rejected(Peer& from, const msg::Rejected& rejected) {
+  node_.clocks.adopt(rejected.floor + kFloorLag);
+  Opening* opening = openings_.find(rejected.flow);
+  if (opening == nullptr || !opening->chosen || opening->chosen->host != from.info.id) return;
+  opening->chosen.reset();
+  opening->offered_to = NodeId::kNone;
+  openings_.renew(*opening);
+  ask_for_round(*opening, node_.self.id);  // It is our clock that has just been put right.
+}
+
+void Openings::on_admitted(uint64_t id, Route route) {
+  Opening* opening = openings_.find(id);
+  if (opening == nullptr) return;
+  const Key& key = opening->key;
+  if (opening->copy_waiting && !opening->chosen) return cache_.put(key, route);
+  node_.counters.add(Counter::kAdmitted);
+  cache_.put(key, route);
+  // The tuple needs one place, however often it is opened.
+  if (CachedRoute* cached = cache_.find(key)) std::swap(cached->share, opening->share);
+  if (key.flow.is_tcp() && opening->answer.repeated)
+    last_tries_.push_back(
+        {key, opening->answer.isn, std::min(node_.now() + kFailureKnownWithin, opening->deadline())});
+  if (key.flow.is_tcp() && opening->asked_twice) second_copies_.begin(key, route);
+  opening->backlog.pop_front();
+  opening->backlog.tunnel(node_, route);
+  end(*opening);
+}
+
+Time Openings::check_last_tries() {
+  for (; !last_tries_.empty(); last_tries_.pop_front()) {
+    const auto& [key, isn, due] = last_tries_.front();
+    if (due > node_.now()) return due;
+    const CachedRoute* cached = cache_.find(key);
+    if (cached != nullptr && cached->share != Share::kNone && !node_.peers.alive(cached->host))
+      node_.notifier.refuse(key.flow, isn, msg::Refusal::kDeadHost);
+  }
+  return Time::max();
+}
+
+// A UDP flow is admitted again until its deadline, since its next packet may come by then.
+void Openings::on_no_place(const msg::NoPlace& no_place) {
+  Opening* opening = openings_.find(no_place.id);
+  if (opening == nullptr) return;
+  opening->no_place = true;
+  if (!opening->key.flow.is_tcp()) return;
+  if (no_place.needs_proof && opening->answer.repeated) proofs_.note_shortage();
+  if (no_place.needs_proof || answers_.may_defer(opening->answer)) return fail(*opening, msg::Refusal::kBusy);
+  borrow_or_wait(*opening, no_place.has_spare);
+}
+
+// A SYN that cannot be deferred may be a repeat, for all we know. A burst of real ones looks like a flood
+// until it is over, so it waits as long as it would have in a line.
+void Openings::borrow_or_wait(Opening& opening, bool has_spare) {
+  opening.may_borrow = opening.no_place = !has_spare && !shares_.syns_look_real();
+  if (opening.may_borrow) {
+    const Time until = std::min(opening.answer.received + WaitingLine::kLongestWait, opening.answer.due);
+    if (node_.now() >= until) return fail(opening, msg::Refusal::kBusy);
+    return openings_.schedule(opening, std::min(node_.now() + kBeat, until));
+  }
+  opening.answer.repeated = true;
+  opening.offered_to = NodeId::kNone;
+  opening.chosen ? retry(opening) : await_round(opening, opening.answer.due);
+}
+
+void Openings::on_confirmed(const Key& key) {
+  note_real_client(key.flow);
+  if (CachedRoute* cached = cache_.find(key))
+    shares_.give_back(key.flow.protocol, std::exchange(cached->share, Share::kNone), true);
+}
+
+void Openings::fail(Opening& opening, msg::Refusal why) {
+  const bool got_no_turn = opening.waiting || opening.no_place;
+  // A round that began late, or among others that must wait, has run out of time for the same reason.
+  const bool crowded = node_.load.lately_behind() || !line_for(opening.key.flow, false).empty() ||
+                       opening.started - opening.answer.received > kBeat;
+  if (got_no_turn || (why == msg::Refusal::kTimeout && opening.key.flow.is_tcp() && crowded))
+    why = msg::Refusal::kBusy;
+  const Key key = opening.key;
+  const Answer answer = opening.answer;
+  const Failure failure{why,           opening.admitted_to, opening.persist, opening.answer.received,
+                        opening.since, opening.offered_to};
+  Backlog backlog = std::move(opening.backlog);
+  end(opening);
+  if (got_no_turn)
+    return key.flow.is_tcp() ? turn_away_syn(key, answer, backlog.front().bytes)
+                             : turn_away_udp(key, std::move(backlog), failure);
+  if (key.flow.is_tcp()) return node_.notifier.refuse(key.flow, answer.isn, why);
+  if (failure.admitted_to != NodeId::kNone) backlog.pop_front();  // A tunnelled packet is never steered anew.
+  hand_back_(key, std::move(backlog), failure);
+}
+
+Time Openings::tick() {
+  shares_.tick(seats_, votes_);
+  answers_.tick();
+  first_tries_.tick(node_.now());
+  left_.tick(node_.now());
+  familiar_.tick(node_.now());
+  for (Lines& lines : lines_) {
+    lines.first.tick(node_.now());
+    lines.repeated.tick(node_.now());
+    lines.proven.tick(node_.now());
+  }
+  const Time starts_due =
+      std::min({challenge_some(), start_some(), check_last_tries(), second_copies_.tick()});
+  return std::min(starts_due, openings_.run(node_.now(), [this](Opening& opening) { on_timer(opening); }));
+}
+
+// The shares begin afresh, as does the cache that knows who has a place in them.
+void Openings::serialize(Archive& archive) {
+  for (Lines& lines : lines_) lines.serialize(archive);
+  archive(answers_, running_, familiar_, second_copies_, proofs_);
+  openings_.serialize(archive, [&](Opening& opening) {
+    opening.backlog.serialize(archive, budget_);
+    archive(opening.waiting, opening.answer, opening.persist, opening.last_round, opening.copy_waiting,
+            opening.chosen, opening.admitted_to, opening.offered_to, opening.offered_at, opening.since,
+            opening.started, opening.no_place, opening.pass_at, opening.resent, opening.asked_twice,
+            opening.may_borrow);
+  });
+}
+
+}  // namespace ff

@@ -1,0 +1,29 @@
+// Tells which sites have stopped answering this forwarder's proposals. That shows about a round trip after a
+// site fails, long before it is suspect, and a tuple that is given to a host there meanwhile must be refused.
+// It only steers new tuples, so a mistake breaks no promise.
+#pragma once
+
+#include <deque>
+
+#include "fabric/node.h"
+
+namespace ff {
+
+class OverdueSites {
+ public:
+  explicit OverdueSites(const Node& node) : node_(node) {}
+
+  void on_proposed();
+  void on_answer(SiteId site) { answered_at_[site] = node_.clocks.awake(); }
+  // False if too few sites answer for a quorum, since the fault is then more likely our own.
+  bool missing(SiteId site) const;
+
+ private:
+  bool overdue(SiteId site) const;
+
+  const Node& node_;
+  std::deque<Time> proposed_at_;  // These times are on the awake clock.
+  std::array<Time, kMaxSites> answered_at_{};
+};
+
+}  // namespace ff

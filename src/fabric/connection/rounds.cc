@@ -1,0 +1,330 @@
+#include "fabric/connection/rounds.h"
+
+#include "fabric/cluster/affinity.h"
+#include "fabric/placement/claims_read.h"
+#include "fabric/placement/host_choice.h"
+
+namespace ff {
+namespace {
+
+constexpr size_t kMaxRounds = 262144;
+
+// A vote with the SYN's number shows that it is a resend, and since when its client has waited at least.
+const Vote* vote_for_syn(const Votes& votes, const Key& key, uint32_t isn) {
+  if (!key.flow.is_tcp()) return nullptr;
+  return votes.table().find(key, [&](const Vote& vote) { return vote.has_isn && vote.isn == isn; });
+}
+
+// Nothing is gained by hurrying for one that is late already.
+Duration time_for_resend(const Node& node, const Vote& earlier) {
+  const Duration left = time_between(node.clocks.ballot(), earlier.ballot() + kSynAnsweredWithin);
+  return left > Duration{} ? std::min(left, kDeadline) : kDeadline;
+}
+
+}  // namespace
+
+void Rounds::on_open(Peer& from, const msg::Open& open) {
+  Peer* home = residents_.home_for(open.flow);
+  home != nullptr ? node_.transport.send(*home, msg::Place{open, from.info.id})
+                  : start(from.info.id, open, NodeId::kNone);
+}
+
+void Rounds::on_placed(const msg::Placed& placed) { start(placed.ingress, placed.open, placed.host); }
+
+void Rounds::start(NodeId ingress, const msg::Open& open, NodeId known) {
+  const Key key = node_.hasher.key(open.flow);
+  const auto refuse_now = [&](msg::Refusal why) {
+    node_.transport.send(ingress, msg::Refused{open.id, why});
+  };
+  if (rounds_.size() >= kMaxRounds) return refuse_now(msg::Refusal::kBusy);
+  const NodeId voted = voted_host(key);
+  if (voted == NodeId::kNone && home_.votes().full(key.flow.protocol))
+    return refuse_now(msg::Refusal::kTableFull);
+  const NodeId host = voted != NodeId::kNone ? voted : choose_host(key, ingress, known);
+  if (host == NodeId::kNone) {
+    if (!leave_to_better_informed(key, {open, ingress, known})) refuse_now(msg::Refusal::kNoBackend);
+    return;
+  }
+
+  const Vote* earlier = voted != NodeId::kNone ? vote_for_syn(home_.votes(), key, open.isn) : nullptr;
+  if (voted != NodeId::kNone && key.flow.is_tcp() && earlier == nullptr && should_lapse(key, voted))
+    return refuse_now(msg::Refusal::kNoBackend);
+
+  node_.counters.add(Counter::kRoundStarted);
+  Round& round = rounds_.add(key);
+  round.ingress = ingress;
+  round.request = open;
+  round.deadline = node_.now() + (earlier != nullptr ? time_for_resend(node_, *earlier) : kDeadline);
+  if (earlier != nullptr) node_.transport.send(ingress, msg::Proposed{.id = open.id, .resent = true});
+  begin(round, host, voted != NodeId::kNone ? EtcdRevision::kNone : own_claims());
+}
+
+// The port may have a confirmed claim that this forwarder has yet to read, or cannot for lack of etcd.
+bool Rounds::leave_to_better_informed(const Key& key, const msg::Placed& request) {
+  const EtcdRevision confirmed = claims_read(node_).by_quorum;
+  if (own_claims() >= confirmed) return false;
+  const auto sites = node_.peers.sites_nearest_first();
+  const auto* informed = std::ranges::find_if(sites, [&](SiteId site) {
+    return site != node_.self.site && node_.peers.site(site).view.claims >= confirmed &&
+           home_.seats().alive(key.shard, site);
+  });
+  if (informed == sites.end()) return false;
+  node_.transport.send(home_.seats().holder(key.shard, *informed), request);
+  return true;
+}
+
+// A round would renew the tuple's vote, and keep a client with a fixed port at a host that is no use to it. A
+// closed host that has given no route for the last SYN gets the time to release it.
+bool Rounds::should_lapse(const Key& key, NodeId host) const {
+  const std::optional<ServiceId> service = find_service(node_.settings.services, key.flow);
+  if (!service) return false;
+  const NodeId owner = node_.peers.membership()->claims.owner({*service, key.flow.service.port});
+  if (owner != NodeId::kNone) return owner != host;
+  if (!node_.peers.alive(host) || node_.peers.accepts(host, *service)) return false;
+  const Vote& vote = *home_.votes().find(key, host);
+  return vote.hold == HoldId::kNone && node_.clocks.ballot() < vote.ballot() + kFloorLag + kDeadline;
+}
+
+// Of those that are not dead, the one with the route, or else one that is not superseded.
+NodeId Rounds::voted_host(const Key& key) const {
+  const auto rank = [](const Vote& vote) { return std::pair(vote.hold != HoldId::kNone, !vote.superseded); };
+  const Vote* best = nullptr;
+  home_.votes().table().each(key, [&](const Vote& vote) {
+    if (node_.peers.health(vote.host) != Health::kDead && (best == nullptr || rank(vote) > rank(*best)))
+      best = &vote;
+  });
+  return best != nullptr ? NodeId{best->host} : NodeId::kNone;
+}
+
+NodeId Rounds::choose_host(const Key& key, NodeId ingress, NodeId known) const {
+  const Peers& peers = node_.peers;
+  // Only this runner knows what is overdue here, and an address's flows must agree.
+  const bool avoids_overdue = key.flow.is_tcp() && !address_key(node_, key.flow);
+  return ff::choose_host(node_, key, ingress, known, [&](NodeId host) {
+    return peers.may_be_retired(host) ||
+           (avoids_overdue && overdue_sites_.missing(peers.find(host)->info.site));
+  });
+}
+
+void Rounds::begin(Round& round, NodeId host, EtcdRevision claims) {
+  if (round.host != NodeId::kNone) rounds_.renew(round);
+  overdue_sites_.on_proposed();
+  round.host = host;
+  round.claims = claims;
+  round.ballot = node_.clocks.ballot();
+  round.epoch = home_.seats().epoch(round.key.shard);
+  round.panel = home_.seats().panel(round.key.shard);
+  round.granted = round.denied = round.full = round.objected = {};
+  round.rival = NodeId::kNone;
+  round.overrides = false;
+  round.patience = patience_for(home_.seats().panel_round_trip(round.key.shard));
+  name_collector(round);
+  propose(round);
+}
+
+// For a host in our own site, the grants already travel toward it.
+void Rounds::name_collector(Round& round) {
+  round.collectors = 0;
+  const Peer* host = node_.peers.find(round.host);
+  if (host == nullptr || host->info.site == node_.self.site) return;
+  const Peer* home = node_.peers.find(home_.seats().holder(round.key.shard, host->info.site));
+  if (home == nullptr || !node_.peers.alive(*home)) return;
+  if (node_.now() - home->stamp_heard_at > kOfferLasts - 2 * kDeadline) return;
+  round.collectors = 1U << host->info.site;
+  node_.transport.send(round.ingress, msg::Proposed{round.request.id, round.id, round.host, round.ballot,
+                                                    round.epoch, home->info.id, home->stamp});
+}
+
+void Rounds::on_stamp(Peer& from, const msg::Stamp& stamp) const {
+  // An offer that quoted a straggler would lapse, and the round lose the time for an Admit of its own.
+  if (stamp.sent <= from.stamp || stamp.ballot + kDeadline < node_.clocks.ballot()) return;
+  from.stamp = stamp.sent;
+  from.stamp_heard_at = node_.now();
+}
+
+void Rounds::propose(Round& round) {
+  home_.seats().send(round.key.shard,
+                     msg::Propose{round.id, round.key.flow, round.host, round.ballot, round.request.isn,
+                                  round.epoch, round.collectors, round.overrides, round.claims},
+                     round.granted);
+  await_grants(round);
+}
+
+void Rounds::await_grants(Round& round) {
+  rounds_.schedule(round, std::min(node_.now() + round.patience, round.deadline));
+}
+
+Duration Rounds::lateness(const Round& round) const {
+  return time_between(round.ballot, node_.clocks.ballot()) - home_.seats().panel_round_trip(round.key.shard);
+}
+
+void Rounds::on_grant(Peer& from, const msg::Grant& grant) {
+  overdue_sites_.on_answer(from.info.site);
+  Round* round = rounds_.find(grant.id);
+  if (round == nullptr) return;
+  round->granted.add(from.info.site);
+  round->denied.remove(from.info.site);
+  if (round->granted.size() < round->panel.majority()) return reconsider(*round);
+  node_.load.note_answer(lateness(*round));
+  node_.transport.send(round->ingress,
+                       msg::Chosen{round->request.id, round->host, round->ballot, round->epoch});
+  rounds_.erase(*round);
+}
+
+void Rounds::on_deny(Peer& from, const msg::Deny& deny) {
+  overdue_sites_.on_answer(from.info.site);
+  Round* round = rounds_.find(deny.id);
+  if (round == nullptr || round->granted.has(from.info.site)) return;
+  round->denied.add(from.info.site);
+  // The flow is a new one. Beside a dead seat a tie may need a yield, for which a lookup would leave no time.
+  round->request.persist |= deny.is_racing && seats_that_may_grant(*round, {}) < node_.settings.sites;
+  if (deny.rival == NodeId::kNone) {
+    round->full.add(from.info.site);
+  } else if (!round->request.persist) {
+    if (deny.of_override || round->granted.size() < round->panel.witnesses())
+      return refuse(*round, msg::Refusal::kConflict);
+    // With the witnesses' grants the flow is a new one, and an override is quicker than a lookup.
+    node_.transport.send(round->ingress, msg::Proposed{.id = round->request.id});
+    if (!std::exchange(round->overrides, true)) propose(*round);
+    return;
+  } else {
+    node_.ask_about(deny.rival, from);
+    // A proposal of no host tells the ingress that the round is contested.
+    if (round->rival == NodeId::kNone)
+      node_.transport.send(round->ingress, msg::Proposed{.id = round->request.id});
+    if (round->rival == NodeId::kNone || node_.peers.health(round->rival) == Health::kDead)
+      round->rival = deny.rival;
+    if (round->rival == deny.rival) round->rival_races = deny.is_racing && !round->key.flow.is_tcp();
+  }
+  reconsider(*round);
+}
+
+// The round goes on for as long as it can win, since its host may have the tuple from before the claim.
+void Rounds::on_claimed(Peer& from, const msg::Claimed& claimed) {
+  overdue_sites_.on_answer(from.info.site);
+  Round* round = rounds_.find(claimed.id);
+  if (round == nullptr || round->granted.has(from.info.site)) return;
+  round->objected.add(from.info.site);
+  if (live_seats_outside(*round, round->objected) >= round->panel.majority()) return;
+  if (node_.peers.health(claimed.owner) == Health::kDead) return refuse(*round, msg::Refusal::kNoBackend);
+  node_.ask_about(claimed.owner, from);
+  node_.counters.add(Counter::kRoundSwitched);
+  round->request.persist = true;  // The homes that are behind have just voted for the wrong host.
+  begin(*round, claimed.owner, claimed.claims);
+}
+
+size_t Rounds::live_seats_outside(const Round& round, SiteSet excluded) const {
+  return node_.settings.count_sites([&](SiteId site) {
+    const bool live = round.granted.has(site) || home_.seats().alive(round.key.shard, site);
+    return live && !excluded.has(site);
+  });
+}
+
+// A suspect seat may yet answer.
+size_t Rounds::seats_that_may_grant(const Round& round, SiteSet excluded) const {
+  return node_.settings.count_sites([&](SiteId site) {
+    const bool dead =
+        !round.granted.has(site) && home_.seats().health(round.key.shard, site) == Health::kDead;
+    return !dead && !excluded.has(site);
+  });
+}
+
+// After a split the round goes on asking, since the homes are auditing the votes in its way. It switches only
+// once a quorum has denied it: every other home may have voted for its host by now, and a round for the rival
+// would then renew the very votes that were about to be released.
+void Rounds::reconsider(Round& round) {
+  const size_t quorum = round.panel.majority();
+  if (!round.full.empty() && seats_that_may_grant(round, round.full) < quorum)
+    return refuse(round, msg::Refusal::kTableFull);
+  if (round.rival == NodeId::kNone || live_seats_outside(round, round.denied) >= quorum) return;
+  const size_t witnesses = round.panel.witnesses();
+  // If the witnesses grant the round, the rival has won no quorum: its votes are stale, or the two are tied.
+  if (round.granted.size() >= witnesses) {
+    if (!std::exchange(round.overrides, true)) propose(round);
+  } else if (node_.peers.health(round.rival) == Health::kDead) {
+    if (seats_that_may_grant(round, round.denied) < witnesses) refuse(round, msg::Refusal::kDeadHost);
+  } else if (round.denied.size() >= (round.rival_races ? witnesses : quorum)) {
+    // A running round that has the witnesses' votes is about to override ours, and a yield would undo that.
+    node_.counters.add(Counter::kRoundSwitched);
+    begin(round, round.rival, EtcdRevision::kNone);
+  } else if (live_seats_outside(round, round.denied) == round.granted.size()) {
+    break_tie(round);
+  }
+}
+
+// A dark home may have made a quorum with either round, and only the hosts know. Both runners ask the lower.
+// A SYN has one ingress, and needs none of this.
+void Rounds::break_tie(const Round& round) {
+  if (!round.key.flow.is_tcp())
+    node_.transport.send(std::min(round.host, round.rival), msg::Yield{round.id, round.key.flow});
+}
+
+void Rounds::on_yielded(Peer& from, const msg::Yielded& yielded) {
+  home_.on_release({yielded.flow, from.info.id, yielded.floor, true});
+  Round* round = rounds_.find(yielded.id);
+  if (round == nullptr) return;
+  if (round->host != from.info.id) return propose(*round);
+  // The rival's vote may only be stale, and its host no fit choice.
+  const NodeId host = address_key(node_, round->key.flow)
+                          ? round->host
+                          : choose_host(round->key, round->ingress, round->rival);
+  host != NodeId::kNone ? begin(*round, host, own_claims()) : refuse(*round, msg::Refusal::kNoBackend);
+}
+
+void Rounds::retry(Round& round) {
+  if (node_.now() >= round.deadline) {
+    return refuse(round, round.rival != NodeId::kNone ? msg::Refusal::kConflict : msg::Refusal::kTimeout);
+  }
+  const size_t in_reach = std::min(node_.peers.sites_alive(), home_.seats().homes_alive(round.key.shard));
+  if (!round.request.persist && in_reach < round.panel.majority()) {
+    return refuse(round, msg::Refusal::kTimeout);
+  }
+  if (node_.peers.health(round.host) == Health::kDead) {
+    const NodeId other = choose_host(round.key, round.ingress);
+    return other != NodeId::kNone ? begin(round, other, own_claims())
+                                  : refuse(round, msg::Refusal::kDeadHost);
+  }
+  if (round.epoch != home_.seats().epoch(round.key.shard)) {
+    node_.counters.add(Counter::kRoundReconfigured);
+    return begin(round, round.host, round.claims);
+  }
+  table_delay_.on_slow_round(round.key.shard);
+  home_.seats().ask_for_news(round.key.shard);
+  round.patience += round.patience / 4;
+  !node_.load.may_be_queued(lateness(round)) && node_.load.may_resend() ? propose(round)
+                                                                        : await_grants(round);
+  reconsider(round);
+}
+
+void Rounds::refuse(Round& round, msg::Refusal why) {
+  node_.transport.send(round.ingress, msg::Refused{round.request.id, why});
+  rounds_.erase(round);
+}
+
+// The other homes learn of a new epoch at about the same time. Proposals that had reached them by then may
+// still win, but the younger ones will only be turned away. One that has met a rival waits for the other
+// denials, so as to begin again for the right host.
+void Rounds::hurry_outdated() {
+  seat_changes_seen_ = home_.seats().changes();
+  rounds_.each([&](Round& round) {
+    const bool young = round.due - node_.now() > round.patience / 2;
+    const bool outdated = round.epoch != home_.seats().epoch(round.key.shard);
+    if (young && outdated && round.rival == NodeId::kNone) rounds_.schedule(round, node_.now());
+  });
+}
+
+Time Rounds::tick() {
+  if (seat_changes_seen_ != home_.seats().changes() && outdated_timer_.due(node_.now())) hurry_outdated();
+  const Time due = rounds_.run(node_.now(), [this](Round& round) { retry(round); });
+  return std::min(due, table_delay_.tick());
+}
+
+void Rounds::serialize(Archive& archive) {
+  rounds_.serialize(archive, [&](Round& round) {
+    archive(round.ingress, round.request, round.deadline, round.patience, round.host, round.ballot,
+            round.epoch, round.panel, round.granted, round.denied, round.full, round.rival, round.collectors,
+            round.overrides, round.rival_races, round.objected, round.claims);
+  });
+}
+
+}  // namespace ff

@@ -1,0 +1,80 @@
+// Rule 3: gets a quorum of homes to record one host for a tuple. The ingress's local home usually runs the
+// round, so that a forwarder's wide-area messages go to the same few peers.
+#pragma once
+
+#include "fabric/admission/table_delay.h"
+#include "fabric/connection/home.h"
+#include "fabric/connection/overdue_sites.h"
+#include "fabric/placement/residents.h"
+#include "table/pending.h"
+
+namespace ff {
+
+class Rounds {
+ public:
+  Rounds(Node& node, Home& home, const Residents& residents)
+      : node_(node), home_(home), residents_(residents) {}
+
+  void prefetch(uint64_t id) const { rounds_.prefetch(id); }
+  void on_open(Peer& from, const msg::Open& open);
+  void on_placed(const msg::Placed& placed);
+  void on_stamp(Peer& from, const msg::Stamp& stamp) const;
+  void on_grant(Peer& from, const msg::Grant& grant);
+  void on_deny(Peer& from, const msg::Deny& deny);
+  void on_claimed(Peer& from, const msg::Claimed& claimed);
+  void on_yielded(Peer& from, const msg::Yielded& yielded);
+  void on_pong(Peer& from, const msg::Pong& pong) { table_delay_.on_pong(from, pong); }
+  Time tick();
+  void serialize(Archive& archive);
+
+ private:
+  struct Round : PendingItem {
+    NodeId ingress = NodeId::kNone;
+    msg::Open request{};
+    Time deadline{};
+    Duration patience{};
+    NodeId host = NodeId::kNone;
+    Ballot ballot = Ballot::kNone;
+    Revision epoch = Revision::kNone;
+    Quorum panel;
+    SiteSet granted;
+    SiteSet denied;
+    SiteSet full;
+    SiteSet objected;                           // For a claim.
+    EtcdRevision claims = EtcdRevision::kNone;  // By which its host was chosen. kNone if it follows a vote.
+    NodeId rival = NodeId::kNone;
+    uint16_t collectors = 0;
+    bool overrides = false;
+    bool rival_races = false;  // The rival is a UDP flow's, and its round may still be running.
+  };
+
+  bool should_lapse(const Key& key, NodeId host) const;
+  NodeId voted_host(const Key& key) const;
+  NodeId choose_host(const Key& key, NodeId ingress, NodeId known = NodeId::kNone) const;
+  void start(NodeId ingress, const msg::Open& open, NodeId known);
+  bool leave_to_better_informed(const Key& key, const msg::Placed& request);
+  EtcdRevision own_claims() const { return node_.peers.membership()->claims.read_to(); }
+  void begin(Round& round, NodeId host, EtcdRevision claims);
+  void name_collector(Round& round);
+  void propose(Round& round);
+  void await_grants(Round& round);
+  Duration lateness(const Round& round) const;
+  void reconsider(Round& round);
+  void break_tie(const Round& round);
+  void retry(Round& round);
+  void hurry_outdated();
+  size_t live_seats_outside(const Round& round, SiteSet excluded) const;
+  size_t seats_that_may_grant(const Round& round, SiteSet excluded) const;
+  void refuse(Round& round, msg::Refusal why);
+
+  Node& node_;
+  Home& home_;
+  const Residents& residents_;
+  TableDelay table_delay_{node_, home_.seats()};
+  OverdueSites overdue_sites_{node_};
+  Pending<Round, false> rounds_;
+  uint64_t seat_changes_seen_ = 0;
+  Periodic outdated_timer_{10ms};
+};
+
+}  // namespace ff

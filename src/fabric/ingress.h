@@ -1,0 +1,70 @@
+// Takes players' packets from the router and tunnels each to the host that holds its tuple.
+#pragma once
+
+#include "fabric/connection/home.h"
+#include "fabric/connection/joiner.h"
+#include "fabric/connection/moved_packets.h"
+#include "fabric/lookup/lookups.h"
+#include "fabric/reset/lost_clients.h"
+
+namespace ff {
+
+class Ingress {
+ public:
+  Ingress(Node& node, Home& home);
+
+  void on_packets(std::span<const Bytes> packets, Time received);
+  void on_passed(const msg::Passed& passed);
+  void on_fragment(const msg::Fragment& fragment);
+  void on_returned(Peer& from, const msg::Returned& returned);
+  Time tick();
+  // The cache is not carried: the local homes fill it again.
+  void serialize(Archive& archive) { archive(openings_, lookups_, moved_, lost_, joiner_); }
+
+  Openings& openings() { return openings_; }
+  Lookups& lookups() { return lookups_; }
+  MovedPackets& moved() { return moved_; }
+  LostClients& lost() { return lost_; }
+  LentRoutes& lent_routes() { return cache_.lent(); }
+  const RouteCache& cache() const { return cache_; }
+  bool challenging() const { return openings_.wants_repeats(); }
+
+ private:
+  Time repeat_resets();
+  static constexpr size_t kGroupPackets = 16;
+  struct Staged {
+    Packet packet;
+    Key key;
+    CachedRoute* cached = nullptr;
+    Peer* host = nullptr;  // The cached route's.
+  };
+  using Group = std::span<Staged>;
+
+  Group stage(std::span<const Bytes> packets, Group room);
+  void find_routes(Group group);
+  void steer_group(Group group, Time received);
+  void steer(const Staged& staged, Time received, DatagramName name = {});
+  void steer_unrouted(const Packet& packet, const Key& key, Time received, DatagramName name);
+  // False if the host is in trouble, and the packet has gone to a lookup instead.
+  bool tunnel(const Packet& packet, const Key& key, Time received, Route route, Peer* host,
+              DatagramName name);
+  void steer_joined(std::optional<Bytes> whole, Time received);
+  void handle_other(const Packet& packet, Time received);
+  void refuse_unserved(const Packet& packet);
+
+  Node& node_;
+  Home& home_;
+  BacklogBudget budget_;
+  RouteCache cache_;
+  Openings openings_;
+  Lookups lookups_;
+  MovedPackets moved_{node_, home_};
+  LostClients lost_{node_, home_, lookups_, moved_};
+  Joiner joiner_;
+  TokenBucket answers_;         // To pings, and to packets for no service.
+  TokenBucket larger_answers_;  // Those that are larger than what they answer.
+  std::vector<uint8_t> echo_;
+  std::array<std::array<Staged, kGroupPackets>, 2> groups_;
+};
+
+}  // namespace ff

@@ -1,0 +1,225 @@
+// The part of Lookups that gathers a wide case's facts, and carries out what lookup/decision.h makes of them.
+#include "fabric/base/invariant.h"
+#include "fabric/lookup/counted_resets.h"
+#include "fabric/lookup/lookups.h"
+
+namespace ff {
+namespace {
+
+constexpr Duration kEndingTakes = 8us;  // With its repeats, on a busy core.
+
+// A quorum's answer shows that whatever held the last round up is over. But if the votes are split, each
+// further round would only renew them.
+bool may_win_round(const Case& open_case, const Attempt& attempt) {
+  if (!attempt.failure) return true;
+  if (attempt.failure == msg::Refusal::kConflict) return !attempt.looked_up;
+  return attempt.failure == msg::Refusal::kTimeout && !open_case.rebuild_waits() &&
+         open_case.named().size() <= 1;
+}
+
+// An older packet's round would most likely end in a refusal.
+Duration oldest_for_round(const Node& node) { return kDeadline - patience_for(node.peers.roll_round_trip()); }
+
+// A new flow's answer is due before it could be looked up, and then be opened or looked up again with a bar.
+bool is_short_of_time(const Node& node, const Case& open_case) {
+  if (!open_case.attempt || open_case.has_route()) return false;
+  return node.now() - open_case.attempt->since + 3 * open_case.answers_take(node) >= kLatestEndingAfter;
+}
+
+// A new flow's homes have failed it, and its refusal is due. The verdict that it lacks may come any time.
+bool is_nearly_refused(const Node& node, const Case& open_case) {
+  return open_case.attempt && !open_case.has_route() &&
+         node.now() - open_case.attempt->since >= kRefuseFlowAfter && open_case.has_searched();
+}
+
+// A client is taken to be no farther away than the farthest site, silent or not.
+Duration client_answers_within(const Node& node) {
+  const SiteId farthest = node.peers.sites_nearest_first().back();
+  return std::max(kProbeAgainAfter, node.peers.site(farthest).round_trip) + 2 * kBeat;
+}
+
+// A round that another ingress began a second ago was for this client's last try, and its 2 s run from then.
+void count_earlier_try(Case& open_case) {
+  const std::optional<Time> tried_at = open_case.proposed_at();
+  if (!tried_at || !open_case.attempt || open_case.has_route()) return;
+  Time& since = open_case.attempt->since;
+  if (since - *tried_at < kRefuseFlowAfter || since - *tried_at > kClientRetriesWithin) return;
+  since = *tried_at;
+}
+
+}  // namespace
+
+void Lookups::advance(Case& open_case) {
+  // This process has slept through the case's end, and its verdicts and answers are as old.
+  if (node_.now() - open_case.opened_at >= kCaseLasts + kDeadline)
+    return close(open_case, Counter::kDropNoRoute);
+  if (open_case.observe(node_, seats_) && is_short_of_time(node_, open_case)) {
+    // A new flow that has waited out a split can have no answer in time, and is better opened than refused.
+    const bool begins_anew = node_.now() - open_case.attempt->since >= kAnswerDue;
+    if (begins_anew) {
+      open_case.backlog.drop_expired(node_, kRefuseFlowAfter);
+      if (open_case.backlog.empty()) return close(open_case, Counter::kDropNoRoute);
+      open_case.attempt = {open_case.backlog.front().received};
+    }
+    go_wide(open_case, /*bars=*/!begins_anew);
+  }
+  if (follow_cached_route(open_case) || drop_unanswerable(open_case)) return;
+  if (!open_case.has_evidence()) return wait(open_case, Duration::max());
+  count_earlier_try(open_case);
+  if (!follow_hint(open_case) && needs_hosts(open_case)) do_without_homes(open_case);
+
+  const Decision decision = decide(facts_of(open_case));
+  switch (decision.action) {
+    case Action::kOpen:
+      return open(open_case, /*looked_up=*/true);
+    case Action::kEnd:
+      return end(open_case, decision.proof);
+    case Action::kForget:
+      return close(open_case, Counter::kDropNoRoute);
+    case Action::kBar:
+    case Action::kAskAgain:
+      go_wide(open_case, /*bars=*/decision.action == Action::kBar);
+      if (needs_hosts(open_case)) do_without_homes(open_case);
+      break;
+    case Action::kProbe:
+      open_case.probed_at = node_.now();
+      open_case.stay.note_unsettled_router(router_settles_at_);
+      open_case.stay.note_probe(node_.now(), client_answers_within(node_));
+      node_.notifier.probe(open_case.key.flow, open_case.isns(), Counter::kProbeStranded);
+      break;
+    case Action::kWait:
+      break;
+  }
+  wait(open_case, decision.again_in);
+}
+
+Facts Lookups::facts_of(const Case& open_case) const {
+  const Time now = node_.now();
+  Facts facts = open_case.facts(node_);
+  if (const std::optional<Attempt>& attempt = open_case.attempt;
+      attempt && !(facts.routed && facts.candidates != Candidates::kDead)) {
+    const bool has_packet = std::ranges::any_of(open_case.backlog.packets(), [&](const Backlog::Kept& kept) {
+      return now - kept.received < oldest_for_round(node_);
+    });
+    facts.new_flow = {now - attempt->since, attempt->failure.has_value(), may_win_round(open_case, *attempt),
+                      has_packet};
+  }
+  if (open_case.stay.begun()) facts.presence = open_case.stay.presence(now);
+  facts.backlog = kEndingTakes * static_cast<int64_t>(cases_.size());
+  if (open_case.probed_at) facts.since_probe = now - *open_case.probed_at;
+  return facts;
+}
+
+void Lookups::wait(Case& open_case, Duration at_most) {
+  invariant(at_most > Duration{}, "a case that waits lets time pass");
+  brief_homes(open_case);
+  open_case.ask_hosts(node_);
+  if (!std::exchange(open_case.waiting, true)) waiting_.push_back(open_case.id);
+  const Time due = node_.now() + std::min(at_most, open_case.rest(node_));
+  const bool may_rest =
+      open_case.quorum_answered(node_) && open_case.candidates(node_) == Candidates::kSilent;
+  if (due < open_case.due || may_rest) cases_.schedule(open_case, due);
+}
+
+// They stop probing, and take over if this ingress fails before the verdict.
+void Lookups::brief_homes(Case& open_case) {
+  if (open_case.briefed || !open_case.evidence) return;
+  if (open_case.key.flow.is_tcp() && !open_case.stay.begun())
+    return;  // It may have to be seen at its ingress.
+  for (const Lookup::Named& named : open_case.named()) {
+    if (named.absent || node_.peers.alive(named.route.host)) continue;
+    open_case.briefed = true;
+    seats_.send(open_case.key.shard, msg::Brief{open_case.key.flow, named.route, open_case.evidence->ack});
+  }
+}
+
+void Lookups::retry(Case& open_case) {
+  if (node_.now() - open_case.opened_at >= kCaseLasts) return close(open_case, Counter::kDropNoRoute);
+  open_case.backlog.drop_expired(node_);
+  // The route would be here by now, so a forwarder on the packets' way may have gone.
+  if (!open_case.is_wide() && open_case.has_route()) {
+    open_case.follows_hints = false;
+    open_case.backlog.take_all_back();
+  }
+  if (!open_case.is_wide()) return open_case.has_route() ? pursue(open_case) : pursue_unvouched(open_case);
+  if (!open_case.quorum_answered(node_)) {
+    // To begin again forgets the hosts' answers. With a bar, the new ones are enough for a refusal.
+    const bool bars = is_short_of_time(node_, open_case) || is_nearly_refused(node_, open_case);
+    open_case.is_outdated(node_, seats_) ? go_wide(open_case, bars) : open_case.read_again(node_, seats_);
+  }
+  advance(open_case);
+}
+
+// A lone RST is most likely a closed client's answer to a probe, and nothing can be sent in answer to it.
+bool Lookups::drop_unanswerable(Case& open_case) {
+  if (open_case.has_evidence() || open_case.stay.begun()) return false;
+  const Candidates candidates = open_case.candidates(node_);
+  if (candidates == Candidates::kAlive) return false;
+  if (candidates == Candidates::kNone && !open_case.quorum_answered(node_)) return false;
+  for (const Backlog::Kept& kept : open_case.backlog.packets()) {
+    if (candidates != Candidates::kNone)
+      report_closed(open_case.key, parse_packet(kept.bytes, Direction::kToServer));
+  }
+  close(open_case, Counter::kDropNoRoute);
+  return true;
+}
+
+// A new flow may have no time to learn that the homes lag.
+bool Lookups::needs_hosts(const Case& open_case) const {
+  return open_case.homes_fail(node_, seats_) || open_case.checks_homes(node_) ||
+         open_case.lacks_a_live_hosts_denial(node_) ||
+         (node_.peers.has_quorum() && !open_case.quorum_answered(node_) &&
+          is_short_of_time(node_, open_case));
+}
+
+void Lookups::do_without_homes(Case& open_case) {
+  if (open_case.key.flow.is_tcp() || open_case.has_route()) pass_to_every_site(open_case);
+  open_case.search(node_, limits_.searches());
+}
+
+void Lookups::end(Case& open_case, Proof proof) {
+  invariant(open_case.has_evidence() && open_case.candidates(node_) != Candidates::kAlive,
+            "no client is reset while a host that may have it can be asked");
+  if (proof == Proof::kCut) return end_cut(open_case);
+  const Flow& flow = open_case.key.flow;
+  const NodeId host = open_case.likeliest().host;
+  if (open_case.attempt && !open_case.has_route()) {
+    node_.notifier.refuse(flow, 0, open_case.attempt->failure.value_or(msg::Refusal::kTimeout));
+  } else if (open_case.evidence || !flow.is_tcp()) {
+    const uint32_t seq = open_case.evidence.value_or(Evidence{}).ack;
+    const bool is_dead = proof == Proof::kDead || open_case.candidates(node_) == Candidates::kDead;
+    is_dead ? reset_for_dead_host(node_, seats_, open_case.key, seq, proof, host)
+            : node_.notifier.reset(flow, seq, proof, host);
+  }
+  if (!flow.is_tcp() || !open_case.later_evidence) return close(open_case, Counter::kDropNoRoute);
+  go_wide(open_case);
+  wait(open_case, Duration::max());
+}
+
+// The server's bytes may overtake a RST, so the case stays to answer the next packet at once.
+void Lookups::end_cut(Case& open_case) {
+  invariant(open_case.key.flow.is_tcp(), "no UDP flow is ended for being cut off");
+  node_.notifier.reset(open_case.key.flow, open_case.latest_evidence().ack, Proof::kCut,
+                       open_case.likeliest().host);
+  open_case.evidence = open_case.later_evidence = std::nullopt;
+  open_case.backlog.drop(node_, Counter::kDropNoRoute);
+  wait(open_case, Duration::max());
+}
+
+void Lookups::open(Case& open_case, bool looked_up) {
+  invariant(open_case.attempt.has_value(), "only a UDP flow opens from a lookup");
+  const Key key = open_case.key;
+  const Time since = open_case.attempt->since;
+  if (looked_up) open_case.backlog.drop_expired(node_, oldest_for_round(node_));
+  open_case.backlog.drop_errors(node_);
+  Backlog backlog = std::move(open_case.backlog);
+  cases_.erase(open_case);
+  openings_.open_udp(key, std::move(backlog), looked_up, since);
+}
+
+void Lookups::close(Case& open_case, Counter backlog_cause) {
+  open_case.backlog.drop(node_, backlog_cause);
+  cases_.erase(open_case);
+}
+
+}  // namespace ff

@@ -1,0 +1,104 @@
+#include "fabric/offload/lent_holds.h"
+
+namespace ff {
+namespace {
+
+// A UDP flow's first reply, and the client's answer to it, confirm it and so must pass the gate.
+bool is_merely_open(const Hold& hold) {
+  if (!hold.flow.is_tcp())
+    return hold.state == Hold::State::kNone && hold.attempt != Hold::Attempt::kAnswered &&
+           !hold.has_lost_server();
+  // Until a TCP server has shown that it has a socket, the order and numbers of its packets need the gate.
+  return hold.open() && hold.attempt == Hold::Attempt::kNone && !hold.client_fin && !hold.server_fin &&
+         !hold.awaited && hold.keepalives == 0 && !hold.is_unused();
+}
+
+LentHold::Numbers numbers_of(const Hold& hold) {
+  return {hold.client_next, hold.client_acked, hold.server_next, hold.server_acked};
+}
+
+template <typename Numbers>
+void advance_all(Numbers& numbers, const LentHold::Numbers& to) {
+  window::advance(numbers.client_next, to.client_next);
+  window::advance(numbers.client_acked, to.client_acked);
+  window::advance(numbers.server_next, to.server_next);
+  window::advance(numbers.server_acked, to.server_acked);
+}
+
+// They are only moved forward, since the kernel may be moving them too.
+void share_numbers(const Hold& hold, LentHold& lent) {
+  for (bool done = false; !done;) {
+    const LentHold::Numbers before = lent.read_numbers();
+    LentHold::Numbers after = before;
+    advance_all(after, numbers_of(hold));
+    done = lent.move_numbers(before, after);
+  }
+  store_once(lent.client_stored, hold.client_next);
+  store_once(lent.server_stored, hold.server_next);
+}
+
+}  // namespace
+
+void LentHolds::fetch(Hold& hold, bool takes_back) const {
+  LentHold* lent = slots_ ? slots_.find(SlotKey::of(hold.flow)) : nullptr;
+  if (lent == nullptr) {
+    hold.lagging = true;  // An earlier agent lent it, and what the kernel knew has gone with that one.
+  } else {
+    if (takes_back) SharedSlots<LentHold>::remove(*lent);
+    adopt(hold, *lent);
+  }
+  order_stores();
+  hold.lent = lent != nullptr && !takes_back;
+}
+
+void LentHolds::adopt(Hold& hold, const LentHold& lent) const {
+  const auto seconds_of = [&](const uint32_t& ticks) {
+    return to_seconds(SlotTime::time_of(load_once(ticks), node_.now()));
+  };
+  advance_all(hold, lent.read_numbers());
+  hold.on_unseen_packets(seconds_of(lent.head.heard_at), seconds_of(lent.replied_at));
+}
+
+void LentHolds::lend_or_take_back(Hold& hold) const {
+  if (!is_merely_open(hold) || is_wanted_(hold.id)) return take_back(hold);
+  SlotKey key = SlotKey::of(hold.flow);
+  const uint64_t token = node_.transport.tokens().make(hold.flow, hold.via, node_.self.id, hold.id);
+  const uint16_t takes_replies = hold.attempt == Hold::Attempt::kNone ? 1 : 0;
+  LentHold* lent = hold.lent ? slots_.find(key) : nullptr;
+  if (lent != nullptr && lent->token == token && lent->takes_replies == takes_replies)
+    return share_numbers(hold, *lent);
+
+  take_back(hold);
+  const uint32_t heard_at = SlotTime::of(Time{hold.heard_at - 1s});
+  // Some of its packets may be waiting for us, in either direction.
+  if (!hold.flow.is_tcp()) key.left_at.set(slots_.control->handling, SlotTime::ns_of(node_.now()));
+  hold.lent = true;  // First, in case this process is killed.
+  order_stores();
+  hold.lent = slots_.add({.head = {.heard_at = heard_at, .key = key},
+                          .token = token,
+                          .replied_at = heard_at,
+                          .takes_replies = takes_replies,
+                          .reply_left_at = key.left_at,
+                          .numbers = numbers_of(hold),
+                          .client_stored = hold.client_next,
+                          .server_stored = hold.server_next},
+                         [](const LentHold&) { return false; });
+}
+
+HeardPorts& LentHolds::heard_ports(NodeId from, uint16_t round) {
+  if (heard_.empty()) heard_ = own_heard_ = std::vector<HeardPorts>(HeardPorts::kPlaces);
+  return heard_[HeardPorts::place_of(from, round)];
+}
+
+void LentHolds::tick(Time until) {
+  if (!slots_) return;
+  slots_.lease_until(until);
+  if (node_.now() < count_at_) return;
+  count_at_ = node_.now() + kBeat / 5;
+  const SlotsControl::Counts counts = slots_.take_counts();
+  node_.counters.add(Counter::kDelivered, counts.to_server);
+  node_.counters.add(Counter::kReplies, counts.to_client);
+  node_.counters.add(Counter::kKernelPackets, counts.to_server + counts.to_client);
+}
+
+}  // namespace ff

@@ -1,0 +1,60 @@
+// Lends the kernel those holds that are merely open, and takes them back. Without memory it lends nothing.
+#pragma once
+
+#include <functional>
+
+#include "fabric/node.h"
+#include "fabric/offload/heard_ports.h"
+#include "fabric/offload/lent_hold.h"
+#include "fabric/tables/hold.h"
+
+namespace ff {
+
+// Memory that programs in the kernel use.
+struct HoldMemory {
+  SharedSlots<LentHold> holds;
+  std::span<HeardPorts> heard;
+};
+
+class LentHolds {
+ public:
+  LentHolds(Node& node, const HoldMemory* memory) : node_(node) {
+    if (memory != nullptr) std::tie(slots_, heard_) = std::tie(memory->holds, memory->heard);
+  }
+
+  bool in_use() const { return bool{slots_}; }
+
+  // Before a hold is read: it gets what the kernel has seen.
+  void refresh(Hold& hold) const {
+    if (hold.lent) fetch(hold, false);
+  }
+  // Before a hold is changed other than by a client's packet.
+  void take_back(Hold& hold) const {
+    if (hold.lent) fetch(hold, true);
+  }
+  // After either: the kernel has the hold if it is merely open, and otherwise not.
+  void settle(Hold& hold) const {
+    if (slots_) lend_or_take_back(hold);
+  }
+
+  void withhold_if(std::function<bool(HoldId)> is_wanted) { is_wanted_ = std::move(is_wanted); }
+
+  HeardPorts& heard_ports(NodeId from, uint16_t round);
+
+  // The kernel passes nothing after `until`.
+  void tick(Time until);
+
+ private:
+  void fetch(Hold& hold, bool takes_back) const;
+  void lend_or_take_back(Hold& hold) const;
+  void adopt(Hold& hold, const LentHold& lent) const;
+
+  Node& node_;
+  SharedSlots<LentHold> slots_;
+  std::span<HeardPorts> heard_;
+  std::vector<HeardPorts> own_heard_;
+  std::function<bool(HoldId)> is_wanted_ = [](HoldId /*id*/) { return false; };
+  Time count_at_{};
+};
+
+}  // namespace ff

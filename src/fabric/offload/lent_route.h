@@ -1,0 +1,109 @@
+// A route as the kernel has it, and what the kernel does with it: it tunnels an ordinary packet to a host
+// that is alive and hears its tunnels, and leaves any other to the ingress. This file compiles for both.
+#pragma once
+
+#include "fabric/base/timing.h"
+#include "packet/parse.h"
+#include "table/shared_slots.h"
+#include "wire/tunnel.h"
+
+namespace ff {
+
+struct alignas(32) LentHost {
+  static constexpr uint32_t kPlaces = 1 << 15;
+  static uint32_t place_of(uint32_t tag) { return tag % kPlaces; }
+  static uint32_t shift_for(uint16_t round) { return round % 2 * kTunnelPorts; }
+
+  void note_port(const TunnelHeader& sent) {
+    const uint32_t bit = 1U << (sent.port + shift_for(sent.round));
+    if ((load_once(used_ports) & bit) == 0) __sync_fetch_and_or(&used_ports, bit);
+  }
+
+  Endpoint endpoint;
+  uint16_t round;
+  uint32_t tag;  // Its place and how often that has been given out, or 0 while its packets are the ingress's.
+  uint32_t used_ports;  // The kernel's sets, for even and for odd rounds.
+  PortSet heard_ports;  // A flow whose port is not among them takes number 0, if that is.
+  bool skips_card;      // Its packets are left to the program at the TUN device.
+};
+
+struct LentRoute {
+  // No host has this tag. Joined segments are the ingress's, and the packets that follow must not overtake
+  // them.
+  static constexpr uint32_t kGivenBack = LentHost::kPlaces;
+
+  bool is_younger_than(Duration age, uint32_t now) const {
+    return static_cast<int32_t>(now - load_once(head.heard_at)) < SlotTime::ticks_in(age);
+  }
+  // A host keeps a tuple for longer than this after its last packet.
+  bool has_expired(uint32_t now) const { return !is_younger_than(kLinger, now); }
+
+  SlotHead head;
+  uint64_t token;
+  HoldId hold;
+  uint32_t host_tag;
+};
+static_assert(sizeof(LentRoute) == 64);
+
+// What all of a forwarder's tunnels share.
+struct TunnelSource {
+  IpAddress address;
+  SiteId site;
+  NodeId id;
+  uint32_t largest_packet;
+  std::array<uint16_t, kTunnelPorts> ports;
+};
+
+// A tunnel with no packet, which tries the way of one port.
+struct TunnelProbe {
+  TunnelHeader header;
+  Endpoint to;
+  uint32_t device;  // It is routed as if it had come by this one.
+};
+
+struct Tunnel {
+  Endpoint to;
+  TunnelHeader header;
+  LentRoute* route;
+  LentHost* host;
+
+  // Only once the packet is sure to go, and so to keep the host's hold too.
+  void note_use(uint64_t now_ns) const {
+    if (const uint32_t now = SlotTime::of_ns(now_ns); load_once(route->head.heard_at) != now)
+      store_once(route->head.heard_at, now);
+    route->head.key.left_at.clear();
+    host->note_port(header);
+  }
+};
+
+// For a TCP or UDP packet. It fills in all but the header's sender, and `route` even if it fails.
+template <typename SlotAt, typename HostAt>
+bool find_tunnel(const SlotsControl& control, SlotAt slot_at, HostAt host_at, const Packet& packet,
+                 uint64_t now_ns, Tunnel& tunnel) {
+  uint32_t version = 0;
+  LentRoute* route = tunnel.route = find_slot(control, SlotKey::of(packet.flow), slot_at, version);
+  if (route == nullptr || packet.has(tcp::kSyn | tcp::kRst) || !control.is_leased(now_ns)) return false;
+  const LeftAt& left_at = route->head.key.left_at;
+  if (route->has_expired(SlotTime::of_ns(now_ns)) || left_at.is_pending(control.handling, now_ns))
+    return false;
+  const uint32_t tag = load_once(route->host_tag);
+  LentHost* host = host_at(LentHost::place_of(tag));
+  if (host == nullptr || load_once(host->tag) != tag) return false;
+  order_loads();
+  const HoldId hold = load_once(route->hold);
+  const PortSet heard = load_once(host->heard_ports);
+  const uint16_t own = static_cast<uint32_t>(hold) % kTunnelPorts;
+  const uint16_t port = (heard >> own & 1) != 0 ? own : 0;
+  if ((heard >> port & 1) == 0) return false;
+  tunnel = {host->endpoint,
+            {.hold = hold,
+             .token = load_once(route->token),
+             .round = load_once(host->round),
+             .port = port,
+             .follows_sealed = left_at.is_set()},
+            route,
+            host};
+  return route->head.is_still(version) && load_once(host->tag) == tag;
+}
+
+}  // namespace ff

@@ -1,0 +1,111 @@
+// Chooses among one host's game servers, by weight. The hold records the choice, so it need not be stable.
+#pragma once
+
+#include <algorithm>
+#include <map>
+#include <optional>
+
+#include "fabric/base/settings.h"
+#include "fabric/base/timing.h"
+#include "membership/claims.h"
+#include "wire/archive.h"
+
+namespace ff {
+
+class Backends {
+ public:
+  void set(const std::vector<LocalBackend>& backends, Time now) {
+    note_spells(backends, now);
+    claimed_.clear();
+    for (size_t position = 0; position < backends.size(); ++position) {
+      for (const uint16_t port : backends[position].claimed_ports)
+        claimed_[{backends[position].service, port}] = static_cast<uint16_t>(position);
+    }
+    closed_ = 0;
+    takes_claims_ = false;
+    for (ServiceId service = 0; service < kMaxServices; ++service) {
+      std::vector<Share>& shares = shares_[service];
+      shares.clear();
+      std::optional<uint16_t> last_open;
+      for (size_t position = 0; position < backends.size(); ++position) {
+        const LocalBackend& backend = backends[position];
+        if (backend.service != service) continue;
+        const auto index = static_cast<uint16_t>(position);
+        if (!last_open || spells_[index].open_until() >= spells_[*last_open].open_until()) last_open = index;
+        takes_claims_ |= backend.accepting && backend.weight == 0;
+        if (!backend.accepting || backend.weight == 0) continue;
+        shares.push_back({(shares.empty() ? 0 : shares.back().end) + backend.weight, index});
+      }
+      // Until the forwarders hear that the service is closed here, what they have voted for is still served.
+      if (!shares.empty() || !last_open) continue;
+      closed_ |= uint64_t{1} << service;
+      shares.push_back({1, *last_open});
+    }
+  }
+
+  std::optional<uint16_t> pick(ServiceId service, uint16_t port, uint64_t hash) const {
+    if (const auto claim = claimed_.find({service, port}); claim != claimed_.end()) return claim->second;
+    const std::vector<Share>& shares = shares_[service];
+    if (shares.empty()) return std::nullopt;
+    return std::ranges::upper_bound(shares, hash % shares.back().end, {}, &Share::end)->backend;
+  }
+
+  // Whether a new TCP connection may still go to the backend that has its tuple. A client that keeps
+  // reconnecting from one port would otherwise never leave it.
+  bool keeps_tuple(uint16_t backend, ServicePort port, Time now) const {
+    constexpr Duration kDrainDeadline = 5min;
+    if (backend >= count()) return true;
+    const auto [closed_at, failed_at, weightless_at] = spells_[backend];
+    if (closed_at < now - kDrainDeadline) return false;
+    if (const auto claim = claimed_.find(port); claim != claimed_.end()) return claim->second == backend;
+    if (weightless_at < now - kDrainDeadline) return false;
+    return failed_at >= now - kAnswerDue;  // By then the forwarders choose it no more.
+  }
+
+  // A successor may have more backends, at the end.
+  void serialize(Archive& archive) {
+    const size_t count = archive.count(spells_.size());
+    Archive::require(count <= kMaxBackendsPerHost);
+    spells_.resize(std::max(count, spells_.size()));
+    for (auto& spell : std::span(spells_).first(count)) archive(spell);
+  }
+
+  bool has(ServiceId service) const { return !shares_[service].empty(); }
+  size_t count() const { return spells_.size(); }
+  // A bit for each service whose backends here all take no new connections.
+  uint64_t closed() const { return closed_; }
+  // A backend is well, and has the weight 0.
+  bool takes_claims() const { return takes_claims_; }
+
+ private:
+  struct Share {
+    uint64_t end;
+    uint16_t backend;
+  };
+  struct Spell {
+    Time closed_at = Time::max();
+    Time failed_at = Time::max();
+    Time weightless_at = Time::max();
+
+    Time open_until() const { return std::min(closed_at, weightless_at); }
+  };
+
+  void note_spells(const std::vector<LocalBackend>& backends, Time now) {
+    spells_.resize(backends.size());
+    for (size_t position = 0; position < backends.size(); ++position) {
+      auto& [closed_at, failed_at, weightless_at] = spells_[position];
+      closed_at = backends[position].accepting ? Time::max() : std::min(closed_at, now);
+      failed_at = backends[position].failing ? std::min(failed_at, now) : Time::max();
+      if (backends[position].has_only_failed) failed_at = std::min(failed_at, now - 2 * kAnswerDue);
+      weightless_at = backends[position].weight == 0 ? std::min(weightless_at, now) : Time::max();
+    }
+  }
+
+  std::array<std::vector<Share>, kMaxServices> shares_;
+  std::vector<Spell> spells_;  // By backend.
+  std::map<ServicePort, uint16_t> claimed_;
+  uint64_t closed_ = 0;
+  bool takes_claims_ = false;
+};
+
+}  // namespace ff

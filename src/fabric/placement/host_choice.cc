@@ -1,0 +1,49 @@
+#include "fabric/placement/host_choice.h"
+
+#include "fabric/cluster/affinity.h"
+#include "membership/steering.h"
+
+namespace ff {
+namespace {
+
+using Usable = absl::FunctionRef<bool(NodeId)>;
+
+NodeId pick_nearest(const Node& node, ServiceId service, uint64_t hash, Usable usable, Lane lane) {
+  for (const SiteId site : node.peers.sites_nearest_first()) {
+    const NodeId host = node.peers.membership()->steering->pick_in(site, service, hash, usable, lane);
+    if (host != NodeId::kNone) return host;
+  }
+  return NodeId::kNone;
+}
+
+}  // namespace
+
+NodeId claimant_of(const Node& node, const Flow& flow) {
+  const std::optional<ServiceId> service = find_service(node.settings.services, flow);
+  return service ? node.peers.membership()->claims.owner({*service, flow.service.port}) : NodeId::kNone;
+}
+
+NodeId choose_host(const Node& node, const Key& key, NodeId ingress, NodeId known, Usable doubtful) {
+  const std::optional<ServiceId> service = find_service(node.settings.services, key.flow);
+  if (!service) return NodeId::kNone;
+  // A drain does not keep players from a match that has its port.
+  if (const NodeId owner = node.peers.membership()->claims.owner({*service, key.flow.service.port});
+      owner != NodeId::kNone)
+    return node.peers.alive(owner) ? owner : NodeId::kNone;
+  const auto accepts = [&](NodeId host) { return node.peers.accepts(host, *service); };
+  if (known != NodeId::kNone && accepts(known)) return known;
+
+  // Flows of an address that open together must agree, whatever their ingresses' lanes.
+  const std::optional<Key> address = address_key(node, key.flow);
+  const uint64_t hash = address.value_or(key).hash;
+  const Lane lane = address ? Lane{} : node.lanes.lane_of(ingress);
+  const auto pick = [&](Usable usable) {
+    return node.settings.services[*service].placement == Placement::kNearest
+               ? pick_nearest(node, *service, hash, usable, lane)
+               : node.peers.membership()->pick_host(*service, hash, usable, lane);
+  };
+  const NodeId sure = pick([&](NodeId host) { return accepts(host) && !doubtful(host); });
+  return sure != NodeId::kNone ? sure : pick(accepts);
+}
+
+}  // namespace ff

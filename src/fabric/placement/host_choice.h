@@ -1,0 +1,19 @@
+// Which host a new connection is proposed for. Votes make any choice safe, so this is only a policy.
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include "fabric/node.h"
+
+namespace ff {
+
+// The host that has claimed the flow's port, or kNone.
+NodeId claimant_of(const Node& node, const Flow& flow);
+
+// The host that has claimed the port, or else the one `known` to have the client's address. Otherwise by
+// weight, as the service's settings say, and if it can among those of the ingress's lane that are not
+// `doubtful`. kNone if the claim's host is silent, or no host accepts.
+NodeId choose_host(const Node& node, const Key& key, NodeId ingress, NodeId known,
+                   absl::FunctionRef<bool(NodeId)> doubtful);
+
+}  // namespace ff

@@ -1,0 +1,28 @@
+// A table with no witness may be an older copy that no monitor can expose, and lack UDP flows that are still
+// open. To deny such a flow would free its votes, and give it to a second server. So the host frees no UDP
+// vote for as long as a flow may be idle, and the votes lead each of those flows back to it.
+#pragma once
+
+#include "fabric/tables/hold_table.h"
+
+namespace ff {
+
+class KeptVotes {
+ public:
+  explicit KeptVotes(HoldTable::Header& header) : seconds_left_(header.keeps_udp_votes_s) {}
+
+  void begin() { seconds_left_ = kUdpIdle / 1s; }
+  bool are_kept() const { return seconds_left_ > 0; }
+  bool may_free(const Flow& flow) const { return flow.is_tcp() || !are_kept(); }
+  // Like a flow's idle time, this passes only while its clients could be heard.
+  void tick(Time now, bool quorum_in_sight) {
+    if (!are_kept() || !quorum_in_sight || now - counted_at_ < 1s) return;
+    if (std::exchange(counted_at_, now) != Time{}) --seconds_left_;
+  }
+
+ private:
+  uint16_t& seconds_left_;
+  Time counted_at_{};
+};
+
+}  // namespace ff

@@ -1,0 +1,64 @@
+// A table records its agent's last heartbeat, and so do the monitors, whose views repeat its time. If they
+// know of a later one, the table is an older copy, and would deny the flows that have opened since.
+#pragma once
+
+#include "fabric/tables/hold_table.h"
+
+namespace ff {
+
+class LastBeat {
+ public:
+  LastBeat(HoldTable::Header& header, Time now) : header_(header), started_(now), known_(read(header)) {
+    note(std::min(known_, now));
+  }
+
+  // Nothing on this machine shows that the table is the latest. Before the first beat.
+  void doubt() { is_doubted_ = waits_ = true; }
+  // For the first view, or for as long as that takes if any monitor has one.
+  bool waits() const { return waits_; }
+  bool is_trusted() const { return !waits_ && !is_outdated_; }
+  bool is_outdated() const { return is_outdated_; }
+  Time known() const { return known_; }
+
+  // The time for the next beat. A later one than the table's would replace the monitors' own.
+  Time stamp(Time now) {
+    waits_ = waits_ && now - started_ < kSuspectAfter;
+    const Time sent = waits_ ? std::min(known_, now) : now;
+    note(sent);
+    return sent;
+  }
+
+  void on_view(const msg::View& view) {
+    if (!is_doubted_ || view.touched == 0) return;
+    const Time heard = from_wire(view.touched);
+    is_outdated_ |= heard > known_ && heard < started_;
+    waits_ = waits_ && is_outdated_;
+  }
+
+ private:
+  // No beat of the table's last agent was later. Earlier releases recorded only those that were answered, and
+  // a host that has had no answer for so long has been taken for dead.
+  static Time read(const HoldTable::Header& header) {
+    const Time answered = std::chrono::floor<std::chrono::milliseconds>(header.fenced_at - kFenceAfter);
+    const Duration since = 1ms * (header.beat_ms - static_cast<uint32_t>(answered.time_since_epoch() / 1ms));
+    const bool is_recorded =
+        header.beat_life == static_cast<uint16_t>(header.lives - 1) && since <= kFenceAfter;
+    return answered + (is_recorded ? since + 1ms : kAdmitsFor);
+  }
+
+  void note(Time sent) {
+    header_.beat_ms = static_cast<uint32_t>(sent.time_since_epoch() / 1ms);
+    order_stores();
+    header_.beat_life = static_cast<uint16_t>(header_.lives);
+    order_stores();
+  }
+
+  HoldTable::Header& header_;
+  Time started_;
+  Time known_;
+  bool is_doubted_ = false;
+  bool waits_ = false;
+  bool is_outdated_ = false;
+};
+
+}  // namespace ff

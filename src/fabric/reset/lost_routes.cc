@@ -1,0 +1,51 @@
+#include "fabric/reset/lost_routes.h"
+
+namespace ff {
+namespace {
+
+constexpr size_t kHoldsPerTick = 512;
+constexpr Duration kLapGap = 200ms;
+constexpr Duration kRestWithoutFault = 20ms;  // Such a host looks for as long as it runs.
+
+}  // namespace
+
+Time LostRoutes::tick(bool has_fault) {
+  if (!has_fault && !ports_.routes_by_player()) {
+    if (next_ != 0 || !last_lap_.empty()) last_lap_ = this_lap_ = Outages();
+    next_ = 0;
+    return Time::max();
+  }
+  if (node_.now() < due_) return due_;
+  const std::span<Hold> records = table_.records();
+  for (const size_t last = std::min(records.size(), next_ + kHoldsPerTick); next_ < last; ++next_) {
+    Hold& hold = records[next_];
+    if (hold.id != HoldId::kNone && (hold.open() || !hold.flow.is_tcp())) look_at(hold);
+  }
+  if (next_ < records.size()) return due_ = node_.now() + (has_fault ? 0ms : kRestWithoutFault);
+  next_ = 0;
+  last_lap_ = std::exchange(this_lap_, {});
+  return due_ = node_.now() + kLapGap;
+}
+
+// A UDP client that has been told is told again only while it sends.
+void LostRoutes::look_at(Hold& hold) {
+  const auto known = last_lap_.find(hold.id);
+  const Time since = known != last_lap_.end() ? known->second : node_.now();
+  const bool rests = since == Time{} && to_seconds(node_.now()) > hold.heard_at + Seconds{1};
+  if (!rests && ports_.reaches(hold.flow.client.address) && !replies_.has_lost_replies_of(hold)) return;
+  const bool is_due = node_.now() - since > kOutageAllowed;
+  this_lap_[hold.id] = is_due ? Time{} : since;
+  if (is_due && !rests) end(hold);
+}
+
+// A UDP flow keeps its hold, or a client that goes on sending would reach another server.
+void LostRoutes::end(Hold& hold) {
+  Peer* teller = node_.peers.find(hold.via);
+  if (teller == nullptr || !node_.peers.alive(*teller))
+    teller = gate_.spreader(node_.hasher.key(hold.flow).shard);
+  if (teller == nullptr) return;
+  node_.transport.send(*teller, msg::NoWayBack{hold.flow, hold.server_next});
+  if (hold.flow.is_tcp()) gate_.abort(hold);
+}
+
+}  // namespace ff

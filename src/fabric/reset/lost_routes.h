@@ -1,0 +1,43 @@
+// Ends the connections of players whom the host cannot answer, as when one address family loses its route, or
+// the network drops the replies. Its own notice could not reach them, so a forwarder sends it.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include "fabric/connection/gate.h"
+#include "fabric/tcp/reply_test.h"
+
+namespace ff {
+
+class LostRoutes {
+ public:
+  LostRoutes(Node& node, AgentPorts& ports, HoldTable& table, Gate& gate, const ReplyTest& replies)
+      : node_(node), ports_(ports), table_(table), gate_(gate), replies_(replies) {}
+
+  // If not, the round gets no answer, and its ingress refuses the player.
+  bool can_answer(const msg::Admit& admit) {
+    const Flow flow = parse_packet(admit.packet, Direction::kToServer).flow;
+    return ports_.reaches(flow.client.address) && !replies_.has_failed(flow.service.address);
+  }
+  // It looks only while the host's network has a fault, or no default route.
+  Time tick(bool has_fault);
+
+ private:
+  using Outages = absl::flat_hash_map<HoldId, Time>;
+
+  void look_at(Hold& hold);
+  void end(Hold& hold);
+
+  Node& node_;
+  AgentPorts& ports_;
+  HoldTable& table_;
+  Gate& gate_;
+  const ReplyTest& replies_;
+  Time due_{};
+  size_t next_ = 0;
+  // Since when each hold's player has had no route, or Time{} once a UDP one has been told.
+  Outages last_lap_;
+  Outages this_lap_;
+};
+
+}  // namespace ff

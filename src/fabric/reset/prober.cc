@@ -1,0 +1,239 @@
+#include "fabric/reset/prober.h"
+
+#include "hashing/mix.h"
+
+namespace ff {
+namespace {
+
+constexpr uint32_t kUrgentRounds = kAnswerDue / kClientAnswersEvery;
+constexpr Duration kLeastStagger = 30ms;
+constexpr uint32_t kAllJoinedIn = 2;
+constexpr uint32_t kRounds = 25;  // The later ones are for clients behind a slow router.
+// Each probe comes back as work for every site, so probes go no faster than they must: at a fifteenth of the
+// full pace until their pass is late.
+constexpr int64_t kProbesPerSecond = 300'000;
+constexpr size_t kUnhurriedProbeCost = 15;
+constexpr int64_t kProbeBurst = kProbesPerSecond / 100;  // The packet loop may sleep for 10 ms.
+constexpr Duration kRest = 4ms;         // So that probes, and the messages that they cause, share datagrams.
+constexpr size_t kScansPerProbe = 200;  // What they cost, compared.
+constexpr size_t kMostAtOnce = 300;     // Probes, or scans as dear. Packets wait meanwhile.
+// Each is a question in other homes' inboxes, and so few do not make those fall behind.
+constexpr size_t kMostLateLookups = 1024;
+
+}  // namespace
+
+Prober::Prober(Node& node, Home& home, std::function<void(const Key&, Route)> on_silent_client)
+    : node_(node),
+      home_(home),
+      on_silent_client_(std::move(on_silent_client)),
+      allowance_(kProbesPerSecond, kProbeBurst) {}
+
+Time Prober::tick() {
+  const Time now = node_.now();
+  if (std::exchange(changes_seen_, node_.peers.changes()) != node_.peers.changes()) find_troubled_hosts();
+  if (std::exchange(failures_seen_, node_.peers.failures()) != node_.peers.failures()) failed_at_ = now;
+  begin_rebuilt_passes();
+  size_t work = 0;
+  while (work < kMostAtOnce && allowance_.open(now)) {
+    if (!current_) {
+      if (passes_.empty()) return take_up_quiet_flows();
+      const auto& [due, next] = *passes_.begin();
+      if (due > now) return std::min(std::max(due, now + kRest), take_up_quiet_flows());
+      // Players' packets come first, and the inbox may hold news that spares the probes.
+      if (node_.load.behind() && now < next.hurry_at + kProbesYieldFor) return now + 1ms;
+      Pass pass = std::move(passes_.extract(passes_.begin()).mapped());
+      if (const Time later = earliest(pass); later > now) {
+        passes_.emplace(later, std::move(pass));
+        continue;
+      }
+      current_ = std::move(pass);
+      work += scan(*current_);
+      if (targets_.empty() && !has_put_off_ && current_->round + 1 == kUrgentRounds &&
+          node_.peers.has_quorum()) {
+        current_.reset();
+        continue;
+      }
+    }
+    probe_targets();
+  }
+  return allowance_.open(now) ? now : allowance_.opens_at() + kRest;
+}
+
+void Prober::find_troubled_hosts() {
+  auto fresh = std::make_shared<Hosts>();
+  std::map<NodeId, Trouble> troubled;
+  Duration spread = kFirstProbesWithin;
+  Duration longest_trouble{};
+  const auto note = [&](NodeId host, bool dead, Duration trouble) {
+    const auto known = troubled_.find(host);
+    // A verdict that comes long after the doubt finds the clients' answers forgotten.
+    const bool begin =
+        known == troubled_.end() ||
+        (dead && !known->second.dead && node_.now() - known->second.probed_at > kDeadAfter + kBetweenProbes);
+    if (begin) {
+      fresh->add(host);
+      spread = std::min(spread, dead ? Duration{} : kFirstProbesWithin - trouble);
+      longest_trouble = std::max(longest_trouble, trouble);
+    }
+    troubled[host] = {begin ? node_.now() : known->second.probed_at, dead};
+  };
+  const Membership& membership = *node_.peers.membership();
+  for (const SiteMembers& site : membership.sites) {
+    for (const HostRecord& host : *site.hosts) {
+      const Peer& peer = *node_.peers.find(host.node.id);
+      if (node_.peers.doubted(peer))
+        note(host.node.id, node_.peers.health(peer) == Health::kDead, node_.peers.trouble(peer));
+    }
+  }
+  for (const Retirement& retirement : membership.retired) note(retirement.host, true, {});
+  troubled_ = std::move(troubled);
+
+  if (!fresh->ids.empty()) begin_passes(fresh, longest_trouble, spread);
+}
+
+void Prober::begin_passes(const std::shared_ptr<const Hosts>& hosts, Duration trouble, Duration spread) {
+  std::vector<ShardId> shards;
+  for (uint32_t index = 0; index < node_.settings.shards; ++index) {
+    if (home_.seats().mine(static_cast<ShardId>(index))) shards.push_back(static_cast<ShardId>(index));
+  }
+  for (int64_t done = 0; const ShardId shard : shards) {
+    const Time hurry_at = node_.now() + spread * ++done / std::ssize(shards);
+    passes_.emplace(node_.now(), Pass{hosts, shard, hurry_at, node_.now() - trouble, node_.now()});
+  }
+}
+
+// Its votes may have come after every home's passes, or it had no seat when those were planned.
+void Prober::begin_rebuilt_passes() {
+  const std::vector<ShardId> shards = home_.transfers().take_rebuilt();
+  if (shards.empty() || troubled_.empty()) return;
+  auto hosts = std::make_shared<Hosts>();
+  for (const auto& [host, trouble] : troubled_) hosts->add(host);
+  const Time now = node_.now();
+  for (const ShardId shard : shards)
+    passes_.emplace(now, Pass{hosts, shard, now, now - kDoubtIsDeathAfter, now});
+}
+
+// This home's place among the shard's live ones, in an order that is shuffled for each shard. Homes that
+// disagree about a third still agree about each other. One that is catching up may lack the votes.
+size_t Prober::rank(ShardId shard) const {
+  const auto turn = [&](SiteId site) {
+    const bool behind = node_.peers.site(site).view.settled == Revision::kNone;
+    return std::pair(behind, remix(uint64_t{shard} * kMaxSites + site));
+  };
+  return node_.settings.count_sites(
+      [&](SiteId site) { return home_.seats().alive(shard, site) && turn(site) < turn(node_.self.site); });
+}
+
+// An answer that the router gives to an ingress that has just failed costs the client's next one too.
+Time Prober::earliest(const Pass& pass) const {
+  if (!follows_failure(pass)) return {};
+  return std::min(failed_at_ + kBetweenProbes, pass.began_at + kDoubtIsDeathAfter);
+}
+
+// One of any witnesses has the vote, and they have all joined by the third round.
+bool Prober::is_my_turn(const Pass& pass) const {
+  const size_t place = rank(pass.shard);
+  if (pass.round >= kUrgentRounds) return pass.round % 2 == 0 && place == pass.round / 2 % 2;
+  return place < (pass.round < kAllJoinedIn ? pass.round + 1 : home_.seats().panel(pass.shard).witnesses());
+}
+
+// A home that has let go of a note joins in out of turn, since the others may go on relying on it.
+// Returns what the scan and its probes cost.
+size_t Prober::scan(const Pass& pass) {
+  has_put_off_ = false;
+  if (pass.round == 0 && !is_my_turn(pass)) return 0;
+  FlowTable<Vote>& table = home_.votes().table();
+  allowance_.spend(node_.now(), table.size(pass.shard) / kScansPerProbe);
+  const bool is_turn = is_my_turn(pass);
+  const auto unheard = [&](const Vote& vote) {
+    return pass.hosts->sieve[Hosts::hole_of(vote.host)] >
+           (vote.heard || vote.superseded || !(is_turn || vote.noted));
+  };
+  table.select(pass.shard, unheard, [&](const auto& flow, const Vote& vote) {
+    if (!pass.hosts->ids.contains(NodeId{vote.host}) || node_.peers.alive(vote.host)) return;
+    if (vote.finished && flow.protocol == Protocol::kTcp) return;
+    if (vote.finished && (pass.round >= kUrgentRounds || !quiet_flows_.take(node_.now()))) {
+      has_put_off_ = true;
+    } else {
+      targets_.push_back({flow.unpack(), vote});
+    }
+  });
+  if (has_put_off_ && pass.round == 0) put_off_.passes.push_back(pass);
+  const auto is_same = [&](const Pass& other) {
+    return other.shard == pass.shard && other.hosts == pass.hosts;
+  };
+  if (has_put_off_ && pass.round >= kUrgentRounds && std::ranges::none_of(late_.passes, is_same))
+    late_.passes.push_back(pass);
+  return table.size(pass.shard) / kScansPerProbe + targets_.size();
+}
+
+void Prober::probe_targets() {
+  const size_t cost = node_.now() < current_->hurry_at ? kUnhurriedProbeCost : 1;
+  for (; !targets_.empty() && allowance_.open(node_.now()); targets_.pop_back()) {
+    allowance_.spend(node_.now(), cost);
+    const auto& [flow, vote] = targets_.back();
+    // A client that is still connecting would answer with a RST, which closes its NAT's mapping.
+    const bool may_be_connecting = !vote.has_server_isn && node_.clocks.ballot() < vote.ballot() + kDeadline;
+    if (flow.is_tcp() && !may_be_connecting)
+      node_.notifier.probe(flow, vote.isns(), Counter::kProbeDyingHost);
+    // Even with no route: the host may have replied, and died before it could announce one.
+    if (!flow.is_tcp()) on_silent_client_(node_.hasher.key(flow), vote.route());
+  }
+  if (targets_.empty()) schedule_next(*std::exchange(current_, std::nullopt));
+}
+
+// They pause before the others' errors are due. Once their own are late anyway, new connections come first.
+Time Prober::take_up_quiet_flows() {
+  const Time now = node_.now();
+  while (!put_off_.passes.empty() &&
+         now + kSuspectAfter >= put_off_.passes.front().began_at + kRouterLeavesWithin) {
+    put_off_.passes.pop_front();
+    put_off_.targets.clear();
+  }
+  if (!put_off_.passes.empty()) return take_up(put_off_, kMostAtOnce);
+  if (late_.passes.empty()) return Time::max();
+  return take_up(
+      late_, std::min(kMostLateLookups - std::min(node_.load.open_lookups(), kMostLateLookups), kMostAtOnce));
+}
+
+Time Prober::take_up(QuietFlows& quiet, size_t most) {
+  const Time now = node_.now();
+  if (node_.load.behind() || most == 0) return now + 1ms;
+  if (quiet.targets.empty()) {
+    const Pass& pass = quiet.passes.front();
+    FlowTable<Vote>& table = home_.votes().table();
+    allowance_.spend(now, table.size(pass.shard) / kScansPerProbe);
+    table.select(
+        pass.shard, [](const Vote& vote) { return vote.finished && !vote.heard && !vote.superseded; },
+        [&](const auto& flow, const Vote& vote) {
+          if (flow.protocol == Protocol::kUdp && pass.hosts->ids.contains(NodeId{vote.host}))
+            quiet.targets.push_back({flow.unpack(), vote});
+        });
+  }
+  for (size_t taken = 0; taken < most && !quiet.targets.empty(); ++taken, quiet.targets.pop_back()) {
+    const auto& [flow, vote] = quiet.targets.back();
+    allowance_.spend(now, 1);
+    if (!node_.peers.alive(vote.host)) on_silent_client_(node_.hasher.key(flow), vote.route());
+  }
+  if (quiet.targets.empty()) quiet.passes.pop_front();
+  return std::max(now, allowance_.opens_at());
+}
+
+// A probe that takes a quicker way than the one before comes too soon, and is ignored. The second round
+// allows for a little of that, and the second home, which follows the first, for the rest. After a further
+// failure, an answer may have been lost at any moment.
+void Prober::schedule_next(Pass pass) {
+  const Time now = node_.now();
+  const bool repeats =
+      follows_failure(pass) && now + kSuspectAfter + kProbeAgainAfter < pass.began_at + kAnswerDue;
+  Time due = now + (repeats ? kProbeAgainAfter : kBetweenProbes);
+  if (pass.round == 0) {
+    const Duration stagger = rank(pass.shard) == 1 ? node_.peers.longest_round_trip() : Duration{};
+    due += std::clamp(stagger, kLeastStagger, kSuspectAfter);
+  }
+  pass.hurry_at = due + kBeat;
+  if (!repeats || pass.round < kAllJoinedIn) ++pass.round;
+  if (pass.round < kRounds) passes_.emplace(due, std::move(pass));
+}
+
+}  // namespace ff

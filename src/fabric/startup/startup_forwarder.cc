@@ -1,0 +1,283 @@
+#include "fabric/startup/startup_forwarder.h"
+
+#include <set>
+
+#include "fabric/cluster/roster.h"
+#include "fabric/connection/moved_packets.h"
+#include "fabric/startup/fetched_routes.h"
+#include "fabric/startup/passer.h"
+#include "fabric/startup/udp_refusals.h"
+
+namespace ff {
+namespace {
+
+constexpr size_t kMaxWaiting = 16384;
+constexpr size_t kMaxDatagrams = 4096;
+// Long enough for etcd to elect a leader.
+constexpr Duration kRegistersWithin = 4s;
+constexpr Duration kBetweenAsks = 30ms;
+
+bool is_missed(Contact contact) { return contact == Contact::kSuspect || contact == Contact::kDead; }
+
+// The forwarder reads the kept datagrams too, and would relay a player's packet a second time.
+bool has_been_relayed(const Opened& datagram, NodeId relay) {
+  bool has_packets = false;
+  msg::read_all(datagram.body, [&]<typename Message>([[maybe_unused]] const Message& message) {
+    if constexpr (std::is_same_v<Message, msg::Relay>) has_packets |= message.channel == Channel::kTunnel;
+  });
+  return has_packets && datagram.header.to == relay;
+}
+
+void give_up_on(Node& node, Bytes bytes) {
+  const Packet packet = parse_packet(bytes, Direction::kToServer);
+  node.counters.add(Counter::kPlayerPackets);
+  if (!packet.is_syn() || !node.is_genuine(packet) || !find_service(node.settings.services, packet.flow))
+    return node.counters.add(Counter::kDropTooOld);
+  node.notifier.refuse(packet.flow, packet.seq, Counter::kRefusedTimeout);
+}
+
+}  // namespace
+
+// The parts that need an id, and which of them takes each message and packet.
+struct StartupForwarder::Speaker {
+  Speaker(Settings settings, const NodeInfo& self, Ports& ports, Time started)
+      : node(std::move(settings), self, 0, ports, started), started_at(started) {
+    node.transport.speak_as_startup_forwarder();
+  }
+
+  void read(std::span<const Letter> letters) {
+    for (const Letter& letter : letters) node.read(letter, *this);
+  }
+  void on(Peer& from, const msg::Beat& beat) {
+    node.clocks.adopt(beat.clock);
+    heard = std::max(heard, beat.known);
+    const bool is_stranded = lacks_help() && !has_read_etcd() && has_run_for(kMonitorsSpeakWithin);
+    if (is_stranded && beat.host && beat.known != Revision::kNone) roster.on_heartbeat(from);
+  }
+  void on(Peer& from, const msg::Roster& piece) { roster.on_piece(from, piece); }
+  void on(const Peer& from, const msg::View& view) {
+    news |=
+        passer.hear(from, view.clock, std::ranges::count_if(view.sites, is_missed, &msg::SiteView::contact));
+    for (const msg::SiteView& site : view.sites) heard = std::max(heard, site.covers);
+  }
+  void on(const Peer& from, const msg::Report& report) {
+    news |= passer.hear(from, report.clock, std::ranges::count_if(report.sites, is_missed));
+    heard = std::max({heard, report.covers, report.known});
+  }
+  void on(const Peer& /*from*/, const msg::Page& page) {
+    for (const msg::Listed& listed : page.entries) news |= routes.learn(listed.flow, listed.route, page.id);
+  }
+  void on(const Peer& /*from*/, const msg::Found& found) { routes.check(found.flow, found.route); }
+  void on(const Peer& from, const msg::Mine& mine) {
+    news |= routes.learn(mine.flow, {from.info.id, mine.hold}, mine.id);
+  }
+  void on(const Peer& from, const msg::Absent& absent) { news |= refusals.on_absent(from, absent); }
+  void on(const Peer& from, const msg::NotMine& not_mine) {
+    routes.forget(not_mine.flow, {from.info.id, not_mine.hold});
+  }
+  // If every site returned its copy, each would be sent to every site again.
+  void on(Peer& from, const msg::Moved& moved) {
+    if (moved.ingress == from.info.id && !went_to_every_site(node, from, moved))
+      node.transport.send(from, msg::Returned{moved.received, moved.host, {}, moved.packet, moved.name});
+  }
+  void on(Peer& from, const msg::Read& read) {
+    if (!uses_routes() || !routes.tell(from, read.flow)) routes.tell_when_learnt(from, read.flow);
+  }
+
+  bool has_run_for(Duration span) const { return node.now() - started_at >= span; }
+  // kNone if its membership is a roster, and may lack hosts.
+  Revision hosts_known_at() const {
+    return has_read_etcd() ? node.peers.membership()->revision : roster.complete_at();
+  }
+  bool has_read_etcd() const {
+    return node.peers.membership() != nullptr && node.peers.membership()->revision != Revision::kNone;
+  }
+  bool is_alone() const { return passer.hears_nobody() && node.peers.membership() != nullptr; }
+  // While other forwarders run, tuples change hands without our knowing, and our routes go stale.
+  bool is_useful() const { return is_alone() || !has_run_for(kRegistersWithin); }
+  bool lacks_help() const { return passer.hears_nobody() || passer.may_strand(); }
+  bool fetches_routes() const { return lacks_help() && node.peers.membership() != nullptr; }
+  bool uses_routes() const { return is_useful() || fetches_routes(); }
+  std::vector<std::pair<Flow, Route>> routes_to_keep() const {
+    if (!is_useful()) return {};
+    return routes.list();
+  }
+
+  // False if the packet has to wait.
+  bool send(Bytes bytes, Time received, bool may_ask) {
+    if (node.now() - received >= kDeadline) return false;
+    const Packet packet = parse_packet(bytes, Direction::kToServer);
+    const Key key = node.hasher.key(packet.flow);
+    const bool may_be_open = packet.has_tuple() && !packet.is_syn();
+    // A SYN that came too late there would go unanswered.
+    const bool may_pass = !packet.is_syn() || node.now() - received < kDeadline / 2;
+    const bool is_done = refusals.has_answered(packet.flow, received) ||
+                         (may_be_open && uses_routes() && routes.tunnel(packet, key));
+    const bool asks = !is_done && may_be_open && may_ask;
+    if (asks && fetches_routes()) routes.ask_about(key);
+    if (is_done || (may_pass && passer.pass_on(bytes, key, received))) {
+      node.counters.add(Counter::kPlayerPackets);
+      return true;
+    }
+    if (asks && is_alone()) refusals.pursue(packet, received, hosts_known_at());
+    return false;
+  }
+
+  Time tick() {
+    passer.tick();
+    routes.tick();
+    refusals.tick();
+    if (!fetches_routes()) return Time::max();
+    return has_run_for(kMonitorsSpeakWithin) ? routes.ask_agents() : started_at + kMonitorsSpeakWithin;
+  }
+
+  Node node;
+  Time started_at;
+  Passer passer{node, started_at};
+  FetchedRoutes routes{node};
+  UdpRefusals refusals{node};
+  RosterFetch roster{node};
+  Revision heard = Revision::kNone;
+  std::set<NodeId> earlier_ids;  // The process has sent under them.
+  bool news = false;             // Waiting packets may have a way now.
+};
+
+StartupForwarder::StartupForwarder(Settings settings, const NodeInfo& self, Ports& ports, Duration wall_clock,
+                                   Time now)
+    : wall_clock_(wall_clock),
+      started_at_(now),
+      settings_(std::move(settings)),
+      speaker_(std::make_unique<Speaker>(settings_, self, ports, now)) {}
+
+StartupForwarder::~StartupForwarder() = default;
+
+void StartupForwarder::set_cluster_keys(const std::vector<ClusterKey>& keys) {
+  if (keys == settings_.keys.cluster) return;
+  settings_.keys.cluster = keys;
+  speaker_->node.transport.set_keys(keys);
+}
+
+// Once this process is registered, the others soon retire its predecessor, and may know of that before we do.
+void StartupForwarder::follow_id() {
+  Node& before = speaker_->node;
+  if (id_.get() == before.self.id) return;
+  before.transport.flush_all();
+  NodeInfo self = before.self;
+  self.id = id_.get();
+  auto next = std::make_unique<Speaker>(settings_, self, before.ports, started_at_);
+  next->node.clocks.advance(before.now());
+  next->node.clocks.adopt(before.clocks.ballot());
+  next->node.counters = before.counters;
+  next->node.transport.number_from(unused_sequence());
+  next->earlier_ids = std::move(speaker_->earlier_ids);
+  if (before.transport.has_sent()) next->earlier_ids.insert(before.self.id);
+  if (membership_) next->node.peers.on_membership(membership_);
+  if (speaker_->is_useful()) next->routes.take_over(speaker_->routes);
+  next->news = true;
+  speaker_ = std::move(next);
+}
+
+uint64_t StartupForwarder::unused_sequence() const {
+  return Transport::sequence_at(wall_clock_ + (speaker_->node.now() - started_at_) + 1ms);
+}
+
+void StartupForwarder::on_player_packets(std::span<const Bytes> packets, Time received, Time now) {
+  speaker_->node.clocks.advance(now);
+  release_waiting();
+  for (const Bytes packet : packets) {
+    if (speaker_->send(packet, received, /*may_ask=*/true)) continue;
+    if (waiting_.size() == kMaxWaiting) {
+      speaker_->node.counters.add(Counter::kDropBacklogFull);
+    } else {
+      waiting_.push_back({{packet.begin(), packet.end()}, received});
+    }
+  }
+}
+
+void StartupForwarder::on_datagrams(std::span<const Bytes> datagrams, Time now) {
+  speaker_->node.clocks.advance(now);
+  for (const Bytes datagram : datagrams) {
+    if (speaker_->node.transport.receiver_of(datagram) != NodeId::kNone)
+      id_.on_header(std::get<Opened>(read_unchecked(datagram)).header, now);
+    follow_id();
+  }
+  for (const Bytes datagram : datagrams) {
+    const std::variant<Opened, Unopened> read = read_unchecked(datagram);
+    const Opened* opened = std::get_if<Opened>(&read);
+    if (opened == nullptr || has_been_relayed(*opened, id_.get())) continue;
+    if (datagrams_.size() == kMaxDatagrams) datagrams_.pop_front();
+    datagrams_.emplace_back(datagram.begin(), datagram.end());
+  }
+  speaker_->node.receive(datagrams, *speaker_);
+  heard_ = std::max({heard_, speaker_->heard, registered_at(id_.get())});
+  if (auto roster = speaker_->roster.take_news()) on_membership(std::move(roster), now);
+}
+
+void StartupForwarder::on_membership(std::shared_ptr<const Membership> membership, Time now) {
+  speaker_->node.clocks.advance(now);
+  if (membership_ && membership->revision < membership_->revision) return;
+  id_.on_membership(*membership, speaker_->node.self);
+  follow_id();
+  if (speaker_->node.self.id == NodeId::kNone) return;
+  speaker_->node.transport.flush_all();
+  if (membership_) speaker_->routes.ask_agents_again();
+  membership_ = std::move(membership);
+  speaker_->node.peers.on_membership(membership_);
+}
+
+void StartupForwarder::release_waiting() {
+  const Time now = speaker_->node.now();
+  const bool may_ask = now >= ask_again_at_;
+  if (!std::exchange(speaker_->news, false) && !may_ask) return;
+  if (may_ask) ask_again_at_ = now + kBetweenAsks;
+  std::erase_if(waiting_, [&](const Waiting& packet) {
+    return speaker_->send(packet.bytes, packet.received, may_ask);
+  });
+}
+
+void StartupForwarder::expire_waiting() {
+  for (; !waiting_.empty() && speaker_->node.now() - waiting_.front().received >= kDeadline;
+       waiting_.pop_front())
+    give_up_on(speaker_->node, waiting_.front().bytes);
+}
+
+Time StartupForwarder::tick(Time now) {
+  speaker_->node.clocks.advance(now);
+  const Time fetch_due = speaker_->tick();
+  expire_waiting();
+  release_waiting();
+  speaker_->node.transport.flush_all();
+  return std::min(
+      {fetch_due, ask_again_at_, waiting_.empty() ? Time::max() : waiting_.front().received + kDeadline});
+}
+
+// The router takes longer to return than etcd to answer. A last resort draws players only if they have no
+// other way in, and after a while a forwarder that is merely cut off serves them better.
+Announcement StartupForwarder::announcement() const {
+  return speaker_->is_useful() ? Announcement::kLastResort : Announcement::kWithdrawn;
+}
+
+void StartupForwarder::hand_over(Forwarder& forwarder, Time now) {
+  Node& node = speaker_->node;
+  node.clocks.advance(now);
+  expire_waiting();
+  node.transport.flush_all();
+  // It may have gone back to its predecessor's id. Those that heard it under its own remember the numbers.
+  const NodeId own = forwarder.status().self.id;
+  const bool has_used_own =
+      speaker_->earlier_ids.contains(own) || (node.self.id == own && node.transport.has_sent());
+  Forwarder::Legacy legacy{.spoke_as = has_used_own ? own : NodeId::kNone,
+                           .unused_sequence = unused_sequence(),
+                           .clock = node.clocks.ballot(),
+                           .counters = node.counters,
+                           .routes = speaker_->routes_to_keep()};
+  forwarder.inherit(legacy);
+  for (const std::vector<uint8_t>& datagram : std::exchange(datagrams_, {}))
+    forwarder.on_datagram(datagram, now);
+  for (const Waiting& packet : std::exchange(waiting_, {})) {
+    const Bytes bytes = packet.bytes;
+    forwarder.on_player_packets({&bytes, 1}, packet.received, now);
+  }
+}
+
+}  // namespace ff

@@ -1,0 +1,152 @@
+// Rule 5: what a host remembers of one tuple, and for how long. It follows the sequence numbers of the open
+// connection and of the latest attempt at a new one; earlier attempts leave only their expiry behind.
+#pragma once
+
+#include "fabric/base/timing.h"
+#include "packet/build.h"
+#include "packet/parse.h"
+#include "wire/messages.h"
+
+namespace ff {
+
+// Whole seconds of local time, rounded up.
+using Seconds = std::chrono::duration<uint32_t>;
+inline Seconds to_seconds(Time time) { return std::chrono::ceil<Seconds>(time.time_since_epoch()); }
+constexpr auto kAfterLastPacket = std::chrono::duration_cast<Seconds>(kLinger + kMargin);
+constexpr Seconds kBetweenErrors{3};  // Of the last, from a closed port. Linux sends a client one a second.
+
+// It may have any of ECN's flags.
+inline bool is_bare_ack(const Packet& packet) {
+  return packet.has(tcp::kAck) && !packet.has(tcp::kRst) && packet.end_seq() == packet.seq;
+}
+
+// Part of the agent's table format.
+struct Hold {
+  enum class State : uint8_t { kNone, kOpen, kAborted, kFinished };
+  // A UDP flow is an attempt until it is confirmed.
+  // kTurnedDown: the server has shown since that it still has the earlier connection's socket.
+  enum class Attempt : uint8_t { kNone, kSent, kAnswered, kTurnedDown };
+
+  HoldId id;  // kNone in a free record.
+  Flow flow;
+  uint16_t backend;
+  State state;
+  Attempt attempt : 2;
+  // That end's numbers are so near its ISN that a window would reach back beyond it.
+  bool client_is_young : 1;
+  bool server_is_young : 1;
+  bool lags_by_one : 1;  // What ended `lagging` may have been a keepalive, which is one number behind.
+  // The last window that the agent saw from that end was 0. The kernel may have passed its reopening since.
+  bool client_window_shut : 1;
+  bool server_window_shut : 1;
+  bool owes_reset : 1;          // The gate has kept its server's RST from the client.
+  uint8_t : 0;                  // Earlier releases gave `attempt` this whole byte.
+  bool client_fin : 1;          // For UDP: the homes have been told that it is quiet.
+  bool server_fin : 1;          // For UDP: its server has given up the port. See ended_flows.h.
+  bool awaited : 1;             // It is being nudged, and the client has not resumed since the gap.
+  SiteId via_site : 4;          // Of `via`, which may have been replaced long since.
+  bool attempt_server_fin : 1;  // For UDP: its client has yet to be told of that.
+  uint8_t keepalives : 5;       // Sent since the client was last heard.
+  bool one_isn : 1;             // It has had no SYN but that of latest_isn().
+  bool lent : 1;                // The kernel has it too, and may know of later packets.
+  bool lagging : 1;             // The kernel did know of some, and the server has not shown its number since.
+  NodeId via;                   // The forwarder that tunnelled the client's last packet.
+
+  Seconds heard_at;
+  Seconds keep_until;
+  Seconds attempt_until;
+
+  uint32_t isn;
+  uint32_t client_next;   // After the last byte that the client has sent...
+  uint32_t client_acked;  // ...and that the server has acknowledged.
+  uint32_t server_next;
+  uint32_t server_acked;
+  uint32_t attempt_isn;         // Once answered, the last number that the SYN-ACK acknowledged.
+  uint32_t attempt_server_isn;  // It stays when the attempt becomes the open connection.
+  uint32_t attempt_server_next;
+
+  void on_admit(const Packet& packet, Seconds now);
+  // An ingress will cache the answer as a route, which must not outlive the hold.
+  void on_lookup(Seconds now);
+  // False for a packet of no connection that this host has had: a straggler from the tuple's last use.
+  bool on_client_packet(const Packet& packet, Seconds now);
+  // A RST that has not ended the hold, but may be the client's if its last bytes are unacknowledged or lost.
+  bool is_near_reset(const Packet& packet) const;
+  // Whether the client is replying to the server for the first time, which a forged sender cannot do.
+  bool is_confirmed_by(const Packet& packet) const;
+  void on_server_packet(const Packet& packet, Seconds now);
+  // The last datagram has met a closed port, whether or not it has drawn an error. True if it is owed one.
+  bool on_no_socket(Seconds now);
+  // The last datagram has been answered as by a closed port.
+  void count_error(Seconds now);
+  // The kernel passed each end's last packet then.
+  void on_unseen_packets(Seconds client, Seconds server);
+
+  void came_through(const NodeInfo& forwarder, uint32_t seq) {
+    via = forwarder.id;
+    via_site = forwarder.site;
+    // A later number, as on a bare ACK, shows that the client has yet to resend what was lost.
+    if (static_cast<int32_t>(seq - client_acked) <= 0) awaited = false;
+  }
+
+  // A UDP flow has no use for the number. Zero until the gate's sweep has met it.
+  Seconds first_heard_at() const { return Seconds{attempt_server_next}; }
+  void set_first_heard_at(Seconds at) { attempt_server_next = at.count(); }
+  // Nor for this one. Zero until its server has sent a datagram.
+  Seconds replied_at() const { return Seconds{server_next}; }
+  bool is_quiet_udp() const { return !flow.is_tcp() && client_fin; }
+  bool has_lost_server() const { return !flow.is_tcp() && server_fin; }
+  bool is_at_closed_port() const { return !flow.is_tcp() && state == State::kAborted; }
+
+  bool open() const { return state == State::kOpen; }
+  bool unconfirmed() const { return flow.is_tcp() ? state == State::kNone : attempt != Attempt::kNone; }
+  // The server may have a socket for the attempt.
+  bool connecting() const { return attempt == Attempt::kSent || attempt == Attempt::kAnswered; }
+  bool has_seen_syn(uint32_t seq) const {
+    return (open() && seq == isn) || (attempt != Attempt::kNone && seq == attempt_isn);
+  }
+  // Whether the packet is of none of its connections. Its own host may have been retired.
+  bool disowns(const msg::Numbers& numbers) const;
+  // Late copies of a SYN are no sign of a client.
+  bool is_being_heard(Seconds now) const {
+    return open() && attempt == Attempt::kNone && now <= heard_at + Seconds{1};
+  }
+  // Neither end has got past the handshake.
+  bool is_unused() const {
+    return client_is_young && client_acked == isn + 1 && server_is_young &&
+           server_next == attempt_server_isn + 1;
+  }
+  bool ended(Seconds now) const;
+  // Of the last connection that the server has answered.
+  Isns isns() const {
+    if (!flow.is_tcp()) return {};
+    if (attempt == Attempt::kAnswered) return {true, attempt_isn, attempt_server_isn};
+    return state != State::kNone ? Isns{true, isn, attempt_server_isn} : Isns{};
+  }
+  // An old number, which the server answers with an ACK.
+  Segment question_for_server() const {
+    return {.seq = client_acked - 1, .ack = server_acked, .flags = tcp::kAck};
+  }
+  // A client that a server's RST has missed may still be open.
+  bool finished() const { return state == State::kFinished; }
+  uint32_t latest_isn() const { return open() || attempt == Attempt::kNone ? isn : attempt_isn; }
+
+ private:
+  void hear_client(Seconds now);
+  void hear_udp_server(Seconds now);
+  void follow_attempt(uint32_t client_isn);
+  bool completes_attempt(const Packet& packet) const;
+  bool endangers_attempt(const Packet& packet) const;
+  void follow_reset();
+  void follow_syn_ack(const Packet& packet, Seconds now);
+  void follow_udp_server(const Packet& packet, Seconds now);
+  void follow_server(const Packet& packet, Seconds now);
+  void grow_up();
+  bool fits(uint32_t seq, uint32_t ack) const;
+  bool in_window(const Packet& packet) const;
+  bool is_verified(const Packet& packet) const;
+  void finish_if_both_closed();
+};
+static_assert(sizeof(Hold) == 96 && std::is_trivially_copyable_v<Hold>);
+
+}  // namespace ff

@@ -1,0 +1,194 @@
+#include "fabric/tables/hold_table.h"
+
+#include <fmt/format.h>
+
+#include <stdexcept>
+
+namespace ff {
+namespace {
+
+constexpr uint64_t kMagic = 0x31'73'64'6c'6f'68'66'66;  // "ffholds1"
+constexpr uint32_t kFormatVersion = 1;
+constexpr size_t kAlignment = 64;
+constexpr uint32_t kRecordsAtOnce = 1 << 16;  // They take a few milliseconds.
+constexpr std::chrono::years kLongestUptime{100};
+
+size_t records_offset(uint32_t shards) {
+  return sizeof(HoldTable::Header) + (shards * sizeof(Revision) + kAlignment - 1) / kAlignment * kAlignment;
+}
+
+size_t marks_offset(const Settings& settings) {
+  return records_offset(settings.shards) + settings.max_flows * sizeof(Hold);
+}
+
+// One for each seat, which is four times as many as a fabric can have forwarders.
+size_t mark_count(const Settings& settings) { return settings.sites * settings.shards; }
+
+void require_intact(bool intact) {
+  if (!intact) throw std::runtime_error("the agent's table is damaged");
+}
+
+// Reading a damaged flag as a bool would be undefined.
+bool is_bool(const bool& flag) { return *reinterpret_cast<const uint8_t*>(&flag) <= 1; }
+
+bool intact(const Hold& hold) { return hold.backend < kMaxBackendsPerHost; }
+
+}  // namespace
+
+size_t HoldTable::bytes_for(const Settings& settings) {
+  return marks_offset(settings) + mark_count(settings) * sizeof(ReplayMarks::Record);
+}
+
+std::optional<NodeId> HoldTable::owner_of(Bytes memory) {
+  Header header{};
+  if (memory.size() < sizeof(header)) return std::nullopt;
+  std::memcpy(&header, memory.data(), sizeof(header));
+  if (header.magic == 0) return std::nullopt;
+  if (header.magic != kMagic) throw std::runtime_error("the file is not an agent's table");
+  if (header.version != kFormatVersion) {
+    throw std::runtime_error(
+        fmt::format("the agent's table has format version {}, and this program reads version {}",
+                    header.version, kFormatVersion));
+  }
+  return header.owner;
+}
+
+std::array<Bytes, 2> HoldTable::fixed_parts(Bytes memory, const Settings& settings) {
+  return {memory.first(records_offset(settings.shards)), memory.subspan(marks_offset(settings))};
+}
+
+std::span<const Hold> HoldTable::records_in(Bytes memory, const Settings& settings) {
+  return {reinterpret_cast<const Hold*>(&memory[records_offset(settings.shards)]),
+          std::min<size_t>(reinterpret_cast<const Header*>(memory.data())->records_used, settings.max_flows)};
+}
+
+HoldIndex HoldTable::preview(Bytes memory, const Settings& settings) {
+  HoldIndex index(settings);
+  const std::span<const Hold> records = records_in(memory, settings);
+  index.previewed.resize(records.size());
+  for (uint32_t record = 0; record < index.previewed.size(); ++record) {
+    if (records[record].id != HoldId::kNone) index.previewed[record] = records[record].flow;
+  }
+  order_stores();  // Only the copies are read from here on.
+  for (uint32_t record = 0; record < index.previewed.size(); ++record) {
+    std::optional<Flow>& flow = index.previewed[record];
+    if (flow && flow->protocol == Protocol{}) flow.reset();  // It was half written.
+    if (flow) index.places.add(index.hasher.key(*flow), {record});
+  }
+  return index;
+}
+
+HoldTable::HoldTable(MutableBytes memory, const Settings& settings, const Header& fresh, HoldIndex index)
+    : header_(*reinterpret_cast<Header*>(memory.data())),
+      minimums_(reinterpret_cast<Revision*>(&memory[sizeof(Header)]), settings.shards),
+      records_(reinterpret_cast<Hold*>(&memory[records_offset(settings.shards)]), settings.max_flows),
+      marks_(reinterpret_cast<ReplayMarks::Record*>(&memory[marks_offset(settings)]), mark_count(settings)),
+      hasher_(index.hasher),
+      index_(std::move(index.places)),
+      sizes_by_backend_(kMaxBackendsPerHost) {
+  if (memory.size() < bytes_for(settings))
+    throw std::invalid_argument("too little memory for the agent's table");
+  if (!owner_of(memory)) {
+    header_ = fresh;
+    header_.version = kFormatVersion;
+    header_.shards = static_cast<uint16_t>(settings.shards);
+    order_stores();
+    header_.magic = kMagic;
+  }
+  if (header_.owner != fresh.owner || header_.shards != settings.shards) {
+    throw std::runtime_error("the agent's table is another host's");
+  }
+  if (header_.records_used > settings.max_flows) {
+    throw std::runtime_error(
+        fmt::format("the agent's table has room for {} holds in use, so max_flows cannot be {}",
+                    header_.records_used, settings.max_flows));
+  }
+  require_intact(is_bool(header_.minimums_read) && is_bool(header_.finished));
+  require_intact(header_.fenced_at >= Time{} && header_.fenced_at < Time{kLongestUptime});
+  ++header_.lives;
+  const auto previewed = std::min<uint32_t>(index.previewed.size(), header_.records_used);
+  for (uint32_t record = 0; record < previewed; ++record) take_up(index, record);
+  unindexed_ = header_.records_used - previewed;
+  previewed > 0 ? index_all() : index_more();
+}
+
+void HoldTable::index_more() {
+  const uint32_t first = header_.records_used - unindexed_;
+  const uint32_t end = first + std::min(unindexed_, kRecordsAtOnce);
+  std::vector<std::pair<Key, Place>> found;
+  found.reserve(end - first);
+  for (uint32_t record = first; record < end; ++record) {
+    take_up(record);
+    if (records_[record].id != HoldId::kNone)
+      found.emplace_back(hasher_.key(records_[record].flow), Place{record});
+  }
+  constexpr size_t kAhead = 8;
+  for (size_t at = 0; at < found.size(); ++at) {
+    if (at + kAhead < found.size()) index_.prefetch(found[at + kAhead].first.spot());
+    index_.add(found[at].first, found[at].second);
+  }
+  unindexed_ -= end - first;
+  // Growing step by step would take most of the time for which packets wait.
+  if (first == 0 && !is_indexed()) index_.reserve_times(header_.records_used / end + 1);
+}
+
+void HoldTable::take_up(uint32_t record) {
+  Hold& hold = records_[record];
+  if (hold.id != HoldId::kNone) {
+    require_intact(intact(hold));
+    ++sizes_by_backend_[hold.backend];
+    if (!hold.flow.is_tcp()) ++udp_size_;
+    if (hold.unconfirmed()) ++unconfirmed_like(hold);
+    if (hold.awaited) hold.awaited = false;  // The nudges ended with the last agent.
+  } else {
+    free_.push_back(record);
+  }
+}
+
+// Packets wait for this, so it hashes only the records that have changed.
+void HoldTable::take_up(const HoldIndex& index, uint32_t record) {
+  take_up(record);
+  const Hold& hold = records_[record];
+  const bool used = hold.id != HoldId::kNone;
+  if (const std::optional<Flow>& flow = index.previewed[record]) {
+    if (used && *flow == hold.flow) return;
+    index_.erase(hasher_.key(*flow), [&](const Place& place) { return place.record == record; });
+  }
+  if (used) index_.add(hasher_.key(hold.flow), {record});
+}
+
+Bytes HoldTable::next_growth() const {
+  if (!free_.empty() || header_.records_used == records_.size()) return {};
+  return {reinterpret_cast<const uint8_t*>(&records_[header_.records_used]), sizeof(Hold)};
+}
+
+Hold* HoldTable::add(const Key& key, uint16_t backend, Seconds keep_until) {
+  if (free_.empty()) {
+    if (header_.records_used == records_.size()) return nullptr;
+    free_.push_back(header_.records_used++);
+  }
+  const uint32_t record = free_.back();
+  free_.pop_back();
+  header_.last_hold_id = header_.last_hold_id % UINT32_MAX + 1;
+  Hold& hold = records_[record];
+  hold = {.flow = key.flow, .backend = backend, .keep_until = keep_until};
+  if (!key.flow.is_tcp()) hold.attempt = Hold::Attempt::kSent;
+  order_stores();
+  hold.id = HoldId{header_.last_hold_id};
+  index_.add(key, {record});
+  ++sizes_by_backend_[backend];
+  if (!key.flow.is_tcp()) ++udp_size_;
+  ++unconfirmed_like(hold);
+  return &hold;
+}
+
+void HoldTable::erase(const Key& key, Hold& hold) {
+  --sizes_by_backend_[hold.backend];
+  if (!hold.flow.is_tcp()) --udp_size_;
+  if (hold.unconfirmed()) --unconfirmed_like(hold);
+  hold.id = HoldId::kNone;
+  index_.erase(key, [](const Place&) { return true; });
+  free_.push_back(static_cast<uint32_t>(&hold - records_.data()));
+}
+
+}  // namespace ff

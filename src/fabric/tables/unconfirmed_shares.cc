@@ -1,0 +1,119 @@
+#include "fabric/tables/unconfirmed_shares.h"
+
+#include "fabric/base/shares.h"
+
+namespace ff {
+namespace {
+
+constexpr double kCreditPerSecond = 1000;  // Above what a few servers that accept nobody would use.
+constexpr double kCreditForConfirmed = 2;
+constexpr double kKeptEachBeat = 0.8;  // Of the recent counts.
+constexpr double kFewSyns = 32;        // Of those: a burst, or 128 a second.
+constexpr double kSynsForConfirmed = 1.25;
+// A rush of real clients goes unconfirmed too, until their first handshakes have ended.
+constexpr Duration kFirstHandshakes = 600ms;
+constexpr double kBeyondARush = 500;  // Of the recent SYNs: 2,000 a second.
+
+}  // namespace
+
+void UnconfirmedShares::Places::refill(double room, double share, double part_of_lifetime) {
+  limit = std::max((room + used) * share, kFewestPlaces);
+  used = std::max(used - std::max(used, limit) * part_of_lifetime, 0.0);
+  credit = std::min(credit + kCreditPerSecond * kBeat / 1s, kMostCredit);
+}
+
+Share UnconfirmedShares::take(Protocol protocol, Client client) {
+  const auto [repeated, last_chance, familiar, proven] = client;
+  TokenBucket& last_chances = familiar ? last_chances_ : strangers_last_chances_;
+  for (const Share share : {Share::kProven, Share::kRepeaters, Share::kCommon}) {
+    if (share == Share::kProven && !proven) continue;
+    Places& from = places(protocol, share);
+    const bool reserved = share == Share::kRepeaters && !repeated;
+    // A last chance may be a repeat, for all we know. But a flood must leave half.
+    const bool borrows = last_chance && protocol == Protocol::kTcp &&
+                         places(protocol, Share::kCommon).full() &&
+                         (from.used < from.limit / 2 || syns_look_real());
+    if ((reserved && !borrows) || from.full(familiar)) continue;
+    if (from.has_credit(familiar)) {
+      --from.credit;
+    } else if (protocol == Protocol::kTcp && !(last_chance && last_chances.take(node_.now()))) {
+      continue;
+    }
+    ++from.used;
+    if (protocol == Protocol::kTcp) ++syns_taken_;
+    return share;
+  }
+  return Share::kNone;
+}
+
+void UnconfirmedShares::give_back(Protocol protocol, Share share, bool confirmed) {
+  if (share == Share::kNone) return;
+  Places& to = places(protocol, share);
+  to.used = std::max(to.used - 1, 0.0);
+  if (protocol == Protocol::kTcp) confirmed ? ++syns_confirmed_ : --syns_taken_;
+  to.credit += confirmed ? kCreditForConfirmed : 1;
+}
+
+bool UnconfirmedShares::syns_look_forged() {
+  const Places& common = places(Protocol::kTcp, Share::kCommon);
+  return common.full() || common.credit < kMostCredit / 2 || syns_confirmed_ < syns_taken_ / 2;
+}
+
+bool UnconfirmedShares::repeats_look_forged() {
+  const Places& repeaters = places(Protocol::kTcp, Share::kRepeaters);
+  const double gone = std::max(repeaters.used / repeaters.limit, 1 - repeaters.credit / kMostCredit);
+  // A client that is deferred now needs its place in a second.
+  const bool go_unconfirmed = repeated_syns_ > kFewSyns + 2 * syns_confirmed_;
+  return gone > (go_unconfirmed ? 1.0 / 16 : 3.0 / 4);
+}
+
+bool UnconfirmedShares::syns_look_real() const {
+  return first_syns_ <= kFewSyns + kSynsForConfirmed * syns_confirmed_;
+}
+
+bool UnconfirmedShares::is_flooded(bool familiar) {
+  const double syns = familiar ? familiar_first_syns_ : first_syns_;
+  const double surplus = syns - kSynsForConfirmed * syns_confirmed_;
+  return syns_look_forged() && surplus > (flooded_for_ >= kFirstHandshakes ? kFewSyns : kBeyondARush);
+}
+
+// Every site has a copy of each vote, so ours tell how full the homes are in the site with the fewest.
+double UnconfirmedShares::room_for_this_ingress(const Votes& votes, Protocol protocol) const {
+  const size_t shards = node_.settings.shards;
+  size_t ingresses = 0;
+  size_t hosts = 0;
+  size_t fewest_homes = shards;
+  for (const SiteMembers& site : node_.peers.membership()->sites) {
+    ingresses += site.forwarders->size();
+    hosts += site.hosts->size();
+    if (!site.forwarders->empty()) fewest_homes = std::min(fewest_homes, site.forwarders->size());
+  }
+  const size_t capacity = votes.limit(protocol) * std::clamp<size_t>(hosts, 1, fewest_homes);
+  const size_t flows = own_seats_ == 0 ? 0 : votes.active(protocol) * shards / own_seats_;
+  return static_cast<double>(capacity - std::min(flows, capacity)) /
+         static_cast<double>(std::max<size_t>(ingresses, 1));
+}
+
+void UnconfirmedShares::tick(const Seats& seats, const Votes& votes) {
+  if (!timer_.due(node_.now())) return;
+  flooded_for_ = syns_look_forged() && !syns_look_real() ? flooded_for_ + kBeat : Duration{};
+  syns_taken_ *= kKeptEachBeat;
+  syns_confirmed_ *= kKeptEachBeat;
+  first_syns_ *= kKeptEachBeat;
+  familiar_first_syns_ *= kKeptEachBeat;
+  repeated_syns_ *= kKeptEachBeat;
+  if (std::exchange(seat_changes_seen_, seats.changes()) != seats.changes() || own_seats_ == 0) {
+    own_seats_ = 0;
+    for (size_t shard = 0; shard < node_.settings.shards; ++shard)
+      own_seats_ += seats.mine(static_cast<ShardId>(shard)) ? 1 : 0;
+  }
+  for (const Protocol protocol : {Protocol::kTcp, Protocol::kUdp}) {
+    const double room = room_for_this_ingress(votes, protocol);
+    const std::chrono::duration<double> lifetime = protocol == Protocol::kTcp ? kSpan + kMargin : kUdpIdle;
+    places(protocol, Share::kCommon).refill(room, kCommonShare, kBeat / lifetime);
+    places(protocol, Share::kRepeaters).refill(room, kRepeatersShare, kBeat / lifetime);
+    places(protocol, Share::kProven).refill(room, kProvenShare, kBeat / lifetime);
+  }
+}
+
+}  // namespace ff

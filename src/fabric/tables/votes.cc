@@ -1,0 +1,217 @@
+#include "fabric/tables/votes.h"
+
+namespace ff {
+namespace {
+
+constexpr size_t kLeastInactiveShare = 1 << 20;  // What 50,000 closes a second leave behind.
+constexpr uint32_t kLargestVotedSyn = 9000;      // Its data fits one frame.
+
+// The tuple's client may have moved on to another connection, which a probe with these numbers could harm.
+void forget_connection(Vote& vote) { vote.has_server_isn = vote.finished = false; }
+
+// A host's number for the client includes the data of a Fast Open SYN.
+bool is_same_syn(const Vote& vote, uint32_t hosts_isn) { return hosts_isn - vote.isn <= kLargestVotedSyn; }
+
+void learn_isns(Vote& vote, Isns isns) {
+  if (!isns.known) return;
+  if (vote.has_isn && !is_same_syn(vote, isns.client)) return forget_connection(vote);
+  if (!vote.has_isn) vote.isn = isns.client;
+  vote.has_isn = vote.has_server_isn = true;
+  vote.server_isn = isns.server;
+}
+
+}  // namespace
+
+Votes::Votes(const Hasher& hasher, const Clocks& clocks, size_t limit, std::optional<size_t> udp_limit)
+    : hasher_(hasher),
+      table_(hasher),
+      seen_(hasher, clocks, std::max(limit, kLeastInactiveShare)),
+      limit_(limit),
+      udp_limit_(udp_limit.value_or(limit)),
+      by_shard_(hasher.shards()) {}
+
+Vote& Votes::add(const Key& key, const Vote& vote) {
+  if (!key.flow.is_tcp()) set_udp(key.shard, by_shard_[key.shard].udp + 1);
+  return table_.add(key, vote);
+}
+
+void Votes::keep_highest(const Key& key, Vote& vote, Ballot ballot, bool has_isn, uint32_t isn) {
+  // The hold may have ended, and its release been lost. The admit brings the route again.
+  if (has_isn && vote.isn != isn && vote.ballot() + kLinger < ballot) vote.hold = HoldId::kNone;
+  const bool latest = ballot >= vote.ballot() || !vote.has_isn;
+  const uint32_t earlier_isn = latest ? vote.isn : isn;
+  if (has_isn && vote.has_isn && vote.isn != isn && key.flow.is_tcp()) seen_.add(key, vote.host, earlier_isn);
+  if (has_isn && latest) {
+    if (vote.isn != isn) forget_connection(vote);
+    vote.finished = vote.finished && ballot <= vote.ballot();
+    vote.isn = isn;
+    vote.has_isn = true;
+  }
+  vote.ballot_ms = static_cast<uint64_t>(std::max(vote.ballot(), ballot));
+}
+
+// A host that is only dead may be cut off, or come back, with its hold. No number is sure to tell that from
+// the next connection's, so only a host that has stopped is passed.
+bool Votes::blocks(const Key& key, const Vote& rival, const msg::Propose& propose, bool stopped) const {
+  // Of two rounds that the witnesses have granted, only the later goes on, or that of the higher host.
+  if (propose.overrides &&
+      std::pair(rival.ballot(), NodeId{rival.host}) < std::pair(propose.ballot, propose.host))
+    return false;
+  if (!key.flow.is_tcp() || !stopped) return true;
+  return (rival.has_isn && rival.isn == propose.isn) || seen_.has(key, rival.host, propose.isn);
+}
+
+void Votes::tell_all(const Key& key) {
+  if (observer_) table_.each(key, [&](const Vote& vote) { tell(key, vote); });
+}
+
+Votes::Outcome Votes::vote(const Key& key, const msg::Propose& propose,
+                           absl::FunctionRef<bool(NodeId)> has_stopped) {
+  note_change(key);
+  Vote* own = nullptr;
+  bool has_rivals = false;
+  bool has_forgotten = false;
+  NodeId blocker = NodeId::kNone;
+  table_.each(key, [&](Vote& vote) {
+    if (vote.isn != propose.isn && vote.has_server_isn) {
+      vote.has_server_isn = false;
+      has_forgotten = true;
+    }
+    if (vote.host == propose.host) {
+      own = &vote;
+      return;
+    }
+    has_rivals = true;
+    if (blocks(key, vote, propose, has_stopped(vote.host))) blocker = vote.host;
+  });
+  if (blocker != NodeId::kNone || (own == nullptr && full(key.flow.protocol))) {
+    if (has_forgotten) tell_all(key);
+    return {.rival = blocker};
+  }
+  if (has_rivals) table_.each(key, [&](Vote& vote) { vote.superseded = vote.host != propose.host; });
+  if (own == nullptr) {
+    own = &add(key, {.host = propose.host});
+    if (!key.flow.is_tcp()) own->server_isn = static_cast<uint32_t>(propose.ballot);
+  }
+  keep_highest(key, *own, propose.ballot, true, propose.isn);
+  has_rivals ? tell_all(key) : tell(key, *own);
+  return {.granted = true};
+}
+
+bool Votes::release(const Key& key, NodeId host, Ballot floor) {
+  note_change(key);
+  bool released = false;
+  Vote gone{};
+  table_.erase(key, [&](const Vote& vote) {
+    released = vote.host == host && floor != Ballot::kNone && vote.ballot() <= floor;
+    const auto [inactive, udp] = by_shard_[key.shard];
+    if (released && vote.finished && key.flow.is_tcp() && inactive > 0) set_inactive(key.shard, inactive - 1);
+    if (released && !key.flow.is_tcp() && udp > 0) set_udp(key.shard, udp - 1);
+    gone = vote;
+    return released;
+  });
+  if (!released) return false;
+  seen_.erase(key, host);
+  tell(key, gone, /*is_released=*/true);
+  return true;
+}
+
+bool Votes::set_route(const Key& key, Route route, Isns isns) {
+  note_change(key);
+  // It may be a late word of a host that has been retired since.
+  const Vote* own = find(key, route.host);
+  if (own != nullptr && own->superseded && best(key).hold != HoldId::kNone && best(key).host != route.host)
+    return true;
+  table_.each(key, [&](Vote& vote) {
+    vote.hold = vote.host == route.host ? route.hold : HoldId::kNone;
+    vote.has_server_isn = vote.has_server_isn && vote.host == route.host;
+    if (vote.host != route.host) return;
+    vote.superseded = false;
+    vote.finished = vote.finished && key.flow.is_tcp();
+    learn_isns(vote, isns);
+  });
+  const bool has_room = own != nullptr || !full(key.flow.protocol);
+  if (own == nullptr && has_room) learn_isns(add(key, {.host = route.host, .hold = route.hold}), isns);
+  tell_all(key);
+  return has_room;
+}
+
+void Votes::finish(const Key& key, NodeId host, uint32_t isn) {
+  note_change(key);
+  Vote* vote = find(key, host);
+  if (vote == nullptr || !vote->has_isn || !is_same_syn(*vote, isn) || vote->finished) return;
+  vote->finished = true;
+  if (key.flow.is_tcp()) set_inactive(key.shard, by_shard_[key.shard].inactive + 1);
+  tell(key, *vote);
+}
+
+bool Votes::merge(const Key& key, const msg::Listed& listed) {
+  note_change(key);
+  Vote* vote = find(key, listed.route.host);
+  Vote& merged = vote != nullptr ? *vote : add(key, {.host = listed.route.host});
+  if (listed.ballot >= merged.ballot())
+    merged.superseded = listed.superseded || (merged.superseded && listed.ballot == merged.ballot());
+  keep_highest(key, merged, listed.ballot, listed.has_isn, listed.isn);
+  if (listed.any_isn) seen_.add(key, listed.route.host, std::nullopt);
+  for (const uint32_t isn : listed.earlier_isns) seen_.add(key, listed.route.host, isn);
+  if (listed.has_isn && merged.isn == listed.isn) {
+    learn_isns(merged, {listed.has_server_isn, listed.isn, listed.server_isn});
+    merged.finished |= listed.finished;
+  }
+  // The source may be the one that has missed a release.
+  const auto is_of_later_connection = [&](const Vote& kept) {
+    return listed.has_isn && kept.isn != listed.isn && listed.ballot + kLinger < kept.ballot();
+  };
+  const bool outdated = merged.superseded || table_.find(key, is_of_later_connection) != nullptr;
+  const bool new_route =
+      listed.route.hold != HoldId::kNone && !outdated && (vote == nullptr || vote->hold != listed.route.hold);
+  if (new_route) set_route(key, listed.route);
+  if (new_route && !key.flow.is_tcp()) merged.finished = listed.finished;
+  tell(key, merged);
+  return vote == nullptr || new_route;
+}
+
+msg::Listed Votes::listed(const Flow& flow, const Vote& vote) const {
+  msg::Listed listed{flow,     vote.route(),        vote.ballot(),   vote.has_isn,
+                     vote.isn, vote.has_server_isn, vote.server_isn, vote.finished};
+  listed.superseded = vote.superseded;
+  if (!seen_.empty()) seen_.list(hasher_.key(flow), listed);
+  return listed;
+}
+
+size_t Votes::active(Protocol protocol) const {
+  const size_t udp = std::min(udp_, table_.size());
+  if (protocol != Protocol::kTcp) return udp;
+  const size_t rest = table_.size() - udp;
+  return rest - std::min({inactive_, std::max(limit_, kLeastInactiveShare), rest});
+}
+
+void Votes::set_inactive(ShardId shard, size_t count) {
+  inactive_ += count - std::exchange(by_shard_[shard].inactive, count);
+}
+
+void Votes::set_udp(ShardId shard, size_t count) {
+  udp_ += count - std::exchange(by_shard_[shard].udp, count);
+}
+
+void Votes::on_audited(ShardId shard, size_t inactive, size_t udp) {
+  set_inactive(shard, inactive);
+  set_udp(shard, udp);
+  seen_.erase_expired(shard);
+}
+
+Route Votes::best(const Key& key) const {
+  const Vote* vote = best_vote(key);
+  return vote != nullptr ? vote->route() : Route{};
+}
+
+const Vote* Votes::best_vote(const Key& key) const {
+  const Vote* best = nullptr;
+  table_.find(key, [&](const Vote& vote) {
+    best = &vote;
+    return vote.hold != HoldId::kNone;
+  });
+  return best;
+}
+
+}  // namespace ff

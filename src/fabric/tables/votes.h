@@ -1,0 +1,139 @@
+// A home's copy of the flow table. A vote that it may have granted leaves only by release, or once its host
+// is forgotten.
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <functional>
+#include <optional>
+
+#include "fabric/tables/seen_isns.h"
+
+namespace ff {
+
+struct [[gnu::packed]] Vote {
+  NodeId host;
+  HoldId hold;
+  uint32_t isn;
+  uint32_t server_isn;  // For UDP, the low bits of the vote's first ballot.
+  uint64_t ballot_ms : 42;
+  uint64_t copies : 4;  // While its shard is being copied: how many homes have listed it.
+  bool disputed : 1;    // Another home lacks it, so it is audited next.
+  bool superseded : 1;  // The home has since granted another host.
+  bool has_isn : 1;
+  bool has_server_isn : 1;  // The host has answered `isn` with it, and no other SYN has come since.
+  bool finished : 1;        // That client has closed or, for UDP, has long been quiet.
+  bool heard : 1;           // Its host is in trouble, and this home knows what it takes to reset the client.
+  bool noted : 1;           // It has told the other homes so, and they may rely on it still.
+  bool counted : 1;         // As a reset.
+
+  Ballot ballot() const { return Ballot{ballot_ms}; }
+  Duration udp_age(Ballot now) const { return 1ms * (static_cast<uint32_t>(now) - server_isn); }
+  Route route() const { return {host, hold}; }
+  Isns isns() const { return {has_server_isn, isn, server_isn}; }
+};
+static_assert(sizeof(PackedFlow<4>) + sizeof(Vote) == 36);
+
+class Votes {
+ public:
+  Votes(const Hasher& hasher, const Clocks& clocks, size_t limit, std::optional<size_t> udp_limit = {});
+
+  void prefetch_shard(Spot spot) const {
+    table_.prefetch_shard(spot);
+    prefetch_lines(&by_shard_[spot.shard], 1);
+  }
+
+  struct Outcome {
+    bool granted = false;
+    NodeId rival = NodeId::kNone;  // With neither, the table is full.
+  };
+  // Rule 3.
+  Outcome vote(const Key& key, const msg::Propose& propose, absl::FunctionRef<bool(NodeId)> has_stopped);
+  // Rule 6. True if a vote went.
+  bool release(const Key& key, NodeId host, Ballot floor);
+  // Rule 7. A home that missed the round gains a vote, which can only make it stricter. False if full.
+  bool set_route(const Key& key, Route route, Isns isns = {});
+  void finish(const Key& key, NodeId host, uint32_t isn);
+  // Rules 8 and 9. It may pass the limit, since no vote may be lost. True if the host or route is news.
+  bool merge(const Key& key, const msg::Listed& listed);
+  // Drops the shard's votes for which `keep(packed_flow, vote)` is false.
+  template <typename Keep>
+  void sweep(ShardId shard, Keep&& keep) {
+    std::vector<std::pair<Flow, Vote>> gone;
+    table_.sweep(shard, [&](const auto& flow, Vote& vote) {
+      if (keep(flow, vote)) return true;
+      if (observer_) gone.emplace_back(flow.unpack(), vote);
+      return false;
+    });
+    for (const auto& [flow, vote] : gone) tell(hasher_.key(flow), vote, /*is_released=*/true);
+  }
+
+  // The tuple's route if it has one, or else any of its votes, or else a Route to no host.
+  Route best(const Key& key) const;
+  const Vote* best_vote(const Key& key) const;
+  Vote* find(const Key& key, NodeId host) const {
+    return table_.find(key, [&](const Vote& vote) { return vote.host == host; });
+  }
+  msg::Listed listed(const Flow& flow, const Vote& vote) const;
+
+  // How many votes count against the protocol's limit. Those of closed connections and of silent hosts are
+  // inactive, and have a share of their own.
+  size_t active(Protocol protocol) const;
+  size_t limit(Protocol protocol) const { return protocol == Protocol::kTcp ? limit_ : udp_limit_; }
+  bool full(Protocol protocol) const { return active(protocol) >= limit(protocol); }
+  // The fuller protocol's votes, on the scale of TCP's limit.
+  size_t fullest() const {
+    return std::max(active(Protocol::kTcp), active(Protocol::kUdp) * limit_ / udp_limit_);
+  }
+  bool nearly_full() const { return fullest() >= limit_ - limit_ / 4; }
+  // The auditor has counted the shard's inactive votes afresh, and its active UDP ones.
+  void on_audited(ShardId shard, size_t inactive, size_t udp = 0);
+  // The observer hears of no change that is made through this.
+  FlowTable<Vote>& table() { return table_; }
+  const FlowTable<Vote>& table() const { return table_; }
+
+  // It is told of each vote that has been given, changed or released, before the caller can tell anybody. It
+  // may read the table.
+  using Observer = std::function<void(const Key&, const Vote&, bool is_released)>;
+  void set_observer(Observer observer) { observer_ = std::move(observer); }
+
+  // The tuples whose votes may have changed since the last call. None are noted before the first.
+  std::vector<Flow> take_changes() {
+    return std::exchange(changes_, std::vector<Flow>()).value_or(std::vector<Flow>());
+  }
+  void ignore_changes() { changes_.reset(); }
+  // Without the counts, a successor would take every vote for an active one until its first audit.
+  void serialize(Archive& archive) { archive(by_shard_, inactive_, udp_); }
+
+ private:
+  struct Counts {
+    uint32_t inactive = 0;
+    uint32_t udp = 0;
+  };
+
+  void note_change(const Key& key) {
+    if (changes_) changes_->push_back(key.flow);
+  }
+  void tell(const Key& key, const Vote& vote, bool is_released = false) const {
+    if (observer_) observer_(key, vote, is_released);
+  }
+  void tell_all(const Key& key);
+  bool blocks(const Key& key, const Vote& rival, const msg::Propose& propose, bool stopped) const;
+  void keep_highest(const Key& key, Vote& vote, Ballot ballot, bool has_isn, uint32_t isn);
+  void set_inactive(ShardId shard, size_t count);
+  void set_udp(ShardId shard, size_t count);
+  Vote& add(const Key& key, const Vote& vote);
+
+  const Hasher& hasher_;
+  FlowTable<Vote> table_;
+  SeenIsns seen_;
+  size_t limit_;
+  size_t udp_limit_;
+  std::vector<Counts> by_shard_;
+  size_t inactive_ = 0;
+  size_t udp_ = 0;
+  std::optional<std::vector<Flow>> changes_;
+  Observer observer_;
+};
+
+}  // namespace ff

@@ -1,0 +1,42 @@
+// Replies go straight to the player, so they pass a cut that the player's packets cannot. A server that goes
+// on writing then outruns every RST, which needs the client's exact sequence number. In a long cut with no
+// verdict, the brake holds back new bytes for a client that has stopped answering. Resends still go, so one
+// that finds a way back is heard at once.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include "fabric/node.h"
+#include "fabric/tables/hold.h"
+
+namespace ff {
+
+class Brake {
+ public:
+  explicit Brake(const Node& node) : node_(node) {}
+
+  void on_client_packet(const Hold& hold) {
+    if (!cut_off_.empty()) waits_.erase(hold.id);
+  }
+  bool holds_back(const Hold& hold, const Packet& reply) {
+    return !cut_off_.empty() && is_unanswered(hold, reply);
+  }
+  bool is_on() const { return !cut_off_.empty(); }
+  void tick();
+  void serialize(Archive& archive) { archive(cut_off_, waits_); }
+
+ private:
+  // Since the first new bytes that the client has not answered.
+  struct Wait {
+    Time since;
+    bool began_earlier;  // Bytes were outstanding by then.
+  };
+
+  bool is_unanswered(const Hold& hold, const Packet& reply);
+
+  const Node& node_;
+  SiteSet cut_off_;
+  absl::flat_hash_map<HoldId, Wait> waits_;
+};
+
+}  // namespace ff

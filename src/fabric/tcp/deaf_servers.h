@@ -1,0 +1,66 @@
+// Resets an open TCP connection whose server no longer hears its client, as when the host's firewall drops
+// it. Each end's resends raise the suspicion, and the server's socket clears it with any bare ACK.
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/functional/function_ref.h>
+
+#include "fabric/node.h"
+#include "fabric/offload/lent_holds.h"
+#include "fabric/tables/hold_table.h"
+#include "fabric/tables/window.h"
+
+namespace ff {
+
+class DeafServers {
+ public:
+  // The kernel must not have a hold during its wait, or the server's answer would pass unseen.
+  DeafServers(Node& node, const HoldTable& table, LentHolds& lent) : node_(node), table_(table) {
+    lent.withhold_if([this](HoldId id) { return waits_.contains(id); });
+  }
+
+  // Both before the hold follows the packet.
+  void on_client_packet(const Hold& hold, const Packet& packet) {
+    if (window::client_resends(hold, packet)) suspect(hold);
+  }
+  void on_server_packet(const Hold& hold, const Packet& packet) {
+    if (!waits_.empty() && is_bare_ack(packet)) waits_.erase(hold.id);
+    if (window::server_resends_acked(hold, packet)) suspect(hold);
+  }
+
+  struct Actions {
+    absl::FunctionRef<void(Hold&)> refresh;
+    absl::FunctionRef<void(Hold&)> ask;
+    absl::FunctionRef<void(Hold&)> abort;
+  };
+  // The host has dropped the client's resends, or our questions, for a second. That counts as a resend, and
+  // settles it for a server that must not be asked.
+  void on_dropped(Hold& hold, const Actions& actions);
+  // Silence proves nothing unless the host `is_in_order`.
+  void tick(bool is_in_order, const Actions& actions);
+  // An answer may have been missed. The next resend raises the suspicion anew.
+  void forget_all() { waits_.clear(); }
+
+ private:
+  struct Wait {
+    Flow flow;
+    uint32_t client_acked;
+    uint32_t server_next;
+    Time since;  // Both are on the awake clock.
+    Time still_since;
+    uint32_t questions = 0;
+    bool has_resent = false;     // After the first question.
+    bool resend_failed = false;  // And a whole look has passed since.
+  };
+
+  void suspect(const Hold& hold);
+  void reset(Hold& hold, const Actions& actions);
+  bool goes_on(HoldId id, Wait& wait, const Actions& actions);
+
+  Node& node_;
+  const HoldTable& table_;
+  absl::btree_map<HoldId, Wait> waits_;
+  Time looked_at_{};
+};
+
+}  // namespace ff

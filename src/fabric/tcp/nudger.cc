@@ -1,0 +1,273 @@
+#include "fabric/tcp/nudger.h"
+
+namespace ff {
+namespace {
+
+constexpr Duration kLongestLead = 100ms;
+constexpr Duration kBusyInterval = 250ms;
+constexpr uint8_t kBusyRounds = 4;
+constexpr Duration kQuietInterval = 500ms;
+constexpr uint8_t kQuietRounds = 2;
+// Each ICMP error undoes one doubling, and TCP can have doubled twice by the first nudge.
+constexpr size_t kErrorsPerNudge = 2;
+
+// A half-open connection is probed, and watched until its client's answer has opened it.
+constexpr Duration kWatchInterval = 10ms;
+constexpr uint8_t kWatchesPerProbe = 51;  // A client answers one probe in 500 ms.
+constexpr size_t kMostWatched = 2048;
+
+constexpr Seconds kBusyWithin{3};
+// A restart loses a resend once it is as long as TCP's least timeout. Its length is known to within a beat.
+constexpr Duration kHarmlessRestart = 200ms - kBeat / 2;
+// On average a node's last beat leaves half a beat before its end.
+constexpr Duration kNoticedAfter = kSuspectAfter - kBeat / 2;
+constexpr Duration kPointlessAfter = 1s;
+
+constexpr int64_t kPacketsPerSecond = 200'000;
+constexpr int64_t kPacketsAtOnce = 128;
+// An overloaded fabric raises one alarm after another, and nudges must not add to its load for long.
+constexpr int64_t kReservePackets = 200'000;
+constexpr int64_t kRefillPerSecond = 2000;
+constexpr size_t kPacketsForAYoungClient = 24;  // On average.
+constexpr int64_t kSearchesPerSecond = 10'000'000;
+constexpr size_t kSearchesAtOnce = 8192;
+constexpr Duration kRest = 250us;
+constexpr size_t kMostGaps = 64;
+constexpr size_t kMostNudges = 100'000;  // In each queue: what can be sent before it is pointless.
+
+// An ICMP error would abort a handshake.
+bool established(const Hold& hold) { return hold.id != HoldId::kNone && hold.open() && !hold.connecting(); }
+
+// Its client may be open, and backing off, or still connecting.
+bool half_open(const Hold& hold) {
+  return hold.id != HoldId::kNone && hold.flow.is_tcp() && hold.attempt == Hold::Attempt::kAnswered;
+}
+
+}  // namespace
+
+Nudger::Nudger(Node& node, AgentPorts& ports, HoldTable& table, const LentHolds& lent, YoungClients& young)
+    : node_(node),
+      ports_(ports),
+      table_(table),
+      lent_(lent),
+      young_(young),
+      ticked_at_(node.now()),
+      busy_{kBusyRounds, kBusyInterval, {}},
+      quiet_{kQuietRounds, kQuietInterval, {}},
+      half_open_{2 * kWatchesPerProbe, kWatchInterval, {}},
+      searches_(kSearchesPerSecond, kSearchesAtOnce),
+      packets_(kPacketsPerSecond, kPacketsAtOnce),
+      reserve_(kRefillPerSecond, kReservePackets) {
+  // The fence was last moved for the last beat but one of the agent before.
+  const Time stopped = table.header().fenced_at - kFenceAfter + 3 * kBeat / 2;
+  if (node.now() - stopped >= kHarmlessRestart)
+    add({.began = stopped, .sites = SiteSet::all(), .agent_was_down = true});
+}
+
+Time Nudger::tick(bool fresh_view) {
+  if (!node_.settings.nudge) return Time::max();
+  watch_self(fresh_view);
+  watch_peers();
+  const Time search_due = search();
+  const Time watch_due = watch_half_open();
+  const Time busy_due = serve(busy_);
+  return std::min({search_due, watch_due, busy_due, serve(quiet_), young_.tick()});
+}
+
+// An agent that was paused, or that hears no monitor, cannot tell which connections suffer.
+void Nudger::watch_self(bool fresh_view) {
+  const Time now = node_.now();
+  const Time before = std::exchange(ticked_at_, now);
+  if (now - before >= kHarmlessGap) {
+    // Forwarders that were paused too have older packets still to send, which show nobody to have resumed.
+    const Time settled = now + node_.peers.longest_round_trip() / 2 + kBeat;
+    add({.began = before, .sites = SiteSet::all(), .search_from = std::min(settled, before + kFirstNudge)});
+  }
+  if (std::exchange(fresh_view_, fresh_view) && !fresh_view)
+    add({.began = now - kNoticedAfter, .sites = SiteSet::all(), .is_local = true});
+}
+
+// Health also changes with no news, when a peer that we heard for ourselves falls silent.
+void Nudger::watch_peers() {
+  const Peers& peers = node_.peers;
+  if (peers.membership() == nullptr && !peers.has_view()) return;
+  if (peers.changes() == changes_seen_ && node_.now() - watched_at_ < kBeat) return;
+  changes_seen_ = peers.changes();
+  watched_at_ = node_.now();
+
+  std::array<Gap, kMaxSites> gaps{};
+  std::vector<NodeId> live;
+  for (SiteId site = 0; site < node_.settings.sites; ++site) {
+    const bool troubled = !peers.site_alive(site) || peers.site(site).view.next_hop != site;
+    gaps[site].sites.set(site, troubled && !troubled_sites_.has(site));
+    troubled_sites_.set(site, troubled);
+    if (peers.membership() == nullptr) continue;
+    for (const ForwarderRecord& forwarder : *peers.membership()->sites[site].forwarders) {
+      if (peers.alive(forwarder.node.id)) live.push_back(forwarder.node.id);
+    }
+  }
+  // An agent that has restarted without etcd knows only those that have spoken to it.
+  if (peers.membership() == nullptr)
+    std::ranges::copy_if(peers.unlisted(), std::back_inserter(live),
+                         [&](NodeId id) { return peers.alive(id); });
+  for (const NodeId id : std::exchange(live_forwarders_, std::move(live))) {
+    if (peers.alive(id)) continue;
+    const Peer* peer = peers.find(id);
+    gaps[peer != nullptr ? peer->info.site : node_.self.site].forwarders.insert(id);
+  }
+  for (SiteId site = 0; site < node_.settings.sites; ++site) {
+    gaps[site].began = node_.now() - kNoticedAfter - peers.site(site).round_trip / 2;
+    if (!gaps[site].sites.empty() || !gaps[site].forwarders.empty()) add(std::move(gaps[site]));
+  }
+}
+
+void Nudger::add(Gap gap) {
+  if (gaps_.size() < kMostGaps) gaps_.push_back(std::move(gap));
+}
+
+Time Nudger::search() {
+  while (!gaps_.empty() && searches_.open(node_.now())) {
+    Gap& gap = gaps_.front();
+    if (node_.now() < gap.search_from) return gap.search_from;
+    const size_t end = std::min(table_.records().size(), gap.searched + kSearchesAtOnce);
+    searches_.spend(node_.now(), end - gap.searched);
+    for (; gap.searched < end; ++gap.searched) enlist(gap, static_cast<uint32_t>(gap.searched));
+    if (end == table_.records().size()) gaps_.pop_front();
+  }
+  return gaps_.empty() ? Time::max() : searches_.opens_at();
+}
+
+void Nudger::enlist(const Gap& gap, uint32_t record) {
+  Hold& hold = table_.records()[record];
+  if (hold.id == HoldId::kNone || (!gap.sites.has(hold.via_site) && !gap.forwarders.contains(hold.via)))
+    return;
+  if (hold.flow.is_tcp()) lent_.take_back(hold);  // So that we see its client resume.
+  const bool heard_lately = hold.heard_at + kBusyWithin >= to_seconds(node_.now());
+  const bool watch = heard_lately && half_open(hold);
+  if (!(watch || established(hold)) || hold.awaited) return;
+  const bool busy = heard_lately || hold.server_acked != hold.server_next || hold.client_window_shut;
+  Queue& queue = watch ? half_open_ : (busy ? busy_ : quiet_);
+  if (queue.nudges.size() >= (watch ? kMostWatched : kMostNudges)) return;
+  hold.awaited = true;
+  queue.nudges.push({first_due(gap, hold), record, hold.id, queue.rounds, gap.agent_was_down});
+  if (!watch && !node_.clocks.starved() && reserve_.open(node_.now()) && young_.on_gap(hold, gap.began))
+    reserve_.spend(node_.now(), kPacketsForAYoungClient);
+}
+
+Time Nudger::first_due(const Gap& gap, const Hold& hold) const {
+  // A restarted agent was itself the gap, so no resend can be too early.
+  if (gap.agent_was_down) return node_.now();
+  const Duration old_trip =
+      hold.via_site < node_.settings.sites ? node_.peers.site(hold.via_site).round_trip : Duration{};
+  // The error, the resend, its ACK and the bytes behind it take two round trips. A client whose site is lost
+  // may come back through any other.
+  const Duration new_trip = troubled_sites_.has(hold.via_site) ? node_.peers.longest_round_trip() : old_trip;
+  const Duration lead = std::min(old_trip, kLongestLead);
+  Time due = gap.began + (gap.is_local ? kFirstNudge - lead
+                                       : std::min(kFirstNudge, kTimeToRecover + old_trip / 2 - 2 * new_trip));
+  if (half_open(hold)) due -= lead;  // For the probe.
+  return std::max(due, node_.now());
+}
+
+// The probe draws an ACK from an open client, in place of the handshake's last. Only then is a nudge safe.
+Time Nudger::watch_half_open() {
+  const Time now = node_.now();
+  while (!half_open_.nudges.empty() && half_open_.nudges.top().due <= now) {
+    Nudge nudge = half_open_.nudges.top();
+    half_open_.nudges.pop();
+    Hold& hold = table_.records()[nudge.record];
+    if (hold.id != nudge.id) continue;
+    if (established(hold)) {
+      nudge.rounds_left = busy_.rounds;
+      busy_.nudges.push(nudge);
+    } else if (half_open(hold) && nudge.rounds_left > 0) {
+      if (nudge.rounds_left % kWatchesPerProbe == 0 && may_probe(nudge, half_open_) && reserve_.take(now))
+        node_.notifier.probe(hold.flow, hold.isns(), Counter::kProbeHalfOpen);
+      --nudge.rounds_left;
+      nudge.due = now + half_open_.interval;
+      half_open_.nudges.push(nudge);
+    } else {
+      hold.awaited = false;
+    }
+  }
+  return half_open_.nudges.empty() ? Time::max() : half_open_.nudges.top().due;
+}
+
+Time Nudger::serve(Queue& queue) {
+  const Time now = node_.now();
+  for (int64_t looked_at = 0; !queue.nudges.empty();) {
+    Nudge nudge = queue.nudges.top();
+    if (nudge.due > now) return nudge.due;
+    if (!packets_.open(now) || ++looked_at > kPacketsAtOnce)
+      return std::max(now, packets_.opens_at()) + kRest;
+    queue.nudges.pop();
+    Hold& hold = table_.records()[nudge.record];
+    if (hold.id != nudge.id) continue;
+    lent_.refresh(hold);
+    if (now - nudge.due < kPointlessAfter && send_round(nudge, hold, &queue == &busy_) &&
+        --nudge.rounds_left > 0) {
+      nudge.due += queue.interval;
+      queue.nudges.push(nudge);
+    } else {
+      hold.awaited = false;
+    }
+  }
+  return Time::max();
+}
+
+// False if the connection needs no more.
+bool Nudger::send_round(const Nudge& nudge, const Hold& hold, bool busy) {
+  if (!established(hold) || node_.clocks.starved() || !reserve_.open(node_.now())) return false;
+  // A client that was quiet has most likely sent nothing, so a false alarm or a short one spares it.
+  const bool has_written = busy || hold.client_next != hold.client_acked;
+  const bool client_waits = hold.awaited && (has_written || nudge.agent_was_down || !way_is_back(hold));
+  if (client_waits) send(hold, Direction::kToClient);
+  if (nudge.agent_was_down || (client_waits && hold.server_acked != hold.server_next))
+    send(hold, Direction::kToServer);
+  ask_for_windows(nudge, hold);
+  return client_waits;
+}
+
+// The ACK that reopens a window is never resent, and its peer may be minutes from its next probe.
+void Nudger::ask_for_windows(const Nudge& nudge, const Hold& hold) {
+  if (hold.client_window_shut && hold.awaited && may_probe(nudge, busy_)) {
+    spend(1);
+    node_.notifier.probe(hold.flow, hold.isns(), Counter::kProbeShutWindow);
+  }
+  if (hold.server_window_shut && nudge.agent_was_down) {
+    spend(1);
+    node_.counters.add(Counter::kProbeShutWindow);
+    std::array<uint8_t, kMaxHeaderBytes> buffer;
+    ports_.send_to_server(hold.backend,
+                          build_tcp(buffer, hold.flow, Direction::kToServer, hold.question_for_server()));
+  }
+}
+
+// In a split that has lasted, the ingress needs the client's next answer for its proof.
+bool Nudger::may_probe(const Nudge& nudge, const Queue& queue) const {
+  return nudge.rounds_left == queue.rounds || node_.peers.has_quorum();
+}
+
+void Nudger::spend(size_t packets) {
+  packets_.spend(node_.now(), packets);
+  reserve_.spend(node_.now(), packets);
+}
+
+bool Nudger::way_is_back(const Hold& hold) const { return fresh_view_ && node_.peers.alive(hold.via); }
+
+// The number is read now, since TCP heeds only an error that quotes its oldest unacknowledged byte.
+void Nudger::send(const Hold& hold, Direction direction) {
+  for (size_t sent = 0; sent < kErrorsPerNudge; ++sent) {
+    if (direction == Direction::kToClient) {
+      node_.notifier.nudge(hold.flow, hold.client_acked);
+    } else {
+      std::array<uint8_t, kMaxHeaderBytes> buffer;
+      ports_.send_to_server(hold.backend, build_unreachable(buffer, hold.flow, direction, Unreachable::kHost,
+                                                            hold.server_acked));
+    }
+  }
+  spend(kErrorsPerNudge);
+  node_.counters.add(Counter::kNudges);
+}
+
+}  // namespace ff

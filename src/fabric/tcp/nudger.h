@@ -1,0 +1,91 @@
+// The nudge. When players' packets may have been lost for a while, it undoes the back-off of both ends' TCP
+// with ICMP errors (RFC 6069), so that they try again before the promised second is over. See docs/nudge.md.
+#pragma once
+
+#include <absl/container/flat_hash_set.h>
+
+#include <deque>
+#include <queue>
+
+#include "fabric/node.h"
+#include "fabric/offload/lent_holds.h"
+#include "fabric/tables/hold_table.h"
+#include "fabric/tcp/young_clients.h"
+#include "table/pacing.h"
+
+namespace ff {
+
+class Nudger {
+ public:
+  Nudger(Node& node, AgentPorts& ports, HoldTable& table, const LentHolds& lent, YoungClients& young);
+
+  // `node.peers` can be believed only with a fresh view.
+  Time tick(bool fresh_view);
+
+ private:
+  // A time in which some connections' packets did not arrive, and how far the search for them has got.
+  struct Gap {
+    Time began;
+    SiteSet sites;
+    absl::flat_hash_set<NodeId> forwarders;
+    bool agent_was_down = false;  // So the servers' packets were lost too, unseen.
+    bool is_local = false;        // No other site's router has to converge.
+    Time search_from{};
+    size_t searched = 0;
+  };
+
+  struct Nudge {
+    Time due;
+    uint32_t record;
+    HoldId id;
+    uint8_t rounds_left;
+    bool agent_was_down;
+
+    bool operator<(const Nudge& other) const { return due > other.due; }
+  };
+
+  // Busy, quiet and half-open connections have a queue each.
+  struct Queue {
+    uint8_t rounds;
+    Duration interval;
+    std::priority_queue<Nudge> nudges;
+  };
+
+  void watch_self(bool fresh_view);
+  void watch_peers();
+  void add(Gap gap);
+  Time search();
+  void enlist(const Gap& gap, uint32_t record);
+  Time first_due(const Gap& gap, const Hold& hold) const;
+  Time watch_half_open();
+  Time serve(Queue& queue);
+  bool send_round(const Nudge& nudge, const Hold& hold, bool busy);
+  void ask_for_windows(const Nudge& nudge, const Hold& hold);
+  bool may_probe(const Nudge& nudge, const Queue& queue) const;
+  void spend(size_t packets);
+  bool way_is_back(const Hold& hold) const;
+  void send(const Hold& hold, Direction direction);
+
+  Node& node_;
+  AgentPorts& ports_;
+  HoldTable& table_;
+  const LentHolds& lent_;
+  YoungClients& young_;
+
+  Time ticked_at_;
+  bool fresh_view_ = false;
+  uint64_t changes_seen_ = 0;
+  Time watched_at_{};
+  SiteSet troubled_sites_;
+  std::vector<NodeId> live_forwarders_;
+
+  std::deque<Gap> gaps_;
+  Queue busy_;
+  Queue quiet_;
+  Queue half_open_;
+  TokenBucket searches_;
+  TokenBucket packets_;
+  TokenBucket reserve_;
+};
+
+}  // namespace ff

@@ -1,0 +1,569 @@
+#include "fabric/transport/transport.h"
+
+#include "wire/reply_probe.h"
+
+namespace ff {
+namespace {
+
+constexpr uint64_t kDatagramsPerPing = 8;
+constexpr size_t kFitsEveryMtu = 512;
+constexpr unsigned kSequenceBitsPerLife = 44;
+constexpr unsigned kSequenceBitsPerMs = 20;
+constexpr uint64_t kFirstStartupSequence = uint64_t{1} << 63;
+
+Counter counter_for(Unopened why) {
+  switch (why) {
+    case Unopened::kTruncated:
+      return Counter::kDatagramTruncated;
+    case Unopened::kUnknownVersion:
+      return Counter::kDatagramUnknownVersion;
+    case Unopened::kUnauthenticated:
+      return Counter::kDatagramUnauthenticated;
+    case Unopened::kMalformed:
+      break;
+  }
+  return Counter::kDatagramMalformed;
+}
+
+const Endpoint& address_of(const NodeInfo& node, SiteId seen_from) {
+  return node.site == seen_from ? node.address : node.wan_address;
+}
+
+// Without its messages. An id takes up to 5 bytes, a length 3, and a type, a site, the channel and a count of
+// hops 1 each.
+size_t envelope_bytes(const NodeInfo& self) {
+  const size_t endpoint = self.address.address.is_v4() && self.wan_address.address.is_v4() ? 7 : 19;
+  return 1 + 2 * (5 + 1 + endpoint) + 1 + 1 + 3;
+}
+
+// A startup forwarder speaks under its predecessor's id until it hears of its own, which others may read
+// first. The players' packets that it passes on are dated, so a replay of them soon counts for nothing.
+bool only_passes_packets(Bytes body) {
+  bool has_other = body.empty();
+  return msg::read_all(body,
+                       [&]<typename Message>(const Message& /*message*/) {
+                         has_other |= !std::is_same_v<Message, msg::Passed>;
+                       }) &&
+         !has_other;
+}
+
+Peer* registered_at_address(Peers& peers, SiteId site, const Endpoint& address, SiteId own_site) {
+  if (peers.membership() == nullptr || site >= peers.membership()->sites.size()) return nullptr;
+  for (const ForwarderRecord& one : *peers.membership()->sites[site].forwarders) {
+    if (address_of(one.node, own_site) == address) return peers.find(one.node.id);
+  }
+  return nullptr;
+}
+
+}  // namespace
+
+Transport::Transport(const Settings& settings, const NodeInfo& self, uint32_t life, const Clocks& clocks,
+                     Peers& peers, Lanes& lanes, Ports& ports, Counters& counters)
+    : settings_(settings),
+      self_(self),
+      first_sequence_(uint64_t{life} << kSequenceBitsPerLife),
+      clocks_(clocks),
+      peers_(peers),
+      lanes_(lanes),
+      ports_(ports),
+      counters_(counters),
+      sealer_(settings.keys.cluster),
+      paths_(self, clocks, peers, lanes),
+      room_(settings.max_datagram - kTagBytes - envelope_bytes(self)) {}
+
+const Endpoint& Transport::endpoint_of(const Peer& peer) const { return address_of(peer.info, self_.site); }
+
+size_t Transport::largest_packet() const {
+  constexpr size_t kEndpointBytes = 19;
+  constexpr size_t kDataFieldsBytes = 9;
+  return room_ - kFixedHeaderBytes - kEndpointBytes - kDataFieldsBytes;
+}
+
+Batch& Transport::begin(Peer& to, Channel channel, uint8_t dscp) {
+  if (spare_.empty()) spare_.push_back(std::make_unique<Batch>());
+  Batch& batch = *open_.emplace_back(std::move(spare_.back()));
+  spare_.pop_back();
+  batch.to = &to;
+  batch.channel = channel;
+  batch.dscp = dscp;
+  batch.next = std::exchange(to.links[static_cast<size_t>(channel)].batch, &batch);
+  restart(batch);
+  return batch;
+}
+
+void Transport::restart(Batch& batch) {
+  begin_datagram(batch.writer, address_of(self_, batch.to->info.site));
+  batch.empty_size = batch.writer.size();
+  batch.due = Time::max();
+  batch.relays = false;
+  batch.urgent = false;
+}
+
+void Transport::dispatch(Batch& batch) {
+  Peer& to = *batch.to;
+  if (to.info.id == self_.id) {
+    own_.emplace_back(batch.messages().begin(), batch.messages().end());
+    return restart(batch);
+  }
+  if (batch.channel != Channel::kLiveness) lanes_.note_sent(to, batch.messages().size());
+  if (Peer& hop = next_hop(batch); &hop == &to) {
+    transmit(batch);
+  } else {
+    relay_through(hop, batch);
+    if (batch.channel == Channel::kLiveness) copy_heartbeats(batch);
+  }
+  restart(batch);
+}
+
+void Transport::transmit(Batch& batch) { seal_and_send(batch, should_ping(batch)); }
+
+// On a thin path each ping draws a datagram of its own, and a node of a large fabric has hundreds of those.
+bool Transport::should_ping(const Batch& batch) {
+  if (!batch.to->path.ping_due(clocks_.awake())) return false;
+  // However thin the path, a break must be found in time.
+  if (batch.to->path.ping_due(clocks_.awake() - kSuspectAfter + kBeat)) return true;
+  return batch.channel == Channel::kLiveness || !lanes_.in_use() ||
+         batch.to->links[static_cast<size_t>(batch.channel)].sent % kDatagramsPerPing ==
+             kDatagramsPerPing - 1 ||
+         spare_pings_.take(clocks_.now());
+}
+
+Header Transport::header_for(Peer& to, Channel channel) {
+  return {.channel = channel,
+          .site = self_.site,
+          .to = to.info.id,
+          .sequence = first_sequence_ + to.links[static_cast<size_t>(channel)].sent++,
+          .from = self_.id,
+          .destination = digest_of(endpoint_of(to))};
+}
+
+void Transport::seal_and_send(Batch& batch, bool pings) {
+  has_sent_ = true;
+  Peer& to = *batch.to;
+  Header header = header_for(to, batch.channel);
+  header.dscp = batch.dscp;
+  // Flow-table messages may be held up between sites, which would say nothing of the path.
+  const bool prompt = batch.channel != Channel::kTable || to.info.site == self_.site;
+  header.pong = to.path.take_pong(clocks_.awake(), prompt);
+  if (pings) {
+    header.ping = to.path.take_ping(clocks_.awake(), prompt);
+    watch(to);
+  }
+  const Bytes datagram = sealer_.seal(batch.writer, header);
+  ports_.send_datagram(address_of(to.info, self_.site), datagram);
+  if (to.info.site != self_.site && batch.channel != Channel::kLiveness && !batch.empty() &&
+      losses_.take_copy(clocks_.now(), datagram.size(), peers_.count()))
+    ports_.send_datagram(to.info.wan_address, datagram);
+  if (batch.urgent) ports_.knock(address_of(to.info, self_.site), datagram);
+  if (batch.channel != Channel::kLiveness && &batch != &empty_) check_size(to, datagram.size());
+}
+
+void Transport::transmit_empty(Peer& to, bool pings) {
+  empty_.to = &to;
+  restart(empty_);
+  seal_and_send(empty_, pings);
+}
+
+// The report goes first: just behind a longer datagram it could cross the kernel in one piece with it.
+void Transport::sound(Peer& to) {
+  if (Batch& batch = batch_for(to, Channel::kLiveness, 0); !batch.empty()) dispatch(batch);
+  empty_.to = &to;
+  restart(empty_);
+  send_padded(to, settings_.max_datagram);
+}
+
+void Transport::send_padded(Peer& to, size_t bytes) {
+  // Within a site, gaps in the liveness channel's numbers would count as the receiver's own losses.
+  const Channel channel = to.info.site == self_.site ? Channel::kTunnel : Channel::kLiveness;
+  const Bytes datagram = sealer_.seal(empty_.writer, header_for(to, channel));
+  padded_.assign(datagram.begin(), datagram.end());
+  padded_.resize(std::max(bytes, datagram.size()));
+  ports_.send_datagram(endpoint_of(to), padded_);
+}
+
+void Transport::send_mtu_probe(Peer& to, const msg::MtuProbe& mtu_probe, size_t bytes) {
+  empty_.to = &to;
+  restart(empty_);
+  msg::write(empty_.writer, mtu_probe);
+  send_padded(to, bytes);
+}
+
+// A longer datagram is meant to travel in fragments.
+void Transport::check_size(Peer& to, size_t bytes) {
+  SizeCheck& sizes = to.sizes;
+  sizes.note_sent(std::min(bytes, settings_.max_datagram));
+  if (!sizes.is_due(clocks_.awake()) || is_startup_forwarder_) return;
+  // Each forwarder has thousands of hosts, so those ask only about sizes that an MTU can forbid.
+  if (sizes.largest() <= kFitsEveryMtu && peers_.find(self_.id)->is_host) return;
+  if (!first_mtu_probes_.take(clocks_.now())) return;
+  sizes.begin(clocks_.awake());
+  if (!std::exchange(sizes.listed, true)) sounded_.push_back(to.info.id);
+  send_mtu_probe(to, {.is_long = true}, sizes.size());
+}
+
+// The short one goes first, so that on a sound path the long one's answer has the last word.
+void Transport::repeat_mtu_probes() {
+  if (sounded_.empty() || !mtu_probes_due_.due(clocks_.now())) return;
+  std::erase_if(sounded_, [&](NodeId id) {
+    Peer* peer = peers_.find(id);
+    if (peer == nullptr) return true;
+    SizeCheck& sizes = peer->sizes;
+    // A narrow path outlasts its peer's restart. Its unanswered questions end it in a few seconds.
+    if ((!peers_.alive(*peer) && !sizes.is_narrow()) || paths_.bypass(*peer) != nullptr) sizes.close();
+    const Duration round_trip = peers_.round_trip(*peer);
+    // While the path loses pings too, or is overloaded, the answer would say nothing of sizes.
+    const bool is_silent = peer->path.silence(clocks_.awake()) >= patience_for(round_trip);
+    if (sizes.is_open() && !is_silent && sizes.should_repeat(clocks_.awake(), round_trip) &&
+        further_mtu_probes_.take(clocks_.now())) {
+      send_mtu_probe(*peer, {});
+      send_mtu_probe(*peer, {.is_long = true}, sizes.size());
+      if (sizes.is_narrow()) sound_a_way_to(*peer);
+      sizes.note_repeated(clocks_.awake());
+    }
+    sizes.listed = sizes.is_open();
+    return !sizes.listed;
+  });
+  if (!sounded_.empty()) std::ranges::rotate(sounded_, sounded_.begin() + 1);  // Each has its turn.
+}
+
+// A relay bundles what it is given, so it must carry the full size. Those beside the two ends are tried most.
+void Transport::sound_a_way_to(Peer& to) {
+  const Peer* last = nullptr;
+  for (const NodeId way : to.sizes.ways(clocks_.awake())) {
+    Peer* relay = peers_.find(way);
+    if (relay == nullptr && peers_.membership() != nullptr) {
+      const size_t turn = to.sizes.take_turn();
+      const std::array sites{to.info.site, self_.site, static_cast<SiteId>(turn / 3 % settings_.sites)};
+      relay = paths_.any_forwarder(sites[turn % 3], to, turn / 3 + static_cast<size_t>(self_.id));
+    }
+    if (relay != nullptr && relay != std::exchange(last, relay))
+      send_mtu_probe(*relay, {.is_long = true, .onward = to.info.id}, settings_.max_datagram);
+  }
+}
+
+// Only the paths that are being sounded have anything to lose.
+void Transport::serialize(Archive& archive) {
+  archive(first_sequence_, own_, sounded_);
+  for (const NodeId id : sounded_) {
+    SizeCheck of_retired;
+    Peer* peer = peers_.find(id);
+    archive(peer != nullptr ? peer->sizes : of_retired);
+  }
+}
+
+void Transport::on_mtu_probe(Peer& from, const msg::MtuProbe& mtu_probe) {
+  if (mtu_probe.is_answer) {
+    if (mtu_probe.third != NodeId::kNone) return from.sizes.on_answer_by(mtu_probe.third, clocks_.awake());
+    return mtu_probe.is_long ? from.sizes.on_long_answer() : from.sizes.on_short_answer();
+  }
+  const NodeId named = mtu_probe.onward != NodeId::kNone ? mtu_probe.onward : mtu_probe.third;
+  Peer* next = named != NodeId::kNone ? peers_.find(named) : &from;
+  if (next == nullptr || named == self_.id || is_startup_forwarder_) return;
+  if (mtu_probe.onward != NodeId::kNone)
+    return send_mtu_probe(*next, {.is_long = true, .third = from.info.id}, settings_.max_datagram);
+  send_mtu_probe(*next, {.is_long = mtu_probe.is_long,
+                         .is_answer = true,
+                         .third = next == &from ? NodeId::kNone : from.info.id});
+}
+
+// It is no sign of life, since its sender may be deaf.
+bool Transport::take_mtu_probe(Peer& from, Bytes body) {
+  if (!msg::begins_with<msg::MtuProbe>(body)) return false;
+  msg::read_all(body, [&]<typename Message>([[maybe_unused]] const Message& message) {
+    if constexpr (std::is_same_v<Message, msg::MtuProbe>) on_mtu_probe(from, message);
+  });
+  return true;
+}
+
+void Transport::ping(Peer& to, const msg::PortsUsed& question) {
+  empty_.to = &to;
+  restart(empty_);
+  msg::write(empty_.writer, question);
+  seal_and_send(empty_, true);
+}
+
+template <typename Envelope>
+void Transport::enclose(Peer& hop, uint8_t dscp, bool urgent, const Envelope& envelope) {
+  Batch& batch = batch_for(hop, envelope.channel, dscp);
+  batch.relays = true;  // If it is full, it must not go round by the batch that is being enclosed.
+  append(batch, envelope, settings_.max_datagram - kTagBytes);
+  batch.relays = true;
+  batch.urgent |= urgent;
+  batch.due = clocks_.now();
+  if (envelope.channel == Channel::kTunnel && !settings_.bundle) dispatch(batch);
+}
+
+void Transport::relay_through(Peer& hop, Batch& batch) {
+  const Peer& to = *batch.to;
+  enclose(hop, batch.dscp, batch.urgent,
+          msg::Relay{address_for(hop, to),
+                     {self_.id, self_.site, address_of(self_, to.info.site)},
+                     0,
+                     batch.channel,
+                     batch.urgent,
+                     batch.messages()});
+}
+
+// They go on trying the direct way, which is how a link's repair is seen. Round a cut link they go through
+// every monitor of the third site, so that the crash of one relay does not make a whole site suspect.
+void Transport::copy_heartbeats(Batch& batch) {
+  transmit(batch);
+  const Peer* relay = paths_.bypass(*batch.to);
+  if (relay == nullptr) return;
+  for (const NodeId id : peers_.heard_relays()) {
+    Peer* other = peers_.find(id);
+    if (other != nullptr && other != relay && other->info.site == relay->info.site)
+      relay_through(*other, batch);
+  }
+}
+
+// Of a node in our site that nobody has introduced, we know only the address that works here.
+msg::Address Transport::address_for(const Peer& hop, const Peer& to) const {
+  const bool known = to.introduced || to.info.site != self_.site || hop.info.site == self_.site;
+  return {to.info.id, to.info.site, known ? address_of(to.info, hop.info.site) : Endpoint{}};
+}
+
+Peer* Transport::learn(const msg::Address& address) {
+  if (address.id == self_.id) return nullptr;
+  if (address.endpoint == Endpoint{}) return peers_.find(address.id);
+  return peers_.learn({address.id, address.site, address.endpoint, address.endpoint}, false);
+}
+
+Peer& Transport::onward_hop(const Peer& last_hop, Peer& to, const msg::Relay& relay) const {
+  if (relay.hops + 1 >= kMostRelays) return to;
+  // Heartbeats speak of their own path, and go only round a cut link.
+  if (relay.channel == Channel::kLiveness) {
+    Peer* hop = paths_.bypass(to);
+    return hop != nullptr && hop->info.site != relay.from.site ? *hop : to;
+  }
+  // A forwarder has chosen us for its receiver's sake, and a host only because we are beside it.
+  return paths_.next_hop(
+      to, {last_hop.is_host, relay.from.id, last_hop.info.id, relay.hops > 0 || !lanes_.in_use()});
+}
+
+void Transport::pass_on(const Letter& letter, const msg::Relay& relay) {
+  Peer* to = relay.channel <= Channel::kLiveness ? learn(relay.to) : nullptr;
+  if (to == nullptr) return;
+  counters_.add(Counter::kRelayed);
+  Peer& hop = onward_hop(*letter.from, *to, relay);
+  if (&hop == to)
+    return enclose(hop, letter.dscp, relay.urgent, msg::Relayed{relay.from, relay.channel, relay.messages});
+  msg::Relay next = relay;
+  next.to = address_for(hop, *to);
+  ++next.hops;
+  enclose(hop, letter.dscp, relay.urgent, next);
+}
+
+std::optional<Letter> Transport::unwrap(const Letter& letter, const msg::Relayed& relayed) {
+  Peer* from = learn(relayed.from);
+  if (from == nullptr) {
+    counters_.add(Counter::kDatagramRetiredSender);
+    return std::nullopt;
+  }
+  peers_.note_heard(*from, relayed.channel != Channel::kTable);
+  return Letter{from, true, relayed.messages, relayed.channel, letter.stale, letter.dscp};
+}
+
+void Transport::watch(Peer& peer) {
+  if (std::exchange(peer.path.watched, true)) return;
+  if (watched_.empty()) check_at_ = clocks_.now() + PathCheck::kPongWaits;
+  watched_.push_back(peer.info.id);
+}
+
+// It would pass for a sign of life from a node that is deaf, or is not the one whose id it has.
+void Transport::ask_if_reached(Peer& to) {
+  if (is_startup_forwarder_ || clocks_.starved() || !peers_.hears_anybody()) return;
+  if (!(to.path.was_just_reached(clocks_.awake()) ? further_reaches_ : first_reaches_).take(clocks_.now()))
+    return;
+  empty_.to = &to;
+  restart(empty_);
+  msg::write(empty_.writer, msg::Reach{.is_answer = false});
+  seal_and_send(empty_, false);
+}
+
+// We may not know which of our own paths work, so the answer goes through a forwarder beside each end, and
+// one in a third site. Each site's take turns.
+void Transport::on_reach(const Letter& letter, const msg::Reach& reach) {
+  Peer& from = *letter.from;
+  if (reach.is_answer) return from.path.note_reached(clocks_.awake());
+  if (letter.relayed || is_startup_forwarder_ || peers_.membership() == nullptr ||
+      !further_reaches_.take(clocks_.now()))
+    return;
+  Batch& batch = batch_for(from, Channel::kLiveness, 0);
+  if (!batch.empty()) dispatch(batch);
+  msg::write(batch.writer, msg::Reach{.is_answer = true});
+  ++reaches_answered_;
+  bool has_third = false;
+  for (const SiteId site : peers_.sites_nearest_first()) {
+    const bool is_third = site != self_.site && site != from.info.site;
+    Peer* hop = is_third && has_third ? nullptr : paths_.any_forwarder(site, from, reaches_answered_);
+    if (hop == nullptr) continue;
+    has_third |= is_third;
+    relay_through(*hop, batch);
+  }
+  restart(batch);
+}
+
+// Sends the pongs and the repeated pings that no datagram has taken along.
+Time Transport::check_paths() {
+  if (clocks_.now() >= check_at_) {
+    check_at_ = clocks_.now() + PathCheck::kPongWaits;
+    std::erase_if(watched_, [&](NodeId id) {
+      Peer* peer = peers_.find(id);
+      if (peer == nullptr) return true;
+      PathCheck& path = peer->path;
+      // Liveness has an explanation for the silence.
+      if (!peers_.alive(*peer) || paths_.bypass(*peer) != nullptr ||
+          peers_.site(peer->info.site).view.comes_round)
+        path.forget_pings();
+      const bool repeats =
+          path.should_repeat(clocks_.awake(), peers_.round_trip(*peer)) && repeats_.take(clocks_.now());
+      if (repeats || path.pong_urgent()) transmit_empty(*peer, repeats);
+      if (path.take_turn_to_ask(clocks_.awake())) ask_if_reached(*peer);
+      path.watched = path.awaits_pong();
+      return !path.watched;
+    });
+    if (!watched_.empty())
+      std::ranges::rotate(watched_, watched_.begin() + 1);  // Each has its turn to repeat.
+  }
+  return watched_.empty() ? Time::max() : check_at_;
+}
+
+// A heartbeat speaks of its own path, and a packet that shares no datagram gains nothing by lanes.
+Peer& Transport::next_hop(const Batch& batch) const {
+  if (batch.relays) return *batch.to;
+  return paths_.next_hop(*batch.to, {.by_lanes = batch.channel == Channel::kTable ||
+                                                 (batch.channel == Channel::kTunnel && settings_.bundle)});
+}
+
+// A node that is too busy to rest must not lose its batches as well. One that rests may wake a little early.
+Time Transport::flush() {
+  if (clocks_.now() < flush_at_) return flush_at_;
+  flush_at_ = clocks_.now() + settings_.batch * 7 / 8;
+  return flush_until(clocks_.now());
+}
+
+// What is relayed goes first, since it joins other batches. Those may be new, and so grow the list.
+template <typename Wanted>
+void Transport::dispatch_all(Wanted wanted) {
+  for (const bool only_relayed : {true, false}) {
+    for (size_t index = 0; index < open_.size(); ++index) {  // NOLINT(modernize-loop-convert)
+      Batch& batch = *open_[index];
+      if (!batch.empty() && wanted(batch) && (!only_relayed || &next_hop(batch) != batch.to)) dispatch(batch);
+    }
+  }
+}
+
+void Transport::flush_urgent() {
+  dispatch_all([](const Batch& batch) { return batch.urgent; });
+}
+
+Time Transport::flush_until(Time limit) {
+  lanes_.tick(clocks_.now());
+  dispatch_all([&](const Batch& batch) { return batch.due <= limit; });
+  Time next = Time::max();
+  std::erase_if(open_, [&](std::unique_ptr<Batch>& batch) {
+    if (!batch->empty()) {
+      next = std::min(next, batch->due);
+      return false;
+    }
+    Batch** link = &batch->to->links[static_cast<size_t>(batch->channel)].batch;
+    while (*link != batch.get()) link = &(*link)->next;
+    *link = batch->next;
+    spare_.push_back(std::move(batch));
+    return true;
+  });
+  repeat_mtu_probes();
+  return std::min(next, check_paths());
+}
+
+std::optional<Letter> Transport::take_own() {
+  Peer* self = peers_.find(self_.id);
+  for (const Peer::Link& link : self->links) {
+    for (Batch* batch = link.batch; batch != nullptr; batch = batch->next) {
+      if (!batch->empty()) dispatch(*batch);
+    }
+  }
+  if (own_.empty()) return std::nullopt;
+  own_taken_ = std::move(own_.front());
+  own_.pop_front();
+  self->heard_at = clocks_.awake();
+  return Letter{self, false, own_taken_};
+}
+
+bool Transport::is_fresh(Peer& from, const Header& header) {
+  Peer::Link& link = from.links[static_cast<size_t>(header.channel)];
+  if (link.mark == nullptr && find_mark_) link.mark = find_mark_(header.from, header.channel);
+  if (!link.received) link.received = std::make_unique<ReplayWindow>(link.mark != nullptr ? *link.mark : 0);
+  if (!link.received->accept(header.sequence)) return false;
+  if (from.info.site != self_.site) {
+    intake_.note_far(header.sequence, link.next, clocks_.now());
+    losses_.note(header.sequence, link.next, clocks_.now());
+  } else if (header.channel == Channel::kLiveness) {
+    intake_.note(from.info.id, header.sequence, link.next, clocks_.now());
+  }
+  if (link.mark != nullptr) *link.mark = std::max(*link.mark, header.sequence + 1);
+  return true;
+}
+
+uint64_t Transport::sequence_at(Duration wall_clock) {
+  return kFirstStartupSequence | to_ms(std::max(wall_clock, Duration{})) << kSequenceBitsPerMs;
+}
+
+NodeId Transport::receiver_of(Bytes datagram) {
+  const auto result = sealer_.open(datagram);
+  const auto* opened = std::get_if<Opened>(&result);
+  if (opened == nullptr) return NodeId::kNone;
+  const uint16_t destination = opened->header.destination;
+  const bool is_ours = destination == 0 || destination == digest_of(self_.address) ||
+                       destination == digest_of(self_.wan_address);
+  return is_ours ? opened->header.to : NodeId::kNone;
+}
+
+bool Transport::answer_if_probe(Bytes datagram) {
+  const std::optional<ReplyProbe> probe = ReplyProbe::read(datagram);
+  Peer* host = probe ? peers_.find(probe->host) : nullptr;
+  if (host != nullptr && host->is_host && !is_startup_forwarder_)
+    send(*host, msg::ProbeHeard{probe->nonce, {probe->sender}});
+  return probe.has_value();
+}
+
+std::optional<Letter> Transport::open(Bytes datagram) {
+  const auto drop = [&](Counter cause) {
+    counters_.add(cause);
+    return std::nullopt;
+  };
+  if (answer_if_probe(datagram)) return std::nullopt;
+  const auto result = sealer_.open(datagram);
+  if (const auto* why = std::get_if<Unopened>(&result)) return drop(counter_for(*why));
+  const auto& [header, sender, body] = std::get<Opened>(result);
+  if (header.to != self_.id) return drop(Counter::kDatagramMisaddressed);
+
+  Peer* from = peers_.learn({header.from, header.site, sender, sender}, false);
+  if (from == nullptr) {
+    Peer* successor = header.sequence >= kFirstStartupSequence && only_passes_packets(body)
+                          ? registered_at_address(peers_, header.site, sender, self_.site)
+                          : nullptr;
+    if (successor == nullptr) return drop(Counter::kDatagramRetiredSender);
+    return Letter{.from = successor, .body = body, .channel = header.channel, .dscp = header.dscp};
+  }
+  // A replayed datagram can give a startup forwarder the id of a live node, whose own numbers it would then
+  // outdate.
+  if (header.sequence >= kFirstStartupSequence && sender != address_of(from->info, self_.site))
+    return drop(Counter::kDatagramMisaddressed);
+  if (!is_fresh(*from, header)) return drop(Counter::kDatagramReplayed);
+  if (take_mtu_probe(*from, body)) return std::nullopt;
+  if (header.pong != 0 && from->path.on_pong(header.pong)) from->sizes.note_loss();
+  if (header.ping != 0) {
+    if (header.channel != Channel::kLiveness) watch(*from);  // A heartbeat's pong rides on the next one back.
+    from->path.on_ping(header.ping, header.channel != Channel::kLiveness, clocks_.awake());
+  }
+  // Flow-table messages may have queued for long, so they say little about the present.
+  peers_.note_heard(*from, header.channel != Channel::kTable && !body.empty());
+  if (header.channel == Channel::kLiveness) from->heard_directly_at = clocks_.awake();
+  if (header.channel == Channel::kLiveness && body.empty()) from->sounded_at = clocks_.now();
+  if (header.channel != Channel::kLiveness && !body.empty()) lanes_.note_heard(*from);
+  return Letter{.from = from, .body = body, .channel = header.channel, .dscp = header.dscp};
+}
+
+}  // namespace ff

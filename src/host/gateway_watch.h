@@ -1,0 +1,62 @@
+// A gateway can stop answering while its link keeps the carrier. Left alone, Linux takes up to 55 s to
+// notice, so it is made to ask sooner. The verdict stays Linux's own, which then drops what is sent that way.
+#pragma once
+
+#include <algorithm>
+
+#include "fabric/base/timing.h"
+#include "io/clock.h"
+#include "io/netlink.h"
+
+namespace ff {
+
+class GatewayWatch {
+ public:
+  // Those of `hops` whose gateway has failed, and has not answered since.
+  //
+  // A router may limit its answers while it goes on forwarding, and three unanswered probes would then cut
+  // the host off. So an only gateway is probed just when replies seem to be lost.
+  std::vector<NextHop> find_silent(Netlink& netlink, const std::vector<NextHop>& hops,
+                                   bool replies_seem_lost) {
+    std::vector<Gateway> watched;
+    std::vector<NextHop> silent;
+    for (const NextHop& hop : hops) {
+      if (!hop.gateway) continue;
+      const auto known = std::ranges::find(gateways_, hop, &Gateway::hop);
+      Gateway& gateway = watched.emplace_back(known != gateways_.end() ? *known : Gateway{hop});
+      const Neighbour state = netlink.find_neighbour(hop.device, *hop.gateway);
+      gateway.note(state, clock_now());
+      if (gateway.is_silent) silent.push_back(hop);
+      const bool is_doubted = replies_seem_lost || hops.size() > 1;
+      // The host may send it nothing, and Linux soon forgets an entry that has failed.
+      if (gateway.is_silent || (state == Neighbour::kUnknown && is_doubted)) {
+        netlink.seek_neighbour(hop.device, *hop.gateway);
+      } else if (is_doubted) {
+        netlink.probe_neighbour(hop.device, *hop.gateway, kOutageAllowed);
+      }
+    }
+    gateways_ = std::move(watched);
+    return silent;
+  }
+
+ private:
+  struct Gateway {
+    // The next packet has the kernel seek it again, so on a busy host a failure is over before it is seen.
+    void note(Neighbour state, Time now) {
+      constexpr Duration kLongestSearch = 1500ms;  // Linux asks once a second.
+      const bool is_asked = state == Neighbour::kProbed || state == Neighbour::kSought;
+      asked_since = is_asked ? std::min(asked_since, now) : Time::max();
+      is_silent |=
+          state == Neighbour::kFailed || (state == Neighbour::kSought && asked_since < now - kLongestSearch);
+      if (state == Neighbour::kKnown || state == Neighbour::kProbed) is_silent = false;
+    }
+
+    NextHop hop;
+    Time asked_since = Time::max();
+    bool is_silent = false;
+  };
+
+  std::vector<Gateway> gateways_;
+};
+
+}  // namespace ff

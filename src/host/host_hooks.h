@@ -1,0 +1,86 @@
+// The agent's place in its host's network: its TUN device with the anycast addresses, and the programs of
+// kernel/host.cc at their hooks. All but two of those stay when the process ends, so that no reply passes
+// unseen.
+#pragma once
+
+#include <set>
+
+#include "control/config/config.h"
+#include "fabric/offload/lent_holds.h"
+#include "host/first_hooks.h"
+#include "host/lost_resets.h"
+#include "host/source_rules.h"
+#include "host/target_watch.h"
+#include "host/unreached_flows.h"
+#include "host/ways_out.h"
+#include "io/bpf_object.h"
+#include "io/devices.h"
+#include "io/netlink.h"
+#include "io/network_watch.h"
+#include "io/tun.h"
+#include "io/untracking.h"
+#include "kernel/host_maps.h"
+
+namespace ff {
+
+class HostHooks {
+ public:
+  // `udp_flows` are those that the last agent left. Throws if the programs cannot be loaded.
+  HostHooks(const Config& config, const TunDevice& tun, Inheritance& inheritance,
+            const std::vector<Flow>& udp_flows);
+
+  // Puts right whatever is missing. Calling it again changes nothing, so a restart disturbs no packet.
+  std::optional<NetworkFault> restore();
+
+  const HoldMemory& memory() const { return memory_; }
+  // For the packet thread.
+  PlayerRoutes& routes() { return ways_out_.routes(); }
+  uint32_t narrowest_mtu() const { return narrowest_mtu_; }
+  // Of the usual ways out.
+  uint32_t widest_mtu() const { return widest_mtu_; }
+  std::vector<Flow> take_unreached_flows() { return unreached_.take(); }
+  bool take_no_socket(const Flow& flow) const { return unreached_.take_no_socket(flow); }
+  void answer_for(NodeId host) const { programs_.map<uint32_t, NodeId>("echoed_map").put(0, host); }
+  LostResets& lost_resets() { return lost_resets_; }
+  PortTargets& targets() { return targets_; }
+  std::vector<Flow> take_lost_connections() { return target_watch_.take_lost_connections(); }
+
+  static void remove(const Config& config);
+
+ private:
+  void list_own_addresses(bool v4, const WayOut& family, const std::map<unsigned, Device>& devices) const;
+  std::string restore_targets(const std::map<unsigned, Device>& devices);
+  void hook_bare_device(unsigned index, const Device& device);
+  void hook(unsigned index, const Device& device, TcHook where);
+  void hook_tunnels(unsigned index, const Device& device);
+  bool is_hooked(unsigned index, const Device& device, TcHook where) const;
+
+  const TunDevice& tun_;
+  const std::vector<Service> services_;
+  const std::vector<IpAddress> anycast_;
+  const Endpoint own_;
+  WaysOut ways_out_;
+  BpfObject programs_;
+  HoldMemory memory_;
+  bpf::HostState& state_ = programs_.share<bpf::HostState>("state_map").front();
+  const bool is_successor_ = memory_.holds.control->mask != 0;
+  PortTargets targets_;
+  TargetWatch target_watch_;
+  SourceRules source_rules_{services_, is_successor_};
+  Untracking untracking_;
+  UnreachedFlows unreached_{programs_};
+  LostResets lost_resets_{programs_};
+  Descriptor socket_lookups_;
+  Descriptor test_socket_;
+  std::vector<std::vector<uint8_t>> tests_;
+  unsigned tun_index_ = 0;
+  std::atomic<uint32_t> narrowest_mtu_ = TunDevice::kUsualMtu;
+  std::atomic<uint32_t> widest_mtu_ = TunDevice::kUsualMtu;
+  std::set<unsigned> hooked_;  // By this process: the others may have an older program.
+  std::set<unsigned> unwraps_;
+  FirstHooks first_hooks_{programs_};
+  std::map<unsigned, Time> bare_devices_;  // When each is to be hooked.
+  bool has_looked_ = false;
+};
+
+}  // namespace ff

@@ -1,0 +1,93 @@
+#include "host/source_rules.h"
+
+#include <algorithm>
+#include <fstream>
+
+#include "host/usual_route.h"
+#include "kernel/host_maps.h"
+
+namespace ff {
+namespace {
+
+// Just ahead of the main table, so the host's own rules keep their effect.
+constexpr uint32_t kSourcePriority = 32765;
+constexpr uint32_t kFirstSourceTable = 7200;  // One for each service.
+
+std::optional<IpAddress> source_for(const Service& service, bool v4) {
+  const auto address = std::ranges::find(service.addresses, v4, &IpAddress::is_v4);
+  if (address == service.addresses.end() || std::ranges::count(service.protocols, Protocol::kUdp) == 0)
+    return std::nullopt;
+  return *address;
+}
+
+// The host's own clients, such as its resolver, get ephemeral ports. A wide range leaves those out, so that
+// they do not all depend on the agent. A rule cannot name the port 65535.
+std::vector<PortRange> ports_to_cover(const Service& service) {
+  constexpr int kWidest = 1024;
+  int first_ephemeral = 32768;
+  int last_ephemeral = 60999;
+  std::ifstream("/proc/sys/net/ipv4/ip_local_port_range") >> first_ephemeral >> last_ephemeral;
+  std::vector<PortRange> covered;
+  const auto add = [&](int first, int last) {
+    last = std::min(last, UINT16_MAX - 1);
+    if (first <= last) covered.push_back({static_cast<uint16_t>(first), static_cast<uint16_t>(last)});
+  };
+  for (const auto [first, last] : service.ports) {
+    if (last - first < kWidest) {
+      add(first, last);
+    } else {
+      add(first, std::min<int>(last, first_ephemeral - 1));
+      add(std::max<int>(first, last_ephemeral + 1), last);
+    }
+  }
+  return covered;
+}
+
+}  // namespace
+
+std::vector<IpAddress> SourceRules::sources(bool v4) const {
+  std::vector<IpAddress> found;
+  for (const Service& service : services_) {
+    if (const std::optional<IpAddress> source = source_for(service, v4)) found.push_back(*source);
+  }
+  return found;
+}
+
+void SourceRules::restore(bool v4) {
+  if (std::exchange(may_have_others_, false)) {
+    for (const bool family : {true, false}) netlink_.remove_rules(family);
+  }
+  if (sources(v4).empty()) return;
+  const std::optional<UsualRoute> usual = find_usual_route(netlink_, v4);
+  const std::vector<uint8_t> route = usual && usual->to.bits == 0 ? usual->message : std::vector<uint8_t>{};
+  const bool has_changed = !copied_.contains(v4) || copied_[v4] != route;
+
+  // IPv4 has the address 0.0.0.0 for "no source yet". In IPv6 a rule with a source matches only if there is
+  // one.
+  const Prefix sourceless = v4 ? Prefix::host(IpAddress::v4(0)) : Prefix::everything(false);
+  if (!v4) {
+    for (const uint8_t half : {0x00, 0x80}) netlink_.add_rule({kSourcePriority - 2, {{{half}}, 1}});
+  }
+  netlink_.add_rule({.priority = kSourcePriority - 1, .from = sourceless, .skips_default = true});
+  for (uint32_t number = 0; number < services_.size(); ++number) {
+    const std::optional<IpAddress> source = source_for(services_[number], v4);
+    if (!source) continue;
+    const uint32_t table = kFirstSourceTable + number;
+    if (!netlink_.copy_route(route, table, *source, bpf::kRuleTtl, has_changed))
+      netlink_.empty_table(v4, table);
+    for (const PortRange ports : ports_to_cover(services_[number]))
+      netlink_.add_rule({kSourcePriority, sourceless, table, ports});
+  }
+  copied_[v4] = route;
+}
+
+void SourceRules::remove() {
+  Netlink netlink;
+  for (const bool v4 : {true, false}) {
+    netlink.remove_rules(v4);
+    for (uint32_t number = 0; number < kMaxServices; ++number)
+      netlink.empty_table(v4, kFirstSourceTable + number);
+  }
+}
+
+}  // namespace ff

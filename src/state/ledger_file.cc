@@ -1,0 +1,202 @@
+#include "state/ledger_file.h"
+
+#include <fmt/format.h>
+#include <linux/magic.h>
+#include <sodium.h>
+#include <spdlog/spdlog.h>
+#include <sys/file.h>
+#include <sys/statfs.h>
+#include <sys/statvfs.h>
+
+#include <atomic>
+#include <cstring>
+#include <thread>
+
+#include "control/config/key_file.h"
+#include "control/replace_file.h"
+#include "io/clock.h"
+#include "state/table_owner.h"
+
+namespace ff {
+namespace {
+
+// The layout of a Ledger, and the wire's version in which msg::Listed last changed.
+constexpr std::string_view kFormat = "3 3";
+constexpr std::string_view kNarrowFormat = "2 3";  // Its chains lack their last four bytes, `voted_in`.
+constexpr size_t kLedgerStepBytes = size_t{1} << 18;
+constexpr size_t kMostBytes = size_t{1} << 33;
+constexpr const char* kName = "ledger";
+// A killed forwarder's lock goes at about the same time as its sockets, which this one has bound.
+constexpr Duration kLedgerLockPatience = 50ms;
+constexpr Duration kTryAgainAfter = 10s;
+
+using LedgerStamp = std::array<char, 240>;
+
+struct Head {
+  uint64_t id;
+  Time written_at;
+  LedgerStamp stamp;
+};
+
+// What must be the same for the ledger to be trusted.
+LedgerStamp stamp_of(std::string_view format, const Config& config, const Descriptor& file) {
+  const TableOwner owner = TableOwner::of(config, file.get());
+  LedgerStamp stamp{};
+  fmt::format_to_n(stamp.data(), stamp.size(), "{} {} {} {} {} {} {}", format, owner.fabric, config.node.site,
+                   config.forwarder_number, owner.inode, owner.born,
+                   read_small_file("/proc/sys/kernel/random/boot_id"));
+  return stamp;
+}
+
+// It goes by the file and not by its folder, which a successor's configuration may name otherwise.
+TableWitness witness_of(const Config& config, const Descriptor& file) {
+  TableOwner owner = TableOwner::of(config, file.get());
+  owner.name = fmt::format("ledger/{}/{}/{}", config.forwarder_number, owner.inode, owner.born);
+  std::optional<TableWitness> witness = TableWitness::find_or_make(owner, "/");
+  if (!witness) throw std::runtime_error("a ledger needs a small file in /dev/shm too");
+  return std::move(*witness);
+}
+
+// Those need room for each change of a page. With none, the packet thread waits for seconds, or gets SIGBUS.
+bool copies_on_write(const std::filesystem::path& folder) {
+  constexpr uint32_t kZfs = 0x2fc12fc1;
+  struct statfs facts{};
+  checked(statfs(folder.c_str(), &facts), "cannot read " + folder.string());
+  const auto kind = static_cast<uint32_t>(facts.f_type);
+  return kind == BTRFS_SUPER_MAGIC || kind == kZfs;
+}
+
+Descriptor lock(const Config& config) {
+  std::filesystem::create_directories(config.forwarder_state_dir);
+  if (copies_on_write(config.forwarder_state_dir))
+    throw std::runtime_error("no ledger is kept on btrfs or ZFS, which could stall this forwarder");
+  const std::filesystem::path path =
+      config.forwarder_state_dir /
+      fmt::format("ledger-{}-{}", config.sites[config.node.site], config.forwarder_number);
+  Descriptor file(checked(open(path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC | O_NOFOLLOW, 0600),
+                          "cannot open " + path.string()));
+  for (const Time end = clock_now() + kLedgerLockPatience; flock(file.get(), LOCK_EX | LOCK_NB) < 0;) {
+    if (clock_now() > end) throw std::runtime_error("another forwarder is using " + path.string());
+    std::this_thread::sleep_for(1ms);
+  }
+  return file;
+}
+
+}  // namespace
+
+std::unique_ptr<LedgerFile> LedgerFile::open(const Config& config, Inheritance& inheritance,
+                                             bool is_successor) {
+  if (is_successor && !inheritance.all().contains(kName)) return nullptr;
+  try {
+    Descriptor file = inheritance.open(kName, [&] { return lock(config); });
+    return std::make_unique<LedgerFile>(config, std::move(file), is_successor);
+  } catch (const std::runtime_error& error) {
+    if (is_successor) throw;
+    inheritance.remove(kName);
+    spdlog::warn(
+        "forwarder.state_dir: {}; a crash beside a host's death may stop new connections for minutes",
+        error.what());
+    return nullptr;
+  }
+}
+
+LedgerFile::LedgerFile(const Config& config, Descriptor locked, bool is_successor)
+    : file_(std::move(locked)),
+      mapping_(Mapping::of_file(file_.get(), kMostBytes)),
+      witness_(witness_of(config, file_)) {
+  const Time witnessed = witness_.written_at();  // First, since a predecessor may be writing.
+  const Head wanted{.stamp = stamp_of(kFormat, config, file_)};
+  Head head{};
+  checked(pread(file_.get(), &head, sizeof head, 0), "cannot read the ledger");
+  size_ = static_cast<size_t>(checked(lseek(file_.get(), 0, SEEK_END), "cannot read the ledger"));
+  const bool may_be_old = witnessed == Time{} ? !is_successor : head.written_at < witnessed;
+  const bool is_sound = head.id != 0 && size_ % kLedgerStepBytes == 0 && size_ <= kMostBytes && !may_be_old;
+  if (is_sound && !is_successor && head.stamp == stamp_of(kNarrowFormat, config, file_) &&
+      widen_chains(config.settings.shards)) {
+    head.stamp = wanted.stamp;
+    checked(pwrite(file_.get(), &head, sizeof head, 0), "cannot write the ledger");
+  }
+  if (!is_sound || head.stamp != wanted.stamp) {
+    if (is_successor) throw std::runtime_error("this program cannot go on with the running one's ledger");
+    checked(ftruncate(file_.get(), 0), "cannot empty the ledger");
+    size_ = 0;
+    if (!grow(kLedgerStepBytes)) throw std::runtime_error("there is no room for the ledger");
+    head = wanted;
+    head.written_at = std::max(clock_now(), witnessed + 1us);
+    witness_.set_written_at(head.written_at);
+    while (head.id == 0) randombytes_buf(&head.id, sizeof head.id);
+    checked(pwrite(file_.get(), &head, sizeof head, 0), "cannot write the ledger");
+  }
+  id_ = head.id;
+}
+
+// The file has no stamp meanwhile, so a crash leaves it blank and not wrong.
+bool LedgerFile::widen_chains(size_t shards) {
+  constexpr size_t kPoolBytes = 8;
+  using Narrow = std::array<uint32_t, 4>;  // The first is its tenure.
+  using Wide = std::array<uint32_t, 5>;
+  const size_t blocks_at = kPoolBytes + shards * sizeof(Narrow);
+  const size_t bytes = size_ - sizeof(Head);
+  const size_t added = shards * (sizeof(Wide) - sizeof(Narrow));
+  if (bytes < blocks_at || !reserve(bytes + added)) return false;
+  const LedgerStamp none{};
+  checked(pwrite(file_.get(), &none, sizeof none, offsetof(Head, stamp)), "cannot write the ledger");
+  std::memmove(start() + blocks_at + added, start() + blocks_at, bytes - blocks_at);
+  for (size_t shard = shards; shard-- > 0;) {
+    Wide chain{};
+    std::memcpy(&chain, start() + kPoolBytes + shard * sizeof(Narrow), sizeof(Narrow));
+    chain.back() = chain.front();  // No seating of that time names an earlier line, so this will do.
+    std::memcpy(start() + kPoolBytes + shard * sizeof(Wide), &chain, sizeof chain);
+  }
+  return true;
+}
+
+uint8_t* LedgerFile::start() const { return mapping_.bytes().data() + sizeof(Head); }
+
+Time& LedgerFile::written_at() const { return reinterpret_cast<Head*>(mapping_.bytes().data())->written_at; }
+
+// The witness then stays ahead, so the next process finds the file old too.
+bool LedgerFile::is_latest() {
+  const Time witnessed = witness_.written_at();
+  if (!is_outdated_ && std::atomic_ref(written_at()).load(std::memory_order_acquire) < witnessed) {
+    is_outdated_ = true;
+    spdlog::warn("an older copy has been written over the ledger, so this forwarder goes on without one");
+  }
+  return !is_outdated_;
+}
+
+void LedgerFile::on_written() {
+  const Time next = std::max(clock_now(), witness_.written_at() + 1us);
+  if (is_latest()) std::atomic_ref(written_at()).store(next, std::memory_order_release);
+  witness_.set_written_at(next);
+}
+
+bool LedgerFile::reserve(size_t bytes) {
+  if (!is_latest()) return false;
+  const size_t needed = sizeof(Head) + bytes;
+  if (needed <= size_) return true;
+  // A predecessor may have made it longer.
+  size_ = std::clamp<off_t>(lseek(file_.get(), 0, SEEK_END), 0, kMostBytes);
+  if (needed <= size_) return true;
+  if (clock_now() < is_full_until_) return false;
+  if (grow((needed + kLedgerStepBytes - 1) / kLedgerStepBytes * kLedgerStepBytes)) return true;
+  is_full_until_ = clock_now() + kTryAgainAfter;
+  spdlog::warn("forwarder.state_dir has no room for the whole ledger, so a crash may lose votes");
+  return false;
+}
+
+// Touching a page for which there is no room would raise SIGBUS. And the system needs its own part of /run,
+// as does an agent's table, which grows when it must.
+bool LedgerFile::grow(size_t size) {
+  constexpr size_t kMostLeftFree = size_t{1} << 30;
+  struct statvfs room{};
+  if (size > kMostBytes || fstatvfs(file_.get(), &room) != 0) return false;
+  const size_t left_free = std::min(room.f_blocks * room.f_frsize / 2, kMostLeftFree);
+  if (room.f_blocks != 0 && room.f_bavail * room.f_frsize < size - size_ + left_free) return false;
+  if (posix_fallocate(file_.get(), static_cast<off_t>(size_), static_cast<off_t>(size - size_)) != 0)
+    return false;
+  size_ = size;
+  return true;
+}
+
+}  // namespace ff

@@ -1,0 +1,43 @@
+// The file that holds a forwarder's ledger. It is good for as long as every write to it is sure to be there:
+// it outlives the process, and is blank again after a reboot, or if it is a copy. A witness tells an older
+// copy in the same file, so it is blank too if that has gone.
+#pragma once
+
+#include <memory>
+
+#include "control/config/config.h"
+#include "fabric/base/ports.h"
+#include "io/inheritance.h"
+#include "io/mapping.h"
+#include "state/table_witness.h"
+
+namespace ff {
+
+class LedgerFile final : public LedgerMemory {
+ public:
+  // Null, with a warning, if it cannot be had. A successor has its predecessor's and the lock, or else none,
+  // since the registration names it. It throws if it cannot go on with it.
+  static std::unique_ptr<LedgerFile> open(const Config& config, Inheritance& inheritance, bool is_successor);
+  LedgerFile(const Config& config, Descriptor locked, bool is_successor);
+
+  uint64_t id() const override { return id_; }
+  uint8_t* start() const override;
+  bool reserve(size_t bytes) override;
+  void on_written() override;
+
+ private:
+  Time& written_at() const;
+  bool widen_chains(size_t shards);
+  bool is_latest();
+  bool grow(size_t size);
+
+  Descriptor file_;
+  Mapping mapping_;
+  TableWitness witness_;
+  bool is_outdated_ = false;
+  uint64_t id_ = 0;
+  size_t size_ = 0;
+  Time is_full_until_{};
+};
+
+}  // namespace ff

@@ -1,0 +1,171 @@
+#include "state/table_file.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <linux/fs.h>
+#include <spdlog/spdlog.h>
+#include <sys/file.h>
+#include <sys/ioctl.h>
+#include <sys/mman.h>
+#include <sys/stat.h>
+
+#include <thread>
+
+#include "control/replace_file.h"
+#include "fabric/agent.h"
+#include "io/clock.h"
+#include "state/table_in_memory.h"
+
+namespace ff {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr std::string_view kTable = "table";
+constexpr std::string_view kBootId = "boot_id";
+constexpr std::string_view kBackends = "backends";
+
+// It takes some 30 microseconds in memory, and has room for 680 holds.
+constexpr size_t kStepBytes = size_t{1} << 16;
+
+// A killed agent holds its lock until the kernel has torn it down.
+constexpr Duration kLockPatience = 2s;
+
+std::string read_if_present(const fs::path& path) { return fs::exists(path) ? read_small_file(path) : ""; }
+
+std::string names_of(const std::vector<BackendConfig>& backends) {
+  std::string names;
+  for (const BackendConfig& backend : backends) names += backend.name + '\n';
+  return names;
+}
+
+// Btrfs would need new room for every change of a page. It takes the flag only for an empty file, and other
+// file systems refuse it.
+void write_in_place(const Descriptor& file) {
+  int flags = 0;
+  if (ioctl(file.get(), FS_IOC_GETFLAGS, &flags) < 0) return;
+  flags = (flags & ~FS_COMPR_FL) | FS_NOCOW_FL;
+  ioctl(file.get(), FS_IOC_SETFLAGS, &flags);
+}
+
+void resize(const Descriptor& file, size_t bytes) {
+  checked(ftruncate(file.get(), static_cast<off_t>(bytes)), "cannot size the agent's table");
+}
+
+Mapping map_table(const Descriptor& file, const AgentConfig& config, size_t bytes, TableFile::State state) {
+  const std::string boot_id = read_small_file(config.boot_id_file);
+  if (read_if_present(config.state_dir / kBootId) != boot_id) {
+    if (state == TableFile::State::kInUse) {
+      throw InputError(
+          fmt::format("{} says that the running agent's connections have ended, so it takes a "
+                      "stop and a start",
+                      config.boot_id_file.string()));
+    }
+    resize(file, 0);  // First, so that a crash in between cannot give an old table the new id.
+    replace_file(config.state_dir / kBootId, boot_id);
+  }
+  const size_t kept_bytes = fs::file_size(config.state_dir / kTable);
+  if (kept_bytes != 0 && kept_bytes != bytes) {
+    throw InputError(
+        fmt::format("the table in {} was made with another max_flows or number of sites, or is damaged: "
+                    "put that back; or drain the host and run `flowfabric agent --leave` first",
+                    config.state_dir.string()));
+  }
+  if (kept_bytes == 0) write_in_place(file);
+  resize(file, bytes);
+  return Mapping::of_file(file.get(), bytes);
+}
+
+}  // namespace
+
+Descriptor TableFile::lock(const fs::path& folder) {
+  fs::create_directories(folder);
+  const fs::path path = folder / kTable;
+  for (const Time end = clock_now() + kLockPatience;; std::this_thread::sleep_for(1ms)) {
+    Descriptor file = open_table_at(path);
+    struct stat facts{};  // The agent that had it may have moved it since.
+    if (flock(file.get(), LOCK_EX | LOCK_NB) == 0 && fstat(file.get(), &facts) == 0 && facts.st_nlink > 0)
+      return file;
+    if (clock_now() > end) throw std::runtime_error("another agent is using " + folder.string());
+  }
+}
+
+std::optional<Descriptor> TableFile::move_to_memory(const fs::path& folder, const Descriptor& locked) {
+  return move_table_to_memory(folder / kTable, locked);
+}
+
+TableFile::TableFile(const AgentConfig& config, size_t bytes, Descriptor locked, State state)
+    : folder_(config.state_dir), file_(std::move(locked)), mapping_(map_table(file_, config, bytes, state)) {
+  require(mapping_.bytes().first(1));
+  if (Agent::table_owner(mapping_.bytes())) pinned_ = read_if_present(folder_ / kBackends);
+}
+
+bool TableFile::reserve(Bytes part) {
+  if (part.empty()) return true;
+  reserved_.resize(bytes().size() / kStepBytes + 1);
+  const auto first = static_cast<size_t>(part.data() - bytes().data());
+  for (size_t step = first / kStepBytes; step * kStepBytes < first + part.size(); ++step) {
+    if (reserved_[step]) continue;
+    const size_t at = step * kStepBytes;
+    const size_t size = std::min(kStepBytes, bytes().size() - at);
+    int error = posix_fallocate(file_.get(), static_cast<off_t>(at), static_cast<off_t>(size));
+    // A full XFS refuses even a range that it has allocated. This fails where a write would raise SIGBUS.
+    if (error == ENOSPC && madvise(&bytes()[at], size, MADV_POPULATE_WRITE) == 0) error = 0;
+    if (!std::exchange(is_full_, error != 0) && is_full_)
+      spdlog::error("the table in {} cannot grow: {}", folder_.string(),
+                    std::generic_category().message(error));
+    if (is_full_) return false;
+    reserved_[step] = true;
+  }
+  return true;
+}
+
+void TableFile::require(Bytes part) {
+  if (!reserve(part))
+    throw std::runtime_error("there is no room for the agent's table in " + folder_.string());
+}
+
+void TableFile::wipe() {
+  discard(file_);
+  reserved_.clear();
+  pinned_.clear();
+  write_in_place(file_);
+  resize(file_, bytes().size());
+  require(bytes().first(1));
+}
+
+void TableFile::discard(const Descriptor& locked) { resize(locked, 0); }
+
+std::optional<Mapping> TableFile::peek(const AgentConfig& config, size_t bytes, const Descriptor& locked) {
+  if (read_if_present(config.state_dir / kBootId) != read_small_file(config.boot_id_file) ||
+      fs::file_size(config.state_dir / kTable) != bytes) {
+    return std::nullopt;
+  }
+  return Mapping::of_file(locked.get(), bytes);
+}
+
+void TableFile::check_backends(const std::vector<BackendConfig>& backends) const {
+  if (!names_of(backends).starts_with(pinned_)) {
+    throw InputError(fmt::format(
+        "the [[backend]] list must begin with those in {}, in that order, because this host's connections "
+        "name them by position: give one weight 0 instead of removing it",
+        (folder_ / kBackends).string()));
+  }
+}
+
+void TableFile::pin_backends(const std::vector<BackendConfig>& backends) {
+  const std::string names = names_of(backends);
+  if (names == pinned_) return;
+  check_backends(backends);
+  // In place, since the list only grows: that seldom needs room on the disk, and never waits for it. A power
+  // cut blanks the table anyway.
+  const fs::path path = folder_ / kBackends;
+  const std::string failure = "cannot write " + path.string();
+  const int flags = O_WRONLY | O_CREAT | O_CLOEXEC | O_NOFOLLOW | (pinned_.empty() ? O_TRUNC : 0);
+  const Descriptor file(checked(open(path.c_str(), flags, 0600), failure));
+  for (std::string_view rest = names; !rest.empty();)
+    rest.remove_prefix(checked(write(file.get(), rest.data(), rest.size()), failure));
+  pinned_ = names;
+}
+
+}  // namespace ff

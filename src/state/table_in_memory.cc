@@ -1,0 +1,122 @@
+#include "state/table_in_memory.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <linux/magic.h>
+#include <spdlog/spdlog.h>
+#include <sys/file.h>
+#include <sys/sendfile.h>
+#include <sys/stat.h>
+#include <sys/sysmacros.h>
+#include <sys/vfs.h>
+
+#include <fstream>
+
+#include "fabric/tables/hold_table.h"
+#include "io/clock.h"
+
+namespace ff {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr const char* kSharedMemory = "/dev/shm";
+constexpr std::string_view kMovedTables = "/dev/shm/flowfabric-table-";
+constexpr int kTableFlags = O_RDWR | O_CLOEXEC | O_NOFOLLOW;
+constexpr uid_t kLastSystemUser = 999;    // At any other's logout, systemd removes its files in /dev/shm.
+constexpr Duration kAbandonedAfter = 1h;  // Its host has long stopped for good.
+
+bool names_a_moved_table(const fs::path& path) {
+  return path.string().starts_with(kMovedTables) && path.parent_path() == kSharedMemory;
+}
+
+bool lies_in_memory(const Descriptor& file) {
+  struct statfs facts{};
+  return fstatfs(file.get(), &facts) == 0 && facts.f_type == TMPFS_MAGIC;
+}
+
+// It is if the machine's first process has the same one. Linux gives its first PID namespace a fixed number.
+bool shared_memory_is_the_machines() {
+  struct stat own{};
+  std::error_code ignored;
+  if (fs::read_symlink("/proc/self/ns/pid", ignored) != "pid:[4026531836]" || stat(kSharedMemory, &own) < 0)
+    return false;
+  const std::string mount = fmt::format(" {}:{} / {} ", major(own.st_dev), minor(own.st_dev), kSharedMemory);
+  std::ifstream mounts("/proc/1/mountinfo");
+  for (std::string line; std::getline(mounts, line);) {
+    if (line.find(mount) != std::string::npos) return true;
+  }
+  return false;
+}
+
+// The holes stay holes.
+void copy_sparse(const Descriptor& from, const Descriptor& to) {
+  constexpr const char* kFailure = "cannot copy it";
+  checked(ftruncate(to.get(), lseek(from.get(), 0, SEEK_END)), kFailure);
+  for (off_t at = 0; (at = lseek(from.get(), at, SEEK_DATA)) >= 0;) {
+    const off_t end = checked(lseek(from.get(), at, SEEK_HOLE), kFailure);
+    checked(lseek(to.get(), at, SEEK_SET), kFailure);
+    while (at < end) checked(sendfile(to.get(), from.get(), &at, static_cast<size_t>(end - at)), kFailure);
+  }
+  checked(errno == ENXIO ? 0 : -1, kFailure);
+}
+
+// A state_dir that is emptied leaves its table behind.
+void remove_abandoned_tables() {
+  std::error_code ignored;
+  for (const fs::directory_entry& entry : fs::directory_iterator(kSharedMemory, ignored)) {
+    const int opened = names_a_moved_table(entry) ? open(entry.path().c_str(), kTableFlags | O_NONBLOCK) : -1;
+    if (opened < 0) continue;
+    const Descriptor file(opened);
+    HoldTable::Header header{};
+    if (pread(opened, &header, sizeof(header), 0) > 0 && header.magic != 0 &&
+        header.fenced_at < clock_now() - kAbandonedAfter && flock(opened, LOCK_EX | LOCK_NB) == 0)
+      fs::remove(entry, ignored);
+  }
+}
+
+}  // namespace
+
+// After a reboot the link leads nowhere, or to whatever another user has put there.
+Descriptor open_table_at(const fs::path& path) {
+  const std::string failure = "cannot open " + path.string();
+  std::error_code no_link;
+  if (const fs::path target = fs::read_symlink(path, no_link); names_a_moved_table(target)) {
+    struct stat folder{};
+    struct stat table{};
+    if (const int opened = open(target.c_str(), kTableFlags); opened >= 0) {
+      Descriptor file(opened);
+      if (fstat(opened, &table) == 0 && stat(path.parent_path().c_str(), &folder) == 0 &&
+          (table.st_uid == geteuid() || table.st_uid == folder.st_uid))
+        return file;
+    }
+    spdlog::warn("{} has gone, as after a reboot, so this host starts afresh", target.string());
+    fs::remove(path);
+  }
+  return Descriptor(checked(open(path.c_str(), kTableFlags | O_CREAT, 0600), failure));
+}
+
+std::optional<Descriptor> move_table_to_memory(const fs::path& path, const Descriptor& locked) {
+  if (lies_in_memory(locked) || geteuid() > kLastSystemUser || !shared_memory_is_the_machines())
+    return std::nullopt;
+  remove_abandoned_tables();
+  try {
+    std::string target = std::string(kMovedTables) + "XXXXXX";
+    Descriptor moved(checked(mkostemp(target.data(), O_CLOEXEC), "cannot write in /dev/shm"));
+    absl::Cleanup tidy = [&] { unlink(target.c_str()); };
+    checked(flock(moved.get(), LOCK_EX), "cannot lock its copy");
+    copy_sparse(locked, moved);
+    const fs::path link = path.string() + ".new";
+    fs::remove(link);
+    fs::create_symlink(target, link);
+    fs::rename(link, path);
+    std::move(tidy).Cancel();
+    return moved;
+  } catch (const std::system_error& error) {
+    spdlog::warn("{} stays on its disk, which can hold the agent up: {}", path.string(), error.what());
+    return std::nullopt;
+  }
+}
+
+}  // namespace ff

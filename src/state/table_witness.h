@@ -1,0 +1,48 @@
+// How far an agent's table has got, kept in the machine's shared memory, where no backup or snapshot of
+// state_dir reaches. An older table would deny the flows that have opened since, and they would be given to
+// other hosts. So would an older copy of a forwarder's ledger.
+#pragma once
+
+#include <filesystem>
+#include <optional>
+
+#include "io/descriptor.h"
+#include "io/mapping.h"
+#include "state/table_owner.h"
+
+namespace ff {
+
+class TableWitness {
+ public:
+  // A blank one if there was none, and nothing if none can be kept. Making one removes those long unused.
+  static std::optional<TableWitness> keep(const TableOwner& owner, const std::filesystem::path& state_dir);
+  static std::optional<TableWitness> find_or_make(const TableOwner& owner,
+                                                  const std::filesystem::path& state_dir);
+  static std::optional<TableWitness> find(const TableOwner& owner, const std::filesystem::path& state_dir);
+  // Whether its host has since run on with a copy of it, in any folder.
+  static bool is_overtaken(const TableOwner& owner, Bytes table);
+
+  bool has_followed(Bytes table) const;
+  bool has_seen_later_than(Bytes table) const;
+  // Throws if an older table has been written over this one.
+  void follow(Bytes table);
+  // The table has been wiped, and may get the same id again from an etcd that was restored.
+  void forget();
+
+  // For a ledger, which has no more than the time of its last write. Time{} if it is blank.
+  Time written_at() const;
+  void set_written_at(Time time);
+
+ private:
+  struct Progress;
+
+  explicit TableWitness(Descriptor file);
+  static std::optional<TableWitness> open_at(const std::filesystem::path& path, uid_t user);
+  static void remove_unused();
+  Progress& seen() const;
+
+  Descriptor file_;  // Its shared lock shows that it is in use.
+  Mapping mapping_;
+};
+
+}  // namespace ff
