@@ -6,9 +6,9 @@
 #include <absl/functional/function_ref.h>
 
 #include "bench/population.h"
+#include "fabric/messages.h"
 #include "packet/time.h"
 #include "wire/datagram.h"
-#include "wire/messages.h"
 #include "wire/tunnel_tokens.h"
 
 namespace ff::bench {

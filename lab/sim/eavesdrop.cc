@@ -4,9 +4,9 @@
 
 #include <boost/core/demangle.hpp>
 
+#include "fabric/messages.h"
 #include "packet/parse.h"
 #include "wire/datagram.h"
-#include "wire/messages.h"
 
 namespace ff::lab::sim {
 namespace {

@@ -8,8 +8,8 @@
 
 namespace ff::lab::sim {
 
-// A line for each message, with its fields in the order of wire/messages.h. Heartbeats, copies and tunnelled
-// packets are left out.
+// A line for each message, with its fields in the order of fabric/messages.h. Heartbeats, copies and
+// tunnelled packets are left out.
 std::vector<std::string> eavesdrop(Bytes datagram);
 // The players' packets that it carries to a gate.
 std::vector<std::vector<uint8_t>> tunnelled_packets(Bytes datagram);

@@ -2,10 +2,10 @@
 
 #include <algorithm>
 
+#include "fabric/messages.h"
 #include "lab/sim/eavesdrop.h"
 #include "wire/datagram.h"
 #include "wire/kernel_echo.h"
-#include "wire/messages.h"
 
 namespace ff::lab::sim {
 namespace {

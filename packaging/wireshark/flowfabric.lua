@@ -7,7 +7,7 @@ local CHANNELS = { [0] = "tunnel", "table", "liveness" }
 local REFUSALS = { [0] = "no backend", "table full", "conflict", "dead host", "busy", "timeout" }
 local CONTACTS = { [0] = "direct", "relayed", "stalled", "suspect", "dead", "unheard" }
 
--- The structs of src/wire/messages.h, in the order of their type numbers. A field is `name` for a number or
+-- The structs of src/fabric/messages.h, in the order of their type numbers. A field is `name` for a number or
 -- `name:type`; `name:type*` is a list.
 local MESSAGES = {
   { "Data", "hold packet:packet" },
@@ -93,6 +93,7 @@ local MESSAGES = {
   { "ProbeHeard", "nonce sender:endpoint" },
   { "Departed", "is_answer hosts:number*" },
 }
+local KINDS_KNOWN_TO_ALL = 82  -- Each later kind follows its length.
 -- Numbers of these types are written against the last one of the same type.
 local SERIES = { ballot = true, proposal = true, grant = true, vouch = true }
 local STRUCTS = {
@@ -202,6 +203,14 @@ function Reader:number()
   error("a number is too long", 0)
 end
 
+-- Takes a length and so many bytes, and returns a reader of those that remembers nothing.
+function Reader:part()
+  local length = self:number():tonumber()
+  self:take(length)
+  return setmetatable({ tvb = self.tvb, at = self.at - length, stop = self.at, last = {},
+    last_service = "[::]:0", names = self.names, packets = self.packets }, Reader)
+end
+
 function Reader:step(series)
   local folded = self:number()
   local change = folded:rshift(1)
@@ -237,10 +246,7 @@ function Reader:show_value(tree, member)
   if STRUCTS[kind] then
     self:show_members(tree:add(self.tvb(start, 0), name), STRUCTS[kind], start)
   elseif kind == "messages" then
-    local length = self:number():tonumber()
-    local inner = setmetatable({ tvb = self.tvb, at = self.at, stop = self.at + length, last = {},
-      last_service = "[::]:0", names = self.names, packets = self.packets }, Reader)
-    inner:show_messages(tree:add(self:take(length), name))
+    self:part():show_messages(tree:add(self:since(start), name))
   elseif kind == "packet" or kind == "bytes" then
     local bytes = self:take(self:number():tonumber())
     tree:add(bytes, name .. ": " .. bytes:len() .. " bytes")
@@ -262,9 +268,11 @@ end
 function Reader:show_messages(tree)
   while self.at < self.stop do
     local start = self.at
-    local message = MESSAGES[self:number():tonumber() + 1] or error("unknown message", 0)
+    local number = self:number():tonumber()
+    local message = MESSAGES[number + 1] or { "Unknown", members = {} }
+    local reader = number < KINDS_KNOWN_TO_ALL and self or self:part()
     table.insert(self.names, message[1])
-    self:show_members(tree:add(fields.message, self:since(start), message[1]), message.members, start)
+    reader:show_members(tree:add(fields.message, self:since(start), message[1]), message.members, start)
   end
 end
 

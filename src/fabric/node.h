@@ -9,6 +9,18 @@
 
 namespace ff {
 
+template <typename Handler, typename Message>
+concept Handles = requires(Handler handler, Peer& from, const Message& message) {
+  handler.on(from, message);
+} || requires(Handler handler, const Letter& letter, const Message& message) { handler.on(letter, message); };
+
+// A message that its receiver has no handler for would be dropped in silence.
+template <typename Handler, typename... Messages>
+  requires(Handles<Handler, Messages> && ...)
+constexpr bool handles_all(msg::mp_list<Messages...> /*messages*/) {
+  return true;
+}
+
 struct Node {
   Node(Settings given, const NodeInfo& info, uint32_t life, Ports& outside, Time start)
       : settings(std::move(given)),
@@ -54,8 +66,7 @@ struct Node {
   template <typename Handler>
   static void look_ahead(const Letter& letter, Handler& handler) {
     // A page fills its letter, and its entries lie together in the table.
-    if (!letter.body.empty() && letter.body.front() == boost::mp11::mp_find<msg::All, msg::Page>::value)
-      return;
+    if (msg::begins_with<msg::Page>(letter.body)) return;
     const auto expect = [&]([[maybe_unused]] const auto& message) {
       if constexpr (requires { handler.expect(message); }) handler.expect(message);
     };

@@ -109,6 +109,19 @@ class Writer {
     size_ = static_cast<size_t>(at - buffer_.data());
   }
 
+  // After its length, and against nothing before it, so that a reader can skip it.
+  template <typename T>
+  void put_apart(const T& value) {
+    uint8_t* start = room(codec::kMaxNumberBytes + codec::most_bytes(value));
+    uint8_t* fields = start + codec::kMaxNumberBytes;
+    const codec::Context outer = std::exchange(context_, {});
+    const auto length = static_cast<size_t>(write(fields, value) - fields);
+    context_ = outer;
+    start = number(start, length);
+    std::memmove(start, fields, length);
+    size_ = static_cast<size_t>(start - buffer_.data()) + length;
+  }
+
  private:
   uint8_t* room(size_t count) {
     if (buffer_.size() < size_ + count) [[unlikely]]
@@ -213,6 +226,14 @@ class Reader {
     } else {
       boost::pfr::for_each_field(value, [this](auto& field) { this->get(field); });
     }
+  }
+
+  // A later release may have added fields at the end, which are left unread.
+  template <typename T>
+  void get_apart(T& value) {
+    Reader inner(take(number()));
+    inner.get(value);
+    if (!inner.ok()) fail();
   }
 
   void get(Ballot& ballot) { ballot = Ballot{step(context_.ballot)}; }

@@ -6,9 +6,9 @@
 #include <nlohmann/json.hpp>
 #include <random>
 
+#include "fabric/messages.h"
 #include "packet/build.h"
 #include "wire/datagram.h"
-#include "wire/messages.h"
 
 namespace ff {
 namespace {

@@ -49,8 +49,9 @@ def test_every_message_shows_the_values_that_were_written(samples, port):
 
 def test_fields_have_the_names_of_the_source():
     source = "".join(
-        (ROOT / "src" / name).read_text()
-        for name in ["wire/messages.h", "membership/ids.h", "membership/membership.h"]
+        path.read_text()
+        for pattern in ["fabric/*/messages.h", "wire/fields.h", "membership/*.h"]
+        for path in (ROOT / "src").glob(pattern)
     )
     layouts = re.findall(r'^  (?:\{ ")?([A-Z]\w+)(?:",| =) "(.*)"', DISSECTOR.read_text(), re.MULTILINE)
     assert layouts
@@ -90,10 +91,18 @@ def test_padding_is_not_read(samples):
     assert not shown(packet, r"flowfabric\.malformed")
 
 
+def test_a_later_releases_message_is_skipped(samples: list[dict]) -> None:
+    good = bytes.fromhex(samples[0]["hex"])
+    longer = good[:30] + (len(good) + 4).to_bytes(2, "big") + good[32:-12] + b"\x7f\x02ab" + good[-12:]
+    (packet,) = dissect([longer])
+    assert shown(packet, r"flowfabric\.message") == [*samples[0]["messages"], "Unknown"]
+    assert not shown(packet, r"flowfabric\.malformed")
+
+
 def test_damage_is_marked(samples):
     good = bytes.fromhex(samples[0]["hex"])
-    unknown_message = good[:30] + (len(good) + 1).to_bytes(2, "big") + good[32:-12] + b"\x7f" + good[-12:]
-    for packet in dissect([b"\x01" + good[1:], good[:-1], good[:20], good[:1], unknown_message]):
+    without_length = good[:30] + (len(good) + 1).to_bytes(2, "big") + good[32:-12] + b"\x7f" + good[-12:]
+    for packet in dissect([b"\x01" + good[1:], good[:-1], good[:20], good[:1], without_length]):
         assert packet.find(".//field[@name='flowfabric.malformed']") is not None
 
 

@@ -5,9 +5,9 @@
 #include <functional>
 #include <set>
 
+#include "fabric/messages.h"
 #include "packet/build.h"
 #include "tests/fuzz/small_fabric.h"
-#include "wire/messages.h"
 
 namespace ff {
 

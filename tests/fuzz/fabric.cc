@@ -1,8 +1,8 @@
 // Whole forwarders and agents, given any packets and any correctly sealed messages. The input is a script.
+#include "fabric/messages.h"
 #include "packet/build.h"
 #include "tests/fuzz/fuzz.h"
 #include "tests/fuzz/small_fabric.h"
-#include "wire/messages.h"
 
 namespace ff::fuzzing {
 namespace {

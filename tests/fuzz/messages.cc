@@ -1,5 +1,5 @@
 // A datagram's body: the messages that can be read from it survive being written and read again.
-#include "wire/messages.h"
+#include "fabric/messages.h"
 
 #include "tests/fuzz/fuzz.h"
 

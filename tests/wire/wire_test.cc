@@ -3,8 +3,8 @@
 #include <random>
 #include <set>
 
+#include "fabric/messages.h"
 #include "wire/datagram.h"
-#include "wire/messages.h"
 #include "wire/replay_window.h"
 
 namespace ff {
@@ -68,6 +68,43 @@ TEST(Codec, ATruncatedMessageIsNeverHandedOver) {
     EXPECT_TRUE(proposals_in(writer.bytes().first(length), whole).empty()) << length;
     EXPECT_FALSE(whole) << length;
   }
+}
+
+// It has everything that messages are written against.
+struct Novelty {
+  Flow flow;
+  Ballot ballot;
+  Serial<Series::kProposals> id;
+  Bytes text;
+};
+using LaterRelease = Framing<boost::mp11::mp_push_back<msg::All, Novelty>, msg::kKindsKnownToAll>;
+
+TEST(Framing, AKindOfALaterReleaseIsSkippedAndChangesNoOtherMessage) {
+  const std::vector<msg::Propose> sent{{1, kTcp4, NodeId{5}, Ballot{900}},
+                                       {2, kTcp4, NodeId{6}, Ballot{901}}};
+  const std::vector<uint8_t> text(300, 15);
+  Writer writer;
+  LaterRelease::write(writer, sent[0]);
+  LaterRelease::write(writer, Novelty{kUdp6, Ballot{7}, 5000, text});
+  const size_t end_of_novelty = writer.size();
+  LaterRelease::write(writer, sent[1]);
+
+  bool whole = false;
+  const auto fields = [](const msg::Propose& propose) { return boost::pfr::structure_tie(propose); };
+  EXPECT_TRUE(std::ranges::equal(sent, proposals_in(writer.bytes(), whole), {}, fields, fields));
+  EXPECT_TRUE(whole);
+  EXPECT_EQ(proposals_in(writer.bytes().first(end_of_novelty - 1), whole).size(), 1);
+  EXPECT_FALSE(whole);
+
+  std::vector<Novelty> read;
+  EXPECT_TRUE(LaterRelease::read(writer.bytes(), [&]<typename Message>(const Message& message) {
+    if constexpr (std::is_same_v<Message, Novelty>) read.push_back(message);
+  }));
+  ASSERT_EQ(read.size(), 1);
+  EXPECT_EQ(read[0].flow, kUdp6);
+  EXPECT_EQ(read[0].ballot, Ballot{7});
+  EXPECT_EQ(read[0].id, 5000);
+  EXPECT_TRUE(std::ranges::equal(read[0].text, text));
 }
 
 // A change here is a change of the wire format, and needs a new kWireVersion.

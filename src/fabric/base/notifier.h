@@ -11,10 +11,10 @@
 #include "fabric/base/later_resets.h"
 #include "fabric/base/ports.h"
 #include "fabric/base/proof.h"
+#include "fabric/messages.h"
 #include "membership/service.h"
 #include "packet/build.h"
 #include "table/pacing.h"
-#include "wire/messages.h"
 
 namespace ff {
 

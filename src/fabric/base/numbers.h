@@ -1,7 +1,7 @@
 #pragma once
 
+#include "fabric/messages.h"
 #include "packet/parse.h"
-#include "wire/messages.h"
 
 namespace ff {
 

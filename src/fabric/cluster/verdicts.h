@@ -4,7 +4,7 @@
 #include "fabric/base/settings.h"
 #include "fabric/base/site_set.h"
 #include "fabric/base/timing.h"
-#include "wire/messages.h"
+#include "fabric/messages.h"
 
 namespace ff {
 

@@ -11,10 +11,10 @@
 #include "fabric/base/settings.h"
 #include "fabric/base/site_set.h"
 #include "fabric/base/status.h"
+#include "fabric/messages.h"
 #include "fabric/peers/missing_hosts.h"
 #include "fabric/peers/path_check.h"
 #include "fabric/peers/size_check.h"
-#include "wire/messages.h"
 #include "wire/replay_window.h"
 
 namespace ff {

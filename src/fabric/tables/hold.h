@@ -3,9 +3,9 @@
 #pragma once
 
 #include "fabric/base/timing.h"
+#include "fabric/messages.h"
 #include "packet/build.h"
 #include "packet/parse.h"
-#include "wire/messages.h"
 
 namespace ff {
 

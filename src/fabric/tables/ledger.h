@@ -6,7 +6,7 @@
 #include <absl/functional/function_ref.h>
 
 #include "fabric/base/ports.h"
-#include "wire/messages.h"
+#include "fabric/messages.h"
 
 namespace ff {
 

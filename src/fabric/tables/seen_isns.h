@@ -3,8 +3,8 @@
 #pragma once
 
 #include "fabric/base/clocks.h"
+#include "fabric/messages.h"
 #include "table/flow_table.h"
-#include "wire/messages.h"
 
 namespace ff {
 

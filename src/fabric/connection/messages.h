@@ -1,0 +1,143 @@
+// A connection opens by a round among its homes, is admitted by its host's gate, and is released when it has
+// ended. With `spread`, a home passes a message on to the other sites.
+#pragma once
+
+#include "wire/fields.h"
+
+namespace ff::msg {
+
+struct Data {
+  HoldId hold;
+  Bytes packet;
+};
+struct NamedData {  // As Data, for a datagram that may reach its gate by several ways.
+  HoldId hold;
+  Bytes packet;
+  DatagramName name;
+};
+struct Fragment {  // To the forwarder that joins this packet's pieces.
+  Ballot received;
+  Bytes packet;
+};
+struct Open {  // Asks the local home to run a round.
+  uint64_t id;
+  Flow flow;
+  uint32_t isn;
+  bool persist;  // False: give up at the first conflict.
+};
+struct Chosen {
+  uint64_t id;
+  NodeId host;
+  Ballot ballot;
+  Revision epoch;
+};
+struct Refused {
+  uint64_t id;
+  Refusal why;
+};
+struct Propose {
+  Serial<Series::kProposals> id;
+  Flow flow;
+  NodeId host;
+  Ballot ballot;
+  uint32_t isn;
+  Revision epoch;
+  uint16_t collectors;  // A bit for the site whose home is to be sent a Vouch, if any.
+  bool overrides;       // The witnesses have granted it.
+  EtcdRevision claims;  // The host was chosen by the claims up to here.
+};
+struct Grant {
+  Serial<Series::kGrants> id;
+};
+struct Deny {
+  uint64_t id;
+  NodeId rival;  // kNone: the table is full.
+  bool of_override;
+  bool is_racing;  // The rival's vote has no route, and its round may still be running.
+};
+struct Yield {  // From a runner whose round is tied, to one of the two hosts: see fabric/connection/yields.h.
+  uint64_t id;
+  Flow flow;
+};
+struct Yielded {
+  uint64_t id;
+  Flow flow;
+  Ballot floor;
+};
+
+// The short way to admit: see fabric/connection/collector.h.
+struct Stamp {  // A home's own time, for offers to quote.
+  uint64_t sent;
+  Ballot ballot;  // Of the proposal that drew it, which shows how long it has been on its way.
+};
+struct Proposed {  // Tells the ingress of a round, before its outcome.
+  uint64_t id;
+  uint64_t round;
+  NodeId host;
+  Ballot ballot;
+  Revision epoch;
+  NodeId collector;
+  uint64_t stamp;
+  bool resent;  // The home had a vote for this very SYN. The other fields are then empty.
+};
+struct Offer {
+  uint64_t id;
+  NodeId runner;
+  uint64_t round;
+  NodeId host;
+  Ballot ballot;
+  Revision epoch;
+  uint64_t stamp;
+  Bytes packet;
+  bool repeated;
+  bool proven;
+  DatagramName name;
+};
+struct Vouch {  // A copy of a Grant.
+  NodeId runner;
+  Serial<Series::kVouches> round;
+};
+struct Admit {
+  NodeId ingress;  // Who is answered.
+  uint64_t id;
+  Ballot ballot;
+  Revision epoch;
+  Bytes packet;
+  bool repeated;  // The client has sent its first packet before.
+  bool proven;    // Its address has answered a challenge.
+  DatagramName name;
+};
+struct Admitted {
+  uint64_t id;
+  Flow flow;
+  HoldId hold;
+};
+struct Rejected {  // The Admit's ballot or epoch was too low.
+  Flow flow;
+  Ballot floor;
+};
+struct Routed {
+  Flow flow;
+  Route route;
+  bool spread;
+  Isns isns;
+};
+struct Finished {  // The TCP client that began with `isn` has closed, and needs no reset.
+  Flow flow;
+  NodeId host;
+  uint32_t isn;
+  bool spread;
+};
+struct Release {
+  Flow flow;
+  NodeId host;
+  Ballot floor;
+  bool spread;
+};
+struct Passed {     // A player's packet, from a forwarder that is not registered or whose round is overdue.
+  Ballot received;  // On the receiver's clock, or earlier.
+  Bytes packet;
+  DatagramName name;
+};
+
+}  // namespace ff::msg

@@ -1,0 +1,81 @@
+// An ingress may get a packet of a connection that it has never seen. These messages find its host.
+#pragma once
+
+#include "wire/fields.h"
+
+namespace ff::msg {
+
+enum class Asker : uint8_t { kHome, kLookup, kSearch, kMovedPacket };  // Each has its own ids.
+struct Query {
+  uint64_t id;
+  Flow flow;
+  Asker asker;
+  uint16_t bar_ms;     // See fabric/tables/bars.h.
+  Revision relies_on;  // A host that knows a newer membership than this, if it is given, denies nothing.
+  Numbers numbers;     // If they are known, it asks only about that packet's connection.
+};
+struct Mine {
+  uint64_t id;
+  Flow flow;
+  HoldId hold;
+  Asker asker;
+  Isns isns;
+  bool quiet;  // It is a UDP flow that has most likely ended.
+};
+struct Absent {  // Answers a Query. With a floor, the host does not hold the tuple, and releases it.
+  uint64_t id;
+  Flow flow;
+  Ballot floor;
+  Asker asker;
+};
+struct NotMine {  // Answers Data.
+  Flow flow;
+  HoldId hold;
+  Numbers numbers;
+};
+struct Read {
+  uint64_t id;
+  Flow flow;
+  Revision epoch;  // kNone asks the local home for a hint.
+  uint16_t bar_ms;
+};
+struct Votes {
+  uint64_t id;
+  bool sure;  // It counts toward a quorum. In a hint: the home believes that it has missed nothing.
+  absl::InlinedVector<Route, 2> votes;
+  bool behind;  // It has not caught up, and grants nothing.
+  Isns isns;    // To probe the client with, if its host is in trouble.
+  // The age of a UDP vote with no route, plus 1. It is 0 if there is none, or no try can follow one so old.
+  uint16_t proposed_ms;
+};
+
+// A packet whose ingress has no route: see fabric/connection/moved_packets.h.
+struct Moved {
+  NodeId ingress;
+  Ballot received;
+  NodeId host;  // kNone: the receiver's vote is to say.
+  Bytes packet;
+  DatagramName name;
+};
+struct Returned {
+  Ballot received;
+  NodeId host;  // It was on its way to this one. If kNone, the local home gives its hint.
+  Votes hint;
+  Bytes packet;
+  DatagramName name;
+};
+struct Verified {  // The host has given this route since the packet came.
+  Flow flow;
+  Route route;
+  Ballot received;
+};
+struct Kept {  // Answers a Moved: its host is in trouble, and the local home looks after its client.
+  Flow flow;
+  Ballot received;
+};
+struct Found {  // The route that a hint lacked.
+  Flow flow;
+  Route route;
+};
+
+}  // namespace ff::msg

@@ -1,0 +1,85 @@
+// All of the fabric's messages: their numbers, who reads each, and how it travels.
+#pragma once
+
+#include "fabric/admission/messages.h"
+#include "fabric/cluster/messages.h"
+#include "fabric/connection/messages.h"
+#include "fabric/lookup/messages.h"
+#include "fabric/offload/messages.h"
+#include "fabric/placement/messages.h"
+#include "fabric/recovery/messages.h"
+#include "fabric/reset/messages.h"
+#include "fabric/transport/messages.h"
+#include "wire/framing.h"
+
+namespace ff::msg {
+
+using boost::mp11::mp_list;
+// A message's place here is its number on the wire, so new ones go at the end.
+using All = mp_list<Data, Admit, Rejected, Query, Mine, Absent, NotMine, Fragment, Who, Introduce, Offer,
+                    Moved, Open, Chosen, Refused, Propose, Grant, Deny, Routed, Release, Read, Votes, Config,
+                    Copy, Page, Behind, Stamp, Proposed, Vouch, Found, Ping, Pong, Returned, Closed, Brief,
+                    Beat, Report, Echo, View, Relay, Owed, SoleCopy, Verified, Passed, Relayed, Finished,
+                    Confirmed, Deposit, DepositKept, NoPlace, Admitted, Place, Placed, Resident, Witness,
+                    Witnessed, PortsUsed, PortsHeard, Changes, ChangesRead, Kept, NoWayBack, GetRoster,
+                    Roster, Enrol, Enrolled, Bequest, Heir, Reach, Yield, Yielded, Told, Proven, IsProven,
+                    GetWaits, Waits, NamedData, ForPlayer, MtuProbe, Claimed, ProbeHeard, Departed>;
+// Every node of this wire version knows so many kinds, so they need no length. Each later kind has one, and
+// is written against nothing before it, so that a node of an earlier release can skip it.
+constexpr uint8_t kKindsKnownToAll = 82;
+
+// The others are only for forwarders.
+using OnlyForAgents =
+    mp_list<Data, NamedData, Admit, PortsUsed, ProbeHeard, Query, Yield, Deposit, Heir, GetRoster, Enrolled>;
+using AlsoForAgents = mp_list<Copy, Owed, Who, Changes, View>;
+using OnlyForStartup = mp_list<Roster>;
+using ForTheTransport = mp_list<Relay, Relayed, Reach, MtuProbe>;
+using ForAgents = boost::mp11::mp_append<OnlyForAgents, AlsoForAgents>;
+using ForForwarders = boost::mp11::mp_set_difference<All, OnlyForAgents, OnlyForStartup, ForTheTransport>;
+
+// The others are flow-table messages.
+using OnTunnel = mp_list<Data, Admit, Rejected, Query, Mine, Absent, NotMine, Fragment, Who, Introduce, Offer,
+                         Moved, Owed, Returned, Verified, Confirmed, NoPlace, Admitted, Passed, PortsUsed,
+                         PortsHeard, NoWayBack, Proven, IsProven, NamedData, ForPlayer, ProbeHeard>;
+using OnLiveness = mp_list<Beat, Report, Echo, View, Changes, ChangesRead, Enrol, Enrolled, Reach, MtuProbe>;
+
+template <typename Message, typename List>
+constexpr bool kIn = boost::mp11::mp_contains<List, Message>::value;
+
+template <typename Message>
+constexpr Channel kChannelOf = kIn<Message, OnTunnel>     ? Channel::kTunnel
+                               : kIn<Message, OnLiveness> ? Channel::kLiveness
+                                                          : Channel::kTable;
+
+// How long a message may wait for others to share a datagram with.
+template <typename Message>
+constexpr Duration kPatience =
+    kIn<Message, mp_list<Confirmed, Finished, Release, Told>>                    ? 25ms
+    : kIn<Message, mp_list<Routed, Closed, Resident, Witness, Witnessed, Brief>> ? 4ms
+                                                                                 : 0ms;
+
+// A moved connection's first packet crosses several nodes, and waits for none of their rests.
+template <typename Message>
+constexpr bool is_urgent(const Message& message) {
+  if constexpr (kIn<Message, mp_list<Query, Mine>>) return message.asker == Asker::kMovedPacket;
+  return kIn<Message, mp_list<Moved, Returned>>;
+}
+
+using Body = Framing<All, kKindsKnownToAll>;
+
+template <typename Message>
+void write(Writer& writer, const Message& message) {
+  Body::write(writer, message);
+}
+
+template <typename Message>
+bool begins_with(Bytes body) {
+  return !body.empty() && body.front() == Body::kNumberOf<Message>;
+}
+
+template <typename Handle>
+bool read_all(Bytes body, Handle&& handle) {
+  return Body::read(body, handle);
+}
+
+}  // namespace ff::msg

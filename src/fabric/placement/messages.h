@@ -1,0 +1,30 @@
+// Some connections must go to a certain host. These messages find out which.
+#pragma once
+
+#include "fabric/connection/messages.h"
+#include "wire/fields.h"
+
+namespace ff::msg {
+
+// Address affinity. A round's runner asks the home of the client's address, and keeps nothing meanwhile.
+struct Place {
+  Open open;
+  NodeId ingress;
+};
+struct Placed {
+  Open open;
+  NodeId ingress;
+  NodeId host;  // kNone if the address is not known.
+};
+struct Resident {  // The host has this flow, and so its client's address.
+  Flow flow;
+  NodeId host;
+  bool spread;
+};
+struct Claimed {  // Answers a Propose: by newer claims than its own, the port is another host's.
+  uint64_t id;
+  NodeId owner;
+  EtcdRevision claims;
+};
+
+}  // namespace ff::msg
