@@ -101,7 +101,7 @@ void Ingress::steer_unrouted(const Packet& packet, const Key& key, Time received
   if (!node_.is_genuine(packet)) return node_.counters.add(Counter::kDropMalformed);
   if (!find_service(node_.settings.services, key.flow)) return refuse_unserved(packet);
   if (packet.is_syn()) return openings_.on_syn(key, packet, received);
-  if (packet.has(tcp::kRst) && openings_.take_proof(key, packet)) return;
+  if (packet.has(tcp::kRst) && admission().take_proof(key, packet)) return;
   if (packet.kind == PacketKind::kUdp && openings_.keep(key, packet.bytes, received, name)) return;
   if (packet.kind == PacketKind::kTcp && openings_.keep_after_syn(key, packet, received)) return;
   lookups_.on_miss(key, packet, received, name);

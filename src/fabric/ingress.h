@@ -22,12 +22,12 @@ class Ingress {
   void serialize(Archive& archive) { archive(openings_, lookups_, moved_, lost_, joiner_); }
 
   Openings& openings() { return openings_; }
+  AdmissionControl& admission() { return openings_.admission(); }
   Lookups& lookups() { return lookups_; }
   MovedPackets& moved() { return moved_; }
   LostClients& lost() { return lost_; }
   LentRoutes& lent_routes() { return cache_.lent(); }
   const RouteCache& cache() const { return cache_; }
-  bool challenging() const { return openings_.wants_repeats(); }
 
  private:
   Time repeat_resets();

@@ -1,6 +1,6 @@
 #include "fabric/connection/openings.h"
 
-#include "fabric/connection/collector.h"
+#include "fabric/base/invariant.h"
 #include "fabric/connection/moved_packets.h"
 
 namespace ff {
@@ -8,13 +8,6 @@ namespace {
 
 constexpr size_t kMaxOpenings = 262144;
 constexpr Duration kAddressWait = 2ms;
-constexpr size_t kStartsPerTick = 32;
-constexpr size_t kLineRoom = 4096;
-// A UDP client that is turned away has no second try, so it is kept until it may have sent its next packet.
-constexpr size_t kFirstUdpLineRoom = 65536;
-// The window: rounds may run this far ahead of their answers, and this many may always run.
-constexpr Duration kMostQueueing = 100ms;
-constexpr size_t kLeastWindow = 1024;
 
 }  // namespace
 
@@ -22,39 +15,13 @@ Openings::Openings(const IngressParts& parts, Home& home, HandBack hand_back)
     : node_(parts.node),
       seats_(parts.seats),
       cache_(parts.cache),
-      votes_(home.votes()),
       budget_(parts.budget),
       hand_back_(std::move(hand_back)),
-      lines_{Lines{WaitingLine(kLineRoom), WaitingLine(kLineRoom), WaitingLine(kLineRoom)},
-             Lines{WaitingLine(kLineRoom), WaitingLine(kLineRoom), WaitingLine(kLineRoom)},
-             Lines{WaitingLine(kFirstUdpLineRoom), WaitingLine(kLineRoom), WaitingLine(0)}},
-      shares_(parts.node),
-      answers_(parts.node, home.route_fetch()) {}
+      answers_(parts.node, home.route_fetch()),
+      admission_(parts.node, parts.seats, home.votes(), answers_) {}
 
-Openings::Kind Openings::kind_of(const Flow& flow) const {
-  if (!flow.is_tcp()) return kUdp;
-  return familiar_.has(flow.client.address) ? kFamiliarTcp : kOtherTcp;
-}
-
-// A UDP flow's reply can be forged blindly.
-void Openings::note_real_client(const Flow& flow) {
-  if (flow.is_tcp()) familiar_.add(flow.client.address);
-}
-
-WaitingLine& Openings::line_for(const Flow& flow, bool repeated, bool proven) {
-  Lines& lines = lines_[kind_of(flow)];
-  if (proven) return lines.proven;
-  return repeated ? lines.repeated : lines.first;
-}
-
-bool Openings::has_room(const Key& key, bool repeated, bool proven) {
-  const WaitingLine& line = line_for(key.flow, repeated, proven);
-  // In a flood the wait would be mostly in vain, and a client takes its timeout from its handshake's length.
-  const Kind kind = kind_of(key.flow);
-  if (kind != kUdp && !repeated && !line.empty() &&
-      (shares_.out_of_credit(kind == kFamiliarTcp) || (proofs_.challenges() && shares_.syns_look_forged())))
-    return false;
-  return openings_.size() < kMaxOpenings && line.has_room();
+bool Openings::has_room(const Key& key, const Answer& answer) {
+  return openings_.size() < kMaxOpenings && admission_.has_room(key.flow, answer);
 }
 
 void Openings::on_syn(const Key& key, const Packet& syn, Time received) {
@@ -65,33 +32,13 @@ void Openings::on_syn(const Key& key, const Packet& syn, Time received) {
     if (earlier->answer.isn == syn.seq && !spent) return on_copy(*earlier);
     end(*earlier);
   }
-  Answer answer{syn.seq, received, received + kDeadline, first_tries_.has(key, syn.seq, node_.now())};
-  answer.proven = proofs_.has(key.flow);
-  answer.repeated |= answer.proven;
-  const bool familiar = kind_of(key.flow) == kFamiliarTcp;
-  answer.repeated ? answers_.resume(answer) : shares_.note_first_syn(familiar);
-  if (answer.repeated) note_repeated_syn();
-  // A flood's rounds would take every moment that we win back, and keep all the homes behind too.
-  const bool yields =
-      node_.load.lately_behind() && shares_.is_flooded(familiar) && answers_.may_defer(answer);
+  const Answer answer = admission_.on_syn(key, syn.seq, received);
   Backlog backlog;
-  if (!yields && has_room(key, answer.repeated, answer.proven) &&
-      backlog.keep(node_, budget_, syn.bytes, received)) {
+  if (has_room(key, answer) && backlog.keep(node_, budget_, syn.bytes, received)) {
     begin(key, std::move(backlog), answer, true);
   } else {
-    turn_away_syn(key, answer, syn.bytes);
+    admission_.turn_away_syn(key, answer, syn.bytes);
   }
-}
-
-void Openings::note_repeated_syn() {
-  shares_.note_repeated_syn();
-  if (shares_.repeats_look_forged()) proofs_.note_shortage();
-}
-
-bool Openings::take_proof(const Key& key, const Packet& reset) {
-  if (!first_tries_.has(key, AddressProofs::challenged_isn(key, reset.seq), node_.now())) return false;
-  proofs_.on_answer(key.flow);
-  return true;
 }
 
 // Once the first copy has gone, the server may have turned it away, and this is the client's answer.
@@ -102,24 +49,11 @@ void Openings::on_copy(Opening& opening) {
   opening.copy_waiting = opening.offered_to != NodeId::kNone;
 }
 
-void Openings::turn_away_syn(const Key& key, const Answer& answer, Bytes syn) {
-  const bool may_help = shares_.syns_look_forged() || real_deferrals_.take(node_.now());
-  if (!may_help || !answers_.may_defer(answer) || !defer(key, answer))
-    return node_.notifier.refuse(key.flow, answer.isn, msg::Refusal::kBusy);
-  proofs_.on_deferred(key.flow, syn, answer.received);
-}
-
 Time Openings::challenge_some() {
   // A server that has had another copy must not find the NAT's mapping closed.
-  return proofs_.tick([this](const Key& key) { return cache_.find(key) != nullptr || has(key.flow); },
-                      std::bind_front(&Openings::on_syn, this));
-}
-
-bool Openings::defer(const Key& key, const Answer& answer) {
-  if (!first_tries_.add(key, answer.isn, node_.now())) return false;
-  node_.counters.add(Counter::kDeferredSyns);
-  answers_.defer(key, answer);
-  return true;
+  return admission_.proofs().tick(
+      [this](const Key& key) { return cache_.find(key) != nullptr || has(key.flow); },
+      std::bind_front(&Openings::on_syn, this));
 }
 
 bool Openings::is_better_repeated(const Opening& opening) const {
@@ -128,7 +62,7 @@ bool Openings::is_better_repeated(const Opening& opening) const {
 
 bool Openings::leave_for_repeat(Opening& opening) {
   answers_.release(opening.key, opening.answer);
-  if (!defer(opening.key, opening.answer)) return false;
+  if (!admission_.defer(opening.key, opening.answer)) return false;
   // The repeat may come to any site, and must not be left again. The round's votes may be what is held up.
   seats_.send(opening.key.shard, msg::Owed{opening.key.flow, opening.answer.isn, 0, false}, {},
               /*overdue=*/true);
@@ -147,9 +81,9 @@ void Openings::open_udp(const Key& key, Backlog backlog, bool looked_up, Time si
   Failure failure{msg::Refusal::kTimeout, NodeId::kNone, looked_up, node_.now(), since};
   if (backlog.empty()) return hand_back_(key, {}, failure);
   const Time received = backlog.front().received;
-  const bool repeated = backlog.packets().size() > 1 || first_tries_.has(key, 0, node_.now());
-  if (has_room(key, repeated)) {
-    begin(key, std::move(backlog), {0, received, received + kDeadline, repeated}, looked_up).since = since;
+  const bool repeated = backlog.packets().size() > 1 || admission_.was_turned_away(key);
+  if (const Answer answer{0, received, received + kDeadline, repeated}; has_room(key, answer)) {
+    begin(key, std::move(backlog), answer, looked_up).since = since;
   } else {
     failure.why = msg::Refusal::kBusy;
     turn_away_udp(key, std::move(backlog), failure);
@@ -157,7 +91,7 @@ void Openings::open_udp(const Key& key, Backlog backlog, bool looked_up, Time si
 }
 
 void Openings::turn_away_udp(const Key& key, Backlog backlog, const Failure& failure) {
-  first_tries_.add(key, 0, node_.now());
+  admission_.turn_away_udp(key);
   hand_back_(key, std::move(backlog), failure);
 }
 
@@ -184,44 +118,22 @@ Openings::Opening& Openings::begin(const Key& key, Backlog backlog, const Answer
   opening.answer = answer;
   opening.backlog = std::move(backlog);
   opening.persist = persist;
-  WaitingLine& line = line_for(key.flow, answer.repeated, answer.proven);
-  if (line.empty() && start(opening)) return opening;
+  if (!admission_.has_line(key.flow, answer) && start(opening)) return opening;
   opening.waiting = true;
-  line.join(opening.id);
+  admission_.join_line(key.flow, answer, opening.id);
   openings_.schedule(opening, std::min(node_.now() + WaitingLine::kLongestWait, opening.deadline()));
   return opening;
 }
 
 void Openings::note_repeat(Opening& opening) {
-  WaitingLine& line = line_for(opening.key.flow, true);
-  if (opening.key.flow.is_tcp()) note_repeated_syn();
-  if (opening.answer.repeated || (opening.waiting && !line.has_room())) return;
-  opening.answer.repeated = true;
-  if (opening.waiting) line.join(opening.id);
-}
-
-// New connections get the time that open ones leave, here and at the homes.
-bool Openings::has_time() const {
-  const Duration ahead = node_.now() - answered_up_to_ - patience_for(node_.peers.roll_round_trip());
-  return !node_.load.behind() && (running_ < kLeastWindow || ahead < kMostQueueing);
-}
-
-// Those that are no part of a SYN flood have no further try to wait for, and cost little beside it.
-bool Openings::may_pass_flood(const Opening& opening) {
-  return (opening.answer.repeated || !opening.key.flow.is_tcp()) && shares_.is_flooded(/*familiar=*/false) &&
-         beside_flood_.open(node_.now());
+  admission_.on_repeat(opening.key.flow, opening.answer,
+                       opening.waiting ? std::optional(opening.id) : std::nullopt);
 }
 
 bool Openings::start(Opening& opening) {
   const Key& key = opening.key;
-  const bool goes_first = !has_time();
-  if (goes_first && !may_pass_flood(opening)) return false;
-  opening.share = shares_.take(key.flow.protocol, {.repeated = opening.answer.repeated,
-                                                   .last_chance = !answers_.may_defer(opening.answer),
-                                                   .familiar = kind_of(key.flow) == kFamiliarTcp,
-                                                   .proven = opening.answer.proven});
+  opening.share = admission_.take_turn(key.flow, opening.answer);
   if (opening.share == Share::kNone) return false;
-  if (goes_first) beside_flood_.spend(node_.now(), 1);
   opening.waiting = false;
   opening.started = node_.now();
   // An older packet may have been passed to us.
@@ -232,30 +144,17 @@ bool Openings::start(Opening& opening) {
   // A datagram waits if the others only have yet to say that they hear us, as after any pause.
   if (key.flow.is_tcp() ? node_.last_resort() : node_.peers.isolated() || node_.is_held_up())
     pass_to_another_site(opening);
-  if (running_++ == 0) answered_up_to_ = node_.now();
-  line_for(key.flow, opening.answer.repeated, opening.answer.proven).count_served();
   const bool home_lives = seats_.alive(key.shard, node_.self.site);
   ask_for_round(opening, home_lives ? seats_.holder(key.shard, node_.self.site) : node_.self.id);
   return true;
 }
 
-bool Openings::start_next(WaitingLine& line) {
-  for (; !line.empty(); line.pop()) {
-    Opening* opening = openings_.find(line.front());
-    if (opening != nullptr && opening->waiting && node_.now() < opening->deadline()) return start(*opening);
-  }
-  return false;
-}
-
 Time Openings::start_some() {
-  for (size_t started = 0; started < kStartsPerTick;) {
-    const size_t before = started;
-    for (Lines& lines : lines_)
-      started += start_next(lines.proven) || start_next(lines.repeated) || start_next(lines.first) ? 1 : 0;
-    if (started > before) continue;
-    return std::ranges::all_of(lines_, &Lines::empty) ? Time::max() : node_.now() + 1ms;
-  }
-  return node_.now();
+  const auto waits = [this](uint64_t id) {
+    const Opening* opening = openings_.find(id);
+    return opening != nullptr && opening->waiting && node_.now() < opening->deadline();
+  };
+  return admission_.serve_lines(waits, [this](uint64_t id) { return start(*openings_.find(id)); });
 }
 
 void Openings::ask_for_round(Opening& opening, NodeId runner) {
@@ -297,7 +196,7 @@ void Openings::on_chosen(Peer& from, const msg::Chosen& chosen) {
   Opening* opening = openings_.find(chosen.id);
   if (opening == nullptr || opening->chosen) return;
   opening->chosen = chosen;
-  answered_up_to_ = std::max(answered_up_to_, opening->started);
+  admission_.on_round_won(opening->started);
   node_.load.note_answer(node_.now() - opening->started - seats_.panel_round_trip(opening->key.shard));
   node_.ask_about(chosen.host, from);
   const Peer* host = node_.peers.find(chosen.host);
@@ -311,6 +210,7 @@ void Openings::on_chosen(Peer& from, const msg::Chosen& chosen) {
 }
 
 void Openings::admit(Opening& opening) {
+  invariant(opening.chosen && node_.now() < opening.deadline(), "an Admit has a quorum, and leaves in time");
   const msg::Chosen& chosen = *opening.chosen;
   Peer* host = node_.peers.find(chosen.host);
   if (host == nullptr) return openings_.schedule(opening, node_.now() + kAddressWait);
@@ -397,8 +297,7 @@ void Openings::retry(Opening& opening) {
 
 void Openings::end(Opening& opening) {
   answers_.release(opening.key, opening.answer);
-  if (!opening.waiting) --running_;
-  shares_.give_back(opening.key.flow.protocol, opening.share, false);
+  if (!opening.waiting) admission_.on_ended(opening.key.flow, opening.share);
   openings_.erase(opening);
 }
 
@@ -452,7 +351,7 @@ void Openings::on_no_place(const msg::NoPlace& no_place) {
   if (opening == nullptr) return;
   opening->no_place = true;
   if (!opening->key.flow.is_tcp()) return;
-  if (no_place.needs_proof && opening->answer.repeated) proofs_.note_shortage();
+  if (no_place.needs_proof && opening->answer.repeated) admission_.proofs().note_shortage();
   if (no_place.needs_proof || answers_.may_defer(opening->answer)) return fail(*opening, msg::Refusal::kBusy);
   borrow_or_wait(*opening, no_place.has_spare);
 }
@@ -460,7 +359,7 @@ void Openings::on_no_place(const msg::NoPlace& no_place) {
 // A SYN that cannot be deferred may be a repeat, for all we know. A burst of real ones looks like a flood
 // until it is over, so it waits as long as it would have in a line.
 void Openings::borrow_or_wait(Opening& opening, bool has_spare) {
-  opening.may_borrow = opening.no_place = !has_spare && !shares_.syns_look_real();
+  opening.may_borrow = opening.no_place = !has_spare && !admission_.syns_look_real();
   if (opening.may_borrow) {
     const Time until = std::min(opening.answer.received + WaitingLine::kLongestWait, opening.answer.due);
     if (node_.now() >= until) return fail(opening, msg::Refusal::kBusy);
@@ -472,15 +371,15 @@ void Openings::borrow_or_wait(Opening& opening, bool has_spare) {
 }
 
 void Openings::on_confirmed(const Key& key) {
-  note_real_client(key.flow);
-  if (CachedRoute* cached = cache_.find(key))
-    shares_.give_back(key.flow.protocol, std::exchange(cached->share, Share::kNone), true);
+  CachedRoute* cached = cache_.find(key);
+  admission_.on_confirmed(key.flow,
+                          cached != nullptr ? std::exchange(cached->share, Share::kNone) : Share::kNone);
 }
 
 void Openings::fail(Opening& opening, msg::Refusal why) {
   const bool got_no_turn = opening.waiting || opening.no_place;
   // A round that began late, or among others that must wait, has run out of time for the same reason.
-  const bool crowded = node_.load.lately_behind() || !line_for(opening.key.flow, false).empty() ||
+  const bool crowded = node_.load.lately_behind() || admission_.has_line(opening.key.flow, {}) ||
                        opening.started - opening.answer.received > kBeat;
   if (got_no_turn || (why == msg::Refusal::kTimeout && opening.key.flow.is_tcp() && crowded))
     why = msg::Refusal::kBusy;
@@ -491,7 +390,7 @@ void Openings::fail(Opening& opening, msg::Refusal why) {
   Backlog backlog = std::move(opening.backlog);
   end(opening);
   if (got_no_turn)
-    return key.flow.is_tcp() ? turn_away_syn(key, answer, backlog.front().bytes)
+    return key.flow.is_tcp() ? admission_.turn_away_syn(key, answer, backlog.front().bytes)
                              : turn_away_udp(key, std::move(backlog), failure);
   if (key.flow.is_tcp()) return node_.notifier.refuse(key.flow, answer.isn, why);
   if (failure.admitted_to != NodeId::kNone) backlog.pop_front();  // A tunnelled packet is never steered anew.
@@ -499,25 +398,16 @@ void Openings::fail(Opening& opening, msg::Refusal why) {
 }
 
 Time Openings::tick() {
-  shares_.tick(seats_, votes_);
+  admission_.tick();
   answers_.tick();
-  first_tries_.tick(node_.now());
   left_.tick(node_.now());
-  familiar_.tick(node_.now());
-  for (Lines& lines : lines_) {
-    lines.first.tick(node_.now());
-    lines.repeated.tick(node_.now());
-    lines.proven.tick(node_.now());
-  }
   const Time starts_due =
       std::min({challenge_some(), start_some(), check_last_tries(), second_copies_.tick()});
   return std::min(starts_due, openings_.run(node_.now(), [this](Opening& opening) { on_timer(opening); }));
 }
 
-// The shares begin afresh, as does the cache that knows who has a place in them.
 void Openings::serialize(Archive& archive) {
-  for (Lines& lines : lines_) lines.serialize(archive);
-  archive(answers_, running_, familiar_, second_copies_, proofs_);
+  archive(admission_, answers_, second_copies_);
   openings_.serialize(archive, [&](Opening& opening) {
     opening.backlog.serialize(archive, budget_);
     archive(opening.waiting, opening.answer, opening.persist, opening.last_round, opening.copy_waiting,

@@ -1,20 +1,11 @@
-// A new connection at its ingress: a round, then the first packet as an Admit, until the host has admitted
-// it.
-//
-// It starts when the forwarder has time for it and the tables have a place. If not, as in a flood or an
-// overload, familiar networks have their own turns, and repeats go first. A first SYN that gets no turn is
-// deferred: it draws no answer, unless the flood repeats its SYNs too (address_proofs.h).
-// That would only double a lasting overload of real clients, who are refused like all the others.
+// A new connection's first packet may go to a host only once a quorum of homes has recorded that host. So its
+// ingress keeps the packet, asks for a round, and then sends the packet as an Admit until the host has
+// admitted it. Whether the round may start at all is for admission/admission_control.h to say.
 #pragma once
 
 #include <functional>
 
-#include "fabric/admission/address_proofs.h"
-#include "fabric/admission/answer_timer.h"
-#include "fabric/admission/familiar_networks.h"
-#include "fabric/admission/first_tries.h"
-#include "fabric/admission/waiting_line.h"
-#include "fabric/connection/collector.h"
+#include "fabric/admission/admission_control.h"
 #include "fabric/connection/home.h"
 #include "fabric/connection/parts.h"
 #include "fabric/tcp/second_copies.h"
@@ -37,7 +28,7 @@ class Openings {
 
   Openings(const IngressParts& parts, Home& home, HandBack hand_back);
 
-  void prefetch(const Key& key) { first_tries_.prefetch(key, node_.now()); }
+  void prefetch(const Key& key) { admission_.prefetch(key); }
   void prefetch(uint64_t id) const { openings_.prefetch(id); }
   void on_syn(const Key& key, const Packet& syn, Time received);
   void open_udp(const Key& key, Backlog backlog, bool looked_up, Time since);
@@ -46,10 +37,6 @@ class Openings {
   bool keep(const Key& key, Bytes packet, Time received, DatagramName name);
   // Keeps a TCP packet that follows a SYN whose host is about to answer.
   bool keep_after_syn(const Key& key, const Packet& packet, Time received);
-
-  // Whether this RST answers a challenge.
-  bool take_proof(const Key& key, const Packet& reset);
-  AddressProofs& proofs() { return proofs_; }
 
   // As a home: some ingress has left this SYN for its client to repeat.
   void on_left(const msg::Owed& left) { left_.add(node_.hasher.key(left.flow), left.isn, node_.now()); }
@@ -63,11 +50,9 @@ class Openings {
   void on_admitted(uint64_t id, Route route);
   void on_no_place(const msg::NoPlace& no_place);
   void on_confirmed(const Key& key);
-  // Its client has shown that it hears its server.
-  void note_real_client(const Flow& flow);
 
   SecondCopies& second_copies() { return second_copies_; }
-  bool wants_repeats() const { return first_tries_.in_use(node_.now()); }
+  AdmissionControl& admission() { return admission_; }
   Time tick();
   void serialize(Archive& archive);
 
@@ -95,33 +80,14 @@ class Openings {
     Time deadline() const { return answer.received + kDeadline; }  // Rule 2.
   };
 
-  // Each kind of client has its own, and they are served in turn.
-  enum Kind : uint8_t { kFamiliarTcp, kOtherTcp, kUdp, kKinds };
-  struct Lines {
-    WaitingLine first;
-    WaitingLine repeated;
-    WaitingLine proven;
-
-    bool empty() const { return first.empty() && repeated.empty() && proven.empty(); }
-    void serialize(Archive& archive) { archive(first, repeated, proven); }
-  };
-
-  void note_repeated_syn();
   void on_copy(Opening& opening);
-  Kind kind_of(const Flow& flow) const;
-  WaitingLine& line_for(const Flow& flow, bool repeated, bool proven = false);
-  bool has_room(const Key& key, bool repeated, bool proven = false);
-  bool defer(const Key& key, const Answer& answer);
   bool is_better_repeated(const Opening& opening) const;
   bool leave_for_repeat(Opening& opening);
-  void turn_away_syn(const Key& key, const Answer& answer, Bytes syn);
+  bool has_room(const Key& key, const Answer& answer);
   void turn_away_udp(const Key& key, Backlog backlog, const Failure& failure);
   Opening& begin(const Key& key, Backlog backlog, const Answer& answer, bool persist);
   void note_repeat(Opening& opening);
-  bool has_time() const;
-  bool may_pass_flood(const Opening& opening);
   bool start(Opening& opening);
-  bool start_next(WaitingLine& line);
   Time start_some();
   Time check_last_tries();
   Time challenge_some();
@@ -141,12 +107,9 @@ class Openings {
   Node& node_;
   Seats& seats_;
   RouteCache& cache_;
-  const Votes& votes_;
   BacklogBudget& budget_;
   HandBack hand_back_;
   Pending<Opening, true> openings_;
-  size_t running_ = 0;     // Those that do not wait.
-  Time answered_up_to_{};  // When the newest round that has won was started.
   // Second SYNs that a host has taken. Should it fail before its server answers, the third would be late.
   struct LastTry {
     Key key;
@@ -154,15 +117,9 @@ class Openings {
     Time due{};
   };
   std::deque<LastTry> last_tries_;
-  FamiliarNetworks familiar_;
-  std::array<Lines, kKinds> lines_;
-  UnconfirmedShares shares_;
-  FirstTries first_tries_;
   FirstTries left_;
-  AddressProofs proofs_{node_, seats_};
-  TokenBucket real_deferrals_{1'000, 4'000};  // As many as a line takes when they come back.
-  TokenBucket beside_flood_{1'000, 200};
   AnswerTimer answers_;
+  AdmissionControl admission_;
   SecondCopies second_copies_{node_, budget_};
 };
 

@@ -1,0 +1,173 @@
+#include "fabric/admission/admission_control.h"
+
+#include "fabric/base/invariant.h"
+
+namespace ff {
+namespace {
+
+constexpr size_t kStartsPerTick = 32;
+constexpr size_t kLineRoom = 4096;
+// A UDP client that is turned away has no second try, so it is kept until it may have sent its next packet.
+constexpr size_t kFirstUdpLineRoom = 65536;
+// The window: rounds may run this far ahead of their answers, and this many may always run.
+constexpr Duration kMostQueueing = 100ms;
+constexpr size_t kLeastWindow = 1024;
+
+}  // namespace
+
+AdmissionControl::AdmissionControl(Node& node, Seats& seats, const Votes& votes, AnswerTimer& answers)
+    : node_(node),
+      seats_(seats),
+      votes_(votes),
+      answers_(answers),
+      lines_{Lines{WaitingLine(kLineRoom), WaitingLine(kLineRoom), WaitingLine(kLineRoom)},
+             Lines{WaitingLine(kLineRoom), WaitingLine(kLineRoom), WaitingLine(kLineRoom)},
+             Lines{WaitingLine(kFirstUdpLineRoom), WaitingLine(kLineRoom), WaitingLine(0)}},
+      proofs_(node, seats) {}
+
+AdmissionControl::Kind AdmissionControl::kind_of(const Flow& flow) const {
+  if (!flow.is_tcp()) return kUdp;
+  return familiar_.has(flow.client.address) ? kFamiliarTcp : kOtherTcp;
+}
+
+WaitingLine& AdmissionControl::line_for(const Flow& flow, const Answer& answer) {
+  Lines& lines = lines_[kind_of(flow)];
+  if (answer.proven) return lines.proven;
+  return answer.repeated ? lines.repeated : lines.first;
+}
+
+Answer AdmissionControl::on_syn(const Key& key, uint32_t isn, Time received) {
+  Answer answer{isn, received, received + kDeadline, first_tries_.has(key, isn, node_.now())};
+  answer.proven = proofs_.has(key.flow);
+  answer.repeated |= answer.proven;
+  if (answer.repeated) {
+    answers_.resume(answer);
+    note_repeated_syn();
+  } else {
+    shares_.note_first_syn(kind_of(key.flow) == kFamiliarTcp);
+  }
+  return answer;
+}
+
+void AdmissionControl::note_repeated_syn() {
+  shares_.note_repeated_syn();
+  if (shares_.repeats_look_forged()) proofs_.note_shortage();
+}
+
+bool AdmissionControl::has_room(const Flow& flow, const Answer& answer) {
+  const WaitingLine& line = line_for(flow, answer);
+  if (!flow.is_tcp()) return line.has_room();
+  const bool familiar = kind_of(flow) == kFamiliarTcp;
+  // A flood's rounds would take every moment that we win back, and keep all the homes behind too.
+  if (node_.load.lately_behind() && shares_.is_flooded(familiar) && answers_.may_defer(answer)) return false;
+  // In a flood the wait would be mostly in vain, and a client takes its timeout from its handshake's length.
+  if (!answer.repeated && !line.empty() &&
+      (shares_.out_of_credit(familiar) || (proofs_.challenges() && shares_.syns_look_forged())))
+    return false;
+  return line.has_room();
+}
+
+void AdmissionControl::on_repeat(const Flow& flow, Answer& answer, std::optional<uint64_t> waits_as) {
+  WaitingLine& line = lines_[kind_of(flow)].repeated;
+  if (flow.is_tcp()) note_repeated_syn();
+  if (answer.repeated || (waits_as && !line.has_room())) return;
+  answer.repeated = true;
+  if (waits_as) line.join(*waits_as);
+}
+
+// New connections get the time that open ones leave, here and at the homes.
+bool AdmissionControl::has_time() const {
+  const Duration ahead = node_.now() - answered_up_to_ - patience_for(node_.peers.roll_round_trip());
+  return !node_.load.behind() && (running_ < kLeastWindow || ahead < kMostQueueing);
+}
+
+// Those that are no part of a SYN flood have no further try to wait for, and cost little beside it.
+bool AdmissionControl::may_pass_flood(const Flow& flow, const Answer& answer) {
+  return (answer.repeated || !flow.is_tcp()) && shares_.is_flooded(/*familiar=*/false) &&
+         beside_flood_.open(node_.now());
+}
+
+Share AdmissionControl::take_turn(const Flow& flow, const Answer& answer) {
+  const bool goes_first = !has_time();
+  if (goes_first && !may_pass_flood(flow, answer)) return Share::kNone;
+  const Share share = shares_.take(flow.protocol, {.repeated = answer.repeated,
+                                                   .last_chance = !answers_.may_defer(answer),
+                                                   .familiar = kind_of(flow) == kFamiliarTcp,
+                                                   .proven = answer.proven});
+  if (share == Share::kNone) return share;
+  if (goes_first) beside_flood_.spend(node_.now(), 1);
+  if (running_++ == 0) answered_up_to_ = node_.now();
+  line_for(flow, answer).count_served();
+  return share;
+}
+
+Time AdmissionControl::serve_lines(absl::FunctionRef<bool(uint64_t)> waits,
+                                   absl::FunctionRef<bool(uint64_t)> start) {
+  const auto start_next = [&](WaitingLine& line) {
+    while (!line.empty() && !waits(line.front())) line.pop();
+    return !line.empty() && start(line.front());
+  };
+  for (size_t started = 0; started < kStartsPerTick;) {
+    const size_t before = started;
+    for (Lines& lines : lines_)
+      started += start_next(lines.proven) || start_next(lines.repeated) || start_next(lines.first) ? 1 : 0;
+    if (started > before) continue;
+    return std::ranges::all_of(lines_, &Lines::empty) ? Time::max() : node_.now() + 1ms;
+  }
+  return node_.now();
+}
+
+void AdmissionControl::turn_away_syn(const Key& key, const Answer& answer, Bytes syn) {
+  const bool may_help = shares_.syns_look_forged() || real_deferrals_.take(node_.now());
+  if (!may_help || !answers_.may_defer(answer) || !defer(key, answer))
+    return node_.notifier.refuse(key.flow, answer.isn, msg::Refusal::kBusy);
+  proofs_.on_deferred(key.flow, syn, answer.received);
+}
+
+bool AdmissionControl::defer(const Key& key, const Answer& answer) {
+  if (!first_tries_.add(key, answer.isn, node_.now())) return false;
+  node_.counters.add(Counter::kDeferredSyns);
+  answers_.defer(key, answer);
+  return true;
+}
+
+void AdmissionControl::on_ended(const Flow& flow, Share unused) {
+  invariant(running_ > 0, "only an opening that has had its turn ends here");
+  --running_;
+  shares_.give_back(flow.protocol, unused, false);
+}
+
+void AdmissionControl::on_confirmed(const Flow& flow, Share share) {
+  note_real_client(flow);
+  shares_.give_back(flow.protocol, share, true);
+}
+
+// A UDP flow's reply can be forged blindly.
+void AdmissionControl::note_real_client(const Flow& flow) {
+  if (flow.is_tcp()) familiar_.add(flow.client.address);
+}
+
+bool AdmissionControl::take_proof(const Key& key, const Packet& reset) {
+  if (!first_tries_.has(key, AddressProofs::challenged_isn(key, reset.seq), node_.now())) return false;
+  proofs_.on_answer(key.flow);
+  return true;
+}
+
+void AdmissionControl::tick() {
+  shares_.tick(seats_, votes_);
+  first_tries_.tick(node_.now());
+  familiar_.tick(node_.now());
+  for (Lines& lines : lines_) {
+    lines.first.tick(node_.now());
+    lines.repeated.tick(node_.now());
+    lines.proven.tick(node_.now());
+  }
+}
+
+// The shares begin afresh, as does the cache that knows who has a place in them.
+void AdmissionControl::serialize(Archive& archive) {
+  for (Lines& lines : lines_) lines.serialize(archive);
+  archive(running_, familiar_, proofs_);
+}
+
+}  // namespace ff
