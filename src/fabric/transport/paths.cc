@@ -9,7 +9,7 @@ constexpr size_t kTriesInASite = 2;
 }  // namespace
 
 Peer* Paths::bypass(const Peer& to) const {
-  const NodeId relay = peers_.site(to.info.site).relay;
+  const NodeId relay = peers_.relay_to(to.info.site);
   return relay == NodeId::kNone ? nullptr : peers_.find(relay);
 }
 
