@@ -72,10 +72,12 @@ def test_a_host_that_fences_itself_with_no_players_is_not_waited_out(files: Fabr
     mapped = Path(f"/proc/{files.processes['west-agent'].pid}/maps").read_text().split()
     witness = next(Path(word) for word in mapped if "flowfabric-witness-" in word)
     files.kill("west-agent")
+    # Any node that starts on this machine removes a witness whose fence is an hour old.
+    just_now_us = time.clock_gettime_ns(time.CLOCK_BOOTTIME) // 1000
     for path, offset in (files.folder / "west-state/table", 40), (witness, 0):
         with path.open("r+b") as file:
             file.seek(offset)  # The time of its fence.
-            file.write(struct.pack("=q", 1))
+            file.write(struct.pack("=q", just_now_us))
     files.start("west-agent")
     eventually(lambda: files.status("west-agent")["self"]["id"] != first)
     assert files.stored("retired/") == {}
