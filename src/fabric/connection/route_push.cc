@@ -36,7 +36,7 @@ void RoutePush::push(NodeId successor, NodeId predecessor, const Seating& seatin
   for (size_t shard = 0; forwarder != nullptr && shard < seating.seats.size(); ++shard) {
     const NodeId holder = seating.seats[shard].holder;
     if (holder == predecessor || holder == successor)
-      gate_.on_copy(*forwarder, route_fetch_of(static_cast<ShardId>(shard)));
+      listing_.on_copy(*forwarder, route_fetch_of(static_cast<ShardId>(shard)));
   }
 }
 

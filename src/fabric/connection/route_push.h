@@ -4,13 +4,13 @@
 
 #include <map>
 
-#include "fabric/connection/gate.h"
+#include "fabric/connection/gate_listing.h"
 
 namespace ff {
 
 class RoutePush {
  public:
-  RoutePush(Node& node, Gate& gate) : node_(node), gate_(gate) {}
+  RoutePush(Node& node, GateListing& listing) : node_(node), listing_(listing) {}
 
   void on_membership(const Membership& membership);
 
@@ -26,7 +26,7 @@ class RoutePush {
   void push(NodeId successor, NodeId predecessor, const Seating& seating);
 
   Node& node_;
-  Gate& gate_;
+  GateListing& listing_;
   std::map<NodeId, Restart> restarts_;  // By successor.
 };
 

@@ -28,6 +28,10 @@ class LentHolds {
   void refresh(Hold& hold) const {
     if (hold.lent) fetch(hold, false);
   }
+  Hold* refreshed(Hold* hold) const {
+    if (hold != nullptr) refresh(*hold);
+    return hold;
+  }
   // Before a hold is changed other than by a client's packet.
   void take_back(Hold& hold) const {
     if (hold.lent) fetch(hold, true);
@@ -55,6 +59,30 @@ class LentHolds {
   std::vector<HeardPorts> own_heard_;
   std::function<bool(HoldId)> is_wanted_ = [](HoldId /*id*/) { return false; };
   Time count_at_{};
+};
+
+// The scope in which a hold may change. The hold begins it with what the kernel has seen, and at its end the
+// kernel's copy follows the hold, or goes.
+class HoldGuard {
+ public:
+  enum Access : uint8_t { kShared, kAlone };  // Whether the kernel may pass packets meanwhile.
+
+  HoldGuard(const LentHolds& lent, Hold& hold, Access access = kShared) : lent_(lent), hold_(hold) {
+    access == kShared ? lent.refresh(hold) : lent.take_back(hold);
+  }
+  HoldGuard(const HoldGuard&) = delete;
+  HoldGuard& operator=(const HoldGuard&) = delete;
+  ~HoldGuard() {
+    if (is_offered_ || hold_.lent) lent_.settle(hold_);
+  }
+
+  // A packet has passed, so no answer is awaited, and the kernel may have the hold even if it has not now.
+  void offer() { is_offered_ = true; }
+
+ private:
+  const LentHolds& lent_;
+  Hold& hold_;
+  bool is_offered_ = false;
 };
 
 }  // namespace ff

@@ -42,10 +42,10 @@ void LostRoutes::look_at(Hold& hold) {
 void LostRoutes::end(Hold& hold) {
   Peer* teller = node_.peers.find(hold.via);
   if (teller == nullptr || !node_.peers.alive(*teller))
-    teller = gate_.spreader(node_.hasher.key(hold.flow).shard);
+    teller = view_.spreader(node_.hasher.key(hold.flow).shard);
   if (teller == nullptr) return;
   node_.transport.send(*teller, msg::NoWayBack{hold.flow, hold.server_next});
-  if (hold.flow.is_tcp()) gate_.abort(hold);
+  if (hold.flow.is_tcp()) expiry_.abort(hold);
 }
 
 }  // namespace ff

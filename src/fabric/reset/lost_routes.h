@@ -4,15 +4,16 @@
 
 #include <absl/container/flat_hash_map.h>
 
-#include "fabric/connection/gate.h"
+#include "fabric/connection/gate_expiry.h"
 #include "fabric/tcp/reply_test.h"
 
 namespace ff {
 
 class LostRoutes {
  public:
-  LostRoutes(Node& node, AgentPorts& ports, HoldTable& table, Gate& gate, const ReplyTest& replies)
-      : node_(node), ports_(ports), table_(table), gate_(gate), replies_(replies) {}
+  LostRoutes(Node& node, AgentPorts& ports, HoldTable& table, const HostView& view, GateExpiry& expiry,
+             const ReplyTest& replies)
+      : node_(node), ports_(ports), table_(table), view_(view), expiry_(expiry), replies_(replies) {}
 
   // If not, the round gets no answer, and its ingress refuses the player.
   bool can_answer(const msg::Admit& admit) {
@@ -31,7 +32,8 @@ class LostRoutes {
   Node& node_;
   AgentPorts& ports_;
   HoldTable& table_;
-  Gate& gate_;
+  const HostView& view_;
+  GateExpiry& expiry_;
   const ReplyTest& replies_;
   Time due_{};
   size_t next_ = 0;

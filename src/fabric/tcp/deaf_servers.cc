@@ -25,43 +25,43 @@ void DeafServers::suspect(const Hold& hold) {
   }
 }
 
-void DeafServers::on_dropped(Hold& hold, const Actions& actions) {
+void DeafServers::on_dropped(Hold& hold, Abort abort) {
   if (const auto found = waits_.find(hold.id); found != waits_.end()) found->second.has_resent = true;
-  actions.refresh(hold);
+  lent_.refresh(hold);
   if (hold.open() && !hold.connecting() && hold.is_unused() && hold.client_next != hold.client_acked)
-    reset(hold, actions);
+    reset(hold, abort);
 }
 
-void DeafServers::reset(Hold& hold, const Actions& actions) {
+void DeafServers::reset(Hold& hold, Abort abort) {
   node_.notifier.reset_unheard(hold.flow, hold.server_next);
-  actions.abort(hold);
+  abort(hold);
 }
 
-void DeafServers::tick(bool is_in_order, const Actions& actions) {
+void DeafServers::tick(bool is_in_order, Abort abort) {
   if (!is_in_order) forget_all();
   if (waits_.empty() || node_.clocks.awake() < looked_at_ + kBetweenLooks) return;
   looked_at_ = node_.clocks.awake();
-  absl::erase_if(waits_, [&](auto& entry) { return !goes_on(entry.first, entry.second, actions); });
+  absl::erase_if(waits_, [&](auto& entry) { return !goes_on(entry.first, entry.second, abort); });
 }
 
 // A socket answers only so many questions, so their failure counts only beside a resend's.
-bool DeafServers::goes_on(HoldId id, Wait& wait, const Actions& actions) {
+bool DeafServers::goes_on(HoldId id, Wait& wait, Abort abort) {
   const Duration waited = node_.clocks.awake() - wait.since;
   if (waited < kFirstQuestionAfter) return true;
   Hold* hold = table_.find(node_.hasher.key(wait.flow));
   if (hold == nullptr || hold->id != id) return false;
-  actions.refresh(*hold);
+  lent_.refresh(*hold);
   if (!must_answer(*hold) || hold->client_acked != wait.client_acked) return false;
   // A server that hears nothing soon runs out of window. By then its resends are too rare to begin anew with.
   if (std::exchange(wait.server_next, hold->server_next) != hold->server_next)
     wait.still_since = node_.clocks.awake();
   const bool is_still = node_.clocks.awake() - wait.still_since > kOutageAllowed;
   if (is_still && wait.questions >= kFewestQuestions && wait.resend_failed) {
-    reset(*hold, actions);
+    reset(*hold, abort);
     return false;
   }
   ++wait.questions;
-  actions.ask(*hold);
+  ends_.ask_server(*hold);
   wait.resend_failed = wait.has_resent;
   return waited < kLongestWait;
 }

@@ -9,13 +9,15 @@
 #include "fabric/offload/lent_holds.h"
 #include "fabric/tables/hold_table.h"
 #include "fabric/tables/window.h"
+#include "fabric/tcp/tcp_ends.h"
 
 namespace ff {
 
 class DeafServers {
  public:
   // The kernel must not have a hold during its wait, or the server's answer would pass unseen.
-  DeafServers(Node& node, const HoldTable& table, LentHolds& lent) : node_(node), table_(table) {
+  DeafServers(Node& node, const HoldTable& table, LentHolds& lent, const TcpEnds& ends)
+      : node_(node), table_(table), lent_(lent), ends_(ends) {
     lent.withhold_if([this](HoldId id) { return waits_.contains(id); });
   }
 
@@ -28,16 +30,13 @@ class DeafServers {
     if (window::server_resends_acked(hold, packet)) suspect(hold);
   }
 
-  struct Actions {
-    absl::FunctionRef<void(Hold&)> refresh;
-    absl::FunctionRef<void(Hold&)> ask;
-    absl::FunctionRef<void(Hold&)> abort;
-  };
+  // Resets the server, and gives up the hold.
+  using Abort = absl::FunctionRef<void(Hold&)>;
   // The host has dropped the client's resends, or our questions, for a second. That counts as a resend, and
   // settles it for a server that must not be asked.
-  void on_dropped(Hold& hold, const Actions& actions);
+  void on_dropped(Hold& hold, Abort abort);
   // Silence proves nothing unless the host `is_in_order`.
-  void tick(bool is_in_order, const Actions& actions);
+  void tick(bool is_in_order, Abort abort);
   // An answer may have been missed. The next resend raises the suspicion anew.
   void forget_all() { waits_.clear(); }
 
@@ -54,11 +53,13 @@ class DeafServers {
   };
 
   void suspect(const Hold& hold);
-  void reset(Hold& hold, const Actions& actions);
-  bool goes_on(HoldId id, Wait& wait, const Actions& actions);
+  void reset(Hold& hold, Abort abort);
+  bool goes_on(HoldId id, Wait& wait, Abort abort);
 
   Node& node_;
   const HoldTable& table_;
+  const LentHolds& lent_;
+  const TcpEnds& ends_;
   absl::btree_map<HoldId, Wait> waits_;
   Time looked_at_{};
 };

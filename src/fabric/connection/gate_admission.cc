@@ -1,0 +1,148 @@
+#include "fabric/connection/gate_admission.h"
+
+#include "fabric/base/shares.h"
+#include "fabric/cluster/affinity.h"
+#include "hashing/mix.h"
+
+namespace ff {
+namespace {
+
+Duration silence_of(const Node& node, NodeId id) {
+  const Peer* peer = node.peers.find(id);
+  return peer == nullptr || node.peers.alive(*peer) ? Duration{} : node.peers.trouble(*peer) + kSuspectAfter;
+}
+
+}  // namespace
+
+GateAdmission::GateAdmission(const GateParts& parts, const HostView& view, const GateListing& listing,
+                             GateDelivery& delivery)
+    : node_(parts.node),
+      ports_(parts.ports),
+      table_(parts.table),
+      lent_(parts.lent),
+      homes_(parts.homes),
+      tcp_(parts.tcp),
+      view_(view),
+      listing_(listing),
+      delivery_(delivery) {}
+
+void GateAdmission::on_admit(const msg::Admit& admit) {
+  const ComingPackets::Coming& coming = delivery_.coming().take(admit.packet, Direction::kToServer);
+  const Packet& packet = coming.packet;
+  if (!packet.is_syn() && packet.kind != PacketKind::kUdp) return node_.counters.add(Counter::kDropMalformed);
+  if (!table_.header().minimums_read) return node_.counters.add(Counter::kDropGateShut);
+  const Key& key = coming.key;
+  if (listing_.is_too_old(admit, key)) {
+    node_.counters.add(Counter::kDropRejectedAdmit);
+    return node_.transport.send(admit.ingress, msg::Rejected{key.flow, ballot_floor(node_.clocks)});
+  }
+  Hold* hold = table_.find(key);
+  if (hold != nullptr) lent_.take_back(*hold);
+  // The route of a new TCP tuple waits for the server's answer, so that one message has its ISN too.
+  const bool is_new = hold == nullptr;
+  const bool announces = !is_new || !key.flow.is_tcp();
+  if (is_new) {
+    if (may_be_refused(admit, key)) return node_.counters.add(Counter::kDropRejectedAdmit);
+    constexpr double kWithProof = 1 + kProvenShare / kRepeatersShare;
+    if (!has_place(key.flow, key.flow.is_tcp() ? kWithProof : 1))
+      return refuse(key, packet.seq, Counter::kRefusedTableFull);
+    if (!admit.proven && !has_place(key.flow, static_cast<double>(admit.repeated))) {
+      homes_.release_later(key);
+      return node_.transport.send(admit.ingress,
+                                  msg::NoPlace{admit.id, has_place(key.flow, 0.5), !has_place(key.flow, 1)});
+    }
+    hold = begin_hold(key, packet.seq);
+    if (hold == nullptr) return;
+  } else if (!hold->has_seen_syn(packet.seq) && must_leave(*hold)) {
+    return refuse(key, packet.seq, Counter::kRefusedNoBackend);
+  }
+  const bool is_needless = key.flow.is_tcp()
+                               ? is_repeated_syn(admit, *hold, packet)
+                               : !delivery_.delivered().add(key, admit.name, /*is_first_of_hold=*/is_new);
+  note_admitted(*hold, admit, packet);
+  if (!is_needless) delivery_.deliver(*hold, packet);
+  node_.transport.send(admit.ingress, msg::Admitted{admit.id, key.flow, hold->id});
+  // A UDP flow may go only one way, and so never be confirmed.
+  if (!key.flow.is_tcp()) homes_.announce_resident(*hold);
+  if (announces) return homes_.announce(*hold);
+  homes_.announce_unless_answered(*hold);
+}
+
+// That may soon happen if its Admit has lain in the socket through a pause, or its ingress is silent.
+bool GateAdmission::may_be_refused(const msg::Admit& admit, const Key& key) {
+  return node_.clocks.may_have_waited(node_.clocks.awake()) ||
+         silence_of(node_, admit.ingress) >= kBypassedWithin || listing_.is_barred(key.flow);
+}
+
+void GateAdmission::note_admitted(Hold& hold, const msg::Admit& admit, const Packet& packet) {
+  if (hold.flow.is_tcp() && !hold.has_seen_syn(packet.seq)) tcp_.young_clients.on_admitted(hold, admit);
+  hold.on_admit(packet, to_seconds(node_.now()));
+  tcp_.unanswered_syns.on_admitted(hold);
+  if (const Peer* ingress = node_.peers.find(admit.ingress); ingress != nullptr && !hold.open())
+    hold.came_through(ingress->info, packet.seq);
+}
+
+// An ingress asks again if our answer is late. A server that has answered a SYN with a cookie may give its
+// copy a socket with another ISN, which resets the client.
+bool GateAdmission::is_repeated_syn(const msg::Admit& admit, const Hold& hold, const Packet& packet) {
+  const uint64_t name = remix(remix(admit.id) + (uint64_t{static_cast<uint32_t>(admit.ingress)} << 32) +
+                              static_cast<uint32_t>(hold.id));
+  const bool is_copy = std::exchange(admitted_syns_[name], true);
+  return is_copy && hold.has_seen_syn(packet.seq) &&
+         (hold.attempt == Hold::Attempt::kAnswered || (hold.open() && hold.attempt == Hold::Attempt::kNone));
+}
+
+void GateAdmission::refuse(const Key& key, uint32_t isn, Counter why) {
+  node_.notifier.refuse(key.flow, isn, why);
+  homes_.release_later(key);
+}
+
+// The tuple cannot change servers while it is held, so its new connections are refused until the hold has
+// ended.
+bool GateAdmission::must_leave(const Hold& hold) const {
+  const std::optional<ServiceId> service = find_service(node_.settings.services, hold.flow);
+  if (!hold.flow.is_tcp() || !service) return false;
+  const ServicePort port{*service, hold.flow.service.port};
+  return !backends_.keeps_tuple(hold.backend, port, node_.now());
+}
+
+// The ingresses' shares assume that this table is as large as theirs, and gets its even part of the flows.
+bool GateAdmission::has_place(const Flow& flow, double of_repeaters) const {
+  // Ended UDP flows keep their holds, and must leave room for TCP.
+  const size_t max_flows = node_.settings.max_flows;
+  if (!flow.is_tcp() && table_.udp_size() >= max_flows - max_flows / 16) return false;
+  const size_t unconfirmed = table_.unconfirmed(flow);
+  const auto room = static_cast<double>(max_flows - table_.size() + unconfirmed);
+  const double share = kCommonShare + of_repeaters * kRepeatersShare;
+  return static_cast<double>(unconfirmed) < std::max(room * share, kFewestPlaces * (1 + of_repeaters));
+}
+
+Hold* GateAdmission::begin_hold(const Key& key, uint32_t isn) {
+  const std::optional<ServiceId> service = find_service(node_.settings.services, key.flow);
+  std::optional<uint16_t> backend =
+      service ? backends_.pick(*service, key.flow.service.port,
+                               address_key(node_, key.flow).value_or(key).position())
+              : std::nullopt;
+  if (backend && key.flow.is_tcp() &&
+      !backends_.keeps_tuple(*backend, {*service, key.flow.service.port}, node_.now()))
+    backend.reset();
+  Hold* hold = backend && has_storage()
+                   ? table_.add(key, *backend, to_seconds(node_.now() + kLinger + kMargin))
+                   : nullptr;
+  if (hold == nullptr) {
+    // The votes may still have an ended hold's route. Without it, the homes let them lapse.
+    if (Peer* home = backend ? nullptr : view_.spreader(key.shard))
+      node_.transport.send(*home, msg::Routed{key.flow, {node_.self.id, HoldId::kNone}, true});
+    refuse(key, isn, backend ? Counter::kRefusedTableFull : Counter::kRefusedNoBackend);
+    return nullptr;
+  }
+  if (!key.flow.is_tcp()) node_.counters.add(Counter::kOpened);
+  return hold;
+}
+
+std::vector<size_t> GateAdmission::holds_by_backend() const {
+  const std::span<const size_t> sizes = table_.sizes_by_backend().first(backends_.count());
+  return {sizes.begin(), sizes.end()};
+}
+
+}  // namespace ff

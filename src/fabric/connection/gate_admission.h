@@ -1,0 +1,47 @@
+// Rule 4: a quorum's votes may be stale by the time that a first packet arrives, and a host may have no room
+// or no server for it. Admission decides whether a tuple gets a hold here.
+#pragma once
+
+#include "fabric/connection/gate_delivery.h"
+#include "fabric/connection/gate_listing.h"
+#include "fabric/placement/backends.h"
+#include "table/recent_names.h"
+
+namespace ff {
+
+class GateAdmission {
+ public:
+  GateAdmission(const GateParts& parts, const HostView& view, const GateListing& listing,
+                GateDelivery& delivery);
+
+  void on_admit(const msg::Admit& admit);
+
+  bool has_storage() const { return ports_.reserve_table(table_.next_growth()); }
+  Backends& backends() { return backends_; }
+  std::vector<size_t> holds_by_backend() const;
+
+ private:
+  bool may_be_refused(const msg::Admit& admit, const Key& key);
+  bool must_leave(const Hold& hold) const;
+  // With this part of the repeaters' share, from 0 to 1.
+  bool has_place(const Flow& flow, double of_repeaters) const;
+  // Null if the client has been refused.
+  Hold* begin_hold(const Key& key, uint32_t isn);
+  void note_admitted(Hold& hold, const msg::Admit& admit, const Packet& packet);
+  bool is_repeated_syn(const msg::Admit& admit, const Hold& hold, const Packet& packet);
+  void refuse(const Key& key, uint32_t isn, Counter why);
+
+  Node& node_;
+  AgentPorts& ports_;
+  HoldTable& table_;
+  LentHolds& lent_;
+  HomeNotices& homes_;
+  TcpRepair& tcp_;
+  const HostView& view_;
+  const GateListing& listing_;
+  GateDelivery& delivery_;
+  Backends backends_;
+  RecentNames<bool> admitted_syns_;  // Hashes of recent Admits.
+};
+
+}  // namespace ff

@@ -1,0 +1,178 @@
+#include "fabric/connection/gate_delivery.h"
+
+#include "fabric/base/numbers.h"
+#include "packet/fragment.h"
+#include "packet/offload.h"
+
+namespace ff {
+namespace {
+
+// A connecting client answers a probe or a challenge with a RST, which may come after its handshake has
+// ended.
+bool may_have_closed(const Hold& hold, const Packet& packet, Seconds now) {
+  if (!hold.is_near_reset(packet)) return false;
+  return !hold.is_unused() || !hold.is_being_heard(now) || static_cast<int32_t>(packet.seq - hold.isn) > 0;
+}
+
+}  // namespace
+
+GateDelivery::GateDelivery(const GateParts& parts, GateExpiry& expiry)
+    : node_(parts.node),
+      ports_(parts.ports),
+      table_(parts.table),
+      lent_(parts.lent),
+      homes_(parts.homes),
+      tcp_(parts.tcp),
+      ended_flows_(parts.ended_flows),
+      expiry_(expiry) {}
+
+void GateDelivery::on_data(Peer& from, const msg::Data& data) {
+  const ComingPackets::Coming& coming = coming_.take(data.packet, Direction::kToServer);
+  const Packet& packet = coming.packet;
+  if (!packet.has_tuple() || packet.is_syn()) return node_.counters.add(Counter::kDropMalformed);
+  Hold* hold = coming_.hold_of(coming);
+  const auto not_mine = [&] {
+    node_.transport.send(from, msg::NotMine{packet.flow, data.hold, numbers_of(packet)});
+  };
+  if (hold == nullptr || hold->id != data.hold) {
+    node_.counters.add(expiry_.has_ended_early(data.hold) ? Counter::kDropNoRoute : Counter::kDropStray);
+    return not_mine();
+  }
+  HoldGuard guard(lent_, *hold);
+  tcp_.lost_resets.on_client_packet(*hold);
+  const bool was_open = hold->open();
+  const bool was_connecting = hold->connecting();
+  const bool was_unconfirmed = hold->unconfirmed();
+  const uint32_t server_isn = hold->attempt_server_isn;
+  if (hold->is_confirmed_by(packet)) {
+    node_.transport.send(from, msg::Confirmed{packet.flow});
+    homes_.announce_resident(*hold);
+  }
+  tcp_.deaf_servers.on_client_packet(*hold, packet);
+  tcp_.receipts.on_client_packet(*hold, packet);
+  const bool belongs = hold->on_client_packet(packet, to_seconds(node_.now()));
+  if (was_unconfirmed && !hold->unconfirmed()) table_.note_confirmed(*hold);
+  if (belongs) {
+    const bool ends_handshake = was_connecting && hold->flow.is_tcp() && !hold->connecting();
+    if (ends_handshake) {
+      node_.counters.add(Counter::kOpened);
+      tcp_.young_clients.on_handshake(*hold, packet);
+    }
+    tcp_.young_clients.on_client_packet(*hold, packet);
+    if (hold->attempt_server_isn != server_isn) homes_.announce(*hold);
+    if (was_open && !hold->open()) homes_.announce_close(*hold);
+    if (packet.kind != PacketKind::kIcmpError) hold->came_through(from.info, packet.seq);
+    tcp_.brake.on_client_packet(*hold);
+    guard.offer();
+    pass(*hold, packet, ends_handshake);
+  }
+  // A socket that has taken the RST answers with its own. One that has not sends an ACK, which draws an exact
+  // RST from a client that has closed (RFC 5961, 3.2).
+  if (may_have_closed(*hold, packet, to_seconds(node_.now()))) tcp_.ends.prompt_server(*hold);
+  if (belongs) return;
+  node_.counters.add(Counter::kDropOutOfWindow);
+  // The route of a client that is being heard must not be lost to a straggler.
+  if (!hold->is_being_heard(to_seconds(node_.now())) && hold->disowns(numbers_of(packet)) &&
+      checksums_hold(packet))
+    not_mine();
+}
+
+void GateDelivery::pass(Hold& hold, const Packet& packet, bool ends_handshake) {
+  spares_cookie(hold, packet, ends_handshake) ? node_.counters.add(Counter::kDelivered)
+                                              : deliver(hold, packet);
+}
+
+// A server that has answered with a SYN cookie keeps no socket. It makes one for a segment that begins right
+// after the SYN, and resets the client for any other. So the answer to a probe gets that number, and bytes
+// that have overtaken the handshake's last ACK follow one. Returns whether the packet itself is done with.
+bool GateDelivery::spares_cookie(const Hold& hold, const Packet& packet, bool ends_handshake) {
+  if (packet.kind != PacketKind::kTcp || !hold.open() || !hold.is_unused() || packet.has(tcp::kRst) ||
+      packet.ack != hold.server_next || static_cast<int32_t>(packet.seq - hold.client_acked) <= 0)
+    return false;
+  if (!(is_bare_ack(packet) || ends_handshake) || !checksums_hold(packet)) return false;
+  std::array<uint8_t, kMaxBareAckBytes> buffer;
+  ports_.send_to_server(hold.backend, build_bare_ack(buffer, packet, hold.client_acked));
+  return is_bare_ack(packet);
+}
+
+void GateDelivery::deliver(Hold& hold, const Packet& packet) {
+  if (hold.has_lost_server()) return ended_flows_.turn_away(hold, packet);
+  node_.counters.add(Counter::kDelivered);
+  ports_.send_to_server(hold.backend, packet.bytes);
+}
+
+// A copy that has come by a stale route is not delivered, and so must not stand in the next copy's way.
+void GateDelivery::on_named_data(Peer& from, const msg::NamedData& data) {
+  const Key key = node_.hasher.key(parse_packet(data.packet, Direction::kToServer).flow);
+  const Hold* hold = table_.find(key);
+  if (hold == nullptr || hold->id != data.hold || delivered_.add(key, data.name))
+    on_data(from, {data.hold, data.packet});
+}
+
+// It may have been sent by anybody who has seen the flow, so it does not show that the forwarder lives.
+void GateDelivery::on_tunnelled(Bytes datagram) {
+  const TunnelHeader header = TunnelHeader::read(datagram.data());
+  const Packet packet = parse_packet(datagram.subspan(TunnelHeader::kBytes), Direction::kToServer);
+  const bool only_tries_port = datagram.size() == TunnelHeader::kBytes;
+  if ((packet.kind > PacketKind::kUdp && !only_tries_port) ||
+      !node_.transport.tokens().accepts(header, packet.flow, node_.self.id))
+    return node_.counters.add(Counter::kDatagramUnauthenticated);
+  lent_.heard_ports(header.from, header.round).note(header);
+  if (only_tries_port) return;
+  Peer* from = node_.peers.find(header.from);
+  if (from == nullptr) return node_.counters.add(Counter::kDatagramRetiredSender);
+  on_data(*from, {header.hold, with_finished_checksum(packet, mended_)});
+}
+
+void GateDelivery::on_ports_used(Peer& from, const msg::PortsUsed& used) {
+  const NodeId id = from.info.id;
+  node_.transport.send(from,
+                       msg::PortsHeard{used.ports, lent_.heard_ports(id, used.round).of(id, used.round)});
+}
+
+void GateDelivery::on_server_packet(MutableBytes bytes) {
+  const ComingPackets::Coming& coming = coming_.take(bytes, Direction::kToClient);
+  const Packet& packet = coming.packet;
+  if (packet.kind >= PacketKind::kTruncated) return node_.counters.add(Counter::kDropMalformed);
+  Hold* hold = packet.has_tuple() ? coming_.hold_of(coming) : nullptr;
+  // A fragmented reply keeps its flow too.
+  const std::optional<Packet> datagram = datagram_begun_by(packet, Direction::kToClient);
+  if (datagram) hold = table_.find(node_.hasher.key(datagram->flow));
+  const bool was_open = hold != nullptr && hold->open();
+  const bool was_asked = was_open && tcp_.lost_resets.answers_question(*hold, packet);
+  if (hold != nullptr) {
+    if (!follow_server(*hold, datagram ? *datagram : packet)) return node_.counters.add(Counter::kDropCutOff);
+    if (tcp_.lost_resets.keeps_reset(*hold, packet, was_asked)) return;
+  }
+  if (packet.has(tcp::kSyn)) {
+    clamp_mss(bytes, node_.transport.largest_packet());
+    if (hold != nullptr) decline_multipath(bytes);
+  }
+  node_.counters.add(Counter::kReplies);
+  node_.ports.send_to_player(packet.flow.client.address, packet.bytes);
+  if (hold != nullptr) tcp_.young_clients.on_server_packet(*hold, packet);
+  if (hold != nullptr && hold->keepalives > 0 && is_bare_ack(packet)) {
+    set_tcp_seq(bytes, hold->server_acked - 1);  // See keepalives.cc.
+    node_.ports.send_to_player(packet.flow.client.address, packet.bytes);
+  }
+  if (was_open) tcp_.lost_resets.probe_if_ignored(*hold, packet);
+  if (packet.is_port_unreachable()) expiry_.on_closed_port(packet.flow, hold);
+}
+
+bool GateDelivery::follow_server(Hold& hold, const Packet& reply) {
+  // A datagram changes only times, and its slot knows of the replies that are still to come.
+  HoldGuard guard(lent_, hold, reply.kind == PacketKind::kUdp ? HoldGuard::kShared : HoldGuard::kAlone);
+  tcp_.deaf_servers.on_server_packet(hold, reply);
+  tcp_.receipts.on_server_packet(hold, reply);
+  if (tcp_.brake.holds_back(hold, reply)) return false;
+  const bool was_open = hold.open();
+  const Isns before = hold.isns();
+  tcp_.unanswered_syns.on_server_packet(hold);
+  hold.on_server_packet(reply, to_seconds(node_.now()));
+  if (hold.isns() != before) homes_.announce(hold);
+  if (was_open && hold.finished()) homes_.announce_close(hold);
+  guard.offer();
+  return true;
+}
+
+}  // namespace ff

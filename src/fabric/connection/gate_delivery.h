@@ -1,0 +1,46 @@
+// A route is only a hint, so a packet that comes by one may be of another host's connection. Delivery checks
+// each against its hold before a server sees it, and follows the replies, which give the hold its numbers.
+#pragma once
+
+#include "fabric/connection/coming_packets.h"
+#include "fabric/connection/delivered_names.h"
+#include "fabric/connection/gate_expiry.h"
+
+namespace ff {
+
+class GateDelivery {
+ public:
+  GateDelivery(const GateParts& parts, GateExpiry& expiry);
+
+  void on_data(Peer& from, const msg::Data& data);
+  void on_named_data(Peer& from, const msg::NamedData& data);
+  // A datagram from a forwarder's kernel that this host's has left to us.
+  void on_tunnelled(Bytes datagram);
+  void on_ports_used(Peer& from, const msg::PortsUsed& used);
+  void on_server_packet(MutableBytes bytes);
+  // The hold has taken the packet.
+  void deliver(Hold& hold, const Packet& packet);
+
+  ComingPackets& coming() { return coming_; }
+  DeliveredNames& delivered() { return delivered_; }
+
+ private:
+  void pass(Hold& hold, const Packet& packet, bool ends_handshake);
+  bool spares_cookie(const Hold& hold, const Packet& packet, bool ends_handshake);
+  // False if the reply must not leave.
+  bool follow_server(Hold& hold, const Packet& reply);
+
+  Node& node_;
+  AgentPorts& ports_;
+  HoldTable& table_;
+  LentHolds& lent_;
+  HomeNotices& homes_;
+  TcpRepair& tcp_;
+  EndedFlows& ended_flows_;
+  GateExpiry& expiry_;
+  ComingPackets coming_{node_.hasher, table_};
+  DeliveredNames delivered_{node_};
+  std::vector<uint8_t> mended_;
+};
+
+}  // namespace ff

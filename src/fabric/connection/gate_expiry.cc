@@ -1,0 +1,169 @@
+#include "fabric/connection/gate_expiry.h"
+
+#include "fabric/base/invariant.h"
+
+namespace ff {
+namespace {
+
+constexpr Duration kSweepLap = 1s;
+constexpr int64_t kScansPerSecond = 2'000'000;
+
+constexpr Seconds kQuietAfterLeast{2};
+constexpr Seconds kQuietAfterMost{20};
+
+}  // namespace
+
+GateExpiry::GateExpiry(const GateParts& parts, const HostView& view)
+    : node_(parts.node),
+      ports_(parts.ports),
+      table_(parts.table),
+      lent_(parts.lent),
+      homes_(parts.homes),
+      tcp_(parts.tcp),
+      ended_flows_(parts.ended_flows),
+      view_(view),
+      sweeper_(node_.settings.shards, kSweepLap, kScansPerSecond) {}
+
+Time GateExpiry::tick() {
+  residents_.notice_returns();
+  closed_ports_.tick(node_.now());
+  // After an absence, packets are waiting that would have kept their holds.
+  if (node_.now() - std::exchange(ticked_at_, node_.now()) > kSuspectAfter)
+    sweep_from_ = node_.now() + kSweepLap;
+  if (node_.now() < sweep_from_) return sweep_from_;
+  return sweeper_.run(node_.now(), [this](ShardId stripe) { return node_.load.weigh(sweep(stripe)); });
+}
+
+// The records are swept in the order in which they lie, a stripe at a time.
+size_t GateExpiry::sweep(size_t stripe) {
+  const std::span<Hold> records = table_.records();
+  const size_t first = records.size() * stripe / node_.settings.shards;
+  const size_t end = records.size() * (stripe + 1) / node_.settings.shards;
+  const Seconds now = to_seconds(node_.now());
+  for (Hold& hold : records.subspan(first, end - first)) {
+    if (hold.id == HoldId::kNone) continue;
+    visit(hold, now);
+    if (hold.ended(now)) hold.is_at_closed_port() ? let_go_early(hold) : let_go(hold);
+  }
+  return end - first;
+}
+
+void GateExpiry::visit(Hold& hold, Seconds now) {
+  const HoldGuard guard(lent_, hold);
+  if (removed_.is_due(hold, sweeper_.laps(), now)) end_on_removed_address(hold);
+  if (hold.open()) tcp_.keepalives.keep_alive(hold, now, view_.quorum_in_sight());
+  tcp_.lost_resets.ask_if_lagging(hold);
+  if (!hold.flow.is_tcp()) sweep_udp(hold, now);
+  if (residents_.is_due(hold)) homes_.announce_resident(hold);
+  if (hold.ended(now)) lent_.take_back(hold);  // A last packet may just have kept it.
+}
+
+void GateExpiry::sweep_udp(Hold& hold, Seconds now) {
+  ended_flows_.tell_if_owed(hold);
+  tell_if_quiet(hold, now);
+  count_unsent_error(hold, now);
+  keep_through_split(hold, now);
+}
+
+void GateExpiry::end_on_removed_address(Hold& hold) {
+  if (!hold.flow.is_tcp()) return node_.notifier.reset(hold.flow, 0, Proof::kGone, node_.self.id);
+  tcp_.ends.reset_both_ends(hold, Counter::kResetGone);
+}
+
+// A short split is no worse than a lost packet, and must not
+// keep every ended flow for minutes.
+void GateExpiry::keep_through_split(Hold& hold, Seconds now) const {
+  const std::optional<Duration> length = view_.cut_off_for(hold);
+  if (!length) return;
+  const Seconds span = *length >= kLinger ? std::chrono::duration_cast<Seconds>(kUdpIdle) : kAfterLastPacket;
+  hold.keep_until = std::max(hold.keep_until, now + span);
+}
+
+// A UDP flow that has been quiet for longer than it was active has most likely ended, and must not hold up
+// the others' resets if this host dies.
+void GateExpiry::tell_if_quiet(Hold& hold, Seconds now) {
+  if (hold.first_heard_at() == Seconds{}) hold.set_first_heard_at(hold.heard_at);
+  const Seconds last_at = std::max(hold.heard_at, hold.replied_at());  // Its client may only listen.
+  const Seconds active_for = last_at - hold.first_heard_at();
+  const bool quiet = now > last_at + std::clamp(active_for, kQuietAfterLeast, kQuietAfterMost);
+  if (quiet == hold.client_fin) return;
+  hold.client_fin = quiet;
+  if (!quiet) return homes_.announce(hold);
+  homes_.announce_quiet_soon(hold);
+}
+
+// Linux sends an address only one error a second, however many flows it has.
+void GateExpiry::count_unsent_error(Hold& hold, Seconds now) {
+  if (now > hold.heard_at + kBetweenErrors || !closed_ports_.has(hold.flow.service) ||
+      !ports_.take_no_socket(hold.flow))
+    return;
+  lent_.take_back(hold);
+  if (!hold.on_no_socket(now)) return;
+  std::array<uint8_t, kMaxHeaderBytes> buffer;
+  ports_.send_to_player(hold.flow.client.address,
+                        build_unreachable(buffer, hold.flow, Direction::kToClient, Unreachable::kPort));
+}
+
+void GateExpiry::on_closed_port(const Flow& flow, Hold* hold) {
+  closed_ports_.on_error(flow.service, node_.now());
+  // At once, since the client's next datagram would renew the hold.
+  if (hold != nullptr && hold->ended(to_seconds(node_.now()))) let_go_early(*hold);
+}
+
+void GateExpiry::let_go(Hold& hold) {
+  invariant(hold.id != HoldId::kNone, "a hold is released once");
+  const Key key = node_.hasher.key(hold.flow);
+  lent_.take_back(hold);
+  table_.erase(key, hold);
+  homes_.release(key);
+}
+
+void GateExpiry::let_go_early(Hold& hold) {
+  closed_[static_cast<uint32_t>(hold.id)] = hold.id;
+  let_go(hold);
+}
+
+void GateExpiry::abort(Hold& hold) {
+  tcp_.ends.reset_server(*lent_.refreshed(&hold));
+  let_go_early(hold);
+}
+
+// A UDP flow keeps its hold, or a client that goes on sending would reach another server.
+void GateExpiry::end_dropped(bool host_is_in_order) {
+  const auto end = [this](Hold& hold) { abort(hold); };
+  for (const Flow& flow : ports_.take_unreached_flows()) {
+    Hold* hold = host_is_in_order ? table_.find(node_.hasher.key(flow)) : nullptr;
+    if (hold == nullptr) continue;
+    flow.is_tcp() ? tcp_.deaf_servers.on_dropped(*hold, end)
+                  : node_.notifier.refuse(flow, 0, Counter::kRefusedUnanswered);
+  }
+  tcp_.deaf_servers.tick(host_is_in_order && !ports_.loses_packets_unseen(), end);
+}
+
+void GateExpiry::end_vanished(const Flow& flow) {
+  Hold* hold = lent_.refreshed(table_.find(node_.hasher.key(flow)));
+  if (hold == nullptr || !hold->open() || hold->connecting()) return;
+  node_.notifier.reset_unheard(flow, hold->server_next);
+  abort(*hold);
+}
+
+// An ICMP error names only the tuple. This host may have been retired just after it was last in touch, and
+// the homes give its tuples away some time after that.
+bool GateExpiry::may_be_given_away(const Flow& flow) const {
+  const std::optional<Duration> timeout = udp_timeout_of(node_.settings.services, flow);
+  const Time in_touch_at = table_.header().fenced_at - kFenceAfter;
+  return node_.now() - in_touch_at >= std::min(timeout.value_or(kSpan), kSpan) + kLinger;
+}
+
+void GateExpiry::abort_all() {
+  lent_.tick(Time{});
+  for (Hold& hold : table_.records()) {
+    if (hold.id != HoldId::kNone) lent_.take_back(hold);
+    if (hold.id == HoldId::kNone || (hold.flow.is_tcp() ? !hold.open() : may_be_given_away(hold.flow)))
+      continue;
+    node_.notifier.reset(hold.flow, hold.server_next, Proof::kRetired, node_.self.id);
+    if (hold.flow.is_tcp()) tcp_.ends.reset_server(hold);
+  }
+}
+
+}  // namespace ff

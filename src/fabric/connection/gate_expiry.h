@@ -1,0 +1,66 @@
+// Rule 5: a hold must outlast every packet of its connection, and then go, so that its tuple and its record
+// are free again. A sweep visits each hold for that, and for whatever else only the passing of time brings
+// about.
+#pragma once
+
+#include "fabric/connection/closed_ports.h"
+#include "fabric/connection/gate_parts.h"
+#include "fabric/connection/removed_addresses.h"
+#include "fabric/connection/residents.h"
+#include "table/zeroed_array.h"
+
+namespace ff {
+
+class GateExpiry {
+ public:
+  GateExpiry(const GateParts& parts, const HostView& view);
+
+  Time tick();
+
+  Residents& residents() { return residents_; }
+  void set_recorded_addresses(const std::vector<IpAddress>& addresses) {
+    removed_.set_recorded(addresses, sweeper_.laps());
+  }
+  // The host has sent this flow's client an error. `hold` may be null.
+  void on_closed_port(const Flow& flow, Hold* hold);
+  // Resets a TCP connection whose server the host can no longer reach.
+  void end_vanished(const Flow& flow);
+  // Ends the connections whose packets the host drops. Silence proves nothing unless it is in order.
+  void end_dropped(bool host_is_in_order);
+  // Resets the server's end of a TCP connection, and gives up the hold.
+  void abort(Hold& hold);
+  // Resets both ends of every connection.
+  void abort_all();
+  // Whether that hold has lately ended while its route was in use. The packets that come by it are no strays.
+  bool has_ended_early(HoldId id) { return id != HoldId::kNone && closed_[static_cast<uint32_t>(id)] == id; }
+
+ private:
+  size_t sweep(size_t stripe);
+  void visit(Hold& hold, Seconds now);
+  void sweep_udp(Hold& hold, Seconds now);
+  void end_on_removed_address(Hold& hold);
+  void keep_through_split(Hold& hold, Seconds now) const;
+  void tell_if_quiet(Hold& hold, Seconds now);
+  void count_unsent_error(Hold& hold, Seconds now);
+  bool may_be_given_away(const Flow& flow) const;
+  void let_go(Hold& hold);
+  void let_go_early(Hold& hold);
+
+  Node& node_;
+  AgentPorts& ports_;
+  HoldTable& table_;
+  LentHolds& lent_;
+  HomeNotices& homes_;
+  TcpRepair& tcp_;
+  EndedFlows& ended_flows_;
+  const HostView& view_;
+  Sweeper sweeper_;
+  Residents residents_{node_, sweeper_};
+  RemovedAddresses removed_{node_.settings};
+  ClosedPorts closed_ports_;
+  ZeroedArray<HoldId, size_t{1} << 16> closed_;
+  Time ticked_at_{};
+  Time sweep_from_{};
+};
+
+}  // namespace ff

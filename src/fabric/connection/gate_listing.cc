@@ -1,0 +1,97 @@
+#include "fabric/connection/gate_listing.h"
+
+#include "fabric/connection/home_notices.h"
+
+namespace ff {
+namespace {
+
+// The sender takes every host's denial to mean that nobody has the tuple, but its list may be out of date.
+bool may_miss_hosts(const Node& node, Revision theirs) {
+  if (theirs == Revision::kNone) return false;
+  const Membership* ours = node.peers.membership();
+  return (ours != nullptr && ours->revision > theirs) || node.settings.count_sites([&](SiteId site) {
+    return node.peers.site(site).view.covers > theirs;
+  }) > 0;
+}
+
+}  // namespace
+
+Ballot GateListing::floor() const { return ballot_floor(node_.clocks); }
+
+bool GateListing::is_too_old(const msg::Admit& admit, const Key& key) const {
+  return admit.ballot <= floor() || yields_.rejects(key.flow, admit.ballot) ||
+         admit.epoch < table_.minimum(key.shard);
+}
+
+void GateListing::on_query(Peer& from, const msg::Query& query) {
+  if (Hold* hold = lent_.refreshed(table_.find(node_.hasher.key(query.flow)))) {
+    if (hold->disowns(query.numbers)) {
+      if (!may_miss_hosts(node_, query.relies_on))
+        node_.transport.send(from, msg::Absent{query.id, query.flow, Ballot::kNone, query.asker});
+      return;
+    }
+    if (query.asker != msg::Asker::kHome) hold->on_lookup(to_seconds(node_.now()));
+    node_.transport.send(
+        from, msg::Mine{query.id, query.flow, hold->id, query.asker, hold->isns(), hold->is_quiet_udp()});
+  } else if (!may_miss_hosts(node_, query.relies_on) && bars_.heed(from, query.flow, query.bar_ms)) {
+    // Until the gate opens, the votes for our id may be another host's.
+    const Ballot releases =
+        table_.header().minimums_read && kept_votes_.may_free(query.flow) ? floor() : Ballot::kNone;
+    node_.transport.send(from, msg::Absent{query.id, query.flow, releases, query.asker});
+  }
+}
+
+void GateListing::on_yield(Peer& from, const msg::Yield& yield) {
+  if (!kept_votes_.may_free(yield.flow)) return;
+  if (!table_.header().minimums_read || table_.find(node_.hasher.key(yield.flow)) != nullptr) return;
+  if (const Ballot raised = yields_.add(yield.flow); raised != Ballot::kNone)
+    node_.transport.send(from, msg::Yielded{yield.id, yield.flow, raised});
+}
+
+// Rule 9.
+void GateListing::on_copy(Peer& from, const msg::Copy& copy) {
+  if (copy.shard >= node_.settings.shards || !table_.header().minimums_read) return;
+  Revision& minimum = table_.minimum(copy.shard);
+  minimum = std::max(minimum, copy.epoch);
+  if (table_.size(copy.shard) > 0 || deposits_.find(from.info.site, copy.shard) != nullptr)
+    return pages_.request(from, copy);
+  // Most of a small host's shards are empty, and cost less to answer than to queue.
+  if (copy.epoch != Revision::kNone && copy.epoch >= minimum)
+    node_.transport.send(
+        from,
+        msg::Page{copy.id, copy.shard, copy.first, copy.last, {}, {.is_doubted = kept_votes_.are_kept()}});
+}
+
+bool GateListing::list(SiteId asker, const msg::Copy& copy, msg::Page& whole) {
+  std::vector<msg::Listed>& entries = whole.entries;
+  const bool hint = copy.epoch == Revision::kNone;
+  if (!hint && copy.epoch < table_.minimum(copy.shard)) return false;
+  if (const msg::Page* deposit = hint ? nullptr : deposits_.find(asker, copy.shard)) {
+    entries = deposit->entries;
+    whole.cover = deposit->cover;
+  }
+  whole.cover.is_doubted = kept_votes_.are_kept();
+  const Ballot above_every_release = std::max(floor(), yields_.highest()) + 1ms;
+  const Seconds now = to_seconds(node_.now());
+  table_.scan(copy.shard, [&](Hold& hold) {
+    // A startup forwarder tunnels by these routes. It asks again and again, and must keep no ended hold
+    // alive.
+    const bool gives_route = !hint || !hold.ended(now + kAfterLastPacket + Seconds{1});
+    if (hint && gives_route) hold.on_lookup(now);
+    const uint32_t isn = hold.latest_isn();
+    const Isns isns = hold.isns();
+    const Route route{node_.self.id, gives_route ? hold.id : HoldId::kNone};
+    entries.push_back({hold.flow, route, above_every_release, true, isn, isns.known && isns.client == isn,
+                       isns.server, (hold.finished() && hold.isn == isn) || hold.is_quiet_udp(),
+                       hold.flow.is_tcp() && !hold.one_isn});
+  });
+  return !hint || !entries.empty();
+}
+
+Time GateListing::tick() {
+  bars_.tick();
+  yields_.drop_up_to(floor());
+  return pages_.run(std::bind_front(&GateListing::list, this));
+}
+
+}  // namespace ff

@@ -1,0 +1,20 @@
+// What the gate's admission, delivery and expiry share.
+#pragma once
+
+#include "fabric/connection/ended_flows.h"
+#include "fabric/connection/home_notices.h"
+#include "fabric/tcp/tcp_repair.h"
+
+namespace ff {
+
+struct GateParts {
+  Node& node;
+  AgentPorts& ports;
+  HoldTable& table;
+  LentHolds& lent;
+  HomeNotices& homes;
+  TcpRepair& tcp;
+  EndedFlows& ended_flows;
+};
+
+}  // namespace ff

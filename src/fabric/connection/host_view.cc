@@ -1,0 +1,48 @@
+#include "fabric/connection/host_view.h"
+
+namespace ff {
+
+void HostView::tick(bool fresh_view) {
+  has_fresh_view_ = fresh_view;
+  quorum_in_sight_ = fresh_view ? node_.peers.has_quorum() : far_sites_.are_a_quorum();
+  if (quorum_in_sight_) quorum_seen_at_ = node_.clocks.awake();
+}
+
+// A view that has grown old still has the dead monitor for alive.
+Peer* HostView::spreader(ShardId shard) const {
+  const Peers& peers = node_.peers;
+  const auto is_heard = [&](const Peer& home) { return peers.alive(home) && peers.hears_directly(home); };
+  const auto is_far = [&](const Peer& home) {
+    return peers.alive(home) && far_sites_.answers(home.info.site);
+  };
+  Peer* home = has_fresh_view_ ? nullptr : holder_of(shard, is_heard);
+  if (home == nullptr && !has_fresh_view_) home = holder_of(shard, is_far);
+  return home != nullptr ? home : holder_of(shard, [&](const Peer& any) { return peers.alive(any); });
+}
+
+Peer* HostView::holder_of(ShardId shard, absl::FunctionRef<bool(const Peer&)> is_fit) const {
+  const Membership* membership = node_.peers.membership();
+  for (size_t step = 0; membership != nullptr && step < node_.settings.sites; ++step) {
+    const std::vector<Seat>& seats =
+        membership->sites[(node_.self.site + step) % node_.settings.sites].seating->seats;
+    Peer* home = seats.empty() ? nullptr : node_.peers.find(seats[shard].holder);
+    if (home != nullptr && is_fit(*home)) return home;
+  }
+  return nullptr;
+}
+
+// For how long its client may have been sending beyond a cut. A site that is cut off looks like a dark one,
+// and keeps the clients that have no other route. Only the operator can say that it has none, or that they
+// give up.
+std::optional<Duration> HostView::cut_off_for(const Hold& hold) const {
+  if (!quorum_in_sight_) return node_.clocks.awake() - quorum_seen_at_;
+  if (hold.via_site >= node_.settings.sites) return std::nullopt;
+  if (has_fresh_view_ ? node_.peers.site_alive(hold.via_site) : far_sites_.answers(hold.via_site))
+    return std::nullopt;
+  const Membership* membership = node_.peers.membership();
+  const bool is_retired = membership != nullptr && membership->sites[hold.via_site].forwarders->empty();
+  if (is_retired || udp_timeout_of(node_.settings.services, hold.flow)) return std::nullopt;
+  return has_fresh_view_ ? node_.peers.site_trouble(hold.via_site) : far_sites_.silence(hold.via_site);
+}
+
+}  // namespace ff

@@ -1,0 +1,37 @@
+// A host must keep telling the homes of its holds, and must not mistake its own isolation for its clients'
+// silence, even while its site has no monitor. This is what it can see of the fabric in either case.
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include "fabric/cluster/far_sites.h"
+#include "fabric/tables/hold.h"
+
+namespace ff {
+
+class HostView {
+ public:
+  explicit HostView(Node& node) : node_(node) {}
+
+  void on_view(SiteId site, const msg::View& view) { far_sites_.on_view(site, view); }
+  void tick(bool fresh_view);
+
+  bool quorum_in_sight() const { return quorum_in_sight_; }
+  // The home that passes this host's routes and releases on to the other sites.
+  Peer* spreader(ShardId shard) const;
+  std::optional<Duration> cut_off_for(const Hold& hold) const;
+
+  void serialize(Archive& archive) { archive(quorum_seen_at_); }
+
+ private:
+  // In the first site from our own on that has such a one.
+  Peer* holder_of(ShardId shard, absl::FunctionRef<bool(const Peer&)> is_fit) const;
+
+  Node& node_;
+  FarSites far_sites_{node_};
+  bool has_fresh_view_ = true;
+  bool quorum_in_sight_ = false;
+  Time quorum_seen_at_ = node_.clocks.awake();
+};
+
+}  // namespace ff

@@ -1,0 +1,33 @@
+// With address affinity, the homes must know which client addresses a host has. A home that is new, or was
+// out of reach, has missed the notices, so the gate's sweep repeats them.
+#pragma once
+
+#include "fabric/node.h"
+#include "fabric/tables/hold.h"
+#include "table/pacing.h"
+
+namespace ff {
+
+class Residents {
+ public:
+  Residents(const Node& node, const Sweeper& sweeper) : node_(node), sweeper_(sweeper) {}
+
+  // Tells the homes whose seats are newer than `before` which addresses this host has.
+  void on_new_seats(Revision before);
+  void notice_returns();
+  // Whether the sweep should announce this hold's address in its present lap.
+  bool is_due(const Hold& hold) const;
+  void serialize(Archive& archive);
+
+ private:
+  bool has_new_home(const Hold& hold) const;
+
+  const Node& node_;
+  const Sweeper& sweeper_;
+  Revision told_seats_ = Revision::kNone;
+  uint32_t tell_until_lap_ = 0;
+  uint64_t changes_seen_ = 0;
+  std::vector<NodeId> missed_forwarders_;
+};
+
+}  // namespace ff

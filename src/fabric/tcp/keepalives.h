@@ -1,0 +1,26 @@
+// A TCP client or server may vanish without a word, and its hold would then never end. So a connection that
+// has been idle for long is asked whether it lives, and reset if it never answers.
+#pragma once
+
+#include "fabric/tcp/tcp_ends.h"
+
+namespace ff {
+
+class Keepalives {
+ public:
+  Keepalives(const Clocks& clocks, Counters& counters, const LentHolds& lent, const TcpEnds& ends)
+      : clocks_(clocks), counters_(counters), lent_(lent), ends_(ends) {}
+
+  // For an open connection, at each sweep.
+  void keep_alive(Hold& hold, Seconds now, bool quorum_in_sight);
+  void note_overload() { overloaded_at_ = clocks_.awake(); }
+
+ private:
+  const Clocks& clocks_;
+  Counters& counters_;
+  const LentHolds& lent_;
+  const TcpEnds& ends_;
+  Time overloaded_at_{};  // On the awake clock.
+};
+
+}  // namespace ff

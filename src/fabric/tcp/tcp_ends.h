@@ -1,0 +1,34 @@
+// The agent has no socket for a connection. It learns whether the two ends still have theirs, and closes
+// them, by segments that it builds from the hold's numbers.
+#pragma once
+
+#include "fabric/node.h"
+#include "fabric/offload/lent_holds.h"
+
+namespace ff {
+
+class TcpEnds {
+ public:
+  TcpEnds(Notifier& notifier, AgentPorts& ports, const LentHolds& lent)
+      : notifier_(notifier), ports_(ports), lent_(lent) {}
+
+  // Draws an ACK from the server's socket, or a RST if it has none. The ACK may pass in the kernel.
+  void prompt_server(const Hold& hold) const { send_to_server(hold, hold.question_for_server()); }
+  // The same, and the answer comes to the gate.
+  void ask_server(Hold& hold) const {
+    lent_.take_back(hold);
+    prompt_server(hold);
+  }
+  void probe_client(const Hold& hold) const;
+  void reset_server(const Hold& hold) const;
+  void reset_both_ends(Hold& hold, Counter why) const;
+
+ private:
+  void send_to_server(const Hold& hold, const Segment& segment) const;
+
+  Notifier& notifier_;
+  AgentPorts& ports_;
+  const LentHolds& lent_;
+};
+
+}  // namespace ff

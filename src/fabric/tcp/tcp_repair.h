@@ -1,0 +1,36 @@
+// TCP's two ends recover from most losses by themselves, but too slowly for the promises, and from some
+// never. These are the helpers that watch a connection's packets at the gate. Each header names its case.
+#pragma once
+
+#include "fabric/tcp/brake.h"
+#include "fabric/tcp/deaf_servers.h"
+#include "fabric/tcp/keepalives.h"
+#include "fabric/tcp/lost_resets.h"
+#include "fabric/tcp/receipts.h"
+#include "fabric/tcp/unanswered_syns.h"
+#include "fabric/tcp/young_clients.h"
+
+namespace ff {
+
+struct TcpRepair {
+  TcpRepair(Node& node, AgentPorts& ports, HoldTable& table, LentHolds& lent)
+      : ends(node.notifier, ports, lent),
+        brake(node),
+        unanswered_syns(node, table),
+        deaf_servers(node, table, lent, ends),
+        receipts(node.clocks),
+        young_clients(node, ports, lent),
+        keepalives(node.clocks, node.counters, lent, ends),
+        lost_resets(node, table, lent, ends) {}
+
+  TcpEnds ends;
+  Brake brake;
+  UnansweredSyns unanswered_syns;
+  DeafServers deaf_servers;
+  Receipts receipts;
+  YoungClients young_clients;
+  Keepalives keepalives;
+  LostResets lost_resets;
+};
+
+}  // namespace ff
