@@ -1,6 +1,7 @@
 // One tuple whose route is missing or leads to a host in trouble: its lookup, and its waiting client.
 #pragma once
 
+#include "fabric/base/numbers.h"
 #include "fabric/lookup/lookup.h"
 #include "fabric/lookup/lookup_limits.h"
 #include "fabric/lookup/stay.h"
@@ -13,6 +14,12 @@ struct Evidence {
   uint32_t seq = 0;
   uint32_t ack = 0;
 };
+
+inline std::optional<Evidence> evidence_in(const Packet& packet) {
+  if (packet.kind == PacketKind::kUdp) return Evidence{};
+  if (!numbers_of(packet).known) return std::nullopt;
+  return Evidence{packet.seq, packet.ack};
+}
 
 // A UDP flow that came with no route.
 struct Attempt {

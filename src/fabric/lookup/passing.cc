@@ -1,6 +1,6 @@
-// The part of Lookups that sends packets on toward their host, and takes them back if nothing comes of it.
+#include "fabric/lookup/passing.h"
+
 #include "fabric/connection/moved_packets.h"
-#include "fabric/lookup/lookups.h"
 
 namespace ff {
 namespace {
@@ -13,7 +13,7 @@ bool is_better_kept(const Node& node, const Case& open_case, const Peer& host) {
 
 }  // namespace
 
-bool Lookups::pass_to_home(const Key& key, const Packet& packet, Time received) {
+bool Passing::pass_to_home(const Key& key, const Packet& packet, Time received) {
   // A host that has disowned one packet's numbers may own the next one's, so that is asked about by itself.
   const Case* open_case = cases_.find(key.flow);
   const bool waits = open_case != nullptr && (open_case->follows_hints || !node_.peers.has_quorum());
@@ -26,7 +26,7 @@ bool Lookups::pass_to_home(const Key& key, const Packet& packet, Time received) 
 }
 
 // A cached route is the host's own word, so even a suspect host gets the packets.
-bool Lookups::follow_cached_route(Case& open_case) {
+bool Passing::follow_cached_route(Case& open_case) {
   const CachedRoute* cached = cache_.find(open_case.key);
   const Peer* host = cached != nullptr ? node_.peers.find(cached->host) : nullptr;
   if (host == nullptr) return false;
@@ -44,7 +44,7 @@ bool Lookups::follow_cached_route(Case& open_case) {
 }
 
 // A home's route is only a hint, so the packets go by a forwarder that asks the host first.
-bool Lookups::follow_hint(Case& open_case) {
+bool Passing::follow_hint(Case& open_case) {
   const std::optional<Route> route = open_case.follows_hints ? open_case.agreed_route() : std::nullopt;
   const Peer* host = route ? node_.peers.find(route->host) : nullptr;
   if (host == nullptr || is_better_kept(node_, open_case, *host)) return false;
@@ -59,7 +59,7 @@ bool Lookups::follow_hint(Case& open_case) {
 }
 
 // With no home to say where the host is, the home in its site still lies on the packets' way.
-void Lookups::pass_to_every_site(Case& open_case) {
+void Passing::pass_to_every_site(Case& open_case) {
   SiteSet own;
   own.add(node_.self.site);
   open_case.backlog.pass_on(node_, [&](const Backlog::Kept& kept) {
@@ -72,26 +72,16 @@ void Lookups::pass_to_every_site(Case& open_case) {
 }
 
 // TCP's next resend may be far off, and it takes no harm from a packet that comes twice.
-void Lookups::resolve(Case& open_case, Route route) {
+void Passing::resolve(Case& open_case, Route route) {
   if (!open_case.key.flow.is_tcp()) open_case.backlog.drop_passed();
   open_case.backlog.tunnel(node_, route);
   cases_.erase(open_case);
 }
 
-// The answer would be here by then, so a forwarder on the way may have failed. The client's next try may be
-// too late for the promise.
-Time Lookups::take_back_unanswered() {
-  const Duration patience = patience_for(node_.peers.longest_round_trip() + 2 * hint_takes_);
-  return passed_.take_overdue(patience, [&](const PassedPackets::Passed& passed) {
-    if (node_.now() - passed.received >= kDeadline) return;  // This process has been paused.
-    // A fabric that is only busy must make few lookups.
-    if (!node_.load.may_resend() && !rescues_.take(node_.now())) return;
-    Case* open_case = find_or_open(passed.key);
-    if (open_case == nullptr) return;
-    take(*open_case, parse_packet(passed.packet, Direction::kToServer), passed.received);
-    if (!follow_cached_route(*open_case))
-      open_case->is_wide() ? advance(*open_case) : pursue_unvouched(*open_case);
-  });
+// There is nobody to reset, and so nothing to look up.
+void Passing::report_closed(const Key& key, const Packet& packet) {
+  if (packet.has(tcp::kRst))
+    node_.transport.send(seats_.holder(key.shard, node_.self.site), msg::Closed{key.flow, packet.seq});
 }
 
 }  // namespace ff

@@ -1,11 +1,13 @@
-// The part of Lookups that gathers a wide case's facts, and carries out what lookup/decision.h makes of them.
+#include "fabric/lookup/decider.h"
+
 #include "fabric/base/invariant.h"
 #include "fabric/lookup/counted_resets.h"
-#include "fabric/lookup/lookups.h"
 
 namespace ff {
 namespace {
 
+constexpr size_t kRechecksPerTick = 256;
+constexpr size_t kRechecksAhead = 4;
 constexpr Duration kEndingTakes = 8us;  // With its repeats, on a busy core.
 
 // A quorum's answer shows that whatever held the last round up is over. But if the votes are split, each
@@ -49,24 +51,29 @@ void count_earlier_try(Case& open_case) {
 
 }  // namespace
 
-void Lookups::advance(Case& open_case) {
+void Decider::pursue(Case& open_case) {
+  if (!open_case.is_wide()) cases_.go_wide(open_case);
+  advance(open_case);
+}
+
+void Decider::advance(Case& open_case) {
   // This process has slept through the case's end, and its verdicts and answers are as old.
   if (node_.now() - open_case.opened_at >= kCaseLasts + kDeadline)
-    return close(open_case, Counter::kDropNoRoute);
+    return cases_.close(open_case, Counter::kDropNoRoute);
   if (open_case.observe(node_, seats_) && is_short_of_time(node_, open_case)) {
     // A new flow that has waited out a split can have no answer in time, and is better opened than refused.
     const bool begins_anew = node_.now() - open_case.attempt->since >= kAnswerDue;
     if (begins_anew) {
       open_case.backlog.drop_expired(node_, kRefuseFlowAfter);
-      if (open_case.backlog.empty()) return close(open_case, Counter::kDropNoRoute);
+      if (open_case.backlog.empty()) return cases_.close(open_case, Counter::kDropNoRoute);
       open_case.attempt = {open_case.backlog.front().received};
     }
-    go_wide(open_case, /*bars=*/!begins_anew);
+    cases_.go_wide(open_case, /*bars=*/!begins_anew);
   }
-  if (follow_cached_route(open_case) || drop_unanswerable(open_case)) return;
+  if (passing_.follow_cached_route(open_case) || drop_unanswerable(open_case)) return;
   if (!open_case.has_evidence()) return wait(open_case, Duration::max());
   count_earlier_try(open_case);
-  if (!follow_hint(open_case) && needs_hosts(open_case)) do_without_homes(open_case);
+  if (!passing_.follow_hint(open_case) && needs_hosts(open_case)) do_without_homes(open_case);
 
   const Decision decision = decide(facts_of(open_case));
   switch (decision.action) {
@@ -75,15 +82,15 @@ void Lookups::advance(Case& open_case) {
     case Action::kEnd:
       return end(open_case, decision.proof);
     case Action::kForget:
-      return close(open_case, Counter::kDropNoRoute);
+      return cases_.close(open_case, Counter::kDropNoRoute);
     case Action::kBar:
     case Action::kAskAgain:
-      go_wide(open_case, /*bars=*/decision.action == Action::kBar);
+      cases_.go_wide(open_case, /*bars=*/decision.action == Action::kBar);
       if (needs_hosts(open_case)) do_without_homes(open_case);
       break;
     case Action::kProbe:
       open_case.probed_at = node_.now();
-      open_case.stay.note_unsettled_router(router_settles_at_);
+      open_case.stay.note_unsettled_router(cases_.router_settles_at());
       open_case.stay.note_probe(node_.now(), client_answers_within(node_));
       node_.notifier.probe(open_case.key.flow, open_case.isns(), Counter::kProbeStranded);
       break;
@@ -93,7 +100,7 @@ void Lookups::advance(Case& open_case) {
   wait(open_case, decision.again_in);
 }
 
-Facts Lookups::facts_of(const Case& open_case) const {
+Facts Decider::facts_of(const Case& open_case) const {
   const Time now = node_.now();
   Facts facts = open_case.facts(node_);
   if (const std::optional<Attempt>& attempt = open_case.attempt;
@@ -110,7 +117,7 @@ Facts Lookups::facts_of(const Case& open_case) const {
   return facts;
 }
 
-void Lookups::wait(Case& open_case, Duration at_most) {
+void Decider::wait(Case& open_case, Duration at_most) {
   invariant(at_most > Duration{}, "a case that waits lets time pass");
   brief_homes(open_case);
   open_case.ask_hosts(node_);
@@ -122,7 +129,7 @@ void Lookups::wait(Case& open_case, Duration at_most) {
 }
 
 // They stop probing, and take over if this ingress fails before the verdict.
-void Lookups::brief_homes(Case& open_case) {
+void Decider::brief_homes(Case& open_case) {
   if (open_case.briefed || !open_case.evidence) return;
   if (open_case.key.flow.is_tcp() && !open_case.stay.begun())
     return;  // It may have to be seen at its ingress.
@@ -133,51 +140,34 @@ void Lookups::brief_homes(Case& open_case) {
   }
 }
 
-void Lookups::retry(Case& open_case) {
-  if (node_.now() - open_case.opened_at >= kCaseLasts) return close(open_case, Counter::kDropNoRoute);
-  open_case.backlog.drop_expired(node_);
-  // The route would be here by now, so a forwarder on the packets' way may have gone.
-  if (!open_case.is_wide() && open_case.has_route()) {
-    open_case.follows_hints = false;
-    open_case.backlog.take_all_back();
-  }
-  if (!open_case.is_wide()) return open_case.has_route() ? pursue(open_case) : pursue_unvouched(open_case);
-  if (!open_case.quorum_answered(node_)) {
-    // To begin again forgets the hosts' answers. With a bar, the new ones are enough for a refusal.
-    const bool bars = is_short_of_time(node_, open_case) || is_nearly_refused(node_, open_case);
-    open_case.is_outdated(node_, seats_) ? go_wide(open_case, bars) : open_case.read_again(node_, seats_);
-  }
-  advance(open_case);
-}
-
 // A lone RST is most likely a closed client's answer to a probe, and nothing can be sent in answer to it.
-bool Lookups::drop_unanswerable(Case& open_case) {
+bool Decider::drop_unanswerable(Case& open_case) {
   if (open_case.has_evidence() || open_case.stay.begun()) return false;
   const Candidates candidates = open_case.candidates(node_);
   if (candidates == Candidates::kAlive) return false;
   if (candidates == Candidates::kNone && !open_case.quorum_answered(node_)) return false;
   for (const Backlog::Kept& kept : open_case.backlog.packets()) {
     if (candidates != Candidates::kNone)
-      report_closed(open_case.key, parse_packet(kept.bytes, Direction::kToServer));
+      passing_.report_closed(open_case.key, parse_packet(kept.bytes, Direction::kToServer));
   }
-  close(open_case, Counter::kDropNoRoute);
+  cases_.close(open_case, Counter::kDropNoRoute);
   return true;
 }
 
 // A new flow may have no time to learn that the homes lag.
-bool Lookups::needs_hosts(const Case& open_case) const {
+bool Decider::needs_hosts(const Case& open_case) const {
   return open_case.homes_fail(node_, seats_) || open_case.checks_homes(node_) ||
          open_case.lacks_a_live_hosts_denial(node_) ||
          (node_.peers.has_quorum() && !open_case.quorum_answered(node_) &&
           is_short_of_time(node_, open_case));
 }
 
-void Lookups::do_without_homes(Case& open_case) {
-  if (open_case.key.flow.is_tcp() || open_case.has_route()) pass_to_every_site(open_case);
+void Decider::do_without_homes(Case& open_case) {
+  if (open_case.key.flow.is_tcp() || open_case.has_route()) passing_.pass_to_every_site(open_case);
   open_case.search(node_, limits_.searches());
 }
 
-void Lookups::end(Case& open_case, Proof proof) {
+void Decider::end(Case& open_case, Proof proof) {
   invariant(open_case.has_evidence() && open_case.candidates(node_) != Candidates::kAlive,
             "no client is reset while a host that may have it can be asked");
   if (proof == Proof::kCut) return end_cut(open_case);
@@ -191,13 +181,13 @@ void Lookups::end(Case& open_case, Proof proof) {
     is_dead ? reset_for_dead_host(node_, seats_, open_case.key, seq, proof, host)
             : node_.notifier.reset(flow, seq, proof, host);
   }
-  if (!flow.is_tcp() || !open_case.later_evidence) return close(open_case, Counter::kDropNoRoute);
-  go_wide(open_case);
+  if (!flow.is_tcp() || !open_case.later_evidence) return cases_.close(open_case, Counter::kDropNoRoute);
+  cases_.go_wide(open_case);
   wait(open_case, Duration::max());
 }
 
 // The server's bytes may overtake a RST, so the case stays to answer the next packet at once.
-void Lookups::end_cut(Case& open_case) {
+void Decider::end_cut(Case& open_case) {
   invariant(open_case.key.flow.is_tcp(), "no UDP flow is ended for being cut off");
   node_.notifier.reset(open_case.key.flow, open_case.latest_evidence().ack, Proof::kCut,
                        open_case.likeliest().host);
@@ -206,7 +196,7 @@ void Lookups::end_cut(Case& open_case) {
   wait(open_case, Duration::max());
 }
 
-void Lookups::open(Case& open_case, bool looked_up) {
+void Decider::open(Case& open_case, bool looked_up) {
   invariant(open_case.attempt.has_value(), "only a UDP flow opens from a lookup");
   const Key key = open_case.key;
   const Time since = open_case.attempt->since;
@@ -217,9 +207,39 @@ void Lookups::open(Case& open_case, bool looked_up) {
   openings_.open_udp(key, std::move(backlog), looked_up, since);
 }
 
-void Lookups::close(Case& open_case, Counter backlog_cause) {
-  open_case.backlog.drop(node_, backlog_cause);
-  cases_.erase(open_case);
+void Decider::retry(Case& open_case) {
+  invariant(open_case.is_wide(), "only a wide case has homes to read again");
+  if (!open_case.quorum_answered(node_)) {
+    // To begin again forgets the hosts' answers. With a bar, the new ones are enough for a refusal.
+    const bool bars = is_short_of_time(node_, open_case) || is_nearly_refused(node_, open_case);
+    open_case.is_outdated(node_, seats_) ? cases_.go_wide(open_case, bars)
+                                         : open_case.read_again(node_, seats_);
+  }
+  advance(open_case);
+}
+
+void Decider::recheck_waiting() {
+  recheck_.insert(recheck_.end(), waiting_.begin(), waiting_.end());
+  waiting_.clear();
+}
+
+void Decider::recheck_some() {
+  if (std::exchange(changes_seen_, node_.peers.changes()) != node_.peers.changes()) recheck_waiting();
+  if (waiting_.size() > 2 * cases_.size() + kRechecksPerTick) {
+    std::erase_if(waiting_, [&](uint64_t id) { return cases_.find(id) == nullptr; });
+  }
+  for (size_t done = 0; !recheck_.empty() && done < kRechecksPerTick && rechecks_.take(node_.now()); ++done) {
+    if (recheck_.size() > kRechecksAhead) cases_.prefetch(recheck_[kRechecksAhead]);
+    Case* open_case = cases_.find(recheck_.front());
+    recheck_.pop_front();
+    if (open_case == nullptr) continue;
+    open_case->waiting = false;
+    advance(*open_case);
+  }
+}
+
+Time Decider::next_recheck() const {
+  return recheck_.empty() ? Time::max() : std::max(node_.now(), rechecks_.opens_at());
 }
 
 }  // namespace ff
