@@ -101,6 +101,42 @@ TEST(KnownIssueResets, UdpFlowsOfAnIsolatedSiteGoOn) {
   expect_wrong_resets(reset_on_reused_ports_in_an_isolation(1800ms), 0);
 }
 
+// Its 48 UDP flows are served within site 0, so no other site sees their datagrams. Site 1 is farther from the others.
+struct FlowsInOneOfSixSites : Forced {
+  static Plan plan(Duration to_second_site) {
+    Plan plan = punctual_plan({1, 1, 1, 1, 1, 1}, /*udp=*/1, 100ms, Kind::kCut);
+    for (SiteId site = 2; site < 6; ++site)
+      plan.sites[site].delay_to[1] = plan.sites[1].delay_to[site] = to_second_site;
+    return plan;
+  }
+  explicit FlowsInOneOfSixSites(Duration to_second_site = 20ms) : Forced(plan(to_second_site)) {
+    connect_at(0, 1s);
+  }
+};
+
+// The other four take both sites for dead. But no deadline covers the loss of two, so nothing forces a guess.
+TEST(WaitingFlows, UdpFlowsWithinTwoSitesThatAreCutOffTogetherGoOn) {
+  for (const Duration to_second_site : {5ms, 20ms, 80ms}) {
+    for (const Duration cut_for : {2000ms, 3000ms, 3600ms, 4000ms, 15000ms}) {
+      SCOPED_TRACE(fmt::format("{} ms away, for {} ms", to_second_site / 1ms, cut_for / 1ms));
+      FlowsInOneOfSixSites stage(to_second_site);
+      stage.set_split(2, true);
+      stage.run_for(cut_for);
+      stage.expect_all_to_go_on();
+    }
+  }
+}
+
+TEST(WaitingFlows, UdpFlowsOfTwoSitesThatDieTogetherEndAtTheirNextDatagram) {
+  FlowsInOneOfSixSites stage;
+  stage.darken(0);
+  stage.darken(1);
+  stage.run_for(5s);
+  EXPECT_EQ(stage.reset(), 0);
+  stage.stay_at(2, 500ms);
+  EXPECT_EQ(stage.reset(), 48);
+}
+
 // The last flow is at a site that is far from the client, and ends about when a stay would be over. The sites
 // from `first_far` on are cut off. With `moves_after`, it comes there only that long after the cut.
 void expect_the_next_flow_to_go_on(SiteId first_far, std::optional<Duration> moves_after = std::nullopt) {

@@ -87,10 +87,8 @@ static_assert(kSuspectAfter + kDoubtIsDeathAfter + 2 * kLongestTrip + 2 * kBeat 
 
 // From a site's isolation, until it has lowered its route and the router has followed.
 constexpr Duration kRouterLeavesWithin = kLongestTrip + kSuspectAfter + 2 * kBeat + kRouterTakes;
-// Its UDP flows that have not come to another site since are ended at the last moment. If several sites fall
-// silent together, no deadline applies.
+// Its UDP flows that have not come to another site since are ended at the last moment.
 constexpr Duration kLatestEndingAfter = kAnswerDue - 5 * kBeat;
-constexpr Duration kUnheardFlowOfManySitesEndsAfter = kRouterLeavesWithin + kAnswerDue - kBeat;
 static_assert(kRouterLeavesWithin <= kLatestEndingAfter - kLongestTrip);
 
 // A packet's time in the fabric. Its ingress tunnels it by the deadline, or never.
@@ -98,7 +96,6 @@ constexpr Duration kDeadline = kAnswerDue - kClientRetriesAfter - 3 * kBeat;
 constexpr Duration kSynAnsweredWithin = kClientRetriesAfter + kDeadline;  // From the client's first.
 constexpr Duration kMovedPacketLasts = 2 * kDeadline;                     // At other forwarders.
 constexpr Duration kCaseLasts = kAnswerDue + 3 * kClientAnswersEvery;
-static_assert(kUnheardFlowOfManySitesEndsAfter < kCaseLasts);
 constexpr Duration kRetirementWait = kSpan + kLinger + kMargin;
 constexpr Duration kAdmitsFor = 10s;  // A host takes new tuples for so long after it was last in touch.
 // From the asking for a lease in etcd. It counts as a touch that is too old for the gate to admit anything.

@@ -55,14 +55,15 @@ Duration until_unconfirmed_ends(const Facts& facts) {
 
 // A silent site that is only cut off serves its UDP flows, and new ones on their tuples, until the router has
 // taken them away. So none is ended before that. A packet that comes after the verdict shows that its player
-// has left, and an error that answers no such packet leaves as late as it can.
+// has left, and an error that answers no such packet leaves as late as it can. Only the deadline for one
+// site's loss forces that guess, so it is not made if several sites fell silent together.
 Duration until_sites_flow_ends(const Facts& facts) {
   if (facts.tcp || facts.sites_lost == 0 || !facts.silence) return {};
   const Duration outage = facts.silence->outage();
   const Duration router_left_in = kRouterLeavesWithin + kBeat - outage;
   // The last in line must be in time too.
   const Duration line_begins_in = until_last_moment(facts, outage + facts.backlog);
-  Duration left = kUnheardFlowOfManySitesEndsAfter - outage;
+  Duration left = Duration::max();
   if (facts.presence && facts.presence->since_packet <= facts.silence->length - kDeadAfter) {
     left = facts.routed ? std::min(line_begins_in, router_left_in) : Duration{};
   } else if (facts.sites_lost == 1) {
