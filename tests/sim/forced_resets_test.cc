@@ -101,7 +101,11 @@ TEST(KnownIssueResets, UdpFlowsOfAnIsolatedSiteGoOn) {
   expect_wrong_resets(reset_on_reused_ports_in_an_isolation(1800ms), 0);
 }
 
-// Its 48 UDP flows are served within site 0, so no other site sees their datagrams. Site 1 is farther from the others.
+// Its 48 UDP flows are served within site 0, so no other site sees their datagrams. Site 1 is farther from
+// the others.
+
+// Its 48 UDP flows are served within site 0, so no other site sees their datagrams. Site 1 is farther from
+// the others.
 struct FlowsInOneOfSixSites : Forced {
   static Plan plan(Duration to_second_site) {
     Plan plan = punctual_plan({1, 1, 1, 1, 1, 1}, /*udp=*/1, 100ms, Kind::kCut);
