@@ -103,9 +103,6 @@ TEST(KnownIssueResets, UdpFlowsOfAnIsolatedSiteGoOn) {
 
 // Its 48 UDP flows are served within site 0, so no other site sees their datagrams. Site 1 is farther from
 // the others.
-
-// Its 48 UDP flows are served within site 0, so no other site sees their datagrams. Site 1 is farther from
-// the others.
 struct FlowsInOneOfSixSites : Forced {
   static Plan plan(Duration to_second_site) {
     Plan plan = punctual_plan({1, 1, 1, 1, 1, 1}, /*udp=*/1, 100ms, Kind::kCut);
