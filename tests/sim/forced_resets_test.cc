@@ -83,6 +83,26 @@ TEST(ReusedPorts, AUdpFlowThatBeginsInAnIsolationOutlivesTheSitesVerdict) {
     EXPECT_EQ(reset_on_reused_ports_in_an_isolation(cut_for), 0) << cut_for / 1ms;
 }
 
+// The cut comes at every moment of the opening. At some, the other sites have voted and never hear the route.
+TEST(YoungFlows, AUdpFlowThatOpensAsItsSiteIsCutOffOutlivesTheSitesVerdict) {
+  for (Duration cut_after{}; cut_after <= 80ms; cut_after += 10ms) {
+    Plan plan = punctual_plan({1, 1, 1}, /*udp=*/1, 100ms, Kind::kCut);
+    for (const SiteId far : {1, 2}) plan.sites[0].delay_to[far] = plan.sites[far].delay_to[0] = 20ms;
+    Forced stage(std::move(plan));
+    stage.place_in(0);
+    stage.stay_at(0, {});
+    stage.players.connect_newcomers(48);
+    stage.run_for(cut_after);
+    stage.set_split(1, true);
+    stage.run_for(600ms);
+    stage.stay_at(1, 850ms);
+    stage.set_split(1, false);
+    stage.run_for(2s);
+    EXPECT_EQ(stage.reset(), 0) << cut_after / 1ms;
+    EXPECT_TRUE(stage.world.findings.all().empty()) << cut_after / 1ms;
+  }
+}
+
 // The isolated site serves them all along, and the cut ends before the router has moved anybody. To the
 // others it looks dead, and so it does for the flows that have opened there in the cut.
 TEST(KnownIssueResets, UdpFlowsOfAnIsolatedSiteGoOn) {

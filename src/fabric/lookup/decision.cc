@@ -65,14 +65,17 @@ Duration until_sites_flow_ends(const Facts& facts) {
   const Duration line_begins_in = until_last_moment(facts, outage + facts.backlog);
   Duration left = Duration::max();
   if (facts.presence && facts.presence->since_packet <= facts.silence->length - kDeadAfter) {
-    left = facts.routed ? std::min(line_begins_in, router_left_in) : Duration{};
+    left = std::min(line_begins_in, router_left_in);
   } else if (facts.sites_lost == 1) {
     left = std::min(std::max(line_begins_in, router_left_in), until_last_moment(facts, outage));
   }
-  if (facts.new_flow) left = std::min(left, until_last_moment(facts, facts.new_flow->waited));
   // As a split ends, the first sites to hear each other are a majority against those that they have yet to
   // hear.
-  if (facts.routed && facts.quorum_in_sight) left = std::max(left, kReacquaintance - facts.since_quorum);
+  const Duration all_heard_in = facts.quorum_in_sight ? kReacquaintance - facts.since_quorum : Duration{};
+  left = std::max(left, all_heard_in);
+  // A flow with no route may be open, and its route lost in the cut. But if it is not, its refusal is due.
+  if (facts.new_flow) left = std::min(left, until_last_moment(facts, facts.new_flow->waited));
+  if (facts.routed) left = std::max(left, all_heard_in);
   return std::max(left, until_router_has_left(facts));
 }
 
