@@ -58,7 +58,7 @@ void Safety::check_message(const Connection& connection, Direction direction, si
 void Safety::check_reset(const Connection& connection, const Packet& reset) {
   if (!connection.established || connection.ended || !history_.made_by_fabric(reset.bytes)) return;
   const ServerLife& server = *connection.server;
-  if (server.died || connection.server_gave_up) return;
+  if (server.died || connection.server_gave_up || connection.has_lost_hold) return;
   const Time now = timeline_.now();
   if (outages_.has_only_stalled(server.host)) {
     return findings_.report(wrong_reset(connection),

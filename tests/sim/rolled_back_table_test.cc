@@ -1,58 +1,79 @@
 // An agent's table is rolled back while every forwarder restarts, so no monitor has heard its last beat.
 #include <gtest/gtest.h>
 
-#include "tests/known_issue.h"
 #include "tests/sim/steered.h"
 
 namespace ff::lab::sim {
 namespace {
 
-// Returns how many of 48 flows have come back to their host. New flows would go to another.
-size_t flows_kept(bool with_ledgers) {
-  Plan plan = punctual_plan({1, 1, 1}, /*udp=*/1);
-  plan.ledgers = with_ledgers;
-  Steered stage(plan);
-  Host& host = stage.fleet.hosts.back();
-  stage.place_in(2);
-  host.copy_table();
-  stage.connect();
-  EXPECT_EQ(host.agent()->status().holds, 48U);
-  stage.place_in(0);
-  host.crash();
-  host.roll_table_back();
-  stage.kill_every_forwarder(0ms);
-  host.restart();
-  stage.run_for(5s);
+struct RolledBack : Steered {
+  static Plan plan_of(bool with_ledgers, size_t backends) {
+    Plan plan = punctual_plan({1, 1, 1}, /*udp=*/1);
+    plan.ledgers = with_ledgers;
+    plan.backends_per_host = backends;
+    return plan;
+  }
+
+  // The copy lacks all 48 flows.
+  RolledBack(bool with_ledgers, size_t backends) : Steered(plan_of(with_ledgers, backends)) {
+    open_only(2);
+    host.copy_table();
+    connect();
+    EXPECT_EQ(holds(), 48U);
+  }
+  void open_only(SiteId site) {
+    for (Host& one : fleet.hosts) {
+      for (size_t backend = 0; backend < world.plan.backends_per_host; ++backend)
+        one.set_backend(backend, 100, /*draining=*/one.node().site != site);
+    }
+    run_for(500ms);
+  }
+  void roll_back() {
+    host.crash();
+    host.roll_table_back();
+    kill_every_forwarder(0ms);
+    host.restart();
+    run_for(5s);
+  }
+  size_t holds() const { return host.agent()->status().holds; }
+
+  Host& host = fleet.hosts.back();
+};
+
+TEST(ARolledBackTable, LosesNoUdpFlowToARebuild) {
+  RolledBack stage(/*with_ledgers=*/true, /*backends=*/1);
+  stage.open_only(0);
+  stage.roll_back();
   stage.expect_all_go_on();
-  return host.agent()->status().holds;
+  EXPECT_EQ(stage.holds(), 48U);
 }
 
-TEST(ARolledBackTable, LosesNoUdpFlowToARebuild) { EXPECT_EQ(flows_kept(/*with_ledgers=*/true), 48U); }
-
-// No node has a record of those flows. In the twin the table is the latest, and they are new.
-TEST(KnownIssueARolledBackTable, LosesNoUdpFlowThoughTheLedgersAreLostToo) {
-  expect_known_issue("belongs to", [] { EXPECT_NO_THROW(flows_kept(/*with_ledgers=*/false)); });
+// No node has a record of those flows, so nothing tells them from new ones.
+TEST(ARolledBackTable, RefusesUdpFlowsUntilItsOwnHaveEndedIfTheLedgersAreLostToo) {
+  RolledBack stage(/*with_ledgers=*/false, /*backends=*/1);
+  stage.open_only(0);
+  stage.world.history.note_holds_lost();
+  stage.roll_back();
+  EXPECT_EQ(stage.reset(), 48);
+  stage.world.plan.traffic.udp = 0;
+  EXPECT_EQ(stage.newcomers_refused(), 0U);
+  stage.world.plan.traffic.udp = 1;
+  stage.restart(stage.forwarder(1, 0));
+  stage.run_for(280s);
+  EXPECT_EQ(stage.newcomers_refused(), 48U);
+  stage.run_for(40s);
+  EXPECT_EQ(stage.newcomers_refused(), 0U);
 }
 
 // Only the table knew which of the host's servers had each flow.
-TEST(KnownIssueARolledBackTable, KeepsEachFlowsBackendThoughOneHasBeenDrained) {
-  const auto play = [](bool drains) {
-    Plan plan = punctual_plan({1, 1, 1}, /*udp=*/1);
-    plan.backends_per_host = 2;
-    Steered stage(plan);
-    Host& host = stage.fleet.hosts.back();
-    host.copy_table();
-    stage.connect();
-    host.set_backend(0, 100, drains);
-    stage.run_for(500ms);
-    host.crash();
-    host.roll_table_back();
-    stage.kill_every_forwarder(0ms);
-    host.restart();
-    stage.run_for(5s);
-  };
-  play(/*drains=*/false);
-  expect_known_issue("belongs to", [&] { EXPECT_NO_THROW(play(/*drains=*/true)); });
+TEST(ARolledBackTable, EndsTheFlowsWhoseBackendItCannotKnowAndTakesNewOnes) {
+  RolledBack stage(/*with_ledgers=*/true, /*backends=*/2);
+  stage.host.set_backend(0, 100, /*draining=*/true);
+  stage.run_for(500ms);
+  stage.world.history.note_holds_lost();
+  stage.roll_back();
+  EXPECT_EQ(stage.reset(), 48);
+  EXPECT_EQ(stage.newcomers_refused(), 0U);
 }
 
 }  // namespace

@@ -56,7 +56,8 @@ TEST(Codec, EachSeriesOfIdsIsWrittenAgainstItself) {
   }
   constexpr uint8_t kGrant = boost::mp11::mp_find<msg::All, msg::Grant>::value;
   constexpr uint8_t kVouch = boost::mp11::mp_find<msg::All, msg::Vouch>::value;
-  const std::vector<uint8_t> expected{kGrant, 0xd0, 15, kVouch, 6, 0x80, 1, kGrant, 2, kVouch, 6, 1};
+  const std::vector<uint8_t> expected{kGrant, 0xd0,   15, 0, kVouch, 6, 0x80, 1,
+                                      0,      kGrant, 2,  0, kVouch, 6, 1,    0};
   EXPECT_TRUE(std::ranges::equal(writer.bytes(), expected));
 }
 
@@ -123,14 +124,14 @@ TEST(Sealer, OpensWhatItSealed) {
   const auto opened = std::get<Opened>(Sealer({kKey}).open(datagram));
   EXPECT_EQ(boost::pfr::structure_tie(opened.header), boost::pfr::structure_tie(kHeader));
   EXPECT_EQ(opened.sender, kTcp4.client);
-  EXPECT_EQ(opened.body.size(), 3);
+  EXPECT_EQ(opened.body.size(), 4);
 }
 
 TEST(Sealer, ReadsNoPadding) {
   std::vector<uint8_t> datagram = sealed_with(kKey);
   datagram.resize(datagram.size() + 100, 7);
-  EXPECT_EQ(std::get<Opened>(Sealer({kKey}).open(datagram)).body.size(), 3);
-  EXPECT_EQ(std::get<Opened>(read_unchecked(datagram)).body.size(), 3);
+  EXPECT_EQ(std::get<Opened>(Sealer({kKey}).open(datagram)).body.size(), 4);
+  EXPECT_EQ(std::get<Opened>(read_unchecked(datagram)).body.size(), 4);
 }
 
 TEST(Sealer, RefusesEveryFlippedBitAndEveryTruncation) {

@@ -33,6 +33,7 @@ void Collector::on_vouch(Peer& from, const msg::Vouch& vouch) {
       open->granted.empty() && node_.now() > open->lapses_at - kOfferWaits + kLongestVoteDelay;
   if (held_up && !node_.load.lately_behind()) open->packet.clear();
   open->granted.add(from.info.site);
+  open->may_be_old |= vouch.may_be_old;
   admit_if_granted(*open);
   // Nothing more will come, and a small table stays in the processor's cache.
   if (open->host != NodeId::kNone && open->granted.size() == node_.settings.sites)
@@ -46,6 +47,7 @@ void Collector::admit_if_granted(Collection& collection) {
   if (node_.now() >= collection.lapses_at) return;
   msg::Admit admit = collection.admit;
   admit.packet = packet;
+  admit.may_be_old = collection.may_be_old;
   node_.transport.send(collection.host, admit);
   node_.counters.add(Counter::kRoundCollected);
 }

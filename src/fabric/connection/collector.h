@@ -24,6 +24,7 @@ class Collector {
 
   struct Collection {
     SiteSet granted;
+    bool may_be_old = false;
     NodeId host = NodeId::kNone;  // Set by the offer.
     Time lapses_at{};
     msg::Admit admit{};

@@ -22,7 +22,7 @@ class EndedFlows {
           hold.has_lost_server() || !std::ranges::binary_search(sorted_ports, hold.flow.service.port))
         continue;
       lent_.take_back(hold);
-      hold.server_fin = hold.attempt_server_fin = true;
+      hold.lose_server();
     }
   }
 

@@ -53,6 +53,8 @@ void GateAdmission::on_admit(const msg::Admit& admit) {
     }
     hold = begin_hold(key, packet.seq);
     if (hold == nullptr) return;
+    if (admit.may_be_old && listing_.may_lack_flows() && !backends_.has_one_server(hold->backend))
+      hold->lose_server();
   } else if (!hold->has_seen_syn(packet.seq) && must_leave(*hold)) {
     return refuse(key, packet.seq, Counter::kRefusedNoBackend);
   }

@@ -59,7 +59,7 @@ void GateListing::on_copy(Peer& from, const msg::Copy& copy) {
   if (copy.epoch != Revision::kNone && copy.epoch >= minimum)
     node_.transport.send(
         from,
-        msg::Page{copy.id, copy.shard, copy.first, copy.last, {}, {.is_doubted = kept_votes_.are_kept()}});
+        msg::Page{copy.id, copy.shard, copy.first, copy.last, {}, {.doubted_s = kept_votes_.seconds_left()}});
 }
 
 bool GateListing::list(SiteId asker, const msg::Copy& copy, msg::Page& whole) {
@@ -70,7 +70,7 @@ bool GateListing::list(SiteId asker, const msg::Copy& copy, msg::Page& whole) {
     entries = deposit->entries;
     whole.cover = deposit->cover;
   }
-  whole.cover.is_doubted = kept_votes_.are_kept();
+  whole.cover.doubted_s = kept_votes_.seconds_left();
   const Ballot above_every_release = std::max(floor(), yields_.highest()) + 1ms;
   const Seconds now = to_seconds(node_.now());
   table_.scan(copy.shard, [&](Hold& hold) {

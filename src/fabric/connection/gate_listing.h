@@ -27,6 +27,7 @@ class GateListing {
 
   Time tick();
   void serialize(Archive& archive) { archive(bars_); }
+  bool may_lack_flows() const { return kept_votes_.are_kept(); }
 
  private:
   Ballot floor() const;

@@ -50,7 +50,8 @@ void Home::on_propose(Peer& from, const msg::Propose& propose) {
     return early_.push_back({key.shard, from.info.id, propose});
   }
   if (!outcome.granted) return node_.transport.send(from, msg::Deny{propose.id, NodeId::kNone});
-  if (!bars_.has(key.flow) && !depositor_.withholds(key.shard, propose.host)) grant(from, key.shard, propose);
+  if (!bars_.has(key.flow) && !depositor_.withholds(key.shard, propose.host))
+    grant(from, key.shard, propose, outcome.may_be_old);
 }
 
 // A claim is confirmed once a quorum of sites has read it, so a runner that has not must meet such a home.
@@ -75,16 +76,16 @@ void Home::answer_early_proposals() {
   });
 }
 
-void Home::grant(Peer& runner, ShardId shard, const msg::Propose& propose) {
+void Home::grant(Peer& runner, ShardId shard, const msg::Propose& propose, bool may_be_old) {
   const bool may_vote = transfers_.may_vote(shard, propose.flow);
   invariant(seats_.mine(shard) && may_vote && propose.epoch == seats_.epoch(shard),
             "a grant is a well informed holder's, at its own epoch");
   depositor_.note_grant();
-  node_.transport.send(runner, msg::Grant{propose.id});
+  node_.transport.send(runner, msg::Grant{propose.id, may_be_old});
   if (propose.collectors != 0) {
     const auto site = static_cast<SiteId>(std::countr_zero(propose.collectors));
     if (site < node_.settings.sites)
-      node_.transport.send(seats_.holder(shard, site), msg::Vouch{runner.info.id, propose.id});
+      node_.transport.send(seats_.holder(shard, site), msg::Vouch{runner.info.id, propose.id, may_be_old});
   }
   if (node_.clocks.awake() - runner.stamped_at >= kBetweenStamps) stamp(runner, propose.ballot);
 }

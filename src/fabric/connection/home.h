@@ -65,7 +65,7 @@ class Home {
 
   void answer_early_proposals();
   bool objects_for_claim(Peer& runner, const Key& key, const msg::Propose& propose);
-  void grant(Peer& runner, ShardId shard, const msg::Propose& propose);
+  void grant(Peer& runner, ShardId shard, const msg::Propose& propose, bool may_be_old);
   void stamp(Peer& forwarder, Ballot ballot);
   void pass_on_fetched(Peer& ingress, const Key& key);
   void make_room_for_shard(const msg::Page& page);

@@ -30,6 +30,7 @@ struct Chosen {
   NodeId host;
   Ballot ballot;
   Revision epoch;
+  bool may_be_old;
 };
 struct Refused {
   uint64_t id;
@@ -48,6 +49,7 @@ struct Propose {
 };
 struct Grant {
   Serial<Series::kGrants> id;
+  bool may_be_old;  // This UDP tuple had the vote before this round: see fabric/recovery/kept_votes.h.
 };
 struct Deny {
   uint64_t id;
@@ -96,6 +98,7 @@ struct Offer {
 struct Vouch {  // A copy of a Grant.
   NodeId runner;
   Serial<Series::kVouches> round;
+  bool may_be_old;
 };
 struct Admit {
   NodeId ingress;  // Who is answered.
@@ -106,6 +109,7 @@ struct Admit {
   bool repeated;  // The client has sent its first packet before.
   bool proven;    // Its address has answered a challenge.
   DatagramName name;
+  bool may_be_old;  // As in a Grant of its round.
 };
 struct Admitted {
   uint64_t id;

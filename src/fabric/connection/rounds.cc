@@ -116,7 +116,7 @@ void Rounds::begin(Round& round, NodeId host, EtcdRevision claims) {
   round.panel = home_.seats().panel(round.key.shard);
   round.granted = round.denied = round.full = round.objected = {};
   round.rival = NodeId::kNone;
-  round.overrides = false;
+  round.overrides = round.may_be_old = false;
   round.patience = patience_for(home_.seats().panel_round_trip(round.key.shard));
   name_collector(round);
   propose(round);
@@ -163,11 +163,12 @@ void Rounds::on_grant(Peer& from, const msg::Grant& grant) {
   Round* round = rounds_.find(grant.id);
   if (round == nullptr) return;
   round->granted.add(from.info.site);
+  round->may_be_old |= grant.may_be_old;
   round->denied.remove(from.info.site);
   if (round->granted.size() < round->panel.majority()) return reconsider(*round);
   node_.load.note_answer(lateness(*round));
-  node_.transport.send(round->ingress,
-                       msg::Chosen{round->request.id, round->host, round->ballot, round->epoch});
+  node_.transport.send(round->ingress, msg::Chosen{round->request.id, round->host, round->ballot,
+                                                   round->epoch, round->may_be_old});
   rounds_.erase(*round);
 }
 
@@ -323,7 +324,7 @@ void Rounds::serialize(Archive& archive) {
   rounds_.serialize(archive, [&](Round& round) {
     archive(round.ingress, round.request, round.deadline, round.patience, round.host, round.ballot,
             round.epoch, round.panel, round.granted, round.denied, round.full, round.rival, round.collectors,
-            round.overrides, round.rival_races, round.objected, round.claims);
+            round.overrides, round.rival_races, round.objected, round.claims, round.may_be_old);
   });
 }
 

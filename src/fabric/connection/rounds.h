@@ -45,6 +45,7 @@ class Rounds {
     NodeId rival = NodeId::kNone;
     uint16_t collectors = 0;
     bool overrides = false;
+    bool may_be_old = false;
     bool rival_races = false;  // The rival is a UDP flow's, and its round may still be running.
   };
 

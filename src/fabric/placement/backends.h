@@ -21,6 +21,11 @@ class Backends {
       for (const uint16_t port : backends[position].claimed_ports)
         claimed_[{backends[position].service, port}] = static_cast<uint16_t>(position);
     }
+    std::array<size_t, kMaxServices> servers{};
+    for (const LocalBackend& backend : backends) ++servers[backend.service];
+    is_alone_.clear();
+    for (const LocalBackend& backend : backends)
+      is_alone_.push_back(servers[backend.service] == 1 && backend.claimed_ports.empty());
     closed_ = 0;
     takes_claims_ = false;
     for (ServiceId service = 0; service < kMaxServices; ++service) {
@@ -71,6 +76,9 @@ class Backends {
   }
 
   bool has(ServiceId service) const { return !shares_[service].empty(); }
+  // No drain, weight or claim can have given a flow of this backend's service to another of the host's
+  // servers.
+  bool has_one_server(uint16_t backend) const { return is_alone_[backend]; }
   size_t count() const { return spells_.size(); }
   // A bit for each service whose backends here all take no new connections.
   uint64_t closed() const { return closed_; }
@@ -103,6 +111,7 @@ class Backends {
 
   std::array<std::vector<Share>, kMaxServices> shares_;
   std::vector<Spell> spells_;  // By backend.
+  std::vector<bool> is_alone_;
   std::map<ServicePort, uint16_t> claimed_;
   uint64_t closed_ = 0;
   bool takes_claims_ = false;

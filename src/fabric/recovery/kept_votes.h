@@ -1,6 +1,10 @@
 // A table with no witness may be an older copy that no monitor can expose, and lack UDP flows that are still
 // open. To deny such a flow would free its votes, and give it to a second server. So the host frees no UDP
 // vote for as long as a flow may be idle, and the votes lead each of those flows back to it.
+//
+// Where that is not enough, the flow is refused. A vote names no backend, so a host with several servers
+// answers as a closed port would, unless every grant says that the flow is new. And a home that rebuilds from
+// this table with no ledger has lost those votes, so it grants no UDP flow until the doubt is over.
 #pragma once
 
 #include "fabric/tables/hold_table.h"
@@ -13,6 +17,7 @@ class KeptVotes {
 
   void begin() { seconds_left_ = kUdpIdle / 1s; }
   bool are_kept() const { return seconds_left_ > 0; }
+  uint16_t seconds_left() const { return seconds_left_; }
   bool may_free(const Flow& flow) const { return flow.is_tcp() || !are_kept(); }
   // Like a flow's idle time, this passes only while its clients could be heard.
   void tick(Time now, bool quorum_in_sight) {

@@ -35,7 +35,7 @@ struct Listed {  // It is a record of the ledger too, so its fields are part of 
 struct Cover {                // The entries include all the votes that a home had for `hosts`, as a deposit.
   Revision held_at;           // A seating of the home's site in which it held the seat.
   std::vector<NodeId> hosts;  // Only in the page that begins at 0, like the next.
-  bool is_doubted;            // The agent's own table may lack flows: see fabric/recovery/kept_votes.h.
+  uint16_t doubted_s;         // So long the agent's table may lack flows: see fabric/recovery/kept_votes.h.
 };
 struct Page {
   uint64_t id;

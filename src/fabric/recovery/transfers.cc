@@ -137,7 +137,7 @@ void Transfers::on_list(Transfer& transfer, NodeId host, const msg::Page& page) 
   const bool is_own = page.cover.held_at >= seats_.config(page.shard).seats[node_.self.site].since;
   source.has_deposit &= is_own || seats_.follows(page.shard, node_.self.site, page.cover.held_at);
   if (page.first == 0) source.covered = page.cover.hosts;
-  source.is_doubted |= page.cover.is_doubted;
+  source.doubted_s = std::max(source.doubted_s, page.cover.doubted_s);
   source.receive(page);
   if (!source.copied()) return;
   if (source.has_deposit && !source.covered.empty()) {
@@ -145,14 +145,27 @@ void Transfers::on_list(Transfer& transfer, NodeId host, const msg::Page& page) 
     ++changes_;
     transfer.due = {};
   }
-  if (source.is_doubted && vote_log_.can_recall(page.shard)) {
+  if (source.doubted_s > 0 && vote_log_.can_recall(page.shard)) {
     transfer.due = {};
     return;
   }
+  rely_on_list(transfer, source);
   transfer.hosts->erase(awaited);
   if (transfer.lists_awaited == 0) return;
   --transfer.lists_awaited;
   --lists_awaited_;
+}
+
+// By then a flow that the list lacks has ended: it has been idle, or been refused for as long as at a closed
+// port.
+void Transfers::rely_on_list(Transfer& transfer, const Source& list) const {
+  const auto has_udp = [](const Service& service) {
+    return std::ranges::count(service.protocols, Protocol::kUdp) > 0;
+  };
+  if (list.doubted_s == 0 || std::ranges::none_of(node_.settings.services, has_udp)) return;
+  transfer.doubted_until =
+      std::max(transfer.doubted_until, node_.clocks.awake() + 1s * list.doubted_s + kLinger + kMargin);
+  transfer.due = {};
 }
 
 void Transfers::on_behind(Peer& from, const msg::Behind& behind) {
@@ -357,9 +370,10 @@ size_t Transfers::ask_hosts(ShardId shard, Transfer& transfer) {
   const bool knows_senders = vigils_.is_over(shard) || !has_endless_flows(node_.settings.services);
   absl::erase_if(*transfer.hosts, [&](const auto& entry) {
     const NodeId host = entry.first;
+    const bool has_lost_ledger = entry.second.copied() && !vote_log_.can_recall(shard);
+    if (has_lost_ledger) rely_on_list(transfer, entry.second);
     return (knows_senders ? node_.peers.lapsed(host) : node_.peers.forgotten(host)) ||
-           (transfer.covered.contains(host) && !node_.peers.alive(host)) ||
-           (entry.second.copied() && !vote_log_.can_recall(shard));
+           (transfer.covered.contains(host) && !node_.peers.alive(host)) || has_lost_ledger;
   });
   size_t asked = 0;
   for (auto& [host, source] : *transfer.hosts) {
@@ -384,12 +398,13 @@ void Transfers::vote_early_if_safe(ShardId shard, Transfer& transfer) {
   const auto is_over = [&](const auto& awaited) {
     return has_lapsed(awaited) || absences_.syns_are_over(awaited.first);
   };
-  if (transfer.hosts->empty() || vote_log_.can_recall(shard) ||
+  if ((transfer.hosts->empty() && !is_doubted(transfer)) || vote_log_.can_recall(shard) ||
       !std::ranges::all_of(*transfer.hosts, is_over) || !adopted(shard, transfer))
     return;
   if (transfer.votes_on == Early::kNothing) vote_log_.on_voting_early(shard);
-  transfer.votes_on =
-      std::ranges::all_of(*transfer.hosts, has_lapsed) ? Early::kAllButEndlessFlows : Early::kTcp;
+  transfer.votes_on = !is_doubted(transfer) && std::ranges::all_of(*transfer.hosts, has_lapsed)
+                          ? Early::kAllButEndlessFlows
+                          : Early::kTcp;
   has_voted_early_ = true;
 }
 
@@ -452,7 +467,8 @@ std::optional<Counter> Transfers::outcome(ShardId shard, const Transfer& transfe
     return caught_up(shard) ? Counter::kTransferRefresh : Counter::kTransferCatchUp;
   if (std::ranges::any_of(transfer.sole_witnesses, &Source::copied) || transfer.lender.copied())
     return Counter::kTransferCatchUp;
-  if (transfer.hosts && transfer.hosts->empty() && adopted(shard, transfer)) return Counter::kTransferRebuild;
+  if (transfer.hosts && transfer.hosts->empty() && !is_doubted(transfer) && adopted(shard, transfer))
+    return Counter::kTransferRebuild;
   return std::nullopt;
 }
 

@@ -83,7 +83,7 @@ class Transfers {
     bool slow = false;
     bool has_deposit = true;      // A host's list includes the deposit of this seat's last holder...
     std::vector<NodeId> covered;  // ...for these hosts.
-    bool is_doubted = false;      // The list may lack flows, so the ledger is read too if there is one.
+    uint16_t doubted_s = 0;       // The list may lack flows, so the ledger is read too if there is one.
 
     void receive(const msg::Page& page);
     bool copied() const { return missing.empty(); }
@@ -106,6 +106,7 @@ class Transfers {
     // In a rebuild: the hosts that have yet to list the shard.
     std::optional<absl::btree_map<NodeId, Source>> hosts;
     Time lists_due{};
+    Time doubted_until{};  // On the awake clock. A list may have lacked UDP flows, and no ledger has them.
     bool recalled_the_living = false;
     absl::flat_hash_set<NodeId> covered;  // A deposit or the ledger has spoken for them.
   };
@@ -116,6 +117,8 @@ class Transfers {
   void end(ShardId shard);
   void count_copies(const msg::Page& page, const Source& source);
   void on_list(Transfer& transfer, NodeId host, const msg::Page& page);
+  void rely_on_list(Transfer& transfer, const Source& list) const;
+  bool is_doubted(const Transfer& transfer) const { return node_.clocks.awake() < transfer.doubted_until; }
   void pursue(ShardId shard, Transfer& transfer, std::span<const SiteId> nearest_first);
   void note_unsettled(ShardId shard, Transfer& transfer) const;
   bool all_seats_filled(ShardId shard, const Transfer& transfer) const;

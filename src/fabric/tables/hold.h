@@ -96,6 +96,7 @@ struct Hold {
   Seconds replied_at() const { return Seconds{server_next}; }
   bool is_quiet_udp() const { return !flow.is_tcp() && client_fin; }
   bool has_lost_server() const { return !flow.is_tcp() && server_fin; }
+  void lose_server() { server_fin = attempt_server_fin = true; }
   bool is_at_closed_port() const { return !flow.is_tcp() && state == State::kAborted; }
 
   bool open() const { return state == State::kOpen; }

@@ -90,12 +90,14 @@ Votes::Outcome Votes::vote(const Key& key, const msg::Propose& propose,
   }
   if (has_rivals) table_.each(key, [&](Vote& vote) { vote.superseded = vote.host != propose.host; });
   if (own == nullptr) {
-    own = &add(key, {.host = propose.host});
+    own = &add(key, {.host = propose.host, .of_one_round = true});
     if (!key.flow.is_tcp()) own->server_isn = static_cast<uint32_t>(propose.ballot);
+  } else if (own->ballot() != propose.ballot) {
+    own->of_one_round = false;
   }
   keep_highest(key, *own, propose.ballot, true, propose.isn);
   has_rivals ? tell_all(key) : tell(key, *own);
-  return {.granted = true};
+  return {.granted = true, .may_be_old = !key.flow.is_tcp() && !own->of_one_round};
 }
 
 bool Votes::release(const Key& key, NodeId host, Ballot floor) {
@@ -149,6 +151,7 @@ bool Votes::merge(const Key& key, const msg::Listed& listed) {
   note_change(key);
   Vote* vote = find(key, listed.route.host);
   Vote& merged = vote != nullptr ? *vote : add(key, {.host = listed.route.host});
+  merged.of_one_round = false;
   if (listed.ballot >= merged.ballot())
     merged.superseded = listed.superseded || (merged.superseded && listed.ballot == merged.ballot());
   keep_highest(key, merged, listed.ballot, listed.has_isn, listed.isn);

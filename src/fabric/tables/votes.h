@@ -26,6 +26,7 @@ struct [[gnu::packed]] Vote {
   bool heard : 1;           // Its host is in trouble, and this home knows what it takes to reset the client.
   bool noted : 1;           // It has told the other homes so, and they may rely on it still.
   bool counted : 1;         // As a reset.
+  bool of_one_round : 1;    // A proposal made it here, and no other round or copy has touched it.
 
   Ballot ballot() const { return Ballot{ballot_ms}; }
   Duration udp_age(Ballot now) const { return 1ms * (static_cast<uint32_t>(now) - server_isn); }
@@ -46,6 +47,7 @@ class Votes {
   struct Outcome {
     bool granted = false;
     NodeId rival = NodeId::kNone;  // With neither, the table is full.
+    bool may_be_old = false;       // An earlier round may have opened this UDP flow.
   };
   // Rule 3.
   Outcome vote(const Key& key, const msg::Propose& propose, absl::FunctionRef<bool(NodeId)> has_stopped);
