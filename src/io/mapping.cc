@@ -21,6 +21,8 @@ Mapping Mapping::anonymous(size_t bytes) {
 
 Mapping Mapping::of_file(int fd, size_t bytes) { return {fd, MAP_SHARED, bytes}; }
 
+Mapping Mapping::copy_of_file(int fd, size_t bytes) { return {fd, MAP_PRIVATE, bytes}; }
+
 void Mapping::Unmap::operator()(uint8_t* start) const { munmap(start, bytes); }
 
 }  // namespace ff

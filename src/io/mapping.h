@@ -12,6 +12,8 @@ class Mapping {
   static Mapping anonymous(size_t bytes);
   // Writes reach the file, even if the process is killed.
   static Mapping of_file(int fd, size_t bytes);
+  // Writes never reach the file. A page shows the file's changes until it is first written.
+  static Mapping copy_of_file(int fd, size_t bytes);
 
   MutableBytes bytes() const { return {start_.get(), start_.get_deleter().bytes}; }
 

@@ -4,6 +4,7 @@
 
 #include "control/config/key_file.h"
 #include "control/replace_file.h"
+#include "io/signals.h"
 
 namespace ff {
 namespace {
@@ -38,8 +39,8 @@ FormerAddress::FormerAddress(const Config& config, Inheritance& inheritance)
 void FormerAddress::give_up() {
   socket_.reset();
   inheritance_.remove(kFormerAddress);
-  std::error_code ignored;  // The next agent would only read there for a while.
-  remove(state_dir_ / kFormerAddress, ignored);
+  // The disk may be slow. If this fails, the next agent only reads there for a while.
+  start_without_signals([path = state_dir_ / kFormerAddress] { unlink(path.c_str()); }).detach();
 }
 
 }  // namespace ff

@@ -12,6 +12,7 @@
 #include <vector>
 
 #include "io/descriptor.h"
+#include "state/disk_thread.h"
 
 namespace ff {
 
@@ -29,11 +30,15 @@ class RecordFile {
   }
 
   // It takes no longer for a long file.
-  void put(size_t position, const Record& record) { note(write(path_, 0, position, {&record, 1})); }
+  void put(size_t position, const Record& record) {
+    disk_.run([=, this] { note(write(path_, 0, position, {&record, 1})); });
+  }
 
-  void replace(std::span<const Record> records) {
-    const std::filesystem::path draft = path_.string() + ".new";
-    note(write(draft, O_TRUNC, 0, records) && ::rename(draft.c_str(), path_.c_str()) == 0);
+  void replace(const std::vector<Record>& records) {
+    disk_.run([=, this] {
+      const std::filesystem::path draft = path_.string() + ".new";
+      note(write(draft, O_TRUNC, 0, records) && ::rename(draft.c_str(), path_.c_str()) == 0);
+    });
   }
 
  private:
@@ -52,6 +57,7 @@ class RecordFile {
 
   std::filesystem::path path_;
   bool has_failed_ = false;
+  DiskThread disk_;
 };
 
 }  // namespace ff

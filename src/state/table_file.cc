@@ -6,7 +6,6 @@
 #include <spdlog/spdlog.h>
 #include <sys/file.h>
 #include <sys/ioctl.h>
-#include <sys/mman.h>
 #include <sys/stat.h>
 
 #include <thread>
@@ -73,7 +72,26 @@ Mapping map_table(const Descriptor& file, const AgentConfig& config, size_t byte
   }
   if (kept_bytes == 0) write_in_place(file);
   resize(file, bytes);
-  return Mapping::of_file(file.get(), bytes);
+  return lies_in_memory(file) ? Mapping::of_file(file.get(), bytes) : Mapping::copy_of_file(file.get(), bytes);
+}
+
+// A full XFS refuses even a range that it has allocated. The second try fails only where a write would.
+int allocate(int file, size_t at, size_t size) {
+  const int error = posix_fallocate(file, static_cast<off_t>(at), static_cast<off_t>(size));
+  if (error != ENOSPC) return error;
+  return madvise(&Mapping::of_file(file, at + size).bytes()[at], size, MADV_POPULATE_WRITE) == 0 ? 0 : error;
+}
+
+// In place, since the list only grows, and that seldom needs room on the disk. A power cut blanks the table
+// anyway.
+int write_names(const fs::path& path, std::string_view names, bool is_first) {
+  const int flags = O_WRONLY | O_CREAT | O_CLOEXEC | O_NOFOLLOW | (is_first ? O_TRUNC : 0);
+  const Descriptor file(open(path.c_str(), flags, 0600));
+  for (ssize_t written = 0; !names.empty(); names.remove_prefix(written)) {
+    written = file.get() < 0 ? -1 : write(file.get(), names.data(), names.size());
+    if (written < 0) return errno;
+  }
+  return 0;
 }
 
 }  // namespace
@@ -96,8 +114,15 @@ std::optional<Descriptor> TableFile::move_to_memory(const fs::path& folder, cons
 
 TableFile::TableFile(const AgentConfig& config, size_t bytes, Descriptor locked, State state)
     : folder_(config.state_dir), file_(std::move(locked)), mapping_(map_table(file_, config, bytes, state)) {
+  if (!lies_in_memory(file_)) disk_ = std::make_unique<TableOnDisk>(file_.get(), mapping_.bytes());
   require(mapping_.bytes().first(1));
   if (Agent::table_owner(mapping_.bytes())) pinned_ = read_if_present(folder_ / kBackends);
+}
+
+int TableFile::write(const std::function<int()>& task) {
+  if (!disk_) return task();
+  const auto error = std::make_shared<int>();
+  return disk_->thread().run([=] { *error = task(); }) ? *error : 0;
 }
 
 bool TableFile::reserve(Bytes part) {
@@ -108,9 +133,8 @@ bool TableFile::reserve(Bytes part) {
     if (reserved_[step]) continue;
     const size_t at = step * kStepBytes;
     const size_t size = std::min(kStepBytes, bytes().size() - at);
-    int error = posix_fallocate(file_.get(), static_cast<off_t>(at), static_cast<off_t>(size));
-    // A full XFS refuses even a range that it has allocated. This fails where a write would raise SIGBUS.
-    if (error == ENOSPC && madvise(&bytes()[at], size, MADV_POPULATE_WRITE) == 0) error = 0;
+    const int error =
+        write([=, file = file_.get()] { return allocate(file, at, size); });
     if (!std::exchange(is_full_, error != 0) && is_full_)
       spdlog::error("the table in {} cannot grow: {}", folder_.string(),
                     std::generic_category().message(error));
@@ -126,6 +150,7 @@ void TableFile::require(Bytes part) {
 }
 
 void TableFile::wipe() {
+  if (disk_) disk_->thread().wait();
   discard(file_);
   reserved_.clear();
   pinned_.clear();
@@ -157,14 +182,9 @@ void TableFile::pin_backends(const std::vector<BackendConfig>& backends) {
   const std::string names = names_of(backends);
   if (names == pinned_) return;
   check_backends(backends);
-  // In place, since the list only grows: that seldom needs room on the disk, and never waits for it. A power
-  // cut blanks the table anyway.
   const fs::path path = folder_ / kBackends;
-  const std::string failure = "cannot write " + path.string();
-  const int flags = O_WRONLY | O_CREAT | O_CLOEXEC | O_NOFOLLOW | (pinned_.empty() ? O_TRUNC : 0);
-  const Descriptor file(checked(open(path.c_str(), flags, 0600), failure));
-  for (std::string_view rest = names; !rest.empty();)
-    rest.remove_prefix(checked(write(file.get(), rest.data(), rest.size()), failure));
+  if (const int error = write(std::bind_front(write_names, path, names, pinned_.empty())))
+    throw std::system_error(error, std::generic_category(), "cannot write " + path.string());
   pinned_ = names;
 }
 

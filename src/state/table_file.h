@@ -7,6 +7,7 @@
 #include "control/config/config.h"
 #include "io/descriptor.h"
 #include "io/mapping.h"
+#include "state/table_on_disk.h"
 
 namespace ff {
 
@@ -34,6 +35,13 @@ class TableFile {
   void require(Bytes part);
   void wipe();
 
+  // A table in memory is always saved. One on a disk is after save(), unless the disk is behind.
+  void save() {
+    if (disk_) disk_->save();
+  }
+  bool awaits_save() const { return disk_ && disk_->has_changes() && !disk_->is_behind(); }
+  bool disk_is_behind() const { return disk_ && disk_->is_behind(); }
+
   // Holds name backends by position, so while the table lives its list may only grow. Throws InputError if
   // `backends` breaks that.
   void check_backends(const std::vector<BackendConfig>& backends) const;
@@ -41,9 +49,13 @@ class TableFile {
   void pin_backends(const std::vector<BackendConfig>& backends);
 
  private:
+  // Returns the task's error number, or 0 if the disk holds it up.
+  int write(const std::function<int()>& task);
+
   std::filesystem::path folder_;
   Descriptor file_;
   Mapping mapping_;
+  std::unique_ptr<TableOnDisk> disk_;
   std::vector<bool> reserved_;  // By step.
   bool is_full_ = false;
   std::string pinned_;  // The backends' names, one a line.

@@ -31,11 +31,6 @@ bool names_a_moved_table(const fs::path& path) {
   return path.string().starts_with(kMovedTables) && path.parent_path() == kSharedMemory;
 }
 
-bool lies_in_memory(const Descriptor& file) {
-  struct statfs facts{};
-  return fstatfs(file.get(), &facts) == 0 && facts.f_type == TMPFS_MAGIC;
-}
-
 // It is if the machine's first process has the same one. Linux gives its first PID namespace a fixed number.
 bool shared_memory_is_the_machines() {
   struct stat own{};
@@ -77,6 +72,11 @@ void remove_abandoned_tables() {
 }
 
 }  // namespace
+
+bool lies_in_memory(const Descriptor& file) {
+  struct statfs facts{};
+  return fstatfs(file.get(), &facts) == 0 && facts.f_type == TMPFS_MAGIC;
+}
 
 // After a reboot the link leads nowhere, or to whatever another user has put there.
 Descriptor open_table_at(const fs::path& path) {

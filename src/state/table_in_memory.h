@@ -1,6 +1,5 @@
-// The packet thread writes to its table's pages, so it waits whenever their file system makes a write wait,
-// as a frozen or a full one does. A reboot blanks the table anyway. So a table that lies on a disk moves to
-// the machine's shared memory, and state_dir keeps a link to it.
+// A table on a disk has to be written by hand, which takes time: see table_on_disk.h. A reboot blanks the
+// table anyway. So it moves to the machine's shared memory, and state_dir keeps a link to it.
 #pragma once
 
 #include <filesystem>
@@ -9,6 +8,8 @@
 #include "io/descriptor.h"
 
 namespace ff {
+
+bool lies_in_memory(const Descriptor& file);
 
 // Opens the table at `path`, or the one that it links to. It makes an empty one if there is neither.
 Descriptor open_table_at(const std::filesystem::path& path);

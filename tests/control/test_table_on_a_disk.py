@@ -4,7 +4,7 @@ import os
 import shutil
 import subprocess
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from pathlib import Path
 
 import pytest
@@ -64,28 +64,51 @@ def test_a_container_keeps_it_on_the_disk_and_the_machine_moves_it_whole(files: 
         assert table.readlink().parent == Path("/dev/shm")
 
 
-class TakenForDeadError(Exception):
-    pass
+def start_as_a_login_user(fabric: Fabric) -> None:
+    rights = "+dac_override,+chown,+fowner"
+    user = ["setpriv", "--reuid=1234", f"--inh-caps={rights}", f"--ambient-caps={rights}"]
+    fabric.spawn(AGENT, user, [PROGRAM, "agent", "--config", fabric.file(AGENT)])
 
 
 def test_a_frozen_disk_holds_nobody_up(files: Fabric, table: Path) -> None:
     play_while_frozen(files, table)
 
 
-@pytest.mark.xfail(strict=True, raises=TakenForDeadError, reason="journal/table-in-memory.md")
-def test_known_issue_a_frozen_disk_holds_up_no_container(files: Fabric, table: Path) -> None:
-    restart_blank_in_a_container(files)
-    play_while_frozen(files, table)
+@pytest.mark.parametrize("start", [start_in_a_container, start_as_a_login_user])
+def test_nor_does_it_if_the_table_must_stay_there(
+    files: Fabric, table: Path, start: Callable[[Fabric], None]
+) -> None:
+    """systemd removes a login user's files in /dev/shm at a logout."""
+    files.kill(AGENT)
+    flowfabric("agent", "--leave", "--config", files.file(AGENT))
+    table.readlink().unlink()
+    start(files)
+    eventually(lambda: files.status(AGENT)["ready"])
+    assert not table.is_symlink()
+    newcomer = play_while_frozen(files, table)
+    for _ in range(2):  # The write that was held up, and then the changes since.
+        header = read_header(table)
+        eventually(lambda header=header: read_header(table) != header)
+    before = files.status(AGENT)
+    files.kill(AGENT)
+    start(files)
+    assert_keeps(files, before, newcomer)
 
 
-def play_while_frozen(files: Fabric, table: Path) -> None:
+def read_header(table: Path) -> bytes:
+    with table.open("rb") as file:
+        return file.read(64)
+
+
+def play_while_frozen(files: Fabric, table: Path) -> int:
+    """Returns the port of a player who has come meanwhile."""
     port = eventually(lambda: files.player_of("west"))
     subprocess.run(["fsfreeze", "--freeze", table.parent], check=True)
     try:
         time.sleep(2)
-        if files.status("west-forwarder")["dead_nodes"]:
-            raise TakenForDeadError
+        assert not files.status("west-forwarder")["dead_nodes"]
         assert files.play(port)[0] == "west"
+        return files.player_of("west")
     finally:
         subprocess.run(["fsfreeze", "--unfreeze", table.parent], check=True)
 
@@ -122,9 +145,7 @@ def test_a_login_users_table_stays_on_the_disk(files: Fabric, table: Path) -> No
     """systemd removes such a user's files in /dev/shm at a logout."""
     files.kill(AGENT)
     table.unlink()
-    rights = "+dac_override,+chown,+fowner"
-    user = ["setpriv", "--reuid=1234", f"--inh-caps={rights}", f"--ambient-caps={rights}"]
-    files.spawn(AGENT, user, [PROGRAM, "agent", "--config", files.file(AGENT)])
+    start_as_a_login_user(files)
     eventually(lambda: files.status(AGENT))
     assert table.stat().st_uid == 1234
     assert not table.is_symlink()
