@@ -33,7 +33,7 @@ TargetWatch::TargetWatch(const Config& config, const BpfObject& programs)
 std::vector<Flow> TargetWatch::look(const PortTargets& ports, const std::map<unsigned, Device>& devices) {
   const Time now = clock_now();
   list_servers(ports, now);
-  if (servers_.empty()) return {};
+  if (servers_.empty()) return find_stranded();
   if (!calls_) calls_.emplace();
   calls_->read_answers([&](const IpAddress& address, const HardwareAddress& hardware_address) {
     const auto found = servers_.find(address);
@@ -155,9 +155,10 @@ std::vector<Flow> TargetWatch::find_stranded() {
     const bpf::Target target =
         own ? own->target : port_targets_.find({key.end}).value_or(bpf::PortTarget{}).target;
     const auto age = [&](uint32_t at_ms) { return static_cast<int32_t>(now_ms - at_ms); };
-    if (!doubted_.find(target.server.address) || std::cmp_greater(age(times.last_at_ms), kStrandedLifeMs)) {
+    const bool is_displaced = own && own->is_displaced != 0;
+    if (!(is_displaced || doubted_.find(target.server.address)) || std::cmp_greater(age(times.last_at_ms), kStrandedLifeMs)) {
       stranded_.erase(key);
-    } else if (has_vanished(target) && std::cmp_greater_equal(age(times.first_at_ms), kStrandedForMs)) {
+    } else if (is_displaced || (has_vanished(target) && std::cmp_greater_equal(age(times.first_at_ms), kStrandedForMs))) {
       const Flow flow = flow_of(key);
       told_[flow] = times.last_at_ms;
       const auto told = earlier.find(flow);

@@ -30,8 +30,10 @@ namespace ff::bpf {
   skb->tc_index = kSeen;
   hand.flow = {packet.source, packet.destination, packet.is_tcp()};
   if (is_players) hand.flow.end = ticket != nullptr ? ticket->asked : watch->flow.end;
+  const Target target{skb->ifindex, packet.destination, Origin::kLearnt, false};
+  if (is_players && is_displaced(hand.flow, target)) return false;
   if (note_question(hand.peer, hand.flow.end, is_players) == Noted::kTaken) return false;
-  if (is_players) learn(hand.flow, {skb->ifindex, packet.destination, Origin::kLearnt, false}, true);
+  if (is_players) learn(hand.flow, target, true);
   return true;
 }
 
@@ -91,6 +93,7 @@ inline int delivering_locally(bpf_sk_lookup* lookup) {
     return SK_DROP;
   }
   if (!is_first) return SK_PASS;
+  if (packet->kind != Watch::kDirect && is_displaced(flow, target)) return SK_DROP;
   const bool is_translated = target.server != flow.end;
   Noted noted = Noted::kNew;
   hand->peer.client = flow.client;

@@ -79,7 +79,8 @@ struct PortTarget {
 struct FlowTarget {
   Target target;
   uint32_t used_at_s = 0;
-  uint32_t is_mapped = 0;  // Or the host's own NAT still leads the client's packets there.
+  uint16_t is_mapped = 0;  // Or the host's own NAT still leads the client's packets there.
+  uint16_t is_displaced = 0;  // That NAT has led its last datagram to another server.
 };
 
 // What a client has last asked, and so where its server's replies must come from.
@@ -99,7 +100,7 @@ struct Question {
   std::array<uint8_t, 3> unused{};
 };
 
-// A UDP flow's datagrams to a target that has vanished.
+// A UDP flow's datagrams to a target that has vanished, or that has lost its port.
 struct Stranded {
   uint32_t first_at_ms = 0;
   uint32_t last_at_ms = 0;

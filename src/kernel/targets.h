@@ -40,6 +40,20 @@ inline bool has_given_up(const FlowKey& flow) {
   return known != nullptr && now - known->first_at_ms > kToldForMs;
 }
 
+// For a datagram that the host's NAT has led to `target`. True if its flow began at another server, whose port
+// has since been given away. The flow then gets errors, as it would at a closed port.
+[[gnu::noinline]] static inline bool is_displaced(const FlowKey& flow, const Target& target) {
+  FlowTarget* known = flow.is_tcp == 0 && has_targets() ? find_flow_target(flow) : nullptr;
+  if (known == nullptr || known->target.origin != Origin::kLearnt) return false;
+  const Target& own = known->target;
+  if (own.is_local && target.is_local ? own.server.port == target.server.port : own.server == target.server) {
+    if (std::exchange(known->is_displaced, 0) != 0) stranded.erase(flow);
+    return false;
+  }
+  known->is_displaced = 1;
+  return !has_given_up(flow);
+}
+
 inline void note_unclear(const PortKey& port, bool is_spread) {
   if (UnclearPort* last = unclear.find(0)) *last = {seconds_now(), port, is_spread};
 }

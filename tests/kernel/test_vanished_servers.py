@@ -150,3 +150,61 @@ def test_a_deleted_containers_quiet_players_do_not_reach_the_next_one_on_its_por
             assert count_told([quiet], 2) == 1
             assert following.recv(10) == b"new"
             assert not select.select([following], [], [], 0)[0]
+
+
+PLACES = {"container 0 0": "dnat ip to 172.17.0.2:", "container 0 4": "dnat ip to 172.17.0.4:", HOST: "redirect to "}
+
+
+@pytest.fixture(scope="module")
+def second_container(lab: Lab) -> None:
+    add_container(lab, HOST, "container 0 4", 4)
+
+
+@contextlib.contextmanager
+def published_server(lab: Lab, place: str, port: int) -> Iterator[socket.socket]:
+    with lab.open(V4, UDP, place=place) as server:
+        server.bind(("", 0))
+        with nat_rules(lab, f"udp dport {port} {PLACES[place]}{server.getsockname()[1]}"):
+            flush_conntrack(lab)
+            yield server
+
+
+@pytest.mark.usefixtures("second_container")
+@pytest.mark.parametrize(
+    ("port", "first", "second"),
+    [
+        (7321, "container 0 0", "container 0 4"),
+        (7322, "container 0 0", HOST),
+        (7323, HOST, "container 0 0"),
+        (7324, HOST, HOST),
+    ],
+)
+def test_nor_do_they_if_it_is_replaced_at_once(lab: Lab, port: int, first: str, second: str) -> None:
+    """The first one's address goes on answering, as it does if a third container has got it."""
+    with lab.connect(V4, UDP, port=port) as old, lab.connect(V4, UDP, port=port) as new:
+        with published_server(lab, first, port) as replaced:
+            old.send(b"join")
+            replaced.sendto(*replaced.recvfrom(10))
+            assert old.recv(10) == b"join"
+        with published_server(lab, second, port) as following:
+            assert count_told([old], 5) == 1
+            new.send(b"new")
+            assert following.recv(10) == b"new"
+            assert count_told([old], 5) == 1
+            assert not select.select([following], [], [], 0)[0]
+
+
+class ReachedTheNextServerError(Exception):
+    pass
+
+
+@pytest.mark.xfail(strict=True, raises=ReachedTheNextServerError, reason="journal/replaced-servers.md")
+def test_known_issue_a_successor_at_the_same_address_and_port_gets_no_old_player(lab: Lab) -> None:
+    """A server that restarts and resumes its match makes the same calls, and is owed its players."""
+    with lab.connect(V4, UDP, port=7325) as quiet:
+        for is_successor in (False, True):
+            with lab.open(V4, UDP, place=HOST) as server:
+                server.bind(("", 7325))
+                quiet.send(b"move")
+                if select.select([server], [], [], 5)[0] and is_successor:
+                    raise ReachedTheNextServerError
