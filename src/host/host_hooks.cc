@@ -128,8 +128,10 @@ std::string HostHooks::restore_targets(const std::map<unsigned, Device>& devices
   targets_.set_devices(devices);
   unreached_.look(devices, target_watch_.look(targets_, devices));
   for (const bool v4 : {true, false}) source_rules_.restore(v4);
+  const uint32_t marks = forwards(true) || forwards(false) ? netlink_.routed_marks() : 0;
+  store_once(state_.routed_marks, marks);
   try {
-    untracking_.restore(bpf::kUntrackedMark);
+    untracking_.restore(bpf::kUntrackedMark, marks != 0 ? std::optional(bpf::kShownPriority) : std::nullopt);
   } catch (const std::system_error& error) {
     if (load_once(state_.has_targets) != 0) return error.what();
   }

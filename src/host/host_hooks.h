@@ -67,6 +67,7 @@ class HostHooks {
   PortTargets targets_;
   TargetWatch target_watch_;
   SourceRules source_rules_{services_, is_successor_};
+  Netlink netlink_;
   Untracking untracking_;
   UnreachedFlows unreached_{programs_};
   LostResets lost_resets_{programs_};

@@ -156,9 +156,11 @@ std::vector<Flow> TargetWatch::find_stranded() {
         own ? own->target : port_targets_.find({key.end}).value_or(bpf::PortTarget{}).target;
     const auto age = [&](uint32_t at_ms) { return static_cast<int32_t>(now_ms - at_ms); };
     const bool is_displaced = own && own->is_displaced != 0;
-    if (!(is_displaced || doubted_.find(target.server.address)) || std::cmp_greater(age(times.last_at_ms), kStrandedLifeMs)) {
+    if (!(is_displaced || doubted_.find(target.server.address)) ||
+        std::cmp_greater(age(times.last_at_ms), kStrandedLifeMs)) {
       stranded_.erase(key);
-    } else if (is_displaced || (has_vanished(target) && std::cmp_greater_equal(age(times.first_at_ms), kStrandedForMs))) {
+    } else if (is_displaced ||
+               (has_vanished(target) && std::cmp_greater_equal(age(times.first_at_ms), kStrandedForMs))) {
       const Flow flow = flow_of(key);
       told_[flow] = times.last_at_ms;
       const auto told = earlier.find(flow);

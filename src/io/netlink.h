@@ -98,6 +98,8 @@ class Netlink {
   void probe_neighbour(unsigned device, const IpAddress& address, Duration lately);
   // Those that IP packets meet, in their order.
   std::vector<TcFilter> list_egress_filters(unsigned device);
+  // The bits that any policy rule looks for in a mark.
+  uint32_t routed_marks();
   void add_rule(const UdpRule& rule);
   // Only the policy rules that this program has made.
   void remove_rules(bool v4);

@@ -1,9 +1,12 @@
 #include "io/untracking.h"
 
+#include <absl/functional/function_ref.h>
 #include <libmnl/libmnl.h>
 #include <netinet/in.h>
+#include <netpacket/packet.h>
 // These need the one above first.
 #include <linux/netfilter.h>
+#include <linux/netfilter/nf_conntrack_common.h>
 #include <linux/netfilter/nf_tables.h>
 #include <linux/netfilter/nfnetlink.h>
 
@@ -16,6 +19,7 @@ namespace {
 
 constexpr const char* kNftTable = "flowfabric";
 constexpr const char* kNftChain = "untracked";
+constexpr const char* kNftCopiesChain = "copies";
 constexpr int32_t kNftPriority = -350;  // Fragments have been joined, and the `raw` rules are still to come.
 constexpr std::string_view kNftFailure = "cannot keep the agent's nftables rule";
 
@@ -26,25 +30,40 @@ void put_nested(nlmsghdr* message, uint16_t type, Fill fill) {
   mnl_attr_nest_end(message, nest);
 }
 
-void put_expressions(nlmsghdr* rule, uint32_t mark) {
-  const auto put = [&](uint16_t type, uint32_t number) { mnl_attr_put_u32(rule, type, htonl(number)); };
-  const auto put_value = [&](uint16_t type, uint32_t value) {
-    put_nested(rule, type, [&] { mnl_attr_put_u32(rule, NFTA_DATA_VALUE, value); });
-  };
-  const auto expression = [&](const char* name, auto fill) {
+// Writes a rule's expressions, all of which use one register.
+struct Expressions {
+  void load_meta(uint32_t key) const {
+    add("meta", [&] { put(NFTA_META_KEY, key), put(NFTA_META_DREG, NFT_REG_1); });
+  }
+  void load_state(uint32_t mask) const {
+    add("ct", [&] { put(NFTA_CT_KEY, NFT_CT_STATE), put(NFTA_CT_DREG, NFT_REG_1); });
+    add("bitwise", [&] {
+      put(NFTA_BITWISE_SREG, NFT_REG_1), put(NFTA_BITWISE_DREG, NFT_REG_1),
+          put(NFTA_BITWISE_LEN, sizeof(mask));
+      put_value(NFTA_BITWISE_MASK, mask), put_value(NFTA_BITWISE_XOR, 0);
+    });
+  }
+  void compare(uint32_t how, uint32_t value) const {
+    add("cmp",
+        [&] { put(NFTA_CMP_SREG, NFT_REG_1), put(NFTA_CMP_OP, how), put_value(NFTA_CMP_DATA, value); });
+  }
+  void set_meta(uint32_t key, auto value) const {
+    add("immediate", [&] { put(NFTA_IMMEDIATE_DREG, NFT_REG_1), put_value(NFTA_IMMEDIATE_DATA, value); });
+    add("meta", [&] { put(NFTA_META_KEY, key), put(NFTA_META_SREG, NFT_REG_1); });
+  }
+  void add(const char* name, absl::FunctionRef<void()> fill) const {
     put_nested(rule, NFTA_LIST_ELEM, [&] {
       mnl_attr_put_strz(rule, NFTA_EXPR_NAME, name);
       put_nested(rule, NFTA_EXPR_DATA, fill);
     });
-  };
-  expression("meta", [&] { put(NFTA_META_KEY, NFT_META_MARK), put(NFTA_META_DREG, NFT_REG_1); });
-  expression("cmp", [&] {
-    put(NFTA_CMP_SREG, NFT_REG_1), put(NFTA_CMP_OP, NFT_CMP_EQ), put_value(NFTA_CMP_DATA, mark);
-  });
-  expression("notrack", [] {});
-  expression("immediate", [&] { put(NFTA_IMMEDIATE_DREG, NFT_REG_1), put_value(NFTA_IMMEDIATE_DATA, 0); });
-  expression("meta", [&] { put(NFTA_META_KEY, NFT_META_MARK), put(NFTA_META_SREG, NFT_REG_1); });
-}
+  }
+  void put(uint16_t type, uint32_t number) const { mnl_attr_put_u32(rule, type, htonl(number)); }
+  void put_value(uint16_t type, auto value) const {
+    put_nested(rule, type, [&] { mnl_attr_put(rule, NFTA_DATA_VALUE, sizeof(value), &value); });
+  }
+
+  nlmsghdr* rule;
+};
 
 }  // namespace
 
@@ -78,7 +97,7 @@ class Untracking::Messages {
     return last_;
   }
 
-  alignas(nlmsghdr) std::array<uint8_t, 1024> bytes_{};
+  alignas(nlmsghdr) std::array<uint8_t, 2048> bytes_{};
   size_t last_at_ = 0;
   nlmsghdr* last_ = nullptr;
 };
@@ -100,26 +119,42 @@ int Untracking::send(const Messages& messages) {
   return error;
 }
 
-void Untracking::restore(uint32_t mark) {
-  constexpr uint64_t kHandle = 2;  // The first after its chain's.
+void Untracking::restore(uint32_t mark, std::optional<uint32_t> priority) {
+  // Each chain and rule gets the next handle.
   Messages question;
-  nlmsghdr* wanted = question.add(NFT_MSG_GETRULE);
-  mnl_attr_put_strz(wanted, NFTA_RULE_CHAIN, kNftChain);
-  mnl_attr_put_u64(wanted, NFTA_RULE_HANDLE, htobe64(kHandle));
-  if (send(question) == 0) return;
+  nlmsghdr* last = question.add(NFT_MSG_GETRULE);
+  mnl_attr_put_strz(last, NFTA_RULE_CHAIN, priority ? kNftCopiesChain : kNftChain);
+  mnl_attr_put_u64(last, NFTA_RULE_HANDLE, htobe64(priority ? 4 : 2));
+  const bool had_copies = std::exchange(has_copies_, priority.has_value());
+  if (send(question) == 0 && (has_copies_ || !had_copies)) return;
 
   Messages batch;
   batch.begin_without_table();
   batch.add(NFT_MSG_NEWTABLE, NLM_F_CREATE);
-  nlmsghdr* chain = batch.add(NFT_MSG_NEWCHAIN, NLM_F_CREATE);
-  mnl_attr_put_strz(chain, NFTA_CHAIN_NAME, kNftChain);
-  put_nested(chain, NFTA_CHAIN_HOOK, [&] {
-    mnl_attr_put_u32(chain, NFTA_HOOK_HOOKNUM, htonl(NF_INET_PRE_ROUTING));
-    mnl_attr_put_u32(chain, NFTA_HOOK_PRIORITY, htonl(static_cast<uint32_t>(kNftPriority)));
+  const auto add_chain = [&](const char* name, int32_t position, auto fill) {
+    nlmsghdr* chain = batch.add(NFT_MSG_NEWCHAIN, NLM_F_CREATE);
+    mnl_attr_put_strz(chain, NFTA_CHAIN_NAME, name);
+    put_nested(chain, NFTA_CHAIN_HOOK, [&] {
+      mnl_attr_put_u32(chain, NFTA_HOOK_HOOKNUM, htonl(NF_INET_PRE_ROUTING));
+      mnl_attr_put_u32(chain, NFTA_HOOK_PRIORITY, htonl(static_cast<uint32_t>(position)));
+    });
+    nlmsghdr* rule = batch.add(NFT_MSG_NEWRULE, NLM_F_CREATE | NLM_F_APPEND);
+    mnl_attr_put_strz(rule, NFTA_RULE_CHAIN, name);
+    put_nested(rule, NFTA_RULE_EXPRESSIONS, [&] { fill(Expressions{rule}); });
+  };
+  add_chain(kNftChain, kNftPriority, [&](const Expressions& rule) {
+    rule.load_meta(NFT_META_MARK), rule.compare(NFT_CMP_EQ, mark);
+    rule.add("notrack", [] {});
+    rule.set_meta(NFT_META_MARK, uint32_t{0});
   });
-  nlmsghdr* rule = batch.add(NFT_MSG_NEWRULE, NLM_F_CREATE | NLM_F_APPEND);
-  mnl_attr_put_strz(rule, NFTA_RULE_CHAIN, kNftChain);
-  put_nested(rule, NFTA_RULE_EXPRESSIONS, [&] { put_expressions(rule, mark); });
+  if (priority) {
+    add_chain(kNftCopiesChain, 0, [&](const Expressions& rule) {
+      rule.load_meta(NFT_META_PRIORITY), rule.compare(NFT_CMP_EQ, *priority);
+      rule.load_state(NF_CT_STATE_BIT(IP_CT_ESTABLISHED) | NF_CT_STATE_UNTRACKED_BIT),
+          rule.compare(NFT_CMP_NEQ, 0);
+      rule.set_meta(NFT_META_PKTTYPE, uint8_t{PACKET_HOST}), rule.set_meta(NFT_META_PRIORITY, uint32_t{0});
+    });
+  }
   batch.end();
   if (const int error = send(batch))
     throw std::system_error(error, std::generic_category(), std::string(kNftFailure));

@@ -3,21 +3,9 @@
 #pragma once
 
 #include "kernel/hand.h"
-#include "kernel/targets.h"
+#include "kernel/shown_replies.h"
 
 namespace ff::bpf {
-
-// The way that the host's own routing has chosen, by whatever rules and marks.
-struct Exit {
-  bool operator==(const Exit& other) const {
-    return device == other.device && addresses[0] == other.addresses[0] &&
-           addresses[1] == other.addresses[1] && addresses[2] == other.addresses[2];
-  }
-
-  uint32_t device = 0;
-  uint32_t is_ethernet = 0;
-  std::array<uint32_t, 3> addresses{};
-};
 
 // By player: how its replies leave, unless that is by the uplink. By container: how its packet came in.
 BPF_MAP(exits, IpAddress, Exit, BPF_MAP_TYPE_LRU_HASH, 8 * kRecent);
@@ -145,7 +133,7 @@ inline void note_exit(__sk_buff* skb, const SkbHeaders& packet, const IpAddress&
   if (const Exit* known = exits.find(address); !known || *known != exit) exits.put(address, exit);
 }
 
-// Looks up in `hand.route` how the host would forward the packet, and returns the kernel's verdict.
+// Notes in `hand.turn` how the host would forward the packet, and returns the kernel's verdict.
 inline long find_route(__sk_buff* skb, Hand& hand) {
   const SkbHeaders& packet = hand.packet;
   constexpr uint8_t kInet = 2;
@@ -159,16 +147,19 @@ inline long find_route(__sk_buff* skb, Hand& hand) {
     route.ipv4_src = route.ipv6_src[3];
     route.ipv4_dst = route.ipv6_dst[3];
   }
-  return call<BPF_FUNC_fib_lookup>(skb, &route, sizeof(route), uint64_t{0});
+  const long found = call<BPF_FUNC_fib_lookup>(skb, &route, sizeof(route), uint64_t{0});
+  hand.turn.device = route.ifindex;
+  hand.turn.gateway.nh_family = route.family;
+  __builtin_memcpy(hand.turn.gateway.ipv6_nh, route.ipv6_dst, sizeof(route.ipv6_dst));
+  return found;
 }
 
-// A firewall may ask that a UDP flow has been answered, so netfilter gets a copy of a reply once a second.
-inline void show_to_netfilter(__sk_buff* skb, const Hand& hand) {
-  Question* question = questions.find(hand.peer);
-  if (question == nullptr || std::exchange(question->shown_at_s, seconds_now()) == seconds_now()) return;
-  skb->tc_index = kShown;
-  call<BPF_FUNC_clone_redirect>(skb, skb->ifindex, uint64_t{BPF_F_INGRESS});
-  skb->tc_index = 0;
+// The same for the way that showing() has given it.
+inline long check_marked_route(__sk_buff* skb, Hand& hand) {
+  uint32_t bytes = skb->gso_size == 0 ? hand.packet.total_bytes : 1;
+  hand.turn.device = hand.turn.exit.device;
+  const long fit = call<BPF_FUNC_check_mtu>(skb, hand.turn.device, &bytes, 0, uint64_t{0});
+  return fit > 0 ? long{BPF_FIB_LKUP_RET_FRAG_NEEDED} : fit;
 }
 
 // For a packet that may be a container's, after choosing(). A datagram that is too long for its way out, as
@@ -178,18 +169,14 @@ inline void show_to_netfilter(__sk_buff* skb, const Hand& hand) {
   const SkbHeaders& packet = hand.packet;
   Turn& turn = hand.turn;
   if (turn.step == Step::kUnsure) note_exit(skb, packet, packet.source.address);
+  if (turn.step == Step::kTracked && hand.has_ends) showing(skb, hand);
   if (turn.step == Step::kTracked) {
-    const long found = find_route(skb, hand);
-    turn.device = hand.route.ifindex;
-    turn.gateway.nh_family = hand.route.family;
-    __builtin_memcpy(turn.gateway.ipv6_nh, hand.route.ipv6_dst, sizeof(turn.gateway.ipv6_nh));
+    const long found = turn.mark != 0 ? check_marked_route(skb, hand) : find_route(skb, hand);
     const bool is_whole_datagram = !packet.is_tcp() && !packet.is_error && !packet.is_fragment;
     if (found == BPF_FIB_LKUP_RET_FRAG_NEEDED && is_whole_datagram) {
       turn.device = 0;
     } else if (found != BPF_FIB_LKUP_RET_SUCCESS && found != BPF_FIB_LKUP_RET_NO_NEIGH) {
       turn.step = Step::kNone;
-    } else if (is_whole_datagram) {
-      show_to_netfilter(skb, hand);
     }
   }
   if (packet.is_fragment && (packet.is_later_fragment || turn.step != Step::kNone)) share_turn(hand);

@@ -21,6 +21,7 @@ enum class Step : uint8_t {
   kUntracked,  // So it does, and netfilter must not track it.
   kAround,     // So it does, and it goes to `device` at once.
   kUnsure,     // The agent must look for its hold.
+  kAgain,      // It comes in once more, behind its copy.
   kDrop,
 };
 
@@ -30,7 +31,10 @@ struct Turn {
   alignas(4) Endpoint to;
   Step step;
   bool is_local;
-  bpf_redir_neigh gateway;  // For a container's reply.
+  // For a container's reply: the gateway of `device`, or the way that its mark chooses.
+  bpf_redir_neigh gateway;
+  uint32_t mark;
+  Exit exit;
 };
 
 // What one step leaves for the next.

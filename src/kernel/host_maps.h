@@ -79,8 +79,20 @@ struct PortTarget {
 struct FlowTarget {
   Target target;
   uint32_t used_at_s = 0;
-  uint16_t is_mapped = 0;  // Or the host's own NAT still leads the client's packets there.
+  uint16_t is_mapped = 0;     // Or the host's own NAT still leads the client's packets there.
   uint16_t is_displaced = 0;  // That NAT has led its last datagram to another server.
+};
+
+// The way that the host's own routing has chosen, by whatever rules and marks.
+struct Exit {
+  bool operator==(const Exit& other) const {
+    return device == other.device && addresses[0] == other.addresses[0] &&
+           addresses[1] == other.addresses[1] && addresses[2] == other.addresses[2];
+  }
+
+  uint32_t device = 0;
+  uint32_t is_ethernet = 0;
+  std::array<uint32_t, 3> addresses{};
 };
 
 // What a client has last asked, and so where its server's replies must come from.
@@ -88,6 +100,8 @@ struct Question {
   uint32_t asked_at_ms = 0;
   uint32_t used_at_s = 0;
   uint32_t shown_at_s = 0;  // When netfilter last saw a copy of a reply.
+  uint32_t mark = 0;        // That it gave the copy, if a routing rule goes by it.
+  Exit exit;                // Of a copy with such a mark.
   // The source of the server's replies, if they get the host's own instead. The client's datagrams go there.
   IpAddress turns_to;
   Endpoint asked;
@@ -95,9 +109,10 @@ struct Question {
   bool is_unanswered = false;
   bool is_translated = false;  // The server has not seen what was asked.
   bool asks_several = false;
-  bool is_open = false;  // A TCP connection has the server's tuple.
-  bool is_new = false;   // None of its packets has been watched.
-  std::array<uint8_t, 3> unused{};
+  bool is_open = false;               // A TCP connection has the server's tuple.
+  bool is_new = false;                // None of its packets has been watched.
+  bool is_marked_if_tracked = false;  // No untracked copy has had a mark.
+  std::array<uint8_t, 2> unused{};
 };
 
 // A UDP flow's datagrams to a target that has vanished, or that has lost its port.
@@ -116,8 +131,9 @@ struct UnclearPort {
 // Both the agent and the kernel read and write this in place.
 struct HostState {
   uint32_t has_targets = 0;
-  uint32_t learnt = 0;      // How often a port's target has been learnt.
-  uint32_t agent_at_s = 0;  // When the agent last looked at the network.
+  uint32_t learnt = 0;        // How often a port's target has been learnt.
+  uint32_t agent_at_s = 0;    // When the agent last looked at the network.
+  uint32_t routed_marks = 0;  // The bits of a mark that the host's routing rules look for.
 };
 
 // The TTL of a datagram whose source the agent's routing rule has chosen.
@@ -126,6 +142,8 @@ constexpr uint8_t kRuleTtl = 71;
 constexpr uint8_t kUnsureTtl = 0;
 // The mark of a packet that netfilter must not track.
 constexpr uint32_t kUntrackedMark = 0x7000'0001;
+// The priority of a reply's copy: see shown_replies.h.
+constexpr uint32_t kShownPriority = 0x7000'0002;
 
 // A flow's packets in a row that the host has dropped.
 struct Drops {

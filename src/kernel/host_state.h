@@ -15,8 +15,9 @@ constexpr uint32_t kSeen = 0x7000;
 // A player's packet to which we have given another destination, a local one or a container's.
 constexpr uint32_t kTurnedLocally = 0x7001;
 constexpr uint32_t kTurnedAway = 0x7002;
-// A copy of a reply, which netfilter may track but must not forward.
-constexpr uint32_t kShown = 0x7003;
+// A copy of a reply for netfilter, before and after it has come in. It must not leave the host.
+constexpr uint32_t kToShow = 0x7003;
+constexpr uint32_t kShown = 0x7004;
 // A player's packet that keeps its destination. The other bits are those of the port that it has asked.
 constexpr uint32_t kAsIs = 0x8000;
 

@@ -40,8 +40,8 @@ inline bool has_given_up(const FlowKey& flow) {
   return known != nullptr && now - known->first_at_ms > kToldForMs;
 }
 
-// For a datagram that the host's NAT has led to `target`. True if its flow began at another server, whose port
-// has since been given away. The flow then gets errors, as it would at a closed port.
+// For a datagram that the host's NAT has led to `target`. True if its flow began at another server, whose
+// port has since been given away. The flow then gets errors, as it would at a closed port.
 [[gnu::noinline]] static inline bool is_displaced(const FlowKey& flow, const Target& target) {
   FlowTarget* known = flow.is_tcp == 0 && has_targets() ? find_flow_target(flow) : nullptr;
   if (known == nullptr || known->target.origin != Origin::kLearnt) return false;

@@ -41,7 +41,8 @@ ChangedPages::~ChangedPages() {
 
 void ChangedPages::on_fault(const uint8_t* address) {
   for (ChangedPages* watcher : page_watchers) {
-    const auto at = reinterpret_cast<uintptr_t>(address) - reinterpret_cast<uintptr_t>(watcher->memory_.data());
+    const auto at =
+        reinterpret_cast<uintptr_t>(address) - reinterpret_cast<uintptr_t>(watcher->memory_.data());
     if (at < watcher->memory_.size() && !watcher->is_noted_[at / watcher->page_bytes_])
       return watcher->note_page(at / watcher->page_bytes_);
   }
@@ -68,7 +69,8 @@ std::vector<MutableBytes> ChangedPages::take() {
   for (const size_t page : pages_) {
     is_noted_[page] = false;
     const size_t at = page * page_bytes_;
-    if (runs.empty() || std::to_address(runs.back().end()) != &memory_[at]) runs.emplace_back(&memory_[at], 0);
+    if (runs.empty() || std::to_address(runs.back().end()) != &memory_[at])
+      runs.emplace_back(&memory_[at], 0);
     runs.back() = {runs.back().data(), runs.back().size() + std::min(page_bytes_, memory_.size() - at)};
   }
   pages_.clear();

@@ -1,6 +1,6 @@
 // A file system that is frozen or full can hold up a write for any time, and the players of an agent that
-// waits for seconds are reset. So another thread does the writing. The caller waits for it, since a crash must
-// lose nothing, but only for as long as a working disk takes.
+// waits for seconds are reset. So another thread does the writing. The caller waits for it, since a crash
+// must lose nothing, but only for as long as a working disk takes.
 #pragma once
 
 #include <boost/asio/post.hpp>

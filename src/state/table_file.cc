@@ -72,7 +72,8 @@ Mapping map_table(const Descriptor& file, const AgentConfig& config, size_t byte
   }
   if (kept_bytes == 0) write_in_place(file);
   resize(file, bytes);
-  return lies_in_memory(file) ? Mapping::of_file(file.get(), bytes) : Mapping::copy_of_file(file.get(), bytes);
+  return lies_in_memory(file) ? Mapping::of_file(file.get(), bytes)
+                              : Mapping::copy_of_file(file.get(), bytes);
 }
 
 // A full XFS refuses even a range that it has allocated. The second try fails only where a write would.
@@ -133,8 +134,7 @@ bool TableFile::reserve(Bytes part) {
     if (reserved_[step]) continue;
     const size_t at = step * kStepBytes;
     const size_t size = std::min(kStepBytes, bytes().size() - at);
-    const int error =
-        write([=, file = file_.get()] { return allocate(file, at, size); });
+    const int error = write([=, file = file_.get()] { return allocate(file, at, size); });
     if (!std::exchange(is_full_, error != 0) && is_full_)
       spdlog::error("the table in {} cannot grow: {}", folder_.string(),
                     std::generic_category().message(error));

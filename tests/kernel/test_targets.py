@@ -354,18 +354,56 @@ def test_the_hosts_own_client_reaches_a_published_port_at_the_anycast_address(la
         shell(lab, "nft delete table ip hairpin")
 
 
-@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="journal/targets.md")
-def test_known_issue_a_containers_replies_follow_a_route_that_a_mark_has_chosen(lab: Lab) -> None:
-    marking = "type filter hook prerouting priority mangle; iifname docker0 meta mark set 9;"
+BY_DEVICE = "iifname docker0 meta mark set 9"
+BY_CONNECTION = "iifname eth0 ct state new ct mark set 9; iifname docker0 meta mark set ct mark"
+
+
+@contextlib.contextmanager
+def routed_by_mark(lab: Lab, marking: str, forwarding: str = "") -> Iterator[None]:
+    """Only a packet with the mark gets to the players."""
     script = f"""ip route add default via 198.18.0.1 table 9; ip rule add fwmark 9 table 9
-        ip route add 203.0.113.2 via 198.18.9.99; nft 'table ip marks {{ chain c {{ {marking} }}; }}'"""
+        ip -6 route add $(ip -6 route show default) table 9; ip -6 rule add fwmark 9 table 9
+        ip route add 203.0.113.2 via 198.18.9.99; ip route add 2001:db8:1::2 via fe80::99 dev eth0
+        nft 'table inet marks {{
+            chain c {{ type filter hook prerouting priority mangle; {marking}; }}
+            chain d {{ type filter hook forward priority -1; {forwarding}; }}
+        }}'"""
     shell(lab, script)
     try:
-        with lab.connect(V4, UDP, port=7001) as udp:
-            udp.settimeout(1)
-            exchange(udp, b"hello")
+        wait_until(lambda: "copies" in shell(lab, "nft list chains"), "the agent's rule")
+        yield
     finally:
-        shell(lab, "nft delete table ip marks; ip route delete 203.0.113.2; ip rule delete table 9")
+        script = """nft delete table inet marks; ip route delete 203.0.113.2; ip route delete 2001:db8:1::2
+            ip rule delete table 9; ip -6 rule delete table 9; ip route flush table 9; ip -6 route flush table 9"""
+        shell(lab, script)
+        wait_until(lambda: "copies" not in shell(lab, "nft list chains"), "the end of that rule")
+
+
+@pytest.mark.parametrize(
+    ("port", "marking"),
+    [(7318, BY_DEVICE), (7318, BY_CONNECTION), (7319, BY_DEVICE)],
+    ids=["published", "by-connection", "claimed"],
+)
+def test_a_containers_replies_follow_a_route_that_a_mark_has_chosen(lab: Lab, port: int, marking: str) -> None:
+    claim(lab, 7319, at(2))
+    rule = "meta l4proto {{ tcp, udp }} th dport 7318 dnat {} to {}"
+    published = ";".join(map(rule.format, ("ip", "ip6"), at(2)))
+    with nat_rules(lab, published), routed_by_mark(lab, marking), contextlib.ExitStack() as stack:
+        sessions = every_kind(stack, lab, port)
+        for rest_s in (0, 0.5, 0.6, 2):
+            time.sleep(rest_s)
+            for ends in sessions:
+                talk(*ends)
+
+
+def test_a_firewall_that_rejects_the_copies_of_those_replies_ends_no_connection(lab: Lab) -> None:
+    strict = "iifname docker0 ct state untracked meta l4proto tcp counter reject with tcp reset"
+    with routed_by_mark(lab, BY_DEVICE, strict), lab.connect(V4, port=7001) as tcp:
+        read_greeting(tcp)
+        for _ in range(2):
+            time.sleep(1.1)
+            assert_echoes(tcp, 100_000)
+        assert "packets 0 " not in shell(lab, "nft list chain inet marks d")
 
 
 @both_kinds
