@@ -11,6 +11,8 @@ A test that publishes a port anew and flushes the tracked flows showed it in all
 | Map the flow to its old target, as TCP's are | The old address may be another container's by now, on another published port. |
 | Drop the datagram where its delivery shows another server | Chosen. It has no race, costs one lookup for each datagram, and reuses the errors and the 17 s of a vanished target. |
 
+The first version went by the IP address alone, and so ended the flows of a container that had only been renumbered. Two older tests showed that, and the hardware address now counts too.
+
 **What no node can tell apart.** In one run a server closes its socket, and a new process binds the same address and port and resumes the match from a file. In the other, the new process begins another match.
 The packets, system calls and devices are the same. The first run's players are owed their server, and the second's an error. A socket's cookie or a container's device would tell a successor from the original, but not these two runs from each other.
 Only the server knows, and a claim is how it says so.

@@ -31,9 +31,10 @@ namespace ff::bpf {
   hand.flow = {packet.source, packet.destination, packet.is_tcp()};
   if (is_players) hand.flow.end = ticket != nullptr ? ticket->asked : watch->flow.end;
   const Target target{skb->ifindex, packet.destination, Origin::kLearnt, false};
-  if (is_players && is_displaced(hand.flow, target)) return false;
+  const uint32_t station = Skb(skb, packet).read_station();
+  if (is_players && is_displaced(hand.flow, target, station)) return false;
   if (note_question(hand.peer, hand.flow.end, is_players) == Noted::kTaken) return false;
-  if (is_players) learn(hand.flow, target, true);
+  if (is_players) learn(hand.flow, target, station, true);
   return true;
 }
 
@@ -93,7 +94,7 @@ inline int delivering_locally(bpf_sk_lookup* lookup) {
     return SK_DROP;
   }
   if (!is_first) return SK_PASS;
-  if (packet->kind != Watch::kDirect && is_displaced(flow, target)) return SK_DROP;
+  if (packet->kind != Watch::kDirect && is_displaced(flow, target, 0)) return SK_DROP;
   const bool is_translated = target.server != flow.end;
   Noted noted = Noted::kNew;
   hand->peer.client = flow.client;
@@ -101,7 +102,7 @@ inline int delivering_locally(bpf_sk_lookup* lookup) {
     noted = note_question(hand->peer, flow.end, is_translated);
   static constexpr Target kOwn;
   if (packet->kind != Watch::kDirect && client == flow.client && noted != Noted::kTaken)
-    learn(flow, is_translated ? target : kOwn, noted == Noted::kNew);
+    learn(flow, is_translated ? target : kOwn, 0, noted == Noted::kNew);
   return SK_PASS;
 }
 

@@ -81,6 +81,7 @@ struct FlowTarget {
   uint32_t used_at_s = 0;
   uint16_t is_mapped = 0;     // Or the host's own NAT still leads the client's packets there.
   uint16_t is_displaced = 0;  // That NAT has led its last datagram to another server.
+  uint32_t station = 0;       // The end of a container's hardware address, once a packet has shown it.
 };
 
 // The way that the host's own routing has chosen, by whatever rules and marks.

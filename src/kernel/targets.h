@@ -42,11 +42,16 @@ inline bool has_given_up(const FlowKey& flow) {
 
 // For a datagram that the host's NAT has led to `target`. True if its flow began at another server, whose
 // port has since been given away. The flow then gets errors, as it would at a closed port.
-[[gnu::noinline]] static inline bool is_displaced(const FlowKey& flow, const Target& target) {
+[[gnu::noinline]] static inline bool is_displaced(const FlowKey& flow, const Target& target,
+                                                  uint32_t station) {
   FlowTarget* known = flow.is_tcp == 0 && has_targets() ? find_flow_target(flow) : nullptr;
   if (known == nullptr || known->target.origin != Origin::kLearnt) return false;
-  const Target& own = known->target;
-  if (own.is_local && target.is_local ? own.server.port == target.server.port : own.server == target.server) {
+  const Target& first = known->target;
+  const bool is_same_machine = first.server.address == target.server.address ||
+                               (first.is_local && target.is_local) ||
+                               (station != 0 && station == known->station);
+  if (is_same_machine && first.server.port == target.server.port) {
+    known->station = station;
     if (std::exchange(known->is_displaced, 0) != 0) stranded.erase(flow);
     return false;
   }
@@ -74,7 +79,8 @@ inline void count_return(const PortKey& key, PortTarget& port, const Target& nex
 }
 
 // A player's packet that we have left as it was has come to `target`. Only a new flow speaks for its port.
-[[gnu::noinline]] static inline void learn(const FlowKey& flow, const Target& target, bool is_new) {
+[[gnu::noinline]] static inline void learn(const FlowKey& flow, const Target& target, uint32_t station,
+                                           bool is_new) {
   HostState* host = state.find(0);
   if (host == nullptr || (target.origin == Origin::kNone && host->has_targets == 0)) return;
   const PortKey key{flow.end, flow.is_tcp};
@@ -83,7 +89,8 @@ inline void count_return(const PortKey& key, PortTarget& port, const Target& nex
   if (target.origin == Origin::kNone && (port == nullptr || (known == nullptr && !is_new))) return;
   if (known != nullptr && known->target == target && flow.is_tcp == 0) return;
   // Netfilter sees none of a container's replies, and TCP cannot be tracked without them.
-  set_flow_target(flow, target, flow.is_tcp != 0 && !target.is_local);
+  if (FlowTarget* noted = set_flow_target(flow, target, flow.is_tcp != 0 && !target.is_local))
+    noted->station = station;
   if (port == nullptr) {
     static constexpr PortTarget kBlank;
     port_targets.put(key, kBlank);

@@ -37,10 +37,12 @@ class TableOnDisk {
   // The header comes last, so that a file which lacks a change is seen to be out of date.
   bool write_copy() const {
     size_t at = copy_.size();
-    return std::all_of(last_runs_.rbegin(), last_runs_.rend(), [&](MutableBytes run) {
+    for (size_t index = last_runs_.size(); index-- > 0;) {
+      const MutableBytes run = last_runs_[index];
       at -= run.size();
-      return pwrite(file_, &copy_[at], run.size(), run.data() - table_.data()) == std::ssize(run);
-    });
+      if (pwrite(file_, &copy_[at], run.size(), run.data() - table_.data()) != std::ssize(run)) return false;
+    }
+    return true;
   }
 
   const int file_;

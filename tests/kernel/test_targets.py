@@ -374,7 +374,8 @@ def routed_by_mark(lab: Lab, marking: str, forwarding: str = "") -> Iterator[Non
         yield
     finally:
         script = """nft delete table inet marks; ip route delete 203.0.113.2; ip route delete 2001:db8:1::2
-            ip rule delete table 9; ip -6 rule delete table 9; ip route flush table 9; ip -6 route flush table 9"""
+            ip rule delete table 9; ip -6 rule delete table 9
+            ip route flush table 9; ip -6 route flush table 9"""
         shell(lab, script)
         wait_until(lambda: "copies" not in shell(lab, "nft list chains"), "the end of that rule")
 
@@ -384,7 +385,9 @@ def routed_by_mark(lab: Lab, marking: str, forwarding: str = "") -> Iterator[Non
     [(7318, BY_DEVICE), (7318, BY_CONNECTION), (7319, BY_DEVICE)],
     ids=["published", "by-connection", "claimed"],
 )
-def test_a_containers_replies_follow_a_route_that_a_mark_has_chosen(lab: Lab, port: int, marking: str) -> None:
+def test_a_containers_replies_follow_a_route_that_a_mark_has_chosen(
+    lab: Lab, port: int, marking: str
+) -> None:
     claim(lab, 7319, at(2))
     rule = "meta l4proto {{ tcp, udp }} th dport 7318 dnat {} to {}"
     published = ";".join(map(rule.format, ("ip", "ip6"), at(2)))

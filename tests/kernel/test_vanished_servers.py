@@ -152,7 +152,11 @@ def test_a_deleted_containers_quiet_players_do_not_reach_the_next_one_on_its_por
             assert not select.select([following], [], [], 0)[0]
 
 
-PLACES = {"container 0 0": "dnat ip to 172.17.0.2:", "container 0 4": "dnat ip to 172.17.0.4:", HOST: "redirect to "}
+PLACES = {
+    "container 0 0": "dnat ip to 172.17.0.2:",
+    "container 0 4": "dnat ip to 172.17.0.4:",
+    HOST: "redirect to ",
+}
 
 
 @pytest.fixture(scope="module")
