@@ -38,6 +38,8 @@ std::string show(const Field& field) {
     std::string text = "[";
     for (const auto& item : field) text += show(item);
     return text + "]";
+  } else if constexpr (std::is_same_v<Field, Quorum>) {
+    return fmt::format("of {}", field.size);
   } else {
     return fmt::format("{}", field);
   }

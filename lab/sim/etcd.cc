@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "fabric/peers/epochs.h"
+
 namespace ff::lab::sim {
 namespace {
 
@@ -129,11 +131,25 @@ void Etcd::apply(const Reseat& change) {
   }
   Membership changed = next();
   auto& seating = changed.sites[change.site].seating;
-  seating = std::make_shared<Seating>(
-      reseat(*seating, change.forwarders, plan_.settings.shards, changed.revision, change.anew));
+  seating = std::make_shared<Seating>(change.applied_to(*seating, plan_.settings.shards, changed.revision));
   std::string holders;
   for (const Seat& seat : seating->seats) holders += fmt::format(" #{}", fmt::underlying(seat.holder));
   timeline_.trace("etcd {}: s{} is seated{}", fmt::underlying(changed.revision), change.site, holders);
+  commit(std::move(changed));
+}
+
+void Etcd::apply(const DealPanels& change) {
+  if (newest_seating(*latest_) > change.based_on) return;
+  Membership changed = next();
+  for (SiteId site = 0; site < sites_.size(); ++site) {
+    std::optional<Seating> seating = deal_panels(*latest_, site, change.table, changed.revision);
+    if (!seating) continue;
+    std::string shards;
+    for (size_t shard = 0; shard < change.table.size(); ++shard)
+      shards += seating->seats[shard].votes() ? fmt::format(" {}", shard) : "";
+    timeline_.trace("etcd {}: s{} votes on shards{}", fmt::underlying(changed.revision), site, shards);
+    changed.sites[site].seating = std::make_shared<Seating>(std::move(*seating));
+  }
   commit(std::move(changed));
 }
 

@@ -55,6 +55,7 @@ class Etcd {
   };
 
   void apply(const Reseat& change);
+  void apply(const DealPanels& change);
   void apply(const ForgetHost& change);
   Membership next() const;
   void commit(Membership next);

@@ -6,6 +6,7 @@
 
 #include <memory>
 #include <optional>
+#include <span>
 #include <string>
 #include <variant>
 #include <vector>
@@ -14,6 +15,7 @@
 #include "membership/ids.h"
 #include "membership/lane.h"
 #include "membership/lease.h"
+#include "membership/panels.h"
 
 namespace ff {
 
@@ -41,12 +43,20 @@ struct HostRecord {
   Lease lease{};
 };
 
+// Only a voter's holder grants. An empty seat counts toward the panel's size, and one outside does not.
+enum class SeatKind : uint8_t { kVoter, kEmpty, kOutside };
+
 struct Seat {
   NodeId holder = NodeId::kNone;
-  Revision since = Revision::kNone;  // When this holder took the seat.
+  Revision since = Revision::kNone;  // When the seat got this holder, or this kind.
+  SeatKind kind = SeatKind::kVoter;
 
+  bool votes() const { return kind == SeatKind::kVoter; }
   bool operator==(const Seat&) const = default;
 };
+
+// Of one shard's seats, by site.
+Panel panel_of(std::span<const Seat> seats);
 
 // A seat's latest holders, back to the first that had the same ledger as the last. Zeros if that had none.
 struct Line {
@@ -68,10 +78,16 @@ struct Seating {
   std::vector<Line> lines;  // By shard, if there are any.
   // Likewise: the lines just before that one, newest first and with no gap.
   std::vector<std::vector<Line>> earlier_lines;
+  // These two are only for partial panels, and no epoch depends on them.
+  std::vector<bool> anchored{};            // By shard.
+  std::vector<uint16_t> round_trips_ms{};  // To each site, or 0, as this one's steward has measured them.
+
+  bool anchors(size_t shard) const { return shard < anchored.size() && anchored[shard]; }
+  uint16_t round_trip_ms(SiteId to) const { return to < round_trips_ms.size() ? round_trips_ms[to] : 0; }
 };
 
 // The seating that follows `before` when exactly `forwarders` are seated at `revision`. With none, the
-// seats are empty.
+// seats have no holders. They keep their kinds.
 Seating reseat(const Seating& before, std::vector<ForwarderRecord> forwarders, uint32_t shards,
                Revision revision, bool anew = false);
 
@@ -79,8 +95,10 @@ Seating reseat(const Seating& before, std::vector<ForwarderRecord> forwarders, u
 struct SiteMembers {
   std::shared_ptr<const std::vector<ForwarderRecord>> forwarders;  // The registered ones, by number.
   std::shared_ptr<const std::vector<HostRecord>> hosts;            // The unretired ones, by id.
-  std::shared_ptr<const Seating> seating;
+  std::shared_ptr<const Seating> seating = std::make_shared<Seating>();
 };
+
+Panels panels_of(std::span<const SiteMembers> sites);
 
 struct Retirement {
   NodeId host = NodeId::kNone;
@@ -100,15 +118,23 @@ struct Membership {
   std::vector<Retirement> retired;
   std::shared_ptr<const Steering> steering;
   Claims claims;  // A retired host keeps its own until it has lapsed.
+  std::shared_ptr<const Panels> panels = std::make_shared<Panels>();
 
   // Weighted Maglev hashing in two levels: a site, then one of its hosts in the lane. Hosts that are not
-  // `usable` are passed over. kNone only if no usable host has weight for the service.
-  NodeId pick_host(ServiceId service, uint64_t hash, absl::FunctionRef<bool(NodeId)> usable,
-                   Lane lane = {}) const;
+  // `usable` are passed over. kNone only if no usable host has weight for the service. The site is the
+  // shard's `anchor` as often as the weights allow.
+  NodeId pick_host(ServiceId service, uint64_t hash, absl::FunctionRef<bool(NodeId)> usable, Lane lane = {},
+                   std::optional<SiteId> anchor = {}) const;
 };
 
-// Fills in `next.steering`, reusing the tables of `previous` (which may be null) for unchanged sites.
+// Fills in `next.panels` and `next.steering`, reusing what has not changed since `previous`, which may be
+// null.
 void build_steering(Membership& next, const Membership* previous);
+
+// The site's seating once the panels are `table`, if that changes it. Throws if a panel would change its
+// size.
+std::optional<Seating> deal_panels(const Membership& before, SiteId site, const PanelTable& table,
+                                   Revision revision);
 
 // The writes that forwarders ask of etcd. Each is conditional, so repeating it or losing it is harmless.
 struct Reseat {
@@ -117,9 +143,17 @@ struct Reseat {
   // Applies only if no site's seating is newer than this, or, if `urgent`, if this site's is not.
   Revision based_on = Revision::kNone;
   bool urgent = false;
-  bool anew = false;  // Every seat begins a new tenure, even with the same holder.
+  bool anew = false;                       // Every seat begins a new tenure, even with the same holder.
+  std::vector<uint16_t> round_trips_ms{};  // If there are any, they replace the seating's.
 
+  Seating applied_to(const Seating& before, uint32_t shards, Revision revision) const;
   bool operator==(const Reseat&) const = default;
+};
+// Rule 11: deals a new fabric's first panels, or moves votes. All the seatings that it changes are written at
+// one revision, and only if no site's is newer than `based_on`.
+struct DealPanels {
+  PanelTable table;
+  Revision based_on = Revision::kNone;
 };
 struct RetireHost {  // Applies only if the host is still registered under this id, or was retired with no
                      // proof.
@@ -132,6 +166,6 @@ struct ForgetHost {  // Frees the host's claims, and removes it from Membership:
   NodeId host = NodeId::kNone;
   bool only_lapses = false;  // It stays there, since it may still have UDP clients.
 };
-using MembershipChange = std::variant<Reseat, RetireHost, ForgetHost>;
+using MembershipChange = std::variant<Reseat, RetireHost, ForgetHost, DealPanels>;
 
 }  // namespace ff

@@ -46,6 +46,7 @@ std::vector<Line> lines_of(const Seating& before, const Seating& next) {
   lines.resize(next.seats.size());
   for (size_t shard = 0; shard < lines.size(); ++shard) {
     const NodeId holder = next.seats[shard].holder;
+    if (!next.seats[shard].votes()) continue;
     if (holder == NodeId::kNone || (shard < before.seats.size() && before.seats[shard].holder == holder))
       continue;
     const uint64_t ledger = ledger_of[holder];
@@ -87,10 +88,19 @@ Seating reseat(const Seating& before, std::vector<ForwarderRecord> forwarders, u
   for (const NodeId holder : holders_by_shard(before, next.forwarders, shards)) {
     const size_t shard = next.seats.size();
     const bool kept = !anew && shard < before.seats.size() && before.seats[shard].holder == holder;
-    next.seats.push_back({.holder = holder, .since = kept ? before.seats[shard].since : revision});
+    const SeatKind kind = shard < before.seats.size() ? before.seats[shard].kind : SeatKind::kVoter;
+    next.seats.push_back({holder, kept ? before.seats[shard].since : revision, kind});
   }
+  next.anchored = before.anchored;
+  next.round_trips_ms = before.round_trips_ms;
   next.lines = lines_of(before, next);
   next.earlier_lines = earlier_lines_of(before, next);
+  return next;
+}
+
+Seating Reseat::applied_to(const Seating& before, uint32_t shards, Revision revision) const {
+  Seating next = reseat(before, forwarders, shards, revision, anew);
+  if (!round_trips_ms.empty()) next.round_trips_ms = round_trips_ms;
   return next;
 }
 

@@ -89,7 +89,6 @@ Overrides Mirror::Site::overrides_of(const std::string& host,
 }
 
 void Mirror::Site::rebuild() {
-  if (!shared.seating) shared.seating = std::make_shared<Seating>();
   if (!shared.forwarders) {
     auto records = std::make_shared<std::vector<ForwarderRecord>>();
     records->reserve(forwarders.size());

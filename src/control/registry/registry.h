@@ -12,7 +12,7 @@
 #include "control/registry/identity_file.h"
 #include "control/registry/override_file.h"
 #include "control/registry/store.h"
-#include "fabric/base/site_set.h"
+#include "membership/site_set.h"
 
 namespace ff {
 

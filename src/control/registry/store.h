@@ -115,6 +115,7 @@ class Store {
   std::vector<ServicePort> read_claims_of(NodeId host);
   void forget(NodeId host, std::span<const ServicePort> claimed);
   void write_seating(const Reseat& change, const Membership& known);
+  void write_panels(const DealPanels& change, const Membership& known);
 
   Config config_;
   KeySpace keys_;

@@ -39,7 +39,10 @@ Time TableDelay::tick() {
   if (!timer_.due(node_.now())) return timer_.next();
   seats_.send(shard_, msg::Ping{to_wire(now)});
 
-  const bool may_lower_route = seats_.homes_alive(shard_) > seats_.panel(shard_).majority();
+  // The links are at issue, so the homes outside the shard's panel count too.
+  const size_t majority = node_.settings.roll().majority();
+  const bool may_lower_route =
+      node_.settings.count_sites([&](SiteId site) { return seats_.alive(shard_, site); }) > majority;
   size_t alive = 0;
   size_t prompt = 0;
   for (SiteId site = 0; site < node_.settings.sites; ++site) {
@@ -56,7 +59,7 @@ Time TableDelay::tick() {
     prompt += now - answered_[site] <= node_.peers.site(site).round_trip + kLongestVoteDelay ? 1 : 0;
   }
   // If only our own site answers in time, the delay is ours.
-  if (alive > seats_.panel(shard_).majority() && prompt <= 1) {
+  if (alive > majority && prompt <= 1) {
     node_.held_up_until = now + kRouterTakes;
     ping_until_ = now + kPingFor;
   }

@@ -277,7 +277,8 @@ bool Monitor::is_abandoned(const Retirement& retirement) const {
       count(node_.self.site, report_) || std::ranges::any_of(colleagues_, [&](const auto& one) {
         return is_fresh(one.second) && count(one.second.site, one.second.report);
       });
-  return !is_sought && silent.size() >= node_.settings.roll().majority();
+  return !is_sought && silent.size() >= node_.settings.roll().majority() &&
+         node_.peers.membership()->panels->each_has_majority_in(silent);
 }
 
 void Monitor::follow_membership() {

@@ -19,7 +19,7 @@ void ShardConfig::serialize(Archive& archive, size_t sites) {
 Seats::Seats(Node& node, std::function<void(ShardId, Seat)> changed)
     : node_(node),
       changed_(std::move(changed)),
-      configs_(node.settings.shards, {.panel = node.settings.roll()}),
+      configs_(node.settings.shards, {.panel = Panel::of(SiteSet::first(node.settings.sites))}),
       successions_(node.settings.shards),
       places_addresses_(has_affinity(node.settings)) {}
 
@@ -47,7 +47,8 @@ void Seats::note_successions(SiteId site, const std::shared_ptr<const Seating>& 
 
 bool Seats::follows(ShardId shard, SiteId site, Revision then) const {
   const auto [from, until] = successions_[shard][site];
-  return from <= then && then < until && until == configs_[shard].seats[site].since;
+  const Seat& seat = configs_[shard].seats[site];
+  return seat.votes() && from <= then && then < until && until == seat.since;
 }
 
 void Seats::on_config(Peer& from, const msg::Config& config) {
@@ -69,6 +70,7 @@ void Seats::adopt(ShardId shard, std::span<const Seat> seats) {
   if (epoch <= config.epoch) return;
   const Seat before = config.seats[node_.self.site];
   config.epoch = epoch;
+  config.panel = panel_of(seats);
   std::ranges::copy(seats, config.seats.begin());
   ++changes_;
   changed_(shard, before);
@@ -91,8 +93,19 @@ NodeId Seats::hinter(ShardId shard) const {
   return node_.peers.alive(next) ? next : NodeId::kNone;
 }
 
-size_t Seats::homes_alive(ShardId shard) const {
-  return node_.settings.count_sites([&](SiteId site) { return alive(shard, site); });
+SiteSet Seats::live_voters(ShardId shard) const {
+  return panel(shard).voters.where([&](SiteId site) { return alive(shard, site); });
+}
+
+NodeId Seats::nearest_voter(ShardId shard, std::optional<SiteId> preferred) const {
+  if (site_votes(shard)) return holder(shard, node_.self.site);
+  const SiteSet live = live_voters(shard);
+  if (preferred && live.has(*preferred)) return holder(shard, *preferred);
+  std::pair nearest{Duration::max(), NodeId::kNone};
+  for (SiteId site = 0; site < node_.settings.sites; ++site) {
+    if (live.has(site)) nearest = std::min(nearest, {node_.peers.site(site).round_trip, holder(shard, site)});
+  }
+  return nearest.second;
 }
 
 NodeId Seats::first_live_home(ShardId shard, size_t first_site, SiteSet skipped) const {

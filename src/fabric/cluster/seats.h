@@ -10,7 +10,7 @@ namespace ff {
 
 struct ShardConfig {
   Revision epoch = Revision::kNone;  // The newest `since` among the seats.
-  Quorum panel;
+  Panel panel;
   std::array<Seat, kMaxSites> seats{};
 
   void serialize(Archive& archive, size_t sites);
@@ -37,21 +37,29 @@ class Seats {
   const ShardConfig& config(ShardId shard) const { return configs_[shard]; }
   Revision epoch(ShardId shard) const { return configs_[shard].epoch; }
   // At that epoch. A request keeps it, since its answers count by the size at its own epoch.
-  Quorum panel(ShardId shard) const { return configs_[shard].panel; }
+  Panel panel(ShardId shard) const { return configs_[shard].panel; }
   // To the nearest majority of the shard's panel.
-  Duration panel_round_trip(ShardId /*shard*/) const { return node_.peers.roll_round_trip(); }
+  Duration panel_round_trip(ShardId shard) const { return node_.peers.round_trip_to(panel(shard)); }
+  bool is_partial(ShardId shard) const { return panel(shard).voters.size() < node_.settings.sites; }
   NodeId holder(ShardId shard, SiteId site) const { return configs_[shard].seats[site].holder; }
   bool mine(ShardId shard) const { return holder(shard, node_.self.site) == node_.self.id; }
+  // A home outside the panel keeps only hints.
+  bool site_votes(ShardId shard) const { return panel(shard).voters.has(node_.self.site); }
+  bool votes(ShardId shard) const { return mine(shard) && site_votes(shard); }
   // Whom to ask for a hint in our own site: the home or, until its seats move, the process that has taken its
   // number and fetches its routes. Nobody if that one is not alive.
   NodeId hinter(ShardId shard) const;
   // A seat with no holder is dead.
   Health health(ShardId shard, SiteId site) const;
   bool alive(ShardId shard, SiteId site) const { return health(shard, site) == Health::kAlive; }
-  size_t homes_alive(ShardId shard) const;
+  SiteSet live_voters(ShardId shard) const;
+  // The local home if this site votes. Otherwise the voter in the `preferred` site if that lives, or else the
+  // nearest that does, or kNone.
+  NodeId nearest_voter(ShardId shard, std::optional<SiteId> preferred = {}) const;
   // The shard's first live home, going round the sites from `first_site`. kNone if there is none.
   NodeId first_live_home(ShardId shard, size_t first_site, SiteSet skipped = {}) const;
-  // Whether the seat's present tenure is known to be the very next after the one that was in force `then`.
+  // Whether the seat's present tenure is a voter's, and known to be the very next after the one that was in
+  // force `then`.
   bool follows(ShardId shard, SiteId site, Revision then) const;
 
   // Whether a request's epoch is ours. If not, the two nodes exchange configurations.
@@ -68,6 +76,10 @@ class Seats {
       overdue ? node_.transport.send_on(Channel::kTunnel, *peer, message)
               : node_.transport.send(*peer, message);
     }
+  }
+  template <typename Message>
+  void send_to_panel(ShardId shard, const Message& message, SiteSet skipped = {}, bool overdue = false) {
+    send(shard, message, skipped | ~panel(shard).voters, overdue);
   }
 
   void serialize(Archive& archive);

@@ -136,9 +136,14 @@ bool Steward::is_gathering(size_t registered) {
 
 // A forwarder that comes back soon saves two moves. That is worth a wait if its shards can spare a home.
 Duration Steward::grace_for_the_dead() const {
-  const size_t others = node_.settings.count_sites(
-      [&](SiteId site) { return site != node_.self.site && node_.peers.site_alive(site) && intact(site); });
-  return others > node_.settings.roll().majority() ? kUnseatAfter : Duration{};
+  const SiteSet others = SiteSet::first(node_.settings.sites).where([&](SiteId site) {
+    return site != node_.self.site && node_.peers.site_alive(site) && intact(site);
+  });
+  const auto has_a_spare = [&](Panel panel) {
+    return !panel.voters.has(node_.self.site) || (panel.voters & others).size() > panel.majority();
+  };
+  return std::ranges::all_of(node_.peers.membership()->panels->distinct, has_a_spare) ? kUnseatAfter
+                                                                                      : Duration{};
 }
 
 // The monitors hear it, and it says that it hears them.
@@ -270,9 +275,11 @@ void Steward::time_retirements() {
   std::map<NodeId, Time> known;
   for (const Retirement& retirement : membership.retired) {
     if (retirement.may_run_at || retirement.has_lapsed) continue;
-    const size_t sites_that_know = node_.settings.count_sites(
-        [&](SiteId site) { return node_.peers.site(site).view.known >= retirement.at; });
-    if (sites_that_know >= node_.settings.roll().majority() ||
+    const SiteSet knowing = SiteSet::first(node_.settings.sites).where([&](SiteId site) {
+      return node_.peers.site(site).view.known >= retirement.at;
+    });
+    if ((knowing.size() >= node_.settings.roll().majority() &&
+         membership.panels->each_has_majority_in(knowing)) ||
         known_retired_since_.contains(retirement.host)) {
       known[retirement.host] = known_retired_since_.try_emplace(retirement.host, now).first->second;
     }

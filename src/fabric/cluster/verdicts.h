@@ -2,9 +2,9 @@
 #pragma once
 
 #include "fabric/base/settings.h"
-#include "fabric/base/site_set.h"
 #include "fabric/base/timing.h"
 #include "fabric/messages.h"
+#include "membership/site_set.h"
 
 namespace ff {
 

@@ -18,6 +18,7 @@ void Collector::on_offer(Peer& from, const msg::Offer& offer) {
   Collection* open = collection({offer.runner, offer.round});
   if (open == nullptr || open->host != NodeId::kNone) return;
   open->host = offer.host;
+  open->panel = offer.panel;
   open->lapses_at = std::min(from_wire(offer.stamp) + kOfferLasts, node_.now() + kOfferWaits);
   open->admit = {from.info.id, offer.id,       offer.ballot, offer.epoch,
                  {},           offer.repeated, offer.proven, offer.name};
@@ -36,13 +37,13 @@ void Collector::on_vouch(Peer& from, const msg::Vouch& vouch) {
   open->may_be_old |= vouch.may_be_old;
   admit_if_granted(*open);
   // Nothing more will come, and a small table stays in the processor's cache.
-  if (open->host != NodeId::kNone && open->granted.size() == node_.settings.sites)
+  if (open->host != NodeId::kNone && open->granted.size() == open->panel.size)
     collections_.erase({vouch.runner, vouch.round});
 }
 
-// Every panel is the whole roll, so an offer need not say how many grants it needs.
+// Rule 1: the grants count by the panel of the round's own epoch, which this home may never have known.
 void Collector::admit_if_granted(Collection& collection) {
-  if (collection.packet.empty() || collection.granted.size() < node_.settings.roll().majority()) return;
+  if (collection.packet.empty() || collection.granted.size() < collection.panel.majority()) return;
   const std::vector<uint8_t> packet = std::exchange(collection.packet, {});
   if (node_.now() >= collection.lapses_at) return;
   msg::Admit admit = collection.admit;

@@ -25,7 +25,8 @@ class Collector {
   struct Collection {
     SiteSet granted;
     bool may_be_old = false;
-    NodeId host = NodeId::kNone;  // Set by the offer.
+    NodeId host = NodeId::kNone;  // Set by the offer, like the next.
+    Quorum panel;
     Time lapses_at{};
     msg::Admit admit{};
     std::vector<uint8_t> packet;

@@ -6,7 +6,6 @@
 namespace ff {
 namespace {
 
-constexpr Duration kBetweenStamps = 250ms;
 constexpr size_t kMostReserved = 16384;
 constexpr size_t kMostEarly = 4096;
 
@@ -14,7 +13,7 @@ constexpr size_t kMostEarly = 4096;
 
 Home::Home(Node& node, LedgerMemory* ledger)
     : node_(node),
-      seats_(node, [this](ShardId shard, Seat before) { transfers_.on_seats_changed(shard, before); }),
+      seats_(node, [this](ShardId shard, Seat before) { on_seats_changed(shard, before); }),
       votes_(node.hasher, node.clocks, node.settings.max_flows, node.settings.max_udp_flows),
       vote_log_(node, seats_, votes_, ledger, [this](const Key& key) { auditor_.on_packet(key); }),
       transfers_(node, seats_, votes_, vote_log_),
@@ -22,11 +21,21 @@ Home::Home(Node& node, LedgerMemory* ledger)
       pages_(node),
       auditor_(node, votes_) {}
 
+// A home that has left the panel would never hear of the release of its other votes.
+void Home::on_seats_changed(ShardId shard, Seat before) {
+  transfers_.on_seats_changed(shard, before);
+  if (!before.votes() || seats_.site_votes(shard)) return;
+  votes_.sweep(shard, [&](const auto& flow, const Vote& vote) {
+    return vote.hold != HoldId::kNone && sites_to_tell(shard, flow.unpack(), vote.host).has(node_.self.site);
+  });
+}
+
 // The vote is kept even when it may not be counted, so that the home can probe this client later.
 void Home::on_propose(Peer& from, const msg::Propose& propose) {
   const Key key = node_.hasher.key(propose.flow);
   const bool agreed = seats_.agree(from, key.shard, propose.epoch);
   if (!seats_.mine(key.shard)) return;
+  if (!seats_.votes(key.shard)) return stamp(from, propose.ballot);
   if (!key.flow.is_tcp()) auditor_.presume(key, transfers_.waits_out(key.shard));
   if (node_.peers.find(propose.host) == nullptr) {
     if (node_.peers.retired(propose.host)) return;
@@ -50,8 +59,16 @@ void Home::on_propose(Peer& from, const msg::Propose& propose) {
     return early_.push_back({key.shard, from.info.id, propose});
   }
   if (!outcome.granted) return node_.transport.send(from, msg::Deny{propose.id, NodeId::kNone});
-  if (!bars_.has(key.flow) && !depositor_.withholds(key.shard, propose.host))
+  if (!bars_.has(key.flow) && !depositor_.withholds(key.shard, propose.host) && may_grant(key.shard))
     grant(from, key.shard, propose, outcome.may_be_old);
+}
+
+// Rule 3. The proofs of a cut assume that an even split opens nothing, though a panel may lie on one side of
+// it. And a claim may have been confirmed without this site, unless it has read in etcd that it votes.
+bool Home::may_grant(ShardId shard) const {
+  if (!seats_.is_partial(shard)) return true;
+  const PanelTable& read = node_.peers.membership()->panels->table;
+  return node_.peers.has_quorum() && !read.empty() && read[shard].panel.voters.has(node_.self.site);
 }
 
 // A claim is confirmed once a quorum of sites has read it, so a runner that has not must meet such a home.
@@ -78,8 +95,8 @@ void Home::answer_early_proposals() {
 
 void Home::grant(Peer& runner, ShardId shard, const msg::Propose& propose, bool may_be_old) {
   const bool may_vote = transfers_.may_vote(shard, propose.flow);
-  invariant(seats_.mine(shard) && may_vote && propose.epoch == seats_.epoch(shard),
-            "a grant is a well informed holder's, at its own epoch");
+  invariant(seats_.votes(shard) && may_vote && propose.epoch == seats_.epoch(shard),
+            "a grant is a well informed voter's, at its own epoch");
   depositor_.note_grant();
   node_.transport.send(runner, msg::Grant{propose.id, may_be_old});
   if (propose.collectors != 0) {
@@ -87,25 +104,36 @@ void Home::grant(Peer& runner, ShardId shard, const msg::Propose& propose, bool 
     if (site < node_.settings.sites)
       node_.transport.send(seats_.holder(shard, site), msg::Vouch{runner.info.id, propose.id, may_be_old});
   }
-  if (node_.clocks.awake() - runner.stamped_at >= kBetweenStamps) stamp(runner, propose.ballot);
+  stamp(runner, propose.ballot);
 }
 
 void Home::stamp(Peer& forwarder, Ballot ballot) {
+  if (node_.clocks.awake() - forwarder.stamped_at < kBetweenStamps) return;
   forwarder.stamped_at = node_.clocks.awake();
   node_.transport.send(forwarder, msg::Stamp{to_wire(node_.now()), ballot});
 }
 
+// Rule 7. A moved TCP packet needs no hint if the anchor lies on its way. Nor does one whose host was chosen
+// in its client's own site, since it seldom outlives that site. A moved datagram would start a round in vain.
+SiteSet Home::sites_to_tell(ShardId shard, const Flow& flow, NodeId host) const {
+  const Peer* peer = seats_.is_partial(shard) && flow.is_tcp() ? node_.peers.find(host) : nullptr;
+  if (peer == nullptr) return SiteSet::all();
+  const bool needs_no_hint =
+      node_.peers.membership()->panels->anchor(shard) == peer->info.site || is_placed_nearby(node_, flow);
+  return needs_no_hint ? seats_.panel(shard).voters | SiteSet::only(peer->info.site) : SiteSet::all();
+}
+
 template <typename Message>
-void Home::spread(ShardId shard, Message message) {
+void Home::spread(ShardId shard, NodeId host, Message message) {
   if (!std::exchange(message.spread, false)) return;
-  SiteSet done;
+  SiteSet done = ~sites_to_tell(shard, message.flow, host);
   if (seats_.mine(shard)) done.add(node_.self.site);
   seats_.send(shard, message, done);
 }
 
 void Home::on_routed(Peer& from, const msg::Routed& routed) {
   const Key key = node_.hasher.key(routed.flow);
-  spread(key.shard, routed);
+  spread(key.shard, routed.route.host, routed);
   if (!seats_.mine(key.shard)) return;
   overflowed_ |= !votes_.set_route(key, routed.route, routed.isns);
   node_.ask_about(routed.route.host, from);
@@ -114,7 +142,7 @@ void Home::on_routed(Peer& from, const msg::Routed& routed) {
 
 void Home::on_finished(const msg::Finished& finished) {
   const Key key = node_.hasher.key(finished.flow);
-  spread(key.shard, finished);
+  spread(key.shard, finished.host, finished);
   votes_.finish(key, finished.host, finished.isn);
 }
 
@@ -156,7 +184,7 @@ void Home::on_membership(const Membership& membership) {
 
 void Home::on_release(const msg::Release& release) {
   const Key key = node_.hasher.key(release.flow);
-  spread(key.shard, release);
+  spread(key.shard, release.host, release);
   if (votes_.release(key, release.host, release.floor)) node_.counters.add(Counter::kVoteReleased);
 }
 
@@ -167,7 +195,7 @@ void Home::on_absent(const Peer& host, const msg::Absent& absent) {
   if (!votes_.release(key, host.info.id, absent.floor)) return;
   node_.counters.add(Counter::kVoteReleased);
   if (absent.asker == msg::Asker::kHome)
-    spread(key.shard, msg::Release{absent.flow, host.info.id, absent.floor, true});
+    spread(key.shard, host.info.id, msg::Release{absent.flow, host.info.id, absent.floor, true});
 }
 
 void Home::on_read(Peer& from, const msg::Read& read, Channel channel) {
@@ -189,7 +217,7 @@ bool Home::is_witness(ShardId shard) const {
 }
 
 msg::Votes Home::hint(const Peer& ingress, const Key& key) {
-  msg::Votes answer{.sure = complete(key.shard), .behind = !transfers_.caught_up(key.shard)};
+  msg::Votes answer{.sure = complete(key.shard), .behind = !transfers_.is_settled(key.shard)};
   votes_.table().each(key, [&](const Vote& vote) {
     answer.votes.push_back(vote.route());
     if (vote.hold != HoldId::kNone && !node_.peers.alive(vote.host)) answer.isns = vote.isns();
@@ -292,7 +320,10 @@ void Home::notice_absence() {
     transfers_.refresh_all();
   }
 
-  if (gap > kDeadAfter || node_.peers.alone()) woke_at_ = node_.clocks.awake();
+  if (!node_.peers.membership()->panels->are_partial || !node_.peers.out_of_touch())
+    in_touch_at_ = node_.clocks.awake();
+  if (std::max(gap, node_.clocks.awake() - in_touch_at_) > kDeadAfter || node_.peers.alone())
+    woke_at_ = node_.clocks.awake();
   if (!woke_at_) return;
   if (node_.clocks.awake() - *woke_at_ < kFailureKnownWithin) {
     for (SiteId site = 0; site < node_.settings.sites; ++site) {

@@ -10,6 +10,8 @@
 
 namespace ff {
 
+constexpr Duration kBetweenStamps = 250ms;
+
 class Home {
  public:
   explicit Home(Node& node, LedgerMemory* ledger = nullptr);
@@ -53,7 +55,7 @@ class Home {
   // All but the votes' table, which a VoteCopier has carried before.
   void serialize(Archive& archive) {
     archive(votes_, seats_, vote_log_, transfers_, depositor_, auditor_, waiters_, bars_, overflowed_,
-            cut_off_, woke_at_, must_reach_);
+            cut_off_, in_touch_at_, woke_at_, must_reach_);
   }
 
  private:
@@ -63,6 +65,8 @@ class Home {
     msg::Propose propose;
   };
 
+  void on_seats_changed(ShardId shard, Seat before);
+  bool may_grant(ShardId shard) const;
   void answer_early_proposals();
   bool objects_for_claim(Peer& runner, const Key& key, const msg::Propose& propose);
   void grant(Peer& runner, ShardId shard, const msg::Propose& propose, bool may_be_old);
@@ -73,7 +77,8 @@ class Home {
   bool complete(ShardId shard) const;
   bool list(const msg::Copy& copy, msg::Page& whole);
   template <typename Message>
-  void spread(ShardId shard, Message message);
+  void spread(ShardId shard, NodeId host, Message message);
+  SiteSet sites_to_tell(ShardId shard, const Flow& flow, NodeId host) const;
 
   Node& node_;
   Seats seats_;
@@ -90,8 +95,10 @@ class Home {
   uint64_t standings_seen_ = 0;
   bool overflowed_ = false;  // It has had no room for a vote that other homes may have.
   bool cut_off_ = false;
-  // After a long pause, or a time alone, its seats may have moved. So its answers count for no quorum until
-  // it has had time to hear the other sites, and has then read as far in etcd as any of them.
+  Time in_touch_at_ = node_.clocks.awake();
+  // After a long pause, or a time alone, its seats may have moved. So may its site's votes, after a time out
+  // of touch. Its answers then count for no quorum until it has had time to hear the other sites, and has
+  // then read as far in etcd as any of them.
   std::optional<Time> woke_at_;
   Revision must_reach_ = Revision::kNone;
 };

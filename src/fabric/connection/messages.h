@@ -78,6 +78,7 @@ struct Proposed {  // Tells the ingress of a round, before its outcome.
   NodeId host;
   Ballot ballot;
   Revision epoch;
+  Quorum panel;  // At that epoch.
   NodeId collector;
   uint64_t stamp;
   bool resent;  // The home had a vote for this very SYN. The other fields are then empty.
@@ -89,6 +90,7 @@ struct Offer {
   NodeId host;
   Ballot ballot;
   Revision epoch;
+  Quorum panel;
   uint64_t stamp;
   Bytes packet;
   bool repeated;

@@ -38,12 +38,11 @@ void MovedPackets::on_moved(Peer& from, msg::Moved moved) {
   const Packet packet = parse_packet(moved.packet, Direction::kToServer);
   if (!packet.has_tuple()) return node_.counters.add(Counter::kDropMalformed);
   node_.ask_about(moved.ingress, from);
-  const bool is_copy = went_to_every_site(node_, from, moved);
   // An ingress that has just started may have yet to hear the fabric's clock, so it has the last word on age.
   const bool fresh = !is_too_old(node_, moved.received);
   if (moved.host != NodeId::kNone || !fresh) {
     if (Peer* host = fresh ? node_.peers.find(moved.host) : nullptr) return ask(*host, moved, packet);
-    if (!is_copy)
+    if (!moved.is_copy)
       node_.transport.send(moved.ingress,
                            msg::Returned{moved.received, moved.host, {}, moved.packet, moved.name});
     return;
@@ -52,17 +51,32 @@ void MovedPackets::on_moved(Peer& from, msg::Moved moved) {
   const Key key = node_.hasher.key(packet.flow);
   Peer* host = node_.peers.find(home_.votes().best(key).host);
   const bool host_lives = host != nullptr && node_.peers.alive(*host);
-  if (is_copy && !(host_lives && host->info.site == node_.self.site)) return;
+  if (moved.is_copy && !(host_lives && host->info.site == node_.self.site)) return;
+  if (!host_lives && pass_to_voter(from, key, moved)) return;
   Peer* next = host_lives ? forwarder_near(node_, home_.seats(), key.shard, *host) : nullptr;
   if (next != nullptr &&
       (next->info.id == node_.self.id || (host->info.site == node_.self.site && !node_.peers.alive(*next))))
     return ask(*host, moved, packet);
-  if (next == nullptr || !node_.peers.alive(*next))
-    return node_.transport.send(
-        from, msg::Returned{moved.received, NodeId::kNone, home_.hint(from, key), moved.packet, moved.name});
+  if (next == nullptr || !node_.peers.alive(*next)) {
+    if (Peer* ingress = node_.peers.find(moved.ingress))
+      node_.transport.send(*ingress, msg::Returned{moved.received, NodeId::kNone, home_.hint(*ingress, key),
+                                                   moved.packet, moved.name});
+    return;
+  }
   moved.host = host->info.id;
   node_.counters.add(Counter::kPassedToHostsSite);
   node_.transport.send(*next, moved);
+}
+
+// The host is most likely at the anchor, so the packet makes no detour. It is passed on only once.
+bool MovedPackets::pass_to_voter(const Peer& from, const Key& key, const msg::Moved& moved) {
+  const Seats& seats = home_.seats();
+  if (seats.site_votes(key.shard) || from.info.site != node_.self.site) return false;
+  const std::optional<SiteId> anchor = node_.peers.membership()->panels->anchor(key.shard);
+  const NodeId voter =
+      seats.nearest_voter(key.shard, is_placed_nearby(node_, key.flow) ? std::nullopt : anchor);
+  if (voter != NodeId::kNone) node_.transport.send(voter, moved);
+  return voter != NodeId::kNone;
 }
 
 void MovedPackets::ask(Peer& host, const msg::Moved& moved, const Packet& packet) {

@@ -1,6 +1,7 @@
 // Takes a packet that its ingress has no route for toward its host, with no wait for a wide-area round trip.
 // It goes to the local home, and by that home's vote to a forwarder in the host's site. A vote may be stale,
 // so that forwarder asks the host next door before it tunnels the packet, and sends the ingress the route.
+// A home outside the shard's panel, with no hint of a live host, leaves that to a voter.
 // A packet that cannot go on returns to its ingress, which looks the tuple up.
 #pragma once
 
@@ -13,9 +14,6 @@ namespace ff {
 // Rule 2 on a packet's way through other forwarders, whose clocks are up to a trip apart.
 inline bool is_too_old(const Node& node, Ballot received) {
   return received + kMovedPacketLasts <= node.clocks.ballot();
-}
-inline bool went_to_every_site(const Node& node, const Peer& from, const msg::Moved& moved) {
-  return moved.host == NodeId::kNone && from.info.site != node.self.site;
 }
 inline Ballot on_fabrics_clock(const Node& node, Time time) {
   return node.clocks.ballot() - (node.now() - time);
@@ -44,6 +42,7 @@ class MovedPackets {
     DatagramName name;
   };
 
+  bool pass_to_voter(const Peer& from, const Key& key, const msg::Moved& moved);
   void ask(Peer& host, const msg::Moved& moved, const Packet& packet);
   std::optional<Waiting> take(const Peer& host, uint64_t id);
 

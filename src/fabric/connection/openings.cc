@@ -186,10 +186,11 @@ void Openings::on_proposed(Peer& from, const msg::Proposed& proposed) {
   if (node_.now() + kOfferWaits >= opening->deadline() || is_better_repeated(*opening)) return;
   opening->offered_to = proposed.host;
   opening->offered_at = proposed.ballot;
-  node_.transport.send(proposed.collector,
-                       msg::Offer{opening->id, from.info.id, proposed.round, proposed.host, proposed.ballot,
-                                  proposed.epoch, proposed.stamp, opening->backlog.front().bytes,
-                                  opening->answer.repeated, opening->answer.proven, name_first(*opening)});
+  node_.transport.send(
+      proposed.collector,
+      msg::Offer{opening->id, from.info.id, proposed.round, proposed.host, proposed.ballot, proposed.epoch,
+                 proposed.panel, proposed.stamp, opening->backlog.front().bytes, opening->answer.repeated,
+                 opening->answer.proven, name_first(*opening)});
 }
 
 void Openings::on_chosen(Peer& from, const msg::Chosen& chosen) {

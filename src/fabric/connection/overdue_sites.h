@@ -13,16 +13,21 @@ class OverdueSites {
  public:
   explicit OverdueSites(const Node& node) : node_(node) {}
 
-  void on_proposed();
+  void on_proposed(SiteSet voters);
   void on_answer(SiteId site) { answered_at_[site] = node_.clocks.awake(); }
   // False if too few sites answer for a quorum, since the fault is then more likely our own.
   bool missing(SiteId site) const;
 
  private:
+  struct Proposals {
+    Time at;
+    SiteSet to;
+  };
+
   bool overdue(SiteId site) const;
 
   const Node& node_;
-  std::deque<Time> proposed_at_;  // These times are on the awake clock.
+  std::deque<Proposals> proposed_;  // These times are on the awake clock.
   std::array<Time, kMaxSites> answered_at_{};
 };
 

@@ -108,12 +108,12 @@ NodeId Rounds::choose_host(const Key& key, NodeId ingress, NodeId known) const {
 
 void Rounds::begin(Round& round, NodeId host, EtcdRevision claims) {
   if (round.host != NodeId::kNone) rounds_.renew(round);
-  overdue_sites_.on_proposed();
   round.host = host;
   round.claims = claims;
   round.ballot = node_.clocks.ballot();
   round.epoch = home_.seats().epoch(round.key.shard);
   round.panel = home_.seats().panel(round.key.shard);
+  overdue_sites_.on_proposed(round.panel.voters);
   round.granted = round.denied = round.full = round.objected = {};
   round.rival = NodeId::kNone;
   round.overrides = round.may_be_old = false;
@@ -129,10 +129,14 @@ void Rounds::name_collector(Round& round) {
   if (host == nullptr || host->info.site == node_.self.site) return;
   const Peer* home = node_.peers.find(home_.seats().holder(round.key.shard, host->info.site));
   if (home == nullptr || !node_.peers.alive(*home)) return;
+  // Stamps come with grants, so a home outside the panel has to be asked for one.
+  if (!round.panel.voters.has(host->info.site) && node_.now() - home->stamp_heard_at > kBetweenStamps &&
+      stamp_requests_.take(node_.now()))
+    node_.transport.send(home->info.id, proposal_of(round));
   if (node_.now() - home->stamp_heard_at > kOfferLasts - 2 * kDeadline) return;
   round.collectors = 1U << host->info.site;
   node_.transport.send(round.ingress, msg::Proposed{round.request.id, round.id, round.host, round.ballot,
-                                                    round.epoch, home->info.id, home->stamp});
+                                                    round.epoch, round.panel, home->info.id, home->stamp});
 }
 
 void Rounds::on_stamp(Peer& from, const msg::Stamp& stamp) const {
@@ -142,11 +146,13 @@ void Rounds::on_stamp(Peer& from, const msg::Stamp& stamp) const {
   from.stamp_heard_at = node_.now();
 }
 
+msg::Propose Rounds::proposal_of(const Round& round) {
+  return {round.id,    round.key.flow,   round.host,      round.ballot, round.request.isn,
+          round.epoch, round.collectors, round.overrides, round.claims};
+}
+
 void Rounds::propose(Round& round) {
-  home_.seats().send(round.key.shard,
-                     msg::Propose{round.id, round.key.flow, round.host, round.ballot, round.request.isn,
-                                  round.epoch, round.collectors, round.overrides, round.claims},
-                     round.granted);
+  home_.seats().send(round.key.shard, proposal_of(round), round.granted | ~round.panel.voters);
   await_grants(round);
 }
 
@@ -178,7 +184,7 @@ void Rounds::on_deny(Peer& from, const msg::Deny& deny) {
   if (round == nullptr || round->granted.has(from.info.site)) return;
   round->denied.add(from.info.site);
   // The flow is a new one. Beside a dead seat a tie may need a yield, for which a lookup would leave no time.
-  round->request.persist |= deny.is_racing && seats_that_may_grant(*round, {}) < node_.settings.sites;
+  round->request.persist |= deny.is_racing && seats_that_may_grant(*round, {}) < round->panel.size;
   if (deny.rival == NodeId::kNone) {
     round->full.add(from.info.site);
   } else if (!round->request.persist) {
@@ -215,7 +221,7 @@ void Rounds::on_claimed(Peer& from, const msg::Claimed& claimed) {
 }
 
 size_t Rounds::live_seats_outside(const Round& round, SiteSet excluded) const {
-  return node_.settings.count_sites([&](SiteId site) {
+  return round.panel.voters.count([&](SiteId site) {
     const bool live = round.granted.has(site) || home_.seats().alive(round.key.shard, site);
     return live && !excluded.has(site);
   });
@@ -223,7 +229,7 @@ size_t Rounds::live_seats_outside(const Round& round, SiteSet excluded) const {
 
 // A suspect seat may yet answer.
 size_t Rounds::seats_that_may_grant(const Round& round, SiteSet excluded) const {
-  return node_.settings.count_sites([&](SiteId site) {
+  return round.panel.voters.count([&](SiteId site) {
     const bool dead =
         !round.granted.has(site) && home_.seats().health(round.key.shard, site) == Health::kDead;
     return !dead && !excluded.has(site);
@@ -276,7 +282,8 @@ void Rounds::retry(Round& round) {
   if (node_.now() >= round.deadline) {
     return refuse(round, round.rival != NodeId::kNone ? msg::Refusal::kConflict : msg::Refusal::kTimeout);
   }
-  const size_t in_reach = std::min(node_.peers.sites_alive(), home_.seats().homes_alive(round.key.shard));
+  const size_t in_reach = std::min(node_.peers.voters_in_sight(home_.seats().panel(round.key.shard)),
+                                   home_.seats().live_voters(round.key.shard).size());
   if (!round.request.persist && in_reach < round.panel.majority()) {
     return refuse(round, msg::Refusal::kTimeout);
   }

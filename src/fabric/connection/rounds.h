@@ -36,7 +36,7 @@ class Rounds {
     NodeId host = NodeId::kNone;
     Ballot ballot = Ballot::kNone;
     Revision epoch = Revision::kNone;
-    Quorum panel;
+    Panel panel;
     SiteSet granted;
     SiteSet denied;
     SiteSet full;
@@ -57,6 +57,7 @@ class Rounds {
   EtcdRevision own_claims() const { return node_.peers.membership()->claims.read_to(); }
   void begin(Round& round, NodeId host, EtcdRevision claims);
   void name_collector(Round& round);
+  static msg::Propose proposal_of(const Round& round);
   void propose(Round& round);
   void await_grants(Round& round);
   Duration lateness(const Round& round) const;
@@ -74,6 +75,7 @@ class Rounds {
   TableDelay table_delay_{node_, home_.seats()};
   OverdueSites overdue_sites_{node_};
   Pending<Round, false> rounds_;
+  TokenBucket stamp_requests_{1000, 100};
   uint64_t seat_changes_seen_ = 0;
   Periodic outdated_timer_{10ms};
 };

@@ -6,11 +6,8 @@
 namespace ff {
 
 inline NodeId counting_home(const Node& node, const Seats& seats, ShardId shard) {
-  for (size_t step = 0; step < node.settings.sites; ++step) {
-    const auto site = static_cast<SiteId>((shard + step) % node.settings.sites);
-    if (seats.alive(shard, site)) return seats.holder(shard, site);
-  }
-  return node.self.id;
+  const NodeId voter = seats.first_live_home(shard, shard, ~seats.panel(shard).voters);
+  return voter != NodeId::kNone ? voter : node.self.id;
 }
 
 inline void reset_for_dead_host(Node& node, const Seats& seats, const Key& key, uint32_t seq, Proof proof,

@@ -20,7 +20,9 @@ bool may_win_round(const Case& open_case, const Attempt& attempt) {
 }
 
 // An older packet's round would most likely end in a refusal.
-Duration oldest_for_round(const Node& node) { return kDeadline - patience_for(node.peers.roll_round_trip()); }
+Duration oldest_for_round(const Seats& seats, const Case& open_case) {
+  return kDeadline - patience_for(seats.panel_round_trip(open_case.key.shard));
+}
 
 // A new flow's answer is due before it could be looked up, and then be opened or looked up again with a bar.
 bool is_short_of_time(const Node& node, const Case& open_case) {
@@ -106,7 +108,7 @@ Facts Decider::facts_of(const Case& open_case) const {
   if (const std::optional<Attempt>& attempt = open_case.attempt;
       attempt && !(facts.routed && facts.candidates != Candidates::kDead)) {
     const bool has_packet = std::ranges::any_of(open_case.backlog.packets(), [&](const Backlog::Kept& kept) {
-      return now - kept.received < oldest_for_round(node_);
+      return now - kept.received < oldest_for_round(seats_, open_case);
     });
     facts.new_flow = {now - attempt->since, attempt->failure.has_value(), may_win_round(open_case, *attempt),
                       has_packet};
@@ -136,7 +138,8 @@ void Decider::brief_homes(Case& open_case) {
   for (const Lookup::Named& named : open_case.named()) {
     if (named.absent || node_.peers.alive(named.route.host)) continue;
     open_case.briefed = true;
-    seats_.send(open_case.key.shard, msg::Brief{open_case.key.flow, named.route, open_case.evidence->ack});
+    seats_.send_to_panel(open_case.key.shard,
+                         msg::Brief{open_case.key.flow, named.route, open_case.evidence->ack});
   }
 }
 
@@ -200,7 +203,7 @@ void Decider::open(Case& open_case, bool looked_up) {
   invariant(open_case.attempt.has_value(), "only a UDP flow opens from a lookup");
   const Key key = open_case.key;
   const Time since = open_case.attempt->since;
-  if (looked_up) open_case.backlog.drop_expired(node_, oldest_for_round(node_));
+  if (looked_up) open_case.backlog.drop_expired(node_, oldest_for_round(seats_, open_case));
   open_case.backlog.drop_errors(node_);
   Backlog backlog = std::move(open_case.backlog);
   cases_.erase(open_case);

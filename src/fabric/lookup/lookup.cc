@@ -87,7 +87,8 @@ msg::Query Lookup::query(const Node& node, msg::Asker asker) const {
 }
 
 bool Lookup::observe(Node& node, Seats& seats) {
-  bool came_back = std::exchange(lacks_quorum_, !node.peers.has_quorum()) && !lacks_quorum_;
+  const bool has_quorum = node.peers.has_quorum() && node.peers.voters_in_sight(panel_) >= panel_.majority();
+  bool came_back = std::exchange(lacks_quorum_, !has_quorum) && !lacks_quorum_;
   if (came_back) {
     waiting_since_ = node.now();
     read_homes(node, seats);
@@ -110,7 +111,7 @@ void Lookup::read_again(Node& node, Seats& seats) {
 void Lookup::read_homes(Node& node, Seats& seats, bool overdue) {
   invariant(is_wide(), "only a wide lookup has an epoch to read at");
   read_at_ = node.now();
-  seats.send(key.shard, msg::Read{id, key.flow, epoch_, bar_ms(node)}, answered_, overdue);
+  seats.send(key.shard, msg::Read{id, key.flow, epoch_, bar_ms(node)}, answered_ | ~panel_.voters, overdue);
 }
 
 bool take_turn_to_ask(const Node& node, Peer& host) {
@@ -187,15 +188,15 @@ bool Lookup::hear(Node& node, Peer& home, const msg::Votes& votes) {
 }
 
 // If our membership lags, a quorum of its seats may have been replaced or passed over without knowing. Any
-// home that took part in that will tell us, so "nobody has it" needs every site in sight.
+// home that took part in that will tell us, so "nobody has it" needs every voter in sight.
 size_t Lookup::answers_needed(const Node& node) const {
   const bool lags = node.peers.membership()->revision < node.peers.newest_revision();
   const bool needs_all = lags && candidates(node) == Candidates::kNone;
-  return std::max(panel_.majority(), needs_all ? node.peers.sites_alive() : 0);
+  return std::max(panel_.majority(), needs_all ? node.peers.voters_in_sight(panel_) : 0);
 }
 
 bool Lookup::homes_in_sight_answered(const Node& node) const {
-  return answered_.size() >= std::min(node.peers.sites_alive(), answers_needed(node));
+  return answered_.size() >= std::min(node.peers.voters_in_sight(panel_), answers_needed(node));
 }
 
 bool Lookup::homes_answered(const Node& node) const {
@@ -203,7 +204,7 @@ bool Lookup::homes_answered(const Node& node) const {
 }
 
 bool Lookup::doubts_homes(const Node& node) const {
-  return node.peers.may_be_outvoted() && candidates(node) == Candidates::kNone;
+  return node.peers.may_be_outvoted(panel_) && candidates(node) == Candidates::kNone;
 }
 
 bool Lookup::checks_homes(const Node& node) const {
@@ -224,14 +225,15 @@ bool Lookup::awaits_hosts(const Node& node) const {
 bool Lookup::homes_fail(const Node& node, const Seats& seats) const {
   if (homes_in_sight_answered(node))
     return !homes_answered(node) && (!has_route() || candidates(node) == Candidates::kDead);
-  if (seats.homes_alive(key.shard) < std::min(node.peers.sites_alive(), panel_.majority())) return true;
+  if (seats.live_voters(key.shard).size() < std::min(node.peers.voters_in_sight(panel_), panel_.majority()))
+    return true;
   return node.now() >= homes_overdue_at(node);
 }
 
 Time Lookup::homes_overdue_at(const Node& node) const {
   // A dead host's clients have no time to spare.
   const Duration spare = candidates(node) == Candidates::kDead ? Duration{} : kHomesLagAfter;
-  return waiting_since_ + patience_for(node.peers.roll_round_trip()) + spare;
+  return waiting_since_ + patience_for(node.peers.round_trip_to(panel_)) + spare;
 }
 
 Candidates Lookup::candidates(const Node& node) const {
@@ -263,7 +265,7 @@ std::optional<Route> Lookup::agreed_route() const {
 // Once a quorum has named no other host, the seats of dead sites count against any other round as well.
 bool Lookup::ties(const Node& node, const Named& named) const {
   if (named.absent || named.by.empty()) return false;
-  const size_t dead_sites = node.settings.count_sites(
+  const size_t dead_sites = panel_.voters.count(
       [&](SiteId site) { return node.peers.site_health(site) == Health::kDead && !named.by.has(site); });
   // A UDP flow may yet open if the witnesses are free to grant it, and an ICMP error would then end it.
   if (!key.flow.is_tcp() && named.by.size() + dead_sites < panel_.majority()) return false;
@@ -278,7 +280,7 @@ bool Lookup::denied_by_all(const Node& node, Health excused) const {
 
 bool Lookup::denied_by_listed(const Node& node, Health excused) const {
   if (!searched_at_) return false;
-  const size_t closed_seats = node.settings.count_sites(
+  const size_t closed_seats = panel_.voters.count(
       [&](SiteId site) { return answered_.has(site) || node.peers.site_health(site) == Health::kDead; });
   const auto is_settled = [&](const HostRecord& host) {
     // Nobody chooses a host that its monitors do not know yet, and the homes' bars cover the moment after.

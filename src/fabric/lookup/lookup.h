@@ -118,7 +118,7 @@ class Lookup : public PendingItem {
   Time barred_until_{};
   Duration patience_{};
   Revision epoch_ = Revision::kNone;
-  Quorum panel_;
+  Panel panel_;
   SiteSet answered_;  // The homes whose reply counts toward a quorum.
   Isns isns_{};
   bool lacks_quorum_ = false;

@@ -23,7 +23,7 @@ bool LookupLimits::allow_unknown(const Key& key) {
 Time LookupLimits::hold_unvouched(Case& open_case) {
   const Time now = node_.now();
   Unvouched& lookup = open_case.unvouched;
-  if (open_case.key.flow.is_tcp() && now < probes_required_until_) {
+  if (open_case.key.flow.is_tcp() && requires_probes()) {
     // The owner of a forged address answers a probe too, but with a RST.
     if (!lookup.challenged && open_case.has_evidence()) lookup.seen_twice |= seen_before(open_case.key);
     if (!lookup.seen_twice || !repeated_waste_.open(now)) return probe_first(open_case);

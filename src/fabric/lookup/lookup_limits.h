@@ -30,6 +30,10 @@ class LookupLimits {
   Time hold_unvouched(Case& open_case);
   // A home of another site is sure that it has no vote.
   void on_vain(Case& open_case);
+  // A home outside the panel cannot tell a forged packet from a moved one, and passes both to a voter. So the
+  // vain ones are charged for too, and no packet takes that way while probes are required.
+  void note_waste();
+  bool requires_probes() const { return node_.now() < probes_required_until_; }
 
   // Questions to hosts that no home has named.
   TokenBucket& searches() { return searches_; }
@@ -37,7 +41,6 @@ class LookupLimits {
  private:
   bool seen_before(const Key& key);
   Time probe_first(Case& open_case);
-  void note_waste();
 
   Node& node_;
   ZeroedArray<uint32_t, size_t{1} << 16> sighted_;

@@ -23,7 +23,8 @@ Lookups::Lookups(const IngressParts& parts, Openings& openings, const Votes& vot
 // the tuple is still being opened here, its host may have been cut off.
 void Lookups::on_miss(const Key& key, const Packet& packet, Time received, DatagramName name) {
   const bool udp = packet.kind == PacketKind::kUdp;
-  if (!udp && !openings_.has(key.flow) && passing_.pass_to_home(key, packet, received)) {
+  const bool may_pass = seats_.site_votes(key.shard) || !limits_.requires_probes();
+  if (!udp && may_pass && !openings_.has(key.flow) && passing_.pass_to_home(key, packet, received)) {
     if (evidence_in(packet)) passed_.keep(key, packet.bytes, received);
     return;
   }
@@ -46,6 +47,8 @@ void Lookups::on_miss(const Key& key, const Packet& packet, Time received, Datag
 void Lookups::on_returned(Peer& from, const Key& key, const Packet& packet, Time received,
                           const msg::Returned& returned) {
   passed_.on_answer(key, returned.received);
+  if (from.info.site != node_.self.site && returned.hint.sure && returned.hint.votes.empty())
+    limits_.note_waste();
   Case* open_case = cases_.find_or_open(key);
   if (open_case == nullptr) return;
   std::ranges::for_each(returned.hint.votes, [&](const Route& vote) { open_case->name(vote); });

@@ -56,6 +56,7 @@ struct Moved {
   NodeId host;  // kNone: the receiver's vote is to say.
   Bytes packet;
   DatagramName name;
+  bool is_copy;  // It went to every site, and only the home in its host's acts on it.
 };
 struct Returned {
   Ballot received;

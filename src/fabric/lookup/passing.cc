@@ -66,7 +66,7 @@ void Passing::pass_to_every_site(Case& open_case) {
     node_.counters.add(Counter::kPassedToEverySite);
     seats_.send(open_case.key.shard,
                 msg::Moved{node_.self.id, on_fabrics_clock(node_, kept.received), NodeId::kNone, kept.bytes,
-                           kept.name},
+                           kept.name, /*is_copy=*/true},
                 own);
   });
 }
@@ -81,7 +81,7 @@ void Passing::resolve(Case& open_case, Route route) {
 // There is nobody to reset, and so nothing to look up.
 void Passing::report_closed(const Key& key, const Packet& packet) {
   if (packet.has(tcp::kRst))
-    node_.transport.send(seats_.holder(key.shard, node_.self.site), msg::Closed{key.flow, packet.seq});
+    node_.transport.send(seats_.nearest_voter(key.shard), msg::Closed{key.flow, packet.seq});
 }
 
 }  // namespace ff

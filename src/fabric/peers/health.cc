@@ -1,6 +1,6 @@
 #include "fabric/peers/health.h"
 
-#include "fabric/base/site_set.h"
+#include "membership/site_set.h"
 
 namespace ff {
 

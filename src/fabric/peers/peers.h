@@ -3,8 +3,8 @@
 // offers all three, and takes each piece of news to them in that order.
 #pragma once
 
-#include "fabric/base/site_set.h"
 #include "fabric/peers/reach.h"
+#include "membership/site_set.h"
 
 namespace ff {
 

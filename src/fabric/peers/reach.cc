@@ -130,11 +130,28 @@ bool Reach::belongs() const {
          });
 }
 
-bool Reach::may_be_outvoted() const {
+size_t Reach::voters_in_sight(Panel panel) const {
+  return panel.voters.count([&](SiteId site) { return health_.site_alive(site); });
+}
+
+Duration Reach::round_trip_to(Panel panel) const {
+  if (panel.voters.size() == settings_.sites) return roll_round_trip_;
+  absl::InlinedVector<Duration, kMaxSites> live;
+  for (SiteId site = 0; site < settings_.sites; ++site) {
+    if (panel.voters.has(site) && health_.site_alive(site)) live.push_back(health_.site(site).round_trip);
+  }
+  if (live.empty()) return roll_round_trip_;
+  std::ranges::sort(live);
+  return live[std::min(live.size(), panel.majority()) - 1];
+}
+
+bool Reach::may_be_outvoted(Panel panel) const {
+  if (voters_in_sight(panel) < panel.majority()) return false;
   if (read_by_hosts_ > std::max(addresses_.membership()->revision, addresses_.newest_revision()) &&
-      health_.has_quorum() && health_.sites_alive() < settings_.sites)
+      health_.sites_alive() < settings_.sites)
     return true;
-  if (std::exchange(outvoted_version_, health_.version()) == health_.version()) return may_be_outvoted_;
+  if (std::exchange(outvoted_version_, health_.version()) == health_.version())
+    return panel.has_majority_in(may_be_apart_);
   const auto is_silent = [&](const ForwarderRecord& seated) {
     const Peer& peer = *addresses_.find(seated.node.id);
     return !peer.replaced && peer.verdict != Health::kAlive;
@@ -143,9 +160,8 @@ bool Reach::may_be_outvoted() const {
     return !health_.site_alive(site) ||
            std::ranges::any_of(addresses_.membership()->sites[site].seating->forwarders, is_silent);
   };
-  may_be_outvoted_ =
-      health_.has_quorum() && settings_.count_sites(may_be_apart) >= settings_.roll().majority();
-  return may_be_outvoted_;
+  may_be_apart_ = SiteSet::first(settings_.sites).where(may_be_apart);
+  return panel.has_majority_in(may_be_apart_);
 }
 
 // A site's monitors tell us of a newer membership. If they are silent, only its hosts' own beats do.

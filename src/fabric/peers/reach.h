@@ -37,10 +37,14 @@ class Reach {
   bool is_outsider() const;
   // This forwarder or its predecessor has seats, or it hears a forwarder that has.
   bool belongs() const;
-  // A quorum is in sight, but its seats may have moved unknown to us: the sites that are silent, and those in
-  // which a seated forwarder is, are a quorum too. Those may only be cut off from us, and reach etcd.
-  // Or a site is silent, and a host has read further in etcd than any forwarder in sight.
-  bool may_be_outvoted() const;
+  // A majority of the sites may be in sight without a shard's quorum, and the reverse.
+  size_t voters_in_sight(Panel panel) const;
+  // How long the nearest majority of its live voters takes to answer.
+  Duration round_trip_to(Panel panel) const;
+  // A quorum is in sight, but its seats may have moved unknown to us: the voters that are silent, and those
+  // in which a seated forwarder is, are a quorum too. Those may only be cut off from us, and reach etcd. Or a
+  // site is silent, and a host has read further in etcd than any forwarder in sight.
+  bool may_be_outvoted(Panel panel) const;
   void note_read_by_host(Revision revision) { read_by_hosts_ = std::max(read_by_hosts_, revision); }
   // A quorum of sites has read this node's registration, so the etcd that it follows is the fabric's.
   bool is_known_to_a_quorum() const { return is_known_to_a_quorum_; }
@@ -92,7 +96,7 @@ class Reach {
   mutable uint64_t outsider_version_ = 0;
   mutable bool is_outsider_ = false;
   mutable uint64_t outvoted_version_ = 0;
-  mutable bool may_be_outvoted_ = false;
+  mutable SiteSet may_be_apart_;
 };
 
 }  // namespace ff

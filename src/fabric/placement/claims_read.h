@@ -9,6 +9,28 @@
 
 namespace ff {
 
+inline EtcdRevision read_by_majority(std::array<EtcdRevision, kMaxSites> read, Panel panel) {
+  for (SiteId site = 0; site < read.size(); ++site) {
+    if (!panel.voters.has(site)) read[site] = EtcdRevision::kNone;
+  }
+  std::ranges::sort(read, std::greater());
+  return read[panel.majority() - 1];
+}
+
+// A majority of the sites is not enough, since a round needs only a majority of its panel. If some site has
+// read a later seating than we have, the panels are not known.
+inline EtcdRevision read_by_every_panel(const Node& node, const std::array<EtcdRevision, kMaxSites>& read) {
+  const Membership& membership = *node.peers.membership();
+  const auto is_ahead = [&](SiteId site) {
+    const msg::SiteView& view = node.peers.site(site).view;
+    return std::max(view.settled, view.voting) > membership.revision;
+  };
+  EtcdRevision least = node.settings.count_sites(is_ahead) > 0 ? EtcdRevision::kNone : kEveryEtcdRevision;
+  for (const Panel panel : membership.panels->distinct)
+    least = std::min(least, read_by_majority(read, panel));
+  return least;
+}
+
 inline ClaimsRead claims_read(const Node& node) {
   const Membership* membership = node.peers.membership();
   std::array<EtcdRevision, kMaxSites> read{};
@@ -19,8 +41,9 @@ inline ClaimsRead claims_read(const Node& node) {
     read[site] = is_empty ? kEveryEtcdRevision : node.peers.site(site).view.claims;
     if (node.peers.site_alive(site)) by_all = std::min(by_all, read[site]);
   }
-  std::ranges::sort(read, std::greater());
-  const EtcdRevision by_quorum = read[node.settings.roll().majority() - 1];
+  EtcdRevision by_quorum = read_by_majority(read, Panel::of(SiteSet::first(node.settings.sites)));
+  if (membership != nullptr && membership->panels->are_partial)
+    by_quorum = std::min(by_quorum, read_by_every_panel(node, read));
   return {by_quorum, std::min(by_all, by_quorum)};
 }
 

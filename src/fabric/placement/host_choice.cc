@@ -23,6 +23,12 @@ NodeId claimant_of(const Node& node, const Flow& flow) {
   return service ? node.peers.membership()->claims.owner({*service, flow.service.port}) : NodeId::kNone;
 }
 
+bool is_placed_nearby(const Node& node, const Flow& flow) {
+  const std::optional<ServiceId> service = find_service(node.settings.services, flow);
+  return service && node.settings.services[*service].placement == Placement::kNearest &&
+         claimant_of(node, flow) == NodeId::kNone;
+}
+
 NodeId choose_host(const Node& node, const Key& key, NodeId ingress, NodeId known, Usable doubtful) {
   const std::optional<ServiceId> service = find_service(node.settings.services, key.flow);
   if (!service) return NodeId::kNone;
@@ -33,14 +39,16 @@ NodeId choose_host(const Node& node, const Key& key, NodeId ingress, NodeId know
   const auto accepts = [&](NodeId host) { return node.peers.accepts(host, *service); };
   if (known != NodeId::kNone && accepts(known)) return known;
 
-  // Flows of an address that open together must agree, whatever their ingresses' lanes.
+  // Flows of an address that open together must agree, whatever their ingresses' lanes and their shards.
   const std::optional<Key> address = address_key(node, key.flow);
   const uint64_t hash = address.value_or(key).hash;
   const Lane lane = address ? Lane{} : node.lanes.lane_of(ingress);
+  const std::optional<SiteId> anchor =
+      address ? std::nullopt : node.peers.membership()->panels->anchor(key.shard);
   const auto pick = [&](Usable usable) {
     return node.settings.services[*service].placement == Placement::kNearest
                ? pick_nearest(node, *service, hash, usable, lane)
-               : node.peers.membership()->pick_host(*service, hash, usable, lane);
+               : node.peers.membership()->pick_host(*service, hash, usable, lane, anchor);
   };
   const NodeId sure = pick([&](NodeId host) { return accepts(host) && !doubtful(host); });
   return sure != NodeId::kNone ? sure : pick(accepts);

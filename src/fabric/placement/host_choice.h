@@ -10,6 +10,9 @@ namespace ff {
 // The host that has claimed the flow's port, or kNone.
 NodeId claimant_of(const Node& node, const Flow& flow);
 
+// Whether a new connection of the flow would go to the site nearest to its ingress.
+bool is_placed_nearby(const Node& node, const Flow& flow);
+
 // The host that has claimed the port, or else the one `known` to have the client's address. Otherwise by
 // weight, as the service's settings say, and if it can among those of the ingress's lane that are not
 // `doubtful`. kNone if the claim's host is silent, or no host accepts.

@@ -45,7 +45,7 @@ bool Depositor::has_left() const {
   if (!deposits_all_) return false;
   if (keepers_.empty()) return true;
   for (size_t shard = 0; shard < deposits_.size(); ++shard) {
-    if (seats_.mine(static_cast<ShardId>(shard)) && !is_kept(static_cast<ShardId>(shard))) return false;
+    if (seats_.votes(static_cast<ShardId>(shard)) && !is_kept(static_cast<ShardId>(shard))) return false;
   }
   return true;
 }
@@ -176,7 +176,7 @@ bool Depositor::covers_live_host(const Deposit& deposit) const {
 void Depositor::review(ShardId shard) {
   std::vector<Deposit>& deposits = deposits_[shard];
   // They are its successor's now, and no later holder will trust them.
-  if (!seats_.mine(shard)) return deposits.clear();
+  if (!seats_.votes(shard)) return deposits.clear();
   take_on_inherited(shard);
   has_deposits_ |= !deposits.empty();
   if (!transfers_.has_votes_for(shard, *silent_)) return;

@@ -66,12 +66,13 @@ void Deposits::on_membership() {
 }
 
 // A new holder may know of no seating but its own and the one before. An empty seat gives no votes, and an
-// heir none that the deposit lacks, so it passes through both.
+// heir none that the deposit lacks, so it passes through both. It ends when the vote moves to another site.
 void Deposits::follow_seating(Seat& seat, SiteId site, ShardId shard) const {
   const Seating& seating = *node_.peers.membership()->sites[site].seating;
   Revision& held_at = seat.kept.cover.held_at;
   if (seating.seats.empty()) return;
-  const auto [holder, since] = seating.seats[shard];
+  const auto [holder, since, kind] = seating.seats[shard];
+  if (kind != SeatKind::kVoter) return;
   if (since > held_at) {
     if (seating.follows == Revision::kNone || seating.follows > held_at) return;
     if (holder != NodeId::kNone && std::erase(seat.heirs, holder) == 0) return;
@@ -90,9 +91,9 @@ void Deposits::ask_for_heirs() {
     if (cover.hosts.empty() || site.seating->seats.empty() ||
         std::ranges::binary_search(cover.hosts, node_.self.id))
       continue;
-    const auto [holder, since] = site.seating->seats[place.second];
+    const auto [holder, since, kind] = site.seating->seats[place.second];
     const NodeId next = since > cover.held_at ? holder : successor_of(site, holder);
-    if (next == NodeId::kNone || next == seat.bound) continue;
+    if (kind != SeatKind::kVoter || next == NodeId::kNone || next == seat.bound) continue;
     if (std::exchange(seat.asked, next) != next) {
       // No answer to an earlier process of this agent has the same id.
       seat.question = uint64_t{table_.header().lives} << 40 | ++questions_;

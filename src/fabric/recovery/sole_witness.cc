@@ -23,11 +23,12 @@ bool SoleWitness::suffices(ShardId shard, SiteId site) const {
 }
 
 bool SoleWitness::bare(const ShardConfig& config) {
-  const auto filled = [](const Seat& seat) { return seat.holder != NodeId::kNone; };
+  const auto filled = [](const Seat& seat) { return seat.votes() && seat.holder != NodeId::kNone; };
   return std::cmp_less_equal(std::ranges::count_if(config.seats, filled), config.panel.majority());
 }
 
-// No round wins without this home while the empty seats of a bare configuration stay empty.
+// No round wins without this home while the empty seats of a bare configuration stay empty, and no vote
+// moves.
 bool SoleWitness::whole_before(ShardId shard, Revision epoch) const {
   const ShardConfig& whole = whole_in_[shard];
   if (epoch <= whole.epoch) return true;
@@ -35,7 +36,8 @@ bool SoleWitness::whole_before(ShardId shard, Revision epoch) const {
   for (SiteId site = 0; site < node_.settings.sites; ++site) {
     const Seat& then = whole.seats[site];
     const Seat& now = seats_.config(shard).seats[site];
-    if (then.holder != NodeId::kNone || now == then) continue;
+    if (now.kind != then.kind) return false;
+    if (!then.votes() || then.holder != NodeId::kNone || now == then) continue;
     if (now.since < epoch || !seats_.follows(shard, site, then.since)) return false;
   }
   return true;

@@ -30,7 +30,7 @@ Transfers::Transfers(Node& node, Seats& seats, Votes& votes, VoteLog& vote_log)
 void Transfers::on_seats_changed(ShardId shard, Seat own_seat_before) {
   if (seats_.config(shard).seats[node_.self.site] != own_seat_before)
     on_own_seat_changed(shard, own_seat_before);
-  if (!seats_.mine(shard)) {
+  if (!seats_.votes(shard)) {
     end(shard);
   } else if (!caught_up(shard) || in_progress(shard) || sole_witness_.must_grow_whole(shard)) {
     begin(shard);  // Its sources must all be of one configuration.
@@ -54,8 +54,8 @@ void Transfers::on_own_seat_changed(ShardId shard, Seat before) {
 }
 
 void Transfers::set_standing(ShardId shard, bool complete) {
-  const Standing lacking = seats_.mine(shard) ? Standing::kBehind : Standing::kUnseated;
-  invariant(!complete || seats_.mine(shard), "only a seat's holder catches up");
+  const Standing lacking = seats_.votes(shard) ? Standing::kBehind : Standing::kNoVote;
+  invariant(!complete || seats_.votes(shard), "only a voter catches up");
   standings_[shard] = complete ? Standing::kCaughtUp : lacking;
   ++changes_;
 }
@@ -250,8 +250,9 @@ bool Transfers::all_seats_filled(ShardId shard, const Transfer& transfer) const 
            (!node_.peers.site_alive(site) &&
             std::ranges::none_of(*node_.peers.membership()->sites[site].hosts, lives));
   };
-  return transfer.adopters.size() + 1 == node_.settings.sites ||
-         (node_.peers.has_view() && node_.settings.count_sites(is_final) == node_.settings.sites);
+  const SiteSet voters = seats_.panel(shard).voters;
+  return transfer.adopters.size() + 1 == voters.size() ||
+         (node_.peers.has_view() && voters.where(is_final) == voters);
 }
 
 size_t Transfers::copies_needed(ShardId shard) const {
@@ -264,6 +265,7 @@ void Transfers::ask_homes(ShardId shard, Transfer& transfer, std::span<const Sit
   size_t needed = transfer.asks_all ? node_.settings.sites : copies_needed(shard);
   for (const SiteId site : nearest_first) {
     if (needed == 0) break;
+    if (!seats_.panel(shard).voters.has(site)) continue;
     Source& source = transfer.homes[site];
     if (source.copied()) {
       --needed;
@@ -277,6 +279,7 @@ void Transfers::ask_homes(ShardId shard, Transfer& transfer, std::span<const Sit
 // Only they can tell whether they are, and the others do not answer.
 void Transfers::ask_sole_witnesses(ShardId shard, Transfer& transfer) {
   for (SiteId site = 0; site < node_.settings.sites; ++site) {
+    if (!seats_.panel(shard).voters.has(site)) continue;
     const Peer* peer =
         node_.peers.find(site == node_.self.site ? former_holders_[shard] : seats_.holder(shard, site));
     if (peer != nullptr && node_.peers.alive(*peer) && !transfer.behind.has(site))
@@ -288,7 +291,7 @@ void Transfers::ask_sole_witnesses(ShardId shard, Transfer& transfer) {
 void Transfers::ask_lender(ShardId shard, Transfer& transfer) {
   // A rebuild brings the routes that our own ledger has missed, but must wait for a suspect home's verdict.
   const auto is_suspect = [&](SiteId site) { return seats_.health(shard, site) == Health::kSuspect; };
-  if (vote_log_.can_recall(shard) && node_.settings.count_sites(is_suspect) == 0) return;
+  if (vote_log_.can_recall(shard) && seats_.panel(shard).voters.count(is_suspect) == 0) return;
   const std::span<const Line> lines = vote_log_.lines_to_ask(shard);
   if (transfer.lines_passed >= lines.size()) return;
   const Line& line = lines[transfer.lines_passed];
@@ -318,7 +321,7 @@ void Transfers::ask(ShardId shard, uint64_t id, NodeId from, Source& source, Fie
 
 // From homes whose health is `worst` or better.
 bool Transfers::can_catch_up(ShardId shard, const Transfer& transfer, Health worst) const {
-  const size_t hopeful = node_.settings.count_sites([&](SiteId site) {
+  const size_t hopeful = seats_.panel(shard).voters.count([&](SiteId site) {
     if (site == node_.self.site) return false;
     const bool may_serve = !transfer.behind.has(site) && seats_.health(shard, site) <= worst;
     return may_serve || transfer.homes[site].copied();
@@ -419,7 +422,7 @@ bool Transfers::adopted(ShardId shard, const Transfer& transfer) const {
   for (SiteId site = 0; site < node_.settings.sites; ++site) {
     const bool accounted_for =
         site == node_.self.site || transfer.adopters.has(site) || seats_.health(shard, site) == Health::kDead;
-    if (!accounted_for) return false;
+    if (!accounted_for && seats_.panel(shard).voters.has(site)) return false;
   }
   return transfer.adopters.size() + 1 >= seats_.panel(shard).majority();
 }
@@ -475,7 +478,7 @@ std::optional<Counter> Transfers::outcome(ShardId shard, const Transfer& transfe
 // A vote for a dead host may be stale, and nobody can release it. Each new home that kept it would bring
 // it nearer to blocking its tuple, so the other homes are heard as well if they could prove it stale.
 bool Transfers::awaits_more_copies(ShardId shard, Transfer& transfer, size_t copied) {
-  const size_t more = node_.settings.count_sites([&](SiteId site) {
+  const size_t more = seats_.panel(shard).voters.count([&](SiteId site) {
     const Source& source = transfer.homes[site];
     return site != node_.self.site && !source.copied() && !source.slow && !transfer.behind.has(site) &&
            seats_.alive(shard, site);

@@ -40,6 +40,10 @@ class Transfers {
   Time tick();
 
   bool caught_up(ShardId shard) const { return standings_[shard] == Standing::kCaughtUp; }
+  // It has caught up, or its seat is outside the panel and needs nothing.
+  bool is_settled(ShardId shard) const {
+    return seats_.mine(shard) && standings_[shard] != Standing::kBehind;
+  }
   // Whether it has all the votes that its seat gave these hosts. A deposit may tell that before it has caught
   // up.
   bool has_votes_for(ShardId shard, std::span<const NodeId> hosts) const;
@@ -74,7 +78,7 @@ class Transfers {
   void serialize(Archive& archive);
 
  private:
-  enum class Standing : uint8_t { kUnseated, kBehind, kCaughtUp };
+  enum class Standing : uint8_t { kNoVote, kBehind, kCaughtUp };
   enum class Early : uint8_t { kNothing, kTcp, kAllButEndlessFlows };
 
   struct Source {

@@ -49,8 +49,8 @@ Vote* LostClients::sole_vote(const Key& key) const {
   return node_.peers.alive(sole->host) ? nullptr : sole;
 }
 
-bool LostClients::take(const Peer& from, const msg::Moved& moved) {
-  if (moved.host != NodeId::kNone || from.info.site != node_.self.site || !has_room()) return false;
+bool LostClients::take(const msg::Moved& moved) {
+  if (moved.host != NodeId::kNone || moved.is_copy || !has_room()) return false;
   const Packet packet = parse_packet(moved.packet, Direction::kToServer);
   if (packet.kind != PacketKind::kTcp || !packet.has(tcp::kAck | tcp::kRst)) return false;
   const Key key = node_.hasher.key(packet.flow);
@@ -108,8 +108,8 @@ LostClients::Note& LostClients::add_note(const Key& key, Vote& vote, uint32_t ac
   note.voted.add(node_.self.site);
   vote.heard = vote.noted = true;
   node_.counters.add(Counter::kLookupWitnesses);
-  home_.seats().send(key.shard, msg::Witness{id, key.flow, vote.host, home_.seats().epoch(key.shard), ack},
-                     note.answered);
+  home_.seats().send_to_panel(
+      key.shard, msg::Witness{id, key.flow, vote.host, home_.seats().epoch(key.shard), ack}, note.answered);
   return note;
 }
 
@@ -290,7 +290,10 @@ Time LostClients::serve(NodeId id, Host& host) {
   if (!drop_old_notes(id, host, gives_up) || !drop_old_copies(id, host, gives_up)) return next_turn();
   if (host.notes.empty()) return Time::max();
 
-  const Duration patience = patience_for(node_.peers.roll_round_trip());
+  // Beside a dark voter, a small panel's other two may be far apart.
+  const Duration patience =
+      patience_for(node_.peers.membership()->panels->are_partial ? node_.peers.longest_round_trip()
+                                                                 : node_.peers.roll_round_trip());
   if (health == Health::kDead) {
     const Time due = end_all_proved(id, host);
     return due != Time::max() ? due : give_back_overdue(id, host, patience);

@@ -21,7 +21,7 @@ class LostClients {
       : node_(node), home_(home), lookups_(lookups), moved_(moved) {}
 
   // False if the packet is to go its usual way.
-  bool take(const Peer& from, const msg::Moved& moved);
+  bool take(const msg::Moved& moved);
   void on_witness(Peer& home, const msg::Witness& witness);
   void prefetch(const msg::Witnessed& witnessed);
   void on_witnessed(const Peer& home, const msg::Witnessed& witnessed);

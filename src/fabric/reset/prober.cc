@@ -94,7 +94,7 @@ void Prober::find_troubled_hosts() {
 void Prober::begin_passes(const std::shared_ptr<const Hosts>& hosts, Duration trouble, Duration spread) {
   std::vector<ShardId> shards;
   for (uint32_t index = 0; index < node_.settings.shards; ++index) {
-    if (home_.seats().mine(static_cast<ShardId>(index))) shards.push_back(static_cast<ShardId>(index));
+    if (home_.seats().votes(static_cast<ShardId>(index))) shards.push_back(static_cast<ShardId>(index));
   }
   for (int64_t done = 0; const ShardId shard : shards) {
     const Time hurry_at = node_.now() + spread * ++done / std::ssize(shards);
@@ -120,8 +120,8 @@ size_t Prober::rank(ShardId shard) const {
     const bool behind = node_.peers.site(site).view.settled == Revision::kNone;
     return std::pair(behind, remix(uint64_t{shard} * kMaxSites + site));
   };
-  return node_.settings.count_sites(
-      [&](SiteId site) { return home_.seats().alive(shard, site) && turn(site) < turn(node_.self.site); });
+  return home_.seats().live_voters(shard).count(
+      [&](SiteId site) { return turn(site) < turn(node_.self.site); });
 }
 
 // An answer that the router gives to an ingress that has just failed costs the client's next one too.

@@ -77,7 +77,7 @@ struct StartupForwarder::Speaker {
   }
   // If every site returned its copy, each would be sent to every site again.
   void on(Peer& from, const msg::Moved& moved) {
-    if (moved.ingress == from.info.id && !went_to_every_site(node, from, moved))
+    if (moved.ingress == from.info.id && (moved.host != NodeId::kNone || from.info.site == node.self.site))
       node.transport.send(from, msg::Returned{moved.received, moved.host, {}, moved.packet, moved.name});
   }
   void on(Peer& from, const msg::Read& read) {

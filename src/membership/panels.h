@@ -1,0 +1,51 @@
+// If every site votes on every connection, each new site adds to the cost of a connection and to its wait. So
+// a shard may be voted on by a few sites only, its panel. Its connections then go to a site in the middle of
+// those, its anchor, so that the votes are cast on the first packet's way.
+#pragma once
+
+#include <algorithm>
+#include <optional>
+#include <vector>
+
+#include "membership/quorum.h"
+
+namespace ff {
+
+constexpr size_t kFewestCopies = 3;
+constexpr size_t kMostCopiesByDefault = 7;
+
+// What a node's file asks for. It counts only when a fabric is founded: from then on etcd's seats decide.
+struct PanelTerms {
+  size_t copies = kMostCopiesByDefault;  // Or every site, if those are fewer.
+  // All shards share the panel with the least mean wait, and none has an anchor. With nearest placement on
+  // Kestrel's links, that shortens the mean wait by a fifth. It is off since the loss of two of its three
+  // sites then closes every shard. Turn it on if the fabric does not choose the site: see journal/panels.md.
+  bool central = false;
+
+  bool operator==(const PanelTerms&) const = default;
+};
+
+struct ShardPanel {
+  Panel panel;
+  std::optional<SiteId> anchor;
+
+  bool operator==(const ShardPanel&) const = default;
+};
+using PanelTable = std::vector<ShardPanel>;  // By shard.
+
+// As a membership's seatings have them. Empty if no site has been seated.
+struct Panels {
+  PanelTable table;
+  std::vector<Panel> distinct;
+  bool are_partial = false;  // Some site is outside some panel.
+
+  std::optional<SiteId> anchor(ShardId shard) const {
+    return are_partial ? table[shard].anchor : std::nullopt;
+  }
+  bool are_central() const { return are_partial && !table.front().anchor; }
+  bool each_has_majority_in(SiteSet sites) const {
+    return std::ranges::all_of(distinct, [&](Panel panel) { return panel.has_majority_in(sites); });
+  }
+};
+
+}  // namespace ff
