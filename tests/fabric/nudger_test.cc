@@ -64,7 +64,8 @@ class NudgerTest : public testing::Test, AgentPorts {
     node_.clocks.advance(node_.now() + down_for);
     AgentPorts& ports = *this;
     lent_.emplace(node_, nullptr);
-    nudger_.emplace(node_, ports, table_, *lent_, young_.emplace(node_, ports, *lent_));
+    nudger_.emplace(node_, ports, table_, *lent_,
+                    young_.emplace(node_, table_, ends_.emplace(node_.notifier, ports, *lent_)));
   }
 
   Hold& connect(uint16_t port, uint32_t via, Duration quiet_for = {}) {
@@ -135,6 +136,7 @@ class NudgerTest : public testing::Test, AgentPorts {
                    node_.settings,
                    {.owner = kHost.id}};
   std::optional<LentHolds> lent_;
+  std::optional<TcpEnds> ends_;
   std::optional<YoungClients> young_;
   std::optional<Nudger> nudger_;
   msg::View view_{};  // NOLINT(bugprone-throw-keyword-missing): its "exceptions" are nodes.
@@ -403,7 +405,13 @@ class YoungClientsTest : public NudgerTest {
   Hold& open(Duration handshake) {
     Hold& hold = connect(1, 2);
     hold.attempt_server_isn = kServerUna - 1;
+    hold.attempt_until = to_seconds(node_.now()) + kAfterLastSyn;
     young_->on_admitted(hold, {.ingress = NodeId{2}, .ballot = node_.clocks.ballot()});
+    std::array<uint8_t, kMaxHeaderBytes> buffer{};
+    const Segment answer{
+        .seq = kServerUna - 1, .ack = kClientUna, .flags = tcp::kSyn | tcp::kAck, .window = 500};
+    young_->on_server_packet(
+        hold, parse_packet(build_tcp(buffer, hold.flow, Direction::kToClient, answer), Direction::kToClient));
     run_for(handshake);
     young_->on_handshake(hold, bare_ack(kClientUna));
     return hold;
@@ -421,7 +429,7 @@ class YoungClientsTest : public NudgerTest {
   }
 
   void hear(Hold& hold, uint32_t seq) {
-    young_->on_client_packet(hold, bare_ack(seq));
+    young_->on_client_packet(hold, bare_ack(seq), forwarder(3).id);
     hold.came_through(forwarder(3), seq);
   }
 
@@ -448,7 +456,7 @@ TEST_F(YoungClientsTest, ANearOneIsLeftAlone) {
 TEST_F(YoungClientsTest, SoIsOneThatHasTimedManyRoundTrips) {
   Hold& hold = open(220ms);
   for (int round = 0; round < 10; ++round) {
-    hold.client_next = ++hold.client_acked;
+    hold.count_acks(1, node_.now());
     run_for(220ms);
   }
   lose_site(hold);
@@ -469,11 +477,7 @@ TEST_F(YoungClientsTest, AServerThatHasSentOnlyItsSynAckIsNotAskedForItsWindow) 
   Hold& hold = open(220ms);
   hold.isn = kClientUna - 1;
   hold.client_is_young = hold.server_is_young = true;
-  std::array<uint8_t, kMaxHeaderBytes> buffer{};
-  const Segment answer{
-      .seq = kServerUna - 1, .ack = kClientUna, .flags = tcp::kSyn | tcp::kAck, .window = 500};
-  young_->on_server_packet(
-      hold, parse_packet(build_tcp(buffer, hold.flow, Direction::kToClient, answer), Direction::kToClient));
+
   set_site(1, Contact::kSuspect);
   run_for(100ms);
   hear(hold, kClientUna + 10);
@@ -489,7 +493,8 @@ TEST_F(YoungClientsTest, AServersOwnShutWindowIsNotRepeatedOnceItsClientHasResum
   run_for(100ms);
   hear(hold, kClientUna + 10);
   const std::array<uint8_t, 1> byte{};
-  young_->on_client_packet(hold, {.kind = PacketKind::kTcp, .payload = byte, .seq = kClientUna + 10});
+  young_->on_client_packet(hold, {.kind = PacketKind::kTcp, .payload = byte, .seq = kClientUna + 10},
+                           forwarder(3).id);
   std::array<uint8_t, kMaxHeaderBytes> buffer{};
   const Segment full{.seq = kServerUna, .ack = kClientUna, .flags = tcp::kAck, .window = 0};
   young_->on_server_packet(
@@ -500,20 +505,38 @@ TEST_F(YoungClientsTest, AServersOwnShutWindowIsNotRepeatedOnceItsClientHasResum
   EXPECT_TRUE(windows_.empty());
 }
 
-TEST_F(YoungClientsTest, AHandoverLeavesNoWindowShut) {
+TEST_F(YoungClientsTest, ARestartLeavesNoWindowShut) {
   Hold& hold = open(220ms);
   lose_site(hold);
   run_for(100ms);
   hear(hold, kClientUna + 10);
   ASSERT_TRUE(is_shut());
-  Archive saving;
-  young_->serialize(saving, table_.records());
+
   restart_agent(Duration{});
   hold.awaited = false;  // As a new process finds it.
-  Archive loading(saving.saved());
-  young_->serialize(loading, table_.records());
+
   run_for(kBeat);
   EXPECT_FALSE(is_shut());
+}
+
+TEST_F(YoungClientsTest, ABareAckFromWithinTheShutWindowDoesNotOpenIt) {
+  Hold& hold = open(220ms);
+  lose_site(hold);
+  run_for(100ms);
+  hear(hold, kClientUna + 200);
+  EXPECT_TRUE(young_->on_client_packet(hold, bare_ack(kClientUna), forwarder(3).id));
+  EXPECT_TRUE(is_shut());
+}
+
+TEST_F(YoungClientsTest, OneThatShowsALossBeforeItsSiteIsSuspectedIsGuardedToo) {
+  Hold& hold = open(220ms);
+  hold.isn = kClientUna - 1;
+  hold.client_is_young = hold.server_is_young = true;
+  hear(hold, kClientUna + 10);
+  EXPECT_TRUE(is_shut());
+  run_for(2s);
+  EXPECT_FALSE(is_shut());
+  EXPECT_FALSE(hold.awaited);
 }
 
 TEST_F(YoungClientsTest, AnAgentsCrashLeavesNoIdleOnesWindowShut) {

@@ -20,7 +20,6 @@ Time Gate::tick(bool fresh_view, bool host_is_sound) {
 void Gate::serialize(Archive& archive) {
   archive(listing, admission.backends(), tcp.brake, tcp.unanswered_syns, view, expiry.residents(),
           tcp.lost_resets, delivery.delivered());
-  tcp.young_clients.serialize(archive, table.records());
 }
 
 }  // namespace ff

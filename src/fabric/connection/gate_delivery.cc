@@ -58,10 +58,11 @@ void GateDelivery::on_data(Peer& from, const msg::Data& data) {
       node_.counters.add(Counter::kOpened);
       tcp_.young_clients.on_handshake(*hold, packet);
     }
-    tcp_.young_clients.on_client_packet(*hold, packet);
+    const bool hides_loss = tcp_.young_clients.on_client_packet(*hold, packet, from.info.id);
     if (hold->attempt_server_isn != server_isn) homes_.announce(*hold);
     if (was_open && !hold->open()) homes_.announce_close(*hold);
-    if (packet.kind != PacketKind::kIcmpError) hold->came_through(from.info, packet.seq);
+    if (packet.kind != PacketKind::kIcmpError)
+      hold->came_through(from.info, hides_loss ? hold->client_next : packet.seq);
     tcp_.brake.on_client_packet(*hold);
     guard.offer();
     pass(*hold, packet, ends_handshake);
@@ -168,7 +169,9 @@ bool GateDelivery::follow_server(Hold& hold, const Packet& reply) {
   const bool was_open = hold.open();
   const Isns before = hold.isns();
   tcp_.unanswered_syns.on_server_packet(hold);
+  const uint32_t acked = hold.client_acked;
   hold.on_server_packet(reply, to_seconds(node_.now()));
+  if (hold.client_acked != acked) hold.count_acks(1, node_.now());
   if (hold.isns() != before) homes_.announce(hold);
   if (was_open && hold.finished()) homes_.announce_close(hold);
   guard.offer();

@@ -39,7 +39,8 @@ struct LentHold {
   SlotHead head;
   uint64_t token;       // That of the forwarder which sent the client's last packet.
   uint32_t replied_at;  // The server's last datagram, in SlotTime.
-  uint16_t takes_replies;
+  uint8_t takes_replies;
+  uint8_t acks;  // Of new bytes, by the server, since the agent last looked. A race may lose one.
   LeftAt reply_left_at;
   Numbers numbers;
   uint32_t client_stored;  // The two `next` numbers in the agent's table.
@@ -66,7 +67,11 @@ bool follow_lent_numbers(LentHold& hold, uint32_t version, const Packet& packet)
         !hold.head.is_still(version)) {
       return false;
     }
-    if (hold.move_numbers(before, after)) return true;
+    if (!hold.move_numbers(before, after)) continue;
+    if (const uint8_t acks = load_once(hold.acks);
+        after.client_acked != before.client_acked && acks < UINT8_MAX)
+      store_once(hold.acks, static_cast<uint8_t>(acks + 1));
+    return true;
   }
   return false;
 }

@@ -51,11 +51,15 @@ void LentHolds::fetch(Hold& hold, bool takes_back) const {
   hold.lent = lent != nullptr && !takes_back;
 }
 
-void LentHolds::adopt(Hold& hold, const LentHold& lent) const {
+void LentHolds::adopt(Hold& hold, LentHold& lent) const {
   const auto seconds_of = [&](const uint32_t& ticks) {
     return to_seconds(SlotTime::time_of(load_once(ticks), node_.now()));
   };
   advance_all(hold, lent.read_numbers());
+  if (const uint8_t acks = load_once(lent.acks); acks > 0) {
+    store_once(lent.acks, uint8_t{0});
+    hold.count_acks(acks, node_.now());
+  }
   hold.on_unseen_packets(seconds_of(lent.head.heard_at), seconds_of(lent.replied_at));
 }
 
@@ -63,7 +67,7 @@ void LentHolds::lend_or_take_back(Hold& hold) const {
   if (!is_merely_open(hold) || is_wanted_(hold.id)) return take_back(hold);
   SlotKey key = SlotKey::of(hold.flow);
   const uint64_t token = node_.transport.tokens().make(hold.flow, hold.via, node_.self.id, hold.id);
-  const uint16_t takes_replies = hold.attempt == Hold::Attempt::kNone ? 1 : 0;
+  const uint8_t takes_replies = hold.attempt == Hold::Attempt::kNone ? 1 : 0;
   LentHold* lent = hold.lent ? slots_.find(key) : nullptr;
   if (lent != nullptr && lent->token == token && lent->takes_replies == takes_replies)
     return share_numbers(hold, *lent);

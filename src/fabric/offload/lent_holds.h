@@ -51,7 +51,7 @@ class LentHolds {
  private:
   void fetch(Hold& hold, bool takes_back) const;
   void lend_or_take_back(Hold& hold) const;
-  void adopt(Hold& hold, const LentHold& lent) const;
+  void adopt(Hold& hold, LentHold& lent) const;
 
   Node& node_;
   SharedSlots<LentHold> slots_;

@@ -7,7 +7,6 @@
 namespace ff {
 namespace {
 
-constexpr auto kAfterLastSyn = std::chrono::duration_cast<Seconds>(kSpan + kMargin);
 constexpr auto kAfterLastDatagram = std::chrono::duration_cast<Seconds>(kUdpIdle);
 
 constexpr uint32_t kErrorsOfAClosedPort = 5;

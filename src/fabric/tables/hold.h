@@ -2,8 +2,11 @@
 // connection and of the latest attempt at a new one; earlier attempts leave only their expiry behind.
 #pragma once
 
+#include <bit>
+
 #include "fabric/base/timing.h"
 #include "fabric/messages.h"
+#include "fabric/tables/client_timer.h"
 #include "packet/build.h"
 #include "packet/parse.h"
 
@@ -13,6 +16,7 @@ namespace ff {
 using Seconds = std::chrono::duration<uint32_t>;
 inline Seconds to_seconds(Time time) { return std::chrono::ceil<Seconds>(time.time_since_epoch()); }
 constexpr auto kAfterLastPacket = std::chrono::duration_cast<Seconds>(kLinger + kMargin);
+constexpr auto kAfterLastSyn = std::chrono::duration_cast<Seconds>(kSpan + kMargin);
 constexpr Seconds kBetweenErrors{3};  // Of the last, from a closed port. Linux sends a client one a second.
 
 // It may have any of ECN's flags.
@@ -64,6 +68,25 @@ struct Hold {
   uint32_t attempt_isn;         // Once answered, the last number that the SYN-ACK acknowledged.
   uint32_t attempt_server_isn;  // It stays when the attempt becomes the open connection.
   uint32_t attempt_server_next;
+
+  // With no attempt, an open connection has the attempt's two spare numbers for its client's timer.
+  bool has_timer() const { return open() && attempt == Attempt::kNone && attempt_isn != isn; }
+  ClientTimer timer() const {
+    return has_timer() ? std::bit_cast<ClientTimer>(std::array{attempt_isn, attempt_server_next})
+                       : ClientTimer{};
+  }
+  void set_timer(const ClientTimer& timer) {
+    if (!open() || attempt != Attempt::kNone) return;
+    const auto words = std::bit_cast<std::array<uint32_t, 2>>(timer);
+    attempt_server_next = words[1];
+    attempt_isn = words[0];
+  }
+  void count_acks(unsigned acks, Time now) {
+    if (!has_timer()) return;
+    ClientTimer counted = timer();
+    counted.count_acks(acks, now);
+    set_timer(counted);
+  }
 
   void on_admit(const Packet& packet, Seconds now);
   // An ingress will cache the answer as a route, which must not outlive the hold.
@@ -118,6 +141,7 @@ struct Hold {
            server_next == attempt_server_isn + 1;
   }
   bool ended(Seconds now) const;
+  Seconds last_syn_at() const { return attempt_until - kAfterLastSyn; }
   // Of the last connection that the server has answered.
   Isns isns() const {
     if (!flow.is_tcp()) return {};

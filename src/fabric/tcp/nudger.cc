@@ -28,7 +28,6 @@ constexpr int64_t kPacketsAtOnce = 128;
 // An overloaded fabric raises one alarm after another, and nudges must not add to its load for long.
 constexpr int64_t kReservePackets = 200'000;
 constexpr int64_t kRefillPerSecond = 2000;
-constexpr size_t kPacketsForAYoungClient = 24;  // On average.
 constexpr int64_t kSearchesPerSecond = 10'000'000;
 constexpr size_t kSearchesAtOnce = 8192;
 constexpr Duration kRest = 250us;
@@ -150,8 +149,7 @@ void Nudger::enlist(const Gap& gap, uint32_t record) {
   if (queue.nudges.size() >= (watch ? kMostWatched : kMostNudges)) return;
   hold.awaited = true;
   queue.nudges.push({first_due(gap, hold), record, hold.id, queue.rounds, gap.agent_was_down});
-  if (!watch && !node_.clocks.starved() && reserve_.open(node_.now()) && young_.on_gap(hold, gap.began))
-    reserve_.spend(node_.now(), kPacketsForAYoungClient);
+  if (!node_.clocks.starved()) young_.on_gap(hold, gap.began);
 }
 
 Time Nudger::first_due(const Gap& gap, const Hold& hold) const {

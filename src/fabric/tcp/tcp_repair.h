@@ -19,7 +19,7 @@ struct TcpRepair {
         unanswered_syns(node, table),
         deaf_servers(node, table, lent, ends),
         receipts(node.clocks),
-        young_clients(node, ports, lent),
+        young_clients(node, table, ends),
         keepalives(node.clocks, node.counters, lent, ends),
         lost_resets(node, table, lent, ends) {}
 

@@ -6,16 +6,26 @@
 namespace ff {
 namespace {
 
-constexpr Duration kLeastMargin = 200ms;  // Linux's.
 // Two shorter timeouts fit the promised second, with some room for a longer way.
-constexpr Duration kHarmlessTimeout = 460ms;
+constexpr Duration kHarmlessTimeout = 480ms;
 constexpr Duration kLongestRoundTrip = kClientRetriesAfter / 2;  // A longer one may be that of a resend.
-constexpr Duration kYoungFor = 10s;
-constexpr Duration kBetweenScans = 2 * kBeat;
+constexpr Seconds kYoungFor{10};
+constexpr Duration kUsualAccessTrip = 30ms;        // Between a client and its site.
+constexpr Duration kBetweenQuestions = 3 * kBeat;  // Once the way is back.
 constexpr Duration kGuardsTick = kBeat / 5;
 constexpr Duration kHeardWithin = kOutageAllowed;  // Of the gap's beginning. Later, nothing is left to gain.
-constexpr size_t kMostClients = size_t{1} << 14;
-constexpr size_t kMostGuards = 1024;  // Four packets a beat each.
+// An overloaded fabric raises one alarm after another, and guards must not add to its load for long.
+constexpr int64_t kGuardsAtOnce = 32'768;
+constexpr int64_t kGuardsPerSecond = 100;
+constexpr Duration kBetweenAnyPulses = 10us;  // For the clients that have not been heard.
+
+Duration way_from(const Node& node, SiteId site) {
+  return site < node.settings.sites ? node.peers.site(site).round_trip / 2 : Duration{};
+}
+
+bool shows_loss(const Hold& hold, const Packet& packet) {
+  return is_bare_ack(packet) && static_cast<int32_t>(packet.seq - hold.client_acked) > 0;
+}
 
 uint16_t window_of(const Packet& packet) {
   constexpr size_t kWindowAt = 14;
@@ -24,86 +34,104 @@ uint16_t window_of(const Packet& packet) {
 
 }  // namespace
 
-void YoungClients::on_admitted(Hold& hold, const msg::Admit& admit) {
+YoungClients::YoungClients(Node& node, HoldTable& table, const TcpEnds& ends)
+    : node_(node), table_(table), ends_(ends), new_guards_(kGuardsPerSecond, kGuardsAtOnce) {}
+
+void YoungClients::on_admitted(const Hold& hold, const msg::Admit& admit) {
   const Peer* ingress = node_.peers.find(admit.ingress);
-  if (!node_.settings.nudge || ingress == nullptr || clients_.size() >= kMostClients) return;
-  const Duration way = node_.peers.site(ingress->info.site).round_trip / 2;
+  if (!node_.settings.nudge || ingress == nullptr) return;
+  const Duration way = way_from(node_, ingress->info.site);
   const Duration votes = std::max(time_between(admit.ballot, node_.clocks.ballot()) - way, Duration{});
-  clients_[hold.id] = {.hold = &hold, .admitted = node_.now(), .way = way, .votes = votes};
+  handshake_of(hold) = {.hold = hold.id,
+                        .admitted_ms = ClientTimer::clock_ms(node_.now()),
+                        .votes = ClientTimer::span_of(votes)};
 }
 
-void YoungClients::on_handshake(const Hold& hold, const Packet& last) {
-  const auto found = clients_.find(hold.id);
-  if (found == clients_.end()) return;
-  Client& client = found->second;
-  client.trip = node_.now() - client.admitted;
-  client.smoothed = client.trip + client.votes;
-  client.margin = std::max(2 * client.smoothed, kLeastMargin);
-  client.acked = hold.client_acked;
+void YoungClients::on_handshake(Hold& hold, const Packet& last) {
+  Handshake& handshake = handshake_of(hold);
+  if (handshake.hold != hold.id) return;
+  handshake.hold = HoldId::kNone;
+  const uint16_t now_ms = ClientTimer::clock_ms(node_.now());
+  const Duration trip = 1ms * std::max<uint16_t>(now_ms - handshake.admitted_ms, 1);
   // After data, the handshake's last packet was lost, and we have timed the client's program.
-  if (!is_bare_ack(last) || client.trip > kLongestRoundTrip || client.timeout() < kHarmlessTimeout)
-    clients_.erase(found);
+  if (!is_bare_ack(last) || trip > kLongestRoundTrip) return;
+  const ClientTimer timer{.trip = ClientTimer::span_of(trip),
+                          .votes = handshake.votes,
+                          .round_began_ms = now_ms,
+                          .window = handshake.window};
+  if (timer.estimate().timeout >= kHarmlessTimeout) hold.set_timer(timer);
 }
 
-// A look that finds more bytes acknowledged counts for one round trip that the client has timed.
-bool YoungClients::is_still_young(HoldId id, Client& client) const {
-  Hold& hold = *client.hold;
-  const Duration age = node_.now() - client.admitted;
-  if (hold.id != id) return false;
-  if (client.margin == Duration{}) return age <= kLongestRoundTrip;
-  lent_.refresh(hold);
-  if (std::exchange(client.acked, hold.client_acked) != hold.client_acked) {
-    client.smoothed -= (client.smoothed - client.trip) / 8;
-    client.margin -= (client.margin - kLeastMargin) / 4;
-  }
-  return hold.open() && age <= kYoungFor && client.timeout() >= kHarmlessTimeout;
+// If the gap has taken the handshake's last ACK, the client is open, and only the links show its round trip.
+void YoungClients::on_gap(Hold& hold, Time began) {
+  if (!hold.connecting()) return guard(hold, hold.timer(), began);
+  Handshake& handshake = handshake_of(hold);
+  if (handshake.hold != hold.id) return;
+  handshake.hold = HoldId::kNone;
+  const Duration trip = 2 * way_from(node_, hold.via_site) + kUsualAccessTrip;
+  guard(hold, {.trip = ClientTimer::span_of(trip), .votes = handshake.votes, .window = handshake.window},
+        began);
+}
+
+// A quick router moves a client before its site is suspected, and the search for the gap's clients then
+// misses it.
+void YoungClients::on_move(Hold& hold, const Packet& packet) {
+  moved_at_[hold.via_site] = node_.now();
+  if (!hold.awaited && shows_loss(hold, packet))
+    guard(hold, hold.timer(), node_.now() - way_from(node_, hold.via_site) - kSuspectAfter);
 }
 
 // A timeout that finds the window shut resends only one segment. So the window is open again before the
 // earliest that can follow a probe, which leaves two round trips after a write.
-bool YoungClients::on_gap(const Hold& hold, Time began) {
-  const auto found = clients_.find(hold.id);
-  if (found == clients_.end() || found->second.margin == Duration{} || guards_.size() >= kMostGuards)
-    return false;
-  const Client& client = found->second;
-  // That timeout is late itself. Or the client delayed its handshake's last ACK, and has a far shorter one.
-  if (client.timeout() > kOutageAllowed) return false;
+void YoungClients::guard(Hold& hold, const ClientTimer& timer, Time began) {
+  if (!timer.is_known() || to_seconds(node_.now()) > hold.last_syn_at() + kYoungFor) return;
+  const auto [smoothed, timeout] = timer.estimate();
+  // A longer one is late itself. Or the client delayed its handshake's last ACK, and has a far shorter one.
+  if (timeout < kHarmlessTimeout || timeout > kOutageAllowed || !new_guards_.take(node_.now())) return;
   if (const auto earlier = guards_.find(hold.id); earlier != guards_.end()) open(earlier->second);
-  const Time until = began + 2 * client.smoothed + client.timeout() - (client.trip - client.way);
+  const bool may_be_cookie = hold.connecting() || hold.is_unused();
+  const Time written =
+      began - (timer.trip -
+               way_from(node_, hold.via_site));  // Less the time that our word takes to reach the client.
+  const Time until = written + 2 * smoothed + timeout;
   guards_.insert_or_assign(hold.id, Guard{.hold = &hold,
-                                          .timeout = client.timeout(),
+                                          .timeout = timeout,
+                                          .began = began,
+                                          .probe_from = written + timeout,
                                           .until = until,
                                           .over = std::min(until, began + kHeardWithin),
-                                          .window = hold.is_unused() ? client.first_window : uint16_t{0}});
+                                          .window = may_be_cookie ? timer.window : uint16_t{0},
+                                          .is_nudged = hold.awaited});
+  hold.awaited = true;
   // A server that keeps no socket yet, but a SYN cookie, would answer a question for its window with a RST.
-  if (hold.is_unused()) return true;
-  std::array<uint8_t, kMaxHeaderBytes> buffer;
-  ports_.send_to_server(hold.backend,
-                        build_tcp(buffer, hold.flow, Direction::kToServer, hold.question_for_server()));
-  return true;
+  if (!may_be_cookie) ends_.prompt_server(hold);
 }
 
-void YoungClients::follow_client(const Hold& hold, const Packet& packet) {
+bool YoungClients::follow_client(const Hold& hold, const Packet& packet) {
   const auto found = guards_.find(hold.id);
-  if (found == guards_.end() || packet.kind != PacketKind::kTcp) return;
+  if (found == guards_.end() || packet.kind != PacketKind::kTcp) return false;
   Guard& guard = found->second;
-  if (node_.now() >= guard.over) return;
-  if (is_bare_ack(packet) && static_cast<int32_t>(packet.seq - hold.client_acked) > 0) {
-    if (std::exchange(guard.is_heard, true)) return;
+  if (node_.now() >= guard.over) return false;
+  // Linux keeps a bare ACK's number within the window, so one that follows the shutting proves nothing.
+  if (guard.is_heard && is_bare_ack(packet)) return true;
+  if (shows_loss(hold, packet)) {
+    guard.is_heard = true;
     guard.over = std::min(guard.until, node_.now() + guard.timeout);
-    return shut(guard);
+    if (!guard.is_shut) shut(guard);
+    return true;
   }
   // Either it has lost nothing, or the server's answer to this tells it what it has.
   guard.over = node_.now();
-  if (is_bare_ack(packet)) return open(guard);
+  if (is_bare_ack(packet)) open(guard);
   if (std::exchange(guard.is_shut, false)) guard.repeat_at = node_.now() + kBeat;
+  return false;
 }
 
 void YoungClients::follow_syn_ack(const Hold& hold, const Packet& packet) {
-  const auto found = clients_.find(hold.id);
-  if (found == clients_.end()) return;
-  found->second.first_window = scaled_window(packet);
-  if (leaves_out_sack(packet)) clients_.erase(found);  // It has no probe to stop.
+  Handshake& handshake = handshake_of(hold);
+  if (handshake.hold != hold.id) return;
+  handshake.window = scaled_window(packet);
+  if (leaves_out_sack(packet)) handshake.hold = HoldId::kNone;  // It has no probe to stop.
 }
 
 void YoungClients::follow_server(const Hold& hold, const Packet& packet) {
@@ -116,29 +144,56 @@ void YoungClients::follow_server(const Hold& hold, const Packet& packet) {
 
 Time YoungClients::tick() {
   const Time now = node_.now();
-  if (now >= looked_at_ + kBetweenScans) {
-    looked_at_ = now;
-    absl::erase_if(clients_, [&](auto& entry) { return !is_still_young(entry.first, entry.second); });
-  }
-  if (guards_.empty()) return Time::max();
+  open_inherited();
+  if (guards_.empty()) return inherited_ > 0 ? now + 1ms : Time::max();
   if (now < guards_due_) return guards_due_;
   absl::erase_if(guards_, [&](auto& entry) { return !keep(entry.first, entry.second); });
   return guards_due_ = now + kGuardsTick;
 }
 
+void YoungClients::open_inherited() {
+  constexpr size_t kHoldsAtOnce = 8192;
+  for (const size_t last = inherited_ - std::min(inherited_, kHoldsAtOnce); inherited_ > last;) {
+    Hold& hold = table_.records()[--inherited_];
+    if (hold.id != HoldId::kNone && hold.timer().is_shut)
+      guards_.try_emplace(hold.id, Guard{.hold = &hold, .window = hold.timer().window, .is_shut = true});
+  }
+}
+
+// Another client of its site has shown that the way is back. If this one's answer is overdue, its own is not.
+bool YoungClients::cannot_wait_for_answer(Guard& guard) const {
+  const Time now = node_.now();
+  if (guard.answer_due == Time{} && moved_at_[guard.hold->via_site] > guard.began && node_.peers.has_quorum())
+    guard.answer_due = now + node_.peers.longest_round_trip() + 3 * kBeat;
+  return now < guard.answer_due && now + 3 * kBeat >= guard.probe_from;
+}
+
 bool YoungClients::keep(HoldId id, Guard& guard) {
+  Hold& hold = *guard.hold;
+  if (hold.id != id) return false;
+  if (hold.connecting() ? node_.now() < guard.over && !guard.is_heard : hold.open() && pulse(guard))
+    return true;
+  if (!guard.is_nudged) hold.awaited = false;
+  ClientTimer timer = hold.timer();
+  timer.is_shut = false;
+  hold.set_timer(timer);
+  return false;
+}
+
+// False once the guard has said its last word.
+bool YoungClients::pulse(Guard& guard) {
   const Hold& hold = *guard.hold;
-  if (hold.id != id || !hold.open() || hold.connecting()) return false;
   const Time now = node_.now();
   const bool goes_on = hold.awaited && now < guard.over;
   // While its way is cut, a probe that is stopped only brings on a timeout that is lost too, and the next is
   // later.
-  const bool stays_shut = goes_on && guard.is_heard && now + kGuardsTick <= guard.until;
+  const bool stays_shut =
+      goes_on && (guard.is_heard || cannot_wait_for_answer(guard)) && now + kGuardsTick <= guard.until;
   if (!stays_shut) open(guard);
   if (goes_on && now >= guard.pulse_at && guard.window != 0) {
-    guard.pulse_at = now + kBeat;
-    open(guard);
-    if (!guard.is_heard && node_.peers.has_quorum()) ask(guard);
+    const auto others = static_cast<int64_t>(guard.is_heard ? 0 : guards_.size());
+    guard.pulse_at = now + std::max(kBeat, others * kBetweenAnyPulses);
+    if (!ask(guard)) open(guard);
     if (stays_shut) shut(guard);
   }
   if (now >= guard.repeat_at) {
@@ -149,32 +204,27 @@ bool YoungClients::keep(HoldId id, Guard& guard) {
   return goes_on || guard.repeat_at != Time::max();
 }
 
-void YoungClients::serialize(Archive& archive, std::span<Hold> records) {
-  archive(clients_, guards_);
-  const auto carry_holds = [&](auto& entries) {
-    for (auto& [id, entry] : entries) {
-      const size_t record = archive.count(archive.loading() ? 0 : entry.hold - records.data());
-      Archive::require(record < records.size());
-      entry.hold = &records[record];
-    }
-  };
-  carry_holds(clients_);
-  carry_holds(guards_);
-}
-
 // The answer's number shows whether bytes are missing, provided that the window is open. An old byte is
 // always answered, unlike a bare ACK. It has the SYN's number, so no client can take it for data.
-void YoungClients::ask(const Guard& guard) {
+bool YoungClients::ask(Guard& guard) {
   const Hold& hold = *guard.hold;
-  if (hold.server_next - hold.attempt_server_isn > window::kLargestWindow) return;
+  if (guard.is_heard || node_.now() < guard.ask_at || !node_.peers.has_quorum() ||
+      hold.server_next - hold.attempt_server_isn > window::kLargestWindow)
+    return false;
+  if (node_.now() < guard.answer_due) guard.ask_at = node_.now() + kBetweenQuestions;
   static constexpr std::array<uint8_t, 1> kByte{};
   node_.counters.add(Counter::kProbeYoungClient);
   send(hold, hold.attempt_server_isn, guard.window, kByte);
+  return true;
 }
 
 void YoungClients::shut(Guard& guard) {
   if (guard.window == 0) return;
   guard.is_shut = true;
+  ClientTimer timer = guard.hold->timer();
+  timer.is_shut = true;
+  timer.window = guard.window;
+  guard.hold->set_timer(timer);
   guard.repeat_at = node_.now() + kGuardsTick;
   send(*guard.hold, guard.hold->server_next, 0);
 }
@@ -187,7 +237,7 @@ void YoungClients::open(Guard& guard) {
 
 void YoungClients::send(const Hold& hold, uint32_t seq, uint16_t window, Bytes payload) {
   std::array<uint8_t, kMaxHeaderBytes + 1> buffer;
-  ports_.send_to_player(
+  node_.ports.send_to_player(
       hold.flow.client.address,
       build_tcp(
           buffer, hold.flow, Direction::kToClient,

@@ -3,65 +3,32 @@
 // Until Linux has timed a few round trips, its timeout is three handshakes. With two segments out, a loss
 // probe repeats the newer and starts that timer again, and the SACK for it counts for nothing if it is
 // quicker than the handshake was. But no probe is sent beyond a shut window, and the timeout then resends the
-// lost segment. So once such a client shows that its way is back and that it has lost bytes, its window is
-// kept shut, and opened for an instant at every beat to let its writes out. See docs/nudge.md.
+// lost segment. So once such a client's way is back, its window is kept shut until it shows that it has lost
+// nothing, and opened for an instant at every beat to let its writes out. See docs/nudge.md.
 #pragma once
 
 #include <absl/container/btree_map.h>
 
-#include "fabric/node.h"
-#include "fabric/offload/lent_holds.h"
+#include "fabric/tables/hold_table.h"
+#include "fabric/tcp/tcp_ends.h"
+#include "table/pacing.h"
+#include "table/zeroed_array.h"
 
 namespace ff {
 
-// A client's TCP timer, as far as the host can follow it.
-struct YoungClient {
-  Hold* hold = nullptr;
-  Time admitted;
-  Duration way{};    // From its forwarder.
-  Duration votes{};  // The part of the handshake that no later round trip has.
-  Duration trip{};   // Zero until the handshake is over.
-  Duration smoothed{};
-  Duration margin{};
-  uint32_t acked = 0;
-  uint16_t first_window = 0;  // The server's.
-
-  Duration timeout() const { return smoothed + margin; }
-  void serialize(Archive& archive) {
-    archive(admitted, way, votes, trip, smoothed, margin, acked, first_window);
-  }
-};
-
-struct WindowGuard {
-  const Hold* hold = nullptr;
-  Duration timeout{};
-  Time until;  // The window is open from then on.
-  Time over;
-  Time pulse_at{};
-  uint16_t window = 0;  // The server's last. Nothing is sent while it is 0.
-  bool is_heard = false;
-  bool is_shut = false;
-  // Packets may overtake each other, so the last word is said twice.
-  Time repeat_at = Time::max();
-
-  void serialize(Archive& archive) {
-    archive(timeout, until, over, pulse_at, window, is_heard, is_shut, repeat_at);
-  }
-};
-
 class YoungClients {
  public:
-  YoungClients(Node& node, AgentPorts& ports, const LentHolds& lent)
-      : node_(node), ports_(ports), lent_(lent) {}
+  YoungClients(Node& node, HoldTable& table, const TcpEnds& ends);
 
   // For the first SYN of a connection.
-  void on_admitted(Hold& hold, const msg::Admit& admit);
-  void on_handshake(const Hold& hold, const Packet& last);
-  // For a hold that is now `awaited`. False if its client needs nothing.
-  bool on_gap(const Hold& hold, Time began);
-  // Before the hold has seen it come through.
-  void on_client_packet(const Hold& hold, const Packet& packet) {
-    if (hold.awaited && !guards_.empty()) follow_client(hold, packet);
+  void on_admitted(const Hold& hold, const msg::Admit& admit);
+  void on_handshake(Hold& hold, const Packet& last);
+  // For a hold that is now `awaited`.
+  void on_gap(Hold& hold, Time began);
+  // Before the hold has seen it come through `from`. True if bytes are missing that its number does not show.
+  bool on_client_packet(Hold& hold, const Packet& packet, NodeId from) {
+    if (from != hold.via) on_move(hold, packet);
+    return hold.awaited && !guards_.empty() && follow_client(hold, packet);
   }
   // After it has left.
   void on_server_packet(const Hold& hold, const Packet& packet) {
@@ -69,30 +36,58 @@ class YoungClients {
     if (hold.awaited && !guards_.empty()) follow_server(hold, packet);
   }
   Time tick();
-  // The nudges end with this process, so its successor opens the windows that are shut.
-  void serialize(Archive& archive, std::span<Hold> records);
 
  private:
-  using Client = YoungClient;
-  using Guard = WindowGuard;
+  // What the timer will start from. The hold has no room for it yet.
+  struct Handshake {
+    HoldId hold;
+    uint16_t admitted_ms;
+    uint16_t window;
+    ClientTimer::Span votes;
+  };
 
-  void follow_client(const Hold& hold, const Packet& packet);
+  struct Guard {
+    Hold* hold = nullptr;
+    Duration timeout{};
+    Time began;       // The gap.
+    Time probe_from;  // A window that is shut later misses a probe that is sent in place of the timeout.
+    Time until;       // The window is open from then on.
+    Time over;
+    Time pulse_at{};
+    Time ask_at{};
+    Time answer_due{};    // Zero until the way is known to be back.
+    uint16_t window = 0;  // The server's last. Nothing is sent while it is 0.
+    bool is_heard = false;
+    bool is_nudged = true;  // Otherwise the guard has set `awaited`, and must clear it.
+    bool is_shut = false;
+    // Packets may overtake each other, so the last word is said twice.
+    Time repeat_at = Time::max();
+  };
+
+  Handshake& handshake_of(const Hold& hold) { return handshakes_[static_cast<uint32_t>(hold.id)]; }
+  void guard(Hold& hold, const ClientTimer& timer, Time began);
+  void on_move(Hold& hold, const Packet& packet);
+  bool follow_client(const Hold& hold, const Packet& packet);
   void follow_syn_ack(const Hold& hold, const Packet& packet);
   void follow_server(const Hold& hold, const Packet& packet);
-  bool is_still_young(HoldId id, Client& client) const;
+  void open_inherited();
   bool keep(HoldId id, Guard& guard);
-  void ask(const Guard& guard);
+  bool pulse(Guard& guard);
+  bool cannot_wait_for_answer(Guard& guard) const;
+  bool ask(Guard& guard);
   void shut(Guard& guard);
   void open(Guard& guard);
   void send(const Hold& hold, uint32_t seq, uint16_t window, Bytes payload = {});
 
   Node& node_;
-  AgentPorts& ports_;
-  const LentHolds& lent_;
-  absl::btree_map<HoldId, Client> clients_;
+  HoldTable& table_;
+  const TcpEnds& ends_;
+  ZeroedArray<Handshake, size_t{1} << 15> handshakes_;  // Ids are given in order, so this is a ring.
+  std::array<Time, kMaxSites> moved_at_{};              // When a client of that site last came by a new way.
   absl::btree_map<HoldId, Guard> guards_;
-  Time looked_at_{};
+  TokenBucket new_guards_;
   Time guards_due_{};
+  size_t inherited_ = table_.records().size();  // Below this, the last agent may have left windows shut.
 };
 
 }  // namespace ff
