@@ -136,7 +136,7 @@ class YoungMoves : AgentPorts {
   End& end_of(uint16_t index, Direction sends) {
     return connections_[index].ends[static_cast<size_t>(sends)];
   }
-  SiteId ingress_of(const Connection& connection, Time time) const {
+  static SiteId ingress_of(const Connection& connection, Time time) {
     return time < kLoss + connection.convergence ? 0 : connection.new_site;
   }
 

@@ -53,19 +53,10 @@ void GateDelivery::on_data(Peer& from, const msg::Data& data) {
   const bool belongs = hold->on_client_packet(packet, to_seconds(node_.now()));
   if (was_unconfirmed && !hold->unconfirmed()) table_.note_confirmed(*hold);
   if (belongs) {
-    const bool ends_handshake = was_connecting && hold->flow.is_tcp() && !hold->connecting();
-    if (ends_handshake) {
-      node_.counters.add(Counter::kOpened);
-      tcp_.young_clients.on_handshake(*hold, packet);
-    }
-    const bool hides_loss = tcp_.young_clients.on_client_packet(*hold, packet, from.info.id);
     if (hold->attempt_server_isn != server_isn) homes_.announce(*hold);
     if (was_open && !hold->open()) homes_.announce_close(*hold);
-    if (packet.kind != PacketKind::kIcmpError)
-      hold->came_through(from.info, hides_loss ? hold->client_next : packet.seq);
-    tcp_.brake.on_client_packet(*hold);
     guard.offer();
-    pass(*hold, packet, ends_handshake);
+    pass(from, *hold, packet, was_connecting && hold->flow.is_tcp() && !hold->connecting());
   }
   // A socket that has taken the RST answers with its own. One that has not sends an ACK, which draws an exact
   // RST from a client that has closed (RFC 5961, 3.2).
@@ -78,7 +69,15 @@ void GateDelivery::on_data(Peer& from, const msg::Data& data) {
     not_mine();
 }
 
-void GateDelivery::pass(Hold& hold, const Packet& packet, bool ends_handshake) {
+void GateDelivery::pass(const Peer& from, Hold& hold, const Packet& packet, bool ends_handshake) {
+  if (ends_handshake) {
+    node_.counters.add(Counter::kOpened);
+    tcp_.young_clients.on_handshake(hold, packet);
+  }
+  const bool hides_loss = tcp_.young_clients.on_client_packet(hold, packet, from.info.id);
+  if (packet.kind != PacketKind::kIcmpError)
+    hold.came_through(from.info, hides_loss ? hold.client_next : packet.seq);
+  tcp_.brake.on_client_packet(hold);
   spares_cookie(hold, packet, ends_handshake) ? node_.counters.add(Counter::kDelivered)
                                               : deliver(hold, packet);
 }

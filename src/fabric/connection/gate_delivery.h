@@ -25,7 +25,7 @@ class GateDelivery {
   DeliveredNames& delivered() { return delivered_; }
 
  private:
-  void pass(Hold& hold, const Packet& packet, bool ends_handshake);
+  void pass(const Peer& from, Hold& hold, const Packet& packet, bool ends_handshake);
   bool spares_cookie(const Hold& hold, const Packet& packet, bool ends_handshake);
   // False if the reply must not leave.
   bool follow_server(Hold& hold, const Packet& reply);
