@@ -46,7 +46,7 @@ local MESSAGES = {
   { "Closed", "flow:flow seq" },
   { "Brief", "flow:flow route:Route ack" },
   { "Beat", "clock:ballot sent host closed known settled reply hears hearing weightless tenures sought claims" },
-  { "Report", "clock:ballot sent covers known settled reaches sites:number* exceptions:Exception* listing:Listing misses misses_directly voting misses_large tenures sought speaks_for_all claims" },
+  { "Report", "clock:ballot sent covers known settled reaches sites:number* exceptions:Exception* listing:Listing misses misses_directly voting misses_large tenures sought speaks_for_all claims staffed" },
   { "Echo", "sent" },
   { "View", "clock:ballot touched sites:SiteView* round_trips_us:number* exceptions:Exception* relays:NodeInfo* large_fabric listing:Listing hears_nobody census:Census" },
   { "Relay", "to:Address from:Address hops channel urgent messages:messages" },
@@ -112,7 +112,7 @@ local STRUCTS = {
   Page = "id shard first last entries:Listed* cover:Cover",
   Route = "host hold",
   Seat = "holder since kind",
-  SiteView = "contact doubted hears_us next_hop covers known settled deaf comes_round voting reaches tenures claims",
+  SiteView = "contact doubted hears_us next_hop covers known settled deaf comes_round voting reaches tenures claims staffed",
   Wait = "host end waited_ms lease_turns",
   Votes = "id sure votes:Route* behind isns:Isns proposed_ms",
 }

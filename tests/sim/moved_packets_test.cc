@@ -173,6 +173,33 @@ TEST_P(ReplacedBesideHost, NoPacketGoesToAForwarderThatIsNotThere) {
 
 INSTANTIATE_TEST_SUITE_P(MovedPackets, ReplacedBesideHost, testing::Values(0, 2));
 
+// The memberships differ by a weight, so the forwarders beside the hosts are still there.
+TEST(MovedPackets, NoneWaitsForARoundTripAtASiteThatLags) {
+  for (const bool has_lanes : {false, true}) {
+    Plan plan = MoveStage::plan();
+    plan.settings.small_fabric_nodes = has_lanes ? 0 : 1000;
+    MoveStage stage(plan);
+    stage.send_everyone_to(1);
+    const std::vector<Client*> clients = stage.players.connect_newcomers(200, std::nullopt);
+    stage.run_for(1s);
+    stage.world.etcd.add_lag(0, 10s);
+    for (Host& host : stage.fleet.hosts) host.set_backend(0, 200, false);
+    stage.run_for(1s);
+    stage.send_everyone_to(0);
+    stage.run_for(200ms);
+    for (Client* client : clients) client->begin_exchange();
+    stage.run_for(700ms);
+    const auto is_slow = [](const Connection& connection) {
+      const Stream& stream = connection.streams[static_cast<size_t>(Direction::kToServer)];
+      // One trip to the site and one to the host. A question to the host would add two more.
+      return stream.delivered != stream.written.size() ||
+             stream.worst_delay >= connection.access_delay + 3 * kOneWay;
+    };
+    EXPECT_EQ(std::ranges::count_if(stage.world.history.connections(), is_slow), 0) << "lanes: " << has_lanes;
+    EXPECT_GT(stage.count(Counter::kPassedToHostsSite), 20);
+  }
+}
+
 // Only the ingress's own watch lags, so it sends half of the packets to a home that has been replaced.
 TEST(MovedPackets, NoneIsLostOnAWayThatLosesEverything) {
   Plan plan = MoveStage::plan();

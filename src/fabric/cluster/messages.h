@@ -114,6 +114,7 @@ struct Report {  // From monitor to monitor.
   uint64_t sought;           // As in the beats of its site's forwarders, all together.
   bool speaks_for_all;       // Those include one from every seat's holder, which has caught up.
   EtcdRevision claims;       // The lowest among its site's forwarders.
+  Revision staffed;          // Its site's forwarders have been the same from here up to `covers`.
 };
 struct Echo {  // Returns a Report's `sent`, later by the time for which it was kept.
   uint64_t sent;
@@ -132,6 +133,7 @@ struct SiteView {
   uint16_t reaches;  // As its own reports say, but for the narrow links that it goes round.
   uint32_t tenures;
   EtcdRevision claims;
+  Revision staffed;
 
   bool operator==(const SiteView&) const = default;
 };

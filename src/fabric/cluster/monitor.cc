@@ -17,6 +17,13 @@ constexpr size_t kFurtherTriedAtOnce = 4;  // In a silent site that has more.
 
 constexpr size_t kOrphansCalledInASite = 128;  // With each beat.
 
+std::vector<NodeId> forwarders_of(const SiteMembers& site) {
+  std::vector<NodeId> ids;
+  for (const ForwarderRecord& seated : site.seating->forwarders) ids.push_back(seated.node.id);
+  for (const ForwarderRecord& registered : *site.forwarders) ids.push_back(registered.node.id);
+  return ids;
+}
+
 }  // namespace
 
 Contact Monitor::Listened::contact(const Clocks& clocks) const {
@@ -286,6 +293,9 @@ void Monitor::follow_membership() {
   const Membership& membership = *node_.peers.membership();
   if (std::exchange(followed_, membership.revision) != membership.revision) {
     census_ = census_of(membership);
+    std::vector<NodeId> forwarders = forwarders_of(membership.sites[node_.self.site]);
+    if (forwarders != forwarders_) staffed_ = followed_;
+    forwarders_ = std::move(forwarders);
     each_node(membership.sites[node_.self.site],
               [&](const NodeInfo& node) { watched_.try_emplace(node.id, Watched{{now}, node.site}); });
     std::erase_if(watched_, [&](const auto& entry) { return node_.peers.retired(entry.first); });
@@ -312,8 +322,11 @@ bool Monitor::all_seats_vote() const {
 
 msg::Report Monitor::own_report(const ReportsBySite& reports) const {
   const SiteId self = node_.self.site;
-  msg::Report report{
-      .clock = node_.clocks.ballot(), .covers = followed_, .known = followed_, .settled = followed_};
+  msg::Report report{.clock = node_.clocks.ballot(),
+                     .covers = followed_,
+                     .known = followed_,
+                     .settled = followed_,
+                     .staffed = staffed_};
   for (SiteId site = 0; site < node_.settings.sites; ++site) {
     Contact contact = site == self ? Contact::kDirect : sites_[site].contact(node_.clocks);
     if (site != self && contact == Contact::kDirect &&

@@ -31,8 +31,9 @@ class Monitor {
   bool is_abandoned(const Retirement& retirement) const;
 
   void serialize(Archive& archive) {
-    archive(last_beat_at_, started_at_, followed_, watched_, colleagues_, sites_, heard_directly_at_,
-            sounded_at_, relayed_, round_trips_us_, reported_at_, two_way_, has_been_heard_, census_);
+    archive(last_beat_at_, started_at_, followed_, forwarders_, staffed_, watched_, colleagues_, sites_,
+            heard_directly_at_, sounded_at_, relayed_, round_trips_us_, reported_at_, two_way_,
+            has_been_heard_, census_);
   }
 
  private:
@@ -114,6 +115,8 @@ class Monitor {
   std::optional<Time> reads_until_;  // On the real clock.
   Revision followed_ = Revision::kNone;
   msg::Census census_{};
+  std::vector<NodeId> forwarders_;      // Of this site, seated or registered.
+  Revision staffed_ = Revision::kNone;  // The first membership that was seen to have just those.
   std::shared_ptr<const Seating> seating_;
   std::map<NodeId, uint32_t> tenures_;  // What each of its holders says in a Beat once it has caught up.
   uint32_t rounds_ = 0;

@@ -109,6 +109,7 @@ msg::SiteView judge_heard_site(SiteId site, const ReportsBySite& reports) {
   view.claims = reports[site].front()->claims;
   for (const msg::Report* report : reports[site]) {
     view.covers = std::max(view.covers, report->covers);
+    view.staffed = std::max(view.staffed, report->staffed);
     view.known = std::min(view.known, report->known);
     view.voting = std::max(view.voting, report->voting);
     view.settled = std::min(view.settled, report->settled);

@@ -180,9 +180,9 @@ Duration PeerHealth::trouble(const Peer& peer) const {
 
 // If they are behind us, it may not have started. If they are ahead, it may have been replaced.
 bool PeerHealth::is_watched(const Peer& peer) const {
-  const Revision covers = sites_[peer.info.site].view.covers;
+  const msg::SiteView& view = sites_[peer.info.site].view;
   return peer.excepted ||
-         (registered_at(peer.info.id) <= covers && covers <= addresses_.membership()->revision);
+         (registered_at(peer.info.id) <= view.covers && view.staffed <= addresses_.membership()->revision);
 }
 
 bool PeerHealth::accepts(NodeId host, ServiceId service) const {
