@@ -16,10 +16,8 @@ add_test(NAME sim.late_registrations COMMAND flowfabric simulate --seed 41040638
 add_test(NAME sim.cut_seeds COMMAND flowfabric simulate --seed 1 --runs 60 --kind cut ${wrong_resets}
     --allow KnownIssueDeadlines.ASparseClientAcrossASplitIsResetInTime:4)
 add_test(NAME sim.broken_path_seeds COMMAND flowfabric simulate --seed 1 --runs 60 --kind broken-path)
-add_test(NAME sim.second_syn_in_a_lag
-         COMMAND flowfabric simulate --seed 340004501 --kind one-fault --expect "340004501:late answer")
 add_test(NAME sim.mutants_apply COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/find_mutants.py --check)
-set_tests_properties(sim.second_syn_in_a_lag sim.quick_seeds sim.cut_seeds sim.broken_path_seeds sim.mutants_apply PROPERTIES LABELS sim)
+set_tests_properties(sim.quick_seeds sim.cut_seeds sim.broken_path_seeds sim.mutants_apply PROPERTIES LABELS sim)
 set_tests_properties(sim.quick_seeds PROPERTIES PROCESSORS 2)
 set_tests_properties(sim.late_registrations PROPERTIES LABELS sim TIMEOUT 120)
 

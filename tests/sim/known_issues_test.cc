@@ -94,6 +94,26 @@ TEST(KnownIssueDeadlines, AUdpFlowWhoseFirstTryDiesWithASiteIsAnsweredInTime) {
   expect_findings_of(known_issue::kSecondTryInALag, stage);
 }
 
+// The second SYN comes a long way, to a site that finds its table messages held up while the round runs. The
+// refusal goes as far.
+TEST(SecondSyn, IsAnsweredInTimeAtAFarSiteThatIsHeldUp) {
+  const std::vector<size_t> forwarders(6, 1);
+  Plan plan = punctual_plan(forwarders, /*udp=*/0, 1s, Kind::kSiteLoss);
+  plan.sites = plan_with(forwarders, 119ms).sites;
+  Steered stage(std::move(plan));
+  stage.stay_at(5, 2s);
+  const Time now = stage.world.now();
+  stage.darken(5);
+  const std::vector<Client*> clients = stage.players.connect_newcomers(200);
+  stage.run_for(100ms);
+  stage.lag(4, Channel::kTable, 1015ms);
+  stage.stay_at(4, 400ms);
+  stage.players.connect_newcomers(4);  // Their slow rounds show the lag.
+  stage.run_for(3500ms);
+  check_timing(stage.world, {.at = now, .lag_from = now + 100ms, .lag_until = now + 4s}, stage.world.now());
+  EXPECT_GT(Stage::refused_of(clients), 0U) << "nobody met the lag";
+}
+
 // Of three sites one dies, and another's only forwarder restarts. The newcomers come ten seconds later.
 void judge_newcomers_after_a_death_beside_a_crash(Routed& stage) {
   const Time now = stage.world.now();

@@ -32,12 +32,10 @@ const Peer* choose_backstop(const Node& node, NodeId silent_host) {
 // If the router is taking players away, the refusal may have a longer way to go. In an even split the SYN may
 // also have come a long way, as the repeat that a held-up site has asked for.
 void AnswerTimer::hurry_if_diverted(Answer& answer) const {
-  if (!node_.last_resort() && node_.peers.has_quorum()) {
-    // The second SYN of a dead site's client has come a long way, and its refusal goes as far.
-    if (may_be_resend(answer))
-      answer.due = std::min(answer.due, answer.received + kDeadline - farthest_round_trip(node_) + 2 * kBeat);
-    return;
-  }
+  // The second SYN of a dead site's client has come a long way, and its refusal goes as far.
+  if (may_follow_a_lost_syn(answer))
+    answer.due = std::min(answer.due, answer.received + kDeadline - farthest_round_trip(node_) + 2 * kBeat);
+  if (!node_.last_resort() && node_.peers.has_quorum()) return;
   const Duration detour = farthest_round_trip(node_) / (node_.last_resort() ? 2 : 1);
   answer.due = std::min(answer.due, answer.received + kDeadline - detour);
 }
@@ -108,8 +106,12 @@ bool AnswerTimer::make_time_for(const Peer& host, const Key& key, Answer& answer
 
 // If not, only chance can have lost an earlier SYN, and a needless refusal is the far greater risk.
 bool AnswerTimer::may_be_resend(const Answer& answer) const {
+  return node_.last_resort() || may_follow_a_lost_syn(answer);
+}
+
+bool AnswerTimer::may_follow_a_lost_syn(const Answer& answer) const {
   const Time since = node_.clocks.awake() - (node_.now() - answer.received) - kResendsFollowFor;
-  if (node_.last_resort() || (route_fetch_.begun() && running_since_ > since)) return true;
+  if (route_fetch_.begun() && running_since_ > since) return true;
   return answer.repeated || last_failure_ > std::max(since, running_since_ + kLearnsOfOldFailuresWithin);
 }
 

@@ -55,6 +55,7 @@ class AnswerTimer {
  private:
   bool has_seen_all_syns() const;
   bool may_be_resend(const Answer& answer) const;
+  bool may_follow_a_lost_syn(const Answer& answer) const;
   void send_owed(const Peer& agent, const Key& key, uint32_t isn, Time due);
 
   Node& node_;
