@@ -2,6 +2,7 @@
 #include "fabric/agent.h"
 
 #include "fabric/cluster/member.h"
+#include "fabric/dispatcher.h"
 #include "fabric/placement/backends.h"
 #include "fabric/placement/claims_read.h"
 #include "packet/parse.h"
@@ -27,6 +28,7 @@ struct Agent::Parts {
   }
 
   Node node;
+  Dispatcher<Parts> dispatcher{node, *this};
   AgentPorts& ports;
   Backends backends;
   Member member{node, true};
@@ -68,10 +70,7 @@ void Agent::set_cluster_keys(const std::vector<ClusterKey>& keys) { parts_->node
 
 void Agent::on_datagrams(std::span<const Bytes> datagrams, Time now) {
   parts_->node.clocks.advance(now);
-  for (const Bytes datagram : datagrams) {
-    if (const std::optional<Letter> letter = parts_->node.transport.open(datagram))
-      parts_->node.read(*letter, *parts_);
-  }
+  parts_->dispatcher.receive(datagrams);
 }
 
 void Agent::on_server_packets(std::span<const MutableBytes> packets, Time /*now*/) {

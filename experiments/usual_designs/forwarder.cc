@@ -7,6 +7,7 @@
 #include "fabric/cluster/member.h"
 #include "fabric/cluster/monitor.h"
 #include "fabric/cluster/steward.h"
+#include "fabric/dispatcher.h"
 #include "fabric/peers/epochs.h"
 
 namespace ff {
@@ -34,6 +35,7 @@ struct Forwarder::Parts {
   }
 
   Node node;
+  Dispatcher<Parts> dispatcher{node, *this};
   Seats seats{node, [](auto... /*change*/) {}};
   usual::Steerer steerer{node, seats};
   Member member{node, false};
@@ -64,10 +66,7 @@ void Forwarder::send_urgent() {}
 
 void Forwarder::on_datagrams(std::span<const Bytes> datagrams, Time now) {
   parts_->node.clocks.advance(now);
-  for (const Bytes datagram : datagrams) {
-    if (const std::optional<Letter> letter = parts_->node.transport.open(datagram))
-      parts_->node.read(*letter, *parts_);
-  }
+  parts_->dispatcher.receive(datagrams);
 }
 
 void Forwarder::on_membership(std::shared_ptr<const Membership> membership, Time now) {
@@ -92,7 +91,7 @@ Time Forwarder::tick(Time now) {
   Time due =
       std::min({parts.member.next_beat(), parts.monitor.tick(), parts.steward.tick(), parts.steerer.tick()});
   for (; const std::optional<Letter> letter = parts.node.transport.take_own(); due = now)
-    parts.node.read(*letter, parts);
+    parts.dispatcher.read({&*letter, 1});
   return std::min(due, parts.node.transport.flush());
 }
 

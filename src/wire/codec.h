@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <array>
+#include <bit>
 #include <boost/pfr/core.hpp>
 #include <cstring>
 #include <limits>
@@ -38,6 +39,15 @@ constexpr uint8_t kUdp = 1;
 constexpr uint8_t kIpv6 = 2;
 constexpr uint8_t kSameService = 4;
 constexpr size_t kMaxNumberBytes = 10;
+
+constexpr uint64_t kGoesOn = 0x8080808080808080;  // In each byte of a number but its last.
+
+// Joins the low seven bits of each byte.
+constexpr uint64_t gather(uint64_t word) {
+  word = (word & 0x007f007f007f007f) | (word & 0x7f007f007f007f00) >> 1;
+  word = (word & 0x00003fff00003fff) | (word & 0x3fff00003fff0000) >> 2;
+  return (word & 0x0fffffff) | (word >> 32) << 28;
+}
 
 template <typename T>
 concept Number = std::is_unsigned_v<T> || std::is_enum_v<T>;
@@ -201,14 +211,14 @@ class Writer {
 // After bad input ok() is false, and what was read means nothing.
 class Reader {
  public:
-  explicit Reader(Bytes bytes) : rest_(bytes) {}
+  explicit Reader(Bytes bytes) : at_(bytes.data()), end_(at_ + bytes.size()) {}
 
   bool ok() const { return ok_; }
-  bool empty() const { return rest_.empty(); }
-  Bytes rest() const { return rest_; }
+  bool empty() const { return at_ == end_; }
+  Bytes rest() const { return {at_, end_}; }
   void fail() {
     ok_ = false;
-    rest_ = {};
+    at_ = end_;
   }
 
   template <typename T>
@@ -226,6 +236,12 @@ class Reader {
     } else {
       boost::pfr::for_each_field(value, [this](auto& field) { this->get(field); });
     }
+  }
+
+  // As get(), in one piece of code, in which each field has its own branches and the place is in a register.
+  template <typename T>
+  [[gnu::flatten, gnu::noinline]] void get_whole(T& __restrict value) __restrict {
+    get(value);
   }
 
   // A later release may have added fields at the end, which are left unread.
@@ -259,27 +275,36 @@ class Reader {
 
  private:
   Bytes take(uint64_t count) {
-    if (count > rest_.size()) {
+    if (count > rest().size()) {
       fail();
       return {};
     }
-    const Bytes taken = rest_.first(count);
-    rest_ = rest_.subspan(count);
-    return taken;
+    return {std::exchange(at_, at_ + count), count};
   }
 
+  // Ids and sequence numbers have lengths that no processor can predict, so those take no further branch.
   uint64_t number() {
-    uint64_t value = 0;
-    const size_t limit = std::min(rest_.size(), codec::kMaxNumberBytes);
-    for (size_t at = 0; at < limit; ++at) {
-      value |= uint64_t{rest_[at] & 0x7fU} << (7 * at);
-      if (rest_[at] < 0x80) {
-        rest_ = rest_.subspan(at + 1);
-        return value;
+    if (at_ != end_ && *at_ < 0x80) return *at_++;
+    if (rest().size() >= sizeof(uint64_t)) [[likely]] {
+      const uint64_t word = boost::endian::load_little_u64(at_);
+      if (const uint64_t ends = ~word & codec::kGoesOn; ends != 0) [[likely]] {
+        at_ += (std::countr_zero(ends) + 1) / 8;
+        return codec::gather(word & (ends ^ (ends - 1)));
       }
     }
-    fail();
-    return 0;
+    const auto [value, length] = number_by_bytes(rest());
+    at_ += length;
+    if (length == 0) fail();
+    return value;
+  }
+
+  [[gnu::noinline]] static std::pair<uint64_t, size_t> number_by_bytes(Bytes bytes) {
+    uint64_t value = 0;
+    for (size_t at = 0; at < std::min(bytes.size(), codec::kMaxNumberBytes); ++at) {
+      value |= uint64_t{bytes[at] & 0x7fU} << (7 * at);
+      if (bytes[at] < 0x80) return {value, at + 1};
+    }
+    return {0, 0};
   }
 
   uint64_t step(uint64_t& last) {
@@ -291,14 +316,17 @@ class Reader {
     const Bytes bytes = take(v4 ? 6 : 18);
     if (bytes.empty()) return;
     if (v4) {
-      endpoint.address = IpAddress::v4(load_be<uint32_t>(bytes.data()));
+      // In place: a copy of the whole would wait for the narrow stores that built it.
+      std::memcpy(endpoint.address.bytes.data(), IpAddress::kV4Prefix.data(), IpAddress::kV4Prefix.size());
+      std::memcpy(&endpoint.address.bytes[12], bytes.data(), 4);
     } else {
       std::memcpy(endpoint.address.bytes.data(), bytes.data(), 16);
     }
     endpoint.port = load_be<uint16_t>(&bytes[bytes.size() - 2]);
   }
 
-  Bytes rest_;
+  const uint8_t* at_;
+  const uint8_t* end_;
   codec::Context context_;
   bool ok_ = true;
 };

@@ -31,26 +31,52 @@ class Framing {
   // Hands each message of a known kind to `handle`. False if it stopped at a malformed one.
   template <typename Handle>
   static bool read(Bytes body, Handle&& handle) {
+    return each_kind(body, [&](auto kind, Reader& reader) {
+      boost::mp11::mp_at<Kinds, decltype(kind)> message{};
+      get(reader, message);
+      if (reader.ok()) handle(message);
+    });
+  }
+
+  // The same for a caller with places of its own: `take(kind, reader)` must get() a message of that kind.
+  template <typename Take>
+  static bool each_kind(Bytes body, Take take) {
     Reader reader(body);
     while (!reader.empty()) {
       uint8_t number = 0;
       reader.get(number);
-      if (number >= kKinds) [[unlikely]] {
+      if (number < kKinds) [[likely]] {
+        with_kind(number, [&](auto kind) { take(kind, reader); });
+      } else {
         Bytes skipped;
         reader.get(skipped);
-        continue;
       }
-      boost::mp11::mp_with_index<kKinds>(number, [&](auto kind) {
-        boost::mp11::mp_at<Kinds, decltype(kind)> message{};
-        if constexpr (kind < kFirstWithLength) {
-          reader.get(message);
-        } else {
-          reader.get_apart(message);
-        }
-        if (reader.ok()) handle(message);
-      });
     }
     return reader.ok();
+  }
+
+  template <typename Message>
+  static void get(Reader& reader, Message& message) {
+    if constexpr (kNumberOf<Message> < kFirstWithLength) {
+      reader.get_whole(message);
+    } else {
+      reader.get_apart(message);
+    }
+  }
+
+  // Calls `visit` with the number as a constant, by one jump. mp_with_index would branch three times first.
+  template <typename Visit>
+  static void with_kind(size_t number, Visit visit) {
+    static constexpr auto kCalls = []<size_t... kNumbers>(std::index_sequence<kNumbers...>) {
+      return std::array{&call<kNumbers, Visit>...};
+    }(std::make_index_sequence<kKinds>());
+    kCalls[number](visit);
+  }
+
+ private:
+  template <size_t kNumber, typename Visit>
+  static void call(Visit& visit) {
+    visit(boost::mp11::mp_size_t<kNumber>{});
   }
 };
 

@@ -6,7 +6,7 @@
 #include <ranges>
 #include <set>
 
-#include "fabric/node.h"
+#include "fabric/dispatcher.h"
 #include "tests/fabric/wired_fabric.h"
 #include "tests/known_issue.h"
 
@@ -52,7 +52,7 @@ class Network final : Ports {
       for (const Owned& datagram : std::exchange(in_flight_, {})) {
         const Bytes bytes = datagram;
         reader_ = fmt::underlying(std::get<Opened>(read_unchecked(bytes)).header.to);
-        nodes.at(reader_)->receive({&bytes, 1}, *this);
+        Dispatcher(*nodes.at(reader_), *this).receive({&bytes, 1});
       }
       for (auto& [id, node] : nodes) node->transport.flush();
     }
@@ -76,9 +76,6 @@ class Network final : Ports {
     return span / 10ms - arrivals.size();
   }
 
-  void read(std::span<const Letter> letters) {
-    for (const Letter& letter : letters) nodes.at(reader_)->read(letter, *this);
-  }
   void on(const Peer& from, const msg::Data& data) {
     arrivals.push_back({fmt::underlying(from.info.id), reader_, {data.packet.begin(), data.packet.end()}});
   }

@@ -61,6 +61,24 @@ TEST(Codec, EachSeriesOfIdsIsWrittenAgainstItself) {
   EXPECT_TRUE(std::ranges::equal(writer.bytes(), expected));
 }
 
+TEST(Codec, NumbersOfEveryLengthAreReadBackAtEveryDistanceFromTheEnd) {
+  std::mt19937_64 random(7);
+  for (unsigned bits = 1; bits <= 64; ++bits) {
+    const uint64_t top = uint64_t{1} << (bits - 1);
+    for (const uint64_t value : {top, top - 1, top | random() % top}) {
+      Writer writer;
+      writer.put(value);
+      for (size_t after = 0; after < 10; ++after, *writer.extend(1) = static_cast<uint8_t>(random())) {
+        Reader reader(writer.bytes());
+        uint64_t read = 0;
+        reader.get(read);
+        EXPECT_EQ(read, value);
+        EXPECT_EQ(reader.rest().size(), after);
+      }
+    }
+  }
+}
+
 TEST(Codec, ATruncatedMessageIsNeverHandedOver) {
   Writer writer;
   msg::write(writer, msg::Propose{1, kUdp6, NodeId{5}, Ballot{70'000}, 123456, Revision{300}});

@@ -4,6 +4,7 @@
 
 #include "fabric/cluster/roster.h"
 #include "fabric/connection/moved_packets.h"
+#include "fabric/dispatcher.h"
 #include "fabric/startup/fetched_routes.h"
 #include "fabric/startup/passer.h"
 #include "fabric/startup/udp_refusals.h"
@@ -45,9 +46,6 @@ struct StartupForwarder::Speaker {
     node.transport.speak_as_startup_forwarder();
   }
 
-  void read(std::span<const Letter> letters) {
-    for (const Letter& letter : letters) node.read(letter, *this);
-  }
   void on(Peer& from, const msg::Beat& beat) {
     node.clocks.adopt(beat.clock);
     heard = std::max(heard, beat.known);
@@ -132,6 +130,7 @@ struct StartupForwarder::Speaker {
   }
 
   Node node;
+  Dispatcher<Speaker> dispatcher{node, *this};
   Time started_at;
   Passer passer{node, started_at};
   FetchedRoutes routes{node};
@@ -208,7 +207,7 @@ void StartupForwarder::on_datagrams(std::span<const Bytes> datagrams, Time now) 
     if (datagrams_.size() == kMaxDatagrams) datagrams_.pop_front();
     datagrams_.emplace_back(datagram.begin(), datagram.end());
   }
-  speaker_->node.receive(datagrams, *speaker_);
+  speaker_->dispatcher.receive(datagrams);
   heard_ = std::max({heard_, speaker_->heard, registered_at(id_.get())});
   if (auto roster = speaker_->roster.take_news()) on_membership(std::move(roster), now);
 }
