@@ -91,6 +91,7 @@ struct Chance {
   Time at;
   std::optional<Reason> reason;     // None if the emulator lost nothing.
   bool is_resend_of_first = false;  // The last loss was of the very byte that was waited for.
+  bool follows_a_repeat = false;    // The last loss was of something that had been sent before.
 };
 
 // Follows the losses from the first try on. `unrecorded` gives those of a try that was sent at some time.
@@ -101,7 +102,7 @@ Chance first_chance(const std::vector<Loss>& recorded, const Tries& tries, Unrec
     tried = chance.at;
     const auto follow = [&](const Loss& loss) {
       if (loss.sent <= tried + tries.slack && loss.retry > chance.at)
-        chance = {loss.retry, loss.reason, loss.written == tries.first};
+        chance = {loss.retry, loss.reason, loss.written == tries.first, loss.sent > loss.written};
     };
     std::ranges::for_each(unrecorded(tried), follow);
     std::ranges::for_each(recorded, follow);
@@ -182,7 +183,10 @@ std::optional<Reason> excuse_stall(const Story& story, const Delivery& stall, co
 
   // The bytes behind a resent segment follow when that one has been acknowledged.
   const bool waits_for_ack = chance.reason && !chance.is_resend_of_first && !story.resends_all;
-  const Perfect perfect = perfect_after(chance, waits_for_ack ? 3 : 1, story, record);
+  // In UDP only goodbyes are repeated, and a server repeats its own only in answer to the client's next.
+  const bool answers_goodbye = story.is_udp && !stall.is_to_server && chance.follows_a_repeat;
+  const int least_trips = answers_goodbye ? 2 : 1;
+  const Perfect perfect = perfect_after(chance, waits_for_ack ? 3 : least_trips, story, record);
   // Only a client's packets cross the links between sites.
   const int crossings = waits_for_ack && stall.is_to_server ? 2 : 1;
   const Time deadline = stall.written + usual_delay(story, record) + kMostAddedDelay;

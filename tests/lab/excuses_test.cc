@@ -50,6 +50,23 @@ TEST_F(Excuses, JitterExcusesOnlyWhatJitterCanAdd) {
   EXPECT_TRUE(is_excused(1010ms, 500ms));  // Too late on any link.
 }
 
+TEST_F(Excuses, AServersGoodbyeWaitsForTheClientsNextAndThenCrossesThePathAgain) {
+  const auto is_excused_after = [&](Time last_written, bool is_to_server) {
+    Story story{.server = 0,
+                .sites_seen = 1,
+                .first_site = 0,
+                .is_udp = true,
+                .resends_all = true,
+                .client_rtt = 20ms};
+    story.note_loss({kStart, kStart, kStart + 700ms});
+    story.note_loss({last_written, kStart + 700ms, kStart + 960ms});
+    return excuse_stall(story, {kStart, kStart + 1040ms, {}, is_to_server}, record_).has_value();
+  };
+  EXPECT_TRUE(is_excused_after(kStart - 10ms, /*is_to_server=*/false));
+  EXPECT_FALSE(is_excused_after(kStart - 10ms, /*is_to_server=*/true));
+  EXPECT_FALSE(is_excused_after(kStart + 700ms, /*is_to_server=*/false));  // It was no goodbye.
+}
+
 TEST_F(Excuses, AnUnheardServerDiedOnlyWithItsOwnSite) {
   record_.begin({.action = Action::kSiteDown, .site = 0}, kStart);
   EXPECT_EQ(broken_if_accepted_in(0), 0);
