@@ -23,7 +23,8 @@ Clients::Clients(const Plan& plan, int worker, const World& world, Outlet& outle
     : plan_(plan),
       world_(&world),
       worker_(worker),
-      dice_(hash_of(plan.scenario.seed, worker)),
+      seed_(hash_of(plan.scenario.seed, worker)),
+      dice_(seed_),
       judge_(plan.scenario, plan.keep_history),
       gateway_(plan, *this, outlet, dice_.bits(), now),
       floods_(plan, outlet, dice_.bits()),
@@ -133,7 +134,7 @@ void Clients::open(const Arrival& arrival, Time now) {
   client.talker = Talker(
       used.tuple,
       {conn, client.story.client_rtt, from_ms(traffic.retransmit_ms), traffic.loss_probe, traffic.marks},
-      traffic.packets_per_s, dice_);
+      traffic.packets_per_s, Dice(seed_, used.tuple.key(), now));
   ++progress_.connecting;
   if (arrival.kind == Arrival::Kind::kNew) ++judge_.figures()[Count::kArrivals];
   client.talker.with_end([&](auto& end) { end.connect(now, effects_); });
@@ -261,7 +262,8 @@ void Clients::ring(uint32_t slot, Time now) {
     }
   }
   if (client.story.ending != Ending::kVanished) {
-    client.talker.expire(now, plan_.groups[client.tuple.group].payload_bytes, dice_, effects_);
+    client.talker.expire(now, {plan_.groups[client.tuple.group].payload_bytes, seed_ + client.tuple.key()},
+                         effects_);
   }
   apply(slot, now);
 }
@@ -317,12 +319,12 @@ void Clients::establish(Client& client, Time now) {
   ++progress_.open;
   ++progress_.opened;
   if (client.is_standing) ++progress_.standing_open;
-  client.talker.start_writing(now, dice_);
+  client.talker.start_writing(now, Dice(seed_, client.tuple.key(), now));
   if (now >= world_->stop) start_final_exchange(client, now);
 }
 
 void Clients::end_life(Client& client, Time now) {
-  if (dice_.chance(plan_.scenario.traffic[client.tuple.group].vanish))
+  if (Dice(seed_, client.tuple.key(), now).chance(plan_.scenario.traffic[client.tuple.group].vanish))
     return end(client, Ending::kVanished, now);
   client.phase = Phase::kClosing;
   client.talker.stop_writing();

@@ -89,6 +89,7 @@ class Clients : private Gateway::Players {
   const Plan& plan_;
   const World* world_;
   uint32_t worker_;
+  uint64_t seed_;
   Dice dice_;
   Judge judge_;
   Breakdown breakdown_;

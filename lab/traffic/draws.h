@@ -29,6 +29,10 @@ class Dice {
  public:
   explicit Dice(uint64_t seed) : state_(scramble(seed)) {}
 
+  // For one connection at one moment, so that its draws do not depend on the order of a worker's work.
+  Dice(uint64_t seed, uint64_t tuple, Time now)
+      : state_(hash_of(seed + tuple, now.time_since_epoch().count())) {}
+
   uint64_t bits() { return scramble(state_ += kGoldenStep); }
   double share() { return share_of(bits()); }
   bool chance(double probability) { return probability > 0 && share() < probability; }

@@ -15,7 +15,7 @@ Servers::Servers(const Plan& plan, double share, const World& world, Outlet& out
     : plan_(plan),
       world_(&world),
       outlet_(outlet),
-      dice_(plan.scenario.seed),
+      seed_(scramble(~plan.scenario.seed)),
       timers_(now),
       buffer_(kMaxPacketBytes) {
   index_.reserve(static_cast<size_t>(share * static_cast<double>(plan.table_size())));
@@ -132,7 +132,7 @@ void Servers::accept(const Handed& handed, Time now) {
                           {.conn = conn,
                            .retransmit = conn == kNoConn ? 0s : from_ms(traffic.retransmit_ms),
                            .loss_probe = traffic.loss_probe},
-                          traffic.server_packets_per_s, dice_);
+                          traffic.server_packets_per_s, Dice(~seed_, message.tuple.key(), now));
   update_rtt(session);
   report_packet(Kind::kOpened, handed, now);
   if (conn != kNoConn && world_->is_timed(now)) count_accepted(session.server, now);
@@ -192,7 +192,8 @@ void Servers::ring(uint32_t slot, Time now) {
     session.talker.skip_writes_until(thaw);
     return timers_.set(slot, session.armed, thaw);
   }
-  session.talker.expire(now, plan_.groups[session.tuple.group].payload_bytes, dice_, effects_);
+  session.talker.expire(now, {plan_.groups[session.tuple.group].payload_bytes, seed_ + session.tuple.key()},
+                        effects_);
   apply(slot, now);
 }
 
@@ -201,7 +202,8 @@ void Servers::apply(uint32_t slot, Time now) {
   Session& session = sessions_[slot];
   Talker& talker = session.talker;
   if (effects_.stream_error && session.stream_errors < UINT16_MAX) ++session.stream_errors;
-  if (effects_.established && session.conn != kNoConn) talker.start_writing(now, dice_);
+  if (effects_.established && session.conn != kNoConn)
+    talker.start_writing(now, Dice(seed_, session.tuple.key(), now));
   if (const std::optional<Delivery>& delivery = effects_.delivery) {
     session.worst_delay = std::max(session.worst_delay, delivery->delay());
     plot(session, *delivery, now);

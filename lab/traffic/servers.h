@@ -81,7 +81,7 @@ class Servers {
   const Plan& plan_;
   const World* world_;
   Outlet& outlet_;
-  Dice dice_;
+  uint64_t seed_;
   Slots<Session> sessions_;
   SlotIndex<Key> index_;
   SlotTimers timers_;

@@ -1,10 +1,8 @@
 #include "lab/traffic/talker.h"
 
-#include <cmath>
-
 namespace ff::lab {
 
-Talker::Talker(Tuple tuple, EndOptions options, const Distribution& packets_per_s, Dice& dice)
+Talker::Talker(Tuple tuple, EndOptions options, const Distribution& packets_per_s, Dice dice)
     : interval_(write_interval(dice.draw(packets_per_s))) {
   constexpr uint16_t kLongerHeaderBytes = 20;
   if (tuple.is_v6) options.mss -= kLongerHeaderBytes;
@@ -15,7 +13,7 @@ Talker::Talker(Tuple tuple, EndOptions options, const Distribution& packets_per_
   }
 }
 
-void Talker::start_writing(Time now, Dice& dice) {
+void Talker::start_writing(Time now, Dice dice) {
   if (interval_ > 0s) write_at_ = now + from_ms(dice.share() * to_ms(interval_));
 }
 
@@ -23,12 +21,9 @@ void Talker::skip_writes_until(Time time) {
   if (write_at_ < time) write_at_ += (time - write_at_) / interval_ * interval_;
 }
 
-void Talker::expire(Time now, const Quantiles& payload_bytes, Dice& dice, Effects& effects) {
+void Talker::expire(Time now, const Payloads& payloads, Effects& effects) {
   with_end([&](auto& end) {
-    for (; write_at_ <= now; write_at_ += interval_) {
-      const double bytes = std::clamp<double>(payload_bytes.at(dice.bits()), 1, kMostPayloadBytes);
-      end.write(static_cast<size_t>(std::lrint(bytes)), now, effects);
-    }
+    for (; write_at_ <= now; write_at_ += interval_) end.write(payloads.at(write_at_), now, effects);
     end.expire(now, effects);
   });
 }

@@ -1,6 +1,7 @@
 // What a client and a game server have in common: a TCP or UDP end, and a steady beat of writes.
 #pragma once
 
+#include <cmath>
 #include <variant>
 
 #include "lab/scenario/scenario.h"
@@ -10,11 +11,22 @@
 
 namespace ff::lab {
 
+// The sizes of one end's writes.
+struct Payloads {
+  const Quantiles& bytes;
+  uint64_t salt = 0;
+
+  size_t at(Time write) const {
+    const double drawn = bytes.at(hash_of(salt, write.time_since_epoch().count()));
+    return static_cast<size_t>(std::lrint(std::clamp<double>(drawn, 1, kMostPayloadBytes)));
+  }
+};
+
 class Talker {
  public:
   Talker() = default;
   // `dice` decides its rate and its first sequence number.
-  Talker(Tuple tuple, EndOptions options, const Distribution& packets_per_s, Dice& dice);
+  Talker(Tuple tuple, EndOptions options, const Distribution& packets_per_s, Dice dice);
 
   // Calls `act` with the end, whichever kind it is.
   template <typename Act>
@@ -24,12 +36,12 @@ class Talker {
   }
 
   // The first write comes at a random point of the beat.
-  void start_writing(Time now, Dice& dice);
+  void start_writing(Time now, Dice dice);
   void stop_writing() { write_at_ = kNever; }
   // Leaves out the writes that were due before `time`.
   void skip_writes_until(Time time);
   // Makes the writes, resends and ACKs that are due.
-  void expire(Time now, const Quantiles& payload_bytes, Dice& dice, Effects& effects);
+  void expire(Time now, const Payloads& payloads, Effects& effects);
   void prefetch() const {
     if (const TcpEnd* tcp = std::get_if<TcpEnd>(&end_)) tcp->prefetch();
   }
