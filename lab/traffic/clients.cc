@@ -17,6 +17,8 @@ constexpr double kLeastSweepPerMs = 20;
 constexpr double kLongestSweepMs = 15000;
 constexpr size_t kBatch = 16;
 
+uint64_t hash_of_tuple(Tuple tuple) { return scramble(tuple.key()); }
+
 }  // namespace
 
 Clients::Clients(const Plan& plan, int worker, const World& world, Outlet& outlet, Time now)
@@ -29,9 +31,11 @@ Clients::Clients(const Plan& plan, int worker, const World& world, Outlet& outle
       gateway_(plan, *this, outlet, dice_.bits(), now),
       floods_(plan, outlet, dice_.bits()),
       arrivals_(plan, worker, now),
-      timers_(now) {
+      by_tuple_(plan.table_size() / plan.client_workers),
+      phase_timers_(now),
+      write_timers_(now),
+      ends_timers_(now) {
   for (size_t group = 0; group < plan.groups.size(); ++group) tuples_.emplace_back(plan, group, worker);
-  by_tuple_.reserve(plan.table_size() / plan.client_workers);
   clients_.reserve(plan.expected_connections() / plan.client_workers);
 }
 
@@ -46,7 +50,7 @@ void Clients::advance(Time now) {
     census.push_back(progress_.open);
   }
   gateway_.advance(*world_, now);
-  timers_.advance(now, clients_, [&](uint32_t slot) { ring(slot, now); });
+  run_timers(now);
   for (const Arrival& arrival : arrivals_.take(*world_, progress_.connecting, now)) open(arrival, now);
   judge_.figures()[Count::kFloodPackets] += floods_.advance(*world_, now);
   if (now >= world_->stop && swept_at_ == kNever) sweep(now);
@@ -77,9 +81,9 @@ uint32_t Clients::slot_of(ConnId conn) {
   return entry != nullptr && (*entry & kInSlot) != 0 ? *entry & ~kInSlot : kNoSlot;
 }
 
-uint32_t Clients::slot_of(Tuple tuple) const {
-  const auto found = by_tuple_.find(tuple.key());
-  return found == by_tuple_.end() ? kNoSlot : found->second;
+uint32_t Clients::slot_of(Tuple tuple) {
+  return by_tuple_.find(hash_of_tuple(tuple),
+                        [&](uint32_t slot) { return clients_[slot].tuple.key() == tuple.key(); });
 }
 
 Tuples::Used Clients::choose_tuple(const Arrival& arrival, Time now) {
@@ -91,6 +95,7 @@ Tuples::Used Clients::choose_tuple(const Arrival& arrival, Time now) {
       if (holder == kNoSlot) return *used;
       if (Client& old = clients_[holder]; old.phase == Phase::kEnded) {
         old.owns_tuple = false;
+        by_tuple_.erase(hash_of_tuple(old.tuple), holder);
         return *used;
       }
     }
@@ -98,7 +103,7 @@ Tuples::Used Clients::choose_tuple(const Arrival& arrival, Time now) {
   uint32_t address = arrival.address != 0 ? arrival.address : tuples.draw_address(dice_);
   for (int tries = 1;; ++tries) {
     const Tuple tuple = tuples.next_tuple(address);
-    if (!by_tuple_.contains(tuple.key())) return {tuple};
+    if (slot_of(tuple) == kNoSlot) return {tuple};
     // A NAT that has run out of ports takes another address.
     if (tries >= kMostTries) address = tuples.own_address();
   }
@@ -111,11 +116,11 @@ void Clients::open(const Arrival& arrival, Time now) {
   const uint32_t serial = ledger_.take();
   const ConnId conn = ((serial + 1) * plan_.client_workers) + worker_;
   ledger_[serial] = slot | kInSlot;
-  by_tuple_[used.tuple.key()] = slot;
 
   Client& client = clients_[slot];
   client.tuple = used.tuple;
   client.owns_tuple = true;
+  by_tuple_.add(slot, [&](uint32_t any) { return hash_of_tuple(clients_[any].tuple); });
   client.phase = Phase::kConnecting;
   client.is_standing = arrival.kind == Arrival::Kind::kStanding;
   client.life = client.is_standing ? plan_.groups[arrival.group].remaining_life.draw(dice_)
@@ -143,19 +148,32 @@ void Clients::open(const Arrival& arrival, Time now) {
 
 // In batches, so that the cache misses of several look-ups overlap.
 void Clients::deliver(std::span<const Message> messages, Time now) {
-  for (size_t first = 0; first < messages.size(); first += kBatch) {
-    const std::span<const Message> batch = messages.subspan(first, std::min(kBatch, messages.size() - first));
-    std::array<uint32_t, kBatch> slots{};
-    for (const Message& message : batch) by_tuple_.prefetch(message.tuple.key());
-    for (size_t i = 0; i < batch.size(); ++i) {
-      slots[i] = slot_of(batch[i].tuple);
-      if (slots[i] != kNoSlot) clients_.prefetch(slots[i]);
-    }
-    for (const uint32_t slot : std::span(slots).first(batch.size())) {
-      if (slot != kNoSlot) clients_[slot].talker.prefetch();
-    }
-    for (size_t i = 0; i < batch.size(); ++i) deliver(slots[i], batch[i], now);
+  constexpr size_t kAhead = 32;
+  guesses_.resize(messages.size());
+  for (size_t i = 0; i < messages.size() + kAhead; ++i) {
+    if (i < messages.size()) by_tuple_.prefetch(hash_of_tuple(messages[i].tuple));
+    if (i >= kAhead) guesses_[i - kAhead] = by_tuple_.guess(hash_of_tuple(messages[i - kAhead].tuple));
   }
+  clients_.visit_ahead(guesses_, [&](size_t i) {
+    if (!deliver_smoothly(guesses_[i], messages[i], now))
+      deliver(slot_of(messages[i].tuple), messages[i], now);
+  });
+}
+
+bool Clients::deliver_smoothly(uint32_t slot, const Message& message, Time now) {
+  Client& client = clients_[slot];
+  if (client.tuple.key() != message.tuple.key() || client.phase == Phase::kEnded ||
+      !client.talker.receive_smoothly(message, now))
+    return false;
+  if (message.length > 0) note_delivery(client.story, {message.tag.written, now});
+  ends_timers_.set(slot, client, client.talker.ends_deadline());
+  return true;
+}
+
+void Clients::note_delivery(Story& story, const Delivery& delivery) {
+  story.note_delivery(delivery);
+  judge_.figures().series.note_delay(delivery.delivered - world_->opening,
+                                     delivery.delay() - usual_delay(story, world_->record));
 }
 
 void Clients::deliver(uint32_t slot, const Message& message, Time now) {
@@ -246,7 +264,52 @@ void Clients::update_rtt(Client& client) {
   client.talker.with_end([&](auto& end) { end.set_rtt(rtt); });
 }
 
+Payloads Clients::payloads_of(const Client& client) const {
+  return {plan_.groups[client.tuple.group].payload_bytes, seed_ + client.tuple.key()};
+}
+
+// Each kind of timer has a wheel of its own, so that the processor can foresee what a slot needs. ring()
+// would serve for any of them.
+void Clients::run_timers(Time now) {
+  phase_timers_.advance(now, clients_, [&](uint32_t slot) { ring(slot, now); });
+  write_timers_.advance(now, clients_, [&](uint32_t slot) {
+    Client& client = clients_[slot];
+    if (!client.talker.write_smoothly(now, payloads_of(client), blank_message(client)))
+      return ring(slot, now);
+    write_timers_.set(slot, client, client.talker.write_at());
+    ends_timers_.set(slot, client, client.talker.ends_deadline());
+    keep_filled(now);
+  });
+  send_filled(now);
+  ends_timers_.advance(now, clients_, [&](uint32_t slot) {
+    Client& client = clients_[slot];
+    if (client.talker.ends_deadline() <= now) {
+      if (!client.owns_tuple || !client.talker.ack_smoothly(now, blank_message(client)))
+        return ring(slot, now);
+      keep_filled(now);
+    }
+    ends_timers_.set(slot, client, client.talker.ends_deadline());
+  });
+  send_filled(now);
+}
+
+Message& Clients::blank_message(const Client& client) {
+  Message& message = *std::construct_at(&filled_[filled_count_]);
+  message.tuple = client.tuple;
+  message.tag.site = client.story.last_site;
+  return message;
+}
+
+void Clients::keep_filled(Time now) {
+  if (++filled_count_ == filled_.size()) send_filled(now);
+}
+
+[[gnu::flatten]] void Clients::send_filled(Time now) {
+  for (const Message& message : std::span(filled_).first(std::exchange(filled_count_, 0))) send(message, now);
+}
+
 void Clients::ring(uint32_t slot, Time now) {
+  send_filled(now);
   Client& client = clients_[slot];
   if (client.phase == Phase::kWaiting && client.due <= now) {
     const bool has_started = world_->zero != kNever;
@@ -262,8 +325,7 @@ void Clients::ring(uint32_t slot, Time now) {
     }
   }
   if (client.story.ending != Ending::kVanished) {
-    client.talker.expire(now, {plan_.groups[client.tuple.group].payload_bytes, seed_ + client.tuple.key()},
-                         effects_);
+    client.talker.expire(now, payloads_of(client), effects_);
   }
   apply(slot, now);
 }
@@ -275,11 +337,7 @@ void Clients::apply(uint32_t slot, Time now) {
   if (effects_.stream_error) ++story.stream_errors;
   if (effects_.established) establish(client, now);
   if (client.phase != Phase::kEnded) {
-    if (effects_.delivery) {
-      story.note_delivery(*effects_.delivery);
-      judge_.figures().series.note_delay(now - world_->opening,
-                                         effects_.delivery->delay() - usual_delay(story, world_->record));
-    }
+    if (effects_.delivery) note_delivery(story, *effects_.delivery);
     if (effects_.reset) {
       end(client, client.phase == Phase::kConnecting ? Ending::kRefused : Ending::kReset, now);
     } else if (effects_.gave_up) {
@@ -299,10 +357,13 @@ void Clients::apply(uint32_t slot, Time now) {
   }
   effects_.clear();
   const bool talks = story.ending != Ending::kVanished && client.owns_tuple;
-  timers_.set(slot, client.armed, std::min(client.due, talks ? client.talker.deadline() : kNever));
+  phase_timers_.set(slot, client, client.due);
+  write_timers_.set(slot, client, client.talker.write_at());
+  ends_timers_.set(slot, client, talks ? client.talker.ends_deadline() : kNever);
+  if (plan_.takes_quick_paths) client.talker.review();
 }
 
-void Clients::send(Message& message, Time now) {
+void Clients::send(const Message& message, Time now) {
   ++progress_.packets_offered;
   if (world_->is_timed(now)) {
     ++judge_.figures()[Count::kPacketsOffered];
@@ -416,7 +477,7 @@ void Clients::release(uint32_t slot) {
   Client& client = clients_[slot];
   sentence(client.story);
   *ledger_entry(client.story.conn) = client.story.server;
-  if (client.owns_tuple) by_tuple_.erase(client.tuple.key());
+  if (client.owns_tuple) by_tuple_.erase(hash_of_tuple(client.tuple), slot);
   clients_.give_back(slot);
 }
 

@@ -7,7 +7,7 @@
 #include "lab/traffic/flood.h"
 #include "lab/traffic/gateway.h"
 #include "lab/traffic/progress.h"
-#include "lab/traffic/slots.h"
+#include "lab/traffic/slot_index.h"
 #include "lab/traffic/talker.h"
 #include "lab/traffic/tuples.h"
 
@@ -48,15 +48,17 @@ class Clients : private Gateway::Players {
   };
 
   struct alignas(64) Client {
-    Time armed = kNever;
-    Time due = kNever;  // The next look at its phase.
-    Tuple tuple;
-    Duration life{};
+    Alarm phase_alarm;
+    Alarm write_alarm;
+    Alarm ends_alarm;
     Phase phase = Phase::kFree;
     bool is_standing = false;
     bool owns_tuple = false;
     bool is_followed = false;  // It has been reset, and the record of where it would have gone is not done.
+    Tuple tuple;
     Talker talker;
+    Time due = kNever;  // The next look at its phase.
+    Duration life{};
     Story story;
   };
 
@@ -66,14 +68,21 @@ class Clients : private Gateway::Players {
 
   uint32_t* ledger_entry(ConnId conn);
   uint32_t slot_of(ConnId conn);
-  uint32_t slot_of(Tuple tuple) const;
+  uint32_t slot_of(Tuple tuple);
   Tuples::Used choose_tuple(const Arrival& arrival, Time now);
   void open(const Arrival& arrival, Time now);
   void deliver(uint32_t slot, const Message& message, Time now);
   void observe(const Observation& seen, Time now);
+  bool deliver_smoothly(uint32_t slot, const Message& message, Time now);
+  void note_delivery(Story& story, const Delivery& delivery);
+  Payloads payloads_of(const Client& client) const;
+  void run_timers(Time now);
+  Message& blank_message(const Client& client);
+  void keep_filled(Time now);
+  void send_filled(Time now);
   void ring(uint32_t slot, Time now);
   void apply(uint32_t slot, Time now);
-  void send(Message& message, Time now);
+  void send(const Message& message, Time now);
   void establish(Client& client, Time now);
   void end_life(Client& client, Time now);
   void follow(Client& client, Time now);
@@ -98,10 +107,15 @@ class Clients : private Gateway::Players {
   Arrivals arrivals_;
   std::vector<Tuples> tuples_;  // By group.
   Slots<Client> clients_;
-  SlotIndex<uint64_t> by_tuple_;
+  SlotIndex by_tuple_;
   // For each attempt ever made, its slot; after its sentence, only its first server.
   Slots<uint32_t> ledger_;
-  SlotTimers timers_;
+  SlotTimers<Client, &Client::phase_alarm> phase_timers_;
+  SlotTimers<Client, &Client::write_alarm> write_timers_;
+  SlotTimers<Client, &Client::ends_alarm> ends_timers_;
+  std::array<Message, 64> filled_;  // By smooth ends, and not yet sent.
+  size_t filled_count_ = 0;
+  std::vector<uint32_t> guesses_;
   Effects effects_;
   Progress progress_;
   uint32_t swept_ = 0;  // Slots whose final exchange has begun.

@@ -4,7 +4,6 @@
 #include <numeric>
 
 namespace ff::lab {
-namespace {
 
 std::vector<double> midpoints(const Distribution& law, size_t steps) {
   std::vector<double> values(steps);
@@ -12,13 +11,6 @@ std::vector<double> midpoints(const Distribution& law, size_t steps) {
     values[i] = law.quantile((static_cast<double>(i) + 0.5) / static_cast<double>(steps));
   }
   return values;
-}
-
-}  // namespace
-
-Quantiles::Quantiles(const Distribution& law) : mask_(law.law == Distribution::Law::kConstant ? 0 : 4095) {
-  const std::vector<double> values = midpoints(law, mask_ + 1);
-  values_.assign(values.begin(), values.end());
 }
 
 RemainingLife::RemainingLife(const Distribution& lifetime_ms)

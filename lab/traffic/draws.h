@@ -42,15 +42,24 @@ class Dice {
   uint64_t state_;
 };
 
+std::vector<double> midpoints(const Distribution& law, size_t steps);
+
 // A distribution as a table, for draws that are made for every packet.
+template <typename T>
 class Quantiles {
  public:
-  explicit Quantiles(const Distribution& law);
+  template <typename Convert>
+  Quantiles(const Distribution& law, Convert convert)
+      : mask_(law.law == Distribution::Law::kConstant ? 0 : 4095) {
+    for (const double value : midpoints(law, mask_ + 1))
+      values_.push_back(static_cast<T>(convert(static_cast<float>(value))));
+  }
 
-  double at(uint64_t hash) const { return values_[hash & mask_]; }
+  T at(uint64_t hash) const { return values_[hash & mask_]; }
+  T largest() const { return values_.back(); }
 
  private:
-  std::vector<float> values_;
+  std::vector<T> values_;
   uint64_t mask_;
 };
 

@@ -58,7 +58,7 @@ Message Floods::make(FloodKind kind, Tuple tuple) {
           .ack = is_syn ? 0 : static_cast<uint32_t>(bits >> 32)};
 }
 
-Bytes encode_for_forwarder(const Message& message, Dice& dice, MutableBytes out) {
+[[gnu::noinline]] Bytes encode_for_forwarder(const Message& message, Dice& dice, MutableBytes out) {
   const Bytes packet = encode(message, Direction::kToServer, out);
   if (!message.is_damaged) return packet;
 

@@ -2,6 +2,7 @@
 
 #include "lab/traffic/doubles.h"
 #include "lab/traffic/flood.h"
+#include "lab/traffic/plain_packets.h"
 #include "lab/traffic/tuples.h"
 
 namespace ff::lab {
@@ -31,19 +32,38 @@ void Gateway::from_player(const World& world, const Message& message, Time now) 
 }
 
 void Gateway::from_fabric(const World& world, int site, Bytes packet, Time now) {
-  std::optional<Message> message = decode(packet, Direction::kToClient, now);
-  if (!message || message->tuple.address - kFirstPlayer >= kPlayerAddresses) return;
+  Transit& transit = decoded_[decoded_count_];
+  const bool was_plain =
+      plan_.takes_quick_paths && decode_plain(packet, Direction::kToClient, now, transit.message);
+  if (!was_plain && !decode_unusual(packet, now, transit.message)) return;
+  transit.message.from_site = static_cast<uint8_t>(site);
+  transit.due = now;
+  if (++decoded_count_ == decoded_.size()) pass_on_decoded(world);
+}
+
+bool Gateway::decode_unusual(Bytes packet, Time now, Message& message) const {
+  const std::optional<Message> decoded = decode(packet, Direction::kToClient, now);
+  if (!decoded || decoded->tuple.address - kFirstPlayer >= kPlayerAddresses) return false;
+  message = *decoded;
   const std::string& goodbye = plan_.scenario.topology.udp_goodbye;
   // These clients go by the ICMP error that comes with it.
-  if (message->is_damaged && !goodbye.empty() &&
-      std::ranges::equal(parse_packet(packet, Direction::kToClient).payload, goodbye, {}, {},
-                         [](char c) { return static_cast<uint8_t>(c); }))
-    return;
-  message->from_site = static_cast<uint8_t>(site);
-  const int ingress = world.routes.site_for(message->tuple.address, now).value_or(site);
-  const Duration way = world.record.one_way(ingress, site) + plan_.client_rtt(message->tuple) / 2;
-  const Transit transit{*message, now + way};
-  if (!outlet_.carry(transit, now)) take(transit, now);
+  return !message.is_damaged || goodbye.empty() ||
+         !std::ranges::equal(parse_packet(packet, Direction::kToClient).payload, goodbye, {}, {},
+                             [](char c) { return static_cast<uint8_t>(c); });
+}
+
+[[gnu::flatten]] void Gateway::pass_on_decoded(const World& world) {
+  const std::span transits = std::span(decoded_).first(std::exchange(decoded_count_, 0));
+  std::array<Time, std::tuple_size_v<decltype(decoded_)>> came;
+  for (size_t i = 0; Transit & transit : transits) {
+    const Message& message = transit.message;
+    came[i++] = transit.due;
+    const int ingress = world.routes.site_for(message.tuple.address, transit.due).value_or(message.from_site);
+    transit.due += world.record.one_way(ingress, message.from_site) + plan_.client_rtt(message.tuple) / 2;
+  }
+  for (size_t i = 0; i < transits.size(); ++i) {
+    if (!plan_.is_spread || !outlet_.carry(transits[i], came[i])) take(transits[i], came[i]);
+  }
 }
 
 void Gateway::take(const Transit& transit, Time now) {
@@ -66,12 +86,15 @@ void Gateway::cross(const Message& message, Time arrival, Time now, Arrive&& arr
   }
 }
 
-void Gateway::advance(const World& world, Time now) {
+[[gnu::flatten]] void Gateway::advance(const World& world, Time now) {
+  pass_on_decoded(world);
   inbound_.advance(now, [&](Time, const std::vector<Message>& messages) { players_.deliver(messages, now); });
   outbound_.advance(now, [&](Time, std::vector<Message>& messages) {
     for (Message& message : messages) {
       const std::optional<uint32_t> forwarder = route(world, message, now);
-      if (forwarder && !outlet_.carry({message, now, *forwarder}, now)) hand_over(world, message, *forwarder);
+      if (!forwarder) continue;
+      if (!plan_.is_spread || !outlet_.carry({message, now, *forwarder}, now))
+        hand_over(world, message, *forwarder);
     }
   });
   routed_.advance(now, [&](Time, const std::vector<Transit>& transits) {
@@ -87,7 +110,10 @@ void Gateway::route_ahead(const World& world, Transit transit, Time now) {
 }
 
 void Gateway::hand_over(const World& world, const Message& message, uint32_t forwarder) {
-  outlet_.send(world.routes.forwarder(forwarder).players, 0, encode_for_forwarder(message, dice_, buffer_));
+  const Endpoint& to = world.routes.forwarder(forwarder).players;
+  if (plan_.takes_quick_paths && is_plain(message))
+    return outlet_.send_plain({forwarder, 0, &to}, message, Direction::kToServer);
+  outlet_.send(to, 0, encode_for_forwarder(message, dice_, buffer_));
 }
 
 std::optional<uint32_t> Gateway::route(const World& world, Message& message, Time arrival) {

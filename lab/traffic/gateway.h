@@ -20,6 +20,7 @@ class Gateway {
   Gateway(const Plan& plan, Players& players, Outlet& outlet, uint64_t seed, Time now);
 
   void from_player(const World& world, const Message& message, Time now);
+  // The packet may wait until the next advance(), which does not make it later.
   void from_fabric(const World& world, int site, Bytes packet, Time now);
   // A packet that another gateway has carried here.
   void take(const Transit& transit, Time now);
@@ -29,6 +30,8 @@ class Gateway {
  private:
   template <typename Arrive>
   void cross(const Message& message, Time arrival, Time now, Arrive&& arrive);
+  bool decode_unusual(Bytes packet, Time now, Message& message) const;
+  void pass_on_decoded(const World& world);
   std::optional<uint32_t> route(const World& world, Message& message, Time arrival);
   void route_ahead(const World& world, Transit transit, Time now);
   void hand_over(const World& world, const Message& message, uint32_t forwarder);
@@ -40,6 +43,10 @@ class Gateway {
   Wheel<Message> outbound_;
   Wheel<Transit> routed_;
   Wheel<Message> inbound_;
+  // `due` is at first the time of arrival. Each step is quicker over many packets than in turn with the
+  // others.
+  std::array<Transit, 64> decoded_;
+  size_t decoded_count_ = 0;
   std::vector<uint8_t> buffer_;
 };
 

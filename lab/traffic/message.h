@@ -21,6 +21,12 @@ struct Tuple {
   uint16_t is_udp : 1 = 0;
   uint16_t is_v6 : 1 = 0;
 
+  // Made as one word, since reading a key from its fields' fresh stores would stall the processor.
+  static Tuple of(uint32_t address, uint16_t port, uint16_t group, bool is_udp, bool is_v6) {
+    static_assert(std::endian::native == std::endian::little);
+    return std::bit_cast<Tuple>(address | uint64_t{port} << 32 | uint64_t{group} << 48 |
+                                uint64_t{is_udp} << 62 | uint64_t{is_v6} << 63);
+  }
   uint64_t key() const { return std::bit_cast<uint64_t>(*this); }
   Flow flow() const;
 };
@@ -29,11 +35,11 @@ struct Tuple {
 // payload; packets that the fabric makes have none.
 struct Tag {
   ConnId conn = kNoConn;
-  uint8_t site = kNoSite;  // Where the router sent it.
-  bool is_last = false;    // Its sender's last write: the final exchange, or a UDP flow's goodbye.
-  bool is_resend = false;
-  bool acks_original = false;   // It acknowledges no resend. Linux learns this from echoed timestamps.
-  bool turns_down_syn = false;  // The 5-tuple's last connection answers a new client's SYN.
+  uint8_t site = kNoSite;           // Where the router sent it.
+  bool is_last : 1 = false;         // Its sender's last write: the final exchange, or a UDP flow's goodbye.
+  bool turns_down_syn : 1 = false;  // The 5-tuple's last connection answers a new client's SYN.
+  bool acks_original : 1 = false;   // It acknowledges no resend. Linux learns this from echoed timestamps.
+  bool is_resend : 1 = false;
   Time written;
   Time sent;
   Time retry;  // When it would be made up for, if it were lost.
@@ -48,12 +54,12 @@ struct Message {
 
   Tuple tuple;
   Kind kind = Kind::kData;
-  uint8_t flags = 0;        // TCP's. In UDP, SYN marks a greeting.
-  bool is_damaged = false;  // A checksum or a byte of the payload was wrong.
-  bool has_sack = false;
-  bool shuts_window = false;    // Only the fabric does.
-  bool has_marks = false;       // Of a client's packet: Linux's IPv4 id, or UDP's IPv6 flow label.
-  uint8_t from_site = kNoSite;  // Of a packet to a player: where it left the fabric. It is not sent.
+  uint8_t flags = 0;            // TCP's. In UDP, SYN marks a greeting.
+  bool is_damaged : 1 = false;  // A checksum or a byte of the payload was wrong.
+  bool has_sack : 1 = false;
+  bool shuts_window : 1 = false;  // Only the fabric does.
+  bool has_marks : 1 = false;     // Of a client's packet: Linux's IPv4 id, or UDP's IPv6 flow label.
+  uint8_t from_site = kNoSite;    // Of a packet to a player: where it left the fabric. It is not sent.
   uint16_t length = 0;
   uint16_t mss = 0;
   uint16_t count = 0;  // How many packets its sender has sent. Only a player's is sent, as the IPv4 id.

@@ -32,9 +32,12 @@ std::vector<uint32_t> resilient_buckets(const std::vector<uint32_t>& members) {
 
 Routes::Routes(const Topology& topology, uint64_t seed, Bands bands)
     : topology_(std::make_shared<Topology>(topology)),
-      convergence_ms_(std::make_shared<Quantiles>(topology.convergence_ms)),
+      convergence_(std::make_shared<Quantiles<Duration>>(topology.convergence_ms, from_ms)),
+      shares_before_(topology.site_share.size()),
       seed_(scramble(seed)),
-      bands_(bands) {}
+      bands_(bands) {
+  std::exclusive_scan(topology.site_share.begin(), topology.site_share.end(), shares_before_.begin(), 0.0);
+}
 
 void Routes::add_forwarder(int site, int number, const Endpoint& players) {
   forwarders_.push_back({.site = site, .number = number, .players = players});
@@ -135,13 +138,15 @@ void Routes::publish(Time now) {
     if (table.sites[site]->best == best) table.usable |= 1U << site;
   }
   tables_.push_back(std::make_shared<Table>(std::move(table)));
+  converged_at_ = now + convergence_->largest();
 }
 
 Duration Routes::convergence(uint32_t address) const {
-  return from_ms(convergence_ms_->at(hash_of(~seed_, address >> kPrefixShift)));
+  return convergence_->at(hash_of(~seed_, address >> kPrefixShift));
 }
 
 const Routes::Table* Routes::table_for(uint32_t address, Time now) const {
+  if (now >= converged_at_) return tables_.back().get();
   if (tables_.empty()) return nullptr;
   auto table = tables_.rbegin();
   if (tables_.size() > 1) {
@@ -159,14 +164,13 @@ bool Routes::sees_all_stopped(uint32_t address, Time now) const {
 // Among all players, from 0 to 1. The sites' shares lie side by side on this line.
 double Routes::place_of(uint32_t address) const {
   const double drawn = share_of(hash_of(seed_, address >> kPrefixShift));
-  return bands_.layout == MachineLayout::kColumns ? drawn : (address % bands_.count + drawn) / bands_.count;
+  if (bands_.count == 1 || bands_.layout == MachineLayout::kColumns) return drawn;
+  return (address % bands_.count + drawn) / bands_.count;
 }
 
 // Among the site's own players, from 0 to 1. A displaced player has none.
 std::optional<double> Routes::place_within(int site, uint32_t address, uint64_t flow_hash) const {
-  const std::vector<double>& shares = topology_->site_share;
-  const double within =
-      (place_of(address) - std::reduce(shares.begin(), shares.begin() + site)) / shares[site];
+  const double within = (place_of(address) - shares_before_[site]) / topology_->site_share[site];
   const bool is_at_home = within >= 0 && within < 1;
   if (!is_at_home) return std::nullopt;
   if (bands_.layout == MachineLayout::kSites) return within;
@@ -188,12 +192,9 @@ uint32_t Routes::pick(const SiteRoutes& routes, int site, uint32_t address, uint
   return stays ? beside : hashed;
 }
 
-int Routes::site_by_share(double left) const {
-  int site = 0;
-  for (int i = 0; i + 1 < topology_->sites; ++i) {
-    left -= topology_->site_share[i];
-    site += left >= 0 ? 1 : 0;
-  }
+int Routes::site_by_share(double place) const {
+  int site = -1;
+  for (const double before : shares_before_) site += place >= before ? 1 : 0;
   return site;
 }
 
@@ -222,7 +223,7 @@ uint8_t Routes::site_among(uint16_t usable, uint32_t address) const {
   return static_cast<uint8_t>(site);
 }
 
-std::optional<uint8_t> Routes::site_for(uint32_t address, Time now) const {
+[[gnu::flatten]] std::optional<uint8_t> Routes::site_for(uint32_t address, Time now) const {
   const Table* table = table_for(address, now);
   if (table == nullptr || table->usable == 0) return std::nullopt;
   return site_among(table->usable, address);

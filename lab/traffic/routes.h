@@ -90,12 +90,14 @@ class Routes {
   double place_of(uint32_t address) const;
   std::optional<double> place_within(int site, uint32_t address, uint64_t flow_hash) const;
   uint32_t pick(const SiteRoutes& routes, int site, uint32_t address, uint64_t flow_hash) const;
-  int site_by_share(double left) const;
+  int site_by_share(double place) const;
   int displace(int home, uint64_t prefix_hash, uint16_t usable) const;
   uint8_t site_among(uint16_t usable, uint32_t address) const;
 
   std::shared_ptr<const Topology> topology_;
-  std::shared_ptr<const Quantiles> convergence_ms_;
+  std::shared_ptr<const Quantiles<Duration>> convergence_;
+  std::vector<double> shares_before_;  // For each site, the sum of the shares of those before it.
+  Time converged_at_ = kNever;         // From then on every prefix sees the last table.
   uint64_t seed_;
   Bands bands_;
   std::vector<Forwarder> forwarders_;

@@ -1,13 +1,16 @@
 #include "lab/traffic/servers.h"
 
+#include "lab/traffic/plain_packets.h"
+
 namespace ff::lab {
 namespace {
 
 using Kind = Observation::Kind;
 
-constexpr size_t kServersBatch = 16;
 constexpr size_t kMostStrangers = 1 << 16;  // Past this a SYN is answered and forgotten, as with SYN cookies.
 constexpr Duration kThawPoll = 2ms;
+
+uint64_t hash_of_session(Tuple tuple, ServerId server) { return hash_of(tuple.key(), server); }
 
 }  // namespace
 
@@ -16,14 +19,11 @@ Servers::Servers(const Plan& plan, double share, const World& world, Outlet& out
       world_(&world),
       outlet_(outlet),
       seed_(scramble(~plan.scenario.seed)),
-      timers_(now),
+      index_(static_cast<size_t>(share * static_cast<double>(plan.table_size()))),
+      write_timers_(now),
+      ends_timers_(now),
       buffer_(kMaxPacketBytes) {
-  index_.reserve(static_cast<size_t>(share * static_cast<double>(plan.table_size())));
   sessions_.reserve(static_cast<size_t>(share * static_cast<double>(plan.expected_connections())));
-}
-
-Servers::Key Servers::key_of(Tuple tuple, ServerId server) {
-  return {static_cast<uint32_t>(tuple.key()), static_cast<uint32_t>(tuple.key() >> 32), server};
 }
 
 void Servers::receive(int host, uint16_t channel, Bytes packet, Time now) {
@@ -31,15 +31,47 @@ void Servers::receive(int host, uint16_t channel, Bytes packet, Time now) {
   if (channel >= servers.size()) return;
   const Server& server = world_->record.server(servers[channel]);
   if (now < server.takes_packets_from || server.died <= now) return;
-  const std::optional<Message> message = decode(packet, Direction::kToServer, now);
-  if (!message || message->tuple.group >= plan_.groups.size()) return;
-  index_.prefetch(waiting_.emplace_back(Handed{key_of(message->tuple, servers[channel]), *message}).key);
-  if (waiting_.size() == kServersBatch) handle_waiting(now);
+  Handed& handed = waiting_[waiting_count_];
+  if (!plan_.takes_quick_paths || !decode_plain(packet, Direction::kToServer, now, handed.message)) {
+    const std::optional<Message> message = decode(packet, Direction::kToServer, now);
+    if (!message) return;
+    handed.message = *message;
+  }
+  if (handed.message.tuple.group >= plan_.groups.size()) return;
+  handed.server = servers[channel];
+  index_.prefetch(hash_of_session(handed.message.tuple, handed.server));
+  if (++waiting_count_ == kBatch) handle_waiting(now);
 }
 
+// As in Clients, ring() would serve for either kind of timer.
 void Servers::advance(Time now) {
   handle_waiting(now);
-  timers_.advance(now, sessions_, [&](uint32_t slot) { ring(slot, now); });
+  write_timers_.advance(now, sessions_, [&](uint32_t slot) {
+    Session& session = sessions_[slot];
+    Message message{.tuple = session.tuple};
+    if (!is_undisturbed(session, now) || !session.talker.write_smoothly(now, payloads_of(session), message))
+      return ring(slot, now);
+    write_timers_.set(slot, session, session.talker.write_at());
+    ends_timers_.set(slot, session, session.talker.ends_deadline());
+    send(session.server, message, now);
+  });
+  ends_timers_.advance(now, sessions_, [&](uint32_t slot) {
+    Session& session = sessions_[slot];
+    if (session.talker.ends_deadline() <= now) {
+      Message message{.tuple = session.tuple};
+      if (!is_undisturbed(session, now) || !session.talker.ack_smoothly(now, message)) return ring(slot, now);
+      send(session.server, message, now);
+    }
+    ends_timers_.set(slot, session, session.talker.ends_deadline());
+  });
+}
+
+Payloads Servers::payloads_of(const Session& session) const {
+  return {plan_.groups[session.tuple.group].payload_bytes, seed_ + session.tuple.key()};
+}
+
+bool Servers::is_undisturbed(const Session& session, Time now) const {
+  return now < world_->record.server(session.server).died && !world_->record.has_obstacles(now);
 }
 
 bool Servers::finish(uint32_t most) {
@@ -49,32 +81,44 @@ bool Servers::finish(uint32_t most) {
 
 // In batches, so that the cache misses of several look-ups overlap.
 void Servers::handle_waiting(Time now) {
-  std::array<uint32_t, kServersBatch> slots{};
-  size_t known = 0;
-  for (const Handed& handed : waiting_) {
-    if (const auto found = index_.find(handed.key); found != index_.end()) {
-      sessions_.prefetch(slots[known++] = found->second);
-    }
+  const std::span<const Handed> batch = std::span(waiting_).first(std::exchange(waiting_count_, 0));
+  if (batch.empty()) return;
+  std::array<uint32_t, kBatch> guesses{};
+  for (size_t i = 0; const auto& [message, server] : batch) {
+    guesses[i++] = index_.guess(hash_of_session(message.tuple, server));
+    brought_[message.tag.site].packets += message.tag.conn != kNoConn ? 1 : 0;
   }
-  for (const uint32_t slot : std::span(slots).first(known)) sessions_[slot].talker.prefetch();
-  for (const Handed& handed : waiting_) handle(handed, now);
-  waiting_.clear();
+  sessions_.visit_ahead(std::span(guesses).first(batch.size()), [&](size_t i) {
+    if (!handle_smoothly(guesses[i], batch[i], now)) handle(batch[i], now);
+  });
+  plot_batch(now);
+}
+
+bool Servers::handle_smoothly(uint32_t slot, const Handed& handed, Time now) {
+  const Message& message = handed.message;
+  Session& session = sessions_[slot];
+  if (session.tuple.key() != message.tuple.key() || session.server != handed.server ||
+      session.site != message.tag.site || !session.talker.receive_smoothly(message, now))
+    return false;
+  ++session.later_packets;
+  session.last_packet = now;
+  if (message.length > 0) note_delay(session, now - message.tag.written);
+  ends_timers_.set(slot, session, session.talker.ends_deadline());
+  return true;
+}
+
+uint32_t Servers::slot_of(const Handed& handed) {
+  const Tuple tuple = handed.message.tuple;
+  return index_.find(hash_of_session(tuple, handed.server), [&](uint32_t slot) {
+    return sessions_[slot].tuple.key() == tuple.key() && sessions_[slot].server == handed.server;
+  });
 }
 
 void Servers::handle(const Handed& handed, Time now) {
   const Message& message = handed.message;
-  if (message.tag.conn != kNoConn) {
-    ++progress_.packets_delivered;
-    if (world_->is_timed(now)) {
-      ++figures_[Count::kPacketsDelivered];
-      ++figures_.series.at(message.tag.site, now - world_->zero).packets;
-    }
-  }
-  const auto found = index_.find(handed.key);
-  if (message.tuple.is_udp)
-    check_once(handed, found == index_.end() ? nullptr : &sessions_[found->second], now);
-  if (found == index_.end()) return handle_unknown(handed, now);
-  const uint32_t slot = found->second;
+  const uint32_t slot = slot_of(handed);
+  if (message.tuple.is_udp) check_once(handed, slot == kNoSlot ? nullptr : &sessions_[slot], now);
+  if (slot == kNoSlot) return handle_unknown(handed, now);
   Session& session = sessions_[slot];
   // A client that is connecting again answers the old session's segments just as one with no socket does.
   if (message.tag.conn == kNoConn || message.tag.conn == session.conn ||
@@ -112,8 +156,7 @@ void Servers::handle_unknown(const Handed& handed, Time now) {
   report_packet(Kind::kPassing, handed, now);
   // A UDP server's port is open, so its kernel has nothing to say.
   if (message.tuple.is_udp) return;
-  if (const std::optional<Message> answer = answer_unknown(message, now))
-    send(handed.key.server, *answer, now);
+  if (const std::optional<Message> answer = answer_unknown(message, now)) send(handed.server, *answer, now);
 }
 
 void Servers::accept(const Handed& handed, Time now) {
@@ -121,11 +164,12 @@ void Servers::accept(const Handed& handed, Time now) {
   const ConnId conn = message.tag.conn;
   const TrafficGroup& traffic = plan_.scenario.traffic[message.tuple.group];
   const uint32_t slot = sessions_.take();
-  index_[handed.key] = slot;
   Session& session = sessions_[slot];
   session.tuple = message.tuple;
   session.conn = conn;
-  session.server = handed.key.server;
+  session.server = handed.server;
+  index_.add(slot,
+             [&](uint32_t any) { return hash_of_session(sessions_[any].tuple, sessions_[any].server); });
   session.site = message.tag.site;
   session.last_packet = now;
   session.talker = Talker(message.tuple,
@@ -168,7 +212,7 @@ void Servers::report_packet(Kind kind, const Handed& handed, Time now) {
   outlet_.report({.kind = kind,
                   .site = tag.site,
                   .conn = tag.conn,
-                  .server = handed.key.server,
+                  .server = handed.server,
                   .packets = 1,
                   .stream_errors = handed.message.is_damaged ? 1U : 0U,
                   .at = now});
@@ -177,8 +221,10 @@ void Servers::report_packet(Kind kind, const Handed& handed, Time now) {
 void Servers::update_rtt(Session& session) {
   const Record& record = world_->record;
   if (session.site >= record.sites()) return;
-  const Duration rtt =
-      plan_.client_rtt(session.tuple) + 2 * record.one_way(session.site, record.server(session.server).site);
+  const Duration client_rtt = plan_.client_rtt(session.tuple);
+  const Duration between_sites = record.one_way(session.site, record.server(session.server).site);
+  const Duration rtt = client_rtt + 2 * between_sites;
+  session.path_us = static_cast<uint32_t>((client_rtt / 2 + between_sites).count());
   session.talker.with_end([&](auto& end) { end.set_rtt(rtt); });
 }
 
@@ -190,10 +236,10 @@ void Servers::ring(uint32_t slot, Time now) {
   if (outage != nullptr && outage->event.action == Action::kSitePause) {
     const Time thaw = std::max(outage->at + from_ms(outage->event.for_ms.value_or(0)), now + kThawPoll);
     session.talker.skip_writes_until(thaw);
-    return timers_.set(slot, session.armed, thaw);
+    write_timers_.set(slot, session, thaw);
+    return ends_timers_.set(slot, session, thaw);
   }
-  session.talker.expire(now, {plan_.groups[session.tuple.group].payload_bytes, seed_ + session.tuple.key()},
-                        effects_);
+  session.talker.expire(now, payloads_of(session), effects_);
   apply(slot, now);
 }
 
@@ -205,8 +251,7 @@ void Servers::apply(uint32_t slot, Time now) {
   if (effects_.established && session.conn != kNoConn)
     talker.start_writing(now, Dice(seed_, session.tuple.key(), now));
   if (const std::optional<Delivery>& delivery = effects_.delivery) {
-    session.worst_delay = std::max(session.worst_delay, delivery->delay());
-    plot(session, *delivery, now);
+    note_delay(session, delivery->delay());
     if (delivery->delay() > kMostAddedDelay) {
       outlet_.report({.kind = Kind::kStall,
                       .conn = session.conn,
@@ -226,18 +271,30 @@ void Servers::apply(uint32_t slot, Time now) {
   }
   effects_.clear();
   if (talker.with_end([](auto& end) { return end.is_finished(); })) return close(slot);
-  timers_.set(slot, session.armed, talker.deadline());
+  write_timers_.set(slot, session, talker.write_at());
+  ends_timers_.set(slot, session, talker.ends_deadline());
+  if (plan_.takes_quick_paths) talker.review();
 }
 
-void Servers::plot(const Session& session, const Delivery& delivery, Time now) {
-  const Record& record = world_->record;
-  if (session.site >= record.sites()) return;
-  const Duration path = (plan_.client_rtt(session.tuple) / 2) +
-                        record.one_way(session.site, record.server(session.server).site);
-  figures_.series.note_delay(now - world_->opening, delivery.delay() - path);
-  if (!world_->is_timed(now)) return;
-  Duration& worst = figures_.series.at(session.site, now - world_->zero).worst_added_delay;
-  worst = std::max(worst, delivery.delay() - path);
+void Servers::note_delay(Session& session, Duration delay) {
+  session.worst_delay = std::max(session.worst_delay, delay);
+  Duration& worst = brought_[session.site].worst_added_delay;
+  worst = std::max(worst, delay - Duration{session.path_us});
+}
+
+void Servers::plot_batch(Time now) {
+  for (int site = 0; site < std::ssize(brought_); ++site) {
+    const auto [packets, worst] = std::exchange(brought_[site], {});
+    if (packets == 0) continue;
+    const Duration added = site < world_->record.sites() ? worst : Duration{};
+    progress_.packets_delivered += packets;
+    figures_.series.note_delay(now - world_->opening, added);
+    if (!world_->is_timed(now)) continue;
+    figures_[Count::kPacketsDelivered] += packets;
+    Slice& slice = figures_.series.at(site, now - world_->zero);
+    slice.packets += packets;
+    slice.worst_added_delay = std::max(slice.worst_added_delay, added);
+  }
 }
 
 void Servers::send(ServerId server, const Message& message, Time now) {
@@ -247,7 +304,11 @@ void Servers::send(ServerId server, const Message& message, Time now) {
   }
   const Server& sender = record.server(server);
   const auto channel = static_cast<uint16_t>(sender.backend - record.host(sender.host).first_backend);
-  outlet_.send(world_->agents[sender.host], channel, encode(message, Direction::kToClient, buffer_));
+  const Endpoint& agent = world_->agents[sender.host];
+  if (plan_.takes_quick_paths && is_plain(message))
+    return outlet_.send_plain({static_cast<uint32_t>(sender.host), channel, &agent}, message,
+                              Direction::kToClient);
+  outlet_.send(agent, channel, encode(message, Direction::kToClient, buffer_));
 }
 
 void Servers::report_closed(const Session& session) {
@@ -266,7 +327,7 @@ void Servers::close(uint32_t slot) {
   report_closed(session);
   if (session.conn == kNoConn) --strangers_;
   if (session.tuple.is_udp) doubles_.on_session_end(session.conn, session.next_datagram);
-  index_.erase(key_of(session.tuple, session.server));
+  index_.erase(hash_of_session(session.tuple, session.server), slot);
   sessions_.give_back(slot);
 }
 

@@ -4,7 +4,7 @@
 #include "lab/check/figures.h"
 #include "lab/traffic/doubles.h"
 #include "lab/traffic/progress.h"
-#include "lab/traffic/slots.h"
+#include "lab/traffic/slot_index.h"
 #include "lab/traffic/talker.h"
 #include "lab/traffic/wheel.h"
 #include "lab/traffic/world.h"
@@ -30,20 +30,9 @@ class Servers {
   const std::vector<std::vector<uint64_t>>& accepted() const { return accepted_; }
 
  private:
-  struct Key {
-    uint32_t address = 0;
-    uint32_t rest_of_tuple = 0;
-    ServerId server = kNoServer;
-
-    bool operator==(const Key&) const = default;
-    template <typename H>
-    friend H AbslHashValue(H state, const Key& key) {
-      return H::combine(std::move(state), (uint64_t{key.address} << 32 | key.rest_of_tuple) + key.server);
-    }
-  };
-
   struct alignas(64) Session {
-    Time armed = kNever;
+    Alarm write_alarm;
+    Alarm ends_alarm;
     Tuple tuple;
     ConnId conn = kNoConn;
     ServerId server = kNoServer;
@@ -51,17 +40,27 @@ class Servers {
     uint16_t stream_errors = 0;
     uint8_t site = kNoSite;      // Where its last packet came in.
     uint32_t next_datagram = 0;  // See Doubles.
+    uint32_t path_us = 0;        // From its client, through `site`.
     Time last_packet;
     Duration worst_delay{};
     Talker talker;
   };
 
   struct Handed {
-    Key key;
     Message message;
+    ServerId server = kNoServer;
   };
 
-  static Key key_of(Tuple tuple, ServerId server);
+  // What a batch has brought through one site.
+  struct Brought {
+    uint64_t packets = 0;
+    Duration worst_added_delay{};
+  };
+
+  static constexpr size_t kBatch = 256;
+
+  uint32_t slot_of(const Handed& handed);
+  bool handle_smoothly(uint32_t slot, const Handed& handed, Time now);
   void handle_waiting(Time now);
   void handle(const Handed& handed, Time now);
   void check_once(const Handed& handed, Session* session, Time now);
@@ -71,9 +70,12 @@ class Servers {
   void count(Session& session, const Message& message, Time now);
   void report_packet(Observation::Kind kind, const Handed& handed, Time now);
   void update_rtt(Session& session);
+  Payloads payloads_of(const Session& session) const;
+  bool is_undisturbed(const Session& session, Time now) const;
   void ring(uint32_t slot, Time now);
   void apply(uint32_t slot, Time now);
-  void plot(const Session& session, const Delivery& delivery, Time now);
+  void note_delay(Session& session, Duration delay);
+  void plot_batch(Time now);
   void send(ServerId server, const Message& message, Time now);
   void report_closed(const Session& session);
   void close(uint32_t slot);
@@ -83,9 +85,12 @@ class Servers {
   Outlet& outlet_;
   uint64_t seed_;
   Slots<Session> sessions_;
-  SlotIndex<Key> index_;
-  SlotTimers timers_;
-  std::vector<Handed> waiting_;
+  SlotIndex index_;
+  SlotTimers<Session, &Session::write_alarm> write_timers_;
+  SlotTimers<Session, &Session::ends_alarm> ends_timers_;
+  std::array<Handed, kBatch> waiting_;
+  size_t waiting_count_ = 0;
+  std::array<Brought, kNoSite + 1> brought_;
   size_t strangers_ = 0;  // Half-open sessions of floods.
   uint32_t finished_ = 0;
   Doubles doubles_;

@@ -1,25 +1,23 @@
 // Tables for tens of millions of connections: on huge pages, and never moved once they are in use.
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
 #include <sys/mman.h>
 
-#include <cstring>
+#include <algorithm>
 #include <memory>
+#include <span>
 #include <vector>
 
 namespace ff::lab {
 
-// A hash table touches all its pages within its first few entries, which would stall a running worker, so it
-// takes them at once.
-template <typename T, typename TouchesAtOnce = std::false_type>
+template <typename T>
 struct HugePageAllocator {
   using value_type = T;  // NOLINT(readability-identifier-naming): the standard's name.
   static constexpr size_t kPageBytes = size_t{2} << 20;
 
   HugePageAllocator() = default;
   template <typename Other>
-  explicit HugePageAllocator(const HugePageAllocator<Other, TouchesAtOnce>& /*other*/) {}
+  explicit HugePageAllocator(const HugePageAllocator<Other>& /*other*/) {}
 
   static std::align_val_t alignment(size_t count) {
     return std::align_val_t{count * sizeof(T) >= kPageBytes ? kPageBytes : 64};
@@ -27,16 +25,11 @@ struct HugePageAllocator {
   T* allocate(size_t count) {
     void* start = operator new(count * sizeof(T), alignment(count));
     if (count * sizeof(T) >= kPageBytes) madvise(start, count * sizeof(T), MADV_HUGEPAGE);
-    if (TouchesAtOnce::value) std::memset(start, 0, count * sizeof(T));
     return static_cast<T*>(start);
   }
   void deallocate(T* start, size_t count) { operator delete(start, alignment(count)); }
   bool operator==(const HugePageAllocator&) const = default;
 };
-
-template <typename Key>
-using SlotIndex = absl::flat_hash_map<Key, uint32_t, absl::Hash<Key>, std::equal_to<>,
-                                      HugePageAllocator<std::pair<const Key, uint32_t>, std::true_type>>;
 
 inline constexpr uint32_t kNoSlot = UINT32_MAX;
 
@@ -50,6 +43,7 @@ class Slots {
       Chunk& chunk = add_chunk();
       madvise(chunk.data(), std::min<size_t>(count - first, kChunk) * sizeof(T), MADV_POPULATE_WRITE);
     }
+    give_back(take());  // An index may guess slot 0 before any is in use.
   }
 
   // A slot that holds a fresh T.
@@ -75,9 +69,23 @@ class Slots {
   // One more than the highest slot ever taken.
   uint32_t size() const { return size_; }
 
-  void prefetch(uint32_t slot) {
+  [[gnu::always_inline]] void prefetch(uint32_t slot) {
     const auto* bytes = reinterpret_cast<const char*>(&(*this)[slot]);
     for (size_t at = 0; at < std::min(sizeof(T), kHotBytes); at += 64) __builtin_prefetch(bytes + at);
+  }
+
+  // Calls `visit(i)` for each of `slots`, whose items have a `talker`. The cache misses of the next ones
+  // overlap with that work.
+  template <typename Visit>
+  void visit_ahead(std::span<const uint32_t> slots, Visit&& visit) {
+    constexpr size_t kAhead = 20;
+    constexpr size_t kTalkersAhead = 8;
+    for (size_t i = 0; i < std::min(kAhead, slots.size()); ++i) prefetch(slots[i]);
+    for (size_t i = 0; i < slots.size(); ++i) {
+      if (i + kAhead < slots.size()) prefetch(slots[i + kAhead]);
+      if (i + kTalkersAhead < slots.size()) (*this)[slots[i + kTalkersAhead]].talker.prefetch();
+      visit(i);
+    }
   }
 
  private:

@@ -21,6 +21,22 @@ void Talker::skip_writes_until(Time time) {
   if (write_at_ < time) write_at_ += (time - write_at_) / interval_ * interval_;
 }
 
+bool Talker::write_smoothly(Time now, const Payloads& payloads, Message& blank) {
+  const size_t bytes = payloads.at(write_at_);
+  if (tcp() == nullptr || write_at_ > now || write_at_ + interval_ <= now ||
+      !tcp()->can_write_smoothly(bytes, now))
+    return false;
+  write_at_ += interval_;
+  tcp()->write_smoothly(bytes, now, blank);
+  return true;
+}
+
+bool Talker::ack_smoothly(Time now, Message& blank) {
+  if (tcp() == nullptr || write_at_ <= now || !tcp()->can_ack_smoothly(now)) return false;
+  tcp()->ack_smoothly(now, blank);
+  return true;
+}
+
 void Talker::expire(Time now, const Payloads& payloads, Effects& effects) {
   with_end([&](auto& end) {
     for (; write_at_ <= now; write_at_ += interval_) end.write(payloads.at(write_at_), now, effects);

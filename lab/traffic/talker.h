@@ -1,7 +1,6 @@
 // What a client and a game server have in common: a TCP or UDP end, and a steady beat of writes.
 #pragma once
 
-#include <cmath>
 #include <variant>
 
 #include "lab/scenario/scenario.h"
@@ -13,13 +12,10 @@ namespace ff::lab {
 
 // The sizes of one end's writes.
 struct Payloads {
-  const Quantiles& bytes;
+  const Quantiles<uint16_t>& bytes;
   uint64_t salt = 0;
 
-  size_t at(Time write) const {
-    const double drawn = bytes.at(hash_of(salt, write.time_since_epoch().count()));
-    return static_cast<size_t>(std::lrint(std::clamp<double>(drawn, 1, kMostPayloadBytes)));
-  }
+  size_t at(Time write) const { return bytes.at(hash_of(salt, write.time_since_epoch().count())); }
 };
 
 class Talker {
@@ -31,8 +27,7 @@ class Talker {
   // Calls `act` with the end, whichever kind it is.
   template <typename Act>
   decltype(auto) with_end(Act&& act) {
-    TcpEnd* tcp = std::get_if<TcpEnd>(&end_);
-    return tcp != nullptr ? act(*tcp) : act(*std::get_if<UdpEnd>(&end_));
+    return tcp() != nullptr ? act(*tcp()) : act(*std::get_if<UdpEnd>(&end_));
   }
 
   // The first write comes at a random point of the beat.
@@ -42,18 +37,31 @@ class Talker {
   void skip_writes_until(Time time);
   // Makes the writes, resends and ACKs that are due.
   void expire(Time now, const Payloads& payloads, Effects& effects);
-  void prefetch() const {
-    if (const TcpEnd* tcp = std::get_if<TcpEnd>(&end_)) tcp->prefetch();
+  [[gnu::always_inline]] void prefetch() const {
+    if (tcp() != nullptr) tcp()->prefetch();
   }
-  bool is_reset_by(const Message& message) const {
-    const TcpEnd* tcp = std::get_if<TcpEnd>(&end_);
-    return tcp != nullptr && tcp->is_reset_by(message);
+  bool is_reset_by(const Message& message) const { return tcp() != nullptr && tcp()->is_reset_by(message); }
+  Time write_at() const { return write_at_; }
+  // Of its resends and ACKs.
+  Time ends_deadline() {
+    return with_end([](auto& end) { return end.deadline(); });
   }
-  Time deadline() {
-    return std::min(write_at_, with_end([](auto& end) { return end.deadline(); }));
+  Time deadline() { return std::min(write_at_, ends_deadline()); }
+
+  // The quick steps of a TCP end. Each returns whether it could be taken, and otherwise changes nothing.
+  bool write_smoothly(Time now, const Payloads& payloads, Message& blank);
+  bool ack_smoothly(Time now, Message& blank);
+  bool receive_smoothly(const Message& message, Time now) {
+    return tcp() != nullptr && tcp()->receive_smoothly(message, now);
+  }
+  void review() {
+    if (tcp() != nullptr) tcp()->review();
   }
 
  private:
+  TcpEnd* tcp() { return std::get_if<TcpEnd>(&end_); }
+  const TcpEnd* tcp() const { return std::get_if<TcpEnd>(&end_); }
+
   Time write_at_ = kNever;
   Duration interval_{};
   std::variant<TcpEnd, UdpEnd> end_;

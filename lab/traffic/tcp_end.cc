@@ -8,7 +8,6 @@ namespace {
 
 constexpr Duration kChallengeInterval = 500ms;
 constexpr Duration kSynAfterBadAck = 12ms;
-constexpr Duration kLongestTimeout = 120s;
 constexpr Duration kDataPatience = 924s;
 constexpr Duration kHalfOpenPatience = 63s;
 constexpr Duration kLabTicks = 5ms;  // What the emulator adds to a round trip.
@@ -63,6 +62,7 @@ void TcpEnd::write_last(Time now, Effects& effects) { queue(1, true, now, effect
 void TcpEnd::close(Time now, Effects& effects) { queue(0, false, now, effects); }
 
 void TcpEnd::expire(Time now, Effects& effects) {
+  is_smooth_ = false;
   if (probe_at_ <= now) probe(now, effects);
   if (resend_at_ <= now) {
     state_ == State::kOpen ? resend(now, effects) : resend_handshake(now, effects);
@@ -104,9 +104,9 @@ void TcpEnd::measure(Duration sample) {
   least_trip_us_ = static_cast<uint32_t>(std::min<int64_t>(least_trip_us_, sample.count()));
   const bool ends_round = before(round_ends_at_, snd_una_);
   if (ends_round) round_ends_at_ = snd_nxt_;
-  for (RoundTrips* trips : {&measured_, &of_path_}) {
-    trips->add(std::clamp(sample, rtt(), rtt() + kLabTicks + kDelayedAck), ends_round);
-  }
+  sample = std::min(std::max(sample, rtt()), rtt() + kLabTicks + kDelayedAck);
+  measured_.add(sample, ends_round);
+  of_path_.add(sample, ends_round);
 }
 
 int TcpEnd::in_flight() const {
@@ -174,10 +174,14 @@ void TcpEnd::send_piece(Piece& piece, Time now, Effects& effects) {
   message.tag.is_last = piece.is_last;
   message.tag.is_resend = is_resend;
   message.tag.written = piece.written;
-  message.tag.retry = std::max(now, resend_at_ - handshakes_cost());
+  message.tag.retry = retry_time(now, handshakes_cost());
+}
+
+Time TcpEnd::retry_time(Time now, Duration handshake_cost) const {
+  const Time resend = std::max(now, resend_at_ - handshake_cost);
   const std::optional<Duration> probe_wait = of_path_.probe_wait(true);
-  if (probe_at_ != kNever && probe_wait && unacked_.size() == 1)
-    message.tag.retry = std::min(message.tag.retry, now + *probe_wait);
+  return probe_at_ != kNever && probe_wait && unacked_.size() == 1 ? std::min(resend, now + *probe_wait)
+                                                                   : resend;
 }
 
 // Once for each flight, and not while it recovers from a loss.
@@ -189,13 +193,14 @@ bool TcpEnd::may_probe() const {
          std::ranges::none_of(unacked_, shows_loss);
 }
 
-void TcpEnd::plan_probe(Time now) {
+Time TcpEnd::probe_time(Time now) const {
   const std::optional<Duration> wait = measured_.probe_wait(unacked_.size() == 1);
-  probe_at_ = kNever;
-  if (!wait || !may_probe()) return;
+  if (!wait) return kNever;
   const Time plain = std::min(unacked_.front().sent, now) + RoundTrips::plain_resend(1, rtt());
-  probe_at_ = std::min(std::max(now + *wait, plain), resend_at_);
+  return std::min(std::max(now + *wait, plain), resend_at_);
 }
+
+void TcpEnd::plan_probe(Time now) { probe_at_ = may_probe() ? probe_time(now) : kNever; }
 
 // It repeats the newest segment, and is no back-off.
 void TcpEnd::probe(Time now, Effects& effects) {
@@ -231,6 +236,7 @@ void TcpEnd::challenge(Time now, Effects& effects) {
 
 // A piece of no length is the FIN.
 void TcpEnd::queue(uint16_t length, bool is_last, Time now, Effects& effects) {
+  is_smooth_ = false;
   if (state_ != State::kOpen || fin_queued_) return;
   fin_queued_ = length == 0;
   const uint32_t seq = unacked_.empty() ? snd_nxt_ : unacked_.back().end();
@@ -300,6 +306,7 @@ void TcpEnd::abandon(bool& effect) {
 }
 
 void TcpEnd::receive(const Message& message, Time now, Effects& effects) {
+  is_smooth_ = false;
   if (message.is_damaged) {
     effects.stream_error = true;
     return;

@@ -22,9 +22,24 @@ class TcpEnd {
   void receive(const Message& message, Time now, Effects& effects);
   void expire(Time now, Effects& effects);
 
-  void prefetch() const { __builtin_prefetch(unacked_.data()); }
+  // An end is smooth while it is open, and nothing is lost, late or out of order. The steps below then do
+  // what those above would, in far fewer instructions. Those above end its smoothness, until review() finds
+  // it again.
+  void review();
+  bool can_write_smoothly(size_t bytes, Time now) const;
+  bool can_ack_smoothly(Time now) const { return stays_smooth(now) && ack_at_ <= now; }
+  // These two fill in a blank message.
+  void write_smoothly(size_t bytes, Time now, Message& message);
+  void ack_smoothly(Time now, Message& message);
+  // Returns whether it has taken the message, whose bytes are then delivered. It sends nothing.
+  bool receive_smoothly(const Message& message, Time now);
+
+  [[gnu::always_inline]] void prefetch() const {
+    for (const size_t at : {size_t{0}, unacked_.size() / 2, unacked_.size()})
+      __builtin_prefetch(unacked_.data() + at);
+  }
   void set_rtt(Duration rtt) { rtt_us_ = static_cast<uint32_t>(rtt.count()); }
-  Time deadline() const { return std::min({resend_at_, probe_at_, ack_at_}); }
+  Time deadline() const { return std::min(std::min(resend_at_, probe_at_), ack_at_); }
   // Both FINs have been acknowledged, or the connection was reset or given up.
   bool is_finished() const { return state_ == State::kTimeWait || state_ == State::kClosed; }
   bool is_reset_by(const Message& message) const {
@@ -35,6 +50,8 @@ class TcpEnd {
 
  private:
   enum class State : uint8_t { kClosed, kSynSent, kSynReceived, kOpen, kTimeWait };
+
+  static constexpr Duration kLongestTimeout = 120s;
 
   struct Piece {
     uint32_t seq = 0;
@@ -78,6 +95,8 @@ class TcpEnd {
   void queue(uint16_t length, bool is_last, Time now, Effects& effects);
   bool may_probe() const;
   bool is_tail_shut_out() const { return window_is_shut_ && unacked_.size() > 1; }
+  Time probe_time(Time now) const;
+  Time retry_time(Time now, Duration handshake_cost) const;
   void plan_probe(Time now);
   void probe(Time now, Effects& effects);
   void ask_for_window(Time now, Effects& effects);
@@ -98,6 +117,11 @@ class TcpEnd {
   void take_data(const Message& message, Time now, Effects& effects);
   void deliver(const Piece& piece, Time now, Effects& effects);
 
+  bool stays_smooth(Time now) const { return is_smooth_ && now < std::min(resend_at_, probe_at_); }
+  Duration smooth_timeout(const RoundTrips& trips) const;
+  void plan_probe_smoothly(Time now);
+  void take_ack_smoothly(uint32_t ack, Time now);
+
   ConnId conn_ = kNoConn;
   uint32_t snd_una_ = 0;
   uint32_t snd_nxt_ = 0;
@@ -117,6 +141,7 @@ class TcpEnd {
   uint16_t sent_ = 0;
   State state_ = State::kClosed;
   uint8_t backoff_ = 0;  // In the handshake, the number of tries.
+  bool is_smooth_ : 1 = false;
   bool has_loss_probe_ : 1 = false;
   bool writes_marks_ : 1 = false;
   bool timed_out_ : 1 = false;

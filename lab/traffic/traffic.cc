@@ -9,8 +9,8 @@ namespace ff::lab {
 namespace {
 
 // A worker that is about half busy.
-constexpr double kPacketsPerSForEachWorker = 150e3;
-constexpr double kUnbundledCost = 4;
+constexpr double kPacketsPerSForEachWorker = 750e3;
+constexpr double kUnbundledCost = 20;
 constexpr double kConnectionsForEachWorker = 4e6;
 constexpr double kHandshakePackets = 12;  // Seven packets, and the tables' work.
 

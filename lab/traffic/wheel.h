@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "lab/check/story.h"
+#include "lab/traffic/slots.h"
 
 namespace ff::lab {
 
@@ -16,11 +17,16 @@ class Wheel {
  public:
   explicit Wheel(Time now) : next_tick_(now.time_since_epoch() / kTick), near_(2 * kTurn), far_(kTurns) {}
 
-  // When an item that is due then comes out: never early, unless it is due past the horizon of 17 minutes.
-  Time round(Time due) const { return Time{tick_of(due) * kTick}; }
+  // The tick at which an item that is due then comes out: never early, unless it is due past the horizon of
+  // 17 minutes.
+  uint64_t tick_of(Time due) const {
+    const auto us = static_cast<uint64_t>(std::max<int64_t>(due.time_since_epoch().count(), 0));
+    const uint64_t tick = (us + kTick.count() - 1) / kTick.count();
+    return std::min(std::max(tick, next_tick_), next_tick_ + ((kTurns - 1) * kTurn));
+  }
 
-  void add(Time due, const Item& item) {
-    const uint64_t tick = tick_of(due);
+  void add(Time due, const Item& item) { add_at(tick_of(due), item); }
+  void add_at(uint64_t tick, const Item& item) {
     if (tick / kTurn <= (next_tick_ / kTurn) + 1) return add_near(tick, item);
     std::vector<Far>& turn = far_[tick / kTurn % kTurns];
     turn.push_back({static_cast<uint8_t>(tick % kTurn), item});
@@ -56,12 +62,6 @@ class Wheel {
     __builtin_prefetch(bucket.data() + std::min(bucket.size() + (64 / sizeof(T)), bucket.capacity()), 1);
   }
 
-  uint64_t tick_of(Time due) const {
-    const Time first{next_tick_ * kTick};
-    const Time last{(next_tick_ + ((kTurns - 1) * kTurn)) * kTick};
-    return (std::clamp(due, first, last).time_since_epoch() + kTick - 1us) / kTick;
-  }
-
   void add_near(uint64_t tick, const Item& item) {
     std::vector<Item>& bucket = near_[tick % (2 * kTurn)];
     if (bucket.capacity() == 0 && !spares_.empty()) {
@@ -90,39 +90,60 @@ class Wheel {
   std::vector<std::vector<Item>> spares_;
 };
 
-// One timer for each slot of a table. Moving a timer later costs nothing: it rings early and is set again.
+// A slot's own note of one of its timers.
+struct Alarm {
+  static constexpr uint32_t kOff = 0x7fffffff;
+
+  uint32_t tick : 31 = kOff;  // At which the wheel will bring the slot up, counted from the timers' start.
+  uint32_t is_wanted : 1 = 0;
+};
+
+// One timer for each slot of a table. Moving it later or stopping it costs nothing at the time: it then rings
+// early, or is passed over after a look at its Alarm alone.
+template <typename Item, Alarm Item::* kAlarm>
 class SlotTimers {
  public:
-  explicit SlotTimers(Time now) : wheel_(now) {}
+  explicit SlotTimers(Time now) : wheel_(now), first_tick_(now.time_since_epoch() / kTick) {}
 
-  // `armed` is the slot's own note of its timer, kNever at first.
-  void set(uint32_t slot, Time& armed, Time due) {
-    if (due >= armed) return;
-    const Time rounded = wheel_.round(due);
-    if (rounded == armed) return;
-    armed = rounded;
-    wheel_.add(rounded, slot);
+  void set(uint32_t slot, Item& item, Time due) {
+    Alarm& alarm = item.*kAlarm;
+    alarm.is_wanted = due != kNever;
+    if (due == kNever) return;
+    const uint64_t tick = wheel_.tick_of(due);
+    if (tick - first_tick_ >= alarm.tick) return;
+    alarm.tick = static_cast<uint32_t>(tick - first_tick_);
+    wheel_.add_at(tick, slot);
   }
 
-  // Calls `ring(slot)` for each timer that is due. The table's items have an `armed` and a `talker`.
-  template <typename Table, typename Ring>
-  void advance(Time now, Table& table, Ring&& ring) {
-    wheel_.advance(now, [&](Time tick, const std::vector<uint32_t>& slots) {
-      constexpr size_t kAhead = 8;
-      for (size_t i = 0; i < std::min(kAhead, slots.size()); ++i) table.prefetch(slots[i]);
-      for (size_t i = 0; i < slots.size(); ++i) {
-        if (i + kAhead < slots.size()) table.prefetch(slots[i + kAhead]);
-        if (i + 2 < slots.size()) table[slots[i + 2]].talker.prefetch();
-        Time& armed = table[slots[i]].armed;
-        if (armed != tick) continue;
-        armed = kNever;
-        ring(slots[i]);
-      }
+  // Calls `ring(slot)` for each timer that may be due. That must set the timer again.
+  template <typename Ring>
+  void advance(Time now, Slots<Item>& table, Ring&& ring) {
+    wheel_.advance(now, [&](Time tick, std::vector<uint32_t>& slots) {
+      keep_wanted(slots, table, (tick.time_since_epoch() / kTick) - first_tick_);
+      table.visit_ahead(slots, [&](size_t i) { ring(slots[i]); });
     });
   }
 
  private:
+  // It has no branch on an alarm, since half are not wanted.
+  static void keep_wanted(std::vector<uint32_t>& slots, Slots<Item>& table, uint64_t tick) {
+    size_t kept = 0;
+    constexpr size_t kAhead = 32;
+    for (size_t i = 0; i < slots.size() + kAhead; ++i) {
+      if (i < slots.size()) __builtin_prefetch(&(table[slots[i]].*kAlarm));
+      if (i < kAhead) continue;
+      const uint32_t slot = slots[i - kAhead];
+      Alarm& alarm = table[slot].*kAlarm;
+      const uint32_t is_due = alarm.tick == tick;
+      slots[kept] = slot;
+      kept += is_due & alarm.is_wanted;
+      alarm.tick |= is_due * Alarm::kOff;
+    }
+    slots.resize(kept);
+  }
+
   Wheel<uint32_t> wheel_;
+  uint64_t first_tick_;
 };
 
 }  // namespace ff::lab

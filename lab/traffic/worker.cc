@@ -3,6 +3,7 @@
 #include "io/pacer.h"
 #include "io/poller.h"
 #include "lab/traffic/lab_clock.h"
+#include "lab/traffic/plain_packets.h"
 
 namespace ff::lab {
 namespace {
@@ -42,6 +43,13 @@ void Worker::ask_to_stop(bool abandon) {
 
 void Worker::join() {
   if (thread_.joinable()) thread_.join();
+}
+
+void Worker::send_plain(const Addressee& to, const Message& message, Direction direction) {
+  if (to.index >= places_.size()) places_.resize(to.index + 1);
+  std::optional<size_t>& place = places_[to.index];
+  if (!place) place = frames_.place_of(*to.endpoint);
+  encode_plain(message, direction, frames_.add(*place, to.channel, plain_size(message)));
 }
 
 void Worker::report(const Observation& seen) {

@@ -93,6 +93,7 @@ class Worker : protected Outlet {
   void send(const Endpoint& to, uint16_t channel, Bytes packet) override {
     frames_.send(to, channel, packet);
   }
+  void send_plain(const Addressee& to, const Message& message, Direction direction) override;
   void report(const Observation& seen) override;
   void refresh_world();
   void flush();
@@ -110,6 +111,7 @@ class Worker : protected Outlet {
   UdpSocket socket_;
   Endpoint address_;
   FrameWriter frames_;
+  std::vector<std::optional<size_t>> places_;  // In `frames_`, by Addressee::index.
   std::shared_ptr<const World> world_;
   std::vector<std::vector<Observation>> outbox_;
   mutable std::mutex mutex_;

@@ -3,6 +3,8 @@
 #include <cmath>
 #include <numeric>
 
+#include "lab/traffic/plain_packets.h"
+
 namespace ff::lab {
 namespace {
 
@@ -11,7 +13,8 @@ constexpr double kOpeningSeconds = 30;
 
 // The address of rank r belongs to worker r % workers.
 Plan::Group plan_group(const TrafficGroup& traffic, size_t workers) {
-  Plan::Group group{Quantiles(traffic.payload_bytes), RemainingLife(traffic.lifetime_ms)};
+  const auto whole = [](double bytes) { return std::lrint(std::clamp<double>(bytes, 1, kMostPayloadBytes)); };
+  Plan::Group group{{traffic.payload_bytes, whole}, RemainingLife(traffic.lifetime_ms)};
   std::vector<double> weights(workers, traffic.client_addresses == 0 ? 1 : 0);
   group.address_weights.resize(workers);
   for (uint64_t rank = 0; rank < traffic.client_addresses; ++rank) {
@@ -28,7 +31,10 @@ Plan::Group plan_group(const TrafficGroup& traffic, size_t workers) {
 }  // namespace
 
 Plan::Plan(Scenario whole, int workers)
-    : scenario(std::move(whole)), client_workers(workers), client_rtt_ms(scenario.topology.client_rtt_ms) {
+    : scenario(std::move(whole)),
+      client_workers(workers),
+      client_rtt_us(scenario.topology.client_rtt_ms,
+                    [](double ms) { return std::min<int64_t>(from_ms(ms).count(), UINT32_MAX); }) {
   double new_per_s = 0;
   for (const TrafficGroup& traffic : scenario.traffic) {
     groups.push_back(plan_group(traffic, workers));
@@ -60,6 +66,12 @@ uint64_t Plan::expected_connections() const {
            (traffic.new_per_s * left_behind_s);
   }
   return static_cast<uint64_t>(sum);
+}
+
+void Outlet::send_plain(const Addressee& to, const Message& message, Direction direction) {
+  std::vector<uint8_t> packet(plain_size(message));
+  encode_plain(message, direction, packet.data());
+  send(*to.endpoint, to.channel, packet);
 }
 
 void World::add_forwarder(int site, int number, const Endpoint& players) {

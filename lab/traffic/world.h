@@ -12,7 +12,7 @@ namespace ff::lab {
 // The scenario, made ready for drawing from, and its division among the client workers.
 struct Plan {
   struct Group {
-    Quantiles payload_bytes;
+    Quantiles<uint16_t> payload_bytes;
     RemainingLife remaining_life;
     std::vector<double> share_before;  // For each worker, that of the workers before it; then 1.
     // For each worker, the running sum of its shared addresses' Zipf weights. Empty if none are shared.
@@ -22,7 +22,7 @@ struct Plan {
   Plan(Scenario whole, int workers);
 
   Duration client_rtt(Tuple tuple) const {
-    return from_ms(client_rtt_ms.at(hash_of(scenario.seed, tuple.key())));
+    return Duration{client_rtt_us.at(hash_of(scenario.seed, tuple.key()))};
   }
   uint64_t standing() const;
   uint64_t standing_of(size_t group, size_t worker) const;
@@ -32,10 +32,12 @@ struct Plan {
 
   Scenario scenario;
   int client_workers;
-  Quantiles client_rtt_ms;
+  Quantiles<uint32_t> client_rtt_us;
   std::vector<Group> groups;
   double opening_per_s;  // Of the standing connections.
   bool keep_history = false;
+  // Tests turn this off, to show that the general code sends and sees the same: journal/lean-lab.md.
+  bool takes_quick_paths = true;
   bool is_spread = false;  // Over several machines.
 };
 
@@ -75,11 +77,19 @@ struct Transit {
   uint32_t forwarder = kToPlayer;  // Its index in Routes.
 };
 
+struct Addressee {
+  uint32_t index = 0;  // A forwarder's in Routes, or a host's number.
+  uint16_t channel = 0;
+  const Endpoint* endpoint = nullptr;
+};
+
 // Where the emulation's packets and observations go: sockets in a drill, a stand-in fabric in tests.
 class Outlet {
  public:
   virtual ~Outlet() = default;
   virtual void send(const Endpoint& to, uint16_t channel, Bytes packet) = 0;
+  // The same for a message that is_plain(), which an outlet may encode straight into its datagram.
+  virtual void send_plain(const Addressee& to, const Message& message, Direction direction);
   virtual void report(const Observation& seen) = 0;
   // Returns whether the packet is another gateway's to deliver, and has been sent there.
   virtual bool carry(const Transit& /*transit*/, Time /*now*/) { return false; }

@@ -1,12 +1,14 @@
 #include "io/frames.h"
 
+#include <algorithm>
+
 namespace ff {
 namespace {
 
-void write_frame(uint8_t* at, uint16_t channel, Bytes packet) {
-  store_be(at, static_cast<uint16_t>(packet.size()));
+uint8_t* write_header(uint8_t* at, uint16_t channel, size_t packet_bytes) {
+  store_be(at, static_cast<uint16_t>(packet_bytes));
   store_be(at + 2, channel);
-  if (!packet.empty()) std::memcpy(at + kFrameHeaderBytes, packet.data(), packet.size());
+  return at + kFrameHeaderBytes;
 }
 
 }  // namespace
@@ -14,7 +16,7 @@ void write_frame(uint8_t* at, uint16_t channel, Bytes packet) {
 void append_frame(std::vector<uint8_t>& datagram, uint16_t channel, Bytes packet) {
   const size_t size = datagram.size();
   datagram.resize(size + kFrameHeaderBytes + packet.size());
-  write_frame(&datagram[size], channel, packet);
+  std::ranges::copy(packet, write_header(&datagram[size], channel, packet.size()));
 }
 
 size_t FrameWriter::place_of(const Endpoint& to) {
@@ -24,16 +26,20 @@ size_t FrameWriter::place_of(const Endpoint& to) {
 }
 
 void FrameWriter::send(size_t place, uint16_t channel, Bytes packet) {
+  std::ranges::copy(packet, add(place, channel, packet.size()));
+}
+
+uint8_t* FrameWriter::add(size_t place, uint16_t channel, size_t packet_bytes) {
   Bundle& bundle = bundles_[place];
-  const size_t frame_bytes = kFrameHeaderBytes + packet.size();
+  const size_t frame_bytes = kFrameHeaderBytes + packet_bytes;
   if (bundle.size == 0) {
     open_.push_back(place);
   } else if (bundle.size + frame_bytes > bundle_bytes_) {
     socket_.send(bundle.to, {bundle.room.data(), std::exchange(bundle.size, 0)});
   }
   if (bundle.room.size() < bundle.size + frame_bytes) bundle.room.resize(2 * (bundle.size + frame_bytes));
-  write_frame(&bundle.room[bundle.size], channel, packet);
-  bundle.size += frame_bytes;
+  return write_header(&bundle.room[std::exchange(bundle.size, bundle.size + frame_bytes)], channel,
+                      packet_bytes);
 }
 
 void FrameWriter::flush() {

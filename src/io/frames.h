@@ -37,6 +37,8 @@ class FrameWriter {
   size_t place_of(const Endpoint& to);
   void send(size_t place, uint16_t channel, Bytes packet);
   void send(const Endpoint& to, uint16_t channel, Bytes packet) { send(place_of(to), channel, packet); }
+  // Adds a frame, and returns where its packet must be written before the next call.
+  uint8_t* add(size_t place, uint16_t channel, size_t packet_bytes);
   // Flushes the socket too.
   void flush();
 

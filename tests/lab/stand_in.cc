@@ -31,10 +31,11 @@ Scenario small_scenario() {
   return scenario;
 }
 
-StandIn::StandIn(const Scenario& scenario)
+StandIn::StandIn(const Scenario& scenario, bool takes_quick_paths)
     : plan_([&] {
         Plan plan(scenario, 1);
         plan.keep_history = true;
+        plan.takes_quick_paths = takes_quick_paths;
         return plan;
       }()),
       world_(scenario),
@@ -100,6 +101,7 @@ bool StandIn::is_stopped(int site, ServerId server) const {
 }
 
 void StandIn::send(const Endpoint& to, uint16_t /*channel*/, Bytes packet) {
+  on_sent(packet);
   const auto site = static_cast<int>(to.address.low32());
   if (to.port == kAgentPort) {
     if (!is_stopped(site, world_.record.host(site).servers[0])) clients_.receive(site, packet, now_);

@@ -23,7 +23,7 @@ class StandIn : private Outlet {
     bool is_changed = false;  // The last byte, with the checksum mended.
   };
 
-  explicit StandIn(const Scenario& scenario);
+  explicit StandIn(const Scenario& scenario, bool takes_quick_paths = true);
 
   // Opens the standing connections, plays the scenario's events, and judges.
   Figures run();
@@ -39,6 +39,8 @@ class StandIn : private Outlet {
 
   std::function<void(Passage&)> spoil = [](Passage&) {};
   std::function<void(const Message&)> on_stopped = [](const Message&) {};  // By a cut or an outage.
+  std::function<void(Bytes)> on_sent = [](Bytes) {};                       // By a player or a game server.
+  std::function<void(const Observation&)> on_reported = [](const Observation&) {};
   Duration reset_after = kPerfectReset;
 
  private:
@@ -49,7 +51,10 @@ class StandIn : private Outlet {
   };
 
   void send(const Endpoint& to, uint16_t channel, Bytes packet) override;
-  void report(const Observation& seen) override { mail_.push_back(seen); }
+  void report(const Observation& seen) override {
+    on_reported(seen);
+    mail_.push_back(seen);
+  }
   void forward(int site, const Message& message);
   void reset_the_doomed();
   bool is_stopped(int site, ServerId server) const;

@@ -1,0 +1,103 @@
+// What TcpEnd does while it is smooth, as in header prediction. Each step has exactly the effect of the
+// general one, which tests/lab/quick_paths_test.cc checks.
+#include "lab/traffic/tcp_end.h"
+
+namespace ff::lab {
+
+void TcpEnd::review() {
+  const auto is_on_its_way = [](const Piece& piece) {
+    return piece.takes_window && piece.sent != kNever && !piece.is_lost && !piece.was_resent &&
+           !piece.was_sacked;
+  };
+  is_smooth_ = state_ == State::kOpen && !fin_queued_ && !fin_received_ && is_linux() && !timed_out_ &&
+               backoff_ == 0 && !window_is_shut_ && !out_of_order_ && recovered_at_ == snd_una_ &&
+               conn_ != kNoConn && std::ranges::all_of(unacked_, is_on_its_way);
+}
+
+bool TcpEnd::can_write_smoothly(size_t bytes, Time now) const {
+  constexpr int kMostInFlight = 128;  // Too few to fill the send buffer.
+  return stays_smooth(now) && bytes <= mss_ &&
+         std::ssize(unacked_) < std::min(window_.segments(), kMostInFlight);
+}
+
+Duration TcpEnd::smooth_timeout(const RoundTrips& trips) const {
+  return std::min(trips.timeout({rtt()}), kLongestTimeout);
+}
+
+void TcpEnd::plan_probe_smoothly(Time now) { probe_at_ = has_loss_probe_ ? probe_time(now) : kNever; }
+
+[[gnu::flatten]] void TcpEnd::write_smoothly(size_t bytes, Time now, Message& message) {
+  const Duration wait = smooth_timeout(measured_);
+  const bool is_alone = unacked_.empty();
+  if (is_alone) {
+    if (now - std::exchange(progress_at_, now) > wait) window_.restart_after_idle();
+    resend_at_ = now + wait;
+  }
+  Piece& piece = unacked_.emplace_back();
+  piece.seq = snd_nxt_;
+  piece.length = static_cast<uint16_t>(bytes);
+  piece.takes_window = true;
+  piece.written = piece.sent = now;
+  plan_probe_smoothly(now);
+
+  ack_smoothly(now, message);
+  message.flags = tcp::kAck | tcp::kPsh;
+  message.length = static_cast<uint16_t>(bytes);
+  message.tag.retry = retry_time(now, wait - smooth_timeout(of_path_));
+  snd_nxt_ += bytes;
+}
+
+void TcpEnd::ack_smoothly(Time now, Message& message) {
+  ack_at_ = kNever;
+  message.flags = tcp::kAck;
+  message.has_marks = writes_marks_;
+  message.count = ++sent_;
+  message.seq = snd_nxt_;
+  message.ack = rcv_nxt_;
+  message.tag.conn = conn_;
+  message.tag.acks_original = got_original_;
+  message.tag.written = message.tag.sent = now;
+  message.tag.retry = peer_retry_;
+}
+
+[[gnu::flatten]] bool TcpEnd::receive_smoothly(const Message& message, Time now) {
+  const Tag& tag = message.tag;
+  const bool is_usual = message.kind == Message::Kind::kData && (message.flags & ~tcp::kPsh) == tcp::kAck &&
+                        !message.is_damaged && !message.has_sack && !message.shuts_window && !tag.is_last &&
+                        !tag.is_resend;
+  const bool is_next =
+      tag.conn == conn_ && message.seq == rcv_nxt_ && message.ack - snd_una_ <= snd_nxt_ - snd_una_;
+  if (!is_smooth_ || !is_usual || !is_next || ack_at_ <= now || now - tag.written > kMostAddedDelay)
+    return false;
+  if (message.length > 0) {
+    peer_retry_ = tag.retry;
+    got_original_ = true;
+    ack_at_ = std::min(ack_at_, now + kDelayedAck);
+    rcv_nxt_ += message.length;
+  }
+  if (message.ack != snd_una_) take_ack_smoothly(message.ack, now);
+  return true;
+}
+
+void TcpEnd::take_ack_smoothly(uint32_t ack, Time now) {
+  const uint32_t first = std::exchange(snd_una_, ack);
+  recovered_at_ = ack;
+  progress_at_ = now;
+  const auto is_taken = [&](const Piece& piece) { return piece.seq + piece.length - first <= ack - first; };
+  if (is_taken(unacked_.front())) measure(now - unacked_.front().sent);
+  const auto was_in_flight = static_cast<int>(unacked_.size());
+  if (ack == snd_nxt_) {
+    window_.acknowledge(was_in_flight, was_in_flight);
+    unacked_.clear();
+    resend_at_ = probe_at_ = kNever;
+    return;
+  }
+  unacked_.erase(unacked_.begin(), std::ranges::find_if_not(unacked_, is_taken));
+  window_.acknowledge(was_in_flight - static_cast<int>(unacked_.size()), was_in_flight);
+  const Duration wait = smooth_timeout(measured_);
+  const Time sent = std::min(unacked_.front().sent, now);
+  resend_at_ = (sent <= now - wait ? now : sent) + wait;
+  plan_probe_smoothly(now);
+}
+
+}  // namespace ff::lab
