@@ -4,6 +4,7 @@
 #include <thread>
 
 #include "commands.h"
+#include "control/claim_request.h"
 #include "control/operate/flow_search.h"
 #include "control/operate/reports.h"
 #include "control/operate/safety.h"
@@ -66,6 +67,20 @@ void show_status(Session& session) {
   if (report["has_quorum"] != true) throw CLI::RuntimeError(kFailed);
 }
 
+void check_ready(Session& session, bool must_be_own) {
+  const Config& config = session.config;
+  if (!config.admin) throw InputError(config.path.string() + ": this needs node.admin");
+  const json status = session.surveyor.admins()
+                          .get({{reachable_admin(*config.admin, config.node.address), "/status"}})
+                          .front();
+  if (status.is_null()) throw std::runtime_error("the node does not answer");
+  if (must_be_own && status.value("pid_namespace", "") != pid_namespace())
+    throw std::runtime_error("the node runs in another container");
+  if (status["ready"] != true)
+    throw std::runtime_error(fmt::format("the node is not ready. {}", status.value("fault", "")));
+  session.report("ready", {{"ready", true}});
+}
+
 Endpoint read_endpoint(const std::string& text) {
   const std::optional<Endpoint> endpoint = Endpoint::parse(text);
   if (!endpoint)
@@ -112,6 +127,10 @@ void show_flow(Session& session, const FlowOptions& options) {
 void add_inspect_commands(CLI::App& app) {
   add_operator_command(app, "status", "Show the sites, the quorum, and whether a site could be lost now",
                        show_status);
+  const auto own = std::make_shared<bool>();
+  add_operator_command(app, "ready", "Fail unless the file's node is ready, as a container's probe",
+                       [own](Session& session) { check_ready(session, *own); })
+      ->add_flag("--own", *own, "It must also run in this container");
   const auto options = std::make_shared<FlowOptions>();
   OperatorCommand flow = add_operator_command(app, "flow", "Find a player's connection",
                                               [options](Session& session) { show_flow(session, *options); });

@@ -3,7 +3,11 @@ include(GNUInstallDirs)
 set(shared_dir ${CMAKE_INSTALL_DATADIR}/flowfabric)
 
 install(TARGETS flowfabric flowfabric-lab)
-install(DIRECTORY scenarios packaging/bird packaging/examples packaging/wireshark DESTINATION ${shared_dir})
+install(DIRECTORY scenarios packaging/bird packaging/container packaging/examples packaging/kubernetes
+                  packaging/wireshark
+        DESTINATION ${shared_dir}
+        PATTERN make-context EXCLUDE)
+install(PROGRAMS packaging/container/make-context DESTINATION ${shared_dir}/container)
 install(FILES packaging/alerts.yml packaging/dashboard.json DESTINATION ${shared_dir})
 install(DIRECTORY packaging/systemd/ DESTINATION lib/systemd/system)
 install(FILES packaging/sysusers.conf DESTINATION lib/sysusers.d RENAME flowfabric.conf)

@@ -49,6 +49,7 @@ add_subdirectory(control)
 add_subdirectory(fuzz)
 add_subdirectory(dissector)
 add_subdirectory(package)
+add_subdirectory(kubernetes)
 
 file(GLOB scenarios CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/scenarios/*.toml)
 foreach(scenario ${scenarios})

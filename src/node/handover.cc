@@ -263,24 +263,29 @@ void leave_parent() {
 }
 
 void start_successor(const Config& config) {
+  std::signal(SIGCHLD, SIG_IGN);  // It leaves no zombie.
+  start_node(config, {"--take-over", "--leave-parent"});
+}
+
+std::optional<pid_t> start_node(const Config& config, const std::vector<std::string>& options) {
   // That is how the kernel names a program whose file has been replaced.
   const std::string own = std::filesystem::read_symlink("/proc/self/exe");
   std::vector<std::string> words{std::string(absl::StripSuffix(own, " (deleted)")),
-                                 config.role == Role::kAgent ? "agent" : "forwarder",
-                                 "--config",
-                                 config.path,
-                                 "--take-over",
-                                 "--leave-parent"};
+                                 config.role == Role::kAgent ? "agent" : "forwarder", "--config",
+                                 config.path};
+  words.insert(words.end(), options.begin(), options.end());
   std::vector<char*> arguments(words.size() + 1);
   std::ranges::transform(words, arguments.begin(), [](std::string& word) { return word.data(); });
 
-  std::signal(SIGCHLD, SIG_IGN);  // It leaves no zombie.
+  pid_t started = 0;
   posix_spawn_file_actions_t actions;
   posix_spawn_file_actions_init(&actions);
   posix_spawn_file_actions_addclosefrom_np(&actions, STDERR_FILENO + 1);
-  const int error = posix_spawn(nullptr, arguments.front(), &actions, nullptr, arguments.data(), environ);
+  const int error = posix_spawn(&started, arguments.front(), &actions, nullptr, arguments.data(), environ);
   posix_spawn_file_actions_destroy(&actions);
-  if (error != 0) spdlog::error("cannot start {}: {}", words.front(), std::generic_category().message(error));
+  if (error == 0) return started;
+  spdlog::error("cannot start {}: {}", words.front(), std::generic_category().message(error));
+  return std::nullopt;
 }
 
 }  // namespace ff

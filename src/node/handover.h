@@ -86,5 +86,7 @@ class Succession {
 
 // Starts the program that is now installed where this one was, to take over from this process.
 void start_successor(const Config& config);
+// Runs the installed program with the same role and file. A failure is logged.
+std::optional<pid_t> start_node(const Config& config, const std::vector<std::string>& options);
 
 }  // namespace ff

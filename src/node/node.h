@@ -23,6 +23,10 @@ void run_forwarder_threads(const Config& config, uint16_t count);
 // SIGTERM is the first half of a restart: the table and the host's routes stay for the next agent.
 void run_agent(const Config& config, Start start);
 
+// Runs the agent in another process, which takes over from any that runs, and starts it again whenever it
+// ends.
+void supervise_agent(const Config& config);
+
 // Takes a host whose agent has stopped out of the fabric for good, and removes what the agent set up.
 void leave_fabric(const Config& config);
 

@@ -59,6 +59,25 @@ TEST_F(ConfigTest, ReadsAForwarder) {
   EXPECT_NE(config.settings.random_seed, parse(forwarder).settings.random_seed);
 }
 
+TEST_F(ConfigTest, ANodeTakesItsSiteAddressAndNameFromTheEnvironment) {
+  const Config plain = parse(agent);
+  const std::string file = absl::StrReplaceAll(
+      agent, {{fmt::format("site = {:?}", plain.sites[plain.node.site]), R"(site = "${TEST_SITE}")"},
+              {plain.node.address.to_string(), "[${TEST_IP}]:6900"},
+              {fmt::format("{:?}", plain.agent.name), R"("${TEST_SITE}-${TEST_NAME}")"}});
+  setenv("TEST_SITE", "nowhere", 1);
+  setenv("TEST_IP", "fd00::7", 1);
+  unsetenv("TEST_NAME");
+  EXPECT_THAT(mistakes(file), AllOf(HasSubstr(R"(agent.name: the environment has no variable "TEST_NAME")"),
+                                    HasSubstr(R"(found "nowhere")")));
+  setenv("TEST_SITE", plain.sites[2].c_str(), 1);
+  setenv("TEST_NAME", "seven", 1);
+  const Config config = parse(file);
+  EXPECT_EQ(config.node.site, 2);
+  EXPECT_EQ(config.node.address.to_string(), "[fd00::7]:6900");
+  EXPECT_EQ(config.agent.name, plain.sites[2] + "-seven");
+}
+
 TEST_F(ConfigTest, AGoodbyeIsTextOrBytes) {
   const auto with = [&](const std::string& value) {
     return replaced(agent, "[[service]]", "[[service]]\nudp_goodbye = " + value);

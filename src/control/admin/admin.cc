@@ -1,6 +1,7 @@
 #include "control/admin/admin.h"
 
 #include "control/admin/status_page.h"
+#include "control/claim_request.h"
 #include "io/clock.h"
 
 namespace ff {
@@ -78,6 +79,7 @@ void Admin::with_status(std::function<void(const json&)> use) {
       events_.observe(status, control.registry.membership, clock_now());
       host_names_.observe(control.registry.membership);
       status["events"] = events_.to_json(clock_now());
+      status["pid_namespace"] = pid_namespace();
       use(status);
     });
   });

@@ -129,8 +129,28 @@ bool TomlValue::flag(std::optional<bool> fallback) const {
   return fallback.value_or(false);
 }
 
+TomlValue TomlValue::with_environment() const {
+  TomlValue copy = *this;
+  copy.expands_ = true;
+  return copy;
+}
+
+std::string TomlValue::expand(std::string_view text) const {
+  std::string expanded;
+  for (size_t start = 0; expands_ && (start = text.find("${")) != std::string_view::npos;) {
+    const size_t end = text.find('}', start);
+    if (end == std::string_view::npos) break;
+    const std::string name(text.substr(start + 2, end - start - 2));
+    const char* value = std::getenv(name.c_str());
+    if (value == nullptr) fail(fmt::format("the environment has no variable {:?}", name));
+    expanded.append(text.substr(0, start)).append(value != nullptr ? value : "");
+    text.remove_prefix(end + 1);
+  }
+  return expanded.append(text);
+}
+
 std::string TomlValue::text(std::optional<std::string_view> fallback) const {
-  if (is_text()) return node_of(node_)->as_string()->get();
+  if (is_text()) return expand(node_of(node_)->as_string()->get());
   if (present() || !fallback) expected("text in quotes");
   return std::string(fallback.value_or(""));
 }
@@ -144,6 +164,8 @@ size_t TomlValue::choice(const std::vector<std::string_view>& names, std::option
 }
 
 void TomlValue::expected(std::string_view what) const {
+  if (expands_ && is_text())
+    return fail(fmt::format("expected {}, found {:?}", what, expand(node_of(node_)->as_string()->get())));
   fail(present() ? fmt::format("expected {}, found {}", what, describe(*node_of(node_)))
                  : fmt::format("missing; expected {}", what));
 }

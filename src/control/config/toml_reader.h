@@ -33,6 +33,9 @@ class TomlValue {
   // The members of a table whose keys are the user's own.
   std::vector<std::pair<std::string, TomlValue>> members() const;
 
+  // The same place, but ${NAME} in its text stands for that variable of the environment.
+  TomlValue with_environment() const;
+
   bool present() const { return node_ != nullptr; }
   bool is_number() const;
   bool is_text() const;
@@ -59,11 +62,13 @@ class TomlValue {
 
   TomlValue(Document* document, const void* node, std::string key, size_t line);
   void expected(std::string_view what) const;
+  std::string expand(std::string_view text) const;
 
   Document* document_;
   const void* node_;  // A toml::node; the library's header is too heavy to pass on.
   std::string key_;
   size_t line_;
+  bool expands_ = false;
 };
 
 // It must outlive its values. The constructors throw InputError if the text is not TOML.
