@@ -26,13 +26,13 @@ class Pacer {
     wait_for_core_ += (std::min(waited, kCrowdedGap) - wait_for_core_) / 16;
   }
 
-  // A pass that serves a few packets is mostly its wake-up. This moves the gap, between the short and the
-  // longest, to where a pass has enough to read.
-  void fit_gap(size_t inputs_of_last_pass) {
-    constexpr int64_t kEnough = 256;
+  // A pass that serves a few packets is mostly its wake-up, and a trip through the kernel for each
+  // destination. This moves the gap, between the short and the longest, to where a pass has enough to read.
+  void fit_gap(size_t inputs_of_last_pass, int64_t destinations = 0) {
+    const int64_t enough = std::max<int64_t>(256, 128 * destinations);
     const auto inputs = std::max<int64_t>(static_cast<int64_t>(inputs_of_last_pass), 1);
     const Duration longest = std::clamp(8 * wait_for_core_, kLongGap, kCrowdedGap);
-    gap_ = std::clamp<Duration>((gap_ + gap_ * kEnough / inputs) / 2, kShortGap, longest);
+    gap_ = std::clamp<Duration>((gap_ + gap_ * enough / inputs) / 2, kShortGap, longest);
   }
 
   // When the next pass may begin, given when this one did: at most `gap` later.
@@ -46,6 +46,28 @@ class Pacer {
   int burst_;
   Time next_;
   Duration wait_for_core_{};
+};
+
+// Whether so much comes in that it cannot be a few clients who each wait for an answer. Those would pay for a
+// long rest with every round trip, and it would save only a part of an idle core.
+class Crowd {
+ public:
+  void note(size_t inputs, Time now) {
+    inputs_ += static_cast<int64_t>(inputs);
+    if (now - since_ < kSample) return;
+    is_there_ = inputs_ * 1s / (now - since_) >= (is_there_ ? kPerSecond / 2 : kPerSecond);
+    inputs_ = 0;
+    since_ = now;
+  }
+  bool is_there() const { return is_there_; }
+
+ private:
+  static constexpr int64_t kPerSecond = 50'000;
+  static constexpr Duration kSample = 250ms;
+
+  int64_t inputs_ = 0;
+  Time since_{};
+  bool is_there_ = false;
 };
 
 }  // namespace ff

@@ -130,7 +130,7 @@ PacketLoop::End PacketLoop::run(Node& node, ControlPlane& control) {
   pollers.resting.watch(knocks_.fd(), kKnock);
   node.on_control(clock_now());
   while (true) {
-    rests_long_ = batch_ == 0us && node.in_large_fabric();
+    rests_long_ = batch_ == 0us && (node.in_large_fabric() || crowd_.is_there());
     const Time began = clock_now();
     const bool drained = read_inputs(node);
     const Time now = clock_now();
@@ -163,6 +163,7 @@ Time PacketLoop::keep_order(Time began, bool drained, Time now) {
 }
 
 void PacketLoop::note_pass(Time began, bool drained) {
+  crowd_.note(inputs_, began);
   busy_ = !drained || clock_now() - began > std::max(batch_, Pacer::kShortGap);
   fabric_.allow_padding(busy_ ? kPaddingWhenBusy : kPaddingAtEase);
 }
@@ -171,7 +172,7 @@ void PacketLoop::note_pass(Time began, bool drained) {
 PacketLoop::Rest PacketLoop::plan_rest(Time began) {
   Rest rest{.at_least = pacer_.next_pass(began)};
   if (!rests_long_ || inputs_ == 0) return rest;
-  long_pacer_.fit_gap(inputs_);
+  long_pacer_.fit_gap(inputs_, destinations_);
   rest.unless_knocked = long_pacer_.next_pass(began);
   return rest;
 }

@@ -113,8 +113,9 @@ class PacketLoop {
   Duration batch_;
   Pacer pacer_;
   PathOrder order_{batch_};
-  // In a large fabric a node has many peers, and little for each. It rests for longer, unless one knocks.
+  // A node that serves a crowd, or has many peers and little for each, rests for longer unless one knocks.
   bool rests_long_ = false;
+  Crowd crowd_;
   Pacer long_pacer_{Pacer::kLongGap, 2};
   bool busy_ = false;  // The last pass left no time to rest.
   size_t inputs_ = 0;  // The last pass's datagrams and packets.

@@ -41,6 +41,29 @@ TEST(Pacer, RestsLongerTheLessThereIsToRead) {
   EXPECT_EQ(gap_at(2000), Pacer::kShortGap);
 }
 
+TEST(Pacer, NeedsMoreToReadForMoreDestinations) {
+  const auto gap_with = [](int64_t destinations) {
+    Pacer pacer(1ms, 0);
+    for (int pass = 0; pass < 20; ++pass) pacer.fit_gap(600, destinations);
+    return pacer.next_pass(Time{}) - Time{};
+  };
+  EXPECT_EQ(gap_with(1), Pacer::kShortGap);
+  EXPECT_EQ(gap_with(12), Pacer::kLongGap);
+}
+
+TEST(Crowd, ComesWithManyPacketsAndGoesOnlyWithFarFewer) {
+  Crowd crowd;
+  Time now = kStart;
+  const auto after_a_second_of = [&](size_t per_ms) {
+    for (const Time end = now + 1s; now < end; now += 1ms) crowd.note(per_ms, now);
+    return crowd.is_there();
+  };
+  EXPECT_FALSE(after_a_second_of(40));
+  EXPECT_TRUE(after_a_second_of(60));
+  EXPECT_TRUE(after_a_second_of(40));
+  EXPECT_FALSE(after_a_second_of(20));
+}
+
 TEST(Pacer, RestsLongerOnlyWhileItWaitsForItsCoreAndHasLittleToRead) {
   Pacer pacer(Pacer::kLongGap, 0);
   const auto gap_after = [&](Duration waited, size_t inputs) {
