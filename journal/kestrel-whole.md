@@ -12,3 +12,24 @@ One machine of 32 cores carries 7% of Kestrel, and refuses millions at 10%. So i
 
 This was decided before the first run. A run is void if the drill says so, since it could not offer the load or its own network lost packets, or if a machine was lost.
 A machine that fails `scripts/vet-machines` is replaced once; if it has to stay, the run says so. Every run is listed.
+
+## Nine million on sixteen columns
+
+All three runs are of commit 52274f5e, before this release's work on cost, with 96 forwarders, 96 hosts and the trunk. **All three were void.** None had a second server or a wrong refusal.
+Half of the machines failed the vetting for stolen time, and which half changed within two minutes. We added eight and gave back eight of the nine worst, and four unfit ones stayed.
+
+| Run | Setting | Why void | Refused in a calm | Late | Resets late | Hung |
+|---|---|---|--:|--:|--:|--:|
+| 1 | One client thread, default rests | The client threads fell behind | 5.9 million | 14.2 million | 1.0 million | 34,169 |
+| 2 | Two client threads, `batch_ms = 2` | Packets lost between machines | 12.4 million | 6.5 million | 1.1 million | 0 |
+| 3 | The same, reading every node's counters each second | Packets late between machines | 3.9 million | 653,000 | 549,000 | 0 |
+
+Columns do what they should: in a calm a machine sent 105 to 150 Mbit/s. A column of 560,000 took 2.0 cores of forwarders, 1.0 of agents, 2.1 of lab and 0.9 for the machine's own tunnel and services.
+That is four fifths of a machine whose host takes another 5 to 10%, so nodes often waited 200 ms for a core. The product made much more of those stalls than it had to:
+
+- **Stalls moved traffic.** In run 2 the traffic between machines rose to 2,300 Mbit/s each with no fault, and stayed there for 25 s, while 97% of new connections were refused. Our first guess was the change of weight in the second when it began. In run 3 it began a second before any change.
+- **Each forwarder called 20 to 40 paths broken, all the time,** on a network that lost nothing. By reading, the check fed itself: its answers went by relays, whose pings had no traffic to return on.
+- **A host that stalled for 200 ms** had each of its packets looked up and passed on, 900,000 a second in all.
+- **The loss itself** made 3.8 million local lookups a second, and 1.1 Gbit/s from each machine for four seconds.
+
+So 48 such columns would not have held either, and the whole run waited for fixes to these.
