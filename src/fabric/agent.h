@@ -13,7 +13,7 @@
 namespace ff {
 
 class Archive;
-struct HoldIndex;
+struct HoldPreview;
 
 class Agent {
  public:
@@ -29,13 +29,13 @@ class Agent {
   static bool holds_nothing(const Settings& settings, Bytes table);
 
   // Most of the work of taking up a table, done while the agent that has it still runs.
-  static std::shared_ptr<HoldIndex> preview(const Settings& settings, Bytes table);
+  static std::shared_ptr<HoldPreview> preview(const Settings& settings, Bytes table);
 
   // `table` (aligned to 64 bytes) is blank, or was left by this host's last agent, however that one ended.
   // With a blank table the gate stays shut until a membership that holds this host's registration comes.
   // With a kept table it needs no membership. It uses up `preview`.
   Agent(Settings settings, const NodeInfo& self, MutableBytes table, AgentPorts& ports, Time now,
-        HoldIndex* preview = nullptr);
+        HoldPreview* preview = nullptr);
   ~Agent();
 
   // A backend keeps its position for as long as the table lives.

@@ -76,7 +76,7 @@ MutableBytes WiredFabric::table(uint32_t id) {
           Agent::table_bytes(agent_settings())};
 }
 
-std::unique_ptr<Agent> WiredFabric::make_agent(uint32_t id, HoldIndex* preview) {
+std::unique_ptr<Agent> WiredFabric::make_agent(uint32_t id, HoldPreview* preview) {
   return std::make_unique<Agent>(agent_settings(), node_info(id), table(id), static_cast<Unplugged&>(*this),
                                  now, preview);
 }
@@ -160,7 +160,7 @@ void WiredFabric::restart_forwarder_apart(uint32_t id, std::shared_ptr<const Mem
 
 size_t WiredFabric::hand_over(uint32_t id, const std::function<void()>& between_slices) {
   if (id > kSites) {
-    const std::shared_ptr<HoldIndex> preview = Agent::preview(agent_settings(), table(id));
+    const std::shared_ptr<HoldPreview> preview = Agent::preview(agent_settings(), table(id));
     Archive saving;
     agent(id)->serialize(saving);
     agent(id) = make_agent(id, preview.get());

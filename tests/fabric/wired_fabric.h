@@ -91,7 +91,7 @@ class WiredFabric final : fuzzing::Unplugged {
 
   std::unique_ptr<Forwarder> make_forwarder(uint32_t id);
   Settings agent_settings() const;
-  std::unique_ptr<Agent> make_agent(uint32_t id, HoldIndex* preview = nullptr);
+  std::unique_ptr<Agent> make_agent(uint32_t id, HoldPreview* preview = nullptr);
   void brief(Agent& agent) const;
 
   size_t max_holds_;

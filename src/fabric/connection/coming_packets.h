@@ -1,5 +1,5 @@
-// The packets that the gate is about to take, parsed once. A hold is three loads from memory away. Each of
-// them is begun for all the packets in a tight loop, since only then do the waits for page tables overlap.
+// The packets that the gate is about to take, parsed once. A hold is two loads from memory away. The first is
+// begun for all the packets together, and the second some packets ahead, so that the waits overlap.
 #pragma once
 
 #include "fabric/tables/hold_table.h"
@@ -11,8 +11,8 @@ class ComingPackets {
   struct Coming {
     Packet packet;
     const uint8_t* source = nullptr;  // Null for a tuple that came with no packet.
-    Key key;
-    Hold* likely = nullptr;  // What the tuple had at begin().
+    uint64_t hash = 0;
+    Hold* likely = nullptr;  // A guess, made some packets ago.
   };
 
   ComingPackets(const Hasher& hasher, const HoldTable& table) : hasher_(hasher), table_(table) {}
@@ -31,21 +31,18 @@ class ComingPackets {
   // After the last expect().
   void begin() {
     const std::span<Coming> all = std::span(coming_).first(count_);
-    for (Coming& coming : all) new (&coming.key) Key(hasher_.key(coming.packet.flow));
-    for (const Coming& coming : all) table_.prefetch_shard(coming.key);
-    for (const Coming& coming : all) table_.prefetch_place(coming.key);
-    for (Coming& coming : all) coming.likely = table_.find(coming.key);
-    for (const Coming& coming : all) {
-      if (coming.likely != nullptr) prefetch_lines(coming.likely, 1);
+    for (Coming& coming : all) {
+      coming.hash = hasher_.key(coming.packet.flow).hash;
+      table_.prefetch_place(coming.hash);
     }
-    for (size_t at = 0; at < kAhead; ++at) load_rest_of_hold(at);
+    for (size_t at = 0; at < kAhead; ++at) load_hold(at);
   }
 
   // It lasts until the next call. A packet that was not expected is only slower.
   const Coming& take(Bytes bytes, Direction direction) {
     if (next_ < count_ && !bytes.empty() && coming_[next_].source == bytes.data()) return advance();
     unexpected_.packet = parse_packet(bytes, direction);
-    unexpected_.key = hasher_.key(unexpected_.packet.flow);
+    unexpected_.hash = hasher_.key(unexpected_.packet.flow).hash;
     return unexpected_;
   }
   void take_tuple() {
@@ -55,24 +52,26 @@ class ComingPackets {
 
   Hold* hold_of(const Coming& coming) const {
     Hold* hold = coming.likely;
-    return hold != nullptr && hold->id != HoldId::kNone && hold->flow == coming.key.flow
+    return hold != nullptr && hold->id != HoldId::kNone && hold->flow == coming.packet.flow
                ? hold
-               : table_.find(coming.key);
+               : table_.find(coming.packet.flow, coming.hash);
   }
 
  private:
-  static constexpr size_t kAhead = 6;
+  static constexpr size_t kAhead = 12;
 
   Coming& add() {
     if (count_ == coming_.size()) coming_.emplace_back();
     return coming_[count_++];
   }
   const Coming& advance() {
-    load_rest_of_hold(next_ + kAhead);
+    load_hold(next_ + kAhead);
     return coming_[next_++];
   }
-  void load_rest_of_hold(size_t at) const {
-    if (at < count_ && coming_[at].likely != nullptr) prefetch_object(*coming_[at].likely);
+  void load_hold(size_t at) {
+    if (at >= count_) return;
+    Hold* hold = coming_[at].likely = table_.guess(coming_[at].hash);
+    if (hold != nullptr) prefetch_lines(hold, 2);
   }
 
   const Hasher& hasher_;

@@ -31,7 +31,7 @@ void GateAdmission::on_admit(const msg::Admit& admit) {
   const Packet& packet = coming.packet;
   if (!packet.is_syn() && packet.kind != PacketKind::kUdp) return node_.counters.add(Counter::kDropMalformed);
   if (!table_.header().minimums_read) return node_.counters.add(Counter::kDropGateShut);
-  const Key& key = coming.key;
+  const Key key = node_.hasher.key(packet.flow);
   if (listing_.is_too_old(admit, key)) {
     node_.counters.add(Counter::kDropRejectedAdmit);
     return node_.transport.send(admit.ingress, msg::Rejected{key.flow, ballot_floor(node_.clocks)});

@@ -53,7 +53,7 @@ void GateListing::on_copy(Peer& from, const msg::Copy& copy) {
   if (copy.shard >= node_.settings.shards || !table_.header().minimums_read) return;
   Revision& minimum = table_.minimum(copy.shard);
   minimum = std::max(minimum, copy.epoch);
-  if (table_.size(copy.shard) > 0 || deposits_.find(from.info.site, copy.shard) != nullptr)
+  if (table_.has_any(copy.shard) || deposits_.find(from.info.site, copy.shard) != nullptr)
     return pages_.request(from, copy);
   // Most of a small host's shards are empty, and cost less to answer than to queue.
   if (copy.epoch != Revision::kNone && copy.epoch >= minimum)

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <atomic>
 #include <stdexcept>
 
 namespace ff {
@@ -62,29 +63,30 @@ std::span<const Hold> HoldTable::records_in(Bytes memory, const Settings& settin
           std::min<size_t>(reinterpret_cast<const Header*>(memory.data())->records_used, settings.max_flows)};
 }
 
-HoldIndex HoldTable::preview(Bytes memory, const Settings& settings) {
-  HoldIndex index(settings);
+HoldPreview HoldTable::preview(Bytes memory, const Settings& settings) {
+  HoldPreview preview(settings);
+  const Hasher hasher(settings.keys.hash_seed, settings.shards);
   const std::span<const Hold> records = records_in(memory, settings);
-  index.previewed.resize(records.size());
-  for (uint32_t record = 0; record < index.previewed.size(); ++record) {
-    if (records[record].id != HoldId::kNone) index.previewed[record] = records[record].flow;
+  preview.records.resize(records.size());
+  preview.index.reserve(records.size());
+  for (uint32_t record = 0; record < records.size(); ++record) {
+    auto& [id, hash] = preview.records[record];
+    id = records[record].id;
+    // A record that still has this id later had the same tuple in between.
+    std::atomic_thread_fence(std::memory_order_acquire);
+    hash = hasher.key(records[record].flow).hash;
+    if (id != HoldId::kNone) preview.index.add(hash, record);
   }
-  order_stores();  // Only the copies are read from here on.
-  for (uint32_t record = 0; record < index.previewed.size(); ++record) {
-    std::optional<Flow>& flow = index.previewed[record];
-    if (flow && flow->protocol == Protocol{}) flow.reset();  // It was half written.
-    if (flow) index.places.add(index.hasher.key(*flow), {record});
-  }
-  return index;
+  return preview;
 }
 
-HoldTable::HoldTable(MutableBytes memory, const Settings& settings, const Header& fresh, HoldIndex index)
+HoldTable::HoldTable(MutableBytes memory, const Settings& settings, const Header& fresh, HoldPreview preview)
     : header_(*reinterpret_cast<Header*>(memory.data())),
       minimums_(reinterpret_cast<Revision*>(&memory[sizeof(Header)]), settings.shards),
       records_(reinterpret_cast<Hold*>(&memory[records_offset(settings.shards)]), settings.max_flows),
       marks_(reinterpret_cast<ReplayMarks::Record*>(&memory[marks_offset(settings)]), mark_count(settings)),
-      hasher_(index.hasher),
-      index_(std::move(index.places)),
+      hasher_(settings.keys.hash_seed, settings.shards),
+      index_(std::move(preview.index)),
       sizes_by_backend_(kMaxBackendsPerHost) {
   if (memory.size() < bytes_for(settings))
     throw std::invalid_argument("too little memory for the agent's table");
@@ -106,8 +108,8 @@ HoldTable::HoldTable(MutableBytes memory, const Settings& settings, const Header
   require_intact(is_bool(header_.minimums_read) && is_bool(header_.finished));
   require_intact(header_.fenced_at >= Time{} && header_.fenced_at < Time{kLongestUptime});
   ++header_.lives;
-  const auto previewed = std::min<uint32_t>(index.previewed.size(), header_.records_used);
-  for (uint32_t record = 0; record < previewed; ++record) take_up(index, record);
+  const auto previewed = std::min<uint32_t>(preview.records.size(), header_.records_used);
+  for (uint32_t record = 0; record < previewed; ++record) take_up(record, preview.records[record]);
   unindexed_ = header_.records_used - previewed;
   previewed > 0 ? index_all() : index_more();
 }
@@ -115,21 +117,21 @@ HoldTable::HoldTable(MutableBytes memory, const Settings& settings, const Header
 void HoldTable::index_more() {
   const uint32_t first = header_.records_used - unindexed_;
   const uint32_t end = first + std::min(unindexed_, kRecordsAtOnce);
-  std::vector<std::pair<Key, Place>> found;
+  // Growing step by step would take most of the time for which packets wait.
+  if (first == 0) index_.reserve(unindexed_);
+  std::vector<std::pair<uint64_t, uint32_t>> found;
   found.reserve(end - first);
   for (uint32_t record = first; record < end; ++record) {
     take_up(record);
     if (records_[record].id != HoldId::kNone)
-      found.emplace_back(hasher_.key(records_[record].flow), Place{record});
+      found.emplace_back(hasher_.key(records_[record].flow).hash, record);
   }
   constexpr size_t kAhead = 8;
   for (size_t at = 0; at < found.size(); ++at) {
-    if (at + kAhead < found.size()) index_.prefetch(found[at + kAhead].first.spot());
+    if (at + kAhead < found.size()) index_.prefetch(found[at + kAhead].first);
     index_.add(found[at].first, found[at].second);
   }
   unindexed_ -= end - first;
-  // Growing step by step would take most of the time for which packets wait.
-  if (first == 0 && !is_indexed()) index_.reserve_times(header_.records_used / end + 1);
 }
 
 void HoldTable::take_up(uint32_t record) {
@@ -146,15 +148,12 @@ void HoldTable::take_up(uint32_t record) {
 }
 
 // Packets wait for this, so it hashes only the records that have changed.
-void HoldTable::take_up(const HoldIndex& index, uint32_t record) {
+void HoldTable::take_up(uint32_t record, HoldPreview::Seen seen) {
   take_up(record);
   const Hold& hold = records_[record];
-  const bool used = hold.id != HoldId::kNone;
-  if (const std::optional<Flow>& flow = index.previewed[record]) {
-    if (used && *flow == hold.flow) return;
-    index_.erase(hasher_.key(*flow), [&](const Place& place) { return place.record == record; });
-  }
-  if (used) index_.add(hasher_.key(hold.flow), {record});
+  if (hold.id == seen.id) return;
+  if (seen.id != HoldId::kNone) index_.erase(seen.hash, record);
+  if (hold.id != HoldId::kNone) index_.add(hasher_.key(hold.flow).hash, record);
 }
 
 Bytes HoldTable::next_growth() const {
@@ -173,9 +172,9 @@ Hold* HoldTable::add(const Key& key, uint16_t backend, Seconds keep_until) {
   Hold& hold = records_[record];
   hold = {.flow = key.flow, .backend = backend, .keep_until = keep_until};
   if (!key.flow.is_tcp()) hold.attempt = Hold::Attempt::kSent;
-  order_stores();
+  std::atomic_thread_fence(std::memory_order_release);  // For a crash, and for a preview.
   hold.id = HoldId{header_.last_hold_id};
-  index_.add(key, {record});
+  index_.add(key.hash, record);
   ++sizes_by_backend_[backend];
   if (!key.flow.is_tcp()) ++udp_size_;
   ++unconfirmed_like(hold);
@@ -187,8 +186,9 @@ void HoldTable::erase(const Key& key, Hold& hold) {
   if (!hold.flow.is_tcp()) --udp_size_;
   if (hold.unconfirmed()) --unconfirmed_like(hold);
   hold.id = HoldId::kNone;
-  index_.erase(key, [](const Place&) { return true; });
-  free_.push_back(static_cast<uint32_t>(&hold - records_.data()));
+  const auto record = static_cast<uint32_t>(record_of(hold));
+  index_.erase(key.hash, record);
+  free_.push_back(record);
 }
 
 }  // namespace ff

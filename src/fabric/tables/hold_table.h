@@ -4,23 +4,22 @@
 
 #include "fabric/base/settings.h"
 #include "fabric/tables/hold.h"
+#include "fabric/tables/hold_index.h"
 #include "fabric/tables/replay_marks.h"
-#include "table/flow_table.h"
 
 namespace ff {
 
-// Which record each tuple is in.
-struct HoldIndex {
-  struct [[gnu::packed]] Place {
-    uint32_t record;
+// An index, and what it was made from.
+struct HoldPreview {
+  struct Seen {
+    HoldId id;
+    uint64_t hash;
   };
 
-  explicit HoldIndex(const Settings& settings)
-      : hasher(settings.keys.hash_seed, settings.shards), places(hasher) {}
+  explicit HoldPreview(const Settings& settings) : index(settings.shards, settings.max_flows) {}
 
-  Hasher hasher;
-  FlowTable<Place> places;
-  std::vector<std::optional<Flow>> previewed;  // By record: what `places` was made from.
+  HoldIndex index;
+  std::vector<Seen> records;
 };
 
 class HoldTable {
@@ -53,12 +52,12 @@ class HoldTable {
   static std::span<const Hold> records_in(Bytes memory, const Settings& settings);
 
   // Indexes a table that another agent is still changing. Whatever it misreads, the constructor puts right.
-  static HoldIndex preview(Bytes memory, const Settings& settings);
+  static HoldPreview preview(Bytes memory, const Settings& settings);
 
   // A blank table is given to `fresh.owner`, and starts from `fresh`'s clock and fence.
-  HoldTable(MutableBytes memory, const Settings& settings, const Header& fresh, HoldIndex index);
+  HoldTable(MutableBytes memory, const Settings& settings, const Header& fresh, HoldPreview preview);
   HoldTable(MutableBytes memory, const Settings& settings, const Header& fresh)
-      : HoldTable(memory, settings, fresh, HoldIndex(settings)) {}
+      : HoldTable(memory, settings, fresh, HoldPreview(settings)) {}
 
   // With no preview, the constructor indexes only the first records, since a large table would keep the agent
   // silent until its host was taken for dead. Nothing but the header may be used until all are in.
@@ -71,7 +70,9 @@ class HoldTable {
   Header& header() { return header_; }
   Revision& minimum(ShardId shard) { return minimums_[shard]; }
   size_t size() const { return index_.size(); }
-  size_t size(ShardId shard) const { return index_.size(shard); }
+  bool has_any(ShardId shard) const {
+    return index_.find_in(shard, [](uint32_t) { return true; }) != HoldIndex::kNone;
+  }
   std::span<const size_t> sizes_by_backend() const { return sizes_by_backend_; }
   size_t udp_size() const { return udp_size_; }
   size_t unconfirmed(const Flow& like) const { return unconfirmed_[like.is_tcp() ? 0 : 1]; }
@@ -79,12 +80,17 @@ class HoldTable {
   std::span<ReplayMarks::Record> marks() { return marks_; }
   std::span<Hold> records() { return records_.first(header_.records_used); }
 
-  void prefetch_shard(const Key& key) const { index_.prefetch_shard(key.spot()); }
-  void prefetch_place(const Key& key) const { index_.prefetch(key.spot()); }
-  Hold* find(const Key& key) const {
-    const Place* place = index_.find(key);
-    return place != nullptr ? &records_[place->record] : nullptr;
+  size_t record_of(const Hold& hold) const { return &hold - records_.data(); }
+
+  void prefetch_place(uint64_t hash) const { index_.prefetch(hash); }
+  // It reads no record, and so is wrong about once in a million times.
+  Hold* guess(uint64_t hash) const {
+    return at(index_.find(hash, [](uint32_t) { return true; }));
   }
+  Hold* find(const Flow& flow, uint64_t hash) const {
+    return at(index_.find(hash, [&](uint32_t record) { return records_[record].flow == flow; }));
+  }
+  Hold* find(const Key& key) const { return find(key.flow, key.hash); }
   // The memory that the next add() would touch for the first time, if any.
   Bytes next_growth() const;
   // Null if the table is full.
@@ -93,22 +99,29 @@ class HoldTable {
 
   template <typename Visit>
   void scan(ShardId shard, Visit&& visit) {
-    index_.scan(shard, [&](const auto&, const Place& place) { visit(records_[place.record]); });
+    index_.find_in(shard, [&](uint32_t record) {
+      prefetch_object(records_[record]);
+      return false;
+    });
+    index_.find_in(shard, [&](uint32_t record) {
+      visit(records_[record]);
+      return false;
+    });
   }
 
  private:
-  using Place = HoldIndex::Place;
+  Hold* at(uint32_t record) const { return record != HoldIndex::kNone ? &records_[record] : nullptr; }
 
   size_t& unconfirmed_like(const Hold& hold) { return unconfirmed_[hold.flow.is_tcp() ? 0 : 1]; }
   void take_up(uint32_t record);
-  void take_up(const HoldIndex& index, uint32_t record);
+  void take_up(uint32_t record, HoldPreview::Seen seen);
 
   Header& header_;
   std::span<Revision> minimums_;
   std::span<Hold> records_;
   std::span<ReplayMarks::Record> marks_;
   Hasher hasher_;
-  FlowTable<Place> index_;
+  HoldIndex index_;
   std::vector<size_t> sizes_by_backend_;
   std::array<size_t, 2> unconfirmed_{};  // Of each protocol.
   size_t udp_size_ = 0;
