@@ -1,6 +1,7 @@
 #include "fabric/connection/gate_expiry.h"
 
 #include "fabric/base/invariant.h"
+#include "fabric/cluster/affinity.h"
 
 namespace ff {
 namespace {
@@ -22,6 +23,7 @@ GateExpiry::GateExpiry(const GateParts& parts, const HostView& view)
       tcp_(parts.tcp),
       ended_flows_(parts.ended_flows),
       view_(view),
+      has_affinity_(has_affinity(node_.settings)),
       sweeper_(node_.settings.shards, kSweepLap, kScansPerSecond) {}
 
 Time GateExpiry::tick() {
@@ -31,7 +33,10 @@ Time GateExpiry::tick() {
   if (node_.now() - std::exchange(ticked_at_, node_.now()) > kSuspectAfter)
     sweep_from_ = node_.now() + kSweepLap;
   if (node_.now() < sweep_from_) return sweep_from_;
-  return sweeper_.run(node_.now(), [this](ShardId stripe) { return node_.load.weigh(sweep(stripe)); });
+  const Time due =
+      sweeper_.run(node_.now(), [this](ShardId stripe) { return node_.load.weigh(sweep(stripe)); });
+  visit_due();
+  return due;
 }
 
 // The records are swept in the order in which they lie, a stripe at a time.
@@ -39,13 +44,45 @@ size_t GateExpiry::sweep(size_t stripe) {
   const std::span<Hold> records = table_.records();
   const size_t first = records.size() * stripe / node_.settings.shards;
   const size_t end = records.size() * (stripe + 1) / node_.settings.shards;
+  if (first == end) return 0;
+  visit_at_.resize(records.size());
   const Seconds now = to_seconds(node_.now());
-  for (Hold& hold : records.subspan(first, end - first)) {
-    if (hold.id == HoldId::kNone) continue;
-    visit(hold, now);
-    if (hold.ended(now)) hold.is_at_closed_port() ? let_go_early(hold) : let_go(hold);
+  const bool visits_all = has_affinity_ || removed_.is_new(sweeper_.laps());
+  for (size_t record = first; record < end; ++record) {
+    if (visits_all || visit_at_[record].is_due(now)) due_.push_back(&records[record]);
   }
   return end - first;
+}
+
+void GateExpiry::visit_due() {
+  constexpr size_t kAhead = 16;
+  const Seconds now = to_seconds(node_.now());
+  for (size_t at = 0; at < due_.size(); ++at) {
+    if (at + kAhead < due_.size()) prefetch_lines(due_[at + kAhead], 2);
+    Hold& hold = *due_[at];
+    if (hold.id == HoldId::kNone) continue;
+    visit(hold, now);
+    visit_at_[table_.record_of(hold)] = VisitTime(now + rest_of(hold, now));
+    if (!hold.ended(now)) continue;
+    table_.prefetch_place(node_.hasher.key(hold.flow).hash);
+    ended_.push_back(&hold);
+  }
+  for (Hold* hold : ended_) {
+    if (hold->id != HoldId::kNone) hold->is_at_closed_port() ? let_go_early(*hold) : let_go(*hold);
+  }
+  due_.clear();
+  ended_.clear();
+}
+
+// Whatever packets come meanwhile, nothing becomes due sooner: a TCP hold outlasts its last packet by more
+// than the longest rest.
+Seconds GateExpiry::rest_of(const Hold& hold, Seconds now) const {
+  constexpr Seconds kLongest = VisitTime::kLongestRest;
+  static_assert(kLongest < kAfterLastPacket);
+  if (!hold.flow.is_tcp() || removed_.has(hold)) return {};
+  // The kernel may take a connection only so far past its record.
+  if (hold.open() && (hold.lagging || (hold.lent && hold.heard_at + Seconds{1} >= now))) return {};
+  return std::clamp(hold.open() ? Keepalives::due_at(hold) : hold.ends_at(), now, now + kLongest) - now;
 }
 
 void GateExpiry::visit(Hold& hold, Seconds now) {
@@ -114,6 +151,8 @@ void GateExpiry::let_go(Hold& hold) {
   invariant(hold.id != HoldId::kNone, "a hold is released once");
   const Key key = node_.hasher.key(hold.flow);
   lent_.take_back(hold);
+  visit_at_.resize(table_.records().size());
+  visit_at_[table_.record_of(hold)] = {};
   table_.erase(key, hold);
   homes_.release(key);
 }

@@ -35,7 +35,26 @@ class GateExpiry {
   bool has_ended_early(HoldId id) { return id != HoldId::kNone && closed_[static_cast<uint32_t>(id)] == id; }
 
  private:
+  // Most holds need nothing for many seconds. The sweep reads this byte in place of their two cache lines.
+  class VisitTime {
+   public:
+    static constexpr Seconds kLongestRest{15};
+
+    VisitTime() = default;  // At once.
+    explicit VisitTime(Seconds at) : bits_(static_cast<uint8_t>(at.count() | kIsSet)) {}
+    bool is_due(Seconds now) const {
+      return bits_ == 0 || (bits_ - now.count() - 1) % kIsSet >= kLongestRest.count();
+    }
+
+   private:
+    static constexpr uint32_t kIsSet = 128;
+
+    uint8_t bits_ = 0;
+  };
+
   size_t sweep(size_t stripe);
+  void visit_due();
+  Seconds rest_of(const Hold& hold, Seconds now) const;
   void visit(Hold& hold, Seconds now);
   void sweep_udp(Hold& hold, Seconds now);
   void end_on_removed_address(Hold& hold);
@@ -54,7 +73,11 @@ class GateExpiry {
   TcpRepair& tcp_;
   EndedFlows& ended_flows_;
   const HostView& view_;
+  const bool has_affinity_;
   Sweeper sweeper_;
+  std::vector<VisitTime> visit_at_;  // By record.
+  std::vector<Hold*> due_;
+  std::vector<Hold*> ended_;
   Residents residents_{node_, sweeper_};
   RemovedAddresses removed_{node_.settings};
   ClosedPorts closed_ports_;

@@ -20,16 +20,18 @@ class RemovedAddresses {
     first_lap_ = lap;
   }
 
+  bool is_new(uint32_t lap) const { return lap < first_lap_ + 2; }
+  bool has(const Hold& hold) const {
+    const IpAddress& address = hold.flow.service.address;
+    return !recorded_.empty() && std::ranges::count(recorded_, address) == 0 &&
+           !is_service_address(settings_.services, address);
+  }
   // A TCP client needs the exact number, which its server may have yet to show. A UDP flow keeps its hold, so
   // after a whole lap its client is told only while it sends.
   bool is_due(const Hold& hold, uint32_t lap, Seconds now) const {
-    const IpAddress& address = hold.flow.service.address;
-    if (recorded_.empty() || std::ranges::count(recorded_, address) > 0 ||
-        is_service_address(settings_.services, address))
-      return false;
-    const bool is_new = lap < first_lap_ + 2;
-    return hold.flow.is_tcp() ? hold.open() && !(hold.lagging && is_new)
-                              : is_new || now <= hold.heard_at + Seconds{1};
+    if (!has(hold)) return false;
+    return hold.flow.is_tcp() ? hold.open() && !(hold.lagging && is_new(lap))
+                              : is_new(lap) || now <= hold.heard_at + Seconds{1};
   }
 
  private:

@@ -277,8 +277,4 @@ void Hold::finish_if_both_closed() {
     state = State::kFinished;
 }
 
-bool Hold::ended(Seconds now) const {
-  return !open() && now > keep_until && (attempt == Attempt::kNone || now > attempt_until);
-}
-
 }  // namespace ff

@@ -140,7 +140,11 @@ struct Hold {
     return client_is_young && client_acked == isn + 1 && server_is_young &&
            server_next == attempt_server_isn + 1;
   }
-  bool ended(Seconds now) const;
+  // Unless it is open, or more packets come.
+  Seconds ends_at() const {
+    return std::max(keep_until, attempt == Attempt::kNone ? Seconds{} : attempt_until) + Seconds{1};
+  }
+  bool ended(Seconds now) const { return !open() && now >= ends_at(); }
   Seconds last_syn_at() const { return attempt_until - kAfterLastSyn; }
   // Of the last connection that the server has answered.
   Isns isns() const {

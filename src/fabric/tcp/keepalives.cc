@@ -11,11 +11,15 @@ constexpr uint8_t kKeepalivesAfterOverload = 4;
 
 }  // namespace
 
+Seconds Keepalives::due_at(const Hold& hold) {
+  return hold.heard_at + kKeepaliveIdle + kKeepaliveInterval * hold.keepalives;
+}
+
 // A keepalive needs the server's window, which BSD clients believe, and its timestamp, without which a client
 // may ignore it (RFC 7323, 3.2). So the server is asked, and a copy of its ACK becomes the client's
 // keepalive. A socket that has gone on either side draws a RST.
 void Keepalives::keep_alive(Hold& hold, Seconds now, bool quorum_in_sight) {
-  if (now < hold.heard_at + kKeepaliveIdle + kKeepaliveInterval * hold.keepalives) return;
+  if (now < due_at(hold)) return;
   if (!quorum_in_sight) {
     hold.heard_at += kKeepaliveInterval;  // The answer might find no route, and prove nothing by its absence.
     return;

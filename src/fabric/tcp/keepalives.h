@@ -11,7 +11,8 @@ class Keepalives {
   Keepalives(const Clocks& clocks, Counters& counters, const LentHolds& lent, const TcpEnds& ends)
       : clocks_(clocks), counters_(counters), lent_(lent), ends_(ends) {}
 
-  // For an open connection, at each sweep.
+  // Both are for an open connection.
+  static Seconds due_at(const Hold& hold);
   void keep_alive(Hold& hold, Seconds now, bool quorum_in_sight);
   void note_overload() { overloaded_at_ = clocks_.awake(); }
 
