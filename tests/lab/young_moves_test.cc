@@ -196,7 +196,8 @@ class YoungMoves : AgentPorts {
                                          .id = random_(),
                                          .ballot = node_.clocks.ballot() - votes_take(),
                                          .packet = bytes,
-                                         .proven = true});
+                                         .proven = true},
+                                        parse_packet(bytes, Direction::kToServer));
       }
       gate_.delivery.on_data(*node_.peers.find(from),
                              {table_.find(node_.hasher.key(message.tuple.flow()))->id, bytes});

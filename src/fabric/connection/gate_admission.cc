@@ -26,9 +26,7 @@ GateAdmission::GateAdmission(const GateParts& parts, const HostView& view, const
       listing_(listing),
       delivery_(delivery) {}
 
-void GateAdmission::on_admit(const msg::Admit& admit) {
-  const ComingPackets::Coming& coming = delivery_.coming().take(admit.packet, Direction::kToServer);
-  const Packet& packet = coming.packet;
+void GateAdmission::on_admit(const msg::Admit& admit, const Packet& packet) {
   if (!packet.is_syn() && packet.kind != PacketKind::kUdp) return node_.counters.add(Counter::kDropMalformed);
   if (!table_.header().minimums_read) return node_.counters.add(Counter::kDropGateShut);
   const Key key = node_.hasher.key(packet.flow);
@@ -59,7 +57,7 @@ void GateAdmission::on_admit(const msg::Admit& admit) {
     return refuse(key, packet.seq, Counter::kRefusedNoBackend);
   }
   const bool is_needless = key.flow.is_tcp()
-                               ? is_repeated_syn(admit, *hold, packet)
+                               ? is_repeated_syn(admit, *hold, packet, is_new)
                                : !delivery_.delivered().add(key, admit.name, /*is_first_of_hold=*/is_new);
   note_admitted(*hold, admit, packet);
   if (!is_needless) delivery_.deliver(*hold, packet);
@@ -86,10 +84,16 @@ void GateAdmission::note_admitted(Hold& hold, const msg::Admit& admit, const Pac
 
 // An ingress asks again if our answer is late. A server that has answered a SYN with a cookie may give its
 // copy a socket with another ISN, which resets the client.
-bool GateAdmission::is_repeated_syn(const msg::Admit& admit, const Hold& hold, const Packet& packet) {
+bool GateAdmission::is_repeated_syn(const msg::Admit& admit, const Hold& hold, const Packet& packet,
+                                    bool is_new) {
   const uint64_t name = remix(remix(admit.id) + (uint64_t{static_cast<uint32_t>(admit.ingress)} << 32) +
                               static_cast<uint32_t>(hold.id));
-  const bool is_copy = std::exchange(admitted_syns_[name], true);
+  uint32_t& first = first_admits_[static_cast<uint32_t>(hold.id)];
+  if (is_new) {
+    first = static_cast<uint32_t>(name);
+    return false;
+  }
+  const bool is_copy = first == static_cast<uint32_t>(name) || std::exchange(later_admits_[name], true);
   return is_copy && hold.has_seen_syn(packet.seq) &&
          (hold.attempt == Hold::Attempt::kAnswered || (hold.open() && hold.attempt == Hold::Attempt::kNone));
 }

@@ -14,7 +14,7 @@ class GateAdmission {
   GateAdmission(const GateParts& parts, const HostView& view, const GateListing& listing,
                 GateDelivery& delivery);
 
-  void on_admit(const msg::Admit& admit);
+  void on_admit(const msg::Admit& admit, const Packet& packet);
 
   bool has_storage() const { return ports_.reserve_table(table_.next_growth()); }
   Backends& backends() { return backends_; }
@@ -28,7 +28,7 @@ class GateAdmission {
   // Null if the client has been refused.
   Hold* begin_hold(const Key& key, uint32_t isn);
   void note_admitted(Hold& hold, const msg::Admit& admit, const Packet& packet);
-  bool is_repeated_syn(const msg::Admit& admit, const Hold& hold, const Packet& packet);
+  bool is_repeated_syn(const msg::Admit& admit, const Hold& hold, const Packet& packet, bool is_new);
   void refuse(const Key& key, uint32_t isn, Counter why);
 
   Node& node_;
@@ -41,7 +41,9 @@ class GateAdmission {
   const GateListing& listing_;
   GateDelivery& delivery_;
   Backends backends_;
-  RecentNames<bool> admitted_syns_;  // Hashes of recent Admits.
+  // Hashes of recent Admits. Ids are given in order, so the first is a ring, which stays in the cache.
+  ZeroedArray<uint32_t, size_t{1} << 16> first_admits_;  // By hold.
+  RecentNames<bool> later_admits_;
 };
 
 }  // namespace ff

@@ -26,16 +26,15 @@ GateDelivery::GateDelivery(const GateParts& parts, GateExpiry& expiry)
       ended_flows_(parts.ended_flows),
       expiry_(expiry) {}
 
-void GateDelivery::on_data(Peer& from, const msg::Data& data) {
-  const ComingPackets::Coming& coming = coming_.take(data.packet, Direction::kToServer);
+void GateDelivery::take(Peer& from, HoldId route, const ComingPackets::Coming& coming) {
   const Packet& packet = coming.packet;
   if (!packet.has_tuple() || packet.is_syn()) return node_.counters.add(Counter::kDropMalformed);
   Hold* hold = coming_.hold_of(coming);
   const auto not_mine = [&] {
-    node_.transport.send(from, msg::NotMine{packet.flow, data.hold, numbers_of(packet)});
+    node_.transport.send(from, msg::NotMine{packet.flow, route, numbers_of(packet)});
   };
-  if (hold == nullptr || hold->id != data.hold) {
-    node_.counters.add(expiry_.has_ended_early(data.hold) ? Counter::kDropNoRoute : Counter::kDropStray);
+  if (hold == nullptr || hold->id != route) {
+    node_.counters.add(expiry_.has_ended_early(route) ? Counter::kDropNoRoute : Counter::kDropStray);
     return not_mine();
   }
   HoldGuard guard(lent_, *hold);
@@ -103,10 +102,10 @@ void GateDelivery::deliver(Hold& hold, const Packet& packet) {
 
 // A copy that has come by a stale route is not delivered, and so must not stand in the next copy's way.
 void GateDelivery::on_named_data(Peer& from, const msg::NamedData& data) {
-  const Key key = node_.hasher.key(parse_packet(data.packet, Direction::kToServer).flow);
-  const Hold* hold = table_.find(key);
-  if (hold == nullptr || hold->id != data.hold || delivered_.add(key, data.name))
-    on_data(from, {data.hold, data.packet});
+  const ComingPackets::Coming& coming = coming_.take(data.packet, Direction::kToServer);
+  const Hold* hold = coming_.hold_of(coming);
+  if (hold == nullptr || hold->id != data.hold || delivered_.add(node_.hasher.key(hold->flow), data.name))
+    take(from, data.hold, coming);
 }
 
 // It may have been sent by anybody who has seen the flow, so it does not show that the forwarder lives.

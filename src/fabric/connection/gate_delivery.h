@@ -12,7 +12,9 @@ class GateDelivery {
  public:
   GateDelivery(const GateParts& parts, GateExpiry& expiry);
 
-  void on_data(Peer& from, const msg::Data& data);
+  void on_data(Peer& from, const msg::Data& data) {
+    take(from, data.hold, coming_.take(data.packet, Direction::kToServer));
+  }
   void on_named_data(Peer& from, const msg::NamedData& data);
   // A datagram from a forwarder's kernel that this host's has left to us.
   void on_tunnelled(Bytes datagram);
@@ -25,6 +27,7 @@ class GateDelivery {
   DeliveredNames& delivered() { return delivered_; }
 
  private:
+  void take(Peer& from, HoldId route, const ComingPackets::Coming& coming);
   void pass(const Peer& from, Hold& hold, const Packet& packet, bool ends_handshake);
   bool spares_cookie(const Hold& hold, const Packet& packet, bool ends_handshake);
   // False if the reply must not leave.

@@ -29,6 +29,10 @@ class HostView {
 
   Node& node_;
   FarSites far_sites_{node_};
+  // The holders of our own site's seats, in a sixth of the cache lines.
+  std::vector<NodeId> near_homes_;
+  std::shared_ptr<const Seating> near_seating_;
+  uint64_t near_version_ = 0;
   bool has_fresh_view_ = true;
   bool quorum_in_sight_ = false;
   Time quorum_seen_at_ = node_.clocks.awake();

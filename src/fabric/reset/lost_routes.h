@@ -16,8 +16,7 @@ class LostRoutes {
       : node_(node), ports_(ports), table_(table), view_(view), expiry_(expiry), replies_(replies) {}
 
   // If not, the round gets no answer, and its ingress refuses the player.
-  bool can_answer(const msg::Admit& admit) {
-    const Flow flow = parse_packet(admit.packet, Direction::kToServer).flow;
+  bool can_answer(const Flow& flow) {
     return ports_.reaches(flow.client.address) && !replies_.has_failed(flow.service.address);
   }
   // It looks only while the host's network has a fault, or no default route.

@@ -3,7 +3,9 @@
 // this one port or sender.
 #pragma once
 
-#include <absl/container/btree_map.h>
+#include <absl/container/flat_hash_map.h>
+
+#include <map>
 
 #include "fabric/node.h"
 #include "fabric/tables/hold_table.h"
@@ -31,17 +33,20 @@ class UnansweredSyns {
 
   void tick() {
     const Time now = node_.clocks.awake();
-    if (now < looked_at_ + kBeat) return;
+    if (waits_.empty() || now < looked_at_ + kBeat) return;
     looked_at_ = now;
+    std::map<HoldId, Wait> refused;  // In an order that a seed repeats.
     absl::erase_if(waits_, [&](const auto& entry) {
       const auto& [id, wait] = entry;
       if (wait.retried_at == Time::max()) return now - wait.since >= kHandshakeOverAfter;
       if (now - wait.retried_at < kPatience || now - wait.since < kClientRetriesAfter) return false;
       const Hold* hold = table_.find(node_.hasher.key(wait.flow));
       if (hold != nullptr && hold->id == id && is_waiting(*hold) && hold->attempt_isn == wait.isn)
-        node_.notifier.refuse(wait.flow, wait.isn, Counter::kRefusedUnanswered);
+        refused.insert(entry);
       return true;
     });
+    for (const auto& [id, wait] : refused)
+      node_.notifier.refuse(wait.flow, wait.isn, Counter::kRefusedUnanswered);
   }
 
   void serialize(Archive& archive) { archive(waits_); }
@@ -64,7 +69,7 @@ class UnansweredSyns {
 
   Node& node_;
   const HoldTable& table_;
-  absl::btree_map<HoldId, Wait> waits_;
+  absl::flat_hash_map<HoldId, Wait> waits_;
   Time looked_at_{};
 };
 
