@@ -12,7 +12,7 @@ class ComingPackets {
     Packet packet;
     const uint8_t* source = nullptr;  // Null for a tuple that came with no packet.
     uint64_t hash = 0;
-    Hold* likely = nullptr;  // A guess, made some packets ago.
+    Hold* likely = nullptr;  // A guess, made at begin().
   };
 
   ComingPackets(const Hasher& hasher, const HoldTable& table) : hasher_(hasher), table_(table) {}
@@ -31,11 +31,13 @@ class ComingPackets {
   // After the last expect().
   void begin() {
     const std::span<Coming> all = std::span(coming_).first(count_);
-    for (Coming& coming : all) {
-      coming.hash = hasher_.key(coming.packet.flow).hash;
-      table_.prefetch_place(coming.hash);
+    for (Coming& coming : all) coming.hash = hasher_.key(coming.packet.flow).hash;
+    for (const Coming& coming : all) table_.prefetch_place(coming.hash);
+    for (Coming& coming : all) coming.likely = table_.guess(coming.hash);
+    for (const Coming& coming : all) {
+      if (coming.likely != nullptr) prefetch_lines(coming.likely, 1);
     }
-    for (size_t at = 0; at < kAhead; ++at) load_hold(at);
+    for (size_t at = 0; at < kAhead; ++at) load_rest_of_hold(at);
   }
 
   // It lasts until the next call. A packet that was not expected is only slower.
@@ -58,20 +60,18 @@ class ComingPackets {
   }
 
  private:
-  static constexpr size_t kAhead = 12;
+  static constexpr size_t kAhead = 6;
 
   Coming& add() {
     if (count_ == coming_.size()) coming_.emplace_back();
     return coming_[count_++];
   }
   const Coming& advance() {
-    load_hold(next_ + kAhead);
+    load_rest_of_hold(next_ + kAhead);
     return coming_[next_++];
   }
-  void load_hold(size_t at) {
-    if (at >= count_) return;
-    Hold* hold = coming_[at].likely = table_.guess(coming_[at].hash);
-    if (hold != nullptr) prefetch_lines(hold, 2);
+  void load_rest_of_hold(size_t at) const {
+    if (at < count_ && coming_[at].likely != nullptr) prefetch_lines(coming_[at].likely, 2);
   }
 
   const Hasher& hasher_;
