@@ -33,7 +33,7 @@ TEST(HoldTableTest, ChangesAfterThePreviewAreTakenUp) {
     }
   };
   churn(kPorts / 2);
-  HoldIndex preview = HoldTable::preview(bytes, settings);
+  HoldPreview preview = HoldTable::preview(bytes, settings);
   churn(kPorts);
 
   HoldTable taken(bytes, settings, {.owner = NodeId{4}}, std::move(preview));

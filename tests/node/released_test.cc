@@ -194,7 +194,7 @@ TEST_F(FourthReleasedTable, KeepsItsConnections) {
   for (const uint16_t port : {5005, 5006, 5007, 5008, 5011}) {
     const Hold* flow = table.find(key(port, Protocol::kUdp));
     ASSERT_NE(flow, nullptr) << port;
-    EXPECT_FALSE(flow->server_fin) << port;
+    EXPECT_FALSE(flow->has_lost_server()) << port;
   }
   for (const uint16_t port : {6003, 6006}) {
     const Hold* established = table.find(key(port, Protocol::kTcp));

@@ -1,5 +1,5 @@
-// The packets that the gate is about to take, parsed once. A hold is two loads from memory away. The first is
-// begun for all the packets together, and the second some packets ahead, so that the waits overlap.
+// The packets that the gate is about to take, parsed once. A hold is two loads from memory away. Each of them
+// is begun for all the packets in a tight loop, since only then do the waits for page tables overlap.
 #pragma once
 
 #include "fabric/tables/hold_table.h"

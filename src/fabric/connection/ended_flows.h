@@ -28,7 +28,7 @@ class EndedFlows {
 
   // A quiet client is told once. The hold outlasts that error, which must not meet the tuple's next flow.
   void tell_if_owed(Hold& hold) {
-    if (!hold.has_lost_server() || !hold.attempt_server_fin) return;
+    if (!hold.has_lost_server() || !hold.udp_flags.owes_error) return;
     hold.on_lookup(to_seconds(node_.now()));
     tell(hold);
   }
@@ -42,7 +42,7 @@ class EndedFlows {
 
  private:
   void tell(Hold& hold) {
-    hold.attempt_server_fin = false;
+    hold.udp_flags.owes_error = false;
     node_.notifier.reset(hold.flow, 0, Proof::kGone, node_.self.id);
   }
 

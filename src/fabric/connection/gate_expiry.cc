@@ -23,7 +23,7 @@ GateExpiry::GateExpiry(const GateParts& parts, const HostView& view)
       tcp_(parts.tcp),
       ended_flows_(parts.ended_flows),
       view_(view),
-      has_affinity_(has_affinity(node_.settings)),
+
       sweeper_(node_.settings.shards, kSweepLap, kScansPerSecond) {}
 
 Time GateExpiry::tick() {
@@ -47,7 +47,7 @@ size_t GateExpiry::sweep(size_t stripe) {
   if (first == end) return 0;
   visit_at_.resize(records.size());
   const Seconds now = to_seconds(node_.now());
-  const bool visits_all = has_affinity_ || removed_.is_new(sweeper_.laps());
+  const bool visits_all = has_affinity(node_.settings) || removed_.is_new(sweeper_.laps());
   for (size_t record = first; record < end; ++record) {
     if (visits_all || visit_at_[record].is_due(now)) due_.push_back(&records[record]);
   }
@@ -119,12 +119,12 @@ void GateExpiry::keep_through_split(Hold& hold, Seconds now) const {
 // A UDP flow that has been quiet for longer than it was active has most likely ended, and must not hold up
 // the others' resets if this host dies.
 void GateExpiry::tell_if_quiet(Hold& hold, Seconds now) {
-  if (hold.first_heard_at() == Seconds{}) hold.set_first_heard_at(hold.heard_at);
-  const Seconds last_at = std::max(hold.heard_at, hold.replied_at());  // Its client may only listen.
-  const Seconds active_for = last_at - hold.first_heard_at();
+  if (hold.udp.first_heard_at == Seconds{}) hold.udp.first_heard_at = hold.heard_at;
+  const Seconds last_at = std::max(hold.heard_at, hold.udp.replied_at);  // Its client may only listen.
+  const Seconds active_for = last_at - hold.udp.first_heard_at;
   const bool quiet = now > last_at + std::clamp(active_for, kQuietAfterLeast, kQuietAfterMost);
-  if (quiet == hold.client_fin) return;
-  hold.client_fin = quiet;
+  if (quiet == hold.udp_flags.is_quiet) return;
+  hold.udp_flags.is_quiet = quiet;
   if (!quiet) return homes_.announce(hold);
   homes_.announce_quiet_soon(hold);
 }

@@ -73,7 +73,6 @@ class GateExpiry {
   TcpRepair& tcp_;
   EndedFlows& ended_flows_;
   const HostView& view_;
-  const bool has_affinity_;
   Sweeper sweeper_;
   std::vector<VisitTime> visit_at_;  // By record.
   std::vector<Hold*> due_;

@@ -55,7 +55,7 @@ void LentHolds::adopt(Hold& hold, LentHold& lent) const {
   const auto seconds_of = [&](const uint32_t& ticks) {
     return to_seconds(SlotTime::time_of(load_once(ticks), node_.now()));
   };
-  advance_all(hold, lent.read_numbers());
+  if (hold.flow.is_tcp()) advance_all(hold, lent.read_numbers());
   if (const uint8_t acks = load_once(lent.acks); acks > 0) {
     store_once(lent.acks, uint8_t{0});
     hold.count_acks(acks, node_.now());

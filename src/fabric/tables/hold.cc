@@ -7,10 +7,6 @@
 namespace ff {
 namespace {
 
-constexpr auto kAfterLastDatagram = std::chrono::duration_cast<Seconds>(kUdpIdle);
-
-constexpr uint32_t kErrorsOfAClosedPort = 5;
-
 constexpr uint32_t kLargestSyn = 1U << 16;
 
 using namespace window;
@@ -18,16 +14,10 @@ using namespace window;
 }  // namespace
 
 void Hold::hear_client(Seconds now) {
-  // The last datagram drew no error, so the port has been open again.
-  if (!flow.is_tcp() && heard_at > Seconds{attempt_server_isn} + kBetweenErrors) state = State::kNone;
+  if (!flow.is_tcp()) return hear_udp_client(now);
   heard_at = now;
   keepalives = 0;
-  keep_until = std::max(keep_until, now + (flow.is_tcp() ? kAfterLastPacket : kAfterLastDatagram));
-}
-
-void Hold::hear_udp_server(Seconds now) {
-  server_next = std::max(replied_at(), now).count();
-  keep_until = std::max(keep_until, now + kAfterLastDatagram);
+  keep_until = std::max(keep_until, now + kAfterLastPacket);
 }
 
 void Hold::on_unseen_packets(Seconds client, Seconds server) {
@@ -173,36 +163,6 @@ bool Hold::on_client_packet(const Packet& packet, Seconds now) {
 void Hold::follow_reset() {
   if (open()) state = State::kAborted;
   if (attempt == Attempt::kTurnedDown) attempt = Attempt::kSent;  // The next copy of its SYN will be taken.
-}
-
-// A closed port is UDP's only close. If it stays closed for as long as a closed connection lingers, the flow
-// ends, however steadily the client sends. Until then `attempt_until` has the time, `attempt_server_isn` that
-// of the last error, and `server_acked` their number. A few errors far apart may each be of a brief restart.
-void Hold::follow_udp_server(const Packet& packet, Seconds now) {
-  if (has_lost_server()) return;
-  if (packet.kind == PacketKind::kUdp) {
-    state = State::kNone;
-    if (attempt == Attempt::kSent) attempt = Attempt::kAnswered;
-    hear_udp_server(now);
-  } else if (packet.is_port_unreachable()) {
-    count_error(now);
-  }
-}
-
-void Hold::count_error(Seconds now) {
-  if (std::exchange(state, State::kAborted) != State::kAborted) {
-    attempt_until = now + kAfterLastPacket;
-    server_acked = 0;
-  }
-  attempt_server_isn = now.count();
-  if (++server_acked >= kErrorsOfAClosedPort && now > attempt_until) keep_until = attempt_until;
-}
-
-bool Hold::on_no_socket(Seconds now) {
-  const bool has_drawn_error = Seconds{attempt_server_isn} >= heard_at;
-  if (has_drawn_error) return false;
-  count_error(now);
-  return server_acked > 1;  // The first may be of a brief restart, which is over by now.
 }
 
 void Hold::on_server_packet(const Packet& packet, Seconds now) {

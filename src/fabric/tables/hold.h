@@ -24,9 +24,26 @@ inline bool is_bare_ack(const Packet& packet) {
   return packet.has(tcp::kAck) && !packet.has(tcp::kRst) && packet.end_seq() == packet.seq;
 }
 
+// What only a UDP flow's hold has. The table's format fixes each field's place, hence the gaps.
+struct UdpHold {
+  std::array<uint32_t, 3> unused;
+  Seconds replied_at;  // Zero until its server has sent a datagram.
+  uint32_t errors;     // Since the port closed.
+  uint32_t unused_too;
+  Seconds last_error_at;
+  Seconds first_heard_at;  // Zero until the gate's sweep has met it.
+};
+
+struct UdpFlags {
+  bool is_quiet : 1;         // As far as the homes have been told.
+  bool has_lost_server : 1;  // See ended_flows.h.
+  uint8_t : 5;               // Both protocols have these.
+  bool owes_error : 1;       // Its client has yet to be told that it has lost its server.
+};
+
 // Part of the agent's table format.
 struct Hold {
-  enum class State : uint8_t { kNone, kOpen, kAborted, kFinished };
+  enum class State : uint8_t { kNone, kOpen, kAborted, kFinished, kAtClosedPort = kAborted };
   // A UDP flow is an attempt until it is confirmed.
   // kTurnedDown: the server has shown since that it still has the earlier connection's socket.
   enum class Attempt : uint8_t { kNone, kSent, kAnswered, kTurnedDown };
@@ -43,31 +60,44 @@ struct Hold {
   // The last window that the agent saw from that end was 0. The kernel may have passed its reopening since.
   bool client_window_shut : 1;
   bool server_window_shut : 1;
-  bool owes_reset : 1;          // The gate has kept its server's RST from the client.
-  uint8_t : 0;                  // Earlier releases gave `attempt` this whole byte.
-  bool client_fin : 1;          // For UDP: the homes have been told that it is quiet.
-  bool server_fin : 1;          // For UDP: its server has given up the port. See ended_flows.h.
-  bool awaited : 1;             // It is being nudged, and the client has not resumed since the gap.
-  SiteId via_site : 4;          // Of `via`, which may have been replaced long since.
-  bool attempt_server_fin : 1;  // For UDP: its client has yet to be told of that.
-  uint8_t keepalives : 5;       // Sent since the client was last heard.
-  bool one_isn : 1;             // It has had no SYN but that of latest_isn().
-  bool lent : 1;                // The kernel has it too, and may know of later packets.
-  bool lagging : 1;             // The kernel did know of some, and the server has not shown its number since.
-  NodeId via;                   // The forwarder that tunnelled the client's last packet.
+  bool owes_reset : 1;  // The gate has kept its server's RST from the client.
+  uint8_t : 0;          // Earlier releases gave `attempt` this whole byte.
+  union {
+    struct {
+      bool client_fin : 1;
+      bool server_fin : 1;
+      bool awaited : 1;     // It is being nudged, and the client has not resumed since the gap.
+      SiteId via_site : 4;  // Of `via`, which may have been replaced long since.
+      bool attempt_server_fin : 1;
+    };
+    UdpFlags udp_flags;
+  };
+  uint8_t keepalives : 5;  // Sent since the client was last heard.
+  bool one_isn : 1;        // It has had no SYN but that of latest_isn().
+  bool lent : 1;           // The kernel has it too, and may know of later packets.
+  bool lagging : 1;        // The kernel did know of some, and the server has not shown its number since.
+  NodeId via;              // The forwarder that tunnelled the client's last packet.
 
   Seconds heard_at;
   Seconds keep_until;
-  Seconds attempt_until;
 
-  uint32_t isn;
-  uint32_t client_next;   // After the last byte that the client has sent...
-  uint32_t client_acked;  // ...and that the server has acknowledged.
-  uint32_t server_next;
-  uint32_t server_acked;
-  uint32_t attempt_isn;         // Once answered, the last number that the SYN-ACK acknowledged.
-  uint32_t attempt_server_isn;  // It stays when the attempt becomes the open connection.
-  uint32_t attempt_server_next;
+  union {
+    Seconds attempt_until;
+    Seconds udp_closes_at;  // If its port stays closed until then.
+  };
+  union {
+    struct {  // TCP's.
+      uint32_t isn;
+      uint32_t client_next;   // After the last byte that the client has sent...
+      uint32_t client_acked;  // ...and that the server has acknowledged.
+      uint32_t server_next;
+      uint32_t server_acked;
+      uint32_t attempt_isn;         // Once answered, the last number that the SYN-ACK acknowledged.
+      uint32_t attempt_server_isn;  // It stays when the attempt becomes the open connection.
+      uint32_t attempt_server_next;
+    };
+    UdpHold udp;
+  };
 
   // With no attempt, an open connection has the attempt's two spare numbers for its client's timer.
   bool has_timer() const { return open() && attempt == Attempt::kNone && attempt_isn != isn; }
@@ -112,15 +142,10 @@ struct Hold {
     if (static_cast<int32_t>(seq - client_acked) <= 0) awaited = false;
   }
 
-  // A UDP flow has no use for the number. Zero until the gate's sweep has met it.
-  Seconds first_heard_at() const { return Seconds{attempt_server_next}; }
-  void set_first_heard_at(Seconds at) { attempt_server_next = at.count(); }
-  // Nor for this one. Zero until its server has sent a datagram.
-  Seconds replied_at() const { return Seconds{server_next}; }
-  bool is_quiet_udp() const { return !flow.is_tcp() && client_fin; }
-  bool has_lost_server() const { return !flow.is_tcp() && server_fin; }
-  void lose_server() { server_fin = attempt_server_fin = true; }
-  bool is_at_closed_port() const { return !flow.is_tcp() && state == State::kAborted; }
+  bool is_quiet_udp() const { return !flow.is_tcp() && udp_flags.is_quiet; }
+  bool has_lost_server() const { return !flow.is_tcp() && udp_flags.has_lost_server; }
+  void lose_server() { udp_flags.has_lost_server = udp_flags.owes_error = true; }
+  bool is_at_closed_port() const { return !flow.is_tcp() && state == State::kAtClosedPort; }
 
   bool open() const { return state == State::kOpen; }
   bool unconfirmed() const { return flow.is_tcp() ? state == State::kNone : attempt != Attempt::kNone; }
@@ -162,6 +187,7 @@ struct Hold {
 
  private:
   void hear_client(Seconds now);
+  void hear_udp_client(Seconds now);
   void hear_udp_server(Seconds now);
   void follow_attempt(uint32_t client_isn);
   bool completes_attempt(const Packet& packet) const;

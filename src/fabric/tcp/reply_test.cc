@@ -170,7 +170,7 @@ bool ReplyTest::has_lost_replies_of(const Hold& hold) const {
   // A real client has missed a reply, and none has shown that it gets any.
   if (receipts_.missed_at() > test->unheard_since) return true;
   return hold.flow.is_tcp() ? hold.server_acked != hold.server_next
-                            : hold.first_heard_at() >= to_seconds(test->proven_at);
+                            : hold.udp.first_heard_at >= to_seconds(test->proven_at);
 }
 
 // A host whose probes have never been heard has no way to the forwarders by its players' card.

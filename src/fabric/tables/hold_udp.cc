@@ -1,0 +1,55 @@
+// A UDP flow has no numbers and no close, so its hold follows only times, and the errors from a closed port.
+#include <utility>
+
+#include "fabric/tables/hold.h"
+
+namespace ff {
+namespace {
+
+constexpr auto kAfterLastDatagram = std::chrono::duration_cast<Seconds>(kUdpIdle);
+constexpr uint32_t kErrorsOfAClosedPort = 5;
+
+}  // namespace
+
+void Hold::hear_udp_client(Seconds now) {
+  // The last datagram drew no error, so the port has been open again.
+  if (heard_at > udp.last_error_at + kBetweenErrors) state = State::kNone;
+  heard_at = now;
+  keep_until = std::max(keep_until, now + kAfterLastDatagram);
+}
+
+void Hold::hear_udp_server(Seconds now) {
+  udp.replied_at = std::max(udp.replied_at, now);
+  keep_until = std::max(keep_until, now + kAfterLastDatagram);
+}
+
+void Hold::follow_udp_server(const Packet& packet, Seconds now) {
+  if (has_lost_server()) return;
+  if (packet.kind == PacketKind::kUdp) {
+    state = State::kNone;
+    if (attempt == Attempt::kSent) attempt = Attempt::kAnswered;
+    hear_udp_server(now);
+  } else if (packet.is_port_unreachable()) {
+    count_error(now);
+  }
+}
+
+// A closed port is UDP's only close. If it stays closed for as long as a closed connection lingers, the flow
+// ends, however steadily the client sends. A few errors far apart may each be of a brief restart.
+void Hold::count_error(Seconds now) {
+  if (std::exchange(state, State::kAtClosedPort) != State::kAtClosedPort) {
+    udp_closes_at = now + kAfterLastPacket;
+    udp.errors = 0;
+  }
+  udp.last_error_at = now;
+  if (++udp.errors >= kErrorsOfAClosedPort && now > udp_closes_at) keep_until = udp_closes_at;
+}
+
+bool Hold::on_no_socket(Seconds now) {
+  const bool has_drawn_error = udp.last_error_at >= heard_at;
+  if (has_drawn_error) return false;
+  count_error(now);
+  return udp.errors > 1;  // The first may be of a brief restart, which is over by now.
+}
+
+}  // namespace ff
