@@ -47,10 +47,10 @@ std::vector<Flow> Agent::udp_flows(const Settings& /*settings*/, Bytes /*table*/
 
 bool Agent::holds_nothing(const Settings& /*settings*/, Bytes /*table*/) { return true; }
 
-std::shared_ptr<HoldIndex> Agent::preview(const Settings& /*settings*/, Bytes /*table*/) { return nullptr; }
+std::shared_ptr<HoldPreview> Agent::preview(const Settings& /*settings*/, Bytes /*table*/) { return nullptr; }
 
 Agent::Agent(Settings settings, const NodeInfo& self, MutableBytes /*table*/, AgentPorts& ports, Time now,
-             HoldIndex* /*preview*/)
+             HoldPreview* /*preview*/)
     : parts_(std::make_unique<Parts>(std::move(settings), self, ports, now)) {}
 
 Agent::~Agent() = default;

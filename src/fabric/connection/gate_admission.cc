@@ -36,20 +36,9 @@ void GateAdmission::on_admit(const msg::Admit& admit, const Packet& packet) {
   }
   Hold* hold = table_.find(key);
   if (hold != nullptr) lent_.take_back(*hold);
-  // The route of a new TCP tuple waits for the server's answer, so that one message has its ISN too.
   const bool is_new = hold == nullptr;
-  const bool announces = !is_new || !key.flow.is_tcp();
   if (is_new) {
-    if (may_be_refused(admit, key)) return node_.counters.add(Counter::kDropRejectedAdmit);
-    constexpr double kWithProof = 1 + kProvenShare / kRepeatersShare;
-    if (!has_place(key.flow, key.flow.is_tcp() ? kWithProof : 1))
-      return refuse(key, packet.seq, Counter::kRefusedTableFull);
-    if (!admit.proven && !has_place(key.flow, static_cast<double>(admit.repeated))) {
-      homes_.release_later(key);
-      return node_.transport.send(admit.ingress,
-                                  msg::NoPlace{admit.id, has_place(key.flow, 0.5), !has_place(key.flow, 1)});
-    }
-    hold = begin_hold(key, packet.seq);
+    hold = finds_place(admit, key, packet.seq) ? begin_hold(key, packet.seq) : nullptr;
     if (hold == nullptr) return;
     if (admit.may_be_old && listing_.may_lack_flows() && !backends_.has_one_server(hold->backend))
       hold->lose_server();
@@ -64,8 +53,24 @@ void GateAdmission::on_admit(const msg::Admit& admit, const Packet& packet) {
   node_.transport.send(admit.ingress, msg::Admitted{admit.id, key.flow, hold->id});
   // A UDP flow may go only one way, and so never be confirmed.
   if (!key.flow.is_tcp()) homes_.announce_resident(*hold);
-  if (announces) return homes_.announce(*hold);
+  if (!is_new || !key.flow.is_tcp()) return homes_.announce(*hold);
   homes_.announce_unless_answered(*hold);
+}
+
+bool GateAdmission::finds_place(const msg::Admit& admit, const Key& key, uint32_t isn) {
+  constexpr double kWithProof = 1 + kProvenShare / kRepeatersShare;
+  if (may_be_refused(admit, key)) {
+    node_.counters.add(Counter::kDropRejectedAdmit);
+  } else if (!has_place(key.flow, key.flow.is_tcp() ? kWithProof : 1)) {
+    refuse(key, isn, Counter::kRefusedTableFull);
+  } else if (!admit.proven && !has_place(key.flow, static_cast<double>(admit.repeated))) {
+    homes_.release_later(key);
+    node_.transport.send(admit.ingress,
+                         msg::NoPlace{admit.id, has_place(key.flow, 0.5), !has_place(key.flow, 1)});
+  } else {
+    return true;
+  }
+  return false;
 }
 
 // That may soon happen if its Admit has lain in the socket through a pause, or its ingress is silent.

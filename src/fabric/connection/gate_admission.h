@@ -21,6 +21,8 @@ class GateAdmission {
   std::vector<size_t> holds_by_backend() const;
 
  private:
+  // If not, whoever must know has been told.
+  bool finds_place(const msg::Admit& admit, const Key& key, uint32_t isn);
   bool may_be_refused(const msg::Admit& admit, const Key& key);
   bool must_leave(const Hold& hold) const;
   // With this part of the repeaters' share, from 0 to 1.

@@ -43,7 +43,7 @@ struct UdpFlags {
 
 // Part of the agent's table format.
 struct Hold {
-  enum class State : uint8_t { kNone, kOpen, kAborted, kFinished, kAtClosedPort = kAborted };
+  enum class State : uint8_t { kNone = 0, kOpen = 1, kAborted = 2, kFinished = 3, kAtClosedPort = kAborted };
   // A UDP flow is an attempt until it is confirmed.
   // kTurnedDown: the server has shown since that it still has the earlier connection's socket.
   enum class Attempt : uint8_t { kNone, kSent, kAnswered, kTurnedDown };
