@@ -112,8 +112,8 @@ Tuples::Used Clients::choose_tuple(const Arrival& arrival, Time now) {
 void Clients::open(const Arrival& arrival, Time now) {
   const TrafficGroup& traffic = plan_.scenario.traffic[arrival.group];
   const Tuples::Used used = choose_tuple(arrival, now);
-  const uint32_t slot = clients_.take();
-  const uint32_t serial = ledger_.take();
+  const uint32_t slot = clients_.take(arrival.group);
+  const uint32_t serial = ledger_.append();
   const ConnId conn = ((serial + 1) * plan_.client_workers) + worker_;
   ledger_[serial] = slot | kInSlot;
 
@@ -148,12 +148,10 @@ void Clients::open(const Arrival& arrival, Time now) {
 
 // In batches, so that the cache misses of several look-ups overlap.
 void Clients::deliver(std::span<const Message> messages, Time now) {
-  constexpr size_t kAhead = 32;
+  for (const Message& message : messages) by_tuple_.prefetch(hash_of_tuple(message.tuple));
   guesses_.resize(messages.size());
-  for (size_t i = 0; i < messages.size() + kAhead; ++i) {
-    if (i < messages.size()) by_tuple_.prefetch(hash_of_tuple(messages[i].tuple));
-    if (i >= kAhead) guesses_[i - kAhead] = by_tuple_.guess(hash_of_tuple(messages[i - kAhead].tuple));
-  }
+  for (size_t i = 0; i < messages.size(); ++i)
+    guesses_[i] = by_tuple_.guess(hash_of_tuple(messages[i].tuple));
   clients_.visit_ahead(guesses_, [&](size_t i) {
     if (!deliver_smoothly(guesses_[i], messages[i], now))
       deliver(slot_of(messages[i].tuple), messages[i], now);
@@ -478,7 +476,7 @@ void Clients::release(uint32_t slot) {
   sentence(client.story);
   *ledger_entry(client.story.conn) = client.story.server;
   if (client.owns_tuple) by_tuple_.erase(hash_of_tuple(client.tuple), slot);
-  clients_.give_back(slot);
+  clients_.give_back(slot, client.tuple.group);
 }
 
 // Paced, so that the final exchange is no flood.

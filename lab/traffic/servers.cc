@@ -39,7 +39,6 @@ void Servers::receive(int host, uint16_t channel, Bytes packet, Time now) {
   }
   if (handed.message.tuple.group >= plan_.groups.size()) return;
   handed.server = servers[channel];
-  index_.prefetch(hash_of_session(handed.message.tuple, handed.server));
   if (++waiting_count_ == kBatch) handle_waiting(now);
 }
 
@@ -83,6 +82,7 @@ bool Servers::finish(uint32_t most) {
 void Servers::handle_waiting(Time now) {
   const std::span<const Handed> batch = std::span(waiting_).first(std::exchange(waiting_count_, 0));
   if (batch.empty()) return;
+  for (const auto& [message, server] : batch) index_.prefetch(hash_of_session(message.tuple, server));
   std::array<uint32_t, kBatch> guesses{};
   for (size_t i = 0; const auto& [message, server] : batch) {
     guesses[i++] = index_.guess(hash_of_session(message.tuple, server));
@@ -163,7 +163,7 @@ void Servers::accept(const Handed& handed, Time now) {
   const Message& message = handed.message;
   const ConnId conn = message.tag.conn;
   const TrafficGroup& traffic = plan_.scenario.traffic[message.tuple.group];
-  const uint32_t slot = sessions_.take();
+  const uint32_t slot = sessions_.take(message.tuple.group);
   Session& session = sessions_[slot];
   session.tuple = message.tuple;
   session.conn = conn;
@@ -328,7 +328,7 @@ void Servers::close(uint32_t slot) {
   if (session.conn == kNoConn) --strangers_;
   if (session.tuple.is_udp) doubles_.on_session_end(session.conn, session.next_datagram);
   index_.erase(hash_of_session(session.tuple, session.server), slot);
-  sessions_.give_back(slot);
+  sessions_.give_back(slot, session.tuple.group);
 }
 
 }  // namespace ff::lab

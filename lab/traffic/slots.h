@@ -43,26 +43,34 @@ class Slots {
       Chunk& chunk = add_chunk();
       madvise(chunk.data(), std::min<size_t>(count - first, kChunk) * sizeof(T), MADV_POPULATE_WRITE);
     }
-    give_back(take());  // An index may guess slot 0 before any is in use.
+    give_back(take(0), 0);  // An index may guess slot 0 before any is in use.
   }
 
-  // A slot that holds a fresh T.
-  uint32_t take() {
-    if (!free_.empty()) {
-      const uint32_t slot = free_.back();
-      free_.pop_back();
-      if (!free_.empty()) prefetch(free_.back());
-      return slot;
-    }
+  // The next slot that has never been used.
+  uint32_t append() {
     if (size_ / kChunk == chunks_.size()) add_chunk();
     chunks_[size_ / kChunk].emplace_back();
     return size_++;
   }
 
-  void give_back(uint32_t slot) {
+  // A slot that holds a fresh T. Those of one group lie together, so that a few busy ones take few pages.
+  uint32_t take(size_t group) {
+    if (group >= free_.size()) free_.resize(group + 1);
+    std::vector<uint32_t>& free = free_[group];
+    if (free.empty()) {
+      free.resize(kRun);
+      std::generate(free.rbegin(), free.rend(), [this] { return append(); });
+    }
+    const uint32_t slot = free.back();
+    free.pop_back();
+    if (!free.empty()) prefetch(free.back());
+    return slot;
+  }
+
+  void give_back(uint32_t slot, size_t group) {
     std::destroy_at(&(*this)[slot]);
     std::construct_at(&(*this)[slot]);
-    free_.push_back(slot);
+    free_[group].push_back(slot);
   }
 
   T& operator[](uint32_t slot) { return chunks_[slot / kChunk][slot % kChunk]; }
@@ -78,8 +86,11 @@ class Slots {
   // overlap with that work.
   template <typename Visit>
   void visit_ahead(std::span<const uint32_t> slots, Visit&& visit) {
-    constexpr size_t kAhead = 20;
-    constexpr size_t kTalkersAhead = 8;
+    constexpr size_t kAhead = 12;
+    constexpr size_t kTalkersAhead = 4;
+    // A prefetch waits for its page's translation, and only those that follow each other closely wait
+    // together.
+    for (const uint32_t slot : slots) __builtin_prefetch(&(*this)[slot]);
     for (size_t i = 0; i < std::min(kAhead, slots.size()); ++i) prefetch(slots[i]);
     for (size_t i = 0; i < slots.size(); ++i) {
       if (i + kAhead < slots.size()) prefetch(slots[i + kAhead]);
@@ -90,6 +101,7 @@ class Slots {
 
  private:
   static constexpr size_t kHotBytes = 320;  // What a packet needs comes first in an item.
+  static constexpr uint32_t kRun = 128;
   static constexpr uint32_t kChunk = 1 << 19;
 
   using Chunk = std::vector<T, HugePageAllocator<T>>;
@@ -100,7 +112,7 @@ class Slots {
   }
 
   std::vector<Chunk> chunks_;
-  std::vector<uint32_t> free_;
+  std::vector<std::vector<uint32_t>> free_;  // By group.
   uint32_t size_ = 0;
 };
 
