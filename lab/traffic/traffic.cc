@@ -9,8 +9,10 @@ namespace ff::lab {
 namespace {
 
 // A worker that is about half busy.
-constexpr double kPacketsPerSForEachWorker = 750e3;
-constexpr double kUnbundledCost = 20;
+constexpr double kPacketsPerSForEachWorker = 1.5e6;
+constexpr double kUnbundledCost = 30;
+constexpr double kUnsmoothCost = 2;  // Of UDP and of a game's own transport, whose ends have no quick path.
+constexpr double kFloodCost = 4;
 constexpr double kConnectionsForEachWorker = 4e6;
 constexpr double kHandshakePackets = 12;  // Seven packets, and the tables' work.
 
@@ -21,13 +23,15 @@ double estimate_load(const Scenario& scenario) {
     const double life_s = std::min(traffic.lifetime_ms.mean(), scenario.duration_ms) / 1000;
     const double open = std::max(static_cast<double>(traffic.connections), traffic.new_per_s * life_s);
     const double rate = std::min(traffic.packets_per_s.mean() + traffic.server_packets_per_s.mean(), 1e4);
-    load += (open * std::min(2 * rate, rate + 10)) + (traffic.new_per_s * kHandshakePackets);
+    const bool is_smooth = traffic.protocol == TrafficGroup::Protocol::kTcp && traffic.retransmit_ms == 0;
+    load += (open * std::min(2 * rate, rate + 10) * (is_smooth ? 1 : kUnsmoothCost)) +
+            (traffic.new_per_s * kHandshakePackets);
   }
   double flood = 0;
   for (const Event& event : scenario.events) {
     flood = std::max(flood, event.per_s * (event.site == kAll ? scenario.topology.sites : 1));
   }
-  return (load + flood) * (scenario.topology.bundle ? 1 : kUnbundledCost);
+  return (load + (flood * kFloodCost)) * (scenario.topology.bundle ? 1 : kUnbundledCost);
 }
 
 int choose_workers(const Scenario& scenario, int asked, double share = 1) {
