@@ -130,7 +130,6 @@ PacketLoop::End PacketLoop::run(Node& node, ControlPlane& control) {
   pollers.resting.watch(knocks_.fd(), kKnock);
   node.on_control(clock_now());
   while (true) {
-    rests_long_ = batch_ == 0us && (node.in_large_fabric() || crowd_.is_there());
     const Time began = clock_now();
     const bool drained = read_inputs(node);
     const Time now = clock_now();
@@ -142,7 +141,7 @@ PacketLoop::End PacketLoop::run(Node& node, ControlPlane& control) {
     report_drops(now);
     succession.tick(now);
     if (drained) trimmer_.tick(now);
-    note_pass(began, drained);
+    note_pass(node, began, drained);
 
     const Rest rest = drained && *next > now ? plan_rest(began) : Rest{};
     for (const uint32_t source : wait(pollers, rest, wake_at)) {
@@ -162,8 +161,9 @@ Time PacketLoop::keep_order(Time began, bool drained, Time now) {
   return kernel != nullptr ? order_.on_pass(kernel->handling, began, drained, now) : Time::max();
 }
 
-void PacketLoop::note_pass(Time began, bool drained) {
+void PacketLoop::note_pass(const Node& node, Time began, bool drained) {
   crowd_.note(inputs_, began);
+  rests_long_ = batch_ == 0us && (node.in_large_fabric() || crowd_.is_there());
   busy_ = !drained || clock_now() - began > std::max(batch_, Pacer::kShortGap);
   fabric_.allow_padding(busy_ ? kPaddingWhenBusy : kPaddingAtEase);
 }

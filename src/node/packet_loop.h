@@ -92,7 +92,7 @@ class PacketLoop {
   bool read_inputs(Reader& reader);
   // Returns when it needs another pass.
   Time keep_order(Time began, bool drained, Time now);
-  void note_pass(Time began, bool drained);
+  void note_pass(const Node& node, Time began, bool drained);
   Rest plan_rest(Time began);
   // Until the next pass. Returns the sources that are ready.
   std::span<const uint32_t> wait(Pollers& pollers, Rest rest, Time idle_until);
