@@ -17,6 +17,13 @@ Addresses::Addresses(const Settings& settings, const NodeInfo& self) : settings_
   insert(self, true);
 }
 
+Peer* Addresses::search(NodeId id) const {
+  const auto found = peers_.find(id);
+  if (found == peers_.end()) return nullptr;
+  found_[static_cast<size_t>(id) % found_.size()] = {id, found->second.get()};
+  return found->second.get();
+}
+
 Peer& Addresses::insert(const NodeInfo& info, bool introduced) {
   std::unique_ptr<Peer>& peer = peers_[info.id];
   if (!peer) peer = std::make_unique<Peer>(Peer{.info = info});
@@ -53,6 +60,7 @@ size_t Addresses::adopt(std::shared_ptr<const Membership> membership) {
   }
   gone.erase(self_.id);
   for (const NodeId id : gone) peers_.erase(id);
+  if (!gone.empty()) found_ = {};
   if (before) note_departures(*before);
   return gone.size();
 }

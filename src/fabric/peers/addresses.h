@@ -17,8 +17,8 @@ class Addresses {
   Addresses(const Settings& settings, const NodeInfo& self);
 
   Peer* find(NodeId id) const {
-    const auto found = peers_.find(id);
-    return found == peers_.end() ? nullptr : found->second.get();
+    const Found& found = found_[static_cast<size_t>(id) % found_.size()];
+    return found.id == id ? found.peer : search(id);
   }
   size_t count() const { return peers_.size(); }
   template <typename Visit>
@@ -61,11 +61,19 @@ class Addresses {
   void serialize_addresses(Archive& archive) { archive(newest_revision_, departures_); }
 
  private:
+  struct Found {
+    NodeId id = NodeId::kNone;
+    Peer* peer = nullptr;
+  };
+
+  Peer* search(NodeId id) const;
   void note_departures(const Membership& before);
 
   const Settings& settings_;
   NodeInfo self_;
   absl::flat_hash_map<NodeId, std::unique_ptr<Peer>> peers_;
+  // Nearly every message names a node. Ids are given out in sequence, so those in use seldom share a place.
+  mutable std::array<Found, 1024> found_;
   std::shared_ptr<const Membership> membership_;
   std::vector<NodeId> unlisted_;  // Learnt from other nodes, ahead of the membership.
   absl::flat_hash_map<NodeId, const Retirement*> tombstones_;  // In the membership.
