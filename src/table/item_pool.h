@@ -2,6 +2,7 @@
 // large blocks, which spares a call to malloc and a page fault for each.
 #pragma once
 
+#include <cstddef>
 #include <vector>
 
 #include "table/array.h"

@@ -1,16 +1,18 @@
 // Work in progress: items with ids that are never reused, each with one timer.
+//
+// Nearly every item ends before its timer fires, so setting a timer must cost next to nothing. Items with
+// neighbouring ids form a group, and only a group's earliest timer is kept in order among the others'.
 #pragma once
 
-#include <absl/container/flat_hash_set.h>
-
-#include <deque>
+#include <array>
 #include <queue>
 #include <vector>
 
 #include "packet/time.h"
 #include "table/item_pool.h"
 #include "table/key.h"
-#include "table/prefetch.h"
+#include "table/serial_index.h"
+#include "table/serial_ring.h"
 #include "wire/archive.h"
 
 namespace ff {
@@ -18,7 +20,6 @@ namespace ff {
 struct PendingItem {
   uint64_t id = 0;
   Time due = Time::max();
-  Time wakes_at = Time::max();  // Its entry among the timers, which is never later than `due`.
   Key key;
 };
 
@@ -26,138 +27,159 @@ struct PendingItem {
 template <typename Item, bool kOnePerFlow>
 class Pending {
  public:
+  // `hasher` has made every key.
+  explicit Pending(const Hasher& hasher) : hasher_(hasher) {}
+
   size_t size() const { return size_; }
 
   Item& add(const Key& key) {
-    Item& item = enter(pool_.make(size_));
-    item.key = key;
-    if constexpr (kOnePerFlow) by_flow_.insert(&item);
-    return item;
+    Pointer item = pool_.make(size_);
+    item->key = key;
+    return enter(std::move(item));
   }
 
   Item* find(uint64_t id) const {
-    return id - first_id_ < by_id_.size() ? by_id_[id - first_id_].get() : nullptr;
+    return groups_.has(id / kGroupIds) ? groups_[id / kGroupIds].items[id % kGroupIds].get() : nullptr;
   }
   void prefetch(uint64_t id) const {
-    if (const Item* item = find(id)) prefetch_lines(item, sizeof(Item) / 64 + 1);
+    if (const Item* item = find(id)) prefetch_object(*item);
   }
 
+  Item* find(const Key& key) const
+    requires kOnePerFlow
+  {
+    const std::optional<uint64_t> id = by_flow_.find(
+        key.hash, groups_.first() * kGroupIds, [&](uint64_t one) { return find(one)->key.flow == key.flow; });
+    return id ? find(*id) : nullptr;
+  }
   Item* find(const Flow& flow) const
     requires kOnePerFlow
   {
-    if (by_flow_.empty()) return nullptr;
-    const auto found = by_flow_.find(flow);
-    return found == by_flow_.end() ? nullptr : *found;
+    return size_ == 0 ? nullptr : find(hasher_.key(flow));
+  }
+  void prefetch(const Key& key) const
+    requires kOnePerFlow
+  {
+    by_flow_.prefetch(key.hash);
   }
 
   // `visit` may schedule the item, but neither renew nor erase it.
   template <typename Visit>
   void each(Visit&& visit) {
-    for (const Pointer& item : by_id_) {
-      if (item) visit(*item);
+    for (uint64_t id = groups_.first() * kGroupIds; id < next_id_; ++id) {
+      if (Item* item = find(id)) visit(*item);
     }
   }
 
   // Answers to the item's old id will find nothing. Its timer is cleared.
-  void renew(Item& item) { enter(extract(item.id)).due = item.wakes_at = Time::max(); }
-
-  void erase(Item& item) {
-    if constexpr (kOnePerFlow) by_flow_.erase(item.key.flow);
-    extract(item.id);
-  }
+  void renew(Item& item) { enter(extract(item)).due = Time::max(); }
+  void erase(Item& item) { extract(item); }
 
   void schedule(Item& item, Time due) {
-    item.due = due;
-    // Most items end before any timer of theirs fires, so one that is put off keeps its entry until then.
-    if (due < item.wakes_at) timers_.emplace(item.wakes_at = due, item.id);
+    Group& group = groups_[item.id / kGroupIds];
+    group.dues[item.id % kGroupIds] = item.due = due;
+    if (const Timer timer{due, item.id}; timer < group.timer) timers_.push(group.timer = timer);
   }
 
   // Calls `fire` for items that are due, a bounded number at a time. Returns when to call again.
   template <typename Fire>
   Time run(Time now, Fire&& fire) {
-    if (size_ < kKeptRoom / 2) pool_.trim();
+    give_back_room();
     for (size_t steps = 0; !timers_.empty(); ++steps) {
-      const auto [due, id] = timers_.top();
       if (steps == kTimersPerRun) return now;
-      Item* item = find(id);
-      const bool current = item != nullptr && item->wakes_at == due;
+      const auto [due, id] = timers_.top();
+      const uint64_t serial = id / kGroupIds;
+      const bool wakes_group = groups_.has(serial) && groups_[serial].timer == timers_.top();
+      const bool current = wakes_group && groups_[serial].dues[id % kGroupIds] == due;
       if (current && due > now) return due;
       timers_.pop();
-      if (!timers_.empty()) prefetch(timers_.top().second);
-      if (!current) continue;
-      item->wakes_at = Time::max();
-      if (item->due > due) {
-        schedule(*item, item->due);
-      } else {
-        item->due = Time::max();
-        fire(*item);
-      }
+      if (current) schedule(*find(id), Time::max());
+      if (wakes_group) enter_earliest_timer(serial);
+      if (current) fire(*find(id));
     }
-    if (size_ == 0 && peak_size_ > kKeptRoom) give_back_room();
     return Time::max();
   }
 
   // `carry_item` carries what `Item` adds to PendingItem. Loading is for an empty one.
   template <typename CarryItem>
   void serialize(Archive& archive, CarryItem&& carry_item) {
-    archive(first_id_);
-    for (size_t index = 0, count = archive.count(by_id_.size()); index < count; ++index) {
-      Pointer& item = archive.loading() ? by_id_.emplace_back() : by_id_[index];
-      bool present = item != nullptr;
-      archive(present);
-      if (!present) continue;
-      if (archive.loading()) item = pool_.make(size_);
-      archive(item->id, item->due, item->key);
+    uint64_t first = groups_.first() * kGroupIds;
+    archive(first);
+    const uint64_t end = first + archive.count(next_id_ - first);
+    if (archive.loading()) groups_ = SerialRing<Group>(first / kGroupIds);
+    for (next_id_ = first; next_id_ < end; ++next_id_) {
+      Item* item = find(next_id_);
+      if (archive.count(item != nullptr ? 1 : 0) == 0) continue;
+      PendingItem carried = item != nullptr ? *item : PendingItem{};
+      archive(carried.due, carried.key);
+      if (archive.loading()) {
+        item = &add(carried.key);
+        next_id_ = item->id;
+        schedule(*item, carried.due);
+      }
       carry_item(*item);
-      if (!archive.loading()) continue;
-      ++size_;
-      if constexpr (kOnePerFlow) by_flow_.insert(item.get());
-      schedule(*item, item->due);
     }
   }
 
  private:
-  static constexpr size_t kTimersPerRun = 1024;
-  static constexpr size_t kKeptRoom = 1024;
+  static constexpr size_t kGroupIds = 32;
+  static constexpr size_t kTimersPerRun = 512;  // About a millisecond of work.
+  static constexpr size_t kKeptItems = 512;
   using Pointer = ItemPool<Item>::Pointer;
   using Timer = std::pair<Time, uint64_t>;
+  static constexpr Timer kNever{Time::max(), 0};
 
-  // Hashes and compares items by their tuples.
-  struct ByFlow {
-    using is_transparent = void;
+  struct Group {
+    Group() { dues.fill(Time::max()); }
 
-    static const Flow* flow_of(const Flow& flow) { return &flow; }
-    static const Flow* flow_of(const Item* item) { return &item->key.flow; }
-    size_t operator()(const auto& one) const { return absl::HashOf(*flow_of(one)); }
-    bool operator()(const auto& one, const auto& other) const { return *flow_of(one) == *flow_of(other); }
+    size_t size = 0;
+    Timer timer = kNever;  // Its entry among the timers, which is never later than any of `dues`.
+    std::array<Time, kGroupIds> dues;
+    std::array<Pointer, kGroupIds> items;
   };
 
   Item& enter(Pointer item) {
-    item->id = first_id_ + by_id_.size();
-    peak_size_ = std::max(peak_size_, ++size_);
-    return *by_id_.emplace_back(std::move(item));
-  }
-  Pointer extract(uint64_t id) {
-    Pointer item = std::move(by_id_[id - first_id_]);
-    --size_;
-    for (; !by_id_.empty() && by_id_.front() == nullptr; ++first_id_) by_id_.pop_front();
-    return item;
-  }
-  void give_back_room() {
-    by_id_.shrink_to_fit();
-    by_flow_.rehash(0);
-    timers_ = {};
-    peak_size_ = 0;
+    item->id = next_id_++;
+    while (groups_.end() <= item->id / kGroupIds) groups_.push().timer = kNever;
+    if constexpr (kOnePerFlow) by_flow_.add(item->key.hash, item->id);
+    Group& group = groups_[item->id / kGroupIds];
+    ++group.size;
+    ++size_;
+    Pointer& place = group.items[item->id % kGroupIds];
+    return *(place = std::move(item));
   }
 
+  Pointer extract(const Item& item) {
+    if constexpr (kOnePerFlow) by_flow_.erase(item.key.hash, item.id);
+    Group& group = groups_[item.id / kGroupIds];
+    group.dues[item.id % kGroupIds] = Time::max();
+    --group.size;
+    --size_;
+    return std::move(group.items[item.id % kGroupIds]);
+  }
+
+  void enter_earliest_timer(uint64_t serial) {
+    Group& group = groups_[serial];
+    const auto earliest = std::ranges::min_element(group.dues);
+    group.timer = kNever;
+    const Timer timer{*earliest, serial * kGroupIds + (earliest - group.dues.begin())};
+    if (timer < kNever) timers_.push(group.timer = timer);
+  }
+
+  void give_back_room() {
+    while (groups_.size() > 1 && groups_.front().size == 0) groups_.pop();
+    groups_.trim();
+    by_flow_.trim();
+    if (size_ < kKeptItems) pool_.trim();
+  }
+
+  Hasher hasher_;
   ItemPool<Item> pool_;
-  // From the oldest item on, with gaps. Items last for seconds, and answers come roughly in this order.
-  std::deque<Pointer> by_id_;
-  absl::flat_hash_set<Item*, ByFlow, ByFlow> by_flow_;
+  SerialRing<Group> groups_;  // From the oldest item's on. Items last for seconds.
+  SerialIndex by_flow_;
   std::priority_queue<Timer, std::vector<Timer>, std::greater<>> timers_;
-  uint64_t first_id_ = 1;
+  uint64_t next_id_ = 1;
   size_t size_ = 0;
-  size_t peak_size_ = 0;
 };
 
 }  // namespace ff

@@ -2,6 +2,10 @@
 
 #include <gtest/gtest.h>
 
+#include <map>
+#include <random>
+#include <set>
+
 #include "table/pacing.h"
 
 namespace ff {
@@ -9,10 +13,12 @@ namespace {
 
 struct Item : PendingItem {};
 
-const Key kKey{{{IpAddress::v4(1), 2}, {IpAddress::v4(3), 4}}};
+const Hasher kHasher(1, 8);
+Key key_from(uint16_t port) { return kHasher.key({{IpAddress::v4(1), port}, {IpAddress::v4(3), 4}}); }
+const Key kKey = key_from(2);
 
 TEST(Pending, ARenewedItemIsDeafToItsOldId) {
-  Pending<Item, true> pending;
+  Pending<Item, true> pending(kHasher);
   Item& item = pending.add(kKey);
   const uint64_t old_id = item.id;
   pending.renew(item);
@@ -22,7 +28,7 @@ TEST(Pending, ARenewedItemIsDeafToItsOldId) {
 }
 
 TEST(Pending, AnErasedItemsIdIsNotUsedAgain) {
-  Pending<Item, true> pending;
+  Pending<Item, true> pending(kHasher);
   const uint64_t old_id = pending.add(kKey).id;
   pending.erase(*pending.find(old_id));
   EXPECT_EQ(pending.find(kKey.flow), nullptr);
@@ -31,12 +37,10 @@ TEST(Pending, AnErasedItemsIdIsNotUsedAgain) {
 }
 
 TEST(Pending, IdsAndTimersGoOnAfterABurstsRoomIsGivenBack) {
-  Pending<Item, true> pending;
+  Pending<Item, true> pending(kHasher);
   uint64_t last_id = 0;
   for (uint16_t port = 0; port < 5000; ++port) {
-    Key key = kKey;
-    key.flow.client.port = port;
-    Item& item = pending.add(key);
+    Item& item = pending.add(key_from(port));
     pending.schedule(item, Time{10ms});
     last_id = item.id;
   }
@@ -51,7 +55,7 @@ TEST(Pending, IdsAndTimersGoOnAfterABurstsRoomIsGivenBack) {
 }
 
 TEST(Pending, OnlyTheLastTimerFires) {
-  Pending<Item, false> pending;
+  Pending<Item, false> pending(kHasher);
   Item& item = pending.add(kKey);
   pending.schedule(item, Time{10ms});
   pending.schedule(item, Time{30ms});
@@ -62,6 +66,60 @@ TEST(Pending, OnlyTheLastTimerFires) {
   pending.run(Time{30ms}, count);
   pending.run(Time{90ms}, count);
   EXPECT_EQ(fired, 1);
+}
+
+// Does everything to a Pending and to plain containers, and compares them.
+struct Modelled {
+  void schedule(Item& item, Time due) {
+    timers.erase({item.due, item.id});
+    if (due != Time::max()) timers.emplace(due, item.id);
+    pending->schedule(item, due);
+  }
+  void change_one(Time now) {
+    const auto port = static_cast<uint16_t>(random() % 20'000);
+    Item* item = pending->find(key_from(port));
+    ASSERT_EQ(item != nullptr ? item->id : 0, ids[port]);
+    if (item == nullptr) item = &pending->add(key_from(port));
+    const uint64_t choice = random() % 4;
+    if (choice < 2) timers.erase({item->due, item->id});
+    if (choice == 1) pending->renew(*item);
+    ids[port] = choice == 0 ? 0 : item->id;
+    choice == 0 ? pending->erase(*item) : schedule(*item, now + static_cast<int>(random() % 300) * 1ms);
+  }
+  void run(Time now) {
+    const auto fire = [&](Item& item) {
+      ASSERT_TRUE(!timers.empty() && timers.begin()->first <= now && timers.begin()->second == item.id);
+      timers.erase(timers.begin());
+      ids.erase(item.key.flow.client.port);
+      pending->erase(item);
+    };
+    Time next = now;
+    while (next == now) next = pending->run(now, fire);
+    ASSERT_EQ(next, timers.empty() ? Time::max() : timers.begin()->first);
+    ASSERT_EQ(pending->size(), timers.size());
+  }
+  void hand_over() {
+    Archive saving;
+    pending->serialize(saving, [](Item&) {});
+    Archive loading(saving.saved());
+    pending = std::make_unique<Pending<Item, true>>(kHasher);
+    pending->serialize(loading, [](Item&) {});
+  }
+
+  std::unique_ptr<Pending<Item, true>> pending = std::make_unique<Pending<Item, true>>(kHasher);
+  std::map<uint16_t, uint64_t> ids;
+  std::set<std::pair<Time, uint64_t>> timers;
+  std::mt19937_64 random{1};
+};
+
+TEST(Pending, AgreesWithAPlainModelThroughBurstsAndHandovers) {
+  Modelled both;
+  for (int step = 0; step < 3000 && !HasFailure(); ++step) {
+    const Time now{step * 1ms};
+    for (int changes = step % 1000 < 50 ? 1000 : 1; changes > 0; --changes) both.change_one(now);
+    both.run(now);
+    if (step % 700 == 30) both.hand_over();
+  }
 }
 
 TEST(TokenBucket, AllowsTheBurstAndThenTheRate) {

@@ -31,7 +31,7 @@ class Backstop {
   bool has_failed(NodeId ingress) const;
 
   Node& node_;
-  Pending<OwedAnswer, true> answers_;
+  Pending<OwedAnswer, true> answers_{node_.hasher};
 };
 
 }  // namespace ff

@@ -1,5 +1,7 @@
 #include "fabric/connection/collector.h"
 
+#include "fabric/base/invariant.h"
+
 namespace ff {
 namespace {
 
@@ -7,55 +9,100 @@ constexpr size_t kMaxCollections = 131072;
 
 }  // namespace
 
-Collector::Collection* Collector::collection(const RoundName& round) {
-  if (collections_.size() >= kMaxCollections) return nullptr;
-  const auto [found, fresh] = collections_.try_emplace(round);
-  if (fresh) by_age_.emplace_back(node_.now(), round);
-  return &found->second;
+std::optional<uint64_t> Collector::find_or_begin(NodeId runner, uint64_t round) {
+  const uint64_t hash = hash_of(runner, round);
+  const std::optional<uint64_t> found = by_round_.find(hash, collections_.first(), [&](uint64_t serial) {
+    return collections_[serial].round == round && collections_[serial].runner == runner;
+  });
+  if (found || runner == NodeId::kNone || collections_.size() == kMaxCollections) return found;
+  const uint64_t serial = collections_.end();
+  collections_.push() = {.round = round, .began = node_.now(), .runner = runner};
+  offered_.push();
+  by_round_.add(hash, serial);
+  prefetch_object(offered_[serial + 2]);
+  return serial;
 }
 
 void Collector::on_offer(Peer& from, const msg::Offer& offer) {
-  Collection* open = collection({offer.runner, offer.round});
-  if (open == nullptr || open->host != NodeId::kNone) return;
-  open->host = offer.host;
-  open->panel = offer.panel;
-  open->lapses_at = std::min(from_wire(offer.stamp) + kOfferLasts, node_.now() + kOfferWaits);
-  open->admit = {from.info.id, offer.id,       offer.ballot, offer.epoch,
-                 {},           offer.repeated, offer.proven, offer.name};
-  open->packet.assign(offer.packet.begin(), offer.packet.end());
-  admit_if_granted(*open);
+  const std::optional<uint64_t> serial = find_or_begin(offer.runner, offer.round);
+  if (!serial || collections_[*serial].voters != 0 || offer.packet.empty()) return;
+  // Rule 1: the grants count by the panel of the round's own epoch, which this home may never have known.
+  collections_[*serial].voters = static_cast<uint8_t>(offer.panel.size);
+  collections_[*serial].needed = static_cast<uint8_t>(offer.panel.majority());
+  Offered& offered = offered_[*serial];
+  offered.host = offer.host;
+  offered.lapses_at = std::min(from_wire(offer.stamp) + kOfferLasts, node_.now() + kOfferWaits);
+  offered.admit = {from.info.id, offer.id,       offer.ballot, offer.epoch,
+                   {},           offer.repeated, offer.proven, offer.name};
+  offered.packet.resize(offer.packet.size());
+  std::ranges::copy(offer.packet, offered.packet.data());
+  count(*serial);
 }
 
 void Collector::on_vouch(Peer& from, const msg::Vouch& vouch) {
-  Collection* open = collection({vouch.runner, vouch.round});
-  if (open == nullptr) return;
+  const std::optional<uint64_t> serial = find_or_begin(vouch.runner, vouch.round);
+  if (!serial) return;
+  Collection& collection = collections_[*serial];
   // The runner's own vote left with the offer. If its site is held up, so slow a handshake is better not had.
-  const bool held_up =
-      open->granted.empty() && node_.now() > open->lapses_at - kOfferWaits + kLongestVoteDelay;
-  if (held_up && !node_.load.lately_behind()) open->packet.clear();
-  open->granted.add(from.info.site);
-  open->may_be_old |= vouch.may_be_old;
-  admit_if_granted(*open);
-  // Nothing more will come, and a small table stays in the processor's cache.
-  if (open->host != NodeId::kNone && open->granted.size() == open->panel.size)
-    collections_.erase({vouch.runner, vouch.round});
+  const bool held_up = collection.granted.empty() && node_.now() > collection.began + kLongestVoteDelay;
+  if (held_up && !node_.load.lately_behind()) collection.needed = 0;
+  collection.granted.add(from.info.site);
+  collection.may_be_old |= vouch.may_be_old;
+  count(*serial);
 }
 
-// Rule 1: the grants count by the panel of the round's own epoch, which this home may never have known.
-void Collector::admit_if_granted(Collection& collection) {
-  if (collection.packet.empty() || collection.granted.size() < collection.panel.majority()) return;
-  const std::vector<uint8_t> packet = std::exchange(collection.packet, {});
-  if (node_.now() >= collection.lapses_at) return;
-  msg::Admit admit = collection.admit;
-  admit.packet = packet;
-  admit.may_be_old = collection.may_be_old;
-  node_.transport.send(collection.host, admit);
-  node_.counters.add(Counter::kRoundCollected);
+void Collector::count(uint64_t serial) {
+  Collection& collection = collections_[serial];
+  const size_t grants = collection.granted.size();
+  if (collection.needed != 0 && grants >= collection.needed) {
+    collection.needed = 0;
+    prefetch_object(offered_[serial]);
+    granted_.push_back(serial);
+  }
+  if (grants == collection.voters) close(serial);
+}
+
+void Collector::close(uint64_t serial) {
+  Collection& collection = collections_[serial];
+  by_round_.erase(hash_of(std::exchange(collection.runner, NodeId::kNone), collection.round), serial);
+}
+
+void Collector::admit_granted() {
+  for (const uint64_t serial : granted_) {
+    Offered& offered = offered_[serial];
+    if (node_.now() >= offered.lapses_at) continue;
+    msg::Admit admit = offered.admit;
+    admit.packet = offered.packet;
+    admit.may_be_old = collections_[serial].may_be_old;
+    node_.transport.send(offered.host, admit);
+    node_.counters.add(Counter::kRoundCollected);
+    offered.packet.clear();
+  }
+  granted_.clear();
 }
 
 void Collector::tick() {
-  for (; !by_age_.empty() && node_.now() - by_age_.front().first >= kDeadline; by_age_.pop_front()) {
-    collections_.erase(by_age_.front().second);
+  invariant(granted_.empty(), "a granted packet leaves with its batch");
+  for (; !collections_.empty(); collections_.pop(), offered_.pop()) {
+    if (collections_.front().runner == NodeId::kNone) continue;
+    if (node_.now() - collections_.front().began < kDeadline) break;
+    if (collections_.front().needed != 0) offered_.front().packet.clear();
+    close(collections_.first());
+  }
+  collections_.trim();
+  offered_.trim();
+  by_round_.trim();
+}
+
+void Collector::serialize(Archive& archive) {
+  const uint64_t end = collections_.first() + archive.count(collections_.size());
+  for (uint64_t serial = collections_.first(); serial < end; ++serial) {
+    Collection& collection = archive.loading() ? collections_.push() : collections_[serial];
+    Offered& offered = archive.loading() ? offered_.push() : offered_[serial];
+    archive(collection);
+    if (collection.needed != 0) archive(offered);
+    if (archive.loading() && collection.runner != NodeId::kNone)
+      by_round_.add(hash_of(collection.runner, collection.round), serial);
   }
 }
 

@@ -3,9 +3,10 @@
 // So the grants travel toward the host instead of back to the ingress.
 #pragma once
 
-#include <deque>
-
 #include "fabric/cluster/seats.h"
+#include "hashing/mix.h"
+#include "table/serial_index.h"
+#include "table/serial_ring.h"
 
 namespace ff {
 
@@ -13,31 +14,46 @@ class Collector {
  public:
   explicit Collector(Node& node) : node_(node) {}
 
-  void prefetch(NodeId runner, uint64_t round) const { collections_.prefetch({runner, round}); }
+  void prefetch(NodeId runner, uint64_t round) const { by_round_.prefetch(hash_of(runner, round)); }
   void on_offer(Peer& from, const msg::Offer& offer);
   void on_vouch(Peer& from, const msg::Vouch& vouch);
+  // After the last offer or vouch of a batch, by when the packets have been loaded.
+  void admit_granted();
   void tick();
-  void serialize(Archive& archive) { archive(collections_, by_age_); }
+  void serialize(Archive& archive);
 
  private:
-  using RoundName = std::pair<NodeId, uint64_t>;
-
+  // What every vouch needs. Half a cache line.
   struct Collection {
+    uint64_t round = 0;
+    Time began{};
+    NodeId runner = NodeId::kNone;  // kNone once nothing more will come.
     SiteSet granted;
+    uint8_t voters = 0;  // Set by the offer, like the next.
+    uint8_t needed = 0;  // 0 again once the packet has gone, or never will.
     bool may_be_old = false;
-    NodeId host = NodeId::kNone;  // Set by the offer, like the next.
-    Quorum panel;
+  };
+  // What is written once and read once.
+  struct Offered {
+    NodeId host = NodeId::kNone;
     Time lapses_at{};
     msg::Admit admit{};
-    std::vector<uint8_t> packet;
+    absl::InlinedVector<uint8_t, 80> packet;  // A SYN needs no allocation.
   };
 
-  Collection* collection(const RoundName& round);
-  void admit_if_granted(Collection& collection);
+  static uint64_t hash_of(NodeId runner, uint64_t round) {
+    return remix(static_cast<uint64_t>(runner) << 32 ^ round);
+  }
+  // The collection's serial, unless there is no room.
+  std::optional<uint64_t> find_or_begin(NodeId runner, uint64_t round);
+  void count(uint64_t serial);
+  void close(uint64_t serial);
 
   Node& node_;
-  absl::flat_hash_map<RoundName, Collection> collections_;
-  std::deque<std::pair<Time, RoundName>> by_age_;
+  SerialRing<Collection> collections_;
+  SerialRing<Offered> offered_;  // With the same serials.
+  SerialIndex by_round_;
+  std::vector<uint64_t> granted_;
 };
 
 }  // namespace ff

@@ -25,7 +25,7 @@ bool Openings::has_room(const Key& key, const Answer& answer) {
 }
 
 void Openings::on_syn(const Key& key, const Packet& syn, Time received) {
-  if (Opening* earlier = openings_.find(key.flow)) {
+  if (Opening* earlier = openings_.find(key)) {
     // The first copy has gone to its host, and may go no more. If the server turns it down, it needs this
     // one.
     const bool spent = node_.now() >= earlier->deadline() && node_.now() < earlier->answer.due;
@@ -76,7 +76,7 @@ void Openings::tell_if_left(Peer& ingress, const msg::Open& open) {
 }
 
 void Openings::open_udp(const Key& key, Backlog backlog, bool looked_up, Time since) {
-  if (openings_.find(key.flow) != nullptr) return backlog.drop(node_, Counter::kDropNoRoute);
+  if (openings_.find(key) != nullptr) return backlog.drop(node_, Counter::kDropNoRoute);
   backlog.drop_expired(node_);
   Failure failure{msg::Refusal::kTimeout, NodeId::kNone, looked_up, node_.now(), since};
   if (backlog.empty()) return hand_back_(key, {}, failure);
@@ -99,14 +99,14 @@ void Openings::turn_away_udp(const Key& key, Backlog backlog, const Failure& fai
 // word to us. Looking each of them up would add to the overload.
 bool Openings::keep_after_syn(const Key& key, const Packet& packet, Time received) {
   constexpr uint32_t kFirstFlight = 1U << 16;
-  Opening* opening = node_.load.behind() ? openings_.find(key.flow) : nullptr;
+  Opening* opening = node_.load.behind() ? openings_.find(key) : nullptr;
   if (opening == nullptr || packet.seq - opening->answer.isn - 1 >= kFirstFlight) return false;
   const bool sent = opening->admitted_to != NodeId::kNone || opening->offered_to != NodeId::kNone;
   return sent && opening->backlog.keep(node_, budget_, packet.bytes, received);
 }
 
 bool Openings::keep(const Key& key, Bytes packet, Time received, DatagramName name) {
-  Opening* opening = openings_.find(key.flow);
+  Opening* opening = openings_.find(key);
   if (opening == nullptr) return false;
   opening->backlog.keep(node_, budget_, packet, received, name);
   note_repeat(*opening);

@@ -28,7 +28,10 @@ class Openings {
 
   Openings(const IngressParts& parts, Home& home, HandBack hand_back);
 
-  void prefetch(const Key& key) { admission_.prefetch(key); }
+  void prefetch(const Key& key) {
+    openings_.prefetch(key);
+    admission_.prefetch(key);
+  }
   void prefetch(uint64_t id) const { openings_.prefetch(id); }
   void on_syn(const Key& key, const Packet& syn, Time received);
   void open_udp(const Key& key, Backlog backlog, bool looked_up, Time since);
@@ -109,7 +112,7 @@ class Openings {
   RouteCache& cache_;
   BacklogBudget& budget_;
   HandBack hand_back_;
-  Pending<Opening, true> openings_;
+  Pending<Opening, true> openings_{node_.hasher};
   // Second SYNs that a host has taken. Should it fail before its server answers, the third would be late.
   struct LastTry {
     Key key;

@@ -74,7 +74,7 @@ class Rounds {
   const Residents& residents_;
   TableDelay table_delay_{node_, home_.seats()};
   OverdueSites overdue_sites_{node_};
-  Pending<Round, false> rounds_;
+  Pending<Round, false> rounds_{node_.hasher};
   TokenBucket stamp_requests_{1000, 100};
   uint64_t seat_changes_seen_ = 0;
   Periodic outdated_timer_{10ms};

@@ -11,7 +11,11 @@ namespace ff {
 class Cases : private Pending<Case, true> {
  public:
   explicit Cases(const IngressParts& parts)
-      : node_(parts.node), seats_(parts.seats), cache_(parts.cache), budget_(parts.budget) {}
+      : Pending(parts.node.hasher),
+        node_(parts.node),
+        seats_(parts.seats),
+        cache_(parts.cache),
+        budget_(parts.budget) {}
 
   using Pending::erase;
   using Pending::find;

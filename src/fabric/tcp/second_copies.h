@@ -69,7 +69,7 @@ class SecondCopies {
 
   Node& node_;
   BacklogBudget& budget_;
-  Pending<Connection, true> connections_;
+  Pending<Connection, true> connections_{node_.hasher};
 };
 
 }  // namespace ff
