@@ -15,14 +15,13 @@
 #include "control/config/key_file.h"
 #include "control/replace_file.h"
 #include "io/clock.h"
+#include "state/older_ledger.h"
 #include "state/table_owner.h"
 
 namespace ff {
 namespace {
 
-// The layout of a Ledger, and the wire's version in which msg::Listed last changed.
-constexpr std::string_view kFormat = "3 3";
-constexpr std::string_view kNarrowFormat = "2 3";  // Its chains lack their last four bytes, `voted_in`.
+constexpr std::string_view kFormat = "4 4";  // The layouts of a Ledger and of its records.
 constexpr size_t kLedgerStepBytes = size_t{1} << 18;
 constexpr size_t kMostBytes = size_t{1} << 33;
 constexpr const char* kName = "ledger";
@@ -37,6 +36,10 @@ struct Head {
   Time written_at;
   LedgerStamp stamp;
 };
+
+size_t whole_steps(size_t bytes) {
+  return (bytes + kLedgerStepBytes - 1) / kLedgerStepBytes * kLedgerStepBytes;
+}
 
 // What must be the same for the ledger to be trusted.
 LedgerStamp stamp_of(std::string_view format, const Config& config, const Descriptor& file) {
@@ -111,10 +114,13 @@ LedgerFile::LedgerFile(const Config& config, Descriptor locked, bool is_successo
   size_ = static_cast<size_t>(checked(lseek(file_.get(), 0, SEEK_END), "cannot read the ledger"));
   const bool may_be_old = witnessed == Time{} ? !is_successor : head.written_at < witnessed;
   const bool is_sound = head.id != 0 && size_ % kLedgerStepBytes == 0 && size_ <= kMostBytes && !may_be_old;
-  if (is_sound && !is_successor && head.stamp == stamp_of(kNarrowFormat, config, file_) &&
-      widen_chains(config.settings.shards)) {
+  for (const int format : {2, 3}) {
+    if (!is_sound || is_successor || head.stamp != stamp_of(fmt::format("{} 3", format), config, file_))
+      continue;
+    convert(format, config.settings.shards);
     head.stamp = wanted.stamp;
-    checked(pwrite(file_.get(), &head, sizeof head, 0), "cannot write the ledger");
+    checked(pwrite(file_.get(), &head.stamp, sizeof head.stamp, offsetof(Head, stamp)),
+            "cannot write the ledger");
   }
   if (!is_sound || head.stamp != wanted.stamp) {
     if (is_successor) throw std::runtime_error("this program cannot go on with the running one's ledger");
@@ -131,24 +137,15 @@ LedgerFile::LedgerFile(const Config& config, Descriptor locked, bool is_successo
 }
 
 // The file has no stamp meanwhile, so a crash leaves it blank and not wrong.
-bool LedgerFile::widen_chains(size_t shards) {
-  constexpr size_t kPoolBytes = 8;
-  using Narrow = std::array<uint32_t, 4>;  // The first is its tenure.
-  using Wide = std::array<uint32_t, 5>;
-  const size_t blocks_at = kPoolBytes + shards * sizeof(Narrow);
-  const size_t bytes = size_ - sizeof(Head);
-  const size_t added = shards * (sizeof(Wide) - sizeof(Narrow));
-  if (bytes < blocks_at || !reserve(bytes + added)) return false;
+void LedgerFile::convert(int format, uint32_t shards) {
+  const std::vector<uint8_t> older(start(), start() + size_ - sizeof(Head));
   const LedgerStamp none{};
   checked(pwrite(file_.get(), &none, sizeof none, offsetof(Head, stamp)), "cannot write the ledger");
-  std::memmove(start() + blocks_at + added, start() + blocks_at, bytes - blocks_at);
-  for (size_t shard = shards; shard-- > 0;) {
-    Wide chain{};
-    std::memcpy(&chain, start() + kPoolBytes + shard * sizeof(Narrow), sizeof(Narrow));
-    chain.back() = chain.front();  // No seating of that time names an earlier line, so this will do.
-    std::memcpy(start() + kPoolBytes + shard * sizeof(Wide), &chain, sizeof chain);
-  }
-  return true;
+  std::memset(start(), 0, kLedgerStepBytes - sizeof(Head));
+  Ledger ledger(this, shards);
+  convert_older_ledger(older, format, shards, ledger);
+  size_ = whole_steps(sizeof(Head) + ledger.bytes());
+  checked(ftruncate(file_.get(), static_cast<off_t>(size_)), "cannot shorten the ledger");
 }
 
 uint8_t* LedgerFile::start() const { return mapping_.bytes().data() + sizeof(Head); }
@@ -165,8 +162,9 @@ bool LedgerFile::is_latest() {
   return !is_outdated_;
 }
 
+// Only the order of these times matters, so it counts and reads no clock.
 void LedgerFile::on_written() {
-  const Time next = std::max(clock_now(), witness_.written_at() + 1us);
+  const Time next = witness_.written_at() + 1us;
   if (is_latest()) std::atomic_ref(written_at()).store(next, std::memory_order_release);
   witness_.set_written_at(next);
 }
@@ -179,7 +177,7 @@ bool LedgerFile::reserve(size_t bytes) {
   size_ = std::clamp<off_t>(lseek(file_.get(), 0, SEEK_END), 0, kMostBytes);
   if (needed <= size_) return true;
   if (clock_now() < is_full_until_) return false;
-  if (grow((needed + kLedgerStepBytes - 1) / kLedgerStepBytes * kLedgerStepBytes)) return true;
+  if (grow(whole_steps(needed))) return true;
   is_full_until_ = clock_now() + kTryAgainAfter;
   spdlog::warn("forwarder.state_dir has no room for the whole ledger, so a crash may lose votes");
   return false;

@@ -27,7 +27,7 @@ class LedgerFile final : public LedgerMemory {
 
  private:
   Time& written_at() const;
-  bool widen_chains(size_t shards);
+  void convert(int format, uint32_t shards);
   bool is_latest();
   bool grow(size_t size);
 

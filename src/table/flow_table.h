@@ -3,12 +3,14 @@
 
 #include <vector>
 
+#include "table/buckets.h"
 #include "table/key.h"
 #include "table/slots.h"
 
 namespace ff {
 
-// The less full it may get, the shorter its searches.
+// The less full it may get, the shorter its searches. A `Value` with `kInBuckets` is kept in Buckets and
+// not in Slots. That takes less memory and erases faster, but needs one more step of prefetching.
 template <typename Value, uint32_t kFullestPercent = 80>
 class FlowTable {
  public:
@@ -30,6 +32,11 @@ class FlowTable {
   // Two lines usually reach a tuple's entry. To find that it has no other takes more.
   void prefetch(Spot spot, size_t lines = 2) const {
     spot.v4 ? v4_[spot.shard].prefetch(spot.position, lines) : v6_[spot.shard].prefetch(spot.position, lines);
+  }
+
+  // That step. It reads what prefetch() has loaded.
+  void prefetch_entry(Spot spot) const {
+    spot.v4 ? v4_[spot.shard].prefetch_entry(spot.position) : v6_[spot.shard].prefetch_entry(spot.position);
   }
 
   template <typename Accept>
@@ -120,8 +127,11 @@ class FlowTable {
   }
 
  private:
-  // A lap of the shards takes a seventh more entries, so few use up their spare fifth before their turn.
-  static constexpr size_t kLapDivisor = 7;
+  static constexpr bool kInBuckets = requires { Value::kInBuckets; };
+  template <size_t kAddressBytes>
+  using Shard = std::conditional_t<kInBuckets, Buckets<PackedFlow<kAddressBytes>, Value>,
+                                   Slots<PackedFlow<kAddressBytes>, Value, kFullestPercent>>;
+  static constexpr size_t kLapDivisor = Shard<4>::kLapDivisor;
 
   // Shards fill in step. Left to grow when full, they would all do so at once and in no order, and leave
   // holes in the heap too small for each other. In turn, each one's old array joins the hole that the last
@@ -139,8 +149,8 @@ class FlowTable {
   }
 
   uint64_t seed_;
-  std::vector<Slots<PackedFlow<4>, Value, kFullestPercent>> v4_;
-  std::vector<Slots<PackedFlow<16>, Value, kFullestPercent>> v6_;
+  std::vector<Shard<4>> v4_;
+  std::vector<Shard<16>> v6_;
   size_t size_ = 0;
   size_t next_growth_size_ = 0;
   size_t growing_shard_ = 0;

@@ -20,6 +20,8 @@ class Slots {
     Value value;
   };
   static_assert(alignof(Value) == 1, "values are packed");
+  // A lap of the shards takes a seventh more entries, so few use up their spare fifth before their turn.
+  static constexpr size_t kLapDivisor = 7;
 
   size_t size() const { return size_; }
   size_t bytes() const { return capacity() * sizeof(Entry); }

@@ -58,7 +58,7 @@ TEST_F(LedgerFileTest, OpensWholeInFormat2) {
   config.settings.shards = 4;
   {
     std::ofstream out(file, std::ios::in | std::ios::binary);
-    out.seekp(kStampAt) << '2';
+    out.seekp(kStampAt) << "2 3";
     out.seekp(kHeadBytes) << std::ifstream(SOURCE_DIR "/tests/node/ledger-format-2/four-shards").rdbuf();
   }
   for (int start = 0; start < 2; ++start) {
@@ -66,8 +66,10 @@ TEST_F(LedgerFileTest, OpensWholeInFormat2) {
     EXPECT_EQ(memory->id(), id);
     const Ledger ledger(memory.get(), config.settings.shards);
     std::vector<uint32_t> isns;
-    for (const ShardId shard : {ShardId{1}, ShardId{3}})
-      EXPECT_TRUE(ledger.read(shard, [&](const msg::Listed& vote, bool) { isns.push_back(vote.isn); }));
+    for (const ShardId shard : {ShardId{1}, ShardId{3}}) {
+      const std::vector<msg::Listed> votes = ledger.read(shard).value();
+      for (const msg::Listed& vote : votes) isns.push_back(vote.isn);
+    }
     std::vector<uint32_t> written(40);
     std::iota(written.begin(), written.end(), 1);
     written.push_back(100);

@@ -350,16 +350,18 @@ TEST_F(FourthReleasedFiles, KeepAForwardersVotes) {
   released.replace(kWrittenAt, sizeof(Time), blank, kWrittenAt, sizeof(Time));
   std::ofstream(file, std::ios::in | std::ios::binary) << released;
 
+  open();  // This converts it, and the next must find it whole.
   const std::unique_ptr<LedgerFile> memory = open();
   EXPECT_EQ(memory->id(), 1404050255266117555U);
   const Ledger ledger(memory.get(), kShards);
   std::map<uint16_t, NodeId> hosts;
   for (uint32_t shard = 0; shard < kShards; ++shard) {
     ASSERT_EQ(ledger.tenure(static_cast<ShardId>(shard)), Revision{10});
-    EXPECT_TRUE(ledger.read(static_cast<ShardId>(shard), [&](const msg::Listed& vote, bool /*is_released*/) {
+    const std::vector<msg::Listed> votes = ledger.read(static_cast<ShardId>(shard)).value();
+    for (const msg::Listed& vote : votes) {
       hosts[vote.flow.client.port] = vote.route.host;
       EXPECT_TRUE(vote.flow.protocol == Protocol::kUdp || vote.isn == 1000);
-    }));
+    }
   }
   EXPECT_EQ(hosts.size(), 22);
   EXPECT_THAT((std::array{hosts[5001], hosts[5003], hosts[5005], hosts[6008], hosts[6001], hosts[6003]}),

@@ -88,6 +88,23 @@ TEST_P(AfterADeath, AndARebootEveryForwarderMayCrash) {
 INSTANTIATE_TEST_SUITE_P(Deposits, AfterADeath,
                          testing::Values(std::pair(3, 1), std::pair(3, 3), std::pair(4, 2), std::pair(6, 2)));
 
+// Their ends have no records, and no opening follows that would have the ledger rewritten.
+TEST(Ledgers, BringBackNoTcpConnectionThatHasLongEnded) {
+  Plan plan = DepositStage::plan(3, 1, 40ms);
+  plan.ledgers = true;
+  plan.traffic.udp = 0;
+  DepositStage stage(plan);
+  stage.players.close_all();
+  stage.run_for(60s);
+  const auto votes = [&] { return stage.fleet.forwarders.front().forwarder()->status().votes; };
+  const size_t left = votes();
+  ASSERT_LT(left, 5U);
+  stage.lost_host().power_off();
+  stage.crash_running_forwarders();
+  EXPECT_LE(votes(), left);
+  EXPECT_EQ(stage.newcomers_turned_away(), 0U);
+}
+
 TEST(Deposits, AreMadeWithinHalfASecondOnTheLongestLinks) {
   for (const bool whole_site : {false, true}) {
     for (Duration phase = 0ms; phase < kBeat; phase += 10ms) {

@@ -13,6 +13,16 @@ struct [[gnu::packed]] Number {
   uint32_t value;
 };
 
+struct [[gnu::packed]] BucketedNumber {
+  [[maybe_unused]] static constexpr bool kInBuckets = true;
+  uint32_t value;
+};
+
+template <typename Value>
+class EitherFlowTable : public testing::Test {};
+using BothValues = testing::Types<Number, BucketedNumber>;
+TYPED_TEST_SUITE(EitherFlowTable, BothValues);
+
 Flow flow_number(uint32_t number) {
   if (number % 3 != 0) return {{IpAddress::v4(number), 1000}, {IpAddress::v4(1), 80}};
   Flow flow{{*IpAddress::parse("2001:db8::"), 1000}, {*IpAddress::parse("2001:db8::1"), 80}, Protocol::kUdp};
@@ -20,15 +30,16 @@ Flow flow_number(uint32_t number) {
   return flow;
 }
 
-std::multiset<uint32_t> values_of(const FlowTable<Number>& table, const Key& key) {
+template <typename Value>
+std::multiset<uint32_t> values_of(const FlowTable<Value>& table, const Key& key) {
   std::multiset<uint32_t> values;
-  table.each(key, [&](const Number& number) { values.insert(uint32_t{number.value}); });
+  table.each(key, [&](const Value& number) { values.insert(uint32_t{number.value}); });
   return values;
 }
 
-TEST(FlowTable, AgreesWithAMapThroughGrowthErasureAndSweeps) {
+TYPED_TEST(EitherFlowTable, AgreesWithAMapThroughGrowthErasureAndSweeps) {
   const Hasher hasher(7, 2);
-  FlowTable<Number> table(hasher);
+  FlowTable<TypeParam> table(hasher);
   std::map<uint32_t, std::multiset<uint32_t>> model;
   size_t entries = 0;
   std::mt19937 random(1);
@@ -42,7 +53,7 @@ TEST(FlowTable, AgreesWithAMapThroughGrowthErasureAndSweeps) {
       expected.insert(value);
       ++entries;
     } else {
-      table.erase(key, [&](const Number& stored) { return stored.value == value; });
+      table.erase(key, [&](const TypeParam& stored) { return stored.value == value; });
       if (expected.contains(value)) {
         expected.erase(expected.find(value));
         --entries;
@@ -51,7 +62,7 @@ TEST(FlowTable, AgreesWithAMapThroughGrowthErasureAndSweeps) {
     if (step % 10'000 == 0) {
       size_t visited = 0;
       for (ShardId shard = 0; shard < 2; ++shard) {
-        table.sweep(shard, [&](const auto&, const Number& stored) {
+        table.sweep(shard, [&](const auto&, const TypeParam& stored) {
           ++visited;
           return stored.value == value;
         });
@@ -67,15 +78,24 @@ TEST(FlowTable, AgreesWithAMapThroughGrowthErasureAndSweeps) {
   }
 }
 
-TEST(FlowTable, GivesItsMemoryBackWhenEmptied) {
+TYPED_TEST(EitherFlowTable, GivesItsMemoryBackWhenEmptied) {
   const Hasher hasher(7, 1);
-  FlowTable<Number> table(hasher);
+  FlowTable<TypeParam> table(hasher);
   for (uint32_t number = 0; number < 5000; ++number) table.add(hasher.key(flow_number(number)), {number});
   const size_t full_bytes = table.bytes();
-  table.sweep(0, [](const auto&, const Number& number) { return number.value < 100; });
+  table.sweep(0, [](const auto&, const TypeParam& number) { return number.value < 100; });
   EXPECT_LT(table.bytes(), full_bytes / 20);
-  table.sweep(0, [](const auto&, const Number&) { return false; });
+  table.sweep(0, [](const auto&, const TypeParam&) { return false; });
   EXPECT_EQ(table.bytes(), 0);
+}
+
+TYPED_TEST(EitherFlowTable, KeepsAnyNumberOfEntriesForATuple) {
+  const Hasher hasher(7, 1);
+  FlowTable<TypeParam> table(hasher);
+  for (uint32_t number = 0; number < 5000; ++number)
+    table.add(hasher.key(flow_number(number % 25 == 0 ? 25 : number)), {number});
+  EXPECT_EQ(values_of(table, hasher.key(flow_number(25))).size(), 200U);
+  EXPECT_EQ(values_of(table, hasher.key(flow_number(26))), std::multiset<uint32_t>{26});
 }
 
 TEST(FlowTable, DoesNotGrowWhileItFillsTheRoomReserved) {

@@ -13,6 +13,11 @@ constexpr Duration kAuditRoutedAfter = 2min;  // Most connections have been rele
 constexpr uint32_t kLapsPerSlowAudit = 64;
 constexpr uint32_t kLapsPerSlowAuditIfSmall = 16;
 constexpr size_t kSmallTable = 1024;
+// A shard with nothing but old routes to audit is scanned once in so many laps, unless it is tiny.
+constexpr uint32_t kLapsPerCalmScan = 8;
+constexpr size_t kTinyShard = 16;
+
+bool is_young(const Vote& vote, Ballot now) { return vote.of_one_round && now < vote.ballot() + kDeadline; }
 
 bool is_due(const Vote& vote, Ballot now, bool slow_turn) {
   if (vote.disputed) return true;
@@ -88,6 +93,12 @@ size_t Auditor::audit(ShardId shard) {
   // each other for ever.
   const uint32_t turn = sweeper_.laps() + shard + static_cast<uint32_t>(node_.settings.random_seed);
   const uint32_t laps = votes_.table().size() <= kSmallTable ? kLapsPerSlowAuditIfSmall : kLapsPerSlowAudit;
+  Scan& last = scans_[shard];
+  ++last.laps_ago;
+  const bool is_calm = votes_.begin_lap(shard) && last.peer_changes == node_.peers.changes();
+  if (is_calm && scanned > kTinyShard && turn % kLapsPerCalmScan != 0) return 0;
+  const uint32_t turns = std::exchange(last, {node_.peers.changes()}).laps_ago;
+  bool looks_again = false;
   size_t inactive = 0;
   size_t udp = 0;
   const auto keep = [&](const auto& flow, Vote& vote) {
@@ -100,9 +111,11 @@ size_t Auditor::audit(ShardId shard) {
     if (silent && may_be_in_use(flow.unpack())) sought_ |= filter_of(vote.host);
     inactive += silent || (vote.finished && flow.protocol == Protocol::kTcp) ? 1 : 0;
     udp += !silent && flow.protocol != Protocol::kTcp ? 1 : 0;
+    // A younger vote is still counted by its shard.
+    looks_again |= silent || host == nullptr || (vote.hold == HoldId::kNone && !is_young(vote, now));
     if (silent || host == nullptr) return true;
     if (vote.heard) vote.heard = false;
-    const bool slow_turn = ((turn + flow.client_port) & (laps - 1)) == 0;
+    const bool slow_turn = ((turn + flow.client_port) & (laps - 1)) < turns;
     if (is_due(vote, now, slow_turn)) {
       vote.disputed = false;
       node_.counters.add(Counter::kAudits);
@@ -112,6 +125,7 @@ size_t Auditor::audit(ShardId shard) {
   };
   if (scanned > 0) votes_.sweep(shard, keep);
   votes_.on_audited(shard, inactive, udp);
+  if (looks_again) votes_.unsettle(shard);
   return scanned;
 }
 

@@ -28,6 +28,11 @@ class Auditor {
   }
 
  private:
+  struct Scan {
+    uint64_t peer_changes = 0;
+    uint32_t laps_ago = 0;
+  };
+
   // Returns how many votes it looked at.
   size_t audit(ShardId shard);
   void begin_lap();
@@ -37,9 +42,10 @@ class Auditor {
   Node& node_;
   Votes& votes_;
   Sweeper sweeper_;
-  absl::flat_hash_map<NodeId, Time> retired_by_;  // When it was first seen to be, on the awake clock.
-  absl::flat_hash_map<Flow, Time> heard_at_;      // The UDP tuples of retired hosts that are still in use.
-  uint64_t sought_ = 0;                           // In this lap of the audit.
+  std::vector<Scan> scans_{node_.settings.shards};  // The last of each shard.
+  absl::flat_hash_map<NodeId, Time> retired_by_;    // When it was first seen to be, on the awake clock.
+  absl::flat_hash_map<Flow, Time> heard_at_;        // The UDP tuples of retired hosts that are still in use.
+  uint64_t sought_ = 0;                             // In this lap of the audit.
   uint64_t sought_last_lap_ = 0;
   Time quorum_seen_at_ = node_.clocks.awake();
   Time split_counts_until_{};  // Any client may have been sending on the other side.

@@ -18,9 +18,10 @@ class Home {
 
   // The second reads what the first loads.
   void prefetch_shard(Spot spot) const { votes_.prefetch_shard(spot); }
-  void prefetch(Spot spot) const {
-    seats_.prefetch(spot.shard);
-    votes_.table().prefetch(spot, 6);
+  void prefetch(Spot spot) const { votes_.table().prefetch_entry(spot); }
+  void prefetch_seat(ShardId shard) const {
+    seats_.prefetch(shard);
+    vote_log_.prefetch(shard);
   }
   void on_propose(Peer& from, const msg::Propose& propose);
   void on_routed(Peer& from, const msg::Routed& routed);

@@ -21,11 +21,7 @@ class Backends {
       for (const uint16_t port : backends[position].claimed_ports)
         claimed_[{backends[position].service, port}] = static_cast<uint16_t>(position);
     }
-    std::array<size_t, kMaxServices> servers{};
-    for (const LocalBackend& backend : backends) ++servers[backend.service];
-    is_alone_.clear();
-    for (const LocalBackend& backend : backends)
-      is_alone_.push_back(servers[backend.service] == 1 && backend.claimed_ports.empty());
+    note_who_is_alone(backends);
     closed_ = 0;
     takes_claims_ = false;
     for (ServiceId service = 0; service < kMaxServices; ++service) {
@@ -97,6 +93,14 @@ class Backends {
 
     Time open_until() const { return std::min(closed_at, weightless_at); }
   };
+
+  void note_who_is_alone(const std::vector<LocalBackend>& backends) {
+    std::array<size_t, kMaxServices> servers{};
+    for (const LocalBackend& backend : backends) ++servers[backend.service];
+    is_alone_.clear();
+    for (const LocalBackend& backend : backends)
+      is_alone_.push_back(servers[backend.service] == 1 && backend.claimed_ports.empty());
+  }
 
   void note_spells(const std::vector<LocalBackend>& backends, Time now) {
     spells_.resize(backends.size());

@@ -18,7 +18,7 @@ struct SoleCopy {  // To be answered only by a forwarder that is witness enough 
   Revision line =
       Revision::kNone;  // Asks for its ledger's votes since then. A Behind says that it gave none.
 };
-struct Listed {  // It is a record of the ledger too, so its fields are part of that format.
+struct Listed {
   Flow flow;
   Route route;
   Ballot ballot;

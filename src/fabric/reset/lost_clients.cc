@@ -146,7 +146,9 @@ void LostClients::on_witnessed(const Peer& home, const msg::Witnessed& witnessed
 
 void LostClients::on_brief(const Peer& ingress, const msg::Brief& brief) {
   if (!keep_copy(brief.route.host, {brief.flow, brief.ack, ingress.info.id, node_.now()})) return;
-  if (Vote* vote = home_.votes().find(node_.hasher.key(brief.flow), brief.route.host)) vote->heard = true;
+  const Key key = node_.hasher.key(brief.flow);
+  if (Vote* vote = home_.votes().find(key, brief.route.host)) vote->heard = true;
+  home_.votes().unsettle(key.shard);  // The auditor takes that back if the host is well.
 }
 
 bool LostClients::keep_copy(NodeId host, const Copy& copy) {

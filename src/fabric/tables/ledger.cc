@@ -1,158 +1,279 @@
 #include "fabric/tables/ledger.h"
 
+#include <absl/container/flat_hash_map.h>
+
+#include <atomic>
+
+#include "fabric/tables/seen_isns.h"
 #include "table/shared_slots.h"
 
 namespace ff {
 namespace {
 
-constexpr size_t kMostEarlierIsns = 16;  // More count as any, so that a record fits a block.
-constexpr uint32_t kSpareBlocks = 2;
+// A block begins with the number of the next one in the ring. Nothing begins in its last bytes, so that
+// whatever begins in it fits.
+constexpr size_t kBlockBytes = 4096;
+constexpr uint32_t kBlockWords = kBlockBytes / 4;
+constexpr size_t kBlockLimit = kBlockBytes - LedgerRecords<16>::kLongest - 2 * sizeof(uint32_t);
+constexpr uint32_t kMostBlocks = 1U << 21;
+
+// So many bytes are copied for each byte of changes. The ring is then a quarter larger than the copies alone.
+constexpr int64_t kCopiedForAByte = 4;
+constexpr int64_t kLeastCopyBytes = 1024;  // A smaller copy takes about as long.
+constexpr int64_t kUsualRecordBytes = 25;
+constexpr int64_t kUsualChangeBytes = 40;
+
+// In one store, after all that it makes valid.
+template <typename T>
+void commit(T& word, T value) {
+  order_stores();
+  std::atomic_ref(word).store(value, std::memory_order_relaxed);
+  order_stores();
+}
+
+// Only a vote's last record counts, since a merge never takes back what an earlier one has said.
+class LastRecords {
+ public:
+  void add(const Flow& flow, const Vote& vote, VoteEvent event) {
+    absl::InlinedVector<uint32_t, 2>& places = places_[flow];
+    for (const uint32_t place : places) {
+      if (event == VoteEvent::kFirst) votes_[place].route = {};
+    }
+    const auto* own =
+        std::ranges::find(places, NodeId{vote.host}, [&](uint32_t at) { return votes_[at].route.host; });
+    if (own == places.end()) {
+      own = &places.emplace_back(votes_.size());
+      votes_.push_back({flow, {vote.host}});
+    }
+    msg::Listed& kept = votes_[*own];
+    if (event == VoteEvent::kGone) {
+      kept.route = {};
+    } else if (event == VoteEvent::kEarlierIsn && kept.earlier_isns.size() < SeenIsns::kMostForATuple) {
+      if (std::ranges::count(kept.earlier_isns, uint32_t{vote.isn}) == 0)
+        kept.earlier_isns.push_back(uint32_t{vote.isn});
+    } else if (event == VoteEvent::kEarlierIsn || event == VoteEvent::kAnyIsn) {
+      kept.any_isn = true;
+    } else {
+      vote.describe(kept);
+    }
+  }
+
+  std::vector<msg::Listed> take() {
+    std::erase_if(votes_, [](const msg::Listed& vote) { return vote.route.host == NodeId::kNone; });
+    return std::move(votes_);
+  }
+
+ private:
+  std::vector<msg::Listed> votes_;
+  absl::flat_hash_map<Flow, absl::InlinedVector<uint32_t, 2>> places_;
+};
 
 }  // namespace
 
 Ledger::Ledger(LedgerMemory* memory, uint32_t shards)
-    : memory_(memory), start_(memory != nullptr ? memory->start() : nullptr), shards_(shards) {
-  if (memory_ != nullptr && !memory_->reserve(bytes_for(0))) memory_ = nullptr;
+    : memory_(memory), fixed_bytes_(sizeof(Head) + shards * (sizeof(Chain) + sizeof(Place))) {
+  if (memory_ != nullptr && !memory_->reserve(fixed_bytes_)) memory_ = nullptr;
+  if (memory_ == nullptr) return;
+  head_ = reinterpret_cast<Head*>(memory_->start());
+  chains_ = {reinterpret_cast<Chain*>(head_ + 1), shards};
+  newest_ = reinterpret_cast<Place*>(chains_.data() + shards);
+  blocks_ = memory_->start() + fixed_bytes_;
 }
 
-size_t Ledger::bytes_for(size_t blocks) const {
-  return sizeof(Pool) + shards_ * sizeof(Chain) + blocks * sizeof(Block);
+size_t Ledger::bytes() const { return memory_ != nullptr ? fixed_bytes_ + head_->blocks * kBlockBytes : 0; }
+
+uint32_t Ledger::block_of(const uint8_t* at) const {
+  return static_cast<uint32_t>(static_cast<size_t>(at - blocks_) / kBlockBytes);
 }
 
-Ledger::Pool& Ledger::pool() const { return *reinterpret_cast<Pool*>(start_); }
-
-Ledger::Chain& Ledger::chain(ShardId shard) const {
-  return reinterpret_cast<Chain*>(start_ + sizeof(Pool))[shard];
+uint8_t* Ledger::limit_of(const uint8_t* at) const {
+  return blocks_ + block_of(at) * kBlockBytes + kBlockLimit;
 }
 
-// Null for a number or a block that no process can have written.
-Ledger::Block* Ledger::find(uint32_t number) const {
-  if (number == 0 || number > pool().made || !memory_->reserve(bytes_for(number))) return nullptr;
-  auto* block = reinterpret_cast<Block*>(start_ + bytes_for(number - 1));
-  return block->used <= block->records.size() ? block : nullptr;
+uint32_t& Ledger::successor(uint32_t block) const {
+  return *reinterpret_cast<uint32_t*>(blocks_ + block * kBlockBytes);
 }
 
-uint32_t Ledger::take_block() {
-  if (const Block* block = find(pool().free)) return std::exchange(pool().free, block->older);
-  return memory_->reserve(bytes_for(size_t{pool().made} + 1)) ? ++pool().made : 0;
+// Null for a place that no process can have written.
+uint8_t* Ledger::find(Place place) const {
+  const size_t block = place / kBlockWords;
+  const bool exists = place % kBlockWords != 0 && block < std::min(head_->blocks, kMostBlocks) &&
+                      memory_->reserve(fixed_bytes_ + (block + 1) * kBlockBytes);
+  return exists ? blocks_ + size_t{place} * 4 : nullptr;
 }
 
-// No chain may name them any more.
-void Ledger::free_blocks(uint32_t newest, uint32_t count) {
-  order_stores();
-  for (Block* block = find(newest); block != nullptr && count-- > 0; block = find(newest)) {
-    const uint32_t older = std::exchange(block->older, pool().free);
-    order_stores();
-    pool().free = std::exchange(newest, older);
-    order_stores();
+// The ledger is blank, or damaged.
+uint8_t* Ledger::begin_ring() {
+  if (!memory_->reserve(fixed_bytes_ + kBlockBytes)) return nullptr;
+  for (size_t shard = 0; shard < chains_.size(); ++shard) drop(static_cast<ShardId>(shard));
+  successor(0) = 0;
+  head_->blocks = 1;
+  commit(head_->end, Place{1});
+  return find(head_->end);
+}
+
+// Where the record after `at` goes, or null. If the ring's next block is in use, a new one goes in before it.
+uint8_t* Ledger::make_room(uint8_t* at, const uint8_t* unsealed) {
+  if (at == nullptr || at < limit_of(at)) [[likely]]
+    return at;
+  const std::optional<ShardId> last = oldest();
+  const uint64_t tail = last ? chains_[*last].age % kMostBlocks : block_of(unsealed);
+  uint32_t& next = successor(block_of(at));
+  if (next == tail) {
+    const uint32_t fresh = head_->blocks;
+    if (fresh >= kMostBlocks || !memory_->reserve(fixed_bytes_ + (fresh + 1) * kBlockBytes)) return nullptr;
+    successor(fresh) = next;
+    commit(head_->blocks, fresh + 1);
+    commit(next, fresh);
   }
+  return find(next * kBlockWords + 1);
 }
 
-bool Ledger::extend(Chain& chain, const msg::Listed& vote, bool is_released) {
-  writer_.clear();
-  if (vote.earlier_isns.size() <= kMostEarlierIsns) {
-    writer_.put(is_released, vote);
-  } else {
-    msg::Listed shorter = vote;
-    shorter.any_isn = true;
-    shorter.earlier_isns.clear();
-    writer_.put(is_released, shorter);
+std::optional<ShardId> Ledger::oldest() {
+  if (memory_ == nullptr) return std::nullopt;
+  if (std::exchange(copies_known_, head_->copies) != head_->copies) {  // A predecessor has written them.
+    by_age_.clear();
+    for (size_t shard = 0; shard < chains_.size(); ++shard) by_age_.emplace_back(chains_[shard].age, shard);
+    std::ranges::sort(by_age_);
   }
-  Block* block = find(chain.newest);
-  if (block == nullptr && chain.newest != 0) return false;
-  if (block == nullptr || block->used + writer_.size() > block->records.size()) {
-    const uint32_t number = take_block();
-    block = find(number);
-    if (block == nullptr) return false;
-    order_stores();
-    block->older = chain.newest;
-    block->used = 0;
-    ++chain.blocks;
-    order_stores();
-    chain.newest = number;
+  for (; !by_age_.empty(); by_age_.pop_front()) {
+    const auto [age, shard] = by_age_.front();
+    if (chains_[shard].age == age && tenure(shard) != Revision::kNone) return shard;
   }
-  std::ranges::copy(writer_.bytes(), block->records.begin() + block->used);
-  order_stores();
-  block->used += static_cast<uint32_t>(writer_.size());
-  order_stores();
-  return true;
+  owed_bytes_ = 0;
+  return std::nullopt;
 }
 
 void Ledger::note_voting(ShardId shard, Revision tenure) {
-  if (memory_ == nullptr || tenure <= chain(shard).voted_in) return;
-  chain(shard).voted_in = tenure;
+  if (memory_ == nullptr || tenure <= chains_[shard].voted_in) return;
+  chains_[shard].voted_in = tenure;
   memory_->on_written();
 }
 
 bool Ledger::has_no_votes_since(ShardId shard, Revision since) const {
-  return memory_ != nullptr && chain(shard).voted_in < since && memory_->reserve(bytes_for(0));
+  return memory_ != nullptr && chains_[shard].voted_in < since && memory_->reserve(fixed_bytes_);
 }
 
-void Ledger::rewrite(ShardId shard, Revision tenure, absl::FunctionRef<void(Add)> list) {
-  if (memory_ == nullptr) return;
-  Chain fresh{};
-  bool fits = true;
-  list([&](const msg::Listed& vote) { fits = fits && extend(fresh, vote, /*is_released=*/false); });
-  if (!fits) {
-    free_blocks(fresh.newest, fresh.blocks);
-    return drop(shard);
-  }
-  Chain& kept = chain(shard);
-  const Chain old = kept;
-  kept.blocks = std::max(old.blocks, fresh.blocks);
-  order_stores();
-  kept.newest = fresh.newest;
-  order_stores();
-  kept.tenure = tenure;
-  kept.blocks = fresh.blocks;
-  kept.most_blocks = 2 * fresh.blocks + kSpareBlocks;
-  free_blocks(old.newest, old.blocks);
+void Ledger::Copy::add(const Flow& flow, const Vote& vote, VoteEvent event) {
+  flow.is_v4() ? add(PackedFlow<4>::of(flow), vote, event) : add(PackedFlow<16>::of(flow), vote, event);
+}
+
+bool Ledger::Copy::go_on() {
+  at_ = ledger_.make_room(at_, first_);
+  limit_ = at_ != nullptr ? ledger_.limit_of(at_) : nullptr;
+  return at_ != nullptr;
+}
+
+std::optional<size_t> Ledger::try_rewrite(ShardId shard, Revision tenure, List list) {
+  uint8_t* end = find(head_->end);
+  if (end == nullptr) end = begin_ring();
+  Copy copy(*this, make_room(end, end));
+  if (copy.go_on()) list(copy);
+  if (!copy.go_on()) return std::nullopt;
+  const Place seal = place_of(copy.at_);
+  *reinterpret_cast<Seal*>(blocks_ + size_t{seal} * 4) = {0, place_of(copy.first_), copy.records_};
+  commit(head_->end, static_cast<Place>(seal + sizeof(Seal) / 4));
+  copies_known_ = ++head_->copies;
+
+  Chain& chain = chains_[shard];
+  // In this order: the old age only keeps more of the ring than the new copy needs.
+  commit(newest_[shard], seal);
+  commit(chain.age, head_->copies * kMostBlocks + block_of(copy.first_));
+  commit(chain.tenure, tenure);
+  by_age_.emplace_back(chain.age, shard);
   memory_->on_written();
+  return copy.records_;
 }
 
-void Ledger::append(ShardId shard, const msg::Listed& vote, bool is_released) {
-  if (tenure(shard) == Revision::kNone) return;
-  extend(chain(shard), vote, is_released) ? memory_->on_written() : drop(shard);
+size_t Ledger::rewrite(ShardId shard, Revision tenure, List list) {
+  if (memory_ == nullptr) return 0;
+  const bool is_its_turn = oldest() == shard;
+  const bool leaves_a_hole = !is_its_turn && chains_[shard].tenure != Revision::kNone;
+  std::optional<size_t> records = try_rewrite(shard, tenure, list);
+  if (!records) {
+    drop(shard);
+    if (is_its_turn) records = try_rewrite(shard, tenure, list);  // That has freed its own room.
+  }
+  const int64_t bytes = static_cast<int64_t>(records.value_or(0)) * kUsualRecordBytes;
+  if (is_its_turn) owed_bytes_ -= std::max(bytes, kLeastCopyBytes);
+  if (leaves_a_hole) owed_bytes_ += kCopiedForAByte * bytes;
+  return records.value_or(0);
 }
 
-void Ledger::set_aside(ShardId shard) {
-  if (memory_ == nullptr) return;
-  chain(shard).tenure = Revision::kNone;
+void Ledger::append(const Key& key, const Vote& vote, VoteEvent event) {
+  if (memory_ == nullptr || newest_[key.shard] == 0) return;
+  uint8_t* end = find(head_->end);
+  uint8_t* link = make_room(end, end);
+  if (link == nullptr) [[unlikely]] {
+    owed_bytes_ = 1;  // Or the other shards would follow it.
+    return drop(key.shard);
+  }
+  prefetch_lines(link + 256, 1);
+  *reinterpret_cast<Place*>(link) = newest_[key.shard];
+  end = key.flow.is_v4()
+            ? LedgerRecords<4>().write(link + sizeof(Place), PackedFlow<4>::of(key.flow), vote, event)
+            : LedgerRecords<16>().write(link + sizeof(Place), PackedFlow<16>::of(key.flow), vote, event);
+  commit(head_->end, place_of(end));
+  commit(newest_[key.shard], place_of(link));
+  owed_bytes_ += kCopiedForAByte * kUsualChangeBytes;
   memory_->on_written();
 }
 
 void Ledger::drop(ShardId shard) {
   if (memory_ == nullptr) return;
-  Chain& kept = chain(shard);
-  kept.tenure = Revision::kNone;
-  order_stores();
-  const uint32_t newest = std::exchange(kept.newest, 0);
-  order_stores();
-  free_blocks(newest, std::exchange(kept.blocks, 0));
+  commit(chains_[shard].tenure, Revision::kNone);
+  commit(newest_[shard], Place{0});
   memory_->on_written();
 }
 
-bool Ledger::read(ShardId shard, Visit visit) const {
-  if (tenure(shard) == Revision::kNone && !has_records(shard)) return false;
-  if (!memory_->reserve(bytes_for(0))) return false;
-  std::vector<const Block*> blocks;
-  for (uint32_t number = chain(shard).newest; number != 0; number = blocks.back()->older) {
-    blocks.push_back(find(number));
-    if (blocks.back() == nullptr || blocks.size() > std::min(chain(shard).blocks, pool().made)) return false;
+// Oldest first. False if the chain is gone or damaged.
+bool Ledger::replay(ShardId shard, auto&& visit) const {
+  if (tenure(shard) == Revision::kNone || !memory_->reserve(bytes())) return false;
+  const auto older = [](const uint8_t* link) { return *reinterpret_cast<const Place*>(link); };
+  std::vector<const uint8_t*> changes;
+  const uint8_t* link = find(newest_[shard]);
+  for (; link != nullptr && older(link) != 0; link = find(older(link))) {
+    if (link >= limit_of(link) || changes.size() * kUsualRecordBytes > head_->blocks * kBlockBytes)
+      return false;
+    changes.push_back(link + sizeof(Place));
   }
-  for (; !blocks.empty(); blocks.pop_back()) {
-    for (Bytes rest = Bytes(blocks.back()->records).first(blocks.back()->used); !rest.empty();) {
-      Reader reader(rest);  // Each record is written with no context.
-      bool is_released = false;
-      msg::Listed vote{};
-      reader.get(is_released);
-      reader.get(vote);
-      if (!reader.ok()) return false;
-      visit(vote, is_released);
-      rest = reader.rest();
-    }
+  if (link == nullptr || link > limit_of(link)) return false;
+
+  std::pair<LedgerRecords<4>, LedgerRecords<16>> runs;
+  const auto read_one = [&](const uint8_t* at) {
+    return (*at & LedgerRecords<16>::kIpv6) == 0 ? runs.first.read(at, visit) : runs.second.read(at, visit);
+  };
+  const Seal seal = *reinterpret_cast<const Seal*>(link);
+  if (seal.records > size_t{head_->blocks} * kBlockWords) return false;
+  const uint8_t* at = find(seal.first);
+  for (uint32_t left = seal.records; left > 0; --left) {
+    if (at != nullptr && at >= limit_of(at)) at = find(successor(block_of(at)) * kBlockWords + 1);
+    if (at == nullptr) return false;
+    at = read_one(at);
   }
+  for (; !changes.empty(); changes.pop_back()) read_one(changes.back());
   return true;
+}
+
+size_t Ledger::move_up(ShardId shard) {
+  std::vector<std::tuple<Flow, Vote, VoteEvent>> records;
+  if (!replay(shard, [&](const auto& flow, const Vote& vote, VoteEvent event) {
+        records.emplace_back(flow.unpack(), vote, event);
+      })) {
+    drop(shard);
+    return 0;
+  }
+  return rewrite(shard, tenure(shard), [&](Copy& copy) {
+    for (const auto& [flow, vote, event] : records) copy.add(flow, vote, event);
+  });
+}
+
+std::optional<std::vector<msg::Listed>> Ledger::read(ShardId shard) const {
+  LastRecords last;
+  const bool is_whole = replay(shard, [&](const auto& flow, const Vote& vote, VoteEvent event) {
+    last.add(flow.unpack(), vote, event);
+  });
+  return is_whole ? std::optional(last.take()) : std::nullopt;
 }
 
 }  // namespace ff

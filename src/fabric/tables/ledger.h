@@ -1,75 +1,125 @@
-// A copy of a home's votes in memory that outlives its process. Each shard has a chain of blocks: the votes
-// that it had at some time, and every change since. A change is here before any message tells of it, and the
-// process may die between any two stores. That loses at most the room of one chain.
+// A home's votes must outlive its process, and writing them down must cost a connection little. The ledger is
+// one log for all shards, in a ring of blocks. A shard's chain in it is a copy of the votes that it had at
+// some time, and the changes since. Shards are copied anew in turn, oldest first, which frees the ring's
+// tail.
+//
+// A change is here before any message tells of it, and the process may die between any two stores.
 #pragma once
 
 #include <absl/functional/function_ref.h>
 
+#include <deque>
+
 #include "fabric/base/ports.h"
-#include "fabric/messages.h"
+#include "fabric/tables/ledger_record.h"
+#include "table/prefetch.h"
 
 namespace ff {
 
 class Ledger {
  public:
-  using Add = absl::FunctionRef<void(const msg::Listed&)>;
-  using Visit = absl::FunctionRef<void(const msg::Listed&, bool is_released)>;
+  // Takes the votes of one shard.
+  class Copy {
+   public:
+    template <size_t kAddressBytes>
+    void add(const PackedFlow<kAddressBytes>& flow, const Vote& vote, VoteEvent event = VoteEvent::kChanged) {
+      if (at_ >= limit_ && !go_on()) [[unlikely]]
+        return;
+      at_ = std::get<LedgerRecords<kAddressBytes>>(runs_).write(at_, flow, vote, event);
+      ++records_;
+    }
+    void add(const Flow& flow, const Vote& vote, VoteEvent event = VoteEvent::kChanged);
+
+   private:
+    friend Ledger;
+
+    Copy(Ledger& ledger, uint8_t* first) : ledger_(ledger), first_(first), at_(first), limit_(first) {}
+    bool go_on();
+
+    Ledger& ledger_;
+    uint8_t* first_;
+    uint8_t* at_;  // Null if there was no room, like the next.
+    uint8_t* limit_;
+    uint32_t records_ = 0;
+    std::tuple<LedgerRecords<4>, LedgerRecords<16>> runs_;
+  };
+  using List = absl::FunctionRef<void(Copy&)>;
 
   // With no memory it keeps nothing. It writes nothing yet, since a predecessor may still be running.
   Ledger(LedgerMemory* memory, uint32_t shards);
 
   uint64_t id() const { return memory_ != nullptr ? memory_->id() : 0; }
+  size_t bytes() const;
   // The chain has all the votes that the seat had in this tenure, and all that it has been told of since.
   // kNone if it has lost any.
-  Revision tenure(ShardId shard) const { return memory_ != nullptr ? chain(shard).tenure : Revision::kNone; }
+  Revision tenure(ShardId shard) const {
+    return memory_ != nullptr ? chains_[shard].tenure : Revision::kNone;
+  }
   // Before the seat's first grant in this tenure. That is kept whatever becomes of the chain.
   void note_voting(ShardId shard, Revision tenure);
   // No process with this ledger has granted for the shard in a tenure that began then or later.
   bool has_no_votes_since(ShardId shard, Revision since) const;
-  // Replaces the chain with the votes that `list` adds.
-  void rewrite(ShardId shard, Revision tenure, absl::FunctionRef<void(Add)> list);
-  // With no room for it, the chain is dropped.
-  void append(ShardId shard, const msg::Listed& vote, bool is_released);
-  // It is time to rewrite it.
-  bool is_long(ShardId shard) const { return chain(shard).blocks > chain(shard).most_blocks; }
-  // It lacks votes from now on, but what it has can still be read.
-  void set_aside(ShardId shard);
+
+  // Replaces the chain with the votes that `list` adds, and returns how many records that took. With no room,
+  // this and the next two drop the chain.
+  size_t rewrite(ShardId shard, Revision tenure, List list);
+  // Rewrites a chain from its own records.
+  size_t move_up(ShardId shard);
+  void append(const Key& key, const Vote& vote, VoteEvent event);
+  void prefetch(ShardId shard) const {
+    if (memory_ != nullptr) prefetch_lines(&newest_[shard], 1);
+  }
   void drop(ShardId shard);
-  bool has_records(ShardId shard) const { return memory_ != nullptr && chain(shard).newest != 0; }
-  // Oldest first. False if the chain is gone or damaged.
-  bool read(ShardId shard, Visit visit) const;
+  // The chain that keeps the ring's tail in use.
+  std::optional<ShardId> oldest();
+  // So much has been written that it is time to rewrite that chain.
+  bool is_long() const { return owed_bytes_ > 0; }
+
+  // Each vote as it was last written, oldest first. Nothing if the chain is gone or damaged.
+  std::optional<std::vector<msg::Listed>> read(ShardId shard) const;
 
  private:
-  // Blocks are numbered from 1, so blank memory is an empty ledger.
-  struct Pool {
-    uint32_t made;
-    uint32_t free;
+  using Place = uint32_t;  // Counts words of four bytes from the first block. No record is at 0.
+
+  // The memory has a Head, each shard's Chain, the Place of each shard's newest link, and the blocks. Blank
+  // memory is an empty ledger.
+  struct Head {
+    uint32_t blocks;
+    Place end;
+    uint64_t copies;
   };
   struct Chain {
     Revision tenure;
-    uint32_t newest;
-    uint32_t blocks;
-    uint32_t most_blocks;
     Revision voted_in;
+    uint64_t age;  // The number of its copy, and below that the block in which the copy begins.
   };
-  struct Block {
-    uint32_t older;
-    uint32_t used;
-    std::array<uint8_t, 504> records;
+  // A chain's first link, which follows its copy. Each later link is the Place of the one before, and a
+  // record.
+  struct Seal {
+    Place none;
+    Place first;
+    uint32_t records;
   };
 
-  size_t bytes_for(size_t blocks) const;
-  Pool& pool() const;
-  Chain& chain(ShardId shard) const;
-  Block* find(uint32_t number) const;
-  uint32_t take_block();
-  void free_blocks(uint32_t newest, uint32_t count);
-  bool extend(Chain& chain, const msg::Listed& vote, bool is_released);
+  Place place_of(const uint8_t* at) const { return static_cast<Place>((at - blocks_ + 3) / 4); }
+  uint32_t block_of(const uint8_t* at) const;
+  uint8_t* limit_of(const uint8_t* at) const;
+  uint32_t& successor(uint32_t block) const;
+  uint8_t* find(Place place) const;
+  uint8_t* begin_ring();
+  uint8_t* make_room(uint8_t* at, const uint8_t* unsealed);
+  std::optional<size_t> try_rewrite(ShardId shard, Revision tenure, List list);
+  bool replay(ShardId shard, auto&& visit) const;
 
   LedgerMemory* memory_;
-  uint8_t* start_;
-  uint32_t shards_;
-  Writer writer_;
+  size_t fixed_bytes_;
+  Head* head_ = nullptr;
+  std::span<Chain> chains_;
+  Place* newest_ = nullptr;  // Apart from the chains, so that they all stay in the processor's cache.
+  uint8_t* blocks_ = nullptr;
+  std::deque<std::pair<uint64_t, ShardId>> by_age_;  // Some have been replaced or dropped since.
+  uint64_t copies_known_ = 0;
+  int64_t owed_bytes_ = 0;
 };
 
 }  // namespace ff

@@ -1,11 +1,6 @@
 #include "fabric/tables/seen_isns.h"
 
 namespace ff {
-namespace {
-
-constexpr size_t kMostForATuple = 128;  // They fit a page. More count as any.
-
-}  // namespace
 
 void SeenIsns::add(const Key& key, NodeId host, std::optional<uint32_t> isn) {
   size_t count = 0;

@@ -10,6 +10,8 @@ namespace ff {
 
 class SeenIsns {
  public:
+  static constexpr size_t kMostForATuple = 128;  // They fit a page. More count as any.
+
   SeenIsns(const Hasher& hasher, const Clocks& clocks, size_t limit)
       : table_(hasher), clocks_(clocks), limit_(limit) {}
 
@@ -17,6 +19,13 @@ class SeenIsns {
   void add(const Key& key, NodeId host, std::optional<uint32_t> isn);
   bool has(const Key& key, NodeId host, uint32_t isn) const;
   void list(const Key& key, msg::Listed& listed) const;
+  void each(ShardId shard, auto&& visit) const {
+    table_.select(
+        shard, [](const Seen&) { return true; },
+        [&](const auto& flow, const Seen& seen) {
+          visit(flow, seen.host, seen.any ? std::nullopt : std::optional(uint32_t{seen.isn}));
+        });
+  }
   void erase(const Key& key, NodeId host);
   void erase_expired(ShardId shard);
   bool empty() const { return table_.size() == 0; }

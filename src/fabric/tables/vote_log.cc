@@ -1,7 +1,5 @@
 #include "fabric/tables/vote_log.h"
 
-#include <absl/container/flat_hash_map.h>
-
 #include "fabric/tables/pages.h"
 
 namespace ff {
@@ -10,6 +8,8 @@ namespace {
 constexpr int64_t kRecordsPerSecond = 2'000'000;
 constexpr int64_t kRecordsPerTurn = kRecordsPerSecond / 50;  // A rebuild has a turn every 20 ms.
 constexpr size_t kShardsTendedAtOnce = 8;
+constexpr size_t kRecordsClearedAtOnce = 4096;
+constexpr size_t kRecordsLikeAChain = 16;  // In the time that they take.
 
 }  // namespace
 
@@ -29,25 +29,36 @@ void VoteLog::on_caught_up(ShardId shard) {
   follows_votes_[shard] = 1;
   ledger_.note_voting(shard, tenure(shard));
   rewrite(shard);
+  while (ledger_.is_long()) rewrite_oldest();
+  stale_chains_ = follows_votes_.size();
 }
 
 void VoteLog::on_voting_early(ShardId shard) {
   ledger_.note_voting(shard, tenure(shard));
-  ledger_.set_aside(shard);
+  ledger_.drop(shard);
 }
 
-void VoteLog::on_change(const Key& key, const Vote& vote, bool is_released) {
-  if (follows_votes_[key.shard] == 0 || ledger_.tenure(key.shard) == Revision::kNone) return;
-  if (ledger_.is_long(key.shard)) return rewrite(key.shard);
-  ledger_.append(key.shard, votes_.listed(key.flow, vote), is_released);
+void VoteLog::on_change(const Key& key, const Vote& vote, VoteEvent event) {
+  if (event == VoteEvent::kEnding) {
+    stale_chains_ = follows_votes_.size();
+  } else if (follows_votes_[key.shard] != 0) {
+    ledger_.append(key, vote, event);
+    if (ledger_.is_long()) rewrite_oldest();
+  }
 }
 
-void VoteLog::rewrite(ShardId shard) {
-  ledger_.rewrite(shard, tenure(shard), [&](Ledger::Add add) {
-    votes_.table().select(
-        shard, [](const Vote&) { return true; },
-        [&](const auto& flow, const Vote& vote) { add(votes_.listed(flow.unpack(), vote)); });
+size_t VoteLog::rewrite(ShardId shard) {
+  return ledger_.rewrite(shard, tenure(shard), [&](Ledger::Copy& copy) {
+    votes_.retell(shard,
+                  [&](const auto& flow, const Vote& vote, VoteEvent event) { copy.add(flow, vote, event); });
   });
+}
+
+size_t VoteLog::rewrite_oldest() {
+  if (stale_chains_ > 0) --stale_chains_;
+  const std::optional<ShardId> shard = ledger_.oldest();
+  if (!shard) return 0;
+  return follows_votes_[*shard] != 0 ? rewrite(*shard) : ledger_.move_up(*shard);
 }
 
 // Null unless the membership has the seat's present tenure, of which a peer may have told us first.
@@ -58,7 +69,7 @@ const Seating* VoteLog::seating(ShardId shard) const {
   return is_known ? &seating : nullptr;
 }
 
-// Each process that has this ledger either writes its votes there, or sets the chain aside or drops it.
+// Each process that has this ledger either writes its votes there, or drops the chain.
 bool VoteLog::can_recall(ShardId shard) const {
   const Revision written_in = ledger_.tenure(shard);
   const Seating* known = written_in != Revision::kNone ? seating(shard) : nullptr;
@@ -83,26 +94,16 @@ NodeId VoteLog::keeper_of(const Line& line) const {
   return NodeId::kNone;
 }
 
-// Only a vote's last record counts, since a merge never takes back what an earlier one has said.
 bool VoteLog::read(ShardId shard, absl::FunctionRef<bool(const msg::Listed&)> wanted,
                    std::vector<msg::Listed>& votes) {
-  size_t records = 1;
-  std::vector<std::optional<msg::Listed>> found;
-  absl::flat_hash_map<std::pair<Flow, NodeId>, size_t> places;
-  const bool is_whole = ledger_.read(shard, [&](const msg::Listed& vote, bool is_released) {
-    ++records;
-    if (!wanted(vote)) return;
-    const auto [place, is_new] = places.try_emplace({vote.flow, vote.route.host}, found.size());
-    if (is_new) found.emplace_back();
-    found[place->second] = is_released ? std::nullopt : std::optional(vote);
-  });
-  allowance_.spend(node_.now(), node_.load.weigh(records));
-  if (!is_whole) {
+  std::optional<std::vector<msg::Listed>> found = ledger_.read(shard);
+  if (!found) {
     ledger_.drop(shard);
     return false;
   }
-  for (std::optional<msg::Listed>& vote : found) {
-    if (vote) give_to_a_lapsed_host(votes.emplace_back(std::move(*vote)));
+  allowance_.spend(node_.now(), node_.load.weigh(found->size() + 1));
+  for (msg::Listed& vote : *found) {
+    if (wanted(vote)) give_to_a_lapsed_host(votes.emplace_back(std::move(vote)));
   }
   return true;
 }
@@ -143,6 +144,16 @@ bool VoteLog::is_of_no_use(ShardId shard) const {
          has_caught_up(node_.peers, node_.self.site, known->seats[shard]);
 }
 
+// The ends of TCP connections have no records, and only a rewrite takes their votes out. With few openings,
+// nothing else would bring one about.
+void VoteLog::clear_out() {
+  const std::optional<ShardId> first = ledger_.oldest();
+  for (size_t records = 0; stale_chains_ > 0 && records < kRecordsClearedAtOnce;) {
+    records += rewrite_oldest() + kRecordsLikeAChain;
+    if (ledger_.oldest() == first) stale_chains_ = 0;
+  }
+}
+
 // Writes again the chains for which there was no room, and frees those that are of no use.
 void VoteLog::tick() {
   if (ledger_.id() == 0 || !timer_.due(node_.now())) return;
@@ -151,10 +162,11 @@ void VoteLog::tick() {
     const bool is_kept = ledger_.tenure(shard) != Revision::kNone;
     if (follows_votes_[shard] != 0) {
       if (!is_kept) rewrite(shard);
-    } else if ((is_kept || ledger_.has_records(shard)) && is_of_no_use(shard)) {
+    } else if (is_kept && is_of_no_use(shard)) {
       ledger_.drop(shard);
     }
   }
+  clear_out();
 }
 
 // A successor that voted without the ledger would leave it looking whole.

@@ -22,10 +22,11 @@ class VoteLog {
   VoteLog(const VoteLog&) = delete;
   VoteLog& operator=(const VoteLog&) = delete;
 
+  void prefetch(ShardId shard) const { ledger_.prefetch(shard); }
   void on_caught_up(ShardId shard);
   // The chain stays, since an empty seat may come back.
   void on_unseated(ShardId shard) { follows_votes_[shard] = 0; }
-  // It grants before it has caught up, which the chain will not show. So that is set aside.
+  // It grants before it has caught up, which the chain will not show. So that is dropped.
   void on_voting_early(ShardId shard);
 
   // Whether the ledger has every vote that the seat gave before this tenure.
@@ -46,8 +47,10 @@ class VoteLog {
   void serialize(Archive& archive);
 
  private:
-  void on_change(const Key& key, const Vote& vote, bool is_released);
-  void rewrite(ShardId shard);
+  void on_change(const Key& key, const Vote& vote, VoteEvent event);
+  size_t rewrite(ShardId shard);
+  size_t rewrite_oldest();
+  void clear_out();
   Revision tenure(ShardId shard) const { return seats_.config(shard).seats[node_.self.site].since; }
   const Seating* seating(ShardId shard) const;
   bool read(ShardId shard, absl::FunctionRef<bool(const msg::Listed&)> wanted,
@@ -64,6 +67,7 @@ class VoteLog {
   TokenBucket allowance_;
   Periodic timer_{kBeat};
   size_t tended_ = 0;
+  size_t stale_chains_ = 0;  // So many of the oldest may have votes that have ended, or lie before a hole.
 };
 
 }  // namespace ff

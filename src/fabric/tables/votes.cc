@@ -20,6 +20,15 @@ void learn_isns(Vote& vote, Isns isns) {
   vote.server_isn = isns.server;
 }
 
+void take_route(Vote& vote, const Flow& flow, Route route, Isns isns) {
+  vote.hold = vote.host == route.host ? route.hold : HoldId::kNone;
+  vote.has_server_isn = vote.has_server_isn && vote.host == route.host;
+  if (vote.host != route.host) return;
+  vote.superseded = false;
+  vote.finished = vote.finished && flow.is_tcp();
+  learn_isns(vote, isns);
+}
+
 }  // namespace
 
 Votes::Votes(const Hasher& hasher, const Clocks& clocks, size_t limit, std::optional<size_t> udp_limit)
@@ -35,12 +44,17 @@ Vote& Votes::add(const Key& key, const Vote& vote) {
   return table_.add(key, vote);
 }
 
+void Votes::note_isn(const Key& key, NodeId host, std::optional<uint32_t> isn) {
+  seen_.add(key, host, isn);
+  tell(key, {.host = host, .isn = isn.value_or(0)}, event_of(isn));
+}
+
 void Votes::keep_highest(const Key& key, Vote& vote, Ballot ballot, bool has_isn, uint32_t isn) {
   // The hold may have ended, and its release been lost. The admit brings the route again.
   if (has_isn && vote.isn != isn && vote.ballot() + kLinger < ballot) vote.hold = HoldId::kNone;
   const bool latest = ballot >= vote.ballot() || !vote.has_isn;
   const uint32_t earlier_isn = latest ? vote.isn : isn;
-  if (has_isn && vote.has_isn && vote.isn != isn && key.flow.is_tcp()) seen_.add(key, vote.host, earlier_isn);
+  if (has_isn && vote.has_isn && vote.isn != isn && key.flow.is_tcp()) note_isn(key, vote.host, earlier_isn);
   if (has_isn && latest) {
     if (vote.isn != isn) forget_connection(vote);
     vote.finished = vote.finished && ballot <= vote.ballot();
@@ -63,6 +77,21 @@ bool Votes::blocks(const Key& key, const Vote& rival, const msg::Propose& propos
 
 void Votes::tell_all(const Key& key) {
   if (observer_) table_.each(key, [&](const Vote& vote) { tell(key, vote); });
+}
+
+Votes::Outcome Votes::vote_first(const Key& key, const msg::Propose& propose) {
+  Counts& counts = by_shard_[key.shard];
+  const Vote vote{.host = propose.host,
+                  .isn = propose.isn,
+                  .server_isn = key.flow.is_tcp() ? 0 : static_cast<uint32_t>(propose.ballot),
+                  .ballot_ms = static_cast<uint64_t>(propose.ballot),
+                  .has_isn = true,
+                  .of_one_round = true,
+                  .lap = counts.lap};
+  ++counts.unrouted[counts.lap];
+  add(key, vote);
+  tell(key, vote, VoteEvent::kFirst);
+  return {.granted = true};
 }
 
 Votes::Outcome Votes::vote(const Key& key, const msg::Propose& propose,
@@ -88,6 +117,8 @@ Votes::Outcome Votes::vote(const Key& key, const msg::Propose& propose,
     if (has_forgotten) tell_all(key);
     return {.rival = blocker};
   }
+  if (own == nullptr && !has_rivals) return vote_first(key, propose);
+  unsettle(key.shard);
   if (has_rivals) table_.each(key, [&](Vote& vote) { vote.superseded = vote.host != propose.host; });
   if (own == nullptr) {
     own = &add(key, {.host = propose.host, .of_one_round = true});
@@ -106,32 +137,41 @@ bool Votes::release(const Key& key, NodeId host, Ballot floor) {
   Vote gone{};
   table_.erase(key, [&](const Vote& vote) {
     released = vote.host == host && floor != Ballot::kNone && vote.ballot() <= floor;
-    const auto [inactive, udp] = by_shard_[key.shard];
+    const uint32_t inactive = by_shard_[key.shard].inactive;
+    const uint32_t udp = by_shard_[key.shard].udp;
     if (released && vote.finished && key.flow.is_tcp() && inactive > 0) set_inactive(key.shard, inactive - 1);
     if (released && !key.flow.is_tcp() && udp > 0) set_udp(key.shard, udp - 1);
     gone = vote;
     return released;
   });
   if (!released) return false;
-  seen_.erase(key, host);
-  tell(key, gone, /*is_released=*/true);
+  if (!gone.of_one_round) seen_.erase(key, host);
+  // A vote with no route has lost its round or been refused, and may be in the winner's way.
+  tell(key, gone, key.flow.is_tcp() && gone.hold != HoldId::kNone ? VoteEvent::kEnding : VoteEvent::kGone);
   return true;
 }
 
 bool Votes::set_route(const Key& key, Route route, Isns isns) {
   note_change(key);
+  Vote* own = nullptr;
+  size_t count = 0;
+  table_.each(key, [&](Vote& vote) {
+    ++count;
+    if (vote.host == route.host) own = &vote;
+  });
+  const bool is_plain = own != nullptr && count == 1 && route.hold != HoldId::kNone;
+  if (is_plain) {
+    uint16_t& unrouted = by_shard_[key.shard].unrouted[own->lap];
+    if (own->hold == HoldId::kNone) own->of_one_round&& unrouted > 0 ? void(--unrouted) : unsettle(key.shard);
+    take_route(*own, key.flow, route, isns);
+    tell(key, *own);
+    return true;
+  }
+  unsettle(key.shard);
   // It may be a late word of a host that has been retired since.
-  const Vote* own = find(key, route.host);
   if (own != nullptr && own->superseded && best(key).hold != HoldId::kNone && best(key).host != route.host)
     return true;
-  table_.each(key, [&](Vote& vote) {
-    vote.hold = vote.host == route.host ? route.hold : HoldId::kNone;
-    vote.has_server_isn = vote.has_server_isn && vote.host == route.host;
-    if (vote.host != route.host) return;
-    vote.superseded = false;
-    vote.finished = vote.finished && key.flow.is_tcp();
-    learn_isns(vote, isns);
-  });
+  table_.each(key, [&](Vote& vote) { take_route(vote, key.flow, route, isns); });
   const bool has_room = own != nullptr || !full(key.flow.protocol);
   if (own == nullptr && has_room) learn_isns(add(key, {.host = route.host, .hold = route.hold}), isns);
   tell_all(key);
@@ -144,19 +184,20 @@ void Votes::finish(const Key& key, NodeId host, uint32_t isn) {
   if (vote == nullptr || !vote->has_isn || !is_same_syn(*vote, isn) || vote->finished) return;
   vote->finished = true;
   if (key.flow.is_tcp()) set_inactive(key.shard, by_shard_[key.shard].inactive + 1);
-  tell(key, *vote);
+  tell(key, *vote, key.flow.is_tcp() ? VoteEvent::kEnding : VoteEvent::kChanged);
 }
 
 bool Votes::merge(const Key& key, const msg::Listed& listed) {
   note_change(key);
+  unsettle(key.shard);
   Vote* vote = find(key, listed.route.host);
   Vote& merged = vote != nullptr ? *vote : add(key, {.host = listed.route.host});
   merged.of_one_round = false;
   if (listed.ballot >= merged.ballot())
     merged.superseded = listed.superseded || (merged.superseded && listed.ballot == merged.ballot());
   keep_highest(key, merged, listed.ballot, listed.has_isn, listed.isn);
-  if (listed.any_isn) seen_.add(key, listed.route.host, std::nullopt);
-  for (const uint32_t isn : listed.earlier_isns) seen_.add(key, listed.route.host, isn);
+  if (listed.any_isn) note_isn(key, listed.route.host, std::nullopt);
+  for (const uint32_t isn : listed.earlier_isns) note_isn(key, listed.route.host, isn);
   if (listed.has_isn && merged.isn == listed.isn) {
     learn_isns(merged, {listed.has_server_isn, listed.isn, listed.server_isn});
     merged.finished |= listed.finished;
@@ -175,9 +216,8 @@ bool Votes::merge(const Key& key, const msg::Listed& listed) {
 }
 
 msg::Listed Votes::listed(const Flow& flow, const Vote& vote) const {
-  msg::Listed listed{flow,     vote.route(),        vote.ballot(),   vote.has_isn,
-                     vote.isn, vote.has_server_isn, vote.server_isn, vote.finished};
-  listed.superseded = vote.superseded;
+  msg::Listed listed{flow};
+  vote.describe(listed);
   if (!seen_.empty()) seen_.list(hasher_.key(flow), listed);
   return listed;
 }
@@ -201,6 +241,13 @@ void Votes::on_audited(ShardId shard, size_t inactive, size_t udp) {
   set_inactive(shard, inactive);
   set_udp(shard, udp);
   seen_.erase_expired(shard);
+  by_shard_[shard].is_unsettled = false;
+}
+
+bool Votes::begin_lap(ShardId shard) {
+  Counts& counts = by_shard_[shard];
+  counts.lap = !counts.lap;
+  return std::exchange(counts.unrouted[counts.lap], 0) == 0 && !counts.is_unsettled;
 }
 
 Route Votes::best(const Key& key) const {

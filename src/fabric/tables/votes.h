@@ -8,32 +8,9 @@
 #include <optional>
 
 #include "fabric/tables/seen_isns.h"
+#include "fabric/tables/vote.h"
 
 namespace ff {
-
-struct [[gnu::packed]] Vote {
-  NodeId host;
-  HoldId hold;
-  uint32_t isn;
-  uint32_t server_isn;  // For UDP, the low bits of the vote's first ballot.
-  uint64_t ballot_ms : 42;
-  uint64_t copies : 4;  // While its shard is being copied: how many homes have listed it.
-  bool disputed : 1;    // Another home lacks it, so it is audited next.
-  bool superseded : 1;  // The home has since granted another host.
-  bool has_isn : 1;
-  bool has_server_isn : 1;  // The host has answered `isn` with it, and no other SYN has come since.
-  bool finished : 1;        // That client has closed or, for UDP, has long been quiet.
-  bool heard : 1;           // Its host is in trouble, and this home knows what it takes to reset the client.
-  bool noted : 1;           // It has told the other homes so, and they may rely on it still.
-  bool counted : 1;         // As a reset.
-  bool of_one_round : 1;    // A proposal made it here, and no other round or copy has touched it.
-
-  Ballot ballot() const { return Ballot{ballot_ms}; }
-  Duration udp_age(Ballot now) const { return 1ms * (static_cast<uint32_t>(now) - server_isn); }
-  Route route() const { return {host, hold}; }
-  Isns isns() const { return {has_server_isn, isn, server_isn}; }
-};
-static_assert(sizeof(PackedFlow<4>) + sizeof(Vote) == 36);
 
 class Votes {
  public:
@@ -61,13 +38,14 @@ class Votes {
   // Drops the shard's votes for which `keep(packed_flow, vote)` is false.
   template <typename Keep>
   void sweep(ShardId shard, Keep&& keep) {
+    unsettle(shard);
     std::vector<std::pair<Flow, Vote>> gone;
     table_.sweep(shard, [&](const auto& flow, Vote& vote) {
       if (keep(flow, vote)) return true;
       if (observer_) gone.emplace_back(flow.unpack(), vote);
       return false;
     });
-    for (const auto& [flow, vote] : gone) tell(hasher_.key(flow), vote, /*is_released=*/true);
+    for (const auto& [flow, vote] : gone) tell(hasher_.key(flow), vote, VoteEvent::kGone);
   }
 
   // The tuple's route if it has one, or else any of its votes, or else a Route to no host.
@@ -77,6 +55,16 @@ class Votes {
     return table_.find(key, [&](const Vote& vote) { return vote.host == host; });
   }
   msg::Listed listed(const Flow& flow, const Vote& vote) const;
+  // Calls `visit(packed_flow, vote, event)` for the events that would give the shard's votes.
+  void retell(ShardId shard, auto&& visit) const {
+    table_.select(
+        shard, [](const Vote&) { return true; },
+        [&](const auto& flow, const Vote& vote) { visit(flow, vote, VoteEvent::kChanged); });
+    seen_.each(shard, [&](const auto& flow, NodeId host, std::optional<uint32_t> isn) {
+      if (find(hasher_.key(flow.unpack()), host) != nullptr)
+        visit(flow, Vote{.host = host, .isn = isn.value_or(0)}, event_of(isn));
+    });
+  }
 
   // How many votes count against the protocol's limit. Those of closed connections and of silent hosts are
   // inactive, and have a share of their own.
@@ -90,13 +78,18 @@ class Votes {
   bool nearly_full() const { return fullest() >= limit_ - limit_ / 4; }
   // The auditor has counted the shard's inactive votes afresh, and its active UDP ones.
   void on_audited(ShardId shard, size_t inactive, size_t udp = 0);
+  // The auditor must look at the shard in its next lap.
+  void unsettle(ShardId shard) { by_shard_[shard].is_unsettled = true; }
+  // Called once a lap. Whether the shard has nothing new for the auditor: every vote from before the last
+  // call has got its route, and nothing but plain openings and endings has happened since on_audited().
+  bool begin_lap(ShardId shard);
   // The observer hears of no change that is made through this.
   FlowTable<Vote>& table() { return table_; }
   const FlowTable<Vote>& table() const { return table_; }
 
   // It is told of each vote that has been given, changed or released, before the caller can tell anybody. It
   // may read the table.
-  using Observer = std::function<void(const Key&, const Vote&, bool is_released)>;
+  using Observer = std::function<void(const Key&, const Vote&, VoteEvent)>;
   void set_observer(Observer observer) { observer_ = std::move(observer); }
 
   // The tuples whose votes may have changed since the last call. None are noted before the first.
@@ -111,13 +104,22 @@ class Votes {
   struct Counts {
     uint32_t inactive = 0;
     uint32_t udp = 0;
+    std::array<uint16_t, 2> unrouted{};  // New votes, by the parity of the lap in which they came.
+    bool lap = false;
+    bool is_unsettled = false;
   };
+
+  static VoteEvent event_of(std::optional<uint32_t> isn) {
+    return isn ? VoteEvent::kEarlierIsn : VoteEvent::kAnyIsn;
+  }
+  void note_isn(const Key& key, NodeId host, std::optional<uint32_t> isn);
+  Outcome vote_first(const Key& key, const msg::Propose& propose);
 
   void note_change(const Key& key) {
     if (changes_) changes_->push_back(key.flow);
   }
-  void tell(const Key& key, const Vote& vote, bool is_released = false) const {
-    if (observer_) observer_(key, vote, is_released);
+  void tell(const Key& key, const Vote& vote, VoteEvent event = VoteEvent::kChanged) const {
+    if (observer_) observer_(key, vote, event);
   }
   void tell_all(const Key& key);
   bool blocks(const Key& key, const Vote& rival, const msg::Propose& propose, bool stopped) const;
