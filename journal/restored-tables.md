@@ -25,6 +25,12 @@ To send unknown flows to the doubted host instead would be right only if one hos
 The price is 320 s of refused new UDP flows if agents and most forwarders all restart without `/dev/shm`. Listed flows and TCP go on.
 A client that ignores its errors for all that time is then a new flow, as it is after 20 s at a closed port.
 
+## The copy has a hold of the tuple's earlier flow
+
+We found this by reading. Such a hold would hand the later flow to the earlier one's server. If the earlier flow ended by a pause, its hold has run out in the copy too, so a doubted agent now lets no expired UDP hold deliver.
+One case is left. The earlier flow ended at a closed port, the client reopened from the same port at another server, the first server came back, and the table was restored, all within 300 s of the copy.
+With the ledgers lost, that looks like a plain restart whose flow has gone on. To refuse it would end every UDP flow at each restart in a container, so the manual states it as a limit.
+
 ## Results
 
 In each script of `ARolledBackTable` a flow reached a second server before. Now all 48 get errors. In the first, 48 newcomers of 48 are served at once. In the second, TCP newcomers are served at once, and UDP ones after the wait.

@@ -146,6 +146,21 @@ TEST(OlderTable, FreesTheVotesOnceItsFlowsMustHaveEnded) {
   EXPECT_TRUE(Agent::holds_nothing(host.fabric.settings, host.fabric.table(DoubtedTable::kHost)));
 }
 
+TEST(OlderTable, GivesNoFlowToTheServerOfItsTuplesEarlierOne) {
+  DoubtedTable host;
+  host.open_flows(200ms);
+  Owned older = host.save();
+  host.fabric.run_for(kUdpIdle + 40s);
+  host.open_flows(200ms);
+  std::memcpy(older.data(), &host.header(), sizeof(HoldTable::Header));  // No monitor can expose it.
+  ASSERT_TRUE(host.takes_up(older));
+  const auto delivered = [&] {
+    return host.fabric.agent(DoubtedTable::kHost)->status().counters[Counter::kDelivered];
+  };
+  for (int tries = 0; tries < 3; ++tries) host.open_flows(100ms);
+  EXPECT_EQ(delivered(), 0U);
+}
+
 // Earlier releases wrote the number of shards in four bytes, where it now shares them with the time.
 TEST(OlderTable, OfAnEarlierReleaseKeepsNoVoteIfItHasAWitness) {
   DoubtedTable host;

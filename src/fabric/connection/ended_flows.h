@@ -26,6 +26,15 @@ class EndedFlows {
     }
   }
 
+  // In an older copy of the table, a hold that has run out may be of a tuple that has since opened at another
+  // server. Nobody is told unless a datagram comes.
+  void end_expired() {
+    for (Hold& hold : table_.records()) {
+      if (hold.id != HoldId::kNone && !hold.flow.is_tcp() && hold.ended(to_seconds(node_.now())))
+        hold.server_fin = true;
+    }
+  }
+
   // A quiet client is told once. The hold outlasts that error, which must not meet the tuple's next flow.
   void tell_if_owed(Hold& hold) {
     if (!hold.has_lost_server() || !hold.udp_flags.owes_error) return;
