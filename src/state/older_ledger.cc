@@ -85,8 +85,8 @@ bool copy_older_chain(const OlderChain& chain, std::span<const OlderBlock> block
     if (block.used > block.records.size()) return false;
     parts.push_back(Bytes(block.records).first(block.used));
   }
-  return std::all_of(parts.rbegin(), parts.rend(),
-                     [&](Bytes part) { return OlderRecords(part).copy_to(copy); });
+  std::ranges::reverse(parts);
+  return std::ranges::all_of(parts, [&](Bytes part) { return OlderRecords(part).copy_to(copy); });
 }
 
 }  // namespace

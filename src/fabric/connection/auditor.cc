@@ -17,7 +17,10 @@ constexpr size_t kSmallTable = 1024;
 constexpr uint32_t kLapsPerCalmScan = 8;
 constexpr size_t kTinyShard = 16;
 
-bool is_young(const Vote& vote, Ballot now) { return vote.of_one_round && now < vote.ballot() + kDeadline; }
+// A younger vote is still counted by its shard.
+bool lacks_its_route(const Vote& vote, Ballot now) {
+  return vote.hold == HoldId::kNone && (!vote.of_one_round || now >= vote.ballot() + kDeadline);
+}
 
 bool is_due(const Vote& vote, Ballot now, bool slow_turn) {
   if (vote.disputed) return true;
@@ -85,6 +88,15 @@ void Auditor::begin_lap() {
   sought_last_lap_ = std::exchange(sought_, 0);
 }
 
+// How many laps a scan in this one stands for, or 0 if the shard needs none.
+uint32_t Auditor::take_turns(ShardId shard, uint32_t turn) {
+  Scan& last = scans_[shard];
+  ++last.laps_ago;
+  const bool is_calm = votes_.begin_lap(shard) && last.peer_changes == node_.peers.changes();
+  if (is_calm && votes_.table().size(shard) > kTinyShard && turn % kLapsPerCalmScan != 0) return 0;
+  return std::exchange(last, {node_.peers.changes()}).laps_ago;
+}
+
 size_t Auditor::audit(ShardId shard) {
   if (shard == 0) begin_lap();
   const size_t scanned = votes_.table().size(shard);
@@ -93,11 +105,8 @@ size_t Auditor::audit(ShardId shard) {
   // each other for ever.
   const uint32_t turn = sweeper_.laps() + shard + static_cast<uint32_t>(node_.settings.random_seed);
   const uint32_t laps = votes_.table().size() <= kSmallTable ? kLapsPerSlowAuditIfSmall : kLapsPerSlowAudit;
-  Scan& last = scans_[shard];
-  ++last.laps_ago;
-  const bool is_calm = votes_.begin_lap(shard) && last.peer_changes == node_.peers.changes();
-  if (is_calm && scanned > kTinyShard && turn % kLapsPerCalmScan != 0) return 0;
-  const uint32_t turns = std::exchange(last, {node_.peers.changes()}).laps_ago;
+  const uint32_t turns = take_turns(shard, turn);
+  if (turns == 0) return 0;
   bool looks_again = false;
   size_t inactive = 0;
   size_t udp = 0;
@@ -109,10 +118,9 @@ size_t Auditor::audit(ShardId shard) {
     }
     const bool silent = host != nullptr ? !node_.peers.alive(*host) : node_.peers.retired(vote.host);
     if (silent && may_be_in_use(flow.unpack())) sought_ |= filter_of(vote.host);
-    inactive += silent || (vote.finished && flow.protocol == Protocol::kTcp) ? 1 : 0;
-    udp += !silent && flow.protocol != Protocol::kTcp ? 1 : 0;
-    // A younger vote is still counted by its shard.
-    looks_again |= silent || host == nullptr || (vote.hold == HoldId::kNone && !is_young(vote, now));
+    inactive += static_cast<size_t>(silent || (vote.finished && flow.protocol == Protocol::kTcp));
+    udp += static_cast<size_t>(!silent && flow.protocol != Protocol::kTcp);
+    looks_again |= silent || host == nullptr || lacks_its_route(vote, now);
     if (silent || host == nullptr) return true;
     if (vote.heard) vote.heard = false;
     const bool slow_turn = ((turn + flow.client_port) & (laps - 1)) < turns;

@@ -36,6 +36,7 @@ class Auditor {
   // Returns how many votes it looked at.
   size_t audit(ShardId shard);
   void begin_lap();
+  uint32_t take_turns(ShardId shard, uint32_t turn);
   bool may_be_in_use(const Flow& flow) const;
   bool may_go(const Flow& flow, NodeId host);
 

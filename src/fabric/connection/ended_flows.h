@@ -31,7 +31,7 @@ class EndedFlows {
   void end_expired() {
     for (Hold& hold : table_.records()) {
       if (hold.id != HoldId::kNone && !hold.flow.is_tcp() && hold.ended(to_seconds(node_.now())))
-        hold.server_fin = true;
+        hold.udp_flags.has_lost_server = true;
     }
   }
 
