@@ -36,6 +36,7 @@ ClaimedPorts ports_of(const HeldClaims& claims) {
   for (const auto& [port, claim] : claims) {
     if (claim.confirmed && claim.ends == HeldClaim::kEnded)
       ports.ended[claim.claimant.backend].push_back(port.port);
+    if (claim.is_leased && claim.ends == HeldClaim::kEnded) continue;
     if (!claim.targets.empty()) ports.targets[port] = claim.targets;
     if (claim.is_dormant) continue;
     ports.all[claim.claimant.backend].push_back(port.port);
@@ -69,12 +70,15 @@ HeldClaims ClaimFile::load() const {
       if (row.size() == 8) row.push_back(false);
       if (row.size() == 9) row.push_back(EtcdRevision::kNone);
       if (row.size() == 10) row.push_back(json::array());
+      if (row.size() == 11) row.push_back(false);
+      const bool is_leased = row.at(11);
       HeldClaim& claim = claims[{row.at(0), row.at(1)}] = {
           .claimant = {row.at(2), row.at(3), decode_processes(row.at(7)), row.at(8)},
           .ttl_s = row.at(4),
-          .confirmed = row.at(6) && !doubted,
-          .checked = false,
-          .unread = row.at(9)};
+          .confirmed = is_leased || (row.at(6) && !doubted),
+          .checked = is_leased,
+          .unread = row.at(9),
+          .is_leased = is_leased};
       for (const json& target : row.at(10))
         claim.targets.push_back(Endpoint::parse(target.get<std::string>()).value());
       if (row.at(5) && !claim.claimant.has_ended()) claim.renew();
@@ -97,10 +101,10 @@ void ClaimFile::save(const HeldClaims& claims) const {
     json targets = json::array();
     for (const Endpoint& target : claim.targets) targets.push_back(target.to_string());
     rows.push_back({port.service, port.port, backend, owner, claim.ttl_s, claim.is_live(), claim.confirmed,
-                    encode_processes(processes), are_visible, claim.unread, targets});
+                    encode_processes(processes), are_visible, claim.unread, targets, claim.is_leased});
     if (claim.has_lapsed()) lapsed.push_back({port.service, port.port});
   }
-  replace_file(path_, json{{"host", host_}, {"claims", rows}, {"lapsed", lapsed}}.dump());
+  replace_file(path_, json{{"host", host_}, {"claims", std::move(rows)}, {"lapsed", lapsed}}.dump());
   remove(doubted_path_);
 }
 

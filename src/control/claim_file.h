@@ -1,9 +1,12 @@
 // An agent's claims on its disk, so that they outlive its process.
 #pragma once
 
+#include <absl/cleanup/cleanup.h>
+
 #include <chrono>
 #include <filesystem>
 #include <map>
+#include <mutex>
 #include <optional>
 
 #include "control/claim_request.h"
@@ -24,6 +27,8 @@ struct HeldClaim {
   bool is_dormant = false;  // It has lapsed and left etcd, and is kept only to notice its server's end.
   EtcdRevision unread = EtcdRevision::kNone;  // Its write, until the forwarders are known to have read that.
   Targets targets{};
+  bool is_leased = false;  // Its port is one of the host's leases, and stays in etcd when it ends.
+  std::optional<Clock::time_point> rests_until{};  // Once such a claim has ended.
 
   bool is_live() const { return ends > Clock::now(); }
   // Its server may still run, and have players.
@@ -41,6 +46,19 @@ struct ClaimedPorts {
   uint64_t version = 0;
 };
 ClaimedPorts ports_of(const HeldClaims& claims);
+
+// How far the forwarders count as having read the claims, for one that was written so long ago. A site that
+// is this late costs its players a second round, since the other sites' homes put it right.
+inline EtcdRevision read_by_enough(ClaimsRead read, HeldClaim::Clock::duration waited) {
+  constexpr Duration kWaitForEverySite = 700ms;
+  return waited < kWaitForEverySite ? read.by_all : read.by_quorum;
+}
+
+auto unlocked(std::mutex& mutex, auto wait) {
+  mutex.unlock();
+  const absl::Cleanup relock = [&] { mutex.lock(); };
+  return wait();
+}
 
 class ClaimFile {
  public:

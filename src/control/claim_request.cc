@@ -84,8 +84,9 @@ ClaimRequest read_claim_request(const Config& config, const AdminRequest& reques
   ClaimRequest read{.release = request.path == "/release",
                     .claimant = {.owner = query["owner"]},
                     .ttl_s = kUsualTtlSeconds};
-  const std::optional<PortRange> range = parse_ports(query["ports"]);
-  if (!range) throw InputError("ports: expected a port, or a range like 7000-7009");
+  const bool is_any = query["ports"] == "any";
+  const std::optional<PortRange> range = is_any ? PortRange{} : parse_ports(query["ports"]);
+  if (!range) throw InputError(R"(ports: expected a port, or a range like 7000-7009, or "any")");
   require(size_t{range->last} - range->first < kMaxPortsInAClaim,
           fmt::format("ports: {} at most in one request", kMaxPortsInAClaim));
   require(!query.contains("ttl_s") || absl::SimpleAtoi(query["ttl_s"], &read.ttl_s),
@@ -114,14 +115,19 @@ ClaimRequest read_claim_request(const Config& config, const AdminRequest& reques
           "owner: expected letters, digits, '.', '_' or '-'");
   const auto fits = [&](const BackendConfig& backend) {
     return (query["backend"].empty() || backend.name == query["backend"]) &&
-           has_port(config.settings.services[backend.service], range->first);
+           (is_any ? config.settings.services[backend.service].placement == Placement::kClaimed
+                   : has_port(config.settings.services[backend.service], range->first));
   };
   const auto fitting = std::ranges::count_if(config.backends, fits);
+  require(!is_any || fitting > 0, R"(ports: "any" needs a backend whose service has placement = "claimed")");
+  require(!is_any || !read.claimant.owner.empty(),
+          R"(ports: "any" needs an owner, by which it is found again)");
   require(fitting > 0, "no such backend of this host serves that port");
   require(fitting == 1, "several backends of this host serve that port; name one");
   const auto backend = std::ranges::find_if(config.backends, fits);
   read.claimant.backend = static_cast<uint16_t>(backend - config.backends.begin());
-  for (uint32_t port = range->first; port <= range->last; ++port) {
+  if (is_any) read.any_port_of = backend->service;
+  for (uint32_t port = range->first; !is_any && port <= range->last; ++port) {
     require(has_port(config.settings.services[backend->service], port),
             fmt::format("the backend's service has no port {}", port));
     read.ports.push_back({backend->service, static_cast<uint16_t>(port)});

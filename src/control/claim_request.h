@@ -36,8 +36,9 @@ struct ClaimRequest {
   bool release = false;
   std::vector<ServicePort> ports;
   Claimant claimant;
-  uint32_t ttl_s = 0;  // 0: for as long as the host lives.
-  Targets targets{};   // Of the first port.
+  uint32_t ttl_s = 0;                      // 0: for as long as the host lives.
+  Targets targets{};                       // Of the first port.
+  std::optional<ServiceId> any_port_of{};  // The book finds the port.
 
   // The ports of a range lead to consecutive ones. Nothing if the request names no target.
   Targets targets_of(ServicePort port) const;

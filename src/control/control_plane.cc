@@ -90,6 +90,7 @@ struct ControlPlane::Parts {
 
   void serve_claim(const AdminRequest& request, const AdminServer::Reply& reply) {
     if (!claims) return reply({503, "this host has not joined the fabric yet\n"});
+    if (request.path == "/claims") return reply(claims->list());
     claims->serve(*decided.config, request, [this, reply](const AdminResponse& response) {
       background.post([reply, response] { reply(response); });
     });

@@ -20,7 +20,7 @@ struct PortRange {
   bool operator==(const PortRange&) const = default;
 };
 
-enum class Placement : uint8_t { kAnywhere, kNearest };
+enum class Placement : uint8_t { kAnywhere, kNearest, kClaimed };
 enum class Affinity : uint8_t { kFlow, kAddress };
 
 struct Service {
@@ -40,6 +40,9 @@ struct Service {
   // kNearest cut the median wait at connect from 272 to 197 ms between far sites. It is off since a site's
   // loss then resets all of that site's players, of whom 422 of 505 otherwise went on. Choose it if latency
   // matters more: see journal/choosing-the-server.md.
+  // kClaimed refuses the ports that no server has claimed, so that hosts can lease ports ahead. It is off
+  // since every server must then make a claim. Choose it if each match has its own port: see
+  // journal/leased-ports.md.
   Placement placement = Placement::kAnywhere;
   // With kAddress 30 of 30 sessions kept their server when a NAT changed their ports, and without it 10. It
   // is off since it costs a hop for each new connection, and puts a carrier's NAT on one host. Choose it if a

@@ -125,7 +125,7 @@ void Admin::route(const AdminRequest& request, AdminServer::Reply reply) {
     serve_flow(request, std::move(reply));
   } else if (request.path == "/endings") {
     serve_endings(request, std::move(reply));
-  } else if (request.is_about_claims() && claims_) {
+  } else if ((request.is_about_claims() || request.path == "/claims") && claims_) {
     claims_(request, std::move(reply));
   } else if (request.path == "/reload" && request.post) {
     const std::string refusal = reload_();
@@ -133,7 +133,7 @@ void Admin::route(const AdminRequest& request, AdminServer::Reply reply) {
   } else {
     reply({404,
            "This port serves GET /, /status, /ready, /metrics, /flow and /endings, and POST /reload; an "
-           "agent's also POST /claim and /release.\n"});
+           "agent's also GET /claims, and POST /claim and /release.\n"});
   }
 }
 

@@ -43,6 +43,7 @@ ServiceTerms terms_of(const Service& service) {
     terms["udp_goodbye"] = fmt::format("{:#04x}", fmt::join(service.udp_goodbye, ", "));
   if (service.udp_timeout) terms["udp_timeout_ms"] = fmt::to_string(*service.udp_timeout / 1ms);
   if (service.placement == Placement::kNearest) terms["placement"] = "nearest";
+  if (service.placement == Placement::kClaimed) terms["placement"] = "claimed";
   if (service.affinity == Affinity::kAddress) terms["affinity"] = "address";
   return terms;
 }

@@ -137,6 +137,10 @@ Hold* GateAdmission::begin_hold(const Key& key, uint32_t isn) {
   if (backend && key.flow.is_tcp() &&
       !backends_.keeps_tuple(*backend, {*service, key.flow.service.port}, node_.now()))
     backend.reset();
+  // The port may be leased to this host, and have no server yet.
+  if (backend && node_.settings.services[*service].placement == Placement::kClaimed &&
+      !backends_.is_claimed({*service, key.flow.service.port}))
+    backend.reset();
   Hold* hold = backend && has_storage()
                    ? table_.add(key, *backend, to_seconds(node_.now() + kLinger + kMargin))
                    : nullptr;

@@ -44,6 +44,7 @@ class Backends {
     }
   }
 
+  bool is_claimed(ServicePort port) const { return claimed_.contains(port); }
   std::optional<uint16_t> pick(ServiceId service, uint16_t port, uint64_t hash) const {
     if (const auto claim = claimed_.find({service, port}); claim != claimed_.end()) return claim->second;
     const std::vector<Share>& shares = shares_[service];

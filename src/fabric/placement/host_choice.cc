@@ -36,6 +36,7 @@ NodeId choose_host(const Node& node, const Key& key, NodeId ingress, NodeId know
   if (const NodeId owner = node.peers.membership()->claims.owner({*service, key.flow.service.port});
       owner != NodeId::kNone)
     return node.peers.alive(owner) ? owner : NodeId::kNone;
+  if (node.settings.services[*service].placement == Placement::kClaimed) return NodeId::kNone;
   const auto accepts = [&](NodeId host) { return node.peers.accepts(host, *service); };
   if (known != NodeId::kNone && accepts(known)) return known;
 

@@ -1,0 +1,61 @@
+// A claim waits for etcd and for every forwarder, and two hosts may race for its port. So for a service whose
+// unclaimed ports are refused, a host claims blocks of ports ahead, and gives them to its servers by itself.
+// To etcd and the forwarders, a leased port is an ordinary claim.
+#pragma once
+
+#include <condition_variable>
+#include <mutex>
+#include <thread>
+
+#include "control/claim_file.h"
+#include "control/registry/store.h"
+
+namespace ff {
+
+// It shares its book's mutex, which every caller holds. Its own thread waits for etcd and the disk.
+class PortLeases {
+ public:
+  PortLeases(const Config& config, ClaimRecord self, std::mutex& mutex, const HeldClaims& claims);
+
+  // Once the book has its file.
+  void start();
+  bool has(ServicePort port) const { return leases_.contains(port); }
+  // Up to `count` ports that the forwarders lead here, and that have no claim. From then on it keeps some
+  // spare.
+  std::vector<ServicePort> find_spare(ServiceId service, size_t count, ClaimsRead read);
+  // Why there are too few.
+  const std::string& shortage() const { return shortage_; }
+  void give_up(ServicePort port);
+
+ private:
+  using Clock = HeldClaim::Clock;
+  struct Lease {
+    bool is_held = false;  // Or etcd may or may not have it.
+    EtcdRevision written = EtcdRevision::kNone;
+    Clock::time_point written_at{};
+  };
+
+  void run(const std::stop_token& stop);
+  std::vector<ServicePort> spare_ports(ServiceId service) const;
+  void balance(Store& store, ServiceId service);
+  std::vector<ServicePort> choose_free(Store& store, ServiceId service, size_t count);
+  void lease(Store& store, const std::vector<ServicePort>& ports);
+  void release_unheld(Store& store);
+  void load();
+  void save(const std::vector<ServicePort>& but = {});
+
+  const Config& config_;
+  const ClaimRecord self_;
+  const std::filesystem::path path_ = config_.agent.state_dir / "leases.json";
+  std::mutex& mutex_;
+  const HeldClaims& claims_;
+  std::map<ServicePort, Lease> leases_;
+  std::map<ServiceId, size_t> lacking_;  // How many servers wait, for each service that has been asked for.
+  std::map<ServiceId, std::vector<uint16_t>> free_;  // As etcd last had them.
+  std::string shortage_;
+  std::condition_variable_any asked_;
+  bool is_asked_ = false;
+  std::jthread worker_;
+};
+
+}  // namespace ff

@@ -1,0 +1,138 @@
+"""Claims of any port, which come from the blocks that a host has leased."""
+
+import json
+import signal
+import time
+from concurrent.futures import ThreadPoolExecutor
+from urllib.error import HTTPError
+from urllib.request import Request
+
+import loopback_fabric
+import pytest
+from loopback_fabric import DIRECT, SITES, Fabric, eventually, flowfabric
+from test_claimed_players import reaches_a_server
+
+EAST = "east-agent"
+
+
+def start(files: Fabric, ports: str) -> Fabric:
+    for node in files.nodes:
+        files.edit(node, '["7777"]', f'["{ports}"]\nplacement = "claimed"')
+    files.etcd_bytes = 100_000_000
+    files.start_all()
+    return files
+
+
+def on(fabric: Fabric, node: str, *words: object, status: int = 0) -> str:
+    return flowfabric(*words, "--config", fabric.file(node), status=status)
+
+
+def claim_any(fabric: Fabric, owner: str, node: str = EAST, ttl_s: int = 0) -> int:
+    answer = json.loads(
+        eventually(lambda: on(fabric, node, "claim", "any", "--owner", owner, "--ttl", ttl_s, "--json"))
+    )
+    assert answer["addresses"] == [f"198.51.100.1:{answer['port']}"]
+    return int(answer["port"])
+
+
+def states(fabric: Fabric) -> dict[int, str]:
+    return {row["port"]: row["state"] for row in fabric.ask("claim", "list")}
+
+
+def aim_at(monkeypatch: pytest.MonkeyPatch, port: int) -> None:
+    monkeypatch.setattr(loopback_fabric, "SERVICE", ("198.51.100.1", port))
+
+
+def test_only_a_port_with_a_server_takes_players(files: Fabric, monkeypatch: pytest.MonkeyPatch) -> None:
+    fabric = start(files, "20000-20999")
+    port = claim_any(fabric, "match")
+    listed = states(fabric)
+    assert listed.pop(port) == "claimed"
+    assert set(listed.values()) == {"spare"}
+    unleased = min(set(range(20000, 21000)) - {port, *listed})
+    for other in (min(listed), unleased):
+        aim_at(monkeypatch, other)
+        assert not reaches_a_server(fabric, 5000)
+    eventually(lambda: fabric.run("why", "192.0.2.9:5000").count("refused") >= 2)
+    aim_at(monkeypatch, port)
+    assert {fabric.play(player)[0] for player in range(5000, 5020)} == {"east"}
+    on(fabric, EAST, "release", "any", "--owner", "match")
+    assert not reaches_a_server(fabric, 5000)
+    assert not reaches_a_server(fabric, 5100)
+    assert states(fabric)[port] == "ended"
+
+
+def test_a_match_needs_no_etcd_and_outlives_its_agent(files: Fabric, monkeypatch: pytest.MonkeyPatch) -> None:
+    fabric = start(files, "20000-20999")
+    first, ended = claim_any(fabric, "first"), claim_any(fabric, "ended")
+    fabric.processes["etcd"].send_signal(signal.SIGSTOP)
+    on(fabric, EAST, "release", ended, "--owner", "ended")
+    fabric.restart(EAST)
+    assert claim_any(fabric, "first") == first
+    later = [claim_any(fabric, f"later-{number}") for number in range(6)]
+    assert len({first, ended, *later}) == 8
+    aim_at(monkeypatch, later[-1])
+    assert fabric.play(5000)[0] == "east"
+
+
+def test_nobody_else_can_name_a_leased_port(files: Fabric) -> None:
+    fabric = start(files, "20000-20007")
+    port = claim_any(fabric, "match")
+    spare = min(states(fabric).keys() - {port})
+    assert "is leased to this host" in on(fabric, EAST, "claim", spare, status=1)
+    assert "belongs to east/host0" in on(fabric, "west-agent", "claim", spare, status=1)
+    assert "another server" in on(fabric, EAST, "release", port, "--owner", "other", status=1)
+    on(fabric, EAST, "release", spare)
+    assert states(fabric)[spare] == "spare"
+    assert "needs an owner" in on(fabric, EAST, "claim", "any", status=1)
+    full = 'every port of service "game" is taken'
+    eventually(lambda: full in on(fabric, "west-agent", "claim", "any", "--owner", "late", status=1))
+
+
+def test_a_claim_that_lapses_keeps_its_players_and_gives_up_its_lease(
+    files: Fabric, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    fabric = start(files, "20000-20999")
+    port = claim_any(fabric, "match")
+    aim_at(monkeypatch, port)
+    fabric.play(5000)
+    claim_any(fabric, "match", ttl_s=1)
+    eventually(lambda: port not in states(fabric))
+    eventually(lambda: reaches_a_server(fabric, 5000))
+
+
+def test_any_port_needs_a_service_that_refuses_the_others(fabric: Fabric) -> None:
+    assert 'placement = "claimed"' in on(fabric, EAST, "claim", "any", "--owner", "match", status=1)
+
+
+def test_twelve_thousand_matches_each_get_a_port(files: Fabric, monkeypatch: pytest.MonkeyPatch) -> None:
+    fabric = start(files, "10000-29999")
+    token = flowfabric("key", "token", "--claim", fabric.folder / "fabric.key").strip()
+    urls = [fabric.url(f"{site}-agent", "/claim?ports=any&ttl_s=0") for site in SITES]
+
+    def claim(match: int) -> int | None:
+        request = Request(f"{urls[match % 3]}&owner=m{match}", b"", {"Authorization": f"Bearer {token}"})
+        try:
+            with DIRECT.open(request) as answer:
+                return int(json.load(answer)["port"])
+        except HTTPError as error:
+            if error.code != 503:
+                pytest.fail(error.read().decode())
+            return None
+
+    began = time.monotonic()
+    with ThreadPoolExecutor(150) as pool:
+        ports = list(pool.map(lambda match: eventually(lambda: claim(match)), range(12_000)))
+    print(f"{len(ports) / (time.monotonic() - began):.0f} claims a second")
+    fabric.restart(EAST)
+    wanted = {port: (f"{SITES[match % 3]}/host0", f"m{match}") for match, port in enumerate(ports)}
+    assert len(wanted) == len(ports)
+
+    def listed() -> dict[int, tuple[str, str]]:
+        rows = fabric.ask("claim", "list")
+        return {row["port"]: (row["host"], row["owner"]) for row in rows if row["state"] == "claimed"}
+
+    eventually(lambda: listed() == wanted)
+    for match in range(0, len(ports), 499):
+        aim_at(monkeypatch, ports[match])
+        assert fabric.play(20_000 + match)[0] == SITES[match % 3]
