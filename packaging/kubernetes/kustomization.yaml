@@ -9,6 +9,7 @@ images:
 
 resources:
   - namespace.yaml
+  - permissions.yaml
   # The sites that have game hosts in this cluster.
   - sites/ams
   - sites/fra

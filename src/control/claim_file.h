@@ -27,6 +27,7 @@ struct HeldClaim {
   bool is_dormant = false;  // It has lapsed and left etcd, and is kept only to notice its server's end.
   EtcdRevision unread = EtcdRevision::kNone;  // Its write, until the forwarders are known to have read that.
   Targets targets{};
+  Clock::time_point targeted_at{};
   bool is_leased = false;  // Its port is one of the host's leases, and stays in etcd when it ends.
   std::optional<Clock::time_point> rests_until{};  // Once such a claim has ended.
 

@@ -42,6 +42,29 @@ bool is_same(const ServerProcess& a, const ServerProcess& b) {
   return a.id == b.id && (a.id_space == b.id_space || a.id_space == 0 || b.id_space == 0);
 }
 
+void read_process(std::map<std::string, std::string>& query, ClaimRequest& read) {
+  pid_t process = 0;
+  require(!query.contains("process") || (absl::SimpleAtoi(query["process"], &process) && process >= 0),
+          "process: expected a process id");
+  if (process != 0) {
+    ServerProcess named{process};
+    require(!query.contains("pid_namespace") || query["pid_namespace"].empty() ||
+                absl::SimpleAtoi(query["pid_namespace"], &named.id_space),
+            "pid_namespace: expected a number");
+    read.claimant.processes = {named};
+    const std::string own = pid_namespace();
+    const bool is_local = !query.contains("pid_namespace") || (!own.empty() && query["pid_namespace"] == own);
+    read.claimant.are_visible = is_foreign(named) || (is_local && is_running(process));
+    // With no namespace named, it may be a container's.
+    require(read.release || read.claimant.are_visible || !is_local || !query.contains("pid_namespace"),
+            fmt::format("process: {} has ended", process));
+    require(read.release || read.ttl_s != 0 || (read.claimant.are_visible && !is_foreign(named)),
+            fmt::format("process: {} has ended or is in a container, so nothing would end its claim; give a "
+                        "ttl_s above 0 and repeat the request",
+                        process));
+  }
+}
+
 }  // namespace
 
 bool Claimant::has_ended() const { return are_visible && std::ranges::none_of(processes, may_run); }
@@ -91,26 +114,7 @@ ClaimRequest read_claim_request(const Config& config, const AdminRequest& reques
           fmt::format("ports: {} at most in one request", kMaxPortsInAClaim));
   require(!query.contains("ttl_s") || absl::SimpleAtoi(query["ttl_s"], &read.ttl_s),
           "ttl_s: expected a number of seconds");
-  pid_t process = 0;
-  require(!query.contains("process") || (absl::SimpleAtoi(query["process"], &process) && process >= 0),
-          "process: expected a process id");
-  if (process != 0) {
-    ServerProcess named{process};
-    require(!query.contains("pid_namespace") || query["pid_namespace"].empty() ||
-                absl::SimpleAtoi(query["pid_namespace"], &named.id_space),
-            "pid_namespace: expected a number");
-    read.claimant.processes = {named};
-    const std::string own = pid_namespace();
-    const bool is_local = !query.contains("pid_namespace") || (!own.empty() && query["pid_namespace"] == own);
-    read.claimant.are_visible = is_foreign(named) || (is_local && is_running(process));
-    // With no namespace named, it may be a container's.
-    require(read.release || read.claimant.are_visible || !is_local || !query.contains("pid_namespace"),
-            fmt::format("process: {} has ended", process));
-    require(read.release || read.ttl_s != 0 || (read.claimant.are_visible && !is_foreign(named)),
-            fmt::format("process: {} has ended or is in a container, so nothing would end its claim; give a "
-                        "ttl_s above 0 and repeat the request",
-                        process));
-  }
+  read_process(query, read);
   require(read.claimant.owner.empty() || is_plain_name(read.claimant.owner),
           "owner: expected letters, digits, '.', '_' or '-'");
   const auto fits = [&](const BackendConfig& backend) {

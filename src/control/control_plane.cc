@@ -8,6 +8,7 @@
 #include "control/admin/admin.h"
 #include "control/claim_book.h"
 #include "control/health_check.h"
+#include "control/kubernetes/pod_claims.h"
 #include "control/registry/registry.h"
 #include "fabric/base/timing.h"
 
@@ -27,6 +28,7 @@ struct Local {
   std::optional<ClaimedPorts> claimed;  // Nothing until the book is open.
   std::set<size_t> unchecked;           // The backends whose first check since the start is under way.
   std::set<size_t> only_failed;         // Those that failed it, and have not passed since.
+  bool is_cordoned = false;
 };
 
 json flow_json(const Forwarder& forwarder, const Flow& flow) {
@@ -56,6 +58,7 @@ struct ControlPlane::Parts {
       decided.healthy[i] = !config.backends[i].check;
       if (config.backends[i].check) decided.unchecked.insert(i);
     }
+    decided.is_cordoned = config.follows_pods && kubernetes::PodClaims::was_cordoned(config);
     applied = published = std::make_shared<Local>(decided);
     if (config.admin)
       admin.emplace(
@@ -72,6 +75,13 @@ struct ControlPlane::Parts {
     claims.emplace(*decided.config, host, [this](ClaimedPorts ports) {
       background.post([this, changed = std::move(ports)] {
         decided.claimed = changed;
+        publish();
+      });
+    });
+    if (!decided.config->follows_pods) return;
+    pods.emplace(decided.config, *claims, [this](bool is_cordoned) {
+      background.post([this, is_cordoned] {
+        decided.is_cordoned = is_cordoned;
         publish();
       });
     });
@@ -144,6 +154,8 @@ struct ControlPlane::Parts {
       auto next =
           std::make_shared<Config>(thread_config(read_config(before->path), before->thread, before->threads));
       check_reload(*before, *next);
+      next->follows_pods = before->follows_pods;
+      if (pods) pods->reload(next);
       decided.config = next;
       decided.reload_refusal.clear();
       start_checks(before->backends);
@@ -202,8 +214,9 @@ struct ControlPlane::Parts {
                        },
                    .control =
                        [this] {
-                         return ControlStatus{applied->config,  view,          applied->reload_refusal,
-                                              applied->healthy, claimed().all, in_force};
+                         return ControlStatus{applied->config,     view,          applied->reload_refusal,
+                                              applied->healthy,    claimed().all, in_force,
+                                              applied->is_cordoned};
                        },
                    .flow = flow,
                    .endings = {&machine.resets(), &machine.refusals(), &past.resets, &past.refusals}});
@@ -239,6 +252,7 @@ struct ControlPlane::Parts {
   Registry registry;
   std::optional<Admin> admin;
   std::optional<ClaimBook> claims;  // The background thread's.
+  std::optional<kubernetes::PodClaims> pods;
 };
 
 void ControlPlane::Past::add(const Agent& agent) {
@@ -306,8 +320,9 @@ void ControlPlane::update(Agent& agent, Time now) {
     for (const BackendRecord& backend :
          overridden(backend_records(config().backends), parts_->view.overrides)) {
       const bool failing = !parts_->applied->healthy[backends.size()];
+      // Unlike a drain, a cordon never refuses the players of a match that runs here.
       backends.push_back({.service = backend.service,
-                          .weight = backend.weight,
+                          .weight = parts_->applied->is_cordoned ? 0 : backend.weight,
                           .accepting = !backend.draining && !failing && !parts_->view.misfit,
                           .failing = failing,
                           .has_only_failed = parts_->applied->only_failed.contains(backends.size())});
@@ -352,6 +367,13 @@ void ControlPlane::note_claims_read(const Agent& agent) {
 
 std::optional<NamedTargets> ControlPlane::take_targets() {
   return std::exchange(parts_->targets, std::nullopt);
+}
+
+void ControlPlane::note_replaced(const ReplacedTarget& target) {
+  parts_->background.post([parts = parts_.get(), target] {
+    const auto is_pods = [](const Claimant& one) { return !kubernetes::pod_of_owner(one.owner).empty(); };
+    if (parts->pods) parts->claims->end_claims_at(target, is_pods);
+  });
 }
 
 void ControlPlane::note_new() { parts_->registry.note_new(); }

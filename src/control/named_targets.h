@@ -19,6 +19,12 @@ struct NamedTargets {
   ClaimedTargets of_claims;
 };
 
+// Another container answers at this address than did at that time.
+struct ReplacedTarget {
+  IpAddress address;
+  std::chrono::steady_clock::time_point last_seen;
+};
+
 // Adds the target that `text` names. Returns what is wrong with it, or an empty string.
 std::string add_target(Targets& targets, std::string_view text, const Service& service);
 

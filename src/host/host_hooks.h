@@ -44,6 +44,7 @@ class HostHooks {
   LostResets& lost_resets() { return lost_resets_; }
   PortTargets& targets() { return targets_; }
   std::vector<Flow> take_lost_connections() { return target_watch_.take_lost_connections(); }
+  std::vector<ReplacedTarget> take_replaced_targets() { return target_watch_.take_replaced(); }
 
   static void remove(const Config& config);
 

@@ -35,14 +35,7 @@ std::vector<Flow> TargetWatch::look(const PortTargets& ports, const std::map<uns
   list_servers(ports, now);
   if (servers_.empty()) return find_stranded();
   if (!calls_) calls_.emplace();
-  calls_->read_answers([&](const IpAddress& address, const HardwareAddress& hardware_address) {
-    const auto found = servers_.find(address);
-    if (found == servers_.end()) return;
-    Server& server = found->second;
-    // A predecessor may have doubted it.
-    if (server.is_doubted || !server.hardware_address) doubted_.erase(address);
-    server = {server.device, hardware_address, server.asked_at};
-  });
+  calls_->read_answers(std::bind_front(&TargetWatch::on_answer, this));
   for (auto& [address, server] : servers_) {
     const bool is_urgent = server.unanswered > 0 && !server.has_vanished;
     if (now - server.asked_at < (is_urgent ? kCallAnsweredWithin : kBetweenCalls)) continue;
@@ -51,6 +44,36 @@ std::vector<Flow> TargetWatch::look(const PortTargets& ports, const std::map<uns
   }
   if (std::exchange(has_new_loss_, false)) find_lost_connections();
   return find_stranded();
+}
+
+void TargetWatch::on_answer(const IpAddress& address, const HardwareAddress& hardware_address) {
+  const auto found = servers_.find(address);
+  if (found == servers_.end()) return;
+  Server& server = found->second;
+  const auto now = std::chrono::steady_clock::now();
+  // With no silence between them, a second answer may be a proxy's.
+  const bool is_replaced = server.hardware_address.value_or(hardware_address) != hardware_address &&
+                           (server.is_doubted || now - server.answered_at > kTargetSilentFor);
+  // A doubt then lasts until the next answer, by when the claims of the earlier container have ended.
+  if (is_replaced) {
+    const std::scoped_lock lock(mutex_);
+    replaced_.push_back({address, server.answered_at});
+    has_replaced_ = true;
+  } else if (server.is_doubted || !server.hardware_address) {  // A predecessor may have doubted it.
+    doubted_.erase(address);
+  }
+  server = {.device = server.device,
+            .hardware_address = hardware_address,
+            .asked_at = server.asked_at,
+            .answered_at = now,
+            .is_doubted = is_replaced && server.is_doubted};
+}
+
+std::vector<ReplacedTarget> TargetWatch::take_replaced() {
+  if (!has_replaced_) return {};
+  const std::scoped_lock lock(mutex_);
+  has_replaced_ = false;
+  return std::exchange(replaced_, {});
 }
 
 // A successor sees no change until it has taken over, and so writes nothing before that.

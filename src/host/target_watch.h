@@ -24,6 +24,7 @@ class TargetWatch {
 
   // For the packet thread: the TCP connections whose target has just vanished.
   std::vector<Flow> take_lost_connections();
+  std::vector<ReplacedTarget> take_replaced();
 
  private:
   struct Server {
@@ -31,6 +32,7 @@ class TargetWatch {
     std::optional<HardwareAddress> hardware_address;  // Once it has answered.
     Time asked_at{};
     Time silent_since{};  // The first of the questions that it has not answered.
+    std::chrono::steady_clock::time_point answered_at{};
     uint32_t unanswered = 0;
     bool is_doubted = false;
     bool has_vanished = false;
@@ -38,6 +40,7 @@ class TargetWatch {
 
   void list_servers(const PortTargets& ports, Time now);
   void list_kept(const absl::flat_hash_map<bpf::PortKey, bpf::Target>& usual);
+  void on_answer(const IpAddress& address, const HardwareAddress& hardware_address);
   void judge(const IpAddress& address, Server& server);
   void ask(const IpAddress& address, Server& server, const std::map<unsigned, Device>& devices, Time now);
   bool has_vanished(const bpf::Target& target) const;
@@ -62,6 +65,8 @@ class TargetWatch {
   std::mutex mutex_;
   std::vector<Flow> lost_;
   std::atomic<bool> has_lost_ = false;
+  std::vector<ReplacedTarget> replaced_;
+  std::atomic<bool> has_replaced_ = false;
 };
 
 }  // namespace ff

@@ -69,7 +69,7 @@ inline FlowTarget* choose_target(__sk_buff* skb, Hand& hand, const Target& usual
   known->used_at_s = seconds_now();
   if (target.origin == Origin::kNone) return;
   // The host's NAT would lead it to the port's next server, and the target's address may be that one's too.
-  if (has_vanished && target.origin == Origin::kLearnt) return void(hand.turn.step = Step::kDrop);
+  if (has_vanished && target.origin != Origin::kSetting) return void(hand.turn.step = Step::kDrop);
   hand.turn = {target.device, target.server, Step::kNone, target.is_local};
   hand.has_target = true;
   if (known->is_mapped == 0 && !(is_error && !target.is_local)) return;

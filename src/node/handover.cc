@@ -273,6 +273,7 @@ std::optional<pid_t> start_node(const Config& config, const std::vector<std::str
   std::vector<std::string> words{std::string(absl::StripSuffix(own, " (deleted)")),
                                  config.role == Role::kAgent ? "agent" : "forwarder", "--config",
                                  config.path};
+  if (config.follows_pods) words.emplace_back("--kubernetes");
   words.insert(words.end(), options.begin(), options.end());
   std::vector<char*> arguments(words.size() + 1);
   std::ranges::transform(words, arguments.begin(), [](std::string& word) { return word.data(); });

@@ -65,6 +65,7 @@ class AgentLink : public Link {
   virtual void name_targets(const NamedTargets& /*named*/) {}
   // The TCP connections whose server has vanished since the last call.
   virtual std::vector<Flow> take_lost_connections() { return {}; }
+  virtual std::vector<ReplacedTarget> take_replaced_targets() { return {}; }
   virtual bool take_no_socket(const Flow& /*flow*/) { return false; }
   virtual bool loses_packets_unseen() const { return false; }
   // From now on, also with no agent, the kernel answers the monitors for this host alone, or for none.

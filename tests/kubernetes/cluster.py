@@ -2,6 +2,7 @@
 
 import json
 import ssl
+import urllib.error
 import urllib.request
 from pathlib import Path
 from typing import Any
@@ -62,9 +63,9 @@ exec nice kubelet --config kubelet.json --kubeconfig {kubeconfig} --node-ip {add
 
 API_SERVER = """exec nice kube-apiserver --etcd-servers=http://127.0.0.1:2379 --secure-port=443 \
     --tls-cert-file=cert.pem --tls-private-key-file=key.pem --token-auth-file=tokens \
-    --authorization-mode=RBAC --service-account-issuer=https://kubernetes --service-account-key-file=cert.pem \
+    --service-account-issuer=https://kubernetes --service-account-key-file=cert.pem \
     --service-account-signing-key-file=key.pem --service-cluster-ip-range=10.9.0.48/28 \
-    --kubelet-preferred-address-types=InternalIP"""
+    --authorization-mode=RBAC --kubelet-preferred-address-types=InternalIP"""
 
 
 def build_images(machine: Machine) -> None:
@@ -166,8 +167,22 @@ class Cluster:
         url = f"https://{self.control.address}/{path}"
         return self.control.inside(lambda: bytes(self.opener.open(url, timeout=30).read()))
 
+    def try_patch(self, path: str, changes: Object, token: str) -> str:
+        """Returns why it would be refused. It changes nothing."""
+        headers = {"Authorization": f"Bearer {token}", "Content-Type": "application/merge-patch+json"}
+        url = f"https://{self.control.address}/{path}?dryRun=All"
+        request = urllib.request.Request(url, json.dumps(changes).encode(), headers, method="PATCH")
+        try:
+            self.control.inside(lambda: self.opener.open(request, timeout=30).close())
+        except urllib.error.HTTPError as error:
+            return str(json.load(error)["message"])
+        return ""
+
+    def get(self, path: str) -> Object:
+        return dict(json.loads(self.read(path)))
+
     def list(self, path: str) -> list[Object]:
-        return [*json.loads(self.read(f"api/v1/{path}"))["items"]]
+        return [*self.get(f"api/v1/{path}")["items"]]
 
 
 def is_ready(node_or_pod: Object) -> bool:

@@ -13,14 +13,14 @@ spec:
       labels: {app.kubernetes.io/name: flowfabric}
     spec:
       hostNetwork: true
-      automountServiceAccountToken: false
+      serviceAccountName: agent
       # An agent's eviction would reset all of its host's players.
       priorityClassName: system-node-critical
       tolerations: [{operator: Exists}]
       containers:
         - name: agent
           image: flowfabric
-          args: [agent, --supervise, --config, /etc/flowfabric/agent.toml]
+          args: [agent, --supervise, --kubernetes, --config, /etc/flowfabric/agent.toml]
           env:
             - name: SITE
               valueFrom: {fieldRef: {fieldPath: "metadata.labels['flowfabric/site']"}}

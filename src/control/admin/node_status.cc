@@ -149,7 +149,7 @@ json status_json(const AgentStatus& status, const ControlStatus& control) {
   const bool is_fit = !status.gate_is_shut && !control.registry.misfit && status.fault.empty();
   result.update({{"ready", status.in_touch && is_fit},
                  {"fault", status.fault},
-                 {"draining", all_draining},
+                 {"draining", all_draining || control.is_cordoned},
                  {"in_touch", status.in_touch},
                  {"holds", status.holds},
                  {"broken_paths", node_names(status.broken_paths, control)},

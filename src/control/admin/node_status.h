@@ -17,6 +17,7 @@ struct ControlStatus {
   std::vector<bool> healthy;  // By backend.
   PortsByBackend claimed;
   Announcement in_force = Announcement::kPreferred;  // What a forwarder's routers are told.
+  bool is_cordoned = false;
 };
 
 nlohmann::json status_json(const ForwarderStatus& status, const ControlStatus& control);

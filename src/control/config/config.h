@@ -127,6 +127,7 @@ struct Config {
   uint16_t threads = 1;
 
   AgentConfig agent;
+  bool follows_pods = false;  // From --kubernetes, not from the file.
   std::vector<BackendConfig> backends;
 };
 

@@ -1,0 +1,167 @@
+#include "control/kubernetes/pod.h"
+
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
+#include <fmt/format.h>
+
+#include <set>
+
+namespace ff::kubernetes {
+namespace {
+
+using nlohmann::json;
+
+constexpr const char* kServiceKey = "flowfabric/service";
+constexpr const char* kPortKey = "flowfabric/port";
+constexpr const char* kAddressKey = "flowfabric/address";
+constexpr std::string_view kOwnerPrefix = "kubernetes.";
+
+json part_of(const json& object, const char* place) {
+  return object.value(json::json_pointer(place), json::object());
+}
+
+std::vector<json> declared_ports(const json& pod) {
+  std::vector<json> ports;
+  for (const json& container : pod.at("spec").at("containers")) {
+    for (const json& port : part_of(container, "/ports")) ports.push_back(port);
+  }
+  return ports;
+}
+
+// Agones gives the game's port a host port, and none to its sidecar's.
+std::string only_port(const json& pod) {
+  std::set<int> all;
+  std::set<int> published;
+  for (const json& port : declared_ports(pod)) {
+    all.insert(port.value("containerPort", 0));
+    if (port.contains("hostPort")) published.insert(port.value("containerPort", 0));
+  }
+  if (published.size() != 1 && all.size() != 1)
+    throw InputError(fmt::format("{}: missing, and the pod declares {} ports", kPortKey, all.size()));
+  return std::to_string(*(published.empty() ? all : published).begin());
+}
+
+uint16_t port_called(const json& pod, const std::string& word) {
+  if (uint32_t number = 0; absl::SimpleAtoi(word, &number) && number > 0 && number <= UINT16_MAX)
+    return static_cast<uint16_t>(number);
+  for (const json& port : declared_ports(pod)) {
+    if (port.value("name", "") == word) return port.at("containerPort");
+  }
+  throw InputError(fmt::format("{}: {:?} is neither a port from 1 to 65535 nor the name of one of the pod's",
+                               kPortKey, word.substr(0, 64)));
+}
+
+uint16_t backend_for(const Config& config, const std::string& name) {
+  const std::vector<Service>& services = config.settings.services;
+  const auto service = std::ranges::find(services, name, &Service::name);
+  const auto refuse = [&](std::string_view why) {
+    throw InputError(fmt::format("{}: {:?} {}", kServiceKey, name.substr(0, 64), why));
+  };
+  if (service == services.end()) refuse("is not a service of the fabric");
+  if (service->placement != Placement::kClaimed) refuse(R"(needs placement = "claimed")");
+  const auto backend =
+      std::ranges::find(config.backends, service - services.begin(), &BackendConfig::service);
+  if (backend == config.backends.end()) refuse("has no [[backend]] in this node's file");
+  return static_cast<uint16_t>(backend - config.backends.begin());
+}
+
+std::optional<IpAddress> address_like(const Service& service, const IpAddress& other) {
+  const auto found = std::ranges::find(service.addresses, other.is_v4(), &IpAddress::is_v4);
+  return found != service.addresses.end() ? std::optional(*found) : std::nullopt;
+}
+
+}  // namespace
+
+PodWish read_wish(const Config& config, const json& pod) {
+  constexpr size_t kMostPorts = 8;
+  const json annotations = part_of(pod, "/metadata/annotations");
+  for (const auto& [key, value] : annotations.items()) {
+    if (!annotations.contains(kServiceKey) && key.starts_with("flowfabric/") && !key.starts_with(kAddressKey))
+      throw InputError(fmt::format("{}: missing, though the pod has {}", kServiceKey, key));
+  }
+  if (!annotations.contains(kServiceKey)) return {};
+  PodWish wish{backend_for(config, annotations[kServiceKey])};
+  const Service& service = config.settings.services[config.backends[wish.backend].service];
+  const std::vector<std::string> words =
+      absl::StrSplit(annotations.contains(kPortKey) ? annotations.value(kPortKey, "") : only_port(pod),
+                     absl::ByAnyChar(", "), absl::SkipEmpty());
+  if (words.empty() || words.size() > kMostPorts)
+    throw InputError(fmt::format("{}: expected 1 to {} ports, with commas between", kPortKey, kMostPorts));
+  const json addresses = part_of(pod, "/status/podIPs");
+  wish.lacks_address = addresses.empty();
+  for (const std::string& word : words) {
+    const uint16_t number = port_called(pod, word);
+    PodPort port{fmt::format("{}{}.{}", kOwnerPrefix, pod.at("metadata").value("uid", ""), number), word};
+    for (const json& one : addresses) {
+      const std::optional<IpAddress> address = IpAddress::parse(one.value("ip", ""));
+      if (address && address_like(service, *address)) port.targets.push_back({*address, number});
+    }
+    if (addresses.empty()) continue;
+    if (port.targets.empty())
+      throw InputError(fmt::format("{}: {:?} has no address of the pod's family", kServiceKey, service.name));
+    wish.ports.push_back(std::move(port));
+  }
+  return wish;
+}
+
+bool has_ended(const json& pod) {
+  const json phase = part_of(pod, "/status/phase");
+  return phase == "Succeeded" || phase == "Failed";
+}
+
+std::string pod_of_owner(std::string_view owner) {
+  if (!owner.starts_with(kOwnerPrefix)) return "";
+  owner.remove_prefix(kOwnerPrefix.size());
+  return std::string(owner.substr(0, owner.find('.')));
+}
+
+std::vector<ApiWrite> address_writes(const Config& config, const json& pod, const PodWish& wish,
+                                     const std::vector<uint16_t>& ports) {
+  const json before = part_of(pod, "/metadata/annotations");
+  json annotations = json::object();
+  for (const auto& [key, value] : before.items()) {
+    if (key.starts_with(kAddressKey)) annotations[key] = nullptr;
+  }
+  for (size_t index = 0; index < ports.size(); ++index) {
+    const Service& service = config.settings.services[config.backends[wish.backend].service];
+    const PodPort& port = wish.ports[index];
+    const Endpoint address{address_like(service, port.targets.front().address).value(), ports[index]};
+    annotations[index == 0 ? kAddressKey : fmt::format("{}.{}", kAddressKey, port.word)] =
+        address.to_string();
+  }
+  // With its uid, a patch cannot reach a later object of the same name.
+  const auto patch_for = [&](const json& object) {
+    return json{{"metadata", {{"uid", object.at("uid")}, {"annotations", annotations}}}};
+  };
+  const json& metadata = pod.at("metadata");
+  const std::string space = metadata.at("namespace");
+  std::vector<ApiWrite> writes;
+  for (const json& owner : part_of(metadata, "/ownerReferences")) {
+    if (!annotations.empty() && owner.at("kind") == "GameServer" && owner.at("apiVersion") == "agones.dev/v1")
+      writes.push_back(
+          {fmt::format("/apis/agones.dev/v1/namespaces/{}/gameservers/{}", space, owner.value("name", "")),
+           patch_for(owner)});
+  }
+  json after = before;
+  after.merge_patch(annotations);
+  // The right to change a pod's status covers its annotations, but not what it runs.
+  if (after != before)
+    writes.push_back({fmt::format("/api/v1/namespaces/{}/pods/{}/status", space, metadata.value("name", "")),
+                      patch_for(metadata)});
+  return writes;
+}
+
+ApiWrite warning_event(const json& pod, std::string_view reason, std::string_view message) {
+  json about{{"apiVersion", "v1"}, {"kind", "Pod"}};
+  for (const char* key : {"namespace", "name", "uid"}) about[key] = pod.at("metadata").at(key);
+  return {fmt::format("/api/v1/namespaces/{}/events", about.value("namespace", "")),
+          {{"metadata", {{"generateName", "flowfabric-"}}},
+           {"involvedObject", about},
+           {"source", {{"component", "flowfabric"}, {"host", pod.at("spec").at("nodeName")}}},
+           {"type", "Warning"},
+           {"reason", reason},
+           {"message", message}},
+          false};
+}
+
+}  // namespace ff::kubernetes

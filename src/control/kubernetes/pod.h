@@ -1,0 +1,42 @@
+// A pod asks for ports by its annotations. This reads them, and words what is written back.
+#pragma once
+
+#include <nlohmann/json.hpp>
+
+#include "control/config/config.h"
+
+namespace ff::kubernetes {
+
+struct PodPort {
+  std::string owner;  // Of its claim.
+  std::string word;   // As the annotation has it.
+  Targets targets;
+};
+
+struct PodWish {
+  uint16_t backend = 0;
+  std::vector<PodPort> ports;
+  bool lacks_address = false;  // It asks for ports, but they cannot be named yet.
+};
+
+// Throws InputError, with words for the pod's author.
+PodWish read_wish(const Config& config, const nlohmann::json& pod);
+// Its containers have ended for good, and its address may be another's.
+bool has_ended(const nlohmann::json& pod);
+// The uid of the pod that a claim is for, or an empty string.
+std::string pod_of_owner(std::string_view owner);
+
+struct ApiWrite {
+  std::string path;
+  nlohmann::json body;
+  bool is_patch = true;
+
+  bool operator==(const ApiWrite&) const = default;
+};
+
+// What puts the addresses of `wish`'s ports on the pod and on its GameServer, and removes any others.
+std::vector<ApiWrite> address_writes(const Config& config, const nlohmann::json& pod, const PodWish& wish,
+                                     const std::vector<uint16_t>& ports);
+ApiWrite warning_event(const nlohmann::json& pod, std::string_view reason, std::string_view message);
+
+}  // namespace ff::kubernetes
