@@ -131,6 +131,9 @@ TEST(Ledger, IsWholeWheneverItsProcessDies) {
 }
 
 TEST(Ledger, IsWholeAfterEveryInstruction) {
+#ifdef __SANITIZE_ADDRESS__
+  GTEST_SKIP() << "it would step through the sanitizer, whose instructions the product does not have";
+#endif
   constexpr uint32_t kVotes = 70;  // Enough for the ring to grow, and to come round.
   constexpr size_t kBytes = 1 << 17;
   void* shared = mmap(nullptr, kBytes + 4, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
