@@ -8,7 +8,6 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
-#include <bit>
 
 #include "host/host_network.h"
 #include "io/clock.h"
@@ -18,10 +17,6 @@ extern "C" const uint8_t ff_bpf_host[], ff_bpf_host_end[];
 
 namespace ff {
 namespace {
-
-size_t hold_slots(const Config& config) {
-  return std::min<size_t>(std::bit_ceil(4 * config.settings.max_flows), bpf::kHoldSlots);
-}
 
 // From an anycast address to itself. They have the services' ports, which another filter may look for.
 std::vector<std::vector<uint8_t>> make_tests(const std::vector<Service>& services) {
@@ -62,10 +57,9 @@ HostHooks::HostHooks(const Config& config, const TunDevice& tun, Inheritance& in
       anycast_(addresses_of(services_)),
       own_(config.node.address),
       ways_out_(anycast_, own_.address, config.agent.servers.uplink),
-      programs_({ff_bpf_host, ff_bpf_host_end},
-                {{"anycast_map", anycast_.size()}, {"holds_map", hold_slots(config)}}, inheritance),
-      memory_{{programs_.share<SlotsControl>("control_map").data(), programs_.share<LentHold>("holds_map")},
-              programs_.share<HeardPorts>("heard_map")},
+      programs_({ff_bpf_host, ff_bpf_host_end}, {{"anycast_map", anycast_.size()}}, inheritance,
+                HoldTables::make_map(1).get()),
+      hold_tables_(programs_, inheritance, config.settings.max_flows),
       targets_(config, programs_, state_),
       target_watch_(config, programs_),
       socket_lookups_(attach_socket_lookup(programs_.program("delivering"))),
@@ -74,11 +68,8 @@ HostHooks::HostHooks(const Config& config, const TunDevice& tun, Inheritance& in
       tests_(make_tests(services_)) {
   for (const IpAddress& address : anycast_) programs_.map<IpAddress, uint8_t>("anycast_map").put(address, 0);
   programs_.map<uint32_t, int>("jumps_map").put(0, programs_.program("leaving"));
-  const SharedSlots<LentHold>& holds = memory_.holds;
   if (is_successor_) return;
   targets_.resume(udp_flows, target_watch_.saved_flows());
-  holds.control->mask = static_cast<uint32_t>(holds.slots.size() - 1);
-  randombytes_buf(&holds.control->seed, sizeof(holds.control->seed));
 }
 
 std::optional<NetworkFault> HostHooks::restore() {

@@ -6,8 +6,8 @@
 #include <set>
 
 #include "control/config/config.h"
-#include "fabric/offload/lent_holds.h"
 #include "host/first_hooks.h"
+#include "host/hold_tables.h"
 #include "host/lost_resets.h"
 #include "host/source_rules.h"
 #include "host/target_watch.h"
@@ -32,7 +32,8 @@ class HostHooks {
   // Puts right whatever is missing. Calling it again changes nothing, so a restart disturbs no packet.
   std::optional<NetworkFault> restore();
 
-  const HoldMemory& memory() const { return memory_; }
+  const HoldMemory& memory() const { return hold_tables_.memory(); }
+  HoldTables& hold_tables() { return hold_tables_; }
   // For the packet thread.
   PlayerRoutes& routes() { return ways_out_.routes(); }
   uint32_t narrowest_mtu() const { return narrowest_mtu_; }
@@ -62,9 +63,9 @@ class HostHooks {
   const Endpoint own_;
   WaysOut ways_out_;
   BpfObject programs_;
-  HoldMemory memory_;
+  HoldTables hold_tables_;
   bpf::HostState& state_ = programs_.share<bpf::HostState>("state_map").front();
-  const bool is_successor_ = memory_.holds.control->mask != 0;
+  const bool is_successor_ = hold_tables_.is_inherited();
   PortTargets targets_;
   TargetWatch target_watch_;
   SourceRules source_rules_{services_, is_successor_};

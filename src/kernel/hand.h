@@ -45,6 +45,9 @@ struct Hand {
   Turn turn;
   FlowKey flow;
   FlowKey peer;
+  Packet parsed;
+  SlotKey slot_key;
+  uint32_t slot_version;
   int verdict;
   bool has_target;
   bool is_asking;  // A socket lookup is our own.

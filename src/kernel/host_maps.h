@@ -169,7 +169,4 @@ constexpr uint32_t kMostTargets = 1 << 18;
 // finds them again among its holds.
 constexpr uint32_t kMostKnownFlows = 1 << 17;
 
-// The connections that find no slot stay in user space.
-constexpr uint32_t kHoldSlots = 1 << 17;
-
 }  // namespace ff::bpf

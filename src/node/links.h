@@ -49,6 +49,8 @@ class AgentLink : public Link {
  public:
   virtual void send_to_server(uint16_t backend, Bytes packet) = 0;
   virtual const HoldMemory* kernel_holds() const { return nullptr; }
+  // At every tick, and before a successor first uses them.
+  virtual void grow_kernel_holds(Time /*now*/) {}
   virtual bool reaches(const IpAddress& /*player*/) { return true; }
   virtual bool routes_by_player() { return false; }
   // While they do, the link has Linux check the gateway.

@@ -95,11 +95,11 @@ constexpr uint32_t kSlotChoices = 8;
 
 // `slot_at(index)` may give null. The caller reads what it needs, and then asks `head.is_still(version)`.
 template <typename SlotAt>
-auto find_slot(const SlotsControl& control, const SlotKey& key, SlotAt slot_at, uint32_t& version)
+auto find_slot(uint64_t seed, uint32_t mask, const SlotKey& key, SlotAt slot_at, uint32_t& version)
     -> decltype(slot_at(0)) {
-  const uint32_t first = key.hash(control.seed);
+  const uint32_t first = key.hash(seed);
   for (uint32_t step = 0; step < kSlotChoices; ++step) {
-    auto* slot = slot_at((first + step) & control.mask);
+    auto* slot = slot_at((first + step) & mask);
     if (slot == nullptr) break;
     version = load_once(slot->head.version);
     order_loads();
@@ -108,14 +108,21 @@ auto find_slot(const SlotsControl& control, const SlotKey& key, SlotAt slot_at, 
   return nullptr;
 }
 
+template <typename SlotAt>
+auto find_slot(const SlotsControl& control, const SlotKey& key, SlotAt slot_at, uint32_t& version) {
+  return find_slot(control.seed, control.mask, key, slot_at, version);
+}
+
 // The writer's side. It owns no memory.
 template <typename Slot>
 struct SharedSlots {
   explicit operator bool() const { return control != nullptr; }
 
+  uint32_t mask() const { return static_cast<uint32_t>(slots.size() - 1); }
+
   Slot* find(const SlotKey& key) const {
     uint32_t version = 0;
-    return find_slot(*control, key, [this](uint32_t index) { return &slots[index]; }, version);
+    return find_slot(control->seed, mask(), key, [this](uint32_t index) { return &slots[index]; }, version);
   }
 
   // For a key that is absent. It takes a free slot or one that `is_stale`, and returns false if there is
@@ -124,7 +131,7 @@ struct SharedSlots {
   bool add(Slot fresh, IsStale is_stale) const {
     const uint32_t first = fresh.head.key.hash(control->seed);
     for (uint32_t step = 0; step < kSlotChoices; ++step) {
-      Slot& slot = slots[(first + step) & control->mask];
+      Slot& slot = slots[(first + step) & mask()];
       if (slot.head.in_use() && !is_stale(slot)) continue;
       if (slot.head.in_use()) remove(slot);
       fresh.head.version = slot.head.version;

@@ -8,7 +8,9 @@ namespace ff {
 
 struct Gate {
   Gate(Node& agent, AgentPorts& outside, HoldTable& holds, const Deposits& deposits)
-      : node(agent), ports(outside), table(holds), listing(node, table, lent, deposits, kept_votes) {}
+      : node(agent), ports(outside), table(holds), listing(node, table, lent, deposits, kept_votes) {
+    lent.find_holds_with([this](const Flow& flow) { return table.find(node.hasher.key(flow)); });
+  }
 
   // The kernel passes no packet unless `host_is_sound`.
   Time tick(bool fresh_view, bool host_is_sound);

@@ -47,7 +47,8 @@ size_t GateExpiry::sweep(size_t stripe) {
   if (first == end) return 0;
   visit_at_.resize(records.size());
   const Seconds now = to_seconds(node_.now());
-  const bool visits_all = has_affinity(node_.settings) || removed_.is_new(sweeper_.laps());
+  const bool visits_all =
+      has_affinity(node_.settings) || lent_.is_moving() || removed_.is_new(sweeper_.laps());
   for (size_t record = first; record < end; ++record) {
     if (visits_all || visit_at_[record].is_due(now)) due_.push_back(&records[record]);
   }

@@ -47,6 +47,14 @@ struct LentHold {
   uint32_t server_stored;
 };
 
+// The table grows while packets pass. So there is room for two, and the agent moves the holds over one by
+// one.
+struct LentTables {
+  std::array<uint32_t, 2> slots;  // A power of two, or 0 if there is no such table.
+  std::array<uint32_t, 2> used;
+  uint32_t newer;
+};
+
 template <Direction kDirection>
 bool follow_lent_numbers(LentHold& hold, uint32_t version, const Packet& packet) {
   constexpr int kTries = 3;
@@ -77,12 +85,12 @@ bool follow_lent_numbers(LentHold& hold, uint32_t version, const Packet& packet)
 }
 
 // Whether a TCP or UDP packet may pass without the agent. `tunnel` is a client's packet's.
-template <Direction kDirection, typename SlotAt>
-bool passes_lent_hold(SlotsControl& control, SlotAt slot_at, const Packet& packet, const TunnelHeader& tunnel,
+template <Direction kDirection, typename Find>
+bool passes_lent_hold(SlotsControl& control, Find find, const Packet& packet, const TunnelHeader& tunnel,
                       uint64_t now_ns) {
   constexpr bool kFromClient = kDirection == Direction::kToServer;
   uint32_t version = 0;
-  LentHold* hold = find_slot(control, SlotKey::of(packet.flow), slot_at, version);
+  LentHold* hold = find(SlotKey::of(packet.flow), version);
   if (hold == nullptr) return false;
   if (kFromClient ? load_once(hold->token) != tunnel.token : load_once(hold->takes_replies) == 0)
     return false;

@@ -3,6 +3,15 @@
 namespace ff {
 namespace {
 
+constexpr Duration kSlotIsIdleAfter = 2s;
+
+Flow flow_of(const SlotKey& key) {
+  const auto [client, service] = std::bit_cast<std::array<IpAddress, 2>>(key.words);
+  return {{client, static_cast<uint16_t>(key.ports)},
+          {service, static_cast<uint16_t>(key.ports >> 16)},
+          static_cast<Protocol>(key.protocol)};
+}
+
 // A UDP flow's first reply, and the client's answer to it, confirm it and so must pass the gate.
 bool is_merely_open(const Hold& hold) {
   if (!hold.flow.is_tcp())
@@ -39,12 +48,36 @@ void share_numbers(const Hold& hold, LentHold& lent) {
 
 }  // namespace
 
+LentHolds::Place LentHolds::find(const Flow& flow) const {
+  if (!in_use()) return {};
+  const SlotKey key = SlotKey::of(flow);
+  for (const uint32_t which : {memory_->tables->newer, memory_->tables->newer ^ 1}) {
+    if (LentHold* slot = memory_->slots[which].empty() ? nullptr : table(which).find(key))
+      return {slot, which};
+  }
+  return {};
+}
+
+bool LentHolds::take_back_if_idle(const LentHold& lent) const {
+  const auto is_recent = [now = SlotTime::of(node_.now())](const uint32_t& at) {
+    return static_cast<int32_t>(now - load_once(at)) < SlotTime::ticks_in(kSlotIsIdleAfter);
+  };
+  Hold* hold = is_recent(lent.head.heard_at) || is_recent(lent.replied_at)
+                   ? nullptr
+                   : find_hold_(flow_of(lent.head.key));
+  if (hold != nullptr) take_back(*hold);
+  return !lent.head.in_use();
+}
+
 void LentHolds::fetch(Hold& hold, bool takes_back) const {
-  LentHold* lent = slots_ ? slots_.find(SlotKey::of(hold.flow)) : nullptr;
+  const auto [lent, which] = find(hold.flow);
   if (lent == nullptr) {
     hold.lagging = true;  // An earlier agent lent it, and what the kernel knew has gone with that one.
   } else {
-    if (takes_back) SharedSlots<LentHold>::remove(*lent);
+    if (takes_back) {
+      SharedSlots<LentHold>::remove(*lent);
+      --memory_->tables->used[which];
+    }
     adopt(hold, *lent);
   }
   order_stores();
@@ -68,25 +101,30 @@ void LentHolds::lend_or_take_back(Hold& hold) const {
   SlotKey key = SlotKey::of(hold.flow);
   const uint64_t token = node_.transport.tokens().make(hold.flow, hold.via, node_.self.id, hold.id);
   const uint8_t takes_replies = hold.attempt == Hold::Attempt::kNone ? 1 : 0;
-  LentHold* lent = hold.lent ? slots_.find(key) : nullptr;
+  const uint32_t newer = memory_->tables->newer;
+  const SharedSlots<LentHold> slots = table(newer);
+  if (slots.slots.empty()) return take_back(hold);
+  LentHold* lent = hold.lent ? slots.find(key) : nullptr;
   if (lent != nullptr && lent->token == token && lent->takes_replies == takes_replies)
     return share_numbers(hold, *lent);
 
   take_back(hold);
   const uint32_t heard_at = SlotTime::of(Time{hold.heard_at - 1s});
   // Some of its packets may be waiting for us, in either direction.
-  if (!hold.flow.is_tcp()) key.left_at.set(slots_.control->handling, SlotTime::ns_of(node_.now()));
+  if (!hold.flow.is_tcp()) key.left_at.set(slots.control->handling, SlotTime::ns_of(node_.now()));
   hold.lent = true;  // First, in case this process is killed.
   order_stores();
-  hold.lent = slots_.add({.head = {.heard_at = heard_at, .key = key},
-                          .token = token,
-                          .replied_at = heard_at,
-                          .takes_replies = takes_replies,
-                          .reply_left_at = key.left_at,
-                          .numbers = numbers_of(hold),
-                          .client_stored = hold.client_next,
-                          .server_stored = hold.server_next},
-                         [](const LentHold&) { return false; });
+  const LentHold fresh{.head = {.heard_at = heard_at, .key = key},
+                       .token = token,
+                       .replied_at = heard_at,
+                       .takes_replies = takes_replies,
+                       .reply_left_at = key.left_at,
+                       .numbers = numbers_of(hold),
+                       .client_stored = hold.client_next,
+                       .server_stored = hold.server_next};
+  hold.lent = slots.add(fresh, [](const LentHold&) { return false; }) ||
+              slots.add(fresh, std::bind_front(&LentHolds::take_back_if_idle, this));
+  if (hold.lent) ++memory_->tables->used[newer];
 }
 
 HeardPorts& LentHolds::heard_ports(NodeId from, uint16_t round) {
@@ -95,11 +133,11 @@ HeardPorts& LentHolds::heard_ports(NodeId from, uint16_t round) {
 }
 
 void LentHolds::tick(Time until) {
-  if (!slots_) return;
-  slots_.lease_until(until);
+  if (!in_use()) return;
+  table(0).lease_until(until);
   if (node_.now() < count_at_) return;
   count_at_ = node_.now() + kBeat / 5;
-  const SlotsControl::Counts counts = slots_.take_counts();
+  const SlotsControl::Counts counts = table(0).take_counts();
   node_.counters.add(Counter::kDelivered, counts.to_server);
   node_.counters.add(Counter::kReplies, counts.to_client);
   node_.counters.add(Counter::kKernelPackets, counts.to_server + counts.to_client);

@@ -12,17 +12,21 @@ namespace ff {
 
 // Memory that programs in the kernel use.
 struct HoldMemory {
-  SharedSlots<LentHold> holds;
+  SlotsControl* control = nullptr;
+  LentTables* tables = nullptr;
+  std::array<std::span<LentHold>, 2> slots;  // They may change between any two calls.
   std::span<HeardPorts> heard;
 };
 
 class LentHolds {
  public:
-  LentHolds(Node& node, const HoldMemory* memory) : node_(node) {
-    if (memory != nullptr) std::tie(slots_, heard_) = std::tie(memory->holds, memory->heard);
+  LentHolds(Node& node, const HoldMemory* memory) : node_(node), memory_(memory) {
+    if (memory != nullptr) heard_ = memory->heard;
   }
 
-  bool in_use() const { return bool{slots_}; }
+  bool in_use() const { return memory_ != nullptr; }
+  // The kernel's table has grown, and settle() has yet to move some holds.
+  bool is_moving() const { return in_use() && memory_->tables->used[memory_->tables->newer ^ 1] > 0; }
 
   // Before a hold is read: it gets what the kernel has seen.
   void refresh(Hold& hold) const {
@@ -38,10 +42,13 @@ class LentHolds {
   }
   // After either: the kernel has the hold if it is merely open, and otherwise not.
   void settle(Hold& hold) const {
-    if (slots_) lend_or_take_back(hold);
+    if (in_use()) lend_or_take_back(hold);
   }
 
   void withhold_if(std::function<bool(HoldId)> is_wanted) { is_wanted_ = std::move(is_wanted); }
+
+  // With this, a hold that finds no free slot may take that of an idle one.
+  void find_holds_with(std::function<Hold*(const Flow&)> find) { find_hold_ = std::move(find); }
 
   HeardPorts& heard_ports(NodeId from, uint16_t round);
 
@@ -49,15 +56,24 @@ class LentHolds {
   void tick(Time until);
 
  private:
+  struct Place {
+    LentHold* slot = nullptr;
+    uint32_t table = 0;
+  };
+
+  SharedSlots<LentHold> table(uint32_t which) const { return {memory_->control, memory_->slots[which]}; }
+  Place find(const Flow& flow) const;
+  bool take_back_if_idle(const LentHold& lent) const;
   void fetch(Hold& hold, bool takes_back) const;
   void lend_or_take_back(Hold& hold) const;
   void adopt(Hold& hold, LentHold& lent) const;
 
   Node& node_;
-  SharedSlots<LentHold> slots_;
+  const HoldMemory* memory_;
   std::span<HeardPorts> heard_;
   std::vector<HeardPorts> own_heard_;
   std::function<bool(HoldId)> is_wanted_ = [](HoldId /*id*/) { return false; };
+  std::function<Hold*(const Flow&)> find_hold_ = [](const Flow& /*flow*/) { return nullptr; };
   Time count_at_{};
 };
 
