@@ -16,4 +16,15 @@ A port rests for two minutes after its match. The old match's flows are ended, b
 A claim that only lapses may still have players, so its port is given back to etcd, and not to the host's next server.
 
 **Speed.** Each change rewrites the file of claims and the gate's list, so its cost grows with the host's claims. All requests that wait therefore share one change.
-Three agents gave out 12,000 ports to 150 callers at 1,100 a second, on three cores that also ran the callers, the fabric and two other tests. A node has some hundreds of pods, so nothing more was tried.
+Three agents gave out 12,000 ports to 150 callers at 1,100 a second, on three cores that also ran the callers, the fabric and two other tests.
+
+With all 12,000 on one host, each with a target in one of two containers, a change also holds up the packet thread. One run of 20 changes each:
+
+| | CPU of the packet thread for each change |
+|---|--:|
+| One claim | 0.4 to 0.8 ms |
+| 12,000, with the targets in a tree of vectors | 11.8 ms |
+| The targets in one sorted array | 2.1 ms |
+| Also the gate's ports in a hash table | 1.9 ms, which is within the noise, so it was not kept |
+
+To pass on only the differences would save the rest. A node has some hundreds of pods, so that was not built.

@@ -31,3 +31,4 @@ A copy that made a new entry in netfilter would give the player's next datagram 
 A flow's first reply is queued again behind its copy, so that it too takes the right way. A firewall's `reject` of a copy is dropped, or it would reset the container's socket.
 
 Hosts with no rule for a mark pay one more array lookup for each reply.
+Debian 12's Linux 6.1.197, in an emulated machine, verifies 83,943 instructions for `host.cc`, where it had verified 79,192.

@@ -2,6 +2,8 @@
 // that target for a whole backend, and a server may name its own with a claim.
 #pragma once
 
+#include <boost/container/flat_map.hpp>
+#include <boost/container/static_vector.hpp>
 #include <map>
 #include <string>
 
@@ -11,8 +13,9 @@
 namespace ff {
 
 // At most one for each address family.
-using Targets = std::vector<Endpoint>;
-using ClaimedTargets = std::map<ServicePort, Targets>;
+using Targets = boost::container::static_vector<Endpoint, 2>;
+// The packet thread copies and compares these at each change, so they lie in one piece.
+using ClaimedTargets = boost::container::flat_map<ServicePort, Targets>;
 
 struct NamedTargets {
   std::map<ServiceId, Targets> of_backends;
