@@ -17,10 +17,22 @@ namespace {
 
 using nlohmann::json;
 
-void print_status(const json& report) {
+void print_panels(const json& report, const Settings& own) {
+  if (report["copies"].is_null() || report["copies"] == 0) return;
+  const size_t copies = report["copies"];
+  if (copies < own.sites) {
+    print_table(report["panels"], {"anchor", "voters", "shards", "voting", "quorum"});
+    fmt::print("\n");
+  }
+  if (copies != std::min(own.panels.copies, own.sites))
+    fmt::print("The fabric keeps the {} copies that it was founded with, whatever this file says.\n", copies);
+}
+
+void print_status(const json& report, const Settings& own) {
   print_table(report["sites"], {"name", "health", "voting", "draining", "forwarders", "hosts", "backends",
                                 "seats", "seats_caught_up", "votes"});
   fmt::print("\n");
+  print_panels(report, own);
   if (!report["seen_by"].is_null()) {
     fmt::print("Quorum: {} ({} of {} sites vote, and {} must), as forwarder {} sees it.\n",
                cell_text(report["has_quorum"]), cell_text(report["sites_voting"]), report["sites"].size(),
@@ -46,7 +58,7 @@ void print_status(const json& report) {
 // Whenever seats move, as when a dark site's are emptied, the other sites' reports lag for a moment.
 Survey settled_survey(Session& session) {
   const auto is_settling = [](const Survey& survey) {
-    if (survey.view.is_null() || voting_sites(survey) >= survey.quorum()) return false;
+    if (survey.view.is_null() || has_quorum(survey)) return false;
     const auto alive = std::ranges::count_if(survey.view["sites"],
                                              [](const json& site) { return site["health"] == "alive"; });
     return std::cmp_greater_equal(alive, survey.quorum());
@@ -63,7 +75,7 @@ void show_status(Session& session) {
   Survey survey = settled_survey(session);
   if (survey.revision != Revision::kNone) survey.etcd_alarm = session.operations.etcd_alarm();
   const json report = fabric_report(survey);
-  session.options.json ? print_json(report) : print_status(report);
+  session.options.json ? print_json(report) : print_status(report, session.config.settings);
   if (report["has_quorum"] != true) throw CLI::RuntimeError(kFailed);
 }
 

@@ -55,6 +55,12 @@ void add_init(CLI::App& app) {
   init->add_option("--etcd", arguments->starter.etcd,
                    "The https URL of an etcd member; may be repeated (default: one beside each forwarder)")
       ->allow_extra_args(false);
+  init->add_option("--copies", arguments->starter.copies,
+                   "How many sites record each connection (default: every site, up to 7)")
+      ->check(CLI::Range(kFewestCopies, kMaxSites));
+  init->add_option("--panels", arguments->starter.panels,
+                   "Which sites, if those are not all (default: anchored)")
+      ->check(CLI::IsMember({"anchored", "central"}));
   init->callback([arguments] {
     std::ranges::transform(arguments->sites, std::back_inserter(arguments->starter.sites), read_site);
     const auto paths = write_starter(arguments->folder, arguments->starter);

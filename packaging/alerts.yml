@@ -7,6 +7,7 @@ groups:
         # Not even the forwarder with the best view has enough sites.
         expr: >-
           max(sum by (instance) (flowfabric_site_alive * flowfabric_site_settled)) < max(flowfabric_quorum)
+          or max(flowfabric_spare_votes) < 0
         for: 30s
         labels: {severity: page}
         annotations:
@@ -15,6 +16,7 @@ groups:
       - alert: FlowfabricNoSpareSite
         expr: >-
           max(sum by (instance) (flowfabric_site_alive * flowfabric_site_settled)) == max(flowfabric_quorum)
+          or max(flowfabric_spare_votes) == 0
         for: 5m
         labels: {severity: ticket}
         annotations:

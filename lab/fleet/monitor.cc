@@ -33,9 +33,9 @@ bool has_caught_up(const nlohmann::json& status) {
 }  // namespace
 
 bool is_seated(const nlohmann::json& status) {
-  return has_caught_up(status) && std::ranges::all_of(status.at("sites"), [](const auto& site) {
-           return site.value("settled", false);
-         });
+  return has_caught_up(status) && status.value("panels_in_place", true) &&
+         std::ranges::all_of(status.at("sites"),
+                             [](const auto& site) { return site.value("settled", false); });
 }
 
 Monitor::Monitor(const std::vector<Watched>& nodes, const Processes& processes) : processes_(processes) {

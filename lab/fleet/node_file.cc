@@ -86,6 +86,8 @@ toml::table node_file(const Topology& topology, const Layout& layout, const Node
       {"players", toml::table{{"kind", "udp"},
                               {"listen", node.players.to_string()},
                               {"gateways", texts(surroundings.gateways, &Endpoint::to_string)}}}};
+  if (topology.copies > 0) file.insert("copies", topology.copies);
+  if (topology.central_panels) file.insert("panels", "central");
   if (node.role == Role::kAgent) {
     add_host_sections(node, file);
     if (!topology.nudge) file["agent"].as_table()->insert("nudge", false);

@@ -7,6 +7,7 @@
 #include <span>
 #include <vector>
 
+#include "membership/site_set.h"
 #include "packet/time.h"
 
 namespace ff::lab {
@@ -27,8 +28,11 @@ struct Division {
 
 // The position of the try from which the 2 s count, which is `tries.size()` if the flow is still waiting. A
 // minority knows nothing of the hosts beyond it. A half knows that they lack the flow, unless its 5-tuple has
-// been used before, or its round began before the split was suspected and may have won unheard.
-inline size_t try_that_counts(std::span<const Try> tries, const Division& division, bool is_reused = false) {
+// been used before, or its round began before the split was suspected and may have won unheard, or most of
+// its shard's `voters` are in the other half.
+inline size_t try_that_counts(std::span<const Try> tries, const Division& division, bool is_reused = false,
+                              SiteSet voters = SiteSet::all()) {
+  voters = voters & SiteSet::first(division.side.size());
   // A shorter wait leaves time enough for a round, and so costs nothing.
   constexpr Duration kHarmlessWait = 1300ms;
   const Duration cut_known_within = 300ms + division.longest_trip;
@@ -38,7 +42,9 @@ inline size_t try_that_counts(std::span<const Try> tries, const Division& divisi
     const size_t own_side =
         2 * static_cast<size_t>(std::ranges::count(division.side, division.side[one.site]));
     if (own_side != division.side.size()) return own_side < division.side.size();
-    return is_reused || tries.front().at < division.from + cut_known_within;
+    const size_t beyond =
+        voters.count([&](SiteId site) { return division.side[site] != division.side[one.site]; });
+    return is_reused || 2 * beyond > voters.size() || tries.front().at < division.from + cut_known_within;
   };
   const auto first = std::ranges::find_if(tries, waits);
   if (first == tries.end() || first->at - tries.front().at > kHarmlessWait) return 0;

@@ -7,7 +7,7 @@
 #include <numeric>
 
 #include "lab/scenario/event_reader.h"
-#include "membership/ids.h"
+#include "membership/panels.h"
 #include "membership/service.h"
 
 namespace ff::lab {
@@ -119,6 +119,8 @@ Topology read_topology(const TomlValue& table) {
   t.jitter_ms = table["jitter_ms"].number(0, kMaxRoundTripMs, 0);
   t.max_flows_per_forwarder = table["max_flows_per_forwarder"].integer(0, kMaxConnections, 0);
   t.nearest = table["placement"].choice({"anywhere", "nearest"}, 0) == 1;
+  t.copies = static_cast<int>(table["copies"].integer(kFewestCopies, kMaxSites, 0));
+  t.central_panels = table["panels"].choice({"anchored", "central"}, 0) == 1;
   t.address_affinity = table["affinity"].choice({"flow", "address"}, 0) == 1;
   t.udp_timeout_ms = static_cast<int>(table["udp_timeout_ms"].integer(1000, 140000, 0));
   t.udp_goodbye = table["udp_goodbye"].text("");

@@ -38,6 +38,8 @@ struct Topology {
   int udp_timeout_ms = 0;
   bool nearest = false;
   bool address_affinity = false;
+  int copies = 0;  // 0: the product's default.
+  bool central_panels = false;
 };
 
 inline constexpr uint16_t kFirstGroupPort = 7000;  // Each group connects to the next.

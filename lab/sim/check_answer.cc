@@ -2,6 +2,7 @@
 
 #include "lab/rules/split_deadline.h"
 #include "lab/sim/sending.h"
+#include "table/key.h"
 
 namespace ff::lab::sim {
 namespace {
@@ -29,12 +30,15 @@ Time sent_at(const Plan& plan, const Connection& connection, size_t try_number) 
 }
 
 // A UDP flow that waits in a split is owed its answer from its first try with a way to a majority.
-Time owed_beside(const Division& division, const Plan& plan, const Connection& connection, Time answered) {
+Time owed_beside(const Division& division, const World& world, const Connection& connection, Time answered) {
   std::vector<Try> tries;
   for (const Arrival& arrival : connection.arrivals) {
     if (arrival.at < answered) tries.push_back({arrival.at, arrival.site});
   }
-  const size_t counts = try_that_counts(tries, division, connection.previous != nullptr);
+  const Plan& plan = world.plan;
+  const ShardId shard = Hasher(plan.settings.keys.hash_seed, plan.settings.shards).key(connection.flow).shard;
+  const size_t counts = try_that_counts(tries, division, connection.previous != nullptr,
+                                        world.etcd.voters_at(division.from, shard));
   if (counts == 0) return connection.first_sent;
   return counts < tries.size() ? sent_at(plan, connection, counts) : division.until;
 }
@@ -48,7 +52,7 @@ void check_answer(const World& world, const Connection& connection, const Incide
     owed = std::max(owed, sent_at(plan, connection, 1));
   const bool is_udp = !connection.flow.is_tcp();
   if (is_udp && incident.division)
-    owed = std::max(owed, owed_beside(*incident.division, plan, connection, answered));
+    owed = std::max(owed, owed_beside(*incident.division, world, connection, answered));
   if (answered - owed <= kMostAnswerTime) return;
   const bool is_known = is_udp && resends_into_a_lag(connection, incident) &&
                         answered - connection.first_sent <= kMostAnswerTime + kLookup;

@@ -52,6 +52,15 @@ void Progress::require_ready() {
         [this] { return unready(); });
 }
 
+void Progress::require_started() {
+  require_ready();
+  if (!world_.plan.has_panels()) return;
+  await(Breach::kNoRecovery, kRecovery, [this]() -> Obstacle {
+    if (Obstacle obstacle = unready()) return obstacle;
+    return fleet_.forwarders.front().forwarder()->status().panels_in_place ? Obstacle() : "votes still move";
+  });
+}
+
 void Progress::require_open_connections_work() {
   std::vector<Client*> open;
   for (Client& client : players_.clients()) {

@@ -12,6 +12,8 @@ class Progress {
 
   // Every node runs and is announced, every seat has caught up, and every host takes connections.
   void require_ready();
+  // The same for a new fabric, whose panels must also find their places.
+  void require_started();
   void require_open_connections_work();
   void require_new_connections();
   // After the last connection has closed nothing is left of any, and every tuple can be used again.

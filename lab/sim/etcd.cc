@@ -138,8 +138,17 @@ void Etcd::apply(const Reseat& change) {
   commit(std::move(changed));
 }
 
+SiteSet Etcd::voters_at(Time at, ShardId shard) const {
+  SiteSet voters = SiteSet::first(sites_.size());
+  for (const auto& [dealt_at, table] : deals_) {
+    if (dealt_at <= at) voters = table[shard].panel.voters;
+  }
+  return voters;
+}
+
 void Etcd::apply(const DealPanels& change) {
   if (newest_seating(*latest_) > change.based_on) return;
+  deals_.emplace_back(timeline_.now(), change.table);
   Membership changed = next();
   for (SiteId site = 0; site < sites_.size(); ++site) {
     std::optional<Seating> seating = deal_panels(*latest_, site, change.table, changed.revision);

@@ -21,6 +21,8 @@ class Etcd {
   // The newest snapshot that has reached the site.
   const Snapshot& view(SiteId site) const { return sites_[site].view; }
   const Membership& latest() const { return *latest_; }
+  // Of the shard, at that time.
+  SiteSet voters_at(Time at, ShardId shard) const;
   bool reachable(SiteId site) const;
   bool readable() const { return outages_ == 0; }
 
@@ -68,6 +70,7 @@ class Etcd {
   int elections_ = 0;
   Snapshot latest_;
   std::vector<Site> sites_;
+  std::vector<std::pair<Time, PanelTable>> deals_;
 };
 
 }  // namespace ff::lab::sim

@@ -151,8 +151,8 @@ void Nemesis::aim(Duration after, Fault fault, Duration duration) {
   if (is_loss) last_loss_ = std::max(last_loss_, at);
   if (fault == &Faults::crash_forwarder && !world_.plan.ledgers) crashes_.push_back(at);
   const auto is_too_soon = [&](Time crash) { return crash < last_loss_ + 500ms; };
-  incident_.has_lost_votes =
-      dark_sites_ + std::ranges::count_if(crashes_, is_too_soon) >= world_.plan.settings.roll().majority();
+  incident_.has_lost_votes = dark_sites_ + std::ranges::count_if(crashes_, is_too_soon) >
+                             std::min(world_.plan.settings.panels.copies, world_.plan.sites.size()) / 2;
   const bool most_live = 2 * dark_sites_ < world_.plan.sites.size();
   incident_.at = std::max(incident_.at, at);
   incident_.began = std::min(incident_.began, at);

@@ -3,6 +3,7 @@
 #include "lab/sim/check_crowd.h"
 #include "lab/sim/check_progress.h"
 #include "lab/sim/check_timing.h"
+#include "lab/sim/vote_mover.h"
 
 namespace ff::lab::sim {
 namespace {
@@ -65,7 +66,7 @@ class Run {
 
   void play_phases() {
     world_.timeline.trace("{}", world_.plan.describe());
-    progress_.require_ready();
+    progress_.require_started();
     suffer();
     const Time healing = world_.now();
     world_.findings.check([this] { heal(); });
@@ -78,6 +79,7 @@ class Run {
     world_.network.set_weather(world_.plan.weather);
     players_.start();
     nemesis_.start();
+    vote_mover_.start();
     world_.timeline.run_for(world_.plan.fault_phase);
   }
 
@@ -100,6 +102,7 @@ class Run {
   Players players_{world_, router_};
   Faults faults_{world_, fleet_, router_, players_};
   Nemesis nemesis_{world_, faults_, players_};
+  VoteMover vote_mover_{world_};
   Progress progress_{world_, fleet_, router_, players_};
 };
 

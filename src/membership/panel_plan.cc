@@ -140,6 +140,7 @@ void step_each(PanelTable& table, const Membership& membership, const PanelFacts
                void (*step)(Panel&, const SiteOrder&, const PanelFacts&)) {
   std::map<std::optional<SiteId>, SiteOrder> orders;
   for (auto& [panel, anchor] : table) {
+    if (panel.voters.empty()) continue;
     SiteOrder& order = orders[anchor];
     if (order.empty()) {
       order = anchor ? nearest_to(membership, *anchor)

@@ -16,7 +16,10 @@ constexpr size_t kMostCopiesByDefault = 7;
 
 // What a node's file asks for. It counts only when a fabric is founded: from then on etcd's seats decide.
 struct PanelTerms {
-  size_t copies = kMostCopiesByDefault;  // Or every site, if those are fewer.
+  // Or every site, if those are fewer. With 3 of Kestrel's 6 the median wait is a tenth. That is not the
+  // default since a split, or two sites lost at once, then refuses more. Choose it if the wait matters more:
+  // see journal/panels.md.
+  size_t copies = kMostCopiesByDefault;
   // All shards share the panel with the least mean wait, and none has an anchor. With nearest placement on
   // Kestrel's links, that shortens the mean wait by a fifth. It is off since the loss of two of its three
   // sites then closes every shard. Turn it on if the fabric does not choose the site: see journal/panels.md.
@@ -42,7 +45,6 @@ struct Panels {
   std::optional<SiteId> anchor(ShardId shard) const {
     return are_partial ? table[shard].anchor : std::nullopt;
   }
-  bool are_central() const { return are_partial && !table.front().anchor; }
   bool each_has_majority_in(SiteSet sites) const {
     return std::ranges::all_of(distinct, [&](Panel panel) { return panel.has_majority_in(sites); });
   }

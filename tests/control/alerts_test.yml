@@ -1,6 +1,23 @@
 # `promtool test rules`: three sites lose one site and then another, and a table fills.
 rule_files: [../../packaging/alerts.yml]
 tests:
+  # A panel is short of votes, though most sites live.
+  - interval: 1m
+    input_series:
+      - {series: 'flowfabric_spare_votes{instance="f"}', values: 1x9 0x9 -1x9}
+    alert_rule_test:
+      - {eval_time: 9m, alertname: FlowfabricNoSpareSite}
+      - {eval_time: 19m, alertname: FlowfabricNoQuorum}
+      - eval_time: 19m
+        alertname: FlowfabricNoSpareSite
+        exp_alerts:
+          - exp_labels: {severity: ticket}
+            exp_annotations: {summary: The loss of one more site would stop new connections.}
+      - eval_time: 22m
+        alertname: FlowfabricNoQuorum
+        exp_alerts:
+          - exp_labels: {severity: page}
+            exp_annotations: {summary: "Too few sites vote, so new connections are refused."}
   - interval: 1m
     input_series:
       - {series: 'flowfabric_quorum{instance="f"}', values: 2x30}

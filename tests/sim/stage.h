@@ -17,6 +17,7 @@ inline Plan plan_with(const std::vector<size_t>& forwarders, Duration one_way = 
   Plan plan = draw_plan(random, Kind::kStall);
   plan.settings.sites = forwarders.size();
   plan.settings.shards = 8;
+  plan.settings.panels = {.copies = kMaxSites};
   Service& service = plan.settings.services.front();
   service = {service.name, service.addresses, service.protocols, service.ports};
   plan.isn_steps.reset();
@@ -39,7 +40,7 @@ struct Stage {
   explicit Stage(Plan plan, uint64_t seed = 1)
       : world(seed, std::move(plan), std::getenv("TRACE") != nullptr ? &std::cout : nullptr) {
     players.settle();
-    progress.require_ready();
+    progress.require_started();
   }
 
   void run_for(Duration duration) { world.timeline.run_for(duration); }

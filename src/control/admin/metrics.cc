@@ -27,6 +27,8 @@ constexpr std::array kNodeGauges{
     Gauge{"revision", "The revision of the node's membership."},
     Gauge{"max_flows", "The most votes or holds that the table takes."},
     Gauge{"quorum", "The sites that a new connection needs."},
+    Gauge{"copies", "The sites that vote on each shard."},
+    Gauge{"spare_votes", "How many more sites every shard can lose. Below 0, some refuse new connections."},
     Gauge{"seats", "Shards whose home in this site is this forwarder."},
     Gauge{"seats_caught_up", "Seats that have their shard's votes."},
     Gauge{"votes", "Votes in this forwarder's table."},

@@ -48,6 +48,12 @@ json common_json(const NodeInfo& self, const Counters& counters, const ControlSt
           {"counters", counters_json(counters)}};
 }
 
+SiteSet voting_sites(const ForwarderStatus& status) {
+  return SiteSet::first(status.sites.size()).where([&](SiteId site) {
+    return status.sites[site].health == Health::kAlive && status.sites[site].settled;
+  });
+}
+
 json sites_json(const ForwarderStatus& status, const ControlStatus& control) {
   json sites = json::array();
   for (const SiteStatus& site : status.sites) {
@@ -62,6 +68,47 @@ json sites_json(const ForwarderStatus& status, const ControlStatus& control) {
                      {"hosts", members.hosts->size()}});
   }
   return sites;
+}
+
+// One row for each pair of an anchor and its voters.
+json panels_json(const ForwarderStatus& status, const ControlStatus& control) {
+  std::vector<std::pair<ShardPanel, size_t>> counts;
+  for (const ShardPanel& entry : control.registry.membership->panels->table) {
+    auto known = std::ranges::find(counts, entry, &std::pair<ShardPanel, size_t>::first);
+    ++(known != counts.end() ? *known : counts.emplace_back(entry, 0)).second;
+  }
+  std::ranges::stable_sort(counts, {}, [](const auto& count) { return count.first.anchor; });
+  const std::vector<std::string>& names = control.config->sites;
+  json rows = json::array();
+  for (const auto& [entry, shards] : counts) {
+    json voters = json::array();
+    for (SiteId site = 0; site < names.size(); ++site) {
+      if (entry.panel.voters.has(site)) voters.push_back(names[site]);
+    }
+    rows.push_back({{"anchor", entry.anchor ? names[*entry.anchor] : ""},
+                    {"voters", std::move(voters)},
+                    {"shards", shards},
+                    {"voting", (entry.panel.voters & voting_sites(status)).size()},
+                    {"quorum", entry.panel.majority()}});
+  }
+  return rows;
+}
+
+// How many more sites any shard can lose. It is negative if some shard has no quorum now.
+int spare_votes(const ForwarderStatus& status, const ControlStatus& control) {
+  const auto spare_in = [&](Panel panel) {
+    return static_cast<int>((panel.voters & voting_sites(status)).size()) -
+           static_cast<int>(panel.majority());
+  };
+  int spare = spare_in(Panel::of(SiteSet::first(control.config->sites.size())));
+  for (const Panel panel : control.registry.membership->panels->distinct)
+    spare = std::min(spare, spare_in(panel));
+  return spare;
+}
+
+size_t copies_in_force(const ControlStatus& control) {
+  const std::vector<Panel>& panels = control.registry.membership->panels->distinct;
+  return panels.empty() ? 0 : std::ranges::min(panels, {}, &Panel::size).size;
 }
 
 // As "site/number" or "site/host".
@@ -98,6 +145,11 @@ json status_json(const ForwarderStatus& status, const ControlStatus& control) {
   for (const auto& [host, services] : status.closed_hosts)
     closed_hosts[fmt::to_string(fmt::underlying(host))] = services;
   json result = common_json(status.self, status.counters, control);
+  if (control.registry.membership) {
+    result.update({{"copies", copies_in_force(control)},
+                   {"panels", panels_json(status, control)},
+                   {"spare_votes", spare_votes(status, control)}});
+  }
   const Announcement announcement = std::min(status.announcement, control.in_force);
   result.update({{"ready", announcement == Announcement::kPreferred},
                  {"draining", control.registry.draining},
@@ -107,6 +159,7 @@ json status_json(const ForwarderStatus& status, const ControlStatus& control) {
                  {"revision", status.revision},
                  {"quorum", control.config->settings.roll().majority()},
                  {"sites", sites_json(status, control)},
+                 {"panels_in_place", status.panels_in_place},
                  {"seats", status.seats},
                  {"seats_caught_up", status.seats_caught_up},
                  {"votes", status.votes},

@@ -152,7 +152,8 @@ std::string fabric_faults(const json& status) {
   const json& sites = status["sites"];
   std::vector<std::string> faults;
   const auto votes = [](const json& site) { return site["health"] == "alive" && site["settled"]; };
-  if (status["quorum"] > std::count_if(sites.begin(), sites.end(), votes))
+  if (status["quorum"] > std::count_if(sites.begin(), sites.end(), votes) ||
+      status.value("spare_votes", 0) < 0)
     faults.push_back(marked("bad", "too few sites vote"));
   for (const json& site : sites) {
     if (site["health"] == "alive") continue;

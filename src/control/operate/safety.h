@@ -10,6 +10,8 @@ using Objection = std::optional<std::string>;
 // The site is alive, and its homes have caught up.
 bool is_voting(const Survey& survey, SiteId site);
 size_t voting_sites(const Survey& survey);
+// A majority of the sites votes, and so does one of every panel.
+bool has_quorum(const Survey& survey);
 
 // To the sudden loss of any one site. Without etcd only the votes are known, so the lack of one proves
 // little.

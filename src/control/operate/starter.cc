@@ -18,7 +18,7 @@ namespace fs = std::filesystem;
 
 constexpr std::string_view kShared = R"(# The same on every node.
 sites = {sites}
-key_file = "fabric.key"
+{panels}key_file = "fabric.key"
 
 [etcd]
 endpoints = {etcd}
@@ -119,13 +119,15 @@ std::vector<std::pair<std::string, std::string>> node_files(const Starter& start
   const std::vector<StarterSite> sites = loopback ? loopback_sites() : starter.sites;
   std::vector<std::string> names;
   std::ranges::transform(sites, std::back_inserter(names), &StarterSite::name);
+  const std::string panels = (starter.copies ? fmt::format("copies = {}\n", *starter.copies) : "") +
+                             (starter.panels ? fmt::format("panels = {:?}\n", *starter.panels) : "");
   const auto head = [&](const std::string& site, const IpAddress& address, uint16_t port) {
     const Endpoint admin{loopback ? address : IpAddress::v4(0x7f00'0001), static_cast<uint16_t>(port + 1)};
-    return fmt::format(kShared, fmt::arg("sites", names), fmt::arg("etcd", starter.etcd_urls()),
-                       fmt::arg("certificates", starter.uses_tls() ? kCertificates : ""),
-                       fmt::arg("addresses", starter.service_addresses), fmt::arg("site", site),
-                       fmt::arg("address", Endpoint{address, port}.to_string()),
-                       fmt::arg("admin", admin.to_string()));
+    return fmt::format(
+        kShared, fmt::arg("sites", names), fmt::arg("panels", panels), fmt::arg("etcd", starter.etcd_urls()),
+        fmt::arg("certificates", starter.uses_tls() ? kCertificates : ""),
+        fmt::arg("addresses", starter.service_addresses), fmt::arg("site", site),
+        fmt::arg("address", Endpoint{address, port}.to_string()), fmt::arg("admin", admin.to_string()));
   };
   std::vector<std::pair<std::string, std::string>> files;
   for (const auto& [name, forwarder, agent] : sites) {

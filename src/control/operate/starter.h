@@ -16,6 +16,8 @@ struct Starter {
   std::vector<StarterSite> sites;
   std::vector<std::string> service_addresses{"198.51.100.1"};
   std::vector<std::string> etcd;
+  std::optional<size_t> copies{};
+  std::optional<std::string> panels{};
 
   // Unless given: a member with TLS beside each site's forwarder, or a plain one on loopback.
   std::vector<std::string> etcd_urls() const;

@@ -1,7 +1,7 @@
 // What a node's state machines are told about their own node.
 #pragma once
 
-#include "membership/quorum.h"
+#include "membership/panels.h"
 #include "membership/service.h"
 #include "packet/time.h"
 #include "wire/keys.h"
@@ -27,6 +27,7 @@ struct Settings {
   uint64_t random_seed = 0;        // Differs for every process.
   // A forwarder's UDP votes, which do not count against max_flows. With none, as many as that.
   std::optional<size_t> max_udp_flows;
+  PanelTerms panels{};
 
   // For verdicts, and for being in touch. Votes and lookups count by Seats::panel().
   Quorum roll() const { return {static_cast<uint8_t>(sites)}; }

@@ -48,6 +48,7 @@ struct ForwarderStatus {
   std::string fault{};
   std::string route_doubt{};
   std::vector<NodeId> awaited_hosts{};  // Silent or retired ones, which hold up a rebuild.
+  bool panels_in_place = true;          // No vote is due to move to another site.
 };
 
 struct AgentStatus {

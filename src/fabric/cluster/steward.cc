@@ -52,8 +52,10 @@ Time Steward::tick() {
     }
     return Time::max();
   }
-  if (seats_timer_.due(node_.now()) && !node_.peers.is_outsider())
+  if (seats_timer_.due(node_.now()) && !node_.peers.is_outsider()) {
+    if (node_.peers.membership()->panels->are_partial) move_votes();
     move_seats(leads_site() ? Duration{} : kStandInForSiblingAfter);
+  }
   if (std::exchange(changes_seen_, node_.peers.changes()) != node_.peers.changes()) {
     end_absences();
     time_dismissals();
@@ -199,27 +201,87 @@ std::optional<Reseat> Steward::dark_site_to_empty() const {
   return std::nullopt;
 }
 
+// Not while a home of the site may still need its predecessor's deposit.
+bool Steward::may_rewrite_own_seating() const {
+  const SiteId site = node_.self.site;
+  return intact(site) &&
+         node_.peers.site(site).view.settled >= node_.peers.membership()->sites[site].seating->revision;
+}
+
+std::optional<Reseat> Steward::round_trips_to_record() const {
+  const Seating& seating = *node_.peers.membership()->sites[node_.self.site].seating;
+  std::vector<uint16_t> round_trips = panel_watch_.round_trips_to_record();
+  if (round_trips.empty() || seating.forwarders.empty() || !may_rewrite_own_seating()) return std::nullopt;
+  return Reseat{.site = node_.self.site,
+                .forwarders = seating.forwarders,
+                .based_on = seating.revision,
+                .urgent = true,
+                .round_trips_ms = std::move(round_trips)};
+}
+
 void Steward::move_seats(Duration after) {
   std::optional<Reseat> change = own_reseat();
   if (!change) change = dark_site_to_empty();
+  if (!change) change = round_trips_to_record();
   if (!change) return wanted_since_.reset();
   if (!wanted_since_) wanted_since_ = node_.clocks.awake();
   if (node_.clocks.awake() - *wanted_since_ >= after) ask_for(*change);
 }
 
-// Not while a home of the site may still need its predecessor's deposit.
+SiteSet Steward::staffed_sites() const {
+  return SiteSet::first(node_.settings.sites).where([&](SiteId site) {
+    return node_.peers.site_alive(site) &&
+           !node_.peers.membership()->sites[site].seating->forwarders.empty() && intact(site);
+  });
+}
+
+void Steward::move_votes() {
+  panel_watch_.observe();
+  const bool may_judge = node_.peers.has_quorum() && heard_by_quorum();
+  const PanelTable* table = may_judge ? panel_watch_.next_panels(staffed_sites(), all_settled()) : nullptr;
+  if (table == nullptr) return panels_wanted_since_.reset();
+  if (!panels_wanted_since_) panels_wanted_since_ = node_.clocks.awake();
+  const Duration after = (leads_site() ? Duration{} : kStandInForSiblingAfter) +
+                         (leads_fabric() ? Duration{} : kStandInForMonitorsAfter);
+  if (node_.clocks.awake() - *panels_wanted_since_ >= after) ask_for(*table);
+}
+
 void Steward::renew_tenures() {
   const SiteId site = node_.self.site;
   const Seating& seating = *node_.peers.membership()->sites[site].seating;
-  if (intact(site) && node_.peers.site(site).view.settled >= seating.revision)
+  if (may_rewrite_own_seating())
     ask_for({site, seating.forwarders, seating.revision, /*urgent=*/true, /*anew=*/true});
 }
 
+void Steward::ask_for(const PanelTable& table) {
+  const Revision based_on = newest_seating(*node_.peers.membership());
+  if (panels_asked_ && panels_asked_->first == based_on &&
+      node_.now() - panels_asked_->second < kAskAgainAfter)
+    return;
+  panels_asked_ = {based_on, node_.now()};
+  ports_.change_membership(DealPanels{table, based_on});
+}
+
+// A fabric's first write to its seats decides how many sites vote, whatever other nodes' files may say.
 void Steward::ask_for(const Reseat& change) {
+  const Settings& settings = node_.settings;
+  if (settings.panels.copies < settings.sites &&
+      newest_seating(*node_.peers.membership()) == Revision::kNone) {
+    const Seating first = change.applied_to({}, settings.shards, Revision::kNone);
+    return ask_for(first_panels(settings.sites, settings.panels, first.seats));
+  }
   if (is_rival(change, asked_for_) && node_.now() - asked_at_ < kAskAgainAfter) return;
   asked_for_ = change;
   asked_at_ = node_.now();
   ports_.change_membership(change);
+}
+
+bool Steward::panels_are_in_place() const {
+  const Membership& membership = *node_.peers.membership();
+  if (!membership.panels->are_partial) return true;
+  const SiteSet live = staffed_sites();
+  const PanelFacts facts{.live = live, .steady = live, .dark = ~live, .long_dark = ~live, .settled = true};
+  return are_measured(membership, live) && next_panels(membership, facts) == membership.panels->table;
 }
 
 // Without a majority, we may be the ones who are cut off.

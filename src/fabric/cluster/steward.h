@@ -1,12 +1,13 @@
 // Keeps etcd in step with who is alive. A site's lowest-numbered live forwarder moves that site's seats, and
-// may empty a dark site's; the lowest live site's also retires and forgets hosts. Others stand in for either
-// if it is late. Two stewards at once are harmless. A new one goes on with the waits that the others have
-// begun.
+// may empty a dark site's; the lowest live site's also moves votes between sites, and retires and forgets
+// hosts. Others stand in for either if it is late. Two stewards at once are harmless. A new one goes on with
+// the waits that the others have begun.
 #pragma once
 
 #include <map>
 
 #include "fabric/cluster/monitor.h"
+#include "fabric/cluster/panel_watch.h"
 #include "table/pacing.h"
 
 namespace ff {
@@ -22,7 +23,11 @@ class Steward {
   void on_waits(const msg::Waits& answer);
   // Any forwarder may ask for this. The deposits of earlier tenures then count for nobody.
   void renew_tenures();
-  void serialize(Archive& archive) { archive(wanted_since_, absences_, dismissals_, known_retired_since_); }
+  // Whether every panel is where the live sites' distances would put it.
+  bool panels_are_in_place() const;
+  void serialize(Archive& archive) {
+    archive(panel_watch_, panels_wanted_since_, wanted_since_, absences_, dismissals_, known_retired_since_);
+  }
 
  private:
   struct Absence {
@@ -52,8 +57,13 @@ class Steward {
   Duration grace_for_the_dead() const;
   std::optional<Reseat> own_reseat();
   std::optional<Reseat> dark_site_to_empty() const;
+  bool may_rewrite_own_seating() const;
+  std::optional<Reseat> round_trips_to_record() const;
   void move_seats(Duration after);
+  SiteSet staffed_sites() const;
+  void move_votes();
   void ask_for(const Reseat& change);
+  void ask_for(const PanelTable& table);
   void end_absences();
   void time_absences();
   void time_dismissals();
@@ -74,6 +84,9 @@ class Steward {
   std::optional<Time> timing_since_;
   Reseat asked_for_;
   Time asked_at_{};
+  PanelWatch panel_watch_{node_};
+  std::optional<Time> panels_wanted_since_;
+  std::optional<std::pair<Revision, Time>> panels_asked_;  // What they were based on, and when.
   size_t registered_ = 0;
   Time last_arrival_{};
   uint64_t changes_seen_ = 0;

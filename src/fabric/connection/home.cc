@@ -53,8 +53,8 @@ void Home::on_propose(Peer& from, const msg::Propose& propose) {
     node_.transport.send(from, msg::Deny{propose.id, outcome.rival, propose.overrides, is_racing});
     return node_.transport.send(outcome.rival, msg::Query{0, key.flow});
   }
-  if (!agreed) return;
-  if (!transfers_.may_vote(key.shard, key.flow)) {
+  if (!agreed && propose.epoch < seats_.epoch(key.shard)) return;
+  if (!agreed || !transfers_.may_vote(key.shard, key.flow)) {
     if (early_.size() == kMostEarly) early_.pop_front();
     return early_.push_back({key.shard, from.info.id, propose});
   }
@@ -84,8 +84,10 @@ bool Home::objects_for_claim(Peer& runner, const Key& key, const msg::Propose& p
 
 // With no home to spare their rounds wait for this one, and their next try may be far off.
 void Home::answer_early_proposals() {
-  if (std::exchange(standings_seen_, transfers_.changes()) == transfers_.changes()) return;
+  const uint64_t changes = transfers_.changes() + seats_.changes();
+  if (std::exchange(changes_seen_, changes) == changes) return;
   std::erase_if(early_, [&](const Early& early) {
+    if (early.propose.epoch > seats_.epoch(early.shard)) return false;
     Peer* runner = transfers_.caught_up(early.shard) ? node_.peers.find(early.runner) : nullptr;
     if (runner != nullptr && node_.clocks.ballot() < early.propose.ballot + kDeadline)
       on_propose(*runner, early.propose);

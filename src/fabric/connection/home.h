@@ -60,7 +60,7 @@ class Home {
   }
 
  private:
-  struct Early {  // A proposal that came while its shard was catching up.
+  struct Early {  // A proposal that came before its epoch did, or while its shard was catching up.
     ShardId shard;
     NodeId runner;
     msg::Propose propose;
@@ -93,7 +93,7 @@ class Home {
   RouteWaiters waiters_{node_};
   Bars bars_{node_};
   std::deque<Early> early_;
-  uint64_t standings_seen_ = 0;
+  uint64_t changes_seen_ = 0;
   bool overflowed_ = false;  // It has had no room for a vote that other homes may have.
   bool cut_off_ = false;
   Time in_touch_at_ = node_.clocks.awake();

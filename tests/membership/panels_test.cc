@@ -1,0 +1,189 @@
+#include <gtest/gtest.h>
+
+#include "membership/panel_plan.h"
+
+namespace ff {
+namespace {
+
+constexpr SiteId kSix = 6;
+
+// Six seated sites of ten forwarders, with a host in each. Site n lies at 10 n² ms on a line.
+class PanelsTest : public testing::Test {
+ protected:
+  void found(PanelTerms terms) {
+    for (SiteId site = 0; site < kSix; ++site) {
+      std::vector<ForwarderRecord> forwarders;
+      forwarders.reserve(10);
+      for (uint16_t number = 0; number < 10; ++number)
+        forwarders.push_back({{NodeId{100U * site + number + 10}, site}, number, /*ledger=*/number + 1U});
+      membership_.sites.push_back({.forwarders = std::make_shared<std::vector<ForwarderRecord>>(forwarders)});
+    }
+    weigh({100, 100, 100, 100, 100, 100});
+    deal(first_panels(kSix, terms,
+                      reseat({}, *membership_.sites[0].forwarders, kShards, Revision::kNone).seats));
+    for (SiteId site = 0; site < kSix; ++site) {
+      Reseat change{site, *membership_.sites[site].forwarders};
+      for (int to = 0; to < kSix; ++to) change.round_trips_ms.push_back(10 * std::abs(to * to - site * site));
+      write(change);
+    }
+  }
+  void weigh(const std::array<uint32_t, kSix>& weights) {
+    for (SiteId site = 0; site < kSix; ++site) {
+      const HostRecord host{{NodeId{site + 1U}, site}, "h", {{.weight = weights[site]}}};
+      membership_.sites[site].hosts = std::make_shared<std::vector<HostRecord>>(1, host);
+    }
+    build_steering(membership_, nullptr);
+  }
+  void write(const Reseat& change) {
+    membership_.sites[change.site].seating =
+        std::make_shared<Seating>(change.applied_to(seating(change.site), kShards, next_revision()));
+    build_steering(membership_, nullptr);
+  }
+  void deal(const PanelTable& table) {
+    const Membership before = membership_;
+    const Revision revision = next_revision();
+    for (SiteId site = 0; site < kSix; ++site) {
+      if (auto next = deal_panels(before, site, table, revision))
+        membership_.sites[site].seating = std::make_shared<Seating>(*next);
+    }
+    build_steering(membership_, nullptr);
+  }
+  void settle(const PanelFacts& facts) {
+    for (int step = 0; step < 5; ++step) {
+      const PanelTable next = next_panels(membership_, facts);
+      for (size_t shard = 0; shard < kShards; ++shard)
+        ASSERT_LE((next[shard].panel.voters & ~table()[shard].panel.voters).size(), 1U);
+      deal(next);
+    }
+    ASSERT_EQ(next_panels(membership_, facts), table());
+  }
+  Revision next_revision() {
+    return membership_.revision = Revision{static_cast<uint32_t>(membership_.revision) + 1};
+  }
+  const PanelTable& table() const { return membership_.panels->table; }
+  const Seating& seating(SiteId site) const { return *membership_.sites[site].seating; }
+
+  Membership membership_;
+  const SiteSet all_ = SiteSet::first(kSix);
+  const PanelFacts calm_{.live = all_, .steady = all_, .settled = true};
+};
+
+TEST_F(PanelsTest, EveryForwarderOfASiteHasAboutAsManyVotes) {
+  found({.copies = 3});
+  settle(calm_);
+  for (SiteId site = 0; site < kSix; ++site) {
+    std::map<NodeId, int> votes;
+    for (const Seat& seat : seating(site).seats) votes[seat.holder] += seat.votes() ? 1 : 0;
+    for (const auto& [holder, count] : votes) EXPECT_NEAR(count, votes.begin()->second, 4);
+  }
+}
+
+TEST_F(PanelsTest, HostsKeepTheirSharesWhereverTheAnchorsAre) {
+  constexpr uint64_t kPicks = 400 * uint64_t{kShards};
+  found({.copies = 3});
+  for (const std::array<uint32_t, kSix>& weights :
+       {std::array<uint32_t, kSix>{100, 100, 100, 100, 100, 100}, {250, 130, 100, 70, 50, 0}}) {
+    weigh(weights);
+    for (const uint32_t down : {0U, 2U}) {
+      std::array<double, kSix> picks{};
+      double at_anchor = 0;
+      for (uint64_t hash = 0; hash < kPicks; ++hash) {
+        const std::optional<SiteId> anchor = table()[hash % kShards].anchor;
+        const NodeId host =
+            membership_.pick_host(0, hash, [&](NodeId one) { return one != NodeId{down}; }, {}, anchor);
+        const uint32_t site = static_cast<uint32_t>(host) - 1;
+        ++picks.at(site);
+        at_anchor += site == anchor ? 1 : 0;
+      }
+      double could_be = 0;
+      for (SiteId site = 0; site < kSix; ++site) {
+        const double share =
+            site + 1U == down ? 0 : weights[site] / (600.0 - (down != 0 ? weights[down - 1] : 0));
+        EXPECT_NEAR(picks[site] / kPicks, share, share / 100);
+        could_be += std::min(share, 1.0 / kSix);
+      }
+      EXPECT_NEAR(at_anchor / kPicks, could_be, down == 0 ? 0.002 : 0.06);
+    }
+  }
+}
+
+TEST_F(PanelsTest, AnchorsAreDealtAgainOnlyWhenOffByATenthAndFewMove) {
+  found({.copies = 3});
+  weigh({108, 100, 100, 100, 100, 92});
+  EXPECT_FALSE(anchors_are_off(membership_));
+  weigh({200, 100, 100, 100, 100, 0});
+  EXPECT_TRUE(anchors_are_off(membership_));
+  const PanelTable before = table();
+  PanelFacts facts = calm_;
+  facts.deals_again = true;
+  deal(next_panels(membership_, facts));
+  EXPECT_FALSE(anchors_are_off(membership_));
+  size_t moved = 0;
+  for (size_t shard = 0; shard < kShards; ++shard)
+    moved += before[shard].anchor != table()[shard].anchor ? 1 : 0;
+  EXPECT_NEAR(moved, kShards / 6.0, 20);
+}
+
+TEST_F(PanelsTest, TheCentralOneHasTheLeastWait) {
+  found({.copies = 3, .central = true});
+  settle(calm_);
+  ASSERT_EQ(membership_.panels->distinct.size(), 1U);
+  EXPECT_EQ(table().front(), (ShardPanel{Panel::of(SiteSet::first(4) & ~SiteSet::only(0)), std::nullopt}));
+}
+
+TEST_F(PanelsTest, NoVoteMovesForNearnessWhileAHomeIsBehindOrToASiteThatHasJustReturned) {
+  found({.copies = 3});
+  EXPECT_NE(next_panels(membership_, calm_), table());
+  EXPECT_EQ(next_panels(membership_, {.live = all_, .steady = all_}), table());
+  EXPECT_EQ(next_panels(membership_, {.live = all_, .settled = true}), table());
+}
+
+TEST_F(PanelsTest, ADarkSitesVoteMovesAtOnceOnlyIfThePanelHasItsWitnessesAndNoMore) {
+  found({.copies = 5, .central = true});
+  const auto moves = [&](size_t lost, bool for_long) {
+    const SiteSet dark = SiteSet::first(lost);
+    return next_panels(membership_,
+                       {.live = all_ & ~dark, .dark = dark, .long_dark = for_long ? dark : SiteSet()}) !=
+           table();
+  };
+  EXPECT_FALSE(moves(1, false));
+  EXPECT_TRUE(moves(2, false));
+  EXPECT_FALSE(moves(3, false));
+  for (const size_t lost : {1, 2, 3}) EXPECT_TRUE(moves(lost, true));
+}
+
+TEST_F(PanelsTest, AVoteThatComesBackHasANewTenureAndNoEarlierLedger) {
+  found({.copies = 3, .central = true});
+  std::vector<ForwarderRecord> restarted = *membership_.sites[0].forwarders;
+  for (ForwarderRecord& forwarder : restarted)
+    forwarder = {{NodeId{900U + forwarder.number}}, forwarder.number, /*ledger=*/77};
+  membership_.sites[0].forwarders = std::make_shared<std::vector<ForwarderRecord>>(restarted);
+  write({0, restarted});
+  ASSERT_EQ(seating(0).earlier_lines[0].size(), 1U);
+  const PanelTable first = table();
+  const Seating untouched = seating(1);
+  deal(PanelTable(kShards, {Panel::of(SiteSet::first(4) & ~SiteSet::only(0)), {}}));
+  EXPECT_EQ(seating(0).seats[0].kind, SeatKind::kOutside);
+  EXPECT_EQ(seating(0).lines[0], Line{});
+  deal(first);
+  EXPECT_EQ(seating(0).seats[0].since, membership_.revision);
+  EXPECT_EQ(seating(0).lines[0], (Line{77, membership_.revision}));
+  EXPECT_TRUE(seating(0).earlier_lines[0].empty());
+  EXPECT_EQ(seating(1).revision, untouched.revision);
+}
+
+TEST_F(PanelsTest, NoWriteChangesAPanelsSize) {
+  found({.copies = 5});
+  EXPECT_THROW(deal(PanelTable(kShards, {Panel::of(SiteSet::first(3)), {}})), std::logic_error);
+}
+
+TEST(PanelOfSeats, CountsAnEmptySeatButNotOneOutside) {
+  using enum SeatKind;
+  const Panel panel =
+      panel_of(std::vector<Seat>{{.kind = kVoter}, {.kind = kEmpty}, {.kind = kOutside}, {.kind = kVoter}});
+  EXPECT_EQ(panel.size, 3);
+  EXPECT_EQ(panel.voters, SiteSet::only(0) | SiteSet::only(3));
+}
+
+}  // namespace
+}  // namespace ff
