@@ -30,7 +30,9 @@ void PortLeases::start() {
 std::vector<ServicePort> PortLeases::spare_ports(ServiceId service) const {
   std::vector<ServicePort> spare;
   for (const auto& [port, lease] : leases_) {
-    if (port.service == service && lease.is_held && !claims_.contains(port)) spare.push_back(port);
+    if (port.service == service && lease.is_held && !claims_.contains(port) &&
+        has_port(config_.settings.services[service], port.port))
+      spare.push_back(port);
   }
   return spare;
 }

@@ -99,6 +99,8 @@ def test_a_claim_that_lapses_keeps_its_players_and_gives_up_its_lease(
     claim_any(fabric, "match", ttl_s=1)
     eventually(lambda: port not in states(fabric))
     eventually(lambda: reaches_a_server(fabric, 5000))
+    on(fabric, EAST, "release", "any", "--owner", "match")
+    assert not reaches_a_server(fabric, 5000)
 
 
 def test_any_port_needs_a_service_that_refuses_the_others(fabric: Fabric) -> None:
