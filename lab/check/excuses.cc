@@ -160,6 +160,26 @@ Perfect perfect_after(const Chance& chance, int trips, const Story& story, const
           chance.at + trips * longest_path(story, record, record.jitter())};
 }
 
+// Each split, and for each the part that `site` is left in while others overlap it.
+std::vector<Division> divisions_around(int site, const Record& record) {
+  std::vector<Division> divisions;
+  for (const Happening& fault : record.faults()) {
+    if (fault.event.action != Action::kPartition && fault.event.action != Action::kSiteIsolate) continue;
+    Division alone{fault.at, fault.end, {}, record.longest_one_way()};
+    for (int other = 0; other < record.sites(); ++other) alone.side.push_back(fault.cuts(site, other));
+    Division together = alone;
+    for (const Division& earlier : divisions) {
+      if (earlier.until <= fault.at) continue;
+      together.until = std::min(together.until, earlier.until);
+      for (int other = 0; other < record.sites(); ++other)
+        together.side[other] = together.side[other] || earlier.side[other];
+    }
+    if (together.side != alone.side) divisions.push_back(std::move(together));
+    divisions.push_back(std::move(alone));
+  }
+  return divisions;
+}
+
 }  // namespace
 
 Duration usual_delay(const Story& story, const Record& record) {
@@ -181,6 +201,12 @@ std::optional<Reason> excuse_stall(const Story& story, const Delivery& stall, co
     return unrecorded;
   });
 
+  // A cut took all that the client sent before it vanished, so a perfect fabric would have delivered none of
+  // it.
+  const bool never_tries = story.is_udp && stall.is_to_server && story.ending == Ending::kVanished &&
+                           chance.at + kTicks > story.ended;
+  if (never_tries && chance.reason == Reason::kLinkCut) return chance.reason;
+
   // The bytes behind a resent segment follow when that one has been acknowledged.
   const bool waits_for_ack = chance.reason && !chance.is_resend_of_first && !story.resends_all;
   // In UDP only goodbyes are repeated, and a server repeats its own only in answer to the client's next.
@@ -198,13 +224,15 @@ Time answer_owed_from(const Story& story, const Record& record) {
   if (!story.is_udp) return owed;
   std::vector<Try> tries{{story.first_sent + story.client_rtt / 2, story.last_site}};
   if (story.trouble && !story.trouble->tries.empty()) tries = story.trouble->tries;
-  for (const Happening& fault : record.faults()) {
-    if (fault.event.action != Action::kPartition && fault.event.action != Action::kSiteIsolate) continue;
-    Division division{fault.at, fault.end, {}, record.longest_one_way()};
-    for (int site = 0; site < record.sites(); ++site) division.side.push_back(fault.cuts(0, site));
+  std::vector<Division> divisions;
+  for (int site = 0; site < record.sites(); ++site) {
+    if (std::ranges::count(tries, static_cast<size_t>(site), &Try::site) > 0)
+      std::ranges::move(divisions_around(site, record), std::back_inserter(divisions));
+  }
+  for (const Division& division : divisions) {
     const size_t counts = try_that_counts(tries, division, story.previous_server != kNoServer);
     if (counts > 0)
-      owed = std::max(owed, counts < tries.size() ? tries[counts].at - story.client_rtt / 2 : fault.end);
+      owed = std::max(owed, counts < tries.size() ? tries[counts].at - story.client_rtt / 2 : division.until);
   }
   return owed;
 }

@@ -42,6 +42,22 @@ int site_that_counts(Path path, const Record& record, Time now) {
   return is_diverted ? path.meant_for : path.ingress;
 }
 
+// In a split in three most sites have lost the host, but they cannot agree on that. Two faults never end at
+// quite the same moment, so one look that finds a majority is not enough.
+bool was_out_of_a_majoritys_reach(const Story& story, const Record& record) {
+  constexpr Duration kBetweenLooks = 100ms;
+  int found = 0;
+  for (Time at = story.ended; found < 2 && at >= story.ended - kMostAnswerTime - 2 * kBetweenLooks;
+       at -= kBetweenLooks) {
+    if (record.outage(story.server, at) != nullptr) return true;  // Its own site may judge that.
+    bool is_lost = false;
+    for (int site = 0; site < record.sites() && !is_lost; ++site)
+      is_lost = record.is_lost_to_most(story.server, site, at);
+    found += is_lost ? 1 : 0;
+  }
+  return found == 2;
+}
+
 }  // namespace
 
 void note_move(Story& story, Path path, const Record& record, Time now) {
@@ -60,6 +76,7 @@ ResetCause cause_of_reset(const Story& story, const Record& record) {
       if (outage.from <= story.ended) began = std::max(began, outage.from);
     }
   }
+  if (story.is_udp && !was_out_of_a_majoritys_reach(story, record)) return {std::nullopt, began};
   return {ground_for_reset(journey, {story.established, kLongOutage}, story.ended), began};
 }
 

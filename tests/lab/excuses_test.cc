@@ -117,6 +117,41 @@ TEST_F(FarPlayer, AUdpFlowAtAnIsolatedSiteIsOwedItsAnswerFromItsFirstTryElsewher
   EXPECT_EQ(answer_owed_from(story_, record_), kStart);
 }
 
+TEST(SplitInThree, OnlyAFlowOnAUsedTupleMayWaitInItsHalf) {
+  Record record({.sites = 4, .site_rtt_ms = std::vector(4, std::vector(4, 40.0))});
+  Story story{
+      .previous_server = 0, .is_udp = true, .client_rtt = 40ms, .syn_retry = 1s, .first_sent = kStart + 1s};
+  story.note_site(3, kStart + 1020ms);
+  for (const Duration at : {2020ms, 3020ms, 4020ms}) story.note_site(0, kStart + at);
+  const auto isolate = [&](int site) {
+    record.end(record.begin({.action = Action::kSiteIsolate, .site = site, .for_ms = 4000}, kStart),
+               kStart + 4s);
+  };
+  isolate(2);
+  EXPECT_EQ(answer_owed_from(story, record), kStart + 1s);
+  isolate(3);
+  EXPECT_EQ(answer_owed_from(story, record), kStart + 4s);
+  story.previous_server = kNoServer;
+  EXPECT_EQ(answer_owed_from(story, record), kStart + 1s);
+}
+
+TEST_F(Excuses, ADatagramThatWaitsOutACutIsNotLateIfItsClientHasVanishedMeanwhile) {
+  const auto is_excused_if_it_vanishes_at = [&](Duration ended) {
+    Story story{.server = 0,
+                .sites_seen = 1,
+                .first_site = 0,
+                .ending = Ending::kVanished,
+                .is_udp = true,
+                .resends_all = true,
+                .client_rtt = 20ms,
+                .ended = kStart + ended};
+    story.note_loss({kStart, kStart, kStart + 700ms, Reason::kLinkCut});
+    return excuse_stall(story, {kStart, kStart + 1300ms, 700ms, true}, record_).has_value();
+  };
+  EXPECT_TRUE(is_excused_if_it_vanishes_at(600ms));
+  EXPECT_FALSE(is_excused_if_it_vanishes_at(800ms));  // Its next datagram had a way.
+}
+
 // The split lasts 4 s. A flow tries at its first site, and from `moves_at` on at site 1.
 size_t counts(const std::vector<bool>& side, Duration first, Duration moves_at, bool is_reused = false) {
   std::vector<Try> tries;

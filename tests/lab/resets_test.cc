@@ -72,6 +72,24 @@ TEST_F(Resets, OneWhoseHostMostSitesHaveLostNeedNot) {
   EXPECT_EQ(ground_at(1500ms), Ground::kHostLost);
 }
 
+TEST_F(Resets, SitesThatCannotHearEachOtherAreNoMajorityAgainstAUdpFlowsHost) {
+  story_.is_udp = true;
+  strike(0s, {.action = Action::kPartition, .sites = {0, 1}, .for_ms = 4000});
+  strike(1ms, {.action = Action::kSiteIsolate, .site = 2, .for_ms = 3990});
+  EXPECT_EQ(ground_at(2s), std::nullopt);
+  record_.end(1, kZero + 3991ms);
+  record_.end(0, kZero + 4s);
+  EXPECT_EQ(ground_at(4076ms), std::nullopt);
+}
+
+TEST_F(Resets, TheyAreOnceTwoOfThreeSidesHaveMet) {
+  story_.is_udp = true;
+  strike(0s, {.action = Action::kPartition, .sites = {0, 1}, .for_ms = 6000});
+  strike(0s, {.action = Action::kSiteIsolate, .site = 2, .for_ms = 3000});
+  record_.end(1, kZero + 3s);
+  EXPECT_EQ(ground_at(3700ms), Ground::kHostLost);
+}
+
 TEST_F(Resets, TwoShortVisitsToACutOffSiteAllowNone) {
   move(-1s, 1);
   strike(0s, {.action = Action::kPartition, .sites = {0, 1, 2}, .for_ms = 3000});
