@@ -161,6 +161,61 @@ TEST(OlderTable, GivesNoFlowToTheServerOfItsTuplesEarlierOne) {
   EXPECT_EQ(delivered(), 0U);
 }
 
+// Its flows end at a closed port, and their tuples open at other hosts. Then the copy comes back, while the
+// forwarders that could expose it restart.
+struct ReopenedTuples : DoubtedTable {
+  explicit ReopenedTuples(const std::vector<uint32_t>& restarted, int copied_after_s = 0) {
+    for (int second = 0; second < 2; ++second) play(1);
+    fabric.agent(kHost)->set_fault("closed");
+    is_port_closed = true;
+    for (int second = 0; second < copied_after_s; ++second) play(1);
+    const Owned older = save();
+    for (int second = 0; second < 40 && fabric.holds(5) + fabric.holds(6) < 30; ++second) play(1);
+    is_port_closed = false;
+    EXPECT_EQ(fabric.holds(kHost), 0U);
+    EXPECT_EQ(fabric.holds(5) + fabric.holds(6), 30U);
+    stop_for(20ms);
+    std::ranges::copy(older, fabric.table(kHost).begin());
+    fabric.restart_forwarders(restarted);
+    restart();
+    fabric.run_for(3s);
+  }
+
+  // Every client sends a datagram, and its server answers. Returns how many the first host's server got.
+  size_t play(uint32_t ingress) {
+    fabric.to_servers.clear();
+    const uint64_t before = fabric.agent(kHost)->status().counters[Counter::kDelivered];
+    for (uint16_t port = 1; port <= 30; ++port)
+      fabric.from_player(ingress, udp_packet(flow_from(port, Protocol::kUdp)));
+    fabric.run_for(500ms);
+    const uint64_t delivered = fabric.agent(kHost)->status().counters[Counter::kDelivered] - before;
+    for (const WiredFabric::Sent& sent : std::exchange(fabric.to_servers, {})) answer(sent);
+    fabric.run_for(500ms);
+    return delivered;
+  }
+  void answer(const WiredFabric::Sent& sent) {
+    const Packet packet = parse_packet(sent.bytes, Direction::kToServer);
+    if (!is_port_closed || !fabric.agent(kHost)->backend_of(packet.flow))
+      return fabric.answer_as_server(packet, 0);
+    std::array<uint8_t, kMaxHeaderBytes> buffer;
+    const Bytes error = build_unreachable(buffer, packet.flow, Direction::kToClient, Unreachable::kPort);
+    fabric.from_server(packet.flow, {error.begin(), error.end()});
+  }
+
+  bool is_port_closed = false;
+};
+
+TEST(OlderTable, GivesNoFlowToTheServerAtWhoseClosedPortItsTuplesEarlierOneEnded) {
+  for (const std::vector<uint32_t>& restarted : {std::vector<uint32_t>{1}, {1, 2}, {1, 2, 3}}) {
+    for (const int copied_after_s : {0, 19}) {
+      ReopenedTuples host(restarted, copied_after_s);
+      for (uint32_t second = 0; second < 45; ++second)
+        ASSERT_EQ(host.play(1 + second % 3), 0U)
+            << restarted.size() << " restarted, " << copied_after_s << " s";
+    }
+  }
+}
+
 // Earlier releases wrote the number of shards in four bytes, where it now shares them with the time.
 TEST(OlderTable, OfAnEarlierReleaseKeepsNoVoteIfItHasAWitness) {
   DoubtedTable host;

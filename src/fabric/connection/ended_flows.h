@@ -29,8 +29,10 @@ class EndedFlows {
   // In an older copy of the table, a hold that has run out may be of a tuple that has since opened at another
   // server. Nobody is told unless a datagram comes.
   void end_expired() {
+    const Seconds now = to_seconds(node_.now());
     for (Hold& hold : table_.records()) {
-      if (hold.id != HoldId::kNone && !hold.flow.is_tcp() && hold.ended(to_seconds(node_.now())))
+      if (hold.id == HoldId::kNone || hold.flow.is_tcp()) continue;
+      if (hold.ended(now) || (hold.is_at_closed_port() && now > hold.udp_closes_at))
         hold.udp_flags.has_lost_server = true;
     }
   }
