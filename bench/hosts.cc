@@ -82,7 +82,7 @@ void Hosts::answer(const Opened& opened, Send send) {
   for (const msg::DepositKept& receipt : std::exchange(receipts_, {})) msg::write(writer, receipt);
   // The rig has one path, so every port is as good as any.
   if (const auto used = std::exchange(ports_used_, std::nullopt))
-    msg::write(writer, msg::PortsHeard{used->ports, used->ports});
+    msg::write(writer, msg::PortsHeard{used->sent, used->sent});
   send(opened.sender, sealer_.seal(writer, {.site = host->site,
                                             .to = asked.from,
                                             .sequence = sent_[{host->id, asked.from, Channel::kTunnel}]++,

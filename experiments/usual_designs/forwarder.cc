@@ -136,6 +136,8 @@ bool Forwarder::replaced() const {
 // NOLINTNEXTLINE(readability-convert-member-functions-to-static): the product's interface.
 bool Forwarder::is_known_to_a_quorum() const { return true; }
 // NOLINTNEXTLINE(readability-convert-member-functions-to-static): the product's interface.
+void Forwarder::on_overload() {}
+
 bool Forwarder::in_large_fabric() const { return false; }
 
 ForwarderStatus Forwarder::status() const {

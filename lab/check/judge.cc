@@ -128,6 +128,7 @@ Lateness lateness(const Story& story, const Record& record) {
 
 void add_to_story(Story& story, const Observation& seen, const Record& record) {
   using Kind = Observation::Kind;
+  if (seen.to_site != kNoSite && record.had_way_round_loss(seen.site, seen.to_site, seen.at)) return;
   if (seen.kind == Kind::kLost)
     return story.note_loss({seen.written, seen.at, seen.at + seen.span, seen.reason});
   if (seen.kind == Kind::kStall) return story.note_delivery({seen.written, seen.at, seen.span, true});

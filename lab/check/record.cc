@@ -53,7 +53,7 @@ bool Happening::cuts(int from, int to) const {
     case Action::kLinkCut:
       return forth || (back && !event.one_way);
     case Action::kLinkDegrade:
-      return event.loss >= 1 && (forth || back);
+      return event.loss >= 1 && (forth || (back && !event.one_way));
     default:
       return false;
   }
@@ -79,7 +79,8 @@ Record::Record(const Topology& topology)
       forwarders_(topology.forwarders_per_site),
       max_flows_(topology.max_flows_per_forwarder > 0 ? topology.max_flows_per_forwarder
                                                       : Settings{}.max_flows),
-      jitter_(from_ms(topology.jitter_ms)) {
+      jitter_(from_ms(topology.jitter_ms)),
+      loss_(topology.loss) {
   for (const std::vector<double>& row : topology.site_rtt_ms) {
     for (const double rtt_ms : row) one_way_.push_back(from_ms(rtt_ms / 2));
   }
@@ -176,6 +177,39 @@ Record::Detour Record::detour(int from, int to, Time now) const {
     best = Detour::kDark;
   }
   return best;
+}
+
+double Record::loss(int from, int to, Time now) const {
+  double passes = is_cut(from, to, now) ? 0 : 1 - loss_;
+  for (const Happening& fault : faults_) {
+    const Event& event = fault.event;
+    const bool joins = (from == event.site && to == event.peer) ||
+                       (!event.one_way && to == event.site && from == event.peer);
+    if (event.action == Action::kLinkDegrade && joins && fault.in_force(now)) passes *= 1 - event.loss;
+  }
+  return 1 - passes;
+}
+
+bool Record::had_way_round_loss(int from, int to, Time now) const {
+  constexpr double kLossy = 0.0501;
+  constexpr double kSound = 0.0101;
+  constexpr Duration kGoesRoundWithin = 1s;
+  if (loss(from, to, now) < kLossy) return false;
+  std::vector<Time> moments{now - kGoesRoundWithin};
+  for (const Happening& happening : happenings_) {
+    for (const Time edge : {happening.at, happening.end}) {
+      if (edge > moments.front() && edge <= now) moments.push_back(edge);
+    }
+  }
+  for (int via = 0; via < sites_; ++via) {
+    const auto is_better = [&](Time at) {
+      const double direct = loss(from, to, at);
+      const double worse_hop = std::max(loss(from, via, at), loss(via, to, at));
+      return direct >= kLossy && !is_silent(via, at) && worse_hop <= std::max(kSound, direct / 10);
+    };
+    if (via != from && via != to && std::ranges::all_of(moments, is_better)) return true;
+  }
+  return false;
 }
 
 bool Record::has_dead_claim(int port, Time now) const {

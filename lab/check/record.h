@@ -91,6 +91,8 @@ class Record {
   std::vector<Spans> without_path(ServerId server, Time since) const;
   // Since when no packet from the site can reach the server, not even through a third site, if none can now.
   std::optional<Time> no_way_since(int site, ServerId server, Time now) const;
+  // Whether the link has lost over 5% for the last second, while a way through a third site was sound.
+  bool had_way_round_loss(int from, int to, Time now) const;
   // Whether `site` is among a majority of running sites that have no way to the server.
   bool is_lost_to_most(ServerId server, int site, Time now) const;
   // Whether this many connections all but fill the tables of the site that has the fewest forwarders left.
@@ -106,6 +108,7 @@ class Record {
   // The best way round a cut through a third site.
   enum class Detour : uint8_t { kCut, kDark, kOpen };
 
+  double loss(int from, int to, Time now) const;
   bool is_cut(int from, int to, Time now) const;
   bool is_dark(int site, Time now) const;
   Detour detour(int from, int to, Time now) const;
@@ -119,6 +122,7 @@ class Record {
   std::vector<int> forwarders_;
   uint64_t max_flows_;
   Duration jitter_;
+  double loss_;
   std::vector<Duration> one_way_;
   Duration longest_one_way_{};
   std::vector<Server> servers_;

@@ -138,7 +138,8 @@ struct Observation {
   };
 
   Kind kind = Kind::kPassing;
-  uint8_t site = kNoSite;  // Where the packet came in.
+  uint8_t site = kNoSite;     // Where the packet came in. For one that a link has lost, where that begins...
+  uint8_t to_site = kNoSite;  // ...and ends.
   Reason reason = Reason::kWideAreaLoss;
   ConnId conn = kNoConn;
   ServerId server = kNoServer;

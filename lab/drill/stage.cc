@@ -78,7 +78,7 @@ FleetOptions fleet_options(const Stage& stage, Traffic& traffic, std::function<v
                                ? options.relay_threads
                                : relay_threads_for(stage.scenario, own_share(stage, Role::kForwarder)),
                 .seed = stage.scenario.seed + stage.machine,
-                .on_loss = [&traffic](Bytes datagram) { traffic.note_lost(datagram); }},
+                .on_loss = [&traffic](Bytes datagram, SiteId to) { traffic.note_lost(datagram, to); }},
       .adapt =
           [&traffic, hosts = stage.hosts](const NodePlace& node, toml::table& file, Command&) {
             if (hosts != nullptr && hosts->batch > Duration{})

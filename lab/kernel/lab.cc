@@ -74,7 +74,7 @@ Lab::Lab(Scenario scenario, std::filesystem::path folder, bool bgp, const std::f
 FleetOptions Lab::fleet_options() {
   FleetOptions options{.folder = folder_,
                        .surroundings = {{std::string(kServiceV4), std::string(kServiceV6)}},
-                       .relay = {.seed = scenario_.seed, .on_loss = [](Bytes) {}},
+                       .relay = {.seed = scenario_.seed, .on_loss = [](Bytes, SiteId) {}},
                        .adapt = std::bind_front(&Lab::adapt, this),
                        .on_host = std::bind_front(&Lab::set_host, this)};
   internet_.with_router([&](const SimulatedRouter& router) {

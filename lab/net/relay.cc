@@ -184,7 +184,7 @@ class Relay::Lane {
     if (link.cut || std::exchange(datagram.outages, std::nullopt).value_or(outages) != outages) return;
     if (happens(link.loss)) {
       ++figures_.lost;
-      if (on_loss_) on_loss_(datagram.bytes);
+      if (on_loss_) on_loss_(datagram.bytes, inlets_[datagram.inlet].route.site);
       return;
     }
     if (happens(link.duplicate)) travel(datagram, link);
@@ -232,7 +232,7 @@ class Relay::Lane {
   }
 
   const Network& network_;
-  const std::function<void(Bytes)> on_loss_;
+  const std::function<void(Bytes, SiteId)> on_loss_;
   std::shared_ptr<const Conditions> conditions_;
   std::mt19937_64 random_;
   std::vector<Inlet> inlets_;

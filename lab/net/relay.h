@@ -39,7 +39,7 @@ struct RelayFigures {
 struct RelayOptions {
   size_t threads = 1;
   uint64_t seed = 0;
-  std::function<void(Bytes)> on_loss;  // Called from the relay's threads, for losses by chance.
+  std::function<void(Bytes, SiteId to)> on_loss;  // Called from the relay's threads, for losses by chance.
 };
 
 class Relay {

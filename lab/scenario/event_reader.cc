@@ -129,6 +129,7 @@ void read_details(const TomlValue& table, int sites, Event& event) {
     case Action::kLinkDegrade:
       event.peer = read_peer(table["peer"], event, sites);
       event.loss = table["loss"].number(0, 1, 0);
+      event.one_way = table["one_way"].flag(false);
       event.delay_ms = table["delay_ms"].number(0, kMaxTimeMs, 0);
       break;
     case Action::kReplicationLag:

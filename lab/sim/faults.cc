@@ -175,6 +175,29 @@ void Faults::break_path(Duration duration) {
   }
 }
 
+void Faults::degrade_path(Duration duration) {
+  Random& random = world_.random(Chance::kFaults);
+  const Processes forwarders = fleet_.forwarders_of(any_site());
+  const Process* from = random.pick(forwarders);
+  Processes others = fleet_.processes_of(any_site());
+  std::erase(others, from);
+  const Process* to = random.pick(others);
+  const int percent = random.one_of({6, 10, 20, 40, 70});
+  const bool is_whole_link = from->node().site != to->node().site && random.chance(0.6);
+  for (size_t ways = random.between(1, 2); ways > 0; --ways, std::swap(from, to)) {
+    note(fmt::format("the {} from {} to {} loses {}%", is_whole_link ? "whole link" : "path", from->name(),
+                     to->name(), percent),
+         duration);
+    if (is_whole_link) {
+      Link& link = world_.network.link(from->node().site, to->node().site);
+      link.loss_percent += percent;
+      world_.timeline.after(duration, [&link, percent] { link.loss_percent -= percent; });
+    } else {
+      world_.network.degrade_path(from->node(), to->node(), duration, percent / 100.0);
+    }
+  }
+}
+
 void Faults::degrade_link(Duration duration) {
   const SiteId site = any_site();
   const SiteId peer = other_site(site);

@@ -40,6 +40,8 @@ class Faults {
   // One node loses a forwarder of another site, or all of that site's, or all but its own site's, one way or
   // both. There is always a way round.
   void break_path(Duration duration);
+  // A link is lossy, or the path from a forwarder to a node of any site, one way or both.
+  void degrade_path(Duration duration);
   void degrade_link(Duration duration);
   void lag_table(Duration duration);
   // What is tunnelled between sites in the next second or so arrives `duration` late; the rest overtakes it.

@@ -17,6 +17,8 @@ void Nemesis::start() {
     gather_crowd();
     if (world_.plan.kind == Kind::kBrokenPath)
       return aim({}, &Faults::break_path, world_.random(Chance::kFaults).between(300ms, 7s));
+    if (world_.plan.kind == Kind::kLossyPath)
+      return aim({}, &Faults::degrade_path, world_.random(Chance::kFaults).between(300ms, 7s));
     return world_.plan.has_one_fault() ? plan_one_fault() : plan_overlap();
   }
   if (world_.plan.kind != Kind::kMixed && world_.plan.kind != Kind::kStorm) keep_hashes_apart();
@@ -146,7 +148,7 @@ void Nemesis::aim(Duration after, Fault fault, Duration duration) {
   const Time at = world_.now() + kCrowdGathers + after;
   const bool is_loss = fault == &Faults::power_off_site || fault == &Faults::crash_host;
   strike_after(at - world_.now(), fault, is_loss ? world_.plan.fault_phase : duration);
-  const bool passes_at_once = is_loss || fault == &Faults::break_path;
+  const bool passes_at_once = is_loss || fault == &Faults::break_path || fault == &Faults::degrade_path;
   dark_sites_ += fault == &Faults::power_off_site ? 1 : 0;
   if (is_loss) last_loss_ = std::max(last_loss_, at);
   if (fault == &Faults::crash_forwarder && !world_.plan.ledgers) crashes_.push_back(at);

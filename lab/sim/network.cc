@@ -12,6 +12,11 @@ namespace {
 
 Bytes body_of(Bytes datagram) { return std::get<Opened>(read_unchecked(datagram)).body; }
 
+Chance dice_for(Bytes datagram) {
+  return !KernelEcho::is(datagram) && msg::checks_a_path(body_of(datagram)) ? Chance::kPathChecks
+                                                                            : Chance::kLinks;
+}
+
 }  // namespace
 
 NodeInfo Network::attach(SiteId site, Receiver receiver) {
@@ -31,6 +36,19 @@ void Network::break_path(const NodeInfo& from, const NodeInfo& to, Duration dura
   broken_paths_.push_back({machine_of(from), machine_of(to), timeline_.now() + duration, largest});
 }
 
+void Network::degrade_path(const NodeInfo& from, const NodeInfo& to, Duration duration, double loss) {
+  break_path(from, to, duration);
+  broken_paths_.back().loss = loss;
+}
+
+bool Network::loses(Bytes datagram, double chance) {
+  if (!timeline_.random(dice_for(datagram)).chance(chance)) return false;
+  if (!KernelEcho::is(datagram) &&
+      !(tunnelled_packets(datagram).empty() && packets_to_relay(datagram).empty()))
+    packet_lost_at_ = timeline_.now();
+  return true;
+}
+
 void Network::send(const NodeInfo& sender, const Endpoint& to, Bytes datagram) {
   ++datagrams_sent_;
   const SiteId from = sender.site;
@@ -38,6 +56,7 @@ void Network::send(const NodeInfo& sender, const Endpoint& to, Bytes datagram) {
   if (!KernelEcho::is(datagram)) {
     timeline_.absorb(datagram.first(kFixedHeaderBytes - sizeof(Salt)));
     timeline_.absorb(body_of(datagram));
+    if (tap) tap(datagram);
   }
   const auto found = addresses_.find(to);
   if (found == addresses_.end() || (found->second.site != from && !found->second.wide_area)) {
@@ -45,7 +64,8 @@ void Network::send(const NodeInfo& sender, const Endpoint& to, Bytes datagram) {
   }
   const auto loses_it = [&](const BrokenPath& path) {
     return path.to == found->second.receiver && timeline_.now() < path.until &&
-           path.from == machine_of(sender) && datagram.size() > path.largest;
+           path.from == machine_of(sender) && datagram.size() > path.largest &&
+           (path.loss >= 1 || loses(datagram, path.loss));
   };
   if (std::ranges::any_of(broken_paths_, loses_it)) return;
   if (found->second.site == from) {
@@ -57,12 +77,10 @@ void Network::send(const NodeInfo& sender, const Endpoint& to, Bytes datagram) {
 
 void Network::cross(const NodeInfo& sender, const Address& to, Bytes datagram) {
   const SiteId from = sender.site;
-  const bool is_mtu_probe = datagram[kChannelOffset] == static_cast<uint8_t>(Channel::kLiveness) &&
-                            (body_of(datagram).empty() || msg::begins_with<msg::MtuProbe>(body_of(datagram)));
-  Random& random = timeline_.random(is_mtu_probe ? Chance::kMtuProbes : Chance::kLinks);
+  Random& random = timeline_.random(dice_for(datagram));
   const Link& way = link(from, to.site);
   if (way.cuts > 0 || datagram.size() > way.largest ||
-      random.chance(weather_.loss + way.loss_percent / 100.0))
+      loses(datagram, weather_.loss + way.loss_percent / 100.0))
     return;
 
   const uint8_t channel = datagram[kChannelOffset];

@@ -31,12 +31,18 @@ class Network {
   // Datagrams from one machine to another are lost for this long, while all else works. Those of up to
   // `largest` bytes still pass.
   void break_path(const NodeInfo& from, const NodeInfo& to, Duration duration, size_t largest = 0);
+  // Likewise, but each is lost only with this chance.
+  void degrade_path(const NodeInfo& from, const NodeInfo& to, Duration duration, double loss);
 
   Link& link(SiteId from, SiteId to) { return links_[from][to]; }
   // Whether the direct link works both ways.
   bool joined(SiteId a, SiteId b) const { return links_[a][b].cuts == 0 && links_[b][a].cuts == 0; }
   void set_weather(const Weather& weather) { weather_ = weather; }
   size_t datagrams_sent() const { return datagrams_sent_; }
+  // When a lossy link or path last lost a player's packet.
+  Time packet_lost_at() const { return packet_lost_at_; }
+
+  std::function<void(Bytes)> tap;  // It sees each sealed datagram that is sent.
 
  private:
   struct BrokenPath {
@@ -44,6 +50,7 @@ class Network {
     size_t to = 0;
     Time until;
     size_t largest = 0;
+    double loss = 1;
   };
 
   struct Address {
@@ -53,6 +60,7 @@ class Network {
   };
 
   size_t machine_of(const NodeInfo& node) const { return addresses_.at(node.address).receiver; }
+  bool loses(Bytes datagram, double chance);
   void cross(const NodeInfo& sender, const Address& to, Bytes datagram);
   void allow_second_delivery(Bytes datagram, Duration held_up);
   void deliver(const Endpoint& from, const Address& to, Bytes datagram, Duration delay);
@@ -62,6 +70,7 @@ class Network {
   History& history_;
   Weather weather_;
   size_t datagrams_sent_ = 0;
+  Time packet_lost_at_{};
   std::vector<BrokenPath> broken_paths_;
   std::array<std::array<Link, kMaxSites>, kMaxSites> links_{};
   absl::flat_hash_map<Endpoint, Address> addresses_;

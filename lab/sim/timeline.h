@@ -33,7 +33,7 @@ enum class Chance : uint8_t {
   kProcesses,
   kEtcd,
   kLinks,
-  kMtuProbes,
+  kPathChecks,
   kCount
 };
 

@@ -4,6 +4,7 @@
 #include "lab/traffic/cores.h"
 #include "lab/traffic/courier.h"
 #include "lab/traffic/lab_clock.h"
+#include "wire/channel.h"
 
 namespace ff::lab {
 namespace {
@@ -187,10 +188,12 @@ void Traffic::end(EventId event, Time at) {
   engine_->bulletin.change([&](World& world) { world.end(event, at); });
 }
 
-void Traffic::note_lost(Bytes datagram) {
+void Traffic::note_lost(Bytes datagram, uint8_t to_site) {
   std::deque<Mailbox>& mailboxes = engine_->mailboxes;
   for_each_tag(datagram, lab_now(), [&](const Tag& tag) {
-    const Observation seen = lost(tag.conn, tag.lost(Reason::kWideAreaLoss));
+    Observation seen = lost(tag.conn, tag.lost(Reason::kWideAreaLoss));
+    seen.site = datagram[kSiteOffset];
+    seen.to_site = to_site;
     mailboxes[Clients::owner_of(tag.conn, mailboxes.size())].post({&seen, 1});
   });
 }

@@ -96,7 +96,7 @@ class Traffic {
 
   // For the wide-area relay, from any thread: a datagram that `loss` or a degraded link lost by chance. Not
   // for cuts, which the checker knows from begin(), nor for the relay's own overflow.
-  void note_lost(Bytes datagram);
+  void note_lost(Bytes datagram, uint8_t to_site);
 
   Progress progress() const;
 

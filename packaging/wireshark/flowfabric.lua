@@ -46,9 +46,9 @@ local MESSAGES = {
   { "Closed", "flow:flow seq" },
   { "Brief", "flow:flow route:Route ack" },
   { "Beat", "clock:ballot sent host closed known settled reply hears hearing weightless tenures sought claims" },
-  { "Report", "clock:ballot sent covers known settled reaches sites:number* exceptions:Exception* listing:Listing misses misses_directly voting misses_large tenures sought speaks_for_all claims staffed" },
+  { "Report", "clock:ballot sent covers known settled reaches sites:number* exceptions:Exception* listing:Listing misses misses_directly voting links:LinkLosses tenures sought speaks_for_all claims staffed" },
   { "Echo", "sent" },
-  { "View", "clock:ballot touched sites:SiteView* round_trips_us:number* exceptions:Exception* relays:NodeInfo* large_fabric listing:Listing hears_nobody census:Census" },
+  { "View", "clock:ballot touched sites:SiteView* round_trips_us:number* exceptions:Exception* relays:NodeInfo* large_fabric listing:Listing hears_nobody census:Census links_are_lossy" },
   { "Relay", "to:Address from:Address hops channel urgent messages:messages" },
   { "Owed", "flow:flow isn within_ms settled" },
   { "SoleCopy", "copy:Copy line" },
@@ -66,8 +66,8 @@ local MESSAGES = {
   { "Resident", "flow:flow host spread" },
   { "Witness", "id flow:flow host epoch ack" },
   { "Witnessed", "id host voted rival" },
-  { "PortsUsed", "round ports" },
-  { "PortsHeard", "used heard" },
+  { "PortsUsed", "round sent:PortCounts" },
+  { "PortsHeard", "sent:PortCounts heard:PortCounts is_overloaded" },
   { "Changes", "of listing:Listing after exceptions:Exception* cleared:number*" },
   { "ChangesRead", "of last" },
   { "Kept", "flow:flow received:ballot" },
@@ -78,7 +78,7 @@ local MESSAGES = {
   { "Enrolled", "nonce" },
   { "Bequest", "shard id cover:Cover" },
   { "Heir", "shard id agrees" },
-  { "Reach", "is_answer" },
+  { "Arrivals", "sent tally:Tally answers question_bytes is_overloaded" },
   { "Yield", "id flow:flow" },
   { "Yielded", "id flow:flow floor:ballot" },
   { "Told", "flow:flow host" },
@@ -88,12 +88,13 @@ local MESSAGES = {
   { "Waits", "asked waits:Wait*" },
   { "NamedData", "hold packet:packet name:DatagramName" },
   { "ForPlayer", "flow:flow packet:packet" },
-  { "MtuProbe", "is_long is_answer onward third" },
+  { "Probe", "asks" },
   { "Claimed", "id owner claims" },
   { "ProbeHeard", "nonce sender:endpoint" },
   { "Departed", "is_answer hosts:number*" },
+  { "Way", "to is_answer loss" },
 }
-local KINDS_KNOWN_TO_ALL = 82  -- Each later kind follows its length.
+local KINDS_KNOWN_TO_ALL = 83  -- Each later kind follows its length.
 -- Numbers of these types are written against the last one of the same type.
 local SERIES = { ballot = true, proposal = true, grant = true, vouch = true }
 local STRUCTS = {
@@ -104,15 +105,18 @@ local STRUCTS = {
   DatagramName = "id at_ms",
   Exception = "node contact closed deaf weightless retired echoes",
   Isns = "known client server",
+  LinkLosses = "has_doubts to_sites:number*",
   Listed = "flow:flow route:Route ballot:ballot has_isn isn has_server_isn server_isn finished any_isn earlier_isns:number* superseded in_use",
   Listing = "first last",
   NodeInfo = "id site address:endpoint wan_address:endpoint",
   Numbers = "known seq ack",
   Open = "id flow:flow isn persist",
   Page = "id shard first last entries:Listed* cover:Cover",
+  PortCounts = "low high",
   Route = "host hold",
   Seat = "holder since kind",
   SiteView = "contact doubted hears_us next_hop covers known settled deaf comes_round voting reaches tenures claims staffed",
+  Tally = "of_liveness of_others missing",
   Wait = "host end waited_ms lease_turns",
   Votes = "id sure votes:Route* behind isns:Isns proposed_ms",
 }
@@ -140,7 +144,8 @@ local header = {
   hold = ProtoField.uint32("flowfabric.header.hold", "Hold"),
   token = ProtoField.bytes("flowfabric.header.token", "Token"),
   round = ProtoField.uint16("flowfabric.header.round", "Round"),
-  port = ProtoField.uint16("flowfabric.header.port", "Source port's number", base.DEC, nil, 0x7fff),
+  port = ProtoField.uint16("flowfabric.header.port", "Source port's number", base.DEC, nil, 0x3fff),
+  is_counted = ProtoField.bool("flowfabric.header.is_counted", "Its sender has counted it", 16, nil, 0x4000),
   follows_sealed = ProtoField.bool("flowfabric.header.follows_sealed", "Follows a sealed datagram", 16, nil, 0x8000),
   tag = ProtoField.bytes("flowfabric.header.tag", "Tag"),
 }
@@ -281,6 +286,7 @@ function Reader:show_tunnelled(tree)
   self.stop = self.tvb:len()
   for _, part in ipairs(TUNNEL_LAYOUT) do tree:add(header[part[1]], self:take(part[2])) end
   tree:add(header.follows_sealed, self.tvb(self.at - 2, 2))
+  tree:add(header.is_counted, self.tvb(self.at - 2, 2))
   table.insert(self.names, "Tunnelled")
   if self.at < self.stop then table.insert(self.packets, self:take(self.stop - self.at)) end
 end

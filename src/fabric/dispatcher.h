@@ -111,8 +111,8 @@ class Dispatcher {
     } else if constexpr (std::is_same_v<Message, msg::Relayed>) {
       const std::optional<Letter> inner = transport_.unwrap(letter, message);
       deliver_body(inner ? &*inner : nullptr);
-    } else if constexpr (std::is_same_v<Message, msg::Reach>) {
-      transport_.on_reach(letter, message);
+    } else if constexpr (std::is_same_v<Message, msg::Arrivals>) {
+      transport_.watch().on_arrivals(*letter.from, message);
     }
     if constexpr (requires { handler_.load_ahead(); }) handler_.load_ahead();
     if constexpr (requires { handler_.on(*letter.from, message); }) handler_.on(*letter.from, message);

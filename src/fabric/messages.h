@@ -22,18 +22,18 @@ using All = mp_list<Data, Admit, Rejected, Query, Mine, Absent, NotMine, Fragmen
                     Beat, Report, Echo, View, Relay, Owed, SoleCopy, Verified, Passed, Relayed, Finished,
                     Confirmed, Deposit, DepositKept, NoPlace, Admitted, Place, Placed, Resident, Witness,
                     Witnessed, PortsUsed, PortsHeard, Changes, ChangesRead, Kept, NoWayBack, GetRoster,
-                    Roster, Enrol, Enrolled, Bequest, Heir, Reach, Yield, Yielded, Told, Proven, IsProven,
-                    GetWaits, Waits, NamedData, ForPlayer, MtuProbe, Claimed, ProbeHeard, Departed>;
+                    Roster, Enrol, Enrolled, Bequest, Heir, Arrivals, Yield, Yielded, Told, Proven, IsProven,
+                    GetWaits, Waits, NamedData, ForPlayer, Probe, Claimed, ProbeHeard, Departed, Way>;
 // Every node of this wire version knows so many kinds, so they need no length. Each later kind has one, and
 // is written against nothing before it, so that a node of an earlier release can skip it.
-constexpr uint8_t kKindsKnownToAll = 82;
+constexpr uint8_t kKindsKnownToAll = 83;
 
 // The others are only for forwarders.
 using OnlyForAgents =
     mp_list<Data, NamedData, Admit, PortsUsed, ProbeHeard, Query, Yield, Deposit, Heir, GetRoster, Enrolled>;
 using AlsoForAgents = mp_list<Copy, Owed, Who, Changes, View>;
 using OnlyForStartup = mp_list<Roster>;
-using ForTheTransport = mp_list<Relay, Relayed, Reach, MtuProbe>;
+using ForTheTransport = mp_list<Relay, Relayed, Probe, Arrivals, Way>;
 using ForAgents = boost::mp11::mp_append<OnlyForAgents, AlsoForAgents>;
 using ForForwarders = boost::mp11::mp_set_difference<All, OnlyForAgents, OnlyForStartup, ForTheTransport>;
 
@@ -41,7 +41,8 @@ using ForForwarders = boost::mp11::mp_set_difference<All, OnlyForAgents, OnlyFor
 using OnTunnel = mp_list<Data, Admit, Rejected, Query, Mine, Absent, NotMine, Fragment, Who, Introduce, Offer,
                          Moved, Owed, Returned, Verified, Confirmed, NoPlace, Admitted, Passed, PortsUsed,
                          PortsHeard, NoWayBack, Proven, IsProven, NamedData, ForPlayer, ProbeHeard>;
-using OnLiveness = mp_list<Beat, Report, Echo, View, Changes, ChangesRead, Enrol, Enrolled, Reach, MtuProbe>;
+using OnLiveness =
+    mp_list<Beat, Report, Echo, View, Changes, ChangesRead, Enrol, Enrolled, Probe, Arrivals, Way>;
 
 template <typename Message, typename List>
 constexpr bool kIn = boost::mp11::mp_contains<List, Message>::value;
@@ -75,6 +76,10 @@ void write(Writer& writer, const Message& message) {
 template <typename Message>
 bool begins_with(Bytes body) {
   return !body.empty() && body.front() == Body::kNumberOf<Message>;
+}
+
+inline bool checks_a_path(Bytes body) {
+  return begins_with<Probe>(body) || begins_with<Arrivals>(body) || begins_with<Way>(body);
 }
 
 template <typename Handle>

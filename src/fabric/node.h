@@ -23,7 +23,7 @@ struct Node {
   Time now() const { return clocks.now(); }
   // Its players are better served elsewhere, so the router may be taking them away. Unless the other sites
   // are a quorum without us, nobody can admit them sooner, and the router might take them across a cut.
-  bool last_resort() const { return peers.out_of_touch() || is_held_up(); }
+  bool last_resort() const { return peers.out_of_touch() || is_held_up() || peers.has_only_lossy_links(); }
   bool is_held_up() const {
     return clocks.awake() < held_up_until && peers.sites_alive() > settings.roll().majority();
   }

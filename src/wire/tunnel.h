@@ -2,8 +2,8 @@
 // address and port as those, and has no UDP checksum. One with no packet only tries its source port.
 //
 //   0 kTunnelMarker   1 channel   2 sender's site   3 DSCP (these three only for those who watch the network)
-//   4 sender (32 bits)   8 hold id (32)   12 token (64)   20 round (16)   22 follows_sealed (1), port's
-//   number (15) 24 the player's packet
+//   4 sender (32 bits)   8 hold id (32)   12 token (64)   20 round (16)   22 follows_sealed (1),
+//   is_counted (1), port's number (14)   24 the player's packet
 #pragma once
 
 #include "membership/ids.h"
@@ -19,6 +19,25 @@ constexpr uint8_t kTunnelMarker = 0x80 | kWireVersion;
 constexpr uint16_t kTunnelPorts = 16;
 using PortSet = uint16_t;  // A bit for each number.
 
+// How many tunnels have gone by each port in one round, with a byte for each.
+struct PortCounts {
+  // Only so many are counted, so that the cores of a busy forwarder seldom write to the same memory.
+  static constexpr uint32_t kSample = 64;
+
+  static uint32_t shift_for(uint16_t port) { return port % 8 * 8; }
+  uint64_t& word_for(uint16_t port) { return port % kTunnelPorts < 8 ? low : high; }
+  uint32_t of(uint16_t port) const { return (port < 8 ? low : high) >> shift_for(port) & UINT8_MAX; }
+  // Those that have more than in `other`.
+  PortSet ports(const PortCounts& other = {}) const {
+    PortSet set = 0;
+    for (uint16_t port = 0; port < kTunnelPorts; ++port) set |= of(port) > other.of(port) ? 1U << port : 0;
+    return set;
+  }
+
+  uint64_t low;
+  uint64_t high;
+};
+
 struct TunnelHeader {
   static constexpr size_t kBytes = 24;
 
@@ -28,24 +47,27 @@ struct TunnelHeader {
             HoldId{load_be<uint32_t>(at + 8)},
             load_be<uint64_t>(at + 12),
             load_be<uint16_t>(at + 20),
-            static_cast<uint16_t>(load_be<uint16_t>(at + 22) & 0x7fff),
-            at[22] >= 0x80};
+            static_cast<uint16_t>(load_be<uint16_t>(at + 22) & 0x3fff),
+            at[22] >= 0x80,
+            (at[22] & 0x40) != 0};
   }
   void write(uint8_t* at, SiteId site = 0, uint8_t dscp = 0) const {
     store_be(at, uint32_t{kTunnelMarker} << 24 | uint32_t{site} << 8 | dscp);
     store_be(at + 4, static_cast<uint32_t>(from));
     store_be(at + 8, static_cast<uint32_t>(hold));
     store_be(at + 12, token);
-    store_be(at + 20, uint32_t{round} << 16 | (follows_sealed ? 0x8000 : 0) | port);
+    store_be(at + 20,
+             uint32_t{round} << 16 | (follows_sealed ? 0x8000 : 0) | (is_counted ? 0x4000 : 0) | port);
   }
 
   NodeId from = NodeId::kNone;
   HoldId hold = HoldId::kNone;
   uint64_t token = 0;  // See tunnel_tokens.h.
-  uint16_t round = 0;  // The sender asks which ports were heard in each.
+  uint16_t round = 0;  // The sender asks how many came by each port in each.
   uint16_t port = 0;
   bool follows_sealed =
       false;  // The flow's last packet went in a sealed datagram, which the agent may yet have.
+  bool is_counted = false;
 };
 
 }  // namespace ff

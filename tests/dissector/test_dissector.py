@@ -50,14 +50,14 @@ def test_every_message_shows_the_values_that_were_written(samples, port):
 def test_fields_have_the_names_of_the_source():
     source = "".join(
         path.read_text()
-        for pattern in ["fabric/*/messages.h", "wire/fields.h", "membership/*.h"]
+        for pattern in ["fabric/*/messages.h", "wire/fields.h", "wire/tunnel.h", "membership/*.h"]
         for path in (ROOT / "src").glob(pattern)
     )
     layouts = re.findall(r'^  (?:\{ ")?([A-Z]\w+)(?:",| =) "(.*)"', DISSECTOR.read_text(), re.MULTILINE)
     assert layouts
     for name, layout in layouts:
         body = re.search(rf"^struct {name} \{{(.*?)^\}}", source, re.MULTILINE | re.DOTALL)[1]
-        members = re.findall(r"^  [^(/\n]*?(\w+)(?: =\s+[\w:]+)?;", body, re.MULTILINE)
+        members = re.findall(r"^  (?! |static)[^(/\n]*?(\w+)(?: =\s+[\w:]+)?;", body, re.MULTILINE)
         assert [field.split(":")[0] for field in layout.split()] == members, name
 
 

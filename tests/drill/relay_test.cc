@@ -65,7 +65,7 @@ class Rig {
  public:
   explicit Rig(const std::string& keys)
       : network(topology(keys)),
-        relay(network, {{wan_, node_.local(), 0}}, {.on_loss = [this](Bytes) { ++lost; }}) {
+        relay(network, {{wan_, node_.local(), 0}}, {.on_loss = [this](Bytes, SiteId) { ++lost; }}) {
     poller_.watch(node_.fd(), 0);
   }
 

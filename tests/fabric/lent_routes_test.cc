@@ -37,7 +37,10 @@ class LentRoutesTest : public testing::Test {
   }
 
   static uint16_t port_of(const Owned& datagram) { return TunnelHeader::read(datagram.data()).port; }
-  bool arrives(const Owned& datagram) const { return (broken_ >> port_of(datagram) & 1) == 0; }
+  bool arrives(const Owned& datagram) {
+    const uint16_t port = port_of(datagram);
+    return (broken_ >> port & 1) == 0 && ((lossy_ >> port & 1) == 0 || ++carried_[port] % 10 != 0);
+  }
 
   void run_for(Duration span) {
     for (const Time end = fabric_.now + span; fabric_.now < end; fabric_.run_for(5ms)) {
@@ -103,6 +106,8 @@ class LentRoutesTest : public testing::Test {
   uint32_t host_ = 4;
   std::vector<std::pair<Endpoint, Owned>> tries_;
   PortSet broken_ = 0;
+  PortSet lossy_ = 0;  // These lose every tenth tunnel.
+  std::array<int, kTunnelPorts> carried_{};
   bool card_drops_ = false;
   int lost_ = 0;
 };
@@ -169,6 +174,24 @@ TEST_F(LentRoutesTest, AFlowKeepsToAPortOfItsOwnWhileItsHostHearsThat) {
   EXPECT_EQ(play(3s), own);
   EXPECT_EQ(lost_, 0);
   EXPECT_EQ(fabric_.count(Counter::kDatagramUnauthenticated), 0);
+}
+
+TEST_F(LentRoutesTest, ALossyPortIsLeftWithinASecondAndRests) {
+  const uint16_t own = play(3s).value();
+  lossy_ = 1 << own;
+  play(1s);
+  lost_ = 0;
+  EXPECT_EQ(play(25s), 0);
+  EXPECT_EQ(lost_, 0);
+  lossy_ = 0;
+  EXPECT_EQ(play(12s), own);
+}
+
+// The sealed datagrams all arrive, so it is the card that cannot keep up, and the ingress could not either.
+TEST_F(LentRoutesTest, TunnelsThatAreLostOnEveryPortStayInTheKernel) {
+  play(3s);
+  lossy_ = UINT16_MAX;
+  for (int turn = 0; turn < 500; ++turn) ASSERT_NE(play(10ms), std::nullopt);
 }
 
 TEST_F(LentRoutesTest, AFirewallThatPassesOnlyTheNodesOwnPortsLosesNothing) {

@@ -18,7 +18,13 @@ struct Plug : Ports {
 
   void knock(const Endpoint& /*to*/, Bytes /*datagram*/) override {}
   void send_datagram(const Endpoint& to, Bytes datagram) override {
-    fabric.tapped.push_back({to.port, {datagram.begin(), datagram.end()}, fabric.now + delay});
+    on_their_way.push_back({to.port, {datagram.begin(), datagram.end()}, fabric.now + delay});
+    pass_due();
+  }
+  // The fabric has one queue, in which a late datagram would hold up those between all other nodes.
+  void pass_due() {
+    for (; !on_their_way.empty() && on_their_way.front().at <= fabric.now; on_their_way.pop_front())
+      fabric.tapped.push_back(on_their_way.front());
   }
   void send_to_player(const IpAddress& /*player*/, Bytes packet) override {
     to_players.emplace_back(packet.begin(), packet.end());
@@ -26,6 +32,7 @@ struct Plug : Ports {
 
   WiredFabric& fabric;
   Duration delay{};
+  std::deque<WiredFabric::Sent> on_their_way;
   std::vector<Owned> to_players;
 };
 
@@ -56,6 +63,7 @@ class StartupForwarderTest : public testing::Test {
         if (fabric_.tapped[read_].to == 1 && !deaf_) receive(Owned(fabric_.tapped[read_].bytes));
       }
       startup_->tick(fabric_.now);
+      plug_.pass_due();
     }
   }
   void hand_over() {

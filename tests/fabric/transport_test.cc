@@ -3,12 +3,12 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include <random>
 #include <ranges>
 #include <set>
 
 #include "fabric/dispatcher.h"
 #include "tests/fabric/wired_fabric.h"
-#include "tests/known_issue.h"
 
 namespace ff {
 namespace {
@@ -158,7 +158,7 @@ TEST(BrokenPath, MessagesToANodeThatNobodyReachesDoNotGoRoundForEver) {
   for (const Owned& datagram : network.sent) {
     const Opened opened = std::get<Opened>(read_unchecked(datagram));
     msg::read_all(opened.body, [&]<typename Message>(const Message& /*message*/) {
-      EXPECT_TRUE((std::is_same_v<Message, msg::Reach>) && opened.header.to == NodeId{151});
+      EXPECT_TRUE((std::is_same_v<Message, msg::Probe>) && opened.header.to == NodeId{151});
       EXPECT_TRUE(askers.insert(opened.header.from).second);
     });
   }
@@ -228,7 +228,7 @@ TEST(NarrowPath, LostMtuProbesDoNotMakeAHostSeemLossy) {
   EXPECT_THAT(network.nodes.at(1)->transport.paths().broken_paths(), ElementsAre(NodeId{51}));
 }
 
-TEST(KnownIssueLossyPath, IsGoneRound) {
+TEST(LossyPath, IsGoneRoundThoughItLosesInBursts) {
   Network network(2, 1);
   size_t lost = 0;
   for (int turn = 0; turn < 100; ++turn) {
@@ -238,7 +238,38 @@ TEST(KnownIssueLossyPath, IsGoneRound) {
     network.broken.clear();
     lost += network.lost_of_stream(1, 51, 60ms);
   }
-  expect_known_issue("are still lost", [&] { EXPECT_LT(lost, 65) << "of 650 are still lost"; });
+  EXPECT_EQ(lost, 0);
+}
+
+TEST(LossyPath, IsKeptIfItsReceiverDropsTheDatagramsItself) {
+  Network network(2, 1);
+  const Node& sender = *network.nodes.at(1);
+  for (int step = 0; step < 500; ++step) {
+    network.nodes.at(51)->transport.watch().note_overload();
+    network.broken.clear();
+    if (step % 35 >= 10) network.broken.emplace(1, 51);
+    network.lost_of_stream(1, 51, 10ms);
+    ASSERT_TRUE(sender.transport.paths().is_direct(*sender.peers.find(NodeId{51}))) << step;
+  }
+}
+
+TEST(LossyPath, ManyOfThemDrawABoundedNumberOfProbes) {
+  Network network(15, 1);
+  std::mt19937 dice(1);
+  size_t checks = 0;
+  for (int step = 0; step < 20'000; ++step) {
+    network.broken.clear();
+    for (const auto& [id, node] : network.nodes) {
+      if (dice() % 10 == 0) network.broken.emplace(1, id);
+      if (step % 50 == 0) network.send(1, id, udp_packet(flow_from(1, Protocol::kUdp)));
+    }
+    network.run_for(1ms);
+    for (const Owned& datagram : std::exchange(network.sent, {})) {
+      const Opened opened = std::get<Opened>(read_unchecked(datagram));
+      checks += opened.header.from == NodeId{1} && msg::checks_a_path(opened.body) ? 1 : 0;
+    }
+  }
+  EXPECT_LT(checks / 20, 2000) << "a second";
 }
 
 TEST(BrokenPath, ManySilentOnesDrawFewPings) {

@@ -24,6 +24,17 @@ class VerdictsTest : public testing::Test {
     }
   }
 
+  // The links that have not been set are known to be sound.
+  void set_loss(SiteId from, SiteId to, uint8_t loss) {
+    for (size_t site = 0; site < reports_.size(); ++site) {
+      for (msg::Report& report : reports_[site]) {
+        report.links.to_sites.resize(6);
+        report.links.to_sites[site] = msg::kLossUnknown;
+      }
+    }
+    for (msg::Report& report : reports_[from]) report.links.to_sites[to] = loss;
+  }
+
   msg::View view() const {
     ReportsBySite reports;
     for (size_t site = 0; site < reports_.size(); ++site) {
@@ -75,9 +86,9 @@ TEST_F(VerdictsTest, TheViewSaysWhomEachSiteReaches) {
 
 // Otherwise `status` would not see that the relay is needed.
 TEST_F(VerdictsTest, TheViewLeavesOutANarrowLinkThatIsGoneRound) {
-  for (msg::Report& report : reports_[4]) report.misses_large = 1U << 2;
+  set_loss(2, 4, msg::kUseless);
   EXPECT_EQ(view().sites[2].reaches, 0b101111);
-  for (msg::Report& report : reports_[4]) report.misses_large = 0b101111;
+  for (const SiteId from : {0, 1, 3, 5}) set_loss(from, 4, msg::kUseless);
   EXPECT_EQ(view().sites[2].reaches, 0b111111);
 }
 

@@ -15,9 +15,10 @@ add_test(NAME sim.quick_seeds COMMAND flowfabric simulate --seed 1 --runs 260 --
 add_test(NAME sim.late_registrations COMMAND flowfabric simulate --seed 41040638)
 add_test(NAME sim.cut_seeds COMMAND flowfabric simulate --seed 1 --runs 60 --kind cut ${wrong_resets}
     --allow KnownIssueDeadlines.ASparseClientAcrossASplitIsResetInTime:4)
-add_test(NAME sim.broken_path_seeds COMMAND flowfabric simulate --seed 1 --runs 60 --kind broken-path)
+add_test(NAME sim.broken_path_seeds COMMAND flowfabric simulate --seed 1 --runs 66 --kind broken-path)
+add_test(NAME sim.lossy_path_seeds COMMAND flowfabric simulate --seed 1 --runs 40 --kind lossy-path)
 add_test(NAME sim.mutants_apply COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/find_mutants.py --check)
-set_tests_properties(sim.quick_seeds sim.cut_seeds sim.broken_path_seeds sim.mutants_apply PROPERTIES LABELS sim)
+set_tests_properties(sim.quick_seeds sim.cut_seeds sim.broken_path_seeds sim.lossy_path_seeds sim.mutants_apply PROPERTIES LABELS sim)
 set_tests_properties(sim.quick_seeds PROPERTIES PROCESSORS 2)
 set_tests_properties(sim.late_registrations PROPERTIES LABELS sim TIMEOUT 120)
 

@@ -189,8 +189,9 @@ class TunnellingTest : public testing::TestWithParam<std::tuple<Hook, bool, bool
     const uint16_t port = hosts_[1].heard_ports != 1 ? 7 : 0;
     EXPECT_EQ(datagram.from, (Endpoint{from_.address, port != 0 ? kOwnPort : from_.port}));
     EXPECT_THAT(TunnelHeader::read(datagram.bytes.data()),
-                testing::FieldsAre(NodeId{5}, HoldId{7}, kToken, 3, port, false));
-    EXPECT_EQ(load_once(hosts_[1].used_ports), 1U << (kTunnelPorts + port));
+                testing::FieldsAre(NodeId{5}, HoldId{7}, kToken, 3, port, false, true));
+    EXPECT_EQ(hosts_[1].sent[1].ports(), 1U << port);
+    EXPECT_EQ(hosts_[1].sent[0].ports(), 0);
   }
 
   const Hook hook_ = std::get<0>(GetParam());
@@ -260,7 +261,7 @@ TEST_P(TunnellingTest, AProbeIsATunnelWithNoPacket) {
   EXPECT_EQ(came.from, (Endpoint{from_.address, kOwnPort}));
   ASSERT_EQ(came.bytes.size(), TunnelHeader::kBytes);
   EXPECT_THAT(TunnelHeader::read(came.bytes.data()),
-              testing::FieldsAre(NodeId{5}, HoldId::kNone, kToken, 3, 7, false));
+              testing::FieldsAre(NodeId{5}, HoldId::kNone, kToken, 3, 7, false, false));
 }
 
 TEST_P(TunnellingTest, ACardThatRestsLeavesItsHostToTheTunDevice) {

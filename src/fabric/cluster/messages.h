@@ -96,6 +96,12 @@ struct ChangesRead {
   ListOf of;
   uint64_t last;
 };
+struct LinkLosses {  // See fabric/cluster/link_survey.h.
+  bool has_doubts;
+  absl::InlinedVector<uint8_t, kMaxSites> to_sites;  // As in Way. It is empty while no monitor has doubts.
+
+  bool operator==(const LinkLosses&) const = default;
+};
 struct Report {  // From monitor to monitor.
   Ballot clock;
   uint64_t sent;
@@ -109,12 +115,12 @@ struct Report {  // From monitor to monitor.
   uint16_t misses;           // A bit for each site from which no report comes; for its own, no datagram.
   uint16_t misses_directly;  // The same, with no relay.
   Revision voting;           // Its site's seating, if those sums show that every seat has caught up.
-  uint16_t misses_large;     // Its reports come directly, and its full-size datagrams do not.
-  uint32_t tenures;          // The total of those sums, if one of its forwarders has read further in etcd.
-  uint64_t sought;           // As in the beats of its site's forwarders, all together.
-  bool speaks_for_all;       // Those include one from every seat's holder, which has caught up.
-  EtcdRevision claims;       // The lowest among its site's forwarders.
-  Revision staffed;          // Its site's forwarders have been the same from here up to `covers`.
+  LinkLosses links;
+  uint32_t tenures;     // The total of those sums, if one of its forwarders has read further in etcd.
+  uint64_t sought;      // As in the beats of its site's forwarders, all together.
+  bool speaks_for_all;  // Those include one from every seat's holder, which has caught up.
+  EtcdRevision claims;  // The lowest among its site's forwarders.
+  Revision staffed;     // Its site's forwarders have been the same from here up to `covers`.
 };
 struct Echo {  // Returns a Report's `sent`, later by the time for which it was kept.
   uint64_t sent;
@@ -148,6 +154,7 @@ struct View {  // From a monitor to the nodes that beat to it.
   Listing listing;
   bool hears_nobody;  // So it would call every node dead.
   Census census;
+  bool links_are_lossy;  // All that lead out of this site are, and most other sites have a better one.
 };
 
 // How long a steward has waited to retire or forget hosts: see fabric/cluster/steward.h.

@@ -101,7 +101,7 @@ void Monitor::on_report(Peer& from, bool relayed, const msg::Report& report) {
     return;
   reported_at_[site] = node_.clocks.awake();
   // A report that waited while this process was paused does not show that the link is still whole.
-  if (!relayed && is_recent(from, report.clock)) note_direct_report(from);
+  if (!relayed && is_recent(from, report.clock)) heard_directly_at_[site] = node_.now();
   relayed_.set(site, relayed && node_.now() - heard_directly_at_[site] >= kSuspectAfter);
   Colleague& colleague = colleagues_[from.info.id];
   if (report.sent > colleague.report.sent) keep(from, colleague, report);
@@ -115,11 +115,22 @@ void Monitor::on_report(Peer& from, bool relayed, const msg::Report& report) {
     listened = heard;
 }
 
-// A link that has just come back is taken to carry every size.
-void Monitor::note_direct_report(const Peer& from) {
-  const SiteId site = from.info.site;
-  const bool is_back = node_.now() - std::exchange(heard_directly_at_[site], node_.now()) >= kSuspectAfter;
-  sounded_at_[site] = std::max(sounded_at_[site], is_back ? node_.now() : from.sounded_at);
+// A site's monitors take different partners, so that no one path speaks for a whole link.
+void Monitor::survey_links() {
+  std::array<absl::InlinedVector<Peer*, kMonitors>, kMaxSites> by_site;
+  bool is_asked = false;
+  for (const auto& [id, colleague] : colleagues_) {
+    is_asked |= is_fresh(colleague) && colleague.report.links.has_doubts;
+    if (Peer* peer = node_.peers.find(id)) by_site[colleague.site].push_back(peer);
+  }
+  const auto rank = static_cast<size_t>(std::ranges::count_if(
+      by_site[node_.self.site], [&](const Peer* sibling) { return sibling->info.id < node_.self.id; }));
+  Relays partners;
+  for (SiteId site = 0; site < node_.settings.sites; ++site) {
+    if (site != node_.self.site && !by_site[site].empty())
+      partners.push_back(by_site[site][rank % by_site[site].size()]);
+  }
+  survey_.run(partners, is_asked);
 }
 
 void Monitor::keep(Peer& from, Colleague& colleague, const msg::Report& report) {
@@ -202,6 +213,7 @@ Time Monitor::tick() {
     if (is_heard(colleague)) heard[colleague.site].push_back(&colleague.report);
   }
   judge_self();
+  survey_links();
   const bool report_changed = renew_report(all);
   for (ReportsBySite* reports : {&all, &heard}) (*reports)[node_.self.site].push_back(&report_);
   const bool view_changed = renew_view(all, heard);
@@ -220,7 +232,8 @@ bool Monitor::renew_report(const ReportsBySite& reports) {
   const msg::Report before = std::exchange(report_, own_report(reports));
   return to_monitors_.set(report_.exceptions) || report_.sites != before.sites ||
          report_.reaches != before.reaches || report_.misses != before.misses ||
-         report_.misses_directly != before.misses_directly;
+         report_.misses_directly != before.misses_directly ||
+         LinkSurvey::is_news(before.links, report_.links);
 }
 
 bool Monitor::renew_view(const ReportsBySite& all, const ReportsBySite& heard) {
@@ -339,9 +352,8 @@ msg::Report Monitor::own_report(const ReportsBySite& reports) const {
                                     : node_.clocks.awake() - reported_at_[site] < kSuspectAfter;
     if (!hears) report.misses |= 1U << site;
     if (node_.now() - heard_directly_at_[site] >= kSuspectAfter) report.misses_directly |= 1U << site;
-    if (site != self && heard_directly_at_[site] - sounded_at_[site] >= kSuspectAfter + kBeat)
-      report.misses_large |= 1U << site;
   }
+  report.links = survey_.losses();
   report.speaks_for_all = all_seats_vote();
   if (report.speaks_for_all) report.voting = seating_->revision;
   report.claims = node_.peers.membership()->claims.read_to();
@@ -480,7 +492,6 @@ void Monitor::send_reports() {
     go_round_to(*peer, relays);
   }
   report_.exceptions = std::move(list);
-  for (Peer* monitor : relays) node_.transport.sound(*monitor);
 }
 
 // Dead forwarders stay registered, so a site's monitors may be anywhere in its list. While it is heard they

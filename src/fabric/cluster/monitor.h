@@ -6,6 +6,7 @@
 #include <set>
 
 #include "fabric/cluster/exception_feed.h"
+#include "fabric/cluster/link_survey.h"
 #include "fabric/cluster/stall.h"
 #include "fabric/cluster/two_way.h"
 #include "fabric/cluster/verdicts.h"
@@ -32,12 +33,12 @@ class Monitor {
 
   void serialize(Archive& archive) {
     archive(last_beat_at_, started_at_, followed_, forwarders_, staffed_, watched_, colleagues_, sites_,
-            heard_directly_at_, sounded_at_, relayed_, round_trips_us_, reported_at_, two_way_,
-            has_been_heard_, census_);
+            heard_directly_at_, survey_, relayed_, round_trips_us_, reported_at_, two_way_, has_been_heard_,
+            census_);
   }
 
  private:
-  // All times are on the awake clock, but for `arrived`, `heard_directly_at_` and `sounded_at_`.
+  // All times are on the awake clock, but for `arrived` and `heard_directly_at_`.
   struct Listened {
     Time since{};
     std::optional<Time> heard_at;
@@ -83,7 +84,7 @@ class Monitor {
   bool is_heard(const Colleague& colleague) const { return is_fresh(colleague) && !colleague.deaf; }
   Duration round_trip(SiteId site) const { return Duration{round_trips_us_[site]}; }
   void note_hearing(Peer& from, bool deaf) const;
-  void note_direct_report(const Peer& from);
+  void survey_links();
   void keep(Peer& from, Colleague& colleague, const msg::Report& report);
   bool reads_backlog();
   bool renew_report(const ReportsBySite& reports);
@@ -125,7 +126,7 @@ class Monitor {
   std::map<NodeId, Colleague> colleagues_;
   std::array<Listened, kMaxSites> sites_;
   std::array<Time, kMaxSites> heard_directly_at_{};
-  std::array<Time, kMaxSites> sounded_at_{};
+  LinkSurvey survey_{node_};
   SiteSet relayed_;
   std::array<uint32_t, kMaxSites> round_trips_us_{};
   std::array<Time, kMaxSites> reported_at_{};  // Whether the site hears us or not.

@@ -12,15 +12,21 @@ bool reaches(const ReportsBySite& reports, SiteId from, SiteId to) {
                              [&](const msg::Report* report) { return (report->reaches >> to & 1) != 0; });
 }
 
-bool carries_every_size(const ReportsBySite& reports, SiteId from, SiteId to) {
-  const auto misses_large = [&](const msg::Report* report) {
-    return (report->misses_large >> from & 1) != 0;
-  };
-  return reaches(reports, from, to) &&
-         (reports[to].empty() || !std::ranges::all_of(reports[to], misses_large));
+// The middle one of what the sender's monitors have found, once most of them know.
+uint8_t loss_between(const ReportsBySite& reports, SiteId from, SiteId to) {
+  absl::InlinedVector<uint8_t, 4> known;
+  for (const msg::Report* report : reports[from]) {
+    const auto& losses = report->links.to_sites;
+    if (to < losses.size() && losses[to] <= msg::kUseless) known.push_back(losses[to]);
+  }
+  if (2 * known.size() <= reports[from].size()) return msg::kLossUnknown;
+  std::ranges::sort(known);
+  return known[(known.size() - 1) / 2];
 }
 
-using LinkTest = bool (*)(const ReportsBySite&, SiteId from, SiteId to);
+bool is_poor(uint8_t loss) { return loss > 0 && loss != msg::kLossUnknown; }
+
+using LinkTest = absl::FunctionRef<bool(const ReportsBySite&, SiteId from, SiteId to)>;
 
 // The nearest site on a way with the fewest relays. `near` grows outward from `to`.
 std::optional<SiteId> first_hop(const Settings& settings, SiteId self, SiteId to,
@@ -42,13 +48,36 @@ std::optional<SiteId> first_hop(const Settings& settings, SiteId self, SiteId to
   return best;
 }
 
-// A way that loses only large datagrams is better than none.
+// A poor link is left only for links that are known to be much better. For a cut one, any way will do.
 SiteId next_hop(const Settings& settings, SiteId self, SiteId to, const ReportsBySite& reports,
                 const Links& links) {
-  for (const LinkTest works : {carries_every_size, reaches}) {
-    if (const std::optional<SiteId> hop = first_hop(settings, self, to, reports, links, works)) return *hop;
+  const uint8_t direct = loss_between(reports, self, to);
+  const auto is_better = [&](const ReportsBySite& all, SiteId from, SiteId next) {
+    return reaches(all, from, next) && is_much_less(2 * loss_between(all, from, next), direct);
+  };
+  const auto is_not_poor = [](const ReportsBySite& all, SiteId from, SiteId next) {
+    return reaches(all, from, next) && !is_poor(loss_between(all, from, next));
+  };
+  const auto by = [&](LinkTest works) { return first_hop(settings, self, to, reports, links, works); };
+  if (reaches(reports, self, to)) return is_poor(direct) ? by(is_better).value_or(to) : to;
+  const std::optional<SiteId> hop = by(is_not_poor);
+  return hop ? *hop : by(reaches).value_or(to);
+}
+
+// If most other sites are no better off, its players would gain nothing there.
+bool has_only_lossy_links(const Settings& settings, SiteId self, const ReportsBySite& reports) {
+  uint8_t least = msg::kUseless;
+  for (SiteId to = 0; to < settings.sites; ++to) {
+    const uint8_t loss = loss_between(reports, self, to);
+    if (to != self && !is_poor(loss) && reaches(reports, self, to)) return false;
+    least = std::min(least, loss);
   }
-  return to;
+  const auto is_better_off = [&](SiteId from) {
+    return settings.count_sites([&](SiteId to) {
+      return to != self && is_much_less(loss_between(reports, from, to), least);
+    }) > 0;
+  };
+  return least < msg::kUseless && settings.count_sites(is_better_off) >= settings.roll().majority();
 }
 
 // The sender knows of a whole link only once its receiver has a way back.
@@ -208,6 +237,7 @@ msg::View judge_sites(const Settings& settings, SiteId self, const ReportsBySite
       judged.next_hop = first_hop(settings, self, site, all, links, arrives).value_or(site);
     view.round_trips_us.push_back(links.round_trips_us[site]);
   }
+  view.links_are_lossy = has_only_lossy_links(settings, self, all);
   return view;
 }
 

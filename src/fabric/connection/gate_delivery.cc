@@ -125,8 +125,8 @@ void GateDelivery::on_tunnelled(Bytes datagram) {
 
 void GateDelivery::on_ports_used(Peer& from, const msg::PortsUsed& used) {
   const NodeId id = from.info.id;
-  node_.transport.send(from,
-                       msg::PortsHeard{used.ports, lent_.heard_ports(id, used.round).of(id, used.round)});
+  node_.transport.send(from, msg::PortsHeard{used.sent, lent_.heard_ports(id, used.round).of(id, used.round),
+                                             node_.transport.watch().is_overloaded()});
 }
 
 void GateDelivery::on_server_packet(MutableBytes bytes) {

@@ -9,22 +9,26 @@
 
 namespace ff {
 
-struct alignas(32) LentHost {
+struct alignas(64) LentHost {
   static constexpr uint32_t kPlaces = 1 << 15;
   static uint32_t place_of(uint32_t tag) { return tag % kPlaces; }
-  static uint32_t shift_for(uint16_t round) { return round % 2 * kTunnelPorts; }
 
-  void note_port(const TunnelHeader& sent) {
-    const uint32_t bit = 1U << (sent.port + shift_for(sent.round));
-    if ((load_once(used_ports) & bit) == 0) __sync_fetch_and_or(&used_ports, bit);
+  bool counts(uint16_t port, uint16_t in_round) {
+    const uint64_t word = load_once(sent[in_round % 2].word_for(port));
+    return (word >> PortCounts::shift_for(port) & UINT8_MAX) < PortCounts::kSample;
+  }
+  void note_port(const TunnelHeader& header) {
+    if (!header.is_counted) return;
+    __sync_fetch_and_add(&sent[header.round % 2].word_for(header.port),
+                         uint64_t{1} << PortCounts::shift_for(header.port));
   }
 
   Endpoint endpoint;
   uint16_t round;
   uint32_t tag;  // Its place and how often that has been given out, or 0 while its packets are the ingress's.
-  uint32_t used_ports;  // The kernel's sets, for even and for odd rounds.
-  PortSet heard_ports;  // A flow whose port is not among them takes number 0, if that is.
-  bool skips_card;      // Its packets are left to the program at the TUN device.
+  PortSet heard_ports;             // A flow whose port is not among them takes number 0, if that is.
+  bool skips_card;                 // Its packets are left to the program at the TUN device.
+  std::array<PortCounts, 2> sent;  // For even and for odd rounds.
 };
 
 struct LentRoute {
@@ -95,12 +99,14 @@ bool find_tunnel(const SlotsControl& control, SlotAt slot_at, HostAt host_at, co
   const uint16_t own = static_cast<uint32_t>(hold) % kTunnelPorts;
   const uint16_t port = (heard >> own & 1) != 0 ? own : 0;
   if ((heard >> port & 1) == 0) return false;
+  const uint16_t round = load_once(host->round);
   tunnel = {host->endpoint,
             {.hold = hold,
              .token = load_once(route->token),
-             .round = load_once(host->round),
+             .round = round,
              .port = port,
-             .follows_sealed = left_at.is_set()},
+             .follows_sealed = left_at.is_set(),
+             .is_counted = host->counts(port, round)},
             route,
             host};
   return route->head.is_still(version) && load_once(host->tag) == tag;

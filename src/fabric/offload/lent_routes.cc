@@ -15,6 +15,9 @@ constexpr size_t kFullSegmentBytes = 1200;
 constexpr Duration kBulkEndsAfter = 4 * kBeat;
 constexpr Duration kFirstCardRest = 1s;
 constexpr Duration kLongestCardRest = 1h;
+constexpr int kTrialTunnelsInAReview = 4;  // They fill a round's sample.
+
+bool has_counts(const PortCounts& counts) { return (load_once(counts.low) | load_once(counts.high)) != 0; }
 
 }  // namespace
 
@@ -118,7 +121,7 @@ void LentRoutes::release(const Host& host) {
 
 void LentRoutes::review(Peer& peer, Host& host) {
   LentHost& lent = memory_.hosts[LentHost::place_of(host.tag)];
-  const bool is_direct = node_.peers.alive(peer) && &node_.transport.paths().next_hop(peer, {}) == &peer;
+  const bool is_direct = node_.peers.alive(peer) && node_.transport.paths().is_direct(peer);
   if (const uint32_t tag = is_direct ? host.tag : 0; lent.tag != tag) store_once(lent.tag, tag);
   if (const bool rests = node_.now() < host.card_rests_until; lent.skips_card != rests)
     store_once(lent.skips_card, rests);
@@ -126,6 +129,8 @@ void LentRoutes::review(Peer& peer, Host& host) {
   // others.
   if (!is_direct && node_.transport.paths().broken(peer)) host.is_wanted = true;
   check_ports(peer, host, lent);
+  if (is_direct && host.losses)
+    fill_trials(peer, host.losses->on_trial(node_.now()) & lent.heard_ports, lent);
 }
 
 // Each source port may take another path, and none need take that of the sealed datagrams: tunnels skip
@@ -135,12 +140,15 @@ void LentRoutes::check_ports(Peer& peer, Host& host, LentHost& lent) {
   if (node_.now() >= host.ask_at) {
     host.ask_at = Time::max();
     const uint16_t round = lent.round - 1;
-    const uint32_t shift = LentHost::shift_for(round);
-    const uint32_t used = __sync_fetch_and_and(&lent.used_ports, ~(uint32_t{UINT16_MAX} << shift));
-    node_.transport.ping(peer, {round, static_cast<PortSet>(used >> shift)});
-    node_.transport.check_size(peer, node_.settings.max_datagram);  // The kernel's may be of any size.
-  } else if (node_.now() >= host.round_ends_at && (host.is_wanted || load_once(lent.used_ports) != 0)) {
-    try_port(peer, lent);
+    PortCounts& sent = lent.sent[round % 2];
+    node_.transport.ping(
+        peer, {round, {std::atomic_ref(sent.low).exchange(0), std::atomic_ref(sent.high).exchange(0)}});
+    peer.sizes.note_sent(node_.settings.max_datagram);  // The kernel's may be of any size.
+  } else if (node_.now() >= host.round_ends_at &&
+             (host.is_wanted || std::ranges::any_of(lent.sent, has_counts))) {
+    // Port 0 comes first, since every flow can use it.
+    const uint16_t port = (lent.heard_ports & 1) == 0 ? 0 : lent.round % (kTunnelPorts - 1) + 1;
+    if ((lent.heard_ports >> port & 1) == 0) try_port(peer, lent, port);
     store_once<uint16_t>(lent.round, lent.round + 1);
     host.is_wanted = false;
     host.round_ends_at = node_.now() + kRound;
@@ -148,28 +156,55 @@ void LentRoutes::check_ports(Peer& peer, Host& host, LentHost& lent) {
   }
 }
 
-// Port 0 comes first, since every flow can use it.
-void LentRoutes::try_port(const Peer& peer, LentHost& lent) const {
-  const uint16_t port = (lent.heard_ports & 1) == 0 ? 0 : lent.round % (kTunnelPorts - 1) + 1;
-  if ((lent.heard_ports >> port & 1) != 0) return;
-  const TunnelHeader header{node_.self.id, HoldId::kNone,
-                            node_.transport.tokens().make({}, node_.self.id, peer.info.id, HoldId::kNone),
-                            lent.round, port};
+void LentRoutes::fill_trials(const Peer& peer, PortSet ports, LentHost& lent) {
+  for (uint16_t port = 0; port < kTunnelPorts; ++port) {
+    if ((ports >> port & 1) == 0) continue;
+    for (int left = kTrialTunnelsInAReview;
+         left > 0 && lent.counts(port, lent.round) && trial_tunnels_.take(node_.now()); --left)
+      try_port(peer, lent, port);
+  }
+}
+
+void LentRoutes::try_port(const Peer& peer, LentHost& lent, uint16_t port) const {
+  const TunnelHeader header{
+      .from = node_.self.id,
+      .token = node_.transport.tokens().make({}, node_.self.id, peer.info.id, HoldId::kNone),
+      .round = lent.round,
+      .port = port,
+      .is_counted = true};
   memory_.probe(lent.endpoint, header);
   lent.note_port(header);
 }
 
-void LentRoutes::on_ports_heard(const Peer& from, const msg::PortsHeard& answer) {
+void LentRoutes::on_ports_heard(Peer& from, const msg::PortsHeard& answer) {
   const auto found = hosts_.find(from.info.id);
   if (!in_use() || found == hosts_.end()) return;
   Host& host = found->second;
   PortSet& ports = memory_.hosts[LentHost::place_of(host.tag)].heard_ports;
-  const PortSet heard = answer.used & answer.heard;
-  const PortSet carried = answer.used & ports;  // The others were only tried.
+  const PortSet used = answer.sent.ports();
+  const PortSet heard = used & answer.heard.ports();
+  // The others were only tried. An agent that is overloaded must not be given the kernel's packets as well.
+  const PortSet carried = answer.is_overloaded ? 0 : used & ports;
+  if (carried != 0) judge_losses(from, host, answer, carried);
+  const PortSet resting = host.losses ? host.losses->resting(node_.now()) : 0;
   // What has broken one port may have broken those that were not in use.
-  store_once<PortSet>(ports, (carried & ~heard) != 0 ? heard : ports | heard);
-  if ((answer.used & 1) != 0) host.is_unheard = (heard & 1) == 0;
+  store_once<PortSet>(ports, ((carried & ~heard) != 0 ? heard : ports | heard) & ~resting);
+  if ((used & 1) != 0 && !answer.is_overloaded) host.is_unheard = (heard & 1) == 0;
   if (carried != 0) judge_card(host, (carried & heard) != 0);
+}
+
+// If the whole path is lossy, the transport finds that out, and takes the packets round.
+void LentRoutes::judge_losses(Peer& peer, Host& host, const msg::PortsHeard& answer, PortSet carried) {
+  if ((answer.sent.ports(answer.heard) & carried) != 0) {
+    node_.transport.watch().on_loss(peer);
+    if (!host.losses) host.losses = std::make_unique<PortLosses>();
+  }
+  if (!host.losses) return;
+  PathWatch& watch = node_.transport.watch();
+  host.losses->note(answer.sent, answer.heard, carried & answer.heard.ports(),
+                    watch.is_examined(peer) && node_.transport.paths().loss(peer) == 0, node_.now());
+  if (host.losses->doubts_a_port(node_.now())) watch.examine(peer);
+  if (host.losses->is_over(node_.now())) host.losses.reset();
 }
 
 // A card may drop what XDP sends, and no probe can leave that way. So whenever players' packets have been

@@ -4,6 +4,7 @@
 
 #include "fabric/node.h"
 #include "fabric/offload/lent_route.h"
+#include "fabric/offload/port_losses.h"
 
 namespace ff {
 
@@ -32,7 +33,7 @@ class LentRoutes {
   // Their tokens are out of date.
   void take_back_all();
   std::optional<Time> last_use(const Flow& flow) const;
-  void on_ports_heard(const Peer& from, const msg::PortsHeard& answer);
+  void on_ports_heard(Peer& from, const msg::PortsHeard& answer);
   // The hosts that do not hear the kernel's tunnels, and whose packets are therefore the ingress's.
   std::vector<NodeId> unheard_hosts() const;
 
@@ -51,13 +52,16 @@ class LentRoutes {
     bool is_unheard = false;
     Time card_rests_until{};
     Duration card_rest{};
+    std::unique_ptr<PortLosses> losses;  // Null while no tunnel is lost.
   };
 
   // 0 if there is no place for it.
   uint32_t tag_of(Peer& peer);
   void review(Peer& peer, Host& host);
   void check_ports(Peer& peer, Host& host, LentHost& lent);
-  void try_port(const Peer& peer, LentHost& lent) const;
+  void try_port(const Peer& peer, LentHost& lent, uint16_t port) const;
+  void fill_trials(const Peer& peer, PortSet ports, LentHost& lent);
+  void judge_losses(Peer& peer, Host& host, const msg::PortsHeard& answer, PortSet carried);
   void judge_card(Host& host, bool was_heard) const;
   void add(const LentRoute& route);
   void release(const Host& host);
@@ -71,6 +75,7 @@ class LentRoutes {
   uint64_t changes_seen_ = 0;
   Time review_at_{};
   Time busy_at_{};
+  TokenBucket trial_tunnels_{200, 1000};
 };
 
 }  // namespace ff

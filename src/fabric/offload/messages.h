@@ -2,16 +2,18 @@
 #pragma once
 
 #include "wire/fields.h"
+#include "wire/tunnel.h"
 
 namespace ff::msg {
 
 struct PortsUsed {  // By the kernel's tunnels: see wire/tunnel.h.
   uint16_t round;
-  uint16_t ports;
+  PortCounts sent;
 };
 struct PortsHeard {
-  uint16_t used;
-  uint16_t heard;
+  PortCounts sent;
+  PortCounts heard;
+  bool is_overloaded;  // The agent may have dropped the others itself.
 };
 
 }  // namespace ff::msg

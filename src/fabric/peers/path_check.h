@@ -24,18 +24,15 @@ class PathCheck {
     unanswered_.push_back({last_ping_, prompt, now});
     return last_ping_;
   }
-  // Returns whether an earlier ping has had none.
-  bool on_pong(uint8_t pong) {
+  void on_pong(uint8_t pong) {
     const auto answered = std::ranges::find(unanswered_, pong, &Ping::number);
-    if (answered == unanswered_.end()) return false;
-    const bool skips = answered != unanswered_.begin();
-    unanswered_.erase(unanswered_.begin(), answered + 1);
-    return skips;
+    if (answered != unanswered_.end()) unanswered_.erase(unanswered_.begin(), answered + 1);
   }
 
-  // An `urgent` pong goes in a datagram of its own if no other takes it along.
+  // An `urgent` pong goes in a datagram of its own if no other takes it along. So does one whose
+  // predecessor has found no ride.
   void on_ping(uint8_t ping, bool urgent, Time now) {
-    pong_urgent_ = pong_urgent_ || urgent;
+    pong_urgent_ = std::exchange(pong_waits_, true) || pong_urgent_ || urgent;
     pong_ = ping;
     pong_lapses_at_ = now + 2 * kBeat;
   }
@@ -44,6 +41,7 @@ class PathCheck {
   uint8_t take_pong(Time now, bool prompt) {
     const bool fresh = pong_urgent_ || now < pong_lapses_at_;
     pong_urgent_ = pong_urgent_ && !prompt;
+    pong_waits_ = false;
     return fresh ? pong_ : 0;
   }
 
@@ -59,9 +57,11 @@ class PathCheck {
     return awaits_pong() && now - unanswered_.front().sent >= patience_for(round_trip) + kBeat &&
            (ping_due(now) || !unanswered_.back().prompt);
   }
-  // A peer that is only slow counts too. That costs its messages a hop, and nothing else.
+  // One of the two ends is overloaded, and a detour would only add to that.
+  void excuse_silence(Time now) { excused_until_ = now + kBypassedWithin; }
+  // A path that is only slow counts too. That costs its messages a hop, and nothing else.
   bool broken(Time now, Duration round_trip) const {
-    return silence(now) >= std::max(kSuspectAfter, patience_for(round_trip) + kBeat);
+    return silence(now) >= std::max(kSuspectAfter, patience_for(round_trip) + kBeat) && now >= excused_until_;
   }
 
   // Pongs may be lost though pings arrive. So the peer of a broken path is asked, and answers by other ways.
@@ -78,7 +78,7 @@ class PathCheck {
     return answers_in_a_row_ >= kAnswersThatShowAPath && was_just_reached(now);
   }
 
-  bool watched = false;  // The transport has it on its list.
+  bool watched = false;  // PathWatch has it on its list.
 
  private:
   struct Ping {
@@ -94,10 +94,12 @@ class PathCheck {
   Time pinged_at_{};
   Time asked_at_{};
   Time reached_at_{};
+  Time excused_until_{};
   uint32_t answers_in_a_row_ = 0;
   Time pong_lapses_at_{};
   uint8_t last_ping_ = 0;
   uint8_t pong_ = 0;
+  bool pong_waits_ = false;
   bool pong_urgent_ = false;
 };
 

@@ -8,6 +8,9 @@
 #include "fabric/base/clocks.h"
 #include "fabric/base/status.h"
 #include "fabric/messages.h"
+#include "fabric/peers/detours.h"
+#include "fabric/peers/intake.h"
+#include "fabric/peers/loss_check.h"
 #include "fabric/peers/path_check.h"
 #include "fabric/peers/size_check.h"
 #include "wire/replay_window.h"
@@ -20,7 +23,6 @@ struct Peer {
   struct Link {
     Batch* batch = nullptr;  // The datagrams that are being filled, one for each DSCP.
     uint64_t sent = 0;
-    uint64_t next = 0;  // After the highest received.
     std::unique_ptr<ReplayWindow> received;
     uint64_t* mark = nullptr;  // An agent's lasting copy of the number after the highest received.
   };
@@ -55,7 +57,6 @@ struct Peer {
   std::optional<Time> doubted_since;
   Time heard_at{};
   Time heard_directly_at{};
-  Time sounded_at{};  // Its last full-size datagram for the monitors, on the real clock.
   Time deaf_until{};  // It has told us itself.
   Time asked_at{};
   Time owes_hint_since = Time::max();  // A home of our site: it has answered nothing since it was asked then.
@@ -64,8 +65,16 @@ struct Peer {
   uint64_t stamp = 0;
   std::array<Link, kChannels> links;
   PathCheck path;
-  SizeCheck sizes;
   Place place;
+  // Kept by PathWatch.
+  Intake intake;
+  SizeCheck sizes;
+  LossCheck losses;
+  Detours detours;
+  Time examined_at{};
+
+  bool path_is_poor() const { return sizes.is_narrow() || losses.is_lossy(); }
+  bool path_is_in_doubt() const { return sizes.is_in_doubt() || losses.is_in_doubt(); }
 
   // A forwarder's. It may be about to exit, and would be missed only 200 ms later.
   bool draining() const { return excepted && (closed & msg::kTakesNoPlayers) != 0; }

@@ -12,6 +12,8 @@ void Reach::note_quorum() {
 
 void Reach::on_view(const msg::View& view) {
   is_known_to_a_quorum_ = is_known_to_a_quorum_ || sites_that_know_us() >= settings_.roll().majority();
+  // Over such links the other sites' reports may fail for a moment, and the route must not follow that.
+  if (view.links_are_lossy) lossy_until_ = clocks_.awake() + 2 * kRouterTakes;
   note_relays(view);
   for (SiteId id = 0; id < settings_.sites; ++id) {
     const SiteId hop = health_.site(id).view.next_hop;
@@ -178,8 +180,8 @@ bool Reach::knows_every_host() const {
 }
 
 void Reach::serialize_reach(Archive& archive) {
-  archive(relays_, heard_relays_, roll_round_trip_, longest_round_trip_, lacked_quorum_at_, had_quorum_at_,
-          read_by_hosts_);
+  archive(lossy_until_, relays_, heard_relays_, roll_round_trip_, longest_round_trip_, lacked_quorum_at_,
+          had_quorum_at_, read_by_hosts_);
 }
 
 }  // namespace ff

@@ -27,6 +27,8 @@ class Reach {
     const bool is_deaf = !health_.hears_anybody() && addresses_.count() > 1;
     return health_.has_view() && (is_deaf || settings_.count_sites(misses_us) >= settings_.roll().majority());
   }
+  // Every link out of this site is lossy, and most other sites are better off.
+  bool has_only_lossy_links() const { return clocks_.awake() < lossy_until_; }
   // Since it last had no quorum.
   Duration since_quorum() const { return clocks_.awake() - lacked_quorum_at_; }
   Duration since_quorum_lost() const { return clocks_.awake() - had_quorum_at_; }
@@ -92,6 +94,7 @@ class Reach {
   Duration longest_round_trip_ = kUnmeasuredRoundTrip;
   Time lacked_quorum_at_{};
   Time had_quorum_at_{};
+  Time lossy_until_{};
   Revision read_by_hosts_ = Revision::kNone;
   mutable uint64_t outsider_version_ = 0;
   mutable bool is_outsider_ = false;

@@ -1,12 +1,9 @@
-// Whether the path to one peer carries datagrams as large as those that it is given. Now and then a padded
-// question of that size is sent. If no answer comes it is repeated beside a short one, since silence alone
-// may be any other fault. A narrow path is left only for a relay that has carried a question of the full
-// size.
+// A path may lose only large datagrams, as with a wrong MTU. So after a loss, a question is padded to the
+// size of the largest datagram that went there. If no report of it comes, it is repeated beside a short one,
+// since silence alone may be any other fault.
 #pragma once
 
 #include "fabric/base/clocks.h"
-#include "membership/ids.h"
-#include "wire/archive.h"
 
 namespace ff {
 
@@ -16,14 +13,18 @@ class SizeCheck {
   void note_sent(size_t bytes) { largest_ = std::max(largest_, bytes); }
   size_t largest() const { return largest_; }
 
-  void note_loss() { proven_ = 0; }
-
-  bool is_due(Time now) const {
-    return !is_open() && now - asked_at_ >= (largest_ > proven_ ? kGapIfUnproven : kGapIfProven);
+  void note_loss() { is_wanted_ |= !is_open() && largest_ > 0; }
+  // A check is due at once.
+  void forget_proof() {
+    proven_ = 0;
+    is_wanted_ = true;
+    if (!is_open()) asked_at_ = {};
   }
+  bool is_wanted() const { return is_wanted_; }
+  bool is_due(Time now) const { return is_wanted_ && !is_open() && now - asked_at_ >= kBetweenChecks; }
   void begin(Time now) {
     size_ = std::exchange(largest_, 0);
-    proven_ = 0;
+    is_wanted_ = false;
     asked_at_ = now;
   }
   // The long question has had no answer.
@@ -31,66 +32,45 @@ class SizeCheck {
   size_t size() const { return size_; }
 
   bool should_repeat(Time now, Duration round_trip) const {
-    const Duration usual = repeats_ == 0 && misses_ == 0 ? patience_for(round_trip) + kBeat : kBeat;
-    return now - asked_at_ >= (is_narrow() ? kGapWhileNarrow : usual);
+    const Duration usual = repeats_ == 0 && misses_ == 0 ? patience_for(round_trip) : kBeat / 2;
+    return is_open() && now - asked_at_ >= (is_narrow() ? kGapWhileNarrow : usual);
   }
   void note_repeated(Time now) {
     asked_at_ = now;
     if (++repeats_ == kMostUnansweredRepeats) close();
   }
-  void on_short_answer() {
+  // A question of so many bytes has arrived.
+  void on_answer(size_t bytes) {
+    proven_ = std::max(proven_, bytes);
+    if (bytes >= size_) return close();
+    // If short ones go missing too, the long ones may have been lost by chance.
+    if (!is_narrow()) misses_ = repeats_ > 2 ? 1 : misses_ + 1;
     repeats_ = 0;
-    misses_ += is_open() && !is_narrow() ? 1 : 0;
-  }
-  void on_long_answer() {
-    proven_ = std::max(proven_, size_);
-    close();
   }
   void close() { size_ = repeats_ = misses_ = 0; }
+
+  size_t proven() const { return proven_; }
+  bool is_in_doubt() const { return misses_ >= kMissesThatRaiseDoubt; }
   bool is_narrow() const { return misses_ >= kMissesThatShowIt; }
 
-  // The first that works stays, and a second stands by.
-  void on_answer_by(NodeId relay, Time now) {
-    auto* place = std::ranges::find(ways_, relay, &Way::relay);
-    if (place == ways_.end())
-      place = std::ranges::find_if(ways_, [&](const Way& way) { return now >= way.lapses_at; });
-    if (place != ways_.end()) *place = {relay, now + kWayLasts};
-  }
-  std::array<NodeId, 2> ways(Time now) const {
-    const auto live = [&](const Way& way) {
-      return is_narrow() && now < way.lapses_at ? way.relay : NodeId::kNone;
-    };
-    return {live(ways_[0]), live(ways_[1])};
-  }
-  size_t take_turn() { return turns_++; }
-
   void serialize(Archive& archive) {
-    archive(listed, largest_, proven_, size_, repeats_, misses_, turns_, asked_at_, ways_);
+    archive(is_wanted_, largest_, proven_, size_, repeats_, misses_, asked_at_);
   }
-
-  bool listed = false;  // The transport has it on its list.
 
  private:
-  struct Way {
-    NodeId relay = NodeId::kNone;
-    Time lapses_at{};
-  };
-
-  static constexpr Duration kGapIfUnproven = 1s;
-  static constexpr Duration kGapIfProven = 10s;
-  static constexpr Duration kGapWhileNarrow = 250ms;
-  static constexpr Duration kWayLasts = 2s;
+  static constexpr Duration kBetweenChecks = 1s;
+  static constexpr Duration kGapWhileNarrow = 200ms;
+  static constexpr size_t kMissesThatRaiseDoubt = 2;
   static constexpr size_t kMissesThatShowIt = 8;
-  static constexpr size_t kMostUnansweredRepeats = 20;
+  static constexpr size_t kMostUnansweredRepeats = 25;
 
   size_t largest_ = 0;
   size_t proven_ = 0;
   size_t size_ = 0;
   size_t repeats_ = 0;
   size_t misses_ = 0;
-  size_t turns_ = 0;
   Time asked_at_{};
-  std::array<Way, 2> ways_{};
+  bool is_wanted_ = false;
 };
 
 }  // namespace ff

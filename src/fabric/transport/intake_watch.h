@@ -11,12 +11,9 @@ namespace ff {
 
 class IntakeWatch {
  public:
-  // For each of those datagrams, once. `next` is the number after its link's highest so far.
-  void note(NodeId sender, uint64_t sequence, uint64_t& next, Time now) {
-    if (sequence < next) return;
-    // A longer gap is a cut, a restart or a pause.
-    if (sequence - next <= kLongestGap) missing_ += sequence - next;
-    next = sequence + 1;
+  // For each of those datagrams, once.
+  void note(NodeId sender, uint64_t skipped, Time now) {
+    if (skipped <= kLongestGap) missing_ += skipped;  // A longer gap is a cut, a restart or a pause.
     if (std::exchange(last_sender_, sender) != sender && received_ > 0) has_two_senders_ = true;
     if (++received_ + missing_ < kSample || now - began_at_ < kShortestSample) return;
     // With one sender, the fault may be that one's or its path's.
@@ -28,9 +25,8 @@ class IntakeWatch {
     began_at_ = now;
   }
   // The same for any datagram from another site. Those only bear out the others: their links may be at fault.
-  void note_far(uint64_t sequence, uint64_t next, Time now) {
-    if (sequence < next) return;
-    if (sequence - next <= kLongestGap) far_missing_ += sequence - next;
+  void note_far(uint64_t skipped, Time now) {
+    if (skipped <= kLongestGap) far_missing_ += skipped;
     if (++far_received_ + far_missing_ < kSample) return;
     far_lossy_until_ = 2 * far_missing_ > 3 * far_received_ ? now + kRememberedFor : Time{};
     far_received_ = far_missing_ = 0;

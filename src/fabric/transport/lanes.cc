@@ -9,6 +9,7 @@ namespace {
 constexpr Duration kBetweenWeighings = 1s;
 // A peer becomes busy with this part of our bytes, and stays so with half as much.
 constexpr uint64_t kBusyPart = 24;
+constexpr size_t kNeighboursTried = 8;  // To stand in for a suspect forwarder.
 
 uint32_t spread_of(NodeId a, NodeId b) {
   return static_cast<uint32_t>(remix(static_cast<uint64_t>(a) << 32 | static_cast<uint64_t>(b)));
@@ -34,8 +35,10 @@ void Lanes::place_nodes(const Membership& membership, SiteId site) const {
     Peer& forwarder = *peers_.find(record.node.id);
     forwarder.place.number = record.number;
     forwarder.place.lane = {};
-    if (forwarder.verdict != Health::kAlive) continue;
-    if (site == self_.site) local_by_number_[record.number] = &forwarder;
+    // One that is only suspect keeps its lane. To take it away would move every other lane of its site.
+    if (forwarder.verdict == Health::kDead) continue;
+    if (site == self_.site && forwarder.verdict == Health::kAlive)
+      local_by_number_[record.number] = &forwarder;
     if (!forwarder.draining()) serving.push_back(&forwarder);
   }
   for (uint32_t index = 0; Peer * forwarder : serving) {
@@ -58,7 +61,13 @@ Lane Lanes::lane_of(NodeId forwarder) const {
 
 Peer* Lanes::forwarder_at(SiteId site, uint64_t point) const {
   const std::vector<Peer*>& serving = serving_[site];
-  return serving.empty() ? nullptr : serving[Lane::at(point, static_cast<uint32_t>(serving.size())).index];
+  if (serving.empty()) return nullptr;
+  const size_t first = Lane::at(point, static_cast<uint32_t>(serving.size())).index;
+  for (size_t step = 0; step < std::min(serving.size(), kNeighboursTried); ++step) {
+    Peer* forwarder = serving[(first + step) % serving.size()];
+    if (forwarder->verdict == Health::kAlive) return forwarder;
+  }
+  return nullptr;
 }
 
 Peer* Lanes::forwarder_beside(const Peer& host, uint32_t spread) const {

@@ -24,15 +24,36 @@ struct Relayed {  // Their last hop.
   Channel channel;
   Bytes messages;
 };
-struct Reach {  // Asked directly on a path that has no pongs, and answered through relays: do my datagrams
-                // arrive?
-  bool is_answer;
+
+// Checking paths: see fabric/transport/path_watch.h. Each of these is alone in its datagram.
+enum class Ask : uint8_t {
+  kNothing,
+  kForTally,
+  kForSize,
+  kIfReached,  // The path has no pongs, so the answer is to come through relays too.
 };
-struct MtuProbe {  // Alone in its datagram, and never relayed: see fabric/peers/size_check.h.
-  bool is_long;
+struct Probe {
+  Ask asks;
+};
+struct Tally {           // Of one peer's datagrams, since the process began.
+  uint64_t of_liveness;  // Those that have come on that channel, on which none is sent twice.
+  uint64_t of_others;
+  uint64_t missing;
+};
+struct Arrivals {
+  uint64_t sent;
+  Tally tally;
+  Ask answers;
+  uint32_t question_bytes;
+  bool is_overloaded;  // So its pongs are late or lost, whichever way a datagram takes to it.
+};
+// A path's loss is in percent. It is 0 if a trial has shown that the path is sound and carries every size.
+constexpr uint8_t kUseless = 100;  // The path is broken or narrow.
+constexpr uint8_t kLossUnknown = 127;
+struct Way {  // To a forwarder: how much does your path to this node lose?
+  NodeId to;
   bool is_answer;
-  NodeId onward;  // The receiver is to ask this node in turn.
-  NodeId third;   // A question's first asker, who gets the answer; in that, the node that passed it on.
+  uint8_t loss;
 };
 
 }  // namespace ff::msg

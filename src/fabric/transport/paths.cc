@@ -17,23 +17,51 @@ Peer& Paths::next_hop(Peer& to, const Journey& journey) const {
   Peer* hop = bypass(to);
   if (hop != nullptr) return *hop;
   hop = journey.by_lanes ? lanes_.relay_to(to) : nullptr;
-  if (hop != nullptr && can_relay(*hop) && !hop->sizes.is_narrow()) return *hop;
-  hop = wider_way(to, journey);
-  if (hop == nullptr && broken(to)) hop = detour(to, journey);
+  if (hop != nullptr && can_relay(*hop)) {
+    note_wanted(*hop);
+    if (!hop->sizes.is_narrow() && better_way(*hop, {}) == nullptr) return *hop;
+  }
+  note_wanted(to);
+  hop = way_round(to, journey);
   return hop != nullptr ? *hop : to;
 }
 
-Peer* Paths::wider_way(const Peer& to, const Journey& journey) const {
-  if (!to.sizes.is_narrow()) return nullptr;
+void Paths::note_wanted(Peer& to) const {
+  if (to.path_is_in_doubt()) to.detours.wanted_at = clocks_.awake();
+}
+
+Peer* Paths::way_round(const Peer& to, const Journey& journey) const {
+  Peer* hop = better_way(to, journey);
+  return hop == nullptr && broken(to) ? detour(to, journey) : hop;
+}
+
+uint8_t Paths::loss(const Peer& to) const {
+  if (to.sizes.is_narrow()) return msg::kUseless;
+  const uint8_t loss = to.losses.loss();
+  return loss == 0 && to.sizes.proven() < settings_.max_datagram ? msg::kLossUnknown : loss;
+}
+
+uint8_t Paths::loss(const Detours::Candidate& candidate) const {
+  const Peer* relay = peers_.find(candidate.relay);
+  if (relay == nullptr || !can_relay(*relay)) return msg::kUseless;
+  const std::array hops{loss(*relay), candidate.onward_loss};
+  if (std::ranges::count(hops, msg::kUseless) > 0) return msg::kUseless;
+  if (std::ranges::count(hops, msg::kLossUnknown) > 0) return msg::kLossUnknown;
+  return static_cast<uint8_t>(std::min<unsigned>(hops[0] + hops[1], msg::kUseless));
+}
+
+Peer* Paths::better_way(const Peer& to, const Journey& journey) const {
+  if (!to.path_is_poor()) return nullptr;
   Peer* best = nullptr;
   // One in a third site adds distance, and one that drains may be about to exit.
   const auto cost = [&](const Peer& hop) {
     return std::pair(hop.draining(), hop.info.site != self_.site && hop.info.site != to.info.site);
   };
-  for (const NodeId way : to.sizes.ways(clocks_.awake())) {
-    if (way == NodeId::kNone || way == journey.origin || way == journey.last_hop) continue;
-    Peer* hop = peers_.find(way);
-    if (hop != nullptr && can_relay(*hop) && (best == nullptr || cost(*hop) < cost(*best))) best = hop;
+  for (const Detours::Candidate& way : to.detours.candidates) {
+    if (way.relay == journey.origin || way.relay == journey.last_hop || !is_much_less(loss(way), loss(to)))
+      continue;
+    Peer* hop = peers_.find(way.relay);
+    if (best == nullptr || cost(*hop) < cost(*best)) best = hop;
   }
   return best;
 }
@@ -86,7 +114,8 @@ std::vector<NodeId> Paths::broken_paths() const {
   peers_.each([&](const Peer& peer) {
     const bool is_silent = peer.path.broken(clocks_.awake(), peers_.round_trip(peer)) &&
                            peer.path.silence(clocks_.awake()) >= kDeadAfter;
-    if (peers_.alive(peer) && (is_silent || peer.sizes.is_narrow())) nodes.push_back(peer.info.id);
+    const bool is_poor = peer.path_is_poor() && peer.detours.is_wanted(clocks_.awake());
+    if (peers_.alive(peer) && (is_silent || is_poor)) nodes.push_back(peer.info.id);
   });
   std::ranges::sort(nodes);
   return nodes;

@@ -6,7 +6,6 @@ namespace ff {
 namespace {
 
 constexpr uint64_t kDatagramsPerPing = 8;
-constexpr size_t kFitsEveryMtu = 512;
 constexpr unsigned kSequenceBitsPerLife = 44;
 constexpr unsigned kSequenceBitsPerMs = 20;
 constexpr uint64_t kFirstStartupSequence = uint64_t{1} << 63;
@@ -68,7 +67,7 @@ Transport::Transport(const Settings& settings, const NodeInfo& self, uint32_t li
       ports_(ports),
       counters_(counters),
       sealer_(settings.keys.cluster),
-      paths_(self, clocks, peers, lanes),
+      paths_(settings, self, clocks, peers, lanes),
       room_(settings.max_datagram - kTagBytes - envelope_bytes(self)) {}
 
 const Endpoint& Transport::endpoint_of(const Peer& peer) const { return address_of(peer.info, self_.site); }
@@ -93,7 +92,7 @@ Batch& Transport::begin(Peer& to, Channel channel, uint8_t dscp) {
 
 void Transport::restart(Batch& batch) {
   begin_datagram(batch.writer, address_of(self_, batch.to->info.site));
-  batch.empty_size = batch.writer.size();
+  batch.reports_end = batch.empty_size = batch.writer.size();
   batch.due = Time::max();
   batch.relays = false;
   batch.urgent = false;
@@ -119,6 +118,8 @@ void Transport::transmit(Batch& batch) { seal_and_send(batch, should_ping(batch)
 
 // On a thin path each ping draws a datagram of its own, and a node of a large fabric has hundreds of those.
 bool Transport::should_ping(const Batch& batch) {
+  // Otherwise the check of one path would begin the checks of six more, and each of those of six again.
+  if (batch.writer.size() == batch.reports_end) return false;
   if (!batch.to->path.ping_due(clocks_.awake())) return false;
   // However thin the path, a break must be found in time.
   if (batch.to->path.ping_due(clocks_.awake() - kSuspectAfter + kBeat)) return true;
@@ -146,16 +147,22 @@ void Transport::seal_and_send(Batch& batch, bool pings) {
   const bool prompt = batch.channel != Channel::kTable || to.info.site == self_.site;
   header.pong = to.path.take_pong(clocks_.awake(), prompt);
   if (pings) {
-    header.ping = to.path.take_ping(clocks_.awake(), prompt);
-    watch(to);
+    // A heartbeat's pong waits for a heartbeat to ride on, and this peer may send us none.
+    const bool has_ride = batch.channel != Channel::kLiveness || peers_.hears_directly(to);
+    header.ping = to.path.take_ping(clocks_.awake(), prompt && has_ride);
+    watch_.watch(to);
   }
   const Bytes datagram = sealer_.seal(batch.writer, header);
   ports_.send_datagram(address_of(to.info, self_.site), datagram);
-  if (to.info.site != self_.site && batch.channel != Channel::kLiveness && !batch.empty() &&
-      losses_.take_copy(clocks_.now(), datagram.size(), peers_.count()))
-    ports_.send_datagram(to.info.wan_address, datagram);
+  const bool is_copied = to.info.site != self_.site && batch.channel != Channel::kLiveness &&
+                         !batch.empty() &&
+                         watch_.copies().take_copy(clocks_.now(), datagram.size(), peers_.count());
+  if (is_copied) ports_.send_datagram(to.info.wan_address, datagram);
   if (batch.urgent) ports_.knock(address_of(to.info, self_.site), datagram);
-  if (batch.channel != Channel::kLiveness && &batch != &empty_) check_size(to, datagram.size());
+  if (batch.channel == Channel::kLiveness) return;
+  to.losses.note_sent(is_copied);
+  // A longer datagram is meant to travel in fragments.
+  to.sizes.note_sent(std::min(datagram.size(), settings_.max_datagram));
 }
 
 void Transport::transmit_empty(Peer& to, bool pings) {
@@ -164,118 +171,55 @@ void Transport::transmit_empty(Peer& to, bool pings) {
   seal_and_send(empty_, pings);
 }
 
-// The report goes first: just behind a longer datagram it could cross the kernel in one piece with it.
-void Transport::sound(Peer& to) {
-  if (Batch& batch = batch_for(to, Channel::kLiveness, 0); !batch.empty()) dispatch(batch);
+// A startup forwarder is not the node whose id it has, and must not speak for that node's paths.
+void Transport::send_alone(Peer& to, const std::variant<msg::Probe, msg::Arrivals, msg::Way>& message,
+                           size_t bytes) {
+  if (is_startup_forwarder_) return;
   empty_.to = &to;
   restart(empty_);
-  send_padded(to, settings_.max_datagram);
-}
-
-void Transport::send_padded(Peer& to, size_t bytes) {
-  // Within a site, gaps in the liveness channel's numbers would count as the receiver's own losses.
-  const Channel channel = to.info.site == self_.site ? Channel::kTunnel : Channel::kLiveness;
-  const Bytes datagram = sealer_.seal(empty_.writer, header_for(to, channel));
+  std::visit([&](const auto& one) { msg::write(empty_.writer, one); }, message);
+  // Whether packets get through is asked on their own channel. Within a site, gaps in the liveness channel's
+  // numbers would count as the receiver's own losses.
+  const auto* probe = std::get_if<msg::Probe>(&message);
+  const bool as_packet =
+      to.info.site == self_.site || (probe != nullptr && probe->asks == msg::Ask::kIfReached);
+  if (as_packet) to.losses.note_probe();
+  const Bytes datagram =
+      sealer_.seal(empty_.writer, header_for(to, as_packet ? Channel::kTunnel : Channel::kLiveness));
   padded_.assign(datagram.begin(), datagram.end());
   padded_.resize(std::max(bytes, datagram.size()));
   ports_.send_datagram(endpoint_of(to), padded_);
 }
 
-void Transport::send_mtu_probe(Peer& to, const msg::MtuProbe& mtu_probe, size_t bytes) {
-  empty_.to = &to;
-  restart(empty_);
-  msg::write(empty_.writer, mtu_probe);
-  send_padded(to, bytes);
-}
-
-// A longer datagram is meant to travel in fragments.
-void Transport::check_size(Peer& to, size_t bytes) {
-  SizeCheck& sizes = to.sizes;
-  sizes.note_sent(std::min(bytes, settings_.max_datagram));
-  if (!sizes.is_due(clocks_.awake()) || is_startup_forwarder_) return;
-  // Each forwarder has thousands of hosts, so those ask only about sizes that an MTU can forbid.
-  if (sizes.largest() <= kFitsEveryMtu && peers_.find(self_.id)->is_host) return;
-  if (!first_mtu_probes_.take(clocks_.now())) return;
-  sizes.begin(clocks_.awake());
-  if (!std::exchange(sizes.listed, true)) sounded_.push_back(to.info.id);
-  send_mtu_probe(to, {.is_long = true}, sizes.size());
-}
-
-// The short one goes first, so that on a sound path the long one's answer has the last word.
-void Transport::repeat_mtu_probes() {
-  if (sounded_.empty() || !mtu_probes_due_.due(clocks_.now())) return;
-  std::erase_if(sounded_, [&](NodeId id) {
-    Peer* peer = peers_.find(id);
-    if (peer == nullptr) return true;
-    SizeCheck& sizes = peer->sizes;
-    // A narrow path outlasts its peer's restart. Its unanswered questions end it in a few seconds.
-    if ((!peers_.alive(*peer) && !sizes.is_narrow()) || paths_.bypass(*peer) != nullptr) sizes.close();
-    const Duration round_trip = peers_.round_trip(*peer);
-    // While the path loses pings too, or is overloaded, the answer would say nothing of sizes.
-    const bool is_silent = peer->path.silence(clocks_.awake()) >= patience_for(round_trip);
-    if (sizes.is_open() && !is_silent && sizes.should_repeat(clocks_.awake(), round_trip) &&
-        further_mtu_probes_.take(clocks_.now())) {
-      send_mtu_probe(*peer, {});
-      send_mtu_probe(*peer, {.is_long = true}, sizes.size());
-      if (sizes.is_narrow()) sound_a_way_to(*peer);
-      sizes.note_repeated(clocks_.awake());
+// One that goes round takes a forwarder beside each end, and one in a third site. Each site's take turns.
+void Transport::send_report(Peer& to, const msg::Arrivals& report, bool goes_round) {
+  send_alone(to, report);
+  if (is_startup_forwarder_ || peers_.membership() == nullptr || (!goes_round && paths_.is_direct(to)))
+    return;
+  Batch& batch = batch_for(to, Channel::kLiveness, 0);
+  if (!batch.empty()) dispatch(batch);
+  msg::write(batch.writer, report);
+  has_relayed_a_report_ = true;
+  if (goes_round) {
+    ++reports_sent_round_;
+    bool has_third = false;
+    for (const SiteId site : peers_.sites_nearest_first()) {
+      const bool is_third = site != self_.site && site != to.info.site;
+      Peer* hop = is_third && has_third ? nullptr : paths_.any_forwarder(site, to, reports_sent_round_);
+      if (hop == nullptr) continue;
+      has_third |= is_third;
+      relay_through(*hop, batch);
     }
-    sizes.listed = sizes.is_open();
-    return !sizes.listed;
-  });
-  if (!sounded_.empty()) std::ranges::rotate(sounded_, sounded_.begin() + 1);  // Each has its turn.
-}
-
-// A relay bundles what it is given, so it must carry the full size. Those beside the two ends are tried most.
-void Transport::sound_a_way_to(Peer& to) {
-  const Peer* last = nullptr;
-  for (const NodeId way : to.sizes.ways(clocks_.awake())) {
-    Peer* relay = peers_.find(way);
-    if (relay == nullptr && peers_.membership() != nullptr) {
-      const size_t turn = to.sizes.take_turn();
-      const std::array sites{to.info.site, self_.site, static_cast<SiteId>(turn / 3 % settings_.sites)};
-      relay = paths_.any_forwarder(sites[turn % 3], to, turn / 3 + static_cast<size_t>(self_.id));
-    }
-    if (relay != nullptr && relay != std::exchange(last, relay))
-      send_mtu_probe(*relay, {.is_long = true, .onward = to.info.id}, settings_.max_datagram);
+  } else {
+    relay_through(paths_.next_hop(to, {}), batch);
   }
+  restart(batch);
 }
 
-// Only the paths that are being sounded have anything to lose.
-void Transport::serialize(Archive& archive) {
-  archive(first_sequence_, own_, sounded_);
-  for (const NodeId id : sounded_) {
-    SizeCheck of_retired;
-    Peer* peer = peers_.find(id);
-    archive(peer != nullptr ? peer->sizes : of_retired);
-  }
-}
-
-void Transport::on_mtu_probe(Peer& from, const msg::MtuProbe& mtu_probe) {
-  if (mtu_probe.is_answer) {
-    if (mtu_probe.third != NodeId::kNone) return from.sizes.on_answer_by(mtu_probe.third, clocks_.awake());
-    return mtu_probe.is_long ? from.sizes.on_long_answer() : from.sizes.on_short_answer();
-  }
-  const NodeId named = mtu_probe.onward != NodeId::kNone ? mtu_probe.onward : mtu_probe.third;
-  Peer* next = named != NodeId::kNone ? peers_.find(named) : &from;
-  if (next == nullptr || named == self_.id || is_startup_forwarder_) return;
-  if (mtu_probe.onward != NodeId::kNone)
-    return send_mtu_probe(*next, {.is_long = true, .third = from.info.id}, settings_.max_datagram);
-  send_mtu_probe(*next, {.is_long = mtu_probe.is_long,
-                         .is_answer = true,
-                         .third = next == &from ? NodeId::kNone : from.info.id});
-}
-
-// It is no sign of life, since its sender may be deaf.
-bool Transport::take_mtu_probe(Peer& from, Bytes body) {
-  if (!msg::begins_with<msg::MtuProbe>(body)) return false;
-  msg::read_all(body, [&]<typename Message>([[maybe_unused]] const Message& message) {
-    if constexpr (std::is_same_v<Message, msg::MtuProbe>) on_mtu_probe(from, message);
-  });
-  return true;
-}
+void Transport::serialize(Archive& archive) { archive(first_sequence_, own_, watch_); }
 
 void Transport::ping(Peer& to, const msg::PortsUsed& question) {
+  to.detours.wanted_at = clocks_.awake();
   empty_.to = &to;
   restart(empty_);
   msg::write(empty_.writer, question);
@@ -286,7 +230,9 @@ template <typename Envelope>
 void Transport::enclose(Peer& hop, uint8_t dscp, bool urgent, const Envelope& envelope) {
   Batch& batch = batch_for(hop, envelope.channel, dscp);
   batch.relays = true;  // If it is full, it must not go round by the batch that is being enclosed.
+  const bool only_reports = batch.writer.size() == batch.reports_end && msg::checks_a_path(envelope.messages);
   append(batch, envelope, settings_.max_datagram - kTagBytes);
+  if (only_reports) batch.reports_end = batch.writer.size();
   batch.relays = true;
   batch.urgent |= urgent;
   batch.due = clocks_.now();
@@ -364,71 +310,6 @@ std::optional<Letter> Transport::unwrap(const Letter& letter, const msg::Relayed
   return Letter{from, true, relayed.messages, relayed.channel, letter.stale, letter.dscp};
 }
 
-void Transport::watch(Peer& peer) {
-  if (std::exchange(peer.path.watched, true)) return;
-  if (watched_.empty()) check_at_ = clocks_.now() + PathCheck::kPongWaits;
-  watched_.push_back(peer.info.id);
-}
-
-// It would pass for a sign of life from a node that is deaf, or is not the one whose id it has.
-void Transport::ask_if_reached(Peer& to) {
-  if (is_startup_forwarder_ || clocks_.starved() || !peers_.hears_anybody()) return;
-  if (!(to.path.was_just_reached(clocks_.awake()) ? further_reaches_ : first_reaches_).take(clocks_.now()))
-    return;
-  empty_.to = &to;
-  restart(empty_);
-  msg::write(empty_.writer, msg::Reach{.is_answer = false});
-  seal_and_send(empty_, false);
-}
-
-// We may not know which of our own paths work, so the answer goes through a forwarder beside each end, and
-// one in a third site. Each site's take turns.
-void Transport::on_reach(const Letter& letter, const msg::Reach& reach) {
-  Peer& from = *letter.from;
-  if (reach.is_answer) return from.path.note_reached(clocks_.awake());
-  if (letter.relayed || is_startup_forwarder_ || peers_.membership() == nullptr ||
-      !further_reaches_.take(clocks_.now()))
-    return;
-  Batch& batch = batch_for(from, Channel::kLiveness, 0);
-  if (!batch.empty()) dispatch(batch);
-  msg::write(batch.writer, msg::Reach{.is_answer = true});
-  ++reaches_answered_;
-  bool has_third = false;
-  for (const SiteId site : peers_.sites_nearest_first()) {
-    const bool is_third = site != self_.site && site != from.info.site;
-    Peer* hop = is_third && has_third ? nullptr : paths_.any_forwarder(site, from, reaches_answered_);
-    if (hop == nullptr) continue;
-    has_third |= is_third;
-    relay_through(*hop, batch);
-  }
-  restart(batch);
-}
-
-// Sends the pongs and the repeated pings that no datagram has taken along.
-Time Transport::check_paths() {
-  if (clocks_.now() >= check_at_) {
-    check_at_ = clocks_.now() + PathCheck::kPongWaits;
-    std::erase_if(watched_, [&](NodeId id) {
-      Peer* peer = peers_.find(id);
-      if (peer == nullptr) return true;
-      PathCheck& path = peer->path;
-      // Liveness has an explanation for the silence.
-      if (!peers_.alive(*peer) || paths_.bypass(*peer) != nullptr ||
-          peers_.site(peer->info.site).view.comes_round)
-        path.forget_pings();
-      const bool repeats =
-          path.should_repeat(clocks_.awake(), peers_.round_trip(*peer)) && repeats_.take(clocks_.now());
-      if (repeats || path.pong_urgent()) transmit_empty(*peer, repeats);
-      if (path.take_turn_to_ask(clocks_.awake())) ask_if_reached(*peer);
-      path.watched = path.awaits_pong();
-      return !path.watched;
-    });
-    if (!watched_.empty())
-      std::ranges::rotate(watched_, watched_.begin() + 1);  // Each has its turn to repeat.
-  }
-  return watched_.empty() ? Time::max() : check_at_;
-}
-
 // A heartbeat speaks of its own path, and a packet that shares no datagram gains nothing by lanes.
 Peer& Transport::next_hop(const Batch& batch) const {
   if (batch.relays) return *batch.to;
@@ -460,8 +341,10 @@ void Transport::flush_urgent() {
 
 Time Transport::flush_until(Time limit) {
   lanes_.tick(clocks_.now());
-  dispatch_all([&](const Batch& batch) { return batch.due <= limit; });
-  Time next = Time::max();
+  const auto is_due = [&](const Batch& batch) { return batch.due <= limit; };
+  dispatch_all(is_due);  // These take pongs along, which then need no datagram of their own.
+  Time next = watch_.tick();
+  if (std::exchange(has_relayed_a_report_, false)) dispatch_all(is_due);
   std::erase_if(open_, [&](std::unique_ptr<Batch>& batch) {
     if (!batch->empty()) {
       next = std::min(next, batch->due);
@@ -473,8 +356,7 @@ Time Transport::flush_until(Time limit) {
     spare_.push_back(std::move(batch));
     return true;
   });
-  repeat_mtu_probes();
-  return std::min(next, check_paths());
+  return next;
 }
 
 std::optional<Letter> Transport::take_own() {
@@ -496,12 +378,6 @@ bool Transport::is_fresh(Peer& from, const Header& header) {
   if (link.mark == nullptr && find_mark_) link.mark = find_mark_(header.from, header.channel);
   if (!link.received) link.received = std::make_unique<ReplayWindow>(link.mark != nullptr ? *link.mark : 0);
   if (!link.received->accept(header.sequence)) return false;
-  if (from.info.site != self_.site) {
-    intake_.note_far(header.sequence, link.next, clocks_.now());
-    losses_.note(header.sequence, link.next, clocks_.now());
-  } else if (header.channel == Channel::kLiveness) {
-    intake_.note(from.info.id, header.sequence, link.next, clocks_.now());
-  }
   if (link.mark != nullptr) *link.mark = std::max(*link.mark, header.sequence + 1);
   return true;
 }
@@ -552,16 +428,11 @@ std::optional<Letter> Transport::open(Bytes datagram) {
   if (header.sequence >= kFirstStartupSequence && sender != address_of(from->info, self_.site))
     return drop(Counter::kDatagramMisaddressed);
   if (!is_fresh(*from, header)) return drop(Counter::kDatagramReplayed);
-  if (take_mtu_probe(*from, body)) return std::nullopt;
-  if (header.pong != 0 && from->path.on_pong(header.pong)) from->sizes.note_loss();
-  if (header.ping != 0) {
-    if (header.channel != Channel::kLiveness) watch(*from);  // A heartbeat's pong rides on the next one back.
-    from->path.on_ping(header.ping, header.channel != Channel::kLiveness, clocks_.awake());
-  }
+  watch_.on_header(*from, header);
+  if (watch_.take(*from, body, datagram.size())) return std::nullopt;
   // Flow-table messages may have queued for long, so they say little about the present.
   peers_.note_heard(*from, header.channel != Channel::kTable && !body.empty());
   if (header.channel == Channel::kLiveness) from->heard_directly_at = clocks_.awake();
-  if (header.channel == Channel::kLiveness && body.empty()) from->sounded_at = clocks_.now();
   if (header.channel != Channel::kLiveness && !body.empty()) lanes_.note_heard(*from);
   return Letter{.from = from, .body = body, .channel = header.channel, .dscp = header.dscp};
 }

@@ -7,9 +7,7 @@
 #include <functional>
 
 #include "fabric/base/ports.h"
-#include "fabric/transport/intake_watch.h"
-#include "fabric/transport/loss_watch.h"
-#include "fabric/transport/paths.h"
+#include "fabric/transport/path_watch.h"
 #include "packet/dscp.h"
 #include "table/pacing.h"
 #include "wire/datagram.h"
@@ -24,6 +22,7 @@ struct Batch {
   uint8_t dscp = 0;
   Batch* next = nullptr;  // For the same peer and channel.
   size_t empty_size = 0;
+  size_t reports_end = 0;  // Up to here it holds only other paths' reports, which it relays.
   Time due{};
   bool relays = false;  // It holds messages whose next hop has been chosen, so it goes straight to `to`.
   bool urgent = false;
@@ -84,7 +83,6 @@ class Transport {
 
   std::optional<Letter> open(Bytes datagram);
   void pass_on(const Letter& letter, const msg::Relay& relay);
-  void on_reach(const Letter& letter, const msg::Reach& reach);
   std::optional<Letter> unwrap(const Letter& letter, const msg::Relayed& relayed);
   // kNone unless the datagram is authentic, and was sent to this node's address.
   NodeId receiver_of(Bytes datagram);
@@ -106,25 +104,24 @@ class Transport {
   void keep_marks(std::function<uint64_t*(NodeId, Channel)> find_mark) { find_mark_ = std::move(find_mark); }
 
   void ping(Peer& to) { transmit_empty(to, true); }
-  // Sends an empty datagram of the full size straight there, since a link may lose only those.
-  void sound(Peer& to);
   // For a path that packets take without the transport.
   void ping(Peer& to, const msg::PortsUsed& question);
-  // So many bytes have gone to `to` in one datagram, or may have. Now and then it checks that they can.
-  void check_size(Peer& to, size_t bytes);
   const Endpoint& endpoint_of(const Peer& peer) const;
   const TunnelTokens& tokens() const { return tokens_; }
 
   const Paths& paths() const { return paths_; }
+  PathWatch& watch() { return watch_; }
   // The largest player's packet whose datagram keeps within the limit, however it is relayed.
   size_t largest_packet() const;
-  bool links_are_lossy() const { return losses_.is_lossy(clocks_.now()); }
-  bool loses_most() const { return intake_.loses_most(clocks_.now()); }
+  bool links_are_lossy() const { return watch_.copies().is_lossy(clocks_.now()); }
+  bool loses_most() const { return watch_.loses_most(); }
 
   // After the peers.
   void serialize(Archive& archive);
 
  private:
+  friend class PathWatch;
+
   template <typename Message>
   static constexpr bool kCarriesPacket = requires(Message message) { Bytes{message.packet}; };
 
@@ -168,16 +165,11 @@ class Transport {
   Peer* learn(const msg::Address& address);
   Peer& next_hop(const Batch& batch) const;
   Peer& onward_hop(const Peer& last_hop, Peer& to, const msg::Relay& relay) const;
-  void watch(Peer& peer);
-  void ask_if_reached(Peer& to);
-  Time check_paths();
-  void send_padded(Peer& to, size_t bytes);
-  void send_mtu_probe(Peer& to, const msg::MtuProbe& mtu_probe, size_t bytes = 0);
-  void sound_a_way_to(Peer& to);
-  void on_mtu_probe(Peer& from, const msg::MtuProbe& mtu_probe);
+  // Straight there, and padded to `bytes`.
+  void send_alone(Peer& to, const std::variant<msg::Probe, msg::Arrivals, msg::Way>& message,
+                  size_t bytes = 0);
+  void send_report(Peer& to, const msg::Arrivals& report, bool goes_round);
   bool answer_if_probe(Bytes datagram);
-  bool take_mtu_probe(Peer& from, Bytes body);
-  void repeat_mtu_probes();
   template <typename Wanted>
   void dispatch_all(Wanted wanted);
   Time flush_until(Time limit);
@@ -196,20 +188,10 @@ class Transport {
   Sealer sealer_;
   TunnelTokens tokens_{settings_.keys.cluster};
   Paths paths_;
-  LossWatch losses_;
-  IntakeWatch intake_;
-  size_t room_;                  // For a batch that may yet be put in an envelope.
-  std::vector<NodeId> watched_;  // The peers that owe us a pong, or that we owe one.
-  Time check_at_{};
-  TokenBucket repeats_{30,
-                       10};  // If many paths are silent, the cause is an overload, which pings would feed.
-  TokenBucket first_reaches_{30, 10};      // Likewise.
-  TokenBucket further_reaches_{400, 100};  // Answers, and questions that have had one.
-  std::vector<NodeId> sounded_;            // The peers whose SizeCheck may be open.
-  Periodic mtu_probes_due_{kBeat / 2};
-  TokenBucket first_mtu_probes_{100, 20};
-  TokenBucket further_mtu_probes_{100, 20};
-  size_t reaches_answered_ = 0;
+  PathWatch watch_{settings_, self_, clocks_, peers_, paths_, *this};
+  size_t room_;  // For a batch that may yet be put in an envelope.
+  size_t reports_sent_round_ = 0;
+  bool has_relayed_a_report_ = false;
   TokenBucket spare_pings_{20, 20};
   Time flush_at_{};
   std::function<uint64_t*(NodeId, Channel)> find_mark_;
