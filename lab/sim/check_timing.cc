@@ -18,22 +18,28 @@ bool lost_its_server(const Connection& connection) {
   return connection.server != nullptr && connection.server->died;
 }
 
+// How long a slow router has kept the client at the lost site.
+Duration stranded_for(const Connection& connection, const Incident& incident) {
+  if (!incident.route_moves_at || std::ranges::none_of(connection.arrivals, &Arrival::is_lost)) return {};
+  return *incident.route_moves_at - incident.at;
+}
+
 // Nothing moves during a stall, so its length is allowed on top.
 void check_delay(const Plan& plan, const Connection& connection, const Incident& incident) {
   if (!connection.established || lost_its_server(connection)) return;
   for (const Stream& stream : connection.streams) {
     const Duration added = stream.worst_delay - path_delay(plan, connection, connection.server->site);
-    if (added > kAddedDelay + incident.stall) {
+    if (added > kAddedDelay + incident.stall + stranded_for(connection, incident)) {
       throw Violation(Breach::kLateDelivery,
                       fmt::format("{} was {} ms late", connection.name(), added / 1ms));
     }
   }
 }
 
-void check_reset(const Connection& connection, Time now) {
+void check_reset_in_time(const Connection& connection, const Incident& incident, Time now) {
   if (!connection.established || !lost_its_server(connection)) return;
   const Duration wait = connection.ended.value_or(now) - *connection.server->died;
-  if (wait > kResetDeadline) {
+  if (wait > kResetDeadline + stranded_for(connection, incident)) {
     throw Violation(Breach::kLateReset, fmt::format("{} outlived {} by {} ms", connection.name(),
                                                     connection.server->name, wait / 1ms));
   }
@@ -41,6 +47,12 @@ void check_reset(const Connection& connection, Time now) {
 
 // A stall can swallow one more SYN than a loss can, whatever the fabric does.
 Time answer_owed_from(const Connection& connection, const Incident& incident) {
+  if (stranded_for(connection, incident) > Duration{}) {
+    const std::vector<Arrival>& tries = connection.arrivals;
+    const auto lost = std::ranges::find_if(tries, &Arrival::is_lost);
+    const auto heard = std::ranges::find_if_not(lost, tries.end(), &Arrival::is_lost);
+    return heard != tries.end() ? heard->at : Time::max();
+  }
   const bool stalled = incident.stall > Duration{} && connection.first_sent < incident.at + incident.stall;
   return connection.first_sent + (stalled ? kSynGap : Duration{});
 }
@@ -82,7 +94,7 @@ void check_timing(World& world, const Incident& incident, Time until) {
       continue;
     }
     world.findings.check([&] { check_delay(world.plan, connection, incident); });
-    world.findings.check([&] { check_reset(connection, world.now()); });
+    world.findings.check([&] { check_reset_in_time(connection, incident, world.now()); });
   }
 }
 

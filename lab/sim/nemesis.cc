@@ -39,6 +39,11 @@ void Nemesis::plan_incident() {
                                        &Faults::pause_agent, &Faults::crash_agent, &Faults::pause_site,
                                        &Faults::isolate_site, &Faults::cut_link, &Faults::partition});
     strike_after(delay, stall, incident_.stall);
+  } else if (const std::optional<Duration> slow = world_.plan.slow_withdrawal) {
+    const Duration dark =
+        random.chance(0.5) ? random.between(2s, *slow) : to_the_end - delay - kPlayAfterReturn;
+    strike_after(delay, &Faults::power_off_site, dark);
+    incident_.route_moves_at = incident_.at + std::min(*slow, dark + world_.plan.convergence);
   } else {
     const bool site = world_.plan.kind == Kind::kSiteLoss;
     const bool reboots = !site && random.chance(0.5);

@@ -15,7 +15,8 @@ struct Incident {
   std::optional<Division> division;  // Of any split or isolation, even or not.
   Time lag_from = Time::max();       // Meanwhile a site's table messages may lag.
   Time lag_until{};
-  Time began = Time::max();     // For a crowd: some fault is in force from here...
+  std::optional<Time> route_moves_at;  // A slow router gives the lost site its players until then.
+  Time began = Time::max();            // For a crowd: some fault is in force from here...
   Time over{};                  // ...to here. A site or a host that stays dark is not, while most sites live.
   bool has_lost_votes = false;  // A quorum of seats may have, before they could deposit those of a dead host.
 };

@@ -77,6 +77,12 @@ void Router::listen() {
     if (std::exchange(routes_[index].said, said) == said) continue;
     constexpr std::array kNames{"withdrawn", "a last resort", "preferred"};
     world_.timeline.trace("{} is {}", fleet_.forwarders[index].name(), kNames[static_cast<size_t>(said)]);
+    if (world_.plan.slow_withdrawal && !fleet_.forwarders[index].running()) {
+      world_.timeline.after(*world_.plan.slow_withdrawal - kListenPeriod, [this, index, said] {
+        if (routes_[index].said == said) routes_[index].heard = said;
+      });
+      continue;
+    }
     world_.timeline.after(world_.plan.convergence - kListenPeriod,
                           [this, index, said] { routes_[index].heard = said; });
   }

@@ -1,0 +1,65 @@
+// The Internet may go on sending a lost site's players there for a minute.
+#include <gtest/gtest.h>
+
+#include "tests/sim/steered.h"
+
+namespace ff::lab::sim {
+namespace {
+
+// Silent clients and their servers are at site 0, which then loses power.
+struct Stranded : Routed {
+  static Plan far_apart(size_t sites) {
+    Plan plan = punctual_plan(std::vector<size_t>(sites, 2), /*udp=*/0, 100ms, Kind::kMixed);
+    for (size_t from = 0; from < sites; ++from) {
+      for (size_t to = 0; to < sites; ++to) plan.sites[from].delay_to[to] = from == to ? 100us : 120ms;
+    }
+    return plan;
+  }
+  Stranded(size_t sites, Duration router_takes) : Routed(far_apart(sites)) {
+    world.plan.slow_withdrawal = router_takes;
+    place_in(0);
+    stay_at(0, 1s);
+    players.connect_newcomers(48, std::nullopt);
+    run_for(2s);
+    darken(0);
+  }
+  uint64_t probes() { return fleet.counters()[Counter::kProbeDyingHost]; }
+};
+
+TEST(SlowRouter, SilentClientsAreResetWithinTwoSecondsOfTheirRoutesMove) {
+  for (const size_t sites : {3, 6}) {
+    for (const Duration router_takes : {2300ms, 16'000ms, 16'500ms, 41'700ms, 60'000ms}) {
+      SCOPED_TRACE(fmt::format("{} sites, {} ms", sites, router_takes / 1ms));
+      Stranded stage(sites, router_takes);
+      stage.run_for(router_takes);
+      EXPECT_EQ(stage.reset(), 0);
+      stage.run_for(2s);
+      EXPECT_EQ(stage.reset(), 48);
+      const uint64_t probes = stage.probes();
+      stage.run_for(5s);
+      EXPECT_EQ(stage.probes(), probes);
+    }
+  }
+}
+
+TEST(SlowRouter, SilentClientsAreResetWhenTheirSiteReturnsEmpty) {
+  for (const Duration dark_for : {3s, 20s, 50s}) {
+    Stranded stage(6, 60s);
+    stage.run_for(dark_for);
+    for (Process* process : stage.fleet.processes_of(0)) process->power_on();
+    stage.run_for(stage.world.plan.convergence + 2s);
+    EXPECT_EQ(stage.reset(), 48) << dark_for / 1s;
+  }
+}
+
+TEST(SlowRouter, AClientThatNeverAnswersCostsABoundedNumberOfProbes) {
+  Stranded stage(6, 1h);
+  stage.run_for(65s);
+  const uint64_t probes = stage.probes();
+  EXPECT_LE(probes, 48U * 70);
+  stage.run_for(30s);
+  EXPECT_EQ(stage.probes(), probes);
+}
+
+}  // namespace
+}  // namespace ff::lab::sim
