@@ -147,6 +147,7 @@ void Players::carry(const Connection& connection, Bytes packet, SiteId site, Dur
       Arrival& arrival =
           sender->arrivals.emplace_back(router_.arrival(site, *forwarder, world_.now() + delay));
       arrival.is_copy = is_copy;
+      arrival.is_reset = parse_packet(bytes, Direction::kToServer).has(tcp::kRst);
       if (connection.flow.is_tcp() && !(world_.plan.traffic.marks && connection.flow.is_v4()))
         arrival.unmarked_ack = parse_packet(bytes, Direction::kToServer).ack;
     }

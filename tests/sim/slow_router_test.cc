@@ -21,9 +21,14 @@ struct Stranded : Routed {
     stay_at(0, 1s);
     players.connect_newcomers(48, std::nullopt);
     run_for(2s);
+    // Game servers close some connections themselves.
+    open = std::ranges::count_if(world.history.connections(), [](const Connection& one) { return !one.ended; });
+    EXPECT_GT(open, 30);
     darken(0);
   }
   uint64_t probes() { return fleet.counters()[Counter::kProbeDyingHost]; }
+
+  ptrdiff_t open = 0;
 };
 
 TEST(SlowRouter, SilentClientsAreResetWithinTwoSecondsOfTheirRoutesMove) {
@@ -34,7 +39,7 @@ TEST(SlowRouter, SilentClientsAreResetWithinTwoSecondsOfTheirRoutesMove) {
       stage.run_for(router_takes);
       EXPECT_EQ(stage.reset(), 0);
       stage.run_for(2s);
-      EXPECT_EQ(stage.reset(), 48);
+      EXPECT_EQ(stage.reset(), stage.open);
       const uint64_t probes = stage.probes();
       stage.run_for(5s);
       EXPECT_EQ(stage.probes(), probes);
@@ -48,7 +53,7 @@ TEST(SlowRouter, SilentClientsAreResetWhenTheirSiteReturnsEmpty) {
     stage.run_for(dark_for);
     for (Process* process : stage.fleet.processes_of(0)) process->power_on();
     stage.run_for(stage.world.plan.convergence + 2s);
-    EXPECT_EQ(stage.reset(), 48) << dark_for / 1s;
+    EXPECT_EQ(stage.reset(), stage.open) << dark_for / 1s;
   }
 }
 
@@ -56,7 +61,7 @@ TEST(SlowRouter, AClientThatNeverAnswersCostsABoundedNumberOfProbes) {
   Stranded stage(6, 1h);
   stage.run_for(65s);
   const uint64_t probes = stage.probes();
-  EXPECT_LE(probes, 48U * 70);
+  EXPECT_LE(probes, static_cast<uint64_t>(stage.open) * 70);
   stage.run_for(30s);
   EXPECT_EQ(stage.probes(), probes);
 }

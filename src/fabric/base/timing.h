@@ -21,7 +21,9 @@ constexpr Duration kClientRetriesAfter = 1s;     // Its SYN, or its UDP greeting
 constexpr Duration kHandshakeOverAfter = 3s;     // From its last SYN.
 constexpr Duration kClientAnswersEvery = 500ms;  // It ignores more probes than that.
 constexpr Duration kRouterTakes = 1s;            // To follow a change in a forwarder's route.
-constexpr Duration kLongestTrip = 175ms;         // One way, between two sites. A longer one costs only time.
+constexpr Duration kSlowestRouterTakes =
+    60s;                                  // Parts of the Internet do. Their clients' deadlines run from then.
+constexpr Duration kLongestTrip = 175ms;  // One way, between two sites. A longer one costs only time.
 
 // The fabric's own choices.
 constexpr Duration kBeat = 50ms;

@@ -8,7 +8,10 @@ namespace {
 constexpr uint32_t kUrgentRounds = kAnswerDue / kClientAnswersEvery;
 constexpr Duration kLeastStagger = 30ms;
 constexpr uint32_t kAllJoinedIn = 2;
-constexpr uint32_t kRounds = 25;  // The later ones are for clients behind a slow router.
+// The later rounds are for clients behind a slow router. Each must be reset within 2 s of its route's move.
+constexpr Duration kBetweenLateRounds = 2 * kBetweenProbes;
+constexpr uint32_t kRounds = kUrgentRounds + kSlowestRouterTakes / kBetweenLateRounds + 1;
+static_assert(kBetweenLateRounds + 5 * kLongestTrip + kBeat <= kAnswerDue);
 // Each probe comes back as work for every site, so probes go no faster than they must: at a fifteenth of the
 // full pace until their pass is late.
 constexpr int64_t kProbesPerSecond = 300'000;
@@ -133,8 +136,9 @@ Time Prober::earliest(const Pass& pass) const {
 // One of any witnesses has the vote, and they have all joined by the third round.
 bool Prober::is_my_turn(const Pass& pass) const {
   const size_t place = rank(pass.shard);
-  if (pass.round >= kUrgentRounds) return pass.round % 2 == 0 && place == pass.round / 2 % 2;
-  return place < (pass.round < kAllJoinedIn ? pass.round + 1 : home_.seats().panel(pass.shard).witnesses());
+  const size_t witnesses = home_.seats().panel(pass.shard).witnesses();
+  if (pass.round >= kUrgentRounds) return place == pass.round % witnesses;
+  return place < (pass.round < kAllJoinedIn ? pass.round + 1 : witnesses);
 }
 
 // A home that has let go of a note joins in out of turn, since the others may go on relying on it.
@@ -226,7 +230,8 @@ void Prober::schedule_next(Pass pass) {
   const Time now = node_.now();
   const bool repeats =
       follows_failure(pass) && now + kSuspectAfter + kProbeAgainAfter < pass.began_at + kAnswerDue;
-  Time due = now + (repeats ? kProbeAgainAfter : kBetweenProbes);
+  const Duration usual = pass.round < kUrgentRounds ? kBetweenProbes : kBetweenLateRounds;
+  Time due = now + (repeats ? kProbeAgainAfter : usual);
   if (pass.round == 0) {
     const Duration stagger = rank(pass.shard) == 1 ? node_.peers.longest_round_trip() : Duration{};
     due += std::clamp(stagger, kLeastStagger, kSuspectAfter);
