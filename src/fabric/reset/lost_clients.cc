@@ -85,7 +85,7 @@ void LostClients::take_over(const Key& key, Route route, uint32_t ack) {
 
 // The lookup may need the client to speak again.
 void LostClients::look_up(const Key& key, Route route, uint32_t ack) {
-  if (Vote* vote = home_.votes().find(key, route.host)) vote->heard = false;
+  if (Vote* vote = home_.votes().find(key, route.host)) forget(key, *vote);
   lookups_.on_silent_client(key, route, {.ack = ack});
 }
 
@@ -201,8 +201,9 @@ bool LostClients::end_if_proved(NodeId host, Note& note) {
 
 // The note is too old to show where the client is. If this probe is lost, the prober's rounds repeat it.
 void LostClients::probe_afresh(const Flow& flow, NodeId host) {
-  Vote* vote = home_.votes().find(node_.hasher.key(flow), host);
-  if (vote != nullptr) vote->heard = false;
+  const Key key = node_.hasher.key(flow);
+  Vote* vote = home_.votes().find(key, host);
+  if (vote != nullptr) forget(key, *vote);
   node_.notifier.probe(flow, vote != nullptr ? vote->isns() : Isns{}, Counter::kProbeDyingHost);
 }
 
@@ -225,7 +226,13 @@ void LostClients::give_back(NodeId host, Note& note) {
 
 void LostClients::probe_again(const Flow& flow, NodeId host) {
   if (node_.peers.health(host) == Health::kDead) return;
-  home_.votes().table().each(node_.hasher.key(flow), [](Vote& vote) { vote.heard = false; });
+  const Key key = node_.hasher.key(flow);
+  home_.votes().table().each(key, [&](Vote& vote) { forget(key, vote); });
+}
+
+void LostClients::forget(const Key& key, Vote& vote) {
+  vote.heard = false;
+  ++forgotten_[key.shard];
 }
 
 void LostClients::drop_oldest_note(NodeId id, Host& host) {

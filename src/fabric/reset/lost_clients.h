@@ -26,6 +26,8 @@ class LostClients {
   void prefetch(const msg::Witnessed& witnessed);
   void on_witnessed(const Peer& home, const msg::Witnessed& witnessed);
   void on_brief(const Peer& ingress, const msg::Brief& brief);
+  // Rises whenever a client of the shard that had been heard has to speak again.
+  uint32_t forgotten(ShardId shard) const { return forgotten_[shard]; }
   Time tick();
   void serialize(Archive& archive) { archive(hosts_, next_id_, entries_, bytes_, changes_seen_); }
 
@@ -89,6 +91,7 @@ class LostClients {
   void probe_afresh(const Flow& flow, NodeId host);
   void give_back(NodeId host, Note& note);
   void drop_oldest_note(NodeId id, Host& host);
+  void forget(const Key& key, Vote& vote);
   void probe_again(const Flow& flow, NodeId host);
 
   Node& node_;
@@ -96,6 +99,7 @@ class LostClients {
   Lookups& lookups_;
   MovedPackets& moved_;
   std::map<NodeId, Host> hosts_;
+  std::vector<uint32_t> forgotten_ = std::vector<uint32_t>(node_.settings.shards);
   uint64_t next_id_ = 0;
   size_t entries_ = 0;
   size_t bytes_ = 0;

@@ -19,15 +19,18 @@ constexpr size_t kUnhurriedProbeCost = 15;
 constexpr int64_t kProbeBurst = kProbesPerSecond / 100;  // The packet loop may sleep for 10 ms.
 constexpr Duration kRest = 4ms;         // So that probes, and the messages that they cause, share datagrams.
 constexpr size_t kScansPerProbe = 200;  // What they cost, compared.
-constexpr size_t kMostAtOnce = 300;     // Probes, or scans as dear. Packets wait meanwhile.
+constexpr size_t kFindsPerProbe = 20;
+constexpr size_t kMostAtOnce = 300;  // Probes, or scans as dear. Packets wait meanwhile.
 // Each is a question in other homes' inboxes, and so few do not make those fall behind.
 constexpr size_t kMostLateLookups = 1024;
 
 }  // namespace
 
-Prober::Prober(Node& node, Home& home, std::function<void(const Key&, Route)> on_silent_client)
+Prober::Prober(Node& node, Home& home, const LostClients& lost,
+               std::function<void(const Key&, Route)> on_silent_client)
     : node_(node),
       home_(home),
+      lost_(lost),
       on_silent_client_(std::move(on_silent_client)),
       allowance_(kProbesPerSecond, kProbeBurst) {}
 
@@ -50,7 +53,7 @@ Time Prober::tick() {
         continue;
       }
       current_ = std::move(pass);
-      work += scan(*current_);
+      work += find_targets(*current_);
       if (targets_.empty() && !has_put_off_ && current_->round + 1 == kUrgentRounds &&
           node_.peers.has_quorum()) {
         current_.reset();
@@ -141,34 +144,68 @@ bool Prober::is_my_turn(const Pass& pass) const {
   return place < (pass.round < kAllJoinedIn ? pass.round + 1 : witnesses);
 }
 
-// A home that has let go of a note joins in out of turn, since the others may go on relying on it.
-// Returns what the scan and its probes cost.
-size_t Prober::scan(const Pass& pass) {
+// Returns what the search and its probes cost.
+size_t Prober::find_targets(Pass& pass) {
   has_put_off_ = false;
-  if (pass.round == 0 && !is_my_turn(pass)) return 0;
-  FlowTable<Vote>& table = home_.votes().table();
-  allowance_.spend(node_.now(), table.size(pass.shard) / kScansPerProbe);
+  const bool has_forgotten = pass.round > 0 && pass.forgotten != lost_.forgotten(pass.shard);
+  if (pass.is_listed && pass.unheard.empty() && !has_forgotten) return 0;
   const bool is_turn = is_my_turn(pass);
-  const auto unheard = [&](const Vote& vote) {
-    return pass.hosts->sieve[Hosts::hole_of(vote.host)] >
-           (vote.heard || vote.superseded || !(is_turn || vote.noted));
-  };
-  table.select(pass.shard, unheard, [&](const auto& flow, const Vote& vote) {
-    if (!pass.hosts->ids.contains(NodeId{vote.host}) || node_.peers.alive(vote.host)) return;
-    if (vote.finished && flow.protocol == Protocol::kTcp) return;
-    if (vote.finished && (pass.round >= kUrgentRounds || !quiet_flows_.take(node_.now()))) {
-      has_put_off_ = true;
-    } else {
-      targets_.push_back({flow.unpack(), vote});
-    }
-  });
+  const bool scans = has_forgotten || (is_turn && !pass.is_listed);
+  const size_t cost = scans ? scan(pass, is_turn) : go_through_list(pass, is_turn);
+  allowance_.spend(node_.now(), cost);
   if (has_put_off_ && pass.round == 0) put_off_.passes.push_back(pass);
   const auto is_same = [&](const Pass& other) {
     return other.shard == pass.shard && other.hosts == pass.hosts;
   };
   if (has_put_off_ && pass.round >= kUrgentRounds && std::ranges::none_of(late_.passes, is_same))
     late_.passes.push_back(pass);
-  return table.size(pass.shard) / kScansPerProbe + targets_.size();
+  return cost + targets_.size();
+}
+
+size_t Prober::scan(Pass& pass, bool is_turn) {
+  const FlowTable<Vote>& table = home_.votes().table();
+  const auto may_be_unheard = [&sieve = pass.hosts->sieve](const Vote& vote) {
+    return sieve[Hosts::hole_of(vote.host)] > (vote.heard || vote.superseded);
+  };
+  pass.unheard.clear();
+  pass.is_listed = false;
+  table.select(pass.shard, may_be_unheard, [&](const auto& packed, const Vote& vote) {
+    if (vote.finished && packed.protocol == Protocol::kTcp) return;
+    const Flow flow = packed.unpack();
+    if (consider(pass, flow, vote, is_turn) && pass.round > 0 && !has_put_off_)
+      pass.unheard.emplace_back(node_.hasher.key(flow), NodeId{vote.host});
+  });
+  if (pass.round > 0) {
+    pass.is_listed = is_turn && !has_put_off_;
+    if (!has_put_off_) pass.forgotten = lost_.forgotten(pass.shard);
+  }
+  return table.size(pass.shard) / kScansPerProbe;
+}
+
+size_t Prober::go_through_list(Pass& pass, bool is_turn) {
+  const size_t listed = pass.unheard.size();
+  for (const auto& [key, host] : pass.unheard) home_.votes().table().prefetch(key.spot());
+  std::erase_if(pass.unheard, [&](const auto& one) {
+    const Vote* vote = home_.votes().find(one.first, one.second);
+    return vote == nullptr || !consider(pass, one.first.flow, *vote, is_turn);
+  });
+  return listed / kFindsPerProbe;
+}
+
+// A home that has let go of a note joins in out of turn, since the others may go on relying on it.
+// Returns whether a later round must look at the vote again.
+bool Prober::consider(const Pass& pass, const Flow& flow, const Vote& vote, bool is_turn) {
+  if (vote.heard || vote.superseded || (vote.finished && flow.is_tcp()) ||
+      !pass.hosts->ids.contains(NodeId{vote.host}))
+    return false;
+  if (node_.peers.alive(vote.host)) return troubled_.contains(NodeId{vote.host});
+  if (!is_turn && !vote.noted) return pass.is_listed;
+  if (vote.finished && (pass.round >= kUrgentRounds || !quiet_flows_.take(node_.now()))) {
+    has_put_off_ = true;
+  } else {
+    targets_.push_back({flow, vote});
+  }
+  return true;
 }
 
 void Prober::probe_targets() {

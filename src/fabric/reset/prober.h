@@ -3,19 +3,21 @@
 // join in, since it may lack a vote.
 #pragma once
 
+#include <absl/container/btree_map.h>
 #include <absl/container/flat_hash_set.h>
 
 #include <deque>
 #include <map>
 
-#include "fabric/connection/home.h"
+#include "fabric/reset/lost_clients.h"
 
 namespace ff {
 
 class Prober {
  public:
   // A UDP client cannot be probed, so `on_silent_client` takes up its case from here.
-  Prober(Node& node, Home& home, std::function<void(const Key&, Route)> on_silent_client);
+  Prober(Node& node, Home& home, const LostClients& lost,
+         std::function<void(const Key&, Route)> on_silent_client);
 
   Time tick();
 
@@ -33,13 +35,18 @@ class Prober {
     }
   };
 
-  struct Pass {  // One scan of one shard.
+  struct Pass {  // One round of probes for one shard.
     std::shared_ptr<const Hosts> hosts;
     ShardId shard = 0;
     Time hurry_at{};
     Time began_at{};  // Its hosts' trouble.
     Time first_at{};  // When their first passes were planned.
     uint32_t round = 0;
+    // Most clients answer their first probe. So the others are listed, and the shard is scanned again only if
+    // the home has since forgotten a client's number.
+    bool is_listed = false;
+    uint32_t forgotten = 0;
+    std::vector<std::pair<Key, NodeId>> unheard;
   };
   struct Target {
     Flow flow;
@@ -61,7 +68,10 @@ class Prober {
   bool follows_failure(const Pass& pass) const { return pass.round > 0 && failed_at_ > pass.first_at; }
   Time earliest(const Pass& pass) const;
   bool is_my_turn(const Pass& pass) const;
-  size_t scan(const Pass& pass);
+  size_t find_targets(Pass& pass);
+  size_t scan(Pass& pass, bool is_turn);
+  size_t go_through_list(Pass& pass, bool is_turn);
+  bool consider(const Pass& pass, const Flow& flow, const Vote& vote, bool is_turn);
   void probe_targets();
   Time take_up_quiet_flows();
   Time take_up(QuietFlows& quiet, size_t most);
@@ -69,12 +79,13 @@ class Prober {
 
   Node& node_;
   Home& home_;
+  const LostClients& lost_;
   std::function<void(const Key&, Route)> on_silent_client_;
   uint64_t changes_seen_ = 0;
   uint64_t failures_seen_ = 0;
   Time failed_at_{};
   std::map<NodeId, Trouble> troubled_;
-  std::multimap<Time, Pass> passes_;  // By when they may begin.
+  absl::btree_multimap<Time, Pass> passes_;  // By when they may begin.
   std::optional<Pass> current_;
   std::vector<Target> targets_;
   TokenBucket allowance_;
