@@ -59,10 +59,11 @@ TEST(Handover, AnAgentKeepsItsDeposits) {
   const ClusterKey& key = fabric.settings.keys.cluster.front();
   const Flow flow = flow_from(1, Protocol::kTcp);
   const Revision epoch = fabric.membership()->revision;
-  const msg::Page page{
-      .id = 1, .last = UINT32_MAX, .entries = {{flow, {NodeId{6}}}}, .cover = {epoch, {NodeId{6}}}};
+  const msg::Page page{.id = 1, .last = UINT32_MAX, .cover = {epoch, {NodeId{6}}}};
   const ShardId shard = fabric.forwarder(1).shard_of(flow);
-  msg::Deposit deposit{Ballot{70'000}, epoch, page};
+  Writer entries;
+  entries.put(msg::Listed{flow, {NodeId{6}}});
+  msg::Deposit deposit{Ballot{70'000}, epoch, page, entries.bytes()};
   deposit.page.shard = shard;
   fabric.deliver(4, seal(key, 1, 4, deposit));
   fabric.hand_over(4);

@@ -53,7 +53,7 @@ void GateListing::on_copy(Peer& from, const msg::Copy& copy) {
   if (copy.shard >= node_.settings.shards || !table_.header().minimums_read) return;
   Revision& minimum = table_.minimum(copy.shard);
   minimum = std::max(minimum, copy.epoch);
-  if (table_.has_any(copy.shard) || deposits_.find(from.info.site, copy.shard) != nullptr)
+  if (table_.has_any(copy.shard) || deposits_.has(from.info.site, copy.shard))
     return pages_.request(from, copy);
   // Most of a small host's shards are empty, and cost less to answer than to queue.
   if (copy.epoch != Revision::kNone && copy.epoch >= minimum)
@@ -66,8 +66,8 @@ bool GateListing::list(SiteId asker, const msg::Copy& copy, msg::Page& whole) {
   std::vector<msg::Listed>& entries = whole.entries;
   const bool hint = copy.epoch == Revision::kNone;
   if (!hint && copy.epoch < table_.minimum(copy.shard)) return false;
-  if (const msg::Page* deposit = hint ? nullptr : deposits_.find(asker, copy.shard)) {
-    entries = deposit->entries;
+  if (std::optional<msg::Page> deposit = hint ? std::nullopt : deposits_.read(asker, copy.shard)) {
+    entries = std::move(deposit->entries);
     whole.cover = deposit->cover;
   }
   whole.cover.doubted_s = kept_votes_.seconds_left();

@@ -11,7 +11,6 @@ constexpr Duration kDepositingTakes = 1s;  // At most, for as many votes as a fo
 constexpr uint32_t kMostDoublings = 3;
 constexpr size_t kScansPerEntry = 50;
 constexpr size_t kHostsPerEntry = 10;
-constexpr size_t kListedBytes = 27;  // Beside the tuple, and seldom more.
 
 }  // namespace
 
@@ -152,6 +151,10 @@ void Depositor::survey_hosts() {
       if (is_silent || deposits_all_) silent.push_back(id);
     }
   }
+  const auto is_relayed = [&](NodeId host) {
+    return node_.lanes.relay_to(*node_.peers.find(host)) != nullptr;
+  };
+  if (!std::ranges::all_of(keepers_, is_relayed)) std::erase_if(keepers_, is_relayed);
   std::ranges::sort(silent);
   if (silent == *silent_) return;
   may_be_silent_.reset();
@@ -224,29 +227,32 @@ void Depositor::send(ShardId shard, Deposit& deposit) {
                        seats_.epoch(shard),
                        {.id = ++last_id_, .shard = shard, .cover = {deposit.held_at, hosts}}};
   msg::Page& page = message.page;
-  size_t bytes = hosts.size() * sizeof(NodeId);
   size_t work = 1 + hosts.size() / kHostsPerEntry;
+  const auto send_page = [&] {
+    message.entries = entries_.bytes();
+    node_.transport.send(keeper, message);
+    entries_.clear();
+  };
   const auto add = [&](const auto& flow, const Vote& vote) {
     if (!std::ranges::binary_search(hosts, NodeId{vote.host})) return;
-    msg::Listed listed = votes_.listed(flow.unpack(), vote);
-    const size_t size = sizeof(flow) + kListedBytes + listed.earlier_isns.size() * (sizeof(uint32_t) + 1);
-    if (bytes + size + kPageOverheadBytes > node_.settings.max_datagram) {
-      node_.transport.send(keeper, message);
-      page.entries.clear();
-      page.cover.hosts.clear();
-      page.first = ++page.last;
-      bytes = 0;
-    }
-    page.entries.push_back(std::move(listed));
-    bytes += size;
+    const msg::Listed listed = votes_.listed(flow.unpack(), vote);
+    const Writer::Mark before = entries_.mark();
+    entries_.put(listed);
     ++work;
+    const size_t cover_bytes = page.cover.hosts.size() * sizeof(NodeId);
+    if (cover_bytes + entries_.size() + kPageOverheadBytes <= node_.settings.max_datagram) return;
+    entries_.rewind(before);
+    send_page();
+    page.cover.hosts.clear();
+    page.first = ++page.last;
+    entries_.put(listed);
   };
   if (!hosts.empty()) {
     work += votes_.table().size(shard) / kScansPerEntry;
     votes_.table().select(shard, [&](const Vote& vote) { return may_be_silent_[hole_of(vote.host)]; }, add);
   }
   page.last = UINT32_MAX;
-  node_.transport.send(keeper, message);
+  send_page();
   allowance_.spend(node_.now(), node_.load.weigh(work));
 }
 

@@ -76,13 +76,15 @@ class Depositor {
   const Hosts none_ = std::make_shared<std::vector<NodeId>>();
   std::optional<Time> leave_by_;
   bool deposits_all_ = false;
-  Hosts silent_ = none_;                 // While it leaves, all hosts.
-  std::bitset<kHoles> may_be_silent_;    // It lets a scan pass over most votes without a search.
-  std::bitset<kHoles> may_be_named_;     // By some deposit. It spares most proposals their shard's deposits.
-  std::vector<NodeId> keepers_;          // The live hosts of the first site that has any, from our own on.
-  absl::flat_hash_set<NodeId> started_;  // The hosts that their monitors have heard.
+  Hosts silent_ = none_;               // While it leaves, all hosts.
+  std::bitset<kHoles> may_be_silent_;  // It lets a scan pass over most votes without a search.
+  std::bitset<kHoles> may_be_named_;   // By some deposit. It spares most proposals their shard's deposits.
+  // The live hosts of the first site that has any, from our own on. In a large fabric, those of our lane.
+  std::vector<NodeId> keepers_;
+  absl::flat_hash_set<NodeId> started_;         // The hosts that their monitors have heard.
   std::vector<std::vector<Deposit>> deposits_;  // By shard. Of a shard's, the last is the one in use.
   absl::flat_hash_map<ShardId, std::vector<Inherited>> inherited_;
+  Writer entries_;  // Of the page that is being filled.
   bool has_granted_ = false;
   uint64_t last_id_ = 0;
   std::pair<uint64_t, uint64_t> changes_seen_;

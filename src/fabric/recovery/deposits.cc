@@ -5,7 +5,7 @@
 namespace ff {
 namespace {
 
-constexpr size_t kMostEntries = 2'000'000;
+constexpr size_t kMostDepositedBytes = size_t{128} << 20;  // Over two million votes.
 constexpr uint8_t kTriesForAnHeir = 8;
 
 }  // namespace
@@ -27,11 +27,11 @@ void Deposits::on_deposit(Peer& from, const msg::Deposit& deposit) {
   }
   if (!seat.missing.has(page.first)) return;
   if (page.first == 0) seat.arriving.cover = page.cover;
-  if (entries_ + page.entries.size() > kMostEntries) {
+  if (bytes_ + deposit.entries.size() > kMostDepositedBytes) {
     give_up(seat);
   } else {
-    seat.arriving.entries.insert(seat.arriving.entries.end(), page.entries.begin(), page.entries.end());
-    entries_ += page.entries.size();
+    seat.arriving.entries.insert(seat.arriving.entries.end(), deposit.entries.begin(), deposit.entries.end());
+    bytes_ += deposit.entries.size();
     seat.missing.receive(page.first, page.last);
     if (!seat.missing.empty()) return;
     drop(seat.kept);
@@ -50,14 +50,23 @@ void Deposits::give_up(Seat& seat) {
   seat.missing.receive(0, UINT32_MAX);
 }
 
-const msg::Page* Deposits::find(SiteId site, ShardId shard) const {
+std::optional<msg::Page> Deposits::read(SiteId site, ShardId shard) const {
+  const Version* kept = find(site, shard);
+  if (kept == nullptr) return std::nullopt;
+  msg::Page page{.cover = kept->cover};
+  Reader reader(kept->entries);
+  while (!reader.empty()) reader.get(page.entries.emplace_back());
+  return reader.ok() ? std::optional(std::move(page)) : std::nullopt;
+}
+
+const Deposits::Version* Deposits::find(SiteId site, ShardId shard) const {
   const auto seat = seats_.find({site, shard});
   return seat != seats_.end() && !seat->second.kept.cover.hosts.empty() ? &seat->second.kept : nullptr;
 }
 
-void Deposits::drop(msg::Page& page) {
-  entries_ -= page.entries.size();
-  page = msg::Page{};
+void Deposits::drop(Version& version) {
+  bytes_ -= version.entries.size();
+  version = Version{};
 }
 
 void Deposits::on_membership() {
@@ -135,7 +144,7 @@ void Deposits::serialize(Archive& archive) {
   archive(started_at_, seats_, questions_);
   if (!archive.loading()) return;
   for (auto& [place, seat] : seats_) {
-    entries_ += seat.kept.entries.size();
+    bytes_ += seat.kept.entries.size();
     seat.missing.receive(0, UINT32_MAX);
   }
 }

@@ -17,19 +17,24 @@ class Deposits {
   void start() { started_at_ = node_.clocks.ballot(); }
   void on_deposit(Peer& from, const msg::Deposit& deposit);
   void on_heir(const Peer& from, const msg::Heir& heir);
-  // What the shard's home in that site has left, or null.
-  const msg::Page* find(SiteId site, ShardId shard) const;
+  // What the shard's home in that site has left, if anything.
+  std::optional<msg::Page> read(SiteId site, ShardId shard) const;
+  bool has(SiteId site, ShardId shard) const { return find(site, shard) != nullptr; }
   void on_membership();
   void tick();
   // A home that has stopped cannot renew what it left.
   void serialize(Archive& archive);
 
  private:
+  struct Version {
+    msg::Cover cover{};
+    std::vector<uint8_t> entries;
+  };
   struct Seat {
     std::pair<Revision, uint64_t> latest{};  // The tenure and the id of the version that is arriving.
     MissingRanges missing;
-    msg::Page arriving{};
-    msg::Page kept{};
+    Version arriving;
+    Version kept;
     // The rest is about `kept`.
     NodeId bound = NodeId::kNone;  // The holder at the time that its cover names.
     std::vector<NodeId> heirs;     // Those that have agreed to be bound if they are seated next.
@@ -40,17 +45,18 @@ class Deposits {
     void serialize(Archive& archive) { archive(latest, kept, bound, heirs, asked, question, tries_left); }
   };
 
+  const Version* find(SiteId site, ShardId shard) const;
   void follow_seating(Seat& seat, SiteId site, ShardId shard) const;
   void ask_for_heirs();
   void give_up(Seat& seat);
-  void drop(msg::Page& page);
+  void drop(Version& version);
 
   Node& node_;
   HoldTable& table_;
   // An earlier process may have confirmed a later version than any deposit that was sent by then.
   Ballot started_at_ = Ballot::kNone;
   std::map<std::pair<SiteId, ShardId>, Seat> seats_;
-  size_t entries_ = 0;
+  size_t bytes_ = 0;
   uint64_t questions_ = 0;
   Time ask_at_ = Time::max();
   Periodic timer_{1s};
