@@ -21,7 +21,7 @@ local MESSAGES = {
   { "Who", "node" },
   { "Introduce", "node:NodeInfo lives" },
   { "Offer", "id runner round host ballot:ballot epoch panel stamp packet:packet repeated proven name:DatagramName" },
-  { "Moved", "ingress received:ballot host packet:packet name:DatagramName is_copy" },
+  { "Moved", "ingress received:ballot host packet:packet name:DatagramName is_copy id" },
   { "Open", "id flow:flow isn persist" },
   { "Chosen", "id host ballot:ballot epoch may_be_old" },
   { "Refused", "id why" },
@@ -42,7 +42,7 @@ local MESSAGES = {
   { "Found", "flow:flow route:Route" },
   { "Ping", "sent" },
   { "Pong", "sent" },
-  { "Returned", "received:ballot host hint:Votes packet:packet name:DatagramName" },
+  { "Returned", "received:ballot host hint:Votes packet:packet name:DatagramName id" },
   { "Closed", "flow:flow seq" },
   { "Brief", "flow:flow route:Route ack" },
   { "Beat", "clock:ballot sent host closed known settled reply hears hearing weightless tenures sought claims" },
@@ -52,7 +52,7 @@ local MESSAGES = {
   { "Relay", "to:Address from:Address hops channel urgent messages:messages" },
   { "Owed", "flow:flow isn within_ms settled" },
   { "SoleCopy", "copy:Copy line" },
-  { "Verified", "flow:flow route:Route received:ballot" },
+  { "Verified", "flow:flow route:Route received:ballot id" },
   { "Passed", "received:ballot packet:packet name:DatagramName" },
   { "Relayed", "from:Address channel messages:messages" },
   { "Finished", "flow:flow host isn spread" },
@@ -70,7 +70,7 @@ local MESSAGES = {
   { "PortsHeard", "sent:PortCounts heard:PortCounts is_overloaded" },
   { "Changes", "of listing:Listing after exceptions:Exception* cleared:number*" },
   { "ChangesRead", "of last" },
-  { "Kept", "flow:flow received:ballot" },
+  { "Kept", "id host" },
   { "NoWayBack", "flow:flow seq" },
   { "GetRoster", "offset" },
   { "Roster", "revision offset last part:bytes census:Census" },
@@ -93,8 +93,11 @@ local MESSAGES = {
   { "ProbeHeard", "nonce sender:endpoint" },
   { "Departed", "is_answer hosts:number*" },
   { "Way", "to is_answer loss" },
+  { "Lost", "id flow:flow ack received:ballot" },
+  { "Recall", "id" },
+  { "Repeat", "flow:flow seq host" },
 }
-local KINDS_KNOWN_TO_ALL = 83  -- Each later kind follows its length.
+local KINDS_KNOWN_TO_ALL = 86  -- Each later kind follows its length.
 -- Numbers of these types are written against the last one of the same type.
 local SERIES = { ballot = true, proposal = true, grant = true, vouch = true }
 local STRUCTS = {

@@ -117,7 +117,9 @@ void Ingress::on_passed(const msg::Passed& passed) {
 }
 
 void Ingress::on_returned(Peer& from, const msg::Returned& returned) {
-  const Packet packet = parse_packet(returned.packet, Direction::kToServer);
+  const Bytes bytes = returned.packet.empty() ? lookups_.take_copy(returned.id) : returned.packet;
+  if (bytes.empty()) return;
+  const Packet packet = parse_packet(bytes, Direction::kToServer);
   if (!has_tuple(packet) || packet.is_syn()) return node_.counters.add(Counter::kDropMalformed);
   const Duration age = time_between(returned.received, node_.clocks.ballot());
   if (age >= kDeadline) return node_.counters.add(Counter::kDropTooOld);
@@ -165,14 +167,6 @@ void Ingress::steer_joined(std::optional<Bytes> whole, Time received) {
   steer_group({&staged, 1}, received);
 }
 
-// After a pause, the news that a host has returned or stopped may still be unread.
-Time Ingress::repeat_resets() {
-  if (node_.clocks.since_pause() < kSuspectAfter) return node_.now() + kBeat;
-  return node_.notifier.repeat_resets([this](NodeId host) {
-    return node_.peers.health(host) == Health::kDead && !node_.peers.stopped(host);
-  });
-}
-
 Time Ingress::tick() {
   moved_.tick();
   const Time openings_due = openings_.tick();
@@ -180,8 +174,8 @@ Time Ingress::tick() {
   const Time lookups_due = lookups_.tick();
   const Time notices_due =
       node_.notifier.tick([this](NodeId host) { return node_.peers.health(host) == Health::kDead; });
-  return std::min(
-      {openings_due, lost_due, lookups_due, notices_due, repeat_resets(), cache_.tick(), joiner_.tick()});
+  return std::min({openings_due, lost_due, lookups_due, notices_due, lost_.repeat_resets(), cache_.tick(),
+                   joiner_.tick()});
 }
 
 }  // namespace ff

@@ -30,7 +30,6 @@ class Ingress {
   const RouteCache& cache() const { return cache_; }
 
  private:
-  Time repeat_resets();
   static constexpr size_t kGroupPackets = 16;
   struct Staged {
     Packet packet;
@@ -59,7 +58,7 @@ class Ingress {
   Openings openings_;
   Lookups lookups_;
   MovedPackets moved_{node_, home_};
-  LostClients lost_{node_, home_, lookups_, moved_};
+  LostClients lost_{node_, home_, lookups_};
   Joiner joiner_;
   TokenBucket answers_;         // To pings, and to packets for no service.
   TokenBucket larger_answers_;  // Those that are larger than what they answer.

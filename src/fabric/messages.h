@@ -16,17 +16,18 @@ namespace ff::msg {
 
 using boost::mp11::mp_list;
 // A message's place here is its number on the wire, so new ones go at the end.
-using All = mp_list<Data, Admit, Rejected, Query, Mine, Absent, NotMine, Fragment, Who, Introduce, Offer,
-                    Moved, Open, Chosen, Refused, Propose, Grant, Deny, Routed, Release, Read, Votes, Config,
-                    Copy, Page, Behind, Stamp, Proposed, Vouch, Found, Ping, Pong, Returned, Closed, Brief,
-                    Beat, Report, Echo, View, Relay, Owed, SoleCopy, Verified, Passed, Relayed, Finished,
-                    Confirmed, Deposit, DepositKept, NoPlace, Admitted, Place, Placed, Resident, Witness,
-                    Witnessed, PortsUsed, PortsHeard, Changes, ChangesRead, Kept, NoWayBack, GetRoster,
-                    Roster, Enrol, Enrolled, Bequest, Heir, Arrivals, Yield, Yielded, Told, Proven, IsProven,
-                    GetWaits, Waits, NamedData, ForPlayer, Probe, Claimed, ProbeHeard, Departed, Way>;
+using All =
+    mp_list<Data, Admit, Rejected, Query, Mine, Absent, NotMine, Fragment, Who, Introduce, Offer, Moved, Open,
+            Chosen, Refused, Propose, Grant, Deny, Routed, Release, Read, Votes, Config, Copy, Page, Behind,
+            Stamp, Proposed, Vouch, Found, Ping, Pong, Returned, Closed, Brief, Beat, Report, Echo, View,
+            Relay, Owed, SoleCopy, Verified, Passed, Relayed, Finished, Confirmed, Deposit, DepositKept,
+            NoPlace, Admitted, Place, Placed, Resident, Witness, Witnessed, PortsUsed, PortsHeard, Changes,
+            ChangesRead, Kept, NoWayBack, GetRoster, Roster, Enrol, Enrolled, Bequest, Heir, Arrivals, Yield,
+            Yielded, Told, Proven, IsProven, GetWaits, Waits, NamedData, ForPlayer, Probe, Claimed,
+            ProbeHeard, Departed, Way, Lost, Recall, Repeat>;
 // Every node of this wire version knows so many kinds, so they need no length. Each later kind has one, and
 // is written against nothing before it, so that a node of an earlier release can skip it.
-constexpr uint8_t kKindsKnownToAll = 83;
+constexpr uint8_t kKindsKnownToAll = 86;
 
 // The others are only for forwarders.
 using OnlyForAgents =
@@ -38,9 +39,10 @@ using ForAgents = boost::mp11::mp_append<OnlyForAgents, AlsoForAgents>;
 using ForForwarders = boost::mp11::mp_set_difference<All, OnlyForAgents, OnlyForStartup, ForTheTransport>;
 
 // The others are flow-table messages.
-using OnTunnel = mp_list<Data, Admit, Rejected, Query, Mine, Absent, NotMine, Fragment, Who, Introduce, Offer,
-                         Moved, Owed, Returned, Verified, Confirmed, NoPlace, Admitted, Passed, PortsUsed,
-                         PortsHeard, NoWayBack, Proven, IsProven, NamedData, ForPlayer, ProbeHeard>;
+using OnTunnel =
+    mp_list<Data, Admit, Rejected, Query, Mine, Absent, NotMine, Fragment, Who, Introduce, Offer, Moved, Owed,
+            Returned, Verified, Confirmed, NoPlace, Admitted, Passed, PortsUsed, PortsHeard, NoWayBack,
+            Proven, IsProven, NamedData, ForPlayer, ProbeHeard, Lost, Recall, Repeat>;
 using OnLiveness =
     mp_list<Beat, Report, Echo, View, Changes, ChangesRead, Enrol, Enrolled, Probe, Arrivals, Way>;
 

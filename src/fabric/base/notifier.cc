@@ -19,17 +19,25 @@ constexpr std::array kRefusalCounters{Counter::kRefusedNoBackend, Counter::kRefu
 
 // A tuple that is gone may be forged, and its owner gets no more packets than were sent in its name. An ICMP
 // error is repeated only if a dead host's votes keep the tuple's next flow from opening.
-void Notifier::reset(const Flow& flow, uint32_t seq, Proof proof, NodeId host) {
-  record(resets_, {flow, kResetCounters[static_cast<size_t>(proof)], host, 0, now_});
+void Notifier::send_reset(const Flow& flow, uint32_t seq, Proof proof, NodeId host) {
   const bool repeated = proof == Proof::kDead || (proof == Proof::kCut && flow.is_tcp());
   send({flow, {.seq = seq, .flags = tcp::kRst}, repeated ? kResetRepeats : 0, false, host});
   if (proof == Proof::kDead && flow.is_tcp()) later_resets_.add(flow, seq, host, now_);
 }
 
-bool Notifier::reset_uncounted(const Flow& flow, uint32_t seq, Proof proof, NodeId host) {
-  const bool is_first = resets_.add({flow, Counter::kResetDead, host, 0, now_});
-  reset(flow, seq, proof, host);
-  return is_first;
+void Notifier::reset(const Flow& flow, uint32_t seq, Proof proof, NodeId host) {
+  record(resets_, {flow, kResetCounters[static_cast<size_t>(proof)], host, 0, now_});
+  send_reset(flow, seq, proof, host);
+}
+
+bool Notifier::reset_uncounted(const Flow& flow, uint32_t seq, Proof proof, NodeId host, bool once) {
+  once ? send({flow, {.seq = seq, .flags = tcp::kRst}}) : send_reset(flow, seq, proof, host);
+  return resets_.add({flow, Counter::kResetDead, host, 0, now_});
+}
+
+void Notifier::repeat(const Flow& flow, uint32_t seq, NodeId host, bool at_once) {
+  if (at_once && copies_.take(now_)) send({flow, {.seq = seq, .flags = tcp::kRst}, kResetRepeats - 1});
+  later_resets_.add(flow, seq, host, now_);
 }
 
 void Notifier::reset_unheard(const Flow& flow, uint32_t seq, Counter why) {

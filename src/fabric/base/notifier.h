@@ -27,7 +27,10 @@ class Notifier {
   // Ends an open connection. `seq` must be exactly what a TCP client expects next.
   void reset(const Flow& flow, uint32_t seq, Proof proof, NodeId host);
   // The same for a dead host's client, which the caller must have counted if this returns true.
-  bool reset_uncounted(const Flow& flow, uint32_t seq, Proof proof, NodeId host);
+  // With `once`, another node sends the repeats.
+  bool reset_uncounted(const Flow& flow, uint32_t seq, Proof proof, NodeId host, bool once);
+  // The repeats of a RST that another node has sent to a dead host's client.
+  void repeat(const Flow& flow, uint32_t seq, NodeId host, bool at_once);
   // The same for a TCP connection of this host whose server no longer hears it.
   void reset_unheard(const Flow& flow, uint32_t seq, Counter why = Counter::kResetUnanswered);
   // Ends an attempt to connect. A UDP flow's needs a proof too, since its ICMP error names only the tuple.
@@ -75,6 +78,7 @@ class Notifier {
     Time due{};
   };
 
+  void send_reset(const Flow& flow, uint32_t seq, Proof proof, NodeId host);
   void record(EndingLog& log, const Ending& ending);
   void refuse(const Flow& flow, uint32_t isn, Counter why, uint32_t repeats);
   void send(Notice notice);

@@ -1,14 +1,10 @@
 #include "fabric/connection/moved_packets.h"
 
-#include "fabric/base/invariant.h"
 #include "fabric/base/numbers.h"
 #include "hashing/mix.h"
 
 namespace ff {
 namespace {
-
-constexpr size_t kMostWaiting = size_t{1} << 20;
-constexpr size_t kMostBytes = size_t{64} << 20;
 
 Peer* listed_near(const Node& node, const Seats& seats, ShardId shard, const Peer& host) {
   if (Peer* beside = node.lanes.forwarder_beside(host, static_cast<uint32_t>(remix(shard)))) return beside;
@@ -44,7 +40,7 @@ void MovedPackets::on_moved(Peer& from, msg::Moved moved) {
     if (Peer* host = fresh ? node_.peers.find(moved.host) : nullptr) return ask(*host, moved, packet);
     if (!moved.is_copy)
       node_.transport.send(moved.ingress,
-                           msg::Returned{moved.received, moved.host, {}, moved.packet, moved.name});
+                           msg::Returned{moved.received, moved.host, {}, moved.packet, moved.name, moved.id});
     return;
   }
 
@@ -60,7 +56,7 @@ void MovedPackets::on_moved(Peer& from, msg::Moved moved) {
   if (next == nullptr || !node_.peers.alive(*next)) {
     if (Peer* ingress = node_.peers.find(moved.ingress))
       node_.transport.send(*ingress, msg::Returned{moved.received, NodeId::kNone, home_.hint(*ingress, key),
-                                                   moved.packet, moved.name});
+                                                   moved.packet, moved.name, moved.id});
     return;
   }
   moved.host = host->info.id;
@@ -80,53 +76,43 @@ bool MovedPackets::pass_to_voter(const Peer& from, const Key& key, const msg::Mo
 }
 
 void MovedPackets::ask(Peer& host, const msg::Moved& moved, const Packet& packet) {
-  if (waiting_.size() >= kMostWaiting || bytes_ + moved.packet.size() > kMostBytes)
-    return node_.counters.add(Counter::kDropBacklogFull);
-  node_.transport.send(host, msg::Query{first_id_ + waiting_.size(), packet.flow, msg::Asker::kMovedPacket, 0,
-                                        Revision::kNone, numbers_of(packet)});
+  if (waiting_.full()) return node_.counters.add(Counter::kDropBacklogFull);
   const Time expires = node_.now() + kMovedPacketLasts - time_between(moved.received, node_.clocks.ballot());
-  waiting_.push_back({moved.ingress,
-                      host.info.id,
-                      moved.received,
-                      expires,
-                      {moved.packet.begin(), moved.packet.end()},
-                      moved.name});
-  bytes_ += moved.packet.size();
+  const uint64_t id = waiting_.push(
+      {moved.ingress, host.info.id, moved.received, expires, moved.name, moved.id}, moved.packet);
+  node_.transport.send(
+      host, msg::Query{id, packet.flow, msg::Asker::kMovedPacket, 0, Revision::kNone, numbers_of(packet)});
 }
 
-std::optional<MovedPackets::Waiting> MovedPackets::take(const Peer& host, uint64_t id) {
-  if (id - first_id_ >= waiting_.size()) return std::nullopt;
-  Waiting& waiting = waiting_[id - first_id_];
-  if (waiting.host != host.info.id || waiting.packet.empty() || node_.now() >= waiting.expires)
-    return std::nullopt;
-  bytes_ -= waiting.packet.size();
-  return std::exchange(waiting, {});
+const MovedPackets::Waiting* MovedPackets::take(const Peer& host, uint64_t id) {
+  Waiting* waiting = waiting_.find(id);
+  if (waiting == nullptr || waiting->host != host.info.id || node_.now() >= waiting->expires) return nullptr;
+  waiting->host = NodeId::kNone;
+  return waiting;
 }
 
 void MovedPackets::on_mine(Peer& host, const msg::Mine& mine) {
-  const std::optional<Waiting> waiting = take(host, mine.id);
-  if (!waiting) return;
+  const Waiting* waiting = take(host, mine.id);
+  if (waiting == nullptr) return;
   node_.tunnel({host.info.id, mine.hold}, waiting->packet, waiting->name, /*urgent=*/true);
   node_.counters.add(Counter::kTunnelled);
   node_.transport.send(waiting->ingress,
-                       msg::Verified{mine.flow, {host.info.id, mine.hold}, waiting->received});
+                       msg::Verified{mine.flow, {host.info.id, mine.hold}, waiting->received, waiting->id});
 }
 
 void MovedPackets::on_absent(const Peer& host, const msg::Absent& absent) {
-  if (const std::optional<Waiting> waiting = take(host, absent.id))
-    node_.transport.send(waiting->ingress,
-                         msg::Returned{waiting->received, host.info.id, {}, waiting->packet, waiting->name});
+  if (const Waiting* waiting = take(host, absent.id))
+    node_.transport.send(
+        waiting->ingress,
+        msg::Returned{waiting->received, host.info.id, {}, waiting->packet, waiting->name, waiting->id});
 }
 
 void MovedPackets::tick() {
-  for (; !waiting_.empty(); waiting_.pop_front(), ++first_id_) {
-    const Waiting& oldest = waiting_.front();
-    if (oldest.packet.empty()) continue;
-    if (node_.now() < oldest.expires) return;
-    bytes_ -= oldest.packet.size();
+  for (; !waiting_.empty(); waiting_.pop()) {
+    if (waiting_.front().host == NodeId::kNone) continue;
+    if (node_.now() < waiting_.front().expires) return;
     node_.counters.add(Counter::kDropTooOld);
   }
-  invariant(bytes_ == 0, "no packet waits, so none is counted");
 }
 
 }  // namespace ff

@@ -5,9 +5,8 @@
 // A packet that cannot go on returns to its ingress, which looks the tuple up.
 #pragma once
 
-#include <deque>
-
 #include "fabric/connection/home.h"
+#include "table/packet_queue.h"
 
 namespace ff {
 
@@ -30,27 +29,29 @@ class MovedPackets {
   void on_mine(Peer& host, const msg::Mine& mine);
   void on_absent(const Peer& host, const msg::Absent& absent);
   void tick();
-  void serialize(Archive& archive) { archive(waiting_, first_id_, bytes_); }
+  void serialize(Archive& archive) { archive(waiting_); }
 
  private:
-  struct Waiting {
+  static constexpr size_t kMostWaiting = size_t{1} << 20;
+  static constexpr size_t kMostBytes = size_t{64} << 20;
+
+  struct About {
     NodeId ingress = NodeId::kNone;
-    NodeId host = NodeId::kNone;
+    NodeId host = NodeId::kNone;  // Until it has answered.
     Ballot received{};
-    Time expires{};               // A new forwarder's ballot clock may jump meanwhile.
-    std::vector<uint8_t> packet;  // Empty once the host has answered.
+    Time expires{};  // A new forwarder's ballot clock may jump meanwhile.
     DatagramName name;
+    uint64_t id = 0;  // The ingress's.
   };
+  using Waiting = PacketQueue<About>::Entry;
 
   bool pass_to_voter(const Peer& from, const Key& key, const msg::Moved& moved);
   void ask(Peer& host, const msg::Moved& moved, const Packet& packet);
-  std::optional<Waiting> take(const Peer& host, uint64_t id);
+  const Waiting* take(const Peer& host, uint64_t id);
 
   Node& node_;
   Home& home_;
-  std::deque<Waiting> waiting_;  // By the id of the question.
-  uint64_t first_id_ = 1;
-  size_t bytes_ = 0;
+  PacketQueue<About> waiting_{kMostWaiting, kMostBytes};  // By the id of the question.
 };
 
 }  // namespace ff

@@ -16,7 +16,7 @@ Lookups::Lookups(const IngressParts& parts, Openings& openings, const Votes& vot
       openings_(openings),
       votes_(votes),
       cases_(parts),
-      passing_(parts, cases_) {}
+      passing_(parts, cases_, passed_) {}
 
 // Most misses are of connections that have moved, and need no case. But a UDP packet may open a flow, and
 // nobody resends it if the home has just failed, so it is kept here while the home is asked. And if
@@ -24,8 +24,9 @@ Lookups::Lookups(const IngressParts& parts, Openings& openings, const Votes& vot
 void Lookups::on_miss(const Key& key, const Packet& packet, Time received, DatagramName name) {
   const bool udp = packet.kind == PacketKind::kUdp;
   const bool may_pass = seats_.site_votes(key.shard) || !limits_.requires_probes();
-  if (!udp && may_pass && !openings_.has(key.flow) && passing_.pass_to_home(key, packet, received)) {
-    if (evidence_in(packet)) passed_.keep(key, packet.bytes, received);
+  if (!udp && may_pass && !openings_.has(key.flow) && passing_.may_ask_home(key)) {
+    if (!evidence_in(packet) || !passing_.hold_with_earlier(key, packet, received))
+      passing_.pass_to_home(key, packet, received);
     return;
   }
   Case* open_case = cases_.find_or_open(key);
@@ -46,7 +47,7 @@ void Lookups::on_miss(const Key& key, const Packet& packet, Time received, Datag
 
 void Lookups::on_returned(Peer& from, const Key& key, const Packet& packet, Time received,
                           const msg::Returned& returned) {
-  passed_.on_answer(key, returned.received);
+  passed_.settle(returned.id);
   if (from.info.site != node_.self.site && returned.hint.sure && returned.hint.votes.empty())
     limits_.note_waste();
   Case* open_case = cases_.find_or_open(key);
@@ -79,7 +80,8 @@ void Lookups::on_doubtful_route(const Key& key, const Packet& packet, Time recei
     return passing_.report_closed(key, packet);
   }
   if (packet.kind == PacketKind::kTcp && node_.peers.has_quorum() && !node_.peers.alive(route.host) &&
-      passing_.pass_to_home(key, packet, received)) {
+      passing_.may_ask_home(key)) {
+    passing_.hold(key, packet, received, route.host);
     if (node_.peers.health(route.host) == Health::kDead) return;
     node_.counters.add(Counter::kTunnelled);
     return node_.transport.send(route.host, msg::Data{route.hold, packet.bytes});
@@ -226,7 +228,7 @@ void Lookups::on_verified(Peer& from, const msg::Verified& verified) {
   if (is_too_old(node_, verified.received)) return;
   node_.ask_about(verified.route.host, from);
   const Key key = node_.hasher.key(verified.flow);
-  passed_.on_answer(key, verified.received);
+  passed_.settle(verified.id);
   const CachedRoute* cached = cache_.find(key);
   if (cached == nullptr || cached->route() != verified.route) cache_.put(key, verified.route);
   cache_.lent().lend(verified.flow, verified.route);
@@ -263,23 +265,59 @@ void Lookups::retry(Case& open_case) {
 
 // The answer would be here by then, so a forwarder on the way may have failed. The client's next try may be
 // too late for the promise.
-Time Lookups::take_back_unanswered() {
-  const Duration patience = patience_for(node_.peers.longest_round_trip() + 2 * hint_takes_);
-  return passed_.take_overdue(patience, [&](const PassedPackets::Passed& passed) {
-    if (node_.now() - passed.received >= kDeadline) return;  // This process has been paused.
-    // A fabric that is only busy must make few lookups.
-    if (!node_.load.may_resend() && !rescues_.take(node_.now())) return;
-    Case* open_case = cases_.find_or_open(passed.key);
-    if (open_case == nullptr) return;
-    cases_.take(*open_case, parse_packet(passed.packet, Direction::kToServer), passed.received);
-    if (!passing_.follow_cached_route(*open_case))
-      open_case->is_wide() ? decider_.advance(*open_case) : pursue_unvouched(*open_case);
-  });
+void Lookups::rescue(const PassedPackets::Passed& passed) {
+  if (node_.now() - passed.received >= kDeadline) return;  // This process has been paused.
+  // A fabric that is only busy must make few lookups.
+  if (node_.load.may_resend() || rescues_.take(node_.now())) look_up(passed);
+}
+
+void Lookups::look_up(const PassedPackets::Passed& passed) {
+  if (node_.now() - passed.received >= kDeadline) return node_.counters.add(Counter::kDropTooOld);
+  const Packet packet = parse_packet(passed.packet, Direction::kToServer);
+  const Key key = node_.hasher.key(packet.flow);
+  Case* open_case = cases_.find_or_open(key);
+  if (open_case == nullptr) return;
+  cases_.take(*open_case, packet, passed.received);
+  if (passing_.follow_cached_route(*open_case)) return;
+  if (passed.host == NodeId::kNone && !open_case->is_wide()) return pursue_unvouched(*open_case);
+  if (const CachedRoute* cached = cache_.find(key)) open_case->name(cached->route());
+  decider_.pursue(*open_case);
+}
+
+// Most packets with no bytes are answers to probes, and the server can do without any.
+void Lookups::release(const PassedPackets::Passed& passed) {
+  if (!node_.peers.alive(passed.host)) return look_up(passed);
+  const Packet packet = parse_packet(passed.packet, Direction::kToServer);
+  if (packet.end_seq() == packet.seq) return;
+  const CachedRoute* cached = cache_.find(node_.hasher.key(packet.flow));
+  if (cached == nullptr || cached->host != passed.host || node_.now() - passed.received >= kDeadline)
+    return pass_again(passed);
+  node_.tunnel(cached->route(), passed.packet, {});
+  node_.counters.add(Counter::kTunnelled);
+}
+
+void Lookups::pass_again(const PassedPackets::Passed& passed) {
+  const Packet packet = parse_packet(passed.packet, Direction::kToServer);
+  const Key key = node_.hasher.key(packet.flow);
+  const bool may_pass =
+      seats_.alive(key.shard, node_.self.site) && node_.now() - passed.received < kMovedPacketLasts;
+  may_pass ? passing_.pass_to_home(key, packet, passed.received) : look_up(passed);
+}
+
+void Lookups::on_recall(const msg::Recall& recall) {
+  if (const PassedPackets::Passed* passed = passed_.settle(recall.id)) pass_again(*passed);
+}
+
+Bytes Lookups::take_copy(uint64_t id) {
+  const PassedPackets::Passed* passed = passed_.settle(id);
+  return passed != nullptr ? passed->packet : Bytes{};
 }
 
 Time Lookups::tick() {
   cases_.watch_own_route();
-  const Time passed_due = take_back_unanswered();
+  const Time passed_due =
+      passed_.tick(patience_for(node_.peers.longest_round_trip() + 2 * hint_takes_),
+                   std::bind_front(&Lookups::rescue, this), std::bind_front(&Lookups::release, this));
   const Time refusals_due = refuse_some();
   decider_.recheck_some();
   const Time next = std::min({passed_due, refusals_due, run_timers()});

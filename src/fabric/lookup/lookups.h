@@ -4,7 +4,6 @@
 #pragma once
 
 #include "fabric/lookup/decider.h"
-#include "fabric/lookup/passed_packets.h"
 #include "fabric/lookup/refusal_line.h"
 
 namespace ff {
@@ -30,15 +29,22 @@ class Lookups {
   void on_absent(Peer& from, const msg::Absent& absent);
   void on_mine(const Peer& from, const msg::Mine& mine);
   void on_verified(Peer& from, const msg::Verified& verified);
-  void on_kept(const msg::Kept& kept) { passed_.on_answer(node_.hasher.key(kept.flow), kept.received); }
+  void on_kept(const msg::Kept& kept) { passed_.on_kept(kept.id, kept.host); }
+  void on_recall(const msg::Recall& recall);
+  // This ingress's copy of a packet that has come back. It is empty if there is none any more.
+  Bytes take_copy(uint64_t id);
   // The tuple may have got a cached route.
   void on_opened(const Flow& flow);
   void on_introduction() { decider_.recheck_waiting(); }
   Time tick();
-  void serialize(Archive& archive) { archive(cases_, decider_, yielding_); }
+  void serialize(Archive& archive) { archive(cases_, passed_, decider_, yielding_); }
 
  private:
   void look_up_failed(const Key& key, Backlog backlog, const Openings::Failure& failure);
+  void pass_again(const PassedPackets::Passed& passed);
+  void rescue(const PassedPackets::Passed& passed);
+  void release(const PassedPackets::Passed& passed);
+  void look_up(const PassedPackets::Passed& passed);
 
   // These may close the case.
   void on_hint(Case& open_case, const msg::Votes& hint);
@@ -47,7 +53,6 @@ class Lookups {
   void retry(Case& open_case);
 
   Time refuse_some();
-  Time take_back_unanswered();
   Time run_timers();
 
   Node& node_;
@@ -57,9 +62,9 @@ class Lookups {
   const Votes& votes_;
   LookupLimits limits_{node_};
   Cases cases_;
+  PassedPackets passed_{node_};
   Passing passing_;
   Decider decider_{node_, seats_, openings_, cases_, passing_, limits_};
-  PassedPackets passed_{node_};
   RefusalLine refusals_{node_};    // A successor leaves them to try again.
   std::deque<uint64_t> yielding_;  // Quiet cases that are due.
   TokenBucket rescues_{500, 64};   // Of passed packets, however busy the fabric is.

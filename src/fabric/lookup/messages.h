@@ -57,22 +57,34 @@ struct Moved {
   Bytes packet;
   DatagramName name;
   bool is_copy;  // It went to every site, and only the home in its host's acts on it.
+  uint64_t id;   // Of the ingress's copy, or 0 if it has none.
 };
 struct Returned {
   Ballot received;
   NodeId host;  // It was on its way to this one. If kNone, the local home gives its hint.
   Votes hint;
-  Bytes packet;
+  Bytes packet;  // If it is empty, the ingress's copy is meant.
   DatagramName name;
+  uint64_t id;
 };
 struct Verified {  // The host has given this route since the packet came.
   Flow flow;
   Route route;
   Ballot received;
+  uint64_t id;
 };
 struct Kept {  // Answers a Moved: its host is in trouble, and the local home looks after its client.
+  uint64_t id;
+  NodeId host;
+};
+struct Lost {  // In place of a Moved, if the ingress knows that the packet's host is in trouble.
+  uint64_t id;
   Flow flow;
+  uint32_t ack;
   Ballot received;
+};
+struct Recall {  // Answers a Lost: the home cannot look after that client, and needs the packet.
+  uint64_t id;
 };
 struct Found {  // The route that a hint lacked.
   Flow flow;

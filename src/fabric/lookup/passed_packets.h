@@ -1,73 +1,69 @@
-// Copies of the TCP packets that an ingress has sent to its local home, until their answers are due. A
-// forwarder on their way may not be there, and nothing else would show that.
+// An ingress that asks a home about a TCP packet keeps the packet. A forwarder on its way may not be there,
+// and nothing else would show that. And if its host is silent, it waits here for the host's return, while the
+// home needs only the client's number, and needs that only once.
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
+#include <absl/functional/function_ref.h>
 
-#include <deque>
-
-#include "fabric/connection/moved_packets.h"
+#include "fabric/node.h"
+#include "table/packet_queue.h"
+#include "table/zeroed_array.h"
 
 namespace ff {
 
 class PassedPackets {
  public:
-  struct Passed {
-    Key key;
-    Time at;  // On the awake clock.
-    Time received;
-    Ballot stamp;  // The same on the fabric's clock, as its answer quotes it.
-    std::vector<uint8_t> packet;
+  enum class State : uint8_t {
+    kAsked,  // Its answer is due.
+    kHeld,   // Its host is silent.
+    kDone,
   };
+  struct About {
+    uint64_t client = 0;  // A hash of its tuple and its ack.
+    Time at{};            // On the awake clock.
+    Time received{};
+    NodeId host = NodeId::kNone;  // Once it is held.
+    State state = State::kDone;
+  };
+  using Passed = PacketQueue<About>::Entry;
+  using Take = absl::FunctionRef<void(const Passed&)>;
 
-  explicit PassedPackets(const Node& node) : node_(node) {}
+  explicit PassedPackets(Node& node) : node_(node) {}
 
-  void keep(const Key& key, Bytes packet, Time received) {
-    if (passed_.size() >= kMost || bytes_ + packet.size() > kMostBytes) return;
-    passed_.push_back({key,
-                       node_.clocks.awake(),
-                       received,
-                       on_fabrics_clock(node_, received),
-                       {packet.begin(), packet.end()}});
-    bytes_ += packet.size();
-    ++tuples_[key.hash].packets;
-  }
+  // Returns the id for answers to quote, or 0 if there is no room. With a `host`, the packet is held.
+  uint64_t keep(const Key& key, const Packet& packet, Time received, NodeId host = NodeId::kNone);
+  // The silent host of this client, if a home has lately been told its number. Otherwise kNone.
+  NodeId told_host(const Key& key, const Packet& packet);
+  void note_told(uint64_t id);
+  void on_kept(uint64_t id, NodeId host);
   // A packet's own answer counts, and not its tuple's route: a later packet may have been lost all the same.
-  void on_answer(const Key& key, Ballot received) {
-    const auto tuple = tuples_.find(key.hash);
-    if (tuple != tuples_.end()) tuple->second.answered = std::max(tuple->second.answered, received);
-  }
+  // Null if it was done with. It lasts until the next tick.
+  const Passed* settle(uint64_t id);
 
-  // Calls `overdue(const Passed&)` for those that have had no answer in `patience`. Returns when the next is
-  // due.
-  Time take_overdue(Duration patience, auto overdue) {
-    while (!passed_.empty()) {
-      const auto tuple = tuples_.find(passed_.front().key.hash);
-      const bool answered = passed_.front().stamp <= tuple->second.answered;
-      const Duration waited = node_.clocks.awake() - passed_.front().at;
-      if (!answered && waited < patience) return node_.now() + patience - waited;
-      if (--tuple->second.packets == 0) tuples_.erase(tuple);
-      const Passed passed = std::move(passed_.front());
-      passed_.pop_front();
-      bytes_ -= passed.packet.size();
-      if (!answered) overdue(passed);
-    }
-    return Time::max();
-  }
+  // Gives `overdue` those that have had no answer in `patience`, and `released` those whose host has returned
+  // or can get no verdict. Returns when to call again.
+  Time tick(Duration patience, Take overdue, Take released);
+  void serialize(Archive& archive);
 
  private:
-  static constexpr size_t kMost = 65536;
-  static constexpr size_t kMostBytes = size_t{16} << 20;
+  static constexpr size_t kMost = size_t{1} << 21;
+  static constexpr size_t kMostBytes = size_t{128} << 20;
 
-  struct Tuple {
-    size_t packets = 0;
-    Ballot answered{};
-  };
+  bool is_worth_waiting_for(NodeId host) const;
+  Time take_overdue(Duration patience, Take overdue);
+  Time take_released(Take released);
+  void drop_old();
 
-  const Node& node_;
-  std::deque<Passed> passed_;
-  absl::flat_hash_map<uint64_t, Tuple> tuples_;
-  size_t bytes_ = 0;
+  Node& node_;
+  PacketQueue<About> passed_{kMost, kMostBytes};
+  // By client, the low bits of the id of a packet that a home has been told of. A clash costs one message.
+  ZeroedArray<uint32_t, size_t{1} << 16> told_;
+  absl::flat_hash_set<NodeId> awaited_;  // The hosts of the held packets.
+  uint64_t answered_up_to_ = 0;
+  uint64_t reviewed_up_to_ = UINT64_MAX;  // Unless a review is under way.
+  Time review_at_ = Time::max();
+  TokenBucket pace_{400'000, 1'000};  // So that a host's return does not hold up other packets.
 };
 
 }  // namespace ff

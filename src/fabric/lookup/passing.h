@@ -2,16 +2,24 @@
 #pragma once
 
 #include "fabric/lookup/cases.h"
+#include "fabric/lookup/passed_packets.h"
 
 namespace ff {
 
 class Passing {
  public:
-  Passing(const IngressParts& parts, Cases& cases)
-      : node_(parts.node), seats_(parts.seats), cache_(parts.cache), cases_(cases) {}
+  Passing(const IngressParts& parts, Cases& cases, PassedPackets& passed)
+      : node_(parts.node), seats_(parts.seats), cache_(parts.cache), cases_(cases), passed_(passed) {}
 
   // False if the tuple has a case, or its local home has failed.
-  bool pass_to_home(const Key& key, const Packet& packet, Time received);
+  bool may_ask_home(const Key& key) const;
+  // The rest of this group is for TCP packets of which that is true.
+  void pass_to_home(const Key& key, const Packet& packet, Time received);
+  // The packet waits here for its silent host, and a home looks after its client.
+  void hold(const Key& key, const Packet& packet, Time received, NodeId host);
+  // The same if a home does so already. Returns whether one does.
+  bool hold_with_earlier(const Key& key, const Packet& packet, Time received);
+
   void pass_to_every_site(Case& open_case);
   // Returns whether the packets are on their way to a live host.
   bool follow_hint(Case& open_case);
@@ -26,6 +34,7 @@ class Passing {
   Seats& seats_;
   RouteCache& cache_;
   Cases& cases_;
+  PassedPackets& passed_;
 };
 
 }  // namespace ff

@@ -8,13 +8,6 @@ namespace ff {
 namespace {
 
 constexpr size_t kMostEntries = size_t{1} << 22;
-constexpr size_t kMostKeptBytes = size_t{128} << 20;
-
-// Most are answers to probes, and the server can do without any.
-bool is_bare_ack(Bytes bytes) {
-  const Packet packet = parse_packet(bytes, Direction::kToServer);
-  return packet.end_seq() == packet.seq;
-}
 
 // A client that was last seen in a site that is silent with its host's may have a whole path there, should
 // they be only cut off, and the host only have stalled.
@@ -36,42 +29,56 @@ LostClients::Host& LostClients::host_of(NodeId id) {
   return host;
 }
 
-bool LostClients::has_room() const { return entries_ < kMostEntries && bytes_ < kMostKeptBytes; }
+bool LostClients::has_room() const { return entries_ < kMostEntries; }
 
 // Null unless this home can witness that only a host in trouble has a vote for the tuple, and had admitted
 // it.
 Vote* LostClients::sole_vote(const Key& key) const {
-  if (!node_.peers.has_quorum() || !home_.is_witness(key.shard)) return nullptr;
   Vote* sole = nullptr;
   const Vote* second =
       home_.votes().table().find(key, [&](Vote& vote) { return std::exchange(sole, &vote) != nullptr; });
   if (second != nullptr || sole == nullptr || sole->route().hold == HoldId::kNone) return nullptr;
-  return node_.peers.alive(sole->host) ? nullptr : sole;
+  return !node_.peers.alive(sole->host) && node_.peers.has_quorum() && home_.is_witness(key.shard) ? sole
+                                                                                                   : nullptr;
 }
 
 bool LostClients::take(const msg::Moved& moved) {
-  if (moved.host != NodeId::kNone || moved.is_copy || !has_room()) return false;
+  if (moved.host != NodeId::kNone || moved.is_copy) return false;
   const Packet packet = parse_packet(moved.packet, Direction::kToServer);
   if (packet.kind != PacketKind::kTcp || !packet.has(tcp::kAck | tcp::kRst)) return false;
   const Key key = node_.hasher.key(packet.flow);
-  Vote* vote = sole_vote(key);
-  if (vote == nullptr || is_too_old(node_, moved.received)) return false;
-  // Only a stay at its ingress can end this client now.
-  const Peer* host = node_.peers.find(vote->host);
-  if (host != nullptr && node_.peers.health(*host) == Health::kSuspect &&
-      node_.peers.trouble(*host) + kSuspectAfter >= kVerdictOverdueAfter)
-    return false;
   if (packet.has(tcp::kRst)) {
+    if (sole_vote(key) == nullptr || is_too_old(node_, moved.received)) return false;
     node_.counters.add(Counter::kDropNoRoute);
     home_.on_closed({key.flow, packet.seq});
     return true;
   }
-  Note& note = add_note(key, *vote, packet.ack);
-  note.ingress = moved.ingress;
-  note.received = moved.received;
-  note.packet.assign(moved.packet.begin(), moved.packet.end());
-  bytes_ += note.packet.size();
-  return true;
+  const NodeId host = look_after(moved.ingress, key, {moved.id, key.flow, packet.ack, moved.received});
+  if (host != NodeId::kNone) node_.transport.send(moved.ingress, msg::Kept{moved.id, host});
+  return host != NodeId::kNone;
+}
+
+void LostClients::on_lost(Peer& ingress, const msg::Lost& lost) {
+  if (!lost.flow.is_tcp() || look_after(ingress.info.id, node_.hasher.key(lost.flow), lost) == NodeId::kNone)
+    node_.transport.send(ingress, msg::Recall{lost.id});
+}
+
+// Returns the client's host, or kNone if its packet is to go its usual way.
+NodeId LostClients::look_after(NodeId ingress, const Key& key, const msg::Lost& lost) {
+  Vote* vote = sole_vote(key);
+  if (vote == nullptr || !has_room() || is_too_old(node_, lost.received)) return NodeId::kNone;
+  // Only a stay at its ingress can end this client now.
+  const Peer* host = node_.peers.find(vote->host);
+  if (host != nullptr && node_.peers.health(*host) == Health::kSuspect &&
+      node_.peers.trouble(*host) + kSuspectAfter >= kVerdictOverdueAfter)
+    return NodeId::kNone;
+  Note& note = add_note(key, *vote, lost.ack);
+  if (note.ingress == NodeId::kNone) {
+    note.ingress = ingress;
+    note.received = lost.received;
+    note.packet = lost.id;
+  }
+  return vote->host;
 }
 
 void LostClients::take_over(const Key& key, Route route, uint32_t ack) {
@@ -92,17 +99,16 @@ void LostClients::look_up(const Key& key, Route route, uint32_t ack) {
 // A reset rests only on answers that were given after its packet came, so a new number needs new ones.
 LostClients::Note& LostClients::add_note(const Key& key, Vote& vote, uint32_t ack) {
   Host& host = host_of(vote.host);
-  const uint64_t id = host.end_id();
-  next_id_ = std::max(next_id_, id + 1);
-  const auto [newest, first] = host.newest.try_emplace(key.hash, id);
-  const Note* last = first ? nullptr : host.find(newest->second);
-  const bool repeats = last != nullptr && last->open && last->flow == key.flow && last->ack == ack;
-  ++entries_;
-  Note& note =
-      host.notes.emplace_back(Note{.open = !repeats, .flow = key.flow, .ack = ack, .at = node_.now()});
-  if (repeats) return note;
+  uint32_t& newest = newest_[key.hash];
+  Note* last =
+      vote.noted ? host.find(host.first_id + static_cast<uint32_t>(newest - host.first_id)) : nullptr;
+  if (last != nullptr && last->open && last->flow == key.flow && last->ack == ack) return *last;
 
-  newest->second = id;
+  const uint64_t id = host.end_id();
+  newest = static_cast<uint32_t>(id);
+  next_id_ = std::max(next_id_, id + 1);
+  ++entries_;
+  Note& note = host.notes.emplace_back(Note{.open = true, .flow = key.flow, .ack = ack, .at = node_.now()});
   note.panel = home_.seats().panel(key.shard);
   note.answered.add(node_.self.site);
   note.voted.add(node_.self.site);
@@ -195,8 +201,35 @@ bool LostClients::end_if_proved(NodeId host, Note& note) {
   }
   if (decision.action != Action::kEnd) return false;
   note.open = false;
-  reset_for_dead_host(node_, home_.seats(), node_.hasher.key(note.flow), note.ack, decision.proof, host);
+  reset(host, note, decision.proof);
   return true;
+}
+
+// The ingress is nearer to the client, and has another way there. But its copies come later than ours would.
+void LostClients::reset(NodeId host, const Note& note, Proof proof) {
+  Peer* ingress = note.ingress != node_.self.id ? node_.peers.find(note.ingress) : nullptr;
+  const bool ingress_repeats =
+      proof == Proof::kDead && ingress != nullptr && node_.peers.alive(*ingress) && keeps_tuples_closed(host);
+  reset_for_dead_host(node_, home_.seats(), node_.hasher.key(note.flow), note.ack, proof, host,
+                      /*once=*/ingress_repeats);
+  if (ingress_repeats) node_.transport.send(*ingress, msg::Repeat{note.flow, note.ack, host});
+}
+
+// An ingress may hear the verdict a little later than the home.
+bool LostClients::keeps_tuples_closed(NodeId host) const {
+  return !node_.peers.alive(host) && !node_.peers.stopped(host);
+}
+
+// After a pause, the news that a host has returned or stopped may still be unread.
+void LostClients::on_repeat(const msg::Repeat& repeat) {
+  if (!repeat.flow.is_tcp() || !keeps_tuples_closed(repeat.host)) return;
+  node_.notifier.repeat(repeat.flow, repeat.seq, repeat.host,
+                        /*at_once=*/node_.clocks.since_pause() >= kSuspectAfter);
+}
+
+Time LostClients::repeat_resets() {
+  if (node_.clocks.since_pause() < kSuspectAfter) return node_.now() + kBeat;
+  return node_.notifier.repeat_resets(std::bind_front(&LostClients::keeps_tuples_closed, this));
 }
 
 // The note is too old to show where the client is. If this probe is lost, the prober's rounds repeat it.
@@ -209,17 +242,16 @@ void LostClients::probe_afresh(const Flow& flow, NodeId host) {
 
 // Only its own ingress can see that a client is still cut off, but any can reset it for a dead host.
 void LostClients::give_back(NodeId host, Note& note) {
-  const bool host_lives = node_.peers.alive(host);
-  const bool was_open = std::exchange(note.open, false);
-  const std::vector<uint8_t> packet = std::exchange(note.packet, {});
-  bytes_ -= packet.size();
-  Peer* ingress = node_.peers.find(note.ingress);
-  const bool returns =
-      !packet.empty() && ingress != nullptr && node_.clocks.ballot() < note.received + (kDeadline - kBeat);
-  if (!packet.empty() && ingress != nullptr && !(host_lives && is_bare_ack(packet)))
-    moved_.on_moved(*ingress, {note.ingress, note.received, NodeId::kNone, packet});
-  if (!was_open || host_lives) return;
-  if (!returns) return look_up(node_.hasher.key(note.flow), {host}, note.ack);
+  if (!std::exchange(note.open, false) || node_.peers.alive(host)) return;
+  const Key key = node_.hasher.key(note.flow);
+  Peer* ingress = note.packet != 0 ? node_.peers.find(note.ingress) : nullptr;
+  if (ingress != nullptr) {
+    node_.transport.send(
+        *ingress,
+        msg::Returned{.received = note.received, .hint = home_.hint(*ingress, key), .id = note.packet});
+  }
+  if (ingress == nullptr || node_.clocks.ballot() >= note.received + (kDeadline - kBeat))
+    return look_up(key, {host}, note.ack);
   // That ingress may fail before it has briefed the homes.
   keep_copy(host, {note.flow, note.ack, note.ingress, node_.now()});
 }
@@ -236,12 +268,7 @@ void LostClients::forget(const Key& key, Vote& vote) {
 }
 
 void LostClients::drop_oldest_note(NodeId id, Host& host) {
-  const Note& note = host.notes.front();
-  if (!note.packet.empty()) node_.counters.add(Counter::kDropNoRoute);
-  probe_again(note.flow, id);
-  const auto newest = host.newest.find(node_.hasher.key(note.flow).hash);
-  if (newest != host.newest.end() && newest->second == host.first_id) host.newest.erase(newest);
-  bytes_ -= note.packet.size();
+  probe_again(host.notes.front().flow, id);
   --entries_;
   host.notes.pop_front();
   ++host.first_id;
@@ -321,7 +348,7 @@ Time LostClients::tick() {
   for (auto& [id, host] : hosts_) due = std::min(due, serve(id, host));
   std::erase_if(hosts_,
                 [](const auto& host) { return host.second.notes.empty() && host.second.copies.empty(); });
-  invariant(!hosts_.empty() || (entries_ == 0 && bytes_ == 0), "no client waits, so none is counted");
+  invariant(!hosts_.empty() || entries_ == 0, "no client waits, so none is counted");
   return due;
 }
 

@@ -1,10 +1,10 @@
 // Resets the TCP clients of a dead host with no case for each, since a site's loss has millions. The local
-// home notes a client's packet, and asks the other homes to witness that the silent host alone has votes for
+// home notes a client's number, and asks the other homes to witness that the silent host alone has votes for
 // the tuple. They keep a copy of the client's number, which stops their probes and lets them take over if
-// that home fails. Whatever is less plain than that goes back to its ingress, to be looked up.
+// that home fails. The client's packets wait at their ingress, which looks up whatever is less plain than
+// that.
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 
 #include <deque>
@@ -17,32 +17,34 @@ namespace ff {
 
 class LostClients {
  public:
-  LostClients(Node& node, Home& home, Lookups& lookups, MovedPackets& moved)
-      : node_(node), home_(home), lookups_(lookups), moved_(moved) {}
+  LostClients(Node& node, Home& home, Lookups& lookups) : node_(node), home_(home), lookups_(lookups) {}
 
   // False if the packet is to go its usual way.
   bool take(const msg::Moved& moved);
+  void on_lost(Peer& ingress, const msg::Lost& lost);
   void on_witness(Peer& home, const msg::Witness& witness);
   void prefetch(const msg::Witnessed& witnessed);
   void on_witnessed(const Peer& home, const msg::Witnessed& witnessed);
   void on_brief(const Peer& ingress, const msg::Brief& brief);
+  void on_repeat(const msg::Repeat& repeat);
+  Time repeat_resets();
   // Rises whenever a client of the shard that had been heard has to speak again.
   uint32_t forgotten(ShardId shard) const { return forgotten_[shard]; }
   Time tick();
-  void serialize(Archive& archive) { archive(hosts_, next_id_, entries_, bytes_, changes_seen_); }
+  void serialize(Archive& archive) { archive(hosts_, next_id_, entries_, changes_seen_); }
 
  private:
   struct Note {
     SiteSet answered;
     SiteSet voted;  // Of those, the homes that have a vote for the host.
     Quorum panel;
-    bool open = false;  // Not if it is settled, or only keeps the packet of a client that has another note.
+    bool open = false;  // Until it is settled.
     Flow flow;
     uint32_t ack = 0;
     Time at{};
     NodeId ingress = NodeId::kNone;
     Ballot received{};
-    std::vector<uint8_t> packet;
+    uint64_t packet = 0;  // Its id at the ingress, if that has a copy.
 
     void serialize(Archive& archive) {
       archive(flow, ack, at, open, answered, voted, panel, ingress, received, packet);
@@ -59,14 +61,13 @@ class LostClients {
     uint64_t first_id = 0;
     uint64_t overdue_up_to = 0;
     uint64_t decided_up_to = 0;
-    absl::flat_hash_map<uint64_t, uint64_t> newest;  // The id of the last open note, by the tuple's hash.
     std::deque<Copy> copies;
     absl::flat_hash_set<NodeId> owners;  // Of the copies, which are too many to search at each change.
 
     uint64_t end_id() const { return first_id + notes.size(); }
     Note* find(uint64_t id) { return id - first_id < notes.size() ? &notes[id - first_id] : nullptr; }
     void serialize(Archive& archive) {
-      archive(notes, first_id, overdue_up_to, decided_up_to, newest, copies);
+      archive(notes, first_id, overdue_up_to, decided_up_to, copies);
       for (const Copy& copy : copies) owners.insert(copy.owner);
     }
   };
@@ -74,6 +75,9 @@ class LostClients {
   Host& host_of(NodeId id);
   bool has_room() const;
   Vote* sole_vote(const Key& key) const;
+  NodeId look_after(NodeId ingress, const Key& key, const msg::Lost& lost);
+  bool keeps_tuples_closed(NodeId host) const;
+  void reset(NodeId host, const Note& note, Proof proof);
   void take_over(const Key& key, Route route, uint32_t ack);
   void look_up(const Key& key, Route route, uint32_t ack);
   Note& add_note(const Key& key, Vote& vote, uint32_t ack);
@@ -97,12 +101,12 @@ class LostClients {
   Node& node_;
   Home& home_;
   Lookups& lookups_;
-  MovedPackets& moved_;
   std::map<NodeId, Host> hosts_;
   std::vector<uint32_t> forgotten_ = std::vector<uint32_t>(node_.settings.shards);
+  // By a tuple's hash, the low bits of the id of its last note. A clash costs a second question.
+  ZeroedArray<uint32_t, size_t{1} << 16> newest_;
   uint64_t next_id_ = 0;
   size_t entries_ = 0;
-  size_t bytes_ = 0;
   uint64_t changes_seen_ = 0;
   Time quorum_seen_at_{};
   TokenBucket pace_{400'000, 1'000};  // So that the work of a verdict or a recovery does not hold up packets.

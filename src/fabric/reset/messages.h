@@ -9,8 +9,7 @@ struct Closed {  // A client of a host in trouble has sent a RST, as a closed on
   Flow flow;
   uint32_t seq;
 };
-struct Told {  // A dead host's UDP client has been sent its error. Several nodes may do that, so one home
-               // counts.
+struct Told {  // A dead host's client has been reset. Several nodes may do that, so one home counts.
   Flow flow;
   NodeId host;
 };
@@ -28,6 +27,11 @@ struct Witnessed {
   NodeId host;
   bool voted;  // The home has a vote for the host.
   bool rival;  // It has one for another.
+};
+struct Repeat {  // This client has been sent one RST, and its ingress is to send the others.
+  Flow flow;
+  uint32_t seq;
+  NodeId host;
 };
 struct Brief {  // What it takes to reset a client of a host in trouble, should the sender fail first.
   Flow flow;

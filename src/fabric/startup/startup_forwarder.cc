@@ -76,8 +76,10 @@ struct StartupForwarder::Speaker {
   // If every site returned its copy, each would be sent to every site again.
   void on(Peer& from, const msg::Moved& moved) {
     if (moved.ingress == from.info.id && (moved.host != NodeId::kNone || from.info.site == node.self.site))
-      node.transport.send(from, msg::Returned{moved.received, moved.host, {}, moved.packet, moved.name});
+      node.transport.send(from,
+                          msg::Returned{moved.received, moved.host, {}, moved.packet, moved.name, moved.id});
   }
+  void on(Peer& from, const msg::Lost& lost) { node.transport.send(from, msg::Recall{lost.id}); }
   void on(Peer& from, const msg::Read& read) {
     if (!uses_routes() || !routes.tell(from, read.flow)) routes.tell_when_learnt(from, read.flow);
   }

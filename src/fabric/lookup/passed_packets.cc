@@ -1,0 +1,116 @@
+#include "fabric/lookup/passed_packets.h"
+
+namespace ff {
+namespace {
+
+constexpr size_t kPassedPerTick = 4096;
+
+uint64_t client_of(const Key& key, const Packet& packet) { return key.hash ^ packet.ack; }
+
+}  // namespace
+
+uint64_t PassedPackets::keep(const Key& key, const Packet& packet, Time received, NodeId host) {
+  if (passed_.full()) return 0;
+  const bool is_held = host != NodeId::kNone;
+  if (is_held) awaited_.insert(host);
+  return passed_.push(
+      {client_of(key, packet), node_.clocks.awake(), received, host, is_held ? State::kHeld : State::kAsked},
+      packet.bytes);
+}
+
+// If that message was lost, the home's probe draws the number again.
+NodeId PassedPackets::told_host(const Key& key, const Packet& packet) {
+  if (awaited_.empty()) return NodeId::kNone;
+  const uint64_t client = client_of(key, packet);
+  const Passed* told =
+      passed_.find(passed_.first_id() + static_cast<uint32_t>(told_[client] - passed_.first_id()));
+  const bool stands = told != nullptr && told->client == client && told->state == State::kHeld &&
+                      node_.clocks.awake() - told->at < kDeadline && is_worth_waiting_for(told->host);
+  return stands ? told->host : NodeId::kNone;
+}
+
+void PassedPackets::note_told(uint64_t id) {
+  if (const Passed* told = passed_.find(id)) told_[told->client] = static_cast<uint32_t>(id);
+}
+
+void PassedPackets::on_kept(uint64_t id, NodeId host) {
+  Passed* kept = passed_.find(id);
+  if (kept == nullptr || kept->state != State::kAsked) return;
+  kept->state = State::kHeld;
+  kept->host = host;
+  note_told(id);
+  if (is_worth_waiting_for(host)) {
+    awaited_.insert(host);
+  } else {
+    review_at_ = std::min(review_at_, node_.now() + kBeat);  // By then one of the two has heard the news.
+  }
+}
+
+const PassedPackets::Passed* PassedPackets::settle(uint64_t id) {
+  Passed* passed = passed_.find(id);
+  return passed != nullptr && std::exchange(passed->state, State::kDone) != State::kDone ? passed : nullptr;
+}
+
+// With no quorum in sight there may be no verdict.
+bool PassedPackets::is_worth_waiting_for(NodeId host) const {
+  const Health health = node_.peers.health(host);
+  return health == Health::kDead || (health == Health::kSuspect && node_.peers.has_quorum());
+}
+
+Time PassedPackets::take_overdue(Duration patience, Take overdue) {
+  answered_up_to_ = std::max(answered_up_to_, passed_.first_id());
+  for (; Passed* passed = passed_.find(answered_up_to_); ++answered_up_to_) {
+    if (passed->state != State::kAsked) continue;
+    const Duration waited = node_.clocks.awake() - passed->at;
+    if (waited < patience) return node_.now() + patience - waited;
+    overdue(*settle(answered_up_to_));
+  }
+  return Time::max();
+}
+
+Time PassedPackets::take_released(Take released) {
+  const bool has_news =
+      absl::erase_if(awaited_, [&](NodeId host) { return !is_worth_waiting_for(host); }) > 0;
+  if (has_news || node_.now() >= review_at_) {
+    reviewed_up_to_ = 0;
+    review_at_ = Time::max();
+  }
+  reviewed_up_to_ = std::max(reviewed_up_to_, passed_.first_id());
+  for (size_t done = 0; Passed* passed = passed_.find(reviewed_up_to_); ++reviewed_up_to_) {
+    if (++done > kPassedPerTick) return node_.now();
+    if (passed->state != State::kHeld) continue;
+    if (is_worth_waiting_for(passed->host)) {
+      awaited_.insert(passed->host);
+      continue;
+    }
+    if (!pace_.take(node_.now())) return pace_.opens_at() + 1ms;
+    released(*settle(reviewed_up_to_));
+  }
+  reviewed_up_to_ = UINT64_MAX;
+  return review_at_;
+}
+
+void PassedPackets::drop_old() {
+  for (size_t done = 0; done < kPassedPerTick && passed_.first_id() < answered_up_to_;
+       ++done, passed_.pop()) {
+    if (passed_.front().state != State::kHeld) continue;
+    if (node_.now() - passed_.front().received < kMovedPacketLasts) return;
+    node_.counters.add(Counter::kDropNoRoute);
+  }
+  if (passed_.empty()) awaited_.clear();
+}
+
+Time PassedPackets::tick(Duration patience, Take overdue, Take released) {
+  if (passed_.empty()) return Time::max();
+  const Time review_due = take_released(released);
+  const Time answer_due = take_overdue(patience, overdue);
+  drop_old();
+  return std::min(review_due, answer_due);
+}
+
+void PassedPackets::serialize(Archive& archive) {
+  archive(passed_);
+  if (archive.loading()) review_at_ = {};
+}
+
+}  // namespace ff
