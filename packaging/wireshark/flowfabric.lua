@@ -57,7 +57,7 @@ local MESSAGES = {
   { "Relayed", "from:Address channel messages:messages" },
   { "Finished", "flow:flow host isn spread" },
   { "Confirmed", "flow:flow" },
-  { "Deposit", "sent:ballot epoch page:Page entries:bytes" },
+  { "Deposit", "sent:ballot epoch page:Page votes:bytes" },
   { "DepositKept", "id shard" },
   { "NoPlace", "id has_spare needs_proof" },
   { "Admitted", "id flow:flow hold" },

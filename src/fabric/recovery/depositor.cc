@@ -229,7 +229,7 @@ void Depositor::send(ShardId shard, Deposit& deposit) {
   msg::Page& page = message.page;
   size_t work = 1 + hosts.size() / kHostsPerEntry;
   const auto send_page = [&] {
-    message.entries = entries_.bytes();
+    message.votes = entries_.bytes();
     node_.transport.send(keeper, message);
     entries_.clear();
   };

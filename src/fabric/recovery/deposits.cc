@@ -27,11 +27,11 @@ void Deposits::on_deposit(Peer& from, const msg::Deposit& deposit) {
   }
   if (!seat.missing.has(page.first)) return;
   if (page.first == 0) seat.arriving.cover = page.cover;
-  if (bytes_ + deposit.entries.size() > kMostDepositedBytes) {
+  if (bytes_ + deposit.votes.size() > kMostDepositedBytes) {
     give_up(seat);
   } else {
-    seat.arriving.entries.insert(seat.arriving.entries.end(), deposit.entries.begin(), deposit.entries.end());
-    bytes_ += deposit.entries.size();
+    seat.arriving.entries.insert(seat.arriving.entries.end(), deposit.votes.begin(), deposit.votes.end());
+    bytes_ += deposit.votes.size();
     seat.missing.receive(page.first, page.last);
     if (!seat.missing.empty()) return;
     drop(seat.kept);
