@@ -120,6 +120,12 @@ class Sampler {
     roster.part = Bytes(packet_).first(7);
     fill(roster.census);
   }
+  void fill(msg::Deposit& deposit) {
+    fill(deposit.sent);
+    fill(deposit.epoch);
+    fill(deposit.page);
+    deposit.votes = Bytes(packet_).first(7);
+  }
   Bytes enclosed() {
     relayed_.clear();
     append<msg::Admit>(relayed_);
