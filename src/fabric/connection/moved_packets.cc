@@ -1,6 +1,7 @@
 #include "fabric/connection/moved_packets.h"
 
 #include "fabric/base/numbers.h"
+#include "fabric/placement/host_choice.h"
 #include "hashing/mix.h"
 
 namespace ff {
