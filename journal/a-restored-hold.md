@@ -11,5 +11,6 @@ We had argued that to refuse it would end every UDP flow at each restart in a co
 | The old holds answer with errors | No second server, but the errors would end the flows that live at the other host. |
 | **A doubted table with UDP flows is discarded if it is 15 s old** | Built, by the way that an exposed table already takes. |
 
-A younger copy can have such a hold only if that was already at a closed port. It answers with errors once its 20 s are over, as an expired one does.
+A younger copy can have such a hold only if that was already at a closed port. We first had it answer with errors, and the check showed that those ended 13 of 13 flows at the other host. It is now dropped once its 20 s are over, and its votes are kept.
+The check also found that the rule would discard a table of 0.4.0 in a slow upgrade, since that is dated by its last answer. So it applies only to tables of this release.
 The price falls on an agent with no witness that was really away for 15 s: its players are reset. Unless no verdict was possible, they had been by then.

@@ -95,6 +95,18 @@ TEST(OlderTable, OfAnEarlierReleaseIsKnownByItsLastAnswer) {
   }
 }
 
+TEST(OlderTable, OfAnEarlierReleaseIsKeptThoughTheForwardersStoppedLongBefore) {
+  DoubtedTable host;
+  host.open_flows(200ms);
+  host.fabric.frozen = {1, 2, 3};
+  host.fabric.run_for(40s);
+  ++host.header().lives;
+  host.restart();
+  host.fabric.run_for(500ms);
+  EXPECT_FALSE(host.fabric.agent(DoubtedTable::kHost)->finished());
+  EXPECT_GT(host.fabric.holds(DoubtedTable::kHost), 0U);
+}
+
 // It has the last beat, so no monitor can tell that it lacks the flows which opened just after that.
 struct UnexposedTable : DoubtedTable {
   UnexposedTable() {
@@ -212,6 +224,7 @@ TEST(OlderTable, GivesNoFlowToTheServerAtWhoseClosedPortItsTuplesEarlierOneEnded
       for (uint32_t second = 0; second < 45; ++second)
         ASSERT_EQ(host.play(1 + second % 3), 0U)
             << restarted.size() << " restarted, " << copied_after_s << " s";
+      EXPECT_EQ(host.fabric.agent(DoubtedTable::kHost)->status().counters[Counter::kDropNoRoute], 0U);
     }
   }
 }

@@ -29,11 +29,21 @@ class EndedFlows {
   // In an older copy of the table, a hold that has run out may be of a tuple that has since opened at another
   // server. Nobody is told unless a datagram comes.
   void end_expired() {
-    const Seconds now = to_seconds(node_.now());
     for (Hold& hold : table_.records()) {
-      if (hold.id == HoldId::kNone || hold.flow.is_tcp()) continue;
-      if (hold.ended(now) || (hold.is_at_closed_port() && now > hold.udp_closes_at))
+      if (hold.id != HoldId::kNone && !hold.flow.is_tcp() && hold.ended(to_seconds(node_.now())))
         hold.udp_flags.has_lost_server = true;
+    }
+  }
+
+  // So may one that was at a closed port. Errors would end that flow, so it goes. Its votes are kept, and
+  // lead its client back if the flow had not ended after all.
+  void drop_closed() {
+    for (Hold& hold : table_.records()) {
+      if (hold.id == HoldId::kNone || !hold.is_at_closed_port() || hold.has_lost_server() ||
+          to_seconds(node_.now()) <= hold.udp_closes_at)
+        continue;
+      table_.index_all();
+      table_.erase(node_.hasher.key(hold.flow), hold);
     }
   }
 

@@ -8,7 +8,8 @@ namespace ff {
 
 class LastBeat {
  public:
-  LastBeat(HoldTable::Header& header, Time now) : header_(header), started_(now), known_(read(header)) {
+  LastBeat(HoldTable::Header& header, Time now)
+      : header_(header), started_(now), was_recorded_(has_record(header)), known_(read(header)) {
     note(std::min(known_, now));
   }
 
@@ -18,6 +19,7 @@ class LastBeat {
   bool waits() const { return waits_; }
   bool is_trusted() const { return !waits_ && !is_outdated_; }
   bool is_outdated() const { return is_outdated_; }
+  bool was_recorded() const { return was_recorded_; }
   Time known() const { return known_; }
 
   // The time for the next beat. A later one than the table's would replace the monitors' own.
@@ -36,13 +38,15 @@ class LastBeat {
   }
 
  private:
+  static bool has_record(const HoldTable::Header& header) {
+    return header.beat_life == static_cast<uint16_t>(header.lives - 1);
+  }
   // No beat of the table's last agent was later. Earlier releases recorded only those that were answered, and
   // a host that has had no answer for so long has been taken for dead.
   static Time read(const HoldTable::Header& header) {
     const Time answered = std::chrono::floor<std::chrono::milliseconds>(header.fenced_at - kFenceAfter);
     const Duration since = 1ms * (header.beat_ms - static_cast<uint32_t>(answered.time_since_epoch() / 1ms));
-    const bool is_recorded =
-        header.beat_life == static_cast<uint16_t>(header.lives - 1) && since <= kFenceAfter;
+    const bool is_recorded = has_record(header) && since <= kFenceAfter;
     return answered + (is_recorded ? since + 1ms : kAdmitsFor);
   }
 
@@ -55,6 +59,7 @@ class LastBeat {
 
   HoldTable::Header& header_;
   Time started_;
+  bool was_recorded_;
   Time known_;
   bool is_doubted_ = false;
   bool waits_ = false;
