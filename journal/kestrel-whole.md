@@ -29,7 +29,31 @@ That is four fifths of a machine whose host takes another 5 to 10%, so nodes oft
 
 - **Stalls moved traffic.** In run 2 the traffic between machines rose to 2,300 Mbit/s each with no fault, and stayed there for 25 s, while 97% of new connections were refused. Our first guess was the change of weight in the second when it began. In run 3 it began a second before any change.
 - **Each forwarder called 20 to 40 paths broken, all the time,** on a network that lost nothing. By reading, the check fed itself: its answers went by relays, whose pings had no traffic to return on.
-- **A host that stalled for 200 ms** had each of its packets looked up and passed on, 900,000 a second in all.
+- **Bursts of 900,000 packets a second were looked up and passed on.** We blamed hosts that had stalled. The whole runs below showed the real cause.
 - **The loss itself** made 3.8 million local lookups a second, and 1.1 Gbit/s from each machine for four seconds.
 
 So 48 such columns would not have held either, and the whole run waited for fixes to these.
+
+## The whole scenario on fifty columns
+
+These had 300 forwarders and 300 hosts, and Kestrel's own traffic, links and events. Only 22 of the 50 machines passed the vetting. We replaced none, against our rule, since fitness had not lasted before.
+
+| Run | Commit | Setting | Result |
+|---|---|---|---|
+| 4 | 3888e789 | Six copies, `batch_ms = 2`, opening 1.5 million a second | **Void.** It collapsed with about 13 million open, and had not recovered five minutes later. |
+| 5 | 3888e789 | Three copies, `batch_ms = 5`, opening 1 million a second | **Void.** It collapsed with about 7 million open, on machines that had been half idle. |
+
+No path was called broken in the calm any more. The counters of run 5 show what breaks first:
+
+| Second of the opening | 3 | 5 | 7 | 9 | 11 | 41 |
+|---|--:|--:|--:|--:|--:|--:|
+| Nodes that were not ready | 0 | 4 | 12 | 121 | 183 | 179 |
+| Players' packets that missed their ingress's cache | 0% | 2% | 28% | 81% | 72% | 66% |
+| Mbit/s from each machine | 79 | 95 | 411 | 964 | 1,099 | 1,453 |
+
+One machine lost up to five of its eight cores to its host. **A forwarder that has stalled lowers its route for a moment, and the router then hashes its whole site's players anew,** twice.
+Every packet of that site misses its cache and takes three more hops. In columns, each also changes machines. That load stalls other forwarders, which lower their routes in turn.
+The more forwarders a site has, the likelier one stall is, and the more it moves.
+
+That leaves a third question for fifty machines: is this the cause, and what breaks after it? A router with `ecmp = "resilient"` moves only the stalled forwarder's own players.
+Such a run is easier than Kestrel's scenario, which has the rehashing router, and does not count as that.
