@@ -1,6 +1,7 @@
 // The Internet may go on sending a lost site's players there for a minute.
 #include <gtest/gtest.h>
 
+#include "tests/known_issue.h"
 #include "tests/sim/steered.h"
 
 namespace ff::lab::sim {
@@ -8,21 +9,24 @@ namespace {
 
 // Silent clients and their servers are at site 0, which then loses power.
 struct Stranded : Routed {
-  static Plan far_apart(size_t sites) {
+  static Plan far_apart(size_t sites, bool hurries_syn) {
     Plan plan = punctual_plan(std::vector<size_t>(sites, 2), /*udp=*/0, 100ms, Kind::kMixed);
     for (size_t from = 0; from < sites; ++from) {
       for (size_t to = 0; to < sites; ++to) plan.sites[from].delay_to[to] = from == to ? 100us : 120ms;
     }
+    plan.traffic.hurries_syn = hurries_syn;
     return plan;
   }
-  Stranded(size_t sites, Duration router_takes) : Routed(far_apart(sites)) {
+  Stranded(size_t sites, Duration router_takes, bool hurries_syn = false)
+      : Routed(far_apart(sites, hurries_syn)) {
     world.plan.slow_withdrawal = router_takes;
     place_in(0);
     stay_at(0, 1s);
     players.connect_newcomers(48, std::nullopt);
     run_for(2s);
     // Game servers close some connections themselves.
-    open = std::ranges::count_if(world.history.connections(), [](const Connection& one) { return !one.ended; });
+    open =
+        std::ranges::count_if(world.history.connections(), [](const Connection& one) { return !one.ended; });
     EXPECT_GT(open, 30);
     darken(0);
   }
@@ -64,6 +68,28 @@ TEST(SlowRouter, AClientThatNeverAnswersCostsABoundedNumberOfProbes) {
   EXPECT_LE(probes, static_cast<uint64_t>(stage.open) * 70);
   stage.run_for(30s);
   EXPECT_EQ(stage.probes(), probes);
+}
+
+// The site's links come up 350 ms after its forwarders, and etcd after 900 ms. The clients resend their SYNs
+// every 100 ms, so a later one could open the connection, but the first is refused before that.
+TEST(KnownIssueSlowRouter, AReturningSiteRefusesNobody) {
+  Stranded stage(6, 60s, /*hurries_syn=*/true);
+  for (Host& host : stage.fleet.hosts) {
+    if (host.running()) host.set_backend(0, 100, /*draining=*/false);
+  }
+  stage.run_for(6s);
+  const std::vector<Client*> clients = stage.players.connect_newcomers(48);
+  stage.run_for(200ms);
+  stage.world.etcd.stop();
+  stage.set_split(1, true);
+  for (Process* process : stage.fleet.processes_of(0)) process->power_on();
+  stage.run_for(350ms);
+  stage.set_split(1, false);
+  stage.run_for(550ms);
+  stage.world.etcd.start();
+  stage.run_for(2s);
+  const size_t refused = Stage::refused_of(clients);
+  expect_known_issue("were refused", [&] { EXPECT_EQ(refused, 0U) << "were refused"; });
 }
 
 }  // namespace
