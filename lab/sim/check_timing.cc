@@ -51,7 +51,8 @@ Time answer_owed_from(const Connection& connection, const Incident& incident) {
     const std::vector<Arrival>& tries = connection.arrivals;
     const auto lost = std::ranges::find_if(tries, &Arrival::is_lost);
     // A RST is the answer to a probe, and no try.
-    const auto heard = std::find_if(lost, tries.end(), [](const Arrival& one) { return !one.is_lost && !one.is_reset; });
+    const auto heard =
+        std::find_if(lost, tries.end(), [](const Arrival& one) { return !one.is_lost && !one.is_reset; });
     return heard != tries.end() ? heard->at : Time::max();
   }
   const bool stalled = incident.stall > Duration{} && connection.first_sent < incident.at + incident.stall;

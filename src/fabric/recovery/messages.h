@@ -48,7 +48,7 @@ struct Page {
 struct Deposit {  // From a home to an agent: see fabric/recovery/depositor.h.
   Ballot sent;
   Revision epoch;
-  Page page;      // Its range counts pages. The last one's runs to the end. It has no entries.
+  Page page;    // Its range counts pages. The last one's runs to the end. It has no entries.
   Bytes votes;  // Each is a Listed. The agent reads them only for a rebuild.
 };
 struct DepositKept {  // It has all the pages with this id, or will keep none, and has dropped the earlier
