@@ -136,9 +136,9 @@ bool Forwarder::replaced() const {
 // NOLINTNEXTLINE(readability-convert-member-functions-to-static): the product's interface.
 bool Forwarder::is_known_to_a_quorum() const { return true; }
 // NOLINTNEXTLINE(readability-convert-member-functions-to-static): the product's interface.
-void Forwarder::on_overload() {}
-
 bool Forwarder::in_large_fabric() const { return false; }
+
+void Forwarder::on_overload() {}
 
 ForwarderStatus Forwarder::status() const {
   const Node& node = parts_->node;

@@ -203,32 +203,5 @@ TEST(SoundLinks, ALargeFabricIsCalmAgainSoonAfterSomeNodesStall) {
   EXPECT_EQ(stage.reset(), 0);
 }
 
-// The figures in docs/liveness.md.
-TEST_P(LossyLinks, DISABLED_PrintFigures) {
-  const std::string_view what = std::array{"link", "far path", "near path"}.at(GetParam() - 1);
-  for (const Duration one_way : {15ms, 50ms, 100ms}) {
-    for (const int percent : {6, 10, 40, 80}) {
-      std::vector<int64_t> took;
-      for (uint64_t seed = 100; seed < 160; ++seed) {
-        const SiteId site = what == "near path" ? 0 : 1;
-        LossyStage stage({1 + seed % 3, 1 + seed % 3, 1, 1}, seed, site, one_way);
-        for (const bool back : {false, true}) {
-          const std::array ends{stage.forwarder(0, 0).node(), stage.hosts_of(site).front()->node()};
-          if (back && seed % 2 == 0) continue;
-          what == "link" ? stage.set_loss(ends[back].site, ends[!back].site, percent)
-                         : stage.world.network.degrade_path(ends[back], ends[!back], 1h, percent / 100.0);
-        }
-        took.push_back(stage.ms_of_losses_in(13s));
-        EXPECT_EQ(stage.reset(), 0);
-      }
-      const auto worst = 100 + (std::ranges::max_element(took) - took.begin());
-      std::ranges::sort(took);
-      fmt::print("{}, round trip {} ms, {}%: median {} ms, nine in ten {}, worst {} (seed {})\n", what,
-                 2 * one_way / 1ms, percent, took[30], took[53], took.back(), worst);
-      std::cout.flush();
-    }
-  }
-}
-
 }  // namespace
 }  // namespace ff::lab::sim

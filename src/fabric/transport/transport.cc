@@ -147,8 +147,9 @@ void Transport::seal_and_send(Batch& batch, bool pings) {
   const bool prompt = batch.channel != Channel::kTable || to.info.site == self_.site;
   header.pong = to.path.take_pong(clocks_.awake(), prompt);
   if (pings) {
-    // A heartbeat's pong waits for a heartbeat to ride on, and this peer may send us none.
-    const bool has_ride = batch.channel != Channel::kLiveness || peers_.hears_directly(to);
+    // A heartbeat's pong waits for a heartbeat to ride on, and a relay or a far host may send us none.
+    const bool has_ride = batch.channel != Channel::kLiveness || peers_.hears_directly(to) ||
+                          !(batch.relays || (to.is_host && to.info.site != self_.site));
     header.ping = to.path.take_ping(clocks_.awake(), prompt && has_ride);
     watch_.watch(to);
   }
