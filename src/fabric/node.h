@@ -23,7 +23,8 @@ struct Node {
   Time now() const { return clocks.now(); }
   // Its players are better served elsewhere, so the router may be taking them away. Unless the other sites
   // are a quorum without us, nobody can admit them sooner, and the router might take them across a cut.
-  bool last_resort() const { return peers.out_of_touch() || is_held_up() || peers.has_only_lossy_links(); }
+  bool last_resort() const { return (is_badly_linked() && !keeps_its_players) || is_held_up(); }
+  bool is_badly_linked() const { return peers.out_of_touch() || peers.has_only_lossy_links(); }
   bool is_held_up() const {
     return clocks.awake() < held_up_until && peers.sites_alive() > settings.roll().majority();
   }
@@ -72,7 +73,8 @@ struct Node {
   Lanes lanes;
   Transport transport;
   Notifier notifier{settings.services, ports, counters, clocks.now()};
-  Time held_up_until{};  // Set by the TableDelay, on the awake clock.
+  Time held_up_until{};            // Set by the TableDelay, on the awake clock.
+  bool keeps_its_players = false;  // Set by the Stakes.
 
  private:
   uint32_t datagrams_named_ = 0;

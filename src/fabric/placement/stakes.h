@@ -1,0 +1,38 @@
+// A forwarder whose site is cut off lowers its route, which saves the players whose servers are elsewhere.
+// But nearest placement gives most players a server in the site itself, and to send those away resets them.
+// So Stakes weighs the two, and counts each newcomer who has been refused meanwhile as one that would be
+// saved.
+#pragma once
+
+#include "fabric/offload/route_cache.h"
+
+namespace ff {
+
+class Stakes {
+ public:
+  Stakes(Node& node, const RouteCache& routes);
+
+  // Sets Node::keeps_its_players.
+  void tick();
+
+  void serialize(Archive& archive) { archive(trouble_, node_.keeps_its_players); }
+
+ private:
+  struct Trouble {
+    Time began{};  // On the awake clock.
+    uint64_t refused_before = 0;
+    uint64_t all = 0;
+    uint64_t tcp_here = 0;  // Placed in this site, as are the next.
+    uint64_t udp_here = 0;
+  };
+
+  Trouble count_players() const;
+  uint64_t refused() const;
+
+  Node& node_;
+  const RouteCache& routes_;
+  bool places_nearby_;
+  std::optional<Trouble> trouble_;
+};
+
+}  // namespace ff
