@@ -53,4 +53,4 @@ From the fault to the last lost packet, on the stage of `LossyLinks.*`, with 60 
 | `liveness_bytes` in `capacity.toml --scale 0.002`, three runs each | 139 to 140 MB | 2.4 to 2.5 MB |
 | The product's core-seconds in those runs, of which two of each were short of cores | 79 to 97 | 84 to 87 |
 
-**Left.** New connections are still placed on the hosts of a site whose inward links are all lossy. The hop to a whole link's relay is not itself gone round if it is lossy too. A node with hundreds of lossy paths of its own finds five a second.
+**Left.** The hop to a whole link's relay is not itself gone round if it is lossy too. A node with hundreds of lossy paths of its own finds five a second.

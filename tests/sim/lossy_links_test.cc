@@ -153,6 +153,21 @@ TEST_P(LossyLinks, ASiteWhoseLinksAreAllLossySendsItsPlayersAwayUntilTheyAreRepa
   }
 }
 
+TEST_P(LossyLinks, TheHostsOfSuchASiteGetNewPlayersOnlyIfNoOtherTakesThem) {
+  LossyStage stage({GetParam(), 1, 1, 1}, GetParam());
+  stage.set_loss_of_every_link(10, 1);
+  stage.run_for(1s);
+  EXPECT_EQ(stage.newcomers_turned_away(), 0);
+  for (Host& host : stage.fleet.hosts) host.set_backend(0, 100, /*draining=*/false);
+  stage.run_for(500ms);
+  const std::vector<Client*> clients = stage.players.connect_newcomers(48);
+  stage.run_for(2s);
+  for (const Client* client : clients) {
+    ASSERT_TRUE(client->connection().established);
+    EXPECT_NE(client->connection().server->site, 1);
+  }
+}
+
 TEST(SoundLinks, CostOnlyTheMonitorsCheckOfSizes) {
   LossyStage stage({2, 2, 2}, 1);
   size_t checks = 0;

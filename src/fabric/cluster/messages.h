@@ -154,7 +154,8 @@ struct View {  // From a monitor to the nodes that beat to it.
   Listing listing;
   bool hears_nobody;  // So it would call every node dead.
   Census census;
-  bool links_are_lossy;  // All that lead out of this site are, and most other sites have a better one.
+  bool links_are_lossy;    // All that lead out of this site are, and most other sites have a better one.
+  uint16_t hard_to_reach;  // A bit for each site of which that is true of the links that lead in.
 };
 
 // How long a steward has waited to retire or forget hosts: see fabric/cluster/steward.h.

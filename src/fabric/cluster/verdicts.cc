@@ -64,12 +64,15 @@ SiteId next_hop(const Settings& settings, SiteId self, SiteId to, const ReportsB
   return hop ? *hop : by(reaches).value_or(to);
 }
 
+enum class Side : uint8_t { kOutward, kInward };
+
 // If most other sites are no better off, its players would gain nothing there.
-bool has_only_lossy_links(const Settings& settings, SiteId self, const ReportsBySite& reports) {
+bool has_only_lossy_links(const Settings& settings, SiteId self, Side side, const ReportsBySite& reports) {
   uint8_t least = msg::kUseless;
-  for (SiteId to = 0; to < settings.sites; ++to) {
-    const uint8_t loss = loss_between(reports, self, to);
-    if (to != self && !is_poor(loss) && reaches(reports, self, to)) return false;
+  for (SiteId other = 0; other < settings.sites; ++other) {
+    const auto [from, to] = side == Side::kOutward ? std::pair(self, other) : std::pair(other, self);
+    const uint8_t loss = loss_between(reports, from, to);
+    if (other != self && !is_poor(loss) && reaches(reports, from, to)) return false;
     least = std::min(least, loss);
   }
   const auto is_better_off = [&](SiteId from) {
@@ -237,7 +240,9 @@ msg::View judge_sites(const Settings& settings, SiteId self, const ReportsBySite
       judged.next_hop = first_hop(settings, self, site, all, links, arrives).value_or(site);
     view.round_trips_us.push_back(links.round_trips_us[site]);
   }
-  view.links_are_lossy = has_only_lossy_links(settings, self, all);
+  view.links_are_lossy = has_only_lossy_links(settings, self, Side::kOutward, all);
+  for (SiteId site = 0; site < settings.sites; ++site)
+    view.hard_to_reach |= has_only_lossy_links(settings, site, Side::kInward, all) ? 1U << site : 0;
   return view;
 }
 

@@ -14,6 +14,7 @@ void Reach::on_view(const msg::View& view) {
   is_known_to_a_quorum_ = is_known_to_a_quorum_ || sites_that_know_us() >= settings_.roll().majority();
   // Over such links the other sites' reports may fail for a moment, and the route must not follow that.
   if (view.links_are_lossy) lossy_until_ = clocks_.awake() + 2 * kRouterTakes;
+  hard_to_reach_ = view.hard_to_reach;
   note_relays(view);
   for (SiteId id = 0; id < settings_.sites; ++id) {
     const SiteId hop = health_.site(id).view.next_hop;

@@ -29,6 +29,14 @@ class Reach {
   }
   // Every link out of this site is lossy, and most other sites are better off.
   bool has_only_lossy_links() const { return clocks_.awake() < lossy_until_; }
+  // The two are in different sites, and every link into the host's is lossy.
+  bool is_hard_to_reach(NodeId host, NodeId from) const {
+    if (hard_to_reach_ == 0) return false;
+    const Peer* to = addresses_.find(host);
+    const Peer* sender = addresses_.find(from);
+    return to != nullptr && (hard_to_reach_ >> to->info.site & 1) != 0 &&
+           (sender == nullptr || sender->info.site != to->info.site);
+  }
   // Since it last had no quorum.
   Duration since_quorum() const { return clocks_.awake() - lacked_quorum_at_; }
   Duration since_quorum_lost() const { return clocks_.awake() - had_quorum_at_; }
@@ -95,6 +103,7 @@ class Reach {
   Time lacked_quorum_at_{};
   Time had_quorum_at_{};
   Time lossy_until_{};
+  uint16_t hard_to_reach_ = 0;
   Revision read_by_hosts_ = Revision::kNone;
   mutable uint64_t outsider_version_ = 0;
   mutable bool is_outsider_ = false;

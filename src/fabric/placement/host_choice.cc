@@ -51,7 +51,9 @@ NodeId choose_host(const Node& node, const Key& key, NodeId ingress, NodeId know
                ? pick_nearest(node, *service, hash, usable, lane)
                : node.peers.membership()->pick_host(*service, hash, usable, lane, anchor);
   };
-  const NodeId sure = pick([&](NodeId host) { return accepts(host) && !doubtful(host); });
+  const NodeId sure = pick([&](NodeId host) {
+    return accepts(host) && !doubtful(host) && !node.peers.is_hard_to_reach(host, ingress);
+  });
   return sure != NodeId::kNone ? sure : pick(accepts);
 }
 
