@@ -37,10 +37,26 @@ So a site keeps the share min(1, weight ÷ anchors) of its shards' connections, 
 | A claim was confirmed once four of six sites had read it. The other two can be a panel's quorum, and would send its players to any host. | Reading | It needs a majority of every panel. A site that gains a vote grants only once it has read of that in etcd. |
 | Two voters that are cut off together are a quorum of the panel that they know. The others move their votes and rebuild, and the two would call the new connections gone. | Reading the model's assumption | A home doubts itself after its site has been out of touch, as it does after being alone. |
 | A returning site's own steward took its votes back at once, since it had not seen itself dead. | A script | A steward that is new, or was paused or cut off, takes no site for steady. |
-| As a dark site's votes moved, 11 to 26 connections were refused, in three drills of four. etcd told one voter 500 ms after the runner. It dropped the proposal, and the runner put off its resend since other rounds were winning late. | A drill. The simulator's load was too thin to show it. | A home keeps a proposal of a newer epoch. None in the next seven drills. |
+| As a dark site's votes moved, 11 to 26 connections were refused, in three drills of four. etcd told one voter 500 ms after the runner. It dropped the proposal, and the runner put off its resend since other rounds were winning late. | A drill. The simulator's load was too thin to show it. | A home keeps a proposal of a newer epoch. The next fourteen drills had one such refusal in all. |
 
 Routes go to every site unless the host is at the anchor, or was chosen by `nearest`. The plan said "or is in its ingress's site", but only the gate knows that, and a release must reach the sites that the route did.
 A new home outside the panel copies no hints. A moved UDP flow that lacks one costs a round that is denied, and a lookup.
+
+## What each part gains
+
+| Change | Gain by itself |
+|---|---|
+| Three copies, where the shard does not choose the host (nearest placement) | The mean wait falls from 162 to 137 ms, and the p99 rises from 192 to 286. Table bytes fall from 680 to 381. |
+| Central panels there | The mean is 130 ms, and the p99 is 192 again. |
+| Three copies with hosts at the anchor | The median falls from 80 to 9 ms. |
+| Moves | A second neighbour's loss 30 s later refuses nobody in the calm. When both are lost at once, 3,465 are refused in the calm of a 9 s drill. |
+
+The gain in CPU is not shown. One pair of runs of the mix through a loss, with 150,000 connections on four shared cores, gave 14.5 core-µs for a connection-second with three copies and 14.4 with six.
+
+## The known gap
+
+It stays open, and is no wider. The rule that narrows it counts the panel's sites, so in a panel of three it acts exactly as in a fabric of three. The `UnawareHolder` scripts pass with three of six.
+They also pass if that rule counts all sites, since a connection opens only with a majority of all sites in sight, and the stale homes must hear none of those. Moves add one way in, two voters that are cut off together, which has its own fix and script above.
 
 ## The price
 
