@@ -3,6 +3,7 @@
 
 #include "fabric/tables/hold_table.h"
 #include "tests/fabric/wired_fabric.h"
+#include "tests/known_issue.h"
 
 namespace ff {
 namespace {
@@ -176,10 +177,15 @@ TEST(OlderTable, GivesNoFlowToTheServerOfItsTuplesEarlierOne) {
 // Its flows end at a closed port, and their tuples open at other hosts. Then the copy comes back, while the
 // forwarders that could expose it restart.
 struct ReopenedTuples : DoubtedTable {
-  explicit ReopenedTuples(const std::vector<uint32_t>& restarted, int copied_after_s = 0) {
+  enum class Twist : uint8_t { kNone, kEarlierRelease, kReleasedPort };
+
+  explicit ReopenedTuples(const std::vector<uint32_t>& restarted, int copied_after_s = 0,
+                          Twist twist = Twist::kNone) {
     for (int second = 0; second < 2; ++second) play(1);
     fabric.agent(kHost)->set_fault("closed");
     is_port_closed = true;
+    const uint16_t port = flow_from(1, Protocol::kUdp).service.port;
+    if (twist == Twist::kReleasedPort) fabric.agent(kHost)->end_udp_flows(0, {&port, 1});
     for (int second = 0; second < copied_after_s; ++second) play(1);
     const Owned older = save();
     for (int second = 0; second < 40 && fabric.holds(5) + fabric.holds(6) < 30; ++second) play(1);
@@ -188,6 +194,7 @@ struct ReopenedTuples : DoubtedTable {
     EXPECT_EQ(fabric.holds(5) + fabric.holds(6), 30U);
     stop_for(20ms);
     std::ranges::copy(older, fabric.table(kHost).begin());
+    if (twist == Twist::kEarlierRelease) ++header().lives;
     fabric.restart_forwarders(restarted);
     restart();
     fabric.run_for(3s);
@@ -227,6 +234,23 @@ TEST(OlderTable, GivesNoFlowToTheServerAtWhoseClosedPortItsTuplesEarlierOneEnded
       EXPECT_EQ(host.fabric.agent(DoubtedTable::kHost)->status().counters[Counter::kDropNoRoute], 0U);
     }
   }
+}
+
+TEST(KnownIssueOlderTable, OfAnEarlierReleaseGivesNoReopenedTupleToItsOldServer) {
+  ReopenedTuples host({1, 2, 3}, 0, ReopenedTuples::Twist::kEarlierRelease);
+  expect_known_issue("a second server", [&] { EXPECT_EQ(host.play(1), 0U) << "a second server"; });
+}
+
+TEST(KnownIssueOlderTable, SendsNoErrorToATupleThatReopenedAfterItsPortsRelease) {
+  ReopenedTuples host({1, 2, 3}, 19, ReopenedTuples::Twist::kReleasedPort);
+  host.fabric.to_players.clear();
+  EXPECT_EQ(host.play(1), 0U);
+  const auto is_error = [](const Owned& packet) {
+    return parse_packet(packet, Direction::kToClient).is_port_unreachable();
+  };
+  expect_known_issue("a wrong error", [&] {
+    EXPECT_EQ(std::ranges::count_if(host.fabric.to_players, is_error), 0) << "a wrong error";
+  });
 }
 
 // Earlier releases wrote the number of shards in four bytes, where it now shares them with the time.
