@@ -57,3 +57,28 @@ The more forwarders a site has, the likelier one stall is, and the more it moves
 
 That leaves a third question for fifty machines: is this the cause, and what breaks after it? A router with `ecmp = "resilient"` moves only the stalled forwarder's own players.
 Such a run is easier than Kestrel's scenario, which has the rehashing router, and does not count as that.
+
+## With a resilient router
+
+Run 6 is of commit 152ebca5, with three copies, `batch_ms = 4` and `ecmp = "resilient"`. Of 50 new machines 30 were fit. We left out the two worst, and gave the monitors four of the best, so three things changed beside the router: those two, and the cheaper storm.
+**It reached the whole load and did not collapse:** 30.0 million connections, 1.5 million new a second and 37.7 Gbit/s, on 288 forwarders and 288 hosts. Seven forwarders lowered their routes at once at one point, and nothing followed.
+**It was void, and far from holding.** One in a hundred of the players' packets was 135 ms late between machines, and the worst machine lost up to 4 of its 8 cores.
+
+| | |
+|---|--:|
+| Misrouted, doubled, wrongly refused | 0 |
+| Broken, of 105 million opened; the four that were listed hung | 10 |
+| Refused in a calm, of 126 million | 18.4 million |
+| Over 1 s late | 5.6 million |
+| Not answered in 2 s | 1.1 million |
+| Resets later than 2 s: nearly all, with a median of 4.7 s | 4.8 million |
+| Cores: forwarders, agents, lab | 85, 55, 93 |
+| Peak memory, GB: forwarders, agents | 60, 22 |
+| Mbit/s from each machine: calm, in the loss, after it | 175, 820, 430 |
+
+What breaks, in order:
+
+1. **A stall must not change the routers' set of forwarders.** This is the only collapse that we saw, and nothing else can be judged with Kestrel's own router until it is mended.
+2. **A slow column refuses players everywhere.** Its homes shed 170,000 to 300,000 proposals a second, and ingresses ran 230,000 rounds a second by themselves. A tenth of new connections were refused with no fault.
+3. **The storm feeds itself once resets are late.** Local lookups stayed at 5 to 8 million a second for five seconds, and 31 million probes went to 4.8 million clients.
+4. **Agents take two fifths of the product's cores.** Their two hottest functions are those that load the holds.
