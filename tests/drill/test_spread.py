@@ -81,7 +81,10 @@ def test_three_machines_judge_one_drill(tmp_path):
     assert report["machines"]["count"] == 3
     assert report["lab"]["client_workers"] == 3
     assert report["lab"]["crosslink"]["packets"] > 1000
-    assert 0.4 < report["host_shares"]["min"] <= 1 <= report["host_shares"]["max"] < 2
+    assert report["host_shares"]["min"] <= 1 <= report["host_shares"]["max"]
+    # The lost site's hosts are due only nine connections, too few to judge.
+    shares = report["host_shares"]["since_last_fault"]
+    assert 0.45 < shares["min"] <= 1 <= shares["max"] < 1.7
     assert (tmp_path / "0.part").stat().st_size < 100_000
 
     for machines, message in [([0, 1], "machine 2 is missing"), ([0, 1, 1, 2], "a second part of machine 1")]:
