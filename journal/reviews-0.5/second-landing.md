@@ -19,7 +19,7 @@ There were 68 drills with 1.25 million attempts, four upgrades, and four runs on
 | N27, N45: the upgrade from a real 0.4.0 | Held | Nobody with a live server was reset, in 88,000 attempts. Two runs had a host die just before, and accepted again within 2 s of the forwarders' return, as N12 demands of kept ledgers. Answers took up to 4.6 s meanwhile. |
 | N47: three copies | Held, but beside lagging sites | 30 drills, 26 of them with more sites than copies. With three of six sites seconds behind etcd, a loss gave one reset after 2.27 s, and two UDP refusals in a calm. Another such run refused a rebooted host's reused 5-tuples in a calm. Neither was compared with six copies. |
 | N48: one lossy link | Held | Three drills, with no miss. |
-| A site whose links are all lossy | **Worse than before** with `placement = "nearest"` | It sent its players away, across those links. At 30% loss 14 were late and 3 unanswered, where 4e8acdea had none. Nobody was reset. |
+| A site whose links are all lossy | **Worse than before** with `placement = "nearest"` | It sent its players away, across those links. At 30% loss 14 were late and 3 unanswered, where 4e8acdea had none. Nobody was reset. It now keeps such players. In 1 of 300 fresh simulator seeds it was slow to take others back, which is a known issue. |
 | N50: routers of up to 59 s | Held | Three drills. The drill's judge, which knows each route's move, charged no late reset. It wrongly called one connection hung, which opened 14 ms before the run ended. |
 | A silent host's packets wait at the ingress | Held | Four drills of stalls beside handovers and route shifts, with 57,000 attempts. |
 | N52, N53: leased ports | Held | 3,179 matches under 22 kills, handovers and pauses. No port was given twice, no owner's port changed, and `claim list` agreed. |
