@@ -64,7 +64,7 @@ void Seats::on_config(Peer& from, const msg::Config& config) {
 }
 
 void Seats::adopt(ShardId shard, std::span<const Seat> seats) {
-  ShardConfig& config = configs_[shard];
+  ShardConfig config = configs_[shard];
   const Revision epoch = epoch_of(seats);
   invariant(seats.size() == node_.settings.sites, "a shard has a seat in each site");
   if (epoch <= config.epoch) return;
@@ -72,6 +72,7 @@ void Seats::adopt(ShardId shard, std::span<const Seat> seats) {
   config.epoch = epoch;
   config.panel = panel_of(seats);
   std::ranges::copy(seats, config.seats.begin());
+  configs_.set(shard, config);
   ++changes_;
   changed_(shard, before);
 }
@@ -164,7 +165,11 @@ void Seats::tick() {
 
 void Seats::serialize(Archive& archive) {
   archive(newest_seating_);
-  for (ShardConfig& config : configs_) config.serialize(archive, node_.settings.sites);
+  for (size_t shard = 0; shard < configs_.size(); ++shard) {
+    ShardConfig config = configs_[shard];
+    config.serialize(archive, node_.settings.sites);
+    if (archive.loading()) configs_.set(shard, config);
+  }
   // The successor may have read a later seating.
   for (auto& successions : successions_) {
     for (Succession& own : std::span(successions).first(node_.settings.sites)) {

@@ -4,7 +4,7 @@
 #include <functional>
 
 #include "fabric/node.h"
-#include "table/prefetch.h"
+#include "table/interned_array.h"
 
 namespace ff {
 
@@ -13,6 +13,12 @@ struct ShardConfig {
   Panel panel;
   std::array<Seat, kMaxSites> seats{};
 
+  bool operator==(const ShardConfig&) const = default;
+  template <typename H>
+  friend H AbslHashValue(H state, const ShardConfig& config) {
+    for (const Seat& seat : config.seats) state = H::combine(std::move(state), seat.holder, seat.since);
+    return state;
+  }
   void serialize(Archive& archive, size_t sites);
 };
 
@@ -31,7 +37,7 @@ class Seats {
   void ask_for_news(ShardId shard);
   void tick();
 
-  void prefetch(ShardId shard) const { prefetch_lines(&configs_[shard], 2); }
+  void prefetch(ShardId shard) const { configs_.prefetch(shard); }
   // Rises whenever a shard gets a new epoch.
   uint64_t changes() const { return changes_; }
   const ShardConfig& config(ShardId shard) const { return configs_[shard]; }
@@ -103,7 +109,7 @@ class Seats {
 
   Node& node_;
   std::function<void(ShardId, Seat)> changed_;
-  std::vector<ShardConfig> configs_;
+  InternedArray<ShardConfig> configs_;
   std::array<std::shared_ptr<const Seating>, kMaxSites> seatings_;
   std::vector<std::array<Succession, kMaxSites>> successions_;
   // Then any new seat is such news, since nothing asks again if the home of an address has been replaced.
