@@ -17,7 +17,8 @@ Flow flow_of(uint32_t player) {
 }
 uint32_t player_of(const Packet& packet) { return packet.flow.client.address.low32() - kFirstAddress; }
 
-// A packet's sequence number tells when it was sent.
+// A packet's sequence number tells when it was sent. It has a byte, since the gate may renumber a bare ACK.
+constexpr std::array<uint8_t, 1> kByte{};
 uint32_t seq_at(Time time) { return static_cast<uint32_t>((time - fuzzing::kStart) / 1ms); }
 
 }  // namespace
@@ -102,6 +103,8 @@ void BusyFabric::take_answers() {
     const uint32_t player = player_of(packet);
     wired_.answer_as_server(packet, 0);
     if (packet.flags == tcp::kAck && packet.seq > 1) {
+      if (!arrived_.emplace(player, packet.seq).second) continue;  // A young connection's may come twice.
+      ++outcome_.packets_timed;
       outcome_.worst_delay = std::max(outcome_.worst_delay, Duration{(seq_at(sent.at) - packet.seq) * 1ms});
     } else if (packet.is_syn() && !answered_[player]) {
       answered_[player] = true;
@@ -136,7 +139,8 @@ BusyFabric::Outcome BusyFabric::run_for(Duration span, size_t connects_per_ms, s
       send(open_.emplace_back(handshake.mapped()), {.seq = 1, .ack = 1, .flags = tcp::kAck});
     }
     for (size_t count = 0; count < packets_per_ms && !open_.empty(); ++count) {
-      send(open_[packets_sent_++ % open_.size()], {.seq = seq_at(wired_.now), .ack = 1, .flags = tcp::kAck});
+      send(open_[packets_sent_++ % open_.size()],
+           {.seq = seq_at(wired_.now), .ack = 1, .flags = tcp::kAck, .payload = kByte});
     }
     wired_.run_for(1ms);
     take_answers();

@@ -1,6 +1,8 @@
 // The wired fabric with forwarders of limited speed and players who keep trying, in simulated time.
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
+
 #include <map>
 
 #include "tests/fabric/wired_fabric.h"
@@ -18,6 +20,7 @@ class BusyFabric {
     size_t refused = 0;
     size_t answered_late = 0;  // Third SYNs.
     size_t packets_lost = 0;   // Of open connections, like the delay.
+    size_t packets_timed = 0;
     Duration worst_delay{};
     size_t last_resorts = 0;  // Milliseconds for which a forwarder has lowered its route.
   };
@@ -65,6 +68,7 @@ class BusyFabric {
   std::vector<bool> answered_;  // By player, like the next.
   std::vector<uint8_t> syns_;
   std::vector<uint32_t> open_;
+  absl::flat_hash_set<std::pair<uint32_t, uint32_t>> arrived_;  // Players and sequence numbers.
   std::multimap<Time, uint32_t> resends_;
   std::multimap<Time, uint32_t> handshakes_;
   std::multiset<Time> reconnects_;

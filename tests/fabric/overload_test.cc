@@ -25,6 +25,7 @@ class OverloadTest : public testing::Test {
     EXPECT_LT(run_for(5s).worst_delay, 250ms);
     const uint64_t deferred = fabric_.wired().count(Counter::kDeferredSyns);
     const BusyFabric::Outcome calm = run_for(1s);
+    EXPECT_NEAR(calm.packets_timed, kPacketsPerMs * 1000, kPacketsPerMs * 50);
     EXPECT_EQ(calm.refused, 0);
     EXPECT_NEAR(calm.opened, kConnectsPerMs * 1000, kConnectsPerMs * 50);
     EXPECT_EQ(fabric_.wired().count(Counter::kDeferredSyns), deferred);
@@ -78,6 +79,23 @@ TEST_F(OverloadTest, FarMoreThanCapacityKeepsAdmissionsUpAndEndsWithItsCause) {
   const BusyFabric::Outcome calm = run(500ms, 2);
   EXPECT_EQ(calm.refused, 0);
   EXPECT_NEAR(calm.opened, 1000, 10);
+}
+
+// Here a refusal costs a tenth of an opening, so no policy could serve over 78% of the capacity.
+TEST_F(OverloadTest, ThreeTimesCapacityHarmsNoOpenConnectionAndLeavesNobodyUnanswered) {
+  constexpr size_t kCapacityPerMs = 36;  // Beside the open connections' packets.
+  fabric_.set_reconnects(false);
+  run_for(500ms, kCapacityPerMs);
+  for (int second = 0; second < 3; ++second) {
+    const BusyFabric::Outcome burst = run_for(1s, 3 * kCapacityPerMs);
+    EXPECT_GT(burst.opened, kCapacityPerMs * 650);
+    EXPECT_LT(burst.opened, kCapacityPerMs * 1000) << "the capacity has risen";
+    EXPECT_EQ(burst.answered_late, 0);
+    EXPECT_GT(burst.packets_timed, kPacketsPerMs * 900);
+    EXPECT_LT(burst.worst_delay, 100ms);
+  }
+  EXPECT_EQ(run_for(2s, 2).answered_late, 0);
+  EXPECT_EQ(fabric_.wired().count("reset_connections"), 0);
 }
 
 TEST_F(OverloadTest, ABurstOfUdpFlowsDoesNotStopTcpFromOpening) {
