@@ -85,7 +85,8 @@ class Dispatcher {
       if constexpr (kind == msg::Body::kNumberOf<msg::Relayed>) {
         if (is_relayed) return queue.pop_back();
       }
-      order_.push_back({kind, static_cast<uint32_t>(queue.size() - 1)});
+      // Written in place. A copy would have to wait for the two narrow stores that have just built it.
+      order_.emplace_back() = {kind, static_cast<uint32_t>(queue.size() - 1)};
       if constexpr (requires { handler_.expect(message); }) handler_.expect(message);
       if constexpr (kind == msg::Body::kNumberOf<msg::Relayed>) this->decode(message.messages, true);
     });

@@ -88,14 +88,23 @@ class Hasher {
   Hasher(uint64_t seed, uint32_t shards) : seed_(seed), shards_(shards) {}
 
   Key key(const Flow& flow) const {
-    const uint64_t hash =
-        flow.is_v4() ? PackedFlow<4>::of(flow).hash(seed_) : PackedFlow<16>::of(flow).hash(seed_);
-    return {flow, static_cast<ShardId>((hash >> 32) & (shards_ - 1)), hash};
+    const uint64_t hash = hash_of(flow);
+    return {flow, shard_of(hash), hash};
+  }
+  // It copies no tuple, which would have to wait for the narrow stores of one that has just been decoded.
+  Spot spot(const Flow& flow) const {
+    const uint64_t hash = hash_of(flow);
+    return {static_cast<uint32_t>(hash), shard_of(hash), flow.is_v4()};
   }
   uint64_t seed() const { return seed_; }
   uint32_t shards() const { return shards_; }
 
  private:
+  uint64_t hash_of(const Flow& flow) const {
+    return flow.is_v4() ? PackedFlow<4>::of(flow).hash(seed_) : PackedFlow<16>::of(flow).hash(seed_);
+  }
+  ShardId shard_of(uint64_t hash) const { return static_cast<ShardId>((hash >> 32) & (shards_ - 1)); }
+
   uint64_t seed_;
   uint32_t shards_;
 };

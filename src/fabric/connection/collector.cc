@@ -9,6 +9,14 @@ constexpr size_t kMaxCollections = 131072;
 
 }  // namespace
 
+void Collector::load_expected() {
+  for (const uint64_t hash : expected_) {
+    if (const auto serial = by_round_.find(hash, collections_.first(), [](uint64_t) { return true; }))
+      prefetch_object(collections_[*serial]);
+  }
+  expected_.clear();
+}
+
 std::optional<uint64_t> Collector::find_or_begin(NodeId runner, uint64_t round) {
   const uint64_t hash = hash_of(runner, round);
   const std::optional<uint64_t> found = by_round_.find(hash, collections_.first(), [&](uint64_t serial) {

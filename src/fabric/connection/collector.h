@@ -14,7 +14,11 @@ class Collector {
  public:
   explicit Collector(Node& node) : node_(node) {}
 
-  void prefetch(NodeId runner, uint64_t round) const { by_round_.prefetch(hash_of(runner, round)); }
+  // Two steps of prefetching: for each offer or vouch of a batch, and then for the batch.
+  void expect(NodeId runner, uint64_t round) {
+    by_round_.prefetch(expected_.emplace_back(hash_of(runner, round)));
+  }
+  void load_expected();
   void on_offer(Peer& from, const msg::Offer& offer);
   void on_vouch(Peer& from, const msg::Vouch& vouch);
   // After the last offer or vouch of a batch, by when the packets have been loaded.
@@ -53,7 +57,8 @@ class Collector {
   SerialRing<Collection> collections_;
   SerialRing<Offered> offered_;  // With the same serials.
   SerialIndex by_round_;
-  std::vector<uint64_t> granted_;
+  std::vector<uint64_t> expected_;  // Hashes.
+  std::vector<uint64_t> granted_;   // Serials.
 };
 
 }  // namespace ff

@@ -33,6 +33,10 @@ class Openings {
     admission_.prefetch(key);
   }
   void prefetch(uint64_t id) const { openings_.prefetch(id); }
+  void prefetch_end(uint64_t id, const Key& key) const {
+    openings_.prefetch(id);
+    openings_.prefetch(key);
+  }
   void on_syn(const Key& key, const Packet& syn, Time received);
   void open_udp(const Key& key, Backlog backlog, bool looked_up, Time since);
   bool has(const Flow& flow) const { return openings_.find(flow) != nullptr; }
