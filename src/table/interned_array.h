@@ -21,7 +21,7 @@ class InternedArray {
   size_t distinct() const { return uses_.size(); }
   const T& operator[](size_t index) const { return *elements_[index]; }
   // Most of those that are asked for often are in the cache.
-  void prefetch(size_t index) const { prefetch_lines(&elements_[index], 1); }
+  void prefetch(size_t index) const { prefetch_lines(static_cast<const void*>(&elements_[index]), 1); }
 
   void set(size_t index, const T& value) {
     auto& [kept, uses] = *uses_.try_emplace(value).first;
