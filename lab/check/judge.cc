@@ -21,8 +21,10 @@ Time death_of(ServerId server, const Record& record) {
 // A server's word on a connection goes missing only if its machine really lost power just after accepting it.
 Time death_of_unheard_server(const Story& story, const Record& record) {
   constexpr Duration kWordUnsent = 100ms;
+  constexpr Duration kDatedEarly = 100ms;  // Such a loss is dated by the last beacon before it.
   for (const Happening& fault : record.faults()) {
-    const bool just_after = story.first_sent <= fault.at && fault.at <= story.established + kWordUnsent;
+    const bool just_after =
+        story.first_sent <= fault.at + kDatedEarly && fault.at <= story.established + kWordUnsent;
     if (fault.event.action == Action::kSiteDown && fault.event.site == story.accepted_in && just_after)
       return fault.at;
   }

@@ -74,6 +74,13 @@ TEST_F(Excuses, AnUnheardServerDiedOnlyWithItsOwnSite) {
   EXPECT_EQ(broken_if_accepted_in(kNoSite), 1);
 }
 
+TEST_F(Excuses, AnUnheardServerMayHaveAcceptedJustAfterItsMachinesLastBeacon) {
+  record_.begin({.action = Action::kSiteDown, .site = 1}, kStart - 200ms);
+  record_.begin({.action = Action::kSiteDown, .site = 0}, kStart - 80ms);
+  EXPECT_EQ(broken_if_accepted_in(0), 0);
+  EXPECT_EQ(broken_if_accepted_in(1), 1);
+}
+
 // A player of site 1, 20 ms from it, whose server is 20 ms further on in site 0.
 class FarPlayer : public testing::Test {
  protected:
