@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "membership/ids.h"
+#include "membership/limits.h"
 #include "packet/flow.h"
 #include "packet/time.h"
 
@@ -48,6 +49,7 @@ struct Service {
   // is off since it costs a hop for each new connection, and puts a carrier's NAT on one host. Choose it if a
   // player's flows must meet: see journal/choosing-the-server.md.
   Affinity affinity = Affinity::kFlow;
+  Limits limits{};
 
   bool operator==(const Service&) const = default;
 };

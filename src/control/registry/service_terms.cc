@@ -45,6 +45,11 @@ ServiceTerms terms_of(const Service& service) {
   if (service.placement == Placement::kNearest) terms["placement"] = "nearest";
   if (service.placement == Placement::kClaimed) terms["placement"] = "claimed";
   if (service.affinity == Affinity::kAddress) terms["affinity"] = "address";
+  const auto [flows, new_flows, packets, share] = service.limits;
+  if (flows != 0) terms["limits.flows_per_address"] = fmt::to_string(flows);
+  if (new_flows != 0) terms["limits.new_flows_per_second"] = fmt::to_string(new_flows);
+  if (packets != 0) terms["limits.packets_per_second"] = fmt::to_string(packets);
+  if (share != 1) terms["limits.table_share"] = fmt::to_string(share);
   return terms;
 }
 
