@@ -3,7 +3,6 @@
 
 #include "fabric/tables/hold_table.h"
 #include "tests/fabric/wired_fabric.h"
-#include "tests/known_issue.h"
 
 namespace ff {
 namespace {
@@ -167,6 +166,7 @@ TEST(OlderTable, GivesNoFlowToTheServerOfItsTuplesEarlierOne) {
   host.open_flows(200ms);
   std::memcpy(older.data(), &host.header(), sizeof(HoldTable::Header));  // No monitor can expose it.
   ASSERT_TRUE(host.takes_up(older));
+  host.fabric.agent(DoubtedTable::kHost)->set_backends({LocalBackend{}, LocalBackend{}});
   const auto delivered = [&] {
     return host.fabric.agent(DoubtedTable::kHost)->status().counters[Counter::kDelivered];
   };
@@ -236,21 +236,39 @@ TEST(OlderTable, GivesNoFlowToTheServerAtWhoseClosedPortItsTuplesEarlierOneEnded
   }
 }
 
-TEST(KnownIssueOlderTable, OfAnEarlierReleaseGivesNoReopenedTupleToItsOldServer) {
+TEST(OlderTable, OfAnEarlierReleaseGivesNoReopenedTupleToItsOldServer) {
   ReopenedTuples host({1, 2, 3}, 0, ReopenedTuples::Twist::kEarlierRelease);
-  expect_known_issue("a second server", [&] { EXPECT_EQ(host.play(1), 0U) << "a second server"; });
+  EXPECT_EQ(host.play(1), 0U) << "a second server";
 }
 
-TEST(KnownIssueOlderTable, SendsNoErrorToATupleThatReopenedAfterItsPortsRelease) {
+bool is_port_unreachable(const Owned& packet) {
+  return parse_packet(packet, Direction::kToClient).is_port_unreachable();
+}
+
+TEST(OlderTable, SendsNoErrorToATupleThatReopenedAfterItsPortsRelease) {
   ReopenedTuples host({1, 2, 3}, 19, ReopenedTuples::Twist::kReleasedPort);
   host.fabric.to_players.clear();
   EXPECT_EQ(host.play(1), 0U);
-  const auto is_error = [](const Owned& packet) {
-    return parse_packet(packet, Direction::kToClient).is_port_unreachable();
-  };
-  expect_known_issue("a wrong error", [&] {
-    EXPECT_EQ(std::ranges::count_if(host.fabric.to_players, is_error), 0) << "a wrong error";
-  });
+  EXPECT_EQ(std::ranges::count_if(host.fabric.to_players, is_port_unreachable), 0);
+}
+
+TEST(OlderTable, SendsNoErrorToATupleThatReopenedAfterAPause) {
+  DoubtedTable host;
+  host.open_flows(200ms);
+  host.fabric.agent(DoubtedTable::kHost)->set_fault("closed");
+  host.fabric.run_for(kUdpIdle - 1s);
+  ASSERT_GT(host.fabric.holds(DoubtedTable::kHost), 0U);
+  const Owned older = host.save();
+  host.fabric.run_for(8s);
+  host.open_flows(1s);
+  ASSERT_EQ(host.fabric.holds(5) + host.fabric.holds(6), 30U);
+  host.stop_for(20ms);
+  std::ranges::copy(older, host.fabric.table(DoubtedTable::kHost).begin());
+  host.fabric.restart_forwarders({1, 2, 3});
+  host.restart();
+  host.fabric.to_players.clear();
+  for (int tries = 0; tries < 50; ++tries) host.open_flows(100ms);
+  EXPECT_EQ(std::ranges::count_if(host.fabric.to_players, is_port_unreachable), 0);
 }
 
 // Earlier releases wrote the number of shards in four bytes, where it now shares them with the time.

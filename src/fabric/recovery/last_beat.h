@@ -9,7 +9,10 @@ namespace ff {
 class LastBeat {
  public:
   LastBeat(HoldTable::Header& header, Time now)
-      : header_(header), started_(now), was_recorded_(has_record(header)), known_(read(header)) {
+      : header_(header),
+        started_(now),
+        known_(read(header)),
+        surely_sent_(has_record(header) ? known_ : header.fenced_at - kFenceAfter) {
     note(std::min(known_, now));
   }
 
@@ -19,8 +22,9 @@ class LastBeat {
   bool waits() const { return waits_; }
   bool is_trusted() const { return !waits_ && !is_outdated_; }
   bool is_outdated() const { return is_outdated_; }
-  bool was_recorded() const { return was_recorded_; }
   Time known() const { return known_; }
+  // The table's last agent sent a beat then, or later.
+  Time surely_sent() const { return surely_sent_; }
 
   // The time for the next beat. A later one than the table's would replace the monitors' own.
   Time stamp(Time now) {
@@ -59,8 +63,8 @@ class LastBeat {
 
   HoldTable::Header& header_;
   Time started_;
-  bool was_recorded_;
   Time known_;
+  Time surely_sent_;
   bool is_doubted_ = false;
   bool waits_ = false;
   bool is_outdated_ = false;
