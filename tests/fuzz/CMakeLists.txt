@@ -1,5 +1,5 @@
 # add_fuzzer(NAME USES library [SOURCES file...] [SEEDS folder...]): a libFuzzer program from NAME.cc, and a
-# test that runs it briefly from corpus/NAME and the other seeds. What it finds stays in the build folder.
+# test that replays corpus/NAME, explored/NAME.tar.xz and the other seeds. It makes up no input, so it never fails by chance.
 function(add_fuzzer name)
   cmake_parse_arguments(arg "" "" "USES;SOURCES;SEEDS" ${ARGN})
   if(FLOWFABRIC_FUZZ)
@@ -7,10 +7,14 @@ function(add_fuzzer name)
     target_link_options(fuzz_${name} PRIVATE -fsanitize=fuzzer)
     add_dependencies(fuzzers fuzz_${name})
     file(GLOB corpus CONFIGURE_DEPENDS corpus/${name})
-    file(MAKE_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR}/${name})
-    add_test(NAME fuzz.${name}
-             COMMAND fuzz_${name} -max_total_time=${FLOWFABRIC_FUZZ_SECONDS} -seed=${FLOWFABRIC_FUZZ_SEED} -timeout=60
-                     -artifact_prefix=${name}- -len_control=0 -verbosity=0 -print_final_stats=1 ${name} ${corpus} ${arg_SEEDS})
+    # The archive has what earlier searches kept: see scripts/fuzz.
+    set(archive ${CMAKE_CURRENT_SOURCE_DIR}/explored/${name}.tar.xz)
+    set(inputs ${CMAKE_CURRENT_BINARY_DIR}/inputs/${name})
+    set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${archive})
+    file(REMOVE_RECURSE ${inputs})
+    file(ARCHIVE_EXTRACT INPUT ${archive} DESTINATION ${inputs})
+    file(COPY ${corpus} ${arg_SEEDS} DESTINATION ${inputs})
+    add_test(NAME fuzz.${name} COMMAND fuzz_${name} -runs=0 -seed=1 -timeout=60 -artifact_prefix=${name}- ${inputs})
     set_tests_properties(fuzz.${name} PROPERTIES LABELS fuzz)
   else()
     # Never built; it tells clang-tidy the flags.
@@ -24,8 +28,6 @@ endfunction()
 # Finds inputs that crash the parsers; no gain was measured. It is off since it needs Clang and slows all else. Use the
 # fuzz preset after changing a parser: see journal/linters-and-fuzzers.md.
 option(FLOWFABRIC_FUZZ "Build the libFuzzer targets; the fuzz preset sets this" OFF)
-set(FLOWFABRIC_FUZZ_SECONDS 10 CACHE STRING "How long each fuzz test runs")
-set(FLOWFABRIC_FUZZ_SEED 1 CACHE STRING "The seed of each fuzz test; 0 draws one")
 add_custom_target(fuzzers)
 file(GLOB scenario_sources CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/lab/scenario/*.cc)
 
