@@ -81,7 +81,7 @@ def test_three_machines_judge_one_drill(tmp_path):
     assert report["machines"]["count"] == 3
     assert report["lab"]["client_workers"] == 3
     assert report["lab"]["crosslink"]["packets"] > 1000
-    assert report["host_shares"]["min"] <= 1 <= report["host_shares"]["max"]
+    assert 0 < report["host_shares"]["min"] <= 1 <= report["host_shares"]["max"] < 3
     # The lost site's hosts are due only nine connections, too few to judge.
     shares = report["host_shares"]["since_last_fault"]
     assert 0.45 < shares["min"] <= 1 <= shares["max"] < 1.7
