@@ -92,6 +92,7 @@ FleetOptions fleet_options(const Stage& stage, Traffic& traffic, std::function<v
   if (!options.node_program.empty()) fleet.node_program = absolute(options.node_program);
   if (stage.hosts != nullptr) {
     fleet.keys = stage.hosts->keys;
+    fleet.trunk_gap = stage.hosts->trunk_gap;
     fleet.surroundings.routers = stage.layout.routers;
     fleet.surroundings.max_datagram =
         stage.hosts->max_datagram - (stage.hosts->trunk ? Trunk::kOverheadBytes : 0);

@@ -67,7 +67,7 @@ Fleet::Fleet(const Scenario& scenario, const std::vector<Event>& timeline, Layou
       etcd_(scenario, layout_.members, options_.folder, network_, processes_, options_.machine) {
   if (!layout_.trunks.empty()) {
     trunk_.emplace(layout_.trunks, options_.machine, trunk_stops(layout_),
-                   options_.surroundings.max_datagram + Trunk::kOverheadBytes);
+                   options_.surroundings.max_datagram + Trunk::kOverheadBytes, options_.trunk_gap);
   }
   create_directories(options_.folder / kDisksFolder);
   write_key_file(options_.folder / kKeyFile, options_.keys.value_or(generate_keys()));
@@ -139,7 +139,8 @@ void Fleet::launch(Role role, const std::function<void()>& idle) {
   std::deque<size_t> starting;
   const auto await_all_but = [&](size_t left) {
     for (; starting.size() > left; starting.pop_front()) {
-      await("a node did not register", [&] { return unregistered(starting.front()); }, idle);
+      await(
+          "a node did not register", [&] { return unregistered(starting.front()); }, idle);
     }
   };
   for (const size_t node : order) {
@@ -165,10 +166,12 @@ void Fleet::start(const std::function<void()>& idle) {
       [&] { return etcd_.try_to_start(first_leader_) ? "" : "its members have no leader"; }, idle);
   options_.meet();
   launch(Role::kForwarder, idle);
-  await("the forwarders were not seated", [&] { return unready_node(false); }, idle);
+  await(
+      "the forwarders were not seated", [&] { return unready_node(false); }, idle);
   options_.meet();
   launch(Role::kAgent, idle);
-  await("the fabric did not get ready", [&] { return unready_node(true); }, idle);
+  await(
+      "the fabric did not get ready", [&] { return unready_node(true); }, idle);
   copy_old_disks();
 }
 

@@ -31,6 +31,7 @@ struct FleetOptions {
 
   // On several machines, each is told of every event and node, and runs only its own processes.
   size_t machine = 0;
+  Duration trunk_gap = Trunk::kUsualGap;
   std::optional<Keys> keys;                        // Otherwise new ones.
   std::function<void(const NodePlace&)> announce;  // In place of `adapt`, for another machine's node.
   std::function<void()> meet = [] {};              // Returns when all machines have come as far.

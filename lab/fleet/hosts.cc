@@ -8,6 +8,7 @@
 #include "control/config/key_file.h"
 #include "control/config/toml_reader.h"
 #include "lab/fleet/node_file.h"
+#include "lab/net/trunk.h"
 #include "lab/scenario/milliseconds.h"
 #include "lab/scenario/timeline.h"
 
@@ -90,6 +91,7 @@ Hosts read_hosts(const std::filesystem::path& path, const Scenario& scenario) {
       .layout = static_cast<MachineLayout>(root["layout"].choice({"sites", "columns"}, 0)),
       .outside = root["outside"].flag(false),
       .trunk = root["trunk"].flag(false),
+      .trunk_gap = Duration(root["trunk_gap_us"].integer(10, 1000, Trunk::kUsualGap.count())),
       .max_datagram = static_cast<int>(root["max_datagram"].integer(512, 65'000, kJumboDatagramBytes)),
       .batch = from_ms(root["batch_ms"].number(0, kLongestBatchMs, 0))};
   const std::string key_file = root["key_file"].text();

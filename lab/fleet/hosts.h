@@ -30,6 +30,7 @@ struct Hosts {
   // Whether the links between sites are real: their delays, cuts and losses of power then come from outside.
   bool outside = false;
   bool trunk = false;  // Whether the lab bundles the nodes' datagrams for each machine.
+  Duration trunk_gap{};
   int max_datagram = 0;
   Duration batch{};
 };

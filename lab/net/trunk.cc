@@ -10,8 +10,6 @@
 namespace ff::lab {
 namespace {
 
-// A trunk that talks to all the others sends, and gets, about one bundle in this time.
-constexpr Duration kBundleGap = 60us;
 constexpr Duration kTrunkPass = 500us;
 constexpr Duration kTrunkIdleWait = 20ms;
 
@@ -28,11 +26,13 @@ static_assert(sizeof(BundleHeader) + sizeof(FrameHeader) == Trunk::kOverheadByte
 
 }  // namespace
 
-Trunk::Trunk(std::vector<Endpoint> ends, size_t own, std::vector<TrunkStop> stops, size_t bundle_bytes)
+Trunk::Trunk(std::vector<Endpoint> ends, size_t own, std::vector<TrunkStop> stops, size_t bundle_bytes,
+             Duration gap)
     : ends_(std::move(ends)),
       own_(own),
       stops_(std::move(stops)),
       bundle_bytes_(bundle_bytes),
+      gap_(gap),
       to_machines_({ends_.at(own).address, 0}),
       bundles_(ends_.size()),
       from_machines_(ends_[own]),
@@ -61,7 +61,7 @@ RelayFigures Trunk::figures() const {
 // Datagrams wait in their sockets between two passes, so a pass counts their time from the last.
 void Trunk::run_outward(const std::stop_token& stop) {
   pthread_setname_np(pthread_self(), "trunk-out");
-  const Duration period = std::max(kTrunkPass, std::ssize(ends_) * kBundleGap);
+  const Duration period = std::max(kTrunkPass, std::ssize(ends_) * gap_);
   for (Time last_pass = lab_now(); !stop.stop_requested();) {
     const Time began = lab_now();
     for (size_t read = 0; read < inlets_.size();) {

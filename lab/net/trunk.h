@@ -20,9 +20,12 @@ struct TrunkStop {
 class Trunk {
  public:
   static constexpr int kOverheadBytes = 20;  // Of a bundle with one datagram.
+  static constexpr Duration kUsualGap = 60us;
 
   // `ends` has each machine's trunk. All machines list the stops in one order.
-  Trunk(std::vector<Endpoint> ends, size_t own, std::vector<TrunkStop> stops, size_t bundle_bytes);
+  // A trunk that talks to all the others sends, and gets, about one bundle in each `gap`.
+  Trunk(std::vector<Endpoint> ends, size_t own, std::vector<TrunkStop> stops, size_t bundle_bytes,
+        Duration gap = kUsualGap);
 
   // Since the start: the datagrams that were lost on their way here, and how long the others took.
   RelayFigures figures() const;
@@ -47,6 +50,7 @@ class Trunk {
   const size_t own_;
   const std::vector<TrunkStop> stops_;
   const size_t bundle_bytes_;
+  const Duration gap_;
 
   std::vector<std::pair<uint16_t, UdpSocket>> inlets_;  // With their stops' numbers.
   Poller poller_;
