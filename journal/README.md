@@ -1,0 +1,411 @@
+<!-- scripts/write-journal-index makes this page from topics.toml. Edit that. -->
+# The journal
+
+Each entry records one decision: the problem, the options and their figures, wrong guesses, and the choice.
+Entries are not kept up to date, so read the manual for what the product does today.
+The number after an entry is the project's version when it was written.
+The [changed tests](test-changes-0.5/) and [reviews](reviews-0.5/) of 0.5.0 have folders of their own.
+
+Entries from before 0.5.0 use these names:
+
+| Then | Now |
+|---|---|
+| `Post` | `Transport` |
+| `Bookkeeper` | `VoteLog` |
+| `Allowance` | `TokenBucket` |
+| `Sounding` | `MtuProbe` |
+| `carry` | `serialize` |
+| caretaker | startup forwarder |
+
+## Opening a connection
+
+**Read first:** [Record the flow in a majority before the server sees it](protocol.md) (0.1.0)
+
+- [A yield undid the round that was about to win](a-yield-undid-the-winner.md) (0.5.0)
+- [Answering every SYN in time](answers-in-time.md) (0.1.0)
+- [Data at a second server](data-at-a-second-server.md) (0.3.0)
+- [Two TCP options that the fabric misread](ecn-and-fast-open.md) (0.3.0)
+- [Clients that keep their port](fixed-ports.md) (0.3.0)
+- [A lost offer, and an admission that comes twice](lost-offers.md) (0.4.0)
+- [Making the Spin model small enough to run on every commit](model.md) (0.1.0)
+- [Panels: a few sites vote on each shard](panels.md) (0.5.0)
+- [A reset on a reused tuple](reused-tuples.md) (0.1.0)
+- [A far client's second SYN was refused late](second-syn-in-a-lag.md) (0.4.0)
+- [A round that switched to a stale rival](stale-rival.md) (0.1.0)
+- [Refusals in a calm: stale votes](stale-votes.md) (0.2.0)
+- [A SYN that is left for its repeat twice](syns-left-twice.md) (0.4.0)
+- [Two rounds that tie refused their client](ties.md) (0.4.0)
+- [A reused port hung on its server's TIME_WAIT](time-wait.md) (0.4.0)
+- [The two usual designs, built and drilled beside ours](usual-designs.md) (0.1.0)
+- [The wait at connect](wait-at-connect.md) (0.1.0)
+
+## Choosing a server
+
+**Read first:** [Choosing the server](choosing-the-server.md) (0.3.0)
+
+- [An added backend got players before its check had passed](added-backends.md) (0.4.0)
+- [A move of seats lost address affinity](affinity-and-new-seats.md) (0.4.0)
+- [Choosing hosts and seating shards](hashing.md) (0.1.0)
+- [A restart gave a failing backend new connections](spells-at-a-restart.md) (0.4.0)
+- [A backend of weight 0 kept a client with a fixed port for ever](weight-0-and-fixed-ports.md) (0.4.0)
+
+## Carrying connections through a site's loss
+
+**Read first:** [A moved packet is checked next to its host](moved-packets.md) (0.3.0)
+
+- [One lagging site delayed every moved connection there](lagging-site.md) (0.5.0)
+- [Late connections: the timer moves into the hold](late-connections.md) (0.5.0)
+- [Why young connections are late on long links](loss-probes.md) (0.3.0)
+- [A moved packet's way that loses everything](lost-ways.md) (0.4.0)
+- [When to nudge](nudge.md) (0.1.0)
+- [The nudge on long links](nudge-on-long-links.md) (0.1.0)
+- [Wrong ACKs and ICMP errors at an ingress](odd-packets-at-an-ingress.md) (0.4.0)
+- [A window that reopens in a gap](shut-windows.md) (0.4.0)
+- [What a slow handshake costs later](slow-handshakes.md) (0.3.0)
+- [Doubting a stale route](stale-routes.md) (0.2.0)
+- [Live packets at a wrong host's gate](strays.md) (0.3.0)
+- [Packets that moved a gate's numbers](unverified-packets.md) (0.3.0)
+
+## Resetting a dead host's clients
+
+**Read first:** [Resetting the right clients, in time](resets.md) (0.1.0)
+
+- [Three conclusions that rested on an absence](absence-is-no-evidence.md) (0.5.0)
+- [A forgotten host's tuples were only in memory](closed-tuples.md) (0.4.0)
+- [A RST's copy hung the player's next connection](copies-of-a-rst.md) (0.3.0)
+- [A dead host's UDP client was counted twice](counted-twice.md) (0.4.0)
+- [Votes that no longer turn players away](dead-hosts-tuples.md) (0.3.0)
+- [Leaving a dead host's votes with an agent](deposits.md) (0.3.0)
+- [Ending a connection only on a proof](ending-on-proof.md) (0.3.0)
+- [Wrong resets that a deadline forces](forced-resets.md) (0.3.0)
+- [A probe that harms nobody](harmless-probes.md) (0.3.0)
+- [Crashes in quick succession lost a dead host's deposits](heirs.md) (0.4.0)
+- [A host is not forgotten while its UDP clients send](lapsed-hosts.md) (0.5.0)
+- [Late resets that are left](late-resets-left.md) (0.4.0)
+- [A dead host's RST is repeated later again](later-resets.md) (0.5.0)
+- [The storm after a site's loss, and slow routers](lighter-storm.md) (0.5.0)
+- [Refusals for 280 s after a death beside lost homes](long-refusals.md) (0.4.0)
+- [What a lost connection costs](lost-connections.md) (0.3.0), superseded by [The storm after a site's loss, and slow routers](lighter-storm.md)
+- [A Multipath TCP program heard of its reset only after a minute](multipath-tcp.md) (0.4.0)
+- [A verdict reset a TCP client on a packet of seconds ago](old-packets-reset-nobody.md) (0.3.0)
+- [Resets on old or partial evidence](partial-evidence.md) (0.4.0)
+- [Two quiet clients that the gate lost](quiet-clients.md) (0.4.0)
+- [A late refusal when seats moved just before a verdict](seats-move-before-a-verdict.md) (0.4.0)
+- [A dead host's silent clients hung when forwarders restarted](silent-clients-through-restarts.md) (0.4.0)
+- [A gate's own reset counted as a stray](strays-after-a-reset.md) (0.4.0)
+- [A probe reset clients that waited on a SYN cookie](syn-cookies.md) (0.4.0)
+- [Clients that an ingress cannot see](unseen-clients.md) (0.3.0)
+- [Why a dead host is waited for](waiting-for-dead-hosts.md) (0.1.0)
+
+## UDP flows
+
+**Read first:** [Telling UDP games that their server is gone](udp-games.md) (0.3.0)
+
+- [An error answers a packet, and no stay is assumed](answering-a-packet.md) (0.3.0)
+- [A bar before a UDP flow's refusal](bars.md) (0.2.0)
+- [Two brief restarts of a server ended its UDP flow](brief-closures.md) (0.4.0)
+- [The news of quiet flows came in bursts](bursts-of-quiet-flows.md) (0.4.0)
+- [Ended UDP flows shut out TCP](ended-udp-flows.md) (0.4.0)
+- [A UDP port's next flow met the last one's error](errors-on-their-way.md) (0.4.0)
+- [A first datagram came twice after a forwarder's pause](first-datagram-twice.md) (0.4.0), superseded by [A datagram arrives once, by its name](named-datagrams.md)
+- [A UDP flow that was given to a dead host was forgotten](flows-given-to-a-dead-host.md) (0.3.0)
+- [An agent that was started late ended other hosts' UDP flows](late-agents-errors.md) (0.4.0)
+- [A new UDP flow was taken for late copies of its port's last one](late-copies.md) (0.4.0)
+- [A datagram came twice at a new ingress](moved-datagrams-twice.md) (0.4.0), superseded by [A datagram arrives once, by its name](named-datagrams.md)
+- [A datagram arrives once, by its name](named-datagrams.md) (0.5.0)
+- [An ICMP error that nobody asked for ended a flow that was being served](no-unasked-error.md) (0.3.0)
+- [UDP flows that go one way, and audits of ended ones](one-way-flows.md) (0.4.0)
+- [One way to refuse a UDP flow](one-way-to-refuse.md) (0.1.0)
+- [A UDP flow keeps its order across the kernel and user space](order-across-paths.md) (0.5.0)
+- [A site's loss after UDP churn made the live flows' resets late](resets-after-udp-churn.md) (0.4.0)
+- [The host sends a UDP flow's refusal](the-host-refuses.md) (0.2.0)
+
+## Splits and overlapping faults
+
+**Read first:** [A UDP flow that is cut off gets no error](no-guess-in-a-split.md) (0.5.0)
+
+- [A dark site, and then a second fault](dark-site-and-a-second-fault.md) (0.3.0)
+- [Even splits](even-split.md) (0.1.0)
+- [Ninety seconds with no quorum](fence-without-a-quorum.md) (0.4.0)
+- [The agent's probe took the answer that the ingress needed](half-open-probes-in-a-split.md) (0.3.0)
+- [A late answer is no sign of a recent absence](late-answers-in-a-split.md) (0.4.0)
+- [A long even split sent UDP flows to a second server](long-splits.md) (0.4.0)
+- [New UDP flows hung with no majority, beside a site with no forwarder](no-majority-beside-live-hosts.md) (0.4.0)
+- [Resets when faults overlap](overlapping-faults.md) (0.1.0)
+- [A site loss beside another fault, traced](overlaps-traced.md) (0.2.0)
+- [A slow UDP client across a split got its error late, or never](packets-that-end-a-sleep.md) (0.3.0)
+- [Reordering put off the resets in a split](reordering-in-a-split.md) (0.4.0)
+- [A host that was retired behind a cut shared its tuples](retired-behind-a-cut.md) (0.4.0)
+- [A UDP flow whose route was lost in a cut was ended at the verdict](route-lost-in-a-cut.md) (0.5.0)
+- [Answering a new UDP flow that meets a cut](second-tries.md) (0.3.0)
+- [A stay rests on what the client's packets show](seen-stays.md) (0.3.0), superseded by [A UDP flow that is cut off gets no error](no-guess-in-a-split.md)
+- [A site that has sent its clients away knows that they may have left](sent-away.md) (0.4.0)
+- [A cut-off site that serves its own players](short-cuts.md) (0.5.0)
+- [Two faults at once](two-faults.md) (0.1.0)
+- [Two of six sites are cut off together](two-sites-cut-off.md) (0.5.0)
+
+## Who is alive, and by which path
+
+**Read first:** [Who is alive, without etcd](liveness.md) (0.1.0)
+
+- [A host whose site had no forwarder went by its last view](a-host-with-an-old-view.md) (0.4.0)
+- [A site's new monitors undid its hosts' verdict](a-verdict-undone.md) (0.4.0)
+- [Nodes and sites that cannot hear](both-directions.md) (0.4.0)
+- [Going round a broken path](broken-paths.md) (0.3.0)
+- [Sites whose first forwarders are dead](dead-racks.md) (0.4.0)
+- [A doubt that became a death](doubt-is-no-death.md) (0.4.0)
+- [A forwarder that loses its own site](forwarder-cut-from-its-site.md) (0.4.0)
+- [A stalled agent is not a dead host](kernel-echo.md) (0.5.0)
+- [Lanes](lanes.md) (0.3.0)
+- [Late or refused under one fault](lanes-and-thin-paths.md) (0.4.0)
+- [Views of thousands of hosts](long-views.md) (0.4.0)
+- [Ways through several sites](long-ways.md) (0.4.0)
+- [A host that loses most of what it is sent](lossy-host.md) (0.4.0)
+- [Lossy links, by the receiver's report](lossy-links.md) (0.5.0)
+- [One lossy path inside a site is never gone round](lossy-path.md) (0.4.0), superseded by [Lossy links, by the receiver's report](lossy-links.md)
+- [Links that are narrow or slow](narrow-and-slow-links.md) (0.4.0)
+- [A node whose two networks fail in opposite directions](one-way-paths.md) (0.4.0)
+- [Starved nodes that were never heard](stuttering-monitors.md) (0.4.0)
+- [Tunnels that never arrived were used for ever](unheard-tunnels.md) (0.3.0)
+
+## Overload and floods
+
+**Read first:** [A site loss at peak load](overload.md) (0.1.0)
+
+- [Refusals long after a flood that ran through a failure](a-flood-through-a-failure.md) (0.4.0)
+- [An ACK flood while a home is down](ack-flood.md) (0.2.0)
+- [Twelve times capacity](admission-window.md) (0.3.0)
+- [An agent that is behind](agent-overload.md) (0.1.0)
+- [Clients who were refused, or late, under load](busy-refusals.md) (0.1.0)
+- [Familiar networks](familiar-networks.md) (0.3.0)
+- [A refusal after a flood and a failure](last-chances-at-the-gate.md) (0.4.0)
+- [A flood that repeats its SYNs](repeated-syns.md) (0.4.0)
+- [An overloaded agent took its own losses for a firewall](silence-in-an-overload.md) (0.5.0)
+- [A starved fleet](starvation.md) (0.3.0)
+- [A flood defence that no middlebox can misread](syn-floods.md) (0.3.0)
+- [Three times capacity, and the refusals after a site's loss](three-times-capacity.md) (0.5.0)
+- [A burst of UDP flows that stopped all opening](udp-bursts.md) (0.4.0)
+
+## Restarts and recovery
+
+**Read first:** [Resuming after every forwarder, or an agent, restarts](recovery.md) (0.1.0)
+
+- [An agent that moved while etcd was down lost its players](a-move-without-etcd.md) (0.4.0)
+- [A restored hold of a flow that had ended](a-restored-hold.md) (0.5.0)
+- [Serving before etcd answers](caretaker.md) (0.2.0)
+- [When every forwarder is killed, again](every-forwarder.md) (0.2.0)
+- [An agent with a large table could not restart in time](large-table-restarts.md) (0.4.0)
+- [The last wrong answers from an older table](last-older-tables.md) (0.5.0)
+- [A ledger that outlives the forwarder](ledger.md) (0.4.0), superseded by [What a connection costs its homes](ledger-ring-and-buckets.md)
+- [Thirty container networks made a restart too slow](links-at-an-exit.md) (0.4.0)
+- [Datagrams lost as a forwarder stops or starts](lost-datagram-at-return.md) (0.3.0)
+- [With every forwarder killed and no etcd, nobody was answered](no-forwarder-and-no-etcd.md) (0.4.0)
+- [Filling a new home from one witness](one-witness.md) (0.1.0)
+- [A server's RST was lost in its agent's restart](resets-in-an-agents-absence.md) (0.4.0)
+- [A forwarder restarts beside a dark site](restart-beside-a-dark-site.md) (0.4.0)
+- [Late connections when every forwarder restarts](restarts-together.md) (0.4.0)
+- [Refusing the flows that a restored table may have lost](restored-tables.md) (0.5.0)
+- [Why a catch-up took 1.9 s](slow-catch-up.md) (0.1.0)
+- [A startup forwarder's wrong ways](startup-forwarders-ways.md) (0.4.0)
+- [One replayed datagram stopped a starting forwarder](startup-replay.md) (0.3.0)
+- [Ways to lose a host's players or claims through state_dir](state-dir-faults.md) (0.4.0)
+- [Waits that began again with the forwarders](stewards-waits.md) (0.4.0)
+- [The table leaves the disk, and a move outlives its agent](table-in-memory.md) (0.5.0)
+- [A table that must stay on a disk is written by another thread](table-on-a-disk.md) (0.5.0)
+- [A copied table took its original's place](table-owner.md) (0.3.0)
+- [A restart read every witness on the machine](witnesses-at-a-restart.md) (0.4.0)
+
+## Handovers and upgrades
+
+**Read first:** [The upgrade from 0.4.0](upgrade-to-0.5.md) (0.5.0)
+
+- [A handover that was called off left its backends in etcd](called-off-handovers.md) (0.4.0)
+- [A successor that failed did harm](failed-successors.md) (0.3.0)
+- [The first upgrade, and replacing a dead machine](first-upgrade.md) (0.2.0)
+- [Fragments in a handover](fragments-in-a-handover.md) (0.4.0)
+- [Messages that can be skipped, and are decoded once](framing.md) (0.5.0)
+- [Half-done upgrades reset players](half-done-upgrades.md) (0.4.0)
+- [An agent's handover closed its backends until their first check](handover-and-checks.md) (0.4.0)
+- [A handover lost address affinity](handover-state.md) (0.4.0)
+- [Planned restarts](planned-restart.md) (0.1.0)
+- [Formats that changed under one number](unnumbered-formats.md) (0.4.0)
+- [Two steps of the upgrade that reset every player](upgrade-steps.md) (0.4.0), superseded by [The upgrade from 0.4.0](upgrade-to-0.5.md)
+
+## Membership and etcd
+
+**Read first:** [Membership in etcd](membership-in-etcd.md) (0.1.0)
+
+- [A forwarder with an old file added a removed service back](a-removed-service.md) (0.4.0)
+- [etcd admitted nodes that could not talk to the fabric](admission.md) (0.3.0)
+- [A restored etcd gave a new host an id that was taken](an-id-given-twice.md) (0.4.0)
+- [One host's old table marked a healthy etcd as lost](false-marks.md) (0.3.0)
+- [A new fabric waited out a host that never had a player](idle-host-waited-out.md) (0.4.0)
+- [Three restores of etcd that went unnoticed](last-restores.md) (0.5.0)
+- [A released claim, or an undone drain, came back](late-writes.md) (0.3.0)
+- [A node with a missing or renamed service joined](missing-services.md) (0.3.0)
+- [Noticing a restored etcd](restored-etcd.md) (0.3.0)
+- [A member that was restored from a snapshot went unnoticed](restored-member.md) (0.3.0)
+- [Recording whole services in etcd](service-record.md) (0.3.0)
+- [A watch that a proxy had silenced](silent-watch.md) (0.5.0)
+- [A member of etcd with a hung disk froze its nodes' membership](stalled-member.md) (0.4.0)
+- [A steward without etcd left its seats empty](steward-without-etcd.md) (0.4.0)
+- [With TLS, forwarders took in only 300 changes a second](tls-watch-lag.md) (0.3.0)
+
+## Claims and Kubernetes
+
+**Read first:** [A claim's answer, and a claim's end](claims-take-effect.md) (0.5.0)
+
+- [A claim outlived its process, or lapsed under it](claims-and-processes.md) (0.4.0)
+- [Claims no longer use up nodes' ids](claims-and-revisions.md) (0.3.0)
+- [Claims in the first moments of an agent](claims-at-an-agents-start.md) (0.4.0)
+- [Claims in a burst got no answer, and an owner's release got 409](claims-in-a-burst.md) (0.4.0)
+- [A process that had ended got a claim for ever](claims-of-ended-processes.md) (0.4.0)
+- [The agent as a DaemonSet](kubernetes.md) (0.5.0)
+- [A host leases ports ahead](leased-ports.md) (0.5.0)
+- [A live match lost its confirmed claim](lost-claims.md) (0.3.0)
+- [Untrue answers to claims and releases](untrue-answers-to-claims.md) (0.3.0)
+
+## The kernel path and routers
+
+**Read first:** [Real packets: TUN devices, policy rules and BIRD](kernel-datapath.md) (0.1.0)
+
+- [Asking BIRD whether a route is exported](asking-bird.md) (0.5.0)
+- [A forwarder whose firewall dropped players stayed announced](forwarders-firewall.md) (0.3.0)
+- [A forwarder that was frozen as a whole stayed announced](frozen-with-its-keeper.md) (0.3.0)
+- [The host's table in the kernel, and its cost for a datagram](host-table.md) (0.5.0)
+- [Bulk TCP through TUN devices: offloads](kernel-offloads.md) (0.2.0)
+- [A site with no BGP session counted as taking players](no-bgp-session.md) (0.4.0), superseded by [Asking BIRD whether a route is exported](asking-bird.md)
+- [Open connections in the kernel](open-connections-in-the-kernel.md) (0.3.0)
+- [A removed announcement, and a second agent's filter](removed-announcement.md) (0.3.0)
+- [XDP, and a source port for each flow](xdp-and-source-ports.md) (0.3.0)
+
+## The game host's network
+
+**Read first:** [The agent maps ports itself, and no longer repairs the host's NAT](targets.md) (0.5.0)
+
+- [The players of a removed address got no reset](a-removed-address.md) (0.4.0)
+- [A flush of the host's NAT changed a container's players' ports](flushed-nat.md) (0.4.0), superseded by [The agent maps ports itself, and no longer repairs the host's NAT](targets.md)
+- [Long IPv6 datagrams never reached a container with a narrow link](narrow-containers.md) (0.3.0)
+- [Nodes that could not answer players stayed ready](no-way-back.md) (0.4.0)
+- [Losing the IPv6 route reset the IPv4 players](one-familys-route.md) (0.3.0)
+- [A replaced container's players, and replies that are routed by a mark](replaced-servers.md) (0.5.0)
+- [Seeing replies at the interface](replies-at-the-interface.md) (0.3.0)
+- [UDP replies from the wrong port or address](replies-from-the-wrong-source.md) (0.3.0)
+- [A host behind a source check hung its players](source-checks.md) (0.5.0)
+- [The route to one prefix closed every host](the-usual-route.md) (0.5.0)
+- [A game host's firewall left players in `connect`](unanswered-syns.md) (0.4.0)
+- [Replies that left a host in an unusual way](unusual-exits.md) (0.3.0)
+- [The UDP players of a vanished container got no error](vanished-containers.md) (0.4.0)
+- [A container's network that vanished closed its host](vanishing-bridges.md) (0.4.0)
+- [Hosts on a VLAN or a bridge](vlan-and-bridge-uplinks.md) (0.3.0)
+- [A wildcard UDP server's flows are never `established`](wildcard-and-firewall.md) (0.4.0)
+
+## Operating a fabric
+
+**Read first:** [Guards that let a command through without evidence](guards-without-evidence.md) (0.3.0)
+
+- [Two setups that could not work, and a default that shut players out](clashes-at-a-start.md) (0.5.0)
+- [Forwarders that took no players counted as a way in](closed-ways-in.md) (0.4.0)
+- [A dark name server held up an agent's stop](dark-name-server.md) (0.4.0)
+- [When only drained sites are left](drained-sites.md) (0.2.0)
+- [`drain --wait` said "drained" while players still came](drained-too-soon.md) (0.3.0)
+- [Drains that ran at once left no backend, or undid each other](drains-at-once.md) (0.4.0)
+- [A reload just after a start killed the agent](early-reload.md) (0.3.0)
+- [`backend add` refused a file with an inline list](inline-backends.md) (0.4.0)
+- [A trial from the README alone](new-user-trial.md) (0.1.0)
+- [`site retire` retired nodes that its guard had not seen](retired-after-the-guard.md) (0.4.0)
+- [A log that nobody read hung the node](stalled-log.md) (0.3.0)
+- [`status` said that a site could be lost when it could not know](status-and-etcd.md) (0.3.0)
+- ["Can lose a site" said yes of the only relay](status-and-relays.md) (0.4.0)
+- [`status` said "no quorum" for a moment after a site's loss](status-while-seats-move.md) (0.4.0)
+- [A drained backend, an early `/ready` and a late release](three-small-leads.md) (0.4.0)
+- [Three faults under a real systemd](under-systemd.md) (0.5.0)
+- [`why` missed a retired host's players](why-after-retirement.md) (0.3.0)
+
+## Security
+
+**Read first:** [Safe by default](safe-defaults.md) (0.3.0)
+
+- [Another user could take an absent node's admin port](admin-port-strangers.md) (0.3.0)
+- [`certificates` never renewed the authority, and claims could fill etcd](authority-never-renewed.md) (0.3.0)
+- [A container could read the key from the handover socket](handover-strangers.md) (0.3.0)
+- [An etcd without TLS drew only a warning](plain-etcd.md) (0.3.0)
+- [A key for each sealer](sealer-keys.md) (0.3.0)
+
+## Speed and memory
+
+**Read first:** [What limits the connections a core](capacity.md) (0.1.0)
+
+- [What an agent costs](agent-cost.md) (0.5.0)
+- [The baseline](baseline.md) (0.1.0)
+- [Comparing with `baseline` and with Katran](comparing.md) (0.2.0)
+- [What the fixes of 0.4.0 cost together](cost-of-0.4.0.md) (0.4.0)
+- [What a new connection costs the forwarders](cost-of-opening.md) (0.3.0), superseded by [Openings in rings](openings-in-rings.md)
+- [The engine, a second time](engine.md) (0.2.0)
+- [One small table for each shard](flow-table.md) (0.1.0)
+- [Huge pages](huge-pages.md) (0.2.0)
+- [What a connection costs its homes](ledger-ring-and-buckets.md) (0.5.0)
+- [Openings in rings](openings-in-rings.md) (0.5.0)
+- [One parser, 8 ns](parsing.md) (0.1.0)
+- [Performance as measured on 0.2.0](performance-0.2.0.md) (0.3.0)
+- [Longer rests, and knocks](rests.md) (0.3.0), superseded by [Long rests for a crowd](wake-ups.md)
+- [Fewer bytes for a connection](short-forms.md) (0.2.0)
+- [Short passes, and padded runs](short-passes.md) (0.3.0)
+- [The slowest packets, and who gets a full core](slowest-packets.md) (0.2.0)
+- [The waits for memory](speed.md) (0.1.0)
+- [Long rests for a crowd](wake-ups.md) (0.5.0)
+- [Where a packet's time goes on the wire](wire-speed.md) (0.2.0)
+
+## Runs at scale
+
+**Read first:** [Running Kestrel whole](kestrel-whole.md) (0.5.0)
+
+- [A column of all sites on each machine](columns.md) (0.5.0)
+- [Large runs on few machines](few-machines.md) (0.3.0)
+- [One drill on many machines](many-machines.md) (0.1.0)
+- [The missed deadlines of 0.2.0](missed-deadlines-0.2.0.md) (0.3.0)
+- [Players beside their forwarders](players-beside-forwarders.md) (0.3.0)
+- [What grew faster than the load](scale.md) (0.1.0)
+- [Scale, as measured on 0.2.0 and before](scale-0.2.0.md) (0.3.0), superseded by [Running Kestrel whole](kestrel-whole.md)
+- [The large runs before the trunk](scale-before-the-trunk.md) (0.3.0), superseded by [Running Kestrel whole](kestrel-whole.md)
+- [The soak](soak.md) (0.1.0)
+- [What the soak left behind](soak-traced.md) (0.1.0)
+
+## The drill and the simulator
+
+**Read first:** [A simulator that can find something](simulator.md) (0.1.0)
+
+- [A census of mixed faults, and what it showed about the checker](census.md) (0.1.0)
+- [The emulated TCP's timeouts and window](emulated-tcp-timeouts.md) (0.3.0)
+- [A drill with an excused miss is not held](excused-is-not-held.md) (0.5.0)
+- [A drill said "held" though players were late](excused-misses.md) (0.4.0), superseded by [A drill with an excused miss is not held](excused-is-not-held.md)
+- [Two false alarms on reused 5-tuples](false-alarms-on-reused-tuples.md) (0.3.0)
+- [How a drill breaks a fabric](fault-injection.md) (0.1.0)
+- [What the simulator's oracle hid](hidden-by-the-oracle.md) (0.3.0)
+- [The emulated TCP was harsher than Linux](later-of-two-schedules.md) (0.3.0)
+- [A cheaper lab](lean-lab.md) (0.5.0)
+- [The load generator and the checker](load-generator.md) (0.1.0)
+- [A random stream for each part of the simulator](random-streams.md) (0.5.0)
+- [The last fifteen seeds, and what lay behind them](rare-seeds.md) (0.1.0)
+- [What makes a reset wrong](strict-oracle.md) (0.3.0)
+- [Faults that were seen, and what came of them](untraced-runs.md) (0.4.0)
+- [Drills that were void on a virtual machine](void-drills.md) (0.1.0)
+- [The drill passed runs that broke a promise](waits-behind-a-cut.md) (0.3.0)
+
+## Tests, reviews and the build
+
+**Read first:** [Did the tests get easier?](test-changes.md) (0.2.0)
+
+- [A known issue could hide a regression, and a broken test could pass for one](bounded-known-issues.md) (0.4.0)
+- [A shorter CI, and two cores](ci-time.md) (0.3.0)
+- [A review of the code's design](code-review.md) (0.1.0)
+- [The drills that failed by chance, run again](drills-by-chance.md) (0.4.0)
+- [Fuzzers that fail by chance](fuzzing-by-chance.md) (0.5.0)
+- [The independent check](independent-check.md) (0.1.0)
+- [The independent check of 0.3.0](independent-check-0.3.md) (0.3.0)
+- [What the linters and fuzzers cost, and what they found](linters-and-fuzzers.md) (0.1.0)
+- [Seven loosened checks are put back](loosened-checks.md) (0.3.0)
+- [`kernel.placement` failed by chance: the router lost the datagram](placement-by-chance.md) (0.5.0)
+- [A quicker build](quick-build.md) (0.5.0)
+- [Reading the code against the standards](standards-reading.md) (0.1.0)
+- [The test of tunnels failed by chance](tunnel-test-route.md) (0.4.0)
