@@ -4,14 +4,12 @@
 
 #include <atomic>
 #include <condition_variable>
-#include <deque>
 #include <mutex>
 #include <thread>
 
-#include "control/registry/follower.h"
 #include "control/registry/identity_file.h"
+#include "control/registry/loss_marker.h"
 #include "control/registry/override_file.h"
-#include "control/registry/store.h"
 #include "membership/site_set.h"
 
 namespace ff {
@@ -47,28 +45,24 @@ class Registry {
 
   View view() const;
   std::shared_ptr<const Membership> take_early_membership();
-  // Best effort: a change that fails, or has to wait for long, is dropped.
-  void change(const MembershipChange& change);
   // A kept registration is left as it is until then, since a handover may yet be called off.
-  void begin_serving();
-  void set_backends(const std::vector<BackendConfig>& backends);
-  void set_lease_need(LeaseNeed need);
-  // After a reload. etcd then admits nodes with these keys too.
-  void set_keys(const Keys& keys);
-  // The node has heard the fabric with these keys, and been heard. etcd then refuses older keys and versions.
-  void confirm_keys(const Keys& keys);
+  void begin_serving() {
+    if (kept_) writes_.renew_registration();
+  }
+  // These six are as in NodeWrites.
+  void change(const MembershipChange& change) { writes_.change(change); }
+  void set_backends(const std::vector<BackendConfig>& backends) { writes_.set_backends(backends); }
+  void set_lease_need(LeaseNeed need) { writes_.set_lease_need(need); }
+  void set_keys(const Keys& keys) { writes_.set_keys(keys); }
+  void confirm_keys(const Keys& keys) { writes_.confirm_keys(keys); }
+  bool retire(Duration patience) { return writes_.retire(patience); }
   // Before its registration, a forwarder has heard the fabric speak of this revision.
   void note_heard(Revision revision) { heard_ = revision; }
   // The node has yet to meet a quorum of sites, so those that would mark a restored etcd may be cut off.
   void note_new() { new_at_ = Clock::now(); }
-  bool retire(Duration patience);
 
  private:
   using Clock = std::chrono::steady_clock;
-  struct Queued {
-    MembershipChange change;
-    Clock::time_point at;
-  };
 
   // Calls `step` until it returns. False if it never will.
   bool persist(etcd::Client& client, absl::FunctionRef<void()> step);
@@ -76,6 +70,7 @@ class Registry {
   void note_services(const FabricRecord& fabric);
   void note_addresses(const std::vector<IpAddress>& recorded);
   void note_keys(const FabricRecord& fabric);
+  void note_lease(Time asked_at);
   void join(Store& store);
   Store::Entrance enter(Store& store);
   void check_welcome(Store& store, const FabricRecord& fabric);
@@ -83,22 +78,11 @@ class Registry {
   // False if the refusal ends the node.
   bool outlasts(const Refused& refusal, const etcd::Client& client);
   void stop_using_etcd(const WentBack& loss, const etcd::Client& client);
-  void keep_marked(const etcd::Client& witness);
+  LossMarker marker();
   void disown();
-  // Leaves word at its last member for the nodes that start later, which cannot tell by themselves.
-  void mark(const etcd::Client& witness, absl::FunctionRef<void(Store&)> write);
-  void mark_loss(const etcd::Client& witness, const WentBack& loss);
-  void mark_gone(const etcd::Client& witness);
-  // With the mutex held.
-  bool has_fabrics_keys() const;
-  bool has_keys_to_write() const;
-  bool has_lease_to_write() const;
   void read_early_membership(const std::stop_token& stop);
   void watch_etcd(const std::stop_token& stop);
   void keep(Store& store);
-  void write_next(Store& store, Clock::time_point until);
-  void write_keys(Store& store, std::unique_lock<std::mutex>& lock);
-  void write_lease(Store& store, std::unique_lock<std::mutex>& lock);
   // True if it ends the node, which is so until the node has begun to serve.
   bool refuse(const std::string& reason);
   void publish(std::shared_ptr<const Membership> membership, const Mirror& mirror);
@@ -110,6 +94,7 @@ class Registry {
   const std::function<void()> on_change_;
   std::stop_source stop_;    // Of all dealings with etcd.
   std::stop_source ending_;  // Of the object.
+  NodeWrites writes_;
   std::optional<Follower> follower_;
   std::optional<OverrideFile> override_file_;
   std::optional<Identity> stored_identity_;  // Of the etcd that gave an agent its id.
@@ -123,18 +108,6 @@ class Registry {
   std::string alarm_;
   std::string key_difference_;
   std::shared_ptr<const Membership> early_membership_;
-  Registration registration_;
-  bool registration_changed_ = false;
-  bool claimed_ = false;  // Rewriting the registration answers the claim.
-  KeyNames keys_;
-  KeyNames told_keys_;           // The last that etcd was told of.
-  bool keys_confirmed_ = false;  // And etcd has yet to hear that.
-  Clock::time_point confirm_after_;
-  LeaseNeed lease_need_ = LeaseNeed::kNoChange;
-  Clock::time_point lease_after_;
-  std::deque<Queued> queue_;
-  bool leaving_ = false;
-  bool left_ = false;
 
   std::jthread keeper_;
 };

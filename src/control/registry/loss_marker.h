@@ -1,0 +1,28 @@
+// A node that starts after etcd has been restored or emptied cannot tell, and would get an id that another
+// has. So a node that can tell leaves a mark in the fabric's record, at the member that was its witness.
+#pragma once
+
+#include "control/registry/node_writes.h"
+
+namespace ff {
+
+struct LossMarker {
+  void mark_loss(const etcd::Client& witness, const WentBack& loss) const;
+  void mark_gone(const etcd::Client& witness) const;
+  // Until `ending`.
+  void keep_marked(const etcd::Client& witness) const;
+
+  const Config& config;
+  Follower& follower;
+  const NodeWrites& writes;
+  Duration patience;
+  std::stop_token ending;
+  std::function<bool()> has_followed;  // The node has had a membership, and not only a kept table.
+  std::function<void()> on_marked;     // The mark has been read back.
+  std::function<void()> on_misled;     // It was the node's own history that was false.
+
+ private:
+  void mark(const etcd::Client& witness, absl::FunctionRef<void(Store&)> write) const;
+};
+
+}  // namespace ff
