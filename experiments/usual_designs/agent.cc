@@ -66,6 +66,8 @@ void Agent::on_lost_resets() {}
 void Agent::on_vanished_server(const Flow& /*flow*/) {}
 void Agent::on_overload() {}
 
+LiveServices& Agent::services() { return parts_->node.services; }
+
 void Agent::set_cluster_keys(const std::vector<ClusterKey>& keys) { parts_->node.transport.set_keys(keys); }
 
 void Agent::on_datagrams(std::span<const Bytes> datagrams, Time now) {

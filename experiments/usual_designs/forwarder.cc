@@ -105,6 +105,8 @@ void Forwarder::set_draining(bool draining, std::optional<SiteSet> /*drained_sit
 
 void Forwarder::set_fault(std::string_view /*reason*/) {}
 
+LiveServices& Forwarder::services() { return parts_->node.services; }
+
 void Forwarder::leave() {}
 
 // NOLINTNEXTLINE(readability-convert-member-functions-to-static): the product's interface.

@@ -6,6 +6,7 @@
 #include <optional>
 
 #include "fabric/base/ending_log.h"
+#include "fabric/base/live_services.h"
 #include "fabric/base/ports.h"
 #include "fabric/base/settings.h"
 #include "fabric/base/status.h"
@@ -44,6 +45,7 @@ class Agent {
   void end_udp_flows(uint16_t backend, std::span<const uint16_t> sorted_ports);
   // The anycast addresses in etcd's record. Connections end on one that the settings lack too.
   void set_recorded_addresses(const std::vector<IpAddress>& addresses);
+  LiveServices& services();
   // While there is a reason, the host takes no new connections and is not ready.
   void set_fault(std::string_view reason);
   // Some of the servers' RSTs have been dropped on their way here.

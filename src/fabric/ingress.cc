@@ -99,7 +99,8 @@ void Ingress::steer_group(Group group, Time received) {
 void Ingress::steer_unrouted(const Packet& packet, const Key& key, Time received, DatagramName name) {
   // On a known route, the server checks.
   if (!node_.is_genuine(packet)) return node_.counters.add(Counter::kDropMalformed);
-  if (!find_service(node_.settings.services, key.flow)) return refuse_unserved(packet);
+  if (!node_.services.find(key.flow) && !node_.services.may_be_served_elsewhere(key.flow))
+    return refuse_unserved(packet);
   if (packet.is_syn()) return openings_.on_syn(key, packet, received);
   if (packet.has(tcp::kRst) && admission().take_proof(key, packet)) return;
   if (packet.kind == PacketKind::kUdp && openings_.keep(key, packet.bytes, received, name)) return;
@@ -133,7 +134,7 @@ void Ingress::refuse_unserved(const Packet& packet) {
   node_.counters.add(Counter::kDropNoService);
   const bool answerable =
       packet.kind == PacketKind::kUdp || (packet.kind == PacketKind::kTcp && !packet.has(tcp::kRst));
-  if (!answerable || !is_service_address(node_.settings.services, packet.flow.service.address)) return;
+  if (!answerable || !node_.services.has_address(packet.flow.service.address)) return;
   // An ICMP error is twice as long as the headers that it quotes.
   const bool amplifies = packet.kind == PacketKind::kUdp && 2 * packet.payload.size() < packet.bytes.size();
   if (!(amplifies ? larger_answers_ : answers_).take(node_.now())) return;
@@ -144,7 +145,7 @@ void Ingress::handle_other(const Packet& packet, Time received) {
   if (packet.kind == PacketKind::kTruncated) return node_.counters.add(Counter::kDropTruncated);
   if (packet.kind == PacketKind::kMalformed) return node_.counters.add(Counter::kDropMalformed);
   if (packet.kind == PacketKind::kUnsupported) return node_.counters.add(Counter::kDropUnsupported);
-  if (!is_service_address(node_.settings.services, packet.flow.service.address)) {
+  if (!node_.services.has_address(packet.flow.service.address)) {
     return node_.counters.add(Counter::kDropNoService);
   }
   if (packet.kind == PacketKind::kFragment) return steer_joined(joiner_.take(packet, received), received);

@@ -1,6 +1,7 @@
 // What every state machine of a forwarder or an agent shares.
 #pragma once
 
+#include "fabric/base/live_services.h"
 #include "fabric/base/load.h"
 #include "fabric/base/notifier.h"
 #include "fabric/transport/transport.h"
@@ -41,7 +42,7 @@ struct Node {
 
   // A damaged packet, or one from a service's own address, must neither open a tuple nor draw an answer.
   bool is_genuine(const Packet& packet) const {
-    return checksums_hold(packet) && !is_service_address(settings.services, packet.flow.client.address);
+    return checksums_hold(packet) && !services.has_address(packet.flow.client.address);
   }
 
   DatagramName name_datagram() {
@@ -62,11 +63,12 @@ struct Node {
     archive(clocks, counters, peers, transport, notifier, held_up_until, datagrams_named_);
   }
 
-  const Settings settings;
+  Settings settings;  // Only `services` changes it.
   const NodeInfo self;
   Ports& ports;
   const Hasher hasher;
   Clocks clocks;
+  LiveServices services{settings, clocks};
   Load load{clocks};
   Counters counters;
   Peers peers;

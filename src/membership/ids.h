@@ -17,7 +17,7 @@ constexpr size_t kMaxBackendsPerHost = 1024;
 constexpr uint32_t kShards = 4096;
 
 using SiteId = uint8_t;     // Position in the configuration's list of sites.
-using ServiceId = uint8_t;  // Position in the configuration's list of services.
+using ServiceId = uint8_t;  // A service's number: at first its position in the nodes' files.
 using ShardId = uint16_t;
 
 // A position in the membership's history. A shard's epoch is the revision at which its seats last changed.

@@ -1,6 +1,8 @@
 // Matches flows to services. The first service that matches wins.
 #include "membership/service.h"
 
+#include <absl/container/flat_hash_set.h>
+
 #include <algorithm>
 
 namespace ff {
@@ -48,9 +50,10 @@ bool is_service_address(const std::vector<Service>& services, const IpAddress& a
 
 std::vector<IpAddress> addresses_of(const std::vector<Service>& services) {
   std::vector<IpAddress> addresses;
+  absl::flat_hash_set<IpAddress> seen;
   for (const Service& service : services) {
     for (const IpAddress& address : service.addresses) {
-      if (!contains(addresses, address)) addresses.push_back(address);
+      if (seen.insert(address).second) addresses.push_back(address);
     }
   }
   return addresses;

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "membership/panels.h"
-#include "membership/service.h"
+#include "membership/service_change.h"
 #include "packet/time.h"
 #include "wire/keys.h"
 
@@ -10,7 +10,7 @@ namespace ff {
 
 struct Settings {
   size_t sites = 0;
-  std::vector<Service> services;
+  std::vector<Service> services;  // By number. One that was removed leaves only its name.
   Keys keys;
   uint32_t shards = kShards;     // A power of two, the same on every node.
   size_t max_flows = 8'000'000;  // A forwarder's votes, or an agent's holds.
@@ -28,6 +28,7 @@ struct Settings {
   // A forwarder's UDP votes, which do not count against max_flows. With none, as many as that.
   std::optional<size_t> max_udp_flows;
   PanelTerms panels{};
+  ServiceChange service_change{};
 
   // For verdicts, and for being in touch. Votes and lookups count by Seats::panel().
   Quorum roll() const { return {static_cast<uint8_t>(sites)}; }

@@ -18,7 +18,7 @@ inline bool has_affinity(const Settings& settings) {
 inline std::optional<Key> address_key(const Node& node, const Flow& flow) {
   const std::vector<Service>& services = node.settings.services;
   if (!has_affinity(node.settings)) return std::nullopt;
-  const std::optional<ServiceId> service = find_service(services, flow);
+  const std::optional<ServiceId> service = node.services.find(flow);
   if (!service || services[*service].affinity != Affinity::kAddress) return std::nullopt;
   return node.hasher.key({{flow.client.address, 0}, {flow.client.address, *service}, Protocol::kUdp});
 }

@@ -1,5 +1,7 @@
 #include "fabric/cluster/member.h"
 
+#include "fabric/cluster/service_reports.h"
+
 namespace ff {
 namespace {
 
@@ -29,6 +31,7 @@ void Member::on_view(Peer& from, const msg::View& view) {
   if (from.info.id != source_ && now - view_at_ < kMissedTwoViews) return;
   source_ = from.info.id;
   view_at_ = now;
+  node_.services.hear(view.services.ready, view.services.newest);
   if (list != nullptr) return node_.peers.apply(view, *list);
   node_.peers.apply(view, without_verdicts(node_.peers.exceptions()), /*is_whole=*/false);
 }
@@ -59,6 +62,8 @@ void Member::beat(msg::Beat beat) {
   beat.clock = node_.clocks.ballot();
   if (beat.sent == 0) beat.sent = to_wire(node_.now());
   beat.host = host_;
+  if (!host_) search_dark_sites(node_);
+  beat.services = node_.services.ready();
   beat.hearing = hearing_of(node_.self.site);
   lists_.forget_the_silent();
   for (auto* times : {&monitors_, &tried_})

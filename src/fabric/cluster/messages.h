@@ -63,7 +63,12 @@ struct Beat {
   bool weightless;   // A service is closed only for its weights of 0, and serves the ports that are claimed.
   uint32_t tenures;  // The sum of digest_of_tenure() for the seats in which a forwarder has caught up.
   uint64_t sought;   // The retired hosts whose UDP clients it hears: see fabric/cluster/host_filter.h.
-  EtcdRevision claims;  // How far a forwarder has read them.
+  EtcdRevision claims;    // How far a forwarder has read them.
+  EtcdRevision services;  // The version that the sender is ready for.
+};
+struct ServiceVersions {  // See fabric/cluster/service_reports.h.
+  EtcdRevision ready;     // Every living node is ready for this one.
+  EtcdRevision newest;    // Some node has read this one.
 };
 struct Exception {  // A node that is not simply alive and open.
   NodeId node;
@@ -121,6 +126,7 @@ struct Report {  // From monitor to monitor.
   bool speaks_for_all;  // Those include one from every seat's holder, which has caught up.
   EtcdRevision claims;  // The lowest among its site's forwarders.
   Revision staffed;     // Its site's forwarders have been the same from here up to `covers`.
+  ServiceVersions services;
 };
 struct Echo {  // Returns a Report's `sent`, later by the time for which it was kept.
   uint64_t sent;
@@ -156,6 +162,7 @@ struct View {  // From a monitor to the nodes that beat to it.
   Census census;
   bool links_are_lossy;    // All that lead out of this site are, and most other sites have a better one.
   uint16_t hard_to_reach;  // A bit for each site of which that is true of the links that lead in.
+  ServiceVersions services;
 };
 
 // How long a steward has waited to retire or forget hosts: see fabric/cluster/steward.h.

@@ -3,6 +3,7 @@
 #include "fabric/cluster/host_filter.h"
 #include "fabric/cluster/member.h"
 #include "fabric/cluster/roster.h"
+#include "fabric/cluster/service_reports.h"
 #include "fabric/peers/epochs.h"
 
 namespace ff {
@@ -245,6 +246,7 @@ bool Monitor::renew_view(const ReportsBySite& all, const ReportsBySite& heard) {
   }
   const msg::View before =
       std::exchange(view_, judge_sites(node_.settings, node_.self.site, all, heard, links));
+  view_.services = service_versions(view_, heard);
   name_relays();
   return renew_exceptions(heard) ||
          !std::ranges::equal(view_.sites, before.sites, [](const auto& a, const auto& b) {
@@ -309,8 +311,9 @@ void Monitor::follow_membership() {
     std::vector<NodeId> forwarders = forwarders_of(membership.sites[node_.self.site]);
     if (forwarders != forwarders_) staffed_ = followed_;
     forwarders_ = std::move(forwarders);
-    each_node(membership.sites[node_.self.site],
-              [&](const NodeInfo& node) { watched_.try_emplace(node.id, Watched{{now}, node.site}); });
+    each_node(membership.sites[node_.self.site], [&](const NodeInfo& node) {
+      watched_.try_emplace(node.id, Watched{{now}, node.site});
+    });
     std::erase_if(watched_, [&](const auto& entry) { return node_.peers.retired(entry.first); });
     for (ExceptionFeed* feed : {&to_monitors_, &to_forwarders_, &to_hosts_}) feed->forget_the_retired();
   }
@@ -357,6 +360,7 @@ msg::Report Monitor::own_report(const ReportsBySite& reports) const {
   report.speaks_for_all = all_seats_vote();
   if (report.speaks_for_all) report.voting = seating_->revision;
   report.claims = node_.peers.membership()->claims.read_to();
+  report.services = {node_.services.ready(), node_.settings.service_change.version};
   list_watched(report);
   list_retired(reports, report);
   return report;
@@ -384,6 +388,7 @@ void Monitor::list_watched(msg::Report& report) const {
                                    !lives && contact != Contact::kDead &&
                                        watched.stall.goes_on(watched.listened.silent_since(), node_.clocks)});
     if (!lives && tenures_.contains(id)) report.speaks_for_all = false;
+    if (contact != Contact::kDead) add_to(report.services, {beat.services, beat.services});
     if (lives && !beat.host) {
       report.sought |= beat.sought;
       report.known = std::min(report.known, beat.known);

@@ -72,7 +72,8 @@ bool Auditor::may_go(const Flow& flow, NodeId host) {
   if (flow.is_tcp() || !node_.peers.stopped(host)) return false;
   const std::optional<Duration> timeout = udp_timeout_of(node_.settings.services, flow);
   const Time now = node_.clocks.awake();
-  return timeout && now - retired_by_.try_emplace(host, now).first->second > *timeout + kLinger + kMargin;
+  return timeout && now - retired_by_.try_emplace(host, now).first->second > *timeout + kLinger + kMargin &&
+         node_.services.timeouts_are_agreed();
 }
 
 Time Auditor::tick() {

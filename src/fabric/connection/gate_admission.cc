@@ -111,7 +111,7 @@ void GateAdmission::refuse(const Key& key, uint32_t isn, Counter why) {
 // The tuple cannot change servers while it is held, so its new connections are refused until the hold has
 // ended.
 bool GateAdmission::must_leave(const Hold& hold) const {
-  const std::optional<ServiceId> service = find_service(node_.settings.services, hold.flow);
+  const std::optional<ServiceId> service = node_.services.find(hold.flow);
   if (!hold.flow.is_tcp() || !service) return false;
   const ServicePort port{*service, hold.flow.service.port};
   return !backends_.keeps_tuple(hold.backend, port, node_.now());
@@ -129,7 +129,7 @@ bool GateAdmission::has_place(const Flow& flow, double of_repeaters) const {
 }
 
 Hold* GateAdmission::begin_hold(const Key& key, uint32_t isn) {
-  const std::optional<ServiceId> service = find_service(node_.settings.services, key.flow);
+  const std::optional<ServiceId> service = node_.services.admitting(key.flow);
   std::optional<uint16_t> backend =
       service ? backends_.pick(*service, key.flow.service.port,
                                address_key(node_, key.flow).value_or(key).position())

@@ -29,6 +29,7 @@ GateExpiry::GateExpiry(const GateParts& parts, const HostView& view)
 Time GateExpiry::tick() {
   residents_.notice_returns();
   closed_ports_.tick(node_.now());
+  removed_.follow_services(sweeper_.laps());
   // After an absence, packets are waiting that would have kept their holds.
   if (node_.now() - std::exchange(ticked_at_, node_.now()) > kSuspectAfter)
     sweep_from_ = node_.now() + kSweepLap;
@@ -104,8 +105,11 @@ void GateExpiry::sweep_udp(Hold& hold, Seconds now) {
 }
 
 void GateExpiry::end_on_removed_address(Hold& hold) {
-  if (!hold.flow.is_tcp()) return node_.notifier.reset(hold.flow, 0, Proof::kGone, node_.self.id);
-  tcp_.ends.reset_both_ends(hold, Counter::kResetGone);
+  if (hold.flow.is_tcp()) return tcp_.ends.reset_both_ends(hold, Counter::kResetGone);
+  if (!removed_.are_applied()) return node_.notifier.reset(hold.flow, 0, Proof::kGone, node_.self.id);
+  // A removed port's packets still come by the routes that the forwarders have.
+  lent_.take_back(hold);
+  hold.lose_server();
 }
 
 // A short split is no worse than a lost packet, and must not

@@ -78,7 +78,7 @@ class GateExpiry {
   std::vector<Hold*> due_;
   std::vector<Hold*> ended_;
   Residents residents_{node_, sweeper_};
-  RemovedAddresses removed_{node_.settings};
+  RemovedAddresses removed_{node_};
   ClosedPorts closed_ports_;
   ZeroedArray<HoldId, size_t{1} << 16> closed_;
   Time ticked_at_{};

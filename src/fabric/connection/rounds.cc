@@ -76,7 +76,7 @@ bool Rounds::leave_to_better_informed(const Key& key, const msg::Placed& request
 // A round would renew the tuple's vote, and keep a client with a fixed port at a host that is no use to it. A
 // closed host that has given no route for the last SYN gets the time to release it.
 bool Rounds::should_lapse(const Key& key, NodeId host) const {
-  const std::optional<ServiceId> service = find_service(node_.settings.services, key.flow);
+  const std::optional<ServiceId> service = node_.services.find(key.flow);
   if (!service) return false;
   const NodeId owner = node_.peers.membership()->claims.owner({*service, key.flow.service.port});
   if (owner != NodeId::kNone) return owner != host;

@@ -19,18 +19,18 @@ NodeId pick_nearest(const Node& node, ServiceId service, uint64_t hash, Usable u
 }  // namespace
 
 NodeId claimant_of(const Node& node, const Flow& flow) {
-  const std::optional<ServiceId> service = find_service(node.settings.services, flow);
+  const std::optional<ServiceId> service = node.services.find(flow);
   return service ? node.peers.membership()->claims.owner({*service, flow.service.port}) : NodeId::kNone;
 }
 
 bool is_placed_nearby(const Node& node, const Flow& flow) {
-  const std::optional<ServiceId> service = find_service(node.settings.services, flow);
+  const std::optional<ServiceId> service = node.services.find(flow);
   return service && node.settings.services[*service].placement == Placement::kNearest &&
          claimant_of(node, flow) == NodeId::kNone;
 }
 
 NodeId choose_host(const Node& node, const Key& key, NodeId ingress, NodeId known, Usable doubtful) {
-  const std::optional<ServiceId> service = find_service(node.settings.services, key.flow);
+  const std::optional<ServiceId> service = node.services.find(key.flow);
   if (!service) return NodeId::kNone;
   // A drain does not keep players from a match that has its port.
   if (const NodeId owner = node.peers.membership()->claims.owner({*service, key.flow.service.port});

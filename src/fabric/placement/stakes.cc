@@ -11,15 +11,14 @@ constexpr Duration kLongestStay = kFenceAfter - kReportVouchesFor;
 
 }  // namespace
 
-Stakes::Stakes(Node& node, const RouteCache& routes)
-    : node_(node),
-      routes_(routes),
-      places_nearby_(std::ranges::count(node.settings.services, Placement::kNearest, &Service::placement) >
-                     0) {}
+Stakes::Stakes(Node& node, const RouteCache& routes) : node_(node), routes_(routes) {}
 
 // Once the players have been sent away they stay away, since each change of the route costs some of them.
 void Stakes::tick() {
-  if (!places_nearby_) return;
+  if (std::ranges::count(node_.settings.services, Placement::kNearest, &Service::placement) == 0) {
+    node_.keeps_its_players = false;
+    return;
+  }
   if (!node_.is_badly_linked()) {
     trouble_.reset();
     node_.keeps_its_players = true;
@@ -46,7 +45,8 @@ Stakes::Trouble Stakes::count_players() const {
     if (is_here && is_placed_nearby(node_, flow.unpack())) ++(flow.unpack().is_tcp() ? tcp_here : udp_here);
   };
   for (uint32_t shard = 0; shard < node_.settings.shards && sampled < kRoutesSampled; ++shard)
-    routes_.table().select(static_cast<ShardId>(shard), [](const CachedRoute&) { return true; }, count);
+    routes_.table().select(
+        static_cast<ShardId>(shard), [](const CachedRoute&) { return true; }, count);
   const uint64_t all = routes_.table().size();
   sampled = std::max<uint64_t>(sampled, 1);
   return {node_.clocks.awake(), refused(), all, tcp_here * all / sampled, udp_here * all / sampled};

@@ -31,7 +31,6 @@ class Stakes {
 
   Node& node_;
   const RouteCache& routes_;
-  bool places_nearby_;
   std::optional<Trouble> trouble_;
 };
 

@@ -1,5 +1,7 @@
 #include "fabric/tcp/reply_test.h"
 
+#include <absl/container/flat_hash_map.h>
+
 #include "hashing/mix.h"
 #include "wire/reply_probe.h"
 
@@ -27,19 +29,28 @@ ReplyTest::ReplyTest(Node& node, const Backends& backends, Receipts& receipts)
       backends_(backends),
       receipts_(receipts),
       first_nonce_(remix(node.settings.random_seed ^ remix(to_wire(node.now())))) {
-  const std::vector<Service>& services = node.settings.services;
-  for (size_t id = 0; node.settings.tests_replies && id < services.size(); ++id) {
-    // A filter may let out only the services' ports.
+  list_tests();
+}
+
+// An address that stays keeps what is known of it.
+void ReplyTest::list_tests() {
+  lists_ = node_.services.lists();
+  absl::flat_hash_map<std::pair<IpAddress, ServiceId>, Test> earlier;
+  for (const Test& test : std::exchange(tests_, {})) earlier[{test.source.address, test.service}] = test;
+  trials_ = {};
+  const std::vector<Service>& services = node_.settings.services;
+  for (ServiceId id = 0; node_.settings.tests_replies && id < services.size(); ++id) {
     for (const IpAddress& address : services[id].addresses) {
-      tests_.push_back({.source = {address, services[id].ports.front().first},
-                        .service = static_cast<ServiceId>(id),
-                        .turn = static_cast<uint32_t>(node.self.id),
-                        .proven_at = node.now()});
+      const Test fresh{.service = id, .turn = static_cast<uint32_t>(node_.self.id), .proven_at = node_.now()};
+      tests_.push_back(earlier.try_emplace({address, id}, fresh).first->second);
+      // A filter may let out only the services' ports.
+      tests_.back().source = {address, services[id].ports.front().first};
     }
   }
 }
 
 Time ReplyTest::tick(bool is_in_order) {
+  if (lists_ != node_.services.lists()) list_tests();
   if (tests_.empty()) return Time::max();
   if (node_.now() < due_) return due_;
   review();

@@ -68,6 +68,7 @@ class ReplyTest {
     bool is_a_miss(const IpAddress& anycast) const;
   };
 
+  void list_tests();
   void start_trial(Test& test);
   void send_controls(const Test& test, Peer& witness, std::span<const SiteId> far_sites);
   Peer* forwarder_in(SiteId site, size_t turn) const;
@@ -81,6 +82,7 @@ class ReplyTest {
   Receipts& receipts_;
   const uint64_t first_nonce_;
   std::vector<Test> tests_;
+  uint32_t lists_ = 0;              // The node's services when those were listed.
   std::array<Trial, 64> trials_{};  // The latest, by number.
   uint64_t last_trial_ = 0;
   Time due_{};

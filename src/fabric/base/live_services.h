@@ -1,0 +1,94 @@
+// The services change while a node runs, and no two nodes read of a change at the same moment. This keeps a
+// node's services, says what it must allow for meanwhile, and holds its part in the agreement on a change:
+// see membership/service_change.h.
+#pragma once
+
+#include "fabric/base/clocks.h"
+#include "fabric/base/settings.h"
+#include "fabric/base/timing.h"
+#include "membership/service_index.h"
+
+namespace ff {
+
+class LiveServices {
+ public:
+  LiveServices(Settings& settings, const Clocks& clocks) : settings_(settings), clocks_(clocks) { review(); }
+
+  void set(const std::vector<Service>& services, const ServiceChange& change) {
+    lists_ += services != settings_.services ? 1 : 0;
+    settings_.services = services;
+    settings_.service_change = change;
+    review();
+  }
+  // It rises whenever the services in force change.
+  uint32_t lists() const { return lists_; }
+
+  std::optional<ServiceId> find(const Flow& flow) const { return in_force_.find(flow); }
+  bool has_address(const IpAddress& address) const { return in_force_.has(address); }
+  // The flow is of no service here, but a node that has read further in etcd may have opened it.
+  bool may_be_served_elsewhere(const Flow& flow) const {
+    return proposed_.find(flow) || (newest_ > change().version && has_address(flow.service.address));
+  }
+  // For a gate's new connection. Its forwarder may know already that the proposal has come into force.
+  std::optional<ServiceId> admitting(const Flow& flow) const {
+    const std::optional<ServiceId> now = find(flow);
+    if (change().proposed.empty()) return now;
+    const std::optional<ServiceId> next = proposed_.find(flow);
+    if (now) return next || change().step != ProposalStep::kClosing ? now : std::nullopt;
+    const bool is_same = next && *next < settings_.services.size() &&
+                         settings_.services[*next].name == change().proposed[*next].name;
+    return is_same ? next : std::nullopt;
+  }
+  // A host that has missed a change goes by the earlier timeouts, and sends errors for so long.
+  bool timeouts_are_agreed() const {
+    return change().former_udp_timeout == Duration{} ||
+           clocks_.awake() - set_at_ > change().former_udp_timeout + kLinger + kMargin;
+  }
+
+  // If the proposal came into force.
+  bool would_end(const Flow& flow) const { return find(flow) && !proposed_.find(flow); }
+
+  // The machine's network has the addresses of that version.
+  void note_network(EtcdRevision version) { network_ = version; }
+  // The node has looked for connections that would end. `objection` is empty if it has found none.
+  void note_search(std::string objection) { objection_ = std::move(objection); }
+  bool awaits_search() const { return may_end_connections_ && !objection_; }
+  std::string objection() const { return objection_.value_or(""); }
+  // The version that this node is ready for, if any.
+  EtcdRevision ready() const {
+    const bool is_ready = network_ == change().version && (!may_end_connections_ || objection_ == "");
+    return is_ready ? network_ : EtcdRevision::kNone;
+  }
+
+  // From a monitor: the version that every living node is ready for, and the newest that any has read.
+  void hear(EtcdRevision ready, EtcdRevision newest) {
+    all_ready_ = ready;
+    newest_ = std::max(newest_, newest);
+  }
+  bool all_are_ready() const { return ready() != EtcdRevision::kNone && all_ready_ == ready(); }
+
+ private:
+  const ServiceChange& change() const { return settings_.service_change; }
+  void review() {
+    in_force_ = ServiceIndex(settings_.services);
+    proposed_ = ServiceIndex(change().proposed);
+    may_end_connections_ = !change().proposed.empty() && change().step != ProposalStep::kForcing &&
+                           !keeps_everything(settings_.services, change().proposed);
+    objection_.reset();
+    set_at_ = clocks_.awake();
+  }
+
+  Settings& settings_;
+  const Clocks& clocks_;
+  ServiceIndex in_force_{settings_.services};
+  ServiceIndex proposed_{change().proposed};
+  uint32_t lists_ = 0;
+  Time set_at_{};
+  bool may_end_connections_ = false;  // The proposal may, without the operator's consent.
+  std::optional<std::string> objection_;
+  EtcdRevision network_ = EtcdRevision::kNone;
+  EtcdRevision all_ready_ = EtcdRevision::kNone;
+  EtcdRevision newest_ = EtcdRevision::kNone;
+};
+
+}  // namespace ff
