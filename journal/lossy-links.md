@@ -54,3 +54,8 @@ From the fault to the last lost packet, on the stage of `LossyLinks.*`, with 60 
 | The product's core-seconds in those runs, of which two of each were short of cores | 79 to 97 | 84 to 87 |
 
 **Left.** The hop to a whole link's relay is not itself gone round if it is lossy too. A node with hundreds of lossy paths of its own finds five a second.
+
+## The first wait is 5 s
+
+With 10 s, 6 of 2,500 fresh simulated runs ended in `no recovery`: a site whose links had mended was still a last resort when the simulator's 10 s ran out. That also hid those runs' later checks.
+The wait only spaces the trials. What prevents flapping is that a path must pass one, on probes alone, before players use it again. So the first wait is now 5 s, and all six recover. Relapses still double it.

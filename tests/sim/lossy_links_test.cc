@@ -90,7 +90,7 @@ TEST_P(LossyLinks, SoIsOnePathInsideASiteOrBetweenTwo) {
 
 TEST_P(LossyLinks, ARepairedLinkIsUsedAgainButLaterAfterARelapse) {
   LossyStage stage({1, 1, 1}, GetParam());
-  for (const Duration held_for : {10s, 20s}) {
+  for (const Duration held_for : {5s, 10s, 20s}) {
     stage.set_loss(0, 1, 30);
     stage.run_for(1s);
     stage.set_loss(0, 1, 0);

@@ -1,13 +1,12 @@
 // A site whose links are all lossy sends its players away, and should take them back once the links mend.
 #include <gtest/gtest.h>
 
-#include "tests/known_issue.h"
 #include "tests/sim/steered.h"
 
 namespace ff::lab::sim {
 namespace {
 
-TEST(KnownIssueLossySite, IsPreferredAgainSoonAfterItsLinksHaveMended) {
+TEST(LossySite, IsPreferredAgainSoonAfterItsLinksHaveMended) {
   Steered stage(punctual_plan({1, 1, 1, 1}, /*udp=*/0, 100ms, Kind::kMixed));
   const auto set_loss = [&](int percent) {
     Network& network = stage.world.network;
@@ -23,7 +22,7 @@ TEST(KnownIssueLossySite, IsPreferredAgainSoonAfterItsLinksHaveMended) {
   ASSERT_FALSE(is_preferred());
   set_loss(0);
   stage.run_for(8s);
-  expect_known_issue("is_preferred", [&] { EXPECT_TRUE(is_preferred()); });
+  EXPECT_TRUE(is_preferred());
   stage.run_for(10s);
   EXPECT_TRUE(is_preferred());
 }

@@ -11,7 +11,7 @@ constexpr uint64_t kMostProbes = 800;
 constexpr int64_t kMostProbesAtOnce = 5;  // A burst would share one fate.
 
 constexpr Duration kStaleAfter = 1500ms;
-constexpr Duration kFirstHold = 10s;
+constexpr Duration kFirstHold = 5s;
 constexpr Duration kLongestHold = 80s;
 constexpr uint64_t kToleratedAfterLoss = 2;  // In percent. A path near the limit must not come and go.
 
