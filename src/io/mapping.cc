@@ -23,6 +23,11 @@ Mapping Mapping::of_file(int fd, size_t bytes) { return {fd, MAP_SHARED, bytes};
 
 Mapping Mapping::copy_of_file(int fd, size_t bytes) { return {fd, MAP_PRIVATE, bytes}; }
 
+void Mapping::cover(size_t at, int fd, size_t bytes) const {
+  const void* start = mmap(start_.get() + at, bytes, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_FIXED, fd, 0);
+  checked(start != MAP_FAILED ? 0 : -1, "cannot map memory");
+}
+
 void Mapping::Unmap::operator()(uint8_t* start) const { munmap(start, bytes); }
 
 }  // namespace ff

@@ -15,6 +15,8 @@ class Mapping {
   // Writes never reach the file. A page shows the file's changes until it is first written.
   static Mapping copy_of_file(int fd, size_t bytes);
 
+  // The file takes the place of so many bytes from `at` on, as in of_file().
+  void cover(size_t at, int fd, size_t bytes) const;
   MutableBytes bytes() const { return {start_.get(), start_.get_deleter().bytes}; }
 
  private:

@@ -71,6 +71,10 @@ unsigned TunDevice::restore() const {
 
 void TunDevice::keep() const { checked(ioctl(fd(), TUNSETPERSIST, 1), "cannot keep a TUN device"); }
 
+void TunDevice::steer_by(int program) const {
+  checked(ioctl(fd(), TUNSETSTEERINGEBPF, &program), "cannot choose a TUN device's queues");
+}
+
 std::span<const MutableBytes> TunDevice::receive() {
   packets_.clear();
   drained_ = false;

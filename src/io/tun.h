@@ -32,11 +32,14 @@ class TunDevice {
   TunDevice(Options options, Descriptor attached);
 
   // Makes the device again if it was deleted, brings it up if it is down, and returns its index. Any thread
-  // may call this, keep() and send_at_once().
+  // may call this, keep(), steer_by() and send_at_once().
   unsigned restore() const;
   // From now on the device, with its addresses and routes, outlives the process. While nobody is attached
   // it drops packets, and their senders see no error.
   void keep() const;
+
+  // A BPF program chooses each packet's queue from now on.
+  void steer_by(int program) const;
 
   const std::string& name() const { return options_.name; }
   int fd() const { return fd_.get(); }

@@ -198,16 +198,18 @@ class StartupNode final : public PacketLoop::Interim, Ports {
   StartupForwarder startup_;
 };
 
-std::unique_ptr<Link> make_link(const Config& config, Inheritance& inheritance) {
-  return config.players.value().kind == LinkKind::kUdp ? make_udp_forwarder_link(config, inheritance)
-                                                       : make_tun_forwarder_link(config, inheritance);
+std::unique_ptr<Link> make_link(const Config& config, Inheritance& inheritance, ForwarderPrograms& programs) {
+  return config.players.value().kind == LinkKind::kUdp
+             ? make_udp_forwarder_link(config, inheritance)
+             : make_tun_forwarder_link(config, inheritance, programs);
 }
 
 }  // namespace
 
-ForwarderWorker::ForwarderWorker(Config config, Inheritance& inheritance, Signals signals, bool is_successor)
+ForwarderWorker::ForwarderWorker(Config config, Inheritance& inheritance, ForwarderPrograms& programs,
+                                 Signals signals, bool is_successor)
     : config_(std::move(config)),
-      link_(make_link(config_, inheritance)),
+      link_(make_link(config_, inheritance, programs)),
       loop_(config_, *link_, inheritance, std::move(signals)),
       ledger_(LedgerFile::open(config_, inheritance, is_successor)) {
   if (ledger_) config_.ledger = ledger_->id();
@@ -236,7 +238,8 @@ void run_forwarder(const Config& config, Start start) {
   std::optional<Predecessor> predecessor;
   if (start == Start::kTakeOver) predecessor.emplace(config, inheritance);
   const std::unique_ptr<Announcer> announcer = Announcer::make(config, inheritance);
-  ForwarderWorker(config, inheritance, node_signals(), start == Start::kTakeOver)
+  ForwarderPrograms programs;
+  ForwarderWorker(config, inheritance, programs, node_signals(), start == Start::kTakeOver)
       .run(*announcer, std::move(predecessor));
 }
 

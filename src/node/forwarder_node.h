@@ -2,6 +2,7 @@
 #pragma once
 
 #include "control/announce.h"
+#include "node/forwarder_programs.h"
 #include "node/packet_loop.h"
 #include "state/ledger_file.h"
 
@@ -10,7 +11,8 @@ namespace ff {
 class ForwarderWorker {
  public:
   // Whatever can fail comes here, before the registration, which would replace a running forwarder.
-  ForwarderWorker(Config config, Inheritance& inheritance, Signals signals, bool is_successor = false);
+  ForwarderWorker(Config config, Inheritance& inheritance, ForwarderPrograms& programs, Signals signals,
+                  bool is_successor = false);
 
   // Returns when it has been stopped, or has handed over.
   void run(Announcer& announcer, std::optional<Predecessor> predecessor);

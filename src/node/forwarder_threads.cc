@@ -1,5 +1,5 @@
-// Several forwarders in one process. They share no state: the kernel spreads the players' packets over them,
-// and the main thread passes on signals and announces one route for all.
+// Several forwarders in one process. They share only the kernel's programs, which spread the players' packets
+// over them. The main thread passes on signals and announces one route for all.
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
@@ -40,7 +40,8 @@ class ThreadAnnouncer final : public Announcer {
 
 class Thread {
  public:
-  explicit Thread(Config config) : worker_(std::move(config), inheritance_, signals_.receiver()) {}
+  Thread(Config config, ForwarderPrograms& programs)
+      : worker_(std::move(config), inheritance_, programs, signals_.receiver()) {}
   ~Thread() {
     // A second signal ends the wait for the players.
     signal(SIGTERM);
@@ -82,8 +83,10 @@ void run_forwarder_threads(const Config& config, uint16_t count) {
   Inheritance inheritance;
   const std::unique_ptr<Announcer> announcer = Announcer::make(config, inheritance);
   const Signals signals = node_signals();
+  ForwarderPrograms programs(count);
   std::list<Thread> threads;
-  for (uint16_t index = 0; index < count; ++index) threads.emplace_back(thread_config(config, index, count));
+  for (uint16_t index = 0; index < count; ++index)
+    threads.emplace_back(thread_config(config, index, count), programs);
   std::ranges::for_each(threads, &Thread::start);
 
   Poller poller;

@@ -14,6 +14,7 @@
 
 namespace ff {
 
+class ForwarderPrograms;
 class LentRoutes;
 struct SlotsControl;
 
@@ -78,7 +79,8 @@ class AgentLink : public Link {
 
 std::unique_ptr<Link> make_udp_forwarder_link(const Config& config, Inheritance& inheritance);
 std::unique_ptr<AgentLink> make_udp_agent_link(const Config& config, Inheritance& inheritance);
-std::unique_ptr<Link> make_tun_forwarder_link(const Config& config, Inheritance& inheritance);
+std::unique_ptr<Link> make_tun_forwarder_link(const Config& config, Inheritance& inheritance,
+                                              ForwarderPrograms& programs);
 // `udp_flows` are those that the last agent left.
 std::unique_ptr<AgentLink> make_tun_agent_link(const Config& config, Inheritance& inheritance,
                                                const std::vector<Flow>& udp_flows);

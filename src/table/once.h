@@ -16,7 +16,7 @@ void store_once(T& shared, T value) {
 }
 
 // What was stored before this is in memory before anything stored after it, should the process be killed.
-inline void order_stores() { __atomic_signal_fence(__ATOMIC_SEQ_CST); }
+inline void order_stores() { asm volatile("" ::: "memory"); }
 
 // No load passes it. BPF has no fence but an atomic operation.
 inline void order_loads() {

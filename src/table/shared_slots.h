@@ -2,6 +2,7 @@
 // nobody ever waits: a reader that meets a change treats the flow as absent. This file compiles for both.
 #pragma once
 
+#include <algorithm>
 #include <span>
 
 #include "packet/flow.h"
@@ -38,6 +39,7 @@ struct SlotsControl {
   uint64_t until_ns;
   uint64_t seed;
   uint32_t mask;                       // The number of slots, less one.
+  uint32_t table;                      // Where a forwarder's programs find these slots.
   std::array<Counts, kCounts> counts;  // Of packets, by the low bits of the core's number.
   Handling handling;
 };
@@ -49,6 +51,7 @@ struct SlotKey {
     __builtin_memcpy(&key.words[2], &flow.service.address, sizeof(IpAddress));
     key.ports = flow.client.port | uint32_t{flow.service.port} << 16;
     key.protocol = static_cast<uint8_t>(flow.protocol);
+    key.reach = 0;
     key.left_at = {};
     return key;
   }
@@ -72,9 +75,10 @@ struct SlotKey {
 
   std::array<uint64_t, 4> words;  // The addresses.
   uint32_t ports;
-  uint16_t protocol;
-  LeftAt left_at;  // Of the client's packets. It is no part of the key, and lies here so that a route fits 64
-                   // bytes.
+  uint8_t protocol;
+  // These two are no part of the key, and lie here so that a route fits 64 bytes.
+  uint8_t reach;   // No flow whose hash names this slot lies more slots further on. It stays with the slot.
+  LeftAt left_at;  // Of the client's packets.
 };
 
 struct SlotHead {
@@ -98,12 +102,13 @@ template <typename SlotAt>
 auto find_slot(uint64_t seed, uint32_t mask, const SlotKey& key, SlotAt slot_at, uint32_t& version)
     -> decltype(slot_at(0)) {
   const uint32_t first = key.hash(seed);
-  for (uint32_t step = 0; step < kSlotChoices; ++step) {
+  for (uint32_t step = 0, reach = 0; step < kSlotChoices && step <= reach; ++step) {
     auto* slot = slot_at((first + step) & mask);
     if (slot == nullptr) break;
     version = load_once(slot->head.version);
     order_loads();
     if ((version & 1) != 0 && key.matches(slot->head.key)) return slot;
+    if (step == 0) reach = load_once(slot->head.key.reach);
   }
   return nullptr;
 }
@@ -135,11 +140,25 @@ struct SharedSlots {
       if (slot.head.in_use() && !is_stale(slot)) continue;
       if (slot.head.in_use()) remove(slot);
       fresh.head.version = slot.head.version;
+      fresh.head.key.reach = slot.head.key.reach;
       slot = fresh;
+      set_reach(first, step);
       __atomic_store_n(&slot.head.version, fresh.head.version + 1, __ATOMIC_RELEASE);
       return true;
     }
     return false;
+  }
+
+  // A removal leaves the reach as it is, so it is shortened here.
+  void set_reach(uint32_t first, uint32_t least) const {
+    const auto is_needed = [&](uint32_t step) {
+      const SlotHead& head = slots[(first + step) & mask()].head;
+      return head.in_use() && ((head.key.hash(control->seed) ^ first) & mask()) == 0;
+    };
+    uint8_t& shared = slots[first & mask()].head.key.reach;
+    uint32_t reach = std::max<uint32_t>(shared, least);
+    while (reach > least && !is_needed(reach)) --reach;
+    store_once(shared, static_cast<uint8_t>(reach));
   }
 
   // What a program wrote before it found the slot unchanged can be read after this.

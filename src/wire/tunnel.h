@@ -6,6 +6,9 @@
 //   is_counted (1), port's number (14)   24 the player's packet
 #pragma once
 
+#include <array>
+#include <utility>
+
 #include "membership/ids.h"
 #include "packet/bytes.h"
 #include "wire/channel.h"
@@ -51,13 +54,16 @@ struct TunnelHeader {
             at[22] >= 0x80,
             (at[22] & 0x40) != 0};
   }
+  std::array<uint32_t, kBytes / 4> words(SiteId site, uint8_t dscp) const {
+    return {uint32_t{kTunnelMarker} << 24 | uint32_t{site} << 8 | dscp,
+            static_cast<uint32_t>(from),
+            static_cast<uint32_t>(hold),
+            static_cast<uint32_t>(token >> 32),
+            static_cast<uint32_t>(token),
+            uint32_t{round} << 16 | (follows_sealed ? 0x8000 : 0) | (is_counted ? 0x4000 : 0) | port};
+  }
   void write(uint8_t* at, SiteId site = 0, uint8_t dscp = 0) const {
-    store_be(at, uint32_t{kTunnelMarker} << 24 | uint32_t{site} << 8 | dscp);
-    store_be(at + 4, static_cast<uint32_t>(from));
-    store_be(at + 8, static_cast<uint32_t>(hold));
-    store_be(at + 12, token);
-    store_be(at + 20,
-             uint32_t{round} << 16 | (follows_sealed ? 0x8000 : 0) | (is_counted ? 0x4000 : 0) | port);
+    for (const uint32_t word : words(site, dscp)) store_be(std::exchange(at, at + 4), word);
   }
 
   NodeId from = NodeId::kNone;

@@ -10,7 +10,7 @@ namespace ff {
 namespace {
 
 struct PlainMemory {
-  explicit PlainMemory(size_t slots) : routes(slots) { control.mask = static_cast<uint32_t>(slots - 1); }
+  explicit PlainMemory(size_t slots) : routes(slots) {}
 
   SlotsControl control{};
   std::vector<LentRoute> routes;
@@ -28,12 +28,13 @@ class LentRoutesTest : public testing::Test {
 
   void use(PlainMemory& memory) {
     fabric_.forwarder(1).lent_routes()->use(
-        {{&memory.control, memory.routes},
+        {{&memory.control},
          memory.hosts,
          &memory.source,
          [this](const Endpoint& to, const TunnelHeader& header) {
            header.write(tries_.emplace_back(to, TunnelHeader::kBytes).second.data());
          }});
+    fabric_.forwarder(1).lent_routes()->move_to({memory.routes});
   }
 
   static uint16_t port_of(const Owned& datagram) { return TunnelHeader::read(datagram.data()).port; }
@@ -80,10 +81,13 @@ class LentRoutesTest : public testing::Test {
     const Owned packet = udp_packet(flow);
     const uint64_t now_ns = SlotTime::ns_of(fabric_.now);
     Tunnel found;
-    if (!find_tunnel(
-            memory_->control, [&](uint32_t index) { return &memory_->routes[index]; },
-            [&](uint32_t place) { return &memory_->hosts[place]; },
-            parse_packet(packet, Direction::kToServer), now_ns, found)) {
+    uint32_t version = 0;
+    LentRoute* route = find_slot(
+        memory_->control, SlotKey::of(flow), [&](uint32_t index) { return &memory_->routes[index]; },
+        version);
+    const auto host_at = [&](uint32_t place) { return &memory_->hosts[place]; };
+    if (route == nullptr ||
+        !find_tunnel(memory_->control, *route, version, host_at, 0, now_ns, [&] { return now_ns; }, found)) {
       return std::nullopt;
     }
     found.note_use(now_ns);
@@ -259,9 +263,9 @@ TEST_F(LentRoutesTest, ACrowdedTableLosesNoPacketAndMovesToALargerOne) {
   EXPECT_EQ(fabric_.to_servers.size(), 60);
   EXPECT_TRUE(lent.is_crowded());
 
-  auto larger = std::make_unique<PlainMemory>(1024);
-  use(*larger);
-  memory_ = std::move(larger);
+  std::vector<LentRoute> larger(1024);
+  fabric_.forwarder(1).lent_routes()->move_to({larger});
+  memory_->routes = std::move(larger);
   fabric_.run_for(kBeat);
   EXPECT_FALSE(lent.is_crowded());
   EXPECT_TRUE(reaches_server(tunnel(flow_).value(), host_));

@@ -9,18 +9,15 @@
 
 #include <thread>
 
-#include "fabric/offload/lent_route.h"
-#include "io/bpf_object.h"
 #include "io/clock.h"
 #include "io/poller.h"
 #include "io/socket_address.h"
 #include "io/tun.h"
 #include "io/udp_socket.h"
 #include "lab/kernel/net_namespace.h"
+#include "node/forwarder_programs.h"
 #include "packet/build.h"
 #include "packet/fragment.h"
-
-extern "C" const uint8_t ff_bpf_forwarder[], ff_bpf_forwarder_end[];
 
 namespace ff {
 namespace {
@@ -91,11 +88,11 @@ class TunnellingTest : public testing::TestWithParam<std::tuple<Hook, bool, bool
  protected:
   void SetUp() override {
     if (geteuid() != 0) GTEST_SKIP() << "BPF needs root";
-    programs_.emplace(Bytes{ff_bpf_forwarder, ff_bpf_forwarder_end}, std::map<std::string, size_t>{}, none_);
-    routes_ = {programs_->share<SlotsControl>("control_map").data(),
-               programs_->share<LentRoute>("routes_map")};
-    hosts_ = programs_->share<LentHost>("hosts_map");
-    TunnelSource& source = programs_->share<TunnelSource>("source_map")[0];
+    const RouteMemory memory = programs_.memory_of(0);
+    table_ = programs_.make_table(0, 0, bpf::kSlotsOfAPiece);
+    routes_ = {memory.routes.control, table_->slots.first(1)};
+    hosts_ = memory.hosts;
+    TunnelSource& source = *memory.source;
     source = {from_.address, 2, NodeId{5}, kLargestPacket, {from_.port}};
     source.ports[7] = kOwnPort;
     connect_machines();
@@ -132,9 +129,9 @@ class TunnellingTest : public testing::TestWithParam<std::tuple<Hook, bool, bool
   void attach() {
     const unsigned tun = tun_.emplace("players").restore();
     if (hook_ == Hook::kTun)
-      return attach_tc(tun, TcHook::kEgress, programs_->program("tunnelling"), "players");
+      return attach_tc(tun, TcHook::kEgress, programs_.object().program("tunnelling"), "players");
     card_ = reserve_xdp("card", hook_ == Hook::kGeneric);
-    replace_xdp(card_, programs_->program("tunnelling_at_card"));
+    replace_xdp(card_, programs_.object().program("tunnelling_at_card"));
   }
 
   Owned lend_and_build(const Row& row) {
@@ -154,10 +151,12 @@ class TunnellingTest : public testing::TestWithParam<std::tuple<Hook, bool, bool
 
   bool user_space_finds_tunnel(const Packet& packet) {
     Tunnel tunnel;
-    return packet.bytes.size() <= kLargestPacket &&
-           find_tunnel(
-               *routes_.control, [&](uint32_t index) { return &routes_.slots[index]; },
-               [&](uint32_t place) { return &hosts_[place]; }, packet, SlotTime::ns_of(clock_now()), tunnel);
+    LentRoute* route = routes_.find(SlotKey::of(packet.flow));
+    const auto host_at = [&](uint32_t place) { return &hosts_[place]; };
+    const auto clock = [] { return SlotTime::ns_of(clock_now()); };
+    return packet.bytes.size() <= kLargestPacket && route != nullptr &&
+           find_tunnel(*routes_.control, *route, route->head.version, host_at, packet.flags, clock(), clock,
+                       tunnel);
   }
 
   // Returns the datagram that reached the agent, or only the packet that reached the forwarder.
@@ -199,8 +198,8 @@ class TunnellingTest : public testing::TestWithParam<std::tuple<Hook, bool, bool
              either(std::get<1>(GetParam()), "198.51.100.1:80", "[2001:db8::1]:80")};
   const Endpoint from_ = either(std::get<2>(GetParam()), "10.0.0.1:7000", "[fd00::1]:7000");
   const Endpoint to_ = either(std::get<2>(GetParam()), "10.0.0.2:7001", "[fd00::2]:7001");
-  Inheritance none_;
-  std::optional<BpfObject> programs_;
+  ForwarderPrograms programs_;
+  ForwarderPrograms::Table table_;
   SharedSlots<LentRoute> routes_;
   std::span<LentHost> hosts_;
   std::optional<lab::NetNamespace> outside_;
@@ -254,7 +253,7 @@ TEST_P(TunnellingTest, NoDatagramOvertakesALongOneOrAFragmentAndTheNextTunnelSay
 TEST_P(TunnellingTest, AProbeIsATunnelWithNoPacket) {
   forwarder_->inside([&] {
     const TunnelProbe probe{{NodeId{5}, HoldId::kNone, kToken, 3, 7}, to_, tun_->restore()};
-    run_tc_program(programs_->program("probing"), to_.address.is_v4(),
+    run_tc_program(programs_.object().program("probing"), to_.address.is_v4(),
                    {reinterpret_cast<const uint8_t*>(&probe), sizeof(probe)});
   });
   const Datagram came = receive();

@@ -17,7 +17,6 @@ Config thread_config(Config config, uint16_t thread, uint16_t threads) {
     number += thread;
   };
   constexpr size_t kPorts = 65536;
-  require(config.players.value().kind != LinkKind::kXdp, "players.kind", "\"xdp\" cannot feed");
   advance(config.forwarder_number, kMaxForwardersPerSite, "forwarder.number");
   advance(config.node.address.port, kPorts, "node.address");
   advance(config.node.wan_address.port, kPorts, "node.wan_address");

@@ -50,7 +50,7 @@ struct LentRoute {
 static_assert(sizeof(LentRoute) == 64);
 
 // What all of a forwarder's tunnels share.
-struct TunnelSource {
+struct alignas(64) TunnelSource {
   IpAddress address;
   SiteId site;
   NodeId id;
@@ -63,13 +63,15 @@ struct TunnelProbe {
   TunnelHeader header;
   Endpoint to;
   uint32_t device;  // It is routed as if it had come by this one.
+  uint32_t thread;
 };
 
 struct Tunnel {
-  Endpoint to;
+  alignas(8) Endpoint to;
   TunnelHeader header;
   LentRoute* route;
   LentHost* host;
+  uint32_t host_tag;
 
   // Only once the packet is sure to go, and so to keep the host's hold too.
   void note_use(uint64_t now_ns) const {
@@ -80,21 +82,24 @@ struct Tunnel {
   }
 };
 
-// For a TCP or UDP packet. It fills in all but the header's sender, and `route` even if it fails.
-template <typename SlotAt, typename HostAt>
-bool find_tunnel(const SlotsControl& control, SlotAt slot_at, HostAt host_at, const Packet& packet,
-                 uint64_t now_ns, Tunnel& tunnel) {
-  uint32_t version = 0;
-  LentRoute* route = tunnel.route = find_slot(control, SlotKey::of(packet.flow), slot_at, version);
-  if (route == nullptr || packet.has(tcp::kSyn | tcp::kRst) || !control.is_leased(now_ns)) return false;
-  const LeftAt& left_at = route->head.key.left_at;
-  if (route->has_expired(SlotTime::of_ns(now_ns)) || left_at.is_pending(control.handling, now_ns))
+// For a TCP or UDP packet whose slot was found with that `version`. It fills in all but the header's sender.
+// `now_ns` may be a jiffy old.
+template <typename HostAt, typename Clock>
+bool find_tunnel(const SlotsControl& control, LentRoute& route, uint32_t version, HostAt host_at,
+                 uint8_t tcp_flags, uint64_t now_ns, Clock exact_ns, Tunnel& tunnel) {
+  constexpr uint64_t kLongestJiffyNs = 10'000'000;
+  if ((tcp_flags & (tcp::kSyn | tcp::kRst)) != 0 || !control.is_leased(now_ns + kLongestJiffyNs))
     return false;
-  const uint32_t tag = load_once(route->host_tag);
+  const LeftAt& left_at = route.head.key.left_at;
+  const bool follows_sealed = left_at.is_set();
+  if (route.has_expired(SlotTime::of_ns(now_ns)) ||
+      (follows_sealed && left_at.is_pending(control.handling, exact_ns())))
+    return false;
+  const uint32_t tag = load_once(route.host_tag);
   LentHost* host = host_at(LentHost::place_of(tag));
   if (host == nullptr || load_once(host->tag) != tag) return false;
   order_loads();
-  const HoldId hold = load_once(route->hold);
+  const HoldId hold = load_once(route.hold);
   const PortSet heard = load_once(host->heard_ports);
   const uint16_t own = static_cast<uint32_t>(hold) % kTunnelPorts;
   const uint16_t port = (heard >> own & 1) != 0 ? own : 0;
@@ -102,14 +107,15 @@ bool find_tunnel(const SlotsControl& control, SlotAt slot_at, HostAt host_at, co
   const uint16_t round = load_once(host->round);
   tunnel = {host->endpoint,
             {.hold = hold,
-             .token = load_once(route->token),
+             .token = load_once(route.token),
              .round = round,
              .port = port,
-             .follows_sealed = left_at.is_set(),
+             .follows_sealed = follows_sealed,
              .is_counted = host->counts(port, round)},
-            route,
-            host};
-  return route->head.is_still(version) && load_once(host->tag) == tag;
+            &route,
+            host,
+            tag};
+  return route.head.is_still(version) && load_once(host->tag) == tag;
 }
 
 }  // namespace ff

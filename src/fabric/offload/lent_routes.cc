@@ -21,26 +21,30 @@ bool has_counts(const PortCounts& counts) { return (load_once(counts.low) | load
 
 }  // namespace
 
-// The old programs go on meanwhile, since nothing is taken back before this returns.
 void LentRoutes::use(const RouteMemory& memory) {
-  if (in_use()) count();
-  const RouteMemory old = std::exchange(memory_, memory);
-  const uint32_t now = SlotTime::of(node_.now());
-  for (const LentRoute& route : old.routes.slots) {
-    if (in_use() && route.head.in_use() && !route.has_expired(now)) add(route);
+  if (in_use()) {
+    count();
+    memory_.routes.lease_until(Time{});
   }
-  const uint64_t until_ns = old.routes ? old.routes.control->until_ns : 0;
-  if (old.routes) old.routes.lease_until(Time{});
+  take_back_all();
+  memory_ = memory;
   if (!in_use()) return;
   *memory_.source = {node_.self.address.address, node_.self.site, node_.self.id,
                      static_cast<uint32_t>(node_.transport.largest_packet()), memory_.source->ports};
-  std::ranges::copy(old.hosts, memory_.hosts.begin());
-  memory_.routes.control->until_ns = until_ns;
-  left_out_ = 0;
-  if (old.routes) return;
-  hosts_.clear();
-  free_tags_.clear();
+  if (!free_tags_.empty()) return;
   for (uint32_t place = 1; place < memory_.hosts.size(); ++place) free_tags_.push_back(place);
+}
+
+// The programs go on with the old table meanwhile, since nothing is taken back before this returns. One that
+// reads a table with the other's mask only misses its route.
+void LentRoutes::move_to(const RouteTable& table) {
+  const uint32_t now = SlotTime::of(node_.now());
+  for (const LentRoute& route : std::exchange(memory_.routes.slots, table.slots)) {
+    if (route.head.in_use() && !route.has_expired(now)) add(route);
+  }
+  store_once(memory_.routes.control->mask, memory_.routes.mask());
+  store_once(memory_.routes.control->table, table.number);
+  left_out_ = 0;
 }
 
 void LentRoutes::lend(const Flow& flow, Peer& host, HoldId hold, size_t payload_bytes) {

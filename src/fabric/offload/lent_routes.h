@@ -16,12 +16,19 @@ struct RouteMemory {
   std::function<void(const Endpoint& to, const TunnelHeader& header)> probe;
 };
 
+struct RouteTable {
+  std::span<LentRoute> slots;
+  uint32_t number = 0;  // By which the programs know it.
+};
+
 class LentRoutes {
  public:
   explicit LentRoutes(Node& node) : node_(node) {}
 
-  // The routes move over from the last memory, which may then be freed.
+  // Unless the memory is empty, move_to() must follow.
   void use(const RouteMemory& memory);
+  // The routes move over from the last table, which may then be freed.
+  void move_to(const RouteTable& table);
   bool in_use() const { return bool{memory_.routes}; }
   bool is_crowded() const { return in_use() && left_out_ > memory_.routes.slots.size() / kCrowdedShare; }
 
