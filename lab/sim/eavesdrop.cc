@@ -11,10 +11,11 @@
 namespace ff::lab::sim {
 namespace {
 
-using AboutTuples = msg::mp_list<msg::Admit, msg::Admitted, msg::Rejected, msg::Query, msg::Mine, msg::Absent,
-                                 msg::NotMine, msg::Offer, msg::Open, msg::Chosen, msg::Refused, msg::Propose,
-                                 msg::Grant, msg::Deny, msg::Routed, msg::Finished, msg::Release, msg::Read,
-                                 msg::Votes, msg::Verified, msg::Brief, msg::Witness, msg::Lost>;
+using AboutTuples =
+    msg::mp_list<msg::Admit, msg::Admitted, msg::Rejected, msg::Query, msg::Mine, msg::Absent, msg::NotMine,
+                 msg::Offer, msg::Open, msg::Chosen, msg::Refused, msg::Propose, msg::Grant, msg::Deny,
+                 msg::Routed, msg::Finished, msg::Release, msg::Read, msg::Votes, msg::Verified, msg::Brief,
+                 msg::Witness, msg::Lost, msg::Finding>;
 
 std::string show(const Flow& flow) { return flow.client.to_string(); }
 std::string show(Bytes packet) { return show(parse_packet(packet, Direction::kToServer).flow); }

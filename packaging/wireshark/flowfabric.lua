@@ -64,8 +64,8 @@ local MESSAGES = {
   { "Place", "open:Open ingress" },
   { "Placed", "open:Open ingress host" },
   { "Resident", "flow:flow host spread" },
-  { "Witness", "id flow:flow host epoch ack" },
-  { "Witnessed", "id host voted rival" },
+  { "Witness", "id flow:flow host epoch ack owner" },
+  { "Witnessed", "id voted rival isns:Isns" },
   { "PortsUsed", "round sent:PortCounts" },
   { "PortsHeard", "sent:PortCounts heard:PortCounts is_overloaded" },
   { "Changes", "of listing:Listing after exceptions:Exception* cleared:number*" },
@@ -93,9 +93,8 @@ local MESSAGES = {
   { "ProbeHeard", "nonce sender:endpoint" },
   { "Departed", "is_answer hosts:number*" },
   { "Way", "to is_answer loss" },
-  { "Lost", "id flow:flow ack received:ballot" },
-  { "Recall", "id" },
-  { "Repeat", "flow:flow seq host" },
+  { "Lost", "id tries flow:flow ack host" },
+  { "Finding", "id tries is_proved isns:Isns" },
 }
 local KINDS_KNOWN_TO_ALL = 86  -- Each later kind follows its length.
 -- Numbers of these types are written against the last one of the same type.

@@ -118,9 +118,7 @@ void Ingress::on_passed(const msg::Passed& passed) {
 }
 
 void Ingress::on_returned(Peer& from, const msg::Returned& returned) {
-  const Bytes bytes = returned.packet.empty() ? lookups_.take_copy(returned.id) : returned.packet;
-  if (bytes.empty()) return;
-  const Packet packet = parse_packet(bytes, Direction::kToServer);
+  const Packet packet = parse_packet(returned.packet, Direction::kToServer);
   if (!has_tuple(packet) || packet.is_syn()) return node_.counters.add(Counter::kDropMalformed);
   const Duration age = time_between(returned.received, node_.clocks.ballot());
   if (age >= kDeadline) return node_.counters.add(Counter::kDropTooOld);
@@ -171,12 +169,11 @@ void Ingress::steer_joined(std::optional<Bytes> whole, Time received) {
 Time Ingress::tick() {
   moved_.tick();
   const Time openings_due = openings_.tick();
-  const Time lost_due = lost_.tick();
+  const Time witnesses_due = witnesses_.tick();
   const Time lookups_due = lookups_.tick();
   const Time notices_due =
       node_.notifier.tick([this](NodeId host) { return node_.peers.health(host) == Health::kDead; });
-  return std::min({openings_due, lost_due, lookups_due, notices_due, lost_.repeat_resets(), cache_.tick(),
-                   joiner_.tick()});
+  return std::min({openings_due, witnesses_due, lookups_due, notices_due, cache_.tick(), joiner_.tick()});
 }
 
 }  // namespace ff

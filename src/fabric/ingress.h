@@ -5,7 +5,7 @@
 #include "fabric/connection/joiner.h"
 #include "fabric/connection/moved_packets.h"
 #include "fabric/lookup/lookups.h"
-#include "fabric/reset/lost_clients.h"
+#include "fabric/reset/witnesses.h"
 
 namespace ff {
 
@@ -19,13 +19,13 @@ class Ingress {
   void on_returned(Peer& from, const msg::Returned& returned);
   Time tick();
   // The cache is not carried: the local homes fill it again.
-  void serialize(Archive& archive) { archive(openings_, lookups_, moved_, lost_, joiner_); }
+  void serialize(Archive& archive) { archive(openings_, lookups_, moved_, witnesses_, joiner_); }
 
   Openings& openings() { return openings_; }
   AdmissionControl& admission() { return openings_.admission(); }
   Lookups& lookups() { return lookups_; }
   MovedPackets& moved() { return moved_; }
-  LostClients& lost() { return lost_; }
+  Witnesses& witnesses() { return witnesses_; }
   LentRoutes& lent_routes() { return cache_.lent(); }
   const RouteCache& cache() const { return cache_; }
 
@@ -58,7 +58,7 @@ class Ingress {
   Openings openings_;
   Lookups lookups_;
   MovedPackets moved_{node_, home_};
-  LostClients lost_{node_, home_, lookups_};
+  Witnesses witnesses_{node_, home_, lookups_};
   Joiner joiner_;
   TokenBucket answers_;         // To pings, and to packets for no service.
   TokenBucket larger_answers_;  // Those that are larger than what they answer.

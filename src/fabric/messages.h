@@ -24,10 +24,10 @@ using All =
             NoPlace, Admitted, Place, Placed, Resident, Witness, Witnessed, PortsUsed, PortsHeard, Changes,
             ChangesRead, Kept, NoWayBack, GetRoster, Roster, Enrol, Enrolled, Bequest, Heir, Arrivals, Yield,
             Yielded, Told, Proven, IsProven, GetWaits, Waits, NamedData, ForPlayer, Probe, Claimed,
-            ProbeHeard, Departed, Way, Lost, Recall, Repeat>;
+            ProbeHeard, Departed, Way, Lost, Finding>;
 // Every node of this wire version knows so many kinds, so they need no length. Each later kind has one, and
 // is written against nothing before it, so that a node of an earlier release can skip it.
-constexpr uint8_t kKindsKnownToAll = 86;
+constexpr uint8_t kKindsKnownToAll = 85;
 
 // The others are only for forwarders.
 using OnlyForAgents =
@@ -42,7 +42,7 @@ using ForForwarders = boost::mp11::mp_set_difference<All, OnlyForAgents, OnlyFor
 using OnTunnel =
     mp_list<Data, Admit, Rejected, Query, Mine, Absent, NotMine, Fragment, Who, Introduce, Offer, Moved, Owed,
             Returned, Verified, Confirmed, NoPlace, Admitted, Passed, PortsUsed, PortsHeard, NoWayBack,
-            Proven, IsProven, NamedData, ForPlayer, ProbeHeard, Lost, Recall, Repeat>;
+            Proven, IsProven, NamedData, ForPlayer, ProbeHeard, Lost, Finding>;
 using OnLiveness =
     mp_list<Beat, Report, Echo, View, Changes, ChangesRead, Enrol, Enrolled, Probe, Arrivals, Way>;
 

@@ -30,15 +30,17 @@ void Notifier::reset(const Flow& flow, uint32_t seq, Proof proof, NodeId host) {
   send_reset(flow, seq, proof, host);
 }
 
-bool Notifier::reset_uncounted(const Flow& flow, uint32_t seq, Proof proof, NodeId host, bool once) {
-  once ? send({flow, {.seq = seq, .flags = tcp::kRst}}) : send_reset(flow, seq, proof, host);
+bool Notifier::reset_uncounted(const Flow& flow, uint32_t seq, Proof proof, NodeId host, bool spares_copies) {
+  if (spares_copies) {
+    repeat(flow, seq);
+    later_resets_.add(flow, seq, host, now_);
+  } else {
+    send_reset(flow, seq, proof, host);
+  }
   return resets_.add({flow, Counter::kResetDead, host, 0, now_});
 }
 
-void Notifier::repeat(const Flow& flow, uint32_t seq, NodeId host, bool at_once) {
-  if (at_once && copies_.take(now_)) send({flow, {.seq = seq, .flags = tcp::kRst}, kResetRepeats - 1});
-  later_resets_.add(flow, seq, host, now_);
-}
+void Notifier::repeat(const Flow& flow, uint32_t seq) { send({flow, {.seq = seq, .flags = tcp::kRst}}); }
 
 void Notifier::reset_unheard(const Flow& flow, uint32_t seq, Counter why) {
   record(resets_, {flow, why, NodeId::kNone, 0, now_});

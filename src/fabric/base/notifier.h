@@ -27,10 +27,10 @@ class Notifier {
   // Ends an open connection. `seq` must be exactly what a TCP client expects next.
   void reset(const Flow& flow, uint32_t seq, Proof proof, NodeId host);
   // The same for a dead host's client, which the caller must have counted if this returns true.
-  // With `once`, another node sends the repeats.
-  bool reset_uncounted(const Flow& flow, uint32_t seq, Proof proof, NodeId host, bool once);
-  // The repeats of a RST that another node has sent to a dead host's client.
-  void repeat(const Flow& flow, uint32_t seq, NodeId host, bool at_once);
+  // With `spares_copies`, a RST has only its later repeats.
+  bool reset_uncounted(const Flow& flow, uint32_t seq, Proof proof, NodeId host, bool spares_copies = false);
+  // Answers a TCP client that has been reset, and still sends.
+  void repeat(const Flow& flow, uint32_t seq);
   // The same for a TCP connection of this host whose server no longer hears it.
   void reset_unheard(const Flow& flow, uint32_t seq, Counter why = Counter::kResetUnanswered);
   // Ends an attempt to connect. A UDP flow's needs a proof too, since its ICMP error names only the tuple.

@@ -129,6 +129,10 @@ constexpr Duration kFirstProbesWithin = kClientAnswersEvery;
 constexpr Duration kProbesYieldFor = 2 * kLongestTrip;  // At a forwarder that is behind.
 static_assert(kSuspectAfter + kBeat + kFirstProbesWithin + kProbesYieldFor + 5 * kLongestTrip <= kAnswerDue);
 
+// The voters send a client no probe while they have a copy of its number, so its forwarder keeps it longer.
+constexpr Duration kNumberCopiedFor = kStalledResetDue;
+constexpr Duration kClientKeptFor = kNumberCopiedFor + kMargin;
+
 // The proof that a TCP client is cut off.
 constexpr Duration kStay = kOutageAllowed - kBeat;  // A retry may come a little early.
 constexpr Duration kBetweenProbes = kClientAnswersEvery + 10ms;

@@ -11,8 +11,8 @@ inline NodeId counting_home(const Node& node, const Seats& seats, ShardId shard)
 }
 
 inline void reset_for_dead_host(Node& node, const Seats& seats, const Key& key, uint32_t seq, Proof proof,
-                                NodeId host, bool once = false) {
-  if (node.notifier.reset_uncounted(key.flow, seq, proof, host, once))
+                                NodeId host) {
+  if (node.notifier.reset_uncounted(key.flow, seq, proof, host))
     node.transport.send(counting_home(node, seats, key.shard), msg::Told{key.flow, host});
 }
 

@@ -159,6 +159,10 @@ bool Decider::drop_unanswerable(Case& open_case) {
 
 // A new flow may have no time to learn that the homes lag.
 bool Decider::needs_hosts(const Case& open_case) const {
+  const ShardId shard = open_case.key.shard;
+  if (limits_.has_backlog() && !open_case.attempt && node_.peers.has_quorum() &&
+      seats_.live_voters(shard).size() >= seats_.panel(shard).majority())
+    return open_case.checks_homes(node_);
   return open_case.homes_fail(node_, seats_) || open_case.checks_homes(node_) ||
          open_case.lacks_a_live_hosts_denial(node_) ||
          (node_.peers.has_quorum() && !open_case.quorum_answered(node_) &&

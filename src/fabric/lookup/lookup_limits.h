@@ -35,6 +35,14 @@ class LookupLimits {
   void note_waste();
   bool requires_probes() const { return node_.now() < probes_required_until_; }
 
+  // Answers are late in bulk. A late one then shows no failure, and other ways to it would only add load.
+  void note_backlog() { backlog_until_ = node_.now() + kDeadline; }
+  bool has_backlog() const { return node_.now() < backlog_until_; }
+
+  // That spares a packet for one of those hosts a round trip, but in a large site it costs many questions.
+  bool may_search_own_site() {
+    return searches_.open(node_.now()) && (!node_.lanes.in_use() || large_searches_.take(node_.now()));
+  }
   // Questions to hosts that no home has named.
   TokenBucket& searches() { return searches_; }
 
@@ -51,7 +59,9 @@ class LookupLimits {
   TokenBucket repeated_waste_{5'000, 200'000};  // A rebuilt home has no vote for any client of a dead site.
   TokenBucket probes_{200'000, 20'000};
   Time probes_required_until_ = Time::min();
+  Time backlog_until_ = Time::min();
   TokenBucket searches_{50'000, 10'000};
+  TokenBucket large_searches_{20, 100};
 };
 
 }  // namespace ff

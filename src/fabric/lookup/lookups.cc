@@ -16,7 +16,7 @@ Lookups::Lookups(const IngressParts& parts, Openings& openings, const Votes& vot
       openings_(openings),
       votes_(votes),
       cases_(parts),
-      passing_(parts, cases_, passed_) {}
+      passing_(parts, cases_, passed_, resets_) {}
 
 // Most misses are of connections that have moved, and need no case. But a UDP packet may open a flow, and
 // nobody resends it if the home has just failed, so it is kept here while the home is asked. And if
@@ -24,10 +24,10 @@ Lookups::Lookups(const IngressParts& parts, Openings& openings, const Votes& vot
 void Lookups::on_miss(const Key& key, const Packet& packet, Time received, DatagramName name) {
   const bool udp = packet.kind == PacketKind::kUdp;
   const bool may_pass = seats_.site_votes(key.shard) || !limits_.requires_probes();
-  if (!udp && may_pass && !openings_.has(key.flow) && passing_.may_ask_home(key)) {
-    if (!evidence_in(packet) || !passing_.hold_with_earlier(key, packet, received))
-      passing_.pass_to_home(key, packet, received);
-    return;
+  if (!udp && !openings_.has(key.flow) && !passing_.has_case(key)) {
+    if (evidence_in(packet) && passing_.hold_with_earlier(key, packet, received)) return;
+    if (may_pass && seats_.alive(key.shard, node_.self.site))
+      return passing_.pass_to_home(key, packet, received);
   }
   Case* open_case = cases_.find_or_open(key);
   if (open_case == nullptr) return;
@@ -80,8 +80,7 @@ void Lookups::on_doubtful_route(const Key& key, const Packet& packet, Time recei
     return passing_.report_closed(key, packet);
   }
   if (packet.kind == PacketKind::kTcp && node_.peers.has_quorum() && !node_.peers.alive(route.host) &&
-      passing_.may_ask_home(key)) {
-    passing_.hold(key, packet, received, route.host);
+      !passing_.has_case(key) && passing_.hold(key, packet, received, route.host)) {
     if (node_.peers.health(route.host) == Health::kDead) return;
     node_.counters.add(Counter::kTunnelled);
     return node_.transport.send(route.host, msg::Data{route.hold, packet.bytes});
@@ -194,8 +193,7 @@ void Lookups::pursue_unvouched(Case& open_case) {
   if (open_case.key.flow.is_tcp() && open_case.named().empty() && open_case.has_evidence()) {
     passing_.pass_to_every_site(open_case);
     cases_.go_wide(open_case);
-    if (limits_.searches().open(node_.now()))
-      open_case.search_site(node_, node_.self.site, limits_.searches());
+    if (limits_.may_search_own_site()) open_case.search_site(node_, node_.self.site, limits_.searches());
   }
   decider_.pursue(open_case);
 }
@@ -225,11 +223,18 @@ void Lookups::on_mine(const Peer& from, const msg::Mine& mine) {
 }
 
 void Lookups::on_verified(Peer& from, const msg::Verified& verified) {
-  if (is_too_old(node_, verified.received)) return;
+  const Duration age = time_between(verified.received, node_.clocks.ballot());
+  if (age > node_.peers.longest_round_trip() + kSuspectAfter) limits_.note_backlog();
+  if (age >= kLinger) return;
   node_.ask_about(verified.route.host, from);
   const Key key = node_.hasher.key(verified.flow);
   passed_.settle(verified.id);
   const CachedRoute* cached = cache_.find(key);
+  // A late answer still spares the next packets their question. The hold is that much nearer to its end.
+  if (is_too_old(node_, verified.received)) {
+    if (cached == nullptr) cache_.put(key, verified.route, age);
+    return;
+  }
   if (cached == nullptr || cached->route() != verified.route) cache_.put(key, verified.route);
   cache_.lent().lend(verified.flow, verified.route);
   on_opened(verified.flow);
@@ -268,7 +273,7 @@ void Lookups::retry(Case& open_case) {
 void Lookups::rescue(const PassedPackets::Passed& passed) {
   if (node_.now() - passed.received >= kDeadline) return;  // This process has been paused.
   // A fabric that is only busy must make few lookups.
-  if (node_.load.may_resend() || rescues_.take(node_.now())) look_up(passed);
+  if (rescues_.take(node_.now()) || (!limits_.has_backlog() && node_.load.may_resend())) look_up(passed);
 }
 
 void Lookups::look_up(const PassedPackets::Passed& passed) {
@@ -304,23 +309,43 @@ void Lookups::pass_again(const PassedPackets::Passed& passed) {
   may_pass ? passing_.pass_to_home(key, packet, passed.received) : look_up(passed);
 }
 
-void Lookups::on_recall(const msg::Recall& recall) {
-  if (const PassedPackets::Passed* passed = passed_.settle(recall.id)) pass_again(*passed);
+void Lookups::on_kept(const msg::Kept& kept) {
+  const PassedPackets::Passed* passed = passed_.hold(kept.id, kept.host);
+  if (passed == nullptr) return;
+  const Packet packet = parse_packet(passed->packet, Direction::kToServer);
+  resets_.add_kept(node_.hasher.key(packet.flow),
+                   {packet.flow, packet.ack, kept.host, passed->received, kept.id});
 }
 
-Bytes Lookups::take_copy(uint64_t id) {
-  const PassedPackets::Passed* passed = passed_.settle(id);
-  return passed != nullptr ? passed->packet : Bytes{};
+// Only a packet can begin a stay, but a number is enough to reset a dead host's client.
+void Lookups::look_up_client(const PendingResets::Sighting& client) {
+  const Key key = node_.hasher.key(client.flow);
+  Case* open_case = cases_.find_or_open(key);
+  if (open_case == nullptr) return;
+  const CachedRoute* cached = cache_.find(key);
+  open_case->name(cached != nullptr ? cached->route() : Route{client.host});
+  const PassedPackets::Passed* passed = passed_.settle(client.packet);
+  if (passed != nullptr && node_.now() - passed->received < kDeadline) {
+    cases_.take(*open_case, parse_packet(passed->packet, Direction::kToServer), passed->received);
+  } else if (!open_case->has_evidence()) {
+    cases_.note(*open_case, {.ack = client.ack});
+  }
+  if (!open_case->is_wide()) {
+    cases_.go_wide(*open_case);
+    open_case->count_wait_from(client.seen_at);
+  }
+  decider_.advance(*open_case);
 }
 
 Time Lookups::tick() {
   cases_.watch_own_route();
+  const Time resets_due = resets_.tick();
   const Time passed_due =
       passed_.tick(patience_for(node_.peers.longest_round_trip() + 2 * hint_takes_),
                    std::bind_front(&Lookups::rescue, this), std::bind_front(&Lookups::release, this));
   const Time refusals_due = refuse_some();
   decider_.recheck_some();
-  const Time next = std::min({passed_due, refusals_due, run_timers()});
+  const Time next = std::min({resets_due, passed_due, refusals_due, run_timers()});
   node_.load.note_lookups(cases_.size());
   return std::min(next, decider_.next_recheck());
 }

@@ -29,15 +29,13 @@ class Lookups {
   void on_absent(Peer& from, const msg::Absent& absent);
   void on_mine(const Peer& from, const msg::Mine& mine);
   void on_verified(Peer& from, const msg::Verified& verified);
-  void on_kept(const msg::Kept& kept) { passed_.on_kept(kept.id, kept.host); }
-  void on_recall(const msg::Recall& recall);
-  // This ingress's copy of a packet that has come back. It is empty if there is none any more.
-  Bytes take_copy(uint64_t id);
+  void on_kept(const msg::Kept& kept);
+  PendingResets& resets() { return resets_; }
   // The tuple may have got a cached route.
   void on_opened(const Flow& flow);
   void on_introduction() { decider_.recheck_waiting(); }
   Time tick();
-  void serialize(Archive& archive) { archive(cases_, passed_, decider_, yielding_); }
+  void serialize(Archive& archive) { archive(cases_, passed_, resets_, decider_, yielding_); }
 
  private:
   void look_up_failed(const Key& key, Backlog backlog, const Openings::Failure& failure);
@@ -45,6 +43,7 @@ class Lookups {
   void rescue(const PassedPackets::Passed& passed);
   void release(const PassedPackets::Passed& passed);
   void look_up(const PassedPackets::Passed& passed);
+  void look_up_client(const PendingResets::Sighting& client);
 
   // These may close the case.
   void on_hint(Case& open_case, const msg::Votes& hint);
@@ -63,6 +62,7 @@ class Lookups {
   LookupLimits limits_{node_};
   Cases cases_;
   PassedPackets passed_{node_};
+  PendingResets resets_{node_, seats_, limits_, [this](const auto& client) { look_up_client(client); }};
   Passing passing_;
   Decider decider_{node_, seats_, openings_, cases_, passing_, limits_};
   RefusalLine refusals_{node_};    // A successor leaves them to try again.

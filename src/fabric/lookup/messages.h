@@ -63,7 +63,7 @@ struct Returned {
   Ballot received;
   NodeId host;  // It was on its way to this one. If kNone, the local home gives its hint.
   Votes hint;
-  Bytes packet;  // If it is empty, the ingress's copy is meant.
+  Bytes packet;
   DatagramName name;
   uint64_t id;
 };
@@ -77,14 +77,18 @@ struct Kept {  // Answers a Moved: its host is in trouble, and the local home lo
   uint64_t id;
   NodeId host;
 };
-struct Lost {  // In place of a Moved, if the ingress knows that the packet's host is in trouble.
+struct Lost {  // Asks a home to have it witnessed that only this silent host can have the client.
   uint64_t id;
+  uint8_t tries;
   Flow flow;
   uint32_t ack;
-  Ballot received;
+  NodeId host;
 };
-struct Recall {  // Answers a Lost: the home cannot look after that client, and needs the packet.
+struct Finding {  // Answers a Lost.
   uint64_t id;
+  uint8_t tries;
+  bool is_proved;  // Otherwise the client needs a lookup.
+  Isns isns;
 };
 struct Found {  // The route that a hint lacked.
   Flow flow;

@@ -1,60 +1,38 @@
 #include "fabric/lookup/passed_packets.h"
 
+#include "fabric/lookup/pending_resets.h"
+
 namespace ff {
 namespace {
 
 constexpr size_t kPassedPerTick = 4096;
 
-uint64_t client_of(const Key& key, const Packet& packet) { return key.hash ^ packet.ack; }
-
 }  // namespace
 
-uint64_t PassedPackets::keep(const Key& key, const Packet& packet, Time received, NodeId host) {
+uint64_t PassedPackets::keep(const Packet& packet, Time received, NodeId host) {
   if (passed_.full()) return 0;
   const bool is_held = host != NodeId::kNone;
   if (is_held) awaited_.insert(host);
-  return passed_.push(
-      {client_of(key, packet), node_.clocks.awake(), received, host, is_held ? State::kHeld : State::kAsked},
-      packet.bytes);
+  return passed_.push({node_.clocks.awake(), received, host, is_held ? State::kHeld : State::kAsked},
+                      packet.bytes);
 }
 
-// If that message was lost, the home's probe draws the number again.
-NodeId PassedPackets::told_host(const Key& key, const Packet& packet) {
-  if (awaited_.empty()) return NodeId::kNone;
-  const uint64_t client = client_of(key, packet);
-  const Passed* told =
-      passed_.find(passed_.first_id() + static_cast<uint32_t>(told_[client] - passed_.first_id()));
-  const bool stands = told != nullptr && told->client == client && told->state == State::kHeld &&
-                      node_.clocks.awake() - told->at < kDeadline && is_worth_waiting_for(told->host);
-  return stands ? told->host : NodeId::kNone;
-}
-
-void PassedPackets::note_told(uint64_t id) {
-  if (const Passed* told = passed_.find(id)) told_[told->client] = static_cast<uint32_t>(id);
-}
-
-void PassedPackets::on_kept(uint64_t id, NodeId host) {
+const PassedPackets::Passed* PassedPackets::hold(uint64_t id, NodeId host) {
   Passed* kept = passed_.find(id);
-  if (kept == nullptr || kept->state != State::kAsked) return;
+  if (kept == nullptr || kept->state != State::kAsked) return nullptr;
   kept->state = State::kHeld;
   kept->host = host;
-  note_told(id);
-  if (is_worth_waiting_for(host)) {
+  if (is_worth_waiting_for(node_, host)) {
     awaited_.insert(host);
   } else {
     review_at_ = std::min(review_at_, node_.now() + kBeat);  // By then one of the two has heard the news.
   }
+  return kept;
 }
 
 const PassedPackets::Passed* PassedPackets::settle(uint64_t id) {
   Passed* passed = passed_.find(id);
   return passed != nullptr && std::exchange(passed->state, State::kDone) != State::kDone ? passed : nullptr;
-}
-
-// With no quorum in sight there may be no verdict.
-bool PassedPackets::is_worth_waiting_for(NodeId host) const {
-  const Health health = node_.peers.health(host);
-  return health == Health::kDead || (health == Health::kSuspect && node_.peers.has_quorum());
 }
 
 Time PassedPackets::take_overdue(Duration patience, Take overdue) {
@@ -70,7 +48,7 @@ Time PassedPackets::take_overdue(Duration patience, Take overdue) {
 
 Time PassedPackets::take_released(Take released) {
   const bool has_news =
-      absl::erase_if(awaited_, [&](NodeId host) { return !is_worth_waiting_for(host); }) > 0;
+      absl::erase_if(awaited_, [&](NodeId host) { return !is_worth_waiting_for(node_, host); }) > 0;
   if (has_news || node_.now() >= review_at_) {
     reviewed_up_to_ = 0;
     review_at_ = Time::max();
@@ -79,7 +57,7 @@ Time PassedPackets::take_released(Take released) {
   for (size_t done = 0; Passed* passed = passed_.find(reviewed_up_to_); ++reviewed_up_to_) {
     if (++done > kPassedPerTick) return node_.now();
     if (passed->state != State::kHeld) continue;
-    if (is_worth_waiting_for(passed->host)) {
+    if (is_worth_waiting_for(node_, passed->host)) {
       awaited_.insert(passed->host);
       continue;
     }

@@ -1,6 +1,5 @@
 // An ingress that asks a home about a TCP packet keeps the packet. A forwarder on its way may not be there,
-// and nothing else would show that. And if its host is silent, it waits here for the host's return, while the
-// home needs only the client's number, and needs that only once.
+// and nothing else would show that. And if its host is silent, it waits here for the host's return.
 #pragma once
 
 #include <absl/container/flat_hash_set.h>
@@ -8,7 +7,6 @@
 
 #include "fabric/node.h"
 #include "table/packet_queue.h"
-#include "table/zeroed_array.h"
 
 namespace ff {
 
@@ -20,8 +18,7 @@ class PassedPackets {
     kDone,
   };
   struct About {
-    uint64_t client = 0;  // A hash of its tuple and its ack.
-    Time at{};            // On the awake clock.
+    Time at{};  // On the awake clock.
     Time received{};
     NodeId host = NodeId::kNone;  // Once it is held.
     State state = State::kDone;
@@ -32,11 +29,9 @@ class PassedPackets {
   explicit PassedPackets(Node& node) : node_(node) {}
 
   // Returns the id for answers to quote, or 0 if there is no room. With a `host`, the packet is held.
-  uint64_t keep(const Key& key, const Packet& packet, Time received, NodeId host = NodeId::kNone);
-  // The silent host of this client, if a home has lately been told its number. Otherwise kNone.
-  NodeId told_host(const Key& key, const Packet& packet);
-  void note_told(uint64_t id);
-  void on_kept(uint64_t id, NodeId host);
+  uint64_t keep(const Packet& packet, Time received, NodeId host = NodeId::kNone);
+  // Null if it was done with.
+  const Passed* hold(uint64_t id, NodeId host);
   // A packet's own answer counts, and not its tuple's route: a later packet may have been lost all the same.
   // Null if it was done with. It lasts until the next tick.
   const Passed* settle(uint64_t id);
@@ -50,15 +45,12 @@ class PassedPackets {
   static constexpr size_t kMost = size_t{1} << 21;
   static constexpr size_t kMostBytes = size_t{128} << 20;
 
-  bool is_worth_waiting_for(NodeId host) const;
   Time take_overdue(Duration patience, Take overdue);
   Time take_released(Take released);
   void drop_old();
 
   Node& node_;
   PacketQueue<About> passed_{kMost, kMostBytes};
-  // By client, the low bits of the id of a packet that a home has been told of. A clash costs one message.
-  ZeroedArray<uint32_t, size_t{1} << 16> told_;
   absl::flat_hash_set<NodeId> awaited_;  // The hosts of the held packets.
   uint64_t answered_up_to_ = 0;
   uint64_t reviewed_up_to_ = UINT64_MAX;  // Unless a review is under way.

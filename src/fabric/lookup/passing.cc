@@ -13,11 +13,10 @@ bool is_better_kept(const Node& node, const Case& open_case, const Peer& host) {
 
 }  // namespace
 
-bool Passing::may_ask_home(const Key& key) const {
+bool Passing::has_case(const Key& key) const {
   // A host that has disowned one packet's numbers may own the next one's, so that is asked about by itself.
   const Case* open_case = cases_.find(key.flow);
-  const bool waits = open_case != nullptr && (open_case->follows_hints || !node_.peers.has_quorum());
-  return !waits && seats_.alive(key.shard, node_.self.site);
+  return open_case != nullptr && (open_case->follows_hints || !node_.peers.has_quorum());
 }
 
 void Passing::pass_to_home(const Key& key, const Packet& packet, Time received) {
@@ -26,23 +25,19 @@ void Passing::pass_to_home(const Key& key, const Packet& packet, Time received) 
                        msg::Moved{.ingress = node_.self.id,
                                   .received = on_fabrics_clock(node_, received),
                                   .packet = packet.bytes,
-                                  .id = evidence_in(packet) ? passed_.keep(key, packet, received) : 0});
+                                  .id = evidence_in(packet) ? passed_.keep(packet, received) : 0});
 }
 
-void Passing::hold(const Key& key, const Packet& packet, Time received, NodeId host) {
-  if (hold_with_earlier(key, packet, received)) return;
-  const NodeId voter = seats_.nearest_voter(key.shard);
-  const uint64_t id = voter != NodeId::kNone ? passed_.keep(key, packet, received, host) : 0;
-  if (id == 0) return pass_to_home(key, packet, received);
-  passed_.note_told(id);
-  node_.counters.add(Counter::kLookupLocal);
-  node_.transport.send(voter, msg::Lost{id, key.flow, packet.ack, on_fabrics_clock(node_, received)});
+bool Passing::hold(const Key& key, const Packet& packet, Time received, NodeId host) {
+  return hold_with_earlier(key, packet, received) ||
+         resets_.add(key, {key.flow, packet.ack, host, received, passed_.keep(packet, received, host)});
 }
 
-// A packet with no bytes may answer the probe of a home that has forgotten the client's number.
 bool Passing::hold_with_earlier(const Key& key, const Packet& packet, Time received) {
-  const NodeId host = packet.end_seq() != packet.seq ? passed_.told_host(key, packet) : NodeId::kNone;
-  return host != NodeId::kNone && passed_.keep(key, packet, received, host) != 0;
+  const NodeId host = resets_.see_again(key, packet.ack, received, packet.end_seq() != packet.seq);
+  if (host == NodeId::kNone) return false;
+  if (passed_.keep(packet, received, host) == 0) node_.counters.add(Counter::kDropNoRoute);
+  return true;
 }
 
 // A cached route is the host's own word, so even a suspect host gets the packets.

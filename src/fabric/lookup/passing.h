@@ -3,21 +3,27 @@
 
 #include "fabric/lookup/cases.h"
 #include "fabric/lookup/passed_packets.h"
+#include "fabric/lookup/pending_resets.h"
 
 namespace ff {
 
 class Passing {
  public:
-  Passing(const IngressParts& parts, Cases& cases, PassedPackets& passed)
-      : node_(parts.node), seats_(parts.seats), cache_(parts.cache), cases_(cases), passed_(passed) {}
+  Passing(const IngressParts& parts, Cases& cases, PassedPackets& passed, PendingResets& resets)
+      : node_(parts.node),
+        seats_(parts.seats),
+        cache_(parts.cache),
+        cases_(cases),
+        passed_(passed),
+        resets_(resets) {}
 
-  // False if the tuple has a case, or its local home has failed.
-  bool may_ask_home(const Key& key) const;
-  // The rest of this group is for TCP packets of which that is true.
+  // Its packets are then left to that.
+  bool has_case(const Key& key) const;
+  // The rest of this group is for TCP packets with no case.
   void pass_to_home(const Key& key, const Packet& packet, Time received);
-  // The packet waits here for its silent host, and a home looks after its client.
-  void hold(const Key& key, const Packet& packet, Time received, NodeId host);
-  // The same if a home does so already. Returns whether one does.
+  // The packet waits here for its silent host, and its client for the verdict. False if there is no room.
+  bool hold(const Key& key, const Packet& packet, Time received, NodeId host);
+  // The same if its client waits already. Returns whether it does.
   bool hold_with_earlier(const Key& key, const Packet& packet, Time received);
 
   void pass_to_every_site(Case& open_case);
@@ -35,6 +41,7 @@ class Passing {
   RouteCache& cache_;
   Cases& cases_;
   PassedPackets& passed_;
+  PendingResets& resets_;
 };
 
 }  // namespace ff

@@ -45,14 +45,15 @@ class RouteCache {
   Duration idle(const CachedRoute& cached) const { return std::max(ticks_since_use(cached) - 1, 0) * kTick; }
 
   // When the cache is full, each packet asks the local home.
-  void put(const Key& key, Route route) {
+  void put(const Key& key, Route route, Duration unused_for = {}) {
+    const auto used_at = static_cast<uint16_t>(ticks() - unused_for / kTick);
     ++changes_;
     CachedRoute* cached = table_.find(key);
     if (cached == nullptr || cached->route() != route) lent_.take_back(key.flow);
     if (cached != nullptr) {
-      *cached = {route.host, route.hold, ticks(), cached->share};
+      *cached = {route.host, route.hold, used_at, cached->share};
     } else if (table_.size() < node_.settings.max_flows) {
-      table_.add(key, {route.host, route.hold, ticks(), Share::kNone});
+      table_.add(key, {route.host, route.hold, used_at, Share::kNone});
     }
   }
 

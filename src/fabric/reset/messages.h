@@ -14,24 +14,20 @@ struct Told {  // A dead host's client has been reset. Several nodes may do that
   NodeId host;
 };
 
-// The clients of a dead host: see fabric/reset/lost_clients.h.
+// The clients of a dead host: see fabric/reset/witnesses.h.
 struct Witness {
   uint64_t id;
   Flow flow;
   NodeId host;
   Revision epoch;
   uint32_t ack;
+  NodeId owner;  // The forwarder that will reset the client.
 };
 struct Witnessed {
   uint64_t id;
-  NodeId host;
   bool voted;  // The home has a vote for the host.
   bool rival;  // It has one for another.
-};
-struct Repeat {  // This client has been sent one RST, and its ingress is to send the others.
-  Flow flow;
-  uint32_t seq;
-  NodeId host;
+  Isns isns;
 };
 struct Brief {  // What it takes to reset a client of a host in trouble, should the sender fail first.
   Flow flow;

@@ -26,11 +26,11 @@ constexpr size_t kMostLateLookups = 1024;
 
 }  // namespace
 
-Prober::Prober(Node& node, Home& home, const LostClients& lost,
+Prober::Prober(Node& node, Home& home, const Witnesses& witnesses,
                std::function<void(const Key&, Route)> on_silent_client)
     : node_(node),
       home_(home),
-      lost_(lost),
+      witnesses_(witnesses),
       on_silent_client_(std::move(on_silent_client)),
       allowance_(kProbesPerSecond, kProbeBurst) {}
 
@@ -147,7 +147,7 @@ bool Prober::is_my_turn(const Pass& pass) const {
 // Returns what the search and its probes cost.
 size_t Prober::find_targets(Pass& pass) {
   has_put_off_ = false;
-  const bool has_forgotten = pass.round > 0 && pass.forgotten != lost_.forgotten(pass.shard);
+  const bool has_forgotten = pass.round > 0 && pass.forgotten != witnesses_.forgotten(pass.shard);
   if (pass.is_listed && pass.unheard.empty() && !has_forgotten) return 0;
   const bool is_turn = is_my_turn(pass);
   const bool scans = has_forgotten || (is_turn && !pass.is_listed);
@@ -177,7 +177,7 @@ size_t Prober::scan(Pass& pass, bool is_turn) {
   });
   if (pass.round > 0) {
     pass.is_listed = is_turn && !has_put_off_;
-    if (!has_put_off_) pass.forgotten = lost_.forgotten(pass.shard);
+    if (!has_put_off_) pass.forgotten = witnesses_.forgotten(pass.shard);
   }
   return table.size(pass.shard) / kScansPerProbe;
 }
@@ -192,14 +192,13 @@ size_t Prober::go_through_list(Pass& pass, bool is_turn) {
   return listed / kFindsPerProbe;
 }
 
-// A home that has let go of a note joins in out of turn, since the others may go on relying on it.
 // Returns whether a later round must look at the vote again.
 bool Prober::consider(const Pass& pass, const Flow& flow, const Vote& vote, bool is_turn) {
   if (vote.heard || vote.superseded || (vote.finished && flow.is_tcp()) ||
       !pass.hosts->ids.contains(NodeId{vote.host}))
     return false;
   if (node_.peers.alive(vote.host)) return troubled_.contains(NodeId{vote.host});
-  if (!is_turn && !vote.noted) return pass.is_listed;
+  if (!is_turn) return pass.is_listed;
   if (vote.finished && (pass.round >= kUrgentRounds || !quiet_flows_.take(node_.now()))) {
     has_put_off_ = true;
   } else {

@@ -9,14 +9,14 @@
 #include <deque>
 #include <map>
 
-#include "fabric/reset/lost_clients.h"
+#include "fabric/reset/witnesses.h"
 
 namespace ff {
 
 class Prober {
  public:
   // A UDP client cannot be probed, so `on_silent_client` takes up its case from here.
-  Prober(Node& node, Home& home, const LostClients& lost,
+  Prober(Node& node, Home& home, const Witnesses& witnesses,
          std::function<void(const Key&, Route)> on_silent_client);
 
   Time tick();
@@ -79,7 +79,7 @@ class Prober {
 
   Node& node_;
   Home& home_;
-  const LostClients& lost_;
+  const Witnesses& witnesses_;
   std::function<void(const Key&, Route)> on_silent_client_;
   uint64_t changes_seen_ = 0;
   uint64_t failures_seen_ = 0;

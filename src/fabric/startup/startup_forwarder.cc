@@ -79,7 +79,7 @@ struct StartupForwarder::Speaker {
       node.transport.send(from,
                           msg::Returned{moved.received, moved.host, {}, moved.packet, moved.name, moved.id});
   }
-  void on(Peer& from, const msg::Lost& lost) { node.transport.send(from, msg::Recall{lost.id}); }
+  void on(Peer& from, const msg::Lost& lost) { node.transport.send(from, msg::Finding{lost.id, lost.tries}); }
   void on(Peer& from, const msg::Read& read) {
     if (!uses_routes() || !routes.tell(from, read.flow)) routes.tell_when_learnt(from, read.flow);
   }

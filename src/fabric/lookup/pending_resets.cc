@@ -1,0 +1,285 @@
+#include "fabric/lookup/pending_resets.h"
+
+#include "fabric/lookup/lookup.h"
+
+namespace ff {
+namespace {
+
+constexpr size_t kMostClients = size_t{1} << 22;
+constexpr size_t kDroppedPerTick = 1024;
+constexpr Duration kBetweenReviews = kBeat / 2;
+constexpr size_t kCrowd = 1000;  // With more resets due, the first RSTs matter more than their copies.
+constexpr uint8_t kMostTries = 8;
+
+uint32_t tag_of(const Key& key, uint32_t ack) { return static_cast<uint32_t>(key.hash >> 16) ^ ack; }
+
+}  // namespace
+
+bool is_worth_waiting_for(const Node& node, NodeId host) {
+  const Health health = node.peers.health(host);
+  return health == Health::kDead || (health == Health::kSuspect && node.peers.has_quorum());
+}
+
+// Only a stay at its ingress can end such a host's client, and that takes a case.
+bool PendingResets::lacks_verdict(NodeId id) const {
+  const Peer* host = node_.peers.find(id);
+  return host != nullptr && node_.peers.health(*host) == Health::kSuspect && !node_.peers.stalled(*host) &&
+         node_.peers.trouble(*host) + kSuspectAfter >= kVerdictOverdueAfter;
+}
+
+// 0 if there is none.
+uint64_t PendingResets::id_of(const Key& key, uint32_t ack) {
+  const auto place = ids_.find(tag_of(key, ack));
+  if (place == ids_.end()) return 0;
+  const uint64_t id = first_id_ + static_cast<uint32_t>(place->second - first_id_);
+  const Client& client = *find(id);
+  return client.flow == key.flow && client.ack == ack ? id : 0;
+}
+
+uint64_t PendingResets::append(const Key& key, const Client& client) {
+  const uint64_t id = end_id();
+  clients_.push_back(client);
+  ids_[tag_of(key, client.ack)] = static_cast<uint32_t>(id);
+  Host& host = hosts_[client.host];
+  host.clients.push_back(id);
+  host.health = std::max(host.health, Health::kSuspect);
+  if (client.state == State::kAsked) asked_.push_back(id);
+  return id;
+}
+
+NodeId PendingResets::see_again(const Key& key, uint32_t ack, Time seen_at, bool has_bytes) {
+  const uint64_t id = id_of(key, ack);
+  Client* client = find(id);
+  if (client == nullptr || !is_worth_waiting_for(node_, client->host) || lacks_verdict(client->host))
+    return NodeId::kNone;
+  client->seen_at = std::max(client->seen_at, seen_at);
+  switch (client->state) {
+    case State::kKept:
+      // A packet with no bytes may answer the probe of that home, whose own sight of the client is too old.
+      if (has_bytes && node_.now() - client->added_at < kDeadline) break;
+      client->state = State::kAsked;
+      asked_.push_back(id);
+      ask(id, *client, key.shard);
+      break;
+    case State::kAsked:
+      break;
+    case State::kReset:
+      if (!keeps_tuples_closed(client->host)) return NodeId::kNone;
+      [[fallthrough]];
+    case State::kProved:
+      if (!settle(id, *client)) due_.push_back(id);
+      break;
+    case State::kVoid:
+    case State::kDone:
+      client->state = State::kDone;
+      return NodeId::kNone;
+  }
+  return client->host;
+}
+
+bool PendingResets::add(const Key& key, const Sighting& sighting) {
+  if (clients_.size() >= kMostClients || lacks_verdict(sighting.host)) return false;
+  const uint64_t id = append(key, {sighting, node_.now(), {}, NodeId::kNone, State::kAsked});
+  ask(id, clients_.back(), key.shard);
+  return true;
+}
+
+void PendingResets::add_kept(const Key& key, const Sighting& sighting) {
+  const Client* known = find(id_of(key, sighting.ack));
+  if ((known == nullptr || known->state == State::kDone) && clients_.size() < kMostClients)
+    append(key, {sighting, node_.now(), {}, NodeId::kNone, State::kKept});
+}
+
+void PendingResets::on_seen_elsewhere(const Key& key, uint32_t ack) {
+  Client* client = probed_.empty() ? nullptr : find(id_of(key, ack));
+  if (client != nullptr && client->tries > 0 &&
+      (client->state == State::kProved || client->state == State::kVoid))
+    client->tries = kMostTries;
+}
+
+// The local home lies on the way to the voters, whether or not it is one.
+void PendingResets::ask(uint64_t id, Client& client, ShardId shard) {
+  client.home = seats_.first_live_home(shard, node_.self.site);
+  client.tried_at = node_.clocks.awake();
+  node_.counters.add(Counter::kLookupLocal);
+  node_.transport.send(client.home, msg::Lost{id, ++client.tries, client.flow, client.ack, client.host});
+}
+
+void PendingResets::on_finding(const Peer& home, const msg::Finding& finding) {
+  Client* client = find(finding.id);
+  if (client == nullptr || client->state != State::kAsked) return;
+  Progress& progress = homes_[home.info.id];
+  progress.answered_at = node_.clocks.awake();
+  if (finding.tries == client->tries)
+    progress.answered_up_to = std::max(progress.answered_up_to, client->tried_at);
+  if (!finding.is_proved) return hand_to_lookup(*client);
+  client->state = State::kProved;
+  client->tries = 0;
+  client->isns = finding.isns;
+  if (node_.peers.proven_health(client->host) == Health::kDead) due_.push_back(finding.id);
+}
+
+void PendingResets::hand_to_lookup(Client& client) {
+  client.state = State::kDone;
+  look_up_(client);
+}
+
+bool PendingResets::keeps_tuples_closed(NodeId host) const {
+  return !node_.peers.alive(host) && !node_.peers.stopped(host);
+}
+
+bool PendingResets::settle(uint64_t id, Client& client) {
+  if (node_.peers.proven_health(client.host) != Health::kDead) return true;
+  const Duration age = client.state == State::kVoid ? Duration::max() : node_.now() - client.seen_at;
+  const Decision decision = decide({.since_own_pause = node_.clocks.since_pause(),
+                                    .since_asked = age,
+                                    .candidates = Candidates::kDead,
+                                    .tied = true});
+  if (decision.action == Action::kProbe) {
+    if (client.tries == 0 && follow_probe(id)) probed_.push_back(id);
+    return true;
+  }
+  if (decision.action != Action::kEnd) return false;
+  if (std::exchange(client.state, State::kReset) == State::kReset) {
+    node_.notifier.repeat(client.flow, client.ack);
+  } else {
+    const bool spares_copies = due_.size() > kCrowd && keeps_tuples_closed(client.host);
+    node_.notifier.reset_uncounted(client.flow, client.ack, decision.proof, client.host, spares_copies);
+  }
+  return true;
+}
+
+void PendingResets::follow_hosts() {
+  for (auto& [id, host] : hosts_) {
+    const Health health = is_worth_waiting_for(node_, id) ? node_.peers.proven_health(id) : Health::kAlive;
+    if (Peer* silent = health == Health::kSuspect ? node_.peers.find(id) : nullptr;
+        silent != nullptr && take_turn_to_ask(node_, *silent))
+      node_.transport.send(*silent, msg::Query{0, find(host.clients.back())->flow, msg::Asker::kHome});
+    if (std::exchange(host.health, health) == health) continue;
+    if (health == Health::kDead) due_.insert(due_.end(), host.clients.begin(), host.clients.end());
+    if (health != Health::kAlive) continue;
+    for (const uint64_t one : host.clients) {
+      Client& client = *find(one);
+      const bool is_owed =
+          client.state == State::kAsked || client.state == State::kProved || client.state == State::kVoid;
+      client.state = is_owed ? State::kVoid : State::kDone;
+      client.tries = 0;
+    }
+  }
+}
+
+Time PendingResets::settle_due() {
+  constexpr size_t kAhead = 8;
+  for (; !due_.empty(); due_.pop_front()) {
+    if (due_.size() > kAhead) prefetch_lines(find(due_[kAhead]), 2);
+    Client* client = find(due_.front());
+    if (client == nullptr || (client->state != State::kProved && client->state != State::kVoid)) continue;
+    if (!pace_.take(node_.now())) return pace_.opens_at() + 1ms;
+    if (!settle(due_.front(), *client)) return node_.now() + kBeat;
+  }
+  return Time::max();
+}
+
+bool PendingResets::follow_question(uint64_t id, Duration patience) {
+  Client* client = find(id);
+  if (client == nullptr || client->state != State::kAsked) return false;
+  const Time now = node_.clocks.awake();
+  const Duration waited = now - client->tried_at;
+  const bool has_failed = !node_.peers.alive(client->home);
+  if (node_.peers.health(client->host) != Health::kDead) patience = std::max(patience, kDeadline / 2);
+  if (waited < patience && !has_failed) return true;
+
+  // A lookup costs several times as much, but has other ways to find the answer.
+  Progress& home = homes_[client->home];
+  const bool is_stuck = std::min(now - home.answered_at, node_.now() - client->added_at) >= kCaseLasts;
+  if (lookups_.take(node_.now()) || ((is_stuck || client->tries >= kMostTries) && node_.load.may_resend())) {
+    hand_to_lookup(*client);
+    return false;
+  }
+  limits_.note_backlog();
+  if (client->tries >= kMostTries) return true;
+  // Shards have different voters, so answers may pass each other by a round trip.
+  const bool is_lost = home.answered_up_to > client->tried_at + node_.peers.longest_round_trip();
+  // If the last questions were lost, only the answer to a new one can show it.
+  const bool prods = now - std::max(home.answered_at, home.prodded_at) >= kBetweenReviews;
+  const bool is_due = waited >= patience * (1 << client->tries) / 2;
+  if ((has_failed || (is_due && (is_lost || prods))) && node_.peers.has_quorum()) {
+    home.prodded_at = now;
+    ask(id, *client, node_.hasher.key(client->flow).shard);
+  }
+  return true;
+}
+
+// The last sight of this client is too old to show where it is.
+bool PendingResets::follow_probe(uint64_t id) {
+  Client* client = find(id);
+  if (client == nullptr || (client->state != State::kProved && client->state != State::kVoid) ||
+      client->tries >= kMostTries)
+    return false;
+  if (node_.peers.health(client->host) != Health::kDead) {
+    client->tries = 0;
+    return false;
+  }
+  const Time now = node_.clocks.awake();
+  if (client->tries > 0 &&
+      (now - client->tried_at < kBetweenProbes * (1 << client->tries) / 2 || node_.load.behind()))
+    return true;
+  ++client->tries;
+  client->tried_at = now;
+  node_.notifier.probe(client->flow, client->isns, Counter::kProbeDyingHost);
+  return true;
+}
+
+void PendingResets::drop_old() {
+  for (size_t done = 0; done < kDroppedPerTick && !clients_.empty(); ++done) {
+    Client& oldest = clients_.front();
+    if (node_.now() - oldest.added_at < kClientKeptFor) return;
+    if (oldest.state == State::kAsked) hand_to_lookup(oldest);
+    const auto place = ids_.find(tag_of(node_.hasher.key(oldest.flow), oldest.ack));
+    if (place->second == static_cast<uint32_t>(first_id_)) ids_.erase(place);
+    const auto host = hosts_.find(oldest.host);
+    host->second.clients.pop_front();
+    if (host->second.clients.empty()) hosts_.erase(host);
+    clients_.pop_front();
+    ++first_id_;
+  }
+  if (!clients_.empty()) return;
+  ids_.clear();
+  homes_.clear();
+}
+
+Time PendingResets::tick() {
+  const Time now = node_.now();
+  Time due = Time::max();
+  if (!clients_.empty()) {
+    follow_hosts();
+    due = settle_due();
+    if (now >= review_at_ && !node_.load.inbox_behind()) {
+      review_at_ = now + kBetweenReviews;
+      // Beside a dark voter, a small panel's other two may be far away.
+      const bool are_partial = node_.peers.membership()->panels->are_partial;
+      const Duration patience =
+          patience_for(are_partial ? node_.peers.longest_round_trip() : node_.peers.roll_round_trip());
+      std::erase_if(asked_, [&](uint64_t id) { return !follow_question(id, patience); });
+      std::erase_if(probed_, [&](uint64_t id) { return !follow_probe(id); });
+    }
+    if (!asked_.empty() || !probed_.empty()) due = std::min(due, std::max(review_at_, now + 1ms));
+    drop_old();
+  }
+  // After a pause, the news that a host has returned or stopped may still be unread.
+  if (node_.clocks.since_pause() < kSuspectAfter) return std::min(due, now + kBeat);
+  return std::min(due,
+                  node_.notifier.repeat_resets(std::bind_front(&PendingResets::keeps_tuples_closed, this)));
+}
+
+void PendingResets::serialize(Archive& archive) {
+  archive(first_id_);
+  for (size_t index = 0, count = archive.count(clients_.size()); index < count; ++index) {
+    Client client = archive.loading() ? Client{} : clients_[index];
+    archive(client);
+    if (client.state != State::kAsked) client.tries = 0;
+    if (archive.loading()) append(node_.hasher.key(client.flow), client);
+  }
+}
+
+}  // namespace ff

@@ -1,0 +1,224 @@
+#include "fabric/reset/witnesses.h"
+
+#include "fabric/base/invariant.h"
+#include "fabric/lookup/counted_resets.h"
+
+namespace ff {
+namespace {
+
+constexpr size_t kMostEntries = size_t{1} << 22;
+
+// A client that was last seen in a site that is silent with its host's may have a whole path there, should
+// they be only cut off, and the host only have stalled.
+bool may_be_served_unseen(const Node& node, NodeId seen_by, NodeId host_id) {
+  const Peer* witness = node.peers.find(seen_by);
+  const Peer* host = node.peers.find(host_id);
+  if (witness == nullptr || host == nullptr || node.peers.site_alive(witness->info.site)) return false;
+  return !node.peers.site_alive(host->info.site) && node.peers.health(*host) != Health::kDead &&
+         node.peers.trouble(*host) - node.peers.site_trouble(witness->info.site) <= kOutageAllowed;
+}
+
+}  // namespace
+
+// Null unless this home can witness that only a host in trouble has a vote for the tuple, and had admitted
+// it.
+Vote* Witnesses::sole_vote(const Key& key) const {
+  Vote* sole = nullptr;
+  const Vote* second =
+      home_.votes().table().find(key, [&](Vote& vote) { return std::exchange(sole, &vote) != nullptr; });
+  if (second != nullptr || sole == nullptr || sole->route().hold == HoldId::kNone) return nullptr;
+  return !node_.peers.alive(sole->host) && node_.peers.has_quorum() && home_.is_witness(key.shard) ? sole
+                                                                                                   : nullptr;
+}
+
+bool Witnesses::take(const msg::Moved& moved) {
+  if (moved.host != NodeId::kNone || moved.is_copy) return false;
+  const Packet packet = parse_packet(moved.packet, Direction::kToServer);
+  if (packet.kind != PacketKind::kTcp || !packet.has(tcp::kAck | tcp::kRst)) return false;
+  const Key key = node_.hasher.key(packet.flow);
+  const Vote* vote = sole_vote(key);
+  if (vote == nullptr) return false;
+  if (packet.has(tcp::kRst)) {
+    if (is_too_old(node_, moved.received)) return false;
+    node_.counters.add(Counter::kDropNoRoute);
+    home_.on_closed({key.flow, packet.seq});
+    return true;
+  }
+  const Time seen_at = node_.now() - time_between(moved.received, node_.clocks.ballot());
+  if (!look_after(key, vote->host, packet.ack, seen_at)) return false;
+  node_.transport.send(moved.ingress, msg::Kept{moved.id, vote->host});
+  return true;
+}
+
+bool Witnesses::look_after(const Key& key, NodeId host, uint32_t ack, Time seen_at) {
+  PendingResets& resets = lookups_.resets();
+  return resets.see_again(key, ack, seen_at, /*has_bytes=*/false) == host ||
+         resets.add(key, {key.flow, ack, host, seen_at});
+}
+
+void Witnesses::on_lost(Peer& owner, const msg::Lost& lost) {
+  const Key key = node_.hasher.key(lost.flow);
+  Seats& seats = home_.seats();
+  const msg::Finding unproved{lost.id, lost.tries};
+  const bool is_witness = seats.votes(key.shard) && home_.is_witness(key.shard);
+  const Quorum panel = seats.panel(key.shard);
+  SiteSet skipped;
+  for (SiteId site = 0; site < node_.settings.sites; ++site) {
+    const bool is_gone = !seats.alive(key.shard, site) &&
+                         (!node_.peers.site_alive(site) || seats.health(key.shard, site) == Health::kDead);
+    skipped.set(site, is_gone);
+  }
+  const size_t voters = seats.panel(key.shard).voters.count([&](SiteId site) { return !skipped.has(site); });
+  if (!lost.flow.is_tcp() || questions_.size() >= kMostEntries || voters < panel.witnesses())
+    return node_.transport.send(owner, unproved);
+
+  const msg::Witness witness{first_id_ + questions_.size(), key.flow, lost.host,
+                             seats.epoch(key.shard),        lost.ack, owner.info.id};
+  Question& question = questions_.emplace_back(Question{unproved, node_.now(), owner.info.id, {}, {}, panel});
+  if (is_witness) count(question, node_.self.site, testify(key, witness));
+  if (question.owner == NodeId::kNone) return;
+  if (seats.mine(key.shard)) skipped.add(node_.self.site);
+  node_.counters.add(Counter::kLookupWitnesses);
+  seats.send_to_panel(key.shard, witness, skipped);
+}
+
+void Witnesses::on_witness(Peer& home, const msg::Witness& witness) {
+  const Key key = node_.hasher.key(witness.flow);
+  const msg::Witnessed answer = testify(key, witness);
+  if (home_.seats().agree(home, key.shard, witness.epoch) && home_.is_witness(key.shard))
+    node_.transport.send(home, answer);
+}
+
+msg::Witnessed Witnesses::testify(const Key& key, const msg::Witness& witness) {
+  msg::Witnessed answer{witness.id};
+  Vote* own = nullptr;
+  home_.votes().table().each(key, [&](Vote& vote) {
+    if (vote.host == witness.host) own = &vote;
+    (vote.host == witness.host ? answer.voted : answer.rival) = true;
+  });
+  if (own == nullptr) return answer;
+  answer.isns = own->isns();
+  if (Host* host = keeper_for(witness.host, witness.owner)) {
+    const bool counts =
+        !answer.rival && !own->counted && counting_home(node_, home_.seats(), key.shard) == node_.self.id;
+    host->witnessed.push_back({key.flow, counts, witness.ack, witness.owner, node_.now()});
+    host->uncounted += counts ? 1 : 0;
+    own->counted |= counts;
+    own->heard = true;
+  }
+  if (witness.owner != node_.self.id) lookups_.resets().on_seen_elsewhere(key, witness.ack);
+  return answer;
+}
+
+void Witnesses::on_witnessed(const Peer& home, const msg::Witnessed& witnessed) {
+  Question* question = find(witnessed.id);
+  if (question != nullptr && question->owner != NodeId::kNone) count(*question, home.info.site, witnessed);
+}
+
+void Witnesses::count(Question& question, SiteId site, const msg::Witnessed& witnessed) {
+  msg::Finding& finding = question.finding;
+  if (!witnessed.rival) {
+    question.answered.add(site);
+    if (witnessed.voted) question.voted.add(site);
+    if (witnessed.voted && !finding.isns.known) finding.isns = witnessed.isns;
+    finding.is_proved = question.voted.size() >= question.panel.witnesses() ||
+                        question.answered.size() >= question.panel.majority();
+    if (!finding.is_proved) return;
+  }
+  node_.transport.send(std::exchange(question.owner, NodeId::kNone), finding);
+}
+
+void Witnesses::on_brief(const Peer& ingress, const msg::Brief& brief) {
+  Host* host = keeper_for(brief.route.host, ingress.info.id);
+  if (host == nullptr) return;
+  host->briefed.push_back({brief.flow, false, brief.ack, ingress.info.id, node_.now()});
+  const Key key = node_.hasher.key(brief.flow);
+  if (Vote* vote = home_.votes().find(key, brief.route.host)) vote->heard = true;
+  home_.votes().unsettle(key.shard);  // The auditor takes that back if the host is well.
+}
+
+Witnesses::Host* Witnesses::keeper_for(NodeId host, NodeId owner) {
+  if (copies_ >= kMostEntries || node_.peers.alive(host)) return nullptr;
+  ++copies_;
+  Host& silent = hosts_[host];
+  silent.owners.insert(owner);
+  return &silent;
+}
+
+void Witnesses::take_over(NodeId host, const Copy& copy) {
+  if (may_be_served_unseen(node_, copy.owner, host)) return probe_again(copy.flow, host);
+  const Key key = node_.hasher.key(copy.flow);
+  const Vote* sole = key.flow.is_tcp() ? sole_vote(key) : nullptr;
+  if (sole != nullptr && sole->host == host && look_after(key, host, copy.ack, copy.at)) return;
+  // The lookup may need the client to speak again.
+  if (Vote* vote = home_.votes().find(key, host)) forget(key, *vote);
+  lookups_.on_silent_client(key, {host}, {.ack = copy.ack});
+}
+
+void Witnesses::take_over_from_failed() {
+  for (auto& [id, host] : hosts_) {
+    if (absl::erase_if(host.owners, [&](NodeId owner) { return !node_.peers.alive(owner); }) == 0) continue;
+    for (std::deque<Copy>* copies : {&host.witnessed, &host.briefed}) {
+      copies_ -= std::erase_if(*copies, [&, host_id = id](const Copy& copy) {
+        if (node_.peers.alive(copy.owner)) return false;
+        take_over(host_id, copy);
+        return true;
+      });
+    }
+  }
+}
+
+void Witnesses::probe_again(const Flow& flow, NodeId host) {
+  if (node_.peers.health(host) == Health::kDead) return;
+  const Key key = node_.hasher.key(flow);
+  home_.votes().table().each(key, [&](Vote& vote) { forget(key, vote); });
+}
+
+void Witnesses::forget(const Key& key, Vote& vote) {
+  vote.heard = false;
+  ++forgotten_[key.shard];
+}
+
+bool Witnesses::drop_old(NodeId id, Host& host, std::deque<Copy>& copies, Duration kept_for) {
+  const bool gives_up = !is_worth_waiting_for(node_, id);
+  for (; !copies.empty(); --copies_, copies.pop_front()) {
+    const Copy& copy = copies.front();
+    // One that came with no quorum in sight is of a case, which goes on without.
+    const bool is_void = gives_up && (node_.peers.alive(id) || copy.at <= quorum_seen_at_);
+    if (!is_void && node_.now() - copy.at < kept_for) break;
+    if (is_void && !pace_.take(node_.now())) return false;
+    probe_again(copy.flow, id);
+    if (!copy.counts || host.uncounted == 0) continue;
+    --host.uncounted;
+    if (Vote* vote = home_.votes().find(node_.hasher.key(copy.flow), id)) vote->counted = false;
+  }
+  return true;
+}
+
+Time Witnesses::tick() {
+  const Time now = node_.now();
+  for (; !questions_.empty(); questions_.pop_front(), ++first_id_) {
+    if (questions_.front().owner != NodeId::kNone && now - questions_.front().at < kClientKeptFor) break;
+  }
+  if (std::exchange(changes_seen_, node_.peers.changes()) != node_.peers.changes()) take_over_from_failed();
+  if (node_.peers.has_quorum()) quorum_seen_at_ = now;
+  Time due = Time::max();
+  for (auto& [id, host] : hosts_) {
+    if (node_.peers.health(id) == Health::kDead) {
+      node_.counters.add(Counter::kResetDead, std::exchange(host.uncounted, 0));
+    } else {
+      host.undecided_at = now;
+    }
+    const Duration kept_for = now - host.undecided_at > kFailureKnownWithin ? kAnswerDue : kNumberCopiedFor;
+    if (!drop_old(id, host, host.witnessed, kept_for) || !drop_old(id, host, host.briefed, kAnswerDue))
+      due = pace_.opens_at() + 1ms;
+  }
+  std::erase_if(hosts_, [&](const auto& one) {
+    const auto& [id, host] = one;
+    return host.witnessed.empty() && host.briefed.empty() && (host.uncounted == 0 || node_.peers.alive(id));
+  });
+  invariant(!hosts_.empty() || copies_ == 0, "no client waits, so none is counted");
+  return due;
+}
+
+}  // namespace ff
