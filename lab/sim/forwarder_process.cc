@@ -23,7 +23,7 @@ void ForwarderProcess::on_datagram(Bytes datagram) {
 }
 
 Announcement ForwarderProcess::announcement() const {
-  if (!awake()) return Announcement::kWithdrawn;
+  if (world_.plan.routes_outlast_pauses ? !alive() : !awake()) return Announcement::kWithdrawn;
   return forwarder_ ? forwarder_->announcement() : startup_->announcement();
 }
 

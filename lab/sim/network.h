@@ -27,6 +27,7 @@ class Network {
 
   // Returns the new machine's addresses.
   NodeInfo attach(SiteId site, Receiver receiver);
+  size_t machine_of(const NodeInfo& node) const { return addresses_.at(node.address).receiver; }
   void send(const NodeInfo& sender, const Endpoint& to, Bytes datagram);
   // Datagrams from one machine to another are lost for this long, while all else works. Those of up to
   // `largest` bytes still pass.
@@ -43,6 +44,8 @@ class Network {
   Time packet_lost_at() const { return packet_lost_at_; }
 
   std::function<void(Bytes)> tap;  // It sees each sealed datagram that is sent.
+  // How much longer a datagram takes that leaves one machine for another now.
+  std::function<Duration(size_t from, size_t to)> lateness;
 
  private:
   struct BrokenPath {
@@ -59,7 +62,6 @@ class Network {
     size_t receiver = 0;
   };
 
-  size_t machine_of(const NodeInfo& node) const { return addresses_.at(node.address).receiver; }
   bool loses(Bytes datagram, double chance);
   void cross(const NodeInfo& sender, const Address& to, Bytes datagram);
   void allow_second_delivery(Bytes datagram, Duration held_up);

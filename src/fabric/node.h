@@ -25,7 +25,7 @@ struct Node {
   // Its players are better served elsewhere, so the router may be taking them away. Unless the other sites
   // are a quorum without us, nobody can admit them sooner, and the router might take them across a cut.
   bool last_resort() const { return (is_badly_linked() && !keeps_its_players) || is_held_up(); }
-  bool is_badly_linked() const { return peers.out_of_touch() || peers.has_only_lossy_links(); }
+  bool is_badly_linked() const { return is_cut_off || peers.has_only_lossy_links(); }
   bool is_held_up() const {
     return clocks.awake() < held_up_until && peers.sites_alive() > settings.roll().majority();
   }
@@ -76,6 +76,7 @@ struct Node {
   Transport transport;
   Notifier notifier{settings.services, ports, counters, clocks.now()};
   Time held_up_until{};            // Set by the TableDelay, on the awake clock.
+  bool is_cut_off = false;         // Set by the OwnRoute.
   bool keeps_its_players = false;  // Set by the Stakes.
 
  private:

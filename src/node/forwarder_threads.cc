@@ -23,18 +23,20 @@ class ThreadAnnouncer final : public Announcer {
   Announcement in_force() const override { return shared_; }
   void set_in_force(Announcement shared) { shared_ = shared; }
 
-  Announcement at(Time now) const {
-    return now - said_at_.load() < kWithdrawAfterSilence ? said_.load() : Announcement::kWithdrawn;
+  // Once in kWatchInterval. A stall of the whole process then counts as only one of those.
+  Announcement look() {
+    return looks_since_said_++ < kWithdrawAfterSilence / kWatchInterval ? said_.load()
+                                                                        : Announcement::kWithdrawn;
   }
 
  private:
   void say(Announcement announcement) override {
     said_ = announcement;
-    said_at_ = clock_now();
+    looks_since_said_ = 0;
   }
 
   std::atomic<Announcement> said_ = Announcement::kWithdrawn;
-  std::atomic<Time> said_at_{};
+  std::atomic<int64_t> looks_since_said_ = 0;
   std::atomic<Announcement> shared_ = Announcement::kWithdrawn;
 };
 
@@ -96,7 +98,7 @@ void run_forwarder_threads(const Config& config, uint16_t count) {
     // Any thread may be given any player, so the route is as good as the worst of them.
     const Time now = clock_now();
     Announcement worst = Announcement::kPreferred;
-    for (Thread& thread : threads) worst = std::min(worst, thread.announcer().at(now));
+    for (Thread& thread : threads) worst = std::min(worst, thread.announcer().look());
     announcer->announce(worst, now);
     for (Thread& thread : threads) thread.announcer().set_in_force(announcer->in_force());
     poller.wait_until(now + kWatchInterval);

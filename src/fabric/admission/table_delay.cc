@@ -34,10 +34,11 @@ void TableDelay::on_pong(Peer& from, const msg::Pong& pong) {
 Time TableDelay::tick() {
   const Time now = node_.clocks.awake();
   if (node_.clocks.starved()) ping_until_ = {};  // The delay is in this machine, not on the way.
-  if (is_far_from_all(node_)) node_.held_up_until = now + kRouterTakes;
+  // The echoes that a stalled network has kept make every link seem slow for a moment.
+  if (!is_far_from_all(node_)) near_at_ = now;
+  if (now - near_at_ > kLongestHitch) node_.held_up_until = now + kRouterTakes;
   if (now >= ping_until_) return Time::max();
   if (!timer_.due(node_.now())) return timer_.next();
-  seats_.send(shard_, msg::Ping{to_wire(now)});
 
   // The links are at issue, so the homes outside the shard's panel count too.
   const size_t majority = node_.settings.roll().majority();
@@ -47,10 +48,11 @@ Time TableDelay::tick() {
   size_t prompt = 0;
   for (SiteId site = 0; site < node_.settings.sites; ++site) {
     Peer* home = seats_.alive(shard_, site) ? node_.peers.find(seats_.holder(shard_, site)) : nullptr;
+    if (home != nullptr) node_.transport.send_apart(*home, msg::Ping{to_wire(now)});
     if (home != nullptr && site != node_.self.site && may_lower_route) node_.transport.ping(*home);
-    // An answer may be in our own inbox, or one end be slow on every channel. A busy forwarder that sent its
-    // players away would overload the next.
-    if (home == nullptr || node_.load.inbox_behind() ||
+    // One end may be slow on every channel. A busy forwarder that sent its players away would overload the
+    // next.
+    if (home == nullptr || node_.load.inbox_behind() || home->path.is_excused(now) ||
         home->path.silence(now) > node_.peers.round_trip(*home) + kBeat) {
       answered_[site] = now;
       continue;

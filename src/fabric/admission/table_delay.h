@@ -21,7 +21,7 @@ class TableDelay {
   ShardId shard_ = 0;
   Periodic timer_{100ms};
   Time ping_until_{};  // These times are on the awake clock.
-
+  Time near_at_ = node_.clocks.awake();
   std::array<Time, kMaxSites> answered_{};  // When the last ping that each site answered was sent.
 };
 

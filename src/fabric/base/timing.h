@@ -24,6 +24,8 @@ constexpr Duration kRouterTakes = 1s;            // To follow a change in a forw
 constexpr Duration kSlowestRouterTakes =
     60s;                                  // Parts of the Internet do. Their clients' deadlines run from then.
 constexpr Duration kLongestTrip = 175ms;  // One way, between two sites. A longer one costs only time.
+// A crowded machine, or its network, may stall for so long now and then. That changes no route.
+constexpr Duration kLongestHitch = 600ms;
 
 // The fabric's own choices.
 constexpr Duration kBeat = 50ms;

@@ -28,7 +28,10 @@ void Member::on_view(Peer& from, const msg::View& view) {
   }
   local_view_at_ = node_.now();
   const Exceptions* list = lists_.list_of(from, view);
-  if (from.info.id != source_ && now - view_at_ < kMissedTwoViews) return;
+  // A monitor that misses our beats while another hears them is about to accuse nodes that are well.
+  const bool hears_us_better = from_wire(view.touched) > touched_ + 3 * kBeat / 2;
+  if (from.info.id != source_ && now - view_at_ < kMissedTwoViews && !hears_us_better) return;
+  touched_ = std::max(touched_, from_wire(view.touched));
   source_ = from.info.id;
   view_at_ = now;
   node_.services.hear(view.services.ready, view.services.newest);

@@ -55,6 +55,7 @@ class Member {
   std::map<NodeId, Time> tried_;
   NodeId source_ = NodeId::kNone;
   Time view_at_{};
+  Time touched_{};      // When we sent the newest beat that a source has confirmed.
   Time local_view_at_;  // In real time: to ask more monitors accuses nobody.
   ExceptionCopies lists_{node_, msg::ListOf::kView};
 };

@@ -32,7 +32,8 @@ class PeerHealth {
     if (is_word && !is_deaf(from)) from.heard_at = clocks_.awake();
   }
   bool hears_site(SiteId site) const { return clocks_.awake() - sites_[site].heard_at < kSuspectAfter; }
-  bool hears_anybody() const { return clocks_.awake() - heard_at_ < kSuspectAfter; }
+  Duration silence_of_all() const { return clocks_.awake() - heard_at_; }
+  bool hears_anybody() const { return silence_of_all() < kSuspectAfter; }
   bool has_view() const { return changes_ > 0; }
   bool has_lost_views() const { return has_view() && clocks_.awake() - viewed_at_ >= kSuspectAfter; }
   // Rises whenever a node's health may have changed.

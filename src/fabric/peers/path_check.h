@@ -59,9 +59,10 @@ class PathCheck {
   }
   // One of the two ends is overloaded, and a detour would only add to that.
   void excuse_silence(Time now) { excused_until_ = now + kBypassedWithin; }
+  bool is_excused(Time now) const { return now < excused_until_; }
   // A path that is only slow counts too. That costs its messages a hop, and nothing else.
   bool broken(Time now, Duration round_trip) const {
-    return silence(now) >= std::max(kSuspectAfter, patience_for(round_trip) + kBeat) && now >= excused_until_;
+    return silence(now) >= std::max(kSuspectAfter, patience_for(round_trip) + kBeat) && !is_excused(now);
   }
 
   // Pongs may be lost though pings arrive. So the peer of a broken path is asked, and answers by other ways.

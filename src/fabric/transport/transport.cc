@@ -96,6 +96,9 @@ void Transport::restart(Batch& batch) {
   batch.due = Time::max();
   batch.relays = false;
   batch.urgent = false;
+  // A heartbeat speaks of its own path, and a packet that shares no datagram gains nothing by lanes.
+  batch.by_lanes =
+      batch.channel == Channel::kTable || (batch.channel == Channel::kTunnel && settings_.bundle);
 }
 
 void Transport::dispatch(Batch& batch) {
@@ -311,11 +314,8 @@ std::optional<Letter> Transport::unwrap(const Letter& letter, const msg::Relayed
   return Letter{from, true, relayed.messages, relayed.channel, letter.stale, letter.dscp};
 }
 
-// A heartbeat speaks of its own path, and a packet that shares no datagram gains nothing by lanes.
 Peer& Transport::next_hop(const Batch& batch) const {
-  if (batch.relays) return *batch.to;
-  return paths_.next_hop(*batch.to, {.by_lanes = batch.channel == Channel::kTable ||
-                                                 (batch.channel == Channel::kTunnel && settings_.bundle)});
+  return batch.relays ? *batch.to : paths_.next_hop(*batch.to, {.by_lanes = batch.by_lanes});
 }
 
 // A node that is too busy to rest must not lose its batches as well. One that rests may wake a little early.

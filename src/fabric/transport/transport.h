@@ -26,6 +26,7 @@ struct Batch {
   Time due{};
   bool relays = false;  // It holds messages whose next hop has been chosen, so it goes straight to `to`.
   bool urgent = false;
+  bool by_lanes = true;
 
   bool empty() const { return writer.size() == empty_size; }
   Bytes messages() { return writer.bytes().subspan(empty_size); }
@@ -64,6 +65,14 @@ class Transport {
   template <typename Message>
   void send_on(Channel channel, Peer& to, const Message& message) {
     append(batch_for(to, channel, 0), message, room_).due = clocks_.now();
+  }
+  // At once, in a datagram of its own and by no lane, so that no busy forwarder holds it up.
+  template <typename Message>
+  void send_apart(Peer& to, const Message& message) {
+    Batch& batch = batch_for(to, msg::kChannelOf<Message>, 0);
+    if (!batch.empty()) dispatch(batch);
+    batch.by_lanes = false;
+    dispatch(append(batch, message, room_));
   }
   // A message to a node that we do not know is lost.
   template <typename Message>

@@ -1,0 +1,72 @@
+#include "fabric/cluster/own_route.h"
+
+namespace ff {
+namespace {
+
+// Silence is counted from the last heartbeat, which may have left a beat before the stall.
+constexpr Duration kShortestSuspectStall = kSuspectAfter - kBeat - 10ms;
+constexpr Duration kStallIsSuspectFor = kLongestHitch - kShortestSuspectStall + kBeat;
+
+}  // namespace
+
+void OwnRoute::on_local_view() {
+  if (node_.now() - kShortestSuspectStall >= std::exchange(viewed_at_, node_.now())) excuse();
+}
+
+// The other sites may have missed this one meanwhile. They need a round trip to say that they hear it again.
+void OwnRoute::excuse() {
+  Duration round_trip{};
+  for (SiteId site = 0; site < node_.settings.sites; ++site)
+    round_trip = std::max(round_trip, node_.peers.site(site).round_trip);
+  excused_until_ =
+      node_.clocks.awake() + std::min(round_trip + 2 * kBeat, kRouterLeavesWithin - kRouterTakes - 10ms);
+}
+
+void OwnRoute::review() {
+  const uint64_t packets = node_.counters[Counter::kPlayerPackets];
+  if (std::exchange(packets_, packets) != packets) player_heard_at_ = node_.clocks.awake();
+  review_touch();
+  review_hearing();
+}
+
+// It hears no peer. If its network has stalled, the players' packets have stopped at the same moment. At the
+// end of a stall they may be a little ahead.
+bool OwnRoute::may_fail_its_players() {
+  const Time now = node_.clocks.awake();
+  const Duration heard_for_longer = player_heard_at_ - (now - node_.peers.silence_of_all());
+  if (heard_for_longer >= kShortestSuspectStall && !unserved_since_) unserved_since_ = now;
+  const bool moves_no_others = node_.peers.membership()->sites[node_.self.site].forwarders->size() == 1;
+  return moves_no_others || -heard_for_longer >= kShortestSuspectStall ||
+         now - unserved_since_.value_or(now) >= kBeat;
+}
+
+void OwnRoute::review_touch() {
+  const Time now = node_.clocks.awake();
+  if (node_.peers.silence_of_all() < kShortestSuspectStall) {
+    unserved_since_.reset();
+  } else if (may_fail_its_players()) {
+    excused_until_ = {};
+  } else {
+    excuse();
+  }
+  if (!node_.peers.out_of_touch()) {
+    out_of_touch_since_.reset();
+    node_.is_cut_off = false;
+    return;
+  }
+  out_of_touch_since_ = out_of_touch_since_.value_or(now);
+  node_.is_cut_off |= now >= std::min(excused_until_, *out_of_touch_since_ + kStallIsSuspectFor);
+}
+
+void OwnRoute::review_hearing() {
+  const Peers& peers = node_.peers;
+  if (peers.has_view() && peers.find(node_.self.id)->verdict == Health::kAlive && !peers.is_outsider()) {
+    unheard_since_.reset();
+    is_heard_ = true;
+    return;
+  }
+  unheard_since_ = unheard_since_.value_or(node_.clocks.awake());
+  is_heard_ &= node_.clocks.awake() - *unheard_since_ < kStallIsSuspectFor;
+}
+
+}  // namespace ff
