@@ -59,3 +59,5 @@ From the fault to the last lost packet, on the stage of `LossyLinks.*`, with 60 
 
 With 10 s, 6 of 2,500 fresh simulated runs ended in `no recovery`: a site whose links had mended was still a last resort when the simulator's 10 s ran out. That also hid those runs' later checks.
 The wait only spaces the trials. What prevents flapping is that a path must pass one, on probes alone, before players use it again. So the first wait is now 5 s, and all six recover. Relapses still double it.
+
+A test with one more relapse then showed a second cause. A new trial kept the score from before the wait, so two losses that were reported late condemned a mended path again. It now begins afresh.

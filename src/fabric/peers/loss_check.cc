@@ -85,8 +85,12 @@ void LossCheck::begin_trial(Time now) {
   trial_ends_at_ = now + kLongestTrial;
   probed_at_ = now;
   probes_sent_ = 0;
-  test_.forget_credit();
-  if (!is_lossy_) seen_ = {};
+  if (is_lossy_) {
+    test_ = {};  // It has already waited for its old losses.
+  } else {
+    test_.forget_credit();
+    seen_ = {};
+  }
   awaits_first_report_ = now - reported_at_ > kBeat;  // It would tell of the time before the trial.
 }
 
