@@ -82,3 +82,9 @@ What breaks, in order:
 2. **A slow column refuses players everywhere.** Its homes shed 170,000 to 300,000 proposals a second, and ingresses ran 230,000 rounds a second by themselves. A tenth of new connections were refused with no fault.
 3. **The storm feeds itself once resets are late.** Local lookups stayed at 5 to 8 million a second for five seconds, and 31 million probes went to 4.8 million clients.
 4. **Agents take two fifths of the product's cores.** Their two hottest functions are those that load the holds.
+
+## After the fixes for stalls, refusals and the storm
+
+**The question.** Each fix was shown in virtual time, or on a few cores. Do they end the collapse and the calm refusals on machines that really lose their cores, with Kestrel's rehashing router, and are the resets then in time?
+One machine has neither the stalls of separate columns nor a narrow network between them. Sixteen columns with three tenths of Kestrel showed all three faults in runs 1 to 3, so they can answer; the whole run waits until they hold or nearly do.
+We take eighteen machines and leave out the two that the vetting ranks worst. The same runs try a longer `trunk_gap_us`, since a machine's own network took 1.1 cores for 17,000 datagrams a second.
