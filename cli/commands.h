@@ -13,6 +13,7 @@ void add_setup_commands(CLI::App& app);
 void add_inspect_commands(CLI::App& app);
 void add_why_command(CLI::App& app);
 void add_backend_commands(CLI::App& app);
+void add_block_commands(CLI::App& app);
 void add_claim_commands(CLI::App& app);
 void add_site_commands(CLI::App& app);  // After add_node_commands: it extends `forwarder`.
 

@@ -28,6 +28,21 @@ void print_panels(const json& report, const Settings& own) {
     fmt::print("The fabric keeps the {} copies that it was founded with, whatever this file says.\n", copies);
 }
 
+void print_crowded_tables(const json& tables) {
+  constexpr size_t kMostShown = 10;
+  for (size_t at = 0; at < std::min(tables.size(), kMostShown); ++at) {
+    const json& table = tables[at];
+    fmt::print("The table of {} {} is {}.", cell_text(table["role"]), cell_text(table["name"]),
+               table["table_full"] == true ? "full, and refuses new connections" : "nearly full");
+    if (!table["noisiest_address"].is_null())
+      fmt::print(" {} has about {} flows in it.", cell_text(table["noisiest_address"]),
+                 cell_text(table["noisiest_flows"]));
+    fmt::print("\n");
+  }
+  if (tables.size() > kMostShown)
+    fmt::print("--json lists {} more such tables.\n", tables.size() - kMostShown);
+}
+
 void print_status(const json& report, const Settings& own) {
   print_table(report["sites"], {"name", "health", "voting", "draining", "forwarders", "hosts", "backends",
                                 "seats", "seats_caught_up", "votes"});
@@ -50,6 +65,7 @@ void print_status(const json& report, const Settings& own) {
     if (site["servers_draining"] == true)
       fmt::print("The game servers of {} are draining.\n", cell_text(site["name"]));
   }
+  print_crowded_tables(report["crowded_tables"]);
   fmt::print("Can lose a site now: {}{}.\n",
              report["can_lose_a_site"].is_null() ? "not known" : cell_text(report["can_lose_a_site"]),
              report["reason"].is_null() ? "" : fmt::format(" ({})", cell_text(report["reason"])));
@@ -74,6 +90,11 @@ Survey settled_survey(Session& session) {
 void show_status(Session& session) {
   Survey survey = settled_survey(session);
   if (survey.revision != Revision::kNone) survey.etcd_alarm = session.operations.etcd_alarm();
+  std::set<NodeId> silent;  // They would only make the operator wait.
+  for (const char* list : {"suspect_nodes", "dead_nodes"}) {
+    if (survey.view.contains(list)) silent.merge(survey.view[list].get<std::set<NodeId>>());
+  }
+  session.surveyor.ask_hosts(survey, [&](const HostRecord& host) { return !silent.contains(host.node.id); });
   const json report = fabric_report(survey);
   session.options.json ? print_json(report) : print_status(report, session.config.settings);
   if (report["has_quorum"] != true) throw CLI::RuntimeError(kFailed);

@@ -15,6 +15,7 @@ void add_commands(CLI::App& app) {
   add_inspect_commands(app);
   add_why_command(app);
   add_backend_commands(app);
+  add_block_commands(app);
   add_claim_commands(app);
   add_site_commands(app);
   for (const LabCommand& command : kLabCommands) command.add_to(app);  // For the help.

@@ -25,6 +25,8 @@ std::string in_words(const std::string& cause) {
       {"dead_host",
        "the host that was chosen for it, or that last had its address and port, died or fell silent"},
       {"busy", "the fabric was overloaded"},
+      {"limited", "its address had most of a crowded table, or it met a limit in [service.limits]"},
+      {"blocked", "its address is blocked; see `flowfabric block list`"},
       {"timeout", "a majority of the sites, or the host, did not answer in time"},
       {"unanswered", "its host did not answer it: a firewall there drops it, or the server accepts no more"},
       {"backstop", "the forwarder failed while it opened the connection"}};

@@ -4,7 +4,7 @@
 
 local VERSION, LENGTH_OFFSET, HEADER_BYTES, TAG_BYTES = 5, 30, 44, 12
 local CHANNELS = { [0] = "tunnel", "table", "liveness" }
-local REFUSALS = { [0] = "no backend", "table full", "conflict", "dead host", "busy", "timeout" }
+local REFUSALS = { [0] = "no backend", "table full", "conflict", "dead host", "busy", "timeout", "limited", "blocked" }
 local CONTACTS = { [0] = "direct", "relayed", "stalled", "suspect", "dead", "unheard" }
 
 -- The structs of src/fabric/messages.h, in the order of their type numbers. A field is `name` for a number or

@@ -75,6 +75,7 @@ void Ingress::steer_group(Group group, Time received) {
 [[gnu::always_inline]] inline void Ingress::steer(const Staged& staged, Time received, DatagramName name) {
   const auto& [packet, key, cached, host] = staged;
   if (!has_tuple(packet)) return handle_other(packet, received);
+  if (node_.rules.judges_packets() && is_policed(packet)) return;
   if (cached == nullptr) return steer_unrouted(packet, key, received, name);
   if (!tunnel(packet, key, received, cached->route(), host, name) || packet.has(tcp::kRst)) return;
   cache_.renew(*cached);
@@ -93,6 +94,13 @@ void Ingress::steer_group(Group group, Time received) {
   name ? node_.tunnel(route, packet.bytes, name)
        : node_.transport.send(*host, msg::Data{route.hold, packet.bytes});
   node_.counters.add(Counter::kTunnelled);
+  return true;
+}
+
+bool Ingress::is_policed(const Packet& packet) {
+  const Policed verdict = node_.rules.judge(packet, node_.now());
+  if (verdict == Policed::kNo) return false;
+  node_.counters.add(verdict == Policed::kBlocked ? Counter::kDropBlocked : Counter::kDropLimited);
   return true;
 }
 
@@ -167,6 +175,7 @@ void Ingress::steer_joined(std::optional<Bytes> whole, Time received) {
 }
 
 Time Ingress::tick() {
+  node_.rules.follow(node_.peers.membership()->blocks, node_.now());
   moved_.tick();
   const Time openings_due = openings_.tick();
   const Time witnesses_due = witnesses_.tick();

@@ -43,6 +43,7 @@ class Ingress {
   void find_routes(Group group);
   void steer_group(Group group, Time received);
   void steer(const Staged& staged, Time received, DatagramName name = {});
+  bool is_policed(const Packet& packet);
   void steer_unrouted(const Packet& packet, const Key& key, Time received, DatagramName name);
   // False if the host is in trouble, and the packet has gone to a lookup instead.
   bool tunnel(const Packet& packet, const Key& key, Time received, Route route, Peer* host,

@@ -4,6 +4,7 @@
 #include "fabric/base/live_services.h"
 #include "fabric/base/load.h"
 #include "fabric/base/notifier.h"
+#include "fabric/limits/rules.h"
 #include "fabric/transport/transport.h"
 #include "table/key.h"
 #include "wire/kernel_echo.h"
@@ -75,6 +76,7 @@ struct Node {
   Lanes lanes;
   Transport transport;
   Notifier notifier{settings.services, ports, counters, clocks.now()};
+  Rules rules{settings, services};
   Time held_up_until{};            // Set by the TableDelay, on the awake clock.
   bool is_cut_off = false;         // Set by the OwnRoute.
   bool keeps_its_players = false;  // Set by the Stakes.

@@ -11,19 +11,12 @@
 #include <string>
 
 #include "membership/service.h"
+#include "packet/prefix.h"
 #include "packet/time.h"
 
 struct mnl_socket;
 
 namespace ff {
-
-struct Prefix {
-  IpAddress address;
-  uint8_t bits = 0;  // Of the address in its own family: at most 32 for IPv4.
-
-  static Prefix host(const IpAddress& address) { return {address, uint8_t(address.is_v4() ? 32 : 128)}; }
-  static Prefix everything(bool v4) { return {v4 ? IpAddress::v4(0) : IpAddress{}, 0}; }
-};
 
 constexpr uint32_t kMainTable = 254;
 

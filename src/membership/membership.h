@@ -11,6 +11,7 @@
 #include <variant>
 #include <vector>
 
+#include "membership/block.h"
 #include "membership/claims.h"
 #include "membership/ids.h"
 #include "membership/lane.h"
@@ -119,6 +120,7 @@ struct Membership {
   std::shared_ptr<const Steering> steering;
   Claims claims;  // A retired host keeps its own until it has lapsed.
   std::shared_ptr<const Panels> panels = std::make_shared<Panels>();
+  std::shared_ptr<const Blocks> blocks{};  // Null stands for none.
 
   // Weighted Maglev hashing in two levels: a site, then one of its hosts in the lane. Hosts that are not
   // `usable` are passed over. kNone only if no usable host has weight for the service. The site is the

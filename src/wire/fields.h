@@ -55,7 +55,16 @@ struct Numbers {  // Of a TCP packet with an ACK. They tell the tuple's connecti
   uint32_t ack;
 };
 
-enum class Refusal : uint8_t { kNoBackend, kTableFull, kConflict, kDeadHost, kBusy, kTimeout };
+enum class Refusal : uint8_t {
+  kNoBackend,
+  kTableFull,
+  kConflict,
+  kDeadHost,
+  kBusy,
+  kTimeout,
+  kLimited,
+  kBlocked
+};
 
 }  // namespace msg
 }  // namespace ff

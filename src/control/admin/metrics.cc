@@ -26,6 +26,8 @@ constexpr std::array kNodeGauges{
     Gauge{"service_differs", "A service in the node's file differs from the fabric's record."},
     Gauge{"revision", "The revision of the node's membership."},
     Gauge{"max_flows", "The most votes or holds that the table takes."},
+    Gauge{"table_crowded", "Five sixths of the table are in use, so it refuses noisy addresses."},
+    Gauge{"table_full", "The table refuses every new connection of some protocol."},
     Gauge{"quorum", "The sites that a new connection needs."},
     Gauge{"copies", "The sites that vote on each shard."},
     Gauge{"spare_votes", "How many more sites every shard can lose. Below 0, some refuse new connections."},

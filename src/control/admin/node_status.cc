@@ -48,6 +48,13 @@ json common_json(const NodeInfo& self, const Counters& counters, const ControlSt
           {"counters", counters_json(counters)}};
 }
 
+json table_json(const TableStatus& table) {
+  return {{"table_crowded", table.is_crowded},
+          {"table_full", table.is_full},
+          {"noisiest_address", table.noisiest ? json(table.noisiest->to_string()) : json()},
+          {"noisiest_flows", table.noisiest_flows}};
+}
+
 SiteSet voting_sites(const ForwarderStatus& status) {
   return SiteSet::first(status.sites.size()).where([&](SiteId site) {
     return status.sites[site].health == Health::kAlive && status.sites[site].settled;
@@ -145,6 +152,7 @@ json status_json(const ForwarderStatus& status, const ControlStatus& control) {
   for (const auto& [host, services] : status.closed_hosts)
     closed_hosts[fmt::to_string(fmt::underlying(host))] = services;
   json result = common_json(status.self, status.counters, control);
+  result.update(table_json(status.table));
   if (control.registry.membership) {
     result.update({{"copies", copies_in_force(control)},
                    {"panels", panels_json(status, control)},
@@ -199,6 +207,7 @@ json status_json(const AgentStatus& status, const ControlStatus& control) {
     all_draining &= backend.draining;
   }
   json result = common_json(status.self, status.counters, control);
+  result.update(table_json(status.table));
   const bool is_fit = !status.gate_is_shut && !control.registry.misfit && status.fault.empty();
   result.update({{"ready", status.in_touch && is_fit},
                  {"fault", status.fault},

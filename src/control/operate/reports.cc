@@ -92,6 +92,24 @@ json awaited_hosts(const Survey& survey) {
   return hosts;
 }
 
+// Of the nodes in reach. The full ones come first.
+json crowded_tables(const Survey& survey) {
+  json tables = json::array();
+  const auto add = [&](const json& status) {
+    if (field(status, "table_crowded") != true) return;
+    json row;
+    for (const char* name : {"role", "name", "max_flows", "table_full", "noisiest_address", "noisiest_flows"})
+      row[name] = field(status, name);
+    tables.insert(row["table_full"] == true ? tables.begin() : tables.end(), row);
+  };
+  if (survey.revision == Revision::kNone) add(survey.view);
+  for (const SurveyedSite& site : survey.sites) {
+    for (const SurveyedForwarder& forwarder : site.forwarders) add(forwarder.status);
+    for (const SurveyedHost& host : site.hosts) add(host.status);
+  }
+  return tables;
+}
+
 }  // namespace
 
 json fabric_report(const Survey& survey) {
@@ -114,6 +132,7 @@ json fabric_report(const Survey& survey) {
           {"hosts_accepting", field(survey.view, "hosts_accepting")},
           {"broken_paths", broken_paths(survey)},
           {"awaited_hosts", awaited_hosts(survey)},
+          {"crowded_tables", crowded_tables(survey)},
           {"can_lose_a_site", is_known ? json(!objection) : json()},
           {"reason", reason ? json(*reason) : json()}};
 }

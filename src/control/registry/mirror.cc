@@ -62,6 +62,10 @@ void Mirror::apply(const etcd::Entry& change) {
     case KeySpace::Kind::kClaim:
       claims_.set(key.claimed, decode_claim(change).host);
       break;
+    case KeySpace::Kind::kBlock:
+      store(blocks_, change.key, change, [&] { return decode_block(change).on_own_clock(); });
+      shared_blocks_.reset();
+      break;
     case KeySpace::Kind::kClosedTuples:
       with_closed_tuples_ = decode_hosts_of_closed_tuples(change);
       break;
@@ -112,6 +116,11 @@ std::shared_ptr<const Membership> Mirror::snapshot() {
   auto next = std::make_shared<Membership>();
   next->revision = revision_;
   next->claims = claims_;
+  if (!shared_blocks_) {
+    shared_blocks_ = std::make_shared<Blocks>();
+    for (const auto& [key, block] : blocks_) shared_blocks_->push_back(block);
+  }
+  next->blocks = shared_blocks_;
   for (Site& site : sites_) {
     site.rebuild();
     next->sites.push_back(site.shared);

@@ -1,6 +1,7 @@
 // A copy of the fabric's keys in etcd, from which snapshots are made.
 #pragma once
 
+#include "control/block_list.h"
 #include "control/etcd/client.h"
 #include "control/registry/schema.h"
 
@@ -54,6 +55,8 @@ class Mirror {
   std::vector<Site> sites_;
   std::map<NodeId, Retirement> retired_;
   Claims claims_;
+  std::map<std::string, Block> blocks_;
+  std::shared_ptr<Blocks> shared_blocks_;  // Null if they have changed since the last snapshot.
   std::set<NodeId> with_closed_tuples_;
   std::shared_ptr<const Membership> last_;
 };

@@ -80,9 +80,12 @@ class Operator {
   std::string etcd_alarm() { return store_.client().alarm(); }
   SiteId site_named(const std::string& site) const;
 
- private:
+  // For records that have files of their own. The first also reads the fabric's record, and checks it.
   etcd::Outcome read(etcd::Txn txn);
   bool write(etcd::Txn txn, const Premise& premise);
+  const KeySpace& keys() const { return keys_; }
+
+ private:
   bool edit_overrides(const std::string& site, const std::string& host,
                       const std::optional<std::string>& backend, const Premise& premise,
                       absl::FunctionRef<void(Override&)> edit);

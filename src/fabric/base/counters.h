@@ -30,6 +30,8 @@ namespace ff {
   X(kDropUnknownTuple, "dropped_packets", "unknown_tuple")            \
   X(kDropNoRoute, "dropped_packets", "no_route")                      \
   X(kDropCutOff, "dropped_packets", "cut_off")                        \
+  X(kDropLimited, "dropped_packets", "limited")                       \
+  X(kDropBlocked, "dropped_packets", "blocked")                       \
   X(kDropGateShut, "dropped_packets", "gate_shut")                    \
   X(kDropRejectedAdmit, "dropped_packets", "rejected_admit")          \
   X(kDatagramTruncated, "dropped_datagrams", "truncated")             \
@@ -51,6 +53,8 @@ namespace ff {
   X(kRefusedDeadHost, "refused_connections", "dead_host")             \
   X(kRefusedBusy, "refused_connections", "busy")                      \
   X(kRefusedTimeout, "refused_connections", "timeout")                \
+  X(kRefusedLimited, "refused_connections", "limited")                \
+  X(kRefusedBlocked, "refused_connections", "blocked")                \
   X(kRefusedBackstop, "refused_connections", "backstop")              \
   X(kRefusedUnanswered, "refused_connections", "unanswered")          \
   X(kResetDead, "reset_connections", "dead")                          \

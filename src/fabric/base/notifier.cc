@@ -13,7 +13,8 @@ constexpr std::array kResetCounters{Counter::kResetGone, Counter::kResetDead, Co
                                     Counter::kResetHostRetired};
 constexpr std::array kRefusalCounters{Counter::kRefusedNoBackend, Counter::kRefusedTableFull,
                                       Counter::kRefusedConflict,  Counter::kRefusedDeadHost,
-                                      Counter::kRefusedBusy,      Counter::kRefusedTimeout};
+                                      Counter::kRefusedBusy,      Counter::kRefusedTimeout,
+                                      Counter::kRefusedLimited,   Counter::kRefusedBlocked};
 
 }  // namespace
 
@@ -49,20 +50,22 @@ void Notifier::reset_unheard(const Flow& flow, uint32_t seq, Counter why) {
 
 void Notifier::refuse(const Flow& flow, uint32_t isn, Counter why) { refuse(flow, isn, why, 0); }
 
-// Two kinds come in bulk, and to addresses that may be forged.
+// Some kinds come in bulk, and to addresses that may be forged.
 void Notifier::refuse(const Flow& flow, uint32_t isn, msg::Refusal why) {
-  const bool in_bulk = why == msg::Refusal::kBusy || why == msg::Refusal::kNoBackend;
+  const bool in_bulk = is_for_want_of_a_turn(why) || why == msg::Refusal::kNoBackend;
   refuse(flow, isn, kRefusalCounters[std::min(static_cast<size_t>(why), kRefusalCounters.size() - 1)],
          flow.is_tcp() && !in_bulk ? 1 : 0);
 }
 
 void Notifier::refuse(const Flow& flow, uint32_t isn, Counter why, uint32_t repeats) {
-  if (why == Counter::kRefusedBusy && flow.is_tcp() && !logged_as_busy_.take(now_)) {
+  const bool in_bulk =
+      why == Counter::kRefusedBusy || why == Counter::kRefusedLimited || why == Counter::kRefusedBlocked;
+  if (in_bulk && flow.is_tcp() && !logged_as_busy_.take(now_)) {
     counters_.add(why);
   } else {
     record(refusals_, {flow, why, NodeId::kNone, flow.is_tcp() ? isn : 0, now_});
   }
-  send({flow, {.ack = isn + 1, .flags = tcp::kRst | tcp::kAck}, repeats, why == Counter::kRefusedBusy});
+  send({flow, {.ack = isn + 1, .flags = tcp::kRst | tcp::kAck}, repeats, in_bulk});
 }
 
 void Notifier::turn_away(const Packet& packet) {

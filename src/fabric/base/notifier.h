@@ -18,6 +18,11 @@
 
 namespace ff {
 
+// The fabric could have opened the connection, and has chosen not to. A flood draws very many of these.
+inline bool is_for_want_of_a_turn(msg::Refusal why) {
+  return why == msg::Refusal::kBusy || why == msg::Refusal::kLimited || why == msg::Refusal::kBlocked;
+}
+
 class Notifier {
  public:
   // `now` follows the node's clock.

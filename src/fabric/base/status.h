@@ -5,6 +5,7 @@
 
 #include "fabric/base/counters.h"
 #include "membership/ids.h"
+#include "packet/prefix.h"
 #include "packet/time.h"
 
 namespace ff {
@@ -20,6 +21,14 @@ struct SiteStatus {
   Duration round_trip{};
   bool settled = false;  // It hears this site, and its homes have all caught up with the newest seating.
   uint16_t reaches = 0;  // A bit for each site that hears it with no relay.
+};
+
+// Of a forwarder's votes, or an agent's holds: see limits/crowding.h.
+struct TableStatus {
+  bool is_crowded = false;
+  bool is_full = false;  // For some protocol.
+  std::optional<Prefix> noisiest{};
+  size_t noisiest_flows = 0;
 };
 
 struct ForwarderStatus {
@@ -49,6 +58,7 @@ struct ForwarderStatus {
   std::string route_doubt{};
   std::vector<NodeId> awaited_hosts{};  // Silent or retired ones, which hold up a rebuild.
   bool panels_in_place = true;          // No vote is due to move to another site.
+  TableStatus table{};
 };
 
 struct AgentStatus {
@@ -61,6 +71,7 @@ struct AgentStatus {
   std::string fault;                 // Why its host cannot take players, if it cannot.
   bool in_kernel = false;            // Open connections' packets do not pass through this process.
   bool gate_is_shut = false;         // It is new, and a quorum of sites has yet to know it.
+  TableStatus table{};
 };
 
 // A home's record of a tuple.

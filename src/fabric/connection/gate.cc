@@ -3,6 +3,8 @@
 namespace ff {
 
 Time Gate::tick(bool fresh_view, bool host_is_sound) {
+  const Membership* membership = node.peers.membership();
+  node.rules.follow(membership != nullptr ? membership->blocks : nullptr, node.now());
   view.tick(fresh_view);
   tcp.brake.tick();
   kept_votes.tick(node.now(), view.quorum_in_sight());
@@ -14,7 +16,7 @@ Time Gate::tick(bool fresh_view, bool host_is_sound) {
   const bool is_in_order = lends && view.quorum_in_sight();
   expiry.end_dropped(is_in_order);
   tcp.lost_resets.tick(is_in_order);
-  return std::min({homes.tick(), listing.tick(), expiry.tick()});
+  return std::min({homes.tick(), listing.tick(), expiry.tick(), admission.limits().tick()});
 }
 
 void Gate::serialize(Archive& archive) {

@@ -35,6 +35,13 @@ void GateAdmission::on_admit(const msg::Admit& admit, const Packet& packet) {
     return node_.transport.send(admit.ingress, msg::Rejected{key.flow, ballot_floor(node_.clocks)});
   }
   Hold* hold = table_.find(key);
+  // The ingress tells the client, since a limit may admit the tuple's next packet while an error is on its
+  // way.
+  if (const bool is_blocked = node_.rules.blocks(key.flow); is_blocked || limits_.refuses(packet, hold)) {
+    homes_.release_later(key);
+    return node_.transport.send(
+        admit.ingress, msg::Refused{admit.id, is_blocked ? msg::Refusal::kBlocked : msg::Refusal::kLimited});
+  }
   if (hold != nullptr) lent_.take_back(*hold);
   const bool is_new = hold == nullptr;
   if (is_new) {
@@ -83,6 +90,7 @@ void GateAdmission::note_admitted(Hold& hold, const msg::Admit& admit, const Pac
   if (hold.flow.is_tcp() && !hold.has_seen_syn(packet.seq)) tcp_.young_clients.on_admitted(hold, admit);
   hold.on_admit(packet, to_seconds(node_.now()));
   tcp_.unanswered_syns.on_admitted(hold);
+  limits_.on_admitted(hold);
   if (const Peer* ingress = node_.peers.find(admit.ingress); ingress != nullptr && !hold.open())
     hold.came_through(ingress->info, packet.seq);
 }
@@ -118,14 +126,15 @@ bool GateAdmission::must_leave(const Hold& hold) const {
 }
 
 // The ingresses' shares assume that this table is as large as theirs, and gets its even part of the flows.
-bool GateAdmission::has_place(const Flow& flow, double of_repeaters) const {
-  // Ended UDP flows keep their holds, and must leave room for TCP.
-  const size_t max_flows = node_.settings.max_flows;
-  if (!flow.is_tcp() && table_.udp_size() >= max_flows - max_flows / 16) return false;
+bool GateAdmission::has_place(const Flow& flow, double of_repeaters) {
+  if (!flow.is_tcp() && limits_.use_by(Protocol::kUdp).free() == 0) return false;
+  const auto is_within_share = [&](size_t unconfirmed) {
+    const auto room = static_cast<double>(node_.settings.max_flows - table_.size() + unconfirmed);
+    const double share = kCommonShare + of_repeaters * kRepeatersShare;
+    return static_cast<double>(unconfirmed) < std::max(room * share, kFewestPlaces * (1 + of_repeaters));
+  };
   const size_t unconfirmed = table_.unconfirmed(flow);
-  const auto room = static_cast<double>(max_flows - table_.size() + unconfirmed);
-  const double share = kCommonShare + of_repeaters * kRepeatersShare;
-  return static_cast<double>(unconfirmed) < std::max(room * share, kFewestPlaces * (1 + of_repeaters));
+  return is_within_share(unconfirmed) || is_within_share(unconfirmed - limits_.unconfirmed_of_noisy(flow));
 }
 
 Hold* GateAdmission::begin_hold(const Key& key, uint32_t isn) {

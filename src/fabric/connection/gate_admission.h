@@ -3,8 +3,8 @@
 #pragma once
 
 #include "fabric/connection/gate_delivery.h"
+#include "fabric/connection/gate_limits.h"
 #include "fabric/connection/gate_listing.h"
-#include "fabric/placement/backends.h"
 #include "table/recent_names.h"
 
 namespace ff {
@@ -18,6 +18,7 @@ class GateAdmission {
 
   bool has_storage() const { return ports_.reserve_table(table_.next_growth()); }
   Backends& backends() { return backends_; }
+  GateLimits& limits() { return limits_; }
   std::vector<size_t> holds_by_backend() const;
 
  private:
@@ -26,7 +27,7 @@ class GateAdmission {
   bool may_be_refused(const msg::Admit& admit, const Key& key);
   bool must_leave(const Hold& hold) const;
   // With this part of the repeaters' share, from 0 to 1.
-  bool has_place(const Flow& flow, double of_repeaters) const;
+  bool has_place(const Flow& flow, double of_repeaters);
   // Null if the client has been refused.
   Hold* begin_hold(const Key& key, uint32_t isn);
   void note_admitted(Hold& hold, const msg::Admit& admit, const Packet& packet);
@@ -43,6 +44,7 @@ class GateAdmission {
   const GateListing& listing_;
   GateDelivery& delivery_;
   Backends backends_;
+  GateLimits limits_{node_, table_, backends_};
   // Hashes of recent Admits. Ids are given in order, so the first is a ring, which stays in the cache.
   ZeroedArray<uint32_t, size_t{1} << 16> first_admits_;  // By hold.
   RecentNames<bool> later_admits_;

@@ -38,6 +38,7 @@ void GateDelivery::take(Peer& from, HoldId route, const ComingPackets::Coming& c
     return not_mine();
   }
   HoldGuard guard(lent_, *hold);
+  if (node_.rules.blocks(hold->flow)) return drop_blocked(*hold, packet);
   tcp_.lost_resets.on_client_packet(*hold);
   const bool was_open = hold->open();
   const bool was_connecting = hold->connecting();
@@ -66,6 +67,13 @@ void GateDelivery::take(Peer& from, HoldId route, const ComingPackets::Coming& c
   if (!hold->is_being_heard(to_seconds(node_.now())) && hold->disowns(numbers_of(packet)) &&
       checksums_hold(packet))
     not_mine();
+}
+
+// A UDP flow keeps its hold, or a client that goes on sending would reach another server after the block.
+void GateDelivery::drop_blocked(Hold& hold, const Packet& packet) {
+  node_.counters.add(Counter::kDropBlocked);
+  if (packet.kind != PacketKind::kUdp) return;
+  hold.keep_until = std::max(hold.keep_until, to_seconds(node_.now() + kUdpIdle));
 }
 
 void GateDelivery::pass(const Peer& from, Hold& hold, const Packet& packet, bool ends_handshake) {

@@ -179,6 +179,7 @@ void Home::on_page(Peer& from, const msg::Page& page) {
 }
 
 void Home::on_membership(const Membership& membership) {
+  limits_.on_membership(membership);
   seats_.on_membership(membership);
   transfers_.on_membership();
   route_fetch_.on_membership(membership);

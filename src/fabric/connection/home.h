@@ -2,6 +2,7 @@
 #pragma once
 
 #include "fabric/connection/auditor.h"
+#include "fabric/connection/home_limits.h"
 #include "fabric/connection/route_waiters.h"
 #include "fabric/recovery/depositor.h"
 #include "fabric/recovery/route_fetch.h"
@@ -49,6 +50,7 @@ class Home {
 
   Seats& seats() { return seats_; }
   Votes& votes() { return votes_; }
+  HomeLimits& limits() { return limits_; }
   Transfers& transfers() { return transfers_; }
   Depositor& depositor() { return depositor_; }
   const RouteFetch& route_fetch() const { return route_fetch_; }
@@ -92,6 +94,7 @@ class Home {
   Depositor depositor_{node_, seats_, transfers_, votes_};
   RouteWaiters waiters_{node_};
   Bars bars_{node_};
+  HomeLimits limits_{node_, votes_};
   std::deque<Early> early_;
   uint64_t changes_seen_ = 0;
   bool overflowed_ = false;  // It has had no room for a vote that other homes may have.

@@ -302,9 +302,10 @@ void Openings::end(Opening& opening) {
   openings_.erase(opening);
 }
 
-void Openings::on_refused(const msg::Refused& refused) {
+void Openings::on_refused(const Peer& from, const msg::Refused& refused) {
   Opening* opening = openings_.find(refused.id);
-  if (opening != nullptr && !opening->chosen) fail(*opening, refused.why);
+  if (opening != nullptr && (!opening->chosen || opening->chosen->host == from.info.id))
+    fail(*opening, refused.why);
 }
 
 void Openings::on_rejected(Peer& from, const msg::Rejected& rejected) {

@@ -52,7 +52,7 @@ class Openings {
 
   void on_proposed(Peer& from, const msg::Proposed& proposed);
   void on_chosen(Peer& from, const msg::Chosen& chosen);
-  void on_refused(const msg::Refused& refused);
+  void on_refused(const Peer& from, const msg::Refused& refused);
   void on_rejected(Peer& from, const msg::Rejected& rejected);
   void on_admitted(uint64_t id, Route route);
   void on_no_place(const msg::NoPlace& no_place);

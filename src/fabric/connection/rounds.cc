@@ -40,6 +40,8 @@ void Rounds::start(NodeId ingress, const msg::Open& open, NodeId known) {
   const NodeId voted = voted_host(key);
   if (voted == NodeId::kNone && home_.votes().full(key.flow.protocol))
     return refuse_now(msg::Refusal::kTableFull);
+  if (node_.rules.blocks(key.flow)) return refuse_now(msg::Refusal::kBlocked);
+  if (voted == NodeId::kNone && home_.limits().refuses(key.flow)) return refuse_now(msg::Refusal::kLimited);
   const NodeId host = voted != NodeId::kNone ? voted : choose_host(key, ingress, known);
   if (host == NodeId::kNone) {
     if (!leave_to_better_informed(key, {open, ingress, known})) refuse_now(msg::Refusal::kNoBackend);

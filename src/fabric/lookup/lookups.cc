@@ -103,7 +103,7 @@ void Lookups::on_silent_client(const Key& key, Route route, Evidence evidence) {
 }
 
 void Lookups::on_failed_opening(const Key& key, Backlog backlog, const Openings::Failure& failure) {
-  if (failure.why == msg::Refusal::kBusy) return refusals_.join({key, std::move(backlog), failure});
+  if (is_for_want_of_a_turn(failure.why)) return refusals_.join({key, std::move(backlog), failure});
   look_up_failed(key, std::move(backlog), failure);
 }
 
@@ -131,7 +131,7 @@ void Lookups::look_up_failed(const Key& key, Backlog backlog, const Openings::Fa
   }
   // With no time for another round, a bar holds up nothing, and spares the refusal a round trip.
   const bool gets_no_round =
-      failure.why == msg::Refusal::kBusy || node_.now() - failure.since >= kLastRoundAfter;
+      is_for_want_of_a_turn(failure.why) || node_.now() - failure.since >= kLastRoundAfter;
   cases_.go_wide(*open_case, /*bars=*/gets_no_round);
   if (failure.why == msg::Refusal::kTimeout) open_case->count_wait_from(failure.began);
   decider_.advance(*open_case);

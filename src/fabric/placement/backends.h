@@ -17,6 +17,8 @@ class Backends {
   void set(const std::vector<LocalBackend>& backends, Time now) {
     note_spells(backends, now);
     claimed_.clear();
+    services_.clear();
+    std::ranges::transform(backends, std::back_inserter(services_), &LocalBackend::service);
     for (size_t position = 0; position < backends.size(); ++position) {
       for (const uint16_t port : backends[position].claimed_ports)
         claimed_[{backends[position].service, port}] = static_cast<uint16_t>(position);
@@ -76,6 +78,7 @@ class Backends {
   // No drain, weight or claim can have given a flow of this backend's service to another of the host's
   // servers.
   bool has_one_server(uint16_t backend) const { return is_alone_[backend]; }
+  ServiceId service_of(size_t backend) const { return services_[backend]; }
   size_t count() const { return spells_.size(); }
   // A bit for each service whose backends here all take no new connections.
   uint64_t closed() const { return closed_; }
@@ -116,6 +119,7 @@ class Backends {
 
   std::array<std::vector<Share>, kMaxServices> shares_;
   std::vector<Spell> spells_;  // By backend.
+  std::vector<ServiceId> services_;
   std::vector<bool> is_alone_;
   std::map<ServicePort, uint16_t> claimed_;
   uint64_t closed_ = 0;

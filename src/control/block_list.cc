@@ -1,0 +1,105 @@
+#include "control/block_list.h"
+
+#include "control/registry/operator.h"
+#include "control/registry/stored_value.h"
+#include "io/clock.h"
+
+namespace ff {
+namespace {
+
+constexpr size_t kMostBlocksErased = 100;  // A transaction has 128 steps at most.
+
+struct StoredBlocks {
+  explicit StoredBlocks(Operator& operations) {
+    const KeySpace& keys = operations.keys();
+    const etcd::Outcome read =
+        operations.read(etcd::Txn().read_under(keys.blocks()).read(keys.fence_of_blocks()));
+    fence = read.find(keys.fence_of_blocks()).modified;
+    services = decode_fabric(read.find(keys.fabric())).services;
+    for (const etcd::Entry& entry : read.entries) {
+      if (!entry.key.starts_with(keys.blocks())) continue;
+      const BlockRecord block = decode_block(entry);
+      block.has_ended() ? ended.push_back(entry.key) : void(in_force.emplace(entry.key, block));
+    }
+  }
+
+  // False if the list has changed since it was read. The fence also stops a late copy of this request. Some
+  // of the blocks that have ended are erased as well.
+  bool write(Operator& operations, etcd::Txn txn, std::vector<std::string> erased) const {
+    erased.insert(erased.end(), ended.begin(), ended.end());
+    erased.resize(std::min(erased.size(), kMostBlocksErased));
+    for (const std::string& key : erased) txn.erase(key);
+    const std::string key = operations.keys().fence_of_blocks();
+    return operations.write(txn.if_modified_at(key, fence).put(key, encode_mark()), {});
+  }
+
+  EtcdRevision fence;
+  std::vector<std::string> services;
+  std::map<std::string, BlockRecord> in_force;  // By key.
+  std::vector<std::string> ended;
+};
+
+}  // namespace
+
+bool BlockRecord::has_ended() const { return until && *until <= wall_clock(); }
+
+Block BlockRecord::on_own_clock() const {
+  return {network, service, until ? clock_now() + (*until - wall_clock()) : Time::max()};
+}
+
+std::string encode(const BlockRecord& block) {
+  nlohmann::json value{{"network", block.network.to_string()}};
+  if (!block.service.empty()) value["service"] = block.service;
+  if (block.until) value["until_s"] = block.until->count();
+  return stored::versioned(value).dump();
+}
+
+BlockRecord decode_block(const etcd::Entry& entry) {
+  return stored::decode(entry, [](const nlohmann::json& value) {
+    const std::optional<Prefix> network = Prefix::parse(value.at("network").get<std::string>());
+    stored::require(network.has_value(), "a bad network");
+    BlockRecord block{network.value(), value.value("service", "")};
+    if (value.contains("until_s")) block.until = 1s * stored::read_bounded(value["until_s"], UINT32_MAX);
+    return block;
+  });
+}
+
+std::vector<BlockRecord> list_blocks(Operator& operations) {
+  const StoredBlocks stored(operations);
+  std::vector<BlockRecord> blocks;
+  blocks.reserve(stored.in_force.size());
+  for (const auto& [key, block] : stored.in_force) blocks.push_back(block);
+  return blocks;
+}
+
+void add_block(Operator& operations, const BlockRecord& block) {
+  const std::string key =
+      fmt::format("{}{}/{}", operations.keys().blocks(), block.network.to_string(), block.service);
+  for (bool is_written = false; !is_written;) {
+    StoredBlocks stored(operations);
+    if (!block.service.empty() && std::ranges::count(stored.services, block.service) == 0) {
+      throw InputError(fmt::format("no service is named {:?}; the services are {}", block.service,
+                                   fmt::join(stored.services, ", ")));
+    }
+    if (stored.in_force.size() >= kMaxBlocks && !stored.in_force.contains(key))
+      throw Refused(fmt::format("the list has {} blocks; remove some, or block a wider network", kMaxBlocks));
+    std::erase(stored.ended, key);
+    is_written = stored.write(operations, etcd::Txn().put(key, encode(block)), {});
+  }
+}
+
+void remove_blocks(Operator& operations, const Prefix& network, const std::string& service) {
+  // A request that was sent twice may have succeeded unheard.
+  for (bool has_tried = false;; has_tried = true) {
+    const StoredBlocks stored(operations);
+    std::vector<std::string> keys;
+    for (const auto& [key, block] : stored.in_force) {
+      if (block.network == network && (service.empty() || block.service == service)) keys.push_back(key);
+    }
+    if (keys.empty() && !has_tried)
+      throw InputError(fmt::format("{} has no such block; see `flowfabric block list`", network.to_string()));
+    if (keys.empty() || stored.write(operations, {}, keys)) return;
+  }
+}
+
+}  // namespace ff

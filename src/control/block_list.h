@@ -1,0 +1,32 @@
+// Every node must drop a blocked network's packets, also after a restart. So the list is in etcd, with a key
+// for each block: a change sends the nodes only that one.
+#pragma once
+
+#include "control/etcd/gateway.h"
+#include "membership/block.h"
+
+namespace ff {
+
+class Operator;
+
+struct BlockRecord {
+  Prefix network;
+  std::string service{};                        // Empty for all.
+  std::optional<std::chrono::seconds> until{};  // On the wall clock, so that it ends while etcd is down too.
+
+  bool has_ended() const;
+  Block on_own_clock() const;
+};
+
+std::string encode(const BlockRecord& block);
+// Throws Refused for an unknown format or a damaged value.
+BlockRecord decode_block(const etcd::Entry& entry);
+
+// These block, and throw if etcd does not answer or the change cannot be made.
+std::vector<BlockRecord> list_blocks(Operator& operations);
+// It replaces a block of the same network and service.
+void add_block(Operator& operations, const BlockRecord& block);
+// With no `service`, every block of just that network.
+void remove_blocks(Operator& operations, const Prefix& network, const std::string& service);
+
+}  // namespace ff

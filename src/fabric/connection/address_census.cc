@@ -1,0 +1,56 @@
+#include "fabric/connection/address_census.h"
+
+#include "fabric/limits/crowding.h"
+
+namespace ff {
+
+uint64_t AddressCensus::name_of(const Flow& flow, ServiceId service) const {
+  const RangePoint address = RangePoint::of(subscriber_of(flow.client.address).address);
+  return remix(remix(remix(node_.hasher.seed() + service) ^ address.high) ^ address.low);
+}
+
+uint32_t AddressCensus::count(uint64_t name) const {
+  const auto& part = last_[part_of(name)];
+  const auto found = part.find(name);
+  return found != part.end() ? found->second : 0;
+}
+
+// Anybody can forge a SYN in another's name, so one that leads nowhere soon stops counting.
+bool AddressCensus::is_live(const Hold& hold, const Service& service) const {
+  constexpr Seconds kHandshakeTakes{3};
+  const Seconds now = to_seconds(node_.now());
+  if (!hold.flow.is_tcp()) return !service.udp_timeout || now <= hold.heard_at + 1s + *service.udp_timeout;
+  return hold.open() || (hold.connecting() && now <= hold.last_syn_at() + kHandshakeTakes);
+}
+
+void AddressCensus::add(const Hold& hold, uint64_t name) {
+  ++last_[part_of(name)][name];
+  if (table_.record_of(hold) < counted_) ++next_[part_of(name)][name];
+}
+
+void AddressCensus::visit(const Hold& hold) {
+  const std::vector<Service>& services = node_.settings.services;
+  const auto id = hold.id != HoldId::kNone ? node_.services.find(hold.flow) : std::nullopt;
+  if (!id || services[*id].limits.flows_per_address == 0 || !is_live(hold, services[*id])) return;
+  const uint64_t name = name_of(hold.flow, *id);
+  ++next_[part_of(name)][name];
+}
+
+Time AddressCensus::tick() {
+  constexpr size_t kAtOnce = 2048;
+  if (!node_.rules.counts_addresses()) return Time::max();
+  if (!pace_.open(node_.now())) return pace_.opens_at();
+  if (counted_ == 0 && !laps_.due(node_.now())) return laps_.next();
+  const std::span<const Hold> left = table_.records().subspan(counted_);
+  const std::span<const Hold> some = left.first(std::min(left.size(), kAtOnce));
+  for (const Hold& hold : some) visit(hold);
+  pace_.spend(node_.now(), some.size());
+  counted_ += some.size();
+  if (some.size() < left.size()) return std::max(node_.now(), pace_.opens_at());
+  counted_ = 0;
+  last_.swap(next_);
+  for (auto& part : next_) part.clear();
+  return laps_.next();
+}
+
+}  // namespace ff

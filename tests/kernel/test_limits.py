@@ -1,0 +1,150 @@
+"""A noisy address and a block, with real sockets and the kernel path, through a site's loss."""
+
+import contextlib
+import json
+import socket
+import subprocess
+from collections.abc import Iterator
+
+import pytest
+from harness import ECHO_PORT, PROGRAM, SMALLEST_TOPOLOGY, Lab, assert_echoes, read_greeting, wait_until
+
+TABLE = 600
+NOISY, BLOCKED, OTHER = "203.0.113.66", "203.0.113.130", "203.0.113.7"
+BLOCKED6 = "2001:db8:1::2"
+LOST_SITE = 2
+TCP, UDP = socket.SOCK_STREAM, socket.SOCK_DGRAM
+
+
+@pytest.fixture(scope="module")
+def lab(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Lab]:
+    """The site that is to be lost takes players, and no connection's server is there."""
+    topology = f"{SMALLEST_TOPOLOGY}max_flows_per_forwarder = {TABLE}\n"
+    with Lab(tmp_path_factory.mktemp("limits"), "--bgp", topology=topology) as made:
+        made.serve_echo([(site, 0) for site in range(3)])
+        made.do("backend_drain", site=LOST_SITE, backend=0)
+
+        def is_settled() -> bool:
+            statuses = map(made.status, made.info["forwarders"])
+            return {(one["hosts_accepting"], one["packet_path"]) for one in statuses} == {(2, "kernel")}
+
+        wait_until(is_settled, "the drain is known")
+        yield made
+
+
+def operate(lab: Lab, *words: str) -> subprocess.CompletedProcess[str]:
+    command = lab.command("exec", "router", "--", PROGRAM, *words, "-c", lab.info["config"])
+    return subprocess.run(command, capture_output=True, text=True, timeout=60, check=False)
+
+
+def change_blocks(lab: Lab, *words: str) -> None:
+    """Returns once the forwarders of the surviving sites have read the change."""
+    forwarders = [node for node in lab.info["forwarders"] if node["site"] != LOST_SITE]
+    before = max(lab.status(node)["etcd_revision"] for node in forwarders)
+    operate(lab, "block", *words).check_returncode()
+    wait_until(lambda: all(lab.status(node)["etcd_revision"] > before for node in forwarders), "it is read")
+
+
+def listed(lab: Lab) -> list[tuple[str, str | None]]:
+    return [(row["prefix"], row["service"]) for row in json.loads(operate(lab, "block", "list", "--json").stdout)]
+
+
+def ask_who(player: socket.socket) -> dict:
+    player.send(b"who")
+    while not (answer := player.recv(999)).startswith(b"{"):
+        pass
+    return json.loads(answer)
+
+
+def join(lab: Lab, source: str, kind: socket.SocketKind = TCP) -> socket.socket | None:
+    """None if it is refused."""
+    family = socket.AF_INET6 if ":" in source else socket.AF_INET
+    player = lab.open(family, kind)
+    player.bind((source, 0))
+    try:
+        player.connect((lab.vips[family], ECHO_PORT))
+        assert (read_greeting if kind == TCP else ask_who)(player)["address"] == source
+    except ConnectionRefusedError:
+        player.close()
+        return None
+    return player
+
+
+def admitted(lab: Lab, source: str, kind: socket.SocketKind, count: int) -> list[socket.socket]:
+    players = [player for _ in range(count) if (player := join(lab, source, kind))]
+    assert len(players) == count
+    return players
+
+
+def is_answered(players: list[socket.socket]) -> bool:
+    answers = 0
+    for player in players:
+        player.send(b"?")
+    for number, player in enumerate(players):
+        player.settimeout(0.5 if number == 0 else 0.001)
+        with contextlib.suppress(TimeoutError):
+            answers += len(player.recv(999))
+        player.settimeout(20)
+    return answers > 0
+
+
+def counted(lab: Lab, family: str, cause: str | None = None) -> int:
+    counts = [one["counters"][family] for site in (0, 1) for one in lab.forwarder_statuses(site)]
+    return sum(count[cause] if cause else count for count in counts)
+
+
+@pytest.mark.parametrize(
+    "line",
+    [
+        "add 192.0.2.1/24",
+        "add 192.0.2.0/33",
+        "add 192.0.2.0/24 --for 10",
+        "add 192.0.2.0/24 --for 0s",
+        "add 192.0.2.0/24 --for inf",
+        "add 192.0.2.0/24 --service absent",
+        "remove 192.0.2.0/24",
+    ],
+)
+def test_bad_input_is_refused_and_changes_nothing(lab: Lab, line: str) -> None:
+    assert operate(lab, "block", *line.split()).returncode == 2
+    assert listed(lab) == []
+
+
+def test_a_timed_block_ends_by_itself(lab: Lab) -> None:
+    change_blocks(lab, "add", BLOCKED, "--service", "game")
+    assert listed(lab) == [(f"{BLOCKED}/32", "game")]
+    wait_until(lambda: not join(lab, BLOCKED), "it is refused")
+    change_blocks(lab, "add", BLOCKED, "--service", "game", "--for", "1s")
+    wait_until(lambda: listed(lab) == [], "it has left the list")
+    wait_until(lambda: join(lab, BLOCKED), "it is admitted")
+
+
+def test_a_noisy_address_and_a_block_through_a_site_loss(lab: Lab) -> None:
+    streams = admitted(lab, BLOCKED, TCP, 8)
+    flows = admitted(lab, BLOCKED, UDP, 8) + admitted(lab, BLOCKED6, UDP, 8)
+    servers = list(map(ask_who, flows))
+    noisy = [player for _ in range(TABLE) if (player := join(lab, NOISY))]
+    assert TABLE * 3 // 4 < len(noisy) <= TABLE * 5 // 6
+    assert f"is nearly full. {NOISY}/32 has about" in operate(lab, "status").stdout
+
+    change_blocks(lab, "add", "203.0.113.128/25")
+    change_blocks(lab, "add", "2001:db8:1::/64")
+    wait_until(lambda: not is_answered(flows), "the blocked flows are silent")
+    lab.do("site_down", site=LOST_SITE)
+    for player in noisy:
+        assert_echoes(player, 10)
+    admitted(lab, OTHER, TCP, 20)
+    for source, kind in (NOISY, TCP), (BLOCKED, TCP), (BLOCKED, UDP), (BLOCKED6, TCP), (BLOCKED6, UDP):
+        assert not join(lab, source, kind)
+
+    dropped = counted(lab, "dropped_packets", "blocked")
+    for flow in flows * 50:
+        flow.send(b"?")
+    assert not is_answered(flows + streams)
+    wait_until(lambda: counted(lab, "dropped_packets", "blocked") > dropped + 600, "the drops are counted")
+
+    change_blocks(lab, "remove", "203.0.113.128/25")
+    change_blocks(lab, "remove", "2001:db8:1::/64")
+    assert [stream.recv(9) for stream in streams] == [b"?"] * len(streams)
+    wait_until(lambda: all(is_answered([flow]) for flow in flows), "the flows go on")
+    assert list(map(ask_who, flows)) == servers
