@@ -2,6 +2,7 @@
 // them. Most maps have an entry, or a run of entries, for each of the process's threads.
 #include "kernel/forwarder_maps.h"
 #include "kernel/plain_packet.h"
+#include "kernel/policing.h"
 #include "kernel/wrapping.h"
 
 using namespace ff;
@@ -233,6 +234,9 @@ int take_family(Hook& hook, bool is_joined) {
   plan.from = source.find(thread);
   plan.recent = recent_readings();
   if (slots == nullptr || plan.recent == nullptr) return Hook::kLeft;
+  if (slots->is_leased(plan.recent->ns) && is_policed(plan.packet.key, (plan.packet.flags & tcp::kSyn) != 0,
+                                                      plan.recent->ns, std::is_same_v<Hook, AtCard>))
+    return Hook::kDropped;
   uint32_t version = 0;
   LentRoute* route = find_route(*slots, seed, plan.packet.key, version);
   return route != nullptr ? tunnel(hook, *slots, *route, version, is_joined, plan) : Hook::kLeft;

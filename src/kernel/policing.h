@@ -10,22 +10,28 @@ BPF_SHARED_ARRAY(lent_rules, LentRules, 1);
 BPF_SHARED_ARRAY(rule_ranges, ServiceRange, RangeList::kMostInAll);
 BPF_MAP(rate_buckets, uint32_t, RateBuckets, BPF_MAP_TYPE_ARRAY, RateBuckets::kRows);
 
-// It counts what is to be dropped.
-[[gnu::noinline]] static inline bool is_policed(const SlotKey& key, bool is_syn, uint64_t now_ns,
-                                                bool at_card) {
-  LentRules* lent = lent_rules.find(0);
-  const uint32_t version = lent != nullptr ? load_once(lent->version) : 0;
-  if (lent == nullptr || (version & 1) == 0) return false;
+[[gnu::noinline]] static inline bool breaks_a_rule(LentRules& lent, Checkpoint& at, const SlotKey& key,
+                                                   bool is_syn, uint64_t now_ns) {
+  const uint32_t version = load_once(lent.version);
   order_loads();
-  const Policed verdict = lent->rules.judge([](uint32_t index) { return rule_ranges.find(index); },
-                                            [](uint32_t row) { return rate_buckets.find(row); },
-                                            at_card ? lent->card : lent->device, key, is_syn, now_ns);
+  const Policed verdict =
+      lent.rules.judge([](uint32_t index) { return rule_ranges.find(index); },
+                       [](uint32_t row) { return rate_buckets.find(row); }, at, key, is_syn, now_ns);
   if (verdict == Policed::kNo) return false;
   order_loads();
-  if (load_once(lent->version) != version) return false;
-  LentRules::Drops& drops = lent->drops[call<BPF_FUNC_get_smp_processor_id, uint32_t>() % lent->drops.size()];
+  if ((version & 1) == 0 || load_once(lent.version) != version) return false;
+  LentRules::Drops& drops = lent.drops[call<BPF_FUNC_get_smp_processor_id, uint32_t>() % lent.drops.size()];
   __sync_fetch_and_add(verdict == Policed::kBlocked ? &drops.blocked : &drops.limited, 1);
   return true;
+}
+
+// It counts what is to be dropped. The key is copied so that the caller's can stay in registers.
+[[gnu::always_inline]] inline bool is_policed(const SlotKey& key, bool is_syn, uint64_t now_ns,
+                                              bool at_card) {
+  LentRules* lent = lent_rules.find(0);
+  if (lent == nullptr || (load_once(lent->version) & 1) == 0) [[likely]]
+    return false;
+  return breaks_a_rule(*lent, at_card ? lent->card : lent->device, SlotKey(key), is_syn, now_ns);
 }
 
 }  // namespace ff::bpf

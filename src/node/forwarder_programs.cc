@@ -62,6 +62,8 @@ BpfObject& ForwarderPrograms::object() {
   controls_ = loaded->share<SlotsControl>("control_map");
   sources_ = loaded->share<TunnelSource>("source_map");
   hosts_ = loaded->share<LentHost>("hosts_map");
+  rules_ = {loaded->share<LentRules>("lent_rules_map").data(),
+            loaded->share<ServiceRange>("rule_ranges_map")};
   randombytes_buf(&choice_->seed, sizeof(choice_->seed));
   choice_->threads = threads_;
   for (SlotsControl& control : controls_) control.seed = choice_->seed;
@@ -72,7 +74,9 @@ RouteMemory ForwarderPrograms::memory_of(uint16_t thread) {
   object();
   return {{&controls_[thread]},
           hosts_.subspan(size_t{thread} * LentHost::kPlaces, LentHost::kPlaces),
-          &sources_[thread]};
+          &sources_[thread],
+          {},
+          thread == 0 ? rules_ : KernelRules()};
 }
 
 ForwarderPrograms::Table ForwarderPrograms::make_table(uint16_t thread, uint32_t generation, size_t slots) {

@@ -39,6 +39,7 @@ class ForwarderPrograms {
   std::span<SlotsControl> controls_;
   std::span<TunnelSource> sources_;
   std::span<LentHost> hosts_;
+  KernelRules rules_;
 };
 
 }  // namespace ff

@@ -46,7 +46,9 @@ def change_blocks(lab: Lab, *words: str) -> None:
 
 
 def listed(lab: Lab) -> list[tuple[str, str | None]]:
-    return [(row["prefix"], row["service"]) for row in json.loads(operate(lab, "block", "list", "--json").stdout)]
+    return [
+        (row["prefix"], row["service"]) for row in json.loads(operate(lab, "block", "list", "--json").stdout)
+    ]
 
 
 def ask_who(player: socket.socket) -> dict:
@@ -137,11 +139,12 @@ def test_a_noisy_address_and_a_block_through_a_site_loss(lab: Lab) -> None:
     for source, kind in (NOISY, TCP), (BLOCKED, TCP), (BLOCKED, UDP), (BLOCKED6, TCP), (BLOCKED6, UDP):
         assert not join(lab, source, kind)
 
-    dropped = counted(lab, "dropped_packets", "blocked")
+    dropped, in_kernel = counted(lab, "dropped_packets", "blocked"), counted(lab, "kernel_packets")
     for flow in flows * 50:
         flow.send(b"?")
     assert not is_answered(flows + streams)
     wait_until(lambda: counted(lab, "dropped_packets", "blocked") > dropped + 600, "the drops are counted")
+    assert counted(lab, "kernel_packets") > in_kernel + 500
 
     change_blocks(lab, "remove", "203.0.113.128/25")
     change_blocks(lab, "remove", "2001:db8:1::/64")

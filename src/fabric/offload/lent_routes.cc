@@ -236,10 +236,12 @@ void LentRoutes::count() {
   if (packets > 0) busy_at_ = node_.now();
   for (const Counter counter : {Counter::kPlayerPackets, Counter::kTunnelled, Counter::kKernelPackets})
     node_.counters.add(counter, packets);
+  memory_.rules.count_drops(node_.counters);
 }
 
 Time LentRoutes::tick() {
   if (!in_use()) return Time::max();
+  memory_.rules.follow(node_.rules);
   if (node_.now() < review_at_ && node_.peers.changes() == changes_seen_) return review_at_;
   changes_seen_ = node_.peers.changes();
   review_at_ = node_.now() + kReviewGap;

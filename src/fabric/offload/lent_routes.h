@@ -2,6 +2,7 @@
 // lends nothing.
 #pragma once
 
+#include "fabric/limits/kernel_rules.h"
 #include "fabric/node.h"
 #include "fabric/offload/lent_route.h"
 #include "fabric/offload/port_losses.h"
@@ -14,6 +15,7 @@ struct RouteMemory {
   std::span<LentHost> hosts;
   TunnelSource* source = nullptr;  // It has its ports.
   std::function<void(const Endpoint& to, const TunnelHeader& header)> probe;
+  KernelRules rules{};  // Only one of a process's forwarders has them.
 };
 
 struct RouteTable {
