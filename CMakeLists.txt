@@ -57,6 +57,7 @@ target_compile_definitions(ff_control PRIVATE FLOWFABRIC_VERSION="${PROJECT_VERS
 add_layer(ff_node FOLDERS src/state src/host src/node
           USES ff_control PkgConfig::systemd)
 add_bpf_object(ff_node src/kernel/drops.cc)
+add_bpf_object(ff_node src/kernel/exit.cc)
 add_bpf_object(ff_node src/kernel/firewall_test.cc)
 add_bpf_object(ff_node src/kernel/forwarder.cc)
 add_bpf_object(ff_node src/kernel/host.cc)

@@ -49,9 +49,9 @@ bool Agent::holds_nothing(const Settings& /*settings*/, Bytes /*table*/) { retur
 
 std::shared_ptr<HoldPreview> Agent::preview(const Settings& /*settings*/, Bytes /*table*/) { return nullptr; }
 
-Agent::Agent(Settings settings, const NodeInfo& self, MutableBytes /*table*/, AgentPorts& ports, Time now,
-             HoldPreview* /*preview*/)
-    : parts_(std::make_unique<Parts>(std::move(settings), self, ports, now)) {}
+Agent::Agent(const Settings& settings, const NodeInfo& self, MutableBytes /*table*/, AgentPorts& ports,
+             Time now, HoldPreview* /*preview*/)
+    : parts_(std::make_unique<Parts>(settings, self, ports, now)) {}
 
 Agent::~Agent() = default;
 

@@ -55,6 +55,7 @@ Forwarder::~Forwarder() = default;
 
 // NOLINTNEXTLINE(readability-convert-member-functions-to-static): the product's interface.
 LentRoutes* Forwarder::lent_routes() { return nullptr; }
+ReplyRelay* Forwarder::reply_relay() { return nullptr; }
 
 void Forwarder::on_player_packets(std::span<const Bytes> packets, Time /*received*/, Time now) {
   parts_->node.clocks.advance(now);

@@ -91,6 +91,7 @@ toml::table node_file(const Topology& topology, const Layout& layout, const Node
   if (node.role == Role::kAgent) {
     add_host_sections(node, file);
     if (!topology.nudge) file["agent"].as_table()->insert("nudge", false);
+    if (topology.replies_by_forwarder) file["servers"].as_table()->insert("replies", "forwarder");
   } else {
     file.insert("forwarder", toml::table{{"number", node.number}, {"state_dir", disk_of(node).string()}});
     file.insert("routing",

@@ -97,7 +97,9 @@ void Lab::adapt(const NodePlace& node, toml::table& file, Command& command) {
   const toml::table tun{{"kind", "tun"}, {"interface", kTunName}};
   if (node.role == Role::kAgent) {
     file.erase("players");
-    file.insert_or_assign("servers", tun);
+    toml::table& servers = *file["servers"].as_table();
+    servers.erase("listen");
+    for (const auto& [key, value] : tun) servers.insert_or_assign(key, value);
   } else {
     file.insert_or_assign("players", tun);
     file.insert_or_assign("routing", toml::table{{"kind", "bird"}, {"socket", node.label() + ".bird.sock"}});

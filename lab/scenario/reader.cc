@@ -113,6 +113,7 @@ Topology read_topology(const TomlValue& table) {
   t.ecmp = static_cast<Topology::Ecmp>(table["ecmp"].choice({"rehash", "resilient"}, 0));
   t.bundle = table["bundle"].flag(t.bundle);
   t.nudge = table["nudge"].flag(t.nudge);
+  t.replies_by_forwarder = table["replies"].choice({"direct", "forwarder"}, 0) == 1;
   t.batch_ms = static_cast<int>(table["batch_ms"].integer(0, 10, 0));
   t.loss = table["loss"].number(0, 1, 0);
   t.duplicate = table["duplicate"].number(0, 1, 0);

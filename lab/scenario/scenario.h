@@ -29,6 +29,7 @@ struct Topology {
   Ecmp ecmp = Ecmp::kRehash;
   bool bundle = true;
   bool nudge = true;
+  bool replies_by_forwarder = false;
   int batch_ms = 0;
   double loss = 0;
   double duplicate = 0;

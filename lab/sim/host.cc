@@ -131,7 +131,8 @@ Time Host::tick() {
 }
 
 void Host::send_to_player(const IpAddress& /*player*/, Bytes packet) {
-  world_.send_to_player(node_.site, packet);
+  // A host that has exits is behind a source check.
+  if (world_.plan.settings.exit_sites.empty()) world_.send_to_player(node_.site, packet);
 }
 
 void Host::send_to_server(uint16_t backend, Bytes packet) {

@@ -95,8 +95,11 @@ local MESSAGES = {
   { "Way", "to is_answer loss" },
   { "Lost", "id tries flow:flow ack host" },
   { "Finding", "id tries is_proved isns:Isns" },
+  { "GetPass", "has_kernel" },
+  { "Pass", "pass is_fit answers_tunnel" },
+  { "Reply", "pass packet:packet" },
 }
-local KINDS_KNOWN_TO_ALL = 86  -- Each later kind follows its length.
+local KINDS_KNOWN_TO_ALL = 88  -- Each later kind follows its length.
 -- Numbers of these types are written against the last one of the same type.
 local SERIES = { ballot = true, proposal = true, grant = true, vouch = true }
 local STRUCTS = {
@@ -145,6 +148,7 @@ local header = {
   counter = ProtoField.uint64("flowfabric.header.counter", "Nonce counter"),
   endpoint = ProtoField.string("flowfabric.header.endpoint", "Sender's endpoint"),
   hold = ProtoField.uint32("flowfabric.header.hold", "Hold"),
+  pass = ProtoField.uint32("flowfabric.header.pass", "Pass"),
   token = ProtoField.bytes("flowfabric.header.token", "Token"),
   round = ProtoField.uint16("flowfabric.header.round", "Round"),
   port = ProtoField.uint16("flowfabric.header.port", "Source port's number", base.DEC, nil, 0x3fff),
@@ -156,6 +160,8 @@ local HEADER_LAYOUT = { { "version", 1 }, { "channel", 1 }, { "site", 1 }, { "ds
   { "sequence", 8 }, { "from", 4 }, { "destination", 2 }, { "counter", 6 }, { "ping", 1 }, { "pong", 1 },
   { "length", 2 }, { "salt", 12 } }
 local ECHO_LAYOUT = { { "version", 1 }, { "channel", 1 }, { "site", 1 }, { "dscp", 1 }, { "to", 4 }, { "token", 8 } }
+local REPLY_LAYOUT = { { "version", 1 }, { "channel", 1 }, { "site", 1 }, { "dscp", 1 }, { "to", 4 },
+  { "from", 4 }, { "pass", 4 }, { "token", 8 } }
 local TUNNEL_LAYOUT = { { "version", 1 }, { "channel", 1 }, { "site", 1 }, { "dscp", 1 }, { "from", 4 },
   { "hold", 4 }, { "token", 8 }, { "round", 2 }, { "port", 2 } }
 
@@ -294,6 +300,14 @@ function Reader:show_tunnelled(tree)
   if self.at < self.stop then table.insert(self.packets, self:take(self.stop - self.at)) end
 end
 
+-- What a host sends to its exit: see src/wire/reply_tunnel.h.
+function Reader:show_tunnelled_reply(tree)
+  self.stop = self.tvb:len()
+  for _, part in ipairs(REPLY_LAYOUT) do tree:add(header[part[1]], self:take(part[2])) end
+  table.insert(self.names, "Tunnelled reply")
+  if self.at < self.stop then table.insert(self.packets, self:take(self.stop - self.at)) end
+end
+
 -- A monitor's question to a host's kernel, or the answer: see src/wire/kernel_echo.h.
 function Reader:show_kernel_echo(tree)
   self.stop = self.tvb:len()
@@ -310,6 +324,7 @@ end
 
 function Reader:show_datagram(tree)
   if self.tvb(0, 1):uint() == 0xc0 + VERSION then return self:show_kernel_echo(tree) end
+  if self.tvb(0, 1):uint() == 0x20 + VERSION then return self:show_tunnelled_reply(tree) end
   if self.tvb(0, 1):uint() == 0x40 + VERSION then return self:show_probe(tree) end
   if self.tvb(0, 1):uint() == 0x80 + VERSION then return self:show_tunnelled(tree) end
   if self.tvb(0, 1):uint() ~= VERSION then error("unknown version " .. self.tvb(0, 1):uint(), 0) end

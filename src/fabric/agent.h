@@ -35,7 +35,7 @@ class Agent {
   // `table` (aligned to 64 bytes) is blank, or was left by this host's last agent, however that one ended.
   // With a blank table the gate stays shut until a membership that holds this host's registration comes.
   // With a kept table it needs no membership. It uses up `preview`.
-  Agent(Settings settings, const NodeInfo& self, MutableBytes table, AgentPorts& ports, Time now,
+  Agent(const Settings& settings, const NodeInfo& self, MutableBytes table, AgentPorts& ports, Time now,
         HoldPreview* preview = nullptr);
   ~Agent();
 

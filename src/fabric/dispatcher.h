@@ -4,6 +4,7 @@
 #pragma once
 
 #include "fabric/node.h"
+#include "wire/reply_tunnel.h"
 
 namespace ff {
 
@@ -67,6 +68,9 @@ class Dispatcher {
     if (KernelEcho::is(datagram)) {
       if constexpr (requires { handler_.on(KernelEcho{}); }) handler_.on(KernelEcho::read(datagram.data()));
       return;
+    }
+    if constexpr (requires { handler_.on_reply_tunnel(datagram); }) {
+      if (ReplyHeader::begins(datagram)) return handler_.on_reply_tunnel(datagram);
     }
     const std::optional<Letter> letter = transport_.open(datagram);
     if (!letter) return;

@@ -8,6 +8,7 @@
 #include "fabric/offload/messages.h"
 #include "fabric/placement/messages.h"
 #include "fabric/recovery/messages.h"
+#include "fabric/replies/messages.h"
 #include "fabric/reset/messages.h"
 #include "fabric/transport/messages.h"
 #include "wire/framing.h"
@@ -24,14 +25,14 @@ using All =
             NoPlace, Admitted, Place, Placed, Resident, Witness, Witnessed, PortsUsed, PortsHeard, Changes,
             ChangesRead, Kept, NoWayBack, GetRoster, Roster, Enrol, Enrolled, Bequest, Heir, Arrivals, Yield,
             Yielded, Told, Proven, IsProven, GetWaits, Waits, NamedData, ForPlayer, Probe, Claimed,
-            ProbeHeard, Departed, Way, Lost, Finding>;
+            ProbeHeard, Departed, Way, Lost, Finding, GetPass, Pass, Reply>;
 // Every node of this wire version knows so many kinds, so they need no length. Each later kind has one, and
 // is written against nothing before it, so that a node of an earlier release can skip it.
-constexpr uint8_t kKindsKnownToAll = 85;
+constexpr uint8_t kKindsKnownToAll = 88;
 
 // The others are only for forwarders.
-using OnlyForAgents =
-    mp_list<Data, NamedData, Admit, PortsUsed, ProbeHeard, Query, Yield, Deposit, Heir, GetRoster, Enrolled>;
+using OnlyForAgents = mp_list<Data, NamedData, Admit, PortsUsed, ProbeHeard, Query, Yield, Deposit, Heir,
+                              GetRoster, Enrolled, Pass>;
 using AlsoForAgents = mp_list<Copy, Owed, Who, Changes, View>;
 using OnlyForStartup = mp_list<Roster>;
 using ForTheTransport = mp_list<Relay, Relayed, Probe, Arrivals, Way>;
@@ -42,7 +43,7 @@ using ForForwarders = boost::mp11::mp_set_difference<All, OnlyForAgents, OnlyFor
 using OnTunnel =
     mp_list<Data, Admit, Rejected, Query, Mine, Absent, NotMine, Fragment, Who, Introduce, Offer, Moved, Owed,
             Returned, Verified, Confirmed, NoPlace, Admitted, Passed, PortsUsed, PortsHeard, NoWayBack,
-            Proven, IsProven, NamedData, ForPlayer, ProbeHeard, Lost, Finding>;
+            Proven, IsProven, NamedData, ForPlayer, ProbeHeard, Lost, Finding, GetPass, Pass, Reply>;
 using OnLiveness =
     mp_list<Beat, Report, Echo, View, Changes, ChangesRead, Enrol, Enrolled, Probe, Arrivals, Way>;
 

@@ -19,6 +19,7 @@ class HoldTables {
 
   HoldTables(BpfObject& programs, Inheritance& inheritance, size_t max_flows);
 
+  void add_to_memory(const ExitMemory& exits) { memory_.exits = &exits; }
   const HoldMemory& memory() const { return memory_; }
   bool is_inherited() const { return is_inherited_; }
   // A successor calls it first when it has taken over, and before it uses the memory.

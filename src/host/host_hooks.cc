@@ -68,6 +68,7 @@ HostHooks::HostHooks(const Config& config, const TunDevice& tun, Inheritance& in
       tests_(make_tests(services_)) {
   for (const IpAddress& address : anycast_) programs_.map<IpAddress, uint8_t>("anycast_map").put(address, 0);
   programs_.map<uint32_t, int>("jumps_map").put(0, programs_.program("leaving"));
+  hold_tables_.add_to_memory(exit_memory_);
   if (is_successor_) return;
   targets_.resume(udp_flows, target_watch_.saved_flows());
 }

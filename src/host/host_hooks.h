@@ -12,6 +12,7 @@
 #include "host/source_rules.h"
 #include "host/target_watch.h"
 #include "host/unreached_flows.h"
+#include "host/way_to_exit.h"
 #include "host/ways_out.h"
 #include "io/bpf_object.h"
 #include "io/devices.h"
@@ -70,6 +71,10 @@ class HostHooks {
   TargetWatch target_watch_;
   SourceRules source_rules_{services_, is_successor_};
   Netlink netlink_;
+  Netlink packet_threads_netlink_;
+  ExitMemory exit_memory_{programs_.share<ExitTable>("exit_table_map").data(), [this](const Endpoint& to) {
+                            return find_way_to_exit(packet_threads_netlink_, own_.address, to);
+                          }};
   Untracking untracking_;
   UnreachedFlows unreached_{programs_};
   LostResets lost_resets_{programs_};

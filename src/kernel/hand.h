@@ -3,6 +3,7 @@
 // steps pass what they know to each other in a map, which holds the packet that this processor has in hand.
 #pragma once
 
+#include "fabric/replies/lent_exit.h"
 #include "kernel/host_state.h"
 #include "kernel/skb.h"
 #include "wire/tunnel.h"
@@ -37,6 +38,8 @@ struct Turn {
   Exit exit;
 };
 
+enum class ReplyWay : uint8_t { kDirect, kTunnel, kAgent };
+
 // What one step leaves for the next.
 struct Hand {
   SkbHeaders packet;
@@ -51,6 +54,9 @@ struct Hand {
   int verdict;
   bool has_target;
   bool is_asking;  // A socket lookup is our own.
+  ReplyWay reply_way;
+  LentExit exit;
+  SipKey exit_key;
   union {
     std::array<uint8_t, TunnelHeader::kBytes> tunnel;
     FragmentKey datagram;

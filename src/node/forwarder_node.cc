@@ -76,6 +76,7 @@ class ForwarderNode final : public PacketLoop::Node, ForwarderPorts {
       link_.offer_kernel(*lent, now);
       last_heard_ = std::max(last_heard_, lent->busy_at());
     }
+    if (ReplyRelay* relay = forwarder_.reply_relay()) link_.offer_exit(*relay, id_, now);
     announce(leave_by_ ? Announcement::kWithdrawn : forwarder_.announcement(), now);
     if (is_hurried_ || forwarder_.has_left()) return std::nullopt;
     if (!leave_by_ || now < std::min(*leave_by_, last_heard_ + kQuiet)) return next;

@@ -16,6 +16,7 @@ namespace ff {
 
 class ForwarderPrograms;
 class LentRoutes;
+class ReplyRelay;
 struct SlotsControl;
 
 // Its packets come from the players if it is a forwarder's, and from the game servers if an agent's.
@@ -38,6 +39,7 @@ class Link {
   virtual uint64_t drops() const = 0;
   // A forwarder calls this at every tick. A link that has programs in the kernel gives it their memory.
   virtual void offer_kernel(LentRoutes& /*routes*/, Time /*now*/) {}
+  virtual void offer_exit(ReplyRelay& /*relay*/, NodeId /*id*/, Time /*now*/) {}
   // Null while no program in the kernel carries packets.
   virtual SlotsControl* kernel_control() { return nullptr; }
   // What keeps players' packets from passing this host.

@@ -7,8 +7,16 @@
 namespace ff {
 namespace {
 
-// Its length differs from that of a sealer's salt, so the keys that they give differ too.
+// Their length differs from that of a sealer's salt, so the keys that they give differ too.
 constexpr std::string_view kPurpose = "flowfabric tunnel token";
+constexpr std::string_view kReplyPurpose = "flowfabric reply tokens";
+
+std::array<uint8_t, 16> key_for(std::string_view purpose, const ClusterKey& cluster) {
+  std::array<uint8_t, 16> key{};
+  crypto_generichash(key.data(), key.size(), reinterpret_cast<const uint8_t*>(purpose.data()), purpose.size(),
+                     cluster.data(), cluster.size());
+  return key;
+}
 
 uint64_t hash(const std::array<uint8_t, crypto_shorthash_KEYBYTES>& key, const Flow& flow, NodeId from,
               NodeId host, HoldId hold) {
@@ -30,10 +38,11 @@ uint64_t hash(const std::array<uint8_t, crypto_shorthash_KEYBYTES>& key, const F
 
 void TunnelTokens::set_keys(const std::vector<ClusterKey>& keys) {
   keys_.clear();
+  reply_keys_.clear();
   for (const ClusterKey& cluster : keys) {
-    auto& key = keys_.emplace_back();
-    crypto_generichash(key.data(), key.size(), reinterpret_cast<const uint8_t*>(kPurpose.data()),
-                       kPurpose.size(), cluster.data(), cluster.size());
+    keys_.push_back(key_for(kPurpose, cluster));
+    const std::array<uint8_t, 16> key = key_for(kReplyPurpose, cluster);
+    reply_keys_.push_back({load_be<uint64_t>(key.data()), load_be<uint64_t>(&key[8])});
   }
 }
 

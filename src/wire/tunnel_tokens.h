@@ -5,6 +5,7 @@
 
 #include "packet/flow.h"
 #include "wire/keys.h"
+#include "wire/siphash.h"
 #include "wire/tunnel.h"
 
 namespace ff {
@@ -17,9 +18,12 @@ class TunnelTokens {
   uint64_t make(const Flow& flow, NodeId from, NodeId host, HoldId hold) const;
   // Under any of the keys.
   bool accepts(const TunnelHeader& header, const Flow& flow, NodeId host) const;
+  // For the tunnels that go the other way: see reply_tunnel.h.
+  const std::vector<SipKey>& reply_keys() const { return reply_keys_; }
 
  private:
   std::vector<std::array<uint8_t, 16>> keys_;
+  std::vector<SipKey> reply_keys_;
 };
 
 }  // namespace ff

@@ -1,6 +1,8 @@
 // The envelope: nothing opens without the key, and what was sealed opens only if no bit of it has changed.
 #include "wire/datagram.h"
 
+#include "fabric/replies/lent_exit.h"
+#include "packet/parse.h"
 #include "tests/fuzz/fuzz.h"
 
 namespace ff::fuzzing {
@@ -8,6 +10,12 @@ namespace ff::fuzzing {
 void fuzz(Bytes input) {
   static Sealer sealer({ClusterKey{1}, ClusterKey{2}});
   require(std::holds_alternative<Unopened>(sealer.open(input)), "a datagram with a made-up tag is refused");
+  if (ReplyHeader::begins(input)) {
+    const ReplyHeader reply = ReplyHeader::read(input.data());
+    const Packet packet = parse_packet(input.subspan(ReplyHeader::kBytes), Direction::kToClient);
+    require(!ExitKeys{{1, 2}, {3, 4}}.accepts(reply, packet.flow, reply.pass + 1000),
+            "an old tunnel is refused");
+  }
 
   FuzzedDataProvider data(input.data(), input.size());
   const Header header{.channel = Channel{data.ConsumeIntegral<uint8_t>()},

@@ -13,7 +13,8 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from containers import start_container
-from harness import BACKENDS, ECHO_PORT, SITES, Lab, read_greeting
+from harness import BACKENDS, ECHO_PORT, SITES, TOPOLOGY, Lab, read_greeting
+from source_checks import at_switch, no_anycast_source
 
 LOST_SITE = 1
 PER_KIND = 40  # The chance that some kind has no connection to the lost site is under 1 in 10,000.
@@ -115,10 +116,19 @@ def clients_in(capture):
     return {(a, int(port)) for a, port in re.findall(rf"IP6? (\S+)\.(\d+) > \S+\.{ECHO_PORT}: tcp", text)}
 
 
-@pytest.fixture(scope="module", params=[[], ["--bgp"]], ids=["simulated", "bgp"])
+@pytest.fixture(scope="module", params=["simulated", "bgp", "source_checks"])
 def loss(request, tmp_path_factory):
     """Each site has one server on its host and one in a container."""
-    with Lab(tmp_path_factory.mktemp("loss"), *request.param) as lab:
+    flags = [] if request.param == "simulated" else ["--bgp"]
+    is_checked = request.param == "source_checks"
+    topology = TOPOLOGY + ('replies = "forwarder"' if is_checked else "")
+    with (
+        Lab(tmp_path_factory.mktemp("loss"), *flags, topology=topology) as lab,
+        contextlib.ExitStack() as stack,
+    ):
+        if is_checked:
+            hosts = [f"backend {site} {number}" for site, number in BACKENDS]
+            stack.enter_context(at_switch(lab, hosts, no_anycast_source(lab)))
         lab.serve_echo([(site, 0) for site in range(SITES)])
         for site in range(SITES):
             lab.serve_echo_in(start_container(lab, site, 1, published=ECHO_PORT, port=ECHO_PORT))
@@ -130,7 +140,7 @@ def loss(request, tmp_path_factory):
         assert carried > len(players) // 10, "the site that is to be lost must be carrying players"
         newcomers = [lab.open(family) for family in [socket.AF_INET, socket.AF_INET6] * 30]
         lost_at, waits_s = asyncio.run(lose_site(lab, players, newcomers, captures))
-        for role in ["backends", "forwarders"] if request.param else ["backends"]:
+        for role in ["backends", "forwarders"] if flags else ["backends"]:
             assert kernel_packets(lab, role) > len(players), "the kernel must be carrying players"
     return players, lost_at, captures, waits_s
 

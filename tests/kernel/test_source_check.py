@@ -20,8 +20,8 @@ from one_host import (
     players,
     restart_agent,
     served_or_refused,
-    shell,
 )
+from source_checks import at_switch
 
 
 @pytest.fixture
@@ -35,12 +35,8 @@ def source_check(lab: Lab, also: str = "") -> Iterator[None]:
     """At the host's port of the switch."""
     high, low = map(int, lab.backend(1, 0)["address"].split(".")[2:])
     rule = f"ether saddr 02:00:00:00:{high:02x}:{low:02x} ip saddr {lab.vips[AF_INET]} {also} drop"
-    cable = shell(lab, "backend 1 0", "ip -oneline link show eth0").split("@if")[1].split(":")[0]
-    port = shell(lab, "router", f"ip -oneline link | grep ^{cable}:").split()[1].split("@")[0]
-    chain = f'type filter hook ingress device "{port}" priority 0; {rule};'
-    shell(lab, "router", f"nft 'table netdev cloud {{ chain c {{ {chain} }}; }}'")
-    yield
-    shell(lab, "router", "nft delete table netdev cloud")
+    with at_switch(lab, ["backend 1 0"], rule):
+        yield
 
 
 def test_a_host_behind_a_source_check_refuses_its_players_until_that_ends(lab: Lab) -> None:

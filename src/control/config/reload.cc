@@ -44,7 +44,7 @@ void check_reload(const Config& running, const Config& next) {
           "forwarder");
   require(running.routing == next.routing, "routing");
   require(running.agent == next.agent && before.nudge == after.nudge &&
-              before.tests_replies == after.tests_replies,
+              before.tests_replies == after.tests_replies && before.exit_sites == after.exit_sites,
           "agent or servers");
   require(keeps_positions(running.backends, next.backends), "backend",
           "backends keep their order, names and services; add new ones at the end, and drain unwanted ones");

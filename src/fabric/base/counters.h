@@ -13,6 +13,7 @@ namespace ff {
   X(kTunnelled, "tunnelled_packets", "")                              \
   X(kDelivered, "delivered_packets", "")                              \
   X(kReplies, "reply_packets", "")                                    \
+  X(kRelayedReplies, "relayed_replies", "")                           \
   X(kKernelPackets, "kernel_packets", "")                             \
   X(kAdmitted, "admitted_packets", "")                                \
   X(kOpened, "opened_connections", "")                                \

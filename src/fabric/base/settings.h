@@ -3,6 +3,7 @@
 
 #include "membership/panels.h"
 #include "membership/service_change.h"
+#include "membership/site_set.h"
 #include "packet/time.h"
 #include "wire/keys.h"
 
@@ -29,6 +30,10 @@ struct Settings {
   std::optional<size_t> max_udp_flows;
   PanelTerms panels{};
   ServiceChange service_change{};
+  // Unless empty, an agent's replies leave through forwarders in these sites, so that a host behind a source
+  // check can serve. It is off since each reply then crosses one more machine. Turn it on in clouds and on
+  // rented servers: see journal/replies-by-forwarder.md.
+  SiteSet exit_sites{};
 
   // For verdicts, and for being in touch. Votes and lookups count by Seats::panel().
   Quorum roll() const { return {static_cast<uint8_t>(sites)}; }

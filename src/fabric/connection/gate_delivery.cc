@@ -105,7 +105,12 @@ bool GateDelivery::spares_cookie(const Hold& hold, const Packet& packet, bool en
 void GateDelivery::deliver(Hold& hold, const Packet& packet) {
   if (hold.has_lost_server()) return ended_flows_.turn_away(hold, packet);
   node_.counters.add(Counter::kDelivered);
-  ports_.send_to_server(hold.backend, packet.bytes);
+  if (!packet.is_syn() || node_.settings.exit_sites.empty())
+    return ports_.send_to_server(hold.backend, packet.bytes);
+  // The server's segments must fit the way to its exit.
+  mended_.assign(packet.bytes.begin(), packet.bytes.end());
+  clamp_mss(mended_, node_.transport.largest_packet());
+  ports_.send_to_server(hold.backend, mended_);
 }
 
 // A copy that has come by a stale route is not delivered, and so must not stand in the next copy's way.
@@ -156,7 +161,11 @@ void GateDelivery::on_server_packet(MutableBytes bytes) {
     if (hold != nullptr) decline_multipath(bytes);
   }
   node_.counters.add(Counter::kReplies);
-  node_.ports.send_to_player(packet.flow.client.address, packet.bytes);
+  // Only players' packets go to an exit. A later fragment follows its first.
+  if (datagram) stranger_ = hold == nullptr ? packet.flow.client.address : IpAddress{};
+  const bool is_for_player =
+      hold != nullptr || (!packet.has_tuple() && packet.flow.client.address != stranger_);
+  (is_for_player ? node_.ports : ports_).send_to_player(packet.flow.client.address, packet.bytes);
   if (hold != nullptr) tcp_.young_clients.on_server_packet(*hold, packet);
   if (hold != nullptr && hold->keepalives > 0 && is_bare_ack(packet)) {
     set_tcp_seq(bytes, hold->server_acked - 1);  // See keepalives.cc.

@@ -45,6 +45,7 @@ class GateDelivery {
   ComingPackets coming_{node_.hasher, table_};
   DeliveredNames delivered_{node_};
   std::vector<uint8_t> mended_;
+  IpAddress stranger_;  // Who is getting the fragments of a datagram that has no hold.
 };
 
 }  // namespace ff

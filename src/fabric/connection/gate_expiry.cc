@@ -142,8 +142,8 @@ void GateExpiry::count_unsent_error(Hold& hold, Seconds now) {
   lent_.take_back(hold);
   if (!hold.on_no_socket(now)) return;
   std::array<uint8_t, kMaxHeaderBytes> buffer;
-  ports_.send_to_player(hold.flow.client.address,
-                        build_unreachable(buffer, hold.flow, Direction::kToClient, Unreachable::kPort));
+  node_.ports.send_to_player(hold.flow.client.address,
+                             build_unreachable(buffer, hold.flow, Direction::kToClient, Unreachable::kPort));
 }
 
 void GateExpiry::on_closed_port(const Flow& flow, Hold* hold) {

@@ -10,12 +10,15 @@
 
 namespace ff {
 
+struct ExitMemory;
+
 // Memory that programs in the kernel use.
 struct HoldMemory {
   SlotsControl* control = nullptr;
   LentTables* tables = nullptr;
   std::array<std::span<LentHold>, 2> slots;  // They may change between any two calls.
   std::span<HeardPorts> heard;
+  const ExitMemory* exits = nullptr;
 };
 
 class LentHolds {

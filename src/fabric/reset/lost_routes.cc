@@ -30,9 +30,12 @@ Time LostRoutes::tick(bool has_fault) {
 // A UDP client that has been told is told again only while it sends.
 void LostRoutes::look_at(Hold& hold) {
   const auto known = last_lap_.find(hold.id);
-  const Time since = known != last_lap_.end() ? known->second : node_.now();
+  const Time found = node_.now() - (sender_.has_no_exit() ? kFailureKnownWithin : 0s);
+  const Time since = known != last_lap_.end() ? known->second : found;
   const bool rests = since == Time{} && to_seconds(node_.now()) > hold.heard_at + Seconds{1};
-  if (!rests && ports_.reaches(hold.flow.client.address) && !replies_.has_lost_replies_of(hold)) return;
+  if (!rests && ports_.reaches(hold.flow.client.address) && !replies_.has_lost_replies_of(hold) &&
+      !sender_.has_no_exit())
+    return;
   const bool is_due = node_.now() - since > kOutageAllowed;
   this_lap_[hold.id] = is_due ? Time{} : since;
   if (is_due && !rests) end(hold);

@@ -5,6 +5,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "fabric/connection/gate_expiry.h"
+#include "fabric/replies/reply_sender.h"
 #include "fabric/tcp/reply_test.h"
 
 namespace ff {
@@ -12,12 +13,19 @@ namespace ff {
 class LostRoutes {
  public:
   LostRoutes(Node& node, AgentPorts& ports, HoldTable& table, const HostView& view, GateExpiry& expiry,
-             const ReplyTest& replies)
-      : node_(node), ports_(ports), table_(table), view_(view), expiry_(expiry), replies_(replies) {}
+             const ReplyTest& replies, const ReplySender& sender)
+      : node_(node),
+        ports_(ports),
+        table_(table),
+        view_(view),
+        expiry_(expiry),
+        replies_(replies),
+        sender_(sender) {}
 
   // If not, the round gets no answer, and its ingress refuses the player.
   bool can_answer(const Flow& flow) {
-    return ports_.reaches(flow.client.address) && !replies_.has_failed(flow.service.address);
+    return ports_.reaches(flow.client.address) && !replies_.has_failed(flow.service.address) &&
+           !sender_.has_no_exit();
   }
   // It looks only while the host's network has a fault, or no default route.
   Time tick(bool has_fault);
@@ -34,6 +42,7 @@ class LostRoutes {
   const HostView& view_;
   GateExpiry& expiry_;
   const ReplyTest& replies_;
+  const ReplySender& sender_;
   Time due_{};
   size_t next_ = 0;
   // Since when each hold's player has had no route, or Time{} once a UDP one has been told.

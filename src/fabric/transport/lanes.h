@@ -30,6 +30,8 @@ class Lanes {
     to.place.sent_bytes += bytes;
     sent_bytes_ += bytes;
   }
+  // It counts as such a peer until the next weighing.
+  static void talk_directly_to(Peer& peer) { peer.place.busy = true; }
   // The peer has sent us more than a heartbeat, with no relay. A host knows of no other host, and so of no
   // lanes: it goes by this.
   void note_heard(Peer& from) {

@@ -1,0 +1,59 @@
+// A host's replies are lost for as long as it sends them to a dead exit, and its monitors may have died with
+// that exit. So it asks a few forwarders for a pass at every beat: some in the nearest site, which carry its
+// replies, and one in the next, which stands by. It uses only those that answer.
+#pragma once
+
+#include "fabric/node.h"
+#include "fabric/replies/lent_exit.h"
+
+namespace ff {
+
+class ExitChoice {
+ public:
+  // Its times are on the awake clock.
+  struct Candidate {
+    // A host that is behind reads all answers late, which says nothing against its tunnels.
+    bool hears_tunnels() const {
+      return heard_at - tunnel_heard_at < kSuspectAfter && tunnel_heard_at != Time{};
+    }
+
+    NodeId id = NodeId::kNone;
+    SiteId site = 0;
+    bool is_fit = true;
+    uint32_t pass = 0;
+    Time first_asked_at{};
+    Time heard_at{};
+    Time tunnel_heard_at{};
+    Time pass_came_at{};  // In real time.
+  };
+
+  explicit ExitChoice(Node& node) : node_(node) {}
+
+  // Returns whether a review should not wait for the next beat.
+  bool on_pass(NodeId from, const msg::Pass& pass);
+  void review();
+
+  std::span<const Candidate> candidates() const { return candidates_; }
+  // Null if it knows of no forwarder.
+  const Candidate* exit_of(uint32_t share) const { return find(exits_[share]); }
+  bool hears_any() const;
+
+  void serialize(Archive& archive) { archive(candidates_, exits_); }
+
+ private:
+  const Candidate* find(NodeId id) const;
+  bool answers(const Candidate& candidate) const;
+  bool is_promising(const Candidate& candidate) const;
+  void rank_forwarders();
+  void list_candidates();
+  std::vector<NodeId> best_candidates() const;
+
+  Node& node_;
+  std::vector<NodeId> ranked_;  // By site, nearest first.
+  std::pair<uint64_t, size_t> ranked_for_;
+  Time reviewed_at_{};
+  std::vector<Candidate> candidates_;
+  std::array<NodeId, kReplyShares> exits_{};
+};
+
+}  // namespace ff

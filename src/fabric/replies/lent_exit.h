@@ -1,0 +1,67 @@
+// What a host's kernel and an exit's kernel need to pass replies between them. Neither keeps anything for a
+// flow: each works the token out from the packet, so a host can change its exits at once. This file compiles
+// for the kernel too.
+#pragma once
+
+#include "fabric/base/timing.h"
+#include "table/shared_slots.h"
+#include "wire/reply_tunnel.h"
+
+namespace ff {
+
+// A pass is a reading of the exit's own clock, which the host repeats. So an exit sends on neither a recorded
+// tunnel for long, nor a reset that has waited through its own pause, and might meet a later connection.
+struct ExitPass {
+  // A host's kernel goes on with its last one while the agent is paused.
+  static constexpr Duration kLasts = kKernelLease + 2 * kLongestTrip + kSuspectAfter + kBeat;
+
+  static uint32_t at(Time now) { return std::max(SlotTime::of(now), 1U); }
+  static bool is_valid(uint32_t pass, uint32_t now) {
+    return now + 1 - pass <= uint32_t{SlotTime::ticks_in(kLasts)};
+  }
+};
+
+// A host's players are dealt into so many shares, and each share has an exit. Only the address counts, so
+// that a datagram's fragments stay together.
+constexpr uint32_t kReplyShares = 4;
+inline uint32_t share_of(const IpAddress& player) {
+  return ((player.low32() ^ load_be<uint32_t>(&player.bytes[4])) * 0x9e3779b1U >> 30) % kReplyShares;
+}
+
+struct LentExit {
+  ReplyWrapping wrapping;   // It lacks the token and the DSCP.
+  uint32_t device;          // The host's, which leads there.
+  uint32_t largest_packet;  // 0 unless the exit hears tunnels.
+};
+
+// A host's.
+struct ExitTable {
+  static constexpr uint32_t kMost = 8;
+
+  uint32_t is_on;    // Otherwise replies go straight to the players.
+  uint32_t version;  // Odd while the agent changes more than the passes.
+  SipKey key;
+  std::array<uint32_t, kReplyShares> of_share;
+  std::array<LentExit, kMost> exits;
+};
+
+// What the exits on one machine share.
+struct ExitMachine {
+  alignas(4) IpAddress address;
+  uint32_t tun;
+};
+
+// An exit's. A key file has two keys while one replaces the other.
+struct ExitKeys {
+  bool operator==(const ExitKeys&) const = default;
+
+  bool accepts(const ReplyHeader& header, const Flow& flow, uint32_t now) const {
+    if (!ExitPass::is_valid(header.pass, now)) return false;
+    return header.token_for(flow, first) == header.token || header.token_for(flow, last) == header.token;
+  }
+
+  SipKey first;
+  SipKey last;
+};
+
+}  // namespace ff

@@ -1,0 +1,62 @@
+#include "fabric/replies/reply_relay.h"
+
+#include "packet/offload.h"
+
+namespace ff {
+
+ExitKeys ReplyRelay::keys() const {
+  const std::vector<SipKey>& keys = node_.transport.tokens().reply_keys();
+  return {keys.front(), keys.back()};
+}
+
+std::optional<ExitKeys> ReplyRelay::keys_for_kernel() const {
+  return wants_kernel_ ? std::optional(keys()) : std::nullopt;
+}
+
+void ReplyRelay::count_for_kernel(uint64_t packets) {
+  for (const Counter counter : {Counter::kRelayedReplies, Counter::kKernelPackets})
+    node_.counters.add(counter, packets);
+}
+
+void ReplyRelay::on_get_pass(Peer& host, const msg::GetPass& question) {
+  wants_kernel_ |= question.has_kernel;
+  give_pass(host, /*answers_tunnel=*/false);
+}
+
+void ReplyRelay::give_pass(Peer& host, bool answers_tunnel) {
+  Lanes::talk_directly_to(host);
+  node_.transport.send(host, msg::Pass{ExitPass::at(node_.now()), is_fit_, answers_tunnel});
+}
+
+void ReplyRelay::on_reply(const msg::Reply& reply) {
+  if (reply.pass != 0 && !ExitPass::is_valid(reply.pass, SlotTime::of(node_.now())))
+    return node_.counters.add(Counter::kDropTooOld);
+  send_on(parse_packet(reply.packet, Direction::kToClient));
+}
+
+// It may have been sent by anybody who has seen the flow's tunnels, so it does not show that the host lives.
+void ReplyRelay::on_tunnel(Bytes datagram) {
+  const ReplyHeader header = ReplyHeader::read(datagram.data());
+  Packet packet = parse_packet(datagram.subspan(ReplyHeader::kBytes), Direction::kToClient);
+  const bool only_tries_way = datagram.size() == ReplyHeader::kBytes;
+  if (header.exit != node_.self.id) return node_.counters.add(Counter::kDatagramMisaddressed);
+  if ((packet.kind > PacketKind::kUdp && !only_tries_way) ||
+      !keys().accepts(header, packet.flow, SlotTime::of(node_.now())))
+    return node_.counters.add(Counter::kDatagramUnauthenticated);
+  if (only_tries_way) {
+    Peer* host = node_.peers.find(header.host);
+    if (host != nullptr && datagram[ReplyHeader::kKernelsMarkAt] != 0)
+      give_pass(*host, /*answers_tunnel=*/true);
+    return;
+  }
+  packet.bytes = with_finished_checksum(packet, room_);
+  send_on(packet);
+}
+
+void ReplyRelay::send_on(const Packet& packet) {
+  if (packet.kind >= PacketKind::kUnsupported) return node_.counters.add(Counter::kDropMalformed);
+  node_.counters.add(Counter::kRelayedReplies);
+  node_.ports.send_to_player(packet.flow.client.address, packet.bytes);
+}
+
+}  // namespace ff

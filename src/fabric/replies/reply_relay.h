@@ -1,0 +1,36 @@
+// A forwarder's work as an exit: it sends a host's replies on to their players. It keeps no state, so any
+// forwarder can take over from any other at any moment.
+#pragma once
+
+#include "fabric/node.h"
+#include "fabric/replies/lent_exit.h"
+
+namespace ff {
+
+class ReplyRelay {
+ public:
+  explicit ReplyRelay(Node& node) : node_(node) {}
+
+  void set_fit(bool is_fit) { is_fit_ = is_fit; }
+
+  void on_get_pass(Peer& host, const msg::GetPass& question);
+  void on_reply(const msg::Reply& reply);
+  // For one that the kernel has not taken.
+  void on_tunnel(Bytes datagram);
+
+  // Nothing until a host that can send tunnels has asked for a pass.
+  std::optional<ExitKeys> keys_for_kernel() const;
+  void count_for_kernel(uint64_t packets);
+
+ private:
+  ExitKeys keys() const;
+  void give_pass(Peer& host, bool answers_tunnel);
+  void send_on(const Packet& packet);
+
+  Node& node_;
+  bool is_fit_ = true;
+  bool wants_kernel_ = false;
+  std::vector<uint8_t> room_;
+};
+
+}  // namespace ff

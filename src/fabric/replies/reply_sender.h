@@ -1,0 +1,64 @@
+// Most clouds drop what a machine sends from any address but its own. A host there sends all that is for its
+// players to forwarders, its exits, which send it on. ReplySender stands between the agent and its ports for
+// that. It uses tunnels where the exit hears them, and otherwise sealed datagrams, which can carry any packet
+// and can go round a broken path.
+#pragma once
+
+#include "fabric/offload/lent_holds.h"
+#include "fabric/replies/exit_choice.h"
+#include "table/pacing.h"
+
+namespace ff {
+
+// Memory that programs in the kernel read, and the host's routes.
+struct ExitMemory {
+  struct Way {
+    uint32_t device = 0;  // 0 if there is none.
+    uint32_t mtu = 0;
+  };
+
+  ExitTable* table = nullptr;
+  std::function<Way(const Endpoint& to)> find_way;
+};
+
+class ReplySender final : public Ports {
+ public:
+  // `node` is not used before the first tick, so that it can be given these ports.
+  ReplySender(Node& node, AgentPorts& outside) : node_(node), outside_(outside), choice_(node) {}
+
+  void send_datagram(const Endpoint& to, Bytes datagram) override { outside_.send_datagram(to, datagram); }
+  void knock(const Endpoint& to, Bytes datagram) override { outside_.knock(to, datagram); }
+  void send_to_player(const IpAddress& player, Bytes packet) override;
+
+  void on_pass(const Peer& from, const msg::Pass& pass) { has_news_ |= choice_.on_pass(from.info.id, pass); }
+  // Silence says nothing about the exits unless the host `sees_fabric`.
+  Time tick(bool sees_fabric);
+  // The fabric lives, and none of the forwarders that this host may use does.
+  bool has_no_exit() const { return has_no_exit_; }
+
+  void serialize(Archive& archive) { archive(choice_, last_hope_at_); }
+
+ private:
+  void review();
+  uint32_t fresh_pass(const ExitChoice::Candidate& candidate) const;
+  LentExit describe(const ExitChoice::Candidate& candidate, Peer& peer);
+  void publish();
+  void ask_for_passes();
+  void tunnel(const LentExit& exit, const Packet& packet);
+
+  Node& node_;
+  AgentPorts& outside_;
+  const ExitMemory* memory_ = outside_.kernel_holds() != nullptr ? outside_.kernel_holds()->exits : nullptr;
+  ExitChoice choice_;
+  Periodic beats_{kBeat};
+  Periodic route_checks_{kOutageAllowed / 2};
+  bool has_news_ = true;
+  bool has_no_exit_ = false;
+  std::optional<Time> last_hope_at_;  // On the awake clock.
+  absl::flat_hash_map<NodeId, ExitMemory::Way> ways_;
+  std::array<Time, 256> sealed_until_{};  // By a hash of the player's address.
+  std::vector<uint8_t> wrapped_;
+  uint16_t tunnels_ = 0;
+};
+
+}  // namespace ff

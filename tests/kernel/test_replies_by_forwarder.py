@@ -1,0 +1,183 @@
+"""A host that may not send from the anycast addresses, and has `replies = "forwarder"`."""
+
+import os
+import socket
+import struct
+import time
+from collections.abc import Callable, Iterator
+from socket import AF_INET, AF_INET6, SOCK_DGRAM, SOCK_STREAM
+
+import pytest
+from harness import SMALLEST_TOPOLOGY, Lab, assert_echoes, receive_exactly, wait_until
+from one_host import HOST, both_ends, exchange, one_host_lab, players, restart_agent, shell
+from source_checks import at_switch, no_anycast_source
+
+ETH_P_ALL = 3
+UDP_SEGMENT = 103
+REPLY_MARKER = 0x25
+OUTER_BYTES, HEADER_BYTES = 28, 24
+
+
+@pytest.fixture(scope="module")
+def lab(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Lab]:
+    with (
+        one_host_lab(
+            tmp_path_factory.mktemp("exits"), SMALLEST_TOPOLOGY + 'replies = "forwarder"'
+        ) as running,
+        at_switch(running, [HOST], no_anycast_source(running)),
+    ):
+        yield running
+
+
+def relayed(lab: Lab, site: int = 1) -> tuple[int, int]:
+    """By the kernel and by the process of an exit that takes no players."""
+    counters = lab.forwarder_statuses(site)[0]["counters"]
+    return counters["kernel_packets"], counters["relayed_replies"] - counters["kernel_packets"]
+
+
+def wait_for_kernels(lab: Lab, traffic: Callable[[], None], replies: int) -> None:
+    """Until so many replies of one round pass both kernels, and none passes the exit's process."""
+
+    def passes() -> bool:
+        def count() -> tuple[int, int, int]:
+            time.sleep(0.05)  # The processes collect their kernels' counts every 10 ms.
+            host = lab.status(lab.backend(1, 0))["counters"]
+            return *relayed(lab), host["kernel_packets"] - host["delivered_packets"]
+
+        before = count()
+        traffic()
+        kernel, process, host = (now - then for now, then in zip(count(), before, strict=True))
+        print(f"{kernel=} {process=} {host=}")
+        return process == 0 and min(kernel, host) >= replies
+
+    wait_until(passes, "both kernels carry the replies")
+
+
+def play(sockets: list[socket.socket]) -> None:
+    for player in sockets * 10:
+        exchange(player)
+        time.sleep(0.002)
+
+
+def test_both_kernels_carry_tcp_and_udp_of_both_families(lab: Lab) -> None:
+    with players(lab) as sockets:
+        wait_for_kernels(lab, lambda: play(sockets), replies=40)
+
+
+@pytest.mark.parametrize("family", [AF_INET, AF_INET6])
+def test_a_long_write_passes_both_kernels(lab: Lab, family: int) -> None:
+    with both_ends(lab, family) as (client, server):
+
+        def download() -> None:
+            server.sendall(data := os.urandom(30_000))
+            assert receive_exactly(client, len(data)) == data
+
+        wait_for_kernels(lab, download, replies=1)
+        # Linux now cuts the segments before they leave, as it does for most cards.
+        shell(lab, HOST, "ethtool -K eth0 tx off >/dev/null")
+        wait_for_kernels(lab, download, replies=20)
+        shell(lab, HOST, "ethtool -K eth0 tx on >/dev/null")
+
+
+@pytest.mark.parametrize("mtu", [1400, 1500])
+def test_replies_of_every_size_arrive(lab: Lab, mtu: int) -> None:
+    shell(lab, HOST, f"ip route replace {lab.info['forwarders'][1]['address']} dev eth0 mtu {mtu}")
+    restart_agent(lab)  # It would otherwise notice within half a second.
+    with players(lab) as sockets:
+        wait_for_kernels(lab, lambda: play(sockets), replies=40)
+        for player in sockets:
+            if player.type == SOCK_STREAM:
+                assert_echoes(player, 500_000)
+                continue
+            for size in [0, 1, *range(1290, 1480, 7), 4000, 60_000]:
+                player.send(data := os.urandom(size))
+                assert player.recv(65536) == data
+
+
+@pytest.mark.parametrize("family", [AF_INET, AF_INET6])
+def test_datagrams_that_a_server_sends_in_one_call_arrive_apart(lab: Lab, family: int) -> None:
+    with (
+        lab.open(family, SOCK_DGRAM, place=HOST) as server,
+        lab.connect(family, SOCK_DGRAM, port=7521) as player,
+    ):
+        server.bind(("", 7521))
+        for _ in range(10):
+            player.send(b"more")
+            parts = [os.urandom(1200) for _ in range(5)]
+            segments = [(socket.IPPROTO_UDP, UDP_SEGMENT, struct.pack("H", 1200))]
+            server.sendmsg(parts, segments, 0, server.recvfrom(9)[1])
+            assert [player.recv(9000) for _ in parts] == parts
+            time.sleep(0.04)
+
+
+def test_a_forged_or_old_tunnel_is_not_sent_on(lab: Lab) -> None:
+    with (
+        lab.connect(AF_INET, SOCK_DGRAM) as player,
+        lab.open(socket.AF_PACKET, SOCK_DGRAM, socket.htons(ETH_P_ALL), place=HOST) as capture,
+        lab.open(AF_INET, SOCK_DGRAM, place="router") as forger,
+    ):
+        wait_for_kernels(lab, lambda: play([player]), replies=10)
+        capture.setblocking(False)
+        with pytest.raises(BlockingIOError):
+            while True:
+                capture.recv(1)
+        capture.settimeout(10)
+        player.send(b"genuine")
+        assert player.recv(99) == b"genuine"
+        while not ((seen := capture.recv(2000)).endswith(b"genuine") and seen[OUTER_BYTES] == REPLY_MARKER):
+            pass
+        seen_at = time.monotonic()
+        forger.connect((socket.inet_ntoa(seen[16:20]), int.from_bytes(seen[22:24])))
+        tunnel = bytearray(seen[OUTER_BYTES:])
+        tunnel[HEADER_BYTES + 26 : HEADER_BYTES + 28] = bytes(2)  # Its checksum was left to the card.
+        forger.send(tunnel)
+        assert player.recv(99) == b"genuine", "a true copy shows that the forgeries reach the exit"
+
+        def assert_refused(forgeries: list[bytearray]) -> None:
+            def dropped() -> int:
+                counters = lab.forwarder_statuses(1)[0]["counters"]["dropped_datagrams"]
+                return counters["unauthenticated"] + counters["misaddressed"]
+
+            before = dropped()
+            for forgery in forgeries:
+                forger.send(forgery)
+            wait_until(lambda: dropped() == before + len(forgeries), "the exit has dropped them all")
+
+        ends = range(HEADER_BYTES + 12, HEADER_BYTES + 24)
+        places = [*range(4, HEADER_BYTES), *ends]
+        assert_refused([tunnel[:at] + bytes([tunnel[at] ^ 1]) + tunnel[at + 1 :] for at in places])
+        time.sleep(max(0, seen_at + 1.6 - time.monotonic()))
+        assert_refused([tunnel])
+        exchange(player)
+
+
+def answers(player: socket.socket) -> bool:
+    """A UDP player tries for a moment, and skips the answers to earlier tries."""
+    player.settimeout(10 if player.type == SOCK_STREAM else 0.1)
+    player.send(data := os.urandom(9))
+    try:
+        while player.recv(99) != data:
+            assert player.type == SOCK_DGRAM
+    except TimeoutError:
+        return False
+    finally:
+        player.settimeout(10)
+    return True
+
+
+def test_replies_go_sealed_while_the_network_drops_tunnels(lab: Lab) -> None:
+    with players(lab) as sockets:
+        with at_switch(lab, [HOST], "udp checksum 0 drop", name="middlebox"):
+            wait_until(lambda: all(map(answers, sockets)), "the players are answered")
+        wait_for_kernels(lab, lambda: play(sockets), replies=40)
+
+
+def test_players_go_on_when_the_exit_dies_and_return_to_its_successor(lab: Lab) -> None:
+    with players(lab) as sockets:
+        wait_for_kernels(lab, lambda: play(sockets), replies=40)
+        lab.do("forwarder_crash", site=1, forwarder=0, restart_after_ms=2500)
+        wait_until(lambda: all(map(answers, sockets)), "the players are answered")
+        assert sum(sum(relayed(lab, site)) for site in (0, 2)) > 0
+        wait_until(lambda: shell(lab, "forwarder 1 0", "ss -Hltnp | grep flowfabric || true"), "it is back")
+        wait_until(lambda: lab.forwarder_statuses(1)[0]["ready"], "it is ready")
+        wait_for_kernels(lab, lambda: play(sockets), replies=40)

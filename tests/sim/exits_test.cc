@@ -1,0 +1,114 @@
+// Hosts behind a source check, whose replies leave through forwarders.
+#include <gtest/gtest.h>
+
+#include "fabric/base/timing.h"
+#include "tests/sim/steered.h"
+
+namespace ff::lab::sim {
+namespace {
+
+// All players come in at site 0, and their servers are in site 1.
+struct Clouded : Steered {
+  static Plan plan_for(SiteSet exit_sites, Duration one_way, bool has_lanes) {
+    Plan plan = plan_with({2, 3, 2, 2}, one_way);
+    plan.settings.exit_sites = exit_sites;
+    plan.settings.small_fabric_nodes = has_lanes ? 0 : 48;
+    plan.traffic.longest_life = 1h;
+    plan.traffic.longest_write_gap = 100ms;
+    plan.traffic.streamed = 0.5;
+    plan.traffic.retransmit.reset();
+    return plan;
+  }
+
+  Clouded(uint64_t seed, SiteSet exit_sites, Duration one_way = 20ms)
+      : Steered(plan_for(exit_sites, one_way, seed % 2 == 0), seed) {
+    place_in(1);
+    stay_at(0, {});
+    connect();
+    run_for(3s + 7ms * seed);
+  }
+
+  void expect_all_in_time() {
+    run_for(4s);
+    EXPECT_EQ(reset(), 0);
+    Duration added{};
+    for (const Connection& connection : world.history.connections()) {
+      const Duration direct = path_delay(world.plan, connection, 1);
+      const auto& [sent, replies] = connection.streams;
+      const SiteId exit = world.plan.settings.exit_sites.has(1) ? 1 : 2;
+      const Duration by_exit = world.plan.delay(1, exit) + path_delay(world.plan, connection, exit);
+      added = std::max({added, sent.worst_delay - direct, replies.worst_delay - by_exit});
+    }
+    EXPECT_LE(added / 1ms, 1000);
+    std::cout << "worst added delay: " << added / 1ms << " ms\n";
+    expect_all_go_on();
+  }
+};
+
+using AnExit = Seeded;
+INSTANTIATE_TEST_SUITE_P(Seeds, AnExit, ten_seeds());
+
+TEST_P(AnExit, MayDie) {
+  Clouded stage(GetParam(), SiteSet::all());
+  stage.forwarder(1, GetParam() % 3).power_off();
+  stage.expect_all_in_time();
+}
+
+TEST_P(AnExit, MayDieWithAllOfItsHostsMonitors) {
+  Clouded stage(GetParam(), SiteSet::all());
+  for (Process* forwarder : stage.fleet.forwarders_of(1)) forwarder->power_off();
+  stage.expect_all_in_time();
+  EXPECT_EQ(stage.newcomers_turned_away(), 0);
+}
+
+TEST_P(AnExit, MayDieWithItsFarSite) {
+  Clouded stage(GetParam(), SiteSet::only(2) | SiteSet::only(3), 70ms);
+  stage.darken(2 + GetParam() / 2 % 2);
+  stage.expect_all_in_time();
+}
+
+TEST_P(AnExit, MayBeCutOffFromItsHost) {
+  Clouded stage(GetParam(), SiteSet::all());
+  for (Process* forwarder : stage.fleet.forwarders_of(1))
+    stage.world.network.break_path(stage.hosts_of(1).front()->node(), forwarder->node(), 1h);
+  stage.expect_all_in_time();
+}
+
+TEST_P(AnExit, ThatIsTheLastMayPauseForASecond) {
+  Clouded stage(GetParam(), SiteSet::only(2));
+  stage.pause(stage.fleet.processes_of(2), kOutageAllowed);
+  stage.run_for(4s);
+  EXPECT_EQ(stage.reset(), 0);
+  stage.expect_all_go_on();
+}
+
+TEST_P(AnExit, ThatWasTheLastLeavesNobodyWaiting) {
+  Clouded stage(GetParam(), SiteSet::only(2));
+  stage.world.findings.collect();  // The judge knows only of direct replies.
+  stage.darken(2);
+  const std::vector<Client*> newcomers = stage.players.connect_newcomers(24);
+  stage.run_for(kAnswerDue);
+  for (const Connection& connection : stage.world.history.connections())
+    EXPECT_TRUE(connection.ended) << connection.name();
+  EXPECT_EQ(stage.newcomers_refused(), 48);
+}
+
+TEST(APausedExit, SendsNoReplyThatHasWaitedLong) {
+  Clouded stage(1, SiteSet::all());
+  stage.pause(stage.fleet.forwarders_of(1), 2s);
+  size_t late = 0;
+  auto send = std::move(stage.world.send_to_player);
+  stage.world.send_to_player = [&](SiteId from, Bytes packet) {
+    late += from == 1 ? 1 : 0;
+    send(from, packet);
+  };
+  stage.run_for(50us);
+  EXPECT_EQ(late, 0);
+  uint64_t dropped = 0;
+  for (const ForwarderProcess& process : stage.fleet.forwarders)
+    dropped += process.forwarder()->status().counters[Counter::kDropTooOld];
+  EXPECT_GT(dropped, 0);
+}
+
+}  // namespace
+}  // namespace ff::lab::sim
