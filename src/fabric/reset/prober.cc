@@ -87,7 +87,8 @@ void Prober::find_troubled_hosts() {
   for (const SiteMembers& site : membership.sites) {
     for (const HostRecord& host : *site.hosts) {
       const Peer& peer = *node_.peers.find(host.node.id);
-      if (node_.peers.doubted(peer))
+      // A stalled agent's verdict is seconds away, and its clients' answers would be too old by then.
+      if (node_.peers.doubted(peer) && !node_.peers.stalled(peer))
         note(host.node.id, node_.peers.health(peer) == Health::kDead, node_.peers.trouble(peer));
     }
   }

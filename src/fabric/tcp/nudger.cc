@@ -146,9 +146,9 @@ void Nudger::enlist(const Gap& gap, uint32_t record) {
   if (!(watch || established(hold)) || hold.awaited) return;
   const bool busy = heard_lately || hold.server_acked != hold.server_next || hold.client_window_shut;
   Queue& queue = watch ? half_open_ : (busy ? busy_ : quiet_);
-  if (queue.nudges.size() >= (watch ? kMostWatched : kMostNudges)) return;
+  if (queue.size >= (watch ? kMostWatched : kMostNudges)) return;
   hold.awaited = true;
-  queue.nudges.push({first_due(gap, hold), record, hold.id, queue.rounds, gap.agent_was_down});
+  queue.push(first_due(gap, hold), {record, hold.id, queue.rounds, gap.agent_was_down});
   if (!node_.clocks.starved()) young_.on_gap(hold, gap.began);
 }
 
@@ -167,50 +167,58 @@ Time Nudger::first_due(const Gap& gap, const Hold& hold) const {
   return std::max(due, node_.now());
 }
 
+Nudger::Nudge Nudger::take_first(Queue& queue) {
+  constexpr size_t kAtOnce = 16;
+  std::deque<Nudge>& nudges = queue.by_due.begin()->second;
+  const Nudge first = nudges.front();
+  nudges.pop_front();
+  --queue.size;
+  for (size_t next = 0; nudges.size() % kAtOnce == 0 && next < std::min(kAtOnce, nudges.size()); ++next)
+    prefetch_lines(&table_.records()[nudges[next].record], 2);
+  if (nudges.empty()) queue.by_due.erase(queue.by_due.begin());
+  return first;
+}
+
 // The probe draws an ACK from an open client, in place of the handshake's last. Only then is a nudge safe.
 Time Nudger::watch_half_open() {
   const Time now = node_.now();
-  while (!half_open_.nudges.empty() && half_open_.nudges.top().due <= now) {
-    Nudge nudge = half_open_.nudges.top();
-    half_open_.nudges.pop();
+  while (half_open_.due() <= now) {
+    const Time due = half_open_.due();
+    Nudge nudge = take_first(half_open_);
     Hold& hold = table_.records()[nudge.record];
     if (hold.id != nudge.id) continue;
     if (established(hold)) {
       nudge.rounds_left = busy_.rounds;
-      busy_.nudges.push(nudge);
+      busy_.push(due, nudge);
     } else if (half_open(hold) && nudge.rounds_left > 0) {
       if (nudge.rounds_left % kWatchesPerProbe == 0 && may_probe(nudge, half_open_) && reserve_.take(now))
         node_.notifier.probe(hold.flow, hold.isns(), Counter::kProbeHalfOpen);
       --nudge.rounds_left;
-      nudge.due = now + half_open_.interval;
-      half_open_.nudges.push(nudge);
+      half_open_.push(now + half_open_.interval, nudge);
     } else {
       hold.awaited = false;
     }
   }
-  return half_open_.nudges.empty() ? Time::max() : half_open_.nudges.top().due;
+  return half_open_.due();
 }
 
 Time Nudger::serve(Queue& queue) {
   const Time now = node_.now();
-  for (int64_t looked_at = 0; !queue.nudges.empty();) {
-    Nudge nudge = queue.nudges.top();
-    if (nudge.due > now) return nudge.due;
+  for (int64_t looked_at = 0; queue.due() <= now;) {
     if (!packets_.open(now) || ++looked_at > kPacketsAtOnce)
       return std::max(now, packets_.opens_at()) + kRest;
-    queue.nudges.pop();
+    const Time due = queue.due();
+    Nudge nudge = take_first(queue);
     Hold& hold = table_.records()[nudge.record];
     if (hold.id != nudge.id) continue;
     lent_.refresh(hold);
-    if (now - nudge.due < kPointlessAfter && send_round(nudge, hold, &queue == &busy_) &&
-        --nudge.rounds_left > 0) {
-      nudge.due += queue.interval;
-      queue.nudges.push(nudge);
+    if (now - due < kPointlessAfter && send_round(nudge, hold, &queue == &busy_) && --nudge.rounds_left > 0) {
+      queue.push(due + queue.interval, nudge);
     } else {
       hold.awaited = false;
     }
   }
-  return Time::max();
+  return queue.due();
 }
 
 // False if the connection needs no more.

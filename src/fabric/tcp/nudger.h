@@ -5,7 +5,7 @@
 #include <absl/container/flat_hash_set.h>
 
 #include <deque>
-#include <queue>
+#include <map>
 
 #include "fabric/node.h"
 #include "fabric/offload/lent_holds.h"
@@ -35,20 +35,24 @@ class Nudger {
   };
 
   struct Nudge {
-    Time due;
     uint32_t record;
     HoldId id;
     uint8_t rounds_left;
     bool agent_was_down;
-
-    bool operator<(const Nudge& other) const { return due > other.due; }
   };
 
   // Busy, quiet and half-open connections have a queue each.
   struct Queue {
     uint8_t rounds;
     Duration interval;
-    std::priority_queue<Nudge> nudges;
+    std::map<Time, std::deque<Nudge>> by_due;  // A gap's nudges are due at only a few different times.
+    size_t size = 0;
+
+    Time due() const { return by_due.empty() ? Time::max() : by_due.begin()->first; }
+    void push(Time at, const Nudge& nudge) {
+      by_due[at].push_back(nudge);
+      ++size;
+    }
   };
 
   void watch_self(bool fresh_view);
@@ -57,6 +61,7 @@ class Nudger {
   Time search();
   void enlist(const Gap& gap, uint32_t record);
   Time first_due(const Gap& gap, const Hold& hold) const;
+  Nudge take_first(Queue& queue);
   Time watch_half_open();
   Time serve(Queue& queue);
   bool send_round(const Nudge& nudge, const Hold& hold, bool busy);

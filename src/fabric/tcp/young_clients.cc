@@ -101,6 +101,7 @@ void YoungClients::guard(Hold& hold, const ClientTimer& timer, Time began) {
                                           .until = until,
                                           .over = std::min(until, began + kHeardWithin),
                                           .window = may_be_cookie ? timer.window : uint16_t{0},
+                                          .site = hold.via_site,
                                           .is_nudged = hold.awaited});
   hold.awaited = true;
   // A server that keeps no socket yet, but a SYN cookie, would answer a question for its window with a RST.
@@ -147,7 +148,16 @@ Time YoungClients::tick() {
   open_inherited();
   if (guards_.empty()) return inherited_ > 0 ? now + 1ms : Time::max();
   if (now < guards_due_) return guards_due_;
-  absl::erase_if(guards_, [&](auto& entry) { return !keep(entry.first, entry.second); });
+  due_.clear();
+  for (auto& [id, guard] : guards_) {
+    if (!needs_turn(guard)) continue;
+    prefetch_lines(guard.hold, 2);
+    due_.emplace_back(id, &guard);
+  }
+  for (const auto& [id, guard] : due_) {
+    if (!keep(id, *guard)) guard->hold = nullptr;
+  }
+  absl::erase_if(guards_, [](const auto& entry) { return entry.second.hold == nullptr; });
   return guards_due_ = now + kGuardsTick;
 }
 
@@ -160,12 +170,23 @@ void YoungClients::open_inherited() {
   }
 }
 
-// Another client of its site has shown that the way is back. If this one's answer is overdue, its own is not.
-bool YoungClients::cannot_wait_for_answer(Guard& guard) const {
+// Most guards only wait, and are passed over without a look at their holds.
+bool YoungClients::needs_turn(Guard& guard) const {
   const Time now = node_.now();
-  if (guard.answer_due == Time{} && moved_at_[guard.hold->via_site] > guard.began && node_.peers.has_quorum())
+  if (guard.answer_due == Time{} && moved_at_[guard.site] > guard.began && node_.peers.has_quorum())
     guard.answer_due = now + node_.peers.longest_round_trip() + 3 * kBeat;
-  return now < guard.answer_due && now + 3 * kBeat >= guard.probe_from;
+  if (now >= guard.repeat_at) return true;
+  if (now >= guard.over) return guard.is_shut || guard.repeat_at == Time::max();
+  return (guard.is_shut && !wants_it_shut(guard)) || (now >= guard.pulse_at && guard.window != 0);
+}
+
+// Another client of its site may have shown that the way is back. If this one's answer is overdue, its own is
+// not. While its way is cut, a probe that is stopped only brings on a timeout that is lost too, and the next
+// is later.
+bool YoungClients::wants_it_shut(const Guard& guard) const {
+  const Time now = node_.now();
+  const bool cannot_wait_for_answer = now < guard.answer_due && now + 3 * kBeat >= guard.probe_from;
+  return (guard.is_heard || cannot_wait_for_answer) && now + kGuardsTick <= guard.until;
 }
 
 bool YoungClients::keep(HoldId id, Guard& guard) {
@@ -185,10 +206,7 @@ bool YoungClients::pulse(Guard& guard) {
   const Hold& hold = *guard.hold;
   const Time now = node_.now();
   const bool goes_on = hold.awaited && now < guard.over;
-  // While its way is cut, a probe that is stopped only brings on a timeout that is lost too, and the next is
-  // later.
-  const bool stays_shut =
-      goes_on && (guard.is_heard || cannot_wait_for_answer(guard)) && now + kGuardsTick <= guard.until;
+  const bool stays_shut = goes_on && wants_it_shut(guard);
   if (!stays_shut) open(guard);
   if (goes_on && now >= guard.pulse_at && guard.window != 0) {
     const auto others = static_cast<int64_t>(guard.is_heard ? 0 : guards_.size());

@@ -57,6 +57,7 @@ class YoungClients {
     Time ask_at{};
     Time answer_due{};    // Zero until the way is known to be back.
     uint16_t window = 0;  // The server's last. Nothing is sent while it is 0.
+    SiteId site = 0;      // Where its client was before the gap.
     bool is_heard = false;
     bool is_nudged = true;  // Otherwise the guard has set `awaited`, and must clear it.
     bool is_shut = false;
@@ -73,7 +74,8 @@ class YoungClients {
   void open_inherited();
   bool keep(HoldId id, Guard& guard);
   bool pulse(Guard& guard);
-  bool cannot_wait_for_answer(Guard& guard) const;
+  bool needs_turn(Guard& guard) const;
+  bool wants_it_shut(const Guard& guard) const;
   bool ask(Guard& guard);
   void shut(Guard& guard);
   void open(Guard& guard);
@@ -85,6 +87,7 @@ class YoungClients {
   ZeroedArray<Handshake, size_t{1} << 15> handshakes_;  // Ids are given in order, so this is a ring.
   std::array<Time, kMaxSites> moved_at_{};              // When a client of that site last came by a new way.
   absl::btree_map<HoldId, Guard> guards_;
+  std::vector<std::pair<HoldId, Guard*>> due_;  // In this tick.
   TokenBucket new_guards_;
   Time guards_due_{};
   size_t inherited_ = table_.records().size();  // Below this, the last agent may have left windows shut.
