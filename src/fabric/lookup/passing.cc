@@ -95,8 +95,10 @@ void Passing::resolve(Case& open_case, Route route) {
 
 // There is nobody to reset, and so nothing to look up.
 void Passing::report_closed(const Key& key, const Packet& packet) {
-  if (packet.has(tcp::kRst))
-    node_.transport.send(seats_.nearest_voter(key.shard), msg::Closed{key.flow, packet.seq});
+  if (!packet.has(tcp::kRst)) return;
+  const msg::Closed closed{key.flow, packet.seq};
+  resets_.on_closed(closed);
+  node_.transport.send(seats_.nearest_voter(key.shard), closed);
 }
 
 }  // namespace ff

@@ -11,7 +11,7 @@ constexpr Duration kBetweenReviews = kBeat / 2;
 constexpr size_t kCrowd = 1000;  // With more resets due, the first RSTs matter more than their copies.
 constexpr uint8_t kMostTries = 8;
 
-uint32_t tag_of(const Key& key, uint32_t ack) { return static_cast<uint32_t>(key.hash >> 16) ^ ack; }
+uint32_t tag_of(const Key& key) { return static_cast<uint32_t>(key.hash >> 16); }
 
 }  // namespace
 
@@ -28,18 +28,18 @@ bool PendingResets::lacks_verdict(NodeId id) const {
 }
 
 // 0 if there is none.
-uint64_t PendingResets::id_of(const Key& key, uint32_t ack) {
-  const auto place = ids_.find(tag_of(key, ack));
+uint64_t PendingResets::id_of(const Key& key, std::optional<uint32_t> ack) {
+  const auto place = ids_.find(tag_of(key));
   if (place == ids_.end()) return 0;
   const uint64_t id = first_id_ + static_cast<uint32_t>(place->second - first_id_);
   const Client& client = *find(id);
-  return client.flow == key.flow && client.ack == ack ? id : 0;
+  return client.flow == key.flow && client.ack == ack.value_or(client.ack) ? id : 0;
 }
 
 uint64_t PendingResets::append(const Key& key, const Client& client) {
   const uint64_t id = end_id();
   clients_.push_back(client);
-  ids_[tag_of(key, client.ack)] = static_cast<uint32_t>(id);
+  ids_[tag_of(key)] = static_cast<uint32_t>(id);
   Host& host = hosts_[client.host];
   host.clients.push_back(id);
   host.health = std::max(host.health, Health::kSuspect);
@@ -94,6 +94,13 @@ void PendingResets::on_seen_elsewhere(const Key& key, uint32_t ack) {
   Client* client = probed_.empty() ? nullptr : find(id_of(key, ack));
   if (client != nullptr && client->tries > 0 &&
       (client->state == State::kProved || client->state == State::kVoid))
+    client->tries = kMostTries;
+}
+
+void PendingResets::on_closed(const msg::Closed& closed) {
+  Client* client = probed_.empty() ? nullptr : find(id_of(node_.hasher.key(closed.flow), std::nullopt));
+  if (client != nullptr && client->state == State::kProved && client->tries > 0 &&
+      closed.seq == client->isns.client)
     client->tries = kMostTries;
 }
 
@@ -235,7 +242,7 @@ void PendingResets::drop_old() {
     Client& oldest = clients_.front();
     if (node_.now() - oldest.added_at < kClientKeptFor) return;
     if (oldest.state == State::kAsked) hand_to_lookup(oldest);
-    const auto place = ids_.find(tag_of(node_.hasher.key(oldest.flow), oldest.ack));
+    const auto place = ids_.find(tag_of(node_.hasher.key(oldest.flow)));
     if (place->second == static_cast<uint32_t>(first_id_)) ids_.erase(place);
     const auto host = hosts_.find(oldest.host);
     host->second.clients.pop_front();

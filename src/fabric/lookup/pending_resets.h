@@ -43,6 +43,8 @@ class PendingResets {
   void add_kept(const Key& key, const Sighting& sighting);
   // Another forwarder has just seen this client, so it needs no more probes from here.
   void on_seen_elsewhere(const Key& key, uint32_t ack);
+  // Neither does one that has answered a probe with a RST.
+  void on_closed(const msg::Closed& closed);
 
   void prefetch(const msg::Finding& finding) { __builtin_prefetch(find(finding.id)); }
   void on_finding(const Peer& home, const msg::Finding& finding);
@@ -82,7 +84,7 @@ class PendingResets {
 
   uint64_t end_id() const { return first_id_ + clients_.size(); }
   Client* find(uint64_t id) { return id - first_id_ < clients_.size() ? &clients_[id - first_id_] : nullptr; }
-  uint64_t id_of(const Key& key, uint32_t ack);
+  uint64_t id_of(const Key& key, std::optional<uint32_t> ack);
   uint64_t append(const Key& key, const Client& client);
   void ask(uint64_t id, Client& client, ShardId shard);
   // False if it has to be tried again.
@@ -104,7 +106,7 @@ class PendingResets {
   std::function<void(const Sighting&)> look_up_;
   std::deque<Client> clients_;  // By id.
   uint64_t first_id_ = 1;
-  // By a hash of the tuple and the number, the low bits of the newest id. A clash costs a second question.
+  // By a hash of the tuple, the low bits of the newest id. A clash costs a second question.
   absl::flat_hash_map<uint32_t, uint32_t> ids_;
   std::map<NodeId, Host> hosts_;
   absl::flat_hash_map<NodeId, Progress> homes_;

@@ -41,13 +41,18 @@ bool Witnesses::take(const msg::Moved& moved) {
   if (packet.has(tcp::kRst)) {
     if (is_too_old(node_, moved.received)) return false;
     node_.counters.add(Counter::kDropNoRoute);
-    home_.on_closed({key.flow, packet.seq});
+    on_closed({key.flow, packet.seq});
     return true;
   }
   const Time seen_at = node_.now() - time_between(moved.received, node_.clocks.ballot());
   if (!look_after(key, vote->host, packet.ack, seen_at)) return false;
   node_.transport.send(moved.ingress, msg::Kept{moved.id, vote->host});
   return true;
+}
+
+void Witnesses::on_closed(const msg::Closed& closed) {
+  home_.on_closed(closed);
+  lookups_.resets().on_closed(closed);
 }
 
 bool Witnesses::look_after(const Key& key, NodeId host, uint32_t ack, Time seen_at) {

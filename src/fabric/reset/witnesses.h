@@ -24,6 +24,7 @@ class Witnesses {
   void on_witness(Peer& home, const msg::Witness& witness);
   void prefetch(const msg::Witnessed& witnessed) { __builtin_prefetch(find(witnessed.id)); }
   void on_witnessed(const Peer& home, const msg::Witnessed& witnessed);
+  void on_closed(const msg::Closed& closed);
   void on_brief(const Peer& ingress, const msg::Brief& brief);
   // Rises whenever a client of the shard that had been heard has to speak again.
   uint32_t forgotten(ShardId shard) const { return forgotten_[shard]; }
