@@ -58,7 +58,9 @@ void Ingress::find_routes(Group group) {
   for (Staged& next : group) next.cached = next.packet.is_syn() ? nullptr : cache_.find(next.key);
   for (Staged& next : group) {
     next.host = next.cached != nullptr ? node_.peers.find(next.cached->host) : nullptr;
-    if (next.cached == nullptr) home_.seats().prefetch(next.key.shard);
+    if (next.host != nullptr && next.host->verdict == Health::kAlive) continue;
+    home_.seats().prefetch(next.key.shard);
+    lookups_.resets().prefetch(next.key);
   }
 }
 

@@ -5,6 +5,7 @@
 #include <deque>
 #include <vector>
 
+#include "table/long_queue.h"
 #include "wire/archive.h"
 
 namespace ff {
@@ -68,7 +69,7 @@ class PacketQueue {
 
   size_t most_packets_;
   size_t most_bytes_;
-  std::deque<Entry> entries_;
+  LongQueue<Entry> entries_;
   std::deque<Block> blocks_;
   uint64_t first_id_ = 1;
   size_t bytes_ = 0;

@@ -5,10 +5,9 @@
 
 #include <absl/functional/function_ref.h>
 
-#include <deque>
-
 #include "fabric/base/timing.h"
 #include "packet/flow.h"
+#include "table/long_queue.h"
 #include "table/pacing.h"
 
 namespace ff {
@@ -24,7 +23,7 @@ class LaterResets {
   Time tick(Time now, TokenBucket& allowance, absl::FunctionRef<bool(NodeId)> keeps_tuples_closed,
             absl::FunctionRef<void(const Flow&, uint32_t seq)> send) {
     Time due = Time::max();
-    for (std::deque<Reset>& line : lines_) {
+    for (LongQueue<Reset>& line : lines_) {
       for (size_t done = 0;
            done < kMostPerTick && !line.empty() && line.front().due <= now && allowance.take(now);
            ++done, line.pop_front()) {
@@ -53,7 +52,7 @@ class LaterResets {
     Time due;
   };
 
-  std::array<std::deque<Reset>, 2> lines_;  // Those that await their first repeat, and their second.
+  std::array<LongQueue<Reset>, 2> lines_;  // Those that await their first repeat, and their second.
 };
 
 }  // namespace ff

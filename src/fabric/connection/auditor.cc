@@ -77,6 +77,8 @@ bool Auditor::may_go(const Flow& flow, NodeId host) {
 }
 
 Time Auditor::tick() {
+  if (std::exchange(failures_seen_, node_.peers.failures()) != node_.peers.failures())
+    busy_until_ = node_.now() + kAnswerDue;
   // A short split is no worse than a lost packet.
   if (node_.peers.has_quorum()) quorum_seen_at_ = node_.clocks.awake();
   if (node_.clocks.awake() - quorum_seen_at_ >= kLinger) split_counts_until_ = node_.now() + kRetirementWait;
@@ -93,7 +95,10 @@ void Auditor::begin_lap() {
 uint32_t Auditor::take_turns(ShardId shard, uint32_t turn) {
   Scan& last = scans_[shard];
   ++last.laps_ago;
-  const bool is_calm = votes_.begin_lap(shard) && last.peer_changes == node_.peers.changes();
+  // The seconds after a failure are the busiest, and only a full table needs its news at once.
+  const bool news_can_wait = node_.now() < busy_until_ && !votes_.nearly_full();
+  const bool is_calm =
+      votes_.begin_lap(shard) && (last.peer_changes == node_.peers.changes() || news_can_wait);
   if (is_calm && votes_.table().size(shard) > kTinyShard && turn % kLapsPerCalmScan != 0) return 0;
   return std::exchange(last, {node_.peers.changes()}).laps_ago;
 }
@@ -121,7 +126,7 @@ size_t Auditor::audit(ShardId shard) {
     if (silent && may_be_in_use(flow.unpack())) sought_ |= filter_of(vote.host);
     inactive += static_cast<size_t>(silent || (vote.finished && flow.protocol == Protocol::kTcp));
     udp += static_cast<size_t>(!silent && flow.protocol != Protocol::kTcp);
-    looks_again |= silent || host == nullptr || lacks_its_route(vote, now);
+    looks_again |= host == nullptr || (silent ? flow.protocol != Protocol::kTcp : lacks_its_route(vote, now));
     if (silent || host == nullptr) return true;
     if (vote.heard) vote.heard = false;
     const bool slow_turn = ((turn + flow.client_port) & (laps - 1)) < turns;

@@ -43,6 +43,8 @@ class Auditor {
   Node& node_;
   Votes& votes_;
   Sweeper sweeper_;
+  uint64_t failures_seen_ = 0;
+  Time busy_until_{};
   std::vector<Scan> scans_{node_.settings.shards};  // The last of each shard.
   absl::flat_hash_map<NodeId, Time> retired_by_;    // When it was first seen to be, on the awake clock.
   absl::flat_hash_map<Flow, Time> heard_at_;        // The UDP tuples of retired hosts that are still in use.

@@ -33,6 +33,7 @@ class Lookups {
   PendingResets& resets() { return resets_; }
   // The tuple may have got a cached route.
   void on_opened(const Flow& flow);
+  bool has_backlog() const { return limits_.has_backlog(); }
   void on_introduction() { decider_.recheck_waiting(); }
   Time tick();
   void serialize(Archive& archive) { archive(cases_, passed_, resets_, decider_, yielding_); }

@@ -11,8 +11,6 @@ constexpr Duration kBetweenReviews = kBeat / 2;
 constexpr size_t kCrowd = 1000;  // With more resets due, the first RSTs matter more than their copies.
 constexpr uint8_t kMostTries = 8;
 
-uint32_t tag_of(const Key& key) { return static_cast<uint32_t>(key.hash >> 16); }
-
 }  // namespace
 
 bool is_worth_waiting_for(const Node& node, NodeId host) {
@@ -43,7 +41,7 @@ uint64_t PendingResets::append(const Key& key, const Client& client) {
   Host& host = hosts_[client.host];
   host.clients.push_back(id);
   host.health = std::max(host.health, Health::kSuspect);
-  if (client.state == State::kAsked) asked_.push_back(id);
+  if (client.state == State::kAsked) asked_.emplace_back(id, node_.clocks.awake());
   return id;
 }
 
@@ -58,7 +56,7 @@ NodeId PendingResets::see_again(const Key& key, uint32_t ack, Time seen_at, bool
       // A packet with no bytes may answer the probe of that home, whose own sight of the client is too old.
       if (has_bytes && node_.now() - client->added_at < kDeadline) break;
       client->state = State::kAsked;
-      asked_.push_back(id);
+      asked_.emplace_back(id, node_.clocks.awake());
       ask(id, *client, key.shard);
       break;
     case State::kAsked:
@@ -237,6 +235,20 @@ bool PendingResets::follow_probe(uint64_t id) {
   return true;
 }
 
+void PendingResets::review() {
+  review_at_ = node_.now() + kBetweenReviews;
+  // Beside a dark voter, a small panel's other two may be far away.
+  const bool are_partial = node_.peers.membership()->panels->are_partial;
+  const Duration patience =
+      patience_for(are_partial ? node_.peers.longest_round_trip() : node_.peers.roll_round_trip());
+  const bool has_failures = std::exchange(failures_seen_, node_.peers.failures()) != node_.peers.failures();
+  const Time asked_by = node_.clocks.awake() - (has_failures ? Duration{} : patience);
+  std::erase_if(asked_, [&](const auto& one) {
+    return one.second <= asked_by && !follow_question(one.first, patience);
+  });
+  std::erase_if(probed_, [&](uint64_t id) { return !follow_probe(id); });
+}
+
 void PendingResets::drop_old() {
   for (size_t done = 0; done < kDroppedPerTick && !clients_.empty(); ++done) {
     Client& oldest = clients_.front();
@@ -261,15 +273,7 @@ Time PendingResets::tick() {
   if (!clients_.empty()) {
     follow_hosts();
     due = settle_due();
-    if (now >= review_at_ && !node_.load.inbox_behind()) {
-      review_at_ = now + kBetweenReviews;
-      // Beside a dark voter, a small panel's other two may be far away.
-      const bool are_partial = node_.peers.membership()->panels->are_partial;
-      const Duration patience =
-          patience_for(are_partial ? node_.peers.longest_round_trip() : node_.peers.roll_round_trip());
-      std::erase_if(asked_, [&](uint64_t id) { return !follow_question(id, patience); });
-      std::erase_if(probed_, [&](uint64_t id) { return !follow_probe(id); });
-    }
+    if (now >= review_at_ && !node_.load.inbox_behind()) review();
     if (!asked_.empty() || !probed_.empty()) due = std::min(due, std::max(review_at_, now + 1ms));
     drop_old();
   }

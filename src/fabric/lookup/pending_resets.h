@@ -14,6 +14,7 @@
 
 #include "fabric/cluster/seats.h"
 #include "fabric/lookup/lookup_limits.h"
+#include "table/long_queue.h"
 
 namespace ff {
 
@@ -46,6 +47,9 @@ class PendingResets {
   // Neither does one that has answered a probe with a RST.
   void on_closed(const msg::Closed& closed);
 
+  void prefetch(const Key& key) const {
+    if (!ids_.empty()) ids_.prefetch(tag_of(key));
+  }
   void prefetch(const msg::Finding& finding) { __builtin_prefetch(find(finding.id)); }
   void on_finding(const Peer& home, const msg::Finding& finding);
   Time tick();
@@ -82,6 +86,7 @@ class PendingResets {
     Time prodded_at{};
   };
 
+  static uint32_t tag_of(const Key& key) { return static_cast<uint32_t>(key.hash >> 16); }
   uint64_t end_id() const { return first_id_ + clients_.size(); }
   Client* find(uint64_t id) { return id - first_id_ < clients_.size() ? &clients_[id - first_id_] : nullptr; }
   uint64_t id_of(const Key& key, std::optional<uint32_t> ack);
@@ -98,22 +103,24 @@ class PendingResets {
   // These return whether the client is to stay on their list.
   bool follow_question(uint64_t id, Duration patience);
   bool follow_probe(uint64_t id);
+  void review();
   void drop_old();
 
   Node& node_;
   const Seats& seats_;
   LookupLimits& limits_;
   std::function<void(const Sighting&)> look_up_;
-  std::deque<Client> clients_;  // By id.
+  LongQueue<Client> clients_;  // By id.
   uint64_t first_id_ = 1;
   // By a hash of the tuple, the low bits of the newest id. A clash costs a second question.
   absl::flat_hash_map<uint32_t, uint32_t> ids_;
   std::map<NodeId, Host> hosts_;
   absl::flat_hash_map<NodeId, Progress> homes_;
-  std::vector<uint64_t> asked_;
+  std::vector<std::pair<uint64_t, Time>> asked_;  // With the first question's time, on the awake clock.
   std::vector<uint64_t> probed_;
   std::deque<uint64_t> due_;  // Their hosts are dead.
   Time review_at_{};
+  uint64_t failures_seen_ = 0;
   TokenBucket lookups_{100, 500};     // For questions that are overdue, whatever the reason.
   TokenBucket pace_{400'000, 1'000};  // So that the work of a verdict does not hold up packets.
 };

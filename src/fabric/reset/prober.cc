@@ -137,11 +137,12 @@ Time Prober::earliest(const Pass& pass) const {
   return std::min(failed_at_ + kBetweenProbes, pass.began_at + kDoubtIsDeathAfter);
 }
 
-// One of any witnesses has the vote, and they have all joined by the third round.
+// One of any witnesses has the vote, and they have all joined by the third round. But while most
+// answers are still in queues, they take turns.
 bool Prober::is_my_turn(const Pass& pass) const {
   const size_t place = rank(pass.shard);
   const size_t witnesses = home_.seats().panel(pass.shard).witnesses();
-  if (pass.round >= kUrgentRounds) return place == pass.round % witnesses;
+  if (pass.round >= kUrgentRounds || witnesses_.answers_are_late()) return place == pass.round % witnesses;
   return place < (pass.round < kAllJoinedIn ? pass.round + 1 : witnesses);
 }
 

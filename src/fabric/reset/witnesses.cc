@@ -163,12 +163,14 @@ void Witnesses::take_over(NodeId host, const Copy& copy) {
 void Witnesses::take_over_from_failed() {
   for (auto& [id, host] : hosts_) {
     if (absl::erase_if(host.owners, [&](NodeId owner) { return !node_.peers.alive(owner); }) == 0) continue;
-    for (std::deque<Copy>* copies : {&host.witnessed, &host.briefed}) {
-      copies_ -= std::erase_if(*copies, [&, host_id = id](const Copy& copy) {
+    for (LongQueue<Copy>* copies : {&host.witnessed, &host.briefed}) {
+      const auto taken = std::ranges::remove_if(*copies, [&, host_id = id](const Copy& copy) {
         if (node_.peers.alive(copy.owner)) return false;
         take_over(host_id, copy);
         return true;
       });
+      copies_ -= taken.size();
+      copies->erase(taken.begin(), taken.end());
     }
   }
 }
@@ -184,7 +186,7 @@ void Witnesses::forget(const Key& key, Vote& vote) {
   ++forgotten_[key.shard];
 }
 
-bool Witnesses::drop_old(NodeId id, Host& host, std::deque<Copy>& copies, Duration kept_for) {
+bool Witnesses::drop_old(NodeId id, Host& host, LongQueue<Copy>& copies, Duration kept_for) {
   const bool gives_up = !is_worth_waiting_for(node_, id);
   for (; !copies.empty(); --copies_, copies.pop_front()) {
     const Copy& copy = copies.front();

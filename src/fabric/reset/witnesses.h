@@ -6,7 +6,6 @@
 
 #include <absl/container/flat_hash_set.h>
 
-#include <deque>
 #include <map>
 
 #include "fabric/connection/moved_packets.h"
@@ -28,6 +27,7 @@ class Witnesses {
   void on_brief(const Peer& ingress, const msg::Brief& brief);
   // Rises whenever a client of the shard that had been heard has to speak again.
   uint32_t forgotten(ShardId shard) const { return forgotten_[shard]; }
+  bool answers_are_late() const { return lookups_.has_backlog(); }
   Time tick();
   void serialize(Archive& archive) { archive(questions_, first_id_, hosts_, copies_, changes_seen_); }
 
@@ -50,8 +50,8 @@ class Witnesses {
     Time at;
   };
   struct Host {
-    std::deque<Copy> witnessed;
-    std::deque<Copy> briefed;            // Those are of cases, which end sooner.
+    LongQueue<Copy> witnessed;
+    LongQueue<Copy> briefed;             // Those are of cases, which end sooner.
     absl::flat_hash_set<NodeId> owners;  // Of the copies, which are too many to search at each change.
     uint64_t uncounted = 0;              // The resets that its verdict will bring, if this home counts them.
     Time undecided_at{};                 // When it last had no verdict.
@@ -76,14 +76,14 @@ class Witnesses {
   void take_over(NodeId host, const Copy& copy);
   void take_over_from_failed();
   // False if the pace has stopped it.
-  bool drop_old(NodeId id, Host& host, std::deque<Copy>& copies, Duration kept_for);
+  bool drop_old(NodeId id, Host& host, LongQueue<Copy>& copies, Duration kept_for);
   void probe_again(const Flow& flow, NodeId host);
   void forget(const Key& key, Vote& vote);
 
   Node& node_;
   Home& home_;
   Lookups& lookups_;
-  std::deque<Question> questions_;  // By id.
+  LongQueue<Question> questions_;  // By id.
   uint64_t first_id_ = 0;
   std::map<NodeId, Host> hosts_;
   std::vector<uint32_t> forgotten_ = std::vector<uint32_t>(node_.settings.shards);

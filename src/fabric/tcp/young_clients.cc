@@ -88,30 +88,50 @@ void YoungClients::guard(Hold& hold, const ClientTimer& timer, Time began) {
   const auto [smoothed, timeout] = timer.estimate();
   // A longer one is late itself. Or the client delayed its handshake's last ACK, and has a far shorter one.
   if (timeout < kHarmlessTimeout || timeout > kOutageAllowed || !new_guards_.take(node_.now())) return;
-  if (const auto earlier = guards_.find(hold.id); earlier != guards_.end()) open(earlier->second);
+  if (Guard* earlier = guard_of(hold)) open(*earlier);
   const bool may_be_cookie = hold.connecting() || hold.is_unused();
   const Time written =
       began - (timer.trip -
                way_from(node_, hold.via_site));  // Less the time that our word takes to reach the client.
   const Time until = written + 2 * smoothed + timeout;
-  guards_.insert_or_assign(hold.id, Guard{.hold = &hold,
-                                          .timeout = timeout,
-                                          .began = began,
-                                          .probe_from = written + timeout,
-                                          .until = until,
-                                          .over = std::min(until, began + kHeardWithin),
-                                          .window = may_be_cookie ? timer.window : uint16_t{0},
-                                          .site = hold.via_site,
-                                          .is_nudged = hold.awaited});
+  add({.hold = &hold,
+       .id = hold.id,
+       .timeout = timeout,
+       .began = began,
+       .probe_from = written + timeout,
+       .until = until,
+       .over = std::min(until, began + kHeardWithin),
+       .window = may_be_cookie ? timer.window : uint16_t{0},
+       .site = hold.via_site,
+       .is_nudged = hold.awaited});
   hold.awaited = true;
   // A server that keeps no socket yet, but a SYN cookie, would answer a question for its window with a RST.
   if (!may_be_cookie) ends_.prompt_server(hold);
 }
 
+YoungClients::Guard* YoungClients::guard_of(const Hold& hold) {
+  const auto found = places_.find(hold.id);
+  return found != places_.end() ? &guards_[found->second] : nullptr;
+}
+
+void YoungClients::add(const Guard& guard) {
+  const auto [place, is_new] = places_.try_emplace(guard.id, guards_.size());
+  (is_new ? guards_.emplace_back() : guards_[place->second]) = guard;
+}
+
+// The last guard takes its place.
+void YoungClients::remove(uint32_t place) {
+  places_[guards_.back().id] = place;
+  places_.erase(guards_[place].id);
+  guards_[place] = guards_.back();
+  guards_.pop_back();
+  if (guards_.empty()) guards_.shrink_to_fit();
+}
+
 bool YoungClients::follow_client(const Hold& hold, const Packet& packet) {
-  const auto found = guards_.find(hold.id);
-  if (found == guards_.end() || packet.kind != PacketKind::kTcp) return false;
-  Guard& guard = found->second;
+  Guard* found = guard_of(hold);
+  if (found == nullptr || packet.kind != PacketKind::kTcp) return false;
+  Guard& guard = *found;
   if (node_.now() >= guard.over) return false;
   // Linux keeps a bare ACK's number within the window, so one that follows the shutting proves nothing.
   if (guard.is_heard && is_bare_ack(packet)) return true;
@@ -136,9 +156,9 @@ void YoungClients::follow_syn_ack(const Hold& hold, const Packet& packet) {
 }
 
 void YoungClients::follow_server(const Hold& hold, const Packet& packet) {
-  const auto found = guards_.find(hold.id);
-  if (found == guards_.end() || packet.kind != PacketKind::kTcp || packet.has(tcp::kSyn | tcp::kRst)) return;
-  Guard& guard = found->second;
+  Guard* found = guard_of(hold);
+  if (found == nullptr || packet.kind != PacketKind::kTcp || packet.has(tcp::kSyn | tcp::kRst)) return;
+  Guard& guard = *found;
   guard.window = window_of(packet);
   if (guard.is_shut) shut(guard);
 }
@@ -149,15 +169,14 @@ Time YoungClients::tick() {
   if (guards_.empty()) return inherited_ > 0 ? now + 1ms : Time::max();
   if (now < guards_due_) return guards_due_;
   due_.clear();
-  for (auto& [id, guard] : guards_) {
-    if (!needs_turn(guard)) continue;
-    prefetch_lines(guard.hold, 2);
-    due_.emplace_back(id, &guard);
+  for (auto place = static_cast<uint32_t>(guards_.size()); place-- > 0;) {
+    if (!needs_turn(guards_[place])) continue;
+    prefetch_lines(guards_[place].hold, 2);
+    due_.push_back(place);
   }
-  for (const auto& [id, guard] : due_) {
-    if (!keep(id, *guard)) guard->hold = nullptr;
+  for (const uint32_t place : due_) {
+    if (!keep(guards_[place])) remove(place);
   }
-  absl::erase_if(guards_, [](const auto& entry) { return entry.second.hold == nullptr; });
   return guards_due_ = now + kGuardsTick;
 }
 
@@ -165,8 +184,8 @@ void YoungClients::open_inherited() {
   constexpr size_t kHoldsAtOnce = 8192;
   for (const size_t last = inherited_ - std::min(inherited_, kHoldsAtOnce); inherited_ > last;) {
     Hold& hold = table_.records()[--inherited_];
-    if (hold.id != HoldId::kNone && hold.timer().is_shut)
-      guards_.try_emplace(hold.id, Guard{.hold = &hold, .window = hold.timer().window, .is_shut = true});
+    if (hold.id != HoldId::kNone && hold.timer().is_shut && guard_of(hold) == nullptr)
+      add({.hold = &hold, .id = hold.id, .window = hold.timer().window, .is_shut = true});
   }
 }
 
@@ -189,9 +208,9 @@ bool YoungClients::wants_it_shut(const Guard& guard) const {
   return (guard.is_heard || cannot_wait_for_answer) && now + kGuardsTick <= guard.until;
 }
 
-bool YoungClients::keep(HoldId id, Guard& guard) {
+bool YoungClients::keep(Guard& guard) {
   Hold& hold = *guard.hold;
-  if (hold.id != id) return false;
+  if (hold.id != guard.id) return false;
   if (hold.connecting() ? node_.now() < guard.over && !guard.is_heard : hold.open() && pulse(guard))
     return true;
   if (!guard.is_nudged) hold.awaited = false;

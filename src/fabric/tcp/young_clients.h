@@ -7,7 +7,7 @@
 // nothing, and opened for an instant at every beat to let its writes out. See docs/nudge.md.
 #pragma once
 
-#include <absl/container/btree_map.h>
+#include <absl/container/flat_hash_map.h>
 
 #include "fabric/tables/hold_table.h"
 #include "fabric/tcp/tcp_ends.h"
@@ -48,6 +48,7 @@ class YoungClients {
 
   struct Guard {
     Hold* hold = nullptr;
+    HoldId id = HoldId::kNone;
     Duration timeout{};
     Time began;       // The gap.
     Time probe_from;  // A window that is shut later misses a probe that is sent in place of the timeout.
@@ -67,12 +68,15 @@ class YoungClients {
 
   Handshake& handshake_of(const Hold& hold) { return handshakes_[static_cast<uint32_t>(hold.id)]; }
   void guard(Hold& hold, const ClientTimer& timer, Time began);
+  Guard* guard_of(const Hold& hold);
+  void add(const Guard& guard);
+  void remove(uint32_t place);
   void on_move(Hold& hold, const Packet& packet);
   bool follow_client(const Hold& hold, const Packet& packet);
   void follow_syn_ack(const Hold& hold, const Packet& packet);
   void follow_server(const Hold& hold, const Packet& packet);
   void open_inherited();
-  bool keep(HoldId id, Guard& guard);
+  bool keep(Guard& guard);
   bool pulse(Guard& guard);
   bool needs_turn(Guard& guard) const;
   bool wants_it_shut(const Guard& guard) const;
@@ -86,8 +90,9 @@ class YoungClients {
   const TcpEnds& ends_;
   ZeroedArray<Handshake, size_t{1} << 15> handshakes_;  // Ids are given in order, so this is a ring.
   std::array<Time, kMaxSites> moved_at_{};              // When a client of that site last came by a new way.
-  absl::btree_map<HoldId, Guard> guards_;
-  std::vector<std::pair<HoldId, Guard*>> due_;  // In this tick.
+  std::vector<Guard> guards_;
+  absl::flat_hash_map<HoldId, uint32_t> places_;  // In `guards_`, like the next.
+  std::vector<uint32_t> due_;
   TokenBucket new_guards_;
   Time guards_due_{};
   size_t inherited_ = table_.records().size();  // Below this, the last agent may have left windows shut.
