@@ -21,7 +21,7 @@ constexpr const char* kBackendForm = "SITE/HOST/BACKEND, or SITE/HOST for all of
 constexpr const char* kDrainForm = "SITE/HOST/BACKEND, or SITE/HOST or SITE for all of its backends";
 
 struct Target {
-  explicit Target(const Session& session) {
+  explicit Target(Session& session) {
     const std::vector<std::string> parts = session.target_parts(kBackendForm, 2, 3);
     site = parts[0];
     site_id = session.operations.site_named(site);

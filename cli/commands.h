@@ -16,5 +16,6 @@ void add_backend_commands(CLI::App& app);
 void add_block_commands(CLI::App& app);
 void add_claim_commands(CLI::App& app);
 void add_site_commands(CLI::App& app);  // After add_node_commands: it extends `forwarder`.
+void add_site_changes(CLI::App& app);   // After that: it extends `site`.
 
 }  // namespace ff::cli

@@ -20,12 +20,18 @@ using nlohmann::json;
 void print_panels(const json& report, const Settings& own) {
   if (report["copies"].is_null() || report["copies"] == 0) return;
   const size_t copies = report["copies"];
-  if (copies < own.sites) {
+  const size_t roll = report["roll"];
+  if (copies < roll) {
     print_table(report["panels"], {"anchor", "voters", "shards", "voting", "quorum"});
     fmt::print("\n");
   }
-  if (copies != std::min(own.panels.copies, own.sites))
-    fmt::print("The fabric keeps the {} copies that it was founded with, whatever this file says.\n", copies);
+  if (report["panels_in_place"] == false) {
+    fmt::print("Votes are moving between sites.\n");
+  } else if (copies != std::min(own.panels.copies, roll)) {
+    fmt::print(
+        "The fabric keeps {} copies, whatever this file says; `flowfabric site copies` changes that.\n",
+        copies);
+  }
 }
 
 void print_crowded_tables(const json& tables) {
@@ -50,7 +56,7 @@ void print_status(const json& report, const Settings& own) {
   print_panels(report, own);
   if (!report["seen_by"].is_null()) {
     fmt::print("Quorum: {} ({} of {} sites vote, and {} must), as forwarder {} sees it.\n",
-               cell_text(report["has_quorum"]), cell_text(report["sites_voting"]), report["sites"].size(),
+               cell_text(report["has_quorum"]), cell_text(report["sites_voting"]), cell_text(report["roll"]),
                cell_text(report["quorum"]), cell_text(report["seen_by"]));
     fmt::print("Hosts that take new connections: {} of {}.\n", cell_text(report["hosts_accepting"]),
                cell_text(report["hosts"]));
@@ -62,6 +68,11 @@ void print_status(const json& report, const Settings& own) {
   if (const std::vector<std::string> hosts = report["awaited_hosts"]; !hosts.empty())
     fmt::print("A rebuild waits for these silent hosts: {}.\n", fmt::join(hosts, ", "));
   for (const json& site : report["sites"]) {
+    if (site["standing"] == "absent")
+      fmt::print("{} is off the roll until its forwarders are heard.\n", cell_text(site["name"]));
+    if (site["standing"] == "leaving" || site["standing"] == "removed")
+      fmt::print("{0} is being removed; `flowfabric site remove {0}` finishes that.\n",
+                 cell_text(site["name"]));
     if (site["servers_draining"] == true)
       fmt::print("The game servers of {} are draining.\n", cell_text(site["name"]));
   }

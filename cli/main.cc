@@ -18,6 +18,7 @@ void add_commands(CLI::App& app) {
   add_block_commands(app);
   add_claim_commands(app);
   add_site_commands(app);
+  add_site_changes(app);
   for (const LabCommand& command : kLabCommands) command.add_to(app);  // For the help.
 }
 

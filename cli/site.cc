@@ -23,11 +23,11 @@ struct SiteTarget {
   std::optional<uint16_t> forwarder;
 };
 
-SiteTarget site_target(const Session& session) {
+SiteTarget site_target(Session& session) {
   return {session.options.target, session.operations.site_named(session.options.target)};
 }
 
-SiteTarget forwarder_target(const Session& session) {
+SiteTarget forwarder_target(Session& session) {
   const std::vector<std::string> parts = session.target_parts("SITE/NUMBER", 2, 2);
   uint32_t number = 0;
   if (!absl::SimpleAtoi(parts[1], &number) || number >= kMaxForwardersPerSite) {
@@ -153,7 +153,7 @@ void retire_site(Session& session) {
   session.report(fmt::format("the hosts and forwarders of {} are retired", target.name), {{"retired", true}});
 }
 
-void add_drains(CLI::App& group, const std::string& form, SiteTarget (*target_of)(const Session&)) {
+void add_drains(CLI::App& group, const std::string& form, SiteTarget (*target_of)(Session&)) {
   add_operator_command(group, "drain", "Withdraw the route, so that players move; voting goes on",
                        [target_of](Session& session) { drain(session, target_of(session)); })
       .target(form)
@@ -167,7 +167,8 @@ void add_drains(CLI::App& group, const std::string& form, SiteTarget (*target_of
 }  // namespace
 
 void add_site_commands(CLI::App& app) {
-  CLI::App& site = *app.add_subcommand("site", "Drain or retire a whole site")->require_subcommand(1);
+  CLI::App& site =
+      *app.add_subcommand("site", "Add, drain, retire or remove a whole site")->require_subcommand(1);
   add_drains(site, "SITE", site_target);
   add_operator_command(site, "retire", "Declare that all of a dark site's nodes have stopped", retire_site)
       .target("SITE")

@@ -18,7 +18,8 @@ bool is_fault(Action action) {
   constexpr std::array kOrderly{Action::kSiteUp,           Action::kSiteDrain,    Action::kForwarderAdd,
                                 Action::kForwarderRestart, Action::kBackendAdd,   Action::kBackendDrain,
                                 Action::kBackendWeight,    Action::kBackendClaim, Action::kForwarderUpgrade,
-                                Action::kAgentUpgrade};
+                                Action::kAgentUpgrade,     Action::kSiteAdd,      Action::kSiteRemove,
+                                Action::kSetCopies};
   return std::ranges::find(kOrderly, action) == kOrderly.end();
 }
 
@@ -31,7 +32,8 @@ bool is_obstacle(const Event& event) {
 
 bool displaces_players(const Happening& happening) {
   const Action action = happening.event.action;
-  return happening.silences() || action == Action::kSiteDrain || action == Action::kForwarderRestart ||
+  return happening.silences() || action == Action::kSiteDrain || action == Action::kSiteAdd ||
+         action == Action::kSiteRemove || action == Action::kForwarderRestart ||
          (is_obstacle(happening.event) && action != Action::kAgentRestart);
 }
 
@@ -76,6 +78,7 @@ Time Happening::holds_until() const {
 
 Record::Record(const Topology& topology)
     : sites_(topology.sites),
+      founders_(topology.founders()),
       forwarders_(topology.forwarders_per_site),
       max_flows_(topology.max_flows_per_forwarder > 0 ? topology.max_flows_per_forwarder
                                                       : Settings{}.max_flows),
@@ -146,7 +149,7 @@ void Record::index_faults() {
 }
 
 bool Record::is_even_split(const Happening& fault) const {
-  if (!fault.halves(sites_) || !fault.is_long()) return false;
+  if (!fault.halves(rolls(fault.at).back()) || !fault.is_long()) return false;
   return std::ranges::none_of(happenings_, [&](const Happening& other) {
     const bool is_itself = other.at == fault.at && other.event == fault.event;
     return !is_itself && other.at < fault.end && other.end > fault.at - kSettling && displaces_players(other);
@@ -160,13 +163,29 @@ bool Record::is_cut(int from, int to, Time now) const {
 
 bool Record::is_dark(int site, Time now) const {
   bool dark = false;
+  bool is_spare = site >= founders_;
   for (const Happening& happening : happenings_) {
     const Action action = happening.event.action;
+    is_spare &= action != Action::kSiteAdd || happening.event.site != site || happening.at > now;
     const bool switches_power = action == Action::kSiteDown || action == Action::kSiteUp;
     if (switches_power && happening.event.site == site && happening.at <= now)
       dark = action == Action::kSiteDown;
   }
-  return dark;
+  return dark || is_spare;
+}
+
+std::vector<SiteSet> Record::rolls(Time now) const {
+  constexpr Duration kRollFollowsWithin = 10s;
+  std::vector rolls{SiteSet::first(founders_)};
+  for (const Happening& happening : happenings_) {
+    const Action action = happening.event.action;
+    if ((action != Action::kSiteAdd && action != Action::kSiteRemove) || happening.at > now) continue;
+    SiteSet next = rolls.back();
+    next.set(static_cast<SiteId>(happening.event.site), action == Action::kSiteAdd);
+    if (happening.at + kRollFollowsWithin < now) rolls.clear();
+    rolls.push_back(next);
+  }
+  return rolls;
 }
 
 Record::Detour Record::detour(int from, int to, Time now) const {
@@ -278,11 +297,11 @@ bool Record::has_way(int from, ServerId server, Time now) const {
 }
 
 bool Record::is_lost_to_most(ServerId server, int site, Time now) const {
-  int agree = 0;
-  for (int other = 0; other < sites_; ++other) {
-    if (!is_dark(other, now) && !is_cut(other, site, now) && !has_way(other, server, now)) ++agree;
-  }
-  return 2 * agree > sites_;
+  const SiteSet agreeing = SiteSet::first(sites_).where([&](SiteId other) {
+    return !is_dark(other, now) && !is_cut(other, site, now) && !has_way(other, server, now);
+  });
+  return std::ranges::all_of(rolls(now),
+                             [&](SiteSet roll) { return Panel::of(roll).has_majority_in(agreeing); });
 }
 
 std::optional<Time> Record::no_way_since(int site, ServerId server, Time now) const {

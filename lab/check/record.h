@@ -40,8 +40,9 @@ struct Happening {
   bool in_force(Time now) const { return at <= now && now < end; }
   // Whether it stops packets from one site to another.
   bool cuts(int from, int to) const;
-  bool halves(int sites) const {
-    return event.action == Action::kPartition && 2 * std::ssize(event.sites) == sites;
+  bool halves(SiteSet roll) const {
+    const auto is_inside = [&](SiteId site) { return std::ranges::count(event.sites, site) > 0; };
+    return event.action == Action::kPartition && 2 * roll.count(is_inside) == roll.size();
   }
   // Whether it freezes a game server, or takes its agent away.
   bool stalls(const Server& server) const;
@@ -70,6 +71,8 @@ class Record {
   void end(size_t id, Time now);
 
   int sites() const { return sites_; }
+  // The fabric's sites by the operator's word, and before those any that it may still count by.
+  std::vector<SiteSet> rolls(Time now) const;
   const Server& server(ServerId id) const { return servers_[id]; }
   const Host& host(int id) const { return hosts_[id]; }
   const std::vector<Happening>& happenings() const { return happenings_; }
@@ -119,6 +122,7 @@ class Record {
   void index_faults();
 
   int sites_;
+  int founders_;
   std::vector<int> forwarders_;
   uint64_t max_flows_;
   Duration jitter_;

@@ -30,7 +30,8 @@ Journey journey_of(const Story& story, const Record& record) {
 // across an even split. They count as where they were meant to be.
 int site_that_counts(Path path, const Record& record, Time now) {
   const auto is_crossed = [&](const Happening& fault) {
-    if (!fault.halves(record.sites()) || !fault.in_force(now) || !fault.cuts(path.ingress, path.meant_for))
+    if (!fault.halves(record.rolls(fault.at).back()) || !fault.in_force(now) ||
+        !fault.cuts(path.ingress, path.meant_for))
       return false;
     // A half that has lost a site is a minority, and right to send its players away.
     for (int site = 0; site < record.sites(); ++site) {
@@ -69,7 +70,8 @@ void note_move(Story& story, Path path, const Record& record, Time now) {
 
 ResetCause cause_of_reset(const Story& story, const Record& record) {
   if (story.server == kNoServer) return {};
-  const Journey journey = journey_of(story, record);
+  Journey journey = journey_of(story, record);
+  journey.rolls = record.rolls(story.ended);
   Time began = story.established;
   for (const Stay& stay : journey.stays) {
     for (const Span& outage : journey.without_path[stay.site]) {

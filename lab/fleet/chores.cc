@@ -21,9 +21,9 @@ Chores::~Chores() {
   for (std::jthread& worker : workers_) worker.request_stop();
 }
 
-void Chores::add(std::string subject, std::function<void()> work) {
+void Chores::add(std::string subject, std::function<void()> work, bool due) {
   const std::scoped_lock lock(mutex_);
-  chores_.push_back({std::move(subject), std::move(work)});
+  chores_.push_back({std::move(subject), std::move(work), due});
   added_.notify_one();
 }
 
@@ -31,7 +31,9 @@ std::vector<std::string> Chores::unfinished() const {
   const std::scoped_lock lock(mutex_);
   std::vector<std::string> lines;
   lines.reserve(chores_.size());
-  for (const Chore& chore : chores_) lines.push_back(chore.subject + ": " + chore.failure);
+  for (const Chore& chore : chores_) {
+    if (chore.due) lines.push_back(chore.subject + ": " + chore.failure);
+  }
   return lines;
 }
 

@@ -18,7 +18,8 @@ class Chores {
   ~Chores();
 
   // `work` fails by throwing. Chores with one `subject` are done in order; others do not wait for them.
-  void add(std::string subject, std::function<void()> work);
+  // One that is not `due` may outlast the run.
+  void add(std::string subject, std::function<void()> work, bool due = true);
 
   // "subject: last failure" for each one that is not done yet.
   std::vector<std::string> unfinished() const;
@@ -27,6 +28,7 @@ class Chores {
   struct Chore {
     std::string subject;
     std::function<void()> work;
+    bool due = true;
     std::chrono::steady_clock::time_point not_before;
     bool taken = false;
     std::string failure = "not done yet";

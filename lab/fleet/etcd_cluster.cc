@@ -178,6 +178,16 @@ void EtcdCluster::await_news_of(size_t member) const {
   }
 }
 
+void EtcdCluster::remove(size_t member) const {
+  const size_t lead = leader().value_or(member);
+  if (!may_run(lead)) throw std::runtime_error("etcd has no leader");
+  const json listing = ask(members_[lead].client, "/v3/cluster/member/list", json::object());
+  for (const json& listed : listing.at("members")) {
+    if (listed.at("peerURLs") == peer_urls_of(members_[member]))
+      ask(members_[lead].client, "/v3/cluster/member/remove", {{"ID", listed.at("ID")}});
+  }
+}
+
 void EtcdCluster::replace(size_t member) {
   const size_t lead = leader().value_or(member);
   if (!may_run(lead)) throw std::runtime_error("etcd has no leader");

@@ -29,6 +29,8 @@ class EtcdCluster {
   // What an operator does for a stopped member that has lost its disk: remove it from the cluster, and add it
   // again. Throws if the others cannot agree to that now; it can then be called again.
   void replace(size_t member);
+  // The same for one that is gone for good.
+  void remove(size_t member) const;
 
  private:
   struct Status {

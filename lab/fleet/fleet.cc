@@ -139,8 +139,7 @@ void Fleet::launch(Role role, const std::function<void()>& idle) {
   std::deque<size_t> starting;
   const auto await_all_but = [&](size_t left) {
     for (; starting.size() > left; starting.pop_front()) {
-      await(
-          "a node did not register", [&] { return unregistered(starting.front()); }, idle);
+      await("a node did not register", [&] { return unregistered(starting.front()); }, idle);
     }
   };
   for (const size_t node : order) {
@@ -166,12 +165,10 @@ void Fleet::start(const std::function<void()>& idle) {
       [&] { return etcd_.try_to_start(first_leader_) ? "" : "its members have no leader"; }, idle);
   options_.meet();
   launch(Role::kForwarder, idle);
-  await(
-      "the forwarders were not seated", [&] { return unready_node(false); }, idle);
+  await("the forwarders were not seated", [&] { return unready_node(false); }, idle);
   options_.meet();
   launch(Role::kAgent, idle);
-  await(
-      "the fabric did not get ready", [&] { return unready_node(true); }, idle);
+  await("the fabric did not get ready", [&] { return unready_node(true); }, idle);
   copy_old_disks();
 }
 
@@ -236,6 +233,12 @@ void Fleet::check() {
     while (member < etcd_.size() && etcd_.process(member) != exit.id) ++member;
     if (member < etcd_.size() && doubtful_[member]) {
       replace_member(member);
+      continue;
+    }
+    const auto node = std::ranges::find(nodes_, exit.id, &Node::process);
+    if (node != nodes_.end() && removed_sites_.contains(layout_.nodes[node - nodes_.begin()].site) &&
+        last_lines(processes_.command(exit.id).log).find("this forwarder was removed") != std::string::npos) {
+      processes_.release(exit.id);  // As its service manager would. It then waits for its site.
       continue;
     }
     const std::filesystem::path log = processes_.command(exit.id).log;

@@ -105,14 +105,24 @@ class Fleet {
   void change_backend(const Event& event);
   std::vector<size_t> members_in(int site) const;
 
+  // fleet_sites.cc
+  std::vector<size_t> first_nodes_of(int site) const;
+  void add_site(int site);
+  void remove_site(int site);
+  void set_copies(size_t copies);
+  void drop_dark_members(int site);
+
   const Topology topology_;
   const Layout layout_;
   const FleetOptions options_;
   size_t first_leader_ = 0;
   std::map<int, WallClock> clocks_;  // Of the sites whose clock will step.
   std::set<int> old_disk_sites_;
-  std::vector<int> drains_;     // In force, by site.
-  std::vector<bool> doubtful_;  // By member: its disk was swapped, so it may fail to rejoin.
+  std::set<int> added_sites_;
+  std::set<int> dark_sites_;
+  std::set<int> removed_sites_;  // Ever. Their forwarders end once they are retired.
+  std::vector<int> drains_;      // In force, by site.
+  std::vector<bool> doubtful_;   // By member: its disk was swapped, so it may fail to rejoin.
   Config operator_config_;
 
   Network network_;

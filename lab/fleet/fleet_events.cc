@@ -36,6 +36,9 @@ void Fleet::prepare_for(const Event& event) {
     case Action::kBackendAdd:
       for (const size_t node : layout_.targets(event)) prepare(node);
       break;
+    case Action::kSiteAdd:
+      for (const size_t node : first_nodes_of(event.site)) prepare(node);
+      break;
     case Action::kSiteDown:
     case Action::kForwarderCrash:
     case Action::kForwarderRestart:
@@ -60,6 +63,12 @@ void Fleet::begin(const Event& event) {
       return pause_site(event, true);
     case Action::kSiteDrain:
       return drain_site(event.site, 1);
+    case Action::kSiteAdd:
+      return add_site(event.site);
+    case Action::kSetCopies:
+      return set_copies(event.count);
+    case Action::kSiteRemove:
+      return remove_site(event.site);
     case Action::kForwarderCrash:
       switch_off(targets.at(0));
       if (event.disk == Disk::kEmpty) lose_ledger(targets.at(0));
@@ -179,9 +188,12 @@ void Fleet::pause_site(const Event& event, bool paused) {
 void Fleet::power_down(const Event& event) {
   for (const size_t node : layout_.targets(event)) switch_off(node);
   for (const size_t member : members_in(event.site)) processes_.hold(etcd_.process(member));
+  dark_sites_.insert(event.site);
+  drop_dark_members(event.site);
 }
 
 void Fleet::power_up(const Event& event) {
+  dark_sites_.erase(event.site);
   std::vector<Processes::Id> held;  // Until their disks are ready.
   for (const size_t node : layout_.targets(event)) {
     lose_ledger(node);

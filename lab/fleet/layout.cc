@@ -165,6 +165,7 @@ Layout spread_layout(const Scenario& scenario, const std::vector<Event>& timelin
     planner.add_forwarders(site, scenario.topology.forwarders_per_site[site], false, layout);
     planner.add_backends(site, scenario.topology.backends_per_site[site], false, layout);
   }
+  for (NodePlace& node : layout.nodes) node.later = node.site >= scenario.topology.founders();
   for (const Event& event : timeline) {
     if (event.action == Action::kForwarderAdd) planner.add_forwarders(event.site, 1, true, layout);
     if (event.action == Action::kBackendAdd) planner.add_backends(event.site, event.count, true, layout);

@@ -1,6 +1,7 @@
 #include "lab/fleet/node_file.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "control/config/config.h"
 #include "lab/fleet/http.h"
@@ -68,7 +69,9 @@ std::filesystem::path boot_id_file_of(const NodePlace& host) { return disk_of(ho
 toml::table node_file(const Topology& topology, const Layout& layout, const NodePlace& node,
                       const Surroundings& surroundings) {
   toml::array sites;
-  for (int site = 0; site < topology.sites; ++site) sites.push_back(site_name(site));
+  // The founders' files name no spare site, and are never brought up to date.
+  for (int site = 0; site < std::max(topology.founders(), node.site + 1); ++site)
+    sites.push_back(site_name(site));
   toml::table service{{"name", kService},
                       {"addresses", texts(surroundings.service_addresses, std::identity())},
                       {"protocols", toml::array{"tcp", "udp"}},
@@ -102,6 +105,7 @@ toml::table node_file(const Topology& topology, const Layout& layout, const Node
 
 toml::table operator_file(const Topology& topology, const Layout& layout, const Surroundings& surroundings) {
   toml::table file = node_file(topology, layout, layout.nodes.front(), surroundings);
+  file.insert_or_assign("sites", texts(std::views::iota(0, topology.sites), site_name));
   const auto direct = [](const MemberPlace& member) { return url_of(member.client); };
   file.insert_or_assign("etcd", etcd_section(texts(layout.members, direct)));
   return file;

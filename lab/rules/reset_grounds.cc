@@ -50,10 +50,11 @@ std::optional<Span> presence(const Journey& journey, size_t site, const Span& ou
   return hull;
 }
 
-// When at least this many sites had no way.
-Spans lost_to(const Journey& journey, int sites) {
+// When at least this many sites of the roll had no way.
+Spans lost_to(const Journey& journey, int sites, SiteSet roll = SiteSet::all()) {
   std::vector<std::pair<Time, int>> changes;
-  for (const Spans& spans : journey.without_path) {
+  for (SiteId site = 0; const Spans& spans : journey.without_path) {
+    if (!roll.has(site++)) continue;
     for (const Span& span : joined(spans, {})) changes.insert(changes.end(), {{span.from, 1}, {span.to, -1}});
   }
   std::ranges::sort(changes);
@@ -79,8 +80,12 @@ bool met_long_cut(const Journey& journey, const OutageRule& rule, Time reset_at)
 }
 
 bool met_lost_host(const Journey& journey, const OutageRule& rule, Time reset_at) {
-  const int majority = static_cast<int>(journey.without_path.size() / 2) + 1;
-  const Spans lost = long_ones(lost_to(journey, majority), rule);
+  Spans lost;
+  for (const SiteSet roll :
+       journey.rolls.empty() ? std::vector{SiteSet::first(journey.without_path.size())} : journey.rolls) {
+    const auto majority = static_cast<int>(Roll{roll}.majority());
+    std::ranges::copy(long_ones(lost_to(journey, majority, roll), rule), std::back_inserter(lost));
+  }
   for (const Stay& stay : journey.stays) {
     for (const Span& outage : long_ones(journey.without_path[stay.site], rule)) {
       // The site learns of the host's return one trip later.

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "lab/rules/known_issues.h"
+#include "membership/quorum.h"
 #include "packet/time.h"
 
 namespace ff::lab {
@@ -49,6 +50,7 @@ struct Journey {
   std::vector<Stay> stays;
   Duration longest_trip{};  // One way between two sites.
   bool is_udp = false;
+  std::vector<SiteSet> rolls{};  // The sites whose majority may judge a host. With none, all sites.
 };
 
 struct OutageRule {

@@ -8,7 +8,7 @@
 #include <set>
 
 #include "control/config/config.h"
-#include "membership/ids.h"
+#include "membership/panels.h"
 
 namespace ff::lab {
 namespace {
@@ -50,6 +50,9 @@ void read_targets(const TomlValue& table, int sites, Event& event) {
   switch (event.action) {
     case Action::kPartition:
       event.sites = read_side(table["sites"], sites);
+      return;
+    case Action::kSetCopies:
+      event.count = static_cast<int>(table["copies"].integer(kFewestCopies, kMaxSites));
       return;
     case Action::kControlCrash:
       event.member = read_target(table["member"], sites, Words::kAlsoLeader);

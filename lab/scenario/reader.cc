@@ -102,6 +102,7 @@ std::vector<double> read_shares(const TomlValue& value, int sites) {
 Topology read_topology(const TomlValue& table) {
   Topology t;
   t.sites = static_cast<int>(table["sites"].integer(kMinSites, kMaxSites, t.sites));
+  t.spare_sites = static_cast<int>(table["spare_sites"].integer(0, t.sites - 1, 0));
   t.forwarders_per_site = read_counts(table["forwarders_per_site"], t.sites, 1, kMaxForwardersPerSite, 2);
   t.backends_per_site = read_counts(table["backends_per_site"], t.sites, 0, kMaxBackendsPerSite, 4);
   t.backends_per_host = static_cast<int>(table["backends_per_host"].integer(1, kMaxBackendsPerHost, 1));
@@ -120,7 +121,8 @@ Topology read_topology(const TomlValue& table) {
   t.jitter_ms = table["jitter_ms"].number(0, kMaxRoundTripMs, 0);
   t.max_flows_per_forwarder = table["max_flows_per_forwarder"].integer(0, kMaxConnections, 0);
   t.nearest = table["placement"].choice({"anywhere", "nearest"}, 0) == 1;
-  t.copies = static_cast<int>(table["copies"].integer(kFewestCopies, kMaxSites, 0));
+  t.copies =
+      static_cast<int>(table["copies"].integer(std::min<int64_t>(kFewestCopies, t.sites), kMaxSites, 0));
   t.central_panels = table["panels"].choice({"anchored", "central"}, 0) == 1;
   t.address_affinity = table["affinity"].choice({"flow", "address"}, 0) == 1;
   t.udp_timeout_ms = static_cast<int>(table["udp_timeout_ms"].integer(1000, 140000, 0));

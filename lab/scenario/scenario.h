@@ -18,6 +18,7 @@ struct Topology {
   enum class Ecmp : uint8_t { kRehash, kResilient };
 
   int sites = 6;
+  int spare_sites = 0;  // The last ones. They are not part of the fabric until they are added.
   std::vector<int> forwarders_per_site;  // One number a site, like every list here.
   std::vector<int> backends_per_site;
   int backends_per_host = 1;
@@ -41,6 +42,8 @@ struct Topology {
   bool address_affinity = false;
   int copies = 0;  // 0: the product's default.
   bool central_panels = false;
+
+  int founders() const { return sites - spare_sites; }
 };
 
 inline constexpr uint16_t kFirstGroupPort = 7000;  // Each group connects to the next.
@@ -77,6 +80,9 @@ enum class Action : uint8_t {
   kSitePause,
   kSiteIsolate,
   kSiteDrain,
+  kSiteAdd,
+  kSiteRemove,
+  kSetCopies,
   kPartition,
   kLinkCut,
   kLinkDegrade,
@@ -103,12 +109,12 @@ enum class Action : uint8_t {
 
 // The values of `do`, in the same order.
 inline constexpr auto kActionNames = std::to_array<std::string_view>(
-    {"site_down",       "site_up",        "site_pause",      "site_isolate",      "site_drain",
-     "partition",       "link_cut",       "link_degrade",    "path_cut",          "replication_lag",
-     "membership_lag",  "route_shift",    "forwarder_crash", "forwarder_restart", "forwarder_upgrade",
-     "forwarder_pause", "forwarder_add",  "agent_restart",   "agent_upgrade",     "backend_add",
-     "backend_drain",   "backend_weight", "backend_claim",   "backend_crash",     "control_crash",
-     "clock_step",      "flood"});
+    {"site_down",       "site_up",           "site_pause",        "site_isolate",    "site_drain",
+     "site_add",        "site_remove",       "set_copies",        "partition",       "link_cut",
+     "link_degrade",    "path_cut",          "replication_lag",   "membership_lag",  "route_shift",
+     "forwarder_crash", "forwarder_restart", "forwarder_upgrade", "forwarder_pause", "forwarder_add",
+     "agent_restart",   "agent_upgrade",     "backend_add",       "backend_drain",   "backend_weight",
+     "backend_claim",   "backend_crash",     "control_crash",     "clock_step",      "flood"});
 static_assert(kActionNames.size() == static_cast<size_t>(Action::kFlood) + 1);
 
 constexpr std::string_view action_name(Action action) { return kActionNames.at(static_cast<size_t>(action)); }
@@ -147,7 +153,7 @@ struct Event {
   double loss = 0;
   double delay_ms = 0;  // `delay_ms` or `lag_ms`.
   double share = 0;
-  int count = 1;
+  int count = 1;  // Or `copies`.
   uint32_t weight = 100;
   double by_ms = 0;
   FloodKind kind = FloodKind::kSyn;

@@ -31,7 +31,7 @@ bool draws_within_site(const Event& event) {
 }
 
 // Five where the sites allow, so that etcd outlives two of them.
-int etcd_members(const Topology& topology) { return topology.sites >= 5 ? 5 : 3; }
+int etcd_members(const Topology& topology) { return topology.sites >= 5 ? 5 : std::min(topology.sites, 3); }
 
 }  // namespace
 
@@ -53,6 +53,7 @@ Roster::Roster(const Scenario& scenario)
       members_(etcd_sites_.size()),
       random_(scenario.seed) {
   for (size_t i = 0; i < sites_.size(); ++i) {
+    sites_[i].down = sites_[i].spare = std::cmp_greater_equal(i, scenario.topology.founders());
     sites_[i].forwarders.resize(scenario.topology.forwarders_per_site[i]);
     add_backends(sites_[i], scenario.topology.backends_per_site[i]);
   }
@@ -158,6 +159,11 @@ bool Roster::applies(const Event& event, bool drawn) const {
   if (event.site == kNone) return true;
 
   const Site& site = sites_[event.site];
+  if (event.action == Action::kSiteAdd) return site.spare || (site.removed && !drawn);
+  if (site.spare || (site.removed && drawn)) return false;
+  if (event.action == Action::kSiteRemove)
+    return !site.removed &&
+           std::ranges::count_if(sites_, [](const Site& one) { return !one.spare && !one.removed; }) > 1;
   if (event.action == Action::kSiteUp) return site.down;
   if (event.forwarder >= 0) {
     const Node& forwarder = site.forwarders[event.forwarder];
@@ -191,6 +197,12 @@ void Roster::record(Event& event) {
     case Action::kSiteDown:
     case Action::kSiteUp:
       site.down = event.action == Action::kSiteDown;
+      break;
+    case Action::kSiteAdd:
+      site.down &= !std::exchange(site.spare, false);
+      [[fallthrough]];
+    case Action::kSiteRemove:
+      site.removed = event.action == Action::kSiteRemove;
       break;
     case Action::kForwarderCrash:
     case Action::kForwarderRestart:
@@ -259,6 +271,7 @@ std::string describe(const Event& event) {
                                     {"member", event.member}}) {
     if (number >= 0) text += fmt::format(" {}={}", key, number);
   }
+  if (event.action == Action::kSetCopies) text += fmt::format(" copies={}", event.count);
   if (!event.sites.empty()) text += fmt::format(" sites={}", fmt::join(event.sites, ","));
   if (event.disk != Disk::kKept) text += event.disk == Disk::kOld ? " disk=old" : " disk=empty";
   if (event.for_ms) text += fmt::format(" for {} ms", *event.for_ms);

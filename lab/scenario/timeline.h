@@ -34,6 +34,8 @@ class Roster {
   };
   struct Site {
     bool down = false;
+    bool spare = false;  // It is down too.
+    bool removed = false;
     std::vector<Node> forwarders;
     std::vector<Node> hosts;
     std::vector<Backend> backends;

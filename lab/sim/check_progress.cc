@@ -1,6 +1,7 @@
 #include "lab/sim/check_progress.h"
 
 #include <algorithm>
+#include <ranges>
 
 namespace ff::lab::sim {
 namespace {
@@ -26,6 +27,7 @@ Obstacle unready_forwarder(const ForwarderProcess& process, const Membership& me
   if (held == 0 || std::cmp_not_equal(status.seats, held)) return "is not seated";
   if (status.seats_caught_up != status.seats) return "has not caught up";
   for (size_t site = 0; site < status.sites.size(); ++site) {
+    if (!membership.site_record.members.has(static_cast<SiteId>(site))) continue;
     const SiteStatus& peer = status.sites[site];
     if (peer.health != Health::kAlive) return fmt::format("does not hear s{}", site);
     if (!peer.settled) return fmt::format("does not see s{} settled", site);
@@ -86,11 +88,15 @@ void Progress::require_empty_tables() {
 }
 
 Obstacle Progress::unready() const {
-  for (const Host& host : fleet_.hosts) {
+  const auto is_member = [&](const Process& process) {
+    return world_.etcd.latest().site_record.members.has(process.node().site);
+  };
+  const auto hosts = static_cast<size_t>(std::ranges::count_if(fleet_.hosts, is_member));
+  for (const Host& host : fleet_.hosts | std::views::filter(is_member)) {
     if (!host.running() || !host.agent()->status().in_touch) return host.name() + " is out of touch";
   }
-  for (const ForwarderProcess& process : fleet_.forwarders) {
-    if (const Obstacle obstacle = unready_forwarder(process, world_.etcd.latest(), fleet_.hosts.size())) {
+  for (const ForwarderProcess& process : fleet_.forwarders | std::views::filter(is_member)) {
+    if (const Obstacle obstacle = unready_forwarder(process, world_.etcd.latest(), hosts)) {
       return process.name() + " " + *obstacle;
     }
   }

@@ -40,10 +40,7 @@ bool retire(Membership& next, const RetireHost& grounds, absl::FunctionRef<bool(
 Etcd::Etcd(Timeline& timeline, const Plan& plan, const Network& network)
     : timeline_(timeline), plan_(plan), network_(network), sites_(plan.sites.size()) {
   Membership empty{.revision = Revision{1}};
-  for (size_t site = 0; site < sites_.size(); ++site) {
-    empty.sites.push_back({std::make_shared<std::vector<ForwarderRecord>>(),
-                           std::make_shared<std::vector<HostRecord>>(), std::make_shared<Seating>()});
-  }
+  empty.sites.assign(plan.founders(), Sites::vacant());
   commit(std::move(empty));
   for (Site& site : sites_) site.view = latest_;
   timeline_.every(kReconnect, [this] {
@@ -54,9 +51,45 @@ Etcd::Etcd(Timeline& timeline, const Plan& plan, const Network& network)
 void Etcd::watch(SiteId site, Watcher watcher) { sites_[site].watchers.push_back(std::move(watcher)); }
 
 bool Etcd::reachable(SiteId site) const {
-  size_t members = 0;
-  for (SiteId peer = 0; peer < sites_.size(); ++peer) members += network_.joined(site, peer) ? 1 : 0;
-  return outages_ == 0 && elections_ == 0 && members >= plan_.settings.roll().majority();
+  // The operator keeps a member of etcd in each of the fabric's sites.
+  const Roll members{latest_->site_record.members};
+  return outages_ == 0 && elections_ == 0 &&
+         members.sites.count([&](SiteId peer) { return network_.joined(site, peer); }) >= members.majority();
+}
+
+void Etcd::add_site(SiteId site) {
+  Membership changed = next();
+  while (changed.sites.size() <= site) {
+    changed.site_record.names.emplace_back();
+    changed.sites.emplace_back(Sites::vacant()).seating = std::make_shared<Seating>(
+        seating_of_new_site(/*place_was_used=*/false, plan_.settings.shards, changed.revision));
+  }
+  changed.site_record.members.add(site);
+  timeline_.trace("etcd {}: s{} is added", fmt::underlying(changed.revision), site);
+  commit(std::move(changed));
+}
+
+void Etcd::remove_site(SiteId site) {
+  Membership changed = next();
+  changed.site_record.members.remove(site);
+  timeline_.trace("etcd {}: s{} is removed", fmt::underlying(changed.revision), site);
+  commit(std::move(changed));
+}
+
+void Etcd::set_panel_terms(PanelTerms terms) {
+  Membership changed = next();
+  changed.site_record.terms = terms;
+  timeline_.trace("etcd {}: {} copies are wanted", fmt::underlying(changed.revision), terms.copies);
+  commit(std::move(changed));
+}
+
+void Etcd::apply(const ChangeRoll& change) {
+  if (latest_->site_record.revision != change.based_on) return;
+  Membership changed = next();
+  changed.site_record = change.applied_to(changed.site_record, changed.revision);
+  timeline_.trace("etcd {}: the roll {:b} {}", fmt::underlying(changed.revision), change.sites.bits(),
+                  changed.site_record.is_in_force() ? "is in force" : "is written");
+  commit(std::move(changed));
 }
 
 NodeId Etcd::register_forwarder(NodeInfo node, uint16_t number, uint64_t ledger) {
@@ -88,6 +121,7 @@ NodeId Etcd::register_host(HostRecord host) {
 }
 
 void Etcd::set_backends(const NodeInfo& host, std::vector<BackendRecord> backends) {
+  if (host.site >= latest_->sites.size()) return;
   Membership changed = next();
   auto& hosts = edit(changed.sites[host.site].hosts);
   const auto record = std::ranges::find(hosts, host, &HostRecord::node);
@@ -139,7 +173,7 @@ void Etcd::apply(const Reseat& change) {
 }
 
 SiteSet Etcd::voters_at(Time at, ShardId shard) const {
-  SiteSet voters = SiteSet::first(sites_.size());
+  SiteSet voters = SiteSet::first(plan_.founders());
   for (const auto& [dealt_at, table] : deals_) {
     if (dealt_at <= at) voters = table[shard].panel.voters;
   }
@@ -150,7 +184,8 @@ void Etcd::apply(const DealPanels& change) {
   if (newest_seating(*latest_) > change.based_on) return;
   deals_.emplace_back(timeline_.now(), change.table);
   Membership changed = next();
-  for (SiteId site = 0; site < sites_.size(); ++site) {
+  changed.site_record.terms = changed.site_record.terms.value_or(change.terms);
+  for (SiteId site = 0; site < changed.sites.size(); ++site) {
     std::optional<Seating> seating = deal_panels(*latest_, site, change.table, changed.revision);
     if (!seating) continue;
     std::string shards;
@@ -163,6 +198,7 @@ void Etcd::apply(const DealPanels& change) {
 }
 
 void Etcd::apply(const RetireHost& change) {
+  if (change.roll && change.roll != latest_->site_record.roll.since) return;
   Membership changed = next();
   const auto retired = std::ranges::find(changed.retired, change.host, &Retirement::host);
   if (retired != changed.retired.end() && retired->may_run_at && change.has_stopped) {
@@ -193,6 +229,10 @@ Membership Etcd::next() const {
 }
 
 void Etcd::commit(Membership next) {
+  SiteRecord& record = next.site_record;
+  if (latest_ &&
+      (record.members != latest_->site_record.members || record.terms != latest_->site_record.terms))
+    record.revision = next.revision;
   build_steering(next, latest_.get());
   latest_ = std::make_shared<const Membership>(std::move(next));
   for (SiteId site = 0; site < sites_.size(); ++site) publish(site);

@@ -24,12 +24,17 @@ class Etcd {
   // Of the shard, at that time.
   SiteSet voters_at(Time at, ShardId shard) const;
   bool reachable(SiteId site) const;
+  bool admits(SiteId site) const { return reachable(site) && latest_->site_record.members.has(site); }
   bool readable() const { return outages_ == 0; }
 
   // Each takes the place of the earlier registration with that number or name. The caller checks that etcd
   // is reachable.
   NodeId register_forwarder(NodeInfo node, uint16_t number, uint64_t ledger = 0);
   NodeId register_host(HostRecord host);
+  // As `site add`, `site remove` and `site copies` do, but for the drains. Sites are added in order.
+  void add_site(SiteId site);
+  void remove_site(SiteId site);
+  void set_panel_terms(PanelTerms terms);
   // As `site retire` does.
   void remove_forwarders(SiteId site);
   void set_backends(const NodeInfo& host, std::vector<BackendRecord> backends);
@@ -58,6 +63,7 @@ class Etcd {
 
   void apply(const Reseat& change);
   void apply(const DealPanels& change);
+  void apply(const ChangeRoll& change);
   void apply(const ForgetHost& change);
   Membership next() const;
   void commit(Membership next);

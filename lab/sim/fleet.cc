@@ -51,6 +51,7 @@ void Fleet::sample_outages() {
     host_states_.push_back({host.node().site, host.running() && !host.unplugged(), host.kernel_answers()});
   const auto works = [](const Process& process) { return process.running() && !process.unplugged(); };
   if (!std::ranges::all_of(forwarders, works)) world_.outages.note_other_fault();
+  world_.outages.note_roll(world_.etcd.latest().site_record);
   world_.outages.sample(staffed_, host_states_);
 }
 

@@ -45,6 +45,7 @@ void ForwarderProcess::take_care() {
 void ForwarderProcess::boot() {
   if (!world_.etcd.reachable(node_.site)) return take_care();
   if (node_.id == NodeId::kNone) {
+    if (!world_.etcd.admits(node_.site)) return startup_.reset();
     if (!ledger_ && world_.plan.ledgers)
       ledger_ = std::make_unique<PlainLedgerMemory>(fmt::underlying(world_.etcd.latest().revision) + 1ULL);
     node_.id = world_.etcd.register_forwarder(node_, number_, ledger_ ? ledger_->id() : 0);

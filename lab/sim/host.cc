@@ -38,7 +38,7 @@ void Host::hurry_servers() {
 
 void Host::boot() {
   if (node_.id == NodeId::kNone) {
-    if (!world_.etcd.reachable(node_.site)) return;
+    if (!world_.etcd.admits(node_.site)) return;
     node_.id = world_.etcd.register_host({node_, name(), backends_});
     table_.assign(Agent::table_bytes(world_.plan.settings) / sizeof(CacheLine) + 1, {});
     start_servers();

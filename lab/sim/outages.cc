@@ -8,9 +8,24 @@ constexpr Duration kResetFollowsWithin = 2s;
 
 }  // namespace
 
+void Outages::note_roll(const SiteRecord& record) {
+  rolls_[record.roll.sites.bits()] = timeline_.now();
+  if (!record.is_in_force()) rolls_[record.former_roll.bits()] = timeline_.now();
+  std::erase_if(rolls_,
+                [&](const auto& roll) { return roll.second + kResetFollowsWithin < timeline_.now(); });
+}
+
+std::vector<SiteSet> Outages::rolls() const {
+  std::vector<SiteSet> rolls;
+  rolls.reserve(rolls_.size());
+  for (const auto& [bits, at] : rolls_) rolls.push_back(SiteSet::of_bits(bits));
+  return rolls;
+}
+
 void Outages::sample(const std::vector<bool>& staffed, const std::vector<HostState>& hosts) {
-  const auto unstaffed = static_cast<size_t>(std::ranges::count(staffed, false));
-  const bool majority_is_silent = unstaffed > staffed.size() / 2;
+  const bool majority_is_silent = std::ranges::any_of(rolls(), [&](SiteSet roll) {
+    return roll.count([&](SiteId site) { return !staffed[site]; }) > roll.size() / 2;
+  });
   hosts_.resize(hosts.size());
   for (SiteId from = 0; from < staffed.size(); ++from) {
     for (SiteId to = 0; to < from; ++to) {

@@ -2,8 +2,11 @@
 // whose game server lives. It knows the faults, and nothing of what the product believes.
 #pragma once
 
+#include <map>
+
 #include "lab/rules/reset_grounds.h"
 #include "lab/sim/network.h"
+#include "membership/site_record.h"
 
 namespace ff::lab::sim {
 
@@ -22,6 +25,10 @@ class Outages {
 
   // A site is `staffed` while any of its forwarders runs.
   void sample(const std::vector<bool>& staffed, const std::vector<HostState>& hosts);
+  // Before each sample.
+  void note_roll(const SiteRecord& record);
+  // The rolls by which a verdict that still has effect may have been given.
+  std::vector<SiteSet> rolls() const;
   // For each site, when it could reach the host's agent neither directly nor through a third site.
   const std::vector<Spans>& without_path(size_t host) const { return hosts_.at(host).without_path; }
   // For how much of the last `window` the host was out of some site's reach, or had too few sites left to be
@@ -62,6 +69,7 @@ class Outages {
   const Timeline& timeline_;
   const Network& network_;
   std::vector<Reach> hosts_;
+  std::map<uint16_t, Time> rolls_;  // When each was last one that counted.
   Spans no_route_;
   Time other_fault_at_{};
 };

@@ -107,6 +107,8 @@ Time Process::local_now() const {
 
 Settings Process::new_settings() {
   Settings settings = world_.plan.settings;
+  settings.sites =
+      std::max<size_t>(world_.plan.founders(), node_.site + 1);  // No file is brought up to date.
   settings.random_seed = world_.random(Chance::kProcesses).bits();
   return settings;
 }

@@ -51,8 +51,11 @@ Arrival Router::arrival(SiteId site, const ForwarderProcess& forwarder, Time at)
 }
 
 bool Router::converged() const {
-  return std::ranges::all_of(routes_,
-                             [](const Route& route) { return route.heard == Announcement::kPreferred; });
+  for (size_t index = 0; index < routes_.size(); ++index) {
+    const bool is_member = world_.etcd.latest().site_record.members.has(fleet_.forwarders[index].node().site);
+    if (is_member && routes_[index].heard != Announcement::kPreferred) return false;
+  }
+  return true;
 }
 
 // A half that has lacked a site for over a second was right to send its players away, and the router takes

@@ -3,6 +3,7 @@
 #include "lab/sim/check_crowd.h"
 #include "lab/sim/check_progress.h"
 #include "lab/sim/check_timing.h"
+#include "lab/sim/site_changer.h"
 #include "lab/sim/vote_mover.h"
 
 namespace ff::lab::sim {
@@ -80,6 +81,7 @@ class Run {
     players_.start();
     nemesis_.start();
     vote_mover_.start();
+    site_changer_.start();
     world_.timeline.run_for(world_.plan.fault_phase);
   }
 
@@ -103,6 +105,7 @@ class Run {
   Faults faults_{world_, fleet_, router_, players_};
   Nemesis nemesis_{world_, faults_, players_};
   VoteMover vote_mover_{world_};
+  SiteChanger site_changer_{world_};
   Progress progress_{world_, fleet_, router_, players_};
 };
 

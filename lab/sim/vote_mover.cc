@@ -24,11 +24,14 @@ void VoteMover::move() {
   const size_t first = random_.below(table.size());
   for (size_t shard = first; shard < table.size(); shard += random_.between(1, 3)) {
     SiteSet& voters = table[shard].panel.voters;
-    const SiteId heir = one_of(~voters);
+    const SiteSet outside = membership.site_record.roll.sites & ~voters;
+    if (outside.empty()) continue;
+    const SiteId heir = one_of(outside);
     voters.remove(one_of(voters));
     voters.add(heir);
   }
-  world_.etcd.request(one_of(SiteSet::all()), DealPanels{std::move(table), newest_seating(membership)});
+  world_.etcd.request(one_of(SiteSet::all()),
+                      DealPanels{std::move(table), newest_seating(membership), world_.plan.settings.panels});
 }
 
 SiteId VoteMover::one_of(SiteSet sites) {

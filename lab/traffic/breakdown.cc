@@ -27,8 +27,9 @@ bool names(const Event& event, const Host& host) {
 }
 
 bool takes_out_of_service(Action action) {
-  constexpr std::array kActions{Action::kSiteDown,  Action::kSitePause,    Action::kSiteIsolate,
-                                Action::kSiteDrain, Action::kAgentRestart, Action::kBackendCrash};
+  constexpr std::array kActions{Action::kSiteDown,    Action::kSitePause,  Action::kSiteIsolate,
+                                Action::kSiteDrain,   Action::kSiteRemove, Action::kAgentRestart,
+                                Action::kBackendCrash};
   return std::ranges::count(kActions, action) > 0;
 }
 

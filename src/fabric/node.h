@@ -64,7 +64,7 @@ struct Node {
     archive(clocks, counters, peers, transport, notifier, held_up_until, datagrams_named_);
   }
 
-  Settings settings;  // Only `services` changes it.
+  Settings settings;  // Only `services` and `peers` change it.
   const NodeInfo self;
   Ports& ports;
   const Hasher hasher;

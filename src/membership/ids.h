@@ -8,15 +8,15 @@
 
 namespace ff {
 
-constexpr size_t kMinSites = 3;
-constexpr size_t kMaxSites = 9;
+constexpr size_t kMinSites = 1;
+constexpr size_t kMaxSites = 16;
 constexpr size_t kMaxServices = 64;
 constexpr size_t kMaxForwardersPerSite = 1024;
 constexpr size_t kMaxHostsPerSite = 4096;
 constexpr size_t kMaxBackendsPerHost = 1024;
 constexpr uint32_t kShards = 4096;
 
-using SiteId = uint8_t;     // Position in the configuration's list of sites.
+using SiteId = uint8_t;     // Position in the fabric's list of sites.
 using ServiceId = uint8_t;  // A service's number: at first its position in the nodes' files.
 using ShardId = uint16_t;
 

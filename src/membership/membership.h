@@ -16,7 +16,7 @@
 #include "membership/ids.h"
 #include "membership/lane.h"
 #include "membership/lease.h"
-#include "membership/panels.h"
+#include "membership/site_record.h"
 
 namespace ff {
 
@@ -82,6 +82,8 @@ struct Seating {
   // These two are only for partial panels, and no epoch depends on them.
   std::vector<bool> anchored{};            // By shard.
   std::vector<uint16_t> round_trips_ms{};  // To each site, or 0, as this one's steward has measured them.
+  // When empty seats were last struck. An earlier deposit may lack the votes that made its home whole.
+  Revision struck_at = Revision::kNone;
 
   bool anchors(size_t shard) const { return shard < anchored.size() && anchored[shard]; }
   uint16_t round_trip_ms(SiteId to) const { return to < round_trips_ms.size() ? round_trips_ms[to] : 0; }
@@ -99,7 +101,19 @@ struct SiteMembers {
   std::shared_ptr<const Seating> seating = std::make_shared<Seating>();
 };
 
-Panels panels_of(std::span<const SiteMembers> sites);
+// By id. A node may hear of a site before its membership has it, and such a site has no members yet.
+struct Sites : std::vector<SiteMembers> {
+  using vector::vector;
+  using vector::operator[];
+  const SiteMembers& operator[](size_t site) const { return site < size() ? data()[site] : vacant(); }
+
+  static const SiteMembers& vacant();
+};
+
+// A new site's seating, outside every panel.
+Seating seating_of_new_site(bool place_was_used, uint32_t shards, Revision revision);
+
+Panels panels_of(std::span<const SiteMembers> sites, SiteSet roll);
 
 struct Retirement {
   NodeId host = NodeId::kNone;
@@ -114,13 +128,20 @@ class Steering;
 
 struct Membership {
   Revision revision = Revision::kNone;
-  std::vector<SiteMembers> sites;
+  Sites sites;
   // Retired hosts whose votes must still be kept. One that is in neither list is forgotten.
   std::vector<Retirement> retired;
   std::shared_ptr<const Steering> steering;
   Claims claims;  // A retired host keeps its own until it has lapsed.
   std::shared_ptr<const Panels> panels = std::make_shared<Panels>();
   std::shared_ptr<const Blocks> blocks{};  // Null stands for none.
+  SiteRecord site_record{};
+
+  // It has been removed, and nothing is left of it.
+  bool is_closed(SiteId site) const {
+    return site < site_record.names.size() && !site_record.members.has(site) && !site_record.roll.has(site) &&
+           sites[site].hosts->empty();
+  }
 
   // Weighted Maglev hashing in two levels: a site, then one of its hosts in the lane. Hosts that are not
   // `usable` are passed over. kNone only if no usable host has weight for the service. The site is the
@@ -130,11 +151,11 @@ struct Membership {
 };
 
 // Fills in `next.panels` and `next.steering`, reusing what has not changed since `previous`, which may be
-// null.
+// null. With no site record, all the sites are founders.
 void build_steering(Membership& next, const Membership* previous);
 
-// The site's seating once the panels are `table`, if that changes it. Throws if a panel would change its
-// size.
+// The site's seating once the panels are `table`, if that changes it. Throws unless each panel's
+// change is one of rule 11's writes.
 std::optional<Seating> deal_panels(const Membership& before, SiteId site, const PanelTable& table,
                                    Revision revision);
 
@@ -151,11 +172,12 @@ struct Reseat {
   Seating applied_to(const Seating& before, uint32_t shards, Revision revision) const;
   bool operator==(const Reseat&) const = default;
 };
-// Rule 11: deals a new fabric's first panels, or moves votes. All the seatings that it changes are written at
-// one revision, and only if no site's is newer than `based_on`.
+// Rule 11: deals a new fabric's first panels, or changes them. All the seatings that it changes are written
+// at one revision, and only if no site's is newer than `based_on`.
 struct DealPanels {
   PanelTable table;
   Revision based_on = Revision::kNone;
+  PanelTerms terms{};  // They go into the site record with it, unless that has some.
 };
 struct RetireHost {  // Applies only if the host is still registered under this id, or was retired with no
                      // proof.
@@ -163,11 +185,13 @@ struct RetireHost {  // Applies only if the host is still registered under this 
   bool has_stopped = false;  // There is proof of that.
   // Or it has been silent for long, and had this lease when that began. That is proof if it is still unused.
   std::optional<Lease> silent_since{};
+  // Rule 12: a proof that rests on a wait holds only while the roll is the one that began then.
+  std::optional<Revision> roll{};
 };
 struct ForgetHost {  // Frees the host's claims, and removes it from Membership::retired.
   NodeId host = NodeId::kNone;
   bool only_lapses = false;  // It stays there, since it may still have UDP clients.
 };
-using MembershipChange = std::variant<Reseat, RetireHost, ForgetHost, DealPanels>;
+using MembershipChange = std::variant<Reseat, RetireHost, ForgetHost, DealPanels, ChangeRoll>;
 
 }  // namespace ff

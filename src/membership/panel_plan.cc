@@ -1,5 +1,6 @@
 #include "membership/panel_plan.h"
 
+#include <cmath>
 #include <map>
 #include <numeric>
 #include <ranges>
@@ -34,74 +35,121 @@ SiteOrder nearest_to(const Membership& membership, SiteId anchor) {
   return order;
 }
 
-// Of one round from each of the `live` sites.
-int total_wait_ms(const Membership& membership, Panel panel, SiteSet live) {
+// Of one round from each of the `live` sites. `nearest` has each one's order of the sites.
+int total_wait_ms(const Membership& membership, Panel panel, SiteSet live,
+                  std::span<const SiteOrder> nearest) {
   int total = 0;
   for (SiteId from = 0; from < membership.sites.size(); ++from) {
-    std::vector<int> trips;
-    for (SiteId to = 0; to < membership.sites.size(); ++to) {
-      if (panel.voters.has(to)) trips.push_back(round_trip_ms(membership, from, to));
-    }
-    std::ranges::sort(trips);
-    total += live.has(from) ? trips[panel.majority() - 1] : 0;
+    size_t needed = panel.majority();
+    const auto completes = [&](SiteId to) { return panel.voters.has(to) && --needed == 0; };
+    if (live.has(from))
+      total += round_trip_ms(membership, from, *std::ranges::find_if(nearest[from], completes));
   }
   return total;
 }
 
-// The present panel stays if it is about as good as the best among the `candidates`.
-SiteOrder most_central(const Membership& membership, Panel present, SiteSet candidates, SiteSet live) {
+// The present panel stays if it is about as good as the best of that size among the `candidates`.
+SiteOrder most_central(const Membership& membership, Panel present, size_t size, SiteSet candidates,
+                       SiteSet live) {
   SiteOrder order(membership.sites.size());
   std::iota(order.begin(), order.end(), 0);
+  std::vector nearest(order.size(), order);
+  for (const SiteId from : order)
+    std::ranges::sort(nearest[from], {}, [&](SiteId to) { return round_trip_ms(membership, from, to); });
   std::pair best{INT32_MAX, present.voters};
   for (uint32_t bits = 0; bits < 1U << order.size(); ++bits) {
-    const Panel panel = Panel::of(candidates.where([&](SiteId site) { return (bits >> site & 1) != 0; }));
-    if (std::popcount(bits) != present.size || panel.size != present.size) continue;
+    const Panel panel = Panel::of(SiteSet::of_bits(static_cast<uint16_t>(bits)));
+    if (panel.size != size || !candidates.includes(panel.voters)) continue;
     const int bonus = panel == present ? kAsNearWithinMs * static_cast<int>(live.size()) : 0;
-    const int wait = total_wait_ms(membership, panel, live) - bonus;
+    const int wait = total_wait_ms(membership, panel, live, nearest) - bonus;
     if (wait < best.first) best = {wait, panel.voters};
   }
   std::ranges::stable_partition(order, [&](SiteId site) { return best.second.has(site); });
   return order;
 }
 
+// What one panel's next step is chosen by.
+struct Aim {
+  const PanelFacts& facts;
+  SiteSet electors;
+  size_t size;
+  const SiteOrder& order;
+
+  // Each gives one site, or none.
+  SiteSet best_of(SiteSet sites) const { return first_of(order, sites & electors); }
+  SiteSet worst_of(SiteSet sites) const { return first_of(order | std::views::reverse, sites); }
+  static SiteSet first_of(const auto& ranking, SiteSet sites) {
+    const auto found = std::ranges::find_if(ranking, [&](SiteId site) { return sites.has(site); });
+    return found != ranking.end() ? SiteSet::only(*found) : SiteSet();
+  }
+};
+
 // With a home to spare there is no hurry. Without the witnesses a new home would have to rebuild, and could
 // not use the ledger of a site that comes back.
-void heal(Panel& panel, const SiteOrder& order, const PanelFacts& facts) {
+void heal(Panel& panel, const Aim& aim) {
+  const PanelFacts& facts = aim.facts;
+  if (panel.has_empty_seats() && Panel::of(panel.voters).has_majority_in(facts.whole)) {
+    panel = Panel::of(panel.voters);
+    return;
+  }
   const size_t live = (panel.voters & facts.live).size();
   const bool is_urgent = live >= panel.witnesses() && live <= panel.majority();
   const SiteSet lost = panel.voters & (is_urgent ? facts.dark : facts.long_dark);
-  for (const SiteId site : order) {
-    if (!lost.has(site)) continue;
-    const auto heir = std::ranges::find_if(
-        order, [&](SiteId one) { return facts.live.has(one) && !panel.voters.has(one); });
-    if (heir == order.end()) return;
-    panel.voters.remove(site);
-    panel.voters.add(*heir);
+  for (const SiteId site : aim.order) {
+    const SiteSet heir = lost.has(site) ? aim.best_of(facts.live & ~panel.voters) : SiteSet();
+    if (!heir.empty()) panel.voters = (panel.voters & ~SiteSet::only(site)) | heir;
   }
 }
 
-void improve(Panel& panel, const SiteOrder& order, const PanelFacts& facts) {
-  if ((panel.voters & facts.live) != panel.voters) return;
-  const auto votes = [&](SiteId site) { return panel.voters.has(site); };
-  const auto best =
-      std::ranges::find_if(order, [&](SiteId one) { return facts.steady.has(one) && !votes(one); });
-  const auto worst = std::ranges::find_if(order | std::views::reverse, votes).base() - 1;
-  if (best > worst) return;
-  panel.voters.remove(*worst);
-  panel.voters.add(*best);
+// The voters that stay must be able to grow whole, and to strike the seat.
+void shrink(Panel& panel, const Aim& aim) {
+  const SiteSet unwanted = panel.voters & ~aim.electors;
+  const SiteSet silent = panel.voters & ~aim.facts.live;
+  for (const SiteSet leavers : {unwanted & silent, unwanted, silent, panel.voters}) {
+    if (leavers.empty()) continue;
+    const Panel rest = Panel::of(panel.voters & ~aim.worst_of(leavers));
+    const SiteSet live = rest.voters & aim.facts.live;
+    if (live.size() >= panel.witnesses() && rest.has_majority_in(live)) panel.voters = rest.voters;
+    return;
+  }
 }
 
-// A drain is left out, since it soon ends. With no weight anywhere, the shares are equal.
+// A new voter must copy the witnesses. If a site's loss would leave too few of those, the old voter stays
+// until that is done: the panel grows, and then shrinks again.
+void improve(Panel& panel, const Aim& aim) {
+  const PanelFacts& facts = aim.facts;
+  if (panel.has_empty_seats()) return;
+  if (panel.size > aim.size) return shrink(panel, aim);
+  const SiteSet unwanted = panel.voters & ~aim.electors;
+  const bool is_needed = panel.size < aim.size || !unwanted.empty();
+  const SiteSet heir = aim.best_of((is_needed ? facts.live : facts.steady) & ~panel.voters);
+  const SiteSet leaver = aim.worst_of(unwanted.empty() ? panel.voters : unwanted);
+  if (heir.empty() ||
+      (!is_needed && (!facts.live.includes(panel.voters) || aim.best_of(heir | leaver) != heir)))
+    return;
+  const bool has_spare_witness = (panel.voters & facts.live & ~leaver).size() > panel.witnesses();
+  if (panel.size == aim.size && has_spare_witness) {
+    panel.voters = (panel.voters & ~leaver) | heir;
+  } else if (panel.has_majority_in(facts.whole)) {
+    panel = Panel::of(panel.voters | heir);
+  }
+}
+
+// A drain is left out, since it soon ends. With no weight anywhere, the electors' shares are equal.
 std::vector<double> shares_of_weight(const Membership& membership) {
-  std::vector<double> shares;
-  for (const SiteMembers& site : membership.sites) {
-    double& weight = shares.emplace_back();
-    for (const HostRecord& host : *site.hosts) {
-      for (const BackendRecord& backend : host.backends) weight += backend.weight;
+  const SiteSet electors = membership.site_record.electors();
+  std::vector<double> shares(membership.sites.size());
+  for (SiteId site = 0; site < shares.size(); ++site) {
+    for (const HostRecord& host : *membership.sites[site].hosts) {
+      for (const BackendRecord& backend : host.backends)
+        shares[site] += electors.has(site) ? backend.weight : 0;
     }
   }
   const double total = std::accumulate(shares.begin(), shares.end(), 0.0);
-  for (double& share : shares) share = total > 0 ? share / total : 1.0 / static_cast<double>(shares.size());
+  for (SiteId site = 0; site < shares.size(); ++site) {
+    if (electors.has(site))
+      shares[site] = total > 0 ? shares[site] / total : 1.0 / static_cast<double>(electors.size());
+  }
   return shares;
 }
 
@@ -109,7 +157,8 @@ std::vector<double> shares_of_weight(const Membership& membership) {
 void deal_anchors(PanelTable& table, std::span<const double> shares, std::span<const Seat> holders) {
   std::map<NodeId, std::vector<ShardPanel*>> hands;
   for (size_t shard = 0; shard < table.size(); ++shard) hands[holders[shard].holder].push_back(&table[shard]);
-  std::vector<double> owed(shares.size());
+  std::vector<double> owed;
+  for (const double share : shares) owed.push_back(share > 0 ? 0 : -HUGE_VAL);
   for (auto& [holder, hand] : hands) {
     for (size_t site = 0; site < owed.size(); ++site)
       owed[site] += shares[site] * static_cast<double>(hand.size());
@@ -134,19 +183,21 @@ std::span<const Seat> seats_of_largest_site(const Membership& membership) {
   return std::ranges::max_element(membership.sites, {}, size_of)->seating->seats;
 }
 
-// Calls `step(panel, order, facts)` for every shard. Central panels are chosen among their voters and
-// `takers`.
+// Calls `step` for every shard. Central panels are chosen among their voters and `takers`.
 void step_each(PanelTable& table, const Membership& membership, const PanelFacts& facts, SiteSet takers,
-               void (*step)(Panel&, const SiteOrder&, const PanelFacts&)) {
+               void (*step)(Panel&, const Aim&)) {
+  const SiteSet electors = membership.site_record.electors();
+  const size_t size = std::min(facts.terms.copies, electors.size());
   std::map<std::optional<SiteId>, SiteOrder> orders;
   for (auto& [panel, anchor] : table) {
     if (panel.voters.empty()) continue;
     SiteOrder& order = orders[anchor];
     if (order.empty()) {
+      const SiteSet candidates = (takers | (panel.voters & facts.live)) & electors;
       order = anchor ? nearest_to(membership, *anchor)
-                     : most_central(membership, panel, takers | (panel.voters & facts.live), facts.live);
+                     : most_central(membership, panel, size, candidates, facts.live & electors);
     }
-    step(panel, order, facts);
+    step(panel, {facts, electors, size, order});
   }
 }
 
@@ -184,12 +235,27 @@ bool are_measured(const Membership& membership, SiteSet sites) {
   return sites.count(lacks_one) == 0;
 }
 
+PanelTerms terms_in_force(const Membership& membership, PanelTerms own) {
+  own.copies = std::max(own.copies, kFewestCopies);
+  for (const Panel panel : membership.panels->distinct) own.copies = std::max<size_t>(own.copies, panel.size);
+  return membership.site_record.terms.value_or(own);
+}
+
 PanelTable next_panels(const Membership& membership, const PanelFacts& facts) {
   PanelTable table = membership.panels->table;
+  const SiteSet electors = membership.site_record.electors();
+  if (electors.empty()) return table;
   step_each(table, membership, facts, facts.live, heal);
-  if (table != membership.panels->table || !facts.settled || !are_measured(membership, facts.live))
+  const bool must_choose = facts.terms.copies < electors.size();
+  if (table != membership.panels->table || !facts.settled ||
+      (must_choose && !are_measured(membership, facts.live & electors)))
     return table;
-  if (facts.deals_again) deal_anchors(table, shares_of_weight(membership), seats_of_largest_site(membership));
+  const auto is_anchored = [&](const ShardPanel& one) { return one.anchor && electors.has(*one.anchor); };
+  if (!must_choose || facts.terms.central) {
+    for (ShardPanel& one : table) one.anchor.reset();
+  } else if (facts.deals_again || !std::ranges::all_of(table, is_anchored)) {
+    deal_anchors(table, shares_of_weight(membership), seats_of_largest_site(membership));
+  }
   step_each(table, membership, facts, facts.steady, improve);
   return table;
 }

@@ -1,5 +1,6 @@
-// Which sites should vote on each shard. Any choice is safe, so this is only a policy: shards are dealt to
-// anchors by weight, and a panel is its anchor and the nearest live sites.
+// Which sites should vote on each shard. Shards are dealt to anchors by weight, and a panel is its anchor
+// and the nearest live sites. Any choice is safe, so long as a panel grows and strikes only when rule 11
+// allows.
 #pragma once
 
 #include "membership/membership.h"
@@ -18,6 +19,10 @@ struct PanelFacts {
   SiteSet long_dark;         // Those of them that are not expected back soon.
   bool settled = false;      // Every home of a live site has caught up.
   bool deals_again = false;  // The anchors are to follow the weights.
+  // Each of their homes has caught up in the newest seating, and is whole if its panel has an empty seat.
+  // Unlike the rest, this bears on safety.
+  SiteSet whole{};
+  PanelTerms terms{};
 
   bool operator==(const PanelFacts&) const = default;
 };
@@ -27,8 +32,11 @@ bool anchors_are_off(const Membership& membership);
 // Whether the seatings have the round trips between all of these sites.
 bool are_measured(const Membership& membership, SiteSet sites);
 
-// One step from the membership's panels, which must be partial, toward the wanted ones. Dark sites' votes go
-// first. If none does and all is settled, one vote of each panel may move to a nearer site.
+// The fabric's terms. If etcd has none, they are a node's `own`, though no panel shrinks for those.
+PanelTerms terms_in_force(const Membership& membership, PanelTerms own);
+
+// One step from the membership's panels toward the wanted ones. Empty seats are struck and dark sites' votes
+// moved first. If there are none and all is settled, each panel may change by one seat.
 PanelTable next_panels(const Membership& membership, const PanelFacts& facts);
 
 }  // namespace ff

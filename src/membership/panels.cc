@@ -21,6 +21,27 @@ void change_kind(Seating& seating, size_t shard, SeatKind kind, const SiteMember
   seating.earlier_lines[shard].clear();
 }
 
+// A move or an emptying, a growth, or a strike.
+bool is_one_write(Panel before, Panel after) {
+  if (after.voters.empty() || after.voters.size() > after.size) return false;
+  if (after.size == before.size) return true;
+  if (after.has_empty_seats()) return false;
+  if (after.size < before.size) return after.voters == before.voters;
+  return after.size == before.size + 1 && !before.has_empty_seats() && after.voters.includes(before.voters);
+}
+
+// The empty seats are in the sites that were last in the panel.
+SeatKind kind_in(const Membership& before, size_t shard, Panel panel, SiteId site) {
+  if (panel.voters.has(site)) return SeatKind::kVoter;
+  if (!panel.has_empty_seats()) return SeatKind::kOutside;
+  const SiteSet leavers = (SiteSet::first(site + 1U) & ~panel.voters).where([&](SiteId other) {
+    const std::vector<Seat>& seats = before.sites[other].seating->seats;
+    return seats.empty() || seats[shard].kind != SeatKind::kOutside;
+  });
+  return leavers.has(site) && leavers.size() + panel.voters.size() <= panel.size ? SeatKind::kEmpty
+                                                                                 : SeatKind::kOutside;
+}
+
 }  // namespace
 
 Panel panel_of(std::span<const Seat> seats) {
@@ -32,7 +53,7 @@ Panel panel_of(std::span<const Seat> seats) {
   return panel;
 }
 
-Panels panels_of(std::span<const SiteMembers> sites) {
+Panels panels_of(std::span<const SiteMembers> sites, SiteSet roll) {
   Panels panels;
   for (const SiteMembers& site : sites)
     panels.table.resize(std::max(panels.table.size(), site.seating->seats.size()));
@@ -45,7 +66,8 @@ Panels panels_of(std::span<const SiteMembers> sites) {
       if (seating.anchors(shard)) entry.anchor = static_cast<SiteId>(site);
     }
     entry.panel = panel_of(seats);
-    panels.are_partial |= entry.panel.voters.size() < sites.size();
+    panels.are_partial |= entry.panel != Panel::of(roll);
+    panels.in_all = panels.in_all & entry.panel.voters;
     if (std::ranges::count(panels.distinct, entry.panel) == 0) panels.distinct.push_back(entry.panel);
   }
   return panels;
@@ -54,11 +76,12 @@ Panels panels_of(std::span<const SiteMembers> sites) {
 std::optional<Seating> deal_panels(const Membership& before, SiteId site, const PanelTable& table,
                                    Revision revision) {
   const PanelTable& former = before.panels->table;
-  const auto size_of = [](const ShardPanel& one) {
-    return std::pair(one.panel.size, one.panel.voters.size());
-  };
-  if (!former.empty() && !std::ranges::equal(former, table, {}, size_of, size_of))
-    throw std::logic_error("a vote may move, but no panel changes its size");
+  bool strikes = false;
+  for (size_t shard = 0; shard < former.size(); ++shard) {
+    if (!is_one_write(former[shard].panel, table.at(shard).panel))
+      throw std::logic_error("a panel moves or empties votes, grows by one, or strikes its empty seats");
+    strikes |= table[shard].panel.size < former[shard].panel.size;
+  }
 
   const Seating& seating = *before.sites[site].seating;
   Seating next = seating;
@@ -68,13 +91,13 @@ std::optional<Seating> deal_panels(const Membership& before, SiteId site, const 
   next.lines.resize(table.size());
   next.earlier_lines.resize(table.size());
   next.anchored.resize(table.size());
-  bool changes = seating.seats.empty();
+  if (strikes) next.struck_at = revision;
+  bool changes = seating.seats.empty() || strikes;
   for (size_t shard = 0; shard < table.size(); ++shard) {
-    const bool votes = table[shard].panel.voters.has(site);
+    const SeatKind kind = kind_in(before, shard, table[shard].panel, site);
     next.anchored[shard] = table[shard].anchor == site;
-    changes |= votes != next.seats[shard].votes() || next.anchors(shard) != seating.anchors(shard);
-    if (votes != next.seats[shard].votes())
-      change_kind(next, shard, votes ? SeatKind::kVoter : SeatKind::kOutside, before.sites[site]);
+    changes |= kind != next.seats[shard].kind || next.anchors(shard) != seating.anchors(shard);
+    if (kind != next.seats[shard].kind) change_kind(next, shard, kind, before.sites[site]);
   }
   return changes ? std::optional(std::move(next)) : std::nullopt;
 }

@@ -11,10 +11,10 @@
 
 namespace ff {
 
-constexpr size_t kFewestCopies = 3;
+constexpr size_t kFewestCopies = 3;  // Unless the sites are fewer.
 constexpr size_t kMostCopiesByDefault = 7;
 
-// What a node's file asks for. It counts only when a fabric is founded: from then on etcd's seats decide.
+// What the operator asks for. A node's file counts only until etcd has them.
 struct PanelTerms {
   // Or every site, if those are fewer. With 3 of Kestrel's 6 the median wait is a tenth. That is not the
   // default since a split, or two sites lost at once, then refuses more. Choose it if the wait matters more:
@@ -40,7 +40,8 @@ using PanelTable = std::vector<ShardPanel>;  // By shard.
 struct Panels {
   PanelTable table;
   std::vector<Panel> distinct;
-  bool are_partial = false;  // Some site is outside some panel.
+  bool are_partial = false;         // Some panel is not just the roll.
+  SiteSet in_all = SiteSet::all();  // These vote on every shard.
 
   std::optional<SiteId> anchor(ShardId shard) const {
     return are_partial ? table[shard].anchor : std::nullopt;

@@ -1,5 +1,5 @@
 // Two kinds of question are decided by counting sites. A shard's panel is the sites that vote on its tuples,
-// and the roll is the sites that judge who lives. The roll is every site, and a panel may be fewer.
+// and the roll is the sites that judge who lives. A panel is the whole roll, or a part of it.
 #pragma once
 
 #include "membership/site_set.h"
@@ -23,9 +23,22 @@ struct Panel : Quorum {
 
   static Panel of(SiteSet voters) { return {{static_cast<uint8_t>(voters.size())}, voters}; }
   bool has_majority_in(SiteSet sites) const { return (voters & sites).size() >= majority(); }
+  bool has_empty_seats() const { return voters.size() < size; }
 
   bool operator==(const Panel&) const = default;
   void serialize(auto& archive) { archive(size, voters); }
+};
+
+struct Roll {
+  SiteSet sites;
+  Revision since = Revision::kNone;  // None for the sites that the fabric was founded with.
+
+  size_t size() const { return sites.size(); }
+  bool has(SiteId site) const { return sites.has(site); }
+  size_t majority() const { return Panel::of(sites).majority(); }
+  size_t witnesses() const { return Panel::of(sites).witnesses(); }
+
+  bool operator==(const Roll&) const = default;
 };
 
 }  // namespace ff

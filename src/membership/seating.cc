@@ -92,10 +92,23 @@ Seating reseat(const Seating& before, std::vector<ForwarderRecord> forwarders, u
     next.seats.push_back({holder, kept ? before.seats[shard].since : revision, kind});
   }
   next.anchored = before.anchored;
+  next.struck_at = before.struck_at;
   next.round_trips_ms = before.round_trips_ms;
   next.lines = lines_of(before, next);
   next.earlier_lines = earlier_lines_of(before, next);
   return next;
+}
+
+// A place that has never been used changes no shard's epoch. One that has must not lower any.
+Seating seating_of_new_site(bool place_was_used, uint32_t shards, Revision revision) {
+  const Seat seat{.since = place_was_used ? revision : Revision::kNone, .kind = SeatKind::kOutside};
+  return {.revision = revision, .seats = std::vector(shards, seat)};
+}
+
+const SiteMembers& Sites::vacant() {
+  static const SiteMembers none{std::make_shared<std::vector<ForwarderRecord>>(),
+                                std::make_shared<std::vector<HostRecord>>()};
+  return none;
 }
 
 Seating Reseat::applied_to(const Seating& before, uint32_t shards, Revision revision) const {

@@ -12,11 +12,14 @@ class SiteSet {
   SiteSet() = default;
   static SiteSet all() { return SiteSet(~0U); }
   static SiteSet first(size_t count) { return SiteSet((1U << count) - 1); }
+  static SiteSet of_bits(uint16_t bits) { return SiteSet(bits); }
   static SiteSet only(SiteId site) { return SiteSet(1U << site); }
 
   void add(SiteId site) { bits_ |= 1U << site; }
   void remove(SiteId site) { bits_ &= ~(1U << site); }
   void set(SiteId site, bool member) { member ? add(site) : remove(site); }
+  uint16_t bits() const { return static_cast<uint16_t>(bits_); }
+  bool includes(SiteSet other) const { return (other.bits_ & ~bits_) == 0; }
   bool empty() const { return bits_ == 0; }
   bool has(SiteId site) const { return (bits_ >> site & 1) != 0; }
   size_t size() const { return static_cast<size_t>(std::popcount(bits_)); }

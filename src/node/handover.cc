@@ -53,7 +53,7 @@ std::map<std::string, std::string> terms_of(const Config& config) {
   for (const Service& service : config.settings.services) {
     for (const IpAddress& address : service.addresses) addresses += address.to_string() + ' ';
   }
-  return {{"sites", fmt::to_string(fmt::join(config.sites, " "))},
+  return {{"sites", config.sites[config.node.site]},
           {"key_file", seed_fingerprint(config.settings.keys)},
           {"etcd.prefix", config.etcd.prefix},
           {"service.addresses", addresses},

@@ -1,5 +1,6 @@
 #include "state/table_file.h"
 
+#include <absl/strings/numbers.h>
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <linux/fs.h>
@@ -23,6 +24,7 @@ namespace fs = std::filesystem;
 
 constexpr std::string_view kTable = "table";
 constexpr std::string_view kBootId = "boot_id";
+constexpr std::string_view kSites = "sites";
 constexpr std::string_view kBackends = "backends";
 
 // It takes some 30 microseconds in memory, and has room for 680 holds.
@@ -158,6 +160,21 @@ void TableFile::wipe() {
   write_in_place(file_);
   resize(file_, bytes().size());
   require(bytes().first(1));
+}
+
+size_t TableFile::bytes_for(const Config& config) {
+  Settings settings = config.settings;
+  if (size_t sites = 0;
+      absl::SimpleAtoi(read_if_present(config.agent.state_dir / kSites), &sites) && sites <= kMaxSites)
+    settings.sites = sites;
+  return Agent::table_bytes(settings);
+}
+
+// A full disk must not stop an agent that has connections. The next start tries again.
+void TableFile::pin_sites(const Config& config) {
+  const fs::path path = config.agent.state_dir / kSites;
+  if (read_if_present(path).empty())
+    write_names(path, fmt::to_string(config.settings.sites), /*is_first=*/true);
 }
 
 void TableFile::discard(const Descriptor& locked) { resize(locked, 0); }

@@ -23,6 +23,10 @@ class TableFile {
   // Between the two: see state/table_in_memory.h.
   static std::optional<Descriptor> move_to_memory(const std::filesystem::path& folder,
                                                   const Descriptor& locked);
+  // A table's size follows from the number of sites that the file listed when it was made. The second notes
+  // that number, unless one is noted, so that the file may list more later.
+  static size_t bytes_for(const Config& config);
+  static void pin_sites(const Config& config);
   // Leaves an empty file, which any later max_flows fits.
   static void discard(const Descriptor& locked);
   // The kept table, if it is of this boot and size.

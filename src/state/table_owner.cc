@@ -107,7 +107,7 @@ std::optional<TableOwner> TableOwner::ask_etcd(const Config& config, NodeId id, 
       if (!entry.exists()) return std::nullopt;
       const KeySpace::Meaning key = store.keys().meaning_of(entry.key);
       const NodeInfo host = decode_registration(entry, key.site).node;
-      self.site = config.sites[key.site];
+      self.site = store.keys().sites()[key.site];
       self.name = key.host;
       self.address = host.address;
       self.wan_address = host.wan_address;

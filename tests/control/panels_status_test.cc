@@ -28,6 +28,7 @@ TEST_F(PanelsStatusTest, AForwarderReportsEtcdsPanelsAndTheFewestSpareVotes) {
   const Panel ends = Panel::of(SiteSet::only(0) | SiteSet::only(2));
   Membership membership{
       .panels = std::make_shared<Panels>(Panels{{{ends, 2}, {west, 0}, {west, 0}}, {ends, west}, true})};
+  membership.site_record = SiteRecord::founded_with({"s0", "s1", "s2"});
   membership.sites.resize(
       3, {std::make_shared<std::vector<ForwarderRecord>>(), std::make_shared<std::vector<HostRecord>>()});
   const SiteStatus voting{.health = Health::kAlive, .settled = true};

@@ -26,15 +26,15 @@ REBUILD_S = 4  # A dark site may have had etcd's leader.
 
 DEATHS = {"site_down", "backend_crash"}
 CUTS = {"site_isolate", "partition"}
-MOVES = {"route_shift", "site_drain"}
+MOVES = {"route_shift", "site_drain", "site_add", "site_remove"}
 ORDERLY = {"site_up", "site_drain", "forwarder_add", "backend_add", "backend_drain", "backend_weight"}
-ORDERLY |= {"backend_claim"}
+ORDERLY |= {"backend_claim", "site_add", "site_remove", "set_copies"}
 UPGRADES = {"forwarder_upgrade", "agent_upgrade"}
 # Not even a refusal may come of these.
 HARMLESS = ORDERLY | UPGRADES | {"clock_step", "flood", "route_shift"}
 # Nor of these, though they can hold an operator's change up.
 SLOW_NEWS = {"control_crash", "membership_lag", "forwarder_restart"}
-KEEPS_SEATS = HARMLESS - {"site_up", "forwarder_add", "flood"}
+KEEPS_SEATS = HARMLESS - {"site_up", "site_add", "site_remove", "set_copies", "forwarder_add", "flood"}
 
 Finding = collections.namedtuple("Finding", "promise why attempt")
 

@@ -18,6 +18,7 @@ class PanelsTest : public testing::Test {
         forwarders.push_back({{NodeId{100U * site + number + 10}, site}, number, /*ledger=*/number + 1U});
       membership_.sites.push_back({.forwarders = std::make_shared<std::vector<ForwarderRecord>>(forwarders)});
     }
+    calm_.terms = terms;
     weigh({100, 100, 100, 100, 100, 100});
     deal(first_panels(kSix, terms,
                       reseat({}, *membership_.sites[0].forwarders, kShards, Revision::kNone).seats));
@@ -49,7 +50,7 @@ class PanelsTest : public testing::Test {
     build_steering(membership_, nullptr);
   }
   void settle(const PanelFacts& facts) {
-    for (int step = 0; step < 5; ++step) {
+    for (int step = 0; step < 9; ++step) {
       const PanelTable next = next_panels(membership_, facts);
       for (size_t shard = 0; shard < kShards; ++shard)
         ASSERT_LE((next[shard].panel.voters & ~table()[shard].panel.voters).size(), 1U);
@@ -65,7 +66,7 @@ class PanelsTest : public testing::Test {
 
   Membership membership_;
   const SiteSet all_ = SiteSet::first(kSix);
-  const PanelFacts calm_{.live = all_, .steady = all_, .settled = true};
+  PanelFacts calm_{.live = all_, .steady = all_, .settled = true, .whole = all_};
 };
 
 TEST_F(PanelsTest, EveryForwarderOfASiteHasAboutAsManyVotes) {
@@ -134,17 +135,20 @@ TEST_F(PanelsTest, TheCentralOneHasTheLeastWait) {
 TEST_F(PanelsTest, NoVoteMovesForNearnessWhileAHomeIsBehindOrToASiteThatHasJustReturned) {
   found({.copies = 3});
   EXPECT_NE(next_panels(membership_, calm_), table());
-  EXPECT_EQ(next_panels(membership_, {.live = all_, .steady = all_}), table());
-  EXPECT_EQ(next_panels(membership_, {.live = all_, .settled = true}), table());
+  EXPECT_EQ(next_panels(membership_, {.live = all_, .steady = all_, .whole = all_, .terms = calm_.terms}),
+            table());
+  EXPECT_EQ(next_panels(membership_, {.live = all_, .settled = true, .whole = all_, .terms = calm_.terms}),
+            table());
 }
 
 TEST_F(PanelsTest, ADarkSitesVoteMovesAtOnceOnlyIfThePanelHasItsWitnessesAndNoMore) {
   found({.copies = 5, .central = true});
   const auto moves = [&](size_t lost, bool for_long) {
     const SiteSet dark = SiteSet::first(lost);
-    return next_panels(membership_,
-                       {.live = all_ & ~dark, .dark = dark, .long_dark = for_long ? dark : SiteSet()}) !=
-           table();
+    return next_panels(membership_, {.live = all_ & ~dark,
+                                     .dark = dark,
+                                     .long_dark = for_long ? dark : SiteSet(),
+                                     .terms = calm_.terms}) != table();
   };
   EXPECT_FALSE(moves(1, false));
   EXPECT_TRUE(moves(2, false));
@@ -172,9 +176,35 @@ TEST_F(PanelsTest, AVoteThatComesBackHasANewTenureAndNoEarlierLedger) {
   EXPECT_EQ(seating(1).revision, untouched.revision);
 }
 
-TEST_F(PanelsTest, NoWriteChangesAPanelsSize) {
-  found({.copies = 5});
-  EXPECT_THROW(deal(PanelTable(kShards, {Panel::of(SiteSet::first(3)), {}})), std::logic_error);
+TEST_F(PanelsTest, NoWriteStrikesAFilledSeatOrAddsTwo) {
+  found({.copies = 4, .central = true});
+  for (const size_t size : {3, 6})
+    EXPECT_THROW(deal(PanelTable(kShards, {Panel::of(SiteSet::first(size)), {}})), std::logic_error);
+}
+
+TEST_F(PanelsTest, AStrikeWaitsForAWholeQuorumAndKeepsTheVotersTenures) {
+  found({.copies = 4, .central = true});
+  deal(PanelTable(kShards, {{{4}, SiteSet::first(3)}, {}}));
+  EXPECT_EQ(seating(3).seats[0].kind, SeatKind::kEmpty);
+  const Seat before = seating(0).seats[0];
+  calm_.terms.copies = 3;
+  calm_.whole = all_ & ~SiteSet::first(2);
+  EXPECT_EQ(next_panels(membership_, calm_), table());
+  calm_.whole = SiteSet::first(2);
+  deal(next_panels(membership_, calm_));
+  EXPECT_EQ(table().front().panel, Panel::of(SiteSet::first(3)));
+  EXPECT_EQ(seating(3).seats[0].since, membership_.revision);
+  EXPECT_EQ(seating(0).seats[0], before);
+  EXPECT_EQ(seating(0).struck_at, membership_.revision);
+}
+
+TEST_F(PanelsTest, NoneGrowsUntilAQuorumHasCaughtUp) {
+  found({.copies = 3, .central = true});
+  calm_.terms.copies = 6;
+  calm_.whole = all_ & ~SiteSet::first(2);
+  EXPECT_EQ(next_panels(membership_, calm_), table());
+  calm_.whole = all_;
+  EXPECT_EQ(next_panels(membership_, calm_).front().panel.size, 4);
 }
 
 TEST(PanelOfSeats, CountsAnEmptySeatButNotOneOutside) {

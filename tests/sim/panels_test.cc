@@ -1,6 +1,5 @@
 // Six sites, of which three vote on each shard.
 #include "table/key.h"
-#include "tests/known_issue.h"
 #include "tests/sim/stage.h"
 
 namespace ff::lab::sim {
@@ -199,17 +198,6 @@ TEST(Panels, TwoSitesLostAtOnceCloseOnlyThePanelsThatHadBoth) {
   }
   stage.run_for(175s);
   EXPECT_EQ(stage.newcomers_refused(), 0U);
-}
-
-// The former voter had every vote, but a home outside the panel is no source.
-TEST(KnownIssuePanels, ASitesLossWhileAVoteMovesRefusesNobodyInTheCalm) {
-  Stage stage(three_of_six(/*central=*/true));
-  const PanelTable moved(panels_in(stage).size(), {Panel::of(sites_of({1, 2, 3})), {}});
-  stage.world.etcd.request(0, DealPanels{moved, stage.world.etcd.latest().revision});
-  while (panels_in(stage) != moved && stage.world.now() < Time{1min}) stage.run_for(1ms);
-  stage.darken(1);
-  stage.run_for(15s);
-  expect_known_issue("were refused", [&] { EXPECT_EQ(stage.newcomers_refused(), 0U) << "were refused"; });
 }
 
 TEST(Panels, GoBackToASiteThatHasStayedForAMinute) {

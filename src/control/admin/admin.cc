@@ -36,8 +36,6 @@ Admin::Admin(Background& background, const Config& config, const Endpoint& addre
       wake_(std::move(wake)),
       reload_(std::move(reload)),
       claims_(std::move(claims)),
-      events_(config.sites),
-      host_names_(config.sites),
       timer_(background.io()),
       server_(background, address, config, std::bind_front(&Admin::route, this)) {
   look_for_events();

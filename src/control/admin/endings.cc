@@ -32,7 +32,7 @@ void find_endings(const EndingLog& log, const Endpoint& client, std::vector<Endi
 }
 
 void HostNames::observe(std::shared_ptr<const Membership> membership) {
-  for (size_t site = 0; membership_ && membership && site < sites_.size(); ++site) {
+  for (size_t site = 0; membership_ && membership && site < membership_->sites.size(); ++site) {
     const auto& before = membership_->sites[site].hosts;
     if (before != membership->sites[site].hosts) note_departures(*before, *membership->sites[site].hosts);
   }
@@ -48,7 +48,7 @@ void HostNames::note_departures(const std::vector<HostRecord>& before, const std
 }
 
 std::string HostNames::name_of(NodeId host) const {
-  for (size_t site = 0; membership_ && site < sites_.size(); ++site) {
+  for (size_t site = 0; membership_ && site < membership_->sites.size(); ++site) {
     if (const HostRecord* record = find_host(*membership_->sites[site].hosts, host))
       return full_name(*record);
   }

@@ -18,17 +18,16 @@ void find_endings(const EndingLog& log, const Endpoint& client, std::vector<Endi
 // An ending names its host by id, and is often asked about after that host has been retired.
 class HostNames {
  public:
-  explicit HostNames(std::vector<std::string> sites) : sites_(std::move(sites)) {}
-
   void observe(std::shared_ptr<const Membership> membership);
   // SITE/HOST, or empty.
   std::string name_of(NodeId host) const;
 
  private:
   void note_departures(const std::vector<HostRecord>& before, const std::vector<HostRecord>& after);
-  std::string full_name(const HostRecord& host) const { return sites_[host.node.site] + "/" + host.name; }
+  std::string full_name(const HostRecord& host) const {
+    return membership_->site_record.names[host.node.site] + "/" + host.name;
+  }
 
-  std::vector<std::string> sites_;
   std::shared_ptr<const Membership> membership_;
   std::deque<std::pair<NodeId, std::string>> retired_;  // The newest last.
 };

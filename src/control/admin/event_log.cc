@@ -87,8 +87,8 @@ void EventLog::compare_members(const std::string& site, const SiteMembers& befor
 void EventLog::observe(const json& status, std::shared_ptr<const Membership> membership, Time now) {
   now_ = now;
   compare_status(status);
-  for (size_t site = 0; membership_ && membership && site < sites_.size(); ++site) {
-    compare_members(sites_[site], membership_->sites[site], membership->sites[site]);
+  for (size_t site = 0; membership_ && membership && site < membership->sites.size(); ++site) {
+    compare_members(membership->site_record.names[site], membership_->sites[site], membership->sites[site]);
   }
   membership_ = std::move(membership);
 }

@@ -11,8 +11,6 @@ namespace ff {
 
 class EventLog {
  public:
-  explicit EventLog(std::vector<std::string> sites) : sites_(std::move(sites)) {}
-
   void observe(const nlohmann::json& status, std::shared_ptr<const Membership> membership, Time now);
   // [{"age_s", "text"}], the newest first.
   nlohmann::json to_json(Time now) const;
@@ -22,7 +20,6 @@ class EventLog {
   void compare_status(const nlohmann::json& status);
   void compare_members(const std::string& site, const SiteMembers& before, const SiteMembers& after);
 
-  std::vector<std::string> sites_;
   std::deque<std::pair<Time, std::string>> events_;
   Time now_;
   std::map<std::string, std::string> states_;  // By subject.

@@ -79,7 +79,9 @@ void add_counters(const json& counters, Families& families) {
 void add_sites(const json& sites, Families& families) {
   const auto add = [&](const char* name, const char* help, auto value_of) {
     families.begin(name, help);
-    for (const json& site : sites) families.add(value_of(site), {{"peer", site["name"]}});
+    for (const json& site : sites) {
+      if (site.value("standing", "") != "removed") families.add(value_of(site), {{"peer", site["name"]}});
+    }
   };
   add("site_alive", "This forwarder hears the site.",
       [](const json& site) { return site["health"] == "alive"; });

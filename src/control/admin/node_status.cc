@@ -61,11 +61,17 @@ SiteSet voting_sites(const ForwarderStatus& status) {
   });
 }
 
+const SiteRecord& site_record(const ControlStatus& control) {
+  return control.registry.membership->site_record;
+}
+
 json sites_json(const ForwarderStatus& status, const ControlStatus& control) {
   json sites = json::array();
   for (const SiteStatus& site : status.sites) {
-    const SiteMembers& members = control.registry.membership->sites[sites.size()];
-    sites.push_back({{"name", control.config->sites[sites.size()]},
+    const auto id = static_cast<SiteId>(sites.size());
+    const SiteMembers& members = control.registry.membership->sites[id];
+    sites.push_back({{"name", site_record(control).names[id]},
+                     {"standing", site_record(control).standing(id)},
                      {"health", kHealthNames.at(static_cast<size_t>(site.health))},
                      {"next_hop", site.next_hop},
                      {"reaches", site.reaches},
@@ -85,7 +91,7 @@ json panels_json(const ForwarderStatus& status, const ControlStatus& control) {
     ++(known != counts.end() ? *known : counts.emplace_back(entry, 0)).second;
   }
   std::ranges::stable_sort(counts, {}, [](const auto& count) { return count.first.anchor; });
-  const std::vector<std::string>& names = control.config->sites;
+  const std::vector<std::string>& names = site_record(control).names;
   json rows = json::array();
   for (const auto& [entry, shards] : counts) {
     json voters = json::array();
@@ -107,7 +113,7 @@ int spare_votes(const ForwarderStatus& status, const ControlStatus& control) {
     return static_cast<int>((panel.voters & voting_sites(status)).size()) -
            static_cast<int>(panel.majority());
   };
-  int spare = spare_in(Panel::of(SiteSet::first(control.config->sites.size())));
+  int spare = spare_in(Panel::of(site_record(control).roll.sites));
   for (const Panel panel : control.registry.membership->panels->distinct)
     spare = std::min(spare, spare_in(panel));
   return spare;
@@ -125,7 +131,7 @@ json node_names(const std::vector<NodeId>& nodes, const ControlStatus& control) 
   for (size_t site = 0; membership != nullptr && site < membership->sites.size(); ++site) {
     const auto note = [&](NodeId id, const auto& name) {
       if (std::ranges::count(nodes, id) > 0)
-        names.push_back(fmt::format("{}/{}", control.config->sites[site], name));
+        names.push_back(fmt::format("{}/{}", membership->site_record.names[site], name));
     };
     for (const ForwarderRecord& record : *membership->sites[site].forwarders)
       note(record.node.id, record.number);
@@ -155,6 +161,7 @@ json status_json(const ForwarderStatus& status, const ControlStatus& control) {
   result.update(table_json(status.table));
   if (control.registry.membership) {
     result.update({{"copies", copies_in_force(control)},
+                   {"sites_revision", site_record(control).revision},
                    {"panels", panels_json(status, control)},
                    {"spare_votes", spare_votes(status, control)}});
   }
@@ -165,7 +172,7 @@ json status_json(const ForwarderStatus& status, const ControlStatus& control) {
                  {"first_thread", control.config->forwarder_number - control.config->thread},
                  {"threads", control.config->threads},
                  {"revision", status.revision},
-                 {"quorum", control.config->settings.roll().majority()},
+                 {"quorum", status.quorum},
                  {"sites", sites_json(status, control)},
                  {"panels_in_place", status.panels_in_place},
                  {"seats", status.seats},

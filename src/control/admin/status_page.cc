@@ -65,11 +65,12 @@ std::string figure(std::string_view label, const json& value, const json& total 
 std::string sites_table(const json& sites) {
   std::string rows;
   for (const json& site : sites) {
-    rows += row({text(site["name"]), marked(tone_of(site), site["health"]),
+    rows += row({text(site["name"]), text(site.value("standing", "member")),
+                 marked(tone_of(site), site["health"]),
                  site["settled"] ? "caught up" : marked("warn", "not caught up"), text(site["forwarders"]),
                  text(site["hosts"]), fmt::format("{:.1f} ms", site["round_trip_us"].get<double>() / 1000)});
   }
-  return table({"Site", "Health", "Seats", "Forwarders", "Hosts", "Round trip"}, rows);
+  return table({"Site", "Standing", "Health", "Seats", "Forwarders", "Hosts", "Round trip"}, rows);
 }
 
 // The sites on a circle, with this forwarder's way to each.
@@ -156,7 +157,7 @@ std::string fabric_faults(const json& status) {
       status.value("spare_votes", 0) < 0)
     faults.push_back(marked("bad", "too few sites vote"));
   for (const json& site : sites) {
-    if (site["health"] == "alive") continue;
+    if (site["health"] == "alive" || site.value("standing", "") == "removed") continue;
     faults.push_back(marked(tone_of(site), fmt::format("site {} is {}", site["name"].get<std::string>(),
                                                        site["health"].get<std::string>())));
   }

@@ -27,8 +27,9 @@ void check_reload(const Config& running, const Config& next) {
   };
   const Settings& before = running.settings;
   const Settings& after = next.settings;
-  require(running.sites == next.sites, "sites", "never changes in a fabric's life");
-  require(before.panels == after.panels, "copies or panels", "counts only when a fabric is founded");
+  require(
+      running.sites[running.node.site] == next.sites[next.node.site] && running.node.site == next.node.site,
+      "sites", "the node's own site keeps its name and its place");
   require(before.keys.hash_seed == after.keys.hash_seed, "key_file", "is another fabric's key");
   require(are_one_step_apart(before.keys.cluster, after.keys.cluster), "key_file",
           "skips a step of `flowfabric key rotate`");

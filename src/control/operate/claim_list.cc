@@ -13,11 +13,10 @@ nlohmann::json list_claims(const Config& config, const Survey& survey, AdminClie
        store.client().run(etcd::Txn().read_under(store.keys().claims()).large()).entries) {
     const ServicePort port = store.keys().meaning_of(entry.key).claimed;
     const ClaimRecord claim = decode_claim(entry);
-    const KeySpace::Meaning host = store.keys().meaning_of(claim.host_key);
     rows[port] = {{"service", port.service < services.size() ? services[port.service].name
                                                              : std::to_string(port.service)},
                   {"port", port.port},
-                  {"host", fmt::format("{}/{}", config.sites[host.site], host.host)},
+                  {"host", store.keys().name_of_host(claim.host_key)},
                   {"state", nullptr},
                   {"owner", nullptr},
                   {"target", nullptr}};

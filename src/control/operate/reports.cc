@@ -39,7 +39,7 @@ json recorded_part(const SurveyedSite& site) {
 }
 
 json site_report(const Survey& survey, SiteId id) {
-  const json seen = survey.view.is_null() ? json() : survey.view["sites"][id];
+  const json seen = id < field(survey.view, "sites").size() ? survey.view["sites"][id] : json();
   json report{{"name", survey.sites[id].name},
               {"voting", seen.is_null() ? json() : json(is_voting(survey, id))}};
   for (const char* name : {"health", "settled", "forwarders", "hosts", "draining", "servers_draining",
@@ -114,7 +114,12 @@ json crowded_tables(const Survey& survey) {
 
 json fabric_report(const Survey& survey) {
   json sites = json::array();
-  for (SiteId site = 0; site < survey.sites.size(); ++site) sites.push_back(site_report(survey, site));
+  for (SiteId site = 0; site < survey.sites.size(); ++site) {
+    const SurveyedSite& one = survey.sites[site];
+    if (one.standing == "removed" && one.forwarders.empty() && one.hosts.empty()) continue;
+    sites.push_back(site_report(survey, site));
+    sites.back()["standing"] = one.standing;
+  }
   const Objection objection = against_losing_a_site(survey);
   const bool is_known = !survey.view.is_null() && (objection || survey.revision != Revision::kNone);
   const Objection reason =
@@ -123,6 +128,8 @@ json fabric_report(const Survey& survey) {
   return {{"sites", sites},
           {"etcd_reachable", survey.revision != Revision::kNone && survey.etcd_alarm.empty()},
           {"seen_by", field(survey.view, "name")},
+          {"roll", survey.roll().size()},
+          {"panels_in_place", field(survey.view, "panels_in_place")},
           {"quorum", survey.quorum()},
           {"sites_voting", if_seen(voting_sites(survey))},
           {"has_quorum", if_seen(has_quorum(survey))},

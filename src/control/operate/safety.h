@@ -21,6 +21,9 @@ Objection against_losing_a_site(const Survey& survey);
 Objection against_draining(const Survey& survey, SiteId site, std::optional<uint16_t> forwarder);
 Objection against_removing_forwarder(const Survey& survey, SiteId site, uint16_t forwarder);
 Objection against_retiring_site(const Survey& survey, SiteId site);
+// The stewards carry out a change of the sites or the copies, and need a quorum for it.
+Objection against_changing_sites(const Survey& survey);
+Objection against_removing_site(const Survey& survey, SiteId site);
 // A node that has only just registered in a dead site still passes for dead.
 Objection against_newcomers(const SurveyedSite& surveyed, const SurveyedSite& later);
 

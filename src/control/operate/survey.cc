@@ -48,7 +48,7 @@ const SurveyedHost& SurveyedSite::host(const std::string& host_name) const {
 
 void Survey::recall(const Survey& earlier) {
   view = earlier.view;
-  for (size_t site = 0; site < sites.size(); ++site) {
+  for (size_t site = 0; site < std::min(sites.size(), earlier.sites.size()); ++site) {
     for (SurveyedForwarder& forwarder : sites[site].forwarders) {
       for (const SurveyedForwarder& known : earlier.sites[site].forwarders) {
         if (known.record.node.id == forwarder.record.node.id) forwarder.status = known.status;
@@ -64,14 +64,16 @@ Survey Surveyor::read(Operator& operations) const {
       admin = reachable_admin(*admin, node.site == config_.node.site ? node.address : node.wan_address);
     return admin;
   };
-  Survey survey{.revision = membership->revision, .read_at = mirror.etcd_revision()};
+  Survey survey{
+      .revision = membership->revision, .read_at = mirror.etcd_revision(), .membership = membership};
   for (const SiteMembers& members : membership->sites) {
     const auto id = static_cast<SiteId>(survey.sites.size());
     const Drains& drains = mirror.drains(id);
-    SurveyedSite site{.name = config_.sites[id],
+    SurveyedSite site{.name = membership->site_record.names[id],
                       .draining = drains.site,
                       .servers_draining = mirror.servers_drained(id),
-                      .seating = members.seating};
+                      .seating = members.seating,
+                      .standing = std::string(membership->site_record.standing(id))};
     for (const ForwarderRecord& one : *members.forwarders) {
       site.forwarders.push_back({one, drains.covers(one.number), reachable(mirror.admin_of(one), one.node)});
     }
@@ -85,9 +87,14 @@ Survey Surveyor::read(Operator& operations) const {
 
 Survey Surveyor::without_etcd() {
   Survey survey;
-  for (const std::string& name : config_.sites) survey.sites.push_back({.name = name});
   if (config_.admin && config_.role == Role::kForwarder) {
     survey.view = admins_.get({{reachable_admin(*config_.admin, config_.node.address), "/status"}}).front();
+  }
+  if (survey.view.contains("sites")) {
+    for (const json& site : survey.view["sites"])
+      survey.sites.push_back({.name = site["name"], .standing = site.value("standing", "member")});
+  } else {
+    for (const std::string& name : config_.sites) survey.sites.push_back({.name = name});
   }
   return survey;
 }
@@ -124,7 +131,7 @@ void Surveyor::ask_forwarders(Survey& survey, std::optional<SiteId> site) {
 void Surveyor::ask_near_forwarders(Survey& survey) {
   constexpr size_t kFew = 3;
   std::vector<SurveyedForwarder*> forwarders;
-  for (SurveyedForwarder& forwarder : survey.sites[config_.node.site].forwarders) {
+  for (SurveyedForwarder& forwarder : survey.sites[config_.node.site % survey.sites.size()].forwarders) {
     if (forwarder.admin && (forwarders.size() < kFew || forwarder.admin == config_.admin))
       forwarders.push_back(&forwarder);
   }

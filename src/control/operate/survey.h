@@ -29,6 +29,7 @@ struct SurveyedSite {
   std::vector<SurveyedForwarder> forwarders;
   std::vector<SurveyedHost> hosts;
   std::shared_ptr<const Seating> seating;
+  std::string standing = "member";
 
   const SurveyedForwarder& forwarder(uint16_t number) const;  // Both throw InputError if there is none.
   const SurveyedHost& host(const std::string& host_name) const;
@@ -44,7 +45,15 @@ struct Survey {
   // The status of the forwarder that hears the most sites, or null. It says which are alive and caught up.
   nlohmann::json view;
 
-  size_t quorum() const { return sites.size() / 2 + 1; }
+  std::shared_ptr<const Membership> membership{};  // Null if etcd did not answer.
+
+  Roll roll() const {
+    const auto is_on_it = [&](SiteId site) {
+      return sites[site].standing == "member" || sites[site].standing == "leaving";
+    };
+    return {SiteSet::first(sites.size()).where(is_on_it)};
+  }
+  size_t quorum() const { return roll().majority(); }
   // Takes what the nodes told an earlier survey.
   void recall(const Survey& earlier);
 };

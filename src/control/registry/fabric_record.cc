@@ -69,11 +69,16 @@ FabricRecord fabric_of(const Config& config) {
   return fabric;
 }
 
+void refuse_sites(const Config& config, const FabricRecord& fabric) {
+  throw Misfit(fmt::format("{}: sites: the fabric in etcd has, in this order: {}", config.path.string(),
+                           fmt::join(fabric.sites, ", ")));
+}
+
 void check_same_fabric(const Config& config, const FabricRecord& fabric) {
-  if (config.sites != fabric.sites) {
-    throw Misfit(fmt::format("{}: sites: the fabric in etcd has, in this order: {}", config.path.string(),
-                             fmt::join(fabric.sites, ", ")));
-  }
+  // A node needs its own site's id before etcd answers, and learns the others' from the fabric.
+  const auto own = std::ranges::find(fabric.sites, config.sites[config.node.site]);
+  if (own != fabric.sites.end() && own - fabric.sites.begin() != config.node.site)
+    refuse_sites(config, fabric);
   if (seed_fingerprint(config.settings.keys) != fabric.seed_fingerprint) {
     throw Misfit(fmt::format("{} is not the key of the fabric in etcd; copy the file from another node",
                              config.key_file.string()));

@@ -19,7 +19,7 @@ KeyNames names_of(const Keys& keys);
 
 struct FabricRecord {
   uint64_t identity = 0;  // Random, so that nodes can tell when etcd has lost everything and begun again.
-  std::vector<std::string> sites;
+  std::vector<std::string> sites;  // As in the site record, if there is one.
   std::vector<std::string> services;
   std::string seed_fingerprint;
   std::vector<ServiceTerms> terms;  // By service. Versions before 0.3.0 recorded none.
@@ -42,6 +42,7 @@ std::string encode(const FabricRecord& fabric);
 FabricRecord decode_fabric(const etcd::Entry& entry);
 
 FabricRecord fabric_of(const Config& config);
+[[noreturn]] void refuse_sites(const Config& config, const FabricRecord& fabric);
 // Throws Misfit if this configuration or program is another fabric's.
 void check_same_fabric(const Config& config, const FabricRecord& fabric);
 // The same, and Marked.

@@ -11,6 +11,8 @@ class KnownWrites {
  public:
   explicit KnownWrites(const Config& config) : keys_(config), is_agent_(config.role == Role::kAgent) {}
 
+  void set_sites(const std::vector<std::string>& names) { keys_.set_sites(names); }
+
   void note(const etcd::Entry& change);
   void forget(const std::string& key) { written_.erase(key); }
   void clear() {

@@ -16,11 +16,26 @@ void store(Map& map, const typename Map::key_type& key, const etcd::Entry& chang
 
 }  // namespace
 
-Mirror::Mirror(const Config& config) : keys_(config), sites_(config.sites.size()) {}
+Mirror::Mirror(const Config& config) : keys_(config) { adopt(SiteRecord::founded_with(config.sites)); }
 
 Mirror::Mirror(const Config& config, const etcd::Outcome& read) : Mirror(config) {
+  learn_sites(read);
   for (const etcd::Entry& entry : read.entries) apply(entry);
   reach(read.revision);
+}
+
+void Mirror::learn_sites(const etcd::Outcome& read) {
+  if (read.find(keys_.fabric()).exists()) adopt(site_record_in(read, keys_));
+}
+
+void Mirror::adopt(SiteRecord record) {
+  sites_.resize(record.names.size());
+  for (size_t site = 0; site < std::min(sites_.size(), site_record_.names.size()); ++site) {
+    if (record.names[site] != site_record_.names[site]) sites_[site] = {};
+  }
+  keys_.set_sites(record.names);
+  note(record.revision);
+  site_record_ = std::move(record);
 }
 
 void Mirror::apply(const etcd::Entry& change) {
@@ -73,6 +88,9 @@ void Mirror::apply(const etcd::Entry& change) {
       skips_revisions_ = true;
       if (change.exists()) note(decode_number(change));
       break;
+    case KeySpace::Kind::kSites:
+      adopt(decode_site_record(change));
+      break;
     case KeySpace::Kind::kOther:
       break;
   }
@@ -121,6 +139,7 @@ std::shared_ptr<const Membership> Mirror::snapshot() {
     for (const auto& [key, block] : blocks_) shared_blocks_->push_back(block);
   }
   next->blocks = shared_blocks_;
+  next->site_record = site_record_;
   for (Site& site : sites_) {
     site.rebuild();
     next->sites.push_back(site.shared);

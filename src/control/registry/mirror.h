@@ -13,6 +13,8 @@ class Mirror {
   // Of the keys that one read has returned.
   Mirror(const Config& config, const etcd::Outcome& read);
 
+  // Before the entries of a read, since their keys name sites.
+  void learn_sites(const etcd::Outcome& read);
   // Throws Refused if the value cannot be read; the mirror is then of no more use.
   void apply(const etcd::Entry& change);
   // It has been given every change of its keys up to here.
@@ -20,6 +22,7 @@ class Mirror {
   // Shares whatever did not change with the snapshot before.
   std::shared_ptr<const Membership> snapshot();
 
+  const SiteRecord& site_record() const { return site_record_; }
   Revision revision() const { return revision_; }
   EtcdRevision etcd_revision() const { return etcd_revision_; }
   const Drains& drains(SiteId site) const { return sites_[site].drains; }
@@ -46,12 +49,14 @@ class Mirror {
     void rebuild();
   };
 
+  void adopt(SiteRecord record);
   void note(Revision revision) { revision_ = std::max(revision_, revision); }
 
   KeySpace keys_;
   Revision revision_ = Revision::kNone;
   EtcdRevision etcd_revision_ = EtcdRevision::kNone;
   bool skips_revisions_ = false;
+  SiteRecord site_record_;
   std::vector<Site> sites_;
   std::map<NodeId, Retirement> retired_;
   Claims claims_;

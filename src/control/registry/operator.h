@@ -70,6 +70,12 @@ class Operator {
   };
   // All that etcd holds but the claims, at one revision.
   Fabric read_fabric();
+  // These three return false if the site record is no longer that of `seen`. The stewards do the rest.
+  // The configuration's names that the fabric lacks keep their places, so that its file fits the new site.
+  bool add_site(const std::string& name, const Membership& seen);
+  // It drains the site's forwarders and its backends in the same write.
+  bool remove_site(SiteId site, const Membership& seen);
+  bool set_panel_terms(PanelTerms terms, const Membership& seen);
   // Lets nodes use an etcd again that one has marked as lost. False if there was no mark.
   bool clear_mark();
   // Lets nodes register at an etcd that has lost most of its members.
@@ -78,7 +84,8 @@ class Operator {
   void record_keys();
   // Why etcd takes no writes. Empty if it does.
   std::string etcd_alarm() { return store_.client().alarm(); }
-  SiteId site_named(const std::string& site) const;
+  // It asks etcd for a name that the configuration lacks.
+  SiteId site_named(const std::string& site);
 
   // For records that have files of their own. The first also reads the fabric's record, and checks it.
   etcd::Outcome read(etcd::Txn txn);
@@ -100,6 +107,7 @@ class Operator {
   Config config_;
   KeySpace keys_;
   Store store_;
+  SiteSet named_;  // By the configuration's list, which each read checks.
 };
 
 }  // namespace ff

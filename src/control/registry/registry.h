@@ -32,7 +32,8 @@ class Registry {
     bool misfit = false;
     // etcd had lost its history before it gave this id, which may be another node's. The node must end.
     bool disowned = false;
-    // A forwarder has yet to register, because most hosts run an earlier release. It must draw no players.
+    // A forwarder has yet to register, because most hosts run an earlier release, or its site has not been
+    // added. It must draw no players.
     bool too_early = false;
     std::optional<Time> leased_at;  // When an agent's newest lease was asked for.
   };
@@ -71,6 +72,7 @@ class Registry {
   void note_addresses(const std::vector<IpAddress>& recorded);
   void note_keys(const FabricRecord& fabric);
   void note_lease(Time asked_at);
+  void await_site(const SiteRecord& sites);
   void join(Store& store);
   Store::Entrance enter(Store& store);
   void check_welcome(Store& store, const FabricRecord& fabric);

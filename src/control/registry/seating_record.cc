@@ -70,6 +70,7 @@ Seating read_seating(const json& value, SiteId site, const etcd::Entry& entry) {
     seating.earlier_lines.push_back(earlier_lines.at(tenure));
   }
   stored::require(seating.seats.size() == kShards, "another number of shards");
+  seating.struck_at = date(value.value("struck_at", Revision::kNone));
   if (value.contains("kinds")) read_kinds(value["kinds"].get_ref<const std::string&>(), seating);
   for (const json& round_trip : etcd::read_list(value, "round_trips_ms"))
     seating.round_trips_ms.push_back(static_cast<uint16_t>(stored::read_bounded(round_trip, UINT16_MAX)));
@@ -99,6 +100,7 @@ std::string encode(const Seating& seating, Stamp stamp) {
       kinds.find_first_not_of(kKindLetters[0]) != std::string::npos)
     value["kinds"] = kinds;
   if (!seating.round_trips_ms.empty()) value["round_trips_ms"] = seating.round_trips_ms;
+  if (seating.struck_at != Revision::kNone) value["struck_at"] = seating.struck_at;
   std::string bytes;
   json::to_cbor(stored::versioned(std::move(value), stamp), bytes);
   return bytes;

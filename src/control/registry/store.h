@@ -23,6 +23,7 @@ class Store {
     etcd::Entry entry;  // What the node's key held lately.
     etcd::Entry cluster;
     etcd::Entry etcd_members;
+    SiteRecord sites;
   };
   // Founds the fabric if there is none, unless the node has a `kept` id or has `heard_so_far` others speak of
   // a revision, which etcd must then have reached. Throws Refused if the fabric is another, or has lost its
@@ -62,9 +63,9 @@ class Store {
   // with no tuple gets no tombstone, since a UDP flow that is heard while there is one is taken for its own.
   enum class Leaving : uint8_t { kForNow, kForGood, kWithNoTuple };
   // Ends the registration if it still has this id. A host that may still run keeps its tuples.
-  // `silent_since` is as in RetireHost.
+  // `silent_since` is as in RetireHost. Nothing is written unless the site record is still `judged_by`.
   void retire(const std::string& key, NodeId id, Leaving leaving, bool has_stopped = false,
-              std::optional<Lease> silent_since = {});
+              std::optional<Lease> silent_since = {}, const SiteRecord* judged_by = nullptr);
   // Retires and forgets in one step a host that has stopped with no tuple.
   void remove_idle_host(const std::string& key, NodeId id);
   // The same for one that is retired already. It does nothing unless that id was retired from that key.
@@ -80,6 +81,11 @@ class Store {
   // These take kMaxPortsInAClaim ports at most. The second throws Refused if an unretired host has one.
   std::vector<ServicePort> claimed_by(NodeId host, std::span<const ServicePort> ports);
   void check_unclaimed(std::span<const ServicePort> ports);
+
+  // Writes what `edit` makes of the site record, along with the transaction that it returns. A site that it
+  // names gets its seats. False if the record has changed since the revision `based_on`.
+  bool edit_sites(Revision based_on, absl::FunctionRef<etcd::Txn(SiteRecord&)> edit);
+  void set_sites(const std::vector<std::string>& names) { keys_.set_sites(names); }
 
   // Does nothing if `known` shows that the change is done or can no longer apply.
   void carry_out(const MembershipChange& change, const Membership& known);
@@ -115,6 +121,7 @@ class Store {
   std::vector<ServicePort> read_claims_of(NodeId host);
   void forget(NodeId host, std::span<const ServicePort> claimed);
   void write_seating(const Reseat& change, const Membership& known);
+  void write_roll(const ChangeRoll& change, const SiteRecord& known);
   void write_panels(const DealPanels& change, const Membership& known);
 
   Config config_;

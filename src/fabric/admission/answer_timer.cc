@@ -9,8 +9,10 @@ constexpr Duration kSlackWhenBusy = 100ms;
 
 Duration farthest_round_trip(const Node& node) {
   Duration farthest{};
-  for (SiteId site = 0; site < node.settings.sites; ++site)
-    farthest = std::max(farthest, node.peers.site(site).round_trip);
+  for (SiteId site = 0; site < node.settings.sites; ++site) {
+    if (!node.peers.membership()->is_closed(site))
+      farthest = std::max(farthest, node.peers.site(site).round_trip);
+  }
   return farthest;
 }
 

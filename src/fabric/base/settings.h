@@ -10,7 +10,7 @@
 namespace ff {
 
 struct Settings {
-  size_t sites = 0;
+  size_t sites = 0;  // The length of the list, which keeps removed sites. Peers::hear_of() lengthens it.
   std::vector<Service> services;  // By number. One that was removed leaves only its name.
   Keys keys;
   uint32_t shards = kShards;     // A power of two, the same on every node.
@@ -34,14 +34,19 @@ struct Settings {
   // check can serve. It is off since each reply then crosses one more machine. Turn it on in clouds and on
   // rented servers: see journal/replies-by-forwarder.md.
   SiteSet exit_sites{};
+  Roll heard_roll{};  // The newest that the node has heard of, if any.
 
   // For verdicts, and for being in touch. Votes and lookups count by Seats::panel().
-  Quorum roll() const { return {static_cast<uint8_t>(sites)}; }
+  Roll roll() const { return heard_roll.sites.empty() ? Roll{SiteSet::first(sites)} : heard_roll; }
+  // Of those on the roll.
   template <typename Test>
   size_t count_sites(Test test) const {
-    size_t count = 0;
-    for (SiteId site = 0; site < sites; ++site) count += test(site) ? 1 : 0;
-    return count;
+    return roll().sites.count(test);
+  }
+  // On the roll or off it.
+  template <typename Test>
+  bool any_site(Test test) const {
+    return SiteSet::first(sites).count(test) > 0;
   }
 };
 

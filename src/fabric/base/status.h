@@ -57,8 +57,9 @@ struct ForwarderStatus {
   std::string fault{};
   std::string route_doubt{};
   std::vector<NodeId> awaited_hosts{};  // Silent or retired ones, which hold up a rebuild.
-  bool panels_in_place = true;          // No vote is due to move to another site.
+  bool panels_in_place = true;          // No change of the roll or of a panel is due.
   TableStatus table{};
+  size_t quorum = 0;  // Of the roll.
 };
 
 struct AgentStatus {

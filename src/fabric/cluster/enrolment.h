@@ -31,7 +31,7 @@ class Enrolment {
     if (nonce_of(node_, node_.self) == enrolled.nonce) sites_.add(from.info.site);
   }
   bool is_done() const {
-    return nonce_of(node_, node_.self) == 0 || sites_.size() >= node_.settings.roll().majority();
+    return nonce_of(node_, node_.self) == 0 || Panel::of(node_.settings.roll().sites).has_majority_in(sites_);
   }
 
  private:

@@ -11,8 +11,9 @@ constexpr Duration kAnswersWithin = kDeadAfter / 2;
 }  // namespace
 
 void Member::on_view(Peer& from, const msg::View& view) {
-  const size_t sites = node_.settings.sites;
-  if (view.sites.size() != sites || view.round_trips_us.size() != sites) return;
+  const size_t sites = view.sites.size();
+  node_.peers.hear_of(view.roll, sites);
+  if (sites <= node_.self.site || sites > node_.settings.sites || view.round_trips_us.size() != sites) return;
   const Time now = node_.clocks.awake();
   node_.clocks.adopt(view.clock);
   // An agent that has just restarted knows of no forwarder but those that send it views.

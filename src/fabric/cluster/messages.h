@@ -10,6 +10,10 @@ struct Config {
   ShardId shard;
   absl::InlinedVector<Seat, kMaxSites> seats;
 };
+struct RollCall {  // Rule 12: the newest roll that the sender has heard of.
+  uint16_t sites;
+  Revision since;
+};
 struct Census {  // Of the hosts that are registered: see fabric/cluster/roster.h.
   Revision at;
   uint64_t digest;
@@ -65,6 +69,7 @@ struct Beat {
   uint64_t sought;   // The retired hosts whose UDP clients it hears: see fabric/cluster/host_filter.h.
   EtcdRevision claims;    // How far a forwarder has read them.
   EtcdRevision services;  // The version that the sender is ready for.
+  bool lacks_copies;      // A home whose panel has an empty seat is not whole yet.
 };
 struct ServiceVersions {  // See fabric/cluster/service_reports.h.
   EtcdRevision ready;     // Every living node is ready for this one.
@@ -127,6 +132,8 @@ struct Report {  // From monitor to monitor.
   EtcdRevision claims;  // The lowest among its site's forwarders.
   Revision staffed;     // Its site's forwarders have been the same from here up to `covers`.
   ServiceVersions services;
+  RollCall roll;
+  Revision whole;  // Every holder of its seats has said that it is settled so far, and lacks no copies.
 };
 struct Echo {  // Returns a Report's `sent`, later by the time for which it was kept.
   uint64_t sent;
@@ -146,6 +153,7 @@ struct SiteView {
   uint32_t tenures;
   EtcdRevision claims;
   Revision staffed;
+  Revision whole;
 
   bool operator==(const SiteView&) const = default;
 };
@@ -163,6 +171,7 @@ struct View {  // From a monitor to the nodes that beat to it.
   bool links_are_lossy;    // All that lead out of this site are, and most other sites have a better one.
   uint16_t hard_to_reach;  // A bit for each site of which that is true of the links that lead in.
   ServiceVersions services;
+  RollCall roll;
 };
 
 // How long a steward has waited to retire or forget hosts: see fabric/cluster/steward.h.
@@ -179,6 +188,7 @@ struct Wait {
 struct Waits {
   uint64_t asked;  // The question's `sent`.
   std::vector<Wait> waits;
+  Revision roll;  // They were timed under the roll of this revision.
 };
 
 }  // namespace ff::msg

@@ -93,7 +93,9 @@ bool Monitor::is_recent(const Peer& from, Ballot sent) const {
 }
 
 void Monitor::on_report(Peer& from, bool relayed, const msg::Report& report) {
-  if (report.sites.size() != node_.settings.sites || !active()) return;
+  node_.peers.hear_of(report.roll, report.sites.size());
+  if (report.sites.size() <= node_.self.site || report.sites.size() > node_.settings.sites || !active())
+    return;
   node_.clocks.adopt(report.clock);
   const SiteId site = from.info.site;
   // It may tell of an earlier outage. What has waited through our own pause is aged by hear().
@@ -218,7 +220,8 @@ Time Monitor::tick() {
   const bool report_changed = renew_report(all);
   for (ReportsBySite* reports : {&all, &heard}) (*reports)[node_.self.site].push_back(&report_);
   const bool view_changed = renew_view(all, heard);
-  in_touch_ = sites_hearing_us(heard) >= node_.settings.roll().witnesses();
+  in_touch_ = node_.settings.roll().has(node_.self.site) &&
+              sites_hearing_us(heard) >= node_.settings.roll().witnesses();
 
   const bool due = send_.due(node_.now());
   if (due || report_changed) send_reports();
@@ -248,6 +251,7 @@ bool Monitor::renew_view(const ReportsBySite& all, const ReportsBySite& heard) {
       std::exchange(view_, judge_sites(node_.settings, node_.self.site, all, heard, links));
   view_.services = service_versions(view_, heard);
   name_relays();
+  view_.roll = report_.roll;
   return renew_exceptions(heard) ||
          !std::ranges::equal(view_.sites, before.sites, [](const auto& a, const auto& b) {
            return a.contact == b.contact && a.doubted == b.doubted && a.next_hop == b.next_hop;
@@ -284,8 +288,8 @@ size_t Monitor::sites_hearing_us(const ReportsBySite& reports) const {
     return report->sites[node_.self.site] <= Contact::kRelayed &&
            report->clock + kReportVouchesFor > node_.clocks.ballot();
   };
-  return static_cast<size_t>(
-      std::ranges::count_if(reports, [&](const auto& site) { return std::ranges::any_of(site, hears_us); }));
+  return node_.settings.count_sites(
+      [&](SiteId site) { return std::ranges::any_of(reports[site], hears_us); });
 }
 
 bool Monitor::is_abandoned(const Retirement& retirement) const {
@@ -299,7 +303,7 @@ bool Monitor::is_abandoned(const Retirement& retirement) const {
       count(node_.self.site, report_) || std::ranges::any_of(colleagues_, [&](const auto& one) {
         return is_fresh(one.second) && count(one.second.site, one.second.report);
       });
-  return !is_sought && silent.size() >= node_.settings.roll().majority() &&
+  return !is_sought && Panel::of(node_.settings.roll().sites).has_majority_in(silent) &&
          node_.peers.membership()->panels->each_has_majority_in(silent);
 }
 
@@ -311,9 +315,8 @@ void Monitor::follow_membership() {
     std::vector<NodeId> forwarders = forwarders_of(membership.sites[node_.self.site]);
     if (forwarders != forwarders_) staffed_ = followed_;
     forwarders_ = std::move(forwarders);
-    each_node(membership.sites[node_.self.site], [&](const NodeInfo& node) {
-      watched_.try_emplace(node.id, Watched{{now}, node.site});
-    });
+    each_node(membership.sites[node_.self.site],
+              [&](const NodeInfo& node) { watched_.try_emplace(node.id, Watched{{now}, node.site}); });
     std::erase_if(watched_, [&](const auto& entry) { return node_.peers.retired(entry.first); });
     for (ExceptionFeed* feed : {&to_monitors_, &to_forwarders_, &to_hosts_}) feed->forget_the_retired();
   }
@@ -336,6 +339,17 @@ bool Monitor::all_seats_vote() const {
   });
 }
 
+// Rule 11 rests on this, so a silent holder is not left out. What it has said of an epoch stays true.
+Revision Monitor::whole_up_to() const {
+  Revision whole = tenures_.empty() ? Revision::kNone : followed_;
+  for (const auto& [holder, sum] : tenures_) {
+    const auto watched = watched_.find(holder);
+    if (watched == watched_.end() || watched->second.beat.lacks_copies) return Revision::kNone;
+    whole = std::min(whole, watched->second.beat.settled);
+  }
+  return whole;
+}
+
 msg::Report Monitor::own_report(const ReportsBySite& reports) const {
   const SiteId self = node_.self.site;
   msg::Report report{.clock = node_.clocks.ballot(),
@@ -356,6 +370,8 @@ msg::Report Monitor::own_report(const ReportsBySite& reports) const {
     if (!hears) report.misses |= 1U << site;
     if (node_.now() - heard_directly_at_[site] >= kSuspectAfter) report.misses_directly |= 1U << site;
   }
+  report.roll = node_.peers.roll_call();
+  report.whole = whole_up_to();
   report.links = survey_.losses();
   report.speaks_for_all = all_seats_vote();
   if (report.speaks_for_all) report.voting = seating_->revision;
@@ -588,9 +604,8 @@ void Monitor::call_orphans() {
 // A monitor that has only just begun would make the far sites look suspect.
 bool Monitor::warm() const {
   const Duration age = node_.clocks.awake() - started_at_;
-  return age >= kMonitorWarmUp || (age > kBeat && std::ranges::all_of(report_.sites, [](Contact contact) {
-                                     return contact <= Contact::kRelayed;
-                                   }));
+  const auto is_missed = [&](SiteId site) { return report_.sites[site] > Contact::kRelayed; };
+  return age >= kMonitorWarmUp || (age > kBeat && node_.settings.count_sites(is_missed) == 0);
 }
 
 }  // namespace ff

@@ -107,6 +107,7 @@ class Monitor {
   void call_orphans();
   bool warm() const;
   bool all_seats_vote() const;
+  Revision whole_up_to() const;
 
   Node& node_;
   Periodic check_{10ms};

@@ -1,11 +1,14 @@
 #include "fabric/cluster/panel_watch.h"
 
+#include "fabric/peers/epochs.h"
+
 namespace ff {
 namespace {
 
 // Any sooner, a new epoch would hold up the resets of a dark site's clients.
 constexpr Duration kVotesMoveAfter = kAnswerDue;
 constexpr Duration kAllVotesMoveAfter = 10s;
+constexpr Duration kLeavesRollAfter = 10min;
 // A move copies a shard's table, so none is made for what may soon pass.
 constexpr Duration kLastsAfter = 1min;
 // Queues only lengthen a round trip, so a shorter one is believed sooner.
@@ -27,6 +30,7 @@ void PanelWatch::observe() {
     if ((!has_watched || node_.peers.site_health(id) == Health::kDead) &&
         !membership.sites[id].seating->round_trips_ms.empty())
       site.steady_from = now + kLastsAfter;
+    site.has_read = std::max(site.has_read, node_.peers.site(id).view.known);
     if (id != node_.self.site) time_round_trip(id);
   }
   if (std::exchange(weighed_at_, membership.revision) != membership.revision)
@@ -47,6 +51,7 @@ void PanelWatch::time_round_trip(SiteId id) {
 }
 
 std::vector<uint16_t> PanelWatch::round_trips_to_record() const {
+  if (terms().copies >= node_.peers.membership()->site_record.members.size()) return {};
   std::vector<uint16_t> trips = node_.peers.membership()->sites[node_.self.site].seating->round_trips_ms;
   trips.resize(node_.settings.sites);
   bool has_news = false;
@@ -61,23 +66,40 @@ std::vector<uint16_t> PanelWatch::round_trips_to_record() const {
   return has_news ? trips : std::vector<uint16_t>();
 }
 
+SiteSet PanelWatch::dead_for(Duration span) const {
+  const Peers& peers = node_.peers;
+  return SiteSet::first(node_.settings.sites).where([&](SiteId site) {
+    return peers.site_health(site) == Health::kDead &&
+           std::min(peers.site_trouble(site), peers.since_quorum()) >= span;
+  });
+}
+
+std::optional<ChangeRoll> PanelWatch::next_roll(SiteSet live) const {
+  const Membership& membership = *node_.peers.membership();
+  const SiteRecord& record = membership.site_record;
+  const auto has_read_it = [&](SiteId site) { return sites_[site].has_read >= record.roll.since; };
+  return ff::next_roll(membership, {live, dead_for(kVotesMoveAfter), dead_for(kLeavesRollAfter),
+                                    record.former_roll.where(has_read_it)});
+}
+
 const PanelTable* PanelWatch::next_panels(SiteSet live, bool settled) {
   const Peers& peers = node_.peers;
   const Time now = node_.clocks.awake();
-  const auto dead_for = [&](Duration span) {
-    return SiteSet::first(node_.settings.sites).where([&](SiteId site) {
-      return peers.site_health(site) == Health::kDead &&
-             std::min(peers.site_trouble(site), peers.since_quorum()) >= span;
-    });
+  const Membership& membership = *peers.membership();
+  const auto is_whole = [&, newest = newest_seating(membership)](SiteId site) {
+    return peers.site(site).view.whole >= newest;
   };
   const PanelFacts facts{.live = live,
                          .steady = live.where([&](SiteId site) { return now >= sites_[site].steady_from; }),
                          .dark = dead_for(kVotesMoveAfter),
                          .long_dark = dead_for(kAllVotesMoveAfter),
                          .settled = settled,
-                         .deals_again = now - anchors_fit_at_ >= kLastsAfter};
-  const Membership& membership = *peers.membership();
-  if (planned_from_ != membership.panels || planned_by_ != facts) {
+                         .deals_again = now - anchors_fit_at_ >= kLastsAfter,
+                         .whole = SiteSet::first(node_.settings.sites).where(is_whole),
+                         .terms = terms()};
+  const SiteSet electors = membership.site_record.electors();
+  if (planned_from_ != membership.panels || planned_for_ != electors || planned_by_ != facts) {
+    planned_for_ = electors;
     planned_from_ = membership.panels;
     planned_by_ = facts;
     planned_ = ff::next_panels(membership, facts);

@@ -16,6 +16,9 @@ struct SiteRoster {
 
 std::vector<uint8_t> pack(const Membership& membership, SiteId asker) {
   Archive archive;
+  Roll roll = membership.site_record.roll;
+  archive(roll);
+  archive.count(membership.sites.size());
   for (size_t site = 0; site < membership.sites.size(); ++site) {
     const SiteMembers& members = membership.sites[site];
     SiteRoster roster{.forwarders = *members.forwarders, .seated = members.seating->forwarders};
@@ -30,7 +33,10 @@ std::vector<uint8_t> pack(const Membership& membership, SiteId asker) {
 Membership unpack(Bytes packed, const Settings& settings) {
   Membership membership;
   Archive archive(packed);
-  for (SiteId site = 0; site < settings.sites; ++site) {
+  archive(membership.site_record.roll);
+  const size_t sites = archive.count(0);
+  Archive::require(sites <= kMaxSites);
+  for (SiteId site = 0; site < sites; ++site) {
     SiteRoster roster;
     archive(roster);
     const auto belongs = [&](const NodeInfo& node) { return node.id != NodeId::kNone && node.site == site; };
@@ -111,9 +117,9 @@ void RosterFetch::on_piece(Peer& from, const msg::Roster& piece) {
 std::shared_ptr<const Membership> RosterFetch::take_news() {
   if (!copied_ || !has_news_ || !news_timer_.due(node_.now())) return nullptr;
   has_news_ = false;
-  std::vector<std::vector<HostRecord>> hosts(node_.settings.sites);
+  std::vector<std::vector<HostRecord>> hosts(kMaxSites);
   for (const auto& [id, host] : hosts_) hosts[host.site].push_back({.node = host});
-  for (size_t site = 0; site < hosts.size(); ++site)
+  for (size_t site = 0; site < copied_->sites.size(); ++site)
     copied_->sites[site].hosts = std::make_shared<std::vector<HostRecord>>(std::move(hosts[site]));
   complete_at_ = census_of(*copied_).digest == census_.digest ? census_.at : Revision::kNone;
   return std::make_shared<Membership>(*copied_);

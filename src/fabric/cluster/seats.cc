@@ -8,12 +8,17 @@ namespace ff {
 namespace {
 
 constexpr Duration kEtcdTellsWithin = 250ms;
+// A site that is added begins with such a seat, so a list that lacks it means the same.
+constexpr Seat kSeatOfNoSite{.kind = SeatKind::kOutside};
 
 }  // namespace
 
 void ShardConfig::serialize(Archive& archive, size_t sites) {
   archive(epoch, panel);
+  sites = archive.count(sites);
+  Archive::require(sites <= kMaxSites);
   for (Seat& seat : std::span(seats).first(sites)) archive(seat);
+  std::ranges::fill(std::span(seats).subspan(sites), kSeatOfNoSite);
 }
 
 Seats::Seats(Node& node, std::function<void(ShardId, Seat)> changed)
@@ -52,7 +57,9 @@ bool Seats::follows(ShardId shard, SiteId site, Revision then) const {
 }
 
 void Seats::on_config(Peer& from, const msg::Config& config) {
-  if (config.shard >= configs_.size() || config.seats.size() != node_.settings.sites) return;
+  if (config.shard >= configs_.size() || config.seats.size() <= node_.self.site ||
+      config.seats.size() > node_.settings.sites)
+    return;
   adopt(config.shard, config.seats);
   const Seat& own = config.seats[node_.self.site];
   const Revision news = places_addresses_             ? epoch_of(config.seats)
@@ -66,11 +73,12 @@ void Seats::on_config(Peer& from, const msg::Config& config) {
 void Seats::adopt(ShardId shard, std::span<const Seat> seats) {
   ShardConfig config = configs_[shard];
   const Revision epoch = epoch_of(seats);
-  invariant(seats.size() == node_.settings.sites, "a shard has a seat in each site");
+  invariant(seats.size() <= node_.settings.sites, "each seat is in a known site");
   if (epoch <= config.epoch) return;
   const Seat before = config.seats[node_.self.site];
   config.epoch = epoch;
   config.panel = panel_of(seats);
+  config.seats.fill(kSeatOfNoSite);
   std::ranges::copy(seats, config.seats.begin());
   configs_.set(shard, config);
   ++changes_;
@@ -171,8 +179,10 @@ void Seats::serialize(Archive& archive) {
     if (archive.loading()) configs_.set(shard, config);
   }
   // The successor may have read a later seating.
+  const size_t sites = archive.count(node_.settings.sites);
+  Archive::require(sites <= kMaxSites);
   for (auto& successions : successions_) {
-    for (Succession& own : std::span(successions).first(node_.settings.sites)) {
+    for (Succession& own : std::span(successions).first(sites)) {
       Succession carried = own;
       archive(carried);
       if (carried.second >= own.second) own = carried;

@@ -46,7 +46,7 @@ class Seats {
   Panel panel(ShardId shard) const { return configs_[shard].panel; }
   // To the nearest majority of the shard's panel.
   Duration panel_round_trip(ShardId shard) const { return node_.peers.round_trip_to(panel(shard)); }
-  bool is_partial(ShardId shard) const { return panel(shard).voters.size() < node_.settings.sites; }
+  bool is_partial(ShardId shard) const { return panel(shard).voters != node_.settings.roll().sites; }
   NodeId holder(ShardId shard, SiteId site) const { return configs_[shard].seats[site].holder; }
   bool mine(ShardId shard) const { return holder(shard, node_.self.site) == node_.self.id; }
   // A home outside the panel keeps only hints.

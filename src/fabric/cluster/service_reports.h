@@ -29,7 +29,7 @@ inline void search_dark_sites(Node& node) {
     return node.peers.site_health(site) == Health::kDead &&
            !node.peers.membership()->sites[site].hosts->empty();
   };
-  node.services.note_search(node.settings.count_sites(is_dark) > 0
+  node.services.note_search(node.settings.any_site(is_dark)
                                 ? "a site is dark, and its hosts may have connections that would end"
                                 : "");
 }

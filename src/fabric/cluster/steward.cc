@@ -52,8 +52,9 @@ Time Steward::tick() {
     }
     return Time::max();
   }
+  follow_roll();
   if (seats_timer_.due(node_.now()) && !node_.peers.is_outsider()) {
-    if (node_.peers.membership()->panels->are_partial) move_votes();
+    change_roll_and_panels();
     move_seats(leads_site() ? Duration{} : kStandInForSiblingAfter);
   }
   if (std::exchange(changes_seen_, node_.peers.changes()) != node_.peers.changes()) {
@@ -95,7 +96,7 @@ bool Steward::leads_site() const {
 
 bool Steward::leads_fabric() const {
   for (SiteId site = 0; site < node_.self.site; ++site) {
-    if (node_.peers.site_alive(site)) return false;
+    if (node_.peers.site_alive(site) && node_.settings.roll().has(site)) return false;
   }
   return true;
 }
@@ -112,7 +113,7 @@ bool Steward::intact(SiteId site) const {
 bool Steward::all_settled() const {
   const Revision newest = newest_seating(*node_.peers.membership());
   for (SiteId site = 0; site < node_.settings.sites; ++site) {
-    if (node_.peers.site_health(site) == Health::kDead) continue;
+    if (node_.peers.site_health(site) == Health::kDead || !node_.settings.roll().has(site)) continue;
     // The reports leave a home out at its suspicion, though its own last word still keeps it alive here.
     const auto is_reported = [&](const ForwarderRecord& seated) {
       return node_.peers.find(seated.node.id)->verdict == Health::kAlive;
@@ -201,6 +202,18 @@ std::optional<Reseat> Steward::dark_site_to_empty() const {
   return std::nullopt;
 }
 
+// Otherwise every node would keep its last forwarders for peers.
+std::optional<Reseat> Steward::closed_site_to_empty() const {
+  const Membership& membership = *node_.peers.membership();
+  for (SiteId site = 0; site < membership.sites.size(); ++site) {
+    const SiteMembers& members = membership.sites[site];
+    if (membership.is_closed(site) && members.forwarders->empty() && !members.seating->forwarders.empty() &&
+        leads_fabric() && all_settled())
+      return Reseat{.site = site, .based_on = newest_seating(membership)};
+  }
+  return std::nullopt;
+}
+
 // Not while a home of the site may still need its predecessor's deposit.
 bool Steward::may_rewrite_own_seating() const {
   const SiteId site = node_.self.site;
@@ -222,6 +235,7 @@ std::optional<Reseat> Steward::round_trips_to_record() const {
 void Steward::move_seats(Duration after) {
   std::optional<Reseat> change = own_reseat();
   if (!change) change = dark_site_to_empty();
+  if (!change) change = closed_site_to_empty();
   if (!change) change = round_trips_to_record();
   if (!change) return wanted_since_.reset();
   if (!wanted_since_) wanted_since_ = node_.clocks.awake();
@@ -235,15 +249,26 @@ SiteSet Steward::staffed_sites() const {
   });
 }
 
-void Steward::move_votes() {
+void Steward::change_roll_and_panels() {
   panel_watch_.observe();
-  const bool may_judge = node_.peers.has_quorum() && heard_by_quorum();
-  const PanelTable* table = may_judge ? panel_watch_.next_panels(staffed_sites(), all_settled()) : nullptr;
-  if (table == nullptr) return panels_wanted_since_.reset();
+  if (!node_.peers.has_quorum() || !heard_by_quorum() || node_.peers.membership()->panels->table.empty())
+    return panels_wanted_since_.reset();
+  const SiteSet live = staffed_sites();
+  const std::optional<ChangeRoll> roll = panel_watch_.next_roll(live);
+  const PanelTable* table = panel_watch_.next_panels(live, all_settled());
+  if (!roll && table == nullptr) return panels_wanted_since_.reset();
   if (!panels_wanted_since_) panels_wanted_since_ = node_.clocks.awake();
   const Duration after = (leads_site() ? Duration{} : kStandInForSiblingAfter) +
                          (leads_fabric() ? Duration{} : kStandInForMonitorsAfter);
-  if (node_.clocks.awake() - *panels_wanted_since_ >= after) ask_for(*table);
+  if (node_.clocks.awake() - *panels_wanted_since_ < after) return;
+  if (roll && roll_asked_.is_due(roll->based_on, node_.now())) ports_.change_membership(*roll);
+  if (table != nullptr) ask_for(*table);
+}
+
+bool Steward::Asked::is_due(Revision wanted_on, Time now) {
+  if (based_on == wanted_on && now - at < kAskAgainAfter) return false;
+  *this = {wanted_on, now};
+  return true;
 }
 
 void Steward::renew_tenures() {
@@ -255,11 +280,8 @@ void Steward::renew_tenures() {
 
 void Steward::ask_for(const PanelTable& table) {
   const Revision based_on = newest_seating(*node_.peers.membership());
-  if (panels_asked_ && panels_asked_->first == based_on &&
-      node_.now() - panels_asked_->second < kAskAgainAfter)
-    return;
-  panels_asked_ = {based_on, node_.now()};
-  ports_.change_membership(DealPanels{table, based_on});
+  if (panels_asked_.is_due(based_on, node_.now()))
+    ports_.change_membership(DealPanels{table, based_on, panel_watch_.terms()});
 }
 
 // A fabric's first write to its seats decides how many sites vote, whatever other nodes' files may say.
@@ -278,10 +300,31 @@ void Steward::ask_for(const Reseat& change) {
 
 bool Steward::panels_are_in_place() const {
   const Membership& membership = *node_.peers.membership();
-  if (!membership.panels->are_partial) return true;
+  const SiteRecord& record = membership.site_record;
   const SiteSet live = staffed_sites();
-  const PanelFacts facts{.live = live, .steady = live, .dark = ~live, .long_dark = ~live, .settled = true};
-  return are_measured(membership, live) && next_panels(membership, facts) == membership.panels->table;
+  const PanelTerms terms = panel_watch_.terms();
+  if (!record.is_in_force() || next_roll(membership, {.live = live})) return false;
+  const bool must_choose = terms.copies < record.electors().size();
+  if (!must_choose && !membership.panels->are_partial) return record.members.includes(record.roll.sites);
+  const PanelFacts facts{.live = live,
+                         .steady = live,
+                         .dark = ~live,
+                         .long_dark = ~live,
+                         .settled = true,
+                         .whole = live,
+                         .terms = terms};
+  return (!must_choose || are_measured(membership, live & record.electors())) &&
+         next_panels(membership, facts) == membership.panels->table;
+}
+
+// Rule 12: a host's silence proves nothing unless one roll has been in force throughout.
+void Steward::follow_roll() {
+  const SiteRecord& record = node_.peers.membership()->site_record;
+  const Revision heard = node_.settings.roll().since;
+  if (std::exchange(timed_roll_, heard) == heard && record.roll.since == heard && record.is_in_force())
+    return;
+  absences_.clear();
+  for (auto& [host, dismissal] : dismissals_) dismissal.untouched_since = node_.clocks.awake();
 }
 
 // Without a majority, we may be the ones who are cut off.
@@ -340,7 +383,7 @@ void Steward::time_retirements() {
     const SiteSet knowing = SiteSet::first(node_.settings.sites).where([&](SiteId site) {
       return node_.peers.site(site).view.known >= retirement.at;
     });
-    if ((knowing.size() >= node_.settings.roll().majority() &&
+    if ((Panel::of(node_.settings.roll().sites).has_majority_in(knowing) &&
          membership.panels->each_has_majority_in(knowing)) ||
         known_retired_since_.contains(retirement.host)) {
       known[retirement.host] = known_retired_since_.try_emplace(retirement.host, now).first->second;
@@ -365,9 +408,10 @@ void Steward::ask_for_waits() {
 }
 
 void Steward::on_get_waits(Peer& from, const msg::GetWaits& question) {
+  follow_roll();
   end_absences();
   if (timing_since_) time_dismissals();
-  msg::Waits answer{.asked = question.sent};
+  msg::Waits answer{.asked = question.sent, .roll = timed_roll_};
   const auto add = [&](NodeId host, msg::WaitFor end, Time since, Lease lease = {}) {
     const Duration waited = std::min(node_.clocks.awake() - since, kRetireAfter + kRetirementWait);
     answer.waits.push_back({host, end, static_cast<uint32_t>(waited / 1ms), lease.turns});
@@ -386,7 +430,9 @@ void Steward::on_get_waits(Peer& from, const msg::GetWaits& question) {
 // A wait of ours that had begun when we asked overlaps the other's, so nothing can have happened in between.
 // The time of the answer's way is lost.
 void Steward::on_waits(const msg::Waits& answer) {
+  follow_roll();
   for (const msg::Wait& wait : answer.waits) {
+    if (answer.roll != timed_roll_ && wait.end != msg::WaitFor::kLastPackets) continue;
     const Time theirs = node_.clocks.awake() - 1ms * wait.waited_ms;
     const auto extend = [&](Time& since) {
       const bool joins = theirs < since && since <= from_wire(answer.asked);
@@ -413,13 +459,13 @@ void Steward::retire_and_forget() {
   for (const auto& [host, absence] : absences_) {
     if (now - absence.since >= kRetireAfter && node_.peers.health(host) == Health::kDead &&
         writes++ < kWritesPerSecond)
-      ports_.change_membership(RetireHost{.host = host, .silent_since = absence.lease});
+      ports_.change_membership(RetireHost{.host = host, .silent_since = absence.lease, .roll = timed_roll_});
   }
   for (const Retirement& retirement : node_.peers.membership()->retired) {
     if (!retirement.may_run_at) continue;
     const bool is_fenced = now - dismissals_.at(retirement.host).untouched_since >= kRetireAfter;
     if ((is_fenced || has_successor(retirement)) && writes++ < kWritesPerSecond)
-      ports_.change_membership(RetireHost{retirement.host, /*has_stopped=*/true});
+      ports_.change_membership(RetireHost{.host = retirement.host, .has_stopped = true, .roll = timed_roll_});
   }
   for (const Retirement& retirement : node_.peers.membership()->retired) {
     const auto known = known_retired_since_.find(retirement.host);

@@ -1,7 +1,7 @@
 // Keeps etcd in step with who is alive. A site's lowest-numbered live forwarder moves that site's seats, and
-// may empty a dark site's; the lowest live site's also moves votes between sites, and retires and forgets
-// hosts. Others stand in for either if it is late. Two stewards at once are harmless. A new one goes on with
-// the waits that the others have begun.
+// may empty a dark site's; the lowest live site's also changes the roll and the panels, and retires and
+// forgets hosts. Others stand in for either if it is late. Two stewards at once are harmless. A new one goes
+// on with the waits that the others have begun.
 #pragma once
 
 #include <map>
@@ -23,10 +23,11 @@ class Steward {
   void on_waits(const msg::Waits& answer);
   // Any forwarder may ask for this. The deposits of earlier tenures then count for nobody.
   void renew_tenures();
-  // Whether every panel is where the live sites' distances would put it.
+  // Whether the roll needs no change, and every panel is where the live sites' distances would put it.
   bool panels_are_in_place() const;
   void serialize(Archive& archive) {
-    archive(panel_watch_, panels_wanted_since_, wanted_since_, absences_, dismissals_, known_retired_since_);
+    archive(panel_watch_, panels_wanted_since_, wanted_since_, absences_, dismissals_, known_retired_since_,
+            timed_roll_);
   }
 
  private:
@@ -44,6 +45,15 @@ class Steward {
     void serialize(Archive& archive) { archive(untouched_since, known_in); }
   };
 
+  // The last request for a conditional write.
+  struct Asked {
+    std::optional<Revision> based_on;
+    Time at{};
+
+    // If so, it counts as made.
+    bool is_due(Revision wanted_on, Time now);
+  };
+
   bool is_heard() const;
   bool succeeds_seated() const;
   bool awaits_siblings() const;
@@ -57,11 +67,13 @@ class Steward {
   Duration grace_for_the_dead() const;
   std::optional<Reseat> own_reseat();
   std::optional<Reseat> dark_site_to_empty() const;
+  std::optional<Reseat> closed_site_to_empty() const;
   bool may_rewrite_own_seating() const;
   std::optional<Reseat> round_trips_to_record() const;
   void move_seats(Duration after);
   SiteSet staffed_sites() const;
-  void move_votes();
+  void change_roll_and_panels();
+  void follow_roll();
   void ask_for(const Reseat& change);
   void ask_for(const PanelTable& table);
   void end_absences();
@@ -86,7 +98,9 @@ class Steward {
   Time asked_at_{};
   PanelWatch panel_watch_{node_};
   std::optional<Time> panels_wanted_since_;
-  std::optional<std::pair<Revision, Time>> panels_asked_;  // What they were based on, and when.
+  Asked panels_asked_;
+  Asked roll_asked_;
+  Revision timed_roll_ = Revision::kNone;
   size_t registered_ = 0;
   Time last_arrival_{};
   uint64_t changes_seen_ = 0;

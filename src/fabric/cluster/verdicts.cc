@@ -39,7 +39,7 @@ std::optional<SiteId> first_hop(const Settings& settings, SiteId self, SiteId to
     const SiteSet nearer = near;
     for (SiteId third = 0; third < settings.sites; ++third) {
       const auto leads_on = [&](SiteId next) { return nearer.has(next) && works(reports, third, next); };
-      if (third == self || nearer.has(third) || settings.count_sites(leads_on) == 0) continue;
+      if (third == self || nearer.has(third) || !settings.any_site(leads_on)) continue;
       near.add(third);
       if (works(reports, self, third) && (!best || links.round_trips_us[third] < links.round_trips_us[*best]))
         best = third;
@@ -105,14 +105,14 @@ size_t lost_with(const Settings& settings, SiteId site, const ReportsBySite& rep
   const Duration together = Duration{std::ranges::max(links.round_trips_us)} / 2 + 3 * kBeat;
   size_t lost = 0;
   for (SiteId other = 0; other < settings.sites; ++other) {
-    if (other != site && links.relayed.has(other)) continue;
+    if (other != site && (links.relayed.has(other) || !settings.roll().has(other))) continue;
     const Duration apart = std::chrono::abs(links.heard_at[other] - links.heard_at[site]);
     lost += reports[other].empty() && (links.reaches >> other & 1) == 0 && apart < together ? 1 : 0;
   }
   return lost;
 }
 
-// A verdict takes a majority of all sites. A doubt only starts probes, and must come with no majority left
+// A verdict takes a majority of the roll. A doubt only starts probes, and must come with no majority left
 // too, unless the cut is our own: an isolated site, or half of an even split, loses many sites at once.
 msg::SiteView judge_silent_site(const Settings& settings, SiteId self, SiteId site,
                                 const ReportsBySite& reports, const Links& links) {
@@ -121,9 +121,10 @@ msg::SiteView judge_silent_site(const Settings& settings, SiteId self, SiteId si
   bool heard = (links.heard_by_hosts >> site & 1) != 0;
   for (SiteId listener = 0; listener < settings.sites; ++listener) {
     const Contact contact = contact_between(reports, listener, site);
+    heard |= contact <= Contact::kRelayed;
+    if (!settings.roll().has(listener)) continue;
     doubters += contact == Contact::kSuspect || contact == Contact::kDead ? 1 : 0;
     accusers += contact == Contact::kDead ? 1 : 0;
-    heard |= contact <= Contact::kRelayed;
   }
   const size_t lost = lost_with(settings, site, reports, links);
   const bool its_own_fault = !heard && doubters > 0 && (lost == 1 || lost < doubters);
@@ -143,6 +144,7 @@ msg::SiteView judge_heard_site(SiteId site, const ReportsBySite& reports) {
     view.covers = std::max(view.covers, report->covers);
     view.staffed = std::max(view.staffed, report->staffed);
     view.known = std::min(view.known, report->known);
+    view.whole = std::max(view.whole, report->whole);
     view.voting = std::max(view.voting, report->voting);
     view.settled = std::min(view.settled, report->settled);
     view.claims = std::min(view.claims, report->claims);
@@ -219,7 +221,9 @@ class Tally {
 
 Contact contact_between(const ReportsBySite& reports, SiteId listener, SiteId site) {
   Contact contact = Contact::kUnheard;
-  for (const msg::Report* report : reports[listener]) contact = std::min(contact, report->sites[site]);
+  for (const msg::Report* report : reports[listener]) {
+    if (site < report->sites.size()) contact = std::min(contact, report->sites[site]);
+  }
   return contact;
 }
 

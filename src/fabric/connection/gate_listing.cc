@@ -9,9 +9,8 @@ namespace {
 bool may_miss_hosts(const Node& node, Revision theirs) {
   if (theirs == Revision::kNone) return false;
   const Membership* ours = node.peers.membership();
-  return (ours != nullptr && ours->revision > theirs) || node.settings.count_sites([&](SiteId site) {
-    return node.peers.site(site).view.covers > theirs;
-  }) > 0;
+  return (ours != nullptr && ours->revision > theirs) ||
+         node.settings.any_site([&](SiteId site) { return node.peers.site(site).view.covers > theirs; });
 }
 
 }  // namespace

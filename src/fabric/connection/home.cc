@@ -66,9 +66,10 @@ void Home::on_propose(Peer& from, const msg::Propose& propose) {
 // Rule 3. The proofs of a cut assume that an even split opens nothing, though a panel may lie on one side of
 // it. And a claim may have been confirmed without this site, unless it has read in etcd that it votes.
 bool Home::may_grant(ShardId shard) const {
-  if (!seats_.is_partial(shard)) return true;
-  const PanelTable& read = node_.peers.membership()->panels->table;
-  return node_.peers.has_quorum() && !read.empty() && read[shard].panel.voters.has(node_.self.site);
+  const Panels& read = *node_.peers.membership()->panels;
+  if (!seats_.is_partial(shard) && read.in_all.has(node_.self.site)) return true;
+  return node_.peers.has_quorum() && !read.table.empty() &&
+         read.table[shard].panel.voters.has(node_.self.site);
 }
 
 // A claim is confirmed once a quorum of sites has read it, so a runner that has not must meet such a home.

@@ -253,6 +253,8 @@ void Rounds::reconsider(Round& round) {
   } else if (node_.peers.health(round.rival) == Health::kDead) {
     if (seats_that_may_grant(round, round.denied) < witnesses) refuse(round, msg::Refusal::kDeadHost);
   } else if (round.denied.size() >= (round.rival_races ? witnesses : quorum)) {
+    // Our own home answers in no time, and may have votes for both hosts. The next retry comes back here.
+    if (round.denied == SiteSet::only(node_.self.site) && round.ballot == node_.clocks.ballot()) return;
     // A running round that has the witnesses' votes is about to override ours, and a yield would undo that.
     node_.counters.add(Counter::kRoundSwitched);
     begin(round, round.rival, EtcdRevision::kNone);

@@ -28,7 +28,7 @@ bool silent_together(const Node& node) {
   Duration shortest = Duration::max();
   Duration longest{};
   for (SiteId site = 0; site < node.settings.sites; ++site) {
-    if (node.peers.site_alive(site)) continue;
+    if (node.peers.site_alive(site) || !node.settings.roll().has(site)) continue;
     shortest = std::min(shortest, node.peers.site_trouble(site));
     longest = std::max(longest, node.peers.site_trouble(site));
   }
@@ -318,7 +318,7 @@ std::optional<Silence> Lookup::silence(const Node& node) const {
     host != nullptr ? add(node.peers.trouble(*host), host->info.site) : add(kDeadAfter, node.self.site);
   }
   for (SiteId site = 0; !has_route() && site < node.settings.sites; ++site) {
-    if (node.peers.site_alive(site)) continue;
+    if (node.peers.site_alive(site) || node.peers.membership()->is_closed(site)) continue;
     add(node.peers.site_trouble(site), site);
     if (node.peers.has_quorum()) continue;
     // A site that has only lost its forwarders is silent long before the way to its hosts is cut.
@@ -334,10 +334,10 @@ bool Lookup::lacks_a_live_hosts_denial(const Node& node) const {
   const auto may_have_it = [&](const HostRecord& host) {
     return node.peers.alive(host.node.id) && !has_denied(host.node.id);
   };
-  return node.settings.count_sites([&](SiteId site) {
+  return node.settings.any_site([&](SiteId site) {
     return !node.peers.site_alive(site) &&
            std::ranges::any_of(*node.peers.membership()->sites[site].hosts, may_have_it);
-  }) > 0;
+  });
 }
 
 Facts Lookup::facts(const Node& node) const {

@@ -7,7 +7,7 @@ namespace ff {
 PeerHealth::PeerHealth(const Settings& settings, const NodeInfo& self, const Clocks& clocks,
                        Addresses& addresses)
     : settings_(settings), self_(self), clocks_(clocks), addresses_(addresses) {
-  for (SiteId site = 0; site < settings.sites; ++site) {
+  for (SiteId site = 0; site < kMaxSites; ++site) {
     sites_[site].view.next_hop = site;
     sites_[site].round_trip = site == self.site ? Duration{} : kUnmeasuredRoundTrip;
   }
@@ -60,7 +60,7 @@ void PeerHealth::note_departed(SiteId site, std::span<const NodeId> hosts) {
 
 bool PeerHealth::apply_sites(const msg::View& view) {
   bool changed = false;
-  for (SiteId id = 0; id < settings_.sites; ++id) {
+  for (SiteId id = 0; id < view.sites.size(); ++id) {
     SiteState& site = sites_[id];
     if (site_alive(id) && health_of(view.sites[id].contact) != Health::kAlive) {
       site.troubled_since = clocks_.awake();

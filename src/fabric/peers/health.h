@@ -47,7 +47,7 @@ class PeerHealth {
   bool site_alive(SiteId site) const { return site_health(site) == Health::kAlive; }
   // Since a site that is not alive last was.
   Duration site_trouble(SiteId site) const { return clocks_.awake() - sites_[site].troubled_since; }
-  size_t sites_alive() const;
+  size_t sites_alive() const;  // Of the roll.
   bool has_quorum() const { return sites_alive() >= settings_.roll().majority(); }
 
   // What we hear for ourselves overrules the monitors.

@@ -11,7 +11,17 @@ Peer* Peers::learn(const NodeInfo& info, bool introduced) {
   return &peer;
 }
 
+// The first word replaces what the node's file says, which may name sites that the fabric does not have.
+void Peers::hear_of(msg::RollCall roll, size_t sites) {
+  if (roll.sites == 0 || sites > kMaxSites || roll.sites >> sites != 0) return;
+  Roll& known = own_settings_.heard_roll;
+  own_settings_.sites = std::max(sites, known.sites.empty() ? size_t{own_site_} + 1 : own_settings_.sites);
+  if (roll.since >= known.since) known = {SiteSet::of_bits(roll.sites), roll.since};
+}
+
 void Peers::on_membership(std::shared_ptr<const Membership> membership) {
+  const Roll roll = membership->site_record.roll;
+  hear_of({roll.sites.bits(), roll.since}, membership->sites.size());
   on_members_changed(adopt(std::move(membership)));
 }
 
@@ -33,6 +43,9 @@ void Peers::learn_relays(const msg::View& view) {
 }
 
 void Peers::serialize(Archive& archive) {
+  msg::RollCall roll{own_settings_.heard_roll.sites.bits(), own_settings_.heard_roll.since};
+  archive(roll);
+  hear_of(roll, archive.count(own_settings_.sites));
   const size_t peers = archive.count(count());
   if (!archive.loading()) each([&](Peer& peer) { archive(peer.info, peer.introduced, peer); });
   for (size_t index = 0; archive.loading() && index < peers; ++index) {

@@ -25,13 +25,16 @@ void Reach::on_view(const msg::View& view) {
 
 void Reach::rank_round_trips() {
   absl::InlinedVector<Duration, kMaxSites> live;
+  Duration longest{};
   for (SiteId id = 0; id < settings_.sites; ++id) {
-    if (health_.site_alive(id)) live.push_back(health_.site(id).round_trip);
+    if (!health_.site_alive(id)) continue;
+    longest = std::max(longest, health_.site(id).round_trip);
+    if (settings_.roll().has(id)) live.push_back(health_.site(id).round_trip);
   }
   if (live.empty()) return;
   std::ranges::sort(live);
   roll_round_trip_ = live[std::min(live.size(), settings_.roll().majority()) - 1];
-  longest_round_trip_ = live.back();
+  longest_round_trip_ = longest;
 }
 
 void Reach::note_relays(const msg::View& view) {
@@ -138,7 +141,7 @@ size_t Reach::voters_in_sight(Panel panel) const {
 }
 
 Duration Reach::round_trip_to(Panel panel) const {
-  if (panel.voters.size() == settings_.sites) return roll_round_trip_;
+  if (panel == Panel::of(settings_.roll().sites)) return roll_round_trip_;
   absl::InlinedVector<Duration, kMaxSites> live;
   for (SiteId site = 0; site < settings_.sites; ++site) {
     if (panel.voters.has(site) && health_.site_alive(site)) live.push_back(health_.site(site).round_trip);
@@ -151,7 +154,7 @@ Duration Reach::round_trip_to(Panel panel) const {
 bool Reach::may_be_outvoted(Panel panel) const {
   if (voters_in_sight(panel) < panel.majority()) return false;
   if (read_by_hosts_ > std::max(addresses_.membership()->revision, addresses_.newest_revision()) &&
-      health_.sites_alive() < settings_.sites)
+      health_.sites_alive() < settings_.roll().size())
     return true;
   if (std::exchange(outvoted_version_, health_.version()) == health_.version())
     return panel.has_majority_in(may_be_apart_);
@@ -171,13 +174,14 @@ bool Reach::may_be_outvoted(Panel panel) const {
 bool Reach::knows_every_host() const {
   const auto may_hide_one = [&](SiteId site) {
     const Time heard_since = health_.site(site).hosts_heard_since.value_or(clocks_.awake());
-    return health_.site_health(site) == Health::kSuspect && clocks_.awake() - heard_since < 2 * kBeat;
+    return health_.site_health(site) == Health::kSuspect && clocks_.awake() - heard_since < 2 * kBeat &&
+           !addresses_.membership()->is_closed(site);
   };
   // A site that has not read our registration may only be late, or have left an etcd that was restored.
   if (!is_known_to_a_quorum_ && health_.has_view() && sites_that_know_us() < health_.sites_alive())
     return false;
   return addresses_.membership()->revision >= addresses_.newest_revision() &&
-         settings_.count_sites(may_hide_one) == 0;
+         !settings_.any_site(may_hide_one);
 }
 
 void Reach::serialize_reach(Archive& archive) {

@@ -17,13 +17,16 @@ class Reach {
   // Forwarders that our monitor hears, in the sites that bypass a cut link.
   std::span<const NodeId> heard_relays() const { return heard_relays_; }
   // It suspects a majority of the sites.
-  bool isolated() const { return settings_.sites - health_.sites_alive() >= settings_.roll().majority(); }
+  bool isolated() const {
+    return settings_.roll().size() - health_.sites_alive() >= settings_.roll().majority();
+  }
   // A majority of the sites are silent, or say that they do not hear this one. A node that hears nothing
-  // has no view to tell it so.
+  // has no view to tell it so. A site that is off the roll is never in touch.
   bool out_of_touch() const {
     const auto misses_us = [&](SiteId site) {
       return !health_.site_alive(site) || !health_.site(site).view.hears_us;
     };
+    if (!settings_.roll().has(self_.site)) return true;
     const bool is_deaf = !health_.hears_anybody() && addresses_.count() > 1;
     return health_.has_view() && (is_deaf || settings_.count_sites(misses_us) >= settings_.roll().majority());
   }

@@ -25,7 +25,7 @@ inline EtcdRevision read_by_every_panel(const Node& node, const std::array<EtcdR
     const msg::SiteView& view = node.peers.site(site).view;
     return std::max(view.settled, view.voting) > membership.revision;
   };
-  EtcdRevision least = node.settings.count_sites(is_ahead) > 0 ? EtcdRevision::kNone : kEveryEtcdRevision;
+  EtcdRevision least = node.settings.any_site(is_ahead) ? EtcdRevision::kNone : kEveryEtcdRevision;
   for (const Panel panel : membership.panels->distinct)
     least = std::min(least, read_by_majority(read, panel));
   return least;
@@ -41,7 +41,7 @@ inline ClaimsRead claims_read(const Node& node) {
     read[site] = is_empty ? kEveryEtcdRevision : node.peers.site(site).view.claims;
     if (node.peers.site_alive(site)) by_all = std::min(by_all, read[site]);
   }
-  EtcdRevision by_quorum = read_by_majority(read, Panel::of(SiteSet::first(node.settings.sites)));
+  EtcdRevision by_quorum = read_by_majority(read, Panel::of(node.settings.roll().sites));
   if (membership != nullptr && membership->panels->are_partial)
     by_quorum = std::min(by_quorum, read_by_every_panel(node, read));
   return {by_quorum, std::min(by_all, by_quorum)};

@@ -75,13 +75,14 @@ void Deposits::on_membership() {
 }
 
 // A new holder may know of no seating but its own and the one before. An empty seat gives no votes, and an
-// heir none that the deposit lacks, so it passes through both. It ends when the vote moves to another site.
+// heir none that the deposit lacks, so it passes through both. It ends when the vote moves to another site,
+// and at a strike.
 void Deposits::follow_seating(Seat& seat, SiteId site, ShardId shard) const {
   const Seating& seating = *node_.peers.membership()->sites[site].seating;
   Revision& held_at = seat.kept.cover.held_at;
   if (seating.seats.empty()) return;
   const auto [holder, since, kind] = seating.seats[shard];
-  if (kind != SeatKind::kVoter) return;
+  if (kind != SeatKind::kVoter || held_at < seating.struck_at) return;
   if (since > held_at) {
     if (seating.follows == Revision::kNone || seating.follows > held_at) return;
     if (holder != NodeId::kNone && std::erase(seat.heirs, holder) == 0) return;

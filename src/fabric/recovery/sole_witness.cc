@@ -45,7 +45,7 @@ bool SoleWitness::whole_before(ShardId shard, Revision epoch) const {
 
 bool SoleWitness::must_grow_whole(ShardId shard) const {
   const auto next_epoch = Revision{std::numeric_limits<uint32_t>::max()};
-  return bare(seats_.config(shard)) && !whole_before(shard, next_epoch);
+  return holds_up_strike(shard) || (bare(seats_.config(shard)) && !whole_before(shard, next_epoch));
 }
 
 void SoleWitness::serialize(Archive& archive) {

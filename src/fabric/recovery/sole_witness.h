@@ -25,7 +25,11 @@ class SoleWitness {
   void forget(ShardId shard);
 
   bool suffices(ShardId shard, SiteId site) const;
-  // Only a quorum of seats is filled, so a new home will depend on this one, which is not whole yet.
+  // Rule 11: its panel has an empty seat, and it is not whole at the present epoch.
+  bool holds_up_strike(ShardId shard) const {
+    return seats_.panel(shard).has_empty_seats() && whole_in_[shard].epoch != seats_.epoch(shard);
+  }
+  // That, or only a quorum of seats is filled, so that a new home will depend on this one.
   bool must_grow_whole(ShardId shard) const;
   bool keeps_votes(ShardId shard) const { return sat_since_[shard] != Revision::kNone; }
 

@@ -136,6 +136,8 @@ void Transfers::on_list(Transfer& transfer, NodeId host, const msg::Page& page) 
   // An agent that restarts between two pages loses its deposit, so each page must show that it had it.
   const bool is_own = page.cover.held_at >= seats_.config(page.shard).seats[node_.self.site].since;
   source.has_deposit &= is_own || seats_.follows(page.shard, node_.self.site, page.cover.held_at);
+  source.has_deposit &=
+      page.cover.held_at >= node_.peers.membership()->sites[node_.self.site].seating->struck_at;
   if (page.first == 0) source.covered = page.cover.hosts;
   source.doubted_s = std::max(source.doubted_s, page.cover.doubted_s);
   source.receive(page);
@@ -257,7 +259,8 @@ bool Transfers::all_seats_filled(ShardId shard, const Transfer& transfer) const 
 
 size_t Transfers::copies_needed(ShardId shard) const {
   if (!caught_up(shard)) return seats_.panel(shard).witnesses();
-  return sole_witness_.must_grow_whole(shard) ? seats_.panel(shard).witnesses() - 1 : 1;
+  if (sole_witness_.must_grow_whole(shard)) return seats_.panel(shard).witnesses() - 1;
+  return seats_.panel(shard).voters.size() > 1 ? 1 : 0;
 }
 
 // Asks as few homes as will do, and one more for each that is behind or slow.
@@ -430,6 +433,15 @@ bool Transfers::adopted(ShardId shard, const Transfer& transfer) const {
 bool Transfers::has_votes_for(ShardId shard, std::span<const NodeId> hosts) const {
   if (caught_up(shard) || !in_progress(shard)) return caught_up(shard);
   return std::ranges::all_of(hosts, [&](NodeId host) { return transfers_[shard]->covered.contains(host); });
+}
+
+bool Transfers::holds_up_strike() const {
+  if (std::ranges::none_of(node_.peers.membership()->panels->distinct, &Panel::has_empty_seats)) return false;
+  for (uint32_t index = 0; index < node_.settings.shards; ++index) {
+    const auto shard = static_cast<ShardId>(index);
+    if (seats_.votes(shard) && sole_witness_.holds_up_strike(shard)) return true;
+  }
+  return false;
 }
 
 absl::btree_set<NodeId> Transfers::awaited_hosts() const {

@@ -68,6 +68,7 @@ class Transfers {
   // The shards that have caught up since the last call.
   std::vector<ShardId> take_rebuilt() { return std::exchange(rebuilt_, {}); }
   bool all_caught_up() const { return std::ranges::count(standings_, Standing::kBehind) == 0; }
+  bool holds_up_strike() const;
   // The silent hosts that hold up a rebuild.
   absl::btree_set<NodeId> awaited_hosts() const;
   // A home of this site may still need the votes of a seat that has moved.

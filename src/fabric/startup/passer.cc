@@ -16,7 +16,7 @@ bool Passer::hear(const Peer& monitor, Ballot clock, size_t sites_missed) {
   // One that has just started has yet to adopt the fabric's clock. After that, our packets would seem old.
   if (clock + kDeadline / 2 < node_.clocks.ballot()) return false;
   if (monitor.info.site != node_.self.site && node_.now() - started_at_ < kOtherSitesCountAfter) return false;
-  const bool has_quorum = sites_missed + node_.settings.roll().majority() <= node_.settings.sites;
+  const bool has_quorum = sites_missed + node_.settings.roll().majority() <= node_.settings.roll().size();
   return monitors_.insert_or_assign(monitor.info.id, Heard{monitor.info.site, clock, node_.now(), has_quorum})
       .second;
 }

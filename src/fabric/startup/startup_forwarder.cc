@@ -54,12 +54,11 @@ struct StartupForwarder::Speaker {
   }
   void on(Peer& from, const msg::Roster& piece) { roster.on_piece(from, piece); }
   void on(const Peer& from, const msg::View& view) {
-    news |=
-        passer.hear(from, view.clock, std::ranges::count_if(view.sites, is_missed, &msg::SiteView::contact));
+    news |= passer.hear(from, view.clock, sites_missed(view, &msg::SiteView::contact));
     for (const msg::SiteView& site : view.sites) heard = std::max(heard, site.covers);
   }
   void on(const Peer& from, const msg::Report& report) {
-    news |= passer.hear(from, report.clock, std::ranges::count_if(report.sites, is_missed));
+    news |= passer.hear(from, report.clock, sites_missed(report, std::identity()));
     heard = std::max({heard, report.covers, report.known});
   }
   void on(const Peer& /*from*/, const msg::Page& page) {
@@ -84,6 +83,12 @@ struct StartupForwarder::Speaker {
     if (!uses_routes() || !routes.tell(from, read.flow)) routes.tell_when_learnt(from, read.flow);
   }
 
+  size_t sites_missed(const auto& word, auto contact_of) {
+    node.peers.hear_of(word.roll, word.sites.size());
+    return node.settings.count_sites([&](SiteId site) {
+      return site < word.sites.size() && is_missed(std::invoke(contact_of, word.sites[site]));
+    });
+  }
   bool has_run_for(Duration span) const { return node.now() - started_at >= span; }
   // kNone if its membership is a roster, and may lack hosts.
   Revision hosts_known_at() const {

@@ -22,8 +22,10 @@ size_t marks_offset(const Settings& settings) {
   return records_offset(settings.shards) + settings.max_flows * sizeof(Hold);
 }
 
-// One for each seat, which is four times as many as a fabric can have forwarders.
-size_t mark_count(const Settings& settings) { return settings.sites * settings.shards; }
+// They fill the rest, since the table may have been made when the fabric had other sites.
+size_t mark_count(Bytes memory, const Settings& settings) {
+  return (memory.size() - std::min(memory.size(), marks_offset(settings))) / sizeof(ReplayMarks::Record);
+}
 
 void require_intact(bool intact) {
   if (!intact) throw std::runtime_error("the agent's table is damaged");
@@ -36,8 +38,11 @@ bool intact(const Hold& hold) { return hold.backend < kMaxBackendsPerHost && hol
 
 }  // namespace
 
+// A mark for each seat, which is four times as many as those sites can have forwarders. A fabric of one or
+// two sites gets room to grow.
 size_t HoldTable::bytes_for(const Settings& settings) {
-  return marks_offset(settings) + mark_count(settings) * sizeof(ReplayMarks::Record);
+  return marks_offset(settings) +
+         std::max(settings.sites, kFewestCopies) * settings.shards * sizeof(ReplayMarks::Record);
 }
 
 std::optional<NodeId> HoldTable::owner_of(Bytes memory) {
@@ -84,12 +89,12 @@ HoldTable::HoldTable(MutableBytes memory, const Settings& settings, const Header
     : header_(*reinterpret_cast<Header*>(memory.data())),
       minimums_(reinterpret_cast<Revision*>(&memory[sizeof(Header)]), settings.shards),
       records_(reinterpret_cast<Hold*>(&memory[records_offset(settings.shards)]), settings.max_flows),
-      marks_(reinterpret_cast<ReplayMarks::Record*>(&memory[marks_offset(settings)]), mark_count(settings)),
+      marks_(reinterpret_cast<ReplayMarks::Record*>(&memory[marks_offset(settings)]),
+             mark_count(memory, settings)),
       hasher_(settings.keys.hash_seed, settings.shards),
       index_(std::move(preview.index)),
       sizes_by_backend_(kMaxBackendsPerHost) {
-  if (memory.size() < bytes_for(settings))
-    throw std::invalid_argument("too little memory for the agent's table");
+  if (marks_.size() < settings.shards) throw std::invalid_argument("too little memory for the agent's table");
   if (!owner_of(memory)) {
     header_ = fresh;
     header_.version = kFormatVersion;

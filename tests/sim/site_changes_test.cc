@@ -1,0 +1,264 @@
+// A running fabric changes its copies and its sites.
+#include "fabric/base/timing.h"
+#include "tests/sim/stage.h"
+
+namespace ff::lab::sim {
+namespace {
+
+// Its clients never close.
+Plan changing(size_t sites, size_t spare = 0, size_t copies = kMostCopiesByDefault) {
+  Plan plan = plan_with(std::vector<size_t>(sites, 1));
+  plan.sites.front().hosts = 1;
+  plan.spare_sites = spare;
+  plan.settings.shards = 32;
+  plan.settings.panels = {.copies = copies};
+  plan.traffic.longest_life = 1000h;
+  return plan;
+}
+
+struct ChangingStage : Stage {
+  using Stage::Stage;
+
+  const Membership& etcd() const { return world.etcd.latest(); }
+  SiteSet roll() const { return etcd().site_record.roll.sites; }
+  bool has(size_t sites, size_t copies) const {
+    return roll().size() == sites && etcd().site_record.is_in_force() &&
+           std::ranges::all_of(etcd().panels->distinct, [&](Panel panel) {
+             return panel.size == copies && !panel.has_empty_seats() && roll().includes(panel.voters);
+           });
+  }
+  bool comes(absl::FunctionRef<bool()> condition, Duration patience = 15s) {
+    for (const Time end = world.now() + patience; !condition() && world.now() < end;) run_for(1ms);
+    return condition();
+  }
+  // Players connect all the while, and none may be turned away.
+  void expect_quiet_change_to(size_t sites, size_t copies) {
+    std::vector<Client*> clients;
+    const Time end = world.now() + 20s;
+    for (Time changed_at = world.now(); world.now() < std::min(changed_at + 1500ms, end); run_for(25ms)) {
+      if (!has(sites, copies)) changed_at = world.now();
+      clients.push_back(players.connect_newcomers(1).front());
+    }
+    run_for(1s);
+    EXPECT_TRUE(has(sites, copies)) << sites << " sites, " << copies << " copies";
+    EXPECT_EQ(refused_of(clients), 0U) << sites << " sites, " << copies << " copies";
+  }
+  void drain_and_remove(SiteId site) {
+    for (ForwarderProcess& one : fleet.forwarders) {
+      if (one.node().site == site) one.drain();
+    }
+    for (Host& host : fleet.hosts) {
+      if (host.node().site == site) host.set_backend(0, 100, /*draining=*/true);
+    }
+    world.etcd.remove_site(site);
+  }
+  void isolate(SiteSet side) {
+    for (SiteId inside = 0; inside < world.plan.sites.size(); ++inside) {
+      for (SiteId outside = 0; outside < world.plan.sites.size(); ++outside) {
+        if (side.has(inside) && !side.has(outside)) cut(inside, outside);
+      }
+    }
+  }
+};
+
+TEST(Copies, GoFromSixToThreeToFiveAndBackAndRefuseNobody) {
+  ChangingStage stage(changing(6));
+  for (const PanelTerms terms : {PanelTerms{3}, {5}, {3, /*central=*/true}, {6}}) {
+    stage.world.etcd.set_panel_terms(terms);
+    stage.expect_quiet_change_to(6, terms.copies);
+    EXPECT_EQ(stage.etcd().panels->anchor(0).has_value(), terms.copies < 6 && !terms.central);
+  }
+  for (SiteId site = 0; site < 6; ++site) stage.router.shift(site, (site + 1) % 6);
+  stage.expect_all_go_on();
+}
+
+TEST(Copies, NoSeatIsStruckUntilAQuorumHasCopiedTheWitnesses) {
+  ChangingStage stage(changing(4));
+  stage.connect();
+  stage.world.etcd.set_panel_terms({3, /*central=*/true});
+  ASSERT_TRUE(stage.comes([&] { return stage.etcd().panels->distinct.front().has_empty_seats(); }));
+  for (SiteId site = 0; site < 4; ++site) stage.lag(site, Channel::kTable, 1h);
+  stage.run_for(3s);
+  EXPECT_EQ(stage.etcd().panels->distinct.front().size, 4);
+  for (SiteId site = 0; site < 4; ++site) stage.lag(site, Channel::kTable, 0s);
+  EXPECT_TRUE(stage.comes([&] { return stage.has(4, 3); }));
+}
+
+TEST(Copies, AChangeOutlivesTheCrashOfEveryForwarderAtEachStep) {
+  for (uint32_t writes = 1; writes <= 4; ++writes) {
+    ChangingStage stage(changing(5));
+    stage.connect();
+    stage.world.etcd.set_panel_terms({3});
+    for (uint32_t seen = 0; seen < writes; ++seen) {
+      const Panel before = stage.etcd().panels->table.front().panel;
+      ASSERT_TRUE(stage.comes([&] { return stage.etcd().panels->table.front().panel != before; }));
+    }
+    stage.kill_every_forwarder(100ms);
+    stage.run_for(3s);
+    stage.expect_quiet_change_to(5, 3);
+    stage.expect_all_go_on();
+  }
+}
+
+// The panel grows, empties the old seat, and strikes it. Each voter is lost after each of those writes.
+TEST(Copies, ASitesLossWhileAVoteMovesRefusesNobodyInTheCalm) {
+  for (int turn = 0; turn < 12; ++turn) {
+    Plan plan = changing(6, 0, 3);
+    plan.settings.panels.central = true;
+    ChangingStage stage(plan);
+    stage.connect();
+    stage.drain_and_remove(0);
+    for (int seen = 0; seen <= turn / 4; ++seen) {
+      const Panel before = stage.etcd().panels->table.front().panel;
+      ASSERT_TRUE(stage.comes([&] { return stage.etcd().panels->table.front().panel != before; }));
+    }
+    stage.darken(static_cast<SiteId>(turn % 4));
+    stage.run_for(3s);
+    EXPECT_EQ(stage.newcomers_refused(), 0U) << turn;
+  }
+}
+
+class SitesWithCopies : public testing::TestWithParam<size_t> {};
+
+TEST_P(SitesWithCopies, GrowFromOneToSixAndLoseThreeInTurn) {
+  ChangingStage stage(changing(6, 5, GetParam()));
+  for (SiteId site = 1; site < 6; ++site) {
+    stage.world.etcd.add_site(site);
+    stage.expect_quiet_change_to(site + 1, std::min<size_t>(site + 1, GetParam()));
+  }
+  stage.expect_all_go_on();
+  for (SiteId site = 0; site < 3; ++site) {
+    stage.darken(site);
+    stage.run_for(3s);
+    stage.world.etcd.remove_site(site);
+    stage.expect_quiet_change_to(5 - site, std::min<size_t>(5 - site, GetParam()));
+  }
+  stage.darken(3);
+  stage.run_for(3s);
+  EXPECT_EQ(stage.newcomers_refused(), 0U);
+  for (const Connection& one : stage.world.history.connections())
+    EXPECT_TRUE(one.server->site < 4 ? one.ended.has_value() : one.end == End::kClosed) << one.name();
+}
+
+// The hosts of a removed site go on for as long as they have players.
+TEST_P(SitesWithCopies, ShrinkFromFiveToOneWhileTheyRun) {
+  Plan plan = changing(5, 0, GetParam());
+  plan.traffic.longest_write_gap = 8s;
+  ChangingStage stage(plan);
+  stage.connect();
+  for (SiteId site = 0; site < 4; ++site) {
+    stage.drain_and_remove(site);
+    stage.expect_quiet_change_to(4 - site, std::min<size_t>(4 - site, GetParam()));
+  }
+  stage.run_for(kFenceAfter + 5s);
+  stage.expect_all_go_on();
+}
+INSTANTIATE_TEST_SUITE_P(Sites, SitesWithCopies, testing::Values(3, kMostCopiesByDefault));
+
+TEST(Sites, OneOutlivesTheCrashOfItsForwarder) {
+  for (const bool has_ledger : {true, false}) {
+    Plan plan = changing(1);
+    plan.ledgers = has_ledger;
+    plan.sites.front().hosts = 2;
+    ChangingStage stage(plan);
+    stage.connect();
+    stage.restart(stage.forwarder(0, 0));
+    EXPECT_EQ(stage.newcomers_refused(), 0U);
+    stage.expect_all_go_on();
+    stage.fleet.hosts.front().power_off();
+    stage.run_for(2s);
+    for (const Connection& one : stage.world.history.connections())
+      EXPECT_TRUE(one.server->host == 0 ? one.ended.has_value() : one.end == End::kClosed) << one.name();
+  }
+}
+
+TEST(Sites, TwoOutliveALossOnlyWithAWitness) {
+  for (const bool has_witness : {true, false}) {
+    Plan plan = changing(3, 1);
+    plan.sites.back().hosts = 0;
+    ChangingStage stage(plan);
+    stage.fleet.forwarders.back().drain();
+    if (has_witness) stage.world.etcd.add_site(2);
+    stage.run_for(5s);
+    stage.darken(0);
+    stage.run_for(3s);
+    EXPECT_EQ(stage.newcomers_turned_away(), has_witness ? 0U : 48U);
+  }
+}
+
+TEST(Sites, SixteenWithFiveCopiesOutliveALoss) {
+  ChangingStage stage(changing(16, 0, 5));
+  for (int turn = 0; turn < 2; ++turn) stage.connect();
+  stage.darken(15);
+  stage.run_for(2s);
+  EXPECT_GT(stage.reset(), 0);
+  for (const Connection& one : stage.world.history.connections())
+    EXPECT_TRUE(one.server->site == 15 ? one.ended.has_value() : one.end == End::kClosed) << one.name();
+  EXPECT_EQ(stage.newcomers_refused(), 0U);
+}
+
+TEST(Sites, OneThatLacksEtcdLearnsOfANewSiteAndCarriesItsPlayers) {
+  ChangingStage stage(changing(4, 1));
+  stage.world.etcd.add_lag(2, 1h);
+  stage.world.etcd.add_site(3);
+  stage.run_for(5s);
+  EXPECT_EQ(stage.fleet.forwarders[2].forwarder()->status().quorum, 3U);
+  stage.connect();
+  for (SiteId site = 0; site < 4; ++site) stage.router.shift(site, 2);
+  stage.expect_all_go_on();
+}
+
+TEST(Sites, OneThatIsAddedAndNeverStartsCountsAgainstNoMajority) {
+  ChangingStage stage(changing(4, 1));
+  stage.darken(3);
+  stage.world.etcd.add_site(3);
+  stage.expect_quiet_change_to(3, 3);
+  stage.darken(0);
+  stage.run_for(3s);
+  EXPECT_EQ(stage.newcomers_refused(), 0U);
+}
+
+TEST(Sites, OneThatStaysDarkLeavesTheRollAndRejoinsWhenItIsBack) {
+  ChangingStage stage(changing(4));
+  stage.darken(1);
+  stage.run_for(595s);
+  EXPECT_TRUE(stage.has(4, 4));
+  stage.expect_quiet_change_to(3, 3);
+  for (Process* process : stage.fleet.processes_of(1)) process->power_on();
+  stage.expect_quiet_change_to(4, 4);
+}
+
+TEST(Sites, TheRollChangesAgainOnlyOnceAMajorityOfTheLastHasReadIt) {
+  ChangingStage stage(changing(5, 2));
+  for (const SiteId site : {1, 2}) stage.forwarder(site, 0).stall_watch();
+  for (const SiteId site : {3, 4}) stage.world.etcd.add_site(site);
+  stage.run_for(10s);
+  EXPECT_EQ(stage.roll().size(), 4U);
+  EXPECT_FALSE(stage.etcd().site_record.is_in_force());
+  for (const SiteId site : {1, 2}) stage.forwarder(site, 0).resume_watch();
+  stage.expect_quiet_change_to(5, 5);
+}
+
+TEST(Sites, AChangeOfTheRollBeginsTheWaitForARetirementAgain) {
+  ChangingStage stage(changing(4, 1));
+  stage.fleet.hosts[1].power_off();
+  stage.run_for(kRetireAfter - 10s);
+  stage.world.etcd.add_site(3);
+  stage.run_for(kRetireAfter);
+  EXPECT_TRUE(stage.etcd().retired.empty());
+  stage.run_for(10s);
+  EXPECT_EQ(stage.etcd().retired.size(), 1U);
+}
+
+// Together they would be the witnesses of a roll of three.
+TEST(Sites, ThoseOffTheRollKeepNoHostInTouch) {
+  ChangingStage stage(changing(5));
+  for (const SiteId site : {3, 4}) stage.drain_and_remove(site);
+  stage.expect_quiet_change_to(3, 3);
+  stage.isolate(SiteSet::first(3));
+  stage.run_for(kFenceAfter + 2s);
+  for (const Host& host : stage.fleet.hosts) EXPECT_EQ(host.running(), host.node().site < 3) << host.name();
+}
+
+}  // namespace
+}  // namespace ff::lab::sim
