@@ -88,3 +88,16 @@ What breaks, in order:
 **The question.** Each fix was shown in virtual time, or on a few cores. Do they end the collapse and the calm refusals on machines that really lose their cores, with Kestrel's rehashing router, and are the resets then in time?
 One machine has neither the stalls of separate columns nor a narrow network between them. Sixteen columns with three tenths of Kestrel showed all three faults in runs 1 to 3, so they can answer; the whole run waits until they hold or nearly do.
 We take eighteen machines and leave out the two that the vetting ranks worst. The same runs try a longer `trunk_gap_us`, since a machine's own network took 1.1 cores for 17,000 datagrams a second.
+
+Both runs had six copies, the rehashing router, `batch_ms = 4` and `trunk_gap_us = 250`. They are of commit 346365fc with the first fix for refusals in a stall. Eight of the eighteen machines were fit.
+
+| Run | Columns | Connections | Verdict | Refused in a calm | Late | Resets late | Median reset | Cores: forwarders, agents, lab |
+|---|--:|--:|---|--:|--:|--:|--:|---|
+| 7 | 16 | 9.1 million | **Void:** packets late between machines | 237,000 | 465,000 | 211,000 | 1,466 ms | 22, 13, 28 |
+| 8 | 14 | 6.7 million | Valid, and broken | 0 | 516 | 9 | 1,401 ms | 17, 10, 22 |
+
+Neither collapsed, no forwarder lowered its route, and nobody was misrouted or hung. A lost client cost 1.0 to 1.2 probes, where run 6 had 6.4. A machine's own network fell to 0.5 cores.
+In run 7 two machines lost 1.5 and 2.3 cores to their hosts on average, though one of them had passed the vetting. Run 8 left those out, and gave each column a sixth less.
+What is left is the two seconds after the loss, in which the forwarders' CPU doubles.
+
+**The next question:** does the whole hold with run 8's load on each column? That takes 64 columns. We ask for 70 machines, so that the worst can be left out, and take what can be had.
