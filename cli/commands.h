@@ -11,6 +11,7 @@ void add_node_commands(CLI::App& app);
 // init, config, and the operator's commands
 void add_setup_commands(CLI::App& app);
 void add_inspect_commands(CLI::App& app);
+void add_top_command(CLI::App& app);
 void add_why_command(CLI::App& app);
 void add_backend_commands(CLI::App& app);
 void add_block_commands(CLI::App& app);

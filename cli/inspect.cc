@@ -10,6 +10,7 @@
 #include "control/operate/safety.h"
 #include "io/clock.h"
 #include "operator_session.h"
+#include "status_lines.h"
 #include "table.h"
 
 namespace ff::cli {
@@ -34,52 +35,12 @@ void print_panels(const json& report, const Settings& own) {
   }
 }
 
-void print_crowded_tables(const json& tables) {
-  constexpr size_t kMostShown = 10;
-  for (size_t at = 0; at < std::min(tables.size(), kMostShown); ++at) {
-    const json& table = tables[at];
-    fmt::print("The table of {} {} is {}.", cell_text(table["role"]), cell_text(table["name"]),
-               table["table_full"] == true ? "full, and refuses new connections" : "nearly full");
-    if (!table["noisiest_address"].is_null())
-      fmt::print(" {} has about {} flows in it.", cell_text(table["noisiest_address"]),
-                 cell_text(table["noisiest_flows"]));
-    fmt::print("\n");
-  }
-  if (tables.size() > kMostShown)
-    fmt::print("--json lists {} more such tables.\n", tables.size() - kMostShown);
-}
-
 void print_status(const json& report, const Settings& own) {
   print_table(report["sites"], {"name", "health", "voting", "draining", "forwarders", "hosts", "backends",
                                 "seats", "seats_caught_up", "votes"});
   fmt::print("\n");
   print_panels(report, own);
-  if (!report["seen_by"].is_null()) {
-    fmt::print("Quorum: {} ({} of {} sites vote, and {} must), as forwarder {} sees it.\n",
-               cell_text(report["has_quorum"]), cell_text(report["sites_voting"]), cell_text(report["roll"]),
-               cell_text(report["quorum"]), cell_text(report["seen_by"]));
-    fmt::print("Hosts that take new connections: {} of {}.\n", cell_text(report["hosts_accepting"]),
-               cell_text(report["hosts"]));
-  }
-  for (const auto& [from, to] : report["broken_paths"].items()) {
-    fmt::print("Broken path: from forwarder {} to {}.\n", from,
-               fmt::join(to.get<std::vector<std::string>>(), ", "));
-  }
-  if (const std::vector<std::string> hosts = report["awaited_hosts"]; !hosts.empty())
-    fmt::print("A rebuild waits for these silent hosts: {}.\n", fmt::join(hosts, ", "));
-  for (const json& site : report["sites"]) {
-    if (site["standing"] == "absent")
-      fmt::print("{} is off the roll until its forwarders are heard.\n", cell_text(site["name"]));
-    if (site["standing"] == "leaving" || site["standing"] == "removed")
-      fmt::print("{0} is being removed; `flowfabric site remove {0}` finishes that.\n",
-                 cell_text(site["name"]));
-    if (site["servers_draining"] == true)
-      fmt::print("The game servers of {} are draining.\n", cell_text(site["name"]));
-  }
-  print_crowded_tables(report["crowded_tables"]);
-  fmt::print("Can lose a site now: {}{}.\n",
-             report["can_lose_a_site"].is_null() ? "not known" : cell_text(report["can_lose_a_site"]),
-             report["reason"].is_null() ? "" : fmt::format(" ({})", cell_text(report["reason"])));
+  print_status_lines(report);
 }
 
 // Whenever seats move, as when a dark site's are emptied, the other sites' reports lag for a moment.
@@ -101,11 +62,7 @@ Survey settled_survey(Session& session) {
 void show_status(Session& session) {
   Survey survey = settled_survey(session);
   if (survey.revision != Revision::kNone) survey.etcd_alarm = session.operations.etcd_alarm();
-  std::set<NodeId> silent;  // They would only make the operator wait.
-  for (const char* list : {"suspect_nodes", "dead_nodes"}) {
-    if (survey.view.contains(list)) silent.merge(survey.view[list].get<std::set<NodeId>>());
-  }
-  session.surveyor.ask_hosts(survey, [&](const HostRecord& host) { return !silent.contains(host.node.id); });
+  session.surveyor.ask_live_hosts(survey);
   const json report = fabric_report(survey);
   session.options.json ? print_json(report) : print_status(report, session.config.settings);
   if (report["has_quorum"] != true) throw CLI::RuntimeError(kFailed);

@@ -13,6 +13,7 @@ void add_commands(CLI::App& app) {
   add_node_commands(app);
   add_setup_commands(app);
   add_inspect_commands(app);
+  add_top_command(app);
   add_why_command(app);
   add_backend_commands(app);
   add_block_commands(app);

@@ -23,6 +23,15 @@ std::string cell_text(const nlohmann::json& value) {
   return items.empty() ? "-" : fmt::to_string(fmt::join(items, ","));
 }
 
+nlohmann::json abbreviated(const nlohmann::json& value) {
+  constexpr std::string_view kUnits = "kMGTPE";
+  if (!value.is_number_integer() || value < 10'000) return value;
+  double scaled = value.get<double>() / 1000;
+  size_t unit = 0;
+  for (; scaled >= 999.5; ++unit) scaled /= 1000;
+  return fmt::format("{:.3g}{}", scaled, kUnits[unit]);
+}
+
 void print_table(const nlohmann::json& rows, const std::vector<std::string>& fields) {
   std::vector<std::string> lines(rows.size() + 1);
   size_t column = 0;

@@ -134,6 +134,8 @@ bool Agent::replies_seem_lost() const { return false; }
 // NOLINTNEXTLINE(readability-convert-member-functions-to-static): the product's interface.
 bool Agent::in_large_fabric() const { return false; }
 
+HostSample Agent::sample() const { return {}; }
+
 AgentStatus Agent::status() const {
   return {parts_->node.self, parts_->member.has_fresh_view(), 0,
           std::vector<size_t>(parts_->backends.count()), parts_->node.counters};

@@ -202,7 +202,8 @@ struct ControlPlane::Parts {
   }
 
   template <typename Machine>
-  void answer(const Machine& machine, const std::function<json(const Flow&)>& flow) {
+  void answer(const Machine& machine, const std::function<json(const Flow&)>& flow,
+              const std::function<HostSample()>& sample = {}) {
     if (!admin) return;
     admin->answer({.status =
                        [&] {
@@ -219,7 +220,8 @@ struct ControlPlane::Parts {
                                               applied->is_cordoned};
                        },
                    .flow = flow,
-                   .endings = {&machine.resets(), &machine.refusals(), &past.resets, &past.refusals}});
+                   .endings = {&machine.resets(), &machine.refusals(), &past.resets, &past.refusals},
+                   .sample = sample});
   }
 
   const bool kept;
@@ -341,7 +343,9 @@ void ControlPlane::update(Agent& agent, Time now) {
   agent.set_recorded_addresses(parts_->view.recorded_addresses);
   if (parts_->view.leased_at) agent.on_lease(*parts_->view.leased_at, now);
   if (agent.is_starting()) return;
-  parts_->answer(agent, [&](const Flow& flow) { return flow_json(agent, flow, config()); });
+  parts_->answer(
+      agent, [&](const Flow& flow) { return flow_json(agent, flow, config()); },
+      [&] { return agent.sample(); });
 }
 
 void ControlPlane::note(const SocketDrops& drops) { parts_->socket_drops = drops; }

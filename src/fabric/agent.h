@@ -95,6 +95,7 @@ class Agent {
   bool replies_seem_lost() const;
   bool in_large_fabric() const;
   AgentStatus status() const;
+  HostSample sample() const;
   std::optional<uint16_t> backend_of(const Flow& flow) const;
   const EndingLog& resets() const;
   const EndingLog& refusals() const;

@@ -35,7 +35,8 @@ HoldTables::HoldTables(BpfObject& programs, Inheritance& inheritance, size_t max
       in_use_(programs.map<uint32_t, int>("holds_map")),
       memory_{.control = programs.share<SlotsControl>("control_map").data(),
               .tables = programs.share<LentTables>("tables_map").data(),
-              .heard = programs.share<HeardPorts>("heard_map")},
+              .heard = programs.share<HeardPorts>("heard_map"),
+              .traffic = programs.share<TrafficCounts>("traffic_map").data()},
       most_slots_(std::min(std::bit_ceil(2 * max_flows + kSlotChoices), kMostHoldSlots)) {
   for (const uint32_t which : {0, 1}) {
     if (inheritance.all().contains(kHoldTableNames[which]))

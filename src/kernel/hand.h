@@ -51,6 +51,7 @@ struct Hand {
   Packet parsed;
   SlotKey slot_key;
   uint32_t slot_version;
+  uint32_t service;  // Of that slot's hold.
   int verdict;
   bool has_target;
   bool is_asking;  // A socket lookup is our own.

@@ -38,4 +38,11 @@ IpAddress Prefix::last() const {
   return highest;
 }
 
+Prefix subscriber_of(const IpAddress& address) {
+  if (address.is_v4()) return Prefix::host(address);
+  Prefix network{address, 64};
+  std::fill(network.address.bytes.begin() + 8, network.address.bytes.end(), 0);
+  return network;
+}
+
 }  // namespace ff

@@ -19,4 +19,7 @@ struct Prefix {
   bool operator==(const Prefix&) const = default;
 };
 
+// What counts as one client. An IPv6 client can choose freely within its /64.
+Prefix subscriber_of(const IpAddress& address);
+
 }  // namespace ff

@@ -1,7 +1,9 @@
 """A noisy address and a block, with real sockets and the kernel path, through a site's loss."""
 
 import contextlib
+import functools
 import json
+import operator
 import socket
 import subprocess
 from collections.abc import Iterator
@@ -119,6 +121,38 @@ def test_a_timed_block_ends_by_itself(lab: Lab) -> None:
     change_blocks(lab, "add", BLOCKED, "--service", "game", "--for", "1s")
     wait_until(lambda: listed(lab) == [], "it has left the list")
     wait_until(lambda: join(lab, BLOCKED), "it is admitted")
+
+
+def test_hosts_count_and_sample_the_packets_that_stay_in_their_kernels(lab: Lab) -> None:
+    def total(*path: str) -> int:
+        return sum(
+            functools.reduce(operator.getitem, path, lab.status(host)) for host in lab.info["backends"]
+        )
+
+    def volumes() -> list[int]:
+        return [
+            total("traffic", "game", f"{way}_{unit}")
+            for way in ("delivered", "reply")
+            for unit in ("packets", "bytes")
+        ]
+
+    def play() -> None:
+        for _ in range(100):
+            player.send(bytes(300))
+            player.recv(999)
+
+    def is_named_from_the_kernel() -> bool:
+        before = total("counters", "kernel_packets")
+        play()
+        rows = json.loads(operate(lab, "top", "--json", "--interval=0.1").stdout)["addresses"]
+        is_named = any(row["name"] == f"{OTHER}/32" and row["packets_per_s"] for row in rows)
+        return is_named and total("counters", "kernel_packets") > before + 150
+
+    [player] = admitted(lab, OTHER, UDP, 1)
+    wait_until(is_named_from_the_kernel, "top names the player")
+    before = volumes()
+    play()
+    assert list(map(operator.sub, volumes(), before)) == [100, 30_000, 100, 30_000]
 
 
 def test_a_noisy_address_and_a_block_through_a_site_loss(lab: Lab) -> None:

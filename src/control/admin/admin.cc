@@ -1,5 +1,6 @@
 #include "control/admin/admin.h"
 
+#include "control/admin/busiest.h"
 #include "control/admin/status_page.h"
 #include "control/claim_request.h"
 #include "io/clock.h"
@@ -72,14 +73,16 @@ void Admin::answer(const Inspector& inspector) {
 
 void Admin::with_status(std::function<void(const json&)> use) {
   ask([this, use = std::move(use)](const Inspector& inspector) {
-    background_.post([this, use, machine = inspector.status(), control = inspector.control()] {
-      json status = std::visit([&](const auto& one) { return status_json(one, control); }, machine);
-      events_.observe(status, control.registry.membership, clock_now());
-      host_names_.observe(control.registry.membership);
-      status["events"] = events_.to_json(clock_now());
-      status["pid_namespace"] = pid_namespace();
-      use(status);
-    });
+    background_.post(
+        [this, use, machine = inspector.status(), control = inspector.control(), at = clock_now()] {
+          json status = std::visit([&](const auto& one) { return status_json(one, control); }, machine);
+          events_.observe(status, control.registry.membership, clock_now());
+          host_names_.observe(control.registry.membership);
+          status["events"] = events_.to_json(clock_now());
+          status["clock_us"] = at.time_since_epoch() / 1us;
+          status["pid_namespace"] = pid_namespace();
+          use(status);
+        });
   });
 }
 
@@ -111,6 +114,12 @@ void Admin::serve_endings(const AdminRequest& request, AdminServer::Reply reply)
   });
 }
 
+void Admin::serve_busiest(AdminServer::Reply reply) {
+  ask([this, reply = std::move(reply)](const Inspector& inspector) {
+    background_.post([reply, sample = inspector.sample()] { reply(json_response(busiest_json(sample))); });
+  });
+}
+
 void Admin::route(const AdminRequest& request, AdminServer::Reply reply) {
   static const std::map<std::string, AdminResponse (*)(const json&)> kViews{{"/", page_response},
                                                                             {"/status", json_response},
@@ -121,6 +130,8 @@ void Admin::route(const AdminRequest& request, AdminServer::Reply reply) {
         [reply = std::move(reply), render = view->second](const json& status) { reply(render(status)); });
   } else if (request.path == "/flow") {
     serve_flow(request, std::move(reply));
+  } else if (request.path == "/busiest" && claims_) {
+    serve_busiest(std::move(reply));
   } else if (request.path == "/endings") {
     serve_endings(request, std::move(reply));
   } else if ((request.is_about_claims() || request.path == "/claims") && claims_) {
@@ -131,7 +142,7 @@ void Admin::route(const AdminRequest& request, AdminServer::Reply reply) {
   } else {
     reply({404,
            "This port serves GET /, /status, /ready, /metrics, /flow and /endings, and POST /reload; an "
-           "agent's also GET /claims, and POST /claim and /release.\n"});
+           "agent's also GET /busiest and /claims, and POST /claim and /release.\n"});
   }
 }
 

@@ -18,6 +18,7 @@ struct Inspector {
   std::function<ControlStatus()> control;
   std::function<nlohmann::json(const Flow&)> flow;
   std::vector<const EndingLog*> endings;
+  std::function<HostSample()> sample;
 };
 
 class Admin {
@@ -39,6 +40,7 @@ class Admin {
   void route(const AdminRequest& request, AdminServer::Reply reply);
   void serve_flow(const AdminRequest& request, AdminServer::Reply reply);
   void serve_endings(const AdminRequest& request, AdminServer::Reply reply);
+  void serve_busiest(AdminServer::Reply reply);
   void look_for_events();
 
   Background& background_;

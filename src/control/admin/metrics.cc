@@ -103,6 +103,17 @@ void add_backends(const json& backends, Families& families) {
   }
 }
 
+void add_traffic(const json& services, Families& families) {
+  for (const auto& [field, help] :
+       {Gauge{"delivered_packets", "Packets given to the service's servers."},
+        Gauge{"delivered_bytes", "Bytes of payload given to the service's servers."},
+        Gauge{"reply_packets", "Packets from the service's servers."},
+        Gauge{"reply_bytes", "Bytes of payload from the service's servers."}}) {
+    families.begin(fmt::format("service_{}_total", field), help, MetricType::Counter);
+    for (const auto& [name, traffic] : services.items()) families.add(traffic[field], {{"service", name}});
+  }
+}
+
 }  // namespace
 
 std::string metrics_text(const json& status) {
@@ -125,6 +136,7 @@ std::string metrics_text(const json& status) {
   add_counters(status["counters"], families);
   if (status.contains("sites")) add_sites(status["sites"], families);
   if (status.contains("backends")) add_backends(status["backends"], families);
+  if (status.contains("traffic")) add_traffic(status["traffic"], families);
   return families.text();
 }
 

@@ -55,6 +55,19 @@ json table_json(const TableStatus& table) {
           {"noisiest_flows", table.noisiest_flows}};
 }
 
+json traffic_json(const std::vector<ServiceTraffic>& traffic, const std::vector<Service>& services) {
+  json by_name = json::object();
+  for (size_t id = 0; id < std::min(traffic.size(), services.size()); ++id) {
+    if (services[id].addresses.empty()) continue;  // It has been removed.
+    const auto [delivered, replies] = traffic[id];
+    by_name[services[id].name] = {{"delivered_packets", delivered.packets},
+                                  {"delivered_bytes", delivered.bytes},
+                                  {"reply_packets", replies.packets},
+                                  {"reply_bytes", replies.bytes}};
+  }
+  return by_name;
+}
+
 SiteSet voting_sites(const ForwarderStatus& status) {
   return SiteSet::first(status.sites.size()).where([&](SiteId site) {
     return status.sites[site].health == Health::kAlive && status.sites[site].settled;
@@ -221,6 +234,7 @@ json status_json(const AgentStatus& status, const ControlStatus& control) {
                  {"draining", all_draining || control.is_cordoned},
                  {"in_touch", status.in_touch},
                  {"holds", status.holds},
+                 {"traffic", traffic_json(status.traffic, config.settings.services)},
                  {"broken_paths", node_names(status.broken_paths, control)},
                  {"packet_path", status.in_kernel ? "kernel" : "user_space"},
                  {"holds_by_backend", status.holds_by_backend},

@@ -157,7 +157,10 @@ struct AdminServer::Listener : std::enable_shared_from_this<Listener> {
 
   asio::awaitable<AdminResponse> answer(const Request& request) {
     if (std::string(request.target()) == kChallengePath) co_return AdminResponse{200, challenge};
-    if (const std::optional<SignedCall> call = signed_call(request)) {
+    const std::optional<SignedCall> call = signed_call(request);
+    if (only_signed_questions && (!call || call->post))
+      co_return AdminResponse{403, "This address answers only the questions of flowfabric's commands.\n"};
+    if (call) {
       AdminResponse response = co_await handle(request);
       response.body.insert(0, call->answer_signature(response.status, response.body));
       co_return response;
@@ -238,6 +241,7 @@ struct AdminServer::Listener : std::enable_shared_from_this<Listener> {
   Endpoint address;
   std::array<Endpoint, 2> reached_at;  // From this site, and from the others.
   const std::string challenge = fresh_nonce();
+  bool only_signed_questions = false;
   Handler handler;
   tcp::acceptor acceptor;
   std::vector<ClusterKey> keys;
@@ -247,15 +251,23 @@ struct AdminServer::Listener : std::enable_shared_from_this<Listener> {
 };
 
 AdminServer::AdminServer(Background& background, const Endpoint& address, const Config& config,
-                         Handler handler)
-    : listener_(std::make_shared<Listener>(background.io(), address, std::move(handler))) {
-  listener_->reached_at = {reachable_admin(address, config.node.address),
-                           reachable_admin(address, config.node.wan_address)};
-  set_keys(config.settings.keys.cluster);
-  listener_->try_listening();
-  asio::co_spawn(background.io(), Listener::accept(listener_), asio::detached);
+                         const Handler& handler) {
+  const auto listen = [&](const Endpoint& at, const Endpoint& advertised, bool only_questions) {
+    const auto listener = listeners_.emplace_back(std::make_shared<Listener>(background.io(), at, handler));
+    listener->reached_at = {reachable_admin(advertised, config.node.address),
+                            reachable_admin(advertised, config.node.wan_address)};
+    listener->only_signed_questions = only_questions;
+    listener->keys = config.settings.keys.cluster;
+    listener->try_listening();
+    asio::co_spawn(background.io(), Listener::accept(listener), asio::detached);
+  };
+  listen(address, address, false);
+  if (config.remote_commands)
+    listen({config.node.address.address, address.port}, advertised_admin(config).value(), true);
 }
 
-void AdminServer::set_keys(const std::vector<ClusterKey>& keys) { listener_->keys = keys; }
+void AdminServer::set_keys(const std::vector<ClusterKey>& keys) {
+  for (const auto& listener : listeners_) listener->keys = keys;
+}
 
 }  // namespace ff

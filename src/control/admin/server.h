@@ -31,15 +31,16 @@ class AdminServer {
   using Handler = std::function<void(const AdminRequest&, Reply)>;
 
   // A POST needs the change token of one of the keys, or for claims the claim token. All else needs the read
-  // or change token, unless `address` is loopback. A SignedCall may do anything.
-  AdminServer(Background& background, const Endpoint& address, const Config& config, Handler handler);
+  // or change token, unless `address` is loopback. A SignedCall may do anything. With
+  // `remote_commands` it also listens at the node's own address, where it takes only signed GETs.
+  AdminServer(Background& background, const Endpoint& address, const Config& config, const Handler& handler);
 
   // On the background thread.
   void set_keys(const std::vector<ClusterKey>& keys);
 
  private:
   struct Listener;
-  std::shared_ptr<Listener> listener_;
+  std::vector<std::shared_ptr<Listener>> listeners_;
 };
 
 }  // namespace ff

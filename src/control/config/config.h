@@ -115,6 +115,11 @@ struct Config {
   // off since it speaks plain HTTP, and no address is safe for all. Set it on loopback or a management
   // network: see journal/safe-defaults.md and journal/new-user-trial.md.
   std::optional<Endpoint> admin;
+  // The admin port's number is also open at the node's own address, for the commands' signed questions alone.
+  // `top`, `why` and `flow` then hear every node, in place of their own host's. `init` turns it on. It is off
+  // without the key, since an upgrade must open no port unasked. Turn it on wherever `admin` is on loopback:
+  // see journal/top.md.
+  bool remote_commands = false;
 
   std::optional<LinkConfig> players;  // Absent only for an agent whose servers are behind a TUN device.
 
@@ -161,6 +166,9 @@ void check_reload(const Config& running, const Config& next);
 std::optional<PortRange> parse_ports(const std::string& text);
 // Names go into etcd's keys, metrics and commands, so they are kept plain.
 bool is_plain_name(std::string_view name);
+// As other hosts are told of it. A wildcard stands for the node's own address.
+std::optional<Endpoint> advertised_admin(const Config& config);
+
 bool is_wildcard(const IpAddress& address);
 bool is_loopback(const IpAddress& address);
 bool is_on_this_machine(const IpAddress& address);

@@ -35,7 +35,8 @@ void check_reload(const Config& running, const Config& next) {
           "skips a step of `flowfabric key rotate`");
   require(running.etcd == next.etcd, "etcd");
   require(before.services == after.services, "service");
-  require(running.node == next.node && running.admin == next.admin && before.max_flows == after.max_flows &&
+  require(running.node == next.node && running.admin == next.admin &&
+              running.remote_commands == next.remote_commands && before.max_flows == after.max_flows &&
               before.max_datagram == after.max_datagram && before.bundle == after.bundle &&
               running.settings.batch == next.settings.batch,
           "node");

@@ -36,6 +36,7 @@ udp_timeout_ms = 60000
 site = "{site}"
 address = "{address}"
 admin = "{admin}"
+remote_commands = true  # `top`, `why` and `flow` on other hosts may ask this node, at the admin port's number.
 )";
 
 constexpr std::string_view kCertificates =

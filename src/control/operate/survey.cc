@@ -19,6 +19,23 @@ std::pair<ptrdiff_t, uint64_t> knowledge_of(const json& status) {
       status.value("revision", uint64_t{0})};
 }
 
+// Forgets what each has said before.
+template <typename Node>
+std::vector<Node*> live_nodes(Survey& survey, std::vector<Node> SurveyedSite::* kind, const json& view) {
+  std::set<NodeId> silent;
+  for (const char* list : {"suspect_nodes", "dead_nodes"}) {
+    if (view.contains(list)) silent.merge(view[list].get<std::set<NodeId>>());
+  }
+  std::vector<Node*> live;
+  for (SurveyedSite& site : survey.sites) {
+    for (Node& node : site.*kind) {
+      node.status = nullptr;
+      if (!silent.contains(node.record.node.id)) live.push_back(&node);
+    }
+  }
+  return live;
+}
+
 }  // namespace
 
 bool SurveyedForwarder::shares_route_with(uint16_t number) const {
@@ -132,7 +149,8 @@ void Surveyor::ask_near_forwarders(Survey& survey) {
   constexpr size_t kFew = 3;
   std::vector<SurveyedForwarder*> forwarders;
   for (SurveyedForwarder& forwarder : survey.sites[config_.node.site % survey.sites.size()].forwarders) {
-    if (forwarder.admin && (forwarders.size() < kFew || forwarder.admin == config_.admin))
+    if (forwarder.admin &&
+        (forwarders.size() < kFew || forwarder.record.node.address == config_.node.address))
       forwarders.push_back(&forwarder);
   }
   take_view(survey, forwarders);
@@ -164,6 +182,13 @@ void Surveyor::ask_hosts(Survey& survey, absl::FunctionRef<bool(const HostRecord
     }
   }
   ask(hosts);
+}
+
+void Surveyor::ask_live_hosts(Survey& survey) { ask(live_nodes(survey, &SurveyedSite::hosts, survey.view)); }
+
+void Surveyor::ask_live_forwarders(Survey& survey, const json& earlier_view) {
+  survey.view = nullptr;
+  take_view(survey, live_nodes(survey, &SurveyedSite::forwarders, earlier_view));
 }
 
 }  // namespace ff

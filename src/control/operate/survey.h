@@ -74,6 +74,9 @@ class Surveyor {
   // Asks again only those that have answered, which is quick. A wait for silent nodes outdates a view.
   void renew_view(Survey& survey);
   void ask_hosts(Survey& survey, absl::FunctionRef<bool(const HostRecord&)> wanted);
+  // These leave out the nodes that a view has for silent, which would only make the operator wait.
+  void ask_live_hosts(Survey& survey);
+  void ask_live_forwarders(Survey& survey, const nlohmann::json& earlier_view);
 
   AdminClient& admins() { return admins_; }
 

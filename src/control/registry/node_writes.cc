@@ -33,7 +33,8 @@ std::pair<size_t, uint32_t> subject_of(const MembershipChange& change) {
 NodeWrites::NodeWrites(const Config& config, std::string key, std::function<void(Time)> on_lease)
     : key_(std::move(key)),
       on_lease_(std::move(on_lease)),
-      registration_{config.node, config.admin, 0, backend_records(config.backends), false, kWireVersion},
+      registration_{config.node, advertised_admin(config), 0, backend_records(config.backends), false,
+                    kWireVersion},
       keys_(names_of(config.settings.keys)),
       told_keys_(keys_) {
   registration_.ledger = config.ledger;

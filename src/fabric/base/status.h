@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "fabric/base/counters.h"
+#include "fabric/base/volume.h"
 #include "membership/ids.h"
 #include "packet/prefix.h"
 #include "packet/time.h"
@@ -73,6 +74,18 @@ struct AgentStatus {
   bool in_kernel = false;            // Open connections' packets do not pass through this process.
   bool gate_is_shut = false;         // It is new, and a quorum of sites has yet to know it.
   TableStatus table{};
+  std::vector<ServiceTraffic> traffic{};  // By service.
+};
+
+struct SampledFlow {
+  IpAddress client;
+  Endpoint service;
+  double stands_for = 0;  // So many holds, or packets a second.
+};
+
+struct HostSample {
+  std::vector<SampledFlow> holds;
+  std::vector<SampledFlow> packets;
 };
 
 // A home's record of a tuple.

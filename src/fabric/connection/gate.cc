@@ -21,7 +21,7 @@ Time Gate::tick(bool fresh_view, bool host_is_sound) {
 
 void Gate::serialize(Archive& archive) {
   archive(listing, admission.backends(), tcp.brake, tcp.unanswered_syns, view, expiry.residents(),
-          tcp.lost_resets, delivery.delivered());
+          tcp.lost_resets, delivery.delivered(), delivery.meter());
 }
 
 }  // namespace ff

@@ -105,6 +105,7 @@ bool GateDelivery::spares_cookie(const Hold& hold, const Packet& packet, bool en
 void GateDelivery::deliver(Hold& hold, const Packet& packet) {
   if (hold.has_lost_server()) return ended_flows_.turn_away(hold, packet);
   node_.counters.add(Counter::kDelivered);
+  meter_.count<Direction::kToServer>(hold.backend, packet);
   if (!packet.is_syn() || node_.settings.exit_sites.empty())
     return ports_.send_to_server(hold.backend, packet.bytes);
   // The server's segments must fit the way to its exit.
@@ -161,6 +162,7 @@ void GateDelivery::on_server_packet(MutableBytes bytes) {
     if (hold != nullptr) decline_multipath(bytes);
   }
   node_.counters.add(Counter::kReplies);
+  if (hold != nullptr) meter_.count<Direction::kToClient>(hold->backend, packet);
   // Only players' packets go to an exit. A later fragment follows its first.
   if (datagram) stranger_ = hold == nullptr ? packet.flow.client.address : IpAddress{};
   const bool is_for_player =

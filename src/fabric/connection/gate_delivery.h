@@ -5,6 +5,7 @@
 #include "fabric/connection/coming_packets.h"
 #include "fabric/connection/delivered_names.h"
 #include "fabric/connection/gate_expiry.h"
+#include "fabric/offload/traffic_meter.h"
 
 namespace ff {
 
@@ -24,6 +25,7 @@ class GateDelivery {
   void deliver(Hold& hold, const Packet& packet);
 
   ComingPackets& coming() { return coming_; }
+  TrafficMeter& meter() { return meter_; }
   DeliveredNames& delivered() { return delivered_; }
 
  private:
@@ -44,6 +46,7 @@ class GateDelivery {
   GateExpiry& expiry_;
   ComingPackets coming_{node_.hasher, table_};
   DeliveredNames delivered_{node_};
+  TrafficMeter meter_{node_, lent_.in_use() ? ports_.kernel_holds()->traffic : nullptr};
   std::vector<uint8_t> mended_;
   IpAddress stranger_;  // Who is getting the fragments of a datagram that has no hold.
 };

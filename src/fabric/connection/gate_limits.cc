@@ -3,17 +3,30 @@
 namespace ff {
 
 // One record by chance from each of many equal stretches.
+void GateLimits::draw(absl::FunctionRef<void(const Hold&)> take) {
+  const std::span<const Hold> records = table_.records();
+  const size_t count = std::min(records.size(), TableSample::kWanted);
+  for (size_t stretch = 0; stretch < count; ++stretch) {
+    const uint64_t chance = remix(node_.hasher.seed() + draws_++) % records.size();
+    const Hold& hold = records[(stretch * records.size() + chance) / count];
+    if (hold.id != HoldId::kNone) take(hold);
+  }
+}
+
+std::vector<SampledFlow> GateLimits::some_holds() {
+  const double each = std::max(static_cast<double>(table_.records().size()) / TableSample::kWanted, 1.0);
+  std::vector<SampledFlow> some;
+  draw([&](const Hold& hold) { some.push_back({hold.flow.client.address, hold.flow.service, each}); });
+  return some;
+}
+
 const TableSample& GateLimits::refreshed(TableSample& sample,
                                          absl::FunctionRef<bool(const Hold&)> is_wanted) {
   sample.refresh(node_.now(), [&] {
-    const std::span<const Hold> records = table_.records();
-    const size_t count = std::min(records.size(), TableSample::kWanted);
-    for (size_t stretch = 0; stretch < count; ++stretch) {
-      const uint64_t chance = remix(node_.hasher.seed() + draws_++) % records.size();
-      const Hold& hold = records[(stretch * records.size() + chance) / count];
-      if (hold.id != HoldId::kNone && is_wanted(hold)) sample.add(hold.flow);
-    }
-    return count;
+    draw([&](const Hold& hold) {
+      if (is_wanted(hold)) sample.add(hold.flow);
+    });
+    return TableSample::kWanted;
   });
   return sample;
 }

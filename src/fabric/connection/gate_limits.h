@@ -36,11 +36,13 @@ class GateLimits {
 
   Time tick() { return census_.tick(); }
   TableStatus status();
+  std::vector<SampledFlow> some_holds();
 
  private:
   bool crowds_others_out(const Flow& flow);
   bool meets_a_limit(const Packet& first, const Hold* hold);
   bool has_its_share(ServiceId service) const;
+  void draw(absl::FunctionRef<void(const Hold&)> take);
   const TableSample& refreshed(TableSample& sample, absl::FunctionRef<bool(const Hold&)> is_wanted);
   const TableSample& sample_of_all();
 

@@ -9,13 +9,6 @@ constexpr size_t kFewestFlows = 256;  // A household's, however small the table 
 
 }  // namespace
 
-Prefix subscriber_of(const IpAddress& address) {
-  if (address.is_v4()) return Prefix::host(address);
-  Prefix network{address, 64};
-  std::fill(network.address.bytes.begin() + 8, network.address.bytes.end(), 0);
-  return network;
-}
-
 void TableSample::add(const Flow& flow) {
   ++size_;
   const IpAddress subscriber = subscriber_of(flow.client.address).address;

@@ -13,9 +13,6 @@
 
 namespace ff {
 
-// What counts as one address. An IPv6 client can choose freely within its /64.
-Prefix subscriber_of(const IpAddress& address);
-
 struct TableUse {
   size_t used = 0;
   size_t capacity = 0;

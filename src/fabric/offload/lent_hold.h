@@ -39,7 +39,8 @@ struct LentHold {
   SlotHead head;
   uint64_t token;       // That of the forwarder which sent the client's last packet.
   uint32_t replied_at;  // The server's last datagram, in SlotTime.
-  uint8_t takes_replies;
+  uint8_t takes_replies : 1;
+  uint8_t service : 7;
   uint8_t acks;  // Of new bytes, by the server, since the agent last looked. A race may lose one.
   LeftAt reply_left_at;
   Numbers numbers;
@@ -92,8 +93,7 @@ bool passes_lent_hold(SlotsControl& control, Find find, const Packet& packet, co
   uint32_t version = 0;
   LentHold* hold = find(SlotKey::of(packet.flow), version);
   if (hold == nullptr) return false;
-  if (kFromClient ? load_once(hold->token) != tunnel.token : load_once(hold->takes_replies) == 0)
-    return false;
+  if (kFromClient ? load_once(hold->token) != tunnel.token : hold->takes_replies == 0) return false;
   if (packet.flow.is_tcp()) {
     if (!control.is_leased(now_ns) || !follow_lent_numbers<kDirection>(*hold, version, packet)) return false;
   } else {

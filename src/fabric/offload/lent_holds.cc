@@ -118,6 +118,7 @@ void LentHolds::lend_or_take_back(Hold& hold) const {
                        .token = token,
                        .replied_at = heard_at,
                        .takes_replies = takes_replies,
+                       .service = node_.services.find(hold.flow).value_or(0),
                        .reply_left_at = key.left_at,
                        .numbers = numbers_of(hold),
                        .client_stored = hold.client_next,

@@ -6,6 +6,7 @@
 #include "fabric/node.h"
 #include "fabric/offload/heard_ports.h"
 #include "fabric/offload/lent_hold.h"
+#include "fabric/offload/traffic_counts.h"
 #include "fabric/tables/hold.h"
 
 namespace ff {
@@ -18,6 +19,7 @@ struct HoldMemory {
   LentTables* tables = nullptr;
   std::array<std::span<LentHold>, 2> slots;  // They may change between any two calls.
   std::span<HeardPorts> heard;
+  TrafficCounts* traffic = nullptr;
   const ExitMemory* exits = nullptr;
 };
 
