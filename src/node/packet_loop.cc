@@ -111,7 +111,7 @@ std::optional<ControlPlane::Joined> PacketLoop::join(ControlPlane& control,
       next = std::min(next, interim->tick(clock_now()));
       flush();
     }
-    poller.wait_until(next);
+    if (unread_.empty()) poller.wait_until(next);
   }
   return std::nullopt;
 }
@@ -146,7 +146,9 @@ PacketLoop::End PacketLoop::run(Node& node, ControlPlane& control) {
     const Rest rest = drained && *next > now ? plan_rest(began) : Rest{};
     for (const uint32_t source : wait(pollers, rest, wake_at)) {
       if (source == kSignals && take_signals(control)) node.on_stop(clock_now());
-      if (source == kSuccessor && succession.serve(control.config(), clock_now())) return End::kHandedOver;
+      // A successor finds only what is still in the socket.
+      if (source == kSuccessor && unread_.empty() && succession.serve(control.config(), clock_now()))
+        return End::kHandedOver;
       if (source == kDoorbell) {
         doorbell_.clear();
         control.note(drops());
@@ -178,6 +180,7 @@ PacketLoop::Rest PacketLoop::plan_rest(Time began) {
 }
 
 std::span<const uint32_t> PacketLoop::wait(Pollers& pollers, Rest rest, Time idle_until) {
+  if (!unread_.empty()) return pollers.idle.wait_until(clock_now());
   if (rest.unless_knocked <= std::max(rest.at_least, clock_now())) {
     sleep_until(rest.at_least);
     return sleep_on(pollers.idle, idle_until);
@@ -209,6 +212,20 @@ void PacketLoop::flush() {
   link_.flush();
 }
 
+void PacketLoop::receive_datagrams(Time now) {
+  for (const std::span<const Datagram> batch : {fabric_.receive(), former_.receive(now)}) {
+    for (const Datagram& datagram : batch) {
+      ReplyProbe::note_sender(datagram.bytes, datagram.from.address);
+      // A network card may have joined a knock to the datagram before it.
+      if (datagram.bytes.size() != kKnockBytes) unread_.add(datagram.bytes);
+    }
+  }
+}
+
+void PacketLoop::read_datagrams(Reader& reader) {
+  inputs_ += unread_.read_some(clock_now, std::bind_front(&Reader::on_datagrams, &reader));
+}
+
 // A batch of large bundles costs a thousand times a batch of heartbeats, so turns are measured in time: each
 // input may use as much as the other's slowest batch just did. A flood on either gets half of the thread.
 bool PacketLoop::read_inputs(Reader& reader) {
@@ -218,17 +235,9 @@ bool PacketLoop::read_inputs(Reader& reader) {
   inputs_ = 0;
   turn_ = take_turn(std::max(turn_, gathering), [&](Time began) {
     if (reader.beat_if_late(began)) fabric_.flush();
-    datagrams_.clear();
-    for (const std::span<const Datagram> batch : {fabric_.receive(), former_.receive(began)}) {
-      for (const Datagram& datagram : batch) {
-        ReplyProbe::note_sender(datagram.bytes, datagram.from.address);
-        // A network card may have joined a knock to the datagram before it.
-        if (datagram.bytes.size() != kKnockBytes) datagrams_.emplace_back(datagram.bytes);
-      }
-    }
-    inputs_ += datagrams_.size();
-    if (!datagrams_.empty()) reader.on_datagrams(datagrams_, clock_now());
-    return fabric_.drained() && former_.drained();
+    if (unread_.empty()) receive_datagrams(began);
+    read_datagrams(reader);
+    return is_fabric_drained();
   });
   if (busy_ && batch_ == 0us) {
     reader.send_urgent();
@@ -241,7 +250,7 @@ bool PacketLoop::read_inputs(Reader& reader) {
     if (!batch.packets.empty()) reader.on_packets(batch, clock_now());
     return link_drained = batch.drained;
   });
-  return link_drained && fabric_.drained() && former_.drained();
+  return link_drained && is_fabric_drained();
 }
 
 ControlPlane::SocketDrops PacketLoop::drops() const {

@@ -15,6 +15,7 @@
 #include "node/links.h"
 #include "node/path_order.h"
 #include "node/queue_watch.h"
+#include "node/unread_datagrams.h"
 #include "wire/channel.h"
 
 namespace ff {
@@ -88,6 +89,9 @@ class PacketLoop {
 
   // Returns whether the process was told to stop.
   bool take_signals(ControlPlane& control) const;
+  void receive_datagrams(Time now);
+  void read_datagrams(Reader& reader);
+  bool is_fabric_drained() const { return unread_.empty() && fabric_.drained() && former_.drained(); }
   // Returns whether it left both empty.
   bool read_inputs(Reader& reader);
   // Returns when it needs another pass.
@@ -107,7 +111,7 @@ class PacketLoop {
   FormerAddress former_;
   absl::flat_hash_set<Endpoint> knocked_;  // In this pass.
   bool has_urgent_ = false;                // Among the datagrams that are queued.
-  std::vector<Bytes> datagrams_;
+  UnreadDatagrams unread_;
   Link& link_;
   Inheritance& inheritance_;
   Duration batch_;

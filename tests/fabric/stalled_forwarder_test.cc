@@ -38,5 +38,28 @@ TEST(Stalls, APingWaitsInNoInbox) {
   EXPECT_TRUE(msg::begins_with<msg::Pong>(std::get<Opened>(read_unchecked(fabric.tapped.back().bytes)).body));
 }
 
+// The pings are behind its packets, or have found no room.
+TEST(Stalls, AnOverloadedAgentSaysSoThoughItReadsNoPing) {
+  WiredFabric fabric;
+  for (uint16_t port = 1; port <= 20; ++port)
+    fabric.from_player(1, udp_packet(flow_from(port, Protocol::kUdp)));
+  fabric.run_for(100ms);
+  Time told_at = fabric.now;
+  for (Time now = fabric.now; now < fabric.now + 1s; now += 10ms) {
+    const size_t before = fabric.tapped.size();
+    fabric.agent(5)->on_overload();
+    fabric.agent(5)->tick(now);
+    for (const WiredFabric::Sent& sent : std::span(fabric.tapped).subspan(before)) {
+      msg::read_all(std::get<Opened>(read_unchecked(sent.bytes)).body,
+                    [&]<typename Message>(const Message& message) {
+                      if constexpr (std::is_same_v<Message, msg::Arrivals>) {
+                        if (sent.to == 1 && message.is_overloaded) told_at = now;
+                      }
+                    });
+    }
+    ASSERT_LT(now - told_at, kSuspectAfter);
+  }
+}
+
 }  // namespace
 }  // namespace ff

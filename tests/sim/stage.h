@@ -101,6 +101,12 @@ struct Stage {
     run_for(duration);
     for (Process* process : processes) process->thaw();
   }
+  // As when their sockets overflow.
+  void pause_and_lose_datagrams(const std::vector<Process*>& processes, Duration duration) {
+    for (Process* process : processes) process->set_unplugged(true);
+    pause(processes, duration);
+    for (Process* process : processes) process->set_unplugged(false);
+  }
   void cut(SiteId a, SiteId b) { world.network.link(a, b).cuts = world.network.link(b, a).cuts = 1; }
   void lag(SiteId from, Channel channel, Duration extra) {
     for (SiteId to = 0; to < world.plan.sites.size(); ++to)

@@ -90,7 +90,8 @@ TEST(StaleVotes, ADeadHostsDoNotSpreadToHomesThatRefresh) {
   stage.run_for(2s);
   ASSERT_EQ(stage.reuses_turned_away(), 0);
   stage.players.close_all();
-  stage.pause({&stage.forwarder(2, 0), &stage.forwarder(3, 0)}, 400ms);  // They copy from site 1.
+  // They copy from site 1.
+  stage.pause_and_lose_datagrams({&stage.forwarder(2, 0), &stage.forwarder(3, 0)}, 400ms);
   stage.run_for(3s);
   EXPECT_EQ(stage.reuses_turned_away(), 0);
 }
@@ -124,7 +125,7 @@ TEST(StaleVotes, AHomeThatRejoinsAuditsWhatItsSourceLacks) {
   StaleStage stage;
   stage.end_all_unheard_in({2});
   ASSERT_EQ(stage.homes_with_votes(), 1U);
-  stage.pause({&stage.forwarder(2, 0)}, 400ms);
+  stage.pause_and_lose_datagrams({&stage.forwarder(2, 0)}, 400ms);
   stage.run_for(3s);
   EXPECT_EQ(stage.homes_with_votes(), 0U);
 }

@@ -9,10 +9,11 @@ namespace {
 
 enum class Hitch : uint8_t { kNone, kFrozen, kNetworkHeld, kNetworkLate, kInwardHeld, kOutwardHeld };
 
+constexpr size_t kPlayersOfAHost = 10;
+
 struct Toll {
   uint64_t lowered_routes = 0;
   uint64_t datagrams = 0;
-  uint64_t bytes = 0;
   Counters counters;
 };
 
@@ -30,11 +31,8 @@ class Columns : public Routed {
     world.network.lateness = [this](size_t from, size_t to) {
       return lateness(*column_of_.at(from), *column_of_.at(to));
     };
-    world.network.tap = [this](Bytes datagram) {
-      ++toll_.datagrams;
-      toll_.bytes += datagram.size();
-    };
-    players.connect_newcomers(10 * sites * columns, 100ms);
+    world.network.tap = [this](Bytes /*datagram*/) { ++toll_.datagrams; };
+    players.connect_newcomers(kPlayersOfAHost * sites * columns, 100ms);
     run_for(2s);
     world.timeline.every(1ms, [this] { watch_routes(); });
     world.timeline.every(20ms, [this] { players.connect_newcomers(1, std::nullopt); });
@@ -107,6 +105,56 @@ class Columns : public Routed {
 
 constexpr std::array kHitches{Hitch::kFrozen, Hitch::kNetworkHeld, Hitch::kNetworkLate, Hitch::kInwardHeld,
                               Hitch::kOutwardHeld};
+
+// The router hashes the site's players anew. Each of those that move asks its home until the first answer.
+TEST(StalledColumns, AForwardersDeathMovesNoOtherRouteThoughOthersStall) {
+  constexpr size_t kColumns = 8;
+  Columns stage(4, kColumns, 1);
+  stage.stay_at(0, 2s);
+  const size_t players = stage.world.history.connections().size();
+  const Toll toll = stage.toll_of([&] {
+    stage.forwarder(0, 5).power_off();
+    stage.run_for(150ms);
+    stage.strike(0, Hitch::kFrozen, 400ms);
+    stage.strike(4, Hitch::kNetworkHeld, 400ms);
+    stage.run_for(3s);
+  });
+  EXPECT_EQ(toll.lowered_routes, 1);
+  EXPECT_LT(toll.counters[Counter::kLookupLocal], 3 * players);
+  EXPECT_EQ(stage.reset(), 0);
+}
+
+class RandomStalls : public testing::TestWithParam<Hitch> {};
+INSTANTIATE_TEST_SUITE_P(Kinds, RandomStalls, testing::Values(Hitch::kFrozen, Hitch::kNetworkHeld));
+
+// Of twelve columns, about one is struck at any time.
+TEST_P(RandomStalls, CostLittleMoreThanACalm) {
+  constexpr size_t kSites = 6;
+  constexpr size_t kColumns = 12;
+  constexpr size_t kStalls = 30;
+  Columns stage(kSites, kColumns, 1);
+  const Toll calm_second = stage.toll_of([&] { stage.run_for(1s); });
+  const Time began = stage.world.now();
+  const Toll toll = stage.toll_of([&] {
+    Random random(1);
+    for (size_t stall = 0; stall < kStalls; ++stall) {
+      const size_t column = random.below(kColumns);
+      stage.strike(column, GetParam(), random.between(100ms, kLongestHitch));
+      stage.run_for(random.up_to(700ms));
+    }
+    stage.run_for(2s);
+  });
+  const auto seconds = static_cast<uint64_t>((stage.world.now() - began) / 1s);
+  const uint64_t struck = kStalls * kSites * kPlayersOfAHost;
+  EXPECT_EQ(stage.reset(), 0);
+  EXPECT_EQ(toll.lowered_routes, 0);
+  EXPECT_EQ(toll.counters[Counter::kTransferRefresh], 0);
+  EXPECT_LT(toll.datagrams, 2 * seconds * calm_second.datagrams);
+  EXPECT_LT(toll.counters[Counter::kLookupLocal],
+            seconds * calm_second.counters[Counter::kLookupLocal] + struck);
+  EXPECT_LT(toll.counters[Counter::kLookupWide], struck / 4);
+  EXPECT_LT(toll.counters[Counter::kPassedToHostsSite], struck / 20);
+}
 
 class StalledMonitors : public testing::TestWithParam<size_t> {};
 INSTANTIATE_TEST_SUITE_P(ForwardersInASite, StalledMonitors, testing::Values(1, 2, 3, 6));

@@ -134,6 +134,10 @@ static_assert(kSuspectAfter + kBeat + kFirstProbesWithin + kProbesYieldFor + 5 *
 // The voters send a client no probe while they have a copy of its number, so its forwarder keeps it longer.
 constexpr Duration kNumberCopiedFor = kStalledResetDue;
 constexpr Duration kClientKeptFor = kNumberCopiedFor + kMargin;
+// A lone host's UDP flows are looked up only after this, which is still in time for its verdict.
+constexpr Duration kHitchAwaitedFor = kLongestHitch - kSuspectAfter;
+static_assert(kHitchAwaitedFor <= kBypassedWithin);
+static_assert(kHitchAwaitedFor + 2 * kLongestTrip < kTroubleAtVerdict);
 
 // The proof that a TCP client is cut off.
 constexpr Duration kStay = kOutageAllowed - kBeat;  // A retry may come a little early.

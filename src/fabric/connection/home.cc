@@ -314,12 +314,24 @@ Time Home::repair() {
        auditor_.tick(), depositor_.tick()});
 }
 
+// Others write to a home until its verdict. So after a shorter pause their letters are in the socket, unless
+// that has overflowed, which their next datagrams show.
+bool Home::has_missed_letters(Duration gap) {
+  const Time now = node_.clocks.awake();
+  if (gap > kSuspectAfter) trusted_pause_ended_ = now - node_.clocks.since_pause();
+  if (now - trusted_pause_ended_ > kReacquaintance) return false;
+  const bool has_missed = gap > kOutageAllowed || node_.peers.find(node_.self.id)->verdict == Health::kDead ||
+                          node_.transport.watch().may_have_overflowed_at() >= trusted_pause_ended_;
+  if (has_missed) trusted_pause_ended_ = {};
+  return has_missed;
+}
+
 void Home::notice_absence() {
   const Duration gap = node_.clocks.take_longest_gap();
   const bool cut_off = node_.peers.isolated();  // Nothing opens in an even split.
   const bool rejoined = std::exchange(cut_off_, cut_off) && !cut_off;
   const bool has_room_again = overflowed_ && !votes_.nearly_full();
-  if (gap > kSuspectAfter || rejoined || has_room_again) {
+  if (has_missed_letters(gap) || rejoined || has_room_again) {
     overflowed_ = overflowed_ && !has_room_again;
     transfers_.refresh_all();
   }

@@ -76,6 +76,7 @@ class Home {
   void stamp(Peer& forwarder, Ballot ballot);
   void pass_on_fetched(Peer& ingress, const Key& key);
   void make_room_for_shard(const msg::Page& page);
+  bool has_missed_letters(Duration gap);
   void notice_absence();
   bool complete(ShardId shard) const;
   bool list(const msg::Copy& copy, msg::Page& whole);
@@ -99,6 +100,7 @@ class Home {
   uint64_t changes_seen_ = 0;
   bool overflowed_ = false;  // It has had no room for a vote that other homes may have.
   bool cut_off_ = false;
+  Time trusted_pause_ended_{};  // No refresh has followed that pause. On the awake clock, like the next.
   Time in_touch_at_ = node_.clocks.awake();
   // After a long pause, or a time alone, its seats may have moved. So may its site's votes, after a time out
   // of touch. Its answers then count for no quorum until it has had time to hear the other sites, and has

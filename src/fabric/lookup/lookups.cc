@@ -85,6 +85,11 @@ void Lookups::on_doubtful_route(const Key& key, const Packet& packet, Time recei
     node_.counters.add(Counter::kTunnelled);
     return node_.transport.send(route.host, msg::Data{route.hold, packet.bytes});
   }
+  if (packet.kind == PacketKind::kUdp && node_.peers.may_be_hitch(route.host) &&
+      cases_.find(key.flow) == nullptr) {
+    node_.counters.add(Counter::kTunnelled);
+    return node_.tunnel(route, packet.bytes, name);
+  }
   Case* open_case = cases_.find_or_open(key);
   if (open_case == nullptr) return;
   cases_.take(*open_case, packet, received, name);

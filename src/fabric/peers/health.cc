@@ -178,6 +178,13 @@ Duration PeerHealth::trouble(const Peer& peer) const {
   return clocks_.awake() - std::max(peer.troubled_since, peer.heard_at + kSuspectAfter);
 }
 
+bool PeerHealth::may_be_hitch(NodeId host) const {
+  const Peer* peer = addresses_.find(host);
+  return peer != nullptr && site_alive(peer->info.site) && health(*peer) == Health::kSuspect &&
+         clocks_.awake() - peer->troubled_since < kHitchAwaitedFor &&
+         settings_.count_sites([&](SiteId site) { return !site_alive(site); }) == 0;
+}
+
 // If they are behind us, it may not have started. If they are ahead, it may have been replaced.
 bool PeerHealth::is_watched(const Peer& peer) const {
   const msg::SiteView& view = sites_[peer.info.site].view;

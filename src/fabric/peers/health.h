@@ -70,6 +70,8 @@ class PeerHealth {
   bool doubted(const Peer& peer) const;
   // For how long the node has not been alive.
   Duration trouble(const Peer& peer) const;
+  // It has only just become suspect, and no site has. Most such silences are only stalls.
+  bool may_be_hitch(NodeId host) const;
   // Its verdict is being put off, and its clients must wait for that.
   bool stalled(const Peer& host) const { return host.has_stalled && trouble(host) < kStalledIsDeadAfter; }
   // A node is alive until its site's monitors say otherwise, and they speak only of those in their own

@@ -200,6 +200,8 @@ bool Prober::consider(const Pass& pass, const Flow& flow, const Vote& vote, bool
       !pass.hosts->ids.contains(NodeId{vote.host}))
     return false;
   if (node_.peers.alive(vote.host)) return troubled_.contains(NodeId{vote.host});
+  // Its lookup needs no answer from the client, so the next round is soon enough.
+  if (!flow.is_tcp() && !vote.finished && node_.peers.may_be_hitch(vote.host)) return true;
   if (!is_turn) return pass.is_listed;
   if (vote.finished && (pass.round >= kUrgentRounds || !quiet_flows_.take(node_.now()))) {
     has_put_off_ = true;

@@ -17,6 +17,7 @@ constexpr uint32_t kTurnOfASoundRelay = 3;  // It outlasts a fault of 400 ms.
 void PathWatch::on_header(Peer& from, const Header& header) {
   const uint64_t skipped = from.intake.note(header.channel, header.sequence);
   if (skipped > 0) watch(from);
+  if (skipped > (from.info.site == self_.site ? 0 : 1)) may_have_overflowed_at_ = clocks_.awake();
   if (from.info.site != self_.site) {
     intake_.note_far(skipped, clocks_.now());
     copies_.note_gap(skipped, clocks_.now());
@@ -126,7 +127,17 @@ void PathWatch::watch(Peer& peer) {
   watched_.push_back(peer.info.id);
 }
 
+// Their pings may wait behind packets for seconds, or find no room. Meanwhile they would take the path for
+// broken, and send us the packets that our kernel could carry.
+void PathWatch::tell_of_overload() {
+  peers_.each([&](Peer& peer) {
+    if (peer.path.was_lately_pinged(clocks_.awake()) && words_of_overload_.take(clocks_.now()))
+      report(peer, msg::Ask::kNothing, 0, false);
+  });
+}
+
 Time PathWatch::tick() {
+  if (has_full_queues() && overload_timer_.due(clocks_.now())) tell_of_overload();
   if (clocks_.now() >= check_at_ && !watched_.empty()) {
     // To check one peer may put others on the list.
     for (const NodeId id : std::exchange(watched_, {})) {

@@ -37,6 +37,9 @@ class PathWatch {
     return has_full_queues() || clocks_.starved() || clocks_.since_pause() < kSuspectAfter;
   }
 
+  // When datagrams were last found missing in a way that a wide-area link's chance losses do not explain.
+  Time may_have_overflowed_at() const { return may_have_overflowed_at_; }
+
   // Paths::loss(to) becomes known, by a trial that begins now, and stays so while these calls go on.
   void examine(Peer& to);
   bool is_examined(const Peer& to) const;
@@ -59,6 +62,7 @@ class PathWatch {
   void on(Peer& from, const msg::Probe& probe, size_t bytes);
   void on(Peer& from, const msg::Way& way);
   void report(Peer& to, msg::Ask answers, size_t bytes, bool goes_round);
+  void tell_of_overload();
   void begin_trial(Peer& to, TokenBucket& budget);
   void send_probes();
   void probe(Peer& to, msg::Ask ask, size_t bytes = 0);
@@ -82,7 +86,9 @@ class PathWatch {
   std::vector<NodeId> watched_;
   std::vector<NodeId> on_trial_;
   Time check_at_{};
+  Periodic overload_timer_{3 * kBeat};
   Time overloaded_at_{};  // On the awake clock, as are the next.
+  Time may_have_overflowed_at_{};
   std::array<Time, kMaxSites> doubted_at_{};
 
   // If many paths are in trouble, the cause is an overload or congestion, which all of these would feed.
@@ -90,6 +96,7 @@ class PathWatch {
   TokenBucket first_questions_{30, 10};
   TokenBucket further_questions_{400, 100};  // Those that have had an answer, and reports that go round.
   TokenBucket unasked_reports_{1000, 200};
+  TokenBucket words_of_overload_{1000, 200};
   TokenBucket first_size_checks_{100, 20};
   TokenBucket further_size_checks_{100, 40};
   TokenBucket trials_after_a_loss_{1, 8};
