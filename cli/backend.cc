@@ -184,7 +184,7 @@ void list(Session& session) {
     });
   }
   session.surveyor.ask_hosts(survey, [](const HostRecord& /*any*/) { return true; });
-  const json rows = backend_report(survey, session.config.settings.services);
+  const json rows = backend_report(survey, session.with_applied_services().settings.services);
   if (rows.empty() && !prefix.empty())
     throw InputError(fmt::format("no site or host {:?} has backends", session.options.target));
   session.options.json

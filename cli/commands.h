@@ -10,6 +10,7 @@ void add_node_commands(CLI::App& app);
 
 // init, config, and the operator's commands
 void add_setup_commands(CLI::App& app);
+void add_service_commands(CLI::App& app);
 void add_inspect_commands(CLI::App& app);
 void add_top_command(CLI::App& app);
 void add_why_command(CLI::App& app);

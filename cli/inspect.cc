@@ -109,7 +109,7 @@ void show_flow(Session& session, const FlowOptions& options) {
   std::optional<Protocol> protocol;
   if (!options.protocol.empty()) protocol = options.protocol == "tcp" ? Protocol::kTcp : Protocol::kUdp;
   const std::vector<Flow> flows = possible_flows(
-      session.config.settings.services, read_endpoint(session.options.target),
+      session.with_applied_services().settings.services, read_endpoint(session.options.target),
       options.service.empty() ? std::nullopt : std::optional(read_endpoint(options.service)), protocol);
   Survey survey = session.survey();
   session.surveyor.ask_hosts(survey, [](const HostRecord& /*any*/) { return true; });

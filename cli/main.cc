@@ -12,6 +12,7 @@ namespace {
 void add_commands(CLI::App& app) {
   add_node_commands(app);
   add_setup_commands(app);
+  add_service_commands(app);
   add_inspect_commands(app);
   add_top_command(app);
   add_why_command(app);

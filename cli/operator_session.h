@@ -19,6 +19,8 @@ struct OperatorOptions {
 struct Session {
   explicit Session(const OperatorOptions& given);
 
+  // The file's configuration, with the services that are in force.
+  Config with_applied_services() const;
   // etcd's record, and what the forwarders in reach say.
   Survey survey();
   // For what must work in an outage: an etcd that is silent or unusable only narrows it.

@@ -7,6 +7,7 @@
 #include "control/operate/admin_client.h"
 #include "control/operate/etcd_files.h"
 #include "control/operate/starter.h"
+#include "control/services/node_services.h"
 #include "operator_session.h"
 
 namespace ff::cli {
@@ -91,20 +92,6 @@ void add_certificates(CLI::App& app) {
   });
 }
 
-void update_services(Session& session) {
-  const std::set<std::string> changed = session.operations.update_services();
-  session.report(changed.empty() ? "the fabric has these services already"
-                                 : fmt::format("recorded {}; now give every node the same and restart it",
-                                               fmt::join(changed, ", ")),
-                 {{"changed", changed}});
-}
-
-void add_service(CLI::App& app) {
-  CLI::App* group = app.add_subcommand("service", "Change the fabric's services")->require_subcommand(1);
-  add_operator_command(*group, "update", "Make a node file's services the ones that every node must have",
-                       update_services);
-}
-
 void clear_mark(Session& session) {
   const bool cleared = session.operations.clear_mark();
   session.report(cleared ? "cleared the mark; restart any node that still says that etcd has lost its history"
@@ -139,7 +126,8 @@ void check_files(const std::vector<std::string>& paths) {
   bool valid = true;
   for (const std::string& path : paths) {
     try {
-      const Config config = read_config(path);
+      const Config config = load_config(read_small_file(path), path);
+      require_known_services(config);
       require_own_ports(config);
       fmt::print("{}: valid, for {} in {}\n", path,
                  config.role == Role::kAgent ? "host " + config.agent.name
@@ -147,7 +135,7 @@ void check_files(const std::vector<std::string>& paths) {
                  config.sites[config.node.site]);
       for (const std::string& warning : warnings_about(config))
         fmt::print(stderr, "{}: warning: {}\n", path, warning);
-    } catch (const InputError& error) {
+    } catch (const std::runtime_error& error) {
       fmt::print(stderr, "{}\n", error.what());
       valid = false;
     }
@@ -156,7 +144,7 @@ void check_files(const std::vector<std::string>& paths) {
 }
 
 void reload_node(const std::string& path) {
-  const Config config = read_config(path);
+  const Config config = read_config(path, ServiceNames::kAny);
   if (!config.admin) throw InputError(path + ": node.admin is not set; send the node SIGHUP instead");
   AdminClient(config).reload(reachable_admin(*config.admin, config.node.address));
   fmt::print("The node has reloaded {}.\n", path);
@@ -218,7 +206,6 @@ void add_setup_commands(CLI::App& app) {
   add_init(app);
   add_certificates(app);
   add_config(app);
-  add_service(app);
   add_key(app);
   add_etcd(app);
 }

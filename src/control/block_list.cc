@@ -2,6 +2,7 @@
 
 #include "control/registry/operator.h"
 #include "control/registry/stored_value.h"
+#include "control/services/record.h"
 #include "io/clock.h"
 
 namespace ff {
@@ -12,10 +13,12 @@ constexpr size_t kMostBlocksErased = 100;  // A transaction has 128 steps at mos
 struct StoredBlocks {
   explicit StoredBlocks(Operator& operations) {
     const KeySpace& keys = operations.keys();
-    const etcd::Outcome read =
-        operations.read(etcd::Txn().read_under(keys.blocks()).read(keys.fence_of_blocks()));
+    const etcd::Outcome read = operations.read(
+        etcd::Txn().read_under(keys.blocks()).read(keys.fence_of_blocks()).read(keys.services()));
     fence = read.find(keys.fence_of_blocks()).modified;
     services = decode_fabric(read.find(keys.fabric())).services;
+    for (const Service& applied : decode_services(read.find(keys.services())).in_force.services)
+      services.push_back(applied.name);
     for (const etcd::Entry& entry : read.entries) {
       if (!entry.key.starts_with(keys.blocks())) continue;
       const BlockRecord block = decode_block(entry);

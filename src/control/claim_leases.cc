@@ -19,7 +19,8 @@ constexpr const char* kLeaseIsOnItsWay = "etcd or the forwarders have yet to con
 
 }  // namespace
 
-PortLeases::PortLeases(const Config& config, ClaimRecord self, std::mutex& mutex, const HeldClaims& claims)
+PortLeases::PortLeases(const std::shared_ptr<const Config>& config, ClaimRecord self, std::mutex& mutex,
+                       const HeldClaims& claims)
     : config_(config), self_(std::move(self)), mutex_(mutex), claims_(claims), shortage_(kLeaseIsOnItsWay) {}
 
 void PortLeases::start() {
@@ -27,11 +28,24 @@ void PortLeases::start() {
   worker_ = std::jthread(std::bind_front(&PortLeases::run, this));
 }
 
+bool PortLeases::fits(ServicePort port) const {
+  const std::vector<Service>& services = config_->settings.services;
+  return port.service < services.size() && has_port(services[port.service], port.port) &&
+         services[port.service].placement == Placement::kClaimed;
+}
+
+void PortLeases::follow_services() {
+  const std::vector<Service>& services = config_->settings.services;
+  std::erase_if(lacking_, [&](const auto& one) {
+    return one.first >= services.size() || services[one.first].placement != Placement::kClaimed;
+  });
+  for (auto& [port, lease] : leases_) lease.is_held &= fits(port) || claims_.contains(port);
+}
+
 std::vector<ServicePort> PortLeases::spare_ports(ServiceId service) const {
   std::vector<ServicePort> spare;
   for (const auto& [port, lease] : leases_) {
-    if (port.service == service && lease.is_held && !claims_.contains(port) &&
-        has_port(config_.settings.services[service], port.port))
+    if (port.service == service && lease.is_held && !claims_.contains(port) && fits(port))
       spare.push_back(port);
   }
   return spare;
@@ -55,9 +69,9 @@ void PortLeases::give_up(ServicePort port) {
 }
 
 void PortLeases::run(const std::stop_token& stop) {
-  Store store(config_, kLeasePatience, stop);
-  store.client().check_cluster();
   std::unique_lock lock(mutex_);
+  Store store(*config_, kLeasePatience, stop);
+  store.client().check_cluster();
   while (!stop.stop_requested()) {
     store.client().recheck_cluster();
     is_asked_ = false;
@@ -69,6 +83,7 @@ void PortLeases::run(const std::stop_token& stop) {
         failure = error.what();
       }
     };
+    follow_services();
     for (const auto& asked : std::map(lacking_)) attempt([&] { balance(store, asked.first); });
     attempt([&] { release_unheld(store); });
     if (!failure.empty() && shortage_ == kLeaseIsOnItsWay && !stop.stop_requested())
@@ -100,20 +115,20 @@ void PortLeases::balance(Store& store, ServiceId service) {
 // Each host begins at another place, so that they seldom meet.
 std::vector<ServicePort> PortLeases::choose_free(Store& store, ServiceId service, size_t count) {
   std::vector<uint16_t>& free = free_[service];
-  const auto is_own = [&](uint16_t port) {
-    return has({service, port}) || claims_.contains({service, port});
+  const auto is_no_use = [&](uint16_t port) {
+    return has({service, port}) || claims_.contains({service, port}) || !fits({service, port});
   };
-  while (!free.empty() && is_own(free.back())) free.pop_back();
+  while (!free.empty() && is_no_use(free.back())) free.pop_back();
   if (free.empty()) {
-    free = unlocked(mutex_, [&] {
+    free = unlocked(mutex_, [&, config = config_] {
       std::set<ServicePort> taken;
-      for (const PortClash& clash : port_clashes(config_)) taken.insert(clash.port);
+      for (const PortClash& clash : port_clashes(*config)) taken.insert(clash.port);
       const etcd::Txn reading = etcd::Txn().read_names_under(store.keys().claims()).large();
       for (const etcd::Entry& entry : store.client().run(reading).entries)
         taken.insert(store.keys().meaning_of(entry.key).claimed);
       std::vector<uint16_t> others;
       for (uint16_t port = UINT16_MAX; port > 0; --port) {
-        if (has_port(config_.settings.services[service], port) && !taken.contains({service, port}))
+        if (has_port(config->settings.services.at(service), port) && !taken.contains({service, port}))
           others.push_back(port);
       }
       return others;
@@ -122,11 +137,11 @@ std::vector<ServicePort> PortLeases::choose_free(Store& store, ServiceId service
   }
   std::vector<ServicePort> chosen;
   for (; chosen.size() < count && !free.empty(); free.pop_back()) {
-    if (!is_own(free.back())) chosen.push_back({service, free.back()});
+    if (!is_no_use(free.back())) chosen.push_back({service, free.back()});
   }
   if (chosen.empty())
     throw std::runtime_error(
-        fmt::format("every port of service {:?} is taken", config_.settings.services[service].name));
+        fmt::format("every port of service {:?} is taken", config_->settings.services.at(service).name));
   return chosen;
 }
 
@@ -160,13 +175,10 @@ void PortLeases::load() {
   try {
     const nlohmann::json stored = file.is_open() ? nlohmann::json::parse(file) : nlohmann::json::object();
     if (stored.value("host", NodeId::kNone) != self_.host) return;
-    const std::vector<Service>& services = config_.settings.services;
     for (const nlohmann::json& row : stored.at("leases")) {
       const ServicePort port{row.at(0), row.at(1)};
-      const bool fits = port.service < services.size() && has_port(services[port.service], port.port) &&
-                        services[port.service].placement == Placement::kClaimed;
-      leases_[port] = {row.at(2) && (fits || claims_.contains(port)), row.at(3)};
-      if (fits) lacking_[port.service] = 0;
+      leases_[port] = {row.at(2) && (fits(port) || claims_.contains(port)), row.at(3)};
+      if (fits(port)) lacking_[port.service] = 0;
     }
   } catch (const std::exception& error) {
     spdlog::warn("{}: {}", path_.string(), error.what());

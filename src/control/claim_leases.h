@@ -15,7 +15,8 @@ namespace ff {
 // It shares its book's mutex, which every caller holds. Its own thread waits for etcd and the disk.
 class PortLeases {
  public:
-  PortLeases(const Config& config, ClaimRecord self, std::mutex& mutex, const HeldClaims& claims);
+  PortLeases(const std::shared_ptr<const Config>& config, ClaimRecord self, std::mutex& mutex,
+             const HeldClaims& claims);
 
   // Once the book has its file.
   void start();
@@ -36,6 +37,9 @@ class PortLeases {
   };
 
   void run(const std::stop_token& stop);
+  // Gives up the spare ports that their services no longer lease.
+  void follow_services();
+  bool fits(ServicePort port) const;
   std::vector<ServicePort> spare_ports(ServiceId service) const;
   void balance(Store& store, ServiceId service);
   std::vector<ServicePort> choose_free(Store& store, ServiceId service, size_t count);
@@ -44,9 +48,9 @@ class PortLeases {
   void load();
   void save(const std::vector<ServicePort>& but = {});
 
-  const Config& config_;
+  const std::shared_ptr<const Config>& config_;
   const ClaimRecord self_;
-  const std::filesystem::path path_ = config_.agent.state_dir / "leases.json";
+  const std::filesystem::path path_ = config_->agent.state_dir / "leases.json";
   std::mutex& mutex_;
   const HeldClaims& claims_;
   std::map<ServicePort, Lease> leases_;

@@ -60,6 +60,7 @@ struct ControlPlane::Parts {
     }
     decided.is_cordoned = config.follows_pods && kubernetes::PodClaims::was_cordoned(config);
     applied = published = std::make_shared<Local>(decided);
+    config_in_force = decided.config;
     if (config.admin)
       admin.emplace(
           background, config, *config.admin, wake, [this] { return reload_process(); },
@@ -148,15 +149,34 @@ struct ControlPlane::Parts {
     publish();
   }
 
+  void set_config(const std::shared_ptr<const Config>& config) {
+    if (pods) pods->reload(config);
+    if (claims) claims->reload(config);
+    decided.config = config;
+  }
+
+  // The state machine must never have a membership without the services of the same revision, so the packet
+  // thread does not wait for the background thread here.
+  void take_services(const std::shared_ptr<const ServiceRecord>& record) {
+    if (record == services) return;
+    services = record;
+    config_in_force = std::make_shared<Config>(with_services(*config_in_force, *record));
+    background.post(
+        [this, record] { set_config(std::make_shared<Config>(with_services(*decided.config, *record))); });
+  }
+
   std::string reload() {
     try {
       const std::shared_ptr<const Config> before = decided.config;
-      auto next =
-          std::make_shared<Config>(thread_config(read_config(before->path), before->thread, before->threads));
+      const ServiceChange& change = before->settings.service_change;
+      const Config listed =
+          read_config(before->path, change.is_applied ? ServiceNames::kAny : ServiceNames::kOfTheFile);
+      auto next = std::make_shared<Config>(thread_config(
+          with_services(listed, before->settings.services, change), before->thread, before->threads));
       check_reload(*before, *next);
+      require_known_services(*next, before->backends.size());
       next->follows_pods = before->follows_pods;
-      if (pods) pods->reload(next);
-      decided.config = next;
+      set_config(next);
       decided.reload_refusal.clear();
       start_checks(before->backends);
       for (size_t i = before->backends.size(); i < next->backends.size(); ++i) unproven.insert(i);
@@ -193,11 +213,18 @@ struct ControlPlane::Parts {
       machine.set_cluster_keys(keys.cluster);
       keys_proven_at.reset();
     }
+    take_services(view.services);
+    if (applied->config != local->config)
+      config_in_force =
+          services ? std::make_shared<Config>(with_services(*applied->config, *services)) : applied->config;
+    const bool new_services = view.services != before.services;
+    if (new_services)
+      machine.services().set(config_in_force->settings.services, config_in_force->settings.service_change);
     const bool new_membership = view.membership != before.membership;
     if (new_membership) machine.on_membership(view.membership, now);
     // Freeing an old snapshot is not work for the packet thread.
     if (new_membership) background.post([old = std::move(before.membership)] {});
-    return !std::exchange(started, true) || new_membership || local != applied ||
+    return !std::exchange(started, true) || new_membership || new_services || local != applied ||
            view.misfit != before.misfit;
   }
 
@@ -215,7 +242,7 @@ struct ControlPlane::Parts {
                        },
                    .control =
                        [this] {
-                         return ControlStatus{applied->config,     view,          applied->reload_refusal,
+                         return ControlStatus{config_in_force,     view,          applied->reload_refusal,
                                               applied->healthy,    claimed().all, in_force,
                                               applied->is_cordoned};
                        },
@@ -240,6 +267,9 @@ struct ControlPlane::Parts {
 
   // The packet thread's.
   std::shared_ptr<const Local> applied;
+  std::shared_ptr<const ServiceRecord> services;
+  std::shared_ptr<const Config> config_in_force;  // That of `applied`, with those services.
+  EtcdRevision answered = EtcdRevision::kNone;
   Registry::View view;
   bool started = false;
   std::optional<Time> keys_proven_at;  // Time::max() once the registry has been told.
@@ -269,10 +299,11 @@ ControlPlane::ControlPlane(const Config& config, std::optional<NodeId> kept, std
 
 ControlPlane::~ControlPlane() = default;
 
-std::optional<ControlPlane::Joined> ControlPlane::joined() const {
+std::optional<ControlPlane::Joined> ControlPlane::joined() {
   const Registry::View view = parts_->registry.view();
   if (!view.refusal.empty()) throw Refused(view.refusal);
   if (!view.membership && (!parts_->kept || config().role == Role::kForwarder)) return std::nullopt;
+  parts_->take_services(view.services);
   Joined joined{config().node, view.membership};
   joined.self.id = view.id;
   if (config().role == Role::kForwarder &&
@@ -325,7 +356,8 @@ void ControlPlane::update(Agent& agent, Time now) {
       // Unlike a drain, a cordon never refuses the players of a match that runs here.
       backends.push_back({.service = backend.service,
                           .weight = parts_->applied->is_cordoned ? 0 : backend.weight,
-                          .accepting = !backend.draining && !failing && !parts_->view.misfit,
+                          .accepting = !backend.draining && !failing && !parts_->view.misfit &&
+                                       config().backends[backends.size()].has_service,
                           .failing = failing,
                           .has_only_failed = parts_->applied->only_failed.contains(backends.size())});
     }
@@ -359,6 +391,17 @@ void ControlPlane::note(Announcement announcement, Time now) {
   parts_->registry.confirm_keys(config().settings.keys);
 }
 
+void ControlPlane::note(const LiveServices& services, const std::string& obstacle) {
+  const EtcdRevision version = config().settings.service_change.version;
+  if (version == parts_->answered) return;
+  std::string objection = obstacle;
+  if (objection.empty() && !services.objection().empty())
+    objection = services.objection() + " (--force overrules this)";
+  if (objection.empty() && !(config().role == Role::kForwarder && services.all_are_ready())) return;
+  parts_->answered = version;
+  parts_->registry.answer(version, objection);
+}
+
 void ControlPlane::note(LeaseNeed need) {
   if (std::exchange(parts_->lease_need, need) != need) parts_->registry.set_lease_need(need);
 }
@@ -384,7 +427,7 @@ void ControlPlane::note_new() { parts_->registry.note_new(); }
 
 void ControlPlane::note_heard(Revision revision) { parts_->registry.note_heard(revision); }
 
-const Config& ControlPlane::config() const { return *parts_->applied->config; }
+const Config& ControlPlane::config() const { return *parts_->config_in_force; }
 
 void ControlPlane::change_membership(const MembershipChange& change) { parts_->registry.change(change); }
 

@@ -45,7 +45,7 @@ class ControlPlane {
   ~ControlPlane();
 
   // Nothing until the node has its id. Throws if the fabric refuses the node.
-  std::optional<Joined> joined() const;
+  std::optional<Joined> joined();
   // Throws if a service in the file differs from the fabric's. A restarted agent goes on all the same, for
   // its open connections; a successor leaves them to its predecessor.
   void require_fit() const;
@@ -79,7 +79,10 @@ class ControlPlane {
   void note_new();
   // Before a forwarder is registered: the newest revision that it has heard the fabric speak of.
   void note_heard(Revision revision);
-  // The configuration that the last update() applied. A reload changes only keys and backends.
+  // At each pass. `obstacle` is why this machine's network cannot take the proposed services, if it cannot.
+  void note(const LiveServices& services, const std::string& obstacle);
+  // The configuration that the last update() or joined() applied. A reload changes only keys and backends,
+  // and etcd the services.
   const Config& config() const;
   // After an agent's update(), if they may have changed.
   std::optional<NamedTargets> take_targets();

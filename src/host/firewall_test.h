@@ -15,6 +15,7 @@ class FirewallTest {
   // Throws if the programs cannot be loaded.
   FirewallTest(std::vector<Service> services, Inheritance& inheritance);
 
+  void set_services(const std::vector<Service>& services) { services_ = services; }
   // Judges the last packets and sends the next, if they are due.
   std::optional<NetworkFault> run(unsigned tun, Time now);
 
@@ -37,7 +38,7 @@ class FirewallTest {
   // Returns the name of their device.
   std::string send(bool v4);
 
-  const std::vector<Service> services_;
+  std::vector<Service> services_;
   BpfObject programs_;
   Netlink netlink_;
   std::array<Family, 2> families_{{{.v4 = true}, {.v4 = false}}};

@@ -9,14 +9,19 @@
 
 #include <algorithm>
 
+#include "fabric/base/timing.h"
 #include "host/host_network.h"
 #include "io/clock.h"
+#include "membership/service_index.h"
 #include "packet/build.h"
 
 extern "C" const uint8_t ff_bpf_host[], ff_bpf_host_end[];
 
 namespace ff {
 namespace {
+
+// Those in force, those proposed, and those that have just been removed.
+constexpr size_t kMostAnycastAddresses = 3 * kMaxServices * kMaxAddressesOfAService;
 
 // From an anycast address to itself. They have the services' ports, which another filter may look for.
 std::vector<std::vector<uint8_t>> make_tests(const std::vector<Service>& services) {
@@ -57,7 +62,7 @@ HostHooks::HostHooks(const Config& config, const TunDevice& tun, Inheritance& in
       anycast_(addresses_of(services_)),
       own_(config.node.address),
       ways_out_(anycast_, own_.address, config.agent.servers.uplink),
-      programs_({ff_bpf_host, ff_bpf_host_end}, {{"anycast_map", anycast_.size()}}, inheritance,
+      programs_({ff_bpf_host, ff_bpf_host_end}, {{"anycast_map", kMostAnycastAddresses}}, inheritance,
                 HoldTables::make_map(1).get()),
       hold_tables_(programs_, inheritance, config.settings.max_flows),
       targets_(config, programs_, state_),
@@ -73,6 +78,47 @@ HostHooks::HostHooks(const Config& config, const TunDevice& tun, Inheritance& in
   targets_.resume(udp_flows, target_watch_.saved_flows());
 }
 
+std::string HostHooks::set_services(MachineServices next) {
+  const unsigned tun = tun_.restore();
+  std::string obstacle = obstacle_to(next, tun);
+  if (!obstacle.empty()) next.proposed.clear();
+  are_applied_ = next.are_applied;
+  services_ = next.both();
+  anycast_ = addresses_of(services_);
+  for (const IpAddress& address : anycast_) programs_.map<IpAddress, uint8_t>("anycast_map").put(address, 0);
+  tests_ = make_tests(next.in_force);
+  ways_out_.set_addresses(anycast_);
+  source_rules_.set_services(services_);
+
+  // A withdrawn proposal has had no connections.
+  const ServiceIndex wanted(services_);
+  for (const IpAddress& address : std::exchange(only_proposed_, anycast_)) {
+    if (!wanted.has(address)) drop_address(tun, address);
+  }
+  std::erase_if(only_proposed_, std::bind_front(&ServiceIndex::has, ServiceIndex(next.in_force)));
+  return obstacle;
+}
+
+// A removed address stays until its connections have been reset, which takes their servers' last packets.
+void HostHooks::drop_former_addresses(unsigned tun, const Device& device) {
+  const ServiceIndex wanted(services_);
+  const absl::flat_hash_map<IpAddress, Time> before = std::exchange(former_, {});
+  std::vector<IpAddress> sources = anycast_;
+  for (const IpAddress& address : device.addresses) {
+    if (wanted.has(address)) continue;
+    const auto known = before.find(address);
+    if (known == before.end()) programs_.map<IpAddress, uint8_t>("anycast_map").try_put(address, 0);
+    const Time end = former_[address] = known != before.end() ? known->second : clock_now() + kLinger;
+    clock_now() >= end ? drop_address(tun, address) : sources.push_back(address);
+  }
+  ways_out_.set_addresses(sources);
+}
+
+void HostHooks::drop_address(unsigned tun, const IpAddress& address) {
+  netlink_.remove_address(tun, address);
+  programs_.map<IpAddress, uint8_t>("anycast_map").erase(address);
+}
+
 std::optional<NetworkFault> HostHooks::restore() {
   const unsigned tun = tun_index_ = tun_.restore();
   tun_.keep();
@@ -84,6 +130,7 @@ std::optional<NetworkFault> HostHooks::restore() {
   for (std::set<unsigned>* known : {&hooked_, &unwraps_})
     std::erase_if(*known, [&](unsigned index) { return !devices.contains(index); });
   std::erase_if(bare_devices_, [&](const auto& one) { return !devices.contains(one.first); });
+  if (are_applied_) drop_former_addresses(tun, devices.at(tun));
   const auto [v4, v6] = ways_out_.look(tun, devices);
   programs_.map<uint32_t, bpf::HostDevices>("devices_map").put(0, {tun, v4.uplink, v6.uplink, own_});
   list_own_addresses(true, v4, devices);

@@ -9,6 +9,7 @@
 #include "host/first_hooks.h"
 #include "host/hold_tables.h"
 #include "host/lost_resets.h"
+#include "host/machine_services.h"
 #include "host/source_rules.h"
 #include "host/target_watch.h"
 #include "host/unreached_flows.h"
@@ -33,6 +34,9 @@ class HostHooks {
   // Puts right whatever is missing. Calling it again changes nothing, so a restart disturbs no packet.
   std::optional<NetworkFault> restore();
 
+  // For the next restore(). Returns any obstacle to the proposal, which is then left out.
+  std::string set_services(MachineServices next);
+
   const HoldMemory& memory() const { return hold_tables_.memory(); }
   HoldTables& hold_tables() { return hold_tables_; }
   // For the packet thread.
@@ -51,6 +55,8 @@ class HostHooks {
   static void remove(const Config& config);
 
  private:
+  void drop_former_addresses(unsigned tun, const Device& device);
+  void drop_address(unsigned tun, const IpAddress& address);
   void list_own_addresses(bool v4, const WayOut& family, const std::map<unsigned, Device>& devices) const;
   std::string restore_targets(const std::map<unsigned, Device>& devices);
   void hook_bare_device(unsigned index, const Device& device);
@@ -59,8 +65,11 @@ class HostHooks {
   bool is_hooked(unsigned index, const Device& device, TcHook where) const;
 
   const TunDevice& tun_;
-  const std::vector<Service> services_;
-  const std::vector<IpAddress> anycast_;
+  std::vector<Service> services_;  // With what is proposed.
+  std::vector<IpAddress> anycast_;
+  std::vector<IpAddress> only_proposed_;
+  bool are_applied_ = false;
+  absl::flat_hash_map<IpAddress, Time> former_;  // When each of the device's other addresses is to go.
   const Endpoint own_;
   WaysOut ways_out_;
   BpfObject programs_;

@@ -17,6 +17,10 @@ class PlayerRoutes {
  public:
   explicit PlayerRoutes(std::vector<IpAddress> anycast) : anycast_(std::move(anycast)) {}
 
+  void set_addresses(const std::vector<IpAddress>& anycast) {
+    const std::scoped_lock lock(mutex_);
+    anycast_ = anycast;
+  }
   // `silent` are the next hops whose gateways have failed.
   void set(bool v4, Routing routing, std::vector<NextHop> silent = {}) {
     const std::scoped_lock lock(mutex_);
@@ -33,10 +37,10 @@ class PlayerRoutes {
   bool reaches(const IpAddress& player) {
     const Routing routing = player.is_v4() ? v4_ : v6_;
     if (routing != Routing::kByPlayer) return routing == Routing::kDefault;
+    const std::scoped_lock lock(mutex_);
     const auto source = std::ranges::find(anycast_, player.is_v4(), &IpAddress::is_v4);
     const std::optional<FoundRoute> route =
         source != anycast_.end() ? netlink_.find_route(player, *source) : std::nullopt;
-    const std::scoped_lock lock(mutex_);
     return route && has_sound_hop(*route, player.is_v4() ? silent_v4_ : silent_v6_);
   }
 
@@ -48,7 +52,7 @@ class PlayerRoutes {
   }
 
  private:
-  const std::vector<IpAddress> anycast_;
+  std::vector<IpAddress> anycast_;
   Netlink netlink_;
   std::mutex mutex_;
   std::vector<NextHop> silent_v4_;

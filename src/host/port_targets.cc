@@ -7,8 +7,8 @@ namespace ff {
 using bpf::Origin;
 
 PortTargets::PortTargets(const Config& config, const BpfObject& programs, bpf::HostState& state)
-    : services_(config.settings.services),
-      anycast_(addresses_of(services_)),
+    : services_{config.settings.services},
+      anycast_(addresses_of(services_.in_force)),
       state_(state),
       port_targets_(programs.map<bpf::PortKey, bpf::PortTarget>("port_targets_map")),
       flow_targets_(programs.map<bpf::FlowKey, bpf::FlowTarget>("flow_targets_map")),
@@ -97,8 +97,28 @@ void PortTargets::recognise(Bytes reply, IsHeld is_held) {
   }
 }
 
+void PortTargets::set_services(MachineServices services) {
+  if (services.in_force == services_.in_force && services.proposed == services_.proposed) return;
+  {
+    const std::scoped_lock lock(mutex_);
+    services_ = std::move(services);
+    anycast_ = addresses_of(services_.both());
+  }
+  if (!is_named_) return;
+  for (const auto& [port, entry] : ports_) {
+    // The connections on a removed port have yet to be reset at their server.
+    if (service_of(port)) apply_name(port, false);
+  }
+}
+
+std::optional<ServiceId> PortTargets::service_of(const bpf::PortKey& port) const {
+  const Flow flow = bpf::flow_of({{}, port.end, port.is_tcp});
+  const std::optional<ServiceId> service = find_service(services_.in_force, flow);
+  return service ? service : find_service(services_.proposed, flow);
+}
+
 void PortTargets::name(const NamedTargets& named) {
-  const bool is_first = !learnt_seen_;
+  const bool is_first = !std::exchange(is_named_, true);
   save_learnt();
   NamedTargets before = named;
   {
@@ -117,7 +137,8 @@ void PortTargets::name(const NamedTargets& named) {
     return earlier == before.of_claims.end() || earlier->second != claim.second;
   });
   for (const auto& [claimed, targets] : changed) {
-    for (const IpAddress& address : services_[claimed.service].addresses) {
+    if (claimed.service >= services_.in_force.size()) continue;
+    for (const IpAddress& address : services_.in_force[claimed.service].addresses) {
       for (const bool is_tcp : {false, true}) apply_name({{address, claimed.port}, is_tcp}, false);
     }
   }
@@ -131,7 +152,8 @@ void PortTargets::prepare(Bytes packet) {
 }
 
 std::optional<bpf::Target> PortTargets::named_for(const bpf::PortKey& port) const {
-  const std::optional<ServiceId> service = find_service(services_, bpf::flow_of({{}, port.end, port.is_tcp}));
+  const std::scoped_lock lock(mutex_);
+  const std::optional<ServiceId> service = service_of(port);
   if (!service) return std::nullopt;
   const auto find = [&](const auto& names, const auto& key, Origin origin) -> std::optional<bpf::Target> {
     const auto found = names.find(key);
@@ -142,7 +164,6 @@ std::optional<bpf::Target> PortTargets::named_for(const bpf::PortKey& port) cons
     }
     return std::nullopt;
   };
-  const std::scoped_lock lock(mutex_);
   const auto claimed = find(named_.of_claims, ServicePort{*service, port.end.port}, Origin::kClaim);
   return claimed ? claimed : find(named_.of_backends, *service, Origin::kSetting);
 }
@@ -193,10 +214,11 @@ void PortTargets::save(const bpf::PortKey& port, const bpf::Target& target) {
 }
 
 void PortTargets::set_devices(const std::map<unsigned, Device>& devices) {
-  absl::flat_hash_set<IpAddress> addresses(anycast_.begin(), anycast_.end());
+  absl::flat_hash_set<IpAddress> addresses;
   for (const auto& [index, device] : devices)
     addresses.insert(device.addresses.begin(), device.addresses.end());
   const std::scoped_lock lock(mutex_);
+  addresses.insert(anycast_.begin(), anycast_.end());
   own_addresses_.swap(addresses);
 }
 

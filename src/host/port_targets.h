@@ -12,6 +12,7 @@
 
 #include "control/config/config.h"
 #include "host/host_keys.h"
+#include "host/machine_services.h"
 #include "io/bpf_object.h"
 #include "io/devices.h"
 #include "state/record_file.h"
@@ -34,6 +35,7 @@ class PortTargets {
   // For an agent with new maps, before its programs are attached. `udp_flows` are those of its table.
   void resume(std::span<const Flow> udp_flows, std::span<const KeptFlow> kept);
 
+  void set_services(MachineServices services);
   void name(const NamedTargets& named);
   // Before a player's packet is given to the kernel.
   void prepare(Bytes packet);
@@ -61,6 +63,7 @@ class PortTargets {
   // A successor reads the file only when its predecessor has stopped writing it.
   void load();
   std::optional<bpf::Target> named_for(const bpf::PortKey& port) const;
+  std::optional<ServiceId> service_of(const bpf::PortKey& port) const;
   void apply_name(const bpf::PortKey& port, bool is_in_use);
   void give_kernel(const bpf::PortKey& port, const bpf::Target& target);
   void index(const bpf::PortKey& port, const bpf::Target& target);
@@ -68,8 +71,8 @@ class PortTargets {
   bpf::Target target_of(const Flow& flow) const;
   void remind_kernel(std::span<const KeptFlow> flows);
 
-  const std::vector<Service> services_;
-  const std::vector<IpAddress> anycast_;
+  MachineServices services_;
+  std::vector<IpAddress> anycast_;
   bpf::HostState& state_;
   BpfMap<bpf::PortKey, bpf::PortTarget> port_targets_;
   BpfMap<bpf::FlowKey, bpf::FlowTarget> flow_targets_;
@@ -78,13 +81,14 @@ class PortTargets {
   BpfMap<bpf::PortKey, bool> learnt_;
   RecordFile<Record> file_;
   bool is_loaded_ = false;
+  bool is_named_ = false;
   std::optional<uint32_t> learnt_seen_;
   NamedTargets named_;
   absl::flat_hash_map<bpf::PortKey, Entry> ports_;
   size_t records_ = 0;
   absl::flat_hash_map<bpf::PortKey, absl::flat_hash_set<bpf::PortKey>> ports_by_server_;
   std::atomic<uint64_t> changes_ = 0;
-  mutable std::mutex mutex_;  // For these addresses, and for changes to `named_`.
+  mutable std::mutex mutex_;  // For these addresses, and for changes to `named_` and the services.
   absl::flat_hash_set<IpAddress> own_addresses_;
 };
 

@@ -43,7 +43,33 @@ std::vector<PortRange> ports_to_cover(const Service& service) {
   return covered;
 }
 
+// IPv4 has the address 0.0.0.0 for "no source yet". In IPv6 a rule with a source matches only if there is
+// one.
+Prefix sourceless(bool v4) { return v4 ? Prefix::host(IpAddress::v4(0)) : Prefix::everything(false); }
+
 }  // namespace
+
+void SourceRules::set_services(const std::vector<Service>& services) {
+  if (services == services_) return;
+  const std::vector<Service> before = std::exchange(services_, services);
+  copied_.clear();
+  for (const bool v4 : {true, false}) {
+    const auto covered = [&](const std::vector<Service>& list, uint32_t number) {
+      return number < list.size() && source_for(list[number], v4) ? ports_to_cover(list[number])
+                                                                  : std::vector<PortRange>{};
+    };
+    for (uint32_t number = 0; number < before.size(); ++number) {
+      const uint32_t table = kFirstSourceTable + number;
+      const std::vector<PortRange> wanted = covered(services_, number);
+      // First, so that a port whose range has changed is never without a rule.
+      for (const PortRange ports : wanted) netlink_.add_rule({kSourcePriority, sourceless(v4), table, ports});
+      for (const PortRange ports : covered(before, number)) {
+        if (std::ranges::count(wanted, ports) == 0)
+          netlink_.remove_rule({kSourcePriority, sourceless(v4), table, ports});
+      }
+    }
+  }
+}
 
 std::vector<IpAddress> SourceRules::sources(bool v4) const {
   std::vector<IpAddress> found;
@@ -62,13 +88,10 @@ void SourceRules::restore(bool v4) {
   const std::vector<uint8_t> route = usual && usual->to.bits == 0 ? usual->message : std::vector<uint8_t>{};
   const bool has_changed = !copied_.contains(v4) || copied_[v4] != route;
 
-  // IPv4 has the address 0.0.0.0 for "no source yet". In IPv6 a rule with a source matches only if there is
-  // one.
-  const Prefix sourceless = v4 ? Prefix::host(IpAddress::v4(0)) : Prefix::everything(false);
   if (!v4) {
     for (const uint8_t half : {0x00, 0x80}) netlink_.add_rule({kSourcePriority - 2, {{{half}}, 1}});
   }
-  netlink_.add_rule({.priority = kSourcePriority - 1, .from = sourceless, .skips_default = true});
+  netlink_.add_rule({.priority = kSourcePriority - 1, .from = sourceless(v4), .skips_default = true});
   for (uint32_t number = 0; number < services_.size(); ++number) {
     const std::optional<IpAddress> source = source_for(services_[number], v4);
     if (!source) continue;
@@ -76,7 +99,7 @@ void SourceRules::restore(bool v4) {
     if (!netlink_.copy_route(route, table, *source, bpf::kRuleTtl, has_changed))
       netlink_.empty_table(v4, table);
     for (const PortRange ports : ports_to_cover(services_[number]))
-      netlink_.add_rule({kSourcePriority, sourceless, table, ports});
+      netlink_.add_rule({kSourcePriority, sourceless(v4), table, ports});
   }
   copied_[v4] = route;
 }

@@ -18,6 +18,8 @@ class SourceRules {
   SourceRules(std::vector<Service> services, bool is_successor)
       : services_(std::move(services)), may_have_others_(!is_successor) {}
 
+  // It removes the rules that are no longer wanted, and leaves the others in place.
+  void set_services(const std::vector<Service>& services);
   // Puts right whatever is missing.
   void restore(bool v4);
   // Those that the rules give to sockets.
@@ -26,7 +28,7 @@ class SourceRules {
   static void remove();
 
  private:
-  const std::vector<Service> services_;
+  std::vector<Service> services_;
   bool may_have_others_;
   Netlink netlink_;
   std::map<bool, std::vector<uint8_t>> copied_;  // By whether it is IPv4's.

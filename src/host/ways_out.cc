@@ -1,5 +1,6 @@
 #include "host/ways_out.h"
 
+#include <absl/container/flat_hash_set.h>
 #include <spdlog/spdlog.h>
 #include <sys/socket.h>
 
@@ -74,8 +75,10 @@ WayOut WaysOut::look_at(Family& family, unsigned tun, const std::map<unsigned, D
   if (anycast == anycast_.end()) return {};
   unsigned named = 0;
   try {
+    const std::vector<IpAddress>& listed = devices.at(tun).addresses;
+    const absl::flat_hash_set<IpAddress> present(listed.begin(), listed.end());
     for (const IpAddress& address : anycast_) {
-      if (address.is_v4() == family.v4) netlink_.add_address(tun, address);
+      if (address.is_v4() == family.v4 && !present.contains(address)) netlink_.add_address(tun, address);
     }
     named = find_named_uplink(uplink_, devices);
   } catch (const std::runtime_error& error) {

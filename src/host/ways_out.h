@@ -28,6 +28,7 @@ class WaysOut {
 
   // Gives the TUN device the anycast addresses, which replies are routed from. Returns IPv4's way and IPv6's.
   std::pair<WayOut, WayOut> look(unsigned tun, const std::map<unsigned, Device>& devices);
+  void set_addresses(const std::vector<IpAddress>& anycast) { routes_.set_addresses(anycast_ = anycast); }
   PlayerRoutes& routes() { return routes_; }
 
  private:
@@ -46,7 +47,7 @@ class WaysOut {
   std::string check_hops(Family& family, const UsualRoute& route, const IpAddress& anycast);
   unsigned guess_uplink(const std::set<unsigned>& exits, const std::map<unsigned, Device>& devices) const;
 
-  const std::vector<IpAddress> anycast_;
+  std::vector<IpAddress> anycast_;
   const IpAddress own_;
   const std::string uplink_;
   Netlink netlink_;

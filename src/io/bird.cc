@@ -1,5 +1,6 @@
 #include "io/bird.h"
 
+#include <absl/container/flat_hash_set.h>
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
 #include <fmt/format.h>
@@ -8,6 +9,7 @@
 
 #include <algorithm>
 #include <fstream>
+#include <map>
 #include <set>
 
 #include "io/descriptor.h"
@@ -72,16 +74,33 @@ class BirdConnection {
   std::string unread_;
 };
 
-bool prefix_covers(const std::string& prefix, const IpAddress& address) {
-  const std::pair<std::string, std::string> parts = absl::StrSplit(prefix, '/');
-  const std::optional<IpAddress> first = IpAddress::parse(parts.first);
-  size_t bits = 0;
-  if (!first || first->is_v4() != address.is_v4() || !absl::SimpleAtoi(parts.second, &bits)) return false;
-  bits = std::min<size_t>(bits + (address.is_v4() ? 96 : 0), 128);
-  for (size_t bit = 0; bit < bits; ++bit) {
-    if (((first->bytes[bit / 8] ^ address.bytes[bit / 8]) & (0x80 >> bit % 8)) != 0) return false;
+IpAddress first_bits_of(IpAddress address, size_t bits) {
+  for (uint8_t& byte : address.bytes) {
+    const size_t kept = std::min<size_t>(bits, 8);
+    byte &= static_cast<uint8_t>(0xff00 >> kept);
+    bits -= kept;
   }
-  return true;
+  return address;
+}
+
+// The first word of a route's line is its prefix.
+void remove_covered(std::vector<IpAddress>& addresses, const std::vector<std::vector<std::string>>& routes) {
+  std::map<std::pair<bool, size_t>, absl::flat_hash_set<IpAddress>> prefixes;  // By family and length.
+  for (const std::vector<std::string>& route : routes) {
+    if (route.empty()) continue;
+    const std::pair<std::string, std::string> parts = absl::StrSplit(route[0], '/');
+    const std::optional<IpAddress> first = IpAddress::parse(parts.first);
+    size_t bits = 0;
+    if (!first || !absl::SimpleAtoi(parts.second, &bits)) continue;
+    bits += first->is_v4() ? 96 : 0;
+    prefixes[{first->is_v4(), bits}].insert(first_bits_of(*first, bits));
+  }
+  for (const auto& kind : prefixes) {
+    std::erase_if(addresses, [&](const IpAddress& address) {
+      const auto [v4, bits] = kind.first;
+      return address.is_v4() == v4 && kind.second.contains(first_bits_of(address, bits));
+    });
+  }
 }
 
 }  // namespace
@@ -95,12 +114,7 @@ BirdExports ask_bird(const std::filesystem::path& socket, const std::vector<IpAd
     if (std::ranges::count(protocol, "Established") == 0) continue;
     ++exports.established;
     if (exports.missing.empty()) continue;
-    for (const std::vector<std::string>& route :
-         bird.ask(fmt::format("show route exported '{}'", protocol[0]))) {
-      std::erase_if(exports.missing, [&](const IpAddress& address) {
-        return !route.empty() && prefix_covers(route[0], address);
-      });
-    }
+    remove_covered(exports.missing, bird.ask(fmt::format("show route exported '{}'", protocol[0])));
   }
   return exports;
 }

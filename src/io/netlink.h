@@ -77,10 +77,12 @@ class Netlink {
   void bring_up(unsigned device, uint32_t mtu, uint32_t queue_packets);
   void remove_device(const std::string& name);
   void add_address(unsigned device, const IpAddress& address);
+  void remove_address(unsigned device, const IpAddress& address);
   void add_route(const KernelRoute& route);
   void remove_route(const KernelRoute& route);
-  // Unlike add_route(), it leaves one with the same prefix and metric, and so announces no change.
-  void add_route_if_absent(const KernelRoute& route);
+  // Unlike add_route(), it leaves one with the same prefix and metric, and so announces no change. True if it
+  // was absent.
+  bool add_route_if_absent(const KernelRoute& route);
   // Nothing if packets for `to` would be dropped. They are the host's own, unless a device is named.
   std::optional<FoundRoute> find_route(const IpAddress& to, const std::optional<IpAddress>& from = {},
                                        unsigned forwarded_from = 0);
@@ -94,6 +96,7 @@ class Netlink {
   // The bits that any policy rule looks for in a mark.
   uint32_t routed_marks();
   void add_rule(const UdpRule& rule);
+  void remove_rule(const UdpRule& rule);
   // Only the policy rules that this program has made.
   void remove_rules(bool v4);
   // Makes a FoundRoute's `message` the default route of `table`, with that source and TTL. False if it is
@@ -111,6 +114,7 @@ class Netlink {
                Reader read = {});
   // Reads one datagram of an answer, and returns libmnl's verdict.
   int receive(std::string_view what, Reader& read);
+  void change_rule(uint16_t type, uint16_t flags, const UdpRule& rule);
   void add_hops_of_object(uint32_t id, RouteEntry& route);
 
   std::unique_ptr<mnl_socket, int (*)(mnl_socket*)> socket_;

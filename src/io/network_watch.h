@@ -29,6 +29,7 @@ class NetworkWatch {
   explicit NetworkWatch(Restore restore);
   ~NetworkWatch();
 
+  void check_soon() const { doorbell_.ring(); }
   // It takes a lock only while there is a fault.
   std::optional<NetworkFault> fault() const;
   // A predecessor's partial fault stands until the next check.
@@ -40,7 +41,7 @@ class NetworkWatch {
 
   Restore restore_;
   Descriptor changes_;
-  Doorbell stopping_;
+  Doorbell doorbell_;
   std::atomic<bool> has_fault_ = false;
   mutable std::mutex mutex_;
   std::optional<NetworkFault> fault_;

@@ -11,6 +11,7 @@ namespace ff {
 constexpr size_t kMinSites = 1;
 constexpr size_t kMaxSites = 16;
 constexpr size_t kMaxServices = 64;
+constexpr size_t kMaxAddressesOfAService = 256;
 constexpr size_t kMaxForwardersPerSite = 1024;
 constexpr size_t kMaxHostsPerSite = 4096;
 constexpr size_t kMaxBackendsPerHost = 1024;

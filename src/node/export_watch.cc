@@ -4,22 +4,28 @@
 
 #include <condition_variable>
 
-#include "io/bird.h"
+#include "io/clock.h"
 #include "io/signals.h"
 
 namespace ff {
 namespace {
 
 constexpr Duration kBetweenQuestionsToBird = 200ms;
+constexpr Duration kRestForEachRoute = 500us;
 constexpr const char* kNoBgpSession = "it has no BGP session with a router";
 
 }  // namespace
 
 ExportWatch::ExportWatch(const Config& config)
-    : configured_socket_(config.routing.socket), socket_(configured_socket_) {
-  for (const Service& service : config.settings.services)
-    addresses_.insert(addresses_.end(), service.addresses.begin(), service.addresses.end());
+    : configured_socket_(config.routing.socket),
+      socket_(configured_socket_),
+      addresses_(addresses_of(config.settings.services)) {
   thread_ = start_without_signals(std::bind_front(&ExportWatch::run, this));
+}
+
+void ExportWatch::set_addresses(const std::vector<IpAddress>& addresses) {
+  const std::lock_guard lock(mutex_);
+  addresses_ = addresses;
 }
 
 const ExportWatch::Finding& ExportWatch::latest() {
@@ -37,10 +43,24 @@ std::string_view ExportWatch::fault() {
   return bird == Bird::kSilent && has_answered_ ? "BIRD has stopped answering, so it has no BGP session" : "";
 }
 
+// A long list of routes is dear to both processes, so it is read less often, unless the sessions change.
+const BirdExports& ExportWatch::read_exports() {
+  if (clock_now() < routes_due_) {
+    const BirdExports now = ask_bird(socket_, {});
+    if (now.sessions == exports_.sessions && now.established == exports_.established) return exports_;
+  }
+  std::unique_lock lock(mutex_);
+  const std::vector<IpAddress> addresses = addresses_;
+  lock.unlock();
+  exports_ = ask_bird(socket_, addresses);
+  routes_due_ = clock_now() + (std::ssize(addresses) - std::ssize(exports_.missing)) * kRestForEachRoute;
+  return exports_;
+}
+
 ExportWatch::Finding ExportWatch::ask() {
   try {
     if (socket_.empty()) socket_ = find_bird_socket();
-    const BirdExports exports = ask_bird(socket_, addresses_);
+    const BirdExports& exports = read_exports();
     has_answered_.note(true);
     if (exports.established == 0)
       return {kNoBgpSession, exports.sessions > 0 ? Bird::kNoSession : Bird::kUnknown};

@@ -7,12 +7,15 @@
 
 #include "control/config/config.h"
 #include "host/ever_seen.h"
+#include "io/bird.h"
 
 namespace ff {
 
 class ExportWatch {
  public:
   explicit ExportWatch(const Config& config);
+
+  void set_addresses(const std::vector<IpAddress>& addresses);
 
   // These are for one thread, and take a lock only after a change.
 
@@ -34,15 +37,18 @@ class ExportWatch {
   };
 
   const Finding& latest();
+  const BirdExports& read_exports();
   Finding ask();
   void run(const std::stop_token& stop);
 
   const std::filesystem::path configured_socket_;
   std::filesystem::path socket_;  // Empty until it is found.
-  std::vector<IpAddress> addresses_;
+  BirdExports exports_;
+  Time routes_due_{};
   EverSeen has_answered_;
   Finding taken_;
   std::mutex mutex_;
+  std::vector<IpAddress> addresses_;
   Finding found_;
   std::atomic<bool> has_changed_ = false;
   std::jthread thread_;

@@ -8,6 +8,7 @@
 #include "io/clock.h"
 #include "node/export_watch.h"
 #include "node/node.h"
+#include "node/service_relay.h"
 
 namespace ff {
 namespace {
@@ -68,6 +69,7 @@ class ForwarderNode final : public PacketLoop::Node, ForwarderPorts {
       throw std::runtime_error(
           "this forwarder was removed, or another process has registered with its number");
     }
+    follow_services();
     note_faults();
     if (players_have_left_) forwarder_.leave();
     const Time next = forwarder_.tick(now);
@@ -117,6 +119,14 @@ class ForwarderNode final : public PacketLoop::Node, ForwarderPorts {
   LedgerMemory* ledger() override { return ledger_; }
   void change_membership(const MembershipChange& change) override { control_.change_membership(change); }
 
+  // An address is announced only once it leads to this process.
+  void follow_services() {
+    if (!services_.tick(control_, link_, forwarder_.services())) return;
+    const std::vector<IpAddress> addresses = addresses_of(control_.config().settings.services);
+    announcer_.set_addresses(addresses);
+    if (exports_) exports_->set_addresses(addresses);
+  }
+
   void note_faults() {
     const std::optional<NetworkFault> fault = link_.fault();
     const std::string_view of_bird = exports_ ? exports_->fault() : "";
@@ -145,6 +155,7 @@ class ForwarderNode final : public PacketLoop::Node, ForwarderPorts {
   LedgerMemory* ledger_;
   NodeId id_;
   std::optional<ExportWatch> exports_;
+  ServiceRelay services_;
   std::vector<Bytes> packets_;
   Time last_heard_;
   std::optional<Time> leave_by_;

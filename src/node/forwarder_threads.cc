@@ -22,6 +22,10 @@ class ThreadAnnouncer final : public Announcer {
 
   Announcement in_force() const override { return shared_; }
   void set_in_force(Announcement shared) { shared_ = shared; }
+  void set_addresses(const std::vector<IpAddress>& addresses) override {
+    addresses_ = std::make_shared<std::vector<IpAddress>>(addresses);
+  }
+  std::shared_ptr<std::vector<IpAddress>> take_addresses() { return addresses_.exchange(nullptr); }
 
   // Once in kWatchInterval. A stall of the whole process then counts as only one of those.
   Announcement look() {
@@ -38,6 +42,7 @@ class ThreadAnnouncer final : public Announcer {
   std::atomic<Announcement> said_ = Announcement::kWithdrawn;
   std::atomic<int64_t> looks_since_said_ = 0;
   std::atomic<Announcement> shared_ = Announcement::kWithdrawn;
+  std::atomic<std::shared_ptr<std::vector<IpAddress>>> addresses_;
 };
 
 class Thread {
@@ -99,6 +104,8 @@ void run_forwarder_threads(const Config& config, uint16_t count) {
     const Time now = clock_now();
     Announcement worst = Announcement::kPreferred;
     for (Thread& thread : threads) worst = std::min(worst, thread.announcer().look());
+    if (const auto addresses = threads.front().announcer().take_addresses())
+      announcer->set_addresses(*addresses);
     announcer->announce(worst, now);
     for (Thread& thread : threads) thread.announcer().set_in_force(announcer->in_force());
     poller.wait_until(now + kWatchInterval);

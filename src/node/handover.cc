@@ -47,6 +47,8 @@ std::string describe(const LinkConfig& link) {
                      link.in_kernel);
 }
 
+constexpr const char* kServiceAddresses = "service.addresses";  // Empty if they are applied, and may change.
+
 // What the descriptors, the table and the registration rest on, by its key in the node's file.
 std::map<std::string, std::string> terms_of(const Config& config) {
   std::string addresses;
@@ -56,7 +58,7 @@ std::map<std::string, std::string> terms_of(const Config& config) {
   return {{"sites", config.sites[config.node.site]},
           {"key_file", seed_fingerprint(config.settings.keys)},
           {"etcd.prefix", config.etcd.prefix},
-          {"service.addresses", addresses},
+          {kServiceAddresses, config.settings.service_change.is_applied ? "" : addresses},
           {"node.site", fmt::to_string(config.node.site)},
           {"node.wan_address", config.node.wan_address.to_string()},
           {"players", config.players ? describe(*config.players) : ""},
@@ -70,6 +72,7 @@ std::map<std::string, std::string> terms_of(const Config& config) {
 void check_fit(const Config& config, Welcome& welcome) {
   for (const auto& [key, value] : terms_of(config)) {
     if (welcome.terms[key] == value) continue;
+    if (key == kServiceAddresses && (value.empty() || welcome.terms[key].empty())) continue;
     throw InputError(fmt::format("{}: {}: differs from the running node's, so it takes a stop and a start",
                                  config.path.string(), key));
   }

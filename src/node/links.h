@@ -44,6 +44,10 @@ class Link {
   virtual SlotsControl* kernel_control() { return nullptr; }
   // What keeps players' packets from passing this host.
   virtual std::optional<NetworkFault> fault() const { return std::nullopt; }
+  // In the background, the machine's network gets the services that are in force and those that are proposed.
+  virtual void set_services(const Settings& /*settings*/) {}
+  // Nothing until that is done. Then why the proposal had to be left out, or an empty string.
+  virtual std::optional<std::string> obstacle_to_services() const { return ""; }
   // For a successor: what it must know about the packets that are waiting.
   virtual void serialize(Archive& archive) = 0;
 };

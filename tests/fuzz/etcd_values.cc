@@ -3,6 +3,7 @@
 #include <absl/strings/str_split.h>
 
 #include "control/registry/mirror.h"
+#include "control/services/record.h"
 #include "tests/fuzz/fuzz.h"
 #include "tests/fuzz/small_fabric.h"
 
@@ -25,6 +26,13 @@ void fuzz(Bytes input) {
     const etcd::Entry entry{keys.all() + parts.first, parts.second, EtcdRevision{++revision},
                             parts.second.empty()};
     try {
+      if (entry.key == keys.service_answer()) decode_service_answer(entry);
+      if (entry.key == keys.services()) {
+        const ServiceRecord record = decode_services(entry);
+        forwarder.services().set(
+            record.is_applied() ? record.in_force.services : config.settings.services,
+            {record.version, record.is_applied(), record.proposed.services, record.step});
+      }
       entry.key == keys.fabric() ? check_fits(config, decode_fabric(entry)) : mirror.apply(entry);
     } catch (const Refused&) {
       return;

@@ -3,6 +3,8 @@
 
 #include <gtest/gtest.h>
 
+#include "membership/service_index.h"
+
 namespace ff {
 namespace {
 
@@ -32,6 +34,22 @@ TEST(Service, MatchesAddressProtocolAndPort) {
 TEST(Service, KnowsItsAddresses) {
   EXPECT_TRUE(is_service_address(services(), address("2001:db8::1")));
   EXPECT_FALSE(is_service_address(services(), address("198.51.100.2")));
+}
+
+TEST(ServiceIndex, AgreesWithASearchOfTheLists) {
+  std::vector<Service> many = services();
+  for (uint32_t number = 0; number < 20; ++number) {
+    many.push_back({.addresses = {IpAddress::v4(number / 2), IpAddress::v4(100 + number)},
+                    .protocols = {number % 3 == 0 ? Protocol::kTcp : Protocol::kUdp},
+                    .ports = {{static_cast<uint16_t>(number % 4), 4}}});
+  }
+  const ServiceIndex index(many);
+  for (uint32_t draw = 0; draw < 130 * 12; ++draw) {
+    const Flow flow{.service = {IpAddress::v4(draw / 12), static_cast<uint16_t>(draw % 6)},
+                    .protocol = draw % 12 < 6 ? Protocol::kTcp : Protocol::kUdp};
+    ASSERT_EQ(index.find(flow), find_service(many, flow));
+    ASSERT_EQ(index.has(flow.service.address), is_service_address(many, flow.service.address));
+  }
 }
 
 }  // namespace

@@ -24,6 +24,8 @@ constexpr std::array kNodeGauges{
     Gauge{"etcd_reachable", "The node follows etcd."},
     Gauge{"reload_refused", "The last reload of the configuration was refused."},
     Gauge{"service_differs", "A service in the node's file differs from the fabric's record."},
+    Gauge{"services_version", "The revision of the applied services that the node has read from etcd."},
+    Gauge{"services_proposed", "A change of the services is proposed, and not yet in force."},
     Gauge{"revision", "The revision of the node's membership."},
     Gauge{"max_flows", "The most votes or holds that the table takes."},
     Gauge{"table_crowded", "Five sixths of the table are in use, so it refuses noisy addresses."},

@@ -43,6 +43,8 @@ json common_json(const NodeInfo& self, const Counters& counters, const ControlSt
           {"reload_refusal", control.reload_refusal},
           {"service_differs", !control.registry.service_difference.empty()},
           {"service_difference", control.registry.service_difference},
+          {"services_version", config.settings.service_change.version},
+          {"services_proposed", !config.settings.service_change.proposed.empty()},
           {"keys", keys},
           {"max_flows", config.settings.max_flows},
           {"counters", counters_json(counters)}};
@@ -218,7 +220,7 @@ json status_json(const AgentStatus& status, const ControlStatus& control) {
        overridden(backend_records(config.backends), control.registry.overrides)) {
     const size_t i = backends.size();
     backends.push_back({{"name", backend.name},
-                        {"service", config.settings.services[backend.service].name},
+                        {"service", config.backends[i].service_name},
                         {"weight", backend.weight},
                         {"draining", backend.draining},
                         {"healthy", control.healthy[i]},

@@ -3,6 +3,7 @@
 
 #include <filesystem>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -15,6 +16,7 @@
 namespace ff {
 
 constexpr uint32_t kMaxWeight = 10'000;
+constexpr ServiceId kLastService = kMaxServices - 1;  // A backend has this one while its own has no number.
 
 enum class Role : uint8_t { kForwarder, kAgent };
 
@@ -89,6 +91,9 @@ struct BackendConfig {
   // journal/fixed-ports.md has what it does to a client that keeps its port.
   std::optional<CheckConfig> check;
   Targets targets{};
+  std::string service_name{};
+  // Or that service is removed, or not yet applied, and the backend takes nobody.
+  bool has_service = true;
 
   bool operator==(const BackendConfig&) const = default;
 };
@@ -106,7 +111,8 @@ struct Config {
   std::filesystem::path path;
   std::filesystem::path key_file;
   std::vector<std::string> sites;
-  Settings settings;  // Complete, with the keys and a fresh random seed.
+  Settings settings;                     // Complete, with the keys and a fresh random seed.
+  std::vector<Service> listed_services;  // The file's, once with_services() may have replaced them.
   EtcdConfig etcd;
 
   Role role = Role::kForwarder;
@@ -136,10 +142,19 @@ struct Config {
   std::vector<BackendConfig> backends;
 };
 
+// Those that a backend may name. Applied services need not be in the file: see ../services/node_services.h.
+enum class ServiceNames : uint8_t { kOfTheFile, kAny };
+
 // Reads the file and its key file. Throws InputError, which lists every mistake.
-Config read_config(const std::filesystem::path& path);
+Config read_config(const std::filesystem::path& path, ServiceNames names = ServiceNames::kOfTheFile);
 // The same for `text`, as if it were saved at `path`.
-Config parse_config(std::string_view text, const std::filesystem::path& path);
+Config parse_config(std::string_view text, const std::filesystem::path& path,
+                    ServiceNames names = ServiceNames::kOfTheFile);
+// One [[service]] table, whose name must not be among `names` yet, and all of a file's.
+Service read_service(const TomlValue& table, std::set<std::string>& names);
+std::vector<Service> read_services(const TomlValue& tables);
+
+void find_service_of(BackendConfig& backend, const std::vector<Service>& services);
 
 // A service has one of the agent's ports.
 struct PortClash {

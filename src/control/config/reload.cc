@@ -12,7 +12,7 @@ namespace {
 // Holds name a backend by its position.
 bool keeps_positions(const std::vector<BackendConfig>& before, const std::vector<BackendConfig>& after) {
   const auto same = [](const BackendConfig& a, const BackendConfig& b) {
-    return a.name == b.name && a.service == b.service;
+    return a.name == b.name && a.service_name == b.service_name;
   };
   return std::ranges::mismatch(before, after, same).in1 == before.end();
 }
@@ -34,7 +34,11 @@ void check_reload(const Config& running, const Config& next) {
   require(are_one_step_apart(before.keys.cluster, after.keys.cluster), "key_file",
           "skips a step of `flowfabric key rotate`");
   require(running.etcd == next.etcd, "etcd");
-  require(before.services == after.services, "service");
+  const auto listed = [](const Config& one) {
+    return one.listed_services.empty() ? one.settings.services : one.listed_services;
+  };
+  require(before.service_change.is_applied || listed(running) == listed(next), "service",
+          "changes only with a restart, or with `flowfabric service apply`");
   require(running.node == next.node && running.admin == next.admin &&
               running.remote_commands == next.remote_commands && before.max_flows == after.max_flows &&
               before.max_datagram == after.max_datagram && before.bundle == after.bundle &&

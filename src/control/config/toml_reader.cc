@@ -9,6 +9,7 @@
 #include <fstream>
 #include <map>
 #include <set>
+#include <sstream>
 #include <system_error>
 
 namespace ff {
@@ -36,6 +37,23 @@ std::optional<double> number_in(const toml::node* node) {
   if (node == nullptr) return std::nullopt;
   if (const auto* integer = node->as_integer()) return static_cast<double>(integer->get());
   return node->value_exact<double>();
+}
+
+// The library would spread a long list over lines, and give a table a heading. Keys must be plain words.
+std::string inline_text(const toml::node& node) {
+  std::vector<std::string> parts;
+  if (const toml::array* list = node.as_array()) {
+    for (const toml::node& element : *list) parts.push_back(inline_text(element));
+    return fmt::format("[{}]", fmt::join(parts, ", "));
+  }
+  if (const toml::table* table = node.as_table()) {
+    for (const auto& [key, member] : *table)
+      parts.push_back(fmt::format("{} = {}", key.str(), inline_text(member)));
+    return fmt::format("{{ {} }}", fmt::join(parts, ", "));
+  }
+  std::ostringstream text;
+  text << toml::toml_formatter(node, toml::format_flags::allow_literal_strings);
+  return text.str();
 }
 
 }  // namespace
@@ -162,6 +180,15 @@ size_t TomlValue::choice(const std::vector<std::string_view>& names, std::option
   expected(fmt::format("one of \"{}\"", fmt::join(names, "\", \"")));
   return fallback.value_or(0);
 }
+
+std::string TomlValue::table_text() const {
+  std::string text;
+  for (const auto& [key, member] : *node_of(node_)->as_table())
+    text += fmt::format("{} = {}\n", key.str(), inline_text(member));
+  return text;
+}
+
+void TomlValue::skip() const { document_->wrong.insert(node_of(node_)); }
 
 void TomlValue::expected(std::string_view what) const {
   if (expands_ && is_text())

@@ -50,6 +50,11 @@ class TomlValue {
   // The position of the text among `names`.
   size_t choice(const std::vector<std::string_view>& names, std::optional<size_t> fallback = {}) const;
 
+  // A table as TOML, with a line for each key.
+  std::string table_text() const;
+  // Nothing in it counts as an unknown key.
+  void skip() const;
+
   // Records a mistake here. Only the first one at each place is kept.
   void fail(std::string_view problem) const;
   // "file:line: key", for a message of the caller's own.

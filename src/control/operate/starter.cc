@@ -10,6 +10,7 @@
 
 #include "control/config/key_file.h"
 #include "control/operate/etcd_files.h"
+#include "control/services/node_services.h"
 
 namespace ff {
 namespace {
@@ -220,7 +221,7 @@ std::vector<fs::path> write_starter(const fs::path& folder, const Starter& start
 }
 
 std::string with_backend(const std::string& text, const fs::path& path, const NewBackend& backend) {
-  if (parse_config(text, path).role != Role::kAgent)
+  if (parse_config(text, path, ServiceNames::kAny).role != Role::kAgent)
     throw InputError(path.string() + " is not an agent's file");
   std::vector<std::string> settings{fmt::format("name = {:?}", backend.name)};
   if (backend.service) settings.push_back(fmt::format("service = {:?}", *backend.service));
@@ -228,7 +229,8 @@ std::string with_backend(const std::string& text, const fs::path& path, const Ne
   if (backend.tcp_check)
     settings.push_back(fmt::format("check = {{ kind = \"tcp\", address = {:?} }}", *backend.tcp_check));
   std::string result = with_backend_table(text, settings);
-  parse_config(result, path);
+  const Config config = load_config(result, path);
+  require_known_services(config, config.backends.size() - 1);
   return result;
 }
 

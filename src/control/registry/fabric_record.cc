@@ -115,6 +115,7 @@ std::string service_order_difference(const Config& config, const FabricRecord& f
 }
 
 std::string service_difference(const Config& config, const FabricRecord& fabric) {
+  if (fabric.has_applied_services()) return "";
   if (std::string found = service_order_difference(config, fabric); !found.empty()) return found;
   const std::vector<Service>& services = config.settings.services;
   for (size_t id = 0; id < services.size(); ++id) {

@@ -33,6 +33,8 @@ struct FabricRecord {
   // The latest that `service update` has removed or renamed. Only it can add them again.
   std::vector<std::string> removed_services{};
 
+  // They then have a record of their own, and those in the nodes' files no longer count.
+  bool has_applied_services() const { return services.empty(); }
   // Whether a node with these keys can talk to the fabric.
   bool admits(const KeyNames& own) const;
 };

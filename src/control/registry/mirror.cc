@@ -39,6 +39,7 @@ void Mirror::adopt(SiteRecord record) {
 }
 
 void Mirror::apply(const etcd::Entry& change) {
+  if (change.key == keys_.services()) services_ = change;
   const KeySpace::Meaning key = keys_.meaning_of(change.key);
   Site& site = sites_[key.site];
   const auto registration = [&] {

@@ -32,6 +32,8 @@ class Mirror {
                       const std::vector<BackendRecord>& backends) const {
     return sites_[site].overrides_of(host, backends);
   }
+  // As they are stored: see ../services/record.h.
+  const etcd::Entry& services() const { return services_; }
   bool is_claimed(SiteId site, uint16_t forwarder) const;
   std::optional<Endpoint> admin_of(const ForwarderRecord& forwarder) const;
   std::optional<Endpoint> admin_of(const HostRecord& host) const;
@@ -63,6 +65,7 @@ class Mirror {
   std::map<std::string, Block> blocks_;
   std::shared_ptr<Blocks> shared_blocks_;  // Null if they have changed since the last snapshot.
   std::set<NodeId> with_closed_tuples_;
+  etcd::Entry services_;
   std::shared_ptr<const Membership> last_;
 };
 

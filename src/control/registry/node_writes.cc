@@ -33,6 +33,8 @@ std::pair<size_t, uint32_t> subject_of(const MembershipChange& change) {
 NodeWrites::NodeWrites(const Config& config, std::string key, std::function<void(Time)> on_lease)
     : key_(std::move(key)),
       on_lease_(std::move(on_lease)),
+      backends_(config.backends),
+      services_(config.settings.services),
       registration_{config.node, advertised_admin(config), 0, backend_records(config.backends), false,
                     kWireVersion},
       keys_(names_of(config.settings.keys)),
@@ -72,7 +74,7 @@ void NodeWrites::write_next(Store& store, const Follower& follower, Clock::time_
     // While the watch is broken, whatever answers may not be this fabric's etcd.
     return membership_ && follower.following() &&
            (leaving_ != left_ || registration_changed_ || claimed_ || has_keys_to_write() ||
-            has_lease_to_write() || !queue_.empty());
+            has_lease_to_write() || !queue_.empty() || answer_);
   };
   if (!changed_.wait_until(lock, stop, until, has_work)) return;
   const NodeId id = id_;
@@ -96,6 +98,12 @@ void NodeWrites::write_next(Store& store, const Follower& follower, Clock::time_
     registration_changed_ = encode(registration_) != wanted;
   } else if (has_keys_to_write()) {
     write_keys(store, follower, lock);
+  } else if (answer_ && queue_.empty()) {
+    const ServiceAnswer answer = *answer_;
+    lock.unlock();
+    write_answer(store, answer);
+    lock.lock();
+    if (answer_->version == answer.version) answer_.reset();
   } else {
     const Queued next = std::move(queue_.front());
     queue_.pop_front();
@@ -177,8 +185,28 @@ void NodeWrites::renew_registration() {
 
 void NodeWrites::set_backends(const std::vector<BackendConfig>& backends) {
   const std::lock_guard lock(mutex_);
-  registration_.backends = backend_records(backends);
+  backends_ = backends;
+  list_backends();
   registration_changed_ = true;
+  changed_.notify_all();
+}
+
+bool NodeWrites::set_services(const std::vector<Service>& services) {
+  const std::lock_guard lock(mutex_);
+  const std::string before = encode(registration_);
+  services_ = services;
+  list_backends();
+  return encode(registration_) != before;
+}
+
+void NodeWrites::list_backends() {
+  for (BackendConfig& backend : backends_) find_service_of(backend, services_);
+  registration_.backends = backend_records(backends_);
+}
+
+void NodeWrites::answer(const ServiceAnswer& answer) {
+  const std::lock_guard lock(mutex_);
+  answer_ = answer;
   changed_.notify_all();
 }
 

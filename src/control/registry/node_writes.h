@@ -6,7 +6,7 @@
 #include <deque>
 
 #include "control/registry/follower.h"
-#include "control/registry/store.h"
+#include "control/services/record.h"
 
 namespace ff {
 
@@ -21,6 +21,9 @@ class NodeWrites {
   void change(const MembershipChange& change);
   void renew_registration();
   void set_backends(const std::vector<BackendConfig>& backends);
+  // The backends find their services among these. Returns whether the registration needs renewing.
+  bool set_services(const std::vector<Service>& services);
+  void answer(const ServiceAnswer& answer);
   void set_lease_need(LeaseNeed need);
   // After a reload. etcd then admits nodes with these keys too.
   void set_keys(const Keys& keys);
@@ -45,6 +48,7 @@ class NodeWrites {
   };
 
   // With the mutex held.
+  void list_backends();
   bool has_keys_to_write() const;
   bool has_lease_to_write() const;
   void write_keys(Store& store, const Follower& follower, std::unique_lock<std::mutex>& lock);
@@ -57,6 +61,9 @@ class NodeWrites {
   std::condition_variable_any changed_;
   NodeId id_ = NodeId::kNone;
   std::shared_ptr<const Membership> membership_;
+  std::vector<BackendConfig> backends_;
+  std::vector<Service> services_;
+  std::optional<ServiceAnswer> answer_;
   Registration registration_;
   bool registration_changed_ = false;
   bool claimed_ = false;  // Rewriting the registration answers the claim.

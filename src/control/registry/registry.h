@@ -10,6 +10,7 @@
 #include "control/registry/identity_file.h"
 #include "control/registry/loss_marker.h"
 #include "control/registry/override_file.h"
+#include "control/services/node_services.h"
 #include "membership/site_set.h"
 
 namespace ff {
@@ -35,12 +36,13 @@ class Registry {
     // A forwarder has yet to register, because most hosts run an earlier release, or its site has not been
     // added. It must draw no players.
     bool too_early = false;
-    std::optional<Time> leased_at;  // When an agent's newest lease was asked for.
+    std::shared_ptr<const ServiceRecord> services;  // Null until etcd has been read.
+    std::optional<Time> leased_at;                  // When an agent's newest lease was asked for.
   };
 
   // With a `kept` id it registers nothing new. `on_change` is called from its threads.
   // The host's earlier id is forgotten at once if it is given as `idle`. etcd's `member` is asked first.
-  Registry(Config config, std::optional<NodeId> kept, std::function<void()> on_change,
+  Registry(const Config& config, std::optional<NodeId> kept, std::function<void()> on_change,
            NodeId idle = NodeId::kNone, size_t member = 0);
   ~Registry();
 
@@ -57,6 +59,8 @@ class Registry {
   void set_keys(const Keys& keys) { writes_.set_keys(keys); }
   void confirm_keys(const Keys& keys) { writes_.confirm_keys(keys); }
   bool retire(Duration patience) { return writes_.retire(patience); }
+  // The node objects to a version of the services, or has heard that all are ready for it.
+  void answer(EtcdRevision version, const std::string& objection);
   // Before its registration, a forwarder has heard the fabric speak of this revision.
   void note_heard(Revision revision) { heard_ = revision; }
   // The node has yet to meet a quorum of sites, so those that would mark a restored etcd may be cut off.
@@ -69,6 +73,7 @@ class Registry {
   bool persist(etcd::Client& client, absl::FunctionRef<void()> step);
   void note_trouble(const std::string& trouble);
   void note_services(const FabricRecord& fabric);
+  void follow_services(const etcd::Entry& entry);
   void note_addresses(const std::vector<IpAddress>& recorded);
   void note_keys(const FabricRecord& fabric);
   void note_lease(Time asked_at);
@@ -89,7 +94,7 @@ class Registry {
   bool refuse(const std::string& reason);
   void publish(std::shared_ptr<const Membership> membership, const Mirror& mirror);
 
-  const Config config_;
+  const Config config_;  // With the services of its file.
   const std::string key_;
   const bool kept_;
   const NodeId idle_;
@@ -97,6 +102,8 @@ class Registry {
   std::stop_source stop_;    // Of all dealings with etcd.
   std::stop_source ending_;  // Of the object.
   NodeWrites writes_;
+  ServiceReader service_reader_{config_};
+  std::optional<FabricRecord> compared_;  // With the file's services.
   std::optional<Follower> follower_;
   std::optional<OverrideFile> override_file_;
   std::optional<Identity> stored_identity_;  // Of the etcd that gave an agent its id.

@@ -1,5 +1,6 @@
 #include "control/registry/service_terms.h"
 
+#include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
 #include <fmt/format.h>
 
@@ -76,6 +77,14 @@ std::vector<IpAddress> addresses_in(const std::vector<ServiceTerms>& recorded, s
     }
   }
   return recorded.size() < services ? std::vector<IpAddress>{} : addresses;
+}
+
+std::optional<Duration> udp_timeout_in(const ServiceTerms& terms) {
+  uint32_t milliseconds = 0;
+  if (value_of(terms, "protocols") != "tcp" &&
+      !absl::SimpleAtoi(value_of(terms, "udp_timeout_ms"), &milliseconds))
+    return std::nullopt;
+  return milliseconds * 1ms;
 }
 
 }  // namespace ff

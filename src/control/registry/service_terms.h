@@ -16,5 +16,7 @@ ServiceTerms terms_of(const Service& service);
 std::string difference(const ServiceTerms& own, const ServiceTerms& recorded);
 // None if any of the `services` has no terms, as in an earlier release's record.
 std::vector<IpAddress> addresses_in(const std::vector<ServiceTerms>& recorded, size_t services);
+// Nothing if the service may have UDP flows that never time out, and 0 if it has no UDP.
+std::optional<Duration> udp_timeout_in(const ServiceTerms& terms);
 
 }  // namespace ff

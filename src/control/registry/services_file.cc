@@ -37,6 +37,7 @@ bool has_accepted_services(const Config& config) {
 }
 
 Config with_accepted_addresses(Config config) {
+  if (config.settings.service_change.is_applied) return config;
   const std::string stored = stored_text(config);
   std::vector<Service>& services = config.settings.services;
   const std::vector<std::string> words = absl::StrSplit(stored.substr(0, stored.find('\n')), ' ');

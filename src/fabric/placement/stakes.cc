@@ -45,8 +45,7 @@ Stakes::Trouble Stakes::count_players() const {
     if (is_here && is_placed_nearby(node_, flow.unpack())) ++(flow.unpack().is_tcp() ? tcp_here : udp_here);
   };
   for (uint32_t shard = 0; shard < node_.settings.shards && sampled < kRoutesSampled; ++shard)
-    routes_.table().select(
-        static_cast<ShardId>(shard), [](const CachedRoute&) { return true; }, count);
+    routes_.table().select(static_cast<ShardId>(shard), [](const CachedRoute&) { return true; }, count);
   const uint64_t all = routes_.table().size();
   sampled = std::max<uint64_t>(sampled, 1);
   return {node_.clocks.awake(), refused(), all, tcp_here * all / sampled, udp_here * all / sampled};

@@ -1,0 +1,260 @@
+#include "control/services/apply.h"
+
+#include <absl/container/flat_hash_set.h>
+#include <sodium.h>
+
+#include <thread>
+
+#include "control/registry/mirror.h"
+#include "fabric/base/timing.h"
+#include "io/clock.h"
+
+namespace ff {
+namespace {
+
+constexpr Duration kCommandsEtcdPatience = 5s;
+constexpr Duration kBetweenLooks = 50ms;
+// The record has two lists, and must fit a node's copy and one request to etcd.
+constexpr size_t kMostListBytes = kMaxFileBytes / 2 - 4096;
+
+bool is_multicast_or_link_local(const IpAddress& address) {
+  if (address.is_v4())
+    return address.low32() >> 28 == 0xe || address.low32() >> 16 == 0xa9fe || ~address.low32() == 0;
+  return address.bytes[0] == 0xff || (address.bytes[0] == 0xfe && address.bytes[1] >> 6 == 2);
+}
+
+// Every host takes a proposed address for its own. With that of a node or of etcd, it would hear of nothing
+// more, not even of the proposal's end.
+void require_free_addresses(const ServiceList& wanted, const Membership& membership, const EtcdConfig& etcd) {
+  absl::flat_hash_set<IpAddress> taken;
+  const auto note = [&](const NodeInfo& node) {
+    taken.insert({node.address.address, node.wan_address.address});
+  };
+  for (const SiteMembers& site : membership.sites) {
+    std::ranges::for_each(*site.forwarders, note, &ForwarderRecord::node);
+    std::ranges::for_each(*site.hosts, note, &HostRecord::node);
+  }
+  for (const std::string& url : etcd.endpoints) {
+    if (const auto member = Endpoint::parse(url.substr(url.find("//") + 2))) taken.insert(member->address);
+  }
+  for (const IpAddress& address : addresses_of(wanted.services)) {
+    if (is_loopback(address) || is_multicast_or_link_local(address))
+      throw InputError(address.to_string() + " cannot be an anycast address");
+    if (taken.contains(address))
+      throw InputError(address.to_string() + " is the address of a node or of etcd");
+  }
+}
+
+// A host that has read of a service's removal gives its backends no weight.
+uint64_t numbers_in_use(Store& store, const Membership& membership) {
+  uint64_t in_use = 0;
+  for (const SiteMembers& site : membership.sites) {
+    for (const HostRecord& host : *site.hosts) {
+      for (const BackendRecord& backend : host.backends)
+        in_use |= uint64_t{backend.weight > 0} << backend.service;
+    }
+  }
+  const KeySpace& keys = store.keys();
+  for (const etcd::Entry& claim :
+       store.client().run(etcd::Txn().read_names_under(keys.claims()).large()).entries)
+    in_use |= uint64_t{1} << keys.meaning_of(claim.key).claimed.service;
+  return in_use;
+}
+
+// A removed service has no terms. Nor has one that a release before 0.3.0 has recorded.
+struct Earlier {
+  std::vector<std::string> names;
+  std::map<std::string, ServiceTerms> terms;
+};
+
+Earlier earlier_services(const FabricRecord& fabric, const ServiceRecord& record) {
+  Earlier earlier{fabric.services};
+  for (size_t id = 0; id < fabric.services.size(); ++id)
+    earlier.terms[fabric.services[id]] = id < fabric.terms.size() ? fabric.terms[id] : ServiceTerms{};
+  for (const Service& service : record.in_force.services) {
+    earlier.names.push_back(service.name);
+    if (!service.addresses.empty()) earlier.terms[service.name] = terms_of(service);
+  }
+  return earlier;
+}
+
+AppliedServices compare(Earlier earlier, const ServiceList& wanted) {
+  AppliedServices result;
+  for (const Service& service : wanted.services) {
+    const auto before = earlier.terms.extract(service.name);
+    if (before.empty()) result.added.push_back(service.name);
+    if (!before.empty() && before.mapped() != terms_of(service)) result.changed.push_back(service.name);
+  }
+  for (const auto& [name, terms] : earlier.terms) result.removed.push_back(name);
+  return result;
+}
+
+// One run of the command. Each write applies only if the record is still as this one has left it.
+class Application {
+ public:
+  Application(const Config& config, const ApplyOptions& options)
+      : config_(config), options_(options), store_(config, kCommandsEtcdPatience) {
+    store_.client().check_cluster();
+  }
+
+  AppliedServices run(const ServiceList& wanted) {
+    const etcd::Outcome stored = read(etcd::Txn().read_under_each(keys_.members()).large());
+    const std::shared_ptr<const Membership> membership = Mirror(config_, stored).snapshot();
+    require_free_addresses(wanted, *membership, config_.etcd);
+    const FabricRecord fabric = decode_fabric(stored.find(keys_.fabric()));
+    record_ = decode_services(stored.find(keys_.services()));
+    const Earlier earlier = earlier_services(fabric, record_);
+    const bool may_run_out = earlier.names.size() + wanted.services.size() > kMaxServices;
+    const ServiceList next = numbered(wanted, earlier.names, may_run_out ? in_use(*membership, earlier) : 0);
+
+    if (next.services != record_.in_force.services) {
+      propose(next, options_.force ? ProposalStep::kForcing : ProposalStep::kAsking);
+      if (!options_.force &&
+          !(record_.is_applied() && keeps_everything(record_.in_force.services, next.services)))
+        propose(next, ProposalStep::kClosing);
+      put_into_force(fabric, earlier);
+    } else if (!record_.proposed.services.empty()) {
+      withdraw();
+    }
+    AppliedServices result = compare(earlier, wanted);
+    const std::optional<std::string> objection = await_answer();
+    result.all_nodes_have_them = objection && objection->empty();
+    return result;
+  }
+
+ private:
+  etcd::Outcome read(etcd::Txn txn) {
+    etcd::Outcome outcome = store_.client().run(txn.read(keys_.fabric()));
+    const etcd::Entry fabric = outcome.find(keys_.fabric());
+    if (!fabric.exists())
+      throw Refused(fmt::format("no node has registered in etcd under {} yet", keys_.all()));
+    check_fits(config_, decode_fabric(fabric));
+    return outcome;
+  }
+
+  uint64_t in_use(const Membership& membership, const Earlier& earlier) {
+    uint64_t numbers = numbers_in_use(store_, membership);
+    for (size_t id = 0; id < earlier.names.size(); ++id)
+      numbers |= uint64_t{earlier.terms.contains(earlier.names[id])} << id;
+    return numbers;
+  }
+
+  // False if a condition of `txn` does not hold.
+  bool write(etcd::Txn txn = {}) {
+    const std::string key = keys_.services();
+    randombytes_buf(&record_.nonce, sizeof record_.nonce);
+    const std::string value = encode(record_);
+    const etcd::Entry after =
+        store_.client().run(txn.if_modified_at(key, record_.version).put(key, value).read(key)).find(key);
+    if (after.modified == record_.version) return false;
+    if (after.value != value) throw Refused("refused: another command is changing the services");
+    record_.version = after.modified;
+    return true;
+  }
+
+  // The nodes' objection, which is empty if all are ready. Nothing if they have not answered this version.
+  std::optional<std::string> await_answer() {
+    const std::string key = keys_.service_answer();
+    for (const Time end = clock_now() + options_.patience;; std::this_thread::sleep_for(kBetweenLooks)) {
+      const ServiceAnswer answer =
+          decode_service_answer(store_.client().run(etcd::Txn().read(key)).find(key));
+      if (answer.version == record_.version) return answer.objection;
+      if (answer.version > record_.version || clock_now() > end) return std::nullopt;
+    }
+  }
+
+  void propose(const ServiceList& next, ProposalStep step) {
+    record_.proposed = next;
+    record_.step = step;
+    write();
+    const std::string objection = await_answer().value_or(
+        options_.force ? ""
+                       : "some living node has not got ready for these services, perhaps for lack of etcd "
+                         "(--force overrules this)");
+    if (objection.empty()) return;
+    withdraw();
+    throw Refused("refused: " + objection);
+  }
+
+  void withdraw() {
+    record_.proposed = {};
+    write();
+  }
+
+  // The first time, the fabric's record gives up the services of the nodes' files in the same write.
+  void put_into_force(const FabricRecord& numbered_by, const Earlier& earlier) {
+    record_.in_force = std::exchange(record_.proposed, {});
+    for (const auto& [name, terms] : earlier.terms)
+      record_.former_udp_timeout =
+          std::max(record_.former_udp_timeout, udp_timeout_in(terms).value_or(kSpan));
+    if (numbered_by.has_applied_services()) return void(write());
+    for (bool is_written = false; !is_written;) {
+      const etcd::Entry entry = read({}).find(keys_.fabric());
+      FabricRecord fabric = decode_fabric(entry);
+      if (std::exchange(fabric.services, {}) != numbered_by.services ||
+          std::exchange(fabric.terms, {}) != numbered_by.terms)
+        throw Refused("refused: the services of the nodes' files have changed meanwhile; run this again");
+      is_written =
+          write(etcd::Txn().if_modified_at(entry.key, entry.modified).put(entry.key, encode(fabric)));
+    }
+  }
+
+  const Config& config_;
+  const ApplyOptions options_;
+  Store store_;
+  const KeySpace& keys_ = store_.keys();
+  ServiceRecord record_;
+};
+
+}  // namespace
+
+ServiceList read_service_file(std::string_view text, const std::string& name) {
+  const TomlFile file(text, name);
+  const TomlValue tables = file.root()["service"];
+  ServiceList list{read_services(tables)};
+  if (file.root()["node"].present() && file.root()["sites"].present()) {
+    for (const auto& [key, value] : file.root().members()) {
+      if (key != "service") value.skip();
+    }
+  }
+  file.finish();
+  for (const TomlValue& table : tables.list()) list.tables.push_back(table.table_text());
+  if (encode(ServiceRecord{.in_force = list}).size() > kMostListBytes)
+    throw InputError(fmt::format("{}: the services take more than {} bytes in etcd", name, kMostListBytes));
+  return list;
+}
+
+ServiceList numbered(const ServiceList& wanted, const std::vector<std::string>& before, uint64_t in_use) {
+  ServiceList next{.services = {}, .tables = std::vector<std::string>(before.size())};
+  for (const std::string& name : before) {
+    in_use |= uint64_t{std::ranges::count(wanted.services, name, &Service::name) > 0} << next.services.size();
+    next.services.push_back({.name = name});
+  }
+  for (size_t at = 0; at < wanted.services.size(); ++at) {
+    const std::string& name = wanted.services[at].name;
+    auto id =
+        static_cast<size_t>(std::ranges::find(next.services, name, &Service::name) - next.services.begin());
+    if (id == kMaxServices) id = static_cast<size_t>(std::countr_one(in_use));
+    if (id == kMaxServices)
+      throw Refused(
+          fmt::format("refused: no number is free for {:?}; remove a service first, and its claims", name));
+    in_use |= uint64_t{1} << id;
+    next.services.resize(std::max(next.services.size(), id + 1));
+    next.tables.resize(next.services.size());
+    next.services[id] = wanted.services[at];
+    next.tables[id] = wanted.tables[at];
+  }
+  return next;
+}
+
+AppliedServices apply_services(const Config& config, const ServiceList& wanted, const ApplyOptions& options) {
+  return Application(config, options).run(wanted);
+}
+
+ServiceRecord read_service_record(const Config& config) {
+  const std::string key = KeySpace(config).services();
+  etcd::Client client(config.etcd, kCommandsEtcdPatience);
+  return decode_services(client.run(etcd::Txn().read(key)).find(key));
+}
+
+}  // namespace ff

@@ -1,0 +1,33 @@
+// The operator's side of a change of the services. It proposes them, waits for the nodes' answer, and then
+// puts them into force or withdraws them. No node does either, so nothing changes after a command has failed.
+#pragma once
+
+#include "control/services/record.h"
+
+namespace ff {
+
+// The [[service]] tables of a file that has nothing else, or of a node's file. Throws InputError.
+ServiceList read_service_file(std::string_view text, const std::string& name);
+
+// `wanted` under the numbers that its names have in `before`. A new name gets a new number, or, once there is
+// none, that of a removed service with no bit in `in_use`. Throws Refused if there is no such number either.
+ServiceList numbered(const ServiceList& wanted, const std::vector<std::string>& before, uint64_t in_use);
+
+struct ApplyOptions {
+  bool force = false;
+  Duration patience{};  // For each of the nodes' answers.
+};
+
+struct AppliedServices {
+  std::vector<std::string> added;
+  std::vector<std::string> changed;
+  std::vector<std::string> removed;
+  bool all_nodes_have_them = false;
+};
+
+// Throws InputError or Refused, and the services in force are then as they were.
+AppliedServices apply_services(const Config& config, const ServiceList& wanted, const ApplyOptions& options);
+
+ServiceRecord read_service_record(const Config& config);
+
+}  // namespace ff

@@ -1,0 +1,112 @@
+#include "control/services/node_services.h"
+
+#include <spdlog/spdlog.h>
+
+#include "control/config/key_file.h"
+#include "control/replace_file.h"
+
+namespace ff {
+namespace {
+
+constexpr Duration kLoadingPatience = 2s;
+
+std::filesystem::path copy_path(const Config& config) {
+  if (config.role == Role::kAgent) return config.agent.state_dir / "applied-services";
+  return config.forwarder_state_dir /
+         fmt::format("services-{}-{}", config.sites[config.node.site], config.forwarder_number);
+}
+
+// The folder may have been another fabric's.
+std::string copy_heading(const Config& config) {
+  return fmt::format("{} {}\n", seed_fingerprint(config.settings.keys), config.etcd.prefix);
+}
+
+ServiceRecord kept_services(const Config& config) {
+  try {
+    const std::string text = read_small_file(copy_path(config));
+    const std::string heading = copy_heading(config);
+    if (!text.starts_with(heading)) return {};
+    ServiceRecord record =
+        decode_services({copy_path(config), text.substr(heading.size()), kEveryEtcdRevision});
+    record.version = EtcdRevision::kNone;
+    return record;
+  } catch (const std::runtime_error&) {
+    return {};  // etcd has them too.
+  }
+}
+
+Config with_kept_services(const Config& config) { return with_services(config, kept_services(config)); }
+
+ServiceRecord services_in_etcd(const Config& config) {
+  etcd::Client client(config.etcd, kLoadingPatience);
+  const std::string key = KeySpace(config).services();
+  ServiceRecord record = decode_services(client.run(etcd::Txn().read(key).without_quorum()).find(key));
+  record.version = EtcdRevision::kNone;  // Nothing shows yet that this is the fabric's etcd.
+  return record;
+}
+
+}  // namespace
+
+Config with_services(Config config, const ServiceRecord& record) {
+  return with_services(std::move(config), record.in_force.services,
+                       {record.version, record.is_applied(), record.proposed.services, record.step,
+                        record.former_udp_timeout});
+}
+
+Config with_services(Config config, const std::vector<Service>& applied, const ServiceChange& change) {
+  std::vector<Service>& services = config.settings.services;
+  if (config.listed_services.empty()) config.listed_services = services;
+  services = change.is_applied ? applied : config.listed_services;
+  config.settings.service_change = change;
+  for (BackendConfig& backend : config.backends) {
+    find_service_of(backend, services);
+    services.resize(std::max<size_t>(services.size(), backend.service + 1U));
+  }
+  return config;
+}
+
+void require_known_services(const Config& config, size_t first) {
+  for (size_t at = first; at < config.backends.size(); ++at) {
+    const std::string& name = config.backends[at].service_name;
+    if (std::ranges::count(config.settings.services, name, &Service::name) > 0 ||
+        std::ranges::count(config.listed_services, name, &Service::name) > 0)
+      continue;
+    throw InputError(fmt::format("{}: backend[{}].service: the fabric has no service {:?}",
+                                 config.path.string(), at, name));
+  }
+}
+
+Config load_config(std::string_view text, const std::filesystem::path& path) {
+  std::string mistakes;
+  try {
+    return with_kept_services(parse_config(text, path));
+  } catch (const InputError& error) {
+    mistakes = error.what();
+  }
+  try {
+    Config config = with_kept_services(parse_config(text, path, ServiceNames::kAny));
+    if (!config.settings.service_change.is_applied) config = with_services(config, services_in_etcd(config));
+    if (config.settings.service_change.is_applied) return config;
+  } catch (const InputError&) {
+    throw InputError(mistakes);
+  } catch (const etcd::Unavailable& error) {
+    throw etcd::Unavailable(
+        fmt::format("{}\nThat service may have been applied, but {}", mistakes, error.what()));
+  }
+  throw InputError(mistakes);
+}
+
+std::shared_ptr<const ServiceRecord> ServiceReader::take(const etcd::Entry& entry) {
+  if (std::exchange(taken_, entry.modified) == entry.modified) return nullptr;
+  auto record = std::make_shared<const ServiceRecord>(decode_services(entry));
+  if (config_.thread != 0) return record;
+  try {
+    if (entry.exists()) replace_file(copy_path(config_), copy_heading(config_) + entry.value);
+    if (std::error_code absent; !entry.exists()) std::filesystem::remove(copy_path(config_), absent);
+  } catch (const std::system_error& error) {
+    spdlog::warn("{}", error.what());
+  }
+  return record;
+}
+
+}  // namespace ff

@@ -1,0 +1,158 @@
+// Applied services: their file, their numbers, their record in etcd, and the nodes' copies.
+#include <future>
+
+#include "control/services/apply.h"
+#include "tests/control/registry_fixture.h"
+
+namespace ff::test {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::ThrowsMessage;
+
+std::string service_table(const std::string& name, int port, const std::string& more = "") {
+  return fmt::format(
+      "[[service]]\nname = {:?}\naddresses = ['198.51.100.1']\nprotocols = ['udp']\nports = [{}]\n{}\n", name,
+      port, more);
+}
+
+ServiceList services_named(const std::vector<std::string>& names) {
+  std::string text;
+  for (int port = 1; const std::string& name : names) text += service_table(name, port++);
+  return read_service_file(text, "services.toml");
+}
+
+std::vector<std::string> names_in(const ServiceList& list) {
+  std::vector<std::string> names;
+  for (const Service& one : list.services) names.push_back(one.addresses.empty() ? "-" + one.name : one.name);
+  return names;
+}
+
+TEST(ServiceFile, SurvivesEtcdWithEveryKey) {
+  const ServiceList list = read_service_file(
+      service_table(
+          "game", 7,
+          "udp_goodbye = \"it's\\n\\u0000é\"\nudp_timeout_ms = 1e4\n[service.limits]\ntable_share = 0.1"),
+      "file");
+  const ServiceRecord read =
+      decode_services({"key", encode(ServiceRecord{.in_force = list}), EtcdRevision{1}});
+  EXPECT_EQ(read.in_force.services, list.services);
+  EXPECT_EQ(read_service_file("[[service]]\n" + read.in_force.tables.at(0), "shown").services, list.services);
+}
+
+TEST(ServiceFile, MayHaveNoUnknownKeyThoughTheRecordMay) {
+  EXPECT_THAT([] { read_service_file(service_table("game", 7, "colour = 1"), "file"); },
+              ThrowsMessage<InputError>(HasSubstr("file:6: service[0].colour: unknown key")));
+  EXPECT_THROW(read_service_file("", "file"), InputError);
+  EXPECT_THROW(read_service_file(service_table("a", 7) + service_table("b", 7), "file"), InputError);
+  EXPECT_THROW(read_service_file(service_table("a", 7) + "[[servce]]", "file"), InputError);
+  EXPECT_THAT(names_in(read_service_file(agent_file({"http://127.0.0.1:1"}), "file")), ElementsAre("game"));
+  ServiceList list = services_named({"game"});
+  list.tables[0] += "colour = 1\n";
+  EXPECT_EQ(
+      decode_services({"key", encode(ServiceRecord{.in_force = list}), EtcdRevision{1}}).in_force.services,
+      list.services);
+}
+
+TEST(ServiceNumbers, StayWithTheirNames) {
+  EXPECT_THAT(names_in(numbered(services_named({"d", "c", "a"}), {"a", "b", "c"}, 0)),
+              ElementsAre("a", "-b", "c", "d"));
+}
+
+TEST(ServiceNumbers, AreGivenAgainOnlyWhenNoneIsLeftAndNothingUsesThem) {
+  std::vector<std::string> all;
+  for (size_t id = 0; id < kMaxServices; ++id) all.push_back(fmt::format("s{}", id));
+  const std::vector<std::string> next = names_in(numbered(services_named({"x", "y", "s0"}), all, 0b0110));
+  EXPECT_THAT(std::vector(next.begin(), next.begin() + 6), ElementsAre("s0", "-s1", "-s2", "x", "y", "-s5"));
+  EXPECT_THROW(numbered(services_named({"x", "s0"}), all, ~uint64_t{1}), Refused);
+}
+
+class AppliedServicesTest : public WithEtcd {
+ protected:
+  Config forwarder(int site = 0) const {
+    return parse(replaced(forwarder_file(cluster.urls(), site), "[routing]", "state_dir = '.'\n[routing]"));
+  }
+  AppliedServices force(const std::vector<std::string>& names) const {
+    return apply_services(forwarder(), services_named(names), {.force = true});
+  }
+  static auto has_backend(ServiceId service, uint32_t weight) {
+    return [=](const Membership& membership) {
+      const std::vector<HostRecord>& hosts = *membership.sites[0].hosts;
+      return !hosts.empty() && hosts[0].backends.at(0).service == service &&
+             hosts[0].backends[0].weight == weight;
+    };
+  }
+};
+
+TEST_F(AppliedServicesTest, TakeThePlaceOfThoseInTheFiles) {
+  Node first(forwarder());
+  first.join();
+  EXPECT_FALSE(run(etcd::Txn().read(KeySpace(forwarder()).services()))
+                   .find(KeySpace(forwarder()).services())
+                   .exists());
+  const AppliedServices done = force({"chat", "game"});
+  EXPECT_THAT(done.added, ElementsAre("chat"));
+  EXPECT_THAT(done.changed, ElementsAre("game"));
+  Node second(forwarder(1));
+  EXPECT_THAT(names_in(second.join()->view().services->in_force), ElementsAre("game", "chat"));
+  EXPECT_EQ(second->view().services->former_udp_timeout, 60s);
+  EXPECT_EQ(second->view().service_difference, "");
+  EXPECT_THAT([&] { Operator(forwarder()).update_services(); },
+              ThrowsMessage<Refused>(HasSubstr("service apply")));
+}
+
+TEST_F(AppliedServicesTest, ABackendFindsItsServiceByNameWithOrWithoutEtcd) {
+  Node watcher(forwarder());
+  watcher.join();
+  const std::string text =
+      replaced(agent_file(cluster.urls()), "name = \"b0\"", "name = \"b0\"\nservice = \"chat\"");
+  const auto load = [&] { return load_config(text, folder / "node.toml"); };
+  EXPECT_THAT(load, ThrowsMessage<InputError>(HasSubstr("backend[0].service")));
+  force({"game", "talk", "chat"});
+  Node host(load());
+  ASSERT_TRUE(watcher.sees(has_backend(2, 100)));
+  EXPECT_THAT(force({"game"}).removed, ElementsAre("chat", "talk"));
+  EXPECT_TRUE(watcher.sees(has_backend(2, 0)));
+  force({"chat", "game"});
+  EXPECT_TRUE(watcher.sees(has_backend(2, 100)));
+  cluster.crash(0);
+  EXPECT_EQ(load().backends.at(0).service, 2);
+  EXPECT_EQ(load().settings.service_change.version, EtcdRevision::kNone);
+}
+
+TEST_F(AppliedServicesTest, NothingChangesWithoutTheNodesConsent) {
+  Node node(forwarder());
+  node.join();
+  force({"game"});
+  const auto ask = [&](Duration patience) {
+    apply_services(forwarder(), services_named({"chat"}), {.patience = patience});
+  };
+  EXPECT_THAT([&] { ask(0s); }, ThrowsMessage<Refused>(HasSubstr("has not got ready")));
+  const EtcdRevision withdrawn = read_service_record(forwarder()).version;
+  std::future<void> asking = std::async(std::launch::async, ask, 60s);
+  ASSERT_TRUE(eventually([&] { return node->view().services->version > withdrawn; }));
+  node->answer(node->view().services->version, "no room");
+  EXPECT_THAT([done = asking.share()] { done.get(); }, ThrowsMessage<Refused>(HasSubstr("s0/0: no room")));
+  const ServiceRecord record = read_service_record(forwarder());
+  EXPECT_THAT(names_in(record.in_force), ElementsAre("game"));
+  EXPECT_THAT(names_in(record.proposed), ElementsAre());
+}
+
+TEST_F(AppliedServicesTest, ANodeThatCannotReadThemObjectsAndGoesOn) {
+  Node node(forwarder());
+  node.join();
+  const KeySpace keys(forwarder());
+  ServiceList later = services_named({"game"});
+  later.tables[0] += "placement = 'of a later release'\n";
+  run(etcd::Txn().put(keys.services(), encode(ServiceRecord{.proposed = later})));
+  EXPECT_TRUE(eventually([&] {
+    const std::string key = keys.service_answer();
+    return decode_service_answer(run(etcd::Txn().read(key)).find(key)).objection.find("placement") !=
+           std::string::npos;
+  }));
+  EXPECT_TRUE(node.reaches(Node(forwarder(1)).id()));
+}
+
+}  // namespace
+}  // namespace ff::test

@@ -1,0 +1,191 @@
+// The services change while the nodes run, and each node reads of it in its own time.
+#include <gmock/gmock.h>
+
+#include "tests/fabric/wired_fabric.h"
+
+namespace ff {
+namespace {
+
+class LiveServicesTest : public testing::Test {
+ protected:
+  using Nodes = std::vector<uint32_t>;
+  static constexpr uint16_t kNewPort = 150;
+  static inline const Nodes kEveryNode{1, 2, 3, 4, 5, 6};
+
+  LiveServices& of(uint32_t id) {
+    return id <= 3 ? fabric_.forwarder(id).services() : fabric_.agent(id)->services();
+  }
+
+  std::vector<Service> with_ports(std::vector<PortRange> ports) const {
+    std::vector<Service> services = first_;
+    services.front().ports = std::move(ports);
+    return services;
+  }
+
+  void read(const Nodes& nodes, const std::vector<Service>& services, const ServiceChange& change) {
+    for (const uint32_t id : nodes) {
+      of(id).set(services, change);
+      of(id).note_network(change.version);
+    }
+    fabric_.run_for(300ms);
+  }
+  void propose(const Nodes& nodes, const std::vector<Service>& next,
+               ProposalStep step = ProposalStep::kAsking) {
+    read(nodes, first_, {EtcdRevision{10U + static_cast<unsigned>(step)}, true, next, step});
+  }
+  void apply(const Nodes& nodes, const std::vector<Service>& next) {
+    read(nodes, next, {EtcdRevision{20}, true});
+  }
+
+  static Flow to_port(uint16_t port, Protocol protocol) {
+    Flow flow = flow_from(1, protocol);
+    flow.service.port = port;
+    return flow;
+  }
+
+  bool opens(const Flow& flow) {
+    if (!flow.is_tcp()) return delivers(1, flow);
+    fabric_.to_servers.clear();
+    fabric_.from_player(1, tcp_packet(flow, {.seq = 10, .flags = tcp::kSyn}));
+    fabric_.run_for(100ms);
+    if (fabric_.to_servers.empty()) return false;
+    fabric_.answer_as_server(parse_packet(fabric_.to_servers.front().bytes, Direction::kToServer), 70);
+    return delivers(1, flow);
+  }
+
+  bool delivers(uint32_t ingress, const Flow& flow) {
+    const Owned request(5);
+    fabric_.to_servers.clear();
+    fabric_.from_player(ingress,
+                        flow.is_tcp()
+                            ? tcp_packet(flow, {.seq = 11, .ack = 71, .flags = tcp::kAck, .payload = request})
+                            : udp_packet(flow));
+    fabric_.run_for(100ms);
+    return !fabric_.to_servers.empty();
+  }
+
+  bool was_ended(const Flow& flow) const {
+    return std::ranges::any_of(fabric_.to_players, [&](const Owned& sent) {
+      const Packet packet = parse_packet(sent, Direction::kToClient);
+      return packet.flow == flow && (packet.has(tcp::kRst) || packet.is_port_unreachable());
+    });
+  }
+
+  std::string objections() {
+    std::string all;
+    for (const uint32_t id : kEveryNode) all += of(id).objection();
+    return all;
+  }
+
+  WiredFabric fabric_;
+  const std::vector<Service> first_ = fabric_.settings.services;
+  const std::vector<Service> wider_ = with_ports({{1, 100}, {kNewPort, kNewPort}});
+  const std::vector<Service> narrower_ = with_ports({{8, 100}});
+};
+
+TEST_F(LiveServicesTest, AProposalWaitsForEveryLivingNodeAndItsNetwork) {
+  propose({1, 2, 3, 4, 5}, wider_);
+  EXPECT_FALSE(of(1).all_are_ready());
+  of(6).set(first_, {EtcdRevision{10}, true, wider_});
+  fabric_.run_for(1s);
+  EXPECT_FALSE(of(1).all_are_ready());
+  propose({6}, wider_);
+  EXPECT_TRUE(of(1).all_are_ready());
+  EXPECT_FALSE(opens(to_port(kNewPort, Protocol::kTcp)));
+  EXPECT_TRUE(was_ended(to_port(kNewPort, Protocol::kTcp)));
+}
+
+TEST_F(LiveServicesTest, ADarkSiteHoldsUpOnlyWhatCouldEndItsConnections) {
+  fabric_.frozen = {3, 6};
+  propose({1, 2, 4, 5}, wider_);
+  EXPECT_FALSE(of(1).all_are_ready());
+  fabric_.run_for(2s);
+  EXPECT_TRUE(of(1).all_are_ready());
+  propose({1, 2, 4, 5}, narrower_, ProposalStep::kClosing);
+  EXPECT_FALSE(of(1).all_are_ready());
+  EXPECT_THAT(objections(), testing::HasSubstr("a site is dark"));
+}
+
+TEST_F(LiveServicesTest, AHostThatKnowsOnlyTheProposalAdmitsItsConnections) {
+  propose(kEveryNode, wider_);
+  apply({1, 2}, wider_);
+  for (const Protocol protocol : {Protocol::kTcp, Protocol::kUdp}) {
+    const Flow flow = to_port(kNewPort, protocol);
+    EXPECT_TRUE(opens(flow));
+    fabric_.run_for(3s);
+    EXPECT_TRUE(delivers(3, flow));
+    EXPECT_FALSE(was_ended(flow));
+  }
+}
+
+TEST_F(LiveServicesTest, AForwarderThatHasReadNothingCarriesTheNewPortsConnections) {
+  apply({1, 2, 4, 5, 6}, wider_);
+  for (const Protocol protocol : {Protocol::kTcp, Protocol::kUdp}) {
+    const Flow flow = to_port(kNewPort, protocol);
+    ASSERT_TRUE(opens(flow));
+    EXPECT_TRUE(delivers(3, flow));
+    EXPECT_FALSE(was_ended(flow));
+    const Flow of_no_service = to_port(kNewPort + 1, protocol);
+    EXPECT_FALSE(delivers(3, of_no_service));
+    fabric_.run_for(1900ms);
+    EXPECT_TRUE(was_ended(of_no_service));
+  }
+}
+
+TEST_F(LiveServicesTest, AHostObjectsToTheEndOfALiveConnection) {
+  const Flow flow = to_port(7, Protocol::kTcp);
+  ASSERT_TRUE(opens(flow));
+  ASSERT_TRUE(opens(to_port(8, Protocol::kTcp)));
+  propose(kEveryNode, narrower_);
+  EXPECT_EQ(objections(), "live connections that would end: 1");
+  EXPECT_FALSE(of(1).all_are_ready());
+  EXPECT_TRUE(delivers(2, flow));
+  EXPECT_TRUE(opens(to_port(7, Protocol::kUdp)));
+}
+
+TEST_F(LiveServicesTest, NoConnectionSlipsInBetweenTheCountAndTheChange) {
+  propose(kEveryNode, narrower_);
+  ASSERT_TRUE(of(1).all_are_ready());
+  ASSERT_TRUE(opens(to_port(7, Protocol::kUdp)));
+  propose(kEveryNode, narrower_, ProposalStep::kClosing);
+  EXPECT_EQ(objections(), "live connections that would end: 1");
+  EXPECT_FALSE(opens(to_port(7, Protocol::kTcp)));
+  EXPECT_TRUE(opens(to_port(8, Protocol::kTcp)));
+}
+
+TEST_F(LiveServicesTest, AForcedRemovalEndsOnlyItsOwnConnections) {
+  const std::array flows{to_port(7, Protocol::kTcp), to_port(7, Protocol::kUdp), to_port(8, Protocol::kTcp),
+                         to_port(8, Protocol::kUdp)};
+  for (const Flow& flow : flows) ASSERT_TRUE(opens(flow));
+  fabric_.run_for(5s);
+  propose(kEveryNode, narrower_, ProposalStep::kForcing);
+  ASSERT_TRUE(of(1).all_are_ready());
+  fabric_.run_for(3s);
+  apply(kEveryNode, narrower_);
+  fabric_.run_for(1700ms);
+  for (const Flow& flow : flows) EXPECT_EQ(was_ended(flow), flow.service.port == 7);
+  EXPECT_FALSE(delivers(1, flows[1]));
+  EXPECT_TRUE(delivers(1, flows[3]));
+}
+
+TEST_F(LiveServicesTest, ACopyThatMayBeOutOfDateEndsNothing) {
+  const Flow flow = to_port(7, Protocol::kTcp);
+  ASSERT_TRUE(opens(flow));
+  fabric_.settings.services = narrower_;
+  fabric_.settings.service_change.is_applied = true;
+  for (const uint32_t id : {4, 5, 6}) fabric_.crash_agent(id);
+  fabric_.run_for(4s);
+  EXPECT_TRUE(delivers(2, flow));
+  EXPECT_FALSE(was_ended(flow));
+}
+
+TEST_F(LiveServicesTest, AShorterTimeoutWaitsForHostsThatMayHaveMissedIt) {
+  read({1}, first_, {.version = EtcdRevision{20}, .is_applied = true, .former_udp_timeout = 2s});
+  fabric_.run_for(2s + kLinger);
+  EXPECT_FALSE(of(1).timeouts_are_agreed());
+  fabric_.run_for(kMargin);
+  EXPECT_TRUE(of(1).timeouts_are_agreed());
+}
+
+}  // namespace
+}  // namespace ff

@@ -1,0 +1,152 @@
+"""An operator changes the services of a running fabric, with players on, and through a site's loss."""
+
+import contextlib
+import json
+import subprocess
+import sys
+import threading
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from socket import AF_INET, AF_INET6, SOCK_DGRAM, socket
+
+import pytest
+from harness import HERE, PROGRAM, SMALLEST_TOPOLOGY, TUN, Lab, read_greeting, wait_until
+from one_host import exchange
+
+CHAT_PORT = 7100
+LOST_SITE = 2
+CHAT_HOST = "backend 1 0"
+
+
+def service(name: str, addresses: list[str], port: int) -> str:
+    return f"[[service]]\nname = '{name}'\naddresses = {addresses}\nprotocols = ['tcp', 'udp']\nports = [{port}]\n"
+
+
+def command(lab: Lab, *words: str | Path) -> subprocess.CompletedProcess[str]:
+    line = lab.command("exec", "router", "--", PROGRAM, *words, "--config", lab.info["config"])
+    return subprocess.run(line, capture_output=True, text=True, timeout=120, check=False)
+
+
+def try_to_apply(lab: Lab, text: str, *flags: str) -> subprocess.CompletedProcess[str]:
+    file = lab.folder / "services.toml"
+    file.write_text(text)
+    return command(lab, "service", "apply", file, "--json", *flags)
+
+
+def apply(lab: Lab, text: str, *flags: str) -> None:
+    done = try_to_apply(lab, text, *flags)
+    assert done.returncode == 0, done.stderr
+    assert json.loads(done.stdout)["all_nodes"]
+
+
+def assert_refused(lab: Lab, text: str, words: str) -> None:
+    before = command(lab, "service", "show").stdout
+    done = try_to_apply(lab, text)
+    assert done.returncode != 0
+    assert words in done.stderr
+    assert command(lab, "service", "show").stdout == before
+
+
+def routes_to_ipv6(lab: Lab) -> int:
+    return lab.run("router", "ip", "-6", "route", "show", lab.vips[AF_INET6]).count("via")
+
+
+def join(lab: Lab, family: int, port: int) -> tuple[socket, int]:
+    player = lab.connect(family, port=port)
+    return player, read_greeting(player)["site"]
+
+
+@contextlib.contextmanager
+def playing(players: list[socket]) -> Iterator[None]:
+    """Each of them sends 50 messages a second, and must have each one back."""
+    over = threading.Event()
+
+    def play(player: socket) -> None:
+        while not over.wait(0.02):
+            exchange(player)
+        exchange(player)
+
+    with ThreadPoolExecutor(len(players)) as pool:
+        games = [pool.submit(play, player) for player in players]
+        try:
+            yield
+        finally:
+            over.set()
+        for game in games:
+            game.result()
+
+
+def launch_chat(lab: Lab, services: str) -> list[socket]:
+    """On an address that the fabric lacks. Returns its players: twelve by TCP, and one by UDP."""
+    apply(lab, services)
+    assert lab.vips[AF_INET6] in lab.run(CHAT_HOST, "ip", "address", "show", TUN)
+    assert lab.start(CHAT_HOST, sys.executable, HERE / "echo_server.py", 1, 0, CHAT_PORT).stdout.readline()
+    lab.run(CHAT_HOST, PROGRAM, "backend", "add", "talk", "--service=chat", "-c", lab.backend(1, 0)["config"])
+    assert command(lab, "block", "add", "203.0.113.0/24", "--service=chat").returncode == 0
+    wait_until(lambda: routes_to_ipv6(lab) == 3, "every forwarder announces the address")
+
+    def is_served() -> bool:
+        with contextlib.suppress(ConnectionRefusedError), lab.connect(AF_INET6, port=CHAT_PORT):
+            return True
+        return False
+
+    wait_until(lambda: all(is_served() for _ in range(30)), "every forwarder knows the backend")
+    talkers = [join(lab, AF_INET6, CHAT_PORT)[0] for _ in range(12)]
+    return [*talkers, lab.connect(AF_INET6, SOCK_DGRAM, port=CHAT_PORT)]
+
+
+def status(lab: Lab, node: dict) -> dict:
+    with contextlib.suppress(subprocess.CalledProcessError):
+        return lab.status(node)
+    return {}
+
+
+def hand_over(lab: Lab) -> None:
+    lab.do("forwarder_upgrade", site=0, forwarder=0)
+    lab.do("agent_upgrade", site=1, backend=0)
+    wait_until(lambda: lab.handovers() == 2, "both have handed over")
+
+
+def restart_without_etcd(lab: Lab, talkers: list[socket]) -> None:
+    rule = "ip daddr 198.18.0.1 tcp flags syn / syn,ack reject with tcp reset"
+    lab.run(CHAT_HOST, "nft", f"table ip cut {{ chain c {{ type filter hook output priority 0; {rule}; }}; }}")
+    lab.do("agent_restart", site=1, backend=0)
+    wait_until(lambda: status(lab, lab.backend(1, 0)).get("services_version") == 0, "a new agent serves")
+    for talker in talkers:
+        exchange(talker)
+    join(lab, AF_INET6, CHAT_PORT)[0].close()
+    lab.run(CHAT_HOST, "nft", "delete table ip cut")
+
+
+def test_services_change_under_players_and_through_a_sites_loss(tmp_path: Path) -> None:
+    with Lab(tmp_path, "--bgp", topology=SMALLEST_TOPOLOGY) as lab:
+        lab.serve_echo([(site, 0) for site in range(3)])
+        game = service("game", [lab.vips[AF_INET]], 7000)
+        chat = service("chat", [lab.vips[AF_INET6]], CHAT_PORT)
+        joined = [join(lab, AF_INET, 7000) for _ in range(24)]
+        with playing([player for player, site in joined if site != LOST_SITE]):
+            assert_refused(lab, chat, "live connections that would end")
+            apply(lab, game)
+            wait_until(lambda: routes_to_ipv6(lab) == 0, "the removed address is withdrawn")
+            assert_refused(lab, game + "colour = 1", "unknown key")
+            assert_refused(lab, game + service("x", [lab.backend(0, 0)["address"]], 1), "address of a node")
+            lab.run(CHAT_HOST, "ip", "address", "add", "203.0.113.9/32", "dev", "lo")
+            assert_refused(lab, game + service("x", ["203.0.113.9"], 1), "address of its device lo")
+
+            talkers = launch_chat(lab, chat + game)
+            with playing(talkers):
+                hand_over(lab)
+                assert_refused(lab, game, "live connections that would end")
+            restart_without_etcd(lab, talkers)
+            with playing(talkers[:-1]):
+                lab.do("site_down", site=LOST_SITE)
+                apply(lab, chat + game + service("late", [lab.vips[AF_INET]], 1))
+
+            assert_refused(lab, game, "would end")
+            apply(lab, game, "--force")
+            for talker in talkers:
+                with pytest.raises((ConnectionResetError, ConnectionRefusedError)):
+                    talker.recv(1)
+            wait_until(lambda: routes_to_ipv6(lab) == 0, "the removed address is withdrawn")
+            assert str(CHAT_PORT) not in lab.run(CHAT_HOST, "ip", "-6", "rule")
