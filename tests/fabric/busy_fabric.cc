@@ -6,9 +6,8 @@
 namespace ff {
 namespace {
 
-constexpr Duration kClientRoundTrip = 20ms;
+constexpr Duration kClientRoundTrip = 15ms;  // Beside the reply's trip between sites.
 constexpr size_t kBatch = 64;
-constexpr size_t kQueuedPackets = 25'000;
 constexpr uint32_t kFirstAddress = 10 << 24;
 
 Flow flow_of(uint32_t player) {
@@ -23,7 +22,7 @@ uint32_t seq_at(Time time) { return static_cast<uint32_t>((time - fuzzing::kStar
 
 }  // namespace
 
-BusyFabric::BusyFabric() {
+BusyFabric::BusyFabric(Shape shape) : wired_(1'000'000, std::nullopt, std::move(shape)) {
   wired_.packet_loop = [this](uint32_t id, std::deque<Owned>& datagrams) { loop(id, datagrams); };
 }
 
@@ -56,6 +55,7 @@ int64_t BusyFabric::spend(Core& core, const std::function<void()>& step) {
     });
   }
   core.work_left -= work;
+  outcome_.work += work;
   return work;
 }
 
@@ -74,7 +74,7 @@ void BusyFabric::send(uint32_t player, const Segment& segment) {
 
 void BusyFabric::enqueue(uint32_t player, Owned packet) {
   std::deque<Arrival>& queue = cores_.at(player % ingresses_).packets;
-  if (queue.size() < kQueuedPackets) queue.push_back({std::move(packet), wired_.now});
+  if (queue.size() < queued_packets_) queue.push_back({std::move(packet), wired_.now});
 }
 
 void BusyFabric::connect() {
@@ -97,6 +97,11 @@ void BusyFabric::flood() {
   }
 }
 
+Duration BusyFabric::reply_trip(uint32_t player) const {
+  const Shape& shape = wired_.shape();
+  return std::ranges::max(shape.round_trips_ms[player % ingresses_ % shape.sites()]) / 2 * 1ms;
+}
+
 void BusyFabric::take_answers() {
   for (const WiredFabric::Sent& sent : std::exchange(wired_.to_servers, {})) {
     const Packet packet = parse_packet(sent.bytes, Direction::kToServer);
@@ -109,7 +114,7 @@ void BusyFabric::take_answers() {
     } else if (packet.is_syn() && !answered_[player]) {
       answered_[player] = true;
       ++outcome_.opened;
-      handshakes_.emplace(wired_.now + kClientRoundTrip, player);
+      handshakes_.emplace(wired_.now + reply_trip(player) + kClientRoundTrip, player);
     }
   }
   for (const Owned& bytes : std::exchange(wired_.to_players, {})) {
@@ -131,7 +136,8 @@ BusyFabric::Outcome BusyFabric::run_for(Duration span, size_t connects_per_ms, s
       const uint32_t player = resend.mapped();
       if (answered_[player]) continue;
       syns_.resize(answered_.size());
-      if (++syns_[player] == 3) ++outcome_.answered_late;
+      if (++syns_[player] == 2) ++outcome_.repeated;
+      if (syns_[player] == 3) ++outcome_.answered_late;
       send(player, {.flags = tcp::kSyn});
       resends_.emplace(wired_.now + 1s, player);
     }

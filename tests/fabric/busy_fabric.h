@@ -18,14 +18,16 @@ class BusyFabric {
   struct Outcome {
     size_t opened = 0;
     size_t refused = 0;
+    size_t repeated = 0;       // Second SYNs.
     size_t answered_late = 0;  // Third SYNs.
     size_t packets_lost = 0;   // Of open connections, like the delay.
     size_t packets_timed = 0;
     Duration worst_delay{};
+    int64_t work = 0;
     size_t last_resorts = 0;  // Milliseconds for which a forwarder has lowered its route.
   };
 
-  BusyFabric();
+  explicit BusyFabric(Shape shape = {});
 
   // Each millisecond, so many players connect, and so many packets of open connections are sent.
   Outcome run_for(Duration span, size_t connects_per_ms, size_t packets_per_ms);
@@ -33,6 +35,8 @@ class BusyFabric {
   void set_flood(size_t syns_per_ms) { flood_per_ms_ = syns_per_ms; }
   // From now on, so many UDP flows begin each millisecond. Each sends one datagram.
   void set_udp_burst(size_t flows_per_ms) { udp_per_ms_ = flows_per_ms; }
+  // How many a forwarder's socket holds.
+  void set_queue(size_t packets) { queued_packets_ = packets; }
   // Whether a refused player comes back.
   void set_reconnects(bool on) { reconnecting_ = on; }
   // The last site, whose players go to the others.
@@ -60,11 +64,13 @@ class BusyFabric {
   void enqueue(uint32_t player, Owned packet);
   void connect();
   void flood();
+  // As if its server were in the farthest site.
+  Duration reply_trip(uint32_t player) const;
   void take_answers();
 
-  WiredFabric wired_{1'000'000};
+  WiredFabric wired_;
   Sealer sealer_{wired_.settings.keys.cluster};
-  std::array<Core, fuzzing::kSites> cores_;
+  std::vector<Core> cores_{wired_.shape().forwarders()};
   std::vector<bool> answered_;  // By player, like the next.
   std::vector<uint8_t> syns_;
   std::vector<uint32_t> open_;
@@ -72,7 +78,8 @@ class BusyFabric {
   std::multimap<Time, uint32_t> resends_;
   std::multimap<Time, uint32_t> handshakes_;
   std::multiset<Time> reconnects_;
-  size_t ingresses_ = fuzzing::kSites;
+  size_t ingresses_ = cores_.size();
+  size_t queued_packets_ = 25'000;
   size_t packets_sent_ = 0;
   size_t flood_per_ms_ = 0;
   size_t udp_per_ms_ = 0;

@@ -5,23 +5,29 @@
 namespace ff {
 namespace {
 
-using fuzzing::kSites;
-using fuzzing::node_info;
-
-constexpr Duration kLatency = 5ms;
+NodeInfo node_in(const Shape& shape, uint32_t id) {
+  NodeInfo info = fuzzing::node_info(id);
+  info.site = static_cast<SiteId>((id - 1) % shape.sites());
+  return info;
+}
 
 template <typename T>
 std::shared_ptr<const T> share(T value) {
   return std::make_shared<const T>(std::move(value));
 }
 
-std::shared_ptr<const Membership> make_membership(uint32_t shards) {
-  Membership membership{.revision = Revision{WiredFabric::kNodes + 1}};
-  for (uint32_t id = 1; id <= kSites; ++id) {
-    const std::vector<ForwarderRecord> forwarders{{node_info(id), 0}};
-    membership.sites.push_back({share(forwarders),
-                                share(std::vector<HostRecord>{{node_info(kSites + id), "host", {{"game"}}}}),
-                                share(reseat({}, forwarders, shards, membership.revision))});
+std::shared_ptr<const Membership> make_membership(const Shape& shape, uint32_t shards) {
+  Membership membership{.revision = Revision{2 * shape.forwarders() + 1}};
+  for (uint32_t site = 0; site < shape.sites(); ++site) {
+    std::vector<ForwarderRecord> forwarders;
+    std::vector<HostRecord> hosts;
+    for (uint32_t id = site + 1; id <= shape.forwarders(); id += shape.sites()) {
+      forwarders.push_back({node_in(shape, id), static_cast<uint16_t>(forwarders.size())});
+      hosts.push_back(
+          {node_in(shape, shape.forwarders() + id), "host" + std::string(hosts.size(), '+'), {{"game"}}});
+    }
+    membership.sites.push_back(
+        {share(forwarders), share(hosts), share(reseat({}, forwarders, shards, membership.revision))});
   }
   build_steering(membership, nullptr);
   return share(std::move(membership));
@@ -47,21 +53,24 @@ Owned udp_packet(const Flow& flow, size_t payload_bytes) {
   return packet;
 }
 
-WiredFabric::WiredFabric(size_t max_flows, std::optional<size_t> max_holds)
-    : max_holds_(max_holds.value_or(max_flows)) {
+WiredFabric::WiredFabric(size_t max_flows, std::optional<size_t> max_holds, Shape shape)
+    : shape_(std::move(shape)), max_holds_(max_holds.value_or(max_flows)) {
+  settings.sites = static_cast<SiteId>(shape_.sites());
   settings.shards = 64;
+  if (shape_.columns > 1) settings.small_fabric_nodes = 0;
   settings.max_flows = max_flows;
-  membership_ = make_membership(settings.shards);
-  for (uint32_t id = 1; id <= kSites; ++id) {
+  membership_ = make_membership(shape_, settings.shards);
+  for (uint32_t id = 1; id <= shape_.forwarders(); ++id) {
     forwarders_.push_back(make_forwarder(id));
     tables_.emplace_back(Agent::table_bytes(agent_settings()) / sizeof(fuzzing::TableMemory) + 1);
-    brief(*agents_.emplace_back(make_agent(kSites + id)));
+    brief(*agents_.emplace_back(make_agent(shape_.forwarders() + id)));
   }
   run_for(1s);
 }
 
 std::unique_ptr<Forwarder> WiredFabric::make_forwarder(uint32_t id) {
-  const NodeInfo self = membership_->sites[node_info(id).site].forwarders->front().node;
+  const NodeInfo self =
+      membership_->sites[node_in(shape_, id).site].forwarders->at((id - 1) / shape_.sites()).node;
   return std::make_unique<Forwarder>(settings, self, membership_, static_cast<Unplugged&>(*this), now);
 }
 
@@ -72,13 +81,13 @@ Settings WiredFabric::agent_settings() const {
 }
 
 MutableBytes WiredFabric::table(uint32_t id) {
-  return {reinterpret_cast<uint8_t*>(tables_.at(id - 1 - kSites).data()),
+  return {reinterpret_cast<uint8_t*>(tables_.at(id - 1 - shape_.forwarders()).data()),
           Agent::table_bytes(agent_settings())};
 }
 
 std::unique_ptr<Agent> WiredFabric::make_agent(uint32_t id, HoldPreview* preview) {
-  return std::make_unique<Agent>(agent_settings(), node_info(id), table(id), static_cast<Unplugged&>(*this),
-                                 now, preview);
+  return std::make_unique<Agent>(agent_settings(), node_in(shape_, id), table(id),
+                                 static_cast<Unplugged&>(*this), now, preview);
 }
 
 void WiredFabric::crash_agent(uint32_t id) {
@@ -110,39 +119,51 @@ void WiredFabric::from_server(const Flow& flow, Owned packet) {
 void WiredFabric::deliver(uint32_t id, Bytes datagram) {
   if (frozen.contains(id)) return;
   running_ = id;
-  id <= kSites ? forwarder(id).on_datagram(datagram, now) : agent(id)->on_datagram(datagram, now);
+  id <= shape_.forwarders() ? forwarder(id).on_datagram(datagram, now)
+                            : agent(id)->on_datagram(datagram, now);
   running_ = 0;
 }
 
 void WiredFabric::run_for(Duration span) {
   for (const Time end = now + span; now < end; now += 1ms) {
-    for (; delivered_ < tapped.size() && tapped[delivered_].at + kLatency <= now; ++delivered_) {
-      Sent sent = packet_loop ? std::move(tapped[delivered_]) : tapped[delivered_];
-      packet_loop&& sent.to <= kSites ? unread_.at(sent.to - 1).push_back(std::move(sent.bytes))
-                                      : deliver(sent.to, sent.bytes);
+    for (; sent_off_ < tapped.size(); ++sent_off_)
+      arrivals_.emplace(tapped[sent_off_].at + tapped[sent_off_].takes, sent_off_);
+    while (!arrivals_.empty() && arrivals_.begin()->first <= now) {
+      Sent& next = tapped[arrivals_.extract(arrivals_.begin()).mapped()];
+      Sent sent = packet_loop ? std::move(next) : next;
+      const bool waits = paused.contains(sent.to) || (packet_loop && sent.to <= shape_.forwarders());
+      waits || (sent.to <= unread_.size() && !unread_[sent.to - 1].empty())
+          ? unread_.at(sent.to - 1).push_back(std::move(sent.bytes))
+          : deliver(sent.to, sent.bytes);
     }
-    for (uint32_t id = 1; id <= kNodes; ++id) {
-      if (frozen.contains(id)) continue;
-      running_ = id;
-      if (packet_loop && id <= kSites) {
-        packet_loop(id, unread_.at(id - 1));
-      } else {
-        id <= kSites ? forwarder(id).tick(now) : agent(id)->tick(now);
-      }
+    for (uint32_t id = 1; id <= 2 * shape_.forwarders(); ++id) {
+      if (!frozen.contains(id) && !paused.contains(id)) run_node(id);
     }
-    running_ = 0;
   }
 }
 
+void WiredFabric::run_node(uint32_t id) {
+  std::deque<Owned>& unread = unread_.at(id - 1);
+  const bool has_loop = packet_loop && id <= shape_.forwarders();
+  for (; !has_loop && !unread.empty(); unread.pop_front()) deliver(id, unread.front());
+  running_ = id;
+  if (has_loop) {
+    packet_loop(id, unread);
+  } else {
+    id <= shape_.forwarders() ? forwarder(id).tick(now) : agent(id)->tick(now);
+  }
+  running_ = 0;
+}
+
 void WiredFabric::set_keys(uint32_t id, const std::vector<ClusterKey>& keys) {
-  id <= kSites ? forwarder(id).set_cluster_keys(keys) : agent(id)->set_cluster_keys(keys);
+  id <= shape_.forwarders() ? forwarder(id).set_cluster_keys(keys) : agent(id)->set_cluster_keys(keys);
 }
 
 void WiredFabric::restart_forwarders(const std::vector<uint32_t>& ids) {
   Membership next = *membership_;
   for (const uint32_t id : ids) {
     next.revision = Revision{static_cast<uint32_t>(next.revision) + 1};
-    NodeInfo successor = node_info(id);
+    NodeInfo successor = node_in(shape_, id);
     successor.id = NodeId{static_cast<uint32_t>(next.revision)};
     next.sites[successor.site].forwarders = share(std::vector<ForwarderRecord>{{successor, 0}});
   }
@@ -159,7 +180,7 @@ void WiredFabric::restart_forwarder_apart(uint32_t id, std::shared_ptr<const Mem
 }
 
 size_t WiredFabric::hand_over(uint32_t id, const std::function<void()>& between_slices) {
-  if (id > kSites) {
+  if (id > shape_.forwarders()) {
     const std::shared_ptr<HoldPreview> preview = Agent::preview(agent_settings(), table(id));
     Archive saving;
     agent(id)->serialize(saving);
@@ -202,7 +223,9 @@ uint64_t WiredFabric::count(std::string_view family) const {
 }
 
 void WiredFabric::send_datagram(const Endpoint& to, Bytes datagram) {
-  tapped.push_back({to.port, {datagram.begin(), datagram.end()}, now});
+  const std::vector<int>& round_trips_ms = shape_.round_trips_ms[node_in(shape_, to.port).site];
+  const Duration takes = round_trips_ms[node_in(shape_, running_ != 0 ? running_ : to.port).site] * 500us;
+  tapped.push_back({to.port, {datagram.begin(), datagram.end()}, now, takes});
 }
 
 void WiredFabric::send_to_player(const IpAddress& /*player*/, Bytes packet) {

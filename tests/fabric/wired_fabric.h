@@ -3,6 +3,7 @@
 
 #include <deque>
 #include <functional>
+#include <map>
 #include <set>
 
 #include "fabric/messages.h"
@@ -29,7 +30,17 @@ Owned seal(const ClusterKey& key, uint32_t from, uint32_t to, const Message& mes
   return {sealed.begin(), sealed.end()};
 }
 
-// Forwarders have the ids 1 to 3, and hosts 4 to 6. Time moves in steps of 1 ms.
+// A column is one forwarder and one host of every site.
+struct Shape {
+  uint32_t columns = 1;
+  std::vector<std::vector<int>> round_trips_ms{{10, 10, 10}, {10, 10, 10}, {10, 10, 10}};
+
+  uint32_t sites() const { return static_cast<uint32_t>(round_trips_ms.size()); }
+  uint32_t forwarders() const { return columns * sites(); }
+};
+
+// Forwarders have the first ids, column by column, and hosts the next: 1 to 3 and 4 to 6 in the usual shape.
+// Time moves in steps of 1 ms.
 class WiredFabric final : fuzzing::Unplugged {
  public:
   static constexpr uint32_t kNodes = 2 * fuzzing::kSites;
@@ -38,10 +49,12 @@ class WiredFabric final : fuzzing::Unplugged {
     uint32_t to = 0;
     Owned bytes;
     Time at;
+    Duration takes = 5ms;
   };
 
   // Returns when the fabric takes connections.
-  explicit WiredFabric(size_t max_flows = 50'000, std::optional<size_t> max_holds = std::nullopt);
+  explicit WiredFabric(size_t max_flows = 50'000, std::optional<size_t> max_holds = std::nullopt,
+                       Shape shape = {});
 
   void from_player(uint32_t id, Bytes packet) { forwarder(id).on_player_packets({&packet, 1}, now, now); }
   // The server accepts a SYN, with this ISN, and answers a datagram.
@@ -61,10 +74,11 @@ class WiredFabric final : fuzzing::Unplugged {
   size_t hand_over(uint32_t id, const std::function<void()>& between_slices = [] {});
 
   const std::shared_ptr<const Membership>& membership() const { return membership_; }
+  const Shape& shape() const { return shape_; }
   Forwarder& forwarder(uint32_t id) { return *forwarders_.at(id - 1); }
-  std::unique_ptr<Agent>& agent(uint32_t id) { return agents_.at(id - 1 - fuzzing::kSites); }
+  std::unique_ptr<Agent>& agent(uint32_t id) { return agents_.at(id - 1 - shape_.forwarders()); }
   MutableBytes table(uint32_t id);
-  size_t holds(uint32_t id) const { return agents_.at(id - 1 - fuzzing::kSites)->status().holds; }
+  size_t holds(uint32_t id) const { return agents_.at(id - 1 - shape_.forwarders())->status().holds; }
   // Over all nodes.
   uint64_t count(Counter counter) const;
   uint64_t count(std::string_view family) const;
@@ -72,6 +86,7 @@ class WiredFabric final : fuzzing::Unplugged {
   Settings settings = fuzzing::small_settings();
   Time now = fuzzing::kStart;
   std::set<uint32_t> frozen;     // These nodes neither run nor receive.
+  std::set<uint32_t> paused;     // These do not run, and their datagrams wait for them.
   bool has_lossy_links = false;  // Between the agents and their servers.
   // If set, it takes the place of a forwarder's tick, and reads the datagrams that have come for it.
   std::function<void(uint32_t id, std::deque<Owned>& datagrams)> packet_loop;
@@ -89,16 +104,19 @@ class WiredFabric final : fuzzing::Unplugged {
   void send_to_server(uint16_t backend, Bytes packet) override;
   bool loses_packets_unseen() override { return has_lossy_links; }
 
+  void run_node(uint32_t id);
   std::unique_ptr<Forwarder> make_forwarder(uint32_t id);
   Settings agent_settings() const;
   std::unique_ptr<Agent> make_agent(uint32_t id, HoldPreview* preview = nullptr);
   void brief(Agent& agent) const;
 
+  Shape shape_;
   size_t max_holds_;
   uint32_t running_ = 0;
   std::shared_ptr<const Membership> membership_;
-  std::array<std::deque<Owned>, fuzzing::kSites> unread_;
-  size_t delivered_ = 0;  // Of `tapped`.
+  std::vector<std::deque<Owned>> unread_{2 * shape_.forwarders()};
+  std::multimap<Time, size_t> arrivals_;  // Of `tapped`, like the next.
+  size_t sent_off_ = 0;
   std::vector<std::vector<fuzzing::TableMemory>> tables_;
   std::vector<std::unique_ptr<Forwarder>> forwarders_;
   std::vector<std::unique_ptr<Agent>> agents_;

@@ -5,7 +5,6 @@
 namespace ff {
 namespace {
 
-constexpr size_t kStartsPerTick = 32;
 constexpr size_t kLineRoom = 4096;
 // A UDP client that is turned away has no second try, so it is kept until it may have sent its next packet.
 constexpr size_t kFirstUdpLineRoom = 65536;
@@ -54,12 +53,16 @@ void AdmissionControl::note_repeated_syn() {
   if (shares_.repeats_look_forged()) proofs_.note_shortage();
 }
 
+bool AdmissionControl::is_flood(const Flow& flow, const Answer& answer) {
+  return shares_.is_flooded(kind_of(flow) == kFamiliarTcp) && answers_.may_defer(answer);
+}
+
 bool AdmissionControl::has_room(const Flow& flow, const Answer& answer) {
-  const WaitingLine& line = line_for(flow, answer);
+  WaitingLine& line = line_for(flow, answer);
   if (!flow.is_tcp()) return line.has_room();
   const bool familiar = kind_of(flow) == kFamiliarTcp;
   // A flood's rounds would take every moment that we win back, and keep all the homes behind too.
-  if (node_.load.lately_behind() && shares_.is_flooded(familiar) && answers_.may_defer(answer)) return false;
+  if (node_.load.lately_behind() && is_flood(flow, answer)) return false;
   // In a flood the wait would be mostly in vain, and a client takes its timeout from its handshake's length.
   if (!answer.repeated && !line.empty() &&
       (shares_.out_of_credit(familiar) || (proofs_.challenges() && shares_.syns_look_forged())))
@@ -76,9 +79,12 @@ void AdmissionControl::on_repeat(const Flow& flow, Answer& answer, std::optional
 }
 
 // New connections get the time that open ones leave, here and at the homes.
-bool AdmissionControl::has_time() const {
+bool AdmissionControl::has_time(const Answer& answer) const {
+  if (!node_.load.has_time_for_opening(answer.received)) return false;
+  // The inbox then holds the lookups and resets of open connections.
+  if (node_.load.inbox_behind() && answers_.follows_an_outage(answer.received)) return false;
   const Duration ahead = node_.now() - answered_up_to_ - patience_for(node_.peers.roll_round_trip());
-  return !node_.load.behind() && (running_ < kLeastWindow || ahead < kMostQueueing);
+  return running_ < kLeastWindow || ahead < kMostQueueing;
 }
 
 // Those that are no part of a SYN flood have no further try to wait for, and cost little beside it.
@@ -88,7 +94,7 @@ bool AdmissionControl::may_pass_flood(const Flow& flow, const Answer& answer) {
 }
 
 Share AdmissionControl::take_turn(const Flow& flow, const Answer& answer) {
-  const bool goes_first = !has_time();
+  const bool goes_first = !has_time(answer);
   if (goes_first && !may_pass_flood(flow, answer)) return Share::kNone;
   const Share share = shares_.take(flow.protocol, {.repeated = answer.repeated,
                                                    .last_chance = !answers_.may_defer(answer),
@@ -96,7 +102,9 @@ Share AdmissionControl::take_turn(const Flow& flow, const Answer& answer) {
                                                    .proven = answer.proven});
   if (share == Share::kNone) return share;
   if (goes_first) beside_flood_.spend(node_.now(), 1);
-  if (running_++ == 0) answered_up_to_ = node_.now();
+  if (running_++ == 0 || all_are_answered_) answered_up_to_ = node_.now();
+  all_are_answered_ = false;
+  last_start_ = node_.now();
   line_for(flow, answer).count_served();
   return share;
 }

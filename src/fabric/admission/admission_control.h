@@ -42,11 +42,18 @@ class AdmissionControl {
   void turn_away_udp(const Key& key) { first_tries_.add(key, 0, node_.now()); }
   // Leaves a SYN unanswered, and remembers it. False if there is no room for that.
   bool defer(const Key& key, const Answer& answer);
+  // Whether a SYN waits behind a flood or a lasting overload, which more waiting would not outlast.
+  bool is_swamped(const Flow& flow, const Answer& answer) {
+    return line_for(flow, answer).overflows() || is_flood(flow, answer);
+  }
   bool syns_look_real() const { return shares_.syns_look_real(); }
   bool wants_repeats() const { return first_tries_.in_use(node_.now()); }
 
   // An opening has had its turn.
-  void on_round_won(Time started) { answered_up_to_ = std::max(answered_up_to_, started); }
+  void on_round_won(Time started) {
+    answered_up_to_ = std::max(answered_up_to_, started);
+    all_are_answered_ |= started == last_start_;
+  }
   // `unused` is the place that it has not passed on to a route.
   void on_ended(const Flow& flow, Share unused);
   void on_confirmed(const Flow& flow, Share share);
@@ -75,7 +82,8 @@ class AdmissionControl {
   Kind kind_of(const Flow& flow) const;
   WaitingLine& line_for(const Flow& flow, const Answer& answer);
   void note_repeated_syn();
-  bool has_time() const;
+  bool is_flood(const Flow& flow, const Answer& answer);
+  bool has_time(const Answer& answer) const;
   bool may_pass_flood(const Flow& flow, const Answer& answer);
 
   Node& node_;
@@ -84,6 +92,8 @@ class AdmissionControl {
   AnswerTimer& answers_;
   size_t running_ = 0;     // The openings that have had their turn.
   Time answered_up_to_{};  // When the newest round that has won was started.
+  Time last_start_{};
+  bool all_are_answered_ = false;
   FamiliarNetworks familiar_;
   std::array<Lines, kKinds> lines_;
   UnconfirmedShares shares_{node_};

@@ -6,6 +6,7 @@ namespace {
 constexpr Duration kLearnsOfOldFailuresWithin = 600ms;  // Of a forwarder's start.
 // A deferred client has used up its spare second, and just when the machines are busy.
 constexpr Duration kSlackWhenBusy = 100ms;
+constexpr Duration kPatience = kSynAnsweredWithin - kSlackWhenBusy;
 
 Duration farthest_round_trip(const Node& node) {
   Duration farthest{};
@@ -31,9 +32,22 @@ const Peer* choose_backstop(const Node& node, NodeId silent_host) {
 
 }  // namespace
 
+bool AnswerTimer::follows_an_outage(Time received) const {
+  return node_.last_resort() || !node_.peers.has_quorum() || follows(outages_.latest(), received);
+}
+
+void AnswerTimer::review_patience(Answer& answer, bool is_resend) const {
+  if (answer.repeated) return;
+  const bool patient = !is_resend && answer.received >= std::max(started_at_, defers_from_) &&
+                       !follows_an_outage(answer.received);
+  if (std::exchange(answer.patient, patient) != patient)
+    answer.due = answer.received + (patient ? kPatience : kDeadline);
+}
+
 // If the router is taking players away, the refusal may have a longer way to go. In an even split the SYN may
 // also have come a long way, as the repeat that a held-up site has asked for.
 void AnswerTimer::hurry_if_diverted(Answer& answer) const {
+  if (answer.patient) return;
   // The second SYN of a dead site's client has come a long way, and its refusal goes as far.
   if (may_follow_a_lost_syn(answer))
     answer.due = std::min(answer.due, answer.received + kDeadline - farthest_round_trip(node_) + 2 * kBeat);
@@ -48,7 +62,7 @@ void AnswerTimer::leave_with_backstop(const Key& key, Answer& answer, NodeId sil
   if (node_.load.behind() || !slow_allowance_.take(node_.now())) return;
   release(key, answer);
   answer.backstop = agent->info.id;
-  send_owed(*agent, key, answer.isn, answer.due);
+  send_owed(*agent, key, answer.isn, std::min(answer.due, answer.received + kPatience - kFailureKnownWithin));
 }
 
 void AnswerTimer::send_owed(const Peer& agent, const Key& key, uint32_t isn, Time due) {
@@ -67,7 +81,7 @@ bool AnswerTimer::has_seen_all_syns() const {
 }
 
 bool AnswerTimer::may_defer(const Answer& answer) const {
-  return has_seen_all_syns() && !may_be_resend(answer);
+  return has_seen_all_syns() && !may_be_resend(answer) && node_.now() < answer.received + kClientRetriesAfter;
 }
 
 bool AnswerTimer::is_better_repeated(const Answer& answer) const {
@@ -88,8 +102,7 @@ void AnswerTimer::defer(const Key& key, const Answer& answer) {
   const Peer* agent = choose_backstop(node_, NodeId::kNone);
   if (agent == nullptr || !deferred_allowance_.take(node_.now())) return;
   deferred_with_ = agent->info.id;
-  send_owed(*agent, key, answer.isn,
-            answer.received + kSynAnsweredWithin - kSlackWhenBusy - kFailureKnownWithin);
+  send_owed(*agent, key, answer.isn, answer.received + kPatience - kFailureKnownWithin);
 }
 
 void AnswerTimer::resume(Answer& answer) const {
@@ -112,12 +125,17 @@ bool AnswerTimer::may_be_resend(const Answer& answer) const {
 }
 
 bool AnswerTimer::may_follow_a_lost_syn(const Answer& answer) const {
-  const Time since = node_.clocks.awake() - (node_.now() - answer.received) - kResendsFollowFor;
+  return answer.repeated || follows(last_failure_, answer.received);
+}
+
+bool AnswerTimer::follows(Time failure, Time received) const {
+  const Time since = node_.clocks.awake() - (node_.now() - received) - kResendsFollowFor;
   if (route_fetch_.begun() && running_since_ > since) return true;
-  return answer.repeated || last_failure_ > std::max(since, running_since_ + kLearnsOfOldFailuresWithin);
+  return failure > std::max(since, running_since_ + kLearnsOfOldFailuresWithin);
 }
 
 void AnswerTimer::tick() {
+  outages_.tick();
   const Peers& peers = node_.peers;
   // If every monitor has failed, the view that says so comes over a second later.
   const bool loses_views = !std::exchange(lacks_views_, peers.has_lost_views()) && lacks_views_;

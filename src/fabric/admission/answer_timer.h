@@ -1,9 +1,10 @@
 // Promise 4 for a SYN that is slow to open, or is left for its client to send again. A SYN does not say
-// whether it is its client's first, so an opening is answered by the deadline, even if this forwarder fails
-// meanwhile. Quick openings never come here: if one dies with the forwarder, the router has most of a second
-// to move the client's next SYN.
+// whether it is its client's first, so after an outage an opening is answered by the deadline, even if this
+// forwarder fails meanwhile. Quick openings never come here: if one dies with the forwarder, the router has
+// most of a second to move the client's next SYN.
 #pragma once
 
+#include "fabric/admission/outages.h"
 #include "fabric/recovery/route_fetch.h"
 #include "table/pacing.h"
 
@@ -17,8 +18,9 @@ struct Answer {
   bool repeated = false;            // The client is known to have sent its first packet before.
   NodeId backstop = NodeId::kNone;  // The agent that refuses the client if this forwarder fails.
   bool proven = false;              // Its address has answered a challenge. It then counts as repeated too.
+  bool patient = false;             // It is taken for a first SYN, and is due only after its repeat.
 
-  void serialize(Archive& archive) { archive(isn, received, due, repeated, backstop, proven); }
+  void serialize(Archive& archive) { archive(isn, received, due, repeated, backstop, proven, patient); }
 };
 
 class AnswerTimer {
@@ -26,6 +28,10 @@ class AnswerTimer {
   AnswerTimer(Node& node, const RouteFetch& route_fetch)
       : node_(node), route_fetch_(route_fetch), running_since_(node.clocks.awake()) {}
 
+  // Whether an outage may have lost a SYN that was sent before one that came then.
+  bool follows_an_outage(Time received) const;
+  // For a SYN whose opening is slow. Without an outage it has its client's whole two seconds.
+  void review_patience(Answer& answer, bool is_resend) const;
   // While no round has won.
   void hurry_if_diverted(Answer& answer) const;
   // `silent_host` has yet to answer its Admit, and may be kNone.
@@ -54,12 +60,15 @@ class AnswerTimer {
 
  private:
   bool has_seen_all_syns() const;
+  bool follows(Time failure, Time received) const;
   bool may_be_resend(const Answer& answer) const;
   bool may_follow_a_lost_syn(const Answer& answer) const;
   void send_owed(const Peer& agent, const Key& key, uint32_t isn, Time due);
 
   Node& node_;
   const RouteFetch& route_fetch_;
+  Outages outages_{node_};
+  Time started_at_ = node_.now();
   Time running_since_;  // On the awake clock, like the next three.
   Time any_failure_{};
   Time last_failure_{};   // Of a site, or of a forwarder in this one: it may have lost SYNs.

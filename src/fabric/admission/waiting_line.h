@@ -1,5 +1,7 @@
-// Openings that wait to start, in order. A line takes no more than it has lately served in the time that one
-// may wait, so that the others are turned away before they have cost anything.
+// Openings that wait to start, in order. A line takes as many as it has lately served in a second, which is
+// what a stall can pile up. If it overflows, the overload is a lasting one, and a long line would serve no
+// more and only delay them all. It then stays short, and the others are turned away before they have cost
+// anything.
 #pragma once
 
 #include <deque>
@@ -18,7 +20,13 @@ class WaitingLine {
   explicit WaitingLine(size_t least_room) : least_room_(least_room) {}
 
   bool empty() const { return ids_.empty(); }
-  bool has_room() const { return ids_.size() < std::max({least_room_, served_, served_before_}); }
+  bool overflows() const { return overflows_ || overflowed_; }
+  bool has_room() {
+    const size_t room = std::max(served_, pace_) / (overflows() ? kShorterInOverload : 1);
+    const bool fits = ids_.size() < std::max(least_room_, room);
+    overflows_ |= !fits;
+    return fits;
+  }
   void join(uint64_t id) { ids_.push_back(id); }
   uint64_t front() const { return ids_.front(); }
   void pop() { ids_.pop_front(); }
@@ -26,16 +34,22 @@ class WaitingLine {
   void count_served() { ++served_; }
 
   void tick(Time now) {
-    if (period_.due(now)) served_before_ = std::exchange(served_, 0);
+    if (!period_.due(now)) return;
+    pace_ = std::max(std::exchange(served_, 0), pace_ - pace_ / 8);
+    overflowed_ = std::exchange(overflows_, false);
   }
   void serialize(Archive& archive) { archive(ids_); }
 
  private:
+  static constexpr size_t kShorterInOverload = 4;
+
   size_t least_room_;
   std::deque<uint64_t> ids_;
-  Periodic period_{kLongestWait};
-  size_t served_ = 0;  // In this period, and in the last.
-  size_t served_before_ = 0;
+  Periodic period_{kClientRetriesAfter};
+  size_t served_ = 0;       // In this period.
+  size_t pace_ = 0;         // In the best of the last few.
+  bool overflows_ = false;  // In this period, and in the last.
+  bool overflowed_ = false;
 };
 
 }  // namespace ff

@@ -8,6 +8,8 @@
 
 namespace ff {
 
+constexpr size_t kStartsPerTick = 32;  // Of new connections that have waited.
+
 class Load {
  public:
   explicit Load(const Clocks& clocks) : clocks_(clocks) {}
@@ -17,13 +19,17 @@ class Load {
     packets_far_behind_ = waited >= 2 * kPacketsBehind;
     packets_behind_until_ = waited >= kPacketsBehind ? clocks_.awake() + kNoteLasts : Time{};
     packets_late_until_ = waited >= kPacketsLate ? clocks_.awake() + kNoteLasts : Time{};
-    packets_turn_ends_ = std::min(packets_turn_ends_, clocks_.now() + kPacketsTurn);
+    // On a slow core the others' turn is long, and packets that are behind still get three quarters.
+    const Duration others_turn = waited >= kPacketsBehind ? clocks_.now() - turn_taken_at_ : Duration{};
+    packets_turn_ends_ = std::min(
+        packets_turn_ends_, clocks_.now() + std::clamp(3 * others_turn, kPacketsTurn, 3 * kPacketsTurn));
     if (waited >= kPacketsBehind) slow_until_ = clocks_.awake() + kSlowFor;
   }
   // None is left. A process that waits for its core finds old packets each time it runs, but is not behind.
   void note_packets_drained() { packets_behind_until_ = packets_late_until_ = {}; }
   // How long the oldest letter in the inbox has waited.
   void note_inbox(Duration waited) {
+    inbox_wait_ = waited;
     inbox_behind_ = waited >= kInboxBehind;
     if (inbox_behind_) slow_until_ = clocks_.awake() + kSlowFor;
   }
@@ -43,16 +49,22 @@ class Load {
     if (clocks_.awake() < packets_late_until_ && clocks_.now() < packets_turn_ends_) return false;
     packets_late_until_ = {};
     packets_turn_ends_ = Time::max();
+    turn_taken_at_ = clocks_.now();
     return true;
   }
   // Repairs and probes are paced for a forwarder that has a core. One that is starved sees faults that are
   // only lateness, and would starve its machine for good by working on them.
   bool take_turn_to_repair() { return !clocks_.starved() || starved_repairs_.due(clocks_.now()); }
-  // While it is behind, new connections wait.
   bool behind() const { return inbox_behind_ || clocks_.awake() < packets_behind_until_; }
   // Then other sites' messages get no more than their shortest turn.
   bool far_behind() const { return packets_far_behind_ && clocks_.awake() < packets_behind_until_; }
   bool lately_behind() const { return clocks_.awake() < slow_until_ || clocks_.starved(); }
+  // The rule of back-pressure, for an ingress and a runner alike. A new connection waits for the packets of
+  // open ones, and for the table messages that came before it.
+  bool has_time_for_opening(Time asked_at) const {
+    return clocks_.awake() >= packets_behind_until_ &&
+           (!inbox_behind_ || clocks_.now() - asked_at >= inbox_wait_);
+  }
   bool inbox_behind() const { return inbox_behind_; }
   // What `work` counts for against the pace of a task that has no deadline.
   size_t weigh(size_t work) const { return lately_behind() ? work * kSlowdown : work; }
@@ -76,11 +88,13 @@ class Load {
 
   const Clocks& clocks_;
   Time packets_turn_ends_ = Time::max();  // In real time, or a starved node would send no heartbeats.
-  Time packets_behind_until_{};           // These times are on the awake clock.
+  Time turn_taken_at_{};
+  Time packets_behind_until_{};  // These times are on the awake clock.
   Time packets_late_until_{};
   Time slow_until_{};
   Time answered_at_{};
   Duration answers_late_{};
+  Duration inbox_wait_{};
   size_t open_lookups_ = 0;
   bool packets_far_behind_ = false;
   bool inbox_behind_ = false;

@@ -26,10 +26,13 @@ bool Openings::has_room(const Key& key, const Answer& answer) {
 
 void Openings::on_syn(const Key& key, const Packet& syn, Time received) {
   if (Opening* earlier = openings_.find(key)) {
+    if (!earlier->answer.patient) review_patience(*earlier);
     // The first copy has gone to its host, and may go no more. If the server turns it down, it needs this
     // one.
     const bool spent = node_.now() >= earlier->deadline() && node_.now() < earlier->answer.due;
     if (earlier->answer.isn == syn.seq && !spent) return on_copy(*earlier);
+    if (earlier->answer.isn == syn.seq && earlier->answer.patient)
+      return on_second_syn(*earlier, syn.bytes, received);
     end(*earlier);
   }
   const Answer answer = admission_.on_syn(key, syn.seq, received);
@@ -47,6 +50,21 @@ void Openings::on_copy(Opening& opening) {
   if (opening.waiting) return note_repeat(opening);
   if (opening.chosen) return pursue(opening);
   opening.copy_waiting = opening.offered_to != NodeId::kNone;
+}
+
+void Openings::review_patience(Opening& opening) const {
+  if (opening.key.flow.is_tcp()) answers_.review_patience(opening.answer, opening.resent);
+}
+
+// It takes the place of the first, and so of its turn and its round.
+void Openings::on_second_syn(Opening& opening, Bytes syn, Time received) {
+  Backlog backlog;
+  if (!backlog.keep(node_, budget_, syn, received)) return;
+  opening.backlog = std::move(backlog);
+  note_repeat(opening);
+  opening.answer.repeated = true;
+  if (opening.chosen) openings_.renew(opening);
+  if (!opening.waiting) on_copy(opening);
 }
 
 Time Openings::challenge_some() {
@@ -144,20 +162,32 @@ bool Openings::start(Opening& opening) {
   // A datagram waits if the others only have yet to say that they hear us, as after any pause.
   if (key.flow.is_tcp() ? node_.last_resort() : node_.peers.isolated() || node_.is_held_up())
     pass_to_another_site(opening);
-  const bool home_lives = seats_.alive(key.shard, node_.self.site);
-  ask_for_round(opening, home_lives ? seats_.holder(key.shard, node_.self.site) : node_.self.id);
+  ask_for_round(opening, first_runner(key.shard));
   return true;
+}
+
+NodeId Openings::first_runner(ShardId shard) const {
+  const bool home_runs = seats_.alive(shard, node_.self.site) || homes_have_stalled(shard);
+  return home_runs ? seats_.holder(shard, node_.self.site) : node_.self.id;
+}
+
+// The local home is silent with so many others that nobody could win a round before they return.
+bool Openings::homes_have_stalled(ShardId shard) const {
+  return seats_.health(shard, node_.self.site) == Health::kSuspect &&
+         seats_.live_voters(shard).size() < seats_.panel(shard).majority();
 }
 
 Time Openings::start_some() {
   const auto waits = [this](uint64_t id) {
     const Opening* opening = openings_.find(id);
-    return opening != nullptr && opening->waiting && node_.now() < opening->deadline();
+    return opening != nullptr && opening->waiting &&
+           (opening->answer.patient || node_.now() < opening->deadline());
   };
   return admission_.serve_lines(waits, [this](uint64_t id) { return start(*openings_.find(id)); });
 }
 
 void Openings::ask_for_round(Opening& opening, NodeId runner) {
+  opening.asked_again |= std::exchange(opening.runner, runner) != NodeId::kNone;
   opening.last_round = runner == node_.self.id;
   if (opening.last_round && !seats_.mine(opening.key.shard)) node_.counters.add(Counter::kRoundDirect);
   node_.transport.send(runner, msg::Open{opening.id, opening.key.flow, opening.answer.isn, opening.persist});
@@ -174,9 +204,11 @@ DatagramName Openings::name_first(Opening& opening) {
 }
 
 void Openings::on_proposed(Peer& from, const msg::Proposed& proposed) {
+  slow_runners_.on_answer(from.info.id, proposed.id);
   Opening* opening = openings_.find(proposed.id);
   if (opening == nullptr || opening->chosen) return;
-  opening->resent |= proposed.resent;
+  // The vote may be that of this opening's own earlier round.
+  opening->resent |= proposed.resent && !opening->asked_again;
   if (proposed.resent) return;
   // A second round, knowing no vote, might renew the other side of a tie, and then neither would be released.
   if (proposed.host == NodeId::kNone) {
@@ -194,6 +226,7 @@ void Openings::on_proposed(Peer& from, const msg::Proposed& proposed) {
 }
 
 void Openings::on_chosen(Peer& from, const msg::Chosen& chosen) {
+  slow_runners_.on_answer(from.info.id, chosen.id);
   Opening* opening = openings_.find(chosen.id);
   if (opening == nullptr || opening->chosen) return;
   opening->chosen = chosen;
@@ -218,6 +251,7 @@ void Openings::admit(Opening& opening) {
   if (is_better_repeated(opening)) {
     if (!node_.peers.alive(*host))
       return openings_.schedule(opening, std::min(node_.now() + kBeat, opening.answer.due));
+    if (opening.answer.patient) return openings_.schedule(opening, opening.answer.due);
     if (leave_for_repeat(opening)) return;
   }
   // The other sites would take a connection that opened behind a cut to be as old as the cut.
@@ -239,9 +273,20 @@ void Openings::await_host(Opening& opening, const Peer& host) {
   openings_.schedule(opening, std::min(node_.now() + wait, opening.answer.due));
 }
 
+void Openings::on_long_wait(Opening& opening) {
+  const Time last_start = opening.answer.due - WaitingLine::kLongestWait;
+  if (!opening.answer.patient || node_.now() >= last_start ||
+      admission_.is_swamped(opening.key.flow, opening.answer))
+    return fail(opening, msg::Refusal::kBusy);
+  openings_.schedule(
+      opening, std::min(last_start, node_.now() < opening.deadline() ? opening.deadline() : last_start));
+}
+
 // To ask again what is only queued would lengthen the queue.
 void Openings::on_timer(Opening& opening) {
-  if (opening.waiting) return fail(opening, msg::Refusal::kBusy);
+  review_patience(opening);
+  if (opening.waiting) return on_long_wait(opening);
+  if (!opening.chosen) slow_runners_.on_overdue(opening.runner, opening.id);
   if (opening.may_borrow) return borrow_or_wait(opening, /*has_spare=*/false);
   if (node_.last_resort()) {
     pass_to_another_site(opening);
@@ -287,10 +332,16 @@ void Openings::pass_to_another_site(Opening& opening) {
 }
 
 void Openings::retry(Opening& opening) {
+  review_patience(opening);
   if (node_.now() >= opening.answer.due) return fail(opening, msg::Refusal::kTimeout);
+  if (node_.now() >= opening.deadline() && opening.answer.patient)
+    return openings_.schedule(opening, std::min(node_.now() + kBeat, opening.answer.due));
   if (node_.now() >= opening.deadline() || (!opening.chosen && opening.last_round))
     return openings_.schedule(opening, std::min(opening.answer.due, opening.pass_at));
-  if (!opening.chosen) return ask_for_round(opening, node_.self.id);
+  if (!opening.chosen) {
+    const bool in_vain = slow_runners_.is_slow(opening.runner) || homes_have_stalled(opening.key.shard);
+    return in_vain ? await_round(opening, opening.answer.due) : ask_for_round(opening, node_.self.id);
+  }
   if (node_.peers.health(opening.chosen->host) == Health::kDead)
     return fail(opening, msg::Refusal::kDeadHost);
   admit(opening);
@@ -415,7 +466,7 @@ void Openings::serialize(Archive& archive) {
     archive(opening.waiting, opening.answer, opening.persist, opening.last_round, opening.copy_waiting,
             opening.chosen, opening.admitted_to, opening.offered_to, opening.offered_at, opening.since,
             opening.started, opening.no_place, opening.pass_at, opening.resent, opening.asked_twice,
-            opening.may_borrow);
+            opening.may_borrow, opening.runner, opening.asked_again);
   });
 }
 

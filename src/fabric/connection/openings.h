@@ -8,6 +8,7 @@
 #include "fabric/admission/admission_control.h"
 #include "fabric/connection/home.h"
 #include "fabric/connection/parts.h"
+#include "fabric/connection/slow_runners.h"
 #include "fabric/tcp/second_copies.h"
 #include "table/pending.h"
 
@@ -74,20 +75,27 @@ class Openings {
     bool may_borrow = false;    // Its host has a repeater's place for it, should the SYNs prove real.
     bool last_round = false;    // The ingress will not run another itself.
     bool copy_waiting = false;  // It came after the offer, and is admitted when the round ends.
+    bool asked_again = false;   // For a round.
     bool asked_twice = false;   // Its host.
     Time since{};               // See Failure.
     Time started{};
     Time pass_at = Time::max();  // The first packet then goes to another site too.
     Share share = Share::kNone;
     std::optional<msg::Chosen> chosen;
+    NodeId runner = NodeId::kNone;  // Of the latest round.
     NodeId admitted_to = NodeId::kNone;
     NodeId offered_to = NodeId::kNone;
     Ballot offered_at{};
 
-    Time deadline() const { return answer.received + kDeadline; }  // Rule 2.
+    Time deadline() const { return backlog.front().received + kDeadline; }  // Rule 2.
   };
 
   void on_copy(Opening& opening);
+  void on_second_syn(Opening& opening, Bytes syn, Time received);
+  NodeId first_runner(ShardId shard) const;
+  bool homes_have_stalled(ShardId shard) const;
+  void review_patience(Opening& opening) const;
+  void on_long_wait(Opening& opening);
   bool is_better_repeated(const Opening& opening) const;
   bool leave_for_repeat(Opening& opening);
   bool has_room(const Key& key, const Answer& answer);
@@ -125,6 +133,7 @@ class Openings {
   };
   std::deque<LastTry> last_tries_;
   FirstTries left_;
+  SlowRunners slow_runners_{node_};
   AnswerTimer answers_;
   AdmissionControl admission_;
   SecondCopies second_copies_{node_, budget_};

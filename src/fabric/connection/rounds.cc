@@ -26,10 +26,30 @@ Duration time_for_resend(const Node& node, const Vote& earlier) {
 void Rounds::on_open(Peer& from, const msg::Open& open) {
   Peer* home = residents_.home_for(open.flow);
   home != nullptr ? node_.transport.send(*home, msg::Place{open, from.info.id})
-                  : start(from.info.id, open, NodeId::kNone);
+                  : on_placed({open, from.info.id, NodeId::kNone});
 }
 
-void Rounds::on_placed(const msg::Placed& placed) { start(placed.ingress, placed.open, placed.host); }
+void Rounds::on_placed(const msg::Placed& placed) {
+  if (waiting_.empty() && node_.load.has_time_for_opening(node_.now()))
+    return start(placed.ingress, placed.open, placed.host);
+  if (waiting_.size() == kMaxRounds)
+    return node_.transport.send(placed.ingress, msg::Refused{placed.open.id, msg::Refusal::kBusy});
+  waiting_.push_back({placed, node_.now()});
+}
+
+Time Rounds::start_waiting() {
+  for (size_t started = 0; !waiting_.empty(); waiting_.pop_front()) {
+    const auto& [request, since] = waiting_.front();
+    if (node_.now() - since >= kClientRetriesAfter) {
+      node_.transport.send(request.ingress, msg::Refused{request.open.id, msg::Refusal::kBusy});
+      continue;
+    }
+    if (!node_.load.has_time_for_opening(since)) return node_.now() + 1ms;
+    if (started++ == kStartsPerTick) return node_.now();
+    start(request.ingress, request.open, request.host);
+  }
+  return Time::max();
+}
 
 void Rounds::start(NodeId ingress, const msg::Open& open, NodeId known) {
   const Key key = node_.hasher.key(open.flow);
@@ -57,6 +77,7 @@ void Rounds::start(NodeId ingress, const msg::Open& open, NodeId known) {
   round.ingress = ingress;
   round.request = open;
   round.deadline = node_.now() + (earlier != nullptr ? time_for_resend(node_, *earlier) : kDeadline);
+  round.may_be_prolonged = key.flow.is_tcp() && earlier == nullptr;
   if (earlier != nullptr) node_.transport.send(ingress, msg::Proposed{.id = open.id, .resent = true});
   begin(round, host, voted != NodeId::kNone ? EtcdRevision::kNone : own_claims());
 }
@@ -282,7 +303,13 @@ void Rounds::on_yielded(Peer& from, const msg::Yielded& yielded) {
   host != NodeId::kNone ? begin(*round, host, own_claims()) : refuse(*round, msg::Refusal::kNoBackend);
 }
 
+bool Rounds::meets_a_stall(const Round& round) const {
+  return node_.load.lately_behind() || node_.clocks.since_pause() < kDeadline ||
+         live_seats_outside(round, {}) < round.panel.majority();
+}
+
 void Rounds::retry(Round& round) {
+  if (meets_a_stall(round) && std::exchange(round.may_be_prolonged, false)) round.deadline += kDeadline;
   if (node_.now() >= round.deadline) {
     return refuse(round, round.rival != NodeId::kNone ? msg::Refusal::kConflict : msg::Refusal::kTimeout);
   }
@@ -327,15 +354,18 @@ void Rounds::hurry_outdated() {
 
 Time Rounds::tick() {
   if (seat_changes_seen_ != home_.seats().changes() && outdated_timer_.due(node_.now())) hurry_outdated();
+  const Time starts_due = start_waiting();
   const Time due = rounds_.run(node_.now(), [this](Round& round) { retry(round); });
-  return std::min(due, table_delay_.tick());
+  return std::min({starts_due, due, table_delay_.tick()});
 }
 
 void Rounds::serialize(Archive& archive) {
+  archive(waiting_);
   rounds_.serialize(archive, [&](Round& round) {
     archive(round.ingress, round.request, round.deadline, round.patience, round.host, round.ballot,
             round.epoch, round.panel, round.granted, round.denied, round.full, round.rival, round.collectors,
-            round.overrides, round.rival_races, round.objected, round.claims, round.may_be_old);
+            round.overrides, round.rival_races, round.objected, round.claims, round.may_be_old,
+            round.may_be_prolonged);
   });
 }
 

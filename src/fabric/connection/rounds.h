@@ -2,6 +2,8 @@
 // round, so that a forwarder's wide-area messages go to the same few peers.
 #pragma once
 
+#include <deque>
+
 #include "fabric/admission/table_delay.h"
 #include "fabric/connection/home.h"
 #include "fabric/connection/overdue_sites.h"
@@ -44,11 +46,18 @@ class Rounds {
     EtcdRevision claims = EtcdRevision::kNone;  // By which its host was chosen. kNone if it follows a vote.
     NodeId rival = NodeId::kNone;
     uint16_t collectors = 0;
+    bool may_be_prolonged = false;  // Once, by a stall. A SYN's repeat can then use its votes.
     bool overrides = false;
     bool may_be_old = false;
     bool rival_races = false;  // The rival is a UDP flow's, and its round may still be running.
   };
 
+  struct Waiting {
+    msg::Placed request;
+    Time since;
+  };
+
+  Time start_waiting();
   bool should_lapse(const Key& key, NodeId host) const;
   NodeId voted_host(const Key& key) const;
   NodeId choose_host(const Key& key, NodeId ingress, NodeId known = NodeId::kNone) const;
@@ -63,6 +72,7 @@ class Rounds {
   Duration lateness(const Round& round) const;
   void reconsider(Round& round);
   void break_tie(const Round& round);
+  bool meets_a_stall(const Round& round) const;
   void retry(Round& round);
   void hurry_outdated();
   size_t live_seats_outside(const Round& round, SiteSet excluded) const;
@@ -75,6 +85,7 @@ class Rounds {
   TableDelay table_delay_{node_, home_.seats()};
   OverdueSites overdue_sites_{node_};
   Pending<Round, false> rounds_{node_.hasher};
+  std::deque<Waiting> waiting_;
   TokenBucket stamp_requests_{1000, 100};
   uint64_t seat_changes_seen_ = 0;
   Periodic outdated_timer_{10ms};

@@ -8,7 +8,8 @@ namespace {
 constexpr double kCreditPerSecond = 1000;  // Above what a few servers that accept nobody would use.
 constexpr double kCreditForConfirmed = 2;
 constexpr double kKeptEachBeat = 0.8;  // Of the recent counts.
-constexpr double kFewSyns = 32;        // Of those: a burst, or 128 a second.
+constexpr double kPeakKeptEachBeat = 0.99;
+constexpr double kFewSyns = 32;  // Of those: a burst, or 128 a second.
 constexpr double kSynsForConfirmed = 1.25;
 // A rush of real clients goes unconfirmed too, until their first handshakes have ended.
 constexpr Duration kFirstHandshakes = 600ms;
@@ -56,7 +57,7 @@ void UnconfirmedShares::give_back(Protocol protocol, Share share, bool confirmed
 
 bool UnconfirmedShares::syns_look_forged() {
   const Places& common = places(Protocol::kTcp, Share::kCommon);
-  return common.full() || common.credit < kMostCredit / 2 || syns_confirmed_ < syns_taken_ / 2;
+  return common.full() || common.credit < kMostCredit / 2 || usually_confirmed() < syns_taken_ / 2;
 }
 
 bool UnconfirmedShares::repeats_look_forged() {
@@ -73,7 +74,7 @@ bool UnconfirmedShares::syns_look_real() const {
 
 bool UnconfirmedShares::is_flooded(bool familiar) {
   const double syns = familiar ? familiar_first_syns_ : first_syns_;
-  const double surplus = syns - kSynsForConfirmed * syns_confirmed_;
+  const double surplus = syns - kSynsForConfirmed * usually_confirmed();
   return syns_look_forged() && surplus > (flooded_for_ >= kFirstHandshakes ? kFewSyns : kBeyondARush);
 }
 
@@ -97,6 +98,7 @@ double UnconfirmedShares::room_for_this_ingress(const Votes& votes, Protocol pro
 void UnconfirmedShares::tick(const Seats& seats, const Votes& votes) {
   if (!timer_.due(node_.now())) return;
   flooded_for_ = syns_look_forged() && !syns_look_real() ? flooded_for_ + kBeat : Duration{};
+  most_confirmed_ = std::max(most_confirmed_ * kPeakKeptEachBeat, syns_confirmed_);
   syns_taken_ *= kKeptEachBeat;
   syns_confirmed_ *= kKeptEachBeat;
   first_syns_ *= kKeptEachBeat;

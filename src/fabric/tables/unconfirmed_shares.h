@@ -63,6 +63,7 @@ class UnconfirmedShares {
   Places& places(Protocol protocol, Share share) {
     return places_[protocol == Protocol::kTcp ? 0 : 1][static_cast<size_t>(share) - 1];
   }
+  double usually_confirmed() const { return std::max(syns_confirmed_, most_confirmed_); }
   double room_for_this_ingress(const Votes& votes, Protocol protocol) const;
 
   const Node& node_;
@@ -74,6 +75,9 @@ class UnconfirmedShares {
   double first_syns_ = 0;
   double familiar_first_syns_ = 0;
   double repeated_syns_ = 0;
+  // A stall holds up the confirmations, and then lets many SYNs start at once. That must not pass for a
+  // flood.
+  double most_confirmed_ = 0;  // The peak of the last few seconds.
   Duration flooded_for_{};
   size_t own_seats_ = 0;
   uint64_t seat_changes_seen_ = 0;
