@@ -101,3 +101,13 @@ In run 7 two machines lost 1.5 and 2.3 cores to their hosts on average, though o
 What is left is the two seconds after the loss, in which the forwarders' CPU doubles.
 
 **The next question:** does the whole hold with run 8's load on each column? That takes 64 columns. We ask for 70 machines, so that the worst can be left out, and take what can be had.
+
+We got all 70, of which 29 were fit, and gave back the ten worst. Both runs are of commit d4a42d6d with the same fix. **Both are void: their clocks never started,** since we stop a run whose standing connections are not all open after 85 s.
+
+| Run | Columns | Copies | What happened |
+|---|--:|--:|---|
+| 9 | 60 | 6 | Two columns stayed short of their share. Nine machines lost 1.9 to 3.4 cores to their hosts throughout, and two of those had passed the vetting. |
+| 10 | 51, without those nine | 3 | Fifty columns opened theirs within 29 s, at 1.3 million a second. One machine needed twice the others' CPU for the lab's own work, was full, and stopped at 94%. |
+
+Nothing collapsed and nothing spread: in run 10 the full column served its open connections and refused new ones, and the others hardly noticed.
+Our wrong guess was that the mean machine sizes the run. The slowest of sixty does, and the vetting does not find it. So a column must carry less than 470,000 connections here.
