@@ -80,6 +80,7 @@ inline int delivering_locally(bpf_sk_lookup* lookup) {
   const FlowKey& flow = packet->flow;
   const bool is_in_hand =
       packet->buffer != 0 && flow.client.address == client.address && flow.is_tcp == is_tcp;
+  if (is_in_hand && packet->is_routine && target.server == flow.end) return SK_PASS;
   hand->peer = peer_of(client, target.server, is_tcp, true);
   if (!is_in_hand) {
     // An ICMP error is looked up like the datagram that it quotes, so this overrules no note.

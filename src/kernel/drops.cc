@@ -3,6 +3,7 @@
 #include <string_view>
 #include <utility>
 
+#include "kernel/question_map.h"
 #include "kernel/watched_packets.h"
 
 using namespace ff::bpf;
@@ -70,6 +71,10 @@ BPF_PROGRAM("raw_tp") int dropping(const uint64_t* arguments) {
   if (packet->kind > Watch::kTurned) return 0;
   const Cause cause = known->firewall != 0 ? cause_by_reason(static_cast<uint32_t>(arguments[2]), *known)
                                            : cause_by_caller(arguments[1]);
+  if (cause == Cause::kOther) return 0;
+  const FlowKey& flow = packet->flow;
+  if (Question* question = questions.find(peer_of(flow.client, flow.end, flow.is_tcp != 0, true)))
+    question->is_untroubled = false;
   if (cause == Cause::kClosedPort && packet->flow.is_tcp == 0) no_socket.put(packet->flow, true);
   if (cause != Cause::kFirewall) return 0;
   // A tracepoint has no coarse clock.

@@ -54,12 +54,13 @@ struct Hand {
   uint32_t service;  // Of that slot's hold.
   int verdict;
   bool has_target;
+  bool is_routine;
   bool is_asking;  // A socket lookup is our own.
   ReplyWay reply_way;
   LentExit exit;
   SipKey exit_key;
+  alignas(8) std::array<uint8_t, TunnelHeader::kBytes> tunnel;
   union {
-    std::array<uint8_t, TunnelHeader::kBytes> tunnel;
     FragmentKey datagram;
     bpf_sock_tuple tuple;
     bpf_fib_lookup route;

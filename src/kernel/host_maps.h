@@ -113,7 +113,8 @@ struct Question {
   bool is_open = false;               // A TCP connection has the server's tuple.
   bool is_new = false;                // None of its packets has been watched.
   bool is_marked_if_tracked = false;  // No untracked copy has had a mark.
-  std::array<uint8_t, 2> unused{};
+  bool is_untroubled = false;         // No note of a drop or of a closed port stands against its flow.
+  uint8_t unused = 0;
 };
 
 // A UDP flow's datagrams to a target that has vanished, or that has lost its port.

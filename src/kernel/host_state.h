@@ -18,6 +18,8 @@ constexpr uint32_t kTurnedAway = 0x7002;
 // A copy of a reply for netfilter, before and after it has come in. It must not leave the host.
 constexpr uint32_t kToShow = 0x7003;
 constexpr uint32_t kShown = 0x7004;
+// A player's packet that needs no further step, until it has come in again: see routine.h.
+constexpr uint32_t kRoutine = 0x7005;
 // A player's packet that keeps its destination. The other bits are those of the port that it has asked.
 constexpr uint32_t kAsIs = 0x8000;
 

@@ -48,6 +48,7 @@ int socket_state(__sk_buff* skb, Hand& hand, uint32_t size) {
 
 // connect() binds a wildcard socket to one of the host's addresses, and it then hears no other. If there is
 // one for `hand.flow`'s client at the port of `hand.turn.to`, that gets its address.
+template <bool kOnlyElsewhere = false>
 [[gnu::noinline]] static inline bool find_connected_socket(__sk_buff* skb, Hand& hand) {
   const OwnAddresses* host = own.find(hand.packet.v4);
   if (host == nullptr) return false;
@@ -55,6 +56,10 @@ int socket_state(__sk_buff* skb, Hand& hand, uint32_t size) {
   // The verifier follows each turn of this loop, so it does as little as it can.
   for (uint32_t index = 0; index < OwnAddresses::kMost && index < load_once(host->count); ++index) {
     const auto* words = reinterpret_cast<const uint32_t*>(&host->addresses[index]);
+    const auto* asked = reinterpret_cast<const uint32_t*>(&hand.turn.to.address);
+    if (kOnlyElsewhere &&
+        ((words[0] ^ asked[0]) | (words[1] ^ asked[1]) | (words[2] ^ asked[2]) | (words[3] ^ asked[3])) == 0)
+      continue;
     uint32_t size = sizeof(hand.tuple.ipv4);
     if (hand.packet.v4) {
       hand.tuple.ipv4.daddr = words[3];

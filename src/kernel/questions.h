@@ -7,9 +7,8 @@
 
 #include "fabric/base/timing.h"
 #include "kernel/host_state.h"
+#include "kernel/question_map.h"
 
-// By client and server_key().
-BPF_MAP(questions, ff::bpf::FlowKey, ff::bpf::Question, BPF_MAP_TYPE_LRU_HASH, ff::bpf::kMostKnownFlows);
 // By server_key(): the servers whose replies to players do not show that they are such, and whether each is
 // local.
 BPF_MAP(servers, ff::bpf::PortKey, bool, BPF_MAP_TYPE_LRU_HASH, ff::bpf::kMostKnownFlows / 2);
@@ -21,10 +20,6 @@ namespace ff::bpf {
 // A TCP connection that rests for longer has had a keepalive.
 constexpr auto kFlowLifeS = static_cast<uint32_t>((kUdpIdle + kMargin) / 1s);
 constexpr uint32_t kAnsweredWithinMs = 1000;
-
-inline FlowKey peer_of(const Endpoint& client, const Endpoint& server, bool is_tcp, bool is_local) {
-  return {client, server_key(server, is_tcp, is_local).end, is_tcp};
-}
 
 inline bool is_known_server(const FlowKey& peer) { return servers.find({peer.end, peer.is_tcp}) != nullptr; }
 

@@ -165,6 +165,7 @@ inline bool is_players_packet(const __sk_buff* skb) {
   const Watch usual = is_turned ? Watch::kTurned : Watch::kAsIs;
   const Watch kind = !is_syn(packet) ? usual : is_turned ? Watch::kTurnedSyn : Watch::kSyn;
   watch(skb, hand.flow, kind, is_first && !packet.is_tcp(), packet.fragment_id);
+  if (question != nullptr && !is_turned) question->is_untroubled = dropped.find(hand.flow) == nullptr;
 }
 
 // For a datagram to one of the host's own addresses. The server's socket may have got an anycast address from

@@ -22,6 +22,7 @@ struct WatchedPacket {
   bool is_first = false;  // Of a UDP flow.
   Watch kind = Watch::kAsIs;
   uint32_t fragment_id = 0;
+  bool is_routine = false;
 };
 
 }  // namespace ff::bpf
