@@ -36,6 +36,8 @@ spec:
   variables:
     - {name: new, expression: "object.metadata.?annotations.orValue({})"}
     - {name: old, expression: "oldObject.metadata.?annotations.orValue({})"}
+    - {name: newLabels, expression: "object.metadata.?labels.orValue({})"}
+    - {name: oldLabels, expression: "oldObject.metadata.?labels.orValue({})"}
     - {name: node, expression: "request.userInfo.extra['authentication.kubernetes.io/node-name'][0]"}
   validations:
     - message: an agent writes only about its own node's game servers
@@ -43,10 +45,12 @@ spec:
       expression: >-
         request.kind.kind == "Pod" ? oldObject.spec.?nodeName.orValue("") == variables.node :
         oldObject.?status.?nodeName.orValue("") in [variables.node, ""]
-    - message: an agent changes only the annotation flowfabric/address
+    - message: an agent changes only the annotation flowfabric/address, and a GameServer's label flowfabric/ready
       expression: >-
         object.spec == oldObject.spec && object.?status == oldObject.?status &&
-        object.metadata.?labels == oldObject.metadata.?labels &&
+        [variables.newLabels, variables.oldLabels].all(side, side.all(key,
+          (key == "flowfabric/ready" && request.kind.kind == "GameServer") ||
+          variables.newLabels[?key] == variables.oldLabels[?key])) &&
         object.metadata.?finalizers == oldObject.metadata.?finalizers &&
         object.metadata.?ownerReferences == oldObject.metadata.?ownerReferences &&
         [variables.new, variables.old].all(side, side.all(key,

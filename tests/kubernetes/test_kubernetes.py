@@ -170,11 +170,15 @@ def test_a_game_server_gets_its_pods_addresses(sites: Sites, cluster: Cluster) -
     cluster.apply(pod)
     address = address_of(cluster, "duel")
     assert until(lambda: annotation(cluster.get(path)), "the GameServer has an address") == address
+    assert cluster.get(path)["metadata"]["labels"] == {"flowfabric/ready": "true"}
     targets = {f"{ANYCAST}:{row['port']}": row["target"] for row in sites.ask("claim list")}
     inner = pod_named(cluster, "duel")["status"]["podIP"]
     assert targets[annotation(cluster.get(path), f"{ADDRESS}.7778")] == [f"{inner}:7778"]
     with playing(sites.client, {"duel": address}):
         pass
+    cluster.kubectl("annotate pod duel flowfabric/service- flowfabric/port-")
+    until(lambda: not annotation(cluster.get(path)), "the GameServer has lost its address")
+    assert not cluster.get(path)["metadata"].get("labels")
 
 
 def test_a_rollout_resets_nobody(cluster: Cluster, crowd: Crowd) -> None:
@@ -241,6 +245,7 @@ def test_an_agent_may_change_only_the_address_of_its_own_pods(cluster: Cluster, 
     assert "only about its own node" in patch("fra/status", annotations={ADDRESS: "x"})
     assert "only the annotation" in patch("ams/status", annotations={"other": "x"})
     assert "only the annotation" in patch("ams/status", labels={"other": "x"})
+    assert "only the annotation" in patch("ams/status", labels={"flowfabric/ready": "true"})
     assert "cannot patch resource" in patch("ams", annotations={ADDRESS: "x"})
     assert "Quorum: yes" in cluster.kubectl("-n flowfabric exec daemonset/agent-ams -- flowfabric status")
 

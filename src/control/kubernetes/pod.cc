@@ -14,10 +14,20 @@ using nlohmann::json;
 constexpr const char* kServiceKey = "flowfabric/service";
 constexpr const char* kPortKey = "flowfabric/port";
 constexpr const char* kAddressKey = "flowfabric/address";
+// Agones may call a GameServer ready before its kubelet has published the pod's address. An allocation that
+// selects by this label waits for that.
+constexpr const char* kReadyLabel = "flowfabric/ready";
 constexpr std::string_view kOwnerPrefix = "kubernetes.";
 
 json part_of(const json& object, const char* place) {
   return object.value(json::json_pointer(place), json::object());
+}
+
+std::optional<json> game_server_of(const json& pod) {
+  for (const json& owner : part_of(pod, "/metadata/ownerReferences")) {
+    if (owner.at("kind") == "GameServer" && owner.at("apiVersion") == "agones.dev/v1") return owner;
+  }
+  return std::nullopt;
 }
 
 std::vector<json> declared_ports(const json& pod) {
@@ -47,8 +57,10 @@ uint16_t port_called(const json& pod, const std::string& word) {
   for (const json& port : declared_ports(pod)) {
     if (port.value("name", "") == word) return port.at("containerPort");
   }
-  throw InputError(fmt::format("{}: {:?} is neither a port from 1 to 65535 nor the name of one of the pod's",
-                               kPortKey, word.substr(0, 64)));
+  throw InputError(
+      fmt::format("{}: {:?} is neither a port from 1 to 65535 nor the name of one of the pod's{}", kPortKey,
+                  word.substr(0, 64),
+                  game_server_of(pod) ? "; Agones passes on no names, so give its containerPort" : ""));
 }
 
 uint16_t backend_for(const Config& config, const std::string& name) {
@@ -136,11 +148,12 @@ std::vector<ApiWrite> address_writes(const Config& config, const json& pod, cons
   const json& metadata = pod.at("metadata");
   const std::string space = metadata.at("namespace");
   std::vector<ApiWrite> writes;
-  for (const json& owner : part_of(metadata, "/ownerReferences")) {
-    if (!annotations.empty() && owner.at("kind") == "GameServer" && owner.at("apiVersion") == "agones.dev/v1")
-      writes.push_back(
-          {fmt::format("/apis/agones.dev/v1/namespaces/{}/gameservers/{}", space, owner.value("name", "")),
-           patch_for(owner)});
+  if (const std::optional<json> owner = game_server_of(pod); owner && !annotations.empty()) {
+    json patch = patch_for(*owner);
+    patch["metadata"]["labels"][kReadyLabel] = ports.empty() ? json() : json("true");
+    writes.push_back(
+        {fmt::format("/apis/agones.dev/v1/namespaces/{}/gameservers/{}", space, owner->value("name", "")),
+         patch});
   }
   json after = before;
   after.merge_patch(annotations);
