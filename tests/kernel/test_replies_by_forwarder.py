@@ -173,11 +173,14 @@ def test_replies_go_sealed_while_the_network_drops_tunnels(lab: Lab) -> None:
 
 
 def test_players_go_on_when_the_exit_dies_and_return_to_its_successor(lab: Lab) -> None:
+    def relayed_elsewhere() -> int:
+        return sum(sum(relayed(lab, site)) for site in (0, 2))
+
     with players(lab) as sockets:
         wait_for_kernels(lab, lambda: play(sockets), replies=40)
+        before = relayed_elsewhere()
         lab.do("forwarder_crash", site=1, forwarder=0, restart_after_ms=2500)
-        wait_until(lambda: all(map(answers, sockets)), "the players are answered")
-        assert sum(sum(relayed(lab, site)) for site in (0, 2)) > 0
+        wait_until(lambda: all(map(answers, sockets)) and relayed_elsewhere() > before, "another exit serves")
         wait_until(lambda: shell(lab, "forwarder 1 0", "ss -Hltnp | grep flowfabric || true"), "it is back")
         wait_until(lambda: lab.forwarder_statuses(1)[0]["ready"], "it is ready")
         wait_for_kernels(lab, lambda: play(sockets), replies=40)
