@@ -1,4 +1,4 @@
-"""`top`, `why` and `flow` with the files that `init` writes, and admin ports that are not at the nodes' addresses."""
+"""`top`, `why` and `flow` with the files that `init` writes, and admin ports that no other host reaches."""
 
 import contextlib
 import json
@@ -100,7 +100,7 @@ def test_a_terminal_goes_on_through_the_loss_of_a_site_and_of_etcd(fabric: Fabri
     command = [PROGRAM, "top", "--interval=0.2", "--config", fabric.file("central-agent")]
     fabric.processes["top"] = subprocess.Popen(command, stdout=terminal)
     os.close(terminal)
-    with open(screen) as lines:
+    with os.fdopen(screen) as lines:
 
         def shows(text: str) -> None:
             eventually(lambda: any(text in lines.readline() for _ in range(30)))

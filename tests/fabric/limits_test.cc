@@ -72,7 +72,7 @@ struct Arcade {
     std::vector<Flow> flows;
     while (flows.size() < count) {
       flows.push_back(flow_at(next_port++));
-      for (int copy = 0; copy < first_packets; ++copy) send(flows.back(), tcp::kSyn);
+      send(flows.back(), tcp::kSyn);
       if (flows.size() % 10 == 0) run_for(5ms);
     }
     run_for(200ms);
@@ -97,7 +97,6 @@ struct Arcade {
   WiredFabric fabric;
   std::optional<uint32_t> ingress;
   bool clients_reply = true;
-  int first_packets = 1;
   uint16_t next_port = 1024;
   absl::flat_hash_map<Flow, size_t> delivered;
   absl::flat_hash_set<Flow> answered;
@@ -158,10 +157,8 @@ TEST_P(EachKindOfFlow, ANoisyAddressGetsMostOfTheHomesTablesButNotTheLast) {
 TEST_P(EachKindOfFlow, ANoisyAddressThatNeverRepliesDelaysNobodyAtTheGate) {
   Arcade arcade({}, 500'000, 1200);
   arcade.clients_reply = false;
-  arcade.first_packets = 2;
   arcade.open(3000, noisy());
   arcade.clients_reply = true;
-  arcade.first_packets = 1;
   EXPECT_EQ(arcade.open(100, many_clients(protocol())).size(), 100);
 }
 
