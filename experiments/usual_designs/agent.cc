@@ -134,7 +134,7 @@ bool Agent::replies_seem_lost() const { return false; }
 // NOLINTNEXTLINE(readability-convert-member-functions-to-static): the product's interface.
 bool Agent::in_large_fabric() const { return false; }
 
-HostSample Agent::sample() const { return {}; }
+HostSample Agent::sample() const { return {}; }  // NOLINT(*-to-static)
 
 AgentStatus Agent::status() const {
   return {parts_->node.self, parts_->member.has_fresh_view(), 0,

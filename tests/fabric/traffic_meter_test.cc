@@ -9,7 +9,7 @@ namespace ff {
 namespace {
 
 struct TrafficMeterTest : testing::Test {
-  void pass_in_kernel(uint32_t core, uint32_t client, Volume volume) {
+  void pass_in_kernel(uint32_t core, uint32_t client, Volume volume) const {
     Flow flow = flow_from(1, Protocol::kUdp);
     flow.client.address = IpAddress::v4(client);
     kernel->count<Direction::kToServer>(core, 1, flow, volume, [&] { return SlotTime::ns_of(node.now()); });

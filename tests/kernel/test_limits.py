@@ -1,4 +1,4 @@
-"""A noisy address and a block, with real sockets and the kernel path, through a site's loss."""
+"""Limits, blocks and the counts of traffic, with real sockets and the kernel path, through a site's loss."""
 
 import contextlib
 import functools
@@ -6,13 +6,17 @@ import json
 import operator
 import socket
 import subprocess
+import time
+import tomllib
 from collections.abc import Iterator
+from pathlib import Path
 
 import pytest
 from harness import ECHO_PORT, PROGRAM, SMALLEST_TOPOLOGY, Lab, assert_echoes, read_greeting, wait_until
 
 TABLE = 600
 NOISY, BLOCKED, OTHER = "203.0.113.66", "203.0.113.130", "203.0.113.7"
+LIMITED = "203.0.113.8"
 BLOCKED6 = "2001:db8:1::2"
 LOST_SITE = 2
 TCP, UDP = socket.SOCK_STREAM, socket.SOCK_DGRAM
@@ -92,8 +96,8 @@ def is_answered(players: list[socket.socket]) -> bool:
     return answers > 0
 
 
-def counted(lab: Lab, family: str, cause: str | None = None) -> int:
-    counts = [one["counters"][family] for site in (0, 1) for one in lab.forwarder_statuses(site)]
+def counted(lab: Lab, family: str, cause: str | None = None, sites: int = LOST_SITE) -> int:
+    counts = [one["counters"][family] for site in range(sites) for one in lab.forwarder_statuses(site)]
     return sum(count[cause] if cause else count for count in counts)
 
 
@@ -153,6 +157,36 @@ def test_hosts_count_and_sample_the_packets_that_stay_in_their_kernels(lab: Lab)
     before = volumes()
     play()
     assert list(map(operator.sub, volumes(), before)) == [100, 30_000, 100, 30_000]
+
+
+def apply_limits(lab: Lab, limits: str) -> None:
+    [service] = tomllib.loads(Path(lab.info["config"]).read_text())["service"]
+    keys = "".join(f"{key} = {json.dumps(value)}\n" for key, value in service.items())
+    file = lab.folder / "services.toml"
+    file.write_text(f"[[service]]\n{keys}[service.limits]\n{limits}\n")
+    done = operate(lab, "service", "apply", str(file), "--json")
+    assert done.returncode == 0, done.stderr
+    assert json.loads(done.stdout)["all_nodes"]
+
+
+def test_limits_that_are_applied_live_bound_an_address_and_end_nothing(lab: Lab) -> None:
+    [fast, *calm] = admitted(lab, LIMITED, UDP, 6)
+    apply_limits(lab, "flows_per_address = 1\npackets_per_second = 20")
+    wait_until(lambda: not join(lab, LIMITED, UDP), "a new flow is refused")
+
+    def loses_most_of_a_burst() -> bool:
+        before = counted(lab, "dropped_packets", "limited", sites=3)
+        for _ in range(200):
+            fast.send(b"?")
+        for player in calm:
+            ask_who(player)
+        time.sleep(0.1)  # The calm ones must stay under the limit, however often this runs.
+        return counted(lab, "dropped_packets", "limited", sites=3) > before + 150
+
+    wait_until(loses_most_of_a_burst, "the fast flow is limited")
+    apply_limits(lab, "")
+    ask_who(fast)
+    admitted(lab, LIMITED, UDP, 6)
 
 
 def test_a_noisy_address_and_a_block_through_a_site_loss(lab: Lab) -> None:

@@ -156,13 +156,13 @@ void GateDelivery::on_server_packet(MutableBytes bytes) {
   if (hold != nullptr) {
     if (!follow_server(*hold, datagram ? *datagram : packet)) return node_.counters.add(Counter::kDropCutOff);
     if (tcp_.lost_resets.keeps_reset(*hold, packet, was_asked)) return;
+    meter_.count<Direction::kToClient>(hold->backend, packet);
   }
   if (packet.has(tcp::kSyn)) {
     clamp_mss(bytes, node_.transport.largest_packet());
     if (hold != nullptr) decline_multipath(bytes);
   }
   node_.counters.add(Counter::kReplies);
-  if (hold != nullptr) meter_.count<Direction::kToClient>(hold->backend, packet);
   // Only players' packets go to an exit. A later fragment follows its first.
   if (datagram) stranger_ = hold == nullptr ? packet.flow.client.address : IpAddress{};
   const bool is_for_player =
