@@ -24,7 +24,7 @@ class Etcd {
   // Of the shard, at that time.
   SiteSet voters_at(Time at, ShardId shard) const;
   bool reachable(SiteId site) const;
-  bool admits(SiteId site) const { return reachable(site) && latest_->site_record.members.has(site); }
+  bool admits(SiteId site) const { return reachable(site) && latest_->site_record.admits(site); }
   bool readable() const { return outages_ == 0; }
 
   // Each takes the place of the earlier registration with that number or name. The caller checks that etcd

@@ -71,6 +71,7 @@ SiteOrder most_central(const Membership& membership, Panel present, size_t size,
 // What one panel's next step is chosen by.
 struct Aim {
   const PanelFacts& facts;
+  SiteSet roll;
   SiteSet electors;
   size_t size;
   const SiteOrder& order;
@@ -93,6 +94,9 @@ void heal(Panel& panel, const Aim& aim) {
     return;
   }
   const size_t live = (panel.voters & facts.live).size();
+  // A rebuild needs a quorum of the seats, so a site that is leaving takes its vote back until that is done.
+  if (panel.voters.size() < panel.majority() && !(panel.voters & facts.behind).empty())
+    panel.voters = panel.voters | Aim::first_of(aim.order, facts.live & aim.roll & ~panel.voters);
   const bool is_urgent = live >= panel.witnesses() && live <= panel.majority();
   const SiteSet lost = panel.voters & (is_urgent ? facts.dark : facts.long_dark);
   for (const SiteId site : aim.order) {
@@ -197,7 +201,7 @@ void step_each(PanelTable& table, const Membership& membership, const PanelFacts
       order = anchor ? nearest_to(membership, *anchor)
                      : most_central(membership, panel, size, candidates, facts.live & electors);
     }
-    step(panel, {facts, electors, size, order});
+    step(panel, {facts, membership.site_record.roll.sites, electors, size, order});
   }
 }
 

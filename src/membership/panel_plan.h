@@ -23,6 +23,7 @@ struct PanelFacts {
   // Unlike the rest, this bears on safety.
   SiteSet whole{};
   PanelTerms terms{};
+  SiteSet behind{};  // Live sites of which some home has not caught up.
 
   bool operator==(const PanelFacts&) const = default;
 };

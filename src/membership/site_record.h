@@ -36,6 +36,8 @@ struct SiteRecord {
     if (members.has(site)) return roll.has(site) ? "member" : "absent";
     return roll.has(site) ? "leaving" : "removed";
   }
+  // Whether its nodes may register. One that is leaving may be needed for a majority until it has left.
+  bool admits(SiteId site) const { return (members | roll.sites | former_roll).has(site); }
   // The sites that should have votes.
   SiteSet electors() const { return members & roll.sites; }
 };

@@ -1,5 +1,6 @@
 // Six sites, of which three vote on each shard.
 #include "table/key.h"
+#include "tests/known_issue.h"
 #include "tests/sim/stage.h"
 
 namespace ff::lab::sim {
@@ -197,6 +198,58 @@ TEST(Panels, TwoSitesLostAtOnceCloseOnlyThePanelsThatHadBoth) {
     EXPECT_EQ(client->connection().established.has_value(), anchor != 0 && anchor != 5);
   }
   stage.run_for(175s);
+  EXPECT_EQ(stage.newcomers_refused(), 0U);
+}
+
+TEST(Panels, VotersThatLackEtcdResetTheSilentClientsOfAHostThatTheyHaveNotReadOf) {
+  Stage stage(lasting(three_of_six(/*central=*/true)));
+  for (const SiteId site : {1, 2}) stage.world.etcd.add_lag(site, 1h);
+  for (int added = 0; added < 4; ++added) stage.fleet.add_host(0);
+  stage.run_for(2s);
+  stage.players.connect_newcomers(96, /*write_gap=*/std::nullopt);
+  stage.run_for(2s);
+  expect_only_its_clients_reset(stage, 0);
+}
+
+// The heir and one of its sources learn of each shard's move only from its traffic, so pages never stop
+// coming.
+TEST(Panels, AnHeirThatLacksEtcdRefusesNobodyThoughItsSourceLacksItToo) {
+  Plan plan = lasting(three_of_six(/*central=*/true, 2));
+  for (SitePlan& site : plan.sites) std::ranges::replace(site.delay_to, 20ms, 7ms);
+  plan.settings.shards = 4096;
+  plan.traffic.udp = 1;
+  Stage stage(plan);
+  for (const SiteId site : {2, 3}) stage.world.etcd.add_lag(site, 1h);
+  for (const SiteId site : {0, 2, 4, 5}) stage.router.shift(site, 3);
+  stage.darken(0);
+  stage.run_for(3s);
+  std::vector<Client*> clients;
+  for (int turn = 0; turn < 400; ++turn) {
+    std::ranges::copy(stage.players.connect_newcomers(6), std::back_inserter(clients));
+    stage.run_for(10ms);
+  }
+  stage.run_for(2s);
+  EXPECT_EQ(Stage::refused_of(clients), 0U);
+}
+
+// Only etcd says that the tuple's last host has stopped, and it takes two voters to act on that.
+TEST(KnownIssuePanels, AStoppedHostsTupleOpensAgainThoughMostOfItsPanelLacksEtcd) {
+  Plan plan = lasting(three_of_six(/*central=*/true));
+  plan.traffic.udp = 0;
+  Stage stage(plan);
+  stage.connect();
+  for (const SiteId site : {1, 2}) stage.world.etcd.add_lag(site, 1h);
+  for (Host& host : stage.fleet.hosts) {
+    host.power_off();
+    host.power_on();
+  }
+  for (SiteId site = 0; site < 6; ++site) stage.router.shift(site, 5);
+  stage.run_for(5s);
+  stage.players.reconnect(stage.world.history.connections().front());
+  stage.run_for(2s);
+  const Connection& again = stage.world.history.connections().back();
+  EXPECT_TRUE(again.established || again.end == End::kRefused);
+  expect_known_issue("was refused", [&] { EXPECT_TRUE(again.established) << "was refused"; });
   EXPECT_EQ(stage.newcomers_refused(), 0U);
 }
 

@@ -84,6 +84,23 @@ TEST(Copies, NoSeatIsStruckUntilAQuorumHasCopiedTheWitnesses) {
   EXPECT_TRUE(stage.comes([&] { return stage.has(4, 3); }));
 }
 
+// The deposits may lack the votes by which their homes grew whole, and those homes crash before they renew
+// them.
+TEST(Copies, NoDepositOutlivesAStrike) {
+  Plan plan = changing(4);
+  plan.ledgers = false;
+  plan.sites.back().hosts = 2;
+  ChangingStage stage(plan);
+  stage.connect();
+  stage.fleet.hosts.back().power_off();
+  stage.run_for(2s);
+  stage.world.etcd.set_panel_terms({3, /*central=*/true});
+  ASSERT_TRUE(stage.comes([&] { return stage.has(4, 3); }));
+  stage.kill_every_forwarder(100ms);
+  stage.run_for(5s);
+  EXPECT_EQ(stage.fleet.forwarders.front().forwarder()->status().awaited_hosts.size(), 1U);
+}
+
 TEST(Copies, AChangeOutlivesTheCrashOfEveryForwarderAtEachStep) {
   for (uint32_t writes = 1; writes <= 4; ++writes) {
     ChangingStage stage(changing(5));
@@ -154,6 +171,19 @@ TEST_P(SitesWithCopies, ShrinkFromFiveToOneWhileTheyRun) {
   stage.expect_all_go_on();
 }
 INSTANTIATE_TEST_SUITE_P(Sites, SitesWithCopies, testing::Values(3, kMostCopiesByDefault));
+
+// The voter that stays is no quorum of the two seats, and so could never rebuild.
+TEST(Sites, TwoBecomeOneThoughAForwarderCrashesBeforeTheStrike) {
+  for (const SiteId crashing : {0, 1}) {
+    ChangingStage stage(changing(2));
+    stage.connect();
+    stage.drain_and_remove(1);
+    ASSERT_TRUE(stage.comes([&] { return stage.etcd().panels->distinct.front().has_empty_seats(); }));
+    stage.restart(stage.forwarder(crashing, 0));
+    stage.expect_quiet_change_to(1, 1);
+    stage.expect_all_go_on();
+  }
+}
 
 TEST(Sites, OneOutlivesTheCrashOfItsForwarder) {
   for (const bool has_ledger : {true, false}) {

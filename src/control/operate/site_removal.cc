@@ -15,7 +15,7 @@ SiteRemoval::Progress SiteRemoval::advance() {
   if (record.members.has(site_)) throw Refused(site.name + " has been added again");
   if (std::ranges::any_of(site.seating->seats, [](Seat seat) { return seat.kind != SeatKind::kOutside; }))
     return {Stage::kBusy, "its votes are moving to other sites"};
-  if ((record.roll.sites | record.former_roll).has(site_)) return {Stage::kBusy, "it is leaving the roll"};
+  if (record.admits(site_)) return {Stage::kBusy, "it is leaving the roll"};
 
   surveyor_.ask_forwarders(survey);
   surveyor_.ask_hosts(survey, [&](const HostRecord& host) { return host.node.site == site_; });

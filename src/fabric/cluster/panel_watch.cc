@@ -89,14 +89,16 @@ const PanelTable* PanelWatch::next_panels(SiteSet live, bool settled) {
   const auto is_whole = [&, newest = newest_seating(membership)](SiteId site) {
     return peers.site(site).view.whole >= newest;
   };
-  const PanelFacts facts{.live = live,
-                         .steady = live.where([&](SiteId site) { return now >= sites_[site].steady_from; }),
-                         .dark = dead_for(kVotesMoveAfter),
-                         .long_dark = dead_for(kAllVotesMoveAfter),
-                         .settled = settled,
-                         .deals_again = now - anchors_fit_at_ >= kLastsAfter,
-                         .whole = SiteSet::first(node_.settings.sites).where(is_whole),
-                         .terms = terms()};
+  const PanelFacts facts{
+      .live = live,
+      .steady = live.where([&](SiteId site) { return now >= sites_[site].steady_from; }),
+      .dark = dead_for(kVotesMoveAfter),
+      .long_dark = dead_for(kAllVotesMoveAfter),
+      .settled = settled,
+      .deals_again = now - anchors_fit_at_ >= kLastsAfter,
+      .whole = SiteSet::first(node_.settings.sites).where(is_whole),
+      .terms = terms(),
+      .behind = live.where([&](SiteId site) { return peers.site(site).view.settled == Revision::kNone; })};
   const SiteSet electors = membership.site_record.electors();
   if (planned_from_ != membership.panels || planned_for_ != electors || planned_by_ != facts) {
     planned_for_ = electors;

@@ -186,6 +186,17 @@ void Transfers::on_behind(Peer& from, const msg::Behind& behind) {
   finish_if_done(behind.shard, transfer);
 }
 
+// A source with an older epoch has dropped our request, and has just been sent the new one. Its pages of
+// other shards would hide that loss for as long as they come.
+void Transfers::on_config(const Peer& from, const msg::Config& config) {
+  if (!in_progress(config.shard) || config.seats.empty() ||
+      epoch_of(config.seats) >= seats_.epoch(config.shard) ||
+      from.info.id != seats_.holder(config.shard, from.info.site))
+    return;
+  transfers_[config.shard]->homes[from.info.site].asked_at.reset();
+  transfers_[config.shard]->due = {};
+}
+
 Time Transfers::tick() {
   if (under_way_ == 0 && unseated_.empty()) {
     last_page_at_.clear();

@@ -36,6 +36,8 @@ class Transfers {
   }
   // Its entries must have been merged into the votes.
   void on_page(Peer& from, const msg::Page& page);
+  // After the seats have had it.
+  void on_config(const Peer& from, const msg::Config& config);
   void on_behind(Peer& from, const msg::Behind& behind);
   Time tick();
 

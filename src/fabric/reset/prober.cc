@@ -84,13 +84,17 @@ void Prober::find_troubled_hosts() {
     troubled[host] = {begin ? node_.now() : known->second.probed_at, dead};
   };
   const Membership& membership = *node_.peers.membership();
+  const auto look_at = [&](const Peer& peer) {
+    // A stalled agent's verdict is seconds away, and its clients' answers would be too old by then.
+    if (node_.peers.doubted(peer) && !node_.peers.stalled(peer))
+      note(peer.info.id, node_.peers.health(peer) == Health::kDead, node_.peers.trouble(peer));
+  };
   for (const SiteMembers& site : membership.sites) {
-    for (const HostRecord& host : *site.hosts) {
-      const Peer& peer = *node_.peers.find(host.node.id);
-      // A stalled agent's verdict is seconds away, and its clients' answers would be too old by then.
-      if (node_.peers.doubted(peer) && !node_.peers.stalled(peer))
-        note(host.node.id, node_.peers.health(peer) == Health::kDead, node_.peers.trouble(peer));
-    }
+    for (const HostRecord& host : *site.hosts) look_at(*node_.peers.find(host.node.id));
+  }
+  // Every voter that is left may lack etcd, and know the host only from its votes.
+  for (const NodeId id : node_.peers.unlisted()) {
+    if (const Peer* peer = node_.peers.find(id)) look_at(*peer);
   }
   for (const Retirement& retirement : membership.retired) note(retirement.host, true, {});
   troubled_ = std::move(troubled);
