@@ -280,6 +280,26 @@ TEST(Sites, AChangeOfTheRollBeginsTheWaitForARetirementAgain) {
   EXPECT_EQ(stage.etcd().retired.size(), 1U);
 }
 
+// The others have their verdict after a second, and must wait for as long as they would for a site on the
+// roll.
+TEST(Sites, OneOffTheRollKeepsItsUdpFlowsThroughAShortCut) {
+  Plan plan = changing(4);
+  plan.traffic.udp = 1;
+  plan.convergence = 900ms;
+  ChangingStage stage(plan);
+  stage.players.connect_newcomers(48, /*write_gap=*/std::nullopt);
+  stage.run_for(1s);
+  stage.drain_and_remove(3);
+  ASSERT_TRUE(stage.comes([&] { return stage.has(3, 3); }));
+  stage.run_for(3s);
+  stage.isolate(SiteSet::only(3));
+  stage.run_for(1250ms);
+  for (SiteId site = 0; site < 3; ++site)
+    stage.world.network.link(site, 3).cuts = stage.world.network.link(3, site).cuts = 0;
+  stage.run_for(3s);
+  stage.expect_all_go_on();
+}
+
 // Together they would be the witnesses of a roll of three.
 TEST(Sites, ThoseOffTheRollKeepNoHostInTouch) {
   ChangingStage stage(changing(5));

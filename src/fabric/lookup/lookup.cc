@@ -15,7 +15,8 @@ size_t sites_lost_with(const Node& node, const Peer& host) {
   const bool has_sites_verdict =
       host.verdict == Health::kDead && (!host.excepted || host.contact == Contact::kUnheard);
   if (node.peers.site_alive(lost) && !has_sites_verdict) return 0;
-  return node.settings.count_sites([&](SiteId site) {
+  // One that is off the roll may serve players behind a cut like any other.
+  return SiteSet::first(node.settings.sites).count([&](SiteId site) {
     const Duration apart = std::chrono::abs(node.peers.site_trouble(site) - node.peers.site_trouble(lost));
     // The sites beyond a split are heard again one by one.
     const bool silent =
