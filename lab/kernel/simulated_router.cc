@@ -48,11 +48,14 @@ void SimulatedRouter::pour(Flood& flood, Time now) {
   for (int i = 0; i < kMostFloodPacketsAtOnce && static_cast<double>(flood.sent) < owed; ++i, ++flood.sent) {
     const uint64_t bits = dice_.bits();
     const uint32_t address = kFirstFlooder + static_cast<uint32_t>(bits % kFlooderAddresses);
-    const Flow flow{{IpAddress::v4(address), static_cast<uint16_t>(bits >> 48 | 0x400)}, service};
+    const Flow flow{{IpAddress::v4(address), static_cast<uint16_t>(bits >> 48 | 0x400)},
+                    service,
+                    event.kind == FloodKind::kUdp ? Protocol::kUdp : Protocol::kTcp};
     const Segment segment{.seq = static_cast<uint32_t>(bits >> 16),
                           .flags = event.kind == FloodKind::kSyn ? tcp::kSyn : tcp::kAck};
     std::array<uint8_t, kMaxHeaderBytes> buffer{};
-    const Bytes packet = build_tcp(buffer, flow, Direction::kToServer, segment);
+    const Bytes packet = flow.is_tcp() ? build_tcp(buffer, flow, Direction::kToServer, segment)
+                                       : build_udp(buffer, flow, Direction::kToServer, {});
     if (event.kind == FloodKind::kGarbage) store_be(&buffer.at(bits % packet.size()), dice_.bits());
     if (const std::optional<uint32_t> forwarder = routes_.choose_in(event.site, address, bits, now)) {
       const Endpoint& to = routes_.forwarder(*forwarder).players;

@@ -163,7 +163,7 @@ void read_details(const TomlValue& table, int sites, Event& event) {
       event.by_ms = table["by_ms"].number(-kMaxStepMs, kMaxStepMs);
       break;
     case Action::kFlood:
-      event.kind = static_cast<FloodKind>(table["kind"].choice({"syn", "ack", "garbage"}));
+      event.kind = static_cast<FloodKind>(table["kind"].choice({"syn", "ack", "garbage", "udp"}));
       event.per_s = table["per_s"].number(0, kMaxRatePerS);
       event.twice = table["twice"].flag(false);
       break;

@@ -121,7 +121,7 @@ constexpr std::string_view action_name(Action action) { return kActionNames.at(s
 
 enum class Disk : uint8_t { kKept, kOld, kEmpty };
 enum class Way : uint8_t { kBoth, kIn, kOut };  // As the event's node sees it.
-enum class FloodKind : uint8_t { kSyn, kAck, kGarbage };
+enum class FloodKind : uint8_t { kSyn, kAck, kGarbage, kUdp };
 
 // In an event, a site, forwarder, backend or member is its number or one of these.
 inline constexpr int kNone = -1;  // The action has no such key.

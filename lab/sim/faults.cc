@@ -263,9 +263,13 @@ void Faults::stall_watches(Duration duration) {
 void Faults::flood(Duration duration) {
   constexpr size_t kPackets = 200;
   const SiteId site = any_site();
-  const uint8_t flags = world_.random(Chance::kFaults).one_of({tcp::kSyn, tcp::kAck});
+  const uint8_t flags = world_.random(Chance::kFaults).one_of({tcp::kSyn, tcp::kAck, uint8_t{0}});
   const Duration length = std::min<Duration>(duration, 500ms);
-  note(fmt::format("s{} is flooded with {}", site, flags == tcp::kSyn ? "SYNs" : "ACKs"), length);
+  note(fmt::format("s{} is flooded with {}", site,
+                   flags == 0           ? "datagrams"
+                   : flags == tcp::kSyn ? "SYNs"
+                                        : "ACKs"),
+       length);
   for (size_t count = 0; count < kPackets; ++count) {
     world_.timeline.after(world_.random(Chance::kFaults).up_to(length),
                           [this, site, flags] { players_.send_forged(site, flags); });

@@ -61,11 +61,12 @@ void Players::reconnect(const Connection& ended) {
 
 void Players::send_forged(SiteId site, uint8_t flags) {
   Flow flow = new_flow(IpAddress::v4(0xc0000200 | world_.random(Chance::kPlayers).below(256)));
-  flow.protocol = Protocol::kTcp;
+  flow.protocol = flags != 0 ? Protocol::kTcp : Protocol::kUdp;
   const auto number = static_cast<uint32_t>(world_.random(Chance::kPlayers).bits());
   PacketSpace space;
-  const Bytes packet =
-      build_tcp(space, flow, Direction::kToServer, {.seq = number, .ack = ~number, .flags = flags});
+  const Bytes packet = flow.is_tcp() ? build_tcp(space, flow, Direction::kToServer,
+                                                 {.seq = number, .ack = ~number, .flags = flags})
+                                     : build_udp(space, flow, Direction::kToServer, {});
   world_.history.note_sent(packet, nullptr);
   if (ForwarderProcess* forwarder = router_.route(flow, site))
     forwarder->receive_from_player(copy_of(packet));

@@ -18,7 +18,7 @@ class Players {
   std::vector<Client*> connect_again();
   std::vector<Client*> connect_newcomers(size_t count, std::optional<Duration> write_gap = 1s);
   void reconnect(const Connection& ended);
-  // A SYN or an ACK of no connection, from an address that never answers.
+  // A SYN, an ACK or, with no flags, a datagram of no connection, from an address that never answers.
   void send_forged(SiteId site, uint8_t flags);
   // Runs `action` when the next connection begins, unless the players have settled by then.
   void on_next_connection(Action action) { on_next_connection_.push_back(std::move(action)); }

@@ -32,6 +32,7 @@ bool Floods::send(const World& world, const Event& flood, int site, Time now) {
   const uint64_t bits = dice_.bits();
   const Tuple tuple{.address = kFirstFlooder + static_cast<uint32_t>(bits % kFlooderAddresses),
                     .port = static_cast<uint16_t>(bits >> 32 | 0x400),
+                    .is_udp = flood.kind == FloodKind::kUdp,
                     .is_v6 = !plan_.groups.empty() && plan_.scenario.traffic.front().ip == 6};
   const std::optional<uint32_t> forwarder = world.routes.choose_in(site, tuple.address, tuple.key(), now);
   if (!forwarder) return false;
@@ -49,7 +50,7 @@ void Floods::carry(const World& world, const Transit& transit, Time now) {
 
 Message Floods::make(FloodKind kind, Tuple tuple) {
   const uint64_t bits = dice_.bits();
-  const bool is_syn = kind == FloodKind::kSyn;
+  const bool is_syn = kind == FloodKind::kSyn || kind == FloodKind::kUdp;  // A greeting, which is answered.
   return {.tuple = tuple,
           .flags = is_syn ? tcp::kSyn : tcp::kAck,
           .is_damaged = kind == FloodKind::kGarbage,

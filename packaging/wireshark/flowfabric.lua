@@ -98,8 +98,10 @@ local MESSAGES = {
   { "GetPass", "has_kernel" },
   { "Pass", "pass is_fit answers_tunnel" },
   { "Reply", "pass packet:packet" },
+  { "GetNetworks", "with_udp" },
+  { "Networks", "at bits:bytes" },
 }
-local KINDS_KNOWN_TO_ALL = 88  -- Each later kind follows its length.
+local KINDS_KNOWN_TO_ALL = 90  -- Each later kind follows its length.
 -- Numbers of these types are written against the last one of the same type.
 local SERIES = { ballot = true, proposal = true, grant = true, vouch = true }
 local STRUCTS = {

@@ -30,6 +30,7 @@ Ingress::Ingress(Node& node, Home& home)
 void Ingress::on_packets(std::span<const Bytes> packets, Time received) {
   node_.counters.add(Counter::kPlayerPackets, packets.size());
   if (node_.now() - received >= kDeadline) return node_.counters.add(Counter::kDropTooOld, packets.size());
+  admission().guard().note_wait(node_.now() - received);
   Group loading;
   for (size_t turn = 0; !packets.empty(); ++turn) {
     const Group next = stage(packets, groups_[turn % 2]);
@@ -115,7 +116,7 @@ void Ingress::steer_unrouted(const Packet& packet, const Key& key, Time received
   if (packet.has(tcp::kRst) && admission().take_proof(key, packet)) return;
   if (packet.kind == PacketKind::kUdp && openings_.keep(key, packet.bytes, received, name)) return;
   if (packet.kind == PacketKind::kTcp && openings_.keep_after_syn(key, packet, received)) return;
-  lookups_.on_miss(key, packet, received, name);
+  if (!admission().guard().sheds_packet(packet)) lookups_.on_miss(key, packet, received, name);
 }
 
 void Ingress::on_passed(const msg::Passed& passed) {

@@ -1,6 +1,7 @@
 #include "io/devices.h"
 
 #include <ifaddrs.h>
+#include <linux/if_link.h>
 #include <net/if.h>
 #include <netpacket/packet.h>
 #include <sys/ioctl.h>
@@ -38,6 +39,8 @@ std::map<unsigned, Device> list_devices() {
     if (entry->ifa_addr->sa_family == AF_PACKET) {
       device.hardware_address =
           std::to_array(reinterpret_cast<const sockaddr_ll*>(entry->ifa_addr)->sll_addr);
+      if (entry->ifa_data != nullptr)
+        device.send_drops = static_cast<const rtnl_link_stats*>(entry->ifa_data)->tx_dropped;
     } else if (const std::optional<IpAddress> address = routable_address(*entry->ifa_addr)) {
       device.addresses.push_back(*address);
     }

@@ -14,6 +14,7 @@ struct Device {
   bool is_loopback = false;
   bool has_arp = true;
   uint32_t mtu = 0;
+  uint32_t send_drops = 0;
   std::array<uint8_t, 8> hardware_address{};
   std::vector<IpAddress> addresses;  // Without IPv6's link-local ones, which every device has.
 };

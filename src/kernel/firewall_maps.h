@@ -6,6 +6,9 @@
 
 namespace ff::bpf {
 
+// In the `tc_index` of a packet that is not to be shed: a trial's, or one that has been sifted already.
+constexpr uint32_t kSpared = 0x7100;
+
 // Whom the test's packets seem to come from, and by which device.
 struct FirewallTrial {
   uint32_t device = 0;

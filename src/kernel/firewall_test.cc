@@ -15,6 +15,7 @@ BPF_PROGRAM("tc") int injecting(__sk_buff* skb) {
   if (!packet.read_ip()) return TC_ACT_SHOT;
   const FirewallTrial* trial = trials.find(packet.v4);
   if (trial == nullptr || !packet.address_to(trial->hardware_address)) return TC_ACT_SHOT;
+  skb->tc_index = kSpared;
   call<BPF_FUNC_clone_redirect>(skb, trial->device, uint64_t{BPF_F_INGRESS});
   return TC_ACT_OK;
 }

@@ -1,5 +1,7 @@
 // The programs on a forwarder's host. They tunnel the packets of flows whose routes the forwarder has lent
-// them. Most maps have an entry, or a run of entries, for each of the process's threads.
+// them, and shed floods. Most maps have an entry, or a run of entries, for each of the process's threads.
+#include "fabric/admission/flood_sieve.h"
+#include "kernel/firewall_maps.h"
 #include "kernel/forwarder_maps.h"
 #include "kernel/plain_packet.h"
 #include "kernel/policing.h"
@@ -14,9 +16,13 @@ extern "C" {
 }
 
 BPF_SHARED_ARRAY(choice, ThreadChoice, 1);
+BPF_SHARED_ARRAY(cards, Cards, 1);
 BPF_SHARED_ARRAY(control, SlotsControl, 1);
 BPF_SHARED_ARRAY(source, TunnelSource, 1);
 BPF_SHARED_ARRAY(hosts, LentHost, LentHost::kPlaces);
+BPF_SHARED_ARRAY(sieves, FloodSieve, 1);
+BPF_SHARED_ARRAY(guarded, GuardedAddresses, 1);
+BPF_SHARED_ARRAY(shed_tuples, ShedTuples, ShedTuples::kRows);
 BPF_MAP(hops, uint32_t, NextHop, BPF_MAP_TYPE_ARRAY, LentHost::kPlaces);
 BPF_MAP(routes, uint32_t, uint32_t, BPF_MAP_TYPE_ARRAY_OF_MAPS, kPiecesOfAThread);
 BPF_MAP(readings, uint32_t, Readings, BPF_MAP_TYPE_PERCPU_ARRAY, 1);
@@ -76,6 +82,7 @@ class AtCard {
   explicit AtCard(xdp_md* frame) : frame_(frame) {}
 
   uint32_t size() const { return load_once(frame_->data_end) - load_once(frame_->data) - ETH_HLEN; }
+  static bool may_be_shed() { return true; }
   uint16_t type() const {
     const Word* link = words_at(0, ETH_HLEN + 2);
     return link != nullptr ? __builtin_bswap16(link[3]) : 0;
@@ -132,17 +139,28 @@ class AtDevice {
   static constexpr int kSent = TC_ACT_REDIRECT;
 
   // The headers need not lie in one piece, so they are copied.
-  explicit AtDevice(__sk_buff* skb) : skb_(skb) {
-    const auto size = std::min<uint64_t>(skb->len, sizeof(head_));
-    copied_ = size > 1 && call<BPF_FUNC_skb_load_bytes>(skb, 0, head_.data(), size) == 0 ? size : 0;
+  explicit AtDevice(__sk_buff* skb, uint32_t link_bytes = 0) : skb_(skb), link_bytes_(link_bytes) {
+    // Linux 6.1's verifier follows only plain comparisons of the very register that is passed.
+    uint64_t size = skb->len - link_bytes;
+    asm volatile("if %0 <= %1 goto +1; %0 = %1; if %0 > 0 goto +1; %0 = 1" : "+r"(size) : "i"(sizeof(head_)));
+    copied_ = call<BPF_FUNC_skb_load_bytes>(skb, link_bytes, head_.data(), size) == 0 ? size : 0;
   }
 
-  uint32_t size() const { return skb_->len; }
+  uint32_t size() const { return skb_->len - link_bytes_; }
+  // Not if a program at its card has seen it, or this host has sent it.
+  bool may_be_shed() const {
+    Cards* known = cards.find(0);
+    const uint32_t card = skb_->ingress_ifindex;
+    if (known == nullptr || card == 0 || card == known->with_xdp || skb_->tc_index == kSpared) return false;
+    if (uint32_t& noted = known->with_players[card % known->with_players.size()]; noted != card) noted = card;
+    skb_->tc_index = kSpared;
+    return true;
+  }
   uint16_t type() const { return __builtin_bswap16(skb_->protocol); }
   const Word* reach(uint32_t size) const { return size <= copied_ ? head_.data() : nullptr; }
   auto loader() const {
-    return [skb = skb_](uint32_t at, uint8_t* to, uint32_t size) {
-      return call<BPF_FUNC_skb_load_bytes>(skb, at, to, size) == 0;
+    return [skb = skb_, start = link_bytes_](uint32_t at, uint8_t* to, uint32_t size) {
+      return call<BPF_FUNC_skb_load_bytes>(skb, start + at, to, size) == 0;
     };
   }
 
@@ -183,8 +201,14 @@ class AtDevice {
   }
 
   __sk_buff* skb_;
+  uint32_t link_bytes_;
   uint64_t copied_;
   alignas(8) std::array<uint32_t, wrapping_bytes(false) / sizeof(Word)> head_{};
+};
+
+// A packet at a card's tc ingress. It has yet to pass the firewall, so it is only sifted.
+struct BeforeRouting : AtDevice {
+  explicit BeforeRouting(__sk_buff* skb) : AtDevice(skb, ETH_HLEN) {}
 };
 
 template <typename Load>
@@ -223,6 +247,19 @@ int tunnel(Hook& hook, SlotsControl& slots, LentRoute& route, uint32_t version, 
   return verdict;
 }
 
+// For a packet that would open a connection, or has no route.
+bool is_shed(uint32_t thread, FloodSieve::Kind kind, const SlotKey& key, uint64_t hash) {
+  FloodSieve* sieve = sieves.find(thread);
+  const GuardedAddresses* addresses = guarded.find(thread);
+  if (sieve == nullptr || addresses == nullptr || !addresses->has(key)) return false;
+  const auto find_row = [&] {
+    return shed_tuples.find(thread * ShedTuples::kRows + ShedTuples::row_of(hash));
+  };
+  sieve->charge(kind, network_of(key));
+  return !sieve->passes(kind, network_of(key), hash, find_row,
+                        call<BPF_FUNC_get_smp_processor_id, uint32_t>());
+}
+
 template <bool kV4, typename Hook>
 int take_family(Hook& hook, bool is_joined) {
   const ThreadChoice* threads = choice.find(0);
@@ -235,11 +272,17 @@ int take_family(Hook& hook, bool is_joined) {
   plan.recent = recent_readings();
   if (slots == nullptr || plan.recent == nullptr) return Hook::kLeft;
   if (slots->is_leased(plan.recent->ns) && is_policed(plan.packet.key, (plan.packet.flags & tcp::kSyn) != 0,
-                                                      plan.recent->ns, std::is_same_v<Hook, AtCard>))
+                                                      plan.recent->ns, !std::is_same_v<Hook, AtDevice>))
     return Hook::kDropped;
   uint32_t version = 0;
-  LentRoute* route = find_route(*slots, seed, plan.packet.key, version);
-  return route != nullptr ? tunnel(hook, *slots, *route, version, is_joined, plan) : Hook::kLeft;
+  const SlotKey& key = plan.packet.key;
+  const auto kind =
+      plan.packet.is_plain ? FloodSieve::kind_of(key, plan.packet.flags) : FloodSieve::kOddPacket;
+  if (LentRoute* route = kind != FloodSieve::kSyn ? find_route(*slots, seed, key, version) : nullptr) {
+    return std::is_same_v<Hook, BeforeRouting> ? Hook::kLeft
+                                               : tunnel(hook, *slots, *route, version, is_joined, plan);
+  }
+  return hook.may_be_shed() && is_shed(thread, kind, key, key.wide_hash(seed)) ? Hook::kDropped : Hook::kLeft;
 }
 
 template <typename Hook>
@@ -255,6 +298,12 @@ BPF_PROGRAM("xdp") int tunnelling_at_card(xdp_md* frame) { return take(AtCard(fr
 
 // At the TUN device's egress.
 BPF_PROGRAM("tc") int tunnelling(__sk_buff* skb) { return take(AtDevice(skb), skb->gso_size != 0); }
+
+// At the ingress of a card that has no XDP program.
+BPF_PROGRAM("tc") int shedding(__sk_buff* skb) {
+  const Cards* known = cards.find(0);
+  return known != nullptr && known->flooded_threads != 0 ? take(BeforeRouting(skb), false) : TC_ACT_UNSPEC;
+}
 
 // Chooses the queue for a packet that is left to a process with several threads.
 BPF_PROGRAM("socket") int steering(__sk_buff* skb) {

@@ -19,6 +19,14 @@ struct ThreadChoice {
   std::array<uint16_t, kMostThreads> readers;
 };
 
+// Routing a packet to the TUN device costs Linux several times as much as receiving it. So a flood is shed at
+// the cards that it comes by.
+struct Cards {
+  uint64_t flooded_threads;                // A bit for each.
+  uint32_t with_xdp;                       // Its index, or 0.
+  std::array<uint32_t, 256> with_players;  // The programs note an index at its remainder.
+};
+
 // A table of routes is a run of maps of one size, since only then does Linux inline their lookups. A thread
 // has room for two tables, so that a larger one can be filled beside the old.
 constexpr uint32_t kSlotsOfAPiece = 1 << 16;

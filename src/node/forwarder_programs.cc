@@ -55,15 +55,22 @@ BpfObject& ForwarderPrograms::object() {
                                             {"source_map", threads_},
                                             {"hosts_map", places},
                                             {"hops_map", places},
+                                            {"sieves_map", threads_},
+                                            {"guarded_map", threads_},
+                                            {"shed_tuples_map", size_t{threads_} * ShedTuples::kRows},
                                             {"routes_map", threads_ * bpf::kPiecesOfAThread}};
   auto loaded = std::make_unique<BpfObject>(Bytes{ff_bpf_forwarder, ff_bpf_forwarder_end}, sizes, none_,
                                             make_piece().get());
   choice_ = loaded->share<bpf::ThreadChoice>("choice_map").data();
+  cards_ = loaded->share<bpf::Cards>("cards_map").data();
   controls_ = loaded->share<SlotsControl>("control_map");
   sources_ = loaded->share<TunnelSource>("source_map");
   hosts_ = loaded->share<LentHost>("hosts_map");
   rules_ = {loaded->share<LentRules>("lent_rules_map").data(),
             loaded->share<ServiceRange>("rule_ranges_map")};
+  sieves_ = loaded->share<FloodSieve>("sieves_map");
+  shed_tuples_ = loaded->share<ShedTuples>("shed_tuples_map");
+  guarded_ = loaded->share<GuardedAddresses>("guarded_map");
   randombytes_buf(&choice_->seed, sizeof(choice_->seed));
   choice_->threads = threads_;
   for (SlotsControl& control : controls_) control.seed = choice_->seed;
@@ -85,14 +92,40 @@ ForwarderPrograms::Table ForwarderPrograms::make_table(uint16_t thread, uint32_t
                                        slots);
 }
 
-unsigned ForwarderPrograms::attach(const TunDevice& tun, const std::optional<Descriptor>& card) {
+unsigned ForwarderPrograms::attach(const TunDevice& tun) {
   const BpfObject& programs = object();
   const std::scoped_lock lock(mutex_);
   const unsigned device = tun.restore();
   if (threads_ > 1) tun.steer_by(programs.program("steering"));
   attach_tc(device, TcHook::kEgress, programs.program("tunnelling"), "the TUN device");
-  if (card) replace_xdp(*card, programs.program("tunnelling_at_card"));
   return device;
+}
+
+void ForwarderPrograms::attach_to_card(const Descriptor& place, unsigned card) {
+  replace_xdp(place, object().program("tunnelling_at_card"));
+  store_once<uint32_t>(cards_->with_xdp, card);
+}
+
+void ForwarderPrograms::guard_cards(const std::map<unsigned, Device>& devices) {
+  const std::scoped_lock lock(mutex_);
+  if (!object_) return;
+  std::erase_if(guarded_cards_, [&](const auto& card) { return !devices.contains(card.first); });
+  for (const uint32_t& noted : cards_->with_players) {
+    const auto card = devices.find(load_once(noted));
+    if (card != devices.end() && card->second.has_arp && !guarded_cards_.contains(card->first))
+      guarded_cards_[card->first] =
+          attach_before_tc(card->first, object_->program("shedding"), TcHook::kIngress);
+  }
+}
+
+void ForwarderPrograms::note_flood(uint16_t thread, bool is_flooded) const {
+  const std::atomic_ref threads(cards_->flooded_threads);
+  if (((threads.load() >> thread & 1) != 0) != is_flooded) threads ^= uint64_t{1} << thread;
+}
+
+SieveMemory ForwarderPrograms::sieve_of(uint16_t thread) const {
+  return {&sieves_[thread], &shed_tuples_[size_t{thread} * ShedTuples::kRows], &guarded_[thread],
+          choice_->seed};
 }
 
 void ForwarderPrograms::note_reader(uint16_t thread, Bytes packet) const {

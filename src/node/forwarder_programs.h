@@ -5,8 +5,10 @@
 
 #include <mutex>
 
+#include "fabric/admission/flood_guard.h"
 #include "fabric/offload/lent_routes.h"
 #include "io/bpf_object.h"
+#include "io/devices.h"
 #include "io/tun.h"
 #include "kernel/forwarder_maps.h"
 
@@ -24,10 +26,17 @@ class ForwarderPrograms {
   // `generation` counts a thread's tables, of which two may live at once.
   Table make_table(uint16_t thread, uint32_t generation, size_t slots);
   // In place of any earlier programs. Returns the device's index.
-  unsigned attach(const TunDevice& tun, const std::optional<Descriptor>& card);
+  unsigned attach(const TunDevice& tun);
+  // `place` is that of the card with this index.
+  void attach_to_card(const Descriptor& place, unsigned card);
+  // Puts a program at the other Ethernet cards that players come by, if the kernel has a hook that ends with
+  // the process.
+  void guard_cards(const std::map<unsigned, Device>& devices);
   BpfObject& object();
 
-  // For a packet that `thread` has read from its queue, once it has its memory. This one is quick.
+  // These are quick, and are for a thread that has its memory. It has read `packet` from its queue.
+  SieveMemory sieve_of(uint16_t thread) const;
+  void note_flood(uint16_t thread, bool is_flooded) const;
   void note_reader(uint16_t thread, Bytes packet) const;
 
  private:
@@ -36,10 +45,15 @@ class ForwarderPrograms {
   Inheritance none_;
   std::unique_ptr<BpfObject> object_;
   bpf::ThreadChoice* choice_ = nullptr;
+  bpf::Cards* cards_ = nullptr;
+  std::map<unsigned, std::optional<Descriptor>> guarded_cards_;
   std::span<SlotsControl> controls_;
   std::span<TunnelSource> sources_;
   std::span<LentHost> hosts_;
   KernelRules rules_;
+  std::span<FloodSieve> sieves_;
+  std::span<ShedTuples> shed_tuples_;
+  std::span<GuardedAddresses> guarded_;
 };
 
 }  // namespace ff

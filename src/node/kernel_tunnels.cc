@@ -22,8 +22,9 @@ KernelTunnels::KernelTunnels(const Config& config, ForwarderPrograms& programs,
       attach_(std::move(attach)),
       load_at_(config.players.value().in_kernel ? Time{} : Time::max()) {}
 
-void KernelTunnels::serve(LentRoutes& routes, Time now) {
-  if (work_.valid()) return finish_work(routes, now);
+void KernelTunnels::serve(LentRoutes& routes, FloodGuard& guard, Time now) {
+  if (table_) programs_.note_flood(thread_, guard.is_flooded());
+  if (work_.valid()) return finish_work(routes, guard, now);
   if (const bool attaches = table_ && must_attach_ && must_attach_.exchange(false); attaches || retired_) {
     work_ = std::async(std::launch::async, [this, attaches, old = std::move(retired_)]() mutable {
       old.reset();
@@ -54,13 +55,14 @@ void KernelTunnels::note_read(Bytes packet) const {
   if (table_) programs_.note_reader(thread_, packet);
 }
 
-void KernelTunnels::finish_work(LentRoutes& routes, Time now) {
+void KernelTunnels::finish_work(LentRoutes& routes, FloodGuard& guard, Time now) {
   if (work_.wait_for(0s) != std::future_status::ready) return;
   try {
     Table made = work_.get();
     if (!made) return;
     if (!table_) {
       routes.use(memory_);
+      guard.use(programs_.sieve_of(thread_));
       must_attach_ = true;
     }
     routes.move_to(*made);
@@ -69,6 +71,7 @@ void KernelTunnels::finish_work(LentRoutes& routes, Time now) {
     if (std::exchange(refusal_, error.what()) != refusal_)
       spdlog::warn("all packets pass through user space: {}", refusal_);
     routes.use({});
+    guard.use({});
     retired_ = std::move(table_);
     load_at_ = now + kRetryGap;
   }

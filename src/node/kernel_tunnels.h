@@ -17,7 +17,7 @@ class KernelTunnels {
   KernelTunnels(const Config& config, ForwarderPrograms& programs, std::function<unsigned()> attach);
 
   // Call it at every tick. While the kernel refuses the programs, all packets pass through user space.
-  void serve(LentRoutes& routes, Time now);
+  void serve(LentRoutes& routes, FloodGuard& guard, Time now);
   // For one packet of each batch from the TUN device.
   void note_read(Bytes packet) const;
   // Null while they are not loaded.
@@ -29,7 +29,7 @@ class KernelTunnels {
   using Table = ForwarderPrograms::Table;
 
   void find_memory();
-  void finish_work(LentRoutes& routes, Time now);
+  void finish_work(LentRoutes& routes, FloodGuard& guard, Time now);
 
   ForwarderPrograms& programs_;
   uint16_t thread_;

@@ -14,6 +14,7 @@
 
 namespace ff {
 
+class FloodGuard;
 class ForwarderPrograms;
 class LentRoutes;
 class ReplyRelay;
@@ -38,8 +39,8 @@ class Link {
   // Packets that the kernel refused or had no room for, and datagrams with a broken frame.
   virtual uint64_t drops() const = 0;
   // A forwarder calls this at every tick. A link that has programs in the kernel gives it their memory.
-  virtual void offer_kernel(LentRoutes& /*routes*/, Time /*now*/) {}
   virtual void offer_exit(ReplyRelay& /*relay*/, NodeId /*id*/, Time /*now*/) {}
+  virtual void offer_kernel(LentRoutes& /*routes*/, FloodGuard& /*guard*/, Time /*now*/) {}
   // Null while no program in the kernel carries packets.
   virtual SlotsControl* kernel_control() { return nullptr; }
   // What keeps players' packets from passing this host.

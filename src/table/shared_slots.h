@@ -57,14 +57,15 @@ struct SlotKey {
   }
 
   // Tuples that collide only stay in user space, so this need not be strong.
-  uint32_t hash(uint64_t seed) const {
+  uint32_t hash(uint64_t seed) const { return static_cast<uint32_t>(wide_hash(seed)); }
+  uint64_t wide_hash(uint64_t seed) const {
     const auto mix = [&](uint64_t word) {
       seed = (seed ^ word) * 0x9e3779b97f4a7c15;
       seed ^= seed >> 32;
     };
     for (const uint64_t word : words) mix(word);
     mix(ports | uint64_t{protocol} << 32);
-    return static_cast<uint32_t>(seed);
+    return seed;
   }
 
   bool matches(const SlotKey& shared) const {

@@ -120,6 +120,10 @@ class Sampler {
     roster.part = Bytes(packet_).first(7);
     fill(roster.census);
   }
+  void fill(msg::Networks& networks) {
+    fill(networks.at);
+    networks.bits = Bytes(packet_).first(7);
+  }
   void fill(msg::Deposit& deposit) {
     fill(deposit.sent);
     fill(deposit.epoch);

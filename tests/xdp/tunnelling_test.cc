@@ -7,6 +7,7 @@
 #include <net/if.h>
 #include <netpacket/packet.h>
 
+#include <set>
 #include <thread>
 
 #include "io/clock.h"
@@ -161,13 +162,17 @@ class TunnellingTest : public testing::TestWithParam<std::tuple<Hook, bool, bool
 
   // Returns the datagram that reached the agent, or only the packet that reached the forwarder.
   Datagram send(Owned packet) {
+    transmit(std::move(packet));
+    return receive();
+  }
+
+  void transmit(Owned packet) {
     const sockaddr_ll to{
         AF_PACKET, htons(flow_.is_v4() ? ETH_P_IP : ETH_P_IPV6), device_, 0, 0, ETH_ALEN, {2, 0, 0, 0, 0, 1}};
     packet.resize(std::max<size_t>(packet.size(), ETH_ZLEN - ETH_HLEN));
     checked(sendto(link_.get(), packet.data(), packet.size(), 0, reinterpret_cast<const sockaddr*>(&to),
                    sizeof(to)),
             "cannot send");
-    return receive();
   }
 
   Datagram receive() {
@@ -191,6 +196,37 @@ class TunnellingTest : public testing::TestWithParam<std::tuple<Hook, bool, bool
                 testing::FieldsAre(NodeId{5}, HoldId{7}, kToken, 3, port, false, true));
     EXPECT_EQ(hosts_[1].sent[1].ports(), 1U << port);
     EXPECT_EQ(hosts_[1].sent[0].ports(), 0);
+  }
+
+  // Only a tuple that comes again has any budget left.
+  FloodSieve& use_up_budgets() {
+    FloodSieve& sieve = *programs_.sieve_of(0).sieve;
+    sieve.shed = {};
+    for (auto& of_kind : sieve.budgets) {
+      of_kind = {};
+      for (uint32_t rank = 0; rank < FloodSieve::kClasses; rank += 2 * FloodSieve::kAgain)
+        of_kind[rank] = {1, 1};
+    }
+    return sieve;
+  }
+
+  void expect_first_tries_to_be_shed() {
+    const FloodSieve& sieve = use_up_budgets();
+    programs_.sieve_of(0).addresses->add(SlotKey::of(flow_));
+    for (auto [kind, row] : {std::pair{FloodSieve::kSyn, Row{.flags = tcp::kSyn}},
+                             {FloodSieve::kSegment, Row{}},
+                             {FloodSieve::kDatagram, Row{.protocol = Protocol::kUdp}}}) {
+      ++flow_.client.port;
+      row.change = [](State lent) { SharedSlots<LentRoute>::remove(lent.route); };
+      transmit(lend_and_build(row));
+      ++row.bytes;
+      EXPECT_EQ(parse_packet(send(lend_and_build(row)).bytes, Direction::kToServer).payload.size(),
+                row.bytes);
+      uint64_t shed = 0;
+      for (const FloodSieve::Shed& of_core : sieve.shed) shed += of_core.packets[kind];
+      EXPECT_EQ(shed, 1);
+      EXPECT_EQ(sieve.budgets[kind][FloodSieve::kQuiet | FloodSieve::kAgain].passed, 1);
+    }
   }
 
   const Hook hook_ = std::get<0>(GetParam());
@@ -268,6 +304,75 @@ TEST_P(TunnellingTest, ACardThatRestsLeavesItsHostToTheTunDevice) {
   EXPECT_EQ(TunnelHeader::begins(send(bytes).bytes), hook_ == Hook::kTun);
 }
 
+TEST_P(TunnellingTest, AFloodIsShedAndCountedButNoOpenConnectionNorAnotherAddress) {
+  use_up_budgets();
+  EXPECT_FALSE(TunnelHeader::begins(send(lend_and_build({.flags = tcp::kSyn})).bytes));
+  expect_first_tries_to_be_shed();
+  EXPECT_TRUE(TunnelHeader::begins(send(lend_and_build({})).bytes));
+  if (hook_ != Hook::kTun) return;
+
+  SCOPED_TRACE("before the routing too, and then only there");
+  forwarder_->inside([&] { programs_.guard_cards(list_devices()); });
+  programs_.note_flood(0, true);
+  expect_first_tries_to_be_shed();
+  EXPECT_TRUE(TunnelHeader::begins(send(lend_and_build({})).bytes));
+  forwarder_->inside([&] {
+    if (attach_before_tc(tun_->restore(), programs_.object().program("shedding")))  // From Linux 6.6 on.
+      detach_tc(tun_->restore(), TcHook::kEgress);
+  });
+  expect_first_tries_to_be_shed();
+}
+
+class ThreadsTest : public TunnellingTest {};
+
+// The queues are attached in the opposite order to the threads'.
+TEST_P(ThreadsTest, AFlowIsTunnelledByTheRouteOfTheThreadThatHasReadIt) {
+  constexpr uint16_t kThreads = 3;
+  ForwarderPrograms programs(kThreads);
+  std::array<std::optional<TunDevice>, kThreads> queues;
+  std::array<ForwarderPrograms::Table, kThreads> tables;
+  std::array<RouteMemory, kThreads> memories;
+  Poller poller;
+  for (uint16_t thread = kThreads; thread-- > 0;) {
+    const TunDevice::Options options{.name = "shared", .shared = true};
+    forwarder_->inside([&] { programs.attach(queues[thread].emplace(options, TunDevice::attach(options))); });
+    poller.watch(queues[thread]->fd(), thread);
+    RouteMemory& memory = memories[thread] = programs.memory_of(thread);
+    tables[thread] = programs.make_table(thread, 1, size_t{2} * bpf::kSlotsOfAPiece);
+    memory.routes.slots = tables[thread]->slots;
+    memory.routes.control->mask = memory.routes.mask();
+    memory.routes.control->table = tables[thread]->number;
+    memory.routes.lease_until(clock_now() + 1h);
+    memory.hosts[1] = {.endpoint = to_, .tag = 1, .heard_ports = 1};
+    *memory.source = {from_.address, 0, NodeId{thread}, kLargestPacket, {from_.port}};
+  }
+  forwarder_->run(fmt::format("ip route replace {} dev shared", flow_.service.address.to_string()));
+  const auto find_reader = [&] {
+    while (true) {
+      const std::span<const uint32_t> ready = poller.wait_until(clock_now() + 10s);
+      if (ready.empty()) throw std::runtime_error("nothing came");
+      for (const MutableBytes read : queues[ready[0]]->receive()) {
+        if (parse_packet(read, Direction::kToServer).flow == flow_) return static_cast<uint16_t>(ready[0]);
+      }
+    }
+  };
+
+  std::set<uint16_t> readers;
+  for (int count = 0; count < 100; ++count) {
+    ++flow_.client.port;
+    const Owned packet = lend_and_build({.protocol = Protocol::kUdp});
+    transmit(packet);
+    const uint16_t thread = *readers.insert(find_reader()).first;
+    programs.note_reader(thread, packet);
+    memories[thread].routes.add(routes_.slots[0], [](const LentRoute&) { return false; });
+    EXPECT_EQ(TunnelHeader::read(send(packet).bytes.data()).from, NodeId{thread});
+  }
+  EXPECT_EQ(readers.size(), kThreads);
+}
+
+INSTANTIATE_TEST_SUITE_P(Families, ThreadsTest,
+                         testing::Combine(testing::Values(Hook::kTun), testing::Bool(),
+                                          testing::Values(true)));
 INSTANTIATE_TEST_SUITE_P(HooksAndFamilies, TunnellingTest,
                          testing::Combine(testing::Values(Hook::kTun, Hook::kDriver, Hook::kGeneric),
                                           testing::Bool(), testing::Bool()));

@@ -21,12 +21,16 @@ AdmissionControl::AdmissionControl(Node& node, Seats& seats, const Votes& votes,
       answers_(answers),
       lines_{Lines{WaitingLine(kLineRoom), WaitingLine(kLineRoom), WaitingLine(kLineRoom)},
              Lines{WaitingLine(kLineRoom), WaitingLine(kLineRoom), WaitingLine(kLineRoom)},
+             Lines{WaitingLine(kFirstUdpLineRoom), WaitingLine(kLineRoom), WaitingLine(0)},
+             Lines{WaitingLine(kFirstUdpLineRoom), WaitingLine(kLineRoom), WaitingLine(0)},
              Lines{WaitingLine(kFirstUdpLineRoom), WaitingLine(kLineRoom), WaitingLine(0)}},
-      proofs_(node, seats) {}
+      proofs_(node, seats),
+      guard_(node, seats) {}
 
 AdmissionControl::Kind AdmissionControl::kind_of(const Flow& flow) const {
-  if (!flow.is_tcp()) return kUdp;
-  return familiar_.has(flow.client.address) ? kFamiliarTcp : kOtherTcp;
+  if (guard_.is_familiar(flow)) return flow.is_tcp() ? kFamiliarTcp : kFamiliarUdp;
+  if (flow.is_tcp()) return kOtherTcp;
+  return guard_.is_quiet(flow) ? kQuietUdp : kOtherUdp;
 }
 
 WaitingLine& AdmissionControl::line_for(const Flow& flow, const Answer& answer) {
@@ -38,7 +42,7 @@ WaitingLine& AdmissionControl::line_for(const Flow& flow, const Answer& answer) 
 Answer AdmissionControl::on_syn(const Key& key, uint32_t isn, Time received) {
   Answer answer{isn, received, received + kDeadline, first_tries_.has(key, isn, node_.now())};
   answer.proven = proofs_.has(key.flow);
-  answer.repeated |= answer.proven;
+  answer.repeated |= answer.proven || guard_.has_shed(key.flow);
   if (answer.repeated) {
     answers_.resume(answer);
     note_repeated_syn();
@@ -98,7 +102,8 @@ Share AdmissionControl::take_turn(const Flow& flow, const Answer& answer) {
   if (goes_first && !may_pass_flood(flow, answer)) return Share::kNone;
   const Share share = shares_.take(flow.protocol, {.repeated = answer.repeated,
                                                    .last_chance = !answers_.may_defer(answer),
-                                                   .familiar = kind_of(flow) == kFamiliarTcp,
+                                                   .familiar = guard_.is_familiar(flow),
+                                                   .quiet = kind_of(flow) == kQuietUdp,
                                                    .proven = answer.proven});
   if (share == Share::kNone) return share;
   if (goes_first) beside_flood_.spend(node_.now(), 1);
@@ -115,10 +120,21 @@ Time AdmissionControl::serve_lines(absl::FunctionRef<bool(uint64_t)> waits,
     while (!line.empty() && !waits(line.front())) line.pop();
     return !line.empty() && start(line.front());
   };
+  const auto serve = [&](size_t kind) {
+    Lines& lines = lines_[kind];
+    return start_next(lines.proven) || start_next(lines.repeated) || start_next(lines.first);
+  };
+  // UDP's kinds share one turn, or they would crowd TCP out.
+  const auto serve_udp = [&] {
+    for (size_t tries = kFamiliarUdp; tries < kKinds; ++tries) {
+      if (serve(kFamiliarUdp + udp_turns_++ % (kKinds - kFamiliarUdp))) return true;
+    }
+    return false;
+  };
   for (size_t started = 0; started < kStartsPerTick;) {
     const size_t before = started;
-    for (Lines& lines : lines_)
-      started += start_next(lines.proven) || start_next(lines.repeated) || start_next(lines.first) ? 1 : 0;
+    for (const Kind kind : {kFamiliarTcp, kOtherTcp}) started += serve(kind) ? 1 : 0;
+    started += serve_udp() ? 1 : 0;
     if (started > before) continue;
     return std::ranges::all_of(lines_, &Lines::empty) ? Time::max() : node_.now() + 1ms;
   }
@@ -132,10 +148,16 @@ void AdmissionControl::turn_away_syn(const Key& key, const Answer& answer, Bytes
   proofs_.on_deferred(key.flow, syn, answer.received);
 }
 
+bool AdmissionControl::may_borrow_at_gate(const Flow& flow, const msg::NoPlace& answer) {
+  if (!guard_.is_familiar(flow)) return false;
+  return flow.is_tcp() ? !answer.needs_proof && !shares_.is_flooded(/*familiar=*/true) : answer.has_spare;
+}
+
 bool AdmissionControl::defer(const Key& key, const Answer& answer) {
   if (!first_tries_.add(key, answer.isn, node_.now())) return false;
   node_.counters.add(Counter::kDeferredSyns);
   answers_.defer(key, answer);
+  guard_.expect_again(key.flow);
   return true;
 }
 
@@ -146,13 +168,8 @@ void AdmissionControl::on_ended(const Flow& flow, Share unused) {
 }
 
 void AdmissionControl::on_confirmed(const Flow& flow, Share share) {
-  note_real_client(flow);
+  guard_.on_confirmed(flow);
   shares_.give_back(flow.protocol, share, true);
-}
-
-// A UDP flow's reply can be forged blindly.
-void AdmissionControl::note_real_client(const Flow& flow) {
-  if (flow.is_tcp()) familiar_.add(flow.client.address);
 }
 
 bool AdmissionControl::take_proof(const Key& key, const Packet& reset) {
@@ -164,7 +181,7 @@ bool AdmissionControl::take_proof(const Key& key, const Packet& reset) {
 void AdmissionControl::tick() {
   shares_.tick(seats_, votes_);
   first_tries_.tick(node_.now());
-  familiar_.tick(node_.now());
+  guard_.tick(udp_flows_wait());
   for (Lines& lines : lines_) {
     lines.first.tick(node_.now());
     lines.repeated.tick(node_.now());
@@ -175,7 +192,7 @@ void AdmissionControl::tick() {
 // The shares begin afresh, as does the cache that knows who has a place in them.
 void AdmissionControl::serialize(Archive& archive) {
   for (Lines& lines : lines_) lines.serialize(archive);
-  archive(running_, familiar_, proofs_);
+  archive(running_, guard_, proofs_);
 }
 
 }  // namespace ff

@@ -1,23 +1,30 @@
-// The networks from which real TCP clients have lately come to this ingress. A flood's addresses are mostly
-// others. It only decides who goes first, so a sender that forges these addresses gains what any client has.
+// The networks from which real clients have lately come. A flood's addresses are mostly others. It only
+// decides who goes first, so a sender that forges these addresses gains what any client has.
 #pragma once
 
-#include <bitset>
-
-#include "hashing/mix.h"
-#include "packet/address.h"
+#include "fabric/admission/flood_sieve.h"
 #include "table/pacing.h"
 #include "wire/archive.h"
 
 namespace ff {
 
+inline Network network_of(const IpAddress& client) { return network_of(SlotKey::of({.client = {client}})); }
+
 class FamiliarNetworks {
  public:
   void add(const IpAddress& client) {
-    const uint16_t network = network_of(client);
-    lately_[network] = remembered_[network] = true;
+    lately_.add(network_of(client));
+    remembered_.add(network_of(client));
   }
-  bool has(const IpAddress& client) const { return remembered_[network_of(client)]; }
+  // Those of a part of another set, which begins `at` bytes into it.
+  void add(size_t at, Bytes bits) {
+    for (size_t index = at; index < lately_.bits.size() && index - at < bits.size(); ++index) {
+      lately_.bits[index] |= bits[index - at];
+      remembered_.bits[index] |= bits[index - at];
+    }
+  }
+  bool has(const IpAddress& client) const { return remembered_.has(network_of(client)); }
+  const NetworkSet& all() const { return remembered_; }
 
   void tick(Time now) {
     if (period_.due(now)) remembered_ = std::exchange(lately_, {});
@@ -25,23 +32,14 @@ class FamiliarNetworks {
 
   // A successor's first tick begins a period.
   void serialize(Archive& archive) {
-    std::vector<uint16_t> listed;
-    for (size_t network = 0; network < remembered_.size(); ++network) {
-      if (remembered_[network]) listed.push_back(static_cast<uint16_t>(network));
-    }
-    archive(listed);
-    if (!archive.loading()) return;
-    for (const uint16_t network : listed) lately_[network] = remembered_[network] = true;
+    std::vector<uint8_t> bits(remembered_.bits.begin(), remembered_.bits.end());
+    archive(bits);
+    if (archive.loading()) add(0, bits);
   }
 
  private:
-  // An IPv4 /16 or an IPv6 /32. One forwarder of many sees too few clients to learn smaller ones.
-  static uint16_t network_of(const IpAddress& client) {
-    return client.is_v4() ? client.low32() >> 16 : remix(load_be<uint32_t>(client.bytes.data()));
-  }
-
-  std::bitset<size_t{1} << 16> lately_;  // In this period.
-  std::bitset<size_t{1} << 16> remembered_;
+  NetworkSet lately_{};  // In this period.
+  NetworkSet remembered_{};
   Periodic period_{10min};
 };
 

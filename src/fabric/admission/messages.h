@@ -25,6 +25,13 @@ struct Proven {  // Its client's address has answered a challenge: see fabric/ad
 struct IsProven {  // To that address's local home, which answers only if so.
   Flow flow;
 };
+struct GetNetworks {  // From a flooded forwarder to one of each other site.
+  bool with_udp;      // Also those from which only UDP clients come.
+};
+struct Networks {  // Some of those that its real clients come from: see fabric/admission/flood_sieve.h.
+  uint16_t at;     // In bytes.
+  Bytes bits;
+};
 struct Ping {  // Times the flow-table channel.
   uint64_t sent;
 };

@@ -28,6 +28,7 @@ namespace ff {
   X(kDropBacklogFull, "dropped_packets", "backlog_full")              \
   X(kDropLookupsFull, "dropped_packets", "lookups_full")              \
   X(kDropNoRoom, "dropped_packets", "no_room")                        \
+  X(kDropFlood, "dropped_packets", "flood")                           \
   X(kDropUnknownTuple, "dropped_packets", "unknown_tuple")            \
   X(kDropNoRoute, "dropped_packets", "no_route")                      \
   X(kDropCutOff, "dropped_packets", "cut_off")                        \

@@ -98,6 +98,7 @@ void Openings::open_udp(const Key& key, Backlog backlog, bool looked_up, Time si
   backlog.drop_expired(node_);
   Failure failure{msg::Refusal::kTimeout, NodeId::kNone, looked_up, node_.now(), since};
   if (backlog.empty()) return hand_back_(key, {}, failure);
+  if (admission_.guard().sheds_new_udp_flow(key.flow, backlog.packets().size())) return;
   const Time received = backlog.front().received;
   const bool repeated = backlog.packets().size() > 1 || admission_.was_turned_away(key);
   if (const Answer answer{0, received, received + kDeadline, repeated}; has_room(key, answer)) {
@@ -403,6 +404,8 @@ void Openings::on_no_place(const msg::NoPlace& no_place) {
   Opening* opening = openings_.find(no_place.id);
   if (opening == nullptr) return;
   opening->no_place = true;
+  if (!opening->answer.repeated && admission_.may_borrow_at_gate(opening->key.flow, no_place))
+    return borrow_or_wait(*opening, /*has_spare=*/true);
   if (!opening->key.flow.is_tcp()) return;
   if (no_place.needs_proof && opening->answer.repeated) admission_.proofs().note_shortage();
   if (no_place.needs_proof || answers_.may_defer(opening->answer)) return fail(*opening, msg::Refusal::kBusy);

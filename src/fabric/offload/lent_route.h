@@ -88,11 +88,11 @@ template <typename HostAt, typename Clock>
 bool find_tunnel(const SlotsControl& control, LentRoute& route, uint32_t version, HostAt host_at,
                  uint8_t tcp_flags, uint64_t now_ns, Clock exact_ns, Tunnel& tunnel) {
   constexpr uint64_t kLongestJiffyNs = 10'000'000;
-  if ((tcp_flags & (tcp::kSyn | tcp::kRst)) != 0 || !control.is_leased(now_ns + kLongestJiffyNs))
-    return false;
+  const uint64_t latest_ns = now_ns + kLongestJiffyNs;
+  if ((tcp_flags & (tcp::kSyn | tcp::kRst)) != 0 || !control.is_leased(latest_ns)) return false;
   const LeftAt& left_at = route.head.key.left_at;
   const bool follows_sealed = left_at.is_set();
-  if (route.has_expired(SlotTime::of_ns(now_ns)) ||
+  if (route.has_expired(SlotTime::of_ns(latest_ns)) ||
       (follows_sealed && left_at.is_pending(control.handling, exact_ns())))
     return false;
   const uint32_t tag = load_once(route.host_tag);

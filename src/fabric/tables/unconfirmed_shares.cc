@@ -24,17 +24,19 @@ void UnconfirmedShares::Places::refill(double room, double share, double part_of
 }
 
 Share UnconfirmedShares::take(Protocol protocol, Client client) {
-  const auto [repeated, last_chance, familiar, proven] = client;
+  const auto [repeated, last_chance, familiar, quiet, proven] = client;
+  const double overdraft = familiar ? kOverdraft : quiet ? kOverdraft / 2 : 0;
   TokenBucket& last_chances = familiar ? last_chances_ : strangers_last_chances_;
   for (const Share share : {Share::kProven, Share::kRepeaters, Share::kCommon}) {
     if (share == Share::kProven && !proven) continue;
     Places& from = places(protocol, share);
     const bool reserved = share == Share::kRepeaters && !repeated;
-    // A last chance may be a repeat, for all we know. But a flood must leave half.
-    const bool borrows = last_chance && protocol == Protocol::kTcp &&
-                         places(protocol, Share::kCommon).full() &&
-                         (from.used < from.limit / 2 || syns_look_real());
-    if ((reserved && !borrows) || from.full(familiar)) continue;
+    // A last chance may be a repeat, for all we know, and a UDP client may have none. But a flood must leave
+    // some.
+    const bool is_tcp = protocol == Protocol::kTcp;
+    const bool borrows = (is_tcp ? last_chance : familiar) && places(protocol, Share::kCommon).full() &&
+                         (from.used < from.limit * (1 + overdraft) / 2 || (is_tcp && syns_look_real()));
+    if ((reserved && !borrows) || from.full(overdraft)) continue;
     if (from.has_credit(familiar)) {
       --from.credit;
     } else if (protocol == Protocol::kTcp && !(last_chance && last_chances.take(node_.now()))) {

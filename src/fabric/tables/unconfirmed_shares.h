@@ -4,6 +4,7 @@
 // TCP and UDP have separate shares, and each keeps one for clients that have sent their first packet again.
 // TCP has a third for proven addresses.
 // A client from a familiar network may overdraw the limits a little, so strangers cannot use up its part.
+// A UDP client from a network that sends no flood may overdraw half as much.
 #pragma once
 
 #include "fabric/cluster/seats.h"
@@ -22,6 +23,7 @@ class UnconfirmedShares {
     bool repeated = false;
     bool last_chance = false;  // It is refused if it gets no place.
     bool familiar = false;
+    bool quiet = false;
     bool proven = false;
   };
 
@@ -55,7 +57,7 @@ class UnconfirmedShares {
     // trickle however large the tables are. Real ones earn more than they take.
     double credit = kMostCredit;
 
-    bool full(bool familiar = false) const { return used + 1 > limit * (familiar ? 1 + kOverdraft : 1); }
+    bool full(double overdraft = 0) const { return used + 1 > limit * (1 + overdraft); }
     bool has_credit(bool familiar) const { return credit >= (familiar ? -kOverdraft * kMostCredit : 1); }
     void refill(double room, double share, double part_of_lifetime);
   };

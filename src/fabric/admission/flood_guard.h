@@ -1,0 +1,106 @@
+// A lost site's players come all at once, as a flood does, and must not be shed. So the sieve (flood_sieve.h)
+// passes everything until many packets of one kind have proved vain. Only then do that kind's classes get
+// budgets. Those shrink while the thread is behind, the least trusted first, and grow while it is not.
+//
+// The sieve runs in the kernel if the forwarder has programs there, and otherwise here.
+#pragma once
+
+#include "fabric/admission/familiar_networks.h"
+#include "fabric/cluster/seats.h"
+#include "table/zeroed_array.h"
+
+namespace ff {
+
+// Memory that programs in the kernel use.
+struct SieveMemory {
+  FloodSieve* sieve = nullptr;
+  ShedTuples* shed_tuples = nullptr;
+  GuardedAddresses* addresses = nullptr;
+  uint64_t seed = 0;  // Of their hashes of tuples.
+};
+
+class FloodGuard {
+ public:
+  FloodGuard(Node& node, Seats& seats) : node_(node), seats_(seats) {}
+
+  // Without memory the sieve runs here.
+  void use(const SieveMemory& memory);
+
+  // For a packet that has no route and is no SYN. Like the next, it counts what it sheds.
+  bool sheds_packet(const Packet& packet);
+  bool sheds_new_udp_flow(const Flow& flow, size_t packets);
+  // Then this is not its first try.
+  bool has_shed(const Flow& flow) { return is_flooded() && find_shed(flow); }
+  // Its first packet has been turned away here, so the sieve must take the next for a second try.
+  void expect_again(const Flow& flow);
+  // Now or in the last few seconds.
+  bool is_flooded() const { return node_.now() < remembers_until_; }
+
+  // The client has replied to its server, or its host has vouched for it.
+  void on_confirmed(const Flow& flow);
+  void on_moved(const Flow& flow) { (flow.is_tcp() ? familiar_ : familiar_by_udp_).add(flow.client.address); }
+  bool is_familiar(const Flow& flow) const {
+    return familiar_.has(flow.client.address) ||
+           (!flow.is_tcp() && familiar_by_udp_.has(flow.client.address));
+  }
+  // Few datagrams with no route come from its network.
+  bool is_quiet(const Flow& flow) const {
+    return sieve_->is_quiet(FloodSieve::kDatagram, network_of(flow.client.address));
+  }
+
+  void on_get_networks(Peer& from, const msg::GetNetworks& question);
+  void on_networks(const msg::Networks& part) { known_elsewhere_.add(part.at, part.bits); }
+
+  // How long a batch of the players' packets has waited, at most.
+  void note_wait(Duration waited) { least_wait_ = std::min(least_wait_, waited); }
+  // `flows_wait` if new UDP flows stand in line.
+  void tick(bool flows_wait);
+  void serialize(Archive& archive) { archive(familiar_, familiar_by_udp_, known_elsewhere_); }
+
+ private:
+  using Kind = FloodSieve::Kind;
+
+  struct Class {
+    double per_second = 0;  // Its budget.
+    uint64_t passed = 0;    // Until the last step.
+    double passing = 0;     // A second, lately.
+  };
+  struct Traffic {
+    std::array<Class, FloodSieve::kClasses> classes;
+    uint64_t shed = 0;   // Until the last step.
+    double offered = 0;  // A second, lately.
+    double vain = 0;     // Packets, beyond the few that are usual.
+    bool is_flood = false;
+  };
+
+  uint64_t hash_of(const SlotKey& key) const;
+  bool passes(Kind kind, const SlotKey& key);
+  bool find_shed(const Flow& flow);
+  ShedTuples& row_of(uint64_t hash);
+  void take_stock(Kind kind, double seconds, uint64_t dropped);
+  void fit_budgets(Kind kind, double seconds, bool is_pressed);
+  void grant(Kind kind, double seconds);
+  void lend_addresses();
+  void ask_other_sites();
+
+  Node& node_;
+  Seats& seats_;
+  FamiliarNetworks familiar_;
+  FamiliarNetworks
+      familiar_by_udp_;  // A UDP client's reply can be forged blindly, so TCP goes without these.
+  FamiliarNetworks known_elsewhere_;  // To other sites, whose players may come here at any moment.
+  SieveMemory kernel_;
+  ZeroedArray<FloodSieve, 1> own_sieve_;
+  ZeroedArray<ShedTuples, ShedTuples::kRows> own_shed_tuples_;
+  FloodSieve* sieve_ = &own_sieve_[0];
+  std::array<Traffic, FloodSieve::kKinds> traffic_;
+  std::optional<uint32_t> lent_list_;  // Of the services.
+  uint64_t dropped_ = 0;
+  Duration least_wait_ = Duration::max();  // In this step.
+  Time stepped_at_ = node_.now();
+  Time remembers_until_ = Time::min();
+  Periodic questions_{2s};
+  uint32_t asked_ = 0;
+};
+
+}  // namespace ff
