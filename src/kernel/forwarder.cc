@@ -25,6 +25,9 @@ BPF_SHARED_ARRAY(guarded, GuardedAddresses, 1);
 BPF_SHARED_ARRAY(shed_tuples, ShedTuples, ShedTuples::kRows);
 BPF_MAP(hops, uint32_t, NextHop, BPF_MAP_TYPE_ARRAY, LentHost::kPlaces);
 BPF_MAP(routes, uint32_t, uint32_t, BPF_MAP_TYPE_ARRAY_OF_MAPS, kPiecesOfAThread);
+// The stack has no room for a packet's headers.
+using Headers = std::array<uint32_t, wrapping_bytes(false) / sizeof(Word)>;
+BPF_MAP(scratch, uint32_t, Headers, BPF_MAP_TYPE_PERCPU_ARRAY, 1);
 BPF_MAP(readings, uint32_t, Readings, BPF_MAP_TYPE_PERCPU_ARRAY, 1);
 
 namespace {
@@ -139,7 +142,8 @@ class AtDevice {
   static constexpr int kSent = TC_ACT_REDIRECT;
 
   // The headers need not lie in one piece, so they are copied.
-  explicit AtDevice(__sk_buff* skb, uint32_t link_bytes = 0) : skb_(skb), link_bytes_(link_bytes) {
+  AtDevice(__sk_buff* skb, Headers& head, uint32_t link_bytes = 0)
+      : skb_(skb), link_bytes_(link_bytes), head_(head) {
     // Linux 6.1's verifier follows only plain comparisons of the very register that is passed.
     uint64_t size = skb->len - link_bytes;
     asm volatile("if %0 <= %1 goto +1; %0 = %1; if %0 > 0 goto +1; %0 = 1" : "+r"(size) : "i"(sizeof(head_)));
@@ -203,12 +207,12 @@ class AtDevice {
   __sk_buff* skb_;
   uint32_t link_bytes_;
   uint64_t copied_;
-  alignas(8) std::array<uint32_t, wrapping_bytes(false) / sizeof(Word)> head_{};
+  Headers& head_;
 };
 
 // A packet at a card's tc ingress. It has yet to pass the firewall, so it is only sifted.
 struct BeforeRouting : AtDevice {
-  explicit BeforeRouting(__sk_buff* skb) : AtDevice(skb, ETH_HLEN) {}
+  BeforeRouting(__sk_buff* skb, Headers& head) : AtDevice(skb, head, ETH_HLEN) {}
 };
 
 template <typename Load>
@@ -297,20 +301,26 @@ int take(Hook hook, bool is_joined) {
 BPF_PROGRAM("xdp") int tunnelling_at_card(xdp_md* frame) { return take(AtCard(frame), false); }
 
 // At the TUN device's egress.
-BPF_PROGRAM("tc") int tunnelling(__sk_buff* skb) { return take(AtDevice(skb), skb->gso_size != 0); }
+BPF_PROGRAM("tc") int tunnelling(__sk_buff* skb) {
+  Headers* head = scratch.find(0);
+  return head != nullptr ? take(AtDevice(skb, *head), skb->gso_size != 0) : TC_ACT_UNSPEC;
+}
 
 // At the ingress of a card that has no XDP program.
 BPF_PROGRAM("tc") int shedding(__sk_buff* skb) {
   const Cards* known = cards.find(0);
-  return known != nullptr && known->flooded_threads != 0 ? take(BeforeRouting(skb), false) : TC_ACT_UNSPEC;
+  Headers* head = known != nullptr && known->flooded_threads != 0 ? scratch.find(0) : nullptr;
+  return head != nullptr ? take(BeforeRouting(skb, *head), false) : TC_ACT_UNSPEC;
 }
 
 // Chooses the queue for a packet that is left to a process with several threads.
 BPF_PROGRAM("socket") int steering(__sk_buff* skb) {
   const ThreadChoice* threads = choice.find(0);
-  const AtDevice hook(skb);
+  Headers* head = scratch.find(0);
+  if (threads == nullptr || head == nullptr) return 0;
+  const AtDevice hook(skb, *head);
   Glance packet;
-  if (threads == nullptr || !(look_at<true>(hook, packet) || look_at<false>(hook, packet))) return 0;
+  if (!look_at<true>(hook, packet) && !look_at<false>(hook, packet)) return 0;
   return static_cast<int>(threads->queue_of(packet.key.hash(threads->seed)));
 }
 
@@ -320,8 +330,9 @@ BPF_PROGRAM("tc") int probing(__sk_buff* skb) {
   if (call<BPF_FUNC_skb_load_bytes>(skb, ETH_HLEN, &probe, sizeof(probe)) != 0) return TC_ACT_SHOT;
   const Plan plan{
       .from = source.find(probe.thread), .tunnel = {probe.to, probe.header}, .recent = recent_readings()};
-  if (plan.from == nullptr || plan.recent == nullptr) return TC_ACT_SHOT;
-  AtDevice hook(skb);
+  Headers* head = scratch.find(0);
+  if (plan.from == nullptr || plan.recent == nullptr || head == nullptr) return TC_ACT_SHOT;
+  AtDevice hook(skb, *head);
   is_over_ipv4(plan.tunnel) ? hook.send_probe<true>(probe.device, plan)
                             : hook.send_probe<false>(probe.device, plan);
   return TC_ACT_OK;
