@@ -9,7 +9,17 @@ from socket import AF_INET, AF_INET6, SOCK_DGRAM, SOCK_STREAM
 
 import pytest
 from harness import SMALLEST_TOPOLOGY, Lab, assert_echoes, receive_exactly, wait_until
-from one_host import HOST, both_ends, exchange, one_host_lab, players, restart_agent, shell
+from one_host import (
+    HOST,
+    assert_refused,
+    both_ends,
+    exchange,
+    fault,
+    one_host_lab,
+    players,
+    restart_agent,
+    shell,
+)
 from source_checks import at_switch, no_anycast_source
 
 ETH_P_ALL = 3
@@ -133,7 +143,7 @@ def test_a_forged_or_old_tunnel_is_not_sent_on(lab: Lab) -> None:
         forger.send(tunnel)
         assert player.recv(99) == b"genuine", "a true copy shows that the forgeries reach the exit"
 
-        def assert_refused(forgeries: list[bytearray]) -> None:
+        def assert_dropped(forgeries: list[bytearray]) -> None:
             def dropped() -> int:
                 counters = lab.forwarder_statuses(1)[0]["counters"]["dropped_datagrams"]
                 return counters["unauthenticated"] + counters["misaddressed"]
@@ -145,9 +155,9 @@ def test_a_forged_or_old_tunnel_is_not_sent_on(lab: Lab) -> None:
 
         ends = range(HEADER_BYTES + 12, HEADER_BYTES + 24)
         places = [*range(4, HEADER_BYTES), *ends]
-        assert_refused([tunnel[:at] + bytes([tunnel[at] ^ 1]) + tunnel[at + 1 :] for at in places])
+        assert_dropped([tunnel[:at] + bytes([tunnel[at] ^ 1]) + tunnel[at + 1 :] for at in places])
         time.sleep(max(0, seen_at + 1.6 - time.monotonic()))
-        assert_refused([tunnel])
+        assert_dropped([tunnel])
         exchange(player)
 
 
@@ -170,6 +180,13 @@ def test_replies_go_sealed_while_the_network_drops_tunnels(lab: Lab) -> None:
         with at_switch(lab, [HOST], "udp checksum 0 drop", name="middlebox"):
             wait_until(lambda: all(map(answers, sockets)), "the players are answered")
         wait_for_kernels(lab, lambda: play(sockets), replies=40)
+
+
+def test_a_host_whose_exits_are_behind_the_check_too_refuses_its_players(lab: Lab) -> None:
+    with at_switch(lab, ["forwarder 1 0"], no_anycast_source(lab), name="exit"):
+        wait_until(lambda: "servers.exit_sites" in fault(lab), "the host has a fault")
+        assert_refused(lab)
+    wait_until(lambda: fault(lab) == "", "the fault ends")
 
 
 def test_players_go_on_when_the_exit_dies_and_return_to_its_successor(lab: Lab) -> None:

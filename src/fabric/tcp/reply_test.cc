@@ -24,8 +24,9 @@ constexpr Duration kSignOfLossLasts = 3s;
 
 }  // namespace
 
-ReplyTest::ReplyTest(Node& node, const Backends& backends, Receipts& receipts)
+ReplyTest::ReplyTest(Node& node, Ports& uplink, const Backends& backends, Receipts& receipts)
     : node_(node),
+      uplink_(uplink),
       backends_(backends),
       receipts_(receipts),
       first_nonce_(remix(node.settings.random_seed ^ remix(to_wire(node.now())))) {
@@ -113,7 +114,7 @@ void ReplyTest::send(Probe probe, const Endpoint& from, const Endpoint& to, Peer
   std::array<uint8_t, kMaxHeaderBytes + ReplyProbe::kBytes> buffer{};
   const Bytes packet = build_udp(buffer, flow, Direction::kToClient, payload.write(node_.self.site));
   by != nullptr ? node_.transport.send(*by, msg::ForPlayer{flow, packet})
-                : node_.ports.send_to_player(to.address, packet);
+                : (probe == kOwnAddress ? uplink_ : node_.ports).send_to_player(to.address, packet);
 }
 
 void ReplyTest::on_heard(const msg::ProbeHeard& heard) {
@@ -161,7 +162,10 @@ void ReplyTest::review() {
     is_suspicious_ |= test.misses >= kMissesOfASuspicion;
     if (test.misses >= kMissesOfAFault) {
       fault_ = "packets from " + test.source.address.to_string() +
-               " do not get out, though the host's own do: its network must not check their source";
+               " do not get out, though the host's own do: " +
+               (node_.settings.exit_sites.empty()
+                    ? R"(its network must not check their source, unless servers.replies is "forwarder")"
+                    : "its exits must be let send them, or be left out of servers.exit_sites");
     }
   }
   receipts_.watch(is_suspicious_);

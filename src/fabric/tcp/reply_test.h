@@ -16,7 +16,8 @@ namespace ff {
 
 class ReplyTest {
  public:
-  ReplyTest(Node& node, const Backends& backends, Receipts& receipts);
+  // `uplink` sends from the host itself, even if its replies take an exit.
+  ReplyTest(Node& node, Ports& uplink, const Backends& backends, Receipts& receipts);
 
   void on_heard(const msg::ProbeHeard& heard);
   // It sends nothing unless the host's network `is_in_order` otherwise.
@@ -78,6 +79,7 @@ class ReplyTest {
   const Test* find_failed(const IpAddress& anycast) const;
 
   Node& node_;
+  Ports& uplink_;
   const Backends& backends_;
   Receipts& receipts_;
   const uint64_t first_nonce_;
