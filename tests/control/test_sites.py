@@ -50,7 +50,9 @@ def test_a_site_joins_and_others_leave(fabric: Fabric) -> None:
     assert eventually(lambda: fabric.status("east-agent"))["self"]["id"] == host
 
     # The fabric goes on with a removal whose command has crashed, and `site add` undoes it.
-    with subprocess.Popen([PROGRAM, "site", "remove", "east", "-c", fabric.file("west-forwarder")]) as command:
+    with subprocess.Popen(
+        [PROGRAM, "site", "remove", "east", "-c", fabric.file("west-forwarder")]
+    ) as command:
         eventually(lambda: fabric.stored("drain/east"))
         command.kill()
     eventually(lambda: standings(fabric)["east"] == "removed")
@@ -68,7 +70,9 @@ def test_a_site_joins_and_others_leave(fabric: Fabric) -> None:
 
     fabric.kill(*NORTH)
     eventually(lambda: fabric.ask("status")["sites_voting"] == 2)
-    assert "1 of 2 sites would be alive, and the quorum would be 2" in fabric.run("site", "remove", "east", status=1)
+    assert "1 of 2 sites would be alive, and the quorum would be 2" in fabric.run(
+        "site", "remove", "east", status=1
+    )
     assert fabric.play(20000)[0] in ("west", "east")
     fabric.kill("east-forwarder")
     eventually(lambda: fabric.status("west-forwarder")["sites"][2]["health"] != "alive")
