@@ -162,6 +162,14 @@ TEST_P(EachKindOfFlow, ANoisyAddressThatNeverRepliesDelaysNobodyAtTheGate) {
   EXPECT_EQ(arcade.open(100, many_clients(protocol())).size(), 100);
 }
 
+TEST(Limits, ANoisyAddressThatSendsOneDatagramAFlowDelaysNobodyAtTheIngress) {
+  Arcade arcade({}, 6000, 50'000);
+  arcade.clients_reply = false;
+  arcade.open(8000, one_client(kUdp));
+  arcade.clients_reply = true;
+  EXPECT_EQ(arcade.open(100, many_clients(kUdp)).size(), 100);
+}
+
 TEST(Limits, ACarriersNatGoesOnInACrowdedTable) {
   Arcade arcade({}, 100'000, 6000);
   arcade.open(14'400, many_clients(kTcp));

@@ -150,11 +150,12 @@ void GateDelivery::on_server_packet(MutableBytes bytes) {
   Hold* hold = packet.has_tuple() ? coming_.hold_of(coming) : nullptr;
   // A fragmented reply keeps its flow too.
   const std::optional<Packet> datagram = datagram_begun_by(packet, Direction::kToClient);
+  const Packet& reply = datagram ? *datagram : packet;
   if (datagram) hold = table_.find(node_.hasher.key(datagram->flow));
   const bool was_open = hold != nullptr && hold->open();
   const bool was_asked = was_open && tcp_.lost_resets.answers_question(*hold, packet);
   if (hold != nullptr) {
-    if (!follow_server(*hold, datagram ? *datagram : packet)) return node_.counters.add(Counter::kDropCutOff);
+    if (!follow_server(*hold, reply)) return node_.counters.add(Counter::kDropCutOff);
     if (tcp_.lost_resets.keeps_reset(*hold, packet, was_asked)) return;
     meter_.count<Direction::kToClient>(hold->backend, packet);
   }
