@@ -45,6 +45,14 @@ class StallsUnderLoad : public testing::Test {
   size_t harmed_ = 0;
 };
 
+TEST_F(StallsUnderLoad, OfOneMachineAfterAnother) {
+  stall(0, 600ms);
+  run_for(800ms);
+  stall(1, 100ms);
+  run_for(300ms);
+  stall(2, 350ms);
+}
+
 TEST_F(StallsUnderLoad, OfAMachineThatKeepsLosingItsCores) {
   for (int slice = 0; slice < 5; ++slice) {
     stall(1, 150ms);

@@ -63,7 +63,7 @@ bool AdmissionControl::is_flood(const Flow& flow, const Answer& answer) {
 
 bool AdmissionControl::has_room(const Flow& flow, const Answer& answer) {
   WaitingLine& line = line_for(flow, answer);
-  if (!flow.is_tcp()) return line.has_room();
+  if (!flow.is_tcp()) return line.has_room(pace_, node_.now());
   const bool familiar = kind_of(flow) == kFamiliarTcp;
   // A flood's rounds would take every moment that we win back, and keep all the homes behind too.
   if (node_.load.lately_behind() && is_flood(flow, answer)) return false;
@@ -71,13 +71,13 @@ bool AdmissionControl::has_room(const Flow& flow, const Answer& answer) {
   if (!answer.repeated && !line.empty() &&
       (shares_.out_of_credit(familiar) || (proofs_.challenges() && shares_.syns_look_forged())))
     return false;
-  return line.has_room();
+  return line.has_room(pace_, node_.now());
 }
 
 void AdmissionControl::on_repeat(const Flow& flow, Answer& answer, std::optional<uint64_t> waits_as) {
   WaitingLine& line = lines_[kind_of(flow)].repeated;
   if (flow.is_tcp()) note_repeated_syn();
-  if (answer.repeated || (waits_as && !line.has_room())) return;
+  if (answer.repeated || (waits_as && !line.has_room(pace_, node_.now()))) return;
   answer.repeated = true;
   if (waits_as) line.join(*waits_as);
 }
@@ -110,16 +110,19 @@ Share AdmissionControl::take_turn(const Flow& flow, const Answer& answer) {
   if (running_++ == 0 || all_are_answered_) answered_up_to_ = node_.now();
   all_are_answered_ = false;
   last_start_ = node_.now();
-  line_for(flow, answer).count_served();
+  pace_.count_served(node_.now());
   return share;
 }
 
 Time AdmissionControl::serve_lines(absl::FunctionRef<bool(uint64_t)> waits,
                                    absl::FunctionRef<bool(uint64_t)> start) {
-  const auto start_next = [&](WaitingLine& line) {
+  const auto has_next = [&](WaitingLine& line) {
     while (!line.empty() && !waits(line.front())) line.pop();
-    return !line.empty() && start(line.front());
+    return !line.empty();
   };
+  const auto start_next = [&](WaitingLine& line) { return has_next(line) && start(line.front()); };
+  // Those that the repeaters' line has served must not fill the first.
+  for (Lines& lines : lines_) has_next(lines.first);
   const auto serve = [&](size_t kind) {
     Lines& lines = lines_[kind];
     return start_next(lines.proven) || start_next(lines.repeated) || start_next(lines.first);
@@ -182,11 +185,7 @@ void AdmissionControl::tick() {
   shares_.tick(seats_, votes_);
   first_tries_.tick(node_.now());
   guard_.tick(udp_flows_wait());
-  for (Lines& lines : lines_) {
-    lines.first.tick(node_.now());
-    lines.repeated.tick(node_.now());
-    lines.proven.tick(node_.now());
-  }
+  pace_.tick(node_.now());
 }
 
 // The shares begin afresh, as does the cache that knows who has a place in them.

@@ -53,7 +53,7 @@ class AdmissionControl {
   bool defer(const Key& key, const Answer& answer);
   // Whether a SYN waits behind a flood or a lasting overload, which more waiting would not outlast.
   bool is_swamped(const Flow& flow, const Answer& answer) {
-    return line_for(flow, answer).overflows() || is_flood(flow, answer);
+    return line_for(flow, answer).overflows(node_.now()) || is_flood(flow, answer);
   }
   bool syns_look_real() const { return shares_.syns_look_real(); }
   bool wants_repeats() const { return first_tries_.in_use(node_.now()) || guard_.is_flooded(); }
@@ -107,6 +107,7 @@ class AdmissionControl {
   Time last_start_{};
   bool all_are_answered_ = false;
   std::array<Lines, kKinds> lines_;
+  Pace pace_;
   UnconfirmedShares shares_{node_};
   FirstTries first_tries_;
   AddressProofs proofs_;
