@@ -159,6 +159,8 @@ struct ControlPlane::Parts {
   // thread does not wait for the background thread here.
   void take_services(const std::shared_ptr<const ServiceRecord>& record) {
     if (record == services) return;
+    if (record->is_applied() && (!services || record->in_force.services != services->in_force.services))
+      spdlog::info("the applied services of version {} are in force", fmt::underlying(record->version));
     services = record;
     config_in_force = std::make_shared<Config>(with_services(*config_in_force, *record));
     background.post(

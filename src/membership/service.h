@@ -7,6 +7,7 @@
 
 #include "membership/ids.h"
 #include "membership/limits.h"
+#include "membership/server_id.h"
 #include "packet/flow.h"
 #include "packet/time.h"
 
@@ -50,6 +51,10 @@ struct Service {
   // player's flows must meet: see journal/choosing-the-server.md.
   Affinity affinity = Affinity::kFlow;
   Limits limits{};
+  // With ids every QUIC download kept its server through a change of address, and without them only by
+  // chance. It is off since the servers must put their ids into their clients' packets. Set it for players on
+  // phones: see journal/server-ids.md.
+  IdPlace id_place{};
 
   bool operator==(const Service&) const = default;
 };

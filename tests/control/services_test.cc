@@ -30,11 +30,11 @@ std::vector<std::string> names_in(const ServiceList& list) {
 }
 
 TEST(ServiceFile, SurvivesEtcdWithEveryKey) {
-  const ServiceList list = read_service_file(
-      service_table(
-          "game", 7,
-          "udp_goodbye = \"it's\\n\\u0000é\"\nudp_timeout_ms = 1e4\n[service.limits]\ntable_share = 0.1"),
-      "file");
+  const ServiceList list =
+      read_service_file(service_table("game", 7,
+                                      "udp_goodbye = \"it's\\n\\u0000é\"\naffinity = { offset = 1, length = "
+                                      "6 }\nudp_timeout_ms = 1e4\n[service.limits]\ntable_share = 0.1"),
+                        "file");
   const ServiceRecord read =
       decode_services({"key", encode(ServiceRecord{.in_force = list}), EtcdRevision{1}});
   EXPECT_EQ(read.in_force.services, list.services);
@@ -53,6 +53,19 @@ TEST(ServiceFile, MayHaveNoUnknownKeyThoughTheRecordMay) {
   EXPECT_EQ(
       decode_services({"key", encode(ServiceRecord{.in_force = list}), EtcdRevision{1}}).in_force.services,
       list.services);
+}
+
+TEST(ServiceFile, SaysWhereDatagramsNameTheirServer) {
+  const auto place_of = [](const std::string& affinity) {
+    return read_service_file(service_table("game", 7, "affinity = " + affinity), "file")
+        .services.at(0)
+        .id_place;
+  };
+  EXPECT_EQ(place_of("'quic'"), IdPlace::of_quic());
+  EXPECT_EQ(place_of("{ offset = 0, length = 8 }"), (IdPlace{0, 8}));
+  for (const char* bad :
+       {"{ offset = 0 }", "{ offset = 0, length = 3 }", "{ offset = 0, length = 8, x = 1 }", "7"})
+    EXPECT_THROW(place_of(bad), InputError) << bad;
 }
 
 TEST(ServiceNumbers, StayWithTheirNames) {

@@ -4,6 +4,7 @@ import json
 import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 from urllib.error import HTTPError
 from urllib.request import Request
 
@@ -138,3 +139,22 @@ def test_twelve_thousand_matches_each_get_a_port(files: Fabric, monkeypatch: pyt
     for match in range(0, len(ports), 499):
         aim_at(monkeypatch, ports[match])
         assert fabric.play(20_000 + match)[0] == SITES[match % 3]
+
+
+def test_a_service_that_is_applied_later_leases_ports_too(
+    files: Fabric, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    fabric = start(files, "20000-20999")
+    services = Path(fabric.file(EAST)).with_name("services.toml")
+    table = "[[service]]\nname = 'later'\naddresses = ['198.51.100.1']\nprotocols = ['udp']\n"
+    services.write_text(table + "placement = 'claimed'\nports = ['21000-21999']")
+    on(fabric, EAST, "service", "apply", services)
+    on(fabric, EAST, "backend", "add", "later", "--service", "later")
+    port = claim_any(fabric, "match")
+    assert port in range(21000, 22000)
+    aim_at(monkeypatch, port)
+    assert fabric.play(5000)[0] == "east"
+    services.write_text(table + f"placement = 'claimed'\nports = [{port}, '22000-22999']")
+    on(fabric, EAST, "service", "apply", services)
+    assert claim_any(fabric, "next") in range(22000, 23000)
+    eventually(lambda: [one for one in states(fabric) if one < 22000] == [port])

@@ -20,7 +20,8 @@ CHAT_HOST = "backend 1 0"
 
 
 def service(name: str, addresses: list[str], port: int) -> str:
-    return f"[[service]]\nname = '{name}'\naddresses = {addresses}\nprotocols = ['tcp', 'udp']\nports = [{port}]\n"
+    keys = {"name": name, "addresses": addresses, "protocols": ["tcp", "udp"], "ports": [port]}
+    return "[[service]]\n" + "".join(f"{key} = {value!r}\n" for key, value in keys.items())
 
 
 def command(lab: Lab, *words: str | Path) -> subprocess.CompletedProcess[str]:
@@ -110,7 +111,9 @@ def hand_over(lab: Lab) -> None:
 
 def restart_without_etcd(lab: Lab, talkers: list[socket]) -> None:
     rule = "ip daddr 198.18.0.1 tcp flags syn / syn,ack reject with tcp reset"
-    lab.run(CHAT_HOST, "nft", f"table ip cut {{ chain c {{ type filter hook output priority 0; {rule}; }}; }}")
+    lab.run(
+        CHAT_HOST, "nft", f"table ip cut {{ chain c {{ type filter hook output priority 0; {rule}; }}; }}"
+    )
     lab.do("agent_restart", site=1, backend=0)
     wait_until(lambda: status(lab, lab.backend(1, 0)).get("services_version") == 0, "a new agent serves")
     for talker in talkers:

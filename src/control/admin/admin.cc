@@ -29,6 +29,17 @@ AdminResponse ready_response(const json& status) {
   return status["ready"] ? AdminResponse{200, "ready\n"} : AdminResponse{503, "not ready\n"};
 }
 
+AdminResponse server_id_response(const json& status, const std::string& name) {
+  std::vector<json> ids;
+  for (const json& backend : status["backends"]) {
+    if (backend.contains("server_id") && (name.empty() || backend["name"] == name))
+      ids.push_back(backend["server_id"]);
+  }
+  if (ids.size() == 1) return json_response({{"id", ids.front()}});
+  return {400, ids.empty() ? "no such backend of this host has an id; see its service's affinity\n"
+                           : "several backends of this host have ids; name one with ?backend=NAME\n"};
+}
+
 }  // namespace
 
 Admin::Admin(Background& background, const Config& config, const Endpoint& address,
@@ -132,6 +143,10 @@ void Admin::route(const AdminRequest& request, AdminServer::Reply reply) {
     serve_flow(request, std::move(reply));
   } else if (request.path == "/busiest" && claims_) {
     serve_busiest(std::move(reply));
+  } else if (request.path == "/server-id" && claims_) {
+    with_status([reply = std::move(reply), name = std::map(request.query)["backend"]](const json& status) {
+      reply(server_id_response(status, name));
+    });
   } else if (request.path == "/endings") {
     serve_endings(request, std::move(reply));
   } else if ((request.is_about_claims() || request.path == "/claims") && claims_) {
@@ -142,7 +157,7 @@ void Admin::route(const AdminRequest& request, AdminServer::Reply reply) {
   } else {
     reply({404,
            "This port serves GET /, /status, /ready, /metrics, /flow and /endings, and POST /reload; an "
-           "agent's also GET /busiest and /claims, and POST /claim and /release.\n"});
+           "agent's also GET /busiest, /claims and /server-id, and POST /claim and /release.\n"});
   }
 }
 

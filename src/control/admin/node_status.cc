@@ -4,6 +4,7 @@
 
 #include "control/announce.h"
 #include "control/config/key_file.h"
+#include "fabric/base/server_ids.h"
 
 namespace ff {
 namespace {
@@ -215,6 +216,7 @@ json status_json(const ForwarderStatus& status, const ControlStatus& control) {
 json status_json(const AgentStatus& status, const ControlStatus& control) {
   const Config& config = *control.config;
   json backends = json::array();
+  std::array<size_t, kMaxServices> ranks{};
   bool all_draining = !config.backends.empty();
   for (const BackendRecord& backend :
        overridden(backend_records(config.backends), control.registry.overrides)) {
@@ -226,6 +228,9 @@ json status_json(const AgentStatus& status, const ControlStatus& control) {
                         {"healthy", control.healthy[i]},
                         {"claims", control.claimed.contains(i) ? control.claimed.at(i).size() : 0},
                         {"holds", i < status.holds_by_backend.size() ? status.holds_by_backend[i] : 0}});
+    const IdPlace place = config.settings.services[backend.service].id_place;
+    if (const auto id = server_id(config.settings, place, status.self.id, ranks[backend.service]++))
+      backends.back()["server_id"] = fmt::format("{:0{}x}", *id, 2 * place.length);
     all_draining &= backend.draining;
   }
   json result = common_json(status.self, status.counters, control);

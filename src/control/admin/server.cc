@@ -119,6 +119,7 @@ struct AdminServer::Listener : std::enable_shared_from_this<Listener> {
     const auto is_offered = [&](const std::string& token) { return is_same_secret(token, offered); };
     return std::ranges::any_of(keys, [&](const ClusterKey& key) {
       if (is_offered(change_token(key))) return true;
+      if (read_target(request).path == "/server-id" && is_offered(claim_token(key))) return true;
       if (request.method() != http::verb::post) return is_offered(read_token(key));
       return read_target(request).is_about_claims() && is_offered(claim_token(key));
     });

@@ -46,6 +46,9 @@ ServiceTerms terms_of(const Service& service) {
   if (service.placement == Placement::kNearest) terms["placement"] = "nearest";
   if (service.placement == Placement::kClaimed) terms["placement"] = "claimed";
   if (service.affinity == Affinity::kAddress) terms["affinity"] = "address";
+  if (const IdPlace id = service.id_place; id.length != 0)
+    terms["affinity"] =
+        id == IdPlace::of_quic() ? "quic" : fmt::format("offset {}, length {}", id.offset, id.length);
   const auto [flows, new_flows, packets, share] = service.limits;
   if (flows != 0) terms["limits.flows_per_address"] = fmt::to_string(flows);
   if (new_flows != 0) terms["limits.new_flows_per_second"] = fmt::to_string(new_flows);

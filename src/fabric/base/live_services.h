@@ -24,6 +24,8 @@ class LiveServices {
   uint32_t lists() const { return lists_; }
 
   std::optional<ServiceId> find(const Flow& flow) const { return in_force_.find(flow); }
+  // The datagrams of some service name their servers.
+  bool have_ids() const { return have_ids_; }
   bool has_address(const IpAddress& address) const { return in_force_.has(address); }
   // The flow is of no service here, but a node that has read further in etcd may have opened it.
   bool may_be_served_elsewhere(const Flow& flow) const {
@@ -74,6 +76,8 @@ class LiveServices {
     proposed_ = ServiceIndex(change().proposed);
     may_end_connections_ = !change().proposed.empty() && change().step != ProposalStep::kForcing &&
                            !keeps_everything(settings_.services, change().proposed);
+    have_ids_ =
+        std::ranges::any_of(settings_.services, [](const Service& one) { return one.id_place.length != 0; });
     objection_.reset();
     set_at_ = clocks_.awake();
   }
@@ -82,6 +86,7 @@ class LiveServices {
   const Clocks& clocks_;
   ServiceIndex in_force_{settings_.services};
   ServiceIndex proposed_{change().proposed};
+  bool have_ids_ = false;
   uint32_t lists_ = 0;
   Time set_at_{};
   bool may_end_connections_ = false;  // The proposal may, without the operator's consent.

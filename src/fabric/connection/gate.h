@@ -31,7 +31,8 @@ struct Gate {
   HomeNotices homes{node, table, view, kept_votes};
   TcpRepair tcp{node, ports, table, lent};
   EndedFlows ended_flows{node, table, lent};
-  const GateParts parts{node, ports, table, lent, homes, tcp, ended_flows};
+  Backends backends;
+  const GateParts parts{node, ports, table, lent, homes, tcp, ended_flows, backends};
   GateListing listing;
   GateExpiry expiry{parts, view};
   GateDelivery delivery{parts, expiry};

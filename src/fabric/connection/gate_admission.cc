@@ -2,6 +2,7 @@
 
 #include "fabric/base/shares.h"
 #include "fabric/cluster/affinity.h"
+#include "fabric/placement/named_servers.h"
 #include "hashing/mix.h"
 
 namespace ff {
@@ -24,7 +25,8 @@ GateAdmission::GateAdmission(const GateParts& parts, const HostView& view, const
       tcp_(parts.tcp),
       view_(view),
       listing_(listing),
-      delivery_(delivery) {}
+      delivery_(delivery),
+      backends_(parts.backends) {}
 
 void GateAdmission::on_admit(const msg::Admit& admit, const Packet& packet) {
   if (!packet.is_syn() && packet.kind != PacketKind::kUdp) return node_.counters.add(Counter::kDropMalformed);
@@ -42,10 +44,11 @@ void GateAdmission::on_admit(const msg::Admit& admit, const Packet& packet) {
     return node_.transport.send(
         admit.ingress, msg::Refused{admit.id, is_blocked ? msg::Refusal::kBlocked : msg::Refusal::kLimited});
   }
+  if (hold != nullptr && delivery_.turns_away_stranger(*hold, packet)) return;
   if (hold != nullptr) lent_.take_back(*hold);
   const bool is_new = hold == nullptr;
   if (is_new) {
-    hold = finds_place(admit, key, packet.seq) ? begin_hold(key, packet.seq) : nullptr;
+    hold = finds_place(admit, key, packet.seq) ? begin_hold(key, packet) : nullptr;
     if (hold == nullptr) return;
     if (admit.may_be_old && listing_.may_lack_flows() && !backends_.has_one_server(hold->backend))
       hold->lose_server();
@@ -137,12 +140,18 @@ bool GateAdmission::has_place(const Flow& flow, double of_repeaters) {
   return is_within_share(unconfirmed) || is_within_share(unconfirmed - limits_.unconfirmed_of_noisy(flow));
 }
 
-Hold* GateAdmission::begin_hold(const Key& key, uint32_t isn) {
+// A drain does not keep a player from the server that has the session.
+std::optional<uint16_t> GateAdmission::choose_backend(const Key& key, ServiceId service,
+                                                      const Packet& packet) const {
+  if (const std::optional<NamedServer> named = named_server(node_, packet))
+    return named->host == node_.self.id ? backends_.of_rank(service, named->rank) : std::nullopt;
+  return backends_.pick(service, key.flow.service.port,
+                        address_key(node_, key.flow).value_or(key).position());
+}
+
+Hold* GateAdmission::begin_hold(const Key& key, const Packet& packet) {
   const std::optional<ServiceId> service = node_.services.admitting(key.flow);
-  std::optional<uint16_t> backend =
-      service ? backends_.pick(*service, key.flow.service.port,
-                               address_key(node_, key.flow).value_or(key).position())
-              : std::nullopt;
+  std::optional<uint16_t> backend = service ? choose_backend(key, *service, packet) : std::nullopt;
   if (backend && key.flow.is_tcp() &&
       !backends_.keeps_tuple(*backend, {*service, key.flow.service.port}, node_.now()))
     backend.reset();
@@ -157,7 +166,7 @@ Hold* GateAdmission::begin_hold(const Key& key, uint32_t isn) {
     // The votes may still have an ended hold's route. Without it, the homes let them lapse.
     if (Peer* home = backend ? nullptr : view_.spreader(key.shard))
       node_.transport.send(*home, msg::Routed{key.flow, {node_.self.id, HoldId::kNone}, true});
-    refuse(key, isn, backend ? Counter::kRefusedTableFull : Counter::kRefusedNoBackend);
+    refuse(key, packet.seq, backend ? Counter::kRefusedTableFull : Counter::kRefusedNoBackend);
     return nullptr;
   }
   if (!key.flow.is_tcp()) node_.counters.add(Counter::kOpened);

@@ -29,7 +29,8 @@ class GateAdmission {
   // With this part of the repeaters' share, from 0 to 1.
   bool has_place(const Flow& flow, double of_repeaters);
   // Null if the client has been refused.
-  Hold* begin_hold(const Key& key, uint32_t isn);
+  Hold* begin_hold(const Key& key, const Packet& packet);
+  std::optional<uint16_t> choose_backend(const Key& key, ServiceId service, const Packet& packet) const;
   void note_admitted(Hold& hold, const msg::Admit& admit, const Packet& packet);
   bool is_repeated_syn(const msg::Admit& admit, const Hold& hold, const Packet& packet, bool is_new);
   void refuse(const Key& key, uint32_t isn, Counter why);
@@ -43,7 +44,7 @@ class GateAdmission {
   const HostView& view_;
   const GateListing& listing_;
   GateDelivery& delivery_;
-  Backends backends_;
+  Backends& backends_;
   GateLimits limits_{node_, table_, backends_};
   // Hashes of recent Admits. Ids are given in order, so the first is a ring, which stays in the cache.
   ZeroedArray<uint32_t, size_t{1} << 16> first_admits_;  // By hold.

@@ -1,6 +1,7 @@
 #include "fabric/connection/gate_delivery.h"
 
 #include "fabric/base/numbers.h"
+#include "fabric/placement/named_servers.h"
 #include "packet/fragment.h"
 #include "packet/offload.h"
 
@@ -24,6 +25,7 @@ GateDelivery::GateDelivery(const GateParts& parts, GateExpiry& expiry)
       homes_(parts.homes),
       tcp_(parts.tcp),
       ended_flows_(parts.ended_flows),
+      backends_(parts.backends),
       expiry_(expiry) {}
 
 void GateDelivery::take(Peer& from, HoldId route, const ComingPackets::Coming& coming) {
@@ -39,6 +41,7 @@ void GateDelivery::take(Peer& from, HoldId route, const ComingPackets::Coming& c
   }
   HoldGuard guard(lent_, *hold);
   if (node_.rules.blocks(hold->flow)) return drop_blocked(*hold, packet);
+  if (node_.services.have_ids() && turns_away_stranger(*hold, packet)) return;
   tcp_.lost_resets.on_client_packet(*hold);
   const bool was_open = hold->open();
   const bool was_connecting = hold->connecting();
@@ -67,6 +70,12 @@ void GateDelivery::take(Peer& from, HoldId route, const ComingPackets::Coming& c
   if (!hold->is_being_heard(to_seconds(node_.now())) && hold->disowns(numbers_of(packet)) &&
       checksums_hold(packet))
     not_mine();
+}
+
+bool GateDelivery::turns_away_stranger(const Hold& hold, const Packet& packet) {
+  if (!names_another_server(node_, backends_, hold.backend, packet)) return false;
+  if (checksums_hold(packet)) node_.notifier.refuse(hold.flow, 0, Counter::kRefusedConflict);
+  return true;
 }
 
 // A UDP flow keeps its hold, or a client that goes on sending would reach another server after the block.

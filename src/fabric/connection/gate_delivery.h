@@ -21,6 +21,8 @@ class GateDelivery {
   void on_tunnelled(Bytes datagram);
   void on_ports_used(Peer& from, const msg::PortsUsed& used);
   void on_server_packet(MutableBytes bytes);
+  // True if the packet names another server than the hold's. Its client has been refused then.
+  bool turns_away_stranger(const Hold& hold, const Packet& packet);
   // The hold has taken the packet.
   void deliver(Hold& hold, const Packet& packet);
 
@@ -43,6 +45,7 @@ class GateDelivery {
   HomeNotices& homes_;
   TcpRepair& tcp_;
   EndedFlows& ended_flows_;
+  const Backends& backends_;
   GateExpiry& expiry_;
   ComingPackets coming_{node_.hasher, table_};
   DeliveredNames delivered_{node_};

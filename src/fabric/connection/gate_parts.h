@@ -3,6 +3,7 @@
 
 #include "fabric/connection/ended_flows.h"
 #include "fabric/connection/home_notices.h"
+#include "fabric/placement/backends.h"
 #include "fabric/tcp/tcp_repair.h"
 
 namespace ff {
@@ -15,6 +16,7 @@ struct GateParts {
   HomeNotices& homes;
   TcpRepair& tcp;
   EndedFlows& ended_flows;
+  Backends& backends;
 };
 
 }  // namespace ff

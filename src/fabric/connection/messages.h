@@ -23,7 +23,8 @@ struct Open {  // Asks the local home to run a round.
   uint64_t id;
   Flow flow;
   uint32_t isn;
-  bool persist;  // False: give up at the first conflict.
+  bool persist;    // False: give up at the first conflict.
+  NodeId named{};  // The host that the datagram names, if any. No other may be chosen.
 };
 struct Chosen {
   uint64_t id;

@@ -2,6 +2,7 @@
 
 #include "fabric/base/invariant.h"
 #include "fabric/connection/moved_packets.h"
+#include "fabric/placement/named_servers.h"
 
 namespace ff {
 namespace {
@@ -191,7 +192,10 @@ void Openings::ask_for_round(Opening& opening, NodeId runner) {
   opening.asked_again |= std::exchange(opening.runner, runner) != NodeId::kNone;
   opening.last_round = runner == node_.self.id;
   if (opening.last_round && !seats_.mine(opening.key.shard)) node_.counters.add(Counter::kRoundDirect);
-  node_.transport.send(runner, msg::Open{opening.id, opening.key.flow, opening.answer.isn, opening.persist});
+  const NodeId named =
+      opening.key.flow.is_tcp() ? NodeId::kNone : named_host(node_, opening.backlog.front().bytes);
+  node_.transport.send(runner,
+                       msg::Open{opening.id, opening.key.flow, opening.answer.isn, opening.persist, named});
   await_round(opening, opening.answer.due);
 }
 

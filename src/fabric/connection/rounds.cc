@@ -62,7 +62,7 @@ void Rounds::start(NodeId ingress, const msg::Open& open, NodeId known) {
     return refuse_now(msg::Refusal::kTableFull);
   if (node_.rules.blocks(key.flow)) return refuse_now(msg::Refusal::kBlocked);
   if (voted == NodeId::kNone && home_.limits().refuses(key.flow)) return refuse_now(msg::Refusal::kLimited);
-  const NodeId host = voted != NodeId::kNone ? voted : choose_host(key, ingress, known);
+  const NodeId host = voted != NodeId::kNone ? voted : choose_host(key, open, ingress, known);
   if (host == NodeId::kNone) {
     if (!leave_to_better_informed(key, {open, ingress, known})) refuse_now(msg::Refusal::kNoBackend);
     return;
@@ -82,13 +82,16 @@ void Rounds::start(NodeId ingress, const msg::Open& open, NodeId known) {
   begin(round, host, voted != NodeId::kNone ? EtcdRevision::kNone : own_claims());
 }
 
-// The port may have a confirmed claim that this forwarder has yet to read, or cannot for lack of etcd.
+// The port may have a confirmed claim, or the datagram name a host, that this forwarder has yet to read of,
+// or cannot for lack of etcd.
 bool Rounds::leave_to_better_informed(const Key& key, const msg::Placed& request) {
   const EtcdRevision confirmed = claims_read(node_).by_quorum;
-  if (own_claims() >= confirmed) return false;
+  const Revision named = registered_at(request.open.named);
+  if (own_claims() >= confirmed && named <= node_.peers.membership()->revision) return false;
   const auto sites = node_.peers.sites_nearest_first();
   const auto* informed = std::ranges::find_if(sites, [&](SiteId site) {
-    return site != node_.self.site && node_.peers.site(site).view.claims >= confirmed &&
+    const msg::SiteView& view = node_.peers.site(site).view;
+    return site != node_.self.site && view.claims >= confirmed && view.known >= named &&
            home_.seats().alive(key.shard, site);
   });
   if (informed == sites.end()) return false;
@@ -119,8 +122,13 @@ NodeId Rounds::voted_host(const Key& key) const {
   return best != nullptr ? NodeId{best->host} : NodeId::kNone;
 }
 
-NodeId Rounds::choose_host(const Key& key, NodeId ingress, NodeId known) const {
+NodeId Rounds::choose_host(const Key& key, const msg::Open& request, NodeId ingress, NodeId known) const {
   const Peers& peers = node_.peers;
+  if (request.named != NodeId::kNone) {  // Rule 13.
+    const Peer* host = peers.find(request.named);
+    return host != nullptr && host->is_host && peers.health(*host) != Health::kDead ? request.named
+                                                                                    : NodeId::kNone;
+  }
   // Only this runner knows what is overdue here, and an address's flows must agree.
   const bool avoids_overdue = key.flow.is_tcp() && !address_key(node_, key.flow);
   return ff::choose_host(node_, key, ingress, known, [&](NodeId host) {
@@ -299,7 +307,7 @@ void Rounds::on_yielded(Peer& from, const msg::Yielded& yielded) {
   // The rival's vote may only be stale, and its host no fit choice.
   const NodeId host = address_key(node_, round->key.flow)
                           ? round->host
-                          : choose_host(round->key, round->ingress, round->rival);
+                          : choose_host(round->key, round->request, round->ingress, round->rival);
   host != NodeId::kNone ? begin(*round, host, own_claims()) : refuse(*round, msg::Refusal::kNoBackend);
 }
 
@@ -319,7 +327,7 @@ void Rounds::retry(Round& round) {
     return refuse(round, msg::Refusal::kTimeout);
   }
   if (node_.peers.health(round.host) == Health::kDead) {
-    const NodeId other = choose_host(round.key, round.ingress);
+    const NodeId other = choose_host(round.key, round.request, round.ingress);
     return other != NodeId::kNone ? begin(round, other, own_claims())
                                   : refuse(round, msg::Refusal::kDeadHost);
   }

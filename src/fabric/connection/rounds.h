@@ -60,7 +60,8 @@ class Rounds {
   Time start_waiting();
   bool should_lapse(const Key& key, NodeId host) const;
   NodeId voted_host(const Key& key) const;
-  NodeId choose_host(const Key& key, NodeId ingress, NodeId known = NodeId::kNone) const;
+  NodeId choose_host(const Key& key, const msg::Open& request, NodeId ingress,
+                     NodeId known = NodeId::kNone) const;
   void start(NodeId ingress, const msg::Open& open, NodeId known);
   bool leave_to_better_informed(const Key& key, const msg::Placed& request);
   EtcdRevision own_claims() const { return node_.peers.membership()->claims.read_to(); }

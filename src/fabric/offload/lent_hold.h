@@ -3,6 +3,8 @@
 #pragma once
 
 #include "fabric/tables/window.h"
+#include "membership/ids.h"
+#include "membership/server_id.h"
 #include "table/shared_slots.h"
 #include "wire/tunnel.h"
 
@@ -54,6 +56,7 @@ struct LentTables {
   std::array<uint32_t, 2> slots;  // A power of two, or 0 if there is no such table.
   std::array<uint32_t, 2> used;
   uint32_t newer;
+  std::array<OwnId, kMaxServices> ids;
 };
 
 template <Direction kDirection>

@@ -1,5 +1,7 @@
 #include "fabric/offload/lent_holds.h"
 
+#include "fabric/base/server_ids.h"
+
 namespace ff {
 namespace {
 
@@ -133,8 +135,17 @@ HeardPorts& LentHolds::heard_ports(NodeId from, uint16_t round) {
   return heard_[HeardPorts::place_of(from, round)];
 }
 
+// The kernel serves a TUN device, behind which a service has one backend.
+void LentHolds::share_ids() const {
+  for (size_t id = 0; const Service& service : node_.settings.services) {
+    memory_->tables->ids[id++] = {service.id_place,
+                                  server_id(node_.settings, service.id_place, node_.self.id, 0).value_or(0)};
+  }
+}
+
 void LentHolds::tick(Time until) {
   if (!in_use()) return;
+  if (std::exchange(lists_, node_.services.lists()) != node_.services.lists()) share_ids();
   table(0).lease_until(until);
   if (node_.now() < count_at_) return;
   count_at_ = node_.now() + kBeat / 5;

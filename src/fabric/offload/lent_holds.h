@@ -71,6 +71,7 @@ class LentHolds {
   bool take_back_if_idle(const LentHold& lent) const;
   void fetch(Hold& hold, bool takes_back) const;
   void lend_or_take_back(Hold& hold) const;
+  void share_ids() const;
   void adopt(Hold& hold, LentHold& lent) const;
 
   Node& node_;
@@ -79,6 +80,7 @@ class LentHolds {
   std::vector<HeardPorts> own_heard_;
   std::function<bool(HoldId)> is_wanted_ = [](HoldId /*id*/) { return false; };
   std::function<Hold*(const Flow&)> find_hold_ = [](const Flow& /*flow*/) { return nullptr; };
+  std::optional<uint32_t> lists_;  // The node's services when their ids were shared.
   Time count_at_{};
 };
 

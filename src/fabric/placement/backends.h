@@ -17,6 +17,12 @@ class Backends {
   void set(const std::vector<LocalBackend>& backends, Time now) {
     note_spells(backends, now);
     claimed_.clear();
+    ranks_.clear();
+    by_service_ = {};
+    for (const LocalBackend& backend : backends) {
+      by_service_[backend.service].push_back(static_cast<uint16_t>(ranks_.size()));
+      ranks_.push_back(by_service_[backend.service].size() - 1);
+    }
     services_.clear();
     std::ranges::transform(backends, std::back_inserter(services_), &LocalBackend::service);
     for (size_t position = 0; position < backends.size(); ++position) {
@@ -78,6 +84,11 @@ class Backends {
   // No drain, weight or claim can have given a flow of this backend's service to another of the host's
   // servers.
   bool has_one_server(uint16_t backend) const { return is_alone_[backend]; }
+  // Among the host's backends for its service.
+  size_t rank_of(size_t backend) const { return ranks_[backend]; }
+  std::optional<uint16_t> of_rank(ServiceId service, size_t rank) const {
+    return rank < by_service_[service].size() ? std::optional(by_service_[service][rank]) : std::nullopt;
+  }
   ServiceId service_of(size_t backend) const { return services_[backend]; }
   size_t count() const { return spells_.size(); }
   // A bit for each service whose backends here all take no new connections.
@@ -120,6 +131,8 @@ class Backends {
   std::array<std::vector<Share>, kMaxServices> shares_;
   std::vector<Spell> spells_;  // By backend.
   std::vector<ServiceId> services_;
+  std::vector<size_t> ranks_;
+  std::array<std::vector<uint16_t>, kMaxServices> by_service_;
   std::vector<bool> is_alone_;
   std::map<ServicePort, uint16_t> claimed_;
   uint64_t closed_ = 0;
