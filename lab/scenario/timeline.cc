@@ -159,11 +159,7 @@ bool Roster::applies(const Event& event, bool drawn) const {
   if (event.site == kNone) return true;
 
   const Site& site = sites_[event.site];
-  if (event.action == Action::kSiteAdd) return site.spare || (site.removed && !drawn);
-  if (site.spare || (site.removed && drawn)) return false;
-  if (event.action == Action::kSiteRemove)
-    return !site.removed &&
-           std::ranges::count_if(sites_, [](const Site& one) { return !one.spare && !one.removed; }) > 1;
+  if (const std::optional<bool> known = applies_by_standing(event, drawn)) return *known;
   if (event.action == Action::kSiteUp) return site.down;
   if (event.forwarder >= 0) {
     const Node& forwarder = site.forwarders[event.forwarder];
@@ -180,6 +176,16 @@ bool Roster::applies(const Event& event, bool drawn) const {
   }
   if (!drawn) return !site.down || event.action != Action::kSiteDown;
   return !site.down && (event.peer == kNone || !sites_[event.peer].down) && !already_in_force(event);
+}
+
+// Nothing, unless it follows from whether the site is one of the fabric's.
+std::optional<bool> Roster::applies_by_standing(const Event& event, bool drawn) const {
+  const Site& site = sites_[event.site];
+  if (event.action == Action::kSiteAdd) return site.spare || (site.removed && !drawn);
+  if (site.spare || (site.removed && drawn)) return false;
+  if (event.action != Action::kSiteRemove) return std::nullopt;
+  return !site.removed &&
+         std::ranges::count_if(sites_, [](const Site& one) { return !one.spare && !one.removed; }) > 1;
 }
 
 bool Roster::already_in_force(const Event& event) const {

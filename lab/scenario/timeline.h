@@ -46,6 +46,7 @@ class Roster {
   std::vector<Event> in_site(const Event& event, int site) const;
   std::vector<Event> among_members(const Event& event) const;
   bool applies(const Event& event, bool drawn) const;
+  std::optional<bool> applies_by_standing(const Event& event, bool drawn) const;
   bool already_in_force(const Event& event) const;
   void record(Event& event);
   template <typename T>

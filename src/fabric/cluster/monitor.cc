@@ -382,6 +382,14 @@ msg::Report Monitor::own_report(const ReportsBySite& reports) const {
   return report;
 }
 
+// A forwarder that is only believed to hear gets no seats, and such a host of another site is not cleared.
+bool Monitor::is_deaf(const Watched& watched, bool lives) const {
+  if (watched.site != node_.self.site) return !watched.has_heard_us;
+  const bool says_deaf =
+      watched.beat.hearing != msg::Hearing::kHears && watched.speaker.speaks(node_.clocks.awake());
+  return says_deaf && !(lives && watched.beat.host);
+}
+
 void Monitor::list_watched(msg::Report& report) const {
   uint32_t tenures = 0;
   bool lags = false;
@@ -393,11 +401,7 @@ void Monitor::list_watched(msg::Report& report) const {
     if (!is_local && contact >= Contact::kDead) continue;
     const bool lives = contact == Contact::kDirect;
     const msg::Beat& beat = watched.beat;
-    // A forwarder that is only believed to hear gets no seats, and such a host of another site is not
-    // cleared.
-    const bool says_deaf =
-        beat.hearing != msg::Hearing::kHears && watched.speaker.speaks(node_.clocks.awake());
-    const bool deaf = is_local ? says_deaf && !(lives && beat.host) : !watched.has_heard_us;
+    const bool deaf = is_deaf(watched, lives);
     if (!lives || deaf || beat.closed != 0 || !is_local || registered_at(id) > followed_)
       report.exceptions.push_back({id, contact, lives ? beat.closed : 0, deaf, lives && beat.weightless,
                                    false,

@@ -90,6 +90,7 @@ class Monitor {
   bool renew_report(const ReportsBySite& reports);
   bool renew_view(const ReportsBySite& all, const ReportsBySite& heard);
   bool renew_exceptions(const ReportsBySite& heard);
+  bool is_deaf(const Watched& watched, bool lives) const;
   void list_watched(msg::Report& report) const;
   void judge_self();
   void follow_membership();
