@@ -22,6 +22,11 @@ bool lacks_its_route(const Vote& vote, Ballot now) {
   return vote.hold == HoldId::kNone && (!vote.of_one_round || now >= vote.ballot() + kDeadline);
 }
 
+// A silent host's TCP votes stay as they are until there is news of it. Its UDP clients may yet pause.
+bool needs_next_lap(const Vote& vote, Protocol protocol, bool host_is_silent, Ballot now) {
+  return host_is_silent ? protocol != Protocol::kTcp : lacks_its_route(vote, now);
+}
+
 bool is_due(const Vote& vote, Ballot now, bool slow_turn) {
   if (vote.disputed) return true;
   return vote.hold != HoldId::kNone ? slow_turn && vote.ballot() + kAuditRoutedAfter < now
@@ -126,7 +131,7 @@ size_t Auditor::audit(ShardId shard) {
     if (silent && may_be_in_use(flow.unpack())) sought_ |= filter_of(vote.host);
     inactive += static_cast<size_t>(silent || (vote.finished && flow.protocol == Protocol::kTcp));
     udp += static_cast<size_t>(!silent && flow.protocol != Protocol::kTcp);
-    looks_again |= host == nullptr || (silent ? flow.protocol != Protocol::kTcp : lacks_its_route(vote, now));
+    looks_again |= host == nullptr || needs_next_lap(vote, flow.protocol, silent, now);
     if (silent || host == nullptr) return true;
     if (vote.heard) vote.heard = false;
     const bool slow_turn = ((turn + flow.client_port) & (laps - 1)) < turns;
