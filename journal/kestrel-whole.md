@@ -111,3 +111,8 @@ We got all 70, of which 29 were fit, and gave back the ten worst. Both runs are 
 
 Nothing collapsed and nothing spread: in run 10 the full column served its open connections and refused new ones, and the others hardly noticed.
 Our wrong guess was that the mean machine sizes the run. The slowest of sixty does, and the vetting does not find it. So a column must carry less than 470,000 connections here.
+
+Runs 7 to 10 also had a fault of that unfinished fix: a prolonged round's timer lay in the past, so it spun. That was much of the forwarders' CPU in the second second after the loss.
+
+**The next question:** without the spin, and with a column light enough for the slowest machines, does the whole hold? In run 10 the slowest was full at 550,000 before any loss, and a loss adds two fifths. So a column gets about 385,000, which takes 78.
+We ask for 84, and give back the six worst. The vetting predicts stolen time poorly, so if the first run has starved machines, a second leaves those out too.
