@@ -116,3 +116,31 @@ Runs 7 to 10 also had a fault of that unfinished fix: a prolonged round's timer 
 
 **The next question:** without the spin, and with a column light enough for the slowest machines, does the whole hold? In run 10 the slowest was full at 550,000 before any loss, and a loss adds two fifths. So a column gets about 385,000, which takes 78.
 We ask for 84, and give back the six worst. The vetting predicts stolen time poorly, so if the first run has starved machines, a second leaves those out too.
+
+Of the 84, 57 were fit. Both runs are of commit ac394a41, with the rehashing router. Both reached 30 million connections, 1.5 million new a second and 39 Gbit/s, and went through the loss. **Both are void.**
+
+| | Run 11 | Run 12 |
+|---|--:|--:|
+| Columns; copies | 78; 6 | 74; 3 |
+| `batch_ms`; `trunk_gap_us` | 4; 120 | 6; 150 |
+| Why void | 494,000 packets lost between machines | The relay's p99 was 53 ms late, and 50 is allowed. |
+| Misrouted, doubled | 0 | 0 |
+| Broken; those that were listed hung | 18,891 | 0 |
+| Young connections lost | 144 | 0 |
+| Refused in a calm, of 124 million | 5.0 million | 530,000 |
+| Of those, not counted as `busy` (`wrong_refusals`) | 13,157 | 0 |
+| Over 1 s late | 2.0 million | 227,000 |
+| Not answered in 2 s | 502,000 | 24,000 |
+| Resets later than 2 s, of 5.0 million; the median | 2.1 million; 1,778 ms | 1.1 million; 1,843 ms |
+| Cores: forwarders, agents, lab | 137, 52, 137 | 104, 61, 119 |
+| Peak memory, GB: forwarders, agents | 80, 31 | 57, 28 |
+
+**Run 11 found one more loop.** One machine lost five cores while the connections opened, and its network became congested. It stayed so after the cores came back: it sent five times as much as the others, and the fabric held 6,000 to 8,000 paths broken.
+The liveness channel carried twenty times as much as in run 12. Run 12 left out that machine and three more.
+
+Run 12 refused nobody in the 29 s before the loss. Half of its calm refusals came while the standing connections opened, and half in the eight seconds after the loss. What breaks next:
+
+1. **A congested machine is kept so** by the fabric's reactions to loss.
+2. **The resets begin later in a large fabric:** a median of 1.8 s, against 1.4 s on 14 columns. The logs suggest that the verdict itself is 300 ms later.
+3. **More columns make each less efficient.** A forwarder has more peers and sends smaller datagrams, so 74 columns take 5.4 core-µs for a connection-second where 14 took 4.0. A column with a seventh less load was no less busy.
+4. **Moving the dead site's votes** brings a second wave of probes and refusals, five seconds after the loss.
