@@ -55,6 +55,8 @@ Forwarder::~Forwarder() = default;
 
 // NOLINTNEXTLINE(readability-convert-member-functions-to-static): the product's interface.
 LentRoutes* Forwarder::lent_routes() { return nullptr; }
+// NOLINTNEXTLINE(readability-convert-member-functions-to-static)
+FloodGuard* Forwarder::flood_guard() { return nullptr; }
 ReplyRelay* Forwarder::reply_relay() { return nullptr; }
 
 void Forwarder::on_player_packets(std::span<const Bytes> packets, Time /*received*/, Time now) {

@@ -75,7 +75,7 @@ class ForwarderNode final : public PacketLoop::Node, ForwarderPorts {
     const Time next = forwarder_.tick(now);
     if (!forwarder_.is_known_to_a_quorum()) control_.note_new();
     if (LentRoutes* lent = forwarder_.lent_routes()) {
-      link_.offer_kernel(*lent, forwarder_.flood_guard(), now);
+      link_.offer_kernel(*lent, *forwarder_.flood_guard(), now);
       last_heard_ = std::max(last_heard_, lent->busy_at());
     }
     if (ReplyRelay* relay = forwarder_.reply_relay()) link_.offer_exit(*relay, id_, now);

@@ -32,7 +32,7 @@ class Besieged : public testing::TestWithParam<Siege> {
   using Flows = absl::flat_hash_set<Flow>;
 
   explicit Besieged(Siege siege = GetParam()) : siege_(siege) {
-    if (siege_.has_kernel) fabric_.forwarder(1).flood_guard().use({sieve_.get(), shed_tuples_.data()});
+    if (siege_.has_kernel) fabric_.forwarder(1).flood_guard()->use({sieve_.get(), shed_tuples_.data()});
   }
 
   Flow draw_flow(uint32_t network, Protocol protocol) {
