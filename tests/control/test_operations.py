@@ -318,6 +318,6 @@ def test_a_browser_shows_the_status_page(fabric):
     page = subprocess.check_output(
         [*browser, *offline, fabric.url("west-forwarder", "/")], text=True, timeout=60
     )
-    assert '<td>east</td><td><span class="bad">dead</span></td>' in page
+    assert '<td>east</td><td>member</td><td><span class="bad">dead</span></td>' in page
     assert page.count("<circle") == 3
     assert not re.search("<script|src=|href=", page)
