@@ -12,6 +12,7 @@ heartbeats name numbers. The dangers are all of timing:
 | An address is announced before the hosts have it | The proposal again. A host is ready only when its network is. |
 | A connection opens between the count and the removal | A second count, with the hosts refusing. Refusing during the first would harm players even when the change is then refused. |
 | An agent's old copy lacks a port | Only what this process has read from etcd ends connections. |
+| A restarted agent reads a restored etcd before anybody has marked it | The copy has its revision, and the agent takes nothing older. |
 | A frozen host goes by a longer `udp_timeout_ms`, and sends errors to a tuple that was given away | The record keeps the longest earlier timeout, and homes wait that long after reading it. |
 | A proposed address is etcd's, a node's or a gateway's, so that the withdrawal is never heard | The command and each machine check first. |
 

@@ -134,6 +134,24 @@ TEST_F(AppliedServicesTest, ABackendFindsItsServiceByNameWithOrWithoutEtcd) {
   EXPECT_EQ(load().settings.service_change.version, EtcdRevision::kNone);
 }
 
+TEST(KeptServices, AreNotGivenUpForOlderOnes) {
+  const Scratch folder;
+  const std::string text = agent_file({"http://127.0.0.1:1"});
+  const Config config = load_config(text, folder / "node.toml");
+  const auto entry = [](const std::vector<std::string>& names, uint64_t revision) {
+    return etcd::Entry{"key", encode(ServiceRecord{.in_force = services_named(names)}),
+                       EtcdRevision{revision}};
+  };
+  ASSERT_TRUE(ServiceReader(config, false).take(entry({"game", "chat"}, 20)));
+  ServiceReader restarted(config, true);
+  EXPECT_THROW(restarted.take({}), Refused);
+  EXPECT_THROW(restarted.take(entry({"game"}, 10)), Refused);
+  EXPECT_EQ(load_config(text, folder / "node.toml").settings.services.size(), 2);
+  EXPECT_TRUE(restarted.take(entry({"game", "chat"}, 20)));
+  EXPECT_TRUE(ServiceReader(config, false).take({}));
+  EXPECT_FALSE(load_config(text, folder / "node.toml").settings.service_change.is_applied);
+}
+
 TEST_F(AppliedServicesTest, NothingChangesWithoutTheNodesConsent) {
   Node node(forwarder());
   node.join();

@@ -102,7 +102,7 @@ class Registry {
   std::stop_source stop_;    // Of all dealings with etcd.
   std::stop_source ending_;  // Of the object.
   NodeWrites writes_;
-  ServiceReader service_reader_{config_};
+  ServiceReader service_reader_{config_, kept_&& config_.role == Role::kAgent};
   std::optional<FabricRecord> compared_;  // With the file's services.
   std::optional<Follower> follower_;
   std::optional<OverrideFile> override_file_;

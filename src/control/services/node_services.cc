@@ -1,5 +1,7 @@
 #include "control/services/node_services.h"
 
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
 #include <spdlog/spdlog.h>
 
 #include "control/config/key_file.h"
@@ -21,16 +23,28 @@ std::string copy_heading(const Config& config) {
   return fmt::format("{} {}\n", seed_fingerprint(config.settings.keys), config.etcd.prefix);
 }
 
-ServiceRecord kept_services(const Config& config) {
+// After the heading come the entry's revision, a space and its value. It is absent if there is no copy.
+etcd::Entry kept_entry(const Config& config) {
   try {
     const std::string text = read_small_file(copy_path(config));
     const std::string heading = copy_heading(config);
     if (!text.starts_with(heading)) return {};
-    ServiceRecord record =
-        decode_services({copy_path(config), text.substr(heading.size()), kEveryEtcdRevision});
+    const std::pair<std::string, std::string> parts =
+        absl::StrSplit(text.substr(heading.size()), absl::MaxSplits(' ', 1));
+    uint64_t revision = 0;
+    if (!absl::SimpleAtoi(parts.first, &revision)) return {};
+    return {copy_path(config), parts.second, EtcdRevision{revision}};
+  } catch (const InputError&) {
+    return {};
+  }
+}
+
+ServiceRecord kept_services(const Config& config) {
+  try {
+    ServiceRecord record = decode_services(kept_entry(config));
     record.version = EtcdRevision::kNone;
     return record;
-  } catch (const std::runtime_error&) {
+  } catch (const Refused&) {
     return {};  // etcd has them too.
   }
 }
@@ -96,12 +110,18 @@ Config load_config(std::string_view text, const std::filesystem::path& path) {
   throw InputError(mistakes);
 }
 
+ServiceReader::ServiceReader(const Config& config, bool has_kept_table)
+    : config_(config), oldest_(has_kept_table ? kept_entry(config).modified : EtcdRevision::kNone) {}
+
 std::shared_ptr<const ServiceRecord> ServiceReader::take(const etcd::Entry& entry) {
   if (std::exchange(taken_, entry.modified) == entry.modified) return nullptr;
+  if (entry.modified < oldest_) throw Refused("etcd has older services than this node had, which it keeps");
   auto record = std::make_shared<const ServiceRecord>(decode_services(entry));
   if (config_.thread != 0) return record;
   try {
-    if (entry.exists()) replace_file(copy_path(config_), copy_heading(config_) + entry.value);
+    if (entry.exists())
+      replace_file(copy_path(config_), fmt::format("{}{} {}", copy_heading(config_),
+                                                   fmt::underlying(entry.modified), entry.value));
     if (std::error_code absent; !entry.exists()) std::filesystem::remove(copy_path(config_), absent);
   } catch (const std::system_error& error) {
     spdlog::warn("{}", error.what());

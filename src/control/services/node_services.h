@@ -20,13 +20,15 @@ Config load_config(std::string_view text, const std::filesystem::path& path);
 // Reads each new version of etcd's record, and keeps the node's copy up to date.
 class ServiceReader {
  public:
-  explicit ServiceReader(const Config& config) : config_(config) {}
+  // An agent with a kept table takes none that is older than its copy, as a restored etcd may have.
+  ServiceReader(const Config& config, bool has_kept_table);
 
-  // Null if the entry is not new. Throws Refused, once, if this program cannot read it.
+  // Null if the entry is not new. Throws Refused, once, if this program cannot read or take it.
   std::shared_ptr<const ServiceRecord> take(const etcd::Entry& entry);
 
  private:
   const Config& config_;
+  const EtcdRevision oldest_;
   std::optional<EtcdRevision> taken_;
 };
 
