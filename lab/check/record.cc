@@ -301,7 +301,7 @@ bool Record::is_lost_to_most(ServerId server, int site, Time now) const {
     return !is_dark(other, now) && !is_cut(other, site, now) && !has_way(other, server, now);
   });
   return std::ranges::all_of(rolls(now),
-                             [&](SiteSet roll) { return Panel::of(roll).has_majority_in(agreeing); });
+                             [&](SiteSet roll) { return 2 * (roll & agreeing).size() > roll.size(); });
 }
 
 std::optional<Time> Record::no_way_since(int site, ServerId server, Time now) const {

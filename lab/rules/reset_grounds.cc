@@ -83,7 +83,7 @@ bool met_lost_host(const Journey& journey, const OutageRule& rule, Time reset_at
   Spans lost;
   for (const SiteSet roll :
        journey.rolls.empty() ? std::vector{SiteSet::first(journey.without_path.size())} : journey.rolls) {
-    const auto majority = static_cast<int>(Roll{roll}.majority());
+    const auto majority = static_cast<int>(roll.size() / 2) + 1;
     std::ranges::copy(long_ones(lost_to(journey, majority, roll), rule), std::back_inserter(lost));
   }
   for (const Stay& stay : journey.stays) {

@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "lab/rules/known_issues.h"
-#include "membership/quorum.h"
+#include "membership/site_set.h"
 #include "packet/time.h"
 
 namespace ff::lab {

@@ -261,8 +261,8 @@ TEST(WaitingFlows, AUdpFlowOutlivesCopiesOfItsOwnDatagramsAcrossASplit) {
 }
 
 // Their host's site is cut off just before it admits them, and is back when they are not yet a second old.
-ptrdiff_t reset_under_a_second_old(Duration cut_after, Duration cut_for) {
-  Plan plan = punctual_plan({1, 1, 1}, /*udp=*/0, 100ms, Kind::kCut);
+ptrdiff_t reset_under_a_second_old(double udp, Duration cut_after, Duration cut_for) {
+  Plan plan = punctual_plan({1, 1, 1}, udp, 100ms, Kind::kCut);
   for (const SiteId site : {1, 2}) plan.sites[0].delay_to[site] = plan.sites[site].delay_to[0] = 160ms;
   Forced stage(std::move(plan));
   stage.place_in(0);
@@ -284,9 +284,13 @@ ptrdiff_t reset_under_a_second_old(Duration cut_after, Duration cut_for) {
 }
 
 TEST(ALateAdmit, OpensNoTcpConnectionThatIsResetWithinItsSecond) {
-  EXPECT_EQ(reset_under_a_second_old(450ms, 900ms), 0);
+  EXPECT_EQ(reset_under_a_second_old(/*udp=*/0, 450ms, 900ms), 0);
   for (Duration cut_after = 400ms; cut_after <= 900ms; cut_after += 50ms)
-    EXPECT_EQ(reset_under_a_second_old(cut_after, 1600ms), 0) << cut_after / 1ms;
+    EXPECT_EQ(reset_under_a_second_old(/*udp=*/0, cut_after, 1600ms), 0) << cut_after / 1ms;
+}
+
+TEST(ALateAdmit, OpensNoUdpFlowThatAShortCutEnds) {
+  EXPECT_EQ(reset_under_a_second_old(/*udp=*/1, 450ms, 900ms), 0);
 }
 
 // The game server lives. But a machine that is paused with its kernel looks like one that has lost power, and
