@@ -57,6 +57,7 @@ Forwarder::~Forwarder() = default;
 LentRoutes* Forwarder::lent_routes() { return nullptr; }
 // NOLINTNEXTLINE(readability-convert-member-functions-to-static)
 FloodGuard* Forwarder::flood_guard() { return nullptr; }
+// NOLINTNEXTLINE(readability-convert-member-functions-to-static): the product's interface.
 ReplyRelay* Forwarder::reply_relay() { return nullptr; }
 
 void Forwarder::on_player_packets(std::span<const Bytes> packets, Time /*received*/, Time now) {

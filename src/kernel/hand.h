@@ -60,11 +60,9 @@ struct Hand {
   LentExit exit;
   SipKey exit_key;
   alignas(8) std::array<uint8_t, TunnelHeader::kBytes> tunnel;
-  union {
-    FragmentKey datagram;
-    bpf_sock_tuple tuple;
-    bpf_fib_lookup route;
-  };
+  alignas(8) FragmentKey datagram;
+  bpf_sock_tuple tuple;
+  bpf_fib_lookup route;
 };
 
 BPF_MAP(hands, uint32_t, Hand, BPF_MAP_TYPE_PERCPU_ARRAY, 1);
