@@ -248,6 +248,22 @@ TEST(Sites, OneThatIsAddedAndNeverStartsCountsAgainstNoMajority) {
   EXPECT_EQ(stage.newcomers_refused(), 0U);
 }
 
+TEST(Sites, OneThatIsAddedJustAfterALossPutsOffNoReset) {
+  for (Duration after{}; after < 1500ms; after += 100ms) {
+    ChangingStage stage(changing(4, 1));
+    stage.players.connect_newcomers(48, /*write_gap=*/std::nullopt);
+    stage.run_for(2s);
+    stage.darken(0);
+    stage.run_for(after);
+    stage.world.etcd.add_site(3);
+    stage.run_for(2s - after);
+    for (const Connection& one : stage.world.history.connections())
+      ASSERT_TRUE(one.server->site != 0 || one.ended) << one.name() << ", " << after / 1ms << " ms";
+    stage.expect_quiet_change_to(4, 3);  // The new site takes the dark one's votes.
+    EXPECT_EQ(stage.etcd().panels->in_all, SiteSet::first(4) & ~SiteSet::only(0));
+  }
+}
+
 TEST(Sites, OneThatStaysDarkLeavesTheRollAndRejoinsWhenItIsBack) {
   ChangingStage stage(changing(4));
   stage.darken(1);

@@ -77,6 +77,17 @@ SiteSet PanelWatch::dead_for(Duration span) const {
 std::optional<ChangeRoll> PanelWatch::next_roll(SiteSet live) const {
   const Membership& membership = *node_.peers.membership();
   const SiteRecord& record = membership.site_record;
+  // A verdict takes a majority of the roll, so a change could put off the one that resets are waiting for. A
+  // new site's monitors can join in a verdict only once they have listened for long enough.
+  const Peers& peers = node_.peers;
+  const SiteSet silent = record.roll.sites.where([&](SiteId site) { return !peers.site_alive(site); });
+  const auto has_just_failed = [&](SiteId site) { return peers.site_trouble(site) < kVotesMoveAfter; };
+  if (record.is_in_force() && silent.count(has_just_failed) > 0) return std::nullopt;
+  const Time now = node_.clocks.awake();
+  live = live.where([&](SiteId site) {
+    return record.roll.has(site) || silent.empty() ||
+           now - sites_[site].alive_since.value_or(now) >= kDeadAfter;
+  });
   const auto has_read_it = [&](SiteId site) { return sites_[site].has_read >= record.roll.since; };
   return ff::next_roll(membership, {live, dead_for(kVotesMoveAfter), dead_for(kLeavesRollAfter),
                                     record.former_roll.where(has_read_it)});
