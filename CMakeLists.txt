@@ -93,6 +93,8 @@ add_bpf_object(flowfabric-bench bench/bpf/xdp_relay.cc)
 
 add_executable(echo_load bench/kernel/echo_load.cc)
 target_link_libraries(echo_load PRIVATE ff_io CLI11::CLI11)
+add_executable(flood_load bench/kernel/flood_load.cc)
+target_link_libraries(flood_load PRIVATE ff_io CLI11::CLI11)
 add_executable(flow_load bench/kernel/flow_load.cc)
 target_link_libraries(flow_load PRIVATE ff_io CLI11::CLI11 nlohmann_json::nlohmann_json)
 target_include_directories(flow_load PRIVATE .)

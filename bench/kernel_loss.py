@@ -39,7 +39,7 @@ def bypass_relay(lab: Any) -> None:
         f" udp dport set {lab.fabric_port(host, 'address')} accept;"
         for host in lab.info["backends"]
     ]
-    hook = f"type filter hook prerouting priority raw; ip daddr != {ROUTER} accept; @th,64,8 != 0x84 accept;"
+    hook = f"type filter hook prerouting priority raw; ip daddr != {ROUTER} accept; @th,64,8 < 0x80 accept;"
     lab.run("router", "nft", f"table ip tunnels {{ chain in {{ {hook} {' '.join(rules)} }}; }}")
     lab.run("router", "sysctl", *(f"net.ipv4.conf.{name}.send_redirects=0" for name in ("all", "sites")))
 
