@@ -99,7 +99,8 @@ TEST_F(Flood, OfUdpTakesAThirdOfTheTablesAlthoughTheServersAnswer) {
 
 TEST_F(Flood, AUdpClientThatSendsOnceIsRefusedInTimeAndItsNextTryOpens) {
   flood(Protocol::kUdp, 2s);
-  const Flow flow = flow_from(2, Protocol::kUdp);
+  Flow flow = flow_from(2, Protocol::kUdp);
+  flow.client.address = IpAddress::v4(forged_);
   fabric_.from_player(1, udp_packet(flow));
   flood(Protocol::kUdp, 1900ms);
   EXPECT_EQ(sent_to(flow), 1);
@@ -347,9 +348,22 @@ TEST_F(Flood, AfterAFailureASynThatGetsNoTurnIsRefusedAndNotDeferred) {
   flood(Protocol::kTcp, 2s, 1, 1);
   fabric_.frozen = {3, 6};
   flood(Protocol::kTcp, 1s, 1, 1);
+  Flow among_the_flood = player_;
+  among_the_flood.client.address = IpAddress::v4(forged_);
+  fabric_.from_player(1, syn(among_the_flood));
+  flood(Protocol::kTcp, 800ms, 1, 1);
+  EXPECT_EQ(sent_to(among_the_flood), 1);
+  EXPECT_TRUE(was_reset(among_the_flood));
+}
+
+TEST_F(Flood, AfterAFailureAStrangerFromAnotherNetworkGetsIn) {
+  flood(Protocol::kTcp, 2s, 1, 1);
+  fabric_.frozen = {3, 6};
+  flood(Protocol::kTcp, 1s, 1, 1);
   fabric_.from_player(1, syn(player_));
   flood(Protocol::kTcp, 800ms, 1, 1);
   EXPECT_EQ(sent_to(player_), 1);
+  EXPECT_FALSE(was_reset(player_));
 }
 
 TEST_F(Flood, ThatIsOverRefusesNobodyAfterAFailure) {

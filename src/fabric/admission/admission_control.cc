@@ -29,8 +29,11 @@ AdmissionControl::AdmissionControl(Node& node, Seats& seats, const Votes& votes,
 
 AdmissionControl::Kind AdmissionControl::kind_of(const Flow& flow) const {
   if (guard_.is_familiar(flow)) return flow.is_tcp() ? kFamiliarTcp : kFamiliarUdp;
-  if (flow.is_tcp()) return kOtherTcp;
-  return guard_.is_quiet(flow) ? kQuietUdp : kOtherUdp;
+  if (!flow.is_tcp()) return guard_.is_quiet(flow) ? kQuietUdp : kOtherUdp;
+  // After a failure a stranger cannot be left to send again, and would be refused with the flood.
+  const bool is_spared =
+      wants_repeats() && !answers_.may_defer({.received = node_.now()}) && guard_.stands_apart(flow);
+  return is_spared ? kFamiliarTcp : kOtherTcp;
 }
 
 WaitingLine& AdmissionControl::line_for(const Flow& flow, const Answer& answer) {
@@ -41,6 +44,7 @@ WaitingLine& AdmissionControl::line_for(const Flow& flow, const Answer& answer) 
 
 Answer AdmissionControl::on_syn(const Key& key, uint32_t isn, Time received) {
   Answer answer{isn, received, received + kDeadline, first_tries_.has(key, isn, node_.now())};
+  if (wants_repeats() && !guard_.is_familiar(key.flow)) guard_.note_syn(key.flow);
   answer.proven = proofs_.has(key.flow);
   answer.repeated |= answer.proven || guard_.has_shed(key.flow);
   if (answer.repeated) {
@@ -100,10 +104,11 @@ bool AdmissionControl::may_pass_flood(const Flow& flow, const Answer& answer) {
 Share AdmissionControl::take_turn(const Flow& flow, const Answer& answer) {
   const bool goes_first = !has_time(answer);
   if (goes_first && !may_pass_flood(flow, answer)) return Share::kNone;
+  const Kind kind = kind_of(flow);
   const Share share = shares_.take(flow.protocol, {.repeated = answer.repeated,
                                                    .last_chance = !answers_.may_defer(answer),
-                                                   .familiar = guard_.is_familiar(flow),
-                                                   .quiet = kind_of(flow) == kQuietUdp,
+                                                   .familiar = kind == kFamiliarTcp || kind == kFamiliarUdp,
+                                                   .quiet = kind == kQuietUdp,
                                                    .proven = answer.proven});
   if (share == Share::kNone) return share;
   if (goes_first) beside_flood_.spend(node_.now(), 1);

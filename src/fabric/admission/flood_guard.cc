@@ -89,6 +89,13 @@ bool FloodGuard::sheds_new_udp_flow(const Flow& flow, size_t packets) {
   return true;
 }
 
+void FloodGuard::note_syn(const Flow& flow) {
+  const Network network = network_of(flow.client.address);
+  if (kernel_.sieve == nullptr) sieve_->charge(kSyn, network);
+  if (sieve_->is_quiet(kSyn, network) && !quiet_syns_.take(node_.now()))
+    quiet_flood_until_ = node_.now() + 1s;
+}
+
 void FloodGuard::on_confirmed(const Flow& flow) {
   Traffic& traffic = traffic_[flow.is_tcp() ? kSyn : kDatagram];
   traffic.vain -= kTriesForConfirmed;

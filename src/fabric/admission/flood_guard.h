@@ -48,6 +48,14 @@ class FloodGuard {
     return sieve_->is_quiet(FloodSieve::kDatagram, network_of(flow.client.address));
   }
 
+  // For a stranger's SYN, while SYNs are being deferred. It stands apart if the flood comes from other, loud
+  // networks.
+  void note_syn(const Flow& flow);
+  bool stands_apart(const Flow& flow) const {
+    return node_.now() >= quiet_flood_until_ &&
+           sieve_->is_quiet(FloodSieve::kSyn, network_of(flow.client.address));
+  }
+
   void on_get_networks(Peer& from, const msg::GetNetworks& question);
   void on_networks(const msg::Networks& part) { known_elsewhere_.add(part.at, part.bits); }
 
@@ -99,6 +107,8 @@ class FloodGuard {
   Duration least_wait_ = Duration::max();  // In this step.
   Time stepped_at_ = node_.now();
   Time remembers_until_ = Time::min();
+  TokenBucket quiet_syns_{2'000, 2'000};
+  Time quiet_flood_until_ = Time::min();
   Periodic questions_{2s};
   uint32_t asked_ = 0;
 };
