@@ -17,7 +17,7 @@ constexpr Duration kGap = 150ms;
 constexpr Duration kFirstGap = 5ms;
 constexpr unsigned kMissesInARow = 4;  // An overloaded host drops some.
 constexpr uint16_t kSourcePort = 61007;
-constexpr uint16_t kFilterNumber = 0x800;  // Beyond those of the threads.
+constexpr uint16_t kFilterNumber = 0x800;  // The forwarder's own program has 0.
 
 // A firewall may answer the packets, and may well drop an address that nobody can have. The last two bits
 // are never both set, as in a broadcast address.
