@@ -38,5 +38,8 @@ The three were changed together, and not measured apart. One forwarder on two co
 | 4,096, before | 1.95 | 13.60 s | 14.94 s |
 | 4,096, after | 0.05 | 0.29 s | 0.16 s |
 
+**The packet path** is as quick as before. With a million flows, `flowfabric-bench engine` took 103.7, 102.3 and 105.6 ns a packet before the engine's part of this change,
+and 103.9, 105.4 and 102.5 ns after it, run in turn. On three sites, a change took 0.26 to 0.39 s, and adding 4,096 addresses 2.4 s. None of 48 players was delayed by more than 16 ms.
+
 **Wrong guesses.** A host that lost its last address of a family at once forgot its way out for that family, so its resets went nowhere. The engine's tests
 passed, and real sockets showed it. Passing the file's services to the link also dropped the addresses that a mistyped file lacks, which an existing test caught.

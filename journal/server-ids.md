@@ -13,6 +13,6 @@ So 24 of the 64 bits are a keyed hash of the rest. It is SipHash, because client
 
 **Where it is enforced.** The ingress puts the named host into `Open`, and the runner proposes no other, whatever happens to the round. The gate has the last word, so an ingress
 with older services can cause a refusal and no wrong answer. A NAT may hand a held tuple to another client, so the gate reads the id of every datagram. Keeping those flows
-out of the kernel would have been the short way. The kernel instead compares the id with the host's own, and leaves anything else to the agent. A service with no ids pays one load for that.
+out of the kernel would have been the short way. The kernel instead compares the id with the host's own, and leaves anything else to the agent. A service with no ids pays one lookup in an array for that, which was not timed.
 
 **Not built.** QUIC-LB's encrypted ids would hide which connections share a server. They would need a key in every game server, and AES in the kernel's program.

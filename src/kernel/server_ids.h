@@ -8,19 +8,19 @@
 namespace ff::bpf {
 
 // `hand.parsed` is a datagram whose payload ends where the buffer does.
-[[gnu::noinline]] static inline bool may_name_another(__sk_buff* skb, const Hand& hand, const OwnId& own) {
+[[gnu::noinline]] static inline bool may_name_another(__sk_buff* skb, const Hand& hand, const OwnId& ours) {
   const uint32_t size = hand.parsed.payload.size();
-  const uint32_t length = own.place.length;
-  if (length > IdPlace::kLongest || !own.place.fits(size)) return false;
+  const uint32_t length = ours.place.length;
+  if (length > IdPlace::kLongest || !ours.place.fits(size)) return false;
   const uint32_t payload_at = skb->len - size;
   uint8_t first = 0;
   uint64_t word = 0;  // It ends with the id.
   if (call<BPF_FUNC_skb_load_bytes>(skb, payload_at, &first, sizeof first) != 0 ||
-      call<BPF_FUNC_skb_load_bytes>(skb, payload_at + own.place.offset + length - sizeof word, &word,
+      call<BPF_FUNC_skb_load_bytes>(skb, payload_at + ours.place.offset + length - sizeof word, &word,
                                     sizeof word) != 0)
     return true;
   const uint64_t id = __builtin_bswap64(word) & (UINT64_MAX >> 8 * (IdPlace::kLongest - length));
-  return (first & own.place.absent_with) == 0 && id != 0 && id != own.id;
+  return (first & ours.place.absent_with) == 0 && id != 0 && id != ours.id;
 }
 
 }  // namespace ff::bpf

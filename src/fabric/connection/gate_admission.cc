@@ -37,14 +37,7 @@ void GateAdmission::on_admit(const msg::Admit& admit, const Packet& packet) {
     return node_.transport.send(admit.ingress, msg::Rejected{key.flow, ballot_floor(node_.clocks)});
   }
   Hold* hold = table_.find(key);
-  // The ingress tells the client, since a limit may admit the tuple's next packet while an error is on its
-  // way.
-  if (const bool is_blocked = node_.rules.blocks(key.flow); is_blocked || limits_.refuses(packet, hold)) {
-    homes_.release_later(key);
-    return node_.transport.send(
-        admit.ingress, msg::Refused{admit.id, is_blocked ? msg::Refusal::kBlocked : msg::Refusal::kLimited});
-  }
-  if (hold != nullptr && delivery_.turns_away_stranger(*hold, packet)) return;
+  if (turns_away(admit, key, packet, hold)) return;
   if (hold != nullptr) lent_.take_back(*hold);
   const bool is_new = hold == nullptr;
   if (is_new) {
@@ -65,6 +58,19 @@ void GateAdmission::on_admit(const msg::Admit& admit, const Packet& packet) {
   if (!key.flow.is_tcp()) homes_.announce_resident(*hold);
   if (!is_new || !key.flow.is_tcp()) return homes_.announce(*hold);
   homes_.announce_unless_answered(*hold);
+}
+
+bool GateAdmission::turns_away(const msg::Admit& admit, const Key& key, const Packet& packet,
+                               const Hold* hold) {
+  const bool is_blocked = node_.rules.blocks(key.flow);
+  if (!is_blocked && !limits_.refuses(packet, hold))
+    return hold != nullptr && delivery_.turns_away_stranger(*hold, packet);
+  // The ingress tells the client, since a limit may admit the tuple's next packet while an error is on its
+  // way.
+  homes_.release_later(key);
+  node_.transport.send(admit.ingress,
+                       msg::Refused{admit.id, is_blocked ? msg::Refusal::kBlocked : msg::Refusal::kLimited});
+  return true;
 }
 
 bool GateAdmission::finds_place(const msg::Admit& admit, const Key& key, uint32_t isn) {

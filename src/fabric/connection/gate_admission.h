@@ -22,6 +22,8 @@ class GateAdmission {
   std::vector<size_t> holds_by_backend() const;
 
  private:
+  // For a block, a limit, or another server's id. `hold` may be null.
+  bool turns_away(const msg::Admit& admit, const Key& key, const Packet& packet, const Hold* hold);
   // If not, whoever must know has been told.
   bool finds_place(const msg::Admit& admit, const Key& key, uint32_t isn);
   bool may_be_refused(const msg::Admit& admit, const Key& key);
