@@ -116,7 +116,7 @@ def test_a_failed_handover_leaves_the_running_node_as_it_was(fabric):
     owner = fabric.play(5000)
     for node in NODES:
         text = fabric.file(node).read_text()
-        fabric.file(node).write_text(text.replace('"east"]', '"east", "north"]'))
+        fabric.file(node).write_text(text.replace('"west"', '"north"'))
         assert "sites: differs from the running node's" in take_over(fabric, node, status=2)
         fabric.file(node).write_text(text)
         eventually(lambda node=node: "has hung up" in fabric.log(node))
