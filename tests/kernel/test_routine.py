@@ -77,3 +77,9 @@ def test_drops_with_datagrams_between_them_do_not_add_up(lab: Lab, ends: Ends) -
             player.send(b"x")
             time.sleep(0.1)
             echo(player, server)
+
+
+def test_a_firewall_that_begins_to_drop_them_all_is_noticed(lab: Lab, ends: Ends) -> None:
+    player, _ = ends
+    with firewall(lab, HOST, "input", f"udp dport {PORT} drop"), pytest.raises(ConnectionRefusedError):
+        wait_until(lambda: not player.send(b"move"), "the player is told")
