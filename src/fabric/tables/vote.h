@@ -21,7 +21,6 @@ struct [[gnu::packed]] Vote {
   bool has_server_isn : 1;  // The host has answered `isn` with it, and no other SYN has come since.
   bool finished : 1;        // That client has closed or, for UDP, has long been quiet.
   bool heard : 1;           // Its host is in trouble, and this home knows what it takes to reset the client.
-  bool noted : 1;           // It has told the other homes so, and they may rely on it still.
   bool counted : 1;         // As a reset.
   bool of_one_round : 1;    // A proposal made it here, and no other round or copy has touched it.
   bool lap : 1;             // The parity of the auditor's lap in which that happened.
