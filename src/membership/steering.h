@@ -20,6 +20,7 @@ struct HostPool {
   std::shared_ptr<const SteeringTable> table;
   std::vector<NodeId> hosts;       // In the order of the table's entries.
   std::vector<Stretch> stretches;  // Likewise.
+  std::vector<uint16_t> order;     // Of the stretches of those that have weight.
 };
 
 struct SiteSteering {
