@@ -2,7 +2,8 @@
 """Offers three times as many new connections as the forwarders can open, beside open ones.
 
 The six forwarders share one core, so that they give out before the lab does. The rate rises until they refuse
-players, and the most that they opened is their capacity. Options that it does not know go to `flowfabric drill`.
+many, and the most that they opened is their capacity.
+Options that it does not know go to `flowfabric drill`.
 """
 
 import argparse
@@ -18,7 +19,8 @@ from pathlib import Path
 PROGRAM = Path(__file__).resolve().parent.parent / "build/flowfabric"
 STANDING = 50_000
 STORM_S = 8
-STEP = 1.1
+STEP = 1.15
+SATURATED = 0.85  # Batches grow with the load, so the first refusals come short of the capacity.
 SCENARIO = """name = "overload"
 duration_ms = {duration_ms}
 
@@ -62,7 +64,8 @@ class Trial:
 def drill(rate: int, folder: Path, options: list[str]) -> Trial:
     scenario, report_file = folder / "overload.toml", folder / f"{rate}.json"
     stop_ms = 1000 * STORM_S
-    scenario.write_text(SCENARIO.format(duration_ms=stop_ms + 2000, standing=STANDING, rate=rate, stop_ms=stop_ms))
+    text = SCENARIO.format(duration_ms=stop_ms + 2000, standing=STANDING, rate=rate, stop_ms=stop_ms)
+    scenario.write_text(text)
     command = [str(PROGRAM), "drill", str(scenario), f"--report={report_file}"]
     command += [f"--node-program={folder / 'node'}", f"--seed={random.randrange(1_000_000)}"]
     done = subprocess.run(command + options, capture_output=True, text=True, check=False)
@@ -78,7 +81,7 @@ def drill(rate: int, folder: Path, options: list[str]) -> Trial:
         counts["refused"],
         report["setup_ms"]["max"],
         sum(report["violations"].values()) + counts["reset"],
-        report["fabric_delay_ms"]["max"],
+        report["added_delay_ms"]["max"],
     )
     print(trial, flush=True)
     return trial
@@ -98,7 +101,7 @@ def main() -> int:
         (folder / "node").write_text(NODE_PROGRAM.format(core=core, program=PROGRAM))
         (folder / "node").chmod(0o755)
         trials = [drill(options.first_rate, folder, drill_options)]
-        while not trials[-1].refused:
+        while trials[-1].opened_per_s > SATURATED * trials[-1].offered_per_s:
             trials.append(drill(int(trials[-1].offered_per_s * STEP), folder, drill_options))
         if len(trials) == 1:
             sys.exit("the first rate was too high already: give a lower --first-rate")
