@@ -109,6 +109,7 @@ void Network::allow_second_delivery(Bytes datagram, Duration held_up) {
 }
 
 void Network::deliver(const Endpoint& from, const Address& to, Bytes datagram, Duration delay) {
+  if (overflows && overflows(addresses_.at(from).receiver, to.receiver, datagram)) return;
   if (lateness) delay += lateness(addresses_.at(from).receiver, to.receiver);
   timeline_.after(delay, [this, from, receiver = to.receiver, bytes = copy_of(datagram)]() mutable {
     receivers_[receiver](from, std::move(bytes));

@@ -46,6 +46,8 @@ class Network {
   std::function<void(Bytes)> tap;  // It sees each sealed datagram that is sent.
   // How much longer a datagram takes that leaves one machine for another now.
   std::function<Duration(size_t from, size_t to)> lateness;
+  // Whether it finds no room in a queue on its way. This is asked first.
+  std::function<bool(size_t from, size_t to, Bytes)> overflows;
 
  private:
   struct BrokenPath {

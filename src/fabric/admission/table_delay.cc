@@ -48,8 +48,11 @@ Time TableDelay::tick() {
   size_t prompt = 0;
   for (SiteId site = 0; site < node_.settings.sites; ++site) {
     Peer* home = seats_.alive(shard_, site) ? node_.peers.find(seats_.holder(shard_, site)) : nullptr;
-    if (home != nullptr) node_.transport.send_apart(*home, msg::Ping{to_wire(now)});
-    if (home != nullptr && site != node_.self.site && may_lower_route) node_.transport.ping(*home);
+    // Every forwarder finds a congested home late, and their questions would keep it so.
+    if (home != nullptr && !home->path.is_excused(now)) {
+      node_.transport.send_apart(*home, msg::Ping{to_wire(now)});
+      if (site != node_.self.site && may_lower_route) node_.transport.ping(*home);
+    }
     // One end may be slow on every channel. A busy forwarder that sent its players away would overload the
     // next.
     if (home == nullptr || node_.load.inbox_behind() || home->path.is_excused(now) ||

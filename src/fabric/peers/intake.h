@@ -9,6 +9,12 @@
 
 namespace ff {
 
+// Of one direction's datagrams.
+struct PathTotals {
+  uint64_t sent = 0;
+  uint64_t lost = 0;
+};
+
 class Intake {
  public:
   // For each datagram, once. Returns how many it has skipped.
@@ -18,6 +24,8 @@ class Intake {
     next_[index] = std::max(next_[index], sequence + 1);
     shares_a_gap_[index] = false;
     ++(channel == Channel::kLiveness ? young_.of_liveness : young_.of_others);
+    raw_.sent += 1 + skipped;
+    raw_.lost += skipped;
     return skipped;
   }
 
@@ -37,6 +45,8 @@ class Intake {
     if (!has_open_gaps()) count_all();
     return total_;
   }
+  // With every gap, whatever its age or cause.
+  PathTotals at_face_value() const { return raw_; }
 
  private:
   static constexpr uint64_t kLongestGap = 1 << 16;  // A longer one is the first number of a new process.
@@ -48,6 +58,7 @@ class Intake {
   uint64_t note_out_of_turn(size_t channel, uint64_t sequence) {
     if (sequence < next_[channel]) {
       if (has_open_gaps()) --(old_.missing > 0 ? old_ : young_).missing;
+      if (raw_.lost > 0) raw_ = {raw_.sent - 1, raw_.lost - 1};
       return 0;
     }
     const uint64_t gap = sequence - next_[channel];
@@ -65,6 +76,7 @@ class Intake {
   msg::Tally young_{};
   msg::Tally old_{};
   msg::Tally total_{};
+  PathTotals raw_;
 };
 
 }  // namespace ff

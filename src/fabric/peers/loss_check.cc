@@ -31,8 +31,7 @@ bool LossCheck::on_report(const msg::Arrivals& report, Time now, bool another_ca
     return false;
   const LossTest::Sample sample = sample_since(before);
   if (another_cause) {
-    *this = {};
-    last_ = report;
+    acquit();
   } else if (!std::exchange(awaits_first_report_, false)) {
     seen_ = {seen_.sent + sample.sent, seen_.lost + sample.lost};
     while (seen_.sent > kLongestSample) seen_ = {seen_.sent / 2, seen_.lost / 2};
@@ -43,6 +42,8 @@ bool LossCheck::on_report(const msg::Arrivals& report, Time now, bool another_ca
   is_stale_ = false;
   return true;
 }
+
+void LossCheck::acquit() { last_ = std::exchange(*this, {}).last_; }
 
 void LossCheck::review(bool has_been_left, Time now) {
   if (!is_lossy_ || has_been_left || now - lost_at_ < kStaleAfter) return;

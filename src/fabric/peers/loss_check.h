@@ -22,6 +22,14 @@ class LossCheck {
   // Returns whether the report tells of new losses. Those that have `another_cause` are not held against the
   // path.
   bool on_report(const msg::Arrivals& report, Time now, bool another_cause);
+  uint64_t reported_missing() const { return last_.tally.missing; }
+  // Ends the trial. The next report will not count either.
+  void adjourn() {
+    trial_ends_at_ = {};
+    awaits_first_report_ = true;
+  }
+  // The losses so far had another cause.
+  void acquit();
 
   void begin_trial(Time now);
   bool is_on_trial(Time now) const { return now < trial_ends_at_; }

@@ -36,7 +36,7 @@ class PathCheck {
     pong_ = ping;
     pong_lapses_at_ = now + 2 * kBeat;
   }
-  bool was_lately_pinged(Time now) const { return now - pong_lapses_at_ < kAnswerDue; }
+  bool was_pinged_within(Duration span, Time now) const { return now - pong_lapses_at_ < span; }
   bool pong_urgent() const { return pong_urgent_; }
   // Every datagram repeats it for a while, since any one of them shows that the path works.
   uint8_t take_pong(Time now, bool prompt) {

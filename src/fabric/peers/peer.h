@@ -72,6 +72,9 @@ struct Peer {
   LossCheck losses;
   Detours detours;
   Time examined_at{};
+  Time spared_until{};      // It has said that it is overloaded.
+  PathTotals sampled_from;  // Kept by Congestion, as is the next.
+  PathTotals sampled_to;
 
   bool path_is_poor() const { return sizes.is_narrow() || losses.is_lossy(); }
   bool path_is_in_doubt() const { return sizes.is_in_doubt() || losses.is_in_doubt(); }

@@ -6,6 +6,7 @@ namespace ff {
 namespace {
 
 constexpr Duration kExaminationLasts = 2s;
+constexpr Duration kSparedFor = 2s;                    // Most of a congested peer's words may be lost.
 constexpr Duration kBetweenQuestionsToRelays = 250ms;  // Once they have all answered.
 constexpr uint8_t kMostUnansweredByARelay = 16;
 constexpr Duration kRelayKnowsWithin = 2s;
@@ -16,7 +17,10 @@ constexpr uint32_t kTurnOfASoundRelay = 3;  // It outlasts a fault of 400 ms.
 
 void PathWatch::on_header(Peer& from, const Header& header) {
   const uint64_t skipped = from.intake.note(header.channel, header.sequence);
-  if (skipped > 0) watch(from);
+  if (skipped > 0) {
+    watch(from);
+    congestion_.note_loss(clocks_.awake());
+  }
   if (skipped > (from.info.site == self_.site ? 0 : 1)) may_have_overflowed_at_ = clocks_.awake();
   if (from.info.site != self_.site) {
     intake_.note_far(skipped, clocks_.now());
@@ -29,7 +33,7 @@ void PathWatch::on_header(Peer& from, const Header& header) {
   // A heartbeat's pong rides on the next one back.
   from.path.on_ping(header.ping, header.channel != Channel::kLiveness, clocks_.awake());
   if (from.path.pong_urgent()) watch(from);
-  if (has_full_queues() && header.channel == Channel::kTunnel && unasked_reports_.take(clocks_.now()))
+  if (is_behind() && header.channel == Channel::kTunnel && unasked_reports_.take(clocks_.now()))
     report(from, msg::Ask::kNothing, 0, false);
 }
 
@@ -52,12 +56,16 @@ void PathWatch::report(Peer& to, msg::Ask answers, size_t bytes, bool goes_round
   if (is_overloaded()) to.intake.discard_the_latest();
   const msg::Arrivals report{to_wire(clocks_.now()), to.intake.total(), answers, static_cast<uint32_t>(bytes),
                              has_full_queues()};
-  transport_.send_report(to, report, goes_round && further_questions_.take(clocks_.now()));
+  transport_.send_report(to, report, goes_round && !is_spared(to) && further_questions_.take(clocks_.now()));
 }
 
 void PathWatch::on_arrivals(Peer& from, const msg::Arrivals& report) {
   if (report.answers == msg::Ask::kIfReached) from.path.note_reached(clocks_.awake());
-  if (report.is_overloaded) from.path.excuse_silence(clocks_.awake());
+  if (report.is_overloaded) {
+    from.path.excuse_silence(clocks_.awake());
+    from.spared_until = clocks_.awake() + kSparedFor;
+  }
+  if (is_spared(from)) from.losses.adjourn();
   const bool was_narrow = from.sizes.is_narrow();
   if (report.answers == msg::Ask::kForSize) from.sizes.on_answer(report.question_bytes);
   const bool is_for_size = was_narrow || from.sizes.is_narrow();
@@ -65,7 +73,8 @@ void PathWatch::on_arrivals(Peer& from, const msg::Arrivals& report) {
 }
 
 void PathWatch::on_loss(Peer& to) {
-  if (paths_.bypass(to) != nullptr && !is_examined(to)) return;
+  congestion_.note_loss(clocks_.awake());
+  if (is_spared(to) || (paths_.bypass(to) != nullptr && !is_examined(to))) return;
   to.sizes.note_loss();
   begin_trial(to, trials_after_a_loss_);
   watch(to);
@@ -99,8 +108,10 @@ void PathWatch::check_every_size(Peer& to) {
 }
 
 void PathWatch::begin_trial(Peer& to, TokenBucket& budget) {
+  // The queue may still be nearly full.
+  if (congestion_.was_recent(clocks_.awake()) && !on_trial_.empty()) return;
   if (!to.losses.may_begin_trial(clocks_.awake()) || to.sizes.is_narrow() || is_overloaded() ||
-      !budget.take(clocks_.now()))
+      is_spared(to) || !budget.take(clocks_.now()))
     return;
   to.losses.begin_trial(clocks_.awake());
   if (std::ranges::count(on_trial_, to.info.id) == 0) on_trial_.push_back(to.info.id);
@@ -114,6 +125,7 @@ void PathWatch::send_probes() {
   const Time now = clocks_.awake();
   std::erase_if(on_trial_, [&](NodeId id) {
     Peer* to = peers_.find(id);
+    if (to != nullptr && is_spared(*to)) to->losses.adjourn();
     if (to == nullptr || !to->losses.is_on_trial(now)) return true;
     for (size_t left = to->losses.take_probes(now); left > 0; --left) probe(*to, msg::Ask::kNothing);
     if (to->losses.take_turn_to_ask(now)) probe(*to, msg::Ask::kForTally);
@@ -130,10 +142,16 @@ void PathWatch::watch(Peer& peer) {
 // Their pings may wait behind packets for seconds, or find no room. Meanwhile they would take the path for
 // broken, and send us the packets that our kernel could carry.
 void PathWatch::tell_of_overload() {
+  // The network's queues are shorter than our own, and these words pass through them.
+  const Duration within = is_behind() ? kAnswerDue : kSuspectAfter;
+  std::vector<Peer*> senders;
   peers_.each([&](Peer& peer) {
-    if (peer.path.was_lately_pinged(clocks_.awake()) && words_of_overload_.take(clocks_.now()))
-      report(peer, msg::Ask::kNothing, 0, false);
+    if (peer.path.was_pinged_within(within, clocks_.awake())) senders.push_back(&peer);
   });
+  std::ranges::sort(senders, {}, [](const Peer* peer) { return peer->info.id; });  // A seed must replay.
+  for (Peer* peer : senders) {
+    if (words_of_overload_.take(clocks_.now())) report(*peer, msg::Ask::kNothing, 0, false);
+  }
 }
 
 Time PathWatch::tick() {
@@ -174,10 +192,14 @@ bool PathWatch::check_pongs(Peer& to) {
   // Liveness has an explanation for the silence.
   if (!peers_.alive(to) || paths_.bypass(to) != nullptr || peers_.site(to.info.site).view.comes_round)
     path.forget_pings();
-  if (has_full_queues()) path.excuse_silence(now);  // The pongs may be in them.
-  const bool repeats = path.should_repeat(now, peers_.round_trip(to)) && repeated_pings_.take(clocks_.now());
+  // The pongs may be in our own queues. Congestion lets one through now and then, unless the path is broken
+  // too.
+  if (is_behind() || (is_congested() && path.silence(now) < kDeadAfter)) path.excuse_silence(now);
+  const bool can_wait = is_spared(to);
+  const bool repeats = path.should_repeat(can_wait ? now - kBypassedWithin : now, peers_.round_trip(to)) &&
+                       repeated_pings_.take(clocks_.now());
   if (repeats || path.pong_urgent()) transport_.transmit_empty(to, repeats);
-  if (path.take_turn_to_ask(now) && !clocks_.starved() && peers_.hears_anybody() &&
+  if (!can_wait && path.take_turn_to_ask(now) && !clocks_.starved() && peers_.hears_anybody() &&
       (path.was_just_reached(now) ? further_questions_ : first_questions_).take(clocks_.now()))
     probe(to, msg::Ask::kIfReached);
   return path.awaits_pong();
@@ -187,8 +209,10 @@ bool PathWatch::check_size(Peer& to) {
   const Time now = clocks_.awake();
   SizeCheck& sizes = to.sizes;
   if (!sizes.is_open() && !sizes.is_wanted()) return false;
+  const bool lacks_room = is_spared(to) || congestion_.was_recent(now);
   // A narrow path outlasts its peer's restart. Its unanswered questions end it in a few seconds.
-  if ((!peers_.alive(to) && !sizes.is_narrow()) || (paths_.bypass(to) != nullptr && !is_examined(to))) {
+  if (((!peers_.alive(to) || lacks_room) && !sizes.is_narrow()) ||
+      (paths_.bypass(to) != nullptr && !is_examined(to))) {
     sizes.close();
     return false;
   }
@@ -208,6 +232,8 @@ bool PathWatch::check_size(Peer& to) {
 }
 
 bool PathWatch::check_doubt(Peer& to) {
+  // A path that has been left keeps its verdict.
+  if (to.losses.is_in_doubt() && is_spared(to) && paths_.is_direct(to)) to.losses.acquit();
   if (!to.path_is_in_doubt()) return false;
   if (!is_in_use(to) && !is_examined(to)) {
     if (paths_.bypass(to) != nullptr) return true;
@@ -215,6 +241,7 @@ bool PathWatch::check_doubt(Peer& to) {
     return false;
   }
   if (!peers_.alive(to)) return true;
+  if (is_spared(to) && !to.sizes.is_narrow()) return true;
   to.losses.review(!paths_.is_direct(to) || peers_.has_only_lossy_links(), clocks_.awake());
   if (to.losses.is_in_doubt()) begin_trial(to, trials_in_doubt_);
   // A path that is only examined seeks no way round, or the examinations would spread over the whole fabric.

@@ -3,6 +3,7 @@
 // or when it is asked. PathWatch is both ends of that exchange. A sound path costs it nothing but pongs.
 #pragma once
 
+#include "fabric/transport/congestion.h"
 #include "fabric/transport/copies.h"
 #include "fabric/transport/intake_watch.h"
 #include "fabric/transport/paths.h"
@@ -58,7 +59,12 @@ class PathWatch {
   void serialize(Archive& archive);
 
  private:
-  bool has_full_queues() const { return clocks_.awake() - overloaded_at_ < kSuspectAfter; }
+  bool is_behind() const { return clocks_.awake() - overloaded_at_ < kSuspectAfter; }
+  bool is_congested() const { return congestion_.lasts(clocks_.awake()); }
+  // Its own, or the network's in front of it.
+  bool has_full_queues() const { return is_behind() || is_congested(); }
+  // A full queue at one end explains the path's losses, and checks would only add to it.
+  bool is_spared(const Peer& to) const { return is_congested() || clocks_.awake() < to.spared_until; }
   void on(Peer& from, const msg::Probe& probe, size_t bytes);
   void on(Peer& from, const msg::Way& way);
   void report(Peer& to, msg::Ask answers, size_t bytes, bool goes_round);
@@ -81,6 +87,7 @@ class PathWatch {
   const Peers& peers_;
   const Paths& paths_;
   Transport& transport_;
+  Congestion congestion_{peers_, self_.site};
   Copies copies_;
   IntakeWatch intake_;
   std::vector<NodeId> watched_;

@@ -43,7 +43,7 @@ class Paths {
   }
   // A lossy path loses a few pings in a row now and then, and any relay would be a blind guess.
   bool is_silent_by_chance(const Peer& to) const {
-    return to.losses.loses_a_minority() &&
+    return (to.losses.loses_a_minority() || clocks_.awake() < to.spared_until) &&
            !to.path.broken(clocks_.awake() - kSuspectAfter, peers_.round_trip(to));
   }
   bool can_relay(const Peer& peer) const;
