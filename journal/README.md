@@ -46,6 +46,7 @@ Entries from before 0.5.0 use these names:
 - [An added backend got players before its check had passed](added-backends.md) (0.4.0)
 - [A move of seats lost address affinity](affinity-and-new-seats.md) (0.4.0)
 - [Choosing hosts and seating shards](hashing.md) (0.1.0)
+- [A datagram names its server](server-ids.md) (0.5.0)
 - [A restart gave a failing backend new connections](spells-at-a-restart.md) (0.4.0)
 - [A backend of weight 0 kept a client with a fixed port for ever](weight-0-and-fixed-ports.md) (0.4.0)
 
@@ -71,6 +72,7 @@ Entries from before 0.5.0 use these names:
 **Read first:** [Resetting the right clients, in time](resets.md) (0.1.0)
 
 - [Three conclusions that rested on an absence](absence-is-no-evidence.md) (0.5.0)
+- [A storm that does not feed itself](bounded-storm.md) (0.5.0)
 - [A forgotten host's tuples were only in memory](closed-tuples.md) (0.4.0)
 - [A RST's copy hung the player's next connection](copies-of-a-rst.md) (0.3.0)
 - [A dead host's UDP client was counted twice](counted-twice.md) (0.4.0)
@@ -152,6 +154,7 @@ Entries from before 0.5.0 use these names:
 - [A site's new monitors undid its hosts' verdict](a-verdict-undone.md) (0.4.0)
 - [Nodes and sites that cannot hear](both-directions.md) (0.4.0)
 - [Going round a broken path](broken-paths.md) (0.3.0)
+- [Checks of paths kept a machine congested](congested-nodes.md) (0.5.0)
 - [Sites whose first forwarders are dead](dead-racks.md) (0.4.0)
 - [A doubt that became a death](doubt-is-no-death.md) (0.4.0)
 - [A forwarder that loses its own site](forwarder-cut-from-its-site.md) (0.4.0)
@@ -165,6 +168,7 @@ Entries from before 0.5.0 use these names:
 - [One lossy path inside a site is never gone round](lossy-path.md) (0.4.0), superseded by [Lossy links, by the receiver's report](lossy-links.md)
 - [Links that are narrow or slow](narrow-and-slow-links.md) (0.4.0)
 - [A node whose two networks fail in opposite directions](one-way-paths.md) (0.4.0)
+- [Stalls that moved routes and multiplied work](short-stalls.md) (0.5.0)
 - [Starved nodes that were never heard](stuttering-monitors.md) (0.4.0)
 - [Tunnels that never arrived were used for ever](unheard-tunnels.md) (0.3.0)
 
@@ -179,8 +183,11 @@ Entries from before 0.5.0 use these names:
 - [Clients who were refused, or late, under load](busy-refusals.md) (0.1.0)
 - [Familiar networks](familiar-networks.md) (0.3.0)
 - [A refusal after a flood and a failure](last-chances-at-the-gate.md) (0.4.0)
+- [One noisy address](limits-and-blocks.md) (0.5.0)
 - [A flood that repeats its SYNs](repeated-syns.md) (0.4.0)
+- [Shedding floods](shedding-floods.md) (0.5.0)
 - [An overloaded agent took its own losses for a firewall](silence-in-an-overload.md) (0.5.0)
+- [Stalls that refused new players](stalls-and-new-players.md) (0.5.0)
 - [A starved fleet](starvation.md) (0.3.0)
 - [A flood defence that no middlebox can misread](syn-floods.md) (0.3.0)
 - [Three times capacity, and the refusals after a site's loss](three-times-capacity.md) (0.5.0)
@@ -201,6 +208,7 @@ Entries from before 0.5.0 use these names:
 - [Datagrams lost as a forwarder stops or starts](lost-datagram-at-return.md) (0.3.0)
 - [With every forwarder killed and no etcd, nobody was answered](no-forwarder-and-no-etcd.md) (0.4.0)
 - [Filling a new home from one witness](one-witness.md) (0.1.0)
+- [An agent's start waited for the verifier](parallel-verification.md) (0.5.0)
 - [A server's RST was lost in its agent's restart](resets-in-an-agents-absence.md) (0.4.0)
 - [A forwarder restarts beside a dark site](restart-beside-a-dark-site.md) (0.4.0)
 - [Late connections when every forwarder restarts](restarts-together.md) (0.4.0)
@@ -238,10 +246,12 @@ Entries from before 0.5.0 use these names:
 - [A forwarder with an old file added a removed service back](a-removed-service.md) (0.4.0)
 - [etcd admitted nodes that could not talk to the fabric](admission.md) (0.3.0)
 - [A restored etcd gave a new host an id that was taken](an-id-given-twice.md) (0.4.0)
+- [Changing the copies and the sites of a running fabric](changing-sites.md) (0.5.0)
 - [One host's old table marked a healthy etcd as lost](false-marks.md) (0.3.0)
 - [A new fabric waited out a host that never had a player](idle-host-waited-out.md) (0.4.0)
 - [Three restores of etcd that went unnoticed](last-restores.md) (0.5.0)
 - [A released claim, or an undone drain, came back](late-writes.md) (0.3.0)
+- [Services change while the fabric runs](live-services.md) (0.5.0)
 - [A node with a missing or renamed service joined](missing-services.md) (0.3.0)
 - [Noticing a restored etcd](restored-etcd.md) (0.3.0)
 - [A member that was restored from a snapshot went unnoticed](restored-member.md) (0.3.0)
@@ -255,6 +265,7 @@ Entries from before 0.5.0 use these names:
 
 **Read first:** [A claim's answer, and a claim's end](claims-take-effect.md) (0.5.0)
 
+- [A trial with Agones](agones.md) (0.5.0)
 - [A claim outlived its process, or lapsed under it](claims-and-processes.md) (0.4.0)
 - [Claims no longer use up nodes' ids](claims-and-revisions.md) (0.3.0)
 - [Claims in the first moments of an agent](claims-at-an-agents-start.md) (0.4.0)
@@ -275,8 +286,10 @@ Entries from before 0.5.0 use these names:
 - [The host's table in the kernel, and its cost for a datagram](host-table.md) (0.5.0)
 - [Bulk TCP through TUN devices: offloads](kernel-offloads.md) (0.2.0)
 - [A site with no BGP session counted as taking players](no-bgp-session.md) (0.4.0), superseded by [Asking BIRD whether a route is exported](asking-bird.md)
+- [One program for all threads, and its speed](one-program.md) (0.5.0)
 - [Open connections in the kernel](open-connections-in-the-kernel.md) (0.3.0)
 - [A removed announcement, and a second agent's filter](removed-announcement.md) (0.3.0)
+- [A short way through the host](routine-packets.md) (0.5.0)
 - [XDP, and a source port for each flow](xdp-and-source-ports.md) (0.3.0)
 
 ## The game host's network
@@ -290,6 +303,7 @@ Entries from before 0.5.0 use these names:
 - [Losing the IPv6 route reset the IPv4 players](one-familys-route.md) (0.3.0)
 - [A replaced container's players, and replies that are routed by a mark](replaced-servers.md) (0.5.0)
 - [Seeing replies at the interface](replies-at-the-interface.md) (0.3.0)
+- [Replies through a forwarder](replies-by-forwarder.md) (0.5.0)
 - [UDP replies from the wrong port or address](replies-from-the-wrong-source.md) (0.3.0)
 - [A host behind a source check hung its players](source-checks.md) (0.5.0)
 - [The route to one prefix closed every host](the-usual-route.md) (0.5.0)
@@ -319,6 +333,7 @@ Entries from before 0.5.0 use these names:
 - ["Can lose a site" said yes of the only relay](status-and-relays.md) (0.4.0)
 - [`status` said "no quorum" for a moment after a site's loss](status-while-seats-move.md) (0.4.0)
 - [A drained backend, an early `/ready` and a late release](three-small-leads.md) (0.4.0)
+- [Seeing the whole fabric](top.md) (0.5.0)
 - [Three faults under a real systemd](under-systemd.md) (0.5.0)
 - [`why` missed a retired host's players](why-after-retirement.md) (0.3.0)
 
