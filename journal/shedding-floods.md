@@ -64,3 +64,9 @@ An empty program takes 70 there, and one that reads a single slot 260. So the pr
 - A flood that sends each datagram twice confirms its flows blindly, if the server answers strangers.
 - The first 16,384 packets are free, and the flood's state ends 4 s after it. A flood that pulses more slowly gets them each time.
 - A shed SYN has no backstop.
+
+## The card's program waits for a flood
+
+At first every forwarder attached it at once. Unrelated kernel tests then began to fail by chance, with one lost datagram or no route, just as another test ended. A loop of 240,000 exchanges lost nothing.
+A probe of the kernel's lock on network changes, which all namespaces share, showed it held for 200 ms at the end of each small lab, against 80 ms before. The keeper of a forwarder's routes takes that lock, and is killed after 500 ms.
+We did not catch one being killed, so that is the likely cause and no more. With the program attached only in a flood the waits were about 80 ms again, with one of 183. The kernel tests also run three at a time again, and not four.

@@ -110,6 +110,9 @@ void ForwarderPrograms::guard_cards(const std::map<unsigned, Device>& devices) {
   const std::scoped_lock lock(mutex_);
   if (!object_) return;
   std::erase_if(guarded_cards_, [&](const auto& card) { return !devices.contains(card.first); });
+  // Adding and removing that program holds up every other change of the machine's network, so it takes a
+  // flood.
+  if (load_once(cards_->flooded_threads) == 0) return;
   for (const uint32_t& noted : cards_->with_players) {
     const auto card = devices.find(load_once(noted));
     if (card != devices.end() && card->second.has_arp && !guarded_cards_.contains(card->first))

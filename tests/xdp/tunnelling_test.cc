@@ -312,8 +312,8 @@ TEST_P(TunnellingTest, AFloodIsShedAndCountedButNoOpenConnectionNorAnotherAddres
   if (hook_ != Hook::kTun) return;
 
   SCOPED_TRACE("before the routing too, and then only there");
-  forwarder_->inside([&] { programs_.guard_cards(list_devices()); });
   programs_.note_flood(0, true);
+  forwarder_->inside([&] { programs_.guard_cards(list_devices()); });
   expect_first_tries_to_be_shed();
   EXPECT_TRUE(TunnelHeader::begins(send(lend_and_build({})).bytes));
   forwarder_->inside([&] {
