@@ -24,7 +24,7 @@ On each member of etcd, with its folder etcd0, etcd1 and so on:
   install -D -o etcd -m 600 -t /etc/etcd etcd0/*.pem
   install -m 644 etcd0/etcd.env /etc/default/etcd
   systemctl restart --no-block etcd
-Those settings begin a new, empty etcd. For one that has data, first read "etcd" in docs/deployment.md.
+Those settings begin a new, empty etcd. For one that has data, first read "etcd" in docs/operate/deploy.md.
 )";
 
 StarterSite read_site(const std::string& text) {

@@ -1,7 +1,7 @@
 # Changing the copies and the sites of a running fabric
 
 The list of sites and the copies were fixed at founding. A fourth site could not join. With one of four closed for good, the next loss refused 60 of 60 new players.
-[The model](../spec/panels/README.md) had the rules already. This entry is about building them, and [the manual](../docs/sites.md) says how to use them. None of it is on a packet's path, so it is kept simple.
+[The model](../spec/panels/README.md) had the rules already. This entry is about building them, and [the manual](../docs/operate/sites.md) says how to use them. None of it is on a packet's path, so it is kept simple.
 
 ## Who does the steps
 

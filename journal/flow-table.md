@@ -13,7 +13,7 @@ The first two figures are from prototypes, at 30 million flows.
 |---|---|---|
 | One `absl::flat_hash_map` | 70 ns a look-up in batches; 44 to 56 bytes a flow | One resize moves everything, and finding a shard means scanning all. |
 | One fixed array with linear probing | 37 ns; 64 bytes | Memory is taken at the start, in each of 1,200 processes. |
-| **Linear probing in 4,096 arrays that grow by a third** | 32-byte slots, 60 to 80% full. [Performance](../docs/performance.md) has its times. | Chosen. |
+| **Linear probing in 4,096 arrays that grow by a third** | 32-byte slots, 60 to 80% full. [Performance](../docs/reference/performance.md) has its times. | Chosen. |
 
 A shard is a 4,096th of the fabric's flows, about 15,000 entries at Kestrel's size. So a resize, a copy, an audit or a probe
 can take a whole shard in one step, and none needs a cursor that survives a rehash. Losing a seat frees an array.

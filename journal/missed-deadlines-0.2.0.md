@@ -1,6 +1,6 @@
 # The missed deadlines of 0.2.0
 
-These figures stood in that version's guarantees. The kinds that remain are in [the manual](../docs/faults.md), and the runs in [the independent check](independent-check.md).
+These figures stood in that version's guarantees. The kinds that remain are in [the manual](../docs/concepts/failures.md), and the runs in [the independent check](independent-check.md).
 
 With stock TCP and a router of 0 to 1,000 ms, about 3% of moved connections were late: by up to 1.2 s on 40 ms links, and 1.75 s on Kestrel's.
 

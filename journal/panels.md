@@ -1,7 +1,7 @@
 # Panels: a few sites vote on each shard
 
 With every site voting, a new connection on Kestrel's links waits 80 ms at the median, and its cost grows with the number of sites. [The model](../spec/panels/README.md) had shown that a few sites may vote instead, and that a vote may move.
-This entry is about building that. [The manual](../docs/panels.md) has the figures for a user.
+This entry is about building that. [The manual](../docs/operate/panels.md) has the figures for a user.
 
 ## The roofline
 

@@ -162,7 +162,7 @@ Relays that share nothing and do no work barely reach the aim on this rig.
 
     sudo bench/bulk --seconds 4 [--connections 64]    # after any bench/run, which builds the program
 
-IPv4 connections of the kernel's TCP (CUBIC) send each way through one agent in [the lab](../docs/lab.md), with a round trip of about 1 ms and an MTU of 1,500. Every byte is compared.
+IPv4 connections of the kernel's TCP (CUBIC) send each way through one agent in [the lab](../docs/start/lab.md), with a round trip of about 1 ms and an MTU of 1,500. Every byte is compared.
 A UDP flow beside them is the bystander. Then 500 UDP flows exchange 128-byte packets in bursts. Packets are counted in both directions, ACKs included.
 
 | | `baseline` | Now | With `forward_replies` |

@@ -36,7 +36,7 @@ Three designs were dropped on paper:
 
 ## Earlier builds
 
-These runs predate the kernel path and the resets that need no lookup. [The manual](../docs/performance.md) has those of commits 06d4328 (capacity at 250,000 and 50,000) and 8161285 (the rest).
+These runs predate the kernel path and the resets that need no lookup. [The manual](../docs/reference/performance.md) has those of commits 06d4328 (capacity at 250,000 and 50,000) and 8161285 (the rest).
 At 250,000 the tail has since halved. The CPU of `many-hosts` no longer meets its aim, and the lab now finds late connections at capacity, with 0.2.0's nodes too.
 
 ### Many hosts

@@ -12,7 +12,7 @@ through the loss of a site, with every connection judged. No run handed a packet
 | The largest run of Kestrel's mix | 9 million, 450,000 new a second, 11.8 Gbit/s, on 36 forwarders | **106,902 missed deadlines** among 37 million attempts. |
 | Real cuts and power loss | 60,000 connections, a machine for each site | One run held. In the other, 2 connections were 1 ms late. |
 
-The aim of a `fabric_delay_ms.p999` under 20 was met in none of these runs. It is met [on one machine](../docs/performance.md), at 1.5 million connections.
+The aim of a `fabric_delay_ms.p999` under 20 was met in none of these runs. It is met [on one machine](../docs/reference/performance.md), at 1.5 million connections.
 
 ## The machines
 
@@ -20,7 +20,7 @@ Virtual machines with 4 or 8 cores (AMD EPYC where we looked), joined by tunnels
 2 ms. Their hosts took up to half of a machine's CPU time, and that and the tunnels cost several times the product's own, so
 the figures vary from machine to machine. To spare that network, nodes and load tools woke only every few milliseconds (*batch* below). A moved
 connection's first packet waits for that at about five hops, and `fabric_delay_ms` includes it.
-[drill.md](../docs/drill.md#on-several-machines) says how to run these yourself. The scenarios are in `scenarios/large/`.
+[drill.md](../docs/reference/drill.md#on-several-machines) says how to run these yourself. The scenarios are in `scenarios/large/`.
 
 ## The runs
 
@@ -87,7 +87,7 @@ and then another lost power. The MTU was 1,500 in 3a; 3b sent datagrams of that 
 
 The cut resets the connections to that site's game servers, by design. Every one in `young_lost` was such a connection, and the cut also sets the `fabric_delay_ms` tail.
 The router took 200 to 300 ms. The two late connections entered at the site that was cut off, and waited 1,001 ms. Another 103 (3a) and 93 (3b)
-missed a deadline and were [excused](../docs/judging.md#excuses) for packets sent into the cut. The dark machine's costs are missing.
+missed a deadline and were [excused](../docs/internals/judging.md#excuses) for packets sent into the cut. The dark machine's costs are missing.
 
 ### 4. Kestrel's traffic
 
@@ -108,7 +108,7 @@ For six sites and Kestrel's mix: for each connection, 1.3 packets a second from 
 A forwarder uses one core. What decides is the second after a site's loss, when it takes a fifth more traffic and looks up its share of that site's connections.
 
 With packets bundled, give each **125,000 connections**, that is 6,250 new connections and 165,000 packets a second. Twice that held in a small fabric and not
-in a larger one. With one packet a datagram, give each [50,000](../docs/performance.md).
+in a larger one. With one packet a datagram, give each [50,000](../docs/reference/performance.md).
 
 | Connections | New a second | Forwarders a site | Forwarders' cores in use | Forwarders' memory | Replication | |
 |---|---|---|---|---|---|---|

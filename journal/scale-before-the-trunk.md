@@ -1,6 +1,6 @@
 # The large runs before the trunk
 
-These are of commit 077f3ca, on 24 machines of 6 cores, with clients that send the tail loss probe. [Scale](../docs/scale.md) has today's runs.
+These are of commit 077f3ca, on 24 machines of 6 cores, with clients that send the tail loss probe. [Scale](../docs/reference/scale.md) has today's runs.
 
 | Connections | New a second | Gbit/s | Forwarders, hosts | Batch, ms | Late, of all attempts | `fabric_delay_ms` p50, p99, p999 | Last reset, ms | Cores: forwarders, agents |
 |---|---|---|---|---|---|---|---|---|

@@ -1,6 +1,6 @@
 # What grew faster than the load
 
-Today's runs and the machines are in [docs/scale.md](../docs/scale.md), and the earlier ones [below](#the-earlier-runs). Each figure here is from one run.
+Today's runs and the machines are in [docs/scale.md](../docs/reference/scale.md), and the earlier ones [below](#the-earlier-runs). Each figure here is from one run.
 
 ## Starting: seatings, as the square of the fleet
 

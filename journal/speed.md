@@ -2,7 +2,7 @@
 
 The first `engine` run gave 317 ns a packet at a million flows and 1,055 ns at 30 million, against aims of 45 and 65. The figures
 here are from a shared Xeon virtual machine with other work on it. Those in one row ran side by side or in turn; compare no others.
-[docs/performance.md](../docs/performance.md) has the current ones.
+[docs/performance.md](../docs/reference/performance.md) has the current ones.
 
 ## The prefetch that was not there
 

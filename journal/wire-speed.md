@@ -2,7 +2,7 @@
 
 `bench/run wire` missed three aims: bundles to 2,000 hosts, one packet a datagram, and eight threads. All figures here are from
 a shared EPYC virtual machine whose rates drift by 20% and more. Compare only those in one row or table.
-[docs/performance.md](../docs/performance.md) has the current ones.
+[docs/performance.md](../docs/reference/performance.md) has the current ones.
 
 ## The profile
 

@@ -1,4 +1,5 @@
-// Marks a test as expected to fail. Each such test is named in docs/known-issues/, or in docs/guarantees.md.
+// Marks a test as expected to fail. Each such test is named in docs/known-issues/, or in
+// docs/concepts/guarantees.md.
 #pragma once
 
 #include <gtest/gtest-spi.h>

@@ -1,5 +1,5 @@
 # Copy this folder, put the fabric's key and etcd's certificates into it, edit agent.toml and this file,
-# and run `kubectl apply -k FOLDER`. docs/kubernetes.md has the steps.
+# and run `kubectl apply -k FOLDER`. docs/operate/kubernetes.md has the steps.
 namespace: flowfabric
 
 images:

@@ -1,4 +1,5 @@
-// Every step that can follow a state. The rules' numbers are those of README.md and docs/protocol.md.
+// Every step that can follow a state. The rules' numbers are those of README.md and
+// docs/internals/protocol.md.
 #pragma once
 
 #include "plans.h"

@@ -174,7 +174,7 @@ def test_the_runbook_cures_a_full_etcd(fabric):
         in etcdctl("for n in $(seq 200); do printf %01000000d 0 | etcdctl put big; done").stderr
     )
     assert "NOSPACE" in fabric.run("backend", "drain", "east/host0", status=1)
-    runbook = (ROOT / "docs/operations.md").read_text().partition("### etcd is full")[2]
+    runbook = (ROOT / "docs/operate/operations.md").read_text().partition("### etcd is full")[2]
     etcdctl(re.search(r"(\n    .*)+", runbook)[0]).check_returncode()
     assert fabric.ask("backend", "drain", "east/host0", "--wait")["drained"]
 
@@ -299,7 +299,7 @@ def test_metrics_and_alerts_pass_promtool(fabric):
         subprocess.run(["promtool", "check", "metrics"], input=text, text=True, check=True)
     subprocess.run(["promtool", "test", "rules", ROOT / "tests/control/alerts_test.yml"], check=True)
     exported = set(re.findall(r"^flowfabric_\w+", "".join(metrics), re.MULTILINE))
-    for file in ("packaging/alerts.yml", "docs/operations.md"):
+    for file in ("packaging/alerts.yml", "docs/operate/operations.md"):
         assert set(re.findall(r"flowfabric_\w+", (ROOT / file).read_text())) <= exported
 
 

@@ -12,7 +12,7 @@ ISSUE = '[[known_issue]]\ntest = "KnownIssueA.B"\nmax = 9\n'
 BUG = 'title = "T"\nkind = "late"\ntrigger = "A"\neffect = "B"\nway_round = "C"\n'
 SOUND = {
     "docs/known-issues/a.toml": BUG + 'tests = ["KnownIssueA.B", "test_known_issue_c"]',
-    "docs/guarantees.md": "`drill.d`, `sim.e`",
+    "docs/concepts/guarantees.md": "`drill.d`, `sim.e`",
     "tests/a.cc": 'TEST(KnownIssueA, B) {\n  expect_known_issue("x", f);\n}\nTEST(Plain, One) {\n}\n',
     "tests/test_c.py": XFAIL + "def test_known_issue_c(): ...\ndef test_plain(): ...\n",
     "tests/CMakeLists.txt": 'add_test(NAME sim.e COMMAND simulate --expect "1:hang")\n',
@@ -41,9 +41,9 @@ def test_a_sound_project_passes(tmp_path: Path) -> None:
         ("docs/known-issues.md", "`KnownIssueA.B`, `test_known_issue_c`", "is out of date"),
         ("docs/known-issues/a.toml", BUG + "tests = []", "KnownIssueA.B is in neither"),
         ("docs/known-issues/a.toml", BUG + "tests = []", "test_known_issue_c is in neither"),
-        ("docs/guarantees.md", "", "drill.d is in neither"),
-        ("docs/guarantees.md", "", "sim.e is in neither"),
-        ("docs/guarantees.md", "`sim.gone`", "guarantees.md names sim.gone, which does not exist"),
+        ("docs/concepts/guarantees.md", "", "drill.d is in neither"),
+        ("docs/concepts/guarantees.md", "", "sim.e is in neither"),
+        ("docs/concepts/guarantees.md", "`sim.gone`", "guarantees.md names sim.gone, which does not exist"),
         ("tests/a.cc", "", "known-issues.md names KnownIssueA.B, which does not exist"),
         ("tests/a.cc", "TEST(KnownIssueA, B) {\n}\n", "is not strictly expected to fail"),
         ("tests/b.cc", 'TEST(Quiet, One) {\n  expect_known_issue("x", f);\n}\n', "Quiet.One is expected"),

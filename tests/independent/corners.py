@@ -1,4 +1,4 @@
-"""Drills aimed at single mechanisms of docs/protocol.md, which the other plans meet only by chance."""
+"""Drills aimed at single mechanisms of docs/internals/protocol.md, which other plans meet by chance."""
 
 import random
 

@@ -1,4 +1,4 @@
-"""The packaged image and manifests on a real Kubernetes, installed as docs/kubernetes.md says."""
+"""The packaged image and manifests on a real Kubernetes, installed as docs/operate/kubernetes.md says."""
 
 import contextlib
 import os

@@ -1,4 +1,4 @@
-"""Three sites built by hand from an unpacked package, as docs/deployment.md says, with no help from the lab.
+"""Three sites built by hand from an unpacked package, as docs/operate/deploy.md says, without the lab.
 
 Each machine is a network, mount and process namespace with its own /etc/flowfabric and /run. One router
 joins them all, and has no way out. The nodes are confined as their units say.

@@ -1,4 +1,4 @@
-// A node's file, read and checked. docs/configuration.md describes every key.
+// A node's file, read and checked. docs/reference/configuration.md describes every key.
 #pragma once
 
 #include <filesystem>

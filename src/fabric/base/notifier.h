@@ -47,8 +47,8 @@ class Notifier {
 
   // An open client answers a probe with an ACK, and a connecting or closed one with a RST whose sequence
   // number is the probe's ack. Only a SYN-ACK is sure to pass a NAT, but one with the wrong numbers harms
-  // some TCPs: see "Probes" in docs/protocol.md. So the form depends on what is known. A SYN-ACK with the
-  // server's own ISN, or a bare ACK if that is unknown. Neither acknowledges anything.
+  // some TCPs: see "Probes" in docs/internals/protocol.md. So the form depends on what is known. A SYN-ACK
+  // with the server's own ISN, or a bare ACK if that is unknown. Neither acknowledges anything.
   void probe(const Flow& flow, Isns isns, Counter why);
   // A SYN-ACK beyond any window, for a client that has just sent these numbers.
   void probe_sender(const Flow& flow, uint32_t seq, uint32_t ack, Counter why);

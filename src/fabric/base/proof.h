@@ -1,4 +1,4 @@
-// Why an open connection may be ended. docs/protocol.md gives the evidence that each needs.
+// Why an open connection may be ended. docs/internals/protocol.md gives the evidence that each needs.
 #pragma once
 
 #include <cstdint>
