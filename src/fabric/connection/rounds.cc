@@ -184,6 +184,7 @@ msg::Propose Rounds::proposal_of(const Round& round) {
 
 void Rounds::propose(Round& round) {
   home_.seats().send(round.key.shard, proposal_of(round), round.granted | ~round.panel.voters);
+  round.sent_blind = node_.peers.voters_in_sight(round.panel) < round.panel.majority();
   await_grants(round);
 }
 
@@ -311,9 +312,18 @@ void Rounds::on_yielded(Peer& from, const msg::Yielded& yielded) {
   host != NodeId::kNone ? begin(*round, host, own_claims()) : refuse(*round, msg::Refusal::kNoBackend);
 }
 
+bool Rounds::sees_a_quorum(const Round& round) const {
+  return live_seats_outside(round, {}) >= round.panel.majority();
+}
+
+// When a split ends, the rounds that waited through it win as late as they would behind long queues. That
+// says nothing of a proposal that was sent into the split.
+bool Rounds::may_be_queued(const Round& round) const {
+  return node_.load.may_be_queued(lateness(round)) && !(round.sent_blind && sees_a_quorum(round));
+}
+
 bool Rounds::meets_a_stall(const Round& round) const {
-  return node_.load.lately_behind() || node_.clocks.since_pause() < kDeadline ||
-         live_seats_outside(round, {}) < round.panel.majority();
+  return node_.load.lately_behind() || node_.clocks.since_pause() < kDeadline || !sees_a_quorum(round);
 }
 
 void Rounds::retry(Round& round) {
@@ -338,8 +348,7 @@ void Rounds::retry(Round& round) {
   table_delay_.on_slow_round(round.key.shard);
   home_.seats().ask_for_news(round.key.shard);
   round.patience += round.patience / 4;
-  !node_.load.may_be_queued(lateness(round)) && node_.load.may_resend() ? propose(round)
-                                                                        : await_grants(round);
+  !may_be_queued(round) && node_.load.may_resend() ? propose(round) : await_grants(round);
   reconsider(round);
 }
 

@@ -50,6 +50,7 @@ class Rounds {
     bool overrides = false;
     bool may_be_old = false;
     bool rival_races = false;  // The rival is a UDP flow's, and its round may still be running.
+    bool sent_blind = false;   // No quorum was in sight when its last proposal left.
   };
 
   struct Waiting {
@@ -73,6 +74,8 @@ class Rounds {
   Duration lateness(const Round& round) const;
   void reconsider(Round& round);
   void break_tie(const Round& round);
+  bool sees_a_quorum(const Round& round) const;
+  bool may_be_queued(const Round& round) const;
   bool meets_a_stall(const Round& round) const;
   void retry(Round& round);
   void hurry_outdated();
