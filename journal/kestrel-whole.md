@@ -144,3 +144,9 @@ Run 12 refused nobody in the 29 s before the loss. Half of its calm refusals cam
 2. **The resets begin later in a large fabric:** a median of 1.8 s, against 1.4 s on 14 columns. The logs suggest that the verdict itself is 300 ms later.
 3. **More columns make each less efficient.** A forwarder has more peers and sends smaller datagrams, so 74 columns take 5.4 core-µs for a connection-second where 14 took 4.0. A column with a seventh less load was no less busy.
 4. **Moving the dead site's votes** brings a second wave of probes and refusals, five seconds after the loss.
+
+## Real links, and a real loss of power
+
+**The question.** Every large run so far had emulated links, and a loss that the lab carried out itself. Do the promises hold for three million connections when the delays between sites are real, and a site's machines really fall silent?
+One machine cannot show that, and columns cannot either. The smallest fleet that can has two machines of 6 cores for each site, and eight of 4 cores for the players, so that none sends more than 0.7 Gbit/s.
+The scenario is a tenth of Kestrel without its lag of membership, which needs emulated links. One run has the loss of power, and one a cut of 5 s. A run is void by the drill's own rules, or if its fault is not seen.
