@@ -58,6 +58,21 @@ TEST(OlderTable, IsGivenUpBeforeItDeniesAFlow) {
   EXPECT_EQ(host.fabric.count(Counter::kVoteReleased), 0U);
 }
 
+TEST(OlderTable, IsGivenUpThoughItsAgentStallsBeforeItsFirstBeat) {
+  for (const Duration stall : {250ms, 700ms}) {
+    DoubtedTable host;
+    const Owned older = host.save();
+    host.open_flows(200ms);
+    host.stop_for(20ms);
+    std::ranges::copy(older, host.fabric.table(DoubtedTable::kHost).begin());
+    host.restart();
+    host.stop_for(stall);
+    host.fabric.run_for(500ms);
+    EXPECT_TRUE(host.fabric.agent(DoubtedTable::kHost)->finished());
+    EXPECT_FALSE(host.fabric.agent(DoubtedTable::kHost)->trusts_table());
+  }
+}
+
 TEST(OlderTable, TheLatestIsKeptWheneverItsAgentsEnd) {
   DoubtedTable host;
   host.open_flows(200ms);

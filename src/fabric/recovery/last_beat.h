@@ -2,18 +2,21 @@
 // know of a later one, the table is an older copy, and would deny the flows that have opened since.
 #pragma once
 
+#include "fabric/base/clocks.h"
 #include "fabric/tables/hold_table.h"
 
 namespace ff {
 
 class LastBeat {
  public:
-  LastBeat(HoldTable::Header& header, Time now)
+  LastBeat(HoldTable::Header& header, const Clocks& clocks)
       : header_(header),
-        started_(now),
+        clocks_(clocks),
+        started_(clocks.now()),
+        waits_until_(clocks.awake() + kSuspectAfter),
         known_(read(header)),
         surely_sent_(has_record(header) ? known_ : header.fenced_at - kFenceAfter) {
-    note(std::min(known_, now));
+    note(std::min(known_, started_));
   }
 
   // Nothing on this machine shows that the table is the latest. Before the first beat.
@@ -27,8 +30,9 @@ class LastBeat {
   Time surely_sent() const { return surely_sent_; }
 
   // The time for the next beat. A later one than the table's would replace the monitors' own.
-  Time stamp(Time now) {
-    waits_ = waits_ && now - started_ < kSuspectAfter;
+  Time stamp() {
+    const Time now = clocks_.now();
+    waits_ = waits_ && clocks_.awake() < waits_until_;
     const Time sent = waits_ ? std::min(known_, now) : now;
     note(sent);
     return sent;
@@ -62,7 +66,9 @@ class LastBeat {
   }
 
   HoldTable::Header& header_;
+  const Clocks& clocks_;
   Time started_;
+  Time waits_until_;  // On the awake clock, since an agent that stalls has asked nobody meanwhile.
   Time known_;
   Time surely_sent_;
   bool is_doubted_ = false;
