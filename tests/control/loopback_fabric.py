@@ -1,5 +1,6 @@
 """The fabric that `flowfabric init` writes, run as real processes on loopback, with players and servers."""
 
+import contextlib
 import json
 import os
 import random
@@ -19,6 +20,7 @@ SITES = ["west", "central", "east"]
 SERVICE = ("198.51.100.1", 7777)
 PLAYER = "192.0.2.9"
 DIRECT = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+RESERVATIONS: list[socket.socket] = []
 
 
 def flowfabric(*words, status=0):
@@ -27,13 +29,13 @@ def flowfabric(*words, status=0):
     return done.stdout + done.stderr if status else done.stdout
 
 
-def eventually(condition):
-    deadline = time.monotonic() + 60
+def eventually(condition, patience_s=60):
+    deadline = time.monotonic() + patience_s
     while True:
         try:
             if result := condition():
                 return result
-        except (OSError, AssertionError):
+        except (OSError, AssertionError, subprocess.CalledProcessError):
             if time.monotonic() > deadline:
                 raise
         assert time.monotonic() < deadline
@@ -55,13 +57,24 @@ def udp_frame(port):
     return struct.pack("!HH", len(packet), 0) + packet
 
 
+def reserve_net() -> str:
+    """A /24 of loopback. It is this process's until it ends, so that fabrics can run side by side."""
+    reservation = socket.socket(type=socket.SOCK_DGRAM)
+    RESERVATIONS.append(reservation)
+    for _ in range(100):
+        net = f"127.{random.randrange(1, 64)}.{random.randrange(256)}"
+        with contextlib.suppress(OSError):
+            reservation.bind((f"{net}.1", 6999))
+            return net
+    raise OSError("cannot reserve a part of 127.0.0.0/8")
+
+
 class Fabric:
     def __init__(self, folder, etcd_bytes=8_000_000):
         self.etcd_bytes = etcd_bytes
         self.folder = folder
         self.processes = {}
-        # A part of 127.0.0.0/8 of its own, so that copies can run side by side.
-        self.net = f"127.{random.randrange(1, 64)}.{random.randrange(256)}"
+        self.net = reserve_net()
         self.etcd = f"http://{self.net}.9:7030"
         flowfabric("init", folder, "--etcd", self.etcd)
         self.nodes = [f"{site}-{role}" for site in SITES for role in ("forwarder", "agent")]

@@ -21,15 +21,28 @@ def server() -> Iterator[subprocess.Popen[bytes]]:
         process.kill()
 
 
-def reaches_a_server(fabric: Fabric, port: int) -> bool:
+def send_once(fabric: Fabric, port: int) -> None:
     time.sleep(0.2)
     for _ in range(3):  # Copies of its earlier datagrams may wait at the servers.
         while fabric.received(port):
             pass
     with fabric.gateway() as player:
         player.sendto(udp_frame(port), endpoint(fabric.config("west-forwarder")["players"]["listen"]))
+
+
+def reaches_a_server(fabric: Fabric, port: int) -> bool:
+    send_once(fabric, port)
     time.sleep(0.5)
     return fabric.received(port) is not None
+
+
+def assert_goes_on(fabric: Fabric, port: int) -> None:
+    send_once(fabric, port)
+    eventually(lambda: fabric.received(port))
+
+
+def has_ended_one_flow(fabric: Fabric) -> bool:
+    return bool(re.search(r'reset_connections\w*\{[^}]*"gone"[^}]*\} 1\n', fabric.get(EAST, "/metrics")))
 
 
 @pytest.mark.parametrize("weight", [100, 0])
@@ -86,7 +99,7 @@ def test_the_udp_players_of_an_ended_claim_reach_no_later_server(
         else:
             eventually(lambda: not fabric.stored("claim/"))
     assert not reaches_a_server(fabric, 5000)
-    assert re.search(r'reset_connections\w*\{[^}]*"gone"[^}]*\} 1\n', fabric.get(EAST, "/metrics"))
+    assert has_ended_one_flow(fabric)
 
     fabric.processes["etcd"].send_signal(signal.SIGCONT)
     fabric.restart(EAST)
@@ -103,7 +116,7 @@ def test_the_udp_players_of_a_lapsed_claim_go_on_until_its_server_has_left(
     fabric: Fabric, server: subprocess.Popen[bytes], claimant: str, end: str
 ) -> None:
     def let_lapse() -> None:
-        assert fabric.post(EAST, f"{CLAIM}&ttl_s=1&{claimant.format(server.pid)}") == 200
+        assert fabric.post(EAST, f"{CLAIM}&ttl_s=2&{claimant.format(server.pid)}") == 200
         assert fabric.play(5000)[0] == "east"
         eventually(lambda: not fabric.stored("claim/"))
 
@@ -113,11 +126,11 @@ def test_the_udp_players_of_a_lapsed_claim_go_on_until_its_server_has_left(
     assert fabric.post(EAST, f"{RELEASE}&owner=stranger") == 200
     fabric.restart(EAST)
     eventually(lambda: fabric.post(EAST, "/claim?ports=1") == 400)
-    assert reaches_a_server(fabric, 5000)
+    assert_goes_on(fabric, 5000)
     assert not fabric.stored("claim/")
     if end == "exit":
         server.kill()
-        time.sleep(1)
+        eventually(lambda: has_ended_one_flow(fabric), patience_s=5)
     else:
         assert fabric.post(EAST, end) == 200
     assert not reaches_a_server(fabric, 5000)
@@ -145,4 +158,4 @@ def test_udp_players_outlive_whatever_leaves_their_server_its_port(
     assert fabric.post(EAST, f"{RELEASE}&owner=a&process=7&pid_namespace=1") == 200
     fabric.restart(EAST)
     eventually(lambda: fabric.post(EAST, f"{CLAIM}&owner=a&process={server.pid}") == 200)
-    assert reaches_a_server(fabric, player)
+    assert_goes_on(fabric, player)

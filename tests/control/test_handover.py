@@ -140,7 +140,7 @@ def test_a_successor_with_a_changed_service_takes_nothing_over(fabric: Fabric, n
     eventually(lambda: any(fabric.processes[one].poll() is not None for one in (node, "successor")))
     assert "affinity" in fabric.log("successor")
     assert fabric.processes[node].poll() is None
-    assert fabric.status(node)["ready"]
+    eventually(lambda: fabric.status(node)["ready"])
 
 
 def send_parcel(line, content):

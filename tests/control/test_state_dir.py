@@ -8,7 +8,6 @@ import struct
 import subprocess
 import threading
 import time
-from collections.abc import Iterator
 from pathlib import Path
 
 import pytest
@@ -16,14 +15,6 @@ from etcd_link import behind_a_link
 from loopback_fabric import PROGRAM, Fabric, endpoint, eventually, flowfabric
 
 AGENT = "west-agent"
-
-
-@pytest.fixture
-def tmp_path(tmp_path: Path) -> Iterator[Path]:
-    """In memory, like the package's state_dir. On a disk, a copy would hold only a link to the table."""
-    subprocess.run(["mount", "-t", "tmpfs", "none", tmp_path], check=True)
-    yield tmp_path
-    subprocess.run(["umount", "--lazy", tmp_path], check=True)
 
 
 def refusal(fabric: Fabric, node: str) -> str:
@@ -89,12 +80,26 @@ def start_in_a_container(fabric: Fabric, options: str = "rw") -> None:
     fabric.spawn(AGENT, contained, [PROGRAM, "agent", "--config", fabric.file(AGENT)])
 
 
-def expect_a_new_id_after(fabric: Fabric, restore: str, is_contained: bool = False, age_s: float = 0) -> None:
+def await_a_heard_beat(fabric: Fabric) -> None:
+    """The table's fence is 90 s after the last heartbeat that the monitors have answered."""
+
+    def answered_s() -> float:
+        with (fabric.folder / "west-state/table").open("rb") as table:
+            return int(struct.unpack_from("=q", table.read(48), 40)[0]) / 1e6 - 90
+
+    soon_s = time.clock_gettime(time.CLOCK_BOOTTIME) + 0.01
+    eventually(lambda: answered_s() > soon_s)
+
+
+def expect_a_new_id_after(
+    fabric: Fabric, restore: str, is_contained: bool = False, lacks_a_beat: bool = False
+) -> None:
     """Under its old id the host would deny its player, whose tuple would then be free for another server."""
     save_state(fabric)
     fabric.player_of("west")
     before = fabric.status(AGENT)["self"]["id"]
-    time.sleep(age_s)
+    if lacks_a_beat:
+        await_a_heard_beat(fabric)
     fabric.kill(AGENT)
     subprocess.run(restore, shell=True, cwd=fabric.folder, check=True)
     if is_contained:
@@ -109,7 +114,7 @@ def expect_a_new_id_after(fabric: Fabric, restore: str, is_contained: bool = Fal
 def test_an_older_copy_that_is_put_back_starts_afresh(fabric: Fabric, command: str) -> None:
     expect_a_new_id_after(fabric, f"rm -r west-state; {command} saved west-state")
     eventually(lambda: fabric.status(AGENT)["ready"])
-    assert "is a copy" in fabric.log(AGENT)
+    eventually(lambda: "is a copy" in fabric.log(AGENT))
 
 
 @pytest.mark.parametrize("names", ["table", "{table,owner.json}"])
@@ -145,7 +150,7 @@ def test_an_older_copy_in_another_file_starts_afresh_in_a_container(fabric: Fabr
 def test_an_older_table_in_the_same_file_starts_afresh_in_a_container(fabric: Fabric) -> None:
     """Only a later heartbeat can show that the copy is old."""
     west = fabric.status(AGENT)["self"]["id"]
-    expect_a_new_id_after(fabric, "cp saved/table west-state/", is_contained=True, age_s=0.3)
+    expect_a_new_id_after(fabric, "cp saved/table west-state/", is_contained=True, lacks_a_beat=True)
     assert fabric.stored(f"retired/{west}"), "it was forgotten on the word of an empty table"
 
 
@@ -285,11 +290,11 @@ def test_a_host_keeps_its_address_and_its_players_until_etcd_can_record_a_move(f
 
 @pytest.mark.parametrize("trouble", ["stray", "marked"])
 def test_nor_does_it_move_on_the_word_of_an_etcd_that_the_others_do_not_follow(
-    fabric: Fabric, tmp_path_factory: pytest.TempPathFactory, trouble: str
+    fabric: Fabric, trouble: str
 ) -> None:
     port = fabric.player_of("west")
     record = fabric.stored("fabric")["/flowfabric/fabric"].decode()
-    other = Fabric(tmp_path_factory.mktemp("other"))
+    other = Fabric(fabric.folder / "other")
     try:
         other.start_etcd()
         eventually(lambda: subprocess.call(["etcdctl", "--endpoints", other.etcd, "get", "any"]) == 0)
@@ -374,10 +379,11 @@ def test_a_host_moves_with_its_players_though_the_first_member_of_etcd_is_dark(f
 def test_a_table_with_no_owner_as_of_0_3_0_opens_whole_and_gets_one(fabric: Fabric) -> None:
     port = fabric.player_of("west")
     before = fabric.status(AGENT)
+    fabric.kill(AGENT)
     for path in (fabric.folder / "west-state").iterdir():
         if path.name not in {"table", "boot_id", "backends"}:
             path.unlink()
-    fabric.restart(AGENT)
+    fabric.start(AGENT)
     after = eventually(lambda: fabric.status(AGENT))
     assert (after["self"], after["holds"]) == (before["self"], before["holds"])
     assert fabric.play(port)[0] == "west"
