@@ -1,5 +1,6 @@
 // Plays the same packets to the emulated client and to the kernel's TCP, and expects the same answers at the
-// same times.
+// same times. A stall of 50 ms changes the kernel's answers, so ctest compares with a recording of them.
+// `--gtest_filter='Live/*'` asks the running kernel, and with RECORD=1 renews the recording.
 #include <fmt/format.h>
 #include <gtest/gtest.h>
 #include <sched.h>
@@ -9,6 +10,7 @@
 
 #include "io/descriptor.h"
 #include "tests/linux_tcp/subjects.h"
+#include "tests/linux_tcp/transcript.h"
 
 namespace ff::lab {
 namespace {
@@ -19,8 +21,9 @@ using tcp::kSyn;
 
 constexpr uint32_t kServerIsn = 1000000;
 
-// The server's side of a script. Sequence numbers count from each side's first.
-class Dialogue {
+// The server's side of a script. Sequence numbers count from each side's first, and a wait from the packet
+// before it, either way.
+class Dialogue : public Transcript {
  public:
   Dialogue(Subject& subject, Tuple tuple) : client(subject), tuple_(tuple) {
     client.connect();
@@ -85,18 +88,14 @@ class Dialogue {
                        message->has(kRst) ? "RST" : "", message->seq - isn_,
                        message->has(kAck) ? message->ack - kServerIsn : 0, message->length));
     }
-    lines.emplace_back(client.has_failed() ? "failed" : "alive");
-    waits.emplace_back();
+    add(client.has_failed() ? "failed" : "alive", {});
   }
 
   Subject& client;
-  std::vector<std::string> lines;
-  std::vector<Duration> waits;  // For each line, since the packet before it, either way.
 
  private:
   void note(const std::string& line) {
-    lines.push_back(line);
-    waits.push_back(client.now() - cue_);
+    add(line, client.now() - cue_);
     cue_ = client.now();
   }
 
@@ -105,8 +104,25 @@ class Dialogue {
   Time cue_;
 };
 
-class Agreement : public testing::TestWithParam<bool> {
+enum class Linux : uint8_t { kRecorded, kLive };
+
+// The second parameter says whether the client uses IPv6.
+class Agreement : public testing::TestWithParam<std::tuple<Linux, bool>> {
  protected:
+  static Tuple tuple() { return {.address = 0x10000001, .port = 40000, .is_v6 = std::get<bool>(GetParam())}; }
+
+  static Transcript of_linux(const std::function<Transcript(Subject&)>& play) {
+    std::string name = testing::UnitTest::GetInstance()->current_test_info()->name();
+    std::ranges::replace(name, '/', '.');
+    const std::string path = fmt::format("{}/tests/linux_tcp/recorded/{}", SOURCE_DIR, name);
+    if (std::get<Linux>(GetParam()) == Linux::kRecorded) return Transcript::read(path);
+    Transcript live = play(*kernel_client(tuple()));
+    if (std::getenv("RECORD") != nullptr) live.write(path);
+    return live;
+  }
+
+  static void expect_the_later_schedule(Duration handshake, Duration path);
+
   // Without the probe Linux keeps the plain schedule, which is the later one after a quick handshake.
   void SetUp() override { allow_tail_loss_probes(false); }
   static void allow_tail_loss_probes(bool allowed) {
@@ -115,13 +131,13 @@ class Agreement : public testing::TestWithParam<bool> {
 
   // `packets` guards against two clients that agree by saying nothing.
   static void expect(const std::function<void(Dialogue&)>& script, size_t packets, bool fails) {
-    const Tuple tuple{.address = 0x10000001, .port = 40000, .is_v6 = GetParam()};
-    const std::unique_ptr<Subject> emulated = emulated_client(tuple);
-    const std::unique_ptr<Subject> kernel = kernel_client(tuple);
-    Dialogue ours(*emulated, tuple);
-    script(ours);
-    Dialogue theirs(*kernel, tuple);
-    script(theirs);
+    const auto play = [&](Subject& client) {
+      Dialogue dialogue(client, tuple());
+      script(dialogue);
+      return Transcript{dialogue.lines, dialogue.waits};
+    };
+    const Transcript ours = play(*emulated_client(tuple()));
+    const Transcript theirs = of_linux(play);
 
     ASSERT_EQ(ours.lines, theirs.lines);
     EXPECT_EQ(std::ranges::count_if(ours.lines, [](const std::string& line) { return line.size() > 6; }),
@@ -136,7 +152,8 @@ class Agreement : public testing::TestWithParam<bool> {
 };
 
 TEST_P(Agreement, SynSchedule) {
-  if (!std::filesystem::exists("/proc/sys/net/ipv4/tcp_syn_linear_timeouts")) {
+  if (std::get<Linux>(GetParam()) == Linux::kLive &&
+      !std::filesystem::exists("/proc/sys/net/ipv4/tcp_syn_linear_timeouts")) {
     GTEST_SKIP() << "Linux has resent SYNs as the emulated clients do only since 6.5";
   }
   expect([](Dialogue& d) { d.listen(8500ms); }, 6, false);
@@ -201,25 +218,25 @@ TEST_P(Agreement, TheFirstTimeoutIsThreeTimesTheFirstRoundTrip) {
 }
 
 // When a lone segment is resent, counted from its first sending.
-std::vector<Duration> resends_after(Duration handshake, Duration path, Subject& client, Tuple tuple) {
+Transcript resends_after(Duration handshake, Duration path, Subject& client, Tuple tuple) {
   client.set_path(path);
   Dialogue d(client, tuple);
   d.listen(handshake);
   d.accept();
   d.write(10);
   const Time sent = client.now();
-  std::vector<Duration> resends;
-  for (client.next(sent + 1s); resends.size() < 3 && client.next(sent + 5s);) {
-    resends.push_back(client.now() - sent);
+  Transcript resends;
+  for (client.next(sent + 1s); resends.waits.size() < 3 && client.next(sent + 5s);) {
+    resends.add("resend", client.now() - sent);
   }
   return resends;
 }
 
 // Linux's first resend is a probe and no back-off, so its second and third are sooner than a doubling gives.
-void expect_the_later_schedule(Duration handshake, Duration path, bool is_v6) {
-  const Tuple tuple{.address = 0x10000001, .port = 40000, .is_v6 = is_v6};
-  const std::vector<Duration> ours = resends_after(handshake, path, *emulated_client(tuple), tuple);
-  const std::vector<Duration> theirs = resends_after(handshake, path, *kernel_client(tuple), tuple);
+void Agreement::expect_the_later_schedule(Duration handshake, Duration path) {
+  const auto play = [&](Subject& client) { return resends_after(handshake, path, client, tuple()); };
+  const std::vector<Duration> ours = play(*emulated_client(tuple())).waits;
+  const std::vector<Duration> theirs = of_linux(play).waits;
   ASSERT_EQ(ours.size(), 3);
   ASSERT_EQ(theirs.size(), 3);
   for (int i = 0; i < 3; ++i) {
@@ -231,12 +248,12 @@ void expect_the_later_schedule(Duration handshake, Duration path, bool is_v6) {
 
 TEST_P(Agreement, EachResendComesAtLinuxsTimeIfThatIsLaterThanThePlainSchedules) {
   allow_tail_loss_probes(true);
-  expect_the_later_schedule(190ms, 20ms, GetParam());
+  expect_the_later_schedule(190ms, 20ms);
 }
 
 TEST_P(Agreement, AndAtThePlainSchedulesIfThatIsLater) {
   allow_tail_loss_probes(true);
-  expect_the_later_schedule(125ms, 60ms, GetParam());
+  expect_the_later_schedule(125ms, 60ms);
 }
 
 TEST_P(Agreement, AfterASlowHandshakeAProbeComesBeforeTheTimeoutAndIsNoBackOff) {
@@ -404,8 +421,14 @@ TEST_P(Agreement, UnreachableUndoesTheBackOffOnlyIfItQuotesTheOldestByte) {
       6, false);
 }
 
-INSTANTIATE_TEST_SUITE_P(Linux, Agreement, testing::Bool(),
-                         [](const auto& test) { return test.param ? "v6" : "v4"; });
+std::string family_of(const testing::TestParamInfo<Agreement::ParamType>& test) {
+  return std::get<bool>(test.param) ? "v6" : "v4";
+}
+
+INSTANTIATE_TEST_SUITE_P(Recorded, Agreement,
+                         testing::Combine(testing::Values(Linux::kRecorded), testing::Bool()), family_of);
+INSTANTIATE_TEST_SUITE_P(Live, Agreement, testing::Combine(testing::Values(Linux::kLive), testing::Bool()),
+                         family_of);
 
 // The emulated addresses must never reach a real network.
 void enter_own_network() {

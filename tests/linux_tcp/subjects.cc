@@ -97,7 +97,9 @@ class Kernel : public Subject {
   }
 
   std::optional<Message> next(Time deadline) override {
-    while (sent_.empty() && now() < deadline) {
+    // It looks once more after the deadline, since this process may have stood still until then.
+    for (bool is_over = false; sent_.empty() && !is_over;) {
+      is_over = now() >= deadline;
       poller_.wait_until(deadline);
       for (const Bytes packet : tun_.receive()) {
         if (const auto message = decode(packet, Direction::kToServer, now())) sent_.push_back(*message);
