@@ -81,18 +81,18 @@ router id 192.0.2.1;
 define ROUTER_AS = 64500;
 define ANYCAST4 = [198.51.100.1/32];
 define ANYCAST6 = [2001:db8::1/128];
-protocol device {{}}
-include "{root}/usr/share/flowfabric/bird/router.conf";
-protocol bgp ams from flowfabric_forwarder {{ neighbor 10.1.0.2 as 64512; }}
-protocol bgp fra from flowfabric_forwarder {{ neighbor 10.2.0.2 as 64512; }}
-protocol bgp lon from flowfabric_forwarder {{ neighbor 10.3.0.2 as 64512; }}
+protocol device {}
+include "/run/shipped.conf";
+protocol bgp ams from flowfabric_forwarder { neighbor 10.1.0.2 as 64512; }
+protocol bgp fra from flowfabric_forwarder { neighbor 10.2.0.2 as 64512; }
+protocol bgp lon from flowfabric_forwarder { neighbor 10.3.0.2 as 64512; }
 """
 
 FORWARDER_BIRD = """
 router id {net}.2;
 define FLOWFABRIC_AS = 64512;
 protocol device {{}}
-include "{root}/usr/share/flowfabric/bird/forwarder.conf";
+include "/run/shipped.conf";
 protocol bgp router_a from flowfabric_router {{ neighbor {net}.1 as 64500; }}
 """
 
@@ -197,7 +197,7 @@ class Deployment:
         for number, (bridge, net) in enumerate({"players": "192.0.2", **SITES}.items()):
             router.run(f"""ip link add {bridge} address 02:00:00:00:00:0{number} up type bridge
                 ip address add {net}.1/24 dev {bridge}""")
-        self.start_bird(router, ROUTER_BIRD.format(root=self.root))
+        self.start_bird(router, "router", ROUTER_BIRD)
         self.plug_in("client", "players", "192.0.2", 9)
         install = "".join(re.findall(r"install .*\n", advice))
         for number, (site, net) in enumerate(SITES.items()):
@@ -207,13 +207,18 @@ class Deployment:
             member.start("sh /run/start")
         for site, net in SITES.items():
             forwarder = self.start_node(site, "forwarder", 2, "net.ipv4.ip_forward=1")
-            self.start_bird(forwarder, FORWARDER_BIRD.format(root=self.root, net=net))
+            self.start_bird(forwarder, "forwarder", FORWARDER_BIRD.format(net=net))
             host = self.start_node(site, "agent", 3, "net.ipv4.conf.all.arp_ignore=1")
             host.run(f"mkdir /run/www; echo {site} | tee /run/www/index.html /run/www/healthz")
             host.write("/run/nginx.conf", NGINX)
             host.start("nginx -e stderr -c /run/nginx.conf")
 
-    def start_bird(self, machine, text):
+    def shipped_bird(self, role: str) -> str:
+        return (self.root / f"usr/share/flowfabric/bird/{role}.conf").read_text()
+
+    def start_bird(self, machine, role, text):
+        """BFD waits 3 s until a site is to be cut, or a stall of this machine would end every session."""
+        machine.write("/run/shipped.conf", self.shipped_bird(role).replace("multiplier 3;", "multiplier 60;"))
         machine.write("/run/bird.conf", text)
         machine.start("bird -f -g bird -c /run/bird.conf -s /run/bird.ctl")
 
@@ -232,7 +237,19 @@ class Deployment:
         machine.start("sh /run/start")
         return machine
 
+    def use_shipped_bfd(self, site: str) -> None:
+        def is_known() -> bool:
+            rows = self["router"].run("birdc -s /run/bird.ctl show bfd sessions").splitlines()
+            return not any(row.startswith(f"{SITES[site]}.2 ") and row.endswith(" 3.000") for row in rows)
+
+        forwarder = self[f"{site}-forwarder"]
+        assert not is_known()
+        forwarder.write("/run/shipped.conf", self.shipped_bird("forwarder"))
+        assert "Reconfigured" in forwarder.run("birdc -s /run/bird.ctl configure soft")
+        wait_until(is_known, "the router has the shipped time-out")
+
     def cut_power(self, site):
+        self.use_shipped_bfd(site)
         # The link goes first, or the dying kernels would still close their sockets.
         self["router"].run(f"ip link set {site} down")
         for part in ["forwarder", "agent", "etcd"]:
