@@ -136,12 +136,17 @@ def test_the_udp_players_of_a_lapsed_claim_go_on_until_its_server_has_left(
     assert not reaches_a_server(fabric, 5000)
 
 
-def test_a_claim_does_not_lapse_while_its_agent_stands_still(fabric: Fabric) -> None:
-    assert fabric.post(EAST, "/claim?ports=7777&ttl_s=1") == 200
-    fabric.processes[EAST].send_signal(signal.SIGSTOP)
-    time.sleep(1.1)
-    fabric.processes[EAST].send_signal(signal.SIGCONT)
+def test_a_claims_time_stands_still_with_its_agent_and_then_runs_on(fabric: Fabric) -> None:
+    def stall(seconds: float) -> None:
+        time.sleep(0.5)
+        fabric.processes[EAST].send_signal(signal.SIGSTOP)
+        time.sleep(seconds)
+        fabric.processes[EAST].send_signal(signal.SIGCONT)
+
+    assert fabric.post(EAST, "/claim?ports=7777&ttl_s=2") == 200
+    stall(2.1)
     assert fabric.post(EAST, f"{CLAIM}&owner=rival") == 409
+    eventually(lambda: stall(0.6) or not fabric.stored("claim/"), patience_s=20)
 
 
 def test_udp_players_outlive_whatever_leaves_their_server_its_port(

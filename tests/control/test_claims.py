@@ -552,7 +552,7 @@ def test_a_killed_container_does_not_keep_the_claim_that_its_successor_releases(
         ask("release", port, successor)
     ask("claim", 7778, container)
     time.sleep(32)
-    assert claimed(fabric) == [7778]
+    eventually(lambda: claimed(fabric) == [7778], patience_s=10)  # Each stall of the agent puts it off.
 
 
 def test_renewals_pass_a_crowd_of_releases_while_etcd_is_out(fabric: Fabric) -> None:
