@@ -113,7 +113,7 @@ Read by an independent tester who had written none of these.
 | 88bba6a: the fuzzer's "shortest form" check reads each message as it came | As strict | The old check was false for a valid short form. It is unchanged for every other message, the full forms keep their round trip, and the short forms gain one. |
 | e731f6b: `AnswersNothingElse` sends a damaged UDP datagram, not a sound one | As strict | Silence toward a new flow was the fault that c1bd02b repaired. What it guarded, that no error ends a live flow, is now held by the test of lapsed bars and two simulated ones, with a silent host and an unlisted one. |
 | 7f07eae: `ASiteThatStalledJustBeforeKeepsItsOwnSidesClients` shares a helper with a new test | **Looser** | It had 30% UDP and a router of 100 ms. It now has no UDP and 400 ms, and the new cases try UDP only at other times. The old file still passes on e731f6b, so nothing was hidden, but both forms should run. They now do. |
-| 453ed71: the independent judge lets a drained site serve while the last undrained one is cut off | Right, but looser, and repaired | [Operations](../docs/operate/operations.md) promises that. But a cut also excused a connection that had come in before it. Only earlier cuts count now, and a new forgery, which the old judge passes, holds that. |
+| 453ed71: the independent judge lets a drained site serve while the last undrained one is cut off | Right, but looser, and repaired | [Operations](../docs/operate/maintain.md) promises that. But a cut also excused a connection that had come in before it. Only earlier cuts count now, and a new forgery, which the old judge passes, holds that. |
 
 ## 0.3.0
 

@@ -1,5 +1,5 @@
 # Prometheus alerts for a flowfabric. Scrape every node's admin port as the job "flowfabric".
-# docs/operate/operations.md says what to do about each.
+# docs/operate/runbook.md says what to do about each.
 groups:
   - name: flowfabric
     rules:

@@ -174,7 +174,7 @@ def test_the_runbook_cures_a_full_etcd(fabric):
         in etcdctl("for n in $(seq 200); do printf %01000000d 0 | etcdctl put big; done").stderr
     )
     assert "NOSPACE" in fabric.run("backend", "drain", "east/host0", status=1)
-    runbook = (ROOT / "docs/operate/operations.md").read_text().partition("### etcd is full")[2]
+    runbook = (ROOT / "docs/operate/runbook.md").read_text().partition("## etcd is full")[2]
     etcdctl(re.search(r"(\n    .*)+", runbook)[0]).check_returncode()
     assert fabric.ask("backend", "drain", "east/host0", "--wait")["drained"]
 
