@@ -71,17 +71,6 @@ class FlowTable {
     with_slots(*this, key, [&](auto& slots, const auto&) { slots.reserve(more, seed_); });
   }
 
-  // The entries so far are a sample of `times` as many. Each shard gets room for its even part of those.
-  void reserve_times(size_t times) {
-    const auto spread = [&](auto& shards) {
-      size_t sample = 0;
-      for (const auto& slots : shards) sample += slots.size();
-      for (auto& slots : shards) slots.reserve(sample * (times - 1) / shards.size(), seed_);
-    };
-    spread(v4_);
-    spread(v6_);
-  }
-
   // Erases the tuple's first entry that `accept`s.
   template <typename Accept>
   void erase(const Key& key, Accept&& accept) {

@@ -1,4 +1,6 @@
-// What a node counts: one counter for each cause of a drop, a refusal and a reset.
+// What a node counts: one counter for each cause of a drop, a refusal and a reset. They are one list,
+// since most are counted in several folders. A counter's place in it is part of what a node hands over to its
+// successor, so a release that changes the list raises kHandoverVersion.
 #pragma once
 
 #include <array>

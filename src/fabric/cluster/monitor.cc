@@ -11,10 +11,6 @@ namespace {
 
 constexpr Duration kReadsBacklogWithin = 10ms;  // After a pause. Until then it would vouch for everybody.
 constexpr Duration kLongestRoundTrip = 2s;
-// A site's first forwarders may be gone, and the monitors in their place not know us. So while a site has too
-// few, reports try this many in turn.
-constexpr size_t kCandidates = 12;
-constexpr size_t kFurtherTriedAtOnce = 4;  // In a silent site that has more.
 
 constexpr size_t kOrphansCalledInASite = 128;  // With each beat.
 
@@ -26,23 +22,6 @@ std::vector<NodeId> forwarders_of(const SiteMembers& site) {
 }
 
 }  // namespace
-
-Contact Monitor::Listened::contact(const Clocks& clocks) const {
-  const Duration silence = clocks.silence_since(silent_since());
-  // Newer beats may not have fitted the socket, so the wait counts only once the node has had time to speak.
-  if (silence >= kTimeToBeHeard && silence + waited >= kDeadAfter) return Contact::kDead;
-  if (!heard_at) return Contact::kUnheard;
-  return silence >= kSuspectAfter ? Contact::kSuspect : Contact::kDirect;
-}
-
-// A monitor that has never heard the agent does not overrule another's verdict, which may be old.
-Contact Monitor::Watched::contact(const Clocks& clocks) const {
-  const Contact of_agent = listened.contact(clocks);
-  if (of_agent == Contact::kDirect || !stall.goes_on(listened.silent_since(), clocks)) return of_agent;
-  const Duration silence = clocks.silence_since(listened.silent_since()) + listened.waited;
-  if (of_agent == Contact::kDead && silence >= kStalledIsDeadAfter) return Contact::kDead;
-  return beat.host ? Contact::kStalled : Contact::kUnheard;
-}
 
 void Monitor::start() {
   started_at_ = node_.clocks.awake();
@@ -59,7 +38,7 @@ void Monitor::on_beat(Peer& from, const msg::Beat& beat, bool serves) {
     last_beat_at_ = node_.clocks.awake();
   }
   const Time now = node_.clocks.awake();
-  Watched& watched = watched_.try_emplace(from.info.id, Watched{{now}, from.info.site}).first->second;
+  WatchedNode& watched = watched_.watch(from.info);
   if (beat.sent < watched.beat.sent) return;
   watched.beat = beat;
   watched.speaker.note(now);
@@ -81,7 +60,7 @@ void Monitor::note_hearing(Peer& from, bool deaf) const {
 }
 
 // One monitor's word clears a node or a site, so what has waited through a pause must not pass for new.
-Monitor::Listened Monitor::hear(const Peer& from, Ballot sent) const {
+Listened Monitor::hear(const Peer& from, Ballot sent) const {
   const Time now = node_.clocks.awake();
   if (node_.clocks.since_pause() >= kSuspectAfter || is_recent(from, sent)) return {.heard_at = now};
   const Duration age = time_between(sent, node_.clocks.ballot());
@@ -123,12 +102,12 @@ void Monitor::survey_links() {
   std::array<absl::InlinedVector<Peer*, kMonitors>, kMaxSites> by_site;
   bool is_asked = false;
   for (const auto& [id, colleague] : colleagues_) {
-    is_asked |= is_fresh(colleague) && colleague.report.links.has_doubts;
+    is_asked |= colleague.is_fresh(node_.clocks) && colleague.report.links.has_doubts;
     if (Peer* peer = node_.peers.find(id)) by_site[colleague.site].push_back(peer);
   }
   const auto rank = static_cast<size_t>(std::ranges::count_if(
       by_site[node_.self.site], [&](const Peer* sibling) { return sibling->info.id < node_.self.id; }));
-  Relays partners;
+  absl::InlinedVector<Peer*, kMaxSites> partners;
   for (SiteId site = 0; site < node_.settings.sites; ++site) {
     if (site != node_.self.site && !by_site[site].empty())
       partners.push_back(by_site[site][rank % by_site[site].size()]);
@@ -169,26 +148,6 @@ void Monitor::on_echo(Peer& from, const msg::Echo& echo) {
   smoothed = std::min(smoothed, sample_us + sample_us / 2);
 }
 
-void Monitor::on_kernel_echo(const KernelEcho& echo) {
-  const auto watched = watched_.find(echo.host);
-  if (watched != watched_.end() && watched->second.contact(node_.clocks) != Contact::kDead)
-    watched->second.stall.on_answer(echo, node_.clocks);
-}
-
-// An agent that speaks and cannot hear has not stalled. Nor has one that has gone back to its own site's
-// monitors.
-void Monitor::ask_kernels() {
-  const Time now = node_.clocks.awake();
-  for (auto& [id, watched] : watched_) {
-    if (watched.speaker.speaks(now) || now - watched.listened.silent_since() < kSuspectAfter) continue;
-    if (watched.site != node_.self.site && view_.sites[watched.site].contact <= Contact::kRelayed) continue;
-    const Peer* peer = node_.peers.find(id);
-    if (peer != nullptr && (peer->is_host || watched.beat.host) &&
-        watched.contact(node_.clocks) != Contact::kDead)
-      watched.stall.ask(node_, peer->info);
-  }
-}
-
 // The wait is in real time, and the next pause does not renew it: a monitor that runs must be heard.
 bool Monitor::reads_backlog() {
   if (node_.clocks.since_pause() >= kReadsBacklogWithin) {
@@ -212,8 +171,8 @@ Time Monitor::tick() {
   ReportsBySite all;
   ReportsBySite heard;
   for (const auto& [id, colleague] : colleagues_) {
-    if (is_fresh(colleague)) all[colleague.site].push_back(&colleague.report);
-    if (is_heard(colleague)) heard[colleague.site].push_back(&colleague.report);
+    if (colleague.is_fresh(node_.clocks)) all[colleague.site].push_back(&colleague.report);
+    if (colleague.is_heard(node_.clocks)) heard[colleague.site].push_back(&colleague.report);
   }
   judge_self();
   survey_links();
@@ -224,10 +183,10 @@ Time Monitor::tick() {
               sites_hearing_us(heard) >= node_.settings.roll().witnesses();
 
   const bool due = send_.due(node_.now());
-  if (due || report_changed) send_reports();
+  if (due || report_changed) sender_.send(to_monitors_);
   if ((due || view_changed) && warm()) send_views();
   if (due && warm()) call_orphans();
-  if (due) ask_kernels();
+  if (due) watched_.ask_kernels(view_);
   return check_.next();
 }
 
@@ -243,7 +202,7 @@ bool Monitor::renew_report(const ReportsBySite& reports) {
 bool Monitor::renew_view(const ReportsBySite& all, const ReportsBySite& heard) {
   Links links{.round_trips_us = round_trips_us_, .relayed = relayed_, .reaches = report_.reaches};
   std::ranges::transform(sites_, links.heard_at.begin(), &Listened::silent_since);
-  for (const auto& [id, watched] : watched_) {
+  for (const auto& [id, watched] : watched_.all()) {
     if (watched.beat.hears != 0 && watched.listened.contact(node_.clocks) == Contact::kDirect)
       links.heard_by_hosts |= watched.beat.hears;
   }
@@ -262,7 +221,8 @@ bool Monitor::renew_exceptions(const ReportsBySite& heard) {
   Grounds grounds{.lists = {{node_.self.id, followed_, to_monitors_.version()}},
                   .peers = node_.peers.count()};
   for (const auto& [id, colleague] : colleagues_) {
-    if (is_heard(colleague)) grounds.lists.emplace_back(id, colleague.report.covers, colleague.list_version);
+    if (colleague.is_heard(node_.clocks))
+      grounds.lists.emplace_back(id, colleague.report.covers, colleague.list_version);
   }
   for (SiteId site = 0; site < node_.settings.sites; ++site)
     grounds.dead_sites |= view_.sites[site].contact == Contact::kDead ? 1U << site : 0;
@@ -301,53 +261,24 @@ bool Monitor::is_abandoned(const Retirement& retirement) const {
   };
   const bool is_sought =
       count(node_.self.site, report_) || std::ranges::any_of(colleagues_, [&](const auto& one) {
-        return is_fresh(one.second) && count(one.second.site, one.second.report);
+        return one.second.is_fresh(node_.clocks) && count(one.second.site, one.second.report);
       });
   return !is_sought && Panel::of(node_.settings.roll().sites).has_majority_in(silent) &&
          node_.peers.membership()->panels->each_has_majority_in(silent);
 }
 
 void Monitor::follow_membership() {
-  const Time now = node_.clocks.awake();
   const Membership& membership = *node_.peers.membership();
   if (std::exchange(followed_, membership.revision) != membership.revision) {
     census_ = census_of(membership);
     std::vector<NodeId> forwarders = forwarders_of(membership.sites[node_.self.site]);
     if (forwarders != forwarders_) staffed_ = followed_;
     forwarders_ = std::move(forwarders);
-    each_node(membership.sites[node_.self.site],
-              [&](const NodeInfo& node) { watched_.try_emplace(node.id, Watched{{now}, node.site}); });
-    std::erase_if(watched_, [&](const auto& entry) { return node_.peers.retired(entry.first); });
+    watched_.follow_members(membership);
     for (ExceptionFeed* feed : {&to_monitors_, &to_forwarders_, &to_hosts_}) feed->forget_the_retired();
   }
-  if (seating_ != membership.sites[node_.self.site].seating) {
-    seating_ = membership.sites[node_.self.site].seating;
-    tenures_.clear();
-    for (ShardId shard = 0; const Seat seat : seating_->seats)
-      tenures_[seat.holder] += digest_of_tenure(shard++, seat);
-  }
-  std::erase_if(watched_, [&](const auto& entry) {
-    return entry.second.site != node_.self.site && !entry.second.speaker.speaks(now) &&
-           entry.second.contact(node_.clocks) == Contact::kDead;
-  });
-}
-
-bool Monitor::all_seats_vote() const {
-  return !tenures_.empty() && std::ranges::all_of(tenures_, [&](const auto& holder) {
-    const auto watched = watched_.find(holder.first);
-    return watched != watched_.end() && watched->second.beat.tenures == holder.second;
-  });
-}
-
-// Rule 11 rests on this, so a silent holder is not left out. What it has said of an epoch stays true.
-Revision Monitor::whole_up_to() const {
-  Revision whole = tenures_.empty() ? Revision::kNone : followed_;
-  for (const auto& [holder, sum] : tenures_) {
-    const auto watched = watched_.find(holder);
-    if (watched == watched_.end() || watched->second.beat.lacks_copies) return Revision::kNone;
-    whole = std::min(whole, watched->second.beat.settled);
-  }
-  return whole;
+  watched_.follow_seats(membership);
+  watched_.forget_dead_of_other_sites();
 }
 
 msg::Report Monitor::own_report(const ReportsBySite& reports) const {
@@ -371,54 +302,15 @@ msg::Report Monitor::own_report(const ReportsBySite& reports) const {
     if (node_.now() - heard_directly_at_[site] >= kSuspectAfter) report.misses_directly |= 1U << site;
   }
   report.roll = node_.peers.roll_call();
-  report.whole = whole_up_to();
+  report.whole = watched_.whole_up_to(followed_);
   report.links = survey_.losses();
-  report.speaks_for_all = all_seats_vote();
-  if (report.speaks_for_all) report.voting = seating_->revision;
+  report.speaks_for_all = watched_.all_seats_vote();
+  if (report.speaks_for_all) report.voting = watched_.seating_revision();
   report.claims = node_.peers.membership()->claims.read_to();
   report.services = {node_.services.ready(), node_.settings.service_change.version};
-  list_watched(report);
+  watched_.list_in(report, own_contact_);
   list_retired(reports, report);
   return report;
-}
-
-// A forwarder that is only believed to hear gets no seats, and such a host of another site is not cleared.
-bool Monitor::is_deaf(const Watched& watched, bool lives) const {
-  if (watched.site != node_.self.site) return !watched.has_heard_us;
-  const bool says_deaf =
-      watched.beat.hearing != msg::Hearing::kHears && watched.speaker.speaks(node_.clocks.awake());
-  return says_deaf && !(lives && watched.beat.host);
-}
-
-void Monitor::list_watched(msg::Report& report) const {
-  uint32_t tenures = 0;
-  bool lags = false;
-  for (const auto& [id, watched] : watched_) {
-    const bool is_local = watched.site == node_.self.site;
-    const Contact contact =
-        std::max(watched.contact(node_.clocks), id == node_.self.id ? own_contact_ : Contact::kDirect);
-    // Of another site's host we can only say that it lives, or lately did.
-    if (!is_local && contact >= Contact::kDead) continue;
-    const bool lives = contact == Contact::kDirect;
-    const msg::Beat& beat = watched.beat;
-    const bool deaf = is_deaf(watched, lives);
-    if (!lives || deaf || beat.closed != 0 || !is_local || registered_at(id) > followed_)
-      report.exceptions.push_back({id, contact, lives ? beat.closed : 0, deaf, lives && beat.weightless,
-                                   false,
-                                   !lives && contact != Contact::kDead &&
-                                       watched.stall.goes_on(watched.listened.silent_since(), node_.clocks)});
-    if (!lives && tenures_.contains(id)) report.speaks_for_all = false;
-    if (contact != Contact::kDead) add_to(report.services, {beat.services, beat.services});
-    if (lives && !beat.host) {
-      report.sought |= beat.sought;
-      report.known = std::min(report.known, beat.known);
-      report.claims = std::min(report.claims, beat.claims);
-      report.settled = std::min(report.settled, beat.settled);
-      tenures += beat.tenures;
-      lags |= beat.known > followed_;
-    }
-  }
-  if (lags) report.tenures = tenures;
 }
 
 // A monitor always hears itself, which shows nothing. It takes its elders' word until they have first heard
@@ -427,7 +319,7 @@ void Monitor::judge_self() {
   const NodeId self = node_.self.id;
   std::optional<Contact> best;
   for (const auto& [id, colleague] : colleagues_) {
-    if (colleague.site != node_.self.site || !is_heard(colleague)) continue;
+    if (colleague.site != node_.self.site || !colleague.is_heard(node_.clocks)) continue;
     const Exceptions& list = colleague.report.exceptions;
     const auto listed = std::ranges::lower_bound(list, self, {}, &msg::Exception::node);
     const Contact unlisted =
@@ -448,7 +340,7 @@ bool Monitor::reaches(const ReportsBySite& reports, SiteId site) const {
       return (report->misses_directly >> node_.self.site & 1) == 0;
     });
   }
-  return std::ranges::any_of(watched_, [&](const auto& entry) {
+  return std::ranges::any_of(watched_.all(), [&](const auto& entry) {
     const Peer* host =
         entry.second.site == site && entry.second.beat.reply ? node_.peers.find(entry.first) : nullptr;
     return host != nullptr && node_.peers.hears_directly(*host);
@@ -481,91 +373,8 @@ void Monitor::name_relays() {
     if (view_.sites[site].next_hop != site) hops.add(view_.sites[site].next_hop);
   }
   for (const auto& [id, colleague] : colleagues_) {
-    if (!hops.has(colleague.site) || !is_fresh(colleague)) continue;
+    if (!hops.has(colleague.site) || !colleague.is_fresh(node_.clocks)) continue;
     if (const Peer* peer = node_.peers.find(id)) view_.relays.push_back(peer->info);
-  }
-}
-
-void Monitor::send_reports() {
-  ++rounds_;
-  report_.clock = node_.clocks.ballot();
-  report_.sent = to_wire(node_.now());
-  std::set<NodeId> targets;
-  for (SiteId site = 0; site < node_.settings.sites; ++site) {
-    const std::vector<ForwarderRecord>& forwarders = *node_.peers.membership()->sites[site].forwarders;
-    for (size_t rank = 0; rank < std::min(kMonitors, forwarders.size()); ++rank) {
-      targets.insert(forwarders[rank].node.id);
-    }
-    const auto heard = static_cast<size_t>(std::ranges::count_if(
-        colleagues_, [&](const auto& entry) { return entry.second.site == site && is_fresh(entry.second); }));
-    if (heard + (site == node_.self.site ? 1 : 0) < std::min(kMonitors, forwarders.size()))
-      add_candidates(site, targets);
-  }
-  for (const auto& [id, colleague] : colleagues_) {
-    targets.insert(id);
-    if (colleague.site == node_.self.site) continue;
-    node_.transport.send(
-        id, msg::Echo{to_wire(from_wire(colleague.report.sent) + (node_.now() - colleague.arrived))});
-  }
-  targets.erase(node_.self.id);
-  const Relays relays = choose_relays();
-  Exceptions list = std::exchange(report_.exceptions, {});
-  for (const NodeId id : targets) {
-    Peer* peer = node_.peers.find(id);
-    if (peer == nullptr) continue;
-    to_monitors_.send(*peer, report_);
-    go_round_to(*peer, relays);
-  }
-  report_.exceptions = std::move(list);
-}
-
-// Dead forwarders stay registered, so a site's monitors may be anywhere in its list. While it is heard they
-// are the first that live. Otherwise they are likely the first that are seated, but etcd may be down.
-void Monitor::add_candidates(SiteId site, std::set<NodeId>& targets) const {
-  const SiteMembers& members = node_.peers.membership()->sites[site];
-  const std::vector<ForwarderRecord>& forwarders = *members.forwarders;
-  targets.insert(forwarders[rounds_ % std::min(kCandidates, forwarders.size())].node.id);
-  if (forwarders.size() <= kCandidates) return;
-  const bool is_heard = node_.peers.site_alive(site);
-  size_t found = 0;
-  for (const ForwarderRecord& forwarder : is_heard ? forwarders : members.seating->forwarders) {
-    if (is_heard && !node_.peers.alive(forwarder.node.id)) continue;
-    targets.insert(forwarder.node.id);
-    if (++found == kMonitors) break;
-  }
-  for (size_t step = 0; !is_heard && step < kFurtherTriedAtOnce; ++step) {
-    const size_t turn = rounds_ * kFurtherTriedAtOnce + step;
-    targets.insert(forwarders[kCandidates + turn % (forwarders.size() - kCandidates)].node.id);
-  }
-}
-
-// One monitor of each other site that reports, in turn.
-Monitor::Relays Monitor::choose_relays() const {
-  std::array<absl::InlinedVector<Peer*, kMonitors>, kMaxSites> by_site;
-  for (const auto& [id, colleague] : colleagues_) {
-    Peer* peer = colleague.site != node_.self.site && is_fresh(colleague) ? node_.peers.find(id) : nullptr;
-    if (peer != nullptr) by_site[colleague.site].push_back(peer);
-  }
-  Relays relays;
-  for (const auto& monitors : by_site) {
-    if (!monitors.empty()) relays.push_back(monitors[rounds_ % monitors.size()]);
-  }
-  return relays;
-}
-
-// Ways round are found by reports, so these cannot wait for one. A monitor that had lost its siblings would
-// bury the site's hosts on its word alone, and a link that is cut one way may hide which others are whole.
-void Monitor::go_round_to(Peer& monitor, const Relays& relays) {
-  const SiteId site = monitor.info.site;
-  const bool is_sibling = site == node_.self.site;
-  if (!is_sibling && ((report_.reaches >> site & 1) != 0 || view_.sites[site].next_hop != site)) return;
-  for (size_t step = 0; step < relays.size(); ++step) {
-    Peer& relay = *relays[(rounds_ + step) % relays.size()];
-    if (relay.info.site == site || (is_sibling && (report_.reaches >> relay.info.site & 1) == 0)) continue;
-    // A copy goes straight to its relay, and would take the relay's own report along into the cut link.
-    if (view_.sites[relay.info.site].next_hop != relay.info.site) continue;
-    node_.transport.copy_through(relay, monitor);
-    if (is_sibling) return;
   }
 }
 
@@ -576,7 +385,7 @@ void Monitor::send_views() {
   view_.large_fabric = node_.lanes.in_use();
   view_.hears_nobody = !node_.peers.hears_anybody();
   two_way_.note_sent();
-  for (const auto& [id, watched] : watched_) {
+  for (const auto& [id, watched] : watched_.all()) {
     Peer* peer = node_.peers.find(id);
     if (peer == nullptr) continue;
     view_.touched = in_touch_ ? watched.beat.sent : 0;
@@ -599,7 +408,7 @@ void Monitor::call_orphans() {
     const size_t calls = is_bypassed ? hosts.size() : std::min(hosts.size(), kOrphansCalledInASite);
     for (size_t call = 0; call < calls; ++call) {
       const NodeId id = hosts[(calls_ + call) % hosts.size()].node.id;
-      if (!watched_.contains(id)) node_.transport.send(id, view_);
+      if (!watched_.all().contains(id)) node_.transport.send(id, view_);
     }
   }
   calls_ += kOrphansCalledInASite;

@@ -2,14 +2,11 @@
 // monitors of all sites, and sends those nodes the view that results.
 #pragma once
 
-#include <map>
-#include <set>
-
 #include "fabric/cluster/exception_feed.h"
 #include "fabric/cluster/link_survey.h"
-#include "fabric/cluster/stall.h"
-#include "fabric/cluster/two_way.h"
+#include "fabric/cluster/report_sender.h"
 #include "fabric/cluster/verdicts.h"
+#include "fabric/cluster/watched_nodes.h"
 #include "table/pacing.h"
 
 namespace ff {
@@ -22,7 +19,7 @@ class Monitor {
   void on_beat(Peer& from, const msg::Beat& beat, bool serves);
   void on_report(Peer& from, bool relayed, const msg::Report& report);
   void on_echo(Peer& from, const msg::Echo& echo);
-  void on_kernel_echo(const KernelEcho& echo);
+  void on_kernel_echo(const KernelEcho& echo) { watched_.on_kernel_echo(echo); }
   void on_changes(const Peer& from, const msg::Changes& changes) { lists_.on_changes(from, changes); }
   void on_read(const Peer& from, const msg::ChangesRead& read);
   Time tick();
@@ -38,34 +35,6 @@ class Monitor {
   }
 
  private:
-  // All times are on the awake clock, but for `arrived` and `heard_directly_at_`.
-  struct Listened {
-    Time since{};
-    std::optional<Time> heard_at;
-    Duration waited{};  // How old the last word was at `since`, if it had waited through a pause.
-
-    Time silent_since() const { return heard_at.value_or(since); }
-    Time last_word_at() const { return silent_since() - waited; }
-    Contact contact(const Clocks& clocks) const;
-  };
-  struct Watched {
-    Listened listened;
-    SiteId site = 0;
-    msg::Beat beat{};
-    Speaker speaker;
-    bool has_heard_us = false;
-    Stall stall;
-
-    Contact contact(const Clocks& clocks) const;
-  };
-  struct Colleague {
-    SiteId site = 0;
-    Speaker speaker;
-    Time arrived{};
-    bool deaf = false;
-    msg::Report report{};  // With its whole list.
-    uint64_t list_version = 0;
-  };
   // All that the view's exceptions follow from. In a large fabric they take milliseconds to work out.
   struct Grounds {
     std::vector<std::tuple<NodeId, Revision, uint64_t>> lists;
@@ -75,13 +44,9 @@ class Monitor {
     bool operator==(const Grounds&) const = default;
   };
 
-  using Relays = absl::InlinedVector<Peer*, kMaxSites>;
-
   void start();
   Listened hear(const Peer& from, Ballot sent) const;
   bool is_recent(const Peer& from, Ballot sent) const;
-  bool is_fresh(const Colleague& colleague) const { return colleague.speaker.speaks(node_.clocks.awake()); }
-  bool is_heard(const Colleague& colleague) const { return is_fresh(colleague) && !colleague.deaf; }
   Duration round_trip(SiteId site) const { return Duration{round_trips_us_[site]}; }
   void note_hearing(Peer& from, bool deaf) const;
   void survey_links();
@@ -90,8 +55,6 @@ class Monitor {
   bool renew_report(const ReportsBySite& reports);
   bool renew_view(const ReportsBySite& all, const ReportsBySite& heard);
   bool renew_exceptions(const ReportsBySite& heard);
-  bool is_deaf(const Watched& watched, bool lives) const;
-  void list_watched(msg::Report& report) const;
   void judge_self();
   void follow_membership();
   msg::Report own_report(const ReportsBySite& reports) const;
@@ -99,35 +62,25 @@ class Monitor {
   void list_retired(const ReportsBySite& reports, msg::Report& report) const;
   size_t sites_hearing_us(const ReportsBySite& reports) const;
   void name_relays();
-  void send_reports();
-  void add_candidates(SiteId site, std::set<NodeId>& targets) const;
-  void go_round_to(Peer& monitor, const Relays& relays);
-  Relays choose_relays() const;
   void send_views();
-  void ask_kernels();
   void call_orphans();
   bool warm() const;
-  bool all_seats_vote() const;
-  Revision whole_up_to() const;
 
   Node& node_;
   Periodic check_{10ms};
   Periodic send_{kBeat};
-  Time last_beat_at_{};
+  Time last_beat_at_{};  // On the awake clock, like every time that does not say otherwise.
   Time started_at_{};
   std::optional<Time> reads_until_;  // On the real clock.
   Revision followed_ = Revision::kNone;
   msg::Census census_{};
   std::vector<NodeId> forwarders_;      // Of this site, seated or registered.
   Revision staffed_ = Revision::kNone;  // The first membership that was seen to have just those.
-  std::shared_ptr<const Seating> seating_;
-  std::map<NodeId, uint32_t> tenures_;  // What each of its holders says in a Beat once it has caught up.
-  uint32_t rounds_ = 0;
   size_t calls_ = static_cast<size_t>(node_.self.id) * 1237;  // So that monitors begin at different hosts.
-  std::map<NodeId, Watched> watched_;
-  std::map<NodeId, Colleague> colleagues_;
+  WatchedNodes watched_{node_};
+  Colleagues colleagues_;
   std::array<Listened, kMaxSites> sites_;
-  std::array<Time, kMaxSites> heard_directly_at_{};
+  std::array<Time, kMaxSites> heard_directly_at_{};  // On the real clock.
   LinkSurvey survey_{node_};
   SiteSet relayed_;
   std::array<uint32_t, kMaxSites> round_trips_us_{};
@@ -135,6 +88,7 @@ class Monitor {
   TwoWay two_way_{node_.clocks};
   msg::Report report_{};
   msg::View view_{};  // Its lists are in the feeds.
+  ReportSender sender_{node_, colleagues_, report_, view_};
   Grounds grounds_;
   ExceptionCopies lists_{node_, msg::ListOf::kReport};
   ExceptionFeed to_monitors_{node_, msg::ListOf::kReport};

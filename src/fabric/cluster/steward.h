@@ -1,13 +1,11 @@
 // Keeps etcd in step with who is alive. A site's lowest-numbered live forwarder moves that site's seats, and
 // may empty a dark site's; the lowest live site's also changes the roll and the panels, and retires and
-// forgets hosts. Others stand in for either if it is late. Two stewards at once are harmless. A new one goes
-// on with the waits that the others have begun.
+// forgets hosts. Others stand in for either if it is late. Two stewards at once are harmless.
 #pragma once
-
-#include <map>
 
 #include "fabric/cluster/monitor.h"
 #include "fabric/cluster/panel_watch.h"
+#include "fabric/cluster/retirement_waits.h"
 #include "table/pacing.h"
 
 namespace ff {
@@ -19,32 +17,14 @@ class Steward {
 
   // The rest of a large fleet is spared the monitors' work. It only looks at its seats now and then.
   Time tick();
-  void on_get_waits(Peer& from, const msg::GetWaits& question);
-  void on_waits(const msg::Waits& answer);
+  RetirementWaits& waits() { return waits_; }
   // Any forwarder may ask for this. The deposits of earlier tenures then count for nobody.
   void renew_tenures();
   // Whether the roll needs no change, and every panel is where the live sites' distances would put it.
   bool panels_are_in_place() const;
-  void serialize(Archive& archive) {
-    archive(panel_watch_, panels_wanted_since_, wanted_since_, absences_, dismissals_, known_retired_since_,
-            timed_roll_);
-  }
+  void serialize(Archive& archive) { archive(panel_watch_, panels_wanted_since_, wanted_since_, waits_); }
 
  private:
-  struct Absence {
-    Time since;
-    Time last_seen_dead;
-    Lease lease;  // As it was at first.
-  };
-
-  // Of a host that was retired, and may still run.
-  struct Dismissal {
-    Time untouched_since;
-    SiteSet known_in;
-
-    void serialize(Archive& archive) { archive(untouched_since, known_in); }
-  };
-
   // The last request for a conditional write.
   struct Asked {
     std::optional<Revision> based_on;
@@ -73,17 +53,8 @@ class Steward {
   void move_seats(Duration after);
   SiteSet staffed_sites() const;
   void change_roll_and_panels();
-  void follow_roll();
   void ask_for(const Reseat& change);
   void ask_for(const PanelTable& table);
-  void end_absences();
-  void time_absences();
-  void time_dismissals();
-  bool has_successor(const Retirement& retirement) const;
-  void time_retirements();
-  void ask_for_waits();
-  void retire_and_forget();
-  bool may_forget(const Retirement& retirement) const;
 
   Node& node_;
   const Monitor& monitor_;
@@ -93,20 +64,15 @@ class Steward {
   Periodic hosts_timer_{1s};
   Periodic stand_in_timer_{1s};
   std::optional<Time> wanted_since_;  // Some change of the seats.
-  std::optional<Time> timing_since_;
   Reseat asked_for_;
   Time asked_at_{};
   PanelWatch panel_watch_{node_};
   std::optional<Time> panels_wanted_since_;
   Asked panels_asked_;
   Asked roll_asked_;
-  Revision timed_roll_ = Revision::kNone;
   size_t registered_ = 0;
   Time last_arrival_{};
-  uint64_t changes_seen_ = 0;
-  std::map<NodeId, Absence> absences_;  // On the awake clock, like the next two.
-  std::map<NodeId, Dismissal> dismissals_;
-  std::map<NodeId, Time> known_retired_since_;
+  RetirementWaits waits_{node_, monitor_, ports_};
 };
 
 }  // namespace ff

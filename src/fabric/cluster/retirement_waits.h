@@ -1,0 +1,63 @@
+// A silent host may only be cut off, and a retired one may still run or have packets on their way. So each
+// step towards reusing its tuples follows a wait (rule 10). A steward times those waits here, and writes each
+// step to etcd. A new steward goes on with the waits that the others have begun.
+#pragma once
+
+#include <map>
+
+#include "fabric/cluster/monitor.h"
+
+namespace ff {
+
+class RetirementWaits {
+ public:
+  RetirementWaits(Node& node, const Monitor& monitor, ForwarderPorts& ports)
+      : node_(node), monitor_(monitor), ports_(ports) {}
+
+  // This forwarder can no longer tell who is silent.
+  void stop();
+  void follow_roll();
+  void follow_health();
+  // Begins the waits of the hosts that have died or been retired since the last call.
+  void advance();
+  // Writes the steps whose waits are over. Call advance() first.
+  void retire_and_forget(bool leads_fabric);
+  void on_get_waits(Peer& from, const msg::GetWaits& question);
+  void on_waits(const msg::Waits& answer);
+  void serialize(Archive& archive) { archive(absences_, dismissals_, known_retired_since_, timed_roll_); }
+
+ private:
+  struct Absence {
+    Time since;
+    Time last_seen_dead;
+    Lease lease;  // As it was at first.
+  };
+
+  // Of a host that was retired, and may still run.
+  struct Dismissal {
+    Time untouched_since;
+    SiteSet known_in;
+
+    void serialize(Archive& archive) { archive(untouched_since, known_in); }
+  };
+
+  void end_absences();
+  void time_absences();
+  void time_dismissals();
+  bool has_successor(const Retirement& retirement) const;
+  void time_retirements();
+  void ask_for_waits();
+  bool may_forget(const Retirement& retirement) const;
+
+  Node& node_;
+  const Monitor& monitor_;
+  ForwarderPorts& ports_;
+  std::optional<Time> timing_since_;
+  Revision timed_roll_ = Revision::kNone;
+  uint64_t changes_seen_ = 0;
+  std::map<NodeId, Absence> absences_;  // On the awake clock, like the next two.
+  std::map<NodeId, Dismissal> dismissals_;
+  std::map<NodeId, Time> known_retired_since_;
+};
+
+}  // namespace ff

@@ -1,0 +1,120 @@
+#include "fabric/cluster/watched_nodes.h"
+
+#include "fabric/cluster/roster.h"
+#include "fabric/cluster/service_reports.h"
+#include "fabric/peers/epochs.h"
+
+namespace ff {
+
+// A monitor that has never heard the agent does not overrule another's verdict, which may be old.
+Contact WatchedNode::contact(const Clocks& clocks) const {
+  const Contact of_agent = listened.contact(clocks);
+  if (of_agent == Contact::kDirect || !stall.goes_on(listened.silent_since(), clocks)) return of_agent;
+  const Duration silence = clocks.silence_since(listened.silent_since()) + listened.waited;
+  if (of_agent == Contact::kDead && silence >= kStalledIsDeadAfter) return Contact::kDead;
+  return beat.host ? Contact::kStalled : Contact::kUnheard;
+}
+
+WatchedNode& WatchedNodes::watch(const NodeInfo& node) {
+  return watched_.try_emplace(node.id, WatchedNode{{node_.clocks.awake()}, node.site}).first->second;
+}
+
+void WatchedNodes::follow_members(const Membership& membership) {
+  each_node(membership.sites[node_.self.site], [&](const NodeInfo& node) { watch(node); });
+  std::erase_if(watched_, [&](const auto& entry) { return node_.peers.retired(entry.first); });
+}
+
+void WatchedNodes::follow_seats(const Membership& membership) {
+  if (seating_ == membership.sites[node_.self.site].seating) return;
+  seating_ = membership.sites[node_.self.site].seating;
+  tenures_.clear();
+  for (ShardId shard = 0; const Seat seat : seating_->seats)
+    tenures_[seat.holder] += digest_of_tenure(shard++, seat);
+}
+
+void WatchedNodes::forget_dead_of_other_sites() {
+  const Time now = node_.clocks.awake();
+  std::erase_if(watched_, [&](const auto& entry) {
+    return entry.second.site != node_.self.site && !entry.second.speaker.speaks(now) &&
+           entry.second.contact(node_.clocks) == Contact::kDead;
+  });
+}
+
+void WatchedNodes::on_kernel_echo(const KernelEcho& echo) {
+  const auto watched = watched_.find(echo.host);
+  if (watched != watched_.end() && watched->second.contact(node_.clocks) != Contact::kDead)
+    watched->second.stall.on_answer(echo, node_.clocks);
+}
+
+// An agent that speaks and cannot hear has not stalled. Nor has one that has gone back to its own site's
+// monitors.
+void WatchedNodes::ask_kernels(const msg::View& view) {
+  const Time now = node_.clocks.awake();
+  for (auto& [id, watched] : watched_) {
+    if (watched.speaker.speaks(now) || now - watched.listened.silent_since() < kSuspectAfter) continue;
+    if (watched.site != node_.self.site && view.sites[watched.site].contact <= Contact::kRelayed) continue;
+    const Peer* peer = node_.peers.find(id);
+    if (peer != nullptr && (peer->is_host || watched.beat.host) &&
+        watched.contact(node_.clocks) != Contact::kDead)
+      watched.stall.ask(node_, peer->info);
+  }
+}
+
+bool WatchedNodes::all_seats_vote() const {
+  return !tenures_.empty() && std::ranges::all_of(tenures_, [&](const auto& holder) {
+    const auto watched = watched_.find(holder.first);
+    return watched != watched_.end() && watched->second.beat.tenures == holder.second;
+  });
+}
+
+// Rule 11 rests on this, so a silent holder is not left out. What it has said of an epoch stays true.
+Revision WatchedNodes::whole_up_to(Revision followed) const {
+  Revision whole = tenures_.empty() ? Revision::kNone : followed;
+  for (const auto& [holder, sum] : tenures_) {
+    const auto watched = watched_.find(holder);
+    if (watched == watched_.end() || watched->second.beat.lacks_copies) return Revision::kNone;
+    whole = std::min(whole, watched->second.beat.settled);
+  }
+  return whole;
+}
+
+// A forwarder that is only believed to hear gets no seats, and such a host of another site is not cleared.
+bool WatchedNodes::is_deaf(const WatchedNode& watched, bool lives) const {
+  if (watched.site != node_.self.site) return !watched.has_heard_us;
+  const bool says_deaf =
+      watched.beat.hearing != msg::Hearing::kHears && watched.speaker.speaks(node_.clocks.awake());
+  return says_deaf && !(lives && watched.beat.host);
+}
+
+void WatchedNodes::list_in(msg::Report& report, Contact own_contact) const {
+  uint32_t tenures = 0;
+  bool lags = false;
+  for (const auto& [id, watched] : watched_) {
+    const bool is_local = watched.site == node_.self.site;
+    const Contact contact =
+        std::max(watched.contact(node_.clocks), id == node_.self.id ? own_contact : Contact::kDirect);
+    // Of another site's host we can only say that it lives, or lately did.
+    if (!is_local && contact >= Contact::kDead) continue;
+    const bool lives = contact == Contact::kDirect;
+    const msg::Beat& beat = watched.beat;
+    const bool deaf = is_deaf(watched, lives);
+    if (!lives || deaf || beat.closed != 0 || !is_local || registered_at(id) > report.covers)
+      report.exceptions.push_back({id, contact, lives ? beat.closed : 0, deaf, lives && beat.weightless,
+                                   false,
+                                   !lives && contact != Contact::kDead &&
+                                       watched.stall.goes_on(watched.listened.silent_since(), node_.clocks)});
+    if (!lives && tenures_.contains(id)) report.speaks_for_all = false;
+    if (contact != Contact::kDead) add_to(report.services, {beat.services, beat.services});
+    if (lives && !beat.host) {
+      report.sought |= beat.sought;
+      report.known = std::min(report.known, beat.known);
+      report.claims = std::min(report.claims, beat.claims);
+      report.settled = std::min(report.settled, beat.settled);
+      tenures += beat.tenures;
+      lags |= beat.known > report.covers;
+    }
+  }
+  if (lags) report.tenures = tenures;
+}
+
+}  // namespace ff

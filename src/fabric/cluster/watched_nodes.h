@@ -1,0 +1,56 @@
+// The nodes that a monitor listens to: all of its own site, and the hosts of other sites that beat to it for
+// want of a monitor of their own. Their last beats make up most of the monitor's report.
+#pragma once
+
+#include <map>
+
+#include "fabric/cluster/listened.h"
+#include "fabric/cluster/stall.h"
+#include "fabric/cluster/two_way.h"
+
+namespace ff {
+
+struct WatchedNode {
+  Listened listened;
+  SiteId site = 0;
+  msg::Beat beat{};
+  Speaker speaker;
+  bool has_heard_us = false;
+  Stall stall;
+
+  Contact contact(const Clocks& clocks) const;
+};
+
+class WatchedNodes {
+ public:
+  explicit WatchedNodes(Node& node) : node_(node) {}
+
+  const std::map<NodeId, WatchedNode>& all() const { return watched_; }
+  // If the node is new, its silence counts from now.
+  WatchedNode& watch(const NodeInfo& node);
+  void clear() { watched_.clear(); }
+  void follow_members(const Membership& membership);
+  void follow_seats(const Membership& membership);
+  void forget_dead_of_other_sites();
+
+  void ask_kernels(const msg::View& view);
+  void on_kernel_echo(const KernelEcho& echo);
+
+  bool all_seats_vote() const;
+  Revision seating_revision() const { return seating_->revision; }
+  Revision whole_up_to(Revision followed) const;
+  // The report's `covers` must be set. `own_contact` is what the site's other monitors make of this one.
+  void list_in(msg::Report& report, Contact own_contact) const;
+
+  void serialize(Archive& archive) { archive(watched_); }
+
+ private:
+  bool is_deaf(const WatchedNode& watched, bool lives) const;
+
+  Node& node_;
+  std::map<NodeId, WatchedNode> watched_;
+  std::shared_ptr<const Seating> seating_;
+  std::map<NodeId, uint32_t> tenures_;  // What each of its holders says in a Beat once it has caught up.
+};
+
+}  // namespace ff
