@@ -11,7 +11,7 @@ namespace {
 
 // A row with an empty first cell belongs to the name above it.
 TEST(Counters, AreAllInTheManualWithTheirCauses) {
-  std::ifstream manual(SOURCE_DIR "/docs/operate/operations.md");
+  std::ifstream manual(SOURCE_DIR "/docs/reference/metrics.md");
   std::vector<std::pair<std::string, std::string>> rows;
   for (std::string line; std::getline(manual, line);) {
     if (line.starts_with("| `")) rows.emplace_back(line.substr(0, line.find('|', 1)), "");
