@@ -4,7 +4,7 @@
 
 **Cause.** Liveness counted only what a monitor hears. Any forwarder that etcd had admitted acted on its own view.
 
-**Fix.** A beat or report says whether its sender hears the receiver's site. One that does not is silence, so a fault in one direction takes the well-tried way of a fault in both. A forwarder [proves itself](../docs/internals/liveness.md#both-directions) before it acts for the fabric. The hosts of a site that is out of touch beat to the other sites, so they outlive its forwarders' links.
+**Fix.** A beat or report says whether its sender hears the receiver's site. One that does not is silence, so a fault in one direction takes the well-tried way of a fault in both. A forwarder [proves itself](../docs/internals/cluster.md#both-directions) before it acts for the fabric. The hosts of a site that is out of touch beat to the other sites, so they outlive its forwarders' links.
 
 **Cost.** A deaf node's verdict comes 200 ms and a round trip later than a dead one's. A host that hears only one site and is heard only by others is taken for dead, though relays could serve it.
 

@@ -16,7 +16,7 @@ had added a guard to its own timer, in five classes, and six places could send a
 | Never reset without a quorum | Trivially right | An even split would hang its clients, and they are owed an answer in 2 s. |
 | One pure decision that needs a named proof, and otherwise waits | Chosen. It is tested row by row, and each reset is counted and logged by its proof. | Under two faults an answer can be late. |
 
-The proofs are in [the protocol](../docs/internals/ending.md). *Gone* and *dead* were easy. All the trouble was in *cut*, which says that
+The proofs are in [the protocol](../docs/internals/lookup.md). *Gone* and *dead* were easy. All the trouble was in *cut*, which says that
 this client's own path was out for a second. The ingress knows how long the host has been silent. It does not know where the client was.
 
 ## Showing that a client stayed

@@ -78,7 +78,7 @@ A client that was offered no SACK sends no probe. We tried it with `net.ipv4.tcp
 ## The fix: a shut window that blinks
 
 Found by a model-labelled review of 0.3.0, as a broken promise. Linux repeats no segment beyond a shut window, except the oldest. Its probe then fails without starting the timer again, and the first timeout resends what was lost.
-The objection above was the stall. So the window is opened for an instant every 50 ms, and a client that shows it has lost nothing has it back at once. [The manual](../docs/internals/nudge.md#young-far-clients) has the rules.
+The objection above was the stall. So the window is opened for an instant every 50 ms, and a client that shows it has lost nothing has it back at once. [The manual](../docs/internals/tcp.md#young-far-clients) has the rules.
 
 Linux at both ends, with a handshake of about 220 ms. Of 24 quiet clients, each writes as its site is lost and again 35 to 840 ms later. Eight busy ones write 30 times a second.
 Each figure is one run on three cores of a busy machine: the quiet ones over 1 s late, and the busy ones' worst delay in ms.

@@ -23,7 +23,7 @@ The same hang, where the fault is between two nodes only. Found by reading the f
 
 **Cause.** A large datagram's ping was lost, but the next small one's pong excused it.
 
-**Fix.** Each path in use is [sounded](../docs/internals/liveness.md#broken-paths) at the size that it is asked to carry. If only short questions are answered, it is gone round by a relay that has passed on a question of the full size.
+**Fix.** Each path in use is [sounded](../docs/internals/transport.md#broken-paths) at the size that it is asked to carry. If only short questions are answered, it is gone round by a relay that has passed on a question of the full size.
 
 **Cost.** Up to 100 padded datagrams a second from a node, and more beside a narrow path, with as many short answers.
 

@@ -49,4 +49,4 @@ The first run had a load average of 70. We blamed that for the user-space round 
 In that run, against a plain router the median round trip was 1.48 times (the aim was 1.2) and the CPU 1.06 times (1.1).
 The peak rate was 3.6 times that of user space (2). The miss has no profile. An earlier run, whose single calling thread was itself saturated, gave 1.09, 1.18 and 4.4, which shows how rough these are.
 
-[The manual](../docs/internals/kernel-path.md#what-it-gains) has later runs, with a million flows, Katran and a site's loss.
+[The manual](../docs/reference/performance.md) has later runs, with a million flows, Katran and a site's loss.

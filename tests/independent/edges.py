@@ -20,7 +20,7 @@ def lose_a_site_for_good(plan, author):
 
 
 def slow_router(plan, author, gap_ms):
-    """On the links for which docs/internals/nudge.md states the gaps."""
+    """On the links for which docs/internals/tcp.md states the gaps."""
     plan.topology |= {
         "convergence_ms": {"uniform": [gap_ms - 150, gap_ms]},
         "site_rtt_ms": 40,

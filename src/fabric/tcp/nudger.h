@@ -1,6 +1,6 @@
 // The nudge. When players' packets may have been lost for a while, it undoes the back-off of both ends' TCP
 // with ICMP errors (RFC 6069), so that they try again before the promised second is over. See
-// docs/internals/nudge.md.
+// docs/internals/tcp.md.
 #pragma once
 
 #include <absl/container/flat_hash_set.h>

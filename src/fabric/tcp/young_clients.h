@@ -4,7 +4,7 @@
 // probe repeats the newer and starts that timer again, and the SACK for it counts for nothing if it is
 // quicker than the handshake was. But no probe is sent beyond a shut window, and the timeout then resends the
 // lost segment. So once such a client's way is back, its window is kept shut until it shows that it has lost
-// nothing, and opened for an instant at every beat to let its writes out. See docs/internals/nudge.md.
+// nothing, and opened for an instant at every beat to let its writes out. See docs/internals/tcp.md.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
