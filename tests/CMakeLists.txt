@@ -71,6 +71,7 @@ add_test(NAME scripts.known_issues COMMAND ${pytest} -p no:cacheprovider ${CMAKE
 add_test(NAME drill.spread COMMAND ${pytest} -p no:cacheprovider ${CMAKE_CURRENT_SOURCE_DIR}/drill/test_spread.py)
 set_tests_properties(drill.spread PROPERTIES LABELS drill PROCESSORS ${fabric_cores} TIMEOUT 400
                      ENVIRONMENT "FLOWFABRIC=$<TARGET_FILE:flowfabric>")
+add_subdirectory(twin)
 add_subdirectory(independent)
 # Their deadlines have little margin, so no other such fabric runs beside them.
 set_tests_properties(kernel.nudge kernel.site_loss kernel.kernel_path kernel.flood PROPERTIES PROCESSORS 24)

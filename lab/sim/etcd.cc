@@ -51,6 +51,7 @@ Etcd::Etcd(Timeline& timeline, const Plan& plan, const Network& network)
 void Etcd::watch(SiteId site, Watcher watcher) { sites_[site].watchers.push_back(std::move(watcher)); }
 
 bool Etcd::reachable(SiteId site) const {
+  if (serves) return serves(site);
   // The operator keeps a member of etcd in each of the fabric's sites.
   const Roll members{latest_->site_record.members};
   return outages_ == 0 && elections_ == 0 &&
@@ -106,6 +107,13 @@ NodeId Etcd::register_forwarder(NodeInfo node, uint16_t number, uint64_t ledger)
 void Etcd::remove_forwarders(SiteId site) {
   Membership changed = next();
   edit(changed.sites[site].forwarders).clear();
+  commit(std::move(changed));
+}
+
+void Etcd::remove_forwarder(const NodeInfo& node) {
+  Membership changed = next();
+  std::erase_if(edit(changed.sites[node.site].forwarders),
+                [&](const ForwarderRecord& record) { return record.node == node; });
   commit(std::move(changed));
 }
 

@@ -37,6 +37,8 @@ class Etcd {
   void set_panel_terms(PanelTerms terms);
   // As `site retire` does.
   void remove_forwarders(SiteId site);
+  // As a forwarder does when it stops in order.
+  void remove_forwarder(const NodeInfo& node);
   void set_backends(const NodeInfo& host, std::vector<BackendRecord> backends);
   // False if the host is retired.
   bool set_lease(const NodeInfo& host, bool held);
@@ -52,6 +54,9 @@ class Etcd {
   void lose_leader() { ++elections_; }
   void elect() { --elections_; }
   void add_lag(SiteId site, Duration lag) { sites_[site].lag += lag; }
+
+  // Whether a site reaches a leader. Without this, each of the fabric's sites has a member.
+  std::function<bool(SiteId)> serves;
 
  private:
   struct Site {

@@ -31,13 +31,9 @@ std::vector<Process*> Fleet::processes_of(SiteId site) {
 }
 
 Counters Fleet::counters() const {
-  Counters total = world_.counters;
-  for (const ForwarderProcess& process : forwarders) {
-    if (process.forwarder() != nullptr) total.add(process.forwarder()->status().counters);
-  }
-  for (const Host& host : hosts) {
-    if (host.agent() != nullptr) total.add(host.agent()->status().counters);
-  }
+  Counters total;
+  for (const Process& forwarder : forwarders) total.add(forwarder.counters());
+  for (const Process& host : hosts) total.add(host.counters());
   return total;
 }
 

@@ -78,7 +78,6 @@ void ForwarderProcess::hand_over() {
 }
 
 void ForwarderProcess::halt() {
-  if (joined()) world_.counters.add(forwarder_->status().counters);
   startup_.reset();
   forwarder_.reset();
   node_.id = NodeId::kNone;

@@ -29,9 +29,9 @@ class ForwarderProcess final : public Process, private ForwarderPorts {
   // Null until a process has joined.
   const Forwarder* forwarder() const { return forwarder_.get(); }
   Announcement announcement() const;
+  bool alive() const override { return forwarder_ || startup_; }
 
  private:
-  bool alive() const override { return forwarder_ || startup_; }
   bool joined() const override { return forwarder_ != nullptr; }
   void boot() override;
   void halt() override;
@@ -39,6 +39,7 @@ class ForwarderProcess final : public Process, private ForwarderPorts {
   void on_datagram(Bytes datagram) override;
   void on_membership(const Snapshot& snapshot) override { forwarder_->on_membership(snapshot, local_now()); }
   Time tick() override;
+  Counters present_counters() const override { return forwarder_->status().counters; }
 
   void knock(const Endpoint& /*to*/, Bytes /*datagram*/) override {}
   void send_datagram(const Endpoint& to, Bytes datagram) override { send(to, datagram); }

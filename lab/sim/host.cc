@@ -36,12 +36,23 @@ void Host::hurry_servers() {
   for (GameServer* server : servers_) server->hurry();
 }
 
+void Host::receive_from_server(Buffer packet) {
+  world_.timeline.after(kLocalDelay, [this, id = node_.id, sent = std::move(packet)]() mutable {
+    if (node_.id != id) return;
+    feed([this, bytes = std::move(sent)]() mutable { agent_->on_server_packet(bytes, local_now()); });
+  });
+}
+
+const Settings& Host::settings() const {
+  return world_.plan.host_settings ? *world_.plan.host_settings : world_.plan.settings;
+}
+
 void Host::boot() {
   if (node_.id == NodeId::kNone) {
     if (!world_.etcd.admits(node_.site)) return;
     node_.id = world_.etcd.register_host({node_, name(), backends_});
-    table_.assign(Agent::table_bytes(world_.plan.settings) / sizeof(CacheLine) + 1, {});
-    start_servers();
+    table_.assign(Agent::table_bytes(settings()) / sizeof(CacheLine) + 1, {});
+    if (!is_in_a_drill()) start_servers();
     new_table_ = true;
   }
   // As in the real process, a new host starts with a snapshot that holds its registration.
@@ -55,7 +66,7 @@ void Host::boot() {
 
 void Host::start_agent() {
   if (is_rolled_back_) table_ = table_copy_;
-  const MutableBytes table(table_.front().bytes.data(), Agent::table_bytes(world_.plan.settings));
+  const MutableBytes table(table_.front().bytes.data(), Agent::table_bytes(settings()));
   AgentPorts& ports = *this;
   agent_ = std::make_unique<Agent>(new_settings(), node_, table, ports, local_now());
   if (std::exchange(is_rolled_back_, false)) agent_->doubt_table();
@@ -70,11 +81,6 @@ void Host::hand_over() {
     agent_->serialize(loading);
     on_membership(world_.etcd.view(node_.site));
   });
-}
-
-void Host::halt() {
-  if (alive()) world_.counters.add(agent_->status().counters);
-  agent_.reset();
 }
 
 void Host::lose_power() {
@@ -120,7 +126,7 @@ void Host::tend_lease() {
 Time Host::tick() {
   tend_lease();
   const Time again = agent_->tick(local_now());
-  echoed_ = agent_->has_gone_deaf() ? NodeId::kNone : node_.id;
+  echoed_ = agent_->has_gone_deaf() || is_in_a_drill() ? NodeId::kNone : node_.id;
   if (agent_->finished()) {
     world_.timeline.trace("{} is finished", name());
     world_.safety.check_fencing(index_, name());
@@ -132,22 +138,18 @@ Time Host::tick() {
 
 void Host::send_to_player(const IpAddress& /*player*/, Bytes packet) {
   // A host that has exits is behind a source check.
-  if (world_.plan.settings.exit_sites.empty()) world_.send_to_player(node_.site, packet);
+  if (settings().exit_sites.empty()) world_.send_to_player(node_.site, packet);
 }
 
 void Host::send_to_server(uint16_t backend, Bytes packet) {
   world_.timeline.absorb(packet);
+  if (is_in_a_drill()) return world_.send_to_server(index_, backend, packet);
   world_.timeline.after(kLocalDelay,
                         [server = servers_.at(backend), bytes = copy_of(packet)] { server->receive(bytes); });
 }
 
 void Host::start_servers() {
-  const auto to_agent = [this](Buffer packet) {
-    world_.timeline.after(kLocalDelay, [this, id = node_.id, sent = std::move(packet)]() mutable {
-      if (node_.id != id) return;
-      feed([this, bytes = std::move(sent)]() mutable { agent_->on_server_packet(bytes, local_now()); });
-    });
-  };
+  const auto to_agent = [this](Buffer packet) { receive_from_server(std::move(packet)); };
   for (const BackendRecord& backend : backends_) {
     ServerLife life{.name = fmt::format("{}#{}/{}", name(), fmt::underlying(node_.id), backend.name),
                     .site = node_.site,

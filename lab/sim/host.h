@@ -15,7 +15,9 @@ class Host final : public Process, private AgentPorts {
 
   // An operator's change, which is lost if etcd is out of reach.
   void set_backend(size_t backend, uint32_t weight, bool draining);
+  const std::vector<BackendRecord>& backends() const { return backends_; }
   void hurry_servers();
+  void receive_from_server(Buffer packet);
   // A successor takes over from the agent, in no time.
   void hand_over();
   // The next agent finds the table as it was at the copy, and has no witness.
@@ -34,12 +36,14 @@ class Host final : public Process, private AgentPorts {
 
   bool alive() const override { return agent_ != nullptr; }
   void boot() override;
-  void halt() override;
+  void halt() override { agent_.reset(); }
   void lose_power() override;
   bool takes_in_kernel(const Endpoint& from, MutableBytes datagram) override;
   void on_datagram(Bytes datagram) override;
   void on_membership(const Snapshot& snapshot) override;
   Time tick() override;
+  Counters present_counters() const override { return agent_->status().counters; }
+  const Settings& settings() const override;
 
   void knock(const Endpoint& /*to*/, Bytes /*datagram*/) override {}
   void send_datagram(const Endpoint& to, Bytes datagram) override { send(to, datagram); }
@@ -47,12 +51,13 @@ class Host final : public Process, private AgentPorts {
   bool reserve_table(Bytes /*part*/) override { return true; }
   const HoldMemory* kernel_holds() override { return nullptr; }
   bool reaches(const IpAddress& /*player*/) override { return true; }
-  bool loses_packets_unseen() override { return false; }
+  bool loses_packets_unseen() override { return is_in_a_drill(); }
   bool routes_by_player() override { return false; }
   std::vector<Flow> take_unreached_flows() override { return {}; }
   bool take_no_socket(const Flow& /*flow*/) override { return false; }
   void send_to_server(uint16_t backend, Bytes packet) override;
 
+  bool is_in_a_drill() const { return world_.send_to_server != nullptr; }
   void start_agent();
   void start_servers();
   void tend_lease();

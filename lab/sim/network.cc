@@ -70,6 +70,8 @@ void Network::send(const NodeInfo& sender, const Endpoint& to, Bytes datagram) {
   if (std::ranges::any_of(broken_paths_, loses_it)) return;
   if (found->second.site == from) {
     deliver(sender.address, found->second, datagram, plan_.delay(from, from));
+  } else if (other_links) {
+    other_links(sender, to, found->second.site, datagram);
   } else {
     cross(sender, found->second, datagram);
   }

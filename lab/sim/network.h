@@ -48,6 +48,11 @@ class Network {
   std::function<Duration(size_t from, size_t to)> lateness;
   // Whether it finds no room in a queue on its way. This is asked first.
   std::function<bool(size_t from, size_t to, Bytes)> overflows;
+  // Links between the sites that take the place of this class's own. They call arrive().
+  std::function<void(const NodeInfo& sender, const Endpoint& to, SiteId to_site, Bytes)> other_links;
+  void arrive(const NodeInfo& sender, const Endpoint& to, Bytes datagram, Duration delay) {
+    deliver(sender.wan_address, addresses_.at(to), datagram, delay);
+  }
 
  private:
   struct BrokenPath {

@@ -41,8 +41,15 @@ void Process::read(Bytes datagram) {
   on_datagram(datagram);
 }
 
+Counters Process::counters() const {
+  Counters total = past_counters_;
+  if (joined()) total.add(present_counters());
+  return total;
+}
+
 void Process::crash() {
   ++crashes_;
+  past_counters_ = counters();
   halt();
   backlog_.clear();
   revision_ = Revision::kNone;
@@ -106,7 +113,7 @@ Time Process::local_now() const {
 }
 
 Settings Process::new_settings() {
-  Settings settings = world_.plan.settings;
+  Settings settings = this->settings();
   settings.sites =
       std::max<size_t>(world_.plan.founders(), node_.site + 1);  // No file is brought up to date.
   settings.random_seed = world_.random(Chance::kProcesses).bits();

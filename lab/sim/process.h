@@ -37,6 +37,8 @@ class Process {
   bool running() const { return joined() && pauses_ == 0; }
   const NodeInfo& node() const { return node_; }
   const std::string& name() const { return name_; }
+  // Of every process that has run on this machine.
+  Counters counters() const;
 
  protected:
   bool awake() const { return alive() && pauses_ == 0; }
@@ -53,6 +55,7 @@ class Process {
   virtual void on_datagram(Bytes datagram) = 0;
   virtual void on_membership(const Snapshot& snapshot) = 0;
   virtual Time tick() = 0;
+  virtual Counters present_counters() const = 0;
 
   // Runs `input` and then a tick: now, or when a pause ends, or never if the process is dead.
   void feed(Action input);
@@ -63,6 +66,7 @@ class Process {
     if (!unplugged_) world_.network.send(node_, to, datagram);
   }
   Time local_now() const;
+  virtual const Settings& settings() const { return world_.plan.settings; }
   Settings new_settings();
 
   World& world_;
@@ -85,6 +89,7 @@ class Process {
   Revision revision_ = Revision::kNone;
   std::optional<Time> wake_;
   std::vector<Action> backlog_;
+  Counters past_counters_;
 };
 
 }  // namespace ff::lab::sim

@@ -28,8 +28,10 @@ struct World {
   Outages outages{timeline, network};
   Findings findings;
   Safety safety{timeline, plan, history, outages, findings};
-  Counters counters;  // Of the processes that have ended.
   absl::AnyInvocable<void(SiteId from, Bytes packet)> send_to_player;
+  // If this is set, the hosts are a drill's: their game servers are behind a socket, and their kernels have no
+  // programs.
+  absl::AnyInvocable<void(size_t host, uint16_t backend, Bytes packet)> send_to_server;
 };
 
 }  // namespace ff::lab::sim

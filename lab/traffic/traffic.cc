@@ -88,6 +88,16 @@ Outcome outcome_of(const Tally& tally, int sites) {
   return outcome;
 }
 
+std::vector<Observation> lost_between_sites(Bytes datagram, uint8_t to_site, Time now) {
+  std::vector<Observation> losses;
+  for_each_tag(datagram, now, [&](const Tag& tag) {
+    Observation& seen = losses.emplace_back(lost(tag.conn, tag.lost(Reason::kWideAreaLoss)));
+    seen.site = datagram[kSiteOffset];
+    seen.to_site = to_site;
+  });
+  return losses;
+}
+
 struct Traffic::Engine {
   Engine(const Scenario& scenario, const TrafficOptions& options)
       : address(options.address),
@@ -190,12 +200,8 @@ void Traffic::end(EventId event, Time at) {
 
 void Traffic::note_lost(Bytes datagram, uint8_t to_site) {
   std::deque<Mailbox>& mailboxes = engine_->mailboxes;
-  for_each_tag(datagram, lab_now(), [&](const Tag& tag) {
-    Observation seen = lost(tag.conn, tag.lost(Reason::kWideAreaLoss));
-    seen.site = datagram[kSiteOffset];
-    seen.to_site = to_site;
-    mailboxes[Clients::owner_of(tag.conn, mailboxes.size())].post({&seen, 1});
-  });
+  for (const Observation& seen : lost_between_sites(datagram, to_site, lab_now()))
+    mailboxes[Clients::owner_of(seen.conn, mailboxes.size())].post({&seen, 1});
 }
 
 Progress Traffic::progress() const {

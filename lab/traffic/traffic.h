@@ -62,6 +62,9 @@ Outcome outcome_of(const Tally& tally, int sites);
 // The keys of Outcome::figures, as if nothing had happened.
 nlohmann::ordered_json blank_figures();
 
+// One for each player's packet in a datagram of the fabric's.
+std::vector<Observation> lost_between_sites(Bytes datagram, uint8_t to_site, Time now);
+
 class Traffic {
  public:
   using EventId = size_t;

@@ -1,0 +1,10 @@
+# Each scenario file again, in virtual time, where its verdict is the same at every run.
+add_executable(drill_twin)
+add_folders(drill_twin ${CMAKE_CURRENT_SOURCE_DIR})
+target_link_libraries(drill_twin PRIVATE ff_lab ff_sim CLI11::CLI11)
+
+foreach(scenario ${scenarios})
+  cmake_path(GET scenario STEM name)
+  add_test(NAME twin.${name} COMMAND drill_twin ${scenario})
+  set_tests_properties(twin.${name} PROPERTIES LABELS sim TIMEOUT 600)
+endforeach()
