@@ -54,9 +54,13 @@ add_subdirectory(kubernetes)
 file(GLOB scenarios CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/scenarios/*.toml)
 foreach(scenario ${scenarios})
   cmake_path(GET scenario STEM name)
-  add_test(NAME drill.${name} COMMAND flowfabric drill ${scenario} --allow-known-issues --allow-excused)
+  add_test(NAME drill.${name} COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/drill/real_time.py $<TARGET_FILE:flowfabric> ${scenario})
   set_tests_properties(drill.${name} PROPERTIES LABELS drill PROCESSORS ${fabric_cores} TIMEOUT 180)
+  # Every deadline in real time, for a quiet machine: ctest --test-dir build -C strict -L strict
+  add_test(NAME strict.${name} CONFIGURATIONS strict COMMAND flowfabric drill ${scenario} --allow-known-issues --allow-excused)
+  set_tests_properties(strict.${name} PROPERTIES LABELS strict RUN_SERIAL TRUE TIMEOUT 180)
 endforeach()
+add_test(NAME scripts.real_time COMMAND ${pytest} -p no:cacheprovider ${CMAKE_CURRENT_SOURCE_DIR}/drill/test_real_time.py)
 # These judge a delay of 50 ms, have 50 ms to spare, and start twelve processes at once.
 set_tests_properties(drill.rolling-restart drill.slow-router drill.all-forwarders-killed PROPERTIES RUN_SERIAL TRUE)
 add_test(NAME drill.command

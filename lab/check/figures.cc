@@ -38,7 +38,8 @@ Json connections(const Figures& figures) {
           {"moved_survived", figures[Count::kMovedSurvived]},
           {"survived", figures[Count::kSurvived]},
           {"reset", figures[Count::kReset]},
-          {"young_lost", figures[Count::kYoungLost]}};
+          {"young_lost", figures[Count::kYoungLost]},
+          {"left_hanging", figures[Count::kLeftHanging]}};
 }
 
 Json load(const Figures& figures, Duration timed_part) {

@@ -35,6 +35,7 @@ enum class Count : uint8_t {
   kSurvived,
   kReset,
   kYoungLost,
+  kLeftHanging,
 
   // Over the timed part.
   kPacketsOffered,

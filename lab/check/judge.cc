@@ -35,6 +35,10 @@ Duration added_delay(const Story& story, const Record& record) {
   return std::max(story.worst_delay - usual_delay(story, record), Duration::zero());
 }
 
+bool has_an_answer(const Story& story) {
+  return story.established != kNever || story.ending == Ending::kRefused;
+}
+
 bool overlaps(const Happening& fault, const Story& story) {
   return fault.at <= story.ended && fault.end >= story.first_sent;
 }
@@ -186,7 +190,7 @@ void Judge::sentence(const Story& story, const Record& record) {
 
 void Judge::judge_setup(const Story& story, const Record& record) {
   const Time answered = std::min(story.established, story.ended);
-  const bool has_answer = story.established != kNever || story.ending == Ending::kRefused;
+  const bool has_answer = has_an_answer(story);
   if (has_answer) figures_.setup.add(answered - story.first_sent);
   const Time owed = answer_owed_from(story, record);
   if ((!has_answer && owed == story.first_sent) || answered - owed > kMostAnswerTime)
@@ -292,6 +296,8 @@ void Judge::charge(Count violation, std::optional<Reason> excuse, const Story& s
     return;
   }
   ++figures_[violation];
+  if (!violation_ && (story.ending == Ending::kHung || !has_an_answer(story)))
+    ++figures_[Count::kLeftHanging];
   violation_ = violation;
   note_wrong(figures_.examples[static_cast<size_t>(violation)], name_of_violation(violation), story, record,
              sign);

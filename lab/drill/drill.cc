@@ -58,7 +58,10 @@ class Drill {
     await_standing(opening);
     run_timed_part();
     while (!traffic_.settled()) advance();
-    if (watch) measured_.standstills = watch->finish();
+    if (watch) {
+      measured_.standstills = watch->finish();
+      measured_.longest_stall = watch->longest_stall();
+    }
 
     meet();
     measured_.relay = fleet_.relay_figures();

@@ -92,6 +92,7 @@ Json figures_of(Json figures, const Series& series, const Measurements& m) {
                          {"busy_cores", m.machines.busy_cores},
                          {"busiest_share", m.machines.busiest_share},
                          {"standstill_ms", to_ms(length_of(m.standstills))},
+                         {"longest_stall_ms", to_ms(m.longest_stall)},
                          {"clock_error_ms", to_ms(m.machines.clock_error)},
                          {"start_ms", to_ms(m.machines.start_time)}};
   figures["hosts"] = {{"busiest_share", static_cast<double>(m.agents.most_opened) /

@@ -46,6 +46,7 @@ struct Measurements {
   MachineFigures machines;
   std::string void_reason;       // One machine's own, which the sum of many would hide.
   std::vector<Gap> standstills;  // Since the first connection. A drill on several machines knows none.
+  Duration longest_stall{};      // Of any one core. Nor does it know this.
 };
 
 // Throws InputError if an expectation names a number that no report has.

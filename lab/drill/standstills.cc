@@ -13,14 +13,15 @@ namespace {
 constexpr Duration kNap = 5ms;
 constexpr Duration kShortestGap = 10ms;
 
-void watch(const std::stop_token& stop, int core, Time origin, std::vector<Gap>& gaps) {
+void watch(const std::stop_token& stop, int core, Time origin, StandstillWatch::Core& seen) {
   confine_this_thread({core});
-  if (!prefer_this_thread()) return;
+  const bool is_real_time = prefer_this_thread();
   while (!stop.stop_requested()) {
     const Time due = lab_now() + kNap;
     std::this_thread::sleep_for(kNap);
     const Time woke = lab_now();
-    if (woke - due >= kShortestGap) gaps.push_back({due - origin, woke - origin});
+    seen.longest_stall = std::max(seen.longest_stall, woke - due);
+    if (is_real_time && woke - due >= kShortestGap) seen.gaps.push_back({due - origin, woke - origin});
   }
 }
 
@@ -66,8 +67,12 @@ std::vector<Gap> StandstillWatch::finish() {
   for (std::jthread& thread : threads_) thread.request_stop();
   threads_.clear();
   std::vector<Gap> gaps;
-  for (const std::vector<Gap>& own : by_core_) gaps.insert(gaps.end(), own.begin(), own.end());
+  for (const Core& core : by_core_) gaps.insert(gaps.end(), core.gaps.begin(), core.gaps.end());
   return common_gaps(gaps, std::max(2, static_cast<int>(by_core_.size() / 2) + 1));
+}
+
+Duration StandstillWatch::longest_stall() const {
+  return std::ranges::max(by_core_, {}, &Core::longest_stall).longest_stall;
 }
 
 }  // namespace ff::lab

@@ -23,14 +23,21 @@ Duration worst_net_delay(const std::vector<Duration>& worst_by_slice, const std:
 // A real-time thread on each core, which no node can keep waiting. A user who may not have those sees none.
 class StandstillWatch {
  public:
+  struct Core {
+    std::vector<Gap> gaps;
+    Duration longest_stall{};
+  };
+
   explicit StandstillWatch(Time origin);
 
   // Ends the watch. Returns when, since the origin, most cores stood: a few may be held up by the nodes' own
   // system calls.
   std::vector<Gap> finish();
+  // After that: the longest that any one core kept its thread waiting, even if that was no real-time one.
+  Duration longest_stall() const;
 
  private:
-  std::vector<std::vector<Gap>> by_core_;
+  std::vector<Core> by_core_;
   std::vector<std::jthread> threads_;
 };
 

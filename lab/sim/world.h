@@ -29,8 +29,8 @@ struct World {
   Findings findings;
   Safety safety{timeline, plan, history, outages, findings};
   absl::AnyInvocable<void(SiteId from, Bytes packet)> send_to_player;
-  // If this is set, the hosts are a drill's: their game servers are behind a socket, and their kernels have no
-  // programs.
+  // If this is set, the hosts are a drill's: their game servers are behind a socket, and their kernels have
+  // no programs.
   absl::AnyInvocable<void(size_t host, uint16_t backend, Bytes packet)> send_to_server;
 };
 

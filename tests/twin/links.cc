@@ -6,9 +6,8 @@ namespace ff::lab::twin {
 
 Links::Links(sim::World& world, const Network& network, std::function<void(Bytes, SiteId)> on_loss)
     : world_(world), network_(network), on_loss_(std::move(on_loss)) {
-  world.network.other_links = [this](const NodeInfo& sender, const Endpoint& to, SiteId site, Bytes datagram) {
-    accept({sender, to, site}, datagram);
-  };
+  world.network.other_links = [this](const NodeInfo& sender, const Endpoint& to, SiteId site,
+                                     Bytes datagram) { accept({sender, to, site}, datagram); };
 }
 
 void Links::accept(const Journey& journey, Bytes datagram) {
@@ -23,7 +22,8 @@ void Links::accept(const Journey& journey, Bytes datagram) {
   if (Channel{channel} != Channel::kTable || origin.replication_lag == Duration::zero())
     return depart(journey, datagram);
   world_.timeline.after(origin.replication_lag, [=, this, bytes = sim::copy_of(datagram)] {
-    if (network_.conditions()->sites.at(journey.sender.site).outages == origin.outages) depart(journey, bytes);
+    if (network_.conditions()->sites.at(journey.sender.site).outages == origin.outages)
+      depart(journey, bytes);
   });
 }
 

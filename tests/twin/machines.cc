@@ -5,8 +5,8 @@ namespace {
 
 constexpr Duration kLook = 10ms;
 constexpr Duration kCaughtUp = Duration::max();
-constexpr Duration kReboot = 25ms;     // As in lab/fleet/fleet_events.cc.
-constexpr Duration kQuiet = 300ms;     // As in src/node/forwarder_node.cc.
+constexpr Duration kReboot = 25ms;  // As in lab/fleet/fleet_events.cc.
+constexpr Duration kQuiet = 300ms;  // As in src/node/forwarder_node.cc.
 
 bool has_caught_up(const ForwarderStatus& status) {
   return status.seats > 0 && status.seats == status.seats_caught_up;
@@ -14,13 +14,14 @@ bool has_caught_up(const ForwarderStatus& status) {
 
 void add_counters(const Counters& counters, CounterTotals& totals) {
   for (size_t index = 0; const CounterName& name : kCounterNames)
-    totals[fmt::format("{}{}{}", name.family, name.cause.empty() ? "" : ".", name.cause)] += counters.values.at(index++);
+    totals[fmt::format("{}{}{}", name.family, name.cause.empty() ? "" : ".", name.cause)] +=
+        counters.values.at(index++);
 }
 
 }  // namespace
 
-Machines::Machines(sim::World& world, sim::Fleet& fleet, Network& network, Load& load, const Scenario& scenario,
-                   const Layout& layout)
+Machines::Machines(sim::World& world, sim::Fleet& fleet, Network& network, Load& load,
+                   const Scenario& scenario, const Layout& layout)
     : world_(world),
       fleet_(fleet),
       network_(network),
@@ -57,7 +58,8 @@ bool Machines::are_ready() const {
   const auto forwards = [&](const sim::ForwarderProcess& process) {
     if (process.forwarder() == nullptr) return false;
     const ForwarderStatus status = process.forwarder()->status();
-    return has_caught_up(status) && status.panels_in_place && std::ranges::all_of(status.sites, &SiteStatus::settled) &&
+    return has_caught_up(status) && status.panels_in_place &&
+           std::ranges::all_of(status.sites, &SiteStatus::settled) &&
            status.hosts_accepting == fleet_.hosts.size() &&
            (fleet_.hosts.empty() || status.announcement == Announcement::kPreferred);
   };
@@ -115,7 +117,8 @@ void Machines::begin_at(size_t node, const Event& event) {
     case Action::kAgentRestart:
       return process(node).crash();
     case Action::kSiteUp:
-      return world_.timeline.after(is_host(node) ? kReboot : Duration{}, [=, this] { process(node).power_on(); });
+      return world_.timeline.after(is_host(node) ? kReboot : Duration{},
+                                   [=, this] { process(node).power_on(); });
     case Action::kSitePause:
     case Action::kForwarderPause:
       return process(node).freeze();
@@ -142,7 +145,8 @@ void Machines::begin_at(size_t node, const Event& event) {
     case Action::kPathCut:
       return cut_paths(node, event);
     default:
-      return;  // It concerns only the network or the players, or the wall clock, which the engine never reads.
+      return;  // It concerns only the network or the players, or the wall clock, which the engine never
+               // reads.
   }
 }
 
@@ -158,7 +162,8 @@ void Machines::end_at(size_t node, const Event& event) {
     case Action::kAgentRestart:
       return process(node).restart();
     case Action::kBackendCrash:
-      return world_.timeline.after(kReboot - from_ms(event.for_ms.value_or(0)), [=, this] { process(node).power_on(); });
+      return world_.timeline.after(kReboot - from_ms(event.for_ms.value_or(0)),
+                                   [=, this] { process(node).power_on(); });
     case Action::kForwarderRestart:
       return keep_trying([=, this] {
         const bool has_ended = !forwarder(node).alive();
@@ -172,7 +177,8 @@ void Machines::end_at(size_t node, const Event& event) {
 
 void Machines::cut_paths(size_t node, const Event& event) {
   for (const size_t peer : layout_.targets({.site = event.peer, .forwarder = event.peer_forwarder})) {
-    if (!is_host(peer)) network_.break_path(event, process(node).node().wan_address, process(peer).node().wan_address);
+    if (!is_host(peer))
+      network_.break_path(event, process(node).node().wan_address, process(peer).node().wan_address);
   }
 }
 
@@ -222,7 +228,8 @@ bool Machines::retire_if_empty(SiteId site) {
   const auto has_players = [&](const sim::Host& host) {
     return host.node().site == site && host.agent() != nullptr && host.agent()->status().holds > 0;
   };
-  if (membership.site_record.admits(site) || !std::ranges::all_of(membership.sites[site].seating->seats, is_outside) ||
+  if (membership.site_record.admits(site) ||
+      !std::ranges::all_of(membership.sites[site].seating->seats, is_outside) ||
       std::ranges::any_of(fleet_.hosts, has_players))
     return false;
   for (const HostRecord& host : *membership.sites[site].hosts)

@@ -1,5 +1,6 @@
-// Runs a scenario file in virtual time: a drill's players and checker around the simulator's machines. Its exit
-// status is that of `flowfabric drill --allow-known-issues --allow-excused`, and is the same at every run.
+// Runs a scenario file in virtual time: a drill's players and checker around the simulator's machines. Its
+// exit status is that of `flowfabric drill --allow-known-issues --allow-excused`, and is the same at every
+// run.
 #include <CLI/CLI.hpp>
 #include <iostream>
 
@@ -32,7 +33,8 @@ sim::Plan plan_of(const Scenario& scenario, const Layout& layout) {
   const auto settings_of = [&](Role role) {
     const NodePlace& node = *std::ranges::find(layout.nodes, role, &NodePlace::role);
     const Endpoint lab{node.address.address, kClaimPort};
-    toml::table file = node_file(topology, layout, node, {{std::string(kServiceV4), std::string(kServiceV6)}, {lab}, {lab}});
+    toml::table file =
+        node_file(topology, layout, node, {{std::string(kServiceV4), std::string(kServiceV6)}, {lab}, {lab}});
     if (role == Role::kAgent) file["servers"].as_table()->insert("link", lab.to_string());
     write_text(workspace.folder() / "node.toml", file);
     return read_config(workspace.folder() / "node.toml").settings;
@@ -42,7 +44,8 @@ sim::Plan plan_of(const Scenario& scenario, const Layout& layout) {
                  .backends_per_host = static_cast<size_t>(topology.backends_per_host),
                  .routes_outlast_pauses = true};  // The drill's router takes them away itself.
   plan.host_settings.emplace(settings_of(Role::kAgent)).max_flows = kMostHolds;
-  plan.sites.assign(topology.sites, {.forwarders = 0, .hosts = 0, .delay_to = std::vector(topology.sites, kWithinASite)});
+  plan.sites.assign(topology.sites,
+                    {.forwarders = 0, .hosts = 0, .delay_to = std::vector(topology.sites, kWithinASite)});
   return plan;
 }
 

@@ -1,6 +1,8 @@
 // Where a drill has etcd's members, which of them leads, and so which sites can use etcd.
 #pragma once
 
+#include <ranges>
+
 #include "lab/net/network.h"
 #include "lab/sim/world.h"
 
