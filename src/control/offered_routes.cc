@@ -9,7 +9,6 @@ namespace {
 constexpr uint32_t kOfferedTable = 7100;
 constexpr uint32_t kMetricIfPreferred = 100;
 constexpr uint32_t kMetricOfALastResort = 200;
-constexpr size_t kRequestsOfAStep = 256;
 
 }  // namespace
 
@@ -33,8 +32,7 @@ std::vector<IpAddress> AddressLists::read(Place place) const {
   return addresses;
 }
 
-KernelRoute OfferedRoutes::route(const IpAddress& address, Announcement announcement) {
-  if (++requests_ % kRequestsOfAStep == 0) on_progress_();
+KernelRoute OfferedRoutes::route(const IpAddress& address, Announcement announcement) const {
   return {Prefix::host(address), device_index_, kOfferedTable,
           announcement == Announcement::kPreferred ? kMetricIfPreferred : kMetricOfALastResort};
 }

@@ -38,25 +38,21 @@ struct RouteOffer {
 
 class OfferedRoutes {
  public:
-  // `on_progress` is called now and then during a long change.
-  OfferedRoutes(const AddressLists& lists, std::function<void()> on_progress)
-      : lists_(lists), on_progress_(std::move(on_progress)) {}
+  explicit OfferedRoutes(const AddressLists& lists) : lists_(lists) {}
 
   void set(const RouteOffer& offer);
 
  private:
   bool add(const IpAddress& address);
-  KernelRoute route(const IpAddress& address, Announcement announcement);
+  KernelRoute route(const IpAddress& address, Announcement announcement) const;
 
   const AddressLists& lists_;
-  const std::function<void()> on_progress_;
   TunDevice device_{"ff-announce%d"};
   unsigned device_index_ = 0;
   Netlink netlink_;
   RouteOffer offer_;
   std::vector<IpAddress> addresses_;
   SpotChecks checks_;
-  size_t requests_ = 0;
 };
 
 }  // namespace ff

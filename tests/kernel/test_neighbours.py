@@ -12,7 +12,7 @@ from socket import AF_INET, AF_INET6, SOCK_DGRAM
 
 import pytest
 from containers import start_container
-from harness import PROGRAM, TUN, Lab, wait_until
+from harness import PROGRAM, TUN, Lab, processes_that_mention, wait_until
 from one_host import (
     FORWARDER,
     HOST,
@@ -159,6 +159,26 @@ def test_a_forwarder_that_is_frozen_as_a_whole_loses_its_route_until_it_runs(lab
         wait_until(lambda: not announced(lab), "the route goes", patience_s=2)
     wait_until(lambda: announced(lab) == {100}, "it is preferred again")
     assert_served(lab)
+
+
+def test_its_route_outlasts_a_long_wait_for_the_kernels_lock_on_network_changes(lab: Lab) -> None:
+    """A delay of one of the keeper's calls stands for that wait, which would hold up every other lab too."""
+
+    def keepers() -> list[int]:
+        processes = processes_that_mention(lab.info["forwarders"][0]["config"])
+        return [
+            pid for pid in processes if shell(lab, FORWARDER, f"grep -rs ff-announce /proc/{pid}/fdinfo || :")
+        ]
+
+    [keeper] = keepers()
+    options = ["-q", "-e", "trace=ioctl", "-e", "inject=ioctl:delay_enter=700ms:when=1"]
+    tracer = lab.start(FORWARDER, "strace", *options, "-p", keeper, stderr=subprocess.STDOUT)
+    call = tracer.stdout.readline()
+    tracer.terminate()
+    tracer.wait()
+    assert "(DELAYED)" in call
+    assert keepers() == [keeper]
+    wait_until(lambda: announced(lab) == {100}, "it is preferred")
 
 
 def test_no_first_datagram_comes_twice_through_a_forwarder_that_has_just_woken(lab: Lab) -> None:
